@@ -44,6 +44,19 @@ The table was already read in loops without branches, and reading it ahead had g
 - **Bytes.** Sorted by id, neighbours have nothing in common, so one width for 128 values would not do. A value is written as its bit length, in a code that is shortest for the commonest, and then its bits.
   A speed of 0 has its own code, and the next is compared with the last above 0. All of a block's batches share one column of gaps. We had worked out 5.35 bytes.
 
+The gain depends on the feed. These are entry and frame together, with the old program and the new side by side:
+
+| | before, ns | now | bytes before | now |
+|---|--:|--:|--:|--:|
+| `city` | 168 | 96 | 6.2 | 5.7 |
+| `field` with headings | 248 | 101 | 9.1 | 8.3 |
+| `centre` | 197 | 89 | 6.2 | 5.6 |
+| Each vehicle every 5 s | 162 | 152 | 10.5 | 10.4 |
+| No id comes twice | 171 | 171 | 16.2 | 16.0 |
+| Each vehicle ten times a second | 112 | **139** | 6.5 | 6.2 |
+
+A commit walks the whole dictionary, so the cost goes by vehicles, and feeds that report seldom gain nothing. They also have fewer readings. Decoding them takes twice as long as it did.
+
 The old coder reads the logs of 0.7.0, in station/oldlog.
 
 ## Each further change
