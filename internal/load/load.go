@@ -186,6 +186,21 @@ type pacer struct {
 	load     Load
 	phase    time.Duration
 	stations []int
+
+	coming []*StationSecond // for each of those
+	making sync.WaitGroup
+}
+
+// takeComing gives the feeds the seconds that have been made for them.
+func (p *pacer) takeComing() {
+	p.making.Wait()
+	for _, s := range p.coming {
+		if s != nil {
+			f := p.sender.feeds[s.Station]
+			f.seconds = append(f.seconds, s)
+		}
+	}
+	p.coming = make([]*StationSecond, len(p.stations))
 }
 
 func (p *pacer) run(ctx context.Context) {
@@ -196,6 +211,9 @@ func (p *pacer) run(ctx context.Context) {
 		if !SleepUntil(ctx, due) {
 			return
 		}
+		if n%ticksPerSecond == 0 {
+			p.takeComing()
+		}
 		busy := false
 		for _, station := range p.stations {
 			busy = p.sender.feeds[station].send(due) || busy
@@ -203,20 +221,20 @@ func (p *pacer) run(ctx context.Context) {
 		if n > int(p.load.Ahead)*ticksPerSecond {
 			p.sender.noteLag(time.Since(due))
 		}
-		// Each second is made during the one before, a few stations at each tick.
+		// Each second is made during the one before, a few stations at each tick. A busy station's can take longer than a tick.
 		next := p.load.First + reading.Second((n+ticksPerSecond)/ticksPerSecond)
 		if next >= p.load.End && !busy {
 			return
 		}
 		for i := (n + ticksPerSecond) % ticksPerSecond; i < len(p.stations) && next < p.load.End; i += ticksPerSecond {
-			f := p.sender.feeds[p.stations[i]]
-			f.seconds = append(f.seconds, p.sender.newSecond(p.load, p.stations[i], next, p.phase))
+			p.making.Go(func() { p.coming[i] = p.sender.newSecond(p.load, p.stations[i], next, p.phase) })
 		}
 	}
 }
 
 // finish releases what will now never be sent, and sends what other pacers left in the stations' queues.
 func (p *pacer) finish() {
+	p.takeComing()
 	for _, station := range p.stations {
 		f := p.sender.feeds[station]
 		for _, s := range f.seconds {

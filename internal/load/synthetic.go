@@ -19,6 +19,7 @@ func Synthetic(m *traffic.Model, surge func() traffic.Surge) Source {
 		received := receptions.Get().(*[]traffic.Reception)
 		defer receptions.Put(received)
 		*received = m.Received((*received)[:0], s.Station, s.Second, surge().Crowd(s.Second))
+		s.Readings, s.ReceivedMS = slices.Grow(s.Readings, len(*received)), slices.Grow(s.ReceivedMS, len(*received))
 		for i, r := range *received {
 			s.Readings = append(s.Readings, r.Reading)
 			s.ReceivedMS = append(s.ReceivedMS, uint32(r.Time-s.Second.Millis())+uint32(r.Delay))
