@@ -7,6 +7,40 @@ A prototype without recovery took 220, but wrote 50 bytes and sent 48. The aim w
 
 Unless it says otherwise, a figure is from one run on four cores of a busy AMD EPYC, where the same program varies by a fifth.
 
+## Results
+
+**The aims were missed, but for the bytes written.** These runs had a virtual machine with 32 cores to themselves. Its host withheld 17, 581 and 52 core-seconds in the three rounds.
+"Before" is bd0666b6. "After" also has the router's lanes and the station's single reader, which were made in the same span.
+
+| `centre`, 16 s, alternating | before | after |
+|---|---|---|
+| Stations' cores | 1.72, 1.27, 1.84 | 1.06, 0.89, 1.06 |
+| All cores | 2.80, 2.09, 3.00 | 1.89, 1.66, 1.89 |
+| Stations' memory, MB | 1,605, 1,565, 1,567 | 1,085, 1,084, 1,094 |
+| p99, ms | 869, 571, 976 | 560, 548, 825 |
+| Bytes written | 29.9, 29.0, 29.4 | 26.2, 26.0, 26.4 |
+| Bytes sent | 40.9, 40.8, 40.8 | 39.0, 38.9, 39.0 |
+
+So a reading that is forwarded costs 450 to 530 ns in all. One run of `city` took 3.19 cores at the stations, and 1.93 at a hundredth of the rate. That is 640 ns for each further reading, with the further messages
+that it brings. It wrote 26.6 bytes and sent 27.9. Twelve stations that each received their own readings, a million a second in all, took 370 ns on the busy cores.
+
+What is left of `centre`, by a profile: entries 95 ns, routing and acknowledging 135, sockets and messages 80, log and store 45, frames 35, checking them 25, and 45 for the rest. No function has over 6%.
+[The comparison with Kafka and Flink](../docs/peers.md) has the totals.
+
+### Twenty million a second
+
+All three runs of `city --rate 20000000 --seconds 20` were void.
+
+| unsaved | nodes' cores | GB | p50 and p99, ms | the senders' own lag at p99 |
+|--:|--:|--:|--:|--:|
+| 78% | 13.7 | 15 | 644, 1,530 | 9.8 s |
+| 0.76% | 14.8 | 19 | 578, 1,150 | 0.6 s |
+| 27% | 17.5 | 24 | 729, 1,670 | 3.3 s |
+
+The second saved over 99.5% of every second from the fourth on. In all three, 97% or more of what was unsaved was `late`, and the losses follow the lag of the benchmark's own senders.
+Ten goroutines paced all 400 stations, and made each coming second between two ticks, which for the busiest is half a million readings. They now have those made beside them.
+That is the likely cause, but it is not shown: the runs have not been repeated.
+
 ## Where the time went
 
 A profile of `centre`, with 920 ns a reading in all:
