@@ -37,7 +37,7 @@ All three runs of `city --rate 20000000 --seconds 20` were void.
 | 0.76% | 14.8 | 19 | 578, 1,150 | 0.6 s |
 | 27% | 17.5 | 24 | 729, 1,670 | 3.3 s |
 
-The second saved over 99.5% of every second from the fourth on. In all three, 97% or more of what was unsaved was `late`, and the losses follow the lag of the benchmark's own senders.
+The second saved over 99.5% of every second from the fourth on. In all three, over 96% of what was unsaved was `late`, and the losses follow the lag of the benchmark's own senders.
 Ten goroutines paced all 400 stations, and made each coming second between two ticks, which for the busiest is half a million readings. They now have those made beside them.
 That is the likely cause, but it is not shown: the runs have not been repeated.
 
