@@ -59,6 +59,9 @@ func (s *Station) adjustAdmission(now node.Now) {
 	s.admission.NoteLateRound(now.Mono - s.schedule.ForwardAt)
 	s.admission.Light, s.admission.Thread = s.meter.Light(now), s.meter.Thread()
 	s.admission.EndRound(now)
+	if s.Weigh != nil {
+		s.Weigh(s.admission.Weight())
+	}
 	s.router.SetIntake(max(s.admission.UsualDemand(), s.admission.Limit()))
 	if s.CPUTime != nil {
 		s.roundCPU = s.CPUTime()

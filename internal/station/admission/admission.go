@@ -55,6 +55,8 @@ const (
 	hopelessWait = 1500 * time.Millisecond
 	// Traffic begins with a trickle from vehicles whose clocks are fast, so the demand of its first rounds says nothing of the usual.
 	firstRounds = 10
+	// So many readings a second cost about as much as the rounds of a station that has none.
+	readingsPerWeight = 8000
 	// The usual demand is an average over about so many rounds.
 	usualRounds = 20
 	// A round's allowance of old readings is halved by a shortage, down to leastOld, and grows by margin while it is used in full or is more than enough.
@@ -339,6 +341,10 @@ func (c *Controller) lowerLimit(room float64) {
 
 // UsualDemand returns how many live readings a second the station is offered while it has no limit.
 func (c *Controller) UsualDemand() int { return int(c.usual) }
+
+// Weight returns how many times an idle station's work the usual load is. Full cores are shared equally unless a process asks for more,
+// so the busiest stations, which most answers need, would get less than even their usual load takes, while the small ones noticed nothing.
+func (c *Controller) Weight() float64 { return 1 + c.usual/readingsPerWeight }
 
 // Limit returns how many live readings a second the station takes, or 0 for any number.
 func (c *Controller) Limit() int { return int(c.limit) }
