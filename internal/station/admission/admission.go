@@ -38,6 +38,8 @@ const (
 	margin = 1.2
 	// If the demand is this much above the limit, JSON is refused undecoded until the limit is lifted.
 	floodMargin = 1.5
+	// Demand that is this much above the usual is a surge. On cores that are never idle, each round keeps only keptOfSurge of what exceeds the usual.
+	surge, keptOfSurge = 1.4, 0.8
 	// It is lowered only once the shortage has lasted for patience, or if demand has surged to margin times that.
 	patience = 1500 * time.Millisecond
 	// Where the cores are short, their idle share says how far to move the limit, and it rises by at least the factor creep.
@@ -214,10 +216,18 @@ func (c *Controller) EndRound(now node.Now) {
 	room := (1 - leastIdle) / max(1-c.Idle(), 0.01) // the factor by which the cores' work may grow
 	delay := min(last.delay, before.delay)
 	heldUp := c.isOnlyHeldUp(now)
-	surged := c.limit > 0 && !heldUp && last.pressure > margin*c.firstLimit
+	// A surge that fills the cores only by degrees has lasted for some rounds when the limit begins. So there it is judged by the usual demand.
+	crowding := c.withTraffic > usualRounds && min(last.pressure, c.ended[2].pressure) > surge*c.usual && (room < 1 || c.surged && room < ampleRoom)
+	surged := crowding || c.limit > 0 && !heldUp && last.pressure > margin*c.firstLimit
+	if crowding { // The idle share is the same for all of a machine's stations, and one station's delays are partly luck.
+		heldUp, c.firstLimit = false, margin*c.usual
+	}
 	c.surged = c.surged || surged || c.limit > 0 && last.sendersAreBehind()
 	saturated := c.Thread > fullThread
-	full := saturated || room < 1 && (delay > mediumWait || surged && delay > shortWait)
+	full := saturated || room < 1 && (delay > mediumWait || surged && delay > shortWait || crowding && c.longestDelay() > mediumWait)
+	if full || room < 1 && c.longestDelay() > shortWait {
+		c.crowdedUntil = now.Mono + pastSpan
+	}
 	room = min(room, fullThread/max(c.Thread, 0.01))
 	short := wait > longWait || saturated && last.sendersAreBehind() || full && (surged || delay > longWait || last.taken > c.firstLimit)
 	if !short {
@@ -243,9 +253,6 @@ func (c *Controller) EndRound(now node.Now) {
 	flood := c.decodingLimit > 0 || c.ofCores && (last.pressure > floodMargin*c.limit || full && last.sendersAreBehind())
 	if c.decodingLimit = 0; c.limit > 0 && !heldUp && flood { // What other stations forward has been decoded already, so it goes first.
 		c.decodingLimit = max(c.limit-last.demand+float64(last.own+before.own)/seconds, c.limit/4)
-	}
-	if full {
-		c.crowdedUntil = now.Mono + pastSpan
 	}
 	if full || wait > shortWait {
 		c.noPastUntil = now.Mono + pastSpan
@@ -274,6 +281,13 @@ func (c *Controller) isOnlyHeldUp(now node.Now) bool {
 	}
 	allowed := c.firstLimit * span.Seconds()
 	return float64(live) <= allowed && float64(live+old) <= 2*allowed
+}
+
+func (c *Controller) longestDelay() (delay time.Duration) {
+	for _, r := range c.ended {
+		delay = max(delay, r.delay)
+	}
+	return delay
 }
 
 // waitsForOthers reports whether the station's usual load is too small a part of the cores' work for shedding it to help.
@@ -313,7 +327,7 @@ func (c *Controller) raiseLimit(room float64) {
 		c.limit = max(c.limit, min(margin*before, before+(before-c.untroubled)/2))
 	}
 	// A station that has just waited has not yet read what came meanwhile.
-	if c.limit > margin*max(c.ended[0].pressure, c.ended[0].oldDemand) && max(c.ended[0].delay, c.ended[0].wait) <= longWait {
+	if c.limit > margin*max(c.ended[0].pressure, c.ended[0].oldDemand) && max(c.ended[0].delay, c.ended[0].wait) <= longWait && !(c.Crowded() && room < margin) {
 		c.limit = 0
 	}
 }
@@ -326,6 +340,9 @@ func (c *Controller) lowerLimit(room float64) {
 		if c.surged && min(c.ended[0].wait, c.ended[1].wait) > 2*longWait {
 			factor = cut * cut
 		}
+	}
+	if c.surged && c.Idle() < leastIdle/4 && c.ended[0].taken > c.usual {
+		c.limit = min(c.limit, c.usual+keptOfSurge*(c.ended[0].taken-c.usual))
 	}
 	least := float64(leastLimit)
 	if c.waitsForOthers() {
