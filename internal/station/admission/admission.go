@@ -31,6 +31,8 @@ const (
 	// They are full if they are idle for less than leastIdle of a second. A limit begins without
 	// a second round's evidence if a timer is longWait late, and they are idle for less than lowIdle of that round.
 	leastIdle, lowIdle = 0.07, 0.1
+	// While they are idle for ampleIdle and all is calm, that is measured only after calmSample.
+	ampleIdle, calmSample = 0.6, 5 * time.Second
 	// Old readings are shed for pastSpan after a shortage, or after a shortWait in two rounds running.
 	pastSpan = 2 * time.Second
 
@@ -94,10 +96,11 @@ type Controller struct {
 	// Thread is the share of the last second for which the station worked, of the time that it may.
 	Thread float64
 
-	present           round
-	began, idleBefore time.Duration
-	ended             [5]round // newest first
-	withTraffic       int      // rounds in a row
+	present            round
+	began              time.Duration
+	idleBefore, idleAt time.Duration // what IdleTime said at the end of a round, and when
+	ended              [5]round      // newest first
+	withTraffic        int           // rounds in a row
 
 	// These are in live readings a second.
 	limit      float64 // 0 for none
@@ -130,9 +133,10 @@ func (c *Controller) NoteWait(d time.Duration) {
 // NoteLateRound says that a round has waited for a core for so long.
 func (c *Controller) NoteLateRound(d time.Duration) { c.present.wait = max(c.present.wait, d) }
 
-// NoteDelay says that a timer was so late. If the cores are full too, the limit begins before the readings that have piled up are taken.
+// NoteDelay says that a timer was so late. If that is long, or demand has just surged, and the cores are full too, the limit begins before the readings that have piled up are taken.
 func (c *Controller) NoteDelay(now node.Now, d time.Duration) {
-	if c.present.delay = max(c.present.delay, d); d > longWait && c.limit == 0 && isLow(c.idleSoFar(now), now.Mono-c.began) {
+	surging := c.withTraffic > usualRounds && max(c.ended[0].demand, 2*float64(c.present.live)) > surge*max(c.usual, c.ended[3].demand)
+	if c.present.delay = max(c.present.delay, d); (d > longWait || surging && d > shortWait) && c.limit == 0 && isLow(c.idleSoFar(now), now.Mono-c.began) {
 		c.beginLimit(true)
 		c.crowdedUntil = now.Mono + pastSpan
 	}
@@ -144,7 +148,22 @@ func (c *Controller) idleSoFar(now node.Now) time.Duration {
 	if c.IdleTime == nil {
 		return now.Mono - c.began
 	}
-	return c.IdleTime() - c.idleBefore
+	return time.Duration(float64(c.IdleTime()-c.idleBefore) / float64(max(now.Mono-c.idleAt, 1)) * float64(now.Mono-c.began))
+}
+
+// measureIdle sets the last round's idle time. To ask the system costs a thirtieth of a station's CPU, so while all is calm that is seldom done.
+func (c *Controller) measureIdle(now node.Now) {
+	last, before := &c.ended[0], &c.ended[1]
+	calm := c.limit == 0 && c.longestDelay() == 0 && last.wait <= shortWait && last.old == 0 && last.demand <= margin*c.usual
+	share := float64(before.idle) / float64(max(before.span, 1))
+	if c.IdleTime == nil {
+		share = 1
+	} else if !calm || share < ampleIdle || now.Mono-c.idleAt >= calmSample {
+		idle := c.IdleTime()
+		share = float64(idle-c.idleBefore) / float64(now.Mono-c.idleAt)
+		c.idleBefore, c.idleAt = idle, now.Mono
+	}
+	last.idle = time.Duration(share * float64(last.span))
 }
 
 // NoteOffered counts readings that the station was asked to forward or to save, whether it took them or not.
@@ -198,15 +217,14 @@ func (c *Controller) EndRound(now node.Now) {
 	copy(c.ended[1:], c.ended[:])
 	c.ended[0], c.present = c.present, round{}
 	last, before := &c.ended[0], &c.ended[1]
-	last.span, last.idle = now.Mono-c.began, c.idleSoFar(now)
-	c.began = now.Mono
-	c.idleBefore += last.idle
+	last.span, c.began = now.Mono-c.began, now.Mono
 	// Readings that wait in a socket are counted a round later than others, so these two rounds' readings came in parts of three.
 	seconds := max(before.span+(last.span+c.ended[2].span)/2, longWait).Seconds()
 	last.demand = float64(last.live+before.live) / seconds
 	last.pressure = last.demand + float64(last.unread+before.unread)/seconds
 	last.oldDemand = float64(last.old+before.old) / seconds
 	last.taken = min(cmp.Or(c.limit, last.demand), last.demand)
+	c.measureIdle(now)
 
 	if c.withTraffic++; last.demand == 0 && c.usual < 1 {
 		c.withTraffic = 0
@@ -345,8 +363,11 @@ func (c *Controller) lowerLimit(room float64) {
 		c.limit = min(c.limit, c.usual+keptOfSurge*(c.ended[0].taken-c.usual))
 	}
 	least := float64(leastLimit)
-	if c.waitsForOthers() {
+	// To shed a surge also takes time, which may leave too little for the usual load.
+	if c.waitsForOthers() && !(c.surged && c.began-c.calmAt > 2*patience && c.Idle() < leastIdle/4) {
 		least = max(least, min(c.limit, c.usual))
+	} else if c.waitsForOthers() {
+		least = max(least, min(c.limit, c.usual/2))
 	}
 	c.limit = max(min(c.limit, factor*taken), least)
 	c.ofCores = room < margin

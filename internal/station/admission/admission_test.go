@@ -332,12 +332,12 @@ func TestAStationThatIsFarBehindTakesLittleMoreThanUsualHoweverMuchWaitsInItsSoc
 	}
 }
 
-func TestALightStationTakesItsUsualLoadInASurgeThoughTheCoresStayFull(t *testing.T) {
+func TestALightStationTakesHalfOfItsUsualLoadInASurgeThoughTheCoresStayFull(t *testing.T) {
 	t.Parallel()
 	s := &server{capacity: 100_000}
 	s.offer(5000, 30)
 	s.Light = true
-	if s.crowd(15_000, 30, 300*time.Millisecond); s.Limit() < 4900 || s.Limit() > 5000 {
+	if s.crowd(15_000, 30, 300*time.Millisecond); s.Limit() < 2450 || s.Limit() > 2500 {
 		t.Errorf("its limit is %d, where 5000 are usual", s.Limit())
 	}
 }

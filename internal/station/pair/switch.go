@@ -49,7 +49,7 @@ func (m *Member) sendProposal(now node.Now) {
 	msg := m.wholeLog(kindProposal)
 	msg.term = term{m.term.number + 1, m.seat, m.term.spare()}
 	m.send(m.term.spare(), msg)
-	m.watch.retryAt = now.Mono + max(proposalRetry, m.watch.patience())
+	m.watch.retryAt = now.Mono + max(proposalRetry, m.watch.patience(), m.host.extraPatience())
 }
 
 func (m *Member) repeatProposal(now node.Now) time.Duration {

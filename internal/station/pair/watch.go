@@ -94,6 +94,13 @@ func (w *watch) heardWriter(now node.Now, msg *message) {
 	w.deadline = now.Mono + min(msg.next, maxSilence) + min(msg.patience, maxPatience) + switching + w.calm(now)
 }
 
+func (h *Host) extraPatience() time.Duration {
+	if h.Crowded != nil && h.Crowded() {
+		return crowdedPatience
+	}
+	return 0
+}
+
 // partner is the other seat of the pair.
 func (m *Member) partner() int { return m.term.writer + m.term.backup - m.seat }
 
@@ -124,7 +131,7 @@ func (m *Member) watchPartner(now node.Now) time.Duration {
 	if w.overdue(now) < 0 {
 		return w.deadline
 	}
-	if crowded := m.host.Crowded; crowded != nil && w.overdue(now) < crowdedPatience && crowded() {
+	if w.overdue(now) < m.host.extraPatience() {
 		return w.deadline + crowdedPatience
 	}
 	if now.Mono >= w.retryAt {

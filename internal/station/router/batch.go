@@ -231,7 +231,7 @@ func (r *Router) redirect(now node.Now, b *batch, i int, req *request, ack *wire
 	}
 	if !r.add(now, key, second, record, req, b.origins[i].position) {
 		if req.statuses[b.origins[i].position] = reading.Unknown; ack.Delays == nil {
-			r.countShed(key.queue.group, second, 1)
+			r.queueFor(key.queue.group).countShed(second, 1)
 		}
 	}
 }

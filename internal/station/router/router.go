@@ -151,8 +151,8 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		case in.Time >= liveFrom && !r.Quota.TakeLive(shedding.Vehicles, in.Vehicle):
 			req.statuses[i] = reading.Shed
 			r.Counts.NotAdmitted++
-			if r.shedLive.add(in) {
-				r.countShed(r.ownerOf(in, in.Second()), in.Second(), 1)
+			if at := &ahead[i%locatedAtOnce]; r.shedLive.add(at.second, in) {
+				at.key.queue.countShed(at.second, 1)
 			} else {
 				offered.ShedAgain++
 			}
@@ -175,8 +175,8 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 			if second < oldBefore-countedSeconds {
 				continue
 			}
-			if old || r.shedLive.add(in) {
-				r.countShed(key.queue.group, max(second, oldBefore-1), 1)
+			if old || r.shedLive.add(second, in) {
+				key.queue.countShed(max(second, oldBefore-1), 1)
 			} else {
 				offered.ShedAgain++
 			}

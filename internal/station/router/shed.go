@@ -83,7 +83,7 @@ func (r *Router) Shed(now node.Now, readings []reading.Reading) []reading.Status
 	for i := range readings {
 		if in := &readings[i]; r.View.City.Grid.Box.Contains(in.Position) && in.Second() <= newest && !ages.isDelayed(in.Second()) {
 			second := max(in.Second(), oldest)
-			r.countShed(r.ownerOf(in, second), second, 1)
+			r.queueFor(r.ownerOf(in, second)).countShed(second, 1)
 		}
 	}
 	statuses := slices.Repeat([]reading.Status{reading.Shed}, len(readings))
@@ -99,12 +99,12 @@ func (r *Router) Refused(now node.Now, own city.StationID, readings int) {
 		total += q.lately + float64(q.added)
 	}
 	if total == 0 {
-		r.countShed(own, r.Schedule.Second(now), readings)
+		r.queueFor(own).countShed(r.Schedule.Second(now), readings)
 		return
 	}
 	for _, q := range r.queues {
 		if share := (q.lately + float64(q.added)) / total; share >= minRefusedShare {
-			r.countShed(q.group, r.Schedule.Second(now), int(math.Ceil(share*float64(readings))))
+			q.countShed(r.Schedule.Second(now), int(math.Ceil(share*float64(readings))))
 		}
 	}
 }
@@ -125,15 +125,14 @@ type shedTotal struct {
 }
 
 // countShed remembers to tell a group's leader of a reading that was shed, so that its second is not mistaken for one with little traffic.
-func (r *Router) countShed(group city.StationID, second reading.Second, readings int) {
-	q := r.queueFor(group)
+func (q *sendQueue) countShed(second reading.Second, readings int) {
 	for i := range slices.Backward(q.shed) {
 		if total := &q.shed[i]; total.Second == second {
 			total.Readings, total.told = total.Readings+uint32(readings), false
 			return
 		}
 	}
-	q.shed = append(q.shed, shedTotal{ShedCount: wire.ShedCount{Group: group, Second: second, Readings: uint32(readings)}})
+	q.shed = append(q.shed, shedTotal{ShedCount: wire.ShedCount{Group: q.group, Second: second, Readings: uint32(readings)}})
 }
 
 // sendShedCounts puts the totals that have changed in the leader's message. They get no ack, so each is kept for a new leader while one

@@ -25,35 +25,45 @@ var shedSeed = maphash.MakeSeed()
 // fall behind its senders, whatever it shed. So in a flood every copy counts, which can only make observed too low.
 type shedSet struct {
 	hashes     map[reading.Second]map[uint64]struct{}
-	intake     int            // live readings a second
+	intake     int  // live readings a second
+	crowded    bool // the cores are short, so beyond the first few it remembers only if many have come again
+	repeats    int
 	floodUntil reading.Second // the first that is remembered again
 }
 
 // add reports false if the set has the reading already.
-func (s *shedSet) add(r *reading.Reading) bool {
-	second := r.Second()
-	if second < s.floodUntil {
-		return true
-	}
+func (s *shedSet) add(second reading.Second, r *reading.Reading) bool {
+	return second < s.floodUntil || s.remember(second, r)
+}
+
+func (s *shedSet) remember(second reading.Second, r *reading.Reading) bool {
 	hashes := s.hashes[second]
 	if hashes == nil {
 		hashes = make(map[uint64]struct{}, len(s.hashes[second-1]))
 		s.hashes[second] = hashes
 	}
 	before := len(hashes)
-	if before >= min(max(2*s.intake, minShedPerSecond), maxShedPerSecond) {
-		s.floodUntil = second + floodSeconds
+	if before >= min(max(2*s.intake, minShedPerSecond), maxShedPerSecond) || s.crowded && before >= minShedPerSecond && s.repeats < minShedPerSecond/8 {
+		s.floodUntil, s.repeats = second+floodSeconds, 0
 		return true
 	}
 	hashes[maphash.Comparable(shedSeed, [...]int64{int64(r.Vehicle), r.Time, int64(r.Position.X), int64(r.Position.Y), int64(r.Speed)})] = struct{}{}
+	if len(hashes) == before {
+		s.repeats++
+	}
 	return len(hashes) > before
 }
 
 // keep forgets the seconds outside [first, last].
 func (s *shedSet) keep(first, last reading.Second) {
 	maps.DeleteFunc(s.hashes, func(second reading.Second, _ map[uint64]struct{}) bool { return second < first || second > last })
+	if len(s.hashes) == 0 {
+		s.repeats = 0
+	}
 	s.floodUntil = min(s.floodUntil, last+floodSeconds) // The clock may have gone back.
 }
 
 // SetIntake says how many live readings a second the station usually takes, or its limit if that is higher.
-func (r *Router) SetIntake(readings int) { r.shedLive.intake = readings }
+func (r *Router) SetIntake(readings int) {
+	r.shedLive.intake, r.shedLive.crowded = readings, r.Crowded != nil && r.Crowded()
+}
