@@ -135,7 +135,7 @@ func (c *Controller) NoteLateRound(d time.Duration) { c.present.wait = max(c.pre
 
 // NoteDelay says that a timer was so late. If that is long, or demand has just surged, and the cores are full too, the limit begins before the readings that have piled up are taken.
 func (c *Controller) NoteDelay(now node.Now, d time.Duration) {
-	surging := c.withTraffic > usualRounds && max(c.ended[0].demand, 2*float64(c.present.live)) > surge*max(c.usual, c.ended[3].demand)
+	surging := c.withTraffic > usualRounds && max(c.ended[0].demand, 2*float64(c.present.live)) > surge*surge*max(c.usual, c.ended[3].demand)
 	if c.present.delay = max(c.present.delay, d); (d > longWait || surging && d > shortWait) && c.limit == 0 && isLow(c.idleSoFar(now), now.Mono-c.began) {
 		c.beginLimit(true)
 		c.crowdedUntil = now.Mono + pastSpan
@@ -148,7 +148,7 @@ func (c *Controller) idleSoFar(now node.Now) time.Duration {
 	if c.IdleTime == nil {
 		return now.Mono - c.began
 	}
-	return time.Duration(float64(c.IdleTime()-c.idleBefore) / float64(max(now.Mono-c.idleAt, 1)) * float64(now.Mono-c.began))
+	return c.IdleTime() - c.idleBefore - time.Duration(c.Idle()*float64(c.began-c.idleAt))
 }
 
 // measureIdle sets the last round's idle time. To ask the system costs a thirtieth of a station's CPU, so while all is calm that is seldom done.

@@ -26,12 +26,12 @@ const (
 	// Once other connections have woken the station twice within nap, they do not for as long again.
 	nap = 20 * time.Millisecond
 
-	// A worker's part of a pass ends with so much work, in bytes of a stream. That is a few milliseconds.
-	passWork = 1 << 20
+	// A worker's part of a pass ends with so much work, in bytes of a stream. What that yields stays in the processor's cache.
+	passWork = 256 << 10
 	// A read is as much work as so many bytes, and a byte of JSON as jsonCost.
-	readWork = 2 << 10
+	readWork = 512
 	// Collect makes at most so many passes.
-	maxPasses = 32
+	maxPasses = 128
 )
 
 // reader is the part of a Server that makes passes. The server's lock guards it.
