@@ -326,3 +326,31 @@ func TestAStallOrASlowDiskShedsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestOnFullCoresASilentWriterIsSparedAndReplacedLater(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	writer := c.nodes[0]
+	backup, router := c.members(0)[1], c.members(0)[2]
+	c.Every(loadTick, func() {
+		router.offer(c.newVehicles(1)...)
+		for _, s := range c.others(writer) {
+			s.admission.IdleTime = func() time.Duration { return 0 }
+			s.Do(func(now node.Now) { s.admission.NoteDelay(now, 100*ms) })
+		}
+	})
+	c.Run(10 * sec)
+	writer.Pause()
+	writes := func() bool { return backup.findGroup(0).newestWriter() != nil }
+	if c.Run(sec); writes() {
+		t.Error("it was replaced within a second")
+	}
+	if c.Run(sec); !writes() {
+		t.Fatal("it was not replaced")
+	}
+	backup.Pause()
+	c.Run(2 * sec)
+	got := router.offer(c.newVehicles(1)...)
+	c.Run(10 * ms)
+	expect(t, got, reading.Shed)
+}

@@ -47,6 +47,8 @@ const (
 	// Where the cores are short, their idle share says how far to move the limit, and it rises by at least the factor creep.
 	// Otherwise it is multiplied by cut or by rise. A change takes two rounds to show, so these steps are small.
 	creep, cut, rise = 1.01, 0.9, 1.03
+	// At least this share of the cores' work does not grow with the readings, so those may grow by more than the work.
+	fixedShare = 0.35
 	// The steps grow while nothing waits. During a surge they do so only if the cores could do ampleRoom times their work.
 	ampleRoom = 2
 	// leastLimit is so few readings a second that a station's cost hardly depends on them, so shedding more would not help.
@@ -140,30 +142,6 @@ func (c *Controller) NoteDelay(now node.Now, d time.Duration) {
 		c.beginLimit(true)
 		c.crowdedUntil = now.Mono + pastSpan
 	}
-}
-
-func isLow(idle, span time.Duration) bool { return float64(idle) < lowIdle*float64(span) }
-
-func (c *Controller) idleSoFar(now node.Now) time.Duration {
-	if c.IdleTime == nil {
-		return now.Mono - c.began
-	}
-	return c.IdleTime() - c.idleBefore - time.Duration(c.Idle()*float64(c.began-c.idleAt))
-}
-
-// measureIdle sets the last round's idle time. To ask the system costs a thirtieth of a station's CPU, so while all is calm that is seldom done.
-func (c *Controller) measureIdle(now node.Now) {
-	last, before := &c.ended[0], &c.ended[1]
-	calm := c.limit == 0 && c.longestDelay() == 0 && last.wait <= shortWait && last.old == 0 && last.demand <= margin*c.usual
-	share := float64(before.idle) / float64(max(before.span, 1))
-	if c.IdleTime == nil {
-		share = 1
-	} else if !calm || share < ampleIdle || now.Mono-c.idleAt >= calmSample {
-		idle := c.IdleTime()
-		share = float64(idle-c.idleBefore) / float64(now.Mono-c.idleAt)
-		c.idleBefore, c.idleAt = idle, now.Mono
-	}
-	last.idle = time.Duration(share * float64(last.span))
 }
 
 // NoteOffered counts readings that the station was asked to forward or to save, whether it took them or not.
@@ -308,75 +286,6 @@ func (c *Controller) longestDelay() (delay time.Duration) {
 	return delay
 }
 
-// waitsForOthers reports whether the station's usual load is too small a part of the cores' work for shedding it to help.
-// Most of what a light station costs is its rounds, and those cost the same when they carry only counts of what was shed.
-func (c *Controller) waitsForOthers() bool {
-	return c.Light && min(c.ended[0].wait, c.ended[1].wait) <= hopelessWait && min(c.ended[0].queued, c.ended[1].queued) <= longWait
-}
-
-// followDemand moves the usual demand towards the present one. Over the first rounds of traffic it is their plain mean.
-func (c *Controller) followDemand() {
-	demand := min(c.ended[0].demand, c.ended[2].demand) // A burst shows in only one of these.
-	if demand > c.usual || !c.ended[0].sendersAreBehind() {
-		c.usual += (demand - c.usual) / float64(min(max(c.withTraffic, 1), usualRounds))
-	}
-}
-
-// beginLimit allows at least the usual demand, since a station that was held up has lost its senders and its groups for a moment.
-func (c *Controller) beginLimit(ofCores bool) {
-	if c.withTraffic >= firstRounds {
-		c.limit = max(margin*max(c.ended[2].demand, c.ended[3].demand, c.ended[4].demand, c.usual), leastLimit)
-		c.firstLimit, c.untroubled, c.ofCores = c.limit, c.limit, ofCores
-		c.quota.live = c.earned(max(c.present.delay, c.ended[0].delay, c.ended[0].wait, mediumWait))
-	}
-}
-
-func (c *Controller) raiseLimit(room float64) {
-	before := c.limit
-	// Cores that stay full while nothing waits are being used by a program that gives way, so they say nothing.
-	if c.ofCores && room > 1 {
-		c.limit = max(creep*before, min(before, c.ended[1].taken, c.ended[2].taken)*room)
-	}
-	if !c.ofCores || room <= 1 || before < c.usual {
-		c.limit = max(c.limit, rise*before, min(margin*before, c.untroubled))
-	}
-	// The further it has come with nothing waiting, the less the last shortage says. Small steps up from a deep cut would take minutes.
-	if c.ended[0].wait <= shortWait && (room > ampleRoom || room > margin && !c.surged) {
-		c.limit = max(c.limit, min(margin*before, before+(before-c.untroubled)/2))
-	}
-	// A station that has just waited has not yet read what came meanwhile.
-	if c.limit > margin*max(c.ended[0].pressure, c.ended[0].oldDemand) && max(c.ended[0].delay, c.ended[0].wait) <= longWait && !(c.Crowded() && room < margin) {
-		c.limit = 0
-	}
-}
-
-func (c *Controller) lowerLimit(room float64) {
-	factor, taken := cut, c.ended[0].taken
-	if room < 1 {
-		factor, taken = max(cut, room), c.ended[1].taken // since the cores are still at work on that
-		// Cores that are never idle do not show by how much the limit is too high. A queue that lasts in a surge does.
-		if c.surged && min(c.ended[0].wait, c.ended[1].wait) > 2*longWait {
-			factor = cut * cut
-		}
-	}
-	if c.surged && c.Idle() < leastIdle/4 && c.ended[0].taken > c.usual {
-		c.limit = min(c.limit, c.usual+keptOfSurge*(c.ended[0].taken-c.usual))
-	}
-	least := float64(leastLimit)
-	// To shed a surge also takes time, which may leave too little for the usual load.
-	if c.waitsForOthers() && !(c.surged && c.began-c.calmAt > 2*patience && c.Idle() < leastIdle/4) {
-		least = max(least, min(c.limit, c.usual))
-	} else if c.waitsForOthers() {
-		least = max(least, min(c.limit, c.usual/2))
-	}
-	c.limit = max(min(c.limit, factor*taken), least)
-	c.ofCores = room < margin
-	shortageIsNew := c.calmAt == c.began-c.ended[0].span
-	if shortageIsNew || c.untroubled > c.ended[0].demand {
-		c.untroubled = cut * c.limit
-	}
-}
-
 // UsualDemand returns how many live readings a second the station is offered while it has no limit.
 func (c *Controller) UsualDemand() int { return int(c.usual) }
 
@@ -386,11 +295,6 @@ func (c *Controller) Weight() float64 { return 1 + c.usual/readingsPerWeight }
 
 // Limit returns how many live readings a second the station takes, or 0 for any number.
 func (c *Controller) Limit() int { return int(c.limit) }
-
-// Idle returns the share of the last two rounds in which the cores had nothing to do.
-func (c *Controller) Idle() float64 {
-	return float64(c.ended[0].idle+c.ended[1].idle) / float64(max(c.ended[0].span+c.ended[1].span, 1))
-}
 
 // Shedding returns the share of the vehicles whose readings are now shed.
 func (c *Controller) Shedding(now node.Now) reading.Share {

@@ -466,3 +466,23 @@ func TestABacklogLeavesRoomInTheCPUAndIsTakenWholeOnceItFits(t *testing.T) {
 		}
 	}
 }
+
+func TestASurgeThatFillsTheCoresByDegreesIsNotTakenForTheUsualLoad(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 20_000}
+	s.offer(5000, 30)
+	s.offer(15_000, 2)
+	if s.crowd(15_000, 3, 100*time.Millisecond); s.Limit() == 0 || s.Limit() > 11_000 {
+		t.Errorf("after 3 s on full cores its limit is %d", s.Limit())
+	}
+}
+
+func TestTheIdleTimeIsSeldomAskedForWhileAllIsCalm(t *testing.T) {
+	t.Parallel()
+	s, asked := &server{capacity: 100_000}, 0
+	s.offer(5000, 30)
+	s.IdleTime = func() time.Duration { asked++; return s.idle }
+	if s.offer(5000, 50); asked != 10 || math.Abs(s.Idle()-0.95) > 0.01 {
+		t.Errorf("it asked %d times, and takes the cores to be idle for %.2f", asked, s.Idle())
+	}
+}
