@@ -1,3 +1,46 @@
-# many-connections
+# A connection for each vehicle
+
+## The problem
+
+A city may well give each vehicle its own MQTT connection. A reading then cost a station 96 µs, and a connection 25 kB: two goroutines, their buffers, and a timer and some thirty allocations for each message. Only a fifth was system calls.
+All of it ran on one thread, so a station with 12,000 vehicles saved next to nothing. Binary streams cost 38 µs, and a station refused the 4,097th.
+
+**The roofline** is one read and one write for each reading. A C program that does only that takes 11 to 13 µs on these virtual machines, over loopback, where the write also pays for the receiver's side of the kernel.
+
+## What was built
+
+Streams and MQTT share one kind of connection, in one [set of sockets](one-poller.md). It has no goroutine once it is admitted, and no buffer but for an unfinished message.
+
+- A *pass* reads the sockets that are ready, with one worker for each 64 of them, up to the cores that the process has. TLS and decoding happen there. The logic is then given all that was decoded, in one call.
+- The logic hands statuses back to a list. One goroutine writes the acks when it has finished, again with workers.
+- After a pass, sockets wake nobody for 20 ms. A round makes a pass of its own first, so no reading misses one for that.
+- A PUBLISH without properties and a successful ack are coded by hand. The library does all other packets.
+- Timeouts are one sweep a second.
+
+## Options
+
+| option | why not |
+|---|---|
+| A poller for each core, with connections dealt out among them | A station starts with one core and gains more under load, when its connections are dealt out already. Each further poller also wakes a quiet station by itself. |
+| One batch for the logic from all vehicles of a pass | A batch is answered when its last reading is. One vehicle with a fast clock would hold up the others' acks for 5 s. An offer for each message costs about 2 µs. |
+| HTTP on the same poller | It would take an HTTP server of our own. A connection for each vehicle by HTTP still costs about 90 µs. |
+| io_uring, to make fewer calls | The time is in TCP, not in entering the kernel. Not tried. |
+
+## JSON
+
+A message with one reading was decoded twice, first in search of a list. Flat readings are now scanned by hand, and anything else is left to the general decoder. A fuzz test holds the two to the same result.
+By itself that took a reading in a list from 1,372 ns to 437, on a busy core (`go test ./internal/station/ingest -bench DecodingAReading`).
 
 ## Results
+
+`bench --profile vehicles --stations 3 --at-one 1 --vehicles 19000`, with the nodes on two cores of a very busy machine, one run of each. Every reading was saved.
+
+| | readings a second | stations' µs a reading | kB a connection, resident | all connected after |
+|---|--:|--:|--:|--:|
+| MQTT | 19,000 | 25 | 1.3 | 1.6 s |
+| | 50,000 | 22, on 1.1 cores | 2.5 | |
+| with TLS | 19,000 | 31 | 12 | 12 s |
+
+Of 28 µs in a profile, the write took 15, the read 2, epoll 2, decoding 2 and the logic 4. With TLS, nearly all of the memory is that of Go's `tls.Conn`, and the collector's room for as much again.
+
+**50,000 connections at one station were not tried.** Our machines allow a process 20,000 open files.

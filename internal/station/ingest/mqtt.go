@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"time"
 
@@ -67,6 +68,7 @@ func (s *Server) ServeMQTT(ctx context.Context, listener net.Listener, keyring *
 					s.open.Add(-1)
 				}
 			}()
+			runtime.Gosched() // When a whole fleet connects, its handshakes then wait in the system's queue, and not ahead of the station's rounds.
 		}
 	}
 }
