@@ -16,7 +16,7 @@ from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from random import randrange
 
-from check import RECOVERY_MS, Check, read
+from check import RECOVERY_MS, Check, least_observed, read
 from faults import RESUME_S, Faults
 from flood import Flood
 from local import Local, is_running
@@ -208,7 +208,12 @@ class Aimed(Faults):
         time.sleep(SPELL_S / 2)
         self.senders.rate //= 15
         self.record.write("given up", before=now_ms())
-        self.demand_service("after the overload", RESUME_S)
+
+        def is_whole(answer):
+            """These senders resend all that was shed, which is then late. Where those outnumber the live readings, they lower observed as documented."""
+            return answer["observed"] == 1 or answer["observed"] >= least_observed(answer) and answer["start_ms"] not in self.senders.shed_seconds
+
+        self.demand_service("after the overload", RESUME_S, is_whole)
         return "overload every uplink"
 
     def flood(self):

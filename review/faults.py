@@ -134,13 +134,13 @@ class Faults:
             kept = False
         self.record.write("demand", promise=promise, what=what, kept=kept, took=now_ms() - start)
 
-    def demand_service(self, what, seconds):
+    def demand_service(self, what, seconds, is_whole=lambda answer: answer["observed"] == 1):
         """A second that begins from now on must have its readings saved, and be answered in full, for the whole city."""
         since, cluster = now_ms(), self.local.cluster
 
         def is_served():
             reply = cluster.call("GET", self.random.choice(cluster.gateways) + "/v1/queries/census/latest")
-            return reply.status == 200 and reply.body["status"] == "ok" and reply.body["start_ms"] > since and reply.body["observed"] == 1
+            return reply.status == 200 and reply.body["status"] == "ok" and reply.body["start_ms"] > since and is_whole(reply.body)
 
         self.demand("F1", "service " + what, is_served, seconds)
 

@@ -13,6 +13,7 @@ import mqtt
 from wire import Altered, now_ms
 
 RESEND_FOR_MS = 55_000  # a little under the resend horizon
+SEALED_WITHIN_MS = 3000  # of its start, a second has its answer
 
 
 class Senders:
@@ -27,6 +28,7 @@ class Senders:
         self.lock = threading.Lock()
         self.resends = []  # a heap of (when, reading)
         self.unsettled = set()
+        self.shed_seconds = set()  # the starts of those of which a reading was shed before its seal
         self.under_way = set()  # deliveries, which may yet leave readings unsettled
         self.fleet = [(next(self.vehicles), town.route(self.random)) for _ in range(300)]
         self.past = deque(maxlen=600)  # batches, of about the last 50 s
@@ -110,6 +112,8 @@ class Senders:
                 self.follow_up(reading, verdict, now)
 
     def follow_up(self, reading, verdict, now):
+        if verdict == "shed" and now < (second := reading[1] // 1000 * 1000) + SEALED_WITHIN_MS:
+            self.shed_seconds.add(second)
         if verdict in ("saved", "late"):
             self.unsettled.discard(reading)
             if self.random.random() < 0.05:  # a settled reading must get the same verdict later, from anyone
