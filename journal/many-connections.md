@@ -9,7 +9,7 @@ All of it ran on one thread, so a station with 12,000 vehicles saved next to not
 
 ## What was built
 
-Streams and MQTT share one kind of connection, in one [set of sockets](one-poller.md). It has no goroutine once it is admitted, and no buffer but for an unfinished message.
+Streams and MQTT share one kind of connection, in one [set of sockets](../internal/platform/poll). It has no goroutine once it is admitted, and no buffer but for an unfinished message.
 
 - A *pass* reads the sockets that are ready, with one worker for each 64 of them, up to the cores that the process has. TLS and decoding happen there. The logic is then given all that was decoded, in one call.
 - The logic hands statuses back to a list. One goroutine writes the acks when it has finished, again with workers.

@@ -73,7 +73,7 @@ def test_errors_carry_the_explanation(city, cluster):
     with pytest.raises(gridline.NotAllowed):
         gridline.connect(dir=cluster.dir, token="wrong").queries()
     with pytest.raises(gridline.NotAllowed), gridline.connect(dir=cluster.dir).sender() as sender:
-        sender._http.headers["Authorization"] = "Bearer wrong"
+        sender._settings["headers"]["Authorization"] = "Bearer wrong"
         sender.send(vehicles(1))
     with pytest.raises(gridline.Unavailable, match="CERTIFICATE_VERIFY_FAILED"):
         gridline.connect(cluster.manifest["api"]).queries()
