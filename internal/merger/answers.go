@@ -23,7 +23,7 @@ const (
 	// patience has ended. If its incomplete answer came much later, the gateways would send a gap instead.
 	maxCatchUp = 5000
 	// windowsAtOnce is how many of one query's windows are answered before the others have had their turn.
-	windowsAtOnce = 2
+	windowsAtOnce, smallWindowsAtOnce = 2, 8
 )
 
 // An answerer decides when each window is answered: as soon as it is complete, or else at its deadline.
@@ -161,7 +161,7 @@ func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second
 		if !complete && millis < a.deadline(q) && q.Awaits(q.End()) && (!q.Suspended() || q.Once) {
 			return
 		}
-		if q.Behind = complete && !summed || answered == windowsAtOnce; q.Behind {
+		if q.Behind = complete && !summed || answered >= windowsAtOnce && (!q.Small || answered == smallWindowsAtOnce); q.Behind {
 			b.behind = append(b.behind, q)
 			return
 		}

@@ -39,7 +39,9 @@ func (a *answerer) enforceDeadlines(now node.Now, all *query.Table, everySecond 
 		queries := a.takeOverdue(all, millis)
 		a.answerDue(now, queries, newest)
 		for _, q := range queries {
-			a.lookAt(q, max(a.deadline(q), millis+minDeadlineGap))
+			if !q.Behind { // or else catchUp comes to it
+				a.lookAt(q, max(a.deadline(q), millis+minDeadlineGap))
+			}
 		}
 	}
 	return now.Mono + time.Duration(min(max(min(a.nextDeadline, a.nextCheck), millis)-millis, 1000))*time.Millisecond
@@ -82,7 +84,9 @@ func (a *answerer) checkWithin(now node.Now, millis int64) {
 // watchDeadlines makes sure that some queries are looked at by their deadlines.
 func (a *answerer) watchDeadlines(queries []*query.State) {
 	for _, q := range queries {
-		a.lookAt(q, a.deadline(q))
+		if !q.Behind {
+			a.lookAt(q, a.deadline(q))
+		}
 	}
 }
 

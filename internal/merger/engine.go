@@ -246,7 +246,7 @@ func (e *engine) workOnThePast(now node.Now, ticked bool) (worked bool) {
 	if worked = e.queries.Admitting(); worked {
 		e.admit(now)
 	}
-	e.restorer.Advance(now, e.partner.alive(now))
+	e.restorer.Advance(now, e.partner.name, e.partner.alive(now) != "")
 	for _, g := range e.graces {
 		worked = g.backfill.Advance(now, ticked, e.queries.Admitting() || e.restorer.Busy(), e.oldestRetained(now, e.pending.Newest())) || worked
 	}

@@ -69,7 +69,7 @@ func (m *Merger) newRestorer(e *engine) *restore.Restorer {
 		basis.MaskChanges += changes
 	}
 	return &restore.Restorer{Config: restore.Config{
-		Env: m.env, Basis: basis, Graces: e.layout.City.Schedule.All(), Queries: e.queries, Workers: e.workers,
+		Env: m.env, Log: m.config.Log, Basis: basis, Graces: e.layout.City.Schedule.All(), Queries: e.queries, Workers: e.workers,
 		Backfill: func(grace int, q *query.State, from, to reading.Second) { e.graces[grace].backfill.Add(q, from, to) },
 	}}
 }

@@ -7,6 +7,7 @@ package restore
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ const (
 // Config is what a Restorer depends on.
 type Config struct {
 	Env      node.Env
+	Log      *slog.Logger
 	Basis    wire.WindowsBasis
 	Graces   []schedule.Grace
 	Queries  *query.Table
@@ -42,6 +44,7 @@ type Restorer struct {
 	waiting  []need
 	requests []request
 	heard    time.Duration // when the partner last replied, or was first asked
+	copied   int           // queries
 	givenUp  bool
 }
 
@@ -71,10 +74,14 @@ func (r *Restorer) Add(now node.Now, q *query.State, until []reading.Second) {
 	}
 }
 
-// Advance sends the requests that are due, given the partner's name if it is alive.
-func (r *Restorer) Advance(now node.Now, partner string) {
-	if r.Busy() && (partner == "" || now.Mono > r.heard+giveUpAfter) {
-		r.giveUp()
+// Advance sends the requests that are due.
+func (r *Restorer) Advance(now node.Now, partner string, alive bool) {
+	switch {
+	case !r.Busy():
+	case !alive && r.copied == 0: // Later its signs of life may queue behind its replies.
+		r.giveUp("no partner is alive")
+	case now.Mono > r.heard+giveUpAfter:
+		r.giveUp("the partner does not reply")
 	}
 	for len(r.waiting) > 0 && len(r.requests) < requestsAtOnce {
 		n := min(len(r.waiting), requestKeys)
@@ -84,7 +91,7 @@ func (r *Restorer) Advance(now node.Now, partner string) {
 		}
 	}
 	for i := range r.requests {
-		if q := &r.requests[i]; q.sent == 0 || now.Mono > q.sent+retryAfter {
+		if q := &r.requests[i]; q.sent == 0 || now.Mono > max(q.sent, r.heard)+retryAfter {
 			m := &wire.WindowsRequest{Basis: r.Basis}
 			for _, n := range q.needs {
 				m.Keys = append(m.Keys, n.query.Key)
@@ -95,7 +102,8 @@ func (r *Restorer) Advance(now node.Now, partner string) {
 	}
 }
 
-func (r *Restorer) giveUp() {
+func (r *Restorer) giveUp(why string) {
+	r.Log.Info("filling windows from the stations", "because", why, "copied", r.copied)
 	for _, q := range append(r.requests, request{needs: r.waiting}) {
 		for _, n := range q.needs {
 			r.leaveToBackfill(n)
@@ -123,7 +131,7 @@ func (r *Restorer) Receive(now node.Now, m *wire.WindowsReply) (changed []*query
 		return nil, nil
 	}
 	if len(m.Queries) == 0 {
-		r.giveUp()
+		r.giveUp("the partner has none")
 		return nil, nil
 	}
 	at := slices.IndexFunc(r.requests, func(q request) bool {
@@ -136,7 +144,10 @@ func (r *Restorer) Receive(now node.Now, m *wire.WindowsReply) (changed []*query
 	if r.requests[at] = (request{needs: r.requests[at].needs[len(needs):]}); len(r.requests[at].needs) == 0 {
 		r.requests = slices.Delete(r.requests, at, at+1)
 	}
-	r.heard = now.Mono
+	r.heard, r.copied = now.Mono, r.copied+len(needs)
+	if !r.Busy() && r.Queries.Loaded() {
+		r.Log.Info("copied the partner's windows", "queries", r.copied)
+	}
 	failures := make([]error, len(needs))
 	parallel.For(r.Workers, len(needs), func(i int) { failures[i] = r.count(needs[i], &m.Queries[i]) })
 	for _, n := range needs {
