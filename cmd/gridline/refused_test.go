@@ -59,9 +59,10 @@ func (s *street) set(fleets ...fleet) {
 func (s *street) readings() (all []client.Reading) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	now := time.Now() // once, so that no fleet is split between two seconds
 	for _, f := range s.fleets {
 		for range f.vehicles {
-			r := must(client.NewReading(fmt.Sprint(len(all)), time.Now().Add(-f.age), s.lon, s.lat, f.speedMPS))
+			r := must(client.NewReading(fmt.Sprint(len(all)), now.Add(-f.age), s.lon, s.lat, f.speedMPS))
 			r.Attributes = must(client.NewAttributes(90, f.class))
 			all = append(all, r)
 		}
