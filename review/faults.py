@@ -39,6 +39,7 @@ class Faults:
         self.cause(self.drain, single=True)
         self.cause(self.stay_away, single=False)
         self.cause(self.empty_each_in_turn, single=False)
+        self.cause(self.mergers_in_turn, single=False)
         self.cause(self.forget_recent_frames, single=False)
 
     def cause(self, fault, single):
@@ -277,6 +278,14 @@ class Faults:
             self.local.restart([name])
             self.local.await_health()
         return "empty every station and coordinator in turn"
+
+    def mergers_in_turn(self) -> str:
+        """Each fills its windows from a partner that has only just filled its own, or is still at it."""
+        for name in self.local.named("merger") * 2:
+            self.outage([name], most=self.random.choice((0.2, 7)))
+            self.linger(0.3, self.random.choice((2, 8)))
+        self.linger(20, 30)
+        return "kill every merger in turn, twice"
 
     def forget_recent_frames(self):
         """After this, whatever is counted has come from the stations' disks."""

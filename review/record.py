@@ -14,7 +14,7 @@ import geometry
 from historian import CHANGING, Historian
 from senders import Senders
 from town import Town
-from wire import BROKEN, Cluster, events, now_ms
+from wire import BROKEN, Cluster, Reply, events, now_ms
 
 
 class Record:
@@ -63,6 +63,9 @@ class Recorder:
         for number, area in enumerate(random.sample(self.town.areas[4:], 2) + self.town.areas[:1]):
             for window, refresh in ((5, 1), (67, 1), (150, 7), (600, 11)):
                 self.put(random, f"sharing-{number}-{window}", self.town.query(random, area) | {"window_s": window, "refresh_s": refresh})
+        streets = Random(f"streets {self.seed}")
+        for number in range(40):
+            self.put(streets, f"street-{number}", self.town.street(streets))
         for way in ("id", "after_ms"):
             self.spawn(self.listeners, self.subscribe, f"roaming-census-{way}", ["census"], way)
             self.spawn(self.listeners, self.subscribe, f"roaming-one-{way}", random.sample(self.standing, 1), way)
@@ -73,6 +76,7 @@ class Recorder:
         self.spawn(self.workers, self.historian.run, self.stopping)
         if changes:
             self.spawn(self.workers, self.churn)
+            self.spawn(self.workers, self.churn_in_bulk)
             self.spawn(self.workers, self.historian.change, self.stopping)
 
     def finish(self, in_doubt=None):
@@ -115,7 +119,7 @@ class Recorder:
 
     def put(self, random, name, body):
         sent, reply = self.insist(random, "PUT", name, body)
-        if reply.status in (200, 201) and not name.startswith("passing"):
+        if reply.status in (200, 201) and not name.startswith("passing") and body.get("history", True):
             self.historian.follow(name, body, sent, reply)
 
     def list_queries(self, gateway):
@@ -150,6 +154,24 @@ class Recorder:
             self.list_queries(random.choice(self.cluster.gateways))
             if number % 4 == 0:
                 self.spawn(self.listeners, self.ask, Random(random.random()))
+
+    def churn_in_bulk(self) -> None:
+        """Each change is written down as if it had been made alone. The reply has no first window, so that is asked for afterwards."""
+        random, living = Random(f"bulk {self.seed}"), []
+        for number in itertools.count():
+            if self.stopping.wait(random.choice((0, 0, 6))):
+                return
+            gone = [living.pop(random.randrange(30)) for _ in range(4) if len(living) > 50]
+            new, sent = {f"bulk-{number}-{index}": self.town.street(random) for index in range(4)}, now_ms()
+            reply, at = self.cluster.edit(random, gone, new), now_ms()
+            assert reply.status == 200, reply
+            refused = {refusal["id"]: Reply(refusal["status"], refusal) for refusal in reply.body["refused"]}
+            for name in gone:
+                self.record.write("delete", query=name, sent=sent, at=at)
+            for name, body in new.items():
+                made = refused.get(name) or self.cluster.insist(random, "GET", "/v1/queries/" + name)[0]
+                self.record.write("put", query=name, body=body, sent=sent, at=at, status=made.status, reply=made.body)
+            living += [name for name in new if name not in refused]
 
     def subscribe(self, name, queries, resume_by, gateways=None):
         """Listens until the end. A roaming subscriber also hangs up by itself, and a stalling one stops reading."""

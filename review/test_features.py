@@ -37,6 +37,21 @@ class Features(Probe):
         self.window(self.put(), coming_second())
         return holder
 
+    def test_each_change_in_bulk_stands_or_falls_by_itself(self) -> None:
+        def listed() -> list[str]:
+            names = []
+            while page := self.api("GET", "/v1/queries?search=bulk&limit=2" + (f"&after={names[-1]}" if names else "")).body["queries"]:
+                names += [one["id"] for one in page]
+            return names
+
+        self.assertEqual(self.api("PATCH", "/v1/queries", {"put": [query(id="bulk-" + letter) for letter in "dcba"]}).body["refused"], [])
+        put = [query(id="bulk-b"), query(id="bulk-c", window_s=2), query(id="bulk-e", area=box(1, 1, 2, 2)), query(id="bulk-f")]
+        reply = self.api("PATCH", "/v1/queries", {"delete": ["bulk-a", "bulk-z"], "put": put}, gateway=1).body
+        self.assertEqual(({one["id"]: one["status"] for one in reply["refused"]}, reply["absent"]), ({"bulk-c": 409, "bulk-e": 422}, ["bulk-z"]))
+        for bad in {"put": [query(id="bulk-b")]}, {"put": [query(id="bulk-g", window_s="1")]}, {"delete": ["bulk-b", *map(str, range(1000))]}:
+            self.assertProblem(self.api("PATCH", "/v1/queries", {"delete": ["bulk-b"]} | bad), status=422)
+        self.assertEqual(listed(), ["bulk-" + letter for letter in "bcdf"])
+
     def test_a_direction_goes_by_the_bearing_of_the_nearest_segment(self):
         line, random, second = [(-400, -100), (0, 0), (50, 300), (90, -200), (400, -200)], Random(2), coming_second() + 1000
         segments, area = list(zip(line, line[1:])), {"type": "LineString", "coordinates": [degrees(*corner) for corner in line]}

@@ -11,6 +11,14 @@ import geometry
 BOXES = [(-30900000, 533000000, -30300000, 533400000), (-230000, -170000, 210000, 190000),
          (1747000000, -413200000, 1747500000, -412800000)]
 BIN_S = 5
+# Refreshes and windows for which a small area is counted 5 to 60 s at a time, and one pair for which it cannot be.
+SELDOM = [(5, 5), (5, 35), (10, 10), (10, 25), (15, 40), (20, 30), (20, 60), (30, 45), (60, 15), (60, 80), (60, 90), (60, 120), (30, 300), (10, 13)]
+
+
+def seldom(random: Random) -> dict:
+    """The settings of a street. With history, nothing longer than a bin is counted at a time."""
+    refresh, window = random.choice(SELDOM)
+    return {"refresh_s": refresh, "window_s": window, "weight": random.choice(("distance", "distance", "time")), "history": random.random() < 0.3}
 
 
 def rectangle(west, south, east, north):
@@ -100,6 +108,10 @@ class Town:
                  "epsilon": random.choice((0, 0, 0.0001, 0.01, 0.01, 0.05, 0.2, 0.5))}
         extra = random.choice(({}, {}, {}, {}, {"patience_s": 2}, {"patience_s": 12}, {"min_speed_mps": 13.88}, {"min_count": 40}))
         return query | extra | self.measures(random)
+
+    def street(self, random: Random) -> dict:
+        """A small area, in the crowd or far from it."""
+        return self.query(random, random.choice(self.areas[7:10] * 2 + self.areas[14::5])) | seldom(random)
 
     def measures(self, random):
         choices = {"heading_deg": ([315, 45], [45, 314], [0, 0], [359, 0], [0, 359], [46, 45]),

@@ -10,6 +10,7 @@ import ssl
 import struct
 import time
 from dataclasses import dataclass, field
+from random import Random
 from urllib.parse import urlsplit
 
 BROKEN = (OSError, http.client.HTTPException)
@@ -83,6 +84,15 @@ class Cluster:
                 return reply, attempt
             time.sleep(0.4)
         return reply, attempt
+
+    def edit(self, random: Random, delete: list[str], put: dict[str, dict]) -> Reply:
+        """Deletes and registers queries in bulk, and repeats that until there is a definite reply for each."""
+        body = {"delete": delete, "put": [{"id": name, **query} for name, query in put.items()]}
+        while True:
+            reply, _ = self.insist(random, "PATCH", "/v1/queries", body)
+            if reply.status != 200 or all(refusal["status"] != 503 for refusal in reply.body["refused"]):
+                return reply
+            time.sleep(0.4)
 
     def post_readings(self, station, readings, timeout, graces=False):
         """Sends readings as JSON, and returns a verdict for each. With `graces`, that of a delayed one is its grace."""

@@ -18,12 +18,13 @@ from contextlib import ExitStack
 from pathlib import Path
 from random import Random, randrange
 
-from cutoffs.clients import BIN_MS, CITY, FIRST_MS, HORIZON_MS, SOUTH, WEST, Readers, Record, Senders
+from cutoffs.clients import BIN_MS, CITY, FIRST_MS, HORIZON_MS, SOUTH, WEST, Readers, Record, Senders, spawn
 from cutoffs.machines import Machines
 from cutoffs.mishaps import FAULTS, Mishaps
 from cutoffs.verdict import Verdict
 from wire import now_ms
 
+ALWAYS = ["leaders_die", "mergers_in_turn"]
 EVERYTHING = {"box": CITY, "quantiles": [0, 0.5, 1], "epsilon": 0, "window_s": BIN_MS // 1000}
 
 
@@ -45,7 +46,7 @@ def audit(mishaps: Mishaps, readers: Readers, whole_history: bool) -> None:
 
     last_due = end + BIN_MS + max(grace["grace_ms"] for grace in record.graces)
     mishaps.demand("V3", (last_due - end) // 1000 + 60, lambda: archived() < last_due and f"archived until {archived()}, not {last_due}")
-    mishaps.demand("H2", 30, lambda: [step for name in readers.queries for step in unfinished(history(name)) if whole_history])
+    mishaps.demand("H2", 30, lambda: [step for name in readers.with_history() for step in unfinished(history(name)) if whole_history])
     record.faults.append(("audit", now_ms(), now_ms() + 600_000))
     with machines.down(*machines.named("merger")):
         pass
@@ -69,16 +70,17 @@ def run(options: argparse.Namespace) -> Record:
         time.sleep(0.3)
     record.began = now_ms()
     senders = Senders(machines.api, record, options.seed, options.rate, sorted([FIRST_MS, *graces, *to_add]), sites[0])
-    readers = Readers(machines.api, record, options.seed, sites[0])
+    readers = Readers(machines.api, record, options.seed, sites[0], retention)
     mishaps = Mishaps(machines, senders, readers, options.seed, to_add)
     for grace in [FIRST_MS, *graces]:
         readers.register(grace, box=CITY, window_s=1, refresh_s=1)
         for _ in range(5):
             readers.register(grace)
+    spawn(readers.keep_changing, Random(f"streets {options.seed}"))
     time.sleep(12)
-    plan = [name + random.choice(["", "", "+surge"]) for name in random.sample(sorted(FAULTS.keys() - {"lost_disks", "long_stop"}), options.faults)]
+    plan = [name + random.choice(["", "", "+surge"]) for name in random.sample(sorted(FAULTS.keys() - {"lost_disks", "long_stop", *ALWAYS}), options.faults)]
     plan.insert(random.randrange(3) if graces else 0, "grace_added")
-    for name in options.only.split(",") if options.only else plan:
+    for name in options.only.split(",") if options.only else plan + ALWAYS:
         since = now_ms()
         print(since, name, flush=True)
         machines.note("====", name)
@@ -96,7 +98,8 @@ def run(options: argparse.Namespace) -> Record:
     audit(mishaps, readers, whole_history=retention > 60)
     machines.kill(*machines.named())
     time.sleep(1)
-    record.answers += [("live " + gateway, at, readers.queries[answer["query"]], answer) for gateway, at, answer in readers.heard]
+    record.queries = readers.queries
+    record.answers += [("live " + subscriber, at, readers.queries[answer["query"]], answer) for subscriber, at, answer in readers.heard]
     record.demands += [("F4", False, *crash) for crash in machines.crashes]
     shutil.rmtree(options.folder / "copies", ignore_errors=True)
     return Record(**{name: copy.copy(value) for name, value in vars(record).items()})

@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from random import Random
 
+from cutoffs import columns
+from town import seldom
 from wire import BROKEN, Altered, Cluster, events, now_ms
 
 WEST, SOUTH, EAST, NORTH = CITY = 50_000_000, 520_000_000, 50_600_000, 520_400_000
@@ -20,6 +22,7 @@ class Record:
     began: int = 0
     ended: int = 0
     lossy: bool = False  # several disks of a group were lost, so windows may stay incomplete
+    queries: dict = field(default_factory=dict)  # the standing ones, by name
     batches: list = field(default_factory=list)  # station, when sent, when acknowledged, readings, verdicts
     answers: list = field(default_factory=list)  # source, when received, query, answer
     faults: list = field(default_factory=list)  # name, from, until all were healthy
@@ -30,7 +33,7 @@ class Record:
 def body_of(query: dict, *left_out: str) -> dict:
     west, south, east, north = (value / 1e7 for value in query["box"])
     area = {"type": "Polygon", "coordinates": [[[west, south], [east, south], [east, north], [west, north], [west, south]]]}
-    return {"area": area} | {name: value for name, value in query.items() if name not in ("box", "first_end_ms", "made", *left_out)}
+    return {"area": area} | {name: value for name, value in query.items() if name not in ("box", "first_end_ms", "made", "deleted", *left_out)}
 
 
 def spawn(work: Callable, *arguments: object) -> None:
@@ -86,13 +89,15 @@ class Senders:
 
 
 class Readers:
-    def __init__(self, api: Cluster, record: Record, seed: int, hot_spot: tuple[int, int]) -> None:
-        self.api, self.record, self.random, self.hot_spot = api, record, Random(seed), hot_spot
+    def __init__(self, api: Cluster, record: Record, seed: int, hot_spot: tuple[int, int], retention_s: int) -> None:
+        self.api, self.record, self.random, self.hot_spot, self.retention_s = api, record, Random(seed), hot_spot, retention_s
         self.queries: dict[str, dict] = {}
         self.heard: list[tuple[str, int, dict]] = []
+        self.numbers, self.hurried = itertools.count(), False  # whether one change in bulk follows another at once
         for gateway in api.gateways:
-            spawn(self.subscribe, gateway)
+            spawn(self.subscribe, gateway, [gateway], {}, events)
             spawn(self.keep_asking, gateway)
+        spawn(self.subscribe, "columns", api.gateways, {"format": "arrow"}, columns.rows)
 
     def invent(self) -> dict:
         random = self.random
@@ -103,21 +108,55 @@ class Readers:
                 "window_s": random.choice([1, 3, 10, 40]), "refresh_s": random.choice([1, 1, 2, 5]), **more}
 
     def register(self, grace: int, **fixed: object) -> None:
-        name, query = f"q{len(self.queries)}", self.invent() | {"grace_ms": grace} | fixed
+        name, query = f"q{next(self.numbers)}", self.invent() | {"grace_ms": grace} | fixed
         reply, _ = self.api.insist(self.random, "PUT", "/v1/queries/" + name, body_of(query))
         self.record.demands.append(("Q1", reply.status in (200, 201), now_ms(), str(reply.body)))
         if reply.status in (200, 201):
             self.queries[name] = query | {"first_end_ms": reply.body["first_end_ms"], "made": now_ms()}
 
-    def subscribe(self, gateway: str) -> None:
+    def invent_street(self, random: Random, graces: list[int]) -> dict:
+        x, y = random.choice([self.hot_spot, (random.randrange(WEST, EAST), random.randrange(SOUTH, NORTH))])
+        length, width = random.choice([(9000, 9000), (20_000, 3000), (100_000, 6000)])
+        street = self.invent() | seldom(random) | {"box": (x - length, y - width, x + length, y + width), "grace_ms": random.choice(graces)}
+        return street | {"window_s": min(street["window_s"], self.retention_s)}
+
+    def change_streets(self, random: Random, gone: list[str], count: int) -> list[str]:
+        """Deletes some streets and registers others, in one request. Returns the new ones."""
+        graces = sorted({query["grace_ms"] for query in list(self.queries.values())})
+        new = {f"street{next(self.numbers)}": self.invent_street(random, graces) for _ in range(count)}
+        for name in gone:
+            self.queries[name]["deleted"] = now_ms()
+        reply = self.api.edit(random, gone, {name: body_of(query) for name, query in new.items()})
+        self.record.demands.append(("Q1", reply.status == 200 and not reply.body["refused"], now_ms(), str(reply.body)))
+        for name in *gone, *new:
+            reply, _ = self.api.insist(random, "GET", "/v1/queries/" + name)
+            kept = reply.status == (200 if name in new else 404) or name in gone and reply.status == 200 and reply.body.get("stale")
+            self.record.demands.append(("Q2", kept, now_ms(), f"{name} {reply.body}"))
+            if name in new and kept:
+                self.queries[name] = new[name] | {"first_end_ms": reply.body["first_end_ms"], "made": now_ms()}
+        return [name for name in new if name in self.queries]
+
+    def keep_changing(self, random: Random) -> None:
+        self.change_streets(random, [], 80)
+        passing = self.change_streets(random, [], 60)
+        while not self.record.ended:
+            random.shuffle(passing)
+            passing[:4] = self.change_streets(random, passing[:4], 4)
+            time.sleep(0.02 if self.hurried else 3)
+
+    def with_history(self) -> list[str]:
+        return [name for name, query in list(self.queries.items()) if query.get("history", True) and "deleted" not in query]
+
+    def subscribe(self, name: str, gateways: list[str], options: dict, read: Callable) -> None:
         last = {}
-        while True:
+        for gateway in itertools.cycle(gateways):
             try:
-                with self.api.open("POST", gateway + "/v1/answers", {"keep_alive_ms": 500, "after_ms": self.record.began - 60_000, "after_ms_of": last}) as stream:
-                    for _, answer in events(stream):
+                body = {"keep_alive_ms": 500, "after_ms": self.record.began - 60_000, "after_ms_of": last, **options}
+                with self.api.open("POST", gateway + "/v1/answers", body) as stream:
+                    for _, answer in read(stream):
                         if answer:
                             last[answer["query"]] = answer["end_ms"]
-                            self.heard.append((gateway, now_ms(), answer))
+                            self.heard.append((name, now_ms(), answer))
             except BROKEN:
                 pass
             time.sleep(0.2)
@@ -150,5 +189,6 @@ class Readers:
             end, step = at - at % BIN_MS, BIN_MS * random.choice([1, 1, 3])
             self.ask(gateway, self.invent(), at - at % 1000)
             self.ask_archive(gateway, self.invent(), end - 3 * step, end, step)
-            for name in random.sample(list(self.queries), min(3, len(self.queries))):
+            names = self.with_history()
+            for name in random.sample(names, min(3, len(names))):
                 self.ask_history(gateway, name, end - 3 * step, end, step)

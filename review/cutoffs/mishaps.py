@@ -250,6 +250,29 @@ class Mishaps:
             self.linger(0, 6)
 
     @fault
+    def mergers_in_turn(self) -> None:
+        """Each fills its windows from a partner that has only just filled its own, or is still at it. The second time, some seconds are in doubt."""
+        for absent in [], self.random.sample(self.group(), 2):
+            with self.machines.down(*absent):
+                for merger in self.machines.named("merger"):
+                    with self.machines.down(merger):
+                        self.linger(0, self.random.choice([0.2, 7]))
+                    self.linger(0.3, self.random.choice([2, 8]))
+
+    @fault
+    def leaders_die(self) -> None:
+        """Queries are changed in bulk all the while."""
+        self.readers.hurried = True
+        for _ in range(3):
+            self.linger(3, 4)
+            leader = self.call("GET", "/v1/status").get("leader")
+            for node in [node for node in self.machines.named("coordinator") if node.name == leader]:
+                with self.away(node):
+                    self.linger(0.5, 6)
+                self.catches_up(node)
+        self.readers.hurried = False
+
+    @fault
     def no_coordinators(self) -> None:
         writer = self.group()[0]
         with self.away(*self.machines.named("coordinator")), self.away(writer):

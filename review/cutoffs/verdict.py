@@ -45,6 +45,7 @@ class Verdict:
                 self.check_numbers(source, at, query, answer)
             else:
                 self.test("A5", not answer.get("count") and not answer.get("values") and answer.get("covered", 0) < 1, at, source, answer)
+        self.check_last_windows(ends)
 
     def test(self, promise: str, kept: bool, at: int, *evidence: object) -> None:
         self.tried[promise] += 1
@@ -110,6 +111,15 @@ class Verdict:
         ends[key], cutoff = end, end + query["grace_ms"]
         if self.calm(answer["start_ms"], at) and cutoff > query["made"] + 5000:
             self.test("G6", answer["status"] in ("ok", "empty") and at <= cutoff + 2000, at, source, at - cutoff, "ms after its cut-off", answer)
+        elif self.calm(end, at) and cutoff > query["made"] + 5000 and not self.record.lossy:
+            self.test("G7", answer["status"] in ("ok", "empty"), at, source, answer)
+
+    def check_last_windows(self, ends: dict) -> None:
+        ended = self.record.ended
+        for source in {source for source, _ in ends}:
+            for name, query in self.record.queries.items():
+                owed = ends[source, name] + query["refresh_s"] * 1000 if (source, name) in ends else query["first_end_ms"]
+                self.test("S3", "deleted" in query or owed > ended, ended, source, name, "stopped before", owed)
 
     def check_cutoff(self, source: str, at: int, query: dict, answer: dict) -> None:
         end, cutoff = answer["end_ms"], answer["cutoff_ms"]
