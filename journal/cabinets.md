@@ -39,9 +39,9 @@ A station that had been replaced came back with a clean record. Now its lapses a
 
 ## Every group copied its frames at once
 
-Thirty seconds after a third went dark, nearly every group gave a seat away in the same tick. With 225 stations on four busy cores, 204 seats moved in a second, half of the readings were shed for 15 s, and dozens of groups stalled.
+Thirty seconds after a third went dark, nearly every group gave a seat away in the same tick. With 225 stations on four busy cores, 204 seats moved in a second, about 40% of the readings went unsaved for 15 s, and dozens of groups stalled.
 Only the way home was paced, and that by the second, which bounds nothing when a copy takes a minute. Now the copies that are under way are counted. In a like run at most 25 seats moved in a second,
-a fifth of the readings were shed for 5 s, and no group stalled. Both are single runs on a machine that others used.
+a fifth went unsaved for 5 s, and no group stalled. Both are single runs on a machine that others used.
 
 The price is that some groups have two copies of their older frames for longer: twenty copies' time, or about a quarter of an hour for an hour of `city`. One that is down to a single copy does not wait.
 
@@ -61,3 +61,23 @@ These faults now hold the surges off, and keep the narrow uplinks. The overloade
 
 With 12 stations, all such readings were then saved: 4,771 were handed on after the cut of five minutes, and 594 and 469 after 90 s of the two kinds of flapping.
 Ten other faults with later graces, among them a blackout, dark districts and a lost centre, broke no promise in 42,000 checked answers. Each is one run.
+
+## The profile on one machine
+
+Every run was void, and none gave a wrong answer. Each row is one run, shortened to between 100 and 200 s.
+
+| stations | cores | longest stop of a group | unsaved outside the district |
+|---|---|---|---|
+| 120 | four, on a busy machine | 20 s | 2.5% |
+| 225, with all the changes above | the same | 17 s | 11% |
+| 225 again, while the machine stalled | the same | 24 s | 80% |
+| 2,000 | 32, idle | not known | 49% |
+| 4,000 | 32, idle | it did not start | |
+
+In the first two the losses came as the district failed, and as its processes started again on the cores of the rest. The senders themselves fell up to 2 and 9 s behind.
+On [60 machines](scaling-out.md#a-machine-for-each-station) the return cost next to nothing.
+
+With 2,000 the machine was full from the first second, at 22 to 31 cores for a million readings a second, and the slow answers lost most time in commits. We have no profile of it; the stations share one disk.
+The status seems not to have come for the first minute, so the longest stop that it reported, 86 s, cannot be trusted, and the report now says when that is so. Nine groups were counted as having lost every member.
+
+Those 2,000 took 18,700 threads, where the kernel allowed 32,768. That is probably why, with 4,000, a station's runtime aborted during the start.

@@ -23,6 +23,8 @@ type Outage struct {
 
 	// LongestStopS is the longest that a group saved nothing while one of its members ran.
 	LongestStopS float64 `json:"longest_stop_s"`
+	// UnseenS counts the seconds for which no status came. The other figures may then be too high or too low.
+	UnseenS int `json:"unseen_s"`
 	// WithoutSurvivor counts the groups that lost all their members.
 	WithoutSurvivor int `json:"without_survivor"`
 	// FarUnsavedFraction is of the readings that are heard outside the district that loses power.
@@ -63,7 +65,7 @@ func watchOutage(ctx context.Context, runner *Runner, start reading.Second) *Out
 		asking, cancel := context.WithDeadline(ctx, at.Add(2*time.Second))
 		if status, err := runner.queryLoad.client(0).Status(asking); err == nil && status.Leader != "" {
 			w.see(second, status.ClusterStatus)
-		} else if second > 0 {
+		} else if w.UnseenS++; second > 0 {
 			w.Down[second], w.Stopped[second] = w.Down[second-1], w.Stopped[second-1]
 		}
 		cancel()
@@ -126,4 +128,7 @@ func (r *Outage) print(w io.Writer) {
 		slices.Max(r.Down), slices.Max(r.Stopped), r.WithoutSurvivor, r.LongestStopS, 100*r.FarUnsavedFraction)
 	fmt.Fprintf(w, "Repair:    %d seats moved, at most %d in a second; %d epochs began, at most %d in a second\n",
 		sum(r.SeatMoves), slices.Max(r.SeatMoves), sum(r.Epochs), slices.Max(r.Epochs))
+	if r.UnseenS > 0 {
+		fmt.Fprintf(w, "           No status came for %d of the seconds, so these figures are not sure.\n", r.UnseenS)
+	}
 }
