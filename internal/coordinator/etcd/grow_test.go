@@ -22,8 +22,7 @@ func threeOfFive(t *testing.T) (c *testCluster, setSize func(size int, members .
 	setSize(3, 0, 1, 2)
 	c.start(0, 1, 2)
 	c.awaitRunning(0, 1, 2)
-	must(t, c.lead().Commit([]Row{{Key: "cluster", Value: []byte("a")}}))
-	c.saved["cluster"] = "a"
+	c.put("cluster", "a")
 	c.write(5)
 	return c, setSize
 }

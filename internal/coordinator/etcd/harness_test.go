@@ -204,13 +204,18 @@ func (c *testCluster) lead() heldTerm {
 // write commits n new rows, one at a time.
 func (c *testCluster) write(n int) {
 	c.Helper()
-	for n > 0 {
+	for range n {
 		key := fmt.Sprint("row-", len(c.saved))
-		if c.lead().Commit([]Row{{key, []byte("value of " + key)}}) == nil {
-			c.saved[key] = "value of " + key
-			n--
-		}
+		c.put(key, "value of "+key)
 	}
+}
+
+// put commits a row, at the next leader if a busy machine has caused an election.
+func (c *testCluster) put(key, value string) {
+	c.Helper()
+	for c.lead().Commit([]Row{{key, []byte(value)}}) != nil {
+	}
+	c.saved[key] = value
 }
 
 // awaitRunning waits until each of the members has started, and has a leader.

@@ -98,6 +98,14 @@ func (b *backend) compileWithinLimits(ctx context.Context, id string, q api.Quer
 	if err := b.checkBackfill(id, &q); err != nil {
 		return compiled, err
 	}
+	if _, unknown := delayOf(q.GraceMS, c.Schedule); unknown != nil { // It may just have been added, through another gateway.
+		if err := b.catchUp(ctx); err != nil {
+			return compiled, err
+		}
+		if c, err = b.city(); err != nil {
+			return compiled, err
+		}
+	}
 	q.MinCount = max(q.MinCount, b.leastCount(ctx))
 	principal.RunExpensive(func() {
 		if err = ctx.Err(); err == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -78,4 +79,18 @@ func TestAQuestionTakesARecentCutoff(t *testing.T) {
 	if err != nil || a.CutoffMS != testStart.Millis()+500 {
 		t.Errorf("got %+v, %v", a, err)
 	}
+}
+
+func TestAGatewayThatIsBehindTakesAGraceThatWasJustAdded(t *testing.T) {
+	r := newHarness(t, 1)
+	r.mu.Lock()
+	cluster, gateways := r.view.Cluster, r.gateways
+	cluster.AddedGraces = []view.AddedGraces{{GracesMS: []int{30_500}}}
+	added := &view.Update{Cluster: &cluster}
+	r.gateways = nil
+	r.commit(added)
+	r.gateways = gateways
+	r.arriving = func(*control.Request) { gateways[0].updates <- added; r.arriving = nil }
+	r.mu.Unlock()
+	r.must(errorOf(r.client(0).PutQuery(t.Context(), "q", waitingQuery(30_500))))
 }

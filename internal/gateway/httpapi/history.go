@@ -319,6 +319,7 @@ func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, field
 		ID: d.ID, Key: d.Generation, Changed: &view.Change{FirstKey: d.FirstGeneration},
 		Spec: view.Spec{Quantiles: d.Quantiles, Epsilon: d.Epsilon, MinCount: d.MinCount},
 	}}
+	q.MinSpeed = minSpeedOf(d.MinSpeedMPS)
 	q.Thresholds, err = speedsOf(fields.thresholds, d.ThresholdsMPS)
 	return []gateway.Query{q}, d.DeletedMS, err
 }

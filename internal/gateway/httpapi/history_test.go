@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -267,5 +268,24 @@ func TestAnImportedBinSaysHowMuchOfItWasObserved(t *testing.T) {
 	r.must(r.client(0).ImportHistory(t.Context(), bins))
 	if got := r.text(r.request("GET", fmt.Sprintf("/v1/queries/a/history?from_ms=%d&to_ms=%d", hourAgo, hourAgo+600_000), "")); !strings.Contains(got, `"observed":0.75`) {
 		t.Error(got)
+	}
+}
+
+func TestDeletingAQueryChangesNoFigureOfItsHistory(t *testing.T) {
+	r, ctx := newHarness(t, 1), t.Context()
+	c, q := r.client(0), someQuery()
+	q.MinSpeedMPS, q.MinCount, q.Weight, q.ThresholdsMPS = 5, 2, api.ByDistance, []float64{15}
+	registered, err := c.PutQuery(ctx, "a", q)
+	r.must(err)
+	bins := twoBins("a")
+	bins.Queries[0].Bins[0].SpeedsCMPS[0] = 600
+	r.must(c.ImportHistory(ctx, bins))
+	request := api.HistoryRequest{Queries: []string{"a"}, Generation: registered.Generation, FromMS: hourAgo, ToMS: hourAgo + 600_000}
+	before, err := c.History(ctx, request)
+	r.must(err)
+	r.must(c.DeleteQuery(ctx, "a"))
+	after, err := c.History(ctx, request)
+	if r.must(err); before[0].Count != 4 || !reflect.DeepEqual(before, after) {
+		t.Errorf("%+v became %+v", before, after)
 	}
 }
