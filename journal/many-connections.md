@@ -33,13 +33,15 @@ By itself that took a reading in a list from 1,372 ns to 437, on a busy core (`g
 
 ## Results
 
-`bench --profile vehicles --stations 3 --at-one 1 --vehicles 19000`, with the nodes on two cores of a very busy machine, one run of each. Every reading was saved.
+**The aim of 20 µs a reading is missed, and with TLS that of 4 kB a connection.** These are three runs of [compare.sh](../experiments/overload/compare.sh) at d7107ad5, with 19,000 MQTT connections at one station, beside three overloaded clusters on the machine's other cores.
+Every reading was saved. The version before gave no report in any of the three alternating runs.
 
-| | readings a second | stations' µs a reading | kB a connection, resident | all connected after |
-|---|--:|--:|--:|--:|
-| MQTT | 19,000 | 25 | 1.3 | 1.6 s |
-| | 50,000 | 22, on 1.1 cores | 2.5 | |
-| with TLS | 19,000 | 31 | 12 | 12 s |
+| | readings a second | stations' cores | µs a reading | kB a connection, resident |
+|---|--:|---|---|---|
+| plain | 19,000 | 0.46, 0.46, 0.43 | 24, 24, 23 | under 2.7, which is all of three stations' memory |
+| TLS | 50,000 | 1.48, 1.51, 1.45 | 30, 30, 29 | about 13 |
+
+On a busy machine they all connected in 1.6 s, and with TLS in 12 s. Vehicles on binary streams were not timed.
 
 Of 28 µs in a profile, the write took 15, the read 2, epoll 2, decoding 2 and the logic 4. With TLS, nearly all of the memory is that of Go's `tls.Conn`, and the collector's room for as much again.
 

@@ -41,3 +41,29 @@ The check now allows for that where its senders saw nothing of the second shed.
 The ways in refuse what they have no memory for, or what a token's rate has made late. A writer refuses batches for which its log has no room. All three are bounds on memory, which hold whatever the controller believes.
 
 ## Results
+
+**The cluster now recovers from a peak, but the aims are missed.** They were 90% of the most that the cores can save, and 99.9% of windows within 2 s, at twice that load.
+
+These are three alternating runs of [compare.sh](../experiments/overload/compare.sh) on 32 otherwise idle EPYC cores, which has four clusters side by side. *After* is d7107ad5. *Before* is a slightly earlier commit with these changes and [the poller](many-connections.md) taken out, so it also lacks a few other gains.
+The host was disturbed in its first run. A run whose senders had not settled after 76 s gave no report. No checked answer was wrong, of about 80 in each report.
+
+| load at the peak | saved there, M a second | windows within 2 s, % | before |
+|---|---|---|---|
+| 100 stations on three cores, 2.4 M | 2.34 | 100 | no report; collapsed |
+| 3.0 M | 2.55 | 98 | 1.48 M, 72% |
+| 3.6 M | 2.34 | 93 | no report |
+| 6 M | 1.56, 1.57, 2.09 | 89, 86, 93; all were complete, and the p99 was 3.5 to 4.0 s | no report; one collapsed |
+| 400 stations on six cores, 6 M | no report twice; 2.16 | 4; half were complete | no report; all collapsed |
+
+So at 2.4 times the capacity, 61 to 82% of it is saved. From 5 s after the peak, every report has all readings saved and all windows within 2 s.
+At full size, 1.8 to 3.1 M readings a second were settled as saved in the last 15 s of each run, against at most 0.15 M before.
+
+The benchmark still calls such runs void. It allows 0.1% unsaved outside the peak, and shedding goes on for a round or two after its end.
+
+By JSON there is only one run of each way, with three stations on one busy core and a peak of 1.4 M a second. They saved 0.35 M by HTTP and 0.57 M by MQTT, with every window within 2 s. Their highest steady rates were not measured.
+
+## What is left
+
+- A step is noticed after about a second, when seconds of work are queued. The limit then falls to the usual load, and takes 5 to 10 s to climb. These peaks lasted only 15 to 18 s.
+- Under overload a station sends about half as many messages again, for extra commits and for counts of what was shed.
+- At full size the usual load and the shedding of the rest fill the cores, and light stations keep at least half of their usual load. That case was not traced again.

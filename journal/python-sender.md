@@ -22,7 +22,12 @@ We had expected JSON to be the cost of single readings. It was the garbage colle
 
 A call that shares a request gets its result as soon as its own readings are settled. Otherwise one reading that stays `unknown` would hold up 600 others for a minute.
 
+## Results
+
+In three runs of 6 s on a quieter machine, at d7107ad5, every reading was saved. Single readings went at 30,000, 29,000 and 30,000 a second, for 31, 33 and 28 µs each. DataFrames went at 476,000, 462,000 and 500,000, for 2.4, 2.5 and 2.2 µs.
+Both take a whole core, so there is no room to spare: in three runs beside clusters that filled the other cores, 5 to 11% of the single readings were late, and DataFrames went at 340,000 to 455,000.
+
 ## The option that lost
 
 The binary stream, packed with NumPy, would send a quarter of the bytes. We did not build it. It needs a second implementation of the vehicle's hash, of rounding and of every `details` message, and a further dependency.
-JSON met the aim once stations [decoded it faster](many-connections.md#json). A sender that is short of bandwidth should still use the stream.
+JSON came near the aim once stations [decoded it faster](many-connections.md#json). A sender that is short of bandwidth should still use the stream.
