@@ -84,7 +84,7 @@ func (a *answerer) checkWithin(now node.Now, millis int64) {
 // watchDeadlines makes sure that some queries are looked at by their deadlines.
 func (a *answerer) watchDeadlines(queries []*query.State) {
 	for _, q := range queries {
-		if !q.Behind {
+		if !q.Behind && !q.Done() { // A suspension may have given its time to a new State.
 			a.lookAt(q, a.deadline(q))
 		}
 	}
