@@ -55,6 +55,9 @@ type Handler interface {
 type Mesh struct {
 	// TLS, if set before the mesh is used, secures every connection. It must demand and check a certificate at both ends.
 	TLS *tls.Config
+	// MaySend, if set before then too, is shown an empty message of each one's kind. What it refuses is not decoded, since some kinds
+	// are compressed, and a few bytes of them could keep a reader from all its other connections.
+	MaySend func(from view.Role, kind wire.Message) bool
 
 	unauthenticated access.Unauthenticated
 	self            greeting
@@ -69,7 +72,7 @@ type Mesh struct {
 	flusher     flusher
 	shared      *reader // of all connections to or from a station
 
-	refusalWarning rate.Sometimes
+	refusalWarning, roleWarning rate.Sometimes
 
 	ctx   context.Context
 	close context.CancelFunc
@@ -94,6 +97,7 @@ func New(name string, listener net.Listener, uplink float64, handler Handler, lo
 
 		writeInline:    trust.RoleOf(name) == view.Station,
 		refusalWarning: rate.Sometimes{Interval: 10 * time.Second},
+		roleWarning:    rate.Sometimes{Interval: time.Minute},
 	}
 	if uplink > 0 {
 		m.uplink = rate.NewLimiter(rate.Limit(uplink), 4*pacedChunk)

@@ -158,6 +158,12 @@ func (r *reader) readRest(c *conn) (int, error) {
 func sizeOf(b []byte) int { return lengthSize + int(binary.LittleEndian.Uint32(b)) }
 
 func (r *reader) decode(c *conn, decode func([]byte) (wire.Message, error), b []byte) error {
+	if kind := wire.KindOf(b[lengthSize:]); kind != nil && r.mesh.MaySend != nil && !r.mesh.MaySend(trust.RoleOf(c.remote.Name), kind) {
+		r.mesh.roleWarning.Do(func() {
+			r.mesh.log.Error("dropping a message that its sender's role may not send", "peer", c.remote.Name, "kind", fmt.Sprintf("%T", kind))
+		})
+		return nil
+	}
 	m, err := decode(b[lengthSize:])
 	if errors.Is(err, wire.ErrUnknownKind) {
 		return nil

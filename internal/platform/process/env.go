@@ -141,15 +141,9 @@ func (a *meshHandler) Receive(arrivals []mesh.Arrival) {
 	(*Process)(a).do(func(now node.Now) {
 		a.readAt = now.Mono
 		for _, in := range arrivals {
-			switch {
-			case a.mesh.Foreign(in.Cluster) || a.failed.Load():
-			case a.Identity == nil || maySend(trust.RoleOf(in.From), in.Message):
+			if !a.mesh.Foreign(in.Cluster) && !a.failed.Load() {
 				a.learnAddresses(in.Message)
 				a.logic.Receive(now, in.From, in.Message)
-			default:
-				a.roleWarning.Do(func() {
-					a.Log.Error("dropping a message that its sender's role may not send", "peer", in.From, "kind", fmt.Sprintf("%T", in.Message))
-				})
 			}
 		}
 	}, false)

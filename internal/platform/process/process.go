@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/gridline/gridline/internal/model/machine"
 	"github.com/gridline/gridline/internal/model/view"
@@ -42,10 +41,9 @@ type Process struct {
 	// MachineID lets a later process prove that this one has ended.
 	MachineID machine.ID
 
-	Identity    *trust.Identity // nil without TLS
-	clientTLS   *tls.Config
-	roleWarning rate.Sometimes
-	rootToken   string // empty if the node knows only its digest
+	Identity  *trust.Identity // nil without TLS
+	clientTLS *tls.Config
+	rootToken string // empty if the node knows only its digest
 
 	options   Options
 	folder    *folder
@@ -82,10 +80,10 @@ func Open(o Options, self view.Node) (_ *Process, err error) {
 		level = slog.LevelDebug
 	}
 	p := &Process{
-		Self:    self,
-		Log:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", self.Name),
-		Metrics: prometheus.NewRegistry(),
-		options: o, roleWarning: rate.Sometimes{Interval: time.Minute},
+		Self:         self,
+		Log:          slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", self.Name),
+		Metrics:      prometheus.NewRegistry(),
+		options:      o,
 		startedAt:    time.Now(),
 		coordinators: newCoordinatorAddresses(o.Coordinators),
 		failure:      make(chan error, 1),
@@ -132,7 +130,7 @@ func (p *Process) bind() error {
 	scheme := "http://"
 	if p.Identity != nil {
 		scheme = "https://"
-		p.mesh.TLS = p.Identity.PeerConfig()
+		p.mesh.TLS, p.mesh.MaySend = p.Identity.PeerConfig(), maySend
 	}
 	p.Self.Address = advertised(o.Advertise, nodes)
 	p.MachineID = machineID(*o, nodes, p.folder.dir)

@@ -29,6 +29,7 @@ var ErrUnknownKind = errors.New("unknown kind of message")
 type kind struct {
 	number byte
 	new    func() Message
+	empty  Message
 	named  []int // the fields that are left to CBOR
 }
 
@@ -43,7 +44,7 @@ func register[M any](number byte) {
 	if kinds[number] != nil {
 		panic(fmt.Sprintf("wire: kind %d is taken", number))
 	}
-	k := &kind{number: number, new: func() Message { return new(M) }}
+	k := &kind{number: number, new: func() Message { return new(M) }, empty: new(M)}
 	for field := range reflect.TypeFor[M]().Fields() {
 		if field.Tag.Get("cbor") != "-" {
 			k.named = append(k.named, field.Index[0])
@@ -103,6 +104,14 @@ func marshal(buf *bytes.Buffer, v any) {
 	}
 }
 
+// KindOf returns an empty message of an encoded one's kind, which must not be changed, or nil if the kind is unknown.
+func KindOf(b []byte) Message {
+	if len(b) == 0 || kinds[b[0]] == nil {
+		return nil
+	}
+	return kinds[b[0]].empty
+}
+
 // Decode reads one message, which shares no memory with b.
 func Decode(b []byte) (Message, error) { return decode(b, false) }
 
@@ -110,7 +119,7 @@ func Decode(b []byte) (Message, error) { return decode(b, false) }
 func DecodeOwned(b []byte) (Message, error) { return decode(b, true) }
 
 func decode(b []byte, owned bool) (Message, error) {
-	if len(b) == 0 || kinds[b[0]] == nil {
+	if KindOf(b) == nil {
 		return nil, ErrUnknownKind
 	}
 	m, c := kinds[b[0]].new(), coder{in: b[1:], owned: owned}
