@@ -39,11 +39,12 @@ func (d *Decoder) Append(dst, compressed []byte, second reading.Second, limit in
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	dst = slices.Grow(dst, min(limit, 4*len(compressed)))
-	for len(r.Rest) > 0 && len(dst) <= end {
+	for previous := int64(-1); len(r.Rest) > 0 && len(dst) <= end; {
 		block, size := Block(r.Uvarint()), RecordSize+int(r.Byte())
-		if size != sizeOf[narrowRow]() && size != sizeOf[wideRow]() {
+		if size != sizeOf[narrowRow]() && size != sizeOf[wideRow]() || int64(block) <= previous {
 			return nil, bitpack.ErrMalformed
 		}
+		previous = int64(block)
 		kept, start, known, place := d.of(block), len(dst), 0, uint64(0)
 		dst = append(dst, make([]byte, HeaderSize)...)
 		for length := r.Uvarint(); length > 0 && len(dst) <= end; length = r.Uvarint() {

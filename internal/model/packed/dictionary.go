@@ -15,7 +15,7 @@ import (
 // A station wakes with cold caches, where one lookup in a hash table costs more than all the rest of the work on a reading.
 // So a dictionary is in order of id, and is walked from end to end beside records that have been sorted likewise. The encoding is:
 //
-//	all:   1, or 0 if the decoder is to empty its dictionaries; and the blocks
+//	all:   1, or 0 if the decoder is to empty its dictionaries; and the blocks, each once and in order
 //	block: its number; the size of its attributes; its chunks; a 0; the count of its new records; and those
 //	chunk: its length; a column of the gaps between places; and one for each field
 //

@@ -44,6 +44,9 @@ const MaxPeriod = 12
 // maxSecondBytes bounds a second's batches, so that a false entry cannot take a station's memory.
 const maxSecondBytes = 128 << 20
 
+// maxCodedEntries likewise bounds its time, since each may move the whole dictionary. A second's further entries are plain.
+const maxCodedEntries = 256
+
 // Period returns the first and last of the seconds that share a dictionary with one. Vehicles' ids stay on disk up
 // to that much beyond the resend horizon. Groups take turns, since the first second costs twice the bytes.
 func (g *Group) Period(at reading.Second) (first, last reading.Second) {
@@ -96,7 +99,7 @@ func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second
 	if len(accepted) == 0 {
 		return statuses, true
 	}
-	if s.At < c.at || s.At > present {
+	if s.At < c.at || s.At > present || s.codedEntries == maxCodedEntries {
 		return statuses, s.AddPlain(accepted, log)
 	}
 	size := packed.DecodedSize(accepted)
@@ -114,6 +117,7 @@ func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second
 		c.at++ // It has seen batches that the log lacks.
 		return nil, false
 	}
+	s.codedEntries++
 	// The frame depends on the order of the readings, which must be the one in which they are decoded.
 	for _, block := range blocks {
 		known := screened
@@ -255,7 +259,7 @@ func (g *Group) ReplayAlone(at reading.Second, entries [][]byte) (*Second, error
 
 // each passes on a second's entries, with the coded ones made plain.
 func (r *Reader) each(at reading.Second, take func(kind byte, body []byte) error) error {
-	room, first := maxSecondBytes, true
+	room, coded := maxSecondBytes, 0
 	for i, entry := range r.entries(at) {
 		var err error
 		switch original, batches := cutSpelled(entry); {
@@ -263,9 +267,11 @@ func (r *Reader) each(at reading.Second, take func(kind byte, body []byte) error
 			err = errors.New("it is cut short")
 		case entry[0] == spelledEntry:
 			err = take(plainEntry, batches)
+		case entry[0] == codedEntry && coded == maxCodedEntries:
+			err = errors.New("too many are coded")
 		case entry[0] == codedEntry:
-			if batches, err = r.decode(at, entry, first, room); err == nil {
-				room, first, err = room-len(batches), false, take(plainEntry, batches)
+			if batches, err = r.decode(at, entry, coded == 0, room); err == nil {
+				room, coded, err = room-len(batches), coded+1, take(plainEntry, batches)
 			}
 		default:
 			err = take(entry[0], entry[1:])

@@ -87,7 +87,8 @@ type Second struct {
 	frame  []byte     // until the next change
 	digest epoch.Hash // of that
 
-	hasDelayed bool
+	hasDelayed   bool
+	codedEntries int // that a Coder has made
 }
 
 // HasDelayed reports whether readings of earlier seconds have arrived in this one.
