@@ -46,6 +46,8 @@ type Tracker struct {
 	former  contact                 // the writer that it has replaced, while that can have had counts of the present second
 	totals  map[routerSecond]uint32 // of what was shed, as last told
 
+	leftSilent reading.Second // the last epoch's writer has called the seconds up to here silent
+
 	// These are yet to be handed over.
 	notes    Notes
 	refusals Notes // of one second each
@@ -97,8 +99,8 @@ func (t *Tracker) NoteLeft(now node.Now, n wire.LeftNote) {
 	if n.Shed > 0 {
 		t.NoteShed(now, n.Second, n.Shed)
 	}
-	if n.Silent && n.Second <= t.Schedule.Second(now)+MaxAhead {
-		t.notes = append(t.notes, Note{From: n.Second, Through: n.Second, HomeSilent: true})
+	if n.Silent && t.leftSilent < n.Second && n.Second <= t.Schedule.Second(now)+MaxAhead {
+		t.notes, t.leftSilent = append(t.notes, Note{From: t.leftSilent + 1, Through: n.Second, HomeSilent: true}), n.Second
 	}
 }
 
