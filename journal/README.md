@@ -135,6 +135,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Adding a grace while a group is away](adding-graces.md) | Its first second is stated in a second commit, once every group has taken it up. |
 | [A review of the later graces](graces-review.md) | Large cities never heard of an added grace, a leap of the clocks lost saved readings, and ids stayed on drained stations. All three are mended. |
 | [Did any check get weaker?](checks-reviewed.md) | Not those of Raft, but pairs were held to fewer than they could pass. |
+| [A review of the work on speed](speed-review.md) | No wrong answer, but a stolen station had three new ways to stop others. |
 | [The tests of the Raft core, ported](ported-tests.md) | Each old test, and its successor or why it has none. The port found seven bugs. |
 | [Tried by someone new](newcomer.md) | Five tasks from the documents alone. What had been tried only on the demo stumbled on a second city. |
 | [The archive, tried as an office would](office.md) | Recorded readings were counted exactly. The false figures were where an import, a backfill or an old cluster ended. |
