@@ -71,6 +71,50 @@ Four strict runs on new seeds held, with 42.6 M readings and 69,281 answers. Eig
 - Seed 9203: 42 of 1,442 answers in calm times were late or incomplete, after five hand-overs at once on a busy machine. It is not traced.
 - Seed 9205: with one grace, `expired` came up to 0.5 s early.
 
+## After the work on speed
+
+Since 70d65cd7 the stations' loop, log entries and ways in, the mergers' [steps](steps.md), the [query log](query-log.md) and the gateways' rings were rebuilt.
+None of the three checkers would have reached most of the new code: hardly a query of theirs had a step, and none had one of over 5 s. So each got:
+
+- 90 to 140 small areas, mostly by distance, with refreshes of 5 to 60 s and windows that are no multiple of those. Most keep no history, since a bin of 5 s caps the step;
+- changes in bulk all through the run, and without pause while leaders die;
+- mergers that restart in turn, each before its partner has had time to settle.
+
+The first checker and `review/cutoffs` also do that while seconds are in doubt, and read Arrow beside the events. `review/run.py` has MQTT.
+The new checks of `cutoffs` caught each of five spoilings of a record's Arrow rows.
+
+**No count, bound or final status was wrong, and no query was lost.**
+
+| found | how it showed | what was done |
+|---|---|---|
+| **After a rolling restart, the last minute's answers were gaps.** A merger that filled its windows from its partner skipped those that the partner had answered, so in the end neither had them. | A probe of that sentence in the guarantees. All before the first restart, 11 s back, was "no longer kept". 70d65cd7 gave all 52 s. No checker fails for a gap. | Mended in 6550474e, and the probe holds. |
+| **The history of a deleted query with `min_speed_mps` said `standing: 0`,** where it must say nothing. | Seed 8602, 29 answers. | Mended in 11b3b6ea. |
+| A gateway that had been paused or cut off refused a grace that was just added, with a final 422. | Seeds 8502 and 8503. | Mended in 11b3b6ea. |
+| With one member away and another back with a bad disk, a resend from before the fault stays `unknown`. | R2, in six tries of seven, and two of three at 70d65cd7. | A [known issue](../docs/known-issues.md). |
+| In the same fault, the city's first whole answer came 14.2 to 16.3 s after the restart. The check allows 15. | F1. Side by side it took 15.2, 15.3 and 15.7 s, and at 70d65cd7 14.2, 14.0 and 15.0. | In the two runs that failed, saving resumed after 10.5 and 11.2 s, as documented. The answer then waits behind the patience of those in doubt. |
+
+The machine's load was 200 to 400 on 32 cores, so the first checker judged few times. It had 15% of its steady load, and whole surges and floods.
+
+| checker | seed | commit | saved | broken |
+|---|---|---|---|---|
+| the first | 84000 | 3a624808 | 6.0 M | none |
+| | 84001 | 3a624808 | 18.5 M | none |
+| | 84002 | 6550474e | 10.1 M | none |
+| | 84005 | 6550474e | 7.3 M | none |
+| `run.py` | 8602 | 3a624808 | 0.5 M | `standing`, R2, F1 |
+| | 8603 | 3a624808 | 0.5 M | R2, F1 |
+| `cutoffs` | 8501 | 3a624808 | 0.3 M | none |
+| | 8502 | 9925ed3a | 0.3 M | the refused grace; `expired` 0.2 s early with one grace, which is known |
+| | 8503 | 9925ed3a | 0.5 M | the refused grace |
+| | 8504, 8505 | 9925ed3a | 1.3 M | only by the checker's mistake |
+| | 8506 | bb8619ce | 0.4 M | none |
+| `aimed.py overload`, `flood` | 8701, 8702 | bb8619ce | 0.3 M | none |
+
+Two mistakes were the check's own. Seeds 8503 to 8505 asked for windows beyond a retention of 60 s, and failed for being rightly refused.
+And in a first try of 8602 a paused gateway died without a word, which looked like a crash on waking. It had been sent SIGHUP when the shell that started the run ended.
+
+300 connections that sent their MQTT packets and batches a few bytes at a time, with and without TLS, had each reading acknowledged and counted once.
+
 ## The earlier check, with both cores
 
 The coordinators, the founding and `observed` changed under both kinds of replication, and pairs are new. Their authors' tests pass, but share their authors' assumptions.
