@@ -125,3 +125,19 @@ func TestOnlySomeGroupsCopyTheirFramesAtOnceUnlessOneCopyIsLeft(t *testing.T) {
 	}
 	c.await(20*s, "the other copies", c.settled)
 }
+
+func TestAGroupSavesWithinTenSecondsOfARestartBesideADeadMember(t *testing.T) {
+	for phase := time.Duration(0); phase < s; phase += s / 5 {
+		c := newCluster(t, 3)
+		members := c.membersOf(0)
+		powerOff(members[2])
+		c.Run(5*s + phase)
+		members[0].Kill()
+		members[0].disk.Wipe()
+		members[0].start()
+		restarted := c.Elapsed()
+		c.await(3*s+s/10, "the fence", func() bool { return c.row(0).Epochs[1].Fenced })
+		c.Run(s)
+		c.await(restarted+11*s-c.Elapsed(), "the first seal", func() bool { return c.saves(0) })
+	}
+}

@@ -15,6 +15,8 @@ const (
 	// An epoch is fenced when it has made no progress for this long, while one of its stations was heard.
 	// That is long enough for the others to find a new leader.
 	stalledAfter = limits.CoordinatorTimeout + 300*time.Millisecond
+	// This is enough if one member has been replaced and just one is heard. That one is in any pair that is left, so it would report progress.
+	lastPairAfter = stalledAfter / 2
 	// This takes its place while two members are heard, since they may only be slow.
 	slowAfter = 8 * time.Second
 	// A writer that has not ended its epoch this long after it was asked to does not hear the coordinators, or does not obey them.
@@ -110,6 +112,8 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 		g.fence(e, "too few of its processes are left")
 	case w.stalledFor >= slowAfter || w.stalledFor >= stalledAfter && c.running < epoch.Copies:
 		g.fence(e, "it has stalled")
+	case w.stalledFor >= lastPairAfter && c.running == 1 && c.possible < len(e.Members):
+		g.fence(e, "its last possible pair has stalled")
 	case g.isFarBehind(e):
 		g.fence(e, "it is far behind the clocks")
 	case w.endingFor >= endingWithin:
