@@ -22,8 +22,8 @@ A million roads of 100 to 500 m lie on the 5,600 km of lanes of the benchmark's 
 - **A step** is the longest of 60, 30, 20, 15, 10 and 5 s that divides a query's window, refresh and bin. No boundary falls inside it, so one pane serves. In a later grace the delays cut it into up to a few parts.
 - **A span** takes the place of the pending second. It has a coverage for each of its seconds, so slots are still counted once and `covered` is as exact as before. A second is the span of length one: there is one data path.
   A growing span knows no queries. It is handed the roster when it ends, so a newcomer joins for nothing, and is backfilled only up to the span's start.
-- **The minute.** A busy step ends a span 4 s early, and with very many queries another 12 s early. These get a quarter of the workers, then half, and the last 4 s three quarters, after the one-second queries have been answered.
-  The second merger starts from the other end of the city. The step's pane is condensed after its answer, and garbage is collected 16 s before.
+- **The minute.** A busy step ends a span 4 s early, and with very many queries another 12 s early. The first gets a quarter of the workers, and the others half. The last 4 s are built after the one-second queries have been answered.
+  The second merger starts from the other end of the city. The step's pane is condensed after its answer, and garbage is collected 16 s before, and then put off.
 - **Parts of a step spend a third of the bound,** and the step's pane the rest. With all of it spent on each part, their sum could not be rounded, and would have as many entries as all of them.
 - **No sum is kept** for up to 120 steps. Twelve panes are added in about 2 µs, and a table takes 14 kB.
 - **A listed pane** is the speeds as the clip left them, after three bytes. A window of only such panes is a sorted list, by distance too.
@@ -63,6 +63,18 @@ The vector rounding shows no gain here, since steps leave so few panes to round.
 
 **`streets` gained little.** Its 100,000 queries have 85 readings and an answer in every second, and alone still take 0.85 cores (busy). That is about 8 µs each, of which no function has a tenth.
 It would need a path of its own, with each second's panes in one array and no state for each query but its table.
+
+## Whole clusters
+
+`gridline-lab bench --profile country` on a machine of 32 cores without AVX-512, one run each. No answer was wrong. Windows were not yet full.
+
+| | seconds | roads: p50, slowest, ms | one-second queries: p99, ms | cores | of those, mergers | GB |
+|---|---|---|---|---|---|---|
+| One early span. The host was disturbed, three nodes were killed, and 28% of the roads' windows were incomplete. Void. | 130 | 5,980, never | 1,120 | 11.9 | 5.8 | 36.5 |
+| The same, with the million registered during the run, in 62 s | 80 | 4,260, 6,570 | 732 | | | |
+| Two stages, three quarters of the workers for the last, and deadlines in blocks | 70 | 2,460, 2,640 | 809 | 8.4 | 4.75 | 34.2 |
+
+In the last of those, the one-second queries' p99 was 541 to 635 ms in every five seconds but one, where it was 870. A merger spent 21% of its time clipping, and 18% marking for the garbage collector.
 
 ## A restart
 

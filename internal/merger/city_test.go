@@ -230,8 +230,7 @@ func framesOf(c *city.City, readings []reading.Reading, delay reading.Second) (e
 }
 
 func (c *benchCity) start(name string) {
-	limitGarbage := process.GarbageLimiter(GCPercent)
-	c.merger = New(c, Config{Name: name, Clock: process.Stopwatch, ThreadClock: process.ThreadTime, Workers: *cityWorkers, Store: c.store, HistoryBytes: *cityHistory << 20, Lull: func(cached int, _ bool) { limitGarbage(cached) }})
+	c.merger = New(c, Config{Name: name, Clock: process.Stopwatch, ThreadClock: process.ThreadTime, Workers: *cityWorkers, Store: c.store, HistoryBytes: *cityHistory << 20, Lull: process.GarbageLimiter(GCPercent)})
 	c.merger.ApplyView(c.clock(), &c.view, c.view.Snapshot())
 }
 

@@ -27,11 +27,12 @@ func (e *engine) isCrowded(cadence reading.Second) bool {
 	return e.served[cadence].Len() > crowdedWorker*e.workers
 }
 
-// rushFollows reports whether a second is the last in which there is time to spare before very many answers are due.
-func (e *engine) rushFollows(s reading.Second) bool {
-	const spare = 4
+// inRush reports whether very many answers are being prepared or given in a second, or will be in a moment.
+func (e *engine) inRush(s reading.Second) bool {
+	const before, after = 4, 2
 	return slices.ContainsFunc(view.Steps[:], func(cadence reading.Second) bool {
-		return e.isCrowded(cadence) && cadence-(s+1)%cadence == leadSeconds+spare
+		passed := (s + 1) % cadence
+		return e.isCrowded(cadence) && cadence > leadSeconds+before+after && (passed <= after || cadence-passed <= leadSeconds+before)
 	})
 }
 

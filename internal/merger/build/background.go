@@ -112,7 +112,7 @@ func (b *Background) limit(m method) int {
 	case m == pastStepped && b.rebuilding:
 		return b.config.Workers
 	case m == stepped && b.dueWithin(0):
-		return max(b.config.Workers*3/4, min(4, b.config.Workers))
+		return max(share(2), min(4, b.config.Workers))
 	case m == stepped && b.dueWithin(FinalSeconds):
 		return share(2)
 	}

@@ -35,7 +35,7 @@ type debounce struct{ quiet, limit time.Duration }
 
 var (
 	liveWait     = debounce{10 * time.Millisecond, 120 * time.Millisecond}
-	stepWait     = debounce{60 * time.Millisecond, 200 * time.Millisecond}
+	stepWait     = debounce{150 * time.Millisecond, 220 * time.Millisecond}
 	lateWait     = debounce{200 * time.Millisecond, time.Second}
 	backfillWait = debounce{time.Second, 5 * time.Second}
 )

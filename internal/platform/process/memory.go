@@ -48,34 +48,40 @@ func connectionMemory(available int) int {
 
 // EarlyCollector returns a function to call once a second, at a moment when nothing waits for the process.
 // It begins a garbage collection if the runtime might otherwise begin one before the next call.
-// Before a rush of work it begins one much sooner, so that none falls into that.
-func EarlyCollector() func(beforeRush bool) {
+// When it first hears that a rush of work is near, it begins one much sooner, so that none falls into that.
+func EarlyCollector() func(rush bool) {
 	// The runtime starts no collection before the heap has grown this part of the way from its live size to its goal.
 	const leastRunway = 0.7
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var allocated float64
-	return func(beforeRush bool) {
+	var rushed bool
+	return func(rush bool) {
 		metrics.Read(samples)
 		value := func(i int) float64 { return float64(samples[i].Value.Uint64()) }
 		live, goal, used, perSecond := value(0), value(1), value(2), value(3)-allocated
-		if allocated += perSecond; used+perSecond > live+leastRunway*(goal-live) || beforeRush && used > live+(goal-live)/8 {
+		if allocated += perSecond; used+perSecond > live+leastRunway*(goal-live) || rush && !rushed && used > live+(goal-live)/8 {
 			go runtime.GC()
 		}
+		rushed = rush
 	}
 }
 
 // GarbageLimiter returns a function that is told now and then how much of the heap is a cache without pointers. It lets garbage
-// grow to a percentage of the rest alone, since such a cache adds nothing to the cost of a collection. GOGC overrides it.
-func GarbageLimiter(percent int) func(cached int) {
+// grow to a percentage of the rest alone, since such a cache adds nothing to the cost of a collection. In a rush it allows twice as much. GOGC overrides it.
+func GarbageLimiter(percent int) func(cached int, rush bool) {
 	if os.Getenv("GOGC") != "" {
-		return func(int) {}
+		return func(int, bool) {}
 	}
 	current := percent
 	debug.SetGCPercent(current)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	return func(cached int) {
+	return func(cached int, rush bool) {
 		metrics.Read(samples)
-		if wanted := percentOfAll(percent, int(samples[0].Value.Uint64()), cached); wanted != current {
+		wanted := percentOfAll(percent, int(samples[0].Value.Uint64()), cached)
+		if rush {
+			wanted *= 2
+		}
+		if wanted != current {
 			current = wanted
 			debug.SetGCPercent(current)
 		}
