@@ -155,13 +155,22 @@ func (top *Topology) FirstSeats(present []city.StationID) map[city.StationID][]c
 	return groups
 }
 
-// staggered swaps sites that are close in the list, so that those which are a third of it apart are also far apart across the city.
+// staggered swaps sites that are close in the list, so that those which are a third of it apart are also far apart across the city,
+// and have their rounds at about the same time.
 func staggered(sites []*site) []*site {
 	const passes, reach = 2, 48
 	sites = slices.Clone(sites)
 	n, third := len(sites), len(sites)/city.GroupSize
-	risk := func(s *site, at int) float64 {
-		return s.sharedDistrict(sites[(at+third)%n]) + s.sharedDistrict(sites[(at+2*third)%n])
+	outOfStep := 0.0 // A round crosses a town so quickly that all are in step.
+	if n >= 100 {
+		outOfStep = 0.25 // of a shared district, since it costs only syncs
+		sortBands(sites)
+	}
+	risk := func(s *site, at int) (sum float64) {
+		for _, t := range [...]*site{sites[(at+third)%n], sites[(at+2*third)%n]} {
+			sum += s.sharedDistrict(t) + outOfStep*math.Abs(s.phase-t.phase)
+		}
+		return sum
 	}
 	for range passes {
 		for i := range sites {
@@ -173,6 +182,15 @@ func staggered(sites []*site) []*site {
 		}
 	}
 	return sites
+}
+
+// sortBands orders narrow bands of each third by their diagonals, from which few swaps are left to do.
+func sortBands(sites []*site) {
+	for third := range slices.Chunk(sites, len(sites)/city.GroupSize) {
+		for band := range slices.Chunk(third, int(math.Sqrt(float64(len(sites))))) {
+			slices.SortStableFunc(band, func(a, b *site) int { return cmp.Or(cmp.Compare(a.zone, b.zone), cmp.Compare(a.diagonal, b.diagonal)) })
+		}
+	}
 }
 
 // separate replaces each member but the first if it shares a machine or a zone with another, and some station would not.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
@@ -15,7 +16,11 @@ import (
 func topologyWith(t testing.TB, n int, zone func(rank int) int) (*Topology, []city.StationID) {
 	c, ids := testCity(t, n)
 	top := NewTopology(c)
-	slices.SortFunc(ids, func(a, b city.StationID) int { return int(1e9 * (c.Along(a) - c.Along(b))) })
+	slices.SortFunc(ids, func(a, b city.StationID) int {
+		first, _ := c.Rank(a)
+		second, _ := c.Rank(b)
+		return cmp.Compare(first, second)
+	})
 	for rank, id := range ids {
 		top.UpdateNode(view.Node{Role: view.Station, Station: id, Machine: id.Name(), Zone: fmt.Sprint(zone(rank))})
 	}
@@ -143,6 +148,22 @@ func TestFewGroupsHaveTwoMembersInAnyStripOfTheCityWhicheverWayItRuns(t *testing
 			if part > most {
 				t.Errorf("%d stations: %.3f of the groups have two members in a strip that runs %s", n, part, way)
 			}
+		}
+	}
+}
+
+func TestMostWritersHaveTheirRoundsAtAboutTheSameTimeAsTheirBackups(t *testing.T) {
+	for _, n := range []int{400, 4000} {
+		c, _ := testCity(t, n)
+		top, ids := topologyWith(t, n, func(int) int { return 0 })
+		apart := 0
+		for _, members := range top.FirstSeats(ids) {
+			if math.Abs(c.Phase(members[0])-c.Phase(members[1])) > 0.3 { // 20 ms, for which a sync waits
+				apart++
+			}
+		}
+		if t.Logf("%d of %d are out of step", apart, n); apart > n/10 {
+			t.Fail()
 		}
 	}
 }

@@ -10,9 +10,6 @@
 package plan
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
@@ -23,13 +20,13 @@ const radioNeighbours = 8
 
 // A site is where a station is, on the map and among the machines.
 type site struct {
-	id            city.StationID
-	x, y          float64 // metres
-	along, across float64 // the part of the stations that come before it, along the city's longer side and its shorter
-	radiusSquared float64 // of the distance to its farthest radio neighbour; negative if it is not in the city file
-	machine, zone string
-	territory     int
-	neighbours    []*site // those within its radius
+	id                             city.StationID
+	x, y                           float64 // metres
+	along, across, diagonal, phase float64 // see city.City
+	radiusSquared                  float64 // of the distance to its farthest radio neighbour; negative if it is not in the city file
+	machine, zone                  string
+	territory                      int
+	neighbours                     []*site // those within its radius
 }
 
 func (s *site) distance(t *site) float64 { return (s.x-t.x)*(s.x-t.x) + (s.y-t.y)*(s.y-t.y) }
@@ -50,19 +47,10 @@ func NewTopology(c *city.City) *Topology {
 	top := &Topology{sites: map[city.StationID]*site{}}
 	for _, s := range c.Stations {
 		at := &site{id: s.ID, x: s.Lon * c.Grid.Box.LonScale() * grid.MetresPerDegree, y: s.Lat * grid.MetresPerDegree}
+		at.along, at.across = c.Rank(s.ID)
+		at.diagonal, at.phase = c.Diagonal(s.ID), c.Phase(s.ID)
 		top.mapped = append(top.mapped, at)
 		top.sites[s.ID] = at
-	}
-	east, north := func(s *site) float64 { return s.x }, func(s *site) float64 { return s.y }
-	along, across := east, north
-	if (c.BBox[2]-c.BBox[0])*c.Grid.Box.LonScale() <= c.BBox[3]-c.BBox[1] {
-		along, across = north, east
-	}
-	for s, rank := range top.ranks(along) {
-		s.along = rank
-	}
-	for s, rank := range top.ranks(across) {
-		s.across = rank
 	}
 	// In a small city most stations are near each other, and only the nearest can be avoided.
 	count := min(radioNeighbours, len(top.mapped)/4)
@@ -73,15 +61,6 @@ func NewTopology(c *city.City) *Topology {
 		}
 	}
 	return top
-}
-
-// ranks returns for each station of the city file the part of them that come before it.
-func (top *Topology) ranks(position func(*site) float64) map[*site]float64 {
-	ranks := make(map[*site]float64, len(top.mapped))
-	for i, s := range slices.SortedStableFunc(slices.Values(top.mapped), func(a, b *site) int { return cmp.Compare(position(a), position(b)) }) {
-		ranks[s] = float64(i) / float64(len(top.mapped))
-	}
-	return ranks
 }
 
 // site returns a station's site. One that is not in the city file is nobody's neighbour.

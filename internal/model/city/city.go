@@ -96,6 +96,7 @@ type City struct {
 	Schedule schedule.Schedule
 	homes    homes
 	index    map[StationID]int32 // into Stations
+	ranks    [][2]float32        // of Stations
 }
 
 // New checks f and fills in its defaults.
@@ -123,7 +124,9 @@ func New(f File) (*City, error) {
 		return nil, fmt.Errorf("later_graces_ms: %w", err)
 	}
 	f.LaterGracesMS = times.LaterMS()
-	return &City{File: f, Grid: g, Schedule: times, homes: newHomes(&g, f.Stations), index: index}, nil
+	c := &City{File: f, Grid: g, Schedule: times, homes: newHomes(&g, f.Stations), index: index}
+	c.rankStations()
+	return c, nil
 }
 
 func (f *File) box() (grid.Box, error) {

@@ -11,7 +11,7 @@
 //	                          forward  commit  sweep  close  seal  forward  commit
 //
 // Stations that share a machine would queue for its cores and its disk if they all committed at once. So each
-// round crosses the city from one end to the other, and neighbours, which forward to each other, are nearly in step.
+// round crosses the city as a wave, in which neighbours are nearly in step, and so are a group's members (see city.City.Phase).
 //
 // A short first grace ends while readings are still pouring in, so a round within it would only be repeated at the close.
 // If a later grace can save what goes astray, the close is therefore itself a round.
@@ -44,7 +44,7 @@ const (
 const (
 	fullGrace = 500
 	// A round takes this long to cross the city, or less where adjacent stations would be more than maxStep apart.
-	maxCrossing = 130
+	maxCrossing = 65
 	maxStep     = 7
 	// It has crossed crossedAtMiddle of the city half way through the grace. Slow radios need the time before
 	// the first commit, and mergers the time after the last.
@@ -147,9 +147,8 @@ func (s *Schedule) lead(group city.StationID) int64 {
 		return max(0, s.closeMargin()-CloseMargin/2).Milliseconds()
 	}
 	c := s.view.City
-	along := c.Along(group)
-	crossing := min(maxCrossing, maxStep*math.Sqrt(float64(len(c.Stations))))
-	return int64(fullGrace/2-(along-crossedAtMiddle)*crossing) * min(s.grace, fullGrace) / fullGrace
+	crossing := min(maxCrossing, maxStep*math.Sqrt(float64(len(c.Stations)))/2)
+	return int64(fullGrace/2-(c.Phase(group)-crossedAtMiddle)*crossing) * min(s.grace, fullGrace) / fullGrace
 }
 
 // nextRound returns the first commit after now. Intervals are counted afresh in each second, from the round with the given lead.

@@ -13,14 +13,17 @@ import (
 const (
 	ms        = time.Millisecond
 	someStart = 1_798_761_600_000
-	stations  = 400
+	side      = 20
 )
 
-// road returns a city whose stations lie from west to east in the order of their ids.
-func road(t *testing.T) *view.View {
-	file := city.File{BBox: []float64{0, 0, 1, 0.01}}
-	for id := range city.StationID(stations) {
-		file.Stations = append(file.Stations, city.Station{ID: id, Lon: float64(id) / (stations - 1)})
+// A round reaches station 0 first, and this one last.
+const last = side / 2
+
+// square returns a city whose stations lie in rows from west to east, in the order of their ids.
+func square(t *testing.T) *view.View {
+	file := city.File{BBox: []float64{0, 0, 0.11, 0.1}}
+	for id := range city.StationID(side * side) {
+		file.Stations = append(file.Stations, city.Station{ID: id, Lon: float64(id%side) / side / 10, Lat: float64(id/side) / side / 10})
 	}
 	c, err := city.New(file)
 	if err != nil {
@@ -40,8 +43,8 @@ func commits(v *view.View, id city.StationID, busy bool) (at []time.Duration) {
 }
 
 func TestTwoRoundsASecondCrossTheCity(t *testing.T) {
-	v := road(t)
-	for id, want := range map[city.StationID][]time.Duration{0: {211 * ms, 711 * ms}, stations - 1: {341 * ms, 841 * ms}} {
+	v := square(t)
+	for id, want := range map[city.StationID][]time.Duration{0: {231 * ms, 731 * ms}, last: {293 * ms, 793 * ms}} {
 		if got := commits(v, id, false); !slices.Equal(got, want) {
 			t.Errorf("station %d commits at %v, want %v", id, got, want)
 		}
@@ -49,14 +52,14 @@ func TestTwoRoundsASecondCrossTheCity(t *testing.T) {
 }
 
 func TestABusyStationHasARoundBetweenEachTwo(t *testing.T) {
-	if got, want := commits(road(t), 0, true), []time.Duration{211 * ms, 461 * ms, 711 * ms, 961 * ms}; !slices.Equal(got, want) {
+	if got, want := commits(square(t), 0, true), []time.Duration{231 * ms, 481 * ms, 731 * ms, 981 * ms}; !slices.Equal(got, want) {
 		t.Errorf("commits at %v, want %v", got, want)
 	}
 }
 
 func TestAStationForwardsInTimeForAGroupThatCommitsEarlier(t *testing.T) {
-	s := New(node.Now{Wall: someStart}, road(t), stations-1)
-	if s.ForwardInTimeFor(0); s.ForwardAt != 211*ms-ForwardMargin {
+	s := New(node.Now{Wall: someStart}, square(t), last)
+	if s.ForwardInTimeFor(0); s.ForwardAt != 231*ms-ForwardMargin {
 		t.Errorf("it forwards at %v", s.ForwardAt)
 	}
 }
