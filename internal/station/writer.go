@@ -95,7 +95,7 @@ func newWriter(now node.Now, seat *seat) *writer {
 		extraCommitAt: rounds.Never, fullCommit: minFullCommit, offered: packed.CellCounts{},
 	}
 	w.stragglers = stragglers.New(s.schedule, s.view.City.Schedule.First())
-	w.takeover, w.home = newTakeover(now, seat), seat.watchHome()
+	w.takeover, w.home = newTakeover(now, seat), seat.watchHome(now)
 	w.noteSwitch(epoch.Writer)
 	w.startObserving(now)
 	w.takeUpLog()
