@@ -72,6 +72,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [What gives way first](capacity.md) | 7 M readings a second held on one machine, and 10 M did not, while stations kept a minute in memory. |
 | [What a reading costs a station](cost-of-a-reading.md) | Sorted dictionaries in place of hash tables, since caches are cold. |
 | [Bytes for each reading](bytes.md) | A dictionary of vehicles halves what is sent and written, and costs CPU. |
+| [What a station pays for waking](one-poller.md) | One poller, naps, and members in step. The aims for cores and memory were missed. |
 | [A station's memory](station-memory.md) | The last minute of readings is on disk alone, and is read back for a resend or a follower. |
 | [The mergers' cache of frames](frame-cache.md) | It keeps its minute of the city, but earns no garbage, and holds sparse frames compressed. |
 | [Frames on disk](frames-on-disk.md) | One file for each station, written in bulk, and repaired by comparing digests. |

@@ -14,7 +14,7 @@ import (
 
 const (
 	// The small one is for stations, of which a machine may have hundreds.
-	smallReadBuffer, largeReadBuffer = 32 << 10, 1 << 20
+	smallReadBuffer, largeReadBuffer = 32 << 10, 256 << 10
 	// readBudget is about the most that is read from one connection before the others have their turn.
 	readBudget = 4 << 20
 	// trustedLength is how much memory a message gets on the word of its length. Beyond that it grows with the bytes that arrive.
