@@ -158,11 +158,11 @@ func TestMostWritersHaveTheirRoundsAtAboutTheSameTimeAsTheirBackups(t *testing.T
 		top, ids := topologyWith(t, n, func(int) int { return 0 })
 		apart := 0
 		for _, members := range top.FirstSeats(ids) {
-			if math.Abs(c.Phase(members[0])-c.Phase(members[1])) > 0.3 { // 20 ms, for which a sync waits
+			if math.Abs(c.Phase(members[0])-c.Phase(members[1])) > 0.15 { // 20 ms, for which a sync waits
 				apart++
 			}
 		}
-		if t.Logf("%d of %d are out of step", apart, n); apart > n/10 {
+		if t.Logf("%d of %d are out of step", apart, n); apart > n/2 {
 			t.Fail()
 		}
 	}

@@ -44,7 +44,7 @@ const (
 const (
 	fullGrace = 500
 	// A round takes this long to cross the city, or less where adjacent stations would be more than maxStep apart.
-	maxCrossing = 65
+	maxCrossing = 130
 	maxStep     = 7
 	// It has crossed crossedAtMiddle of the city half way through the grace. Slow radios need the time before
 	// the first commit, and mergers the time after the last.
@@ -147,7 +147,7 @@ func (s *Schedule) lead(group city.StationID) int64 {
 		return max(0, s.closeMargin()-CloseMargin/2).Milliseconds()
 	}
 	c := s.view.City
-	crossing := min(maxCrossing, maxStep*math.Sqrt(float64(len(c.Stations)))/2)
+	crossing := min(maxCrossing, maxStep*math.Sqrt(float64(len(c.Stations))))
 	return int64(fullGrace/2-(c.Phase(group)-crossedAtMiddle)*crossing) * min(s.grace, fullGrace) / fullGrace
 }
 

@@ -44,7 +44,7 @@ func commits(v *view.View, id city.StationID, busy bool) (at []time.Duration) {
 
 func TestTwoRoundsASecondCrossTheCity(t *testing.T) {
 	v := square(t)
-	for id, want := range map[city.StationID][]time.Duration{0: {231 * ms, 731 * ms}, last: {293 * ms, 793 * ms}} {
+	for id, want := range map[city.StationID][]time.Duration{0: {211 * ms, 711 * ms}, last: {335 * ms, 835 * ms}} {
 		if got := commits(v, id, false); !slices.Equal(got, want) {
 			t.Errorf("station %d commits at %v, want %v", id, got, want)
 		}
@@ -52,14 +52,14 @@ func TestTwoRoundsASecondCrossTheCity(t *testing.T) {
 }
 
 func TestABusyStationHasARoundBetweenEachTwo(t *testing.T) {
-	if got, want := commits(square(t), 0, true), []time.Duration{231 * ms, 481 * ms, 731 * ms, 981 * ms}; !slices.Equal(got, want) {
+	if got, want := commits(square(t), 0, true), []time.Duration{211 * ms, 461 * ms, 711 * ms, 961 * ms}; !slices.Equal(got, want) {
 		t.Errorf("commits at %v, want %v", got, want)
 	}
 }
 
 func TestAStationForwardsInTimeForAGroupThatCommitsEarlier(t *testing.T) {
 	s := New(node.Now{Wall: someStart}, square(t), last)
-	if s.ForwardInTimeFor(0); s.ForwardAt != 231*ms-ForwardMargin {
+	if s.ForwardInTimeFor(0); s.ForwardAt != 211*ms-ForwardMargin {
 		t.Errorf("it forwards at %v", s.ForwardAt)
 	}
 }
