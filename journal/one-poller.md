@@ -32,7 +32,7 @@ side by side unless it says otherwise. There a station often finds several messa
 | That for coordinators too, which also start with one thread and read heartbeats together | busy, coordinators' cores | 0.127, 0.137 | 0.073, 0.078 | The three were not measured apart. |
 | Frequent messages [coded by hand](../internal/platform/wire/frequent.go) | busy, share of a profile | 4.4% | 3.5% | Less than we guessed. Most of what is left is the first touch of new memory. |
 | No ordinary system call in a round; an early batch starts the round; heartbeats go with it; a peer's address is looked up only to dial | busy, ms a station-second | 6.01, 6.39 | 5.60, 6.11 | Not measured apart. Going by `/proc/uptime` while the machine is idle saves about 2% more, by the profile. |
-| A group's members in step | busy, in turn, stations' cores | 1.35 | 1.22, 1.16 | See below. 6% fewer bytes are written too. |
+| A group's members in step | busy, in turn, stations' cores | 1.91, 1.86 | 1.53 to 1.78 | See below. |
 | No warm heap | quiet, stations' MB; cores | 4,357; 2.56 | 3,307; 2.78 | A real trade. The cores are those of the first minute alone, and the memory is the peak. |
 
 ### Naps
@@ -52,10 +52,17 @@ and a round reached them up to 43 ms apart. So a station synced once as a writer
 | Seat the members in one band again | It gives up the protection from power cuts. |
 | Let a sync wait 50 ms for the other round | Acks are later by as much, and one station in three still syncs twice. Not built. |
 | A wave that repeats three times along the city | Neighbours may be 7 ms apart, so all stations would commit within 23 ms. Not built. |
-| **A wave across the diagonals** | Chosen. Members that are a third apart both ways lie on one diagonal. It must come back to where it began, so it takes 65 ms, from 130. |
+| **A wave across the diagonals** | Chosen. Members that are a third apart both ways lie on one diagonal. It must come back to where it began, so neighbours are 13 ms apart, from 7. |
 
-In a random city of 400, 23 writers are still over 20 ms from their backups. A strip with a quarter of the stations has two members of at most 1.5% of the groups, from 2.2%; with 4,000 stations 1.1%, from 0.7%.
-The price is that stations which share a machine commit in half the time. One run of 256 stations on four busy cores, with 28 of them traced, collapsed where the old schedule did not. Two of 225 without tracing did not.
+In a random city of 400, 74 writers are still over 20 ms from their backups. A strip with a quarter of the stations has two members of at most 1.5% of the groups, from 2.2%; with 4,000 stations 1.1%, from 0.7%.
+
+We first halved the wave's 130 ms, to keep neighbours as close as before. On a machine that is nearly full, that seems to tip it into shedding. These are runs in turn of 225 stations at the full rate, with their senders on four busy cores:
+
+| | stations' cores | p50, ms | unsaved, % |
+|---|---|---|---|
+| along the city | 1.80, 1.99, 1.85, 1.85, 1.87, 1.91, 1.86 | 592 to 642 | at most 0.4 |
+| diagonals, 65 ms | 2.05, 1.43, 1.32, 1.82, 2.54, 1.55 | 535 to 1,050 | 15 and 28 in two runs, and otherwise at most 0.3 |
+| **diagonals, 130 ms** | 1.72, 1.53, 1.76, 1.78 | 536 to 553 | at most 0.03 |
 
 The new times exposed a bug that a test had missed by 2 ms: a writer that had replaced a paused home waited for its readings only if it had had a round before its first seal.
 
@@ -84,6 +91,7 @@ Its limit, for admission and the planner, rises only by as much as its CPU time 
 | `43cfbc69` | 7.58, 6.57, 6.90 | 5.87, 5.21, 5.48 | 625, 574, 590 | 7,600 | 5,380 | 36.7; 26.8 |
 | `8053cc76` without the warm heap | 3.92, 3.59, 3.71 | 2.89, 2.68, 2.78 | 562, 548, 560 | 5,060 | 3,310 | 27.3; 28.0 |
 
+The later changes, the calls in a round and the members in step, were measured only on busy cores.
 At 20,000 readings a second, in a run of 12 s, the stations still took 2.0 cores and 5 MB each. So most of what is left is fixed.
 
 ## What is left

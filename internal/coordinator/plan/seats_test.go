@@ -162,7 +162,7 @@ func TestMostWritersHaveTheirRoundsAtAboutTheSameTimeAsTheirBackups(t *testing.T
 				apart++
 			}
 		}
-		if t.Logf("%d of %d are out of step", apart, n); apart > n/2 {
+		if t.Logf("%d of %d are out of step", apart, n); apart > n/4 {
 			t.Fail()
 		}
 	}

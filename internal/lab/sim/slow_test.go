@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -99,7 +98,6 @@ func TestADiskThatStallsCostsNoReadingsAndLittleTime(t *testing.T) {
 }
 
 func TestADiskThatStallsCostsNeitherReadingsNorTime(t *testing.T) {
-	known.Bug(t, "a-frame-waits-for-the-backup")
 	atEveryMoment(t, stallDiskForASecond, 30)
 }
 

@@ -43,7 +43,7 @@ const (
 // These are in milliseconds. With a grace shorter than fullGrace they shrink in proportion.
 const (
 	fullGrace = 500
-	// A round takes this long to cross the city, or less where adjacent stations would be more than maxStep apart.
+	// A round takes this long to cross the city, or less where adjacent stations would be more than twice maxStep apart.
 	maxCrossing = 130
 	maxStep     = 7
 	// It has crossed crossedAtMiddle of the city half way through the grace. Slow radios need the time before
