@@ -16,7 +16,6 @@ func TestAFrameOverSlowLinksWaitsForNoRoundTrip(t *testing.T) {
 
 func TestAFrameOfReadingsFromAnywhereWaitsForOneCommitOnly(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-frame-waits-for-the-backup")
 	checkReadingsFromAnywhere(t, 3)
 }
 

@@ -12,4 +12,4 @@ Five tests were given wider limits for that. An [independent review](../checks-r
 
 No count or status is wrong.
 
-Tests: the four of this bug in internal/station/knownbugs_test.go. `TestADiskThatStallsCostsNeitherReadingsNorTime` in internal/lab/sim showed it too, and has passed since a group's members are [in step](../one-poller.md#members-in-step).
+Tests: the three of this bug in internal/station/knownbugs_test.go. `TestADiskThatStallsCostsNeitherReadingsNorTime` and `TestAFrameOfReadingsFromAnywhereWaitsForOneCommitOnly` showed it too, and have passed since a group's members are [in step](../one-poller.md#members-in-step).
