@@ -3,6 +3,8 @@
 [Later graces](later-graces.md) need stations to save a reading up to six hours after its second, count it once, and give the same frame from any member.
 The [pair](the-pair.md) seals a second in half a second, and was not to change. So a delayed reading is logged in the second in which it arrives, and a later frame is a function of sealed seconds.
 
+[Later work](untidy-feeds.md) changed what arrivals hold, and what all this costs.
+
 Unless a figure says otherwise, it is from one run on four cores of a busy AMD EPYC.
 
 ## Where repeats are dropped
