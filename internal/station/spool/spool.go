@@ -16,7 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A Spool is part of a station's node.Logic. After any error it is of no further use, and must be closed.
+// A Spool is part of a station's node.Logic. Once it has returned an error it is of no further use, and must be closed.
 type Spool struct {
 	folder *Folder
 
@@ -25,11 +25,16 @@ type Spool struct {
 
 	files   []*file // oldest first
 	writing *write  // one runs at a time
+	stuck   bool    // That has failed, and waits to be tried again.
 	closed  bool
 	err     error
 }
 
-const smallPart = 256
+const (
+	smallPart = 256
+	// While the disk fails, as a full one does, the buffers may grow by this much. That is minutes of a usual group's readings.
+	stuckMemory = 16 << 20
+)
 
 type second struct {
 	at     reading.Second
@@ -55,13 +60,18 @@ func (s *Spool) Append(at reading.Second, b []byte) {
 }
 
 // Full reports whether the buffers wait for the disk.
-func (s *Spool) Full() bool { return s.buffered > s.folder.memory }
+func (s *Spool) Full() bool {
+	return s.buffered > s.folder.memory && !s.stuck || s.buffered > s.folder.memory+stuckMemory
+}
 
-// Err returns the failure of a write.
+// Err returns the failure of a write, once there is no more room to wait for the disk.
 func (s *Spool) Err() error { return s.err }
 
 // Spill starts to write the largest buffers, if the spool is full, and calls done after that.
 func (s *Spool) Spill(done func()) {
+	if s.stuck {
+		s.write(done)
+	}
 	if !s.Full() || s.writing != nil || s.err != nil {
 		return
 	}
@@ -80,12 +90,24 @@ func (s *Spool) Spill(done func()) {
 	}
 	f.size += int64(len(w.bytes))
 	s.writing = w
+	s.write(done)
+}
+
+// write does not call done if it has only failed again, since the caller might retry at once.
+func (s *Spool) write(done func()) {
 	var err error
+	w, again := s.writing, s.stuck
+	s.stuck = false
 	s.folder.env.Background(func() { err = w.run(s.folder.disk) }, func(node.Now) {
-		if s.writing, s.err = nil, err; s.closed {
+		if s.stuck = err != nil && !s.closed && s.buffered <= s.folder.memory+stuckMemory; !s.stuck {
+			s.writing, s.err = nil, err
+		}
+		if s.closed {
 			s.Close()
 		}
-		done()
+		if !s.stuck || !again {
+			done()
+		}
 	})
 }
 
@@ -118,5 +140,8 @@ func (s *Spool) Forget(before reading.Second) {
 // Close removes the spool's files.
 func (s *Spool) Close() {
 	s.seconds, s.buffered, s.closed = nil, 0, true
+	if s.stuck {
+		s.writing, s.stuck = nil, false
+	}
 	s.remove(func(*file) bool { return true })
 }

@@ -83,6 +83,34 @@ func TestDamageIsAnErrorAndNeverOtherBytes(t *testing.T) {
 	}
 }
 
+func TestAFullDiskIsWaitedForWithinALimit(t *testing.T) {
+	env, d := new(slowDisk), memdisk.New(1)
+	folder, _ := Open(d, env, 1)
+	s, want := folder.New(), []byte{}
+	for i, full := range []bool{true, true, false, true, false, false} {
+		d.SetFull(full)
+		want = append(want, byte(i), byte(i))
+		s.Append(7, want[2*i:])
+		s.Spill(func() {})
+		env.step(2)
+		if got, err := s.Reader(7)(nil); err != nil || s.Err() != nil || !bytes.Equal(got, want) {
+			t.Fatalf("it has %v, and should have %v: %v, %v", got, want, err, s.Err())
+		}
+	}
+	if s.buffered > 0 {
+		t.Errorf("%d bytes are left in memory", s.buffered)
+	}
+	d.SetFull(true)
+	for range 2 {
+		s.Append(7, make([]byte, stuckMemory+2))
+		s.Spill(func() {})
+		env.step(2)
+	}
+	if s.Err() == nil {
+		t.Error("it grows without limit")
+	}
+}
+
 func TestSecondsAreASet(t *testing.T) {
 	var set Seconds
 	random, has := rand.New(rand.NewPCG(1, 2)), map[reading.Second]bool{}
