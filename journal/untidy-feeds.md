@@ -7,7 +7,18 @@ The aims were 0.4 of 43cfbc69's cores and 600 ms for `field`, `resends` and an u
 
 ## Results
 
-RESULTS
+**Most aims were missed when last measured.** These quiet runs are from before the work [after the seal](#after-the-seal). None lost a reading or had a wrong answer.
+
+| | seconds | cores | p50, ms | p99, ms |
+|---|--:|--:|--:|--:|
+| `cellular` | 12 | 5.1 | 585 | 633 |
+| `field` | 12 | 4.8 | 584 | 640 |
+| `relays` | 12 | 6.3 | 619 | 657 |
+| `swift` | 12 | 5.0, 5.0, 4.9 | 277, 276, 278 | 309, 308, 324 |
+| `feeds` | 36 | 8.9, 7.7, 7.9 | 652, 635, 634 | 736, 832, 699 |
+
+After that work, `resends` on 40 busy stations took 0.88, 0.91 and 0.96 cores, alternating with 43cfbc69's 1.33, 1.45 and 1.45. Its p99 was 692, 725 and 964 ms, against 703, 766 and 738.
+Two earlier runs of it were void. In one the shared disk stalled. In the other, acknowledgements took 30 s and 14 copies got no final status, which was not traced.
 
 ## The roofline
 
@@ -98,6 +109,11 @@ under their lock they merged each group's last readings into its frame one by on
 
 It was void, since a copy without a reply may have been saved in an earlier grace, and so hardly any answer could be checked exactly. The senders now ask again after the last grace, which for that is two minutes.
 On 16 and 24 busy stations, 8 nodes failed in each run. All readings were saved, all windows were complete, and none of 3,219 and 2,431 answers was wrong. The same held for a supplier's outage of 10 s.
+
+## A full disk
+
+One seed of 600 in the simulation had an answer 2.26 s after its cut-off, while a writer's disk was full for 7 s. Each failed write made the writer drop its spool, pause for 2 s and sort everything again.
+The spool now keeps that write and tries it again in each round, until 16 MB more have gathered.
 
 ## Memory with an hour's grace
 
