@@ -3,6 +3,11 @@
 package faults
 
 import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -88,8 +93,8 @@ func skewClock(s *injection) {
 	if s.random.IntN(2) == 0 {
 		s.kill(s.victim)
 		s.restart(s.victim)
-		// A station runs its program anew as it starts, and that puts the clock right again.
-		for range 10 {
+		// A node runs its program anew as it starts, and that puts the clock right again.
+		for n := 0; n < 10 || n < 3000 && !hasRunAnew(s.cluster.Node(s.victim).PID); n++ {
 			s.shiftClock(by)
 			sleep(s.ctx, 10*time.Millisecond)
 		}
@@ -101,6 +106,15 @@ func skewClock(s *injection) {
 	s.hold()
 	s.must(s.shiftClock(0))
 	s.say("the clock of %s is right again", s.victim)
+}
+
+// hasRunAnew reports whether a node holds its folder's lock, which it takes only in the program that it goes on with.
+func hasRunAnew(pid int) bool {
+	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", pid))
+	return slices.ContainsFunc(files, func(file string) bool {
+		info, _ := os.ReadFile(file)
+		return bytes.Contains(info, []byte("\nlock:"))
+	})
 }
 
 func (s *injection) shiftClock(by time.Duration) error {
