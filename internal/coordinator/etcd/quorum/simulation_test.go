@@ -3,6 +3,7 @@ package quorum
 import (
 	"cmp"
 	"flag"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,9 @@ var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of the simulation")
 	seeds     = flag.Uint64("seeds", 0, "how many seeds to simulate, if not the usual number")
 )
+
+// The heap is tiny, so collections would otherwise take most of the time.
+func init() { debug.SetGCPercent(3000) }
 
 // recoveryLimit is how long coordinators that are able to go on may take to acknowledge a write.
 const recoveryLimit = time.Minute
