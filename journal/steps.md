@@ -76,6 +76,11 @@ It would need a path of its own, with each second's panes in one array and no st
 
 In the last of those, the one-second queries' p99 was 541 to 635 ms in every five seconds but one, where it was 870. A merger spent 21% of its time clipping, and 18% marking for the garbage collector.
 
+Three changes followed that run, and **have not been timed**: collection is put off during the minute, its last span gets half of the workers, and it waits 150 ms for a late frame in place of 60.
+Each rests on a guess at why the minute took 2 s in place of the 0.6 that its work should.
+
+**Memory is level.** With 10,000 roads, 100,000 readings a second and 20 MB of cache, one merger's heap was 411 MB after 15 simulated minutes, 419 after 60 and 418 after 90. The queries took 68 MB of that by their own accounts.
+
 ## A restart
 
 A merger that starts asks its partner for the complete steps of 1,024 queries at a time, and backfills only what is left: the current step, the start of the last minute's windows, and whatever else the partner lacks.
