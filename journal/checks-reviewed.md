@@ -90,3 +90,50 @@ None of the undeclared ones hid a wrong count or status. Several had kept their 
 - No test has an emptied member catch up over a narrow link. Only the station that serves it is tried.
 - Loans take seconds to begin and end, where a transfer took 600 ms.
 - A station may get five seats at first, where each had three.
+
+## The work on cost and scale
+
+A third independent review read every removed or changed line of the tests, planted bugs, checkers, load and benchmark from 70d65cd7 to d0873be1.
+None of the changes hides a wrong count or status. Six tests that were expected to fail now must pass, or have given their strict limits to others. The three planted bugs that moved are the same bugs.
+
+### The benchmark is no lighter
+
+With one seed, two seconds of readings, their times of arrival, their repeats, and every query with its lifetime have the same hashes at 43cfbc69 and at fcabd33b.
+That holds for `town`, `city`, `stadium`, `crash`, `cellular`, `field`, `tight`, `streets`, `overload` and `resends`. For those, latency, cores, memory and void runs are reckoned as before.
+
+Two newer profiles need care:
+
+- A short run of `feeds` is light, since no reading is made that would come after its end. By calculation, a run of 36 s is measured at about 81% of the full rate, and has no frames with readings of the grace of 2 min.
+- `roadside` is void only for unsaved readings outside the dark district.
+
+### Looser
+
+| what | verdict |
+|---|---|
+| Three new faults of a district's links failed with later graces, and now hold the surges off. | The demand went beyond what is promised for a backlog that the links cannot carry. But the workload changed after a failure, and nothing now runs those faults with both surges and later graces. |
+| The test of a flooded station required that senders are told `shed`. Its successor looks only at how many readings are held. | No reason. With that demand added it passes, but the demand is not in the test yet. |
+| A station that has caught up may raise its limit. The old demand fails: 73,162 becomes 86,440. | Fair. The old rule distrusted room that was made by taking nothing, and a station now always takes its quota. |
+| `silent_stations` may last 6 s after a crash, and covers all open seconds. | Fair. It is documented, and a test requires it. |
+| After an overload, `observed` may be as low as late resends explain. | Fair. It holds only for a second of which the senders saw nothing shed. |
+| A jam may begin anew after a window with nothing saved, and an `empty` window counts as prompt. | Fair. Both old demands refused right answers. |
+| Two tests of etcd repeat a write that lost its term. | Fair. What must be read back is unchanged. |
+| The injector's questions about the past may state a recent cut-off, and roads in columns state no area. | Fair. Their counts and ranks are checked as before. |
+| Two new scenarios of cabinets run half their first seeds, and a flapping district may open more epochs at first. | Fewer seeds are weaker. The new limit for its last two minutes is stricter. |
+
+### A link that the simulation never healed
+
+At 282ecee4, seed 47 of `TestLaterGracesHoldThroughAnyFaults` has a former member unhealthy 20 s after healing. We guessed at the paced copies of frames, or the bench for stations that flap. Both guesses were wrong.
+
+Nothing from station-0 reached station-4 after second 37. A message on a narrow uplink was due at second 72.75. At 39.6 the uplink was widened.
+`SetUplink` moved the message's time forward, but not the event that delivers it, so 1,786 messages waited behind it until well after "all has healed" at 50.8.
+With that event replaced, the same commit and seed are well within 10 s. The fault is the simulation's, and it makes a run harsher than it states. Later commits pass that seed only by chance.
+
+**The cure is not in the simulation yet.** It changes the course of other seeds, and its one long run was cut short after 98 tests had passed and none had failed.
+
+Of 600 further seeds at fcabd33b, one failed, for [a real cause that is mended](untidy-feeds.md): a writer's full disk made answers of a later grace late.
+
+### Not read
+
+- Most files that are new since 70d65cd7, apart from the lines that were later removed from them, and the lines added to `review/` after fcabd33b.
+- The changes to `lab/audit` and to the benchmark's exceptions between 43cfbc69 and 70d65cd7, and the referee for Kafka and Flink.
+- Any further rows of the [ported tests](ported-tests.md).
