@@ -94,7 +94,7 @@ None of the undeclared ones hid a wrong count or status. Several had kept their 
 ## The work on cost and scale
 
 A third independent review read every removed or changed line of the tests, planted bugs, checkers, load and benchmark from 70d65cd7 to d0873be1.
-None of the changes hides a wrong count or status. Six tests that were expected to fail now must pass, or have given their strict limits to others. The three planted bugs that moved are the same bugs.
+None of the changes hides a wrong count or status. Five tests that were expected to fail now must pass, or have given their strict limits to others. The three planted bugs that moved are the same bugs.
 
 ### The benchmark is no lighter
 
