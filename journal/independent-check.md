@@ -91,9 +91,9 @@ The new checks of `cutoffs` caught each of five spoilings of a record's Arrow ro
 | **The history of a deleted query with `min_speed_mps` said `standing: 0`,** where it must say nothing. | Seed 8602, 29 answers. | Mended in 11b3b6ea. |
 | A gateway that had been paused or cut off refused a grace that was just added, with a final 422. | Seeds 8502 and 8503. | Mended in 11b3b6ea. |
 | With one member away and another back with a bad disk, a resend from before the fault stays `unknown`. | R2, in six tries of seven, and two of three at 70d65cd7. | A [known issue](../docs/known-issues.md). |
-| In the same fault, the city's first whole answer came 14.2 to 16.3 s after the restart. The check allows 15. | F1. Side by side it took 15.2, 15.3 and 15.7 s, and at 70d65cd7 14.2, 14.0 and 15.0. | In the two runs that failed, saving resumed after 10.5 and 11.2 s, as documented. The answer then waits behind the patience of those in doubt. |
+| In the same fault, the city's first whole answer came 14.2 to 16.3 s after the restart. The check allows 15. | F1. Side by side it took 15.2, 15.3 and 15.7 s, and at 70d65cd7 14.2, 14.0 and 15.0. | In the two runs that failed, saving resumed after 10.5 and 11.2 s, as documented. The answer then waits behind the patience of those in doubt. Since b2182756 the fence comes 2 s sooner. |
 
-The machine's load was 200 to 400 on 32 cores, so the first checker judged few times. It had 15% of its steady load, and whole surges and floods.
+The machine's load was 200 to 400 on 32 cores, so the first checker judged few times. It had 15 to 20% of its steady load, and whole surges and floods.
 
 | checker | seed | commit | saved | broken |
 |---|---|---|---|---|
@@ -101,6 +101,7 @@ The machine's load was 200 to 400 on 32 cores, so the first checker judged few t
 | | 84001 | 3a624808 | 18.5 M | none |
 | | 84002 | 6550474e | 10.1 M | none |
 | | 84005 | 6550474e | 7.3 M | none |
+| | 84003, 84004, 84006, 84007 | 11b3b6ea | 39.4 M | none |
 | `run.py` | 8602 | 3a624808 | 0.5 M | `standing`, R2, F1 |
 | | 8603 | 3a624808 | 0.5 M | R2, F1 |
 | `cutoffs` | 8501 | 3a624808 | 0.3 M | none |
@@ -108,12 +109,46 @@ The machine's load was 200 to 400 on 32 cores, so the first checker judged few t
 | | 8503 | 9925ed3a | 0.5 M | the refused grace |
 | | 8504, 8505 | 9925ed3a | 1.3 M | only by the checker's mistake |
 | | 8506 | bb8619ce | 0.4 M | none |
-| `aimed.py overload`, `flood` | 8701, 8702 | bb8619ce | 0.3 M | none |
+| | 8502 again, 8508 | 11b3b6ea | 0.6 M | none |
+| | 8507 | 11b3b6ea | 0.4 M | A6, V3 |
+| `aimed.py overload`, `flood`, `unreachable_merger` | 8701 to 8703 | bb8619ce | 0.4 M | none |
+
+In seed 8507 all stations were down for 167 s, which outlasted the retention of 60 s and the last grace of 40 s. Two were then down again. Ten seconds at the start of the outage stayed `incomplete` for good,
+also in the archive, though no saved reading was missing from it. 70d65cd7 fails alike with `--graces 1500 12500 40500 --only long_stop,close`. It is not traced.
 
 Two mistakes were the check's own. Seeds 8503 to 8505 asked for windows beyond a retention of 60 s, and failed for being rightly refused.
 And in a first try of 8602 a paused gateway died without a word, which looked like a crash on waking. It had been sent SIGHUP when the shell that started the run ended.
 
 300 connections that sent their MQTT packets and batches a few bytes at a time, with and without TLS, had each reading acknowledged and counted once.
+
+### The repeat at d0873be1
+
+**Again no count, bound or final status was wrong, and no saved reading or query was lost. Four runs failed on other promises.** Eight or nine ran at a time, on twelve cores.
+
+| checker | seeds | saved | answers counted again | broken |
+|---|---|---|---|---|
+| the first, with 30% of its load | 96400 to 96407 | 75.0 M | 323,457 | none |
+| the first, with all of it | 96408 | 22.2 M | 29,542 | none |
+| `cutoffs`, at 16 Mbit/s | 9651, 9654 to 9656 | 1.0 M | 78,572 | none |
+| | 9653 | 0.4 M | 44,285 | H2 |
+| at 2 Mbit/s | 9652 | 0.2 M | 30,442 | G7, H2 |
+| `run.py` | 9661 | 1.1 M | 35,804 | R2 |
+| with TLS | 9662 | 0.5 M | 37,287 | R2, R3, O1, S3, T1, L2 |
+| `aimed.py overload`, `stutter` | 9671, 9672 | 0.3 M | 12,368 | none |
+
+In the first checker's calm seconds, answers came after a median of 530 to 544 ms, and at worst 685. The machine was stalled or full in 2 to 11 s of its first three runs, and far more often in the others.
+
+- **R2** is the known issue above, at least for the lookups that the check demands. In all, 48 and 75 of its checks failed, and the others are not traced one by one.
+- **G7, seed 9652.** The mergers had restarted in turn while two members were down. Nine seconds after all were healthy, 36 streets' windows were `incomplete`, with packed frames on narrow uplinks. The next windows were complete.
+  Slow backfill is the suspect: a shorter run of that fault at 16 Mbit/s held.
+- **H2, seeds 9652 and 9653.** The audit may ask for 30 s until history is final. On full cores its first pass over all the streets took about 60 and 110 s, so the queries that it had asked first were never asked again.
+  It should ask again for those alone. Whether a read of history has become slower was not measured.
+- **Seed 9662** was starved: over half of its readings were `late`, and its batches first left the senders a median of 1.6 s after their stamps. That probably accounts for O1, S3, T1 and L2, but it was not repeated on a calm machine.
+  So faults with TLS have not had a clean run.
+- **Its R3,** for five MQTT messages, looks like the checker's mistake. An overloaded station now refuses a message undecoded, with 0x97, an `error` and no `others`, which `mqtt.py` takes for a contradiction.
+  The record does not keep the packets. The counts were right with those readings taken as not saved by these messages.
+
+No limit was changed for any of these.
 
 ## The earlier check, with both cores
 
