@@ -132,7 +132,7 @@ And in a first try of 8602 a paused gateway died without a word, which looked li
 | `cutoffs`, at 16 Mbit/s | 9651, 9654 to 9656 | 1.0 M | 78,572 | none |
 | | 9653 | 0.4 M | 44,285 | H2 |
 | at 2 Mbit/s | 9652 | 0.2 M | 30,442 | G7, H2 |
-| `run.py` | 9661 | 1.1 M | 35,804 | R2 |
+| `run.py` | 9661 | 1.1 M | 36,504 | R2 |
 | with TLS | 9662 | 0.5 M | 37,287 | R2, R3, O1, S3, T1, L2 |
 | `aimed.py overload`, `stutter` | 9671, 9672 | 0.3 M | 12,368 | none |
 
