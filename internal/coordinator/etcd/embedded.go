@@ -71,10 +71,11 @@ type Config struct {
 
 // Embedded is a member of an etcd cluster that runs in this process.
 type Embedded struct {
-	config Config
-	server *http.Server
-	http   *http.Client
-	began  time.Time
+	config  Config
+	server  *http.Server
+	serving sync.WaitGroup
+	http    *http.Client
+	began   time.Time
 
 	mu     sync.Mutex
 	member *quorum.Member
@@ -150,7 +151,7 @@ func Embed(c Config) (*Embedded, error) {
 		Handler: refuseBrowsers(mux), ConnContext: withConn, ConnState: new(newcomers).stateChanged,
 		ReadHeaderTimeout: requestTimeout, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
 	}
-	go e.server.Serve(listener)
+	e.serving.Go(func() { e.server.Serve(listener) })
 	return e, nil
 }
 
@@ -320,6 +321,7 @@ func (e *Embedded) Close() {
 		forceStop.Stop()
 	}
 	e.server.Close()
+	e.serving.Wait() // A server that had not yet begun closes its port only then.
 }
 
 // ReadLocal implements Backend. It must follow Start.

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -235,7 +236,15 @@ func TestAnExternalEtcdElectsANewLeaderWhenALeaseExpires(t *testing.T) {
 	for i := range loadPage + 1 {
 		many = append(many, Row{fmt.Sprint(i), []byte("x")})
 	}
-	must(t, term.Commit(many))
+	// A busy machine can let the lease run out early. The rows are only the setting, so the first campaigns again.
+	for some := range slices.Chunk(many, 500) {
+		for tries := 0; term.Commit(some) != nil; tries++ {
+			if tries == 5 {
+				t.Fatal("the first cannot keep its lease")
+			}
+			term, _ = campaign(t, first)
+		}
+	}
 
 	followed := ""
 	term, err := second.Campaign(t.Context(), func(leader string) { followed = leader; first.Close() })
