@@ -129,3 +129,5 @@ So that growth was the mergers' cache of frames. It was full at minute 25, and w
 
 The stations kept what the stall's backlog had taken. A heap profile after a pause of 40 s showed why: the map of kept readings never shrank, and pools that are used each second never lost their largest buffers.
 Both are now given back. Eight stations with 91 MB had 231 some 80 s after such a pause, and now have 142. The long run was not repeated since.
+
+An independent review calculated that a `feeds` run of 36 s carries only about 81% of the full rate, and nothing in the grace of two minutes. Its cores above are therefore too low.
