@@ -5,6 +5,40 @@ These are the runs that were made along the way, newest first. [docs/performance
 Latency is from a window's end until the subscriber holds the complete answer, and includes the 500 ms of grace. Cores and memory are those of all nodes together, with
 every copy. [benchmark.md](../docs/benchmark.md) explains the load and the checks, and [peers.md](../docs/peers.md) compares other systems.
 
+## Every load at 4a04d78
+
+This is from before the fixes of 0.4.0 to 0.7.0, and its stations replicated by Raft. Each run had a new seed, and none is left out.
+The runs on 32 cores were made on new virtual machines that ran nothing else. The first and third runs of `city` were the first on their machines.
+Those machines share a host with others, and the same load's cores differ by up to a fifth between runs. The runs on 16 cores, among them the third of `streets` and of `town`, had half of a slower machine.
+In `overload`, the unsaved readings include those shed at the peak, while the reason for a void run counts only the others.
+
+| load | runs | p50, ms | p99 | slowest | acknowledgement p99 | unsaved, % | cores | of those, mergers | memory, GB | checked | wrong |
+| --- | --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| `city` | [120 s](measurements/4a04d78/city-1.json)<br>[120 s](measurements/4a04d78/city-2.json)<br>[120 s](measurements/4a04d78/city-3.json) | 525<br>523<br>523 | 549<br>537<br>594 | 684<br>573<br>1400 | 569<br>558<br>591 | 0<br>0<br>0 | 6.04<br>5.51<br>5.53 | 1.10<br>0.97<br>1.03 | 9.6<br>9.5<br>9.9 | 3796<br>3690<br>3576 | 0<br>0<br>0 |
+| `city` at the baseline | [120 s](measurements/4a04d78/baseline-1.json)<br>[120 s](measurements/4a04d78/baseline-2.json)<br>[120 s](measurements/4a04d78/baseline-3.json) | 683<br>667<br>656 | 1040<br>858<br>834 | 1400<br>930<br>909 | 420<br>407<br>369 | 0<br>0<br>0 | 11.76<br>10.66<br>10.59 | 2.31<br>2.07<br>2.01 | 22.1<br>22.0<br>22.3 | 3698<br>3611<br>3674 | 0<br>0<br>0 |
+| `city` until its windows are full | [1020 s](measurements/4a04d78/full-1.json) **void** | 540 | 1240 | 5020 | 1130 | 0.36 | 8.66 | 1.91 | 12.2 | 3708 | 0 |
+| `crash` | [120 s](measurements/4a04d78/crash-1.json)<br>[120 s](measurements/4a04d78/crash-2.json)<br>[120 s](measurements/4a04d78/crash-3.json) | 524<br>523<br>524 | 549<br>564<br>545 | 654<br>665<br>721 | 564<br>560<br>561 | 0<br>0<br>0 | 6.57<br>6.02<br>6.21 | 1.24<br>1.11<br>1.18 | 10.9<br>11.1<br>11.0 | 3753<br>3766<br>3678 | 0<br>0<br>0 |
+| `stadium` | [120 s](measurements/4a04d78/stadium-1.json)<br>[120 s](measurements/4a04d78/stadium-2.json)<br>[120 s](measurements/4a04d78/stadium-3.json) | 524<br>522<br>523 | 554<br>531<br>539 | 1220<br>576<br>730 | 561<br>557<br>562 | 0<br>0<br>0 | 6.18<br>5.96<br>6.09 | 1.09<br>1.06<br>1.03 | 10.5<br>10.4<br>10.5 | 3779<br>3733<br>3675 | 0<br>0<br>0 |
+| `cellular` | [120 s](measurements/4a04d78/cellular-1.json)<br>[120 s](measurements/4a04d78/cellular-2.json)<br>[120 s](measurements/4a04d78/cellular-3.json) | 586<br>582<br>579 | 654<br>637<br>629 | 669<br>773<br>710 | 559<br>559<br>561 | 0<br>0<br>1.2e-06 | 7.25<br>6.90<br>6.67 | 1.35<br>1.28<br>1.25 | 10.5<br>10.3<br>10.4 | 3684<br>3744<br>3764 | 0<br>0<br>0 |
+| `field` | [120 s](measurements/4a04d78/field-1.json)<br>[120 s](measurements/4a04d78/field-2.json)<br>[120 s](measurements/4a04d78/field-3.json) | 581<br>576<br>588 | 699<br>624<br>725 | 891<br>1160<br>946 | 559<br>559<br>607 | 0<br>0<br>5.3e-05 | 7.01<br>6.50<br>7.61 | 1.27<br>1.20<br>1.35 | 10.6<br>10.6<br>11.1 | 3621<br>3672<br>3750 | 0<br>0<br>0 |
+| `tight` | [120 s](measurements/4a04d78/tight-1.json)<br>[120 s](measurements/4a04d78/tight-2.json)<br>[120 s](measurements/4a04d78/tight-3.json) | 528<br>526<br>527 | 612<br>535<br>587 | 4790<br>1040<br>2810 | 560<br>559<br>576 | 0<br>0<br>0 | 6.89<br>6.47<br>6.79 | 2.20<br>2.13<br>2.15 | 12.0<br>12.5<br>12.1 | 3742<br>3647<br>3702 | 0<br>0<br>0 |
+| `streets` | [120 s](measurements/4a04d78/streets-1.json)<br>[120 s](measurements/4a04d78/streets-2.json)<br>[120 s](measurements/4a04d78/streets-3.json) **void** | 575<br>575<br>1180 | 647<br>652<br>3990 | 800<br>1100<br>never | 561<br>565<br>1040 | 0<br>0<br>0.39 | 8.57<br>8.64<br>10.87 | 3.39<br>3.32<br>4.16 | 24.8<br>24.4<br>26.3 | 3666<br>3864<br>3751 | 0<br>0<br>0 |
+| `backhaul` | [120 s](measurements/4a04d78/backhaul-1.json)<br>[120 s](measurements/4a04d78/backhaul-2.json)<br>[120 s](measurements/4a04d78/backhaul-3.json) | 703<br>702<br>696 | 798<br>744<br>738 | 1840<br>1980<br>1710 | 623<br>641<br>613 | 0<br>0<br>0 | 8.21<br>8.43<br>8.34 | 1.71<br>1.75<br>1.72 | 10.6<br>10.5<br>10.6 | 3749<br>3674<br>3706 | 0<br>0<br>0 |
+| `overload` | [90 s](measurements/4a04d78/overload-1.json) **void**<br>[90 s](measurements/4a04d78/overload-2.json) **void**<br>[90 s](measurements/4a04d78/overload-3.json) **void** | 1060<br>726<br>never | never<br>never<br>never | never<br>never<br>never | 60100<br>60100<br>60100 | 34<br>39<br>62 | 5.39<br>5.13<br>5.66 | 0.89<br>0.84<br>0.82 | 12.3<br>12.2<br>9.6 | 2470<br>2372<br>967 | 0<br>0<br>0 |
+| `town` | [120 s](measurements/4a04d78/town-1.json)<br>[120 s](measurements/4a04d78/town-2.json)<br>[120 s](measurements/4a04d78/town-3.json) | 504<br>504<br>504 | 506<br>505<br>508 | 514<br>513<br>527 | 528<br>536<br>531 | 0<br>0<br>0 | 0.43<br>0.46<br>0.65 | 0.07<br>0.08<br>0.11 | 0.7<br>0.7<br>0.7 | 22837<br>22929<br>22881 | 0<br>0<br>0 |
+| `region` | [120 s](measurements/4a04d78/region-1.json) | 730 | 1040 | never | 587 | 8.7e-06 | 60.69 | 16.15 | 136.6 | 3626 | 0 |
+
+- At `4a04d78` on 32 cores (AMD EPYC): `city`, `crash`, `stadium`, `cellular`, `field`, `tight`, `streets`, `backhaul`, `overload`, `town`.
+- At `f8463f2` on 32 cores (AMD EPYC): `city` at the baseline.
+- At `4a04d78` on 16 cores (AMD EPYC): `city` until its windows are full.
+- At `4a04d78` on 16 cores: `streets`, `town`.
+- At `4a04d78` on 177 machines: `region`.
+- `city` until its windows are full, run 1: void: 0.356% of the readings were not saved, and the limit is 0.1%.
+- `streets`, run 3: void: 0.388% of the readings were not saved, and the limit is 0.1%.
+- `overload`, run 1: void: 3.23% of the readings were not saved, and the limit is 0.1%; saved 1.97, 2.77, 1.94 M a second in its three phases.
+- `overload`, run 2: void: 1.55% of the readings were not saved, and the limit is 0.1%; saved 2.00, 2.10, 1.99 M a second in its three phases.
+- `overload`, run 3: void: 32.4% of the readings were not saved, and the limit is 0.1%; only 967 answers could be checked exactly; saved 1.72, 0.97, 1.01 M a second in its three phases.
+
 ## Version 0.3.0
 
 `gridline-lab bench --profile NAME --seconds 60` on a 32-core AMD EPYC virtual machine that ran nothing else, with new seeds. The two commits alternated, three times. Every reading was saved, and no checked answer was wrong.

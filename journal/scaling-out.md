@@ -70,7 +70,7 @@ This time cost was the limit, and we did not ask for more. Starting them took as
 
 | | p50, ms | p99 | p99 of complete windows | complete | unsaved | wrong |
 |---|---|---|---|---|---|---|
-| [the first run after booting](../docs/performance/region-1.json) | 730 | 1,040 | 1,040 | all but 186 of 11.1 M | 208 of 2.4 billion | 0 of 3,626 |
+| [the first run after booting](measurements/4a04d78/region-1.json) | 730 | 1,040 | 1,040 | all but 186 of 11.1 M | 208 of 2.4 billion | 0 of 3,626 |
 | [three station machines with a busy neighbour](../docs/deployment/region-177-neighbours.json) | 738 | never | 1,090 | 97.1% | 0.0066% | 0 of 3,539 |
 
 The stations took 43 cores, their senders 21, and the machines' tunnels and kernels 85. The cold start that spoilt earlier first runs did not show.
