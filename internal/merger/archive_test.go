@@ -89,6 +89,7 @@ func (w historyHarness) wantArchived(to reading.Second, but ...reading.Second) {
 }
 
 func TestEachReadingOfEachGraceIsArchivedOnceThroughRestartsAndAFailingStore(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(long.Choose(3, 40)) {
 		w := newArchiveHarness(t, options{seed: seed, later: []int{2500, 7500}})
 		w.start("b")
@@ -120,6 +121,7 @@ func TestEachReadingOfEachGraceIsArchivedOnceThroughRestartsAndAFailingStore(t *
 }
 
 func TestTheArchiveWaitsForAnAbsentStationButNotForAFrameThatAllLack(t *testing.T) {
+	t.Parallel()
 	w := newArchiveHarness(t, options{retention: 10})
 	w.down[4] = true
 	w.unsaved = func(f *frame.Frame) ([]grid.Cell, bool) { return nil, f.Group != 4 || f.Second != origin+7 }

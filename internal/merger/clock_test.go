@@ -19,6 +19,7 @@ func (w *harness) sealAhead() {
 }
 
 func TestAGroupThatSealsAnHourAheadHarmsNoQueryThatDoesNotNeedIt(t *testing.T) {
+	t.Parallel()
 	for _, from := range []float64{0, 5} {
 		w := newHarness(t, options{})
 		elsewhere := w.addQuery(view.Query{Spec: view.Spec{Area: northEast}})
@@ -33,6 +34,7 @@ func TestAGroupThatSealsAnHourAheadHarmsNoQueryThatDoesNotNeedIt(t *testing.T) {
 }
 
 func TestAGroupThatSealsTwoSecondsEarlyMakesNoImpatientQueryIncomplete(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	elsewhere := w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Patience: 1000}})
 	w.run(5.6)
@@ -46,6 +48,7 @@ func TestAGroupThatSealsTwoSecondsEarlyMakesNoImpatientQueryIncomplete(t *testin
 }
 
 func TestAGroupThatSealsHalfAMinuteEarlyDelaysNoQueryThatDoesNotNeedIt(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	elsewhere := w.addQuery(view.Query{Spec: view.Spec{Area: northEast}})
 	w.run(5.6)
@@ -59,6 +62,7 @@ func TestAGroupThatSealsHalfAMinuteEarlyDelaysNoQueryThatDoesNotNeedIt(t *testin
 }
 
 func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitForMostOthers(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	for _, slow := range []city.StationID{0, 1, 2, 3, 6} {
 		w.lag[slow] = 1500 * time.Millisecond
@@ -69,6 +73,7 @@ func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitForMostOthers(t *testing.T) {
 }
 
 func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitWhenMostOthersBecomeSteadilyLate(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	quick, slow := w.addQuery(view.Query{Spec: view.Spec{Area: northEast}}), w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Patience: 3000}})
 	w.run(5)
@@ -84,6 +89,7 @@ func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitWhenMostOthersBecomeSteadilyLa
 }
 
 func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitAtAMergerThatStartsWhileMostOthersAreLate(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	quick, slow := w.addQuery(view.Query{Spec: view.Spec{Area: northEast}}), w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	const lag = 20 * time.Second
@@ -101,6 +107,7 @@ func TestAQueryThatNeedsOnlyQuickGroupsDoesNotWaitAtAMergerThatStartsWhileMostOt
 }
 
 func TestQuickGroupsDoNotWaitAtAMergerThatStartsWithAWrongClockWhileMostOthersAreLate(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ lag, heartbeatLag, centresSkew time.Duration }{
 		"frames are late":                     {lag: 20 * time.Second},
 		"by over a minute":                    {lag: 90 * time.Second},
@@ -124,6 +131,7 @@ func TestQuickGroupsDoNotWaitAtAMergerThatStartsWithAWrongClockWhileMostOthersAr
 }
 
 func TestFramesFarAheadOfMostGroupsExpireNoSecondOfTheOthers(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{retention: 10})
 	slow := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(5)

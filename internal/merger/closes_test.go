@@ -50,6 +50,7 @@ func withOutage(t *testing.T) (*harness, epoch.Epoch, epoch.Epoch) {
 }
 
 func TestSecondsInDoubtAreIncompleteUntilARowSaysThatTheyAreEmpty(t *testing.T) {
+	t.Parallel()
 	w, old, next := withOutage(t)
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20, Patience: 2000}})
 	w.changeGroup(0, func(g *view.Group) { g.Epochs = []epoch.Epoch{{ID: old.ID, First: origin}} })
@@ -73,6 +74,7 @@ func TestSecondsInDoubtAreIncompleteUntilARowSaysThatTheyAreEmpty(t *testing.T) 
 }
 
 func TestNoWindowWaitsForSecondsThatAreKnownToBeEmpty(t *testing.T) {
+	t.Parallel()
 	w, old, next := withOutage(t)
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	old.Closed, old.Record.Second = true, origin+9
@@ -82,6 +84,7 @@ func TestNoWindowWaitsForSecondsThatAreKnownToBeEmpty(t *testing.T) {
 }
 
 func TestLentSlotsThatTheBorrowerHasNotTakenAreEmpty(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xff, To: 4}
 	w.deserted = func(cell grid.Cell) bool { return cell == hotCell }
@@ -98,6 +101,7 @@ func TestLentSlotsThatTheBorrowerHasNotTakenAreEmpty(t *testing.T) {
 }
 
 func TestAMaskMakesWindowsIncompleteUntilItIsUndone(t *testing.T) {
+	t.Parallel()
 	w := threeTerritories(t, options{history: 100_000_000})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30, Patience: 2000}})
 	seconds := view.Span{From: origin + 10, Through: origin + 12}

@@ -25,6 +25,7 @@ func threeTerritories(t testing.TB, o options) *harness {
 }
 
 func TestEachQueryHasOneOwnerAndTheLargestAreSpread(t *testing.T) {
+	t.Parallel()
 	w := threeTerritories(t, options{})
 	records := []*record{w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(20, 20, 30, 30)}}), w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(1, 3.5, 5, 7)}})}
 	for range 12 {
@@ -45,6 +46,7 @@ func TestEachQueryHasOneOwnerAndTheLargestAreSpread(t *testing.T) {
 }
 
 func TestAMergerTalksOnlyToItsOwnGroupsAndTheirTransferDestinations(t *testing.T) {
+	t.Parallel()
 	w := threeTerritories(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	clear(w.contacts)
@@ -59,6 +61,7 @@ func TestAMergerTalksOnlyToItsOwnGroupsAndTheirTransferDestinations(t *testing.T
 }
 
 func TestAnOwnerKnowsWhatOtherTerritoriesAreMissing(t *testing.T) {
+	t.Parallel()
 	w := threeTerritories(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(1, 1, 3, 4.8)}}) // mostly station 0's, and the rest station 3's
 	w.silent[3] = true
@@ -73,6 +76,7 @@ func TestAnOwnerKnowsWhatOtherTerritoriesAreMissing(t *testing.T) {
 }
 
 func TestPanesAreAskedForAgainAfterARestart(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"a", "b", "c"} {
 		w := threeTerritories(t, options{})
 		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30, Epsilon: 0.01}})
@@ -86,6 +90,7 @@ func TestPanesAreAskedForAgainAfterARestart(t *testing.T) {
 }
 
 func TestANewLayoutTakesOverWithoutLosingAWindow(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{history: 100_000})
 	var records []*record
 	for range 10 {
@@ -112,6 +117,7 @@ func TestANewLayoutTakesOverWithoutLosingAWindow(t *testing.T) {
 }
 
 func TestALayoutThatLeavesOutAStationGivesNoAnswers(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	short := view.Layout{Territories: []view.Territory{{Homes: []city.StationID{0, 1}, Mergers: []string{"a"}}}}
 	w.change(&view.Update{Layouts: view.Changes[int64, view.Layout]{Put: map[int64]view.Layout{1: short}}})
@@ -144,6 +150,7 @@ func FuzzPanesFromAnotherTerritory(f *testing.F) {
 }
 
 func TestATransfersDestinationIsSubscribedToBeforeItsFirstSeal(t *testing.T) {
+	t.Parallel()
 	w := threeTerritories(t, options{})
 	w.speculating = true
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})

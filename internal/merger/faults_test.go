@@ -22,6 +22,7 @@ var seeds = flag.Int("seeds", 0, "how many seeds to try under random faults, if 
 
 // Under any faults no answer is wrong; and soon after they end, every query is complete and on time again.
 func TestRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
+	t.Parallel()
 	n := cmp.Or(*seeds, long.Choose(3, 16))
 	for seed := range n {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -36,6 +37,7 @@ func TestRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
 }
 
 func TestASeedReplays(t *testing.T) {
+	t.Parallel()
 	long.Only(t, "runs the random faults twice")
 	if first, second := runRandomFaults(t, 2, true, nil), runRandomFaults(t, 2, true, nil); first != second {
 		t.Error("two runs of one seed sent different messages")

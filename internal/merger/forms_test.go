@@ -37,6 +37,7 @@ func newPair(t *testing.T) *harness {
 }
 
 func TestPackedFramesKeepEveryBoundEvenThatOfANewQueryWhichTheStationsDoNotKnow(t *testing.T) {
+	t.Parallel()
 	for _, d := range packedForms {
 		t.Run(fmt.Sprint(d.Form), func(t *testing.T) {
 			w := newHarness(t, options{})
@@ -68,6 +69,7 @@ func TestPackedFramesKeepEveryBoundEvenThatOfANewQueryWhichTheStationsDoNotKnow(
 }
 
 func TestAQueryThatCannotUseLatePanesDoesNotCountTheEarlySharesTwice(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	w.hot = 2000
 	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: reading.AllSlots, To: 7}
@@ -85,6 +87,7 @@ func TestAQueryThatCannotUseLatePanesDoesNotCountTheEarlySharesTwice(t *testing.
 }
 
 func TestOrdersThatWereLostOrForgottenAreSentAgain(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	w.setDelivery(packedForms[0])
 	w.run(3.6)
@@ -103,6 +106,7 @@ func TestOrdersThatWereLostOrForgottenAreSentAgain(t *testing.T) {
 }
 
 func TestReadingsThatFollowASpeculativeFrameAreAddedToItInEveryForm(t *testing.T) {
+	t.Parallel()
 	for _, d := range packedForms {
 		w := newHarness(t, options{})
 		w.hot = 1000
@@ -116,6 +120,7 @@ func TestReadingsThatFollowASpeculativeFrameAreAddedToItInEveryForm(t *testing.T
 }
 
 func TestAPairIsSentNoMoreFramesAndNoMoreOfANewQuerysPastThanOneMerger(t *testing.T) {
+	t.Parallel()
 	sent := func(w *harness) (live, past int) {
 		w.speculating = true
 		w.setDelivery(packedForms[0])
@@ -139,6 +144,7 @@ func TestAPairIsSentNoMoreFramesAndNoMoreOfANewQuerysPastThanOneMerger(t *testin
 }
 
 func TestAMergerWhosePartnerIsPausedSoonHasAllFramesSentToItself(t *testing.T) {
+	t.Parallel()
 	w := newPair(t)
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(5.3)
@@ -149,6 +155,7 @@ func TestAMergerWhosePartnerIsPausedSoonHasAllFramesSentToItself(t *testing.T) {
 }
 
 func TestTheMapHasCountsAndMediansFromPanes(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	w.hot = 2000
 	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.1}})

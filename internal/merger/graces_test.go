@@ -25,6 +25,7 @@ import (
 // Under any faults every answer is exact for its cut-off, at the mergers, through a gateway and in history.
 // Soon after the faults end, every query is complete and on time again, and history has everything.
 func TestRandomFaultsWithLaterGraces(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(cmp.Or(*seeds, long.Choose(4, 40))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -152,6 +153,7 @@ func (w historyHarness) checkHistory(whole bool) {
 }
 
 func TestAWindowThatDoesNotWaitGainsTheLateReadingsOfItsOlderSeconds(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{later: []int{2500, 6500, 3_600_500}})
 	quick := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 10, Epsilon: 0.05}})
 	waiting := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 10, Delay: 6}})
@@ -168,6 +170,7 @@ func TestAWindowThatDoesNotWaitGainsTheLateReadingsOfItsOlderSeconds(t *testing.
 }
 
 func TestAMissingLaterFrameMakesIncompleteOnlyTheWindowsThatCountIt(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{later: []int{3500, 20_500}})
 	add := func(spec view.Spec) *record {
 		spec.Patience = 1000
@@ -195,6 +198,7 @@ func TestAMissingLaterFrameMakesIncompleteOnlyTheWindowsThatCountIt(t *testing.T
 }
 
 func TestAMergerWhoseViewLacksANewGraceLeavesNoReadingOut(t *testing.T) {
+	t.Parallel()
 	for name, layout := range map[string][][]string{"alone": {{"a"}}, "among territories": {{"b"}, {"b"}, {"a"}}} {
 		t.Run(name, func(t *testing.T) {
 			w := newHarness(t, options{})
@@ -219,6 +223,7 @@ func TestAMergerWhoseViewLacksANewGraceLeavesNoReadingOut(t *testing.T) {
 }
 
 func TestAGraceIsAddedToARunningClusterWithoutLosingAWindow(t *testing.T) {
+	t.Parallel()
 	w := newHistoryHarness(t, options{bin: 5})
 	l := w.newListener()
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20}})
@@ -233,6 +238,7 @@ func TestAGraceIsAddedToARunningClusterWithoutLosingAWindow(t *testing.T) {
 }
 
 func TestHistoryGrowsUntilItIsFinalAndAMissingAdditionIsMadeAgain(t *testing.T) {
+	t.Parallel()
 	w := newHistoryHarness(t, options{bin: 10, later: []int{4500, 60_500}})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	firstBin := func() history.Answer {
@@ -258,6 +264,7 @@ func TestHistoryGrowsUntilItIsFinalAndAMissingAdditionIsMadeAgain(t *testing.T) 
 }
 
 func TestAQueryThatWaitsTakesNoOtherBackWhenItsSubscriberResumes(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{later: []int{400_500}})
 	l := w.newListener()
 	w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
@@ -271,6 +278,7 @@ func TestAQueryThatWaitsTakesNoOtherBackWhenItsSubscriberResumes(t *testing.T) {
 }
 
 func TestAQuerysMemoryDoesNotGrowWithTheLongestGrace(t *testing.T) {
+	t.Parallel()
 	held := func(longestMS int) int {
 		w := newHistoryHarness(t, options{later: []int{longestMS}, bin: 60})
 		w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 10}})
@@ -289,6 +297,7 @@ func TestAQuerysMemoryDoesNotGrowWithTheLongestGrace(t *testing.T) {
 }
 
 func TestQuietGracesAreNotOpenedForAnyQuery(t *testing.T) {
+	t.Parallel()
 	builds := func(later ...int) float64 {
 		w := newHistoryHarness(t, options{later: later, bin: 5})
 		w.noneLate = true
@@ -305,6 +314,7 @@ func TestQuietGracesAreNotOpenedForAnyQuery(t *testing.T) {
 }
 
 func TestAQueryThatBeginsWhileLaterFramesAreOnTheirWayCountsThemOnce(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{later: []int{2500}})
 	w.laterLag = 200 * time.Millisecond
 	w.run(3.55)
@@ -320,6 +330,7 @@ func TestAQueryThatBeginsWhileLaterFramesAreOnTheirWayCountsThemOnce(t *testing.
 }
 
 func TestALaterFrameWithoutBorrowedSlotsEmptiesThemOnlyInItsOwnGrace(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{later: []int{2500}, history: 1})
 	w.hot, w.noneLate, w.transfers[hotCell] = 100, true, frame.Transfer{Cell: hotCell, Slots: 0xff, To: 4}
 	w.run(15)

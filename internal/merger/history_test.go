@@ -45,6 +45,7 @@ func (w historyHarness) wantBins(key uint64, from, to reading.Second) {
 }
 
 func TestBinsAreWrittenWhileAGroupsSealsAreLate(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ patience, retention int }{
 		"as soon as the windows are answered": {20_000, 3600},
 		"and if no window waits for them":     {1000, 60},
@@ -61,6 +62,7 @@ func TestBinsAreWrittenWhileAGroupsSealsAreLate(t *testing.T) {
 }
 
 func TestAQueryThatAMergerHearsOfLateGetsItsFirstBins(t *testing.T) {
+	t.Parallel()
 	w := newHistoryHarness(t, options{bin: 15})
 	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(124)
@@ -73,6 +75,7 @@ func TestAQueryThatAMergerHearsOfLateGetsItsFirstBins(t *testing.T) {
 }
 
 func TestBinsThatWaitForTheStoreOutlastTheirLayout(t *testing.T) {
+	t.Parallel()
 	for _, successor := range []string{"a", "b"} {
 		w := newHistoryHarness(t, options{bin: 5, retention: 20})
 		w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})

@@ -71,6 +71,7 @@ func skipped(records []*record, end int, shortage answer.Shortage) (n int) {
 }
 
 func TestAQueryThatTrafficMakesExpensiveIsDeferredThenSuspendedAloneAndRecovers(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, time.Millisecond, func(c *Config) { c.Cores = 0.05 })
 	exact := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(32), Window: 3}})
 	loose := w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Window: 3, Epsilon: 0.1}})
@@ -101,6 +102,7 @@ func TestAQueryThatTrafficMakesExpensiveIsDeferredThenSuspendedAloneAndRecovers(
 }
 
 func TestQueriesThatOverrunTogetherTakeOnlyTheSlackFromTheOthers(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, time.Millisecond, func(c *Config) { c.Cores = 16 })
 	victim := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.01}})
 	w.hot = 40_000
@@ -126,6 +128,7 @@ func TestQueriesThatOverrunTogetherTakeOnlyTheSlackFromTheOthers(t *testing.T) {
 }
 
 func TestAQueryThatOneCoreCannotKeepUpWithIsSuspendedAndHoldsNoPanes(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, 3*time.Millisecond, func(c *Config) { c.Cores = 16 })
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(4000), Window: 30}})
 	w.hot = 4000
@@ -136,6 +139,7 @@ func TestAQueryThatOneCoreCannotKeepUpWithIsSuspendedAndHoldsNoPanes(t *testing.
 }
 
 func TestAPauseInTheMiddleOfAQueryDoesNotSuspendIt(t *testing.T) {
+	t.Parallel()
 	var pause time.Duration
 	w := newHarness(t, options{configure: func(w *harness) {
 		w.useClock(func() time.Duration { return pause })
@@ -156,6 +160,7 @@ func TestAPauseInTheMiddleOfAQueryDoesNotSuspendIt(t *testing.T) {
 }
 
 func TestAMergerThatWaitsForACoreDefersNoQuery(t *testing.T) {
+	t.Parallel()
 	var used time.Duration
 	w := newHarness(t, options{configure: func(w *harness) {
 		w.useClock(func() time.Duration { return 50 * time.Millisecond })
@@ -171,6 +176,7 @@ func TestAMergerThatWaitsForACoreDefersNoQuery(t *testing.T) {
 }
 
 func TestAQueryTakesNoLongerWhenItsFramesTrickleIn(t *testing.T) {
+	t.Parallel()
 	work := func(apart time.Duration) time.Duration {
 		w := newShortHarness(t, time.Microsecond, func(*Config) {})
 		for station := range city.StationID(stationCount) {
@@ -187,6 +193,7 @@ func TestAQueryTakesNoLongerWhenItsFramesTrickleIn(t *testing.T) {
 }
 
 func TestATwofoldOverloadHurtsOnlyNewcomersOfWhichTheCheapestAreServed(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, 100*time.Microsecond, func(c *Config) { c.Cores = 0.05 })
 	w.hot = 6000
 	old := w.addQueries(12, view.Query{Spec: view.Spec{Area: w.intricate(32), Window: 2, Epsilon: 0.01}})
@@ -214,6 +221,7 @@ func TestATwofoldOverloadHurtsOnlyNewcomersOfWhichTheCheapestAreServed(t *testin
 }
 
 func TestAMergerThatIsSlowSuspendsQueriesUntilItKeepsUp(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, 3*time.Millisecond, func(c *Config) { c.Cores = 1 })
 	records := w.addQueries(200, view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.01}})
 	w.run(15)
@@ -228,6 +236,7 @@ func TestAMergerThatIsSlowSuspendsQueriesUntilItKeepsUp(t *testing.T) {
 }
 
 func TestTheBackfillOfAFloodOfQueriesHoldsUpNoLaterOneAndEndsWithIt(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, 50*time.Microsecond, func(c *Config) { c.Cores = 0.1 })
 	w.run(50)
 	flood := w.addQueries(250, view.Query{Spec: view.Spec{Area: everywhere, Window: 50}})
@@ -245,6 +254,7 @@ func TestTheBackfillOfAFloodOfQueriesHoldsUpNoLaterOneAndEndsWithIt(t *testing.T
 }
 
 func TestLongExactWindowsStayWithinTheMemoryAndHurtNobodyElse(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 100 << 20 })
 	small := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.01}})
 	hours := w.addQueries(20, view.Query{Spec: view.Spec{Area: everywhere, Window: 3600}})
@@ -271,6 +281,7 @@ func TestLongExactWindowsStayWithinTheMemoryAndHurtNobodyElse(t *testing.T) {
 
 // Each of these queries holds a few hundred bytes on a quiet road, and 30 kB as soon as one second has many different speeds.
 func TestQueriesThatAllGrowInOneSecondNeverExceedTheMemory(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 10 << 20 })
 	growing := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 2, Epsilon: 0.01}})
 	w.addQueries(200, view.Query{Spec: view.Spec{Area: w.intricate(1), Window: 1}})
@@ -299,6 +310,7 @@ func TestQueriesThatAllGrowInOneSecondNeverExceedTheMemory(t *testing.T) {
 }
 
 func TestQueriesWhoseWindowsGrowAreAnsweredAfterTheOthers(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	growing := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(1), Window: 1}})
 	steady := w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Window: 1}})
@@ -316,6 +328,7 @@ func TestQueriesWhoseWindowsGrowAreAnsweredAfterTheOthers(t *testing.T) {
 }
 
 func TestAQueryThatIsSuspendedReservesNothingForItsIndexes(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 30 << 20 })
 	victim := w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Epsilon: 0.01}})
 	w.run(3)
@@ -331,6 +344,7 @@ func TestAQueryThatIsSuspendedReservesNothingForItsIndexes(t *testing.T) {
 }
 
 func TestAHeavyQueryWhoseOnlyGroupIsLostIsIncomplete(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, time.Millisecond, func(c *Config) { c.Cores = 16 })
 	heavy := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(32), Window: 3}})
 	w.hot = 40_000
@@ -346,6 +360,7 @@ func TestAHeavyQueryWhoseOnlyGroupIsLostIsIncomplete(t *testing.T) {
 }
 
 func TestAHeavyQuestionDelaysNoNewQuery(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, 4*time.Millisecond, func(c *Config) { c.Cores, c.HistoryBytes = 1, 50_000 })
 	w.hot = 5000
 	w.run(41)
@@ -359,6 +374,7 @@ func TestAHeavyQuestionDelaysNoNewQuery(t *testing.T) {
 
 // For the first minute the clock keeps jumping and the memory runs out, so queries change their service amid all the other faults.
 func TestChangesOfServiceUnderRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
+	t.Parallel()
 	for seed := range cmp.Or(*seeds, long.Choose(1, 8)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -368,6 +384,7 @@ func TestChangesOfServiceUnderRandomFaultsCostTimeButNeverARightAnswer(t *testin
 }
 
 func TestASeedReplaysWithChangesOfService(t *testing.T) {
+	t.Parallel()
 	long.Only(t, "it runs the random faults twice")
 	if first, second := runRandomFaults(t, 2, true, (*harness).keepChangingServices), runRandomFaults(t, 2, true, (*harness).keepChangingServices); first != second {
 		t.Error("two runs of one seed sent different messages")
@@ -405,6 +422,7 @@ func (w *harness) evictOne() {
 }
 
 func TestANewerLayoutThatDoesNotFitTakesNoRoomFromTheOlder(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, 100*time.Microsecond, func(c *Config) { c.Cores = 0.08 })
 	old := w.addQueries(80, view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.01}})
 	w.run(20)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestAStandingQueryForgetsTheSecondsThatAreMasked(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{history: 100_000_000})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30, Patience: 2000}})
 	w.run(20)
@@ -24,6 +25,7 @@ func TestAStandingQueryForgetsTheSecondsThatAreMasked(t *testing.T) {
 }
 
 func TestAnOwnerTakesNoMaskedSecondFromATerritoryThatHasNotHeardOfTheMask(t *testing.T) {
+	t.Parallel()
 	w := threeTerritories(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(1, 1, 3, 4.8), Window: 30, Patience: 2000}}) // mostly station 0's, and the rest station 3's
 	w.run(20)
@@ -43,6 +45,7 @@ func TestAnOwnerTakesNoMaskedSecondFromATerritoryThatHasNotHeardOfTheMask(t *tes
 }
 
 func TestAWindowThatReachesIntoAnUnknownPastDoesNotWaitForIt(t *testing.T) {
+	t.Parallel()
 	w := threeTerritories(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20, Patience: 60_000}})
 	w.run(5)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory(t *testing.T) {
+	t.Parallel()
 	// In the second case, all that grow do so at once.
 	for _, c := range []struct {
 		alike       bool
@@ -42,6 +43,7 @@ func TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory(t *testing.T) {
 }
 
 func TestQueriesThatFilledAMergerAreAllServedAfterItsRestart(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 30 << 20 })
 	w.hot = 3000
 	large := w.addQueries(10, view.Query{Spec: view.Spec{Area: everywhere, Window: 3}})
@@ -59,6 +61,7 @@ func TestQueriesThatFilledAMergerAreAllServedAfterItsRestart(t *testing.T) {
 }
 
 func TestQueriesThatFilledAMergersCoresAreAllServedAfterItsRestart(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, 100*time.Microsecond, func(c *Config) { c.Cores = 0.2 })
 	w.hot = 500
 	large := w.addQueries(3, view.Query{Spec: view.Spec{Area: w.intricate(400), Window: 1}})
@@ -76,6 +79,7 @@ func TestQueriesThatFilledAMergersCoresAreAllServedAfterItsRestart(t *testing.T)
 }
 
 func TestLargeQueriesThatGrewToFillAMergerAreAllServedAfterItsRestart(t *testing.T) {
+	t.Parallel()
 	long.Only(t, "it checks large windows by brute force")
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 30 << 20 })
 	w.hot = 1000
@@ -94,6 +98,7 @@ func TestLargeQueriesThatGrewToFillAMergerAreAllServedAfterItsRestart(t *testing
 }
 
 func TestAMergerThatRestartsServesTheLargeQueriesThatItsPartnerDoesAndNoOthers(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, time.Millisecond, func(c *Config) { c.Cores = 1 })
 	w.putLayout(1, []string{"a", "b"})
 	w.start("b")
@@ -141,6 +146,7 @@ type stoppingEnv struct {
 func (e *stoppingEnv) Fail(err error) { e.err = err }
 
 func TestAMergerWhoseMemoryCannotHoldTheCitysCellsStopsAndSaysSo(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	env := &stoppingEnv{Env: w.hosts["a"]}
 	New(env, Config{Name: "a", MemoryLimit: 100 * w.view.City.Grid.Cells()}).ApplyView(node.Now{}, &w.view, w.view.Snapshot())
@@ -178,6 +184,7 @@ func TestInALongOutageOneLongWindowKeepsNoRoomForTheOtherQueries(t *testing.T) {
 }
 
 func TestAPatientQueryIsChargedForTheSecondsThatItWaitsFor(t *testing.T) {
+	t.Parallel()
 	w := newShortHarness(t, 0, func(*Config) {})
 	w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Window: 1, Patience: 3600_000}})
 	w.run(5)

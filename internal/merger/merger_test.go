@@ -27,6 +27,7 @@ const (
 )
 
 func TestEveryWindowIsAnsweredOnceAndInOrder(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	records := []*record{
 		w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20, Epsilon: 0.05}}),
@@ -48,6 +49,7 @@ func TestEveryWindowIsAnsweredOnceAndInOrder(t *testing.T) {
 }
 
 func TestASlowStationDelaysOnlyTheQueriesThatNeedIt(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	near, far := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}}), w.addQuery(view.Query{Spec: view.Spec{Area: northEast}})
 	w.run(5)
@@ -61,6 +63,7 @@ func TestASlowStationDelaysOnlyTheQueriesThatNeedIt(t *testing.T) {
 }
 
 func TestALostGroupGivesItsCoveredFractionAndIsCompleteAgainOnReturn(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{history: 20_000})
 	// A quarter of this lies in station 1's cells.
 	edge := float64(w.view.City.Grid.Bounds(4).Min.X) / 1e4
@@ -82,6 +85,7 @@ func TestALostGroupGivesItsCoveredFractionAndIsCompleteAgainOnReturn(t *testing.
 }
 
 func TestTimeGoesOnWhenAllStationsAreSilent(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 3, Patience: 1000}})
 	w.run(5)
@@ -99,6 +103,7 @@ func TestTimeGoesOnWhenAllStationsAreSilent(t *testing.T) {
 }
 
 func TestALongGraceIsNotMistakenForMissingData(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{grace: 30_000})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Patience: 1000}})
 	w.run(61)
@@ -106,6 +111,7 @@ func TestALongGraceIsNotMistakenForMissingData(t *testing.T) {
 }
 
 func TestAMissingTransferDestinationIsNamedAndItsSlotsAreWeighed(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	box := w.view.City.Grid.Bounds(hotCell)
 	ring := []grid.Point{box.Min, {X: box.Max.X, Y: box.Min.Y}, box.Max, {X: box.Min.X, Y: box.Max.Y}}
@@ -120,6 +126,7 @@ func TestAMissingTransferDestinationIsNamedAndItsSlotsAreWeighed(t *testing.T) {
 }
 
 func TestAShareThatOverlapsWhatWasTakenIsReportedAndIsNotCounted(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xffff, To: 7}
@@ -151,6 +158,7 @@ func (w *harness) emptyFrame(group city.StationID, second reading.Second) []byte
 }
 
 func TestAStationCannotReplaceTheFramesOfAGroupThatItHasNoPartIn(t *testing.T) {
+	t.Parallel()
 	for name, forge := range map[string]func([]byte) wire.Message{
 		"delivered": func(b []byte) wire.Message { return &wire.Delivery{Group: 0, Frame: b, Relay: true} },
 		"disguised": func(b []byte) wire.Message { return &wire.Delivery{Group: 1, Frame: b, Relay: true} },
@@ -168,6 +176,7 @@ func TestAStationCannotReplaceTheFramesOfAGroupThatItHasNoPartIn(t *testing.T) {
 }
 
 func TestAMemberThatLeftBeforeTheMergerStartedIsRefusedButNotReported(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	row := w.view.Groups[0]
@@ -187,6 +196,7 @@ func TestAMemberThatLeftBeforeTheMergerStartedIsRefusedButNotReported(t *testing
 }
 
 func TestARefusedFrameIsReportedOnlyIfALaterViewLacksItsSenderToo(t *testing.T) {
+	t.Parallel()
 	for joins, want := range map[bool]float64{true: 0, false: 1} {
 		w := newHarness(t, options{})
 		w.run(3)
@@ -205,6 +215,7 @@ func TestARefusedFrameIsReportedOnlyIfALaterViewLacksItsSenderToo(t *testing.T) 
 }
 
 func TestAFormerMemberCannotReplaceTheFramesOfSecondsAfterItLeft(t *testing.T) {
+	t.Parallel()
 	for name, forge := range map[string]func([]byte) wire.Message{
 		"delivered": func(b []byte) wire.Message { return &wire.Delivery{Group: 0, Frame: b, Relay: true} },
 		"fetched":   func(b []byte) wire.Message { return &wire.FetchReply{Frames: [][]byte{b}} },
@@ -227,6 +238,7 @@ func TestAFormerMemberCannotReplaceTheFramesOfSecondsAfterItLeft(t *testing.T) {
 }
 
 func TestAFormerMemberCannotReplaceTheFramesOfSecondsBeforeItLeft(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	row := w.view.Groups[0]
@@ -247,6 +259,7 @@ func TestAFormerMemberCannotReplaceTheFramesOfSecondsBeforeItLeft(t *testing.T) 
 }
 
 func TestAGroupsFrameCannotReplaceTheCellsOfAnother(t *testing.T) {
+	t.Parallel()
 	for name, claimsTransfer := range map[string]bool{"unannounced": false, "announced by the taker": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newHarness(t, options{})
@@ -265,6 +278,7 @@ func TestAGroupsFrameCannotReplaceTheCellsOfAnother(t *testing.T) {
 }
 
 func TestADestinationCannotReplaceSlotsThatItWasNotGiven(t *testing.T) {
+	t.Parallel()
 	for name, given := range map[string]reading.Slots{"it has given all back": 0, "it has others": 0xffff} {
 		t.Run(name, func(t *testing.T) {
 			w := newHarness(t, options{})
@@ -290,6 +304,7 @@ func TestADestinationCannotReplaceSlotsThatItWasNotGiven(t *testing.T) {
 }
 
 func TestANewQueryIsBackfilledFromMemory(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	w.run(70.2)
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 60, Epsilon: 0.01}})
@@ -301,6 +316,7 @@ func TestANewQueryIsBackfilledFromMemory(t *testing.T) {
 }
 
 func TestAQueryOutsideTheCityIsNeverIncomplete(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	w.speculating = true
 	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
@@ -317,6 +333,7 @@ func TestAQueryOutsideTheCityIsNeverIncomplete(t *testing.T) {
 }
 
 func TestHistoryBeyondMemoryIsFetchedFromAnyMember(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{history: 100_000})
 	w.run(200.2)
 	w.down[4] = true // the first member to be asked for group 0's history
@@ -329,6 +346,7 @@ func TestHistoryBeyondMemoryIsFetchedFromAnyMember(t *testing.T) {
 }
 
 func TestAOneOffQueryIsAnsweredWithinRetentionOnly(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{retention: 60, history: 100_000})
 	w.run(150)
 	kept := w.addQuery(view.Query{FirstEnd: origin + 120, Spec: view.Spec{Area: everywhere, Window: 20, Once: true}})
@@ -344,6 +362,7 @@ func TestAOneOffQueryIsAnsweredWithinRetentionOnly(t *testing.T) {
 }
 
 func TestARestartFetchesEachSecondOnceAndAnswersTheWindowsThatItMissed(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{history: 100_000})
 	var records []*record
 	for i := range 2 * backfill.MinSharedScan {
@@ -366,6 +385,7 @@ func TestARestartFetchesEachSecondOnceAndAnswersTheWindowsThatItMissed(t *testin
 }
 
 func TestANewQueryIsAnsweredWhileOthersKeepComing(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{history: 100_000})
 	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(200)
@@ -383,6 +403,7 @@ func TestANewQueryIsAnsweredWhileOthersKeepComing(t *testing.T) {
 }
 
 func TestQueriesThatJoinTheScanOfALongWindowDoNotHoldUpEachOther(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{history: 100_000})
 	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(1500)
@@ -413,14 +434,17 @@ func TestQueriesThatJoinTheScanOfALongWindowDoNotHoldUpEachOther(t *testing.T) {
 }
 
 func TestNewQueriesDoNotWaitForTheScanOfAnOlderOnesLongWindow(t *testing.T) {
+	t.Parallel()
 	checkBurstBehindALongWindow(t, func(int) int { return 200 })
 }
 
 func TestABurstOfQueriesWithManyDifferentWindowsIsAnsweredInTime(t *testing.T) {
+	t.Parallel()
 	checkBurstBehindALongWindow(t, func(i int) int { return 10 + 19*i })
 }
 
 func TestWindowsOfMostOfAnHourAreCompleteAtFirstBesideABurstOfQueries(t *testing.T) {
+	t.Parallel()
 	long.Only(t, "it simulates most of an hour")
 	w, longOnes, _ := burstBehindALongWindow(t, 3000, func(i int) int { return 10 + 19*i })
 	for _, r := range longOnes {
@@ -429,6 +453,7 @@ func TestWindowsOfMostOfAnHourAreCompleteAtFirstBesideABurstOfQueries(t *testing
 }
 
 func TestAFewNewQueriesOverTheSameStationsReadThePastOnce(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{history: 100_000})
 	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(600)
@@ -476,6 +501,7 @@ func burstBehindALongWindow(t *testing.T, longWindow int, windowOf func(i int) i
 }
 
 func TestAPausedMergerCatchesUpWithoutCallingAnythingIncomplete(t *testing.T) {
+	t.Parallel()
 	for _, pause := range []int{2, 20, 300} {
 		w := newHarness(t, options{history: 100_000})
 		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30}})
@@ -488,6 +514,7 @@ func TestAPausedMergerCatchesUpWithoutCallingAnythingIncomplete(t *testing.T) {
 }
 
 func TestAStationThatForgetsItsSubscribersIsSubscribedToAgain(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	w.run(3)
@@ -498,6 +525,7 @@ func TestAStationThatForgetsItsSubscribersIsSubscribedToAgain(t *testing.T) {
 }
 
 func TestCellSpeedsHaveOnlyTheSharesOfACellsHomeAndTheSlotsThatItHasTransferred(t *testing.T) {
+	t.Parallel()
 	const half = reading.Slots(0xffff_ffff)
 	for name, c := range map[string]struct {
 		destinations []city.StationID
@@ -533,6 +561,7 @@ func TestCellSpeedsHaveOnlyTheSharesOfACellsHomeAndTheSlotsThatItHasTransferred(
 }
 
 func TestOnlyAGroupsOwnStationsCanSayThatItsLinkIsFull(t *testing.T) {
+	t.Parallel()
 	for station, believed := range map[string]bool{"station-0": true, "station-1": false} {
 		w := newHarness(t, options{})
 		w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
@@ -548,6 +577,7 @@ func TestOnlyAGroupsOwnStationsCanSayThatItsLinkIsFull(t *testing.T) {
 }
 
 func TestCellSpeedsHaveEachCellsCountAndMedian(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	w.repeats = 0.5
 	w.silent[8] = true

@@ -22,6 +22,7 @@ func (w *harness) outage(name string, seconds int) int {
 }
 
 func TestARestartPromptlyAnswersEveryWindowWhosePatienceHasNotEnded(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []int{10, 75, 330} {
 		t.Run(fmt.Sprint(outage, " s"), func(t *testing.T) {
 			w := newHarness(t, options{history: 100_000})
@@ -43,6 +44,7 @@ func TestARestartPromptlyAnswersEveryWindowWhosePatienceHasNotEnded(t *testing.T
 }
 
 func TestARestartedTerritoryStillSendsThePanesThatAPatientOwnerWaitsFor(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"a", "b"} {
 		w := newHarness(t, options{history: 100_000})
 		w.start("b")
@@ -56,6 +58,7 @@ func TestARestartedTerritoryStillSendsThePanesThatAPatientOwnerWaitsFor(t *testi
 }
 
 func TestAfterARestartWindowsThatHaveExpiredHoldUpNoLaterOnes(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{retention: 60, history: 100_000})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Window: 30, Patience: 240_000}})
 	w.run(100)
@@ -65,6 +68,7 @@ func TestAfterARestartWindowsThatHaveExpiredHoldUpNoLaterOnes(t *testing.T) {
 }
 
 func TestARestartDoesNotResetALongPatience(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{history: 100_000})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Patience: 40_000}})
 	w.run(10)
@@ -78,6 +82,7 @@ func TestARestartDoesNotResetALongPatience(t *testing.T) {
 
 // Stations that restart deliver the frames of their outage first, so the merger's estimate of the time begins behind and then races ahead.
 func TestTheFramesOfAnOutageDoNotCutShortTheWaitAfterARestart(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{history: 100_000})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	w.kill("a")
@@ -101,6 +106,7 @@ func TestTheFramesOfAnOutageDoNotCutShortTheWaitAfterARestart(t *testing.T) {
 }
 
 func TestAQuestionThatIsAnsweredButNotDeletedDoesNotKeepARestartedMergerCatchingUp(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	w.run(10)
 	w.addQuery(view.Query{FirstEnd: origin + 8, Spec: view.Spec{Area: everywhere, Window: 5, Once: true}})
@@ -113,6 +119,7 @@ func TestAQuestionThatIsAnsweredButNotDeletedDoesNotKeepARestartedMergerCatching
 }
 
 func TestSecondsThatAreMaskedAreNoLongerCounted(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{history: 100_000})
 	standing := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20, Patience: 1000}})
 	w.run(20)

@@ -17,6 +17,7 @@ func (w *harness) precomputes() (built, wasted float64) {
 }
 
 func TestPanesAreBuiltFromSpeculativeFramesAlsoForAQueryThatComesAfterThem(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	w.speculating = true
 	early := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.05}})
@@ -31,6 +32,7 @@ func TestPanesAreBuiltFromSpeculativeFramesAlsoForAQueryThatComesAfterThem(t *te
 }
 
 func TestALateConfirmationDelaysOnlyWhatNeedsItAndWastesNoPrecompute(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	w.speculating = true
 	w.lag[0] = 80 * time.Millisecond
@@ -44,6 +46,7 @@ func TestALateConfirmationDelaysOnlyWhatNeedsItAndWastesNoPrecompute(t *testing.
 }
 
 func TestASpeculativeFrameThatIsNotConfirmedIsNotCounted(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	w.speculating = true
 	w.misspeculation = 0.5
@@ -56,6 +59,7 @@ func TestASpeculativeFrameThatIsNotConfirmedIsNotCounted(t *testing.T) {
 }
 
 func TestASingleQuerysOldSecondsComeAsPanesAlsoFromTransferDestinations(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{history: 100_000})
 	w.speculating = true
 	w.hot = 200

@@ -16,6 +16,7 @@ import (
 
 // The same promises as in TestRandomFaultsWithLaterGraces, for small areas that are refreshed seldom.
 func TestRandomFaultsWithLongRefreshes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(cmp.Or(*seeds, long.Choose(4, 40))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -58,6 +59,7 @@ func (w *harness) makeRoad(q *view.Query) {
 }
 
 func TestARestartedMergerTakesItsWindowsFromItsPartner(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{later: []int{3500}})
 	w.hot = 200
 	w.putLayout(1, []string{"a", "b"})
@@ -89,6 +91,7 @@ func TestARestartedMergerTakesItsWindowsFromItsPartner(t *testing.T) {
 }
 
 func TestAQueryWithALongRefreshIsNotTouchedBetweenItsSteps(t *testing.T) {
+	t.Parallel()
 	w := newHarness(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Window: 120, Refresh: 60}})
 	w.run(20)
@@ -108,6 +111,7 @@ func TestAQueryWithALongRefreshIsNotTouchedBetweenItsSteps(t *testing.T) {
 
 // There are enough to form crowds, to be divided among jobs and to be visited in turn, and too little memory to hold a whole step's frames.
 func TestVeryManyQueriesAreAllAnsweredAndRecorded(t *testing.T) {
+	t.Parallel()
 	long.Only(t, "it checks 10,000 queries by brute force")
 	w := newHistoryHarness(t, options{bin: 20})
 	w.hot = 30
