@@ -90,7 +90,8 @@ func (a Answer) MarshalJSON() ([]byte, error) {
 // LatestAnswers is the newest answers of some queries.
 type LatestAnswers struct {
 	Answers []Answer `json:"answers" nullable:"false"`
-	Total   int      `json:"total" doc:"How many queries match, which may be more than the limit."`
+	Ranking []Rank   `json:"ranking,omitzero" doc:"With order=share_of_limit: one for each answer."`
+	Total   int      `json:"total" doc:"How many queries match, and in a ranking have a rank. That may be more than the limit."`
 }
 
 // Area identifies the area that an answer is about.

@@ -42,6 +42,12 @@ func (c *Client) FindLatest(ctx context.Context, s Search) (latest api.LatestAns
 	return latest, err
 }
 
+// Worst returns the worst jams among the queries that match, by default a hundred, with a Rank for each answer.
+func (c *Client) Worst(ctx context.Context, s Search) (worst api.LatestAnswers, err error) {
+	err = c.call(ctx, http.MethodGet, "/v1/latest"+s.parameters()+"&order=share_of_limit", nil, &worst)
+	return worst, err
+}
+
 // Streets returns the streets that match, main roads first.
 func (c *Client) Streets(ctx context.Context, s Search) (streets api.Streets, err error) {
 	err = c.call(ctx, http.MethodGet, "/v1/streets"+s.parameters(), nil, &streets)

@@ -365,6 +365,30 @@ components:
         - epsilon
         - generation
       type: object
+    AnswerFeatures:
+      additionalProperties: false
+      properties:
+        features:
+          items:
+            $ref: "#/components/schemas/Feature"
+          type: array
+        name:
+          description: Of the layer.
+          type: string
+        total:
+          description: How many match, which may be more than the limit.
+          format: int64
+          type: integer
+        type:
+          enum:
+            - FeatureCollection
+          type: string
+      required:
+        - type
+        - name
+        - features
+        - total
+      type: object
     Area:
       additionalProperties: false
       properties:
@@ -1820,8 +1844,15 @@ components:
           items:
             $ref: "#/components/schemas/Answer"
           type: array
+        ranking:
+          description: "With order=share_of_limit: one for each answer."
+          items:
+            $ref: "#/components/schemas/Rank"
+          type:
+            - array
+            - "null"
         total:
-          description: How many queries match, which may be more than the limit.
+          description: How many queries match, and in a ranking have a rank. That may be more than the limit.
           format: int64
           type: integer
       required:
@@ -2889,6 +2920,31 @@ components:
         - area
         - quantiles
         - epsilon
+      type: object
+    Rank:
+      additionalProperties: false
+      properties:
+        limit_mps:
+          format: double
+          type:
+            - number
+            - "null"
+        name:
+          description: The query's name, or else its id.
+          type: string
+        query:
+          type: string
+        share_of_limit:
+          description: The mean speed, with standing vehicles counted, over the limit. It is 0 in a standstill.
+          format: double
+          type: number
+        standstill:
+          type: boolean
+      required:
+        - query
+        - name
+        - share_of_limit
+        - standstill
       type: object
     Refusal:
       additionalProperties: false
@@ -4816,9 +4872,224 @@ paths:
             - administer
       summary: Make some seconds of a group incomplete
   /v1/history:
+    get:
+      description: Queries that keep no history are left out. It gives at most 250,000 answers.
+      operationId: find-history
+      parameters:
+        - description: "West, south, east, north: only those whose own box touches this one."
+          explode: false
+          in: query
+          name: bbox
+          schema:
+            description: "West, south, east, north: only those whose own box touches this one."
+            items:
+              format: double
+              type: number
+            maxItems: 4
+            minItems: 4
+            type:
+              - array
+              - "null"
+        - description: Only those whose name (or id, for a query) contains each of these words, whatever the case and accents.
+          explode: false
+          in: query
+          name: search
+          schema:
+            description: Only those whose name (or id, for a query) contains each of these words, whatever the case and accents.
+            maxLength: 200
+            type: string
+        - description: At most so many. By default all.
+          explode: false
+          in: query
+          name: limit
+          schema:
+            description: At most so many. By default all.
+            format: int64
+            minimum: 1
+            type: integer
+        - description: Only those whose id comes later. Give the last id of one page to get the next.
+          explode: false
+          in: query
+          name: after
+          schema:
+            description: Only those whose id comes later. Give the last id of one page to get the next.
+            maxLength: 200
+            type: string
+        - explode: false
+          in: query
+          name: from_ms
+          required: true
+          schema:
+            format: int64
+            maximum: 7258118400000
+            minimum: 0
+            type: integer
+        - explode: false
+          in: query
+          name: to_ms
+          required: true
+          schema:
+            format: int64
+            maximum: 7258118400000
+            minimum: 0
+            type: integer
+        - description: By default there is one answer for the whole span.
+          explode: false
+          in: query
+          name: step_s
+          schema:
+            description: By default there is one answer for the whole span.
+            format: int64
+            maximum: 7258118400
+            minimum: 1
+            type: integer
+        - description: "In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."
+          explode: false
+          in: query
+          name: group_by
+          schema:
+            description: "In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."
+            enum:
+              - hour
+              - weekday_hour
+            type: string
+        - description: Only the bins that start on these days, such as mon,tue or mon-fri.
+          explode: false
+          in: query
+          name: days
+          schema:
+            description: Only the bins that start on these days, such as mon,tue or mon-fri.
+            maxLength: 100
+            type: string
+        - description: "Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
+          explode: false
+          in: query
+          name: hours
+          schema:
+            description: "Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
+            maxLength: 100
+            type: string
+        - description: The IANA name of the zone of the days and hours. By default UTC.
+          explode: false
+          in: query
+          name: tz
+          schema:
+            description: The IANA name of the zone of the days and hours. By default UTC.
+            maxLength: 100
+            type: string
+        - description: Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete.
+          explode: false
+          in: query
+          name: partial
+          schema:
+            description: Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete.
+            type: boolean
+        - description: By default the query's own.
+          explode: true
+          in: query
+          name: quantile
+          schema:
+            description: By default the query's own.
+            items:
+              format: double
+              type: number
+            maxItems: 128
+            type:
+              - array
+              - "null"
+        - description: By default the query's own.
+          explode: true
+          in: query
+          name: threshold_mps
+          schema:
+            description: By default the query's own.
+            items:
+              format: double
+              type: number
+            maxItems: 128
+            type:
+              - array
+              - "null"
+        - description: With geojson, each answer is a feature with its query's geometry and flat properties.
+          explode: false
+          in: query
+          name: format
+          schema:
+            description: With geojson, each answer is a feature with its query's geometry and flat properties.
+            enum:
+              - json
+              - geojson
+            type: string
+      responses:
+        "200":
+          content:
+            application/geo+json:
+              schema:
+                $ref: "#/components/schemas/AnswerFeatures"
+            application/json:
+              schema:
+                $ref: "#/components/schemas/History"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Answer for any choice of bins, for the queries that a search finds
     post:
       description: It gives at most 250,000 answers.
       operationId: post-history
+      parameters:
+        - description: With geojson, each answer is a feature with its query's geometry and flat properties.
+          explode: false
+          in: query
+          name: format
+          schema:
+            description: With geojson, each answer is a feature with its query's geometry and flat properties.
+            enum:
+              - json
+              - geojson
+            type: string
       requestBody:
         content:
           application/json:
@@ -4828,6 +5099,9 @@ paths:
       responses:
         "200":
           content:
+            application/geo+json:
+              schema:
+                $ref: "#/components/schemas/AnswerFeatures"
             application/json:
               schema:
                 $ref: "#/components/schemas/History"
@@ -5643,7 +5917,7 @@ paths:
       summary: Read fingerprints of imported readings
   /v1/latest:
     get:
-      description: The queries are those that GET /v1/queries lists for the same parameters. One that has no answer yet is left out.
+      description: The queries are those that GET /v1/queries lists for the same parameters. One that has no answer yet is left out, except from GeoJSON.
       operationId: list-latest
       parameters:
         - description: "West, south, east, north: only those whose own box touches this one."
@@ -5685,19 +5959,33 @@ paths:
             description: Only those whose id comes later. Give the last id of one page to get the next.
             maxLength: 200
             type: string
-        - description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all. Names that begin with the search then come before the other matches.
+        - description: "As for GET /v1/queries, or by share_of_limit: the worst jams first, by default 100 and at most 10,000."
           explode: false
           in: query
           name: order
           schema:
-            description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all. Names that begin with the search then come before the other matches.
+            description: "As for GET /v1/queries, or by share_of_limit: the worst jams first, by default 100 and at most 10,000."
             enum:
               - id
               - size
+              - share_of_limit
+            type: string
+        - description: With geojson, each answer is a feature with its query's geometry and flat properties.
+          explode: false
+          in: query
+          name: format
+          schema:
+            description: With geojson, each answer is a feature with its query's geometry and flat properties.
+            enum:
+              - json
+              - geojson
             type: string
       responses:
         "200":
           content:
+            application/geo+json:
+              schema:
+                $ref: "#/components/schemas/AnswerFeatures"
             application/json:
               schema:
                 $ref: "#/components/schemas/LatestAnswers"
@@ -7021,9 +7309,22 @@ paths:
             type:
               - array
               - "null"
+        - description: With geojson, each answer is a feature with its query's geometry and flat properties.
+          explode: false
+          in: query
+          name: format
+          schema:
+            description: With geojson, each answer is a feature with its query's geometry and flat properties.
+            enum:
+              - json
+              - geojson
+            type: string
       responses:
         "200":
           content:
+            application/geo+json:
+              schema:
+                $ref: "#/components/schemas/AnswerFeatures"
             application/json:
               schema:
                 $ref: "#/components/schemas/History"

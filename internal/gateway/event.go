@@ -3,8 +3,11 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 	"strconv"
 	"unsafe"
+
+	jsonv2 "github.com/go-json-experiment/json"
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -21,13 +24,23 @@ type Query struct {
 	BBox   [4]float64
 	Mixed  bool // its request has mixed_with
 
+	LimitMPS float64
+
 	graceMS int64  // from a window's end to its cut-off
 	text    []byte // length-prefixed JSON fragments: up to the status; the area, generation and epsilon; the start of each value
 }
 
 func newQuery(of view.Query, times schedule.Schedule) Query {
 	q := Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees()}
-	q.Mixed = bytes.Contains(of.Request, []byte(`"mixed_with":`)) // in a request's strings, quotes are escaped
+	var request struct {
+		LimitMPS  float64 `json:"limit_mps"`
+		MixedWith string  `json:"mixed_with"`
+	}
+	// A request begins with these. In its strings, quotes are escaped.
+	if head, _, found := bytes.Cut(of.Request, []byte(`,"area":{`)); found {
+		_ = jsonv2.Unmarshal(append(slices.Clip(head), '}'), &request)
+	}
+	q.LimitMPS, q.Mixed = request.LimitMPS, request.MixedWith != ""
 	q.graceMS = times.GraceMS(of.Delay)
 	q.prepareText()
 	return q

@@ -185,3 +185,15 @@ def test_frames_have_what_answers_have_though_gateways_hang_and_die(city: gridli
         assert got.drop(columns=[*want.columns, "generation"]).isna().all(axis=None)
         city.delete_query(query.id)
     assert len(list(frames)) < 1000  # it ends
+
+
+def test_the_worst_roads_are_a_table(city):
+    none = city.worst(search="ranked")
+    roads = [city.add_query(f"ranked-{limit}", BOX, name=f"Limit {limit}", limit_mps=limit, window_s=60) for limit in (10, 20)]
+    with city.sender() as sender, city.watch(*roads) as answers:
+        while len(worst := city.worst(search="ranked")) < 2:
+            sender.send(pd.DataFrame(vehicles(100)))
+            next(answers)
+    assert list(worst.name) == ["Limit 20", "Limit 10"] and list(worst.limit_kmh) == [72, 36]
+    assert list(worst.share_of_limit) == pytest.approx(list(worst.mean_kmh / worst.limit_kmh))
+    assert none.empty and set(none.columns) <= set(worst.columns)

@@ -11,6 +11,7 @@ export const LINE_COLOURS = ["#0f8f83", "#1f66b3", "#b0409b", "#9a6a12", "#5a8a1
 
 const FIELDS = ["speed_mps", "high_mps", "low_mps"];
 const FONT = "11px Inter, system-ui, sans-serif";
+const LINE_HEIGHT = 13;
 const ALERT = "#c8321f";
 const PARTIAL = { title: "Partly recorded", colour: "#a08a5f" };
 
@@ -110,12 +111,13 @@ export class Chart {
     ctx.scale(uPlot.pxRatio, uPlot.pxRatio);
     Object.assign(ctx, { font: `600 ${FONT}`, lineWidth: 1 });
     const [width, height] = [bbox.width / uPlot.pxRatio, bbox.height / uPlot.pxRatio];
+    const labels = []; // the boxes of the words so far
     for (const { kind, from, to } of this.hatchedRanges()) {
-      hatch(ctx, kind, Math.max(0, this.plot.valToPos(from, "x")), this.plot.valToPos(to, "x"), height);
+      hatch(ctx, labels, kind, Math.max(0, this.plot.valToPos(from, "x")), this.plot.valToPos(to, "x"), height);
     }
     const yOf = (mps) => this.plot.valToPos(fromMPS(mps), "y");
-    if (this.query.limit_mps) dash(ctx, "Limit", AXIS.stroke, yOf(this.query.limit_mps), width);
-    for (const rule of this.rules) dash(ctx, `Alert: ${condition(rule)}`, ALERT, yOf(rule.below_mps ?? rule.above_mps), width);
+    if (this.query.limit_mps) dash(ctx, labels, "Limit", AXIS.stroke, yOf(this.query.limit_mps), width);
+    for (const rule of this.rules) dash(ctx, labels, `Alert: ${condition(rule)}`, ALERT, yOf(rule.below_mps ?? rule.above_mps), width);
     ctx.restore();
   }
 }
@@ -150,7 +152,7 @@ export function seriesOf(colour, dash) {
   return [{ stroke: colour, dash, width: dash ? 1.25 : 1.75, points: { show: false, filter: alone, fill: colour } }, edge, edge];
 }
 
-function hatch(ctx, { title, colour }, left, right, height) {
+function hatch(ctx, labels, { title, colour }, left, right, height) {
   const swatch = h("canvas", { width: 8, height: 8 }).getContext("2d");
   swatch.fillStyle = `${colour}1c`;
   swatch.fillRect(0, 0, 8, 8);
@@ -161,18 +163,28 @@ function hatch(ctx, { title, colour }, left, right, height) {
   ctx.fillStyle = colour;
   ctx.fillRect(left, 0, right - left, 3);
 
-  const sideways = ctx.measureText(title).width + 8 > right - left;
+  const length = ctx.measureText(title).width;
+  const sideways = length + 8 > right - left;
   if (sideways && right - left < 14) return;
+  const [x, y, across, down] = [(left + right) / 2, ...(sideways ? [length / 2 + 6, LINE_HEIGHT, length] : [16, length, LINE_HEIGHT])];
+  labels.push(new DOMRect(x - across / 2, y - down / 2, across, down));
   ctx.save();
-  ctx.translate((left + right) / 2, sideways ? 44 : 16);
+  ctx.translate(x, y);
   ctx.rotate(sideways ? -Math.PI / 2 : 0);
   Object.assign(ctx, { textAlign: "center", textBaseline: "middle" }).fillText(title, 0, 0);
   ctx.restore();
 }
 
-function dash(ctx, words, colour, y, width) {
+// dash draws a level line. Its words go at the first place along it, above or else below, where they cover no others.
+function dash(ctx, labels, words, colour, y, width) {
   Object.assign(ctx, { strokeStyle: colour, fillStyle: colour, textAlign: "left", textBaseline: "bottom" });
   ctx.setLineDash([5, 4]);
   ctx.stroke(new Path2D(`M0 ${Math.round(y) + 0.5}H${width}`));
-  ctx.fillText(words, 6, y - 3);
+  const length = ctx.measureText(words).width;
+  const lefts = [6, ...labels.map(({ right }) => right + 8).filter((left) => left + length < width).sort((a, b) => a - b)];
+  const boxes = [y - 2 - LINE_HEIGHT, y + 2].flatMap((top) => lefts.map((left) => new DOMRect(left, top, length, LINE_HEIGHT)));
+  const free = boxes.find((a) => a.top >= 0 && !labels.some((b) => a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom));
+  if (!free) return;
+  labels.push(free);
+  ctx.fillText(words, free.left, free.bottom);
 }

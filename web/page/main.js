@@ -20,6 +20,7 @@ import { startSpeeds } from "./speeds.js";
 import { chosenID, extraGraceMS, keepUpToDate, loadStatus } from "./state.js";
 import { startStations } from "./stations.js";
 import { startStreets } from "./streets.js";
+import { startWorst } from "./worst.js";
 
 const USUAL_GRACE_MS = 500;
 
@@ -40,6 +41,7 @@ startPlaces(map);
 startSpeeds(map, city);
 startStations(map, city);
 startList(map);
+startWorst(map);
 startForm(map, city);
 startDetail(city);
 startEdit(city);

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -98,19 +99,19 @@ func writeHeading(w io.Writer, name, help string) {
 }
 
 // writeMetrics writes answers and the alerts' states in Prometheus's text format. It stops at the first error.
-func writeMetrics(w io.Writer, queries []*gateway.Query, answers []api.Answer, alerts []api.Alert) error {
+func writeMetrics(w io.Writer, queries []*gateway.Query, answers []shown, alerts []api.Alert) error {
 	var text []byte
 	var labels []string
 	ofQuery := make([]string, len(answers))
 	for i := range answers {
-		ofQuery[i] = `query="` + escapeLabel(answers[i].Query) + `"} `
+		ofQuery[i] = `query="` + escapeLabel(answers[i].query.ID) + `"} `
 	}
 	for _, f := range families {
 		name := "gridline_answer_" + f.name
 		writeHeading(w, name, f.help)
 		for i := range answers {
 			text, labels = text[:0], labels[:0]
-			f.series(&answers[i], func(label string, value float64) {
+			f.series(answers[i].answer, func(label string, value float64) {
 				if slices.Contains(labels, label) {
 					return // a query may name a quantile twice, but a scrape may not
 				}
@@ -127,12 +128,7 @@ func writeMetrics(w io.Writer, queries []*gateway.Query, answers []api.Answer, a
 			}
 		}
 	}
-	writeHeading(w, "gridline_query_mixed", "1 for a query whose road cannot be told apart from another, and which should be in no ranking.")
-	for _, q := range queries {
-		if q.Mixed {
-			fmt.Fprintf(w, "gridline_query_mixed{query=\"%s\"} 1\n", escapeLabel(q.ID))
-		}
-	}
+	writeRankingMetrics(w, queries, answers)
 	writeHeading(w, "gridline_alert_state", "1 for the state of an alert rule.")
 	for _, a := range alerts {
 		fmt.Fprintf(w, "gridline_alert_state{query=\"%s\",rule=\"%s\",state=\"%s\"} 1\n", escapeLabel(a.Query), escapeLabel(a.ID), a.State)
@@ -142,4 +138,31 @@ func writeMetrics(w io.Writer, queries []*gateway.Query, answers []api.Answer, a
 		fmt.Fprintf(w, "gridline_alert_delivery_failing{query=\"%s\",rule=\"%s\"} %d\n", escapeLabel(a.Query), escapeLabel(a.ID), min(len(a.DeliveryError), 1))
 	}
 	return nil
+}
+
+// writeRankingMetrics writes what a dashboard needs to rank places by name and against their limits.
+func writeRankingMetrics(w io.Writer, queries []*gateway.Query, answers []shown) {
+	writeHeading(w, "gridline_answer_share_of_limit_ratio",
+		"The mean speed, with standing vehicles counted, over the limit; 0 in a standstill. Absent for an answer that is stale, poorly observed or of two roads.")
+	for _, s := range answers {
+		if s.ranked {
+			fmt.Fprintf(w, "gridline_answer_share_of_limit_ratio{query=\"%s\"} %g\n", escapeLabel(s.query.ID), s.shareOfLimit)
+		}
+	}
+	writeHeading(w, "gridline_query_info", "1 for each query, with its name, or else its id.")
+	for _, q := range queries {
+		fmt.Fprintf(w, "gridline_query_info{name=\"%s\",query=\"%s\"} 1\n", escapeLabel(cmp.Or(q.Name, q.ID)), escapeLabel(q.ID))
+	}
+	writeHeading(w, "gridline_query_limit_meters_per_second", "The posted limit of a query that has one.")
+	for _, q := range queries {
+		if q.LimitMPS > 0 {
+			fmt.Fprintf(w, "gridline_query_limit_meters_per_second{query=\"%s\"} %g\n", escapeLabel(q.ID), q.LimitMPS)
+		}
+	}
+	writeHeading(w, "gridline_query_mixed", "1 for a query whose road cannot be told apart from another, and which should be in no ranking.")
+	for _, q := range queries {
+		if q.Mixed {
+			fmt.Fprintf(w, "gridline_query_mixed{query=\"%s\"} 1\n", escapeLabel(q.ID))
+		}
+	}
 }

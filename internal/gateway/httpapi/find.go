@@ -22,6 +22,7 @@ import (
 type findHandlers struct {
 	backend *backend
 	streets *streets.Map
+	ranker  *ranker
 }
 
 func (h *findHandlers) register(rs *routes) {
@@ -31,8 +32,8 @@ func (h *findHandlers) register(rs *routes) {
 	}, h.listQueries)
 	register(rs, operation{
 		route: "GET /v1/latest", right: Read, compress: true, id: "list-latest", summary: "Show the newest answers of many queries",
-		details: "The queries are those that GET /v1/queries lists for the same parameters. One that has no answer yet is left out.",
-		replies: map[string]*huma.Response{"200": content[api.LatestAnswers](rs, "OK", "application/json")},
+		details: "The queries are those that GET /v1/queries lists for the same parameters. One that has no answer yet is left out, except from GeoJSON.",
+		replies: orGeoJSON[api.LatestAnswers](rs),
 	}, h.listLatest)
 	register(rs, operation{
 		route: "GET /v1/streets", right: Read, compress: true, id: "list-streets", summary: "List the streets, as GeoJSON",
@@ -50,7 +51,8 @@ type Search struct {
 	Text  string    `query:"search" maxLength:"200" doc:"Only those whose name (or id, for a query) contains each of these words, whatever the case and accents."`
 	Limit int       `query:"limit" minimum:"1" doc:"At most so many. By default all."`
 
-	box grid.Box
+	box          grid.Box
+	keepsHistory bool // only queries that do
 }
 
 // Resolve checks the box, and fills in what was left out.
@@ -74,40 +76,65 @@ func (s *Search) Resolve(huma.Context) []error {
 
 func (s *Search) narrows() bool { return len(s.BBox) > 0 || s.Text != "" || s.Limit < math.MaxInt }
 
+// matcher returns a function that reports whether a query matches.
+func (s *Search) matcher() func(*gateway.Listed) bool {
+	terms := search.Parse(s.Text)
+	return func(row *gateway.Listed) bool {
+		return row.Box.Overlaps(s.box) && terms.Match(row.Text) && (!s.keepsHistory || row.KeepsHistory())
+	}
+}
+
+// Page is the part of a URL that continues a list of queries.
+type Page struct {
+	After string `query:"after" maxLength:"200" doc:"Only those whose id comes later. Give the last id of one page to get the next."`
+}
+
 type querySearch struct {
 	Search
-	After string `query:"after" maxLength:"200" doc:"Only those whose id comes later. Give the last id of one page to get the next."`
+	Page
 	Order string `query:"order" enum:"id,size" doc:"By id, which is the default, or with the largest boxes first, as suits a map that cannot show all. Names that begin with the search then come before the other matches."`
 }
 
 // find returns the queries that a search chooses, and how many match it.
 func (b *backend) find(in *querySearch) (queries []*gateway.Query, total int, err error) {
 	listing, err := b.listing()
-	prefix, terms := search.ParsePrefix(in.Text), search.Parse(in.Text)
-	// Sorting all that match would take most of the time, so the list is cut back whenever it has grown to twice the limit.
-	var found []match
-	var last match // of those that the last cut kept
+	prefix, matches, found := search.ParsePrefix(in.Text), in.matcher(), shortlist{limit: in.Limit}
 	for row := range listing.All() {
-		if !row.Box.Overlaps(in.box) || in.After != "" && row.ID <= in.After || !terms.Match(row.Text) {
+		if in.After != "" && row.ID <= in.After || !matches(row) {
 			continue
 		}
 		m := match{Listed: row}
 		if in.Order == "size" {
 			m.rank = rankBySize(row, prefix)
 		}
-		if total++; last.Listed == nil || m.compare(last) < 0 {
-			found = append(found, m)
-		}
-		if len(found)/2 >= in.Limit {
-			slices.SortFunc(found, match.compare)
-			found, last = found[:in.Limit], found[in.Limit-1]
-		}
+		found.add(m)
 	}
-	slices.SortFunc(found, match.compare)
-	for _, m := range found[:min(len(found), in.Limit)] {
+	return found.queries(), found.total, err
+}
+
+// A shortlist keeps the first of many matches. Sorting them all would take most of the time, so it is cut back whenever it has grown to twice the limit.
+type shortlist struct {
+	limit, total int
+	found        []match
+	last         match // of those that the last cut kept
+}
+
+func (s *shortlist) add(m match) {
+	if s.total++; s.last.Listed == nil || m.compare(s.last) < 0 {
+		s.found = append(s.found, m)
+	}
+	if len(s.found)/2 >= s.limit {
+		slices.SortFunc(s.found, match.compare)
+		s.found, s.last = s.found[:s.limit], s.found[s.limit-1]
+	}
+}
+
+func (s *shortlist) queries() (queries []*gateway.Query) {
+	slices.SortFunc(s.found, match.compare)
+	for _, m := range s.found[:min(len(s.found), s.limit)] {
 		queries = append(queries, m.Query)
 	}
-	return queries, total, err
+	return queries
 }
 
 // Matches are listed by rank, and then by id.
@@ -147,23 +174,6 @@ func (h *findHandlers) listQueries(ctx context.Context, in *querySearch) (*huma.
 				q.Usage = usages[i]
 				err = out.marshal(&q)
 			}
-		}
-		return err
-	})
-}
-
-func (h *findHandlers) listLatest(ctx context.Context, in *querySearch) (*huma.StreamResponse, error) {
-	queries, total, err := h.backend.find(in)
-	if err != nil {
-		return nil, err
-	}
-	var text []byte
-	events := make([]gateway.Event, min(len(queries), listChunk))
-	return streamList(ctx, api.LatestAnswers{Answers: []api.Answer{}, Total: total}, queries, func(out *listWriter, some []*gateway.Query) error {
-		latest, err := h.backend.readLatest(some, events)
-		for i := 0; err == nil && i < len(latest); i++ {
-			text = latest[i].AppendJSON(text[:0])
-			err = out.add(text)
 		}
 		return err
 	})

@@ -20,6 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -65,10 +66,15 @@ func (h *historyHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "GET /v1/queries/{id}/history", right: Read, id: "get-history", summary: "Answer for any choice of a query's bins", refusals: notFound,
 		details: "The times and the step are multiples of the city's history_bin_s, and the step divides the span into at most 10,000.",
+		replies: orGeoJSON[api.History](rs),
 	}, h.getHistory)
 	register(rs, operation{
+		route: "GET /v1/history", right: Read, compress: true, id: "find-history", summary: "Answer for any choice of bins, for the queries that a search finds",
+		details: "Queries that keep no history are left out. It gives at most 250,000 answers.", refusals: notFound, replies: orGeoJSON[api.History](rs),
+	}, h.findHistory)
+	register(rs, operation{
 		route: "POST /v1/history", right: Read, id: "post-history", summary: "Answer for any choice of bins, for many queries",
-		details: "It gives at most 250,000 answers.", refusals: notFound, maxBody: maxHistoryBytes,
+		details: "It gives at most 250,000 answers.", refusals: notFound, maxBody: maxHistoryBytes, replies: orGeoJSON[api.History](rs),
 	}, h.postHistory)
 	h.registerImports(rs)
 	register(rs, operation{
@@ -191,37 +197,10 @@ func inTurn[T any](ctx context.Context, h *historyHandlers, t turn, f storeUse[T
 	}
 }
 
-// A historyRequest is an api.HistoryRequest for one query, as the parameters of a URL.
-type historyRequest struct {
-	Named
-	Generation uint64    `query:"generation" doc:"Which of the queries that have had this id. By default the one that exists now."`
-	FromMS     int64     `query:"from_ms" required:"true" minimum:"0" maximum:"7258118400000"`
-	ToMS       int64     `query:"to_ms" required:"true" minimum:"0" maximum:"7258118400000"`
-	StepS      int64     `query:"step_s" minimum:"1" maximum:"7258118400" doc:"By default there is one answer for the whole span."`
-	GroupBy    string    `query:"group_by" enum:"hour,weekday_hour" doc:"In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."`
-	Days       string    `query:"days" maxLength:"100" doc:"Only the bins that start on these days, such as mon,tue or mon-fri."`
-	Hours      string    `query:"hours" maxLength:"100" doc:"Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."`
-	TZ         string    `query:"tz" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default UTC."`
-	Partial    bool      `query:"partial" doc:"Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete."`
-	Quantiles  []float64 `query:"quantile,explode" maxItems:"128" doc:"By default the query's own."`
-	Thresholds []float64 `query:"threshold_mps,explode" maxItems:"128" doc:"By default the query's own."`
-}
-
-func (h *historyHandlers) getHistory(ctx context.Context, in *historyRequest) (*reply[historyEvents], error) {
-	return h.answer(ctx, &api.HistoryRequest{
-		Queries: []string{in.ID}, Generation: in.Generation, FromMS: in.FromMS, ToMS: in.ToMS, StepS: in.StepS, GroupBy: in.GroupBy,
-		Days: in.Days, Hours: in.Hours, TZ: in.TZ, Partial: in.Partial, Quantiles: in.Quantiles, ThresholdsMPS: in.Thresholds,
-	}, fieldNames{"query.", "path.id", "query.quantile", "query.threshold_mps"})
-}
-
-func (h *historyHandlers) postHistory(ctx context.Context, in *struct{ Body api.HistoryRequest }) (*reply[historyEvents], error) {
-	return h.answer(ctx, &in.Body, fieldNames{"body.", "body.queries", "body.quantiles", "body.thresholds_mps"})
-}
-
 // fieldNames are what the two forms of a request call their fields.
 type fieldNames struct{ prefix, queries, quantiles, thresholds string }
 
-func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fields fieldNames) (*reply[historyEvents], error) {
+func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fields fieldNames, format Output) (*huma.StreamResponse, error) {
 	_, c, err := h.open()
 	if err != nil {
 		return nil, err
@@ -261,7 +240,10 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	if errors.Is(err, history.ErrTooLarge) {
 		return nil, invalid(fields.queries, "%v; ask for fewer queries or steps at a time", history.ErrTooLarge)
 	}
-	return &reply[historyEvents]{answers}, err
+	if err != nil {
+		return nil, err
+	}
+	return answers.reply(format)
 }
 
 // HistoryAnswer converts the answer for one step to the public type.
@@ -319,6 +301,11 @@ func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, field
 		ID: d.ID, Key: d.Generation, Changed: &view.Change{FirstKey: d.FirstGeneration},
 		Spec: view.Spec{Quantiles: d.Quantiles, Epsilon: d.Epsilon, MinCount: d.MinCount},
 	}}
+	q.Request = []byte(`{"area":null}`) // its record has no coordinates
+	q.LimitMPS, q.Mixed, q.Name = d.LimitMPS, d.MixedWith != "", d.Name
+	if d.Weight == api.ByDistance {
+		q.Weight = reading.ByDistance
+	}
 	q.MinSpeed = minSpeedOf(d.MinSpeedMPS)
 	q.Thresholds, err = speedsOf(fields.thresholds, d.ThresholdsMPS)
 	return []gateway.Query{q}, d.DeletedMS, err

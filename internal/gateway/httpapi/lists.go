@@ -10,7 +10,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -21,14 +20,19 @@ func streamList(ctx context.Context, frame any, queries []*gateway.Query, write 
 	if err := reserveList(ctx, queries, func(q *gateway.Query) int { return len(q.Request) }); err != nil {
 		return nil, err
 	}
+	return streamItems(frame, slices.Collect(slices.Chunk(queries, listChunk)), write)
+}
+
+// streamItems replies with a JSON object whose first list, which is empty in frame, is written from some items.
+func streamItems[T any](frame any, items []T, write func(*listWriter, T) error) (*huma.StreamResponse, error) {
 	text, err := json.Marshal(frame)
 	inList := bytes.IndexByte(text, ']')
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		ctx.SetHeader("Content-Type", "application/json")
 		out := listWriter{to: bufio.NewWriterSize(ctx.BodyWriter(), 32<<10)}
 		_, _ = out.to.Write(text[:inList]) // the writer keeps its first error
-		for some := range slices.Chunk(queries, listChunk) {
-			if write(&out, some) != nil {
+		for _, item := range items {
+			if write(&out, item) != nil {
 				panic(http.ErrAbortHandler)
 			}
 		}
@@ -57,33 +61,25 @@ func (w *listWriter) marshal(item any) error {
 	return marshal(w.to, item)
 }
 
-// readLatest fills events with the newest answers of those of a chunk of queries that have one.
-func (b *backend) readLatest(queries []*gateway.Query, events []gateway.Event) ([]gateway.Event, error) {
-	n := 0
-	err := b.inChunks(queries, func(i int) {
-		if b.ReadLatest(queries[i].ID, &events[n]) {
-			n++
-		}
-	})
-	gateway.Prefetch(events[:n])
-	return events[:n], err
-}
+// figureBytes is the memory of the values and shares of one of a query's answers.
+func figureBytes(q *gateway.Query) int { return 80 * (len(q.Quantiles) + len(q.Thresholds)) }
 
 // latestOf returns the newest answers of those of some queries that have one.
-func (b *backend) latestOf(ctx context.Context, queries []*gateway.Query) ([]api.Answer, error) {
-	const perValue = 80
-	if err := reserveList(ctx, queries, func(q *gateway.Query) int { return perValue * (len(q.Quantiles) + len(q.Thresholds)) }); err != nil {
+func (b *backend) latestOf(ctx context.Context, queries []*gateway.Query) ([]shown, error) {
+	if err := reserveList(ctx, queries, figureBytes); err != nil {
 		return nil, err
 	}
-	answers := make([]api.Answer, 0, len(queries))
-	room := make([]gateway.Event, min(len(queries), listChunk))
+	answers := make([]shown, 0, len(queries))
+	reader := latestReader{backend: b}
 	for some := range slices.Chunk(queries, listChunk) {
-		events, err := b.readLatest(some, room)
-		if err != nil {
+		if err := reader.read(some); err != nil {
 			return nil, err
 		}
-		for i := range events {
-			answers = append(answers, answerOf(&events[i]))
+		room := make([]converter, len(some))
+		for i := range some {
+			if s := reader.shown(i, &room[i]); s.answer != nil {
+				answers = append(answers, s)
+			}
 		}
 	}
 	return answers, nil

@@ -65,7 +65,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	for _, handlers := range []interface{ register(*routes) }{
 		&queryHandlers{backend: b, alerts: s.alerts, history: history},
 		history,
-		&findHandlers{backend: b, streets: cmp.Or(o.Streets, &streets.Map{})},
+		&findHandlers{backend: b, streets: cmp.Or(o.Streets, &streets.Map{}), ranker: &ranker{backend: b}},
 		questions,
 		&answerHandlers{backend: b},
 		&exportHandlers{backend: b, alerts: s.alerts},

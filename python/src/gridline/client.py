@@ -8,11 +8,11 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from pathlib import Path
 from typing import Any, Literal, Self, TypedDict, Unpack
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import pandas as pd
 
-from .answers import Answer, Unit, to_frame
+from .answers import Answer, Unit, per_mps, to_frame
 from .areas import Area, features_of, geometry_of
 from .errors import Unavailable
 from .frames import FrameSubscription
@@ -170,6 +170,14 @@ class Client:
     def latest(self, id: str) -> Answer:
         """Returns a query's newest answer."""
         return Answer.from_json(self.request("GET", _path(id) + "/latest"))
+
+    def worst(self, count: int = 20, *, search: str = "", unit: Unit = "kmh", tz: str = "UTC") -> pd.DataFrame:
+        """Ranks the worst jams now. The columns are those of `to_frame`, after `name`, `share_of_limit`, `standstill` and such as `limit_kmh`."""
+        reply = self.request("GET", "/v1/latest?" + urlencode({"order": "share_of_limit", "limit": count, "search": search}))
+        ranks = pd.DataFrame(reply["ranking"], columns=["name", "share_of_limit", "standstill", "limit_mps"])
+        ranks = ranks.astype({"share_of_limit": float, "standstill": bool, "limit_mps": float})
+        ranks[f"limit_{unit}"] = ranks.pop("limit_mps") * per_mps(unit)
+        return ranks.join(to_frame(map(Answer.from_json, reply["answers"]), unit=unit, tz=tz))
 
     def ask(self, area: Area, *, end: Time | None = None, **question: Unpack[Question]) -> Answer:
         """Asks once about a window that ends now, or at a whole second within the cluster's retention, by default an hour."""

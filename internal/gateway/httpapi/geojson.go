@@ -1,0 +1,193 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/json"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+const geoJSONType = "application/geo+json"
+
+// Output is the part of a URL that asks for answers as the features of a map.
+type Output struct {
+	Format string `query:"format" enum:"json,geojson" doc:"With geojson, each answer is a feature with its query's geometry and flat properties."`
+}
+
+func (f Output) wantsGeoJSON() bool { return f.Format == "geojson" }
+
+// answerFeatures is the reply in that format.
+type answerFeatures struct {
+	Type     string        `json:"type" enum:"FeatureCollection"`
+	Name     string        `json:"name" doc:"Of the layer."`
+	Features []api.Feature `json:"features" nullable:"false"`
+	Total    int           `json:"total" doc:"How many match, which may be more than the limit."`
+}
+
+func featureCollection(total int) answerFeatures {
+	return answerFeatures{"FeatureCollection", "gridline", []api.Feature{}, total}
+}
+
+// orGeoJSON describes the reply of an operation that takes an Output.
+func orGeoJSON[T any](rs *routes) map[string]*huma.Response {
+	reply := content[T](rs, "OK", "application/json")
+	reply.Content[geoJSONType] = content[answerFeatures](rs, "", geoJSONType).Content[geoJSONType]
+	return map[string]*huma.Response{"200": reply}
+}
+
+// asGeoJSON labels a list of features. A geometry that is repeated compresses to nothing, so the text counts against its token's rate as it is.
+func asGeoJSON(list *huma.StreamResponse, err error) (*huma.StreamResponse, error) {
+	return &huma.StreamResponse{Body: func(ctx huma.Context) { list.Body(geoJSONContext{ctx}) }}, err
+}
+
+type (
+	requestContext = huma.Context
+	geoJSONContext struct{ requestContext }
+)
+
+func (c geoJSONContext) BodyWriter() io.Writer {
+	c.SetHeader("Content-Type", geoJSONType)
+	return throttled{c.requestContext.BodyWriter(), access.PrincipalOf(c.Context()), access.ConnOf(c.Context())}
+}
+
+// A featureWriter writes answers as features. A GIS infers a layer's columns and their types from the features that it is given.
+// So a query's properties are all there whatever the answer, if only as null, and a real number always has a point.
+type featureWriter struct {
+	query *gateway.Query
+	text  []byte
+	fixed int // the length of the part of the text that is the same for each of the query's answers
+	names []string
+}
+
+func (w *featureWriter) write(out *listWriter, s shown) error {
+	if s.query != w.query {
+		if err := w.begin(s.query); err != nil {
+			return err
+		}
+	}
+	w.text, w.names = w.text[:w.fixed], w.names[:0]
+	a := cmp.Or(s.answer, &api.Answer{})
+	ok, counted, complete := a.Status == api.OK, a.Status == api.OK || a.Status == api.Empty, a.CutoffMS != 0
+	w.word("traffic", s.traffic)
+	w.real("share_of_limit", "", s.shareOfLimit, s.ranked)
+	w.word("status", a.Status)
+	w.time("start_time", a.StartMS, s.answer != nil)
+	w.time("end_time", a.EndMS, s.answer != nil)
+	w.whole("count", a.Count, counted)
+	w.real("standing", "", *cmp.Or(a.Standing, new(float64)), a.Standing != nil)
+	w.real("mean", "_mps", a.MeanMPS, ok)
+	w.percentiles(a)
+	w.shares(a)
+	w.real("error", "", a.Error, ok)
+	w.real("observed", "", a.Observed, complete)
+	w.whole("refused", a.Refused, complete)
+	w.whole("silent_stations", uint64(a.SilentStations), complete)
+	if w.key("final", "", complete) {
+		w.text = strconv.AppendBool(w.text, a.Final)
+	}
+	w.text = append(w.text, "}}"...)
+	return out.add(w.text)
+}
+
+func (w *featureWriter) begin(q *gateway.Query) error {
+	var request struct {
+		Area json.RawMessage `json:"area"`
+	}
+	err := jsonv2.Unmarshal(q.Request, &request)
+	w.text = append(append(w.text[:0], "\n"+`{"type":"Feature","geometry":`...), request.Area...)
+	w.text, _ = jsontext.AppendQuote(append(w.text, `,"properties":{"query":`...), q.ID)
+	w.word("name", cmp.Or(q.Name, q.ID))
+	w.real("limit", "_mps", q.LimitMPS, q.LimitMPS > 0)
+	w.query, w.fixed = q, len(w.text)
+	return err
+}
+
+func (w *featureWriter) percentiles(a *api.Answer) {
+	for i, quantile := range w.query.Quantiles {
+		var v api.Value
+		known := i < len(a.Values)
+		if known {
+			v = a.Values[i]
+		}
+		w.band("p"+inName(100*quantile), [3]string{"_mps", "_low_mps", "_high_mps"}, [3]float64{v.SpeedMPS, v.LowMPS, v.HighMPS}, known)
+	}
+}
+
+// shares gives the share above each query's own limit one name, so that it is one column.
+func (w *featureWriter) shares(a *api.Answer) {
+	for i, threshold := range w.query.Thresholds {
+		var s api.Share
+		name, known := "above_limit", i < len(a.Above)
+		if known {
+			s = a.Above[i]
+		}
+		if w.query.LimitMPS == 0 || math.Abs(threshold.MPS()-w.query.LimitMPS) >= 0.01 {
+			name = "above_" + inName(threshold.MPS()) + "_mps"
+		} else if w.query.Mixed { // the other road may have another limit
+			known = false
+		}
+		w.band(name, [3]string{"", "_low", "_high"}, [3]float64{s.Share, s.Low, s.High}, known)
+	}
+}
+
+// inName spells a number for the name of a column: 99.9 as 99_9.
+func inName(x float64) string {
+	return strings.Replace(strconv.FormatFloat(x, 'g', 12, 64), ".", "_", 1)
+}
+
+// band writes a figure and its bounds. A query may ask for one twice, but an object may not have a key twice.
+func (w *featureWriter) band(name string, suffixes [3]string, values [3]float64, known bool) {
+	if !slices.Contains(w.names, name) {
+		w.names = append(w.names, name)
+		for i, suffix := range suffixes {
+			w.real(name, suffix, values[i], known)
+		}
+	}
+}
+
+// key begins a property, and reports whether its value is still to be written.
+func (w *featureWriter) key(name, suffix string, known bool) bool {
+	w.text = append(append(append(append(w.text, `,"`...), name...), suffix...), `":`...)
+	if !known {
+		w.text = append(w.text, "null"...)
+	}
+	return known
+}
+
+func (w *featureWriter) word(name, value string) {
+	if w.key(name, "", value != "") {
+		w.text, _ = jsontext.AppendQuote(w.text, value)
+	}
+}
+
+func (w *featureWriter) real(name, suffix string, value float64, known bool) {
+	if w.key(name, suffix, known) {
+		if w.text = strconv.AppendFloat(w.text, value, 'f', -1, 64); value == math.Trunc(value) {
+			w.text = append(w.text, ".0"...)
+		}
+	}
+}
+
+func (w *featureWriter) whole(name string, value uint64, known bool) {
+	if w.key(name, "", known) {
+		w.text = strconv.AppendUint(w.text, value, 10)
+	}
+}
+
+func (w *featureWriter) time(name string, ms int64, known bool) {
+	if w.key(name, "", known) {
+		w.text = append(time.UnixMilli(ms).UTC().AppendFormat(append(w.text, '"'), time.RFC3339), '"')
+	}
+}

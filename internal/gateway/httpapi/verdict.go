@@ -1,0 +1,66 @@
+package httpapi
+
+import (
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A verdict is what an answer says of its road, or why it says nothing. Rankings, metrics and maps all go by it.
+type verdict struct {
+	traffic      string
+	ranked       bool
+	shareOfLimit float64 // if ranked
+}
+
+const (
+	standstill = "standstill"
+	moving     = "moving"
+	noTraffic  = "no_traffic"
+
+	mixed      = "mixed"
+	stale      = "stale"
+	unobserved = "unobserved"
+	noData     = "no_data"
+)
+
+const (
+	// staleAfterMS is how long an answer stands after the next was due.
+	staleAfterMS = 10_000
+	// A period of history has rush hours and nights, so a verdict needs all of it, but for a restart or two.
+	wholePeriod = 0.999
+)
+
+// judgeLatest gives the verdict on a query's newest answer.
+func judgeLatest(q *gateway.Query, a *api.Answer, nowMS int64) verdict {
+	if a.CutoffMS != 0 && nowMS > a.CutoffMS+1000*int64(q.Refresh)+staleAfterMS {
+		return verdict{traffic: stale}
+	}
+	return judge(q, a, answer.WellObserved)
+}
+
+func judge(q *gateway.Query, a *api.Answer, leastObserved float64) verdict {
+	switch {
+	case q.Mixed:
+		return verdict{traffic: mixed}
+	case a.Status != api.OK && a.Status != api.Empty:
+		return verdict{traffic: noData}
+	case a.Observed < leastObserved || a.Count == 0 && a.MayLackTraffic():
+		return verdict{traffic: unobserved}
+	case a.Standstill():
+		return verdict{traffic: standstill, ranked: true}
+	case a.Status == api.Empty && q.MinSpeed > 0: // the road is either empty or jammed
+		return verdict{traffic: noData}
+	case a.Status == api.Empty:
+		return verdict{traffic: noTraffic}
+	case q.LimitMPS < 0.01: // which is saved as 0
+		return verdict{traffic: moving}
+	}
+	mean := a.MeanMPS
+	// By distance a standing vehicle weighs nothing. With those put back, the mean is still at least that by time, so no jam is overstated.
+	if q.Weight == reading.ByDistance && a.Standing != nil {
+		mean *= 1 - *a.Standing
+	}
+	return verdict{traffic: moving, ranked: true, shareOfLimit: mean / q.LimitMPS}
+}
