@@ -4,6 +4,7 @@ package api
 // The times and the step are multiples of the city's HistoryBinS, and the step divides the span.
 type HistoryRequest struct {
 	Queries    []string `json:"queries,omitempty" maxItems:"250000" doc:"None means all that keep history."`
+	Selector   string   `json:"selector,omitempty" maxLength:"1000" doc:"In place of queries: those whose labels match now."`
 	Generation uint64   `json:"generation,omitempty" doc:"With one query: which of those that have had its id. By default the one that exists now."`
 
 	FromMS  int64  `json:"from_ms" minimum:"0" maximum:"7258118400000"`

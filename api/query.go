@@ -54,6 +54,8 @@ type Query struct {
 
 	MixedWith string `json:"mixed_with,omitempty" maxLength:"300" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]*$" patternDescription:"free of control characters" doc:"The name of a road that is too close to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict."`
 
+	Labels map[string]string `json:"labels,omitempty" maxProperties:"16" doc:"What selectors choose it by. A name is up to 63 of a-z, A-Z, 0-9 and _, and begins with no digit. A value is up to 100 characters, and an empty one is no label."`
+
 	Area      Geometry  `json:"area"`
 	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0" doc:"The corridor's whole width, when the area is a LineString or a MultiLineString."`
 	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128" doc:"Each from 0 to 1: 0.85 is the 85th percentile."`
@@ -95,6 +97,8 @@ type Change struct {
 	LimitMPS *float64 `json:"limit_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Unless thresholds_mps is given too, the threshold at the old limit moves with it, and a query that had none there gets one."`
 
 	MixedWith *string `json:"mixed_with,omitempty" maxLength:"300" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]*$" patternDescription:"free of control characters"`
+
+	Labels map[string]string `json:"labels,omitempty" maxProperties:"32" doc:"These are set, and the query's others stay. An empty value removes a label."`
 
 	Quantiles     *[]float64 `json:"quantiles,omitempty" nullable:"false" minItems:"1" maxItems:"128"`
 	ThresholdsMPS *[]float64 `json:"thresholds_mps,omitempty" maxItems:"128"`
@@ -177,6 +181,9 @@ type Collection struct {
 
 	NameProperty  string `json:"name_property,omitempty" doc:"The property that gives each query its name."`
 	LimitProperty string `json:"limit_property,omitempty" doc:"The property that gives each query its limit_mps. Without thresholds_mps, that is its threshold too."`
+
+	Labels          map[string]string `json:"labels,omitempty" maxProperties:"16" doc:"For every query."`
+	LabelProperties []string          `json:"label_properties,omitempty" maxItems:"16" doc:"The properties that give each query labels of the same names."`
 
 	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0" doc:"For each line that has no width_m property."`
 	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128"`

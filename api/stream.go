@@ -17,6 +17,7 @@ const ArrowFormat, ArrowStream = "arrow", "application/vnd.apache.arrow.stream"
 // A WatchRequest is the body of POST /v1/answers, which has room for many queries and a time for each.
 type WatchRequest struct {
 	Queries        []string          `json:"queries,omitempty" maxItems:"1000000" doc:"None means all of them, later ones too."`
+	Selector       string            `json:"selector,omitempty" maxLength:"1000" doc:"In place of queries: each query for as long as its labels match, later ones too."`
 	AfterMS        *int64            `json:"after_ms,omitempty" doc:"Start with the windows that end after this time."`
 	LastEventID    string            `json:"last_event_id,omitempty" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,6}$"`
 	AfterMSOf      map[string]int64  `json:"after_ms_of,omitempty" doc:"The end of the last window received of each query, so that none is repeated."`

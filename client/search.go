@@ -14,12 +14,17 @@ type Search struct {
 	Text  string      // words that the name must contain
 	BBox  *[4]float64 // west, south, east, north
 	Limit int
+
+	Selector string // that a query's labels must match, such as road=~primary|trunk
 }
 
 func (s Search) parameters() string {
 	v := url.Values{}
 	if s.Text != "" {
 		v.Set("search", s.Text)
+	}
+	if s.Selector != "" {
+		v.Set("selector", s.Selector)
 	}
 	if b := s.BBox; b != nil {
 		v.Set("bbox", fmt.Sprintf("%v,%v,%v,%v", b[0], b[1], b[2], b[3]))

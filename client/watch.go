@@ -33,6 +33,9 @@ type WatchOptions struct {
 	Queries []string // none means all of them, later ones too
 	AfterMS int64    // start with the windows that end after this time; 0 starts with the next to be answered
 
+	// Selector, in place of Queries, follows each query for as long as its labels match.
+	Selector string
+
 	// AfterMSOf has the end of the last window that an earlier subscription received of each query, so that none is repeated.
 	AfterMSOf map[string]int64
 
@@ -237,6 +240,7 @@ func (s *Subscription) positioned() bool {
 func (s *Subscription) request(unlessIsolated bool) ([]byte, error) {
 	r := api.WatchRequest{
 		Queries:        s.options.Queries,
+		Selector:       s.options.Selector,
 		LastEventID:    string(s.lastID),
 		KeepAliveMS:    int(min(max(s.silence.Milliseconds()/4, 20), 60000)),
 		Pauses:         len(s.client.options.API) > 1,

@@ -605,6 +605,14 @@ components:
     Change:
       additionalProperties: false
       properties:
+        labels:
+          additionalProperties:
+            type: string
+          description: These are set, and the query's others stay. An empty value removes a label.
+          maxProperties: 32
+          type:
+            - object
+            - "null"
         limit_mps:
           description: Unless thresholds_mps is given too, the threshold at the old limit moves with it, and a query that had none there gets one.
           format: double
@@ -900,6 +908,22 @@ components:
           type:
             - string
             - "null"
+        label_properties:
+          description: The properties that give each query labels of the same names.
+          items:
+            type: string
+          maxItems: 16
+          type:
+            - array
+            - "null"
+        labels:
+          additionalProperties:
+            type: string
+          description: For every query.
+          maxProperties: 16
+          type:
+            - object
+            - "null"
         limit_property:
           description: The property that gives each query its limit_mps. Without thresholds_mps, that is its threshold too.
           type:
@@ -1090,6 +1114,14 @@ components:
             - "null"
         id:
           type: string
+        labels:
+          additionalProperties:
+            type: string
+          description: What selectors choose it by. A name is up to 63 of a-z, A-Z, 0-9 and _, and begins with no digit. A value is up to 100 characters, and an empty one is no label.
+          maxProperties: 16
+          type:
+            - object
+            - "null"
         limit_mps:
           description: The posted speed limit, for maps and charts. It changes no answer.
           format: double
@@ -1692,6 +1724,12 @@ components:
           maxItems: 250000
           type:
             - array
+            - "null"
+        selector:
+          description: "In place of queries: those whose labels match now."
+          maxLength: 1000
+          type:
+            - string
             - "null"
         step_s:
           description: By default there is one answer for the whole span.
@@ -2455,6 +2493,14 @@ components:
           type:
             - boolean
             - "null"
+        labels:
+          additionalProperties:
+            type: string
+          description: What selectors choose it by. A name is up to 63 of a-z, A-Z, 0-9 and _, and begins with no digit. A value is up to 100 characters, and an empty one is no label.
+          maxProperties: 16
+          type:
+            - object
+            - "null"
         limit_mps:
           description: The posted speed limit, for maps and charts. It changes no answer.
           format: double
@@ -2651,6 +2697,14 @@ components:
             - "null"
         id:
           type: string
+        labels:
+          additionalProperties:
+            type: string
+          description: What selectors choose it by. A name is up to 63 of a-z, A-Z, 0-9 and _, and begins with no digit. A value is up to 100 characters, and an empty one is no label.
+          maxProperties: 16
+          type:
+            - object
+            - "null"
         limit_mps:
           description: The posted speed limit, for maps and charts. It changes no answer.
           format: double
@@ -3054,6 +3108,14 @@ components:
             - "null"
         id:
           type: string
+        labels:
+          additionalProperties:
+            type: string
+          description: What selectors choose it by. A name is up to 63 of a-z, A-Z, 0-9 and _, and begins with no digit. A value is up to 100 characters, and an empty one is no label.
+          maxProperties: 16
+          type:
+            - object
+            - "null"
         limit_mps:
           description: The posted speed limit, for maps and charts. It changes no answer.
           format: double
@@ -3641,6 +3703,12 @@ components:
           type:
             - array
             - "null"
+        selector:
+          description: "In place of queries: each query for as long as its labels match, later ones too."
+          maxLength: 1000
+          type:
+            - string
+            - "null"
         unless_isolated:
           description: Refuse with 503 if this gateway is out of touch with the mergers.
           type:
@@ -3966,6 +4034,14 @@ paths:
             type:
               - array
               - "null"
+        - description: "In place of ids: each query for as long as its labels match."
+          explode: false
+          in: query
+          name: selector
+          schema:
+            description: "In place of ids: each query for as long as its labels match."
+            maxLength: 1000
+            type: string
         - description: Start with the windows that end after this time.
           explode: false
           in: query
@@ -4486,6 +4562,14 @@ paths:
             type:
               - array
               - "null"
+        - description: "In place of ids: each query for as long as its labels match."
+          explode: false
+          in: query
+          name: selector
+          schema:
+            description: "In place of ids: each query for as long as its labels match."
+            maxLength: 1000
+            type: string
         - description: Start with the windows that end after this time.
           explode: false
           in: query
@@ -4907,6 +4991,14 @@ paths:
             format: int64
             minimum: 1
             type: integer
+        - description: Only the queries whose labels match, such as road=~primary|trunk,district!=Mitte.
+          explode: false
+          in: query
+          name: selector
+          schema:
+            description: Only the queries whose labels match, such as road=~primary|trunk,district!=Mitte.
+            maxLength: 1000
+            type: string
         - description: Only those whose id comes later. Give the last id of one page to get the next.
           explode: false
           in: query
@@ -5951,6 +6043,14 @@ paths:
             format: int64
             minimum: 1
             type: integer
+        - description: Only the queries whose labels match, such as road=~primary|trunk,district!=Mitte.
+          explode: false
+          in: query
+          name: selector
+          schema:
+            description: Only the queries whose labels match, such as road=~primary|trunk,district!=Mitte.
+            maxLength: 1000
+            type: string
         - description: Only those whose id comes later. Give the last id of one page to get the next.
           explode: false
           in: query
@@ -6076,6 +6176,14 @@ paths:
             format: int64
             minimum: 1
             type: integer
+        - description: Only the queries whose labels match, such as road=~primary|trunk,district!=Mitte.
+          explode: false
+          in: query
+          name: selector
+          schema:
+            description: Only the queries whose labels match, such as road=~primary|trunk,district!=Mitte.
+            maxLength: 1000
+            type: string
       responses:
         "200":
           content:
@@ -6547,6 +6655,14 @@ paths:
             format: int64
             minimum: 1
             type: integer
+        - description: Only the queries whose labels match, such as road=~primary|trunk,district!=Mitte.
+          explode: false
+          in: query
+          name: selector
+          schema:
+            description: Only the queries whose labels match, such as road=~primary|trunk,district!=Mitte.
+            maxLength: 1000
+            type: string
         - description: Only those whose id comes later. Give the last id of one page to get the next.
           explode: false
           in: query
@@ -7522,6 +7638,14 @@ paths:
             format: int64
             minimum: 1
             type: integer
+        - description: Only the queries whose labels match, such as road=~primary|trunk,district!=Mitte.
+          explode: false
+          in: query
+          name: selector
+          schema:
+            description: Only the queries whose labels match, such as road=~primary|trunk,district!=Mitte.
+            maxLength: 1000
+            type: string
       responses:
         "200":
           content:

@@ -15,9 +15,25 @@ func (r *windowRing) continues(old *windowRing) bool {
 		return false
 	}
 	for _, c := range old.cursors {
-		c.successor = c.subscriber.attach(r, c.subscriber.start(r), c.position())
+		if c.subscriber.subscribes(r) {
+			c.successor = c.subscriber.attach(r, c.subscriber.start(r), c.position())
+		}
 	}
 	return true
+}
+
+// offerRelabelled adds cursors for the changed queries that have come to match a selector. Their earlier generations were not missed.
+func (g *Gateway) offerRelabelled(relabelled []*arrival) {
+	for _, s := range g.subscribers {
+		if s.sub.Selector == nil {
+			continue
+		}
+		for _, a := range relabelled {
+			if r := a.ring; s.subscribes(r) && !s.subscribes(a.old) {
+				s.attach(r, s.start(r), Position{After: r.firstEnd - 1, Key: r.key})
+			}
+		}
+	}
 }
 
 // firstMissed returns the first window of the earlier generations that the subscriber has yet to hear of, or a nil generation.

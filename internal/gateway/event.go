@@ -10,6 +10,7 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
@@ -23,8 +24,9 @@ type Query struct {
 	Digest string
 	BBox   [4]float64
 	Mixed  bool // its request has mixed_with
+	Labels labels.Set
 
-	LimitMPS float64
+	LimitMPS float64 // 0 if it has none
 
 	graceMS int64  // from a window's end to its cut-off
 	text    []byte // length-prefixed JSON fragments: up to the status; the area, generation and epsilon; the start of each value
@@ -32,18 +34,25 @@ type Query struct {
 
 func newQuery(of view.Query, times schedule.Schedule) Query {
 	q := Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees()}
-	var request struct {
-		LimitMPS  float64 `json:"limit_mps"`
-		MixedWith string  `json:"mixed_with"`
-	}
-	// A request begins with these. In its strings, quotes are escaped.
-	if head, _, found := bytes.Cut(of.Request, []byte(`,"area":{`)); found {
-		_ = jsonv2.Unmarshal(append(slices.Clip(head), '}'), &request)
-	}
-	q.LimitMPS, q.Mixed = request.LimitMPS, request.MixedWith != ""
+	q.describe()
 	q.graceMS = times.GraceMS(of.Delay)
 	q.prepareText()
 	return q
+}
+
+// describe reads the fields that only the request has. They come before its area, which is most of it and is not parsed.
+func (q *Query) describe() {
+	var head struct {
+		LimitMPS  float64           `json:"limit_mps"`
+		MixedWith string            `json:"mixed_with"`
+		Labels    map[string]string `json:"labels"`
+	}
+	text, _, cut := bytes.Cut(q.Request, []byte(`"area":{`)) // in strings quotes are escaped, and no label's value is an object
+	if cut {
+		text = append(slices.Clip(text), `"area":0}`...)
+	}
+	_ = jsonv2.Unmarshal(text, &head) // a gateway wrote it
+	q.LimitMPS, q.Mixed, q.Labels = head.LimitMPS, head.MixedWith != "", labels.SetOf(head.Labels)
 }
 
 // as returns the query as it was in an earlier generation, as far as a gap shows that.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/search"
 	"github.com/gridline/gridline/internal/quantile/area"
 )
@@ -16,6 +17,7 @@ type Listed struct {
 	Box   grid.Box
 	Text  string // its id and name, folded
 
+	Labels    labels.Set
 	Backfills bool
 	nameAt    int32
 }
@@ -25,7 +27,7 @@ func listed(q *Query) Listed {
 		return Listed{}
 	}
 	id := search.Fold(q.ID) + " "
-	l := Listed{Query: q, ID: q.ID, Box: area.Bounds(q.Area), Text: id + search.Fold(q.Name), Backfills: q.BackfillFrom != 0}
+	l := Listed{Query: q, ID: q.ID, Box: area.Bounds(q.Area), Text: id + search.Fold(q.Name), Labels: q.Labels, Backfills: q.BackfillFrom != 0}
 	if q.Name != "" {
 		l.nameAt = int32(len(id))
 	}

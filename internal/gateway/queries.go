@@ -45,13 +45,17 @@ func (g *Gateway) putQueries(now node.Now, put map[string]*view.Query) {
 		a.listed = listed(&a.ring.Query)
 	})
 	var added []*windowRing
+	var relabelled []*arrival
 	for i := range arrivals {
 		a := &arrivals[i]
 		if g.addRing(now, a.ring, a.listed); !a.ring.continues(a.old) {
 			added = append(added, a.ring)
+		} else if a.ring.Labels != a.old.Labels {
+			relabelled = append(relabelled, a)
 		}
 	}
 	g.offer(added)
+	g.offerRelabelled(relabelled)
 }
 
 // reserve returns how many of a new query's windows will be kept, and counts their memory.

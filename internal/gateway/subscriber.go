@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/prefetch"
@@ -29,7 +30,8 @@ var ErrFull = errors.New("this gateway has as many subscribers as it can serve")
 
 // A Subscription says which windows are wanted. Each query starts after the latest of the times given for it.
 type Subscription struct {
-	Queries []string // ids, whether or not they exist yet; none means all the standing queries
+	Queries  []string // ids, whether or not they exist yet; none means all the standing queries that match Selector
+	Selector labels.Selector
 
 	Live    bool // skip the windows that already have their answers, unless AfterOf says where; the gateway must be Ready
 	After   reading.Second
@@ -140,7 +142,7 @@ func (r *windowRing) current(millis int64) reading.Second {
 }
 
 func (s *Subscriber) subscribes(r *windowRing) bool {
-	return s.named == nil && !r.once() || s.named[r.ID]
+	return s.named == nil && !r.once() && (s.sub.Selector == nil || s.sub.Selector.Matches(r.Labels)) || s.named[r.ID]
 }
 
 func (s *Subscriber) start(r *windowRing) reading.Second {

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -57,14 +57,12 @@ func (h *alertHandlers) register(rs *routes) {
 	register(rs, operation{route: "GET /v1/alerts", right: Read, id: "list-alerts", summary: "List the rules and their states"}, h.listAlerts)
 }
 
-var labelName = regexp.MustCompile(`^[a-zA-Z_][a-zA-Z0-9_]*$`)
-
 func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule) error {
 	if err := checkCondition(r); err != nil {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Labels)) {
-		if !labelName.MatchString(name) || slices.Contains([]string{"alertname", "rule", "query"}, name) {
+		if !labels.IsName(name) || slices.Contains([]string{"alertname", "rule", "query"}, name) {
 			return invalid("body.labels", "%q is not a name that Prometheus allows, or is one that Gridline sets", name)
 		}
 	}

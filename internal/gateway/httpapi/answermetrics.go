@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/labels"
 )
 
 // A family is one metric of the newest answers. They are written as text at once, because
@@ -129,6 +130,7 @@ func writeMetrics(w io.Writer, queries []*gateway.Query, answers []shown, alerts
 		}
 	}
 	writeRankingMetrics(w, queries, answers)
+	writeLabels(w, queries)
 	writeHeading(w, "gridline_alert_state", "1 for the state of an alert rule.")
 	for _, a := range alerts {
 		fmt.Fprintf(w, "gridline_alert_state{query=\"%s\",rule=\"%s\",state=\"%s\"} 1\n", escapeLabel(a.Query), escapeLabel(a.ID), a.State)
@@ -164,5 +166,20 @@ func writeRankingMetrics(w io.Writer, queries []*gateway.Query, answers []shown)
 		if q.Mixed {
 			fmt.Fprintf(w, "gridline_query_mixed{query=\"%s\"} 1\n", escapeLabel(q.ID))
 		}
+	}
+}
+
+// writeLabels gives labels a series of their own, so that changing one breaks no series of answers.
+func writeLabels(w io.Writer, queries []*gateway.Query) {
+	writeHeading(w, "gridline_query_labels", "1 for a query that has labels. Each is here with label_ before its name.")
+	for _, q := range queries {
+		if q.Labels == (labels.Set{}) {
+			continue
+		}
+		fmt.Fprint(w, "gridline_query_labels{")
+		for name, value := range q.Labels.All() {
+			fmt.Fprintf(w, `label_%s="%s",`, name, escapeLabel(value))
+		}
+		fmt.Fprintf(w, "query=\"%s\"} 1\n", escapeLabel(q.ID))
 	}
 }

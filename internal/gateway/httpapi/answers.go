@@ -40,7 +40,7 @@ func (h *answerHandlers) register(rs *routes) {
 		if err := checkStarts(in.Body); err != nil {
 			return nil, err
 		}
-		return h.watch(ctx, in.Body, "body.queries", "body.last_event_id")
+		return h.watch(ctx, in.Body, "body.queries", "body.selector", "body.last_event_id")
 	})
 	register(rs, operation{
 		route: "GET /v1/queries/{id}/latest", right: Read, id: "latest", summary: "Show a query's newest answer", refusals: []int{http.StatusNotFound},
@@ -55,7 +55,8 @@ type QueryIDs struct {
 // Selection is the part of a URL that chooses queries and where to start.
 type Selection struct {
 	QueryIDs
-	AfterMS int64 `query:"after_ms" doc:"Start with the windows that end after this time."`
+	Selector string `query:"selector" maxLength:"1000" doc:"In place of ids: each query for as long as its labels match."`
+	AfterMS  int64  `query:"after_ms" doc:"Start with the windows that end after this time."`
 
 	after *int64
 }
@@ -89,14 +90,17 @@ func (h *answerHandlers) watchByURL(ctx context.Context, in *struct {
 	Format      string `query:"format" enum:"events,arrow" doc:"Server-sent events, which is the default, or an Apache Arrow stream."`
 	LastEventID string `header:"Last-Event-ID" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,6}$" doc:"Resumes exactly for one query. For several it may repeat answers."`
 }) (*huma.StreamResponse, error) {
-	request := api.WatchRequest{Queries: in.Queries, AfterMS: in.after, LastEventID: in.LastEventID, KeepAliveMS: in.KeepAliveMS, Format: in.Format}
-	return h.watch(ctx, request, "query.query", "header.Last-Event-ID")
+	request := api.WatchRequest{Queries: in.Queries, Selector: in.Selector, AfterMS: in.after, LastEventID: in.LastEventID, KeepAliveMS: in.KeepAliveMS, Format: in.Format}
+	return h.watch(ctx, request, "query.query", "query.selector", "header.Last-Event-ID")
 }
 
-func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesField, idField string) (*huma.StreamResponse, error) {
+func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesField, selectorField, idField string) (*huma.StreamResponse, error) {
 	sub, err := subscriptionOf(r)
 	if err != nil {
 		return nil, invalid(idField, "%v", err)
+	}
+	if sub.Selector, err = selectorOf(selectorField, r.Selector, r.Queries); err != nil {
+		return nil, err
 	}
 	if r.UnlessIsolated && h.backend.Isolated() {
 		return nil, huma.Error503ServiceUnavailable("this gateway is out of touch with the mergers")

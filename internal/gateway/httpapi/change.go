@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/quantile/area"
@@ -59,6 +60,7 @@ func (h *queryHandlers) changeQuery(ctx context.Context, in *struct {
 func changed(q api.Query, c *api.Change) api.Query {
 	setIfGiven(&q.Name, c.Name)
 	setIfGiven(&q.MixedWith, c.MixedWith)
+	q.Labels = labels.Merge(q.Labels, c.Labels)
 	if c.LimitMPS != nil {
 		q.ThresholdsMPS, q.LimitMPS = movedThreshold(q.ThresholdsMPS, q.LimitMPS, *c.LimitMPS), *c.LimitMPS
 	}

@@ -63,6 +63,9 @@ func (h *queryHandlers) compileCollection(ctx context.Context, c *api.Collection
 	if err == nil {
 		err = cmp.Or(checkSomeHave(c, "body.name_property", c.NameProperty), checkSomeHave(c, "body.limit_property", c.LimitProperty))
 	}
+	for _, property := range c.LabelProperties {
+		err = cmp.Or(err, checkSomeHave(c, "body.label_properties", property))
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/mistake"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -48,6 +49,10 @@ func Compile(id string, q api.Query, c *city.City) (view.Query, error) {
 func compile(id string, q api.Query, areaField string, c *city.City) (view.Query, error) {
 	if err := checkQuantiles("body.quantiles", q.Quantiles); err != nil {
 		return view.Query{}, err
+	}
+	q.Labels = labels.Merge(nil, q.Labels)
+	if err := labels.Check(q.Labels); err != nil {
+		return view.Query{}, invalid("body.labels", "%v", err)
 	}
 	if q.WindowS > c.RetentionS {
 		return view.Query{}, invalid("body.window_s", "%d is longer than this cluster's retention_s of %d", q.WindowS, c.RetentionS)

@@ -64,6 +64,9 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 		return nil, err
 	}
 	sub := gateway.Subscription{Queries: in.Queries, After: reading.SecondOf(in.AfterMS)}
+	if sub.Selector, err = selectorOf("query.selector", in.Selector, in.Queries); err != nil {
+		return nil, err
+	}
 	if in.after == nil {
 		sub.Offset.After = reading.SecondOf(millis - (5 * time.Minute).Milliseconds())
 	}

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -26,7 +27,8 @@ func (f feature) query(c *api.Collection) (id string, q api.Query, err error) {
 		Quantiles: c.Quantiles, WindowS: c.WindowS, RefreshS: c.RefreshS, Epsilon: c.Epsilon,
 		GraceMS: c.GraceMS, PatienceS: c.PatienceS, MinSpeedMPS: c.MinSpeedMPS, MinCount: c.MinCount, Measures: c.Measures, History: c.History, BackfillFromMS: c.BackfillFromMS,
 	}
-	var nameErr, mixedErr, limitErr, widthErr error
+	var nameErr, mixedErr, limitErr, widthErr, labelsErr error
+	q.Labels, labelsErr = f.labels(c)
 	q.Area, err = joined(f.Geometry, f.field+".geometry")
 	q.Name, nameErr = f.name(c.NameProperty)
 	q.MixedWith, mixedErr = f.name(f.spelling("mixed_with"))
@@ -38,7 +40,22 @@ func (f feature) query(c *api.Collection) (id string, q api.Query, err error) {
 		q.WidthM = cmp.Or(q.WidthM, c.WidthM)
 	}
 	id, idErr := f.id(c)
-	return id, q, cmp.Or(idErr, err, nameErr, mixedErr, limitErr, widthErr)
+	return id, q, cmp.Or(idErr, err, nameErr, mixedErr, limitErr, widthErr, labelsErr)
+}
+
+func (f feature) labels(c *api.Collection) (map[string]string, error) {
+	all := labels.Merge(nil, c.Labels)
+	for _, property := range c.LabelProperties {
+		text, ok := textOf(f.Properties[property])
+		if text = strings.TrimSpace(text); !ok {
+			return nil, invalid(f.field+".properties."+property, "a label is text or a number")
+		} else if err := labels.Check(map[string]string{property: text}); err != nil {
+			return nil, invalid(f.field+".properties."+property, "%v", err)
+		} else if text != "" {
+			all[property] = text
+		}
+	}
+	return all, nil
 }
 
 func (f feature) id(c *api.Collection) (string, error) {

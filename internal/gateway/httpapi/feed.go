@@ -66,7 +66,9 @@ func (b *backend) subscribe(sub gateway.Subscription) (*feed, error) {
 func (b *backend) subscribeWithinLimits(ctx context.Context, sub gateway.Subscription) (*feed, error) {
 	principal := access.PrincipalOf(ctx)
 	followed := len(sub.Queries)
-	if followed == 0 {
+	if sub.Selector != nil {
+		followed = len(b.matching(sub.Selector))
+	} else if followed == 0 {
 		followed, _ = inspect(b, func(node.Now) int { return len(b.View().Queries) })
 	}
 	followed = max(followed, len(sub.AfterOf)) // these ids take memory even if no such queries exist

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/search"
 	"github.com/gridline/gridline/internal/streets"
 )
@@ -51,7 +52,10 @@ type Search struct {
 	Text  string    `query:"search" maxLength:"200" doc:"Only those whose name (or id, for a query) contains each of these words, whatever the case and accents."`
 	Limit int       `query:"limit" minimum:"1" doc:"At most so many. By default all."`
 
+	Selector string `query:"selector" maxLength:"1000" doc:"Only the queries whose labels match, such as road=~primary|trunk,district!=Mitte."`
+
 	box          grid.Box
+	selector     labels.Selector
 	keepsHistory bool // only queries that do
 }
 
@@ -64,6 +68,10 @@ func (s *Search) Resolve(huma.Context) []error {
 	if !(b[0] <= b[2] && b[1] <= b[3]) {
 		return []error{&huma.ErrorDetail{Location: "query.bbox", Message: "want west, south, east and north, in that order"}}
 	}
+	var err error
+	if s.selector, err = labels.ParseSelector(s.Selector); err != nil {
+		return []error{&huma.ErrorDetail{Location: "query.selector", Message: err.Error()}}
+	}
 	// A map that is zoomed far out shows more than the globe.
 	corner := func(lon, lat float64) grid.Point {
 		p, _ := grid.PointAt(min(max(lon, -180), 180), min(max(lat, -90), 90))
@@ -74,13 +82,15 @@ func (s *Search) Resolve(huma.Context) []error {
 	return nil
 }
 
-func (s *Search) narrows() bool { return len(s.BBox) > 0 || s.Text != "" || s.Limit < math.MaxInt }
+func (s *Search) narrows() bool {
+	return len(s.BBox) > 0 || s.Text != "" || s.selector != nil || s.Limit < math.MaxInt
+}
 
 // matcher returns a function that reports whether a query matches.
 func (s *Search) matcher() func(*gateway.Listed) bool {
 	terms := search.Parse(s.Text)
 	return func(row *gateway.Listed) bool {
-		return row.Box.Overlaps(s.box) && terms.Match(row.Text) && (!s.keepsHistory || row.KeepsHistory())
+		return row.Box.Overlaps(s.box) && terms.Match(row.Text) && s.selector.Matches(row.Labels) && (!s.keepsHistory || row.KeepsHistory())
 	}
 }
 
@@ -181,6 +191,9 @@ func (h *findHandlers) listQueries(ctx context.Context, in *querySearch) (*huma.
 
 func (h *findHandlers) listStreets(ctx context.Context, in *Search) (*reply[api.Streets], error) {
 	const perStreet = 1000
+	if in.selector != nil {
+		return nil, invalid("query.selector", "only queries have labels")
+	}
 	found := h.streets.Find(in.box, search.Parse(in.Text), in.Limit)
 	return &reply[api.Streets]{found}, reserve(ctx, perStreet*len(found.Features))
 }

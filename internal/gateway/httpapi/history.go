@@ -20,6 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -289,7 +290,11 @@ func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, field
 	if untilMS, err = inspect(h.backend, h.backend.Millis); err != nil {
 		return nil, 0, err
 	}
-	found, err = h.standing(ctx, fields.queries, r.Queries)
+	selector, err := selectorOf(fields.prefix+"selector", r.Selector, r.Queries)
+	if err != nil {
+		return nil, 0, err
+	}
+	found, err = h.standing(ctx, fields.queries, r.Queries, selector)
 	if r.Generation == 0 || err == nil && hasHad(&found[0].Query, r.Generation) {
 		return found, untilMS, err
 	}
@@ -316,8 +321,8 @@ func hasHad(q *view.Query, generation uint64) bool {
 	return q.FirstKey() <= generation && generation <= q.Key
 }
 
-// standing returns copies of the queries with some ids, which must all keep history. Without ids it returns all that do.
-func (h *historyHandlers) standing(ctx context.Context, field string, ids []string) (found []gateway.Query, err error) {
+// standing returns copies of the queries with some ids, which must all keep history. Without ids it returns all that do and that match.
+func (h *historyHandlers) standing(ctx context.Context, field string, ids []string, selector labels.Selector) (found []gateway.Query, err error) {
 	stale := h.backend.catchUp(ctx) // or the history might be that of a query which has been replaced
 	queries, err := inspect(h.backend, func(node.Now) []*gateway.Query {
 		queries := make([]*gateway.Query, len(ids))
@@ -329,7 +334,7 @@ func (h *historyHandlers) standing(ctx context.Context, field string, ids []stri
 	if len(ids) == 0 {
 		var listing gateway.Listing
 		listing, err = h.backend.listing()
-		queries = listing.Where((*gateway.Listed).KeepsHistory)
+		queries = listing.Where(func(row *gateway.Listed) bool { return selector.Matches(row.Labels) && row.KeepsHistory() })
 		slices.SortFunc(queries, func(a, b *gateway.Query) int { return strings.Compare(a.ID, b.ID) })
 	}
 	named := make(map[*gateway.Query]bool, len(queries))

@@ -127,7 +127,7 @@ func (h *historyHandlers) destinationOf(ctx context.Context, named []api.BatchQu
 	for i, q := range named {
 		ids[i] = q.ID
 	}
-	queries, err := h.standing(ctx, "body.queries", ids)
+	queries, err := h.standing(ctx, "body.queries", ids, nil)
 	for i := range queries {
 		q := &queries[i].Query
 		if !access.PrincipalOf(ctx).Owns(q.Owner) {
