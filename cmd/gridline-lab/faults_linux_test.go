@@ -108,7 +108,7 @@ var bugsUnderFaults = []struct {
 	},
 	{
 		mutants.Bug{Name: "weighed-by-time", Edits: []mutants.Edit{
-			{Package: "internal/gateway/httpapi", After: "q.Weight = reading.ByDistance", Code: "q.Weight = reading.ByTime"}}},
+			{Package: "internal/gateway/httpapi", After: "if m.Weight == api.ByDistance {\n\t\tq.Weight = reading.ByDistance", Code: "q.Weight = reading.ByTime"}}},
 		1, "kill-merger", []audit.Kind{audit.WrongRank},
 	},
 	{
