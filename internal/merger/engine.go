@@ -1,6 +1,7 @@
 package merger
 
 import (
+	"log/slog"
 	"math"
 	"slices"
 	"time"
@@ -49,6 +50,7 @@ type engine struct {
 	budget  *budget.Scheduler
 	partner *partner
 	metrics *metrics
+	log     *slog.Logger
 	workers int
 	maxHeld int // bytes of frames in a growing span
 	clocks  timebox.Clocks
@@ -74,7 +76,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	workers := m.config.Workers
 	e := &engine{
 		layout: l, index: index, territory: territory,
-		env: m.env, view: m.view, clock: &m.clock, cache: m.cache, outbox: m.outbox, budget: m.budget, partner: &m.partner, metrics: m.metrics, workers: workers, maxHeld: m.memory.unbuilt, clocks: timebox.Clocks{Wall: m.config.Clock, Thread: m.config.ThreadClock},
+		env: m.env, view: m.view, clock: &m.clock, cache: m.cache, outbox: m.outbox, budget: m.budget, partner: &m.partner, metrics: m.metrics, log: m.config.Log, workers: workers, maxHeld: m.memory.unbuilt, clocks: timebox.Clocks{Wall: m.config.Clock, Thread: m.config.ThreadClock},
 	}
 	e.queries = query.NewTable(l, index)
 	e.standing = orders.NewBook(l.City, territory)
@@ -352,6 +354,7 @@ func (e *engine) count(now node.Now, in *build.Increment) {
 	if remaining, last := in.Counted(remaining); last {
 		e.pending.Built(in.Pending, in.Bytes, remaining)
 		g.backfill.Built(in.Pending)
+		e.logCrowded(now, in.Pending, len(remaining))
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/merger/build"
+	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -16,7 +18,6 @@ import (
 // The queries of each cadence above a second share one growing span in each grace. It collects the frames of
 // new seconds without looking at any query, and is built for those that are served when it ends.
 
-// finalSeconds is how much of a busy step is left to be built when its answers are due. The rest is built during that time.
 const (
 	// With more than crowdedWorker queries for each worker, half a step would not be built during its final seconds. So another span ends leadSeconds before the step.
 	crowdedWorker = 16_000
@@ -58,6 +59,14 @@ func (e *engine) extendSpans(now node.Now, due reading.Second) {
 				e.pending.Extend(now, p)
 			}
 		}
+	}
+}
+
+// logCrowded says how long after its seal a span of very many queries had been counted. That shows how much slack the merger has.
+func (e *engine) logCrowded(now node.Now, p *pending.Span, lacking int) {
+	if p.Priority == fetch.Live && p.Cadence > leadSeconds && e.isCrowded(p.Cadence) {
+		e.log.Info("counted a span", "step_s", p.Cadence, "seconds", len(p.Seconds), "due_in_s", p.Left,
+			"took_ms", e.clock.Millis(now)-e.clock.Schedule.SealTime(p.To()-1), "lacking", lacking)
 	}
 }
 
