@@ -86,6 +86,9 @@ func (a *queryLoad) registerRoads(ctx context.Context, roads []*trackedQuery) er
 	for _, roads := range alike {
 		for watched := range slices.Chunk(roads, roadsPerSubscription) {
 			subscriptions++
+			for _, f := range watched {
+				f.score = a.scores.ofRoads(subscriptions)
+			}
 			c := a.client(subscriptions)
 			asking.Go(func() error {
 				for some := range slices.Chunk(watched, roadsPerCollection) {

@@ -7,7 +7,9 @@ import (
 
 // scores divides a part's queries among several scores. With one, its subscriptions would wait for each
 // other's turn at the lock, and the wait would count as the cluster's latency.
-type scores [32]*score
+type scores [plainScores + roadScores]*score
+
+const plainScores, roadScores = 32, 128
 
 func newScores(p Profile) (all scores) {
 	for i := range all {
@@ -17,7 +19,10 @@ func newScores(p Profile) (all scores) {
 }
 
 // of returns the score of a part's nth query. Most of a subscription's queries have the same.
-func (all *scores) of(n int) *score { return all[n/queriesPerSubscription%len(all)] }
+func (all *scores) of(n int) *score { return all[n/queriesPerSubscription%plainScores] }
+
+// ofRoads returns the score of the nth subscription to roads, whose numbers are far apart.
+func (all *scores) ofRoads(n int) *score { return all[plainScores+n%roadScores] }
 
 func (all *scores) begin(start reading.Second, queries []*trackedQuery) {
 	for _, s := range all {
