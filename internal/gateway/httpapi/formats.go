@@ -34,6 +34,8 @@ func (f *eventFormat) showLife() error {
 	return f.write()
 }
 
+func (f *eventFormat) gather() {}
+
 func (f *eventFormat) warnIfIsolated() {
 	if f.stream.isolated() {
 		f.text = append(f.text, api.IsolatedComment+"\n\n"...)
@@ -82,6 +84,8 @@ const (
 	batchBytes = 2 << 20
 	// columnStreamBytes is the memory of a batch, with its room to grow, and of its compressor.
 	columnStreamBytes = 2*batchBytes + 1<<20
+	// batchGap is the least time between two batches that are not full. A batch costs both ends as much as a hundred answers do.
+	batchGap = minKeepAliveMS * time.Millisecond
 )
 
 // columnFormat writes Arrow record batches.
@@ -91,6 +95,7 @@ type columnFormat struct {
 	converter converter
 	bytes     int            // of the batch that is being gathered
 	offset    gateway.Offset // from before it
+	sent      time.Time      // the last batch with answers
 }
 
 func (f *columnFormat) begin() error {
@@ -113,8 +118,11 @@ func (f *columnFormat) send(events []gateway.Event, more bool) error {
 	if f.bytes == 0 || more && f.bytes < batchBytes {
 		return nil
 	}
+	f.sent = time.Now()
 	return f.write()
 }
+
+func (f *columnFormat) gather() { time.Sleep(batchGap - time.Since(f.sent)) }
 
 func (f *columnFormat) write() error {
 	f.bytes = 0

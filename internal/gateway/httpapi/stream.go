@@ -32,6 +32,8 @@ type format interface {
 	send(events []gateway.Event, more bool) error
 	// showLife writes something that has no answers. Like send, it warns the subscriber if this gateway is isolated.
 	showLife() error
+	// gather waits for more answers, if many are coming and they cost less together.
+	gather()
 }
 
 func newStream(f *feed, w http.ResponseWriter, r *api.WatchRequest) *stream {
@@ -79,7 +81,7 @@ func (s *stream) run(ctx context.Context) {
 			checked = true
 			continue
 		}
-		if !s.idle(ctx, idleTimer) {
+		if s.format.gather(); !s.idle(ctx, idleTimer) {
 			return
 		}
 	}
