@@ -15,7 +15,7 @@ type mergerCommand struct {
 	process.Options `embed:""`
 
 	Name      string `required:"" help:"This merger's name, unique in the cluster."`
-	HistoryMB int    `default:"800" env:"GRIDLINE_HISTORY_MB" help:"Memory for recent frames, from which new queries are backfilled without asking the stations."`
+	HistoryMB int    `default:"800" env:"GRIDLINE_HISTORY_MB" help:"The most memory for recent frames, from which new queries are backfilled without asking the stations. Beyond 96 MB it is used only while the past is being read."`
 	MemoryMB  int    `env:"GRIDLINE_MEMORY_MB" help:"The most memory to use. By default what the control group and the resource limits allow, and at most half of the machine's."`
 	Workers   int    `help:"Threads over which a second's work is spread. By default one a core, up to 16."`
 	storeFlag

@@ -67,12 +67,25 @@ func (k *entry) size() int {
 	return size
 }
 
-// A Store holds the newest seconds that fit in its budget. A frame of a later grace is kept with its due second.
+const (
+	// So much is kept whether or not it is read. That is some seconds of a large city, and much of a small one's retention.
+	keptUnread = 96 << 20
+	// How far back a read went is remembered for at least this many seconds, and at most twice as many.
+	reachLasts = 3600
+	// The map of cells' speeds reads the last few seconds, and fetches nothing.
+	leastReach = 5
+)
+
+// A Store holds the newest seconds that fit in its budget, but beyond keptUnread only as far back as reads have lately gone.
+// So a city whose queries stand does not pay for a past that none of them needs. A frame of a later grace is kept with its due second.
 type Store struct {
 	budget, size int
 	seconds      map[reading.Second]map[city.StationID][]entry
 	order        []reading.Second // the keys of seconds, oldest first
 	floor        reading.Second   // older seconds were evicted, and are not cached again
+
+	reach      [2]reading.Second // the greatest age that was asked for: since reachSince, and in the period before
+	reachSince reading.Second
 }
 
 // NewStore returns a store that holds about the given number of bytes.
@@ -99,10 +112,21 @@ func (s *Store) Add(f *Frame) {
 	}
 	groups[f.Group] = append(groups[f.Group], k)
 	s.size += k.size()
+	if due >= s.reachSince+reachLasts {
+		s.reach, s.reachSince = [2]reading.Second{0, s.reach[0]}, due
+	}
 	// The newest second stays, since a borrower's live frame waits here for its home's.
-	for s.size > s.budget && len(s.order) > 1 {
+	for len(s.order) > 1 && (s.size > s.budget || s.size > keptUnread && s.age(s.order[0]) > max(leastReach, s.reach[0], s.reach[1])) {
 		s.Forget(s.order[0] + 1)
 	}
+}
+
+// age returns how much older a second is than the newest that is kept.
+func (s *Store) age(due reading.Second) reading.Second {
+	if len(s.order) == 0 {
+		return 0
+	}
+	return s.order[len(s.order)-1] - due
 }
 
 // Forget evicts the seconds before the given one.
@@ -136,6 +160,7 @@ func (s *Store) Discard(group city.StationID, unwanted func(reading.Second) bool
 
 // Frames returns what is kept of one group's due second, in the grace with a delay.
 func (s *Store) Frames(due, delay reading.Second, group city.StationID) (frames []*Frame) {
+	s.reach[0] = max(s.reach[0], s.age(due))
 	for _, k := range s.seconds[due][group] {
 		if k.delay == delay {
 			frames = append(frames, k.open())

@@ -31,3 +31,27 @@ func TestASparseFrameIsKeptSmallAndOnceAndComesBackWhole(t *testing.T) {
 		t.Errorf("an empty store takes %d bytes", s.Size())
 	}
 }
+
+func TestALargeCityIsKeptOnlyAsFarBackAsItIsRead(t *testing.T) {
+	const frameBytes = 12 << 20
+	share := frame.Share{Slots: reading.AllSlots, Speeds: make([]reading.Speed, 100), X: make([]uint16, 100), Y: make([]uint16, 100)}
+	f := frame.Frame{Second: 1_000_000, Shares: []frame.Share{share}}
+	encoded := append(make([]byte, 0, frameBytes), f.Encode()...)
+	s := NewStore(61 * frameBytes)
+	expectAfter := func(seconds int, want reading.Second) {
+		t.Helper()
+		for range seconds {
+			f.Second++
+			s.Add(&Frame{Frame: &form.Frame{Frame: f, Encoded: encoded}})
+		}
+		if oldest, _ := s.Oldest(); f.Second-oldest != want {
+			t.Errorf("the oldest second is %d s old, want %d", f.Second-oldest, want)
+		}
+	}
+	expectAfter(100, 6)
+	s.Frames(f.Second-30, 0, 0)
+	expectAfter(reachLasts, 30)
+	s.Frames(f.Second-900, 0, 0)
+	expectAfter(100, 59) // the budget
+	expectAfter(2*reachLasts, 6)
+}
