@@ -104,6 +104,29 @@ func (r *Router) add(now node.Now, key batchKey, second reading.Second, record p
 	return true
 }
 
+// addUsual adds live readings, of times from first to last, for as long as add would only append and count them. It returns how many.
+// That is nearly all, and without add's other cases the loop keeps its values in registers.
+func (r *Router) addUsual(all []located, readings []reading.Reading, first, last int64, req *request, position int32) (n int) {
+	readings = readings[:min(len(readings), maxHeld-r.held)]
+	all = all[:len(readings)]
+	for ; n < len(readings) && readings[n].Time >= first && readings[n].Time <= last && all[n].lane != nil; n++ {
+		at := &all[n]
+		b, q := at.lane.filling[at.second&1], at.lane.queue
+		if b == nil || b.second != at.second || b.lent || b.kind != liveKind || len(b.origins) == fullBatch-1 ||
+			q.held >= MaxHeldPerGroup || q.added == burstShare-1 {
+			break
+		}
+		q.held++
+		q.added++
+		b.origins = append(b.origins, origin{req.number, position + int32(n)})
+		b.filler.Add(at.record, 0)
+	}
+	req.pending += n
+	r.held += n
+	r.heldOf[liveKind] += n
+	return n
+}
+
 // batchFor puts the batch that is being filled for a key in its lane's slot. It returns nil if there is no room for one.
 func (r *Router) batchFor(now node.Now, key batchKey) *batch {
 	b, slot := r.displaced[key], key.slot()

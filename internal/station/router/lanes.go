@@ -68,9 +68,9 @@ func (r *Router) laneOf(group city.StationID, block packed.Block) *lane {
 	return l
 }
 
-// A located reading is packed, and has the key of its batch. That has no lane if the reading is invalid.
+// A located reading is packed. It has no lane if it is invalid.
 type located struct {
-	key    batchKey
+	lane   *lane
 	second reading.Second
 	record packed.Record
 }
@@ -78,23 +78,23 @@ type located struct {
 // Each reading's way to its batch is one long chain of divisions and loads. In a loop of their own, the processor overlaps those of many.
 const locatedAtOnce = 64
 
-// locate locates the first of some readings.
-func (r *Router) locate(all *[locatedAtOnce]located, readings []reading.Reading, ages ages) {
-	g := &r.View.City.Grid
-	for i := range min(len(readings), len(all)) {
+// locate locates the first of some readings, and returns how many.
+func (r *Router) locate(all *[locatedAtOnce]located, readings []reading.Reading, ages ages) int {
+	g, n := &r.View.City.Grid, min(len(readings), len(all))
+	for i := range n {
 		in, at := &readings[i], &all[i]
 		if !g.Box.Contains(in.Position) || in.Speed > reading.MaxSpeed || !in.Attributes.Valid() {
-			at.key.lane = nil
+			at.lane = nil
 			continue
 		}
 		second := reading.SecondOf(in.Time)
 		cell, block, record := packed.Pack(g, in, second)
-		l := r.routes.homeLanes.of(cell)
-		if l == nil {
-			l = r.findLane(cell, block, in.Vehicle, second, ages.isDelayed(second))
+		at.second, at.record = second, record
+		if at.lane = r.routes.homeLanes.of(cell); at.lane == nil {
+			at.lane = r.findLane(cell, block, in.Vehicle, second, ages.isDelayed(second))
 		}
-		at.key, at.second, at.record = ages.key(second, l), second, record
 	}
+	return n
 }
 
 // findLane returns the lane of the group that is thought to own a reading's slot.

@@ -128,13 +128,18 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 	if r.Quota.TakesAllLive(shedding.Vehicles) {
 		liveFrom = math.MaxInt64
 	}
+	usualFrom := max(0, oldest, oldBefore.Millis())
+	takesAll := liveFrom == math.MaxInt64 && now.Mono >= r.sheddingUntil
 	var ahead [locatedAtOnce]located
-	for i := range readings {
-		if i%locatedAtOnce == 0 {
-			r.locate(&ahead, readings[i:], ages)
+	for i, end := 0, 0; i < len(readings); i++ {
+		if i == end {
+			end += r.locate(&ahead, readings[i:], ages)
 		}
-		switch in := &readings[i]; {
-		case ahead[i%locatedAtOnce].key.lane == nil:
+		if takesAll { // The last is left for the cases below.
+			i += r.addUsual(ahead[i%locatedAtOnce:], readings[i:end-1], usualFrom, newest, req, int32(i))
+		}
+		switch in, at := &readings[i], &ahead[i%locatedAtOnce]; {
+		case at.lane == nil:
 			req.statuses[i] = reading.Invalid
 		case in.Time > newest && !r.KnowsTime(now): // If the clock is slow, this may be all the traffic that the road has.
 			req.statuses[i] = reading.Unknown
@@ -151,14 +156,13 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		case in.Time >= liveFrom && !r.Quota.TakeLive(shedding.Vehicles, in.Vehicle):
 			req.statuses[i] = reading.Shed
 			r.Counts.NotAdmitted++
-			if at := &ahead[i%locatedAtOnce]; r.shedLive.add(at.second, in) {
-				at.key.queue.countShed(at.second, 1)
+			if r.shedLive.add(at.second, in) {
+				at.lane.queue.countShed(at.second, 1)
 			} else {
 				offered.ShedAgain++
 			}
 		default:
-			at := &ahead[i%locatedAtOnce]
-			key, second, old := at.key, at.second, at.second < ages.delayed
+			key, second, old := ages.key(at.second, at.lane), at.second, at.second < ages.delayed
 			if old {
 				offered.Old++
 			} else if key.delayed {
