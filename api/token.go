@@ -13,7 +13,12 @@ const (
 type Grant struct {
 	Rights []string `json:"rights" nullable:"false" minItems:"1" maxItems:"5" enum:"send,read,manage,administer,monitor"`
 	Limits Limits   `json:"limits,omitzero" required:"false"`
+
+	ExpiresMS int64 `json:"expires_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"From then on it is refused, and its connections are closed. By default never."`
 }
+
+// Expired reports whether the grant has ended by some time.
+func (g Grant) Expired(nowMS int64) bool { return g.ExpiresMS != 0 && g.ExpiresMS <= nowMS }
 
 // Limits keep one token from making others late. One that is left out, or 0, gets the default.
 type Limits struct {
@@ -43,7 +48,7 @@ type Token struct {
 	Secret string `json:"secret,omitempty" doc:"What goes after \"Authorization: Bearer\". It is shown only when the token is made."`
 }
 
-// A TokenList is all the tokens but the root token, in order of name.
+// A TokenList is all the tokens but the root token, in order of name, and then the sessions of those who have signed in.
 type TokenList struct {
 	Tokens []Token `json:"tokens"`
 }

@@ -407,6 +407,53 @@ components:
         - digest
         - bbox
       type: object
+    AuditEntry:
+      additionalProperties: false
+      properties:
+        action:
+          description: Such as query.create.
+          type: string
+        by:
+          description: A token's name, user:NAME for someone who has signed in, or (root).
+          type: string
+        detail:
+          type:
+            - string
+            - "null"
+        number:
+          description: Entries are numbered from 1, without gaps.
+          format: int64
+          type: integer
+        subjects:
+          description: The ids or names of what was changed.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        time_ms:
+          format: int64
+          type: integer
+      required:
+        - number
+        - time_ms
+        - by
+        - action
+      type: object
+    AuditPage:
+      additionalProperties: false
+      properties:
+        entries:
+          items:
+            $ref: "#/components/schemas/AuditEntry"
+          type: array
+        more:
+          description: There may be later ones; ask for those after the last number here.
+          type: boolean
+      required:
+        - entries
+        - more
+      type: object
     Batch:
       additionalProperties: false
       properties:
@@ -1561,6 +1608,14 @@ components:
     Grant:
       additionalProperties: false
       properties:
+        expires_ms:
+          description: From then on it is refused, and its connections are closed. By default never.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
+            - "null"
         limits:
           $ref: "#/components/schemas/Limits"
         rights:
@@ -3552,6 +3607,14 @@ components:
         created_ms:
           format: int64
           type: integer
+        expires_ms:
+          description: From then on it is refused, and its connections are closed. By default never.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
+            - "null"
         limits:
           $ref: "#/components/schemas/Limits"
         name:
@@ -4458,6 +4521,110 @@ paths:
             - read
             - manage
       summary: Get the progress of a long question, or its answers
+  /v1/audit:
+    get:
+      operationId: read-audit
+      parameters:
+        - description: Only entries with a greater number.
+          explode: false
+          in: query
+          name: after
+          schema:
+            description: Only entries with a greater number.
+            format: int64
+            minimum: 0
+            type: integer
+        - description: Only those from this time on.
+          explode: false
+          in: query
+          name: from_ms
+          schema:
+            description: Only those from this time on.
+            format: int64
+            minimum: 0
+            type: integer
+        - description: Only those of this token or person.
+          explode: false
+          in: query
+          name: by
+          schema:
+            description: Only those of this token or person.
+            maxLength: 200
+            type: string
+        - description: Only those whose action begins with this, such as query or query.delete.
+          explode: false
+          in: query
+          name: action
+          schema:
+            description: Only those whose action begins with this, such as query or query.delete.
+            maxLength: 100
+            type: string
+        - description: Only those about this id or name, without their other subjects.
+          explode: false
+          in: query
+          name: subject
+          schema:
+            description: Only those about this id or name, without their other subjects.
+            maxLength: 200
+            type: string
+        - description: A page has fewer if they have very many subjects.
+          explode: false
+          in: query
+          name: limit
+          schema:
+            default: 1000
+            description: A page has fewer if they have very many subjects.
+            format: int64
+            maximum: 10000
+            minimum: 1
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/AuditPage"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: List who changed what, the oldest first
   /v1/cells:
     get:
       operationId: cells
@@ -6130,6 +6297,96 @@ paths:
         - token:
             - read
       summary: Show the newest answers of many queries
+  /v1/me:
+    get:
+      operationId: show-own-token
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Token"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Show the name, rights and limits of the caller's token
+  /v1/me/sign-out:
+    post:
+      operationId: sign-out
+      responses:
+        "204":
+          description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: End the caller's session
   /v1/metrics:
     get:
       operationId: answer-metrics
@@ -7868,15 +8125,15 @@ paths:
       summary: List the tokens, without their secrets
   /v1/tokens/{name}:
     delete:
-      description: Each node closes the token's connections when it learns of this. Its queries and rules stay.
+      description: Each node closes the token's connections when it learns of this. Its queries and rules stay. With user:NAME, all of that person's sessions end.
       operationId: revoke-token
       parameters:
         - in: path
           name: name
           required: true
           schema:
-            pattern: ^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$
-            patternDescription: 1 to 64 letters, digits and ._@- that begin with a letter or digit
+            pattern: ^([A-Za-z0-9][A-Za-z0-9._@-]{0,63}|user:[^\x00-\x1f]{1,190})$
+            patternDescription: "a token's name, or user: and a person's"
             type: string
       responses:
         "204":

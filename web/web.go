@@ -23,7 +23,8 @@ type Settings struct {
 	BaseMap       string `json:"base_map" env:"GRIDLINE_BASE_MAP" placeholder:"URL" help:"Map tiles to show under the web page's speeds, such as https://tiles.example.org/{z}/{x}/{y}.png. By default none."`
 	BaseMapCredit string `json:"base_map_credit" env:"GRIDLINE_BASE_MAP_CREDIT" placeholder:"TEXT" help:"Whom the page credits for those tiles."`
 
-	Demo bool `json:"demo" kong:"-"` // whether the gateway has a demo's controls
+	Demo   bool `json:"demo" kong:"-"`    // whether the gateway has a demo's controls
+	SignIn bool `json:"sign_in" kong:"-"` // whether it has a provider
 }
 
 // policy lets the page run only its own scripts, and lets no other site frame it. It may connect anywhere, because it

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -10,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/gateway/httpapi"
+	"github.com/gridline/gridline/internal/gateway/signin"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/process"
@@ -23,16 +25,33 @@ type gatewayCommand struct {
 	WebhookAllow []string `env:"GRIDLINE_WEBHOOK_ALLOW" placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
 	Streets      string   `type:"path" placeholder:"FILE" help:"The streets for the web page, from \"gridline init\". By default none."`
 	storeFlag
+	signInFlag
 	MemoryMB int `env:"GRIDLINE_MEMORY_MB" help:"The most memory to use. By default what the control group and the resource limits allow, and at most half of the machine's."`
 
 	Page         web.Settings `embed:""`
 	DemoControls string       `hidden:"" help:"The socket of the demo that started this gateway."`
 }
 
+type signInFlag struct {
+	SignIn string `type:"path" env:"GRIDLINE_SIGN_IN" placeholder:"FILE" help:"Describes the OpenID Connect provider through which staff sign in: see docs/sign-in.md. By default there are only tokens."`
+}
+
+// provider returns nil if there is none.
+func (f signInFlag) provider() (*signin.Provider, error) {
+	if f.SignIn == "" {
+		return nil, nil
+	}
+	return signin.Load(f.SignIn)
+}
+
 func (c *gatewayCommand) Run(ctx context.Context) error {
 	webhooks, err := alert.Allow(c.WebhookAllow)
 	if err != nil {
 		return fmt.Errorf("--webhook-allow: %w", err)
+	}
+	provider, err := c.provider()
+	if err != nil {
+		return err
 	}
 	var roads *streets.Map
 	if c.Streets != "" {
@@ -58,6 +77,12 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	server.Mount(p.Mux)
 	if c.Page.Demo = c.DemoControls != ""; c.Page.Demo {
 		p.Mux.Handle(demo.Path, access.Administer, demo.Relay(c.DemoControls))
+	}
+	if c.Page.SignIn = provider != nil; c.Page.SignIn {
+		if p.Mux.Keyring().Disabled() {
+			return errors.New("--sign-in: this cluster is open to all, so signing in would mean nothing; start its nodes with --root-token-file")
+		}
+		server.MountSignIn(p.Mux, provider, p.Log)
 	}
 	web.Mount(p.Mux, c.Page)
 	p.Metrics.MustRegister(server.Collector())

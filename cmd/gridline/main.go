@@ -32,6 +32,7 @@ type commands struct {
 
 	// Administering a cluster.
 	Token   tokenCommand   `cmd:"" group:"Administering a cluster" help:"Make, list and revoke tokens."`
+	Audit   auditCommand   `cmd:"" group:"Administering a cluster" help:"List who changed what."`
 	Certs   certsCommand   `cmd:"" group:"Administering a cluster" help:"Make the certificates and the root token of a cluster on several machines."`
 	Graces  gracesCommand  `cmd:"" group:"Administering a cluster" help:"List how late readings may be, or allow later ones."`
 	Drain   drainCommand   `cmd:"" group:"Administering a cluster" help:"Move a node's work to others, so that it can be stopped."`

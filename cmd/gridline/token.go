@@ -17,20 +17,48 @@ import (
 
 type tokenCommand struct {
 	Create tokenCreateCommand `cmd:"" help:"Make a token, and print its secret, which is shown only once."`
-	List   tokenListCommand   `cmd:"" help:"List the tokens. With --json, their limits too."`
+	List   tokenListCommand   `cmd:"" help:"List the tokens, and who is signed in. With --json, their limits too."`
 	Revoke tokenRevokeCommand `cmd:"" help:"End a token, and its connections. Its queries and rules stay."`
 }
 
 type tokenCreateCommand struct {
-	Name   string         `arg:"" help:"Who or what the token is for."`
-	Rights []string       `required:"" enum:"send,read,manage,administer,monitor" placeholder:"RIGHT" help:"Any of send, read, manage, administer and monitor."`
-	Limit  map[string]int `mapsep:"," placeholder:"NAME=N" help:"Limits other than the defaults, such as connections=5000. docs/security.md lists them."`
+	Name    string         `arg:"" help:"Who or what the token is for."`
+	Rights  []string       `required:"" enum:"send,read,manage,administer,monitor" placeholder:"RIGHT" help:"Any of send, read, manage, administer and monitor."`
+	Limit   map[string]int `mapsep:"," placeholder:"NAME=N" help:"Limits other than the defaults, such as connections=5000. docs/security.md lists them."`
+	Expires expiry         `placeholder:"WHEN" help:"When it ends: after a span such as 90d or 12h, or at the start of a date such as 2027-12-31. By default never."`
 	jsonFlag
 	flags.Cluster
 }
 
+// An expiry is in Unix milliseconds, or 0 for never.
+type expiry int64
+
+// UnmarshalText parses an expiry from the command line.
+func (e *expiry) UnmarshalText(text []byte) error {
+	at, err := time.ParseInLocation(time.DateOnly, string(text), time.Local)
+	var span flags.Span
+	if err != nil && span.UnmarshalText(text) == nil {
+		at, err = time.Now().Add(time.Duration(span)*time.Second), nil
+	}
+	if err != nil || !at.After(time.Now()) {
+		return fmt.Errorf("%q is neither a span such as 90d or 12h, nor a date to come such as 2027-12-31", text)
+	}
+	*e = expiry(at.UnixMilli())
+	return nil
+}
+
+func (e expiry) String() string {
+	at := time.UnixMilli(int64(e))
+	if e == 0 {
+		return "never"
+	} else if at.Before(time.Now()) {
+		return at.Format(time.DateTime) + " (expired)"
+	}
+	return at.Format(time.DateTime)
+}
+
 func (c *tokenCreateCommand) Run(ctx context.Context) error {
-	grant := api.Grant{Rights: c.Rights}
+	grant := api.Grant{Rights: c.Rights, ExpiresMS: int64(c.Expires)}
 	text, _ := json.Marshal(c.Limit)
 	limits := json.NewDecoder(bytes.NewReader(text))
 	if limits.DisallowUnknownFields(); limits.Decode(&grant.Limits) != nil {
@@ -59,15 +87,15 @@ func (c *tokenListCommand) Run(ctx context.Context, apiClient *client.Client) er
 		return err
 	}
 	return c.print(api.TokenList{Tokens: tokens}, func(table *tabwriter.Writer) {
-		fmt.Fprintln(table, "NAME\tRIGHTS\tMADE")
+		fmt.Fprintln(table, "NAME\tRIGHTS\tMADE\tEXPIRES")
 		for _, t := range tokens {
-			fmt.Fprintf(table, "%s\t%s\t%s\n", t.Name, strings.Join(t.Rights, ","), time.UnixMilli(t.CreatedMS).Format(time.DateTime))
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", t.Name, strings.Join(t.Rights, ","), time.UnixMilli(t.CreatedMS).Format(time.DateTime), expiry(t.ExpiresMS))
 		}
 	})
 }
 
 type tokenRevokeCommand struct {
-	Name string `arg:"" help:"The token's name."`
+	Name string `arg:"" help:"The token's name, or user:NAME to sign a person out everywhere."`
 	jsonFlag
 	flags.Cluster
 }

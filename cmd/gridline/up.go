@@ -31,6 +31,7 @@ type upCommand struct {
 
 	WebhookAllow []string `placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
 	storeFlag
+	signInFlag
 	jsonFlag
 }
 
@@ -47,6 +48,9 @@ func (c *upCommand) Run(ctx context.Context) error {
 	}
 	streetsFile, err := streetsOf(c.City)
 	if err != nil {
+		return err
+	}
+	if _, err := c.provider(); err != nil {
 		return err
 	}
 	running, err := startCluster(ctx, cluster.Config{
@@ -78,11 +82,14 @@ func streetsOf(cityFile string) (string, error) {
 	return path, err
 }
 
-func (c *upCommand) nodeFlags(n cluster.Node) []string {
-	if n.Role != view.Gateway || len(c.WebhookAllow) == 0 {
-		return nil
+func (c *upCommand) nodeFlags(n cluster.Node) (flags []string) {
+	if n.Role == view.Gateway && len(c.WebhookAllow) > 0 {
+		flags = append(flags, "--webhook-allow", strings.Join(c.WebhookAllow, ","))
 	}
-	return []string{"--webhook-allow", strings.Join(c.WebhookAllow, ",")}
+	if n.Role == view.Gateway && c.SignIn != "" {
+		flags = append(flags, "--sign-in", c.SignIn)
+	}
+	return flags
 }
 
 // startCluster starts a cluster, and tells the person who is waiting for it.

@@ -164,7 +164,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 		b.Plan = l.planner.Replan(now.Mono)
 	}
 	if serving {
-		l.queue.takeBatch(func(r *control.Request) *control.Reply { return l.serve(now, b, r) })
+		l.queue.takeBatch(func(r *control.Request) *control.Reply { return l.serveAndAudit(now, b, r) })
 	}
 	if l.state.Bootstrapped() {
 		l.epochs.Decide(now, b, tick)
@@ -216,7 +216,8 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 func (l *leader) commit(started node.Now, b *state.Batch) {
 	writes := l.state.Changes(b)
 	confirms := l.mustConfirm
-	if !writes && !confirms && b.Progress.Empty() && len(l.queue.committing) == 0 && started.Mono-l.confirmed.Mono < nodes.TickInterval/2 {
+	audit := l.state.Audit.Flush()
+	if !writes && len(audit) == 0 && !confirms && b.Progress.Empty() && len(l.queue.committing) == 0 && started.Mono-l.confirmed.Mono < nodes.TickInterval/2 {
 		return
 	}
 	if writes {
@@ -225,7 +226,7 @@ func (l *leader) commit(started node.Now, b *state.Batch) {
 	l.committing = true
 	var err error
 	l.env.Background(func() {
-		rows := b.Progress.Rows()
+		rows := append(audit, b.Progress.Rows()...)
 		if writes {
 			rows = append(rows, b.Rows()...)
 		}

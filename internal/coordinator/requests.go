@@ -43,6 +43,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		}
 	case r.WriteRecord != nil:
 		reply.Failure = l.catalog.WriteRecord(now, b, r.WriteRecord)
+	case r.ReadAudit != nil:
+		reply.Audit = l.state.Audit.Read(*r.ReadAudit)
 	case r.Plan:
 		reply.Plan = l.plan(now)
 	case r.Drain != nil:
@@ -63,10 +65,10 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 
 // revoked reports whether a user's token is gone once b is committed.
 func (l *leader) revoked(b *state.Batch, token control.Token) bool {
-	if token == (control.Token{}) {
+	if token.Digest == "" {
 		return false
 	}
-	text, _ := state.LookUp(l.state.View.Records, &b.Records, access.RecordPrefix+token.Name)
+	text, _ := state.LookUp(l.state.View.Records, &b.Records, access.KeyOf(token.Name, access.Digest(token.Digest)))
 	var record access.Record
 	return json.Unmarshal(text, &record) != nil || string(record.Digest) != token.Digest
 }

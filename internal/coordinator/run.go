@@ -153,6 +153,9 @@ func (a controlHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if request, err := control.Decode[control.Request](body); err != nil {
 		replies <- &control.Reply{Failure: control.ErrInvalid.WithDetail("unreadable request: %v", err)}
 	} else {
+		if p := access.PrincipalOf(r.Context()); p.Limited() { // an administrator, who cannot act in another's name
+			request.Origin.Token = control.Token{Name: p.Name, Digest: string(p.Digest())}
+		}
 		a.process.Do(func(node.Now) { a.coordinator.Handle(request, func(reply *control.Reply) { replies <- reply }) })
 	}
 	select {

@@ -196,4 +196,12 @@ def test_the_worst_roads_are_a_table(city):
             next(answers)
     assert list(worst.name) == ["Limit 20", "Limit 10"] and list(worst.limit_kmh) == [72, 36]
     assert list(worst.share_of_limit) == pytest.approx(list(worst.mean_kmh / worst.limit_kmh))
+    assert "Limit 10" in set(city.worst(1000).name)
     assert none.empty and set(none.columns) <= set(worst.columns)
+
+
+def test_the_audit_log_is_a_table(city):
+    assert city.audit(subject="audited").empty
+    city.add_query("audited", BOX)
+    city.delete_query("audited")
+    assert list(city.audit(subject="audited").action) == ["query.create", "query.delete"]

@@ -13,7 +13,7 @@ export const needsToken = () => Boolean(asking);
 function askForToken(refused) {
   return (asking ??= new Promise((resolve) => {
     const dialog = $("token-dialog");
-    dialog.querySelector(".problem").textContent = refused ? "That token was not accepted." : "";
+    dialog.querySelector("form .problem").textContent = refused ? "That token was not accepted. It may have expired." : "";
     onSubmit(dialog.querySelector("form"), ({ token }) => {
       useToken(token.value);
       dialog.close();

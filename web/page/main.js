@@ -16,6 +16,7 @@ import { startHistory } from "./history/form.js";
 import { startList } from "./list.js";
 import { startMap } from "./map.js";
 import { startPlaces } from "./places.js";
+import { finishSignIn, offerSignIn } from "./signin.js";
 import { startSpeeds } from "./speeds.js";
 import { chosenID, extraGraceMS, keepUpToDate, loadStatus } from "./state.js";
 import { startStations } from "./stations.js";
@@ -24,8 +25,10 @@ import { startWorst } from "./worst.js";
 
 const USUAL_GRACE_MS = 500;
 
+await finishSignIn();
 readAddress();
 const settings = await retry(() => get("page/settings.json"));
+if (settings.sign_in) offerSignIn();
 const city = await retry(() => get("v1/city"));
 extraGraceMS.set(Math.max(0, city.grace_ms - USUAL_GRACE_MS));
 await retry(loadStatus);

@@ -12,6 +12,7 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/gridline/gridline/internal/coordinator/auditlog"
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/querylog"
 	"github.com/gridline/gridline/internal/model/view"
@@ -44,6 +45,7 @@ type State struct {
 	View     view.View
 	Queries  *querylog.Log
 	Progress Progress
+	Audit    auditlog.Log // which, unlike the rest, already has the entries of a commit in flight
 	head     head
 	history  [topics]history
 	retired  []string // the keys of rows that the next commit deletes
@@ -109,6 +111,8 @@ func (s *State) load(snapshot *loaded, row etcd.Row) error {
 	if slices.Contains(retiredKeys, row.Key) {
 		s.retired = append(s.retired, row.Key)
 		return nil
+	} else if strings.HasPrefix(row.Key, auditlog.Prefix) {
+		return s.Audit.Load(row)
 	} else if strings.HasPrefix(row.Key, querylog.Prefix) {
 		snapshot.segments = append(snapshot.segments, row)
 		return nil

@@ -41,8 +41,18 @@ func newBackend(host Host) *backend {
 	return b
 }
 
+type authorKey struct{}
+
+// inNameOf makes the gateway write on its own authority, but under a token's name in the audit log.
+func inNameOf(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, authorKey{}, name)
+}
+
 // tokenOf returns the token of a request's user. There is none for the root, or for the gateway's own work.
 func tokenOf(ctx context.Context) control.Token {
+	if name, ok := ctx.Value(authorKey{}).(string); ok {
+		return control.Token{Name: name}
+	}
 	if p := access.PrincipalOf(ctx); p != nil {
 		return control.Token{Name: p.Name, Digest: string(p.Digest())}
 	}

@@ -110,6 +110,9 @@ func (w *featureWriter) begin(q *gateway.Query) error {
 	w.text, _ = jsontext.AppendQuote(append(w.text, `,"properties":{"query":`...), q.ID)
 	w.word("name", cmp.Or(q.Name, q.ID))
 	w.real("limit", "_mps", q.LimitMPS, q.LimitMPS > 0)
+	for key, value := range q.Labels.All() {
+		w.word("label_"+key, value)
+	}
 	w.query, w.fixed = q, len(w.text)
 	return err
 }

@@ -71,7 +71,7 @@ withheld no_data <nil> <nil> <nil>
 `; got != want {
 		t.Errorf("got\n%swant\n%s", got, want)
 	}
-	if worst := r.features("GET", "/v1/latest?format=geojson&order=share_of_limit&limit=2", ""); len(worst) != 2 || worst[0]["name"] != `The "gridlock"` {
+	if worst := r.features("GET", "/v1/latest?format=geojson&order=share_of_limit&limit=2", ""); len(worst) != 2 || worst[0]["name"] != `The "gridlock"` || worst[0]["label_area"] != "north" {
 		t.Errorf("the worst are %v", worst)
 	}
 }

@@ -168,7 +168,7 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	}
 	var out control.Reply
 	switch {
-	case in.Writes() && in.Origin.Token.Name != "" && r.view.Records[access.RecordPrefix+in.Origin.Token.Name] == nil:
+	case in.Writes() && in.Origin.Token.Digest != "" && r.view.Records[access.KeyOf(in.Origin.Token.Name, access.Digest(in.Origin.Token.Digest))] == nil:
 		out.Failure = control.ErrRevoked
 	case in.PutQueries != nil:
 		out.Puts = r.putQueries(in.PutQueries)

@@ -25,6 +25,9 @@ func (h *historyHandlers) adopt(ctx context.Context, in *struct{ Body api.Adopti
 		named[i].ID = q.Query
 	}
 	to, err := h.destinationOf(ctx, named)
+	if err == nil {
+		err = h.audit(ctx, "history.adopt", "a day of cluster "+in.Body.Cluster, named)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -149,6 +149,18 @@ func (d *destination) checkStart(ms int64) error {
 	return nil
 }
 
+// audit comes before a change to the store, so that none is made without its entry.
+func (h *historyHandlers) audit(ctx context.Context, action, detail string, named []api.BatchQuery) error {
+	if err := h.backend.mayStore(access.PrincipalOf(ctx)); err != nil {
+		return err
+	}
+	ids := make([]string, len(named))
+	for i, q := range named {
+		ids[i] = q.ID
+	}
+	return h.backend.control.Audit(ctx, action, detail, ids...)
+}
+
 func nothingToImport() error { return invalid("body.queries", "there is nothing to import") }
 
 func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body api.Import }) (*importReply, error) {
@@ -176,6 +188,9 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 			bins = append(bins, b)
 		}
 	}
+	if err := h.audit(ctx, "history.import", fmt.Sprint(len(bins), " bins"), named); err != nil {
+		return nil, err
+	}
 	return importReplyOf(storeCharged(ctx, h, func(ctx context.Context, kept *history.History) ([]history.Bin, int, error) {
 		return kept.Import(ctx, bins, &to.Destination)
 	}))
@@ -201,6 +216,13 @@ func (h *historyHandlers) importBatch(ctx context.Context, in *struct {
 		} else if i > 0 && b.StartMS <= bins[i-1].StartMS || b.StartMS/dayMS != bins[0].StartMS/dayMS {
 			return nil, invalid("body.bins", "they must ascend, within one day in UTC")
 		}
+	}
+	action, named := "history.import", in.Body.Queries
+	if in.Archive {
+		action, named = "archive.import", nil
+	}
+	if err := h.audit(ctx, action, fmt.Sprintf("%d bins from %s", len(bins), time.UnixMilli(bins[0].StartMS).UTC().Format(time.RFC3339)), named); err != nil {
+		return nil, err
 	}
 	return importReplyOf(storeCharged(ctx, h, func(ctx context.Context, kept *history.History) ([]history.Bin, int, error) {
 		defer h.times.lock(bins[0].StartMS, bins[len(bins)-1].StartMS)()

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -144,6 +145,9 @@ func (h *historyHandlers) removeHistory(ctx context.Context, in *struct {
 	millis, _ := inspect(h.backend, h.backend.Millis)
 	time.Sleep(lastWrite - time.Duration(max(millis-d.DeletedMS, 0))*time.Millisecond)
 	standing, err := h.standingKeys()
+	if err == nil {
+		err = h.backend.control.Audit(ctx, "history.delete", fmt.Sprint("generation ", in.Generation), in.ID)
+	}
 	if err != nil {
 		return nil, err
 	}

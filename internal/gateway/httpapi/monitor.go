@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -19,7 +20,7 @@ import (
 
 // The kinds of record. A rule's state is saved now and then, by whichever gateway is first.
 const (
-	ruleRecord     = "rule/"
+	ruleRecord     = control.RulePrefix
 	stateRecord    = "rule-state/"
 	receiptsRecord = "rule-receipts/"
 )

@@ -44,7 +44,7 @@ func (r *harness) addRoads() {
 		"withheld":    func(q *Q, a *A) { a.Status = answer.Withheld },
 	} {
 		q := someQuery()
-		q.Name, q.LimitMPS = `The "`+id+`"`, 10
+		q.Name, q.LimitMPS, q.Labels = `The "`+id+`"`, 10, map[string]string{"area": "north", "limit_mps": "none"}
 		change(&q, new(A))
 		_, err := r.client(0).PutQuery(r.t.Context(), id, q)
 		r.must(err)

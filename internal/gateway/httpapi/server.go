@@ -74,6 +74,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		&distrustHandlers{backend: b},
 		&graceHandlers{backend: b},
 		s.tokens,
+		&auditHandlers{backend: b},
 	} {
 		handlers.register(s.routes)
 	}

@@ -1,12 +1,14 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -34,9 +36,13 @@ func (h *tokenHandlers) register(rs *routes) {
 	register(rs, operation{route: "GET /v1/tokens", right: Administer, id: "list-tokens", summary: "List the tokens, without their secrets"}, h.listTokens)
 	register(rs, operation{
 		route: "DELETE /v1/tokens/{name}", right: Administer, id: "revoke-token", summary: "Revoke a token",
-		details:  "Each node closes the token's connections when it learns of this. Its queries and rules stay.",
+		details:  "Each node closes the token's connections when it learns of this. Its queries and rules stay. With user:NAME, all of that person's sessions end.",
 		refusals: []int{http.StatusNotFound},
 	}, h.revokeToken)
+	register(rs, operation{route: "GET /v1/me", right: Read, id: "show-own-token", summary: "Show the name, rights and limits of the caller's token"}, h.showOwn)
+	register(rs, operation{
+		route: "POST /v1/me/sign-out", right: Read, id: "sign-out", summary: "End the caller's session", refusals: []int{http.StatusConflict},
+	}, h.signOut)
 }
 
 // NamedToken is a request for the token whose name is in the path.
@@ -51,66 +57,106 @@ func (h *tokenHandlers) createToken(ctx context.Context, in *struct {
 	if h.keyring.Disabled() {
 		return nil, huma.Error409Conflict("this cluster is open to all, so a token would mean nothing; start its nodes with --root-token-file")
 	}
-	token := api.Token{Name: in.Name, Grant: api.Grant{Rights: access.RightsOf(in.Body.Rights).Names(), Limits: access.WithDefaults(in.Body.Limits)}}
+	if in.Body.Expired(time.Now().UnixMilli()) {
+		return nil, invalid("body.expires_ms", "that is %s, which has passed", time.UnixMilli(in.Body.ExpiresMS).UTC().Format(time.RFC3339))
+	}
+	if others, _ := h.records(access.RecordPrefix); len(others) >= maxTokens {
+		return nil, huma.Error429TooManyRequests("there are as many tokens as the stations can hold; revoke some first")
+	}
+	token := api.Token{Name: in.Name, Grant: in.Body}
 	err := h.backend.do(func(now node.Now) error {
-		if len(h.tokenRecords()) >= maxTokens {
-			return huma.Error429TooManyRequests("there are as many tokens as the stations can hold; revoke some first")
-		}
 		token.CreatedMS = h.backend.Millis(now)
 		return h.backend.Ready(now)
 	})
 	if err != nil {
 		return nil, err
 	}
-	secret := access.NewSecret()
-	record, _ := json.Marshal(access.Record{Token: token, Digest: access.DigestOf(secret)})
-	if err = h.backend.control.SwapRecord(ctx, access.RecordPrefix+in.Name, nil, record); errors.Is(err, control.ErrConflict) {
+	if token, err = h.save(ctx, token); errors.Is(err, control.ErrConflict) {
 		return nil, refuse(http.StatusConflict, "path.name", "there is a token %q already; revoke that first, or choose another name", in.Name)
 	}
-	token.Secret = secret
 	return &reply[api.Token]{token}, err
 }
 
-// tokenRecords returns the saved tokens. The node's lock must be held.
-func (h *tokenHandlers) tokenRecords() (records [][]byte) {
-	for key, record := range h.backend.View().Records {
-		if strings.HasPrefix(key, access.RecordPrefix) {
-			records = append(records, record)
+// save gives a new token its defaults and its secret.
+func (h *tokenHandlers) save(ctx context.Context, token api.Token) (api.Token, error) {
+	token.Rights, token.Limits = access.RightsOf(token.Rights).Names(), access.WithDefaults(token.Limits)
+	secret := access.NewSecret()
+	record, _ := json.Marshal(access.Record{Token: token, Digest: access.DigestOf(secret)})
+	token.Secret = secret
+	return token, h.backend.control.SwapRecord(ctx, access.KeyOf(token.Name, access.DigestOf(secret)), nil, record)
+}
+
+type savedToken struct {
+	access.Record
+	key  string
+	text []byte
+}
+
+// records returns the tokens whose keys have a prefix, by name and then the oldest first.
+func (h *tokenHandlers) records(prefix string) (found []savedToken, err error) {
+	err = h.backend.do(func(node.Now) error {
+		for key, text := range h.backend.View().Records {
+			if strings.HasPrefix(key, prefix) {
+				found = append(found, savedToken{key: key, text: text})
+			}
 		}
+		return nil
+	})
+	for i := range found {
+		err = errors.Join(err, json.Unmarshal(found[i].text, &found[i].Record))
 	}
-	return records
+	slices.SortFunc(found, func(a, b savedToken) int {
+		return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.CreatedMS, b.CreatedMS))
+	})
+	return found, err
 }
 
 func (h *tokenHandlers) listTokens(ctx context.Context, _ *struct{}) (*reply[api.TokenList], error) {
 	_ = h.backend.catchUp(ctx) // without a leader these are still the tokens that this gateway lets in
-	records, err := inspect(h.backend, func(node.Now) [][]byte { return h.tokenRecords() })
-	tokens := make([]api.Token, len(records))
-	for i, record := range records {
-		err = errors.Join(err, json.Unmarshal(record, &tokens[i]))
+	list := api.TokenList{Tokens: []api.Token{}}
+	for _, prefix := range []string{access.RecordPrefix, access.SessionPrefix} {
+		records, err := h.records(prefix)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range records {
+			list.Tokens = append(list.Tokens, r.Token)
+		}
 	}
-	slices.SortFunc(tokens, func(a, b api.Token) int { return strings.Compare(a.Name, b.Name) })
-	return &reply[api.TokenList]{api.TokenList{Tokens: tokens}}, err
+	return &reply[api.TokenList]{list}, nil
 }
 
-func (h *tokenHandlers) revokeToken(ctx context.Context, in *NamedToken) (*struct{}, error) {
-	key := access.RecordPrefix + in.Name
-	record, err := h.backend.control.GetRecord(ctx, key)
-	if errors.Is(err, control.ErrNotFound) {
+func (h *tokenHandlers) revokeToken(ctx context.Context, in *struct {
+	Name string `path:"name" pattern:"^([A-Za-z0-9][A-Za-z0-9._@-]{0,63}|user:[^\\x00-\\x1f]{1,190})$" patternDescription:"a token's name, or user: and a person's"`
+}) (*struct{}, error) {
+	if strings.HasPrefix(in.Name, access.PersonPrefix) {
+		return nil, h.endSessions(ctx, in.Name)
+	}
+	token := savedToken{key: access.RecordPrefix + in.Name}
+	var err error
+	if token.text, err = h.backend.control.GetRecord(ctx, token.key); errors.Is(err, control.ErrNotFound) {
 		return nil, refuse(http.StatusNotFound, "path.name", "there is no token %q", in.Name)
 	} else if err != nil {
 		return nil, err
 	}
-	var revoked access.Record
-	if json.Unmarshal(record, &revoked) == nil && string(revoked.Digest) == tokenOf(ctx).Digest {
-		// The token revokes itself, and the request must outlive it. So the gateway goes on in its own name,
+	_ = json.Unmarshal(token.text, &token.Record) // one that is unreadable can be revoked too
+	return nil, h.remove(ctx, token)
+}
+
+func (h *tokenHandlers) remove(ctx context.Context, tokens ...savedToken) error {
+	own := tokenOf(ctx)
+	if slices.ContainsFunc(tokens, func(t savedToken) bool { return string(t.Digest) == own.Digest }) {
+		// The token revokes itself, and the request must outlive it. So the gateway goes on by its own authority,
 		// since the leader would refuse the token a second try.
 		defer access.ConnOf(ctx).Spare()()
-		ctx = context.Background()
+		ctx = inNameOf(context.Background(), own.Name)
 	}
-	// A conflict means that the token is gone already, and that a newer one has its name.
-	if err = h.backend.control.SwapRecord(ctx, key, record, nil); err != nil && !errors.Is(err, control.ErrConflict) {
-		return nil, err
+	for _, t := range tokens {
+		// A conflict means that the token is gone already, and that a newer one has its name.
+		if err := h.backend.control.SwapRecord(ctx, t.key, t.text, nil); err != nil && !errors.Is(err, control.ErrConflict) {
+			return err
+		}
 	}
-	_ = h.backend.catchUp(ctx) // so that it is refused here before the reply; it is revoked either way
-	return nil, nil
+	_ = h.backend.catchUp(ctx) // so that they are refused here before the reply; they are revoked either way
+	return nil
 }

@@ -29,6 +29,8 @@ const (
 	MaxRequestBytes = 32 << 20
 	// MaxRowBytes bounds one encoded query or record. A record is a key and an opaque value that gateways keep in etcd.
 	MaxRowBytes = 4 << 20
+	// RulePrefix and an alert rule's id are the key of its record.
+	RulePrefix = "rule/"
 )
 
 // An Origin says where a request comes from. The leader skips the check of any field that is zero.
@@ -40,7 +42,7 @@ type Origin struct {
 	Token Token `cbor:",omitzero"`
 }
 
-// A Token is a token's name and the digest of its secret.
+// A Token is a token's name and the digest of its secret. Without a digest, it only says in whose name the gateway acts.
 type Token struct{ Name, Digest string }
 
 // A Request has one field set, beside its Origin. One with none asks only for the leader's revision.
@@ -59,6 +61,9 @@ type Request struct {
 
 	AddGracesMS []int `cbor:",omitempty"`
 
+	Audit     *api.AuditEntry `cbor:",omitempty"`
+	ReadAudit *AuditStart     `cbor:",omitempty"`
+
 	Status bool `cbor:",omitempty"`
 	Plan   bool `cbor:",omitempty"`
 
@@ -70,7 +75,7 @@ type Request struct {
 
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
-	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || r.WriteRecord != nil ||
+	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || r.WriteRecord != nil || r.Audit != nil ||
 		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0
 }
 
@@ -97,6 +102,7 @@ type Reply struct {
 
 	Puts   []PutResult        `cbor:",omitempty"`
 	Query  *view.Query        `cbor:",omitempty"`
+	Audit  []byte             `cbor:",omitempty"` // see DecodeAudit
 	Record []byte             `cbor:",omitempty"`
 	Status *api.ClusterStatus `cbor:",omitempty"`
 	Plan   *api.Plan          `cbor:",omitempty"`

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,7 +43,7 @@ func (k *Keyring) ApplyView(records map[string][]byte) {
 	}
 	k.principals = map[Digest]*Principal{}
 	for key, record := range records {
-		if !strings.HasPrefix(key, RecordPrefix) {
+		if !IsRecord(key) {
 			continue
 		}
 		var r Record
@@ -78,14 +77,21 @@ func (k *Keyring) Find(ctx context.Context, secret string) (*Principal, error) {
 	for deadline := time.Now().Add(limits.UnknownTokenWait); ; {
 		k.mu.Lock()
 		p := k.principals[digest]
+		if p != nil && p.revoked.Err() != nil && !p.expired() { // it expired by a clock that has been set back since
+			p = newPrincipal(Record{p.Token, digest}, p.record, &k.connections)
+			k.principals[digest] = p
+		}
 		loaded := k.principals != nil
 		changed := k.changed
 		k.mu.Unlock()
-		if p != nil {
+		if p != nil && !p.expired() {
 			return p, nil
 		}
 		if k.hold(ctx, time.Until(deadline), changed) {
 			continue
+		}
+		if p != nil {
+			return nil, p.ended()
 		}
 		if !loaded {
 			return nil, refuse(http.StatusServiceUnavailable, "this node has not received the cluster's tokens yet")

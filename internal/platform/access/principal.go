@@ -28,6 +28,7 @@ const (
 type Principal struct {
 	Name   string // empty for the root
 	Limits api.Limits
+	Token  api.Token // without its secret
 
 	// Decoding is held while one of its large bodies is decoded.
 	Decoding sync.Mutex
@@ -50,12 +51,14 @@ type Principal struct {
 	left [numQuotas]int
 }
 
-func newRoot() *Principal { return &Principal{rights: allRights, revoked: context.Background()} }
+func newRoot() *Principal {
+	return &Principal{Token: api.Token{Name: api.RootName, Grant: api.Grant{Rights: allRights.Names()}}, rights: allRights, revoked: context.Background()}
+}
 
 func newPrincipal(r Record, record string, connections *connectionPool) *Principal {
 	l := WithDefaults(r.Limits)
 	p := &Principal{
-		Name: r.Name, Limits: l, rights: RightsOf(r.Rights), digest: r.Digest, record: record,
+		Name: r.Name, Limits: l, Token: r.Token, rights: RightsOf(r.Rights), digest: r.Digest, record: record,
 		requests: meter{perSecond: float64(l.RequestsPerS), burst: 2 * time.Second},
 		in:       meter{perSecond: float64(l.BytesInPerS), burst: time.Second},
 		out:      meter{perSecond: float64(l.BytesOutPerS), burst: time.Second},
@@ -66,6 +69,7 @@ func newPrincipal(r Record, record string, connections *connectionPool) *Princip
 		StoreTurn: make(chan struct{}, 1), connections: connections,
 	}
 	p.revoked, p.revoke = context.WithCancel(context.Background())
+	p.revokeOnExpiry()
 	return p
 }
 
@@ -90,7 +94,7 @@ func (p *Principal) Admit(needs Rights) error {
 	p.sleep(nil, min(before, maxWait))
 	switch {
 	case p.revoked.Err() != nil:
-		return refuse(http.StatusUnauthorized, "the token has been revoked")
+		return p.ended()
 	case before > maxWait:
 		return p.Exceeds("requests_per_s", p.Limits.RequestsPerS)
 	case !p.Has(needs):

@@ -76,6 +76,23 @@ func RightsOf(names []string) (r Rights) {
 // RecordPrefix and a token's name are the key of its record.
 const RecordPrefix = "token/"
 
+// A person who signs in gets a token whose name begins with PersonPrefix. They may have several, so the key of its record
+// is SessionPrefix and its digest. Stations and coordinators do not know these tokens.
+const PersonPrefix, SessionPrefix = "user:", "session/"
+
+// KeyOf returns the key of a token's record.
+func KeyOf(name string, digest Digest) string {
+	if strings.HasPrefix(name, PersonPrefix) {
+		return SessionPrefix + string(digest)
+	}
+	return RecordPrefix + name
+}
+
+// IsRecord reports whether a key is that of a token's record.
+func IsRecord(key string) bool {
+	return strings.HasPrefix(key, RecordPrefix) || strings.HasPrefix(key, SessionPrefix)
+}
+
 // A Record is a token as the cluster keeps it, in JSON. It has no secret.
 type Record struct {
 	api.Token

@@ -171,13 +171,26 @@ class Client:
         """Returns a query's newest answer."""
         return Answer.from_json(self.request("GET", _path(id) + "/latest"))
 
-    def worst(self, count: int = 20, *, search: str = "", unit: Unit = "kmh", tz: str = "UTC") -> pd.DataFrame:
+    def worst(self, count: int = 20, *, search: str = "", selector: str = "", unit: Unit = "kmh", tz: str = "UTC") -> pd.DataFrame:
         """Ranks the worst jams now. The columns are those of `to_frame`, after `name`, `share_of_limit`, `standstill` and such as `limit_kmh`."""
-        reply = self.request("GET", "/v1/latest?" + urlencode({"order": "share_of_limit", "limit": count, "search": search}))
+        reply = self.request("GET", _url("/v1/latest", order="share_of_limit", limit=count, search=search, selector=selector))
         ranks = pd.DataFrame(reply["ranking"], columns=["name", "share_of_limit", "standstill", "limit_mps"])
         ranks = ranks.astype({"share_of_limit": float, "standstill": bool, "limit_mps": float})
         ranks[f"limit_{unit}"] = ranks.pop("limit_mps") * per_mps(unit)
         return ranks.join(to_frame(map(Answer.from_json, reply["answers"]), unit=unit, tz=tz))
+
+    def audit(self, start: Time | None = None, *, by: str = "", action: str = "", subject: str = "") -> pd.DataFrame:
+        """Lists who changed what, the oldest first. It needs the right to administer."""
+        wanted = {"from_ms": 0 if start is None else millis(start), "by": by, "action": action, "subject": subject, "limit": 10_000}
+        entries: list[dict[str, Any]] = []
+        more = True
+        while more:
+            page = self.request("GET", _url("/v1/audit", **wanted, after=entries[-1]["number"] if entries else 0), timeout_s=60)
+            entries += ({"subjects": [], "detail": "", **entry} for entry in page["entries"])
+            more = page["more"]
+        table = pd.DataFrame(entries, columns=["number", "time_ms", "by", "action", "subjects", "detail"])
+        table.insert(1, "time", pd.to_datetime(table.pop("time_ms"), unit="ms", utc=True))
+        return table
 
     def ask(self, area: Area, *, end: Time | None = None, **question: Unpack[Question]) -> Answer:
         """Asks once about a window that ends now, or at a whole second within the cluster's retention, by default an hour."""
@@ -312,6 +325,11 @@ def _standing(backfill_from: Time | None) -> dict[str, Any]:
 
 def _given(fields: Mapping[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if value is not None}
+
+
+def _url(path: str, **parameters: object) -> str:
+    """Leaves out the parameters that are empty, since the API refuses those."""
+    return path + "?" + urlencode({name: value for name, value in parameters.items() if value != ""})
 
 
 def _path(id: str) -> str:

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/harness"
+)
+
+func TestEveryChangeIsAuditedOnceThroughALeadersDeath(t *testing.T) {
+	t.Parallel()
+	c, ctx := harness.Start(t, harness.City(3), nil), t.Context()
+	options := c.ClientOptions()
+	options.Token = strings.TrimSpace(string(c.Command("token create roads --rights read,manage,administer --expires 90d").MustSucceed(t)))
+	roads := must(client.New(options))
+	defer roads.Close()
+	home := c.Target.City.Stations[0]
+	q := api.Query{Area: api.Box(home.Lon, home.Lat, home.Lon+0.001, home.Lat+0.001), Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 60}
+	leader := c.AwaitStatus("a coordinator leads", func(s api.Status) bool { return s.Leader != "" }).Leader
+
+	const writers, each = 4, 25
+	var writing sync.WaitGroup
+	for writer := range writers {
+		writing.Go(func() {
+			for i := range each {
+				if writer == 0 && i == each/2 {
+					c.Kill(leader)
+				}
+				c.Await("a query is registered", func() bool {
+					_, err := roads.PutQuery(ctx, fmt.Sprint(writer, "-", i), q)
+					return err == nil
+				})
+			}
+		})
+	}
+	writing.Wait()
+	bin := api.ImportedBin{StartMS: time.Now().Truncate(oneDay).Add(-2 * oneDay).UnixMilli()}
+	check(t, roads.ImportHistory(ctx, api.Import{Queries: []api.ImportedQuery{{Query: "0-0", Bins: []api.ImportedBin{bin}}}}))
+	check(t, roads.Mask(ctx, 0, bin.StartMS, bin.StartMS+1000))
+	check(t, roads.RevokeToken(ctx, "roads"))
+
+	var story, created []string
+	for e, err := range c.Gateways.Audit(ctx, client.AuditSearch{}) {
+		check(t, err)
+		if story = append(story, e.By+" "+e.Action); e.Number != int64(len(story)) {
+			t.Errorf("entry %d is %+v", len(story), e)
+		} else if e.Action == "query.create" {
+			created = append(created, e.Subjects...)
+		}
+	}
+	if got := strings.Join(slices.Compact(story), ", "); got != "(root) token.create, roads query.create, roads history.import, roads group.mask, roads token.delete" {
+		t.Errorf("the log tells of %s", got)
+	}
+	if slices.Sort(created); len(created) != writers*each || len(slices.Compact(created)) != writers*each {
+		t.Errorf("the log has the queries %s", created)
+	}
+	if table := string(c.Command("audit --subject 0-0 --action history --by roads --from 24h").MustSucceed(t)); !strings.Contains(table, "0-0: 1 bins") || strings.Contains(table, "query.") {
+		t.Errorf("the command prints\n%s", table)
+	}
+}

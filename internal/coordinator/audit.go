@@ -1,0 +1,150 @@
+package coordinator
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A note adds an entry to the audit log.
+type note func(action, detail string, subjects ...string)
+
+// serveAndAudit is serve, and logs what that changes. A request that is repeated changes no query or record, so those are logged once.
+func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request) *control.Reply {
+	if !r.Writes() {
+		return l.serve(now, b, r)
+	}
+	var before []byte // the record, or the request of a query that is changed alone
+	if w := r.WriteRecord; w != nil {
+		before, _ = state.LookUp(l.state.View.Records, &b.Records, w.Key)
+	} else if len(r.PutQueries) == 1 {
+		if old := b.Queries.Get(r.PutQueries[0].ID); old != nil {
+			before = old.Request
+		}
+	}
+	var standing []string
+	for _, ref := range r.DeleteQueries {
+		if q := b.Queries.Peek(ref.ID); q != nil && !q.Once {
+			standing = append(standing, ref.ID)
+		}
+	}
+
+	reply := l.serve(now, b, r)
+	millis := l.clock.Millis(now)
+	note := note(func(action, detail string, subjects ...string) {
+		l.state.Audit.Add(api.AuditEntry{TimeMS: millis, By: cmp.Or(r.Origin.Token.Name, api.RootName), Action: action, Subjects: subjects, Detail: detail})
+	})
+	switch {
+	case reply.Failure != nil || reply.Stale:
+	case len(r.PutQueries) > 0:
+		note.queries(r, reply, before)
+	case len(r.DeleteQueries) > 0:
+		if deleted := slices.DeleteFunc(standing, func(id string) bool { return b.Queries.Peek(id) != nil }); len(deleted) > 0 {
+			note("query.delete", "", deleted...)
+		}
+	case r.WriteRecord != nil:
+		note.record(r.WriteRecord, before, millis)
+	case r.Audit != nil:
+		note(fmt.Sprintf("%.100s", r.Audit.Action), r.Audit.Detail, r.Audit.Subjects...)
+	default:
+		note.command(r)
+	}
+	return reply
+}
+
+func (note note) queries(r *control.Request, reply *control.Reply, before []byte) {
+	var created, changed []string
+	for i, put := range reply.Puts {
+		switch q := &r.PutQueries[i]; {
+		case !put.IsNew || q.Once:
+		case q.Changed == nil:
+			created = append(created, q.ID)
+		default:
+			changed = append(changed, q.ID)
+		}
+	}
+	if len(created) > 0 {
+		note("query.create", "", created...)
+	}
+	if len(changed) > 0 {
+		note("query.change", differences(before, r.PutQueries[0].Request), changed...)
+	}
+}
+
+// differences lists the members in which two JSON objects differ. It gives up on one that would hold up the leader.
+func differences(before, after []byte) string {
+	var was, is map[string]json.RawMessage
+	if len(before) > 64<<10 || json.Unmarshal(before, &was) != nil || json.Unmarshal(after, &is) != nil {
+		return ""
+	}
+	var found []string
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(is))
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
+		if !bytes.Equal(was[key], is[key]) {
+			found = append(found, fmt.Sprintf("%s from %s to %s", key, cmp.Or(string(was[key]), "none"), cmp.Or(string(is[key]), "none")))
+		}
+	}
+	return strings.Join(found, "; ")
+}
+
+// record leaves out what gateways write by themselves, and a rule's content, since a webhook's URL is a secret.
+func (note note) record(w *control.RecordWrite, before []byte, millis int64) {
+	verb := ".change"
+	switch {
+	case bytes.Equal(before, w.Value):
+		return
+	case len(before) == 0:
+		verb = ".create"
+	case len(w.Value) == 0:
+		verb = ".delete"
+	}
+	var token access.Record
+	switch kind, id, _ := strings.Cut(w.Key, "/"); {
+	case kind+"/" == control.RulePrefix:
+		note("alert"+verb, "", id)
+	case !access.IsRecord(w.Key):
+	case json.Unmarshal(w.Value, &token) == nil:
+		detail := "may " + strings.Join(token.Rights, ", ")
+		if token.ExpiresMS != 0 {
+			detail += " until " + utc(token.ExpiresMS)
+		}
+		note(kind+verb, detail, token.Name)
+	case kind+"/" == access.RecordPrefix:
+		note(kind+verb, "", id)
+	case json.Unmarshal(before, &token) == nil && !token.Expired(millis):
+		note(kind+verb, "", token.Name)
+	}
+}
+
+func (note note) command(r *control.Request) {
+	un := map[bool]string{true: "un"}
+	switch {
+	case r.Drain != nil:
+		note("node.drain", "", *r.Drain)
+	case r.Undrain != nil:
+		note("node.undrain", "", *r.Undrain)
+	case r.Forget != nil:
+		note("node.forget", "", *r.Forget)
+	case r.Ban != nil:
+		note("node."+un[r.Ban.Undo]+"ban", "", r.Ban.Node)
+	case len(r.AddGracesMS) > 0:
+		note("graces.add", fmt.Sprint(r.AddGracesMS, " ms"))
+	case r.Mask != nil:
+		s := r.Mask.Seconds
+		note("group."+un[r.Mask.Undo]+"mask", "from "+utc(s.From.Millis())+" to "+utc((s.Through+1).Millis()), fmt.Sprint(r.Mask.Group))
+	}
+}
+
+func utc(millis int64) string { return time.UnixMilli(millis).UTC().Format(time.RFC3339) }

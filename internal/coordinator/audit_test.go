@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+func TestEachChangeIsAuditedOnceAndNothingElseIs(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	record := func(key, value string) control.Request {
+		return control.Request{WriteRecord: &control.RecordWrite{Key: key, Value: []byte(value)}}
+	}
+	ann := control.Origin{Token: control.Token{Name: "user:ann", Digest: "d"}}
+	twice := func(r control.Request) *control.Reply {
+		r.Origin = ann
+		w.expect(nil, r)
+		return w.expect(nil, r)
+	}
+	w.expect(nil, record(access.SessionPrefix+"d", `{"name":"user:ann","rights":["read"],"digest":"d"}`))
+	q, once, costly := testQuery("a"), testQuery("once"), testQuery("costly")
+	q.Request, once.Once, costly.Cost = []byte(`{"limit_mps":8,"window_s":10}`), true, 5001
+	q.Owner, costly.Owner = "user:ann", "user:ann"
+	key := twice(control.Request{PutQueries: []view.Query{q, once, costly, testQuery("b")}}).Puts[0].Key
+	q.Request, q.Changed = []byte(`{"name":"A","limit_mps":5,"window_s":10}`), &view.Change{Replaces: key, FirstKey: key}
+	twice(control.Request{PutQueries: []view.Query{q}})
+	twice(record(control.RulePrefix+"jam", `{"webhook":"secret"}`))
+	twice(record("rule-state/jam", "firing"))
+
+	w.elect("coordinator-1")
+	twice(control.Request{DeleteQueries: []control.QueryRef{{ID: "a", Key: key}, {ID: "b", Key: key}, {ID: "absent"}}})
+	w.expect(nil, control.Request{Origin: ann, Audit: &api.AuditEntry{By: "another", Action: "history.import", Subjects: []string{"b"}}})
+	w.expect(control.ErrNotFound, control.Request{Drain: new("station-99")})
+	w.expect(nil, control.Request{Drain: new("station-1")})
+	w.expect(nil, record(access.SessionPrefix+"d", ""))
+	w.expect(control.ErrRevoked, control.Request{Origin: ann, PutQueries: testQueries("late", 1)})
+
+	w.elect("coordinator-0")
+	entries, err := control.DecodeAudit(w.expect(nil, control.Request{ReadAudit: &control.AuditStart{}}).Audit)
+	got := ""
+	for _, e := range entries {
+		got += fmt.Sprintf("%d %s %s %s%s\n", e.Number, e.By, e.Action, e.Subjects, e.Detail)
+	}
+	if got != `1 (root) session.create [user:ann]may read
+2 user:ann query.create [a b]
+3 user:ann query.change [a]limit_mps from 8 to 5; name from none to "A"
+4 user:ann alert.create [jam]
+5 user:ann query.delete [a]
+6 user:ann history.import [b]
+7 (root) node.drain [station-1]
+8 (root) session.delete [user:ann]
+` {
+		t.Errorf("%v:\n%s", err, got)
+	}
+}

@@ -1,0 +1,106 @@
+// Package auditlog is the leader's record of who changed what.
+//
+// Entries are packed into segments, each of which is one row of the store. A commit writes them before the changes that they
+// tell of, so no change is without its entry. A commit that fails ends the term, and the next leader loads the log afresh.
+package auditlog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/model/control"
+)
+
+const (
+	// Prefix begins the key of each segment.
+	Prefix = "audit/"
+	// KeptBytes is the log's retention. It goes by no clock, so a wrong one cannot empty the log.
+	KeptBytes = 64 << 20
+
+	segmentBytes = 4 << 10 // the last segment is written again with each entry, until it has so many
+	maxSubjects  = 500     // of one entry, so that it fits any store's row
+	pageBytes    = 256 << 10
+)
+
+// A Log is the entries that are kept. The zero value is empty.
+type Log struct {
+	segments []segment // in order of key
+	bytes    int
+	unsaved  int // how many of the last segments have changed since Flush
+}
+
+type segment struct {
+	key      string
+	Last     int64 // the number of its last entry
+	LatestMS int64
+	Entries  []byte // in CBOR, one after another
+}
+
+// Load takes a stored row.
+func (l *Log) Load(row etcd.Row) error {
+	s := segment{key: row.Key}
+	err := cbor.Unmarshal(row.Value, &s)
+	at, _ := slices.BinarySearchFunc(l.segments, s.key, func(s segment, key string) int { return strings.Compare(s.key, key) })
+	l.segments = slices.Insert(l.segments, at, s)
+	l.bytes += len(s.Entries)
+	return err
+}
+
+// Add numbers an entry and appends it, as several if it has many subjects.
+func (l *Log) Add(e api.AuditEntry) {
+	e.Detail = strings.ToValidUTF8(fmt.Sprintf("%.1000s", e.Detail), "?")
+	for rest, first := e.Subjects, true; first || len(rest) > 0; rest, first = rest[len(e.Subjects):], false {
+		e.Subjects = slices.Clone(rest[:min(len(rest), maxSubjects)])
+		for i, subject := range e.Subjects {
+			e.Subjects[i] = strings.ToValidUTF8(subject[:min(len(subject), 1000)], "?")
+		}
+		l.append(e)
+	}
+}
+
+func (l *Log) append(e api.AuditEntry) {
+	var last segment
+	if len(l.segments) > 0 {
+		last = l.segments[len(l.segments)-1]
+	}
+	e.Number = last.Last + 1
+	if last.key == "" || len(last.Entries) >= segmentBytes {
+		l.segments = append(l.segments, segment{key: fmt.Sprintf("%s%016x", Prefix, e.Number)})
+		l.unsaved++
+	}
+	encoded, _ := cbor.Marshal(e) // it has only numbers and text
+	s := &l.segments[len(l.segments)-1]
+	s.Last, s.LatestMS, s.Entries = e.Number, max(s.LatestMS, e.TimeMS), append(s.Entries, encoded...)
+	l.bytes, l.unsaved = l.bytes+len(encoded), max(l.unsaved, 1)
+}
+
+// Flush returns the rows that the next commit must write.
+func (l *Log) Flush() (rows []etcd.Row) {
+	for _, s := range l.segments[len(l.segments)-l.unsaved:] {
+		value, _ := cbor.Marshal(s)
+		rows = append(rows, etcd.Row{Key: s.key, Value: value})
+	}
+	for len(l.segments) > max(l.unsaved, 1) && l.bytes-len(l.segments[0].Entries) >= KeptBytes {
+		rows = append(rows, etcd.Row{Key: l.segments[0].key})
+		l.bytes -= len(l.segments[0].Entries)
+		l.segments[0] = segment{}
+		l.segments = l.segments[1:]
+	}
+	l.unsaved = 0
+	return rows
+}
+
+// Read returns the entries of the first few segments that have any from a start on.
+func (l *Log) Read(start control.AuditStart) (entries []byte) {
+	for i := 0; i < len(l.segments) && len(entries) < pageBytes; i++ {
+		if s := &l.segments[i]; s.Last > start.After && s.LatestMS >= start.FromMS {
+			entries = append(entries, s.Entries...)
+		}
+	}
+	return entries
+}

@@ -1,0 +1,48 @@
+package auditlog
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/model/control"
+)
+
+func TestTheNewestEntriesAreKeptWithoutGapsUnderEachLeader(t *testing.T) {
+	log, store := new(Log), map[string][]byte{}
+	many := slices.Repeat([]string{strings.Repeat("x", 1000)}, 10*maxSubjects+1)
+	const rounds, perRound = 16, 12
+	for range rounds {
+		for _, subjects := range [][]string{many, nil} {
+			log.Add(api.AuditEntry{Subjects: subjects, Detail: "\xff"})
+			for _, row := range log.Flush() {
+				if store[row.Key] = row.Value; len(row.Value) == 0 {
+					delete(store, row.Key)
+				}
+			}
+		}
+		log = new(Log)
+		for key, value := range store {
+			if err := log.Load(etcd.Row{Key: key, Value: value}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	var start control.AuditStart
+	kept := 0
+	for page := log.Read(start); len(page) > 0; page = log.Read(start) {
+		entries, err := control.DecodeAudit(page)
+		for _, e := range entries {
+			if err != nil || start.After != 0 && e.Number != start.After+1 {
+				t.Fatalf("entry %d follows %d: %v", e.Number, start.After, err)
+			}
+			start.After = e.Number
+		}
+		kept += len(page)
+	}
+	if start.After != rounds*perRound || kept < KeptBytes || kept > KeptBytes+1<<20 {
+		t.Errorf("%d bytes are kept, up to entry %d", kept, start.After)
+	}
+}

@@ -1,0 +1,131 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway/signin"
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+// A session is a token that a gateway makes for a person who has signed in. Each tab has its own.
+const maxSessions, sessionsPerPerson = 20_000, 20
+
+// MountSignIn serves the two steps by which the page signs its user in. They need no token, so they share one limit.
+func (s *Server) MountSignIn(mux *access.Router, provider *signin.Provider, log *slog.Logger) {
+	const timeout = 20 * time.Second
+	limit, web := rate.NewLimiter(20, 200), &http.Client{Timeout: timeout / 2}
+	step := func(route string, take func(context.Context, signin.Attempt) (any, error)) {
+		mux.HandleFunc(route, access.Public, func(w http.ResponseWriter, r *http.Request) {
+			var attempt signin.Attempt
+			if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 16<<10)).Decode(&attempt); err != nil {
+				writeProblem(w, http.StatusBadRequest, err.Error())
+				return
+			} else if !limit.Allow() {
+				writeProblem(w, http.StatusTooManyRequests, "too many are signing in at once; try again shortly")
+				return
+			}
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(timeout)) // the router's would end the request's context
+			ctx, cancel := context.WithTimeout(oidc.ClientContext(r.Context(), web), timeout)
+			defer cancel()
+			result, err := take(ctx, attempt)
+			if err != nil {
+				log.Warn("a sign-in failed", "error", err)
+				writeProblem(w, statusOfSignIn(err), err.Error())
+				return
+			}
+			w.Header().Set("Content-Type", "application/json")
+			w.Header().Set("Cache-Control", "no-store")
+			_ = json.NewEncoder(w).Encode(result)
+		})
+	}
+	step("POST /sign-in/begin", func(ctx context.Context, a signin.Attempt) (any, error) { return provider.Begin(ctx, a.Page) })
+	step("POST /sign-in/finish", func(ctx context.Context, a signin.Attempt) (any, error) {
+		person, err := provider.Finish(ctx, a)
+		if err != nil {
+			return nil, err
+		}
+		return s.tokens.openSession(ctx, person, time.Duration(provider.SessionMinutes)*time.Minute)
+	})
+}
+
+func statusOfSignIn(err error) int {
+	if errors.Is(err, signin.ErrRefused) {
+		return http.StatusForbidden
+	}
+	return http.StatusServiceUnavailable
+}
+
+func (h *tokenHandlers) openSession(ctx context.Context, person signin.Person, lasts time.Duration) (api.Token, error) {
+	now := time.Now()
+	token := api.Token{
+		Name: access.PersonPrefix + person.Name, CreatedMS: now.UnixMilli(),
+		Grant: api.Grant{Rights: person.Rights, ExpiresMS: now.Add(lasts).UnixMilli()},
+	}
+	ctx = inNameOf(ctx, token.Name)
+	if err := h.makeRoomFor(ctx, token); err != nil {
+		return api.Token{}, err
+	}
+	return h.save(ctx, token)
+}
+
+// makeRoomFor removes some sessions that expired over an hour ago, and those of a person's oldest that are too many.
+func (h *tokenHandlers) makeRoomFor(ctx context.Context, session api.Token) error {
+	sessions, err := h.records(access.SessionPrefix)
+	var removals errgroup.Group
+	own, removed := 0, 0
+	for _, old := range slices.Backward(sessions) {
+		mine := old.Name == session.Name
+		if mine {
+			own++
+		}
+		if mine && own >= sessionsPerPerson || removed < 100 && old.Expired(session.CreatedMS-hourMS) {
+			removed++
+			removals.Go(func() error { return h.backend.control.SwapRecord(ctx, old.key, old.text, nil) })
+		}
+	}
+	if len(sessions)-removed >= maxSessions {
+		err = errors.New("there are as many sessions as the gateways can hold")
+	}
+	return errors.Join(err, removals.Wait())
+}
+
+// endSessions signs a person out everywhere.
+func (h *tokenHandlers) endSessions(ctx context.Context, name string) error {
+	if err := h.backend.catchUp(ctx); err != nil {
+		return err
+	}
+	sessions, err := h.records(access.SessionPrefix)
+	if sessions = slices.DeleteFunc(sessions, func(s savedToken) bool { return s.Name != name }); err == nil && len(sessions) == 0 {
+		err = refuse(http.StatusNotFound, "path.name", "%q is not signed in", name)
+	}
+	if err != nil {
+		return err
+	}
+	return h.remove(ctx, sessions...)
+}
+
+func (h *tokenHandlers) showOwn(ctx context.Context, _ *struct{}) (*reply[api.Token], error) {
+	return &reply[api.Token]{access.PrincipalOf(ctx).Token}, nil
+}
+
+func (h *tokenHandlers) signOut(ctx context.Context, _ *struct{}) (*struct{}, error) {
+	sessions, err := h.records(access.SessionPrefix + string(access.PrincipalOf(ctx).Digest()))
+	if err != nil {
+		return nil, err
+	} else if len(sessions) == 0 || !access.PrincipalOf(ctx).Limited() {
+		return nil, huma.Error409Conflict("this token is not from signing in, so it can only be revoked")
+	}
+	return nil, h.remove(ctx, sessions...)
+}

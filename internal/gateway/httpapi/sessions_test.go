@@ -1,0 +1,48 @@
+package httpapi
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway/signin"
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+func TestSessionsAreBoundedAndEndOneByOneOrAllTogether(t *testing.T) {
+	r := newHarness(t, 0)
+	r.root = access.DigestOf("root")
+	first, other := r.start(), r.start()
+	open := func(name string, lasts time.Duration) string {
+		time.Sleep(time.Millisecond) // so that each is older than the next
+		token, err := other.tokens.openSession(t.Context(), signin.Person{Name: name, Rights: []string{api.RightRead}}, lasts)
+		r.must(err)
+		r.must(other.catchUp(t.Context()))
+		r.must(first.catchUp(t.Context()))
+		return token.Secret
+	}
+	expect := func(want int, method, path, token string) {
+		t.Helper()
+		if response := r.request(method, path, "", "Authorization", "Bearer "+token); response.StatusCode != want {
+			t.Errorf("%s %s gives %s", method, path, r.text(response))
+		}
+	}
+	open("gone", -2*time.Hour)
+	bo := open("bo", time.Hour)
+	var ann []string
+	for range sessionsPerPerson + 1 {
+		ann = append(ann, open("ann/ö", time.Hour))
+	}
+	if kept, _ := first.tokens.records(access.SessionPrefix); len(kept) != sessionsPerPerson+1 {
+		t.Errorf("%d sessions are kept", len(kept))
+	}
+	expect(401, "GET", "/v1/me", ann[0])
+	expect(409, "POST", "/v1/me/sign-out", "root")
+	expect(204, "POST", "/v1/me/sign-out", ann[1])
+	expect(401, "GET", "/v1/me", ann[1])
+	expect(200, "GET", "/v1/me", ann[2])
+	expect(204, "DELETE", "/v1/tokens/user:ann%2F%C3%B6", "root")
+	expect(404, "DELETE", "/v1/tokens/user:ann%2F%C3%B6", "root")
+	expect(401, "GET", "/v1/me", ann[2])
+	expect(200, "GET", "/v1/me", bo)
+}

@@ -1,0 +1,107 @@
+package signin
+
+import (
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+)
+
+func load(t *testing.T, text string) (*Provider, error) {
+	path := filepath.Join(t.TempDir(), "sign-in.json")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Load(path)
+}
+
+func TestAFileThatCouldNotWorkIsRefusedWithItsCause(t *testing.T) {
+	for text, want := range map[string]string{
+		`{"issuer": "http://id.example.org", "client_id": "a", "read": ["b"]}`:                        "https://",
+		`{"issuer": "https://id.example.org", "read": ["b"]}`:                                         "client_id",
+		`{"issuer": "https://id.example.org", "client_id": "a"}`:                                      "nobody",
+		`{"issuer": "https://id.example.org", "client_id": "a", "read": ["b"], "admin": ["c"]}`:       `"admin"`,
+		`{"issuer": "https://id.example.org", "client_id": "a", "read": ["b"], "session_minutes": 0}`: "session_minutes",
+	} {
+		if _, err := load(t, text); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s gives %v", text, err)
+		}
+	}
+}
+
+func TestOnlyAGoodIDTokenOfThisAttemptGivesItsGroupsRights(t *testing.T) {
+	type claims = map[string]any
+	key, _ := rsa.GenerateKey(rand.Reader, 2048)
+	otherKey, _ := rsa.GenerateKey(rand.Reader, 2048)
+	for _, c := range []struct {
+		id, info claims
+		forged   bool
+		want     string
+	}{
+		{want: "{ann@example.org [read]} <nil>"},
+		{id: claims{"groups": []string{"staff", "roads"}}, want: "[read manage]}"},
+		{id: claims{"groups": "it"}, want: "[read manage administer]}"},
+		{id: claims{"groups": nil}, info: claims{"sub": "7", "groups": []string{"roads"}}, want: "[read manage]}"},
+		{id: claims{"groups": nil}, info: claims{"sub": "8", "groups": []string{"it"}}, want: "another person"},
+		{id: claims{"groups": nil}, info: claims{"sub": "7"}, want: `in the claim "groups"`},
+		{id: claims{"groups": []string{"canteen"}}, want: "only in canteen"},
+		{id: claims{"email_verified": false}, want: "not verified"},
+		{id: claims{"email": "a\nb"}, want: "no usable name"},
+		{id: claims{"nonce": "other"}, want: "another attempt"},
+		{id: claims{"aud": "payroll"}, want: "audience"},
+		{id: claims{"iss": "https://other.example.org"}, want: "different provider"},
+		{id: claims{"exp": 1}, want: "expired"},
+		{forged: true, want: "signature"},
+	} {
+		mux := http.NewServeMux()
+		server := httptest.NewServer(mux)
+		keys := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "key", Algorithm: oidc.RS256}}}
+		mux.Handle("/keys", keys)
+		serve := func(path string, reply claims) {
+			mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Content-Type", "application/json")
+				json.NewEncoder(w).Encode(reply)
+			})
+		}
+		serve("/.well-known/openid-configuration", claims{
+			"issuer": server.URL, "jwks_uri": server.URL + "/keys", "token_endpoint": server.URL + "/token", "userinfo_endpoint": server.URL + "/info",
+		})
+		p, err := load(t, "\ufeff"+`{"issuer": "`+server.URL+`", "client_id": "gridline", "read": ["staff"], "manage": ["roads"], "administer": ["it"]}`)
+		if err != nil {
+			t.Fatal(err)
+		}
+		attempt, err := p.Begin(t.Context(), "http://localhost/")
+		sent, _ := url.Parse(attempt.URL)
+		if err != nil || sent.Query().Get("code_challenge_method") != "S256" || strings.Contains(attempt.URL, attempt.Verifier) {
+			t.Fatalf("began %+v, %v", attempt, err)
+		}
+		id := claims{
+			"iss": server.URL, "aud": "gridline", "sub": "7", "exp": time.Now().Add(time.Hour).Unix(), "nonce": sent.Query().Get("nonce"),
+			"email": "ann@example.org", "groups": []string{"staff"},
+		}
+		maps.Copy(id, c.id)
+		text, _ := json.Marshal(id)
+		signer := map[bool]*rsa.PrivateKey{false: key, true: otherKey}[c.forged]
+		serve("/token", claims{"access_token": "a", "id_token": oidctest.SignIDToken(signer, "key", oidc.RS256, string(text))})
+		serve("/info", c.info)
+
+		person, err := p.Finish(t.Context(), attempt)
+		if got := fmt.Sprint(person, err); !strings.Contains(got, c.want) || (person.Rights == nil) != errors.Is(err, ErrRefused) {
+			t.Errorf("%+v gives %s", c, got)
+		}
+		server.Close()
+	}
+}

@@ -1,0 +1,34 @@
+package control
+
+import (
+	"context"
+
+	"github.com/gridline/gridline/api"
+)
+
+// An AuditStart says where to begin reading the audit log.
+type AuditStart struct{ After, FromMS int64 }
+
+// Audit adds an entry for a change that is about to be made elsewhere. The leader fills in its number, time and author.
+func (c *Client) Audit(ctx context.Context, action, detail string, subjects ...string) error {
+	_, err := c.Call(ctx, &Request{Audit: &api.AuditEntry{Action: action, Subjects: subjects, Detail: detail}})
+	return err
+}
+
+// ReadAudit returns the next entries of the audit log, of which the first may be from before the start. There are none at its end.
+func (c *Client) ReadAudit(ctx context.Context, start AuditStart) (entries []api.AuditEntry, _ error) {
+	reply, err := c.Call(ctx, &Request{ReadAudit: &start})
+	if err != nil {
+		return nil, err
+	}
+	return DecodeAudit(reply.Audit)
+}
+
+// DecodeAudit reads entries in CBOR, one after another.
+func DecodeAudit(encoded []byte) (entries []api.AuditEntry, err error) {
+	for len(encoded) > 0 && err == nil {
+		entries = append(entries, api.AuditEntry{})
+		encoded, err = decoding.UnmarshalFirst(encoded, &entries[len(entries)-1])
+	}
+	return entries, err
+}
