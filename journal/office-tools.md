@@ -51,4 +51,6 @@ Gateways keep nothing between the two steps, not even the provider's keys. That 
 | Files in the store of history | A bucket that is down would stop the revocation of a token, or lose its entry. |
 | **The leader writes it with the change** | No further commit, and it knows what really changed. Imports, which the leader does not make, send it a note first. |
 
+An import's entries at first named all its queries. A review worked out that a year of 3,200 streets, in 3,400 requests, would write four times what the log keeps. They now name 20.
+
 Retention is by size. A limit in days would let one wrong clock empty the log, and the size has to be bounded anyway, since a new leader loads it all.

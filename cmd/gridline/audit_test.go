@@ -41,7 +41,11 @@ func TestEveryChangeIsAuditedOnceThroughALeadersDeath(t *testing.T) {
 	}
 	writing.Wait()
 	bin := api.ImportedBin{StartMS: time.Now().Truncate(oneDay).Add(-2 * oneDay).UnixMilli()}
-	check(t, roads.ImportHistory(ctx, api.Import{Queries: []api.ImportedQuery{{Query: "0-0", Bins: []api.ImportedBin{bin}}}}))
+	var imported api.Import
+	for i := range each {
+		imported.Queries = append(imported.Queries, api.ImportedQuery{Query: fmt.Sprint("0-", i), Bins: []api.ImportedBin{bin}})
+	}
+	check(t, roads.ImportHistory(ctx, imported))
 	check(t, roads.Mask(ctx, 0, bin.StartMS, bin.StartMS+1000))
 	check(t, roads.RevokeToken(ctx, "roads"))
 
@@ -52,6 +56,8 @@ func TestEveryChangeIsAuditedOnceThroughALeadersDeath(t *testing.T) {
 			t.Errorf("entry %d is %+v", len(story), e)
 		} else if e.Action == "query.create" {
 			created = append(created, e.Subjects...)
+		} else if len(e.Subjects) > 20 {
+			t.Errorf("an import fills the log with %+v", e)
 		}
 	}
 	if got := strings.Join(slices.Compact(story), ", "); got != "(root) token.create, roads query.create, roads history.import, roads group.mask, roads token.delete" {
@@ -60,7 +66,7 @@ func TestEveryChangeIsAuditedOnceThroughALeadersDeath(t *testing.T) {
 	if slices.Sort(created); len(created) != writers*each || len(slices.Compact(created)) != writers*each {
 		t.Errorf("the log has the queries %s", created)
 	}
-	if table := string(c.Command("audit --subject 0-0 --action history --by roads --from 24h").MustSucceed(t)); !strings.Contains(table, "0-0: 1 bins") || strings.Contains(table, "query.") {
+	if table := string(c.Command("audit --subject 0-0 --action history --by roads --from 24h").MustSucceed(t)); !strings.Contains(table, "0-0: 25 bins, for 25 queries in all") || strings.Contains(table, "query.") {
 		t.Errorf("the command prints\n%s", table)
 	}
 }

@@ -4,6 +4,9 @@ import (
 	"math"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/harness"
 )
@@ -57,4 +60,29 @@ func TestAPlaceIsEditedAndKeepsItsHistoryAndAlerts(t *testing.T) {
 	check(t, err)
 	v.run(`location.hash = "query=back"`)
 	v.sees("#chosen-terms", "westbound")
+}
+
+func TestADrawingIsRefusedInPlainWordsOutlastsSettingsAndStartsAfresh(t *testing.T) {
+	t.Parallel()
+	v := startPlaceTest(t, harness.City(3), "UTC")
+	v.click("#draw-road")
+	for _, lon := range []string{"100.101", "100.104"} {
+		v.run(`(location.hash = "map=10,%s,17", new Promise((done) => setTimeout(done, 300)))`, lon)
+		v.do(chromedp.KeyEvent(kb.Enter))
+	}
+	v.fill("#query-form [name=limit]", "30")
+	v.fill("#query-form [name=classes]", "bus")
+	v.click("#open-settings")
+	v.sees("#settings-dialog", "Time zone")
+	v.do(chromedp.KeyEvent(kb.Escape))
+	for _, c := range [][2]string{{"  ", "^Give it a name"}, {"far", "^This is outside the city"}} {
+		v.fill("#query-form [name=name]", c[0])
+		v.click("#query-form .primary")
+		v.sees("#query-form .problem", c[1])
+	}
+	v.click("#query-form [name=cancel]")
+	v.click("#draw-road")
+	if kept := v.run(`["limit", "classes"].map((name) => document.forms["query-form"].elements[name].value).join("")`); kept != "" {
+		t.Errorf("a new drawing begins with %q", kept)
+	}
 }

@@ -149,14 +149,19 @@ func (d *destination) checkStart(ms int64) error {
 	return nil
 }
 
-// audit comes before a change to the store, so that none is made without its entry.
+// audit comes before a change to the store, so that none is made without its entry. It names only a few queries,
+// since an import repeats them in each of its thousands of requests, which would push all else out of the log.
 func (h *historyHandlers) audit(ctx context.Context, action, detail string, named []api.BatchQuery) error {
 	if err := h.backend.mayStore(access.PrincipalOf(ctx)); err != nil {
 		return err
 	}
-	ids := make([]string, len(named))
-	for i, q := range named {
-		ids[i] = q.ID
+	const mostNamed = 20
+	var ids []string
+	for _, q := range named[:min(len(named), mostNamed)] {
+		ids = append(ids, q.ID)
+	}
+	if len(named) > mostNamed {
+		detail += fmt.Sprintf(", for %d queries in all", len(named))
 	}
 	return h.backend.control.Audit(ctx, action, detail, ids...)
 }
