@@ -2,13 +2,20 @@ package api
 
 import "net/http"
 
-// MaxEdits is how many queries an Edit may delete, and how many it may register.
+// MaxEdits is how many queries an Edit may delete, how many it may register, and how many it may change.
 const MaxEdits = 1000
 
-// An Edit deletes some queries, and then registers others. Each succeeds or is refused by itself. No id may come twice.
+// An Edit deletes some queries, and then registers and changes others. Each succeeds or is refused by itself. No id may come twice.
 type Edit struct {
-	Delete []string      `json:"delete,omitempty" maxItems:"1000" doc:"Ids of queries."`
-	Put    []QueryWithID `json:"put,omitempty" maxItems:"1000" doc:"Each is treated as by PUT /v1/queries/{id}."`
+	Delete []string       `json:"delete,omitempty" maxItems:"1000" doc:"Ids of queries."`
+	Put    []QueryWithID  `json:"put,omitempty" maxItems:"1000" doc:"Each is treated as by PUT /v1/queries/{id}."`
+	Change []ChangeWithID `json:"change,omitempty" maxItems:"1000" doc:"Each is treated as by PATCH /v1/queries/{id}."`
+}
+
+// A ChangeWithID is a change to be made to a query.
+type ChangeWithID struct {
+	ID string `json:"id"`
+	Change
 }
 
 // A QueryWithID is a query to be registered.

@@ -94,7 +94,7 @@ func (c *Client) QueryList(ctx context.Context) (list api.QueryList, err error) 
 	}
 }
 
-// EditQueries deletes and registers up to api.MaxEdits queries each.
+// EditQueries deletes, registers and changes up to api.MaxEdits queries each.
 func (c *Client) EditQueries(ctx context.Context, edit api.Edit) (edited api.Edited, err error) {
 	err = c.callWithin(ctx, c.options.Timeout+time.Minute, http.MethodPatch, "/v1/queries", edit, &edited)
 	return edited, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/streets"
 )
 
@@ -23,6 +24,7 @@ type queryAddStreetsCommand struct {
 	Weight  string   `default:"distance" enum:"time,distance" help:"By distance, percentiles compare with a roadside survey's. By time, each reading counts once."`
 	Replace bool     `help:"Make again the queries whose corridors take in another road. Their history so far is kept as that of deleted queries."`
 	Limits  bool     `help:"Give earlier queries the limits that the streets now have. They keep their history."`
+	Relabel bool     `help:"Give earlier queries the labels that new ones get. They keep their history."`
 	stretchFlags
 }
 
@@ -36,6 +38,8 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 		return err
 	}
 	var told stretchSummary
+	var relabelled []api.ChangeWithID
+	described := map[string]string{"kind": "street"}
 	var tooWide, otherLimit []streets.Stretch
 	stretches = slices.DeleteFunc(stretches, func(s streets.Stretch) bool {
 		q, exists := existing[s.ID]
@@ -44,6 +48,11 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 			return !c.Replace
 		} else if exists {
 			told.Existing++
+			if c.Relabel {
+				anew := labels.Merge(described, c.Label)
+				anew["road"] = s.Kind
+				relabelled = append(relabelled, api.ChangeWithID{ID: q.ID, Change: api.Change{Labels: anew}})
+			}
 			if s.LimitMPS > 0 && q.MixedWith == "" && math.Abs(s.LimitMPS-q.LimitMPS) >= 0.01 {
 				otherLimit = append(otherLimit, s)
 			}
@@ -53,12 +62,17 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 	if err := c.setAside(ctx, apiClient, tooWide, existing); err != nil {
 		return err
 	}
+	for some := range slices.Chunk(relabelled, api.MaxEdits) {
+		if edited, err := apiClient.EditQueries(ctx, api.Edit{Change: some}); err != nil || edited.Err() != nil {
+			return cmp.Or(err, edited.Err())
+		}
+	}
 	if c.Limits {
 		if err := c.setLimits(ctx, apiClient, otherLimit); err != nil {
 			return err
 		}
 	}
-	if err := c.register(ctx, apiClient, &told, stretchSet{stretches, api.Measures{Classes: c.Class, Weight: c.Weight}}); err != nil {
+	if err := c.register(ctx, apiClient, &told, stretchSet{stretches, api.Measures{Classes: c.Class, Weight: c.Weight}, described}); err != nil {
 		return err
 	}
 	var notes []string

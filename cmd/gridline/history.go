@@ -27,9 +27,10 @@ type historyCommand struct {
 
 // binFlags choose queries, and what to ask of their bins.
 type binFlags struct {
-	IDs        []string `arg:"" optional:"" name:"id" help:"The queries' ids. A * stands for any text."`
-	Search     string   `placeholder:"NAME" help:"The queries whose name or id contains these words."`
-	Generation uint64   `help:"For a deleted query: its generation, as \"gridline history list\" shows it."`
+	IDs    []string `arg:"" optional:"" name:"id" help:"The queries' ids. A * stands for any text."`
+	Search string   `placeholder:"NAME" help:"The queries whose name or id contains these words."`
+	selectorFlag
+	Generation uint64 `help:"For a deleted query: its generation, as \"gridline history list\" shows it."`
 	periodFlags
 }
 

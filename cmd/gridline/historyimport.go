@@ -116,7 +116,7 @@ func (c *historyImportCommand) newImporter(ctx context.Context, apiClient *clien
 	if patterns == nil {
 		patterns = []string{"*"}
 	}
-	queries, err := matchingQueries(ctx, apiClient, patterns, "")
+	queries, err := matchingQueries(ctx, apiClient, patterns, "", "")
 	if err != nil && !(archived && c.Query == nil && errors.Is(err, errNoQuery)) {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ type queryCommand struct {
 	AddRoutes  queryAddRoutesCommand  `cmd:"" help:"Register a query for every stretch from stop to stop in a GTFS schedule."`
 	List       queryListCommand       `cmd:"" aliases:"ls" help:"List the queries."`
 	Show       queryShowCommand       `cmd:"" help:"Show a query and its newest answer."`
-	Change     queryChangeCommand     `cmd:"" help:"Change a query's percentiles, times, name or limit, and keep its history."`
+	Change     queryChangeCommand     `cmd:"" help:"Change a query's percentiles, times, name, labels or limit, and keep its history."`
 	Rm         queryRemoveCommand     `cmd:"" help:"End queries."`
 	Ask        queryAskCommand        `cmd:"" help:"Ask once, about now, a past window, or any period of the archive."`
 }
@@ -125,6 +125,8 @@ type queryAddCommand struct {
 	History  *bool            `negatable:"" help:"Whether to keep its history. By default it is kept."`
 	Backfill *flags.LocalTime `placeholder:"TIME" help:"Make its history from the archive, back to this time: 2027-03-01, or 30d."`
 	NameBy   string           `placeholder:"PROPERTY" help:"The property that names each feature's query. By default its id, or else its name."`
+	labelFlag
+	LabelBy []string `placeholder:"PROPERTY" help:"The properties that give each feature's query labels of the same names."`
 	jsonFlag
 	flags.Cluster
 }
@@ -147,11 +149,11 @@ func (c *queryAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	if q.GraceMS, err = c.graceMS(ctx, apiClient); err != nil {
 		return err
 	}
-	q.RefreshS, q.History = int(c.Refresh), c.History
+	q.RefreshS, q.History, q.Labels = int(c.Refresh), c.History, c.Label
 	if c.Backfill != nil {
 		q.BackfillFromMS = c.Backfill.In(time.Local).UnixMilli()
 	}
-	if len(features) > 1 || len(features) == 1 && (c.ID == "" || c.NameBy != "") {
+	if len(features) > 1 || len(features) == 1 && (c.ID == "" || c.NameBy != "" || c.LabelBy != nil) {
 		return c.addCollection(ctx, apiClient, q, features)
 	}
 	if c.ID == "" {
@@ -170,6 +172,7 @@ func (c *queryAddCommand) addCollection(ctx context.Context, apiClient *client.C
 		Areas: api.FeatureCollection{Type: "FeatureCollection", Features: features}, IDProperty: c.NameBy, IDPrefix: c.ID, History: q.History, BackfillFromMS: q.BackfillFromMS,
 		WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, RefreshS: q.RefreshS, Epsilon: q.Epsilon,
 		GraceMS: q.GraceMS, PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount, Measures: q.Measures,
+		Labels: q.Labels, LabelProperties: c.LabelBy,
 	})
 	done()
 	if err != nil {
@@ -190,7 +193,11 @@ func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 			}
 			return id
 		}
-		fmt.Fprintln(w, identity("ID", "NAME")+"\tAREA\tVEHICLES\tPERCENTILES\tWINDOW\tREFRESH\tEPSILON\tCORES\tMEMORY\tSERVICE")
+		lastHeading := ""
+		if slices.ContainsFunc(queries, func(q api.Registered) bool { return len(q.Labels) > 0 }) {
+			lastHeading = "\tLABELS"
+		}
+		fmt.Fprintln(w, identity("ID", "NAME")+"\tAREA\tVEHICLES\tPERCENTILES\tWINDOW\tREFRESH\tEPSILON\tCORES\tMEMORY\tSERVICE"+lastHeading)
 		for _, q := range queries {
 			var names []string
 			for _, quantile := range q.Quantiles {
@@ -203,8 +210,12 @@ func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 			if q.MixedWith != "" {
 				shape += ", mixed with " + q.MixedWith
 			}
+			last := usageColumns(q.Usage)
+			if lastHeading != "" {
+				last += "\t" + describeLabels(q.Labels)
+			}
 			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d s\t%d s\t%g\t%s\n", identity(q.ID, q.Name), shape, describeMeasures(q.Measures),
-				strings.Join(names, " "), q.WindowS, q.RefreshS, q.Epsilon, usageColumns(q.Usage))
+				strings.Join(names, " "), q.WindowS, q.RefreshS, q.Epsilon, last)
 		}
 	}
 }
@@ -219,18 +230,19 @@ func usageColumns(u *api.Usage) string {
 type queryListCommand struct {
 	Search string `placeholder:"NAME" help:"Only the queries whose name or id contains these words."`
 	Box    *box   `placeholder:"W,S,E,N" help:"Only the queries that reach into this rectangle."`
+	selectorFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *queryListCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	list, err := apiClient.FindQueries(ctx, client.Search{Text: c.Search, BBox: c.Box.degrees()})
+	list, err := apiClient.FindQueries(ctx, client.Search{Text: c.Search, BBox: c.Box.degrees(), Selector: string(c.Selector)})
 	switch {
 	case err != nil:
 		return err
 	case list.Total > 0:
 		return c.print(list, queryTable(list.Queries...))
-	case c.Search != "" || c.Box != nil:
+	case c.Search != "" || c.Box != nil || c.Selector != "":
 		return c.say(list, "No query matches.")
 	}
 	return c.say(list, "There are no queries. To make one: gridline query add ID")
@@ -287,13 +299,14 @@ type queryChangeCommand struct {
 	Name        *string      `help:"The name that people see."`
 	Limit       *float64     `placeholder:"SPEED" help:"The posted limit, or 0 for none. The share above the limit follows it."`
 	MixedWith   *string      `placeholder:"ROAD" help:"The road whose traffic its area takes in too, or \"\" for none."`
+	labelFlag
 	unitFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *queryChangeCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	change := api.Change{WindowS: (*int)(c.Window), RefreshS: (*int)(c.Refresh), Name: c.Name, MixedWith: c.MixedWith}
+	change := api.Change{WindowS: (*int)(c.Window), RefreshS: (*int)(c.Refresh), Name: c.Name, MixedWith: c.MixedWith, Labels: c.Label}
 	if c.Patience != nil {
 		change.PatienceS = new(float64(*c.Patience))
 	}
@@ -314,12 +327,24 @@ func (c *queryChangeCommand) Run(ctx context.Context, apiClient *client.Client) 
 }
 
 type queryRemoveCommand struct {
-	IDs []string `arg:"" name:"id" help:"The queries' ids."`
+	IDs []string `arg:"" name:"id" optional:"" help:"The queries' ids."`
+	selectorFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *queryRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if (c.Selector == "") == (len(c.IDs) == 0) {
+		return errors.New("give either ids or --selector")
+	} else if c.Selector != "" {
+		list, err := apiClient.FindQueries(ctx, client.Search{Selector: string(c.Selector)})
+		if err != nil || list.Total == 0 {
+			return cmp.Or(err, errors.New("no query matches"))
+		}
+		for _, q := range list.Queries {
+			c.IDs = append(c.IDs, q.ID)
+		}
+	}
 	edited, err := apiClient.DeleteQueries(ctx, c.IDs)
 	left := map[string]bool{}
 	for _, id := range edited.Absent {

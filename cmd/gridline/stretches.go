@@ -16,6 +16,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/streets"
 )
 
@@ -29,6 +30,7 @@ type stretchFlags struct {
 	MinCount    uint64       `placeholder:"N" help:"Withhold answers over fewer readings."`
 	NoHeadings  bool         `help:"Count traffic whichever way it goes, for a feed that has no headings."`
 	Prefix      string       `help:"Goes before each id, so that a stretch can have a second query."`
+	labelFlag
 	graceFlag
 	jsonFlag
 	flags.Cluster
@@ -49,6 +51,7 @@ type stretchSummary struct {
 type stretchSet struct {
 	stretches []streets.Stretch
 	measures  api.Measures
+	labels    map[string]string
 }
 
 // existing returns the queries whose ids have the prefix, by the rest of their ids. They are left as they are, so a run that was cut short can be repeated.
@@ -105,7 +108,7 @@ func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, t
 			}
 			inside = append(inside, s)
 		}
-		template.Measures = set.measures
+		template.Measures, template.Labels = set.measures, labels.Merge(set.labels, f.Label)
 		for part := range slices.Chunk(inside, batch) {
 			collection := streets.Collection(template, part)
 			if f.NoHeadings {

@@ -20,7 +20,8 @@ import (
 
 // streamFlags choose a stream of answers, and when to stop reading it.
 type streamFlags struct {
-	IDs   []string     `arg:"" name:"id" optional:"" help:"The queries' ids. By default all of them, later ones too."`
+	IDs []string `arg:"" name:"id" optional:"" help:"The queries' ids. By default all of them, later ones too."`
+	selectorFlag
 	After flags.Moment `placeholder:"TIME" help:"Start with the windows that end after this: how long ago (2m), a time today, or RFC 3339. Five minutes are kept."`
 	For   flags.Span   `placeholder:"10m" help:"Stop after so long."`
 	Count int          `short:"n" help:"Stop after so many answers."`
@@ -36,7 +37,7 @@ func (s *streamFlags) subscribe(ctx context.Context, lastEndMS map[string]int64)
 		return nil, err
 	}
 	var toldAt time.Time
-	return apiClient.Watch(ctx, client.WatchOptions{Queries: s.IDs, AfterMS: int64(s.After), AfterMSOf: lastEndMS, Columns: s.columns, Moved: func(from string, why error) {
+	return apiClient.Watch(ctx, client.WatchOptions{Queries: s.IDs, Selector: string(s.Selector), AfterMS: int64(s.After), AfterMSOf: lastEndMS, Columns: s.columns, Moved: func(from string, why error) {
 		if time.Since(toldAt) > 10*time.Second {
 			toldAt = time.Now()
 			fmt.Fprintf(os.Stderr, "Lost %s (%v). Trying again; no window will be skipped.\n", from, why)

@@ -73,8 +73,11 @@ func Collection(template api.Collection, stretches []Stretch) api.Collection {
 	for _, s := range stretches {
 		c.Areas.Features = append(c.Areas.Features, api.Feature{
 			ID: s.ID, Geometry: s.Area(),
-			Properties: map[string]any{"name": fmt.Sprintf("%.300s", s.Name), "limit_mps": s.LimitMPS, "width_m": s.WidthM, "mixed_with": s.MixedWith()},
+			Properties: map[string]any{"name": fmt.Sprintf("%.300s", s.Name), "limit_mps": s.LimitMPS, "width_m": s.WidthM, "mixed_with": s.MixedWith(), "road": s.Kind},
 		})
+		if s.street != "" {
+			c.LabelProperties = []string{"road"}
+		}
 	}
 	return c
 }

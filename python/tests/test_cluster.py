@@ -26,6 +26,16 @@ def count_all(city):
     return answer.count
 
 
+def test_labels_are_changed_one_by_one_and_choose_queries(city):
+    city.add_query("ring", BOX, labels={"road": "primary", "district": "Süd, alt"})
+    city.add_query("lane", BOX, labels={"road": "minor"})
+    assert [q.id for q in city.queries(selector='district="Süd, alt"')] == ["ring"]
+    assert city.change_query("ring", labels={"district": "", "team": "roads"}).labels == {"road": "primary", "team": "roads"}
+    assert {a.query for a in city.watch(selector="road=minor", count=3)} == {"lane"}
+    with city.watch_frames(selector="road!=minor,team=roads") as frames:
+        assert set(next(frames)["query"]) == {"ring"}
+
+
 def test_a_shapefile_in_metres_becomes_queries_whose_answers_make_a_table(city, tmp_path):
     shapes = [shapely.box(5.05, 52.05, 5.1095, 52.13), shapely.box(5.1095, 52.05, 5.17, 52.07)]
     places = geopandas.GeoDataFrame({"code": ["west", "quiet/.."], "name": ["Westkwartier", None]}, geometry=shapes, crs="EPSG:4326")

@@ -22,32 +22,21 @@ func (h *queryHandlers) changeQuery(ctx context.Context, in *struct {
 	Named
 	Body api.Change
 }) (*reply[api.Registered], error) {
-	c, err := h.backend.city()
-	if err != nil {
-		return nil, err
-	}
 	old, err := h.backend.control.GetQuery(ctx, in.ID)
 	if errors.Is(err, control.ErrNotFound) || err == nil && old.Once {
 		return nil, unknownQuery("path.id", in.ID)
 	} else if err != nil {
 		return nil, err
-	} else if !access.PrincipalOf(ctx).Owns(old.Owner) {
-		return nil, notOwner(in.ID)
 	}
-	was, err := registered(old, "")
+	rules, err := h.rulesByQuery(ctx)
 	if err != nil {
 		return nil, err
 	}
-	q, err := h.backend.compileWithinLimits(ctx, in.ID, changed(was.Query, &in.Body), "body.area", c)
+	q, err := h.compileChange(ctx, old, &in.Body, rules[in.ID])
 	if err == nil {
-		err = h.checkRules(ctx, old, &q)
-	}
-	if err == nil {
-		q.Owner, q.Changed = old.Owner, &view.Change{Replaces: old.Key, FirstKey: old.FirstKey(), FirstCreated: old.FirstCreated()}
 		err = h.backend.chargeHistory(ctx, q)
 	}
 	if err == nil {
-		access.PrincipalOf(ctx).ThrottleInput(access.ConnOf(ctx), len(q.Request)) // the whole query is stored again, as if it had been sent
 		_, err = h.backend.control.PutQuery(ctx, &q)
 	}
 	if err != nil {
@@ -99,16 +88,41 @@ func setIfGiven[T any](field, value *T) {
 	}
 }
 
-// checkRules refuses a change that would take away what an alert rule looks at.
-func (h *queryHandlers) checkRules(ctx context.Context, was, is *view.Query) error {
-	if err := h.backend.catchUp(ctx); err != nil {
-		return err
+// compileChange returns the query that takes an old one's place. It refuses to take away what one of that query's rules looks at.
+func (h *queryHandlers) compileChange(ctx context.Context, old *view.Query, change *api.Change, rules []api.Alert) (q view.Query, _ error) {
+	if !access.PrincipalOf(ctx).Owns(old.Owner) {
+		return q, notOwner(old.ID)
 	}
-	rules, err := h.alerts.list()
+	c, err := h.backend.city()
+	if err != nil {
+		return q, err
+	}
+	was, err := registered(old, "")
+	if err == nil {
+		q, err = h.backend.compileWithinLimits(ctx, old.ID, changed(was.Query, change), "body.area", c)
+	}
+	if err != nil {
+		return q, err
+	}
 	for _, r := range rules {
-		if r.Query == is.ID && checkAnswered(&r.Rule, &gateway.Query{Query: *was}) == nil && checkAnswered(&r.Rule, &gateway.Query{Query: *is}) != nil {
-			return refuse(http.StatusConflict, "body", "alert rule %q needs a quantile or a threshold that this takes away; keep that until the rule is changed", r.ID)
+		if checkAnswered(&r.Rule, &gateway.Query{Query: *old}) == nil && checkAnswered(&r.Rule, &gateway.Query{Query: q}) != nil {
+			return q, refuse(http.StatusConflict, "body", "alert rule %q needs a quantile or a threshold that this takes away; keep that until the rule is changed", r.ID)
 		}
 	}
-	return err
+	q.Owner, q.Changed = old.Owner, &view.Change{Replaces: old.Key, FirstKey: old.FirstKey(), FirstCreated: old.FirstCreated()}
+	access.PrincipalOf(ctx).ThrottleInput(access.ConnOf(ctx), len(q.Request)) // the whole query is stored again, as if it had been sent
+	return q, nil
+}
+
+// rulesByQuery catches up with the leader, and returns the rules that name each query.
+func (h *queryHandlers) rulesByQuery(ctx context.Context) (map[string][]api.Alert, error) {
+	if err := h.backend.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	rules, err := h.alerts.list()
+	byQuery := map[string][]api.Alert{}
+	for _, r := range rules {
+		byQuery[r.Query] = append(byQuery[r.Query], r)
+	}
+	return byQuery, err
 }

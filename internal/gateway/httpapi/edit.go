@@ -9,6 +9,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -36,6 +37,9 @@ func (h *queryHandlers) editQueries(ctx context.Context, in *struct{ Body api.Ed
 	if err == nil && len(in.Body.Put) > 0 {
 		err = h.putEach(ctx, in.Body.Put, &refused)
 	}
+	if err == nil && len(in.Body.Change) > 0 {
+		err = h.changeEach(ctx, in.Body.Change, &refused)
+	}
 	return &reply[api.Edited]{api.Edited{Refused: refused, Absent: absent}}, err
 }
 
@@ -53,6 +57,12 @@ func checkDistinct(e *api.Edit) error {
 			return invalid(fmt.Sprintf("body.put[%d].id", i), "%.200q comes twice; to make a query again, delete it in an earlier request", q.ID)
 		}
 		seen[q.ID] = true
+	}
+	for i, c := range e.Change {
+		if seen[c.ID] {
+			return invalid(fmt.Sprintf("body.change[%d].id", i), "%.200q comes twice", c.ID)
+		}
+		seen[c.ID] = true
 	}
 	return nil
 }
@@ -94,6 +104,39 @@ func (h *queryHandlers) putEach(ctx context.Context, asked []api.QueryWithID, re
 			queries = append(queries, q)
 		}
 	}
+	return h.storeEach(ctx, queries, refused)
+}
+
+func (h *queryHandlers) changeEach(ctx context.Context, asked []api.ChangeWithID, refused *refusals) error {
+	rules, err := h.rulesByQuery(ctx)
+	if err != nil {
+		return err
+	}
+	byOwner := map[string][]view.Query{} // the leader counts a request against one token's quota
+	size := 0
+	for _, a := range asked {
+		old, err := inspect(h.backend, func(node.Now) *gateway.Query { return h.backend.standingQuery(a.ID) })
+		if err != nil {
+			return err
+		} else if old == nil {
+			refused.add(a.ID, unknownQuery("body.id", a.ID))
+		} else if size += len(old.Request); size > maxCollectionBytes {
+			refused.add(a.ID, huma.Error429TooManyRequests("the queries to change are too large for one request; send this one again"))
+		} else if q, err := h.compileChange(ctx, &old.Query, &a.Change, rules[a.ID]); err != nil {
+			refused.add(a.ID, err)
+		} else {
+			byOwner[q.Owner] = append(byOwner[q.Owner], q)
+		}
+	}
+	for _, queries := range byOwner {
+		if err := h.storeEach(ctx, queries, refused); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *queryHandlers) storeEach(ctx context.Context, queries []view.Query, refused *refusals) error {
 	if err := h.backend.chargeHistory(ctx, queries...); err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func (h *queryHandlers) register(rs *routes) {
 		refusals: []int{http.StatusConflict}, maxBody: maxCollectionBytes,
 	}, h.putCollection)
 	register(rs, operation{
-		route: "PATCH /v1/queries", right: Manage, id: "edit-queries", summary: "Delete and register many queries",
+		route: "PATCH /v1/queries", right: Manage, id: "edit-queries", summary: "Delete, register and change many queries",
 		details: "Each succeeds or is refused by itself. The same body again is harmless, and completes one that was cut short.",
 		maxBody: maxCollectionBytes,
 	}, h.editQueries)

@@ -68,6 +68,8 @@ class Settings(Question, total=False):
     """The posted speed limit, for maps and charts."""
     mixed_with: str
     """A road that is too close to be kept out of the area. The page then gives the query no colour or verdict."""
+    labels: Mapping[str, str]
+    """What a `selector`, such as "road=~primary|trunk,district!=Mitte", chooses it by."""
 
 
 class Changes(TypedDict, total=False):
@@ -81,6 +83,8 @@ class Changes(TypedDict, total=False):
     name: str
     limit_mps: float
     mixed_with: str
+    labels: Mapping[str, str]
+    """These are set, and the others stay. An empty value removes a label."""
 
 
 _DEFAULTS = {"quantiles": [0.5, 0.85], "window_s": 60, "epsilon": 0.01}
@@ -98,6 +102,10 @@ class Query:
     """The end of its first window."""
     fields: Mapping[str, Any] = field(repr=False)
     """All that the API says of it."""
+
+    @property
+    def labels(self) -> dict[str, str]:
+        return dict(self.fields.get("labels", {}))
 
     @property
     def __geo_interface__(self) -> Mapping[str, Any]:
@@ -156,9 +164,10 @@ class Client:
     def query(self, id: str) -> Query:
         return Query.from_json(self.request("GET", _path(id)))
 
-    def queries(self, search: str = "") -> list[Query]:
-        """Lists the standing queries, or those whose id or name has all the words of `search`."""
-        return [Query.from_json(q) for q in self.request("GET", "/v1/queries" + (search and "?search=" + quote(search)), timeout_s=60)["queries"]]
+    def queries(self, search: str = "", *, selector: str = "") -> list[Query]:
+        """Lists the standing queries, or those whose id or name has all the words of `search` and whose labels match `selector`."""
+        reply = self.request("GET", _url("/v1/queries", search=search, selector=selector), timeout_s=60)
+        return [Query.from_json(q) for q in reply["queries"]]
 
     def change_query(self, id: str, **changes: Unpack[Changes]) -> Query:
         """Changes a query, and keeps its history."""
@@ -223,20 +232,24 @@ class Client:
         reply = self._gateways.run_job("/v1/ask", body, progress)
         return to_frame(map(Answer.from_json, reply["answers"]), unit=unit, tz=tz, quantiles=body["quantiles"]).drop(columns="query")
 
-    def watch(self, *queries: str | Query, after: Time | None = None, count: int | None = None, silence_s: float = 2) -> Subscription:
-        """Follows the answers of some queries, or of all, and stops after `count` of them if that is given.
+    def watch(
+        self, *queries: str | Query, selector: str = "", after: Time | None = None, count: int | None = None, silence_s: float = 2
+    ) -> Subscription:
+        """Follows the answers of some queries, of those that match `selector`, or of all, and stops after `count` of them if that is given.
 
         It starts with the next answers, or with the windows that end `after` a time within the last five minutes.
         A gateway that says nothing for `silence_s` is left for another, and no window is missed or repeated.
         """
-        return Subscription(self._gateways, _ids(queries), None if after is None else millis(after), count, silence_s)
+        return Subscription(self._gateways, _ids(queries), None if after is None else millis(after), count, silence_s, selector)
 
-    def watch_frames(self, *queries: str | Query, after: Time | None = None, unit: Unit = "kmh", tz: str = "UTC", silence_s: float = 2) -> FrameSubscription:
+    def watch_frames(
+        self, *queries: str | Query, selector: str = "", after: Time | None = None, unit: Unit = "kmh", tz: str = "UTC", silence_s: float = 2
+    ) -> FrameSubscription:
         """Is `watch` for thousands of queries: it yields a table of the answers that came together.
 
         The columns are those of `to_frame`, and `generation` and `first_end`.
         """
-        return FrameSubscription(self._gateways, _ids(queries), None if after is None else millis(after, tz), silence_s, unit, tz)
+        return FrameSubscription(self._gateways, _ids(queries), None if after is None else millis(after, tz), silence_s, unit, tz, selector)
 
     def history(
         self,

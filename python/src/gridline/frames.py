@@ -94,10 +94,10 @@ class FrameSubscription(Stream[pd.DataFrame]):
 
     _HEADERS = {"Accept-Encoding": "zstd"}
 
-    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, silence_s: float, unit: Unit, tz: str) -> None:
+    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, silence_s: float, unit: Unit, tz: str, selector: str = "") -> None:
         self._positions = _Positions()
         self._unit, self._scale, self._time = unit, per_mps(unit), pd.DatetimeTZDtype("ms", tz)
-        super().__init__(gateways, queries, after_ms, silence_s, format="arrow")
+        super().__init__(gateways, queries, after_ms, silence_s, selector=selector, format="arrow")
 
     def _last_windows(self) -> dict[str, tuple[int, int]] | None:
         return self._positions.last_windows()

@@ -68,7 +68,8 @@ class Stream(ABC, Generic[T]):
     def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, silence_s: float, **more: str) -> None:
         self._gateways = gateways
         self._silence_s = silence_s
-        self._request: dict[str, Any] = {"queries": list(queries), "keep_alive_ms": min(max(int(silence_s * 250), 20), 60_000), **more}
+        self._request: dict[str, Any] = {"queries": list(queries), "keep_alive_ms": min(max(int(silence_s * 250), 20), 60_000)}
+        self._request |= {name: value for name, value in more.items() if value}
         if after_ms is not None:
             self._request["after_ms"] = after_ms
         self._connect(gateways.urls)
@@ -156,10 +157,10 @@ class Subscription(Stream[Answer]):
     While no gateway serves, it waits and logs a warning. It ends when all its queries have been deleted.
     """
 
-    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, count: int | None, silence_s: float) -> None:
+    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, count: int | None, silence_s: float, selector: str = "") -> None:
         self._left = count
         self._positions: dict[str, Position] = defaultdict(Position)
-        super().__init__(gateways, queries, after_ms, silence_s)
+        super().__init__(gateways, queries, after_ms, silence_s, selector=selector)
 
     def __next__(self) -> Answer:
         if self._left is not None:
