@@ -1,13 +1,19 @@
 package api
 
+import "iter"
+
 // A Rule raises an alert when one of a query's percentiles, its mean or one of its shares is beyond a threshold for a time.
 // It is evaluated on the band that holds the exact value, so a sketch's error can never raise it.
 type Rule struct {
-	Query    string   `json:"query" minLength:"1" maxLength:"200"`
+	Query    string   `json:"query,omitempty" minLength:"1" maxLength:"200" doc:"Give this or selector."`
+	Selector string   `json:"selector,omitempty" maxLength:"1000" doc:"Watch every query whose labels match, later ones too. Each has its own state and alerts."`
 	Quantile float64  `json:"quantile" required:"false" minimum:"0" maximum:"1" doc:"One of the query's quantiles, unless the rule is on the mean or on a share."`
 	BelowMPS *float64 `json:"below_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Fire when the percentile or the mean is surely below this. Give this or above_mps."`
 	AboveMPS *float64 `json:"above_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Fire when the percentile or the mean is surely above this."`
 	HoldS    int      `json:"hold_s,omitempty" minimum:"0" maximum:"86400" doc:"How long the breach, or a lack of data, must last."`
+
+	BelowShareOfLimit *float64 `json:"below_share_of_limit,omitempty" exclusiveMinimum:"0" maximum:"5" doc:"In place of below_mps: this share of the query's limit_mps, such as 0.4."`
+	AboveShareOfLimit *float64 `json:"above_share_of_limit,omitempty" exclusiveMinimum:"0" maximum:"5" doc:"In place of above_mps: this share of the query's limit_mps, such as 1.2."`
 
 	Mean bool `json:"mean,omitempty" doc:"Evaluate the mean in place of a percentile."`
 
@@ -34,6 +40,7 @@ const (
 	Firing    = "firing"     // it was, and has not surely come back
 	NoTraffic = "no_traffic" // the newest window was empty or withheld and nearly all observed, with no refused reading or silent station
 	NoData    = "no_data"    // the newest window was incomplete, a gap or too little observed, or the query is gone
+	NoVerdict = "no_verdict" // the query has no limit to go by; or it matches a selector, but is mixed or lacks what the rule is on
 )
 
 // Hidden stands for a webhook, or for its error, where the caller may not see it.
@@ -46,10 +53,38 @@ type Alert struct {
 	Owner     string `json:"owner,omitempty" doc:"The name of the token that made it, unless that is the root token. Only it and administrators are shown the webhook."`
 	Rule
 
-	State         string `json:"state" enum:"normal,pending,firing,no_traffic,no_data"`
+	State         string `json:"state" enum:"normal,pending,firing,no_traffic,no_data,no_verdict" doc:"With a selector: the first in matches that any query has, or no_data if none has any."`
 	SinceMS       int64  `json:"since_ms,omitempty" doc:"When pending, firing or without data: the end of the first window that was so, plus any wait for a later grace."`
 	CutoffMS      int64  `json:"cutoff_ms,omitempty" doc:"When pending or firing: the cut-off of the newest window that was beyond the threshold."`
 	DeliveryError string `json:"delivery_error,omitempty" doc:"Why the last call of the webhook failed, if it did."`
+
+	Matches *Matches `json:"matches,omitempty" doc:"With a selector: how many queries are in each state. One counts from its first window."`
+	Queries []Match  `json:"queries,omitempty" doc:"With a selector, when one rule is asked for: those that fire, are pending, or have no data or verdict, in that order."`
+}
+
+// Matches counts the queries of a rule with a selector.
+type Matches struct {
+	Firing    int `json:"firing"`
+	Pending   int `json:"pending"`
+	NoData    int `json:"no_data"`
+	Normal    int `json:"normal"`
+	NoTraffic int `json:"no_traffic"`
+	NoVerdict int `json:"no_verdict"`
+}
+
+// ByState yields each state and its count, the most pressing first.
+func (m *Matches) ByState() iter.Seq2[string, int] {
+	return func(yield func(string, int) bool) {
+		_ = yield(Firing, m.Firing) && yield(Pending, m.Pending) && yield(NoData, m.NoData) &&
+			yield(Normal, m.Normal) && yield(NoTraffic, m.NoTraffic) && yield(NoVerdict, m.NoVerdict)
+	}
+}
+
+// A Match is the state of one of those queries.
+type Match struct {
+	Query   string `json:"query"`
+	State   string `json:"state" enum:"firing,pending,no_data,no_verdict"`
+	SinceMS int64  `json:"since_ms,omitempty"`
 }
 
 // An AlertList is all the rules, in order of id.

@@ -102,6 +102,14 @@ components:
           type:
             - number
             - "null"
+        above_share_of_limit:
+          description: "In place of above_mps: this share of the query's limit_mps, such as 1.2."
+          exclusiveMinimum: 0
+          format: double
+          maximum: 5
+          type:
+            - number
+            - "null"
         below_mps:
           description: Fire when the percentile or the mean is surely below this. Give this or above_mps.
           format: double
@@ -115,6 +123,14 @@ components:
           format: double
           maximum: 1
           minimum: 0
+          type:
+            - number
+            - "null"
+        below_share_of_limit:
+          description: "In place of below_mps: this share of the query's limit_mps, such as 0.4."
+          exclusiveMinimum: 0
+          format: double
+          maximum: 5
           type:
             - number
             - "null"
@@ -150,6 +166,9 @@ components:
           type:
             - object
             - "null"
+        matches:
+          $ref: "#/components/schemas/Matches"
+          description: "With a selector: how many queries are in each state. One counts from its first window."
         mean:
           description: Evaluate the mean in place of a percentile.
           type:
@@ -168,10 +187,26 @@ components:
           type:
             - number
             - "null"
+        queries:
+          description: "With a selector, when one rule is asked for: those that fire, are pending, or have no data or verdict, in that order."
+          items:
+            $ref: "#/components/schemas/Match"
+          type:
+            - array
+            - "null"
         query:
+          description: Give this or selector.
           maxLength: 200
           minLength: 1
-          type: string
+          type:
+            - string
+            - "null"
+        selector:
+          description: Watch every query whose labels match, later ones too. Each has its own state and alerts.
+          maxLength: 1000
+          type:
+            - string
+            - "null"
         since_ms:
           description: "When pending, firing or without data: the end of the first window that was so, plus any wait for a later grace."
           format: int64
@@ -179,12 +214,14 @@ components:
             - integer
             - "null"
         state:
+          description: "With a selector: the first in matches that any query has, or no_data if none has any."
           enum:
             - normal
             - pending
             - firing
             - no_traffic
             - no_data
+            - no_verdict
           type: string
         threshold_mps:
           description: One of the query's thresholds. Evaluate the share above it in place of a percentile.
@@ -213,7 +250,6 @@ components:
         - id
         - created_ms
         - state
-        - query
       type: object
     AlertList:
       additionalProperties: false
@@ -720,6 +756,82 @@ components:
           type:
             - integer
             - "null"
+      type: object
+    ChangeWithID:
+      additionalProperties: false
+      properties:
+        id:
+          type: string
+        labels:
+          additionalProperties:
+            type: string
+          description: These are set, and the query's others stay. An empty value removes a label.
+          maxProperties: 32
+          type:
+            - object
+            - "null"
+        limit_mps:
+          description: Unless thresholds_mps is given too, the threshold at the old limit moves with it, and a query that had none there gets one.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type:
+            - number
+            - "null"
+        mixed_with:
+          maxLength: 300
+          pattern: ^[^\x00-\x1f\x7f-\x9f]*$
+          patternDescription: free of control characters
+          type:
+            - string
+            - "null"
+        name:
+          maxLength: 300
+          pattern: ^[^\x00-\x1f\x7f-\x9f]*$
+          patternDescription: free of control characters
+          type:
+            - string
+            - "null"
+        patience_s:
+          format: double
+          maximum: 3600
+          minimum: 0
+          type:
+            - number
+            - "null"
+        quantiles:
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          minItems: 1
+          type:
+            - array
+            - "null"
+        refresh_s:
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type:
+            - integer
+            - "null"
+        thresholds_mps:
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          type:
+            - array
+            - "null"
+        window_s:
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type:
+            - integer
+            - "null"
+      required:
+        - id
       type: object
     City:
       additionalProperties: false
@@ -1310,6 +1422,14 @@ components:
     Edit:
       additionalProperties: false
       properties:
+        change:
+          description: Each is treated as by PATCH /v1/queries/{id}.
+          items:
+            $ref: "#/components/schemas/ChangeWithID"
+          maxItems: 1000
+          type:
+            - array
+            - "null"
         delete:
           description: Ids of queries.
           items:
@@ -2214,6 +2334,56 @@ components:
             - "null"
       required:
         - bins
+      type: object
+    Match:
+      additionalProperties: false
+      properties:
+        query:
+          type: string
+        since_ms:
+          format: int64
+          type:
+            - integer
+            - "null"
+        state:
+          enum:
+            - firing
+            - pending
+            - no_data
+            - no_verdict
+          type: string
+      required:
+        - query
+        - state
+      type: object
+    Matches:
+      additionalProperties: false
+      properties:
+        firing:
+          format: int64
+          type: integer
+        no_data:
+          format: int64
+          type: integer
+        no_traffic:
+          format: int64
+          type: integer
+        no_verdict:
+          format: int64
+          type: integer
+        normal:
+          format: int64
+          type: integer
+        pending:
+          format: int64
+          type: integer
+      required:
+        - firing
+        - pending
+        - no_data
+        - normal
+        - no_traffic
+        - no_verdict
       type: object
     Member:
       additionalProperties: true
@@ -3323,6 +3493,14 @@ components:
           type:
             - number
             - "null"
+        above_share_of_limit:
+          description: "In place of above_mps: this share of the query's limit_mps, such as 1.2."
+          exclusiveMinimum: 0
+          format: double
+          maximum: 5
+          type:
+            - number
+            - "null"
         below_mps:
           description: Fire when the percentile or the mean is surely below this. Give this or above_mps.
           format: double
@@ -3336,6 +3514,14 @@ components:
           format: double
           maximum: 1
           minimum: 0
+          type:
+            - number
+            - "null"
+        below_share_of_limit:
+          description: "In place of below_mps: this share of the query's limit_mps, such as 0.4."
+          exclusiveMinimum: 0
+          format: double
+          maximum: 5
           type:
             - number
             - "null"
@@ -3369,9 +3555,18 @@ components:
             - number
             - "null"
         query:
+          description: Give this or selector.
           maxLength: 200
           minLength: 1
-          type: string
+          type:
+            - string
+            - "null"
+        selector:
+          description: Watch every query whose labels match, later ones too. Each has its own state and alerts.
+          maxLength: 1000
+          type:
+            - string
+            - "null"
         threshold_mps:
           description: One of the query's thresholds. Evaluate the share above it in place of a percentile.
           format: double
@@ -3395,8 +3590,6 @@ components:
           type:
             - string
             - "null"
-      required:
-        - query
       type: object
     Share:
       additionalProperties: false
@@ -3912,6 +4105,17 @@ paths:
             pattern: ^[^\x00-\x1f\x7f-\x9f]+$
             patternDescription: free of control characters
             type: string
+        - description: "With a selector: list at most so many queries."
+          explode: false
+          in: query
+          name: limit
+          schema:
+            default: 1000
+            description: "With a selector: list at most so many queries."
+            format: int64
+            maximum: 100000
+            minimum: 1
+            type: integer
       responses:
         "200":
           content:
@@ -7064,7 +7268,7 @@ paths:
       security:
         - token:
             - manage
-      summary: Delete and register many queries
+      summary: Delete, register and change many queries
     post:
       description: Every feature is checked before any is registered. The same body again is harmless, and completes one that was cut short.
       operationId: put-collection

@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/gridline/gridline/api"
@@ -12,24 +14,28 @@ import (
 )
 
 type alertCommand struct {
-	Add  alertAddCommand    `cmd:"" help:"Make a rule on one of a query's percentiles, its mean or a share."`
+	Add  alertAddCommand    `cmd:"" help:"Make a rule on a percentile, the mean or a share, of one query or of many."`
 	List alertListCommand   `cmd:"" aliases:"ls" help:"List the rules and their states."`
+	Show alertShowCommand   `cmd:"" help:"Show a rule, and which of its selector's queries fire."`
 	Rm   alertRemoveCommand `cmd:"" help:"Remove rules, and resolve their alerts."`
 }
 
 type alertAddCommand struct {
-	ID            string            `arg:"" help:"The rule's id."`
-	Query         string            `short:"q" required:"" placeholder:"ID" help:"The query whose answers the rule is evaluated on."`
-	Percentile    percentile        `short:"p" default:"50" help:"One of the query's percentiles."`
-	Mean          bool              `xor:"measure" help:"Evaluate the mean in place of a percentile."`
-	ShareOver     *float64          `xor:"measure" placeholder:"SPEED" help:"Evaluate the share above one of the query's speeds in place of a percentile. --below and --above are then percentages."`
-	Below         *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly below this."`
-	Above         *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly above this."`
-	Hold          flags.Span        `default:"60s" help:"How long that, or a lack of data, must last."`
-	Webhook       string            `placeholder:"URL" help:"Where to post alerts. The gateways must allow it, with --webhook-allow."`
-	WebhookFormat string            `enum:",plain,alertmanager,slack" default:"" placeholder:"FORMAT" help:"plain, alertmanager or slack. By default the URL decides."`
-	Label         map[string]string `placeholder:"NAME=VALUE" help:"Labels for routing the alerts."`
-	Replace       bool              `help:"Change the rule, if it exists."`
+	ID                string            `arg:"" help:"The rule's id."`
+	Query             string            `short:"q" required:"" xor:"queries" placeholder:"ID" help:"The query whose answers the rule is evaluated on."`
+	Selector          selector          `short:"l" required:"" xor:"queries" placeholder:"NAME=VALUE" help:"In place of --query: every query whose labels match, later ones too."`
+	Percentile        percentile        `short:"p" default:"50" help:"One of the query's percentiles."`
+	Mean              bool              `xor:"measure" help:"Evaluate the mean in place of a percentile."`
+	ShareOver         *float64          `xor:"measure" placeholder:"SPEED" help:"Evaluate the share above one of the query's speeds in place of a percentile. --below and --above are then percentages."`
+	Below             *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly below this."`
+	Above             *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly above this."`
+	BelowShareOfLimit *float64          `required:"" xor:"side" placeholder:"PERCENT" help:"Fire when it is certainly below this percentage of the query's own limit."`
+	AboveShareOfLimit *float64          `required:"" xor:"side" placeholder:"PERCENT" help:"Fire when it is certainly above this percentage of the query's own limit."`
+	Hold              flags.Span        `default:"60s" help:"How long that, or a lack of data, must last."`
+	Webhook           string            `placeholder:"URL" help:"Where to post alerts. The gateways must allow it, with --webhook-allow."`
+	WebhookFormat     string            `enum:",plain,alertmanager,slack" default:"" placeholder:"FORMAT" help:"plain, alertmanager or slack. By default the URL decides."`
+	Label             map[string]string `placeholder:"NAME=VALUE" help:"Labels for routing the alerts."`
+	Replace           bool              `help:"Change the rule, if it exists."`
 	unitFlag
 	jsonFlag
 	flags.Cluster
@@ -39,11 +45,15 @@ func (*alertAddCommand) Help() string {
 	return `Examples:
 
   gridline alert add jam -q harbor -p 50 --below 15 --hold 2m --webhook http://localhost:9093/api/v2/alerts
-  gridline alert add speeding -q school --share-over 30 --above 15`
+  gridline alert add speeding -q school --share-over 30 --above 15
+  gridline alert add main-roads -l 'road=~trunk|primary' --below-share-of-limit 40 --hold 2m`
 }
 
 func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	rule := api.Rule{Query: c.Query, Quantile: c.Percentile.quantile(), HoldS: int(c.Hold), Webhook: c.Webhook, WebhookFormat: c.WebhookFormat, Labels: c.Label}
+	if percent := cmp.Or(c.BelowShareOfLimit, c.AboveShareOfLimit); percent != nil && !(2 <= *percent && *percent <= 500 && c.ShareOver == nil) {
+		return errors.New("a share of the limit is a percentage from 2 to 500, such as 40, and does not go with --share-over")
+	}
+	rule := api.Rule{Query: c.Query, Selector: string(c.Selector), Quantile: c.Percentile.quantile(), HoldS: int(c.Hold), Webhook: c.Webhook, WebhookFormat: c.WebhookFormat, Labels: c.Label}
 	c.setCondition(&rule)
 	put := apiClient.PutRule
 	if c.Replace {
@@ -53,23 +63,34 @@ func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	if err != nil {
 		return err
 	}
+	if c.Selector != "" {
+		list, err := apiClient.FindQueries(ctx, client.Search{Selector: rule.Selector, Limit: 1})
+		if err != nil {
+			return err
+		}
+		return c.say(a, "Rule %s fires when %s. %s now.", a.ID, c.condition(a.Rule), counted(list.Total, "query matches", "queries match"))
+	}
 	if q, _ := apiClient.Query(ctx, c.Query); q.MixedWith != "" {
 		return c.say(a, "Rule %s has no data for as long as %s is marked as mixed with %s.", a.ID, q.ID, q.MixedWith)
+	} else if q.ID != "" && q.LimitMPS == 0 && c.Below == nil && c.Above == nil {
+		return c.say(a, "Rule %s gives no verdict until %s has a limit: gridline query change %[2]q --limit SPEED", a.ID, q.ID)
 	}
 	return c.say(a, "Rule %s fires when %s.", a.ID, c.condition(a.Rule))
 }
 
 func (c *alertAddCommand) setCondition(r *api.Rule) {
-	limit := *cmp.Or(c.Below, c.Above)
+	limit := *cmp.Or(c.Below, c.Above, c.BelowShareOfLimit, c.AboveShareOfLimit)
 	below, above, value := &r.BelowMPS, &r.AboveMPS, c.toMPS(limit)
 	if c.ShareOver != nil {
 		r.ThresholdMPS = new(c.toMPS(*c.ShareOver))
 		below, above, value = &r.BelowShare, &r.AboveShare, limit/100
+	} else if c.Below == nil && c.Above == nil {
+		below, above, value = &r.BelowShareOfLimit, &r.AboveShareOfLimit, limit/100
 	}
 	if r.Mean = c.Mean; c.Mean || c.ShareOver != nil {
 		r.Quantile = 0
 	}
-	if c.Below != nil {
+	if c.Below != nil || c.BelowShareOfLimit != nil {
 		*below = &value
 	} else {
 		*above = &value
@@ -77,8 +98,11 @@ func (c *alertAddCommand) setCondition(r *api.Rule) {
 }
 
 func (f unitFlag) condition(r api.Rule) string {
+	if r.Selector != "" {
+		r.Query = "any query with " + r.Selector
+	}
 	side := "above"
-	if r.BelowMPS != nil || r.BelowShare != nil {
+	if r.BelowMPS != nil || r.BelowShare != nil || r.BelowShareOfLimit != nil {
 		side = "below"
 	}
 	if r.ThresholdMPS != nil {
@@ -87,6 +111,9 @@ func (f unitFlag) condition(r api.Rule) string {
 	what := percentileName(r.Quantile)
 	if r.Mean {
 		what = "the mean"
+	}
+	if share := cmp.Or(r.BelowShareOfLimit, r.AboveShareOfLimit); share != nil {
+		return fmt.Sprintf("%s of %s is %s %.10g%% of its limit for %d s", what, r.Query, side, 100**share, r.HoldS)
 	}
 	return fmt.Sprintf("%s of %s is %s %s for %d s", what, r.Query, side, f.speed(*cmp.Or(r.BelowMPS, r.AboveMPS)), r.HoldS)
 }
@@ -105,16 +132,55 @@ func (c *alertListCommand) Run(ctx context.Context, apiClient *client.Client) er
 	if len(alerts) == 0 {
 		return c.say(api.AlertList{Alerts: alerts}, "There are no rules. To make one: gridline alert add --help")
 	}
-	return c.print(api.AlertList{Alerts: alerts}, func(w *tabwriter.Writer) {
-		fmt.Fprintln(w, "ID\tSTATE\tFIRES WHEN\tWEBHOOK")
-		for _, a := range alerts {
-			if a.SinceMS != 0 {
-				a.State += " since " + timeOfDay(a.SinceMS)
+	return c.print(api.AlertList{Alerts: alerts}, func(w *tabwriter.Writer) { c.alertTable(w, alerts...) })
+}
+
+func (f unitFlag) alertTable(w *tabwriter.Writer, alerts ...api.Alert) {
+	fmt.Fprintln(w, "ID\tSTATE\tFIRES WHEN\tWEBHOOK")
+	for _, a := range alerts {
+		if a.Matches != nil {
+			a.State = describeMatches(a.Matches)
+		} else if a.SinceMS != 0 {
+			a.State += " since " + timeOfDay(a.SinceMS)
+		}
+		if a.DeliveryError != "" {
+			a.Webhook += " (failing: " + a.DeliveryError + ")"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", a.ID, a.State, f.condition(a.Rule), a.Webhook)
+	}
+}
+
+func describeMatches(m *api.Matches) string {
+	var counts []string
+	for state, n := range m.ByState() {
+		if n > 0 {
+			counts = append(counts, fmt.Sprint(n, " ", state))
+		}
+	}
+	return cmp.Or(strings.Join(counts, ", "), "no match has an answer")
+}
+
+type alertShowCommand struct {
+	ID string `arg:"" help:"The rule's id."`
+	unitFlag
+	jsonFlag
+	flags.Cluster
+}
+
+func (c *alertShowCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	a, err := apiClient.Alert(ctx, c.ID)
+	if err != nil {
+		return err
+	}
+	return c.print(a, func(w *tabwriter.Writer) {
+		if c.alertTable(w, a); len(a.Queries) > 0 {
+			fmt.Fprintln(w, "\nQUERY\tSTATE")
+		}
+		for _, q := range a.Queries {
+			if q.SinceMS != 0 {
+				q.State += " since " + timeOfDay(q.SinceMS)
 			}
-			if a.DeliveryError != "" {
-				a.Webhook += " (failing: " + a.DeliveryError + ")"
-			}
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", a.ID, a.State, c.condition(a.Rule), a.Webhook)
+			fmt.Fprintf(w, "%s\t%s\n", q.Query, q.State)
 		}
 	})
 }

@@ -7,12 +7,14 @@ import { capital, percentile, hundredths, nameOf, span, threshold, toMPS, format
 import { timeOfDay } from "./time.js";
 
 const MAX_LISTED = 50;
+const MAX_PLACES = 5; // that are named under a rule with a selector
 
 // In the order of urgency.
 const STATES = {
   firing: { title: "Triggered", tone: "bad" },
   pending: { title: "About to trigger", tone: "warn" },
   no_data: { title: "No data", tone: "warn" },
+  no_verdict: { title: "No verdict", tone: "" },
   no_traffic: { title: "No traffic", tone: "" },
   normal: { title: "Normal", tone: "good" },
 };
@@ -40,18 +42,41 @@ function placeName(id) {
   return names.get(id);
 }
 
+const triggered = new Map(); // the first places at which a rule with a selector fires, by its id
+
+// placesOf asks again every few seconds, since a gateway goes through all the rule's queries for it.
+function placesOf({ id, matches }) {
+  if (!matches?.firing || !reachable.value) return (triggered.delete(id), []);
+  const known = triggered.get(id) ?? { ids: [], at: -Infinity };
+  if (performance.now() - known.at > 5000) {
+    triggered.set(id, Object.assign(known, { at: performance.now() }));
+    get(`${pathOf("alerts", id)}?limit=${MAX_PLACES}`).then(({ queries = [] }) => {
+      known.ids = queries.filter(({ state }) => state === "firing").map(({ query }) => query);
+    }, () => {});
+  }
+  return known.ids;
+}
+
 const isTaken = (name) => alerts.value.some(({ id }) => id === name);
 
 // condition says when a rule is breached.
 export function condition(rule) {
-  const side = "below_mps" in rule || "below_share" in rule ? "below" : "above";
+  const side = "below_mps" in rule || "below_share" in rule || "below_share_of_limit" in rule ? "below" : "above";
   if ("threshold_mps" in rule) return `share over ${threshold(rule.threshold_mps)} ${side} ${hundredths(rule[`${side}_share`])}%`;
-  return `${rule.mean ? "mean" : percentile(rule.quantile ?? 0)} ${side} ${threshold(rule[`${side}_mps`])}`;
+  const share = rule[`${side}_share_of_limit`];
+  const speed = share ? `${hundredths(share)}% of the limit` : threshold(rule[`${side}_mps`]);
+  return `${rule.mean ? "mean" : percentile(rule.quantile ?? 0)} ${side} ${speed}`;
+}
+
+// extent says since when a rule fires or, if it has a selector, at how many places it is in its state.
+function extent({ state, matches, since_ms }) {
+  if (matches?.[state]) return ` at ${formatInt(matches[state])} of ${formatInt(Object.values(matches).reduce((sum, n) => sum + n))}`;
+  return state === "firing" ? ` since ${timeOfDay(since_ms)}` : "";
 }
 
 function item(alert) {
   const { title, tone } = reachable.value ? STATES[alert.state] : { title: "Unknown", tone: "" };
-  const since = alert.state === "firing" && reachable.value ? ` since ${timeOfDay(alert.since_ms)}` : "";
+  const since = reachable.value ? extent(alert) : "";
   const hold = alert.hold_s ? ` for ${span(alert.hold_s)}` : "";
   const remove = (event) => attempt(async () => {
     event.stopPropagation();
@@ -59,12 +84,13 @@ function item(alert) {
     await send("DELETE", pathOf("alerts", alert.id));
     await loadAlerts();
   });
-  return h("li", { onclick: () => chosenID.set(alert.query) },
+  return h("li", { onclick: () => alert.query && chosenID.set(alert.query) },
     h("button.item", h("b.clipped", alert.id), h(`span.state.${tone}`, title + since)),
     h("div.item.continued",
-      h("small", `${capital(condition(alert))}${hold}, at ${placeName(alert.query)}`),
+      h("small", `${capital(condition(alert))}${hold}, at ${alert.selector ? `any place with ${alert.selector}` : placeName(alert.query)}`),
       h("button.quiet", { onclick: remove }, "Remove"),
-      alert.delivery_error && h("small.bad", `Its messages do not arrive: ${alert.delivery_error}`)));
+      alert.delivery_error && h("small.bad", `Its messages do not arrive: ${alert.delivery_error}`)),
+    placesOf(alert).map((id) => h("button.item.place", { onclick: () => chosenID.set(id) }, h("small.clipped", placeName(id)))));
 }
 
 function startDialog() {

@@ -54,9 +54,14 @@ export class Chart {
   }
 
   show(answers, rules) {
-    Object.assign(this, { answers, rules: rules.filter((rule) => !("threshold_mps" in rule)) });
+    Object.assign(this, { answers, rules: rules.filter((rule) => Number.isFinite(this.speedOf(rule))) });
     const column = (i, field) => answers.map(({ values }) => (values?.[i] ? fromMPS(values[i][field]) : null));
     this.plot.setData([answers.map(({ end_ms }) => end_ms), ...this.lines.flatMap((_, i) => FIELDS.map((field) => column(i, field)))]);
+  }
+
+  // speedOf is the speed beyond which a rule fires, or NaN if it has none.
+  speedOf(rule) {
+    return rule.below_mps ?? rule.above_mps ?? (rule.below_share_of_limit ?? rule.above_share_of_limit) * this.query.limit_mps;
   }
 
   destroy() {
@@ -73,7 +78,7 @@ export class Chart {
   // The scale takes in the limit and the alerts' thresholds, and moves only in steps.
   speeds(low, high) {
     const step = 5;
-    const thresholds = [this.query.limit_mps, ...this.rules.map((rule) => rule.below_mps ?? rule.above_mps)].filter(Boolean).map(fromMPS);
+    const thresholds = [this.query.limit_mps, ...this.rules.map((rule) => this.speedOf(rule))].filter(Boolean).map(fromMPS);
     const [least, most] = [Math.min(low, ...thresholds), Math.max(high, ...thresholds)];
     const margin = 1 + (most - least) / 10;
     return [Math.max(0, step * Math.floor((least - margin) / step)), step * Math.ceil((most + margin) / step)];
@@ -117,7 +122,7 @@ export class Chart {
     }
     const yOf = (mps) => this.plot.valToPos(fromMPS(mps), "y");
     if (this.query.limit_mps) dash(ctx, labels, "Limit", AXIS.stroke, yOf(this.query.limit_mps), width);
-    for (const rule of this.rules) dash(ctx, labels, `Alert: ${condition(rule)}`, ALERT, yOf(rule.below_mps ?? rule.above_mps), width);
+    for (const rule of this.rules) dash(ctx, labels, `Alert: ${condition(rule)}`, ALERT, yOf(this.speedOf(rule)), width);
     ctx.restore();
   }
 }

@@ -16,6 +16,8 @@
 // is elected: each evaluates every rule, and gives an alert an id derived from the rule and the window in which the episode
 // began. Alerts then flow with one gateway left and no coordinator. Every gateway posts to Alertmanager, which drops the
 // duplicates. For other receivers, the gateways share [Receipts].
+//
+// A rule with a selector has such a state for each of its [Matches], and its notifications are posted many at a time by a [Batcher].
 package alert
 
 import (
@@ -32,6 +34,8 @@ type Rule struct {
 	CreatedMS int64  `json:"created_ms"`
 	Owner     string `json:"owner,omitempty"` // the name of the token that made it
 	api.Rule
+
+	limitMPS float64 // in a copy that is made for one query: its posted limit
 }
 
 // An Outcome is what one window says about a rule.
@@ -97,7 +101,12 @@ type State struct {
 	Final      bool  `json:"final,omitempty"`      // no later grace could add to it
 	Standstill bool  `json:"standstill,omitempty"` // it was one
 	Mixed      bool  `json:"mixed,omitempty"`      // data is missing because the query takes in another road
+
+	LimitMPS  float64 `json:"limit_mps,omitempty"`  // the query's, at the newest breach
+	NoVerdict bool    `json:"no_verdict,omitempty"` // the rule cannot be applied to the query, except perhaps to its standstill
 }
+
+func (s *State) hasEpisode() bool { return s.Speed.SinceMS != 0 || s.Data.SinceMS != 0 }
 
 // Start is a rule's state before any window.
 func (r *Rule) Start() State { return State{CreatedMS: r.CreatedMS, EndMS: r.CreatedMS} }
@@ -164,6 +173,8 @@ func (s State) Name() (name string, sinceMS int64) {
 		return api.Firing, s.Speed.SinceMS
 	case s.Speed.SinceMS != 0:
 		return api.Pending, s.Speed.SinceMS
+	case s.NoVerdict:
+		return api.NoVerdict, 0
 	case s.Last == NoTraffic:
 		return api.NoTraffic, 0
 	}

@@ -26,13 +26,33 @@ func FormatOf(r api.Rule) string {
 // slackEscaper keeps a query's name from becoming a link, or a mention of everybody.
 var slackEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
 
-func (n *Notification) encode(format string) ([]byte, error) {
+func encode(format string, notifications []*Notification) ([]byte, error) {
 	if format != api.SlackFormat {
-		return json.Marshal([]*Notification{n})
+		return json.Marshal(notifications)
 	}
+	const mostLines = 20
+	var lines []string
+	more := map[string]int{}
+	for i, n := range notifications {
+		if i < mostLines {
+			lines = append(lines, n.slackLine())
+		} else {
+			more[n.Status]++
+		}
+	}
+	if len(more) > 0 {
+		lines = append(lines, fmt.Sprintf("%d more are firing, and %d more are resolved.", more["firing"], more["resolved"]))
+	}
+	return json.Marshal(map[string]string{"text": slackEscaper.Replace(strings.Join(lines, "\n"))})
+}
+
+func (n *Notification) slackLine() string {
 	text := fmt.Sprintf(":red_circle: *%s* is firing: %s", n.Labels["rule"], n.Annotations["summary"])
 	if !n.EndsAt.IsZero() {
 		text = fmt.Sprintf(":large_green_circle: *%s* is resolved after %v. It was: %s", n.Labels["rule"], n.EndsAt.Sub(n.StartsAt), n.Annotations["summary"])
 	}
-	return json.Marshal(map[string]string{"text": slackEscaper.Replace(text)})
+	if reason := n.Annotations["reason"]; reason != "" {
+		text += " (" + reason + ")"
+	}
+	return text
 }

@@ -3,6 +3,7 @@ package alert
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -28,8 +29,16 @@ func (r *Rule) measure(a *api.Answer) (api.Value, bool) {
 	return api.Value{}, false
 }
 
+func (r *Rule) shareOfLimit() *float64 { return cmp.Or(r.BelowShareOfLimit, r.AboveShareOfLimit) }
+
 // limit returns the value beyond which the rule fires, and whether that is below it.
 func (r *Rule) limit() (limit float64, below bool) {
+	switch {
+	case r.BelowShareOfLimit != nil: // Standing is below any limit, even one that is not known.
+		return max(*r.BelowShareOfLimit*r.limitMPS, reading.Speed(1).MPS()), true
+	case r.AboveShareOfLimit != nil:
+		return cmp.Or(*r.AboveShareOfLimit*r.limitMPS, math.MaxFloat64), false
+	}
 	return *cmp.Or(r.BelowMPS, r.BelowShare, r.AboveMPS, r.AboveShare), r.BelowMPS != nil || r.BelowShare != nil
 }
 
@@ -44,12 +53,12 @@ func (r *Rule) beyond(value float64) bool {
 }
 
 // annotate describes a breach.
-func (r *Rule) annotate(annotations map[string]string, v api.Value) {
-	what, format, names := fmt.Sprintf("p%.10g of %s", 100*r.Quantile, r.Query), formatSpeed, []string{"speed_mps", "low_mps", "high_mps"}
+func (r *Rule) annotate(annotations map[string]string, place string, v api.Value) {
+	what, format, names := fmt.Sprintf("p%.10g of %s", 100*r.Quantile, place), formatSpeed, []string{"speed_mps", "low_mps", "high_mps"}
 	if r.Mean {
-		what = "the mean of " + r.Query
+		what = "the mean of " + place
 	} else if r.ThresholdMPS != nil {
-		what, format, names = fmt.Sprintf("the share of %s over %s", r.Query, formatSpeed(*r.ThresholdMPS)), formatShare, []string{"share", "low", "high"}
+		what, format, names = fmt.Sprintf("the share of %s over %s", place, formatSpeed(*r.ThresholdMPS)), formatShare, []string{"share", "low", "high"}
 	}
 	limit, below := r.limit()
 	side := "above"
@@ -57,6 +66,12 @@ func (r *Rule) annotate(annotations map[string]string, v api.Value) {
 		side = "below"
 	}
 	annotations["summary"] = fmt.Sprintf("%s is %s, %s %s", what, format(v.SpeedMPS), side, format(limit))
+	if share := r.shareOfLimit(); share != nil && r.limitMPS > 0 {
+		annotations["summary"] += fmt.Sprintf(", which is %.10g%% of its limit", 100**share)
+		annotations["limit_mps"] = strconv.FormatFloat(r.limitMPS, 'f', -1, 64)
+	} else if share != nil {
+		annotations["summary"] = what + " is 0, which is below any limit"
+	}
 	for i, value := range []float64{v.SpeedMPS, v.LowMPS, v.HighMPS} {
 		annotations[names[i]] = strconv.FormatFloat(value, 'f', -1, 64)
 	}

@@ -1,10 +1,13 @@
 package alert
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // The values of the label alertname.
@@ -29,46 +32,76 @@ func (r *Rule) Firing(s State) []Notification { return r.Changes(State{}, s) }
 
 // Changes returns the notifications that take a receiver from one state to a later one.
 func (r *Rule) Changes(from, to State) (notifications []Notification) {
-	for _, c := range []struct {
-		name     string
-		from, to Episode
-	}{{SpeedAlert, from.Speed, to.Speed}, {NoDataAlert, from.Data, to.Data}} {
-		if c.from.Firing && c.to != c.from {
-			n := r.notification(c.name, c.from, from)
-			n.Status = "resolved"
-			n.EndsAt = time.UnixMilli(max(to.EndMS, c.from.SinceMS)).UTC()
-			notifications = append(notifications, n)
-		}
-		if c.to.Firing && c.to != c.from {
-			notifications = append(notifications, r.notification(c.name, c.to, to))
-		}
+	for _, t := range transitions(from, to) {
+		notifications = append(notifications, *r.notificationOf(&Event{Query: r.Query, transition: t}))
 	}
 	return notifications
 }
 
-func (r *Rule) notification(name string, e Episode, s State) Notification {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %d %s %d", r.ID, r.CreatedMS, name, e.SinceMS))
-	n := Notification{
-		ID: fmt.Sprintf("%x", sum[:12]), Status: "firing", StartsAt: time.UnixMilli(e.SinceMS).UTC(),
+// A transition raises or resolves one alert.
+type transition struct {
+	alert   string
+	episode Episode
+	state   State // in which it fired
+	endMS   int64 // when it was resolved, or 0
+}
+
+func transitions(from, to State) (all []transition) {
+	for _, c := range [...]struct {
+		name     string
+		from, to Episode
+	}{{SpeedAlert, from.Speed, to.Speed}, {NoDataAlert, from.Data, to.Data}} {
+		if c.from.Firing && c.to != c.from {
+			all = append(all, transition{c.name, c.from, from, max(to.EndMS, c.from.SinceMS)})
+		}
+		if c.to.Firing && c.to != c.from {
+			all = append(all, transition{c.name, c.to, to, 0})
+		}
+	}
+	return all
+}
+
+// key is the same at every gateway.
+func (e *Event) key() uint64 {
+	return xxhash.Sum64(fmt.Appendln(nil, e.Query, e.alert, e.episode.SinceMS, e.endMS != 0))
+}
+
+func (r *Rule) notificationOf(e *Event) *Notification {
+	name, s, place := e.alert, e.state, cmp.Or(e.Name, e.Query)
+	identity := fmt.Appendf(nil, "%q %d %s %d", r.ID, r.CreatedMS, name, e.episode.SinceMS)
+	if r.Selector != "" {
+		identity = fmt.Appendf(identity, " %q", e.Query)
+	}
+	sum := sha256.Sum256(identity)
+	n := &Notification{
+		ID: fmt.Sprintf("%x", sum[:12]), Status: "firing", StartsAt: time.UnixMilli(e.episode.SinceMS).UTC(),
 		Labels: map[string]string{}, Annotations: map[string]string{},
+	}
+	if e.endMS != 0 {
+		n.Status, n.EndsAt = "resolved", time.UnixMilli(e.endMS).UTC()
+	}
+	if e.Left {
+		n.Annotations["reason"] = "the rule no longer watches this query"
 	}
 	maps.Copy(n.Labels, r.Labels)
 	n.Labels["alertname"] = name
 	n.Labels["rule"] = r.ID
-	n.Labels["query"] = r.Query
+	n.Labels["query"] = e.Query
 	n.Annotations["id"] = n.ID
 	if name == NoDataAlert {
-		n.Annotations["summary"] = fmt.Sprintf("%s has no complete answers, or too little of it was observed, so rule %s cannot be evaluated", r.Query, r.ID)
+		n.Annotations["summary"] = fmt.Sprintf("%s has no complete answers, or too little of it was observed, so rule %s cannot be evaluated", place, r.ID)
 		if s.Mixed {
-			n.Annotations["summary"] = fmt.Sprintf("%s cannot be told apart from another road, so rule %s cannot be evaluated", r.Query, r.ID)
+			n.Annotations["summary"] = fmt.Sprintf("%s cannot be told apart from another road, so rule %s cannot be evaluated", place, r.ID)
 		}
 		return n
 	}
 	if s.CutoffMS != 0 {
 		n.Annotations["cutoff_ms"], n.Annotations["final"] = fmt.Sprint(s.CutoffMS), fmt.Sprint(s.Final)
 	}
-	if r.annotate(n.Annotations, s.Value); s.Standstill {
-		n.Annotations["summary"] = r.Query + " is at a standstill: all or nearly all of its vehicles stand still"
+	own := *r
+	own.limitMPS = s.LimitMPS
+	if own.annotate(n.Annotations, place, s.Value); s.Standstill {
+		n.Annotations["summary"] = place + " is at a standstill: all or nearly all of its vehicles stand still"
 	}
 	return n
 }

@@ -40,9 +40,7 @@ type Receipts interface {
 
 // A Notifier delivers one rule's notifications in order, and retries until the webhook accepts them.
 type Notifier struct {
-	url      string
-	format   string
-	allowed  Allowlist
+	webhook
 	receipts Receipts // nil if every gateway posts
 	wake     chan struct{}
 	claimed  string // the newest notification that this gateway may post without waiting
@@ -54,7 +52,7 @@ type Notifier struct {
 
 // NewNotifier returns a notifier for a rule's webhook. It delivers while Run runs.
 func NewNotifier(r api.Rule, allowed Allowlist, receipts Receipts) *Notifier {
-	c := &Notifier{url: r.Webhook, format: FormatOf(r), allowed: allowed, wake: make(chan struct{}, 1)}
+	c := &Notifier{webhook: webhook{r.Webhook, FormatOf(r), allowed}, wake: make(chan struct{}, 1)}
 	if c.format != api.AlertmanagerFormat { // which drops repeats itself, and needs them
 		c.receipts = receipts
 	}
@@ -155,12 +153,17 @@ func (c *Notifier) postOnce(ctx context.Context, n *Notification) error {
 	return err
 }
 
-func (c *Notifier) post(ctx context.Context, n *Notification) error {
+type webhook struct {
+	url, format string
+	allowed     Allowlist
+}
+
+func (c *webhook) post(ctx context.Context, notifications ...*Notification) error {
 	// The rule was checked when it was made, but perhaps by another gateway, or under an older list.
 	if err := c.allowed.Check(c.url); err != nil {
 		return err
 	}
-	body, err := n.encode(c.format)
+	body, err := encode(c.format, notifications)
 	if err != nil {
 		return err
 	}

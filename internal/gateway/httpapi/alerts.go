@@ -14,6 +14,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/labels"
@@ -27,6 +28,10 @@ const (
 	// maxRuleMemory bounds what the monitors of large rules take together. A rule of up to smallRuleMemory is never refused for it.
 	maxRuleMemory   = 32 << 20
 	smallRuleMemory = 4 << 10
+
+	// These bound the rules that have a selector, and their matches all added up at the time when one is made.
+	maxSelectorRules = 100
+	maxMatches       = 2_000_000
 )
 
 // alertHandlers save, show and delete alert rules, and run a monitor for each, which evaluates it on its query's answers.
@@ -57,7 +62,13 @@ func (h *alertHandlers) register(rs *routes) {
 	register(rs, operation{route: "GET /v1/alerts", right: Read, id: "list-alerts", summary: "List the rules and their states"}, h.listAlerts)
 }
 
-func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule) error {
+// checkSettings checks what needs no knowledge of the cluster.
+func checkSettings(r *api.Rule) error {
+	if (r.Query == "") == (r.Selector == "") {
+		return invalid("body.query", "give either a query or a selector")
+	} else if _, err := selectorOf("body.selector", r.Selector, nil); err != nil {
+		return err
+	}
 	if err := checkCondition(r); err != nil {
 		return err
 	}
@@ -66,10 +77,58 @@ func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule) e
 			return invalid("body.labels", "%q is not a name that Prometheus allows, or is one that Gridline sets", name)
 		}
 	}
+	return nil
+}
+
+// checkMatches refuses a selector for which there is no room, or none of whose matches has what the rule is on.
+func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule) error {
+	if err := h.backend.catchUp(ctx); err != nil {
+		return err
+	}
+	matching := func(r *api.Rule) []*gateway.Query {
+		selector, _ := labels.ParseSelector(r.Selector) // checkSettings has read it
+		return h.backend.matching(selector)
+	}
+	matches := matching(r)
+	if len(matches) > 0 && !slices.ContainsFunc(matches, func(q *gateway.Query) bool { return alert.Answered(r, q) }) {
+		first := *r
+		first.Query = matches[0].ID
+		return checkAnswered(&first, matches[0])
+	}
+	others, err := h.list()
+	others = slices.DeleteFunc(others, func(a api.Alert) bool { return a.Selector == "" || a.ID == id })
+	principal, all, own := access.PrincipalOf(ctx), len(matches), len(matches)
+	principal.RunExpensive(func() {
+		for _, a := range others {
+			n := len(matching(&a.Rule))
+			if all += n; a.Owner == principal.Name {
+				own += n
+			}
+		}
+	})
+	if len(others) >= maxSelectorRules || all > maxMatches {
+		return refuse(http.StatusTooManyRequests, "body.selector", "there may be %d rules with selectors, which match %d queries in all", maxSelectorRules, maxMatches)
+	} else if principal.Limited() && own > principal.Limits.Followed {
+		return principal.Exceeds("followed", principal.Limits.Followed)
+	}
+	return err
+}
+
+func (h *alertHandlers) checkQueries(ctx context.Context, id string, r *api.Rule) error {
+	if r.Selector != "" {
+		return h.checkMatches(ctx, id, r)
+	}
+	return h.backend.requireQueries(ctx, "body.query", r.Query)
+}
+
+func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule) error {
+	if err := checkSettings(r); err != nil {
+		return err
+	}
 	if err := h.webhooks.Check(r.Webhook); err != nil && r.Webhook != "" {
 		return invalid("body.webhook", "%v", err)
 	}
-	if err := h.backend.requireQueries(ctx, "body.query", r.Query); err != nil {
+	if err := h.checkQueries(ctx, id, r); err != nil {
 		return err
 	}
 	return h.backend.do(func(now node.Now) error {
@@ -163,6 +222,9 @@ func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 		return nil, err
 	}
 	shown := api.Alert{ID: rule.ID, CreatedMS: rule.CreatedMS, Owner: rule.Owner, Rule: rule.Rule, State: api.Normal}
+	if rule.Selector != "" {
+		shown.State, shown.Matches = api.NoData, &api.Matches{}
+	}
 	if m, _ := h.monitor(in.ID); m != nil && m.rule.CreatedMS == rule.CreatedMS {
 		shown = m.describe()
 	}
@@ -195,7 +257,10 @@ func unknownRule(id string) error {
 	return refuse(http.StatusNotFound, "path.id", "there is no rule %q", id)
 }
 
-func (h *alertHandlers) getAlert(ctx context.Context, in *Named) (*reply[api.Alert], error) {
+func (h *alertHandlers) getAlert(ctx context.Context, in *struct {
+	Named
+	Limit int `query:"limit" minimum:"1" maximum:"100000" default:"1000" doc:"With a selector: list at most so many queries."`
+}) (*reply[api.Alert], error) {
 	stale := h.backend.catchUp(ctx)
 	m, err := h.monitor(in.ID)
 	switch {
@@ -206,7 +271,13 @@ func (h *alertHandlers) getAlert(ctx context.Context, in *Named) (*reply[api.Ale
 	case m == nil:
 		return nil, unknownRule(in.ID)
 	}
-	return &reply[api.Alert]{redact(ctx, m.describe())}, nil
+	a := redact(ctx, m.describe())
+	if m.many == nil {
+		return &reply[api.Alert]{a}, nil
+	}
+	const perQuery = 500
+	access.PrincipalOf(ctx).RunExpensive(func() { a.Queries = m.many.troubled(in.Limit) })
+	return &reply[api.Alert]{a}, reserve(ctx, perQuery*len(a.Queries))
 }
 
 func (h *alertHandlers) deleteRule(ctx context.Context, in *Named) (*struct{}, error) {

@@ -135,6 +135,14 @@ func writeMetrics(w io.Writer, queries []*gateway.Query, answers []shown, alerts
 	for _, a := range alerts {
 		fmt.Fprintf(w, "gridline_alert_state{query=\"%s\",rule=\"%s\",state=\"%s\"} 1\n", escapeLabel(a.Query), escapeLabel(a.ID), a.State)
 	}
+	writeHeading(w, "gridline_alert_queries", "How many of the queries that a rule's selector matches are in each state.")
+	for _, a := range alerts {
+		if a.Matches != nil {
+			for state, n := range a.Matches.ByState() {
+				fmt.Fprintf(w, "gridline_alert_queries{rule=\"%s\",state=\"%s\"} %d\n", escapeLabel(a.ID), state, n)
+			}
+		}
+	}
 	writeHeading(w, "gridline_alert_delivery_failing", "1 while a rule's webhook does not take its alerts.")
 	for _, a := range alerts {
 		fmt.Fprintf(w, "gridline_alert_delivery_failing{query=\"%s\",rule=\"%s\"} %d\n", escapeLabel(a.Query), escapeLabel(a.ID), min(len(a.DeliveryError), 1))

@@ -147,7 +147,7 @@ func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct {
 	}
 	alerts = slices.DeleteFunc(alerts, func(a api.Alert) bool {
 		_, chosen := slices.BinarySearchFunc(queries, a.Query, func(q *gateway.Query, id string) int { return strings.Compare(q.ID, id) })
-		return !chosen && (len(ids) > 0 || in.narrows())
+		return !chosen && (len(ids) > 0 || in.narrows() && a.Selector == "")
 	})
 	principal := access.PrincipalOf(ctx)
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
@@ -77,14 +78,15 @@ func compileDirection(q *view.Query, lines area.Lines, direction string, cover *
 
 // checkCondition checks that a rule is on one percentile, mean or share, and has one limit of the same kind.
 func checkCondition(r *api.Rule) error {
+	speeds := len(slices.DeleteFunc([]*float64{r.BelowMPS, r.AboveMPS, r.BelowShareOfLimit, r.AboveShareOfLimit}, func(p *float64) bool { return p == nil }))
 	switch share := r.ThresholdMPS != nil; {
 	case r.Mean && share || r.Quantile != 0 && (r.Mean || share):
 		return invalid("body.quantile", "give one of quantile, mean and threshold_mps")
 	case !share && (r.BelowShare != nil || r.AboveShare != nil):
 		return invalid("body.threshold_mps", "a rule on a share needs the speed that it is the share above")
-	case !share && (r.BelowMPS == nil) == (r.AboveMPS == nil):
-		return invalid("body.below_mps", "give either below_mps or above_mps")
-	case share && ((r.BelowShare == nil) == (r.AboveShare == nil) || r.BelowMPS != nil || r.AboveMPS != nil):
+	case !share && speeds != 1:
+		return invalid("body.below_mps", "give either below_mps or above_mps, or else one of below_share_of_limit and above_share_of_limit")
+	case share && ((r.BelowShare == nil) == (r.AboveShare == nil) || speeds > 0):
 		return invalid("body.below_share", "give a rule on a share either below_share or above_share")
 	}
 	return nil
@@ -93,12 +95,11 @@ func checkCondition(r *api.Rule) error {
 // checkAnswered checks that a query's answers have what a rule is on, if the query is there.
 func checkAnswered(r *api.Rule, q *gateway.Query) error {
 	switch {
-	case q == nil || r.Mean:
+	case q == nil || alert.Answered(r, q):
 	case r.ThresholdMPS != nil:
-		if speed, _ := reading.SpeedOf(*r.ThresholdMPS); !slices.Contains(q.Thresholds, speed) {
-			return invalid("body.threshold_mps", "%v is not among the thresholds_mps of query %q", speed.MPS(), r.Query)
-		}
-	case !slices.Contains(q.Quantiles, r.Quantile):
+		speed, _ := reading.SpeedOf(*r.ThresholdMPS)
+		return invalid("body.threshold_mps", "%v is not among the thresholds_mps of query %q", speed.MPS(), r.Query)
+	default:
 		return invalid("body.quantile", "query %q answers for the quantiles %v only", r.Query, q.Quantiles)
 	}
 	return nil

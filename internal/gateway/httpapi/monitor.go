@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -41,6 +40,7 @@ type monitor struct {
 	notifier *alert.Notifier
 	receipts receipts
 	deleted  chan struct{}
+	many     *selectorMonitor // which takes its place, if the rule has a selector
 
 	mu    sync.Mutex
 	state alert.State
@@ -72,9 +72,18 @@ func (h *alertHandlers) updateMonitors(v *view.View, u *view.Update) {
 		m.notifier = alert.NewNotifier(m.rule.Rule, h.webhooks, m.receipts)
 		m.state = m.saved(v.Records[stateRecord+id])
 		m.memory = memoryOfRule(&m.rule.Rule)
+		run := m.run
+		if m.rule.Selector != "" {
+			var err error
+			if m.many, err = newSelectorMonitor(m, h.webhooks); err != nil {
+				h.log.Error("cannot read an alert rule's selector", "rule", id, "error", err)
+				continue
+			}
+			run = m.many.run
+		}
 		h.monitors[id] = m
 		go func() {
-			m.run(h.ctx)
+			run(h.ctx)
 			h.backend.host.Do(func(node.Now) { delete(h.retiring, m) })
 		}()
 	}
@@ -136,7 +145,18 @@ func (m *monitor) sleep(ctx context.Context, d time.Duration) bool {
 // watch evaluates answers until the rule is deleted or the gateway stops.
 func (m *monitor) watch(ctx context.Context) error {
 	after := gateway.Position{After: reading.SecondOf(m.current().EndMS)}
-	f, err := m.backend.subscribe(gateway.Subscription{Queries: []string{m.rule.Query}, Offset: gateway.Offset{Position: after}})
+	evaluate := func(events []gateway.Event, _ gateway.Offset) {
+		for i := range events {
+			m.evaluate(&events[i])
+		}
+	}
+	repeat := func() { m.notifier.Send(m.rule.Firing(m.current())) }
+	return m.follow(ctx, gateway.Subscription{Queries: []string{m.rule.Query}, Offset: gateway.Offset{Position: after}}, evaluate, m.checkQueryExists, repeat)
+}
+
+// follow hands on a subscription's events, with how far it had been read before them. In between it calls onCheck and onRepeat when they are due.
+func (m *monitor) follow(ctx context.Context, sub gateway.Subscription, evaluate func([]gateway.Event, gateway.Offset), onCheck, onRepeat func()) error {
+	f, err := m.backend.subscribe(sub)
 	if err != nil {
 		return err
 	}
@@ -150,18 +170,15 @@ func (m *monitor) watch(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for i := range events {
-			m.evaluate(&events[i])
-		}
-		if f.full(events) {
+		if evaluate(events, f.offset); f.full(events) {
 			continue
 		}
 		select {
 		case <-f.wake:
 		case <-check.C:
-			m.checkQueryExists()
+			onCheck()
 		case <-repeat.C:
-			m.notifier.Send(m.rule.Firing(m.current()))
+			onRepeat()
 		case <-m.deleted:
 			return nil
 		case <-ctx.Done():
@@ -171,18 +188,7 @@ func (m *monitor) watch(ctx context.Context) error {
 }
 
 func (m *monitor) evaluate(e *gateway.Event) {
-	a := answerOf(e)
-	// A rule's times are on the cluster's clock, so a window that waits for a later grace counts as ending that much later.
-	if a.EndMS += e.Query.Delay.Millis(); e.Gap != "" {
-		a.FirstEndMS += e.Query.Delay.Millis()
-	}
-	// A query that was deleted and made again has no gap for the windows between, and they must not count towards a hold time.
-	state := m.current().Skip(cmp.Or(a.FirstEndMS, a.EndMS) - 1000*int64(e.Query.Refresh))
-	if e.Gap == gateway.Expired || e.Gap == gateway.Changed {
-		m.moveTo(state.Skip(a.EndMS))
-	} else {
-		m.moveTo(m.rule.Step(state, &a, e.Query.Filter, e.Query.Mixed))
-	}
+	m.moveTo(m.rule.Judge(m.current(), e.Query, new(answerOf(e))))
 }
 
 // checkQueryExists counts the time for which a rule's query does not exist as a gap.
@@ -215,6 +221,10 @@ func (m *monitor) keepSaved(ctx context.Context) {
 
 func (m *monitor) describe() api.Alert {
 	a := api.Alert{ID: m.rule.ID, CreatedMS: m.rule.CreatedMS, Owner: m.rule.Owner, Rule: m.rule.Rule}
+	if m.many != nil {
+		m.many.describe(&a)
+		return a
+	}
 	state := m.current()
 	if a.State, a.SinceMS = state.Name(); a.State == api.Pending || a.State == api.Firing {
 		a.CutoffMS = state.CutoffMS

@@ -1,0 +1,204 @@
+package alert
+
+import (
+	"bytes"
+	"encoding/json"
+	"iter"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+)
+
+// Shards is the number of records in which the states of one rule's matches are saved. It keeps each small enough for etcd.
+const Shards = 16
+
+// Matches is the state of each query that a rule's selector matches.
+//
+// Only the states that have an episode are saved, or have had one since the time up to which every query has been evaluated.
+// A gateway that starts goes on from that time.
+type Matches struct {
+	rule      *Rule
+	shards    [Shards]shard
+	throughMS int64
+	counts    map[string]int // by the name of the state
+}
+
+type shard struct {
+	Progress
+	matches map[string]*match
+}
+
+type match struct {
+	State
+	name      string // the query's
+	stirredMS int64  // the end of the last window before or after which it had an episode
+}
+
+// Progress says how new the states of a shard are.
+type Progress struct {
+	ThroughMS int64 `json:"through_ms"` // every window that ends by then has been evaluated
+	ChangedMS int64 `json:"changed_ms"` // the end of the newest window that raised or resolved an alert
+	StirredMS int64 `json:"stirred_ms"` // and of the newest that was part of an episode, or ended one
+}
+
+// An Event is the raising or the resolving of one query's alert. It becomes a Notification only when it is posted.
+type Event struct {
+	Query, Name string
+	Left        bool // it is resolved because the query no longer matches
+	transition
+}
+
+// NewMatches goes on from the records of the shards, of which any may be nil. It also returns the alerts that had not been delivered.
+func NewMatches(r *Rule, records [Shards][]byte) (m *Matches, unsent []Event) {
+	m = &Matches{rule: r, counts: map[string]int{}}
+	for i, record := range records {
+		progress, states := decodeShard(record, true)
+		progress.ThroughMS = max(progress.ThroughMS, r.CreatedMS)
+		m.shards[i] = shard{progress, map[string]*match{}}
+		if i == 0 || progress.ThroughMS < m.throughMS {
+			m.throughMS = progress.ThroughMS
+		}
+		for id, s := range states {
+			x := &match{s.State, "", s.EndMS}
+			m.shards[i].matches[id] = x
+			if m.count(x, 1); s.Unsent {
+				unsent = x.events(unsent, id, State{}, s.State)
+			}
+		}
+	}
+	return m, unsent
+}
+
+func (m *Matches) shardOf(id string) *shard { return &m.shards[xxhash.Sum64String(id)%Shards] }
+
+func (m *Matches) count(x *match, n int) {
+	name, _ := x.Name()
+	m.counts[name] += n
+}
+
+func (x *match) events(events []Event, id string, from, to State) []Event {
+	for _, t := range transitions(from, to) {
+		events = append(events, Event{Query: id, Name: x.name, transition: t})
+	}
+	return events
+}
+
+// Step evaluates an answer, and appends what that raises and resolves to events.
+func (m *Matches) Step(events []Event, q *gateway.Query, a *api.Answer) []Event {
+	s := m.shardOf(q.ID)
+	x := s.matches[q.ID]
+	if x == nil {
+		x = &match{State: State{EndMS: s.ThroughMS}}
+		s.matches[q.ID] = x
+		m.count(x, 1)
+	}
+	from, to, had := x.State, m.rule.Judge(x.State, q, a), len(events)
+	was, _ := from.Name()
+	if is, _ := to.Name(); is != was {
+		m.counts[was]--
+		m.counts[is]++
+	}
+	if x.State, x.name = to, q.Name; !from.hasEpisode() && !to.hasEpisode() {
+		return events
+	}
+	x.stirredMS, s.StirredMS = to.EndMS, max(s.StirredMS, to.EndMS)
+	if events = x.events(events, q.ID, from, to); len(events) > had {
+		s.ChangedMS = max(s.ChangedMS, to.EndMS)
+	}
+	return events
+}
+
+// Drop forgets a query that no longer matches, and appends the resolutions of its alerts to events.
+func (m *Matches) Drop(events []Event, id string, nowMS int64) []Event {
+	s := m.shardOf(id)
+	x := s.matches[id]
+	for _, e := range x.events(nil, id, x.State, State{EndMS: nowMS}) {
+		e.Left, s.ChangedMS = true, max(s.ChangedMS, nowMS)
+		events = append(events, e)
+	}
+	m.count(x, -1)
+	delete(s.matches, id)
+	return events
+}
+
+// Advance says that every window which ends by some time has been evaluated.
+func (m *Matches) Advance(throughMS int64) { m.throughMS = max(m.throughMS, throughMS) }
+
+// ThroughMS is the time after which windows are still to be evaluated.
+func (m *Matches) ThroughMS() int64 { return m.throughMS }
+
+// Counts returns how many queries are in each state.
+func (m *Matches) Counts() api.Matches {
+	c := m.counts
+	return api.Matches{Firing: c[api.Firing], Pending: c[api.Pending], NoData: c[api.NoData], Normal: c[api.Normal], NoTraffic: c[api.NoTraffic], NoVerdict: c[api.NoVerdict]}
+}
+
+// All yields each query's id and state, in no order.
+func (m *Matches) All() iter.Seq2[string, *State] {
+	return func(yield func(string, *State) bool) {
+		for i := range m.shards {
+			for id, x := range m.shards[i].matches {
+				if !yield(id, &x.State) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Firing returns an event for each alert that is raised.
+func (m *Matches) Firing() (events []Event) {
+	for id, s := range m.All() {
+		if s.hasEpisode() {
+			events = m.shardOf(id).matches[id].events(events, id, State{}, *s)
+		}
+	}
+	return events
+}
+
+type savedState struct {
+	State
+	Unsent bool `json:"unsent,omitempty"`
+}
+
+// Supersedes reports whether a shard's saved record should be replaced. Every gateway sees the same changes, and the first saves them.
+func (m *Matches) Supersedes(i int, record []byte) bool {
+	s := &m.shards[i]
+	saved, _ := decodeShard(record, false)
+	unsettled := s.ChangedMS > saved.ThroughMS && m.throughMS >= s.ChangedMS // it was saved while the windows of that time were still coming
+	return m.throughMS >= saved.ThroughMS && (s.ChangedMS > saved.ChangedMS || unsettled || s.StirredMS-saved.StirredMS >= saveEveryMS)
+}
+
+// Record copies a shard's states, given which queries have undelivered events. The function that it returns encodes them, on any goroutine.
+func (m *Matches) Record(i int, unsent map[string]bool) (encode func() []byte) {
+	s, states := &m.shards[i], map[string]savedState{}
+	for id, x := range s.matches {
+		if x.hasEpisode() || x.stirredMS > m.throughMS {
+			states[id] = savedState{x.State, unsent[id]}
+		}
+	}
+	head, _ := json.Marshal(Progress{m.throughMS, s.ChangedMS, s.StirredMS})
+	return func() []byte {
+		text, _ := json.Marshal(states)
+		return compressor().EncodeAll(text, append(head, '\n'))
+	}
+}
+
+var (
+	compressor   = sync.OnceValue(func() *zstd.Encoder { e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1)); return e })
+	decompressor = sync.OnceValue(func() *zstd.Decoder { d, _ := zstd.NewReader(nil); return d })
+)
+
+// decodeShard reads a line of JSON, and then the compressed states. An absent record has neither.
+func decodeShard(record []byte, withStates bool) (p Progress, states map[string]savedState) {
+	head, rest, _ := bytes.Cut(record, []byte("\n"))
+	if json.Unmarshal(head, &p) == nil && withStates {
+		text, _ := decompressor().DecodeAll(rest, nil)
+		_ = json.Unmarshal(text, &states)
+	}
+	return p, states
+}

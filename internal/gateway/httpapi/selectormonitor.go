@@ -1,0 +1,194 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/model/labels"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// savedPerSecond is the bytes of states that one rule may write. The coordinators keep every version for a while.
+const savedPerSecond = 100 << 10
+
+// A selectorMonitor does the work of a monitor whose rule has a selector. One subscription brings the answers of all its matches.
+type selectorMonitor struct {
+	*monitor
+	selector labels.Selector
+	keys     []string // of the shards' records
+	logbook  *logbook
+	batcher  *alert.Batcher
+	matches  *alert.Matches // guarded by mu
+	loaded   chan struct{}  // closed once matches is set
+}
+
+func newSelectorMonitor(m *monitor, allowed alert.Allowlist) (s *selectorMonitor, err error) {
+	s = &selectorMonitor{monitor: m, logbook: newLogbook(m.receipts), loaded: make(chan struct{})}
+	s.keys = numbered(fmt.Sprint(stateRecord, m.rule.CreatedMS, "-", m.rule.ID), alert.Shards)
+	s.batcher = alert.NewBatcher(&m.rule, allowed, s.logbook)
+	s.selector, err = labels.ParseSelector(m.rule.Selector)
+	return s, err
+}
+
+func (s *selectorMonitor) run(life context.Context) {
+	ctx, stop := context.WithCancel(life)
+	defer stop()
+	var unsent []alert.Event
+	s.matches, unsent = alert.NewMatches(&s.rule, [alert.Shards][]byte(s.backend.records(s.keys...)))
+	close(s.loaded)
+	s.batcher.Send(unsent)
+	go s.batcher.Run(ctx)
+	var saver sync.WaitGroup
+	saver.Go(func() { s.keepSaved(ctx) })
+	for s.watch(ctx) != nil && s.sleep(ctx, checkEvery) {
+	}
+	if ctx.Err() != nil {
+		return // a gateway that stops resolves nothing: the others go on
+	}
+	s.dropUnless(func(string) bool { return false })
+	saver.Wait()
+	s.remove(ctx, s.keys)
+	for began := time.Now(); time.Since(began) < resolveTimeout && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if waiting, _ := s.batcher.Waiting(); waiting == 0 {
+			break
+		}
+	}
+	time.AfterFunc(resolveTimeout, func() { s.remove(life, s.logbook.keys) }) // by when every gateway has finished with them
+}
+
+// remove is called by each gateway after its own last write, so no record outlives its rule.
+func (s *selectorMonitor) remove(ctx context.Context, keys []string) {
+	_ = s.backend.catchUp(ctx)
+	for i, old := range s.backend.records(keys...) {
+		if old != nil {
+			_ = s.backend.control.SwapRecord(ctx, keys[i], old, nil)
+		}
+	}
+}
+
+// watch evaluates answers until the rule is deleted or the gateway stops. Only this goroutine changes the matches, so it reads them without the lock.
+func (s *selectorMonitor) watch(ctx context.Context) error {
+	var converter converter
+	swept := int64(-1)
+	evaluate := func(events []gateway.Event, read gateway.Offset) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		var raised []alert.Event
+		for i := range events {
+			raised = s.matches.Step(raised, events[i].Query, converter.answer(&events[i]))
+		}
+		s.matches.Advance(read.After.Millis())
+		s.batcher.Send(raised)
+	}
+	// The answers of a query that has left may still have been unread at one sweep, so a second follows.
+	again := false
+	sweep := func() {
+		revision, _ := inspect(s.backend, func(node.Now) int64 { return s.backend.QueriesRevision() })
+		if revision != swept || again {
+			s.dropUnless(s.stillMatches)
+		}
+		swept, again = revision, revision != swept
+	}
+	after := gateway.Position{After: reading.SecondOf(s.matches.ThroughMS())}
+	return s.follow(ctx, gateway.Subscription{Selector: s.selector, Offset: gateway.Offset{Position: after}}, evaluate, sweep, s.repeat)
+}
+
+func (s *selectorMonitor) repeat() {
+	if !s.batcher.Repeats() {
+		return
+	}
+	firing := s.matches.Firing()
+	if waiting, _ := s.batcher.Waiting(); waiting <= 2*len(firing) { // or they would pile up while the receiver is down
+		s.batcher.Send(firing)
+	}
+}
+
+// stillMatches must be called with the node's lock held.
+func (s *selectorMonitor) stillMatches(id string) bool {
+	q := s.backend.standingQuery(id)
+	return q != nil && s.selector.Matches(q.Labels)
+}
+
+// dropUnless resolves the alerts of the queries that do not stay. It asks with the node's lock held.
+func (s *selectorMonitor) dropUnless(stays func(id string) bool) {
+	var ids []string
+	for id := range s.matches.All() {
+		ids = append(ids, id)
+	}
+	for some := range slices.Chunk(ids, listChunk) {
+		var gone []string
+		millis, _ := inspect(s.backend, func(now node.Now) int64 {
+			gone = slices.DeleteFunc(some, stays)
+			return s.backend.Millis(now)
+		})
+		s.mu.Lock()
+		for _, id := range gone {
+			s.batcher.Send(s.matches.Drop(nil, id, millis))
+		}
+		s.mu.Unlock()
+	}
+}
+
+func (s *selectorMonitor) keepSaved(ctx context.Context) {
+	for written := 0; s.sleep(ctx, max(checkEvery, time.Duration(written)*time.Second/savedPerSecond)); {
+		written = 0
+		for i, key := range s.keys {
+			old := s.backend.records(key)[0]
+			if encode := s.recordAfter(i, old); encode != nil {
+				record := encode()
+				written += len(record)
+				_ = s.backend.control.SwapRecord(ctx, key, old, record) // if it fails, another gateway was first, or the next round tries again
+			}
+		}
+	}
+}
+
+func (s *selectorMonitor) recordAfter(shard int, old []byte) (encode func() []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.matches.Supersedes(shard, old) {
+		return nil
+	}
+	return s.matches.Record(shard, s.batcher.Unsent())
+}
+
+func (s *selectorMonitor) describe(a *api.Alert) {
+	<-s.loaded
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a.Matches, a.State = new(s.matches.Counts()), api.NoData
+	for state, n := range a.Matches.ByState() {
+		if n > 0 {
+			a.State = state
+			break
+		}
+	}
+	if _, err := s.batcher.Waiting(); err != nil {
+		a.DeliveryError = err.Error()
+	}
+}
+
+// troubled lists the first few of the queries that fire, are pending, or have no data or verdict, in that order and then by id.
+func (s *selectorMonitor) troubled(limit int) (found []api.Match) {
+	order := []string{api.Firing, api.Pending, api.NoData, api.NoVerdict}
+	<-s.loaded
+	s.mu.Lock()
+	for id, state := range s.matches.All() {
+		if name, since := state.Name(); slices.Contains(order, name) {
+			found = append(found, api.Match{Query: id, State: name, SinceMS: since})
+		}
+	}
+	s.mu.Unlock()
+	slices.SortFunc(found, func(a, b api.Match) int {
+		return cmp.Or(slices.Index(order, a.State)-slices.Index(order, b.State), cmp.Compare(a.Query, b.Query))
+	})
+	return slices.Clone(found[:min(len(found), limit)])
+}

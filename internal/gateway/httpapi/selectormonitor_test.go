@@ -1,0 +1,142 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/model/answer"
+)
+
+// A jamTest has a rule for primary roads below 40% of their limits.
+type jamTest struct {
+	*harness
+	posted chan alert.Notification
+}
+
+func newJamTest(t *testing.T, gateways int) jamTest {
+	t.Parallel()
+	posted := make(chan alert.Notification, 20_000)
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var list []alert.Notification
+		json.NewDecoder(r.Body).Decode(&list)
+		for _, n := range list {
+			posted <- n
+		}
+	}))
+	t.Cleanup(hook.Close)
+	r := newHarness(t, gateways, hook.URL)
+	_, err := r.client(0).PutRule(t.Context(), "jam", api.Rule{Selector: "road=primary", Quantile: 0.5, BelowShareOfLimit: new(0.4), Webhook: hook.URL})
+	r.must(err)
+	return jamTest{r, posted}
+}
+
+// next returns the next notification with some query and status. Only repeats may come before it.
+func (r jamTest) next(seen map[string]bool, want string) alert.Notification {
+	r.t.Helper()
+	for n := range r.posted {
+		if !seen[n.ID+n.Status] {
+			if seen[n.ID+n.Status] = true; n.Labels["query"]+" "+n.Status != want {
+				r.t.Fatalf("want %s, got %+v", want, n)
+			}
+			return n
+		}
+	}
+	panic("the channel is never closed")
+}
+
+func TestOneRuleFollowsEachQuerysLimitAndLabels(t *testing.T) {
+	r, seen := newJamTest(t, 1), map[string]bool{}
+	r.addRoad("fast", "primary", 20)
+	r.addRoad("slow", "primary", 10)
+	r.addRoad("minor", "minor", 20)
+	r.catchUp()
+	r.send(r.ok("minor", 1, 600), r.ok("slow", 1, 600), r.ok("fast", 1, 600))
+	if n := r.next(seen, "fast firing"); !strings.HasSuffix(n.Annotations["summary"], "below 28.8 km/h (17.9 mph), which is 40% of its limit") {
+		t.Error(n.Annotations)
+	}
+	a, err := r.client(0).Alert(t.Context(), "jam")
+	if r.must(err); a.State != api.Firing || *a.Matches != (api.Matches{Firing: 1, Normal: 1}) || len(a.Queries) != 1 || a.Queries[0].Query != "fast" {
+		t.Errorf("got %+v, %+v", a, a.Matches)
+	}
+	r.change("slow", api.Change{LimitMPS: new(20.0), ThresholdsMPS: &[]float64{}})
+	r.send(r.ok("slow", 1, 600), r.ok("slow", 2, 600))
+	r.next(seen, "slow firing")
+	r.change("fast", api.Change{Labels: map[string]string{"road": "minor"}})
+	r.next(seen, "fast resolved")
+	r.change("minor", api.Change{Labels: map[string]string{"road": "primary"}})
+	r.send(r.ok("minor", 1, 600))
+	r.next(seen, "minor firing")
+	r.must(r.client(0).DeleteQuery(t.Context(), "minor"))
+	r.next(seen, "minor resolved")
+	r.must(r.client(0).DeleteRule(t.Context(), "jam"))
+	r.next(seen, "slow resolved")
+	await(func() bool { return r.savedShards() == 0 })
+}
+
+func (r jamTest) savedShards() (n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for key := range r.view.Records {
+		if strings.HasPrefix(key, stateRecord) {
+			n++
+		}
+	}
+	return n
+}
+
+func TestAMatchsJamOutlastsItsGatewayAndIsResolvedUnderTheSameID(t *testing.T) {
+	r, seen := newJamTest(t, 1), map[string]bool{}
+	r.addRoad("q", "primary", 20)
+	r.send(r.ok("q", 1, 300))
+	fired := r.next(seen, "q firing")
+	await(func() bool { return r.savedShards() == 1 })
+	r.mu.Lock()
+	old := r.gateways[0]
+	r.gateways, r.batches = nil, nil
+	r.mu.Unlock()
+	old.kill()
+	r.start()
+	for end := 200; end <= 1000; end++ {
+		unobserved := r.ok("q", end, 1900)
+		unobserved.Observed = 0.6
+		r.send(unobserved)
+	}
+	r.send(r.ok("q", 1001, 1900))
+	if n := r.next(seen, "q resolved"); n.ID != fired.ID || n.EndsAt.Unix() != int64(testStart+1001) {
+		t.Errorf("got %+v and then %+v", fired, n)
+	}
+}
+
+func TestThousandsOfJamsAtOnceAreEachFiredAndThenResolved(t *testing.T) {
+	const roads = 2500
+	r := newJamTest(t, 3)
+	all := make([]api.QueryWithID, roads)
+	for i := range all {
+		all[i] = api.QueryWithID{ID: fmt.Sprint(i), Query: someQuery()}
+		all[i].LimitMPS, all[i].Labels = 20, map[string]string{"road": "primary"}
+	}
+	for some := range slices.Chunk(all, api.MaxEdits) {
+		_, err := r.client(0).EditQueries(t.Context(), api.Edit{Put: some})
+		r.must(err)
+	}
+	r.catchUp()
+	var answers []answer.Answer
+	for _, q := range all {
+		answers = append(answers, r.ok(q.ID, 1, 300), r.ok(q.ID, 2, 1900))
+	}
+	r.send(answers...)
+	for fired, resolved := map[string]bool{}, map[string]bool{}; len(resolved) < roads; {
+		if n := <-r.posted; n.Status == "firing" {
+			fired[n.ID] = true
+		} else if resolved[n.ID] = true; !fired[n.ID] {
+			t.Fatalf("%+v had not fired", n)
+		}
+	}
+}
