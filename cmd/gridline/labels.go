@@ -26,6 +26,11 @@ func (s *selector) UnmarshalText(text []byte) error {
 	return err
 }
 
+func (s selector) parsed() labels.Selector {
+	parsed, _ := labels.ParseSelector(string(s)) // UnmarshalText has checked it
+	return parsed
+}
+
 func describeLabels(all map[string]string) string {
 	var each []string
 	for name, value := range labels.SetOf(all).All() {

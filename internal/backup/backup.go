@@ -3,9 +3,12 @@
 // They are the only data in a cluster that users wrote and that cannot be recomputed. A backup goes through the public API
 // and holds the API's own JSON. So it can be read and edited, and restored into any cluster, even one of a later version or
 // with another city file.
+//
+// A [Folder] has the same JSON in files that people keep by hand, and a [Plan] makes a cluster agree with one.
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -51,7 +54,7 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 		return nil, err
 	}
 	if list.Stale || status.Leader == "" {
-		return nil, errors.New("no coordinator leads, so the newest queries and rules might be missed: try again")
+		return nil, errNoLeader
 	}
 	alerts, err := apiClient.Alerts(ctx)
 	if err != nil {
@@ -70,11 +73,17 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	}
 	for _, a := range alerts {
 		if a.Webhook == api.Hidden {
-			return nil, fmt.Errorf("this token may not see the webhook of rule %q: use one with the rights read, manage and administer", a.ID)
+			return nil, hiddenWebhook(a.ID)
 		}
 		b.Rules[a.ID] = a.Rule
 	}
 	return b, nil
+}
+
+var errNoLeader = errors.New("no coordinator leads, so the newest queries and rules might be missed: try again")
+
+func hiddenWebhook(rule string) error {
+	return fmt.Errorf("this token may not see the webhook of rule %q: use one with the rights read, manage and administer", rule)
 }
 
 // Write encodes a backup.
@@ -158,20 +167,27 @@ func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Option
 	return r, err
 }
 
+const editsAtOnce = 4
+
+// editLength is how many of some queries go in one request.
+func editLength[T any](queries []T, coordinateBytes func(T) int) (n int) {
+	for bytes := 0; n < min(len(queries), api.MaxEdits) && bytes < 256<<10; n++ {
+		bytes += coordinateBytes(queries[n])
+	}
+	return n
+}
+
 // putInBulk registers the queries, and returns the ids of those that were refused. They are to be tried one by one.
 func (b *Backup) putInBulk(ctx context.Context, apiClient *client.Client) (left []string, _ error) {
-	const editsAtOnce, coordinateBytes = 4, 256 << 10
 	var mu sync.Mutex
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(editsAtOnce)
 	for ids := b.inOrder(); len(ids) > 0; {
 		var edit api.Edit
-		for bytes := 0; len(edit.Put) < min(len(ids), api.MaxEdits) && bytes < coordinateBytes; {
-			id := ids[len(edit.Put)]
+		sent := ids[:editLength(ids, func(id string) int { return len(b.Queries[id].Area.Coordinates) })]
+		for _, id := range sent {
 			edit.Put = append(edit.Put, api.QueryWithID{ID: id, Query: b.Queries[id]})
-			bytes += len(b.Queries[id].Area.Coordinates)
 		}
-		sent := ids[:len(edit.Put)]
 		ids = ids[len(sent):]
 		calls.Go(func() error {
 			edited, err := apiClient.EditQueries(ctx, edit)
@@ -266,15 +282,24 @@ func putOrChange(ctx context.Context, apiClient *client.Client, id string, q api
 	if err != nil {
 		return r, err
 	}
-	if subjectOf(&old.Query) != subjectOf(&q) || old.MinCount != q.MinCount || old.GraceMS != q.GraceMS || keepsHistory(&old.Query) != keepsHistory(&q) || old.BackfillFromMS != q.BackfillFromMS {
+	change, ok := changeTo(&old.Query, &q)
+	if !ok {
 		return r, conflict
 	}
+	return apiClient.ChangeQuery(ctx, id, change)
+}
+
+// changeTo returns the change that makes one query into another, if there is one.
+func changeTo(old, q *api.Query) (_ api.Change, ok bool) {
 	const usualPatienceS = 5.0
-	if q.PatienceS == nil && old.PatienceS != nil {
-		q.PatienceS = new(usualPatienceS)
+	anew := map[string]string{}
+	for name := range old.Labels {
+		anew[name] = ""
 	}
-	return apiClient.ChangeQuery(ctx, id, api.Change{
-		Name: &q.Name, LimitMPS: &q.LimitMPS, MixedWith: &q.MixedWith, Quantiles: &q.Quantiles, ThresholdsMPS: new(append([]float64{}, q.ThresholdsMPS...)),
-		WindowS: &q.WindowS, RefreshS: &q.RefreshS, PatienceS: q.PatienceS,
-	})
+	maps.Copy(anew, q.Labels)
+	ok = subjectOf(old) == subjectOf(q) && old.MinCount == q.MinCount && old.GraceMS == q.GraceMS && keepsHistory(old) == keepsHistory(q) && old.BackfillFromMS == q.BackfillFromMS
+	return api.Change{
+		Name: &q.Name, LimitMPS: &q.LimitMPS, MixedWith: &q.MixedWith, Labels: anew, Quantiles: &q.Quantiles, ThresholdsMPS: new(append([]float64{}, q.ThresholdsMPS...)),
+		WindowS: &q.WindowS, RefreshS: &q.RefreshS, PatienceS: cmp.Or(q.PatienceS, new(usualPatienceS)),
+	}, ok
 }

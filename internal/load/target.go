@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
@@ -28,18 +29,29 @@ func Discover(ctx context.Context, options client.Options) (*Target, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := city.File{BBox: info.BBox[:], CellM: info.CellM, GraceMS: info.GraceMS, LaterGracesMS: info.LaterGracesMS, CommitMS: info.CommitMS,
-		RetentionS: info.RetentionS, ResendHorizonS: info.ResendHorizonS, HistoryBinS: info.HistoryBinS, HistoryDays: info.HistoryDays}
+	c, err := CityOf(info)
+	if err != nil {
+		return nil, err
+	}
 	var urls []string
 	for _, s := range info.Stations {
-		file.Stations = append(file.Stations, city.Station{ID: city.StationID(s.ID), Lon: s.Lon, Lat: s.Lat})
 		urls = append(urls, s.URL)
+	}
+	return NewTarget(c, urls), nil
+}
+
+// CityOf returns the city that a gateway has described.
+func CityOf(info api.City) (*city.City, error) {
+	file := city.File{BBox: info.BBox[:], CellM: info.CellM, GraceMS: info.GraceMS, LaterGracesMS: info.LaterGracesMS, CommitMS: info.CommitMS,
+		RetentionS: info.RetentionS, ResendHorizonS: info.ResendHorizonS, HistoryBinS: info.HistoryBinS, HistoryDays: info.HistoryDays}
+	for _, s := range info.Stations {
+		file.Stations = append(file.Stations, city.Station{ID: city.StationID(s.ID), Lon: s.Lon, Lat: s.Lat})
 	}
 	c, err := city.New(file)
 	if err != nil {
 		return nil, fmt.Errorf("the cluster's city: %w", err)
 	}
-	return NewTarget(c, urls), nil
+	return c, nil
 }
 
 // NewTarget is for callers that know the stations' URLs already.

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"context"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/backup"
+)
+
+type dumpCommand struct {
+	Folder string `arg:"" help:"Where to write queries.json and rules.json. It must have neither."`
+	selectorFlag
+	jsonFlag
+	flags.Cluster
+}
+
+func (c *dumpCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	f, err := backup.Present(ctx, apiClient)
+	if err != nil {
+		return err
+	}
+	f = f.Where(c.Selector.parsed())
+	if err := f.Write(c.Folder); err != nil {
+		return err
+	}
+	return c.say(map[string]any{"folder": c.Folder, "queries": len(f.Queries), "rules": len(f.Rules)},
+		"%s and %s are in %s.", counted(len(f.Queries), "query", "queries"), counted(len(f.Rules), "rule", "rules"), c.Folder)
+}

@@ -1,0 +1,173 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/gateway/httpapi"
+	"github.com/gridline/gridline/internal/model/jsonfile"
+	"github.com/gridline/gridline/internal/model/labels"
+	"github.com/gridline/gridline/internal/platform/disk"
+)
+
+// A Folder is queries and rules, by id.
+type Folder struct {
+	Queries map[string]*api.Query
+	Rules   map[string]*api.Rule
+
+	files map[item]string // from which each was read
+}
+
+type item struct{ kind, id string }
+
+const queryKind, ruleKind = "query", "rule"
+
+func newFolder() *Folder {
+	return &Folder{map[string]*api.Query{}, map[string]*api.Rule{}, map[item]string{}}
+}
+
+// Present returns a cluster's queries and rules.
+func Present(ctx context.Context, apiClient *client.Client) (*Folder, error) {
+	list, err := apiClient.QueryList(ctx)
+	if err != nil || list.Stale {
+		return nil, cmp.Or(err, errNoLeader)
+	}
+	alerts, err := apiClient.Alerts(ctx)
+	f := newFolder()
+	for i, q := range list.Queries {
+		f.Queries[q.ID] = &list.Queries[i].Query
+	}
+	for _, a := range alerts {
+		f.Rules[a.ID] = &a.Rule
+	}
+	return f, err
+}
+
+// Where returns the queries and rules whose own labels match.
+func (f *Folder) Where(s labels.Selector) *Folder {
+	some := &Folder{maps.Clone(f.Queries), maps.Clone(f.Rules), f.files}
+	if s != nil {
+		maps.DeleteFunc(some.Queries, func(_ string, q *api.Query) bool { return !s.Matches(labels.SetOf(q.Labels)) })
+		maps.DeleteFunc(some.Rules, func(_ string, r *api.Rule) bool { return !s.Matches(labels.SetOf(r.Labels)) })
+	}
+	return some
+}
+
+// ReadFolder reads one file, or the .json files in and below a folder that are not hidden.
+func ReadFolder(root string) (*Folder, error) {
+	paths, err := jsonFiles(root, true)
+	if err != nil || len(paths) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("%s has no .json file", root))
+	}
+	f, schemas := newFolder(), huma.NewModelValidator()
+	for _, path := range paths {
+		if err := f.read(path, schemas); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return f, nil
+}
+
+// jsonFiles follows links, since what it left out would be pruned.
+func jsonFiles(path string, named bool) (paths []string, _ error) {
+	info, err := os.Stat(path)
+	if err != nil || !info.IsDir() && !named && !strings.EqualFold(filepath.Ext(path), ".json") {
+		return nil, err
+	} else if !info.IsDir() {
+		return []string{path}, nil
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if err == nil && !strings.HasPrefix(entry.Name(), ".") {
+			var more []string
+			more, err = jsonFiles(filepath.Join(path, entry.Name()), false)
+			paths = append(paths, more...)
+		}
+	}
+	return paths, err
+}
+
+func (f *Folder) read(path string, schemas *huma.ModelValidator) error {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		text, err = jsonfile.Text(text)
+	}
+	if err != nil {
+		return err
+	}
+	var file struct {
+		Queries map[string]jsontext.Value `json:"queries"`
+		Rules   map[string]jsontext.Value `json:"rules"`
+	}
+	err = jsonv2.Unmarshal(text, &file, jsonv2.RejectUnknownMembers(true))
+	if misfit, ok := errors.AsType[*jsonv2.SemanticError](err); ok {
+		return fmt.Errorf(`want {"queries": {"ID": {...}}, "rules": {"ID": {...}}}, which %.80q does not fit`, cmp.Or(misfit.JSONPointer, "/"))
+	} else if malformed, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return fmt.Errorf("%.300q: %w", malformed.JSONPointer, malformed.Err)
+	}
+	return cmp.Or(err, readEach(f, queryKind, path, file.Queries, f.Queries, schemas), readEach(f, ruleKind, path, file.Rules, f.Rules, schemas))
+}
+
+// readEach holds each body to the API's schema, so that a misspelt field is not taken for one that was left out.
+func readEach[T any](f *Folder, kind, path string, bodies map[string]jsontext.Value, into map[string]*T, schemas *huma.ModelValidator) error {
+	for _, id := range slices.Sorted(maps.Keys(bodies)) {
+		if other, twice := f.files[item{kind, id}]; twice {
+			return fmt.Errorf("%s %q is also in %s", kind, id, other)
+		}
+		var loose any
+		body := bodies[id]
+		err := cmp.Or(httpapi.CheckID(id), body.Format(jsontext.CanonicalizeRawFloats(true)), jsonv2.Unmarshal(body, &loose)) // 60.0 is a whole number
+		if mistake, ok := errors.AsType[*huma.ErrorDetail](cmp.Or(schemas.Validate(reflect.TypeFor[T](), loose)...)); ok {
+			err = errors.New(strings.TrimPrefix(mistake.Location+": "+mistake.Message, ": "))
+		}
+		f.files[item{kind, id}], into[id] = path, new(T)
+		if err = cmp.Or(err, json.Unmarshal(body, into[id])); err != nil {
+			return fmt.Errorf("%s %.200q: %w", kind, id, err)
+		}
+	}
+	return nil
+}
+
+// Write makes queries.json and rules.json, with a line for each in order of id. Only their owner can read them, for a webhook's URL may hold a secret.
+func (f *Folder) Write(folder string) error {
+	for id, r := range f.Rules {
+		if r.Webhook == api.Hidden {
+			return hiddenWebhook(id)
+		}
+	}
+	queries, rules := filepath.Join(folder, "queries.json"), filepath.Join(folder, "rules.json")
+	for _, path := range []string{queries, rules} {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or(err, fmt.Errorf("%s exists already; remove it, or choose another folder", path))
+		}
+	}
+	if err := os.MkdirAll(folder, 0o777); err != nil {
+		return err
+	}
+	return cmp.Or(disk.ReplacePrivate(queries, linesOf("queries", f.Queries)), disk.ReplacePrivate(rules, linesOf("rules", f.Rules)))
+}
+
+func linesOf[T any](member string, all map[string]*T) []byte {
+	text, separator := fmt.Appendf(nil, "{%q: {", member), ""
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		line, _ := json.Marshal(map[string]*T{id: all[id]}) // it came as JSON
+		text, separator = fmt.Appendf(text, "%s\n  %s", separator, line[1:len(line)-1]), ","
+	}
+	return append(text, "\n}}\n"...)
+}

@@ -1,0 +1,52 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// These are a gateway's checks, for a program that must find every mistake before it sends anything.
+
+// CheckID says what is wrong with the id of a query or a rule.
+func CheckID(id string) error { return inWords(checkID("body.id", id)) }
+
+// Normalize checks a query that fits the schema, and rewrites it as it would be shown once registered.
+func Normalize(q *api.Query, c *city.City) error {
+	compiled, err := compile("", *q, "body.area", c)
+	if err != nil {
+		return inWords(err)
+	}
+	*q = api.Query{}
+	return json.Unmarshal(compiled.Request, q)
+}
+
+// CheckRule checks a rule that fits the schema. The query is the one that it names, or nil if there is none.
+func CheckRule(r *api.Rule, q *api.Query) error {
+	if err := checkSettings(r); err != nil || r.Selector != "" {
+		return inWords(err)
+	} else if q == nil {
+		return inWords(unknownQuery("body.query", r.Query))
+	}
+	var answered gateway.Query
+	answered.Quantiles = q.Quantiles
+	for _, mps := range q.ThresholdsMPS {
+		speed, _ := reading.SpeedOf(mps)
+		answered.Thresholds = append(answered.Thresholds, speed)
+	}
+	return inWords(checkAnswered(r, &answered))
+}
+
+// inWords returns a refusal as a client would be told it.
+func inWords(err error) error {
+	if err == nil {
+		return nil
+	}
+	var told refusals
+	told.add("", err)
+	return errors.New(told[0].Detail)
+}
