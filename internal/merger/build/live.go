@@ -93,5 +93,25 @@ func (l *Live) BuildEarly(s reading.Second, shares []frame.Share, queries []*que
 	})
 	l.builder.Limits = l.config.limits(earlySlack, false)
 	l.builder.build(in)
+	l.countAhead(s, in)
 	return in
+}
+
+// countAhead gives the queries their speculative panes. Of those whose windows need more memory, the oldest get the room.
+func (l *Live) countAhead(s reading.Second, in *Increment) {
+	const workers = 4 // there is time, and more would only cost CPU
+	growing := make([][]int, parallel.Chunks(len(in.Queries)))
+	count := func(i int) { in.Queries[i].CountAhead(s, in.Results[i].Pane) }
+	parallel.ForChunked(min(workers, l.config.Workers), len(in.Queries), func(chunk, i int) {
+		switch query.PrefetchAfter(in.Queries, i); {
+		case in.Results[i].Unusable:
+		case in.Grows(i):
+			growing[chunk] = append(growing[chunk], i)
+		default:
+			count(i)
+		}
+	})
+	rest := slices.Concat(growing...)
+	slices.SortFunc(rest, func(i, j int) int { return query.ByKey(in.Queries[i], in.Queries[j]) })
+	parallel.ForChunked(l.config.Workers, len(rest), func(_, j int) { count(rest[j]) })
 }

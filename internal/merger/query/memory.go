@@ -55,7 +55,7 @@ func (q *State) Backlog(now reading.Second) int {
 
 // Grows reports whether the window's sum would need more memory for one of some panes.
 func (q *State) Grows(panes ...sketch.Pane) bool {
-	return q.keepsSum() && slices.ContainsFunc(panes, func(p sketch.Pane) bool { return p.Size() > 0 && q.sum.Growth(p) > 0 })
+	return q.keepsSum() && slices.ContainsFunc(panes, func(p sketch.Pane) bool { return p.Size() > 0 && p != q.ahead && q.sum.Growth(p) > 0 })
 }
 
 // Reserve makes sure that the query has reserved what it held when it was last weighed, and some more.

@@ -22,6 +22,7 @@ var sums = sync.Pool{New: func() any { return new(sketch.Window) }}
 // withSum calls use with the sum of the next window, which Slide must have reached.
 func (q *State) withSum(use func(*sketch.Window)) {
 	if q.keepsSum() {
+		q.dropAhead()
 		use(&q.sum)
 		return
 	}
@@ -64,7 +65,7 @@ func (q *State) Slide() bool {
 	}
 	if q.summed <= start && q.summed-q.kept > slideSteps { // no second stays
 		q.sum.Clear()
-		q.summed = q.kept
+		q.summed, q.ahead = q.kept, sketch.Pane{}
 	}
 	steps := slideSteps * freeSteps
 	for q.kept < min(start, end) && steps > 0 {

@@ -56,6 +56,7 @@ type State struct {
 	// Later panes are added only when that has been answered, since it may still be waiting for data.
 	kept, summed reading.Second
 	sum          sketch.Window
+	ahead        sketch.Pane // is in the sum too, see CountAhead
 
 	bins binning
 
@@ -258,13 +259,13 @@ func (q *State) Discard(p *Part, from, to reading.Second) {
 
 func (q *State) replace(p *Part, s reading.Second, with sketch.Pane) {
 	summed := q.isSummed(p.Grace, s)
-	if q.done || summed && !q.Reserve(q.sum.Growth(with)) {
+	if q.done || summed && with != q.ahead && !q.Reserve(q.sum.Growth(with)) {
 		return
 	}
 	old := q.Pane(p, s)
 	if summed {
 		q.sum.Subtract(old)
-		q.sum.Add(with)
+		q.addToSum(with)
 	}
 	q.pool.release(old)
 	p.panes.Set(s, q.pool.hold(with), q.packs())
@@ -354,6 +355,6 @@ func (q *State) Finish() {
 		q.Parts[i] = q.Parts[i].blank()
 	}
 	q.done = true
-	q.sum = sketch.Window{}
+	q.sum, q.ahead = sketch.Window{}, sketch.Pane{}
 	q.bins = binning{}
 }
