@@ -153,8 +153,12 @@ func (a *answerer) pass(now node.Now, queries []*query.State, newest reading.Sec
 // answer answers the next few windows of a query, if they are due. If more are, it leaves them to catchUp.
 func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second, millis int64) {
 	for answered := 0; !q.Behind && !q.Done(); answered++ {
+		due := q.End()+q.Delay <= newest+1
+		if !due && q.SlidesLate() {
+			return
+		}
 		summed := q.Slide() // false while the sum of panes is still on its way to the next window
-		if !q.Answers() || q.End()+q.Delay > newest+1 {
+		if !q.Answers() || !due {
 			return
 		}
 		complete := q.Complete()

@@ -195,6 +195,9 @@ func (in *Increment) Apply(i int) {
 			q.Account.Built(p.From, p.To())
 		}
 	}
+	if q.SlidesLate() {
+		q.Slide()
+	}
 	q.Add(local, p.From, r.Prebuilt, r.Pane, r.Sketched)
 	if r.Lacks() {
 		for run := range r.Missing.Runs(p.From, p.To()) {

@@ -17,6 +17,10 @@ func (q *State) CountAhead(s reading.Second, p sketch.Pane) {
 	}
 }
 
+// SlidesLate reports whether the oldest pane stays in the sum until the next one comes. No answer then waits for
+// that work, and the sum is brought into the CPU's cache once for both.
+func (q *State) SlidesLate() bool { return q.Refresh == 1 && q.Answers() }
+
 func (q *State) dropAhead() {
 	if q.ahead.Size() > 0 {
 		q.sum.Subtract(q.ahead)

@@ -20,9 +20,12 @@ func (q *State) Answer(a *answer.Answer) {
 	} else {
 		q.answerLacking(a)
 	}
-	if q.Once {
+	switch {
+	case q.Once:
 		q.Finish()
-	} else {
+	case q.SlidesLate():
+		q.moveEnd(q.end + 1)
+	default:
 		q.SkipTo(q.end + 1)
 	}
 }

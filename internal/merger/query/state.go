@@ -332,9 +332,13 @@ func (q *State) SkipOld(newest reading.Second) {
 
 // SkipTo moves on to the first window that ends at or after a second. Slide frees the panes before it.
 func (q *State) SkipTo(end reading.Second) {
-	if q.Once || q.done || end <= q.end {
-		return
+	if !q.Once && !q.done && end > q.end {
+		q.moveEnd(end)
+		q.Slide()
 	}
+}
+
+func (q *State) moveEnd(end reading.Second) {
 	refresh := reading.Second(q.Refresh)
 	step := (end - q.end + refresh - 1) / refresh * refresh
 	q.takePanes(floorTo(q.Start()+step+q.heldFrom(q.times.Last())+q.step-1, q.step), LastSecond)
@@ -343,7 +347,6 @@ func (q *State) SkipTo(end reading.Second) {
 		p.Coverage.Forget(q.Start() + q.heldFrom(p.Grace))
 		p.observed.forget(q.Start() + q.heldFrom(p.Grace))
 	}
-	q.Slide()
 }
 
 func (p *Part) blank() Part { return Part{Grace: p.Grace, Territory: p.Territory, all: p.all} }
