@@ -358,9 +358,9 @@ func (e *engine) count(now node.Now, in *build.Increment) {
 	}
 }
 
-// receiveSpeculative takes a frame of the next second. Packed ones may queue on a narrow link until theirs has been opened.
+// receiveSpeculative takes a frame of the next second. On a narrow link, or with a short grace, it may come once that has been opened.
 func (e *engine) receiveSpeculative(now node.Now, f *form.Frame) {
-	if newest := e.pending.Newest(); e.clock.Known() && (f.Second == newest+1 || f.Second == newest && len(f.Parts) > 0) {
+	if newest := e.pending.Newest(); e.clock.Known() && (f.Second == newest+1 || f.Second == newest) {
 		e.precompute.Received(now, f, e.clock.UntilSealed(now, f.Second))
 	}
 }
