@@ -105,6 +105,7 @@ func (s *Station) commitRound(now node.Now) {
 		s.schedule.ForwardInTimeFor(group)
 	}
 	s.host.Round(now, s.schedule.CommitAt)
+	s.host.ExpectClosing(s.schedule.ClosingCommit())
 	for w := range s.writers {
 		w.commit(now)
 		w.lendAndTake(now)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -69,6 +70,29 @@ func TestFramesDoNotWaitForADiskAtTheSealWhenSomeReadingsAreSlow(t *testing.T) {
 	})
 	c.Run(6 * sec)
 	c.finish(505 * ms)
+}
+
+func TestOneSyncServesTheClosingCommitsOfAStationAndOfTheWriterThatItBacks(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	for _, s := range c.nodes {
+		s.WorkTime = 20 * ms
+	}
+	c.Every(20*ms, func() {
+		for i, n := range c.nodes {
+			if !c.stopped {
+				n.offer(c.newVehicle(grid.Cell(3*i), max(c.first.Millis(), c.Millis()-440)))
+			}
+		}
+	})
+	c.Run(2 * sec) // They learn in the first second that there are closing commits.
+	from := c.Second() - 1
+	c.Run(4 * sec)
+	last := c.stop()
+	c.mustHaveSavedAll()
+	c.audit(last)
+	c.first = from
+	c.mustBePrompt(last, 505*ms)
 }
 
 func TestAReadingThatComesAfterTheSpeculativeFrameIsInTheFrame(t *testing.T) {

@@ -19,6 +19,8 @@ const (
 	segmentPeriod = 5 * time.Second
 	// A sync waits for a round that is due within linger, the station's own or that of a writer that it backs, so as to serve both.
 	linger = 20 * time.Millisecond
+	// The same for the closing commit. A writer may have nothing for that, and answers wait, so it is awaited only briefly, and of one that has lately made it.
+	closingLinger, closingMemory = 10 * time.Millisecond, 5 * time.Second
 	// writeRetry is the pause after a write has failed.
 	writeRetry = 500 * time.Millisecond
 	// What syncs have taken counts half as much after each such time without one. A spare seldom syncs, and would stay unwilling long after a slow spell.
@@ -181,7 +183,7 @@ func (m *Member) restore(kept wal.Kept) error {
 
 // sync starts a batch if one is wanted, and returns when it next needs to be called.
 func (h *Host) sync(now node.Now) time.Duration {
-	d := &h.disk
+	d, closingEnd := &h.disk, h.followClosing(now.Mono)
 	switch {
 	case d.retry != nil && now.Mono < d.retryAt:
 		return d.retryAt
@@ -211,6 +213,9 @@ func (h *Host) sync(now node.Now) time.Duration {
 	if wanted && now.Mono < d.lingerTo && h.roundWithin(now.Mono, d.lingerTo) {
 		return d.lingerTo
 	}
+	if wanted && now.Mono < closingEnd {
+		return closingEnd
+	}
 	d.lingering = false
 	h.startBatch(now)
 	return d.stallsAt()
@@ -223,6 +228,23 @@ func (h *Host) roundWithin(from, to time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// followClosing notes which members have a closing commit, and returns until when another may yet have one.
+func (h *Host) followClosing(now time.Duration) (until time.Duration) {
+	for _, m := range h.members {
+		switch {
+		case (now - h.closingAt).Abs() > closingLinger:
+		case m.touched:
+			m.closesUntil = now + closingMemory
+		case now >= m.closesUntil:
+		case m.role == epoch.Writer:
+			until = max(until, h.closingAt)
+		case m.role == epoch.Backup:
+			until = h.closingAt + closingLinger
+		}
+	}
+	return until
 }
 
 func (h *Host) startBatch(now node.Now) {

@@ -49,11 +49,12 @@ type Host struct {
 	pending map[city.StationID]*epoch.Epoch // by group
 	former  map[epoch.ID][]epoch.Process    // for a pending epoch, the members of the one before
 
-	disk    syncer
-	peers   []*peer
-	centre  remoteClock
-	roundAt time.Duration
-	urgent  bool
+	disk      syncer
+	peers     []*peer
+	centre    remoteClock
+	roundAt   time.Duration
+	closingAt time.Duration
+	urgent    bool
 }
 
 type peer struct {
@@ -204,6 +205,9 @@ func (h *Host) Round(now node.Now, next time.Duration) {
 		}
 	}
 }
+
+// ExpectClosing says when all writers next commit what has missed the last round of its second. One sync then serves them all.
+func (h *Host) ExpectClosing(at time.Duration) { h.closingAt = at }
 
 // Advance sends what is new, and starts a sync. It changes no member's role, durable index or seals.
 // It returns the time on the monotonic clock at which it is next needed.

@@ -36,6 +36,8 @@ type Member struct {
 	synced         stored // what is on disk
 	dirty, touched bool   // there is more for the disk; and it is worth a sync of its own
 
+	closesUntil time.Duration // it is expected to take part in closing commits until then
+
 	writing writing
 	watch   watch
 	closing closing
