@@ -138,6 +138,6 @@ Of 600 further seeds at fcabd33b, one failed, for [a real cause that is mended](
 - The changes to `lab/audit` and to the benchmark's exceptions between 43cfbc69 and 70d65cd7, and the referee for Kafka and Flink.
 - Any further rows of the [ported tests](ported-tests.md).
 
-The simulator's fix and the restored demand are kept as [a patch](../experiments/simulated-uplinks.patch), until the whole long simulation has run with them.
+The simulator is mended, and the demand is restored.
 
 After that review, and checked by nobody else: the test of an outside etcd lost its 3 s lease twice under the race detector on full cores, while it wrote its 5,001 rows. That set-up now campaigns again.

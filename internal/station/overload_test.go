@@ -181,15 +181,19 @@ func TestAStationThatIsBehindShedsMostOfAHeapThatComesInOneBatch(t *testing.T) {
 	const heap = 20_000
 	l := newSharedLoad(t, 1)
 	l.Run(8 * sec)
-	s, held := l.nodes[0], 0
+	s, held, told := l.nodes[0], 0, map[reading.Status]int{}
 	s.Do(func(now node.Now) {
 		s.admission.IdleTime = func() time.Duration { return 0 }
 		s.admission.NoteDelay(now, sec)
-		s.Offer(now, l.newVehicles(heap), func([]reading.Status) {})
+		s.Offer(now, l.newVehicles(heap), func(statuses []reading.Status) {
+			for _, status := range statuses {
+				told[status]++
+			}
+		})
 		held, _ = s.router.Held()
 	})
-	if l.Run(sec); held == 0 || held > heap/5 {
-		t.Errorf("it holds %d readings", held)
+	if l.Run(sec); held == 0 || held > heap/5 || told[reading.Shed] < heap-held {
+		t.Errorf("it holds %d readings, and the sender is told %v", held, told)
 	}
 }
 

@@ -32,6 +32,7 @@ type socket struct {
 	queue     []packet      // sent, and not yet arrived
 	busyUntil time.Duration // when the last of them leaves the host
 	moving    bool          // the arrival of the queue's head is scheduled
+	hastened  int           // how often such an arrival has been replaced by an earlier one
 }
 
 // A packet is one message, or without any bytes the news that its socket is closed.
@@ -129,10 +130,14 @@ func (h *Host) SetUplink(bytesPerSecond int) {
 	}
 	for _, s := range h.process.sockets {
 		s.busyUntil = 0
+		if len(s.queue) > 0 && s.queue[0].leaves > h.world.now {
+			s.moving, s.hastened = false, s.hastened+1
+		}
 		for i, waiting := range s.queue {
 			gain := max(0, waiting.leaves-h.world.now)
 			s.queue[i] = packet{waiting.bytes, waiting.leaves - gain, waiting.due - gain}
 		}
+		s.move()
 	}
 }
 
@@ -164,7 +169,12 @@ func (s *socket) push(bytes []byte) {
 func (s *socket) move() {
 	if p := s.owner; !s.moving && s.other != nil && len(s.queue) > 0 {
 		s.moving = true
-		p.After(s.queue[0].due-p.now, func() { s.arrive(p.now + stallTimeout) })
+		hastened := s.hastened
+		p.After(s.queue[0].due-p.now, func() {
+			if s.hastened == hastened {
+				s.arrive(p.now + stallTimeout)
+			}
+		})
 	}
 }
 
