@@ -1,6 +1,7 @@
 package station
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -40,6 +43,17 @@ func TestOldResendsAreLookedUpOnDiskByAnyWriterWhileLiveWorkGoesOn(t *testing.T)
 		c.nodes[writer].kill()
 		c.Run(2 * sec)
 	}
+}
+
+func TestNoResendExpiresBeforeItsGraceAndTheHorizonHavePassed(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, func(f *city.File) { f.ResendHorizonS = 10 })
+	r := c.newVehicle(0, c.Millis())
+	c.nodes[3].want([]reading.Reading{r}, reading.Saved)
+	c.Run(time.Duration(r.Time+10_450-c.Millis()) * ms)
+	c.nodes[3].want([]reading.Reading{r}, reading.Saved)
+	c.Run(sec)
+	c.nodes[3].want([]reading.Reading{r}, reading.Expired)
 }
 
 func TestABusyGroupWithRoomLooksUpResendsFromItsWholeHorizonAtTheFirstTry(t *testing.T) {
@@ -258,6 +272,64 @@ func TestAResendIsAnsweredByWhicheverMemberOfAFencedEpochKnowsItsSecond(t *testi
 		c.Run(sec)
 		expect(t, got, reading.Saved, reading.Saved, reading.Late, reading.Unknown)
 	}
+}
+
+// A paused station keeps its connections, and so takes a question without ever answering it.
+func TestAResendWaitsForAnAbsentMemberOnlyIfNoOtherLogHasItsSecond(t *testing.T) {
+	t.Parallel()
+	for seed := range long.Choose[uint64](3, 60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := newRing(t, seed)
+			away, restarted, sender := c.nodes[seed%3], c.nodes[(seed+1+seed/3%2)%3], c.nodes[3]
+			isEmptied := seed/6%2 == 1
+			c.drive(sender)
+			c.Run(sec)
+			var all, known []reading.Reading
+			for group := range city.StationID(citySize) {
+				all = append(all, c.newVehicle(3*grid.Cell(group)+1, c.Millis()))
+				if pair := c.members(group)[:2]; !isEmptied || !slices.Contains(pair, away) || !slices.Contains(pair, restarted) {
+					known = append(known, all[group])
+				}
+			}
+			saved := slices.Repeat([]reading.Status{reading.Saved}, len(all))
+			sender.want(all, saved...)
+			c.Run(3 * sec)
+			away.Pause()
+			c.Run(c.Between(0, 15*sec))
+			if restarted.kill(); isEmptied {
+				restarted.disk.Wipe()
+			}
+			restarted.start()
+			c.Run(16 * sec)
+			sender.want(known, saved[:len(known)]...) // The first may wait for a search of the log.
+			for range 6 {
+				got := sender.offer(known...)
+				c.Run(sec)
+				expect(t, got, saved[:len(known)]...)
+			}
+			away.Resume()
+			c.Run(3 * sec)
+			sender.want(all, saved...)
+		})
+	}
+}
+
+func TestAFormerMemberThatReturnsAnswersResendsThoughItsEpochIsStillInDoubt(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	readings := []reading.Reading{c.newVehicle(0, c.Millis()), c.newVehicle(0, c.Millis())}
+	c.nodes[3].want(readings[:1], reading.Saved)
+	c.Run(12 * sec)
+	c.nodes[0].kill()
+	c.nodes[1].kill()
+	c.Run(time.Duration(c.awaitEpoch(0, 2)+3-c.Second()) * sec)
+	c.nodes[3].want(readings, reading.Unknown, reading.Unknown)
+	c.nodes[0].start()
+	c.Run(3 * sec)
+	if epochs := c.row(0).Epochs; epochs[len(epochs)-2].Closed || slices.Contains(c.members(0), c.nodes[0]) {
+		t.Fatal("the epoch is closed, or the station has a seat again")
+	}
+	c.nodes[3].want(readings, reading.Saved, reading.Late)
 }
 
 // Group 0 has no pair for a while, and its next epoch may lose its own before it begins. A station outside the group is dead throughout.

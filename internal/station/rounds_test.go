@@ -75,7 +75,7 @@ func TestEachReadingOfABatchGetsItsOwnStatus(t *testing.T) {
 	outside, fast := at(0), at(0)
 	outside.Position.Y = -1
 	fast.Speed = reading.MaxSpeed + 1
-	got := c.nodes[0].offer(at(0), at(-2000), at(-6000), at(-8001), at(5001), outside, fast, c.newVehicle(9, math.MinInt64), c.newVehicle(9, math.MaxInt64))
+	got := c.nodes[0].offer(at(0), at(-2000), at(-6000), at(-8501), at(5001), outside, fast, c.newVehicle(9, math.MinInt64), c.newVehicle(9, math.MaxInt64))
 	c.Run(400 * ms)
 	expect(t, got, reading.Saved, reading.Late, reading.Late, reading.Expired, reading.Early, reading.Invalid, reading.Invalid, reading.Expired, reading.Early)
 }

@@ -164,7 +164,8 @@ func (g *group) holders(now node.Now, second reading.Second) (stations []city.St
 		turn := int(now.Mono/time.Second) % len(voters)
 		return slices.Concat(voters[turn:], voters[:turn])
 	}
-	for _, e := range slices.Backward(g.row().Epochs) {
+	epochs := g.row().Epochs
+	for _, e := range slices.Backward(epochs) {
 		first, end, writer := e.First, e.End, city.StationID(-1)
 		if m := g.station.host.Member(e.ID); m != nil && m.Role() != epoch.Stopped && m.Role() != epoch.Waiting {
 			first, end = max(first, m.First()), max(end, m.End())
@@ -180,21 +181,23 @@ func (g *group) holders(now node.Now, second reading.Second) (stations []city.St
 		} else if writer >= 0 {
 			stations = append(stations, writer)
 		}
+		var left []city.StationID
 		for i := range e.Members {
-			if id := e.Members[(i+turn)%len(e.Members)].Station; !slices.Contains(stations, id) && !g.isAwaited(&e, id) {
+			switch id := e.Members[(i+turn)%len(e.Members)].Station; {
+			case slices.Contains(stations, id):
+			case epochs[len(epochs)-1].Seat(id) < 0:
+				left = append(left, id)
+			default:
 				stations = append(stations, id)
 			}
 		}
+		// A station that the group has gone on without is most likely away, so it comes last. It is not asked at all about a second
+		// that is in doubt, since that would hold up the sender's other readings until the router gave up.
+		if !e.Fenced || second <= e.Record.Second {
+			stations = append(stations, left...)
+		}
 	}
 	return stations
-}
-
-// isAwaited reports whether an epoch is in doubt, and the group has gone on without one of its stations. That is most likely
-// still away, and a batch that it was sent would hold up its sender's other readings until the router gave up.
-func (g *group) isAwaited(e *epoch.Epoch, id city.StationID) bool {
-	epochs := g.row().Epochs
-	newest := &epochs[len(epochs)-1]
-	return e.Fenced && !e.Closed && newest.Seat(id) < 0
 }
 
 // askedForWriter names the writer to a router, which is also told if this station becomes that:

@@ -202,13 +202,8 @@ func (s Schedule) Wait(patienceMS int64) int64 {
 // Horizon is for how many seconds the fate of a reading can be looked up. The city's setting counts from the last grace.
 func (s Schedule) Horizon() reading.Second { return s.Last().Delay + s.horizon }
 
-// ExpiryMS is the age from which a reading is expired. With one grace the city's setting includes that, and otherwise it follows the last.
-func (s Schedule) ExpiryMS() int64 {
-	if len(s.later) == 0 {
-		return s.horizon.Millis()
-	}
-	return s.firstMS + s.Horizon().Millis()
-}
+// ExpiryMS is the age from which a reading is expired.
+func (s Schedule) ExpiryMS() int64 { return s.firstMS + s.Horizon().Millis() }
 
 // Retention is for how many seconds a second's frames are kept. The city's setting counts from the last grace.
 func (s Schedule) Retention() reading.Second { return s.Last().Delay + s.retention }
