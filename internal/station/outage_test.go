@@ -138,13 +138,9 @@ func TestAStationThatStartsWithAWrongClockRoutesReadingsAfterASecond(t *testing.
 	}
 }
 
+// Once it is healthy, its group must be able to lose another.
 func TestARestartedMemberIsSoonHealthyWhateverItsDisk(t *testing.T) {
 	t.Parallel()
-	checkRestartedMember(t, 7*sec)
-}
-
-// Once it is healthy, its group must be able to lose another.
-func checkRestartedMember(t *testing.T, healthyWithin time.Duration) {
 	for name, damage := range map[string]func(*memdisk.Disk, memdisk.Image){
 		"intact":      func(*memdisk.Disk, memdisk.Image) {},
 		"empty":       func(d *memdisk.Disk, _ memdisk.Image) { d.Wipe() },
@@ -161,7 +157,7 @@ func checkRestartedMember(t *testing.T, healthyWithin time.Duration) {
 			damage(n.disk, old)
 			n.start()
 			began := c.Elapsed()
-			c.await(healthyWithin, "its health", func() bool { return n.health() == nil })
+			c.await(6*sec, "its health", func() bool { return n.health() == nil })
 			t.Log("it took", c.Elapsed()-began)
 			c.nodes[1].kill()
 			got := c.nodes[0].offer(c.lot(1, c.Millis())...)

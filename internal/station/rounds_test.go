@@ -17,10 +17,7 @@ import (
 
 func TestReadingsReceivedAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *testing.T) {
 	t.Parallel()
-	checkReadingsFromAnywhere(t, 5) // a last commit, the seal, and the delivery
-}
-
-func checkReadingsFromAnywhere(t *testing.T, hops time.Duration) {
+	const hops = 3 // the seal's round trip, and the delivery
 	for _, delay := range []time.Duration{ms, 20 * ms} {
 		c := newRing(t, 1)
 		c.Delay = delay
@@ -41,10 +38,7 @@ func checkReadingsFromAnywhere(t *testing.T, hops time.Duration) {
 
 func TestReadingsThatComeAroundTheEndOfTheGraceDelayTheFrameByOneCommitAtMost(t *testing.T) {
 	t.Parallel()
-	checkReadingsAroundTheEndOfTheGrace(t, 5)
-}
-
-func checkReadingsAroundTheEndOfTheGrace(t *testing.T, hops time.Duration) {
+	const hops = 5 // a last commit, the seal, and the delivery
 	for first := 450 * ms; first < 500*ms; first += 9 * ms {
 		for second := 500 * ms; second < 530*ms; second += 9 * ms {
 			c := newRing(t, 1)

@@ -38,11 +38,7 @@ func TestFramesDoNotWaitForDisksWhenReadingsArePrompt(t *testing.T) {
 
 func TestAFrameWaitsForASilentBackupsSwitchButNotForASilentSpare(t *testing.T) {
 	t.Parallel()
-	checkSilentMembers(t, 2*sec)
-}
-
-func checkSilentMembers(t *testing.T, withoutTheBackup time.Duration) {
-	for silent, within := range map[string]time.Duration{"station-1": withoutTheBackup, "station-2": 503 * ms} {
+	for silent, within := range map[string]time.Duration{"station-1": 2 * sec, "station-2": 503 * ms} {
 		c := newRing(t, 1)
 		for _, s := range c.nodes {
 			s.WorkTime = 90 * ms
@@ -135,17 +131,13 @@ func TestAChangeOfWriterAfterTheSpeculativeFrameMakesNoReadingLate(t *testing.T)
 
 func TestFramesDoNotWaitForDisksOverSlowLinks(t *testing.T) {
 	t.Parallel()
-	checkSlowLinks(t, 593*ms) // the seal takes a round trip, and the merger is 30 ms away
-}
-
-func checkSlowLinks(t *testing.T, within time.Duration) {
 	c := newRing(t, 1)
 	for _, s := range c.nodes {
 		s.WorkTime = 60 * ms
 	}
 	c.Impair(sim.Everywhere, sim.Conditions{Delay: 30 * ms})
 	c.Run(6 * sec)
-	c.mustHaveBeenPrompt(within)
+	c.mustHaveBeenPrompt(593 * ms) // The seal takes a round trip, and the merger is 30 ms away.
 }
 
 func TestAChangeOfWriterInTheLastRoundLosesNoSlowReading(t *testing.T) {

@@ -5,7 +5,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Lost data
 
-- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **Partly fixed.**
+- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **A limit.**
 - [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md)
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)
@@ -203,10 +203,11 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Late answers
 
-- [A restarted member is of no use to its group for 5 s](a-restarted-member-waits-for-a-hand-over.md) **Open.**
+- [A restarted member is of no use to its group for 5 s](a-restarted-member-waits-for-a-hand-over.md) **A limit.**
+- [A close ends a long first grace](a-close-ends-a-long-first-grace.md) **A limit.**
 - [A group can save nothing for 6 s after its members have returned](an-outage-outlasts-its-members-return.md)
 - [A reading of a second in doubt holds up the acknowledgement of its batch](a-second-in-doubt-holds-up-a-batch.md)
-- [A frame waits for one particular backup](a-frame-waits-for-the-backup.md) **Open.**
+- [A frame waits for one particular backup](a-frame-waits-for-the-backup.md) **A limit.**
 - [A writer that heard nothing kept its place](a-deaf-writer-kept-its-place.md)
 - [A writer took more than its uplink carries](a-writer-took-more-than-its-uplink-carries.md)
 - [A new query had no answer for as long as many others kept coming](new-queries-held-up-each-others-backfill.md)

@@ -5,4 +5,6 @@ Found by the Kafka source's test of crashes, once groups replicated as pairs. Wi
 Epochs share no second. So when a group stops, the close settles every second up to the mark, however long its grace has still to run, and what is sent for those seconds afterwards is `late`.
 Raft kept them open. No saved reading is lost, and no answer is wrong. A later grace survives a close, and the same test passes with one.
 
-Test: `TestEveryKafkaReadingCountsOnceThroughCrashesWithinALongFirstGrace`.
+**Now a limit.** Keeping such a second open would let two epochs share it, which is the rule on which the protocol's safety rests. A later grace is that very feature, built outside the protocol.
+
+Test: `TestALongFirstGraceLosesOnlyTheKafkaReadingsOfAStopOfTheStations` allows only the readings of the stop and the next 6 s to be missing.

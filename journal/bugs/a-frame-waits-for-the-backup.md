@@ -12,4 +12,7 @@ Five tests were given wider limits for that. An [independent review](../checks-r
 
 No count or status is wrong.
 
-Tests: the three of this bug in internal/station/knownbugs_test.go. `TestADiskThatStallsCostsNeitherReadingsNorTime` and `TestAFrameOfReadingsFromAnywhereWaitsForOneCommitOnly` showed it too, and have passed since a group's members are [in step](../one-poller.md#members-in-step).
+**Now a limit.** A writer that sealed without its backup's word could not know that it had not been replaced, unless a lease were timed by clocks. So the round trip stays.
+
+Tests: `TestFramesDoNotWaitForDisksOverSlowLinks`, `TestReadingsThatComeAroundTheEndOfTheGraceDelayTheFrameByOneCommitAtMost` and `TestAFrameWaitsForASilentBackupsSwitchButNotForASilentSpare` hold the pair's figures.
+Two others have met Raft's limits again since a group's members are [in step](../one-poller.md#members-in-step).

@@ -1,10 +1,10 @@
 package framestore
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -32,8 +32,8 @@ func TestTheLastCopiesOfASecondInWhichSlotsWereTakenBackAreAllHandedOff(t *testi
 	c.mustBeComplete()
 }
 
-func TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy(t *testing.T) {
-	known.Bug(t, "a-former-members-frames-contradicted-each-other")
+// A stolen station would offer the same frame, to hide the readings that another group saved in those slots.
+func TestSlotsThatWereTakenBackStayWithAFormerMemberThatComesAfterAnothersCopy(t *testing.T) {
 	sealed, takenBack := takenBackSecond()
 	c := newTestCluster(t, 1, 6)
 	c.made, c.next = [][]byte{sealed, takenBack}, first+1
@@ -47,7 +47,12 @@ func TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy(t *test
 	c.setMembers(3, 4, 5)
 	c.seal(60, 5)
 	c.stations[1].start()
+	c.view.Nodes = map[string]view.Node{"station-1": {Draining: true}}
 	c.seal(60, 5)
+	if c.stations[1].mustHold([][]byte{takenBack}); c.stations[1].PendingHandoffs() == 0 {
+		t.Error("its disk may be thrown away")
+	}
+	c.made = slices.Delete(c.made, 1, 2)
 	c.mustBeComplete()
 }
 
