@@ -145,10 +145,10 @@ class Faults:
 
         self.demand("F1", "service " + what, is_served, seconds)
 
-    def demand_lookup(self, time_ms):
-        """A second that was sealed before the fault is not in doubt, so every group must know that a new reading of it is late."""
+    def demand_lookup(self, time_ms, but=()):
+        """A second that was sealed before the fault is not in doubt, so every group that has a log of it must know that a new reading of it is late."""
         cluster, stations = self.local.cluster, json.loads(self.local.city_path.read_text())["stations"]
-        readings = [(0, time_ms, round(station["lon"] * 1e7), round(station["lat"] * 1e7), 1000) for station in stations]
+        readings = [(0, time_ms, round(station["lon"] * 1e7), round(station["lat"] * 1e7), 1000) for station in stations if station["id"] not in but]
         self.demand("R2", f"a lookup of {time_ms}", lambda: set(cluster.post_readings(self.random.choice(cluster.stations), readings, 1)) == {"late"}, 8)
 
     def duplicate(self):
@@ -166,6 +166,12 @@ class Faults:
         self.local.forget([twin])
         return "duplicate " + name
 
+    def groups_kept_by(self, *names: str) -> list[int]:
+        """The groups whose only two logs these stations may have. The status names the writer, but not its backup."""
+        status, _ = self.local.cluster.insist(Random(), "GET", "/v1/status")
+        return [group["group"] for group in status.body["groups"]
+                if group.get("leader", names[0]) in names and {f"station-{member}" for member in group["members"]} >= set(names)]
+
     def group(self):
         status, _ = self.local.cluster.insist(self.random, "GET", "/v1/status")
         members = [f"station-{member}" for member in self.random.choice(status.body["groups"])["members"]]
@@ -175,19 +181,21 @@ class Faults:
         """One member is dead or paused, and another returns with a bad disk. The first comes back once the others have gone on."""
         away, victim, *_ = self.group()
         is_paused, sealed = self.random.random() < 0.5, now_ms() - 3000
+        without_logs = self.groups_kept_by(away, victim)
         self.local.send([away], signal.SIGSTOP if is_paused else signal.SIGKILL)
         self.linger(0, 3)
         self.local.kill([victim])
         what = self.spoil_disk(victim)
         self.local.restart([victim])
         self.demand_service(f"without {away}", RESUME_S)
-        self.demand_lookup(sealed)
+        self.demand_lookup(sealed, but=without_logs)
         self.linger(0, 4)
         if is_paused:
             self.local.send([away], signal.SIGCONT)
         else:
             self.local.restart([away])
         self.await_settlement()
+        self.demand_lookup(sealed)
         return f"{what} while {away} is {'paused' if is_paused else 'dead'}"
 
     def await_settlement(self):

@@ -46,7 +46,10 @@ def audit(mishaps: Mishaps, readers: Readers, whole_history: bool) -> None:
 
     last_due = end + BIN_MS + max(grace["grace_ms"] for grace in record.graces)
     mishaps.demand("V3", (last_due - end) // 1000 + 60, lambda: archived() < last_due and f"archived until {archived()}, not {last_due}")
-    mishaps.demand("H2", 30, lambda: [step for name in readers.with_history() for step in unfinished(history(name)) if whole_history])
+    began = time.monotonic()
+    for name in readers.with_history():  # All share the 30 s, so one that is first asked after that must be final at once.
+        mishaps.demand("H2", began + 30 - time.monotonic(), lambda name=name: [step for step in unfinished(history(name)) if whole_history])
+    print(f"the history of {len(readers.with_history())} queries was read in {time.monotonic() - began:.1f} s", flush=True)
     record.faults.append(("audit", now_ms(), now_ms() + 600_000))
     with machines.down(*machines.named("merger")):
         pass

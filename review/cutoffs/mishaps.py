@@ -27,7 +27,7 @@ class Mishaps:
     def linger(self, least: float, most: float) -> None:
         time.sleep(self.random.uniform(least, most))
 
-    def demand(self, promise: str, seconds: int, complaint: Callable[[], object]) -> bool:
+    def demand(self, promise: str, seconds: float, complaint: Callable[[], object]) -> bool:
         deadline = time.monotonic() + seconds
         while (wrong := complaint()) and time.monotonic() < deadline:
             time.sleep(0.3)
