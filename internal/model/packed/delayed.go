@@ -1,16 +1,11 @@
 package packed
 
 import (
-	"math"
-
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // Readings that have missed their first grace are of many seconds, with few of each. So they travel in delayed batches, in which each
 // record has an age: by how many seconds its own is before the batch's. In a log, the batch's second is that of their arrival.
-
-// MaxAge is more than the longest grace.
-const MaxAge = math.MaxUint16
 
 const ageSize = 2
 

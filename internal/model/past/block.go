@@ -90,14 +90,6 @@ func (rows *Rows) UnmarshalBinary(b []byte) error {
 	return nil
 }
 
-// Readings returns the number of the block's rows.
-func (b *Block) Readings() (n int) {
-	for _, c := range b.Cells {
-		n += len(c.Rows)
-	}
-	return n
-}
-
 // Blocks returns a block for each of the city's stations, in their order, as if the readings had all come on time.
 // The readings must differ from each other, and lie in the city and in the span, which is within one hour.
 func Blocks(c *city.City, from, to reading.Second, readings []reading.Reading) []*Block {

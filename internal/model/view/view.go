@@ -92,14 +92,6 @@ type Changes[K comparable, V any] struct {
 // AppliesTo reports whether the update is right for a view at a revision.
 func (u *Update) AppliesTo(revision int64) bool { return u.Since <= revision }
 
-// Empty reports whether the update changes no rows.
-func (u *Update) Empty() bool {
-	return u.Since != 0 && u.Cluster == nil && u.Nodes.empty() && u.Groups.empty() && u.Layouts.empty() &&
-		u.Queries.empty() && u.Plan.empty() && u.Deliveries.empty() && u.Records.empty()
-}
-
-func (c *Changes[K, V]) empty() bool { return len(c.Put)+len(c.Drop) == 0 }
-
 // Apply moves the view to u.Revision. When u is a snapshot, Apply fills in its Drop
 // lists, so that the caller can treat every update as a list of changes.
 func (v *View) Apply(u *Update) error {

@@ -29,9 +29,6 @@ type Conn struct {
 	spared sync.Mutex // while it is held, the revocation of its token does not close it
 }
 
-// NewConn returns the Conn of a socket.
-func NewConn(socket io.Closer) *Conn { return newConn(context.Background(), socket) }
-
 func newConn(ctx context.Context, socket io.Closer) *Conn {
 	open, cancel := context.WithCancel(ctx)
 	return &Conn{socket: socket, open: open, cancel: cancel}

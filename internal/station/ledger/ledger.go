@@ -65,9 +65,6 @@ func (g *Group) In(e *epoch.Epoch) *Group {
 	return &Group{id: g.id, city: g.city, salt: g.salt, later: e.LaterDelays(), home: g.home, slots: g.slots}
 }
 
-// Home returns the group's home cells, in order.
-func (g *Group) Home() []grid.Cell { return g.home }
-
 // A Second holds the readings that arrived in one second. It is not safe for concurrent use.
 type Second struct {
 	At    reading.Second
