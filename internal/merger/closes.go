@@ -17,11 +17,11 @@ import (
 // seenSeals is what came with the live frames of the epochs that are not closed.
 type seenSeals struct {
 	stamps  map[city.StationID][]epoch.Stamp // the highest of each epoch
-	closing map[city.StationID]bool          // the groups with an epoch that the coordinators are closing
+	closing map[city.StationID]int           // how many epochs the coordinators are closing, of the groups that have any
 }
 
 func newSeenSeals() seenSeals {
-	return seenSeals{map[city.StationID][]epoch.Stamp{}, map[city.StationID]bool{}}
+	return seenSeals{map[city.StationID][]epoch.Stamp{}, map[city.StationID]int{}}
 }
 
 // noteStamp takes the stamp of a live frame, if the epoch is in the view.
@@ -43,9 +43,13 @@ func (m *Merger) isUnclosed(group city.StationID, stamp epoch.Stamp) bool {
 func (m *Merger) applyEpochs(now node.Now, groups map[city.StationID]view.Group) {
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
 		m.seals.stamps[id] = slices.DeleteFunc(m.seals.stamps[id], func(s epoch.Stamp) bool { return !m.isUnclosed(id, s) })
+		before := m.seals.closing[id]
 		delete(m.seals.closing, id)
 		for range groups[id].Closing {
-			m.seals.closing[id] = true
+			m.seals.closing[id]++
+		}
+		if m.seals.closing[id] < before {
+			m.fetcher.Settled(id)
 		}
 		for _, e := range m.engines {
 			e.pending.OfferClosed(now, id)

@@ -73,6 +73,26 @@ func TestSecondsInDoubtAreIncompleteUntilARowSaysThatTheyAreEmpty(t *testing.T) 
 	w.wantComplete(later, 26, 30, forever)
 }
 
+func TestFramesThatWereLongInDoubtAreFetchedAsSoonAsTheirEpochIsClosed(t *testing.T) {
+	t.Parallel()
+	for _, closedAt := range []int{40, 44} { // Retries are 8 s apart by then.
+		w, old, next := withOutage(t)
+		w.changeGroup(0, func(g *view.Group) { g.Epochs = []epoch.Epoch{old, next} })
+		w.run(16)
+		last := w.archives[0][origin+9]
+		delete(w.archives[0], origin+9)
+		w.start("a")
+		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 45, Patience: 500}})
+		w.run(float64(closedAt - 16))
+
+		w.archives[0][origin+9] = last
+		old.Closed, old.Record.Second = true, origin+9
+		w.changeGroup(0, func(g *view.Group) { g.Epochs = []epoch.Epoch{old, next} })
+		w.run(4)
+		w.wantComplete(r, closedAt+1, closedAt+3, time.Second)
+	}
+}
+
 func TestNoWindowWaitsForSecondsThatAreKnownToBeEmpty(t *testing.T) {
 	t.Parallel()
 	w, old, next := withOutage(t)

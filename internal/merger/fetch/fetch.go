@@ -408,6 +408,16 @@ func (q *queue) postpone(now node.Now, requests []*pending, tried int) {
 	}
 }
 
+// Settled says that a group's seconds are no longer in doubt. Their requests have failed for long, and would otherwise wait for up to maxRetryWait.
+func (f *Fetcher) Settled(id city.StationID) {
+	for _, q := range f.group(id).queues {
+		for _, r := range q.requests {
+			r.tries, r.due = 0, 0
+		}
+		q.failures, q.pausedUntil, q.idleUntil = 0, 0, 0
+	}
+}
+
 // backOff counts a failure, and pauses the queue for longer the more there were in a row.
 func (q *queue) backOff(now node.Now) {
 	q.failures++
