@@ -20,7 +20,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
@@ -67,8 +66,7 @@ type Gateway struct {
 	nextTick    time.Duration
 	warmUpUntil time.Duration // until then, delayed answers may still arrive, so no window counts as overdue
 	isolated    atomic.Bool
-	chunk       [32]incoming
-	unpacked    answer.Answer
+	lanes       [mostLanes]lane
 	counts      Counts
 	slow        slowAnswers
 
@@ -83,6 +81,20 @@ type Counts struct {
 	Malformed                  uint64 // batches
 	Overruns                   uint64 // times that a subscriber's next window had been overwritten
 	Delays                     Delays
+}
+
+func (c *Counts) add(more *Counts) {
+	c.Complete += more.Complete
+	c.Incomplete += more.Incomplete
+	c.Gaps += more.Gaps
+	c.PoorlyObserved += more.PoorlyObserved
+	c.Replayed += more.Replayed
+	c.Malformed += more.Malformed
+	c.Overruns += more.Overruns
+	for i, n := range more.Delays.Buckets {
+		c.Delays.Buckets[i] += n
+	}
+	c.Delays.SumMS += more.Delays.SumMS
 }
 
 // New returns a gateway that knows nothing yet.

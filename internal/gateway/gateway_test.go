@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -329,5 +331,38 @@ func TestAStalledSubscriberHoldsOnlySoManyDeletedQueries(t *testing.T) {
 	h.answer(11, 12, q)
 	if events := drain(stalled); events[len(events)-1].Answer.End != testStart+12 || h.g.unread != 0 {
 		t.Errorf("%d bytes are held after %+v", h.g.unread, events)
+	}
+}
+
+func TestABatchThatIsDividedAmongLanesSettlesEveryWindowOnce(t *testing.T) {
+	h := newHarness(t, 500)
+	queries := make([]view.Query, 3000)
+	for i := range queries {
+		queries[i] = h.newQuery(fmt.Sprint("q", i), 1, 1)
+	}
+	h.put(queries[1:]...)
+	s := h.subscribe(Subscription{})
+	var answers []answer.Answer
+	for _, end := range []int{2, 1, 3, 2} {
+		for _, q := range queries {
+			answers = append(answers, completeAnswer(q, end))
+		}
+	}
+	h.send(h.a, answers...)
+	if cap(h.g.lanes[mostLanes-1].incoming) == 0 {
+		t.Fatal("the batch was too small")
+	}
+	h.put(queries[0])
+	read := map[string][]reading.Second{}
+	for _, e := range drain(s) {
+		read[e.Query.ID] = append(read[e.Query.ID], e.Answer.End-testStart)
+	}
+	for _, q := range queries {
+		if !slices.Equal(read[q.ID], []reading.Second{1, 2, 3}) {
+			t.Fatalf("of %s it read %v", q.ID, read[q.ID])
+		}
+	}
+	if complete := h.g.counts.Complete; complete != 3*uint64(len(queries)) {
+		t.Errorf("%d windows were counted", complete)
 	}
 }

@@ -1,89 +1,151 @@
 package gateway
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/prefetch"
 )
 
-// applyBatch stores each answer of a batch in its query's ring.
-//
-// With many queries nearly every step from a key to its entry misses the CPU cache. So each step is done for a chunk of answers
-// before the next step, in loops short enough for the processor to overlap the misses.
-func (g *Gateway) applyBatch(now node.Now, from mergerID, batch []byte) {
-	var last answer.Packed
-	for len(batch) > 0 {
-		var n int
-		n, batch = g.split(batch, &last)
-		chunk := g.chunk[:n]
-		for i := range chunk {
-			chunk[i].place = g.byKey.place(chunk[i].Query)
-			prefetch.Line(chunk[i].place)
-		}
-		for i := range chunk {
-			if chunk[i].ring = *chunk[i].place; chunk[i].ring != nil {
-				prefetch.Line(&chunk[i].ring.lastComplete)
-			}
-		}
-		// What is left is not merely the other merger's copy of a query's last answer.
-		chunk = slices.DeleteFunc(chunk, func(in incoming) bool { return in.ring != nil && in.End == in.ring.lastComplete })
-		for stage := range prefetchStages {
-			for i := range chunk {
-				if in := &chunk[i]; in.ring != nil {
-					in.ring.prefetch(stage, in.End)
-				}
-			}
-		}
-		for i := range chunk {
-			g.applyAnswer(now, from, &chunk[i])
-		}
-	}
+// With many queries nearly every step from a key to its entry misses the CPU cache, and all subscribers wait for that. So a large
+// batch is divided among goroutines. And each step is done for a chunk of answers before the next, so that the processor overlaps the misses.
+const (
+	mostLanes    = 8
+	bytesPerLane = 16 << 10
+	chunkAnswers = 32
+)
+
+// A lane stores those of a batch's answers that are of some queries. It changes only their rings, and notes what is left for the gateway to do.
+type lane struct {
+	incoming []incoming
+	unpacked answer.Answer
+
+	counts  Counts
+	ended   reading.Second // the latest that a window was due, of those that were incomplete
+	orphans []answer.Packed
+	woken   []wokenCursor
 }
 
-// An incoming is an answer, with what applyBatch has found out about it so far.
+// An incoming is an answer, with what its lane has found out about it so far.
 type incoming struct {
 	answer.Packed
 	ring  *windowRing
 	place **windowRing
 }
 
-// split finds the next chunk of a batch's answers, which follow last.
-func (g *Gateway) split(batch []byte, last *answer.Packed) (n int, rest []byte) {
-	for ; n < len(g.chunk) && len(batch) > 0; n++ {
+// A wokenCursor can be queued without touching the cursor, which is in another core's cache.
+type wokenCursor struct {
+	subscriber *Subscriber
+	cursor     *cursor
+}
+
+// applyBatch stores each answer of a batch in its query's ring.
+func (g *Gateway) applyBatch(now node.Now, from mergerID, batch []byte) {
+	lanes := g.divide(batch)
+	parallel.For(runtime.GOMAXPROCS(0), len(lanes), func(i int) {
+		for chunk := range slices.Chunk(lanes[i].incoming, chunkAnswers) {
+			for j := range g.findRings(chunk) {
+				g.applyAnswer(now, from, &lanes[i], &chunk[j])
+			}
+		}
+	})
+	for i := range lanes {
+		g.finishLane(now, from, &lanes[i])
+	}
+}
+
+// divide gives all the answers of one query to the same lane.
+func (g *Gateway) divide(batch []byte) []lane {
+	n := uint64(1)
+	for n < mostLanes && 2*n*bytesPerLane <= uint64(len(batch)) {
+		n *= 2
+	}
+	for last := (answer.Packed{}); len(batch) > 0; {
 		var err error
 		if batch, err = last.Next(batch); err != nil {
 			g.counts.Malformed++
-			return n, nil
+			break
 		}
-		g.chunk[n].Packed = *last
+		l := &g.lanes[last.Query&(n-1)]
+		l.incoming = append(l.incoming, incoming{Packed: last})
 	}
-	return n, batch
+	return g.lanes[:n]
 }
 
-func (g *Gateway) applyAnswer(now node.Now, from mergerID, in *incoming) {
-	switch r, a := in.ring, &g.unpacked; {
+// findRings finds and prefetches the rings of some answers. It leaves out those that are merely the other merger's copy of a query's last.
+func (g *Gateway) findRings(chunk []incoming) []incoming {
+	for i := range chunk {
+		chunk[i].place = g.byKey.place(chunk[i].Query)
+		prefetch.Line(chunk[i].place)
+	}
+	for i := range chunk {
+		if chunk[i].ring = *chunk[i].place; chunk[i].ring != nil {
+			prefetch.Line(&chunk[i].ring.lastComplete)
+		}
+	}
+	chunk = slices.DeleteFunc(chunk, func(in incoming) bool { return in.ring != nil && in.End == in.ring.lastComplete })
+	for stage := range prefetchStages {
+		for i := range chunk {
+			if in := &chunk[i]; in.ring != nil {
+				in.ring.prefetch(stage, in.End)
+			}
+		}
+	}
+	return chunk
+}
+
+func (g *Gateway) applyAnswer(now node.Now, from mergerID, l *lane, in *incoming) {
+	r, a := in.ring, &l.unpacked
+	switch {
 	case r == nil:
-		g.orphans.keep(now, from, &in.Packed)
+		l.orphans = append(l.orphans, in.Packed)
+		return
 	case !r.keeps(in.End) || r.isComplete(in.End):
+		return
 	case in.Unpack(a) != nil:
-		g.counts.Malformed++
+		l.counts.Malformed++
 	case !r.fits(a):
 	case a.Status == answer.Incomplete:
-		g.clock.WindowEnded(now, a.End+r.Delay)
+		l.ended = max(l.ended, a.End+r.Delay)
 		r.hold(now, from, a)
 	case a.Status == answer.Skipped:
 		if r.holdSkipped(now, from, a, len(g.view.Layouts) <= 1) {
-			g.counts.Gaps++
+			l.counts.Gaps++
 		}
 	default:
 		r.settle(&in.Packed)
 		g.scheduleCheck(r)
-		g.counts.Complete++
+		l.counts.Complete++
 		if a.Observed < answer.WellObserved {
-			g.counts.PoorlyObserved++
+			l.counts.PoorlyObserved++
 		}
-		g.counts.Delays.observe(now, a.End+r.delay, r.created)
+		l.counts.Delays.observe(now, a.End+r.delay, r.created)
+	}
+	for _, c := range r.cursors {
+		if c.wake() {
+			l.woken = append(l.woken, wokenCursor{c.subscriber, c})
+		}
 	}
 }
+
+// finishLane does what a lane has left to do, and empties it.
+func (g *Gateway) finishLane(now node.Now, from mergerID, l *lane) {
+	g.counts.add(&l.counts)
+	if l.ended != 0 {
+		g.clock.WindowEnded(now, l.ended)
+	}
+	for i := range l.orphans {
+		g.orphans.keep(now, from, &l.orphans[i])
+	}
+	for _, w := range l.woken {
+		w.subscriber.queue(w.cursor)
+	}
+	*l = lane{incoming: emptied(l.incoming), unpacked: l.unpacked, orphans: emptied(l.orphans), woken: emptied(l.woken)}
+}
+
+// emptied keeps a list's memory, but nothing that it points to.
+func emptied[T any](list []T) []T { return slices.Delete(list, 0, len(list)) }

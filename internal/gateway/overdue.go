@@ -96,6 +96,7 @@ func (g *Gateway) settleOverdue(now node.Now) {
 		if r.deadline(r.firstUnsettled) <= check.millis {
 			r.settleOverdue(&check, &g.counts)
 		}
+		r.wakeCursors()
 		g.scheduleCheck(r)
 	}
 }

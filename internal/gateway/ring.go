@@ -264,13 +264,12 @@ func (r *windowRing) skipSettled() {
 	for r.firstUnsettled <= r.newest && r.entry(r.firstUnsettled).state().settled() {
 		r.firstUnsettled += r.step()
 	}
-	r.wakeCursors()
 }
 
-// wakeCursors queues the cursors that have something to read.
+// wakeCursors queues the cursors that have something to read. Whoever settles or drops windows must see to that.
 func (r *windowRing) wakeCursors() {
 	for _, c := range r.cursors {
-		if !c.queued && c.ready() {
+		if c.wake() {
 			c.subscriber.queue(c)
 		}
 	}

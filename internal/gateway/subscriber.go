@@ -80,6 +80,15 @@ type cursor struct {
 func (c *cursor) readable() bool { return !c.held && (c.ring.settled(c.next) || c.missedEarlier()) }
 func (c *cursor) ready() bool    { return c.readable() || c.ring.deleted }
 
+// wake reports whether the cursor must now be queued, and marks it so.
+func (c *cursor) wake() bool {
+	if c.queued || !c.ready() {
+		return false
+	}
+	c.queued = true
+	return true
+}
+
 // due returns the end of the cursor's next window plus its delay. It is 0 if earlier generations may hold the subscriber's position further back.
 func (c *cursor) due() reading.Second {
 	if r := c.ring; c.next == r.firstEnd && (c.wentBack || r.Changed != nil) {
@@ -200,7 +209,7 @@ func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position
 		clear(r.inline[:])
 	}
 	s.gateway.cursors++
-	if c.ready() {
+	if c.wake() {
 		s.queue(c)
 	}
 	return c
@@ -225,7 +234,7 @@ func (s *Subscriber) HoldsBack() bool {
 func (s *Subscriber) Confirm() {
 	s.sub.Ahead = false
 	for _, c := range s.cursors {
-		if c.held = c.held && c.ring.deleted; !c.queued && c.ready() {
+		if c.held = c.held && c.ring.deleted; c.wake() {
 			s.queue(c)
 		}
 	}
@@ -263,7 +272,6 @@ func swapOut[T any](items []T, i int32) []T {
 }
 
 func (s *Subscriber) queue(c *cursor) {
-	c.queued = true
 	s.ready = append(s.ready, c)
 	if len(s.ready)-s.head == 1 && s.sub.Wake != nil {
 		s.sub.Wake()

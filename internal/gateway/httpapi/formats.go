@@ -86,6 +86,8 @@ const (
 	columnStreamBytes = 2*batchBytes + 1<<20
 	// batchGap is the least time between two batches that are not full. A batch costs both ends as much as a hundred answers do.
 	batchGap = minKeepAliveMS * time.Millisecond
+	// mostBatchGap is how long answers wait for more to fill their batch, while those keep coming.
+	mostBatchGap = 100 * time.Millisecond
 )
 
 // columnFormat writes Arrow record batches.
@@ -115,7 +117,7 @@ func (f *columnFormat) send(events []gateway.Event, more bool) error {
 	for i := range events {
 		f.bytes += f.batches.Add(f.converter.answer(&events[i]))
 	}
-	if f.bytes == 0 || more && f.bytes < batchBytes {
+	if f.bytes == 0 || more && f.bytes < batchBytes && time.Since(f.sent) < mostBatchGap {
 		return nil
 	}
 	f.sent = time.Now()
