@@ -34,7 +34,7 @@ type answerer struct {
 	workers int
 	evict   func(*query.State) // suspends a query that has outgrown the memory
 
-	// Queries are answered in slices. The second merger of a pair takes those from the last to the first, so that between them they answer all in half the time.
+	// The second merger of a pair takes many queries from the last to the first, so that between them they answer all in half the time.
 	backwards bool
 
 	resumed      node.Now          // when the merger last started or resumed after a pause
@@ -86,68 +86,71 @@ func (a *answerer) count(now node.Now, in *build.Increment, newest reading.Secon
 
 // pass updates and answers the queries, except those that skip chooses, whose indexes it returns. Either function may be nil.
 func (a *answerer) pass(now node.Now, queries []*query.State, newest reading.Second, update func(i int), skip func(i int) bool, clocks timebox.Clocks) (skipped []int) {
-	const prefetched = 16
-	// The gateways can start on the answers of one slice while the next is computed.
-	slice := 256 * a.workers
+	const chunkQueries, prefetched = 64, 16
+	chunks := (len(queries) + chunkQueries - 1) / chunkQueries
+	for len(a.buffers) < chunks {
+		a.buffers = append(a.buffers, new(answerBuffer))
+	}
+	many := len(queries) > 256*a.workers
 	var evicted []*query.State
 	millis := a.clock.Millis(now)
-	for i := 0; i < len(queries); i += slice {
-		first := i
-		if a.backwards {
-			first = (len(queries)-1)/slice*slice - i
+	// The gateways can start on the first answers while the others are computed.
+	parallel.InOrder(a.workers, chunks, func(chunk int) {
+		b := a.buffers[chunk]
+		if many && a.backwards {
+			chunk = chunks - 1 - chunk
 		}
-		n := min(slice, len(queries)-first)
-		chunks := parallel.Chunks(n)
-		for len(a.buffers) < chunks {
-			a.buffers = append(a.buffers, new(answerBuffer))
-		}
-		parallel.ForChunked(a.workers, n, func(chunk, i int) {
-			q, b := queries[first+i], a.buffers[chunk]
+		for i, end := chunk*chunkQueries, min((chunk+1)*chunkQueries, len(queries)); i < end; i++ {
 			if update == nil {
-				a.answer(q, b, newest, millis)
-				return
+				a.answer(queries[i], b, newest, millis)
+				continue
 			}
-			if i%prefetched == 0 && n > prefetched {
-				query.Prefetch(queries[first+i:][:min(prefetched, n-i)])
+			if i%prefetched == 0 && len(queries) > prefetched {
+				query.Prefetch(queries[i:min(i+prefetched, end)])
 			}
-			if skip != nil && skip(first+i) {
-				b.skipped = append(b.skipped, first+i)
-				return
+			if skip != nil && skip(i) {
+				b.skipped = append(b.skipped, i)
+				continue
 			}
 			if b.clock == nil {
 				b.clock = clocks.Stopwatch()
 				b.time = b.clock.Now()
 			}
-			began := b.time
-			update(first + i)
-			a.answer(q, b, newest, millis)
-			if !q.Done() {
-				q.Weigh()
-				q.Reserve(0)
-			}
-			if q.Outgrown {
-				q.Outgrown = false
-				b.evicted = append(b.evicted, q)
-			}
-			b.time = b.clock.Now()
-			q.Account.Charge(b.time - began)
-		})
-		for _, b := range a.buffers[:chunks] {
-			a.outbox.Add(now, b.encoded)
-			a.metrics.countAnswers(b.counts)
-			a.behind = append(a.behind, b.behind...)
-			evicted = append(evicted, b.evicted...)
-			skipped = append(skipped, b.skipped...)
-			*b = answerBuffer{encoded: b.encoded[:0], scratch: b.scratch}
+			update(i)
+			a.answer(queries[i], b, newest, millis)
+			b.charge(queries[i])
 		}
-		if update != nil && (len(queries) > slice || len(evicted) > 0) {
-			a.outbox.Flush(now)
-		}
+	}, func(chunk int) {
+		b := a.buffers[chunk]
+		a.outbox.Add(now, b.encoded)
+		a.metrics.countAnswers(b.counts)
+		a.behind = append(a.behind, b.behind...)
+		evicted = append(evicted, b.evicted...)
+		skipped = append(skipped, b.skipped...)
+		*b = answerBuffer{encoded: b.encoded[:0], scratch: b.scratch}
+	})
+	if update != nil && (many || len(evicted) > 0) {
+		a.outbox.Flush(now)
 	}
 	for _, q := range evicted {
 		a.evict(q)
 	}
 	return skipped
+}
+
+// charge books the memory that a query now holds, and the time since the last query was charged.
+func (b *answerBuffer) charge(q *query.State) {
+	if !q.Done() {
+		q.Weigh()
+		q.Reserve(0)
+	}
+	if q.Outgrown {
+		q.Outgrown = false
+		b.evicted = append(b.evicted, q)
+	}
+	began := b.time
+	b.time = b.clock.Now()
+	q.Account.Charge(b.time - began)
 }
 
 // answer answers the next few windows of a query, if they are due. If more are, it leaves them to catchUp.

@@ -30,6 +30,38 @@ func For(workers, n int, do func(i int)) {
 	calls.Wait()
 }
 
+// InOrder is For, but it also calls then for each number, in order and on the caller's goroutine, as soon as it can. Meanwhile the
+// other goroutines go on. Several calls of For in its place would each have to wake them, which can take longer than the work.
+func InOrder(workers, n int, do, then func(i int)) {
+	var next atomic.Int64
+	finished, done := make(chan int, n), make([]bool, n)
+	take := func() (i int, ok bool) {
+		if i = int(next.Add(1) - 1); i < n {
+			do(i)
+		}
+		return i, i < n
+	}
+	for range min(workers, n) - 1 {
+		go func() {
+			for i, ok := take(); ok; i, ok = take() {
+				finished <- i
+			}
+		}()
+	}
+	for first := 0; first < n; {
+		i, ok := 0, false
+		if len(finished) == 0 {
+			i, ok = take()
+		}
+		if !ok {
+			i = <-finished
+		}
+		for done[i] = true; first < n && done[first]; first++ {
+			then(first)
+		}
+	}
+}
+
 // chunkSize is how many iterations of ForChunked a goroutine takes at a time.
 const chunkSize = 64
 
