@@ -22,6 +22,8 @@ const (
 	// maxCatchUp is how long a window that was missed during a restart or a pause waits for its data, once its
 	// patience has ended. If its incomplete answer came much later, the gateways would send a gap instead.
 	maxCatchUp = 5000
+	// maxBehind is how long after its patience a window waits for a merger that is short of cores. That too is less than the gateways wait.
+	maxBehind = 7000
 	// windowsAtOnce is how many of one query's windows are answered before the others have had their turn.
 	windowsAtOnce, smallWindowsAtOnce = 2, 8
 )
@@ -165,7 +167,7 @@ func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second
 			return
 		}
 		complete := q.Complete()
-		if !complete && millis < a.deadline(q) && q.Awaits(q.End()) && (!q.Suspended() || q.Once) {
+		if !complete && millis < a.lastChance(q) && q.Awaits(q.End()) && (!q.Suspended() || q.Once) {
 			return
 		}
 		if q.Behind = complete && !summed || answered >= windowsAtOnce && (!q.Small || answered == smallWindowsAtOnce); q.Behind {
@@ -207,6 +209,14 @@ func (a *answerer) deadline(q *query.State) int64 {
 		catchUp = min(catchUp, maxCatchUp)
 	}
 	return max(a.patienceEnd(q, q.End()+q.Delay), a.fetchingSince(q)+max(catchUp, minWait))
+}
+
+// lastChance is the deadline, or later if the window waits for this merger to build its last step. Patience is for missing data.
+func (a *answerer) lastChance(q *query.State) int64 {
+	if q.Answers() && q.AwaitsItsStep() {
+		return max(a.deadline(q), a.patienceEnd(q, q.End()+q.Delay)+maxBehind)
+	}
+	return a.deadline(q)
 }
 
 // patienceEnd returns until when a query waits for the data that is due before end, at a merger that has been running.

@@ -40,7 +40,7 @@ func (a *answerer) enforceDeadlines(now node.Now, all *query.Table, everySecond 
 		a.answerDue(now, queries, newest)
 		for _, q := range queries {
 			if !q.Behind { // or else catchUp comes to it
-				a.lookAt(q, max(a.deadline(q), millis+minDeadlineGap))
+				a.lookAt(q, max(a.lastChance(q), millis+minDeadlineGap))
 			}
 		}
 	}

@@ -42,6 +42,7 @@ type harness struct {
 
 	loss, repeats float64
 	jitter        time.Duration
+	backgroundLag time.Duration // as if the mergers were short of cores
 
 	tick          time.Duration        // see newShortHarness
 	aroundAdvance func(advance func()) // if set, it is to make each call of Advance
@@ -322,7 +323,7 @@ func (h *host) Send(to string, m wire.Message) bool {
 func (h *host) Queued(string) int { return 0 }
 
 func (h *host) Background(work func(), then func(node.Now)) {
-	h.after(h.upTo(4*h.jitter), func() {
+	h.after(h.backgroundLag+h.upTo(4*h.jitter), func() {
 		work()
 		h.after(h.upTo(h.jitter), func() { h.call(then) })
 	})

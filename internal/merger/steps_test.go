@@ -109,6 +109,16 @@ func TestAQueryWithALongRefreshIsNotTouchedBetweenItsSteps(t *testing.T) {
 	w.wantComplete(r, 2, 180, prompt)
 }
 
+func TestAWindowThatWaitsOnlyForCoresIsLateAndNotIncomplete(t *testing.T) {
+	t.Parallel()
+	w := newHarness(t, options{})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Window: 60, Refresh: 60, Patience: 2000}})
+	w.run(30)
+	w.backgroundLag = 6 * time.Second
+	w.run(100)
+	w.wantComplete(r, 2, 120, 7*time.Second)
+}
+
 // There are enough to form crowds, to be divided among jobs and to be visited in turn, and too little memory to hold a whole step's frames.
 func TestVeryManyQueriesAreAllAnsweredAndRecorded(t *testing.T) {
 	t.Parallel()

@@ -73,5 +73,15 @@ func (q *State) condense(p *Part, due reading.Second) {
 	q.replace(p, seconds[0], sketch.Join(q.PaneEpsilon, panes...))
 }
 
+// AwaitsItsStep reports whether the query is built a step at a time, and some of the next window's last step has not been built at all.
+func (q *State) AwaitsItsStep() bool {
+	for i := 0; q.Cadence > 1 && i < len(q.Parts); i++ {
+		if first, end := q.window(q.Parts[i].Grace); q.Parts[i].hasUnknown(max(first, end-q.step), end) {
+			return true
+		}
+	}
+	return false
+}
+
 // StepLength is how many seconds the query counts together.
 func (q *State) StepLength() reading.Second { return q.step }
