@@ -270,7 +270,7 @@ func (b *Background) builderFor(j *job) func(*Increment) {
 	}
 }
 
-// sliceQueries is how many queries' results four goroutines count at a time, while live seconds may be waiting.
+// sliceQueries is how many queries' results two goroutines count at a time, while live seconds may be waiting.
 const sliceQueries = 1024
 
 // Next returns a small part of what has been built, which the caller must count before it calls Start, or nil. The jobs take turns.
@@ -280,7 +280,7 @@ func (b *Background) Next() *Increment {
 	}
 	j := b.built[0]
 	b.built = slices.Delete(b.built, 0, 1)
-	in, n := j.pieces[0].Increment, max(sliceQueries, sliceQueries/4*b.config.Workers)
+	in, n := j.pieces[0].Increment, max(sliceQueries, sliceQueries/2*b.config.Workers)
 	if len(in.Queries) > n {
 		in = in.cut(n)
 	} else {

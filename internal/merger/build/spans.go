@@ -17,7 +17,7 @@ const FinalSeconds = 4
 
 const (
 	// A span is built for up to this many neighbours at a time, with about so many bytes of its readings, which the job copies.
-	fewNeighbours, neighbours, neighbourBytes = 32, 4096, 8 << 20
+	fewNeighbours, neighbours, neighbourBytes = 32, jobQueries, 8 << 20
 	// usualSpan is taken as what a span of a small query needs, so that no job has to look at the query's account.
 	usualSpan = time.Millisecond
 	// partShare is how much of its bound a query spends on a part of a step. The rest is for rounding the step's one pane.
