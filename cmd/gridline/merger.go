@@ -45,7 +45,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		Cores:        min(process.Cores(), float64(cmp.Or(c.Workers, merger.MaxWorkers))),
 		Clock:        process.Stopwatch,
 		ThreadClock:  process.ThreadTime,
-		Lull:         func(cached int, rush bool) { limitGarbage(cached, rush); collect(rush) },
+		Lull:         func(cached int, rush bool) { limitGarbage(cached, collect(rush)) },
 		Wall:         func() int64 { return time.Now().UnixMilli() },
 	})
 	p.Ready(m.Ready)

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 
 	"github.com/gridline/gridline/internal/platform/cgroup"
 )
@@ -48,26 +49,34 @@ func connectionMemory(available int) int {
 
 // EarlyCollector returns a function to call once a second, at a moment when nothing waits for the process.
 // It begins a garbage collection if the runtime might otherwise begin one before the next call.
-// When it first hears that a rush of work is near, it begins one much sooner, so that none falls into that.
-func EarlyCollector() func(rush bool) {
+//
+// A collection would take the cores that a rush of work needs, so there is one when a rush is near, and one when it is over. The function
+// reports whether garbage should be let grow, which is until that second one has ended: with a goal that the heap has passed, all work would wait for it.
+func EarlyCollector() func(rush bool) (lenient bool) {
 	// The runtime starts no collection before the heap has grown this part of the way from its live size to its goal.
 	const leastRunway = 0.7
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var allocated float64
 	var rushed bool
-	return func(rush bool) {
+	var tidying atomic.Bool
+	return func(rush bool) bool {
 		metrics.Read(samples)
 		value := func(i int) float64 { return float64(samples[i].Value.Uint64()) }
 		live, goal, used, perSecond := value(0), value(1), value(2), value(3)-allocated
-		if allocated += perSecond; used+perSecond > live+leastRunway*(goal-live) || rush && !rushed && used > live+(goal-live)/8 {
+		switch allocated += perSecond; {
+		case rushed && !rush:
+			tidying.Store(true)
+			go func() { runtime.GC(); tidying.Store(false) }()
+		case used+perSecond > live+leastRunway*(goal-live) || rush && !rushed && used > live+(goal-live)/8:
 			go runtime.GC()
 		}
 		rushed = rush
+		return rush || tidying.Load()
 	}
 }
 
 // GarbageLimiter returns a function that is told now and then how much of the heap is a cache without pointers. It lets garbage
-// grow to a percentage of the rest alone, since such a cache adds nothing to the cost of a collection. In a rush it allows twice as much. GOGC overrides it.
+// grow to a percentage of the rest alone, since such a cache adds nothing to the cost of a collection. In a rush it lets the heap treble. GOGC overrides it.
 func GarbageLimiter(percent int) func(cached int, rush bool) {
 	if os.Getenv("GOGC") != "" {
 		return func(int, bool) {}
@@ -79,7 +88,7 @@ func GarbageLimiter(percent int) func(cached int, rush bool) {
 		metrics.Read(samples)
 		wanted := percentOfAll(percent, int(samples[0].Value.Uint64()), cached)
 		if rush {
-			wanted *= 2
+			wanted = 200
 		}
 		if wanted != current {
 			current = wanted
