@@ -104,7 +104,8 @@ func (c *conn) read(h *harvest) (n int) {
 		if len(b) <= maxReadBytes/2 {
 			b = append(h.buffer[:0], b...)
 		} else {
-			b = slices.Grow(b, maxReadBytes)
+			c.in = slices.Grow(b, maxReadBytes)
+			b = c.in
 		}
 		c.readSize = max(c.readSize, minReadBytes)
 		free := b[len(b):min(cap(b), len(b)+c.readSize)]
@@ -126,7 +127,7 @@ func (c *conn) read(h *harvest) (n int) {
 	switch {
 	case len(c.in) > maxReadBytes/2 && len(rest) == len(b):
 		c.in = b
-	case c.inUse.Oversized(len(rest), cap(c.in), 64):
+	case c.inUse.Oversized(len(b), cap(c.in), 64):
 		c.in = append([]byte(nil), rest...)
 	default:
 		c.in = append(c.in[:0], rest...)
