@@ -20,6 +20,7 @@ func (s *Station) newRouter() *router.Router {
 		Self: s.name, Run: s.Run, Secret: s.Secret, Env: s.Env, View: s.view, Schedule: s.schedule,
 		ForwardLocal: func(now node.Now, f *wire.Forward) { s.receiveForward(now, s.name, f) },
 		QueueLimit:   func() int { return limits.ForwardQueueBytes },
+		Uplink:       s.meter.UplinkLimit,
 		Strained:     func() bool { return !s.admission.HasRoomForThePast() },
 		Quota:        s.admission.Quota(),
 		Crowded:      s.admission.Crowded,

@@ -55,7 +55,7 @@ func benchmarkForwarding(b *testing.B, stations, homes, perRound int, delayed fl
 	writers := &savingWriters{delays: c.Schedule.Delays(), savedLater: slices.Repeat([]reading.Status{reading.SavedLater(0)}, fullBatch), acks: map[string]*wire.Acks{}}
 	r := New(Config{
 		Self: "router", Env: writers, View: v, Schedule: rounds.New(now, v, 0),
-		QueueLimit: func() int { return 1 << 30 }, Strained: func() bool { return false }, Answered: func([]reading.Status, time.Duration) {},
+		QueueLimit: func() int { return 1 << 30 }, Uplink: func() float64 { return 0 }, Strained: func() bool { return false }, Answered: func([]reading.Status, time.Duration) {},
 	})
 	random := rand.New(rand.NewPCG(1, 2))
 	var readings []reading.Reading

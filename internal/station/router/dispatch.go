@@ -17,12 +17,12 @@ import (
 )
 
 const (
-	// This many readings for other stations do not wait for a round. A hot station's
-	// uplink could not carry a whole round's readings between the round's two steps.
-	burstSize = 1 << 13
+	// A burst is as many readings for other stations as the uplink carries between a round's two steps, and at least leastBurst.
+	// It does not wait for a round. Each costs all who get it a wake-up, so an uplink of unstated width is taken for assumedUplink, in bytes a second.
+	leastBurst, assumedUplink = 1 << 13, 200e6 / 8
 	// Only groups with at least this many count, and are sent to. A station that is fed from the whole city would otherwise send every group
 	// a handful of readings many times a round.
-	burstShare = burstSize / 16
+	burstShare = leastBurst / 16
 	// A batch goes to the same leader again after this much more than a round, in case it was lost.
 	resendAfter = 550 * time.Millisecond
 	// recentSpan is how long after its last batch a group is expected to get more.
@@ -123,7 +123,7 @@ func (r *Router) hasBurst() bool {
 			added += q.added
 		}
 	}
-	return added >= burstSize
+	return added >= leastBurst && float64(added*packed.RecordSize) >= cmp.Or(r.Uplink(), assumedUplink)*rounds.ForwardMargin.Seconds()
 }
 
 // A Flush says for which groups even the batches that are not full must now be sent.

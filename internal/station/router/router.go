@@ -44,6 +44,8 @@ type Config struct {
 	ForwardLocal func(node.Now, *wire.Forward)
 	// QueueLimit returns the bytes in a peer's queue at which no more readings are added to it.
 	QueueLimit func() int
+	// Uplink returns its stated width in bytes a second, or 0.
+	Uplink func() float64
 	// Strained reports whether the station's work has lately had to wait.
 	Strained func() bool
 	// Crowded, if set, reports whether that was for cores that were full.

@@ -216,3 +216,23 @@ func TestAStationThatWasSentOneBatchCannotAcknowledgeTheNext(t *testing.T) {
 		t.Errorf("the groups whose readings are called saved: %v", answered)
 	}
 }
+
+func TestOnlyWhatTheUplinkCannotCarryWithinARoundIsSentAhead(t *testing.T) {
+	for _, c := range []struct {
+		mbit     float64
+		readings int
+		ahead    bool
+	}{{1, 8000, false}, {1, 9000, true}, {100, 27_000, false}, {100, 28_000, true}, {0, 54_000, false}, {0, 55_000, true}} {
+		now := node.Now{Mono: time.Second, Wall: 1_800_000_001_300}
+		r, place := newSpareRouter(t, now)
+		sent := &forwarded{}
+		r.Env, r.QueueLimit, r.Uplink = sent, func() int { return 1 << 30 }, func() float64 { return c.mbit * 1e6 / 8 }
+		r.SetLeader(now, 0, "station-0")
+		one := reading.Reading{Time: now.Wall, Position: place.Grid.Bounds(place.CellsOf(0)[0]).Min}
+		r.Offer(now, slices.Repeat([]reading.Reading{one}, c.readings), wire.Shedding{}, func([]reading.Status) {})
+		r.Advance(now)
+		if lastWent := len(sent.batches) > c.readings/fullBatch; lastWent != c.ahead {
+			t.Errorf("%+v: %d batches were sent", c, len(sent.batches))
+		}
+	}
+}
