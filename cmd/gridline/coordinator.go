@@ -72,6 +72,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	process.LimitGarbage(100)
 	backend, err := c.backend(p)
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ type mergerCommand struct {
 	process.Options `embed:""`
 
 	Name      string `required:"" help:"This merger's name, unique in the cluster."`
-	HistoryMB int    `default:"800" env:"GRIDLINE_HISTORY_MB" help:"The most memory for recent frames, from which new queries are backfilled without asking the stations. Beyond 96 MB it is used only while the past is being read."`
+	HistoryMB int    `default:"800" env:"GRIDLINE_HISTORY_MB" help:"The most memory for recent frames, from which new queries are backfilled without asking the stations. Beyond 48 MB it is used only while the past is being read."`
 	MemoryMB  int    `env:"GRIDLINE_MEMORY_MB" help:"The most memory to use. By default what the control group and the resource limits allow, and at most half of the machine's."`
 	Workers   int    `help:"Threads over which a second's work is spread. By default one a core, up to 16."`
 	storeFlag
@@ -45,7 +45,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		Cores:        min(process.Cores(), float64(cmp.Or(c.Workers, merger.MaxWorkers))),
 		Clock:        process.Stopwatch,
 		ThreadClock:  process.ThreadTime,
-		Lull:         func(cached int, rush bool) { limitGarbage(cached, collect(rush)) },
+		Lull:         func(rush bool) { limitGarbage(collect(rush)) },
 		Wall:         func() int64 { return time.Now().UnixMilli() },
 	})
 	p.Ready(m.Ready)

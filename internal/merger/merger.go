@@ -47,9 +47,9 @@ type Config struct {
 	Clock timebox.Clock
 	// ThreadClock, if set, reads the calling thread's CPU time, so that no query is charged for a wait for a core.
 	ThreadClock timebox.Clock
-	// Lull, if set, is called once a second, between one second's answers and the next second's work, with the size of the cache of frames.
-	// It is also told if a rush of work is near, or under way.
-	Lull func(cached int, rush bool)
+	// Lull, if set, is called once a second, between one second's answers and the next second's work.
+	// It is told if a rush of work is near, or under way.
+	Lull func(rush bool)
 	// Wall reads the wall clock in Unix milliseconds, so that traces can include the time that a build takes.
 	Wall func() int64
 }

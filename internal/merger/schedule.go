@@ -80,7 +80,7 @@ func (m *Merger) plan(now node.Now) bool {
 		e.reportUsage(append(changed, inTurn...))
 	}
 	if m.config.Lull != nil {
-		m.config.Lull(m.cache.Size(), slices.ContainsFunc(m.engines, func(e *engine) bool { return e.inRush(m.planned) }))
+		m.config.Lull(slices.ContainsFunc(m.engines, func(e *engine) bool { return e.inRush(m.planned) }))
 	}
 	return true
 }

@@ -16,16 +16,14 @@ import (
 // slimProgram is the name of the program that has only this command.
 const slimProgram = "gridline-station"
 
-// gcPercent weighs a station's memory against its CPU. The figures are in journal/one-poller.md.
+// gcPercent weighs a small station's memory against its CPU. The figures are in journal/station-memory.md.
 const gcPercent = 60
 
 // AfterApply, which the parser calls, changes to the slim program and sets up Go's runtime, except where the environment has.
 func (*Command) AfterApply() error {
 	self, _ := os.Executable()
 	process.Exec(chooseProgram(self), true)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
+	process.LimitGarbage(gcPercent)
 	// The heap profiler keeps a record for every call stack that it has ever sampled, so it grows for hours.
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
 		runtime.MemProfileRate = 0

@@ -68,12 +68,12 @@ func (k *entry) size() int {
 }
 
 const (
-	// So much is kept whether or not it is read. That is some seconds of a large city, and much of a small one's retention.
-	keptUnread = 96 << 20
+	// So much is kept whether or not it is read. That is a few seconds of a large city, and minutes of a small one.
+	keptUnread = 48 << 20
 	// How far back a read went is remembered for at least this many seconds, and at most twice as many.
 	reachLasts = 3600
 	// The map of cells' speeds reads the last few seconds, and fetches nothing.
-	leastReach = 5
+	leastReach = 4
 )
 
 // A Store holds the newest seconds that fit in its budget, but beyond keptUnread only as far back as reads have lately gone.

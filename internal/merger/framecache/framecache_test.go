@@ -48,10 +48,10 @@ func TestALargeCityIsKeptOnlyAsFarBackAsItIsRead(t *testing.T) {
 			t.Errorf("the oldest second is %d s old, want %d", f.Second-oldest, want)
 		}
 	}
-	expectAfter(100, 6)
+	expectAfter(100, leastReach)
 	s.Frames(f.Second-30, 0, 0)
 	expectAfter(reachLasts, 30)
 	s.Frames(f.Second-900, 0, 0)
 	expectAfter(100, 59) // the budget
-	expectAfter(2*reachLasts, 6)
+	expectAfter(2*reachLasts, leastReach)
 }

@@ -75,18 +75,18 @@ func EarlyCollector() func(rush bool) (lenient bool) {
 	}
 }
 
-// GarbageLimiter returns a function that is told now and then how much of the heap is a cache without pointers. It lets garbage
-// grow to a percentage of the rest alone, since such a cache adds nothing to the cost of a collection. In a rush it lets the heap treble. GOGC overrides it.
-func GarbageLimiter(percent int) func(cached int, rush bool) {
+// GarbageLimiter returns a function to call now and then. It lets garbage grow to a percentage of the heap, but to less of one
+// that is mostly buffers without pointers, since those add nothing to the cost of a collection. In a rush it lets the heap treble. GOGC overrides it.
+func GarbageLimiter(percent int) func(rush bool) {
 	if os.Getenv("GOGC") != "" {
-		return func(int, bool) {}
+		return func(bool) {}
 	}
 	current := percent
 	debug.SetGCPercent(current)
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	return func(cached int, rush bool) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	return func(rush bool) {
 		metrics.Read(samples)
-		wanted := percentOfAll(percent, int(samples[0].Value.Uint64()), cached)
+		wanted := garbagePercent(percent, int(samples[0].Value.Uint64()), int(samples[1].Value.Uint64()))
 		if rush {
 			wanted = 200
 		}
@@ -97,9 +97,24 @@ func GarbageLimiter(percent int) func(cached int, rush bool) {
 	}
 }
 
-// percentOfAll turns a percentage of what is not cached into one of all that is live. A tenth is left for the cache's own turnover.
-// A large heap is mostly queries that seldom change, and gets no more garbage than makes collections rare.
-func percentOfAll(percent, live, cached int) int {
-	const mostGarbage = 3 << 30
-	return max(min(percent-percent*cached/max(live, 1), 100*mostGarbage/max(live, 1)), 10)
+// LimitGarbage runs a GarbageLimiter after each collection.
+func LimitGarbage(percent int) {
+	limit := GarbageLimiter(percent)
+	var again func(rush bool)
+	again = func(rush bool) {
+		limit(rush)
+		runtime.AddCleanup(new(*int), again, false)
+	}
+	again(false)
+}
+
+// garbagePercent is for a heap of which so many bytes are live, and so many must be scanned. It moves in steps, since each change stops the world.
+func garbagePercent(most, live, scanned int) int {
+	const (
+		ofBuffers, step = 15, 5
+		fixed           = 3 << 20 // for what even the least collection costs
+		mostGarbage     = 3 << 30 // which makes collections rare enough
+	)
+	live = max(live, 1)
+	return max(10, min(most, ofBuffers+(most*scanned+100*fixed)/live, 100*mostGarbage/live)/step*step)
 }
