@@ -93,6 +93,7 @@ type Router struct {
 
 	sheddingUntil time.Duration // the latest of any queue whose leader has asked for something to be shed
 	shedLive      shedSet
+	ebb           ebb
 }
 
 // New returns a router that holds no readings.
@@ -132,6 +133,9 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 	}
 	usualFrom := max(0, oldest, oldBefore.Millis())
 	takesAll := liveFrom == math.MaxInt64 && now.Mono >= r.sheddingUntil
+	if !takesAll {
+		r.ebb.note(readings, oldBefore)
+	}
 	var ahead [locatedAtOnce]located
 	for i, end := 0, 0; i < len(readings); i++ {
 		if i == end {
@@ -155,7 +159,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		case in.Time < 0 || in.Time < oldest && r.KnowsTime(now): // Otherwise the leader decides: a station in no group has no clock but its own.
 			req.statuses[i] = reading.Expired
 			r.refuse(now, in)
-		case in.Time >= liveFrom && !r.Quota.TakeLive(shedding.Vehicles, in.Vehicle):
+		case in.Time >= liveFrom && !r.Quota.TakeLive(r.ebb.ease(shedding.Vehicles, at.second), in.Vehicle):
 			req.statuses[i] = reading.Shed
 			r.Counts.NotAdmitted++
 			if r.shedLive.add(at.second, in) {
