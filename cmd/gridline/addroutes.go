@@ -9,12 +9,10 @@ import (
 	"io/fs"
 	"os"
 	"strings"
-	"unicode"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/gtfs"
-	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/streets"
 )
 
@@ -56,9 +54,7 @@ func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Clien
 		for i := range route.Stretches {
 			route.Stretches[i].WidthM = cmp.Or(c.Width, route.Stretches[i].WidthM)
 		}
-		name := fmt.Sprintf("%.*s", labels.MaxValueLength, strings.Join(strings.FieldsFunc(route.Name, unicode.IsControl), " "))
-		described := map[string]string{"kind": "route", "route": name, "mode": route.Class.String()}
-		sets = append(sets, stretchSet{route.Stretches, api.Measures{Classes: classes, Weight: c.Weight}, described})
+		sets = append(sets, stretchSet{route.Stretches, api.Measures{Classes: classes, Weight: c.Weight}, route.Labels()})
 		straight += len(route.Straight)
 	}
 	if straight > 0 {

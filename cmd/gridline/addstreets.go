@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -39,7 +40,6 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 	}
 	var told stretchSummary
 	var relabelled []api.ChangeWithID
-	described := map[string]string{"kind": "street"}
 	var tooWide, otherLimit []streets.Stretch
 	stretches = slices.DeleteFunc(stretches, func(s streets.Stretch) bool {
 		q, exists := existing[s.ID]
@@ -49,9 +49,11 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 		} else if exists {
 			told.Existing++
 			if c.Relabel {
-				anew := labels.Merge(described, c.Label)
+				anew := labels.Merge(streets.Labels(), c.Label)
 				anew["road"] = s.Kind
-				relabelled = append(relabelled, api.ChangeWithID{ID: q.ID, Change: api.Change{Labels: anew}})
+				if !maps.Equal(labels.Merge(q.Labels, anew), q.Labels) {
+					relabelled = append(relabelled, api.ChangeWithID{ID: q.ID, Change: api.Change{Labels: anew}})
+				}
 			}
 			if s.LimitMPS > 0 && q.MixedWith == "" && math.Abs(s.LimitMPS-q.LimitMPS) >= 0.01 {
 				otherLimit = append(otherLimit, s)
@@ -72,7 +74,7 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 			return err
 		}
 	}
-	if err := c.register(ctx, apiClient, &told, stretchSet{stretches, api.Measures{Classes: c.Class, Weight: c.Weight}, described}); err != nil {
+	if err := c.register(ctx, apiClient, &told, stretchSet{stretches, api.Measures{Classes: c.Class, Weight: c.Weight}, streets.Labels()}); err != nil {
 		return err
 	}
 	var notes []string
@@ -93,6 +95,9 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 	} else if told.OtherLimit > 0 {
 		notes = append(notes, fmt.Sprintf("%d earlier queries, such as %s, have another limit than their street now has. To give them that, add --limits.",
 			told.OtherLimit, c.Prefix+otherLimit[0].ID))
+	}
+	if told.Relabelled = len(relabelled); c.Relabel {
+		notes = append(notes, fmt.Sprintf("%d earlier queries got new labels.", told.Relabelled))
 	}
 	return c.report(told, notes)
 }

@@ -100,3 +100,19 @@ func TestAStreetBesideAMotorwayHasItsOwnSpeedsOrSaysThatItCannot(t *testing.T) {
 		t.Errorf("replacing left %+v and %+v", find("school"), find("roof"))
 	}
 }
+
+func TestStreetsAreLabelledByTheirKindOfRoadAndCanBeRelabelled(t *testing.T) {
+	t.Parallel()
+	r := upFromExtract(t, besideAMotorway)
+	for _, step := range [][2]string{
+		{"query add-streets --label team=roads", "Registered 5"},
+		{"query list -l road=primary", "kind=street,road=primary,team=roads"},
+		{"query add-streets --relabel --kind minor --label zone=30", "2 earlier queries got new labels"},
+		{"query add-streets --relabel", "0 earlier queries got new labels"},
+		{"query list -l zone=30", "kind=street,road=minor,team=roads,zone=30"},
+	} {
+		if got := string(harness.Launch(t, step[0]+" --dir "+r.Dir).MustSucceed(t)); !strings.Contains(got, step[1]) {
+			t.Errorf("%s printed no %q:\n%s", step[0], step[1], got)
+		}
+	}
+}

@@ -182,6 +182,9 @@ func (c *alertShowCommand) Run(ctx context.Context, apiClient *client.Client) er
 			}
 			fmt.Fprintf(w, "%s\t%s\n", q.Query, q.State)
 		}
+		if m := a.Matches; m != nil && m.Firing+m.Pending+m.NoData+m.NoVerdict > len(a.Queries) {
+			fmt.Fprintf(w, "These are the first %d.\n", len(a.Queries))
+		}
 	})
 }
 

@@ -45,6 +45,7 @@ type stretchSummary struct {
 	Mixed      int `json:"mixed"`                 // likewise
 	Outdated   int `json:"outdated"`              // earlier queries whose corridors are no longer right
 	OtherLimit int `json:"other_limit,omitempty"` // earlier queries whose limits differed from their streets'
+	Relabelled int `json:"relabelled,omitempty"`
 }
 
 // A stretchSet is stretches that are measured in the same way.

@@ -108,12 +108,13 @@ func (t Town) Ask(ctx context.Context, apiClient *client.Client) error {
 		}
 	}
 	template := api.Collection{Quantiles: []float64{0.5, 0.85}, WindowS: 60, RefreshS: 2, Epsilon: 0.01}
-	template.Weight = api.ByDistance
+	template.Weight, template.Labels = api.ByDistance, streets.Labels()
 	if _, err := apiClient.PutCollection(ctx, streets.Collection(template, t.stretches)); err != nil {
 		return fmt.Errorf("the streets' queries: %w", err)
 	}
 	template.Weight, template.Classes, template.WindowS = api.ByTime, []string{"bus"}, 300
 	for _, route := range t.routes {
+		template.Labels = route.Labels()
 		if _, err := apiClient.PutCollection(ctx, streets.Collection(template, route.Stretches)); err != nil {
 			return fmt.Errorf("the queries of bus %s: %w", route.Name, err)
 		}

@@ -9,9 +9,11 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/streets"
 )
@@ -27,6 +29,12 @@ type Route struct {
 	Class     reading.Class
 	Stretches []streets.Stretch // each way that its trips take from a stop to the next; those of the longest trips come first
 	Straight  []string          // the ids of those that are straight lines, for lack of a shape
+}
+
+// Labels returns those of the route's queries.
+func (r *Route) Labels() map[string]string {
+	name := strings.Join(strings.FieldsFunc(r.Name, unicode.IsControl), " ")
+	return map[string]string{"kind": "route", "route": fmt.Sprintf("%.*s", labels.MaxValueLength, name), "mode": r.Class.String()}
 }
 
 // A pattern is the trips of a route that have the same stops and shape.
