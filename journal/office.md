@@ -54,3 +54,60 @@ The first version of that put the rows of several queries out of order, and `com
 ## Not tried
 
 A real bucket, the archive's expiry in real time, and sums of recorded bins, which need a day that has ended.
+
+## Queries as files
+
+An office that edited one name in a backup of 5,040 queries lost that query's history, and what it removed from the file stayed. Options without figures were reasoned about, and not built.
+
+| option | |
+|---|---|
+| The gateway takes the folder and makes the plan | One body would hold 40 MB, and the question about history would come between two requests anyway. |
+| The command compares the JSON as it is | A default that is spelt out, or `0.010`, would replace a query at every run. |
+| **The command compiles each query with the gateway's own code, and compares that** | A bad area is found before its old query is deleted. It costs some seconds at 100,000. |
+
+The files are the API's JSON, so there is no second schema. YAML would need one more reader, and guesses at types.
+Of 49 re-saved forms of a file none was misread. One was refused that pandas would write, with `60.0` for a whole number, and is now taken.
+The first version called another order of `classes` a change, made it, and found it again at the next run. A change is now only what a `PATCH` could alter.
+
+The times are of 100,000 corridors of four points in 20 files, with a window and a refresh of 60 s, at 5,000 readings a second.
+The command, four stations, two mergers, two gateways and three coordinators shared two cores of a busy machine.
+
+| all 100,000 are | seconds, in each run |
+|---|---|
+| added | 22, 29, 23, 23 |
+| unchanged | 10, 11, 11, 11, 11, 11 |
+| dumped | 4, 4 |
+| changed in place | 38, 39 |
+| replaced | 117, 119 |
+| deleted | 85; a second run was cut short |
+
+**Ending 100,000 histories misses the minute.** Each deleted query gets a synced file. A program that wrote only such files would have needed 40 s for as many with 16 writers, 83 s with 64,
+78 s without syncing the folder, and 14 s without any sync (one noisy run of 6,400 each). So more writers do not help. One file for each request would, but that is a new format, and finding a query's record by its file's name would go.
+
+## One rule for many queries
+
+| option | |
+|---|---|
+| A hidden rule for each match | Each has three goroutines, a subscription and records of its own, which is why there may be only 5,000 rules. |
+| A rule in Prometheus | It needs a scrape of all the series, and its user must rebuild the care about bands and missing data. |
+| **One subscription, and a small state for each match** | Every gateway still evaluates everything, by the same function as for one query. |
+
+Only states with an episode are saved, in 16 compressed records. A quiet city saves nothing. Notifications go 1,000 at a time, and one gateway has the turn to post; a receipt for each alert would be 100,000 commits.
+A query's labels are not copied to its alerts: Alertmanager knows an alert by its labels, so a new label would make a second alert of one jam.
+A match that is mixed with another road has no verdict, where a rule of its own has `no_data`. A city has hundreds for good, and they would hide a real outage.
+
+`go test ./internal/gateway/alert -run - -bench Matches`, one run: a window of 100,000 queries takes 46 to 49 ms however many are jammed. The records have 38 kB with 5,000 jams, and 723 kB with 100,000.
+
+In the cluster above, with one rule on all 100,000 and a plain webhook:
+
+| | first run | second run |
+|---|---|---|
+| Cores of the two gateways over a minute, without the rule | 0.007, 0.010 | 0.009, 0.006 |
+| The same with it | 0.014, 0.008 | 0.009, 0.010 |
+| All stations were paused, and a gateway was killed after 30,000 of the 100,000 alerts for missing data. All had come within | 20.5 s | 4.2 s |
+| Repeats | 1,000 | 0 |
+
+Those times fit a kill of the gateway that had the turn in the first run, and of the other in the second. The second went on: each gateway was killed and started again in turn, and the rule was deleted.
+Every alert that had fired was resolved under its id, and none was resolved that had not fired. The first run ended early, since its script did not start the gateways again.
+
+Tried from the documents, the demo's streets lacked `kind`, and `--relabel` changed queries that had their labels already, and said nothing. A test against a cluster found that Python's list sent empty parameters, which are refused. All are mended.
