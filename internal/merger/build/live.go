@@ -99,10 +99,9 @@ func (l *Live) BuildEarly(s reading.Second, shares []frame.Share, queries []*que
 
 // countAhead gives the queries their speculative panes. Of those whose windows need more memory, the oldest get the room.
 func (l *Live) countAhead(s reading.Second, in *Increment) {
-	const workers = 4 // there is time, and more would only cost CPU
 	growing := make([][]int, parallel.Chunks(len(in.Queries)))
 	count := func(i int) { in.Queries[i].CountAhead(s, in.Results[i].Pane) }
-	parallel.ForChunked(min(workers, l.config.Workers), len(in.Queries), func(chunk, i int) {
+	parallel.ForChunked(l.config.Workers, len(in.Queries), func(chunk, i int) {
 		switch query.PrefetchAfter(in.Queries, i); {
 		case in.Results[i].Unusable:
 		case in.Grows(i):
