@@ -12,10 +12,10 @@ import (
 // So while more are likely to come the station naps: they wait in their sockets, and are all read when it next wakes.
 // A nap ends with the station's next timer at the latest, so it makes nothing miss a commit or a seal. The pairs' messages end it at once.
 const (
-	// batchNap covers the time from a round's first step to its commit.
+	// batchNap is about the time from a round's first step to its commit. Once that step is taken, the nap lasts until the commit itself.
 	batchNap = rounds.ForwardMargin + 15*time.Millisecond
-	// ackNap covers the neighbours' commits, which are a few milliseconds apart. A sender's ack is delayed by up to that.
-	ackNap = 20 * time.Millisecond
+	// ackNap covers the neighbours' commits, which are a few milliseconds apart. It ends with the last of those, whose ack senders wait for.
+	ackNap = 30 * time.Millisecond
 	// With more readings a second than this, wake-ups cost little beside them, and a round's batches might not fit in the sockets.
 	mostForNaps = 100_000
 )
@@ -27,12 +27,14 @@ type naps struct {
 	roundsAt [4]time.Duration // when the last rounds began
 }
 
-func (n *naps) expectBatches() { n.wanted = batchNap }
-
-func (s *Station) expectAcks() {
-	if s.router.AwaitsAcks() {
-		s.naps.wanted = max(s.naps.wanted, ackNap)
+func (s *Station) expectBatches(now node.Now) {
+	if s.naps.wanted = batchNap; s.schedule.ForwardAt == rounds.Never {
+		s.naps.wanted = s.schedule.CommitAt - now.Mono
 	}
+}
+
+func (s *Station) expectAcks(now node.Now) {
+	s.naps.wanted = max(s.naps.wanted, min(ackNap, s.router.LastAwaitedRound()-now.Mono))
 }
 
 // alignHeartbeat moves the heartbeats to the start of a round, so that the replies come during a nap.

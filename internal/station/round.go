@@ -27,7 +27,7 @@ func (s *Station) advanceRound(now node.Now) {
 	if now.Mono >= s.schedule.ForwardAt {
 		s.schedule.Forwarded()
 		s.router.Dispatch(now, router.FlushRemote)
-		s.naps.expectBatches()
+		s.expectBatches(now)
 		s.alignHeartbeat(now)
 	}
 	if now.Mono >= s.schedule.SweepAt {
@@ -50,7 +50,7 @@ func (s *Station) advanceRound(now node.Now) {
 	if now.Mono >= s.schedule.CommitAt {
 		s.commitRound(now)
 		s.naps.wanted = 0
-		s.expectAcks()
+		s.expectAcks(now)
 	}
 }
 

@@ -226,13 +226,13 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		}
 	case *wire.Forward:
 		s.receiveForward(now, from, m)
-		s.naps.expectBatches()
+		s.expectBatches(now)
 		s.schedule.JoinNeighbours(now)
 	case *wire.Lookup:
 		s.route(now, m)
 	case *wire.Acks:
 		s.router.ReceiveAcks(now, from, m)
-		s.expectAcks()
+		s.expectAcks(now)
 	case *wire.DirectoryReply:
 		s.router.ReceiveDirectory(now, m)
 	case *wire.Ping:

@@ -112,8 +112,9 @@ func (s *Schedule) ExtraCommitAt(now node.Now, second reading.Second, missedLast
 	// It was probably meant for the last round, and was held up on its way.
 	heldUp := now.Mono-s.committedAt < (s.CommitAt-s.committedAt)/8
 	closingCommit := s.ClosingCommit()
+	inTime := now.Mono < closingCommit+ExtraCommitWait/2 // One that came during a nap is read only when the commit is due.
 	switch {
-	case missedLastRound && second == s.sealing && now.Mono < closingCommit && (!heldUp || now.Mono >= s.SealAt-SweepMargin):
+	case missedLastRound && second == s.sealing && inTime && (!heldUp || now.Mono >= s.SealAt-SweepMargin):
 		return closingCommit
 	case missedLastRound || heldUp:
 		return now.Mono + ExtraCommitWait

@@ -140,8 +140,13 @@ const (
 // Wake returns when Advance next has something to do.
 func (r *Router) Wake() time.Duration { return min(r.wake, r.overdueAt) }
 
-// AwaitsAcks reports whether any batch has been sent and not answered.
-func (r *Router) AwaitsAcks() bool { return r.awaited > 0 }
+// LastAwaitedRound returns when the last of the writers commits whose acks are awaited, or 0 if there are none.
+func (r *Router) LastAwaitedRound() time.Duration {
+	if r.awaited == 0 {
+		return 0
+	}
+	return r.lastRound
+}
 
 // Advance does what cannot wait for a round.
 func (r *Router) Advance(now node.Now) {
@@ -291,6 +296,9 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			b.sentAt = now.Mono
 			if round == 0 {
 				round = r.Schedule.NextRound(now, q.group)
+			}
+			if flush && q.leader != r.Self {
+				r.lastRound = max(r.lastRound, round)
 			}
 			// The seal has a commit too, but a writer acknowledges a supplier's batches only in rounds.
 			if b.ackDue = round + ackTimeout; b.second == r.Schedule.Sealing() && now.Mono >= q.suppliesUntil {

@@ -76,6 +76,7 @@ type Router struct {
 	recent    [256]*sendQueue // of those, the last to be found under the low byte of its group
 	crowded   []*sendQueue    // and those that have gained burstShare readings since their last flush
 	awaited   int             // the batches that have been sent, and wait for their acks
+	lastRound time.Duration   // for which batches have been forwarded
 	wake      time.Duration
 	overdueAt time.Duration // when an ack is next overdue
 
