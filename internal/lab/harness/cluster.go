@@ -50,6 +50,7 @@ func StartWith(t *testing.T, file city.File, config cluster.Config) *Cluster {
 	c.Cluster, err = cluster.Start(t.Context(), config)
 	Check(t, err)
 	t.Cleanup(c.Stop)
+	t.Cleanup(c.logNodesAfterAFailure)
 	c.Gateways, err = client.New(c.ClientOptions())
 	Check(t, err)
 	t.Cleanup(c.Gateways.Close)
@@ -172,6 +173,19 @@ func (c *Cluster) logStoppedNodes() {
 		if !c.Running(n.Name) {
 			c.t.Logf("%s has stopped: %s", n.Name, c.ExitReason(n.Name))
 		}
+	}
+}
+
+// logNodesAfterAFailure keeps the end of each node's log, whose folder goes with the test.
+func (c *Cluster) logNodesAfterAFailure() {
+	const keptLines = 30
+	if !c.t.Failed() {
+		return
+	}
+	for _, n := range c.Nodes() {
+		text, _ := os.ReadFile(n.Log)
+		lines := strings.SplitAfter(string(text), "\n")
+		c.t.Logf("the log of %s ends:\n%s", n.Name, strings.Join(lines[max(0, len(lines)-keptLines):], ""))
 	}
 }
 
