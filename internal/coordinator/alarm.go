@@ -2,10 +2,12 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -34,7 +36,7 @@ func (a *alarm) raised() bool {
 
 // check takes a heartbeat from a node of this cluster, before it is sent anything.
 func (a *alarm) check(m *nodes.Member, h *wire.Heartbeat, revision int64) {
-	if m.Role != view.Merger && m.Role != view.Gateway {
+	if !isWitness(m) {
 		return
 	}
 	if !a.heard[m.Name] {
@@ -44,6 +46,15 @@ func (a *alarm) check(m *nodes.Member, h *wire.Heartbeat, revision int64) {
 		a.reason = fmt.Sprintf("The coordinators have stopped, because their store has gone back: it was at revision %d, and %s has seen %d. "+
 			"Stop them all and put their own folders back, or found a new cluster and restore a backup.", revision, m.Name, h.Revision)
 	}
+}
+
+func isWitness(m *nodes.Member) bool { return m.Role == view.Merger || m.Role == view.Gateway }
+
+// awaitsWitnesses reports whether the leader must commit nothing yet. If the store lists an earlier process in its name, that may be an old copy,
+// and new revisions would take the numbers of lost ones: they would hide the loss from the next leader, and put nodes ahead of the right store.
+func (l *leader) awaitsWitnesses(now node.Now) bool {
+	return now.Mono-l.registry.Started < limits.NodeTimeout && l.state.View.Nodes[l.config.Self.Name].Run != l.config.Self.Run &&
+		l.state.Bootstrapped() && slices.ContainsFunc(l.registry.Central, func(m *nodes.Member) bool { return isWitness(m) && m.Listed && !l.alarm.heard[m.Name] })
 }
 
 // soundAlarm is all that the leader does once the alarm is raised. It returns how long the leader may sleep.

@@ -66,6 +66,43 @@ func TestAStoreThatHasGoneBackStopsEveryLeaderUntilItIsPutRight(t *testing.T) {
 	}
 }
 
+// Only the gateway has seen the lost change, and it is slow to find the leader.
+func TestAStoreThatHasGoneBackMakesNoRevisionBeforeTheWitnessesHaveCalled(t *testing.T) {
+	for _, leaders := range [][]string{{"coordinator-1"}, {"coordinator-1", "coordinator-2"}} {
+		w := bootstrappedCluster(t, 6)
+		restartOn := func(rows map[string][]byte) {
+			w.store.Rows = rows
+			for _, name := range []string{"coordinator-0", "coordinator-1", "coordinator-2"} {
+				w.kill(name)
+				w.startCoordinator(name, w.city)
+			}
+		}
+		backup := maps.Clone(w.store.Rows)
+		healMergers := w.cut(sim.Around("merger-0", "merger-1"))
+		w.put(testQuery("lost"))
+		w.Run(time.Second)
+		right := w.store.Rows
+		restartOn(backup)
+		healMergers()
+		healGateway := w.cut(sim.Around("gateway-0"))
+		for _, name := range leaders {
+			w.elect(name)
+			w.Run(time.Second)
+		}
+		healGateway()
+		w.Run(5 * time.Second)
+		w.expectAlarm()
+
+		restartOn(right)
+		w.elect("coordinator-0")
+		w.Run(10 * time.Second)
+		w.put(testQuery("later"))
+		if w.Run(time.Second); w.hosts["merger-0"].role.seen.Queries["lost"] == nil {
+			t.Error("a merger does not get the query from the right store")
+		}
+	}
+}
+
 func TestALeaderThatIsOnlyDeposedRaisesNoAlarm(t *testing.T) {
 	w := bootstrappedCluster(t, 3)
 	deposed := w.leader

@@ -108,7 +108,7 @@ func (l *leader) advance(now node.Now) time.Duration {
 	}
 	l.strays.advance(now)
 	wake := l.nextTick
-	if !l.committing {
+	if !l.committing && !l.awaitsWitnesses(now) {
 		wake = min(wake, l.startCommit(now))
 	}
 	if !l.mustConfirm && l.state.Bootstrapped() {

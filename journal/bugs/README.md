@@ -208,6 +208,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A group can save nothing for 6 s after its members have returned](an-outage-outlasts-its-members-return.md)
 - [A reading of a second in doubt holds up the acknowledgement of its batch](a-second-in-doubt-holds-up-a-batch.md)
 - [A frame waits for one particular backup](a-frame-waits-for-the-backup.md) **A limit.**
+- [A store that had gone back ran ahead, and the right one then raised the alarm](a-store-that-had-gone-back-ran-ahead.md)
 - [A writer that heard nothing kept its place](a-deaf-writer-kept-its-place.md)
 - [A writer took more than its uplink carries](a-writer-took-more-than-its-uplink-carries.md)
 - [A new query had no answer for as long as many others kept coming](new-queries-held-up-each-others-backfill.md)
@@ -224,6 +225,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A reading that came after the grace could hold its second's frame up for a further commit](a-frame-waited-for-two-commits.md)
 - [A gateway that started from an old copy answers newer queries only about 12 s after a leader is back](a-gateway-on-an-old-copy-joins-late.md)
 - [With `commit_ms` 1000, the loss of a merger made an answer take 2.1 s](a-lost-relay-costs-a-round.md)
+- [Small queries kept the memory of a catch-up](a-catch-up-left-long-lists.md) **A limit.**
 - [After a restart of well-filled mergers, large queries kept getting gaps](a-restart-suspended-large-queries.md)
 - [After a restart, large queries that had grown to fill a merger did not all come back](a-restart-suspends-queries-that-had-grown.md)
 - [A sudden rise in demand had live readings shed, though the cores could just bear it](a-rise-in-demand-that-fits-is-shed.md)
