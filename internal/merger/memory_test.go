@@ -14,6 +14,7 @@ import (
 )
 
 func TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory(t *testing.T) {
+	long.Waits(t, "it needs many queries with long windows")
 	t.Parallel()
 	// In the second case, all that grow do so at once.
 	for _, c := range []struct {
@@ -53,10 +54,13 @@ func TestQueriesThatFilledAMergerAreAllServedAfterItsRestart(t *testing.T) {
 		w.run(1)
 	}
 	w.run(2)
-	back := w.outage("a", 1)
+	before, back := w.room().MemoryUsed, w.outage("a", 1)
 	w.run(25)
 	for _, r := range large {
 		w.wantComplete(r, back-2, back+22, forever)
+	}
+	if after := w.room().MemoryUsed; after > before/100*105 {
+		t.Errorf("the queries took %d bytes, and %d after the restart", before, after)
 	}
 }
 

@@ -115,6 +115,7 @@ func (q *State) forget(p *Part, before reading.Second) (freed int) {
 	}
 	had := p.panes.Len()
 	p.panes.Forget(before)
+	p.panes.Trim((q.Window+int(q.Delay))/int(q.step) + 1)
 	return had - p.panes.Len()
 }
 
