@@ -11,13 +11,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gridline/gridline/internal/lab/long"
 )
 
 func TestEachMemberInTurnCanDieAndComeBackEmpty(t *testing.T) {
@@ -52,6 +53,7 @@ func TestALongLogIsCopiedFromItsSnapshot(t *testing.T) {
 // In each case the last rows are on two disks alone, and one of those goes bad. Plain Raft
 // would let the bad one elect the member that never had them.
 func TestABadDiskNeverOutvotesTheOnlyGoodCopy(t *testing.T) {
+	long.Waits(t, "each case waits for several elections")
 	flip := func(pattern string) func(*testCluster, int, func()) {
 		return func(c *testCluster, member int, _ func()) {
 			for _, path := range c.files(member, pattern) {
@@ -231,23 +233,21 @@ func TestAnExternalEtcdElectsANewLeaderWhenALeaseExpires(t *testing.T) {
 	}
 	first, second := dial("first"), dial("second")
 	defer second.Close()
-	term, _ := campaign(t, first)
 	var many []Row
 	for i := range loadPage + 1 {
 		many = append(many, Row{fmt.Sprint(i), []byte("x")})
 	}
-	// A busy machine can let the lease run out early. The rows are only the setting, so the first campaigns again.
-	for some := range slices.Chunk(many, 500) {
-		for tries := 0; term.Commit(some) != nil; tries++ {
-			if tries == 5 {
-				t.Fatal("the first cannot keep its lease")
-			}
-			term, _ = campaign(t, first)
-		}
-	}
+	// Writing these can outlast a lease on a busy machine, so their term has none.
+	unleased, err := first.client.Put(t.Context(), first.prefix+leaderKey, "earlier")
+	must(t, err)
+	must(t, newTerm(t.Context(), first.client, first.prefix, externalLimits, unleased.Header.Revision).Commit(many[1:]))
+	_, err = first.client.Delete(t.Context(), first.prefix+leaderKey)
+	must(t, err)
+	term, _ := campaign(t, first)
+	must(t, term.Commit(many[:1]))
 
 	followed := ""
-	term, err := second.Campaign(t.Context(), func(leader string) { followed = leader; first.Close() })
+	term, err = second.Campaign(t.Context(), func(leader string) { followed = leader; first.Close() })
 	must(t, err)
 	if rows, err := term.Load(); err != nil || len(rows) != len(many) || followed != "first" {
 		t.Fatalf("followed %q, and loaded %d rows: %v", followed, len(rows), err)
