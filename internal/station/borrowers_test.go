@@ -79,15 +79,22 @@ func TestASlotHasOneOwnerWhenItsHomeStartsAgainWithoutACutOffBorrower(t *testing
 				c.Run(10 * sec)
 				last := c.stop()
 				c.Run(run.borrower + time.Duration(run.graceMS)*ms + 30*sec)
-				c.audit(last)
+				if c.audit(last); c.taken(3, 0) == 0 || c.taken(0, 9) == 0 {
+					t.Fatal("nothing was lent")
+				}
+				c.awaitEpoch(0, 2)
+				resends := map[reading.Reading]*[]reading.Status{}
 				for _, r := range slices.SortedFunc(maps.Keys(c.statuses), func(a, b reading.Reading) int {
 					return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Vehicle, b.Vehicle))
-				}) { // A status that changes fails the test.
+				}) {
 					if cell, _, _ := c.city.Grid.Locate(r.Position); cell == 0 || cell == 9 {
-						c.nodes[r.Time%citySize].offer(r)
+						resends[r] = c.nodes[r.Time%citySize].offer(r)
 					}
 				}
 				c.Run(4 * sec)
+				for r, got := range resends {
+					expect(t, got, c.statuses[r])
+				}
 			})
 		}
 	}

@@ -368,3 +368,18 @@ func TestAReadingFromAnOutageIsLateOnceThatIsSettledAsUnobserved(t *testing.T) {
 		})
 	}
 }
+
+func TestCopiesThatCameAfterTheirSealStayLateWhenManySecondsAreLookedUp(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	var resends []reading.Reading
+	for range 20 {
+		saved, late := c.newVehicle(0, c.Millis()), c.newVehicle(0, c.Millis())
+		c.nodes[0].offer(saved)
+		c.After(1600*ms, func() { c.nodes[0].offer(late) })
+		resends = append(resends, saved, late)
+		c.Run(sec)
+	}
+	c.Run(2 * sec)
+	c.nodes[3].want(resends, slices.Repeat([]reading.Status{reading.Saved, reading.Late}, 20)...)
+}

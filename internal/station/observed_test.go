@@ -107,8 +107,10 @@ func TestALoanOfAQuietCellJustBeforeASealLeavesAllObserved(t *testing.T) {
 			c.runTo(phase)
 			c.lend(0, transfers...)
 		}
-		c.Run(2 * sec)
-		c.mustHaveObservedAll()
+		c.Run(6 * sec) // in which the loan runs out
+		if c.mustHaveObservedAll(); c.taken(3, 0) == 0 {
+			t.Fatal("nothing was lent")
+		}
 	}
 }
 

@@ -87,6 +87,9 @@ func TestAStationThatStartsWithAnOldViewKeepsTheLogOfANewerEpoch(t *testing.T) {
 	backup.start()
 	c.Run(15 * sec)
 	c.audit(c.stop())
+	if writer.findGroup(0).newestWriter() == nil {
+		t.Error("the station does not write its own group again")
+	}
 }
 
 func TestAllThatWasSavedOutlivesAPowerLossAfterTheLogsWereCut(t *testing.T) {

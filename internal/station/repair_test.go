@@ -17,7 +17,8 @@ func TestAFrameThatDoesNotFitTheRecordedChainIsTakenFromNobody(t *testing.T) {
 	c := newCluster(t, 1)
 	members := c.members(0)
 	liar, honest, emptied := members[0], members[1], members[2]
-	c.drive(c.others(emptied)...)
+	receivers := c.others(emptied)
+	c.drive(receivers...)
 	at, recorded := c.first+1, c.row(0).Epochs[1].ID
 	forged := frame.Frame{Group: 0, Second: at}
 	liar.Do(func(now node.Now) { liar.frames.Add(now, forged.Encode()) }) // so that it is offered before the true one
@@ -40,6 +41,7 @@ func TestAFrameThatDoesNotFitTheRecordedChainIsTakenFromNobody(t *testing.T) {
 	c.awaitHealth(40 * sec)
 	liar.kill()
 	c.Run(5 * sec)
+	receivers[slices.Index(receivers, liar)] = honest // or all the last resends of a reading may go to the dead one
 	c.audit(c.stop())
 }
 

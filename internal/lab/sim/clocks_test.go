@@ -180,7 +180,7 @@ func TestASavedReadingOutlivesTwoDisksInTurnWhileAllClocksAreHoursOff(t *testing
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			checkSomeSeeds(t, 1, run.seeds, func(c *cluster) {
+			checkSeeds(t, run.seeds, func(c *cluster) {
 				c.changeCity(func(f *city.File) { f.RetentionS = 6 * 3600 })
 				c.settle()
 				r := c.awaitSaving(10 * s)
@@ -193,6 +193,7 @@ func TestASavedReadingOutlivesTwoDisksInTurnWhileAllClocksAreHoursOff(t *testing
 				c.powerOff(c.all(view.Merger)...)()
 				c.Run(5 * s)
 				c.demandCounted(r)
+				c.steady() // so the emptied members have caught up
 			}, nil)
 		})
 	}

@@ -352,3 +352,21 @@ func checkRebootBesideADeadMember(t *testing.T, whileItBoots func(*cluster)) {
 		})
 	}, nil)
 }
+
+func TestSavingResumesInTimeWhenAMemberLosesItsDiskDuringItsDrainBesideADeadOne(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 24, func(c *cluster) {
+		c.replaceAfter = time.Minute
+		c.runScenario(func(c *cluster) {
+			c.addSpares()
+			members := c.someMembers()
+			undrain := drain(c, members[0])
+			c.Run(c.Between(0, 8*s))
+			comeBack := powerLoss(c, members[1])
+			lossyDisk(c, members[0])()
+			c.demandProgress(members[1])
+			comeBack()
+			undrain()
+		})
+	}, nil)
+}

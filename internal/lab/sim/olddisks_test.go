@@ -209,6 +209,7 @@ func TestAPowerCutBesidePausedMergersLosesNothing(t *testing.T) {
 }
 
 func TestOldCopiesDoNotWaitForAStationThatWasRetiredSince(t *testing.T) {
+	long.Only(t, "it simulates minutes of a city")
 	t.Parallel()
 	checkLoss(t, 5, func(c *cluster) {
 		group := c.city.Stations[0].ID
@@ -377,6 +378,9 @@ func TestNoAnswerIsWrongFromMarkedCopiesThatLackNoRecordedSeal(t *testing.T) {
 		c.Run(15 * s)
 		start()
 		c.Run(20 * s)
+		if !c.noticedLoss() {
+			c.violation("the loss of a log is not reported")
+		}
 	})
 }
 
@@ -406,6 +410,7 @@ func oldCopiesBesideSilentMergers(meanwhile func(c *cluster, startCoordinators f
 }
 
 func TestMergersThatWereSilentStillShowOldCopies(t *testing.T) {
+	long.Only(t, "each case simulates several minutes")
 	emptyAll := func(c *cluster) { c.emptyDisks(c.all(view.Station)...); c.Run(time.Minute) }
 	checkCountsOfEach(t, 4, map[string]func(*cluster){
 		"after a close": oldCopiesBesideSilentMergers(func(c *cluster, startCoordinators func()) {
@@ -461,6 +466,60 @@ func TestMergersThatWereSilentStillShowOldCopies(t *testing.T) {
 	})
 }
 
+func TestNoAnswerIsWrongFromOldCopiesThatAreEmptiedBeforeTheyAreFoundOut(t *testing.T) {
+	long.Only(t, "each case simulates several minutes")
+	scenario := func(age time.Duration, coordinatorsSeeIt bool, then func(c *cluster, startStations, startCoordinators func())) func(*cluster) {
+		return func(c *cluster) {
+			c.replaceAfter = time.Hour
+			c.changeCity(keepAnHour)
+			c.settle()
+			if !coordinatorsSeeIt {
+				c.stopCoordinators()
+				c.Run(s)
+			}
+			putBack, lost := c.copyStations(), c.Second()
+			c.Run(age)
+			startCoordinators, startStations := c.stopCoordinators(), c.powerOff(c.all(view.Station)...)
+			putBack()
+			then(c, startStations, startCoordinators)
+			c.Run(30 * s)
+			c.powerOff(c.all(view.Merger)...)()
+			c.Run(5 * s)
+			c.askAboutEachSecond(lost-2, lost+reading.Second(age/s)+2)
+		}
+	}
+	emptyUnseen := func(c *cluster, startStations, startCoordinators func()) {
+		startStations()
+		c.admitAndLeave()
+		c.Run(20 * s)
+		c.emptyDisks(c.all(view.Station)...)
+		startCoordinators()
+	}
+	checkCountsOfEach(t, 4, map[string]func(*cluster){
+		"only the record knows better": scenario(40*s, true, func(c *cluster, startStations, startCoordinators func()) {
+			c.powerOff(c.all(view.Merger)...)()
+			emptyUnseen(c, startStations, startCoordinators)
+		}),
+		"only silent mergers know better": scenario(1500*ms, false, func(c *cluster, startStations, startCoordinators func()) {
+			defer c.cut(c.all(view.Merger)...)()
+			emptyUnseen(c, startStations, startCoordinators)
+			c.Run(time.Minute)
+		}),
+		"and the copies restart twice": scenario(2500*ms, false, func(c *cluster, startStations, startCoordinators func()) {
+			defer c.cut(c.all(view.Merger)...)()
+			startCoordinators()
+			startStations()
+			c.Run(6 * s)
+			c.powerOff(c.all(view.Station)...)
+			c.Run(10 * s)
+			startStations()
+			c.Run(30 * s)
+			c.emptyDisks(c.all(view.Station)...)
+			c.Run(time.Minute)
+		}),
+	})
+}
+
 func TestMergersThatAreSilentThroughHundredsOfOutagesCostNoSecond(t *testing.T) {
 	long.Only(t, "the city has an hour of outages")
 	t.Parallel()
@@ -499,6 +558,9 @@ func TestWhatWasAnsweredStaysSoAfterAGroupsDisksAreEmptied(t *testing.T) {
 			c.emptyDisks(c.firstMembers()[:emptied]...)
 			then()
 			c.Run(time.Minute)
+			if !c.noticedLoss() {
+				c.violation("the loss of a log is not reported")
+			}
 			if !c.completeAfter(c.Millis()-10_000, []*query{q}) || len(c.view.Groups[c.city.Home(0)].Masks.Spans) > 0 {
 				c.violation("answers are still incomplete, or seconds are masked")
 			}

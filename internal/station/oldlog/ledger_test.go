@@ -67,3 +67,14 @@ func TestVotersAreAllThatMayHaveHelpedToCommit(t *testing.T) {
 		}
 	}
 }
+
+func FuzzAnySnapshotIsReadOrRefused(f *testing.F) {
+	f.Add(must(os.ReadFile("testdata/snapshot.2")))
+	f.Fuzz(func(_ *testing.T, stored []byte) {
+		c := &logCopy{record: record{Base: &base{Snapshot: &snapshot{Ledger: stored}}}}
+		if l, err := replay(c, 0, town, first, ownership.Forever, nil); err == nil {
+			l.owned(0, first+1)
+			l.borrowers()
+		}
+	})
+}

@@ -282,3 +282,27 @@ func FuzzAnyFileIsReadOrRefused(f *testing.F) {
 		_, _, _ = Open(d, 7, 2)
 	})
 }
+
+func FuzzAnyRecordsWithAValidChecksumAreReadOrRefused(f *testing.F) {
+	d := memdisk.New(1)
+	l, _, _ := Open(d, 7, 1)
+	change := Change{State: []byte("s"), Entries: []Entry{{5, []byte("x")}}}
+	_ = l.Append([]Change{change}, false)
+	names, _ := d.List()
+	text, _ := disk.ReadFile(d, names[0])
+	_, salt, _ := parseHeader(text)
+	sample := appendRecord(nil, &change, func(reading.Second) uint32 { return 0 })
+	start := bytes.Index(text, sample)
+	f.Add(sample)
+	f.Fuzz(func(t *testing.T, records []byte) {
+		file := sealBatch(slices.Concat(text[:start], records), start-prefixSize, salt)
+		if bytes.Equal(records, sample) && !bytes.HasPrefix(text, file) {
+			t.Fatal("the file is not as a log writes it")
+		}
+		d := memdisk.New(1)
+		_ = disk.WriteFile(d, names[0], file)
+		if l, _, err := Open(d, 7, 2); err == nil {
+			_ = l.Append([]Change{change}, false)
+		}
+	})
+}
