@@ -11,6 +11,11 @@ import (
 
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/model/city"
+
+	// With these, go test compiles the program's largest parts before the examples build it, and not a second time beside them.
+	_ "github.com/gridline/gridline/internal/coordinator/etcd"
+	_ "github.com/gridline/gridline/internal/gateway/httpapi"
+	_ "github.com/gridline/gridline/internal/kafka"
 )
 
 // The examples share one cluster of real processes, which the first of them starts.

@@ -12,9 +12,11 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 )
 
 func TestEverythingRestartsButOneCoordinatorOfFiveAndThenAnotherLosesItsDisk(t *testing.T) {
+	long.Waits(t, "coordinators restart and wait for each other")
 	t.Parallel()
 	tc := harness.StartWith(t, harness.City(3), cluster.Config{Coordinators: 5})
 	tc.AddQuery("before", wholeCity(tc))

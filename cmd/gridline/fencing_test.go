@@ -11,13 +11,17 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
 func TestAStationThatWasGivenUpStopsWhenItComesBackAndNoReadingIsLost(t *testing.T) {
 	t.Parallel()
 	t.Run("replaced with an empty folder", func(t *testing.T) { comeBackAfterReplacement(t, false) })
-	t.Run("replaced with a copy of its folder", func(t *testing.T) { comeBackAfterReplacement(t, true) })
+	t.Run("replaced with a copy of its folder", func(t *testing.T) {
+		long.Waits(t, "it waits for a second replacement")
+		comeBackAfterReplacement(t, true)
+	})
 }
 
 // comeBackAfterReplacement leaves readings with one station and the replacement of another, and then lets the

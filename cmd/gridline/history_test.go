@@ -11,11 +11,13 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/load/traffic"
 )
 
 func TestHistoryOutlastsAFailingStoreACrashAChangeAndADeletion(t *testing.T) {
+	long.Waits(t, "it waits for several bins")
 	t.Parallel()
 	const binMS = 5000
 	ctx, file := t.Context(), harness.SmallCity()

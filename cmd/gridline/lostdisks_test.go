@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -111,6 +112,7 @@ func (d *diskLossTest) reportsLoss() bool {
 }
 
 func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *testing.T) {
+	long.Waits(t, "each case waits for over a minute")
 	t.Parallel()
 	for name, oldCopies := range map[string]int{"emptied": 0, "put back from copies": city.GroupSize} {
 		t.Run(name, func(t *testing.T) {
@@ -151,6 +153,7 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 }
 
 func TestALostFolderThatIsPutBackHasItsFramesServedAgain(t *testing.T) {
+	long.Waits(t, "it waits for a group to begin anew")
 	t.Parallel()
 	d := startDiskLossTest(t)
 	found := filepath.Join(t.TempDir(), "found")

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 )
 
 // A street is a small area beside a cluster's first station, on which fleets report once a second.
@@ -139,6 +140,7 @@ func (s *street) history(id string, fromMS, toMS int64) (a api.Answer) {
 }
 
 func TestALateFeedShowsInItsOwnQueriesAndInNoOthers(t *testing.T) {
+	long.Waits(t, "it watches a feed for half a minute")
 	t.Parallel()
 	s := newStreet(t)
 	s.watch("cars", api.Measures{Classes: []string{"car"}})
@@ -169,6 +171,7 @@ func TestALateFeedShowsInItsOwnQueriesAndInNoOthers(t *testing.T) {
 }
 
 func TestGridlockIsTheWorstJamEvenByDistance(t *testing.T) {
+	long.Waits(t, "it waits for a jam to begin and end")
 	t.Parallel()
 	s := newStreet(t)
 	s.set(fleet{"car", 30, 14, 0})
@@ -208,6 +211,7 @@ func TestGridlockIsTheWorstJamEvenByDistance(t *testing.T) {
 }
 
 func TestTheRoadOfADeadStationDoesNotEndAJam(t *testing.T) {
+	long.Waits(t, "it watches a jam for half a minute")
 	t.Parallel()
 	s := newStreet(t)
 	s.watch("street", api.Measures{})

@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 )
 
 func TestUpServesWithoutNodesThatCannotStartAndSaysWhatIsDown(t *testing.T) {
+	long.Waits(t, "it waits until nodes are given up")
 	t.Parallel()
 	tc := harness.Up(t, "--coordinators 5")
 	tc.Process.Signal(syscall.SIGTERM)

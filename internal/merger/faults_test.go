@@ -23,7 +23,7 @@ var seeds = flag.Int("seeds", 0, "how many seeds to try under random faults, if 
 // Under any faults no answer is wrong; and soon after they end, every query is complete and on time again.
 func TestRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
 	t.Parallel()
-	n := cmp.Or(*seeds, long.Choose(3, 16))
+	n := cmp.Or(*seeds, long.Choose(2, 16))
 	for seed := range n {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

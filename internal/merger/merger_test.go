@@ -403,6 +403,7 @@ func TestANewQueryIsAnsweredWhileOthersKeepComing(t *testing.T) {
 }
 
 func TestQueriesThatJoinTheScanOfALongWindowDoNotHoldUpEachOther(t *testing.T) {
+	long.Waits(t, "it needs many queries with long windows")
 	t.Parallel()
 	w := newHarness(t, options{history: 100_000})
 	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
@@ -434,11 +435,13 @@ func TestQueriesThatJoinTheScanOfALongWindowDoNotHoldUpEachOther(t *testing.T) {
 }
 
 func TestNewQueriesDoNotWaitForTheScanOfAnOlderOnesLongWindow(t *testing.T) {
+	long.Waits(t, "it needs many queries with long windows")
 	t.Parallel()
 	checkBurstBehindALongWindow(t, func(int) int { return 200 })
 }
 
 func TestABurstOfQueriesWithManyDifferentWindowsIsAnsweredInTime(t *testing.T) {
+	long.Waits(t, "it needs many queries with long windows")
 	t.Parallel()
 	checkBurstBehindALongWindow(t, func(i int) int { return 10 + 19*i })
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -163,6 +164,7 @@ func TestAMinimumSpeedLeavesOutExactlyTheSlowerReadings(t *testing.T) {
 }
 
 func TestWithoutCoordinatorsAnswersGoOnAndTheStatusSaysSo(t *testing.T) {
+	long.Waits(t, "it waits until the coordinators are missed")
 	t.Parallel()
 	r := newHarness(t, 1)
 	c := r.client(0)

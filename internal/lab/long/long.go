@@ -24,7 +24,7 @@ func Only(t testing.TB, reason string) {
 	}
 }
 
-// Waits is like Only, for a test that is long because it waits. It runs with -short too.
+// Waits is like Only, for a test that is long because it waits, or that the race detector must see. It runs with -short too.
 func Waits(t testing.TB, reason string) {
 	t.Helper()
 	if !switchedOn() {

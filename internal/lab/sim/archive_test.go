@@ -16,7 +16,7 @@ import (
 )
 
 func TestTheArchiveHoldsThroughAnyFaults(t *testing.T) {
-	checkSomeSeeds(t, 1, 60, (*cluster).runWithArchive, []string{"steps of the archive", "steps of the archive not fully observed", "stores failed", "slot transfers", "acks in a later grace"})
+	checkSeeds(t, 60, (*cluster).runWithArchive, []string{"steps of the archive", "steps of the archive not fully observed", "stores failed", "slot transfers", "acks in a later grace"})
 }
 
 // runWithArchive is runSeed with the archive on, in a store that fails for much of the time.

@@ -195,6 +195,7 @@ func shrinkAndReturn(t *testing.T, b *backhaul) {
 }
 
 func TestALinkTooNarrowForAnyFormKeepsAShortQueueAndAnswersReturnWhenItWidens(t *testing.T) {
+	long.Only(t, "it simulates minutes of a busy link")
 	t.Parallel()
 	b := newBackhaul(t)
 	b.link.Rate = b.watch(5 * s).fit(0.9)
@@ -270,6 +271,7 @@ func TestAShortageOfCPUIsNotTakenForANarrowLink(t *testing.T) {
 }
 
 func TestAfterACutLiveWindowsComeFirstAndTheBacklogFollows(t *testing.T) {
+	long.Only(t, "it simulates minutes of a busy link")
 	t.Parallel()
 	b := newBackhaul(t)
 	b.link.Rate = b.watch(5 * s).fit(0.9)

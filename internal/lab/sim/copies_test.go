@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -188,6 +189,7 @@ func checkCopyings(t *testing.T, seeds uint64, scenarios map[string]func(*copyin
 }
 
 func TestNoAnswerIsWrongWhileTheOriginalsOfCopiedMembersGoOnBeyondACut(t *testing.T) {
+	long.Only(t, "it has many cases of over a minute")
 	checkCopyings(t, 8, map[string]func(*copying){
 		"the cut lasts": func(c *copying) { c.cutOffAndCopy() },
 		"they have restarted before": func(c *copying) {
@@ -281,6 +283,7 @@ func (c *copying) healForThePeersFirst(by time.Duration) {
 }
 
 func TestNoAnswerIsWrongWhenThePausedOriginalsOfCopiedMembersWake(t *testing.T) {
+	long.Only(t, "it has many cases of over a minute")
 	wakeWithout := func(c *copying, down ...*machine) {
 		c.pauseAndCopy(c.runBetweenHeartbeats)()
 		start := c.powerOff(append(c.all(view.Coordinator), down...)...)
@@ -350,6 +353,7 @@ func (c *copying) loseTheLastRound(othersSyncIn, powerLastsFor, othersRunOnFor t
 }
 
 func TestNoAnswerIsWrongWhenTheStalledOriginalsOfCopiedMembersReturn(t *testing.T) {
+	long.Only(t, "it has many cases of several minutes")
 	afterCloses := func(c *copying, closes int, bringBack func()) {
 		for range closes {
 			c.forceAClose(c.members, 30*s)
@@ -389,6 +393,7 @@ func TestNoAnswerIsWrongWhenTheStalledOriginalsOfCopiedMembersReturn(t *testing.
 }
 
 func TestNoAnswerIsWrongWhenTheOriginalsOfCopiedMembersBoot(t *testing.T) {
+	long.Only(t, "it has many cases of several minutes")
 	withoutTheThird := func(c *copying, bringBack func(), then time.Duration) {
 		c.powerOff(c.members...)
 		bringBack()
@@ -584,6 +589,7 @@ func (c *cluster) startLeftBehindFolders(downForTheMove bool) {
 }
 
 func TestNoAnswerIsWrongWhenLeftBehindFoldersStartWithoutCoordinators(t *testing.T) {
+	long.Only(t, "it simulates minutes of a city")
 	checkCountsOfEach(t, 8, map[string]func(*cluster){
 		"they saw the move":    func(c *cluster) { c.startLeftBehindFolders(false) },
 		"they missed that too": func(c *cluster) { c.startLeftBehindFolders(true) },

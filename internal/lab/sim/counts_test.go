@@ -20,7 +20,7 @@ import (
 // seconds. Answers may be incomplete, but none may be wrong, and no final status or frame may be contradicted.
 func checkCounts(t *testing.T, seeds uint64, scenario func(*cluster)) {
 	t.Parallel()
-	checkSomeSeeds(t, 1, seeds, func(c *cluster) {
+	checkSeeds(t, seeds, func(c *cluster) {
 		c.Every(250*ms, func() {
 			for _, m := range c.all(view.Station) {
 				c.offerOnce(m.Do, m.station, c.anyReading())

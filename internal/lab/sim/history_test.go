@@ -30,7 +30,7 @@ const (
 )
 
 func TestHistoryHoldsThroughAnyFaults(t *testing.T) {
-	checkSeeds(t, 100, (*cluster).runWithHistory, []string{
+	checkSomeSeeds(t, 2, 100, (*cluster).runWithHistory, []string{
 		"steps of history", "steps of history not fully observed", "remakes between territories", "queries changed", "stores failed", "stores lost", "compactions",
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -26,6 +27,7 @@ func checkLastCopies(t *testing.T, scenario func(*cluster)) {
 }
 
 func TestTheLastCopiesAreAnsweredFromAfterSlotsCameBackLate(t *testing.T) {
+	long.Only(t, "it simulates minutes of a city")
 	checkLastCopies(t, func(c *cluster) {
 		c.settle()
 		c.inject(overload, nil, 10*s)
@@ -55,6 +57,7 @@ func TestTheLastCopiesAreAnsweredFromAfterSlotsCameBackLate(t *testing.T) {
 }
 
 func TestTheLastCopiesAreAnsweredFromWhileAMemberIsCutOffFromTheOthers(t *testing.T) {
+	long.Only(t, "it simulates minutes of a city")
 	checkLastCopies(t, func(c *cluster) {
 		c.settle()
 		c.Run(2 * s)

@@ -23,7 +23,7 @@ import (
 
 func TestLaterGracesHoldThroughAnyFaults(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, 60, func(c *cluster) {
+	checkSomeSeeds(t, 2, 60, func(c *cluster) {
 		added := c.drawLaterGraces()
 		if c.seed%3 != 1 {
 			c.addGraces(added, 3*s)

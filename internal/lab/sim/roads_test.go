@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -90,6 +91,7 @@ func (r *road) restartMembers() {
 }
 
 func TestARoadsStationIsSilentUntilItIsBackOrForgotten(t *testing.T) {
+	long.Only(t, "it simulates a large city")
 	t.Parallel()
 	cities := map[string]func(*cluster) *road{"a large city": (*cluster).roadOfALargeCity, "a small city": (*cluster).roadOfASmallCity}
 	ends := map[string]func(*road){

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -191,6 +192,7 @@ func TestAGroupWithTheLongestGraceSavesAndRecovers(t *testing.T) {
 
 // An operator may change the next disk as soon as the last station is healthy. Copying takes a while here, as it does with real loads.
 func TestAStationWithANewDiskIsHealthyOnlyOnceItHasTheFrames(t *testing.T) {
+	long.Only(t, "it simulates minutes of a city")
 	checkAimed(t, asItIs, func(c *cluster) {
 		c.Run(20 * time.Minute)
 		m, stations := c.machinesOf(c.newestEpoch())[2], names(c.all(view.Station)...)

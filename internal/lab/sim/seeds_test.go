@@ -82,12 +82,12 @@ var mustHappen = []string{
 
 func TestThePromisesHoldThroughAnyFaults(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, 270, (*cluster).runSeed, mustHappen)
+	checkSomeSeeds(t, 2, 270, (*cluster).runSeed, mustHappen)
 }
 
 // checkSeeds runs the normal number of seeds, or as many as the flags ask for.
 func checkSeeds(t *testing.T, normal uint64, run func(*cluster), mustHappen []string) {
-	checkSomeSeeds(t, 2, normal, run, mustHappen)
+	checkSomeSeeds(t, 1, normal, run, mustHappen)
 }
 
 func checkSomeSeeds(t *testing.T, quick, normal uint64, run func(*cluster), mustHappen []string) {

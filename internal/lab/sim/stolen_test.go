@@ -81,7 +81,7 @@ func checkThefts(t *testing.T, seeds uint64, seat int, after time.Duration, scen
 	for name, scenario := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			checkSomeSeeds(t, 1, seeds, func(c *cluster) {
+			checkSeeds(t, seeds, func(c *cluster) {
 				c.changeCity(keepAnHour)
 				c.settle()
 				recorded := c.awaitSaving(10 * s)
@@ -157,6 +157,7 @@ func TestAGroupRecoversOnceAStolenWriterThatSendsNonsenseIsGone(t *testing.T) {
 }
 
 func TestAGroupRecoversOnceAStolenWriterThatRunsFarAheadIsGone(t *testing.T) {
+	long.Only(t, "it has many cases of over a minute")
 	logging := func(change func(*pairMessage)) func(*theft) {
 		return func(c *theft) {
 			c.forgeLog(change)

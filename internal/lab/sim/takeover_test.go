@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -27,6 +28,7 @@ func (c *cluster) cutOffHalf(span time.Duration) (side []*machine, heal func()) 
 }
 
 func TestNoAnswerIsWrongWhenHalfOfTheStationsGoOnBeyondACut(t *testing.T) {
+	long.Only(t, "it has many cases of over a minute")
 	restart := func(c *cluster, side []*machine, heal func()) {
 		startAgain := c.powerOff(side...)
 		heal()
@@ -67,6 +69,7 @@ func TestNoAnswerIsWrongWhenHalfOfTheStationsGoOnBeyondACut(t *testing.T) {
 }
 
 func TestNoAnswerIsWrongWhenStationsArePutBackFromCopiesBeyondACut(t *testing.T) {
+	long.Only(t, "it has many cases of over a minute")
 	checkCountsOfEach(t, 24, map[string]func(*cluster){
 		"one": func(c *cluster) { c.putBackBeyondACut(1) },
 		"two": func(c *cluster) { c.putBackBeyondACut(2) },
