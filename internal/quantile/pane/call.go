@@ -28,12 +28,7 @@ type call struct {
 // buildLayer fills the tiles that some subjects use with the readings that pass a filter on attributes, and returns the time that it took.
 func (c *call) buildLayer(subjects []subject, filter reading.Filter) time.Duration {
 	c.filter = filter
-	clear(c.uses)
-	for _, s := range subjects {
-		if t := s[0]; t.hasTiles && !c.untiled && t.query.Filter.OfAttributes() == filter && t.query.extent.overlaps(c.extent) {
-			c.use(t.query)
-		}
-	}
+	c.chooseTiles(subjects)
 	var took atomic.Int64
 	parallel.For(c.workers, len(c.roots), func(i int) {
 		clock := c.Clocks.Stopwatch()
@@ -42,6 +37,29 @@ func (c *call) buildLayer(subjects []subject, filter reading.Filter) time.Durati
 		took.Add(int64(clock.Now() - began))
 	})
 	return time.Duration(took.Load())
+}
+
+// chooseTiles notes which tiles some subjects use. For a few late readings it is quicker to fill all tiles than to find that out.
+func (c *call) chooseTiles(subjects []subject) {
+	const readingsPerQuery = 40 // to put so many in tiles, on all threads, takes as long as to visit one query's tiles on this one
+	users := 0
+	for _, s := range subjects {
+		if s[0].hasTiles && !c.untiled {
+			users++
+		}
+	}
+	if c.starts[len(c.shares)] < readingsPerQuery*users {
+		for i := range c.uses {
+			c.uses[i] = asHistogram
+		}
+		return
+	}
+	clear(c.uses)
+	for _, s := range subjects {
+		if t := s[0]; t.hasTiles && !c.untiled && t.query.Filter.OfAttributes() == c.filter && t.query.extent.overlaps(c.extent) {
+			c.use(t.query)
+		}
+	}
 }
 
 // makeFiltered makes the panes of some subjects that have the same filter on attributes, from tiles of their own.
