@@ -8,8 +8,8 @@ import (
 	"github.com/gridline/gridline/client"
 )
 
-// filter returns the query's test of a reading's heading and class, or nil if it has none.
-func (q *Query) filter() func(client.Position, client.Attributes) bool {
+// Filter returns the query's test of a reading's heading and class, or nil if it has none.
+func (q *Query) Filter() func(client.Position, client.Attributes) bool {
 	m := q.Asked.Measures
 	if m.HeadingDeg == nil && m.Direction == "" && m.Classes == nil {
 		return nil

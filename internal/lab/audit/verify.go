@@ -174,7 +174,7 @@ func (c *counter) sum(qc *queryCase) {
 	speeds := int(c.fastest) + 1
 	c.counts = slices.Grow(c.counts[:0], speeds)[:speeds]
 	clear(c.counts)
-	c.count(qc.footprint, qc.query.filter(), c.counts)
+	c.count(qc.footprint, qc.query.Filter(), c.counts)
 	clear(c.counts[:min(speeds, nearestSpeed(qc.query.Asked.MinSpeedMPS))])
 	s := sums{upto: slices.Grow(c.sums.upto[:0], speeds)[:speeds]}
 	total, byDistance := uint64(0), qc.query.Asked.Weight == api.ByDistance
