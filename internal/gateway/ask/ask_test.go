@@ -299,6 +299,27 @@ func TestABackfillWaitsForWhatMayStillComeAndAnotherGatewayGoesOnFromThere(t *te
 	w.must(kept.Answer(t.Context(), []*view.Query{&q}, p, func(a *history.Answer) { w.check(&q, p, a.Step, &a.Answer, a.CutoffMS) }))
 }
 
+func TestManyQueriesShareOneBackfill(t *testing.T) {
+	w := newWorld(t, 5500)
+	var queries []*view.Query
+	for i := range int32(12) { // The west has all of them, and the east so few that its readings are not sorted.
+		q := boxQuery(1000*i, 60_000+12_000*i)
+		q.ID, q.Key, q.BackfillFrom, q.Created = fmt.Sprint("q", i), uint64(1+i), monday, w.Cluster.Archive.Before.Millis()
+		queries = append(queries, q)
+	}
+	kept := &history.History{Store: w.files, Cluster: "c", Log: w.Archive.Log}
+	for b, more := (Backfiller{Gateway: "a"}), true; more; {
+		var err error
+		more, err = b.Advance(t.Context(), w.Source, kept, queries, 0)
+		w.must(err)
+	}
+	p := w.period(0, 24*bin, api.HistoryRequest{StepS: 6 * int64(bin)})
+	p.CutOff(w.Archive.City.Schedule, w.Open.Millis())
+	for _, q := range queries {
+		w.must(kept.Answer(t.Context(), []*view.Query{q}, p, func(a *history.Answer) { w.check(q, p, a.Step, &a.Answer, a.CutoffMS) }))
+	}
+}
+
 func TestARemovedJobIsCancelledAndFewFinishedOnesAreKept(t *testing.T) {
 	var jobs Jobs[int]
 	began := make(chan struct{})

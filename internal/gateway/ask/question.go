@@ -6,11 +6,9 @@ import (
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -59,8 +57,7 @@ func (s *Source) Answer(ctx context.Context, q Question, progress func(float64))
 	_, a.to = q.Period.Span(q.Period.Steps() - 1)
 	a.dueEnd = max(min(a.to, s.Open), s.Open-1) // The later frames of the newest seal may still be on their way.
 	sel := &selection[part]{
-		survey: a.survey, near: func(box grid.Box) bool { return area.Near(q.Query.Area, box) },
-		from: a.from, to: a.lastDue(a.to), binOf: a.partOf, selectsAny: a.selectsAny, take: a.take,
+		survey: a.survey, from: a.from, to: a.lastDue(a.to), binOf: a.partOf, selectsAny: a.selectsAny, take: a.take,
 		batch: openSteps * (a.to - a.from) / reading.Second(q.Period.Steps()),
 	}
 	sel.passed = func(due reading.Second) {

@@ -73,8 +73,7 @@ func (s *Source) SealsSoon(end reading.Second) bool {
 // A selection is what a scan counts.
 type selection[B comparable] struct {
 	survey   *pane.Survey
-	near     func(grid.Box) bool // as in an archive.Want
-	from, to reading.Second      // due seconds
+	from, to reading.Second // due seconds
 	binOf    func(second, due reading.Second) (B, bool)
 	// selectsAny reports whether binOf may select any second from one up to another.
 	selectsAny func(from, to reading.Second) bool
@@ -109,7 +108,7 @@ func scan[B comparable](ctx context.Context, s *Source, sel *selection[B]) error
 		for hour := from; hour < from+batch; hour += past.Hour {
 			first, end := sel.duesIn(s, hour)
 			for i := 0; i < len(homes) && first < end; i++ {
-				want := archive.Want{Extent: past.Extent{Home: homes[i], From: first, To: end}, Cells: sel.survey.Cells(homes[i]), Near: sel.near}
+				want := archive.Want{Extent: past.Extent{Home: homes[i], From: first, To: end}, Cells: sel.survey.Cells(homes[i])}
 				reads.Go(func() error {
 					return inTurn(ctx, func() error {
 						tally, err := sel.count(ctx, s, listing, want)
@@ -162,8 +161,8 @@ func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*
 	l, err := listing()
 	for try := 1; err == nil; try++ {
 		tally := pane.NewTally(sel.survey, binOf)
-		if !s.adoptedGraces {
-			want.OnlySpeeds = tally.NeedsOnlySpeeds
+		if tally.TakesColumns(want.Home) {
+			want.Needs, want.AllTimes = tally.Needs, s.adoptedGraces
 		}
 		var adopted adoptedFiles
 		for want.From = own.From; want.From < end && err == nil; want.From = want.To {

@@ -70,6 +70,15 @@ func (f *fixture) block(from, to reading.Second, busy int) *past.Block {
 }
 
 func (f *fixture) records(records []record, b *past.Block) []record {
+	if b.Columns != nil {
+		b.Columns(func(c *past.Columns) {
+			rows := make(past.Rows, len(c.Speeds))
+			for i := range rows {
+				rows[i] = past.Row{X: c.X[i], Y: c.Y[i], Speed: c.Speeds[i], Attributes: c.Attributes[i], Due: c.Due[i], Delay: c.Delay[i]}
+			}
+			b.Cells = append(b.Cells, past.Cell{Cell: c.Cell, Rows: rows})
+		})
+	}
 	for _, c := range b.Cells {
 		corner := f.City.Grid.Bounds(c.Cell).Min
 		for _, r := range c.Rows {
@@ -173,7 +182,9 @@ func TestASmallAreaReadsFewOfABusyCellsRows(t *testing.T) {
 	want.Cells = f.City.CellsOf(0)[2:3]
 	corner := f.City.Grid.Bounds(want.Cells[0]).Min
 	box := grid.Box{Min: corner, Max: grid.Point{X: corner.X + 5000, Y: corner.Y + 5000}}
-	want.Near = box.Overlaps
+	want.Needs = func(_ past.Extent, r past.Reach) past.Fields {
+		return map[bool]past.Fields{true: allFields}[r.Box.Overlaps(box)]
+	}
 	got, _, _ := f.readAll(want)
 	if len(got) > len(f.given)/2 {
 		t.Errorf("it read %d of %d rows", len(got), len(f.given))
@@ -222,8 +233,10 @@ func TestNoDamagedByteChangesAReading(t *testing.T) {
 		_, err := file.WriteAt(data, 0)
 		f.must(err)
 		data[i] ^= 1 << (i % 8)
-		if got, notes, _ := f.readAll(firstHour); !same(got, f.given) && (len(notes) == 0 || notes[0].Kind != past.Missing) {
-			t.Fatalf("damage to byte %d went unnoticed", i)
+		for _, want := range []Want{firstHour, {Extent: firstHour.Extent, Needs: func(past.Extent, past.Reach) past.Fields { return allFields }}} {
+			if got, notes, _ := f.readAll(want); !same(got, f.given) && (len(notes) == 0 || notes[0].Kind != past.Missing) {
+				t.Fatalf("damage to byte %d went unnoticed", i)
+			}
 		}
 	}
 }

@@ -20,20 +20,24 @@ type decoder struct {
 	seconds []int64
 	columns [6][]int32 // the other fields of a record
 	rows    past.Rows
-	speeds  []reading.Speed
+	narrow  past.Columns
 	cells   []past.Cell
 }
 
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
 
-// decodeColumns decodes a row group's speeds, and the other columns too if all is set.
-func (d *decoder) decodeColumns(group *rowGroup, data []byte, all bool) (err error) {
+const allFields = past.Speeds | past.Places | past.Headings | past.Classes | past.Times
+
+// unpack decodes some fields of a row group.
+func (d *decoder) unpack(group *rowGroup, data []byte, fields past.Fields) (err error) {
 	if xxhash.Sum64(data) != group.Checksum {
 		return damaged("a row group does not match its checksum")
 	}
-	d.seconds, data, err = decodeColumn(d.seconds, data, group.Rows, all, parquet.DeltaBinaryPacked.DecodeInt64)
-	for i := 0; i < len(d.columns) && err == nil; i++ {
-		d.columns[i], data, err = decodeColumn(d.columns[i], data, group.Rows, all || i == speedsColumn, parquet.DeltaBinaryPacked.DecodeInt32)
+	d.seconds, data, err = decodeColumn(d.seconds, data, group.Rows, fields&past.Times != 0, parquet.DeltaBinaryPacked.DecodeInt64)
+	for i, field := range [...]past.Fields{past.Places, past.Places, past.Speeds, past.Headings, past.Classes, past.Times} {
+		if err == nil {
+			d.columns[i], data, err = decodeColumn(d.columns[i], data, group.Rows, fields&field != 0, parquet.DeltaBinaryPacked.DecodeInt32)
+		}
 	}
 	if err != nil {
 		return damaged("%v", err)
@@ -41,24 +45,57 @@ func (d *decoder) decodeColumns(group *rowGroup, data []byte, all bool) (err err
 	return nil
 }
 
-const speedsColumn = 2
+// decodeColumns gives take some fields of each cell of a row group.
+func (d *decoder) decodeColumns(g *grid.Grid, hour reading.Second, group *rowGroup, data []byte, fields past.Fields, take func(*past.Columns)) error {
+	if err := d.unpack(group, data, fields); err != nil {
+		return err
+	}
+	lons, lats, c := d.columns[0], d.columns[1], &d.narrow
+	for first, end := 0, 0; first < group.Rows; first = end {
+		if c.Cell, c.Reach, end = group.First, group.reach(), group.Rows; group.First != group.Last {
+			c.Cell, _, _ = g.Locate(grid.Point{X: lons[first], Y: lats[first]})
+			for c.Reach, end = past.WholeCell(g, c.Cell), first+1; end < group.Rows && c.Reach.Box.Contains(grid.Point{X: lons[end], Y: lats[end]}); {
+				end++
+			}
+		}
+		corner := g.Bounds(c.Cell).Min
+		c.X, c.Y, c.Speeds = narrow(c.X, lons, first, end, corner.X), narrow(c.Y, lats, first, end, corner.Y), narrow(c.Speeds, d.columns[2], first, end, 0)
+		c.Delay, c.Due = narrow(c.Delay, d.columns[5], first, end, 0), narrow(c.Due, d.seconds, first, end, int64(hour))
+		for i := range c.Due {
+			c.Due[i] += c.Delay[i]
+		}
+		c.Attributes = past.Resized(c.Attributes, end-first)
+		clear(c.Attributes)
+		if fields&past.Headings != 0 {
+			for i, h := range d.columns[3][first:end] {
+				c.Attributes[i] = reading.AttributesOf(reading.Heading(h+1), 0)
+			}
+		}
+		if fields&past.Classes != 0 {
+			for i, h := range d.columns[4][first:end] {
+				c.Attributes[i] |= reading.AttributesOf(0, reading.Class(h))
+			}
+		}
+		take(c)
+	}
+	return nil
+}
 
-// decodeSpeeds is decode for a row group of one cell, of which only the speeds are wanted.
-func (d *decoder) decodeSpeeds(group *rowGroup, data []byte) ([]past.Cell, error) {
-	if err := d.decodeColumns(group, data, false); err != nil {
-		return nil, err
+func narrow[To ~uint16, From int32 | int64](to []To, from []From, first, end int, origin From) []To {
+	if len(from) == 0 {
+		return to[:0]
 	}
-	speeds := slices.Grow(d.speeds[:0], group.Rows)[:group.Rows]
-	for i, speed := range d.columns[speedsColumn][:len(speeds)] {
-		speeds[i] = reading.Speed(speed)
+	from = from[first:end]
+	to = past.Resized(to, len(from))
+	for i, v := range from {
+		to[i] = To(v - origin)
 	}
-	d.speeds = speeds
-	return []past.Cell{{Cell: group.First, Speeds: speeds}}, nil
+	return to
 }
 
 // decode returns the cells of a row group, given its bytes. They are valid until the next call.
 func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, data []byte) ([]past.Cell, error) {
-	if err := d.decodeColumns(group, data, true); err != nil {
+	if err := d.unpack(group, data, allFields); err != nil {
 		return nil, err
 	}
 	lons, lats, speeds, headings, classes, delays := d.columns[0], d.columns[1], d.columns[2], d.columns[3], d.columns[4], d.columns[5]

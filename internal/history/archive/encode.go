@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/parquet-go/parquet-go"
@@ -28,15 +27,15 @@ type record struct {
 }
 
 const (
-	// A row group is the least that is read. It ends with a cell, unless that would make it too small or too large.
+	// A row group is the least that is read. It ends with a cell or a sector, unless that would make it too small or too large.
 	leastGroupRows, mostGroupRows = 4 << 10, 32 << 10
 
 	// A cell is cut into at most 16 by 16 tiles, but not so many that they have fewer rows than this.
 	maxTileBits, tileRows = 4, 512
 )
 
-// An encoder makes a file. Its rows are in order of cell, then of a tile within the cell, and then as they were given, which is by time.
-// So a street is in few row groups, and neighbouring rows differ little in place and time.
+// An encoder makes a file. Its rows are in order of cell, then in a busy cell of their heading's sector and of a tile, and then as they were given, which is by time.
+// So one direction of a street is in few row groups, and neighbouring rows differ little in place, heading and time.
 type encoder struct {
 	city    *city.City
 	index   index
@@ -46,8 +45,9 @@ type encoder struct {
 
 	group   rowGroup
 	records []record // of that group
-	tiles   []uint8
-	sorted  past.Rows
+
+	keys             []uint8
+	sectored, sorted past.Rows
 }
 
 func newEncoder(c *city.City, extent past.Extent) *encoder {
@@ -58,6 +58,22 @@ func newEncoder(c *city.City, extent past.Extent) *encoder {
 
 // add takes the cells in order.
 func (e *encoder) add(c past.Cell) {
+	if len(c.Rows) < 2*leastGroupRows {
+		e.addRows(c)
+		return
+	}
+	e.keys = past.Resized(e.keys, len(c.Rows))
+	for i := range c.Rows {
+		e.keys[i] = uint8(c.Rows[i].Attributes.Heading().Sector())
+	}
+	start, ends := 0, sortByKeys(&e.sectored, c.Rows, e.keys)
+	for _, end := range ends[:reading.NumSectors] {
+		e.addRows(past.Cell{Cell: c.Cell, Rows: e.sectored[start:end]})
+		start = end
+	}
+}
+
+func (e *encoder) addRows(c past.Cell) {
 	if len(e.records) >= leastGroupRows {
 		e.endGroup()
 	}
@@ -90,31 +106,40 @@ func (e *encoder) byTile(rows past.Rows) past.Rows {
 	}
 	spread := [1 << maxTileBits]uint8{0, 1, 4, 5, 16, 17, 20, 21, 64, 65, 68, 69, 80, 81, 84, 85}
 	perX, perY := uint64(1)<<(32+tileBits)/uint64(e.city.Grid.Width), uint64(1)<<(32+tileBits)/uint64(e.city.Grid.Height)
-	var next [1 << (2 * maxTileBits)]int
-	e.tiles, e.sorted = slices.Grow(e.tiles[:0], len(rows))[:len(rows)], slices.Grow(e.sorted[:0], len(rows))[:len(rows)]
+	e.keys = past.Resized(e.keys, len(rows))
 	for i, r := range rows {
-		e.tiles[i] = spread[uint64(r.X)*perX>>32%16] | spread[uint64(r.Y)*perY>>32%16]<<1
-		next[e.tiles[i]]++
+		e.keys[i] = spread[uint64(r.X)*perX>>32%16] | spread[uint64(r.Y)*perY>>32%16]<<1
+	}
+	sortByKeys(&e.sorted, rows, e.keys)
+	return e.sorted
+}
+
+// sortByKeys is a stable counting sort. It returns where the rows of each key end.
+func sortByKeys(sorted *past.Rows, rows past.Rows, keys []uint8) (next [256]int) {
+	for _, key := range keys {
+		next[key]++
 	}
 	start := 0
-	for tile, count := range next {
-		next[tile], start = start, start+count
+	for key, count := range next {
+		next[key], start = start, start+count
 	}
-	for i, tile := range e.tiles {
-		e.sorted[next[tile]] = rows[i]
-		next[tile]++
+	*sorted = past.Resized(*sorted, len(rows))
+	for i, key := range keys {
+		(*sorted)[next[key]] = rows[i]
+		next[key]++
 	}
-	return e.sorted
+	return next
 }
 
 func (e *encoder) endGroup() {
 	const magicBytes = 4
 	g := e.group
 	g.Rows = len(e.records)
-	g.Offset, g.Box = int64(max(e.data.Len(), magicBytes)), [4]int32{math.MaxInt32, math.MaxInt32, math.MinInt32, math.MinInt32}
+	g.Offset, g.Box = int64(max(e.data.Len(), magicBytes)), [...]int32{math.MaxInt32, math.MaxInt32, math.MinInt32, math.MinInt32, math.MaxUint16}
 	for i := range e.records {
 		r := &e.records[i]
 		g.Box[0], g.Box[1], g.Box[2], g.Box[3] = min(g.Box[0], r.Lon), min(g.Box[1], r.Lat), max(g.Box[2], r.Lon), max(g.Box[3], r.Lat)
+		g.Box[4] &^= 1 << reading.Heading(r.Heading+1).Sector()
 	}
 	_, err := e.parquet.Write(e.records)
 	e.err = cmp.Or(e.err, err, e.parquet.Flush())

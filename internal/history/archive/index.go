@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 )
 
@@ -38,11 +39,12 @@ type rowGroup struct {
 	Checksum     uint64
 	Rows         int
 	First, Last  grid.Cell
-	Box          [4]int32 // of its readings: west, south, east, north
+	Box          [5]int32 // of its readings: west, south, east, north, and the sectors in which none heads
 }
 
-func (g *rowGroup) box() grid.Box {
-	return grid.Box{Min: grid.Point{X: g.Box[0], Y: g.Box[1]}, Max: grid.Point{X: g.Box[2], Y: g.Box[3]}}
+func (g *rowGroup) reach() past.Reach {
+	box := grid.Box{Min: grid.Point{X: g.Box[0], Y: g.Box[1]}, Max: grid.Point{X: g.Box[2], Y: g.Box[3]}}
+	return past.Reach{First: g.First, Last: g.Last, Box: box, Sectors: ^reading.Sectors(g.Box[4])}
 }
 
 // cellNotes are the notes of one cell, or those of past.AllCells. A feed with stragglers makes one for each second, so they are unpacked only if needed.

@@ -14,15 +14,28 @@ import (
 // A Want is what a reader needs of an extent.
 type Want struct {
 	past.Extent
-	Cells []grid.Cell         // in order; nil for all
-	Near  func(grid.Box) bool // whether any reading in a box may be needed; nil if all may
-	// OnlySpeeds, if set, reports whether the speeds will do for all of a cell's readings in an extent.
-	OnlySpeeds func(past.Extent, grid.Cell) bool
+	Cells []grid.Cell // in order; nil for all
+	// Needs, if set, asks for Columns in place of rows. It returns the fields that are needed of some readings.
+	Needs    func(past.Extent, past.Reach) past.Fields
+	AllTimes bool // their times are needed too, if anything is
 }
 
 func (w *Want) hasAnyCell(first, last grid.Cell) bool {
 	i, _ := slices.BinarySearch(w.Cells, first)
 	return w.Cells == nil || i < len(w.Cells) && w.Cells[i] <= last
+}
+
+// fieldsOf returns what is needed of a row group of a file.
+func (w *Want) fieldsOf(f file, g *rowGroup) (fields past.Fields) {
+	if !w.hasAnyCell(g.First, g.Last) {
+		return 0
+	} else if w.Needs == nil {
+		return allFields
+	}
+	if fields = w.Needs(w.Extent, g.reach()); fields != 0 && (w.AllTimes || w.Extent != f.Extent) {
+		fields |= past.Times
+	}
+	return fields
 }
 
 // A Listing is the files that the archive had at some time, or has had since. It is safe for concurrent use.
@@ -109,34 +122,42 @@ func (a *Archive) read(ctx context.Context, f file, want *Want, take func(*past.
 		return err
 	}
 	take(&past.Block{Extent: want.Extent, Notes: notes, Later: x.Later})
-	groups := slices.DeleteFunc(x.Groups, func(g rowGroup) bool {
-		return !want.hasAnyCell(g.First, g.Last) || want.Near != nil && !want.Near(g.box())
-	})
-	d := decoders.Get().(*decoder)
+	groups := slices.DeleteFunc(x.Groups, func(g rowGroup) bool { return want.fieldsOf(f, &g) == 0 })
+	d, hour := decoders.Get().(*decoder), past.HourOf(f.From)
 	defer decoders.Put(d)
+	if want.Needs == nil {
+		return a.readGroups(ctx, f, tail, groups, &d.buffer, func(g *rowGroup, data []byte) error {
+			cells, err := d.decode(&a.City.Grid, hour, g, data)
+			take(&past.Block{Extent: want.Extent, Cells: cells})
+			return err
+		})
+	}
+	take(&past.Block{Extent: want.Extent, Columns: func(take func(*past.Columns)) {
+		err = a.readGroups(ctx, f, tail, groups, &d.buffer, func(g *rowGroup, data []byte) error {
+			return d.decodeColumns(&a.City.Grid, hour, g, data, want.fieldsOf(f, g), take)
+		})
+	}})
+	return err
+}
+
+// readGroups gives take the bytes of each of some row groups, given the end of their file.
+func (a *Archive) readGroups(ctx context.Context, f file, tail []byte, groups []rowGroup, buffer *[]byte, take func(*rowGroup, []byte) error) error {
 	for len(groups) > 0 && ctx.Err() == nil {
 		start, end, n := nextRequest(groups)
 		var data []byte
 		if inTail := start - (f.size - int64(len(tail))); inTail >= 0 {
 			data = tail[inTail:]
 		} else {
-			d.buffer = slices.Grow(d.buffer[:0], int(end-start))
-			data = d.buffer[:end-start]
+			*buffer = past.Resized(*buffer, int(end-start))
+			data = *buffer
 			if err := a.Store.ReadAt(ctx, f.path, data, start); err != nil {
 				return err
 			}
 		}
-		for _, g := range groups[:n] {
-			var cells []past.Cell
-			if own := data[g.Offset-start:][:g.Size]; g.First == g.Last && want.Extent == f.Extent && want.OnlySpeeds != nil && want.OnlySpeeds(f.Extent, g.First) {
-				cells, err = d.decodeSpeeds(&g, own)
-			} else {
-				cells, err = d.decode(&a.City.Grid, past.HourOf(f.From), &g, own)
-			}
-			if err != nil {
+		for i := range groups[:n] {
+			if err := take(&groups[i], data[groups[i].Offset-start:][:groups[i].Size]); err != nil {
 				return err
 			}
-			take(&past.Block{Extent: want.Extent, Cells: cells})
 		}
 		groups = groups[n:]
 	}

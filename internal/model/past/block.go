@@ -42,14 +42,15 @@ type Block struct {
 	Cells []Cell // in order; one without readings may be left out
 	Notes []Note
 	Later []schedule.Grace // the later graces that its maker knew of
+
+	// Columns, if set, gives further readings to a reader that has said which fields it needs. That must call it once, and keep nothing.
+	Columns func(take func(*Columns)) `cbor:"-"`
 }
 
 // A Cell is the readings of one cell, in any order.
 type Cell struct {
 	Cell grid.Cell
 	Rows Rows
-	// Speeds stand for further rows, if their reader has said that nothing else of them matters.
-	Speeds []reading.Speed `cbor:"-"`
 }
 
 // A Row is a reading without its vehicle.

@@ -123,6 +123,18 @@ func edgeOf(p, q grid.Point) edge {
 	return edge{p, q}
 }
 
+// touches reports whether the edge has a point in a box.
+func (e edge) touches(b grid.Box) bool {
+	if !overlap(b, grid.Box{Min: grid.Point{X: min(e.low.X, e.high.X), Y: e.low.Y}, Max: grid.Point{X: max(e.low.X, e.high.X), Y: e.high.Y}}) {
+		return false
+	}
+	sides := 0
+	for _, corner := range [...]grid.Point{b.Min, {X: b.Min.X, Y: b.Max.Y}, b.Max, {X: b.Max.X, Y: b.Min.Y}} {
+		sides += orientation(e.low, e.high, corner)
+	}
+	return sides != 4 && sides != -4
+}
+
 // spans reports whether p is in the edge's box, and so on the edge if it is on the edge's line.
 func (e edge) spans(p grid.Point) bool {
 	return e.low.Y <= p.Y && p.Y <= e.high.Y && min(e.low.X, e.high.X) <= p.X && p.X <= max(e.low.X, e.high.X)

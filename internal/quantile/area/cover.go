@@ -86,6 +86,34 @@ func (c *Cover) ClipOf(cell grid.Cell) (Clip, bool) {
 	return Clip{}, false
 }
 
+// Within returns a clip that will do for the points of a box within a cell. It reports whether the area may have some of those,
+// and whether it has all. The clip's terms are kept in a buffer, which may be reused.
+func (c *Cover) Within(cell grid.Cell, box grid.Box, buffer *Clip) (_ Clip, some, all bool) {
+	whole, clipped := c.ClipOf(cell)
+	if !clipped {
+		all = c.Holds(cell)
+		return Everywhere, all, all
+	}
+	*buffer = Clip{buffer.terms[:0], c, whole.index}
+	corner, first, crossed := whole.corner(), 0, false
+	for i, t := range whole.terms {
+		if crossed = crossed || t.edge != noEdge && c.edge(t.edge).touches(box); t.closing == 0 {
+			continue
+		}
+		part := Clip{whole.terms[first : i+1], c, whole.index}
+		if crossed {
+			buffer.terms = append(buffer.terms, part.terms...)
+		} else if part.Contains(uint16(box.Min.X-corner.X), uint16(box.Min.Y-corner.Y)) {
+			return Everywhere, true, true
+		}
+		first, crossed = i+1, false
+	}
+	if len(buffer.terms) > maxPlainTerms { // the cell's index would be built from it
+		return whole, true, false
+	}
+	return *buffer, len(buffer.terms) > 0, false
+}
+
 func inSpans(spans []grid.Span, cell grid.Cell) bool {
 	i := sort.Search(len(spans), func(i int) bool { return spans[i].Last >= cell })
 	return i < len(spans) && spans[i].First <= cell

@@ -182,6 +182,25 @@ func FuzzCover(f *testing.F) {
 	f.Fuzz(checkScene)
 }
 
+func TestAClipWithinABoxAgreesWithBruteForce(t *testing.T) {
+	var buffer Clip
+	for seed := range long.Choose[uint64](300, 3000) {
+		s := newScene(seed)
+		cover := NewCover(&s.grid, s.area)
+		for _, cell := range cover.border {
+			probes := s.probes(s.grid.Bounds(cell))
+			box := Bounds(Area{{{probes[s.IntN(len(probes))], probes[s.IntN(len(probes))]}}})
+			clip, some, all := cover.Within(cell, box, &buffer)
+			for _, p := range s.probes(box) {
+				_, x, y := s.grid.Locate(p)
+				if inside := bruteForce(s.area, p); inside != (some && clip.Contains(x, y)) || all && !inside {
+					t.Fatalf("seed %d: %v in %v is %v, but %v has some %v and all %v", seed, p, s.area, inside, box, some, all)
+				}
+			}
+		}
+	}
+}
+
 func TestATrimmedAreaHoldsTheSamePointsOfItsBox(t *testing.T) {
 	for seed := range uint64(300) {
 		s := newScene(seed)

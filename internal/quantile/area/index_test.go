@@ -90,6 +90,26 @@ func TestASelectionIsTheSameBeforeAndAfterItsIndexIsBuilt(t *testing.T) {
 	}
 }
 
+func TestNoIndexIsBuiltFromSomeOfACellsParts(t *testing.T) {
+	speeds, x, y := readingsInOneCell(pointsBeforeIndex)
+	cover := NewCover(&oneCell, append(comb(500), [][]grid.Point{{{X: 100, Y: 8800}, {X: 5000, Y: 8800}, {X: 5000, Y: 8950}}}))
+	narrowed, _, _ := cover.Within(0, grid.Box{Max: grid.Point{X: 5000, Y: 500}}, new(Clip))
+	var s Selection
+	s.Add(narrowed, speeds, x, y)
+	s.SelectAll()
+	s.Add(cover.Clip(0), speeds, x, y)
+	moving, missed := s.SelectAll()
+	missed = -missed - len(moving)
+	for i := range x {
+		if cover.Clip(0).Contains(x[i], y[i]) {
+			missed++
+		}
+	}
+	if missed != 0 || cover.Clip(0).indexFor(0, nil) == nil {
+		t.Errorf("the whole clip misses %d points", missed)
+	}
+}
+
 func TestASelectionStopsWhenItsTimeIsUpAndBuildsNoIndexIfItIsUrgent(t *testing.T) {
 	speeds, x, y := readingsInOneCell(5 * pointsBeforeIndex)
 	for _, urgent := range []bool{true, false} {

@@ -10,18 +10,12 @@ import (
 // Where streets cross, about a quarter of a cell's readings head the way that one query asks for. If many queries ask for
 // a direction, the shares of each cell are therefore copied into one, in order of heading, and a query clips only the part that can count.
 
-const (
-	sectorDegrees = 24
-	sectors       = 1 + 360/sectorDegrees // the first is for the readings that have no heading
-	// The copies pay when each is read so many times.
-	leastReadsOfCopy = 4
-)
-
-func sectorOf(h reading.Heading) int { return int(uint32(h+sectorDegrees-1) / sectorDegrees % sectors) }
+// The copies pay when each is read so many times.
+const leastReadsOfCopy = 4
 
 // A sectoredShare has its readings in order of sector, and not of speed.
 type sectoredShare struct {
-	starts [sectors + 1]uint32
+	starts [reading.NumSectors + 1]uint32
 	frame.Share
 }
 
@@ -56,7 +50,7 @@ func (s *sectored) fill(p *pyramid, workers int) {
 
 // copy is a counting sort.
 func (s *sectoredShare) copy(shares []frame.Share) {
-	var next [sectors]uint32
+	var next [reading.NumSectors]uint32
 	for i := range shares {
 		from := &shares[i]
 		prefetch.Start(from.Attributes)
@@ -66,7 +60,7 @@ func (s *sectoredShare) copy(shares []frame.Share) {
 	}
 	for i := range shares {
 		for _, a := range shares[i].Attributes {
-			next[sectorOf(a.Heading())]++
+			next[a.Heading().Sector()]++
 		}
 	}
 	for i, n := range next {
@@ -76,7 +70,7 @@ func (s *sectoredShare) copy(shares []frame.Share) {
 	for i := range shares {
 		from := &shares[i]
 		for i, a := range from.Attributes {
-			sector := sectorOf(a.Heading())
+			sector := a.Heading().Sector()
 			to := next[sector]
 			next[sector]++
 			speeds[to], x[to], y[to], attributes[to] = from.Speeds[i], from.X[i], from.Y[i], a
@@ -86,9 +80,9 @@ func (s *sectoredShare) copy(shares []frame.Share) {
 
 // within returns where the readings lie that may have some headings. Unless those pass north, the second interval is empty.
 func (s *sectoredShare) within(h reading.Headings) (_, _ interval) {
-	first, end := int32(s.starts[sectorOf(h.First)]), int32(s.starts[sectorOf(h.Last)+1])
+	first, end := int32(s.starts[h.First.Sector()]), int32(s.starts[h.Last.Sector()+1])
 	if h.First <= h.Last {
 		return interval{first, end}, interval{}
 	}
-	return interval{first, int32(s.starts[sectors])}, interval{int32(s.starts[1]), min(end, first)}
+	return interval{first, int32(s.starts[reading.NumSectors])}, interval{int32(s.starts[1]), min(end, first)}
 }

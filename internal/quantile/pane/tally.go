@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -118,8 +119,9 @@ type Tally[B comparable] struct {
 	hour    reading.Second
 	numbers map[uint16]*[past.Hour]int32
 
-	checked past.Extent // the last that NeedsOnlySpeeds was asked about
+	checked past.Extent // the last that inOneBin was asked about
 	oneBin  bool
+	clip    area.Clip // a buffer
 }
 
 type sumKey struct{ query, bin int32 }
@@ -145,11 +147,19 @@ func (t *Tally[B]) Add(b *past.Block) {
 	for i := range b.Notes {
 		t.addNote(b, home, &b.Notes[i])
 	}
+	if home.fewQueries() {
+		t.addUnsorted(b, home)
+	} else {
+		t.addSorted(b, home)
+	}
+}
+
+// addSorted sorts each cell's readings by speed, after which a query that may round need look at only a few of them.
+func (t *Tally[B]) addSorted(b *past.Block, home *surveyedHome) {
 	sorter := sorters.Get().(*sorter)
 	defer sorter.release()
 	for _, c := range b.Cells {
 		if _, needed := slices.BinarySearch(home.cells, c.Cell); needed {
-			t.addSpeeds(b, home, c)
 			sorter.rows = t.choose(sorter.rows[:0], b, c, home.bounds)
 			sorter.makeShares(c.Cell, len(t.bins))
 		}
@@ -161,48 +171,6 @@ func (t *Tally[B]) Add(b *past.Block) {
 			}
 		}
 	}
-}
-
-// NeedsOnlySpeeds reports whether all of a cell's readings in an extent are in one bin, and each query tells them apart by speed alone.
-// That is so for most of a large area, and saves nearly all the work.
-func (t *Tally[B]) NeedsOnlySpeeds(e past.Extent, cell grid.Cell) bool {
-	for _, i := range t.survey.homes[e.Home].queries {
-		if q := t.survey.queries[i]; q.Cover.Touches(cell) && (!q.Cover.Holds(cell) || q.course != nil || q.Filter.ReadsAttributes()) {
-			return false
-		}
-	}
-	if e != t.checked {
-		t.goTo(past.HourOf(e.From))
-		t.checked, t.oneBin = e, true
-		for _, g := range t.survey.times.All() {
-			for due, first := e.From, t.binAt(e.From, 0); due < e.To && t.oneBin; due++ {
-				t.oneBin = t.binAt(due, g.Delay) == first
-			}
-		}
-	}
-	return t.oneBin
-}
-
-func (t *Tally[B]) addSpeeds(b *past.Block, home *surveyedHome, c past.Cell) {
-	if len(c.Speeds) == 0 {
-		return
-	}
-	for _, i := range home.queries {
-		if q, bin := t.survey.queries[i], t.binAt(b.From, 0); bin != unselected && q.Cover.Holds(c.Cell) {
-			t.sum(i, bin).Add(Sum{Panes: []sketch.Pane{q.paneOfSpeeds(c.Speeds)}})
-		}
-	}
-}
-
-// paneOfSpeeds takes them in any order.
-func (q *Query) paneOfSpeeds(speeds []reading.Speed) sketch.Pane {
-	g := GetCollector()
-	defer g.Release()
-	if least := q.Filter.MinSpeed; least > 0 {
-		speeds = slices.DeleteFunc(slices.Clone(speeds), func(s reading.Speed) bool { return s < least })
-	}
-	g.builder.AddUnsorted(speeds)
-	return g.Pane(q.Epsilon, q.Filter.Weight)
 }
 
 func (t *Tally[B]) goTo(hour reading.Second) {

@@ -1,0 +1,54 @@
+package past
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Fields are a set of a reading's fields.
+type Fields uint8
+
+// The fields. Headings and Classes are the two parts of its attributes.
+const (
+	Speeds Fields = 1 << iota
+	Places
+	Headings
+	Classes
+	Times
+)
+
+// A Reach bounds where some readings are, and where they head.
+type Reach struct {
+	First, Last grid.Cell
+	Box         grid.Box
+	Sectors     reading.Sectors
+}
+
+// WholeCell is the reach of any readings of a cell.
+func WholeCell(g *grid.Grid, cell grid.Cell) Reach {
+	return Reach{cell, cell, g.Bounds(cell), ^reading.Sectors(0)}
+}
+
+// Columns are some readings of one cell, in any order. A column that is not needed may be empty, and half of an attribute 0.
+type Columns struct {
+	frame.Share
+	Due, Delay []uint16 // as in a Row
+	Reach      Reach
+}
+
+// SetRows fills all the columns from a cell, and reuses their memory.
+func (c *Columns) SetRows(g *grid.Grid, cell Cell) {
+	n := len(cell.Rows)
+	x, y, speeds, attributes, due, delay := Resized(c.X, n), Resized(c.Y, n), Resized(c.Speeds, n), Resized(c.Attributes, n), Resized(c.Due, n), Resized(c.Delay, n)
+	for i := range cell.Rows {
+		r := &cell.Rows[i]
+		x[i], y[i], speeds[i], attributes[i], due[i], delay[i] = r.X, r.Y, r.Speed, r.Attributes, r.Due, r.Delay
+	}
+	*c = Columns{frame.Share{Cell: cell.Cell, Speeds: speeds, X: x, Y: y, Attributes: attributes}, due, delay, WholeCell(g, cell.Cell)}
+}
+
+// Resized returns a column of some length, with any contents, in the memory of another if that is enough.
+func Resized[T any](column []T, length int) []T { return slices.Grow(column[:0], length)[:length] }

@@ -1,0 +1,205 @@
+package pane
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// A tally of a few queries counts readings as they lie in a file: column by column, and without sorting them. See journal/archive.md.
+
+func (h *surveyedHome) fewQueries() bool { return len(h.queries) <= 8 }
+
+// TakesColumns reports whether a home's blocks may have Columns.
+func (t *Tally[B]) TakesColumns(home city.StationID) bool { return t.survey.homes[home].fewQueries() }
+
+// Needs returns what the tally must know of some readings of an extent. It is nothing if none of them can count.
+// Their file must have no other seconds, and no graces but the city's.
+func (t *Tally[B]) Needs(e past.Extent, r past.Reach) (needs past.Fields) {
+	for _, i := range t.survey.homes[e.Home].queries {
+		q := t.survey.queries[i]
+		some, all := true, false
+		if r.First == r.Last {
+			_, some, all = q.within(r, &t.clip)
+		}
+		if !some {
+			continue
+		}
+		if needs |= past.Speeds; !q.takesAll(all) {
+			needs |= past.Places
+		}
+		if q.course != nil || q.Filter.NeedsHeading() {
+			needs |= past.Headings
+		}
+		if q.Filter.Classes != 0 {
+			needs |= past.Classes
+		}
+	}
+	if needs != 0 && !t.inOneBin(e) {
+		needs |= past.Times
+	}
+	return needs
+}
+
+// within is Cover.Within for the reach of one cell, and also goes by its sectors.
+func (q *Query) within(r past.Reach, buffer *area.Clip) (_ area.Clip, some, all bool) {
+	headings := q.Filter.Headings
+	if q.course != nil && q.Cover.Touches(r.First) {
+		headings = q.course.In(r.First).Maybe
+	}
+	if headings.Sectors()&r.Sectors == 0 {
+		return area.Clip{}, false, false
+	}
+	return q.Cover.Within(r.First, r.Box, buffer)
+}
+
+// takesAll reports whether only their speeds matter of some readings, given whether they are all in the area.
+func (q *Query) takesAll(inside bool) bool {
+	return inside && q.course == nil && !q.Filter.ReadsAttributes()
+}
+
+func (t *Tally[B]) inOneBin(e past.Extent) bool {
+	if e != t.checked {
+		t.goTo(past.HourOf(e.From))
+		t.checked, t.oneBin = e, true
+		for _, g := range t.survey.times.All() {
+			for due, first := e.From, t.binAt(e.From, 0); due < e.To && t.oneBin; due++ {
+				t.oneBin = t.binAt(due, g.Delay) == first
+			}
+		}
+	}
+	return t.oneBin
+}
+
+// A sieve keeps the speeds that count until there are enough to be worth a pane.
+type sieve struct {
+	columns   past.Columns
+	runs      []binRun
+	selection area.Selection
+	kept      map[sumKey]*keptSpeeds
+	spare     []*keptSpeeds
+	size      int
+}
+
+// A binRun is neighbouring readings of one bin.
+type binRun struct {
+	first, end int
+	bin        int32
+}
+
+type keptSpeeds struct {
+	speeds  []reading.Speed
+	stopped int // besides those
+}
+
+var sieves = sync.Pool{New: func() any { return &sieve{kept: map[sumKey]*keptSpeeds{}} }}
+
+func (t *Tally[B]) addUnsorted(b *past.Block, home *surveyedHome) {
+	s := sieves.Get().(*sieve)
+	defer sieves.Put(s)
+	for _, c := range b.Cells {
+		if _, needed := slices.BinarySearch(home.cells, c.Cell); needed {
+			s.columns.SetRows(t.survey.grid, c)
+			t.sift(s, b.Extent, &s.columns)
+		}
+	}
+	if b.Columns != nil {
+		b.Columns(func(c *past.Columns) { t.sift(s, b.Extent, c) })
+	}
+	t.empty(s)
+}
+
+func (t *Tally[B]) sift(s *sieve, e past.Extent, c *past.Columns) {
+	const mostKept = 256 << 10
+	s.runs = s.runs[:0]
+	for _, i := range t.survey.homes[e.Home].queries {
+		q := t.survey.queries[i]
+		clip, some, all := q.within(c.Reach, &t.clip)
+		if !some {
+			continue
+		} else if len(s.runs) == 0 {
+			s.runs = t.appendRuns(s.runs, e, c)
+		}
+		var bend *area.Bend
+		if q.course != nil {
+			bend = q.course.In(c.Cell)
+		}
+		for _, run := range s.runs {
+			speeds, stopped := c.Speeds[run.first:run.end], 0
+			if !q.takesAll(all) {
+				s.selection.AddMatching(clip, &c.Share, run.first, run.end, &q.Filter, q.course, bend)
+				speeds, stopped = s.selection.SelectAll()
+			}
+			s.keep(sumKey{int32(i), run.bin}, speeds, stopped)
+		}
+		if s.size >= mostKept {
+			t.empty(s)
+		}
+	}
+}
+
+// appendRuns appends those that lie in an extent and in a selected bin.
+func (t *Tally[B]) appendRuns(runs []binRun, e past.Extent, c *past.Columns) []binRun {
+	if len(c.Due) == 0 {
+		if bin := t.binAt(e.From, 0); bin != unselected {
+			runs = append(runs, binRun{0, len(c.Speeds), bin})
+		}
+		return runs
+	}
+	from, to, delays := uint16(e.From-t.hour), uint16(e.To-t.hour), c.Delay[:len(c.Due)]
+	for first, end := 0, 0; first < len(c.Due); first = end {
+		due, delay := c.Due[first], delays[first]
+		if end++; due < from || due >= to {
+			continue
+		}
+		bin, numbers := t.binAt(t.hour+reading.Second(due), reading.Second(delay)), t.numbersOf(delay)[from:to]
+		for ; end < len(c.Due) && delays[end] == delay && int(c.Due[end]-from) < len(numbers); end++ {
+			if next := numbers[c.Due[end]-from]; next != bin && (next != unknownBin || t.binAt(t.hour+reading.Second(c.Due[end]), reading.Second(delay)) != bin) {
+				break
+			}
+		}
+		if bin != unselected {
+			runs = append(runs, binRun{first, end, bin})
+		}
+	}
+	return runs
+}
+
+func (s *sieve) keep(key sumKey, speeds []reading.Speed, stopped int) {
+	k := s.kept[key]
+	if k == nil {
+		if k = new(keptSpeeds); len(s.spare) > 0 {
+			k, s.spare = s.spare[len(s.spare)-1], s.spare[:len(s.spare)-1]
+		}
+		s.kept[key] = k
+	}
+	k.speeds, k.stopped, s.size = append(k.speeds, speeds...), k.stopped+stopped, s.size+len(speeds)
+}
+
+// empty moves what a sieve has kept into the sums.
+func (t *Tally[B]) empty(s *sieve) {
+	const mostSpare = 16
+	g := GetCollector()
+	defer g.Release()
+	for key, k := range s.kept {
+		q := t.survey.queries[key.query]
+		if least := q.Filter.MinSpeed; least > 0 {
+			k.speeds, k.stopped = slices.DeleteFunc(k.speeds, func(s reading.Speed) bool { return s < least }), 0
+		}
+		g.builder.AddUnsorted(k.speeds)
+		g.builder.AddStopped(k.stopped)
+		if p := g.round(q.Epsilon, q.Filter.Weight); p.Count() > 0 {
+			t.sum(int(key.query), key.bin).Add(Sum{Panes: []sketch.Pane{p}})
+		}
+		if *k = (keptSpeeds{speeds: k.speeds[:0]}); len(s.spare) < mostSpare {
+			s.spare = append(s.spare, k)
+		}
+	}
+	clear(s.kept)
+	s.size = 0
+}
