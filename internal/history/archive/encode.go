@@ -34,7 +34,7 @@ const (
 	maxTileBits, tileRows = 4, 512
 )
 
-// An encoder makes a file. Its rows are in order of cell, then in a busy cell of their heading's sector and of a tile, and then as they were given, which is by time.
+// An encoder makes a file. Its rows are in order of cell, then in a busy cell of quarter, their heading's sector and tile, and then as they were given, which is by time.
 // So one direction of a street is in few row groups, and neighbouring rows differ little in place, heading and time.
 type encoder struct {
 	city    *city.City
@@ -59,27 +59,37 @@ func newEncoder(c *city.City, extent past.Extent) *encoder {
 // add takes the cells in order.
 func (e *encoder) add(c past.Cell) {
 	if len(c.Rows) < 2*leastGroupRows {
-		e.addRows(c)
+		e.addRows(c, len(c.Rows))
 		return
 	}
+	// Quarters come first, or a place where vehicles head every way would have all the cell in each row group.
+	const quarters = 4
+	perX, perY := e.tileScales(1)
 	e.keys = past.Resized(e.keys, len(c.Rows))
 	for i := range c.Rows {
-		e.keys[i] = uint8(c.Rows[i].Attributes.Heading().Sector())
+		r := &c.Rows[i]
+		e.keys[i] = uint8(uint64(r.X)*perX>>32%2|uint64(r.Y)*perY>>32%2<<1)*reading.NumSectors + uint8(r.Attributes.Heading().Sector())
 	}
 	start, ends := 0, sortByKeys(&e.sectored, c.Rows, e.keys)
-	for _, end := range ends[:reading.NumSectors] {
-		e.addRows(past.Cell{Cell: c.Cell, Rows: e.sectored[start:end]})
+	for _, end := range ends[:quarters*reading.NumSectors] {
+		e.addRows(past.Cell{Cell: c.Cell, Rows: e.sectored[start:end]}, quarters*(end-start))
 		start = end
 	}
 }
 
-func (e *encoder) addRows(c past.Cell) {
+// tileScales returns what turns offsets into the column and row of their tile, times 2^32.
+func (e *encoder) tileScales(tileBits int) (perX, perY uint64) {
+	return uint64(1) << (32 + tileBits) / uint64(e.city.Grid.Width), uint64(1) << (32 + tileBits) / uint64(e.city.Grid.Height)
+}
+
+// addRows takes some of a cell's rows. Density is how many the whole cell would have at their rate.
+func (e *encoder) addRows(c past.Cell, density int) {
 	if len(e.records) >= leastGroupRows {
 		e.endGroup()
 	}
 	extent, corner := e.index.Extent, e.city.Grid.Bounds(c.Cell).Min
 	hour := past.HourOf(extent.From)
-	for _, r := range e.byTile(c.Rows) {
+	for _, r := range e.byTile(c.Rows, density) {
 		due := hour + reading.Second(r.Due)
 		if due < extent.From || due >= extent.To {
 			continue
@@ -99,13 +109,13 @@ func (e *encoder) addRows(c past.Cell) {
 }
 
 // byTile returns a cell's rows in the Z-order of their tiles.
-func (e *encoder) byTile(rows past.Rows) past.Rows {
-	tileBits := min(maxTileBits, (bits.Len(uint(len(rows)/tileRows))-1)/2)
+func (e *encoder) byTile(rows past.Rows, density int) past.Rows {
+	tileBits := min(maxTileBits, (bits.Len(uint(density/tileRows))-1)/2)
 	if tileBits <= 0 {
 		return rows
 	}
 	spread := [1 << maxTileBits]uint8{0, 1, 4, 5, 16, 17, 20, 21, 64, 65, 68, 69, 80, 81, 84, 85}
-	perX, perY := uint64(1)<<(32+tileBits)/uint64(e.city.Grid.Width), uint64(1)<<(32+tileBits)/uint64(e.city.Grid.Height)
+	perX, perY := e.tileScales(tileBits)
 	e.keys = past.Resized(e.keys, len(rows))
 	for i, r := range rows {
 		e.keys[i] = spread[uint64(r.X)*perX>>32%16] | spread[uint64(r.Y)*perY>>32%16]<<1
