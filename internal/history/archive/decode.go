@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
@@ -20,83 +21,73 @@ type decoder struct {
 	seconds []int64
 	columns [6][]int32 // the other fields of a record
 	rows    past.Rows
-	narrow  past.Columns
 	cells   []past.Cell
+
+	narrow  past.Columns
+	classes []reading.Attributes
 }
 
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
 
 const allFields = past.Speeds | past.Places | past.Headings | past.Classes | past.Times
 
-// unpack decodes some fields of a row group.
-func (d *decoder) unpack(group *rowGroup, data []byte, fields past.Fields) (err error) {
-	if xxhash.Sum64(data) != group.Checksum {
-		return damaged("a row group does not match its checksum")
-	}
-	d.seconds, data, err = decodeColumn(d.seconds, data, group.Rows, fields&past.Times != 0, parquet.DeltaBinaryPacked.DecodeInt64)
-	for i, field := range [...]past.Fields{past.Places, past.Places, past.Speeds, past.Headings, past.Classes, past.Times} {
-		if err == nil {
-			d.columns[i], data, err = decodeColumn(d.columns[i], data, group.Rows, fields&field != 0, parquet.DeltaBinaryPacked.DecodeInt32)
-		}
-	}
-	if err != nil {
-		return damaged("%v", err)
-	}
-	return nil
-}
-
-// decodeColumns gives take some fields of each cell of a row group.
+// decodeColumns gives take at least some fields of each cell of a row group.
 func (d *decoder) decodeColumns(g *grid.Grid, hour reading.Second, group *rowGroup, data []byte, fields past.Fields, take func(*past.Columns)) error {
-	if err := d.unpack(group, data, fields); err != nil {
+	c := &d.narrow
+	if group.First != group.Last {
+		cells, err := d.decode(g, hour, group, data)
+		for _, cell := range cells {
+			c.SetRows(g, cell)
+			take(c)
+		}
 		return err
 	}
-	lons, lats, c := d.columns[0], d.columns[1], &d.narrow
-	for first, end := 0, 0; first < group.Rows; first = end {
-		if c.Cell, c.Reach, end = group.First, group.reach(), group.Rows; group.First != group.Last {
-			c.Cell, _, _ = g.Locate(grid.Point{X: lons[first], Y: lats[first]})
-			for c.Reach, end = past.WholeCell(g, c.Cell), first+1; end < group.Rows && c.Reach.Box.Contains(grid.Point{X: lons[end], Y: lats[end]}); {
-				end++
-			}
-		}
-		corner := g.Bounds(c.Cell).Min
-		c.X, c.Y, c.Speeds = narrow(c.X, lons, first, end, corner.X), narrow(c.Y, lats, first, end, corner.Y), narrow(c.Speeds, d.columns[2], first, end, 0)
-		c.Delay, c.Due = narrow(c.Delay, d.columns[5], first, end, 0), narrow(c.Due, d.seconds, first, end, int64(hour))
-		for i := range c.Due {
-			c.Due[i] += c.Delay[i]
-		}
-		c.Attributes = past.Resized(c.Attributes, end-first)
-		clear(c.Attributes)
-		if fields&past.Headings != 0 {
-			for i, h := range d.columns[3][first:end] {
-				c.Attributes[i] = reading.AttributesOf(reading.Heading(h+1), 0)
-			}
-		}
-		if fields&past.Classes != 0 {
-			for i, h := range d.columns[4][first:end] {
-				c.Attributes[i] |= reading.AttributesOf(0, reading.Class(h))
-			}
-		}
-		take(c)
+	pages, corner := pagesOf(group, data), g.Bounds(group.First).Min
+	c.Cell, c.Reach = group.First, group.reach()
+	c.Due = narrowColumn(pages, c.Due, fields&past.Times, int64(hour), 0)
+	c.X = narrowColumn(pages, c.X, fields&past.Places, int64(corner.X), 0)
+	c.Y = narrowColumn(pages, c.Y, fields&past.Places, int64(corner.Y), 0)
+	c.Speeds = narrowColumn(pages, c.Speeds, past.Speeds, 0, 0)
+	c.Attributes = narrowColumn(pages, c.Attributes, fields&past.Headings, -1, reading.ClassBits)
+	d.classes = narrowColumn(pages, d.classes, fields&past.Classes, 0, 0)
+	c.Delay = narrowColumn(pages, c.Delay, fields&past.Times, 0, 0)
+	if pages.err != nil {
+		return damaged("%v", pages.err)
 	}
+	for i, delay := range c.Delay {
+		c.Due[i] += delay
+	}
+	if len(c.Attributes) == 0 {
+		c.Attributes, d.classes = d.classes, c.Attributes
+	}
+	for i, class := range d.classes {
+		c.Attributes[i] |= class
+	}
+	take(c)
 	return nil
 }
 
-func narrow[To ~uint16, From int32 | int64](to []To, from []From, first, end int, origin From) []To {
-	if len(from) == 0 {
-		return to[:0]
-	}
-	from = from[first:end]
-	to = past.Resized(to, len(from))
-	for i, v := range from {
-		to[i] = To(v - origin)
-	}
-	return to
+// narrowColumn skips a column of which no field is needed. The rest is as for appendDeltas.
+func narrowColumn[T ~uint16](p *pages, values []T, needed past.Fields, origin int64, shift uint16) []T {
+	return nextColumn(p, values, needed != 0, func(values []T, page []byte) ([]T, error) { return appendDeltas(values, page, origin, shift) })
+}
+
+func wideColumn[T any](p *pages, values []T, decode func([]T, []byte) ([]T, error)) []T {
+	return nextColumn(p, slices.Grow(values[:0], p.rows), true, func(values []T, page []byte) ([]T, error) {
+		more, err := decode(values[len(values):], page)
+		return append(values, more...), err
+	})
 }
 
 // decode returns the cells of a row group, given its bytes. They are valid until the next call.
 func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, data []byte) ([]past.Cell, error) {
-	if err := d.unpack(group, data, allFields); err != nil {
-		return nil, err
+	pages := pagesOf(group, data)
+	d.seconds = wideColumn(pages, d.seconds, parquet.DeltaBinaryPacked.DecodeInt64)
+	for i := range d.columns {
+		d.columns[i] = wideColumn(pages, d.columns[i], parquet.DeltaBinaryPacked.DecodeInt32)
+	}
+	if pages.err != nil {
+		return nil, damaged("%v", pages.err)
 	}
 	lons, lats, speeds, headings, classes, delays := d.columns[0], d.columns[1], d.columns[2], d.columns[3], d.columns[4], d.columns[5]
 	d.rows, d.cells = slices.Grow(d.rows[:0], group.Rows)[:group.Rows], d.cells[:0]
@@ -117,22 +108,34 @@ func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, dat
 	return d.cells, nil
 }
 
-// decodeColumn decodes or skips the pages of so many rows with which data begins, and returns the bytes after them.
-func decodeColumn[T any](values []T, data []byte, rows int, wanted bool, decode func([]T, []byte) ([]T, error)) (_ []T, rest []byte, _ error) {
-	for values = slices.Grow(values[:0], rows); rows > 0; {
-		var header format.PageHeader
-		r := new(thrift.CompactProtocol).NewReaderFromBytes(data)
-		if err := thrift.NewDecoder(r).Decode(&header); err != nil {
-			return nil, nil, err
-		}
-		if data = data[r.BytesRead():]; wanted {
-			page, err := decode(values[len(values):], data[:header.CompressedPageSize])
-			if err != nil {
-				return nil, nil, err
-			}
-			values = append(values, page...)
-		}
-		rows, data = rows-int(header.DataPageHeaderV2.V.NumValues), data[header.CompressedPageSize:]
+// pages are what is left of a row group, whose columns are read in order. After an error they are empty.
+type pages struct {
+	data []byte
+	rows int
+	err  error
+}
+
+func pagesOf(group *rowGroup, data []byte) *pages {
+	p := &pages{data: data, rows: group.Rows}
+	if xxhash.Sum64(data) != group.Checksum {
+		p.err = errors.New("a row group does not match its checksum")
 	}
-	return values, data, nil
+	return p
+}
+
+// nextColumn decodes a column into the memory of another, or skips it.
+func nextColumn[T any](p *pages, values []T, wanted bool, appendPage func([]T, []byte) ([]T, error)) []T {
+	values = values[:0]
+	for rows := p.rows; rows > 0 && p.err == nil; {
+		var header format.PageHeader
+		r := new(thrift.CompactProtocol).NewReaderFromBytes(p.data)
+		if p.err = thrift.NewDecoder(r).Decode(&header); p.err != nil {
+			break
+		}
+		if p.data = p.data[r.BytesRead():]; wanted {
+			values, p.err = appendPage(values, p.data[:header.CompressedPageSize])
+		}
+		rows, p.data = rows-int(header.DataPageHeaderV2.V.NumValues), p.data[header.CompressedPageSize:]
+	}
+	return values
 }

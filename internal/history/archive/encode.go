@@ -62,6 +62,8 @@ func (e *encoder) add(c past.Cell) {
 		e.addRows(c, len(c.Rows))
 		return
 	}
+	e.endGroup() // A row group of one cell is quicker to read.
+	defer e.endGroup()
 	// Quarters come first, or a place where vehicles head every way would have all the cell in each row group.
 	const quarters = 4
 	perX, perY := e.tileScales(1)
@@ -143,6 +145,9 @@ func sortByKeys(sorted *past.Rows, rows past.Rows, keys []uint8) (next [256]int)
 
 func (e *encoder) endGroup() {
 	const magicBytes = 4
+	if len(e.records) == 0 {
+		return
+	}
 	g := e.group
 	g.Rows = len(e.records)
 	g.Offset, g.Box = int64(max(e.data.Len(), magicBytes)), [...]int32{math.MaxInt32, math.MaxInt32, math.MinInt32, math.MinInt32, math.MaxUint16}
@@ -161,9 +166,7 @@ func (e *encoder) endGroup() {
 }
 
 func (e *encoder) finish(notes []past.Note, later []schedule.Grace) ([]byte, error) {
-	if len(e.records) > 0 {
-		e.endGroup()
-	}
+	e.endGroup()
 	e.index.Later = later
 	if err := cmp.Or(e.err, e.index.setNotes(notes)); err != nil {
 		return nil, err

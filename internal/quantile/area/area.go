@@ -125,7 +125,7 @@ func edgeOf(p, q grid.Point) edge {
 
 // touches reports whether the edge has a point in a box.
 func (e edge) touches(b grid.Box) bool {
-	if !overlap(b, grid.Box{Min: grid.Point{X: min(e.low.X, e.high.X), Y: e.low.Y}, Max: grid.Point{X: max(e.low.X, e.high.X), Y: e.high.Y}}) {
+	if !b.Overlaps(grid.Box{Min: grid.Point{X: min(e.low.X, e.high.X), Y: e.low.Y}, Max: grid.Point{X: max(e.low.X, e.high.X), Y: e.high.Y}}) {
 		return false
 	}
 	sides := 0

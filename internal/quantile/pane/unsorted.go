@@ -23,8 +23,8 @@ func (t *Tally[B]) TakesColumns(home city.StationID) bool { return t.survey.home
 func (t *Tally[B]) Needs(e past.Extent, r past.Reach) (needs past.Fields) {
 	for _, i := range t.survey.homes[e.Home].queries {
 		q := t.survey.queries[i]
-		some, all := true, false
-		if r.First == r.Last {
+		some, all := q.Cover.Bounds().Overlaps(r.Box), false
+		if some && r.First == r.Last {
 			_, some, all = q.within(r, &t.clip)
 		}
 		if !some {
