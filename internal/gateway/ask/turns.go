@@ -14,8 +14,8 @@ var (
 	coreTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*2/3))
 )
 
-// readsOfScan is more than the cores, since most of a read from a bucket is waiting.
-const readsOfScan = 16
+// readsOfScan is more than the cores, since most of a read from a bucket is waiting. Each may hold 3 MB.
+var readsOfScan = min(max(16, 8*runtime.GOMAXPROCS(0)), 64)
 
 // inTurn calls read once there are room and a core for it.
 func inTurn(ctx context.Context, read func() error) error {

@@ -38,9 +38,14 @@ func openBucket(location string) (Store, error) {
 	if err != nil || server.Scheme != "http" && server.Scheme != "https" {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL: %q is not a URL, such as https://storage.example.org", endpoint)
 	}
+	transport, err := minio.DefaultTransport(server.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = 128 // as many as questions to the archive may use at once
 	client, err := minio.New(server.Host, &minio.Options{
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
-		Secure: server.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: 3,
+		Secure: server.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: 3, Transport: transport,
 	})
 	return &bucket{minio.Core{Client: client}, u.Host, strings.Trim(u.Path, "/")}, err
 }
