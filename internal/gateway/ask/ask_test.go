@@ -100,11 +100,15 @@ func (w *world) block(e past.Extent) *past.Block {
 }
 
 // Block implements Mergers.
-func (w *world) Block(_ context.Context, e past.Extent, _ []grid.Cell, _ int) *past.Block {
+func (w *world) Block(_ context.Context, e past.Extent, _ []grid.Cell, bounds past.Bounds, _ int) *past.Block {
 	if e.To = min(e.To, e.From+700); w.offline {
 		return nil
 	}
-	return w.block(e)
+	b := w.block(e)
+	for i, c := range b.Cells {
+		b.Cells[i].Rows = bounds.Keep(c.Rows, w.Archive.City.Grid.Bounds(c.Cell).Min)
+	}
+	return b
 }
 
 // boxQuery is about the cars between two longitudes.
@@ -138,7 +142,7 @@ func (w *world) check(q *view.Query, p Period, step int, a *answer.Answer, cutof
 	from, to := p.Span(step)
 	box := area.Bounds(q.Area)
 	for _, r := range w.saved {
-		if r.Second() < from || r.Second() >= to || !box.Contains(r.Position) || r.Speed < q.MinSpeed || !q.Classes.Has(r.Attributes.Class()) {
+		if r.Second() < from || r.Second() >= to || !box.Contains(r.Position) || r.Speed < q.MinSpeed || !q.Classes.Has(r.Attributes.Class()) || !q.Headings.Has(r.Attributes.Heading()) {
 			continue
 		}
 		if own, selected := p.StepOf(r.Second()); !selected || own != step {
@@ -184,6 +188,9 @@ func TestAnswersCountEachReadingOnceFromFilesPiecesAndMergers(t *testing.T) {
 			w.checkAll(wide, w.period(0, 26*bin, r))
 		}
 		w.checkAll(western, Window{w.Open - 3600, w.Open})
+		northbound := *wide
+		northbound.Headings = reading.HeadingsOf(-45, 45)
+		w.checkAll(&northbound, Window{w.Open - 3600, w.Open})
 	}
 }
 

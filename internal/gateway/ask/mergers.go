@@ -25,7 +25,7 @@ type Link struct {
 var blockTurns = make(chan struct{}, 4)
 
 // Block implements Mergers.
-func (l *Link) Block(ctx context.Context, e past.Extent, cells []grid.Cell, try int) *past.Block {
+func (l *Link) Block(ctx context.Context, e past.Extent, cells []grid.Cell, bounds past.Bounds, try int) *past.Block {
 	const pause, usualTime = 200 * time.Millisecond, 250 * time.Millisecond
 	select {
 	case blockTurns <- struct{}{}:
@@ -36,7 +36,7 @@ func (l *Link) Block(ctx context.Context, e past.Extent, cells []grid.Cell, try 
 	defer leave()
 	defer time.AfterFunc(usualTime, leave).Stop() // One that waits for a station must not hold up the others.
 
-	request, reply := &wire.BlockRequest{ID: rand.Uint64(), Extent: e, Cells: cells}, make(chan *past.Block, 1)
+	request, reply := &wire.BlockRequest{ID: rand.Uint64(), Extent: e, Cells: cells, Bounds: bounds}, make(chan *past.Block, 1)
 	l.waiting.Store(request.ID, reply)
 	defer l.waiting.Delete(request.ID)
 	wait := 2 * limits.BlockPatience

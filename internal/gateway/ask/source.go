@@ -47,7 +47,8 @@ type Source struct {
 // Mergers have the readings that the stations still keep.
 type Mergers interface {
 	// Block returns some cells of the first seconds of an extent, or nil if there is no reply. Each try may go to another merger.
-	Block(ctx context.Context, e past.Extent, cells []grid.Cell, try int) *past.Block
+	// Readings outside the bounds may be left out.
+	Block(ctx context.Context, e past.Extent, cells []grid.Cell, bounds past.Bounds, try int) *past.Block
 }
 
 // SourceOf returns the past of a view's cluster at a time. It keeps nothing of the view that may change.
@@ -167,7 +168,7 @@ func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*
 		var adopted adoptedFiles
 		for want.From = own.From; want.From < end && err == nil; want.From = want.To {
 			want.To = min(end, past.HourOf(want.From)+past.Hour)
-			err = s.read(ctx, l, want, func(b *past.Block) { adopted.note(b, s.Cluster.First); tally.Add(b) })
+			err = s.read(ctx, l, want, sel.survey.Bounds(want.Home), func(b *past.Block) { adopted.note(b, s.Cluster.First); tally.Add(b) })
 		}
 		tally.Add(adopted.lacking(own))
 		if !errors.Is(err, fs.ErrNotExist) || try == mostTries {
@@ -185,7 +186,7 @@ func (s *Source) list(ctx context.Context) (*archive.Listing, error) {
 }
 
 // read gives add each second of a want once, and what the masks take from it.
-func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want, add func(*past.Block)) error {
+func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want, bounds past.Bounds, add func(*past.Block)) error {
 	times := s.Archive.City.Schedule
 	var unknownGraces error
 	take := func(b *past.Block) {
@@ -204,13 +205,13 @@ func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want
 	add(past.Masked(want.Extent, past.Throughout(want.Extent, times, past.Lent), s.Masks))
 	gaps, err := l.Read(ctx, want, take)
 	for _, gap := range gaps {
-		s.fill(ctx, gap, want.Cells, take)
+		s.fill(ctx, gap, want.Cells, bounds, take)
 	}
 	return cmp.Or(err, ctx.Err(), unknownGraces)
 }
 
 // fill accounts for an extent that the archive lacks.
-func (s *Source) fill(ctx context.Context, rest past.Extent, cells []grid.Cell, take func(*past.Block)) {
+func (s *Source) fill(ctx context.Context, rest past.Extent, cells []grid.Cell, bounds past.Bounds, take func(*past.Block)) {
 	c := s.Archive.City
 	upTo := func(end reading.Second) past.Extent {
 		return past.Extent{Home: rest.Home, From: rest.From, To: min(end, rest.To)}
@@ -232,7 +233,7 @@ func (s *Source) fill(ctx context.Context, rest past.Extent, cells []grid.Cell, 
 	deadline := time.Now().Add(s.Patience)
 	for try := 0; upTo(s.Open).Valid() && ctx.Err() == nil; {
 		var b *past.Block
-		withoutCore(func() { b = s.Mergers.Block(ctx, upTo(s.Open), cells, try) })
+		withoutCore(func() { b = s.Mergers.Block(ctx, upTo(s.Open), cells, bounds, try) })
 		if b != nil && b.Complete() {
 			pass(b)
 			deadline = time.Now().Add(s.Patience)

@@ -44,7 +44,7 @@ type rowGroup struct {
 
 func (g *rowGroup) reach() past.Reach {
 	box := grid.Box{Min: grid.Point{X: g.Box[0], Y: g.Box[1]}, Max: grid.Point{X: g.Box[2], Y: g.Box[3]}}
-	return past.Reach{First: g.First, Last: g.Last, Box: box, Sectors: ^reading.Sectors(g.Box[4])}
+	return past.Reach{First: g.First, Last: g.Last, Bounds: past.Bounds{Box: box, Sectors: ^reading.Sectors(g.Box[4])}}
 }
 
 // cellNotes are the notes of one cell, or those of past.AllCells. A feed with stragglers makes one for each second, so they are unpacked only if needed.

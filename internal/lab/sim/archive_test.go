@@ -37,7 +37,9 @@ func (c *cluster) runWithArchive() {
 // noMergers leaves a question only the archive's files.
 type noMergers struct{}
 
-func (noMergers) Block(context.Context, past.Extent, []grid.Cell, int) *past.Block { return nil }
+func (noMergers) Block(context.Context, past.Extent, []grid.Cell, past.Bounds, int) *past.Block {
+	return nil
+}
 
 // checkArchive waits until the archive has every second that was not lost, and has its answers for each query's area audited.
 func (c *cluster) checkArchive() {

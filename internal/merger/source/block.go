@@ -64,8 +64,14 @@ func (n *need) shares(yield func(*frame.Share) bool) {
 
 func (n *need) appendRows(rows past.Rows, s *frame.Share) past.Rows {
 	due, delay := uint16(n.due%past.Hour), uint16(n.delay)
+	first := len(rows)
+	rows = rows[:first+len(s.Speeds)] // countRows has made room
 	for i, speed := range s.Speeds {
-		rows = append(rows, past.Row{X: s.X[i], Y: s.Y[i], Speed: speed, Attributes: s.AttributesAt(i), Due: due, Delay: delay})
+		r := &rows[first+i]
+		r.X, r.Y, r.Speed, r.Attributes, r.Due, r.Delay = s.X[i], s.Y[i], speed, s.AttributesAt(i), due, delay
+	}
+	if b := n.job.Bounds; b != nil {
+		rows = rows[:first+len(b.Keep(rows[first:], n.job.grid.Bounds(s.Cell).Min))]
 	}
 	return rows
 }

@@ -19,7 +19,7 @@ func (s *Source) Serve(now node.Now, gateway string, m *wire.BlockRequest) {
 	if _, listed := s.View.City.Index(m.Extent.Home); !listed || !m.Extent.Valid() || len(s.jobs) >= maxJobs {
 		return
 	}
-	r := Request{Extent: m.Extent, Cells: m.Cells, MaxRows: replyRows, Priority: fetch.NewQuery, Patience: limits.BlockPatience}
+	r := Request{Extent: m.Extent, Cells: m.Cells, Bounds: &m.Bounds, MaxRows: replyRows, Priority: fetch.NewQuery, Patience: limits.BlockPatience}
 	s.Read(now, r, func(_ node.Now, r Result) {
 		if s.Env.Queued(gateway) < queuedBytes {
 			s.Env.Send(gateway, &wire.BlockReply{ID: m.ID, Block: *r.Block})

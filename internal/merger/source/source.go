@@ -43,7 +43,8 @@ type Source struct {
 type Request struct {
 	past.Extent
 	Cells    []grid.Cell  // in order; nil for all of the home's
-	MaxRows  int          // unless 0, the block ends with the second in which it has about so many
+	Bounds   *past.Bounds // if set, other readings are left out
+	MaxRows  int          // unless 0, the block ends with the second in which it has looked at about so many
 	Book     *orders.Book // if set, only these queries will count the block, so a narrow link need not carry every reading
 	Priority fetch.Priority
 	Patience time.Duration // for which nothing may arrive, before the block is made without what is missing
@@ -66,6 +67,7 @@ type Sketched struct {
 
 type job struct {
 	Request
+	grid       *grid.Grid
 	later      []schedule.Grace
 	graces     [][]*need // for each grace, by due second; nil for a second that does not have the grace
 	open       int       // needs that are not complete
@@ -97,7 +99,7 @@ func (s *Source) Read(now node.Now, r Request, done func(node.Now, Result)) {
 	if r.MaxRows > 0 {
 		r.To = min(r.To, r.From+1+reading.Second(r.MaxRows*frame.ReadingSize/(1+s.everywhere.Bytes(footprint, s.Fetcher.FrameBytes))))
 	}
-	j := &job{Request: r, later: c.Schedule.Later(), progressAt: now.Mono, done: done}
+	j := &job{Request: r, grid: &c.Grid, later: c.Schedule.Later(), progressAt: now.Mono, done: done}
 	for _, g := range c.Schedule.All() {
 		needs := make([]*need, r.To-r.From)
 		for due := max(r.From, g.Due(g.From)); due < r.To && !footprint.Empty(); due++ {

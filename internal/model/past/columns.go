@@ -20,16 +20,35 @@ const (
 	Times
 )
 
-// A Reach bounds where some readings are, and where they head.
+// Bounds say where some readings may be, and where they may head.
+type Bounds struct {
+	Box     grid.Box
+	Sectors reading.Sectors
+}
+
+// Keep returns, in their own memory, those of a cell's rows that are within the bounds.
+func (b *Bounds) Keep(rows Rows, corner grid.Point) Rows {
+	west, south := int64(b.Box.Min.X)-int64(corner.X), int64(b.Box.Min.Y)-int64(corner.Y)
+	east, north := int64(b.Box.Max.X)-int64(corner.X), int64(b.Box.Max.Y)-int64(corner.Y)
+	kept := 0
+	for i := range rows { // by sign bits, since a branch would often be mispredicted
+		x, y := int64(rows[i].X), int64(rows[i].Y)
+		inside := int(uint64(^((x - west) | (east - x) | (y - south) | (north - y))) >> 63)
+		rows[kept] = rows[i]
+		kept += inside & int(b.Sectors>>rows[i].Attributes.Heading().Sector())
+	}
+	return rows[:kept]
+}
+
+// A Reach is the bounds of some readings, and their first and last cell.
 type Reach struct {
 	First, Last grid.Cell
-	Box         grid.Box
-	Sectors     reading.Sectors
+	Bounds
 }
 
 // WholeCell is the reach of any readings of a cell.
 func WholeCell(g *grid.Grid, cell grid.Cell) Reach {
-	return Reach{cell, cell, g.Bounds(cell), ^reading.Sectors(0)}
+	return Reach{cell, cell, Bounds{g.Bounds(cell), ^reading.Sectors(0)}}
 }
 
 // Columns are some readings of one cell, in any order. A column that is not needed may be empty, and half of an attribute 0.

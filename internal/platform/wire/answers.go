@@ -89,6 +89,7 @@ type BlockRequest struct {
 	ID     uint64
 	Extent past.Extent
 	Cells  []grid.Cell // in order
+	Bounds past.Bounds // other readings are not needed
 }
 
 // BlockReply answers a BlockRequest with its first seconds, or all of them.

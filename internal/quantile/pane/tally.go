@@ -26,7 +26,7 @@ type Survey struct {
 
 type surveyedHome struct {
 	cells   []grid.Cell // that any query touches, in order
-	bounds  grid.Box    // of those queries
+	bounds  past.Bounds // of those queries
 	queries []int
 	areas   []float64 // of each of those within the home's cells
 }
@@ -41,12 +41,13 @@ func NewSurvey(c *city.City, queries []*Query) *Survey {
 			for cell := span.First; cell <= span.Last; cell++ {
 				h := s.homes[c.Home(cell)]
 				if h == nil {
-					h = &surveyedHome{bounds: q.Cover.Bounds()}
+					h = &surveyedHome{bounds: past.Bounds{Box: q.Cover.Bounds()}}
 					s.homes[c.Home(cell)] = h
 				}
 				if n := len(h.queries); n == 0 || h.queries[n-1] != i {
-					h.queries, h.areas, h.bounds = append(h.queries, i), append(h.areas, 0), h.bounds.Union(q.Cover.Bounds())
+					h.queries, h.areas, h.bounds.Box = append(h.queries, i), append(h.areas, 0), h.bounds.Box.Union(q.Cover.Bounds())
 				}
+				h.bounds.Sectors |= q.sectorsIn(cell)
 				if !touched[cell] {
 					touched[cell], h.cells = true, append(h.cells, cell)
 				}
@@ -67,6 +68,9 @@ func (s *Survey) Homes() []city.StationID { return slices.Sorted(maps.Keys(s.hom
 
 // Cells returns, in order, the cells that they need of one of those. The caller must not change them.
 func (s *Survey) Cells(home city.StationID) []grid.Cell { return s.homes[home].cells }
+
+// Bounds hold all the readings that they need of those cells.
+func (s *Survey) Bounds(home city.StationID) past.Bounds { return s.homes[home].bounds }
 
 // Share returns the part of a query's area that lies in the cells of one of the homes.
 func (s *Survey) Share(query int, home city.StationID) float64 {
@@ -160,7 +164,7 @@ func (t *Tally[B]) addSorted(b *past.Block, home *surveyedHome) {
 	defer sorter.release()
 	for _, c := range b.Cells {
 		if _, needed := slices.BinarySearch(home.cells, c.Cell); needed {
-			sorter.rows = t.choose(sorter.rows[:0], b, c, home.bounds)
+			sorter.rows = t.choose(sorter.rows[:0], b, c, home.bounds.Box)
 			sorter.makeShares(c.Cell, len(t.bins))
 		}
 	}

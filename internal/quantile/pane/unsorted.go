@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/area"
@@ -48,14 +49,18 @@ func (t *Tally[B]) Needs(e past.Extent, r past.Reach) (needs past.Fields) {
 
 // within is Cover.Within for the reach of one cell, and also goes by its sectors.
 func (q *Query) within(r past.Reach, buffer *area.Clip) (_ area.Clip, some, all bool) {
-	headings := q.Filter.Headings
-	if q.course != nil && q.Cover.Touches(r.First) {
-		headings = q.course.In(r.First).Maybe
-	}
-	if headings.Sectors()&r.Sectors == 0 {
+	if !q.Cover.Touches(r.First) || q.sectorsIn(r.First)&r.Sectors == 0 {
 		return area.Clip{}, false, false
 	}
 	return q.Cover.Within(r.First, r.Box, buffer)
+}
+
+// sectorsIn returns those in which a reading that counts may head, in a cell that the query touches.
+func (q *Query) sectorsIn(cell grid.Cell) reading.Sectors {
+	if q.course != nil {
+		return q.course.In(cell).Maybe.Sectors()
+	}
+	return q.Filter.Headings.Sectors()
 }
 
 // takesAll reports whether only their speeds matter of some readings, given whether they are all in the area.
