@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway/httpapi"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/past"
@@ -59,9 +60,9 @@ func TestBusyCellsAreCountedExactlyForAnyAreaFilterAndPeriod(t *testing.T) {
 	}
 
 	steps := must(history.NewPeriod(&api.HistoryRequest{FromMS: first.Millis(), ToMS: (first + 3*bin).Millis(), StepS: int64(bin)}, int(bin)))
-	counted := 0
-	for n := range 48 {
-		if n == 24 {
+	counted, queries := 0, long.Choose(16, 96)
+	for n := range queries {
+		if n == queries/2 {
 			must(0, s.Archive.Compact(t.Context(), first+past.Hour))
 		}
 		q := []traffic.Query{model.StreetQuery(n/2, traffic.Mix{}), model.Query(n, traffic.Mix{Cells: 20})}[n%2].Request()
