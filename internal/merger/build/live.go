@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/quantile/parallel"
+	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
 const (
@@ -100,17 +101,26 @@ func (l *Live) BuildEarly(s reading.Second, shares []frame.Share, queries []*que
 // countAhead gives the queries their speculative panes. Of those whose windows need more memory, the oldest get the room.
 func (l *Live) countAhead(s reading.Second, in *Increment) {
 	growing := make([][]int, parallel.Chunks(len(in.Queries)))
-	count := func(i int) { in.Queries[i].CountAhead(s, in.Results[i].Pane) }
+	stopwatches := make([]timebox.Clock, len(growing))
+	count := func(chunk, i int) {
+		if stopwatches[chunk] == nil {
+			stopwatches[chunk] = l.config.Clocks.Stopwatch()
+		}
+		r, began := &in.Results[i], stopwatches[chunk].Now()
+		in.Queries[i].CountAhead(s, r.Pane)
+		r.Took += stopwatches[chunk].Now() - began
+	}
 	parallel.ForChunked(l.config.Workers, len(in.Queries), func(chunk, i int) {
 		switch query.PrefetchAfter(in.Queries, i); {
 		case in.Results[i].Unusable:
 		case in.Grows(i):
 			growing[chunk] = append(growing[chunk], i)
 		default:
-			count(i)
+			count(chunk, i)
 		}
 	})
 	rest := slices.Concat(growing...)
+	clear(stopwatches) // each belongs to one thread
 	slices.SortFunc(rest, func(i, j int) int { return query.ByKey(in.Queries[i], in.Queries[j]) })
-	parallel.ForChunked(l.config.Workers, len(rest), func(_, j int) { count(rest[j]) })
+	parallel.ForChunked(l.config.Workers, len(rest), func(chunk, j int) { count(chunk, rest[j]) })
 }
