@@ -74,6 +74,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [What a reading costs a station](cost-of-a-reading.md) | Sorted dictionaries in place of hash tables, since caches are cold. |
 | [Bytes for each reading](bytes.md) | A dictionary of vehicles halves what is sent and written, and costs CPU. |
 | [What a station pays for waking](one-poller.md) | One poller, naps, and members in step. The aims for cores and memory were missed. |
+| [The time after the grace](after-the-grace.md) | Windows count the speculative pane ahead of the seal, and one sync serves both closing commits. |
 | [A station's memory](station-memory.md) | The last minute of readings is on disk alone, and is read back for a resend or a follower. |
 | [The mergers' cache of frames](frame-cache.md) | It keeps its minute of the city, but earns no garbage, and holds sparse frames compressed. |
 | [Frames on disk](frames-on-disk.md) | One file for each station, written in bulk, and repaired by comparing digests. |
