@@ -71,7 +71,7 @@ func (c *coder) bool(p *bool) {
 	}
 }
 
-func number[T ~int32 | ~int64 | ~uint32 | ~uint64](c *coder, p *T) {
+func number[T ~uint8 | ~int32 | ~int64 | ~uint32 | ~uint64](c *coder, p *T) {
 	if v := c.uvarint(uint64(*p)); c.out == nil {
 		if *p = T(v); uint64(*p) != v {
 			c.fail()

@@ -18,6 +18,15 @@ func (m *Forward) code(c *coder) {
 		c.blob((*[]byte)(&b.Batch))
 		c.bool(&b.Lent)
 	})
+	if c.has(len(m.ShedCounts)+len(m.RefusedCounts)+len(m.LeftNotes) > 0) {
+		list(c, &m.ShedCounts, func(c *coder, s *ShedCount) {
+			number(c, &s.Group)
+			number(c, &s.Second)
+			number(c, &s.Readings)
+		})
+		c.seldom(&m.RefusedCounts, len(m.RefusedCounts) > 0)
+		c.seldom(&m.LeftNotes, len(m.LeftNotes) > 0)
+	}
 }
 
 func (m *Acks) code(c *coder) {
@@ -28,6 +37,14 @@ func (m *Acks) code(c *coder) {
 		c.seldom(&a.Transfers, len(a.Transfers) > 0)
 		list(c, &a.Delays, number)
 	})
+	if c.has(m.Shedding != nil) {
+		if c.out == nil {
+			m.Shedding = new(Shedding)
+		}
+		number(c, &m.Shedding.Vehicles)
+		number(c, &m.Shedding.Delayed)
+		c.bool(&m.Shedding.Old)
+	}
 }
 
 func (m *SealedFrame) code(c *coder) {

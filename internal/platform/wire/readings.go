@@ -22,7 +22,7 @@ type Forward struct {
 	Batches []ForwardedBatch `cbor:"-"`
 	// Seeking asks a member to reply if it leads one of these groups, now or in the next few seconds.
 	Seeking []city.StationID `cbor:",omitempty"`
-	Counts
+	Counts  `cbor:"-"`
 }
 
 // Counts are of the readings that a router has turned away. Like batches, they are passed on to the writers of their seconds. They get no ack.
@@ -65,7 +65,6 @@ type ShedCount struct {
 
 // Shedding says which readings a station has no room for.
 type Shedding struct {
-	_        struct{}      `cbor:",toarray"`
 	Vehicles reading.Share // of those that are in their first grace
 	Delayed  reading.Share // of those that a later grace could save
 	Old      bool          // all those that are too old to be saved
@@ -87,7 +86,7 @@ type Acks struct {
 	Returned []uint64         `cbor:",omitempty"` // the batches whose group this station does not lead, or no longer does
 	NotLed   []city.StationID `cbor:",omitempty"` // the groups of counts, likewise
 	Leaders  []Leader         `cbor:",omitempty"` // the sender, or the writer that it knows of
-	Shedding *Shedding        `cbor:",omitempty"` // what routers are to shed for the groups that the sender leads
+	Shedding *Shedding        `cbor:"-"`          // what routers are to shed for the groups that the sender leads
 }
 
 // An Ack answers a batch in which not every reading was saved in its first grace.
