@@ -57,9 +57,10 @@ We send every station readings that nobody sends again, and ask after the last g
 
 On real processes the first runs failed. The fault injector's surges are more than its uplinks of 2.4 Mbit/s can carry, and with later graces all that is shed comes again. After a cut of five minutes,
 with 45 s of the last grace left, 0.3% of all readings ended `late`, and in each run hundreds of our questions were shed until they expired. Without the limit on the uplinks, a flapping backhaul lost none.
-These faults now hold the surges off, and keep the narrow uplinks. The overloaded case is a known limit.
+The overloaded case is a known limit. `--calm` holds the surges off, and keeps the narrow uplinks. For a while that was built into these faults, which an independent review undid, since it hid the limit.
+With surges and six stations, the test's cut of 15 s passed. A cut of five minutes dropped readings that were `unknown`, and after 90 s of flapping links 474 questions expired. Each is one run, on two crowded cores.
 
-With 12 stations, all such readings were then saved: 4,771 were handed on after the cut of five minutes, and 594 and 469 after 90 s of the two kinds of flapping.
+With 12 stations and no surges, all such readings were saved: 4,771 were handed on after the cut of five minutes, and 594 and 469 after 90 s of the two kinds of flapping.
 Ten other faults with later graces, among them a blackout, dark districts and a lost centre, broke no promise in 42,000 checked answers. Each is one run.
 
 ## The profile on one machine

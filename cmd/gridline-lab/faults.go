@@ -12,6 +12,7 @@ type faultsCommand struct {
 	List     bool     `help:"List the faults, and stop."`
 	Together int      `default:"3" help:"The most faults that are injected at once."`
 	Timed    bool     `help:"Inject faults one at a time, and check the latency guarantees too. The machine needs cores to spare."`
+	Calm     bool     `help:"Hold the surges off while a district's links fail, so that the uplinks have room for the backlog."`
 	JSON     bool     `help:"Print the report as one line of JSON, and the progress to standard error."`
 
 	Stations      int   `group:"Changing the cluster" default:"9" help:"Number of stations."`

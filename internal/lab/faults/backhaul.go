@@ -76,8 +76,7 @@ func (s *injection) troubleDistrict(how string, trouble func(ctx context.Context
 	defer cancel()
 	var hearing sync.WaitGroup
 	if lastGrace > 0 {
-		// The surges are more than the uplinks can carry. All that is shed is sent again, so they would never have room for a backlog.
-		s.vehicles.calm.Store(true)
+		s.vehicles.calm.Store(s.Calm)
 		defer s.vehicles.calm.Store(false)
 		for _, station := range s.city.Stations {
 			hearing.Go(func() { s.hearOnce(ctx, station.ID, lastGrace) })

@@ -37,6 +37,8 @@ type Options struct {
 	Only     []string // patterns of the faults' names; none means all
 	// Timed also checks the latency guarantees, which needs a machine with cores to spare.
 	Timed bool
+	// Calm holds the surges off while a district's links fail. They are more than the uplinks can carry, and so leave no room for a backlog.
+	Calm bool
 
 	Stations, Mergers int
 	Coordinators      int // 3 or 5; 0 for 3
