@@ -85,7 +85,6 @@ None of the undeclared ones hid a wrong count or status. Several had kept their 
 
 ### Still weaker
 
-- Nothing fuzzes the reader of old snapshots, and the log's fuzzer no longer gives its records valid checksums.
 - Nothing guards the fields of messages within one version of the protocol. That matters once 0.8.0 is released.
 - No test has an emptied member catch up over a narrow link. Only the station that serves it is tried.
 - Loans take seconds to begin and end, where a transfer took 600 ms.
@@ -140,4 +139,17 @@ Of 600 further seeds at fcabd33b, one failed, for [a real cause that is mended](
 
 The simulator is mended, and the demand is restored.
 
-After that review, and checked by nobody else: the test of an outside etcd lost its 3 s lease twice under the race detector on full cores, while it wrote its 5,001 rows. That set-up now campaigns again.
+## A fourth review
+
+| change | verdict |
+|---|---|
+| The test of an outside etcd campaigned again when it lost its lease in its set-up. | Looser: it passed over any error, five times for each 500 rows. The rows are now written by a term without a lease, and nothing is repeated. |
+| A district's faults held the surges off. | Looser, and the guarantee lacked the condition. The surges are [back](cabinets.md#a-districts-links), and it has it. |
+| `TestAFrameThatDoesNotFitTheRecordedChain…` sends its last resends only to living stations. | Fair. In 6 seeds of 150 all of a reading's last tries went to the dead one, and now in none. |
+| `TestADiskThatStallsCostsNeitherReadingsNorTime` is at its limit. | It adds exactly the 30 ms that are allowed, in steps of 5. It is deterministic, so only a change of the code can fail it. |
+
+It also read the simulation's rows of the [ported tests](ported-tests.md#deleted-with-the-raft-core) against their successors, and about 25 other rows. The rest, nearly all of Raft's own rules, leases and witnesses, were judged by name.
+
+- Lost demands are back: that a loss is reported, that emptied members catch up, and that slots were lent at all. Old snapshots, and records with valid checksums, are fuzzed again.
+- Three scenarios had been dropped as Raft's, though they are inside the fault model: a disk lost during a drain beside a dead member, a power cut with a lost disk during a hand-over, and a replacement beside a dead member. They pass.
+- Three that were dropped as the limit *old disks* pass too, and are back. A fourth, in which the mergers restart before a coordinator has heard them, gives wrong statuses and frames: it is that limit.

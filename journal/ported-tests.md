@@ -240,12 +240,12 @@ Tests on real processes are not listed.
 | SilentMergersShowOldCopiesAfterManyElectionsWithoutCoordinators | `MergersThatWereSilentStillShowOldCopies`/after many switches |
 | ARowKeepsJumpsForSilentMergersAndNoLonger | `MergersThatWereSilentStillShowOldCopies`/after many outages |
 | SilentMergersShowOldCopiesOfWhichOnlyOneMemberIsLeft | `MergersThatWereSilentStillShowOldCopies`/after two are emptied |
-| SilentMergersShowRecentCopiesThatRestartTwice | limit: old disks |
+| SilentMergersShowRecentCopiesThatRestartTwice | `NoAnswerIsWrongFromOldCopiesThatAreEmptiedBeforeTheyAreFoundOut` |
 | SilentMergersShowOldCopiesWhoseMembersAreReplacedBeforeTheyReport | `MergersThatWereSilentStillShowOldCopies`/after all members are lost |
-| AllSecondsAreVoidSinceCopiesThatAreOlderThanTheRecordOfALostLog | limit: old disks |
+| AllSecondsAreVoidSinceCopiesThatAreOlderThanTheRecordOfALostLog | `NoAnswerIsWrongFromOldCopiesThatAreEmptiedBeforeTheyAreFoundOut` |
 | NothingIsVoidIfALostLogWasSeenToItsEnd | `WhatWasAnsweredStaysSoAfterAGroupsDisksAreEmptied` |
 | NothingIsVoidIfALostLogWasSeenOnlyByItsWitnesses | `WhatWasAnsweredStaysSoAfterAGroupsDisksAreEmptied` |
-| SilentMergersShowOldCopiesOfALostLogThatTheyLastSawJustAfterItsRecord | limit: old disks |
+| SilentMergersShowOldCopiesOfALostLogThatTheyLastSawJustAfterItsRecord | `NoAnswerIsWrongFromOldCopiesThatAreEmptiedBeforeTheyAreFoundOut` |
 | SilentMergersShowOldCopiesWhoseLogIsLostBeforeTheCoordinatorsReturn | `MergersThatWereSilentStillShowOldCopies`/after all are emptied before … |
 | MergersThatAreSilentThroughManyElectionsAndAnHourStillShowOldCopies | limit: old disks |
 | MergersThatAreSilentThroughManyOutagesAndAnHourStillShowOldCopies | limit: old disks |
@@ -440,7 +440,7 @@ Tests on real processes are not listed.
 | AReplacementTakesNoPartUntilBothPeersHaveSavedItsRun | gone: Raft |
 | ASecondProcessTakesOverFromOneThatIsAtWork | `ThePromisesHoldThroughAnyFaults` (the fault zombieStation) |
 | AReplacementTakesOverThoughTheCoordinatorsGaveItALowerIncarnation | gone: Raft |
-| AProcessThatStillWaitsToRecoverStopsForItsReplacement | gone: Raft |
+| AProcessThatStillWaitsToRecoverStopsForItsReplacement | `AMemberThatHasRestartedBesideADeadOneStopsForItsReplacement` |
 | AReplacementDoesNotCountTheAnswerOfAPeerThatHasRestartedSince | gone: Raft |
 | NoCommittedEntryIsLostWhenSupersededProcessesWakeAmidRandomFaults | `ThePromisesHoldThroughAnyFaults` (the fault zombieStation) |
 | **station/replica/forks** | |
@@ -456,7 +456,7 @@ Tests on real processes are not listed.
 | ARolledBackMemberLearnsTheTermBeforeItAcknowledges | `ThePromisesHoldInRareCases`/only-the-dead-member-has-it-all, `ThePromisesHoldWhileLendersAndBorrowersAreInTurmoil` |
 | ALogStatusFromBeforeTheRestartDoesNotCount | gone: Raft |
 | InitialMembersThatHaveLeftDoNotBootstrapTheGroupAgain | gone: Raft |
-| VotersCopyALongerLogThatOnlyALearnerHas | gone: Raft |
+| VotersCopyALongerLogThatOnlyALearnerHas | `NothingIsLostWhenAllMembersLosePowerAndOneItsDiskDuringAHandOver` |
 | AMemberThatIsCatchingUpGivesUpWhenASecondDiskIsEmptied | `TwoEmptiedMembersDoNotTrustAThirdThatWasBehind` |
 | **station/replica/scenarios** | |
 | GroupsOfOneAndTwoWork | gone: Raft |
@@ -489,7 +489,7 @@ Tests on real processes are not listed.
 | AStoppedLogStaysStoppedThroughOldViewsAndOneOldDisk | `ThePromisesHoldInRareCases`/two-members-miss-the-fence, a-writer-wakes-after-the-end |
 | ALogOfTwoVotersStaysStoppedThoughOneForgetsAndTheOtherNeverKnew | `ThePromisesHoldInRareCases`/two-members-miss-the-fence, a-writer-wakes-after-the-end |
 | APredecessorCommitsOnlyAmongMembersThatKnowItsEnd | `ThePromisesHoldInRareCases`/two-members-miss-the-fence, a-writer-wakes-after-the-end |
-| AVoterThatIsLeavingAndHasLostItsDiskStillSaysWhomItWaitsFor | gone: Raft |
+| AVoterThatIsLeavingAndHasLostItsDiskStillSaysWhomItWaitsFor | `SavingResumesInTimeWhenAMemberLosesItsDiskDuringItsDrainBesideADeadOne` |
 | AMemberWithAnEmptyDiskIsNotRemovedByAPeerThatKnowsOnlyTheFirstMembership | gone: Raft |
 | **station/replica/validate** | |
 | AMessageThatNoMemberWouldSendStopsNobody | `NoNodeStopsWhateverAStolenMemberSendsToOtherStations` |

@@ -370,3 +370,49 @@ func TestSavingResumesInTimeWhenAMemberLosesItsDiskDuringItsDrainBesideADeadOne(
 		})
 	}, nil)
 }
+
+// Just before, the writer's last entries have missed its backup.
+func TestNothingIsLostWhenAllMembersLosePowerAndOneItsDiskDuringAHandOver(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 24, func(c *cluster) {
+		c.runScenario(func(c *cluster) {
+			c.addSpares()
+			members, old := c.firstMembers(), c.newestEpoch().ID
+			undrain := drain(c, members[2])
+			if !c.await(time.Minute, func() bool { return c.newestEpoch().ID != old }) {
+				c.violation("no hand-over begins")
+			}
+			c.Run(c.Between(0, 5*s))
+			heal := c.Impair(sim.Across(members[0].Name, members[1].Name), sim.Conditions{Cut: true})
+			c.Run(s)
+			start := c.powerOff(members...)
+			members[0].disk.Wipe()
+			c.lostData, members[0].cluster = members[0], ""
+			heal()
+			start()
+			c.demandProgress(members[0])
+			undrain()
+		})
+	}, nil)
+}
+
+func TestAMemberThatHasRestartedBesideADeadOneStopsForItsReplacement(t *testing.T) {
+	long.Only(t, "it simulates minutes of a city")
+	t.Parallel()
+	checkSeeds(t, 8, func(c *cluster) {
+		c.replaceAfter = time.Hour
+		c.runScenario(func(c *cluster) {
+			c.settle()
+			members := c.firstMembers()
+			m, comeBack := members[1], crash(c, members[2])
+			crash(c, m)()
+			c.Run(time.Minute)
+			c.lostData = m
+			c.startElsewhere(m)
+			if c.Run(2 * s); m.Superseded() > 0 {
+				c.violation("the earlier process of %s still runs", m.Name)
+			}
+			comeBack()
+		})
+	}, nil)
+}
