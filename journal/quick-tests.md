@@ -65,6 +65,21 @@ Schemathesis at once found a parameter that took more than its schema allows. Th
 
 The quick set took 482 s on two cores from an empty build cache, in one run at a high priority while CI used the other 30. That is 2 s over its 8 minutes.
 
+## The quick set at 0.8.0
+
+It had grown to 557 s on two cores from an empty build cache. More seeds and waits went to the long set, which runs all that it did. Each line is one run in a fresh clone, with `-json`,
+on a machine whose other 30 cores were overloaded. All passed.
+
+| quick set | s | CPU-seconds | simulation, s | `cmd/gridline`, s |
+|---|---|---|---|---|
+| Fewer seeds of the mergers, the pair and the quorum; seven tests moved | 590 | 1,025 | 117 | 165 |
+| One seed for each scenario of the simulation; 22 more tests moved | 507 | 914 | 68 | 86 |
+
+**That is still 27 s over its 8 minutes.** Seven more tests and some seeds were moved afterwards, which had taken about 80 s of the two cores. That was not timed again.
+About half of the CPU is compilation and `vet` of 1,250 packages, which no seed changes. Linking and starting the 111 test programs takes 75 CPU-seconds.
+
+The race detector runs with the quick numbers of seeds, so it now sees fewer of the mergers', the pair's and the quorum's. Tests that were moved from outside the simulation still run under it.
+
 ## What the split costs
 
 A change can now break a long test unnoticed. Within minutes, a renamed parameter left two mutants without their place in the code.

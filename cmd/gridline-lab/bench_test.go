@@ -43,6 +43,7 @@ func TestBenchFindsEveryAnswerOfATownRight(t *testing.T) {
 }
 
 func TestBenchChecksTheRoadsOfACountryWhileSomeAreReplaced(t *testing.T) {
+	long.Waits(t, "it runs a second benchmark")
 	t.Parallel()
 	var report bench.Report
 	harness.Launch(t, "bench --json --profile country --refresh 2s --window 1m --replace-at 2 --dir "+t.TempDir()+smallCity+briefLoad).LastLine(t, &report)

@@ -26,7 +26,7 @@ import (
 // Soon after the faults end, every query is complete and on time again, and history has everything.
 func TestRandomFaultsWithLaterGraces(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(cmp.Or(*seeds, long.Choose(2, 40))) {
+	for seed := range uint64(cmp.Or(*seeds, long.Choose(1, 40))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runFaultsWithLaterGraces(t, seed, []int{5, 10, 15}[seed%3], nil)

@@ -17,7 +17,7 @@ import (
 // The same promises as in TestRandomFaultsWithLaterGraces, for small areas that are refreshed seldom.
 func TestRandomFaultsWithLongRefreshes(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(cmp.Or(*seeds, long.Choose(2, 40))) {
+	for seed := range uint64(cmp.Or(*seeds, long.Choose(1, 40))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runFaultsWithLaterGraces(t, seed, []int{10, 20, 30}[seed%3], func(w *harness) {

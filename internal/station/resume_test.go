@@ -32,7 +32,7 @@ func (c *cluster) lastUnsaved(senders []*testNode) *time.Duration {
 }
 
 func TestSavingResumesWithinFifteenSecondsOfARestartBesideADeadMember(t *testing.T) {
-	for seed := range long.Choose[uint64](6, 120) {
+	for seed := range long.Choose[uint64](3, 120) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, seed)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 )
@@ -80,6 +81,7 @@ func TestAStationThatFlapsIsLeftWithoutSeatsUntilItHasStopped(t *testing.T) {
 }
 
 func TestTheSeatsStayOnMostStationsThoughAllFlapInTurn(t *testing.T) {
+	long.Waits(t, "it simulates many flaps")
 	c := newCluster(t, 9)
 	for range 6 {
 		for _, st := range c.stations {

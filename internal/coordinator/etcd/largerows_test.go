@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/gridline/gridline/internal/lab/long"
 )
 
 // leadAlone starts a member that has no peers.
@@ -47,6 +49,7 @@ func commitUnpadded(t *testing.T, e *Embedded, term *Term, row Row) *Term {
 }
 
 func TestAMemberStartsWithoutReadingAllOfAVeryLargeLog(t *testing.T) {
+	long.Waits(t, "it writes a very large log")
 	config := testConfig(t, "alone", map[string]string{})
 	e, term, _ := leadAlone(t, config)
 	var last string

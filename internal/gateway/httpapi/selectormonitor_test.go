@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/answer"
 )
 
@@ -92,6 +93,7 @@ func (r jamTest) savedShards() (n int) {
 }
 
 func TestAMatchsJamOutlastsItsGatewayAndIsResolvedUnderTheSameID(t *testing.T) {
+	long.Waits(t, "it waits for a jam to begin and end")
 	r, seen := newJamTest(t, 1), map[string]bool{}
 	r.addRoad("q", "primary", 20)
 	r.send(r.ok("q", 1, 300))

@@ -166,6 +166,7 @@ func (b *backhaul) forms() (forms []view.Form) {
 func (b *backhaul) allPlain() bool { return slices.Max(b.forms()) == view.Plain }
 
 func TestFormsShrinkWhenTheLinkNarrowsAndReturnWhenItWidens(t *testing.T) {
+	long.Only(t, "it simulates minutes of a busy link")
 	t.Parallel()
 	t.Run("steady", func(t *testing.T) { shrinkAndReturn(t, newBackhaul(t)) })
 	t.Run("uneven", func(t *testing.T) {
@@ -215,6 +216,7 @@ func TestALinkTooNarrowForAnyFormKeepsAShortQueueAndAnswersReturnWhenItWidens(t 
 }
 
 func TestAMergerBehindANarrowLinkOfItsOwnCostsItsPartnerNothing(t *testing.T) {
+	long.Only(t, "it simulates minutes of a busy link")
 	t.Parallel()
 	b := newBackhaul(t)
 	slow := b.all(view.Merger)[1].Name
@@ -246,6 +248,7 @@ func TestPackedFramesGoAroundAMergerWhoseOwnLinkIsSlow(t *testing.T) {
 }
 
 func TestAShortageOfCPUIsNotTakenForANarrowLink(t *testing.T) {
+	long.Only(t, "it simulates minutes of a busy link")
 	t.Parallel()
 	for role, longest := range map[view.Role]time.Duration{view.Station: s, view.Merger: 3 * s} {
 		b := newBackhaul(t)

@@ -91,7 +91,7 @@ func TestNothingIsSwitchedForNothing(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range long.Choose[uint64](20, 500) {
+			for seed := range long.Choose[uint64](8, 500) {
 				w := newWorld(t, seed, 3, 3)
 				w.run(8*sec + w.between(0, sec))
 				w.coordinator.down++

@@ -248,7 +248,7 @@ func runStorm(t *testing.T, seed uint64) {
 }
 
 func TestInvariantsHoldUnderFaults(t *testing.T) {
-	for seed := range cmp.Or(*seeds, long.Choose[uint64](30, 3000)) {
+	for seed := range cmp.Or(*seeds, long.Choose[uint64](12, 3000)) {
 		t.Run(fmt.Sprint(*firstSeed+seed), func(t *testing.T) { runStorm(t, *firstSeed+seed) })
 	}
 }

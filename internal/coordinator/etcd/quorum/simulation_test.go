@@ -27,7 +27,7 @@ const recoveryLimit = time.Minute
 func simulate(t *testing.T, story func(w *world)) {
 	t.Parallel()
 	for _, names := range threeAndFive {
-		count, failed := cmp.Or(*seeds, long.Choose[uint64](25, 3000)), 0
+		count, failed := cmp.Or(*seeds, long.Choose[uint64](10, 3000)), 0
 		for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 			w := newWorld(seed, names)
 			w.settle()
