@@ -55,6 +55,7 @@ Where slow readings come, it is always subtracted, which costs a little more tha
 **`swift` misses 300 ms in its first second.** The stations' buffers grow, so the last speculative frame comes at 204 ms, and the windows grow during a build that has no grace left to hide in. Later seconds take 246 to 281.
 
 **Each later grace adds about 25 ms,** since its readings are built after the first grace's. A build of a few readings takes 15 to 22 ms, because each query walks its border whatever the cells hold.
+Runs of 15 s reach only the first of the later graces of `feeds`, and had a p99 of 653 and 616. One of 42 s on 24 busy cores fell behind and was void, with no wrong answer. In it each later grace had readings in nearly every cell, and took 25 to 40 ms.
 
 **Acknowledgements** have a p99 of 588 ms, where 0.7.0 had 560. Above the round's 500 are the margin of 35, up to 14 for starting with a neighbour, and the phases of the earliest and the latest neighbour.
 Those are twice as far apart since the wave [crosses the diagonals](one-poller.md#members-in-step), which spares most stations a sync in each round.
