@@ -16,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/area"
 )
 
 func must[T any](value T, err error) T {
@@ -60,7 +61,7 @@ func TestBusyCellsAreCountedExactlyForAnyAreaFilterAndPeriod(t *testing.T) {
 	}
 
 	steps := must(history.NewPeriod(&api.HistoryRequest{FromMS: first.Millis(), ToMS: (first + 3*bin).Millis(), StepS: int64(bin)}, int(bin)))
-	counted, queries := 0, long.Choose(16, 96)
+	counted, queries := 0, long.Choose(48, 96)
 	for n := range queries {
 		if n == queries/2 {
 			must(0, s.Archive.Compact(t.Context(), first+past.Hour))
@@ -71,9 +72,9 @@ func TestBusyCellsAreCountedExactlyForAnyAreaFilterAndPeriod(t *testing.T) {
 			q.HeadingDeg, q.Classes = [][]int{nil, nil, {300, 20}, {90, 91}}[n/2%4], [][]string{nil, nil, {"bus", "other"}}[n/2%3]
 		}
 		truth, compiled := must(audit.NewQuery(q, api.Registered{})), must(httpapi.Compile("q", q, v.City))
-		filter := truth.Filter()
+		filter, box := truth.Filter(), area.Bounds(compiled.Area)
 		own := slices.DeleteFunc(slices.Clone(all), func(r reading.Reading) bool {
-			return float64(r.Speed) < 100*q.MinSpeedMPS || !truth.Area.Contains(r.Position) || filter != nil && !filter(r.Position, r.Attributes)
+			return !box.Contains(r.Position) || float64(r.Speed) < 100*q.MinSpeedMPS || !truth.Area.Contains(r.Position) || filter != nil && !filter(r.Position, r.Attributes)
 		})
 		counted += len(own)
 		for _, p := range []ask.Period{ask.Window{Start: first, End: first + bins*bin - delay}, ask.Window{Start: first + 4, End: first + 27}, steps} {
