@@ -7,13 +7,13 @@ import (
 	"math"
 	"os"
 	"runtime"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress/zstd"
-	"golang.org/x/sync/errgroup"
+
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
 const (
@@ -134,6 +134,7 @@ type conversion struct {
 }
 
 // extend writes a Parquet file with all of a log, given the row groups of the file that the last call wrote.
+// The log's pieces are encoded side by side. The last is not whole, and will be encoded again.
 func (c *conversion) extend(to io.Writer, log *io.SectionReader, earlier []parquet.RowGroup, pieceBytes int64) error {
 	began := time.Now()
 	table := newParquetWriter(to)
@@ -141,37 +142,32 @@ func (c *conversion) extend(to io.Writer, log *io.SectionReader, earlier []parqu
 		return err
 	}
 	c.repeated = time.Since(began)
-	rows := io.NewSectionReader(log, int64(len(header)), log.Size()-int64(len(header)))
-	for rows.Size()-c.logBytes >= pieceBytes {
-		if err := c.addPieces(table, rows, pieceBytes); err != nil {
-			return err
+	pieces, err := divide(log, int64(len(header))+c.logBytes, pieceBytes)
+	encoded, failures := make([][]parquet.RowGroup, len(pieces)), make([]error, len(pieces))
+	parallel.InOrder(min(runtime.GOMAXPROCS(0), maxConverters), len(pieces), func(i int) {
+		encoded[i], failures[i] = encode(pieces[i])
+	}, func(i int) {
+		if err = cmp.Or(err, failures[i], table.copyGroups(encoded[i])); i < len(pieces)-1 {
+			c.logBytes, c.groups = c.logBytes+pieces[i].Size(), c.groups+len(encoded[i])
 		}
+		encoded[i] = nil
+	})
+	if len(pieces) == 1 {
+		c.repeated = time.Since(began)
 	}
-	began = time.Now()
-	defer func() { c.repeated += time.Since(began) }()
-	rest, err := encode(io.NewSectionReader(rows, c.logBytes, pieceBytes))
-	return cmp.Or(err, table.copyGroups(rest), table.Close())
+	return cmp.Or(err, table.Close())
 }
 
-// addPieces encodes some whole pieces side by side.
-func (c *conversion) addPieces(table *parquetWriter, rows *io.SectionReader, pieceBytes int64) error {
-	var encoding errgroup.Group
-	pieces := make([][]parquet.RowGroup, min(runtime.GOMAXPROCS(0), maxConverters))
-	for i := 0; i < len(pieces) && rows.Size()-c.logBytes >= pieceBytes; i++ {
-		end, err := endOfLastLine(rows, c.logBytes+pieceBytes)
-		if err != nil || end <= c.logBytes {
-			return cmp.Or(encoding.Wait(), err, errOtherColumns)
+// divide cuts a log, from an offset on, into pieces of whole lines.
+func divide(log *io.SectionReader, from, pieceBytes int64) (pieces []*io.SectionReader, _ error) {
+	for log.Size()-from >= pieceBytes {
+		end, err := endOfLastLine(log, from+pieceBytes)
+		if err != nil || end <= from {
+			return nil, cmp.Or(err, errOtherColumns)
 		}
-		piece := io.NewSectionReader(rows, c.logBytes, end-c.logBytes)
-		encoding.Go(func() (err error) { pieces[i], err = encode(piece); return err })
-		c.logBytes = end
+		pieces, from = append(pieces, io.NewSectionReader(log, from, end-from)), end
 	}
-	if err := encoding.Wait(); err != nil {
-		return err
-	}
-	groups := slices.Concat(pieces...)
-	c.groups += len(groups)
-	return table.copyGroups(groups)
+	return append(pieces, io.NewSectionReader(log, from, log.Size()-from)), nil
 }
 
 // encode makes lines of CSV into row groups in memory.

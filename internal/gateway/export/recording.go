@@ -20,6 +20,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
 // A Mode says what becomes of a file that is there already.
@@ -54,8 +55,7 @@ type Recording struct {
 	parquet string // the path of the Parquet file, or ""
 	logPath string
 	log     *os.File
-	table   answerWriter
-	lines   csvWriter
+	scribes [4]scribe
 	pending bytes.Buffer // the rows of whole answers, so that they go in one write
 	size    atomic.Int64 // of the log's complete answers
 
@@ -78,8 +78,6 @@ func Record(path string, mode Mode) (*Recording, error) {
 	default:
 		return nil, errors.New("its name ends in neither .csv nor .parquet")
 	}
-	r.table = answerWriter{rowWriter: &r.lines}
-	r.lines.to = &r.pending
 	var err error
 	if r.log, err = openLocked(r.logPath); err != nil {
 		return nil, err
@@ -159,17 +157,32 @@ func (r *Recording) Write(answers ...api.Answer) error {
 	if err := context.Cause(r.running); err != nil {
 		return err
 	}
-	for i := range answers {
-		_ = r.table.Write(&answers[i]) // to memory
+	const answersPerScribe = 500
+	n := min(1+len(answers)/answersPerScribe, len(r.scribes))
+	parallel.For(n, n, func(i int) { r.scribes[i].write(answers[i*len(answers)/n : (i+1)*len(answers)/n]) })
+	for i := range n {
+		_, _ = r.scribes[i].text.WriteTo(&r.pending) // to memory
 	}
 	return r.appendPending()
 }
 
+// A scribe makes the lines of a part of a batch of answers.
+type scribe struct {
+	table answerWriter
+	lines csvWriter
+	text  bytes.Buffer
+}
+
+func (s *scribe) write(answers []api.Answer) {
+	s.table.rowWriter, s.lines.to = &s.lines, &s.text
+	for i := range answers {
+		_ = s.table.Write(&answers[i]) // to memory
+	}
+	_ = s.lines.flush()
+}
+
 func (r *Recording) appendPending() error {
 	defer r.pending.Reset()
-	if err := r.lines.flush(); err != nil {
-		return err
-	}
 	n, err := r.log.Write(r.pending.Bytes())
 	if err != nil {
 		// A full disk may have taken a part.
