@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	pieceBytes = 16 << 20
 	// maxConverters is more than it takes to keep up with a stream.
 	maxConverters = 16
+	// mostAhead is how many encoded pieces may wait in memory, at about 2 MB each.
+	mostAhead = 128
 )
 
 var compression = parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest})
@@ -127,35 +130,59 @@ func (p *parquetWriter) copyGroups(groups []parquet.RowGroup) error {
 
 // A conversion is how far a growing log has been made into Parquet for good. Only the rest need be encoded again.
 type conversion struct {
-	logBytes int64 // after the header
-	groups   int   // of the Parquet file
+	logBytes int64              // after the header
+	groups   int                // of the Parquet file
+	ahead    []parquet.RowGroup // that follow those, and are in no file yet
 
 	repeated time.Duration // what the last one spent on work that the next will do again
 }
 
+// encodeAhead encodes some of a log's whole pieces, so that little is left for extend.
+func (c *conversion) encodeAhead(log *io.SectionReader, pieceBytes int64) error {
+	pieces, err := divide(log, int64(len(header))+c.logBytes, pieceBytes)
+	if err != nil {
+		return err
+	}
+	pieces = pieces[:min(len(pieces)-1, max(0, mostAhead-len(c.ahead)))]
+	return encodeEach(pieces, func(i int, groups []parquet.RowGroup) error {
+		c.logBytes, c.ahead = c.logBytes+pieces[i].Size(), append(c.ahead, groups...)
+		return nil
+	})
+}
+
 // extend writes a Parquet file with all of a log, given the row groups of the file that the last call wrote.
-// The log's pieces are encoded side by side. The last is not whole, and will be encoded again.
 func (c *conversion) extend(to io.Writer, log *io.SectionReader, earlier []parquet.RowGroup, pieceBytes int64) error {
 	began := time.Now()
 	table := newParquetWriter(to)
-	if err := table.copyGroups(earlier[:c.groups]); err != nil {
+	pieces, err := divide(log, int64(len(header))+c.logBytes, pieceBytes)
+	if err = cmp.Or(err, table.copyGroups(slices.Concat(earlier[:c.groups], c.ahead))); err != nil {
 		return err
 	}
-	c.repeated = time.Since(began)
-	pieces, err := divide(log, int64(len(header))+c.logBytes, pieceBytes)
-	encoded, failures := make([][]parquet.RowGroup, len(pieces)), make([]error, len(pieces))
-	parallel.InOrder(min(runtime.GOMAXPROCS(0), maxConverters), len(pieces), func(i int) {
-		encoded[i], failures[i] = encode(pieces[i])
-	}, func(i int) {
-		if err = cmp.Or(err, failures[i], table.copyGroups(encoded[i])); i < len(pieces)-1 {
-			c.logBytes, c.groups = c.logBytes+pieces[i].Size(), c.groups+len(encoded[i])
+	c.groups, c.ahead, c.repeated = c.groups+len(c.ahead), nil, time.Since(began)
+	err = encodeEach(pieces, func(i int, groups []parquet.RowGroup) error {
+		if i < len(pieces)-1 { // the last is not whole, and will be encoded again
+			c.logBytes, c.groups = c.logBytes+pieces[i].Size(), c.groups+len(groups)
 		}
-		encoded[i] = nil
+		return table.copyGroups(groups)
 	})
 	if len(pieces) == 1 {
 		c.repeated = time.Since(began)
 	}
 	return cmp.Or(err, table.Close())
+}
+
+// encodeEach encodes pieces side by side, and hands them over in order until one fails.
+func encodeEach(pieces []*io.SectionReader, take func(i int, groups []parquet.RowGroup) error) (err error) {
+	encoded, failures := make([][]parquet.RowGroup, len(pieces)), make([]error, len(pieces))
+	parallel.InOrder(min(runtime.GOMAXPROCS(0), maxConverters), len(pieces), func(i int) {
+		encoded[i], failures[i] = encode(pieces[i])
+	}, func(i int) {
+		if err = cmp.Or(err, failures[i]); err == nil {
+			err = take(i, encoded[i])
+		}
+		encoded[i] = nil
+	})
+	return err
 }
 
 // divide cuts a log, from an offset on, into pieces of whole lines.

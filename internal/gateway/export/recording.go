@@ -39,7 +39,7 @@ const (
 	// LogSuffix is added to the name of a Parquet file to name its log.
 	LogSuffix = ".partial.csv"
 
-	syncEvery = time.Second
+	syncEvery, encodeEvery = time.Second, 100 * time.Millisecond
 	// After a conversion to Parquet, the next waits pauseFactor times as long as that one spent on rows that it will copy again, which grow ever more.
 	pauseFactor = 10
 )
@@ -90,9 +90,9 @@ func Record(path string, mode Mode) (*Recording, error) {
 		return nil, err
 	}
 	r.running, r.stop = context.WithCancelCause(context.Background())
-	r.repeat(r.log.Sync)
+	r.repeat(syncEvery, r.log.Sync)
 	if r.parquet != "" {
-		r.repeat(r.converter())
+		r.repeat(encodeEvery, r.converter())
 	}
 	return r, nil
 }
@@ -192,12 +192,12 @@ func (r *Recording) appendPending() error {
 	return nil
 }
 
-// repeat calls f in the background, about once a second, until it fails or the recording is closed.
-func (r *Recording) repeat(f func() error) {
+// repeat calls f in the background, after each pause, until it fails or the recording is closed.
+func (r *Recording) repeat(pause time.Duration, f func() error) {
 	r.background.Go(func() {
 		for {
 			select {
-			case <-time.After(syncEvery):
+			case <-time.After(pause):
 			case <-r.running.Done():
 				return
 			}
@@ -211,15 +211,15 @@ func (r *Recording) repeat(f func() error) {
 // converter returns a function that brings the Parquet file up to date, when that is due.
 func (r *Recording) converter() func() error {
 	var converted int64
-	var due time.Time
+	due := time.Now().Add(syncEvery)
 	return func() error {
 		size := r.size.Load()
 		if size == converted || time.Now().Before(due) {
-			return nil
+			return r.encodeAhead(io.NewSectionReader(r.log, 0, size), pieceBytes)
 		}
 		err := r.convert(size)
 		converted = size
-		due = time.Now().Add(pauseFactor * r.repeated)
+		due = time.Now().Add(max(syncEvery, pauseFactor*r.repeated))
 		return err
 	}
 }

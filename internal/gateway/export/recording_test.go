@@ -137,6 +137,9 @@ func TestAParquetFileThatGrowsPieceByPieceHasEachRowOfItsLogOnce(t *testing.T) {
 			check(t, table.Write(&a))
 		}
 		check(t, table.Close())
+		if random.IntN(2) == 0 {
+			check(t, c.encodeAhead(io.NewSectionReader(bytes.NewReader(log.Bytes()), 0, int64(log.Len()-random.IntN(100))), 1000))
+		}
 		var file, got bytes.Buffer
 		err := c.extend(&file, io.NewSectionReader(bytes.NewReader(log.Bytes()), 0, int64(log.Len())), groups, 1000)
 		check(t, err)
