@@ -211,6 +211,7 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	if e.precompute.Due(e.pending.NewestBuilt()) <= now.Mono {
 		e.buildEarly()
 	}
+	e.background.Shared = e.partner.alive(now) != ""
 	worked := e.catchUp(now)
 	// More may be left to count, and a second that was counted or opened just now may be due.
 	if sealing := e.openedAt + sealTime; e.pending.NewestBuilt() < newest && now.Mono < sealing {
@@ -274,7 +275,7 @@ func (e *engine) catchUp(now node.Now) (worked bool) {
 	for began := e.clocks.Wall.Now(); ; {
 		in := e.background.Next()
 		if in != nil {
-			e.count(now, in)
+			e.outbox.Bulk(func() { e.count(now, in) })
 			e.metrics.builds.WithLabelValues("background").Inc()
 		}
 		more := e.answers.catchUp(now, e.pending.Newest()) || in != nil

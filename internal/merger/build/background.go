@@ -45,6 +45,7 @@ const maxSeparateQueries = 4
 // They wait in one queue, in the order of their deadlines.
 type Background struct {
 	Backwards bool // the queries of a span are taken from the last to the first
+	Shared    bool // another merger takes them from the other end
 
 	env    node.Env
 	config Config
@@ -55,7 +56,8 @@ type Background struct {
 	changed    bool         // a job may be able to start
 	busy       [methods]int // jobs that have not been counted
 	spare      [methods][]*workbench
-	built      []*job // whose increments have yet to be counted
+	built      []*job    // whose increments have yet to be counted
+	gathered   Increment // likewise, from jobs that have ended
 }
 
 // A piece is an Increment in the queue: one span's new data, and the queries that are to be built from it.
@@ -111,9 +113,9 @@ func (b *Background) limit(m method) int {
 		return min(4, b.config.Workers) // each has a quarter of the workers
 	case m == pastStepped && b.rebuilding:
 		return b.config.Workers
-	case m == stepped && b.dueWithin(0):
+	case m == stepped && b.isQueued(b.isAwaited):
 		return max(share(2), min(4, b.config.Workers))
-	case m == stepped && b.dueWithin(FinalSeconds):
+	case m == stepped && b.isQueued(func(p piece) bool { return p.Pending.Left > 0 && p.Pending.Left <= FinalSeconds }):
 		return share(2)
 	}
 	return [...]int{separately: share(4), together: 1, deferred: 1, alone: share(2), pastAlone: share(8), stepped: share(4), pastStepped: share(4)}[m]
@@ -195,13 +197,17 @@ func (b *Background) startJob(now node.Now, m method) bool {
 		for began := clock.Now(); done == 0 || done < len(j.pieces) && clock.Now()-began < jobTime; done++ {
 			build(j.pieces[done].Increment)
 		}
-	}, func(node.Now) {
+	}, func(now node.Now) {
 		for _, p := range slices.Backward(j.pieces[done:]) { // ahead of their equals
 			i, _ := slices.BinarySearchFunc(b.queue, p, piece.compare)
 			b.queue = slices.Insert(b.queue, i, p)
 		}
-		j.pieces = j.pieces[:done]
-		b.built = append(b.built, j)
+		if j.pieces = j.pieces[:done]; !b.gather(j) {
+			b.built = append(b.built, j)
+			return
+		}
+		b.end(j)
+		b.Start(now)
 	})
 	return true
 }
@@ -275,6 +281,13 @@ const sliceQueries = 1024
 
 // Next returns a small part of what has been built, which the caller must count before it calls Start, or nil. The jobs take turns.
 func (b *Background) Next() *Increment {
+	if in := b.gathered; len(in.Queries) > 0 {
+		b.gathered = Increment{Queries: in.Queries[:0], Results: in.Results[:0]}
+		if b.busy[stepped] == 0 {
+			b.gathered = Increment{}
+		}
+		return &in
+	}
 	if len(b.built) == 0 {
 		return nil
 	}
@@ -289,9 +302,13 @@ func (b *Background) Next() *Increment {
 	if len(j.pieces) > 0 {
 		b.built = append(b.built, j)
 	} else {
-		b.busy[j.method]--
-		b.spare[j.method] = append(b.spare[j.method], j.workbench)
-		b.changed = true
+		b.end(j)
 	}
 	return in
+}
+
+func (b *Background) end(j *job) {
+	b.busy[j.method]--
+	b.spare[j.method] = append(b.spare[j.method], j.workbench)
+	b.changed = true
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/query"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -22,6 +21,8 @@ const (
 	usualSpan = time.Millisecond
 	// partShare is how much of its bound a query spends on a part of a step. The rest is for rounding the step's one pane.
 	partShare = 1.0 / 3
+	// gatheredPerWorker results take some 15 ms to count, for which a live second may have to wait.
+	gatheredPerWorker = 1536
 )
 
 // arrange queues the increment of a span once its shares and its queries are in order of place.
@@ -54,7 +55,26 @@ func (b *sharedBuilder) prepareSpan(in *Increment) {
 	}
 }
 
-// dueWithin reports whether a span is queued that ended at most so long before its step.
-func (b *Background) dueWithin(seconds reading.Second) bool {
-	return slices.ContainsFunc(b.queue, func(p piece) bool { return p.method == stepped && p.Pending.Left <= seconds })
+// isQueued reports whether a new span with some property is queued.
+func (b *Background) isQueued(has func(piece) bool) bool {
+	return slices.ContainsFunc(b.queue, func(p piece) bool { return p.method == stepped && has(p) })
+}
+
+// isAwaited reports whether answers wait for what is left of a span. Well past its middle the other merger has given them, and the gateways need the cores.
+func (b *Background) isAwaited(p piece) bool {
+	all := len(p.Pending.Queries)
+	return p.Pending.Left == 0 && (!b.Shared || all <= jobQueries*b.config.Workers || 3*len(p.Queries) > all)
+}
+
+// gather takes the results of a job that has built a part of a new span, so that the next job can start, and reports whether it could.
+// All that is gathered is counted at once: on busy cores it takes milliseconds to wake the workers for that.
+func (b *Background) gather(j *job) bool {
+	in, all := j.pieces[0].Increment, &b.gathered
+	if j.method != stepped || len(j.pieces) > 1 || len(all.Queries) > 0 && all.whole != in.whole || len(all.Queries)+len(in.Queries) > gatheredPerWorker*b.config.Workers {
+		return false
+	}
+	queries, results := append(all.Queries, in.Queries...), append(all.Results, in.Results...)
+	*all = *in
+	all.Queries, all.Results = queries, results
+	return true
 }

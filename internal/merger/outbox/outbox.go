@@ -20,7 +20,8 @@ import (
 const MostBytes = 2 << 30
 
 const (
-	batchBytes     = 64 << 10 // small enough that gateways start on one while the next is on its way
+	batchBytes     = 64 << 10  // small enough that gateways start on one while the next is on its way
+	bulkBytes      = 400 << 10 // a gateway stores a large batch on several cores, which takes it less time for each answer
 	replayBytes    = 1 << 20
 	maxSubscribers = 1024
 )
@@ -41,6 +42,7 @@ type Outbox struct {
 	size, limit int            // bytes
 	sent        time.Duration
 	subscribers []subscriber
+	bulk        bool
 	trace       *trace.Trace // of the answers that are being added
 }
 
@@ -73,9 +75,16 @@ func (o *Outbox) Add(now node.Now, answers []byte) {
 		}
 		o.next = p.AppendAfter(o.next, &o.last)
 	}
-	if len(o.next) >= batchBytes {
+	if len(o.next) >= bulkBytes || len(o.next) >= batchBytes && !o.bulk {
 		o.Flush(now)
 	}
+}
+
+// Bulk has the answers that some work adds sent in large batches.
+func (o *Outbox) Bulk(work func()) {
+	o.bulk = true
+	work()
+	o.bulk = false
 }
 
 // Flush sends the answers that were added.
