@@ -28,10 +28,10 @@ func (e *engine) isCrowded(cadence reading.Second) bool {
 	return e.served[cadence].Len() > crowdedWorker*e.workers
 }
 
-// inRush reports whether very many answers are being prepared or given in a second, or will be in a moment.
+// inRush reports whether very many answers are being prepared or given in a second, or will be in a moment. Copying the partner's windows is a rush too.
 func (e *engine) inRush(s reading.Second) bool {
 	const before, after = 4, 2
-	return slices.ContainsFunc(view.Steps[:], func(cadence reading.Second) bool {
+	return e.restorer.Busy() || slices.ContainsFunc(view.Steps[:], func(cadence reading.Second) bool {
 		passed := (s + 1) % cadence
 		return e.isCrowded(cadence) && cadence > leadSeconds+before+after && (passed <= after || cadence-passed <= leadSeconds+before)
 	})
