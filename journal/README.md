@@ -76,7 +76,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [What a station pays for waking](one-poller.md) | One poller, naps, and members in step. The aims for cores and memory were missed. |
 | [The time after the grace](after-the-grace.md) | Windows count the speculative pane ahead of the seal, and one sync serves both closing commits. |
 | [A station's memory](station-memory.md) | The last minute of readings is on disk alone, and is read back for a resend or a follower. |
-| [The mergers' cache of frames](frame-cache.md) | It keeps its minute of the city, but earns no garbage, and holds sparse frames compressed. |
+| [The mergers' cache of frames](frame-cache.md) | It keeps only as much of the past as is read, earns little garbage, and holds sparse frames compressed. |
 | [Frames on disk](frames-on-disk.md) | One file for each station, written in bulk, and repaired by comparing digests. |
 | [What feeds and files lack](missing-fields.md) | What has one meaning is worked out, what could be misread must be stated, and what is left out lowers `observed`. |
 | [Kafka and brokers' bridges](brokers.md) | A backlog is skipped, not replayed, and nothing that cannot count may hold up what can. |

@@ -29,7 +29,17 @@ What is left of `centre`, by a profile: entries 95 ns, routing and acknowledging
 
 ### Twenty million a second
 
-All three runs of `city --rate 20000000 --seconds 20` were void.
+**A machine whose memory has been used before holds it.** These are three runs of `city --rate 20000000 --seconds 20` at d2e8fba3, one after another on a quiet virtual machine with 32 cores.
+
+| run | unsaved | nodes' cores | GB | p99, ms | |
+|--:|--:|--:|--:|--:|---|
+| 1 | 53% | | | | The machine was new, so its host had to supply each page at its first touch. The run timed out. |
+| 2 | none of 400 M | 13.1 | 18 | 648 | |
+| 3 | none of 400 M | 12.5 | 18 | 638 | |
+
+No checked answer was wrong. The benchmark calls the last two void all the same, since they were asked to check fewer answers than it requires. No run was longer than 20 s.
+
+Three earlier runs were all void for their losses.
 
 | unsaved | nodes' cores | GB | p50 and p99, ms | the senders' own lag at p99 |
 |--:|--:|--:|--:|--:|
@@ -39,7 +49,7 @@ All three runs of `city --rate 20000000 --seconds 20` were void.
 
 The second saved over 99.5% of every second from the fourth on. In all three, over 96% of what was unsaved was `late`, and the losses follow the lag of the benchmark's own senders.
 Ten goroutines paced all 400 stations, and made each coming second between two ticks, which for the busiest is half a million readings. They now have those made beside them.
-That is the likely cause, but it is not shown: the runs have not been repeated.
+The runs above came after that change, among others.
 
 ## Where the time went
 

@@ -34,3 +34,13 @@ Compressing dense frames too would save a third, and unpack some 15 M readings a
 ## A wrong guess
 
 Under heavy shedding, `Coverage.Observation` was 17% of a merger. Summing a home's shed shares once, for the areas that hold all of it, looked free. It is wrong at the city's edge, where a whole cell weighs less than 1, and was dropped.
+
+## Only as far back as it is read: taken
+
+Where the queries stand, nothing reads the cache, and it was 1.6 of `centre`'s 4.3 GB. Beyond 48 MB and the last four seconds, it now keeps only the ages that a reader has asked for in the last hour or two.
+With 96 MB and five seconds, that alone took both mergers of `centre` from 2,786 MB to 1,463 after 80 s, in one run each on different machines. Their cores were 0.53 and 0.52.
+
+The price is that the first new query after a pause fetches its past from the stations. **`city` gains nothing,** since two queries come in every second, and the table above still holds for it.
+A merger that has restarted also fills the cache for an hour or two, if it had to fetch old seconds.
+
+The garbage allowance no longer asks the cache for its size. It goes by [what the collector has to scan](centre.md#memory).

@@ -46,3 +46,25 @@ On a busy machine they all connected in 1.6 s, and with TLS in 12 s. Vehicles on
 Of 28 µs in a profile, the write took 15, the read 2, epoll 2, decoding 2 and the logic 4. With TLS, nearly all of the memory is that of Go's `tls.Conn`, and the collector's room for as much again.
 
 **50,000 connections at one station were not tried.** Our machines allow a process 20,000 open files.
+
+## A second look at the 23 µs
+
+Nothing was changed. This is `perf record` of 19,000 plain connections, in a run that took 24 µs a reading on a busy machine:
+
+| | % | µs |
+|---|--:|--:|
+| the vehicle's side of the kernel, which over loopback runs inside the station's write | 31 | 7.4 |
+| the rest of that write | 21 | 5.1 |
+| the read, and epoll | 12 | 3.0 |
+| all else: decoding, the logic, the pair, and three stations' rounds | 36 | 8.5 |
+
+Over a real network the first row is another machine's, but a driver's work takes its place. We did not measure that. No function of ours has over 2.5%, and the largest are first touches of a connection's memory.
+
+| tried, on three cores | µs a reading |
+|---|---|
+| as built | 22.3, 21.6, 20.5 |
+| a reading worker for each 512 connections, not 64 | 21.0, 21.1, 21.9 |
+| that, and all acks written by one worker | 21.4, 21.4, 20.3 |
+| all nodes on one core (as built, beside it: 22.6, 22.2) | 19.0, 20.8, with an acknowledgement p99 50 to 80 ms longer |
+
+So fewer workers gain nothing that can be told from noise, while one core gains a tenth, probably because no socket moves between caches.
