@@ -116,5 +116,5 @@ func garbagePercent(most, live, scanned int) int {
 		mostGarbage     = 3 << 30 // which makes collections rare enough
 	)
 	live = max(live, 1)
-	return max(10, min(most, ofBuffers+(most*scanned+100*fixed)/live, 100*mostGarbage/live)/step*step)
+	return max(10, min(most, ofBuffers+(2*most*scanned+100*fixed)/live, 100*mostGarbage/live)/step*step)
 }
