@@ -127,7 +127,7 @@ Nothing from station-0 reached station-4 after second 37. A message on a narrow 
 `SetUplink` moved the message's time forward, but not the event that delivers it, so 1,786 messages waited behind it until well after "all has healed" at 50.8.
 With that event replaced, the same commit and seed are well within 10 s. The fault is the simulation's, and it makes a run harsher than it states. Later commits pass that seed only by chance.
 
-**The cure is not in the simulation yet.** It changes the course of other seeds, and its one long run was cut short after 98 tests had passed and none had failed.
+The cure, in b26a7623, changes the course of other seeds. All 116 tests of the long simulation passed with it, in one run.
 
 Of 600 further seeds at fcabd33b, one failed, for [a real cause that is mended](untidy-feeds.md): a writer's full disk made answers of a later grace late.
 
@@ -136,8 +136,6 @@ Of 600 further seeds at fcabd33b, one failed, for [a real cause that is mended](
 - Most files that are new since 70d65cd7, apart from the lines that were later removed from them, and the lines added to `review/` after fcabd33b.
 - The changes to `lab/audit` and to the benchmark's exceptions between 43cfbc69 and 70d65cd7, and the referee for Kafka and Flink.
 - Any further rows of the [ported tests](ported-tests.md).
-
-The simulator is mended, and the demand is restored.
 
 ## A fourth review
 

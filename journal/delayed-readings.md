@@ -36,6 +36,9 @@ We had planned to keep identities in every city, so that an emptied member would
 So only epochs with later graces have arrivals. The first later grace has that cost even without readings, since any punctual reading may be repeated.
 A further one without readings costs a frame of 40 bytes a second, which is stored so that repair has no special case.
 
+After [later work](untidy-feeds.md), at 7ccb6a63, `field` on 8 stations writes 37.2 bytes for each reading with one grace, 59.6 with an unused later one, and 59.5 with four. It sends 28.8, 36.4 and 36.9, and takes 0.19, 0.17 and 0.19 cores.
+So only the first has a cost. That cannot be nothing: a repeat can come at any time until the grace ends, and only a stored identity tells it from a new reading.
+
 Arrivals are not compressed. By calculation, packing their columns would save an eighth. A hash in place of each identity would save half, and would now and then lose a reading.
 
 ## Sorting by second

@@ -150,6 +150,45 @@ In the first checker's calm seconds, answers came after a median of 530 to 544 m
 
 No limit was changed for any of these.
 
+### What those failures came from
+
+The system's authors traced these, so they are no independent check.
+
+**R2 was mostly a promise that two copies cannot keep, and partly a bug.** With one grace only the pair's logs name a second's vehicles. If one of the pair is away and the other has lost its disk, no station in reach can tell
+`saved` from `late`. In a city of nine, several groups share the same three stations, so nearly every try of that fault hits such a pair. Seed 9661 again failed two lookups, both after an emptied disk, and nothing else.
+A third copy of the identities would cure it, for [three fifths more bytes](delayed-readings.md#what-is-kept) on every reading. Waiting loses nothing, so the guarantees now state the exception.
+The check leaves out the groups that may be such, and instead demands the lookup of every group once the absent member is back. All 28 lookups then held in 14 tries of that fault (seed 9663).
+
+We had suspected the rule that a station which a group has gone on without is not asked. It did not cause those failures, but it was wrong: a former member that had returned with the only log was never asked while its epoch stayed in doubt.
+It is now asked last, and only about recorded seconds. A first test, with a paused member, passed without the fix too.
+
+In one of those 14 tries the first whole answer took 15.15 s, and the check allows 15. The restarted process had taken 6.5 s to listen, on cores that other tests filled. The other tries took 12.5 to 14.9 s:
+about 2 s until the fence, 6 s until the next epoch, and the 5 s of patience of the windows in doubt that go before.
+
+**Seed 9662, with TLS, held every promise** on cores with room, at 7ccb6a63: 1.6 M readings saved, through 39 faults.
+
+**H2 was the check's.** With bins of 5 s the store has some 350 files that are not yet compacted, and one query's history takes about 0.7 s on busy cores. A pass over 60 queries thus outlasts the 30 s.
+Each query is now asked until it is final, within one deadline for all. It held in two runs.
+
+**G7 was not reproduced,** in seed 9652 whole, nor in four more tries of its fault. One delay on its path is mended: a merger asks ever more seldom for a frame in doubt, up to every 8 s, and did not ask sooner when the epoch was closed.
+That alone is less than the failure needs, so slow backfill remains the suspect. The guarantees now say that mergers too take time to catch up over narrow uplinks.
+
+### The reproductions of earlier bugs
+
+At b26a7623, 116 of 142 held as they were. At 8adba15f, 16 more held once their scripts were brought up to date. Those had waited only 40 s for a drain, which now waits for the resend horizon,
+or had used `replace-group`, where they now wait for the group to go on by itself, or names that have changed. **None of the other ten is a bug inside the fault model:**
+
+| | why |
+|---|---|
+| Two still give wrong answers | Unmarked old copies of all of a group's disks, or of the whole cluster. No fix exists. |
+| Three put all the coordinators' stores back | The coordinators stop with an alarm. |
+| One has two restarted coordinators lead without the third | They wait. |
+| Three need `resume-coordinators` or the witnesses | Those are gone. |
+| One is a test of Raft's code | That is gone. |
+
+Of 23 probes, 13 held, two of them with such changes. Two others failed on time while three ran at once beside the simulation, and held twice each alone. Five need `resume-coordinators` or the witnesses, and four ask that nodes start without all three coordinators.
+The last registers 300 areas of 10,000 vertices at once, and allows other answers to be 250 ms later. They were 270 to 390 ms later in four runs alone, and with 0.7.0 200 and 400. That is a [published limit](../docs/overload.md#an-expensive-query-hurts-only-itself).
+
 ## The earlier check, with both cores
 
 The coordinators, the founding and `observed` changed under both kinds of replication, and pairs are new. Their authors' tests pass, but share their authors' assumptions.
