@@ -86,6 +86,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | entry | decision |
 |---|---|
 | [Ordered streams](ordered-streams.md) | Each window is settled by itself, and a subscriber is only a cursor. |
+| [A million answers on the minute](the-minute.md) | No garbage is collected in the burst, workers stay awake for a whole pass, and a gateway stores a batch on several cores. |
 | [A gateway for a million queries](small-gateways.md) | Answers are kept as they are sent, and nothing visits a query that is not due. So the gateways need not divide the queries. |
 | [Many subscribers](many-subscribers.md) | One subscriber takes everything as Arrow columns. Thousands get keep-alives only while an answer is due. |
 | [Streams after an outage or a deletion](resumed-streams.md) | A merger answers every window that a gateway may still wait for, and a gateway that is behind repeats rather than skips. |

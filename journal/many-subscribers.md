@@ -31,7 +31,18 @@ Answers with bands took 38 bytes, and ones with random figures 42.
 An export remembers each column's last text, and writes a batch at a time. Writing speeds without `strconv` took `BenchmarkRecording` from 708,000 to 906,000 a second, on busy cores.
 Parquet is still made from the log in CSV, so that a kill loses nothing and there is one path. But the row groups that it has are copied as they are, and new ones are encoded side by side.
 That takes 11 µs of CPU an answer, over a third of it to parse the log again. The log keeps up with the stream whatever the converters do. Encoding from the answers in memory would save the parsing, and was not tried.
-Those runs had 8 converters, which waited for the log's sync. There are now 16, beside the sync. That has not been timed on idle cores.
+Those runs had 8 converters, which waited for the log's sync. There are now 16, beside the sync.
+
+The rate was lost at the end. The last piece was encoded by itself, and since it would be encoded again, the next conversion waited ten times that long. So seconds of log were left when the stream ended.
+Thousands of answers a second until the file was finished, for 3 million answers of 100,000 streets. The versions alternated, on 24 cores that others were loading heavily:
+
+| | |
+|---|---|
+| before | 320, 413, 398 |
+| four goroutines write a batch's lines, and the last piece is encoded beside the others | 437, 521, 512 |
+| and whole pieces are encoded as they come, and wait in memory for the next file | 474, 589, 472 |
+
+The last step is within the noise. The log is now the limit: an answer is 560 bytes of CSV, and a CSV file alone took 600,000 a second on that disk, and 880,000 in memory.
 
 ## Keep-alives
 

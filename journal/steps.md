@@ -76,7 +76,7 @@ It would need a path of its own, with each second's panes in one array and no st
 
 In the last of those, the one-second queries' p99 was 541 to 635 ms in every five seconds but one, where it was 870. A merger spent 21% of its time clipping, and 18% marking for the garbage collector.
 
-Three changes followed that run, and **have not been timed**: collection is put off during the minute, its last span gets half of the workers, and it waits 150 ms for a late frame in place of 60.
+Three changes followed that run, and [were not enough](the-minute.md): collection is put off during the minute, its last span gets half of the workers, and it waits 150 ms for a late frame in place of 60.
 Each rests on a guess at why the minute took 2 s in place of the 0.6 that its work should.
 
 **Memory is level.** With 10,000 roads, 100,000 readings a second and 20 MB of cache, one merger's heap was 411 MB after 15 simulated minutes, 419 after 60 and 418 after 90. The queries took 68 MB of that by their own accounts.
@@ -86,6 +86,17 @@ Each rests on a guess at why the minute took 2 s in place of the 0.6 that its wo
 A merger that starts asks its partner for the complete steps of 1,024 queries at a time, and backfills only what is left: the current step, the start of the last minute's windows, and whatever else the partner lacks.
 Both must agree on the layout, the masks and the graces. 100,000 streets with 15-minute windows and an answer every second are 80 million panes. Adding them one by one took 33 core-seconds, and in bulk 15 (busy, from 10,000).
 With real processes that all shared four busy cores, and only half a minute of past, such a merger was ready after 11 s. When most queries wait for their past, backfill gets all the workers, and not a quarter.
+
+Later, with full windows: 100,000 streets of 15 minutes that refresh every second, 100,000 readings a second, and real processes on 24 cores that others were also loading.
+
+| seconds | until it was ready | until it had answered the last minute again | its CPU |
+|---|---|---|---|
+| from its partner | 8.1, 8.2, 9.4 | 11.2, 10.7, 11.4 | 75, 67, 74 |
+| and with few collections while it copies, under more load | 9.6, 7.8, 8.6 | 11.1, 10.3, 11.6 | 34, 61, 61 |
+| both mergers at once, under much more load | 91 | 105 | 546 and 514 |
+
+Copying is over after 4.5 s. The rest is the last minute. Why one restart took only 34 CPU seconds is not known; its partner had itself started four minutes before, from the stations.
+With both lost, each used five cores on average, and it is not known whether it would have used more had they been idle.
 
 ## Wrong guesses
 
