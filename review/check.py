@@ -43,6 +43,9 @@ PROMISES = {
     "L1": "a speed alert fires and ends only if the readings say so",
     "L2": "a lasting breach is announced; one lost node is no alarm",
     "L3": "an acknowledged rule stays",
+    "L4": "once apply has succeeded, the cluster agrees with the files",
+    "U1": "the audit log has no gap, and no entry changes",
+    "U2": "every acknowledged change is in the audit log",
     "K1": "a token keeps just its rights, and a revoked one none",
     "X1": "the recorder itself ran to its end",
 }
@@ -86,7 +89,7 @@ class Check:
 
     def run(self):
         self.hold("X1", self.of["end"] and not self.of["crash"], self.of["crash"][:1])
-        for step in (self.readings, self.answers, self.histories, self.streams, self.registrations, self.timeliness, self.alerts, self.tokens):
+        for step in (self.readings, self.answers, self.histories, self.streams, self.registrations, self.timeliness, self.alerts, self.files, self.audit, self.tokens):
             step()
         for line in self.of["unbroken"]:
             self.unbroken(line["what"], *line["span"])
@@ -151,7 +154,7 @@ class Check:
                 allowed = {"saved": batch["at"] >= time_ms - time_ms % 1000 - 100, "unknown": True, "shed": True,
                            "late": batch["at"] >= time_ms - time_ms % 1000 + 1400,
                            "early": time_ms > batch["sent"] + 4900 or not clocks_agree,
-                           "expired": time_ms < batch["at"] - 59_000 or not clocks_agree or self.is_given_up(time_ms)}
+                           "expired": time_ms < batch["at"] - 60_400 or not clocks_agree or self.is_given_up(time_ms)}
                 self.hold("R3", allowed.get(verdict), verdict, time_ms, batch["sent"], batch["at"], batch["station"])
 
     def answers(self):
@@ -361,13 +364,13 @@ class Check:
             cost[:] = cost[0] + lacking, max(cost[1], delay)
 
     def alerts(self):
-        rules = {line["rule"]: line["body"] for line in self.of["rule"]}
+        rules = {(line["rule"], line["body"]["query"]): line["body"] for line in self.of["rule"]}
         for listing in self.of["rules"]:
-            self.hold("L3", listing["rules"] == sorted(rules), listing)
+            self.hold("L3", listing["rules"] == sorted({name for name, _ in rules}), listing)
         announced = defaultdict(set)
         for line in self.of["notice"]:
             notice = line["notice"]
-            name, start = notice["labels"]["rule"], milliseconds(notice["startsAt"])
+            name, start = (notice["labels"]["rule"], notice["labels"]["query"]), milliseconds(notice["startsAt"])
             if notice["labels"]["alertname"] == "GridlineNoData":
                 self.hold("L2", any(not fault["single"] for fault in self.faults_during(start, start + 10_000)), notice)
             elif notice["status"] == "firing":
@@ -377,7 +380,7 @@ class Check:
             else:
                 self.hold("L1", not self.is_breached(rules[name], milliseconds(notice["endsAt"])), notice)
         for line in self.of["rule"]:
-            self.breaches(line["body"], line["at"] // 1000 * 1000 + 3000, announced[line["rule"]])
+            self.breaches(line["body"], line["at"] // 1000 * 1000 + 3000, announced[line["rule"], line["body"]["query"]])
 
     def is_breached(self, rule, end):
         """The rules watch an exact query of one second, so its band is the percentile itself."""
@@ -393,6 +396,45 @@ class Check:
             is_calm = all(fault["single"] for fault in self.faults_during(start - 1000, start + hold + 2000))
             if lasts and is_calm and not self.is_breached(rule, start - 1000):
                 self.hold("L2", start in announced, rule, "is breached from", start)
+
+    def files(self) -> None:
+        for line in self.of["applied"]:
+            for kind, filed in line["filed"].items():
+                listed = line["after"][kind]
+                for name in filed.keys() | listed.keys():
+                    fields = filed.get(name, {}).keys() - {"area"} | {"limit_mps", "query", "selector"}
+                    agrees = name in filed and name in listed and all(filed[name].get(field) == listed[name].get(field) for field in fields)
+                    self.hold("L4", agrees, line["at"], kind, name, "is filed as", filed.get(name), "and listed as", listed.get(name))
+        for line in self.of["apply failed"]:
+            self.hold("L4", self.faults_during(line["at"], line["at"]), line)
+
+    def audit(self) -> None:
+        """The last page is the whole log. A change that failed may have an entry too, so those are counted only from below."""
+        if not self.of["audit"]:
+            return
+        whole = self.of["audit"][-1]["entries"]
+        self.hold("U1", [entry["number"] for entry in whole] == list(range(1, len(whole) + 1)), "the numbers have a gap")
+        for page in self.of["audit"]:
+            self.hold("U1", page["entries"] == whole[page["after"]:][:len(page["entries"])], "what followed", page["after"], "at", page["at"], "has changed")
+        logged = Counter((entry["action"], subject) for entry in whole for subject in entry.get("subjects") or ())
+        for change, count in self.changes().items():
+            self.hold("U2", logged[change] >= count, change, "was made", count, "times, and logged", logged[change])
+
+    def changes(self) -> Counter:
+        made = Counter({*(("query.create", name) for name in self.queries), *(("query.delete", name) for name in self.deletions.keys() & self.queries.keys()),
+                        *(("alert.create", line["rule"]) for line in self.of["rule"]), ("token.create", "revoked"), ("token.delete", "revoked")})
+        for line in self.of["applied"]:
+            for kind, word in ("queries", "query"), ("rules", "alert"):
+                before, after = line["before"][kind], line["after"][kind]
+                made.update((word + ".create", name) for name in after.keys() - before.keys())
+                made.update((word + ".delete", name) for name in before.keys() - after.keys())
+            before, after = line["before"]["queries"], line["after"]["queries"]
+            for name in before.keys() & after.keys():
+                if before[name]["epsilon"] != after[name]["epsilon"]:
+                    made.update([("query.delete", name), ("query.create", name)])
+                elif before[name].get("limit_mps") != after[name].get("limit_mps") and before[name]["area"] == after[name]["area"]:
+                    made["query.change", name] += 1
+        return made
 
     def tokens(self):
         for line in self.of["knock"]:

@@ -16,6 +16,8 @@ from senders import Senders
 from town import Town
 from wire import BROKEN, Cluster, Reply, events, now_ms
 
+FILED = "filed-"  # begins the ids that clerk.py keeps. Their answers are not judged.
+
 
 class Record:
     def __init__(self, path):
@@ -193,7 +195,7 @@ class Recorder:
     def listen(self, name, response, random, place, resume_by):
         leave_at = now_ms() + (random.randint(0, 6000) if name.startswith("roaming") else 10**9)
         for event_id, answer in events(response):
-            if answer and answer["query"] != CHANGING:
+            if answer and answer["query"] != CHANGING and not answer["query"].startswith(FILED):
                 self.record.write("answer", subscriber=name, id=event_id, answer=answer)
             if answer:
                 place[resume_by] = event_id if resume_by == "id" else answer["end_ms"]

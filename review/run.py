@@ -12,6 +12,7 @@ from pathlib import Path
 from random import randrange
 
 from check import RECOVERY_MS, Check, read
+from clerk import Clerk
 from faults import Faults
 from local import Local
 from lookout import Lookout
@@ -35,12 +36,15 @@ def record_under_faults(options, folder):
         recorder = Recorder(local.cluster, record, options.seed, options.rate)
         recorder.start()
         lookout.start(recorder)
+        clerk = Clerk(local, recorder)
+        recorder.spawn(recorder.workers, clerk.run, recorder.stopping)
         time.sleep(CALM_S)
         faults = Faults(local, record, options.seed)
         faults.run(options.faults)
         in_doubt = faults.lose_for_good() if options.for_good else None
         time.sleep(RECOVERY_MS / 1000 + CALM_S)
         recorder.finish(in_doubt)
+        clerk.read_audit(0)
 
 
 def main():

@@ -3,6 +3,7 @@
 
 import copy
 import sys
+from collections.abc import Callable
 
 from check import Check, read
 
@@ -37,7 +38,11 @@ def saved_batch(line):
 
 
 def firing(line):
-    return line["kind"] == "notice" and line["notice"]["status"] == "firing" and line["notice"]["labels"]["alertname"] == "GridlineSpeed"
+    return of_query("census")(line) and line["notice"]["status"] == "firing" and line["notice"]["labels"]["alertname"] == "GridlineSpeed"
+
+
+def of_query(name: str) -> Callable[[dict], bool]:
+    return lambda line: line["kind"] == "notice" and line["notice"]["labels"]["query"] == name
 
 
 def one_more_reading(verdict):
@@ -89,6 +94,10 @@ def spoilings(lines):
     yield "L1", "an alert fires without cause", edit(lines, firing, lambda line: line["notice"]["labels"].update(rule="never"))
     yield "L2", "no alert is sent", [line for line in lines if line["kind"] != "notice"]
     yield "L3", "a rule is lost", edit(lines, kind("rules"), lambda line: line["rules"].remove("never"))
+    yield "L2", "a selector misses a later query", [line for line in lines if not of_query("watched-2")(line)]
+    yield "L4", "apply leaves a query out", edit(lines, kind("applied"), lambda line: line["after"]["queries"].popitem() and None)
+    yield "U1", "an entry of the log changes", edit(lines, kind("audit"), lambda line: shift(line["entries"][-1], "time_ms", 1))
+    yield "U2", "a change has no entry", edit(lines, kind("rule"), lambda line: [line, line | {"rule": "unlogged"}])
     yield "K1", "a revoked token works", edit(lines, lambda line: line.get("due") == 401, lambda line: line.update(status=200))
     yield "X1", "the record is cut short", [line for line in lines if line["kind"] != "end"]
 

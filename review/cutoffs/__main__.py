@@ -18,7 +18,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from random import Random, randrange
 
-from cutoffs.clients import BIN_MS, CITY, FIRST_MS, HORIZON_MS, SOUTH, WEST, Readers, Record, Senders, spawn
+from cutoffs.clients import BIN_MS, CITY, HORIZON_MS, SOUTH, WEST, Readers, Record, Senders, spawn
 from cutoffs.machines import Machines
 from cutoffs.mishaps import FAULTS, Mishaps
 from cutoffs.verdict import Verdict
@@ -59,23 +59,25 @@ def audit(mishaps: Mishaps, readers: Readers, whole_history: bool) -> None:
 
 
 def run(options: argparse.Namespace) -> Record:
-    random, record = Random(options.seed), Record()
+    random, record = Random(options.seed), Record(options.first_grace)
     graces, to_add = random.choice([([2500, 7500, 20_500], [30_500, 4500]), ([1500, 30_500], [12_500]), ([5500], [2500, 25_500]), ([], [3500, 20_500])])
+    graces, to_add = ([grace - 500 + record.first_ms for grace in some] for some in (graces, to_add))
     graces = options.graces or graces
     sites = [(WEST + 100_000 + i % 3 * 200_000, SOUTH + 70_000 + i // 3 * 130_000) for i in range(random.choice([4, 6, 7]))]
     retention, form = random.choice([60, 3600]), random.choice(["auto", "auto", "compact", "panes"])
     city = {"bbox": [value / 1e7 for value in CITY], "stations": [{"id": i, "lon": x / 1e7, "lat": y / 1e7} for i, (x, y) in enumerate(sites)],
-            "later_graces_ms": graces, "history_bin_s": BIN_MS // 1000, "resend_horizon_s": HORIZON_MS // 1000, "retention_s": retention, "archive_days": 2}
+            "grace_ms": record.first_ms, "later_graces_ms": graces,
+            "history_bin_s": BIN_MS // 1000, "resend_horizon_s": HORIZON_MS // 1000, "retention_s": retention, "archive_days": 2}
     flags = {"station": ["--uplink-mbit", str(options.uplink_mbit)], "coordinator": ["--replace-after", "15s", "--form", form]}
     print(f"seed {options.seed}: {len(sites)} stations, graces {graces} and then {to_add}, retention {retention} s, form {form}", flush=True)
     machines = Machines(options.programs.resolve(), options.folder.resolve(), options.seed, city, random.choice([2, 2, 4]), flags)
     while machines.unhealthy():
         time.sleep(0.3)
     record.began = now_ms()
-    senders = Senders(machines.api, record, options.seed, options.rate, sorted([FIRST_MS, *graces, *to_add]), sites[0])
+    senders = Senders(machines.api, record, options.seed, options.rate, sorted([record.first_ms, *graces, *to_add]), sites[0])
     readers = Readers(machines.api, record, options.seed, sites[0], retention)
     mishaps = Mishaps(machines, senders, readers, options.seed, to_add)
-    for grace in [FIRST_MS, *graces]:
+    for grace in [record.first_ms, *graces]:
         readers.register(grace, box=CITY, window_s=1, refresh_s=1)
         for _ in range(5):
             readers.register(grace)
@@ -115,6 +117,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=randrange(10**6))
     parser.add_argument("--faults", type=int, default=6)
     parser.add_argument("--only", help="these faults, each perhaps with +no_store and +surge: " + ", ".join(FAULTS))
+    parser.add_argument("--first-grace", type=int, default=500, help="in milliseconds")
     parser.add_argument("--graces", type=int, nargs="+", help="the later graces with which the city begins, in milliseconds")
     parser.add_argument("--rate", type=int, default=1000, help="new readings a second")
     parser.add_argument("--uplink-mbit", type=float, default=2, help="narrow, so that a surge causes loans")

@@ -14,11 +14,12 @@ from town import seldom
 from wire import BROKEN, Altered, Cluster, events, now_ms
 
 WEST, SOUTH, EAST, NORTH = CITY = 50_000_000, 520_000_000, 50_600_000, 520_400_000
-FIRST_MS, BIN_MS, HORIZON_MS = 500, 5000, 30_000
+BIN_MS, HORIZON_MS = 5000, 30_000
 
 
 @dataclass
 class Record:
+    first_ms: int  # the first grace
     began: int = 0
     ended: int = 0
     lossy: bool = False  # several disks of a group were lost, so windows may stay incomplete
@@ -103,7 +104,7 @@ class Readers:
         random = self.random
         x, y = random.choice([self.hot_spot, (random.randrange(WEST, EAST), random.randrange(SOUTH, NORTH))])
         size = random.choice([9000, 60_000, 200_000])
-        more = random.choice([{}, {}, {"classes": ["bus", "car"]}, {"weight": "distance"}])
+        more = random.choice([{}, {}, {"classes": ["bus", "car"]}, {"weight": "distance"}, {"heading_deg": random.choice([[315, 45], [46, 180], [359, 0]])}])
         return {"box": random.choice([CITY, (x - size, y - size, x + size, y + size)]), "quantiles": [0, 0.5, 0.85, 1], "epsilon": random.choice([0, 0.01, 0.05]),
                 "window_s": random.choice([1, 3, 10, 40]), "refresh_s": random.choice([1, 1, 2, 5]), **more}
 

@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 import numpy
-from cutoffs.clients import BIN_MS, FIRST_MS, HORIZON_MS, Record
+from cutoffs.clients import BIN_MS, HORIZON_MS, Record
 from pyarrow import parquet
 from wire import CLASSES, attributes
 
@@ -34,7 +34,8 @@ class Verdict:
         self.record, self.tried, self.broken, self.figures = record, Counter(), defaultdict(list), Counter()
         for demand in record.demands:
             self.test(*demand)
-        self.second, self.x, self.y, self.speed, self.kind, self.soonest, self.latest = numpy.array(sorted(self.check_readings(archived_rows(store)))).T.copy()
+        counted = numpy.array(sorted(self.check_readings(archived_rows(store))))
+        self.second, self.x, self.y, self.speed, self.heading, self.kind, self.soonest, self.latest = counted.T.copy()
         ends = {}
         for source, at, query, answer in record.answers:
             self.figures[f"{source.split()[0]} {answer['status']}"] += 1
@@ -53,7 +54,7 @@ class Verdict:
             self.broken[promise].append((at, evidence))
 
     def graces_of(self, second: int) -> list[int]:
-        return sorted(grace["grace_ms"] for grace in self.record.graces if grace.get("from_ms", 0) <= second * 1000) or [FIRST_MS]
+        return sorted(grace["grace_ms"] for grace in self.record.graces if grace.get("from_ms", 0) <= second * 1000) or [self.record.first_ms]
 
     def possible_graces_of(self, second: int) -> list[int]:
         """Includes those that only some groups are stated to have."""
@@ -67,7 +68,7 @@ class Verdict:
         tries, counted = defaultdict(list), []
         for station, sent, acked, readings, verdicts in self.record.batches:
             for reading, verdict in zip(readings, verdicts):
-                tries[tuple(reading)].append((FIRST_MS if verdict == "saved" else verdict, sent, acked, station))
+                tries[tuple(reading)].append((self.record.first_ms if verdict == "saved" else verdict, sent, acked, station))
         for reading, told in tries.items():
             _, taken, x, y, speed = reading
             second, at = taken // 1000, told[0][1]
@@ -81,11 +82,11 @@ class Verdict:
             self.figures["saved in two graces"] += sum(isinstance(verdict, int) for verdict in said) > 1
             self.test("V1", len(rows) == bool(saved) or doubtful and len(rows) == 1 or self.record.lossy and not rows, at, reading, "archived as", rows, told)
             if rows:
-                grace = FIRST_MS + rows[0][3] * 1000
+                grace = self.record.first_ms + rows[0][3] * 1000
                 self.test("V2", rows[0][:3] == fields and grace in graces and grace <= (saved or NEVER), at, reading, fields, "archived as", rows, told)
-                counted.append((second, x, y, speed, fields[2], end + grace, end + grace))
+                counted.append((second, x, y, *fields, end + grace, end + grace))
             elif saved or doubtful and self.record.lossy:
-                counted.append((second, x, y, speed, fields[2], end + FIRST_MS, end + (saved or NEVER)))
+                counted.append((second, x, y, *fields, end + self.record.first_ms, end + (saved or NEVER)))
         for place, rows in archive.items():
             self.test("V1", False, place[0] * 1000, "never sent", place, rows)
         return counted
@@ -123,8 +124,8 @@ class Verdict:
 
     def check_cutoff(self, source: str, at: int, query: dict, answer: dict) -> None:
         end, cutoff = answer["end_ms"], answer["cutoff_ms"]
-        stated = cutoff == end + query["grace_ms"] if source.startswith("live") else cutoff >= end + FIRST_MS
-        self.test("G4", stated and (source != "history" or cutoff % BIN_MS == FIRST_MS), at, source, answer)
+        stated = cutoff == end + query["grace_ms"] if source.startswith("live") else cutoff >= end + self.record.first_ms
+        self.test("G4", stated and (source != "history" or cutoff % BIN_MS == self.record.first_ms), at, source, answer)
         whole = cutoff >= end + self.possible_graces_of(end // 1000 - 1)[-1]
         self.test("G5", whole if answer["final"] else cutoff < end + self.graces_of(NEVER)[-1], at, source, answer)
 
@@ -134,6 +135,9 @@ class Verdict:
         chosen = (west <= x) & (x <= east) & (south <= y) & (y <= north)
         if "classes" in query:
             chosen &= numpy.isin(self.kind[window], [CLASSES.index(kind) for kind in query["classes"]])
+        if "heading_deg" in query:
+            (first, last), heading = query["heading_deg"], self.heading[window]
+            chosen &= (heading >= 0) & ((heading - first) % 360 <= (last - first) % 360)
         speeds = self.speed[window][chosen & (self.latest[window] <= answer["cutoff_ms"])]
         count, most = answer.get("count", 0), int((chosen & (self.soonest[window] <= answer["cutoff_ms"])).sum())
         self.test("G3", len(speeds) <= count <= most, at, source, f"counts {count}, truly {len(speeds)} to {most}", answer, query)
