@@ -23,7 +23,7 @@ type Rule struct {
 
 	Webhook       string            `json:"webhook,omitempty" maxLength:"2000" doc:"URL to which alerts are posted, such as Alertmanager's /api/v2/alerts. The operator must have allowed it."`
 	WebhookFormat string            `json:"webhook_format,omitempty" enum:"plain,alertmanager,slack" doc:"By default alertmanager for a URL that ends in /api/v2/alerts, slack for hooks.slack.com, and otherwise plain."`
-	Labels        map[string]string `json:"labels,omitempty" maxProperties:"32" doc:"Added to each alert, for routing."`
+	Labels        map[string]string `json:"labels,omitempty" maxProperties:"32" doc:"Added to each alert, for routing, beside the query's own."`
 }
 
 // The formats of a webhook.

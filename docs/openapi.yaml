@@ -161,7 +161,7 @@ components:
         labels:
           additionalProperties:
             type: string
-          description: Added to each alert, for routing.
+          description: Added to each alert, for routing, beside the query's own.
           maxProperties: 32
           type:
             - object
@@ -3536,7 +3536,7 @@ components:
         labels:
           additionalProperties:
             type: string
-          description: Added to each alert, for routing.
+          description: Added to each alert, for routing, beside the query's own.
           maxProperties: 32
           type:
             - object

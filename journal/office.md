@@ -93,7 +93,8 @@ The command, four stations, two mergers, two gateways and three coordinators sha
 | **One subscription, and a small state for each match** | Every gateway still evaluates everything, by the same function as for one query. |
 
 Only states with an episode are saved, in 16 compressed records. A quiet city saves nothing. Notifications go 1,000 at a time, and one gateway has the turn to post; a receipt for each alert would be 100,000 commits.
-A query's labels are not copied to its alerts: Alertmanager knows an alert by its labels, so a new label would make a second alert of one jam.
+A query's labels were at first not copied to its alerts: Alertmanager knows an alert by its labels, so a new label makes a second alert of one jam. But nobody could then route by district or team.
+They are now, as in Prometheus. Saving them with each episode would prevent the second alert, but labels that differ for each street would swell the records, so a gateway that starts looks them up.
 A match that is mixed with another road has no verdict, where a rule of its own has `no_data`. A city has hundreds for good, and they would hide a real outage.
 
 `go test ./internal/gateway/alert -run - -bench Matches`, one run: a window of 100,000 queries takes 46 to 49 ms however many are jammed. The records have 38 kB with 5,000 jams, and 723 kB with 100,000.

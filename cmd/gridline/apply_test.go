@@ -47,6 +47,13 @@ func TestApplyChangesInPlaceAndEndsNoHistoryUnasked(t *testing.T) {
 	says(apply, "change  query a: labels, name, quantiles\nreplace rule jam: quantile\n")
 	says(apply, "2 unchanged")
 
+	edit(`"weight"`, `"limit_mps": 10, "thresholds_mps": [10], "weight"`)
+	says(apply, "change  query a: limit_mps, thresholds_mps\n")
+	edit(`"limit_mps": 10`, `"limit_mps": 5`)
+	mustRefuse(t, apply, `query "a": limit_mps goes from 10 to 5, but thresholds_mps has only the old limit`)
+	edit("[10]", "[10, 5]")
+	says(apply, "change  query a: limit_mps, thresholds_mps\n")
+
 	edit(`"time"`, `"distance"`)
 	mustRefuse(t, apply, "This ends the history of 1 query")
 	mustRefuse(t, apply+" --prune", "This ends the history of 3 queries")

@@ -118,7 +118,7 @@ func TestPrometheusFillsTheDashboardAndNoticesDeadNodes(t *testing.T) {
 	p.fills("gridline.json")
 	p.fills("traffic.json")
 	for _, metric := range matches(`\b((?:gridline|process)_\w+)`, readText(t, rulesFile)) {
-		if metric != "gridline_certificate_expiry_seconds" { // the demo has no certificates
+		if metric != "gridline_certificate_expiry_seconds" && metric != "gridline_kafka_readings_total" { // the demo has no certificates, and no Kafka
 			p.finds(metric)
 		}
 	}

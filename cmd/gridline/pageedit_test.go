@@ -60,6 +60,14 @@ func TestAPlaceIsEditedAndKeepsItsHistoryAndAlerts(t *testing.T) {
 	check(t, err)
 	v.run(`location.hash = "query=back"`)
 	v.sees("#chosen-terms", "westbound")
+
+	other, err := v.cluster.Gateways.CreateToken(t.Context(), "other", api.Grant{Rights: []string{api.RightRead, api.RightManage}})
+	check(t, err)
+	v.run(`sessionStorage.setItem("token", %q)`, other.Secret)
+	v.click("#edit-query")
+	v.fill("#edit-dialog [name=limit]", "18")
+	v.click("#edit-dialog .primary")
+	v.sees("#edit-dialog .problem", "^Somebody else made this")
 }
 
 func TestADrawingIsRefusedInPlainWordsOutlastsSettingsAndStartsAfresh(t *testing.T) {

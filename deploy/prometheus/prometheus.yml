@@ -28,3 +28,8 @@ scrape_configs:
     metrics_path: /v1/metrics
     static_configs:
       - targets: ["127.0.0.1:8410"]
+
+  # Nothing else shows that a Kafka source is down. List the --metrics address of each.
+  - job_name: gridline-kafka
+    static_configs:
+      - targets: []

@@ -52,11 +52,21 @@ groups:
 
       - alert: GridlineNoReadings
         expr: sum(rate(gridline_station_readings_total[1m])) == 0
-        for: 10m
+        for: 2m # before a street's window has emptied
         labels: {severity: warning}
         annotations:
           summary: "No station receives any readings."
           runbook: docs/runbook.md#gridlinenoreadings
+
+      - alert: GridlineSourceSilent
+        expr: |
+          up{job="gridline-kafka"} unless on (instance)
+            sum by (instance) (rate(gridline_kafka_readings_total{outcome="saved"}[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The Kafka source {{ $labels.instance }} is down, or saves no readings."
+          runbook: docs/runbook.md#gridlinesourcesilent
 
       - alert: GridlineHistoryNotWritten
         expr: gridline_merger_history_store_failing > 0 or gridline_merger_missing_bins > 0

@@ -88,7 +88,7 @@ func NewPlan(ctx context.Context, apiClient *client.Client, wanted *Folder, prun
 	slices.SortFunc(p.Steps, func(a, b Step) int {
 		return cmp.Or(cmp.Compare(a.Action, b.Action), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.ID, b.ID))
 	})
-	return p, p.checkRules(prune, prunable)
+	return p, cmp.Or(p.checkLimits(), p.checkRules(prune, prunable))
 }
 
 func (p *Plan) add(s Step, prune bool) {
@@ -125,6 +125,18 @@ func (f *Folder) mistake(kind, id string, err error) error {
 		return nil
 	}
 	return fmt.Errorf("%s: %s %q: %w", f.files[item{kind, id}], kind, id, err)
+}
+
+// checkLimits keeps a share above the old limit from being taken for that above the new one. A dumped file states the limit twice.
+func (p *Plan) checkLimits() error {
+	for _, s := range p.Steps {
+		if s.Kind == queryKind && slices.Contains(s.Fields, "limit_mps") {
+			if err := httpapi.CheckNewLimit(p.present.Queries[s.ID], p.wanted.Queries[s.ID]); err != nil {
+				return p.wanted.mistake(queryKind, s.ID, err)
+			}
+		}
+	}
+	return nil
 }
 
 // checkRules holds each of the folder's rules against its query as that will be.

@@ -70,9 +70,16 @@ export async function send(method, path, body, signal) {
       if (token === sessionStorage.getItem("token")) await askForToken(token);
     } else {
       const problem = await response.json().catch(() => ({}));
-      throw Object.assign(new Error(problem.detail ?? response.statusText), { status: response.status });
+      throw Object.assign(new Error(explain(problem) ?? response.statusText), { status: response.status });
     }
   }
+}
+
+// explain gives a problem in the gateway's words, except that those speak of tokens, of which a person who has signed in knows nothing.
+function explain({ status, detail, errors }) {
+  if (status !== 403) return detail;
+  if (errors?.[0]?.location === "path.id") return "Somebody else made this, so changing it needs the right to administer.";
+  return detail?.replace(/^token "user:(.*)"/, "$1");
 }
 
 export const get = async (path, ms = 10_000) => (await send("GET", path, undefined, AbortSignal.timeout(ms))).json();

@@ -29,7 +29,7 @@ export function startWorst(map) {
     if (worst.value?.words !== search.value) return show($("worst-list"), hint("Loading…"));
     const { ranking, total } = worst.value;
     show($("worst-list"), ranking.map((rank) => row(map, rank)),
-      hint(total > 0 ? `Of ${counted(total, "place")} with a sure figure.` : "No place has both a limit and a sure figure, or a standstill."));
+      hint(total > 0 ? `Of ${counted(total, "place")} with a sure figure.` : "No place has a sure figure against a limit, or a sure standstill."));
   });
 }
 

@@ -25,6 +25,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -104,6 +105,8 @@ type State struct {
 
 	LimitMPS  float64 `json:"limit_mps,omitempty"`  // the query's, at the newest breach
 	NoVerdict bool    `json:"no_verdict,omitempty"` // the rule cannot be applied to the query, except perhaps to its standstill
+
+	Labels labels.Set `json:"-"` // the query's, which may be too many to save
 }
 
 func (s *State) hasEpisode() bool { return s.Speed.SinceMS != 0 || s.Data.SinceMS != 0 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/labels"
 )
 
 // Shards is the number of records in which the states of one rule's matches are saved. It keeps each small enough for etcd.
@@ -53,7 +54,8 @@ type Event struct {
 }
 
 // NewMatches goes on from the records of the shards, of which any may be nil. It also returns the alerts that had not been delivered.
-func NewMatches(r *Rule, records [Shards][]byte) (m *Matches, unsent []Event) {
+// The records lack the queries' names and labels, so it looks those up.
+func NewMatches(r *Rule, records [Shards][]byte, lookUp func(id string) (name string, _ labels.Set)) (m *Matches, unsent []Event) {
 	m = &Matches{rule: r, counts: map[string]int{}}
 	for i, record := range records {
 		progress, states := decodeShard(record, true)
@@ -63,10 +65,11 @@ func NewMatches(r *Rule, records [Shards][]byte) (m *Matches, unsent []Event) {
 			m.throughMS = progress.ThroughMS
 		}
 		for id, s := range states {
-			x := &match{s.State, "", s.EndMS}
+			x := &match{State: s.State, stirredMS: s.EndMS}
+			x.name, x.Labels = lookUp(id)
 			m.shards[i].matches[id] = x
 			if m.count(x, 1); s.Unsent {
-				unsent = x.events(unsent, id, State{}, s.State)
+				unsent = x.events(unsent, id, State{}, x.State)
 			}
 		}
 	}

@@ -7,9 +7,12 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/labels"
 )
 
 var anyJam = Rule{ID: "jam", Rule: api.Rule{Selector: "a=b", Quantile: 0.5, BelowShareOfLimit: new(0.4)}}
+
+func noQuery(string) (name string, set labels.Set) { return }
 
 func roadWithLimit(id string, limit float64) *gateway.Query {
 	q := &gateway.Query{LimitMPS: limit}
@@ -40,7 +43,7 @@ func TestEachMatchHasTheGuaranteesOfARuleOfItsOwn(t *testing.T) {
 		"two roads":                          {mixed, []*api.Answer{standstill(), outage}, api.Matches{NoVerdict: 1}, 0},
 		"another percentile":                 {lacking, []*api.Answer{outage}, api.Matches{NoVerdict: 1}, 0},
 	} {
-		m, _ := NewMatches(&anyJam, [Shards][]byte{})
+		m, _ := NewMatches(&anyJam, [Shards][]byte{}, noQuery)
 		for _, a := range c.answers {
 			m.Step(nil, c.query, a)
 		}
@@ -68,11 +71,11 @@ func TestAGatewayThatStartsRepeatsOnlyWhatWasNotDelivered(t *testing.T) {
 		}
 		return events
 	}
-	first, _ := NewMatches(&anyJam, [Shards][]byte{})
+	first, _ := NewMatches(&anyJam, [Shards][]byte{}, noQuery)
 	replay(first)
 	first.Advance(1000)
 	records := saveAll(first, map[string]bool{"unsent": true})
-	second, unsent := NewMatches(&anyJam, records)
+	second, unsent := NewMatches(&anyJam, records, noQuery)
 	if again := replay(second); len(again) > 0 || len(unsent) != 1 || unsent[0].Query != "unsent" || second.Counts() != first.Counts() {
 		t.Errorf("it sends %+v and %+v, and has %+v", unsent, again, second.Counts())
 	}
@@ -84,7 +87,7 @@ func TestAGatewayThatStartsRepeatsOnlyWhatWasNotDelivered(t *testing.T) {
 }
 
 func TestSlackGetsOneShortMessageForManyAlerts(t *testing.T) {
-	m, _ := NewMatches(&anyJam, [Shards][]byte{})
+	m, _ := NewMatches(&anyJam, [Shards][]byte{}, noQuery)
 	var all []*Notification
 	for i := range maxBatch {
 		all = append(all, anyJam.notificationOf(&m.Step(nil, roadWithLimit(fmt.Sprint(i), 20), medianAt(1, 1))[0]))
@@ -98,7 +101,7 @@ func TestSlackGetsOneShortMessageForManyAlerts(t *testing.T) {
 func BenchmarkMatches(b *testing.B) {
 	for _, jammed := range []int{0, 5000, 100_000} {
 		b.Run(fmt.Sprint(jammed), func(b *testing.B) {
-			m, _ := NewMatches(&anyJam, [Shards][]byte{})
+			m, _ := NewMatches(&anyJam, [Shards][]byte{}, noQuery)
 			roads := make([]*gateway.Query, 100_000)
 			for i := range roads {
 				roads[i] = roadWithLimit(fmt.Sprintf("road-%010x-northbound", uint64(i)*0x9e3779b97f4a7c15>>24), 20)

@@ -44,6 +44,7 @@ type transition struct {
 	episode Episode
 	state   State // in which it fired
 	endMS   int64 // when it was resolved, or 0
+	silent  bool  // it was resolved by a window without traffic
 }
 
 func transitions(from, to State) (all []transition) {
@@ -52,10 +53,10 @@ func transitions(from, to State) (all []transition) {
 		from, to Episode
 	}{{SpeedAlert, from.Speed, to.Speed}, {NoDataAlert, from.Data, to.Data}} {
 		if c.from.Firing && c.to != c.from {
-			all = append(all, transition{c.name, c.from, from, max(to.EndMS, c.from.SinceMS)})
+			all = append(all, transition{c.name, c.from, from, max(to.EndMS, c.from.SinceMS), to.Last == NoTraffic})
 		}
 		if c.to.Firing && c.to != c.from {
-			all = append(all, transition{c.name, c.to, to, 0})
+			all = append(all, transition{c.name, c.to, to, 0, false})
 		}
 	}
 	return all
@@ -82,7 +83,10 @@ func (r *Rule) notificationOf(e *Event) *Notification {
 	}
 	if e.Left {
 		n.Annotations["reason"] = "the rule no longer watches this query"
+	} else if e.silent {
+		n.Annotations["reason"] = "no vehicles report from there, or too few: the road is empty, or its feed is down"
 	}
+	maps.Insert(n.Labels, s.Labels.All())
 	maps.Copy(n.Labels, r.Labels)
 	n.Labels["alertname"] = name
 	n.Labels["rule"] = r.ID

@@ -41,6 +41,6 @@ func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer) State {
 	if s = own.Step(s, a, q.Filter, q.Mixed); s.Last == Breach {
 		s.LimitMPS = q.LimitMPS
 	}
-	s.NoVerdict = q.LimitMPS == 0 && r.shareOfLimit() != nil
+	s.NoVerdict, s.Labels = q.LimitMPS == 0 && r.shareOfLimit() != nil, q.Labels
 	return s
 }

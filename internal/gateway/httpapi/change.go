@@ -66,20 +66,21 @@ func changed(q api.Query, c *api.Change) api.Query {
 // movedThreshold returns the thresholds with one at a new limit, in the place of the one at the old limit. A limit of 0 is none.
 func movedThreshold(thresholds []float64, from, to float64) []float64 {
 	const most = 128
-	at := func(limit float64) func(float64) bool {
-		return func(mps float64) bool { return limit > 0 && math.Round(100*mps) == math.Round(100*limit) }
-	}
-	if at(from)(to) && slices.ContainsFunc(thresholds, at(to)) {
+	if atLimit(from)(to) && slices.ContainsFunc(thresholds, atLimit(to)) {
 		return thresholds
 	}
-	place := slices.IndexFunc(thresholds, at(from))
-	thresholds = slices.DeleteFunc(slices.Clone(thresholds), at(from))
-	if to == 0 || len(thresholds) == most || slices.ContainsFunc(thresholds, at(to)) {
+	place := slices.IndexFunc(thresholds, atLimit(from))
+	thresholds = slices.DeleteFunc(slices.Clone(thresholds), atLimit(from))
+	if to == 0 || len(thresholds) == most || slices.ContainsFunc(thresholds, atLimit(to)) {
 		return thresholds
 	} else if place < 0 {
 		place = len(thresholds)
 	}
 	return slices.Insert(thresholds, place, to)
+}
+
+func atLimit(limit float64) func(mps float64) bool {
+	return func(mps float64) bool { return limit > 0 && math.Round(100*mps) == math.Round(100*limit) }
 }
 
 func setIfGiven[T any](field, value *T) {

@@ -18,6 +18,7 @@ type latestReader struct {
 	queries []*gateway.Query
 	keys    []uint64
 	events  []gateway.Event // one for each query; its Query is nil if there is no answer
+	firstMS int64           // when the cluster began
 	nowMS   int64
 }
 
@@ -32,7 +33,7 @@ func (r *latestReader) read(queries []*gateway.Query) error {
 	r.events = r.events[:len(queries)]
 	defer runtime.Gosched() // or a goroutine that waits for the lock may not run before this one has taken it again
 	return r.backend.do(func(now node.Now) error {
-		r.nowMS = r.backend.Millis(now)
+		r.firstMS, r.nowMS = r.backend.View().Cluster.First.Millis(), r.backend.Millis(now)
 		r.backend.ReadLatestOf(queries, r.keys, r.events)
 		return nil
 	})
@@ -45,7 +46,7 @@ func (r *latestReader) shown(i int, c *converter) shown {
 		return shown{query: r.queries[i], verdict: verdict{traffic: noData}}
 	}
 	a := c.answer(e)
-	return shown{e.Query, a, judgeLatest(e.Query, a, r.nowMS)}
+	return shown{e.Query, a, judgeLatest(e.Query, a, r.firstMS, r.nowMS)}
 }
 
 type latestSearch struct {

@@ -71,6 +71,9 @@ func (h *alertHandlers) updateMonitors(v *view.View, u *view.Update) {
 		m.receipts = receipts{h.backend, fmt.Sprint(receiptsRecord, m.rule.CreatedMS, "-", id), h.name}
 		m.notifier = alert.NewNotifier(m.rule.Rule, h.webhooks, m.receipts)
 		m.state = m.saved(v.Records[stateRecord+id])
+		if q := h.backend.standingQuery(m.rule.Query); q != nil {
+			m.state.Labels = q.Labels
+		}
 		m.memory = memoryOfRule(&m.rule.Rule)
 		run := m.run
 		if m.rule.Selector != "" {

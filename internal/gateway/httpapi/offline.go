@@ -3,6 +3,8 @@ package httpapi
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
@@ -23,6 +25,15 @@ func Normalize(q *api.Query, c *city.City) error {
 	}
 	*q = api.Query{}
 	return json.Unmarshal(compiled.Request, q)
+}
+
+// CheckNewLimit refuses a query whose limit has changed, while its threshold has stayed at the old one.
+func CheckNewLimit(old, q *api.Query) error {
+	has := func(limit float64) bool { return slices.ContainsFunc(q.ThresholdsMPS, atLimit(limit)) }
+	if q.LimitMPS > 0 && has(old.LimitMPS) && !has(q.LimitMPS) {
+		return fmt.Errorf("limit_mps goes from %v to %v, but thresholds_mps has only the old limit; put %[2]v there too, or in its place", old.LimitMPS, q.LimitMPS)
+	}
+	return nil
 }
 
 // CheckRule checks a rule that fits the schema. The query is the one that it names, or nil if there is none.

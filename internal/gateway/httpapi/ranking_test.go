@@ -13,6 +13,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -94,6 +95,22 @@ func TestTheWorstRoadsComeFirstAndDoubtfulOnesHaveNoRank(t *testing.T) {
 	r.gateways[0].Do(func(node.Now) { r.gateways[0].later += 20 * time.Second })
 	if got := ranking(client.Search{}); got != "of 0" || strings.Contains(r.text(r.request("GET", "/v1/metrics", "")), "share_of_limit_ratio{") {
 		t.Errorf("stale answers are ranked: %s", got)
+	}
+}
+
+func TestTimeBeforeTheClusterBeganCostsNoRoadItsRank(t *testing.T) {
+	for want, a := range map[string]api.Answer{
+		"standstill": {Status: api.Empty, Count: 900, Standing: new(1.0), Observed: 0.1},
+		"moving":     {Status: api.OK, Count: 900, Observed: 0.095},
+		"unobserved": {Status: api.OK, Count: 900, Observed: 0.05},
+	} {
+		a.EndMS = 300_000
+		if v := judgeLatest(&gateway.Query{LimitMPS: 10}, &a, 270_000, a.EndMS); v.traffic != want || v.ranked == (want == unobserved) {
+			t.Errorf("got %+v, want %s", v, want)
+		}
+	}
+	if v := judgeLatest(new(gateway.Query), &api.Answer{Status: api.Empty, EndMS: 300_000, Observed: 0.1}, 270_000, 300_000); v.traffic != unobserved {
+		t.Errorf("half a minute without readings gives %+v", v)
 	}
 }
 

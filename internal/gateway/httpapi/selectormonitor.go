@@ -42,7 +42,7 @@ func (s *selectorMonitor) run(life context.Context) {
 	ctx, stop := context.WithCancel(life)
 	defer stop()
 	var unsent []alert.Event
-	s.matches, unsent = alert.NewMatches(&s.rule, [alert.Shards][]byte(s.backend.records(s.keys...)))
+	s.matches, unsent = alert.NewMatches(&s.rule, [alert.Shards][]byte(s.backend.records(s.keys...)), s.lookUp)
 	close(s.loaded)
 	s.batcher.Send(unsent)
 	go s.batcher.Run(ctx)
@@ -62,6 +62,15 @@ func (s *selectorMonitor) run(life context.Context) {
 		}
 	}
 	time.AfterFunc(resolveTimeout, func() { s.remove(life, s.logbook.keys) }) // by when every gateway has finished with them
+}
+
+func (s *selectorMonitor) lookUp(id string) (name string, set labels.Set) {
+	s.backend.host.Do(func(node.Now) {
+		if q := s.backend.standingQuery(id); q != nil {
+			name, set = q.Name, q.Labels
+		}
+	})
+	return name, set
 }
 
 // remove is called by each gateway after its own last write, so no record outlives its rule.

@@ -70,7 +70,9 @@ func TestOneRuleFollowsEachQuerysLimitAndLabels(t *testing.T) {
 	r.send(r.ok("slow", 1, 600), r.ok("slow", 2, 600))
 	r.next(seen, "slow firing")
 	r.change("fast", api.Change{Labels: map[string]string{"road": "minor"}})
-	r.next(seen, "fast resolved")
+	if n := r.next(seen, "fast resolved"); n.Labels["road"] != "primary" {
+		t.Errorf("it is resolved under other labels than it fired: %v", n.Labels)
+	}
 	r.change("minor", api.Change{Labels: map[string]string{"road": "primary"}})
 	r.send(r.ok("minor", 1, 600))
 	r.next(seen, "minor firing")
@@ -114,6 +116,43 @@ func TestAMatchsJamOutlastsItsGatewayAndIsResolvedUnderTheSameID(t *testing.T) {
 	if n := r.next(seen, "q resolved"); n.ID != fired.ID || n.EndsAt.Unix() != int64(testStart+1001) {
 		t.Errorf("got %+v and then %+v", fired, n)
 	}
+}
+
+func TestAlertsHaveTheirQuerysLabelsFromAGatewaysStartAndSayWhenSilenceEndsThem(t *testing.T) {
+	r := newJamTest(t, 1)
+	r.addRoad("q", "primary", 20)
+	r.change("q", api.Change{Labels: map[string]string{"area": "north", "mixed_with": "", "rule": "its own"}})
+	jam, err := r.client(0).Alert(t.Context(), "jam")
+	r.must(err)
+	jam.WebhookFormat = api.AlertmanagerFormat // to which a new gateway posts without waiting for its turn
+	_, err = r.client(0).PutRule(t.Context(), "all", jam.Rule)
+	r.must(err)
+	_, err = r.client(0).PutRule(t.Context(), "one", api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(4.0), Webhook: jam.Webhook, Labels: map[string]string{"area": "south"}})
+	r.must(err)
+	hears := func(status, reason string) {
+		want := map[string]string{
+			"all": "map[alertname:GridlineSpeed area:north query:q road:primary rule:all]",
+			"one": "map[alertname:GridlineSpeed area:south query:q road:primary rule:one]",
+		}
+		for heard := map[string]bool{}; len(heard) < len(want); {
+			if n := <-r.posted; n.Status == status && n.Labels["rule"] != "jam" {
+				if heard[n.Labels["rule"]] = true; fmt.Sprint(n.Labels) != want[n.Labels["rule"]] || !strings.HasSuffix(n.Annotations["reason"], reason) {
+					t.Errorf("got %+v", n)
+				}
+			}
+		}
+	}
+	r.send(r.ok("q", 1, 300))
+	hears("firing", "")
+	await(func() bool { return r.savedShards() == 3 })
+	r.mu.Lock()
+	old := r.gateways[0]
+	r.gateways = nil
+	r.mu.Unlock()
+	old.kill()
+	r.start()
+	r.send(answer.Answer{Query: r.ok("q", 2, 0).Query, End: testStart + 2, Status: answer.Empty, Observed: 1})
+	hears("resolved", "or its feed is down")
 }
 
 func TestThousandsOfJamsAtOnceAreEachFiredAndThenResolved(t *testing.T) {

@@ -32,12 +32,16 @@ const (
 	wholePeriod = 0.999
 )
 
-// judgeLatest gives the verdict on a query's newest answer.
-func judgeLatest(q *gateway.Query, a *api.Answer, nowMS int64) verdict {
+// judgeLatest gives the verdict on a query's newest answer, in a cluster that began at firstMS.
+func judgeLatest(q *gateway.Query, a *api.Answer, firstMS, nowMS int64) verdict {
 	if a.CutoffMS != 0 && nowMS > a.CutoffMS+1000*int64(q.Refresh)+staleAfterMS {
 		return verdict{traffic: stale}
 	}
-	return judge(q, a, answer.WellObserved)
+	least := answer.WellObserved
+	if a.Count > 0 && a.StartMS < firstMS { // The readings are of the time since, and only that can lack any.
+		least *= float64(a.EndMS-firstMS) / float64(a.EndMS-a.StartMS)
+	}
+	return judge(q, a, least)
 }
 
 func judge(q *gateway.Query, a *api.Answer, leastObserved float64) verdict {
