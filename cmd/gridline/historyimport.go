@@ -197,7 +197,7 @@ func (r *importReport) shortfall() error {
 		return strings.Join(ids, ", ")
 	}
 	if len(r.LackHeadings) > 0 {
-		problems = append(problems, fmt.Sprintf("no row has a heading, or only 0 whichever way it goes, so the queries for a direction got nothing (%s): name its column with --columns heading=NAME", some(r.LackHeadings)))
+		problems = append(problems, fmt.Sprintf("no row has a heading, or only 0 whichever way it goes, or one in radians, so the queries for a direction got nothing (%s): name its column with --columns heading=NAME", some(r.LackHeadings)))
 	}
 	if len(r.LackClasses) > 0 {
 		problems = append(problems, fmt.Sprintf("no row has a class, so the queries for one got nothing (%s): give --class, --classes or --columns class=NAME", some(r.LackClasses)))

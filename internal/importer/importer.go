@@ -55,7 +55,7 @@ type Importer struct {
 	usable, timeless        int             // rows in all bins; and unreadable ones without a time
 	hasHeadings, hasClasses bool
 	mayLackHeading          bool // some row may get one from the vehicle's earlier rows
-	moves, turns            bool // some row has a speed, or a heading, other than 0
+	moves, turns            bool // some row has a speed other than 0; or a heading over 6, which none has in radians
 
 	bodyFromMS, bodyLastMS int64 // the first and last bin that do not have only strays
 
@@ -131,7 +131,7 @@ func (im *Importer) Add(rows []readfile.Row) error {
 			}
 			im.usable++
 			im.hasHeadings = im.hasHeadings || r.Attributes.Heading() != reading.NoHeading
-			im.moves, im.turns = im.moves || r.Speed > 0, im.turns || r.Attributes.Heading() > track.North
+			im.moves, im.turns = im.moves || r.Speed > 0, im.turns || r.Attributes.Heading() > track.North+6
 			im.mayLackHeading = im.mayLackHeading || track.MayGetHeading(&r.Reading)
 			im.hasClasses = im.hasClasses || r.Attributes.Class() != reading.Other
 			im.first, im.last = min(im.first, r.Second()), max(im.last, r.Second())

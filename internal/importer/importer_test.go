@@ -272,3 +272,36 @@ func TestAColumnOfZerosIsNotBelievedOfVehiclesThatDrive(t *testing.T) {
 		}
 	}
 }
+
+func TestHeadingsInRadiansAreNotTakenForNorth(t *testing.T) {
+	file := "vehicle,time,lon,lat,speed_mps,heading,class\n"
+	for i := range 30 {
+		file += fmt.Sprintf("bus,DAYT10:00:%02dZ,0.01,%f,11,3.14,bus\n", i, 0.01-float64(i)*1e-4)
+	}
+	if o := run(t, file); len(o.LackHeadings) != 2 || o.Counted["all"] != 30 {
+		t.Errorf("going south: %+v", o.Result)
+	}
+}
+
+func TestAQueueDoesNotVanishAsRepeatsWhenTimesHaveLostTheirSeconds(t *testing.T) {
+	file := func(standing, moving string, stepS int) (text string) {
+		for i := range 60 {
+			at := fmt.Sprintf("DAYT10:00:%02dZ", i/stepS*stepS)
+			text += fmt.Sprintf("%s,%s,0.01,0.005,0\n%s,%[2]s,0.01,%[4]f,11\n", standing, at, moving, 0.01+float64(i)*1e-4)
+		}
+		return "vehicle,time,lon,lat,speed_mps\n" + text
+	}
+	for _, stepS := range []int{60, 10} {
+		if o := run(t, file("a", "b", stepS)); o.err == nil || !strings.Contains(o.err.Error(), "lost their seconds") {
+			t.Errorf("in steps of %d s: %+v, %v", stepS, o.Result, o.err)
+		}
+	}
+	for name, o := range map[string]outcome{
+		"twice":             run(t, file("a", "b", 1), file("a", "b", 1)),
+		"twice with no ids": run(t, file("", "", 1), file("", "", 1)),
+	} {
+		if o.Counted["all"] != 120 {
+			t.Errorf("%s: %+v, %v", name, o.Result, o.err)
+		}
+	}
+}

@@ -46,7 +46,7 @@ type target struct {
 // Send makes the bins and imports them, a few batches at a time and roughly in order. It calls progress after each, from any goroutine.
 func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share float64)) (Result, error) {
 	defer im.spool.file.Close()
-	if err := im.checkZeros(); err != nil {
+	if err := cmp.Or(im.checkZeros(), im.checkTimes()); err != nil {
 		return im.result, err
 	}
 	targets, err := im.targets(to)

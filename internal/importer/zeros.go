@@ -11,6 +11,7 @@ import (
 
 // checkZeros holds a column that is 0 in every row against the vehicles' ways, since exports fill a field that they lack with zeros.
 // Such speeds would be a standstill everywhere, and such headings would leave every road empty that does not run north.
+// So would headings in radians.
 func (im *Importer) checkZeros() error {
 	if im.moves && (im.turns || !im.hasHeadings) {
 		return nil

@@ -162,7 +162,11 @@ func (t csvTable) parse(p *parser, block []byte, linesBefore int64) error {
 		}
 		record = withoutEmptyEnd(record, len(t.columns))
 		switch {
-		case len(withoutEmptyEnd(record, 0)) == 0, slices.Equal(record, t.columns): // files that were joined repeat their names
+		case len(withoutEmptyEnd(record, 0)) == 0:
+		case slices.Contains(record, t.names[latField]) && slices.Contains(record, t.names[lonField]): // files that were joined repeat their names
+			if !slices.EqualFunc(record, t.columns, func(again, name string) bool { return strings.Trim(again, " \ufeff\"") == name }) {
+				return fmt.Errorf("line %d has other names of columns than the first, as if two kinds of file had been joined: give them one by one", p.quote().Line)
+			}
 		case len(record) != len(t.columns):
 			p.malformed("the line has more or fewer fields than there are columns")
 		default:
