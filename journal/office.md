@@ -83,6 +83,8 @@ The command, four stations, two mergers, two gateways and three coordinators sha
 
 **Ending 100,000 histories misses the minute.** Each deleted query gets a synced file. A program that wrote only such files would have needed 40 s for as many with 16 writers, 83 s with 64,
 78 s without syncing the folder, and 14 s without any sync (one noisy run of 6,400 each). So more writers do not help. One file for each request would, but that is a new format, and finding a query's record by its file's name would go.
+Making 200 files, syncing each, and then renaming them all would have needed 22 and 24 s, against 72 and 99 s one by one (6,400 files each, on ext4 without a journal, whose sync of a new file also writes its folder).
+It is not built: a gateway takes a store that finishes no file within a second for stalled, so on a slow disk batches would make it drop records.
 
 ## One rule for many queries
 
@@ -112,3 +114,18 @@ Those times fit a kill of the gateway that had the turn in the first run, and of
 Every alert that had fired was resolved under its id, and none was resolved that had not fired. The first run ended early, since its script did not start the gateways again.
 
 Tried from the documents, the demo's streets lacked `kind`, and `--relabel` changed queries that had their labels already, and said nothing. A test against a cluster found that Python's list sent empty parameters, which are refused. All are mended.
+
+## From the documents alone
+
+A second independent review used a release's archive, Keycloak, Chromium and GDAL, and imported one minute of ten buses, six of them standing, in 58 forms. These are mended:
+
+| use | it said | the truth |
+|---|---|---|
+| Times without their seconds, as a spreadsheet saves them | median 14 m/s, fully observed | 0. Each standing bus had become one reading and 59 repeats. |
+| Two files joined, with heading and speed in another order | p85 90 m/s | 14 |
+| Headings in radians | The eastbound street was empty. | 600 readings |
+| Gridlock in a cluster's first five minutes | "Standstill" beside a ranking that had none | |
+| A new `limit_mps` in a dumped file | The share above the old limit | |
+
+A feed that is down still empties its roads. Never letting an empty road end a jam would leave a bus line's alert firing all night, and break a released rule.
+Having sources report to the cluster would need a new kind of member, and a way to forget one. So the resolution says why it came, and Prometheus watches the sources.

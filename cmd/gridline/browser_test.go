@@ -76,14 +76,7 @@ func (b browser) sees(selector, pattern string) {
 func (b browser) click(selector string) {
 	b.t.Helper()
 	b.sees(selector+":not(:disabled)", "")
-	// chromedp.Click looks in its own copy of the document, and waits for ever if that has missed a part.
-	const middle = `(e = document.querySelector(%q), e?.scrollIntoViewIfNeeded(), r = e?.getClientRects()[0], r && [r.x + r.width / 2, r.y + r.height / 2].join(" "))`
-	var x, y float64
-	harness.Await(b.t, selector+" is laid out", func() bool {
-		_, err := fmt.Sscan(b.run("((e, r) => "+middle+")()", selector), &x, &y)
-		return err == nil
-	})
-	b.do(chromedp.MouseClickXY(x, y))
+	b.do(chromedp.Click(chromedp.CSS(selector)))
 }
 
 // choose clicks a place in the list by its name, since one that comes to a standstill moves the others down.

@@ -56,7 +56,7 @@ func (v pageTest) arrive() {
 	v.do(chromedp.Navigate(v.demo.API[0]))
 	v.sees("#token-dialog", "needs an access token")
 	v.fill("#token-dialog input", "a guess")
-	v.click("#token-dialog .primary")
+	v.click("#token-dialog form .primary")
 	v.sees("#token-dialog", "not accepted")
 	v.do(chromedp.Navigate(v.demo.API[1] + "/#token=" + v.demo.Token))
 	v.sees("#health", `Live · [1-9][\d,]+ readings`)
