@@ -145,6 +145,6 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [The archive, tried as an office would](office.md) | Recorded readings were counted exactly. The false figures were where an import, a backfill or an old cluster ended. It also has `apply`, which plans with the gateway's own checks, and rules with selectors. |
 | [Scaling out](scaling-out.md) | What broke on the way to many machines. |
 | [The failures of real cabinets](cabinets.md) | Members are apart in both directions, a station that flaps loses its seats, and only some groups copy their frames at once. |
-| [Against Kafka, Flink and ClickHouse](peers.md) | A rival that is tuned with our own ideas takes fewer cores than Gridline. |
+| [Against Kafka, Flink and ClickHouse](peers.md) | A rival that is tuned with our own ideas takes fewer cores than 400 stations do. |
 | [Twelve stations in a data centre](centre.md) | Bursts follow the uplink, and garbage follows what the collector has to scan. |
 | [Tools for an office](office-tools.md) | One verdict serves rankings and maps. A session is an ordinary token, and the leader audits a change in the commit that makes it. |

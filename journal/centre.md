@@ -1,7 +1,9 @@
 # Twelve stations in a data centre
 
 **Problem.** `centre` was to take half the cores and memory of [Kafka with Flink](peers.md), which takes about 2.1 cores and 5.3 GB. It took 1.5 and 4.3.
-[docs/peers.md](../docs/peers.md) has the outcome.
+In [three pairs of runs](../docs/peers.md#in-a-data-centre) it now takes 0.49, 0.47 and 0.46 of the memory. **The aim for cores is missed,** at 0.61, 0.72 and 0.75.
+The earlier figure was from another machine. In one alternating pair of 50 s on a quiet one, beside two overloaded clusters, all but the last change below took it from 1.72 cores and 3.5 GB to 1.41 and 2.3, and the stations from 1.03 cores to 0.72.
+In a further run, which has no partner, it took 1.61 cores. Three more were lost to a disturbed host.
 
 Unless it says otherwise, a figure is from one pair of clusters that ran side by side on six cores of a busy machine, with `--churn 0 --no-history`. Compare only within a row.
 

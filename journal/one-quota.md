@@ -58,9 +58,46 @@ The host was disturbed in its first run. A run whose senders had not settled aft
 So at 2.4 times the capacity, 61 to 82% of it is saved. From 5 s after the peak, every report has all readings saved and all windows within 2 s.
 At full size, 1.8 to 3.1 M readings a second were settled as saved in the last 15 s of each run, against at most 0.15 M before.
 
-The benchmark still calls such runs void. It allows 0.1% unsaved outside the peak, and shedding goes on for a round or two after its end.
+The benchmark called such runs void. It allows 0.1% unsaved outside the peak, and shedding goes on for a round or two after its end.
 
 By JSON there is only one run of each way, with three stations on one busy core and a peak of 1.4 M a second. They saved 0.35 M by HTTP and 0.57 M by MQTT, with every window within 2 s. Their highest steady rates were not measured.
+
+## The end of a surge
+
+**Shedding no longer outlasts a peak, but the aims are still missed, and `overload` has had no valid run.**
+
+The benchmark allows 0.1% unsaved outside the peak, which is 6% of one second's readings. A share that is reckoned from past rounds cannot meet that, and a writer's share reaches its routers a round later still.
+So a router now estimates each second's demand from the readings' own times, in the batch that it is about to shed from. Where that has fallen by a factor, it keeps so many times more, of its own share and of the writer's.
+
+This is one alternating pair of 45 s at full size, on 32 quiet cores that both peaks and a `centre` shared. *Before* is f8860670. *After* also has the changes for [centre](centre.md).
+Four earlier runs on that new machine gave no report in time; in three of them its host withheld 700 core-seconds.
+
+| peak | | the two seconds after it, M saved of 2.0 | unsaved outside it | saved at it, M a second | its windows within 2 s |
+|---|---|---|---|--:|--:|
+| 6 M | before | 1.4, 1.9 | 1.1% | 2.62 | 81% |
+| | after | 2.0, 2.0 | under 0.1% | 2.83 | 90% |
+| 9 M | before | 0.9, 1.8 | 2.2% | 2.39 | 22% |
+| | after | 2.0, 2.0 | under 0.1% | 2.50 | 76% |
+
+No checked answer was wrong, but only about 40 were checked in each, which makes a run void.
+Three full-size clusters side by side at 376dbbdb, with peaks of 3.5, 6 and 8 M, then all collapsed *before* their peaks and did not recover. Their senders, on cores of their own, lagged by 8 to 22 s, and the host withheld 164 core-seconds.
+We put that down to the machine, but have not shown it. So the highest steady rate of six cores is still unknown.
+
+The rest are runs of 110 stations on two cores of a busy machine, with a usual load of 0.55 M a second. They bore a peak of 1.3 M with 97% saved. Of 2.4 M they saved from 0.61 to 1.30 M, depending on the neighbours.
+
+| tried, side by side with the code as it is | saved, M a second | windows within 2 s, % | |
+|---|---|---|---|
+| On crowded cores, no extra commit for a batch that was held up | 0.79 against 0.79 | 99 against 84 | One pair, within the spread of like runs; not kept |
+| In a surge with no idle time, cut to 0.7 of the usual load at once | 0.79 against 1.30 | 100 against 100 | It only lost readings, as deeper cuts have before. |
+| Counts and shares of shed readings are coded by hand | not timed by itself | | CBOR took 3% of the full cores. Kept. |
+
+A trace and a profile show where the rest goes.
+
+- The peak's whole first second is taken, since the cores are not yet full when it is read. The nodes' memory grows by half meanwhile. Answers are late until that is worked off.
+- The slowest groups then had a small station as backup. Those keep the lowest priority, and their timers were up to 1.5 s late.
+- On full cores a round's wave is smeared. Sending took 1.7 times its usual CPU, the log 1.9 times, and the mergers 1.7 times, since they build much of a second twice. Routing and shedding took under a tenth of the cores.
+
+To limit a step before the cores are full would also shed at a failover, which doubles a neighbour's load. We did not build that.
 
 ## What is left
 
