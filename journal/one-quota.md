@@ -84,6 +84,7 @@ Three full-size clusters side by side at 376dbbdb, with peaks of 3.5, 6 and 8 M,
 We put that down to the machine, but have not shown it. So the highest steady rate of six cores is still unknown.
 
 The rest are runs of 110 stations on two cores of a busy machine, with a usual load of 0.55 M a second. They bore a peak of 1.3 M with 97% saved. Of 2.4 M they saved from 0.61 to 1.30 M, depending on the neighbours.
+Once that machine was quiet, 2.4 M was hardly an overload: two runs saved 2.29 and 2.37 M, with every window within 2 s. So the runs below say little of the capacity.
 
 | tried, side by side with the code as it is | saved, M a second | windows within 2 s, % | |
 |---|---|---|---|
