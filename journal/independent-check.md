@@ -114,7 +114,9 @@ The machine's load was 200 to 400 on 32 cores, so the first checker judged few t
 | `aimed.py overload`, `flood`, `unreachable_merger` | 8701 to 8703 | bb8619ce | 0.4 M | none |
 
 In seed 8507 all stations were down for 167 s, which outlasted the retention of 60 s and the last grace of 40 s. Two were then down again. Ten seconds at the start of the outage stayed `incomplete` for good,
-also in the archive, though no saved reading was missing from it. 70d65cd7 fails alike with `--graces 1500 12500 40500 --only long_stop,close`. It is not traced.
+also in the archive, though no saved reading was missing from it. 70d65cd7 fails alike with `--graces 1500 12500 40500 --only long_stop,close`.
+It was traced afterwards, and is mended. Stations leave out the later frames of an outage that is beyond the retention, since those may be millions. The archive waited for them, and then recorded them as missing.
+A merger now takes a grace as empty if the group had no epoch from the reading's second to the grace's end.
 
 Two mistakes were the check's own. Seeds 8503 to 8505 asked for windows beyond a retention of 60 s, and failed for being rightly refused.
 And in a first try of 8602 a paused gateway died without a word, which looked like a crash on waking. It had been sent SIGHUP when the shell that started the run ended.

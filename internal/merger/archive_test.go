@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
@@ -135,4 +136,22 @@ func TestTheArchiveWaitsForAnAbsentStationButNotForAFrameThatAllLack(t *testing.
 	if _, lacking := w.archived(150); !slices.Equal(lacking, []reading.Second{7}) || archiver.Before() < origin+150 || archiver.Problem() != "" {
 		t.Errorf("it lacks %v, has got to %d, and says %q", lacking, archiver.Before()-origin, archiver.Problem())
 	}
+}
+
+// Stations make no later frames for most of an outage that outlasts the retention.
+func TestTheArchiveNeedsNoLaterFrameOfAGraceThatEndedWithinAnOutage(t *testing.T) {
+	t.Parallel()
+	const from, to, delay = origin + 10, origin + 23, 2
+	w := newArchiveHarness(t, options{retention: 10, later: []int{2500}})
+	w.unsaved = func(f *frame.Frame) ([]grid.Cell, bool) {
+		return nil, f.Group != 4 || f.Second < from || f.Second >= to
+	}
+	for at := from; at < to; at++ {
+		w.doubts[laterKey{4, at, delay}] = true
+	}
+	w.changeGroup(4, func(g *view.Group) {
+		g.Epochs = []epoch.Epoch{{First: origin, End: to, Record: epoch.Link{Second: from - 1}, Closed: true}, {ID: epoch.ID{Number: 1}, First: to}}
+	})
+	w.run(120)
+	w.wantArchived(50, 23, 24) // The next epoch could save readings in these.
 }

@@ -147,8 +147,9 @@ func (s *Source) offer(now node.Now, n *need, f *form.Frame) {
 	}
 }
 
+// offerIfClosed takes a grace as empty if the group had no epoch in which a reading could have come. Stations make no later frames for most of a long outage.
 func (s *Source) offerIfClosed(now node.Now, n *need, group city.StationID) {
-	if n.delay == 0 && !n.coverage.Complete() && s.View.Groups[group].IsEmpty(n.due) {
+	if !n.coverage.Complete() && s.View.Groups[group].IsEmptyThroughout(n.due-n.delay, n.due) {
 		n.take(now, group, &unobserved, n.coverage.Frameless(group))
 	}
 }

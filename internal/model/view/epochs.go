@@ -33,6 +33,11 @@ func (g Group) IsEmpty(s reading.Second) bool {
 	return coverage == epoch.Empty
 }
 
+// IsEmptyThroughout reports whether IsEmpty holds for all the seconds from first through last.
+func (g Group) IsEmptyThroughout(first, last reading.Second) bool {
+	return g.IsEmpty(first) && g.IsEmpty(last) && !slices.ContainsFunc(g.Epochs, func(e epoch.Epoch) bool { return first < e.First && e.First <= last })
+}
+
 // Frameless yields the seconds that closed epochs have left without frames. They include all for which IsEmpty is true.
 func (g Group) Frameless(yield func(Span) bool) {
 	var from reading.Second
