@@ -49,8 +49,55 @@ On two cores of a busy machine, for two hours of 10,000 readings a second, alter
 - Time before the cluster could be empty, as in a live answer. An independent review asked about a month of which ten days were imported, and got `ok`. A period now goes by history's rule.
 - A file need only say how many graces it has. The same review saw that an adopted archive's last seconds then passed for whole without their later graces. It now lists them.
 
+## The busiest street
+
+Streets had been drawn at random. The busiest of a thousand has 5 to 7% of its town's traffic, and its month took a minute on six cores.
+Its 1.5 billion readings lie in row groups of about 5 billion or more, and a gateway gives questions four of six cores. So 5 s allow 4 ns a row, or fewer rows.
+
+One core of a busy machine, two hours of one town, scaled to a month. These are single runs, which varied by a third.
+
+| change, each after the one before | the busiest street | its box | rows decoded for the street, in two hours |
+|---|---|---|---|
+| before, through a gateway | 219 s | 267 s | |
+| Up to eight queries take columns, unsorted. Only the needed ones are decoded, and a row group is tested against the area's edges, not its bounds. | 49 to 67 s | 49 s | 14.1 M |
+| Only the corridor's parts that cross a row group clip it | no gain that could be seen | | 14.1 M |
+| A busy cell's rows are ordered by sector of heading. Files are also 10% smaller. | 29 to 31 s | 63 s | 6.1 M |
+| By quarter of the cell before that | 31 s | 56 s | |
+| Differences are unpacked and summed in 16 bits, with AVX-512 where there is one. The library's two passes and the narrowing were two thirds of the time. | 18 s | 32 s | |
+| A busy cell shares no row group with another | 19 s | 28 s | |
+
+Alternately, three runs of each, on six cores with eight hours' files, while three such benchmarks ran on the machine's other cores. Each range is over three towns, or two for DuckDB.
+
+| a month | before | after |
+|---|---|---|
+| the median street | 3.1 to 5.9 s | 2.2 to 2.6 s |
+| the 900th | 16 to 29 s | 3.4 to 5.9 s |
+| the busiest | 60 to 83 s | 9.7 to 14.7 s |
+| a square kilometre | 65 to 94 s | 43 to 48 s |
+| DuckDB, the median street's box | 10 to 15 s | **29 to 45 s** |
+| DuckDB, the busiest street's box | 29 to 54 s | **54 to 76 s** |
+| Gridline, that box | 46 to 60 s | 13 to 22 s |
+| the busiest street in a bucket at 20 ms, one town | 133 to 144 s; 30,500 requests | **151 s; 52,000 requests** |
+
+Eight hours are too few to fill the cores and a bucket's 48 reads, and each question's fixed cost is multiplied by 90. [A day's files](../docs/archive.md#a-month) gave a third of these times on a quiet machine.
+
+**The new order has a price.** There are more row groups, and DuckDB parses all of each footer, so it became up to three times slower. That flatters the comparison on the same files:
+against its times on the old ones, Gridline is 5 to 7 times as fast for the median street, and 1.6 to 2.5 times for the busiest. One direction's row groups are also further apart, which costs a bucket requests.
+[Groups of at least 16,384 rows](../experiments/larger-row-groups.patch) halved their number and took a third off DuckDB's time, but made the busiest street at least a quarter slower. They were not kept.
+
+- Sectors before quarters failed an existing test. Where vehicles head every way, each row group then spans the whole cell.
+- A clip of only some parts could have become the index of its whole cell, which later questions share. That was found by reading, before it ran, and has a test.
+- We guessed that a large file's index needs a second request. It is 30 kB, and does not.
+- Row groups of 8,192 rows gained nothing, again.
+
+## The last hour
+
+Up to five minutes of it come from a merger, which sent all rows of the street's cells: about 8 million for the busiest at 100,000 a second. Most of the gateway's time went into decoding and collecting those.
+The request now has the area's box and sectors. In single profiles on overloaded cores, the gateway's CPU for one question went from 0.44 s to about 0.2 s.
+
+That cluster ran for 65 minutes, in which both mergers and both gateways were killed twice, once for over three minutes. Its senders were told that 393,145,069 readings were saved, and two questions about the whole town counted exactly as many. The benchmark's own check of each place failed, by under 0.1%: on that overloaded machine another 237,000 had been late or shed.
+
 ## Not done
 
-The aims were a street's month in 5 s and twice as fast as DuckDB, and its last hour in 0.5 s. Ordinary streets meet them, and the very busiest [do not](../docs/archive.md#what-it-costs), at least on three cores.
 With the archive off, a long window still makes stations unpack whole frames. Their checksum is of the unpacked frame, so reading a few cells needs a new format.
-Long steps with a filter on class or heading, and short steps, do not get the quick way for inner cells.
+A bucket's time goes by requests, of which a busy station's hour needs some for each 32 MB file. Files of a day for each cell would need far fewer, and a second level of compaction.

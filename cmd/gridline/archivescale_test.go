@@ -27,6 +27,7 @@ import (
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -239,7 +240,7 @@ func BenchmarkArchiveLastHour(b *testing.B) {
 		b.Skip("needs -archive-live")
 	}
 	ctx, gateways := b.Context(), must(client.New(must(must(cluster.ReadManifest(*archiveLive)).Options())))
-	c := must(city.New(harness.City(8)))
+	c := must(load.CityOf(must(gateways.City(ctx))))
 	model := traffic.New(c, 100_000, *archiveSeed)
 	model.Attributes = true
 	places, piece := placesToAsk(model, c), c.ArchivePiece()
