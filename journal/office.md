@@ -117,7 +117,7 @@ Tried from the documents, the demo's streets lacked `kind`, and `--relabel` chan
 
 ## From the documents alone
 
-A second independent review used a release's archive, Keycloak, Chromium and GDAL, and imported one minute of ten buses, six of them standing, in 58 forms. These are mended:
+A second independent review used a release's archive, Keycloak, Chromium and GDAL, and imported one minute of ten buses, six of them standing, in 59 forms. These are mended:
 
 | use | it said | the truth |
 |---|---|---|
