@@ -70,6 +70,9 @@ func (g *group) describeNewest() string {
 	case !g.timeKnown:
 		return "It waits for enough stations to agree on the time."
 	case !e.Closed && !e.Frozen && e.First.Millis() > g.millis(g.now):
+		if before := len(g.row.Epochs) - 2; before >= 0 && g.row.Epochs[before].Ending && !g.row.Epochs[before].Frozen {
+			return "" // The epoch that hands over saves until then.
+		}
 		return fmt.Sprintf("It saves again from %s, the first second that its earlier members cannot have used.", clock(e.First))
 	case !e.Closed && !e.Frozen && g.census(e).running < epoch.Copies:
 		return fmt.Sprintf("It has lost touch with %s. Unless they go on, other stations take over within half a minute.", names(away))

@@ -3,6 +3,7 @@ package epochs_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,6 +53,18 @@ func TestARestartedStationIsHandedItsGroupsAndNoSecondIsMissed(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAHandOverIsNotReportedAsAStop(t *testing.T) {
+	c := newCluster(t, 3)
+	c.stations[0].Kill()
+	c.stations[0].start()
+	c.await(15*s, "the hand-over", func() bool {
+		if repair := c.status().Groups[0].Repair; strings.Contains(repair, "saves again") {
+			t.Fatalf("at %v, the status is %q", c.Elapsed(), repair)
+		}
+		return c.settled()
+	})
 }
 
 func TestAGroupOutlivesOneMemberAfterAnother(t *testing.T) {
