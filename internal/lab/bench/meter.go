@@ -99,9 +99,9 @@ func newMeter(nodes []cluster.Node, options client.Options) *meter {
 	return m
 }
 
-// run measures until the run's end. It returns nil if there are no nodes, or no /proc to read.
+// run measures until the run's end. It returns nil if there is no /proc to read.
 func (m *meter) run(ctx context.Context, start reading.Second, p Profile) *Machine {
-	if len(m.nodes) == 0 {
+	if m.proc == (procfs.FS{}) {
 		return nil
 	}
 	// Figures are read at a time of the second when no answers are on their way, and the expensive ones seldom.

@@ -139,6 +139,7 @@ func (a *queryLoad) ask(ctx context.Context, c *client.Client, f *trackedQuery) 
 	}
 	query, err := audit.NewQuery(asked, ack)
 	if err == nil {
+		f.whole = a.isWhole(query.Area)
 		f.score.admit(f, query, began, time.Now(), a.isNear(query.Area))
 	}
 	return err
@@ -146,6 +147,13 @@ func (a *queryLoad) ask(ctx context.Context, c *client.Client, f *trackedQuery) 
 
 func (a *queryLoad) isNear(area *audit.Area) bool {
 	return slices.ContainsFunc(a.troubled, func(box grid.Box) bool { return area.Touches(box.Min, box.Max) })
+}
+
+// isWhole tells the areas that are drawn round the whole city, since no other holds its four corners.
+func (a *queryLoad) isWhole(area *audit.Area) bool {
+	box := a.model.City.Grid.Box
+	return area.Contains(box.Min) && area.Contains(box.Max) &&
+		area.Contains(client.Position{X: box.Min.X, Y: box.Max.Y}) && area.Contains(client.Position{X: box.Max.X, Y: box.Min.Y})
 }
 
 // subscribe receives some queries' answers from their first windows, in the background.

@@ -29,7 +29,7 @@ type Record struct {
 	Answers      Answers
 	Bulk         Bulk
 	Recoveries   []Recovery
-	Machine      *Machine      // nil if the part watched no nodes
+	Machine      *Machine      // nil where there is no /proc
 	PlanResponse *PlanResponse // nil unless the stations were limited and there was a surge
 	Attack       *AttackResult // nil unless there was one
 	Outage       *Outage       // nil but in the first part of roadside
@@ -61,7 +61,7 @@ func newSent(seconds int) Sent {
 
 // Answers is the subscribers' record.
 type Answers struct {
-	Latency, Far              latency.Histogram
+	Latency, Far, Whole       latency.Histogram
 	Waiting                   latency.Histogram   // from the cut-off, for the queries that wait for a later grace; they are in no other
 	Roads, FirstOfRoads       latency.Histogram   // for the roads of country, which are in no other
 	BySecond                  []latency.Histogram // of the windows that end with each second of the run
@@ -74,7 +74,7 @@ type Answers struct {
 
 func newAnswers(seconds int) Answers {
 	h := Answers{Latency: latency.Histogram{}, Far: latency.Histogram{}, Waiting: latency.Histogram{}, First: latency.Histogram{}, FirstOfEverySecond: latency.Histogram{}}
-	h.Roads, h.FirstOfRoads = latency.Histogram{}, latency.Histogram{}
+	h.Whole, h.Roads, h.FirstOfRoads = latency.Histogram{}, latency.Histogram{}, latency.Histogram{}
 	for range seconds {
 		h.BySecond = append(h.BySecond, latency.Histogram{})
 	}
@@ -84,6 +84,7 @@ func newAnswers(seconds int) Answers {
 func (h *Answers) merge(other *Answers) {
 	h.Latency.Merge(other.Latency)
 	h.Far.Merge(other.Far)
+	h.Whole.Merge(other.Whole)
 	h.Waiting.Merge(other.Waiting)
 	h.Roads.Merge(other.Roads)
 	h.FirstOfRoads.Merge(other.FirstOfRoads)

@@ -41,6 +41,7 @@ type Report struct {
 
 	Latency          latency.Summary  `json:"latency_ms"`
 	FarLatency       latency.Summary  `json:"far_latency_ms"`
+	WholeLatency     latency.Summary  `json:"whole_city_latency_ms"`
 	AdaptedLatency   *latency.Summary `json:"adapted_latency_ms,omitempty"` // from adaptSeconds after the link was other than stated
 	WaitingLatency   *latency.Summary `json:"waiting_latency_ms,omitempty"` // from the cut-off, for queries that wait for a later grace
 	RoadLatency      *latency.Summary `json:"road_latency_ms,omitempty"`    // for the roads of country
@@ -85,7 +86,7 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked audit
 		Profile: combined.Profile, Cells: c.Grid.Cells(), CommitMS: c.CommitMS, GraceMS: c.GraceMS, Parts: combined.Part.Count, StartMS: combined.Start.Millis(),
 		Outcomes: sent.Outcomes, Resent: sent.Resent, Unsettled: sent.Unsettled, Ack: sent.Acks.Summary(), SendLag: sent.Lag.Summary(),
 		IncompleteWindows: seen.Incomplete, GapWindows: seen.Gaps, GatewayMoves: seen.Moves,
-		Latency: seen.Latency.Summary(), FarLatency: seen.Far.Summary(),
+		Latency: seen.Latency.Summary(), FarLatency: seen.Far.Summary(), WholeLatency: seen.Whole.Summary(),
 		FirstAnswer: seen.First.Summary(), FirstAnswerOfEverySecond: seen.FirstOfEverySecond.Summary(),
 		SavedPerS:       math.Round(float64(sent.Outcomes.Saved) / float64(combined.Profile.Seconds)),
 		UnsavedFraction: ratio(sent.Outcomes.Readings-sent.Outcomes.Saved, sent.Outcomes.Readings),
@@ -220,6 +221,9 @@ func (r *Report) Print(w io.Writer) {
 		waits("  far from the district", r.FarLatency)
 	} else if r.Profile.Surge {
 		waits("  far from the stadium", r.FarLatency)
+	}
+	if r.WholeLatency.Count > 0 {
+		waits("  over the whole city", r.WholeLatency)
 	}
 	if r.AdaptedLatency != nil {
 		waits(fmt.Sprintf("  from second %d", r.Profile.HalveAt+adaptSeconds), *r.AdaptedLatency)

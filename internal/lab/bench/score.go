@@ -26,6 +26,7 @@ type trackedQuery struct {
 
 	askedAt  time.Time
 	near     bool          // it touches a surging cell
+	whole    bool          // it covers the whole city
 	answered chan struct{} // closed at its first complete answer
 	finished chan struct{} // closed when its last window has come
 
@@ -164,6 +165,9 @@ func (s *score) window(f *trackedQuery, endMS int64, add func(latency.Histogram)
 	add(s.seen.BySecond[(endMS-s.startMS-1)/1000])
 	if !f.near {
 		add(s.seen.Far)
+	}
+	if f.whole {
+		add(s.seen.Whole)
 	}
 }
 
