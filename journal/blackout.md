@@ -5,8 +5,8 @@ About 12 s later they were started again, except two station machines (5%) and o
 
 | run | commit | a coordinator leads | 99% of readings saved | all windows of up to 10 s complete | checked, wrong |
 |---|---|---|---|---|---|
-| [no zones](../docs/deployment/blackout-40.json) | `18af4b3` | 39 s | about 57 s | never: 85% | 2,068, 0 |
-| [four zones, both machines in one](../docs/deployment/blackout-40-zones.json) | `b7783b6` | 7 s | **19 s** | **28 s** | 1,877, 0 |
+| [no zones](measurements/machines/blackout-40.json) | `18af4b3` | 39 s | about 57 s | never: 85% | 2,068, 0 |
+| [four zones, both machines in one](measurements/machines/blackout-40-zones.json) | `b7783b6` | 7 s | **19 s** | **28 s** | 1,877, 0 |
 
 Each is one run, and both reports say void, since a fifth of all readings fell in the outage. The aim for readings was met in the second run, and that for windows was missed: a 10 s window
 cannot be complete until 10 s after its last group has started its successor log. Longer windows that reach back into the seconds in doubt stay `incomplete`, as they should.

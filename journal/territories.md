@@ -75,7 +75,7 @@ An earlier run, at a load average of up to 600, gave its move up after a few sec
 ### In `region`
 
 On 117 separate machines, with 20 mergers of 4 cores each, the coordinator began a move 35 s into the run, to take the busiest territory from 0.74 counted cores to 0.52. It gave the move up after 12 s, for lack of CPU,
-and windows were lost for about 20 s. It tried again at 109 s ([report](../docs/deployment/region-117-moving.json)).
+and windows were lost for about 20 s. It tried again at 109 s ([report](measurements/machines/region-117-moving.json)).
 So the test of room is wrong: it counts the new territory's steady work, and not the filling of 100,000 windows at once.
 
 ### Wrong guesses
