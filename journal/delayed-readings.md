@@ -120,7 +120,24 @@ All 19.1 million readings were saved, and every window was complete, also of the
 So memory was level only in the last ten minutes. The stations had 143 MB at most, and the two mergers 741. By the code that is their cache of frames, which fills until the retention or `--history-mb` ends it,
 and the retention counts from the last grace. No heap profile was taken.
 
-A second run, of 90 minutes at 19a426c8, also saved everything and had no wrong answer. Its memory did not level: 997 MB at minute 73, and 1,032 at minute 87. So level memory is not shown.
+A second run, of 90 minutes at 19a426c8, also saved everything and had no wrong answer. Its memory did not level: 997 MB at minute 73, and 1,032 at minute 87. So those runs do not show level memory.
+
+### For a hundred minutes, node by node
+
+The same load ran for 6,000 s at b9b45063, twice side by side. In the second, the mergers had `--history-mb 50`. Each saved all of its 23.9 million readings, and none of about 3,500 answers was wrong.
+
+| private memory in MB, at minute | 15 | 30 | 45 | 60 | 70 | 80 | 90 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| eight stations | 88 | 114 | 132 | 141 | 147 | 143 | 142 |
+| two mergers | 132 | 211 | 291 | 370 | 415 | 422 | 428 |
+| two mergers with the small cache | 140 | 193 | 200 | 206 | 210 | 216 | 220 |
+| gateways and coordinators | 116 | 117 | 121 | 126 | 135 | 131 | 135 |
+
+**The stations are level once the grace has passed, and the mergers nearly.** What grows in the first hour is indeed the mergers' cache of frames, which its limit bounds.
+They then gained about 0.3 MB a minute each. Heap profiles of minutes 90 and 97 show no growth in either run, so that is probably the allocator's, but the run is too short to prove it.
+
+Four cores were shared with other tests. In minutes 95 and 96 those starved both clusters at once: 0.3% of all windows were not complete, the p99 of the whole run became 1.7 s, and the stations' memory rose to 232 MB, and had only partly fallen by the end.
+Apart from that, 13 and 15 seconds had an answer that took over 1 s.
 
 ## What the simulation found
 
