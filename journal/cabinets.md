@@ -59,6 +59,8 @@ On real processes the first runs failed. The fault injector's surges are more th
 with 45 s of the last grace left, 0.3% of all readings ended `late`, and in each run hundreds of our questions were shed until they expired. Without the limit on the uplinks, a flapping backhaul lost none.
 The overloaded case is a known limit. `--calm` holds the surges off, and keeps the narrow uplinks. For a while that was built into these faults, which an independent review undid, since it hid the limit.
 With surges and six stations, the test's cut of 15 s passed. A cut of five minutes dropped readings that were `unknown`, and after 90 s of flapping links 474 questions expired. Each is one run, on two crowded cores.
+That pass was luck: on crowded cores 4 of 9 more runs dropped 2 to 19 of about 115 such readings, and broke nothing else. A cut-off station keeps up to 27,000 readings of the surge, and hands them on only while it has room.
+So one test now demands no loss with `--calm`, and another with surges that nothing else breaks. Most of that backlog is readings that their senders resend anyway. Dropping those from it when they come again is untried.
 
 With 12 stations and no surges, all such readings were saved: 4,771 were handed on after the cut of five minutes, and 594 and 469 after 90 s of the two kinds of flapping.
 Ten other faults with later graces, among them a blackout, dark districts and a lost centre, broke no promise in 42,000 checked answers. Each is one run.

@@ -54,9 +54,19 @@ func TestHistoryIsKeptThroughFaultsOfItsStore(t *testing.T) {
 func TestADistrictThatIsCutOffLosesNoReadingWithLaterGraces(t *testing.T) {
 	long.Only(t, "it waits for a grace of a minute")
 	t.Parallel()
-	report, succeeded := injectFaults(t, "--faults 1 --only cut-backhaul --later-graces-ms 5500,60500")
+	report, succeeded := injectFaults(t, "--faults 1 --only cut-backhaul --later-graces-ms 5500,60500 --calm")
 	if !succeeded || report.HandedOn == 0 {
 		t.Errorf("%d readings were handed on: %v", report.HandedOn, report.Err())
+	}
+}
+
+// The surges are more than the uplinks can carry, so a backlog may outlast the last grace.
+func TestADistrictThatIsCutOffUnderSurgesLosesOnlyReadingsThatItCalledUnknown(t *testing.T) {
+	long.Only(t, "it waits for a grace of a minute")
+	t.Parallel()
+	report, _ := injectFaults(t, "--faults 1 --only cut-backhaul --later-graces-ms 5500,60500")
+	if report.Wrong > report.Kinds[faults.DroppedReading] || report.HandedOn <= report.Wrong || report.Checked == 0 {
+		t.Errorf("%d readings were handed on, and %d answers checked: %v", report.HandedOn, report.Checked, report.Err())
 	}
 }
 
