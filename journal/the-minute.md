@@ -42,6 +42,27 @@ About a fifth of a merger's part is the first touch of fresh memory, which only 
 | `519f5ac4`, with the three guesses | 2,070, 3,390 | 692, 894 | 8.7 | 34.7 |
 | with the first four rows above, and other work; the host was disturbed | 1,400, 2,170 | 594, 697 | 7.4 | 33.8 |
 
+## Cost against queries and refresh
+
+With all the changes above. `--profile country` with `--queries` and `--refresh`, one run each of 40 to 70 s, on 24 cores with AVX-512 that others were loading. So go by the cores and the memory more than by the times.
+The stations took 2.1 to 2.4 cores and under 4 GB in each. Windows were not full.
+
+| roads | refresh, s | cores | mergers' | gateways' | GB | slowest road, ms | one-second queries: p99 |
+|---|---|---|---|---|---|---|---|
+| 100,000 | 1 | 4.7 | 1.97 | 0.46 | 12.3 | 1,020 | 936 |
+| 100,000 | 10 | 3.1 | 0.86 | 0.13 | 9.7 | 813 | 525 |
+| 100,000 | 60 | 3.0 | 0.71 | 0.10 | 10.2 | 742 | 527 |
+| 100,000 | mixed | 3.3 | 0.79 | 0.12 | 10.1 | 1,010 | 554 |
+| 300,000 | mixed | 4.1 | 1.39 | 0.21 | 16.1 | 1,220 | 629 |
+| 1,000,000, with 3% replaced during the run | mixed | 7.5 | 3.86 | 1.29 | 37.0 | 2,560 | 1,110 |
+
+A first run with 300,000 was void: the machine's load passed 300, 7% of the readings were not saved, and 130,000 windows were incomplete.
+In the last row the replacement took 14 s and no window was incomplete, but some one-second answers took 2.8 s. The gateways took over twice their usual cores, and why was not looked into.
+
+**Full windows.** One merger with 100,000 roads, at the full rate, after 67 simulated minutes (`BenchmarkCity`): 0.24 cores, and 380 MB of panes. So a million should add some 4 GB to each merger, and the cluster take about 42.
+That is reckoned: a run with a million at a tenth of the rate was stopped before its end, at 13.8 GB with the benchmark's store of history in the same process.
+Summing a full window takes about 7 µs, against 2.3 in a short run. That adds 5 CPU seconds to each merger's burst, which no run of a whole cluster has had.
+
 ## Kills
 
 With `--seconds 90 --kill gateway=15 --kill coordinator=55`, in one run at the second of those rows, the gateway died in the middle of a minute's burst. Every window was complete, and none was a gap.
