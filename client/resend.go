@@ -116,14 +116,22 @@ func (s *Sender) setTimer() {
 
 // sendWaiting sends what it can of the attempts that wait, the live ones first.
 func (s *Sender) sendWaiting() {
+	defer s.setTimer()
 	now := time.Now()
+	if s.fatal == nil && now.Sub(s.polledAt) < s.cutOffInterval() && s.pick(now, nil) == nil {
+		return
+	}
 	for _, a := range s.waiting {
 		a.priority = s.priority(now, a)
 	}
 	slices.SortStableFunc(s.waiting, (*attempt).compare)
 	s.waiting = slices.DeleteFunc(s.waiting, func(a *attempt) bool { return s.trySend(now, a) })
-	s.lastPoll = time.Since(now)
-	s.setTimer()
+	s.polledAt, s.lastPoll = now, time.Since(now)
+}
+
+// cutOffInterval is how often the attempts that wait are looked at while no station is connected, when all that can happen is that some are given up.
+func (s *Sender) cutOffInterval() time.Duration {
+	return min(cmp.Or(s.options.GiveUpAfter/10, longestLivePause), longestLivePause)
 }
 
 // trySend reports false if the attempt must wait.

@@ -32,7 +32,8 @@ type Sender struct {
 	times        schedule.Schedule // the city's graces, as far as stations have told of them
 	askedAt      time.Time         // for those
 	waiting      []*attempt        // for a station, for their pause to end, for room in a window, or for the budget
-	lastPoll     time.Duration     // how long it took to look at those
+	polledAt     time.Time         // when those were last looked at
+	lastPoll     time.Duration     // how long that took
 	timerSet     bool
 	held         list.List // the unsettled submissions of Submit, oldest first
 	heldReadings int
