@@ -2,6 +2,7 @@
 
 Authors' tests share their authors' assumptions. So reviewers who wrote none of the code listed the promises, and held real processes to them:
 first [while there were two cores](#the-earlier-check-with-both-cores), and again once the pair was the only one, and later graces and the archive were built.
+It was repeated after the work on speed, and [on the last code](#the-last-check-of-080).
 
 **In the second check, no saved reading was lost or doubled inside the fault model. One kind of wrong answer was found:** of two copies of a late reading that differ, the later could stand.
 
@@ -190,6 +191,67 @@ or had used `replace-group`, where they now wait for the group to go on by itsel
 
 Of 23 probes, 13 held, two of them with such changes. Two others failed on time while three ran at once beside the simulation, and held twice each alone. Five need `resume-coordinators` or the witnesses, and four ask that nodes start without all three coordinators.
 The last registers 300 areas of 10,000 vertices at once, and allows other answers to be 250 ms later. They were 270 to 390 ms later in four runs alone, and with 0.7.0 200 and 400. That is a [published limit](../docs/overload.md#an-expensive-query-hurts-only-itself).
+
+## The last check of 0.8.0
+
+Since d2e8fba3 came rules with selectors, `apply`, the audit log, the archive's order by heading, and more work on speed. The changes to the data path were read, and the checkers were aimed at them:
+
+| new code | what now reaches it |
+|---|---|
+| `apply`, the audit log, rules with selectors | `review/run.py` keeps applying a changing file, reads the log, and has one rule for three queries. The new checks caught each of four spoilings. |
+| The archive's order, and mergers that leave readings out | The first checker asks about periods, for polygons, headings and directions within its busiest cells. `cutoffs` asks for headings. |
+| Building and counting ahead, and the shared sync | A first grace of 150 ms; writers that freeze or die just before a seal; power cuts in a row. |
+| Late steps | 400 streets, and mergers that run for a few percent of the time. |
+| Fewer frames at a merger | Even seeds ask about nothing old for their first 170 s. Whether frames were evicted was not measured. |
+| Former members | One returns, mostly with an old disk, while its epoch is in doubt and old readings are sent again. |
+| Sending ahead | Surges with no stated uplink. |
+
+**No count, bound or final status was wrong, and no saved reading, query, rule or entry of the log was lost.** The first checker also failed on the documents' exceptions, and `expired` was held to the grace as well as the horizon.
+
+### On the last code, 7cce5ed7
+
+All ten runs held, on new seeds. They ran at once, on 16 cores. The odd seeds of the first checker had the archive.
+
+| checker | seeds | saved | answers counted again | broken |
+|---|---|---|---|---|
+| the first, with 30% of its steady load, and whole surges and floods | 53000 to 53007 | 99.1 M | 227,287 | none |
+| `run.py --tls --faults 3`, which ends with nine more | 5304 | 0.9 M | about 25,000 | none |
+| `cutoffs`, at 16 Mbit/s | 9731 | 0.5 M | 30,290 | none |
+
+In the first checker, the machine was stalled or full in 9 to 49 s of each run, and times were not judged there. Where they were, answers came a median of 10 to 51 ms after the grace, and at worst 486 ms.
+The run with TLS is its first clean one. Not checked: signing in, expiring tokens, buckets, and an archive of over a few minutes.
+
+### Before that
+
+| checker | seeds | commit | broken |
+|---|---|---|---|
+| the first, with 30% of its load | 51200, 51201 | ec2d4d26 | none |
+| with all of it: 150 M saved, and 198,513 answers counted again | 52000 to 52006 | ee314412 | none |
+| | 52007 | ee314412 | no verdict |
+| aimed | 52100 to 52102 | ee314412 | none |
+| | 52103 | ee314412 | shedding after a cut |
+| `run.py` | 5302 | ec2d4d26 | none |
+| with TLS and 30 faults | 5303 | ee314412 | R2 |
+| `cutoffs` | 9701 | ec2d4d26 | none |
+| | 9702 to 9704 | ee314412 | none |
+| the long stop that failed in seed 8507 | 9718 | 67ae77b5 | none |
+
+- **Seed 52103 found a bug:** [shedding outlasts a cut](bugs/shedding-outlasts-a-cut.md). It is open.
+- **Seed 5303** left 1,093 of two million readings unsettled, and broke nothing else. All but about 13 are from 30 s in which the stations shed resends, while the mergers were starved of memory. A benchmark had been seen on the machine a minute before, at a higher priority, and is the suspect.
+  An overload is a published limit. The first five minutes of that seed, repeated on idle cores, shed nothing at that time. The others were first sent over 20 s late, and had their last try in the seconds between two faults, which the check does not excuse.
+- **Seed 52007 was the check's mistake.** After two lost disks its new audit of the archive asked 102 questions in turn, each of which waits for what is lost, and ran out of time. It now asks fewer after a loss, and six at once.
+- A first try of `run.py`, seed 5301, was stopped: it passed an empty `GRIDLINE_CA`, which the commands take for the present folder.
+
+A wrong guess: the aimed faults went for counting ahead and for the archive's columns, and both held. The one bug came from an ordinary cut, in code that had not changed.
+
+### Tests that their authors changed
+
+Each was compared with what it replaced. Two of the replacements demand less, and say so:
+
+- The cut-off district runs without surges again, beside a new test with them that lets readings be dropped. That also passed a reading which a station had called `late` at once. It now passes only those that were called `unknown`.
+- R2 no longer demands a lookup of a group whose writer is one of two faulty stations, even if its backup is the third. A simulation holds the exact rule.
+
+Two tests that were expected to fail now hold a published limit. That of Kafka allows as many readings to be missing as were made during the stop, so it cannot see a smaller loss elsewhere; its twin with a later grace is exact.
 
 ## The earlier check, with both cores
 

@@ -1,9 +1,11 @@
 package station
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -357,4 +359,40 @@ func TestOnFullCoresASilentWriterIsSparedAndReplacedLater(t *testing.T) {
 	got := router.offer(c.newVehicles(1)...)
 	c.Run(10 * ms)
 	expect(t, got, reading.Shed)
+}
+
+// The coordinator reaches both sides, so some groups get a writer on one side and a backup on the other.
+func TestSheddingEndsWithinFiveSecondsOfACutBetweenStations(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "shedding-outlasts-a-cut")
+	c := newRing(t, 1)
+	side, lastShed := c.nodes[:2], time.Duration(0)
+	c.Every(loadTick, func() {
+		readings, at := make([]reading.Reading, 1000), c.Elapsed()
+		for i := range readings {
+			readings[i] = c.newVehicle(grid.Cell(i%3*3), c.Millis())
+		}
+		side[0].Do(func(now node.Now) {
+			side[0].Offer(now, readings, func(statuses []reading.Status) {
+				if slices.Contains(statuses, reading.Shed) {
+					lastShed = max(lastShed, at)
+				}
+			})
+		})
+	})
+	c.Run(15 * sec)
+	var heals []func()
+	for _, other := range c.others(side...) {
+		for _, s := range side {
+			heals = append(heals, c.Impair(sim.Across(s.Name, other.Name), sim.Conditions{Cut: true}))
+		}
+	}
+	c.Run(45 * sec)
+	for _, heal := range heals {
+		heal()
+	}
+	healed := c.Elapsed()
+	if c.Run(20 * sec); lastShed > healed+5*sec {
+		t.Errorf("readings were shed %v after the cut had healed", lastShed-healed)
+	}
 }

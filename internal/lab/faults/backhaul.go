@@ -147,10 +147,10 @@ func (s *injection) demandSaved(asker *client.Sender, station city.StationID, ta
 			switch s.vehicles.recordAck(r, statuses[i]); {
 			case statuses[i] == client.Shed && err == nil: // Only the question was shed.
 				continue
-			case statuses[i] == client.Late:
+			case statuses[i] == client.Late && taken[r] == client.Unknown:
 				s.violation(DroppedReading, "%s called the reading at %d from %d, %d %v, and never saved it", station.Name(), r.Time, r.Position.X, r.Position.Y, taken[r])
 			case statuses[i].Plain() != client.Saved:
-				s.violation(Stuck, "%s does not say in time what became of the reading at %d: it is %v", station.Name(), r.Time, statuses[i])
+				s.violation(Stuck, "%s called the reading at %d %v, and after its last grace %v", station.Name(), r.Time, taken[r], statuses[i])
 			case taken[r] == client.Unknown:
 				s.run.mu.Lock()
 				s.report.HandedOn++

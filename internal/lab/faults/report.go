@@ -18,7 +18,7 @@ import (
 // The ways to break a promise that only a run with faults can show.
 const (
 	LostReadings    audit.Kind = "lost readings"    // the stations no longer have the data of some past second
-	DroppedReading  audit.Kind = "dropped reading"  // a running station heard one in time for a later grace, and it was not saved
+	DroppedReading  audit.Kind = "dropped reading"  // a running station heard one in time for a later grace and called it unknown, and it was not saved
 	ForgottenStatus audit.Kind = "forgotten status" // a reading was called expired within the resend horizon
 	LostQuery       audit.Kind = "lost query"       // an acknowledged creation or deletion was undone, or a good one refused
 	Coverage        audit.Kind = "coverage"         // an answer is incomplete without need, or misstates how much it covers

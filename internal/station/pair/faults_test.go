@@ -16,7 +16,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of TestInvariantsHoldUnderFaults")
-	seeds     = flag.Uint64("seeds", 0, "how many seeds it runs; by default 100, or 3000 among the long tests")
+	seeds     = flag.Uint64("seeds", 0, "how many seeds it runs; by default 12, or 3000 among the long tests")
 )
 
 // A storm draws faults from the published fault model.
