@@ -240,7 +240,7 @@ The run with TLS is its first clean one. Not checked: signing in, expiring token
 - **Seed 5303** left 1,093 of two million readings unsettled, and broke nothing else. All but about 13 are from 30 s in which the stations shed resends, while the mergers were starved of memory. A benchmark had been seen on the machine a minute before, at a higher priority, and is the suspect.
   An overload is a published limit. The first five minutes of that seed, repeated on idle cores, shed nothing at that time. The others were first sent over 20 s late, and had their last try in the seconds between two faults, which the check does not excuse.
 - **Seed 52007 was the check's mistake.** After two lost disks its new audit of the archive asked 102 questions in turn, each of which waits for what is lost, and ran out of time. It now asks fewer after a loss, and six at once.
-- A first try of `run.py`, seed 5301, was stopped: it passed an empty `GRIDLINE_CA`, which the commands take for the present folder.
+- A first try of `run.py`, seed 5301, was stopped: it passed an empty `GRIDLINE_CA`, which the commands took for the present folder. An empty variable now counts as unset.
 
 A wrong guess: the aimed faults went for counting ahead and for the archive's columns, and both held. The one bug came from an ordinary cut, in code that had not changed.
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -19,6 +20,7 @@ func Run(commands any, args []string, options ...kong.Option) {
 		kong.Name("gridline"),
 		kong.WithHyphenPrefixedParameters(true), // a longitude may be negative
 	}, options...)
+	unsetEmptyVariables()
 	parser := kong.Must(commands, options...)
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
@@ -33,4 +35,14 @@ func Run(commands any, args []string, options ...kong.Option) {
 		command.Exit(node.ExitSuperseded)
 	}
 	command.FatalIfErrorf(err)
+}
+
+// unsetEmptyVariables is for Compose files and units, which leave a setting out by making it empty.
+// Kong would take that for a value, and an empty path for the present folder.
+func unsetEmptyVariables() {
+	for _, entry := range os.Environ() {
+		if name, value, _ := strings.Cut(entry, "="); value == "" && strings.HasPrefix(name, "GRIDLINE_") {
+			_ = os.Unsetenv(name)
+		}
+	}
 }
