@@ -208,7 +208,46 @@ Since d2e8fba3 came rules with selectors, `apply`, the audit log, the archive's 
 
 **No count, bound or final status was wrong, and no saved reading, query, rule or entry of the log was lost.** The first checker also failed on the documents' exceptions, and `expired` was held to the grace as well as the horizon.
 
-### On the last code, 7cce5ed7
+### On the last code, f4194a36
+
+An independent review repeated the check. **No count, bound or final status was wrong, and no saved reading or query was lost. Four of 14 runs failed, and two bugs leave resends `unknown`.**
+Up to eight ran at once, on cores with room. During the runs of `run.py` the machine never stalled for over 8 ms. No limit was changed.
+
+| checker | seeds | saved | answers counted again | broken |
+|---|---|---|---|---|
+| `run.py --tls` | 54000 | 1.5 M | 45,307 | R2, for 31 readings |
+| `run.py --for-good` | 54001 | 1.5 M | 48,326 | L2, for six alerts |
+| `run.py --rate 4000 --faults 15` | 54002 | 4.0 M | 34,107 | R2, for 37 |
+| `run.py --tls --faults 30` | 5303 again | 1.6 M | 49,193 | R2, for one; the first time for 1,093 |
+| `cutoffs`, at 2 Mbit/s | 54010 | 0.2 M | 21,342 | none |
+| at 16 Mbit/s, the second with power cuts and bad disks in turn | 54011, 54012 | 0.9 M | 70,428 | none |
+| `aimed.py cut_off_two`, `stutter`, `overload`, `cut_without_coordinators`, `empty_after_a_close`, `frozen`, `cut_from_the_centre` | 54020 to 54026 | 1.2 M | 38,212 | none |
+
+**Seed 54000 led to both bugs.** They are inside the fault model, and open. Each was reproduced with four idle stations and one grace, by saving 24 readings and resending them for 40 s.
+
+| | in the run | by itself | cause |
+|---|---|---|---|
+| **Old disks in turn** | Two stations were rolled back, the second once the first was healthy. 25 earlier readings stayed `unknown`. | Roll each station back, and wait for `/healthz` between. All 24 end as `unknown`, in two tries of two. With emptied disks, or plain restarts, none does. | Only a member with another folder [copies the log](bugs/emptied-members-forgot-what-was-saved.md). An unmarked old one is healthy without it, though the guarantees then count its disk as good. |
+| **The last second before a writer dies** | A station died, and another lost files. Six readings of the second that had just been sealed stayed `unknown` after the first was back. | Kill a writer 60 ms after a seal, empty a second member, and start the writer 16 s later. The group's two readings of that second stay `unknown`. That happened in four tries of four with one member emptied, in none of four with the other, and in none of two with the disk kept. | Read in the code, and not proved: a writer syncs its newest entries as `unsure`, and the backup's reply clears that only in memory until the next sync. After a restart it does not vouch for that second. It is back with its disk, so the published exception does not cover it. |
+
+- **Seed 5303** shed nothing while its mergers were starved, so the first run's thousand did not return. That fits the suspected benchmark, and does not prove it.
+  The one reading was first sent 27 s late, into three faults in a row, and had its last try in the second before a fourth. It is also from the second before a station lost files, so the second bug is not ruled out.
+- **Seed 54002 is a published limit.** Every try fell while one member was paused and another had a damaged disk, or in the full restart that followed and outlasted the horizon. The check excuses that only for readings first sent over 20 s late, and these were 16 to 18 s late.
+- **Seed 54001 was the check's mistake.** At the end its senders send nothing new, but go on resending. Those seconds had many refusals and hardly a reading, for which `GridlineNoData` is [documented](../docs/api.md#alerts). All six began after the load had stopped.
+- The first starts of 54010 and 54011 were refused, before any node ran: `cutoffs` must be the first process of its namespace.
+
+**Empty variables.** With 24 `GRIDLINE_` variables empty, `up --tls` and `status` work. Without the change `up` fails, and so does `status` for an empty `GRIDLINE_CA`, `GRIDLINE_DIR` or `GRIDLINE_TOKEN_FILE`. A wrong or missing token, and an unknown authority, are still refused.
+An empty `GRIDLINE_TOKEN_FILE` now gives the root token of a local `cluster.json`, as an empty `GRIDLINE_TOKEN` already did. `gridline-lab` does not have the change.
+
+Not run: the first checker, the `test_*.py`, and `tamper.py`. `review/README.md` neither checks these promises nor lists them as unchecked:
+
+- a reading that reaches a station 150 ms before its seal is saved;
+- an expensive query hurts only itself;
+- a stalled disk costs 100 ms, a slow merger 600 ms, and the Go client leaves a deaf gateway within 5 s;
+- a station that keeps dying, or whose link flaps, loses its seats; a full disk loses nothing; scrubbing repairs old frames;
+- `generation` in streams, `stale` and `silent_stations`.
+
+### At 7cce5ed7
 
 All ten runs held, on new seeds. They ran at once, on 16 cores. The odd seeds of the first checker had the archive.
 
