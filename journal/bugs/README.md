@@ -174,6 +174,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The seconds of a log that was stopped before it began stayed `incomplete` for ever](a-later-transfer-kept-a-stopped-log-from-beginning.md)
 - [A member that had missed a station's return ignored it as leader, and the group could hang](a-member-missed-a-stations-return.md)
 - [Members that were emptied in turn could not tell which readings were saved](emptied-members-forgot-what-was-saved.md)
+- [Members that get old disks in turn cannot tell which readings were saved](old-disks-in-turn-forget-what-was-saved.md) **Open.**
+- [A writer that died cannot answer resends from its last sealed second](a-dead-writer-doubts-its-last-second.md) **Open.**
 - [After an overload, a sender's resends waited behind its backlog until it gave them up](a-resend-waited-behind-a-backlog.md)
 - [One silent member kept the others from taking a former member's last copies](a-silent-member-kept-the-last-copies-unused.md)
 - [A stopped log waited for a dead grantor without end, and resends stayed `unknown`](a-stopped-log-waited-for-a-dead-grantor.md)

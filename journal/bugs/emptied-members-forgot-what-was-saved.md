@@ -16,6 +16,6 @@ Fixed. Hang.
 **Fix.** A member whose folder is not the one that a closed epoch names fetches that epoch's entries within the horizon from the other two, and keeps each second that leads to its sealed digest. It is healthy only then.
 It gives up on a member that stays silent for 4 s.
 
-An old disk that is not marked as restored looks like the same folder, and is not made up for. Nor is a copy kept through a restart, unless another member still has the second.
+An old disk that is not marked as restored looks like the same folder, and is [not made up for](old-disks-in-turn-forget-what-was-saved.md). Nor is a copy kept through a restart, unless another member still has the second.
 
 **Test.** `TestAResendIsSettledAfterAllMembersAreEmptiedInTurn` in internal/station.
