@@ -8,6 +8,8 @@ import (
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/folderid"
 )
 
 func TestAWriterThatDiedJustAfterASealAnswersResendsOnceItsBackupIsEmptied(t *testing.T) {
@@ -49,6 +51,23 @@ func checkResendsAfterAWriterDies(t *testing.T, afterSeal time.Duration) {
 func TestAResendIsSettledAfterAllMembersGetOldDisksInTurn(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "old-disks-in-turn-forget-what-was-saved")
+	checkResendsAfterOldDisks(t, func(*testNode) {})
+}
+
+func TestAResendIsSettledAfterAllMembersGetMarkedOldDisksInTurn(t *testing.T) {
+	t.Parallel()
+	checkResendsAfterOldDisks(t, func(n *testNode) {
+		logs, err := n.disk.Sub(LogFolder)
+		if err == nil {
+			err = disk.WriteFile(logs, folderid.RestoredFile, nil)
+		}
+		if err != nil {
+			n.cluster.Fatal(err)
+		}
+	})
+}
+
+func checkResendsAfterOldDisks(t *testing.T, beforeStart func(*testNode)) {
 	for seed := range long.Choose[uint64](2, 24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -80,6 +99,7 @@ func TestAResendIsSettledAfterAllMembersGetOldDisksInTurn(t *testing.T) {
 			for i, n := range members {
 				n.kill()
 				putBack[i]()
+				beforeStart(n)
 				n.start()
 				c.awaitHealth(20 * sec)
 			}

@@ -10,6 +10,7 @@ A writer therefore syncs each entry with its second marked as `unsure`. The back
 If the second is sealed and the writer dies in between, only the backup vouches for it. The spare is sent only open seconds. A close clears the mark only for seconds that the chosen log has not sealed.
 
 **How we know.** The simulation fails in 8 seeds of 8. All pass if the writer dies a second later, if `Vouches` is always true, or if clearing the mark asks for a sync.
+On real processes 2 of 24 resends stay `unknown`, and none if `Vouches` is always true.
 
 **Why it is open.** The writer's disk is the same whether or not the backup got the entry. So no rule that reads only that disk and the digest can be right in both cases.
 
@@ -19,7 +20,7 @@ If the second is sealed and the writer dies in between, only the backup vouches 
 | Trust it if no other member has the second | The other two may have sealed other entries and then lost them in turn, since a copy of a log can be given up. Wrong in the same way. |
 | Sync when the mark is cleared | Up to twice the writer's syncs. It only narrows the gap, unless seals, and so answers, wait for that sync. |
 | Store how many of the second's entries are sure | A new format, and the last batch's readings stay `unknown`. |
-| Have the spare say which seconds were sealed before its term | Those are the old pair's, so this is sound. But it must be stored to outlast the spare's restart, and a close overwrites the old writer's own term. New state and a new message, in the close. |
+| Have the spare say which seconds were sealed before its term | Those are the old pair's, so this should be sound. But it must be stored to outlast the spare's restart, and a close overwrites the old writer's own term. New state and a new message, in the close. |
 | Let the digest cover the vehicles | The best: it removes `unsure` altogether. But it changes the stored frames and chains, and adds hashing for each reading. Not measured. |
 
 A wrong guess: that the round after the seal would always end the gap. A round with no entry and no new mark syncs nothing, and a death 560 ms after the seal still failed.

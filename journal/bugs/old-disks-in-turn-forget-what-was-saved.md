@@ -8,4 +8,26 @@ All 24 readings that had been saved since the copies were made then stayed `unkn
 **Cause.** A member [copies the log](emptied-members-forgot-what-was-saved.md) only if its folder is not the one that the epoch names. An old copy has the same id.
 So it is healthy while only one log has those seconds, and the next old disk destroys that.
 
-**Test.** `TestAResendIsSettledAfterAllMembersGetOldDisksInTurn` in internal/station is expected to fail.
+**Why it is open.** A station cannot tell an old disk from a restart, so whatever it copies for the one it also copies for the other. Two such fixes were tried, and both make plain restarts shed live readings.
+
+These are single simulated runs of six stations, each offered 2,000 readings a second and sending 52 kB/s. After 65 s, one or all lose power for a second, and keep their disks.
+Each cell has the time until all are healthy, and the readings that were shed in the next 80 s.
+
+| a new process copies | one, 1 Mbit/s | all, 2 Mbit/s | all, 1 Mbit/s | seeds of the test that pass |
+|---|---|---|---|---|
+| nothing, as now | 6 s; 5,200 | 3 s; 20,400 | 6 s; 27,829 | 0 of 24 |
+| every second within the horizon | 31 s; 29,420 | 37 s; 111,802 | 57 s; 390,502 | 24 |
+| those that its log lacks | 27 s; 14,068 | 14 s; 20,623 | 34 s; 134,699 | 23 |
+
+The first is one comparison in `lostLogs`: of the run, in place of the folder. We guessed that the tests would show any harm in it, but the long ones of internal/station and the simulation passed.
+The second still copies all of each group in which the station was the spare. And a log can have a part of a second, which only reading it shows.
+
+| other option | |
+|---|---|
+| Call every restarted station healthy only once the horizon has passed | No traffic, but a minute or more for each station of a rolling restart. |
+| Ask both others which seconds they have, and copy those that fewer than two logs have whole | The best: a plain restart would copy almost nothing. It needs a new message, a check for partial seconds, and a rule for a silent member. |
+| Copy only while the uplink has room | Should end the shedding, but health then waits even longer. |
+
+**Until then,** [mark a folder that is put back](../../docs/operations.md#restoring-a-snapshot). It then gets a new id, and the log is copied.
+
+**Test.** `TestAResendIsSettledAfterAllMembersGetOldDisksInTurn` in internal/station is expected to fail. The same with marked disks passes.
