@@ -227,8 +227,8 @@ Up to eight ran at once, on cores with room. During the runs of `run.py` the mac
 
 | | in the run | by itself | cause |
 |---|---|---|---|
-| **Old disks in turn** | Two stations were rolled back, the second once the first was healthy. 25 earlier readings stayed `unknown`. | Roll each station back, and wait for `/healthz` between. All 24 end as `unknown`, in two tries of two. With emptied disks, or plain restarts, none does. | Only a member with another folder [copies the log](bugs/emptied-members-forgot-what-was-saved.md). An unmarked old one is healthy without it, though the guarantees then count its disk as good. |
-| **The last second before a writer dies** | A station died, and another lost files. Six readings of the second that had just been sealed stayed `unknown` after the first was back. | Kill a writer 60 ms after a seal, empty a second member, and start the writer 16 s later. The group's two readings of that second stay `unknown`. That happened in four tries of four with one member emptied, in none of four with the other, and in none of two with the disk kept. | Read in the code, and not proved: a writer syncs its newest entries as `unsure`, and the backup's reply clears that only in memory until the next sync. After a restart it does not vouch for that second. It is back with its disk, so the published exception does not cover it. |
+| **Old disks in turn** | Two stations were rolled back, the second once the first was healthy. 25 earlier readings stayed `unknown`. | Roll each station back, and wait for `/healthz` between. All 24 end as `unknown`, in two tries of two. With emptied disks, or plain restarts, none does. | Only a member with another folder [copies the log](bugs/emptied-members-forgot-what-was-saved.md). An [unmarked old one](bugs/old-disks-in-turn-forget-what-was-saved.md) is healthy without it, though the guarantees then count its disk as good. |
+| **The last second before a writer dies** | A station died, and another lost files. Six readings of the second that had just been sealed stayed `unknown` after the first was back. | Kill a writer 60 ms after a seal, empty a second member, and start the writer 16 s later. The group's two readings of that second stay `unknown`. That happened in four tries of four with one member emptied, in none of four with the other, and in none of two with the disk kept. | [Since proved](bugs/a-dead-writer-doubts-its-last-second.md): a writer syncs its newest entries as `unsure`, and the backup's reply clears that only in memory until the next sync. After a restart it does not vouch for that second. It is back with its disk, so the published exception does not cover it. |
 
 - **Seed 5303** shed nothing while its mergers were starved, so the first run's thousand did not return. That fits the suspected benchmark, and does not prove it.
   The one reading was first sent 27 s late, into three faults in a row, and had its last try in the second before a fourth. It is also from the second before a station lost files, so the second bug is not ruled out.
@@ -239,7 +239,7 @@ Up to eight ran at once, on cores with room. During the runs of `run.py` the mac
 **Empty variables.** With 24 `GRIDLINE_` variables empty, `up --tls` and `status` work. Without the change `up` fails, and so does `status` for an empty `GRIDLINE_CA`, `GRIDLINE_DIR` or `GRIDLINE_TOKEN_FILE`. A wrong or missing token, and an unknown authority, are still refused.
 An empty `GRIDLINE_TOKEN_FILE` now gives the root token of a local `cluster.json`, as an empty `GRIDLINE_TOKEN` already did. `gridline-lab` does not have the change.
 
-Not run: the first checker, the `test_*.py`, and `tamper.py`. `review/README.md` neither checks these promises nor lists them as unchecked:
+Not run: the first checker, the `test_*.py`, and `tamper.py`. `review/README.md` neither checked these promises nor listed them as unchecked, and now lists them:
 
 - a reading that reaches a station 150 ms before its seal is saved;
 - an expensive query hurts only itself;

@@ -5,6 +5,36 @@ These are the runs that were made along the way, newest first. [docs/performance
 Latency is from a window's end until the subscriber holds the complete answer, and includes the 500 ms of grace. Cores and memory are those of all nodes together, with
 every copy. [benchmark.md](../docs/benchmark.md) explains the load and the checks, and [peers.md](../docs/peers.md) compares other systems.
 
+## Version 0.8.0 on busy hosts
+
+A virtual machine's host can withhold its cores, and that moves these figures more than most of our changes did. Each line is a round of several loads, with the core-seconds withheld from the earlier version and from 0.8.0.
+
+| the runs of docs/performance.md | round 1 | round 2 | round 3 |
+|---|---|---|---|
+| `town`, `cellular`, `city`, `field`, `stadium`, `crash`, `resends`, `tight` | 179, 41 | 27, 39 | 56, 4 |
+| `city` beside the baseline, and the loads that 0.7.0 lacks | 19, 91 | 6, 299 | 1, 6 |
+| `backhaul`, `overload`, `streets`, and `vehicles` at the lower rate | 2,924, 320 | 676, 57 | 16, 8 |
+
+An earlier set, at 594ffbce, had 1,351 and 1,063 withheld in its first round, 1,042 and 146 in its second, and 57 and 3 in its third. No answer was wrong. Only these figures were kept, so the set was made again:
+
+| load | 0.7.0: p99, ms | cores | 594ffbce: p99, ms | cores |
+|---|---|---|---|---|
+| `city` | void, 544, 616 | 11.99, 7.26, 7.37 | 1,870 and void, 553, 524 | 7.36, 4.18, 3.49 |
+| `cellular` | 1,750 and void, 1,550, 622 | 12.18, 12.16, 8.53 | 1,110, 590, 560 | 8.88, 5.22, 4.28 |
+| `field` | 696, 1,590 and void, 630 | 8.45, 13.91, 9.09 | 1,200, 608, 556 | 9.68, 4.96, 4.40 |
+| `crash`, its slowest answer | 1,820, 687, 813 | 9.39, 8.45, 7.99 | 2,100, 711, 658 | 4.69, 4.23, 3.94 |
+| `swift` | | | 327, 295, 292 | 5.0 to 5.25 |
+
+Five loads also ran at f4194a36 on a machine with a smaller share of its host: [shared-host.csv](measurements/shared-host.csv). There `swift` had a p99 of 327 to 389 ms, `feeds` of 634 to 1,190, and one run of `country` was void.
+`vehicles` refused to start, for lack of open files.
+
+What the final runs changed in our beliefs:
+
+- **`swift` misses its 300 ms.** We had taken it for met, from two runs. All six at f4194a36 were at 327 or more, one of them on a quiet host. We have not found whether the code or the machines differ.
+- **`streets` is no quicker than at 0.7.0,** and its p99 was worst in the quietest round. `backhaul` gains little in cores, and sends more bytes.
+- **`overload` had its first two valid runs.** Both had answers that took about 3 s.
+- **`vehicles` with 19,000 connections at 100,000 readings a second loses 41 to 55%.** In one more run, which lost 33%, the senders' own lag had a p99 of 1.75 s, far beyond the grace. We have not shown that the stations have no part in that.
+
 ## Every load at 4a04d78
 
 This is from before the fixes of 0.4.0 to 0.7.0, and its stations replicated by Raft. Each run had a new seed, and none is left out.

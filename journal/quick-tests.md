@@ -75,7 +75,8 @@ on a machine whose other 30 cores were overloaded. All passed.
 | Fewer seeds of the mergers, the pair and the quorum; seven tests moved | 590 | 1,025 | 117 | 165 |
 | One seed for each scenario of the simulation; 22 more tests moved | 507 | 914 | 68 | 86 |
 
-**That is still 27 s over its 8 minutes.** Seven more tests and some seeds were moved afterwards, which had taken about 80 s of the two cores. That was not timed again.
+**That is still 27 s over its 8 minutes.** Seven more tests and some seeds were moved afterwards, which had taken about 80 s of the two cores. Two later runs, at f4194a36 and 7a8b3a18, took 501 and 534 s (903 and 963 CPU-seconds), the first on an otherwise idle machine. So the 8 minutes are still missed.
+Beside the second, on two other cores, the demo printed its address after 137 s.
 About half of the CPU is compilation and `vet` of 1,250 packages, which no seed changes. Linking and starting the 111 test programs takes 75 CPU-seconds.
 
 The race detector runs with the quick numbers of seeds, so it now sees fewer of the mergers', the pair's and the quorum's. Tests that were moved from outside the simulation still run under it.
