@@ -208,7 +208,7 @@ Since d2e8fba3 came rules with selectors, `apply`, the audit log, the archive's 
 
 **No count, bound or final status was wrong, and no saved reading, query, rule or entry of the log was lost.** The first checker also failed on the documents' exceptions, and `expired` was held to the grace as well as the horizon.
 
-### On the last code, f4194a36
+### At f4194a36
 
 An independent review repeated the check. **No count, bound or final status was wrong, and no saved reading or query was lost. Four of 14 runs failed, and two bugs leave resends `unknown`.**
 Up to eight ran at once, on cores with room. During the runs of `run.py` the machine never stalled for over 8 ms. No limit was changed.

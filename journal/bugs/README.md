@@ -206,6 +206,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 ## Late answers
 
 - [Shedding outlasts a cut by 10 s](shedding-outlasts-a-cut.md) **Open.**
+- [A rule was judged by a query that had been changed](a-rule-was-judged-by-an-old-query.md)
 - [A restarted member is of no use to its group for 5 s](a-restarted-member-waits-for-a-hand-over.md) **A limit.**
 - [A close ends a long first grace](a-close-ends-a-long-first-grace.md) **A limit.**
 - [A group can save nothing for 6 s after its members have returned](an-outage-outlasts-its-members-return.md)

@@ -82,9 +82,6 @@ func checkSettings(r *api.Rule) error {
 
 // checkMatches refuses a selector for which there is no room, or none of whose matches has what the rule is on.
 func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule) error {
-	if err := h.backend.catchUp(ctx); err != nil {
-		return err
-	}
 	matching := func(r *api.Rule) []*gateway.Query {
 		selector, _ := labels.ParseSelector(r.Selector) // checkSettings has read it
 		return h.backend.matching(selector)
@@ -115,6 +112,9 @@ func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule
 }
 
 func (h *alertHandlers) checkQueries(ctx context.Context, id string, r *api.Rule) error {
+	if err := h.backend.catchUp(ctx); err != nil { // or the rule might be judged by a query that has been changed
+		return err
+	}
 	if r.Selector != "" {
 		return h.checkMatches(ctx, id, r)
 	}

@@ -90,3 +90,25 @@ func TestATokenThatMayMonitorFindsTheNodesAndReadsNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayThatIsBehindJudgesARuleByTheChangedQuery(t *testing.T) {
+	t.Parallel()
+	for quantile, accepted := range map[float64]bool{0.33: true, 0.5: false} {
+		r := newHarness(t, 1)
+		r.add("q")
+		r.catchUp()
+		r.mu.Lock()
+		q, gateways := *r.view.Queries["q"], r.gateways
+		q.Key, q.Quantiles = q.Key+1, []float64{0.33}
+		changed := &view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{q.ID: &q}}}
+		r.gateways = nil
+		r.commit(changed)
+		r.gateways = gateways
+		r.arriving = func(*control.Request) { gateways[0].updates <- changed; r.arriving = nil }
+		r.mu.Unlock()
+		_, err := r.client(0).PutRule(t.Context(), "jam", api.Rule{Query: "q", Quantile: quantile, BelowMPS: new(5.0)})
+		if accepted && err != nil || !accepted && client.StatusOf(err) != http.StatusUnprocessableEntity {
+			t.Errorf("a rule on %v, of a query that now has only 0.33: %v", quantile, err)
+		}
+	}
+}
