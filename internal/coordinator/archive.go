@@ -16,7 +16,8 @@ func (l *leader) tendArchive(now node.Now, b *state.Batch) {
 	was := cluster.Archive
 	is := view.Archive{Days: c.ArchiveDays, MinCount: uint64(c.ArchiveMinCount), Before: was.Before}
 	millis, known := l.catalog.StationTime(now)
-	switch retained, piece := reading.SecondOf(millis)-reading.Second(c.RetentionS), c.ArchivePiece(); {
+	times := cmp.Or(l.state.View.City, c).Schedule // The file lacks the graces that were added.
+	switch retained, piece := times.Retained(reading.SecondOf(millis)), c.ArchivePiece(); {
 	case !is.On():
 		is.MinCount = 0
 	case was.On():

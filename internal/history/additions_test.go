@@ -54,3 +54,67 @@ func TestABinCountsItsAdditionsOnceAndUpToTheCutoff(t *testing.T) {
 		f.check(f.Compact(t.Context(), later, saturday))
 	}
 }
+
+// A gracedDay is Wednesday's first four bins of one query. Each has one punctual reading, and two that were due two bins later.
+type gracedDay struct {
+	*fixture
+	times schedule.Schedule
+}
+
+func binOfWednesday(n int) time.Time {
+	return tuesday.Add(24*time.Hour + time.Duration(n)*binS*time.Second)
+}
+
+// newGracedDay writes the rows that were due before some bin.
+func newGracedDay(t *testing.T, dueBefore int) gracedDay {
+	f := newFixture(t)
+	times, err := schedule.New(500, 60, 3600).With([]int{2*binS*1000 + 500}, 0)
+	f.check(err)
+	for n := range min(4, dueBefore) {
+		own, addition := f.bin(f.queries[0], binOfWednesday(n), 0, []uint16{1}), f.bin(f.queries[0], binOfWednesday(n), 0, []uint16{2, 3})
+		own.NextDueMS, addition.DueMS = binOfWednesday(n+2).UnixMilli(), binOfWednesday(n+2).UnixMilli()
+		if f.check(f.Write(t.Context(), []Bin{own})); n+2 < dueBefore {
+			f.check(f.Write(t.Context(), []Bin{addition}))
+		}
+	}
+	return gracedDay{f, times}
+}
+
+// askAt answers for the day's first bins, a minute after the start of some bin.
+func (d gracedDay) askAt(now, bins int, partial bool) (got Answer) {
+	p, err := NewPeriod(&api.HistoryRequest{FromMS: binOfWednesday(0).UnixMilli(), ToMS: binOfWednesday(bins).UnixMilli(), Partial: partial}, binS)
+	d.check(err)
+	p.CutOff(d.times, binOfWednesday(now).Add(time.Minute).UnixMilli())
+	d.check(d.Answer(d.t.Context(), d.queries[:1], p, func(a *Answer) { got = *a }))
+	return got
+}
+
+func TestAdoptedBinsNeedAllTheirAdditionsWhateverTheCitysGraces(t *testing.T) {
+	d := newGracedDay(t, 4)
+	d.times = schedule.New(500, 60, 3600)
+	if a := d.askAt(4, 2, false); a.Count != 6 || a.MayGrow {
+		t.Errorf("two bins with their additions: %+v", a)
+	}
+	if a := d.askAt(4, 4, false); a.Status != answer.Incomplete || a.Covered != 0.5 {
+		t.Errorf("with two whose graces had not ended: %+v", a)
+	}
+}
+
+func TestAPartialStepThatHasNotEndedIsCutOffAtWhatIsWritten(t *testing.T) {
+	a := newGracedDay(t, 4).askAt(3, 12, true)
+	if a.Count != 3+2 || a.Observed != 0.25 || !a.MayGrow || a.CutoffMS != binOfWednesday(3).UnixMilli()+500 {
+		t.Errorf("%+v", a)
+	}
+}
+
+func TestAPartialStepCountsNothingOfABinThatItTakesAsMissing(t *testing.T) {
+	d, settled := newGracedDay(t, 4), time.Now().Add(100*365*24*time.Hour)
+	const binsInDay = int(day) / binS
+	for _, source := range []string{"bins", "sums"} {
+		if a := d.askAt(2*binsInDay, 8, true); a.Count != 6 || a.Observed != 0.25 {
+			t.Errorf("from the %s: %+v", source, a)
+		}
+		d.check(d.Compact(t.Context(), settled, time.Time{}))
+		d.check(d.Sum(t.Context(), settled))
+	}
+}

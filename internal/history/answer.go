@@ -195,13 +195,8 @@ func (p *pass) run(ctx context.Context, s source, readingBins chan struct{}) (er
 	defer func() { <-readingBins }()
 	var rows chain
 	addRow := p.Masked.leaveOut(func(b *Bin) {
-		step, selected := p.period.StepOf(b.Start())
-		dueBeforeMS := int64(0)
-		if b.NextDueMS != 0 {
-			dueBeforeMS = p.period.dueBefore(step).Millis()
-		}
-		if t := rows.next(b, dueBeforeMS); t != nil && selected {
-			p.add(t, step)
+		if step, selected := p.period.StepOf(b.Start()); selected && b.Start() < p.period.dueBefore(step) {
+			rows.next(b, p.period.additionsBeforeMS(step, b.Start()+p.period.bin), func(t *term) { p.add(t, step) })
 		}
 	})
 	for midnight := s.from; midnight < s.to && err == nil; midnight += day {

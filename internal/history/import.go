@@ -17,6 +17,9 @@ import (
 // BeforeAllImports is the ImportedMS of a bin that replaces no other.
 const BeforeAllImports = 1
 
+// Backfilled is the ImportedMS of a bin that was made from what the archive has from before the cluster.
+const Backfilled = BeforeAllImports + 1
+
 // Imported weighs and rounds exact counts as a query asks, and returns them as a bin of so many seconds.
 func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS int64) (Bin, error) {
 	b := Bin{Query: q.ID, Generation: q.FirstKey(), StartMS: counts.StartMS, Seconds: int64(seconds), ImportedMS: importedMS, Observed: 1}

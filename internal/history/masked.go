@@ -27,8 +27,9 @@ func (m Masked) overlaps(from, to reading.Second) bool {
 	return slices.ContainsFunc(m, func(s view.Span) bool { return from <= s.Through && s.From < to })
 }
 
+// has spares an imported bin, since that is how masked time is replaced.
 func (m Masked) has(b *Bin) bool {
-	return b.ImportedMS == 0 && m.overlaps(b.Start(), b.Start()+reading.Second(b.Seconds))
+	return (b.ImportedMS == 0 || b.ImportedMS == Backfilled) && m.overlaps(b.Start(), b.Start()+reading.Second(b.Seconds))
 }
 
 // leaveOut returns a function that calls take with all other bins.

@@ -101,3 +101,14 @@ func TestAMaskSpoilsJustTheBinsThatItTouches(t *testing.T) {
 		}
 	}
 }
+
+func TestAMaskHidesABackfilledBinButNotAnImportedOne(t *testing.T) {
+	for importedMS, want := range map[int64]answer.Status{Backfilled: answer.Incomplete, later.UnixMilli(): answer.OK} {
+		f, start := newFixture(t), reading.Second(saturday.Unix())-binS
+		f.check(f.Write(t.Context(), []Bin{f.bin(f.queries[0], time.Unix(int64(start), 0), importedMS, []uint16{1})}))
+		f.Masked = Masked{{From: start, Through: start}}
+		if a := f.ask(api.HistoryRequest{FromMS: start.Millis(), ToMS: (start + binS).Millis()})[0][0]; a.Status != want {
+			t.Errorf("with imported_ms %d: %+v", importedMS, a)
+		}
+	}
+}

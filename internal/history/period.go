@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,7 +28,8 @@ type Period struct {
 	selected            []int // how many bins each step has
 
 	times     schedule.Schedule
-	writtenMS int64 // the rows that were due by then should be in the store
+	open      reading.Second // the oldest that is not sealed
+	writtenMS int64          // the rows that were due by then should be in the store
 }
 
 // A FieldError says what is wrong with one field of a request.
@@ -139,15 +141,28 @@ func (p *Period) StepOf(start reading.Second) (step int, selected bool) {
 // writeTime is how long after its end a bin is in the store.
 const writeTime = 30 * time.Second
 
-// CutOff has the answers count all additions that should be in the store at a time. Otherwise each step is cut off at its own end.
+// CutOff has the answers count all additions that should be in the store at a time.
 func (p *Period) CutOff(times schedule.Schedule, millis int64) {
-	p.times, p.writtenMS = times, millis-writeTime.Milliseconds()
+	p.times, p.open, p.writtenMS = times, times.Open(millis), millis-writeTime.Milliseconds()
 }
 
 // dueBefore returns the end of the last bin whose due readings a step counts.
+// One that has not ended is cut off at what should be written, or its newest bins would await additions that are not due yet.
 func (p *Period) dueBefore(step int) reading.Second {
-	_, end := p.Span(step)
+	start, end := p.Span(step)
+	if end > p.open && len(p.times.Later()) > 0 {
+		end = start + p.bin
+	}
 	return p.times.RecentEnd(end, p.writtenMS) / p.bin * p.bin
+}
+
+// additionsBeforeMS returns the time before which a step counts the additions of the bins up to an end.
+// Bins that have no later grace in this city may have been adopted with those of another. They grow no more, so they need them all.
+func (p *Period) additionsBeforeMS(step int, end reading.Second) int64 {
+	if p.times.Final(end, 0) {
+		return math.MaxInt64
+	}
+	return p.dueBefore(step).Millis()
 }
 
 // Steps is the number of answers for each query.

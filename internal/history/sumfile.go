@@ -21,7 +21,7 @@ import (
 //
 // Its name has the unit of its sums, the digest of their bins, the generations that it is for, the latest time
 // at which any of its rows is due, and the number of its blocks.
-const sumName = "%c_%016x_g%d-%d_d%d_b%d.sums1"
+const sumName = "%c_%016x_g%d-%d_d%d_b%d.sums2"
 
 const (
 	sumBlockBytes = 64 << 10 // a block ends with the first query that fills this

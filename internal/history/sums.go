@@ -81,9 +81,12 @@ func (h *History) sumDay(ctx context.Context, c *catalog, midnight reading.Secon
 	hours, whole := h.newSummer(ctx, c, ofHour, dayAt(midnight)), h.newSummer(ctx, c, ofDay, dayAt(midnight))
 	var rows chain
 	err := h.merge(ctx, c.bins[midnight], &selection{to: everything.to, forAnswers: true}, false, func(b *Bin) error {
-		if t := rows.next(b, math.MaxInt64); t != nil {
+		add := func(t *term) {
 			hours.add(t, t.start/hour*hour, b.NextDueMS)
 			whole.add(t, midnight, b.NextDueMS)
+		}
+		if rows.next(b, math.MaxInt64, add); b.NextDueMS != 0 { // A bin that is never whole here may be so at an earlier cut-off.
+			add(&term{origin: originOf(b)})
 		}
 		return hours.err
 	})

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"slices"
+
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/sketch"
@@ -27,6 +29,10 @@ type origin struct {
 	binLength  reading.Second
 }
 
+func originOf(b *Bin) origin {
+	return origin{b.Generation, b.Query, b.Start(), reading.Second(b.Seconds)}
+}
+
 // wholeBins describes the bins of which all rows up to the cut-off have been added.
 type wholeBins struct {
 	bins, imported           int
@@ -44,27 +50,40 @@ func (w *wholeBins) add(other *wholeBins) {
 type chain struct {
 	awaited key               // the addition that the last bin needs next
 	facts   observation.Facts // of that bin
+	held    []term            // copies of its rows so far
 	term    term
 }
 
-// next returns what a row adds, if additions count that were due before a time. It is nil for one that comes after a gap or after that time.
-// The term is valid until the next call.
-func (c *chain) next(b *Bin, dueBeforeMS int64) *term {
+// next takes a row, and counts the additions that were due before a time. If that makes a bin whole, it visits the terms of all its rows.
+// A bin that lacks a row adds nothing. A term is valid only during its visit.
+func (c *chain) next(b *Bin, dueBeforeMS int64, visit func(*term)) {
 	if b.DueMS == 0 {
-		c.facts = b.facts()
+		c.facts, c.held = b.facts(), c.held[:0]
 	} else if b.key() != c.awaited {
-		return nil
+		return
 	}
 	standing, known := b.standing()
 	t := &c.term
-	t.origin, t.speeds, t.weights, t.slack = origin{b.Generation, b.Query, b.Start(), reading.Second(b.Seconds)}, b.Speeds, b.Weights, b.Slack
+	t.origin, t.speeds, t.weights, t.slack = originOf(b), b.Speeds, b.Weights, b.Slack
 	t.totals, t.wholeBins = sketch.Totals{Count: b.Count, Standing: standing, Weight: b.Weight, Sum: b.Sum}, wholeBins{standingUnknown: !known}
 	if b.NextDueMS != 0 && b.NextDueMS < dueBeforeMS {
 		c.awaited = key{b.Generation, b.StartMS, b.NextDueMS}
-		return t
+		c.hold(*t)
+		return
+	}
+	for i := range c.held {
+		visit(&c.held[i])
 	}
 	if t.bins, t.mayGrow, t.facts = 1, b.NextDueMS != 0, c.facts; b.ImportedMS != 0 {
 		t.imported = 1
 	}
-	return t
+	visit(t)
+}
+
+// hold keeps a copy of a term, in the memory of an earlier one.
+func (c *chain) hold(t term) {
+	c.held = slices.Grow(c.held, 1)[:len(c.held)+1]
+	earlier := &c.held[len(c.held)-1]
+	t.speeds, t.weights = append(earlier.speeds[:0], t.speeds...), append(earlier.weights[:0], t.weights...)
+	*earlier = t
 }

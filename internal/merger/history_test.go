@@ -3,11 +3,15 @@ package merger
 import (
 	"errors"
 	"log/slog"
+	"maps"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/lab/memfiles"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -93,4 +97,73 @@ func TestBinsThatWaitForTheStoreOutlastTheirLayout(t *testing.T) {
 			t.Errorf("%d recorders are left over", left)
 		}
 	}
+}
+
+func TestBinsThatWaitForTheStoreOutlastAMask(t *testing.T) {
+	t.Parallel()
+	w := newHistoryHarness(t, options{bin: 5, retention: 20})
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.files.Before = func(string, string) error { return errors.New("the store fails") }
+	w.run(60)
+	w.changeGroup(0, func(g *view.Group) { g.Masks = g.Masks.With(view.Span{From: origin, Through: origin}, true) })
+	w.run(3)
+	w.files.Before = nil
+	w.run(20)
+	w.wantBins(w.lastKey, 5, 65)
+}
+
+// wantFinal checks that the last query's history has every reading between two times, in seconds.
+func (w historyHarness) wantFinal(r *record, from, to reading.Second) {
+	w.t.Helper()
+	want := 0
+	for s := origin + from; s < origin+to; s++ {
+		want += len(w.saved[s]) + len(w.late[s])
+	}
+	kept := history.History{Store: w.files, Cluster: w.view.Cluster.ID, Log: slog.New(slog.DiscardHandler)}
+	p, err := history.NewPeriod(&api.HistoryRequest{FromMS: (origin + from).Millis(), ToMS: (origin + to).Millis()}, w.view.City.HistoryBinS)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	p.CutOff(w.view.City.Schedule, w.second().Millis())
+	var got history.Answer
+	err = kept.Answer(w.t.Context(), []*view.Query{&r.Query}, p, func(a *history.Answer) { got = *a })
+	if err != nil || got.Count != uint64(want) || got.MayGrow {
+		w.t.Errorf("%d readings were saved, and history has %+v (%v)", want, got, err)
+	}
+}
+
+func TestBinsAreMadeAgainForAsLongAsALaterGraceKeepsTheirFrames(t *testing.T) {
+	t.Parallel()
+	w := newHistoryHarness(t, options{bin: 5, retention: 20, later: []int{60_500}})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.run(62)
+	w.files.Lose()
+	w.run(80)
+	w.wantFinal(r, 5, 45)
+}
+
+func TestBinsFromBeforeAStopThatOutlastsTheRetentionGetTheirAdditions(t *testing.T) {
+	t.Parallel()
+	const stop, restart = 22, 100
+	w := newHistoryHarness(t, options{bin: 5, retention: 20, later: []int{10_500}})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.run(stop)
+	w.kill("a")
+	w.run(7)
+	unaged := w.archives
+	for group := range unaged {
+		unaged[group] = maps.Clone(unaged[group])
+	}
+	w.run(restart - stop - 7)
+	w.start("a")
+	w.run(5) // The first check comes before the stop is settled.
+	for group := range unaged {
+		maps.Copy(w.archives[group], unaged[group])
+		w.changeGroup(city.StationID(group), func(g *view.Group) {
+			g.Epochs = []epoch.Epoch{{ID: epoch.ID{Number: 1}, First: origin, End: origin + restart, Closed: true}, {ID: epoch.ID{Number: 2}, First: origin + restart}}
+			g.Epochs[0].Record.Second = origin + stop + 2
+		})
+	}
+	w.run(20)
+	w.wantFinal(r, 5, 25)
 }

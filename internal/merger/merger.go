@@ -197,7 +197,7 @@ func (m *Merger) applyMasks(groups map[city.StationID]view.Group) (stopped bool)
 	}
 	if stopped {
 		for _, e := range m.engines {
-			e.stop()
+			m.retire(e)
 		}
 		m.engines, m.recent = nil, framecache.Recent{}
 	}

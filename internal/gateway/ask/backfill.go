@@ -143,7 +143,7 @@ func (s *Source) oldOnes(queries []*view.Query, all []history.Bin) (bins []histo
 	for _, b := range all {
 		q, imported := byKey[b.Generation], b.Start()+length <= s.Cluster.First
 		if imported {
-			b.ImportedMS = history.BeforeAllImports + 1 // so that an import can replace it, but not with a guess
+			b.ImportedMS = history.Backfilled // so that an import can replace it, but not with a guess
 			if b.Count > 0 {
 				b.Manifest = history.FromArchive
 			}

@@ -2,7 +2,9 @@ package ask
 
 import (
 	"context"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -49,7 +51,8 @@ type Answer struct {
 // Answer returns an answer for each step. Meanwhile it reports its progress, from 0 to 1.
 func (s *Source) Answer(ctx context.Context, q Question, progress func(float64)) (answers []Answer, _ error) {
 	c := s.Archive.City
-	_, s.emptyBefore = q.Period.(Window)
+	window, isWindow := q.Period.(Window)
+	s.emptyBefore = isWindow && window.End > s.Cluster.First
 	compiled := pane.Compile(&c.Grid, q.Query, nil)
 	compiled.Epsilon = 0 // Rounding would save little, and answers would depend on how the files were cut.
 	a := &answering{Source: s, Question: q, times: c.Schedule, bin: reading.Second(c.HistoryBinS), survey: pane.NewSurvey(c, []*pane.Query{compiled})}
@@ -60,15 +63,23 @@ func (s *Source) Answer(ctx context.Context, q Question, progress func(float64))
 		survey: a.survey, from: a.from, to: a.lastDue(a.to), binOf: a.partOf, selectsAny: a.selectsAny, take: a.take,
 		batch: openSteps * (a.to - a.from) / reading.Second(q.Period.Steps()),
 	}
+	done := 0.0
 	sel.passed = func(due reading.Second) {
 		a.answerBefore(due)
-		progress(min(1, float64(due-sel.from)/float64(sel.to-sel.from)))
+		maps.DeleteFunc(a.counted, func(b stationBin, _ bool) bool { return a.lastDue(b.start+a.bin) <= due })
+		done = max(done, min(1, float64(due-sel.from)/float64(sel.to-sel.from)))
+		progress(done)
 	}
-	err := s.again(func() error {
-		a.sums, a.answers = make([]pane.Sum, q.Period.Steps()), nil
-		return scan(ctx, s, sel)
-	})
-	return a.answers, err
+	for a.spoilt = (map[stationBin][]city.StationID{}); ; {
+		known := len(a.spoilt)
+		err := s.again(func() error {
+			a.sums, a.answers, a.counted = make([]pane.Sum, q.Period.Steps()), nil, map[stationBin]bool{}
+			return scan(ctx, s, sel)
+		})
+		if err != nil || len(a.spoilt) == known {
+			return a.answers, err
+		}
+	}
 }
 
 // openSteps is about how many steps are being summed at a time. That bounds a question's memory.
@@ -87,6 +98,16 @@ type answering struct {
 
 	sums    []pane.Sum // by step
 	answers []Answer   // of the first steps
+
+	// With later graces, a partial question gets a bin in several parts, by the hours in which they were due. Keeping those apart
+	// would take much memory. So it begins again if it has counted a part of a bin, and another turns out to lack something.
+	counted map[stationBin]bool             // of the bins that may get more parts; false if one has been left out
+	spoilt  map[stationBin][]city.StationID // which stations those bins lack
+}
+
+type stationBin struct {
+	home  city.StationID
+	start reading.Second
 }
 
 // A part is a step, or of a partial question one bin of a step.
@@ -123,11 +144,28 @@ func (a *answering) selectsAny(from, to reading.Second) bool {
 func (a *answering) take(home city.StationID, t *pane.Tally[part]) {
 	for _, p := range t.Bins() {
 		sum := t.Sum(0, p)
-		if a.Partial && !sum.Complete() {
-			sum = pane.Sum{Missing: float64(a.bin) * a.survey.Share(0, home), Stations: sum.Stations}
+		if a.Partial {
+			sum = a.wholeOrNothing(stationBin{home, p.bin}, sum)
 		}
 		a.sums[p.step].Add(sum)
 	}
+}
+
+// wholeOrNothing returns what one part of a bin adds to a partial answer.
+func (a *answering) wholeOrNothing(b stationBin, sum pane.Sum) pane.Sum {
+	counted, seen := a.counted[b]
+	lacking := slices.Concat(sum.Stations, a.spoilt[b])
+	switch {
+	case seen && !counted:
+		return pane.Sum{}
+	case len(lacking) == 0:
+		a.counted[b] = true
+		return sum
+	case counted:
+		a.spoilt[b] = lacking
+	}
+	a.counted[b] = false
+	return pane.Sum{Missing: float64(a.bin) * a.survey.Share(0, b.home), Stations: lacking}
 }
 
 // answerBefore answers the steps to which nothing is added from a due second on.

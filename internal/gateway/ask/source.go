@@ -40,7 +40,8 @@ type Source struct {
 
 	// An adopted archive may have graces that this cluster does not know. Its readings count as if they had come on time.
 	adoptedGraces bool
-	// A window takes all time before the cluster as empty, like a live one. Otherwise that goes only for the rest of its first bin.
+	// A window across the cluster's start takes all time before that as empty, like a live one, unless the archive has some of it.
+	// Otherwise that goes only for the rest of the cluster's first bin.
 	emptyBefore bool
 }
 
@@ -84,16 +85,23 @@ type selection[B comparable] struct {
 	passed func(due reading.Second)             // all before it has been taken
 }
 
-var errAdoptedGraces = errors.New("the archive has readings of an earlier cluster's later graces")
+var (
+	errAdoptedGraces = errors.New("the archive has readings of an earlier cluster's later graces")
+	errEarlierPast   = errors.New("the archive has readings from before the cluster")
+)
 
-// again calls f, which scans, a second time if the first has shown that it must read further.
+// again calls f, which scans, once more whenever it has shown that the time before the cluster must be read in another way.
 func (s *Source) again(f func() error) error {
-	err := f()
-	if errors.Is(err, errAdoptedGraces) {
-		s.adoptedGraces = true
-		return f()
+	for {
+		switch err := f(); {
+		case errors.Is(err, errAdoptedGraces):
+			s.adoptedGraces = true
+		case errors.Is(err, errEarlierPast):
+			s.emptyBefore = false
+		default:
+			return err
+		}
 	}
-	return err
 }
 
 // scan counts a selection, oldest hours first.
@@ -203,7 +211,11 @@ func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want
 		}
 	}
 	add(past.Masked(want.Extent, past.Throughout(want.Extent, times, past.Lent), s.Masks))
-	gaps, err := l.Read(ctx, want, take)
+	earlier := false
+	gaps, err := l.Read(ctx, want, func(b *past.Block) { earlier = earlier || b.From < s.Cluster.First; take(b) })
+	if earlier && s.emptyBefore {
+		return errEarlierPast
+	}
 	for _, gap := range gaps {
 		s.fill(ctx, gap, want.Cells, bounds, take)
 	}
@@ -228,7 +240,7 @@ func (s *Source) fill(ctx context.Context, rest past.Extent, cells []grid.Cell, 
 	if !s.Cluster.UnknownPast {
 		pass(past.Unwatched(upTo(s.Cluster.First)))
 	}
-	retained := max(s.Cluster.First, min(s.Cluster.Archive.Before, s.Open-reading.Second(c.RetentionS)))
+	retained := max(s.Cluster.First, min(s.Cluster.Archive.Before, c.Schedule.Retained(s.Open)))
 	pass(past.OutOfReach(upTo(retained), c.Schedule))
 	deadline := time.Now().Add(s.Patience)
 	for try := 0; upTo(s.Open).Valid() && ctx.Err() == nil; {

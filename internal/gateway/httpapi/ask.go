@@ -85,15 +85,17 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 		h.releaseQuota(ctx)
 		return nil, err
 	}
-	// The archive is the quicker for a long window. If its store fails, the stations still have the readings.
+	// Only the archive knows of the time before the cluster, and it is the quicker for a long window.
+	// If its store fails, the stations still have their own readings. A window up to now is then answered as a live one is.
 	const longWindow = 120
 	window := ask.Window{Start: q.FirstEnd - reading.Second(q.Window), End: q.FirstEnd}
-	if state := h.backend.archive(); !retained || state.On() && min(state.Before, window.End)-window.Start >= longWindow {
+	early, _ := inspect(h.backend, func(node.Now) bool { return window.Start < h.backend.View().Cluster.First })
+	if state := h.backend.archive(); !retained || state.On() && (early || min(state.Before, window.End)-window.Start >= longWindow) {
 		answers, err := h.answerFromArchive(ctx, ask.Question{Query: &q, Period: window}, func(float64) {})
 		if err == nil {
 			h.releaseQuota(ctx)
 			return &askReply{Status: http.StatusOK, Body: answers()[0]}, nil
-		} else if !retained {
+		} else if !retained || early && in.Body.EndMS != 0 {
 			h.releaseQuota(ctx)
 			return nil, err
 		}
@@ -195,11 +197,11 @@ func (h *questionHandlers) compileQuestion(ctx context.Context, question api.Que
 	}
 	q.Delay = c.Schedule.RecentEnd(q.FirstEnd, millis) - q.FirstEnd
 	present := reading.SecondOf(millis)
-	switch retained = question.EndMS == 0 && window <= c.RetentionS || q.FirstEnd-reading.Second(q.Window) >= present-c.Schedule.Retention(); {
+	switch retained = question.EndMS == 0 && window <= c.RetentionS || q.FirstEnd-reading.Second(q.Window) >= c.Schedule.Retained(present); {
 	case q.FirstEnd > present+2:
 		err = invalid("body.end_ms", "%d is in the future; the cluster's time is %d", question.EndMS, millis)
 	case !retained && !archived:
-		err = invalid("body.end_ms", "the window begins over %d s ago, and older readings are not kept", c.Schedule.Retention())
+		err = invalid("body.end_ms", "the window begins over %d s ago, and older readings are not kept", present-c.Schedule.Retained(present))
 	}
 	return q, retained, err
 }

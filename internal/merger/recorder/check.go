@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"context"
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 // A check finds which of the rows that were due in a span the store lacks.
 type check struct {
 	from, to, bin reading.Second
+	dues          []reading.Second // the starts of those of the span's bins that the stations keep
 	offsets       []reading.Second
 	times         schedule.Schedule
 	queries       []*query.State // in order of key; it reads only what never changes
@@ -24,9 +26,9 @@ type check struct {
 // expected is the bins that one query should have.
 type expected struct {
 	key, firstKey uint64 // a query that is changed gets a new key, but its bins stay under its first
-	from          reading.Second
 	firstBin      reading.Second
-	absent        []uint16 // for each bin from then on, a bit for each of the offsets
+	from          int      // into the check's dues
+	absent        []uint16 // for each of those from there on, a bit for each of the offsets
 }
 
 // dueCheck returns a check of the bins that should have been written by a second, or nil if none is due.
@@ -36,46 +38,65 @@ func (r *Recorder) dueCheck(due reading.Second) *check {
 	if !r.Queries.Loaded() || to <= r.checkedTo && (r.checkFrom >= to || r.newest < r.checkedAt+retryAfter) {
 		return nil
 	}
+	r.listKeptBins(to)
 	// The check begins one bin early. If that one is gone, the store has lost files.
-	retained := (r.oldestRetained() + r.bin) / r.bin * r.bin
-	c := &check{from: max(r.checkFrom-r.bin, retained, r.View.Cluster.First/r.bin*r.bin), to: to, bin: r.bin, offsets: r.offsets, times: r.View.City.Schedule}
-	c.queries = slices.Clone(r.Queries.All())
+	c := &check{from: r.checkFrom - r.bin, to: to, bin: r.bin, offsets: r.offsets, times: r.View.City.Schedule}
+	first, _ := slices.BinarySearch(r.keptBins, c.from)
+	c.dues, c.queries = r.keptBins[first:], slices.Clone(r.Queries.All())
 	return c
+}
+
+// listKeptBins lists those before an end. Old ones are added when an outage is settled, and have yet to be checked.
+func (r *Recorder) listKeptBins(end reading.Second) {
+	var bins []reading.Second
+	for _, kept := range r.View.Kept(r.newest) {
+		for start := max(kept.From+r.bin, r.View.Cluster.First) / r.bin * r.bin; start+r.bin <= min(kept.Through+1, end); start += r.bin {
+			if _, known := slices.BinarySearch(r.keptBins, start); !known {
+				r.checkFrom = min(r.checkFrom, start)
+			}
+			bins = append(bins, start)
+		}
+	}
+	r.keptBins = bins
 }
 
 func (c *check) run(ctx context.Context, h *history.History) error {
 	all := make([]expected, 0, len(c.queries))
 	for _, q := range c.queries {
-		if from := max(c.from, q.FirstBin(c.bin)); q.Owned && q.KeepsHistory() && from < c.to {
+		if from, _ := slices.BinarySearch(c.dues, q.FirstBin(c.bin)); q.Owned && q.KeepsHistory() && from < len(c.dues) {
 			all = append(all, expected{key: q.Key, firstKey: q.FirstKey(), from: from, firstBin: q.FirstBin(c.bin)})
 		}
 	}
 	byFirstKey := make(map[uint64]*expected, len(all))
 	for i := range all {
 		e := &all[i]
-		e.absent = make([]uint16, (c.to-e.from)/c.bin)
-		for i := range e.absent {
+		e.absent = make([]uint16, len(c.dues)-e.from)
+		for i, due := range c.dues[e.from:] {
 			for bit, offset := range c.offsets {
-				if due := e.from + reading.Second(i)*c.bin; due-offset >= e.firstBin && c.times.AnyDueIn(due-offset, due, c.bin) {
+				if due-offset >= e.firstBin && c.times.AnyDueIn(due-offset, due, c.bin) {
 					e.absent[i] |= 1 << bit
 				}
 			}
 		}
 		byFirstKey[e.firstKey] = e
 	}
-	for bit, offset := range c.offsets {
-		err := h.Recorded(ctx, c.from-offset, c.to-offset, func(b *history.Bin) {
-			if e := byFirstKey[b.Generation]; e != nil && b.Due() == b.Start()+offset && b.Due() >= e.from {
-				e.absent[(b.Due()-e.from)/c.bin] &^= 1 << bit
+	for from, to := range c.spans {
+		for bit, offset := range c.offsets {
+			err := h.Recorded(ctx, from-offset, to-offset, func(b *history.Bin) {
+				if e := byFirstKey[b.Generation]; e != nil && b.Due() == b.Start()+offset {
+					if i, found := slices.BinarySearch(c.dues[e.from:], b.Due()); found {
+						e.absent[i] &^= 1 << bit
+					}
+				}
+			})
+			if err != nil {
+				return err
 			}
-		})
-		if err != nil {
-			return err
 		}
 	}
 	for _, e := range all {
 		for len(e.absent) > 0 && e.absent[0] == 0 {
-			e.from, e.absent = e.from+c.bin, e.absent[1:]
+			e.from, e.absent = e.from+1, e.absent[1:]
 		}
 		if len(e.absent) > 0 {
 			c.lacking = append(c.lacking, e)
@@ -87,19 +108,28 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 	return nil
 }
 
-// absentRows returns those of one query, in order of due time.
-func (c *check) absentRows(e *expected) (rows []history.Row) {
-	for i, absent := range e.absent {
-		for bit, offset := range c.offsets {
-			if due := e.from + reading.Second(i)*c.bin; absent&(1<<bit) != 0 {
-				rows = append(rows, history.Row{Start: due - offset, Due: due})
+// spans yields the start and the end of each run of dues that has no gap.
+func (c *check) spans(yield func(from, to reading.Second) bool) {
+	first := 0
+	for i, due := range c.dues {
+		if i+1 == len(c.dues) || c.dues[i+1] != due+c.bin {
+			if !yield(c.dues[first], due+c.bin) {
+				return
+			}
+			first = i + 1
+		}
+	}
+}
+
+// absentRows yields those of one query, in order of due time.
+func (c *check) absentRows(e *expected) iter.Seq[history.Row] {
+	return func(yield func(history.Row) bool) {
+		for i, due := range c.dues[e.from:] {
+			for bit, offset := range c.offsets {
+				if e.absent[i]&(1<<bit) != 0 && !yield(history.Row{Start: due - offset, Due: due}) {
+					return
+				}
 			}
 		}
 	}
-	return rows
-}
-
-// oldestRetained returns the oldest due second of which the stations keep the frames of every grace.
-func (r *Recorder) oldestRetained() reading.Second {
-	return r.newest - reading.Second(r.View.City.RetentionS)
 }

@@ -83,7 +83,8 @@ type Recorder struct {
 	began   reading.Second // the last job
 	failure error          // of the last job
 
-	checkFrom reading.Second // the store had every earlier bin
+	keptBins  []reading.Second // the starts of those that the stations kept at the last check
+	checkFrom reading.Second   // the store had every earlier bin
 	checkedTo reading.Second
 	checkedAt reading.Second
 	missing   int // bins, at the last check

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/gridline/gridline/internal/history"
@@ -66,7 +67,7 @@ func (r *Recorder) remakeMissing(c *check) {
 		return
 	}
 	for i := range c.lacking {
-		if r.checkFrom = min(r.checkFrom, c.lacking[i].from); r.checkFrom < verified {
+		if r.checkFrom = min(r.checkFrom, c.dues[c.lacking[i].from]); r.checkFrom < verified {
 			r.checkFrom = 0
 		}
 	}
@@ -79,19 +80,22 @@ func (r *Recorder) remakeMissing(c *check) {
 			queued[binKey{b.Key, b.Row}] = true
 		}
 	}
-	m := &remake{}
-	for _, e := range c.lacking {
-		q, rows := r.Queries.Find(e.key), c.absentRows(&e)
-		if q == nil || q.Suspended() {
-			continue
+	m := r.nextRemake(func(yield func(*query.State, history.Row) bool) {
+		for _, e := range c.lacking {
+			q := r.Queries.Find(e.key)
+			if q == nil || q.Suspended() {
+				continue
+			}
+			live := r.isLive(q)
+			for row := range c.absentRows(&e) {
+				putOff := !live && row.Due+r.bin > r.newest-reading.Second(r.View.City.RetentionS/4)
+				if !putOff && !queued[binKey{e.firstKey, row}] && !yield(q, row) {
+					return
+				}
+			}
 		}
-		live := r.isLive(q)
-		rows = slices.DeleteFunc(rows, func(row history.Row) bool {
-			return queued[binKey{e.firstKey, row}] || !live && row.Due+r.bin > r.newest-reading.Second(r.View.City.RetentionS/4)
-		})
-		m.queries, m.wanted = append(m.queries, q), append(m.wanted, rows)
-	}
-	if r.narrow(m) {
+	})
+	if len(m.queries) > 0 {
 		r.startRemake(m)
 	}
 }
@@ -101,26 +105,30 @@ func (r *Recorder) isLive(q *query.State) bool {
 	return !q.Lacks(r.newest - pending.LiveSeconds)
 }
 
-// narrow leaves a remake the first span after the last one's, or else the oldest. It reports whether there is any.
-func (r *Recorder) narrow(m *remake) bool {
+// nextRemake takes the rows that are wanted, query by query. It chooses those of the first span after the last remake's, or else of the oldest.
+func (r *Recorder) nextRemake(wanted iter.Seq2[*query.State, history.Row]) *remake {
 	oldest, next := query.LastSecond, query.LastSecond
-	for _, row := range slices.Concat(m.wanted...) {
+	for _, row := range wanted {
 		if oldest = min(oldest, row.Due); row.Due >= r.remadeTo {
 			next = min(next, row.Due)
 		}
 	}
-	if m.from = next; next == query.LastSecond {
+	m := &remake{from: next}
+	if next == query.LastSecond {
 		m.from = oldest
 	}
-	end, n := min(m.from+max(1, remakeSpan/r.bin)*r.bin, past.HourOf(m.from)+past.Hour), 0
-	for i, rows := range m.wanted {
-		if rows = slices.DeleteFunc(rows, func(row history.Row) bool { return row.Due < m.from || row.Due >= end }); len(rows) > 0 {
-			m.queries[n], m.wanted[n], m.to = m.queries[i], rows, max(m.to, rows[len(rows)-1].Due+r.bin)
-			n++
+	end := min(m.from+max(1, remakeSpan/r.bin)*r.bin, past.HourOf(m.from)+past.Hour)
+	for q, row := range wanted {
+		if row.Due < m.from || row.Due >= end {
+			continue
 		}
+		if len(m.queries) == 0 || m.queries[len(m.queries)-1] != q {
+			m.queries, m.wanted = append(m.queries, q), append(m.wanted, nil)
+		}
+		last := len(m.queries) - 1
+		m.wanted[last], m.to = append(m.wanted[last], row), max(m.to, row.Due+r.bin)
 	}
-	m.queries, m.wanted = m.queries[:n], m.wanted[:n]
-	return n > 0
+	return m
 }
 
 func (r *Recorder) startRemake(m *remake) {

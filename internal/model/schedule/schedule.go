@@ -205,5 +205,18 @@ func (s Schedule) Horizon() reading.Second { return s.Last().Delay + s.horizon }
 // ExpiryMS is the age from which a reading is expired.
 func (s Schedule) ExpiryMS() int64 { return s.firstMS + s.Horizon().Millis() }
 
-// Retention is for how many seconds a second's frames are kept. The city's setting counts from the last grace.
+// Retention is for how many seconds a second's frames are to be kept. The city's setting counts from the last grace.
+// Whoever wants to know which are there asks Retained.
 func (s Schedule) Retention() reading.Second { return s.Last().Delay + s.retention }
+
+// Retained returns the oldest due second whose frames the stations have, given the newest.
+// An added grace lengthens the retention only gradually, since it brings back nothing that had expired.
+func (s Schedule) Retained(newest reading.Second) reading.Second {
+	oldest := newest - s.retention
+	for _, g := range s.later {
+		if g.From < newest {
+			oldest = min(oldest, max(newest-g.Delay-s.retention, s.Retained(g.From)))
+		}
+	}
+	return oldest
+}

@@ -105,3 +105,13 @@ func TestABinsAdditionsAreInJustTheBinsInWhichItsGracesEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddedGraceLengthensTheRetentionOnlyAsTimePasses(t *testing.T) {
+	s, _ := New(500, 60, 100).With([]int{50_500}, 1000)
+	s, _ = s.With([]int{600_500}, 2000)
+	for newest, want := range map[reading.Second]reading.Second{990: 890, 1020: 900, 1060: 910, 2000: 1850, 2400: 1850, 2600: 1900} {
+		if got := s.Retained(newest); got != want {
+			t.Errorf("at %d the oldest is %d, and not %d", newest, got, want)
+		}
+	}
+}

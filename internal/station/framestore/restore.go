@@ -49,7 +49,7 @@ func (st *Store) missing(idx *seriesIndex) int {
 	if !st.isMember(idx.series.Group) || idx.startupRepair.due || idx.series.Delay != 0 {
 		return 0
 	}
-	first := max(st.view.Groups[idx.series.Group].First, st.newest-st.view.City.Schedule.Retention())
+	first := max(st.view.Groups[idx.series.Group].First, st.view.City.Schedule.Retained(st.newest))
 	missing, previous := max(0, int(idx.newest-first)+1), first-1
 	for _, e := range idx.between(first, idx.newest) {
 		if e.second != previous {

@@ -99,6 +99,16 @@ func TestDiskAndIndexLevelOffBeyondTheRetention(t *testing.T) {
 	}
 }
 
+func TestFramesThatExpiredBeforeAGraceWasAddedAreNotMissing(t *testing.T) {
+	c, s := singleStation(t, 1)
+	c.view.City.Schedule = schedule.New(500, 60, 100)
+	c.seal(1000, 1)
+	c.view.City.Schedule, _ = c.view.City.Schedule.With([]int{3600_500}, c.next)
+	if c.seal(10, 1); s.Stats().Missing != 0 {
+		t.Errorf("%d seconds count as missing", s.Stats().Missing)
+	}
+}
+
 const twoYears = 2 * 365 * 86400
 
 func TestAnotherGroupsSealsExpireNoFrames(t *testing.T) {

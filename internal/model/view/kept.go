@@ -1,0 +1,37 @@
+package view
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Kept returns the due seconds that can still be counted from the stations, given the newest. The spans are in order, and do not touch.
+//
+// The last is the retention. The others lie around the start of an outage that has outlasted it: frames do not age
+// while their stations are stopped, and the graces that were open then still get theirs.
+func (v *View) Kept(newest reading.Second) []Span {
+	times := v.City.Schedule
+	retained := times.Retained(newest)
+	spans := []Span{{From: retained, Through: newest}}
+	for _, g := range v.Groups {
+		for outage := range g.Frameless {
+			if outage.From < retained && retained <= outage.Through {
+				// The bin in which it began is of use only as a whole, with the whole bins in which its graces end.
+				lastDue := times.Last().Due(outage.From) + 2*reading.Second(v.City.HistoryBinS)
+				spans = append(spans, Span{From: retained - (outage.Through - outage.From), Through: min(lastDue, retained)})
+			}
+		}
+	}
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	kept := spans[:1]
+	for _, s := range spans[1:] {
+		if last := &kept[len(kept)-1]; s.From <= last.Through+1 {
+			last.Through = max(last.Through, s.Through)
+		} else {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
