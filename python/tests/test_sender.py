@@ -22,6 +22,7 @@ def station():
             def do_POST(self):
                 readings = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["readings"]
                 server.got.append(readings)
+                server.awake.wait(60)
                 others = [{"index": i, "status": status} for i, r in enumerate(readings) if (status := status_of(r)) != "saved"]
                 self.send_response(server.code)
                 if graces:
@@ -39,6 +40,8 @@ def station():
         server.server_bind()
         server.server_activate()
         server.code, server.got, server.url = code, [], f"http://127.0.0.1:{server.server_port}"
+        server.awake = threading.Event()
+        server.awake.set()
         threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
         servers.append(server)
         return server
@@ -83,6 +86,26 @@ def test_a_silent_station_is_passed_over_but_its_reply_still_counts(station):
     assert len(slow.got) == len(other.got) == 1
 
 
+def test_delayed_readings_pass_over_silent_stations_until_those_answer_again(station, monkeypatch):
+    for name, seconds in {"_ACK_TIMEOUT_S": 600, "_AVOID_S": 0, "_PROBE_EVERY_S": 0}.items():
+        monkeypatch.setattr(gridline.sender, name, seconds)
+    first, second, well = (station(lambda r: "saved") for _ in range(3))
+    first.awake.clear()
+    second.awake.clear()
+    with sender(first, second, well, silence_s=0.1, later_graces_s=[600], give_up_s=30) as s:
+        try:
+            assert s.send([reading(age_s=200)]).statuses == ["saved"]
+            for _ in range(3):
+                assert s.send([reading("later", age_s=200), reading("later")]).statuses == ["saved"] * 2
+            assert all(r["vehicle"] != "later" for batch in first.got + second.got for r in batch)
+        finally:
+            first.awake.set()
+            second.awake.set()
+        give_up = time.monotonic() + 60
+        while not any(r["vehicle"] == "back" for batch in first.got for r in batch):
+            assert s.send([reading("back")]).statuses == ["saved"] and time.monotonic() < give_up
+
+
 def test_an_overloaded_cluster_gets_one_resend_a_second(station):
     stations = [station(lambda r: "unknown") for _ in range(3)]
     began = time.monotonic()
@@ -120,6 +143,12 @@ def test_what_no_station_could_be_sent_is_shed_and_says_why():
     with gridline.Sender(["http://127.0.0.1:1"], give_up_s=3) as s:
         outcome = s.send([reading()])
     assert outcome.statuses == ["shed"] and "cannot reach" in outcome.details[0]
+
+
+def test_readings_go_to_a_stations_new_address(station):
+    old, new = station(lambda r: "saved", code=503), station(lambda r: "saved")
+    with sender(old, find_stations=lambda: [new.url], give_up_s=30) as s:
+        assert s.send([reading()]).statuses == ["saved"]
 
 
 def test_a_missing_id_does_not_rename_the_other_vehicles(station):

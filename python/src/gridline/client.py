@@ -297,12 +297,22 @@ class Client:
 
     def sender(self, near: tuple[float, float] | None = None) -> Sender:
         """Returns a sender of readings. It prefers the stations that are `near` a longitude and latitude."""
+        api, token, ca, timeout = self._gateways.urls, self._gateways.token, self._gateways.ca, self._gateways.timeout
+
+        def urls_in(city: dict[str, Any]) -> list[str]:
+            stations = [s for s in city["stations"] if s.get("url")]
+            if near:
+                stations.sort(key=lambda s: (s["lon"] - near[0]) ** 2 + (s["lat"] - near[1]) ** 2)
+            return [s["url"] for s in stations]
+
+        def find_stations() -> list[str]:
+            gateways = Gateways(api, token, ca, timeout)  # The sender may outlive this client.
+            with gateways.http:
+                return urls_in(gateways.open("GET", "/v1/city")[1].json())
+
         city = self.request("GET", "/v1/city")
-        stations = [s for s in city["stations"] if s.get("url")]
-        if near:
-            stations.sort(key=lambda s: (s["lon"] - near[0]) ** 2 + (s["lat"] - near[1]) ** 2)
         return Sender(
-            [s["url"] for s in stations], token=self._gateways.token, ca=self._gateways.ca,
+            urls_in(city), token=token, ca=ca, find_stations=find_stations,
             grace_s=city["grace_ms"] / 1000, later_graces_s=[ms / 1000 for ms in city.get("later_graces_ms", [])],
             silence_s=city["commit_ms"] / 1000 + 0.15, horizon_s=city["resend_horizon_s"],
         )

@@ -10,7 +10,7 @@ import random
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal, Self
 
@@ -30,6 +30,9 @@ _BATCH = 4096
 _GATHER_S = 0.02  # small submissions wait so long for others, since a request costs far more than its readings
 _ACK_TIMEOUT_S = 10
 _AVOID_S = 10  # how long a station that failed is passed over
+_OLD_SILENCES = 3  # readings that are not live wait for so many periods of silence
+_PROBE_EVERY_S = 1  # a silent station is sent an empty request at most this often
+_FIND_EVERY_S = 2  # while a station fails, the addresses are asked for again this often
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.25, 8
 _LONGEST_LIVE_PAUSE_S = 1  # a longer one could outlast the grace
 _HASTY_TRIES = 3  # live readings get so many without a pause
@@ -101,6 +104,8 @@ class _Station:
     url: str
     heard: float = -math.inf
     failed: float = -math.inf
+    silent: bool = False  # it is passed over until it has answered again
+    probe: asyncio.Task[None] | None = None
     refuses_token: bool = False
     idle: list[httpx.AsyncClient] = field(default_factory=list)
 
@@ -108,7 +113,12 @@ class _Station:
         """Each request under way has a client of its own, since one client's time for a request grows with the square of its connections."""
         client = self.idle.pop() if self.idle else httpx.AsyncClient(**settings, timeout=_ACK_TIMEOUT_S)
         try:
-            return await client.post(self.url, content=body)
+            response = await client.post(self.url, content=body)
+            self.silent = False
+            return response
+        except httpx.TimeoutException:
+            self.silent = self.silent or time.monotonic() - self.heard >= _ACK_TIMEOUT_S
+            raise
         finally:
             self.idle.append(client)
 
@@ -160,6 +170,9 @@ class _Batch:
     def ends(self) -> set[float]:
         return set(map(self.submission.readings.ends.__getitem__, self.indexes))
 
+    def is_done(self) -> bool:
+        return self.given_up or _CERTAINTY.keys().isdisjoint(map(self.outcome.statuses.__getitem__, self.indexes))
+
     def note(self, others: Mapping[int, Mapping[str, Any]], first: int = 0) -> int:
         """Takes a request's replies for all but the readings that were simply saved. Its own begin at first. Returns how many it settled."""
         if self.given_up:
@@ -182,14 +195,18 @@ class Sender:
 
     It gives readings up after `give_up_s`: by default the city's resend horizon, `horizon_s`, plus its last later grace.
     While over `max_held` readings from `submit` are unsettled, it gives up the oldest. Threads can share a sender.
+    While a station fails, it calls `find_stations` now and then for their present URLs.
     """
 
     def __init__(
         self, stations: Sequence[str], *, token: str | None = None, ca: str | None = None, grace_s: float = 0.5, later_graces_s: Sequence[float] = (),
         silence_s: float = 0.65, horizon_s: float = 60, give_up_s: float | None = None, max_held: int = 1_000_000,
+        find_stations: Callable[[], Sequence[str]] | None = None,
     ) -> None:
         self._settings = connection_settings(stations, token, ca)
-        self._stations = [_Station(url.rstrip("/") + "/v1/readings") for url in stations]
+        self._every_station: dict[str, _Station] = {}  # by URL, with those that have moved
+        self._use(stations)
+        self._find_stations, self._find_after = find_stations, -math.inf
         self._graces_s = [grace_s, *later_graces_s]
         self._silence_s, self._horizon_s, self._give_up_s = silence_s, horizon_s, give_up_s
         self._held: dict[asyncio.Future[None], int] = {}  # the size of each submission, oldest first, by what gives it up
@@ -201,6 +218,7 @@ class Sender:
         self._backlog: list[tuple[tuple[float, ...], _Batch, asyncio.Future[bool]]] = []  # a heap
         self._arrivals = itertools.count()
         self._old_posts: set[asyncio.Task[Any] | None] = set()
+        self._errands: set[asyncio.Task[None]] = set()  # no submission waits for them
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="gridline sender", daemon=True)
         self._thread.start()
@@ -256,8 +274,9 @@ class Sender:
         """Waits for what was submitted, and ends the connections."""
 
         async def finish() -> None:
-            await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True)
-            await asyncio.gather(*(client.aclose() for station in self._stations for client in station.idle))
+            await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task(), *self._errands}, return_exceptions=True)
+            await _cancel(list(asyncio.all_tasks() - {asyncio.current_task()}))
+            await asyncio.gather(*(client.aclose() for station in self._every_station.values() for client in station.idle))
 
         if not self._loop.is_closed():
             asyncio.run_coroutine_threadsafe(finish(), self._loop).result()
@@ -311,9 +330,39 @@ class Sender:
         return time.time() - self._graces_s[0]
 
     def _pick(self, but: _Station | None = None) -> _Station:
-        """Returns the first station that has not failed lately, or else the one that failed longest ago."""
-        horizon = time.monotonic() - _AVOID_S
-        return min(self._stations, key=lambda s: (s is but, max(s.failed, horizon)))
+        """Returns the first station that has not failed lately, or else the one that failed longest ago. Silent ones come last."""
+        now = time.monotonic()
+        for station in self._stations:
+            if station.silent and station.probe not in self._errands and now - station.failed >= _PROBE_EVERY_S:
+                station.probe = self._run_errand(self._probe(station))
+        if self._find_stations and now >= self._find_after and any(now - station.failed < _AVOID_S for station in self._stations):
+            self._find_after = math.inf
+            self._run_errand(self._find(self._find_stations))
+        return min(self._stations, key=lambda s: (s.silent, s is but, max(s.failed, now - _AVOID_S)))
+
+    def _run_errand(self, errand: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(errand)
+        self._errands.add(task)
+        task.add_done_callback(self._errands.discard)
+        return task
+
+    def _use(self, urls: Sequence[str]) -> None:
+        self._stations = [self._every_station.setdefault(url, _Station(url.rstrip("/") + "/v1/readings")) for url in urls]
+
+    async def _find(self, find_stations: Callable[[], Sequence[str]]) -> None:
+        try:
+            if urls := await asyncio.to_thread(find_stations):
+                self._use(urls)
+        except Exception as error:  # The stations that it knows may still work.
+            log.info("cannot ask where the stations are: %r", error)
+        self._find_after = time.monotonic() + _FIND_EVERY_S
+
+    async def _probe(self, station: _Station) -> None:
+        """Finds out whether a station is still silent, without risking any readings."""
+        try:
+            await station.post(b'{"readings":[]}', self._settings)
+        except httpx.TransportError:
+            station.failed = time.monotonic()
 
     def _token_is_refused(self) -> bool:
         """One station's word is not enough, since it may not have heard of a new token."""
@@ -322,7 +371,7 @@ class Sender:
     async def _settle(self, batch: _Batch) -> None:
         for failures in itertools.count(1):
             live = max(batch.ends()) > self._sealed()
-            taken = await (self._attempt(batch) if live else self._queue(batch))
+            taken = await (self._attempt([batch], self._pick(but=batch.station), self._silence_s) if live else self._queue(batch))
             # What no station took is sent elsewhere free of charge, since that adds no load.
             if taken:
                 # One station may be overloaded by itself, so live readings that it shed get one more chance.
@@ -369,12 +418,12 @@ class Sender:
 
     async def _post_old(self, turns: dict[_Batch, asyncio.Future[bool]]) -> None:
         station = self._pick(but=next(iter(turns)).station)
-        (result,) = await asyncio.gather(self._post(list(turns), station), return_exceptions=True)
+        (result,) = await asyncio.gather(self._attempt(list(turns), station, _OLD_SILENCES * self._silence_s), return_exceptions=True)
         for batch, taken in turns.items():
             batch.under_way = False
             if not taken.cancelled():
                 taken.set_exception(result) if isinstance(result, BaseException) else taken.set_result(result)
-        if station.failed > -math.inf:  # The rest of the backlog would fare no better.
+        if station.failed > -math.inf and (not station.silent or self._pick().failed > -math.inf):  # The rest of the backlog would fare no better.
             await asyncio.sleep(_FIRST_PAUSE_S)
         self._old_posts.discard(asyncio.current_task())
         self._send_backlog()
@@ -388,24 +437,31 @@ class Sender:
         now = time.time()
         return any(self._deadline(end, now) < self._deadline(end, now + 2 * _LONGEST_PAUSE_S) == math.inf for end in batch.ends())
 
-    async def _attempt(self, batch: _Batch) -> bool:
-        """Sends a live batch, and to a second station too if the first falls silent. Returns whether any may have taken it."""
-        station = self._pick(but=batch.station)
-        posts = [asyncio.create_task(self._post([batch], station))]
+    async def _attempt(self, batches: Sequence[_Batch], station: _Station, silence_s: float) -> bool:
+        """Sends batches, and to another station too whenever all that have them are silent. Returns whether any may have taken them."""
+        posts = {asyncio.create_task(self._post(batches, station)): station}  # under way
+        tried, sent, taken = {station}, time.monotonic(), False
         try:
-            while len(posts) == 1 and not (await asyncio.wait(posts, timeout=self._silence_s))[0]:
-                if time.monotonic() - station.heard >= self._silence_s:
-                    station.failed = time.monotonic()
-                    if (other := self._pick(but=station)) is not station and self._budget.spend(len(batch.indexes)):
-                        posts.append(asyncio.create_task(self._post([batch], other, hedge=True)))
-            taken = False
-            for post in asyncio.as_completed(posts):
-                taken |= await post
-                if _CERTAINTY.keys().isdisjoint(map(batch.outcome.statuses.__getitem__, batch.indexes)):
-                    break
-            return taken
+            while True:
+                for post in (await asyncio.wait(posts, timeout=self._silence_s, return_when=asyncio.FIRST_COMPLETED))[0]:
+                    del posts[post]
+                    taken |= post.result()
+                if not posts or all(batch.is_done() for batch in batches):
+                    return taken
+                now = time.monotonic()
+                if now - max(sent, *(each.heard for each in posts.values())) < silence_s:
+                    continue
+                for each in posts.values():
+                    each.silent, each.failed = True, now
+                if taken:
+                    if max(max(batch.ends()) for batch in batches) <= self._sealed():
+                        return True  # They are resent, since their grace could end before the request times out.
+                elif (other := self._pick()) not in tried and self._budget.spend(sum(len(batch.indexes) for batch in batches)):
+                    posts[asyncio.create_task(self._post(batches, other, hedge=True))] = other
+                    tried.add(other)
+                    sent = now
         finally:
-            await _cancel(posts)
+            await _cancel(list(posts))
 
     async def _post(self, batches: Sequence[_Batch], station: _Station, *, hedge: bool = False) -> bool:
         """Makes one request, and notes the statuses. Returns False if the station could not be reached, or refused the token."""
