@@ -56,21 +56,46 @@ type submission struct {
 
 // NewSender returns a sender for stations at URLs such as http://127.0.0.1:8500, the nearest first.
 func NewSender(stations []string, o SendOptions) (*Sender, error) {
-	if len(stations) == 0 {
-		return nil, errors.New("a sender needs at least one station")
-	}
 	o.Silence = cmp.Or(o.Silence, 650*time.Millisecond)
 	o.Grace = cmp.Or(o.Grace, 500*time.Millisecond)
 	o.MaxHeld = cmp.Or(o.MaxHeld, 1<<23)
 	s := &Sender{options: o, times: schedule.New(int(o.Grace.Milliseconds()), 0, 0)}
-	for _, station := range stations {
-		if u, err := url.Parse(station); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, fmt.Errorf("station %q: want a URL such as http://127.0.0.1:8500", station)
-		}
-		s.links = append(s.links, &stationLink{url: station, unacked: map[*attempt]bool{}, window: backlogWindow{size: smallestWindow}})
+	if err := s.SetStations(stations); err != nil {
+		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
+}
+
+// SetStations replaces the sender's stations, as when [Client.City] shows that some have moved.
+// Whatever is unsettled goes to the new ones. After an error the old ones stay.
+func (s *Sender) SetStations(stations []string) error {
+	if len(stations) == 0 {
+		return errors.New("a sender needs at least one station")
+	}
+	for _, station := range stations {
+		if u, err := url.Parse(station); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return fmt.Errorf("station %q: want a URL such as http://127.0.0.1:8500", station)
+		}
+	}
+	s.lock()
+	defer s.unlock()
+	old := s.links
+	s.links = nil
+	for _, station := range stations {
+		if i := slices.IndexFunc(old, func(l *stationLink) bool { return l.url == station }); i >= 0 {
+			s.links = append(s.links, old[i])
+			old[i], old = old[0], old[1:]
+		} else {
+			s.links = append(s.links, &stationLink{url: station, unacked: map[*attempt]bool{}, window: backlogWindow{size: smallestWindow}})
+		}
+	}
+	for _, l := range old {
+		if stream := l.stream; stream != nil {
+			s.after = append(s.after, func() { stream.Close() })
+		}
+	}
+	return nil
 }
 
 // Send returns a status for each of any number of readings. Shed means that the cluster had no room for a reading in any of

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"errors"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -105,6 +106,8 @@ func (s *Sender) dial(now time.Time, l *stationLink) {
 			s.fail(err)
 		case stream != nil && s.fatal != nil:
 			stream.fail(s.fatal)
+		case stream != nil && !slices.Contains(s.links, l):
+			stream.fail(net.ErrClosed)
 		case len(s.waiting) > 0 && s.pick(time.Now(), nil) != nil:
 			s.sendWaiting()
 		}

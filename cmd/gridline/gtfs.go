@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/gtfs"
@@ -47,6 +48,8 @@ func (c *gtfsCommand) Validate() error {
 }
 
 func (c *gtfsCommand) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	sender, err := c.sender(ctx)
 	if err != nil {
 		return err
@@ -79,7 +82,7 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 			fmt.Fprintf(os.Stderr, "%s  %v\n", time.Now().Format(time.TimeOnly), err)
 		}
 		if busy, ok := errors.AsType[*gtfs.BusyError](err); ok {
-			load.SleepUntil(ctx, time.Now().Add(busy.Wait))
+			bridge.Pause(ctx, busy.Wait)
 		}
 		select {
 		case <-tick.C:
@@ -105,8 +108,13 @@ func (c *gtfsCommand) sender(ctx context.Context) (*client.Sender, error) {
 	if err != nil {
 		return nil, err
 	}
-	stations := slices.DeleteFunc(target.URLs, func(url string) bool { return url == "" })
-	return client.NewSender(stations, client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: target.City.Schedule.First()})
+	sender, err := client.NewSender(load.Joined(target.URLs), client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: target.City.Schedule.First()})
+	if err == nil {
+		go load.FollowCity(ctx, options, func(c api.City) {
+			_ = sender.SetStations(load.Joined(load.URLsOf(c))) // with none, it keeps the old ones
+		})
+	}
+	return sender, err
 }
 
 func describePoll(p gtfs.Poll, lastGrace time.Duration) string {

@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"time"
 
@@ -24,7 +25,11 @@ import (
 	"github.com/gridline/gridline/internal/model/track"
 )
 
-const sendTimeout = 20 * time.Second
+const (
+	sendTimeout = 20 * time.Second
+	// A fetch that takes longer than slowFetch does not keep the unsettled readings waiting.
+	slowFetch = time.Second
+)
 
 // A Bridge polls one feed. It is not safe for concurrent use.
 type Bridge struct {
@@ -53,7 +58,8 @@ type Bridge struct {
 	pace         pace
 
 	unacked []reading.Reading
-	stalled time.Duration // for how long it has waited since a reading was last settled
+	settled map[string]int // since the last poll, by status
+	stalled time.Duration  // for how long it has waited since a reading was last settled
 }
 
 // A Poll is the result of fetching the feed once.
@@ -77,8 +83,17 @@ type Poll struct {
 // Poll fetches the feed, and sends the reports that it has not seen before.
 // After an error the bridge can go on, and sends again the readings whose status is unknown.
 func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
+	var feed *feed
+	var err error
+	fetching, fetched := context.WithCancel(context.Background())
+	go func() {
+		defer fetched()
+		feed, err = b.fetch(ctx)
+	}()
+	b.resendDuring(fetching, slowFetch)
 	poll := Poll{Statuses: map[string]int{}, Skipped: map[string]int{}}
-	feed, err := b.fetch(ctx)
+	maps.Copy(poll.Statuses, b.settled)
+	clear(b.settled)
 	if err != nil {
 		if len(b.unacked) > 0 {
 			err = errors.Join(err, b.send(ctx, nil, &poll))
@@ -99,6 +114,41 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	return poll, err
 }
 
+// Pause leaves the feed alone for some time, but goes on sending the readings that are unsettled. The next poll reports them.
+func (b *Bridge) Pause(ctx context.Context, wait time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	b.resendDuring(ctx, 0)
+}
+
+// resendDuring returns when ctx ends. Until then, beginning after a delay, it sends the readings that are unsettled.
+func (b *Bridge) resendDuring(ctx context.Context, delay time.Duration) {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+		return
+	}
+	if readings := b.unacked; len(readings) > 0 {
+		if b.unacked = nil; b.settled == nil {
+			b.settled = map[string]int{}
+		}
+		statuses, _ := b.Send(ctx, readings) // the next poll meets any error that lasts
+		for i, status := range statuses {
+			if isUnsettled(status) {
+				b.unacked = append(b.unacked, readings[i])
+			} else {
+				b.settled[status.String()]++
+				b.stalled = 0
+			}
+		}
+	}
+	<-ctx.Done()
+}
+
+func isUnsettled(status reading.Status) bool {
+	return status == reading.Unknown || status == reading.Shed
+}
+
 // maxUnacked bounds what is kept through an outage. The oldest go first, being the likeliest to be late by now.
 const maxUnacked = 1 << 18
 
@@ -112,7 +162,7 @@ func (b *Bridge) send(ctx context.Context, readings []reading.Reading, poll *Pol
 	for i, status := range statuses {
 		poll.Statuses[status.String()]++
 		poll.Lateness.Note(status, sent.UnixMilli()-readings[i].Time)
-		if status == reading.Unknown || status == reading.Shed {
+		if isUnsettled(status) {
 			b.unacked = append(b.unacked, readings[i])
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
 	"google.golang.org/protobuf/proto"
@@ -213,5 +214,30 @@ func TestATimeInASmallerUnitIsUnderstood(t *testing.T) {
 func TestAFeedOfTripUpdatesIsNotTakenForAFleetAtRest(t *testing.T) {
 	if poll, err := newHarness(t).poll(feedOf(&realtime.FeedEntity{TripUpdate: new(realtime.TripUpdate)})); err != nil || poll.Skipped[NoVehicle] != 1 {
 		t.Errorf("%+v, %v", poll, err)
+	}
+}
+
+func TestUnsettledReadingsAreSentWhileTheFeedIsLeftAloneOrHangs(t *testing.T) {
+	hangs := serve(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	for name, wait := range map[string]func(context.Context, *Bridge){
+		"is left alone": func(ctx context.Context, b *Bridge) { b.Pause(ctx, time.Hour) },
+		"hangs":         func(ctx context.Context, b *Bridge) { b.URL = hangs; b.Poll(ctx) },
+	} {
+		r := newHarness(t)
+		r.down = true
+		r.poll(feedOf(bus("a", noon, 53.5, ten)))
+		ctx, cancel := context.WithTimeout(t.Context(), fetchTimeout-time.Second)
+		sentInTime := 0
+		r.Send = func(_ context.Context, readings []reading.Reading) ([]reading.Status, error) {
+			if ctx.Err() == nil {
+				sentInTime += len(readings)
+			}
+			cancel()
+			return make([]reading.Status, len(readings)), nil
+		}
+		if wait(ctx, &r.Bridge); sentInTime != 1 || len(r.unacked) > 0 {
+			t.Errorf("while the feed %s, %d readings are sent, and %d stay unsettled", name, sentInTime, len(r.unacked))
+		}
+		cancel()
 	}
 }

@@ -3,6 +3,7 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -30,18 +31,50 @@ type span struct {
 type backlog struct {
 	mu    sync.Mutex
 	spans map[*ledger][]span // in order, and apart
+
+	unread map[*ledger]int64 // the end of what the live reader has jumped over, until that has been read
+}
+
+// addUnread adds a span that nobody has read.
+func (b *backlog) addUnread(s span) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.addLocked(s)
+	b.unread[s.from.ledger] = s.until
+}
+
+func (b *backlog) hasUnread() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.unread) > 0
+}
+
+// noteRead takes the passes that are under way, and reports whether they have finished with an unread span.
+func (b *backlog) noteRead(passes map[topicPartition]*pass) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	before := len(b.unread)
+	maps.DeleteFunc(b.unread, func(l *ledger, until int64) bool {
+		p := passes[l.topicPartition]
+		return b.spans[l] == nil && (p == nil || p.ledger != l || p.next >= until)
+	})
+	return len(b.unread) < before
 }
 
 // add takes over the holds of some spans.
 func (b *backlog) add(spans ...span) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.spans == nil {
-		b.spans = map[*ledger][]span{}
-	}
 	for _, s := range spans {
-		b.spans[s.from.ledger] = joined(append(b.spans[s.from.ledger], s))
+		b.addLocked(s)
 	}
+}
+
+func (b *backlog) addLocked(s span) {
+	if b.spans == nil {
+		b.spans, b.unread = map[*ledger][]span{}, map[*ledger]int64{}
+	}
+	b.spans[s.from.ledger] = joined(append(b.spans[s.from.ledger], s))
 }
 
 // joined sorts spans, and joins those that touch.
@@ -59,32 +92,44 @@ func joined(spans []span) []span {
 	return out
 }
 
-// take removes and returns the spans of the partitions that are not busy.
-func (b *backlog) take(busy func(topicPartition) bool) (byPartition [][]span) {
+// take removes and returns all the spans.
+func (b *backlog) take() (byPartition [][]span) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for l, spans := range b.spans {
-		if revoked := l.isRevoked(); revoked || !busy(l.topicPartition) {
-			if delete(b.spans, l); !revoked {
-				byPartition = append(byPartition, spans)
-			}
-		}
-	}
-	return byPartition
+	defer clear(b.spans)
+	return slices.Collect(maps.Values(b.spans))
 }
 
-// A pass reads once through some spans of one partition, and then on until the transactions that began in them have ended.
+// A pass reads through some spans of one partition, and then on until the transactions that began in them have ended.
 type pass struct {
 	cursor
-	spans []span
+	spans []span // their holds are released, since the cursor's own does not pass them until they are read
 }
 
 func newPass(spans []span) *pass {
-	for _, s := range spans[1:] {
-		s.from.release() // the cursor's own hold does not pass them until they are read
-	}
 	first := spans[0].from
-	return &pass{cursor{ledger: first.ledger, next: first.Offset, at: first}, spans}
+	p := &pass{cursor: cursor{ledger: first.ledger, next: first.Offset, at: first.ledger.hold(first.EpochOffset)}}
+	p.extend(spans)
+	return p
+}
+
+// extend adds spans to those that are still to be read, and reports whether the pass has to go back for them.
+// It never skips forward, so it misses no marker of an open transaction.
+func (p *pass) extend(spans []span) (back bool) {
+	first := spans[0].from
+	for _, s := range p.spans {
+		if s.until > p.next {
+			spans = append(spans, span{p.ledger.hold(kgo.EpochOffset{Epoch: -1, Offset: max(s.from.Offset, p.next)}), s.until})
+		}
+	}
+	if back = first.Offset < p.next; back {
+		p.next, p.at = first.Offset, lower(p.at, p.ledger.hold(first.EpochOffset))
+	}
+	p.spans = joined(spans)
+	for _, s := range p.spans {
+		s.from.release()
+	}
+	return back
 }
 
 // wants reports whether a message is in one of the spans. Offsets must come in order.
@@ -99,41 +144,58 @@ func (p *pass) isDone() bool {
 	return p.next >= p.spans[len(p.spans)-1].until && len(p.open) == 0 || p.ledger.isRevoked()
 }
 
-// A replayer reads the backlog, with a consumer that is in no group.
+// A replayer reads a backlog, with a consumer that is in no group.
 type replayer struct {
 	*Source
 	reader
-	passes map[topicPartition]*pass
+	backlog    *backlog
+	passes     map[topicPartition]*pass
+	forStalled bool // it reads the stalledBacklog
 }
 
-// run sends the backlog until ctx ends, as fast as the stations take it.
-func (r *replayer) run(ctx context.Context, sending context.Context, fail func(error)) {
+func (s *Source) newReplayer(forStalled bool) (*replayer, error) {
+	r := &replayer{Source: s, backlog: &s.backlog, passes: map[topicPartition]*pass{}, forStalled: forStalled}
+	if r.forget = r.restart; forStalled {
+		r.backlog = &s.stalled.backlog
+	}
+	return r, s.connect(&r.reader)
+}
+
+// replay sends the backlog until ctx ends, as fast as the stations take it.
+func (r *replayer) replay(ctx context.Context, sending context.Context, fail func(error)) {
 	for ctx.Err() == nil {
-		if r.assign(); len(r.passes) == 0 || r.unsettled.Load() >= maxReplaying {
+		if r.assign(); len(r.passes) == 0 || !r.hasRoom(time.Now()) {
 			load.SleepUntil(ctx, time.Now().Add(linger))
 			continue
 		}
-		polling, cancel := context.WithTimeout(ctx, replayPoll)
-		fetches := r.consumer.PollRecords(polling, maxReplaying/4)
-		if polling.Err() == nil {
-			r.handleErrors(&r.reader, fetches, fail)
+		b := r.readPasses(ctx, &r.reader, r.passes, r.Tally, fail)
+		for _, p := range r.passes {
+			r.backlog.add(p.takeReread()...)
 		}
-		cancel()
-		b := r.decode(fetches, func(p kgo.FetchTopicPartition) func() ([]reading.Reading, span) {
-			pass := r.passes[topicPartition{p.Topic, p.Partition}]
-			if pass == nil {
-				return nil
-			}
-			return func() ([]reading.Reading, span) {
-				readings, read := pass.take(p.Records, pass.wants, r.Decode, r.Tally)
-				return r.withoutTooOld(readings), read
-			}
-		})
+		b.readings = r.withoutTooOld(&r.reader, r.ownShare(b, time.Now()))
+		r.giveHeadings(&r.reader, &b)
 		r.settle(sending, &r.reader, b, r.Stations.Schedule().Longest(), fail)
 	}
 }
 
-// assign ends the passes that are done, and begins those that can.
+// readPasses polls once, and decodes what the passes want.
+func (s *Source) readPasses(ctx context.Context, r *reader, passes map[topicPartition]*pass, tally *Tally, fail func(error)) batch {
+	polling, cancel := context.WithTimeout(ctx, replayPoll)
+	defer cancel()
+	fetches := r.consumer.PollRecords(polling, maxReplaying/4)
+	if polling.Err() == nil {
+		s.handleErrors(r, fetches, fail)
+	}
+	return r.decode(fetches, func(p kgo.FetchTopicPartition) func() ([]reading.Reading, span) {
+		pass := passes[topicPartition{p.Topic, p.Partition}]
+		if pass == nil {
+			return nil
+		}
+		return func() ([]reading.Reading, span) { return pass.take(p.Records, pass.wants, s.Decode, tally) }
+	})
+}
+
+// assign ends the passes that are done, and gives the new spans to passes.
 func (r *replayer) assign() {
 	ended, begun := map[string][]int32{}, map[string]map[int32]kgo.Offset{}
 	for of, p := range r.passes {
@@ -143,16 +205,34 @@ func (r *replayer) assign() {
 			ended[of.topic] = append(ended[of.topic], of.number)
 		}
 	}
-	r.consumer.RemoveConsumePartitions(ended)
-	for _, spans := range r.backlog.take(func(of topicPartition) bool { return r.passes[of] != nil }) {
-		p := newPass(spans)
-		of := p.ledger.topicPartition
-		if r.passes[of] = p; begun[of.topic] == nil {
-			begun[of.topic] = map[int32]kgo.Offset{}
+	for _, spans := range r.backlog.take() {
+		l := spans[0].from.ledger
+		of := l.topicPartition
+		p := r.passes[of]
+		if l.isRevoked() {
+			continue
+		} else if p == nil || p.ledger != l {
+			r.passes[of] = newPass(spans)
+		} else if !p.extend(spans) {
+			continue
 		}
-		begun[of.topic][of.number] = kgo.NewOffset().At(p.next)
+		if p != nil {
+			ended[of.topic] = append(ended[of.topic], of.number)
+		}
+		seek(begun, of, r.passes[of].next)
 	}
+	r.consumer.RemoveConsumePartitions(ended)
 	r.consumer.AddConsumePartitions(begun)
+	if r.backlog.noteRead(r.passes) {
+		r.run = r.tracks.NewRun()
+	}
+}
+
+func seek(in map[string]map[int32]kgo.Offset, of topicPartition, offset int64) {
+	if in[of.topic] == nil {
+		in[of.topic] = map[int32]kgo.Offset{}
+	}
+	in[of.topic][of.number] = kgo.NewOffset().At(offset)
 }
 
 // restart returns what is left of a topic's passes to the backlog. Either they are of a topic that is gone, and the live reader
@@ -160,7 +240,8 @@ func (r *replayer) assign() {
 func (r *replayer) restart(topic string) {
 	for of, p := range r.passes {
 		if of.topic == topic {
-			r.backlog.add(span{p.at, p.spans[len(p.spans)-1].until})
+			r.backlog.add(p.jumpTo(max(p.next, p.spans[len(p.spans)-1].until)))
+			p.at.release()
 			delete(r.passes, of)
 		}
 	}

@@ -32,7 +32,7 @@ func TestAFloodOfOldReadingsIsLeftToTheBacklogAndIsNotCommittedBeforeThatIsSettl
 	}
 	mustBeSettledUpTo(1)
 
-	p := newPass(s.backlog.take(func(topicPartition) bool { return false })[0])
+	p := newPass(s.backlog.take()[0])
 	var reread []byte
 	decode := func(message []byte) ([]reading.Reading, []error) {
 		reread = append(reread, message...)

@@ -1,13 +1,15 @@
 package kafka
 
 import (
+	"slices"
+
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// maxUncommitted is how many readings of one transaction wait for its end.
+// maxUncommitted is how many readings of one transaction wait in memory for its end. A larger one is read again once it is committed.
 const maxUncommitted = 1 << 20
 
 type topicPartition struct {
@@ -22,84 +24,106 @@ type topicPartition struct {
 type cursor struct {
 	ledger   *ledger
 	next     int64 // the offset that follows the last fetch
-	at       *hold // where another source would have to begin, once all that was taken is settled
+	at       *hold // at next
 	caughtUp bool  // the last fetch reached the end
 
-	open map[int64]*transaction // by producer
+	open   []*transaction
+	reread []span // committed transactions that were too large to keep, for the backlog
 }
 
 // A transaction is the readings that a producer has neither committed nor aborted yet.
 type transaction struct {
-	first    kgo.EpochOffset
+	producer int64
+	first    *hold
 	readings []reading.Reading
+	tooLarge bool // its readings are not kept
+}
+
+// includes reports whether a message or a marker is of this transaction. After a cursor has gone back, it may be of an earlier one.
+func (t *transaction) includes(record *kgo.Record) bool {
+	return t.producer == record.ProducerID && t.first.Offset <= record.Offset
 }
 
 // take decodes the wanted messages of a fetch. The caller gets their readings, and the span from which they could be read again.
 func (p *cursor) take(records []*kgo.Record, wanted func(offset int64) bool, decode Decoder, tally *Tally) ([]reading.Reading, span) {
 	first, last := records[0], records[len(records)-1]
-	if first.Offset != p.next {
-		p.open = nil // their ends may be among the messages that the broker no longer has
+	if p.at == nil || first.Offset != p.next {
+		// The ends of open transactions may be among the messages that the broker no longer has.
+		p.moveTo(kgo.EpochOffset{Epoch: first.LeaderEpoch, Offset: first.Offset}).from.release()
 	}
-	from := p.at
-	if from == nil || first.Offset < from.Offset {
-		from = p.ledger.hold(kgo.EpochOffset{Epoch: first.LeaderEpoch, Offset: first.Offset})
-		p.at.release()
-	}
+	read := span{p.at, last.Offset + 1}
 	readings := make([]reading.Reading, 0, len(records))
 	for _, record := range records {
-		if record.Attrs.IsControl() || wanted(record.Offset) {
-			readings = append(readings, p.committedBy(record, decode, tally)...)
+		if record.Attrs.IsControl() {
+			readings = append(readings, p.end(record, &read)...)
+		} else if wanted(record.Offset) {
+			decoded, problems := decode(record.Value)
+			for _, err := range problems {
+				tally.addBad(record, err)
+			}
+			if record.Attrs.IsTransactional() && !p.ledger.isCommitted(record) {
+				p.holdBack(record, decoded)
+			} else {
+				readings = append(readings, decoded...)
+			}
 		}
 	}
-	p.next = last.Offset + 1
-	resumeAt := kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: p.next}
-	for _, t := range p.open {
-		if t.first.Offset < resumeAt.Offset {
-			resumeAt = t.first
-		}
-	}
-	p.at = p.ledger.hold(resumeAt)
-	return readings, span{from, p.next}
+	p.next, p.at = read.until, p.ledger.hold(kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: read.until})
+	return readings, read
 }
 
-// committedBy returns the readings of an ordinary message, or those of the transaction that a marker commits.
-func (p *cursor) committedBy(record *kgo.Record, decode Decoder, tally *Tally) []reading.Reading {
-	if record.Attrs.IsControl() {
-		ended := p.open[record.ProducerID]
-		delete(p.open, record.ProducerID)
-		var marker kmsg.ControlRecordKey
-		if ended == nil || marker.ReadFrom(record.Key) != nil || marker.Type != kmsg.ControlRecordKeyTypeCommit {
-			return nil
-		}
-		return ended.readings
+// holdBack adds a message's readings to its transaction.
+func (p *cursor) holdBack(record *kgo.Record, readings []reading.Reading) {
+	i := slices.IndexFunc(p.open, func(t *transaction) bool { return t.includes(record) })
+	if i < 0 {
+		i = len(p.open)
+		p.open = append(p.open, &transaction{producer: record.ProducerID, first: p.ledger.hold(kgo.EpochOffset{Epoch: record.LeaderEpoch, Offset: record.Offset})})
 	}
-	readings, problems := decode(record.Value)
-	for _, err := range problems {
-		tally.addBad(record, err)
-	}
-	if !record.Attrs.IsTransactional() {
-		return readings
-	}
-	t := p.open[record.ProducerID]
-	if t == nil {
-		if p.open == nil {
-			p.open = map[int64]*transaction{}
-		}
-		t = &transaction{first: kgo.EpochOffset{Epoch: record.LeaderEpoch, Offset: record.Offset}}
-		p.open[record.ProducerID] = t
-	}
-	if len(t.readings) < maxUncommitted {
-		t.readings = append(t.readings, readings...)
+	if t := p.open[i]; t.tooLarge || len(t.readings) >= maxUncommitted {
+		t.readings, t.tooLarge = nil, true
 	} else {
-		tally.add(TooOld, int64(len(readings)))
+		t.readings = append(t.readings, readings...)
 	}
-	return nil
+}
+
+// end takes a transaction's marker. It returns the readings that are committed by it, and makes the span begin no later than they do.
+func (p *cursor) end(marker *kgo.Record, read *span) (committed []reading.Reading) {
+	var key kmsg.ControlRecordKey
+	commits := key.ReadFrom(marker.Key) == nil && key.Type == kmsg.ControlRecordKeyTypeCommit
+	p.open = slices.DeleteFunc(p.open, func(t *transaction) bool {
+		switch {
+		case !t.includes(marker):
+			return false
+		case !commits:
+			t.first.release()
+		case t.tooLarge:
+			p.ledger.noteCommitted(commit{t.producer, t.first.Offset, marker.Offset})
+			p.reread = append(p.reread, span{t.first, marker.Offset})
+		default:
+			committed, read.from = append(committed, t.readings...), lower(read.from, t.first)
+		}
+		return true
+	})
+	return committed
+}
+
+// takeReread returns the spans that have to be read again, with their holds.
+func (p *cursor) takeReread() (spans []span) {
+	spans, p.reread = p.reread, nil
+	return spans
 }
 
 // jumpTo moves on to an offset, and returns the span that is left unread. It includes the transactions that were open.
 func (p *cursor) jumpTo(offset int64) span {
-	left := span{p.at, offset}
-	p.next, p.open, p.at = offset, nil, p.ledger.hold(kgo.EpochOffset{Epoch: -1, Offset: offset})
+	return p.moveTo(kgo.EpochOffset{Epoch: -1, Offset: offset})
+}
+
+func (p *cursor) moveTo(to kgo.EpochOffset) span {
+	left := span{p.at, to.Offset}
+	for _, t := range p.open {
+		left.from = lower(left.from, t.first)
+	}
+	p.next, p.open, p.at = to.Offset, nil, p.ledger.hold(to)
 	return left
 }
 

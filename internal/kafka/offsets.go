@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +31,29 @@ type ledger struct {
 	mu      sync.Mutex
 	holds   map[*hold]bool
 	revoked bool // the partition is no longer this source's
+	commits []commit
+}
+
+func newLedger(partition topicPartition) *ledger {
+	return &ledger{topicPartition: partition, holds: map[*hold]bool{}}
+}
+
+// A commit says that a producer's messages from one offset to before another are committed, so they need not wait for their marker again.
+type commit struct{ producer, from, until int64 }
+
+func (l *ledger) noteCommitted(c commit) {
+	settled, _ := l.settledUpTo()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.commits = append(slices.DeleteFunc(l.commits, func(c commit) bool { return c.until <= settled.Offset }), c)
+}
+
+func (l *ledger) isCommitted(record *kgo.Record) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.commits, func(c commit) bool {
+		return c.producer == record.ProducerID && c.from <= record.Offset && record.Offset < c.until
+	})
 }
 
 // A hold keeps a partition's committed offset from passing it.
@@ -53,6 +77,15 @@ func (h *hold) release() {
 		defer h.ledger.mu.Unlock()
 		delete(h.ledger.holds, h)
 	}
+}
+
+// lower returns the lower of two holds, and releases the other.
+func lower(a, b *hold) *hold {
+	if b.Offset < a.Offset {
+		a, b = b, a
+	}
+	b.release()
+	return a
 }
 
 // settledUpTo returns the lowest hold, if there is any.
@@ -87,7 +120,7 @@ func (ls *ledgers) of(partition topicPartition) *ledger {
 		ls.all = map[topicPartition]*ledger{}
 	}
 	if ls.all[partition] == nil {
-		ls.all[partition] = &ledger{topicPartition: partition, holds: map[*hold]bool{}}
+		ls.all[partition] = newLedger(partition)
 	}
 	return ls.all[partition]
 }

@@ -9,30 +9,35 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/track"
 )
 
-// A reader is one of a source's two consumers: that of the live messages, or that of the backlog.
+// A reader is one of a source's consumers: that of the live messages, of the backlog, or of the past.
 type reader struct {
 	consumer  *kgo.Client
 	unsettled atomic.Int64       // readings
+	unsure    atomic.Int64       // readings that wait for their headings
+	waiting   waiting            // the unsettled ones again
 	forget    func(topic string) // is called when the consumer has forgotten a topic that was deleted
 
 	// Only the goroutine that polls uses these.
-	streaks  map[topicPartition]streak
-	headings track.Headings
+	streaks map[topicPartition]streak
+	run     track.Run
 }
 
 // A batch is what one poll returned.
 type batch struct {
 	readings []reading.Reading
+	unsure   []reading.Reading // they wait for their headings
 	spans    []span
+	run      track.Run
 }
 
 // connect gives a reader its consumer.
 func (s *Source) connect(r *reader, options ...kgo.Opt) (err error) {
-	r.streaks = map[topicPartition]streak{}
+	r.streaks, r.run = map[topicPartition]streak{}, s.tracks.NewRun()
 	r.consumer, err = kgo.NewClient(slices.Concat(s.Connection, options, []kgo.Opt{
 		kgo.SeedBrokers(s.Brokers...), kgo.MetadataMinAge(lookEvery),
 		// A new group takes the past like any backlog. To start at a time would miss what is produced during that look-up.
@@ -62,10 +67,7 @@ func (r *reader) decode(fetches kgo.Fetches, prepare func(kgo.FetchTopicPartitio
 		}
 	})
 	decoding.Wait()
-	r.headings.Expire(time.Now().UnixMilli())
-	for i := range b.readings {
-		r.headings.Complete(&b.readings[i])
-	}
+	b.run = r.run
 	return b
 }
 
@@ -74,32 +76,68 @@ func (s *Source) settle(ctx context.Context, r *reader, b batch, grace time.Dura
 	if len(b.spans) == 0 {
 		return
 	}
+	if len(b.unsure) > 0 {
+		s.settleUnsure(ctx, r, batch{unsure: b.unsure, spans: heldAgain(b.spans), run: b.run}, grace, fail)
+	}
+	b.readings = s.Stations.withoutOutside(b.readings, s.Tally)
 	r.unsettled.Add(int64(len(b.readings)))
 	s.settling.Go(func() {
 		readings := b.readings
 		b.readings = nil // or a group that is down would keep the others' readings in memory too
 		ctx, cancel := context.WithTimeout(ctx, grace+settleWithin)
 		defer cancel()
-		switch settled, err := s.Stations.send(ctx, readings, s.Tally, func(n int) { r.unsettled.Add(-int64(n)) }); {
+		pending := func(home city.StationID, n int) {
+			r.unsettled.Add(int64(min(n, 0)))
+			r.waiting.add(home, n, time.Now())
+		}
+		switch settled, err := s.Stations.send(ctx, readings, s.Tally, pending); {
 		case err != nil:
 			fail(err)
 		case !settled:
 			s.backlog.add(b.spans...)
 		default:
-			for _, read := range b.spans {
-				read.from.release()
-			}
+			release(b.spans)
 		}
 	})
 }
 
-// withoutTooOld leaves out the readings that can no longer be saved.
-func (s *Source) withoutTooOld(readings []reading.Reading) []reading.Reading {
-	useful := since(readings, s.Stations.oldestUseful())
-	s.Tally.add(TooOld, int64(len(readings)-len(useful)))
-	return useful
+// settleUnsure settles a batch's unsure readings once they have their headings.
+func (s *Source) settleUnsure(ctx context.Context, r *reader, b batch, grace time.Duration, fail func(error)) {
+	if r == &s.live && r.unsure.Load() >= maxUnsure {
+		s.backlog.add(b.spans...)
+		return
+	}
+	r.unsure.Add(int64(len(b.unsure)))
+	s.settling.Go(func() {
+		for len(b.unsure) > 0 {
+			var ready []reading.Reading
+			if ready, b.unsure = s.awaitHeadings(ctx, r, b.unsure, b.run); len(ready) == 0 {
+				return // their offsets are not committed
+			}
+			r.unsure.Add(-int64(len(ready)))
+			s.settle(ctx, r, batch{readings: ready, spans: heldAgain(b.spans)}, grace, fail)
+		}
+		release(b.spans)
+	})
 }
 
-func since(readings []reading.Reading, millis int64) []reading.Reading {
-	return slices.DeleteFunc(readings, func(r reading.Reading) bool { return r.Time < millis })
+// heldAgain returns the same spans with holds of their own.
+func heldAgain(spans []span) (again []span) {
+	for _, s := range spans {
+		again = append(again, span{s.from.ledger.hold(s.from.EpochOffset), s.until})
+	}
+	return again
+}
+
+func release(spans []span) {
+	for _, s := range spans {
+		s.from.release()
+	}
+}
+
+// withoutTooOld leaves out the readings that can no longer be saved.
+func (s *Source) withoutTooOld(r *reader, readings []reading.Reading) []reading.Reading {
+	useful := s.since(r, readings, s.Stations.oldestUseful())
+	s.Tally.add(TooOld, int64(len(readings)-len(useful)))
+	return useful
 }

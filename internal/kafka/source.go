@@ -8,6 +8,9 @@
 // In a partition the backlog lies in front of the live messages. So in a city with later graces a source has two readers. The live one
 // stays at each partition's end. What it jumps over, has no room for, or cannot settle soon, it leaves to the backlog's reader as a span
 // of offsets. An outage of any length therefore takes no more memory than a short one.
+//
+// A vehicle that stands gets its last heading, which may be in messages that were jumped over, or lie before the source's start.
+// Its readings then wait until those have been read: the former by the backlog's reader, and the latter by a third, which sends nothing.
 package kafka
 
 import (
@@ -17,6 +20,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -24,6 +28,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
 )
 
 const (
@@ -63,7 +68,11 @@ type Source struct {
 	warnings warnings
 	ledgers  ledgers
 	backlog  backlog
+	stalled  stalledBacklog
+	past     past
+	tracks   track.Tracks
 	settling sync.WaitGroup
+	stopping atomic.Bool // nothing more is read
 
 	live    reader
 	cursors map[topicPartition]*cursor // the live reader's
@@ -87,12 +96,15 @@ func (s *Source) Run(ctx context.Context) error {
 	if err := s.checkTopics(ctx); err != nil {
 		return err
 	}
-	backlog := &replayer{Source: s, passes: map[topicPartition]*pass{}}
-	backlog.forget = backlog.restart
-	if err := s.connect(&backlog.reader); err != nil {
-		return err
+	var replayers []*replayer
+	for _, forStalled := range []bool{false, true} {
+		r, err := s.newReplayer(forStalled)
+		if err != nil {
+			return err
+		}
+		defer r.consumer.Close()
+		replayers = append(replayers, r)
 	}
-	defer backlog.consumer.Close()
 
 	// A failure abandons what is under way, and commits none of it. The end of ctx stops the polling, and a little later the sending.
 	running, fail := context.WithCancelCause(context.Background())
@@ -105,7 +117,10 @@ func (s *Source) Run(ctx context.Context) error {
 	settled := make(chan struct{})
 	var committing sync.WaitGroup
 	committing.Go(func() { s.commit(running, settled) })
-	s.settling.Go(func() { backlog.run(ctx, sending, fail) })
+	for _, r := range replayers {
+		s.settling.Go(func() { r.replay(ctx, sending, fail) })
+	}
+	s.settling.Go(func() { s.readPast(ctx, fail) })
 	for ctx.Err() == nil {
 		fetches := s.live.consumer.PollFetches(ctx)
 		b := s.read(ctx, fetches)
@@ -114,6 +129,7 @@ func (s *Source) Run(ctx context.Context) error {
 		}
 		s.settle(sending, &s.live, b, s.Stations.Schedule().First(), fail)
 	}
+	s.stopping.Store(true)
 	defer time.AfterFunc(settleWithin, stopSending).Stop()
 	s.settling.Wait()
 	close(settled)
@@ -172,11 +188,16 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) batch {
 		of := topicPartition{p.Topic, p.Partition}
 		if l := s.ledgers.of(of); s.cursors[of] == nil || s.cursors[of].ledger != l {
 			s.cursors[of] = &cursor{ledger: l}
+			if first := p.Records[0]; first.Offset > max(0, p.LogStartOffset) {
+				s.past.add(l, startAt(first.Offset, first.Timestamp.UnixMilli(), p.Records))
+				s.live.run = s.tracks.NewRun()
+			}
 		}
 		c := s.cursors[of]
 		fetchedTo[c] = p.Records[len(p.Records)-1].Offset + 1
 		return func() ([]reading.Reading, span) { return s.readPartition(ctx, c, p.FetchPartition) }
 	})
+	s.giveHeadings(&s.live, &b)
 	jumps := offsets{}
 	for c, next := range fetchedTo {
 		if c.next != next {
@@ -185,6 +206,7 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) batch {
 	}
 	if len(jumps) > 0 {
 		s.live.consumer.SetOffsets(jumps)
+		s.live.run = s.tracks.NewRun()
 	}
 	return b
 }
@@ -192,13 +214,15 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) batch {
 // readPartition returns the readings of a fetch that are to be sent now.
 func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPartition) ([]reading.Reading, span) {
 	readings, read := c.take(fetch.Records, func(int64) bool { return true }, s.Decode, s.Tally)
+	s.backlog.add(c.takeReread()...)
 	wasAtEnd, end := c.caughtUp, fetch.HighWatermark
 	if c.caughtUp = c.next+endSlack >= end; !wasAtEnd || !c.caughtUp {
-		readings = s.withoutTooOld(readings)
+		readings = s.withoutTooOld(&s.live, readings)
 	}
 	if len(readings) == 0 && c.next < end {
 		if useful := s.firstSince(ctx, c, s.Stations.oldestUseful(), end); useful > c.next {
 			s.Tally.add(TooOld, c.skipTo(useful))
+			s.past.add(c.ledger, startAt(useful, s.Stations.oldestUseful(), fetch.Records))
 		}
 	}
 	times := s.Stations.Schedule()
@@ -212,11 +236,11 @@ func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPa
 		if live <= c.next { // The backlog has new timestamps, as when a supplier sends it again.
 			live = end
 		}
-		s.backlog.add(c.jumpTo(live))
+		s.backlog.addUnread(c.jumpTo(live))
 	}
 	if all := len(readings); s.live.unsettled.Load() >= maxUnsettled {
-		if readings = since(readings, liveFrom); len(readings) < all {
-			s.backlog.add(span{c.ledger.hold(read.from.EpochOffset), read.until})
+		if readings = s.since(&s.live, readings, liveFrom); len(readings) < all {
+			s.backlog.add(heldAgain([]span{read})...)
 		}
 	}
 	return readings, read
@@ -225,19 +249,25 @@ func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPa
 // firstSince asks the broker for the first message whose timestamp is not before a time, and returns end if there is none.
 // A message is made after the readings in it, so all those before it are older. If the broker does not say, the result is 0.
 func (s *Source) firstSince(ctx context.Context, c *cursor, millis, end int64) int64 {
+	offset, _ := s.lookUp(ctx, c.ledger.topicPartition, millis, end)
+	return offset
+}
+
+// lookUp is firstSince for a caller that must know whether the broker said.
+func (s *Source) lookUp(ctx context.Context, in topicPartition, millis, end int64) (offset int64, said bool) {
 	ctx, cancel := context.WithTimeout(ctx, brokerTimeout)
 	defer cancel()
 	partition := kmsg.NewListOffsetsRequestTopicPartition()
-	partition.Partition = c.ledger.number
+	partition.Partition = in.number
 	partition.Timestamp = millis
 	request := kmsg.NewPtrListOffsetsRequest()
-	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: c.ledger.topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{partition}}}
+	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: in.topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{partition}}}
 	reply, err := request.RequestWith(ctx, s.live.consumer)
 	if err != nil || len(reply.Topics) != 1 || len(reply.Topics[0].Partitions) != 1 || reply.Topics[0].Partitions[0].ErrorCode != 0 {
-		return 0
+		return 0, false
 	}
 	if found := reply.Topics[0].Partitions[0].Offset; found >= 0 {
-		return found
+		return found, true
 	}
-	return end
+	return end, true
 }

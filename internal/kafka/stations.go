@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/city"
@@ -22,8 +23,6 @@ const (
 	standIns = 4
 	// The pause before shed readings are sent again doubles each time, so that they add little to an overload.
 	firstPause, longestPause = 2 * time.Second, 8 * time.Second
-	// watchEvery is how often the cluster is asked whether the city has gained a grace.
-	watchEvery = 5 * time.Second
 )
 
 // Stations sends each reading to the home of its cell, so that no station has to forward a whole city's readings.
@@ -31,47 +30,56 @@ type Stations struct {
 	city    *city.City
 	senders map[city.StationID]*client.Sender
 
+	urls         []string                          // as the senders have them
 	added        atomic.Pointer[schedule.Schedule] // the city's graces, once some have been added
 	stopWatching func()
 }
 
-// Connect asks a cluster where its stations are.
+// Connect asks a cluster where its stations are, and goes on asking until Close.
 func Connect(ctx context.Context, options client.Options) (*Stations, error) {
 	target, err := load.Discover(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	s := &Stations{city: target.City, senders: map[city.StationID]*client.Sender{}}
-	urlOf := map[city.StationID]string{}
-	for i, station := range s.city.Stations {
-		urlOf[station.ID] = target.URLs[i]
-	}
+	s := &Stations{city: target.City, senders: map[city.StationID]*client.Sender{}, urls: target.URLs}
 	sending := client.SendOptions{ReportGrace: true, Grace: s.city.Schedule.First(), Token: options.Token, TLS: options.TLS, Silence: time.Duration(s.city.CommitMS+150) * time.Millisecond}
-	for _, station := range s.city.Stations {
-		urls := []string{urlOf[station.ID]}
-		for _, other := range s.city.Nearest(station.ID, standIns) {
-			urls = append(urls, urlOf[other])
-		}
-		if s.senders[station.ID], err = client.NewSender(slices.DeleteFunc(urls, func(url string) bool { return url == "" }), sending); err != nil {
+	for home, urls := range s.routes() {
+		if s.senders[home], err = client.NewSender(urls, sending); err != nil {
 			return nil, err
 		}
 	}
-	apiClient, err := client.New(options)
-	if err != nil {
-		return nil, err
-	}
 	ctx, s.stopWatching = context.WithCancel(ctx)
-	go s.watchGraces(ctx, apiClient)
+	go load.FollowCity(ctx, options, s.follow)
 	return s, nil
 }
 
-func (s *Stations) watchGraces(ctx context.Context, apiClient *client.Client) {
-	defer apiClient.Close()
-	for load.SleepUntil(ctx, time.Now().Add(watchEvery)) {
-		if c, err := apiClient.City(ctx); err == nil && len(c.LaterGracesMS) > len(s.Schedule().Later()) {
-			if times, err := schedule.New(c.GraceMS, c.ResendHorizonS, c.RetentionS).With(c.LaterGracesMS, 0); err == nil {
-				s.added.Store(&times)
-			}
+// routes returns the URLs that each home's readings are sent to, in order of preference.
+func (s *Stations) routes() map[city.StationID][]string {
+	urlOf, routes := map[city.StationID]string{}, map[city.StationID][]string{}
+	for i, station := range s.city.Stations {
+		urlOf[station.ID] = s.urls[i]
+	}
+	for home := range urlOf {
+		urls := []string{urlOf[home]}
+		for _, other := range s.city.Nearest(home, standIns) {
+			urls = append(urls, urlOf[other])
+		}
+		routes[home] = load.Joined(urls)
+	}
+	return routes
+}
+
+// follow takes up the city's new addresses and graces.
+func (s *Stations) follow(c api.City) {
+	if urls := load.URLsOf(c); len(urls) == len(s.city.Stations) && !slices.Equal(urls, s.urls) {
+		s.urls = urls
+		for home, urls := range s.routes() {
+			_ = s.senders[home].SetStations(urls) // with none, it keeps the old ones
+		}
+	}
+	if len(c.LaterGracesMS) > len(s.Schedule().Later()) {
+		if times, err := schedule.New(c.GraceMS, c.ResendHorizonS, c.RetentionS).With(c.LaterGracesMS, 0); err == nil {
+			s.added.Store(&times)
 		}
 	}
 }
@@ -92,25 +100,34 @@ func (s *Stations) Close() {
 	}
 }
 
+func (s *Stations) homeOf(r reading.Reading) (home city.StationID, inside bool) {
+	if !s.city.Grid.Box.Contains(r.Position) {
+		return 0, false
+	}
+	cell, _, _ := s.city.Grid.Locate(r.Position)
+	return s.city.Home(cell), true
+}
+
+func (s *Stations) withoutOutside(readings []reading.Reading, tally *Tally) []reading.Reading {
+	inside := slices.DeleteFunc(readings, func(r reading.Reading) bool { return !s.city.Grid.Box.Contains(r.Position) })
+	tally.add(Outside, int64(len(readings)-len(inside)))
+	return inside
+}
+
 // send returns when the readings are settled or ctx ends, and reports whether they are: each has a final status, or can no longer be saved.
-// Meanwhile it tells done how many more it has finished with. Its only error is that the token is refused.
-func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *Tally, done func(int)) (settled bool, err error) {
+// Meanwhile it tells pending how many more of a home it has begun on or, negated, finished with. Its only error is that the token is refused.
+func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *Tally, pending func(city.StationID, int)) (settled bool, err error) {
 	byHome := map[city.StationID][]reading.Reading{}
 	for _, r := range readings {
-		if !s.city.Grid.Box.Contains(r.Position) {
-			tally.add(Outside, 1)
-			done(1)
-			continue
-		}
-		cell, _, _ := s.city.Grid.Locate(r.Position)
-		home := s.city.Home(cell)
+		home, _ := s.homeOf(r)
 		byHome[home] = append(byHome[home], r)
 	}
 	var sending errgroup.Group
 	var unsettled atomic.Bool
 	for home, readings := range byHome {
+		pending(home, len(readings))
 		sending.Go(func() error {
-			defer done(len(readings))
+			defer pending(home, -len(readings))
 			left, err := s.settle(ctx, s.senders[home], readings, tally)
 			if left > 0 {
 				unsettled.Store(true)

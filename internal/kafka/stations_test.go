@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -46,8 +48,7 @@ func (s *busyStation) OfferWithProgress(_ node.Now, readings []reading.Reading, 
 	done(statuses)
 }
 
-// stationsWith returns those of a city in which station 0 is the given one, and station 1 is down.
-func stationsWith(t *testing.T, station *busyStation) *Stations {
+func (station *busyStation) handler() http.Handler {
 	mux := access.NewRouter(access.NewKeyring(access.DigestOf("secret")))
 	mux.Keyring().ApplyView(nil)
 	ingest.New(func(f func(node.Now)) {
@@ -55,6 +56,11 @@ func stationsWith(t *testing.T, station *busyStation) *Stations {
 		defer station.Unlock()
 		f(node.Now{})
 	}, station).Mount(mux)
+	return mux
+}
+
+// stationsWith returns those of a city in which station 0 is the given one, and station 1 is down.
+func stationsWith(t *testing.T, station *busyStation) *Stations {
 	down := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
 
 	c, err := city.Parse([]byte(`{"bbox": [0, 0, 0.01, 0.01], "grace_ms": 60000, "resend_horizon_s": 120,
@@ -63,7 +69,7 @@ func stationsWith(t *testing.T, station *busyStation) *Stations {
 		t.Fatal(err)
 	}
 	s := &Stations{city: c, senders: map[city.StationID]*client.Sender{}, stopWatching: func() {}}
-	for id, handler := range []http.Handler{mux, down} {
+	for id, handler := range []http.Handler{station.handler(), down, down} {
 		server := httptest.NewServer(handler)
 		t.Cleanup(server.Close)
 		if s.senders[city.StationID(id)], err = client.NewSender([]string{server.URL}, client.SendOptions{Token: "secret", Grace: c.Schedule.First()}); err != nil {
@@ -80,7 +86,7 @@ func TestOnlyTheReadingsOfAGroupThatIsDownCountAsUnsettled(t *testing.T) {
 	t.Cleanup(s.settling.Wait)
 	readings := slices.Repeat([]reading.Reading{{Time: time.Now().UnixMilli()}}, 100)
 	readings[0].Position.X = s.Stations.city.Grid.Box.Max.X
-	s.settle(t.Context(), &s.live, batch{readings, []span{{s.ledgers.of(topicPartition{}).hold(kgo.EpochOffset{}), 1}}}, time.Hour, nil)
+	s.settle(t.Context(), &s.live, batch{readings: readings, spans: []span{{s.ledgers.of(topicPartition{}).hold(kgo.EpochOffset{}), 1}}}, time.Hour, nil)
 	for began := time.Now(); s.live.unsettled.Load() != 1; time.Sleep(10 * time.Millisecond) {
 		if time.Since(began) > 20*time.Second {
 			t.Fatalf("%d readings are unsettled", s.live.unsettled.Load())
@@ -92,8 +98,46 @@ func TestOnlyTheReadingsOfAGroupThatIsDownCountAsUnsettled(t *testing.T) {
 func TestAShedReadingIsSentAgainWhileItCanStillCount(t *testing.T) {
 	s := stationsWith(t, &busyStation{seen: map[uint64]bool{}})
 	now, tally := time.Now().UnixMilli(), NewTally()
-	settled, err := s.send(t.Context(), []reading.Reading{{Vehicle: 1, Time: now}, {Vehicle: 2, Time: now - 70_000}}, tally, func(int) {})
+	settled, err := s.send(t.Context(), []reading.Reading{{Vehicle: 1, Time: now}, {Vehicle: 2, Time: now - 70_000}}, tally, func(city.StationID, int) {})
 	if got := tally.Take().Outcomes; err != nil || !settled || !maps.Equal(got, map[string]int64{"saved": 1, "shed": 1}) {
 		t.Errorf("the outcomes are %v, and the error %v", got, err)
+	}
+}
+
+func TestReadingsGoToAStationsNewAddress(t *testing.T) {
+	station := &busyStation{seen: map[uint64]bool{0: true}}
+	s, moved := stationsWith(t, station), httptest.NewServer(station.handler())
+	t.Cleanup(moved.Close)
+	s.follow(api.City{Stations: []api.CityStation{{ID: 0}, {ID: 1, URL: moved.URL}, {ID: 2}}})
+	r := reading.Reading{Time: time.Now().UnixMilli()}
+	r.Position.X = s.city.Grid.Box.Max.X
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if settled, err := s.send(ctx, []reading.Reading{r}, NewTally(), func(city.StationID, int) {}); !settled || err != nil {
+		t.Errorf("the reading is not settled, and the error is %v", err)
+	}
+}
+
+func TestAGroupThatStaysDownHoldsUpOnlyItsOwnBacklog(t *testing.T) {
+	s := &Source{Stations: stationsWith(t, nil), Tally: NewTally()}
+	r, began := idleReplayer(t, s), time.Now()
+	r.unsettled.Add(maxReplaying)
+	r.waiting.add(1, maxReplaying, began)
+	later := began.Add(2 * settleWithin)
+	if r.hasRoom(began) || !r.hasRoom(later) {
+		t.Fatal("the backlog must wait for a group, but not for long")
+	}
+	l := s.ledgers.of(topicPartition{})
+	fetch := func() batch {
+		readings := []reading.Reading{{Vehicle: 0}, {Vehicle: 1}}
+		readings[1].Position.X = s.Stations.city.Grid.Box.Max.X
+		return batch{readings: readings, spans: []span{{&hold{kgo.EpochOffset{Offset: 5}, l}, 7}}}
+	}
+	first, second := r.ownShare(fetch(), later), (&replayer{Source: s, forStalled: true}).ownShare(fetch(), later)
+	if len(first) != 1 || first[0].Vehicle != 0 || len(second) != 1 || second[0].Vehicle != 1 {
+		t.Errorf("%v are sent at once, and %v later", first, second)
+	}
+	if settled, _ := l.settledUpTo(); settled.Offset != 5 || len(s.stalled.take()) != 1 {
+		t.Errorf("the span is not kept, and offset %d would be committed", settled.Offset)
 	}
 }

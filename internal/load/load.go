@@ -10,10 +10,12 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/load/latency"
 	"github.com/gridline/gridline/internal/model/city"
@@ -89,7 +91,7 @@ func NewSender(target *Target, options client.SendOptions) *Sender {
 	return s
 }
 
-// Dial discovers a running cluster's stations, and returns a Sender that is connected to them.
+// Dial discovers a running cluster's stations, and returns a Sender that is connected to them. It follows those that move until ctx ends.
 func Dial(ctx context.Context, options client.Options) (*Sender, error) {
 	target, err := Discover(ctx, options)
 	if err != nil {
@@ -100,6 +102,17 @@ func Dial(ctx context.Context, options client.Options) (*Sender, error) {
 		s.Close()
 		return nil, err
 	}
+	moved := *target
+	go FollowCity(ctx, options, func(c api.City) {
+		if urls := URLsOf(c); len(urls) == len(moved.URLs) && !slices.Equal(urls, moved.URLs) {
+			moved.URLs = urls
+			for i, f := range s.feeds {
+				if f.sender != nil {
+					_ = f.sender.SetStations(moved.urlsFor(i)) // with none, it keeps the old ones
+				}
+			}
+		}
+	})
 	return s, nil
 }
 

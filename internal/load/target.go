@@ -33,11 +33,7 @@ func Discover(ctx context.Context, options client.Options) (*Target, error) {
 	if err != nil {
 		return nil, err
 	}
-	var urls []string
-	for _, s := range info.Stations {
-		urls = append(urls, s.URL)
-	}
-	return NewTarget(c, urls), nil
+	return NewTarget(c, URLsOf(info)), nil
 }
 
 // CityOf returns the city that a gateway has described.

@@ -92,35 +92,39 @@ func (h *Headings) Complete(r *reading.Reading) bool {
 	if h.recent == nil {
 		h.recent = make(map[uint64]place, len(h.older))
 	}
+	last, known := h.recent[r.Vehicle]
+	if !known {
+		last, known = h.older[r.Vehicle]
+	}
+	own := r.Attributes.Heading()
+	if here, telling := h.follow(r, last, known); telling {
+		h.recent[r.Vehicle] = here
+	}
+	return r.Attributes.Heading() != own
+}
+
+// follow completes a reading from its vehicle's last place, if that is known. It returns the next place, if the reading tells of one.
+func (h *Headings) follow(r *reading.Reading, last place, known bool) (here place, telling bool) {
 	own := r.Attributes.Heading()
 	if own != reading.NoHeading && r.Speed == 0 {
 		if h.standing++; own == North {
 			h.standingAtZero++
 		}
 	}
-	if own != reading.NoHeading && own != North {
-		h.recent[r.Vehicle] = place{r.Position, own, true, r.Time}
-		return false
-	}
-	last, known := h.recent[r.Vehicle]
-	if !known {
-		last, known = h.older[r.Vehicle]
-	}
-	if own == North && !h.doubtsZero(r, last) {
-		h.recent[r.Vehicle] = place{r.Position, own, true, r.Time}
-		return false
+	if own != reading.NoHeading && (own != North || !h.doubtsZero(r, last)) {
+		return place{r.Position, own, true, r.Time}, true
 	}
 	if own == reading.NoHeading && !h.OfMoving && (!known || r.Speed >= creeping) {
-		return false
+		return place{}, false
 	}
 	here, elapsed := place{r.Position, own, last.stated, r.Time}, r.Time-last.seenMS
 	dx, dy := offset(last.position, r.Position)
 	switch metres := math.Hypot(dx, dy); {
 	case known && elapsed < 0 && elapsed >= -MaxStepMS:
-		return false // it has been overtaken by a later reading
+		return place{}, false // it has been overtaken by a later reading
 	case !known || elapsed < 0 || elapsed > MaxStepMS || metres > wanderMetres+fastestMPS*float64(elapsed)/1000:
 		if own == reading.NoHeading && !h.OfMoving {
-			return false
+			return place{}, false
 		}
 	case metres < wanderMetres:
 		here.position, here.heading = last.position, cmp.Or(last.heading, own)
@@ -130,9 +134,8 @@ func (h *Headings) Complete(r *reading.Reading) bool {
 	if own == North && (here.heading <= North+45 || here.heading >= North+315) {
 		here.heading = North
 	}
-	h.recent[r.Vehicle] = here
 	r.Attributes = reading.AttributesOf(here.heading, r.Attributes.Class())
-	return here.heading != own
+	return here, true
 }
 
 // doubtsZero reports whether a reading's heading of 0 may stand for none. A track says little of where a vehicle faces, so it takes more

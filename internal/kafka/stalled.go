@@ -1,0 +1,80 @@
+package kafka
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// maxStalled is how many readings of the backlog may be unsettled, with those that wait for a group that is down.
+const maxStalled = 4 * maxReplaying
+
+// A stalledBacklog is what the backlog's reader has passed over since some homes did not answer. Another reader sends those homes'
+// readings, so that a group which stays down does not use up the grace of everybody else's.
+type stalledBacklog struct {
+	backlog
+	until sync.Map // by homeIn, the end of the last span that was passed over
+}
+
+type homeIn struct {
+	home   city.StationID
+	ledger *ledger
+}
+
+// hasRoom reports whether a replayer may read on.
+func (r *replayer) hasRoom(now time.Time) bool {
+	unsettled := r.unsettled.Load()
+	if !r.forStalled && unsettled < maxStalled {
+		_, stalled := r.waiting.stalled(now)
+		unsettled -= stalled
+	}
+	return unsettled < maxReplaying && r.unsure.Load() < maxUnsure
+}
+
+// ownShare returns the readings of a batch that this replayer is to send, and leaves the rest to the other.
+func (r *replayer) ownShare(b batch, now time.Time) []reading.Reading {
+	var others map[city.StationID]bool
+	if r.forStalled {
+		others = r.stalled.homesDoneWith(b.spans, r.Stations.city)
+	} else if r.unsettled.Load() >= maxReplaying {
+		others, _ = r.waiting.stalled(now)
+		r.stalled.leave(b.spans, others)
+	}
+	if len(others) == 0 {
+		return b.readings
+	}
+	return slices.DeleteFunc(b.readings, func(each reading.Reading) bool {
+		home, inside := r.Stations.homeOf(each)
+		return inside && others[home] || !inside && r.forStalled
+	})
+}
+
+func (s *stalledBacklog) leave(spans []span, homes map[city.StationID]bool) {
+	if len(homes) == 0 {
+		return
+	}
+	for home := range homes {
+		for _, left := range spans {
+			s.until.Store(homeIn{home, left.from.ledger}, max(left.until, s.end(home, left)))
+		}
+	}
+	s.add(heldAgain(spans)...)
+}
+
+// end returns the offset, in a span's partition, from which nothing of a home has been passed over.
+func (s *stalledBacklog) end(home city.StationID, in span) int64 {
+	stored, _ := s.until.Load(homeIn{home, in.from.ledger})
+	until, _ := stored.(int64)
+	return until
+}
+
+func (s *stalledBacklog) homesDoneWith(spans []span, c *city.City) map[city.StationID]bool {
+	done := map[city.StationID]bool{}
+	for _, station := range c.Stations {
+		done[station.ID] = !slices.ContainsFunc(spans, func(in span) bool { return in.from.Offset < s.end(station.ID, in) })
+	}
+	return done
+}
