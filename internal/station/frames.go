@@ -184,9 +184,14 @@ func (s *Station) digest(m *pair.Member, at reading.Second) (epoch.Hash, bool) {
 	return second.Digest(), true
 }
 
-// standalone returns an open second's entries for a member that lacks the sealed seconds. Any that cannot be read go as they are.
+// standalone returns an open second's entries for a member that lacks the sealed seconds. Only those that share a period with one
+// are spelled out, since that makes them several times longer. Any that cannot be read go as they are.
 func (s *Station) standalone(m *pair.Member, at reading.Second) [][]byte {
-	entries, err := s.findGroup(m.ID().Group).ledger.In(m.Epoch()).NewReader(m.Entries).Standalone(at)
+	g := s.findGroup(m.ID().Group).ledger.In(m.Epoch())
+	if first, _ := g.Period(at); first > m.Closed() {
+		return m.Entries(at)
+	}
+	entries, err := g.NewReader(m.Entries).Standalone(at)
 	if err != nil {
 		return m.Entries(at)
 	}

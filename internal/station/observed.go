@@ -166,7 +166,7 @@ func (w *writer) observe(now node.Now, through reading.Second) bool {
 	withinMark := func(n heldNote) bool { return n.From <= w.seat.Mark() }
 	for i := slices.IndexFunc(w.notes, withinMark); i >= 0; i = slices.IndexFunc(w.notes, withinMark) {
 		n := &w.notes[i]
-		if second := w.second(n.From); second != nil && n.From > sealed && !second.Note(n.Note, w.append) {
+		if second := w.second(n.From); second != nil && n.From > sealed && !second.Note(n.Note, w.appendForSeal) {
 			return false
 		}
 		if n.From++; n.From > n.Through {
@@ -175,11 +175,11 @@ func (w *writer) observe(now node.Now, through reading.Second) bool {
 	}
 	for i := range w.notes {
 		if n, second := &w.notes[i], w.second(w.seat.Mark()); !n.carried && len(n.Refused) == 0 && second != nil {
-			n.carried = second.Carry(n.Note, w.append)
+			n.carried = second.Carry(n.Note, w.appendForSeal)
 		}
 	}
 	for at := sealed + 1; at <= min(through, w.seat.Mark()); at++ {
-		if second := w.second(at); second != nil && !second.Attend(w.append) {
+		if second := w.second(at); second != nil && !second.Attend(w.appendForSeal) {
 			return false
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/station/acks"
 	"github.com/gridline/gridline/internal/station/admission"
 	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/pair"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/stragglers"
 )
@@ -158,7 +159,15 @@ func (w *writer) second(at reading.Second) *ledger.Second {
 
 // append is the ledger.Log.
 func (w *writer) append(at reading.Second, entry []byte) bool {
-	index, ok := w.seat.Append(at, entry)
+	return w.noteAppended(w.seat.Append(at, entry))
+}
+
+// appendForSeal is the ledger.Log of what was observed, which a seal waits for.
+func (w *writer) appendForSeal(at reading.Second, entry []byte) bool {
+	return w.noteAppended(w.seat.AppendForSeal(at, entry))
+}
+
+func (w *writer) noteAppended(index uint64, ok bool) bool {
 	if ok {
 		w.appended = index
 	}
@@ -285,7 +294,7 @@ func (w *writer) accept(now node.Now, at reading.Second, delayed bool, batches [
 		}
 	}
 	var statuses [][]reading.Status
-	ok := second != nil && len(own) > 0
+	ok := second != nil && len(own) > 0 && w.canSpellOut(at, own)
 	if ok && delayed {
 		ok = second.AddPlain(own, w.append)
 	} else if ok {
@@ -304,6 +313,17 @@ func (w *writer) accept(now node.Now, at reading.Second, delayed bool, batches [
 		w.pending = append(w.pending, pending{w.appended, q.from, reply, len(b), now.Mono})
 		w.pendingBytes += len(b)
 	}
+}
+
+// canSpellOut reports whether the open seconds of a period could still be sent to the spare uncompressed, with some more batches.
+func (w *writer) canSpellOut(at reading.Second, batches []packed.Batch) bool {
+	bytes := packed.DecodedSize(batches)
+	for each, last := w.seat.ledger.Period(at); each <= last; each++ {
+		if second := w.open[each]; second != nil {
+			bytes += second.Bytes()
+		}
+	}
+	return bytes <= pair.MaxStandaloneGrowth
 }
 
 // advance does what is due, and returns when more is.

@@ -123,6 +123,9 @@ func (s *Second) slotsIn(block packed.Block) *[packed.BlockCells]reading.Slots {
 // Len returns the number of readings, repeats included.
 func (s *Second) Len() int { return s.readings.Len() }
 
+// Bytes returns what they take uncompressed.
+func (s *Second) Bytes() int { return s.bytes }
+
 // Note adds a writer's note about the second, and reports false if the log has no room.
 func (s *Second) Note(n observed.Note, log Log) bool {
 	n.From, n.Through = s.At, s.At

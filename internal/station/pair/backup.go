@@ -36,7 +36,7 @@ func (m *Member) fits(now node.Now, msg *message) bool {
 	l := &m.log
 	ends := msg.end == l.end && msg.mark == l.mark || l.end == 0 && (msg.end == 0 || msg.end == msg.mark+1)
 	marks := l.mark <= msg.mark && msg.mark <= m.Closed()+m.maxOpen() && m.near(now, msg.mark)
-	return ends && marks && within(msg.entries, m.Closed(), msg.mark) && size(msg.entries) <= max(l.room(), 0)
+	return ends && marks && within(msg.entries, m.Closed(), msg.mark) && size(msg.entries) <= min(max(l.room()+headroom, 0), MaxOpenBytes)
 }
 
 // takeSeals needs no sync. The seconds' entries are on both disks, so a lost seal would be made again with the same digest.

@@ -17,6 +17,8 @@ type closing struct {
 	attempt  uint32     // of the copy that is synced and checked
 	final    epoch.Link // what it leads to
 	learnt   bool       // the closed row has been compared with the log
+
+	digests []epoch.Hash // of the log's open seconds. A large log takes seconds to work them out.
 }
 
 func (m *Member) evidence() *epoch.Evidence {
@@ -67,7 +69,7 @@ func (m *Member) receiveCopy(from int, msg *message) {
 		// The chosen log has everything that was ever acknowledged, so this one is no longer needed as evidence.
 		m.seen = m.evidence().Seen
 		m.log.replace(msg)
-		m.final, m.closing.attempt = min(m.final, m.Closed()), 0
+		m.final, m.closing.attempt, m.closing.digests = min(m.final, m.Closed()), 0, nil
 		m.touch()
 	}
 }
@@ -80,11 +82,15 @@ func (m *Member) sealedThrough(last reading.Second) (l log, ok bool) {
 		return l, false
 	}
 	for s := m.Closed() + 1; s <= last; s++ {
-		digest, ok := m.host.Digest(m, s)
-		if !ok {
-			return l, false
+		i := int(s - m.Closed() - 1)
+		if i == len(m.closing.digests) {
+			digest, ok := m.host.Digest(m, s)
+			if !ok {
+				return l, false
+			}
+			m.closing.digests = append(m.closing.digests, digest)
 		}
-		l.seal(digest)
+		l.seal(m.closing.digests[i])
 	}
 	return l, true
 }
@@ -115,7 +121,7 @@ func (m *Member) learnClose() {
 			m.log.assure()
 		}
 		// Its entries stay in memory, since the station is about to make their frames.
-		m.log.seals, m.final = l.seals, record.Second
+		m.log.seals, m.final, m.closing.digests = l.seals, record.Second, nil
 		m.touch()
 	}
 }

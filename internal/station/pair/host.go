@@ -36,8 +36,8 @@ type Config struct {
 	Keep int
 	// Needs, if set, returns the oldest second that one may be compressed against. Those before it then leave memory sooner.
 	Needs func(m *Member, s reading.Second) reading.Second
-	// Standalone must be set if entries are so compressed. It returns entries for an open second that lead to the same digest, need no other
-	// second, and can be followed by further entries as the originals can. A member that lacks the sealed seconds is sent those.
+	// Standalone must be set if entries are so compressed. It returns entries for an open second that lead to the same digest, need none
+	// up to Closed, and can be followed by further entries as the originals can. A member that lacks the sealed seconds is sent those.
 	Standalone func(m *Member, s reading.Second) [][]byte
 }
 

@@ -9,12 +9,18 @@ import (
 	"github.com/gridline/gridline/internal/station/pair/wal"
 )
 
-// Quotas for one epoch. A writer keeps to them, and a backup holds it to them.
+// Quotas for one epoch. A writer keeps to them, and a backup holds it to them and the headroom.
 const (
 	// MaxOpenBytes bounds the entries of the seconds that are not sealed, which a proposal has to carry.
 	MaxOpenBytes = 64 << 20
 	// MaxKeptBytes bounds the entries that are not cut.
 	MaxKeptBytes = 4 << 30
+	// MaxStandaloneGrowth bounds how much longer the open seconds' entries get by Config.Standalone. The station must keep to it.
+	MaxStandaloneGrowth = 128 << 20
+	// headroom is how far a log may be past those quotas: by that growth, and by the entries without which no seal could make room.
+	headroom = MaxStandaloneGrowth + MaxOpenBytes
+	// maxLogBytes bounds the entries of a proposal, or of a close's copy.
+	maxLogBytes = MaxOpenBytes + headroom
 	// entryOverhead is counted for each entry, so that empty ones are bounded too.
 	entryOverhead = 64
 )
@@ -90,7 +96,7 @@ func size(entries []wal.Entry) (n int) {
 	return n
 }
 
-// room is how many more bytes the quotas allow.
+// room is how many more bytes the quotas allow. It is negative within the headroom.
 func (l *log) room() int {
 	open, sealed := 0, l.head().Second
 	for s, kept := range l.seconds {
@@ -178,6 +184,3 @@ func (m *message) isLog(maxOpen reading.Second) bool {
 	return m.first > 0 && m.first-1 <= m.link.Second && m.link.Second <= sealed && sealed <= m.mark && m.mark <= sealed+maxOpen &&
 		(m.end == 0 || m.end == m.mark+1) && within(m.entries, sealed, m.mark) && size(m.entries) <= maxLogBytes
 }
-
-// maxLogBytes leaves room for entries that grow when they are made to stand alone.
-const maxLogBytes = 4 * MaxOpenBytes

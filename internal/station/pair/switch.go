@@ -12,7 +12,8 @@ import (
 	"github.com/gridline/gridline/internal/station/pair/wal"
 )
 
-const proposalRetry = 250 * time.Millisecond
+// A proposal is repeated after proposalRetry, and as much again for each proposalBytes that the spare has to sync.
+const proposalRetry, proposalBytes = 250 * time.Millisecond, 8 << 20
 
 // A question asks the spare whether it would replace a member that is overdue.
 type question struct {
@@ -49,7 +50,8 @@ func (m *Member) sendProposal(now node.Now) {
 	msg := m.wholeLog(kindProposal)
 	msg.term = term{m.term.number + 1, m.seat, m.term.spare()}
 	m.send(m.term.spare(), msg)
-	m.watch.retryAt = now.Mono + max(proposalRetry, m.watch.patience(), m.host.extraPatience())
+	syncing := proposalRetry * time.Duration(size(msg.entries)/proposalBytes)
+	m.watch.retryAt = now.Mono + max(proposalRetry, m.watch.patience(), m.host.extraPatience()) + syncing
 }
 
 func (m *Member) repeatProposal(now node.Now) time.Duration {

@@ -71,7 +71,17 @@ func (m *Member) Room() int {
 // Append adds an entry to a second after Closed and up to Mark, and keeps data. It is sent by the next Advance.
 // It fails if the member is not the writer or has no room.
 func (m *Member) Append(s reading.Second, data []byte) (index uint64, ok bool) {
-	if s <= m.Closed() || s > m.log.mark || m.Room() == 0 || len(data)+entryOverhead > m.log.room() {
+	return m.append(s, data, m.log.room())
+}
+
+// AppendForSeal is like Append, for a small entry without which a second is not sealed. It may pass the quotas, since only a seal makes room.
+func (m *Member) AppendForSeal(s reading.Second, data []byte) (index uint64, ok bool) {
+	return m.append(s, data, m.log.room()+headroom)
+}
+
+func (m *Member) append(s reading.Second, data []byte, room int) (index uint64, ok bool) {
+	full := m.writing.bytes >= limits.ReplicationWindowBytes || len(data)+entryOverhead > room
+	if m.role != epoch.Writer || s <= m.Closed() || s > m.log.mark || full {
 		return 0, false
 	}
 	b, e := m.openBatch(), wal.Entry{Second: s, Data: data}
