@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -141,9 +142,15 @@ func (a *Attached) sendHeartbeat(now Now) {
 
 func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 	sender := slices.Index(a.coordinators, from)
-	switch {
-	case sender < 0:
+	if sender < 0 {
 		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.Coordinators)) { // Some may have been added since this node was started.
+		if !slices.Contains(a.coordinators, name) {
+			a.coordinators = append(a.coordinators, name)
+		}
+	}
+	switch {
 	case m.Refusal != "":
 		a.env.Fail(errors.New("refused by the coordinators: " + m.Refusal))
 		return

@@ -104,3 +104,16 @@ func TestARoleStartsOnlyUnderALeaderAndThenGoesOnWithoutOne(t *testing.T) {
 		t.Fatalf("it has stopped: %v", r.failure)
 	}
 }
+
+func TestANodeFollowsALeaderThatWasAddedAfterItsStart(t *testing.T) {
+	r := newHarness(t, "")
+	r.attached.Receive(r.now, "stranger", &wire.ViewUpdate{Leader: "x", Coordinators: map[string]string{"x": "x:1"}})
+	r.attached.Receive(r.now, "a", &wire.ViewUpdate{Leader: "e", Coordinators: map[string]string{"a": "a:1", "d": "d:1", "e": "e:1"}})
+	if r.runFor(time.Second); r.sentTo != "e" {
+		t.Fatalf("sent a heartbeat to %s after being sent to e", r.sentTo)
+	}
+	r.update("x", 0, 4)
+	if r.update("e", 0, 5); len(r.seen) != 1 || r.seen[0] != 5 {
+		t.Fatalf("the role saw revisions %v", r.seen)
+	}
+}

@@ -2,20 +2,28 @@ package process
 
 import "maps"
 
-// coordinatorAddresses finds a coordinator that has moved since this node was started. An address that the node is told of
+// coordinatorAddresses finds a coordinator that has moved or been added since this node was started. An address that the node is told of
 // may not work from here, so it takes turns with the configured one.
 type coordinatorAddresses struct {
 	configured, learnt, inUse map[string]string // by name
 }
 
 func newCoordinatorAddresses(configured map[string]string) coordinatorAddresses {
-	return coordinatorAddresses{configured: configured, learnt: map[string]string{}, inUse: maps.Clone(configured)}
+	return coordinatorAddresses{configured: maps.Clone(configured), learnt: map[string]string{}, inUse: maps.Clone(configured)}
 }
 
 func (c *coordinatorAddresses) learn(name, address string) {
 	if _, known := c.configured[name]; known {
 		c.learnt[name] = address
 	}
+}
+
+// add takes a coordinator's word for the name and address of one.
+func (c *coordinatorAddresses) add(name, address string) {
+	if _, known := c.configured[name]; !known {
+		c.configured[name], c.inUse[name] = address, address
+	}
+	c.learn(name, address)
 }
 
 // lost switches to a peer's other address, if it is a coordinator and has one.

@@ -155,7 +155,7 @@ func (a *meshHandler) Receive(arrivals []mesh.Arrival) {
 func (a *meshHandler) learnAddresses(m wire.Message) {
 	if update, ok := m.(*wire.ViewUpdate); ok {
 		for name, address := range update.Coordinators {
-			a.coordinators.learn(name, address)
+			a.coordinators.add(name, address)
 		}
 	}
 }
