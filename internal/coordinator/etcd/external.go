@@ -21,20 +21,35 @@ var externalLimits = limits{rows: 120, bytes: 5 << 18}
 // External is an etcd cluster that is run separately from Gridline.
 type External struct {
 	client       *clientv3.Client
+	urls         []string
 	name, prefix string
 	compactEvery time.Duration
 }
 
 // Dial returns the etcd at the given URLs, as used by the coordinator of that name. All keys start with prefix.
 func Dial(urls []string, prefix, name string, security *tls.Config) (*External, error) {
-	client, err := clientv3.New(clientv3.Config{
-		Endpoints: urls, TLS: security, Logger: zap.NewNop(),
-		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
-	})
+	dial := func(urls ...string) (*clientv3.Client, error) {
+		return clientv3.New(clientv3.Config{
+			Endpoints: urls, TLS: security, Logger: zap.NewNop(),
+			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
+		})
+	}
+	client, err := dial(urls...)
 	if err != nil {
 		return nil, fmt.Errorf("--etcd: %w", err)
 	}
-	return &External{client, name, prefix, time.Minute}, nil
+	if len(urls) > 1 {
+		members := &servingMembers{client: client, all: urls, serving: map[string]bool{}}
+		for _, url := range urls {
+			member, err := dial(url)
+			if err != nil {
+				client.Close()
+				return nil, fmt.Errorf("--etcd: %w", err)
+			}
+			go members.watch(url, member, prefix+probeKey)
+		}
+	}
+	return &External{client, urls, name, prefix, time.Minute}, nil
 }
 
 // Start implements Backend.
@@ -58,15 +73,17 @@ func (o *External) ReadLocal(ctx context.Context, prefix string) ([]Row, error) 
 func (o *External) Campaign(ctx context.Context, follow func(leader string)) (*Term, error) {
 	key := o.prefix + leaderKey
 	for {
-		try, cancel := context.WithTimeout(ctx, requestTimeout)
+		try, cancel := context.WithTimeout(ctx, leaseSeconds*time.Second)
 		r, err := o.client.Get(try, key)
 		cancel()
 		if err != nil {
-			return nil, fmt.Errorf("etcd at %v: %w", o.client.Endpoints(), err)
+			return nil, fmt.Errorf("etcd at %v: %w", o.urls, err)
 		}
 		if len(r.Kvs) > 0 {
 			follow(string(r.Kvs[0].Value))
-			awaitChange(ctx, o.client, key, r.Header.Revision)
+			watch, cancel := context.WithTimeout(ctx, leaseSeconds*time.Second) // A member that is cut off reports no change.
+			awaitChange(watch, o.client, key, r.Header.Revision)
+			cancel()
 		} else if term, err := o.acquire(ctx, key); errors.Is(err, rpctypes.ErrNoSpace) {
 			return nil, errors.Join(err, o.makeRoom(ctx))
 		} else if !errors.Is(err, ErrDeposed) {

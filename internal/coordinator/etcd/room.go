@@ -46,7 +46,7 @@ func (e *Embedded) keepRoom(ctx context.Context) {
 
 func (o *External) makeRoom(ctx context.Context) error {
 	return makeRoom(ctx, o.client, func(ctx context.Context) (err error) {
-		for _, endpoint := range o.client.Endpoints() {
+		for _, endpoint := range o.urls {
 			try, cancel := context.WithTimeout(ctx, requestTimeout)
 			_, failure := o.client.Status(try, endpoint) // a call to one that is down would wait for it
 			if cancel(); failure == nil {
