@@ -231,6 +231,18 @@ func TestADrainedStationCanBeForgotten(t *testing.T) {
 	}
 }
 
+func TestNoCoordinatorCanBeDrainedOrForgotten(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	w.leader.coordinator.config.Addresses = map[string]string{"coordinator-9": "lost:1"}
+	w.expect(control.ErrConflict, control.Request{Drain: new("coordinator-1")})
+	w.expect(control.ErrConflict, control.Request{Forget: new("coordinator-9")})
+}
+
+func TestTheLastGatewayCannotBeDrained(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	w.expect(control.ErrConflict, control.Request{Drain: new("gateway-0")})
+}
+
 func TestTheLastStationsAndMergerCannotBeDrained(t *testing.T) {
 	w := bootstrappedCluster(t, 3)
 	w.expect(control.ErrConflict, control.Request{Drain: new("station-0")})

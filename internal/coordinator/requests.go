@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -51,6 +52,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = l.registry.Drain(now, b, *r.Drain, true)
 	case r.Undrain != nil:
 		reply.Failure = l.registry.Drain(now, b, *r.Undrain, false)
+	case r.Forget != nil && l.config.Addresses[*r.Forget] != "":
+		reply.Failure = nodes.CoordinatorIsNeeded(*r.Forget)
 	case r.Forget != nil:
 		reply.Failure = l.registry.Forget(now, b, *r.Forget)
 	case r.Ban != nil:

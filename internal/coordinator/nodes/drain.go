@@ -19,19 +19,27 @@ func (r *Registry) Drain(now node.Now, b *state.Batch, name string, draining boo
 	if n.Draining == draining {
 		return nil
 	}
+	if draining && n.Role == view.Coordinator {
+		return CoordinatorIsNeeded(name)
+	}
 	others := 0
 	for _, m := range r.All {
 		if other, _ := state.LookUp(r.view.Nodes, &b.Nodes, m.Name); other.Role == n.Role && !other.Draining && m.Name != name && r.Health(now, m) != plan.Dead {
 			others++
 		}
 	}
-	needed := map[view.Role]int{view.Station: city.GroupSize, view.Merger: 1}[n.Role]
+	needed := map[view.Role]int{view.Station: city.GroupSize, view.Merger: 1, view.Gateway: 1}[n.Role]
 	if draining && others < needed {
 		return control.ErrConflict.WithDetail("%d other nodes could take the work of %s, and %d are needed", others, name, needed)
 	}
 	n.Draining, n.Drained = draining, false
 	state.Put(&b.Nodes, name, n)
 	return nil
+}
+
+// CoordinatorIsNeeded refuses to let a coordinator go. The others may wait for it after their next restart.
+func CoordinatorIsNeeded(name string) *control.Failure {
+	return control.ErrConflict.WithDetail(`%s is needed for as long as --coordinators names it: see "Replacing a coordinator" in docs/operations.md`, name)
 }
 
 // NoteDrained records which stations have handed off everything. It takes their own word, since one that is silent may hold the last copy of some frames.
@@ -50,7 +58,7 @@ func (r *Registry) NoteDrained(now node.Now, b *state.Batch) {
 
 // Drained reports whether a node that is being drained may be stopped for good.
 func (r *Registry) Drained(now node.Now, m *Member) bool {
-	return m.Draining && (m.Drained || m.Role != view.Station) && !r.HasWork(now, m)
+	return m.Draining && m.Role != view.Coordinator && (m.Drained || m.Role != view.Station) && !r.HasWork(now, m)
 }
 
 // Forget removes a stopped node that has no work from the view. A station that is not there gets a tombstone too:
