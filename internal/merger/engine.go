@@ -38,6 +38,7 @@ type engine struct {
 	index     int // of the territory, in the layout
 	territory *coverage.Territory
 	stopped   bool
+	redundant bool          // the merger also runs an older layout
 	openedAt  time.Duration // the newest second
 	restoring bool          // the queries that are being admitted are older than the engine, so the partner should have their windows
 
@@ -124,7 +125,7 @@ func (e *engine) admit(now node.Now) {
 	newest := e.pending.Newest()
 	e.restoring = !e.queries.Loaded()
 	admitted := e.queries.Admit(&e.view.Cluster, newest, e.clock.Millis(now))
-	admitted = e.carryOut(now, e.budget.Admit(newest, appendReviews(nil, admitted, newest, false)))
+	admitted = e.carryOut(now, e.budget.Admit(newest, appendReviews(nil, admitted, newest), e.redundant))
 	e.restoring = false
 	slices.SortFunc(admitted, query.ByKey)
 	e.reportUsage(admitted)

@@ -236,6 +236,14 @@ func (m *Merger) applyLayouts() {
 			m.retire(e)
 		}
 	}
+	for _, e := range engines {
+		if redundant := e.layout.ID != engines[0].layout.ID; redundant != e.redundant {
+			e.redundant = redundant
+			for _, q := range e.queries.All() {
+				m.budget.SetRedundant(&q.Account, redundant)
+			}
+		}
+	}
 	m.engines = engines
 	m.partner.applyLayouts(m.view, m.config.Name, engines)
 }

@@ -62,7 +62,7 @@ func (m *Merger) plan(now node.Now) bool {
 	for i, e := range m.engines {
 		reviewed[i] = e.reviews.due(e.queries)
 		e.moveOn(now, reviewed[i], e.pending.Newest())
-		all = appendReviews(all, reviewed[i], m.planned, e.layout.ID != m.engines[0].layout.ID)
+		all = appendReviews(all, reviewed[i], m.planned)
 	}
 	decisions := m.budget.Plan(m.planned, all)
 	for i, e := range m.engines {
@@ -100,10 +100,10 @@ func (m *Merger) noteEstablished(from string, keys []uint64) {
 }
 
 // appendReviews appends what the budget needs to know of some queries.
-func appendReviews(list []budget.Review, queries []*query.State, second reading.Second, redundant bool) []budget.Review {
+func appendReviews(list []budget.Review, queries []*query.State, second reading.Second) []budget.Review {
 	list = slices.Grow(list, len(queries))
 	for _, q := range queries {
-		list = append(list, budget.Review{Account: &q.Account, Backlog: q.Backlog(second), Done: q.Done(), Redundant: redundant})
+		list = append(list, budget.Review{Account: &q.Account, Backlog: q.Backlog(second), Done: q.Done()})
 	}
 	return list
 }

@@ -18,6 +18,8 @@ type Account struct {
 	origin   Origin
 	question bool // it is a one-off, whose work is all on the past
 
+	redundant bool // the merger also runs an older layout, which comes first
+
 	meter
 	memory
 
@@ -121,9 +123,8 @@ func (a *Account) demand() load {
 // A Review is an account, with what only its query knows.
 type Review struct {
 	*Account
-	Backlog   int  // bytes that it takes while it waits for a window that has ended
-	Done      bool // it has no window left
-	Redundant bool // the merger also runs an older layout, which comes first
+	Backlog int  // bytes that it takes while it waits for a window that has ended
+	Done    bool // it has no window left
 }
 
 // update brings the account up to date. A suspended query cannot be measured, and the traffic may
@@ -153,11 +154,11 @@ func (r Review) classAt(now reading.Second) class {
 	switch {
 	case r.Done:
 		return finished
-	case isNew && r.origin == vouched && !r.Redundant:
+	case isNew && r.origin == vouched && !r.redundant:
 		return returning
 	case r.service == answer.Suspended:
 		return suspended
-	case r.Redundant:
+	case r.redundant:
 		return redundant
 	case isNew:
 		return newcomer
@@ -169,7 +170,7 @@ func (r Review) classAt(now reading.Second) class {
 
 // claim is the query's origin, as far as that gives it any right to room.
 func (r Review) claim() Origin {
-	if r.Redundant {
+	if r.redundant {
 		return Added
 	}
 	return r.origin

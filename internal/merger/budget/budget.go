@@ -65,9 +65,10 @@ func New(cores float64, bytes int) *Scheduler {
 }
 
 // Admit decides which new accounts fit in the room that is left. Each gets a decision.
-func (s *Scheduler) Admit(now reading.Second, queries []Review) (decisions []Decision) {
+// They are redundant if the merger also runs an older layout than theirs.
+func (s *Scheduler) Admit(now reading.Second, queries []Review, redundant bool) (decisions []Decision) {
 	for _, q := range queries {
-		q.room = &s.unreserved
+		q.room, q.redundant = &s.unreserved, redundant
 		s.enter(q.Account, false)
 	}
 	used := s.used()
@@ -81,6 +82,12 @@ func (s *Scheduler) Admit(now reading.Second, queries []Review) (decisions []Dec
 		decisions = append(decisions, s.decide(now, q.Account, service, shortage))
 	}
 	return decisions
+}
+
+// SetRedundant says that an older layout than a query's has come to the merger, or has left it.
+func (s *Scheduler) SetRedundant(a *Account, redundant bool) {
+	a.redundant = redundant
+	s.amend(a, a.booked.inherited)
 }
 
 // Close gives back the room of a query that is gone.

@@ -41,6 +41,7 @@ type ledger struct {
 // An entry is what one account has added to the ledger.
 type entry struct {
 	load
+	fixed     int
 	lasting   int
 	taken     int // from the unreserved bytes
 	class     class
@@ -51,7 +52,12 @@ type entry struct {
 
 // enter adds an account as it is now.
 func (l *ledger) enter(a *Account, inherited bool) {
-	a.booked = entry{load: a.demand(), lasting: a.lasting, taken: a.fixed, class: a.class, service: a.service, served: a.class != finished && !a.unsure(), inherited: inherited}
+	a.booked = entry{load: a.demand(), lasting: a.lasting, class: a.class, service: a.service, served: a.class != finished && !a.unsure(), inherited: inherited}
+	// No suspension frees a second layout's fixed bytes, so counting them would only stop the layout that answers.
+	// Part of them is shared with that, and the rest comes out of the room for garbage until it is retired.
+	if !a.redundant {
+		a.booked.fixed, a.booked.taken = a.fixed, a.fixed
+	}
 	if a.booked.served {
 		a.booked.taken += a.reserved
 	}
@@ -68,7 +74,7 @@ func (l *ledger) add(a *Account, sign int) {
 	e := &a.booked
 	change := e.times(sign)
 	l.unreserved.Add(int64(-sign * e.taken))
-	l.fixed += sign * a.fixed
+	l.fixed += sign * e.fixed
 	l.services[e.service] += sign
 	if e.served {
 		l.served[e.class] = l.served[e.class].plus(change)
@@ -79,7 +85,7 @@ func (l *ledger) add(a *Account, sign int) {
 	l.heirs += sign
 	l.inherited = l.inherited.plus(load{change.work, sign * e.lasting})
 	if e.service != answer.Suspended && limits.Small(e.bytes, l.capacity.bytes) {
-		l.inheritedSmall.bytes += sign*a.fixed + change.bytes
+		l.inheritedSmall.bytes += sign*e.fixed + change.bytes
 	}
 	if e.service != answer.Suspended && limits.Small(e.work, l.capacity.work) {
 		l.inheritedSmall.work += change.work

@@ -1,0 +1,48 @@
+package merger
+
+import (
+	"testing"
+
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// checkNewLayoutOnAFullMerger fills a merger to two thirds with some query, and then has a new layout take over.
+func checkNewLayoutOnAFullMerger(t *testing.T, w *harness, atOnce int, q view.Query) {
+	var records []*record
+	w.run(1)
+	for room := w.room(); room.MemoryUsed < room.Memory/3*2; room = w.room() {
+		records = append(records, w.addQueries(atOnce, q)...)
+		w.run(float64(q.Window))
+	}
+	w.run(20)
+	from, before := int(w.now.Seconds()), w.room().MemoryUsed
+	w.putLayout(2, []string{"a"})
+	w.run(15)
+	if suspended := w.hosts["a"].merger.budget.Queries(answer.Suspended); suspended > 0 {
+		t.Errorf("%d are suspended, in the two layouts of %d queries", suspended, len(records))
+	}
+	w.dropLayout(1)
+	w.run(5)
+	for _, r := range records {
+		w.wantComplete(r, from, from+18, forever)
+	}
+	if after := w.room().MemoryUsed; after < before/10*9 {
+		t.Errorf("the queries took %d bytes, and only %d in the new layout", before, after)
+	}
+}
+
+func TestANewLayoutSuspendsNoneOfManySmallQueries(t *testing.T) {
+	t.Parallel()
+	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 10 << 20 })
+	checkNewLayoutOnAFullMerger(t, w, 20, view.Query{Spec: view.Spec{Area: rectangle(8, 8, 8.1, 8.1), Window: 1, Epsilon: 0.1}})
+}
+
+func TestANewLayoutSuspendsNoQueryWithALargeWindow(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-new-layout-needs-room-for-every-window-twice")
+	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 10 << 20 })
+	w.hot = 3000
+	checkNewLayoutOnAFullMerger(t, w, 1, view.Query{Spec: view.Spec{Area: everywhere, Window: 3}})
+}
