@@ -49,6 +49,7 @@ type Manager struct {
 	timeAt      time.Duration
 	aged        int64 // the time by which epochs are forgotten, in Unix milliseconds
 	lastTick    time.Duration
+	ticks       int
 	ceilingsDue time.Duration
 	seating     *seating // of this tick, once it is needed
 }
@@ -90,7 +91,7 @@ func (m *Manager) Decide(now node.Now, b *state.Batch, tick bool) {
 func (m *Manager) tick(now node.Now, b *state.Batch) {
 	// Time in which the leader did not run says nothing about the groups.
 	elapsed := min(now.Mono-m.lastTick, nodes.TickInterval*3/2)
-	m.lastTick, m.seating = now.Mono, nil
+	m.lastTick, m.ticks, m.seating = now.Mono, m.ticks+1, nil
 	m.raiseCeilings(now, b)
 	m.age(now, elapsed)
 	m.judgeDisks(now)
@@ -156,7 +157,8 @@ type group struct {
 	id      city.StationID
 	row     view.Group // with epochs of its own, and their newest records
 	replies []epoch.Reply
-	changed bool // the row must be written
+	changed bool             // the row must be written
+	usual   []city.StationID // if set, the wanted seats, which become the usual ones when they are taken
 }
 
 // openGroup returns a group as it will be once b is committed.

@@ -1,6 +1,7 @@
 package epochs_test
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -248,11 +249,12 @@ func start(stations ...*station) {
 // A station is a machine, and the role of its latest process.
 type station struct {
 	*sim.Host
-	cluster  *cluster
-	id       city.StationID
-	disk     *memdisk.Disk
-	hardware uint64
-	lie      func(*epoch.Status) // if set, changes each status that it sends
+	cluster    *cluster
+	id         city.StationID
+	disk       *memdisk.Disk
+	hardware   uint64
+	host, zone string              // where it says that it runs; by default on a host of its own
+	lie        func(*epoch.Status) // if set, changes each status that it sends
 
 	copiesSlowly bool // it does not finish copying the frames of a group in which it is a substitute
 
@@ -273,7 +275,7 @@ func (c *cluster) addStation() *station {
 func (st *station) start() {
 	st.Start(func(env node.Env) node.Logic {
 		run := st.cluster.Random.Uint64() | 1
-		self := view.Node{Name: st.Name, Role: view.Station, Station: st.id, Machine: st.Name, Run: run}
+		self := view.Node{Name: st.Name, Role: view.Station, Station: st.id, Machine: cmp.Or(st.host, st.Name), Zone: st.zone, Run: run}
 		attached := node.Attach(st, env, self, "", []string{leaderName})
 		var err error
 		st.roundAt = 0

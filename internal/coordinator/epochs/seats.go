@@ -162,7 +162,35 @@ func (g *group) wantedSeats() []city.StationID {
 			return g.substitute(seats, func(other city.StationID) bool { return other == id })
 		}
 	}
-	return g.goHome(seats)
+	if next := g.goHome(seats); !slices.Equal(next, seats) {
+		return next
+	}
+	return g.spread(seats)
+}
+
+// Each group is looked at in one of so many ticks, since on a single machine all of them share one.
+const spreadTicks = 8
+
+// spread moves one seat away from a machine or zone that has another. The seats were given to the stations that were there at the time.
+func (g *group) spread(seats []city.StationID) []city.StationID {
+	isAway := func(id city.StationID) bool { return !g.isHeard(id) }
+	if (g.ticks+int(g.id))%spreadTicks != 0 || slices.ContainsFunc(seats, isAway) || !g.canWait() {
+		return seats
+	}
+	s := g.seatingAt(g.now)
+	for i, id := range slices.Backward(seats) {
+		if id == g.id || s.moves <= 0 || !g.mayMove(seats, id) {
+			continue
+		}
+		if better, ok := s.available.FurtherApart(seats, i); ok {
+			next := append(slices.Delete(slices.Clone(seats), i, i+1), better)
+			if slices.Contains(g.row.InitialMembers, id) { // It must not be given the seat back.
+				g.usual = next
+			}
+			return next
+		}
+	}
+	return seats
 }
 
 // canWait reports whether the group runs, and two stations that may be trusted have its frames.
@@ -252,4 +280,7 @@ func (g *group) take(seats []city.StationID) {
 	}
 	g.Log.Info("changing a group", "group", g.id, "members", seats, "before", g.row.Members)
 	g.row.Members, g.changed = seats, true
+	if g.usual != nil {
+		g.row.InitialMembers = g.usual
+	}
 }

@@ -196,15 +196,23 @@ func sortBands(sites []*site) {
 // separate replaces each member but the first if it shares a machine or a zone with another, and some station would not.
 func (s *Seating) separate(members []city.StationID) {
 	for i := len(members) - 1; i > 0; i-- {
-		others := slices.Delete(slices.Clone(members), i, i+1)
-		shared := s.cost(s.top.site(members[i]), others, 0) / sharedZone
-		if shared == 0 {
-			continue
-		}
-		if best := s.best(others); best != nil && s.cost(best, others, s.seats[best.id])/sharedZone < shared {
+		if better, ok := s.FurtherApart(members, i); ok {
 			s.seats[members[i]]--
-			s.seats[best.id]++
-			members[i] = best.id
+			s.seats[better]++
+			members[i] = better
 		}
 	}
+}
+
+// FurtherApart returns a station that would share fewer machines or zones with the other members than the one in some seat.
+func (s *Seating) FurtherApart(members []city.StationID, seat int) (better city.StationID, ok bool) {
+	others := slices.Delete(slices.Clone(members), seat, seat+1)
+	shared := s.cost(s.top.site(members[seat]), others, 0) / sharedZone
+	if shared == 0 {
+		return 0, false
+	}
+	if best := s.best(others); best != nil && s.cost(best, others, s.seats[best.id])/sharedZone < shared {
+		return best.id, true
+	}
+	return 0, false
 }
