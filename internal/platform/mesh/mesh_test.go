@@ -153,12 +153,12 @@ func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
 	}
 }
 
-func TestTheGreetingOfVersion8IsReadAndThatOfAnyOtherRefused(t *testing.T) {
+func TestTheGreetingOfVersion9IsReadAndThatOfAnyOtherRefused(t *testing.T) {
 	const rest = "\x02\x07\x00\x00\x00\x00\x00\x00\x00me\x05\x00\x00\x00\x00\x00\x00\x00\x04city"
-	if g, err := readGreeting(strings.NewReader("gridline\x08" + rest)); err != nil || g != (greeting{"me", 7, 5, "city"}) {
+	if g, err := readGreeting(strings.NewReader("gridline\x09" + rest)); err != nil || g != (greeting{"me", 7, 5, "city"}) {
 		t.Errorf("got %+v, %v", g, err)
 	}
-	for _, version := range []string{"\x07", "\x09"} {
+	for _, version := range []string{"\x08", "\x0a"} {
 		if _, err := readGreeting(strings.NewReader("gridline" + version + rest)); !errors.Is(err, errVersion) {
 			t.Errorf("version %q: got %v", version, err)
 		}
