@@ -77,6 +77,7 @@ type Adoption struct {
 	Archive bool           `json:"archive,omitempty" doc:"Its archive is copied too."`
 	FromMS  int64          `json:"from_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"The day is the first that begins at or after this."`
 	AsOfMS  int64          `json:"as_of_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"A query without a generation gets the bins of the one that had its id at this time."`
+	Masked  []Span         `json:"masked,omitempty" maxItems:"100000" doc:"The other cluster's masks. Those that it has stored apply too."`
 }
 
 // An AdoptedQuery gets the bins of one that had the same area, filters, weight and epsilon. The caller answers for that.
@@ -92,4 +93,43 @@ type Adopted struct {
 	DaysLeft     int            `json:"days_left"`
 	NextMS       int64          `json:"next_ms" doc:"The from_ms of the next day."`
 	Queries      []AdoptedQuery `json:"queries,omitempty" doc:"Those of the request whose generation is known, for the next day."`
+	LeftOut      Omissions      `json:"left_out,omitempty"`
+}
+
+// A Span is the time from FromMS up to ToMS.
+type Span struct {
+	FromMS int64 `json:"from_ms" minimum:"0" maximum:"253402300800000"`
+	ToMS   int64 `json:"to_ms" minimum:"0" maximum:"253402300800000"`
+}
+
+// An Omission is what the other cluster has, and this one will not answer with, for one reason. All of it lies in the span.
+type Omission struct {
+	Reason string `json:"reason" enum:"overlap,damaged,masked,unfinished" doc:"This cluster has recorded that time itself; a file is damaged; the other cluster has masked it; or its later graces had not ended."`
+	Span
+	Bins     int `json:"bins,omitempty"`
+	Files    int `json:"files,omitempty"`
+	Readings int `json:"readings,omitempty" doc:"Of the archive."`
+}
+
+// The reasons for an Omission.
+const (
+	OmittedOverlap    = "overlap"
+	OmittedDamaged    = "damaged"
+	OmittedMasked     = "masked"
+	OmittedUnfinished = "unfinished"
+)
+
+// Omissions has one element for each reason.
+type Omissions []Omission
+
+// Add counts one more.
+func (all *Omissions) Add(o Omission) {
+	for i := range *all {
+		if sum := &(*all)[i]; sum.Reason == o.Reason {
+			sum.Span = Span{min(sum.FromMS, o.FromMS), max(sum.ToMS, o.ToMS)}
+			sum.Bins, sum.Files, sum.Readings = sum.Bins+o.Bins, sum.Files+o.Files, sum.Readings+o.Readings
+			return
+		}
+	}
+	*all = append(*all, o)
 }

@@ -12,6 +12,12 @@ components:
         days_left:
           format: int64
           type: integer
+        left_out:
+          items:
+            $ref: "#/components/schemas/Omission"
+          type:
+            - array
+            - "null"
         next_ms:
           description: The from_ms of the next day.
           format: int64
@@ -72,6 +78,14 @@ components:
           minimum: 0
           type:
             - integer
+            - "null"
+        masked:
+          description: The other cluster's masks. Those that it has stored apply too.
+          items:
+            $ref: "#/components/schemas/Span"
+          maxItems: 100000
+          type:
+            - array
             - "null"
         queries:
           items:
@@ -968,6 +982,13 @@ components:
             - "null"
         leader:
           type: string
+        masked:
+          description: The times that are masked in any group.
+          items:
+            $ref: "#/components/schemas/Span"
+          type:
+            - array
+            - "null"
         nodes:
           items:
             $ref: "#/components/schemas/NodeStatus"
@@ -2584,6 +2605,48 @@ components:
         - build_ms
         - gateway_ms
       type: object
+    Omission:
+      additionalProperties: false
+      properties:
+        bins:
+          format: int64
+          type:
+            - integer
+            - "null"
+        files:
+          format: int64
+          type:
+            - integer
+            - "null"
+        from_ms:
+          format: int64
+          maximum: 253402300800000
+          minimum: 0
+          type: integer
+        readings:
+          description: Of the archive.
+          format: int64
+          type:
+            - integer
+            - "null"
+        reason:
+          description: This cluster has recorded that time itself; a file is damaged; the other cluster has masked it; or its later graces had not ended.
+          enum:
+            - overlap
+            - damaged
+            - masked
+            - unfinished
+          type: string
+        to_ms:
+          format: int64
+          maximum: 253402300800000
+          minimum: 0
+          type: integer
+      required:
+        - reason
+        - from_ms
+        - to_ms
+      type: object
     Part:
       additionalProperties: false
       properties:
@@ -3635,6 +3698,23 @@ components:
             - "null"
       required:
         - answers
+      type: object
+    Span:
+      additionalProperties: false
+      properties:
+        from_ms:
+          format: int64
+          maximum: 253402300800000
+          minimum: 0
+          type: integer
+        to_ms:
+          format: int64
+          maximum: 253402300800000
+          minimum: 0
+          type: integer
+      required:
+        - from_ms
+        - to_ms
       type: object
     Street:
       additionalProperties: false

@@ -9,6 +9,8 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -56,10 +58,11 @@ func (b *Backup) inOrder() []string {
 
 // Adopted is how much history a restore has brought along.
 type Adopted struct {
-	Queries      int      `json:"queries"`
-	Bins         int      `json:"bins"`
-	ArchiveFiles int      `json:"archive_files"`
-	Notes        []string `json:"notes,omitempty"` // on what it has not
+	Queries      int           `json:"queries"`
+	Bins         int           `json:"bins"`
+	ArchiveFiles int           `json:"archive_files"`
+	Notes        []string      `json:"notes,omitempty"` // on what it has not
+	LeftOut      api.Omissions `json:"left_out,omitempty"`
 }
 
 type adopter struct {
@@ -107,11 +110,46 @@ func (a *adopter) adoptBins(ctx context.Context) error {
 // unlessRefused notes why the cluster will not adopt something. The queries are of use without it.
 func (a *adopter) unlessRefused(err error) error {
 	switch client.StatusOf(err) {
-	case http.StatusForbidden, http.StatusNotFound, http.StatusConflict:
+	case http.StatusForbidden, http.StatusNotFound: // There may be nothing to adopt.
 		a.note("Not adopted: %v", err)
-		return nil
+	case http.StatusConflict:
+		a.refuse("Not adopted: %v", err)
+	default:
+		return err
 	}
-	return err
+	return nil
+}
+
+// refuse makes the restore fail, once it has done the rest.
+func (a *adopter) refuse(format string, args ...any) {
+	a.result.Refused = append(a.result.Refused, fmt.Sprintf(format, args...)+fmt.Sprintf(". Keep the folder %s in the store, which has the only copy.", a.Cluster))
+}
+
+// explainOmissions names what was left out. That is a failure, unless every move has it or the operator has asked for it.
+func (a *adopter) explainOmissions() {
+	for _, o := range a.result.Adopted.LeftOut {
+		switch what := describe(o); o.Reason {
+		case api.OmittedMasked:
+			a.note("Left out because of masks: %s.", what)
+		case api.OmittedUnfinished:
+			a.note("Incomplete, since their later graces had not ended: %s. To complete them, run the old cluster until those have, and restore again.", what)
+		case api.OmittedOverlap:
+			a.refuse("Left out, since this cluster was recording by then, and its answers lack them: %s", what)
+		default:
+			a.refuse("Left out as %s: %s", o.Reason, what)
+		}
+	}
+}
+
+func describe(o api.Omission) string {
+	var counts []string
+	for i, n := range []int{o.Bins, o.Files, o.Readings} {
+		if n > 0 {
+			counts = append(counts, fmt.Sprint(n, " ", [...]string{"bins", "files", "archived readings"}[i]))
+		}
+	}
+	date := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
+	return fmt.Sprintf("%s between %s and %s", strings.Join(counts, " and "), date(o.FromMS), date(o.ToMS))
 }
 
 // heirs returns the restored queries that count what a backed-up one did, and do not have its bins already.
@@ -155,6 +193,7 @@ func (a *adopter) heirs(ctx context.Context) (heirs []api.AdoptedQuery, _ error)
 // adopt copies a day at a time. It is so much of the work, after so much that is done.
 func (a *adopter) adopt(ctx context.Context, r api.Adoption, done, share float64) error {
 	r.Cluster, r.AsOfMS = a.Cluster, max(0, a.Taken.UnixMilli())
+	r.Masked = a.Masked
 	total := &a.result.Adopted
 	for days := 1; ; days++ {
 		day, err := a.client.Adopt(ctx, r)
@@ -162,6 +201,9 @@ func (a *adopter) adopt(ctx context.Context, r api.Adoption, done, share float64
 			return err
 		}
 		total.Bins, total.ArchiveFiles = total.Bins+day.Bins, total.ArchiveFiles+day.ArchiveFiles
+		for _, o := range day.LeftOut {
+			total.LeftOut.Add(o)
+		}
 		if day.DaysLeft == 0 {
 			total.Queries += len(day.Queries)
 			return nil

@@ -41,6 +41,8 @@ type Backup struct {
 	Histories []History `json:"histories,omitempty"` // in order of generation; none in a backup of 0.7.0
 
 	LaterGracesMS []int `json:"later_graces_ms,omitempty"` // the city file lacks those that were added to the running cluster
+
+	Masked []api.Span `json:"masked,omitempty"` // another cluster adopts nothing of these times
 }
 
 // Take returns all that had been acknowledged when it was called. It fails if no coordinator leads, since it could then miss some.
@@ -64,7 +66,7 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{format, status.Cluster, time.UnixMilli(status.TimeMS).UTC(), map[string]api.Query{}, map[string]api.Rule{}, historiesOf(list.Queries), nil}
+	b := &Backup{format, status.Cluster, time.UnixMilli(status.TimeMS).UTC(), map[string]api.Query{}, map[string]api.Rule{}, historiesOf(list.Queries), nil, status.Masked}
 	for _, g := range graces[1:] {
 		b.LaterGracesMS = append(b.LaterGracesMS, g.GraceMS)
 	}
@@ -163,6 +165,7 @@ func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Option
 	if err == nil && !archiveFirst {
 		err = a.adoptArchive(ctx)
 	}
+	a.explainOmissions()
 	slices.Sort(r.Refused)
 	return r, err
 }

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -22,56 +23,117 @@ func (h *History) Days(ctx context.Context) ([]reading.Second, error) {
 	return h.days(ctx, everything.from, everything.to)
 }
 
-// Adopt copies a day of another history in the same store, and returns the number of bins. Heirs are the queries that get
-// them, by the other's generations. It leaves out masked bins, and those that an heir records itself.
-func (h *History) Adopt(ctx context.Context, other *History, midnight, length reading.Second, heirs map[uint64][]*view.Query) (adopted int, err error) {
+// Moved is in place of the manifest of a recorded row from before its query began, if that has its history from another of the same cluster.
+// The other may be deleted while some of its bins are open, or await additions. So mergers take a query's bins to begin with any such row.
+const Moved = "moved"
+
+// Adopt copies a day of another history in the same store. Heirs are the queries that get the bins, by the other's generations.
+// It leaves out those that an heir records itself, and those that another cluster has masked, whether or not it has stored the mask.
+func (h *History) Adopt(ctx context.Context, other *History, midnight, length reading.Second, heirs map[uint64][]*view.Query) (none api.Adopted, err error) {
 	const mostHeld = 8 << 20 // entries
 	if len(heirs) == 0 {
-		return 0, nil
+		return none, nil
 	}
-	masked, err := other.StoredMasks(ctx)
-	if err == nil && other.Cluster != h.Cluster {
-		err = h.copyNotes(ctx, other, midnight)
+	a := adoption{heirs: heirs, length: length, foreign: other.Cluster != h.Cluster}
+	if a.foreign {
+		if a.masked, err = other.AllMasks(ctx); err == nil {
+			err = h.copyNotes(ctx, other, midnight)
+		}
 	}
 	if err != nil {
-		return 0, err
+		return none, err
 	}
 	files, err := other.files(ctx, midnight)
 	if err != nil {
-		return 0, err
+		return none, err
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	var bins []Bin
-	held := 0
-	want := selection{to: everything.to, generations: slices.Sorted(maps.Keys(heirs))}
-	err = other.read(ctx, midnight, files, &want, masked.leaveOut(func(b *Bin) {
+	want := selection{to: everything.to, generations: slices.Sorted(maps.Keys(heirs)), skipped: func(f file) {
+		a.LeftOut.Add(api.Omission{Reason: api.OmittedDamaged, Span: api.Span{FromMS: f.from.Millis(), ToMS: f.to.Millis()}, Files: 1})
+	}}
+	err = other.read(ctx, midnight, files, &want, func(b *Bin) {
 		if b.Seconds != int64(length) {
 			fail(fmt.Errorf("%w: %d", ErrOtherBins, b.Seconds))
 		}
-		for _, q := range heirs[b.Generation] {
-			if b.Start() >= q.FirstBin(length) || ctx.Err() != nil {
-				continue
-			}
-			copied := b.clone()
-			copied.Query, copied.Generation = q.ID, q.FirstKey()
-			if bins, held = append(bins, *copied), held+entriesPerRow+len(b.Speeds); b.DueMS == 0 {
-				adopted++
-			}
+		if ctx.Err() != nil {
+			return
 		}
-		if held >= mostHeld {
-			if err := h.Write(ctx, bins); err != nil {
+		if a.take(b); a.held >= mostHeld {
+			if err := h.Write(ctx, a.rows); err != nil {
 				fail(err)
 			}
-			bins, held = bins[:0], 0
+			a.rows, a.held = a.rows[:0], 0
 		}
-	}))
+	})
 	if ctx.Err() != nil {
-		return 0, context.Cause(ctx)
+		return none, context.Cause(ctx)
 	} else if err != nil {
-		return 0, err
+		return none, err
 	}
-	return adopted, h.Write(ctx, bins)
+	a.countBin()
+	return a.Adopted, h.Write(ctx, a.rows)
+}
+
+// An adoption takes the other history's rows in order.
+type adoption struct {
+	api.Adopted
+	heirs   map[uint64][]*view.Query
+	length  reading.Second
+	foreign bool // they are another cluster's
+	masked  Masked
+
+	rows []Bin // to be written
+	held int   // their entries
+
+	// Of the bin whose rows are coming.
+	bin                   key
+	awaited               key // its dueMS is 0 unless an addition is
+	isMasked, hasReadings bool
+}
+
+func (a *adoption) take(b *Bin) {
+	if own := (key{b.Generation, b.StartMS, 0}); own != a.bin {
+		a.countBin()
+		a.bin, a.awaited, a.isMasked, a.hasReadings = own, own, a.masked.has(b), false
+	}
+	if a.hasReadings = a.hasReadings || b.Count > 0; b.key() == a.awaited {
+		a.awaited.dueMS = b.NextDueMS
+	}
+	for _, q := range a.heirs[b.Generation] {
+		if a.masked.has(b) || b.Start() >= q.FirstBin(a.length) {
+			continue
+		}
+		copied := b.clone()
+		copied.Query, copied.Generation = q.ID, q.FirstKey()
+		if b.ImportedMS == 0 {
+			if copied.Manifest = Moved; a.foreign {
+				copied.Manifest = ""
+			}
+		}
+		if a.rows, a.held = append(a.rows, *copied), a.held+entriesPerRow+len(b.Speeds); b.DueMS == 0 {
+			a.Bins++
+		}
+	}
+}
+
+// countBin notes which heirs will not answer with the last bin's readings. Within a cluster, they get the rest from the mergers.
+func (a *adoption) countBin() {
+	for _, q := range a.heirs[a.bin.generation] {
+		o := api.Omission{Span: api.Span{FromMS: a.bin.startMS, ToMS: a.bin.startMS + a.length.Millis()}, Bins: 1}
+		switch {
+		case !a.foreign || !a.hasReadings:
+		case a.isMasked:
+			o.Reason = api.OmittedMasked
+		case a.bin.startMS >= q.FirstBin(a.length).Millis():
+			o.Reason = api.OmittedOverlap
+		case a.awaited.dueMS != 0:
+			o.Reason = api.OmittedUnfinished
+		}
+		if o.Reason != "" {
+			a.LeftOut.Add(o)
+		}
+	}
 }
 
 func (h *History) copyNotes(ctx context.Context, other *History, midnight reading.Second) error {
@@ -118,8 +180,13 @@ const (
 	maskName    = "s%d-%d"
 )
 
-// StoredMasks returns those of the store.
-func (h *History) StoredMasks(ctx context.Context) (masked Masked, _ error) {
+// AllMasks returns the history's masks, and those of its store.
+func (h *History) AllMasks(ctx context.Context) (Masked, error) {
+	stored, err := h.storedMasks(ctx)
+	return slices.Concat(h.Masked, stored), err
+}
+
+func (h *History) storedMasks(ctx context.Context) (masked Masked, _ error) {
 	entries, err := h.Store.List(ctx, path.Join(h.Cluster, masksFolder))
 	for _, e := range entries {
 		var s view.Span
@@ -135,7 +202,7 @@ func (h *History) StoreMasks(ctx context.Context) error {
 	pathOf := func(s view.Span) string {
 		return path.Join(h.Cluster, masksFolder, fmt.Sprintf(maskName, s.From, s.Through))
 	}
-	stored, err := h.StoredMasks(ctx)
+	stored, err := h.storedMasks(ctx)
 	for _, s := range h.Masked {
 		if err == nil && !slices.Contains(stored, s) {
 			err = h.Store.Write(ctx, pathOf(s), nil)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"maps"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,5 +55,47 @@ func TestAnIdIsResolvedToTheQueryThatHadItAtATime(t *testing.T) {
 		if f.check(err); !maps.Equal(got, map[string]uint64{"q0": want}) {
 			t.Errorf("at %v: %v", at, got)
 		}
+	}
+}
+
+func TestAnAdoptionCountsTheBinsThatTheHeirWillNotAnswerWith(t *testing.T) {
+	old := newGracedDay(t, 4)
+	first := reading.Second(binOfWednesday(0).Unix())
+	old.Masked = Masked{{From: first, Through: first}} // and not yet stored
+	adopt := func() api.Omissions {
+		heirs := map[uint64][]*view.Query{old.queries[0].Key: {{ID: "heir", Key: 1, Created: binOfWednesday(2).UnixMilli()}}}
+		done, err := (&History{Store: old.Store, Cluster: "new", Log: old.Log}).Adopt(t.Context(), old.History, first, binS, heirs)
+		old.check(err)
+		return done.LeftOut
+	}
+	one := func(reason string, n int) api.Omission {
+		return api.Omission{Reason: reason, Span: api.Span{FromMS: binOfWednesday(n).UnixMilli(), ToMS: binOfWednesday(n + 1).UnixMilli()}, Bins: 1}
+	}
+	if got := adopt(); !slices.Equal(got, api.Omissions{one(api.OmittedMasked, 0), one(api.OmittedUnfinished, 2), one(api.OmittedOverlap, 3)}) {
+		t.Errorf("%+v", got)
+	}
+	for name, data := range old.files.Files() {
+		if strings.HasPrefix(name, old.folderOf(first)) {
+			old.check(old.files.Remove(t.Context(), name))
+			old.check(old.files.Write(t.Context(), name, data[:len(data)/2]))
+		}
+	}
+	if got := adopt(); len(got) != 1 || got[0].Reason != api.OmittedDamaged || got[0].Files != 6 {
+		t.Errorf("of six damaged files: %+v", got)
+	}
+}
+
+func TestAMaskCanBeUndoneAfterAHistoryHasMovedToANewId(t *testing.T) {
+	d, first := newGracedDay(t, 6), reading.Second(binOfWednesday(0).Unix())
+	d.Masked = Masked{{From: first, Through: first}}
+	d.check(d.StoreMasks(t.Context()))
+	heir := &view.Query{ID: "heir", Key: 999, Spec: d.queries[0].Spec, Created: binOfWednesday(6).UnixMilli()}
+	_, err := d.Adopt(t.Context(), d.History, first, binS, map[uint64][]*view.Query{d.queries[0].Key: {heir}})
+	d.check(err)
+	if d.queries[0] = heir; d.askAt(7, 4, false).Status != answer.Incomplete {
+		t.Error("the mask does not hold")
+	}
+	if d.Masked = nil; d.askAt(7, 4, false).Count != 12 {
+		t.Errorf("without the mask: %+v", d.askAt(7, 4, false))
 	}
 }

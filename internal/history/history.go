@@ -67,7 +67,7 @@ type Bin struct {
 	DueMS     int64 `parquet:"due_ms,delta"`      // of an addition: the start of the later bin in which its readings were due; otherwise 0
 	NextDueMS int64 `parquet:"next_due_ms,delta"` // that of the bin's next addition, or 0 if it can have no more
 
-	Manifest string `parquet:"manifest,dict"` // of an imported bin: the note that lists its parts, if there is one
+	Manifest string `parquet:"manifest,dict"` // of an imported bin: the note that lists its parts, if there is one; see also Moved
 	Parts    []byte `parquet:"parts"`         // each of them, packed, if there are several
 }
 

@@ -21,7 +21,8 @@ type selection struct {
 	recorded      bool     // only the bins that were not imported
 	since         int64    // only the bins whose ImportedMS is at least this
 
-	memory *allowance // is charged for the open files; nil for no limit
+	memory  *allowance // is charged for the open files; nil for no limit
+	skipped func(file) // if set, it is told of each damaged file
 }
 
 var (
@@ -139,6 +140,9 @@ func (h *History) merge(ctx context.Context, files []file, want *selection, skip
 			if err := errors.Join(ctx.Err(), c.fill()); errors.Is(err, errDamaged) && skipDamaged {
 				h.Log.Error("skipped a file of history", "error", err)
 				c.bins, damaged = nil, append(damaged, c.file)
+				if want.skipped != nil {
+					want.skipped(c.file)
+				}
 			} else if err != nil {
 				return err
 			}

@@ -167,3 +167,21 @@ func TestBinsFromBeforeAStopThatOutlastsTheRetentionGetTheirAdditions(t *testing
 	w.run(20)
 	w.wantFinal(r, 5, 25)
 }
+
+func TestAQueryThatTakesOverAnothersHistoryGetsTheRestOfItsOpenBins(t *testing.T) {
+	t.Parallel()
+	for _, later := range [][]int{nil, {30_500}} {
+		w := newHistoryHarness(t, options{bin: 5, later: later})
+		old := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+		w.run(52)
+		heir := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+		kept := &history.History{Store: w.files, Cluster: w.view.Cluster.ID}
+		const day = 86400
+		if _, err := kept.Adopt(t.Context(), kept, origin/day*day, 5, map[uint64][]*view.Query{old.Key: {&heir.Query}}); err != nil {
+			t.Fatal(err)
+		}
+		w.drop(old.ID)
+		w.run(90)
+		w.wantFinal(heir, 5, 70)
+	}
+}

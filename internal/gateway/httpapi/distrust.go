@@ -11,7 +11,10 @@ import (
 )
 
 // distrustHandlers pass on an operator's commands for a station that may have been stolen.
-type distrustHandlers struct{ backend *backend }
+type distrustHandlers struct {
+	backend *backend
+	history *historyHandlers
+}
 
 func (h *distrustHandlers) register(rs *routes) {
 	refusals := func() []int { return []int{http.StatusNotFound, http.StatusConflict} }
@@ -49,6 +52,10 @@ func (h *distrustHandlers) mask(undo bool) func(context.Context, *maskRequest) (
 			return nil, invalid("query.to_ms", "must be after from_ms")
 		}
 		seconds := view.Span{From: reading.SecondOf(in.FromMS), Through: reading.SecondOf(in.ToMS - 1)}
-		return nil, h.backend.control.Mask(ctx, control.Mask{Group: city.StationID(in.Group), Seconds: seconds, Undo: undo})
+		err := h.backend.control.Mask(ctx, control.Mask{Group: city.StationID(in.Group), Seconds: seconds, Undo: undo})
+		if err == nil {
+			h.history.storeMasksNow(ctx)
+		}
+		return nil, err
 	}
 }

@@ -51,6 +51,7 @@ type historyHandlers struct {
 	brief   chan struct{} // and one of the brief turn
 	deleted deletedWriter
 	times   timeLocks
+	masks   chan chan struct{} // asks for the masks to be stored now; the element is closed after the try
 
 	changedMS atomic.Int64 // when a request last changed some old days
 }
@@ -58,7 +59,7 @@ type historyHandlers struct {
 func newHistoryHandlers(ctx context.Context, b *backend, o Options) *historyHandlers {
 	return &historyHandlers{
 		backend: b, ctx: ctx, name: o.Name, log: o.Log, store: o.History,
-		users: make(chan struct{}, maxStoreUsers), brief: make(chan struct{}, 1), deleted: newDeletedWriter(),
+		users: make(chan struct{}, maxStoreUsers), brief: make(chan struct{}, 1), deleted: newDeletedWriter(), masks: make(chan chan struct{}),
 	}
 }
 
@@ -98,7 +99,7 @@ func (h *historyHandlers) open() (kept *history.History, c *city.City, err error
 		if h.store == nil || v == nil {
 			return errors.New("this gateway has no store of history")
 		}
-		kept, c = &history.History{Store: h.store, Cluster: v.Cluster.ID, Log: h.log, Masked: history.MaskedIn(v)}, v.City
+		kept, c = &history.History{Store: h.store, Cluster: v.Cluster.ID, Log: h.log, Masked: v.Masked()}, v.City
 		return nil
 	})
 	return kept, c, err

@@ -20,6 +20,9 @@ var (
 )
 
 func (h *historyHandlers) adopt(ctx context.Context, in *struct{ Body api.Adoption }) (*reply[api.Adopted], error) {
+	if slices.ContainsFunc(in.Body.Masked, func(s api.Span) bool { return s.ToMS <= s.FromMS }) {
+		return nil, invalid("body.masked", "each to_ms must be after its from_ms")
+	}
 	named := make([]api.BatchQuery, len(in.Body.Queries))
 	for i, q := range in.Body.Queries {
 		named[i].ID = q.Query
@@ -52,6 +55,9 @@ type adoption struct {
 
 func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Adopted, err error) {
 	other := &history.History{Store: kept.Store, Cluster: a.Cluster, Log: kept.Log}
+	for _, s := range a.Masked {
+		other.Masked = append(other.Masked, view.Span{From: reading.SecondOf(s.FromMS), Through: reading.SecondOf(s.ToMS - 1)})
+	}
 	readings := archive.Adoption{Other: &archive.Archive{Store: kept.Store, Cluster: a.Cluster, Log: kept.Log}, Before: a.to.cluster.First}
 	days, err := a.days(ctx, other, readings.Other)
 	if err != nil || len(days) == 0 {
@@ -59,14 +65,19 @@ func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Ado
 	}
 	done.DaysLeft, done.NextMS = len(days)-1, days[0].Millis()+dayMS
 	heirs, err := a.heirs(ctx, other, &done)
+	var bins, files api.Adopted
 	if err == nil {
-		done.Bins, err = kept.Adopt(ctx, other, days[0], a.to.Bin, heirs)
+		bins, err = kept.Adopt(ctx, other, days[0], a.to.Bin, heirs)
 	}
 	if err == nil && a.Archive {
 		readings.Midnight = days[0]
-		if readings.Masked, err = other.StoredMasks(ctx); err == nil {
-			done.ArchiveFiles, err = a.to.archive.Adopt(ctx, readings)
+		if readings.Masked, err = other.AllMasks(ctx); err == nil {
+			files, err = a.to.archive.Adopt(ctx, readings)
 		}
+	}
+	done.Bins, done.ArchiveFiles = bins.Bins, files.ArchiveFiles
+	for _, o := range slices.Concat(bins.LeftOut, files.LeftOut) {
+		done.LeftOut.Add(o)
 	}
 	return done, err
 }
@@ -120,8 +131,10 @@ func (a *adoption) heirs(ctx context.Context, other *history.History, done *api.
 func (h *historyHandlers) keepStoringMasks() {
 	var stored history.Masked
 	for known := false; ; {
+		tried := make(chan struct{})
 		select {
 		case <-time.After(5 * time.Second):
+		case tried = <-h.masks:
 		case <-h.ctx.Done():
 			return
 		}
@@ -130,5 +143,21 @@ func (h *historyHandlers) keepStoringMasks() {
 				stored, known = kept.Masked, kept.StoreMasks(h.ctx) == nil
 			}
 		}
+		close(tried)
+	}
+}
+
+// storeMasksNow waits a little for a change of the masks to be stored. A mask must be possible without the store, so backups have them too.
+func (h *historyHandlers) storeMasksNow(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, briefTimeout)
+	defer cancel()
+	tried := make(chan struct{})
+	select {
+	case h.masks <- tried:
+	case <-ctx.Done():
+	}
+	select {
+	case <-tried:
+	case <-ctx.Done():
 	}
 }

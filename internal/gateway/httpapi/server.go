@@ -71,7 +71,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		&exportHandlers{backend: b, alerts: s.alerts},
 		s.alerts,
 		&clusterHandlers{backend: b, name: o.Name},
-		&distrustHandlers{backend: b},
+		&distrustHandlers{backend: b, history: history},
 		&graceHandlers{backend: b},
 		s.tokens,
 		&auditHandlers{backend: b},

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
@@ -47,14 +49,17 @@ type Adoption struct {
 	Masked   []view.Span    // by the other; their readings are left out
 }
 
-// Adopt copies what it lacks of an adoption, and returns of how many of the other's files it now has readings.
-func (a *Archive) Adopt(ctx context.Context, d Adoption) (int, error) {
+// Adopt copies what it lacks of an adoption, and says of how many of the other's files it now has readings, and what it has left out.
+func (a *Archive) Adopt(ctx context.Context, d Adoption) (total api.Adopted, _ error) {
 	const homesAtOnce = 16
 	pieces, err := d.Other.list(ctx, d.Other.recentFolder())
-	if err != nil {
-		return 0, err
+	if err == nil {
+		err = a.checkHomes(ctx, &d, pieces)
 	}
-	counts := make([]int, len(a.City.Stations))
+	if err != nil {
+		return total, err
+	}
+	counts := make([]api.Adopted, len(a.City.Stations))
 	all, homeCtx := errgroup.WithContext(ctx)
 	all.SetLimit(homesAtOnce)
 	for i, s := range a.City.Stations {
@@ -69,14 +74,30 @@ func (a *Archive) Adopt(ctx context.Context, d Adoption) (int, error) {
 			err = nil // The imported readings then count as recorded.
 		}
 	}
-	total := 0
-	for _, n := range counts {
-		total += n
+	for _, home := range counts {
+		total.ArchiveFiles += home.ArchiveFiles
+		for _, o := range home.LeftOut {
+			total.LeftOut.Add(o)
+		}
 	}
 	return total, err
 }
 
-func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationID, pieces []file) (adopted int, _ error) {
+// checkHomes refuses an archive with files of a station that this city lacks, since nothing else would look at those.
+func (a *Archive) checkHomes(ctx context.Context, d *Adoption, pieces []file) error {
+	ours := map[string]bool{}
+	for _, s := range a.City.Stations {
+		ours[s.ID.Name()] = true
+	}
+	folders, err := a.Store.List(ctx, path.Dir(d.Other.dayFolder(0, d.Midnight)))
+	strange := func(e store.Entry) bool { _, isStation := city.StationNamed(e.Name); return isStation && !ours[e.Name] }
+	if slices.ContainsFunc(folders, strange) || slices.ContainsFunc(pieces, func(f file) bool { return !ours[f.Home.Name()] }) {
+		return ErrOtherCity
+	}
+	return err
+}
+
+func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationID, pieces []file) (adopted api.Adopted, _ error) {
 	folder := a.dayFolder(home, d.Midnight)
 	files, err := d.Other.list(ctx, d.Other.dayFolder(home, d.Midnight))
 	for _, f := range pieces {
@@ -85,34 +106,75 @@ func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationI
 		}
 	}
 	if err != nil || len(files) == 0 {
-		return 0, err
+		return adopted, err
 	}
 	if _, _, err := a.readIndex(ctx, files[0], usualTail); errors.Is(err, ErrOtherCity) {
-		return 0, ErrOtherCity
+		return adopted, ErrOtherCity
 	}
 	own, err := a.list(ctx, folder)
-	var taken []past.Extent
+	var taken, seen []past.Extent
 	for _, f := range own {
 		taken = append(taken, f.Extent)
 	}
-	unwanted := []past.Extent{{From: d.Before, To: math.MaxInt64}}
+	var masked []past.Extent
 	for _, s := range d.Masked {
-		unwanted = append(unwanted, past.Extent{From: s.From, To: s.Through + 1 + a.City.Schedule.Last().Delay})
+		masked = append(masked, past.Extent{From: s.From, To: s.Through + 1 + a.City.Schedule.Last().Delay})
 	}
 	for _, f := range files {
-		wanted := without([]past.Extent{f.Extent}, unwanted)
+		unmasked := without([]past.Extent{f.Extent}, masked)
+		wanted := without(unmasked, []past.Extent{{From: d.Before, To: math.MaxInt64}})
+		unseen := without([]past.Extent{f.Extent}, seen) // A piece may be in its hour's file too.
+		seen = append(seen, f.Extent)
+		err = cmp.Or(err, a.countLeftOut(ctx, f, without(unseen, unmasked), api.OmittedMasked, &adopted.LeftOut),
+			a.countLeftOut(ctx, f, without(without(unseen, masked), wanted), api.OmittedOverlap, &adopted.LeftOut))
 		for _, e := range without(wanted, taken) {
 			if err != nil {
-				return 0, err
+				return adopted, err
 			} else if taken = append(taken, e); e == f.Extent {
 				err = store.Copy(ctx, a.Store, f.path, pathOf(folder, e), f.size)
 			} else {
 				err = a.merge(ctx, e, []file{f})
 			}
 		}
-		adopted += min(1, len(wanted))
+		adopted.ArchiveFiles += min(1, len(wanted))
 	}
 	return adopted, err
+}
+
+// countLeftOut counts a file's readings that were due in some extents.
+func (a *Archive) countLeftOut(ctx context.Context, f file, extents []past.Extent, reason string, all *api.Omissions) error {
+	for _, e := range extents {
+		o := api.Omission{Reason: reason, Span: api.Span{FromMS: e.From.Millis(), ToMS: e.To.Millis()}}
+		var err error
+		if o.Readings, err = a.countReadings(ctx, f, e); errors.Is(err, errDamaged) {
+			all.Add(api.Omission{Reason: api.OmittedDamaged, Span: o.Span, Files: 1})
+		} else if err != nil {
+			return err
+		} else if o.Readings > 0 {
+			all.Add(o)
+		}
+	}
+	return nil
+}
+
+func (a *Archive) countReadings(ctx context.Context, f file, e past.Extent) (n int, _ error) {
+	if e == f.Extent {
+		x, _, err := a.readIndex(ctx, f, usualTail)
+		for i := 0; err == nil && i < len(x.Groups); i++ {
+			n += x.Groups[i].Rows
+		}
+		return n, err
+	}
+	err := a.read(ctx, f, &Want{Extent: e}, func(b *past.Block) {
+		for _, c := range b.Cells {
+			for _, r := range c.Rows {
+				if due := past.HourOf(e.From) + reading.Second(r.Due); e.From <= due && due < e.To {
+					n++
+				}
+			}
+		}
+	})
+	return n, err
 }
 
 // without returns what is left of some extents without the seconds of others.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -20,8 +21,8 @@ func TestAnotherClusterAdoptsEachReadingOnceThatIsNeitherMaskedNorOfItsOwnTime(t
 	f.dir, f.Store = old.dir, old.Store
 	adoption := Adoption{Other: old.Archive, Midnight: midnight, Before: midnight + past.Hour + 1000, Masked: []view.Span{{From: midnight + 10, Through: midnight + 19}}}
 	for range 2 {
-		if files, err := f.Adopt(t.Context(), adoption); files != 3 || err != nil {
-			t.Errorf("%d files, %v", files, err)
+		if done, err := f.Adopt(t.Context(), adoption); done.ArchiveFiles != 3 || err != nil {
+			t.Errorf("%d files, %v", done.ArchiveFiles, err)
 		}
 	}
 	want := slices.DeleteFunc(old.given, func(r record) bool {
@@ -39,5 +40,38 @@ func TestAnotherClusterAdoptsEachReadingOnceThatIsNeitherMaskedNorOfItsOwnTime(t
 	f.City = other
 	if _, err := f.Adopt(t.Context(), adoption); !errors.Is(err, ErrOtherCity) {
 		t.Errorf("a city with other cells gets %v", err)
+	}
+}
+
+func TestAnAdoptionCountsEachReadingThatItLeavesOut(t *testing.T) {
+	old, f := newFixture(t), newFixture(t)
+	old.Cluster, f.dir, f.Store = "old", old.dir, old.Store
+	old.writePieces(midnight, midnight+past.Hour, 500)
+	adoption := Adoption{Other: old.Archive, Midnight: midnight, Before: midnight + 1000, Masked: []view.Span{{From: midnight + 100, Through: midnight + 199}}}
+	want := api.Omissions{
+		{Reason: api.OmittedMasked, Span: api.Span{FromMS: (midnight + 100).Millis(), ToMS: (midnight + 200).Millis()}},
+		{Reason: api.OmittedOverlap, Span: api.Span{FromMS: adoption.Before.Millis(), ToMS: (midnight + past.Hour).Millis()}},
+	}
+	for _, r := range old.given {
+		if due := reading.Second(r.Second) + reading.Second(r.Delay); (due-midnight)/100 == 1 {
+			want[0].Readings++
+		} else if due >= adoption.Before {
+			want[1].Readings++
+		}
+	}
+	if done, err := f.Adopt(t.Context(), adoption); err != nil || !slices.Equal(done.LeftOut, want) {
+		t.Errorf("got %+v for %+v (%v)", done.LeftOut, want, err)
+	}
+}
+
+func TestAnArchiveOfOnlyOtherStationsIsRefused(t *testing.T) {
+	for _, files := range []string{"pieces", "days"} {
+		old, f := newFixture(t), newFixture(t)
+		old.Cluster, f.Store = "old", old.Store
+		folder := map[string]string{"pieces": old.recentFolder(), "days": old.dayFolder(77, midnight)}[files]
+		old.must(old.write(t.Context(), folder, &past.Block{Extent: past.Extent{Home: 77, From: midnight, To: midnight + past.Hour}}))
+		if _, err := f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: midnight, Before: midnight + day}); !errors.Is(err, ErrOtherCity) {
+			t.Errorf("with %s: %v", files, err)
+		}
 	}
 }

@@ -61,32 +61,34 @@ func (r *Recorder) listKeptBins(end reading.Second) {
 }
 
 func (c *check) run(ctx context.Context, h *history.History) error {
-	all := make([]expected, 0, len(c.queries))
-	for _, q := range c.queries {
-		if from, _ := slices.BinarySearch(c.dues, q.FirstBin(c.bin)); q.Owned && q.KeepsHistory() && from < len(c.dues) {
-			all = append(all, expected{key: q.Key, firstKey: q.FirstKey(), from: from, firstBin: q.FirstBin(c.bin)})
-		}
-	}
-	byFirstKey := make(map[uint64]*expected, len(all))
-	for i := range all {
-		e := &all[i]
-		e.absent = make([]uint16, len(c.dues)-e.from)
-		for i, due := range c.dues[e.from:] {
-			for bit, offset := range c.offsets {
-				if due-offset >= e.firstBin && c.times.AnyDueIn(due-offset, due, c.bin) {
-					e.absent[i] |= 1 << bit
-				}
+	rows := make([]uint16, len(c.dues))
+	for i, due := range c.dues {
+		for bit, offset := range c.offsets {
+			if c.times.AnyDueIn(due-offset, due, c.bin) {
+				rows[i] |= 1 << bit
 			}
 		}
-		byFirstKey[e.firstKey] = e
+	}
+	all := make([]expected, 0, len(c.queries))
+	byFirstKey := make(map[uint64]*expected, len(c.queries))
+	for _, q := range c.queries {
+		if q.Owned && q.KeepsHistory() {
+			all = append(all, expected{key: q.Key, firstKey: q.FirstKey(), firstBin: q.FirstBin(c.bin), absent: slices.Clone(rows)})
+			byFirstKey[q.FirstKey()] = &all[len(all)-1]
+		}
 	}
 	for from, to := range c.spans {
 		for bit, offset := range c.offsets {
 			err := h.Recorded(ctx, from-offset, to-offset, func(b *history.Bin) {
-				if e := byFirstKey[b.Generation]; e != nil && b.Due() == b.Start()+offset {
-					if i, found := slices.BinarySearch(c.dues[e.from:], b.Due()); found {
-						e.absent[i] &^= 1 << bit
-					}
+				e := byFirstKey[b.Generation]
+				if e == nil {
+					return
+				}
+				if b.Manifest == history.Moved {
+					e.firstBin = min(e.firstBin, b.Start())
+				}
+				if i, found := slices.BinarySearch(c.dues, b.Due()); found && b.Due() == b.Start()+offset {
+					e.absent[i] &^= 1 << bit
 				}
 			})
 			if err != nil {
@@ -95,6 +97,11 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 		}
 	}
 	for _, e := range all {
+		for bit, offset := range c.offsets {
+			for i := 0; i < len(c.dues) && c.dues[i]-offset < e.firstBin; i++ {
+				e.absent[i] &^= 1 << bit
+			}
+		}
 		for len(e.absent) > 0 && e.absent[0] == 0 {
 			e.from, e.absent = e.from+1, e.absent[1:]
 		}

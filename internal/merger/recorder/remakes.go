@@ -230,7 +230,12 @@ func (m *remake) sum(results []source.Result, workers int) {
 
 func (m *remake) bins() (bins []history.Bin) {
 	for i, rows := range m.wanted {
-		bins = m.binner.AppendBins(bins, m.tally, i, rows)
+		for _, b := range m.binner.AppendBins(nil, m.tally, i, rows) {
+			if b.Start() < m.queries[i].FirstBin(reading.Second(b.Seconds)) {
+				b.Manifest = history.Moved // so that later checks expect its additions
+			}
+			bins = append(bins, b)
+		}
 	}
 	return bins
 }
