@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/lab/long"
+)
+
+func TestTheManualsSQLCountsEachReadingOfHistoryOnce(t *testing.T) {
+	long.Only(t, "it needs DuckDB")
+	const first, bin = 1_800_000_000, 300
+	dir := t.TempDir()
+	kept := history.History{Store: store.Folder(filepath.Join(dir, "gridline-data/history")), Cluster: "CLUSTER"}
+	write := func(n, due, importedMS int64, count uint64) {
+		row := history.Bin{Query: "high-street", Generation: 1, StartMS: 1000 * (first + n*bin), Seconds: bin, ImportedMS: importedMS}
+		row.Count, row.Weight, row.Speeds, row.Weights = count, count, []int32{1000}, []int64{int64(count)}
+		if due != n {
+			row.DueMS = 1000 * (first + due*bin)
+		}
+		check(t, kept.Write(t.Context(), []history.Bin{row}))
+	}
+	write(0, 0, 0, 1)
+	write(0, 1, 0, 2)  // its addition
+	write(0, 0, 9, 4)  // an import, which gives way
+	write(1, 2, 0, 8)  // the addition of a bin that was missed
+	write(1, 1, 9, 16) // and an import of that bin
+	write(2, 2, 0, 32) // to be masked
+	write(3, 3, 9, 64) // an import, which a mask spares
+
+	sql := regexp.MustCompile("(?s)```sql\n(.*?\n)(SELECT .*?)```").FindStringSubmatch(readText(t, "../../docs/history.md"))
+	check(t, os.WriteFile(filepath.Join(dir, "count.sql"), []byte(sql[1]+sql[2]+";"+sql[1]+"SELECT sum(w) FROM speeds"), 0o600))
+	want := func(count int) {
+		t.Helper()
+		runScript(t, dir, withDuckDB(t)+fmt.Sprintf(`test "$(python3 -c 'import duckdb; print(duckdb.sql(open("count.sql").read()).fetchall()[0][0])')" = %d`, count))
+	}
+	want(1 + 2 + 16 + 32 + 64)
+	kept.Masked = history.Masked{{From: first + 3*bin - 1, Through: first + 3*bin}}
+	check(t, kept.StoreMasks(t.Context()))
+	want(1 + 2 + 16 + 64)
+}
