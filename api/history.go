@@ -77,7 +77,7 @@ type Adoption struct {
 	Archive bool           `json:"archive,omitempty" doc:"Its archive is copied too."`
 	FromMS  int64          `json:"from_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"The day is the first that begins at or after this."`
 	AsOfMS  int64          `json:"as_of_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"A query without a generation gets the bins of the one that had its id at this time."`
-	Masked  []Span         `json:"masked,omitempty" maxItems:"100000" doc:"The other cluster's masks. Those that it has stored apply too."`
+	Masks   []Mask         `json:"masks,omitempty" maxItems:"100000" doc:"The other cluster's. These, and those that it has stored, are set in this one for the time before it began."`
 }
 
 // An AdoptedQuery gets the bins of one that had the same area, filters, weight and epsilon. The caller answers for that.
@@ -102,9 +102,15 @@ type Span struct {
 	ToMS   int64 `json:"to_ms" minimum:"0" maximum:"253402300800000"`
 }
 
+// A Mask is a time in which a group's readings are not counted.
+type Mask struct {
+	Group int `json:"group" minimum:"0" maximum:"2147483647"`
+	Span
+}
+
 // An Omission is what the other cluster has, and this one will not answer with, for one reason. All of it lies in the span.
 type Omission struct {
-	Reason string `json:"reason" enum:"overlap,damaged,masked,unfinished" doc:"This cluster has recorded that time itself; a file is damaged; the other cluster has masked it; or its later graces had not ended."`
+	Reason string `json:"reason" enum:"overlap,damaged,masked,unfinished" doc:"This cluster has recorded that time itself; a file is damaged; a mask of the other cluster could not be set in this one; or its later graces had not ended."`
 	Span
 	Bins     int `json:"bins,omitempty"`
 	Files    int `json:"files,omitempty"`

@@ -49,7 +49,7 @@ type ClusterStatus struct {
 	FirstMS  int64          `json:"first_ms"`
 	Queries  int            `json:"queries"`
 	Graces   []Grace        `json:"graces,omitempty"`
-	Masked   []Span         `json:"masked,omitempty" doc:"The times that are masked in any group."`
+	Masks    []Mask         `json:"masks,omitempty"`
 	Nodes    []NodeStatus   `json:"nodes"`
 	Groups   []GroupStatus  `json:"groups"`
 	Layouts  []LayoutStatus `json:"layouts"`

@@ -79,10 +79,10 @@ components:
           type:
             - integer
             - "null"
-        masked:
-          description: The other cluster's masks. Those that it has stored apply too.
+        masks:
+          description: The other cluster's. These, and those that it has stored, are set in this one for the time before it began.
           items:
-            $ref: "#/components/schemas/Span"
+            $ref: "#/components/schemas/Mask"
           maxItems: 100000
           type:
             - array
@@ -982,10 +982,9 @@ components:
             - "null"
         leader:
           type: string
-        masked:
-          description: The times that are masked in any group.
+        masks:
           items:
-            $ref: "#/components/schemas/Span"
+            $ref: "#/components/schemas/Mask"
           type:
             - array
             - "null"
@@ -2356,6 +2355,29 @@ components:
       required:
         - bins
       type: object
+    Mask:
+      additionalProperties: false
+      properties:
+        from_ms:
+          format: int64
+          maximum: 253402300800000
+          minimum: 0
+          type: integer
+        group:
+          format: int64
+          maximum: 2147483647
+          minimum: 0
+          type: integer
+        to_ms:
+          format: int64
+          maximum: 253402300800000
+          minimum: 0
+          type: integer
+      required:
+        - group
+        - from_ms
+        - to_ms
+      type: object
     Match:
       additionalProperties: false
       properties:
@@ -2630,7 +2652,7 @@ components:
             - integer
             - "null"
         reason:
-          description: This cluster has recorded that time itself; a file is damaged; the other cluster has masked it; or its later graces had not ended.
+          description: This cluster has recorded that time itself; a file is damaged; a mask of the other cluster could not be set in this one; or its later graces had not ended.
           enum:
             - overlap
             - damaged
@@ -3698,23 +3720,6 @@ components:
             - "null"
       required:
         - answers
-      type: object
-    Span:
-      additionalProperties: false
-      properties:
-        from_ms:
-          format: int64
-          maximum: 253402300800000
-          minimum: 0
-          type: integer
-        to_ms:
-          format: int64
-          maximum: 253402300800000
-          minimum: 0
-          type: integer
-      required:
-        - from_ms
-        - to_ms
       type: object
     Street:
       additionalProperties: false

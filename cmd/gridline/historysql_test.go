@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/lab/long"
@@ -40,7 +41,6 @@ func TestTheManualsSQLCountsEachReadingOfHistoryOnce(t *testing.T) {
 		runScript(t, dir, withDuckDB(t)+fmt.Sprintf(`test "$(python3 -c 'import duckdb; print(duckdb.sql(open("count.sql").read()).fetchall()[0][0])')" = %d`, count))
 	}
 	want(1 + 2 + 16 + 32 + 64)
-	kept.Masked = history.Masked{{From: first + 3*bin - 1, Through: first + 3*bin}}
-	check(t, kept.StoreMasks(t.Context()))
+	check(t, kept.StoreMasks(t.Context(), []api.Mask{{Group: 7, Span: api.Span{FromMS: 1000 * (first + 3*bin - 1), ToMS: 1000 * (first + 3*bin + 1)}}}))
 	want(1 + 2 + 16 + 64)
 }

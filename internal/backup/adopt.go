@@ -125,12 +125,12 @@ func (a *adopter) refuse(format string, args ...any) {
 	a.result.Refused = append(a.result.Refused, fmt.Sprintf(format, args...)+fmt.Sprintf(". Keep the folder %s in the store, which has the only copy.", a.Cluster))
 }
 
-// explainOmissions names what was left out. That is a failure, unless every move has it or the operator has asked for it.
+// explainOmissions names what was left out. That is a failure, unless every move has it.
 func (a *adopter) explainOmissions() {
 	for _, o := range a.result.Adopted.LeftOut {
 		switch what := describe(o); o.Reason {
 		case api.OmittedMasked:
-			a.note("Left out because of masks: %s.", what)
+			a.refuse("Left out for masks that could not be carried over: %s", what)
 		case api.OmittedUnfinished:
 			a.note("Incomplete, since their later graces had not ended: %s. To complete them, run the old cluster until those have, and restore again.", what)
 		case api.OmittedOverlap:
@@ -193,7 +193,7 @@ func (a *adopter) heirs(ctx context.Context) (heirs []api.AdoptedQuery, _ error)
 // adopt copies a day at a time. It is so much of the work, after so much that is done.
 func (a *adopter) adopt(ctx context.Context, r api.Adoption, done, share float64) error {
 	r.Cluster, r.AsOfMS = a.Cluster, max(0, a.Taken.UnixMilli())
-	r.Masked = a.Masked
+	r.Masks = a.Masks
 	total := &a.result.Adopted
 	for days := 1; ; days++ {
 		day, err := a.client.Adopt(ctx, r)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,23 +13,22 @@ import (
 	"github.com/gridline/gridline/client"
 )
 
-// backUpAndRestore uses a cluster that has one mask, and no queries. Its adoptions leave out the masks that they are given, and some more.
-func backUpAndRestore(t *testing.T, more ...api.Omission) Result {
+// backUpAndRestore uses a cluster that has one mask, and no queries. Each adoption must be given that mask.
+func backUpAndRestore(t *testing.T, leftOut ...api.Omission) Result {
+	masks := []api.Mask{{Group: 3, Span: api.Span{FromMS: 5000, ToMS: 9000}}}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var reply any = struct{}{}
 		switch r.URL.Path {
 		case "/v1/status":
-			reply = api.ClusterStatus{Cluster: "new", Leader: "leader", Masked: []api.Span{{FromMS: 5000, ToMS: 9000}}}
+			reply = api.ClusterStatus{Cluster: "new", Leader: "leader", Masks: masks}
 		case "/v1/graces":
 			reply = map[string][]api.Grace{"graces": {{GraceMS: 500}}}
 		case "/v1/history/adopt":
 			var asked api.Adoption
-			json.NewDecoder(r.Body).Decode(&asked)
-			done := api.Adopted{LeftOut: more}
-			for _, mask := range asked.Masked {
-				done.LeftOut.Add(api.Omission{Reason: api.OmittedMasked, Span: mask, Readings: 7})
+			if err := json.NewDecoder(r.Body).Decode(&asked); err != nil || !slices.Equal(asked.Masks, masks) {
+				t.Errorf("the adoption is %+v (%v)", asked, err)
 			}
-			reply = done
+			reply = api.Adopted{LeftOut: leftOut}
 		}
 		w.Header().Set("Content-Type", "application/json")
 		json.NewEncoder(w).Encode(reply)
@@ -51,12 +51,12 @@ func backUpAndRestore(t *testing.T, more ...api.Omission) Result {
 	return result
 }
 
-func TestARestoreFailsIfItLeavesOutReadingsThatNobodyHasMasked(t *testing.T) {
-	const masked = "masks: 7 archived readings between 1970-01-01T00:00:05Z and 1970-01-01T00:00:09Z"
-	if r := backUpAndRestore(t); len(r.Refused) > 0 || !strings.Contains(fmt.Sprint(r.Adopted.Notes), masked) {
-		t.Errorf("with only a mask: %+v", r)
+func TestARestoreFailsIfItLeavesOutReadings(t *testing.T) {
+	r := backUpAndRestore(t, api.Omission{Reason: api.OmittedUnfinished, Span: api.Span{ToMS: 9000}, Bins: 7})
+	if len(r.Refused) > 0 || !strings.Contains(fmt.Sprint(r.Adopted.Notes), "7 bins between 1970-01-01T00:00:00Z and 1970-01-01T00:00:09Z") {
+		t.Errorf("with bins that are copied, but unfinished: %+v", r)
 	}
-	r := backUpAndRestore(t, api.Omission{Reason: api.OmittedOverlap, Readings: 30})
+	r = backUpAndRestore(t, api.Omission{Reason: api.OmittedOverlap, Readings: 30})
 	if len(r.Refused) != 1 || !strings.Contains(r.Refused[0], "30 archived readings") || !strings.Contains(r.Refused[0], "Keep the folder old") {
 		t.Errorf("with clusters that overlap: %+v", r)
 	}

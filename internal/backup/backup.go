@@ -42,7 +42,7 @@ type Backup struct {
 
 	LaterGracesMS []int `json:"later_graces_ms,omitempty"` // the city file lacks those that were added to the running cluster
 
-	Masked []api.Span `json:"masked,omitempty"` // another cluster adopts nothing of these times
+	Masks []api.Mask `json:"masks,omitempty"` // for a cluster that adopts the history
 }
 
 // Take returns all that had been acknowledged when it was called. It fails if no coordinator leads, since it could then miss some.
@@ -66,7 +66,7 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{format, status.Cluster, time.UnixMilli(status.TimeMS).UTC(), map[string]api.Query{}, map[string]api.Rule{}, historiesOf(list.Queries), nil, status.Masked}
+	b := &Backup{format, status.Cluster, time.UnixMilli(status.TimeMS).UTC(), map[string]api.Query{}, map[string]api.Rule{}, historiesOf(list.Queries), nil, status.Masks}
 	for _, g := range graces[1:] {
 		b.LaterGracesMS = append(b.LaterGracesMS, g.GraceMS)
 	}

@@ -30,9 +30,7 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 	for _, id := range slices.Sorted(maps.Keys(v.Groups)) {
 		s.Groups = append(s.Groups, l.groupStatus(now, id))
 	}
-	for _, span := range v.Masked() {
-		s.Masked = append(s.Masked, api.Span{FromMS: span.From.Millis(), ToMS: (span.Through + 1).Millis()})
-	}
+	s.Masks = control.MasksOf(v)
 	for _, id := range slices.Sorted(maps.Keys(v.Layouts)) {
 		layout := api.LayoutStatus{Layout: id, CaughtUp: l.layouts.caughtUp(now, id)}
 		for _, t := range v.Layouts[id].Territories {

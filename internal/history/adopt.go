@@ -28,20 +28,18 @@ func (h *History) Days(ctx context.Context) ([]reading.Second, error) {
 const Moved = "moved"
 
 // Adopt copies a day of another history in the same store. Heirs are the queries that get the bins, by the other's generations.
-// It leaves out those that an heir records itself, and those that another cluster has masked, whether or not it has stored the mask.
+// It leaves out those that an heir records itself, and those that only the other's masks hide.
 func (h *History) Adopt(ctx context.Context, other *History, midnight, length reading.Second, heirs map[uint64][]*view.Query) (none api.Adopted, err error) {
 	const mostHeld = 8 << 20 // entries
 	if len(heirs) == 0 {
 		return none, nil
 	}
 	a := adoption{heirs: heirs, length: length, foreign: other.Cluster != h.Cluster}
+	a.wouldShow = func(b *Bin) bool { return other.Masked.has(b) && !h.Masked.has(b) }
 	if a.foreign {
-		if a.masked, err = other.AllMasks(ctx); err == nil {
-			err = h.copyNotes(ctx, other, midnight)
+		if err := h.copyNotes(ctx, other, midnight); err != nil {
+			return none, err
 		}
-	}
-	if err != nil {
-		return none, err
 	}
 	files, err := other.files(ctx, midnight)
 	if err != nil {
@@ -78,10 +76,10 @@ func (h *History) Adopt(ctx context.Context, other *History, midnight, length re
 // An adoption takes the other history's rows in order.
 type adoption struct {
 	api.Adopted
-	heirs   map[uint64][]*view.Query
-	length  reading.Second
-	foreign bool // they are another cluster's
-	masked  Masked
+	heirs     map[uint64][]*view.Query
+	length    reading.Second
+	foreign   bool            // they are another cluster's
+	wouldShow func(*Bin) bool // a row that the other masks, if it were copied
 
 	rows []Bin // to be written
 	held int   // their entries
@@ -95,13 +93,13 @@ type adoption struct {
 func (a *adoption) take(b *Bin) {
 	if own := (key{b.Generation, b.StartMS, 0}); own != a.bin {
 		a.countBin()
-		a.bin, a.awaited, a.isMasked, a.hasReadings = own, own, a.masked.has(b), false
+		a.bin, a.awaited, a.isMasked, a.hasReadings = own, own, a.wouldShow(b), false
 	}
 	if a.hasReadings = a.hasReadings || b.Count > 0; b.key() == a.awaited {
 		a.awaited.dueMS = b.NextDueMS
 	}
 	for _, q := range a.heirs[b.Generation] {
-		if a.masked.has(b) || b.Start() >= q.FirstBin(a.length) {
+		if a.wouldShow(b) || b.Start() >= q.FirstBin(a.length) {
 			continue
 		}
 		copied := b.clone()
@@ -172,46 +170,4 @@ func (h *History) GenerationsAt(ctx context.Context, ids []string, ms int64) (ma
 		})
 	}
 	return found, err
-}
-
-// The store has a file for each masked span, since the masks must outlive the coordinators if the history does.
-const (
-	masksFolder = "_masked"
-	maskName    = "s%d-%d"
-)
-
-// AllMasks returns the history's masks, and those of its store.
-func (h *History) AllMasks(ctx context.Context) (Masked, error) {
-	stored, err := h.storedMasks(ctx)
-	return slices.Concat(h.Masked, stored), err
-}
-
-func (h *History) storedMasks(ctx context.Context) (masked Masked, _ error) {
-	entries, err := h.Store.List(ctx, path.Join(h.Cluster, masksFolder))
-	for _, e := range entries {
-		var s view.Span
-		if _, malformed := fmt.Sscanf(e.Name, maskName, &s.From, &s.Through); malformed == nil {
-			masked = append(masked, s)
-		}
-	}
-	return masked, err
-}
-
-// StoreMasks makes the store's masks those of the history.
-func (h *History) StoreMasks(ctx context.Context) error {
-	pathOf := func(s view.Span) string {
-		return path.Join(h.Cluster, masksFolder, fmt.Sprintf(maskName, s.From, s.Through))
-	}
-	stored, err := h.storedMasks(ctx)
-	for _, s := range h.Masked {
-		if err == nil && !slices.Contains(stored, s) {
-			err = h.Store.Write(ctx, pathOf(s), nil)
-		}
-	}
-	for _, s := range stored {
-		if err == nil && !slices.Contains(h.Masked, s) {
-			err = h.Store.Remove(ctx, pathOf(s))
-		}
-	}
-	return err
 }

@@ -19,10 +19,13 @@ func TestAnotherClusterAdoptsTheBinsThatAreNeitherMaskedNorItsOwn(t *testing.T) 
 	old := newFixture(t)
 	want, first := old.ask(api.HistoryRequest{StepS: binS}), reading.Second(saturday.Unix())
 	for _, masked := range []reading.Second{first + 7*binS, first + binS} { // the first mask is undone
-		old.Masked = Masked{{From: masked, Through: masked}}
-		old.check(old.StoreMasks(t.Context()))
+		old.check(old.StoreMasks(t.Context(), []api.Mask{{Span: api.Span{FromMS: masked.Millis(), ToMS: (masked + 1).Millis()}}}))
 	}
-	old.Masked = nil
+	stored, err := old.StoredMasks(t.Context())
+	old.check(err)
+	for _, m := range stored {
+		old.Masked = append(old.Masked, SecondsOf(m))
+	}
 	f, heirs := &fixture{t: t, History: &History{Store: old.Store, Cluster: "new", Log: old.Log}}, map[uint64][]*view.Query{}
 	for i, q := range old.queries {
 		heir := &view.Query{ID: "new " + q.ID, Key: uint64(i + 1), Spec: q.Spec, Created: tuesday.Add(-20 * time.Minute).UnixMilli()}
@@ -61,7 +64,7 @@ func TestAnIdIsResolvedToTheQueryThatHadItAtATime(t *testing.T) {
 func TestAnAdoptionCountsTheBinsThatTheHeirWillNotAnswerWith(t *testing.T) {
 	old := newGracedDay(t, 4)
 	first := reading.Second(binOfWednesday(0).Unix())
-	old.Masked = Masked{{From: first, Through: first}} // and not yet stored
+	old.Masked = Masked{{From: first, Through: first}}
 	adopt := func() api.Omissions {
 		heirs := map[uint64][]*view.Query{old.queries[0].Key: {{ID: "heir", Key: 1, Created: binOfWednesday(2).UnixMilli()}}}
 		done, err := (&History{Store: old.Store, Cluster: "new", Log: old.Log}).Adopt(t.Context(), old.History, first, binS, heirs)
@@ -88,7 +91,6 @@ func TestAnAdoptionCountsTheBinsThatTheHeirWillNotAnswerWith(t *testing.T) {
 func TestAMaskCanBeUndoneAfterAHistoryHasMovedToANewId(t *testing.T) {
 	d, first := newGracedDay(t, 6), reading.Second(binOfWednesday(0).Unix())
 	d.Masked = Masked{{From: first, Through: first}}
-	d.check(d.StoreMasks(t.Context()))
 	heir := &view.Query{ID: "heir", Key: 999, Spec: d.queries[0].Spec, Created: binOfWednesday(6).UnixMilli()}
 	_, err := d.Adopt(t.Context(), d.History, first, binS, map[uint64][]*view.Query{d.queries[0].Key: {heir}})
 	d.check(err)

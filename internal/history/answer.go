@@ -20,7 +20,7 @@ import (
 )
 
 // Queries are summed a chunk at a time, to bound memory. A chunk has at most chunkQueries queries, and at most
-// chunkSteps long steps in all, unless a single query has more. A long step is one that has bins of several days.
+// chunkSteps long steps in all, unless a single query has more. A long step is one whose bins need not come in a row, since they are of several days or of a clock hour.
 const chunkQueries, chunkSteps = 256, 2048
 
 // workerBytes is enough for the files of a large city's day that one goroutine has open, if that day is compacted by the hour.
@@ -100,7 +100,7 @@ func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, 
 func (r *request) chunks() [][]int {
 	r.long = slices.Repeat([]int{-1}, r.period.Steps())
 	for step := range r.long {
-		if start, end := r.period.Span(step); start/day != (end-1)/day {
+		if start, end := r.period.Span(step); start/day != (end-1)/day || r.period.hoursInCycle > 0 {
 			r.long[step], r.longSteps = r.longSteps, r.longSteps+1
 		}
 	}

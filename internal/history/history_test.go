@@ -399,3 +399,11 @@ func TestAnImportIsToldWhichOfItsBinsNoAnswerWouldUse(t *testing.T) {
 		t.Errorf("%+v are wanted, and %+v recorded", wanted, recorded)
 	}
 }
+
+func TestAClockHourAtBothEndsOfADayHasTheBinsOfBoth(t *testing.T) {
+	f, sunday := newFixture(t), saturday.AddDate(0, 0, 1)
+	answers := f.ask(api.HistoryRequest{FromMS: saturday.UnixMilli(), ToMS: sunday.UnixMilli(), GroupBy: api.ByHour, TZ: "Asia/Kolkata"})[0]
+	for hour, a := range answers {
+		f.compare(a, func(at time.Time) bool { return at.Before(sunday) && at.UTC().Add(330*time.Minute).Hour() == hour })
+	}
+}

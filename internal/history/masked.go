@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -9,6 +10,17 @@ import (
 
 // Masked are the seconds that are masked in any group. A bin does not say which groups it needed, so all that overlap them are taken as missing.
 type Masked []view.Span
+
+// MaskedIn returns those of a view, in order.
+func MaskedIn(v *view.View) (m Masked) {
+	for _, g := range v.Groups {
+		m = append(m, g.Masks.Spans...)
+	}
+	slices.SortFunc(m, func(a, b view.Span) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Through, b.Through))
+	})
+	return slices.Compact(m)
+}
 
 // overlaps reports whether any second from one up to another is masked.
 func (m Masked) overlaps(from, to reading.Second) bool {

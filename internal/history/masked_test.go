@@ -75,7 +75,7 @@ func TestMaskedBinsAreMissingAndComeBackAfterACompaction(t *testing.T) {
 	masks := view.Masks{Spans: []view.Span{{From: start + binS + 1, Through: start + binS + 1}}}
 	for _, masked := range []bool{true, false} {
 		if f.Masked = nil; masked {
-			f.Masked = (&view.View{Groups: map[city.StationID]view.Group{0: {Masks: masks}}}).Masked()
+			f.Masked = MaskedIn(&view.View{Groups: map[city.StationID]view.Group{0: {Masks: masks}}})
 		}
 		f.check(f.Compact(t.Context(), later, time.Time{}))
 		for step, a := range f.ask(api.HistoryRequest{FromMS: start.Millis(), ToMS: (start + 3*binS).Millis(), StepS: binS})[0] {
@@ -93,7 +93,7 @@ func TestAMaskSpoilsJustTheBinsThatItTouches(t *testing.T) {
 		1: {From: start + binS, Through: start + 2*binS - 1},
 		2: {From: start + 2*binS - 1, Through: start + 2*binS},
 	} {
-		f.Masked = (&view.View{Groups: map[city.StationID]view.Group{0: {Masks: view.Masks{Spans: []view.Span{span}}}}}).Masked()
+		f.Masked = MaskedIn(&view.View{Groups: map[city.StationID]view.Group{0: {Masks: view.Masks{Spans: []view.Span{span}}}}})
 		for step, a := range f.ask(api.HistoryRequest{FromMS: start.Millis(), ToMS: (start + 4*binS).Millis(), StepS: binS})[0] {
 			if masked := 1 <= step && step <= last; masked != (a.Status == answer.Incomplete) {
 				t.Errorf("with %+v masked, step %d: %+v", span, step, a)

@@ -8,8 +8,8 @@
 
 **The fix.** The status lists the masks, a backup keeps them, and a restore applies those and the store's. A gateway also tries to store a mask before it replies, since the last backup may be older.
 
-**It costs** a mask up to 2 s while the store hangs. A mask that was undone after the backup still applies, until it is taken out of the file.
+**It costs** a mask up to 2 s while the store hangs. A mask that was undone after the backup still applies, until it is undone again.
 
 **Rejected:** refusing a mask while the store fails. An operator may need one at once.
 
-**Tests:** `TestAMaskIsInTheStoreWhenItIsAcknowledged` and `TestARestoreFailsIfItLeavesOutReadingsThatNobodyHasMasked`.
+**Tests:** `TestAMaskIsInTheStoreWhenItIsAcknowledged` and `TestARestoreFailsIfItLeavesOutReadings`.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
@@ -20,8 +19,8 @@ var (
 )
 
 func (h *historyHandlers) adopt(ctx context.Context, in *struct{ Body api.Adoption }) (*reply[api.Adopted], error) {
-	if slices.ContainsFunc(in.Body.Masked, func(s api.Span) bool { return s.ToMS <= s.FromMS }) {
-		return nil, invalid("body.masked", "each to_ms must be after its from_ms")
+	if slices.ContainsFunc(in.Body.Masks, func(s api.Mask) bool { return s.ToMS <= s.FromMS }) {
+		return nil, invalid("body.masks", "each to_ms must be after its from_ms")
 	}
 	named := make([]api.BatchQuery, len(in.Body.Queries))
 	for i, q := range in.Body.Queries {
@@ -34,7 +33,7 @@ func (h *historyHandlers) adopt(ctx context.Context, in *struct{ Body api.Adopti
 	if err != nil {
 		return nil, err
 	}
-	a := adoption{Adoption: &in.Body, to: to}
+	a := adoption{Adoption: &in.Body, to: to, backend: h.backend}
 	done, err := useStore(ctx, h, a.run)
 	h.noteChange()
 	switch {
@@ -50,14 +49,12 @@ func (h *historyHandlers) adopt(ctx context.Context, in *struct{ Body api.Adopti
 
 type adoption struct {
 	*api.Adoption
-	to *destination
+	to      *destination
+	backend *backend
 }
 
 func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Adopted, err error) {
 	other := &history.History{Store: kept.Store, Cluster: a.Cluster, Log: kept.Log}
-	for _, s := range a.Masked {
-		other.Masked = append(other.Masked, view.Span{From: reading.SecondOf(s.FromMS), Through: reading.SecondOf(s.ToMS - 1)})
-	}
 	readings := archive.Adoption{Other: &archive.Archive{Store: kept.Store, Cluster: a.Cluster, Log: kept.Log}, Before: a.to.cluster.First}
 	days, err := a.days(ctx, other, readings.Other)
 	if err != nil || len(days) == 0 {
@@ -65,15 +62,16 @@ func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Ado
 	}
 	done.DaysLeft, done.NextMS = len(days)-1, days[0].Millis()+dayMS
 	heirs, err := a.heirs(ctx, other, &done)
+	if err == nil && a.Cluster != kept.Cluster {
+		err = a.carryMasks(ctx, kept, other)
+	}
 	var bins, files api.Adopted
 	if err == nil {
 		bins, err = kept.Adopt(ctx, other, days[0], a.to.Bin, heirs)
 	}
 	if err == nil && a.Archive {
-		readings.Midnight = days[0]
-		if readings.Masked, err = other.AllMasks(ctx); err == nil {
-			files, err = a.to.archive.Adopt(ctx, readings)
-		}
+		readings.Midnight, readings.Masked = days[0], other.Masked
+		files, err = a.to.archive.Adopt(ctx, readings)
 	}
 	done.Bins, done.ArchiveFiles = bins.Bins, files.ArchiveFiles
 	for _, o := range slices.Concat(bins.LeftOut, files.LeftOut) {
@@ -125,39 +123,4 @@ func (a *adoption) heirs(ctx context.Context, other *history.History, done *api.
 		}
 	}
 	return heirs, err
-}
-
-// keepStoringMasks tells the store of each change of the masks, for a cluster that may adopt this one's history.
-func (h *historyHandlers) keepStoringMasks() {
-	var stored history.Masked
-	for known := false; ; {
-		tried := make(chan struct{})
-		select {
-		case <-time.After(5 * time.Second):
-		case tried = <-h.masks:
-		case <-h.ctx.Done():
-			return
-		}
-		if kept, _, err := h.open(); err == nil && !(known && slices.Equal(kept.Masked, stored)) && h.backend.catchUp(h.ctx) == nil {
-			if kept, _, err = h.open(); err == nil {
-				stored, known = kept.Masked, kept.StoreMasks(h.ctx) == nil
-			}
-		}
-		close(tried)
-	}
-}
-
-// storeMasksNow waits a little for a change of the masks to be stored. A mask must be possible without the store, so backups have them too.
-func (h *historyHandlers) storeMasksNow(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, briefTimeout)
-	defer cancel()
-	tried := make(chan struct{})
-	select {
-	case h.masks <- tried:
-	case <-ctx.Done():
-	}
-	select {
-	case <-tried:
-	case <-ctx.Done():
-	}
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -12,31 +13,63 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-func TestAnAdoptionAppliesTheMasksThatItIsGiven(t *testing.T) {
+// newMaskingHarness has a leader that takes masks.
+func newMaskingHarness(t *testing.T) *harness {
 	r := newArchivingHarness(t)
-	r.archiveOneReading("old", testStart-120, testStart-60)
-	mask := api.Span{FromMS: (testStart - 61).Millis(), ToMS: (testStart - 60).Millis()}
-	done, err := r.client(0).Adopt(t.Context(), api.Adoption{Cluster: "old", Archive: true, Masked: []api.Span{mask}})
-	if r.must(err); !slices.Equal(done.LeftOut, api.Omissions{{Reason: api.OmittedMasked, Span: mask, Readings: 1}}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.arriving = func(in *control.Request) {
+		if m := in.Mask; m != nil {
+			g := view.Group{Masks: r.view.Groups[m.Group].Masks.With(m.Seconds, !m.Undo)}
+			r.commit(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{m.Group: g}}})
+		}
+	}
+	return r
+}
+
+func (r *harness) mask(method string, m api.Mask) {
+	if response := r.request(method, fmt.Sprintf("/v1/groups/%d/mask?from_ms=%d&to_ms=%d", m.Group, m.FromMS, m.ToMS), ""); response.StatusCode != http.StatusNoContent {
+		r.t.Fatal(r.text(response))
+	}
+}
+
+func TestAnAdoptedMaskHidesOnlyItsGroupAndCanBeUndone(t *testing.T) {
+	end := testStart - 60
+	for group, want := range []string{api.Incomplete, api.OK} { // Group 0 has all the cells.
+		r := newMaskingHarness(t)
+		r.archiveOneReading("old", end-60, end)
+		mask := api.Mask{Group: group, Span: api.Span{FromMS: (end - 1).Millis(), ToMS: end.Millis()}}
+		done, err := r.client(0).Adopt(t.Context(), api.Adoption{Cluster: "old", Archive: true, Masks: []api.Mask{mask}})
+		r.must(err)
+		ask := func() string {
+			a, err := r.client(0).Ask(t.Context(), api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 5, EndMS: end.Millis()})
+			r.must(err)
+			return a.Status
+		}
+		if got := ask(); got != want || len(done.LeftOut) > 0 {
+			t.Errorf("with group %d masked it is %s, after %+v", group, got, done)
+		}
+		if r.mask("DELETE", mask); ask() != api.OK {
+			t.Errorf("without the mask of group %d it is %s", group, ask())
+		}
+	}
+}
+
+func TestWhatAStoredMaskWithoutAGroupHidesIsLeftOutAndCounted(t *testing.T) {
+	r, end := newMaskingHarness(t), testStart-60
+	r.archiveOneReading("old", end-60, end)
+	r.must(r.files.Write(t.Context(), fmt.Sprintf("old/_masked/s%d-%d", end-1, end-1), nil))
+	done, err := r.client(0).Adopt(t.Context(), api.Adoption{Cluster: "old", Archive: true})
+	if r.must(err); len(done.LeftOut) != 1 || done.LeftOut[0].Reason != api.OmittedMasked || done.LeftOut[0].Readings != 1 {
 		t.Errorf("%+v", done)
 	}
 }
 
 func TestAMaskIsInTheStoreWhenItIsAcknowledged(t *testing.T) {
-	r := newHarness(t, 1)
-	r.mu.Lock()
-	r.arriving = func(in *control.Request) {
-		if in.Mask != nil {
-			masked := view.Group{Masks: view.Masks{}.With(in.Mask.Seconds, true)}
-			r.commit(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{0: masked}}})
-		}
-	}
-	r.mu.Unlock()
-	if response := r.request("PUT", "/v1/groups/0/mask?from_ms=5000&to_ms=9000", ""); response.StatusCode != http.StatusNoContent {
-		t.Fatal(r.text(response))
-	}
-	stored, err := (&history.History{Store: &r.files, Cluster: "test"}).AllMasks(t.Context())
-	if r.must(err); len(stored) != 1 || stored[0] != (view.Span{From: 5, Through: 8}) {
+	r, mask := newMaskingHarness(t), api.Mask{Group: 2, Span: api.Span{FromMS: 5000, ToMS: 9000}}
+	r.mask("PUT", mask)
+	stored, err := (&history.History{Store: &r.files, Cluster: "test"}).StoredMasks(t.Context())
+	if r.must(err); !slices.Equal(stored, []api.Mask{mask}) {
 		t.Errorf("the store has %v", stored)
 	}
 }

@@ -46,7 +46,7 @@ type Adoption struct {
 	Other    *Archive
 	Midnight reading.Second
 	Before   reading.Second // when the adopting cluster began
-	Masked   []view.Span    // by the other; their readings are left out
+	Masked   []view.Span    // by the other alone; the readings of all homes are left out
 }
 
 // Adopt copies what it lacks of an adoption, and says of how many of the other's files it now has readings, and what it has left out.
@@ -108,9 +108,6 @@ func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationI
 	if err != nil || len(files) == 0 {
 		return adopted, err
 	}
-	if _, _, err := a.readIndex(ctx, files[0], usualTail); errors.Is(err, ErrOtherCity) {
-		return adopted, ErrOtherCity
-	}
 	own, err := a.list(ctx, folder)
 	var taken, seen []past.Extent
 	for _, f := range own {
@@ -121,6 +118,14 @@ func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationI
 		masked = append(masked, past.Extent{From: s.From, To: s.Through + 1 + a.City.Schedule.Last().Delay})
 	}
 	for _, f := range files {
+		if _, _, err := a.readIndex(ctx, f, usualTail); errors.Is(err, ErrOtherCity) {
+			return adopted, ErrOtherCity
+		} else if errors.Is(err, errDamaged) { // A copy of it would keep a later adoption from taking a good one.
+			adopted.LeftOut.Add(api.Omission{Reason: api.OmittedDamaged, Span: spanOf(f.Extent), Files: 1})
+			continue
+		} else if err != nil {
+			return adopted, err
+		}
 		unmasked := without([]past.Extent{f.Extent}, masked)
 		wanted := without(unmasked, []past.Extent{{From: d.Before, To: math.MaxInt64}})
 		unseen := without([]past.Extent{f.Extent}, seen) // A piece may be in its hour's file too.
@@ -141,10 +146,12 @@ func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationI
 	return adopted, err
 }
 
+func spanOf(e past.Extent) api.Span { return api.Span{FromMS: e.From.Millis(), ToMS: e.To.Millis()} }
+
 // countLeftOut counts a file's readings that were due in some extents.
 func (a *Archive) countLeftOut(ctx context.Context, f file, extents []past.Extent, reason string, all *api.Omissions) error {
 	for _, e := range extents {
-		o := api.Omission{Reason: reason, Span: api.Span{FromMS: e.From.Millis(), ToMS: e.To.Millis()}}
+		o := api.Omission{Reason: reason, Span: spanOf(e)}
 		var err error
 		if o.Readings, err = a.countReadings(ctx, f, e); errors.Is(err, errDamaged) {
 			all.Add(api.Omission{Reason: api.OmittedDamaged, Span: o.Span, Files: 1})

@@ -75,3 +75,26 @@ func TestAnArchiveOfOnlyOtherStationsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatWasCopiedInPartIsReportedAndAdoptedOnceItIsWhole(t *testing.T) {
+	old, f := newFixture(t), newFixture(t)
+	old.Cluster, f.dir, f.Store = "old", old.dir, old.Store
+	old.writePieces(midnight, midnight+past.Hour, 500)
+	pieces, err := old.list(t.Context(), old.recentFolder())
+	old.must(err)
+	data := make([]byte, pieces[1].size)
+	old.must(old.Store.ReadAt(t.Context(), pieces[1].path, data, 0))
+	adoptWith := func(data []byte) api.Omissions {
+		old.must(old.Store.Remove(t.Context(), pieces[1].path))
+		old.must(old.Store.Write(t.Context(), pieces[1].path, data))
+		done, err := f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: midnight, Before: midnight + day})
+		f.must(err)
+		return done.LeftOut
+	}
+	if got := adoptWith(data[:len(data)/2]); len(got) != 1 || got[0].Reason != api.OmittedDamaged || got[0].Files != 1 {
+		t.Errorf("%+v", got)
+	}
+	if got := adoptWith(data); len(got) > 0 || !same(f.inDays(), old.given) {
+		t.Errorf("it then has %d of %d readings, and leaves out %+v", len(f.inDays()), len(old.given), got)
+	}
+}

@@ -41,14 +41,3 @@ func (m Masks) With(span Span, masked bool) Masks {
 	}
 	return Masks{spans, m.Changes + 1}
 }
-
-// Masked returns the spans that are masked in any group, in order.
-func (v *View) Masked() (m []Span) {
-	for _, g := range v.Groups {
-		m = append(m, g.Masks.Spans...)
-	}
-	slices.SortFunc(m, func(a, b Span) int {
-		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Through, b.Through))
-	})
-	return slices.Compact(m)
-}
