@@ -1,6 +1,7 @@
 package history
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -107,14 +108,29 @@ func TestAPartialStepThatHasNotEndedIsCutOffAtWhatIsWritten(t *testing.T) {
 	}
 }
 
+// partialAnswers asks about the day's first bins two days later, before and after the day has been summed.
+func (d gracedDay) partialAnswers(bins int) map[string]Answer {
+	const twoDays = 2 * int(day) / binS
+	fromBins, settled := d.askAt(twoDays, bins, true), time.Now().Add(100*365*24*time.Hour)
+	d.check(d.Compact(d.t.Context(), settled, time.Time{}))
+	d.check(d.Sum(d.t.Context(), settled))
+	return map[string]Answer{"bins": fromBins, "sums": d.askAt(twoDays, bins, true)}
+}
+
 func TestAPartialStepCountsNothingOfABinThatItTakesAsMissing(t *testing.T) {
-	d, settled := newGracedDay(t, 4), time.Now().Add(100*365*24*time.Hour)
-	const binsInDay = int(day) / binS
-	for _, source := range []string{"bins", "sums"} {
-		if a := d.askAt(2*binsInDay, 8, true); a.Count != 6 || a.Observed != 0.25 {
+	for source, a := range newGracedDay(t, 4).partialAnswers(8) {
+		if a.Count != 6 || a.Observed != 0.25 {
 			t.Errorf("from the %s: %+v", source, a)
 		}
-		d.check(d.Compact(t.Context(), settled, time.Time{}))
-		d.check(d.Sum(t.Context(), settled))
+	}
+}
+
+func TestAPartialStepKeepsTheNumbersThatItHadBeforeAnAdditionWasLost(t *testing.T) {
+	d := newGracedDay(t, 4)
+	had := d.askAt(4, 4, false)
+	for source, a := range d.partialAnswers(4) {
+		if a.Count != 8 || !reflect.DeepEqual(a, had) {
+			t.Errorf("from the %s: %+v, after %+v", source, a, had)
+		}
 	}
 }

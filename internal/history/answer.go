@@ -37,9 +37,11 @@ type Answer struct {
 
 	CutoffMS        int64 // when it is complete
 	StandingUnknown bool  // some of its bins do not say how many readings stood still
+
+	lackingFrom reading.Second // as in wholeBins, if the step lacks only additions
 }
 
-// A request is one call of Answer.
+// A request is one call of answerAtCutoffs.
 type request struct {
 	*History
 	queries []*view.Query
@@ -52,8 +54,8 @@ type request struct {
 	longSteps int
 }
 
-// Answer calls emit once for each step of each query, in any order and from several goroutines. The queries must all differ.
-func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, emit func(*Answer)) (err error) {
+// answerAtCutoffs is Answer with the cut-offs that the period has.
+func (h *History) answerAtCutoffs(ctx context.Context, queries []*view.Query, p *Period, emit func(*Answer)) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &request{History: h, queries: queries, period: p, emit: emit, memory: allowance{most: int64(h.MaxBytes), cancel: cancel}}
@@ -179,10 +181,7 @@ func (p *pass) run(ctx context.Context, s source, readingBins chan struct{}) (er
 			_, selected := p.period.StepOf(start)
 			return selected && want.from <= start && start < want.to
 		}
-		r := sumReader{store: p.Store, want: &want, selects: selects, visit: func(t *term) {
-			step, _ := p.period.StepOf(t.start)
-			p.add(t, step)
-		}}
+		r := sumReader{store: p.Store, want: &want, selects: selects, visit: p.add}
 		if err := r.read(ctx, s.sums); err == nil {
 			p.flush()
 			return nil
@@ -196,19 +195,21 @@ func (p *pass) run(ctx context.Context, s source, readingBins chan struct{}) (er
 	var rows chain
 	addRow := p.Masked.leaveOut(func(b *Bin) {
 		if step, selected := p.period.StepOf(b.Start()); selected && b.Start() < p.period.dueBefore(step) {
-			rows.next(b, p.period.additionsBeforeMS(step, b.Start()+p.period.bin), func(t *term) { p.add(t, step) })
+			rows.next(b, p.period.additionsBeforeMS(step, b.Start()+p.period.bin), p.add)
 		}
 	})
 	for midnight := s.from; midnight < s.to && err == nil; midnight += day {
 		err = p.read(ctx, midnight, p.catalog.bins[midnight], &want, addRow)
 	}
 	if err == nil {
+		rows.endBin(p.add)
 		p.flush()
 	}
 	return err
 }
 
-func (p *pass) add(t *term, step int) {
+func (p *pass) add(t *term) {
+	step, _ := p.period.StepOf(t.start)
 	if step != p.step || t.generation != p.generations[p.query] {
 		p.flush()
 		p.step = step
@@ -263,6 +264,9 @@ func (c *chunk) answerLong(query, step int) {
 func (c *chunk) answer(query, step int, s *total) {
 	a := &Answer{Query: c.indexes[query], Step: step}
 	selected := c.period.selected[step]
+	if s.bins+s.unfinished == selected {
+		a.lackingFrom = s.lackingFrom
+	}
 	share := func(bins float64) float64 { return bins / float64(max(selected, 1)) }
 	if s.bins < selected && (!c.period.partial || s.bins == 0) {
 		a.Status, a.Covered = answer.Incomplete, share(float64(s.bins))

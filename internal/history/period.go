@@ -30,6 +30,8 @@ type Period struct {
 	times     schedule.Schedule
 	open      reading.Second // the oldest that is not sealed
 	writtenMS int64          // the rows that were due by then should be in the store
+
+	earlier map[int]reading.Second // if set, only these steps are read, and this is their dueBefore
 }
 
 // A FieldError says what is wrong with one field of a request.
@@ -132,10 +134,10 @@ func (p *Period) StepOf(start reading.Second) (step int, selected bool) {
 	const thursday = 3 * day // of the epoch
 	hourOfWeek := int((start + reading.Second(offset) + thursday) / hour % (7 * 24))
 	selected = p.days[hourOfWeek/24] && p.hours[hourOfWeek%24]
-	if p.hoursInCycle > 0 {
-		return hourOfWeek % p.hoursInCycle, selected
+	if step = int((start - p.from) / p.step); p.hoursInCycle > 0 {
+		step = hourOfWeek % p.hoursInCycle
 	}
-	return int((start - p.from) / p.step), selected
+	return step, selected && (p.earlier == nil || p.earlier[step] != 0)
 }
 
 // writeTime is how long after its end a bin is in the store.
@@ -149,6 +151,9 @@ func (p *Period) CutOff(times schedule.Schedule, millis int64) {
 // dueBefore returns the end of the last bin whose due readings a step counts.
 // One that has not ended is cut off at what should be written, or its newest bins would await additions that are not due yet.
 func (p *Period) dueBefore(step int) reading.Second {
+	if p.earlier != nil {
+		return p.earlier[step]
+	}
 	start, end := p.Span(step)
 	if end > p.open && len(p.times.Later()) > 0 {
 		end = start + p.bin
@@ -159,7 +164,7 @@ func (p *Period) dueBefore(step int) reading.Second {
 // additionsBeforeMS returns the time before which a step counts the additions of the bins up to an end.
 // Bins that have no later grace in this city may have been adopted with those of another. They grow no more, so they need them all.
 func (p *Period) additionsBeforeMS(step int, end reading.Second) int64 {
-	if p.times.Final(end, 0) {
+	if p.times.Final(end, 0) && p.earlier == nil {
 		return math.MaxInt64
 	}
 	return p.dueBefore(step).Millis()

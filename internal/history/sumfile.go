@@ -92,7 +92,8 @@ func (t *term) encode(to []byte) []byte {
 	to = append(to, 0, 0, 0, 0) // its length, so that it can be passed over
 	for _, n := range [...]uint64{
 		t.generation, uint64(t.start), uint64(t.binLength), t.slack, t.totals.Count, t.totals.Standing, t.totals.Weight, t.totals.Sum, t.totals.SumHigh,
-		uint64(t.bins), uint64(t.imported), standingUnknown, math.Float64bits(t.facts.Unobserved), t.facts.Refused, t.facts.Saved, uint64(len(t.facts.Silent)),
+		uint64(t.bins), uint64(t.imported), standingUnknown, uint64(t.unfinished), uint64(t.lackingFrom),
+		math.Float64bits(t.facts.Unobserved), t.facts.Refused, t.facts.Saved, uint64(len(t.facts.Silent)),
 	} {
 		to = binary.AppendUvarint(to, n)
 	}
@@ -132,7 +133,7 @@ func (v *varints) next() uint64 {
 func (t *term) decode(v varints) {
 	t.binLength, t.slack = reading.Second(v.next()), v.next()
 	t.totals.Count, t.totals.Standing, t.totals.Weight, t.totals.Sum, t.totals.SumHigh = v.next(), v.next(), v.next(), v.next(), v.next()
-	t.wholeBins = wholeBins{bins: int(v.next()), imported: int(v.next()), standingUnknown: v.next() != 0}
+	t.wholeBins = wholeBins{bins: int(v.next()), imported: int(v.next()), standingUnknown: v.next() != 0, unfinished: int(v.next()), lackingFrom: reading.Second(v.next())}
 	t.facts.Unobserved, t.facts.Refused, t.facts.Saved = math.Float64frombits(v.next()), v.next(), v.next()
 	for range v.next() {
 		t.facts.Silent = append(t.facts.Silent, city.StationID(v.next()))

@@ -80,19 +80,18 @@ func (h *History) newSummer(ctx context.Context, c *catalog, u unit, days span) 
 func (h *History) sumDay(ctx context.Context, c *catalog, midnight reading.Second) error {
 	hours, whole := h.newSummer(ctx, c, ofHour, dayAt(midnight)), h.newSummer(ctx, c, ofDay, dayAt(midnight))
 	var rows chain
+	add := func(t *term) {
+		hours.add(t, t.start/hour*hour, rows.awaited.dueMS)
+		whole.add(t, midnight, rows.awaited.dueMS)
+	}
 	err := h.merge(ctx, c.bins[midnight], &selection{to: everything.to, forAnswers: true}, false, func(b *Bin) error {
-		add := func(t *term) {
-			hours.add(t, t.start/hour*hour, b.NextDueMS)
-			whole.add(t, midnight, b.NextDueMS)
-		}
-		if rows.next(b, math.MaxInt64, add); b.NextDueMS != 0 { // A bin that is never whole here may be so at an earlier cut-off.
-			add(&term{origin: originOf(b)})
-		}
+		rows.next(b, math.MaxInt64, add)
 		return hours.err
 	})
 	if err != nil {
 		return err
 	}
+	rows.endBin(add)
 	return errors.Join(hours.finish(), whole.finish())
 }
 

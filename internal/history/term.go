@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/observation"
@@ -29,42 +30,46 @@ type origin struct {
 	binLength  reading.Second
 }
 
-func originOf(b *Bin) origin {
-	return origin{b.Generation, b.Query, b.Start(), reading.Second(b.Seconds)}
-}
-
 // wholeBins describes the bins of which all rows up to the cut-off have been added.
 type wholeBins struct {
 	bins, imported           int
 	mayGrow, standingUnknown bool
 	facts                    observation.Facts
+
+	unfinished  int            // further bins, which lack an addition
+	lackingFrom reading.Second // when the first of those was due, or 0
 }
 
 func (w *wholeBins) add(other *wholeBins) {
 	w.bins, w.imported = w.bins+other.bins, w.imported+other.imported
 	w.mayGrow, w.standingUnknown = w.mayGrow || other.mayGrow, w.standingUnknown || other.standingUnknown
 	w.facts.Add(other.facts)
+	w.unfinished, w.lackingFrom = w.unfinished+other.unfinished, earlierOf(w.lackingFrom, other.lackingFrom)
 }
+
+// earlierOf takes 0 for never.
+func earlierOf(a, b reading.Second) reading.Second { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // A chain makes terms of rows that come in order, so that a bin's additions follow it.
 type chain struct {
-	awaited key               // the addition that the last bin needs next
+	awaited key               // the addition that the last bin needs next, or else its last
 	facts   observation.Facts // of that bin
 	held    []term            // copies of its rows so far
 	term    term
 }
 
 // next takes a row, and counts the additions that were due before a time. If that makes a bin whole, it visits the terms of all its rows.
-// A bin that lacks a row adds nothing. A term is valid only during its visit.
+// A term is valid only during its visit.
 func (c *chain) next(b *Bin, dueBeforeMS int64, visit func(*term)) {
 	if b.DueMS == 0 {
-		c.facts, c.held = b.facts(), c.held[:0]
+		c.endBin(visit)
+		c.facts = b.facts()
 	} else if b.key() != c.awaited {
 		return
 	}
 	standing, known := b.standing()
 	t := &c.term
-	t.origin, t.speeds, t.weights, t.slack = originOf(b), b.Speeds, b.Weights, b.Slack
+	t.origin, t.speeds, t.weights, t.slack = origin{b.Generation, b.Query, b.Start(), reading.Second(b.Seconds)}, b.Speeds, b.Weights, b.Slack
 	t.totals, t.wholeBins = sketch.Totals{Count: b.Count, Standing: standing, Weight: b.Weight, Sum: b.Sum}, wholeBins{standingUnknown: !known}
 	if b.NextDueMS != 0 && b.NextDueMS < dueBeforeMS {
 		c.awaited = key{b.Generation, b.StartMS, b.NextDueMS}
@@ -74,10 +79,19 @@ func (c *chain) next(b *Bin, dueBeforeMS int64, visit func(*term)) {
 	for i := range c.held {
 		visit(&c.held[i])
 	}
+	c.held = c.held[:0]
 	if t.bins, t.mayGrow, t.facts = 1, b.NextDueMS != 0, c.facts; b.ImportedMS != 0 {
 		t.imported = 1
 	}
 	visit(t)
+}
+
+// endBin must be called after the last row too. A bin that still awaits an addition adds no readings, but only says so.
+func (c *chain) endBin(visit func(*term)) {
+	if len(c.held) > 0 {
+		visit(&term{origin: c.held[0].origin, wholeBins: wholeBins{unfinished: 1, lackingFrom: reading.SecondOf(c.awaited.dueMS)}})
+	}
+	c.held, c.awaited = c.held[:0], key{}
 }
 
 // hold keeps a copy of a term, in the memory of an earlier one.

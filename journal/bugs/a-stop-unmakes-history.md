@@ -11,8 +11,11 @@ only `retention_s` by the clock. So it never made the rows that fell due early i
 **The fix.** `View.Kept` says which due seconds can be counted from the stations: the retention, and the seconds around the start of any outage that has outlasted it. The recorder
 checks all of those, and checks again when an outage is settled late. So the bin that was open at a long stop is now made too, also with one grace.
 
+Where the frames are gone, as in a store that 0.8.0 has left so, the additions cannot be made. Such a step stays `incomplete`, but with `partial` it has the numbers that it once had, with that earlier cut-off.
+An import still cannot replace such a bin.
+
 **It costs** a longer first check after a merger starts. A remake now lists only the rows of its own five minutes, so it needs less memory than before.
 
-**Rejected:** checking the whole stop, which may be months of empty bins for every query. Answering a broken bin with an earlier cut-off, which leaves out saved readings that the stations have.
+**Rejected:** checking the whole stop, which may be months of empty bins for every query. Only answering with an earlier cut-off, which leaves out saved readings that the stations have.
 
-**Tests:** `TestBinsAreMadeAgainForAsLongAsALaterGraceKeepsTheirFrames` and `TestBinsFromBeforeAStopThatOutlastsTheRetentionGetTheirAdditions` in internal/merger.
+**Tests:** `TestBinsAreMadeAgainForAsLongAsALaterGraceKeepsTheirFrames` and `TestBinsFromBeforeAStopThatOutlastsTheRetentionGetTheirAdditions` in internal/merger, and `TestAPartialStepKeepsTheNumbersThatItHadBeforeAnAdditionWasLost`.

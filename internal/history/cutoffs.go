@@ -1,0 +1,37 @@
+package history
+
+import (
+	"context"
+	"sync"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// Answer calls emit once for each step of each query, in any order and from several goroutines. The queries must all differ.
+//
+// A step that lacks only additions from after its end was whole until those fell due. If the period is partial, such a step
+// is read again with that earlier cut-off, so that a lost addition does not hide its whole bin.
+func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, emit func(*Answer)) error {
+	type place struct{ query, step int }
+	var mu sync.Mutex
+	again, putOff := *p, map[place]bool{}
+	again.earlier = map[int]reading.Second{}
+	err := h.answerAtCutoffs(ctx, queries, p, func(a *Answer) {
+		if _, end := p.Span(a.Step); !p.partial || a.lackingFrom < end {
+			emit(a)
+			return
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		putOff[place{a.Query, a.Step}], again.earlier[a.Step] = true, earlierOf(again.earlier[a.Step], a.lackingFrom)
+	})
+	if err != nil || len(putOff) == 0 {
+		return err
+	}
+	return h.answerAtCutoffs(ctx, queries, &again, func(a *Answer) {
+		if putOff[place{a.Query, a.Step}] {
+			emit(a)
+		}
+	})
+}
