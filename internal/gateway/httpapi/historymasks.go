@@ -50,7 +50,7 @@ func (a *adoption) carryMasks(ctx context.Context, kept, other *history.History)
 			other.Masked = append(other.Masked, history.SecondsOf(rest))
 		}
 	}
-	return nil
+	return a.backend.catchUp(ctx) // or this gateway could answer from the copies before it has the masks
 }
 
 // keepStoringMasks tells the store of each change of the masks, for a cluster that may adopt this one's history.
