@@ -155,3 +155,41 @@ func TestTheArchiveNeedsNoLaterFrameOfAGraceThatEndedWithinAnOutage(t *testing.T
 	w.run(120)
 	w.wantArchived(50, 23, 24) // The next epoch could save readings in these.
 }
+
+func TestTheArchiveWaitsForAnEpochUntilItIsClosedOrLost(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		w := newArchiveHarness(t, options{retention: 10, later: []int{2500}})
+		key := laterKey{4, origin + 7, 2}
+		w.doubts[key] = true
+		setEpoch := func(e epoch.Epoch) {
+			w.changeGroup(4, func(g *view.Group) { g.Epochs = []epoch.Epoch{e, {ID: epoch.ID{Number: 1}, First: e.End}} })
+		}
+		e := epoch.Epoch{First: origin, End: origin + 10, Record: epoch.Link{Second: origin + 8}, Fenced: true}
+		setEpoch(e)
+		w.run(120)
+		if archiver := w.hosts["a"].merger.engines[0].archiver; archiver.Before() != origin+5 || !strings.Contains(archiver.Problem(), "not settled") {
+			t.Fatalf("it has got to %d, and says %q", archiver.Before()-origin, archiver.Problem())
+		}
+		var lacking []reading.Second
+		if e.Lost = lost; lost {
+			lacking = []reading.Second{9}
+		} else {
+			e.Closed, e.Record.Second = true, origin+9
+			delete(w.doubts, key)
+		}
+		setEpoch(e)
+		w.run(150)
+		w.wantArchived(50, lacking...)
+	}
+}
+
+func TestTheArchiveWaitsForAFrameThatAStationIsGoingToMake(t *testing.T) {
+	t.Parallel()
+	w := newArchiveHarness(t, options{retention: 10, later: []int{2500}})
+	w.doubts[laterKey{4, origin + 7, 2}], w.notYet = true, true
+	w.run(120)
+	clear(w.doubts)
+	w.run(70)
+	w.wantArchived(50)
+}

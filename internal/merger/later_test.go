@@ -21,6 +21,7 @@ type later struct {
 	pastLoans    map[reading.Second]map[grid.Cell]frame.Transfer
 	laterArchive map[laterKey][]byte
 	doubts       map[laterKey]bool // these frames cannot be made yet
+	notYet       bool              // stations say that they are going to make them
 	laterLag     time.Duration     // of the later frames, behind the first
 	noneLate     bool              // every reading comes in the first grace
 

@@ -270,7 +270,7 @@ func (w *harness) stationReceives(from, to string, m wire.Message) {
 
 // fetch cuts its replies short after a few seconds, as a real station does after a megabyte.
 func (w *harness) fetch(m *wire.FetchRequest) *wire.FetchReply {
-	reply := &wire.FetchReply{ID: m.ID, Through: m.From - 1}
+	reply := &wire.FetchReply{ID: m.ID, Through: m.From - 1, NotYet: w.notYet}
 	for s := m.From; s <= m.To && w.saved[s+m.Delay] != nil && !w.inDoubt(m.Group, s, m.Delay) && len(reply.Frames) < 12; s++ {
 		if lag := w.sealLag[m.Group]; lag > 0 && s+2+reading.Second(lag/time.Second) > w.second() {
 			break

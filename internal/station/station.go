@@ -161,7 +161,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	if s.chains, err = chain.Open(digests, s.Env); err != nil {
 		return err
 	}
-	s.view = v
+	s.view, s.frames.WillMake = v, s.willMake
 	s.old.FollowView(v)
 	s.frames.CPUTime, s.frames.Chain, s.frames.Votes = s.CPUTime, (*recordedChains)(s), s.votes
 	s.arrivals.Needed, s.arrivals.Chain, s.arrivals.Votes = s.neededArrivals, (*recordedChains)(s), s.votes

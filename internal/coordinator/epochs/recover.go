@@ -201,6 +201,7 @@ func (g *group) closeFenced() {
 		if g.noteRecord(e); e.Closed {
 			g.Log.Info("closed an epoch", "group", g.id, "epoch", e.Number, "last", e.Record.Second)
 		}
+		g.noteLost(e, wait)
 	}
 }
 

@@ -22,8 +22,8 @@ type Request interface {
 	MissingFrom(group city.StationID) []grid.Cell
 	// Book returns the queries that the frames must serve. With pushdown there is one, whose panes are better than readings.
 	Book() (_ Book, pushdown bool)
-	// Denied says that a station has replied without any of a group's frames.
-	Denied(group city.StationID, station string)
+	// Denied says that a station has replied without any of a group's frames. NotYet is as in the reply.
+	Denied(group city.StationID, station string, notYet bool)
 }
 
 // A Book is some queries.
@@ -342,7 +342,7 @@ func (f *Fetcher) Fetched(now node.Now, m *wire.FetchReply) {
 	}
 	if len(m.Frames) == 0 {
 		for _, r := range q.flight.requests {
-			r.Denied(q.group.id, q.flight.peer)
+			r.Denied(q.group.id, q.flight.peer, m.NotYet)
 		}
 		f.fail(now, q)
 		return

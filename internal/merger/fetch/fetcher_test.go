@@ -41,7 +41,7 @@ func (n *need) MissingFrom(city.StationID) []grid.Cell {
 	return []grid.Cell{3, 4}
 }
 
-func (n *need) Denied(city.StationID, string) {}
+func (n *need) Denied(city.StationID, string, bool) {}
 
 func (n *need) Book() (Book, bool) { return nil, false }
 

@@ -132,4 +132,4 @@ func (s *Second) MissingFrom(group city.StationID) []grid.Cell {
 }
 
 // Denied implements fetch.Request. A second is waited for as long as a query needs it.
-func (s *Second) Denied(city.StationID, string) {}
+func (s *Second) Denied(city.StationID, string, bool) {}

@@ -59,7 +59,8 @@ type piece struct {
 	tries   int
 	retryAt reading.Second
 	unheard []city.StationID
-	lostAt  reading.Second // since when no station has been unheard
+	mayCome bool
+	lostAt  reading.Second // since when there has been nothing to wait for
 }
 
 const (
@@ -72,7 +73,7 @@ const (
 
 	// In seconds.
 	longestRetry = 60
-	// sureLoss is for how long all stations must say that they lack a frame. One that has just returned may need a moment to settle its last seconds.
+	// sureLoss is for how long the evidence of a loss must stand. Stations hear of a close, and repair each other, a moment later than a merger may ask.
 	sureLoss = 20
 )
 
@@ -184,13 +185,14 @@ func (a *Archiver) check() {
 	})
 }
 
-// read gets a piece's block. It does without a frame only after the retention, and when every station that could have it says that it has not.
+// read gets a piece's block. It does without a frame only after the retention, when no epoch that bears on it can still be closed,
+// and every station that could have it says that it neither has it nor is going to make it.
 // The home's own seals must show that the retention has passed, since stations also lack the frames that are yet to be made.
 func (a *Archiver) read(now node.Now, p *piece) {
 	p.busy, p.readAt = true, now.Mono
 	a.Source.Read(now, source.Request{Extent: p.Extent, Priority: fetch.Bulk, Patience: readPatience}, func(now node.Now, r source.Result) {
-		p.busy, p.unheard = false, r.Unheard
-		if p.lostAt = cmp.Or(p.lostAt, a.newest); r.Complete() || len(r.Unheard) > 0 {
+		p.busy, p.unheard, p.mayCome = false, r.Unheard, r.MayCome
+		if p.lostAt = cmp.Or(p.lostAt, a.newest); r.Complete() || len(r.Unheard) > 0 || r.MayCome {
 			p.lostAt = 0
 		}
 		switch {
@@ -253,6 +255,8 @@ func (a *Archiver) Problem() string {
 		return ""
 	case len(oldest.unheard) > 0:
 		return fmt.Sprintf("The archive waits for readings that %s may have. Start that station, or forget it.", oldest.unheard[0].Name())
+	case oldest.mayCome:
+		return fmt.Sprintf("The archive waits for seconds of %s that are not settled yet.", oldest.Home.Name())
 	default:
 		return fmt.Sprintf("The archive is %v behind.", time.Duration(a.newest-oldest.To)*time.Second)
 	}

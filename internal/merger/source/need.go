@@ -22,6 +22,7 @@ type need struct {
 	taken   []takenShares
 	silent  bool
 	denials []denial
+	notYet  bool // a station is going to make a frame of it
 }
 
 // takenShares are from one frame.
@@ -62,8 +63,8 @@ type noOrders struct{}
 
 func (noOrders) Orders([]grid.Span) []byte { return nil }
 
-func (n *need) Denied(group city.StationID, station string) {
-	n.job.denied = true
+func (n *need) Denied(group city.StationID, station string, notYet bool) {
+	n.job.denied, n.notYet = true, n.notYet || notYet
 	if d := (denial{group, station}); !slices.Contains(n.denials, d) {
 		n.denials = append(n.denials, d)
 	}

@@ -55,6 +55,8 @@ type Result struct {
 	*past.Block
 	// Unheard are the stations that may have something of what is missing. All others have said that they do not.
 	Unheard []city.StationID
+	// MayCome says that some of what is missing is yet to be made, or belongs to an epoch that is yet to be closed.
+	MayCome bool
 	// Sketched stands for further readings of the block. There is none without a book.
 	Sketched []Sketched
 }
@@ -195,7 +197,7 @@ func (s *Source) EndAll() { s.endJobs(func(*job) bool { return true }) }
 func (s *Source) endJobs(over func(*job) bool) {
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool {
 		if j.ended = over(j); j.ended {
-			r := Result{Unheard: s.unheard(j)}
+			r := Result{Unheard: s.unheard(j), MayCome: s.mayCome(j)}
 			s.Env.Background(func() {
 				r.Block = j.block()
 				r.Sketched = slices.DeleteFunc(j.sketched, func(s Sketched) bool { return s.Due >= r.To })
@@ -220,6 +222,17 @@ func (s *Source) unheard(j *job) (stations []city.StationID) {
 		}
 	}
 	return stations
+}
+
+func (s *Source) mayCome(j *job) bool {
+	for n := range j.unmet {
+		for gap := range n.coverage.Gaps {
+			if n.notYet || s.View.Groups[gap.To].AwaitsEpoch(n.due-n.delay, n.due) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (j *job) unmet(yield func(*need) bool) {

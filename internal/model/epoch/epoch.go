@@ -91,6 +91,8 @@ type Epoch struct {
 	Record Link `cbor:",omitzero"`
 	// Closed says that the epoch's frames are those from First through Record.Second, which may be none, and that it has nothing else.
 	Closed bool `cbor:",omitempty"`
+	// Lost tells the archive not to wait for the close, since all the evidence is in and does not allow one. New evidence undoes it.
+	Lost bool `cbor:",omitempty"`
 }
 
 // Seat returns a station's place in Members, or -1.

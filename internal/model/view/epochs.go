@@ -38,6 +38,19 @@ func (g Group) IsEmptyThroughout(first, last reading.Second) bool {
 	return g.IsEmpty(first) && g.IsEmpty(last) && !slices.ContainsFunc(g.Epochs, func(e epoch.Epoch) bool { return first < e.First && e.First <= last })
 }
 
+// AwaitsEpoch reports whether an epoch that has stopped may yet settle any of the seconds from first through last.
+func (g Group) AwaitsEpoch(first, last reading.Second) bool {
+	return slices.ContainsFunc(g.Epochs, func(e epoch.Epoch) bool {
+		from := max(first, e.First, e.Record.Second+1)
+		for _, earlier := range g.Epochs {
+			if earlier.Number < e.Number { // A pending epoch has no First.
+				from = max(from, earlier.First, earlier.Record.Second+1)
+			}
+		}
+		return (e.Frozen || e.End != 0) && !e.Closed && !e.Lost && from <= last && (e.End == 0 || from < e.End)
+	})
+}
+
 // Frameless yields the seconds that closed epochs have left without frames. They include all for which IsEmpty is true.
 func (g Group) Frameless(yield func(Span) bool) {
 	var from reading.Second

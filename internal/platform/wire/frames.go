@@ -129,4 +129,5 @@ type FetchReply struct {
 	ID      uint64
 	Frames  [][]byte
 	Through reading.Second
+	NotYet  bool `cbor:",omitempty"` // it has none of the frames, but is going to make some from what it has
 }

@@ -72,7 +72,8 @@ func (st *Store) receiveFetch(now node.Now, from string, m *wire.FetchRequest) {
 		}
 	}
 	r.reply = func(j *readJob) wire.Message {
-		return &wire.FetchReply{ID: m.ID, Frames: j.frames, Through: j.through - m.Delay}
+		notYet := len(j.frames) == 0 && st.WillMake != nil && st.WillMake(r.series, r.from, r.to)
+		return &wire.FetchReply{ID: m.ID, Frames: j.frames, Through: j.through - m.Delay, NotYet: notYet}
 	}
 	st.request(now, r)
 }

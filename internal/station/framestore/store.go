@@ -53,6 +53,8 @@ type Store struct {
 	Needed func(group city.StationID) reading.Second
 	// Votes, if set, reports whether the station is a member of one of a group's running epochs.
 	Votes func(group city.StationID) bool
+	// WillMake, if set, reports whether the station is going to make any of a series' frames that are due in some seconds.
+	WillMake func(series Series, from, through reading.Second) bool
 	// Chain decides which frames of other stations are true (chained.go).
 	Chain Chain
 

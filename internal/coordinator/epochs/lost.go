@@ -1,0 +1,20 @@
+package epochs
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/epoch"
+)
+
+// noteLost sets a fenced epoch's Lost. The archive waits for every other epoch, and all stations keep their frames meanwhile.
+func (g *group) noteLost(e *epoch.Epoch, wait epoch.Wait) {
+	mayTestify := func(p epoch.Process) bool {
+		member := g.Registry.ByID[p.Station]
+		return member != nil && !member.Banned && !slices.ContainsFunc(g.replies, func(r epoch.Reply) bool {
+			return r.ID == e.ID && r.From.Station == p.Station && r.Evidence != nil
+		})
+	}
+	lost := g.View.Cluster.Archive.On() && !e.Closed && e.End != 0 &&
+		wait != epoch.ForCopy && wait != epoch.ForMergers && !slices.ContainsFunc(e.Members, mayTestify)
+	e.Lost, g.changed = lost, g.changed || lost != e.Lost
+}
