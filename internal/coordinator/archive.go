@@ -2,24 +2,26 @@ package coordinator
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
+	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// tendArchive commits the archive's settings from the leader's city file, and how far the mergers have written it.
+// tendArchive commits the archive's settings and how far the mergers have written it.
 func (l *leader) tendArchive(now node.Now, b *state.Batch) {
 	cluster, c := *cmp.Or(b.Cluster, &l.state.View.Cluster), l.config.City
 	was := cluster.Archive
-	is := view.Archive{Days: c.ArchiveDays, MinCount: uint64(c.ArchiveMinCount), Before: was.Before}
+	is := l.archiveSettings(now, was)
 	millis, known := l.catalog.StationTime(now)
 	times := cmp.Or(l.state.View.City, c).Schedule // The file lacks the graces that were added.
 	switch retained, piece := times.Retained(reading.SecondOf(millis)), c.ArchivePiece(); {
 	case !is.On():
-		is.MinCount = 0
 	case was.On():
 		is.Before = max(is.Before, l.layouts.archived())
 	case !l.state.Bootstrapped() || known && retained <= cluster.First:
@@ -33,6 +35,47 @@ func (l *leader) tendArchive(now node.Now, b *state.Batch) {
 		cluster.Archive = is
 		b.Cluster = &cluster
 	}
+}
+
+// archiveSettings returns the highest in any coordinator's city file, so that one old file removes no day and lifts no floor.
+// A coordinator that is away may be the one that has asked for the present ones.
+func (l *leader) archiveSettings(now node.Now, was view.Archive) view.Archive {
+	is := *archiveOf(l.config.City)
+	for _, m := range l.registry.ByName {
+		if m.Role == view.Coordinator && (m.Listed || m.Alive(now)) {
+			asked := cmp.Or(l.archiveAskedBy(now, m), &was)
+			is.Days, is.MinCount = max(is.Days, asked.Days), max(is.MinCount, asked.MinCount)
+		}
+	}
+	is.Before = was.Before
+	return is
+}
+
+func archiveOf(c *city.City) *view.Archive {
+	if c.ArchiveDays == 0 {
+		return &view.Archive{}
+	}
+	return &view.Archive{Days: c.ArchiveDays, MinCount: uint64(c.ArchiveMinCount)}
+}
+
+// archiveAskedBy returns nil for a coordinator that is away.
+func (l *leader) archiveAskedBy(now node.Now, m *nodes.Member) *view.Archive {
+	if m.Name == l.config.Self.Name {
+		return archiveOf(l.config.City)
+	} else if m.Alive(now) {
+		return m.Archive
+	}
+	return nil
+}
+
+// archiveDifference says in a sentence that a coordinator's settings are not those in force, if they are not.
+func (l *leader) archiveDifference(now node.Now, m *nodes.Member) string {
+	asked, is := l.archiveAskedBy(now, m), l.state.View.Cluster.Archive
+	if asked == nil || !l.state.Bootstrapped() || asked.Days == is.Days && asked.MinCount == is.MinCount {
+		return ""
+	}
+	return fmt.Sprintf("Its city file has archive_days %d and archive_min_count %d, but %d and %d are in force. They are lowered only once all coordinators are up and agree.",
+		asked.Days, asked.MinCount, is.Days, is.MinCount)
 }
 
 // archived returns the due second before which every territory of some layout has been archived by one of its mergers.

@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -49,4 +51,44 @@ func TestTheArchiveCanBeTurnedOnAndOffAndBeginsWithWhatStationsStillHave(t *test
 	if a := restartWith(0); a.On() || a.MinCount != 0 || w.view().KeptFrom(first+99) != first+99 {
 		t.Errorf("it is turned off as %+v", a)
 	}
+}
+
+func TestTheArchiveIsShortenedOnlyOnceAllCoordinatorsAgree(t *testing.T) {
+	w := newSimCluster(t, 6)
+	restart := func(name string, days, minCount int) {
+		file := w.city.File
+		file.ArchiveDays, file.ArchiveMinCount = days, minCount
+		c, err := city.New(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.kill(name)
+		w.startCoordinator(name, c)
+	}
+	want := func(leader string, days int, minCount uint64) {
+		t.Helper()
+		w.elect(leader)
+		w.Run(5 * time.Second)
+		if a := w.view().Cluster.Archive; a.Days != days || a.MinCount != minCount {
+			t.Fatalf("under %s it is %+v", leader, a)
+		}
+	}
+	first, second, stale := coordinatorNames[0], coordinatorNames[1], coordinatorNames[2]
+	restart(first, 30, 50)
+	restart(second, 30, 50)
+	restart(stale, 1, 5)
+	w.elect(first)
+	w.startAll()
+	w.Run(20 * time.Second)
+	want(stale, 30, 50)
+	for _, n := range w.expect(nil, control.Request{Status: true}).Status.Nodes {
+		if strings.Contains(n.History, "archive_days 1 ") != (n.Name == stale) {
+			t.Errorf("of %s the status says %q", n.Name, n.History)
+		}
+	}
+	restart(first, 1, 5)
+	w.kill(second)
+	want(first, 30, 50)
+	restart(second, 1, 5)
+	want(first, 1, 5)
 }

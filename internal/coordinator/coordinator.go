@@ -224,7 +224,7 @@ func (c *Coordinator) Advance(now node.Now) time.Duration {
 func (c *Coordinator) ownHeartbeat(now node.Now) *wire.Heartbeat {
 	h := c.registration.FillHeartbeat(now)
 	h.Node = &c.registration.Self
-	h.City, h.FirstCluster = c.city, c.config.FirstCluster
+	h.City, h.FirstCluster, h.Archive = c.city, c.config.FirstCluster, archiveOf(c.config.City)
 	return h
 }
 

@@ -63,7 +63,9 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 		return s
 	}
 	s.SkewMS = l.clock.Skew(m.ClockOffset)
-	s.History = m.History
+	if s.History = m.History; m.Role == view.Coordinator {
+		s.History = l.archiveDifference(now, m)
+	}
 	if r := m.Load; r != nil {
 		if r.DroppedBefore != 0 {
 			s.History = "Its disk is nearly full, so it has dropped readings that were not archived yet, up to " + time.Unix(int64(r.DroppedBefore), 0).UTC().Format(time.RFC3339) + "."

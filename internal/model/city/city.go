@@ -66,7 +66,7 @@ type File struct {
 	ArchiveMinCount int `json:"archive_min_count,omitempty"`
 }
 
-// Fixed returns the file without the settings that may be changed later. Only the leading coordinator's values of those count.
+// Fixed returns the file without the settings that may be changed later.
 func (f File) Fixed() File {
 	f.CentreMbit, f.ArchiveDays, f.ArchiveMinCount = 0, 0, 0
 	if f.CommitMS == min(250, f.GraceMS/2) { // Folders of format 1 have this for a file that leaves it out.

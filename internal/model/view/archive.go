@@ -4,7 +4,7 @@ import "github.com/gridline/gridline/internal/model/reading"
 
 // Archive is the state of the archive of readings. The zero Archive is off.
 type Archive struct {
-	// As in the leading coordinator's city file.
+	// The highest in the coordinators' city files.
 	Days     int
 	MinCount uint64
 

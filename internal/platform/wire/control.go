@@ -46,6 +46,8 @@ type Heartbeat struct {
 
 	TurnedAway   TurnedAway `cbor:",omitzero"`  // from a coordinator
 	FirstCluster bool       `cbor:",omitempty"` // from a coordinator: an operator has said that the city has had no other
+
+	Archive *view.Archive `cbor:",omitempty"` // from a coordinator: the settings in its city file
 }
 
 // CentreTime is the time that most clocks of the coordinators, mergers and gateways have reached, in Unix milliseconds.
