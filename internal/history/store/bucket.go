@@ -18,9 +18,6 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// callTimeout ends a call that a server never answers, so that the caller can try again.
-const callTimeout = time.Minute
-
 // A bucket is a Store under a prefix of an S3-compatible bucket.
 type bucket struct {
 	client       minio.Core
@@ -69,14 +66,15 @@ func (b *bucket) listFolders(ctx context.Context, parent, first, last string) (m
 	stalled := time.AfterFunc(callTimeout, cancel) // it may take many requests
 	defer stalled.Stop()
 	found, prefix := map[string][]Entry{}, path.Join(b.prefix, parent)+"/"
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, StartAfter: prefix + first, Recursive: true}) {
+	before := first[:max(0, len(first)-1)] // A server with real folders takes a folder's own name to mean after all that it holds.
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, StartAfter: prefix + before, Recursive: true}) {
 		if stalled.Reset(callTimeout); object.Err != nil {
 			return nil, object.Err
 		}
 		folder, name, _ := strings.Cut(strings.TrimPrefix(object.Key, prefix), "/")
 		if folder > last {
 			break
-		} else if name != "" && !strings.Contains(name, "/") {
+		} else if folder >= first && name != "" && !strings.Contains(name, "/") {
 			found[folder] = append(found[folder], Entry{name, object.Size, object.LastModified})
 		}
 	}

@@ -24,18 +24,30 @@ const Unfinished = ".unfinished-"
 func (f Folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
 
 // List implements Store.
-func (f Folder) List(_ context.Context, folder string) ([]Entry, error) {
+func (f Folder) List(_ context.Context, folder string) (entries []Entry, err error) {
+	// A file that goes during a listing may have been replaced by one that the listing lacks.
+	const mostTries = 4
+	for try, again := 0, true; again && try < mostTries; try++ {
+		entries, again, err = f.list(folder)
+	}
+	return entries, err
+}
+
+func (f Folder) list(folder string) (entries []Entry, anyGone bool, _ error) {
 	found, err := os.ReadDir(f.path(folder))
-	entries := make([]Entry, 0, len(found))
+	if errors.Is(err, syscall.ENOTDIR) { // A stray file has nothing in it, as in a bucket.
+		_, err = os.Stat(f.path(folder))
+	}
+	entries = make([]Entry, 0, len(found))
 	for _, e := range found {
 		info, err := e.Info()
 		if err == nil {
 			entries = append(entries, Entry{e.Name(), info.Size(), info.ModTime()})
 		} else if unlessAbsent(err) != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
-	return entries, unlessAbsent(err)
+	return entries, len(entries) < len(found), unlessAbsent(err)
 }
 
 // ReadAt implements Store.

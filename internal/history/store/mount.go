@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -29,6 +30,7 @@ type Mount struct {
 	folder Folder
 	note   string // the path of the node's note
 	tables mountTables
+	calls  calls
 
 	expected atomic.Value // the cluster's mark, as a string
 	writes   atomic.Bool  // this process has begun to write
@@ -171,43 +173,61 @@ func (m *Mount) errChanged() error {
 	return fmt.Errorf("another folder has just come to be at %s", m.folder)
 }
 
-// do makes a call between two verifications, since the mount may go at any time.
-func (m *Mount) do(call func() error) error {
-	if err := m.Verify(); err != nil {
-		return err
-	}
-	err := call()
-	if absent := m.Verify(); absent != nil {
-		return absent
-	}
-	return err
+// do makes a call about a name between two verifications, since the mount may go at any time.
+func (m *Mount) do(ctx context.Context, name string, call func() error) error {
+	return m.calls.do(ctx, name, func() error {
+		if err := m.Verify(); err != nil {
+			return err
+		}
+		err := call()
+		return cmp.Or(m.Verify(), err)
+	})
 }
 
 // List implements Store.
-func (m *Mount) List(ctx context.Context, folder string) (entries []Entry, err error) {
-	err = m.do(func() error { entries, err = m.folder.List(ctx, folder); return err })
-	return entries, err
+func (m *Mount) List(ctx context.Context, folder string) ([]Entry, error) {
+	var entries []Entry
+	if err := m.do(ctx, folder, func() (err error) { entries, err = m.folder.List(ctx, folder); return err }); err != nil {
+		return nil, err
+	}
+	return entries, nil
 }
 
-// ReadAt implements Store. A file that is absent makes its reader list the folder again, which fails if the mount is absent too.
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// ReadAt implements Store. A file is absent only if the mount is not.
 func (m *Mount) ReadAt(ctx context.Context, name string, b []byte, offset int64) error {
-	return m.folder.ReadAt(ctx, name, b, offset)
+	own := readBuffers.Get().(*[]byte)
+	*own = slices.Grow((*own)[:0], len(b))[:len(b)]
+	err := m.calls.do(ctx, name, func() error {
+		err := m.folder.ReadAt(ctx, name, *own, offset)
+		if errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or(m.Verify(), err)
+		}
+		return err
+	})
+	if err == nil {
+		copy(b, *own)
+		readBuffers.Put(own)
+	}
+	return err
 }
 
 // Write implements Store.
 func (m *Mount) Write(ctx context.Context, name string, data []byte) error {
 	m.writes.Store(true)
-	return m.do(func() error { return m.folder.Write(ctx, name, data) })
+	own := slices.Clone(data)
+	return m.do(ctx, name, func() error { return m.folder.Write(ctx, name, own) })
 }
 
 func (m *Mount) copy(ctx context.Context, from, to string) error {
 	m.writes.Store(true)
-	return m.do(func() error { return m.folder.copy(ctx, from, to) })
+	return m.do(ctx, to, func() error { return m.folder.copy(ctx, from, to) })
 }
 
 // Remove implements Store.
 func (m *Mount) Remove(ctx context.Context, name string) error {
-	return m.do(func() error { return m.folder.Remove(ctx, name) })
+	return m.do(ctx, name, func() error { return m.folder.Remove(ctx, name) })
 }
 
 // NearlyFull is that of the folder.

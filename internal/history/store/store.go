@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
+// callTimeout ends a call that a server or a mount never answers, so that the caller can try again.
+const callTimeout = time.Minute
+
 // A Store holds files under names whose parts are separated by slashes. It is safe for concurrent use, also by several processes.
+// A change that has failed may still take effect, even later.
 type Store interface {
 	// List returns the files and folders in a folder, in order of name. A folder that does not exist is empty.
 	List(ctx context.Context, folder string) ([]Entry, error)

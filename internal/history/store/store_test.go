@@ -5,14 +5,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"net/http/httptest"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/johannesboyne/gofakes3"
-	"github.com/johannesboyne/gofakes3/backend/s3mem"
 )
 
 func check(t *testing.T, err error) {
@@ -23,13 +20,7 @@ func check(t *testing.T, err error) {
 }
 
 func TestAFolderAndABucketBehaveAlike(t *testing.T) {
-	buckets := s3mem.New()
-	check(t, buckets.CreateBucket("traffic"))
-	server := httptest.NewServer(gofakes3.New(buckets).Server())
-	defer server.Close()
-	for name, value := range map[string]string{"ENDPOINT_URL_S3": server.URL, "REGION": "here", "ACCESS_KEY_ID": "id", "SECRET_ACCESS_KEY": "secret"} {
-		t.Setenv("AWS_"+name, value)
-	}
+	serveBucket(t, func(*http.Request) {})
 	ctx := t.Context()
 	for _, location := range []string{filepath.Join(t.TempDir(), "not", "yet"), "s3://traffic/some/prefix", "s3://traffic"} {
 		s, err := Open(location)
