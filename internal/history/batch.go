@@ -71,8 +71,9 @@ func (h *History) Manifests(ctx context.Context, queries []*view.Query, fromMS, 
 
 // An ImportedBin is what imports have made one query's bin of.
 type ImportedBin struct {
-	Observed float64
-	Parts    []api.Part
+	Observed   float64
+	Parts      []api.Part
+	ImportedMS int64
 }
 
 // ImportedBins returns a query's, in a span within one day, by their starts.
@@ -90,7 +91,7 @@ func (h *History) ImportedBins(ctx context.Context, q *view.Query, from, to read
 			read[b.Manifest], err = h.readManifest(ctx, b.StartMS, b.Manifest)
 		}
 		if parts := read[b.Manifest][b.StartMS]; !b.fragment() && (parts != nil || b.Manifest == "") {
-			bins[b.Start()] = ImportedBin{b.Observed, parts}
+			bins[b.Start()] = ImportedBin{b.Observed, parts, b.ImportedMS}
 		}
 	}
 	return bins, err

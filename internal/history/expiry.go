@@ -17,7 +17,8 @@ import (
 type span struct{ from, to reading.Second }
 
 // confirmExpiry moves the time of expiry back to where the store agrees, since that time comes from a clock, and the store is the only copy.
-// A day goes only when the bins of later days cover as long as bins are kept, and a day more. The time that a clock has skipped is not in them.
+// A day goes only when the bins of later days cover as long as bins are kept, and a day more. Only bins that were observed count,
+// since the time that a clock has skipped gets bins too, from the archive.
 func (h *History) confirmExpiry(ctx context.Context, days map[reading.Second][]store.Entry, settled, expired time.Time) (time.Time, error) {
 	midnights := slices.Sorted(maps.Keys(days))
 	needed := (reading.Second(settled.Unix()-expired.Unix())+day/2)/day*day + day
@@ -39,7 +40,7 @@ func (h *History) confirmExpiry(ctx context.Context, days map[reading.Second][]s
 	return expired, nil
 }
 
-// secondsOf returns how many seconds of a day lie in the span of a file, or if it is to read them, in a bin.
+// secondsOf returns how many seconds of a day lie in the span of a file, or if it is to read them, in a bin that was observed.
 func (h *History) secondsOf(ctx context.Context, files []file, readBins bool) (reading.Second, error) {
 	oldest := map[span][]file{} // of the files with one span, those with the oldest query
 	for _, f := range files {
@@ -61,14 +62,17 @@ func (h *History) secondsOf(ctx context.Context, files []file, readBins bool) (r
 	return covered(slices.Collect(maps.Keys(spans))), nil
 }
 
-// addSpans adds the seconds of a file's bins to a set. Every query lacks the time that a clock skips, so of a large file
+// addSpans adds the seconds of a file's observed bins to a set. Every query lacks the time that a clock skips, so of a large file
 // it reads only the first queries. Before and after all of their bins, it believes the file's name.
 func (h *History) addSpans(ctx context.Context, f file, spans map[span]bool) error {
 	enough := errors.New("enough has been read")
 	left, read := 2*day, span{f.to, f.from}
-	err := h.merge(ctx, []file{f}, &everyKey, true, func(b *Bin) error {
+	err := h.merge(ctx, []file{f}, &everything, true, func(b *Bin) error {
 		bin := span{b.Start(), b.Start() + reading.Second(b.Seconds)}
-		spans[bin], read = true, span{min(read.from, bin.from), max(read.to, bin.to)}
+		if read = (span{min(read.from, bin.from), max(read.to, bin.to)}); b.Observed == 0 {
+			return nil
+		}
+		spans[bin] = true
 		if left -= bin.to - bin.from; left <= 0 {
 			return enough
 		}

@@ -112,6 +112,20 @@ func TestAClockThatIsAheadExpiresNothing(t *testing.T) {
 	f.mustHaveKeptDays()
 }
 
+func TestBinsOfTheTimeThatAClockHasSkippedExpireNothing(t *testing.T) {
+	f := fullHistory(t)
+	var bins []Bin
+	end := saturday.AddDate(0, 0, 2*keptDays)
+	for at := saturday; at.Before(end); at = at.Add(binS * time.Second) {
+		b := f.bin(f.queries[0], at, 0, nil)
+		b.Observed = 0
+		bins = append(bins, b)
+	}
+	f.write(bins...)
+	f.liveThrough(end)
+	f.mustHaveKeptDays()
+}
+
 func TestAClockThatLeapsAgainAndAgainExpiresNothing(t *testing.T) {
 	f := fullHistory(t)
 	for leaps := range keptDays {

@@ -8,13 +8,14 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Notes tell a later import which readings the bins have. One is either some fingerprints, which only the importer understands, or
+// Notes tell a later import which readings the bins have. One is either some fingerprints and rows of parts, or
 // a manifest, which lists the parts of some bins. Its name is a hash of its contents, and their size.
 const (
 	notesFolder = "_imports"
@@ -77,7 +78,7 @@ func (h *History) sweepNotes(ctx context.Context, midnight reading.Second, befor
 	if err != nil || len(notes) == 0 {
 		return err
 	}
-	manifests, fingerprints := map[string]bool{}, map[string]bool{}
+	manifests, ofParts := map[string]bool{}, map[string]bool{}
 	imported := selection{to: everything.to, keysOnly: true, since: BeforeAllImports + 1}
 	err = h.eachFile(ctx, midnight, func(f file) error {
 		return h.merge(ctx, []file{f}, &imported, false, func(b *Bin) error { manifests[b.Manifest] = true; return nil })
@@ -87,14 +88,14 @@ func (h *History) sweepNotes(ctx context.Context, midnight reading.Second, befor
 		err = errors.Join(err, failure)
 		for _, parts := range m {
 			for _, part := range parts {
-				for _, e := range part.Fingerprints {
-					fingerprints[e.Note] = true
+				for _, e := range slices.Concat(part.Fingerprints, part.Rows) {
+					ofParts[e.Note] = true
 				}
 			}
 		}
 	}
 	for _, e := range notes {
-		if err == nil && !manifests[e.Name] && !fingerprints[e.Name] && !e.Modified.After(before) {
+		if err == nil && !manifests[e.Name] && !ofParts[e.Name] && !e.Modified.After(before) {
 			err = h.Store.Remove(ctx, path.Join(folder, e.Name))
 		}
 	}

@@ -48,10 +48,11 @@ type world struct {
 	offline bool // no merger replies
 }
 
+var stations = []city.Station{{ID: 0, Lon: 0.003, Lat: 0.005}, {ID: 1, Lon: 0.01, Lat: 0.005}, {ID: 2, Lon: 0.017, Lat: 0.005}}
+
 func newWorld(t *testing.T, laterMS ...int) *world {
 	w := &world{t: t, files: &memfiles.Store{}}
-	file := city.File{BBox: []float64{0, 0, 0.02, 0.01}, CellM: 300, HistoryBinS: int(bin), LaterGracesMS: laterMS}
-	file.Stations = []city.Station{{ID: 0, Lon: 0.003, Lat: 0.005}, {ID: 1, Lon: 0.01, Lat: 0.005}, {ID: 2, Lon: 0.017, Lat: 0.005}}
+	file := city.File{BBox: []float64{0, 0, 0.02, 0.01}, CellM: 300, HistoryBinS: int(bin), LaterGracesMS: laterMS, Stations: stations}
 	var v view.View
 	w.must(v.Apply(&view.Update{Cluster: &view.Cluster{ID: "c", City: file, First: monday, Archive: view.Archive{Days: 30, Before: monday + 6*past.Hour}}}))
 	w.Source = SourceOf(&v, w.files, slog.New(slog.DiscardHandler), (v.Cluster.Archive.Before + 2*bin + 5).Millis(), w)
@@ -204,14 +205,16 @@ func statuses(answers []Answer) (text string) {
 func TestWhatIsMissingOrMaskedMakesOnlyItsOwnAnswersIncomplete(t *testing.T) {
 	const from = 4*past.Hour + bin
 	oneSecond := view.Masks{Spans: []view.Span{{From: monday + from + 7, Through: monday + from + 7}}}
+	lose := func(w *world) {
+		w.must(w.files.Remove(t.Context(), fmt.Sprintf("c/_archive/recent/s%d-%d_h2.parquet", monday+from, monday+from+bin)))
+	}
 	noted := func(w *world, kind past.Kind) {
+		lose(w)
 		w.notes = []past.Note{{From: monday + from, To: monday + from + 9, Fact: past.Fact{Kind: kind, Cell: w.Archive.City.CellsOf(2)[0], Part: 0.5, Group: 9}}}
 		w.write(2, monday+from)
 	}
 	for name, spoil := range map[string]func(*world){
-		"a lost file": func(w *world) {
-			w.must(w.files.Remove(t.Context(), fmt.Sprintf("c/_archive/recent/s%d-%d_h2.parquet", monday+from, monday+from+bin)))
-		},
+		"a lost file":       lose,
 		"a lost frame":      func(w *world) { noted(w, past.Missing) },
 		"a masked home":     func(w *world) { w.Masks[2] = oneSecond },
 		"a masked borrower": func(w *world) { noted(w, past.Lent); w.Masks[9] = oneSecond },

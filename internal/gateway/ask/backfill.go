@@ -1,8 +1,8 @@
 package ask
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -25,6 +25,11 @@ type Backfiller struct {
 	movedAt  time.Time // when another gateway was last seen to make progress, or the work came up
 	leads    bool
 	oldest   reading.Second
+
+	// A query's progress stops at a row that may yet come. The rows beyond that are made once meanwhile, and passed says up to where.
+	passed progress
+	rounds int
+	lastIn map[uint64]int // the last round that each query was in
 }
 
 const (
@@ -50,7 +55,7 @@ func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.Histo
 			return false, err
 		}
 		if b.progress == nil {
-			b.progress = progress{}
+			b.progress, b.passed, b.lastIn = progress{}, progress{}, map[uint64]int{}
 		}
 		if b.progress.merge(notes) || b.movedAt.IsZero() {
 			b.movedAt = time.Now()
@@ -62,25 +67,51 @@ func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.Histo
 		return false, nil
 	}
 	due, from, to := b.nextRound(s, due)
-	bins, end, err := s.bins(ctx, due, from, to)
-	if err == nil {
-		err = kept.Write(ctx, s.oldOnes(due, bins))
+	b.rounds++
+	for _, q := range due {
+		b.lastIn[q.FirstKey()] = b.rounds
 	}
-	if err != nil || end == from {
+	bins, ends, err := s.bins(ctx, due, from, to)
+	if err == nil {
+		madeBefore := func(row history.Bin) bool {
+			return ends[row.Generation] <= row.Due() && row.Due() < b.passed[row.Generation]
+		}
+		err = kept.Write(ctx, s.oldOnes(due, slices.DeleteFunc(bins, madeBefore)))
+	}
+	if err != nil {
 		return false, err
 	}
 	for _, q := range due {
-		b.progress[q.FirstKey()] = max(end, b.next(q))
+		more = b.moveOn(q, from, ends[q.FirstKey()], to) || more
+	}
+	if !more {
+		return false, nil
 	}
 	note := progress{}
 	for _, q := range queries {
-		note[q.FirstKey()] = b.next(q)
+		note[q.FirstKey()] = b.done(q)
 	}
 	return true, writeNote(ctx, s.Archive, "by-"+b.Gateway, note)
 }
 
-func (b *Backfiller) next(q *view.Query) reading.Second {
+// moveOn notes that a query has had a round, in which nothing was to be waited for before end. It reports whether that has got it further.
+func (b *Backfiller) moveOn(q *view.Query, from, end, to reading.Second) (moved bool) {
+	if done := b.done(q); from <= done && done < end {
+		b.progress[q.FirstKey()], moved = end, true
+	}
+	return b.passed.merge(progress{q.FirstKey(): to}) || moved
+}
+
+// done returns the due second before which a query needs nothing more.
+func (b *Backfiller) done(q *view.Query) reading.Second {
 	return max(q.BackfillFrom, b.oldest, b.progress[q.FirstKey()])
+}
+
+func (b *Backfiller) next(s *Source, q *view.Query) reading.Second {
+	if passed := b.passed[q.FirstKey()]; passed < s.ready(q) {
+		return max(b.done(q), passed)
+	}
+	return b.done(q)
 }
 
 // ready returns the end of the due seconds in which a query has rows that can be made now.
@@ -92,24 +123,26 @@ func (s *Source) ready(q *view.Query) reading.Second {
 }
 
 func (b *Backfiller) due(s *Source, queries []*view.Query) []*view.Query {
-	return slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return b.next(q) >= s.ready(q) })
+	return slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return b.done(q) >= s.ready(q) })
 }
 
-// nextRound chooses a span, and the queries that share one reading of it. It goes on with any query, so that a long backfill holds up no short one.
+// nextRound chooses a span, and the queries that share one reading of it. The queries take turns, so that one which is long, or waits, holds up no other.
 func (b *Backfiller) nextRound(s *Source, due []*view.Query) (queries []*view.Query, from, to reading.Second) {
-	lead, bin := due[rand.IntN(len(due))], reading.Second(s.Archive.City.HistoryBinS)
-	from = b.next(lead)
+	lead := slices.MinFunc(due, func(p, q *view.Query) int { return cmp.Compare(b.lastIn[p.FirstKey()], b.lastIn[q.FirstKey()]) })
+	bin := reading.Second(s.Archive.City.HistoryBinS)
+	from = b.next(s, lead)
 	to = min(s.ready(lead), from/day*day+day, from+max(1, reading.Second(rowsAtOnce/len(due)))*bin)
 	if hour := past.HourOf(to); hour > from {
 		to = hour // so that no file is read twice
 	}
-	return slices.DeleteFunc(due, func(q *view.Query) bool { return b.next(q) < from || b.next(q) >= to }), from, to
+	return slices.DeleteFunc(due, func(q *view.Query) bool { return b.next(s, q) < from || b.next(s, q) >= to }), from, to
 }
 
-// bins returns the queries' complete rows that were due in some whole bins. End is the first of those bins that lacks something which may yet come.
-func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to reading.Second) (bins []history.Bin, end reading.Second, err error) {
+// bins returns the queries' complete rows that were due in some whole bins. A query ends with the first of those bins in which it lacks something which may yet come.
+func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to reading.Second) (bins []history.Bin, ends progress, err error) {
 	s.Masks = nil // History applies them when it is read.
 	binner, length := history.NewBinner(s.Archive.City, queries), reading.Second(s.Archive.City.HistoryBinS)
+	imported := importedBins{length: length}
 	var all *pane.Tally[history.Row]
 	err = s.again(func() error {
 		all = binner.Tally()
@@ -118,20 +151,23 @@ func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to readi
 			selectsAny: func(_, _ reading.Second) bool { return true },
 			take:       func(_ city.StationID, t *pane.Tally[history.Row]) { all.Merge(t) },
 			passed:     func(reading.Second) {},
+			imported:   imported.add,
 		})
 	})
 	if err != nil {
-		return nil, from, err
+		return nil, nil, err
 	}
-	end = to
-	for _, row := range all.Bins() {
-		for i := 0; i < len(queries) && row.Due+length > s.Cluster.Archive.Before; i++ {
-			if sum := all.Sum(i, row); !sum.Complete() {
+	ends = make(progress, len(queries))
+	for i, q := range queries {
+		end := to
+		for _, row := range all.Bins() {
+			if sum := all.Sum(i, row); row.Due+length > s.Cluster.Archive.Before && !sum.Complete() {
 				end = min(end, row.Due)
 			}
 		}
+		ends[q.FirstKey()] = end
 	}
-	return binner.Bins(all, from, end), end, nil
+	return imported.withoutAdditions(binner.Bins(all, from, to)), ends, nil
 }
 
 // oldOnes returns those of the queries' bins that their backfills are to make.

@@ -12,20 +12,24 @@ import (
 )
 
 // Mend makes, from the archive, the bins that history still lacks when mergers have stopped trying, which is after the retention.
-// It goes through each hour once, and notes in the store how far it has got.
+// It goes through each hour once, and notes in the store how far it has got. An hour that fails holds up only that note.
 func (s *Source) Mend(ctx context.Context, kept *history.History, queries []*view.Query) error {
 	const name = "mended"
 	end := past.HourOf(min(s.Cluster.Archive.Before, s.Open-reading.Second(s.Archive.City.RetentionS)))
 	notes, err := readNotes(ctx, s.Archive)
-	if err != nil || notes[0] >= end {
+	if err != nil {
 		return err
 	}
-	for hour := max(cmp.Or(notes[0], end), s.oldestDay()); hour < end; hour += past.Hour {
-		if err := s.mendHour(ctx, kept, queries, hour); err != nil {
-			return err
+	from := max(s.oldestDay(), past.HourOf(s.Cluster.First))
+	if notes[0] <= s.Open { // Otherwise the clocks were ahead when it was written.
+		from = max(from, notes[0])
+	}
+	for hour := from; hour < end && ctx.Err() == nil; hour += past.Hour {
+		if err = cmp.Or(err, s.mendHour(ctx, kept, queries, hour)); err == nil {
+			err = writeNote(ctx, s.Archive, name, progress{0: hour + past.Hour})
 		}
 	}
-	return writeNote(ctx, s.Archive, name, progress{0: end})
+	return cmp.Or(err, ctx.Err())
 }
 
 func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []*view.Query, hour reading.Second) error {

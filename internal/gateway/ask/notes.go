@@ -3,6 +3,8 @@ package ask
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"io/fs"
 	"path"
 
 	"github.com/gridline/gridline/internal/history/archive"
@@ -25,13 +27,19 @@ func (p progress) merge(other progress) (moved bool) {
 
 func notesFolder(a *archive.Archive) string { return path.Join(a.Cluster, "_backfills") }
 
-// readNotes passes over a note that cannot be read, as one that is being replaced.
+// readNotes passes over a note that is damaged, or is just being replaced.
 func readNotes(ctx context.Context, a *archive.Archive) (progress, error) {
 	all := progress{}
 	entries, err := a.Store.List(ctx, notesFolder(a))
 	for _, e := range entries {
+		if path.Ext(e.Name) != ".json" || e.Size == 0 {
+			continue
+		}
 		var note progress
-		if data := make([]byte, e.Size); a.Store.ReadAt(ctx, path.Join(notesFolder(a), e.Name), data, 0) == nil && json.Unmarshal(data, &note) == nil {
+		data := make([]byte, e.Size)
+		if err := a.Store.ReadAt(ctx, path.Join(notesFolder(a), e.Name), data, 0); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		} else if err == nil && json.Unmarshal(data, &note) == nil {
 			all.merge(note)
 		}
 	}

@@ -83,6 +83,8 @@ type selection[B comparable] struct {
 
 	take   func(city.StationID, *pane.Tally[B]) // is given each home's part of each hour, one at a time
 	passed func(due reading.Second)             // all before it has been taken
+
+	imported func(importedSeconds) // if set, is told of them, by several goroutines at once
 }
 
 var (
@@ -154,7 +156,11 @@ func (sel *selection[B]) duesIn(s *Source, hour reading.Second) (from, to readin
 func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*archive.Listing, error), want archive.Want) (*pane.Tally[B], error) {
 	const mostTries = 4
 	own := want.Extent
+	var imported importedSeconds
 	binOf := func(second, due reading.Second) (none B, _ bool) {
+		if due != second && imported.has(second) {
+			return none, false
+		}
 		if second < s.Cluster.First {
 			due = second
 		}
@@ -169,6 +175,11 @@ func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*
 	}
 	l, err := listing()
 	for try := 1; err == nil; try++ {
+		if imported, err = s.importedAround(ctx, l, own); err != nil {
+			break
+		} else if sel.imported != nil {
+			sel.imported(imported)
+		}
 		tally := pane.NewTally(sel.survey, binOf)
 		if tally.TakesColumns(want.Home) {
 			want.Needs, want.AllTimes = tally.Needs, s.adoptedGraces

@@ -192,6 +192,8 @@ func (h *questionHandlers) keepBackfilling() {
 func (h *questionHandlers) keepArchiveTidy() {
 	const every, stagger = time.Minute, 1200
 	var tidied reading.Second
+	var failures int // in that hour
+	var retryAt, importsSince time.Time
 	for ctx := h.history.ctx; sleep(ctx, every); {
 		s, _ := h.source()
 		if s == nil {
@@ -200,13 +202,20 @@ func (h *questionHandlers) keepArchiveTidy() {
 		rank, _ := inspect(h.backend, func(node.Now) int { return h.backend.rank(h.history.name) })
 		state := s.Cluster.Archive
 		hour := past.HourOf(min(state.Before, s.Open-reading.Second(rank*stagger)))
-		if hour == tidied {
+		if hour != tidied {
+			tidied, failures = hour, 0
+		} else if failures == 0 || time.Now().Before(retryAt) {
 			continue
 		}
-		tidied = hour
-		imports := s.Archive.Imports().Compact(ctx, time.Unix(int64(hour), 0).Add(-every), time.Time{})
-		if err := errors.Join(s.Archive.Expire(ctx, hour, state.Days), s.Archive.Compact(ctx, hour), imports, h.mend(ctx, s)); err != nil && ctx.Err() == nil {
+		began := time.Now()
+		err := errors.Join(
+			s.Archive.Imports().Compact(ctx, time.Unix(int64(hour), 0).Add(-every), time.Time{}),
+			s.Archive.Expire(ctx, hour, state.Days), s.Archive.Compact(ctx, hour), s.Archive.TidyImported(ctx, importsSince), h.mend(ctx, s))
+		if err == nil {
+			failures, importsSince = 0, began.AddDate(0, 0, -1) // The store's clock may differ, and a write may reach it late.
+		} else if ctx.Err() == nil {
 			h.history.log.Error("cannot tidy the archive", "error", err)
+			failures, retryAt = failures+1, time.Now().Add(every<<min(failures, 6)-every/2)
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (r *harness) archiveThreeReadings() {
 	a := archive.Archive{Store: &r.files, Cluster: cluster.ID, City: r.view.City}
 	readings := slices.Repeat([]reading.Reading{{Time: dayAgo.Millis(), Position: grid.Point{X: 50, Y: 50}, Speed: 1000}}, 3)
 	for _, b := range past.Blocks(a.City, dayAgo, dayAgo+past.Hour, readings) {
-		r.must(a.Import(r.t.Context(), b))
+		r.must(a.Write(r.t.Context(), b))
 	}
 }
 

@@ -244,10 +244,14 @@ func (h *historyHandlers) archiveImported(ctx context.Context, in *struct{ Body 
 		return nil, err
 	}
 	firstMS := in.Body.StartMS / hourMS * hourMS
-	return useStore(ctx, h, func(ctx context.Context, _ *history.History) (*struct{}, error) {
+	_, err = useStore(ctx, h, func(ctx context.Context, _ *history.History) (*struct{}, error) {
 		defer h.times.lock(firstMS, firstMS+hourMS-1)()
 		return nil, to.archive.WriteImported(ctx, reading.SecondOf(firstMS))
 	})
+	if errors.Is(err, archive.ErrRowsLost) {
+		err = refuse(http.StatusConflict, "body.start_ms", "%v", errors.Unwrap(err))
+	}
+	return nil, err
 }
 
 // timeLocks lets the imports of one gateway take turns at each five minutes, so that they need not withdraw. Days that are a week apart share theirs.

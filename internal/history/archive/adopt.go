@@ -117,6 +117,7 @@ func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationI
 	for _, s := range d.Masked {
 		masked = append(masked, past.Extent{From: s.From, To: s.Through + 1 + a.City.Schedule.Last().Delay})
 	}
+	slices.SortFunc(files, bestFirst)
 	for _, f := range files {
 		if _, _, err := a.readIndex(ctx, f, usualTail); errors.Is(err, ErrOtherCity) {
 			return adopted, ErrOtherCity
@@ -133,12 +134,12 @@ func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationI
 		err = cmp.Or(err, a.countLeftOut(ctx, f, without(unseen, unmasked), api.OmittedMasked, &adopted.LeftOut),
 			a.countLeftOut(ctx, f, without(without(unseen, masked), wanted), api.OmittedOverlap, &adopted.LeftOut))
 		for _, e := range without(wanted, taken) {
-			if err != nil {
+			if to := a.fileOf(e, f.rank, published); err != nil {
 				return adopted, err
 			} else if taken = append(taken, e); e == f.Extent {
-				err = store.Copy(ctx, a.Store, f.path, pathOf(folder, e), f.size)
+				err = store.Copy(ctx, a.Store, f.path, to.path, f.size)
 			} else {
-				err = a.merge(ctx, e, []file{f})
+				err = a.merge(ctx, &to, []file{f})
 			}
 		}
 		adopted.ArchiveFiles += min(1, len(wanted))

@@ -68,8 +68,8 @@ func TestAnArchiveOfOnlyOtherStationsIsRefused(t *testing.T) {
 	for _, files := range []string{"pieces", "days"} {
 		old, f := newFixture(t), newFixture(t)
 		old.Cluster, f.Store = "old", old.Store
-		folder := map[string]string{"pieces": old.recentFolder(), "days": old.dayFolder(77, midnight)}[files]
-		old.must(old.write(t.Context(), folder, &past.Block{Extent: past.Extent{Home: 77, From: midnight, To: midnight + past.Hour}}))
+		b := &past.Block{Extent: past.Extent{Home: 77, From: midnight, To: midnight + past.Hour}}
+		old.must(old.write(t.Context(), old.fileOf(b.Extent, recorded, map[string]stage{"pieces": piece, "days": published}[files]), b))
 		if _, err := f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: midnight, Before: midnight + day}); !errors.Is(err, ErrOtherCity) {
 			t.Errorf("with %s: %v", files, err)
 		}

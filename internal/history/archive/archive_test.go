@@ -252,10 +252,10 @@ func TestTheFilesOfACityWithOtherStationsAreOutOfReach(t *testing.T) {
 
 func TestAnImportReplacesOnlyItsOwnSeconds(t *testing.T) {
 	f := newFixture(t)
-	for _, span := range [][2]reading.Second{{0, 3600}, {600, 1200}, {900, 2400}, {900, 2400}} {
+	for i, span := range [][2]reading.Second{{0, 3600}, {600, 1200}, {900, 2400}, {900, 2400}} {
 		from, to := midnight+span[0], midnight+span[1]
 		f.given = slices.DeleteFunc(f.given, func(r record) bool { due := reading.Second(r.Second + int64(r.Delay)); return from <= due && due < to })
-		f.must(f.Import(t.Context(), f.block(from, to, 100)))
+		f.must(f.importBlock(t.Context(), f.block(from, to, 100), rank(1+i)))
 		if got, _, gaps := f.readAll(firstHour); !same(got, f.given) || !same(f.inDays(), f.given) || len(gaps) > 0 {
 			t.Fatalf("after %v it has %d of %d readings, and lacks %v", span, len(got), len(f.given), gaps)
 		}

@@ -5,19 +5,19 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
-	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -59,18 +59,23 @@ type Notes interface {
 	ReadNote(ctx context.Context, dayMS int64, e api.Extent) ([]byte, error)
 }
 
+// ErrRowsLost matches the error of a part whose rows cannot be had.
+var ErrRowsLost = errors.New("the rows of an earlier import are lost or damaged; import that time again with --covers")
+
 // ReadRows is the inverse of AppendRows.
 func ReadRows(ctx context.Context, notes Notes, c *city.City, readings []reading.Reading, part *api.Part, start reading.Second) ([]reading.Reading, error) {
 	var rows []byte
 	for _, e := range part.Rows {
 		data, err := notes.ReadNote(ctx, start.Millis(), e)
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			break
+		} else if err != nil {
 			return nil, err
 		}
 		rows = append(rows, data...)
 	}
 	if xxhash.Sum64(rows) != part.RowsChecksum {
-		return nil, errors.New("the rows of an import are damaged; import that time again with --covers")
+		return nil, fmt.Errorf("in the bin at %s, %w", time.Unix(int64(start), 0).UTC().Format(time.RFC3339), ErrRowsLost)
 	}
 	for le := binary.LittleEndian; len(rows) >= ImportedRowBytes; rows = rows[ImportedRowBytes:] {
 		second := le.Uint16(rows[12:])
@@ -127,82 +132,7 @@ func (a *Archive) filesOfDay(ctx context.Context, s reading.Second) (files []fil
 	parent := path.Dir(a.dayFolder(0, s))
 	folders, err := store.ListFolders(ctx, a.Store, parent, "", "~")
 	for name, entries := range folders {
-		files = append(files, filesAmong(path.Join(parent, name), entries)...)
+		files = append(files, a.filesAmong(path.Join(parent, name), entries)...)
 	}
 	return files, err
-}
-
-// A run is some consecutive imported bins.
-type run struct {
-	from, to reading.Second
-	readings []reading.Reading
-	notes    []past.Note
-}
-
-// WriteImported makes the files of all that has been imported in an hour.
-func (a *Archive) WriteImported(ctx context.Context, hour reading.Second) error {
-	bins, err := a.Imports().ImportedBins(ctx, ImportsQuery, hour, hour+past.Hour)
-	var r run
-	for start, length := hour, reading.Second(a.City.HistoryBinS); start < hour+past.Hour && err == nil; start += length {
-		b, imported := bins[start]
-		rows := 0
-		for _, part := range b.Parts {
-			for _, e := range part.Rows {
-				rows += min(max(e.Size, 0)/ImportedRowBytes, MaxImportedRows+1)
-			}
-		}
-		if !imported {
-			continue
-		} else if rows > MaxImportedRows {
-			return fmt.Errorf("%w: the archive takes at most %d imported readings in a bin", history.ErrMalformed, MaxImportedRows)
-		}
-		if start != r.to || len(r.readings)+rows > MaxImportedRows {
-			err, r = a.writeRun(ctx, r), run{from: start, readings: r.readings[:0]}
-		}
-		before := len(r.readings)
-		for i := 0; i < len(b.Parts) && err == nil; i++ {
-			r.readings, err = ReadRows(ctx, a.Imports(), a.City, slices.Grow(r.readings, rows), &b.Parts[i], start)
-		}
-		if r.to = start + length; err == nil {
-			r.describe(start, r.readings[before:], b.Observed)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return a.writeRun(ctx, r)
-}
-
-// describe notes what the readings of the run's last bin lack, so that it does not pass for an empty road.
-func (r *run) describe(start reading.Second, readings []reading.Reading, observed float64) {
-	var headless, unclassed float64
-	for i := range readings {
-		attributes := &readings[i].Attributes
-		if attributes.Heading() == reading.NoHeading {
-			headless++
-		}
-		if attributes.Class() == UnknownClass {
-			unclassed, *attributes = unclassed+1, withKnownClass(*attributes)
-		}
-	}
-	all := float64(max(1, len(readings)))
-	for _, f := range []past.Fact{{Kind: past.Unobserved, Part: 1 - observed}, {Kind: past.Headless, Part: observed * headless / all}, {Kind: past.Unclassed, Part: observed * unclassed / all}} {
-		if f.Cell = past.AllCells; f.Part > 0 {
-			r.notes = append(r.notes, past.Note{From: start, To: r.to, Fact: f})
-		}
-	}
-}
-
-func (a *Archive) writeRun(ctx context.Context, r run) error {
-	const homesAtOnce = 4
-	if r.from >= r.to {
-		return nil
-	}
-	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(homesAtOnce)
-	for _, b := range past.Blocks(a.City, r.from, r.to, r.readings) {
-		b.Notes = r.notes
-		all.Go(func() error { return a.Import(ctx, b) })
-	}
-	return all.Wait()
 }

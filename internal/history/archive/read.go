@@ -1,14 +1,18 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io/fs"
+	"path"
 	"slices"
 	"sync"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // A Want is what a reader needs of an extent.
@@ -55,23 +59,35 @@ func (a *Archive) List(ctx context.Context) (*Listing, error) {
 	return l, err
 }
 
-// filesOf returns, in order, the files that have any of an extent.
-func (l *Listing) filesOf(ctx context.Context, e past.Extent) (files []file, _ error) {
+// filesOf returns the files that have any of an extent.
+func (l *Listing) filesOf(ctx context.Context, e past.Extent) ([]file, error) {
 	folder := l.archive.dayFolder(e.Home, e.From)
 	list, _ := l.days.LoadOrStore(folder, sync.OnceValues(func() ([]file, error) { return l.archive.list(ctx, folder) }))
 	ofDay, err := list.(func() ([]file, error))()
-	for _, f := range slices.Concat(ofDay, l.recent[e.Home]) {
-		if overlap(f.Extent, e) {
-			files = append(files, f)
-		}
-	}
-	slices.SortStableFunc(files, inOrder)
-	return files, err
+	return append(overlapping(e, ofDay), overlapping(e, l.recent[e.Home])...), err
 }
 
-// HasPiece reports whether a piece has been written, and not yet compacted.
+// Imported returns, in order, those of a home's seconds in a span that are taken from imports.
+//
+// An import has all readings of its seconds, whenever they came. So what any other file has of them in a later grace must not be counted, nor missed.
+func (l *Listing) Imported(ctx context.Context, home city.StationID, from, to reading.Second) (imported []past.Extent, _ error) {
+	for midnight := from / day * day; midnight < to; midnight += day {
+		e := past.Extent{Home: home, From: max(from, midnight), To: min(to, midnight+day)}
+		files, err := l.filesOf(ctx, e)
+		if err != nil {
+			return nil, err
+		}
+		chosen, _ := choose(e, slices.DeleteFunc(files, func(f file) bool { return !f.imported() }))
+		for _, c := range chosen {
+			imported = append(imported, c.Extent)
+		}
+	}
+	return imported, nil
+}
+
+// HasPiece reports whether a piece has been written whole, and not yet compacted.
 func (l *Listing) HasPiece(e past.Extent) bool {
-	return slices.ContainsFunc(l.recent[e.Home], func(f file) bool { return within(e, f.Extent) })
+	return slices.ContainsFunc(l.recent[e.Home], func(f file) bool { return f.rank != lacking && within(e, f.Extent) })
 }
 
 // Read gives take what the archive has of a want, in several blocks that it must not keep. It returns the extents that the archive lacks.
@@ -83,26 +99,31 @@ func (l *Listing) Read(ctx context.Context, want Want, take func(*past.Block)) (
 	if err != nil {
 		return nil, err
 	}
-	a, rest := l.archive, want.Extent
-	for _, f := range files {
-		if rest.From < f.From {
-			gaps = append(gaps, past.Extent{Home: rest.Home, From: rest.From, To: f.From})
-		}
-		if want.From, want.To = max(rest.From, f.From), min(rest.To, f.To); !want.Valid() {
-			continue
-		}
-		if err := a.read(ctx, f, &want, take); errors.Is(err, errDamaged) {
-			a.Log.Error("passed over a file of the archive", "file", f.path, "error", err)
+	a := l.archive
+	chosen, gaps := choose(want.Extent, files)
+	for _, c := range chosen {
+		want.Extent = c.Extent
+		if err := a.unlessRewritten(ctx, c.file, a.read(ctx, c.file, &want, take)); errors.Is(err, errDamaged) {
+			a.Log.Error("passed over a file of the archive", "file", c.file.path, "error", err)
 			take(past.OutOfReach(want.Extent, a.City.Schedule))
 		} else if err != nil {
 			return nil, err
 		}
-		rest.From = want.To
-	}
-	if rest.Valid() {
-		gaps = append(gaps, rest)
 	}
 	return gaps, nil
+}
+
+// unlessRewritten returns the error of reading a file, or fs.ErrNotExist if that is no longer the file that was listed.
+// Two nodes may write the same readings in different bytes, which must not pass for damage.
+func (a *Archive) unlessRewritten(ctx context.Context, f file, failure error) error {
+	if !errors.Is(failure, errDamaged) {
+		return failure
+	}
+	files, err := a.list(ctx, path.Dir(f.path))
+	if err == nil && !slices.ContainsFunc(files, func(now file) bool { return now.path == f.path && now.size == f.size && now.modified.Equal(f.modified) }) {
+		return fs.ErrNotExist
+	}
+	return cmp.Or(err, failure)
 }
 
 const (
@@ -120,6 +141,9 @@ func (a *Archive) read(ctx context.Context, f file, want *Want, take func(*past.
 	notes, err := x.notes(want)
 	if err != nil {
 		return err
+	}
+	if f.imported() { // It has nothing of earlier seconds, though their later graces were due in it.
+		notes = append(notes, slices.DeleteFunc(past.Throughout(want.Extent, a.City.Schedule, past.Missing), func(n past.Note) bool { return n.Delay == 0 })...)
 	}
 	take(&past.Block{Extent: want.Extent, Notes: notes, Later: x.Later})
 	groups := slices.DeleteFunc(x.Groups, func(g rowGroup) bool { return want.fieldsOf(f, &g) == 0 })

@@ -1,0 +1,53 @@
+package ask
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// importedSeconds have all their readings in their first grace, so their later graces do not count.
+type importedSeconds []past.Extent
+
+func (seconds importedSeconds) has(s reading.Second) bool {
+	return slices.ContainsFunc(seconds, func(e past.Extent) bool { return e.From <= s && s < e.To })
+}
+
+// importedAround returns those that may have a grace which counts in an extent.
+func (s *Source) importedAround(ctx context.Context, l *archive.Listing, e past.Extent) (importedSeconds, error) {
+	return l.Imported(ctx, e.Home, max(0, e.From-s.Archive.City.Schedule.Last().Delay), e.To)
+}
+
+// importedBins collects the bins of imported seconds. It is safe for concurrent use.
+type importedBins struct {
+	length reading.Second
+	starts sync.Map
+}
+
+func (b *importedBins) add(seconds importedSeconds) {
+	for _, e := range seconds {
+		for start := e.From / b.length * b.length; start < e.To; start += b.length {
+			b.starts.Store(start, true)
+		}
+	}
+}
+
+// withoutAdditions leaves each of those bins one row. History may have rows of it that the cluster recorded itself:
+// their additions would count readings twice, and an empty addition would make their first row pass for whole.
+func (b *importedBins) withoutAdditions(rows []history.Bin) []history.Bin {
+	kept := rows[:0]
+	for _, row := range rows {
+		if _, imported := b.starts.Load(row.Start()); imported && row.DueMS != 0 {
+			continue
+		} else if imported {
+			row.NextDueMS = 0
+		}
+		kept = append(kept, row)
+	}
+	return kept
+}

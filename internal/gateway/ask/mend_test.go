@@ -1,0 +1,97 @@
+package ask
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+func (w *world) kept() *history.History {
+	return &history.History{Store: w.files, Cluster: "c", Log: w.Archive.Log}
+}
+
+func (w *world) checkHistory(q *view.Query, from, to reading.Second) {
+	w.t.Helper()
+	p := w.period(from, to, api.HistoryRequest{StepS: int64(bin)})
+	p.CutOff(w.Archive.City.Schedule, (w.Open + 30).Millis())
+	w.must(w.kept().Answer(w.t.Context(), []*view.Query{q}, p, func(a *history.Answer) { w.check(q, p, a.Step, &a.Answer, a.CutoffMS) }))
+}
+
+func TestMendingSkipsNoHourWhateverBecomesOfItsNote(t *testing.T) {
+	for _, fate := range []string{"unreadable", "lost", "from the future"} {
+		t.Run(fate, func(t *testing.T) {
+			w, queries := newWorld(t), []*view.Query{wide}
+			switch fate {
+			case "unreadable":
+				w.must(writeNote(t.Context(), w.Archive, "mended", progress{0: monday}))
+				w.files.Before = func(call, name string) error {
+					return map[bool]error{true: errors.New("the store fails")}[call == "read" && strings.HasSuffix(name, ".json")]
+				}
+				if w.Mend(t.Context(), w.kept(), queries) == nil {
+					t.Error("the failure is not reported")
+				}
+				w.files.Before = nil
+			case "from the future":
+				w.must(writeNote(t.Context(), w.Archive, "mended", progress{0: monday + 30*day}))
+			}
+			w.must(w.Mend(t.Context(), w.kept(), queries))
+			w.checkHistory(wide, 0, 5*past.Hour)
+		})
+	}
+}
+
+// mergersInDoubt lack the easternmost home's first second after the archive's end.
+type mergersInDoubt struct{ *world }
+
+func (m mergersInDoubt) Block(_ context.Context, e past.Extent, _ []grid.Cell, _ past.Bounds, _ int) *past.Block {
+	b, at := m.block(e), m.Cluster.Archive.Before
+	if e.Home == 2 && e.From == at {
+		b.Notes = past.Throughout(past.Extent{Home: 2, From: at, To: at + 1}, m.Archive.City.Schedule, past.Missing)
+	}
+	return b
+}
+
+func TestABinThatWaitsHoldsUpNoOtherBackfillAndNoLaterBin(t *testing.T) {
+	w := newWorld(t)
+	town, street := *wide, *western
+	town.BackfillFrom, town.Created = monday, w.Open.Millis()
+	street.Key, street.BackfillFrom, street.Created = 6, monday, w.Open.Millis()
+	b := Backfiller{Gateway: "a"}
+	backfill := func() {
+		for range 4 {
+			_, err := b.Advance(t.Context(), w.Source, w.kept(), []*view.Query{&town, &street}, 0)
+			w.must(err)
+		}
+	}
+	w.Mergers = mergersInDoubt{w}
+	backfill()
+	w.checkHistory(&street, 0, 26*bin)
+	w.checkHistory(&town, 25*bin, 26*bin)
+	w.files.Before = func(call, _ string) error {
+		return map[string]error{"write": errors.New("it writes while it waits")}[call]
+	}
+	backfill()
+	w.Mergers, w.files.Before = w, nil
+	backfill()
+	w.checkHistory(&town, 0, 26*bin)
+}
+
+func TestAnImportedBinHasOneRowWhichAwaitsNoOther(t *testing.T) {
+	imported := importedBins{length: bin}
+	imported.add(importedSeconds{{From: monday, To: monday + bin}})
+	row := func(start, due, next reading.Second) history.Bin {
+		return history.Row{Start: start, Due: due}.Bin("q", 1, bin, next)
+	}
+	rows := imported.withoutAdditions([]history.Bin{row(monday, monday, monday+bin), row(monday, monday+bin, 0), row(monday+bin, monday+2*bin, 0)})
+	if len(rows) != 2 || rows[0].NextDueMS != 0 || rows[1].Start() != monday+bin {
+		t.Errorf("the rows are %+v", rows)
+	}
+}

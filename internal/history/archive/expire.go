@@ -1,0 +1,102 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Expire removes the days that ended over so many days before a second. That comes from a clock, and the store is the only copy.
+// So a day goes only when the store also has more than that many later ones in which something was observed. Mergers fill the time
+// that a clock has skipped with files too, but those say that nothing was.
+func (a *Archive) Expire(ctx context.Context, now reading.Second, days int) error {
+	midnights, err := a.Days(ctx)
+	slices.Sort(midnights)
+	due := func(midnight reading.Second) bool { return midnight+reading.Second(days+1)*day <= now }
+	if err != nil || len(midnights) == 0 || !due(midnights[0]) {
+		return err
+	}
+	later := 0
+	for _, midnight := range slices.Backward(slices.Compact(midnights)) {
+		if later <= days {
+			observed, failure := a.observedOn(ctx, midnight)
+			if err = cmp.Or(err, failure); observed {
+				later++
+			}
+		} else if due(midnight) {
+			err = cmp.Or(err, a.removeDay(ctx, midnight))
+		}
+	}
+	return err
+}
+
+// observedOn reports whether anything was observed in a day. Of each home it reads the largest file, which has readings
+// if there were many, and the smallest, which has no notes if all was well.
+func (a *Archive) observedOn(ctx context.Context, midnight reading.Second) (bool, error) {
+	for _, s := range a.City.Stations {
+		files, err := a.list(ctx, a.dayFolder(s.ID, midnight))
+		if err != nil {
+			return false, err
+		}
+		if slices.SortFunc(files, func(a, b file) int { return cmp.Compare(b.size, a.size) }); len(files) > 2 {
+			files = slices.Delete(files, 1, len(files)-1)
+		}
+		for _, f := range files {
+			if observed, err := a.observedIn(ctx, f); observed || err != nil && !errors.Is(err, errDamaged) {
+				return observed, err
+			}
+		}
+	}
+	return false, nil
+}
+
+func (a *Archive) observedIn(ctx context.Context, f file) (bool, error) {
+	x, _, err := a.readIndex(ctx, f, usualTail)
+	if err != nil || len(x.Groups) > 0 {
+		return err == nil, err
+	}
+	notes, err := x.notes(&Want{})
+	cells := float64(len(a.City.CellsOf(f.Home)))
+	observed := cells * float64(f.To-f.From)
+	for _, n := range notes {
+		if n.Cell == past.AllCells {
+			n.Part *= cells
+		}
+		if n.Delay == 0 && (n.Kind == past.Unobserved || n.Kind == past.Missing) {
+			observed -= n.Part * float64(n.To-n.From)
+		}
+	}
+	return err == nil && observed >= 1, err
+}
+
+func (a *Archive) removeDay(ctx context.Context, midnight reading.Second) error {
+	if err := a.Imports().RemoveDay(ctx, midnight); err != nil {
+		return err
+	}
+	pieces, err := a.list(ctx, a.recentFolder())
+	for _, f := range pieces {
+		if f.From/day*day == midnight {
+			err = cmp.Or(err, a.Store.Remove(ctx, f.path))
+		}
+	}
+	return cmp.Or(err, a.removeAll(ctx, path.Dir(a.dayFolder(0, midnight)), 1))
+}
+
+// removeAll removes a file or a folder, with the files that lie up to some levels of folders below it.
+func (a *Archive) removeAll(ctx context.Context, name string, levels int) error {
+	if levels >= 0 {
+		entries, err := a.Store.List(ctx, name)
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = a.removeAll(ctx, path.Join(name, entries[i].Name), levels-1)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return a.Store.Remove(ctx, name)
+}
