@@ -134,3 +134,18 @@ func TestAPartialStepKeepsTheNumbersThatItHadBeforeAnAdditionWasLost(t *testing.
 		}
 	}
 }
+
+func TestAShortStepInTheMiddleOfAQuarterHourGetsItsEarlierCutoffToo(t *testing.T) {
+	d, start := newGracedDay(t, 0), binOfWednesday(0)
+	b := d.bin(d.queries[0], start.Add(5*time.Minute), 0, []uint16{1})
+	b.Seconds, b.NextDueMS = 300, binOfWednesday(2).UnixMilli()
+	d.check(d.Write(t.Context(), []Bin{b}))
+	p, err := NewPeriod(&api.HistoryRequest{FromMS: start.UnixMilli(), ToMS: binOfWednesday(1).UnixMilli(), StepS: 300, Partial: true}, 300)
+	d.check(err)
+	p.CutOff(d.times, binOfWednesday(9).UnixMilli())
+	var got [3]Answer
+	d.check(d.Answer(t.Context(), d.queries[:1], p, func(a *Answer) { got[a.Step] = *a }))
+	if got[0].Complete() || got[1].Count != 1 || got[1].CutoffMS != b.NextDueMS+500 || got[2].Complete() {
+		t.Errorf("%+v", got)
+	}
+}

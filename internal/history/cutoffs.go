@@ -35,3 +35,13 @@ func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, 
 		}
 	})
 }
+
+// reads reports false for a span without any step that is to be read again.
+func (p *Period) reads(s span) bool {
+	for step := range p.earlier {
+		if start, end := p.Span(step); start < s.to && s.from < end {
+			return true
+		}
+	}
+	return p.earlier == nil
+}

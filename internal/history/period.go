@@ -134,10 +134,10 @@ func (p *Period) StepOf(start reading.Second) (step int, selected bool) {
 	const thursday = 3 * day // of the epoch
 	hourOfWeek := int((start + reading.Second(offset) + thursday) / hour % (7 * 24))
 	selected = p.days[hourOfWeek/24] && p.hours[hourOfWeek%24]
-	if step = int((start - p.from) / p.step); p.hoursInCycle > 0 {
-		step = hourOfWeek % p.hoursInCycle
+	if p.hoursInCycle > 0 {
+		return hourOfWeek % p.hoursInCycle, selected
 	}
-	return step, selected && (p.earlier == nil || p.earlier[step] != 0)
+	return int((start - p.from) / p.step), selected
 }
 
 // writeTime is how long after its end a bin is in the store.

@@ -24,7 +24,7 @@ func (h *History) plan(c *catalog, p *Period) (sources []source) {
 	}
 	var end reading.Second
 	for _, midnight := range c.midnights() {
-		if midnight < end || p.stepOfAll(dayAt(midnight)) == noStep {
+		if midnight < end || !p.reads(dayAt(midnight)) || p.stepOfAll(dayAt(midnight)) == noStep {
 			continue
 		}
 		s := source{span: monthOf(midnight)}

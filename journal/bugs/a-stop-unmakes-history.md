@@ -12,7 +12,7 @@ only `retention_s` by the clock. So it never made the rows that fell due early i
 checks all of those, and checks again when an outage is settled late. So the bin that was open at a long stop is now made too, also with one grace.
 
 Where the frames are gone, as in a store that 0.8.0 has left so, the additions cannot be made. Such a step stays `incomplete`, but with `partial` it has the numbers that it once had, with that earlier cut-off.
-An import still cannot replace such a bin.
+The first try at that missed steps shorter than a quarter hour, which a run on such a store showed. An import still cannot replace such a bin.
 
 **It costs** a longer first check after a merger starts. A remake now lists only the rows of its own five minutes, so it needs less memory than before.
 
