@@ -6,7 +6,7 @@ package machine
 
 // An ID is a set of hashes. Each is 0 if the system does not tell it, and then proves nothing.
 type ID struct {
-	Hardware uint64 `cbor:",omitempty"` // the firmware's UUID, or --machine-id
+	Hardware uint64 `cbor:",omitempty"` // --machine-id, the firmware's UUID, or a network card's address
 	Boot     uint64 `cbor:",omitempty"` // the running kernel
 	Socket   uint64 `cbor:",omitempty"` // the port that the process has bound, in one network of that kernel
 	Lock     uint64 `cbor:",omitempty"` // the folder that the process has locked, as that kernel knows it; a copy has another

@@ -2,7 +2,9 @@ package process
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -13,12 +15,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/model/machine"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // machineID says where a process runs that has bound a listener and locked a folder.
 func machineID(o Options, l net.Listener, locked *os.File) (id machine.ID) {
 	hash := func(parts ...any) uint64 { return xxhash.Sum64(fmt.Appendln(nil, parts...)) | 1 }
-	if hardware := cmp.Or(o.MachineID, firmwareID(firmwareFiles())); hardware != "" {
+	if hardware := cmp.Or(o.MachineID, firmwareID(firmwareFiles()), networkCardID("/sys/class/net")); hardware != "" {
 		id.Hardware = hash(hardware)
 	}
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
@@ -60,4 +63,53 @@ func firmwareID(files []string) string {
 		}
 	}
 	return ""
+}
+
+// networkCardID returns the lowest address that a maker has given to one of the machine's own network cards, or "". It leaves out those that software
+// has chosen, since copies of a virtual machine share them, and cards on USB, since modems of one make often do.
+func networkCardID(folder string) string {
+	cards, _ := filepath.Glob(filepath.Join(folder, "*"))
+	var addresses []string
+	for _, card := range cards {
+		read := func(name string) string {
+			text, _ := os.ReadFile(filepath.Join(card, name))
+			return strings.TrimSpace(string(text))
+		}
+		device, err := filepath.EvalSymlinks(filepath.Join(card, "device"))
+		address, _ := net.ParseMAC(read("address"))
+		const permanent, localOrMulticast = "0", 0b11
+		if err == nil && !strings.Contains(device, "/usb") && read("addr_assign_type") == permanent &&
+			len(address) == 6 && address[0]&localOrMulticast == 0 && address[3]|address[4] != 0 {
+			addresses = append(addresses, address.String())
+		}
+	}
+	if len(addresses) == 0 {
+		return ""
+	}
+	return slices.Min(addresses)
+}
+
+// onlyMachine stands for the hardware of a cluster that no other machine can be part of.
+const onlyMachine = 1
+
+var errNoMachineID = errors.New("this machine has no readable firmware UUID and no network card with its maker's address, so after a power cut " +
+	"this station could not be told from a copy of it, and would lose readings: give --machine-id a value that no other machine has, and that is not copied with the disk")
+
+// identify makes sure that a station can prove a reboot. Otherwise its disk would be no evidence after a power cut.
+func (p *Process) identify() error {
+	if p.Self.Role != view.Station || p.MachineID.Hardware != 0 {
+		return nil
+	}
+	addresses := append(slices.Collect(maps.Values(p.options.Coordinators)), p.Self.Address)
+	if slices.ContainsFunc(addresses, func(address string) bool { return !isLoopbackAddress(address) }) {
+		return errNoMachineID
+	}
+	p.MachineID.Hardware = onlyMachine
+	p.Log.Info("this machine has no id, which will do while the cluster is on loopback: give --machine-id before it gets other addresses")
+	return nil
+}
+
+func isLoopbackAddress(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }

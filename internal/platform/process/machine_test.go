@@ -1,6 +1,8 @@
 package process
 
 import (
+	"errors"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -8,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/model/machine"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 func TestALaterProcessProvesThatAnEarlierHasEndedOnlyInItsPlace(t *testing.T) {
@@ -57,6 +60,53 @@ func TestAPlaceholderInTheFirmwareIsNoID(t *testing.T) {
 		os.WriteFile(file, []byte(text), 0o600)
 		if got := firmwareID([]string{file + "-missing", file}); got != want {
 			t.Errorf("%q: got %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestOnlyAMakersAddressOfABuiltInCardIsAnID(t *testing.T) {
+	for name, c := range map[string]struct {
+		address, assigned, bus string
+		want                   bool
+	}{
+		"built in":            {"3c:ec:ef:12:34:56", "0", "pci0", true},
+		"a virtual machine's": {"52:54:00:12:34:56", "0", "pci0", false},
+		"a placeholder":       {"00:0a:35:00:00:01", "0", "pci0", false},
+		"set by software":     {"3c:ec:ef:12:34:56", "3", "pci0", false},
+		"a modem":             {"0c:5b:8f:27:9a:64", "0", "usb1", false},
+		"a bridge":            {"3c:ec:ef:12:34:56", "0", "", false},
+	} {
+		dir := t.TempDir()
+		card, device := filepath.Join(dir, "net", "eth0"), filepath.Join(dir, c.bus)
+		err := errors.Join(os.MkdirAll(card, 0o700), os.MkdirAll(device, 0o700),
+			os.WriteFile(card+"/address", []byte(c.address+"\n"), 0o600), os.WriteFile(card+"/addr_assign_type", []byte(c.assigned+"\n"), 0o600))
+		if c.bus != "" {
+			err = errors.Join(err, os.Symlink(device, card+"/device"))
+		}
+		if got := networkCardID(filepath.Dir(card)); err != nil || (got == c.address) != c.want {
+			t.Errorf("%s: got %q, %v", name, got, err)
+		}
+	}
+}
+
+func TestAStationWithoutAnIDProvesARebootOrDoesNotStart(t *testing.T) {
+	for _, c := range []struct {
+		own, coordinator string
+		want             error
+	}{
+		{"127.0.0.2:1", "localhost:2", nil},
+		{"192.0.2.1:1", "127.0.0.1:2", errNoMachineID},
+		{"127.0.0.1:1", "192.0.2.2:2", errNoMachineID},
+	} {
+		boot := func(number uint64) (machine.ID, error) {
+			p := &Process{Self: view.Node{Role: view.Station, Address: c.own}, MachineID: machine.ID{Boot: number}, Log: slog.New(slog.DiscardHandler)}
+			p.options.Coordinators = map[string]string{"coordinator-0": c.coordinator}
+			err := p.identify()
+			return p.MachineID, err
+		}
+		first, _ := boot(1)
+		if second, err := boot(2); err != c.want || second.ProvesEnded(first) != (err == nil) {
+			t.Errorf("%+v: got %+v, %v", c, second, err)
 		}
 	}
 }

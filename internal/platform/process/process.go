@@ -105,9 +105,6 @@ func Open(o Options, self view.Node) (_ *Process, err error) {
 	if o.Machine == "" {
 		p.Self.Machine, _ = os.Hostname()
 	}
-	if self.Role == view.Station && p.MachineID.Hardware == 0 {
-		p.Log.Warn("the firmware's UUID cannot be read, so after a reboot this station cannot be told from a copy of it: give --machine-id")
-	}
 	p.addOperatorRoutes()
 	p.publishCapacity()
 	return p, nil
@@ -120,9 +117,14 @@ func (p *Process) bind() error {
 	if err != nil {
 		return err
 	}
+	p.Self.Address = advertised(o.Advertise, nodes)
+	p.MachineID = machineID(*o, nodes, p.folder.dir)
 	if p.clients, err = p.listen("--http", o.HTTP); err != nil {
 		nodes.Close()
 		return err
+	}
+	if err := p.identify(); err != nil {
+		return errors.Join(err, nodes.Close(), p.clients.Close())
 	}
 	if p.mesh, err = mesh.New(p.Self.Name, nodes, o.uplink(), (*meshHandler)(p), p.Log); err != nil {
 		return errors.Join(err, nodes.Close(), p.clients.Close())
@@ -132,8 +134,6 @@ func (p *Process) bind() error {
 		scheme = "https://"
 		p.mesh.TLS, p.mesh.MaySend = p.Identity.PeerConfig(), maySend
 	}
-	p.Self.Address = advertised(o.Advertise, nodes)
-	p.MachineID = machineID(*o, nodes, p.folder.dir)
 	p.Self.HTTP = scheme + advertised(o.Advertise, p.clients)
 	return nil
 }
