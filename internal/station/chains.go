@@ -68,8 +68,9 @@ func (s *Station) digestOf(e *epoch.Epoch, second reading.Second) (epoch.Hash, b
 // wanted returns the links before which the station lacks an epoch's digests.
 func (s *Station) wanted(e *epoch.Epoch) (links []epoch.Link) {
 	c, from := s.chains.Of(e.ID), e.First
+	needed := s.frames.Wanted(s.frames.Oldest(wire.Series{Group: e.Group}), framestore.Margin/4)
 	for _, anchor := range []epoch.Link{e.Record, s.anchor(e, ownership.Forever)} {
-		if oldest := c.Back(anchor, from); from != 0 && oldest.Second >= from && !s.frames.Expired(e.Group, oldest.Second-framestore.Margin/4) {
+		if oldest := c.Back(anchor, from); from != 0 && oldest.Second >= max(from, needed) {
 			links = append(links, oldest)
 		}
 		from = max(from, anchor.Second+1)
@@ -137,8 +138,16 @@ func (s *Station) receiveChain(now node.Now, from string, m *wire.ChainReply) {
 	}
 }
 
-// recordedChains is the station as an framestore.Chain.
+// digestsAreLost reports whether the other members lack the digests that the station has been asking for.
+func (g *group) digestsAreLost() bool {
+	mayHave := func(id city.StationID) bool { return id != g.station.ID && !slices.Contains(g.lacking, id.Name()) }
+	return g.asked >= len(g.keepers())+chainTries && !slices.ContainsFunc(g.row().Members, mayHave)
+}
+
+// recordedChains is the station as a framestore.Chain.
 type recordedChains Station
+
+func (r *recordedChains) Sync(done func(node.Now, error)) { r.chains.Sync(done) }
 
 func (r *recordedChains) Digest(group city.StationID, second reading.Second) (digest [sha256.Size]byte, _ framestore.Proof) {
 	s, g, epochs := (*Station)(r), (*Station)(r).findGroup(group), r.view.Groups[group].Epochs
@@ -149,8 +158,10 @@ func (r *recordedChains) Digest(group city.StationID, second reading.Second) (di
 	if coverage == epoch.Empty {
 		return digest, framestore.NoFrame
 	}
-	if g == nil || i < 0 || second > s.schedule.Sealing() {
+	if g == nil || i < 0 && slices.ContainsFunc(epochs, func(e epoch.Epoch) bool { return second < e.First }) {
 		return digest, framestore.Unprovable
+	} else if i < 0 { // The row of its epoch has yet to come.
+		return digest, framestore.Fetching
 	}
 	if e := &epochs[i]; second > s.anchor(e, second).Second && e.Fenced {
 		return digest, framestore.Unprovable
@@ -160,9 +171,8 @@ func (r *recordedChains) Digest(group city.StationID, second reading.Second) (di
 	if digest, ok := s.digestOf(&epochs[i], second); ok {
 		return digest, framestore.Known
 	}
-	mayHave := func(id city.StationID) bool { return id != s.ID && !slices.Contains(g.lacking, id.Name()) }
-	if g.asked >= len(g.keepers())+chainTries && !slices.ContainsFunc(g.row().Members, mayHave) {
-		return digest, framestore.Unprovable
+	if g.digestsAreLost() {
+		return digest, framestore.DigestLost
 	}
 	if g.chainAt == rounds.Never {
 		g.chainAt = 0

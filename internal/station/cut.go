@@ -15,7 +15,7 @@ import (
 )
 
 // A second leaves the log, and with it the vehicles' ids, once two things are true: it is older than the resend horizon,
-// and two stores have synced its frame and any arrivals.
+// and two stores have synced its frame, its digest and any arrivals.
 
 // syncedThrough says by station up to which second its disk has a series.
 type syncedThrough map[string]reading.Second
@@ -35,16 +35,22 @@ func (s *Station) syncEvery() time.Duration {
 
 // syncStores syncs the digests and the frames when that is due. Each station starts at a random time in the period.
 func (s *Station) syncStores(now node.Now) {
+	if s.chains.DiskError() != nil && now.Mono >= s.retryAt { // The other stores try again by themselves.
+		s.retryAt = rounds.Never
+		s.chains.Sync(func(now node.Now, _ error) { s.retryAt = now.Mono + time.Second })
+	}
 	if now.Mono < s.syncAt {
 		return
 	}
 	s.syncAt = rounds.Never
-	s.chains.Sync(now, s.frames.Expired, func(_ node.Now, err error) {
-		if err != nil {
-			s.Log.Error("the digests of frames are not safe on disk", "error", err)
-		}
-		s.frames.Sync(func(_ node.Now, err error) {
-			s.arrivals.Sync(func(now node.Now, other error) { s.storesSynced(now, errors.Join(err, other)) })
+	s.sync(s.storesSynced)
+}
+
+// sync calls done once the digests, frames and arrivals that the station has are durable, or with the reason why they are not.
+func (s *Station) sync(done func(node.Now, error)) {
+	s.chains.Sync(func(_ node.Now, digests error) {
+		s.frames.Sync(func(_ node.Now, frames error) {
+			s.arrivals.Sync(func(now node.Now, arrivals error) { done(now, errors.Join(digests, frames, arrivals)) })
 		})
 	})
 }
@@ -96,11 +102,12 @@ func (g *group) awaitedOnDisk(yield func(wire.SyncedRequest, syncedThrough) bool
 }
 
 func (s *Station) syncedThrough(m *wire.SyncedRequest) reading.Second {
+	through := s.chains.SyncedThrough(m.Group, m.From, m.Through) // Without its digest, a frame could not be copied.
 	if m.Delay != wire.ArrivalsDelay {
-		return s.frames.SyncedThrough(m.Series, m.From, m.Through)
+		return s.frames.SyncedThrough(m.Series, m.From, through)
 	}
-	arrivals := s.arrivals.SyncedThrough(m.Series, max(m.From, s.arrivals.Oldest(m.Series)), m.Through)
-	return min(arrivals, s.frames.SyncedThrough(wire.Series{Group: m.Group}, m.From, m.Through))
+	arrivals := s.arrivals.SyncedThrough(m.Series, max(m.From, s.arrivals.Oldest(m.Series)), through)
+	return min(arrivals, s.frames.SyncedThrough(wire.Series{Group: m.Group}, m.From, through))
 }
 
 func (s *Station) noteSynced(from string, m *wire.SyncedReply) {
@@ -118,6 +125,7 @@ func (s *Station) cutLogs(now node.Now) {
 	if !s.knowsTime(now) {
 		return
 	}
+	s.copied.Forget(s.horizon(now))
 	// A station that was away for long may not be sent the rows of its old groups. Their epochs are forgotten by now.
 	schedule := s.view.City.Schedule
 	for m := range s.host.Members() {

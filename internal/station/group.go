@@ -38,7 +38,10 @@ type group struct {
 	asked        int                                     // how often they have been asked for
 	lacking      []string                                // the stations that have replied without them
 
-	copiedLogs
+	finished  map[uint32]bool // the closed epochs of which it has synced all that it can make
+	finishing bool            // some more are being synced
+
+	logCopies
 	laterFrames
 	delayed *lookups.Queue // the batches of seconds that have later graces, and have missed the first
 	finals  map[reading.Second]*finalSecond
@@ -110,7 +113,8 @@ func (s *Station) addGroup(now node.Now, id city.StationID) *group {
 	g.lookups = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.lookUp, Evicted: g.isOnlyInLog, Recent: s.isJustSealed, Load: g.load})
 	g.delayed = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.answerDelayed, Evicted: g.isFinalOnDisk, Load: g.loadFinal})
 	g.past, g.joinedAt, g.finals = s.newPast(), now.Mono, map[reading.Second]*finalSecond{}
-	g.copiedLogs = copiedLogs{map[epoch.ID]*logCopy{}, map[reading.Second][][]byte{}}
+	g.finished = map[uint32]bool{}
+	g.logCopies = logCopies{map[epoch.ID]*logCopy{}, map[heldAsker]bool{}}
 	s.groups = append(s.groups, g)
 	slices.SortFunc(s.groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
 	return g

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -16,51 +15,57 @@ import (
 	"github.com/gridline/gridline/internal/station/ledger"
 )
 
-// Without later graces, only the two logs of a second can tell which readings were saved in it. So a member that has lost its folder
-// copies the seconds within the resend horizon from the other members, once their epoch is closed, and is healthy only then.
-// The copies are soon of no use, so they stay in memory, and are made again after a restart.
+// Without later graces, only the two logs of a second can tell which readings were saved in it. A station that starts cannot tell whether
+// its disk is old, and so whether those are still two. So it goes through the seconds within the resend horizon of each closed epoch that named an earlier
+// process of it. If its own disk lacks one, it asks the other members whether theirs have it (logholders.go), and copies it if only one has.
+// After a plain restart that is next to nothing.
 
-const (
-	// A second is asked for again after copyRetry, and its station is given up after copyPatience.
-	copyRetry, copyPatience = time.Second, 4 * time.Second
-	// maxCopiedBytes bounds a group's copies. The newest seconds are copied first.
-	maxCopiedBytes = 64 << 20
-)
+// A request is repeated after copyRetry, and its station is passed over after copyPatience.
+const copyRetry, copyPatience = time.Second, 4 * time.Second
 
-// copiedLogs is what a group has of the logs that its station has lost.
-type copiedLogs struct {
-	copies map[epoch.ID]*logCopy
-	copied map[reading.Second][][]byte // entries that need no other second's
+// logCopies is a group's part in that.
+type logCopies struct {
+	copies    map[epoch.ID]*logCopy
+	answering map[heldAsker]bool
 }
 
-// A logCopy is how far one epoch has been copied. A second can only be read with those before it in its period,
-// so a period is taken from one member, and then from the other if that was not enough.
+// A logCopy is how far one epoch has got, from its newest period to its oldest.
 type logCopy struct {
-	last    reading.Second // the newest that is still to be copied
-	members []string       // those that have not been given up; the first is being asked
-	tried   int            // how many have been asked for this period
+	last    reading.Second   // the newest that is still to be done
+	members []city.StationID // the others that have not been passed over
+	short   bool             // a second was left on too few disks, and a member that was passed over may have it
+	periodCopy
+}
+
+// A periodCopy is the work on one period. A second can only be read with those before it in its period,
+// so they are all taken from one member.
+type periodCopy struct {
+	checked bool                                // the station has read its own disk
+	missing map[reading.Second]epoch.Hash       // what that lacks, with the digests
+	held    map[city.StationID][]reading.Second // what the members that have replied have
 
 	replies []*wire.LogReply // for its first seconds
-	askedAt time.Duration    // for the next, the first time; or 0
+	asked   city.StationID
+	askedAt time.Duration // the first time; 0 if no reply is awaited
 	retryAt time.Duration
-	reading bool
+	busy    bool // with the disk
 }
 
-// lostLogs yields the closed epochs in which the station had another folder, and whose copy is not done.
-func (g *group) lostLogs(now node.Now) func(func(*epoch.Epoch, *logCopy) bool) {
+// unfinishedCopies yields the closed epochs that named an earlier process, and that the station has yet to go through.
+func (g *group) unfinishedCopies(now node.Now) func(func(*epoch.Epoch, *logCopy) bool) {
 	return func(yield func(*epoch.Epoch, *logCopy) bool) {
 		s, epochs := g.station, g.row().Epochs
 		for i := range epochs {
 			e := &epochs[i]
-			seat, oldest := e.Seat(s.ID), max(e.First, s.horizon(now))
-			if !e.Closed || e.Record.Second < oldest || len(e.GracesMS) > 1 || seat < 0 || e.Members[seat].Folder == s.host.Process().Folder {
+			oldest := max(e.First, s.horizon(now))
+			if !e.Closed || e.Record.Second < oldest || len(e.GracesMS) > 1 || !g.seatedEarlierProcess(e) {
 				delete(g.copies, e.ID)
 				continue
 			}
 			if g.copies[e.ID] == nil {
 				g.copies[e.ID] = newLogCopy(e, s.ID)
 			}
-			if c := g.copies[e.ID]; c.last >= oldest && len(c.members) > 0 && !yield(e, c) {
+			if c := g.copies[e.ID]; (c.last >= oldest || c.short) && !yield(e, c) {
 				return
 			}
 		}
@@ -71,27 +76,27 @@ func newLogCopy(e *epoch.Epoch, self city.StationID) *logCopy {
 	c := &logCopy{last: e.Record.Second}
 	for _, p := range e.Members {
 		if p.Station != self {
-			c.members = append(c.members, p.Station.Name())
+			c.members = append(c.members, p.Station)
 		}
 	}
 	return c
 }
 
-// logsRestored returns nil unless the station is copying a log.
+// logsRestored returns nil unless the station is checking or copying a log.
 func (g *group) logsRestored(now node.Now) error {
-	for e, c := range g.lostLogs(now) {
-		return fmt.Errorf("group %d: copying the log of epoch %d from %s", g.id, e.Number, c.members[0])
+	for e := range g.unfinishedCopies(now) {
+		return fmt.Errorf("group %d: copying the log of epoch %d, as far as only one other member has it", g.id, e.Number)
 	}
 	return nil
 }
 
 // copyLogs is called in each round.
 func (g *group) copyLogs(now node.Now) {
-	horizon := g.station.horizon(now)
-	maps.DeleteFunc(g.copied, func(at reading.Second, _ [][]byte) bool { return at < horizon })
-	for e, c := range g.lostLogs(now) {
+	for e, c := range g.unfinishedCopies(now) {
 		if c.askedAt != 0 && now.Mono-c.askedAt > copyPatience {
-			*c = logCopy{last: c.last, members: c.members[1:]}
+			c.members = slices.DeleteFunc(c.members, func(id city.StationID) bool { return id == c.asked })
+			delete(c.held, c.asked)
+			c.replies, c.askedAt, c.retryAt = nil, 0, 0
 		}
 		if now.Mono >= c.retryAt {
 			g.copyNext(now, e, c)
@@ -99,133 +104,158 @@ func (g *group) copyLogs(now node.Now) {
 	}
 }
 
-// copyNext asks for the next second that is needed, or reads a period that is complete.
+// copyNext takes steps until it has to wait.
 func (g *group) copyNext(now node.Now, e *epoch.Epoch, c *logCopy) {
-	for oldest := max(e.First, g.station.horizon(now)); !c.reading && c.last >= oldest && len(c.members) > 0; {
-		first := g.periodToCopy(e, c)
-		digests, known := g.uncopied(max(first, oldest), c.last)
-		switch next := first + reading.Second(len(c.replies)); {
-		case !known:
+	for s := g.station; !c.busy && g.copies[e.ID] == c && s.knowsTime(now); {
+		first, oldest := g.periodIn(e, c.last), max(e.First, s.horizon(now))
+		maps.DeleteFunc(c.missing, func(at reading.Second, _ epoch.Hash) bool {
+			return at < oldest || g.hasCopied(at) || len(c.holders(at)) >= epoch.Copies
+		})
+		unasked := slices.IndexFunc(c.members, func(id city.StationID) bool { _, replied := c.held[id]; return !replied })
+		switch source, through := c.source(); {
+		case c.last < oldest:
+			if c.short {
+				*c = *newLogCopy(e, s.ID)
+			}
 			return
-		case len(digests) == 0 || c.tried >= len(c.members) || g.copiedBytes() >= maxCopiedBytes:
-			*c = logCopy{last: first - 1, members: c.members}
-		case next > c.last:
-			g.readCopy(e, c, first, digests)
+		case !c.checked:
+			g.checkOwnDisk(e, c, max(first, oldest))
+			return
+		case len(c.missing) > 0 && unasked >= 0:
+			g.askMember(now, c, c.members[unasked], &wire.HeldRequest{Epoch: e.ID, Second: c.last})
+			return
+		case through == 0:
+			c.short = c.short || len(c.missing) > 0 && g.passedOverAMember(e, c)
+			c.last, c.periodCopy = first-1, periodCopy{}
+		case source != c.asked && len(c.replies) > 0:
+			c.replies = nil
+		case first+reading.Second(len(c.replies)) <= through:
+			g.askMember(now, c, source, &wire.LogRequest{Epoch: e.ID, Second: first + reading.Second(len(c.replies))})
+			return
 		default:
-			if c.retryAt = now.Mono + copyRetry; c.askedAt == 0 {
-				c.askedAt = now.Mono
-			}
-			g.station.Env.Send(c.members[0], &wire.LogRequest{Epoch: e.ID, Second: next})
+			g.keepCopy(e, c, first)
+		}
+	}
+}
+
+func (g *group) askMember(now node.Now, c *logCopy, id city.StationID, m wire.Message) {
+	if c.retryAt = now.Mono + copyRetry; c.askedAt == 0 || c.asked != id {
+		c.asked, c.askedAt = id, now.Mono
+	}
+	g.station.Env.Send(id.Name(), m)
+}
+
+// passedOverAMember reports whether a station that has not replied still has a seat. Any other may be gone for good.
+func (g *group) passedOverAMember(e *epoch.Epoch, c *logCopy) bool {
+	return slices.ContainsFunc(g.row().Members, func(id city.StationID) bool {
+		return id != g.station.ID && e.Seat(id) >= 0 && !slices.Contains(c.members, id)
+	})
+}
+
+func (c *logCopy) holders(at reading.Second) []city.StationID {
+	return slices.DeleteFunc(slices.Clone(c.members), func(id city.StationID) bool { return !slices.Contains(c.held[id], at) })
+}
+
+// source returns the newest missing second that a member has, or 0, and that member.
+func (c *logCopy) source() (id city.StationID, through reading.Second) {
+	for at := range c.missing {
+		if holders := c.holders(at); at > through && len(holders) > 0 {
+			id, through = holders[0], at
+		}
+	}
+	return id, through
+}
+
+// checkOwnDisk finds the period's missing seconds from one on. It does nothing while their digests are being fetched.
+func (g *group) checkOwnDisk(e *epoch.Epoch, c *logCopy, from reading.Second) {
+	missing := map[reading.Second]epoch.Hash{}
+	for at := from; at <= c.last; at++ {
+		switch digest, proof := (*recordedChains)(g.station).Digest(g.id, at); proof {
+		case framestore.Fetching:
 			return
+		case framestore.Known:
+			missing[at] = digest
 		}
 	}
-}
-
-// periodToCopy returns the epoch's first second in the period that is being copied.
-func (g *group) periodToCopy(e *epoch.Epoch, c *logCopy) reading.Second {
-	first, _ := g.ledger.Period(c.last)
-	return max(first, e.First)
-}
-
-// uncopied returns the digests of those of some seconds that have no copy. It reports false while digests are being fetched.
-func (g *group) uncopied(first, last reading.Second) (digests map[reading.Second]epoch.Hash, known bool) {
-	digests = map[reading.Second]epoch.Hash{}
-	for at := first; at <= last; at++ {
-		digest, proof := (*recordedChains)(g.station).Digest(g.id, at)
-		if proof == framestore.Fetching {
-			return nil, false
+	c.busy = true
+	g.findHeld(e, from, c.last, func(now node.Now, held []reading.Second) {
+		for _, at := range held {
+			delete(missing, at)
 		}
-		if proof == framestore.Known && !g.hasCopied(at) {
-			digests[at] = digest
-		}
-	}
-	return digests, true
-}
-
-func (g *group) hasCopied(at reading.Second) bool {
-	_, has := g.copied[at]
-	return has
-}
-
-func (g *group) copiedBytes() (bytes int) {
-	for _, entries := range g.copied {
-		for _, entry := range entries {
-			bytes += len(entry)
-		}
-	}
-	return bytes
-}
-
-// readCopy keeps those seconds of a member's period that lead to their digests, and that it vouches for.
-func (g *group) readCopy(e *epoch.Epoch, c *logCopy, first reading.Second, digests map[reading.Second]epoch.Hash) {
-	replies, kept, group := c.replies, map[reading.Second][][]byte{}, g.ledger.In(e)
-	c.reading = true
-	g.station.Env.Background(func() {
-		coded := group.NewReader(func(at reading.Second) [][]byte { return replies[at-first].Entries })
-		for _, at := range slices.Sorted(maps.Keys(digests)) {
-			if entries, err := coded.Standalone(at); err == nil && replies[at-first].Vouches {
-				if second, err := group.ReplayAlone(at, entries); err == nil && second.Digest() == digests[at] {
-					kept[at] = entries
-				}
-			}
-		}
-	}, func(now node.Now) {
-		for at, entries := range kept {
-			if g.copied[at] = entries; g.sealed[at] != nil && g.sealed[at].Second == nil {
-				delete(g.sealed, at)
-			}
-		}
-		*c = logCopy{last: c.last, members: c.members, tried: c.tried + 1}
-		if len(kept) < len(digests) {
-			slices.Reverse(c.members)
-		}
-		g.copyLogs(now)
+		c.periodCopy = periodCopy{checked: true, missing: missing, held: map[city.StationID][]reading.Second{}}
+		g.copyNext(now, e, c)
 	})
 }
 
-// sendLog gives another member of an epoch the entries of a second, as this station's log or its copy has them.
-func (s *Station) sendLog(to string, m *wire.LogRequest) {
-	id, isStation := city.StationNamed(to)
-	if e := s.epoch(m.Epoch); e == nil || !isStation || e.Seat(id) < 0 || s.Env.Queued(to) >= limits.ForwardQueueBytes {
-		return
-	}
-	reply, member := &wire.LogReply{LogRequest: *m}, s.host.Member(m.Epoch)
-	if g := s.findGroup(m.Epoch.Group); g != nil && g.hasCopied(m.Second) {
-		reply.Entries, reply.Vouches = g.copied[m.Second], true
-	} else if member != nil {
-		reply.Entries, reply.Vouches = member.Entries(m.Second), member.Vouches(m.Second)
-	}
-	if member == nil || reply.Entries != nil || !member.Has(m.Second) {
-		s.Env.Send(to, reply)
-		return
-	}
-	member.Read(m.Second, m.Second, func(_ node.Now, seconds [][][]byte, err error) {
-		if err == nil {
-			reply.Entries = seconds[0]
+// keepCopy saves those missing seconds of a member's replies that lead to their digests, and that it vouches for.
+func (g *group) keepCopy(e *epoch.Epoch, c *logCopy, first reading.Second) {
+	replies, missing, group := c.replies, maps.Clone(c.missing), g.ledger.In(e)
+	coded := group.NewReader(func(at reading.Second) [][]byte { return replies[at-first].Entries })
+	c.busy, c.replies, c.askedAt = true, nil, 0
+	var keepFrom func(reading.Second)
+	keepFrom = func(at reading.Second) { // One second at a time, since they are far larger without their period.
+		var entries [][]byte
+		isTrue := false
+		next := func(now node.Now, err error) {
+			if err != nil {
+				g.station.Log.Error("a copy of a log cannot be saved", "epoch", e.ID, "error", err)
+				c.busy, c.retryAt = false, now.Mono+copyPatience
+			} else if int(at-first)+1 < len(replies) {
+				keepFrom(at + 1)
+			} else {
+				maps.DeleteFunc(g.sealed, func(at reading.Second, kept *sealedSecond) bool { return kept.Second == nil && g.hasCopied(at) })
+				c.busy, c.held[c.asked] = false, nil
+				g.copyNext(now, e, c)
+			}
 		}
-		s.Env.Send(to, reply)
-	})
+		g.station.Env.Background(func() {
+			if digest, wanted := missing[at]; wanted && replies[at-first].Vouches {
+				entries, isTrue = standaloneIfTrue(group, coded, at, digest)
+			}
+		}, func(now node.Now) {
+			if isTrue {
+				g.station.copied.Write(g.id, at, entries, next)
+			} else {
+				next(now, nil)
+			}
+		})
+	}
+	keepFrom(slices.Min(slices.Collect(maps.Keys(missing))))
+}
+
+// standaloneIfTrue returns entries of a second that need no other's, and whether they lead to its digest.
+func standaloneIfTrue(group *ledger.Group, coded *ledger.Reader, at reading.Second, digest epoch.Hash) ([][]byte, bool) {
+	entries, err := coded.Standalone(at)
+	if err != nil {
+		return nil, false
+	}
+	second, err := group.ReplayAlone(at, entries)
+	return entries, err == nil && second.Digest() == digest
+}
+
+// awaitingCopy returns the copy of an epoch if it awaits a reply from a station, or nil.
+func (s *Station) awaitingCopy(id epoch.ID, from string) (*group, *logCopy) {
+	if g := s.findGroup(id.Group); g != nil && s.epoch(id) != nil {
+		if c := g.copies[id]; c != nil && c.askedAt != 0 && c.asked.Name() == from {
+			return g, c
+		}
+	}
+	return nil, nil
+}
+
+func (s *Station) receiveHeld(now node.Now, from string, m *wire.HeldReply) {
+	if g, c := s.awaitingCopy(m.Epoch, from); c != nil && m.Second == c.last && len(m.Held) <= ledger.MaxPeriod {
+		if _, repeated := c.held[c.asked]; !repeated {
+			c.held[c.asked], c.askedAt = m.Held, 0
+			g.copyNext(now, s.epoch(m.Epoch), c)
+		}
+	}
 }
 
 func (s *Station) receiveLog(now node.Now, from string, m *wire.LogReply) {
-	g := s.findGroup(m.Epoch.Group)
-	if g == nil {
-		return
+	e := s.epoch(m.Epoch)
+	if g, c := s.awaitingCopy(m.Epoch, from); c != nil && m.Second == g.periodIn(e, c.last)+reading.Second(len(c.replies)) && m.Second <= c.last {
+		c.replies, c.askedAt = append(c.replies, m), 0
+		g.copyNext(now, e, c)
 	}
-	for e, c := range g.lostLogs(now) {
-		if e.ID == m.Epoch && c.askedAt != 0 && from == c.members[0] && m.Second == g.periodToCopy(e, c)+reading.Second(len(c.replies)) {
-			c.replies, c.askedAt = append(c.replies, m), 0
-			g.copyNext(now, e, c)
-		}
-	}
-}
-
-// loadCopy brings a copied second into memory, for lookups.
-func (g *group) loadCopy(at reading.Second, done func(node.Now, [][]byte)) {
-	entries := g.copied[at]
-	var second *ledger.Second
-	g.station.Env.Background(func() { second, _ = g.ledger.ReplayAlone(at, entries) }, func(now node.Now) { // It has been read before.
-		g.remember(now, second)
-		done(now, append(slices.Clip(entries), nil))
-	})
 }

@@ -74,24 +74,27 @@ func TestAnEmptiedStationIsNotHealthyBeforeItHasItsFrames(t *testing.T) {
 	}
 }
 
+// One member's word is no proof, since it may have been stolen. That of both others is.
 func TestFramesWhoseDigestsAreLostEverywhereAreStillServedAndBlockNoStation(t *testing.T) {
-	c := newCluster(t, 1, func(f *city.File) { f.ResendHorizonS = 5 })
-	c.Run(30 * sec)
-	members := c.members(0)
-	for _, n := range members {
-		n.kill()
-		image := n.disk.Snapshot()
-		maps.DeleteFunc(image, func(path string, _ map[string][]byte) bool {
-			return strings.Contains(path, "digests") || n == members[0] && strings.Contains(path, "frames")
-		})
-		n.disk.Rollback(image)
-		n.start()
-	}
-	c.Run(sec)
-	c.awaitHealth(30 * sec)
-	c.fetch()
-	if at := (groupSecond{0, c.first}); !c.fetched[members[1].Name][at] || c.fetched[members[0].Name][at] {
-		t.Errorf("it is kept: %v, and copied without proof: %v", c.fetched[members[1].Name][at], c.fetched[members[0].Name][at])
+	for holders, wantCopy := range map[int]bool{1: false, 2: true} {
+		c := newCluster(t, 1, func(f *city.File) { f.ResendHorizonS = 5 })
+		c.Run(30 * sec)
+		members := c.members(0)
+		for i, n := range members {
+			n.kill()
+			image := n.disk.Snapshot()
+			maps.DeleteFunc(image, func(path string, _ map[string][]byte) bool {
+				return strings.Contains(path, "digests") || (i == 0 || i > holders) && strings.Contains(path, "frames")
+			})
+			n.disk.Rollback(image)
+			n.start()
+		}
+		c.Run(sec)
+		c.awaitHealth(30 * sec)
+		c.fetch()
+		if at := (groupSecond{0, c.first}); !c.fetched[members[1].Name][at] || c.fetched[members[0].Name][at] != wantCopy {
+			t.Errorf("with %d holders it is kept: %v, and copied: %v", holders, c.fetched[members[1].Name][at], c.fetched[members[0].Name][at])
+		}
 	}
 }
 

@@ -54,23 +54,17 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	}
 	load := s.load.rates
 	load.DroppedBefore = s.frames.GivenUp()
-	load.PendingHandoffs = max(s.frames.PendingHandoffs(), s.arrivals.PendingHandoffs(), s.old.Len())
+	load.PendingHandoffs = max(s.frames.PendingHandoffs(), s.arrivals.PendingHandoffs())
+	load.NeededLogs, load.DiskFails = s.old.Len(), s.diskError() != nil
 	for _, g := range s.groups {
-		if g.answersResendsAlone(now) {
-			load.PendingHandoffs++
+		if g.logIsNeeded(now) {
+			load.NeededLogs++
 		}
 		if g.sitting() != nil || slices.Contains(g.row().Members, s.ID) {
 			load.Groups = append(load.Groups, g.report(now))
 		}
 	}
 	h.Station = &load
-}
-
-// answersResendsAlone reports whether the station has left the group, and its log has seconds within the resend horizon.
-// Logs are not copied to new members, so it may be the only one that can tell whether a reading was saved.
-func (g *group) answersResendsAlone(now node.Now) bool {
-	return !slices.Contains(g.row().Members, g.station.ID) &&
-		slices.ContainsFunc(g.seats, func(seat *seat) bool { return seat.Mark() >= max(seat.Oldest(), g.station.horizon(now)) })
 }
 
 // sitting returns the process's seat in the newest epoch that it takes part in, or nil.
@@ -91,7 +85,7 @@ func (s *Station) votes(id city.StationID) bool {
 
 func (g *group) report(now node.Now) wire.GroupLoad {
 	s := g.station
-	load := wire.GroupLoad{Group: g.id, Copying: s.frames.Copying(g.id) || s.arrivals.Copying(g.id), Voting: g.sitting() != nil}
+	load := wire.GroupLoad{Group: g.id, Copying: g.durable(now) != nil, Voting: g.sitting() != nil}
 	for _, seat := range g.seats {
 		load.Sealed = max(load.Sealed, seat.newestSeal())
 	}
@@ -150,13 +144,13 @@ func (w *writer) computeRates(now node.Now, rate func(int) int) {
 var ErrNoView = errors.New("waiting for the coordinators")
 
 // Healthy returns nil once the station's clock is right, it is a member of a running epoch in each of its groups,
-// and it has their old frames.
+// and its disk has their past.
 func (s *Station) Healthy(now node.Now) error {
 	if s.view == nil {
 		return ErrNoView
 	}
-	if err := s.host.DiskError(); err != nil {
-		return fmt.Errorf("the log cannot be written: %w", err)
+	if err := s.diskError(); err != nil {
+		return err
 	}
 	if err := s.centre.Healthy(now); err != nil {
 		return err
@@ -168,12 +162,6 @@ func (s *Station) Healthy(now node.Now) error {
 		return fmt.Errorf("its clock is %v off the other stations'", time.Duration(now.Wall-clock)*time.Millisecond)
 	}
 	for _, g := range s.groups {
-		if e := g.seatedEarlierProcess(); e != nil {
-			return fmt.Errorf("group %d: epoch %d, in which this station's earlier process had a seat, is not closed", g.id, e.Number)
-		}
-		if err := g.logsRestored(now); err != nil {
-			return err
-		}
 		seat := g.sitting()
 		if !slices.Contains(g.row().Members, s.ID) {
 			continue
@@ -194,20 +182,12 @@ func (s *Station) Healthy(now node.Now) error {
 			return fmt.Errorf("group %d: epoch %d has yet to reach its first second", g.id, seat.id.Number)
 		}
 	}
-	return cmp.Or(s.old.Ready(), s.frames.Restored(), s.arrivals.Restored())
-}
-
-// seatedEarlierProcess returns an epoch that runs on without an earlier process of this station, or nil. Until it is closed,
-// the loss of another member's disk would leave its last seconds in doubt for good. One that is fenced may wait for a dead member.
-func (g *group) seatedEarlierProcess() *epoch.Epoch {
-	epochs, self := g.row().Epochs, g.station.host.Process()
-	for i := range epochs {
-		e := &epochs[i]
-		if seat := e.Seat(self.Station); !e.Closed && !e.Fenced && seat >= 0 && e.Members[seat] != self {
-			return e
+	for _, g := range s.groups {
+		if err := g.durable(now); err != nil {
+			return err
 		}
 	}
-	return nil
+	return cmp.Or(s.frames.Restored(), s.arrivals.Restored()) // It may have no part left in its own group.
 }
 
 // lacksASpare returns an epoch of two other members that runs or is pending, or nil. The loss of either would stop it.

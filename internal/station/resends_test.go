@@ -50,7 +50,6 @@ func checkResendsAfterAWriterDies(t *testing.T, afterSeal time.Duration) {
 
 func TestAResendIsSettledAfterAllMembersGetOldDisksInTurn(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "old-disks-in-turn-forget-what-was-saved")
 	checkResendsAfterOldDisks(t, func(*testNode) {})
 }
 

@@ -202,7 +202,7 @@ func TestANewMemberHasTheFramesBeforeTheOldEpochIsClosed(t *testing.T) {
 	c.ask(control.Request{Drain: &before[2].Name})
 	c.await(5*sec, "a substitute", func() bool { return !slices.Contains(c.members(0), before[2]) })
 	joined := slices.DeleteFunc(c.members(0), func(n *testNode) bool { return slices.Contains(before, n) })[0]
-	if c.Run(4 * sec); joined.frames.Copying(0) {
+	if c.Run(4 * sec); joined.frames.GroupRestored(0) != nil {
 		t.Error("it is still copying")
 	}
 }

@@ -121,6 +121,7 @@ func (s *Station) commitRound(now node.Now) {
 		g.lookups.Retry(now)
 		g.evict(now)
 		g.fetchChains(now)
+		g.finishEpochs()
 		g.copyLogs(now)
 		if s.hasLaterGraces() {
 			g.laterRound(now)

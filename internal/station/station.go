@@ -7,7 +7,7 @@
 //   - Where it is the writer, it appends batches to the pair's log, acknowledges them once both disks have them, and seals
 //     each second when its grace ends (writer.go, seal.go, observed.go). It also lends and takes fractions of hot cells (loans.go).
 //   - It keeps the frames of its groups (frames.go), with the digests that prove them (chains.go), and its log answers
-//     resends of sealed seconds (lookups.go, logcopy.go) until it is cut (cut.go).
+//     resends of sealed seconds (lookups.go, logcopy.go) until it is cut (cut.go). It counts as a copy only for what it has synced (durable.go).
 //
 // Where there are later graces, a writer also logs readings that have missed their first (delayed.go). Members keep all that arrived in
 // each second (arrivals.go). That is sorted by the readings' own seconds (past.go), and made into the later graces' frames (later.go).
@@ -38,6 +38,7 @@ import (
 	"github.com/gridline/gridline/internal/station/acks"
 	"github.com/gridline/gridline/internal/station/admission"
 	"github.com/gridline/gridline/internal/station/chain"
+	"github.com/gridline/gridline/internal/station/copied"
 	"github.com/gridline/gridline/internal/station/delivery"
 	"github.com/gridline/gridline/internal/station/framestore"
 	"github.com/gridline/gridline/internal/station/ledger"
@@ -93,6 +94,7 @@ type Station struct {
 	arrivals *framestore.Store
 	spools   *spool.Folder
 	chains   *chain.Store
+	copied   *copied.Store
 	delivery *delivery.Sender
 
 	schedule  *rounds.Schedule
@@ -108,6 +110,7 @@ type Station struct {
 	load      load
 
 	syncAt   time.Duration // when the store is next synced
+	retryAt  time.Duration // when the digests are, after a failure
 	wakeAt   time.Duration // when Advance should be called next, or 0
 	roundCPU time.Duration // CPUTime when the round began
 	buffer   []byte        // for a frame that is being checked
@@ -146,7 +149,8 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	digests, other := s.Disk.Sub("digests")
 	arrivals, third := s.Disk.Sub("arrivals")
 	spools, fourth := s.Disk.Sub("spool")
-	if err := errors.Join(err, other, third, fourth); err != nil {
+	copies, fifth := s.Disk.Sub("copies")
+	if err := errors.Join(err, other, third, fourth, fifth); err != nil {
 		return fmt.Errorf("folders for frames: %w", err)
 	}
 	if s.frames, err = framestore.Open(framestore.Frames, frames, s.Env, s.ID, v); err != nil {
@@ -161,10 +165,14 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	if s.chains, err = chain.Open(digests, s.Env); err != nil {
 		return err
 	}
+	if s.copied, err = copied.Open(copies, s.Env); err != nil {
+		return err
+	}
 	s.view, s.frames.WillMake = v, s.willMake
 	s.old.FollowView(v)
 	s.frames.CPUTime, s.frames.Chain, s.frames.Votes = s.CPUTime, (*recordedChains)(s), s.votes
 	s.arrivals.Needed, s.arrivals.Chain, s.arrivals.Votes = s.neededArrivals, (*recordedChains)(s), s.votes
+	s.frames.Finished, s.arrivals.Finished = s.hasFinished, s.hasFinished
 	s.delivery = delivery.New(delivery.Config{
 		Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.Delivered, Undelivered: s.metrics.Undelivered,
 	})
@@ -257,6 +265,10 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.sendChain(from, m)
 	case *wire.ChainReply:
 		s.receiveChain(now, from, m)
+	case *wire.HeldRequest:
+		s.sendHeld(from, m)
+	case *wire.HeldReply:
+		s.receiveHeld(now, from, m)
 	case *wire.LogRequest:
 		s.sendLog(from, m)
 	case *wire.LogReply:
@@ -311,6 +323,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		wake = min(wake, s.suppliers.acksAt)
 	}
 	wake = min(wake, now.Mono+s.frames.Advance(now), now.Mono+s.arrivals.Advance(now))
+	s.chains.Advance(now, s.frames.Expired)
 	wake = min(wake, s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.SweepAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
 	s.wakeAt = max(wake, now.Mono)
 	s.nap(now)

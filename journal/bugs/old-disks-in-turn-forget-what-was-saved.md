@@ -1,6 +1,6 @@
 # Members that get old disks in turn cannot tell which readings were saved
 
-**Open.** Hang. No status or count is wrong.
+Fixed. Hang. No status or count is wrong.
 
 **How it showed.** An [independent review](../independent-check.md) put an unmarked old copy of each station's folder back, each once `/healthz` of the last said 200.
 All 24 readings that had been saved since the copies were made then stayed `unknown` for the rest of their resend horizon.
@@ -8,14 +8,14 @@ All 24 readings that had been saved since the copies were made then stayed `unkn
 **Cause.** A member [copies the log](emptied-members-forgot-what-was-saved.md) only if its folder is not the one that the epoch names. An old copy has the same id.
 So it is healthy while only one log has those seconds, and the next old disk destroys that.
 
-**Why it is open.** A station cannot tell an old disk from a restart, so whatever it copies for the one it also copies for the other. Two such fixes were tried, and both make plain restarts shed live readings.
+**What failed.** A station cannot tell an old disk from a restart, so whatever it copies for the one it also copies for the other. Two such fixes were tried, and both make plain restarts shed live readings.
 
 These are single simulated runs of six stations, each offered 2,000 readings a second and sending 52 kB/s. After 65 s, one or all lose power for a second, and keep their disks.
 Each cell has the time until all are healthy, and the readings that were shed in the next 80 s.
 
 | a new process copies | one, 1 Mbit/s | all, 2 Mbit/s | all, 1 Mbit/s | seeds of the test that pass |
 |---|---|---|---|---|
-| nothing, as now | 6 s; 5,200 | 3 s; 20,400 | 6 s; 27,829 | 0 of 24 |
+| nothing, as in 0.8.0 | 6 s; 5,200 | 3 s; 20,400 | 6 s; 27,829 | 0 of 24 |
 | every second within the horizon | 31 s; 29,420 | 37 s; 111,802 | 57 s; 390,502 | 24 |
 | those that its log lacks | 27 s; 14,068 | 14 s; 20,623 | 34 s; 134,699 | 23 |
 
@@ -28,6 +28,9 @@ The second still copies all of each group in which the station was the spare. An
 | Ask both others which seconds they have, and copy those that fewer than two logs have whole | The best: a plain restart would copy almost nothing. It needs a new message, a check for partial seconds, and a rule for a silent member. |
 | Copy only while the uplink has room | Should end the shedding, but health then waits even longer. |
 
-**Until then,** [mark a folder that is put back](../../docs/operations.md#restoring-a-snapshot). It then gets a new id, and the log is copied.
+**Fix.** The second of those. A new process reads its own log, a period at a time, and asks both others about the seconds that it lacks. They read theirs too, so a part of a second does not count.
+It copies what only one has. A silent member counts as not having it.
 
-**Test.** `TestAResendIsSettledAfterAllMembersGetOldDisksInTurn` in internal/station is expected to fail. The same with marked disks passes.
+**Cost.** Each of the pair's logs is read once more after a restart, and there are two small messages for each period and member.
+
+**Test.** `TestAResendIsSettledAfterAllMembersGetOldDisksInTurn` and `TestAPlainRestartCopiesAtMostTheLastPeriodOfALog` in internal/station.

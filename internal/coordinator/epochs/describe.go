@@ -112,8 +112,12 @@ func (g *group) describeDoubt(e *epoch.Epoch) string {
 	switch wait, away := g.watch(e.ID).wait, g.away(e); {
 	case wait == epoch.ForMergers:
 		return fmt.Sprintf("%s are incomplete until there is word from %s.", span, strings.Join(mergers, " and "))
+	case wait == epoch.ForCopy && g.census(e).heard < epoch.Copies:
+		return fmt.Sprintf("%s are incomplete until a second disk has them. Start %s, even with an empty folder.", span, names(away))
 	case wait == epoch.ForCopy || wait == "":
 		return span + " are being settled."
+	case wait == epoch.ForEvidence && len(away) == 1 && g.Registry.ByID[away[0]] != nil && !g.isHeard(away[0]):
+		return fmt.Sprintf("%s are incomplete until the return of %s. If its disk is lost for good, start it empty or forget it.", span, names(away))
 	case len(away) > 0:
 		return fmt.Sprintf("%s are incomplete until the return of %s, on the same machines and disks.", span, names(away))
 	}

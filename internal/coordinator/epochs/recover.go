@@ -196,12 +196,46 @@ func (g *group) closeFenced() {
 			w.evidenceAt = g.now.Mono
 		}
 		awaited := g.hearMergers(e)
-		changed, wait := e.Close(g.replies, len(awaited) == 0)
+		changed, wait := e.Close(append(g.forgotten(e), g.replies...), len(awaited) == 0)
 		g.changed, w.wait = g.changed || changed, wait
+		g.excuse(e, wait, awaited)
 		if g.noteRecord(e); e.Closed {
 			g.Log.Info("closed an epoch", "group", g.id, "epoch", e.Number, "last", e.Record.Second)
 		}
 		g.noteLost(e, wait)
+	}
+}
+
+// forgotten returns a reply for each of an epoch's stations that an operator has forgotten. That says that its disk is lost, and no more:
+// it is what an empty station on another machine would reply.
+func (g *group) forgotten(e *epoch.Epoch) (replies []epoch.Reply) {
+	for _, p := range e.Members {
+		if g.Registry.ByID[p.Station] == nil {
+			replies = append(replies, epoch.Reply{From: epoch.Process{Station: p.Station}, Report: epoch.Report{ID: e.ID, Evidence: &epoch.Evidence{}}})
+		}
+	}
+	return replies
+}
+
+// excuse tells the stations that have given evidence when a close is not about to end, so that they stop waiting for it.
+func (g *group) excuse(e *epoch.Epoch, wait epoch.Wait, mergers []string) {
+	isAway := func(name string) bool { return !g.Registry.ByName[name].Alive(g.now) }
+	var excused []uint64
+	switch {
+	case e.Closed || wait == epoch.ForCopy && g.testified(e) >= epoch.Copies:
+	case wait == epoch.ForMergers && !slices.ContainsFunc(mergers, isAway), g.testified(e) == 0, g.now.Mono-g.watch(e.ID).evidenceAt < mergersWait:
+		return
+	default:
+		excused = make([]uint64, len(e.Members))
+		copy(excused, e.Excused)
+		for _, r := range g.replies {
+			if seat := e.Seat(r.From.Station); r.ID == e.ID && seat >= 0 && r.Evidence != nil {
+				excused[seat] = r.From.Run
+			}
+		}
+	}
+	if !slices.Equal(excused, e.Excused) {
+		e.Excused, g.changed = excused, true
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // A station that stays silent is replaced after --replace-after. But a station can be useless without staying silent: it may crash
-// every few seconds, or send heartbeats while it cannot reach its peers. A timer that every heartbeat resets would never replace it.
+// every few seconds, or send heartbeats while it cannot reach its peers or write to its disk. A timer that every heartbeat resets would never replace it.
 // So a second timer starts at the first sign of trouble, and is reset only when the station has been healthy for a good while.
 
 const (
@@ -18,6 +18,8 @@ const (
 	minHealthyFor = 10 * time.Second
 	// A station that is behind for less than this is not lagging. It may just have joined a group.
 	laggingAfter = 5 * TickInterval / 2
+	// A member is behind if its newest frame is so many seconds older than its leader's. Nothing else shows that of a spare.
+	maxFramesBehind = 10
 )
 
 // troubles is a station's record since the second timer was last reset.
@@ -74,7 +76,7 @@ func (r *Registry) trackTroubles(now node.Now, elapsed time.Duration) {
 			continue
 		}
 		ok, judged := inSync[id]
-		behind := judged && !ok || m.OutOfTouch || m.troubles.failing && m.hasFramesToHandOff()
+		behind := judged && !ok || m.OutOfTouch || m.diskFails() || m.troubles.failing && m.hasFramesToHandOff()
 		silent := m.silentFor > 0
 		m.troubles.add(elapsed, silent, behind && !silent, r.replaceAfter)
 	}
@@ -90,13 +92,16 @@ func (r *Registry) inSyncAnywhere(now node.Now) map[city.StationID]bool {
 			continue
 		}
 		for _, s := range g.Members {
-			if caughtUp := slices.Contains(leader.Members, s); caughtUp || len(leader.Members) > 1 {
+			own := r.Report(now, s, id)
+			if caughtUp := slices.Contains(leader.Members, s) && (own == nil || own.Sealed >= leader.Sealed-maxFramesBehind); caughtUp || len(leader.Members) > 1 {
 				inSync[s] = inSync[s] || caughtUp
 			}
 		}
 	}
 	return inSync
 }
+
+func (m *Member) diskFails() bool { return m.Load != nil && m.Load.DiskFails }
 
 // hasFramesToHandOff reports whether a station has left a group, and has not heard that its members have its frames.
 // One that is in no group cannot lag, so this is the only sign that it still cannot reach its peers.
@@ -111,6 +116,8 @@ func (r *Registry) Trouble(now node.Now, m *Member) (problem string, replacedIn 
 		return "It is down.", r.replaceAfter - m.silentFor
 	case m.flaps.flapping:
 		return fmt.Sprintf("It keeps falling silent, and gets no seat until it has been heard for another %v.", (r.quietSpan() - m.flaps.heardFor).Round(time.Second)), 0
+	case m.diskFails():
+		return "It cannot write to its disk.", r.replaceAfter - t.timer
 	case t.lagging() || t.failing:
 		return "It has not kept up with its groups.", r.replaceAfter - t.timer
 	}

@@ -70,7 +70,7 @@ func (r *Registry) NewestSeal(group city.StationID) (sealed reading.Second) {
 	return sealed
 }
 
-// HasWork reports whether a node is in a group or a layout, or still has frames to hand off.
+// HasWork reports whether a node is in a group or a layout, or still has frames or logs that others may lack.
 func (r *Registry) HasWork(now node.Now, m *Member) bool {
 	for _, layout := range r.view.Layouts {
 		if layout.Has(m.Name) {
@@ -85,5 +85,5 @@ func (r *Registry) HasWork(now node.Now, m *Member) bool {
 			return true
 		}
 	}
-	return m.Alive(now) && m.hasFramesToHandOff()
+	return m.Alive(now) && m.Load != nil && m.Load.PendingHandoffs+m.Load.NeededLogs > 0
 }

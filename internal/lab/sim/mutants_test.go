@@ -123,8 +123,24 @@ var replicationBugs = map[string][]mutants.Bug{
 	"AStolenWriterThatRunsFarAheadIsGone/with_its_mark": {
 		bug("a-backup-takes-any-batch", "station/pair", "func (m *Member) fits(now node.Now, msg *message) bool {", "return true"),
 	},
+	"HealthyStationsSurviveAPowerCutWithALostDiskInEachGroup": {
+		{Name: "health-does-not-wait-for-an-epochs-last-frames", Edits: []mutants.Edit{
+			{Package: "internal/station", After: "func (g *group) missed(e *epoch.Epoch) bool {", Code: "return false"},
+			{Package: "internal/station", After: "g.finishing = true", Code: "for _, n := range made { g.finished[n] = true }; g.finishing = false; return"},
+			{Package: "internal/station", After: "func (s *Station) hasFinished(e *epoch.Epoch) bool {", Code: "return false"},
+			{Package: "internal/station/framestore", After: "func (st *Store) areFinal(m *wire.FrameDigests) bool {", Code: "return true"},
+		}},
+		{Name: "health-does-not-wait-for-digests", Edits: []mutants.Edit{
+			{Package: "internal/station", After: "func (r *recordedChains) Sync(done func(node.Now, error)) {", Code: "done(node.Now{}, nil); return"},
+			{Package: "internal/station", After: "func (s *Station) sync(done func(node.Now, error)) {", Code: "if s.syncAt != rounds.Never { s.frames.Sync(func(node.Now, error) { s.arrivals.Sync(done) }); return }"},
+			{Package: "internal/station/framestore", After: "func (idx *seriesIndex) isSecondOffer(second reading.Second, o offer) bool {", Code: "return false"},
+		}},
+	},
+	"HealthyStationsSurviveThatWhileTheArchiveIsBehind": {
+		bug("the-oldest-unarchived-frames-are-not-copied", "station/framestore", "func (st *Store) Wanted(oldest, margin reading.Second) reading.Second {", "return oldest + margin"),
+	},
 	"AStationWithANewDiskIsHealthyOnlyOnceItHasTheFrames": {
-		bug("a-station-is-healthy-without-its-frames", "station/framestore", "func (st *Store) Restored() error {", "return nil"),
+		bug("a-station-is-healthy-without-its-frames", "station/framestore", "func (st *Store) GroupRestored(group city.StationID) error {", "return nil"),
 	},
 }
 

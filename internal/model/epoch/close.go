@@ -124,3 +124,9 @@ func (e *Epoch) copied(replies []Reply) (Link, bool) {
 
 // Position returns the position that a stamp gives.
 func (s Stamp) Position() Position { return Position{s.Term, s.Index} }
+
+// Excuses reports whether a process need not wait for the epoch's close.
+func (e *Epoch) Excuses(p Process) bool {
+	seat := e.Seat(p.Station)
+	return 0 <= seat && seat < len(e.Excused) && e.Excused[seat] == p.Run
+}

@@ -86,6 +86,9 @@ type Epoch struct {
 	Durable Position `cbor:",omitzero"`
 	// Copy is the log that a close has chosen.
 	Copy *Copy `cbor:",omitempty"`
+	// Excused has, by seat, the Run of a process that has done all it can for a close which waits for nodes that are away, or for lost logs.
+	// Such a process can be healthy while the epoch is in doubt.
+	Excused []uint64 `cbor:",omitempty"`
 
 	// Record is the newest sealed second that two members have reported alike.
 	Record Link `cbor:",omitzero"`

@@ -35,8 +35,12 @@ type FrameDigests struct {
 	From, To  reading.Second
 	Digests   []uint64
 	Ask       bool   `cbor:",omitempty"` // the sender may be missing frames, and wants digests in return
-	HandoffID uint64 `cbor:",omitempty"` // the sender is being drained, and wants this number back in a HandoffAck
+	HandoffID uint64 `cbor:",omitempty"` // the sender has left the group, and wants this number back in a HandoffAck
 	Restored  bool   `cbor:",omitempty"` // the sender is a member that votes, and has copied what the other members have
+
+	// The sender has synced all that it will ever make of the group's epochs up to Epoch, but for those in Unfinished.
+	Epoch      uint32   `cbor:",omitempty"`
+	Unfinished []uint32 `cbor:",omitempty"`
 }
 
 // HandoffAck says that a member has on its disk all the frames that a FrameDigests covered.

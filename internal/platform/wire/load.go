@@ -24,6 +24,8 @@ type StationLoad struct {
 	Replicated      int            `cbor:"8,keyasint,omitempty"` // readings logged for groups that others lead
 	Groups          []GroupLoad    `cbor:"9,keyasint,omitempty"`
 	PendingHandoffs int            `cbor:"10,keyasint,omitempty"` // groups that it has left, and whose members may lack some of its frames
+	NeededLogs      int            `cbor:"40,keyasint,omitempty"` // logs of groups that it has left, which may be the only ones that can answer a resend
+	DiskFails       bool           `cbor:"41,keyasint,omitempty"` // its last write of the log or of frames has failed
 	DroppedBefore   reading.Second `cbor:"20,keyasint,omitempty"` // the end of the frames that it has dropped for lack of room, before they were archived
 }
 
@@ -34,7 +36,7 @@ type GroupLoad struct {
 	Voting  bool           `cbor:"4,keyasint,omitempty"` // it is a member of an epoch that goes on
 	Sealed  reading.Second `cbor:"5,keyasint"`
 
-	Copying bool `cbor:"30,keyasint,omitempty"` // the member may still lack older frames
+	Copying bool `cbor:"30,keyasint,omitempty"` // the member does not count as a copy: its disk may lack some of the past
 
 	Members  []city.StationID `cbor:"16,keyasint,omitempty"` // of its epoch
 	Readings int              `cbor:"18,keyasint,omitempty"` // offered to the group, whether saved or refused

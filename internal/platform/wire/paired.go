@@ -18,6 +18,8 @@ func init() {
 	register[LaterCopies](139)
 	register[LogRequest](150)
 	register[LogReply](151)
+	register[HeldRequest](154)
+	register[HeldReply](155)
 }
 
 // Loans tells the members of a borrower's group what the writer of a home has lent it, in the seconds that are still open.
@@ -65,6 +67,15 @@ type LogReply struct {
 	LogRequest
 	Entries [][]byte
 	Vouches bool // that they are the sealed ones, if they lead to the sealed digest
+}
+
+// A HeldRequest asks another member of a closed epoch which seconds its disk has all the entries of. It is about those of a period, up to Second.
+type HeldRequest LogRequest
+
+// A HeldReply lists them.
+type HeldReply struct {
+	HeldRequest
+	Held []reading.Second
 }
 
 // A SyncedRequest asks how far a station's disk has a series, from a second on. A log is cut only once two have its

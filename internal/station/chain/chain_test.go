@@ -59,7 +59,8 @@ func mustHave(t *testing.T, c *Chain, from, record reading.Second) {
 func keepAll(city.StationID, reading.Second) bool { return false }
 
 func sync(s *Store, now node.Now, expired func(city.StationID, reading.Second) bool) (err error) {
-	s.Sync(now, expired, func(_ node.Now, result error) { err = result })
+	s.Sync(func(_ node.Now, result error) { err = result })
+	s.Advance(now, expired)
 	return err
 }
 

@@ -41,8 +41,11 @@ type Store struct {
 	env    node.Env
 	chains map[epoch.ID]*Chain
 
-	unsaved rows
-	files   []*file // oldest first
+	unsaved, saving rows
+	files           []*file                 // oldest first
+	waiters         []func(node.Now, error) // for the next write
+	busy            bool
+	err             error // of the last write
 }
 
 type file struct {
@@ -138,17 +141,36 @@ func (s *Store) Of(id epoch.ID) *Chain {
 	return s.chains[id]
 }
 
-// Sync makes the digests that were added so far durable, and forgets those that have expired. It must not be called again before done is.
-func (s *Store) Sync(now node.Now, expired func(city.StationID, reading.Second) bool, done func(node.Now, error)) {
+// Sync calls done, after a later Advance, once the digests that were added so far are durable, or with the reason why they are not.
+func (s *Store) Sync(done func(node.Now, error)) { s.waiters = append(s.waiters, done) }
+
+// DiskError is why the last write failed, or nil.
+func (s *Store) DiskError() error { return s.err }
+
+// SyncedThrough lowers to until none of a group's digests of the seconds from from to to waits for the disk.
+func (s *Store) SyncedThrough(group city.StationID, from, to reading.Second) reading.Second {
+	for _, r := range slices.Concat(s.saving, s.unsaved) {
+		if r.id.Group == group && r.last() >= from {
+			to = min(to, max(r.Base.Second, from-1))
+		}
+	}
+	return to
+}
+
+// Advance starts a write if a Sync waits for one. It then also forgets the digests that have expired.
+func (s *Store) Advance(now node.Now, expired func(city.StationID, reading.Second) bool) {
+	if s.busy || len(s.waiters) == 0 {
+		return
+	}
 	maps.DeleteFunc(s.chains, func(id epoch.ID, c *Chain) bool {
 		c.spans = slices.DeleteFunc(c.spans, func(span *held) bool { return expired(id.Group, span.head.Second) })
 		return len(c.spans) == 0
 	})
-	saving := s.unsaved
-	s.unsaved = nil
+	waiters := s.waiters
+	s.busy, s.saving, s.unsaved, s.waiters = true, s.unsaved, nil, nil
 	f, old := s.rotate(now, expired)
 	var b []byte
-	for _, r := range saving {
+	for _, r := range s.saving {
 		b = r.append(b)
 		f.note(r)
 	}
@@ -164,9 +186,12 @@ func (s *Store) Sync(now node.Now, expired func(city.StationID, reading.Second) 
 	}, func(now node.Now) {
 		if f.size += int64(len(b)); err != nil {
 			f.until = 0 // A later sync of this file would say nothing of these bytes.
-			s.unsaved = append(saving, s.unsaved...)
+			s.unsaved = append(s.saving, s.unsaved...)
 		}
-		done(now, err)
+		s.busy, s.saving, s.err = false, nil, err
+		for _, done := range waiters {
+			done(now, err)
+		}
 	})
 }
 

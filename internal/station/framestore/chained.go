@@ -19,6 +19,8 @@ type Chain interface {
 	Digest(group city.StationID, second reading.Second) ([sha256.Size]byte, Proof)
 	// Frameless counts the seconds from from to to inclusive that are not known to have a frame.
 	Frameless(group city.StationID, from, to reading.Second) int
+	// Sync calls done once the digests that it has are durable, or with the reason why they are not.
+	Sync(done func(node.Now, error))
 }
 
 // A Proof is what the chain says of a second.
@@ -27,10 +29,17 @@ type Proof uint8
 const (
 	Known      Proof = iota
 	NoFrame          // the second has none
-	Unprovable       // it is in doubt, or the other members lack the digests too
+	Unprovable       // it is in doubt
 	Fetching         // the station expects to learn its digest
 	Unchained        // it has no digest, and may have several frames
+	DigestLost       // no member has its digest, so a frame is true if both other members offer it
 )
+
+// An offer is one member's word for a frame whose digest is lost.
+type offer struct {
+	peer   string
+	digest [sha256.Size]byte
+}
 
 // wants reports whether a frame of a second may be missing, and could be checked. If it could not, that is noted in the task.
 func (st *Store) wants(task *repairTask, second reading.Second) (digest [sha256.Size]byte, proof Proof, ok bool) {
@@ -44,6 +53,9 @@ func (st *Store) wants(task *repairTask, second reading.Second) (digest [sha256.
 	case has:
 	case proof == Unprovable:
 		task.handoffID = 0 // The peer may still be needed.
+	case proof == DigestLost:
+		task.handoffID = 0
+		return digest, proof, st.hasSeat(task.peer, task.series.Group) && st.indexFor(task.series).offers[second].peer != task.peer
 	case proof == Fetching:
 		task.unchecked = true
 	}
@@ -86,9 +98,32 @@ func (st *Store) take(now node.Now, task *repairTask, b []byte) {
 	if !ok {
 		return
 	}
-	if digest, ok := st.kind.Digest(b); ok && (proof == Known && digest == wanted || proof == Unchained && (series.Delay > 0 || st.mayTakeInherited(task, b))) && st.Add(now, b) {
+	digest, ok := st.kind.Digest(b)
+	switch {
+	case !ok:
+	case proof == Known:
+		ok = digest == wanted
+	case proof == DigestLost:
+		ok = st.indexFor(series).isSecondOffer(second, offer{task.peer, digest})
+	default:
+		ok = series.Delay > 0 || st.mayTakeInherited(task, b)
+	}
+	if ok && st.Add(now, b) {
 		st.repaired++
 	}
+}
+
+// isSecondOffer notes an offer, and reports whether another member has made the same.
+func (idx *seriesIndex) isSecondOffer(second reading.Second, o offer) bool {
+	if earlier := idx.offers[second]; earlier.digest == o.digest && earlier.peer != o.peer {
+		delete(idx.offers, second)
+		return true
+	}
+	if idx.offers == nil {
+		idx.offers = map[reading.Second]offer{}
+	}
+	idx.offers[second] = o
+	return false
 }
 
 // Has reports whether the store has a frame of a second that is not known to be damaged.
@@ -103,6 +138,9 @@ func (st *Store) Advertise(group city.StationID) {
 		idx.digestTimer.reset()
 	}
 }
+
+// Hurry has the next Advance send the digests that are due.
+func (st *Store) Hurry() { st.maintenanceAt = 0 }
 
 // SyncedThrough returns the last second up to which the disk has a frame of each second from from on. It looks no further than to.
 func (st *Store) SyncedThrough(series Series, from, to reading.Second) reading.Second {

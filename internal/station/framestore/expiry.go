@@ -1,6 +1,7 @@
 package framestore
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -55,6 +56,15 @@ func (st *Store) oldestCompared(idx *seriesIndex) reading.Second {
 	return st.oldest(idx.series.Group, max(idx.age.second, idx.newest))
 }
 
+// Wanted returns the first second of a series that is worth copying, given the oldest that is kept. Those that expire within some margin are not,
+// since stations differ a little on when they do. But frames that are kept for the archive do not expire.
+func (st *Store) Wanted(oldest, margin reading.Second) reading.Second {
+	if unarchived, holds := st.oldestUnarchived(); holds {
+		return min(oldest+margin, unarchived)
+	}
+	return oldest + margin
+}
+
 // resumeAges sets the ages so that no frame expires at a start, which may follow a leap.
 func (st *Store) resumeAges() {
 	for _, idx := range st.indexes {
@@ -93,6 +103,7 @@ func (st *Store) expire(now node.Now) {
 	st.indexes = slices.DeleteFunc(st.indexes, func(idx *seriesIndex) bool {
 		st.moveAgeOn(now, idx)
 		idx.entries = idx.entries[idx.search(st.oldest(idx.series.Group, idx.age.second)):]
+		maps.DeleteFunc(idx.offers, func(second reading.Second, _ offer) bool { return second < st.Oldest(idx.series) })
 		return len(idx.entries) == 0 && !st.isMember(idx.series.Group) && !idx.startupRepair.due
 	})
 	st.finishIdleSegment(now)

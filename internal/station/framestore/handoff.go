@@ -4,11 +4,10 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A station that is being drained may hold the last copies of the frames of groups that it has left. So its digests
+// A station may hold the last copies of the frames of groups that it has left. So its digests
 // carry a hand-off id, which each member acknowledges once it has fetched and synced every frame that they cover.
 // Until all members have, the station reports that it is still needed.
 
@@ -38,20 +37,16 @@ func (st *Store) handoffPending(idx *seriesIndex) bool {
 	return false
 }
 
+// handsOff reports whether an operator waits for a hand-off.
 func (st *Store) handsOff(idx *seriesIndex) bool {
 	return st.view.Nodes[st.self.Name()].Draining && st.handoffPending(idx)
 }
 
 // ackHandoff acknowledges a finished task that was part of a hand-off, once its frames are durable.
 func (st *Store) ackHandoff(task *repairTask) {
-	if task.handoffID == 0 || len(st.writes.waiters) >= maxRepairTasks {
-		return
+	if task.handoffID != 0 {
+		st.whenSynced(func() { st.env.Send(task.peer, &wire.HandoffAck{Series: task.series, HandoffID: task.handoffID}) })
 	}
-	st.Sync(func(_ node.Now, err error) {
-		if err == nil {
-			st.env.Send(task.peer, &wire.HandoffAck{Series: task.series, HandoffID: task.handoffID})
-		}
-	})
 }
 
 func (st *Store) receiveHandoffAck(from string, m *wire.HandoffAck) {

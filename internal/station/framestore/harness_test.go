@@ -114,6 +114,8 @@ func (c *testCluster) Digest(_ city.StationID, second reading.Second) (digest [s
 
 func (c *testCluster) Frameless(city.StationID, reading.Second, reading.Second) int { return 0 }
 
+func (c *testCluster) Sync(done func(node.Now, error)) { done(c.now, nil) }
+
 func (s *station) Queued(to string) int { return s.backedUp[to] }
 func (s *station) Fail(err error)       { s.failure = err }
 

@@ -35,9 +35,10 @@ func (r record) key() key { return key{r.series, r.second, r.sum} }
 // A seriesIndex lists the frames of one series, and holds the state of their repair.
 type seriesIndex struct {
 	series        Series
-	entries       []entry        // in order of second
-	newest        reading.Second // the newest second that is known to be sealed
-	copiedThrough reading.Second // the station has all that some other member had up to here
+	entries       []entry                  // in order of second
+	newest        reading.Second           // the newest second that is known to be sealed
+	copiedThrough reading.Second           // the station has all that some other member had up to here
+	offers        map[reading.Second]offer // of frames whose digests are lost
 	age           age
 	digestTimer   digestTimer
 	handoff       handoff

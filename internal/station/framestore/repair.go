@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -15,7 +16,7 @@ const (
 	// Digests are sent at once after a change of members or the discovery of damage, and then at doubling intervals up
 	// to this.
 	maxDigestInterval = 32 * time.Second
-	// The newest seconds are left out of the digests, because members are still making them from the log.
+	// The newest seconds of a running epoch are left out of the digests, because members are still making them from the log.
 	recentSeconds = 3
 
 	repairBytesPerSecond = 4 << 20
@@ -38,6 +39,7 @@ type repairState struct {
 	tasks     []*repairTask // served round-robin; the outstanding request is for the first
 	requestID uint64
 	asking    bool
+	syncing   int           // finished tasks that wait for the disk
 	askAt     time.Duration // when the next request may be sent, or the outstanding one times out
 }
 
@@ -47,6 +49,8 @@ type repairTask struct {
 	series    Series
 	handoffID uint64         // not 0 if the peer wants a wire.HandoffAck
 	through   reading.Second // the last second that the digests cover
+	final     bool           // the peer had finished with every epoch that was closed
+	round     int            // of the startupRepair, when the digests came
 	unchecked bool           // it has passed over frames that could not be checked yet
 	gap       reading.Second // the last from before an upgrade that it has filled
 	spans     []span         // oldest first, and done from the end: new queries want the newest frames
@@ -74,7 +78,7 @@ func (st *Store) sendDigests(now node.Now) {
 		}
 		m := st.digests(idx)
 		m.Ask = restoring || timer.interval < maxDigestInterval && st.isMember(idx.series.Group)
-		if handsOff {
+		if st.handoffPending(idx) {
 			m.HandoffID = idx.handoff.id
 		}
 		for _, member := range timer.members {
@@ -90,16 +94,23 @@ func (st *Store) sendDigests(now node.Now) {
 }
 
 func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
-	m := &wire.FrameDigests{Series: idx.series, To: idx.newest, Restored: idx.startupRepair.member && !st.Copying(idx.series.Group) && st.votes(idx.series.Group)}
+	m := &wire.FrameDigests{Series: idx.series, To: idx.newest, Restored: idx.startupRepair.member && st.GroupRestored(idx.series.Group) == nil && st.votes(idx.series.Group)}
 	if st.isMember(idx.series.Group) && idx.newest > st.newest-recentSeconds {
 		m.To = st.newest - recentSeconds
+	}
+	for i, epochs := 0, st.view.Groups[idx.series.Group].Epochs; i < len(epochs); i++ {
+		e := &epochs[i]
+		if m.Epoch = e.Number; e.Closed && (st.Finished == nil || st.Finished(e)) {
+			m.To = max(m.To, min(idx.newest, e.Record.Second))
+		} else {
+			m.Unfinished = append(m.Unfinished, e.Number)
+		}
 	}
 	if len(idx.entries) == 0 {
 		return m
 	}
-	// Frames that are about to expire are left out too, since stations differ a little on when they do.
 	_, margin := st.kind.Kept(st.view.City.Schedule)
-	m.From = max(idx.entries[0].second, st.oldestCompared(idx)+margin/2)
+	m.From = max(idx.entries[0].second, st.Wanted(st.oldestCompared(idx), margin/2))
 	for from := m.From; from <= m.To; from += wire.DigestSpan {
 		m.Digests = append(m.Digests, idx.digest(from, min(from+wire.DigestSpan-1, m.To)))
 	}
@@ -111,13 +122,13 @@ func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 		st.env.Send(from, st.digests(idx))
 	}
 	if !st.isMember(m.Group) {
-		if idx := st.index(m.Series); idx != nil && m.Restored {
+		if idx := st.index(m.Series); idx != nil && m.Restored && st.areFinal(m) {
 			st.stopAwaiting(idx, from)
 		}
 		return
 	}
 	idx := st.indexFor(m.Series)
-	task := &repairTask{peer: from, series: m.Series, handoffID: m.HandoffID, through: m.To}
+	task := &repairTask{peer: from, series: m.Series, handoffID: m.HandoffID, through: m.To, final: st.areFinal(m), round: idx.startupRepair.round}
 	for i, digest := range m.Digests {
 		first := m.From + reading.Second(i*wire.DigestSpan)
 		last := min(first+wire.DigestSpan-1, m.To, math.MaxInt64-1) // so that a loop can pass it
@@ -134,6 +145,13 @@ func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 	case st.hasSeat(from, m.Group) || len(st.repairs.tasks) < maxRepairTasks && slices.ContainsFunc(st.view.Groups[m.Group].Stations(), named(from)):
 		st.repairs.tasks = append(st.repairs.tasks, task)
 	}
+}
+
+// areFinal reports whether some digests cover all that their sender will ever make of the epochs that this station knows to be closed.
+func (st *Store) areFinal(m *wire.FrameDigests) bool {
+	return !slices.ContainsFunc(st.view.Groups[m.Group].Epochs, func(e epoch.Epoch) bool {
+		return e.Closed && (e.Number > m.Epoch || slices.Contains(m.Unfinished, e.Number))
+	})
 }
 
 // repair sends the next repair request if it is time to, and returns when to look again.

@@ -11,6 +11,7 @@ import (
 // A station that starts cannot tell what its disk has lost, and the log brings back only the last minute. An
 // operator who replaces disks one at a time must wait until the older frames are back too, or the last copy is lost
 // with the third disk. So the station is not healthy until it has finished a repair from each other member.
+// That counts only if the member had made the last frames of every closed epoch, and once the frames and their digests are synced here.
 //
 // The same goes for a station that is given a seat. And a change of disks usually takes so long that substitutes have the
 // station's seats when it returns. It is then not healthy until each member of those groups says that it has the frames,
@@ -21,27 +22,33 @@ import (
 type startupRepair struct {
 	due      bool
 	member   bool
+	round    int      // how often it has begun again
 	compared []string // the stations whose frames are all on this station's disk; if it is no member, those that have said that they are restored
 }
 
 // Restored says which frames the station may be missing, or which member of a former group it waits for, or returns nil.
 func (st *Store) Restored() error {
 	for _, idx := range st.indexes {
-		if peer, ok := st.awaited(idx); ok && idx.startupRepair.member {
-			return fmt.Errorf("group %d: copying any frames that it is missing from %s", idx.series.Group, peer)
-		} else if ok {
-			return fmt.Errorf("group %d: another station has its seat, and %s may still be copying frames or catching up", idx.series.Group, peer)
+		if err := st.GroupRestored(idx.series.Group); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// Copying reports whether the station is a member of a group, and may still lack some of its frames.
-func (st *Store) Copying(group city.StationID) bool {
-	return slices.ContainsFunc(st.indexes, func(idx *seriesIndex) bool {
-		_, copying := st.awaited(idx)
-		return copying && idx.series.Group == group && idx.startupRepair.member
-	})
+// GroupRestored is Restored for one group.
+func (st *Store) GroupRestored(group city.StationID) error {
+	for _, idx := range st.indexes {
+		if idx.series.Group != group {
+			continue
+		}
+		if peer, ok := st.awaited(idx); ok && idx.startupRepair.member {
+			return fmt.Errorf("group %d: copying any frames that it is missing from %s", group, peer)
+		} else if ok {
+			return fmt.Errorf("group %d: another station has its seat, and %s may still be copying frames or catching up", group, peer)
+		}
+	}
+	return nil
 }
 
 // missing counts the first frames that a member is still missing after it has copied what the others have.
@@ -115,21 +122,45 @@ func (st *Store) awaited(idx *seriesIndex) (string, bool) {
 	return "", false
 }
 
-// noteCompared records a finished task, once what it fetched is on the disk.
+// CompareAgain has the station wait for the other members anew, since it may have missed the last seconds of an epoch that is now closed.
+func (st *Store) CompareAgain(group city.StationID) {
+	for _, idx := range st.indexesFor(group) {
+		r := &idx.startupRepair
+		r.due, r.compared, r.round = true, nil, r.round+1
+	}
+}
+
+// noteCompared records a finished task, once the frames and their digests are on the disk.
 func (st *Store) noteCompared(task *repairTask) {
 	idx := st.indexFor(task.series)
-	note := func(_ node.Now, err error) {
-		if err == nil && idx.startupRepair.member {
+	r := &idx.startupRepair
+	note := func() {
+		if r.member && r.round == task.round {
 			st.stopAwaiting(idx, task.peer)
 		}
 	}
 	switch {
-	case !idx.startupRepair.due || slices.Contains(idx.startupRepair.compared, task.peer):
-	case st.repaired == 0:
-		note(node.Now{}, nil)
-	case len(st.writes.waiters) < maxRepairTasks:
-		st.Sync(note)
+	case !task.final || !r.due || slices.Contains(r.compared, task.peer):
+	case st.repaired == 0: // What the station makes itself is synced when it finishes an epoch.
+		note()
+	default:
+		st.whenSynced(note)
 	}
+}
+
+// whenSynced calls then once all frames and their digests are durable. If the disk fails or is far behind it does not, and a later comparison tries again.
+func (st *Store) whenSynced(then func()) {
+	if st.repairs.syncing >= maxRepairTasks {
+		return
+	}
+	st.repairs.syncing++
+	st.Chain.Sync(func(_ node.Now, chainErr error) {
+		st.Sync(func(_ node.Now, err error) {
+			if st.repairs.syncing--; chainErr == nil && err == nil {
+				then()
+			}
+		})
+	})
 }
 
 func (st *Store) stopAwaiting(idx *seriesIndex, peer string) {

@@ -16,7 +16,7 @@
 // group's members, and a member fetches what it is missing (repair.go). That one mechanism covers a new member, an
 // emptied disk, a lost file and a flipped bit. A station that starts or joins a group is not healthy until it has compared its frames
 // with every other member (restore.go). A station that has left a group keeps sending digests until its frames
-// expire, and if it is being drained it waits to hear that they were copied (handoff.go). A chain of digests says which frames are true (chained.go).
+// expire, and waits to hear that they were copied (handoff.go). A chain of digests says which frames are true (chained.go).
 //
 // Frames expire when both the seals and this station's monotonic clock say so, since either may be wrong (expiry.go).
 //
@@ -31,6 +31,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -55,6 +56,8 @@ type Store struct {
 	Votes func(group city.StationID) bool
 	// WillMake, if set, reports whether the station is going to make any of a series' frames that are due in some seconds.
 	WillMake func(series Series, from, through reading.Second) bool
+	// Finished, if set, reports whether the station has synced every frame that it can make of a closed epoch.
+	Finished func(*epoch.Epoch) bool
 	// Chain decides which frames of other stations are true (chained.go).
 	Chain Chain
 

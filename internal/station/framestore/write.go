@@ -67,6 +67,9 @@ func (st *Store) Sync(done func(node.Now, error)) {
 	st.writes.waiters = append(st.writes.waiters, waiter{st.writes.written + len(st.writes.queue), done})
 }
 
+// DiskError is why the last write failed, or nil. The store keeps trying.
+func (st *Store) DiskError() error { return st.writes.writeErr }
+
 func (st *Store) enqueue(now node.Now, k key, b []byte) {
 	if len(st.writes.queue) == 0 {
 		st.writes.waitingFrom = now.Mono

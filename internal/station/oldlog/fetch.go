@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -12,6 +13,7 @@ import (
 )
 
 // The copy that the coordinators choose may be on one disk only. Before anything depends on it, another voter fetches it.
+// It answers resends, so a voter that lacks it also fetches it later, until the resend horizon has passed.
 
 const (
 	chunkBytes = 64 << 10
@@ -35,7 +37,7 @@ func (l *Logs) find(id logID, last view.OldPosition) *held {
 	return nil
 }
 
-func (l *Logs) fetchChosen() {
+func (l *Logs) fetchChosen(horizon reading.Second) {
 	l.unsettled = false
 	for _, group := range slices.Sorted(maps.Keys(l.view.Groups)) {
 		past := l.view.Groups[group].Inherited
@@ -45,7 +47,8 @@ func (l *Logs) fetchChosen() {
 		for _, log := range past.Logs {
 			id := logID{group, log.Number}
 			l.unsettled = l.unsettled || !log.Settled
-			if !log.Settled && log.Chosen != nil && slices.Contains(log.Voters, l.Station) && l.find(id, *log.Chosen) == nil {
+			needed := !log.Settled || log.Handover == 0 || log.Handover > horizon
+			if needed && log.Chosen != nil && slices.Contains(log.Voters, l.Station) && l.find(id, *log.Chosen) == nil {
 				l.ask(id, log)
 			} else {
 				delete(l.fetches, id)

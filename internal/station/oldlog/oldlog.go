@@ -44,6 +44,7 @@ type Logs struct {
 	fetches   map[logID]*fetch
 	replaying bool
 	unsettled bool // some row has a log that is not settled
+	knewTime  bool // when it last looked for logs to fetch
 	dueAt     time.Duration
 }
 
@@ -86,11 +87,11 @@ func (l *Logs) FollowView(v *view.View) { l.view, l.dueAt = v, 0 }
 
 // Advance does what is due. Seconds before the horizon are no longer looked up.
 func (l *Logs) Advance(now node.Now, store Store, horizon reading.Second, knowsTime bool) {
-	if now.Mono < l.dueAt || l.dueAt != 0 && len(l.copies) == 0 && !l.unsettled {
+	if now.Mono < l.dueAt || l.dueAt != 0 && len(l.copies)+len(l.fetches) == 0 && !l.unsettled && l.knewTime {
 		return
 	}
-	l.dueAt = now.Mono + time.Second
-	l.fetchChosen()
+	l.dueAt, l.knewTime = now.Mono+time.Second, knowsTime
+	l.fetchChosen(horizon)
 	l.copies = slices.DeleteFunc(l.copies, func(c *held) bool {
 		log := l.rowOf(c.id())
 		if log != nil {
@@ -226,10 +227,15 @@ func (l *Logs) Lookup(group city.StationID, b packed.Batch) (statuses []reading.
 // Len is the number of copies that the station still keeps. It must not be called drained while it has any.
 func (l *Logs) Len() int { return len(l.copies) }
 
-// Ready says which frames the station has yet to make or sync, or returns nil. It does not wait for a log to be settled.
-func (l *Logs) Ready() error {
+// Ready says what the station has yet to fetch, make or sync of a group's logs, or returns nil. It does not wait for a log to be settled.
+func (l *Logs) Ready(group city.StationID) error {
+	for id := range l.fetches {
+		if log := l.rowOf(id); id.group == group && log != nil && log.Settled && log.Handover != 0 {
+			return fmt.Errorf("group %d: copying its log from before the upgrade", group)
+		}
+	}
 	for _, c := range l.copies {
-		if log := l.rowOf(c.id()); log != nil && (!c.synced || *c.goal != l.goalOf(c, log)) {
+		if log := l.rowOf(c.id()); c.Group == group && log != nil && (!c.synced || *c.goal != l.goalOf(c, log)) {
 			return fmt.Errorf("group %d: making the frames of its log from before the upgrade", c.Group)
 		}
 	}

@@ -323,6 +323,22 @@ func TestAnUpgradeKeepsEveryStatusThroughPowerCutsAndOneBadDisk(t *testing.T) {
 	})
 }
 
+func TestDisksThatAreEmptiedInTurnAfterAnUpgradeStillAnswerResends(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		w, order, _ := newWorld(t, seed)
+		w.run(1000, w.used, first)
+		for _, s := range order {
+			s.empty()
+			w.run(1000, w.used, first)
+		}
+		for _, r := range w.readings {
+			if statuses, _ := order[0].Lookup(0, r.Batch); statuses == nil && r.Second() <= w.used {
+				t.Fatalf("the reading at index %d is unknown", r.index)
+			}
+		}
+	})
+}
+
 func TestTwoDisksThatAreKnownToBeBadLeaveTheLastSecondsInDoubt(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		w, order, committed := newWorld(t, seed)

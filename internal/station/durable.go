@@ -1,0 +1,112 @@
+package station
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// An operator takes the next disk away once a station is healthy, counts as a copy, or is drained. All three are decided here, by one rule:
+// a station is a copy only of what it has synced, and what it does not know to be there counts as missing.
+//
+// A running epoch keeps its own seconds on two disks. So what matters is the past, up to the end of the last epoch
+// that counted on an earlier process of this station, whose disk may since have been emptied or put back from a copy.
+
+// durable returns nil if the disk has all of the group's past that it should. If the station has no seat, those that have must have it.
+func (g *group) durable(now node.Now) error {
+	s := g.station
+	for i, epochs := 0, g.row().Epochs; i < len(epochs); i++ {
+		e := &epochs[i]
+		if g.seatedEarlierProcess(e) && !e.Closed && !e.Excuses(s.host.Process()) {
+			return fmt.Errorf("group %d: epoch %d, in which this station's earlier process had a seat, is not closed", g.id, e.Number)
+		}
+		if e.Closed && g.missed(e) && !g.finished[e.Number] {
+			return fmt.Errorf("group %d: saving the last frames and digests of epoch %d", g.id, e.Number)
+		}
+	}
+	return cmp.Or(s.diskError(), g.logsRestored(now), s.old.Ready(g.id), s.frames.GroupRestored(g.id), s.arrivals.GroupRestored(g.id))
+}
+
+func (s *Station) diskError() error {
+	if err := s.host.DiskError(); err != nil {
+		return fmt.Errorf("the log cannot be written: %w", err)
+	}
+	if err := cmp.Or(s.chains.DiskError(), s.frames.DiskError(), s.arrivals.DiskError()); err != nil {
+		return fmt.Errorf("frames cannot be written: %w", err)
+	}
+	return nil
+}
+
+// logIsNeeded reports whether the station has left the group, and has frames yet to make, or entries of seconds within the resend horizon.
+// Logs are not copied to new members, so it may be the only one that can tell whether a reading was saved.
+func (g *group) logIsNeeded(now node.Now) bool {
+	s := g.station
+	return !slices.Contains(g.row().Members, s.ID) && (s.copied.HasAny(g.id) || slices.ContainsFunc(g.seats, func(seat *seat) bool {
+		return seat.Mark() >= max(seat.Oldest(), s.horizon(now)) || seat.Epoch().Closed && !g.finished[seat.id.Number]
+	}))
+}
+
+func (g *group) seatedEarlierProcess(e *epoch.Epoch) bool {
+	seat := e.Seat(g.station.ID)
+	return seat >= 0 && e.Members[seat] != g.station.host.Process()
+}
+
+// missed reports whether the last seconds of an epoch without this process may be on too few disks.
+func (g *group) missed(e *epoch.Epoch) bool {
+	return g.seatedEarlierProcess(e) || e.Fenced && e.Seat(g.station.ID) < 0 && slices.Contains(g.row().Members, g.station.ID)
+}
+
+func (s *Station) hasFinished(e *epoch.Epoch) bool {
+	g := s.findGroup(e.Group)
+	return g == nil || e.Members == nil || g.finished[e.Number] // A group's first epoch has no members, and no seconds.
+}
+
+// finishEpochs syncs the stores once they have the last frames of an epoch that has been closed, and then has them compared with the members'.
+func (g *group) finishEpochs() {
+	var made []uint32
+	for i, epochs := 0, g.row().Epochs; i < len(epochs); i++ {
+		if e := &epochs[i]; e.Closed && !g.station.hasFinished(e) && !g.finishing && g.hasMadeAll(e) {
+			made = append(made, e.Number)
+		}
+	}
+	if len(made) == 0 {
+		return
+	}
+	s := g.station
+	g.finishing = true
+	s.sync(func(_ node.Now, err error) {
+		if g.finishing = false; err != nil {
+			return
+		}
+		finished := map[uint32]bool{}
+		for _, e := range g.row().Epochs {
+			isNew := slices.Contains(made, e.Number)
+			if finished[e.Number] = isNew || g.finished[e.Number]; isNew && g.missed(&e) {
+				s.frames.CompareAgain(g.id)
+				s.arrivals.CompareAgain(g.id)
+			}
+		}
+		g.finished = finished
+		g.advertise()
+		s.frames.Hurry()
+		s.arrivals.Hurry()
+	})
+}
+
+// hasMadeAll reports whether the stores have all that the log can give of a closed epoch, and a member has its digests.
+func (g *group) hasMadeAll(e *epoch.Epoch) bool {
+	needsDigests := slices.Contains(g.row().Members, g.station.ID) && len(g.station.wanted(e)) > 0
+	for _, seat := range g.seats {
+		if seat.id != e.ID {
+			continue
+		}
+		if seat.rebuild(); seat.rebuilding || seat.writer != nil {
+			return false
+		}
+		needsDigests = needsDigests || seat.framed < min(seat.Mark(), e.Record.Second) && len(g.station.wanted(e)) > 0
+	}
+	return !needsDigests || g.digestsAreLost()
+}

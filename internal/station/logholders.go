@@ -1,0 +1,122 @@
+package station
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
+)
+
+// A station holds a second of a closed epoch if its own log has all the entries, or it has copied them (logcopy.go). This file serves those.
+
+// A heldAsker is a station for which an epoch's log is being read.
+type heldAsker struct {
+	epoch epoch.ID
+	name  string
+}
+
+// periodIn returns an epoch's first second in the period of another.
+func (g *group) periodIn(e *epoch.Epoch, at reading.Second) reading.Second {
+	first, _ := g.ledger.Period(at)
+	return max(first, e.First)
+}
+
+func (g *group) hasCopied(at reading.Second) bool { return g.station.copied.Has(g.id, at) }
+
+// findHeld tells done, from a later call of the logic, which of some seconds of one period the station holds.
+// A log may have a part of a second, which only reading it shows.
+func (g *group) findHeld(e *epoch.Epoch, from, through reading.Second, done func(node.Now, []reading.Second)) {
+	var held, logged []reading.Second
+	for at := from; at <= through; at++ {
+		if g.hasCopied(at) {
+			held = append(held, at)
+		} else if seat := g.logOf(at); seat != nil && seat.id == e.ID {
+			logged = append(logged, at)
+		}
+	}
+	if len(logged) == 0 {
+		g.station.Env.Background(func() {}, func(now node.Now) { done(now, held) })
+		return
+	}
+	isLogged := func(at reading.Second) bool { return slices.Contains(logged, at) }
+	g.logOf(logged[0]).readBack(logged[0], isLogged, func(now node.Now, seconds map[reading.Second]*ledger.Second, _ [][]byte) {
+		done(now, append(held, slices.DeleteFunc(logged, func(at reading.Second) bool { return seconds[at] == nil })...))
+	})
+}
+
+// sharedWith returns the group of an epoch that has a second, if a station is one of its members and can be sent more. Logs name vehicles.
+func (s *Station) sharedWith(name string, m wire.LogRequest) (*group, *epoch.Epoch) {
+	id, isStation := city.StationNamed(name)
+	e := s.epoch(m.Epoch)
+	if e == nil || !isStation || e.Seat(id) < 0 || m.Second < e.First || m.Second > e.Record.Second || s.Env.Queued(name) >= limits.ForwardQueueBytes {
+		return nil, nil
+	}
+	return s.findGroup(e.Group), e
+}
+
+// sendHeld waits until the station has finished the epoch, since it needs the digests to tell.
+func (s *Station) sendHeld(to string, m *wire.HeldRequest) {
+	g, e := s.sharedWith(to, wire.LogRequest(*m))
+	asker := heldAsker{m.Epoch, to}
+	if g == nil || !g.finished[e.Number] || g.answering[asker] {
+		return
+	}
+	g.answering[asker] = true
+	g.findHeld(e, g.periodIn(e, m.Second), m.Second, func(_ node.Now, held []reading.Second) {
+		delete(g.answering, asker)
+		s.Env.Send(to, &wire.HeldReply{HeldRequest: *m, Held: held})
+	})
+}
+
+// sendLog gives another member of an epoch the entries of a second, as this station's log or its copy has them.
+func (s *Station) sendLog(to string, m *wire.LogRequest) {
+	g, _ := s.sharedWith(to, *m)
+	if g == nil {
+		return
+	}
+	reply, member := &wire.LogReply{LogRequest: *m}, s.host.Member(m.Epoch)
+	if g.hasCopied(m.Second) {
+		s.copied.Read(g.id, m.Second, func(_ node.Now, entries [][]byte, ok bool) {
+			reply.Entries, reply.Vouches = entries, ok
+			s.Env.Send(to, reply)
+		})
+		return
+	}
+	if member != nil {
+		reply.Entries, reply.Vouches = member.Entries(m.Second), member.Vouches(m.Second)
+	}
+	if member == nil || reply.Entries != nil || !member.Has(m.Second) {
+		s.Env.Send(to, reply)
+		return
+	}
+	member.Read(m.Second, m.Second, func(_ node.Now, seconds [][][]byte, err error) {
+		if err == nil {
+			reply.Entries = seconds[0]
+		}
+		s.Env.Send(to, reply)
+	})
+}
+
+// loadCopy brings a copied second into memory, for lookups.
+func (g *group) loadCopy(at reading.Second, done func(node.Now, [][]byte)) {
+	g.station.copied.Read(g.id, at, func(now node.Now, entries [][]byte, ok bool) {
+		var second *ledger.Second
+		g.station.Env.Background(func() {
+			if replayed, err := g.ledger.ReplayAlone(at, entries); ok && err == nil {
+				second = replayed
+			}
+		}, func(now node.Now) {
+			if second != nil {
+				g.remember(now, second)
+			} else if g.sealed[at] == nil {
+				g.sealed[at] = &sealedSecond{keptAt: now.Mono}
+			}
+			done(now, append(slices.Clip(entries), nil))
+		})
+	})
+}
