@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -142,16 +143,34 @@ func TestAStationThatLostItsSeatsForLaggingGetsThemBack(t *testing.T) {
 	c.await(75*sec, "its return", n.hasASeat)
 }
 
-func TestForgettingTheStationThatAPowerCutHasKilledSettlesItsSeconds(t *testing.T) {
+func TestForgettingOrBanningTheStationThatAPowerCutHasKilledSettlesItsSeconds(t *testing.T) {
 	t.Parallel()
+	name := "station-0"
+	for _, request := range []control.Request{{Forget: &name}, {Ban: &control.Ban{Node: name}}} {
+		c := newRing(t, 1)
+		dead, sender := c.nodes[0], c.nodes[3]
+		readings := []reading.Reading{c.newVehicle(0, c.Millis())}
+		sender.want(readings, reading.Saved)
+		c.powerCut()
+		dead.powerOff()
+		c.await(40*sec, "its replacement", func() bool { return !dead.hasASeat() })
+		c.ask(request)
+		c.Run(8 * sec)
+		sender.want(readings, reading.Saved)
+	}
+}
+
+func TestBanningTwoOfAGroupsMembersLeavesNoSecondInDoubt(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "two-bans-leave-seconds-in-doubt")
 	c := newRing(t, 1)
-	dead, sender := c.nodes[0], c.nodes[3]
-	readings := []reading.Reading{c.newVehicle(0, c.Millis())}
-	sender.want(readings, reading.Saved)
-	c.powerCut()
-	dead.powerOff()
-	c.await(40*sec, "its replacement", func() bool { return !dead.hasASeat() })
-	c.ask(control.Request{Forget: &dead.Name})
-	c.Run(8 * sec)
-	sender.want(readings, reading.Saved)
+	c.nodes[3].want([]reading.Reading{c.newVehicle(0, c.Millis())}, reading.Saved)
+	for _, n := range c.stations(1, 0) {
+		n.Failed = func(error) {} // It stops when it hears of its ban.
+		c.ask(control.Request{Ban: &control.Ban{Node: n.Name}})
+	}
+	c.Run(45 * sec)
+	for e := range c.row(0).Closing {
+		t.Errorf("epoch %v is in doubt", e.ID)
+	}
 }

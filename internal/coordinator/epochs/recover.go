@@ -196,7 +196,7 @@ func (g *group) closeFenced() {
 			w.evidenceAt = g.now.Mono
 		}
 		awaited := g.hearMergers(e)
-		changed, wait := e.Close(append(g.forgotten(e), g.replies...), len(awaited) == 0)
+		changed, wait := e.Close(append(g.givenUp(e), g.replies...), len(awaited) == 0)
 		g.changed, w.wait = g.changed || changed, wait
 		g.excuse(e, wait, awaited)
 		if g.noteRecord(e); e.Closed {
@@ -206,11 +206,11 @@ func (g *group) closeFenced() {
 	}
 }
 
-// forgotten returns a reply for each of an epoch's stations that an operator has forgotten. That says that its disk is lost, and no more:
+// givenUp returns a reply for each of an epoch's stations that an operator has forgotten or banned. That says that its disk is lost, and no more:
 // it is what an empty station on another machine would reply.
-func (g *group) forgotten(e *epoch.Epoch) (replies []epoch.Reply) {
+func (g *group) givenUp(e *epoch.Epoch) (replies []epoch.Reply) {
 	for _, p := range e.Members {
-		if g.Registry.ByID[p.Station] == nil {
+		if member := g.Registry.ByID[p.Station]; member == nil || member.Banned {
 			replies = append(replies, epoch.Reply{From: epoch.Process{Station: p.Station}, Report: epoch.Report{ID: e.ID, Evidence: &epoch.Evidence{}}})
 		}
 	}
