@@ -111,7 +111,9 @@ func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationI
 	own, err := a.list(ctx, folder)
 	var taken, seen []past.Extent
 	for _, f := range own {
-		taken = append(taken, f.Extent)
+		if f.rank != lacking || f.To != d.Before { // or it only marks the time between the clusters
+			taken = append(taken, f.Extent)
+		}
 	}
 	var masked []past.Extent
 	for _, s := range d.Masked {
@@ -143,6 +145,12 @@ func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationI
 			}
 		}
 		adopted.ArchiveFiles += min(1, len(wanted))
+	}
+	// Questions take the start of a cluster's first bin as empty. But the other may have saved readings in it, which it never archived.
+	end := slices.MaxFunc(files, func(f, g file) int { return cmp.Compare(f.To, g.To) }).To
+	between, bin := past.Extent{Home: home, From: end, To: d.Before}, reading.Second(a.City.HistoryBinS)
+	if err == nil && between.Valid() && end >= d.Before/bin*bin && !slices.ContainsFunc(own, func(f file) bool { return overlap(f.Extent, between) }) {
+		err = a.write(ctx, a.fileOf(between, lacking, published), past.OutOfReach(between, a.City.Schedule))
 	}
 	return adopted, err
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -96,5 +97,32 @@ func TestAFileThatWasCopiedInPartIsReportedAndAdoptedOnceItIsWhole(t *testing.T)
 	}
 	if got := adoptWith(data); len(got) > 0 || !same(f.inDays(), old.given) {
 		t.Errorf("it then has %d of %d readings, and leaves out %+v", len(f.inDays()), len(old.given), got)
+	}
+}
+
+func TestTheTimeBetweenTwoClustersIsMissingAlsoWithinOneBin(t *testing.T) {
+	old, f := newFixture(t), newFixture(t)
+	old.Cluster, f.dir, f.Store = "old", old.dir, old.Store
+	old.writePieces(midnight, midnight+1800, 500)
+	between := past.Extent{From: midnight + 1800, To: midnight + 1900}
+	for range 2 {
+		_, err := f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: midnight, Before: between.To})
+		f.must(err)
+	}
+	if _, notes, gaps := f.readAll(Want{Extent: between}); len(gaps) > 0 || (&past.Block{Notes: notes}).Complete() { // Questions take a gap there as empty.
+		t.Errorf("it has the notes %v and the gaps %v", notes, gaps)
+	}
+}
+
+func TestReadingsOfATimeInWhichTheNewClusterWasIdleAreAdopted(t *testing.T) {
+	known.Bug(t, "clusters-that-overlap-keep-two-archives")
+	old, f := newFixture(t), newFixture(t)
+	old.Cluster, f.dir, f.Store = "old", old.dir, old.Store
+	old.writePieces(midnight, midnight+past.Hour, 500)
+	f.must(f.Write(t.Context(), &past.Block{Extent: past.Extent{From: midnight + 2700, To: midnight + past.Hour}}))
+	_, err := f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: midnight, Before: midnight + 2700})
+	f.must(err)
+	if got, _, _ := f.readAll(firstHour); len(got) != len(old.given) {
+		t.Errorf("it has %d of %d readings", len(got), len(old.given))
 	}
 }
