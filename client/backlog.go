@@ -9,6 +9,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // A sender's backlog is its readings that are not live. They go behind the live ones, as fast as the cluster takes them.
@@ -20,8 +21,6 @@ const (
 	promptSilences = 2
 	// askEvery is how often, at most, a sender asks whether the city has gained a grace.
 	askEvery = 30 * time.Second
-	// askSoon is the same once an ack has shown that it has.
-	askSoon = time.Second
 )
 
 // A backlogWindow is how many readings of a backlog may wait for one station's ack, so that they never fill the connection ahead
@@ -77,13 +76,35 @@ func (s *Sender) priority(now time.Time, a *attempt) int64 {
 }
 
 // Graces returns the lengths of the city's graces, from the first to the last, as far as stations have told the sender.
-func (s *Sender) Graces() (lengths []time.Duration) {
+func (s *Sender) Graces() []time.Duration {
 	s.lock()
 	defer s.unlock()
-	for _, g := range s.times.All() {
-		lengths = append(lengths, time.Duration(s.times.GraceMS(g.Delay))*time.Millisecond)
+	return lengthsOf(s.times)
+}
+
+func lengthsOf(times schedule.Schedule) (lengths []time.Duration) {
+	for _, g := range times.All() {
+		lengths = append(lengths, time.Duration(times.GraceMS(g.Delay))*time.Millisecond)
 	}
 	return lengths
+}
+
+// renumber makes statuses that count in a shorter list of later graces count in the sender's.
+func (s *Sender) renumber(statuses []ReadingStatus, from []schedule.Grace) {
+	known := s.times.Later()
+	for i := 0; len(from) < len(known) && i < len(statuses); i++ {
+		if grace, later := statuses[i].LaterGrace(); later && grace < len(from) {
+			statuses[i] = reading.SavedLater(max(grace, slices.IndexFunc(known, func(g schedule.Grace) bool { return g.Delay == from[grace].Delay })))
+		}
+	}
+}
+
+// updateGraces renumbers a submission's statuses, if the sender has learnt of a grace since the last.
+func (s *Sender) updateGraces(sub *submission) {
+	if len(sub.graces) > 0 {
+		s.renumber(sub.statuses, sub.graces)
+	}
+	sub.graces = s.times.Later()
 }
 
 // learnGraces takes a station's word for the graces. None is ever removed, so a shorter list is out of date.
@@ -96,12 +117,7 @@ func (s *Sender) learnGraces(header http.Header) {
 
 // checkGraces asks a station for the graces again, if an ack shows that it would matter if some had been added. Only a new stream is told them.
 func (s *Sender) checkGraces(now time.Time, link *stationLink, statuses []ReadingStatus) {
-	since := now.Sub(s.askedAt)
-	matters := func(status ReadingStatus) bool {
-		i, delayed := status.LaterGrace()
-		return (status == Shed || status == Unknown) && since >= askEvery || delayed && i >= len(s.times.Later())
-	}
-	if since < askSoon || !slices.ContainsFunc(statuses, matters) {
+	if now.Sub(s.askedAt) < askEvery || !slices.Contains(statuses, Shed) && !slices.Contains(statuses, Unknown) {
 		return
 	}
 	s.askedAt = now

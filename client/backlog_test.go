@@ -35,6 +35,28 @@ func TestASenderReportsGracesOnlyIfAsked(t *testing.T) {
 	}
 }
 
+func TestAGraceIsNamedRightlyByAStationThatHasNotHeardOfAShorterOne(t *testing.T) {
+	stale := startStation(t, always(reading.SavedLater(0)))
+	stale.mu.Lock()
+	stale.times, _ = schedule.New(500, 60, 3600).With([]int{3600_500}, 0)
+	stale.mu.Unlock()
+	sender := connectedSender(t, client.SendOptions{ReportGrace: true}, stale, startStationWithGraces(t, nil))
+	if statuses, err := sender.Send(t.Context(), readingsAged(1, time.Hour/2)); err != nil || statuses[0] != reading.SavedLater(1) {
+		t.Errorf("got %d, %v, with the graces %v", statuses, err, sender.Graces())
+	}
+}
+
+func TestAGraceIsNamedRightlyOnAStreamThatIsOlderThanIt(t *testing.T) {
+	station := startStationWithGraces(t, always(reading.SavedLater(0)))
+	sender := connectedSender(t, client.SendOptions{ReportGrace: true}, station)
+	station.mu.Lock()
+	station.times, _ = schedule.New(500, 60, 3600).With([]int{60_500, 600_500, 3600_500}, 0)
+	station.mu.Unlock()
+	if statuses, err := sender.Send(t.Context(), readingsAged(1, time.Second)); err != nil || statuses[0] != reading.SavedLater(0) || len(sender.Graces()) != 4 {
+		t.Errorf("got %d, %v, with the graces %v", statuses, err, sender.Graces())
+	}
+}
+
 func TestShedReadingsAreResentOnlyWhileTheyCanBeSaved(t *testing.T) {
 	sends := map[uint64]int{}
 	station := startStationWithGraces(t, func(r client.Reading) client.ReadingStatus {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/batch"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // MaxBatch is the most readings that one call of Stream.Send takes.
@@ -61,7 +62,8 @@ type SendOptions struct {
 // A Stream never resends and never reconnects; a Sender does both. It is safe for concurrent use.
 type Stream struct {
 	conn      net.Conn
-	header    http.Header // of the station's reply to the upgrade
+	header    http.Header       // of the station's reply to the upgrade
+	times     schedule.Schedule // as that lists the graces
 	timeout   time.Duration
 	backlog   int
 	silence   time.Duration
@@ -107,6 +109,7 @@ func dialStream(ctx context.Context, station string, o SendOptions, onSilence fu
 	if s.conn, s.header, err = openStream(ctx, station, o); err != nil {
 		return nil, fmt.Errorf("station %s: %w", station, err)
 	}
+	s.times, _ = batch.Graces(s.header)
 	go s.write()
 	go s.read()
 	go s.watch()
@@ -144,6 +147,9 @@ func (s *Stream) Send(readings []Reading, settled func([]ReadingStatus)) error {
 	}
 	return nil
 }
+
+// Graces returns the lengths of the graces, from the first to the last, in which this stream's statuses count.
+func (s *Stream) Graces() []time.Duration { return lengthsOf(s.times) }
 
 // Err returns why the stream has ended, or nil while it works.
 func (s *Stream) Err() error {

@@ -172,6 +172,7 @@ func (s *Sender) write(now time.Time, a *attempt, link *stationLink) bool {
 		s.lock()
 		defer s.unlock()
 		reopened := old > 0 && link.window.release(statuses, time.Since(now) < promptSilences*s.options.Silence)
+		s.renumber(statuses, stream.times.Later())
 		s.acknowledged(a, link, statuses, charged, stream.Err() != nil)
 		if reopened {
 			s.sendWaiting()
@@ -201,6 +202,7 @@ func (s *Sender) acknowledged(a *attempt, link *stationLink, statuses []ReadingS
 	if a.ended || a.settled == nil {
 		return
 	}
+	s.updateGraces(a.submission)
 	learnt, open := a.record(statuses)
 	s.budget.earn(now, learnt, charged)
 	if open > 0 && a.copies > 0 {

@@ -47,6 +47,7 @@ type Sender struct {
 type submission struct {
 	readings []Reading
 	statuses []ReadingStatus
+	graces   []schedule.Grace      // the later ones in which those count
 	settled  func([]ReadingStatus) // nil once it has been called
 	began    time.Time
 	attempts int // that are waiting or under way
@@ -188,6 +189,7 @@ func (s *Sender) finish(sub *submission) {
 func (s *Sender) settle(sub *submission) {
 	if settled := sub.settled; settled != nil {
 		sub.settled = nil
+		s.updateGraces(sub)
 		if sub.held != nil {
 			s.held.Remove(sub.held)
 			s.heldReadings -= len(sub.readings)

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/gridline/gridline/api"
@@ -33,6 +34,9 @@ type WatchOptions struct {
 	Queries []string // none means all of them, later ones too
 	AfterMS int64    // start with the windows that end after this time; 0 starts with the next to be answered
 
+	// DueAfterMS is like AfterMS, but a query that waits for a later grace starts earlier by that wait. So it gives what a subscription since then would have had.
+	DueAfterMS int64
+
 	// Selector, in place of Queries, follows each query for as long as its labels match.
 	Selector string
 
@@ -40,7 +44,7 @@ type WatchOptions struct {
 	AfterMSOf map[string]int64
 
 	// Columns has the answers sent in compressed columns, which suits a subscriber of thousands of queries: they
-	// take a fifteenth of the bytes, and are read several times faster. They then have no Area.
+	// take far fewer bytes, and are read several times faster.
 	Columns bool
 
 	// Silence is how long a gateway may say nothing, while an answer is due, before another is tried. The default is 200 ms.
@@ -63,6 +67,8 @@ type Subscription struct {
 	silence  time.Duration
 	probedAt time.Time // when the other gateways were last tried, because this one is isolated
 
+	brief bool // until a gateway accepts, requests leave out the positions, since the token's limits have refused them
+
 	lastID []byte
 	parser parser // also remembers where each query is
 }
@@ -74,6 +80,9 @@ func (c *Client) Watch(ctx context.Context, o WatchOptions) (*Subscription, erro
 		o.Silence = max(o.Silence, maxSilence) // there is nowhere better to go
 	}
 	s := &Subscription{client: c, options: o, silence: o.Silence}
+	if o.DueAfterMS > 0 {
+		s.lastID = strconv.AppendInt(nil, o.DueAfterMS, 10)
+	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	err := c.anyGateway(ctx, func(gatewayURL string) error { return s.connect(gatewayURL, c.options.Timeout, false) })
 	if err != nil {
@@ -198,7 +207,8 @@ func (s *Subscription) reconnect() error {
 		if refusals++; StatusOf(err) != http.StatusUnauthorized {
 			refusals = 0
 		}
-		if final(err) && (refusals == 0 || refusals == len(gateways)) {
+		// The token's limit may be taken up by streams that have been left, of which the gateway has yet to learn.
+		if final(err) && StatusOf(err) != http.StatusTooManyRequests && (refusals == 0 || refusals == len(gateways)) {
 			return err
 		}
 		if s.moved(s.at, err); tries%len(gateways) == 0 {
@@ -232,7 +242,7 @@ func (s *Subscription) tryNext(limit time.Duration, first bool) error {
 
 // positioned reports whether a request has room for the position of each query.
 func (s *Subscription) positioned() bool {
-	return len(s.parser.queries) <= maxPositions && len(s.options.AfterMSOf) <= maxPositions
+	return !s.brief && len(s.parser.queries) <= maxPositions && len(s.options.AfterMSOf) <= maxPositions
 }
 
 // request says where to start. A position for each query makes resuming exact and cheap: a query that is minutes behind does not
@@ -253,7 +263,7 @@ func (s *Subscription) request(unlessIsolated bool) ([]byte, error) {
 		r.AfterMS = &s.options.AfterMS
 	}
 	if !s.positioned() {
-		if r.AfterMS == nil && len(s.options.AfterMSOf) > 0 {
+		if r.AfterMS == nil && s.options.DueAfterMS == 0 && len(s.options.AfterMSOf) > 0 {
 			r.AfterMS = new(slices.Min(slices.Collect(maps.Values(s.options.AfterMSOf))))
 		}
 		return json.Marshal(r)
@@ -281,10 +291,15 @@ func (s *Subscription) connect(gatewayURL string, limit time.Duration, unlessIso
 	reply, err := s.client.request(ctx, http.MethodPost, gatewayURL+"/v1/answers", body, "zstd")
 	if l.watchdog.stop(err == nil); err != nil {
 		cancel(nil)
+		overLimit := StatusOf(err) == http.StatusRequestEntityTooLarge || StatusOf(err) == http.StatusTooManyRequests
+		if overLimit && l.positioned && len(s.parser.queries)+len(s.options.AfterMSOf) > 0 {
+			s.brief = true
+			return s.connect(gatewayURL, limit, unlessIsolated)
+		}
 		return err
 	}
 	l.begin(reply, cmp.Or(len(s.options.Queries), maxPositions))
-	s.link = l
+	s.link, s.brief = l, false
 	s.lastID = append(s.lastID[:0], reply.header.Get(api.StartHeader)...)
 	for s.client.options.API[s.at] != gatewayURL {
 		s.at = (s.at + 1) % len(s.client.options.API)

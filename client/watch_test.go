@@ -1,11 +1,14 @@
 package client
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+
+	"github.com/gridline/gridline/api"
 )
 
 func TestAGatewayThatDoesNotKnowTheTokenIsPassedOver(t *testing.T) {
@@ -36,5 +39,34 @@ func TestAGatewayThatDoesNotKnowTheTokenIsPassedOver(t *testing.T) {
 	}
 	if answers != 2 || StatusOf(err) != http.StatusUnauthorized {
 		t.Errorf("got %d answers, and then %v", answers, err)
+	}
+}
+
+func TestASubscriptionOutlastsItsTokensLimits(t *testing.T) {
+	var requests atomic.Int64
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var asked api.WatchRequest
+		json.NewDecoder(r.Body).Decode(&asked)
+		if n := requests.Add(1); n == 2 {
+			w.WriteHeader(http.StatusTooManyRequests)
+		} else if len(asked.AfterMSOf) > 0 {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		} else {
+			for end := range n {
+				fmt.Fprintf(w, "data: {\"query\":\"q\",\"status\":\"empty\",\"generation\":1,\"end_ms\":%d}\n\n", 1000*(end+1))
+			}
+		}
+	}))
+	defer gateway.Close()
+	c, _ := New(Options{API: []string{gateway.URL}})
+	s, err := c.Watch(t.Context(), WatchOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	for _, want := range []int64{1000, 2000} {
+		if a, err := s.Next(); err != nil || a.EndMS != want {
+			t.Fatalf("got the window that ends at %d, and %v", a.EndMS, err)
+		}
 	}
 }

@@ -5,13 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/gateway/export"
 )
+
+// answeredWithin allows for the windows that had ended when an export began, but had no answer yet.
+const answeredWithin = 10 * time.Second
 
 type exportCommand struct {
 	Out       string `short:"o" required:"" type:"path" placeholder:"FILE" help:"The file to write: answers.csv or answers.parquet."`
@@ -35,9 +40,11 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A query that has no row yet starts where the file does. A later --after would leave a hole.
 	if file.FirstEndMS != 0 {
-		// A query that has no row yet starts where the file does. A later --after would leave a hole.
-		c.After = flags.Moment(file.FirstEndMS - 1)
+		c.After, c.dueAfterMS = 0, file.FirstEndMS-1
+	} else if !file.EmptyAt.IsZero() && c.After == 0 {
+		c.dueAfterMS = file.EmptyAt.Add(-answeredWithin).UnixMilli()
 	}
 	written := 0
 	shownAt := time.Now()
@@ -58,12 +65,37 @@ func (c *exportCommand) Run(ctx context.Context) error {
 }
 
 // open tries the stream first, so that a misspelt id or a wrong token neither creates a file nor overwrites one.
+// A query of which the file has rows is not misspelt, even if it has been deleted since.
 func (c *exportCommand) open(ctx context.Context) (*export.Recording, error) {
-	trial, err := c.subscribe(ctx, nil)
+	err := c.try(ctx, c.IDs)
+	if err == nil {
+		return c.record()
+	} else if client.StatusOf(err) != http.StatusNotFound || !c.Resume || !export.Exists(c.Out) {
+		return nil, err
+	}
+	file, err := c.record()
 	if err != nil {
 		return nil, err
 	}
-	trial.Close()
+	if others := slices.DeleteFunc(slices.Clone(c.IDs), func(id string) bool { return file.LastEndMS[id] != 0 }); len(others) > 0 {
+		if err := c.try(ctx, others); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return file, nil
+}
+
+func (c *exportCommand) try(ctx context.Context, ids []string) error {
+	stream := c.streamFlags
+	stream.IDs = ids
+	trial, err := stream.subscribe(ctx, nil)
+	if err == nil {
+		trial.Close()
+	}
+	return err
+}
+
+func (c *exportCommand) record() (*export.Recording, error) {
 	mode := export.Refuse
 	if c.Resume {
 		mode = export.Resume

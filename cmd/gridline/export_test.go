@@ -3,14 +3,22 @@ package main
 import (
 	"bytes"
 	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway/export"
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
@@ -87,5 +95,49 @@ func TestAnExportOutlivesAKillAndIsNeverOverwrittenUnasked(t *testing.T) {
 				t.Errorf("overwriting left %v in %v", windowEnds(path), files)
 			}
 		})
+	}
+}
+
+// An event's id counts a window as ending later by its query's wait, and after_ms does not.
+func TestAResumedExportStartsAQueryWithoutRowsWhereItsWindowsWereDue(t *testing.T) {
+	const beganMS = 1_800_000_000_000
+	var asked atomic.Pointer[api.WatchRequest]
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		request := new(api.WatchRequest)
+		json.NewDecoder(r.Body).Decode(request)
+		asked.Store(request)
+		fmt.Fprintf(w, "data: {\"query\":\"waiting\",\"status\":\"empty\",\"generation\":1,\"end_ms\":1000}\n\n")
+	}))
+	defer gateway.Close()
+	for wantMS, rows := range map[int64][]api.Answer{beganMS - 1: {{Query: "quick", Status: api.Empty, EndMS: beganMS}}, beganMS - answeredWithin.Milliseconds(): nil} {
+		command := exportCommand{Out: filepath.Join(t.TempDir(), "answers.csv"), Resume: true}
+		command.API, command.Count = []string{gateway.URL}, 1
+		file := must(export.Record(command.Out, export.Refuse))
+		check(t, errors.Join(file.Write(rows...), file.Close(), os.Chtimes(command.Out, time.Time{}, time.UnixMilli(beganMS))))
+		check(t, command.Run(t.Context()))
+		if r := asked.Load(); r.AfterMS != nil || r.LastEventID != fmt.Sprint(wantMS) {
+			t.Errorf("after %d rows it asks for %+v", len(rows), r)
+		}
+	}
+}
+
+func TestAnExportIsResumedThoughOneOfItsQueriesIsDeleted(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var asked api.WatchRequest
+		if json.NewDecoder(r.Body).Decode(&asked); asked.LastEventID == "" && strings.Join(asked.Queries, "") != "kept" {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		fmt.Fprintln(w, `data: {"query":"kept","status":"empty","generation":1,"end_ms":2000}`)
+	}))
+	defer gateway.Close()
+	path := filepath.Join(t.TempDir(), "answers.csv")
+	file := must(export.Record(path, export.Refuse))
+	check(t, errors.Join(file.Write(api.Answer{Query: "deleted", Status: api.Empty, EndMS: 1000}), file.Close()))
+	for other, resumes := range map[string]bool{"deleted": true, "misspelt": false} {
+		command := exportCommand{Out: path, Resume: true}
+		command.API, command.IDs, command.Count = []string{gateway.URL}, []string{"kept", other}, 1
+		if err := command.Run(t.Context()); (err == nil) != resumes {
+			t.Errorf("with a query that is %s: %v", other, err)
+		}
 	}
 }

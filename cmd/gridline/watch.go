@@ -27,7 +27,8 @@ type streamFlags struct {
 	Count int          `short:"n" help:"Stop after so many answers."`
 	flags.Cluster
 
-	columns bool // the answers need no area
+	columns    bool
+	dueAfterMS int64
 }
 
 // subscribe opens the stream. A query in lastEndMS starts after that window.
@@ -37,7 +38,7 @@ func (s *streamFlags) subscribe(ctx context.Context, lastEndMS map[string]int64)
 		return nil, err
 	}
 	var toldAt time.Time
-	return apiClient.Watch(ctx, client.WatchOptions{Queries: s.IDs, Selector: string(s.Selector), AfterMS: int64(s.After), AfterMSOf: lastEndMS, Columns: s.columns, Moved: func(from string, why error) {
+	return apiClient.Watch(ctx, client.WatchOptions{Queries: s.IDs, Selector: string(s.Selector), AfterMS: int64(s.After), DueAfterMS: s.dueAfterMS, AfterMSOf: lastEndMS, Columns: s.columns, Moved: func(from string, why error) {
 		if time.Since(toldAt) > 10*time.Second {
 			toldAt = time.Now()
 			fmt.Fprintf(os.Stderr, "Lost %s (%v). Trying again; no window will be skipped.\n", from, why)

@@ -106,6 +106,8 @@ const (
 	Unanswered Reason = "no merger answered in time"
 	Expired    Reason = "these answers are no longer kept"
 	Changed    Reason = "the query was changed, and these answers were not made yet or are no longer kept"
+	Deleted    Reason = "the query was deleted, and these answers were not made yet or are no longer kept"
+	Relabelled Reason = "the labels of the query no longer match, and these answers were not made yet or are no longer kept"
 	NoCPU      Reason = "the mergers are short of CPU for this query; a larger epsilon or a simpler area needs less"
 	NoMemory   Reason = "the mergers are short of memory for this query; a shorter window or a larger epsilon needs less"
 )

@@ -52,6 +52,7 @@ type Gateway struct {
 	maxKey    uint64         // keys only grow, so a query with a greater one has not reached this gateway yet
 	lastMade  reading.Second // when the newest query that has reached it was made
 	orphans   orphans
+	ended     endedQueries
 	ringBytes int
 	unread    int // bytes of the deleted queries that some subscriber has yet to read to the end
 	// The view's revision when its queries last changed. An older view may show some that have been deleted.
@@ -122,7 +123,7 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	for _, id := range u.Queries.Drop {
 		if _, back := v.Queries[id]; !back && g.byID[id] != nil {
-			g.dropRing(g.byID[id])
+			g.dropRing(now, g.byID[id], nil)
 		}
 	}
 	g.putQueries(now, u.Queries.Put)

@@ -34,7 +34,7 @@ func (g *Gateway) putQueries(now node.Now, put map[string]*view.Query) {
 	for i := range arrivals {
 		a := &arrivals[i]
 		if a.old != nil {
-			g.dropRing(a.old)
+			g.dropRing(now, a.old, a.row)
 		}
 		a.capacity = g.reserve(a.row)
 	}
@@ -52,6 +52,7 @@ func (g *Gateway) putQueries(now node.Now, put map[string]*view.Query) {
 			added = append(added, a.ring)
 		} else if a.ring.Labels != a.old.Labels {
 			relabelled = append(relabelled, a)
+			g.ended.add(a.old)
 		}
 	}
 	g.offer(added)
@@ -83,7 +84,17 @@ func (g *Gateway) addRing(now node.Now, r *windowRing, listed Listed) {
 	}
 }
 
-func (g *Gateway) dropRing(r *windowRing) {
+// dropRing ends a ring. Next is the query that takes its id, or nil.
+func (g *Gateway) dropRing(now node.Now, r *windowRing, next *view.Query) {
+	r.ending = &ending{max(reading.SecondOf(g.clock.Millis(now)), r.newest), Deleted}
+	if next != nil {
+		r.ending.until = reading.SecondOf(next.Created)
+	}
+	if next != nil && next.FirstKey() == r.FirstKey() {
+		r.ending.reason = Relabelled
+	} else {
+		g.ended.add(r)
+	}
 	g.rings[len(g.rings)-1].index = r.index
 	g.rings, g.checkAt = swapOut(g.rings, r.index), swapOut(g.checkAt, r.index)
 	g.listing.swapOut(r.index, int32(len(g.rings)))
@@ -98,9 +109,16 @@ func (g *Gateway) dropRing(r *windowRing) {
 // limitUnread lets go of the deleted queries once they take too much memory. The coordinators have given
 // their room to new queries, so a subscriber that reads nothing could otherwise hold any number of them.
 func (g *Gateway) limitUnread() {
-	if g.Memory > 0 && g.unread > g.Memory/4 {
+	isOver := func() bool { return g.Memory > 0 && g.unread > g.Memory/4 }
+	if isOver() {
+		g.keepOnlyRemains()
 		for _, s := range g.subscribers {
-			s.skipDeleted()
+			s.skip(func(r *windowRing) bool { return r.deleted && !r.isRemains() })
+		}
+	}
+	if isOver() {
+		for _, s := range g.subscribers {
+			s.skip((*windowRing).isRemains)
 		}
 	}
 }

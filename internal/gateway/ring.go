@@ -44,6 +44,7 @@ type windowRing struct {
 	Query
 	lists  []missingList
 	usages []usage // by territory
+	ending *ending // nil until it is deleted
 }
 
 // A missingList is shared by all of a ring's incomplete windows that miss the same stations. It is never changed, only replaced.
@@ -67,16 +68,22 @@ func MemoryFor(q *view.Query, times schedule.Schedule) int {
 }
 
 func newWindowRing(q Query, times schedule.Schedule, capacity int) *windowRing {
-	// No answer can come before the seal, however little patience the query has.
-	r := &windowRing{Query: q, wait: times.Wait(q.Patience), oldest: q.FirstEnd, firstUnsettled: q.FirstEnd}
+	r := newBareRing(q)
+	r.wait = times.Wait(q.Patience) // No answer can come before the seal, however little patience the query has.
+	r.capacity, r.entries = capacity, newPages(capacity)
+	return r
+}
+
+// newBareRing returns one with no room for answers.
+func newBareRing(q Query) *windowRing {
+	r := &windowRing{Query: q, oldest: q.FirstEnd, firstUnsettled: q.FirstEnd}
 	r.key, r.created, r.firstEnd, r.refresh, r.delay = q.Key, q.Created, q.FirstEnd, reading.Second(q.Refresh), q.Delay
 	r.quantiles, r.thresholds = int32(len(q.Quantiles)), int32(len(q.Thresholds))
-	r.capacity, r.cursors = capacity, r.inline[:0]
+	r.cursors = r.inline[:0]
 	r.last = math.MaxInt64 / 2000 // never, yet small enough to convert to milliseconds
 	if q.Once {
 		r.last = q.FirstEnd
 	}
-	r.entries = newPages(capacity)
 	return r
 }
 
@@ -87,6 +94,9 @@ func (r *windowRing) unreadBytes() int {
 	const perCursor = int(unsafe.Sizeof(cursor{})) + 3*8 // with its place in three lists
 	if !r.deleted || len(r.cursors) == 0 {
 		return 0
+	}
+	if r.isRemains() {
+		return remainsBytes + perCursor*len(r.cursors)
 	}
 	return max(r.Kept, r.reservedBytes()) + perCursor*len(r.cursors)
 }

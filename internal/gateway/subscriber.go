@@ -42,6 +42,9 @@ type Subscription struct {
 	// The gateway's own generations of those queries are held back until Confirm. See Gateway.MayBeBehind.
 	Ahead bool
 
+	// LastGaps has a query that is deleted, or stops matching, end with a gap over the windows that the subscriber has not had.
+	LastGaps bool
+
 	// Wake, if set, is called when there is something to Read after there was nothing. It must not call the gateway.
 	Wake func()
 }
@@ -77,8 +80,11 @@ type cursor struct {
 	successor *cursor  // on the next generation, once the query has been changed
 }
 
-func (c *cursor) readable() bool { return !c.held && (c.ring.settled(c.next) || c.missedEarlier()) }
-func (c *cursor) ready() bool    { return c.readable() || c.ring.deleted }
+func (c *cursor) readable() bool {
+	return !c.held && (c.ring.settled(c.next) || c.missedEarlier() || c.next <= c.lastGapUntil())
+}
+
+func (c *cursor) ready() bool { return c.readable() || c.ring.deleted }
 
 // wake reports whether the cursor must now be queued, and marks it so.
 func (c *cursor) wake() bool {
@@ -97,21 +103,28 @@ func (c *cursor) due() reading.Second {
 	return c.next + c.ring.delay
 }
 
+func newSubscriber(g *Gateway, sub Subscription) *Subscriber {
+	s := &Subscriber{gateway: g, sub: sub}
+	if len(sub.Queries) > 0 {
+		s.named, s.sub.Queries = make(map[string]bool, len(sub.Queries)), nil
+	}
+	for _, id := range sub.Queries {
+		if !s.named[id] {
+			s.named[id], s.sub.Queries = true, append(s.sub.Queries, id)
+		}
+	}
+	return s
+}
+
 // Subscribe starts a subscriber, which must be closed.
 func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error) {
-	s := &Subscriber{gateway: g, sub: sub}
-	rings := g.rings
-	if len(sub.Queries) > 0 {
-		s.named = make(map[string]bool, len(sub.Queries))
-		rings, s.sub.Queries = nil, nil
-		for _, id := range sub.Queries {
-			if s.named[id] {
-				continue
-			}
-			s.named[id], s.sub.Queries = true, append(s.sub.Queries, id)
-			if r := g.byID[id]; r != nil {
-				rings = append(rings, r)
-			}
+	s, rings := newSubscriber(g, sub), g.rings
+	if s.named != nil {
+		rings = nil
+	}
+	for _, id := range s.sub.Queries {
+		if r := g.byID[id]; r != nil {
+			rings = append(rings, r)
 		}
 	}
 	if len(g.subscribers) >= MaxSubscribers || g.cursors+len(rings) > max(MaxCursors, minFollowers*len(g.rings)) {
@@ -119,6 +132,9 @@ func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error)
 	}
 	g.subscribers = append(g.subscribers, s)
 	s.cursors, s.dues = make([]*cursor, 0, len(rings)), make([]reading.Second, 0, len(rings))
+	for _, r := range s.missedEndings() {
+		s.attach(r, s.start(r), Position{})
+	}
 	for i, r := range rings {
 		prefetch.At(rings[min(i+8, len(rings)-1)])
 		if !s.subscribes(r) {
@@ -198,16 +214,14 @@ func (s *Subscriber) attachIfSubscribed(r *windowRing) {
 }
 
 func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position) *cursor {
-	c := &cursor{subscriber: s, ring: r, next: next, earlier: earlier, inSubscriber: int32(len(s.cursors)), inRing: int32(len(r.cursors))}
+	c := &cursor{subscriber: s, next: next, earlier: earlier, inSubscriber: int32(len(s.cursors))}
+	c.joinRing(r)
 	c.wentBack = r.key < s.sub.AfterOf[r.ID].Key
 	c.held = s.sub.Ahead && c.wentBack
 	if r.key < s.offset.Key { // Its first event must have an id that is later than a query of an earlier cluster.
 		s.nextOffset = 0
 	}
 	s.cursors, s.dues = append(s.cursors, c), append(s.dues, c.due())
-	if r.cursors = append(r.cursors, c); len(r.cursors) > len(r.inline) {
-		clear(r.inline[:])
-	}
 	s.gateway.cursors++
 	if c.wake() {
 		s.queue(c)
@@ -244,23 +258,37 @@ func (s *Subscriber) detach(c *cursor) {
 	if heir := c.successor; heir != nil {
 		heir.earlier = c.position()
 	}
-	s.gateway.unread -= c.ring.unreadBytes()
 	s.cursors[len(s.cursors)-1].inSubscriber = c.inSubscriber
 	s.cursors, s.dues = swapOut(s.cursors, c.inSubscriber), swapOut(s.dues, c.inSubscriber)
-	c.ring.cursors[len(c.ring.cursors)-1].inRing = c.inRing
-	c.ring.cursors = swapOut(c.ring.cursors, c.inRing)
 	s.gateway.cursors--
-	s.gateway.unread += c.ring.unreadBytes()
+	c.leaveRing()
 }
 
-// skipDeleted drops the unread answers of deleted queries, to free their memory. A subscriber that reconnected would not get them either.
-// Those of a changed query become a gap, which the cursor on its newest generation gives.
-func (s *Subscriber) skipDeleted() {
+func (c *cursor) joinRing(r *windowRing) {
+	before := r.unreadBytes()
+	c.ring, c.inRing = r, int32(len(r.cursors))
+	if r.cursors = append(r.cursors, c); len(r.cursors) > len(r.inline) {
+		clear(r.inline[:])
+	}
+	c.subscriber.gateway.unread += r.unreadBytes() - before
+}
+
+func (c *cursor) leaveRing() {
+	r := c.ring
+	before := r.unreadBytes()
+	r.cursors[len(r.cursors)-1].inRing = c.inRing
+	r.cursors = swapOut(r.cursors, c.inRing)
+	c.subscriber.gateway.unread += r.unreadBytes() - before
+}
+
+// skip drops what is unread of some deleted rings, to free their memory.
+// The answers of a changed query become a gap, which the cursor on its newest generation gives.
+func (s *Subscriber) skip(which func(*windowRing) bool) {
 	s.ready = slices.DeleteFunc(s.ready, func(c *cursor) bool {
-		if c != nil && c.ring.deleted {
+		if c != nil && which(c.ring) {
 			s.detach(c)
 		}
-		return c == nil || c.ring.deleted
+		return c == nil || which(c.ring)
 	})
 	s.head = 0
 }
@@ -327,6 +355,10 @@ func (s *Subscriber) read(c *cursor, e *Event) {
 	r := c.ring
 	if c.missedEarlier() {
 		c.readEarlier(e)
+		return
+	}
+	if r.deleted && !r.settled(c.next) {
+		c.readLastGap(e)
 		return
 	}
 	if c.next < r.oldest {

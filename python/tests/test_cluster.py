@@ -192,7 +192,10 @@ def test_frames_have_what_answers_have_though_gateways_hang_and_die(city: gridli
         got = table[table["query"] == query.id].reset_index(drop=True)
         want = gridline.to_frame(city.watch(query, after=after, count=len(got)), unit="mph", tz="Asia/Kolkata")
         pd.testing.assert_frame_equal(got[want.columns], want, check_exact=True)
-        assert got.drop(columns=[*want.columns, "generation"]).isna().all(axis=None)
+        area = got.filter(like="area_")
+        stated = city.request("GET", f"/v1/queries/{query.id}/latest")["area"]
+        assert (area == [stated["digest"], *stated["bbox"]]).all(axis=None)
+        assert got.drop(columns=[*want.columns, *area.columns, "generation"]).isna().all(axis=None)
         city.delete_query(query.id)
     assert len(list(frames)) < 1000  # it ends
 

@@ -3,6 +3,9 @@
 import json
 from types import SimpleNamespace
 
+import httpx
+
+from gridline.gateways import Gateways
 from gridline.subscription import Subscription
 
 
@@ -39,3 +42,21 @@ def test_another_query_under_a_lost_ones_id_has_all_its_windows() -> None:
 
 def test_a_generation_greater_than_all_before_starts_afresh() -> None:
     assert watch((1, 2), (1, 3), (1, 4), (2, 2), (2, 3), (1, 4), (1, 5)) == [(1, 2), (1, 3), (1, 4), (2, 2), (2, 3), (1, 5)]
+
+
+def test_a_subscription_outlasts_its_tokens_limits() -> None:
+    ends = iter([1000, 2000])
+
+    def serve(request: httpx.Request) -> httpx.Response:
+        asked = json.loads(request.content)
+        if request.url.host == "full":
+            return httpx.Response(429)
+        if asked["after_ms_of"]:
+            return httpx.Response(413)
+        end = next(ends)
+        gap = {"query": "q", "status": "gap", "reason": "", "generation": 1, "start_ms": 0, "first_end_ms": end, "end_ms": end, "epsilon": 0}
+        return httpx.Response(200, headers={"Gridline-Start": "1"}, text=f"data: {json.dumps(gap | {'area': {'digest': '0', 'bbox': [0] * 4}})}\n\n")
+
+    gateways = Gateways(["http://first", "http://full"], None, None, 10)
+    gateways.http = httpx.Client(transport=httpx.MockTransport(serve))
+    assert [answer.end.timestamp() for answer in Subscription(gateways, ["q"], None, 2, 1)] == [1, 2]

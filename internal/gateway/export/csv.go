@@ -146,7 +146,7 @@ func parseCell(s string, k kind) (cell, error) {
 }
 
 // readCSV calls f with each row of a table, which it must not change, and the offset at which that row begins.
-func readCSV(table io.Reader, f func(r *cells, offset int64) error) error {
+func readCSV(table io.Reader, f func(*cells) error) error {
 	lines := csv.NewReader(bufio.NewReaderSize(table, 64<<10))
 	lines.ReuseRecord = true
 	if header, err := lines.Read(); err != nil || !canResume(header) {
@@ -171,7 +171,7 @@ func readCSV(table io.Reader, f func(r *cells, offset int64) error) error {
 		if err != nil {
 			return fmt.Errorf("the row at byte %d: %w", offset, err)
 		}
-		if err := f(&r, offset); err != nil {
+		if err := f(&r); err != nil {
 			return err
 		}
 	}

@@ -68,7 +68,7 @@ func TestCSVHasNoFormulasAndItsIDsAreReadBackAsTheyWere(t *testing.T) {
 			t.Fatal(err)
 		}
 		text, read := file.String(), ""
-		err := readCSV(&file, func(r *cells, _ int64) error { read = r[queryAt].text; return nil })
+		err := readCSV(&file, func(r *cells) error { read = r[queryAt].text; return nil })
 		if err != nil || read != id || !strings.Contains(text, "\n"+want+",") {
 			t.Errorf("%s is read back as %s, %v, from %s", id, read, err, text)
 		}

@@ -201,7 +201,7 @@ func divide(log *io.SectionReader, from, pieceBytes int64) (pieces []*io.Section
 func encode(lines io.Reader) ([]parquet.RowGroup, error) {
 	var encoded bytes.Buffer
 	table := newParquetWriter(&encoded)
-	err := readCSV(io.MultiReader(strings.NewReader(header), lines), func(r *cells, _ int64) error { return table.write(r) })
+	err := readCSV(io.MultiReader(strings.NewReader(header), lines), func(r *cells) error { return table.write(r) })
 	if err = cmp.Or(err, table.Close()); err != nil {
 		return nil, err
 	}

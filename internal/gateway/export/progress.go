@@ -4,21 +4,54 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/resume"
 )
 
 // Progress is how far a recording had come, and so where a stream must start to carry it on.
 type Progress struct {
 	FirstEndMS int64            // of its earliest window; 0 if it has none
 	LastEndMS  map[string]int64 // by query
+	EmptyAt    time.Time        // when a file with no window was last written
 
-	completeBytes int64 // of the log, up to the end of its last complete answer
+	doubtful      doubtful
+	completeBytes int64 // of the log, up to the end of its last complete row
 }
 
-// readProgress scans a log. A power cut may have left its last answer without some rows, or with a partial row. Such an answer is
-// left out, so that it is fetched again.
+// A doubtful answer is one of which the log may have only the first rows.
+type doubtful struct {
+	query string
+	endMS int64
+	rows  int
+}
+
+// rest cuts from some answers what the log has of the doubtful one, which is the first of its query to come.
+func (d *doubtful) rest(answers []api.Answer) []api.Answer {
+	if d.rows == 0 {
+		return answers
+	}
+	i := slices.IndexFunc(answers, func(a api.Answer) bool { return a.Query == d.query })
+	if i < 0 {
+		return answers
+	}
+	answers = slices.Clone(answers)
+	a, had := &answers[i], *d
+	*d = doubtful{}
+	if a.EndMS == had.endMS && len(a.Values)+len(a.Above) > had.rows {
+		values := min(had.rows, len(a.Values))
+		a.Values, a.Above = a.Values[values:], a.Above[had.rows-values:]
+	} else if !resume.Trim(a, had.endMS) {
+		return slices.Delete(answers, i, i+1)
+	}
+	return answers
+}
+
+// readProgress scans a log. A power cut may have left its last answer without some rows, or with a partial row. But its query
+// may also have been changed to fewer percentiles. So its whole rows stay, and it is fetched again.
 func readProgress(log *os.File) (Progress, error) {
 	p := Progress{LastEndMS: map[string]int64{}}
 	size, err := log.Seek(0, io.SeekEnd)
@@ -28,39 +61,35 @@ func readProgress(log *os.File) (Progress, error) {
 	if err != nil {
 		return p, err
 	}
-	var last struct {
-		query  string
-		ok     bool
-		endMS  int64
-		offset int64
-		rows   int
+	type tail struct {
+		doubtful // the query's last answer
+		ok       bool
+		expected int // rows, as in its ok answer before that
 	}
-	expectedRows := map[string]int{} // in an ok answer, by query
-	accept := func() {
-		if last.rows == 0 {
-			return
-		}
-		if p.LastEndMS[last.query] = last.endMS; last.ok {
-			expectedRows[last.query] = last.rows
-		}
-	}
-	err = readCSV(io.NewSectionReader(log, 0, p.completeBytes), func(r *cells, offset int64) error {
+	tails, last := map[string]*tail{}, new(tail)
+	err = readCSV(io.NewSectionReader(log, 0, p.completeBytes), func(r *cells) error {
 		query, end := r[queryAt].text, int64(r[endAt].number)
 		if p.FirstEndMS == 0 || end < p.FirstEndMS {
 			p.FirstEndMS = end
 		}
-		if query != last.query || end != last.endMS {
-			accept()
-			last.query, last.ok, last.endMS, last.offset, last.rows = strings.Clone(query), r[statusAt].text == api.OK, end, offset, 0
+		if last = tails[query]; last == nil {
+			last = &tail{doubtful: doubtful{query: strings.Clone(query)}}
+			tails[last.query] = last
 		}
-		last.rows++
+		if end != last.endMS {
+			if last.ok {
+				last.expected = last.rows
+			}
+			last.endMS, last.rows, p.LastEndMS[last.query] = end, 0, end
+		}
+		if last.ok = r[statusAt].text == api.OK; last.ok {
+			last.rows++
+		}
 		return nil
 	})
-	expected, known := expectedRows[last.query]
-	if last.ok && (last.rows < expected || !known && p.completeBytes < size) {
-		p.completeBytes = last.offset
-	} else {
-		accept()
+	if last.ok && (last.rows < last.expected || p.completeBytes < size) {
+		p.doubtful = last.doubtful
+		p.LastEndMS[last.query] -= 1000
 	}
 	return p, err
 }

@@ -97,10 +97,14 @@ func Record(path string, mode Mode) (*Recording, error) {
 	return r, nil
 }
 
+// Exists reports whether there is anything to resume under a name.
+func Exists(path string) bool { return sizeOf(path)+sizeOf(path+LogSuffix) > 0 }
+
 // prepare leaves the log with a header, and with the complete answers that are to be kept.
 func (r *Recording) prepare(mode Mode) error {
 	logged := sizeOf(r.logPath) > 0
 	converted := r.parquet != "" && sizeOf(r.parquet) > 0
+	written := cmp.Or(modified(r.logPath), modified(r.parquet))
 	var err error
 	switch {
 	case mode == Refuse && (logged || converted):
@@ -111,12 +115,14 @@ func (r *Recording) prepare(mode Mode) error {
 		err = r.replaceLog(func(w io.Writer) error { return parquetToCSV(r.parquet, w) })
 	}
 	if err == nil && mode == Resume && (logged || converted) {
-		err = r.resumeLog()
+		if err = r.resumeLog(); r.FirstEndMS == 0 {
+			r.EmptyAt = written
+		}
+	}
+	if err == nil && sizeOf(r.logPath) > r.completeBytes {
+		err = r.log.Truncate(r.completeBytes)
 	}
 	if err != nil {
-		return err
-	}
-	if err := r.log.Truncate(r.completeBytes); err != nil {
 		return err
 	}
 	if r.size.Store(r.completeBytes); r.completeBytes == 0 {
@@ -137,7 +143,7 @@ func (r *Recording) resumeLog() (err error) {
 	}
 	err = r.replaceLog(func(w io.Writer) error {
 		table := newCSVWriter(w)
-		return cmp.Or(readCSV(complete(), func(old *cells, _ int64) error { return table.write(old) }), table.flush())
+		return cmp.Or(readCSV(complete(), func(old *cells) error { return table.write(old) }), table.flush())
 	})
 	r.completeBytes = sizeOf(r.logPath)
 	return err
@@ -157,6 +163,7 @@ func (r *Recording) Write(answers ...api.Answer) error {
 	if err := context.Cause(r.running); err != nil {
 		return err
 	}
+	answers = r.doubtful.rest(answers)
 	const answersPerScribe = 500
 	n := min(1+len(answers)/answersPerScribe, len(r.scribes))
 	parallel.For(n, n, func(i int) { r.scribes[i].write(answers[i*len(answers)/n : (i+1)*len(answers)/n]) })
@@ -314,4 +321,13 @@ func sizeOf(path string) int64 {
 		return 0
 	}
 	return info.Size()
+}
+
+// modified is zero for a file that is empty or does not exist.
+func modified(path string) time.Time {
+	info, err := os.Stat(path)
+	if err != nil || info.Size() == 0 {
+		return time.Time{}
+	}
+	return info.ModTime()
 }

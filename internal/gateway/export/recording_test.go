@@ -99,6 +99,17 @@ func TestALogThatIsCutAnywhereIsResumedWithoutLossOrRepeat(t *testing.T) {
 	}
 }
 
+func TestALastAnswerWithFewerRowsStaysIfItCannotBeFetchedAgain(t *testing.T) {
+	path, before, after := filepath.Join(t.TempDir(), "a.csv"), oneOfEach[0], oneOfEach[0]
+	before.EndMS, after.EndMS, after.Values = 1000, 2000, after.Values[:1]
+	check(t, record(t, path, Refuse, []api.Answer{before, after}).Close())
+	finished := contents(t, path)
+	check(t, record(t, path, Resume, []api.Answer{{Query: after.Query, Status: api.Gap, FirstEndMS: 2000, EndMS: 2000}}).Close())
+	if got := contents(t, path); !bytes.Equal(got, finished) {
+		t.Errorf("it became\n%s", got)
+	}
+}
+
 func TestAParquetFileIsResumedWhetherItWasFinishedOrKilled(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "a.parquet")
 	check(t, record(t, path, Resume, oneOfEach[:2]).Close())

@@ -109,7 +109,7 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesF
 	if r.LastEventID == "" {
 		err = h.backend.requireQueries(ctx, queriesField, r.Queries...)
 	} else if len(r.Queries) > 0 && !h.backend.hasAnyQuery(r.Queries) {
-		if err = h.backend.catchUp(ctx); err == nil && !h.backend.hasAnyQuery(r.Queries) {
+		if err = h.backend.catchUp(ctx); err == nil && !h.backend.hasAnyQuery(r.Queries) && !h.owesGap(sub) {
 			err = unknownQuery(queriesField, r.Queries[0])
 		}
 	}
@@ -142,8 +142,14 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesF
 	}}, nil
 }
 
+// owesGap is false for a subscriber that states no positions, since it would be given the same gaps each time that it comes back.
+func (h *answerHandlers) owesGap(sub gateway.Subscription) bool {
+	owes, _ := inspect(h.backend, func(node.Now) bool { return len(sub.AfterOf) > 0 && h.backend.OwesGap(sub) })
+	return owes
+}
+
 func subscriptionOf(r api.WatchRequest) (sub gateway.Subscription, err error) {
-	sub = gateway.Subscription{Queries: r.Queries, Live: r.AfterMS == nil && r.LastEventID == ""}
+	sub = gateway.Subscription{Queries: r.Queries, Live: r.AfterMS == nil && r.LastEventID == "", LastGaps: true}
 	if r.AfterMS != nil {
 		sub.After = reading.SecondOf(*r.AfterMS)
 	}

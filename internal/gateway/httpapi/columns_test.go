@@ -40,7 +40,6 @@ func TestColumnsSayWhatEventsSay(t *testing.T) {
 		r.send(a)
 		want, err := events.Next()
 		r.must(err)
-		want.Area = api.Area{}
 		if got, err := table.Next(); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, %v\nwant %+v", got, err, want)
 		}

@@ -12,7 +12,7 @@ type Query struct {
 	ID         string
 	Asked      api.Query
 	Area       *Area
-	InColumns  bool // its answers come in a stream of columns, which states no area
+	InColumns  bool // its answers come in a stream of columns
 	FirstEndMS int64
 	Digest     string // of the area, as acknowledged; if empty, any is accepted
 
@@ -117,9 +117,9 @@ func (q *Query) misstated(a *api.Answer) string {
 		return fmt.Sprintf("starts at %d, but windows last %d s", a.StartMS, q.Asked.WindowS)
 	case a.Epsilon != q.Asked.Epsilon:
 		return fmt.Sprintf("states the bound %v, not %v", a.Epsilon, q.Asked.Epsilon)
-	case !q.InColumns && q.Digest != "" && a.Area.Digest != q.Digest:
+	case q.Digest != "" && a.Area.Digest != q.Digest:
 		return fmt.Sprintf("states the area %q, not %q", a.Area.Digest, q.Digest)
-	case !q.InColumns && (q.Area.min != point{units(box[0]), units(box[1])} || q.Area.max != point{units(box[2]), units(box[3])}):
+	case q.Area.min != point{units(box[0]), units(box[1])} || q.Area.max != point{units(box[2]), units(box[3])}:
 		return fmt.Sprintf("states the box %v, which is not the area's", box)
 	}
 	return ""

@@ -40,19 +40,24 @@ type table struct {
 
 	missing lists
 	station numbers[int32]
+
+	digest  texts
+	bbox    lists
+	degrees numbers[float64]
 }
 
 // layout is the stream's schema. New columns go last.
 func (t *table) layout() structs {
 	t.values.items = structs{{"quantile", &t.quantile}, {"speed_cmps", &t.speed}, {"low_cmps", &t.low}, {"high_cmps", &t.high}}
 	t.above.items = structs{{"speed_cmps", &t.threshold}, {"share", &t.share}}
-	t.missing.items = &t.station
+	t.missing.items, t.bbox.items = &t.station, &t.degrees
 	return structs{
 		{"query", &t.query}, {"generation", &t.generation}, {"status", &t.status}, {"start_ms", &t.start}, {"end_ms", &t.end},
 		{"epsilon", &t.epsilon}, {"error", &t.error}, {"count", &t.count}, {"standing_count", &t.standing},
 		{"values", &t.values}, {"mean_mmps", &t.mean}, {"above", &t.above},
 		{"observed", &t.observed}, {"refused", &t.refused}, {"silent_stations", &t.silent}, {"cutoff_ms", &t.cutoff}, {"final", &t.final},
 		{"covered", &t.covered}, {"missing", &t.missing}, {"first_end_ms", &t.firstEnd}, {"reason", &t.reason},
+		{"area_digest", &t.digest}, {"area_bbox", &t.bbox},
 	}
 }
 
@@ -100,6 +105,11 @@ func (t *table) add(a *api.Answer) {
 	t.missing.add(len(a.Missing))
 	t.firstEnd.add(a.FirstEndMS, gap)
 	t.reason.add(a.Reason, gap)
+	t.digest.add(a.Area.Digest, true)
+	for _, edge := range a.Area.BBox {
+		t.degrees.add(edge, true)
+	}
+	t.bbox.add(len(a.Area.BBox))
 }
 
 // blocks are the memory from which answers' lists are cut, so that each needs no allocation of its own.
@@ -136,7 +146,10 @@ func (t *table) read(i int, a *api.Answer, memory *blocks) {
 		a.Standing = &cut(&memory.standing, 1)[0]
 		*a.Standing = float64(t.standing.values[i]) / float64(max(a.Count, 1))
 	}
-	first, n := t.values.span(i)
+	first, n := t.bbox.span(i)
+	a.Area.Digest = string(t.digest.at(i))
+	copy(a.Area.BBox[:], t.degrees.values[first:][:n])
+	first, n = t.values.span(i)
 	a.Values = cut(&memory.values, n)
 	for j := range n {
 		at := first + j

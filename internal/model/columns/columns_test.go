@@ -22,6 +22,8 @@ func streetAnswer(random *rand.Rand, i int) api.Answer {
 		Epsilon: 0.01, Error: random.Float64() / 100, Count: count, Standing: new(float64(random.Uint64N(count)) / float64(count)),
 		Observed: 1, CutoffMS: 1798761601500, Final: true, MeanMPS: float64(random.IntN(30_000)) / 1000,
 	}
+	west, south := float64(5e7+random.IntN(1e7)), float64(52e7+random.IntN(1e7))
+	a.Area = api.Area{Digest: fmt.Sprintf("%016x", random.Uint64()), BBox: [4]float64{west / 1e7, south / 1e7, (west + 9000) / 1e7, (south + 9000) / 1e7}}
 	for _, q := range []float64{0.5, 0.85} {
 		speed := 20 + random.IntN(16340)
 		a.Values = append(a.Values, api.Value{Quantile: q, SpeedMPS: float64(speed) / 100, LowMPS: float64(speed-random.IntN(21)) / 100, HighMPS: float64(speed+random.IntN(21)) / 100})

@@ -54,9 +54,9 @@ func NewWriter(to io.Writer) *Writer {
 	return w
 }
 
-// Add copies an answer, but for its Area, into the next batch. It returns about how many bytes that takes.
+// Add copies an answer into the next batch. It returns about how many bytes that takes.
 func (w *Writer) Add(a *api.Answer) (bytes int) {
-	const row, item = 140, 14
+	const row, item = 196, 14
 	w.add(a)
 	return row + len(a.Query) + len(a.Reason) + item*(len(a.Values)+len(a.Above)+len(a.Missing))
 }

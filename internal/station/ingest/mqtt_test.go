@@ -165,6 +165,29 @@ func TestMQTT3TellsASubscriberOfARefusalAndDoesNotAcknowledgeIt(t *testing.T) {
 	}
 }
 
+func TestAMessageThatThereIsNoTimeToDecodeIsRefusedAsShed(t *testing.T) {
+	s := newStation()
+	s.noTime.Store(true)
+	d := s.connect3(t)
+	(&old.SubscribePacket{FixedHeader: old.FixedHeader{MessageType: old.Subscribe, Qos: 1}, MessageID: 1, Topics: []string{RefusalsTopic}, Qoss: []byte{0}}).Write(d)
+	expect3[*old.SubackPacket](d)
+	d.publish3(2, goodJSON)
+	if p := expect3[*old.PublishPacket](d); !bytes.Contains(p.Payload, []byte(`"saved":0,"others":[{"index":0,"status":"shed"`)) {
+		t.Errorf("got %s", p.Payload)
+	}
+}
+
+func TestNoTopicIsLoggedSinceItMayNameAVehicle(t *testing.T) {
+	for _, connect := range []func(*fakeStation, *testing.T) device{(*fakeStation).connect3, (*fakeStation).connectBridge} {
+		s, log := newStation(), make(logLines, 1)
+		s.Log = slog.New(slog.NewTextHandler(log, nil))
+		connect(s, t).publishTo(ReadingsTopic+"/van-7", 1, with("13.88", "null"))
+		if line := <-log; strings.Contains(line, "van-7") {
+			t.Error(line)
+		}
+	}
+}
+
 func (s *fakeStation) connectBridge(t *testing.T) device {
 	d := s.connectDevice(t)
 	(&old.ConnectPacket{FixedHeader: old.FixedHeader{MessageType: old.Connect}, ProtocolName: "MQTT", ProtocolVersion: 4 | bridgeFlag}).Write(d)

@@ -38,7 +38,7 @@ var errTopic = errors.New("publish to " + ReadingsTopic + ", or to a topic below
 
 func (c *mqttClient) publish(p publish, h *harvest) error {
 	if c.cannotBeRefused(p) {
-		c.logRefusedBridge(p)
+		c.logRefusedBridge(p.qos)
 		return violation(packets.DisconnectQoSNotSupported)
 	}
 	o := c.newOffer(batchBytes + len(p.payload))
@@ -51,9 +51,9 @@ func (c *mqttClient) publish(p publish, h *harvest) error {
 	}
 	// What is wrong with it is also logged, since most devices are not told, or do not listen.
 	if o.err = c.decode(p, o, h); o.err != nil && o.err != errOverloaded && !o.bridgeState {
-		c.logInvalid(p, o.err.Error())
+		c.logInvalid(o.err.Error())
 	} else if len(o.invalid) > 0 {
-		c.logInvalid(p, o.invalid[0].detail)
+		c.logInvalid(o.invalid[0].detail)
 	}
 	h.offers = append(h.offers, o)
 	return nil
@@ -99,9 +99,10 @@ func (o *offer) hold(bytes int) bool {
 	return o.memory.take(bytes) == nil
 }
 
-func (c *mqttClient) logInvalid(p publish, detail string) {
+// logInvalid leaves out the topic, which often has the vehicle's id.
+func (c *mqttClient) logInvalid(detail string) {
 	c.server.invalidLog.Do(func() {
-		c.server.Log.Warn("an MQTT message is invalid", "detail", detail, "address", c.address, "token", c.principal.Name, "topic", fmt.Sprintf("%.80s", p.topic))
+		c.server.Log.Warn("an MQTT message is invalid", "detail", detail, "address", c.address, "token", c.principal.Name)
 	})
 }
 
@@ -178,6 +179,9 @@ func (c *mqttClient) acknowledge(m *offer) bool {
 	} else {
 		r.Error = m.err.Error()
 	}
+	if m.err == errOverloaded {
+		r.Others = []unsavedReading{{Status: reading.Shed.String(), Detail: "and so are all the others"}} // Nobody has counted them.
+	}
 	code, reason := r.reason(m.err)
 	if m.subscribed {
 		payload, _ := json.Marshal(r)
@@ -207,11 +211,11 @@ func (c *mqttClient) isBridgeState(topic []byte) bool {
 	return c.bridge && bytes.HasPrefix(topic, []byte("$SYS/"))
 }
 
-func (c *mqttClient) logRefusedBridge(p publish) {
+func (c *mqttClient) logRefusedBridge(qos byte) {
 	c.server.bridgeLog.Do(func() {
 		c.server.Log.Error("refusing an MQTT bridge that asks for acknowledgements, since before version 5 it cannot be told that a reading was not saved: "+
 			"set the QoS in its topic line to 0, or add bridge_protocol_version mqttv50",
-			"address", c.address, "token", c.principal.Name, "topic", fmt.Sprintf("%.80s", p.topic), "qos", p.qos)
+			"address", c.address, "token", c.principal.Name, "qos", qos)
 	})
 }
 

@@ -130,8 +130,6 @@ func (o *offer) complete(statuses []reading.Status) {
 		o.free()
 		return
 	}
-	if o.statuses = append(o.statuses, statuses...); o.stream == nil {
-		o.latest = s.schedule()
-	}
+	o.statuses, o.latest = append(o.statuses, statuses...), s.schedule()
 	s.settle(o)
 }

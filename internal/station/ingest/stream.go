@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -26,14 +27,21 @@ type stream struct {
 	nextBatch func([]byte) (batch.Message, bool, error)
 	appendAck func([]byte, uint32, []reading.Status) []byte
 	window    atomic.Int64 // the weight of its offers, which the logic lessens
+
+	namesGraces bool
+	graces      []schedule.Grace // the later ones that its header listed
 }
 
 var protocols = []string{batch.Protocol, batch.SecondProtocol, batch.FirstProtocol}
 
 // switchingProtocols returns the reply with which a stream begins.
-func (s *Server) switchingProtocols(protocol string) []byte {
+func (st *stream) switchingProtocols(protocol string) []byte {
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}}
-	s.do(func(node.Now) { batch.SetGraces(header, s.station.Schedule()) })
+	st.server.do(func(node.Now) {
+		times := st.server.schedule()
+		st.graces = times.Later()
+		batch.SetGraces(header, *times)
+	})
 	reply := bytes.NewBufferString("HTTP/1.1 101 Switching Protocols\r\n")
 	_ = header.Write(reply)
 	return append(reply.Bytes(), "\r\n"...)
@@ -55,7 +63,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	if protocol == batch.FirstProtocol {
 		st.nextBatch = batch.NextFirstBatch
 	}
-	if protocol != batch.Protocol {
+	if st.namesGraces = protocol == batch.Protocol; !st.namesGraces {
 		st.appendAck = batch.AppendAckWithoutGraces
 	}
 	if st.takeOver(w, r, protocol) != nil {
@@ -74,7 +82,7 @@ func (st *stream) takeOver(w http.ResponseWriter, r *http.Request, protocol stri
 	}
 	defer access.SocketOf(from).Close()
 	_ = from.SetDeadline(time.Now().Add(senderTimeout))
-	if _, err := from.Write(st.server.switchingProtocols(protocol)); err != nil {
+	if _, err := from.Write(st.switchingProtocols(protocol)); err != nil {
 		return err
 	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
@@ -109,10 +117,25 @@ func (st *stream) take(b []byte, h *harvest) []byte {
 
 func (st *stream) settle(o *offer) {
 	if !st.closed {
+		st.endIfOutdated(o)
 		st.replies = st.appendAck(st.replies, o.number, o.statuses)
 	}
 	st.window.Add(-int64(o.inWindow))
 	o.free()
+}
+
+// endIfOutdated ends the stream rather than give a code that its header's list of graces does not explain, because the city has gained one.
+// Those readings are unknown, and get their codes on the sender's next stream.
+func (st *stream) endIfOutdated(o *offer) {
+	if !st.namesGraces || o.latest == nil || len(o.latest.Later()) == len(st.graces) {
+		return
+	}
+	present := o.latest.Later()
+	for i, status := range o.statuses {
+		if grace, later := status.LaterGrace(); later && (grace >= len(st.graces) || st.graces[grace].Delay != present[grace].Delay) {
+			o.statuses[i], st.ended = reading.Unknown, true
+		}
+	}
 }
 
 func (st *stream) reply(time.Duration) bool { return false }

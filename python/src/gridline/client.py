@@ -247,7 +247,7 @@ class Client:
     ) -> FrameSubscription:
         """Is `watch` for thousands of queries: it yields a table of the answers that came together.
 
-        The columns are those of `to_frame`, and `generation` and `first_end`.
+        The columns are those of `to_frame`, and `generation`, `first_end`, and the area's digest and box.
         """
         return FrameSubscription(self._gateways, _ids(queries), None if after is None else millis(after, tz), silence_s, unit, tz, selector)
 

@@ -17,6 +17,7 @@ from .gateways import Gateways
 from .subscription import MAX_POSITIONS, Position, Stream
 
 _NEVER = np.iinfo(np.int64).max
+_EDGES = "area_west", "area_south", "area_east", "area_north"
 
 
 class _Positions:
@@ -133,6 +134,7 @@ class FrameSubscription(Stream[pd.DataFrame]):
             "reason": typed("reason", "string"), "standing": floats("standing_count") / np.maximum(floats("count"), 1),
             "refused": typed("refused", "Int64"), "silent_stations": typed("silent_stations", "Int64"),
             "cutoff": times("cutoff_ms"), "final": typed("final", "boolean"), "generation": batch["generation"].to_numpy(), "first_end": times("first_end_ms"),
+            "area_digest": batch["area_digest"].to_pandas(), **dict(zip(_EDGES, batch["area_bbox"].flatten().to_numpy().reshape(-1, len(_EDGES)).T)),
         })
 
     def _percentiles(self, batch: pa.RecordBatch) -> dict[str, NDArray[np.float64]]:

@@ -11,7 +11,7 @@ from typing import Any, Generic, Self, TypeVar
 import httpx
 
 from .answers import Answer
-from .errors import NotAllowed, NotFound, Unavailable
+from .errors import NoRoom, NotAllowed, NotFound, Refused, Unavailable
 from .gateways import Gateways
 
 log = logging.getLogger("gridline")
@@ -19,6 +19,7 @@ log = logging.getLogger("gridline")
 _RETRY_S = 0.25  # the pause after every gateway has been tried
 _PROBE_S = 1.0  # how often a subscription at an isolated gateway tries the others
 MAX_POSITIONS = 1 << 16  # fit in a request; with more, the gateway repeats some answers
+_MANY_POSITIONS = 1000  # a token's rate may hold up a request with more for longer than it waits
 
 T = TypeVar("T")
 
@@ -72,6 +73,7 @@ class Stream(ABC, Generic[T]):
         self._request |= {name: value for name, value in more.items() if value}
         if after_ms is not None:
             self._request["after_ms"] = after_ms
+        self._brief = False  # until a gateway accepts, requests leave out the positions, which are over the token's limits
         self._connect(gateways.urls)
         self._answers = self._follow()
 
@@ -101,14 +103,25 @@ class Stream(ABC, Generic[T]):
         self._response.close()
 
     def _connect(self, urls: Sequence[str], **more: bool) -> None:
-        last = self._last_windows()
+        last = None if self._brief else self._last_windows()
         request = self._request | more | {
             "generation_of": {query: generation for query, (generation, _) in (last or {}).items()},
             "after_ms_of": {query: end_ms for query, (_, end_ms) in (last or {}).items()},
         }
-        self._url, self._response = self._gateways.open("POST", "/v1/answers", request, timeout=self._silence_s, stream=True, urls=urls, headers=self._HEADERS)
+        began = time.monotonic()
+        try:
+            self._url, self._response = self._gateways.open("POST", "/v1/answers", request, timeout=self._silence_s, stream=True, urls=urls, headers=self._HEADERS)
+        except (Refused, Unavailable) as error:
+            if isinstance(error, Refused):
+                over_limit = error.status in (httpx.codes.REQUEST_ENTITY_TOO_LARGE, httpx.codes.TOO_MANY_REQUESTS)
+            else:
+                over_limit = len(last or ()) > _MANY_POSITIONS and time.monotonic() - began >= self._silence_s
+            if not (last and over_limit):
+                raise
+            self._brief = True
+            return self._connect(urls, **more)
         self._request["last_event_id"] = self._response.headers["Gridline-Start"]
-        self._positioned = last is not None
+        self._positioned, self._brief = last is not None, False
 
     def _follow(self) -> Generator[T, None, None]:
         while True:
@@ -132,7 +145,7 @@ class Stream(ABC, Generic[T]):
                 try:
                     self._connect(self._gateways.after(self._url), unless_isolated=True)
                     return
-                except (Unavailable, NotFound, NotAllowed):  # no other can do better
+                except (Unavailable, NotFound, NotAllowed, NoRoom):  # no other can do better
                     probed = time.monotonic()
 
     def _reconnect(self) -> bool:
@@ -145,7 +158,9 @@ class Stream(ABC, Generic[T]):
                 return True
             except NotFound:
                 return False
-            except Unavailable as error:
+            except (Unavailable, NoRoom) as error:
+                if isinstance(error, NoRoom):  # Streams that have been left count for a while. Another gateway may have room meanwhile.
+                    self._url = [*self._gateways.after(self._url), self._url][0]
                 if not warned:
                     log.warning("waiting for answers: %s", error)
                 warned = True

@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// A query leaves a stream when it is deleted, or when its labels stop matching. Its windows that had ended by then, and that the subscriber
+// has not had, are a last gap. A subscriber that is there reads that from the query's ring. One that resumes later reads it from the ring's
+// remains, which the gateway keeps. If it has none, because it started later, it goes by the position that the subscriber states.
+
+const (
+	// maxEnded is how many remains a gateway keeps, and remainsBytes about what each takes.
+	maxEnded, remainsBytes = 1 << 15, 1000
+)
+
+// An ending says which was the last window of a ring that has been dropped.
+type ending struct {
+	until  reading.Second
+	reason Reason // Deleted, or Relabelled if the query goes on
+}
+
+// remains returns a ring with no answers and no area, which gives only the last gap.
+func (q Query) remains(end ending) *windowRing {
+	q.Area, q.Course, q.Request = nil, nil, nil
+	r := newBareRing(q)
+	r.deleted, r.ending = true, &end
+	return r
+}
+
+func (r *windowRing) isRemains() bool { return r.capacity == 0 }
+
+// endedQueries is the remains of the rings that were dropped last.
+type endedQueries struct {
+	all  []*windowRing // oldest first, as in byID
+	byID map[string][]*windowRing
+}
+
+func (e *endedQueries) add(r *windowRing) {
+	if r.once() {
+		return
+	}
+	if len(e.all) == maxEnded {
+		id := e.all[0].ID
+		if e.byID[id] = slices.Delete(e.byID[id], 0, 1); len(e.byID[id]) == 0 {
+			delete(e.byID, id)
+		}
+		e.all[0], e.all = nil, e.all[1:]
+	}
+	if e.byID == nil {
+		e.byID = map[string][]*windowRing{}
+	}
+	r = r.remains(*r.ending)
+	e.all, e.byID[r.ID] = append(e.all, r), append(e.byID[r.ID], r)
+}
+
+// OwesGap reports whether a subscriber that resumes has yet to hear of some windows of a query that has left its stream.
+func (g *Gateway) OwesGap(sub Subscription) bool {
+	return len(newSubscriber(g, sub).missedEndings()) > 0
+}
+
+// missedEndings returns the remains of which a new subscriber has windows to read. Those of one id are in order.
+func (s *Subscriber) missedEndings() (missed []*windowRing) {
+	g := s.gateway
+	if !s.sub.LastGaps || s.sub.Offset.After == 0 && len(s.sub.AfterOf) == 0 {
+		return nil
+	}
+	for _, id := range s.sub.Queries {
+		missed = append(missed, s.missedOf(g.ended.byID[id])...)
+	}
+	for i := 0; s.named == nil && i < len(g.ended.all); i++ {
+		if same := g.ended.byID[g.ended.all[i].ID]; same[0] == g.ended.all[i] {
+			missed = append(missed, s.missedOf(same)...)
+		}
+	}
+	for id, read := range s.sub.AfterOf {
+		if r := s.forgottenEnding(g.byID[id], read); r != nil {
+			missed = append(missed, r)
+		}
+	}
+	slices.SortStableFunc(missed, func(a, b *windowRing) int { return cmp.Compare(a.key, b.key) })
+	return slices.DeleteFunc(missed, func(r *windowRing) bool {
+		return !(&cursor{subscriber: s, ring: r, next: s.start(r)}).readable()
+	})
+}
+
+// missedOf picks from the remains of one id. A query's last generation stands for its earlier ones.
+func (s *Subscriber) missedOf(ended []*windowRing) (missed []*windowRing) {
+	if len(ended) == 0 {
+		return nil
+	}
+	var covered uint64 // the first key of a query
+	if r := s.gateway.byID[ended[0].ID]; r != nil && s.subscribes(r) {
+		covered = r.FirstKey()
+	}
+	read, stated := s.sub.AfterOf[ended[0].ID]
+	for _, r := range slices.Backward(ended) {
+		if (stated || s.sub.Offset.After != 0) && r.key >= read.Key && r.FirstKey() != covered && s.subscribes(r) {
+			missed, covered = append(missed, r), r.FirstKey()
+		}
+	}
+	return missed
+}
+
+// forgottenEnding makes up the remains that the gateway lacks, if a position shows that r has replaced the query which was being read, or has
+// stopped matching since. When that happened is not known, nor the old query's refresh. So the gap has every second until r began.
+func (s *Subscriber) forgottenEnding(r *windowRing, read Position) *windowRing {
+	if r == nil || r.once() || read.After == 0 || read.Key >= r.key || s.named != nil && !s.named[r.ID] {
+		return nil
+	}
+	if slices.ContainsFunc(s.gateway.ended.byID[r.ID], func(e *windowRing) bool { return e.key >= read.Key && s.subscribes(e) }) {
+		return nil
+	}
+	end := ending{reading.SecondOf(r.created), Relabelled}
+	if s.subscribes(r) {
+		end = ending{min(reading.SecondOf(r.FirstCreated()), r.firstEndEver()-1), Deleted}
+	}
+	if end.until <= read.After || end.reason == Deleted && read.Key >= r.FirstKey() {
+		return nil
+	}
+	was := r.as(&view.Generation{Key: cmp.Or(read.Key, r.FirstKey()), Window: r.Window, Refresh: 1, FirstEnd: read.After + 1})
+	was.Changed = nil
+	return was.remains(end)
+}
+
+// firstEndEver is the end of the first window of the query's first generation.
+func (r *windowRing) firstEndEver() reading.Second {
+	if r.Changed != nil {
+		return r.Earlier()[0].FirstEnd
+	}
+	return r.firstEnd
+}
+
+// lastGapUntil returns the time by which the windows of the cursor's last gap end, or 0 if it has none.
+func (c *cursor) lastGapUntil() reading.Second {
+	r, s := c.ring, c.subscriber
+	if !r.deleted || !s.sub.LastGaps || c.successor != nil {
+		return 0
+	}
+	until := min(r.ending.until, r.last)
+	if again := s.gateway.byID[r.ID]; again != nil && again.FirstKey() > r.key && s.subscribes(again) {
+		until = min(until, again.firstEndEver()-1)
+	}
+	return until
+}
+
+func (c *cursor) readLastGap(e *Event) {
+	r := c.ring
+	*e = Event{Query: &r.Query, Gap: r.ending.reason, GapFrom: c.next}
+	c.next = r.after(c.lastGapUntil())
+	e.Answer.End = c.next - r.step()
+}
+
+// keepOnlyRemains frees the answers of the dropped rings from which some subscriber has yet to read a last gap.
+func (g *Gateway) keepOnlyRemains() {
+	remains := map[*windowRing]*windowRing{}
+	for _, s := range g.subscribers {
+		for _, c := range s.ready[s.head:] {
+			if r := c.ring; !r.isRemains() && c.lastGapUntil() != 0 {
+				if remains[r] == nil {
+					remains[r] = r.remains(*r.ending)
+				}
+				c.leaveRing()
+				c.joinRing(remains[r])
+			}
+		}
+	}
+}

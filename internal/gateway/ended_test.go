@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/labels"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+func ofTeam(q view.Query, team string) view.Query {
+	q.Request = []byte(`{"labels":{"team":"` + team + `"}}`)
+	return q
+}
+
+// beginSelected returns a query whose windows after 10 are waiting at 15, a subscriber that has read the others, and two ways for it to resume.
+func beginSelected(t *testing.T) (h *harness, q view.Query, s *Subscriber, byID, byPosition Subscription) {
+	h = newHarness(t, 500)
+	q = ofTeam(h.newQuery("q", 1, 1), "roads")
+	q.Patience = 3600_000
+	h.put(q)
+	selector, err := labels.ParseSelector("team=roads")
+	if err != nil {
+		t.Fatal(err)
+	}
+	byID = Subscription{Selector: selector, LastGaps: true}
+	s, byPosition = h.subscribe(byID), byID
+	h.answer(1, 10, q)
+	h.expect(s, "q ok 1-10")
+	byID.Offset, byPosition.AfterOf = h.offsetOf(s), map[string]Position{"q": {After: testStart + 10, Key: q.Key}}
+	h.until(15.9)
+	return h, q, s, byID, byPosition
+}
+
+func TestAQueryThatLeavesAStreamEndsWithAGap(t *testing.T) {
+	for name, leave := range map[string]func(*harness, view.Query){
+		"deleted":    func(h *harness, _ view.Query) { h.drop("q") },
+		"relabelled": func(h *harness, q view.Query) { h.put(ofTeam(h.changed(q, 10, 1), "transit")) },
+		"replaced":   func(h *harness, _ view.Query) { h.add("q", 16, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, q, s, byID, byPosition := beginSelected(t)
+			leave(h, q)
+			h.until(20)
+			for _, each := range []*Subscriber{s, h.subscribe(byID), h.subscribe(byPosition)} {
+				h.expect(each, "q gap 11-15")
+			}
+			owed := h.g.OwesGap(byPosition)
+			byID.Offset, byPosition.AfterOf = h.offsetOf(s), map[string]Position{"q": {After: testStart + 15, Key: q.Key}}
+			if !owed || h.g.OwesGap(byID) || h.g.OwesGap(byPosition) || h.g.unread != 0 {
+				t.Errorf("the gap must be owed until it is read, and %d bytes count as unread", h.g.unread)
+			}
+		})
+	}
+}
+
+func TestAQueryThatIsReplacedWhileItsSubscriberIsAwayLeavesNoHole(t *testing.T) {
+	h, _, _, byID, byPosition := beginSelected(t)
+	again := ofTeam(h.newQuery("q", 15, 1), "roads")
+	h.drop("q")
+	h.put(again)
+	h.answer(15, 17, again)
+	h.expect(h.subscribe(byID), "q gap 11-14, q ok 15-17")
+	h.restart()
+	h.answer(18, 20, again)
+	h.expect(h.subscribe(byPosition), "q gap 11-14, q ok 15-20")
+	byPosition.AfterOf["q"] = Position{After: testStart + 10}
+	h.expect(h.subscribe(byPosition), "q gap 11-14, q ok 15-20")
+}
+
+func TestAGatewayThatStartedAfterAQueryStoppedMatchingGivesItsGap(t *testing.T) {
+	h, q, _, _, byPosition := beginSelected(t)
+	h.put(ofTeam(h.changed(q, 15, 1), "transit"))
+	h.restart()
+	h.expect(h.subscribe(byPosition), "q gap 11-15")
+}
+
+func TestAQueryThatMatchesAgainHasEachGapOnce(t *testing.T) {
+	h, q, _, byID, _ := beginSelected(t)
+	for _, team := range []string{"transit", "roads"} {
+		q = ofTeam(h.changed(q, 15, 1), team)
+		h.put(q)
+	}
+	h.expect(h.subscribe(byID), "q gap 11-15")
+	h.drop("q")
+	h.expect(h.subscribe(byID), "q gap 11-15")
+}
+
+func TestAStalledSubscriberGetsAGapForTheAnswersOfADeletedQueryThatAreFreed(t *testing.T) {
+	h, q, stalled, _, _ := beginSelected(t)
+	h.answer(11, 15, q)
+	h.g.Memory = 8 * remainsBytes
+	h.drop("q")
+	h.add("other", 16, 1)
+	h.expect(stalled, "q gap 11-15")
+}
