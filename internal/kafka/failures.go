@@ -54,7 +54,7 @@ func (s *Source) handle(r *reader, failures []kgo.FetchError, now time.Time) err
 			continue
 		}
 		if errors.Is(f.Err, kerr.InconsistentGroupProtocol) {
-			return fmt.Errorf("the group %s is in use for another cluster or by another program, which would get some of the readings: give another --group", s.Group)
+			return s.groupInUse()
 		} else if f.Topic == "" {
 			return fmt.Errorf("group %s: %w", s.Group, f.Err)
 		}

@@ -121,6 +121,11 @@ func (s *Source) Run(ctx context.Context) error {
 		s.settling.Go(func() { r.replay(ctx, sending, fail) })
 	}
 	s.settling.Go(func() { s.readPast(ctx, fail) })
+	s.settling.Go(func() {
+		if err := s.watchBrokers(ctx, replayers[0].consumer); err != nil { // whose connections carry nothing that is live
+			fail(err)
+		}
+	})
 	for ctx.Err() == nil {
 		fetches := s.live.consumer.PollFetches(ctx)
 		b := s.read(ctx, fetches)

@@ -126,6 +126,20 @@ def test_a_backlog_that_hangs_does_not_hold_up_live_readings(station):
     assert all(outcome.result().statuses == ["late"] for outcome in backlog)
 
 
+def test_more_of_a_backlog_is_under_way_while_it_is_saved_promptly(station, monkeypatch):
+    monkeypatch.setattr(gridline.sender, "_BATCH", 1)
+    last_eight = threading.Barrier(8, timeout=20)
+    only = station(lambda r: "saved" if int(r["vehicle"]) < 20 or last_eight.wait() >= 0 else None)
+    with sender(only, later_graces_s=[600], give_up_s=30) as s:
+        assert s.send([reading(n, age_s=200) for n in range(28)]).counts == {"saved": 28}
+
+
+def test_early_settles_a_reading_with_a_wrong_date_that_was_unknown(station):
+    replies = iter(["unknown"])
+    with sender(station(lambda r: next(replies, "early")), give_up_s=20) as s:
+        assert s.send([reading(age_s=-3600)]).statuses == ["early"]
+
+
 def test_a_resend_does_not_wait_behind_a_backlog(station, monkeypatch):
     resend_waits, sleep = threading.Event(), asyncio.sleep
     monkeypatch.setattr(asyncio, "sleep", lambda _: sleep(0))

@@ -38,6 +38,8 @@ _LONGEST_LIVE_PAUSE_S = 1  # a longer one could outlast the grace
 _HASTY_TRIES = 3  # live readings get so many without a pause
 _MOST_REFUSALS = 5  # so many stations that refuse a token speak for all
 _OLD_BATCHES = 4  # requests with readings that are not live, under way at once
+_MOST_OLD_BATCHES = 64  # That number grows while they are saved promptly.
+_SURELY_EARLY_S = 60  # a reading that is so far ahead is not live, and no earlier request can have saved it
 
 # "shed" and "early" speak only of one request, so they do not undo an "unknown" from another. Every other status is final.
 _CERTAINTY = {"shed": 0, "early": 1, "unknown": 2}
@@ -63,10 +65,10 @@ class Outcome:
     def __repr__(self) -> str:
         return f"<Outcome: {', '.join([f'{n} {status}' for status, n in self.counts.items()] + list(self.details.values())[:1])}>"
 
-    def _note(self, index: int, reply: Mapping[str, Any]) -> bool:
-        """Takes what a station said of a reading, and returns whether that settled it."""
+    def _note(self, index: int, reply: Mapping[str, Any], end: float) -> bool:
+        """Takes what a station said of a reading whose second has some end, and returns whether that settled it."""
         was, now = _CERTAINTY.get(self.statuses[index], _FINAL), _CERTAINTY.get(reply["status"], _FINAL)
-        if was != _FINAL and now >= was:
+        if was != _FINAL and (now >= was or reply["status"] == "early" and end > time.time() + _SURELY_EARLY_S):
             self.statuses[index] = reply["status"]
             self.details.pop(index, None)
             if "detail" in reply:
@@ -181,7 +183,7 @@ class _Batch:
         if not others and not self.outcome.details and statuses[own].count("shed") == settled == own.stop - own.start:
             statuses[own] = ["saved"] * settled
         else:
-            settled = sum(self.outcome._note(i, others.get(j, _SAVED)) for j, i in enumerate(self.indexes, first))
+            settled = sum(self.outcome._note(i, others.get(j, _SAVED), self.submission.readings.ends[i]) for j, i in enumerate(self.indexes, first))
         if len(self.submission.calls) > 1:
             self.submission.report(unsettled_too=False)
         return settled
@@ -218,6 +220,7 @@ class Sender:
         self._backlog: list[tuple[tuple[float, ...], _Batch, asyncio.Future[bool]]] = []  # a heap
         self._arrivals = itertools.count()
         self._old_posts: set[asyncio.Task[Any] | None] = set()
+        self._old_window = _OLD_BATCHES
         self._errands: set[asyncio.Task[None]] = set()  # no submission waits for them
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="gridline sender", daemon=True)
@@ -287,8 +290,9 @@ class Sender:
     async def _submit(self, submission: _Submission, *, bounded: bool) -> None:
         ends, sealed = submission.readings.ends, self._sealed()
         submission.outcome.statuses = ["shed"] * len(ends)
-        old = [i for i, end in enumerate(ends) if end <= sealed] if ends and min(ends) <= sealed else []
-        live = [i for i, end in enumerate(ends) if end > sealed] if old else list(range(len(ends)))
+        early = time.time() + _SURELY_EARLY_S
+        old = [i for i, end in enumerate(ends) if not sealed < end < early] if ends and (min(ends) <= sealed or max(ends) >= early) else []
+        live = [i for i, end in enumerate(ends) if sealed < end < early] if old else list(range(len(ends)))
         batches = [_Batch(submission, part[first:first + _BATCH]) for part in (live, old) for first in range(0, len(part), _BATCH)]
         tasks = [asyncio.create_task(self._settle(batch)) for batch in batches]
         began, settled, crowded_out = time.monotonic(), asyncio.gather(*tasks), self._loop.create_future()
@@ -328,6 +332,9 @@ class Sender:
     def _sealed(self) -> float:
         """A reading is live if its second ends after this."""
         return time.time() - self._graces_s[0]
+
+    def _is_live(self, batch: _Batch) -> bool:
+        return self._sealed() < max(batch.ends()) < time.time() + _SURELY_EARLY_S
 
     def _pick(self, but: _Station | None = None) -> _Station:
         """Returns the first station that has not failed lately, or else the one that failed longest ago. Silent ones come last."""
@@ -370,7 +377,7 @@ class Sender:
 
     async def _settle(self, batch: _Batch) -> None:
         for failures in itertools.count(1):
-            live = max(batch.ends()) > self._sealed()
+            live = self._is_live(batch)
             taken = await (self._attempt([batch], self._pick(but=batch.station), self._silence_s) if live else self._queue(batch))
             # What no station took is sent elsewhere free of charge, since that adds no load.
             if taken:
@@ -405,7 +412,7 @@ class Sender:
 
     def _send_backlog(self) -> None:
         """Puts small batches together. An outage leaves thousands, and a request costs far more than its readings."""
-        while self._backlog and len(self._old_posts) < _OLD_BATCHES:
+        while self._backlog and len(self._old_posts) < self._old_window:
             turns: dict[_Batch, asyncio.Future[bool]] = {}
             room = _BATCH
             while self._backlog and len(self._backlog[0][1].indexes) <= room:
@@ -417,8 +424,13 @@ class Sender:
                 self._old_posts.add(asyncio.create_task(self._post_old(turns)))
 
     async def _post_old(self, turns: dict[_Batch, asyncio.Future[bool]]) -> None:
-        station = self._pick(but=next(iter(turns)).station)
+        station, began = self._pick(but=next(iter(turns)).station), time.monotonic()
         (result,) = await asyncio.gather(self._attempt(list(turns), station, _OLD_SILENCES * self._silence_s), return_exceptions=True)
+        statuses = [batch.outcome.statuses[i] for batch in turns for i in batch.indexes]
+        if "shed" in statuses or "unknown" in statuses or time.monotonic() - began > _OLD_SILENCES * self._silence_s:
+            self._old_window = max(self._old_window // 2, _OLD_BATCHES)
+        elif self._backlog and "saved" in statuses and len(statuses) + len(self._backlog[0][1].indexes) > _BATCH:
+            self._old_window = min(self._old_window + 1, _MOST_OLD_BATCHES)
         for batch, taken in turns.items():
             batch.under_way = False
             if not taken.cancelled():
@@ -454,7 +466,7 @@ class Sender:
                 for each in posts.values():
                     each.silent, each.failed = True, now
                 if taken:
-                    if max(max(batch.ends()) for batch in batches) <= self._sealed():
+                    if not any(map(self._is_live, batches)):
                         return True  # They are resent, since their grace could end before the request times out.
                 elif (other := self._pick()) not in tried and self._budget.spend(sum(len(batch.indexes) for batch in batches)):
                     posts[asyncio.create_task(self._post(batches, other, hedge=True))] = other
