@@ -66,8 +66,6 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 	for name, value := range c.Header {
 		bridge.Header.Set(name, value)
 	}
-	tick := time.NewTicker(c.Every)
-	defer tick.Stop()
 	for polls := 1; ctx.Err() == nil; polls++ {
 		poll, err := bridge.Poll(ctx)
 		switch {
@@ -84,10 +82,7 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 		if busy, ok := errors.AsType[*gtfs.BusyError](err); ok {
 			bridge.Pause(ctx, busy.Wait)
 		}
-		select {
-		case <-tick.C:
-		case <-ctx.Done():
-		}
+		load.SleepUntil(ctx, bridge.FetchedAt().Add(c.Every))
 	}
 	return nil
 }

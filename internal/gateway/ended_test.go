@@ -3,6 +3,7 @@ package gateway
 import (
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -92,4 +93,12 @@ func TestAStalledSubscriberGetsAGapForTheAnswersOfADeletedQueryThatAreFreed(t *t
 	h.drop("q")
 	h.add("other", 16, 1)
 	h.expect(stalled, "q gap 11-15")
+}
+
+func TestAGatewayThatStartedAfterADeletionGivesItsGap(t *testing.T) {
+	known.Bug(t, "a-new-gateway-knows-no-deleted-query")
+	h, _, _, _, byPosition := beginSelected(t)
+	h.drop("q")
+	h.restart()
+	h.expect(h.subscribe(byPosition), "q gap 11-15")
 }

@@ -51,6 +51,8 @@ type Bridge struct {
 	Wait time.Duration
 
 	validators http.Header // ask for the feed only if it has changed
+	fetchedAt  time.Time
+	next       *fetching // for the next poll, if that was due while the last still waited
 
 	vehicles     map[uint64]vehicle
 	headings     track.Headings
@@ -83,14 +85,13 @@ type Poll struct {
 // Poll fetches the feed, and sends the reports that it has not seen before.
 // After an error the bridge can go on, and sends again the readings whose status is unknown.
 func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
-	var feed *feed
-	var err error
-	fetching, fetched := context.WithCancel(context.Background())
-	go func() {
-		defer fetched()
-		feed, err = b.fetch(ctx)
-	}()
-	b.resendDuring(fetching, slowFetch)
+	f := b.next
+	if b.next = nil; f == nil {
+		f = b.startFetch(ctx)
+	}
+	b.resendDuring(f.running, slowFetch)
+	b.fetchedAt = f.began
+	feed, err := f.feed, f.err
 	poll := Poll{Statuses: map[string]int{}, Skipped: map[string]int{}}
 	maps.Copy(poll.Statuses, b.settled)
 	clear(b.settled)
@@ -108,11 +109,23 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	if !first {
 		poll.MedianAgeMS, poll.MaxAgeMS = ages(readings, time.Now())
 	}
+	if b.Wait > 0 {
+		started := make(chan *fetching, 1)
+		due := time.AfterFunc(b.Wait-time.Since(f.began), func() { started <- b.startFetch(ctx) })
+		defer func() {
+			if !due.Stop() {
+				b.next = <-started
+			}
+		}()
+	}
 	if err = b.send(ctx, readings, &poll); first {
 		poll.Lateness = times.Lateness{}
 	}
 	return poll, err
 }
+
+// FetchedAt returns when the last poll's fetch began, which may be before that poll did.
+func (b *Bridge) FetchedAt() time.Time { return b.fetchedAt }
 
 // Pause leaves the feed alone for some time, but goes on sending the readings that are unsettled. The next poll reports them.
 func (b *Bridge) Pause(ctx context.Context, wait time.Duration) {

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -239,5 +240,27 @@ func TestUnsettledReadingsAreSentWhileTheFeedIsLeftAloneOrHangs(t *testing.T) {
 			t.Errorf("while the feed %s, %d readings are sent, and %d stay unsettled", name, sentInTime, len(r.unacked))
 		}
 		cancel()
+	}
+}
+
+func TestTheFeedIsFetchedOnTimeWhileAPollWaitsForStatuses(t *testing.T) {
+	var fetches atomic.Int32
+	again := make(chan struct{})
+	b := Bridge{Wait: time.Millisecond, URL: serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		if fetches.Add(1) == 2 {
+			close(again)
+		}
+		w.Write(feedOf(bus("a", noon, 53.5, ten)))
+	})}
+	b.Send = func(context.Context, []reading.Reading) ([]reading.Status, error) {
+		select {
+		case <-again:
+		case <-time.After(fetchTimeout):
+			t.Error("the next fetch waits for the statuses")
+		}
+		return []reading.Status{reading.Saved}, nil
+	}
+	if _, err := b.Poll(t.Context()); err != nil || b.next == nil {
+		t.Errorf("the fetch is not kept for the next poll, and the error is %v", err)
 	}
 }

@@ -30,6 +30,24 @@ func (e *BusyError) Error() string {
 	return fmt.Sprintf("the feed's server answers %s, and is left alone for %v as it asks", e.Status, e.Wait)
 }
 
+// A fetching is a fetch in the background. Its results may be read once running has ended.
+type fetching struct {
+	began   time.Time
+	running context.Context
+	feed    *feed
+	err     error
+}
+
+func (b *Bridge) startFetch(ctx context.Context) *fetching {
+	running, done := context.WithCancel(context.Background())
+	f := &fetching{began: time.Now(), running: running}
+	go func() {
+		defer done()
+		f.feed, f.err = b.fetch(ctx)
+	}()
+	return f
+}
+
 // fetch returns nil if the feed has not changed. Its errors leave out the URL, which often holds a key.
 func (b *Bridge) fetch(ctx context.Context) (*feed, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)

@@ -21,6 +21,8 @@ import (
 const (
 	// standIns is how many other stations are tried when the nearest one fails.
 	standIns = 4
+	// After those come so many from all over the city, since a whole district may be down while its groups have moved elsewhere.
+	farStandIns = 4
 	// The pause before shed readings are sent again doubles each time, so that they add little to an overload.
 	firstPause, longestPause = 2 * time.Second, 8 * time.Second
 )
@@ -59,10 +61,16 @@ func (s *Stations) routes() map[city.StationID][]string {
 	for i, station := range s.city.Stations {
 		urlOf[station.ID] = s.urls[i]
 	}
-	for home := range urlOf {
+	for i, station := range s.city.Stations {
+		home := station.ID
 		urls := []string{urlOf[home]}
 		for _, other := range s.city.Nearest(home, standIns) {
 			urls = append(urls, urlOf[other])
+		}
+		for k := 1; k <= farStandIns; k++ {
+			if far := s.urls[(i+k*len(s.urls)/(farStandIns+1))%len(s.urls)]; !slices.Contains(urls, far) {
+				urls = append(urls, far)
+			}
 		}
 		routes[home] = load.Joined(urls)
 	}

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -139,5 +140,22 @@ func TestAGroupThatStaysDownHoldsUpOnlyItsOwnBacklog(t *testing.T) {
 	}
 	if settled, _ := l.settledUpTo(); settled.Offset != 5 || len(s.stalled.take()) != 1 {
 		t.Errorf("the span is not kept, and offset %d would be committed", settled.Offset)
+	}
+}
+
+func TestEveryHomeHasAStandInOutsideItsDistrict(t *testing.T) {
+	file, s := city.File{BBox: []float64{0, 0, 0.4, 0.01}}, new(Stations)
+	for i := range 40 {
+		file.Stations = append(file.Stations, city.Station{ID: city.StationID(i), Lon: float64(i) / 100})
+		s.urls = append(s.urls, fmt.Sprintf("%d-%d", i/20, i)) // its half of the city comes first
+	}
+	var err error
+	if s.city, err = city.New(file); err != nil {
+		t.Fatal(err)
+	}
+	for home, urls := range s.routes() {
+		if !slices.ContainsFunc(urls, func(url string) bool { return url[0] != urls[0][0] }) {
+			t.Errorf("the readings of %d go only to %v", home, urls)
+		}
 	}
 }

@@ -138,10 +138,11 @@ func TestAWatchSurvivesADeadGatewayAndASilentOne(t *testing.T) {
 	s, err := r.client(0, 1, 2).Watch(t.Context(), client.WatchOptions{Queries: []string{"fast", "behind", "deleted"}})
 	r.must(err)
 	defer s.Close()
+	gaps := lastGaps{}
 	expect := func(id string, end int) {
 		t.Helper()
 		r.send(r.ok(id, end, 1000))
-		if a, err := s.Next(); err != nil || a.Query != id || a.EndMS != (testStart+reading.Second(end)).Millis() {
+		if a, err := gaps.skip(s); err != nil || a.Query != id || a.EndMS != (testStart+reading.Second(end)).Millis() {
 			t.Fatalf("got %+v, %v; want %s %d", a, err, id, end)
 		}
 	}
@@ -150,13 +151,47 @@ func TestAWatchSurvivesADeadGatewayAndASilentOne(t *testing.T) {
 	}
 	r.must(r.client(0).DeleteQuery(t.Context(), "deleted"))
 	r.gateways[0].kill()
+	gaps["deleted"] = 1
 	expect("fast", 31)
 	r.gateways[1].frozen.Store(true)
 	expect("behind", 1)
 	expect("fast", 32)
 	r.must(errors.Join(r.client(2).DeleteQuery(t.Context(), "fast"), r.client(2).DeleteQuery(t.Context(), "behind")))
-	if _, err := s.Next(); err != io.EOF {
-		t.Errorf("after the last deletion: %v", err)
+	gaps["fast"], gaps["behind"] = 33, 2
+	gaps.expectEnd(t, s, 30)
+}
+
+// lastGaps has, for each deleted query, the window with which its next gap must begin. A gateway that learnt of a deletion later gives some more.
+type lastGaps map[string]reading.Second
+
+func (next lastGaps) take(a api.Answer) bool {
+	first, deleted := next[a.Query]
+	if !deleted || a.Reason != string(gateway.Deleted) || a.FirstEndMS != (testStart+first).Millis() {
+		return false
+	}
+	next[a.Query] = reading.SecondOf(a.EndMS) - testStart + 1
+	return true
+}
+
+// skip returns the next answer that is not such a gap.
+func (next lastGaps) skip(s *client.Subscription) (api.Answer, error) {
+	for {
+		if a, err := s.Next(); err != nil || !next.take(a) {
+			return a, err
+		}
+	}
+}
+
+// expectEnd demands gaps over all the windows up to one that had ended before the deletions, and then the stream's end.
+func (next lastGaps) expectEnd(t *testing.T, s *client.Subscription, sent reading.Second) {
+	t.Helper()
+	if a, err := next.skip(s); err != io.EOF {
+		t.Errorf("after the last deletion: %+v, %v", a, err)
+	}
+	for id, end := range next {
+		if end <= sent {
+			t.Errorf("window %d of %s has no gap", end, id)
+		}
 	}
 }
 

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"fmt"
-	"io"
 	"reflect"
 	"testing"
 
@@ -72,9 +71,7 @@ func TestColumnsGoOnPastADeadASilentAndAnIsolatedGateway(t *testing.T) {
 	r.expectWindow(s, "behind", 1)
 	r.must(r.client(3).DeleteQuery(t.Context(), "fast"))
 	r.must(r.client(3).DeleteQuery(t.Context(), "behind"))
-	if _, err := s.Next(); err != io.EOF {
-		t.Errorf("after the last deletion: %v", err)
-	}
+	lastGaps{"fast": 5, "behind": 2}.expectEnd(t, s, 4)
 }
 
 func TestAWatchWithMorePositionsThanARequestHoldsRepeatsAndSkipsNothing(t *testing.T) {

@@ -97,7 +97,8 @@ func (h *Headings) Complete(r *reading.Reading) bool {
 		last, known = h.older[r.Vehicle]
 	}
 	own := r.Attributes.Heading()
-	if here, telling := h.follow(r, last, known); telling {
+	overtaken := known && r.Time < last.seenMS && r.Time >= last.seenMS-MaxStepMS
+	if here, telling := h.follow(r, last, known); telling && !overtaken {
 		h.recent[r.Vehicle] = here
 	}
 	return r.Attributes.Heading() != own

@@ -33,6 +33,10 @@ func TestAVehicleThatHasComeRoundACornerStandsInItsNewDirection(t *testing.T) {
 	follow(t, new(Headings), []step{{0, 0, 9, 0, 0}, {30, -200, 0, none, 270}, {60, -201, 0, none, 270}})
 }
 
+func TestADelayedReadingDoesNotTurnAVehicleThatStands(t *testing.T) {
+	follow(t, new(Headings), []step{{20, 0, 9, 90, 90}, {21, 0, 0, none, 90}, {5, 100, 9, 270, 270}, {22, 0, 0, none, 90}})
+}
+
 func TestNoHeadingIsGivenWithoutGrounds(t *testing.T) {
 	follow(t, new(Headings), []step{{0, 0, 0, none, none}, {10, 100, 0, none, none}}) // it never had one
 	follow(t, new(Headings), []step{{0, 0, 9, 90, 90}, {1, 9, 9, none, none}})        // it moves
