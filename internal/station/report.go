@@ -161,6 +161,9 @@ func (s *Station) Healthy(now node.Now) error {
 	if clock := s.host.Clock(now); !clustertime.Agree(clock, now.Wall) {
 		return fmt.Errorf("its clock is %v off the other stations'", time.Duration(now.Wall-clock)*time.Millisecond)
 	}
+	if s.seatsDue > 0 {
+		return fmt.Errorf("%d groups have two members on one machine until this station has its seats again", s.seatsDue)
+	}
 	for _, g := range s.groups {
 		seat := g.sitting()
 		if !slices.Contains(g.row().Members, s.ID) {

@@ -116,3 +116,12 @@ func TestAMemberStaysHealthyWhileItGivesUpItsSeat(t *testing.T) {
 		t.Error("it still has its seat")
 	}
 }
+
+func TestAStationIsUnhealthyWhileGroupsWaitForItsMachine(t *testing.T) {
+	t.Parallel()
+	n := newRing(t, 1).nodes[0]
+	n.Do(func(now node.Now) { n.Receive(now, coordinatorName, &wire.Grant{SeatsDue: 2}) })
+	if err := n.health(); err == nil || !strings.Contains(err.Error(), "one machine") {
+		t.Errorf("its health is %v", err)
+	}
+}

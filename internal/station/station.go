@@ -108,6 +108,7 @@ type Station struct {
 	suppliers suppliers
 	naps      naps
 	load      load
+	seatsDue  int // as in the last grant
 
 	syncAt   time.Duration // when the store is next synced
 	retryAt  time.Duration // when the digests are, after a failure
@@ -231,6 +232,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		if _, isStation := city.StationNamed(from); !isStation {
 			s.host.Grant(now, &m.Grant)
 			s.router.NoteGrant(m)
+			s.seatsDue = m.SeatsDue
 		}
 	case *wire.Forward:
 		s.receiveForward(now, from, m)

@@ -41,6 +41,7 @@ type Manager struct {
 	mergers  map[city.StationID][]string            // by home
 	watches  map[epoch.ID]*watch                    // of the epochs that are not closed
 	movedAt  map[city.StationID]time.Duration       // by group: when its seats last changed, while its frames are being copied
+	seatsDue map[city.StationID][]city.StationID    // by station, as of the last tick: see noteSeatsDue
 	records  records
 	news     map[city.StationID]bool // the groups that should not wait for the next tick
 
@@ -72,6 +73,9 @@ func (m *Manager) Due() bool { return m.timeKnown && len(m.news) > 0 }
 func (m *Manager) Decide(now node.Now, b *state.Batch, tick bool) {
 	if tick || !m.timeKnown {
 		m.readTime(now)
+	}
+	if tick || m.seatsDue == nil {
+		m.noteSeatsDue(now)
 	}
 	switch {
 	case !m.timeKnown:

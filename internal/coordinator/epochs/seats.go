@@ -193,6 +193,23 @@ func (g *group) spread(seats []city.StationID) []city.StationID {
 	return seats
 }
 
+// noteSeatsDue lists, for each usual member, the groups in which its substitute shares a machine, until the hand-over to it has ended.
+// The station is not healthy meanwhile, or the operator would stop the next machine with two of a group's members.
+func (m *Manager) noteSeatsDue(now node.Now) {
+	due := map[city.StationID][]city.StationID{}
+	for group, row := range m.View.Groups {
+		for _, id := range addWhile([]city.StationID{group}, row.InitialMembers, func(city.StationID) bool { return true }) {
+			runsWithout := func(e epoch.Epoch) bool { return !e.Closed && !e.Fenced && e.Seat(id) < 0 }
+			moving := slices.Contains(m.seatsDue[id], group) && slices.Contains(row.Members, id) &&
+				(m.Registry.Report(now, id, group) == nil || slices.ContainsFunc(row.Epochs, runsWithout))
+			if member := m.Registry.ByID[id]; member != nil && !member.Draining && (moving || m.Topology.WouldSeparate(id, row.Members)) {
+				due[id] = append(due[id], group)
+			}
+		}
+	}
+	m.seatsDue = due
+}
+
 // canWait reports whether the group runs, and two stations that may be trusted have its frames.
 func (g *group) canWait() bool {
 	holders := 0

@@ -2,8 +2,12 @@ package epochs_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func TestMembersThatShareAMachineAreMovedApart(t *testing.T) {
@@ -52,5 +56,39 @@ func checkMembersAreMovedApart(t *testing.T, place func(*station) *string) {
 	moves := strings.Count(c.log.String(), "changing a group")
 	if c.Run(60 * s); !apart() || strings.Count(c.log.String(), "changing a group") > moves {
 		t.Errorf("after a station's return the seats are not apart and at rest: %v", c.state.View.Groups)
+	}
+}
+
+func TestAMachineThatReturnsIsAwaitedUntilItHasItsSeatsAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 9)
+	for _, st := range c.stations {
+		for i, member := range c.membersOf(st.id) {
+			member.host = fmt.Sprint("machine-", i)
+		}
+	}
+	powerOff(c.stations...)
+	start(c.stations...)
+	c.Run(30 * s)
+	first := slices.DeleteFunc(slices.Clone(c.stations), func(st *station) bool { return st.host != "machine-0" })
+	powerOff(first...)
+	c.Run(replaceAfter + 15*s)
+
+	awaited := map[string]bool{}
+	c.Tap = func(_, to string, m wire.Message) {
+		if grant, ok := m.(*wire.Grant); ok {
+			awaited[to] = grant.SeatsDue > 0
+		}
+	}
+	start(first...)
+	c.await(30*s, "the end of the wait", func() bool {
+		return len(awaited) == len(c.stations) && !slices.Contains(slices.Collect(maps.Values(awaited)), true)
+	})
+	for _, st := range c.stations {
+		for _, e := range c.row(st.id).Epochs {
+			if !e.Closed && !slices.ContainsFunc(first, func(back *station) bool { return e.Seat(back.id) >= 0 }) {
+				t.Errorf("no station is awaited, and epoch %v is on only two machines", e.ID)
+			}
+		}
 	}
 }

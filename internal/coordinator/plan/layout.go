@@ -51,7 +51,21 @@ func (top *Topology) Outdated(l view.Layout, usable []view.Node, leaving func(me
 		spares = spares - working
 		short = short || working < 2
 	}
-	return short && spares > 0 || min(len(usable)/2, len(top.mapped)) > len(l.Territories)
+	return short && spares > 0 || min(len(usable)/2, len(top.mapped)) > len(l.Territories) || !short && couldSeparate(l, usable)
+}
+
+// couldSeparate reports whether new pairs would share fewer machines and zones than those of a layout, whose mergers are all usable.
+func couldSeparate(l view.Layout, usable []view.Node) bool {
+	sites := map[string]*site{}
+	for _, n := range usable {
+		sites[n.Name] = &site{machine: n.Machine, zone: n.Zone}
+	}
+	shared := func(pair []string) int { return sites[pair[0]].sharedFate(sites[pair[1]]) / sharedZone }
+	gain, pairs := 0, pair(usable)
+	for i, t := range l.Territories[:min(len(pairs), len(l.Territories))] {
+		gain += shared(t.Mergers) - shared(pairs[i])
+	}
+	return gain > 0
 }
 
 // pair puts mergers of different zones together, or failing that of different machines.

@@ -36,6 +36,19 @@ func TestALayoutNamesEveryStationOnceAndSplitsEachPair(t *testing.T) {
 	}
 }
 
+func TestALayoutIsOutdatedIfAPairNeedlesslySharesAMachine(t *testing.T) {
+	c, _ := testCity(t, 10)
+	top, mergers := NewTopology(c), testMergers(3, 2)
+	staying := func(string) bool { return false }
+	together := top.Layout(mergers[:2])
+	if top.Outdated(together, mergers[:2], staying) || top.Outdated(top.Layout(mergers), mergers, staying) {
+		t.Error("the best layout is outdated")
+	}
+	if !top.Outdated(together, mergers, staying) {
+		t.Error("the merger on the other machine stays a spare")
+	}
+}
+
 func BenchmarkBootstrap(b *testing.B) {
 	c, ids := testCity(b, 4000)
 	for b.Loop() {

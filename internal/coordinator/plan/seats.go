@@ -60,16 +60,18 @@ func (s *site) sharedDistrict(t *site) float64 {
 // A Seating gives out seats to some stations, and counts them.
 type Seating struct {
 	top       *Topology
-	available []*site // in order of zone, and then along the city
+	available []*site         // in order of zone, and then along the city
+	machines  map[string]bool // theirs
 	seats     map[city.StationID]int
 	turn      int // varies the candidates from one seat to the next
 }
 
 // NewSeating returns a seating of the available stations, none of which has a seat yet.
 func (top *Topology) NewSeating(available []city.StationID) *Seating {
-	s := &Seating{top: top, seats: map[city.StationID]int{}}
+	s := &Seating{top: top, machines: map[string]bool{}, seats: map[city.StationID]int{}}
 	for _, id := range available {
 		s.available = append(s.available, top.site(id))
+		s.machines[top.site(id).machine] = true
 	}
 	slices.SortFunc(s.available, func(a, b *site) int {
 		return cmp.Or(cmp.Compare(a.zone, b.zone), cmp.Compare(a.along, b.along), cmp.Compare(a.id, b.id))
@@ -101,17 +103,47 @@ func (s *Seating) Fill(members []city.StationID) []city.StationID {
 }
 
 // best compares stations that are evenly spaced in the list, and so of all zones and all parts of the city.
+// They may all be on the members' machines, since stations are dealt out in turn. It then compares the next ones too.
 func (s *Seating) best(members []city.StationID) (best *site) {
 	step := (len(s.available) + maxCandidates - 1) / maxCandidates
 	least := math.MaxInt
 	s.turn++
-	for i := s.turn % max(step, 1); i < len(s.available); i += step {
-		candidate := s.available[i]
-		if cost := s.cost(candidate, members, s.seats[candidate.id]); cost < least && !slices.Contains(members, candidate.id) {
-			best, least = candidate, cost
+	for shift := range step {
+		for i := (s.turn + shift) % step; i < len(s.available); i += step {
+			candidate := s.available[i]
+			if cost := s.cost(candidate, members, s.seats[candidate.id]); cost < least && !slices.Contains(members, candidate.id) {
+				best, least = candidate, cost
+			}
+		}
+		if least < sharedMachine || !s.hasAnotherMachine(members) {
+			break
 		}
 	}
 	return best
+}
+
+// hasAnotherMachine reports whether a station is available on a machine that has none of the members.
+func (s *Seating) hasAnotherMachine(members []city.StationID) bool {
+	for machine := range s.machines {
+		if !s.top.anyOn(machine, members) {
+			return true
+		}
+	}
+	return false
+}
+
+func (top *Topology) anyOn(machine string, stations []city.StationID) bool {
+	return slices.ContainsFunc(stations, func(id city.StationID) bool { return top.site(id).machine == machine })
+}
+
+// WouldSeparate reports whether two members share a machine, and a station is on one that has none.
+func (top *Topology) WouldSeparate(station city.StationID, members []city.StationID) bool {
+	for i, id := range members {
+		if top.anyOn(top.site(id).machine, members[:i]) {
+			return !top.anyOn(top.site(station).machine, members)
+		}
+	}
+	return false
 }
 
 func (s *Seating) cost(candidate *site, members []city.StationID, seats int) int {

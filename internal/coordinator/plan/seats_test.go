@@ -167,3 +167,19 @@ func TestMostWritersHaveTheirRoundsAtAboutTheSameTimeAsTheirBackups(t *testing.T
 		}
 	}
 }
+
+func TestMembersAreOnDifferentMachinesHoweverTheStationsAreDealtOut(t *testing.T) {
+	for _, n := range []int{108, 210, 324, 400} {
+		top, ids := topologyWith(t, n, func(int) int { return 0 })
+		for machines := 3; machines <= 5; machines++ {
+			for rank, id := range ids {
+				top.UpdateNode(view.Node{Role: view.Station, Station: id, Machine: fmt.Sprint(rank % machines)})
+			}
+			for group, members := range top.FirstSeats(ids) {
+				if a, b, c := top.site(members[0]).machine, top.site(members[1]).machine, top.site(members[2]).machine; a == b || a == c || b == c {
+					t.Fatalf("%d stations on %d machines: group %d is on %s, %s and %s", n, machines, group, a, b, c)
+				}
+			}
+		}
+	}
+}

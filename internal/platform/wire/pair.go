@@ -17,6 +17,7 @@ type Pair struct {
 type Grant struct {
 	epoch.Grant `cbor:"-"`
 	LaterGraces int `cbor:",omitempty"` // how many the city has
+	SeatsDue    int `cbor:",omitempty"` // how many groups wait for this station, to have their members on different machines again
 }
 
 // IsUrgent reports whether acknowledgements and answers wait for a message.
