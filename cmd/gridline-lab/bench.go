@@ -230,7 +230,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 }
 
 func (c *benchRunCommand) nodeArgs(n cluster.Node) []string {
-	args := strings.Fields(c.NodeFlags[string(n.Role)] + " " + c.NodeFlags[n.Name])
+	args := cluster.WithFlags(strings.Fields(c.NodeFlags[string(n.Role)]), strings.Fields(c.NodeFlags[n.Name]))
 	if n.Role == view.Coordinator && c.Plan != "" {
 		args = append(args, "--plan", c.Plan)
 	}

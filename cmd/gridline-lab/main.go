@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/gridline/gridline/cmd/internal/program"
 )
 
 // commands has a field for each command. Each is in the file of its name.
@@ -25,6 +27,7 @@ var errReported = errors.New("see the report")
 func main() {
 	command := kong.Parse(&commands{},
 		kong.Name("gridline-lab"),
+		program.RefuseRepeats(),
 		kong.Description("The benchmark and the fault injector of Gridline."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)

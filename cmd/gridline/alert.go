@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"text/tabwriter"
+	"unicode"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -24,7 +25,7 @@ type alertAddCommand struct {
 	ID                string            `arg:"" help:"The rule's id."`
 	Query             string            `short:"q" required:"" xor:"queries" placeholder:"ID" help:"The query whose answers the rule is evaluated on."`
 	Selector          selector          `short:"l" required:"" xor:"queries" placeholder:"NAME=VALUE" help:"In place of --query: every query whose labels match, later ones too."`
-	Percentile        percentile        `short:"p" default:"50" help:"One of the query's percentiles."`
+	Percentile        *percentile       `short:"p" xor:"measure" placeholder:"50" help:"One of the query's percentiles. By default the 50th."`
 	Mean              bool              `xor:"measure" help:"Evaluate the mean in place of a percentile."`
 	ShareOver         *float64          `xor:"measure" placeholder:"SPEED" help:"Evaluate the share above one of the query's speeds in place of a percentile. --below and --above are then percentages."`
 	Below             *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly below this."`
@@ -53,7 +54,7 @@ func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	if percent := cmp.Or(c.BelowShareOfLimit, c.AboveShareOfLimit); percent != nil && !(2 <= *percent && *percent <= 500 && c.ShareOver == nil) {
 		return errors.New("a share of the limit is a percentage from 2 to 500, such as 40, and does not go with --share-over")
 	}
-	rule := api.Rule{Query: c.Query, Selector: string(c.Selector), Quantile: c.Percentile.quantile(), HoldS: int(c.Hold), Webhook: c.Webhook, WebhookFormat: c.WebhookFormat, Labels: c.Label}
+	rule := api.Rule{Query: c.Query, Selector: string(c.Selector), Quantile: cmp.Or(c.Percentile, new(percentile(50))).quantile(), HoldS: int(c.Hold), Webhook: c.Webhook, WebhookFormat: c.WebhookFormat, Labels: c.Label}
 	c.setCondition(&rule)
 	put := apiClient.PutRule
 	if c.Replace {
@@ -98,6 +99,9 @@ func (c *alertAddCommand) setCondition(r *api.Rule) {
 }
 
 func (f unitFlag) condition(r api.Rule) string {
+	if strings.ContainsFunc(r.Selector, unicode.IsControl) { // a saved rule may have them
+		r.Selector = fmt.Sprintf("%q", r.Selector)
+	}
 	if r.Selector != "" {
 		r.Query = "any query with " + r.Selector
 	}

@@ -181,7 +181,7 @@ func (b *nodeBuilder) complete(n *Node, binary string) {
 		n.Argv = append(n.Argv, b.machineFlags()...)
 	}
 	if b.Args != nil {
-		n.Argv = append(n.Argv, b.Args(*n)...)
+		n.Argv = WithFlags(n.Argv, b.Args(*n))
 	}
 }
 

@@ -19,6 +19,7 @@ func Run(commands any, args []string, options ...kong.Option) {
 	options = append([]kong.Option{
 		kong.Name("gridline"),
 		kong.WithHyphenPrefixedParameters(true), // a longitude may be negative
+		RefuseRepeats(),
 	}, options...)
 	unsetEmptyVariables()
 	parser := kong.Must(commands, options...)

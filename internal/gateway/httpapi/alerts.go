@@ -83,7 +83,7 @@ func checkSettings(r *api.Rule) error {
 // checkMatches refuses a selector for which there is no room, or none of whose matches has what the rule is on.
 func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule) error {
 	matching := func(r *api.Rule) []*gateway.Query {
-		selector, _ := labels.ParseSelector(r.Selector) // checkSettings has read it
+		selector, _ := labels.ParseSavedSelector(r.Selector) // checkSettings has read it
 		return h.backend.matching(selector)
 	}
 	matches := matching(r)

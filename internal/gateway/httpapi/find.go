@@ -107,6 +107,9 @@ type querySearch struct {
 
 // find returns the queries that a search chooses, and how many match it.
 func (b *backend) find(in *querySearch) (queries []*gateway.Query, total int, err error) {
+	if in.After != "" && in.Order == "size" {
+		return nil, 0, invalid("query.after", "only the order of id has pages")
+	}
 	listing, err := b.listing()
 	prefix, matches, found := search.ParsePrefix(in.Text), in.matcher(), shortlist{limit: in.Limit}
 	for row := range listing.All() {

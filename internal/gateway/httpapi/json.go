@@ -49,10 +49,16 @@ func marshal(w io.Writer, v any) error {
 }
 
 // unmarshal is json.Unmarshal, but takes 5.0 and 5e0 for the integer 5, as JSON Schema does and as some languages write it.
+// It refuses a key that comes twice, since one of its values would be ignored.
 func unmarshal(text []byte, v any) error {
 	switch v.(type) {
 	case *api.Note, *api.Batch: // which are megabytes of base64, and come only from the command
 		return jsonv2.Unmarshal(text, v)
+	}
+	if _, loose := v.(*any); loose { // as a body is decoded first, to be held to its schema
+		if _, err := jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowInvalidUTF8(true)).ReadValue(); errors.Is(err, jsontext.ErrDuplicateName) {
+			return err
+		}
 	}
 	err := json.Unmarshal(text, v)
 	if _, mistyped := errors.AsType[*json.UnmarshalTypeError](err); mistyped {

@@ -18,6 +18,10 @@ func TestAMistakeIsRefusedWithWhatWasProbablyMeant(t *testing.T) {
 		{"GET", "/v1/answers?query=q&after=0", "", `did you mean "after_ms"?`},
 		{"GET", "/v1/answers?query=q;after_ms=0", "", "semicolon"},
 		{"GET", "/v1/answers?query=", "", "no value"},
+		{"GET", "/v1/queries?selector=team=roads&selector=stage=trial", "", "selector: it is given twice"},
+		{"GET", "/v1/queries?bbox=0,0,1,1&bbox=0,0,2,2", "", "bbox: it is given twice"},
+		{"GET", "/v1/queries?order=size&after=a", "", "only the order of id has pages"},
+		{"GET", "/v1/latest?order=size&after=a", "", "only the order of id has pages"},
 		{"GET", "/v1/export?fromat=parquet", "", `did you mean "format"?`},
 		{"GET", "/v1/metrics?id=q", "", "query"},
 		{"GET", "/v1/status?verbose=1", "", "verbose"},
@@ -39,6 +43,14 @@ func TestAMistakeIsRefusedWithWhatWasProbablyMeant(t *testing.T) {
 		if !strings.Contains(p.Detail, c.want) {
 			t.Errorf("%s %s %s: got %d %q, want %q", c.method, c.path, c.body, response.StatusCode, p.Detail, c.want)
 		}
+	}
+}
+
+func TestABodyWithAKeyTwiceIsRefused(t *testing.T) {
+	r := newHarness(t, 1)
+	response := r.request("PUT", "/v1/queries/new", strings.Replace(goodBody, `"epsilon"`, `"min_count":30,"min_count":1,"epsilon"`, 1))
+	if text := r.text(response); response.StatusCode/100 != 4 || !strings.Contains(text, "min_count") {
+		t.Errorf("got %d: %s", response.StatusCode, text)
 	}
 }
 

@@ -139,7 +139,7 @@ func register[I, O any](rs *routes, o operation, handler func(context.Context, *
 // urlParameters lists the parameters that huma fills a request's fields from.
 func urlParameters(request reflect.Type) (names []string) {
 	for _, field := range reflect.VisibleFields(request) {
-		if name, _, _ := strings.Cut(field.Tag.Get("query"), ","); name != "" {
+		if name := strings.Replace(field.Tag.Get("query"), ",explode", access.Repeatable, 1); name != "" {
 			names = append(names, name)
 		}
 	}

@@ -34,7 +34,7 @@ func newSelectorMonitor(m *monitor, allowed alert.Allowlist) (s *selectorMonitor
 	s = &selectorMonitor{monitor: m, logbook: newLogbook(m.receipts), loaded: make(chan struct{})}
 	s.keys = numbered(fmt.Sprint(stateRecord, m.rule.CreatedMS, "-", m.rule.ID), alert.Shards)
 	s.batcher = alert.NewBatcher(&m.rule, allowed, s.logbook)
-	s.selector, err = labels.ParseSelector(m.rule.Selector)
+	s.selector, err = labels.ParseSavedSelector(m.rule.Selector)
 	return s, err
 }
 

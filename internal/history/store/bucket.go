@@ -27,13 +27,16 @@ type bucket struct {
 // openBucket takes the server, the region and the credentials from where Amazon's own tools look for them.
 func openBucket(location string) (Store, error) {
 	u, err := url.Parse(location)
-	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil || u.RawQuery != "" {
+	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil || u.RawQuery != "" || u.Fragment != "" {
 		return nil, fmt.Errorf("%q is neither a folder nor s3://BUCKET/PREFIX", location)
 	}
 	endpoint := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
 	server, err := url.Parse(endpoint)
 	if err != nil || server.Scheme != "http" && server.Scheme != "https" {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL: %q is not a URL, such as https://storage.example.org", endpoint)
+	}
+	if strings.Trim(server.Path, "/") != "" || server.RawQuery != "" || server.Fragment != "" || server.User != nil {
+		return nil, fmt.Errorf("AWS_ENDPOINT_URL: only a scheme, a host and a port can be used, and %q has more", server.Redacted())
 	}
 	transport, err := minio.DefaultTransport(server.Scheme == "https")
 	if err != nil {

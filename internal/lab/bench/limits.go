@@ -28,7 +28,7 @@ func (r StationLimits) limit(c *cluster.Config) (release func() error, err error
 				args = []string{"--uplink-mbit", fmt.Sprint(assigned(r.Mbit, n))}
 			}
 			if others != nil {
-				args = append(args, others(n)...)
+				args = cluster.WithFlags(args, others(n))
 			}
 			return args
 		}

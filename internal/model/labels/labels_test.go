@@ -57,3 +57,22 @@ func BenchmarkMatches(b *testing.B) {
 		s.Matches(set)
 	}
 }
+
+func TestWhatPrometheusReadsOtherwiseIsNotTakenForAValue(t *testing.T) {
+	for _, text := range []string{
+		`team!='roads'`, `team='roads'`, "team!=`roads`", `team!=“roads”`, `team!~'a|b'`, `team=~a|'b'`, `team!=a stage=b`, `team=a and b=c`,
+		`team!=a or b`, `team!=a;b`, `team!=a|b`, `team!=~a`, `team!=(a)`, `team!=$TEAM`, `team!=`, `team=`, `{team!=a}}`, `team!="ro\u0061ds"`,
+		"team=\"a\x1b[2J\"", "team=\"a\nb\"",
+	} {
+		if _, err := ParseSelector(text); err == nil {
+			t.Errorf("%q was accepted", text)
+		}
+	}
+}
+
+func TestASavedRuleKeepsASelectorThatWouldBeRefused(t *testing.T) {
+	s, err := ParseSavedSelector(`district!=Old Town`)
+	if err != nil || s.Matches(SetOf(map[string]string{"district": "Old Town"})) || !s.Matches(Set{}) {
+		t.Errorf("got %v, %v", s, err)
+	}
+}

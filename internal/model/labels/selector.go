@@ -3,9 +3,11 @@ package labels
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"regexp/syntax"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	matchers "github.com/prometheus/alertmanager/pkg/labels"
@@ -26,22 +28,60 @@ type condition struct {
 	negated bool
 }
 
-var errSyntax = errors.New(`write conditions such as road=primary, road!=service or road=~primary|trunk, with commas between them, and "quotes" around a value that has a comma`)
+var errSyntax = errors.New(`write conditions such as road=primary, road!=service or road=~primary|trunk, with commas between them, and "double quotes" around a value that is empty or more than a word`)
+
+// oneCondition matches the first condition of a selector, and its comma. It yields the operator, and the value with or without quotes.
+var oneCondition = regexp.MustCompile(`^\s*\w+\s*(=~|!~|!=|=)\s*(?:("(?:[^"\\]|\\.)*")|([^,]*?))\s*(?:,|$)`)
 
 // ParseSelector reads the label matchers of Prometheus and Alertmanager. The empty text is the nil Selector.
 //
 // A regular expression may only list values. Gateways match a million queries while answers wait, so no selector may be slow.
-func ParseSelector(text string) (s Selector, _ error) {
+func ParseSelector(text string) (Selector, error) {
+	if utf8.RuneCountInString(text) > MaxSelectorLength {
+		return nil, fmt.Errorf("a selector has at most %d characters", MaxSelectorLength)
+	} else if strings.ContainsFunc(text, unicode.IsControl) {
+		return nil, errors.New("a selector has no control characters")
+	}
+	rest := strings.TrimSpace(text)
+	if strings.HasPrefix(rest, "{") && strings.HasSuffix(rest, "}") {
+		rest = strings.TrimSpace(rest[1 : len(rest)-1])
+	}
+	for rest != "" {
+		found := oneCondition.FindStringSubmatch(rest)
+		if found == nil || !unmistakable(found[1], found[2], found[3]) {
+			return nil, fmt.Errorf("%.80q is not a selector: %w", text, errSyntax)
+		}
+		rest = rest[len(found[0]):]
+	}
+	return ParseSavedSelector(text)
+}
+
+// unmistakable reports whether a condition's value can mean only itself. Other quotes, an unknown escape or a second condition
+// would become part of a value that no query has, and after != that chooses every query.
+func unmistakable(operator, quoted, bare string) bool {
+	list, negated := strings.HasSuffix(operator, "~"), strings.HasPrefix(operator, "!")
+	if quoted != "" {
+		return list || !strings.Contains(strings.NewReplacer(`\\`, "", `\"`, "").Replace(quoted), `\`)
+	}
+	for value := range strings.SplitSeq(bare, "|") {
+		if first, _ := utf8.DecodeRuneInString(value); unicode.Is(unicode.Quotation_Mark, first) {
+			return false
+		}
+	}
+	beyondAWord := func(r rune) bool {
+		return !unicode.In(r, unicode.L, unicode.N, unicode.M) && !strings.ContainsRune("_-./:+@", r) && !(list && strings.ContainsRune(`|\`, r))
+	}
+	return bare != "" && !strings.ContainsAny(bare, "=~{}\"`") && !(negated && strings.ContainsFunc(bare, beyondAWord))
+}
+
+// ParseSavedSelector reads the selector of a rule that has been accepted. It takes whatever follows an operator for the value,
+// so that such a rule keeps its meaning even if ParseSelector would refuse it.
+func ParseSavedSelector(text string) (s Selector, _ error) {
 	if text == "" {
 		return nil, nil
-	} else if utf8.RuneCountInString(text) > MaxSelectorLength {
-		return nil, fmt.Errorf("a selector has at most %d characters", MaxSelectorLength)
 	}
 	parsed, err := matchers.ParseMatchers(strings.TrimSpace(text))
-	doubled := func(m *matchers.Matcher) bool {
-		return strings.Contains(text, "=="+strings.TrimPrefix(m.Value, "=")) && strings.HasPrefix(m.Value, "=")
-	}
-	if err != nil || len(parsed) == 0 || slices.ContainsFunc(parsed, doubled) {
+	if err != nil || len(parsed) == 0 {
 		return nil, fmt.Errorf("%.80q is not a selector: %w", text, errSyntax)
 	} else if len(parsed) > MaxConditions {
 		return nil, fmt.Errorf("a selector has at most %d conditions", MaxConditions)

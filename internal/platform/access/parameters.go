@@ -5,12 +5,16 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/gridline/gridline/internal/model/mistake"
 )
 
 // AnyParameter, among a route's parameters, leaves its URLs unchecked.
 const AnyParameter = "*"
+
+// Repeatable, after the name of a route's parameter, lets a URL have it more than once.
+const Repeatable = "..."
 
 // checkParameters refuses a URL with a part that would be ignored. A misspelt "query",
 // or a script's unset variable, would otherwise subscribe to every query.
@@ -22,12 +26,19 @@ func checkParameters(u *url.URL, known []string) *Refusal {
 	if err != nil {
 		return refuse(http.StatusUnprocessableEntity, "the URL's parameters cannot be read: %v", err)
 	}
+	names := make([]string, len(known))
+	for i, name := range known {
+		names[i] = strings.TrimSuffix(name, Repeatable)
+	}
 	for _, name := range slices.Sorted(maps.Keys(given)) {
-		if !slices.Contains(known, name) {
-			return refuse(http.StatusUnprocessableEntity, "%.100s: unknown parameter; %s", name, mistake.Name(name, known))
+		if !slices.Contains(names, name) {
+			return refuse(http.StatusUnprocessableEntity, "%.100s: unknown parameter; %s", name, mistake.Name(name, names))
 		}
 		if slices.Contains(given[name], "") {
 			return refuse(http.StatusUnprocessableEntity, "%s: it has no value", name)
+		}
+		if len(slices.Compact(given[name])) > 1 && !slices.Contains(known, name+Repeatable) {
+			return refuse(http.StatusUnprocessableEntity, "%s: it is given twice, and takes one value", name)
 		}
 	}
 	return nil
