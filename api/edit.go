@@ -10,7 +10,17 @@ type Edit struct {
 	Delete []string       `json:"delete,omitempty" maxItems:"1000" doc:"Ids of queries."`
 	Put    []QueryWithID  `json:"put,omitempty" maxItems:"1000" doc:"Each is treated as by PUT /v1/queries/{id}."`
 	Change []ChangeWithID `json:"change,omitempty" maxItems:"1000" doc:"Each is treated as by PATCH /v1/queries/{id}."`
+
+	GenerationOf map[string]uint64 `json:"generation_of,omitempty" maxProperties:"3000" doc:"By id, a generation of the query that is meant. A newer query with that id is left alone. One in put takes the place of the query that is meant, which ends only if the new one is accepted."`
 }
+
+// A Revision counts the cluster's changes. A request that names one cannot undo a later change.
+type Revision struct {
+	Revision int64 `json:"revision"`
+}
+
+// RevisionField is where a Problem is located if the request's revision is too old.
+const RevisionField = "query.revision"
 
 // A ChangeWithID is a change to be made to a query.
 type ChangeWithID struct {

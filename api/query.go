@@ -119,6 +119,8 @@ type Registered struct {
 	Owner           string `json:"owner,omitempty" doc:"The name of the token that made it, unless that is the root token."`
 	Cost            int    `json:"cost" doc:"What it counts against that token's query_cost."`
 	Usage           *Usage `json:"usage,omitempty" doc:"What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration."`
+
+	AskedMinCount *uint64 `json:"asked_min_count,omitempty" doc:"The min_count that it was registered with, if archive_min_count has raised that."`
 	Query
 }
 
@@ -199,6 +201,8 @@ type Collection struct {
 
 	History        *bool `json:"history,omitempty"`
 	BackfillFromMS int64 `json:"backfill_from_ms,omitempty" minimum:"0" maximum:"7258118400000"`
+
+	GenerationOf map[string]uint64 `json:"generation_of,omitempty" maxProperties:"10000" doc:"By id, a generation of the query whose place a feature's takes. That query ends only if the new one is accepted."`
 }
 
 // A FeatureCollection is a GeoJSON list of features.

@@ -2,14 +2,26 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"github.com/gridline/gridline/api"
 )
 
 // PutRule makes an alert rule. Doing so again is harmless; another rule under the same id is a Problem with status 409.
-func (c *Client) PutRule(ctx context.Context, id string, r api.Rule) (a api.Alert, err error) {
-	err = c.call(ctx, http.MethodPut, "/v1/alerts/"+segment(id), r, &a)
+func (c *Client) PutRule(ctx context.Context, id string, r api.Rule) (api.Alert, error) {
+	return c.PutRuleWith(ctx, id, r, RuleOptions{})
+}
+
+// RuleOptions say what does not keep a rule from being made.
+type RuleOptions struct {
+	Replace bool // another rule has the id
+	Idle    bool // its query is gone, or lacks what it is on
+}
+
+// PutRuleWith is PutRule with options.
+func (c *Client) PutRuleWith(ctx context.Context, id string, r api.Rule, o RuleOptions) (a api.Alert, err error) {
+	err = c.change(ctx, http.MethodPut, fmt.Sprintf("/v1/alerts/%s?replace=%t&idle=%t", segment(id), o.Replace, o.Idle), r, &a)
 	return a, err
 }
 
@@ -20,9 +32,8 @@ func (c *Client) Alert(ctx context.Context, id string) (a api.Alert, err error) 
 }
 
 // ReplaceRule is PutRule, but changes a rule that exists with other settings.
-func (c *Client) ReplaceRule(ctx context.Context, id string, rule api.Rule) (a api.Alert, err error) {
-	err = c.call(ctx, http.MethodPut, "/v1/alerts/"+segment(id)+"?replace=true", rule, &a)
-	return a, err
+func (c *Client) ReplaceRule(ctx context.Context, id string, rule api.Rule) (api.Alert, error) {
+	return c.PutRuleWith(ctx, id, rule, RuleOptions{Replace: true})
 }
 
 // Alerts returns every rule and its state.
@@ -34,5 +45,5 @@ func (c *Client) Alerts(ctx context.Context) ([]api.Alert, error) {
 
 // DeleteRule removes a rule, and resolves its alerts.
 func (c *Client) DeleteRule(ctx context.Context, id string) error {
-	return c.call(ctx, http.MethodDelete, "/v1/alerts/"+segment(id), nil, nil)
+	return c.change(ctx, http.MethodDelete, "/v1/alerts/"+segment(id), nil, nil)
 }

@@ -33,15 +33,15 @@ func (c *Client) Cells(ctx context.Context) (cells api.Cells, err error) {
 
 // Drain starts moving a node's work to others. Its status says when that is done.
 func (c *Client) Drain(ctx context.Context, node string) error {
-	return c.call(ctx, http.MethodPut, "/v1/nodes/"+segment(node)+"/drain", nil, nil)
+	return c.change(ctx, http.MethodPut, "/v1/nodes/"+segment(node)+"/drain", nil, nil)
 }
 
 // Undrain gives a node work again.
 func (c *Client) Undrain(ctx context.Context, node string) error {
-	return c.call(ctx, http.MethodDelete, "/v1/nodes/"+segment(node)+"/drain", nil, nil)
+	return c.change(ctx, http.MethodDelete, "/v1/nodes/"+segment(node)+"/drain", nil, nil)
 }
 
 // Forget removes a node that has been drained and stopped.
 func (c *Client) Forget(ctx context.Context, node string) error {
-	return c.call(ctx, http.MethodDelete, "/v1/nodes/"+segment(node), nil, nil)
+	return c.change(ctx, http.MethodDelete, "/v1/nodes/"+segment(node), nil, nil)
 }

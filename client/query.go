@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -22,20 +23,20 @@ func segment(id string) string {
 
 // PutQuery registers a query. Doing so again is harmless; another query under the same id is a Problem with status 409.
 func (c *Client) PutQuery(ctx context.Context, id string, q api.Query) (r api.Registered, err error) {
-	err = c.call(ctx, http.MethodPut, "/v1/queries/"+segment(id), q, &r)
+	err = c.change(ctx, http.MethodPut, "/v1/queries/"+segment(id), q, &r)
 	return r, err
 }
 
 // ChangeQuery changes a query and keeps its history. Its answers go on with a new generation.
 func (c *Client) ChangeQuery(ctx context.Context, id string, change api.Change) (r api.Registered, err error) {
-	err = c.call(ctx, http.MethodPatch, "/v1/queries/"+segment(id), change, &r)
+	err = c.change(ctx, http.MethodPatch, "/v1/queries/"+segment(id), change, &r)
 	return r, err
 }
 
 // PutCollection registers a query for each feature. If any is invalid or conflicts, none is registered.
 func (c *Client) PutCollection(ctx context.Context, collection api.Collection) ([]api.Registered, error) {
 	var list api.QueryList
-	err := c.callWithin(ctx, c.options.Timeout+time.Minute, http.MethodPost, "/v1/queries", collection, &list)
+	err := c.changeWithin(ctx, c.options.Timeout+time.Minute, http.MethodPost, "/v1/queries", collection, &list)
 	return list.Queries, err
 }
 
@@ -96,14 +97,33 @@ func (c *Client) QueryList(ctx context.Context) (list api.QueryList, err error) 
 
 // EditQueries deletes, registers and changes up to api.MaxEdits queries each.
 func (c *Client) EditQueries(ctx context.Context, edit api.Edit) (edited api.Edited, err error) {
-	err = c.callWithin(ctx, c.options.Timeout+time.Minute, http.MethodPatch, "/v1/queries", edit, &edited)
+	err = c.changeWithin(ctx, c.options.Timeout+time.Minute, http.MethodPatch, "/v1/queries", edit, &edited)
 	return edited, err
 }
 
 // DeleteQueries ends any number of queries, and says which were absent or refused.
-func (c *Client) DeleteQueries(ctx context.Context, ids []string) (all api.Edited, _ error) {
-	for some := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(ids))), api.MaxEdits) {
-		edited, err := c.EditQueries(ctx, api.Edit{Delete: some})
+func (c *Client) DeleteQueries(ctx context.Context, ids []string) (api.Edited, error) {
+	queries := make([]api.Registered, len(ids))
+	for i, id := range ids {
+		queries[i].ID = id
+	}
+	return c.DeleteListed(ctx, queries)
+}
+
+// DeleteListed is DeleteQueries for queries from a list. It refuses to end a newer query that has taken the id of one.
+func (c *Client) DeleteListed(ctx context.Context, queries []api.Registered) (all api.Edited, _ error) {
+	generations := map[string]uint64{}
+	for _, q := range queries {
+		generations[q.ID] = q.Generation
+	}
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(generations)), api.MaxEdits) {
+		edit := api.Edit{Delete: some, GenerationOf: map[string]uint64{}}
+		for _, id := range some {
+			if generations[id] != 0 {
+				edit.GenerationOf[id] = generations[id]
+			}
+		}
+		edited, err := c.EditQueries(ctx, edit)
 		if err != nil {
 			return all, err
 		}
@@ -114,7 +134,7 @@ func (c *Client) DeleteQueries(ctx context.Context, ids []string) (all api.Edite
 
 // DeleteQuery ends a query. One that does not exist is a Problem with status 404.
 func (c *Client) DeleteQuery(ctx context.Context, id string) error {
-	return c.call(ctx, http.MethodDelete, "/v1/queries/"+segment(id), nil, nil)
+	return c.change(ctx, http.MethodDelete, "/v1/queries/"+segment(id), nil, nil)
 }
 
 // Latest returns a query's newest answer. Before its first, that is a Problem with status 404.

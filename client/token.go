@@ -10,7 +10,13 @@ import (
 // CreateToken makes a token. A name that is taken is a Problem with status 409, also when an
 // earlier try took it and its reply was lost: revoke that token, and make it again.
 func (c *Client) CreateToken(ctx context.Context, name string, g api.Grant) (t api.Token, err error) {
-	err = c.call(ctx, http.MethodPut, "/v1/tokens/"+segment(name), g, &t)
+	err = c.change(ctx, http.MethodPut, "/v1/tokens/"+segment(name), g, &t)
+	return t, err
+}
+
+// Me returns the name, rights and limits of the client's own token.
+func (c *Client) Me(ctx context.Context) (t api.Token, err error) {
+	err = c.call(ctx, http.MethodGet, "/v1/me", nil, &t)
 	return t, err
 }
 
@@ -23,5 +29,5 @@ func (c *Client) Tokens(ctx context.Context) ([]api.Token, error) {
 
 // RevokeToken ends a token, and its connections. Its queries and rules stay.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
-	return c.call(ctx, http.MethodDelete, "/v1/tokens/"+segment(name), nil, nil)
+	return c.change(ctx, http.MethodDelete, "/v1/tokens/"+segment(name), nil, nil)
 }

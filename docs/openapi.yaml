@@ -1057,6 +1057,16 @@ components:
           maximum: 0.5
           minimum: 0
           type: number
+        generation_of:
+          additionalProperties:
+            format: int64
+            minimum: 0
+            type: integer
+          description: By id, a generation of the query whose place a feature's takes. That query ends only if the new one is accepted.
+          maxProperties: 10000
+          type:
+            - object
+            - "null"
         grace_ms:
           format: int64
           minimum: 1
@@ -1203,6 +1213,13 @@ components:
       properties:
         area:
           $ref: "#/components/schemas/Geometry"
+        asked_min_count:
+          description: The min_count that it was registered with, if archive_min_count has raised that.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
         backfill_from_ms:
           description: Its history is made from the archive, back to the bin that has this time.
           format: int64
@@ -1457,6 +1474,16 @@ components:
           maxItems: 1000
           type:
             - array
+            - "null"
+        generation_of:
+          additionalProperties:
+            format: int64
+            minimum: 0
+            type: integer
+          description: By id, a generation of the query that is meant. A newer query with that id is left alone. One in put takes the place of the query that is meant, which ends only if the new one is accepted.
+          maxProperties: 3000
+          type:
+            - object
             - "null"
         put:
           description: Each is treated as by PUT /v1/queries/{id}.
@@ -3331,6 +3358,13 @@ components:
       properties:
         area:
           $ref: "#/components/schemas/Geometry"
+        asked_min_count:
+          description: The min_count that it was registered with, if archive_min_count has raised that.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
         backfill_from_ms:
           description: Its history is made from the archive, back to the bin that has this time.
           format: int64
@@ -3543,6 +3577,15 @@ components:
         - window_s
         - refresh_s
         - epsilon
+      type: object
+    Revision:
+      additionalProperties: false
+      properties:
+        revision:
+          format: int64
+          type: integer
+      required:
+        - revision
       type: object
     Road:
       additionalProperties: false
@@ -4066,6 +4109,50 @@ info:
   version: "1"
 openapi: 3.1.0
 paths:
+  /v1/admin/revision:
+    get:
+      operationId: get-admin-revision
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Revision"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Show the revision for a change of tokens, nodes or groups
   /v1/alerts:
     get:
       operationId: list-alerts
@@ -4114,6 +4201,13 @@ paths:
     delete:
       operationId: delete-rule
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - in: path
           name: id
           required: true
@@ -4258,6 +4352,13 @@ paths:
       description: The same body again is harmless; another body under the same id is a conflict.
       operationId: put-rule
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - in: path
           name: id
           required: true
@@ -4273,6 +4374,13 @@ paths:
           name: replace
           schema:
             description: Change the rule if it exists with another body. Its alerts are resolved, and it starts afresh.
+            type: boolean
+        - description: Accept the rule even if its query is gone, or lacks what it is on, as when a backup is restored.
+          explode: false
+          in: query
+          name: idle
+          schema:
+            description: Accept the rule even if its query is gone, or lacks what it is on, as when a backup is restored.
             type: boolean
       requestBody:
         content:
@@ -5233,6 +5341,13 @@ paths:
     delete:
       operationId: unmask
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - description: The id of the group's station.
           in: path
           name: group
@@ -5324,6 +5439,13 @@ paths:
       description: Windows that need them are incomplete, and all bins of history that overlap them are missing. Nothing is deleted.
       operationId: mask
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - description: The id of the group's station.
           in: path
           name: group
@@ -6787,6 +6909,13 @@ paths:
     delete:
       operationId: forget
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - in: path
           name: name
           required: true
@@ -6855,6 +6984,13 @@ paths:
     delete:
       operationId: unban
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - in: path
           name: name
           required: true
@@ -6923,6 +7059,13 @@ paths:
       description: Its groups stop for a few seconds, and go on with other stations.
       operationId: ban
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - in: path
           name: name
           required: true
@@ -6991,6 +7134,13 @@ paths:
     delete:
       operationId: undrain
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - in: path
           name: name
           required: true
@@ -7058,6 +7208,13 @@ paths:
     put:
       operationId: drain
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - in: path
           name: name
           required: true
@@ -7277,6 +7434,14 @@ paths:
     patch:
       description: Each succeeds or is refused by itself. The same body again is harmless, and completes one that was cut short.
       operationId: edit-queries
+      parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
       requestBody:
         content:
           application/json:
@@ -7314,6 +7479,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
         "413":
           content:
             application/problem+json:
@@ -7357,6 +7528,14 @@ paths:
     post:
       description: Every feature is checked before any is registered. The same body again is harmless, and completes one that was cut short.
       operationId: put-collection
+      parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
       requestBody:
         content:
           application/json:
@@ -7444,6 +7623,13 @@ paths:
     delete:
       operationId: delete-query
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - in: path
           name: id
           required: true
@@ -7453,6 +7639,15 @@ paths:
             pattern: ^[^\x00-\x1f\x7f-\x9f]+$
             patternDescription: free of control characters
             type: string
+        - description: A generation of the query that is meant. If a newer query has its id, the request is refused with a 409.
+          explode: false
+          in: query
+          name: generation
+          schema:
+            description: A generation of the query that is meant. If a newer query has its id, the request is refused with a 409.
+            format: int64
+            minimum: 1
+            type: integer
       responses:
         "204":
           description: No Content
@@ -7474,6 +7669,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Not Found
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
         "422":
           content:
             application/problem+json:
@@ -7578,6 +7779,13 @@ paths:
       description: Its answers go on from the new first_end_ms, with a new generation. The same body again is harmless.
       operationId: change-query
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - in: path
           name: id
           required: true
@@ -7587,6 +7795,15 @@ paths:
             pattern: ^[^\x00-\x1f\x7f-\x9f]+$
             patternDescription: free of control characters
             type: string
+        - description: A generation of the query that is meant. If a newer query has its id, the request is refused with a 409.
+          explode: false
+          in: query
+          name: generation
+          schema:
+            description: A generation of the query that is meant. If a newer query has its id, the request is refused with a 409.
+            format: int64
+            minimum: 1
+            type: integer
       requestBody:
         content:
           application/json:
@@ -7680,6 +7897,13 @@ paths:
       description: The reply comes once the query is durable. The same body again is harmless; another body under the same id is a conflict.
       operationId: put-query
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - in: path
           name: id
           required: true
@@ -8103,6 +8327,50 @@ paths:
         - token:
             - read
       summary: Show a query's newest answer
+  /v1/revision:
+    get:
+      operationId: get-revision
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Revision"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - manage
+      summary: Show the revision for a change of queries or rules
   /v1/status:
     get:
       description: While no coordinator leads, leader is empty and the rest is only what this gateway remembers, and what each coordinator says of itself.
@@ -8417,6 +8685,13 @@ paths:
       description: Each node closes the token's connections when it learns of this. Its queries and rules stay. With user:NAME, all of that person's sessions end.
       operationId: revoke-token
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - in: path
           name: name
           required: true
@@ -8445,6 +8720,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Not Found
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
         "422":
           content:
             application/problem+json:
@@ -8477,6 +8758,13 @@ paths:
       description: The reply holds the secret, which cannot be had again. A token made under a revoked one's name takes over its queries and rules.
       operationId: create-token
       parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
         - in: path
           name: name
           required: true

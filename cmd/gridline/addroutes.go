@@ -54,7 +54,7 @@ func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Clien
 		for i := range route.Stretches {
 			route.Stretches[i].WidthM = cmp.Or(c.Width, route.Stretches[i].WidthM)
 		}
-		sets = append(sets, stretchSet{route.Stretches, api.Measures{Classes: classes, Weight: c.Weight}, route.Labels()})
+		sets = append(sets, stretchSet{route.Stretches, api.Measures{Classes: classes, Weight: c.Weight}, route.Labels(), nil})
 		straight += len(route.Straight)
 	}
 	if straight > 0 {

@@ -30,7 +30,7 @@ type queryAddStreetsCommand struct {
 }
 
 func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	stretches, err := c.stretches(ctx, apiClient)
+	stretches, network, err := c.stretches(ctx, apiClient)
 	if err != nil {
 		return err
 	}
@@ -38,16 +38,26 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 	if err != nil {
 		return err
 	}
+	done := showWaiting("Fitting the corridors")
+	tooWide, replaced := takingInOthers(network, stretches, existing), map[string]uint64{}
+	network.Fit(stretches, !c.NoHeadings)
+	done()
+	for _, s := range tooWide {
+		replaced[c.Prefix+s.ID] = existing[s.ID].Generation
+	}
 	var told stretchSummary
 	var relabelled []api.ChangeWithID
-	var tooWide, otherLimit []streets.Stretch
+	var otherLimit []streets.Stretch
+	unlike := 0
 	stretches = slices.DeleteFunc(stretches, func(s streets.Stretch) bool {
 		q, exists := existing[s.ID]
-		if exists && s.Beside != "" && !keepsOut(q, s) {
-			tooWide = append(tooWide, s)
+		if replaced[q.ID] != 0 {
 			return !c.Replace
 		} else if exists {
 			told.Existing++
+			if c.NoHeadings != (q.Direction == "") || c.Width != 0 && q.WidthM != s.WidthM {
+				unlike++
+			}
 			if c.Relabel {
 				anew := labels.Merge(streets.Labels(), c.Label)
 				anew["road"] = s.Kind
@@ -61,8 +71,10 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 		}
 		return exists
 	})
-	if err := c.setAside(ctx, apiClient, tooWide, existing); err != nil {
-		return err
+	if !c.Replace {
+		if err := markMixed(ctx, apiClient, tooWide, existing); err != nil {
+			return err
+		}
 	}
 	for some := range slices.Chunk(relabelled, api.MaxEdits) {
 		if edited, err := apiClient.EditQueries(ctx, api.Edit{Change: some}); err != nil || edited.Err() != nil {
@@ -74,10 +86,13 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 			return err
 		}
 	}
-	if err := c.register(ctx, apiClient, &told, stretchSet{stretches, api.Measures{Classes: c.Class, Weight: c.Weight}, streets.Labels()}); err != nil {
+	if err := c.register(ctx, apiClient, &told, stretchSet{stretches, api.Measures{Classes: c.Class, Weight: c.Weight}, streets.Labels(), replaced}); err != nil {
 		return err
 	}
 	var notes []string
+	if unlike > 0 {
+		notes = append(notes, fmt.Sprintf("%d earlier queries keep their own width and direction. To have second ones as the flags ask, add --prefix.", unlike))
+	}
 	if told.Narrowed > 0 {
 		notes = append(notes, fmt.Sprintf("%d of them end half-way to a road beside them, or leave out a part where it joins.", told.Narrowed))
 	}
@@ -102,8 +117,8 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 	return c.report(told, notes)
 }
 
-// stretches returns those that the flags choose. Every street can be beside one of them, so all are loaded.
-func (c *queryAddStreetsCommand) stretches(ctx context.Context, apiClient *client.Client) ([]streets.Stretch, error) {
+// stretches returns those that the flags choose. Every street can be beside one of them, so all are in the network.
+func (c *queryAddStreetsCommand) stretches(ctx context.Context, apiClient *client.Client) ([]streets.Stretch, *streets.Network, error) {
 	all, err := apiClient.Streets(ctx, client.Search{})
 	found := all
 	if err == nil && (c.Search != "" || c.Box != nil) {
@@ -112,19 +127,32 @@ func (c *queryAddStreetsCommand) stretches(ctx context.Context, apiClient *clien
 	chosen := slices.DeleteFunc(slices.Clone(found.Features), func(s api.Street) bool { return len(c.Kind) > 0 && !slices.Contains(c.Kind, s.Properties.Kind) })
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, nil, err
 	case all.Total == 0:
-		return nil, errors.New(`this cluster has no streets: "gridline init" makes them, and "gridline up" looks for them beside the city file`)
+		return nil, nil, errors.New(`this cluster has no streets: "gridline init" makes them, and "gridline up" looks for them beside the city file`)
 	case len(chosen) == 0:
-		return nil, errors.New("none of the city's streets matches")
+		return nil, nil, errors.New("none of the city's streets matches")
 	}
 	stretches := streets.Stretches(chosen, c.Class...)
 	for i := range stretches {
 		stretches[i].WidthM = cmp.Or(c.Width, stretches[i].WidthM)
 	}
-	defer showWaiting("Fitting the corridors")()
-	streets.NewNetwork(all.Features).Fit(stretches, !c.NoHeadings)
-	return stretches, nil
+	return stretches, streets.NewNetwork(all.Features), nil
+}
+
+// takingInOthers returns the stretches whose queries take in another road. Each is judged by its query's own width and direction.
+func takingInOthers(network *streets.Network, stretches []streets.Stretch, existing map[string]api.Registered) []streets.Stretch {
+	byDirected := map[bool][]streets.Stretch{}
+	for _, s := range stretches {
+		if q, exists := existing[s.ID]; exists {
+			s.WidthM = cmp.Or(q.WidthM, s.WidthM)
+			byDirected[q.Direction != ""] = append(byDirected[q.Direction != ""], s)
+		}
+	}
+	for directed, some := range byDirected {
+		network.Fit(some, directed)
+	}
+	return slices.DeleteFunc(slices.Concat(byDirected[true], byDirected[false]), func(s streets.Stretch) bool { return s.Beside == "" || keepsOut(existing[s.ID], s) })
 }
 
 // keepsOut reports whether a stretch's query stays clear of the roads beside it, or says that it cannot.
@@ -132,16 +160,8 @@ func keepsOut(q api.Registered, s streets.Stretch) bool {
 	return s.Mixed && q.MixedWith != "" || q.WidthM <= s.WidthM && slices.EqualFunc(linesOf(q), s.Parts, slices.Equal)
 }
 
-// setAside marks the queries of some stretches as mixed, or with --replace deletes them.
-func (c *queryAddStreetsCommand) setAside(ctx context.Context, apiClient *client.Client, stretches []streets.Stretch, existing map[string]api.Registered) error {
-	if c.Replace {
-		ids := make([]string, len(stretches))
-		for i, s := range stretches {
-			ids[i] = c.Prefix + s.ID
-		}
-		edited, err := apiClient.DeleteQueries(ctx, ids)
-		return cmp.Or(err, edited.Err())
-	}
+// markMixed marks the queries of some stretches as mixed.
+func markMixed(ctx context.Context, apiClient *client.Client, stretches []streets.Stretch, existing map[string]api.Registered) error {
 	return changeEach(ctx, stretches, func(ctx context.Context, s streets.Stretch) (err error) {
 		if q := existing[s.ID]; q.MixedWith == "" {
 			_, err = apiClient.ChangeQuery(ctx, q.ID, api.Change{MixedWith: &s.Beside})

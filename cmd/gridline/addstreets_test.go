@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +114,27 @@ func TestStreetsAreLabelledByTheirKindOfRoadAndCanBeRelabelled(t *testing.T) {
 	} {
 		if got := string(harness.Launch(t, step[0]+" --dir "+r.Dir).MustSucceed(t)); !strings.Contains(got, step[1]) {
 			t.Errorf("%s printed no %q:\n%s", step[0], step[1], got)
+		}
+	}
+}
+
+func TestOtherFlagsLeaveEarlierStreetsAsTheyAre(t *testing.T) {
+	t.Parallel()
+	// School Street goes west here, so its direction alone keeps the motorway out.
+	r := upFromExtract(t, strings.Replace(besideAMotorway, `<nd ref="3"/><nd ref="4"/>`, `<nd ref="4"/><nd ref="3"/>`, 1))
+	generations := func(flags string) (all []uint64) {
+		harness.Launch(t, "query add-streets --dir "+r.Dir+flags).MustSucceed(t)
+		queries, err := r.Connect(t).Queries(t.Context())
+		check(t, err)
+		for _, q := range queries {
+			all = append(all, q.Generation)
+		}
+		return all
+	}
+	first := generations("")
+	for _, flags := range []string{" --no-headings", " --width 12", " --no-headings --replace"} {
+		if got := generations(flags); !slices.Equal(got, first) {
+			t.Errorf("after%s the generations are %v, not %v", flags, got, first)
 		}
 	}
 }

@@ -52,6 +52,9 @@ func (c *applyCommand) Run(ctx context.Context) error {
 	if !c.JSON {
 		c.show(plan)
 	}
+	for _, note := range plan.Notes {
+		fmt.Fprintln(os.Stderr, note)
+	}
 	told := applied{Steps: plan.Steps}
 	if c.DryRun || len(plan.Steps) == 0 {
 		return c.say(told, "Nothing was changed.")

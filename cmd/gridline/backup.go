@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
@@ -39,7 +40,7 @@ func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error
 
 type restoreCommand struct {
 	File      string `arg:"" help:"What \"gridline backup\" wrote, or - for standard input."`
-	Replace   bool   `help:"Where an id is taken by another rule, or by a query that counts other readings, delete that one. Its subscribers' streams end."`
+	Replace   bool   `help:"Where an id is taken by another rule, or by a query that counts other readings, replace that one. Its subscribers' streams end."`
 	NoHistory bool   `help:"Do not adopt the history and the archive of the cluster that was backed up."`
 	Unedited  bool   `help:"For a backup of 0.7.0 or earlier: its queries have not been edited, so each may get the history of its id."`
 	jsonFlag
@@ -67,8 +68,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	result, err := b.Restore(ctx, apiClient, backup.Options{Replace: c.Replace, NoHistory: c.NoHistory, Unedited: c.Unedited, Progress: bar.show})
 	bar.end()
 	said := c.say(result, "%d queries and %d rules are in place.%s%s", result.Queries, result.Rules, describeAdded(result.AddedGracesMS), describeAdopted(result.Adopted))
-	for _, refusal := range result.Refused {
-		fmt.Fprintln(os.Stderr, refusal)
+	for _, line := range slices.Concat(result.Notes, result.Refused) {
+		fmt.Fprintln(os.Stderr, line)
 	}
 	if err == nil && len(result.Refused) > 0 {
 		err = fmt.Errorf("%d were refused", len(result.Refused))

@@ -73,11 +73,7 @@ func TestAPlaceIsEditedAndKeepsItsHistoryAndAlerts(t *testing.T) {
 func TestADrawingIsRefusedInPlainWordsOutlastsSettingsAndStartsAfresh(t *testing.T) {
 	t.Parallel()
 	v := startPlaceTest(t, harness.City(3), "UTC")
-	v.click("#draw-road")
-	for _, lon := range []string{"100.101", "100.104"} {
-		v.run(`(location.hash = "map=10,%s,17", new Promise((done) => setTimeout(done, 300)))`, lon)
-		v.do(chromedp.KeyEvent(kb.Enter))
-	}
+	v.drawFarRoad()
 	v.fill("#query-form [name=limit]", "30")
 	v.fill("#query-form [name=classes]", "bus")
 	v.click("#open-settings")
@@ -92,5 +88,55 @@ func TestADrawingIsRefusedInPlainWordsOutlastsSettingsAndStartsAfresh(t *testing
 	v.click("#draw-road")
 	if kept := v.run(`["limit", "classes"].map((name) => document.forms["query-form"].elements[name].value).join("")`); kept != "" {
 		t.Errorf("a new drawing begins with %q", kept)
+	}
+}
+
+func TestAnEditThatWasCancelledOrMeantForAnEarlierPlaceChangesNothing(t *testing.T) {
+	t.Parallel()
+	v := startPlaceTest(t, harness.City(3), "UTC")
+	gateways := v.cluster.Gateways
+	save := func() {
+		v.fill("#edit-dialog [name=name]", "Renamed")
+		v.click("#edit-dialog .primary")
+	}
+	// Changes wait, as they do while no coordinator leads.
+	v.run(`(() => {
+		const direct = window.fetch, led = new Promise((resolve) => (window.lead = resolve));
+		window.fetch = (url, how) => how?.method === "PATCH" || /v1.revision/.test(url) ? (window.held = led.then(() => direct(url, how))) : direct(url, how);
+	})()`)
+	v.click("#edit-query")
+	save()
+	v.run(`new Promise((closed) => { const d = document.getElementById("edit-dialog"); d.addEventListener("close", () => closed("")); d.close() })`)
+	v.run(`(window.lead(), window.held.then(() => "", () => ""))`)
+	before, err := gateways.Query(t.Context(), "place")
+	if check(t, err); before.Name == "Renamed" {
+		t.Fatal("the cancelled edit was made")
+	}
+
+	v.click("#edit-query")
+	before.Epsilon = 0.3
+	_, err = gateways.EditQueries(t.Context(), api.Edit{Put: []api.QueryWithID{{ID: "place", Query: before.Query}}, GenerationOf: map[string]uint64{"place": before.Generation}})
+	check(t, err)
+	save()
+	v.sees("#edit-dialog .problem", "changed meanwhile")
+}
+
+func TestANewPlaceDoesNotTakeOverARemovedOnesAlert(t *testing.T) {
+	t.Parallel()
+	v := startPlaceTest(t, harness.City(3), "UTC")
+	_, err := v.cluster.Gateways.PutRule(t.Context(), "jam", api.Rule{Query: "place", Mean: true, BelowMPS: new(3.0)})
+	check(t, err)
+	check(t, v.cluster.Gateways.DeleteQuery(t.Context(), "place"))
+	v.drawFarRoad()
+	v.fill("#query-form [name=name]", "place")
+	v.click("#query-form .primary")
+	v.sees("#query-form .problem", "“jam” is still set")
+}
+
+func (v placeTest) drawFarRoad() {
+	v.click("#draw-road")
+	for _, lon := range []string{"100.101", "100.104"} {
+		v.run(`(location.hash = "map=10,%s,17", new Promise((done) => setTimeout(done, 300)))`, lon)
+		v.do(chromedp.KeyEvent(kb.Enter))
 	}
 }

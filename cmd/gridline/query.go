@@ -12,11 +12,11 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/gateway/httpapi"
 	"github.com/gridline/gridline/internal/model/jsonfile"
 )
 
@@ -77,7 +77,10 @@ func (f *questionFlags) query(ctx context.Context, c *client.Client) (q api.Quer
 	}
 	switch {
 	case f.Area != "":
-		q.Area, features, err = readArea(f.Area)
+		var lone api.Feature
+		if lone, features, err = readArea(f.Area); err == nil && len(features) <= 1 {
+			err = httpapi.SetArea(&q, lone)
+		}
 	case f.Box != nil:
 		q.Area = api.Box(f.Box.west, f.Box.south, f.Box.east, f.Box.north)
 	default:
@@ -88,15 +91,17 @@ func (f *questionFlags) query(ctx context.Context, c *client.Client) (q api.Quer
 	return q, features, err
 }
 
-func readArea(path string) (api.Geometry, []api.Feature, error) {
+// readArea returns a file's only area, if it has but one, and its features if it is a collection.
+func readArea(path string) (api.Feature, []api.Feature, error) {
 	text, err := os.ReadFile(path)
 	if path == "-" {
 		text, err = io.ReadAll(os.Stdin)
 	}
 	var file struct {
 		api.Geometry
-		Inner    api.Geometry `json:"geometry"`
-		Features []api.Feature
+		Inner      api.Geometry `json:"geometry"`
+		Properties map[string]any
+		Features   []api.Feature
 	}
 	if err == nil {
 		text, err = jsonfile.Text(text)
@@ -106,15 +111,15 @@ func readArea(path string) (api.Geometry, []api.Feature, error) {
 	}
 	switch {
 	case err != nil:
-		return api.Geometry{}, nil, fmt.Errorf("--area %s: %w", path, err)
+		return api.Feature{}, nil, fmt.Errorf("--area %s: %w", path, err)
 	case file.Type == "FeatureCollection" && len(file.Features) == 0:
-		return api.Geometry{}, nil, fmt.Errorf("--area %s: it has no features", path)
+		return api.Feature{}, nil, fmt.Errorf("--area %s: it has no features", path)
 	case file.Type == "Feature":
-		return file.Inner, nil, nil
+		return api.Feature{Geometry: file.Inner, Properties: file.Properties}, nil, nil
 	case len(file.Features) == 1: // as drawing tools save a single shape
-		return file.Features[0].Geometry, file.Features, nil
+		return file.Features[0], file.Features, nil
 	}
-	return file.Geometry, file.Features, nil
+	return api.Feature{Geometry: file.Geometry}, file.Features, nil
 }
 
 type queryAddCommand struct {
@@ -124,7 +129,8 @@ type queryAddCommand struct {
 	graceFlag
 	History  *bool            `negatable:"" help:"Whether to keep its history. By default it is kept."`
 	Backfill *flags.LocalTime `placeholder:"TIME" help:"Make its history from the archive, back to this time: 2027-03-01, or 30d."`
-	NameBy   string           `placeholder:"PROPERTY" help:"The property that names each feature's query. By default its id, or else its name."`
+	zoneFlag
+	NameBy string `placeholder:"PROPERTY" help:"The property that names each feature's query. By default its id, or else its name."`
 	labelFlag
 	LabelBy []string `placeholder:"PROPERTY" help:"The properties that give each feature's query labels of the same names."`
 	jsonFlag
@@ -151,7 +157,11 @@ func (c *queryAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	}
 	q.RefreshS, q.History, q.Labels = int(c.Refresh), c.History, c.Label
 	if c.Backfill != nil {
-		q.BackfillFromMS = c.Backfill.In(time.Local).UnixMilli()
+		zone, err := c.zone()
+		if err != nil {
+			return err
+		}
+		q.BackfillFromMS = c.Backfill.In(zone).UnixMilli()
 	}
 	if len(features) > 1 || len(features) == 1 && (c.ID == "" || c.NameBy != "" || c.LabelBy != nil) {
 		return c.addCollection(ctx, apiClient, q, features)
@@ -334,6 +344,10 @@ type queryRemoveCommand struct {
 }
 
 func (c *queryRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	var queries []api.Registered
+	for _, id := range c.IDs {
+		queries = append(queries, api.Registered{ID: id})
+	}
 	if (c.Selector == "") == (len(c.IDs) == 0) {
 		return errors.New("give either ids or --selector")
 	} else if c.Selector != "" {
@@ -341,11 +355,14 @@ func (c *queryRemoveCommand) Run(ctx context.Context, apiClient *client.Client) 
 		if err != nil || list.Total == 0 {
 			return cmp.Or(err, errors.New("no query matches"))
 		}
-		for _, q := range list.Queries {
+		if queries = list.Queries; list.Stale {
+			return errors.New("no coordinator leads, so the queries' labels may be out of date: try again")
+		}
+		for _, q := range queries {
 			c.IDs = append(c.IDs, q.ID)
 		}
 	}
-	edited, err := apiClient.DeleteQueries(ctx, c.IDs)
+	edited, err := apiClient.DeleteListed(ctx, queries)
 	left := map[string]bool{}
 	for _, id := range edited.Absent {
 		left[id] = true

@@ -53,6 +53,7 @@ type stretchSet struct {
 	stretches []streets.Stretch
 	measures  api.Measures
 	labels    map[string]string
+	replaced  map[string]uint64 // by id, the generations of the queries whose places they may take
 }
 
 // existing returns the queries whose ids have the prefix, by the rest of their ids. They are left as they are, so a run that was cut short can be repeated.
@@ -112,6 +113,12 @@ func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, t
 		template.Measures, template.Labels = set.measures, labels.Merge(set.labels, f.Label)
 		for part := range slices.Chunk(inside, batch) {
 			collection := streets.Collection(template, part)
+			collection.GenerationOf = map[string]uint64{}
+			for _, s := range part {
+				if generation, ok := set.replaced[f.Prefix+s.ID]; ok {
+					collection.GenerationOf[f.Prefix+s.ID] = generation
+				}
+			}
 			if f.NoHeadings {
 				collection.Direction = ""
 			}

@@ -16,35 +16,14 @@ import (
 	"github.com/gridline/gridline/internal/load"
 )
 
+const editsAtOnce = 4
+
 // Apply takes the plan's steps, and lists those that the cluster refused. Any other failure stops it.
+// Nothing is deleted in order to be made again, so wherever it stops, only what the plan deletes is gone.
 func (p *Plan) Apply(ctx context.Context, apiClient *client.Client) (refused []string, err error) {
-	a := &applier{Plan: p, client: apiClient, refused: map[item]string{}}
-	// A query keeps what a rule looks at, so a rule that changes with its query has to go first.
-	inTheWay := func(s Step) bool {
-		id := p.present.Rules[s.ID].Query
-		was, is := p.present.Queries[id], p.wanted.Queries[id]
-		return was != nil && is != nil && !(slices.Equal(was.Quantiles, is.Quantiles) && slices.Equal(was.ThresholdsMPS, is.ThresholdsMPS))
-	}
-	for _, stage := range []struct {
-		kind string
-		has  func(Step) bool
-		take func(context.Context, []Step) error
-	}{
-		{ruleKind, func(s Step) bool { return s.Action == Delete || s.Action == Replace && inTheWay(s) }, a.deleteRule},
-		{queryKind, func(s Step) bool { return s.Action == Delete }, a.deleteQueries},
-		{queryKind, func(s Step) bool { return s.Action == Replace }, a.replaceQueries},
-		{queryKind, func(s Step) bool { return s.Action == Change || s.Action == Add }, a.putQueries},
-		{ruleKind, func(s Step) bool { return s.Action != Delete }, a.putRule},
-	} {
-		if err == nil {
-			err = a.inBatches(ctx, a.remaining(p.Steps, func(s Step) bool { return s.Kind == stage.kind && stage.has(s) }), stage.take)
-		}
-	}
-	for of, why := range a.refused {
-		refused = append(refused, fmt.Sprintf("%s %q: %s", of.kind, of.id, why))
-	}
-	slices.Sort(refused)
-	return refused, err
+	a := newApplier(p, apiClient)
+	err = a.run(ctx)
+	return a.refusals(), err
 }
 
 type applier struct {
@@ -52,113 +31,161 @@ type applier struct {
 	client *client.Client
 	full   atomic.Bool // waiting for room has been of no use
 
-	mu      sync.Mutex
-	refused map[item]string
+	mu       sync.Mutex
+	outcomes map[item]error // nil for a step that was taken
 }
 
-func (a *applier) refuse(kind, id, why string) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.refused[item{kind, id}] = why
+func newApplier(p *Plan, apiClient *client.Client) *applier {
+	return &applier{Plan: p, client: apiClient, outcomes: map[item]error{}}
 }
 
-// remaining returns the steps that are wanted and have not been refused.
-func (a *applier) remaining(steps []Step, wanted func(Step) bool) []Step {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(steps), func(s Step) bool { return !wanted(s) || a.refused[item{s.Kind, s.ID}] != "" })
-}
-
-// inBatches calls take with as many steps at a time as suit one request, which is one for rules.
-func (a *applier) inBatches(ctx context.Context, steps []Step, take func(context.Context, []Step) error) error {
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(editsAtOnce)
-	for len(steps) > 0 {
-		n := 1
-		if steps[0].Kind == queryKind {
-			n = editLength(steps, func(s Step) int {
-				if s.Action == Delete {
-					return 0
-				}
-				return len(a.wanted.Queries[s.ID].Area.Coordinates)
-			})
+func (a *applier) run(ctx context.Context) error {
+	moves := a.moves()
+	tied := func(s Step) bool {
+		if s.Kind == queryKind {
+			return moves[s.ID] != nil
 		}
-		batch := steps[:n]
-		steps = steps[n:]
-		calls.Go(func() error { return take(ctx, batch) })
+		old := a.present.Rules[s.ID]
+		return old != nil && slices.ContainsFunc(moves[old.Query], func(rule Step) bool { return rule.ID == s.ID })
+	}
+	where := func(kind string, deleted, isTied bool) []Step {
+		return slices.DeleteFunc(slices.Clone(a.Steps), func(s Step) bool { return s.Kind != kind || (s.Action == Delete) != deleted || tied(s) != isTied })
+	}
+	for _, steps := range [][]Step{where(ruleKind, true, false), where(queryKind, true, false), where(queryKind, false, false)} {
+		if err := a.take(ctx, steps); err != nil {
+			return err
+		}
+	}
+	if err := a.moveTogether(ctx, where(queryKind, false, true), moves); err != nil {
+		return err
+	}
+	return a.take(ctx, where(ruleKind, false, false))
+}
+
+func (a *applier) record(s Step, refusal error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.outcomes[s.item()] = refusal
+}
+
+func (a *applier) taken(s Step) bool {
+	refusal, tried := a.outcomes[s.item()]
+	return tried && refusal == nil
+}
+
+func (a *applier) refusals() (all []string) {
+	for of, why := range a.outcomes {
+		if why != nil {
+			all = append(all, fmt.Sprintf("%s %q: %v", of.kind, of.id, why))
+		}
+	}
+	slices.Sort(all)
+	return all
+}
+
+// take takes steps of one kind, as many at a time as suit one request.
+func (a *applier) take(ctx context.Context, steps []Step) error {
+	const rulesAtOnce = 32 // which the leader commits together
+	calls, ctx := errgroup.WithContext(ctx)
+	if calls.SetLimit(editsAtOnce); len(steps) > 0 && steps[0].Kind == ruleKind {
+		calls.SetLimit(rulesAtOnce)
+	}
+	for len(steps) > 0 {
+		batch := steps[:a.requestLength(steps)]
+		steps = steps[len(batch):]
+		calls.Go(func() error { return a.takeBatch(ctx, batch) })
 	}
 	return calls.Wait()
 }
 
-func (a *applier) deleteRule(ctx context.Context, one []Step) error {
-	err := a.client.DeleteRule(ctx, one[0].ID)
-	if client.StatusOf(err) == http.StatusNotFound {
-		return nil
+// requestLength is how many of some steps go in one request.
+func (p *Plan) requestLength(steps []Step) (n int) {
+	if steps[0].Kind == ruleKind {
+		return 1
 	}
-	return a.noteRule(one[0].ID, err)
+	for bytes := 0; n < min(len(steps), api.MaxEdits) && bytes < 256<<10; n++ {
+		if steps[n].Action != Delete {
+			bytes += len(p.wanted.Queries[steps[n].ID].Area.Coordinates)
+		}
+	}
+	return n
 }
 
-func (a *applier) putRule(ctx context.Context, one []Step) error {
-	_, err := a.client.ReplaceRule(ctx, one[0].ID, *a.wanted.Rules[one[0].ID])
-	return a.noteRule(one[0].ID, err)
-}
-
-func (a *applier) noteRule(id string, err error) error {
-	if client.StatusOf(err)/100 != 4 {
-		return err
-	}
-	a.refuse(ruleKind, id, err.Error())
-	return nil
-}
-
-func (a *applier) deleteQueries(ctx context.Context, steps []Step) error {
-	var edit api.Edit
-	for _, s := range steps {
-		edit.Delete = append(edit.Delete, s.ID)
-	}
-	edited, err := a.client.EditQueries(ctx, edit)
-	for _, r := range edited.Refused {
-		a.refuse(queryKind, r.ID, r.Detail)
-	}
-	return err
-}
-
-func (a *applier) replaceQueries(ctx context.Context, steps []Step) error {
-	if err := a.deleteQueries(ctx, steps); err != nil {
-		return err
-	}
-	return a.putQueries(ctx, a.remaining(steps, func(Step) bool { return true }))
-}
-
-// putQueries tries again where there was no room, since new queries count with a generous estimate at first.
-func (a *applier) putQueries(ctx context.Context, steps []Step) error {
+// takeBatch tries again where there was no room, since new queries count with a generous estimate at first.
+func (a *applier) takeBatch(ctx context.Context, steps []Step) error {
 	const mostTries, pause = 5, 2 * time.Second
 	for tries := 1; ; tries++ {
-		edited, err := a.client.EditQueries(ctx, a.editOf(steps))
-		again := map[string]bool{}
-		for _, r := range edited.Refused {
-			noRoom := r.Status == http.StatusTooManyRequests
+		refused, err := a.send(ctx, steps)
+		switch status := client.StatusOf(err); {
+		case err == nil:
+		case status/100 != 4 || status == http.StatusUnauthorized || status == http.StatusForbidden && steps[0].Kind == queryKind:
+			return err
+		case len(steps) > 1: // the token may not send so many
+			if err := a.takeBatch(ctx, steps[:len(steps)/2]); err != nil {
+				return err
+			}
+			return a.takeBatch(ctx, steps[len(steps)/2:])
+		default:
+			refused = map[string]error{steps[0].ID: err}
+		}
+		var again []Step
+		for _, s := range steps {
+			noRoom := client.StatusOf(refused[s.ID]) == http.StatusTooManyRequests
 			if noRoom && tries == mostTries {
 				a.full.Store(true)
 			}
-			if again[r.ID] = noRoom && !a.full.Load(); !again[r.ID] {
-				a.refuse(queryKind, r.ID, r.Detail)
+			if a.record(s, refused[s.ID]); noRoom && !a.full.Load() {
+				again = append(again, s)
 			}
 		}
-		if steps = a.remaining(steps, func(s Step) bool { return again[s.ID] }); len(steps) == 0 {
-			return err
+		if steps = again; len(steps) == 0 {
+			return nil
 		} else if !load.SleepUntil(ctx, time.Now().Add(pause)) {
 			return ctx.Err()
 		}
 	}
 }
 
-func (p *Plan) editOf(steps []Step) (edit api.Edit) {
+// send makes one request. It returns the refusals of single queries, by id.
+func (a *applier) send(ctx context.Context, steps []Step) (map[string]error, error) {
+	if steps[0].Kind == ruleKind {
+		return nil, a.sendRule(ctx, steps[0])
+	}
+	edited, err := a.client.EditQueries(ctx, a.editOf(steps))
+	refused := map[string]error{}
+	for _, r := range edited.Refused {
+		refused[r.ID] = &api.Problem{Status: r.Status, Detail: r.Detail}
+	}
+	return refused, err
+}
+
+func (a *applier) sendRule(ctx context.Context, s Step) error {
+	if s.Action != Add && a.revision != 0 {
+		ctx = client.AsOf(ctx, a.revision)
+	}
+	if s.Action != Delete {
+		_, err := a.client.PutRuleWith(ctx, s.ID, *a.wanted.Rules[s.ID], client.RuleOptions{Replace: s.Action == Replace, Idle: a.wanted.idle[s.ID]})
+		return err
+	} else if err := a.client.DeleteRule(ctx, s.ID); client.StatusOf(err) != http.StatusNotFound {
+		return err
+	}
+	return nil
+}
+
+// editOf names the generation of each query that the plan has seen, so that no newer one is touched.
+func (p *Plan) editOf(steps []Step) api.Edit {
+	edit := api.Edit{GenerationOf: map[string]uint64{}}
 	for _, s := range steps {
-		if q := p.wanted.Queries[s.ID]; s.Action == Change {
+		if s.Action != Add {
+			edit.GenerationOf[s.ID] = p.present.registered[s.ID].Generation
+		}
+		switch q := p.wanted.Queries[s.ID]; s.Action {
+		case Delete:
+			edit.Delete = append(edit.Delete, s.ID)
+		case Change:
 			change, _ := changeTo(p.present.Queries[s.ID], q)
 			edit.Change = append(edit.Change, api.ChangeWithID{ID: s.ID, Change: change})
-		} else {
+		default:
 			edit.Put = append(edit.Put, api.QueryWithID{ID: s.ID, Query: *q})
 		}
 	}

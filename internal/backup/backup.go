@@ -15,12 +15,12 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/http"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/danielgtaylor/huma/v2"
+	jsonv2 "github.com/go-json-experiment/json"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -43,6 +43,8 @@ type Backup struct {
 	LaterGracesMS []int `json:"later_graces_ms,omitempty"` // the city file lacks those that were added to the running cluster
 
 	Masks []api.Mask `json:"masks,omitempty"` // for a cluster that adopts the history
+
+	read bodies // as Parse found them
 }
 
 // Take returns all that had been acknowledged when it was called. It fails if no coordinator leads, since it could then miss some.
@@ -66,7 +68,10 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{format, status.Cluster, time.UnixMilli(status.TimeMS).UTC(), map[string]api.Query{}, map[string]api.Rule{}, historiesOf(list.Queries), nil, status.Masks}
+	b := &Backup{
+		Format: format, Cluster: status.Cluster, Taken: time.UnixMilli(status.TimeMS).UTC(),
+		Queries: map[string]api.Query{}, Rules: map[string]api.Rule{}, Histories: historiesOf(list.Queries), Masks: status.Masks,
+	}
 	for _, g := range graces[1:] {
 		b.LaterGracesMS = append(b.LaterGracesMS, g.GraceMS)
 	}
@@ -101,7 +106,7 @@ func (b *Backup) Save(path string) error {
 	return disk.ReplacePrivate(path, append(text, '\n'))
 }
 
-// Parse decodes a backup. The cluster checks what is in it.
+// Parse decodes a backup. Restore checks what is in it.
 func Parse(text []byte) (*Backup, error) {
 	var b Backup
 	err := json.Unmarshal(text, &b) // which goes on past a field of another type
@@ -113,6 +118,9 @@ func Parse(text []byte) (*Backup, error) {
 	case b.Format < 1:
 		return nil, errors.New("not a Gridline backup")
 	}
+	if err := jsonv2.Unmarshal(text, &b.read, jsonv2.MatchCaseInsensitiveNames(true)); err != nil { // which refuses an id or a field that comes twice
+		return nil, fmt.Errorf("not a valid backup: %w", err)
+	}
 	return &b, nil
 }
 
@@ -121,6 +129,7 @@ type Result struct {
 	Queries int      `json:"queries"`
 	Rules   int      `json:"rules"`
 	Refused []string `json:"refused,omitempty"`
+	Notes   []string `json:"notes,omitempty"`
 
 	AddedGracesMS []int   `json:"added_graces_ms,omitempty"`
 	Adopted       Adopted `json:"adopted"`
@@ -128,7 +137,7 @@ type Result struct {
 
 // Options are the choices of a restore.
 type Options struct {
-	Replace   bool // what has an id, and cannot be changed in place, is deleted
+	Replace   bool // what has an id, and cannot be changed in place, is replaced
 	NoHistory bool
 	Unedited  bool                // the queries are as they were backed up, so their history can be found by id
 	Progress  func(share float64) // of adopting the history
@@ -137,27 +146,14 @@ type Options struct {
 // Restore adds the graces, registers the queries and then the rules, which become the caller's, and then adopts their history.
 // One that is refused does not stop the others; any other failure does.
 func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Options) (r Result, err error) {
-	put := func(ctx context.Context, id string, q api.Query) (api.Registered, error) {
-		return putOrChange(ctx, apiClient, id, q)
-	}
-	queries := restorer[api.Query, api.Registered]{"query", put, apiClient.DeleteQuery, o.Replace}
-	rules := restorer[api.Rule, api.Alert]{"rule", apiClient.PutRule, apiClient.DeleteRule, o.Replace}
 	a := adopter{Backup: b, Options: o, client: apiClient, result: &r}
 	// A query with backfill_from_ms reads the archive as soon as it is registered. Otherwise nothing should wait for that.
 	archiveFirst := slices.ContainsFunc(slices.Collect(maps.Values(b.Queries)), func(q api.Query) bool { return q.BackfillFromMS != 0 })
 	if err = b.restoreGraces(ctx, apiClient, &r); err == nil && archiveFirst {
 		err = a.adoptArchive(ctx)
 	}
-	var left []string
 	if err == nil {
-		left, err = b.putInBulk(ctx, apiClient)
-	}
-	if err == nil {
-		r.Queries, err = queries.restoreAll(ctx, b.Queries, left, &r.Refused)
-		r.Queries += len(b.Queries) - len(left)
-	}
-	if err == nil {
-		r.Rules, err = rules.restoreAll(ctx, b.Rules, slices.Sorted(maps.Keys(b.Rules)), &r.Refused)
+		err = b.restoreQueriesAndRules(ctx, apiClient, o.Replace, &r)
 	}
 	if err == nil {
 		err = a.adoptBins(ctx)
@@ -170,43 +166,52 @@ func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Option
 	return r, err
 }
 
-const editsAtOnce = 4
-
-// editLength is how many of some queries go in one request.
-func editLength[T any](queries []T, coordinateBytes func(T) int) (n int) {
-	for bytes := 0; n < min(len(queries), api.MaxEdits) && bytes < 256<<10; n++ {
-		bytes += coordinateBytes(queries[n])
-	}
-	return n
-}
-
-// putInBulk registers the queries, and returns the ids of those that were refused. They are to be tried one by one.
-func (b *Backup) putInBulk(ctx context.Context, apiClient *client.Client) (left []string, _ error) {
-	var mu sync.Mutex
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(editsAtOnce)
-	for ids := b.inOrder(); len(ids) > 0; {
-		var edit api.Edit
-		sent := ids[:editLength(ids, func(id string) int { return len(b.Queries[id].Area.Coordinates) })]
-		for _, id := range sent {
-			edit.Put = append(edit.Put, api.QueryWithID{ID: id, Query: b.Queries[id]})
-		}
-		ids = ids[len(sent):]
-		calls.Go(func() error {
-			edited, err := apiClient.EditQueries(ctx, edit)
-			mu.Lock()
-			defer mu.Unlock()
-			for _, r := range edited.Refused {
-				left = append(left, r.ID)
-			}
-			if client.StatusOf(err)/100 == 4 { // One query does not fit the schema, or the token may not send so many.
-				left, err = append(left, sent...), nil
-			}
+// restoreQueriesAndRules applies the backup as if it were a folder, except that a mistake stops only what it is in.
+func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.Client, replace bool, r *Result) error {
+	if len(b.Queries)+len(b.Rules) == 0 {
+		return nil
+	} else if len(b.read.Queries)+len(b.read.Rules) == 0 { // it has not been in a file
+		text, _ := json.Marshal(b)
+		if err := jsonv2.Unmarshal(text, &b.read); err != nil {
 			return err
-		})
+		}
 	}
-	err := calls.Wait()
-	return left, err
+	wanted := newFolder()
+	if err := wanted.add("", b.read, huma.NewModelValidator()); err != nil {
+		return err
+	}
+	wanted.findIdle()
+	p, err := planAround(ctx, apiClient, wanted, false, nil)
+	if err != nil {
+		return err
+	}
+	p.Steps = slices.DeleteFunc(p.Steps, func(s Step) bool {
+		if s.Action == Replace && !replace {
+			wanted.note(s.Kind, s.ID, fmt.Errorf("that id is another %s's, which differs in %s; --replace ends that one", s.Kind, strings.Join(s.Fields, ", ")))
+		}
+		return wanted.mistakes[s.item()] != nil
+	})
+	place := map[item]int{}
+	for i, id := range b.inOrder() {
+		place[item{queryKind, id}] = i
+	}
+	slices.SortStableFunc(p.Steps, func(x, y Step) int { return cmp.Compare(place[x.item()], place[y.item()]) })
+
+	a := newApplier(p, apiClient)
+	maps.Copy(a.outcomes, wanted.mistakes)
+	err = a.run(ctx)
+	inPlace := map[string]int{queryKind: len(b.Queries), ruleKind: len(b.Rules)}
+	for of := range wanted.mistakes {
+		inPlace[of.kind]--
+	}
+	for _, s := range slices.DeleteFunc(p.Steps, a.taken) {
+		inPlace[s.Kind]--
+	}
+	r.Queries, r.Rules, r.Refused, r.Notes = inPlace[queryKind], inPlace[ruleKind], append(r.Refused, a.refusals()...), p.Notes
+	if idle := wanted.idleRules(); len(idle) > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("%d rules, such as %q, are on something that none of the backup's queries answers.", len(idle), idle[0]))
+	}
+	return err
 }
 
 // restoreGraces adds only those that the cluster lacks, since that takes the right to administer.
@@ -232,64 +237,9 @@ func (b *Backup) restoreGraces(ctx context.Context, apiClient *client.Client, r 
 	return nil
 }
 
-// A restorer holds the API calls that restore either queries or rules.
-type restorer[T, Reply any] struct {
-	kind    string
-	put     func(context.Context, string, T) (Reply, error)
-	remove  func(context.Context, string) error
-	replace bool
-}
-
-func (s restorer[T, Reply]) restoreAll(ctx context.Context, all map[string]T, order []string, refused *[]string) (restored int, err error) {
-	const callsAtOnce = 32 // which the leader commits together
-	var mu sync.Mutex
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(callsAtOnce)
-	for _, id := range order {
-		calls.Go(func() error {
-			err := s.restoreOne(ctx, id, all[id])
-			mu.Lock()
-			defer mu.Unlock()
-			switch status := client.StatusOf(err); {
-			case err == nil:
-				restored++
-			case status/100 == 4 && status != http.StatusUnauthorized && status != http.StatusForbidden:
-				*refused = append(*refused, fmt.Sprintf("%s %q: %v", s.kind, id, err))
-			default:
-				return err
-			}
-			return nil
-		})
-	}
-	err = calls.Wait()
-	return restored, err
-}
-
-func (s restorer[T, Reply]) restoreOne(ctx context.Context, id string, item T) error {
-	_, err := s.put(ctx, id, item)
-	if s.replace && client.StatusOf(err) == http.StatusConflict {
-		if err = s.remove(ctx, id); err == nil || client.StatusOf(err) == http.StatusNotFound {
-			_, err = s.put(ctx, id, item)
-		}
-	}
-	return err
-}
-
-// putOrChange registers a query. If one with its id differs only in what can be changed, it changes that one, which so keeps its history.
-func putOrChange(ctx context.Context, apiClient *client.Client, id string, q api.Query) (api.Registered, error) {
-	r, conflict := apiClient.PutQuery(ctx, id, q)
-	if client.StatusOf(conflict) != http.StatusConflict {
-		return r, conflict
-	}
-	old, err := apiClient.Query(ctx, id)
-	if err != nil {
-		return r, err
-	}
-	change, ok := changeTo(&old.Query, &q)
-	if !ok {
-		return r, conflict
-	}
-	return apiClient.ChangeQuery(ctx, id, change)
+// changeable reports whether one query can be made into another, and keep its history.
+func changeable(old, q *api.Query) bool {
+	return subjectOf(old) == subjectOf(q) && old.MinCount == q.MinCount && old.GraceMS == q.GraceMS && keepsHistory(old) == keepsHistory(q) && old.BackfillFromMS == q.BackfillFromMS
 }
 
 // changeTo returns the change that makes one query into another, if there is one.
@@ -300,9 +250,8 @@ func changeTo(old, q *api.Query) (_ api.Change, ok bool) {
 		anew[name] = ""
 	}
 	maps.Copy(anew, q.Labels)
-	ok = subjectOf(old) == subjectOf(q) && old.MinCount == q.MinCount && old.GraceMS == q.GraceMS && keepsHistory(old) == keepsHistory(q) && old.BackfillFromMS == q.BackfillFromMS
 	return api.Change{
 		Name: &q.Name, LimitMPS: &q.LimitMPS, MixedWith: &q.MixedWith, Labels: anew, Quantiles: &q.Quantiles, ThresholdsMPS: new(append([]float64{}, q.ThresholdsMPS...)),
 		WindowS: &q.WindowS, RefreshS: &q.RefreshS, PatienceS: cmp.Or(q.PatienceS, new(usualPatienceS)),
-	}, ok
+	}, changeable(old, q)
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 )
@@ -20,7 +21,8 @@ func TestWhatIsNotACompleteBackupOfAKnownFormatIsRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		`{"queries":[],"gridline_backup":2}`: "format 2",
 		firstFormat[:100]:                    "not a complete backup",
-		`{"bbox":[0,0,1,1]}`:                 "not a Gridline backup",
+		strings.Replace(firstFormat, `{"jam":`, `{"jam":{},"jam":`, 1): "duplicate",
+		`{"bbox":[0,0,1,1]}`: "not a Gridline backup",
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v, want %q", text, err, want)
@@ -39,8 +41,8 @@ func FuzzParse(f *testing.F) {
 
 func TestASubjectChangesOnlyWithWhatIsCounted(t *testing.T) {
 	subject := func(old, new string) string {
-		b, err := Parse([]byte(strings.Replace(firstFormat, old, new, 1)))
-		if err != nil {
+		var b Backup
+		if err := json.Unmarshal([]byte(strings.Replace(firstFormat, old, new, 1)), &b); err != nil {
 			t.Fatal(err)
 		}
 		q := b.Queries["harbor"]

@@ -31,7 +31,11 @@ type Folder struct {
 	Queries map[string]*api.Query
 	Rules   map[string]*api.Rule
 
-	files map[item]string // from which each was read
+	idle map[string]bool // the rules that no query answers, and that are kept all the same
+
+	files      map[item]string // from which each was read
+	mistakes   map[item]error
+	registered map[string]*api.Registered // if it is a cluster's
 }
 
 type item struct{ kind, id string }
@@ -39,7 +43,22 @@ type item struct{ kind, id string }
 const queryKind, ruleKind = "query", "rule"
 
 func newFolder() *Folder {
-	return &Folder{map[string]*api.Query{}, map[string]*api.Rule{}, map[item]string{}}
+	return &Folder{map[string]*api.Query{}, map[string]*api.Rule{}, map[string]bool{}, map[item]string{}, map[item]error{}, map[string]*api.Registered{}}
+}
+
+// note keeps the first mistake in a query or a rule, unless err is nil.
+func (f *Folder) note(kind, id string, err error) {
+	if of := (item{kind, id}); err != nil && f.mistakes[of] == nil {
+		f.mistakes[of] = err
+	}
+}
+
+func (f *Folder) firstMistake() error {
+	if len(f.mistakes) == 0 {
+		return nil
+	}
+	of := slices.MinFunc(slices.Collect(maps.Keys(f.mistakes)), func(a, b item) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.id, b.id)) })
+	return fmt.Errorf("%s: %s %.200q: %w", f.files[of], of.kind, of.id, f.mistakes[of])
 }
 
 // Present returns a cluster's queries and rules.
@@ -51,17 +70,47 @@ func Present(ctx context.Context, apiClient *client.Client) (*Folder, error) {
 	alerts, err := apiClient.Alerts(ctx)
 	f := newFolder()
 	for i, q := range list.Queries {
-		f.Queries[q.ID] = &list.Queries[i].Query
+		f.Queries[q.ID], f.registered[q.ID] = &list.Queries[i].Query, &list.Queries[i]
 	}
 	for _, a := range alerts {
 		f.Rules[a.ID] = &a.Rule
 	}
+	f.findIdle()
 	return f, err
+}
+
+// findIdle finds the rules that a gateway would not accept anew, because their queries have been deleted or changed.
+func (f *Folder) findIdle() {
+	sets := map[*api.Query]labels.Set{}
+	for id, r := range f.Rules {
+		if r.Selector == "" {
+			f.idle[id] = !httpapi.Answers(f.Queries[r.Query], r)
+			continue
+		}
+		if len(sets) == 0 {
+			for _, q := range f.Queries {
+				sets[q] = labels.SetOf(q.Labels)
+			}
+		}
+		selector, _ := labels.ParseSavedSelector(r.Selector) // a bad one is refused either way
+		for q, set := range sets {
+			if selector.Matches(set) {
+				if f.idle[id] = !httpapi.Answers(q, r); !f.idle[id] {
+					break
+				}
+			}
+		}
+	}
+}
+
+func (f *Folder) idleRules() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.Rules)), func(id string) bool { return !f.idle[id] })
 }
 
 // Where returns the queries and rules whose own labels match.
 func (f *Folder) Where(s labels.Selector) *Folder {
-	some := &Folder{maps.Clone(f.Queries), maps.Clone(f.Rules), f.files}
+	some := new(*f)
+	some.Queries, some.Rules = maps.Clone(f.Queries), maps.Clone(f.Rules)
 	if s != nil {
 		maps.DeleteFunc(some.Queries, func(_ string, q *api.Query) bool { return !s.Matches(labels.SetOf(q.Labels)) })
 		maps.DeleteFunc(some.Rules, func(_ string, r *api.Rule) bool { return !s.Matches(labels.SetOf(r.Labels)) })
@@ -81,7 +130,7 @@ func ReadFolder(root string) (*Folder, error) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	return f, nil
+	return f, f.firstMistake()
 }
 
 // jsonFiles follows links, since what it left out would be pruned.
@@ -112,8 +161,8 @@ func (f *Folder) read(path string, schemas *huma.ModelValidator) error {
 		return err
 	}
 	var file struct {
-		Queries map[string]jsontext.Value `json:"queries"`
-		Rules   map[string]jsontext.Value `json:"rules"`
+		bodies
+		IdleRules []string `json:"idle_rules"`
 	}
 	err = jsonv2.Unmarshal(text, &file, jsonv2.RejectUnknownMembers(true))
 	if misfit, ok := errors.AsType[*jsonv2.SemanticError](err); ok {
@@ -121,7 +170,20 @@ func (f *Folder) read(path string, schemas *huma.ModelValidator) error {
 	} else if malformed, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		return fmt.Errorf("%.300q: %w", malformed.JSONPointer, malformed.Err)
 	}
-	return cmp.Or(err, readEach(f, queryKind, path, file.Queries, f.Queries, schemas), readEach(f, ruleKind, path, file.Rules, f.Rules, schemas))
+	for _, id := range file.IdleRules {
+		f.idle[id] = true
+	}
+	return cmp.Or(err, f.add(path, file.bodies, schemas))
+}
+
+// bodies are queries and rules that have yet to be checked.
+type bodies struct {
+	Queries map[string]jsontext.Value `json:"queries"`
+	Rules   map[string]jsontext.Value `json:"rules"`
+}
+
+func (f *Folder) add(path string, b bodies, schemas *huma.ModelValidator) error {
+	return cmp.Or(readEach(f, queryKind, path, b.Queries, f.Queries, schemas), readEach(f, ruleKind, path, b.Rules, f.Rules, schemas))
 }
 
 // readEach holds each body to the API's schema, so that a misspelt field is not taken for one that was left out.
@@ -138,7 +200,8 @@ func readEach[T any](f *Folder, kind, path string, bodies map[string]jsontext.Va
 		}
 		f.files[item{kind, id}], into[id] = path, new(T)
 		if err = cmp.Or(err, json.Unmarshal(body, into[id])); err != nil {
-			return fmt.Errorf("%s %.200q: %w", kind, id, err)
+			f.note(kind, id, err)
+			delete(into, id)
 		}
 	}
 	return nil
@@ -160,14 +223,19 @@ func (f *Folder) Write(folder string) error {
 	if err := os.MkdirAll(folder, 0o777); err != nil {
 		return err
 	}
-	return cmp.Or(disk.ReplacePrivate(queries, linesOf("queries", f.Queries)), disk.ReplacePrivate(rules, linesOf("rules", f.Rules)))
+	ofRules := linesOf("rules", f.Rules)
+	if idle := f.idleRules(); len(idle) > 0 {
+		ids, _ := json.Marshal(idle)
+		ofRules = fmt.Appendf(ofRules, `, "idle_rules": %s`, ids)
+	}
+	return cmp.Or(disk.ReplacePrivate(queries, fmt.Appendf(nil, "{%s}\n", linesOf("queries", f.Queries))), disk.ReplacePrivate(rules, fmt.Appendf(nil, "{%s}\n", ofRules)))
 }
 
 func linesOf[T any](member string, all map[string]*T) []byte {
-	text, separator := fmt.Appendf(nil, "{%q: {", member), ""
+	text, separator := fmt.Appendf(nil, "%q: {", member), ""
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		line, _ := json.Marshal(map[string]*T{id: all[id]}) // it came as JSON
 		text, separator = fmt.Appendf(text, "%s\n  %s", separator, line[1:len(line)-1]), ","
 	}
-	return append(text, "\n}}\n"...)
+	return append(text, "\n}"...)
 }

@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"runtime"
 	"slices"
 	"strings"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/gateway/httpapi"
 	"github.com/gridline/gridline/internal/load"
@@ -22,7 +24,7 @@ import (
 // An Action is what is done to one query or rule.
 type Action string
 
-// The actions. What is replaced is deleted and made again.
+// The actions. What is replaced ends, and another takes its place in the same commit.
 const (
 	Add     Action = "add"
 	Change  Action = "change"
@@ -39,6 +41,8 @@ type Step struct {
 	EndsHistory bool     `json:"ends_history,omitempty"`
 }
 
+func (s Step) item() item { return item{s.Kind, s.ID} }
+
 func (s Step) String() string {
 	text := fmt.Sprintf("%-7s %s %s", s.Action, s.Kind, s.ID)
 	if len(s.Fields) > 0 {
@@ -54,41 +58,98 @@ func (s Step) String() string {
 type Plan struct {
 	Steps     []Step // by action, kind and id
 	Unchanged int
-	Unlisted  int // are in the cluster alone
+	Unlisted  int      // are in the cluster alone
+	Notes     []string // on what will not be quite as the folder has it
 
 	present, wanted *Folder
+	revision        int64 // from before present was read, or 0
 }
 
 // NewPlan checks a folder as a gateway would, and compares it with a cluster. With prune, what the folder lacks is deleted if it matches within.
 func NewPlan(ctx context.Context, apiClient *client.Client, wanted *Folder, prune bool, within labels.Selector) (*Plan, error) {
+	p, err := planAround(ctx, apiClient, wanted, prune, within)
+	if err != nil {
+		return nil, err
+	}
+	p.checkLimits()
+	return p, wanted.firstMistake()
+}
+
+// planAround is NewPlan, but only notes the folder's mistakes, and has no step for what they are in.
+func planAround(ctx context.Context, apiClient *client.Client, wanted *Folder, prune bool, within labels.Selector) (*Plan, error) {
 	place, err := apiClient.City(ctx)
 	if err != nil {
 		return nil, err
 	}
 	c, err := load.CityOf(place)
-	if err == nil {
-		err = wanted.normalize(c)
-	}
 	if err != nil {
 		return nil, err
 	}
-	present, err := Present(ctx, apiClient)
+	me, err := apiClient.Me(ctx)
 	if err != nil {
 		return nil, err
+	} else if slices.Contains(me.Rights, api.RightAdminister) {
+		place.ArchiveMinCount = 0
 	}
-	for id, q := range wanted.Queries {
-		if old := present.Queries[id]; old != nil && old.MinCount == place.ArchiveMinCount {
-			q.MinCount = max(q.MinCount, old.MinCount) // as a gateway raises it for most tokens
+	p := &Plan{Steps: []Step{}, wanted: wanted}
+	if slices.Contains(me.Rights, api.RightManage) { // which a dry run does not need
+		if p.revision, err = apiClient.Revision(ctx); err != nil {
+			return nil, err
 		}
 	}
-	p, prunable := &Plan{Steps: []Step{}, present: present, wanted: wanted}, present.Where(within)
-	for _, s := range slices.Concat(compare(queryKind, present.Queries, wanted.Queries, prunable.Queries), compare(ruleKind, present.Rules, wanted.Rules, prunable.Rules)) {
+	if p.present, err = Present(ctx, apiClient); err != nil {
+		return nil, err
+	}
+	p.normalize(c)
+	p.allowFor(place)
+	prunable := p.present.Where(within)
+	for _, s := range slices.Concat(compare(queryKind, p.present.Queries, wanted.Queries, prunable.Queries), compare(ruleKind, p.present.Rules, wanted.Rules, prunable.Rules)) {
 		p.add(s, prune)
 	}
+	p.checkRules(prune, prunable)
+	p.Steps = slices.DeleteFunc(p.Steps, func(s Step) bool { return wanted.mistakes[s.item()] != nil })
 	slices.SortFunc(p.Steps, func(a, b Step) int {
 		return cmp.Or(cmp.Compare(a.Action, b.Action), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.ID, b.ID))
 	})
-	return p, cmp.Or(p.checkLimits(), p.checkRules(prune, prunable))
+	return p, nil
+}
+
+// allowFor keeps what the cluster's settings make of a query from being taken for a difference, which would end its history.
+func (p *Plan) allowFor(place api.City) {
+	raised, unfilled := 0, 0
+	for id, q := range p.wanted.Queries {
+		old := p.present.registered[id]
+		switch {
+		case old == nil:
+		case old.MinCount == max(q.MinCount, place.ArchiveMinCount):
+			q.MinCount = minCountOf(old, *q)
+		case old.AskedMinCount != nil && *old.AskedMinCount == q.MinCount:
+			if q.MinCount = minCountOf(old, *q); q.MinCount > max(*old.AskedMinCount, place.ArchiveMinCount) {
+				raised++
+			}
+		}
+		if q.BackfillFromMS != 0 && place.ArchiveDays == 0 && (old == nil || !changeable(&old.Query, q)) {
+			if q.BackfillFromMS = 0; old != nil && old.BackfillFromMS != 0 {
+				p.wanted.note(queryKind, id, errors.New("backfill_from_ms: this cluster keeps no archive, so its history cannot be made again"))
+			}
+			unfilled++
+		}
+	}
+	if raised > 0 {
+		p.Notes = append(p.Notes, fmt.Sprintf("%d queries keep the higher min_count that archive_min_count gave them.", raised))
+	}
+	if unfilled > 0 {
+		p.Notes = append(p.Notes, fmt.Sprintf("%d queries go without their backfill_from_ms, since this cluster keeps no archive.", unfilled))
+	}
+}
+
+// minCountOf returns the old query's min_count, unless the query is replaced for another reason.
+func minCountOf(old *api.Registered, q api.Query) uint64 {
+	asked := q.MinCount
+	if q.MinCount = old.MinCount; changeable(&old.Query, &q) {
+		return old.MinCount
+	}
+	return asked
 }
 
 func (p *Plan) add(s Step, prune bool) {
@@ -111,47 +172,44 @@ func (p *Plan) add(s Step, prune bool) {
 }
 
 // normalize puts each query as a gateway would show it, so that a default which is spelt out is no difference.
-func (f *Folder) normalize(c *city.City) error {
-	ids := slices.Sorted(maps.Keys(f.Queries))
+// One that the cluster has just so is not checked, for it may be from before a check was made.
+func (p *Plan) normalize(c *city.City) {
+	ids := slices.Collect(maps.Keys(p.wanted.Queries))
 	mistakes := make([]error, len(ids))
 	parallel.For(runtime.GOMAXPROCS(0), len(ids), func(i int) {
-		mistakes[i] = f.mistake(queryKind, ids[i], httpapi.Normalize(f.Queries[ids[i]], c))
+		if old, q := p.present.Queries[ids[i]], p.wanted.Queries[ids[i]]; old == nil || differing(old, q) != nil {
+			mistakes[i] = httpapi.Normalize(q, c)
+		}
 	})
-	return cmp.Or(mistakes...)
-}
-
-func (f *Folder) mistake(kind, id string, err error) error {
-	if err == nil {
-		return nil
+	for i, id := range ids {
+		p.wanted.note(queryKind, id, mistakes[i])
 	}
-	return fmt.Errorf("%s: %s %q: %w", f.files[item{kind, id}], kind, id, err)
 }
 
 // checkLimits keeps a share above the old limit from being taken for that above the new one. A dumped file states the limit twice.
-func (p *Plan) checkLimits() error {
+func (p *Plan) checkLimits() {
 	for _, s := range p.Steps {
 		if s.Kind == queryKind && slices.Contains(s.Fields, "limit_mps") {
-			if err := httpapi.CheckNewLimit(p.present.Queries[s.ID], p.wanted.Queries[s.ID]); err != nil {
-				return p.wanted.mistake(queryKind, s.ID, err)
-			}
+			p.wanted.note(queryKind, s.ID, httpapi.CheckNewLimit(p.present.Queries[s.ID], p.wanted.Queries[s.ID]))
 		}
 	}
-	return nil
 }
 
-// checkRules holds each of the folder's rules against its query as that will be.
-func (p *Plan) checkRules(prune bool, prunable *Folder) error {
-	for _, id := range slices.Sorted(maps.Keys(p.wanted.Rules)) {
-		r := p.wanted.Rules[id]
+// checkRules holds each rule that is to be made against its query as that will be.
+func (p *Plan) checkRules(prune bool, prunable *Folder) {
+	for id, r := range p.wanted.Rules {
 		q := p.wanted.Queries[r.Query]
 		if q == nil && (!prune || prunable.Queries[r.Query] == nil) {
 			q = p.present.Queries[r.Query]
 		}
-		if err := httpapi.CheckRule(r, q); err != nil {
-			return p.wanted.mistake(ruleKind, id, err)
+		unchanged := p.present.Rules[id] != nil && differing(p.present.Rules[id], r) == nil
+		if !unchanged {
+			p.wanted.note(ruleKind, id, httpapi.CheckRule(r))
+		}
+		if r.Selector == "" && !p.wanted.idle[id] && !(unchanged && p.present.idle[id]) {
+			p.wanted.note(ruleKind, id, httpapi.CheckAnswered(q, r))
 		}
 	}
-	return nil
 }
 
 // compare returns a step for all that is wanted or prunable. What is present too gets Replace, with the fields that differ, if any.

@@ -64,15 +64,21 @@ func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request)
 }
 
 func (note note) queries(r *control.Request, reply *control.Reply, before []byte) {
-	var created, changed []string
+	var ended, created, changed []string
 	for i, put := range reply.Puts {
 		switch q := &r.PutQueries[i]; {
 		case !put.IsNew || q.Once:
 		case q.Changed == nil:
 			created = append(created, q.ID)
+			if r.Ends[q.ID] != 0 {
+				ended = append(ended, q.ID)
+			}
 		default:
 			changed = append(changed, q.ID)
 		}
+	}
+	if len(ended) > 0 {
+		note("query.delete", "", ended...)
 	}
 	if len(created) > 0 {
 		note("query.create", "", created...)
@@ -82,10 +88,20 @@ func (note note) queries(r *control.Request, reply *control.Reply, before []byte
 	}
 }
 
-// differences lists the members in which two JSON objects differ. It gives up on one that would hold up the leader.
+// withoutArea empties the area of a query's request. No change alters that, and parsing it would hold up the leader.
+func withoutArea(request []byte) []byte {
+	const member = `"area":{` // in strings quotes are escaped, and no label's value is an object
+	head, rest, found := bytes.Cut(request, []byte(member))
+	if end := bytes.IndexByte(rest, '}'); found && end >= 0 {
+		return slices.Concat(head, []byte(member), rest[end:])
+	}
+	return request
+}
+
+// differences lists the members in which two requests of a query differ.
 func differences(before, after []byte) string {
 	var was, is map[string]json.RawMessage
-	if len(before) > 64<<10 || json.Unmarshal(before, &was) != nil || json.Unmarshal(after, &is) != nil {
+	if json.Unmarshal(withoutArea(before), &was) != nil || json.Unmarshal(withoutArea(after), &is) != nil {
 		return ""
 	}
 	var found []string

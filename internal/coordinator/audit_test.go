@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/gridline/gridline/api"
@@ -55,5 +56,15 @@ func TestEachChangeIsAuditedOnceAndNothingElseIs(t *testing.T) {
 8 (root) session.delete [user:ann]
 ` {
 		t.Errorf("%v:\n%s", err, got)
+	}
+}
+
+func TestTheChangesOfAQueryWithADetailedAreaAreListed(t *testing.T) {
+	request := func(limit, window int) []byte {
+		return fmt.Appendf(nil, `{"limit_mps":%d,"labels":{"area":"}"},"area":{"type":"LineString","coordinates":[%s[0,0]]},"window_s":%d}`,
+			limit, strings.Repeat("[1,1],", 20_000), window)
+	}
+	if got := differences(request(8, 10), request(5, 60)); got != "limit_mps from 8 to 5; window_s from 10 to 60" {
+		t.Errorf("got %q", got)
 	}
 }

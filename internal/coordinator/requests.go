@@ -1,11 +1,14 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/gridline/gridline/internal/coordinator/catalog"
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
@@ -32,7 +35,7 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	case l.stale(b, r):
 		reply.Stale = true
 	case len(r.PutQueries) > 0:
-		reply.Puts, reply.Failure = l.catalog.PutQueries(now, b, r.PutQueries)
+		reply.Puts, reply.Failure = l.catalog.PutQueries(now, b, r.PutQueries, r.Ends)
 	case r.GetQuery != nil:
 		reply.Query, reply.Failure = l.catalog.GetQuery(b, *r.GetQuery)
 	case len(r.DeleteQueries) > 0:
@@ -77,7 +80,8 @@ func (l *leader) revoked(b *state.Batch, token control.Token) bool {
 }
 
 // stale reports whether a request could undo a change that its caller had not seen. It may be a try that was given up and
-// has arrived late, after a later try has succeeded. Writes that name what they replace need no such check.
+// has arrived late, after a later try has succeeded.
+// A gateway looks up what a user's request replaces only when it runs, so naming that proves nothing.
 func (l *leader) stale(b *state.Batch, r *control.Request) bool {
 	seen, subject := r.Origin.Seen, cmp.Or(r.Drain, r.Undrain, r.Forget)
 	if r.Ban != nil {
@@ -86,14 +90,24 @@ func (l *leader) stale(b *state.Batch, r *control.Request) bool {
 	switch w := r.WriteRecord; {
 	case seen == 0 || !r.Writes():
 		return false
-	case w != nil && len(w.Old) == 0:
-		return state.Touches(&b.Records, w.Key) || l.state.MayHaveChanged(state.TopicOfRecord(w.Key), w.Key, seen)
+	case w != nil:
+		present, _ := state.LookUp(l.state.View.Records, &b.Records, w.Key)
+		takesEffect := !w.Swap || bytes.Equal(present, w.Old)
+		ofUser := strings.HasPrefix(w.Key, control.RulePrefix) || access.IsRecord(w.Key)
+		return takesEffect && (len(w.Old) == 0 || ofUser) && (state.Touches(&b.Records, w.Key) || l.state.MayHaveChanged(state.TopicOfRecord(w.Key), w.Key, seen))
 	case r.Mask != nil:
 		return l.state.MayHaveChanged(state.GroupTopic, fmt.Sprint(r.Mask.Group), seen) || state.Touches(&b.Groups, r.Mask.Group)
 	case subject != nil:
 		return state.Touches(&b.Nodes, *subject) || l.state.MayHaveChanged(state.NodeTopic, *subject, seen)
 	}
-	return slices.ContainsFunc(r.PutQueries, func(q view.Query) bool {
-		return (b.Queries.Touches(q.ID) || l.state.Queries.MayHaveChanged(q.ID, seen)) && b.Queries.Peek(q.ID) == nil
+	changed := func(id string) bool { return b.Queries.Touches(id) || l.state.Queries.MayHaveChanged(id, seen) }
+	return slices.ContainsFunc(r.DeleteQueries, func(ref control.QueryRef) bool {
+		return changed(ref.ID) && ref.Names(b.Queries.Peek(ref.ID))
+	}) || slices.ContainsFunc(r.PutQueries, func(q view.Query) bool {
+		if !changed(q.ID) {
+			return false
+		}
+		old := b.Queries.Get(q.ID)
+		return old == nil || old.Key == r.Ends[q.ID] || q.Changed != nil && !catalog.Repeats(old, &q)
 	})
 }

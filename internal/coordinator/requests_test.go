@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 func makeToken(name string, digest access.Digest) control.Request {
@@ -92,5 +93,61 @@ func TestADeletionRemovesAQueryThatWasChangedSinceItWasRead(t *testing.T) {
 	w.put(testQuery("a"))
 	if w.expect(nil, deletion); len(w.queries()) != 1 {
 		t.Error("the repeated deletion removed a newer query")
+	}
+}
+
+func TestALateRequestLeavesAloneWhatWasMadeSince(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	before := control.Origin{Seen: w.view().Revision}
+	key := w.put(testQuery("a"))[0].Key
+	changed := testQuery("a")
+	changed.Request, changed.Changed = []byte("renamed"), &view.Change{Replaces: key, FirstKey: key}
+	late := map[string]control.Request{
+		"a deletion": {DeleteQueries: []control.QueryRef{{ID: "a", Key: key}}},
+		"a change":   {PutQueries: []view.Query{changed}},
+	}
+	for _, key := range []string{control.RulePrefix + "jam", access.RecordPrefix + "t"} {
+		w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: key, Value: []byte("{}")}})
+		late["the removal of "+key] = control.Request{WriteRecord: &control.RecordWrite{Key: key, Swap: true, Old: []byte("{}")}}
+	}
+	for name, r := range late {
+		if r.Origin = before; !w.expect(nil, r).Stale {
+			t.Errorf("%s took effect", name)
+		}
+	}
+}
+
+func TestOnlyOneOfARuleAndAChangeThatTakesItsQuantileAwayPasses(t *testing.T) {
+	for _, ruleFirst := range []bool{true, false} {
+		for _, between := range []string{"nothing", "a commit", "a failover"} {
+			w := bootstrappedCluster(t, 6)
+			key := w.put(testQuery("a"))[0].Key
+			changed := testQuery("a")
+			changed.Request, changed.Quantiles, changed.Changed = []byte("moved"), []float64{0.85}, &view.Change{Replaces: key, FirstKey: key}
+			first := control.Request{PutQueries: []view.Query{changed}}
+			second := control.Request{WriteRecord: &control.RecordWrite{Key: control.RulePrefix + "jam", Value: []byte(`{"query":"a","quantile":0.5}`), NeedsQuery: true}}
+			if ruleFirst {
+				first, second = second, first
+			}
+			ask := w.leader.ask
+			if between == "nothing" {
+				b := w.leader.coordinator.leader.state.NewBatch()
+				ask = func(r control.Request) (reply *control.Reply) {
+					w.leader.Do(func(now node.Now) { reply = w.leader.coordinator.leader.serve(now, b, &r) })
+					return reply
+				}
+			}
+			passed := func(reply *control.Reply) bool {
+				return reply.Failure == nil && (reply.Puts == nil || reply.Puts[0].IsNew)
+			}
+			firstPassed := passed(ask(first))
+			if between == "a failover" {
+				w.elect("coordinator-1")
+				ask = w.leader.ask
+			}
+			if secondPassed := passed(ask(second)); !firstPassed || secondPassed {
+				t.Errorf("rule first: %v, with %s between: they passed %v and %v", ruleFirst, between, firstPassed, secondPassed)
+			}
+		}
 	}
 }

@@ -1,6 +1,6 @@
 // The list of alerts, and the dialog that adds one.
 
-import { get, pathOf, send } from "./api.js";
+import { change, get, pathOf } from "./api.js";
 import { $, attempt, h, onSubmit, show } from "./dom.js";
 import { alerts, chosen, chosenID, chosenQuery, loadAlerts, reachable, unit, watch } from "./state.js";
 import { capital, percentile, hundredths, nameOf, span, threshold, toMPS, formatInt } from "./format.js";
@@ -81,7 +81,7 @@ function item(alert) {
   const remove = (event) => attempt(async () => {
     event.stopPropagation();
     if (!confirm(`Remove the alert “${alert.id}”?`)) return;
-    await send("DELETE", pathOf("alerts", alert.id));
+    await change("DELETE", pathOf("alerts", alert.id));
     await loadAlerts();
   });
   return h("li", { onclick: () => alert.query && chosenID.set(alert.query) },
@@ -106,13 +106,13 @@ function startDialog() {
     dialog.showModal();
   };
   form.elements.cancel.onclick = () => dialog.close();
-  onSubmit(form, async ({ name, quantile, side, speed, hold, webhook }) => {
+  onSubmit(form, async ({ name, quantile, side, speed, hold, webhook }, closed) => {
     if (!name.value.trim()) throw new Error("Give it a name.");
     if (isTaken(name.value.trim())) throw new Error("Another alert has that name.");
-    await send("PUT", pathOf("alerts", name.value.trim()), {
+    await change("PUT", pathOf("alerts", name.value.trim()), {
       query: query.id, quantile: Number(quantile.value), [`${side.value}_mps`]: toMPS(Number(speed.value)),
       hold_s: Number(hold.value), webhook: webhook.value,
-    });
+    }, closed);
     await loadAlerts();
     dialog.close();
   });

@@ -75,8 +75,15 @@ export async function send(method, path, body, signal) {
   }
 }
 
+// change is send for a change of queries or alerts. Every try names a revision from before the first, so one that runs late cannot undo what was done since.
+export async function change(method, path, body, signal) {
+  const { revision } = await (await send("GET", "v1/revision", undefined, signal)).json();
+  return send(method, `${path}${path.includes("?") ? "&" : "?"}revision=${revision}`, body, signal);
+}
+
 // explain gives a problem in the gateway's words, except that those speak of tokens, of which a person who has signed in knows nothing.
 function explain({ status, detail, errors }) {
+  if (status === 409 && /^query\.(revision|generation)$/.test(errors?.[0]?.location)) return "This has been changed meanwhile. Look at it again first.";
   if (status !== 403) return detail;
   if (errors?.[0]?.location === "path.id") return "Somebody else made this, so changing it needs the right to administer.";
   return detail?.replace(/^token "user:(.*)"/, "$1");
@@ -85,6 +92,9 @@ function explain({ status, detail, errors }) {
 export const get = async (path, ms = 10_000) => (await send("GET", path, undefined, AbortSignal.timeout(ms))).json();
 
 export const pathOf = (kind, id) => `v1/${kind}/${encodeURIComponent(id)}`;
+
+// pathOfShown names the query that the user is looking at, and no newer one that has its id.
+export const pathOfShown = ({ id, generation }) => `${pathOf("queries", id)}?generation=${generation}`;
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 

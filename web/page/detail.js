@@ -1,6 +1,6 @@
 // The panel under the map: the chosen query's answers, as figures and as a chart.
 
-import { get, subscribe, pathOf, send } from "./api.js";
+import { change, get, subscribe, pathOf, pathOfShown } from "./api.js";
 import { Chart, LINE_COLOURS } from "./chart.js";
 import { download, rowOf } from "./csv.js";
 import { $, attempt, h, show } from "./dom.js";
@@ -110,7 +110,7 @@ async function remove(query) {
     "To change its name or limit, use “Edit” instead.",
   ];
   if (!confirm(warning.filter(Boolean).join(" "))) return;
-  await send("DELETE", pathOf("queries", query.id));
+  await change("DELETE", pathOfShown(query));
   choose(undefined);
   reload();
 }

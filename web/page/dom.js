@@ -42,17 +42,19 @@ function patch(old, node) {
   show(old, [...node.childNodes]);
 }
 
-// onSubmit runs act for a form, and shows in the form what goes wrong.
+// onSubmit runs act for a form, and shows in the form what goes wrong. It gives act a signal that says when the form is closed.
 export function onSubmit(form, act) {
   const [button, problem] = [form.querySelector(".primary"), form.querySelector(".problem")];
   form.onsubmit = async (event) => {
     event.preventDefault();
     button.disabled = true;
     problem.textContent = "";
+    const closed = new AbortController();
+    (form.closest("dialog") ?? form).addEventListener("close", () => closed.abort(), { once: true });
     try {
-      await act(form.elements);
+      await act(form.elements, closed.signal);
     } catch (error) {
-      problem.textContent = error.message;
+      if (!closed.signal.aborted) problem.textContent = error.message;
     }
     button.disabled = false;
   };

@@ -1,6 +1,6 @@
 // The dialog that changes the chosen place, which keeps its history.
 
-import { pathOf, send } from "./api.js";
+import { change, pathOfShown } from "./api.js";
 import { $, h, onSubmit } from "./dom.js";
 import { reload } from "./finder.js";
 import { SPANS, fromMPS, nameOf, span, toMPS } from "./format.js";
@@ -22,11 +22,11 @@ export function startEdit(city) {
     dialog.showModal();
   };
   form.elements.cancel.onclick = () => dialog.close();
-  onSubmit(form, async (fields) => {
+  onSubmit(form, async (fields, closed) => {
     if (!fields.name.value.trim()) throw new Error("Give it a name.");
     // A field that is left alone is not sent, so that its rounding changes nothing, and nor does it undo somebody else's change.
     const changes = Object.entries(read(fields)).filter(([key, value]) => value !== shown[key]);
-    if (changes.length > 0) choose(await (await send("PATCH", pathOf("queries", query.id), Object.fromEntries(changes))).json());
+    if (changes.length > 0) choose(await (await change("PATCH", pathOfShown(query), Object.fromEntries(changes), closed)).json());
     reload();
     dialog.close();
   });

@@ -1,6 +1,6 @@
 // The form that makes new queries.
 
-import { pathOf, send } from "./api.js";
+import { change, get, pathOf, send } from "./api.js";
 import { $, attempt, h, onSubmit } from "./dom.js";
 import { Districts, Drawing, isLine } from "./drawing.js";
 import { found, inView, reload } from "./finder.js";
@@ -32,7 +32,7 @@ export function startForm(map, city) {
   fields.width.oninput = () => drawnArea.redraw(Number(fields.width.value));
   fields.epsilon.onchange = explainPrecision;
   document.addEventListener("keydown", ({ key }) => key === "Escape" && !document.querySelector("dialog[open]") && close());
-  onSubmit(form, () => register(city));
+  onSubmit(form, (_, closed) => register(city, closed));
   explainPrecision();
 }
 
@@ -71,6 +71,7 @@ function close() {
   drawnArea?.discard();
   drawnArea = undefined;
   form.hidden = true;
+  form.dispatchEvent(new Event("close"));
 }
 
 function explainPrecision() {
@@ -103,7 +104,17 @@ async function fit(places) {
   return places;
 }
 
-async function register(city) {
+// checkNoAlerts keeps a new place from taking over the alert of a removed one that had its name.
+async function checkNoAlerts(ids) {
+  const names = new Set(ids);
+  for (const { id, query } of (await get("v1/alerts")).alerts.filter((alert) => names.has(alert.query))) {
+    await get(pathOf("queries", query)).catch((error) => {
+      throw error.status === 404 ? new Error(`The alert “${id}” is still set for a removed place called “${query}”. Remove that alert, or choose another name.`) : error;
+    });
+  }
+}
+
+async function register(city, closed) {
   const limit = toMPS(Number(fields.limit.value)) || undefined;
   const terms = {
     heading_deg: HEADINGS[fields.direction.value],
@@ -126,13 +137,15 @@ async function register(city) {
     const roads = areas.features.filter(({ geometry }) => isLine(geometry));
     const fitted = await fit(roads.map(({ geometry, properties }) => ({ area: geometry, width_m: properties.width_m || terms.width_m })));
     fitted.forEach(({ area, ...properties }, i) => Object.assign(roads[i], { geometry: area, properties }));
-    await send("POST", "v1/queries", { ...terms, areas });
+    await checkNoAlerts(areas.features.map((feature) => String(feature.id)));
+    await change("POST", "v1/queries", { ...terms, areas }, closed);
     id = areas.features[0].id;
   } else {
     drawnArea.check();
     if (!id) throw new Error("Give it a name.");
     const [place] = await fit([{ area: drawnArea.geometry(), width_m: terms.width_m }]);
-    await send("PUT", pathOf("queries", id), { ...terms, ...place, limit_mps: limit, thresholds_mps: limit && !place.mixed_with ? [limit] : undefined }).catch((error) => {
+    await checkNoAlerts([id]);
+    await change("PUT", pathOf("queries", id), { ...terms, ...place, limit_mps: limit, thresholds_mps: limit && !place.mixed_with ? [limit] : undefined }, closed).catch((error) => {
       if (error.message.includes("self-crossing")) throw new Error("The outline crosses itself. Drag a corner to untangle it.");
       throw error.message.includes("outside the city") ? new Error("This is outside the city, so it would have no readings.") : error;
     });

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/querylog"
 	"github.com/gridline/gridline/internal/coordinator/state"
@@ -34,6 +35,7 @@ type Catalog struct {
 	queries     *querylog.Log
 	room        roomKeeper
 	writes      writeLimit
+	rules       ruleIndex
 	redateAt    time.Duration // when next to look for queries that were dated ahead
 }
 
@@ -42,24 +44,28 @@ func New(info nodes.Cluster, queries *querylog.Log, maxRowBytes int) *Catalog {
 	return &Catalog{
 		Cluster: info, maxRowBytes: min(maxRowBytes, control.MaxRowBytes),
 		queries: queries, room: roomKeeper{Cluster: info}, writes: newWriteLimit(),
+		rules: ruleIndex{map[string]string{}, map[string]map[string]*api.Rule{}},
 	}
 }
 
-// PutQueries registers the queries of one request, which has one sender.
-func (c *Catalog) PutQueries(now node.Now, b *state.Batch, queries []view.Query) (results []control.PutResult, _ *control.Failure) {
+// PutQueries registers the queries of one request, which has one sender. Ends is as in control.Request.
+func (c *Catalog) PutQueries(now node.Now, b *state.Batch, queries []view.Query, ends map[string]uint64) (results []control.PutResult, _ *control.Failure) {
 	created, known := c.StationTime(now)
 	if !known {
 		return nil, control.ErrUnavailable.WithDetail("no station has confirmed the time yet, and a query's first window depends on it")
 	}
 	quota := c.quotaOf(b, queries[0].Owner)
 	for _, q := range queries {
-		results = append(results, c.putQuery(now, b, q, quota, created))
+		results = append(results, c.putQuery(now, b, q, ends[q.ID], quota, created))
 	}
 	return results, nil
 }
 
 // ApplyView updates the catalog's indexes after a commit.
-func (c *Catalog) ApplyView(u *view.Update) { c.room.applyView(u) }
+func (c *Catalog) ApplyView(u *view.Update) {
+	c.room.applyView(u)
+	c.rules.applyView(u)
+}
 
 // GetQuery returns a query as it will be once b is committed.
 func (c *Catalog) GetQuery(b *state.Batch, id string) (*view.Query, *control.Failure) {
@@ -72,8 +78,8 @@ func (c *Catalog) GetQuery(b *state.Batch, id string) (*view.Query, *control.Fai
 // DeleteQueries removes those of some queries that are still there.
 func (c *Catalog) DeleteQueries(b *state.Batch, refs []control.QueryRef) {
 	for _, ref := range refs {
-		if q := b.Queries.Peek(ref.ID); q != nil && q.FirstKey() <= ref.Key && ref.Key <= q.Key {
-			b.Queries.Drop(q.ID)
+		if ref.Names(b.Queries.Peek(ref.ID)) {
+			b.Queries.Drop(ref.ID)
 		}
 	}
 }
@@ -81,19 +87,23 @@ func (c *Catalog) DeleteQueries(b *state.Batch, refs []control.QueryRef) {
 var noQuery = new(view.Query)
 
 // putQuery registers a query, or puts a changed one in its place. Repeating an identical request returns the first result.
-func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *quota, created int64) control.PutResult {
+// A query whose key is ends is deleted in the same commit, unless the new one is refused.
+func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint64, quota *quota, created int64) control.PutResult {
 	old := cmp.Or(b.Queries.Get(q.ID), noQuery)
 	exists := old != noQuery
-	limit := c.maxRowBytes
+	limit, addedCost := c.maxRowBytes, q.Cost
+	if old.Owner == q.Owner {
+		addedCost -= old.Cost
+	}
 	if exists && q.Changed != nil && q.Changed.Replaces == old.Key {
 		q.Changed = old.ChangeAt(c.sealedAt(created) - old.Delay)
 	}
 	switch {
-	case exists && bytes.Equal(old.Request, q.Request) && (q.Changed == nil || q.FirstKey() == old.FirstKey()):
+	case exists && Repeats(old, &q):
 		return control.PutResult{Key: old.Key, Created: old.Created, FirstEnd: old.FirstEnd}
 	case q.Changed != nil && q.Changed.Replaces != old.Key:
 		return control.PutResult{Failure: control.ErrConflict.WithDetail("query %q was changed or deleted meanwhile", q.ID)}
-	case exists && q.Changed == nil:
+	case exists && q.Changed == nil && old.Key != ends:
 		return control.PutResult{Failure: control.ErrConflict.WithDetail("a different query has the id %q; delete it first", q.ID)}
 	case q.ID == "" || len(q.ID) > maxIDBytes || q.Refresh < 1 || q.Window < 1:
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("a query needs an id, a window and a refresh")}
@@ -101,11 +111,11 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *qu
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("area: the query takes more than the %d bytes that can be stored", limit)}
 	case !exists && b.Queries.Usage.Queries >= maxQueries:
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("the cluster has %d queries already", maxQueries)}
-	case q.Cost-old.Cost > quota.limit-quota.spent:
+	case addedCost > quota.limit-quota.spent:
 		return control.PutResult{Failure: control.ErrOverLimit.WithDetail("token %q is at its limit: query_cost is %d, its queries cost %d, and this one costs %d",
 			q.Owner, quota.limit, quota.spent, q.Cost)}
 	}
-	if refusal := c.room.refusal(now, b, &q); refusal != nil {
+	if refusal := cmp.Or(c.rules.checkKept(b, old, &q), c.room.refusal(now, b, &q)); refusal != nil {
 		return control.PutResult{Failure: refusal}
 	}
 	if q.Owner != "" {
@@ -113,15 +123,23 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *qu
 			return control.PutResult{Failure: refusal}
 		}
 	}
-	quota.spent += q.Cost - old.Cost
+	quota.spent += addedCost
 	q.Key = b.NextKey()
 	c.room.add(now, &q)
 	q.Created, q.Confirmed = created, true
 	if !q.Once || q.FirstEnd == 0 {
 		q.FirstEnd = c.firstEnd(&q)
 	}
+	if exists && q.Changed == nil {
+		b.Queries.Drop(q.ID)
+	}
 	b.Queries.Put(&q)
 	return control.PutResult{IsNew: true, Key: q.Key, Created: q.Created, FirstEnd: q.FirstEnd}
+}
+
+// Repeats reports whether putting q would only make a stored query what it is already.
+func Repeats(stored, q *view.Query) bool {
+	return bytes.Equal(stored.Request, q.Request) && (q.Changed == nil || q.FirstKey() == stored.FirstKey() && q.MinCount == stored.MinCount)
 }
 
 // firstEnd returns the end of the first window that is not sealed yet. It may have ended already, but no query has had
@@ -162,6 +180,8 @@ func (c *Catalog) WriteRecord(now node.Now, b *state.Batch, w *control.RecordWri
 	case bytes.Equal(old, w.Value):
 	case w.Swap && !bytes.Equal(old, w.Old):
 		return control.ErrConflict.WithDetail("the record %q has changed", w.Key)
+	case w.NeedsQuery && lacksQuery(b, w):
+		return control.ErrInvalid.WithDetail("query: it has just been changed or deleted, and no longer has what the rule is on")
 	case len(w.Value) == 0:
 		state.Drop(&b.Records, w.Key)
 	case !exists && len(c.View.Records)+len(b.Records.Put) >= maxRecords:

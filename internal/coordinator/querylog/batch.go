@@ -93,9 +93,14 @@ func (b *Batch) Rows() []etcd.Row {
 	}
 	var changes []Change
 	for _, id := range slices.Sorted(maps.Keys(b.dropped)) {
-		changes = append(changes, Change{b.revision, view.Tombstone(id)})
+		if b.put[id] == nil {
+			changes = append(changes, Change{b.revision, view.Tombstone(id)})
+		}
 	}
 	for _, q := range slices.SortedFunc(maps.Values(b.put), func(p, q *view.Query) int { return cmp.Compare(p.Key, q.Key) }) {
+		if b.dropped[q.ID] { // They share a row, so that a commit which is cut short leaves one of the two queries.
+			changes = append(changes, Change{b.revision, view.Tombstone(q.ID)})
+		}
 		changes = append(changes, Change{b.revision, q})
 	}
 	b.appended = packAfter(b.log.segments, changes)

@@ -58,6 +58,9 @@ func (l *Log) LastChange() int64 { return max(l.last, l.horizon) }
 
 // MayHaveChanged reports whether a query has changed since a revision, or its tombstone may have been removed since.
 func (l *Log) MayHaveChanged(id string, revision int64) bool {
+	if p, exists := l.find(id); exists {
+		return p.entry().revision > revision
+	}
 	p, known := l.newest[id]
 	return l.horizon > revision || known && p.entry().revision > revision
 }

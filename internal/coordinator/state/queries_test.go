@@ -55,9 +55,9 @@ func (s *queryStore) replay(keys map[string]uint64, since, began int64) map[stri
 	return keys
 }
 
-// commit makes random changes. If it is cut short, each query must be as before, as after, or between its deletion and its return.
+// commit makes random changes. If it is cut short, each query must be as before or as after, also one that is deleted and made again.
 func (s *queryStore) commit(changes int, deleting float64, torn bool) {
-	b, after, dropped := s.NewBatch(), maps.Clone(s.want), map[string]bool{}
+	b, after := s.NewBatch(), maps.Clone(s.want)
 	b.Queries.Clean()
 	for range changes {
 		if id := fmt.Sprint(s.random.IntN(3000)); s.random.Float64() > deleting {
@@ -66,7 +66,6 @@ func (s *queryStore) commit(changes int, deleting float64, torn bool) {
 		} else if after[id] != 0 {
 			b.Queries.Drop(id)
 			delete(after, id)
-			dropped[id] = true
 		}
 	}
 	rows, written := b.Rows(), map[string]bool{}
@@ -87,7 +86,7 @@ func (s *queryStore) commit(changes int, deleting float64, torn bool) {
 	got := s.replay(map[string]uint64{}, 0, s.View.Revision)
 	for n := range 3000 {
 		id := fmt.Sprint(n)
-		if key := got[id]; key != after[id] && !(torn && (key == s.want[id] || key == 0 && dropped[id])) {
+		if key := got[id]; key != after[id] && !(torn && key == s.want[id]) {
 			s.Fatalf("query %s has key %d, between %d and %d", id, key, s.want[id], after[id])
 		} else if q := s.Queries.Peek(id); (q == nil) != (key == 0) || q != nil && q.Key != key {
 			s.Fatalf("query %s has key %d, and is found as %+v", id, key, q)

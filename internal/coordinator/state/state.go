@@ -290,7 +290,7 @@ func (s *State) RevisionOf(t Topic, id string) int64 { return s.history[t].newes
 
 // MayHaveChanged reports whether a row has changed since a revision, or its tombstone may have been deleted since.
 func (s *State) MayHaveChanged(t Topic, id string, revision int64) bool {
-	return max(s.RevisionOf(t, id), s.head.Horizons[t]) > revision
+	return cmp.Or(s.RevisionOf(t, id), s.head.Horizons[t]) > revision
 }
 
 // ChangedAfter yields the newest change of each row of a topic that has changed since a revision.

@@ -2,21 +2,14 @@ package alert
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
-	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/control"
 )
 
 // Answered reports whether a query's answers have what a rule is on.
-func Answered(r *api.Rule, q *gateway.Query) bool {
-	if r.ThresholdMPS != nil {
-		speed, _ := reading.SpeedOf(*r.ThresholdMPS)
-		return slices.Contains(q.Thresholds, speed)
-	}
-	return r.Mean || slices.Contains(q.Quantiles, r.Quantile)
-}
+func Answered(r *api.Rule, q *gateway.Query) bool { return control.Answers(&q.Spec, r) }
 
 // Judge returns a query's state after one more of its answers, whose times it changes.
 func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer) State {

@@ -47,7 +47,7 @@ type alertHandlers struct {
 
 func (h *alertHandlers) register(rs *routes) {
 	register(rs, operation{
-		route: "PUT /v1/alerts/{id}", right: Read | Manage, id: "put-rule", summary: "Make an alert rule",
+		route: "PUT /v1/alerts/{id}", right: Read | Manage, changes: true, id: "put-rule", summary: "Make an alert rule",
 		details:  "The same body again is harmless; another body under the same id is a conflict.",
 		refusals: []int{http.StatusNotFound, http.StatusConflict}, maxBody: maxRuleBytes,
 		replies: map[string]*huma.Response{"201": content[api.Alert](rs, "The rule is new.", "application/json")},
@@ -56,7 +56,7 @@ func (h *alertHandlers) register(rs *routes) {
 		route: "GET /v1/alerts/{id}", right: Read, id: "get-alert", summary: "Show a rule and its state", refusals: []int{http.StatusNotFound},
 	}, h.getAlert)
 	register(rs, operation{
-		route: "DELETE /v1/alerts/{id}", right: Manage, id: "delete-rule", summary: "Remove a rule, and resolve its alerts",
+		route: "DELETE /v1/alerts/{id}", right: Manage, changes: true, id: "delete-rule", summary: "Remove a rule, and resolve its alerts",
 		refusals: []int{http.StatusNotFound, http.StatusConflict},
 	}, h.deleteRule)
 	register(rs, operation{route: "GET /v1/alerts", right: Read, id: "list-alerts", summary: "List the rules and their states"}, h.listAlerts)
@@ -81,13 +81,13 @@ func checkSettings(r *api.Rule) error {
 }
 
 // checkMatches refuses a selector for which there is no room, or none of whose matches has what the rule is on.
-func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule) error {
+func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule, mayBeIdle bool) error {
 	matching := func(r *api.Rule) []*gateway.Query {
 		selector, _ := labels.ParseSavedSelector(r.Selector) // checkSettings has read it
 		return h.backend.matching(selector)
 	}
 	matches := matching(r)
-	if len(matches) > 0 && !slices.ContainsFunc(matches, func(q *gateway.Query) bool { return alert.Answered(r, q) }) {
+	if !mayBeIdle && len(matches) > 0 && !slices.ContainsFunc(matches, func(q *gateway.Query) bool { return alert.Answered(r, q) }) {
 		first := *r
 		first.Query = matches[0].ID
 		return checkAnswered(&first, matches[0])
@@ -111,30 +111,38 @@ func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule
 	return err
 }
 
-func (h *alertHandlers) checkQueries(ctx context.Context, id string, r *api.Rule) error {
-	if err := h.backend.catchUp(ctx); err != nil { // or the rule might be judged by a query that has been changed
+// checkQueries refuses a rule that no query answers, unless it may be idle. So may one that is there already.
+func (h *alertHandlers) checkQueries(ctx context.Context, id string, r *api.Rule, mayBeIdle bool) error {
+	if err := h.backend.catchUpToWrite(ctx); err != nil { // or the rule might be judged by a query that has been changed
 		return err
 	}
-	if r.Selector != "" {
-		return h.checkMatches(ctx, id, r)
+	if m, _ := h.monitor(id); m != nil && access.PrincipalOf(ctx).Owns(m.rule.Owner) && reflect.DeepEqual(&m.rule.Rule, r) {
+		mayBeIdle = true
 	}
-	return h.backend.requireQueries(ctx, "body.query", r.Query)
+	if r.Selector != "" {
+		return h.checkMatches(ctx, id, r, mayBeIdle)
+	} else if mayBeIdle {
+		return nil
+	}
+	return h.backend.do(func(node.Now) error {
+		if q := h.backend.standingQuery(r.Query); q != nil {
+			return checkAnswered(r, q)
+		}
+		return unknownQuery("body.query", r.Query)
+	})
 }
 
-func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule) error {
+func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule, mayBeIdle bool) error {
 	if err := checkSettings(r); err != nil {
 		return err
 	}
 	if err := h.webhooks.Check(r.Webhook); err != nil && r.Webhook != "" {
 		return invalid("body.webhook", "%v", err)
 	}
-	if err := h.checkQueries(ctx, id, r); err != nil {
+	if err := h.checkQueries(ctx, id, r, mayBeIdle); err != nil {
 		return err
 	}
 	return h.backend.do(func(now node.Now) error {
-		if err := checkAnswered(r, h.backend.standingQuery(r.Query)); err != nil {
-			return err
-		}
 		if len(h.monitors) >= maxRules && h.monitors[id] == nil {
 			return huma.Error429TooManyRequests("there are as many rules as gateways can evaluate; delete some first")
 		}
@@ -199,12 +207,13 @@ func redact(ctx context.Context, a api.Alert) api.Alert {
 func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 	Named
 	Replace bool `query:"replace" doc:"Change the rule if it exists with another body. Its alerts are resolved, and it starts afresh."`
+	Idle    bool `query:"idle" doc:"Accept the rule even if its query is gone, or lacks what it is on, as when a backup is restored."`
 	Body    api.Rule
 }) (*putReply[api.Alert], error) {
 	if len(in.Body.Labels) == 0 {
 		in.Body.Labels = nil
 	}
-	if err := h.checkRule(ctx, in.ID, &in.Body); err != nil {
+	if err := h.checkRule(ctx, in.ID, &in.Body, in.Idle); err != nil {
 		return nil, err
 	}
 	created, err := inspect(h.backend, h.backend.Millis)
@@ -212,11 +221,10 @@ func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 		return nil, err
 	}
 	rule := alert.Rule{ID: in.ID, CreatedMS: created, Owner: access.PrincipalOf(ctx).Name, Rule: in.Body}
-	record, _ := json.Marshal(rule)
-	err = h.backend.control.SwapRecord(ctx, ruleRecord+in.ID, nil, record)
+	err = h.save(ctx, nil, rule, in.Idle)
 	fresh := err == nil
 	if errors.Is(err, control.ErrConflict) {
-		rule, err = h.sameRule(ctx, rule, in.Replace)
+		rule, err = h.sameRule(ctx, rule, in.Replace, in.Idle)
 	}
 	if err != nil {
 		return nil, err
@@ -231,9 +239,17 @@ func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 	return &putReply[api.Alert]{putStatus(fresh), shown}, nil
 }
 
+// save writes a rule in the place of an old record, or of none.
+func (h *alertHandlers) save(ctx context.Context, old []byte, rule alert.Rule, mayBeIdle bool) error {
+	record, _ := json.Marshal(rule)
+	write := &control.RecordWrite{Key: ruleRecord + rule.ID, Value: record, Swap: true, Old: old, NeedsQuery: !mayBeIdle}
+	_, err := h.backend.control.Call(ctx, &control.Request{WriteRecord: write})
+	return err
+}
+
 // sameRule returns the rule that is saved under wanted's id, if the caller owns it and its settings are equal. Otherwise it
 // replaces it if asked to, or reports a conflict.
-func (h *alertHandlers) sameRule(ctx context.Context, wanted alert.Rule, replace bool) (saved alert.Rule, err error) {
+func (h *alertHandlers) sameRule(ctx context.Context, wanted alert.Rule, replace, mayBeIdle bool) (saved alert.Rule, err error) {
 	record, err := h.backend.control.GetRecord(ctx, ruleRecord+wanted.ID)
 	if err != nil {
 		return saved, err
@@ -243,8 +259,7 @@ func (h *alertHandlers) sameRule(ctx context.Context, wanted alert.Rule, replace
 		return saved, nil
 	case owned && replace:
 		wanted.Owner, wanted.CreatedMS = saved.Owner, max(wanted.CreatedMS, saved.CreatedMS+1) // which tells their states apart
-		changed, _ := json.Marshal(wanted)
-		return wanted, h.backend.control.SwapRecord(ctx, ruleRecord+wanted.ID, record, changed)
+		return wanted, h.save(ctx, record, wanted, mayBeIdle)
 	}
 	return saved, refuse(http.StatusConflict, "path.id", "%q is another rule's; replace or delete that, or choose another id", wanted.ID)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// catchUpTimeout is long enough for a change of leader.
+// catchUpTimeout is how long a read waits for a leader. That is enough for most failovers.
 const catchUpTimeout = 4 * time.Second
 
 // A backend is how request goroutines reach the gateway and the leading coordinator.
@@ -83,8 +83,15 @@ func inspect[T any](b *backend, f func(node.Now) T) (found T, err error) {
 }
 
 // catchUp waits until the view shows every change that has been acknowledged, through any gateway.
-func (b *backend) catchUp(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+func (b *backend) catchUp(ctx context.Context) error { return b.catchUpWithin(ctx, catchUpTimeout) }
+
+// catchUpToWrite is catchUp for a change. That can do nothing without a leader, so it waits for one as long as its write would.
+func (b *backend) catchUpToWrite(ctx context.Context) error {
+	return b.catchUpWithin(ctx, control.LeaderTimeout)
+}
+
+func (b *backend) catchUpWithin(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	revision, err := b.control.Revision(ctx)
 	if err != nil {

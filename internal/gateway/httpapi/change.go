@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"math"
-	"net/http"
 	"slices"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/view"
@@ -20,6 +18,7 @@ import (
 // a new query, which is why it has a new generation, but its bins stay under the first.
 func (h *queryHandlers) changeQuery(ctx context.Context, in *struct {
 	Named
+	Meant
 	Body api.Change
 }) (*reply[api.Registered], error) {
 	old, err := h.backend.control.GetQuery(ctx, in.ID)
@@ -32,7 +31,7 @@ func (h *queryHandlers) changeQuery(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	q, err := h.compileChange(ctx, old, &in.Body, rules[in.ID])
+	q, err := h.compileChange(ctx, old, in.Generation, &in.Body, rules[in.ID])
 	if err == nil {
 		err = h.backend.chargeHistory(ctx, q)
 	}
@@ -90,9 +89,9 @@ func setIfGiven[T any](field, value *T) {
 }
 
 // compileChange returns the query that takes an old one's place. It refuses to take away what one of that query's rules looks at.
-func (h *queryHandlers) compileChange(ctx context.Context, old *view.Query, change *api.Change, rules []api.Alert) (q view.Query, _ error) {
-	if !access.PrincipalOf(ctx).Owns(old.Owner) {
-		return q, notOwner(old.ID)
+func (h *queryHandlers) compileChange(ctx context.Context, old *view.Query, generation uint64, change *api.Change, rules []api.Alert) (q view.Query, _ error) {
+	if err := checkMeant(ctx, old, generation); err != nil {
+		return q, err
 	}
 	c, err := h.backend.city()
 	if err != nil {
@@ -100,16 +99,18 @@ func (h *queryHandlers) compileChange(ctx context.Context, old *view.Query, chan
 	}
 	was, err := registered(old, "")
 	if err == nil {
+		setIfGiven(&was.MinCount, was.AskedMinCount)
 		q, err = h.backend.compileWithinLimits(ctx, old.ID, changed(was.Query, change), "body.area", c)
 	}
 	if err != nil {
 		return q, err
 	}
 	for _, r := range rules {
-		if checkAnswered(&r.Rule, &gateway.Query{Query: *old}) == nil && checkAnswered(&r.Rule, &gateway.Query{Query: q}) != nil {
-			return q, refuse(http.StatusConflict, "body", "alert rule %q needs a quantile or a threshold that this takes away; keep that until the rule is changed", r.ID)
+		if refusal := control.CheckKept(&old.Spec, &q.Spec, r.ID, &r.Rule); refusal != nil {
+			return q, refusal
 		}
 	}
+	q.MinCount = max(q.MinCount, old.MinCount)
 	q.Owner, q.Changed = old.Owner, &view.Change{Replaces: old.Key, FirstKey: old.FirstKey(), FirstCreated: old.FirstCreated()}
 	access.PrincipalOf(ctx).ThrottleInput(access.ConnOf(ctx), len(q.Request)) // the whole query is stored again, as if it had been sent
 	return q, nil
@@ -117,7 +118,7 @@ func (h *queryHandlers) compileChange(ctx context.Context, old *view.Query, chan
 
 // rulesByQuery catches up with the leader, and returns the rules that name each query.
 func (h *queryHandlers) rulesByQuery(ctx context.Context) (map[string][]api.Alert, error) {
-	if err := h.backend.catchUp(ctx); err != nil {
+	if err := h.backend.catchUpToWrite(ctx); err != nil {
 		return nil, err
 	}
 	rules, err := h.alerts.list()

@@ -39,13 +39,13 @@ func (h *clusterHandlers) register(rs *routes) {
 
 	refusals := func() []int { return []int{http.StatusNotFound, http.StatusConflict} }
 	register(rs, operation{
-		route: "PUT /v1/nodes/{name}/drain", right: Administer, id: "drain", summary: "Move a node's work to others", refusals: refusals(),
+		route: "PUT /v1/nodes/{name}/drain", right: Administer, changes: true, id: "drain", summary: "Move a node's work to others", refusals: refusals(),
 	}, onNode(h.backend.control.Drain))
 	register(rs, operation{
-		route: "DELETE /v1/nodes/{name}/drain", right: Administer, id: "undrain", summary: "Give a node work again", refusals: refusals(),
+		route: "DELETE /v1/nodes/{name}/drain", right: Administer, changes: true, id: "undrain", summary: "Give a node work again", refusals: refusals(),
 	}, onNode(h.backend.control.Undrain))
 	register(rs, operation{
-		route: "DELETE /v1/nodes/{name}", right: Administer, id: "forget", summary: "Remove a node that is drained and stopped", refusals: refusals(),
+		route: "DELETE /v1/nodes/{name}", right: Administer, changes: true, id: "forget", summary: "Remove a node that is drained and stopped", refusals: refusals(),
 	}, onNode(h.backend.control.Forget))
 }
 

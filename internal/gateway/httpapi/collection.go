@@ -22,15 +22,16 @@ func featureField(i int) string { return fmt.Sprintf("body.areas.features[%d]", 
 func (h *queryHandlers) putCollection(ctx context.Context, in *struct{ Body api.Collection }) (*reply[api.QueryList], error) {
 	queries, features, err := h.compileCollection(ctx, &in.Body)
 	if err == nil {
-		err = h.checkNoConflict(ctx, queries, features)
+		err = h.checkNoConflict(ctx, queries, features, in.Body.GenerationOf)
 	}
-	if err == nil {
-		err = h.backend.chargeHistory(ctx, queries...)
+	var replaced replacements
+	for i := 0; err == nil && i < len(queries); i++ {
+		err = replaced.add(ctx, h.backend, &queries[i], in.Body.GenerationOf[queries[i].ID])
 	}
 	if err != nil {
 		return nil, err
 	}
-	puts, err := h.backend.control.PutQueries(ctx, queries)
+	puts, err := h.store(ctx, queries, replaced)
 	if err != nil {
 		return nil, err
 	}
@@ -103,13 +104,13 @@ func checkSomeHave(c *api.Collection, field, property string) error {
 }
 
 // checkNoConflict finds an id that is taken before anything is registered. It misses only a query that is made concurrently.
-func (h *queryHandlers) checkNoConflict(ctx context.Context, queries []view.Query, features []int) error {
-	if err := h.backend.catchUp(ctx); err != nil {
+func (h *queryHandlers) checkNoConflict(ctx context.Context, queries []view.Query, features []int, replaced map[string]uint64) error {
+	if err := h.backend.catchUpToWrite(ctx); err != nil {
 		return err
 	}
 	return h.backend.do(func(node.Now) error {
 		for i, q := range queries {
-			if other := h.backend.Query(q.ID); other != nil && !bytes.Equal(other.Request, q.Request) {
+			if other := h.backend.Query(q.ID); other != nil && replaced[q.ID] == 0 && !bytes.Equal(other.Request, q.Request) {
 				return idTaken(featureField(features[i]), q.ID)
 			}
 		}

@@ -3,6 +3,8 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"reflect"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
@@ -99,21 +101,38 @@ func (b *backend) compileWithinLimits(ctx context.Context, id string, q api.Quer
 		return compiled, err
 	}
 	if _, unknown := delayOf(q.GraceMS, c.Schedule); unknown != nil { // It may just have been added, through another gateway.
-		if err := b.catchUp(ctx); err != nil {
+		if err := b.catchUpToWrite(ctx); err != nil {
 			return compiled, err
 		}
 		if c, err = b.city(); err != nil {
 			return compiled, err
 		}
 	}
-	q.MinCount = max(q.MinCount, b.leastCount(ctx))
+	minCount := max(q.MinCount, b.leastCount(ctx))
 	principal.RunExpensive(func() {
 		if err = ctx.Err(); err == nil {
 			compiled, err = compile(id, q, areaField, c)
+			compiled.MinCount = minCount // its request keeps the one that was asked for
+			b.recognize(&compiled)
 		}
 	})
 	compiled.Owner = principal.Name
 	return compiled, err
+}
+
+// recognize gives a query the request of the one with its id, if they differ only in asking for min_counts that come to the same.
+func (b *backend) recognize(q *view.Query) {
+	if q.MinCount == 0 {
+		return
+	}
+	old, _ := inspect(b, func(node.Now) *gateway.Query { return b.standingQuery(q.ID) })
+	var was, is api.Query
+	if old == nil || old.MinCount != q.MinCount || json.Unmarshal(old.Request, &was) != nil || json.Unmarshal(q.Request, &is) != nil {
+		return
+	}
+	if is.MinCount = was.MinCount; reflect.DeepEqual(was, is) {
+		q.Request = old.Request
+	}
 }
 
 // positionsIn counts the innermost arrays of some JSON.
@@ -144,11 +163,13 @@ func (b *backend) chargeHistory(ctx context.Context, queries ...view.Query) erro
 		longest := 0
 		stored := 0
 		for i, q := range queries {
-			if b.Query(q.ID) == nil || q.Changed != nil {
+			old := b.Query(q.ID)
+			fresh := old == nil || q.Changed == nil && !bytes.Equal(old.Request, q.Request)
+			if fresh || q.Changed != nil {
 				each = each + cellsUnder(g, boxes[i])*q.Window
 				longest = max(longest, q.Window)
 			}
-			if b.Query(q.ID) == nil && q.KeepsHistory() {
+			if fresh && q.KeepsHistory() {
 				stored += max(len(q.Request), history.LeastFileBytes) + b.backfillBytes(now, &q)
 			}
 		}

@@ -19,18 +19,18 @@ type distrustHandlers struct {
 func (h *distrustHandlers) register(rs *routes) {
 	refusals := func() []int { return []int{http.StatusNotFound, http.StatusConflict} }
 	register(rs, operation{
-		route: "PUT /v1/nodes/{name}/ban", right: Administer, id: "ban", summary: "Refuse a station's name",
+		route: "PUT /v1/nodes/{name}/ban", right: Administer, changes: true, id: "ban", summary: "Refuse a station's name",
 		details: "Its groups stop for a few seconds, and go on with other stations.", refusals: refusals(),
 	}, onNode(h.ban(false)))
 	register(rs, operation{
-		route: "DELETE /v1/nodes/{name}/ban", right: Administer, id: "unban", summary: "Accept a station's name again", refusals: refusals(),
+		route: "DELETE /v1/nodes/{name}/ban", right: Administer, changes: true, id: "unban", summary: "Accept a station's name again", refusals: refusals(),
 	}, onNode(h.ban(true)))
 	register(rs, operation{
-		route: "PUT /v1/groups/{group}/mask", right: Administer, id: "mask", summary: "Make some seconds of a group incomplete",
+		route: "PUT /v1/groups/{group}/mask", right: Administer, changes: true, id: "mask", summary: "Make some seconds of a group incomplete",
 		details: "Windows that need them are incomplete, and all bins of history that overlap them are missing. Nothing is deleted.", refusals: refusals(),
 	}, h.mask(false))
 	register(rs, operation{
-		route: "DELETE /v1/groups/{group}/mask", right: Administer, id: "unmask", summary: "Count some masked seconds of a group again", refusals: refusals(),
+		route: "DELETE /v1/groups/{group}/mask", right: Administer, changes: true, id: "unmask", summary: "Count some masked seconds of a group again", refusals: refusals(),
 	}, h.mask(true))
 }
 

@@ -27,20 +27,27 @@ func (f feature) query(c *api.Collection) (id string, q api.Query, err error) {
 		Quantiles: c.Quantiles, WindowS: c.WindowS, RefreshS: c.RefreshS, Epsilon: c.Epsilon,
 		GraceMS: c.GraceMS, PatienceS: c.PatienceS, MinSpeedMPS: c.MinSpeedMPS, MinCount: c.MinCount, Measures: c.Measures, History: c.History, BackfillFromMS: c.BackfillFromMS,
 	}
-	var nameErr, mixedErr, limitErr, widthErr, labelsErr error
+	var nameErr, limitErr, labelsErr error
 	q.Labels, labelsErr = f.labels(c)
-	q.Area, err = joined(f.Geometry, f.field+".geometry")
+	err = f.setArea(&q, c.WidthM)
 	q.Name, nameErr = f.name(c.NameProperty)
-	q.MixedWith, mixedErr = f.name(f.spelling("mixed_with"))
 	if q.LimitMPS, limitErr = f.number(c.LimitProperty, "m/s", reading.MaxSpeed.MPS()); q.LimitMPS > 0 && len(q.ThresholdsMPS) == 0 && q.MixedWith == "" {
 		q.ThresholdsMPS = []float64{q.LimitMPS}
 	}
+	id, idErr := f.id(c)
+	return id, q, cmp.Or(idErr, err, nameErr, limitErr, labelsErr)
+}
+
+// setArea gives a query the feature's area, and the properties that describe it. A line without a width of its own gets widthM.
+func (f feature) setArea(q *api.Query, widthM float64) (err error) {
+	var mixedErr, widthErr error
+	q.Area, err = joined(f.Geometry, f.field+".geometry")
+	q.MixedWith, mixedErr = f.name(f.spelling("mixed_with"))
 	if q.Area.IsLine() {
 		q.WidthM, widthErr = f.number(f.spelling("width_m"), "metres", 100_000)
-		q.WidthM = cmp.Or(q.WidthM, c.WidthM)
+		q.WidthM = cmp.Or(q.WidthM, widthM)
 	}
-	id, idErr := f.id(c)
-	return id, q, cmp.Or(idErr, err, nameErr, mixedErr, limitErr, widthErr, labelsErr)
+	return cmp.Or(err, mixedErr, widthErr)
 }
 
 func (f feature) labels(c *api.Collection) (map[string]string, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -27,6 +28,15 @@ func Normalize(q *api.Query, c *city.City) error {
 	return json.Unmarshal(compiled.Request, q)
 }
 
+// SetArea gives a query a feature's area, with its width_m and mixed_with, as in a collection.
+func SetArea(q *api.Query, f api.Feature) error {
+	if len(f.Properties) == 0 {
+		q.Area = f.Geometry
+		return nil
+	}
+	return inWords(feature{f, "body.area"}.setArea(q, q.WidthM))
+}
+
 // CheckNewLimit refuses a query whose limit has changed, while its threshold has stayed at the old one.
 func CheckNewLimit(old, q *api.Query) error {
 	has := func(limit float64) bool { return slices.ContainsFunc(q.ThresholdsMPS, atLimit(limit)) }
@@ -36,20 +46,29 @@ func CheckNewLimit(old, q *api.Query) error {
 	return nil
 }
 
-// CheckRule checks a rule that fits the schema. The query is the one that it names, or nil if there is none.
-func CheckRule(r *api.Rule, q *api.Query) error {
-	if err := checkSettings(r); err != nil || r.Selector != "" {
-		return inWords(err)
-	} else if q == nil {
+// CheckRule checks what needs no query, in a rule that fits the schema.
+func CheckRule(r *api.Rule) error { return inWords(checkSettings(r)) }
+
+// CheckAnswered holds a rule against a query, which is nil if there is none.
+func CheckAnswered(q *api.Query, r *api.Rule) error {
+	if q == nil {
 		return inWords(unknownQuery("body.query", r.Query))
 	}
+	return inWords(checkAnswered(r, figuresOf(q)))
+}
+
+// Answers reports whether there is a query, and its answers have what a rule is on.
+func Answers(q *api.Query, r *api.Rule) bool { return q != nil && alert.Answered(r, figuresOf(q)) }
+
+// figuresOf returns as much of a query as says which figures its answers have.
+func figuresOf(q *api.Query) *gateway.Query {
 	var answered gateway.Query
 	answered.Quantiles = q.Quantiles
 	for _, mps := range q.ThresholdsMPS {
 		speed, _ := reading.SpeedOf(mps)
 		answered.Thresholds = append(answered.Thresholds, speed)
 	}
-	return inWords(checkAnswered(r, &answered))
+	return &answered
 }
 
 // inWords returns a refusal as a client would be told it.

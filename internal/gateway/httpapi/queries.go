@@ -11,7 +11,6 @@ import (
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/area"
 )
@@ -30,7 +29,7 @@ type queryHandlers struct {
 
 func (h *queryHandlers) register(rs *routes) {
 	register(rs, operation{
-		route: "PUT /v1/queries/{id}", right: Manage, id: "put-query", summary: "Register a standing query",
+		route: "PUT /v1/queries/{id}", right: Manage, changes: true, id: "put-query", summary: "Register a standing query",
 		details:  "The reply comes once the query is durable. The same body again is harmless; another body under the same id is a conflict.",
 		refusals: []int{http.StatusConflict}, maxBody: maxQueryBytes,
 		replies: map[string]*huma.Response{"201": content[api.Registered](rs, "The query is new.", "application/json")},
@@ -39,20 +38,20 @@ func (h *queryHandlers) register(rs *routes) {
 		route: "GET /v1/queries/{id}", right: Read, id: "get-query", summary: "Show a query", refusals: []int{http.StatusNotFound},
 	}, h.getQuery)
 	register(rs, operation{
-		route: "PATCH /v1/queries/{id}", right: Manage, id: "change-query", summary: "Change a query, and keep its history",
+		route: "PATCH /v1/queries/{id}", right: Manage, changes: true, id: "change-query", summary: "Change a query, and keep its history",
 		details:  "Its answers go on from the new first_end_ms, with a new generation. The same body again is harmless.",
 		refusals: []int{http.StatusNotFound, http.StatusConflict}, maxBody: maxRuleBytes,
 	}, h.changeQuery)
 	register(rs, operation{
-		route: "DELETE /v1/queries/{id}", right: Manage, id: "delete-query", summary: "End a query", refusals: []int{http.StatusNotFound},
+		route: "DELETE /v1/queries/{id}", right: Manage, changes: true, id: "delete-query", summary: "End a query", refusals: []int{http.StatusNotFound},
 	}, h.deleteQuery)
 	register(rs, operation{
-		route: "POST /v1/queries", right: Manage, id: "put-collection", summary: "Register a query for each feature of a FeatureCollection",
+		route: "POST /v1/queries", right: Manage, changes: true, id: "put-collection", summary: "Register a query for each feature of a FeatureCollection",
 		details:  "Every feature is checked before any is registered. The same body again is harmless, and completes one that was cut short.",
 		refusals: []int{http.StatusConflict}, maxBody: maxCollectionBytes,
 	}, h.putCollection)
 	register(rs, operation{
-		route: "PATCH /v1/queries", right: Manage, id: "edit-queries", summary: "Delete, register and change many queries",
+		route: "PATCH /v1/queries", right: Manage, changes: true, id: "edit-queries", summary: "Delete, register and change many queries",
 		details: "Each succeeds or is refused by itself. The same body again is harmless, and completes one that was cut short.",
 		maxBody: maxCollectionBytes,
 	}, h.editQueries)
@@ -120,7 +119,7 @@ func (h *queryHandlers) putQuery(ctx context.Context, in *struct {
 func (h *queryHandlers) fillOwner(q *view.Query) {
 	h.backend.host.Do(func(node.Now) {
 		if stored := h.backend.Query(q.ID); stored != nil && stored.Key == q.Key {
-			q.Owner = stored.Owner
+			q.Owner, q.MinCount = stored.Owner, stored.MinCount
 		}
 	})
 }
@@ -166,15 +165,19 @@ func (h *queryHandlers) getQuery(ctx context.Context, in *queryRequest) (*reply[
 	return &reply[api.Registered]{r}, err
 }
 
-func (h *queryHandlers) deleteQuery(ctx context.Context, in *Named) (*struct{}, error) {
+func (h *queryHandlers) deleteQuery(ctx context.Context, in *struct {
+	Named
+	Meant
+}) (*struct{}, error) {
 	q, err := h.backend.control.GetQuery(ctx, in.ID)
 	switch {
 	case errors.Is(err, control.ErrNotFound):
 		return nil, unknownQuery("path.id", in.ID)
 	case err != nil:
 		return nil, err
-	case !access.PrincipalOf(ctx).Owns(q.Owner):
-		return nil, notOwner(in.ID)
+	}
+	if err := checkMeant(ctx, q, in.Generation); err != nil {
+		return nil, err
 	}
 	return nil, h.deleteAll(ctx, q)
 }

@@ -44,11 +44,14 @@ func newRoutes(queryMemory *int) *routes {
 	return rs
 }
 
-func (rs *routes) mount(mux *access.Router) {
+func (rs *routes) mount(mux *access.Router, b *backend) {
 	for _, o := range rs.operations {
 		serve := rs.serve
 		if o.compress {
 			serve = gzhttp.GzipHandler(http.HandlerFunc(rs.serve))
+		}
+		if o.changes {
+			serve = b.withRevision(serve)
 		}
 		mux.HandleFunc(o.route, o.right, func(w http.ResponseWriter, r *http.Request) {
 			if o.longRunning {
@@ -101,6 +104,7 @@ const Read, Manage, Administer = access.Read, access.Manage, access.Administer
 type operation struct {
 	route       string // such as "GET /v1/queries"
 	right       access.Rights
+	changes     bool // it changes what the coordinators keep, and so may name a revision
 	longRunning bool // it has a limit of its own, and does not count against its token's concurrent requests
 	compress    bool // its replies can be long, so they are compressed for a client that accepts that
 	status      int  // of success, if not the default
@@ -123,16 +127,21 @@ func register[I, O any](rs *routes, o operation, handler func(context.Context, *
 	if o.maxBody > 0 {
 		refusals = append(refusals, http.StatusBadRequest, http.StatusRequestTimeout, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType)
 	}
+	o.parameters = urlParameters(reflect.TypeFor[I]())
+	var further []*huma.Param
+	if o.changes {
+		further, o.parameters = append(further, &revisionParameter), append(o.parameters, revisionParameter.Name)
+		refusals = append(refusals, http.StatusConflict)
+	}
 	huma.Register(rs.huma, huma.Operation{
-		Method: method, Path: path, OperationID: o.id, Summary: o.summary, Description: o.details,
+		Method: method, Path: path, OperationID: o.id, Summary: o.summary, Description: o.details, Parameters: further,
 		Errors: refusals, Responses: o.replies, MaxBodyBytes: o.maxBody, BodyReadTimeout: 30 * time.Second,
 		DefaultStatus: o.status, SkipValidateBody: o.unchecked, Security: []map[string][]string{{"token": o.right.Names()}},
 	}, func(ctx context.Context, in *I) (*O, error) {
 		endTurn(ctx)
 		out, err := handler(ctx, in)
-		return out, asProblem(err)
+		return out, asProblem(explainStale(ctx, err))
 	})
-	o.parameters = urlParameters(reflect.TypeFor[I]())
 	rs.operations = append(rs.operations, o)
 }
 

@@ -74,6 +74,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		&distrustHandlers{backend: b, history: history},
 		&graceHandlers{backend: b},
 		s.tokens,
+		&revisionHandlers{backend: b},
 		&auditHandlers{backend: b},
 	} {
 		handlers.register(s.routes)
@@ -93,7 +94,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 // Mount serves the API and its OpenAPI document on mux.
 func (s *Server) Mount(mux *access.Router) {
 	s.tokens.keyring = mux.Keyring()
-	s.routes.mount(mux)
+	s.routes.mount(mux, s.backend)
 }
 
 // ApplyView passes a view update to the gateway, and starts and stops the monitors of alert rules.

@@ -29,13 +29,13 @@ type tokenHandlers struct {
 
 func (h *tokenHandlers) register(rs *routes) {
 	register(rs, operation{
-		route: "PUT /v1/tokens/{name}", right: Administer, id: "create-token", summary: "Make a token",
+		route: "PUT /v1/tokens/{name}", right: Administer, changes: true, id: "create-token", summary: "Make a token",
 		details:  "The reply holds the secret, which cannot be had again. A token made under a revoked one's name takes over its queries and rules.",
 		refusals: []int{http.StatusConflict}, maxBody: 4 << 10, status: http.StatusCreated,
 	}, h.createToken)
 	register(rs, operation{route: "GET /v1/tokens", right: Administer, id: "list-tokens", summary: "List the tokens, without their secrets"}, h.listTokens)
 	register(rs, operation{
-		route: "DELETE /v1/tokens/{name}", right: Administer, id: "revoke-token", summary: "Revoke a token",
+		route: "DELETE /v1/tokens/{name}", right: Administer, changes: true, id: "revoke-token", summary: "Revoke a token",
 		details:  "Each node closes the token's connections when it learns of this. Its queries and rules stay. With user:NAME, all of that person's sessions end.",
 		refusals: []int{http.StatusNotFound},
 	}, h.revokeToken)
@@ -149,7 +149,7 @@ func (h *tokenHandlers) remove(ctx context.Context, tokens ...savedToken) error 
 		// The token revokes itself, and the request must outlive it. So the gateway goes on by its own authority,
 		// since the leader would refuse the token a second try.
 		defer access.ConnOf(ctx).Spare()()
-		ctx = inNameOf(context.Background(), own.Name)
+		ctx = inNameOf(context.WithoutCancel(ctx), own.Name)
 	}
 	for _, t := range tokens {
 		// A conflict means that the token is gone already, and that a newer one has its name.

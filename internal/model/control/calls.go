@@ -41,10 +41,15 @@ func (c *Client) PutQuery(ctx context.Context, q *view.Query) (isNew bool, err e
 // PutQueries is PutQuery for any number of queries, each of which succeeds or fails by itself.
 // With an error come the results of the queries before it.
 func (c *Client) PutQueries(ctx context.Context, queries []view.Query) ([]PutResult, error) {
+	return c.ReplaceQueries(ctx, queries, nil)
+}
+
+// ReplaceQueries is PutQueries, where a query may take the place of the one whose key is in ends. That one stays if it is refused.
+func (c *Client) ReplaceQueries(ctx context.Context, queries []view.Query, ends map[string]uint64) ([]PutResult, error) {
 	puts := make([]PutResult, 0, len(queries))
 	for len(queries) > 0 {
 		n := batchLength(queries)
-		reply, err := c.Call(ctx, &Request{PutQueries: queries[:n]})
+		reply, err := c.Call(ctx, &Request{PutQueries: queries[:n], Ends: ends})
 		if err != nil {
 			return puts, err
 		}

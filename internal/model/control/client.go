@@ -91,10 +91,16 @@ func (c *Client) Call(ctx context.Context, request *Request) (*Reply, error) {
 	if c.TokenOf != nil {
 		own.Origin.Token = c.TokenOf(ctx)
 	}
+	meant, forUser := ctx.Value(meantForKey{}).(meantFor)
+	if forUser {
+		own.Origin.Seen = meant.revision
+	}
 	for {
 		reply, err := c.send(ctx, &own)
 		if !reply.Stale {
 			return reply, err
+		} else if forUser && time.Now().After(meant.renewableUntil) {
+			return reply, ErrStale
 		}
 		own.Origin.Seen = reply.Revision
 	}

@@ -49,9 +49,10 @@ type Token struct{ Name, Digest string }
 type Request struct {
 	Origin Origin `cbor:",omitzero"`
 
-	PutQueries    querypack.List `cbor:",omitzero"`
-	GetQuery      *string        `cbor:",omitempty"`
-	DeleteQueries []QueryRef     `cbor:",omitempty"`
+	PutQueries    querypack.List    `cbor:",omitzero"`
+	Ends          map[string]uint64 `cbor:",omitempty"` // with PutQueries: by id, the key of a query that ends if the new one is accepted
+	GetQuery      *string           `cbor:",omitempty"`
+	DeleteQueries []QueryRef        `cbor:",omitempty"`
 
 	GetRecord   *string      `cbor:",omitempty"`
 	WriteRecord *RecordWrite `cbor:",omitempty"`
@@ -86,12 +87,19 @@ type QueryRef struct {
 	Key uint64
 }
 
+// Names reports whether the query that now has the id, if any, is the one that is meant.
+func (r QueryRef) Names(q *view.Query) bool {
+	return q != nil && q.FirstKey() <= r.Key && r.Key <= q.Key
+}
+
 // A RecordWrite sets a record, or deletes it if Value is empty.
 type RecordWrite struct {
 	Key   string
 	Value []byte
 	Swap  bool   // compare and swap: write only if the record is now Old, or already Value
 	Old   []byte // empty for "absent"
+
+	NeedsQuery bool `cbor:",omitempty"` // Value is a rule, whose query must exist and have what it is on
 }
 
 // A Reply has the field that its request calls for, or a Failure.

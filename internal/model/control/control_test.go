@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -113,5 +114,18 @@ func TestACallSaysWhatItHasSeenAndAsksAgainIfThatIsStale(t *testing.T) {
 	}
 	if first, second := <-origins, <-origins; first != (Origin{Cluster: "city", Seen: 5}) || second.Seen != 9 {
 		t.Errorf("it sent %+v and %+v", first, second)
+	}
+}
+
+func TestAUsersWriteThatHasWaitedIsNotSentAgainOverALaterChange(t *testing.T) {
+	c := NewClient(leader(t, func(r *Request) Reply { return Reply{Revision: 9, Stale: r.Origin.Seen < 9} }))
+	c.ApplyView(&view.View{Revision: 5}, &view.Update{})
+	arrived, named := c.MeantForNow(t.Context()), MeantFor(t.Context(), 5)
+	time.Sleep(time.Second)
+	c.ApplyView(&view.View{Revision: 9}, &view.Update{})
+	for _, ctx := range []context.Context{arrived, named} {
+		if err := c.Drain(ctx, "station-0"); !errors.Is(err, ErrStale) {
+			t.Errorf("got %v", err)
+		}
 	}
 }

@@ -16,7 +16,7 @@ from .answers import Answer, Unit, per_mps, to_frame
 from .areas import Area, features_of, geometry_of
 from .errors import Unavailable
 from .frames import FrameSubscription
-from .gateways import Gateways
+from .gateways import Gateways, needs_revision
 from .readings import VehicleClass
 from .sender import Sender
 from .subscription import Subscription
@@ -133,15 +133,18 @@ class Client:
 
     def request(self, method: str, path: str, body: Any = None, *, timeout_s: float | None = None) -> Any:
         """Makes any call of the API, such as `request("GET", "/v1/status")`, and returns its JSON."""
-        _, response = self._gateways.open(method, path, body, timeout=timeout_s)
+        if needs_revision(method, path):
+            response = self._gateways.change(method, path, body, timeout=timeout_s)
+        else:
+            _, response = self._gateways.open(method, path, body, timeout=timeout_s)
         return response.json() if response.content else None
 
-    def add_query(self, id: str, area: Area, *, backfill_from: Time | None = None, **settings: Unpack[Settings]) -> Query:
+    def add_query(self, id: str, area: Area, *, backfill_from: Time | None = None, tz: str = "UTC", **settings: Unpack[Settings]) -> Query:
         """Registers a standing query. The same again is harmless, and another under the same id raises `Conflict`.
 
-        With `backfill_from`, its history is made from the cluster's archive, back to that time.
+        With `backfill_from`, its history is made from the cluster's archive, back to that time, which is in `tz` unless it has a zone.
         """
-        return Query.from_json(self.request("PUT", _path(id), {**_standing(backfill_from), **settings, "area": geometry_of(area)}))
+        return Query.from_json(self.request("PUT", _path(id), {**_standing(backfill_from, tz), **settings, "area": geometry_of(area)}))
 
     def add_queries(
         self,
@@ -151,6 +154,7 @@ class Client:
         id_prefix: str = "",
         name_column: str | None = None,
         backfill_from: Time | None = None,
+        tz: str = "UTC",
         **settings: Unpack[Settings],
     ) -> list[Query]:
         """Registers a query for each row of a GeoDataFrame, or of a shapefile or any other file that GeoPandas reads, in any coordinate system.
@@ -158,7 +162,7 @@ class Client:
         Each one's id is `id_prefix` and its `id_column`, by default the index. A column `width_m` gives lines their own widths.
         """
         collection = {"type": "FeatureCollection", "features": features_of(areas, id_column, name_column)}
-        body = {**_standing(backfill_from), **settings, "areas": collection, "id_prefix": id_prefix, "name_property": "name" if name_column else ""}
+        body = {**_standing(backfill_from, tz), **settings, "areas": collection, "id_prefix": id_prefix, "name_property": "name" if name_column else ""}
         return [Query.from_json(q) for q in self.request("POST", "/v1/queries", body, timeout_s=60)["queries"]]
 
     def query(self, id: str) -> Query:
@@ -342,8 +346,8 @@ def connect(
     return Client(found["api"], token=token or found.get("token"), ca=ca or env("GRIDLINE_CA") or found.get("ca"))
 
 
-def _standing(backfill_from: Time | None) -> dict[str, Any]:
-    return {**_DEFAULTS, "refresh_s": 1} | ({} if backfill_from is None else {"backfill_from_ms": millis(backfill_from)})
+def _standing(backfill_from: Time | None, tz: str) -> dict[str, Any]:
+    return {**_DEFAULTS, "refresh_s": 1} | ({} if backfill_from is None else {"backfill_from_ms": millis(backfill_from, tz)})
 
 
 def _given(fields: Mapping[str, Any]) -> dict[str, Any]:

@@ -3,14 +3,23 @@
 import contextlib
 import json
 import ssl
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 import httpx
 
-from .errors import NotFound, Refused, Unavailable, refusal_in
+from .errors import Conflict, NotFound, Refused, Unavailable, refusal_in
 
 _UNTIL_JOB_S = 5
+_MOST_ROUNDS = 10
+
+
+def needs_revision(method: str, path: str) -> bool:
+    """Says whether a request changes what the coordinators keep, and has yet to name a revision."""
+    kept = path.startswith(("/v1/queries", "/v1/alerts/", "/v1/tokens/", "/v1/nodes/", "/v1/groups/"))
+    url = httpx.URL(path)
+    of_history = path.startswith("/v1/queries/") and path.partition("?")[0].count("/") > 3
+    return method.upper() != "GET" and kept and not of_history and "revision" not in url.params
 
 
 def encode(body: Any) -> bytes:
@@ -46,7 +55,7 @@ class Gateways:
         return urls[urls.index(url) + 1:] + urls[:urls.index(url)]
 
     def open(
-        self, method: str, path: str, body: Any = None, *, timeout: float | None = None, stream: bool = False, urls: Sequence[str] | None = None,
+        self, method: str, path: str, body: Any = None, *, timeout: float | None = None, stream: bool = False, urls: Iterable[str] | None = None,
         headers: Mapping[str, str] | None = None,
     ) -> tuple[str, httpx.Response]:
         """Tries each gateway once, beginning with the one that served last. Returns the one that served, and its response."""
@@ -73,6 +82,23 @@ class Gateways:
         if unknown_token and not (failures and stream):  # a subscription waits for the gateways that are down
             raise unknown_token
         raise Unavailable("no gateway could serve: " + "; ".join(failures))
+
+    def change(self, method: str, path: str, body: Any = None, *, timeout: float | None = None) -> httpx.Response:
+        """Makes a request that `needs_revision`. Every try names a revision from before the first, so one that runs late cannot undo what was done since."""
+        source = "/v1/revision" if path.startswith(("/v1/queries", "/v1/alerts")) else "/v1/admin/revision"
+        of_cluster = path.startswith(("/v1/nodes", "/v1/groups"))  # which changes those by itself
+        rounds = 0
+        while True:
+            rounds += 1
+            first, response = self.open("GET", source, timeout=timeout)
+            named = f"{path}{'&' if '?' in path else '?'}revision={response.json()['revision']}"
+            untried = iter([first, *self.after(first)])
+            try:
+                return self.open(method, named, body, timeout=timeout, urls=untried)[1]
+            except Conflict as conflict:
+                only_try = len(list(untried)) == len(self.urls) - 1  # or the newer change may be an answer to this one
+                if "query.revision" not in conflict.fields or not (only_try or of_cluster) or rounds == _MOST_ROUNDS:
+                    raise
 
     def run_job(self, path: str, body: Any, progress: Callable[[float], object] | None) -> Any:
         """Makes a request that may become a job, and returns the JSON of its result. If the gateway loses the job, another begins it again."""

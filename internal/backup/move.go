@@ -1,0 +1,93 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway/httpapi"
+)
+
+// moves returns, by query, the steps of the rules that are on something which that query is to lose.
+func (p *Plan) moves() map[string][]Step {
+	stepped, moves := map[string]bool{}, map[string][]Step{}
+	for _, s := range p.Steps {
+		if s.Kind == queryKind && s.Action != Delete {
+			stepped[s.ID] = true
+		}
+	}
+	for _, s := range p.Steps {
+		old := p.present.Rules[s.ID]
+		if s.Kind == ruleKind && s.Action == Replace && stepped[old.Query] &&
+			httpapi.Answers(p.present.Queries[old.Query], old) && !httpapi.Answers(p.wanted.Queries[old.Query], old) {
+			moves[old.Query] = append(moves[old.Query], s)
+		}
+	}
+	return moves
+}
+
+// moveTogether takes the steps of queries whose rules move with them, say to another percentile. Neither can go first.
+// So each query gains what the new rules are on, then the rules move, and then the query loses the rest.
+// If it is refused that, the first two are undone.
+func (a *applier) moveTogether(ctx context.Context, queries []Step, moves map[string][]Step) error {
+	widened := newFolder()
+	var widening, rules []Step
+	for _, s := range queries {
+		q := *a.present.Queries[s.ID]
+		for _, rule := range moves[s.ID] {
+			if r := a.wanted.Rules[rule.ID]; r.Query == s.ID && !httpapi.Answers(&q, r) {
+				q, widened.Queries[s.ID] = answering(q, r), &q
+			}
+		}
+		if rules = append(rules, moves[s.ID]...); widened.Queries[s.ID] != nil {
+			widening = append(widening, Step{Action: Change, Kind: queryKind, ID: s.ID})
+		}
+	}
+	widener := newApplier(&Plan{present: a.present, wanted: widened}, a.client)
+	if err := widener.take(ctx, widening); err != nil {
+		return err
+	} else if err := a.take(ctx, rules); err != nil {
+		return err
+	} else if err := a.take(ctx, queries); err != nil {
+		return err
+	}
+
+	var moved, narrowing []Step
+	for _, s := range slices.DeleteFunc(queries, a.taken) {
+		moved = append(moved, slices.DeleteFunc(slices.Clone(moves[s.ID]), func(rule Step) bool { return !a.taken(rule) })...)
+		if s.Action = Change; widener.taken(s) {
+			narrowing = append(narrowing, s)
+		}
+	}
+	return a.undo(ctx, moved, narrowing)
+}
+
+// undo makes some rules, and then some queries, what they were.
+func (a *applier) undo(ctx context.Context, rules, queries []Step) error {
+	back := newApplier(&Plan{present: a.present, wanted: a.present}, a.client)
+	if err := back.take(ctx, rules); err != nil {
+		return err
+	} else if err := back.take(ctx, queries); err != nil {
+		return err
+	}
+	for _, s := range rules {
+		if back.taken(s) {
+			a.record(s, fmt.Errorf("its query %q was refused", a.present.Rules[s.ID].Query))
+		}
+	}
+	for _, s := range slices.DeleteFunc(queries, back.taken) {
+		a.record(s, fmt.Errorf("%w; it has only gained what its new rules are on", a.outcomes[s.item()]))
+	}
+	return nil
+}
+
+// answering returns a query that has what a rule is on, too.
+func answering(q api.Query, r *api.Rule) api.Query {
+	if r.ThresholdMPS != nil {
+		q.ThresholdsMPS = append(slices.Clip(q.ThresholdsMPS), *r.ThresholdMPS)
+	} else {
+		q.Quantiles = append(slices.Clip(q.Quantiles), r.Quantile)
+	}
+	return q
+}
