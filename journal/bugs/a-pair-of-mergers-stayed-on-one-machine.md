@@ -1,6 +1,6 @@
 # After one reboot, both mergers of a pair stayed on one machine
 
-Found by an independent test of clients' records. A spare took the place of a merger whose machine was down for 45 s, and kept it. The reboot of the other machine then turned 23 windows into gaps.
+Found twice, by independent tests of clients' records and of the operator's tools. A spare took the place of a merger whose machine was down for 45 s, and kept it. The reboot of the other machine then turned 23 windows into gaps.
 
 **Cause.** Machines were compared only when a layout was made, and not in deciding whether it was outdated.
 

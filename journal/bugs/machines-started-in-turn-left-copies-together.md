@@ -1,7 +1,7 @@
 # Machines that were started in turn left a group's copies on one of them
 
 Found twice, by independent tests of the operator's tools and of clients' records. Of three machines, one was started over a minute before the others. Its groups kept all three members on it, with "3 of 3" in the status.
-When it lost its disk, saved readings were gone.
+When it lost its disk, saved readings were gone. A drain followed by one reboot did the same, when the returning station displaced the wrong substitute.
 
 **Cause.** The first seats go to the stations that are there after `--bootstrap-after`, and those become the usual ones. Seats moved only for a death, a drain or a return, so nothing compared machines or zones again.
 

@@ -193,16 +193,17 @@ func (g *group) spread(seats []city.StationID) []city.StationID {
 	return seats
 }
 
-// noteSeatsDue lists, for each usual member, the groups in which its substitute shares a machine, until the hand-over to it has ended.
+// noteSeatsDue lists, for each usual member, the groups in which its substitute or guest shares a machine, until that epoch has ended.
 // The station is not healthy meanwhile, or the operator would stop the next machine with two of a group's members.
 func (m *Manager) noteSeatsDue(now node.Now) {
 	due := map[city.StationID][]city.StationID{}
 	for group, row := range m.View.Groups {
 		for _, id := range addWhile([]city.StationID{group}, row.InitialMembers, func(city.StationID) bool { return true }) {
-			runsWithout := func(e epoch.Epoch) bool { return !e.Closed && !e.Fenced && e.Seat(id) < 0 }
-			moving := slices.Contains(m.seatsDue[id], group) && slices.Contains(row.Members, id) &&
-				(m.Registry.Report(now, id, group) == nil || slices.ContainsFunc(row.Epochs, runsWithout))
-			if member := m.Registry.ByID[id]; member != nil && !member.Draining && (moving || m.Topology.WouldSeparate(id, row.Members)) {
+			needed := m.Topology.WouldSeparate(id, row.Members) || slices.ContainsFunc(row.Epochs, func(e epoch.Epoch) bool {
+				return !e.Closed && !e.Fenced && m.Topology.WouldSeparate(id, stationsOf(e.Members))
+			})
+			unaware := slices.Contains(m.seatsDue[id], group) && slices.Contains(row.Members, id) && m.Registry.Report(now, id, group) == nil
+			if member := m.Registry.ByID[id]; member != nil && !member.Draining && (needed || unaware) {
 				due[id] = append(due[id], group)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -61,6 +62,15 @@ func checkMembersAreMovedApart(t *testing.T, place func(*station) *string) {
 
 func TestAMachineThatReturnsIsAwaitedUntilItHasItsSeatsAgain(t *testing.T) {
 	t.Parallel()
+	checkMachineIsAwaited(t, replaceAfter+15*s)
+}
+
+func TestAMachineThatReturnsIsAwaitedUntilItsGuestsHaveLeft(t *testing.T) {
+	t.Parallel()
+	checkMachineIsAwaited(t, 10*s)
+}
+
+func checkMachineIsAwaited(t *testing.T, away time.Duration) {
 	c := newCluster(t, 9)
 	for _, st := range c.stations {
 		for i, member := range c.membersOf(st.id) {
@@ -72,7 +82,7 @@ func TestAMachineThatReturnsIsAwaitedUntilItHasItsSeatsAgain(t *testing.T) {
 	c.Run(30 * s)
 	first := slices.DeleteFunc(slices.Clone(c.stations), func(st *station) bool { return st.host != "machine-0" })
 	powerOff(first...)
-	c.Run(replaceAfter + 15*s)
+	c.Run(away)
 
 	awaited := map[string]bool{}
 	c.Tap = func(_, to string, m wire.Message) {
