@@ -43,8 +43,8 @@ func (g *group) willMakeLater(grace *laterGrace, from, through reading.Second) b
 func (g *group) newestLacked(from, through reading.Second) reading.Second {
 	s := g.station
 	for at := range g.past.known.Missing(from, through) {
-		graces, known := g.gracesOf(at)
-		has := s.arrivals.Has(g.series(wire.ArrivalsDelay), at) || g.predates(at) || g.hasNoEpoch(at) || len(graces) == 0 && s.frames.Has(g.series(0), at)
+		delays, known := g.gracesOf(at)
+		has := s.arrivals.Has(g.series(wire.ArrivalsDelay), at) || g.predates(at) || g.hasNoEpoch(at) || len(delays) == 0 && s.frames.Has(g.series(0), at)
 		if !known || !has || at < g.past.oldest {
 			return at
 		}
