@@ -54,11 +54,11 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	}
 	load := s.load.rates
 	load.DroppedBefore = s.frames.GivenUp()
-	load.PendingHandoffs = max(s.frames.PendingHandoffs(), s.arrivals.PendingHandoffs())
-	load.NeededLogs, load.DiskFails = s.old.Len(), s.diskError() != nil
+	load.PendingHandoffs = max(s.frames.PendingHandoffs(), s.arrivals.PendingHandoffs(), s.old.Len())
+	load.Unheard, load.DiskFails = s.frames.Unheard(), s.diskError() != nil
 	for _, g := range s.groups {
 		if g.logIsNeeded(now) {
-			load.NeededLogs++
+			load.PendingHandoffs++
 		}
 		if g.sitting() != nil || slices.Contains(g.row().Members, s.ID) {
 			load.Groups = append(load.Groups, g.report(now))

@@ -6,8 +6,9 @@ Fixed. Hang.
 
 **Cause.** It counted as failing while it had frames to hand off, or a log within the resend horizon. But only a station that was being drained asked for acknowledgements.
 
-**Fix.** Any station that has left a group asks for them, with its usual digests. Logs are reported apart, and hold up only a drain.
+**Fix.** A station that has left a group asks its members for a reply, and counts as failing only while none comes.
+We first had it ask for the acknowledgements instead. But those take seconds after every move, and never come for seconds in doubt. In one simulated run, stations that had recovered stayed failing, and seats still moved 23 s after the last fault.
 
-**Cost.** One sync at each member. The seats return within about a minute, since digests can be 48 s apart.
+**Cost.** One sync at each member, and a message each second while none replies.
 
 **Test.** `TestAStationThatLostItsSeatsForLaggingGetsThemBack` in internal/station.

@@ -76,7 +76,7 @@ func (r *Registry) trackTroubles(now node.Now, elapsed time.Duration) {
 			continue
 		}
 		ok, judged := inSync[id]
-		behind := judged && !ok || m.OutOfTouch || m.diskFails() || m.troubles.failing && m.hasFramesToHandOff()
+		behind := judged && !ok || m.OutOfTouch || m.diskFails() || m.troubles.failing && m.isUnheard()
 		silent := m.silentFor > 0
 		m.troubles.add(elapsed, silent, behind && !silent, r.replaceAfter)
 	}
@@ -103,9 +103,9 @@ func (r *Registry) inSyncAnywhere(now node.Now) map[city.StationID]bool {
 
 func (m *Member) diskFails() bool { return m.Load != nil && m.Load.DiskFails }
 
-// hasFramesToHandOff reports whether a station has left a group, and has not heard that its members have its frames.
+// isUnheard reports whether a station gets no reply from the groups that it has left.
 // One that is in no group cannot lag, so this is the only sign that it still cannot reach its peers.
-func (m *Member) hasFramesToHandOff() bool { return m.Load != nil && m.Load.PendingHandoffs > 0 }
+func (m *Member) isUnheard() bool { return m.Load != nil && m.Load.Unheard }
 
 // Trouble tells an operator what is wrong with a station, if anything, and how soon it will be replaced unless it recovers.
 func (r *Registry) Trouble(now node.Now, m *Member) (problem string, replacedIn time.Duration) {

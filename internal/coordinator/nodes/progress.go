@@ -85,5 +85,5 @@ func (r *Registry) HasWork(now node.Now, m *Member) bool {
 			return true
 		}
 	}
-	return m.Alive(now) && m.Load != nil && m.Load.PendingHandoffs+m.Load.NeededLogs > 0
+	return m.Alive(now) && m.Load != nil && m.Load.PendingHandoffs > 0
 }

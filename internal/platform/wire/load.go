@@ -24,7 +24,7 @@ type StationLoad struct {
 	Replicated      int            `cbor:"8,keyasint,omitempty"` // readings logged for groups that others lead
 	Groups          []GroupLoad    `cbor:"9,keyasint,omitempty"`
 	PendingHandoffs int            `cbor:"10,keyasint,omitempty"` // groups that it has left, and whose members may lack some of its frames
-	NeededLogs      int            `cbor:"40,keyasint,omitempty"` // logs of groups that it has left, which may be the only ones that can answer a resend
+	Unheard         bool           `cbor:"40,keyasint,omitempty"` // no member of those groups replies
 	DiskFails       bool           `cbor:"41,keyasint,omitempty"` // its last write of the log or of frames has failed
 	DroppedBefore   reading.Second `cbor:"20,keyasint,omitempty"` // the end of the frames that it has dropped for lack of room, before they were archived
 }

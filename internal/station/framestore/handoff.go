@@ -15,6 +15,8 @@ import (
 type handoff struct {
 	id    uint64            // the sum of the checksums of all frames ever indexed, which expiry does not change
 	acked map[string]uint64 // the id that each member has last acknowledged
+
+	unanswered bool // no member has replied to the last digests
 }
 
 // PendingHandoffs counts the groups that the station has left, and whose members may lack some of its frames.
@@ -28,6 +30,12 @@ func (st *Store) PendingHandoffs() int {
 	return len(slices.Compact(groups))
 }
 
+// Unheard reports whether the station has frames to hand off, and no member of any of those groups replies.
+func (st *Store) Unheard() bool {
+	isAnswered := func(idx *seriesIndex) bool { return st.handoffPending(idx) && !idx.handoff.unanswered }
+	return slices.ContainsFunc(st.indexes, st.handoffPending) && !slices.ContainsFunc(st.indexes, isAnswered)
+}
+
 func (st *Store) handoffPending(idx *seriesIndex) bool {
 	for _, member := range st.view.Groups[idx.series.Group].Members {
 		if idx.handoff.acked[member.Name()] != idx.handoff.id {
@@ -37,9 +45,9 @@ func (st *Store) handoffPending(idx *seriesIndex) bool {
 	return false
 }
 
-// handsOff reports whether an operator waits for a hand-off.
+// handsOff reports whether an operator waits for a hand-off, or the coordinators for a sign that the station reaches its peers.
 func (st *Store) handsOff(idx *seriesIndex) bool {
-	return st.view.Nodes[st.self.Name()].Draining && st.handoffPending(idx)
+	return st.handoffPending(idx) && (st.view.Nodes[st.self.Name()].Draining || idx.handoff.unanswered)
 }
 
 // ackHandoff acknowledges a finished task that was part of a hand-off, once its frames are durable.

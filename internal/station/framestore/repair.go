@@ -79,7 +79,7 @@ func (st *Store) sendDigests(now node.Now) {
 		m := st.digests(idx)
 		m.Ask = restoring || timer.interval < maxDigestInterval && st.isMember(idx.series.Group)
 		if st.handoffPending(idx) {
-			m.HandoffID = idx.handoff.id
+			m.HandoffID, m.Ask, idx.handoff.unanswered = idx.handoff.id, true, true
 		}
 		for _, member := range timer.members {
 			if member != st.self {
@@ -122,6 +122,9 @@ func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 		st.env.Send(from, st.digests(idx))
 	}
 	if !st.isMember(m.Group) {
+		if idx := st.index(m.Series); idx != nil && st.hasSeat(from, m.Group) {
+			idx.handoff.unanswered = false
+		}
 		if idx := st.index(m.Series); idx != nil && m.Restored && st.areFinal(m) {
 			st.stopAwaiting(idx, from)
 		}
