@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -92,6 +93,9 @@ func (r *Registry) inSyncAnywhere(now node.Now) map[city.StationID]bool {
 			continue
 		}
 		for _, s := range g.Members {
+			if !slices.Contains(leader.Members, s) && isAboutToJoin(g, s) {
+				continue
+			}
 			own := r.Report(now, s, id)
 			if caughtUp := slices.Contains(leader.Members, s) && (own == nil || own.Sealed >= leader.Sealed-maxFramesBehind); caughtUp || len(leader.Members) > 1 {
 				inSync[s] = inSync[s] || caughtUp
@@ -99,6 +103,12 @@ func (r *Registry) inSyncAnywhere(now node.Now) map[city.StationID]bool {
 		}
 	}
 	return inSync
+}
+
+// isAboutToJoin reports whether a group's next epoch names a station. The wait for a hand-over is not that station's fault.
+func isAboutToJoin(g view.Group, id city.StationID) bool {
+	n := len(g.Epochs)
+	return n > 0 && !g.Epochs[n-1].Frozen && g.Epochs[n-1].Seat(id) >= 0
 }
 
 func (m *Member) diskFails() bool { return m.Load != nil && m.Load.DiskFails }
