@@ -191,3 +191,25 @@ func TestAFilesOnlyLineKeepsItsOwnProperties(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupOfAnotherClusterIsSetAsideAndRestoredWithThisOnesGraces(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, 0)
+	graces, err := d.Connect(t).Graces(t.Context())
+	check(t, err)
+	wanted := graces[0].GraceMS + 4700
+	queries, err := os.ReadFile(d.files(0.5, fmt.Sprintf(`"epsilon": 0, "grace_ms": %d`, wanted)))
+	check(t, err)
+	path := d.write(fmt.Sprintf(`{"gridline_backup": 1, "cluster": "lost", "taken": "2027-01-01T07:00:00Z", "later_graces_ms": [%d], %s`, wanted, queries[1:]))
+	d.run("backup " + path)
+	d.run("backup " + path)
+	kept, _ := filepath.Glob(filepath.Join(filepath.Dir(path), "*.json"))
+	if len(kept) != 2 || filepath.Base(kept[0]) != "file.20270101T070000Z.json" {
+		t.Fatalf("the backups are %v", kept)
+	}
+	for range 2 {
+		if d.run("restore --no-history " + kept[0]); d.query("q").GraceMS != wanted+300 {
+			t.Errorf("a grace of %d ms became %d", wanted, d.query("q").GraceMS)
+		}
+	}
+}

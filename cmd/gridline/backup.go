@@ -31,8 +31,10 @@ func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error
 	if c.File == "-" {
 		return b.Write(os.Stdout)
 	}
-	if err := b.Save(c.File); err != nil {
+	if aside, err := b.Save(c.File); err != nil {
 		return err
+	} else if aside != "" {
+		fmt.Fprintf(os.Stderr, "%s held a backup of another cluster, which is now %s.\n", c.File, aside)
 	}
 	return c.say(map[string]any{"file": c.File, "queries": len(b.Queries), "rules": len(b.Rules)},
 		"%d queries and %d rules are in %s.", len(b.Queries), len(b.Rules), c.File)

@@ -15,6 +15,8 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -98,12 +100,34 @@ func (b *Backup) Write(w io.Writer) error { return json.NewEncoder(w).Encode(b) 
 
 // Save replaces a file in one step, so that a failure leaves the last backup intact.
 // Only its owner can read it, for a webhook's URL may hold a secret.
-func (b *Backup) Save(path string) error {
+// If the file held another cluster's backup, it returns where that is now.
+func (b *Backup) Save(path string) (aside string, _ error) {
 	text, err := json.Marshal(b)
-	if err != nil {
-		return err
+	if err == nil {
+		aside, err = b.setAside(path)
 	}
-	return disk.ReplacePrivate(path, append(text, '\n'))
+	if err != nil {
+		return "", err
+	}
+	return aside, disk.ReplacePrivate(path, append(text, '\n'))
+}
+
+// setAside copies another cluster's backup to a name with its time. That cluster may be lost, and this one not yet restored from it.
+func (b *Backup) setAside(path string) (aside string, _ error) {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return "", nil // there is nothing to lose, or writing fails too
+	}
+	text, err := os.ReadFile(path)
+	var old struct {
+		Cluster string    `json:"cluster"`
+		Taken   time.Time `json:"taken"`
+	}
+	if _ = json.Unmarshal(text, &old); err != nil || old.Cluster == "" || old.Cluster == b.Cluster {
+		return "", err
+	}
+	extension := filepath.Ext(path)
+	aside = strings.TrimSuffix(path, extension) + "." + old.Taken.UTC().Format("20060102T150405Z") + extension
+	return aside, disk.ReplacePrivate(aside, text)
 }
 
 // Parse decodes a backup. Restore checks what is in it.
@@ -181,6 +205,12 @@ func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.C
 		return err
 	}
 	wanted.findIdle()
+	graces, err := apiClient.Graces(ctx)
+	if err != nil {
+		return err
+	} else if n := wanted.roundGraces(graces); n > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("%d queries get this cluster's next longer grace.", n))
+	}
 	p, err := planAround(ctx, apiClient, wanted, false, nil)
 	if err != nil {
 		return err
@@ -207,11 +237,32 @@ func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.C
 	for _, s := range slices.DeleteFunc(p.Steps, a.taken) {
 		inPlace[s.Kind]--
 	}
-	r.Queries, r.Rules, r.Refused, r.Notes = inPlace[queryKind], inPlace[ruleKind], append(r.Refused, a.refusals()...), p.Notes
+	r.Queries, r.Rules, r.Refused, r.Notes = inPlace[queryKind], inPlace[ruleKind], append(r.Refused, a.refusals()...), append(r.Notes, p.Notes...)
 	if idle := wanted.idleRules(); len(idle) > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("%d rules, such as %q, are on something that none of the backup's queries answers.", len(idle), idle[0]))
 	}
 	return err
+}
+
+// graceFor returns the grace that a cluster has in place of one, or 0. Its later graces are its first plus whole seconds.
+func graceFor(ms int, graces []api.Grace) int {
+	for i, g := range graces {
+		if ms <= g.GraceMS && (i == 0 || g.GraceMS < ms+1000) {
+			return g.GraceMS
+		}
+	}
+	return 0
+}
+
+// roundGraces gives each query the grace that a cluster has in place of its own.
+func (f *Folder) roundGraces(graces []api.Grace) (rounded int) {
+	for _, q := range f.Queries {
+		if ms := graceFor(q.GraceMS, graces); q.GraceMS != 0 && ms > q.GraceMS {
+			q.GraceMS = ms
+			rounded++
+		}
+	}
+	return rounded
 }
 
 // restoreGraces adds only those that the cluster lacks, since that takes the right to administer.
@@ -220,9 +271,7 @@ func (b *Backup) restoreGraces(ctx context.Context, apiClient *client.Client, r 
 	if err != nil {
 		return err
 	}
-	lacking := slices.DeleteFunc(slices.Clone(b.LaterGracesMS), func(ms int) bool {
-		return ms <= graces[0].GraceMS || slices.ContainsFunc(graces, func(g api.Grace) bool { return ms <= g.GraceMS && g.GraceMS < ms+1000 })
-	})
+	lacking := slices.DeleteFunc(slices.Clone(b.LaterGracesMS), func(ms int) bool { return graceFor(ms, graces) != 0 })
 	if len(lacking) == 0 {
 		return nil
 	}
