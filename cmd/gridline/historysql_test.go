@@ -5,12 +5,18 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/load/traffic"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 func TestTheManualsSQLCountsEachReadingOfHistoryOnce(t *testing.T) {
@@ -36,11 +42,32 @@ func TestTheManualsSQLCountsEachReadingOfHistoryOnce(t *testing.T) {
 
 	sql := regexp.MustCompile("(?s)```sql\n(.*?\n)(SELECT .*?)```").FindStringSubmatch(readText(t, "../../docs/history.md"))
 	check(t, os.WriteFile(filepath.Join(dir, "count.sql"), []byte(sql[1]+sql[2]+";"+sql[1]+"SELECT sum(w) FROM speeds"), 0o600))
-	want := func(count int) {
-		t.Helper()
-		runScript(t, dir, withDuckDB(t)+fmt.Sprintf(`test "$(python3 -c 'import duckdb; print(duckdb.sql(open("count.sql").read()).fetchall()[0][0])')" = %d`, count))
-	}
-	want(1 + 2 + 16 + 32 + 64)
+	wantSQLCount(t, dir, 1+2+16+32+64)
 	check(t, kept.StoreMasks(t.Context(), []api.Mask{{Group: 7, Span: api.Span{FromMS: 1000 * (first + 3*bin - 1), ToMS: 1000 * (first + 3*bin + 1)}}}))
-	want(1 + 2 + 16 + 64)
+	wantSQLCount(t, dir, 1+2+16+64)
+}
+
+func wantSQLCount(t *testing.T, dir string, count int) {
+	t.Helper()
+	runScript(t, dir, withDuckDB(t)+fmt.Sprintf(`test "$(python3 -c 'import duckdb; print(duckdb.sql(open("count.sql").read()).fetchall()[0][0])')" = %d`, count))
+}
+
+func TestTheManualsSQLCountsEachReadingOfTheArchiveOnce(t *testing.T) {
+	long.Only(t, "it needs DuckDB")
+	dir := t.TempDir()
+	a := archive.Archive{Store: store.Folder(filepath.Join(dir, "gridline-data/history")), Cluster: "CLUSTER", City: must(city.New(traffic.NewCity(4, 1)))}
+	write := func(from reading.Second, suffix string, delay uint16, count int) {
+		rows := slices.Repeat(past.Rows{{Due: uint16(from), Delay: delay}}, count)
+		check(t, a.Write(t.Context(), &past.Block{Extent: past.Extent{From: from, To: from + 300}, Cells: []past.Cell{{Rows: rows}}}))
+		name := fmt.Sprintf("s%d-%d_h0", from, from+300)
+		check(t, store.Copy(t.Context(), a.Store, "CLUSTER/_archive/recent/"+name+".parquet", "CLUSTER/_archive/day=1970-01-01/station-0/"+name+suffix+".parquet", 0))
+	}
+	write(0, "_i10", 0, 1)
+	write(0, "_i9", 0, 2) // an earlier import's, which has landed late
+	write(300, "", 5, 4)  // delayed readings of an imported second
+	write(600, "_lacking", 5, 8)
+
+	sql := regexp.MustCompile("(?s)```sql\n(.*?\n)(SELECT .*?)```").FindStringSubmatch(readText(t, "../../docs/archive.md"))
+	check(t, os.WriteFile(filepath.Join(dir, "count.sql"), []byte(sql[1]+sql[2]+";"+sql[1]+"SELECT count(*) FROM readings"), 0o600))
+	wantSQLCount(t, dir, 1+8)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/coordinator/nodes"
@@ -67,8 +66,8 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 		s.History = l.archiveDifference(now, m)
 	}
 	if r := m.Load; r != nil {
-		if r.DroppedBefore != 0 {
-			s.History = "Its disk is nearly full, so it has dropped readings that were not archived yet, up to " + time.Unix(int64(r.DroppedBefore), 0).UTC().Format(time.RFC3339) + "."
+		if r.AwaitsArchive {
+			s.History = "Its disk is nearly full, and it keeps readings that are not archived yet. It sheds new ones until the archive catches up, is turned off, or the disk has room."
 		}
 		s.Load = &api.Load{
 			Station: int32(m.Station), CPU: r.CPU, CPULimit: r.CPULimit, Uplink: r.Uplink, UplinkLimit: r.UplinkLimit,

@@ -61,7 +61,7 @@ func (h *History) compactDay(ctx context.Context, midnight reading.Second, entri
 		for _, group := range overlapping(within) {
 			for _, batch := range batches(group) {
 				rewritten = true
-				if failure := h.replace(ctx, batch, nil); !errors.Is(failure, fs.ErrNotExist) { // another node was first
+				if failure := h.mergeSound(ctx, batch); !errors.Is(failure, fs.ErrNotExist) { // another node was first
 					err = errors.Join(err, failure)
 				}
 			}
@@ -71,6 +71,25 @@ func (h *History) compactDay(ctx context.Context, midnight reading.Second, entri
 		err = errors.Join(err, h.purge(ctx, midnight), h.sweepNotes(ctx, midnight, settled.Add(-longestImport)))
 	}
 	return err
+}
+
+// mergeSound merges those of some files that are not damaged. The others stay, since readers must know which bins they may have replaced.
+func (h *History) mergeSound(ctx context.Context, files []file) error {
+	damage := h.replace(ctx, files, nil)
+	if !errors.Is(damage, errDamaged) {
+		return damage
+	}
+	files = slices.DeleteFunc(files, func(f file) bool {
+		return h.merge(ctx, []file{f}, &everything, false, func(*Bin) error { return nil }) != nil
+	})
+	for _, group := range overlapping(files) {
+		for _, batch := range batches(group) {
+			if err := h.replace(ctx, batch, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return damage
 }
 
 // overlapping divides files into groups whose ranges of generations do not meet.

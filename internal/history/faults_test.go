@@ -322,6 +322,18 @@ func (f *fixture) peakHeap(work func()) (peak int) {
 	return peak
 }
 
+func TestADayIsCompactedAroundADamagedFile(t *testing.T) {
+	f := emptyFixture(t, 1)
+	var damaged string
+	for i := range time.Duration(5) {
+		damaged = f.write(f.bin(f.queries[0], saturday.Add(i*binS*time.Second), 0, nil))
+	}
+	f.check(f.files.Write(t.Context(), damaged, nil))
+	if err := f.Compact(t.Context(), later, saturday); !errors.Is(err, errDamaged) || f.count("day=") != 2 || f.count(damaged) != 1 || f.recorded() != 4 {
+		t.Errorf("the compaction gives %v, and leaves %d bins in %d files", err, f.recorded(), f.count("day="))
+	}
+}
+
 func TestManyImportsToOneDayTakeLittleMemory(t *testing.T) {
 	const files, binsOfDay = 150, 86400 / binS
 	f := emptyFixture(t, 80)
@@ -455,10 +467,9 @@ func TestCompactionsThatMeetDamageLeaveNoCopies(t *testing.T) {
 	f.write(f.bin(f.queries[0], saturday, 1, nil), f.bin(f.queries[len(f.queries)-1], saturday, 1, nil))
 	damaged := f.write(f.bin(f.queries[len(f.queries)-1], saturday, 2, nil))
 	f.check(f.files.Write(t.Context(), damaged, nil))
-	before := f.count("day=")
 	for range 2 {
-		if err := f.Compact(t.Context(), later, saturday); !errors.Is(err, errDamaged) || f.count("day=") != before {
-			t.Errorf("the compaction gives %v, and %d files have become %d", err, before, f.count("day="))
+		if err := f.Compact(t.Context(), later, saturday); !errors.Is(err, errDamaged) || f.count("day=") != 2+1 || f.count(damaged) != 1 || f.recorded() != len(bins) {
+			t.Errorf("the compaction gives %v, and leaves %d of %d bins in %d files", err, f.recorded(), len(bins), f.count("day="))
 		}
 	}
 }

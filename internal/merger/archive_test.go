@@ -2,12 +2,16 @@ package merger
 
 import (
 	"errors"
+	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -34,7 +38,7 @@ func newArchiveHarness(t *testing.T, o options) historyHarness {
 // archived returns how many readings the archive has of each due second before one, and which of those seconds lack anything.
 func (w historyHarness) archived(to reading.Second) (counts []int, lacking []reading.Second) {
 	counts = make([]int, to)
-	a := archive.Archive{Store: w.files, Cluster: w.view.Cluster.ID, City: w.view.City}
+	a := archive.Archive{Store: w.files, Cluster: w.view.Cluster.ID, City: w.view.City, Log: slog.New(slog.DiscardHandler)}
 	l, err := a.List(w.t.Context())
 	for home := city.StationID(0); home < stationCount && err == nil; home++ {
 		var gaps []past.Extent
@@ -192,4 +196,33 @@ func TestTheArchiveWaitsForAFrameThatAStationIsGoingToMake(t *testing.T) {
 	clear(w.doubts)
 	w.run(70)
 	w.wantArchived(50)
+}
+
+func TestFilesThatTheStoreLosesAreWrittenAgainWhileStationsHaveTheirFrames(t *testing.T) {
+	t.Parallel()
+	wantArchivedAgainAfter(t, (*memfiles.Store).Lose)
+}
+
+func TestAFileThatTheStoreDamagesIsWrittenAgainWhileStationsHaveItsFrames(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-damaged-archive-file-is-not-written-again")
+	wantArchivedAgainAfter(t, func(files *memfiles.Store) {
+		for name := range files.Files() {
+			if strings.Contains(name, fmt.Sprint("recent/s", origin)) {
+				_ = files.Write(t.Context(), name, []byte("damaged"))
+			}
+		}
+	})
+}
+
+func wantArchivedAgainAfter(t *testing.T, fault func(*memfiles.Store)) {
+	w := newArchiveHarness(t, options{retention: 120, later: []int{2500}})
+	w.run(40)
+	cluster := w.view.Cluster
+	cluster.Archive.Before = origin + 30
+	w.change(&view.Update{Cluster: &cluster})
+	w.run(5)
+	fault(w.files)
+	w.run(40)
+	w.wantArchived(30)
 }

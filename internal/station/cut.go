@@ -65,8 +65,8 @@ func (s *Station) storesSynced(now node.Now, err error) {
 	if stats.Missing > s.metrics.Archive.Missing {
 		s.Log.Warn("frames are missing, and are lost unless another station has them", "seconds", stats.Missing)
 	}
-	if stats.GivenUp > s.metrics.Archive.GivenUp {
-		s.Log.Error("the disk is nearly full, so frames were dropped before they were archived", "before", stats.GivenUp)
+	if stats.Full && !s.metrics.Archive.Full {
+		s.Log.Error("the disk is nearly full, so new readings are shed until the archive has caught up")
 	}
 	s.metrics.Archived(stats)
 	for _, g := range s.groups {

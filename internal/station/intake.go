@@ -92,7 +92,7 @@ func (s *Station) Schedule() schedule.Schedule {
 // shedding returns which readings the station has no room for.
 func (s *Station) shedding(now node.Now) wire.Shedding {
 	wait := s.meter.UplinkWait(now, s.unsent)
-	if wait > admission.MaxUplinkWait {
+	if wait > admission.MaxUplinkWait || s.frames != nil && s.frames.Full() {
 		return shedAll
 	}
 	punctual, delayed := s.admission.Split(s.admission.Shedding(now))

@@ -53,7 +53,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		s.computeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}
 	load := s.load.rates
-	load.DroppedBefore = s.frames.GivenUp()
+	load.AwaitsArchive = s.frames.Full()
 	load.PendingHandoffs = max(s.frames.PendingHandoffs(), s.arrivals.PendingHandoffs(), s.old.Len())
 	load.Unheard, load.DiskFails = s.frames.Unheard(), s.diskError() != nil
 	for _, g := range s.groups {

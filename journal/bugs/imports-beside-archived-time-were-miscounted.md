@@ -8,10 +8,10 @@
 and an imported file seemed to vouch for the later graces of earlier seconds.
 
 **Fix.** An imported file is known by its name. It lacks every later grace that was due in it, and no later grace of an imported second is counted or missed.
-Backfills and mending give such a bin one row that awaits no addition, so that it is never mixed with rows that the cluster recorded.
+Backfills and mending give such a bin one row that awaits no addition, so that it is never mixed with rows that the cluster recorded. The manual's SQL leaves out the repeated rows too.
 
 **Rejected.** Refusing such bins: with a grace of an hour, the hour before the archive could never be filled.
 
 **Cost.** A question lists the day before as well, if a grace reaches back into it.
 
-**Tests.** `TestACompleteAnswerIsRightAndStaysSoWhateverTheStoreDoes`, `TestAnImportedBinHasOneRowWhichAwaitsNoOther`.
+**Tests.** `TestACompleteAnswerIsRightAndStaysSoWhateverTheStoreDoes`, `TestAnImportedBinHasOneRowWhichAwaitsNoOther`, `TestTheManualsSQLCountsEachReadingOfTheArchiveOnce`.

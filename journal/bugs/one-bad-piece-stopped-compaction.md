@@ -7,6 +7,6 @@
 **Cause.** Compaction returned at the first error, and the gateway then waited an hour.
 
 **Fix.** Each home's hour is compacted by itself, and around any damaged piece, which stays until its day expires. Expiry and mending go on after an error too, and a failure is tried again after a minute.
-An unreadable piece still holds up its own hour, since the error may pass.
+An unreadable piece still holds up its own hour, since the error may pass. A day of history is likewise compacted around a damaged file.
 
-**Test.** `TestCompactionGoesAroundPiecesThatAreUnreadableOrDamaged`.
+**Tests.** `TestADayIsCompactedAroundADamagedFile`, `TestCompactionGoesAroundPiecesThatAreUnreadableOrDamaged`.

@@ -40,10 +40,9 @@ func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []
 		place[row] = i
 	}
 	absent := make(map[uint64][]bool, len(queries)) // by a query's first key, and a row's place
+	firstBin := make(map[uint64]reading.Second, len(queries))
 	for _, q := range queries {
-		for _, row := range rows {
-			absent[q.FirstKey()] = append(absent[q.FirstKey()], row.Start >= q.FirstBin(length))
-		}
+		absent[q.FirstKey()], firstBin[q.FirstKey()] = slices.Repeat([]bool{true}, len(rows)), q.FirstBin(length)
 	}
 	flagOf := func(b *history.Bin) *bool {
 		if i, due := place[history.Row{Start: b.Start(), Due: b.Due()}]; due && absent[b.Generation] != nil {
@@ -51,9 +50,19 @@ func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []
 		}
 		return new(false)
 	}
+	found := func(b *history.Bin) {
+		if *flagOf(b) = false; b.Manifest == history.Moved { // Its query goes on recording it.
+			firstBin[b.Generation] = min(firstBin[b.Generation], b.Start())
+		}
+	}
 	for _, offset := range c.Schedule.BinOffsets(length) {
-		if err := kept.Recorded(ctx, hour-offset, hour+past.Hour-offset, func(b *history.Bin) { *flagOf(b) = false }); err != nil {
+		if err := kept.Recorded(ctx, hour-offset, hour+past.Hour-offset, found); err != nil {
 			return err
+		}
+	}
+	for key, flags := range absent {
+		for i, row := range rows {
+			flags[i] = flags[i] && row.Start >= firstBin[key]
 		}
 	}
 	lacking := slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return !slices.Contains(absent[q.FirstKey()], true) })

@@ -71,18 +71,43 @@ func (l *Listing) filesOf(ctx context.Context, e past.Extent) ([]file, error) {
 //
 // An import has all readings of its seconds, whenever they came. So what any other file has of them in a later grace must not be counted, nor missed.
 func (l *Listing) Imported(ctx context.Context, home city.StationID, from, to reading.Second) (imported []past.Extent, _ error) {
-	for midnight := from / day * day; midnight < to; midnight += day {
-		e := past.Extent{Home: home, From: max(from, midnight), To: min(to, midnight+day)}
-		files, err := l.filesOf(ctx, e)
-		if err != nil {
-			return nil, err
-		}
-		chosen, _ := choose(e, slices.DeleteFunc(files, func(f file) bool { return !f.imported() }))
-		for _, c := range chosen {
+	chosen, _, err := l.chooseOverDays(ctx, home, from, to)
+	for _, c := range chosen {
+		if c.file.imported() {
 			imported = append(imported, c.Extent)
 		}
 	}
-	return imported, nil
+	return imported, err
+}
+
+// Gaps returns the seconds of a span that no file has, for each of some homes.
+func (a *Archive) Gaps(ctx context.Context, homes []city.StationID, from, to reading.Second) (all []past.Extent, _ error) {
+	l, err := a.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, home := range homes {
+		_, gaps, err := l.chooseOverDays(ctx, home, from, to)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, gaps...)
+	}
+	return all, nil
+}
+
+// chooseOverDays is choose for a span of any length.
+func (l *Listing) chooseOverDays(ctx context.Context, home city.StationID, from, to reading.Second) ([]choice, []past.Extent, error) {
+	var files []file
+	for midnight := from / day * day; midnight < to; midnight += day {
+		ofDay, err := l.filesOf(ctx, past.Extent{Home: home, From: max(from, midnight), To: min(to, midnight+day)})
+		if err != nil {
+			return nil, nil, err
+		}
+		files = append(files, ofDay...)
+	}
+	chosen, gaps := choose(past.Extent{Home: home, From: from, To: to}, files)
+	return chosen, gaps, nil
 }
 
 // HasPiece reports whether a piece has been written whole, and not yet compacted.

@@ -59,6 +59,19 @@ func (d *Disk) CutAfter(n int) {
 	d.changesLeft = n
 }
 
+// SetNearlyFull sets what disk.NearlyFull says of its folders.
+func (d *Disk) SetNearlyFull(is bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.nearlyFull = is
+}
+
+func (f folder) NearlyFull() bool {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	return f.disk.nearlyFull
+}
+
 // SetFull sets whether files can be made and grow.
 func (d *Disk) SetFull(full bool) {
 	d.mu.Lock()

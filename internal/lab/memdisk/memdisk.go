@@ -29,6 +29,7 @@ type Disk struct {
 	dirs         map[string]*directory // by path
 	boot         int                   // files that were opened in an earlier boot are unusable
 	full         bool
+	nearlyFull   bool
 	failingSyncs int
 	changesLeft  int // until the power is cut; negative for no limit
 	stats        Stats

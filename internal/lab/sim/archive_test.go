@@ -3,6 +3,9 @@ package sim_test
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"path"
+	"slices"
 	"testing"
 
 	"github.com/gridline/gridline/api"
@@ -10,8 +13,12 @@ import (
 	"github.com/gridline/gridline/internal/gateway/ask"
 	"github.com/gridline/gridline/internal/gateway/httpapi"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
 )
 
@@ -32,6 +39,61 @@ func (c *cluster) runWithArchive() {
 		}
 	})
 	c.runSeed()
+}
+
+// archiveUntilTwoMembersDie returns those, after twice as long as frames are kept.
+func (c *cluster) archiveUntilTwoMembersDie() (dead []*machine) {
+	c.changeCity(func(f *city.File) { f.ArchiveDays, f.RetentionS, f.ResendHorizonS = 1, 30, 15 })
+	c.useStore()
+	if c.seed%2 == 0 {
+		c.addGraces(c.drawLaterGraces(), 3*s)
+	}
+	c.Run(40 * s)
+	for _, id := range c.view.Groups[0].Members[:2] {
+		dead = append(dead, c.machine(id.Name()))
+	}
+	c.powerOff(dead...)
+	c.Run(300 * s)
+	return dead
+}
+
+func TestTheArchiveGoesOnOnceAnEpochIsKnownToBeLost(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 8, func(c *cluster) {
+		dead := c.archiveUntilTwoMembersDie()
+		for _, m := range dead {
+			m.disk.Wipe()
+		}
+		c.startAll(dead)
+		c.tally["fault: frames are lost before they are archived"]++
+		if now := c.Second(); !c.await(300*s, func() bool { return c.view.Cluster.Archive.Before >= now }) {
+			c.violation("the archive has got only to %.0f", at(c.view.Cluster.Archive.Before.Millis()))
+		}
+	}, nil)
+}
+
+func TestAGroupInDoubtMakesOnlyItsOwnStationsKeepTheirFrames(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "one-group-makes-all-stations-keep-their-frames")
+	checkSeeds(t, 8, func(c *cluster) {
+		c.archiveUntilTwoMembersDie()
+		before := map[*machine]memdisk.Image{}
+		for _, m := range c.all(view.Station) {
+			before[m] = m.disk.Snapshot()
+		}
+		c.Run(100 * s)
+		for _, m := range c.all(view.Station) {
+			excused, now := false, m.disk.Snapshot()
+			for _, g := range c.view.Groups {
+				excused = excused || slices.Contains(g.Stations(), m.self.Station) && g.AwaitsEpoch(g.First, c.Second())
+			}
+			for folder, files := range before[m] {
+				if path.Base(folder) == "frames" && !excused && now[folder][slices.Min(slices.Collect(maps.Keys(files)))] != nil {
+					c.violation("%s is in no group that waits, and drops no frames", m.Name)
+				}
+			}
+		}
+	}, nil)
 }
 
 // noMergers leaves a question only the archive's files.

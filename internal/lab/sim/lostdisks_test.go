@@ -19,6 +19,9 @@ func (c *cluster) expectsError(message string) bool {
 	if strings.HasPrefix(message, "cannot write history") || strings.HasPrefix(message, "cannot write the archive") {
 		return c.tally["stores failed"] > 0
 	}
+	if strings.HasPrefix(message, "no station has some frames") {
+		return c.tally["fault: frames are lost before they are archived"] > 0
+	}
 	if message == "the store has gone back" {
 		return c.tally["fault: the store loses its newest commits"] > 0
 	}

@@ -28,7 +28,7 @@ type Archiver struct {
 	length reading.Second
 	newest reading.Second
 
-	pieces   []*piece       // that are due and not yet written, oldest first
+	pieces   []*piece       // that are due and not yet written, oldest first; any that the store has lost are among them
 	listedTo reading.Second // the end of the last that was added to them
 	stopped  bool
 
@@ -36,6 +36,9 @@ type Archiver struct {
 	checkedAt reading.Second // when the store was last searched for the pieces
 	failure   error          // of the last use of the store
 	failedAt  reading.Second
+
+	searching  bool
+	searchedAt reading.Second // when the store was last searched for files that it has lost
 }
 
 // ArchiverConfig is what an Archiver depends on.
@@ -52,6 +55,7 @@ type ArchiverConfig struct {
 type piece struct {
 	past.Extent
 	busy   bool // it is being read or written
+	again  bool // it was written before, and the store has lost it
 	readAt time.Duration
 	block  *past.Block // once it has been read
 
@@ -87,8 +91,10 @@ func (a *Archiver) Stop() { a.stopped = true }
 
 // Before returns the due second before which all of the territory is archived.
 func (a *Archiver) Before() reading.Second {
-	if len(a.pieces) > 0 {
-		return a.pieces[0].From
+	for _, p := range a.pieces {
+		if !p.again {
+			return p.From
+		}
 	}
 	return a.listedTo
 }
@@ -103,7 +109,7 @@ func (a *Archiver) Tick(now node.Now, newest reading.Second) {
 		return
 	}
 	a.newest = newest
-	a.pieces = slices.DeleteFunc(a.pieces, func(p *piece) bool { return p.To <= state.Before && !p.busy })
+	a.pieces = slices.DeleteFunc(a.pieces, func(p *piece) bool { return p.To <= state.Before && !p.busy && !p.again })
 	a.listedTo = max(a.listedTo, state.Before)
 	for to := a.listedTo/a.length*a.length + a.length; to <= newest+1 && len(a.pieces) < maxPieces; to += a.length {
 		for _, home := range a.Homes {
@@ -111,6 +117,7 @@ func (a *Archiver) Tick(now node.Now, newest reading.Second) {
 		}
 		a.listedTo = to
 	}
+	a.searchForLost(now)
 	a.work(now)
 }
 
@@ -198,6 +205,8 @@ func (a *Archiver) read(now node.Now, p *piece) {
 		switch {
 		case r.Complete():
 			p.block = r.Block
+		case p.again: // The next search finds it again.
+			a.drop(p)
 		case p.lostAt != 0 && a.newest >= p.lostAt+sureLoss && min(a.newest, a.Source.Fetcher.Newest(p.Home)) >= p.To+a.View.City.Schedule.Retention():
 			a.Log.Error("no station has some frames, so the archive records them as missing", "station", p.Home, "from", p.From, "to", p.To)
 			p.block = r.Block
@@ -215,11 +224,15 @@ func (a *Archiver) write(p *piece) {
 	var err error
 	a.Env.Background(func() { err = a.store(block, lacking) }, func(now node.Now) {
 		if p.busy = false; err == nil {
-			a.pieces = slices.DeleteFunc(a.pieces, func(other *piece) bool { return other == p })
+			a.drop(p)
 		}
 		a.noteStore(err)
 		a.work(now)
 	})
+}
+
+func (a *Archiver) drop(p *piece) {
+	a.pieces = slices.DeleteFunc(a.pieces, func(other *piece) bool { return other == p })
 }
 
 // store does not let a block that lacks frames replace a piece. The stations may have dropped them just because another merger had written it.
@@ -251,6 +264,8 @@ func (a *Archiver) Problem() string {
 		return fmt.Sprintf("The archive cannot be written: %.300v.", a.failure)
 	}
 	switch oldest := a.pieces[0]; {
+	case oldest.again:
+		return "The store has lost files of the archive. Those that the stations still have are being written again."
 	case a.newest < oldest.To+2*a.usualTime():
 		return ""
 	case len(oldest.unheard) > 0:

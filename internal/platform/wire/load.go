@@ -14,19 +14,19 @@ import (
 
 // StationLoad is a station's last second. Rates are per second.
 type StationLoad struct {
-	CPU             float64        `cbor:"1,keyasint"`           // cores
-	CPULimit        float64        `cbor:"2,keyasint"`           // the cores that the station may use
-	Uplink          float64        `cbor:"3,keyasint"`           // bytes sent to other nodes
-	UplinkLimit     float64        `cbor:"4,keyasint,omitempty"` // 0 means none
-	Received        int            `cbor:"5,keyasint,omitempty"` // readings from senders
-	Refused         int            `cbor:"6,keyasint,omitempty"` // of those, refused for lack of capacity
-	RefusedUnread   int            `cbor:"7,keyasint,omitempty"` // of those, shed by admission control before they were put in a batch
-	Replicated      int            `cbor:"8,keyasint,omitempty"` // readings logged for groups that others lead
-	Groups          []GroupLoad    `cbor:"9,keyasint,omitempty"`
-	PendingHandoffs int            `cbor:"10,keyasint,omitempty"` // groups that it has left, and whose members may lack some of its frames
-	Unheard         bool           `cbor:"40,keyasint,omitempty"` // no member of those groups replies
-	DiskFails       bool           `cbor:"41,keyasint,omitempty"` // its last write of the log or of frames has failed
-	DroppedBefore   reading.Second `cbor:"20,keyasint,omitempty"` // the end of the frames that it has dropped for lack of room, before they were archived
+	CPU             float64     `cbor:"1,keyasint"`           // cores
+	CPULimit        float64     `cbor:"2,keyasint"`           // the cores that the station may use
+	Uplink          float64     `cbor:"3,keyasint"`           // bytes sent to other nodes
+	UplinkLimit     float64     `cbor:"4,keyasint,omitempty"` // 0 means none
+	Received        int         `cbor:"5,keyasint,omitempty"` // readings from senders
+	Refused         int         `cbor:"6,keyasint,omitempty"` // of those, refused for lack of capacity
+	RefusedUnread   int         `cbor:"7,keyasint,omitempty"` // of those, shed by admission control before they were put in a batch
+	Replicated      int         `cbor:"8,keyasint,omitempty"` // readings logged for groups that others lead
+	Groups          []GroupLoad `cbor:"9,keyasint,omitempty"`
+	PendingHandoffs int         `cbor:"10,keyasint,omitempty"` // groups that it has left, and whose members may lack some of its frames
+	Unheard         bool        `cbor:"40,keyasint,omitempty"` // no member of those groups replies
+	DiskFails       bool        `cbor:"41,keyasint,omitempty"` // its last write of the log or of frames has failed
+	AwaitsArchive   bool        `cbor:"30,keyasint,omitempty"` // it sheds all readings, because frames that are not archived have nearly filled its disk
 }
 
 // GroupLoad is what one member knows of a group.

@@ -99,7 +99,7 @@ func (st *Store) moveAgeOn(now node.Now, idx *seriesIndex) {
 }
 
 func (st *Store) expire(now node.Now) {
-	st.makeRoom()
+	st.checkRoom()
 	st.indexes = slices.DeleteFunc(st.indexes, func(idx *seriesIndex) bool {
 		st.moveAgeOn(now, idx)
 		idx.entries = idx.entries[idx.search(st.oldest(idx.series.Group, idx.age.second)):]

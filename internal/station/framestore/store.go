@@ -70,7 +70,7 @@ type Store struct {
 	indexes       []*seriesIndex // in order of series
 	segments      []segment      // those that are no longer written to, oldest first
 	newest        reading.Second
-	givenUp       reading.Second // no earlier frame is kept for the archive
+	full          bool // as Store.Full
 	maintenanceAt time.Duration
 	repaired      int
 	compressed    []byte // the memory in which the last frame was compressed
@@ -189,16 +189,16 @@ func (st *Store) Close() error {
 // Stats describe a store.
 type Stats struct {
 	Bytes     int64
-	Unwritten int            // bytes that wait in memory
-	Damaged   int            // frames that could not be read, and are not yet repaired
-	Missing   int            // sealed seconds of the station's groups, within the retention, of which it has no frame
-	Repaired  int            // frames fetched from other stations since the start
-	GivenUp   reading.Second // as Store.GivenUp
+	Unwritten int  // bytes that wait in memory
+	Damaged   int  // frames that could not be read, and are not yet repaired
+	Missing   int  // sealed seconds of the station's groups, within the retention, of which it has no frame
+	Repaired  int  // frames fetched from other stations since the start
+	Full      bool // as Store.Full
 }
 
 // Stats takes time in proportion to the number of frames.
 func (st *Store) Stats() Stats {
-	stats := Stats{Unwritten: st.writes.queuedBytes, Repaired: st.repaired, GivenUp: st.GivenUp()}
+	stats := Stats{Unwritten: st.writes.queuedBytes, Repaired: st.repaired, Full: st.full}
 	for _, idx := range st.indexes {
 		stats.Missing += st.missing(idx)
 		for _, e := range idx.entries {

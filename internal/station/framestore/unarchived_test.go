@@ -12,7 +12,7 @@ type fullDisk struct{ disk.Folder }
 
 func (fullDisk) NearlyFull() bool { return true }
 
-func TestFramesAreKeptUntilTheyAreArchivedOrTheDiskIsFull(t *testing.T) {
+func TestFramesAreKeptUntilTheyAreArchivedEvenIfTheDiskIsFull(t *testing.T) {
 	c, s := singleStation(t, 1)
 	c.view.City.Schedule, c.view.Cluster.Archive = schedule.New(500, 60, 10), view.Archive{Days: 1, Before: first}
 	const kept = 10 + Margin
@@ -23,13 +23,17 @@ func TestFramesAreKeptUntilTheyAreArchivedOrTheDiskIsFull(t *testing.T) {
 
 	c.view.Cluster.Archive.Before += kept
 	c.seal(5, 1)
-	if s.mustHold(c.made[archived:]); !s.Expired(0, first+kept-1) || s.GivenUp() != 0 {
-		t.Errorf("it keeps frames from %d, and has given up those before %d", s.Oldest(Series{})-first, s.GivenUp())
+	if s.mustHold(c.made[archived:]); !s.Expired(0, first+kept-1) || s.Full() {
+		t.Errorf("it keeps frames from %d; full: %v", s.Oldest(Series{})-first, s.Full())
 	}
 
 	s.folder = fullDisk{s.folder}
 	c.seal(30, 1)
-	if s.mustHold(c.made[len(c.made)-kept:]); s.GivenUp() < first+2*kept || !s.Expired(0, first+2*kept) {
-		t.Errorf("with a full disk it keeps frames from %d, and has given up those before %d", s.Oldest(Series{})-first, s.GivenUp())
+	if s.mustHold(c.made[archived:]); !s.Full() {
+		t.Error("it does not ask for readings to be shed")
+	}
+	c.view.Cluster.Archive.Before += 3 * kept
+	if c.seal(5, 1); s.Full() || !s.Expired(0, first+2*kept) {
+		t.Errorf("once they are archived it keeps frames from %d; full: %v", s.Oldest(Series{})-first, s.Full())
 	}
 }
