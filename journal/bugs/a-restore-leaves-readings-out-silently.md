@@ -8,7 +8,7 @@
 
 **The fix.** Each is counted, and named with its time. An overlap, damage, or a history that does not fit gives status 1, and says to keep the old folder.
 
-**It costs** a read of each archive file's index. Damage in the middle of such a file is still copied unnoticed. The new cluster's answers for the overlap still have only its own readings.
+**It costs** a read of each archive file's index. Damage in the middle of such a file is still copied unnoticed.
 
 **Rejected:** adding the two clusters' readings up. They have no ids, and senders may have sent them to both.
 

@@ -4,11 +4,10 @@
 
 **Found by** an independent test of the operator's tools.
 
-**It shows** if the new cluster's first second comes before the old one's last reading. A first grace of a minute is enough for that, since the cluster then begins a minute before it starts.
-The new archive answers `empty` for that time. The restore [counts the readings, and fails](a-restore-leaves-readings-out-silently.md), and they stay in the old folder.
+**It shows** if the new cluster's first second comes before the old one's last reading, and either the old one had later graces or both saved readings then.
+The new archive has only its own for that time. The restore [counts the others, and fails](a-restore-leaves-readings-out-silently.md), and they stay in the old folder.
+Even where [the overlap is adopted](a-move-drops-the-end-of-the-archive.md), a window of under 120 s from after the new cluster was started goes to its stations, and is `empty` until the retention has passed.
 
-**The cause.** The archive takes each second from one file, and the new cluster has its own.
+**The cause.** The archive takes each second from one file, and reads the cluster's own time with the cluster's own graces.
 
-**Considered, but not built:** ranking the old file above one without readings. At the restore the new cluster may not have archived that time yet. And with later graces, an empty file does not show that its seconds have no readings.
-
-**Test:** `TestReadingsOfATimeInWhichTheNewClusterWasIdleAreAdopted`.
+**Test:** `TestReadingsWithLaterGracesAreAdoptedWhereTheNewClusterWasIdle`.

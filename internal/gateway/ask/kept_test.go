@@ -46,3 +46,11 @@ func TestAWindowTakesNoHoleInAnEarlierPastAsEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSecondIsIdleWhileAGraceCanStillAddToIt(t *testing.T) {
+	w := newWorld(t, 600_500)
+	w.saved = nil
+	if got := w.IdleUntil(t.Context(), w.Cluster.Archive.Before, w.Open); got != w.Open-601 {
+		t.Errorf("it is idle until %d s ago", w.Open-got)
+	}
+}

@@ -39,7 +39,7 @@ type questionHandlers struct {
 
 func newQuestionHandlers(b *backend, history *historyHandlers) *questionHandlers {
 	h := &questionHandlers{backend: b, asking: make(chan struct{}, maxQuestions), history: history}
-	b.OnBlock = h.mergers.Receive
+	b.OnBlock, history.source = h.mergers.Receive, h.source
 	h.mergers.Send = func(home city.StationID, try int, m wire.Message) bool {
 		sent, _ := inspect(b, func(now node.Now) bool { return b.SendToMerger(now, home, try+1, m) }) // The first of a pair writes the archive.
 		return sent
@@ -85,11 +85,13 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 		h.releaseQuota(ctx)
 		return nil, err
 	}
-	// Only the archive knows of the time before the cluster, and it is the quicker for a long window.
+	// Only the archive knows of the time before the cluster was started, which is a grace after its first second. And it is the quicker for a long window.
 	// If its store fails, the stations still have their own readings. A window up to now is then answered as a live one is.
 	const longWindow = 120
 	window := ask.Window{Start: q.FirstEnd - reading.Second(q.Window), End: q.FirstEnd}
-	early, _ := inspect(h.backend, func(node.Now) bool { return window.Start < h.backend.View().Cluster.First })
+	early, _ := inspect(h.backend, func(node.Now) bool {
+		return window.Start-reading.Second(c.Schedule.First()/time.Second) < h.backend.View().Cluster.First
+	})
 	if state := h.backend.archive(); !retained || state.On() && (early || min(state.Before, window.End)-window.Start >= longWindow) {
 		answers, err := h.answerFromArchive(ctx, ask.Question{Query: &q, Period: window}, func(float64) {})
 		if err == nil {

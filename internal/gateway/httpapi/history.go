@@ -17,6 +17,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/ask"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
@@ -50,6 +51,7 @@ type historyHandlers struct {
 	users   chan struct{} // a semaphore of the full turns
 	brief   chan struct{} // and one of the brief turn
 	deleted deletedWriter
+	source  func() (*ask.Source, error) // as that of the questions
 	times   timeLocks
 	masks   chan chan struct{} // asks for the masks to be stored now; the element is closed after the try
 

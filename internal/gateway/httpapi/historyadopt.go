@@ -5,8 +5,10 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway/ask"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -33,7 +35,7 @@ func (h *historyHandlers) adopt(ctx context.Context, in *struct{ Body api.Adopti
 	if err != nil {
 		return nil, err
 	}
-	a := adoption{Adoption: &in.Body, to: to, backend: h.backend}
+	a := adoption{Adoption: &in.Body, to: to, backend: h.backend, source: h.source}
 	done, err := useStore(ctx, h, a.run)
 	h.noteChange()
 	switch {
@@ -51,6 +53,7 @@ type adoption struct {
 	*api.Adoption
 	to      *destination
 	backend *backend
+	source  func() (*ask.Source, error)
 }
 
 func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Adopted, err error) {
@@ -71,6 +74,7 @@ func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Ado
 	}
 	if err == nil && a.Archive {
 		readings.Midnight, readings.Masked = days[0], other.Masked
+		readings.IdleUntil = func(from, to reading.Second) reading.Second { return a.idleUntil(ctx, from, to) }
 		files, err = a.to.archive.Adopt(ctx, readings)
 	}
 	done.Bins, done.ArchiveFiles = bins.Bins, files.ArchiveFiles
@@ -78,6 +82,21 @@ func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Ado
 		done.LeftOut.Add(o)
 	}
 	return done, err
+}
+
+// idleUntil first waits for the seal of the seconds, since a new cluster with a long grace may still take readings for them.
+func (a *adoption) idleUntil(ctx context.Context, from, to reading.Second) reading.Second {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout/2)
+	defer cancel()
+	s, _ := a.source()
+	for s != nil && s.SealsSoon(to) && sleep(ctx, 100*time.Millisecond) {
+		s, _ = a.source()
+	}
+	if s == nil {
+		return from
+	}
+	s.Patience = 5 * time.Second
+	return s.IdleUntil(ctx, from, to)
 }
 
 // days returns the midnights of those that are still to be copied, in order.

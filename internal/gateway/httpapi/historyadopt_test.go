@@ -73,3 +73,22 @@ func TestAMaskIsInTheStoreWhenItIsAcknowledged(t *testing.T) {
 		t.Errorf("the store has %v", stored)
 	}
 }
+
+func TestAnOverlapIsAdoptedUpToTheNewClustersFirstReading(t *testing.T) {
+	r := newHarness(t, 0)
+	first, end := testStart-300, testStart-60
+	r.view.Cluster.First, r.view.Cluster.Archive = first, view.Archive{Days: 2, Before: end}
+	r.start()
+	r.archiveOneReading("test", first, first+100)
+	r.archiveOneReading("test", first+100, end)
+	r.archiveOneReading("old", first-30, first+99)
+	r.archiveOneReading("old", first+99, first+100) // Both have a reading of this second.
+	for range 2 {
+		done, err := r.client(0).Adopt(t.Context(), api.Adoption{Cluster: "old", Archive: true})
+		r.must(err)
+		a, err := r.client(0).Ask(t.Context(), api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 240, EndMS: end.Millis()})
+		if r.must(err); a.Count != 3 || len(done.LeftOut) != 1 || done.LeftOut[0].Readings != 1 {
+			t.Errorf("the count is %d after %+v", a.Count, done)
+		}
+	}
+}

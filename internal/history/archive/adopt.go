@@ -47,7 +47,15 @@ type Adoption struct {
 	Midnight reading.Second
 	Before   reading.Second // when the adopting cluster began
 	Masked   []view.Span    // by the other alone; the readings of all homes are left out
+
+	// IdleUntil returns up to where, in some of its own time, the adopting cluster has no reading and can get none. It may be nil.
+	IdleUntil func(from, to reading.Second) reading.Second
+	idleUntil reading.Second
 }
+
+// overIdle is the rank of what is adopted in place of the cluster's own empty seconds. Like an import, it must have all readings of
+// its seconds, so it is only for files without later graces.
+const overIdle = recorded + 1
 
 // Adopt copies what it lacks of an adoption, and says of how many of the other's files it now has readings, and what it has left out.
 func (a *Archive) Adopt(ctx context.Context, d Adoption) (total api.Adopted, _ error) {
@@ -55,6 +63,9 @@ func (a *Archive) Adopt(ctx context.Context, d Adoption) (total api.Adopted, _ e
 	pieces, err := d.Other.list(ctx, d.Other.recentFolder())
 	if err == nil {
 		err = a.checkHomes(ctx, &d, pieces)
+	}
+	if d.idleUntil = d.Before; err == nil && d.IdleUntil != nil && d.Before < d.Midnight+day {
+		d.idleUntil, err = a.endOfIdleOverlap(ctx, &d, pieces)
 	}
 	if err != nil {
 		return total, err
@@ -81,6 +92,25 @@ func (a *Archive) Adopt(ctx context.Context, d Adoption) (total api.Adopted, _ e
 		}
 	}
 	return total, err
+}
+
+// endOfIdleOverlap goes on from where any earlier adoption of the day has got, since this cluster now seems to have readings before that.
+func (a *Archive) endOfIdleOverlap(ctx context.Context, d *Adoption, pieces []file) (reading.Second, error) {
+	own, err := a.filesOfDay(ctx, d.Midnight)
+	others, failure := d.Other.filesOfDay(ctx, d.Midnight)
+	from, to := max(d.Before, d.Midnight), d.Midnight
+	for _, f := range own {
+		if f.rank == overIdle {
+			from = max(from, f.To)
+		}
+	}
+	for _, f := range slices.Concat(others, pieces) {
+		to = max(to, min(f.To, d.Midnight+day))
+	}
+	if err = cmp.Or(err, failure); err != nil || to <= from {
+		return from, err
+	}
+	return d.IdleUntil(from, to), nil
 }
 
 // checkHomes refuses an archive with files of a station that this city lacks, since nothing else would look at those.
@@ -111,7 +141,9 @@ func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationI
 	own, err := a.list(ctx, folder)
 	var taken, seen []past.Extent
 	for _, f := range own {
-		if f.rank != lacking || f.To != d.Before { // or it only marks the time between the clusters
+		switch {
+		case f.rank == lacking && f.To == d.Before: // It only marks the time between the clusters.
+		case f.From < d.Before || f.imported():
 			taken = append(taken, f.Extent)
 		}
 	}
@@ -121,22 +153,30 @@ func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationI
 	}
 	slices.SortFunc(files, bestFirst)
 	for _, f := range files {
-		if _, _, err := a.readIndex(ctx, f, usualTail); errors.Is(err, ErrOtherCity) {
+		x, _, failure := a.readIndex(ctx, f, usualTail)
+		if errors.Is(failure, ErrOtherCity) {
 			return adopted, ErrOtherCity
-		} else if errors.Is(err, errDamaged) { // A copy of it would keep a later adoption from taking a good one.
+		} else if errors.Is(failure, errDamaged) { // A copy of it would keep a later adoption from taking a good one.
 			adopted.LeftOut.Add(api.Omission{Reason: api.OmittedDamaged, Span: spanOf(f.Extent), Files: 1})
 			continue
-		} else if err != nil {
-			return adopted, err
+		} else if failure != nil {
+			return adopted, failure
 		}
 		unmasked := without([]past.Extent{f.Extent}, masked)
 		wanted := without(unmasked, []past.Extent{{From: d.Before, To: math.MaxInt64}})
+		if len(x.Later) == 0 {
+			wanted = append(wanted, without(unmasked, []past.Extent{{To: d.Before}, {From: d.idleUntil, To: math.MaxInt64}})...)
+		}
 		unseen := without([]past.Extent{f.Extent}, seen) // A piece may be in its hour's file too.
 		seen = append(seen, f.Extent)
 		err = cmp.Or(err, a.countLeftOut(ctx, f, without(unseen, unmasked), api.OmittedMasked, &adopted.LeftOut),
 			a.countLeftOut(ctx, f, without(without(unseen, masked), wanted), api.OmittedOverlap, &adopted.LeftOut))
 		for _, e := range without(wanted, taken) {
-			if to := a.fileOf(e, f.rank, published); err != nil {
+			r := f.rank
+			if e.From >= d.Before {
+				r = overIdle
+			}
+			if to := a.fileOf(e, r, published); err != nil {
 				return adopted, err
 			} else if taken = append(taken, e); e == f.Extent {
 				err = store.Copy(ctx, a.Store, f.path, to.path, f.size)

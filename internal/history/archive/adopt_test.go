@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -114,13 +115,16 @@ func TestTheTimeBetweenTwoClustersIsMissingAlsoWithinOneBin(t *testing.T) {
 	}
 }
 
-func TestReadingsOfATimeInWhichTheNewClusterWasIdleAreAdopted(t *testing.T) {
+func TestReadingsWithLaterGracesAreAdoptedWhereTheNewClusterWasIdle(t *testing.T) {
 	known.Bug(t, "clusters-that-overlap-keep-two-archives")
 	old, f := newFixture(t), newFixture(t)
 	old.Cluster, f.dir, f.Store = "old", old.dir, old.Store
-	old.writePieces(midnight, midnight+past.Hour, 500)
+	b := old.block(midnight, midnight+past.Hour, 500)
+	b.Later = []schedule.Grace{{Delay: schedule.MaxDelay}}
+	old.must(old.Write(t.Context(), b))
+	idle := func(_, to reading.Second) reading.Second { return to }
 	f.must(f.Write(t.Context(), &past.Block{Extent: past.Extent{From: midnight + 2700, To: midnight + past.Hour}}))
-	_, err := f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: midnight, Before: midnight + 2700})
+	_, err := f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: midnight, Before: midnight + 2700, IdleUntil: idle})
 	f.must(err)
 	if got, _, _ := f.readAll(firstHour); len(got) != len(old.given) {
 		t.Errorf("it has %d of %d readings", len(got), len(old.given))

@@ -33,7 +33,7 @@ type file struct {
 	modified time.Time
 }
 
-// A rank says which readings stand, where files differ. Those of one rank have the same. One above recorded is the version of an import.
+// A rank says which readings stand, where files differ. Those of one rank have the same. One above recorded is overIdle, or the version of an import.
 type rank int64
 
 const (

@@ -26,7 +26,7 @@ func versionOf(bins importedBins) (version rank) {
 	for _, b := range bins {
 		version += rank(max(b.ImportedMS, 1))
 	}
-	return version
+	return overIdle + version
 }
 
 // WriteImported makes the files of all that has been imported in an hour.
