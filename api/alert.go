@@ -38,9 +38,9 @@ const (
 	Normal    = "normal"     // not surely beyond the threshold
 	Pending   = "pending"    // surely beyond it, but not yet for the hold time
 	Firing    = "firing"     // it was, and has not surely come back
-	NoTraffic = "no_traffic" // the newest window was empty or withheld and nearly all observed, with no refused reading or silent station
-	NoData    = "no_data"    // the newest window was incomplete, a gap or too little observed, or the query is gone
-	NoVerdict = "no_verdict" // the query has no limit to go by; or it matches a selector, but is mixed or lacks what the rule is on
+	NoTraffic = "no_traffic" // the newest window was empty or withheld, final and nearly all observed, with no refused reading or silent station
+	NoData    = "no_data"    // the newest window was incomplete, a gap or too little observed, or the query is gone, or readings have stopped during a jam
+	NoVerdict = "no_verdict" // the query has no limit to go by, or no readings yet in a window that may grow; or it matches a selector, but is mixed or lacks what the rule is on
 )
 
 // Hidden stands for a webhook, or for its error, where the caller may not see it.

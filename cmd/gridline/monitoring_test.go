@@ -150,3 +150,13 @@ func TestPrometheusFillsTheDashboardAndNoticesDeadNodes(t *testing.T) {
 	demo.Process.Signal(syscall.SIGINT)
 	p.fires("Unwatched")
 }
+
+func TestPrometheusEndsAStandstillOnlyWhenTrafficMoves(t *testing.T) {
+	long.Only(t, "it needs Prometheus")
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("the rules for a standstill are NOT tested: there is no promtool on PATH")
+	}
+	if output, err := exec.Command("promtool", "test", "rules", "../../deploy/prometheus/rules_test.yml").CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}

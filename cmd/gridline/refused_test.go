@@ -117,6 +117,17 @@ func (s *street) awaitState(id string, states ...string) {
 	s.Await(fmt.Sprint("rule ", id, " is in ", states), func() bool { return slices.Contains(states, must(s.Gateways.Alert(s.t.Context(), id)).State) })
 }
 
+// awaitEndOfJam checks that a road without readings counts as empty only after traffic has moved on it.
+func (s *street) awaitEndOfJam(id string) {
+	s.t.Helper()
+	s.awaitLatest(id, "is empty and lacks nothing", func(a *api.Answer) bool { return a.Status == api.Empty && a.Observed == 1 && !a.MayLackTraffic() })
+	s.awaitState(id, api.NoData)
+	s.set(fleet{"bus", 30, 14, 0})
+	s.awaitState(id, api.Normal)
+	s.set()
+	s.awaitState(id, api.NoTraffic)
+}
+
 // logAnswers shows the windows from which a rule's state followed.
 func (s *street) logAnswers(id string, afterMS, throughMS int64) {
 	answers := must(s.Gateways.Watch(s.t.Context(), client.WatchOptions{Queries: []string{id}, AfterMS: afterMS}))
@@ -160,7 +171,7 @@ func TestALateFeedShowsInItsOwnQueriesAndInNoOthers(t *testing.T) {
 	}
 
 	s.set()
-	s.awaitState("buses", api.NoTraffic)
+	s.awaitEndOfJam("buses")
 	endMS := time.Now().UnixMilli() / 1000 * 1000
 	all := must(s.Gateways.Ask(t.Context(), api.Question{Area: api.Box(s.lon-1, s.lat-1, s.lon+1, s.lat+1), Quantiles: []float64{0.5}, WindowS: 600, EndMS: endMS}))
 	s.mu.Lock()
@@ -226,5 +237,5 @@ func TestTheRoadOfADeadStationDoesNotEndAJam(t *testing.T) {
 		t.Errorf("its history is %+v", a)
 	}
 	check(t, s.Restart("station-0"))
-	s.awaitState("street", api.NoTraffic)
+	s.awaitEndOfJam("street")
 }

@@ -86,13 +86,32 @@ groups:
 
   - name: Traffic
     rules:
+      # Once it fires, it goes on until traffic is seen to move, or a scrape shows that the query is gone.
       - alert: GridlineStandstill
-        expr: max by (query) (gridline_answer_standing_ratio) >= 0.9 unless on (query) gridline_query_mixed
+        expr: |
+          (
+            max by (query) (gridline_answer_standing_ratio) >= 0.9
+            or (
+              max by (query) (ALERTS{alertname="GridlineStandstill", alertstate="firing"})
+              unless on (query) (gridline_answer_readings > 0 and gridline_answer_observed_ratio >= 0.9)
+              unless on (query) (ALERTS{alertname="GridlineStandstill"} unless on (query) gridline_query_info and on () up{job="gridline-answers"} == 1)
+            )
+          ) unless on (query) gridline_query_mixed
         for: 10m
         labels: {severity: info}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the readings of {{ $labels.query }} stand still."
+          summary: "{{ $labels.query }} has come to a standstill, and has not been seen to move since."
           runbook: docs/runbook.md#gridlinestandstill
+
+      - alert: GridlineStandstillNoData
+        expr: |
+          max by (query) (ALERTS{alertname="GridlineStandstill", alertstate="firing"})
+          unless on (query) gridline_answer_standing_ratio >= 0.9
+        for: 2m
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.query }} was at a standstill, and now has too few readings to tell."
+          runbook: docs/runbook.md#gridlinestandstillnodata
 
   - name: Nodes and logs
     rules:

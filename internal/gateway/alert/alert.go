@@ -8,6 +8,9 @@
 // A breach counts however little of the window was observed. A window counts as clear, or as without traffic, only if nearly all
 // of it was observed. An empty one must also have had no refused readings and no silent station.
 //
+// An answer cannot tell an empty road from a feed that has stopped. So a jam ends only when traffic is seen to move, and until
+// then a window without readings is missing data.
+//
 // A standstill is a breach of every rule for slow traffic, whatever the values of the few vehicles that move.
 //
 // A road that cannot be told apart from another gets no verdict: each of its windows is missing data.
@@ -26,7 +29,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/labels"
-	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // A Rule is a rule as it is saved. It never changes: one made again under the same id has another CreatedMS.
@@ -48,6 +50,7 @@ const (
 	Breach                   // it is beyond the threshold
 	NoTraffic                // there are too few readings to give a value
 	Missing                  // nothing is known, or too little
+	Unsettled                // there are too few readings so far, but a later grace may bring more
 )
 
 // minObserved is the observed fraction below which a window without a breach counts as missing data, even if it has a value.
@@ -62,6 +65,9 @@ func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 	case a.Standstill() && (below || a.Status == api.Empty):
 		v = api.Value{Quantile: r.Quantile} // Every speed is 0, and so is every share above one.
 	case (a.Status == api.Empty || a.Status == api.Withheld) && wellObserved && !a.MayLackTraffic():
+		if !a.Final {
+			return Unsettled, api.Value{}
+		}
 		return NoTraffic, api.Value{}
 	case a.Status != api.OK || !found:
 		return Missing, api.Value{}
@@ -106,7 +112,13 @@ type State struct {
 	LimitMPS  float64 `json:"limit_mps,omitempty"`  // the query's, at the newest breach
 	NoVerdict bool    `json:"no_verdict,omitempty"` // the rule cannot be applied to the query, except perhaps to its standstill
 
+	FirstKey uint64 `json:"first_key,omitempty"` // the query's, which tells it from another with the same id
+	DueMS    int64  `json:"due_ms,omitempty"`    // the end of its next window
+	UnseenMS int64  `json:"unseen_ms,omitempty"` // how much of the speed's episode does not count towards the hold time
+
 	Labels labels.Set `json:"-"` // the query's, which may be too many to save
+
+	reason reason // for the resolutions of the step that led here
 }
 
 func (s *State) hasEpisode() bool { return s.Speed.SinceMS != 0 || s.Data.SinceMS != 0 }
@@ -117,26 +129,33 @@ func (r *Rule) Start() State { return State{CreatedMS: r.CreatedMS, EndMS: r.Cre
 // minMissingMS is the least hold time for missing data, as a window or two may be lost to any restart.
 const minMissingMS = 10_000
 
-// Step returns the state after one more answer of a query that has some filter, and may be mixed with another road.
-//
-// A query with a least speed shows gridlock as a road without traffic. Its jam is therefore over only when traffic is seen to move.
-func (r *Rule) Step(s State, a *api.Answer, filter reading.Filter, mixed bool) State {
+// Step returns the state after one more answer of a query, which may be mixed with another road.
+func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	if a.EndMS <= s.EndMS {
 		return s
 	}
 	outcome, value := r.Evaluate(a)
-	if s.Mixed = mixed; mixed {
-		outcome, s.Speed = Missing, Episode{} // what fired may have been the other road's
-	}
 	_, below := r.limit()
-	mayStand := below && filter.MinSpeed > 0
+	switch s.Mixed, s.reason = mixed, byTraffic; {
+	case mixed:
+		outcome, s.Speed, s.reason = Missing, Episode{}, roadMixed // what fired may have been the other road's
+	case s.Speed.Firing && (outcome == Unsettled || outcome == NoTraffic && below):
+		outcome = Missing
+	case outcome == NoTraffic || outcome == Unsettled:
+		s.reason = noReadings
+	case outcome == Clear && s.Speed.Firing && r.shareOfLimit() != nil && r.limitMPS != s.LimitMPS:
+		s.reason = limitChanged
+	}
 	hold := int64(r.HoldS) * 1000
 	switch {
 	case outcome == Breach:
-		s.Speed.extend(a.EndMS, a.EndMS, hold)
+		if s.Speed.SinceMS == 0 {
+			s.UnseenMS = 0
+		}
+		s.Speed.extend(a.EndMS, a.EndMS, hold+s.UnseenMS)
 		s.Value, s.Standstill = value, below && a.Standstill()
-		s.CutoffMS, s.Final = a.CutoffMS, a.Final
-	case outcome == Clear || outcome == NoTraffic && !mayStand || !s.Speed.Firing:
+		s.CutoffMS, s.Final, s.LimitMPS = a.CutoffMS, a.Final, r.limitMPS
+	case outcome == Clear || outcome == NoTraffic || !s.Speed.Firing:
 		s.Speed = Episode{}
 	}
 	switch {
@@ -167,6 +186,9 @@ func (s State) Skip(endMS int64) State {
 	return s
 }
 
+// Retired returns the state once the rule has been deleted or replaced.
+func (s State) Retired() State { return State{EndMS: s.EndMS, reason: notWatched} }
+
 // Name returns the state as the API names it, and since when it has been so.
 func (s State) Name() (name string, sinceMS int64) {
 	switch {
@@ -176,7 +198,7 @@ func (s State) Name() (name string, sinceMS int64) {
 		return api.Firing, s.Speed.SinceMS
 	case s.Speed.SinceMS != 0:
 		return api.Pending, s.Speed.SinceMS
-	case s.NoVerdict:
+	case s.NoVerdict || s.Last == Unsettled:
 		return api.NoVerdict, 0
 	case s.Last == NoTraffic:
 		return api.NoTraffic, 0

@@ -17,13 +17,13 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-func (r *Rule) step(s State, a *api.Answer) State { return r.Step(s, a, reading.Filter{}, false) }
+func (r *Rule) step(s State, a *api.Answer) State { return r.Step(s, a, false) }
 
 // window is an answer for a rule of "below 5": Breach, Uncertain, Clear, Empty, a Standstill by distance, Incomplete, or a Gap of one window.
 // N is clear but Nearly all stand, and R and Q are empty with Refused readings or a Quiet station.
 // A small letter is the same in a window that was hardly observed.
 func window(kind rune, end int) *api.Answer {
-	a := &api.Answer{Status: api.OK, EndMS: int64(end) * 5000, Observed: 1}
+	a := &api.Answer{Status: api.OK, EndMS: int64(end) * 5000, Observed: 1, Final: true}
 	if unicode.IsLower(kind) {
 		a.Observed = 0.1
 	}
@@ -63,12 +63,14 @@ func TestRulesFireOnlyOnWhatIsCertain(t *testing.T) {
 		{"so does missing data", "BBIBB", api.Pending, ""},
 		{"an uncertain band resolves nothing", "BBBUUB", api.Firing, "3 Speed firing"},
 		{"a clear band resolves", "BBBC", api.Normal, "3 Speed firing, 4 Speed resolved"},
-		{"an empty road is no jam", "BBBE", api.NoTraffic, "3 Speed firing, 4 Speed resolved"},
+		{"an empty road is no jam", "BBEEEE", api.NoTraffic, ""},
+		{"but silence does not end one", "BBBE", api.NoData, "3 Speed firing"},
+		{"until traffic has moved", "BBBECE", api.NoTraffic, "3 Speed firing, 5 Speed resolved"},
 		{"a standstill is no empty road", "BBBS", api.Firing, "3 Speed firing"},
 		{"it is a jam", "CSSS", api.Firing, "4 Speed firing"},
 		{"also when a few vehicles get through", "CNNNSNB", api.Firing, "4 Speed firing"},
 		{"a refused feed is no empty road", "BBBRRRR", api.NoData, "3 Speed firing, 6 NoData firing"},
-		{"nor is that of a silent station", "BBBQQQE", api.NoTraffic, "3 Speed firing, 6 NoData firing, 7 Speed resolved, 7 NoData resolved"},
+		{"nor is that of a silent station", "BBBQQQCE", api.NoTraffic, "3 Speed firing, 6 NoData firing, 7 Speed resolved, 7 NoData resolved"},
 		{"an outage is no empty road", "Ce", api.NoData, ""},
 		{"a barely observed clear road resolves nothing", "BBBcB", api.Firing, "3 Speed firing"},
 		{"a long outage is missing data", "BBBeucC", api.Normal, "3 Speed firing, 6 NoData firing, 7 Speed resolved, 7 NoData resolved"},
@@ -100,25 +102,25 @@ func TestOnlyAWindowThatWasNearlyAllObservedEndsAJam(t *testing.T) {
 		state    string
 	}{
 		{api.OK, 0.49, api.NoData}, {api.OK, 0.5, api.Firing}, {api.OK, 0.89, api.Firing}, {api.OK, 0.9, api.Normal},
-		{api.Empty, 0.89, api.NoData}, {api.Empty, 0.9, api.NoTraffic},
-		{api.Withheld, 0.89, api.NoData}, {api.Withheld, 0.9, api.NoTraffic},
+		{api.Empty, 0.89, api.NoData}, {api.Empty, 1, api.NoData},
+		{api.Withheld, 0.89, api.NoData}, {api.Withheld, 1, api.NoData},
 	} {
 		a := window('C', 2)
 		a.Status = c.status
 		a.Observed = c.observed
 		next := rule.step(jam, a)
-		if name, _ := next.Name(); name != c.state || next.Speed.Firing != (c.observed < 0.9) {
+		if name, _ := next.Name(); name != c.state || next.Speed.Firing != (c.state != api.Normal) {
 			t.Errorf("%s with %v observed: %s, %+v", c.status, c.observed, name, next)
 		}
 	}
 }
 
-func TestAQueryThatLeavesOutSlowReadingsEndsAJamOnlyWhenTrafficMoves(t *testing.T) {
+func TestAJamEndsOnlyWhenTrafficMoves(t *testing.T) {
 	rule := Rule{Rule: api.Rule{Quantile: 0.5, BelowMPS: new(5.0)}}
 	state := rule.Start()
-	for i, want := range []string{api.NoTraffic, api.Firing, api.Firing, api.Normal} {
-		state = rule.Step(state, window(rune("EBEC"[i]), i+1), reading.Filter{MinSpeed: 100}, false)
-		if name, _ := state.Name(); name != want {
+	for i, want := range []string{api.NoTraffic, api.Firing, api.NoData, api.Normal} {
+		state = rule.Step(state, window(rune("EBEC"[i]), i+1), false)
+		if name, _ := state.Name(); name != want || state.Speed.Firing != (i == 1 || i == 2) {
 			t.Errorf("window %d: %s", i, name)
 		}
 	}
@@ -274,7 +276,7 @@ func TestARoadThatIsMixedWithAnotherGetsNoVerdict(t *testing.T) {
 	rule := Rule{ID: "jam", Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0)}}
 	state := rule.step(rule.Start(), window('B', 1))
 	for i, kind := range "BCES" {
-		state = rule.Step(state, window(kind, i+2), reading.Filter{}, true)
+		state = rule.Step(state, window(kind, i+2), true)
 		if name, _ := state.Name(); name != api.NoData || state.Speed.Firing {
 			t.Errorf("after %c: %+v", kind, state)
 		}

@@ -49,7 +49,6 @@ type Progress struct {
 // An Event is the raising or the resolving of one query's alert. It becomes a Notification only when it is posted.
 type Event struct {
 	Query, Name string
-	Left        bool // it is resolved because the query no longer matches
 	transition
 }
 
@@ -115,12 +114,18 @@ func (m *Matches) Step(events []Event, q *gateway.Query, a *api.Answer) []Event 
 	return events
 }
 
+// Has reports whether there is a state of this very query.
+func (m *Matches) Has(q *gateway.Query) bool {
+	x := m.shardOf(q.ID).matches[q.ID]
+	return x != nil && x.IsOf(q)
+}
+
 // Drop forgets a query that no longer matches, and appends the resolutions of its alerts to events.
 func (m *Matches) Drop(events []Event, id string, nowMS int64) []Event {
 	s := m.shardOf(id)
 	x := s.matches[id]
-	for _, e := range x.events(nil, id, x.State, State{EndMS: nowMS}) {
-		e.Left, s.ChangedMS = true, max(s.ChangedMS, nowMS)
+	for _, e := range x.events(nil, id, x.State, State{EndMS: nowMS, reason: notWatched}) {
+		s.ChangedMS = max(s.ChangedMS, nowMS)
 		events = append(events, e)
 	}
 	m.count(x, -1)

@@ -44,7 +44,29 @@ type transition struct {
 	episode Episode
 	state   State // in which it fired
 	endMS   int64 // when it was resolved, or 0
-	silent  bool  // it was resolved by a window without traffic
+	reason  reason
+}
+
+// A reason is why an alert was resolved. Its number is saved.
+type reason uint8
+
+const (
+	byTraffic reason = iota
+	noReadings
+	notWatched
+	queryReplaced
+	notAnswered
+	limitChanged
+	roadMixed
+)
+
+var reasons = map[reason]string{
+	noReadings:    "no vehicles report from there, or too few: the road is empty, or its feed is down",
+	notWatched:    "the rule no longer watches this query",
+	queryReplaced: "the query was deleted, and another has taken its id",
+	notAnswered:   "the query was changed, and no longer has the percentile or threshold that the rule is on",
+	limitChanged:  "the query's limit was changed or removed",
+	roadMixed:     "the query was changed, and can no longer be told apart from another road",
 }
 
 func transitions(from, to State) (all []transition) {
@@ -53,10 +75,10 @@ func transitions(from, to State) (all []transition) {
 		from, to Episode
 	}{{SpeedAlert, from.Speed, to.Speed}, {NoDataAlert, from.Data, to.Data}} {
 		if c.from.Firing && c.to != c.from {
-			all = append(all, transition{c.name, c.from, from, max(to.EndMS, c.from.SinceMS), to.Last == NoTraffic})
+			all = append(all, transition{c.name, c.from, from, max(to.EndMS, c.from.SinceMS), to.reason})
 		}
 		if c.to.Firing && c.to != c.from {
-			all = append(all, transition{c.name, c.to, to, 0, false})
+			all = append(all, transition{c.name, c.to, to, 0, byTraffic})
 		}
 	}
 	return all
@@ -81,10 +103,8 @@ func (r *Rule) notificationOf(e *Event) *Notification {
 	if e.endMS != 0 {
 		n.Status, n.EndsAt = "resolved", time.UnixMilli(e.endMS).UTC()
 	}
-	if e.Left {
-		n.Annotations["reason"] = "the rule no longer watches this query"
-	} else if e.silent {
-		n.Annotations["reason"] = "no vehicles report from there, or too few: the road is empty, or its feed is down"
+	if e.reason != byTraffic {
+		n.Annotations["reason"] = reasons[e.reason]
 	}
 	maps.Insert(n.Labels, s.Labels.All())
 	maps.Copy(n.Labels, r.Labels)

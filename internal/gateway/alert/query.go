@@ -13,27 +13,64 @@ func Answered(r *api.Rule, q *gateway.Query) bool { return control.Answers(&q.Sp
 
 // Judge returns a query's state after one more of its answers, whose times it changes.
 func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer) State {
+	if gap := gateway.Reason(a.Reason); gap == gateway.Deleted || gap == gateway.Relabelled {
+		return s // These windows may not be due yet. Absent and Drop deal with a query that has left.
+	}
 	// A rule's times are on the cluster's clock, so a window that waits for a later grace counts as ending that much later.
 	if a.EndMS += q.Delay.Millis(); a.Status == api.Gap {
 		a.FirstEndMS += q.Delay.Millis()
 	}
-	if a.EndMS <= s.EndMS {
+	if a.EndMS <= s.EndMS || q.FirstKey() < s.FirstKey {
 		return s
 	}
-	// A query that was deleted and made again has no gap for the windows between, and they must not count towards a hold time.
-	s = s.Skip(cmp.Or(a.FirstEndMS, a.EndMS) - 1000*int64(q.Refresh))
-	if a.Reason == string(gateway.Expired) || a.Reason == string(gateway.Changed) {
-		return s.Skip(a.EndMS)
+	replaced := !s.IsOf(q)
+	if replaced {
+		s = State{CreatedMS: s.CreatedMS, EndMS: s.EndMS, Data: s.Data}
+		if r.Selector != "" { // A rule that names its query lacks data until the new one has some.
+			s.Data = Episode{}
+		}
 	}
-	// A selector may match thousands of these for good. Alerts for their missing data would hide a real outage.
-	if r.Selector != "" && (q.Mixed || !Answered(&r.Rule, q)) {
-		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true}
+	if s = r.judge(s, q, a); replaced {
+		s.reason = queryReplaced
+	}
+	s.FirstKey, s.DueMS = q.FirstKey(), a.EndMS+1000*int64(q.Refresh)
+	return s
+}
+
+// IsOf reports whether the state is a query's own, and not that of an earlier one with the same id.
+func (s *State) IsOf(q *gateway.Query) bool { return s.FirstKey == 0 || s.FirstKey == q.FirstKey() }
+
+// maxPauseMS bounds the gap that a hold time outlasts. A change of a query loses the answers that were on their way.
+const maxPauseMS = 5000
+
+func (r *Rule) judge(s State, q *gateway.Query, a *api.Answer) State {
+	// Windows that have not even a gap must not count towards a hold time.
+	s = s.Skip(cmp.Or(a.FirstEndMS, a.EndMS) - 1000*int64(q.Refresh))
+	switch gap := gateway.Reason(a.Reason); {
+	case gap == gateway.Changed && a.EndMS-a.FirstEndMS < maxPauseMS:
+		s.UnseenMS, s.EndMS = s.UnseenMS+a.EndMS-s.EndMS, a.EndMS
+		return s
+	case gap == gateway.Changed || gap == gateway.Expired:
+		return s.Skip(a.EndMS)
+	case r.Selector == "":
+	// A selector may match thousands of these two kinds for good. Alerts for their missing data would hide a real outage.
+	case q.Mixed:
+		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true, reason: roadMixed}
+	case !Answered(&r.Rule, q):
+		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true, reason: notAnswered}
 	}
 	own := *r
 	own.limitMPS = q.LimitMPS
-	if s = own.Step(s, a, q.Filter, q.Mixed); s.Last == Breach {
-		s.LimitMPS = q.LimitMPS
-	}
+	s = own.Step(s, a, q.Mixed)
 	s.NoVerdict, s.Labels = q.LimitMPS == 0 && r.shareOfLimit() != nil, q.Labels
 	return s
+}
+
+// Absent returns the state at a time when the rule's query does not exist. Data is missing from when its next
+// window was due. Every gateway agrees on that, so the alert's id is the same at each.
+func (r *Rule) Absent(s State, nowMS int64) State {
+	if s.Last = Missing; nowMS < s.DueMS {
+		return s
+	}
+	return r.Step(s, &api.Answer{Status: api.Gap, FirstEndMS: s.DueMS, EndMS: nowMS}, false)
 }

@@ -124,7 +124,7 @@ func (m *monitor) run(life context.Context) {
 	if ctx.Err() != nil {
 		return // a gateway that stops resolves nothing: the others go on
 	}
-	m.moveTo(alert.State{EndMS: m.current().EndMS})
+	m.moveTo(m.current().Retired())
 	saver.Wait()
 	if m.rule.Webhook != "" {
 		m.receipts.removeAfter(life, resolveTimeout) // by when every gateway has finished with them
@@ -202,8 +202,9 @@ func (m *monitor) checkQueryExists() {
 		}
 		return m.backend.Millis(now)
 	})
-	// The gap starts from the last window, which every gateway agrees on, so the alert's id is the same at each.
-	m.moveTo(m.rule.Step(m.current(), &api.Answer{Status: api.Gap, EndMS: millis}, reading.Filter{}, false))
+	if millis != 0 {
+		m.moveTo(m.rule.Absent(m.current(), millis))
+	}
 }
 
 // keepSaved saves the state when it changes. It has its own goroutine, because evaluation must not wait for a coordinator.

@@ -123,7 +123,7 @@ func (s *selectorMonitor) repeat() {
 // stillMatches must be called with the node's lock held.
 func (s *selectorMonitor) stillMatches(id string) bool {
 	q := s.backend.standingQuery(id)
-	return q != nil && s.selector.Matches(q.Labels)
+	return q != nil && s.selector.Matches(q.Labels) && s.matches.Has(q)
 }
 
 // dropUnless resolves the alerts of the queries that do not stay. It asks with the node's lock held.

@@ -118,7 +118,7 @@ func TestAMatchsJamOutlastsItsGatewayAndIsResolvedUnderTheSameID(t *testing.T) {
 	}
 }
 
-func TestAlertsHaveTheirQuerysLabelsFromAGatewaysStartAndSayWhenSilenceEndsThem(t *testing.T) {
+func TestAlertsHaveTheirQuerysLabelsFromAGatewaysStartAndSayWhenAChangeEndsThem(t *testing.T) {
 	r := newJamTest(t, 1)
 	r.addRoad("q", "primary", 20)
 	r.change("q", api.Change{Labels: map[string]string{"area": "north", "mixed_with": "", "rule": "its own"}})
@@ -152,7 +152,9 @@ func TestAlertsHaveTheirQuerysLabelsFromAGatewaysStartAndSayWhenSilenceEndsThem(
 	old.kill()
 	r.start()
 	r.send(answer.Answer{Query: r.ok("q", 2, 0).Query, End: testStart + 2, Status: answer.Empty, Observed: 1})
-	hears("resolved", "or its feed is down")
+	r.change("q", api.Change{MixedWith: new("the bridge")})
+	r.send(r.ok("q", 1, 300), r.ok("q", 2, 300), r.ok("q", 3, 300))
+	hears("resolved", "from another road")
 }
 
 func TestThousandsOfJamsAtOnceAreEachFiredAndThenResolved(t *testing.T) {

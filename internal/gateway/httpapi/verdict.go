@@ -56,6 +56,8 @@ func judge(q *gateway.Query, a *api.Answer, leastObserved float64) verdict {
 		return verdict{traffic: standstill, ranked: true}
 	case a.Status == api.Empty && q.MinSpeed > 0: // the road is either empty or jammed
 		return verdict{traffic: noData}
+	case a.Status == api.Empty && !a.Final: // its feed may only be late
+		return verdict{traffic: noData}
 	case a.Status == api.Empty:
 		return verdict{traffic: noTraffic}
 	case q.LimitMPS < 0.01: // which is saved as 0

@@ -100,7 +100,7 @@ func (t *Tracker) checkContacts(now node.Now) {
 func (t *Tracker) check(now node.Now, c *contact) {
 	n := Note{From: c.noted + 1, Through: t.Schedule.Second(now), HomeSilent: true}
 	switch station, joined := t.View.Nodes[c.name]; {
-	case !joined:
+	case !joined || station.Banned: // A banned station cannot be forgotten, but is as surely gone.
 		return
 	case station.Run != c.run:
 		c.run, n.Through = station.Run, max(n.Through, c.ahead)

@@ -1,0 +1,140 @@
+package alert
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+)
+
+// A receiver notes what a rule with a selector tells it.
+type receiver struct {
+	rule    Rule
+	matches *Matches
+	heard   []string
+}
+
+func newReceiver(rule Rule, holdS int) *receiver {
+	r := &receiver{rule: rule}
+	r.rule.HoldS = holdS
+	r.matches, _ = NewMatches(&r.rule, [Shards][]byte{}, noQuery)
+	return r
+}
+
+func (r *receiver) step(q *gateway.Query, answers ...*api.Answer) {
+	for _, a := range answers {
+		r.hear(r.matches.Step(nil, q, a))
+	}
+}
+
+func (r *receiver) hear(events []Event) {
+	for _, e := range events {
+		n := r.rule.notificationOf(&e)
+		text := fmt.Sprint(strings.TrimPrefix(n.Labels["alertname"], "Gridline"), " ", n.StartsAt.Unix(), " ", n.Status)
+		if n.Annotations["reason"] != "" {
+			text += " for a reason"
+		}
+		r.heard = append(r.heard, text)
+	}
+}
+
+func (r *receiver) expect(t *testing.T, want string) {
+	t.Helper()
+	if got := strings.Join(r.heard, ", "); got != want {
+		t.Errorf("heard %q, want %q", got, want)
+	}
+	r.heard = nil
+}
+
+func TestSilenceAfterAJamIsMissingData(t *testing.T) {
+	for _, silence := range []api.Answer{{Status: api.Empty, Final: true}, {Status: api.Empty}, {Status: api.Withheld, Final: true}} {
+		r, q := newReceiver(anyJam, 0), roadWithLimit("q", 20)
+		r.step(q, medianAt(1, 1))
+		for silence.EndMS, silence.Observed = 2000, 1; silence.EndMS < 20_000; silence.EndMS += 1000 {
+			r.step(q, &silence)
+		}
+		r.expect(t, "Speed 1 firing, NoData 2 firing")
+		r.step(q, medianAt(20, 19))
+		r.expect(t, "Speed 1 resolved, NoData 2 resolved")
+	}
+}
+
+func TestAnEmptyWindowThatMayGrowIsNoEmptyRoadAndNoOutage(t *testing.T) {
+	r, q := newReceiver(anyJam, 0), roadWithLimit("q", 20)
+	for end := int64(1000); end < 20_000; end += 1000 {
+		r.step(q, &api.Answer{Status: api.Empty, Observed: 1, EndMS: end})
+	}
+	if r.expect(t, ""); r.matches.Counts() != (api.Matches{NoVerdict: 1}) {
+		t.Errorf("%+v", r.matches.Counts())
+	}
+}
+
+func TestSpeedingEndsWithAnEmptyWindowOnlyIfItIsFinal(t *testing.T) {
+	r, q := newReceiver(Rule{Rule: api.Rule{Selector: "a=b", Quantile: 0.5, AboveMPS: new(20.0)}}, 0), roadWithLimit("q", 20)
+	r.step(q, medianAt(1, 30), &api.Answer{Status: api.Empty, Observed: 1, EndMS: 2000})
+	r.expect(t, "Speed 1 firing")
+	r.step(q, &api.Answer{Status: api.Empty, Observed: 1, EndMS: 3000, Final: true})
+	r.expect(t, "Speed 1 resolved for a reason")
+}
+
+func TestAChangeOfAQueryThatEndsAnAlertSaysSo(t *testing.T) {
+	for name, change := range map[string]func(*gateway.Query){
+		"another percentile": func(q *gateway.Query) { q.Quantiles = []float64{0.85} },
+		"no limit":           func(q *gateway.Query) { q.LimitMPS = 0 },
+		"a lower limit":      func(q *gateway.Query) { q.LimitMPS = 8 },
+		"mixed":              func(q *gateway.Query) { q.Mixed = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, q := newReceiver(anyJam, 0), roadWithLimit("q", 20)
+			r.step(q, medianAt(1, 5))
+			change(q)
+			r.step(q, medianAt(2, 5))
+			r.expect(t, "Speed 1 firing, Speed 1 resolved for a reason")
+		})
+	}
+}
+
+func TestAQueryThatIsMadeAgainInheritsNoAlertAndNoHoldTime(t *testing.T) {
+	r, old, again := newReceiver(anyJam, 2), roadWithLimit("q", 20), roadWithLimit("q", 20)
+	old.Key, again.Key = 1, 2
+	r.step(old, medianAt(1, 1), medianAt(2, 1), medianAt(3, 1))
+	r.step(again, medianAt(4, 1), medianAt(5, 1))
+	r.expect(t, "Speed 1 firing, Speed 1 resolved for a reason")
+	r.step(again, medianAt(6, 1))
+	r.expect(t, "Speed 4 firing")
+}
+
+func TestTheWindowThatAChangeLosesOnlyPausesAHoldTime(t *testing.T) {
+	r, q := newReceiver(anyJam, 3), roadWithLimit("q", 20)
+	r.step(q, medianAt(1, 1), medianAt(2, 1), &api.Answer{Status: api.Gap, Reason: string(gateway.Changed), FirstEndMS: 3000, EndMS: 3000}, medianAt(4, 1))
+	r.expect(t, "")
+	r.step(q, medianAt(5, 1))
+	r.expect(t, "Speed 1 firing")
+}
+
+func TestAnEmptyRoadWasNearlyAllObservedAndLacksNoTraffic(t *testing.T) {
+	for _, status := range []string{api.Empty, api.Withheld} {
+		for a, want := range map[*api.Answer]Outcome{
+			{Observed: 0.9}: NoTraffic, {Observed: 0.89}: Missing, {Observed: 1, Refused: 1}: Missing, {Observed: 1, SilentStations: 1}: Missing,
+		} {
+			a.Status, a.Final = status, true
+			if got, _ := anyJam.Evaluate(a); got != want {
+				t.Errorf("%+v: %v", a, got)
+			}
+		}
+	}
+}
+
+func TestAnAbsentQueryLacksDataFromWhenItsNextWindowWasDue(t *testing.T) {
+	rule, q := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(4.0), HoldS: 20}}, roadWithLimit("q", 20)
+	q.Refresh = 30
+	s := rule.Judge(rule.Start(), q, medianAt(30, 9))
+	for _, second := range []int64{52, 62, 79, 80} {
+		s = rule.Absent(s, 1000*second)
+		if name, _ := s.Name(); name != api.NoData || s.Data.Firing != (second == 80) {
+			t.Errorf("at %d s: %+v", second, s)
+		}
+	}
+}
