@@ -98,6 +98,7 @@ func (h *History) ImportedBins(ctx context.Context, q *view.Query, from, to read
 }
 
 // ImportBatch is Import for a batch, whose bins must ascend within one day. After ErrChanged its rows may or may not stand.
+// After ErrTooLarge nothing has been stored, and smaller batches may fit.
 func (h *History) ImportBatch(ctx context.Context, batch *api.Batch, to *Destination) (recorded []Bin, bytes int, err error) {
 	want := importedOf(to.Queries, batch.Bins[0].StartMS, batch.Bins[len(batch.Bins)-1].StartMS+1000)
 	want.since = BeforeAllImports
@@ -105,7 +106,7 @@ func (h *History) ImportBatch(ctx context.Context, batch *api.Batch, to *Destina
 	m := merging{History: h, to: to, stored: map[key]*Bin{}, old: map[string]manifest{}, new: map[string]manifest{}}
 	before, err := h.files(ctx, midnight)
 	if err == nil && !batch.Replace {
-		err = h.read(ctx, midnight, before, want, func(b *Bin) { m.stored[b.key()] = b.clone() })
+		err = m.load(ctx, midnight, before, want)
 	}
 	m.bins = make([]Bin, 0, len(batch.Bins)*len(to.Queries))
 	for i := 0; err == nil && i < len(batch.Bins); i++ {
@@ -135,6 +136,22 @@ type merging struct {
 	stored   map[key]*Bin
 	old, new map[string]manifest // by the name of the old; the new one of the bins that keep no part is under ""
 	bins     []Bin               // until the new manifests are written, they name the old
+}
+
+// load reads the stored bins that the batch may add to. A small batch can meet large ones.
+func (m *merging) load(ctx context.Context, midnight reading.Second, files []file, want *selection) error {
+	const copies = 4 // the stored bin, the new one, its parts, and their file
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	bytes := 0
+	err := m.read(ctx, midnight, files, want, func(b *Bin) {
+		if bytes += copies * b.Bytes(); m.MaxBytes > 0 && bytes > m.MaxBytes {
+			stop(ErrTooLarge)
+		} else {
+			m.stored[b.key()] = b.clone()
+		}
+	})
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 func (m *merging) add(ctx context.Context, in *api.BatchBin, replace bool) error {

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"unsafe"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -96,3 +98,12 @@ func (r Row) Bin(query string, generation uint64, length, nextDue reading.Second
 	}
 	return b
 }
+
+// MostSpeeds returns about how many speeds a bin can have, whatever its readings.
+func MostSpeeds(epsilon float64) int { return int(min(1/epsilon, float64(reading.MaxSpeed))) + 1 }
+
+// BytesOfBin returns the memory of a Bin that has so many speeds, and no parts.
+func BytesOfBin(speeds int) int { return int(unsafe.Sizeof(Bin{})) + 12*speeds }
+
+// Bytes returns the memory that the bin takes.
+func (b *Bin) Bytes() int { return BytesOfBin(len(b.Speeds)) + len(b.Parts) }

@@ -33,7 +33,7 @@ type History struct {
 	Cluster string // names its folder, since another cluster numbers its queries afresh
 	Log     *slog.Logger
 
-	MaxBytes int             // that the sums and open files of one call of Answer may take; 0 for no limit
+	MaxBytes int             // that one call of Answer or ImportBatch may take; 0 for no limit
 	Standing map[uint64]bool // the first generations of the queries that exist, whose bins go only when they expire
 	Masked   Masked          // their bins are not answered with, but stay where they are, since a mask can be undone
 

@@ -69,6 +69,8 @@ type cluster struct {
 
 	clock time.Duration // by which the gateway's is ahead
 	once  bool          // a batch that meets another is not made again
+
+	tooLarge int // batches that were refused for that
 }
 
 func registered(id string) api.Registered {
@@ -107,6 +109,9 @@ func (c *cluster) Import(ctx context.Context, b *api.Batch) (api.ImportResult, e
 	recorded, _, err := c.ImportBatch(ctx, b, &history.Destination{Queries: c.find(b.Queries), Bin: 300, Retained: reading.SecondOf(now), ImportedMS: now})
 	if errors.Is(err, history.ErrChanged) && !c.once {
 		err = &api.Problem{Status: http.StatusPreconditionFailed}
+	} else if errors.Is(err, history.ErrTooLarge) {
+		c.tooLarge++
+		err = &api.Problem{Status: http.StatusRequestEntityTooLarge}
 	}
 	return history.ImportResult(recorded), err
 }

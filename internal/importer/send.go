@@ -41,6 +41,8 @@ type target struct {
 	count    func(*bin) []history.Bin // one for each name
 	rows     func(*bin) []byte        // nil unless it keeps the readings
 	note     func(updates []update, recorded map[string][]int64)
+
+	mostRows atomic.Int64 // of a request, once the gateway has found one too large
 }
 
 // Send makes the bins and imports them, a few batches at a time and roughly in order. It calls progress after each, from any goroutine.
@@ -80,7 +82,8 @@ func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share fl
 }
 
 func (im *Importer) sendAll(ctx context.Context, starts []int64, targets []*target, progress func(share float64)) error {
-	const mostRows = 4 << 20 // in the batches that are under way, unless one has more
+	const mostRows = 4 << 20        // in the batches that are under way, unless one has more
+	const bytesOfRow = 2 * rowBytes // with its fingerprint and copies
 	room := semaphore.NewWeighted(mostRows)
 	all, batchCtx := errgroup.WithContext(ctx)
 	all.SetLimit(runtime.GOMAXPROCS(0) + requestsAtOnce)
@@ -89,7 +92,7 @@ func (im *Importer) sendAll(ctx context.Context, starts []int64, targets []*targ
 	for _, some := range im.batches(starts) {
 		b, rows := &batch{starts: some, headed: make(chan struct{})}, int64(0)
 		for _, start := range some {
-			rows = min(mostRows, rows+int64(im.bins[start].rows()+len(im.queries)))
+			rows = min(mostRows, rows+int64(im.bins[start].rows()+im.countBytes(start)/bytesOfRow))
 		}
 		if previous != nil {
 			b.turn = previous.headed
@@ -213,15 +216,28 @@ func (im *Importer) completeHeadings(ctx context.Context, batch *batch, bins []*
 	return kept, nil
 }
 
+// mostCountBytes bounds the queries' bins of one batch, unless those of one start take more.
+const mostCountBytes = 128 << 20
+
+// countBytes returns the most memory that the queries' bins of one start can take.
+func (im *Importer) countBytes(start int64) (bytes int) {
+	rows := im.bins[start].rows()
+	for _, q := range im.queries {
+		bytes += history.BytesOfBin(min(rows, history.MostSpeeds(q.Epsilon)))
+	}
+	return bytes
+}
+
 // batches divides the bins among requests.
 func (im *Importer) batches(starts []int64) (batches [][]int64) {
 	const bytesOfBin = 400 // besides its fingerprints, about
 	for _, rest := range byDay(starts) {
 		for len(rest) > 0 {
 			n := 0
-			for bytes := 0; n < len(rest); n++ {
+			for bytes, counts := 0, 0; n < len(rest); n++ {
+				counts += im.countBytes(rest[n])
 				bytes += bytesOfBin + fingerprintBytes*im.bins[rest[n]].rows()
-				if n > 0 && (bytes > requestBytes || (n+1)*len(im.queries) > history.MaxBatchRows) {
+				if n > 0 && (bytes > requestBytes || counts > mostCountBytes || (n+1)*len(im.queries) > history.MaxBatchRows) {
 					break
 				}
 			}
@@ -306,7 +322,7 @@ func (t *target) writeNotes(ctx context.Context, dayMS int64, parts []*part) err
 	return nil
 }
 
-// send imports the updates for the queries from one index up to another. It halves those until they fit in a request.
+// send imports the updates for the queries from one index up to another. It halves those, and then the updates, until they fit in a request and in the gateway.
 func (t *target) send(ctx context.Context, updates []update, from, to int, recorded map[string][]int64) error {
 	const bytesOfQuery = 50 // besides its id
 	batch, bytes := api.Batch{Queries: t.names[from:to], Replace: t.covers()}, 0
@@ -328,15 +344,25 @@ func (t *target) send(ctx context.Context, updates []update, from, to int, recor
 		}
 		batch.Bins = append(batch.Bins, b)
 	}
-	if middle := (from + to) / 2; middle > from && (bytes > requestBytes || (to-from)*len(updates) > history.MaxBatchRows) {
-		if err := t.send(ctx, updates, from, middle, recorded); err != nil {
+	middle, rows := (from+to)/2, int64((to-from)*len(updates))
+	if middle == from || bytes <= requestBytes && rows <= cmp.Or(t.mostRows.Load(), history.MaxBatchRows) {
+		reply, err := t.cluster.Import(ctx, &batch)
+		for id, starts := range reply.Recorded {
+			recorded[id] = append(recorded[id], starts...)
+		}
+		if client.StatusOf(err) != http.StatusRequestEntityTooLarge || rows == 1 {
 			return err
 		}
-		return t.send(ctx, updates, middle, to, recorded)
+		t.mostRows.Store(rows * 3 / 4)
 	}
-	reply, err := t.cluster.Import(ctx, &batch)
-	for id, starts := range reply.Recorded {
-		recorded[id] = starts
+	if half := len(updates) / 2; middle == from {
+		if err := t.send(ctx, updates[:half], from, to, recorded); err != nil {
+			return err
+		}
+		return t.send(ctx, updates[half:], from, to, recorded)
 	}
-	return err
+	if err := t.send(ctx, updates, from, middle, recorded); err != nil {
+		return err
+	}
+	return t.send(ctx, updates, middle, to, recorded)
 }

@@ -97,7 +97,10 @@ func (l Line) Cut(from, to float64) Line {
 
 // Simplified leaves out the vertices that move the line by less than a metre, by the Douglas-Peucker algorithm.
 // Each segment of a corridor is work for the mergers.
-func (l Line) Simplified() Line {
+func (l Line) Simplified() Line { return l.simplified(0) }
+
+func (l Line) simplified(depth int) Line {
+	const deepest = 64 // A line that goes round in laps loses one vertex at each depth, which takes quadratic time.
 	farthest, most := 0, 1.0
 	for i := 1; i < len(l)-1; i++ {
 		if _, metres := Nearest(l[0], l.End(), l[i]); metres > most {
@@ -107,7 +110,10 @@ func (l Line) Simplified() Line {
 	if farthest == 0 {
 		return Line{l[0], l.End()}
 	}
-	return append(l[:farthest+1].Simplified(), l[farthest:].Simplified()[1:]...)
+	if depth > deepest {
+		farthest = len(l) / 2
+	}
+	return append(l[:farthest+1].simplified(depth+1), l[farthest:].simplified(depth + 1)[1:]...)
 }
 
 // DistanceTo is the metres from the line to a point.

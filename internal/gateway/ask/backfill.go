@@ -35,7 +35,7 @@ type Backfiller struct {
 const (
 	// takeOverAfter is how long a gateway waits for each one before it.
 	takeOverAfter = 20 * time.Second
-	// rowsAtOnce bounds the memory of one round.
+	// rowsAtOnce bounds the work of one round.
 	rowsAtOnce = 100_000
 
 	day = 24 * past.Hour
@@ -71,13 +71,12 @@ func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.Histo
 	for _, q := range due {
 		b.lastIn[q.FirstKey()] = b.rounds
 	}
-	bins, ends, err := s.bins(ctx, due, from, to)
-	if err == nil {
+	ends, err := s.writeBins(ctx, kept, due, from, to, func(some []*view.Query, bins []history.Bin, ends progress) []history.Bin {
 		madeBefore := func(row history.Bin) bool {
 			return ends[row.Generation] <= row.Due() && row.Due() < b.passed[row.Generation]
 		}
-		err = kept.Write(ctx, s.oldOnes(due, slices.DeleteFunc(bins, madeBefore)))
-	}
+		return s.oldOnes(some, slices.DeleteFunc(bins, madeBefore))
+	})
 	if err != nil {
 		return false, err
 	}
@@ -131,7 +130,7 @@ func (b *Backfiller) nextRound(s *Source, due []*view.Query) (queries []*view.Qu
 	lead := slices.MinFunc(due, func(p, q *view.Query) int { return cmp.Compare(b.lastIn[p.FirstKey()], b.lastIn[q.FirstKey()]) })
 	bin := reading.Second(s.Archive.City.HistoryBinS)
 	from = b.next(s, lead)
-	to = min(s.ready(lead), from/day*day+day, from+max(1, reading.Second(rowsAtOnce/len(due)))*bin)
+	to = min(s.ready(lead), from/day*day+day, from+s.spanFor(due), from+max(1, reading.Second(rowsAtOnce/len(due)))*bin)
 	if hour := past.HourOf(to); hour > from {
 		to = hour // so that no file is read twice
 	}

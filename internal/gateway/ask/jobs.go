@@ -28,7 +28,9 @@ type Jobs[R any] struct {
 type Job[R any] struct {
 	ID, Owner string
 
-	progress atomic.Uint64 // the bits of a float64
+	progress atomic.Uint64   // the bits of a float64
+	fetched  atomic.Bool     // Wait has returned its result
+	ctx      context.Context // ends when it is removed
 	cancel   func()
 	timer    *time.Timer // removes it
 	done     chan struct{}
@@ -39,7 +41,7 @@ type Job[R any] struct {
 // Start runs work in the background.
 func (js *Jobs[R]) Start(ctx context.Context, owner string, work func(ctx context.Context, progress func(float64)) (R, error)) *Job[R] {
 	j := &Job[R]{ID: rand.Text(), Owner: owner, done: make(chan struct{})}
-	ctx, j.cancel = context.WithCancel(ctx)
+	j.ctx, j.cancel = context.WithCancel(ctx)
 	js.mu.Lock()
 	defer js.mu.Unlock()
 	if js.byID == nil {
@@ -48,7 +50,7 @@ func (js *Jobs[R]) Start(ctx context.Context, owner string, work func(ctx contex
 	js.byID[j.ID], j.timer = j, time.AfterFunc(keptFor, func() { js.Remove(j) })
 	go func() {
 		defer close(j.done)
-		j.result, j.err = work(ctx, func(share float64) { j.progress.Store(math.Float64bits(share)) })
+		j.result, j.err = work(j.ctx, func(share float64) { j.progress.Store(math.Float64bits(share)) })
 		js.finish(j)
 	}()
 	return j
@@ -83,6 +85,23 @@ func (js *Jobs[R]) Remove(j *Job[R]) {
 	js.remove(j)
 }
 
+// RemoveAfter removes a job when a context ends.
+func (js *Jobs[R]) RemoveAfter(ctx context.Context, j *Job[R]) {
+	stop := context.AfterFunc(ctx, func() { js.Remove(j) })
+	context.AfterFunc(j.ctx, func() { stop() })
+}
+
+// RemoveFetched removes the jobs whose results somebody has had.
+func (js *Jobs[R]) RemoveFetched() {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	for _, j := range js.byID {
+		if j.fetched.Load() {
+			js.remove(j)
+		}
+	}
+}
+
 func (js *Jobs[R]) remove(j *Job[R]) {
 	j.cancel()
 	j.timer.Stop()
@@ -97,6 +116,7 @@ func (j *Job[R]) Progress() float64 { return math.Float64frombits(j.progress.Loa
 func (j *Job[R]) Wait(ctx context.Context, longest time.Duration) (result R, done bool, _ error) {
 	select {
 	case <-j.done:
+		j.fetched.Store(true)
 		return j.result, true, j.err
 	case <-time.After(longest):
 		return result, false, nil

@@ -67,10 +67,9 @@ func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []
 	}
 	lacking := slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return !slices.Contains(absent[q.FirstKey()], true) })
 	for some := range slices.Chunk(lacking, max(1, rowsAtOnce/len(rows))) {
-		bins, _, err := s.bins(ctx, some, hour, hour+past.Hour)
-		if err == nil {
-			err = kept.Write(ctx, slices.DeleteFunc(bins, func(b history.Bin) bool { return !*flagOf(&b) }))
-		}
+		_, err := s.writeBins(ctx, kept, some, hour, hour+past.Hour, func(_ []*view.Query, bins []history.Bin, _ progress) []history.Bin {
+			return slices.DeleteFunc(bins, func(b history.Bin) bool { return !*flagOf(&b) })
+		})
 		if err != nil {
 			return err
 		}

@@ -37,6 +37,8 @@ type Source struct {
 	Mergers Mergers
 	// Patience is for how long readings that are out of the mergers' reach are asked for again.
 	Patience time.Duration
+	// Memory is the bytes that making bins may take, or 0 for no limit.
+	Memory int
 
 	// An adopted archive may have graces that this cluster does not know. Its readings count as if they had come on time.
 	adoptedGraces bool

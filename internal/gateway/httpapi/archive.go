@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+	"unsafe"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
@@ -52,7 +53,7 @@ func (h *questionHandlers) source() (s *ask.Source, err error) {
 }
 
 // answerFromArchive first waits for the period's end, if that is about to be sealed.
-func (h *questionHandlers) answerFromArchive(ctx context.Context, q ask.Question, progress func(float64)) (answers func() []api.Answer, _ error) {
+func (h *questionHandlers) answerFromArchive(ctx context.Context, q ask.Question, progress func(float64)) (answers historyEvents, _ error) {
 	s, err := h.source()
 	for _, end := q.Period.Span(q.Period.Steps() - 1); s != nil && s.SealsSoon(end) && ctx.Err() == nil; s, err = h.source() {
 		time.Sleep(50 * time.Millisecond)
@@ -65,29 +66,52 @@ func (h *questionHandlers) answerFromArchive(ctx context.Context, q ask.Question
 	if err != nil {
 		return nil, fmt.Errorf("the archive cannot be read: %w", err)
 	}
-	shown := &gateway.Query{Query: *q.Query, Digest: area.Digest(q.Query.Area), BBox: area.Bounds(q.Query.Area).Degrees()}
-	return func() []api.Answer { // which take several times the memory
-		answers := make([]api.Answer, len(found))
-		for step, a := range found {
-			answers[step] = answerOf(&gateway.Event{Query: shown, Answer: a.Answer})
-			start, end := q.Period.Span(step)
-			answers[step].StartMS, answers[step].EndMS, answers[step].CutoffMS = start.Millis(), end.Millis(), a.CutoffMS
-		}
-		return answers
-	}, nil
+	shown := new(gateway.Query{Query: *q.Query, Digest: area.Digest(q.Query.Area), BBox: area.Bounds(q.Query.Area).Degrees()}.Asking(nil, nil))
+	answers = make(historyEvents, len(found))
+	for step, a := range found {
+		start, _ := q.Period.Span(step)
+		answers[step] = gateway.Event{Query: shown, Answer: a.Answer, Step: &gateway.Step{Start: start, CutoffMS: a.CutoffMS}}
+	}
+	return answers, nil
+}
+
+// periodAnswers are the result of a job. Their memory is held by the job, and by each reply that is being written.
+type periodAnswers struct {
+	events historyEvents
+	memory *reservation
+}
+
+// reserveAnswers takes the memory of a question's answers. Those that have been fetched give way to them.
+func (h *questionHandlers) reserveAnswers(p *access.Principal, q ask.Question) (*reservation, error) {
+	const ofStep, ofFigure = int(unsafe.Sizeof(ask.Answer{}) + unsafe.Sizeof(gateway.Event{}) + unsafe.Sizeof(gateway.Step{})), 8
+	bytes := q.Period.Steps() * (ofStep + ofFigure*(len(q.Query.Quantiles)+len(q.Query.Thresholds)))
+	held := &reservation{pool: h.memory, principal: p}
+	err := held.add(bytes)
+	if err != nil {
+		h.jobs.RemoveFetched()
+	}
+	return held, err
 }
 
 // askAboutPeriod takes over the caller's quota.
 func (h *questionHandlers) askAboutPeriod(ctx context.Context, in api.Question, c *city.City) (*askReply, error) {
+	principal := access.PrincipalOf(ctx)
+	var held *reservation
 	q, err := h.compileAboutPeriod(ctx, in, c)
+	if err == nil {
+		held, err = h.reserveAnswers(principal, q)
+	}
 	if err != nil {
 		h.releaseQuota(ctx)
 		return nil, err
 	}
-	job := h.jobs.Start(h.history.ctx, access.PrincipalOf(ctx).Name, func(jobCtx context.Context, progress func(float64)) (func() []api.Answer, error) {
+	job := h.jobs.Start(h.history.ctx, principal.Name, func(jobCtx context.Context, progress func(float64)) (periodAnswers, error) {
 		defer h.releaseQuota(ctx)
-		return h.answerFromArchive(jobCtx, q, progress)
+		held.holdUntil(jobCtx)
+		events, err := h.answerFromArchive(jobCtx, q, progress)
+		return periodAnswers{events, held}, err
 	})
+	h.jobs.RemoveAfter(principal.Lifetime(), job)
 	r, err := replyOf(ctx, job, questionWait)
 	if err != nil || r.Status == http.StatusOK {
 		h.jobs.Remove(job)
@@ -117,12 +141,13 @@ func (h *questionHandlers) compileAboutPeriod(ctx context.Context, in api.Questi
 	return ask.Question{Query: &query, Period: period, Partial: in.Partial}, err
 }
 
-func replyOf(ctx context.Context, job *ask.Job[func() []api.Answer], wait time.Duration) (*askReply, error) {
+func replyOf(ctx context.Context, job *ask.Job[periodAnswers], wait time.Duration) (*askReply, error) {
 	switch answers, done, err := job.Wait(ctx, wait); {
 	case err != nil:
 		return nil, err
 	case done:
-		return &askReply{Status: http.StatusOK, Body: api.History{Answers: answers()}}, nil
+		answers.memory.holdUntil(ctx)
+		return &askReply{Status: http.StatusOK, Body: answers.events}, nil
 	}
 	return &askReply{http.StatusAccepted, "/v1/ask/" + job.ID, api.Job{ID: job.ID, Progress: job.Progress()}}, nil
 }
@@ -131,7 +156,7 @@ type jobRequest struct {
 	ID string `path:"id" maxLength:"100"`
 }
 
-func (h *questionHandlers) findJob(ctx context.Context, id string) (*ask.Job[func() []api.Answer], error) {
+func (h *questionHandlers) findJob(ctx context.Context, id string) (*ask.Job[periodAnswers], error) {
 	job := h.jobs.Find(id)
 	if job == nil || !access.PrincipalOf(ctx).Owns(job.Owner) {
 		return nil, refuse(http.StatusNotFound, "path.id", "this gateway has no job %q; it was cancelled, has expired, or is another gateway's, so ask again", id)
@@ -178,7 +203,17 @@ func (h *questionHandlers) keepBackfilling() {
 		if changed != nil {
 			queries = rowsOf(changed.Where(func(q *gateway.Listed) bool { return q.Backfills }))
 		}
-		if more, err := backfiller.Advance(ctx, s, kept, queries, rank); err != nil && ctx.Err() == nil {
+		var more bool
+		advance := func(bytes int) {
+			s.Memory = bytes
+			more, err = backfiller.Advance(ctx, s, kept, queries, rank)
+		}
+		if len(queries) == 0 {
+			advance(0)
+		} else {
+			h.memory.inBackground(advance)
+		}
+		if err != nil && ctx.Err() == nil {
 			h.history.log.Error("cannot backfill history", "error", err)
 			wait = afterFailure
 		} else if more {
@@ -226,7 +261,11 @@ func (h *questionHandlers) mend(ctx context.Context, s *ask.Source) error {
 	if err := cmp.Or(err, other); err != nil {
 		return err
 	}
-	return s.Mend(ctx, kept, rowsOf(listing.Where((*gateway.Listed).KeepsHistory)))
+	h.memory.inBackground(func(bytes int) {
+		s.Memory = bytes
+		err = s.Mend(ctx, kept, rowsOf(listing.Where((*gateway.Listed).KeepsHistory)))
+	})
+	return err
 }
 
 // sleep reports false if the context ends first.

@@ -34,11 +34,12 @@ type questionHandlers struct {
 	asking  chan struct{} // a semaphore, with an element for each question in progress
 	history *historyHandlers
 	mergers ask.Link
-	jobs    ask.Jobs[func() []api.Answer]
+	jobs    ask.Jobs[periodAnswers]
+	memory  *requestMemory
 }
 
-func newQuestionHandlers(b *backend, history *historyHandlers) *questionHandlers {
-	h := &questionHandlers{backend: b, asking: make(chan struct{}, maxQuestions), history: history}
+func newQuestionHandlers(b *backend, history *historyHandlers, memory *requestMemory) *questionHandlers {
+	h := &questionHandlers{backend: b, asking: make(chan struct{}, maxQuestions), history: history, memory: memory}
 	b.OnBlock, history.source = h.mergers.Receive, h.source
 	h.mergers.Send = func(home city.StationID, try int, m wire.Message) bool {
 		sent, _ := inspect(b, func(now node.Now) bool { return b.SendToMerger(now, home, try+1, m) }) // The first of a pair writes the archive.
@@ -96,7 +97,7 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 		answers, err := h.answerFromArchive(ctx, ask.Question{Query: &q, Period: window}, func(float64) {})
 		if err == nil {
 			h.releaseQuota(ctx)
-			return &askReply{Status: http.StatusOK, Body: answers()[0]}, nil
+			return &askReply{Status: http.StatusOK, Body: answerOf(&answers[0])}, nil
 		} else if !retained || early && in.Body.EndMS != 0 {
 			h.releaseQuota(ctx)
 			return nil, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/streets"
 )
@@ -43,11 +44,14 @@ func (h *findHandlers) fitRoads(ctx context.Context, in *struct{ Body api.FitReq
 		return nil, err
 	}
 	fitted := make([]api.FittedRoad, len(roads))
-	for i, road := range in.Body.Roads {
-		fitted[i] = api.FittedRoad{Area: road.Area, WidthM: road.WidthM}
-		if c := h.streets.Network().FitDrawn(roads[i], road.WidthM, in.Body.Directed); c.Beside != "" {
-			fitted[i] = api.FittedRoad{Area: c.Area(), WidthM: c.WidthM, MixedWith: c.MixedWith()}
+	access.PrincipalOf(ctx).RunExpensive(func() {
+		for i := 0; i < len(roads) && ctx.Err() == nil; i++ {
+			road := in.Body.Roads[i]
+			fitted[i] = api.FittedRoad{Area: road.Area, WidthM: road.WidthM}
+			if c := h.streets.Network().FitDrawn(roads[i], road.WidthM, in.Body.Directed); c.Beside != "" {
+				fitted[i] = api.FittedRoad{Area: c.Area(), WidthM: c.WidthM, MixedWith: c.MixedWith()}
+			}
 		}
-	}
-	return &reply[api.FittedRoads]{api.FittedRoads{Roads: fitted}}, nil
+	})
+	return &reply[api.FittedRoads]{api.FittedRoads{Roads: fitted}}, ctx.Err()
 }

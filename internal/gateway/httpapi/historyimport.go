@@ -294,6 +294,8 @@ func importReplyOf(recorded []history.Bin, err error) (*importReply, error) {
 	switch {
 	case errors.Is(err, history.ErrTooManyFiles):
 		return nil, refuse(http.StatusTooManyRequests, "body.queries", "%v; try again when they have been compacted, with more bins in each request", history.ErrTooManyFiles)
+	case errors.Is(err, history.ErrTooLarge):
+		return nil, refuse(http.StatusRequestEntityTooLarge, "body.queries", "with the bins that it adds to, %v; send fewer queries or bins at a time", history.ErrTooLarge)
 	case errors.Is(err, history.ErrChanged):
 		return nil, refuse(http.StatusPreconditionFailed, "body.bins", "%v", history.ErrChanged)
 	case errors.Is(err, history.ErrMalformed):

@@ -61,7 +61,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		tokens:  &tokenHandlers{backend: b},
 	}
 	history := newHistoryHandlers(ctx, b, o)
-	questions := newQuestionHandlers(b, history)
+	questions := newQuestionHandlers(b, history, &s.routes.memory)
 	for _, handlers := range []interface{ register(*routes) }{
 		&queryHandlers{backend: b, alerts: s.alerts, history: history},
 		history,

@@ -80,15 +80,21 @@ func ParseSavedSelector(text string) (s Selector, _ error) {
 	if text == "" {
 		return nil, nil
 	}
-	parsed, err := matchers.ParseMatchers(strings.TrimSpace(text))
-	if err != nil || len(parsed) == 0 {
-		return nil, fmt.Errorf("%.80q is not a selector: %w", text, errSyntax)
-	} else if len(parsed) > MaxConditions {
-		return nil, fmt.Errorf("a selector has at most %d conditions", MaxConditions)
-	}
-	for _, m := range parsed {
-		c := condition{m.Name, []string{m.Value}, m.Type == matchers.MatchNotEqual || m.Type == matchers.MatchNotRegexp}
-		if m.Type == matchers.MatchRegexp || m.Type == matchers.MatchNotRegexp {
+	rest := strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(text), "{"), "}")
+	for s == nil || strings.TrimSpace(rest) != "" {
+		if len(s) == MaxConditions {
+			return nil, fmt.Errorf("a selector has at most %d conditions", MaxConditions)
+		}
+		one := upToComma.FindString(rest)
+		rest = strings.TrimPrefix(rest[len(one):], ",")
+		// The library would compile a regular expression, and a short one can take 128 MB. So it is given a plain operator.
+		plain := listOperator.ReplaceAllString(one, "$1$2= ")
+		m, err := matchers.ParseMatcher(plain)
+		if err != nil {
+			return nil, fmt.Errorf("%.80q is not a selector: %w", text, errSyntax)
+		}
+		c := condition{m.Name, []string{m.Value}, m.Type == matchers.MatchNotEqual}
+		if plain != one {
 			if c.values, err = alternatives(m.Value); err != nil {
 				return nil, err
 			}
@@ -97,6 +103,11 @@ func ParseSavedSelector(text string) (s Selector, _ error) {
 	}
 	return s, nil
 }
+
+var (
+	upToComma    = regexp.MustCompile(`(?s)^(?:\\["\\]|"(?:\\.|[^"\\])*"|[^,])*`) // the first that is not in quotes
+	listOperator = regexp.MustCompile(`^([^=!]*)(?:=|(!))~`)
+)
 
 func alternatives(pattern string) (values []string, _ error) {
 	for one := range strings.SplitSeq(pattern, "|") {

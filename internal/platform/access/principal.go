@@ -85,6 +85,9 @@ func (p *Principal) Has(r Rights) bool { return r&allRights&^p.rights == 0 }
 // Owns reports whether the token may change what a token of that name made.
 func (p *Principal) Owns(owner string) bool { return p.Name == owner || p.Has(Administer) }
 
+// Lifetime ends when the token expires or is revoked.
+func (p *Principal) Lifetime() context.Context { return p.revoked }
+
 // Admit checks the token's rights and its rate, for one HTTP request or one connection of another protocol. It may wait for up to maxWait.
 func (p *Principal) Admit(needs Rights) error {
 	if !p.Limited() {

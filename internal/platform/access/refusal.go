@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"strconv"
 	"time"
 )
 
@@ -36,11 +37,14 @@ func (r *Refusal) Header() http.Header {
 func (r *Refusal) Write(w http.ResponseWriter) {
 	maps.Copy(w.Header(), r.Header())
 	w.Header().Set("Content-Type", "application/problem+json")
-	w.WriteHeader(r.Status)
-	_ = json.NewEncoder(w).Encode(struct {
+	text, _ := json.Marshal(struct {
 		Type   string `json:"type"`
 		Title  string `json:"title"`
 		Status int    `json:"status"`
 		Detail string `json:"detail"`
 	}{"about:blank", http.StatusText(r.Status), r.Status, r.Detail})
+	text = append(text, '\n')
+	w.Header().Set("Content-Length", strconv.Itoa(len(text))) // so that it is whole before its handler returns
+	w.WriteHeader(r.Status)
+	_, _ = w.Write(text)
 }

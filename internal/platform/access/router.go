@@ -66,6 +66,10 @@ func (r *Router) Handle(pattern string, needs Rights, h http.Handler, parameters
 			r.reject(w, refusal)
 			return
 		}
+		if p.Limited() && request.ContentLength > int64(p.Limits.BodyBytes) {
+			r.rejectLargeBody(w, request, p)
+			return
+		}
 		request = request.WithContext(context.WithValue(request.Context(), principalKey{}, p))
 		if p.Limited() {
 			conn := ConnOf(request.Context())
@@ -75,7 +79,7 @@ func (r *Router) Handle(pattern string, needs Rights, h http.Handler, parameters
 			w = throttledWriter{w, p, conn}
 		}
 		if request.ContentLength != 0 && request.Header.Get("Expect") == "" {
-			defer drainBody(w, request.Body)
+			defer drainBody(w, request.Body, 5*time.Second)
 			request.Body = io.NopCloser(request.Body)
 		}
 		h.ServeHTTP(w, request)
@@ -84,9 +88,8 @@ func (r *Router) Handle(pattern string, needs Rights, h http.Handler, parameters
 
 // drainBody reads what a handler has left of a body. Many clients write all of theirs before they read,
 // and would get a reset connection in place of the refusal that says what is wrong.
-func drainBody(w http.ResponseWriter, body io.Reader) {
+func drainBody(w http.ResponseWriter, body io.Reader, timeout time.Duration) {
 	const maxBytes = 256 << 20
-	const timeout = 5 * time.Second
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(timeout))
 	_, _ = io.CopyN(io.Discard, body, maxBytes)
 }
@@ -123,9 +126,6 @@ func (r *Router) admit(request *http.Request, needs Rights) (p *Principal, err e
 	if err := p.Admit(needs); err != nil {
 		return nil, err
 	}
-	if p.Limited() && request.ContentLength > int64(p.Limits.BodyBytes) {
-		return nil, refuse(http.StatusRequestEntityTooLarge, "the body is larger than the %d bytes that token %q may send at once", p.Limits.BodyBytes, p.Name)
-	}
 	return p, nil
 }
 
@@ -141,6 +141,17 @@ func (r *Router) reject(w http.ResponseWriter, refusal *Refusal) {
 	// The server reads a short body to its end before it replies, which must not take for ever.
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(maxWait))
 	refusal.Write(w)
+}
+
+// rejectLargeBody replies at once, and then drains the body at the token's rate.
+func (r *Router) rejectLargeBody(w http.ResponseWriter, request *http.Request, p *Principal) {
+	controller := http.NewResponseController(w)
+	_ = controller.EnableFullDuplex()
+	w.Header().Set("Connection", "close")
+	r.reject(w, refuse(http.StatusRequestEntityTooLarge, "the body is larger than the %d bytes that token %q may send at once", p.Limits.BodyBytes, p.Name))
+	if request.Header.Get("Expect") == "" && controller.Flush() == nil {
+		drainBody(w, &throttledBody{ReadCloser: request.Body, principal: p, conn: ConnOf(request.Context())}, 30*time.Second)
+	}
 }
 
 func bearer(r *http.Request) string {

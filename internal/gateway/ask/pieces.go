@@ -1,0 +1,63 @@
+package ask
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// room is the bytes for the rows that are being counted. Those that wait to be written have as many.
+func (s *Source) room() int { return cmp.Or(s.Memory, math.MaxInt) / 2 }
+
+// bytesToCount returns the most that a query's rows of one due bin take while they are counted.
+func (s *Source) bytesToCount(q *view.Query) int {
+	const copies = 3 // the row, and its panes in the tallies of a home and of all
+	c := s.Archive.City
+	return copies * history.BytesOfBin(history.MostSpeeds(q.Epsilon)) * len(c.Schedule.BinOffsets(reading.Second(c.HistoryBinS)))
+}
+
+// spanFor returns how long a span some queries have room for. Under an hour would save no reading, so it is better to divide the queries.
+func (s *Source) spanFor(queries []*view.Query) reading.Second {
+	bytes := 0
+	for _, q := range queries {
+		bytes += s.bytesToCount(q)
+	}
+	return max(past.Hour, reading.Second(min(s.room()/bytes, rowsAtOnce)*s.Archive.City.HistoryBinS))
+}
+
+// writeBins makes the rows that bins does, for as many queries at a time as there is room for, and writes those that choose returns.
+func (s *Source) writeBins(ctx context.Context, kept *history.History, queries []*view.Query, from, to reading.Second,
+	choose func(some []*view.Query, bins []history.Bin, ends progress) []history.Bin,
+) (progress, error) {
+	var waiting []history.Bin
+	allEnds, waitingBytes, dueBins := progress{}, 0, int(to-from)/s.Archive.City.HistoryBinS
+	for len(queries) > 0 {
+		n := 0
+		for bytes := 0; n < len(queries); n++ {
+			if bytes += dueBins * s.bytesToCount(queries[n]); n > 0 && bytes > s.room() {
+				break
+			}
+		}
+		bins, ends, err := s.bins(ctx, queries[:n], from, to)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(allEnds, ends)
+		for _, b := range choose(queries[:n], bins, ends) { // Most rows are far smaller than they might be, so many pieces share a file.
+			waiting, waitingBytes = append(waiting, b), waitingBytes+b.Bytes()
+		}
+		if queries = queries[n:]; len(queries) == 0 || waitingBytes > s.room() {
+			if err := kept.Write(ctx, waiting); err != nil {
+				return nil, err
+			}
+			waiting, waitingBytes = nil, 0
+		}
+	}
+	return allEnds, nil
+}
