@@ -14,6 +14,8 @@ import (
 type raftRow struct {
 	Members, InitialMembers, Leaving, Formers []city.StationID
 	Founders                                  []city.StationID // InitialMembers in format 1
+	Watchers                                  []city.StationID // In a row of 0.3.0, which has no Signature, nothing else names a substitute that has left.
+	Signature                                 []byte
 
 	Epoch                        uint32
 	First, End, Handover, Sealed reading.Second
@@ -35,6 +37,9 @@ func Group(g *view.Group, stored []byte) error {
 		return err
 	}
 	past := &view.Inherited{}
+	if old.Signature == nil {
+		past.Keepers = old.Watchers
+	}
 	for _, log := range append(old.Predecessors, old) {
 		past.Keepers = union(past.Keepers, log.Members, log.InitialMembers, log.Founders, log.Leaving, log.Formers)
 		past.Logs = append(past.Logs, view.OldLog{

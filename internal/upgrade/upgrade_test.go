@@ -105,3 +105,13 @@ func TestCopiesThatFallShortOfTheRecordedCommitAreNotBelieved(t *testing.T) {
 		t.Errorf("got %+v", past)
 	}
 }
+
+func TestTheWatchersOfARowFromBeforeRowsWereSignedMayHaveItsFrames(t *testing.T) {
+	for _, signature := range [][]byte{nil, []byte("signed")} {
+		stored, _ := cbor.Marshal(map[string]any{"Members": []int{0, 1, 2}, "Watchers": []int{89}, "Signature": signature})
+		var row view.Group
+		if err := Group(&row, stored); err != nil || slices.Contains(row.Inherited.Keepers, 89) != (signature == nil) {
+			t.Errorf("with the signature %q: %+v, %v", signature, row.Inherited, err)
+		}
+	}
+}

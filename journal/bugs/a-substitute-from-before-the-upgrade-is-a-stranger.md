@@ -1,6 +1,6 @@
 # Frames are not copied from a substitute that left its group before the upgrade
 
-A limit. Late answers.
+**Open.** Late answers.
 
 **How it showed.** In an independent review of [the rule that archives copy only from former members](stolen-station-among-stations.md), and then in a test.
 If a cluster is stopped for the upgrade before any member has copied such a station's frames, windows that need them are `incomplete`. The frames stay on its disk, and its drain waits until they expire.
@@ -25,3 +25,6 @@ Only the operator can know better, and can [copy the files to a member](../../do
 **Since.** In [0.8.0](../three-or-five.md) rows are not signed, so nothing shows which ones 0.3.0 wrote. The fix and its test are gone, and the bug holds in large cities again.
 
 **Now a limit.** Such frames expire one retention after an upgrade from 0.3.0. [What became of the earlier tests](../ported-tests.md).
+
+**Open again, for small cities.** The stored bytes of an old row do show whether it was signed, so the upgrade again believes the watchers of one that was not (`TestTheWatchersOfARowFromBeforeRowsWereSignedMayHaveItsFrames` in internal/upgrade).
+For rows without watchers, `TestFramesAreCopiedFromASubstituteThatLeftBeforeRowsNamedFormerMembers` is expected to fail.
