@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -82,7 +83,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 		settings.Form = &form
 	}
 	return coordinator.Run(ctx, p, coordinator.Config{
-		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log, Addresses: c.Coordinators,
+		Self: p.Self, City: place, ClusterID: newClusterID(), Log: p.Log, Addresses: c.Coordinators,
 		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter, Dir: c.Dir,
 	}, backend)
 }
@@ -133,3 +134,7 @@ func hostOf(address string) string {
 	}
 	return address
 }
+
+func newClusterID() string { return strings.ToLower(rand.Text()[:16]) }
+
+var clusterID = regexp.MustCompile(`^[a-z2-7]{16}/?$`)

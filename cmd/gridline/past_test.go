@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/gridline/gridline/api"
@@ -64,5 +65,20 @@ func TestThePastIsIncompleteOnceUpFindsItsNodesFoldersEmptied(t *testing.T) {
 	l.Up(t)
 	if got := statusOfThePast(t, l.Connect(t)); got != api.Incomplete {
 		t.Errorf("a second of the earlier cluster is %s", got)
+	}
+}
+
+func TestUpTakesItsClusterForTheFirstOnlyWhileItsStoreShowsNoOther(t *testing.T) {
+	t.Parallel()
+	dir, store := t.TempDir(), t.TempDir()
+	for folder, c := range map[string]*upCommand{store: {Dir: t.TempDir(), storeFlag: storeFlag{store}}, filepath.Join(dir, "history"): {Dir: dir}} {
+		check(t, os.MkdirAll(filepath.Join(folder, "lost+found"), 0o700))
+		if c.mayReplace(t.Context()) {
+			t.Errorf("%s counts as used", folder)
+		}
+		check(t, os.MkdirAll(filepath.Join(folder, newClusterID()), 0o700))
+		if !c.mayReplace(t.Context()) {
+			t.Errorf("the history in %s is overlooked", folder)
+		}
 	}
 }

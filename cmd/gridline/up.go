@@ -1,17 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/demo"
+	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/streets"
@@ -28,6 +31,7 @@ type upCommand struct {
 	Gateways     int    `default:"2" help:"Number of gateways."`
 	MQTT         bool   `help:"Give each station an MQTT port too. The first few are printed, and all are in cluster.json."`
 	TLS          bool   `help:"Use TLS on every connection, with a certificate authority of the cluster's own. The folder then always uses TLS."`
+	Replaces     bool   `help:"The city has had a cluster before, whose folder is lost. Windows that reach back before this one are then incomplete, and not empty."`
 
 	WebhookAllow []string `placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
 	storeFlag
@@ -56,6 +60,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 	running, err := startCluster(ctx, cluster.Config{
 		City: place, Streets: streetsFile, Dir: c.Dir, APIPort: defaultAPIPort, MQTT: c.MQTT, Security: cluster.Security{TLS: c.TLS},
 		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways, HistoryStore: c.HistoryStore, Args: c.nodeFlags, Tolerant: true,
+		MayReplace: c.mayReplace(ctx),
 	})
 	if err != nil {
 		return err
@@ -70,6 +75,27 @@ func (c *upCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return reportTrouble(ctx, running, os.Stderr)
+}
+
+// mayReplace reports whether the city may have had a cluster that has left no trace among the nodes' folders. A store that cannot be read may hide one.
+func (c *upCommand) mayReplace(ctx context.Context) bool {
+	s, err := store.Open(cmp.Or(c.HistoryStore, filepath.Join(c.Dir, "history")))
+	if c.Replaces || err != nil {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	used := make(chan bool, 1)
+	go func() { // A folder that hangs heeds no deadline.
+		entries, err := s.List(ctx, "")
+		used <- err != nil || slices.ContainsFunc(entries, func(e store.Entry) bool { return clusterID.MatchString(e.Name) })
+	}()
+	select {
+	case is := <-used:
+		return is
+	case <-ctx.Done():
+		return true
+	}
 }
 
 // streetsOf checks the streets file beside a city file, and returns its path. That is empty if there is none.

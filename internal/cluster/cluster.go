@@ -111,7 +111,7 @@ func (c *Cluster) prepare(config Config) (err error) {
 		return err
 	}
 	if config.Part == nil {
-		if err := c.sayFirst(used); err != nil {
+		if err := c.sayFirst(used || config.MayReplace); err != nil {
 			return err
 		}
 	}
@@ -121,7 +121,7 @@ func (c *Cluster) prepare(config Config) (err error) {
 	return errors.Join(err, config.issueCertificates(c.nodes))
 }
 
-// sayFirst says that a single-machine cluster is its city's first, unless nodes have been started in its folder before.
+// sayFirst says that a single-machine cluster is its city's first, unless something shows that there may have been another.
 func (c *Cluster) sayFirst(used bool) (err error) {
 	for _, n := range c.nodes {
 		if n.Role == view.Coordinator && !used {

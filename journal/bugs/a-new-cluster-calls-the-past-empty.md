@@ -19,3 +19,6 @@ for 96 of 774 windows, and a query over an hour would have had none for an hour.
 `TestNoAnswerLacksReadingsWhenEveryDiskIsEmptied` in internal/lab/sim was expected to fail.
 
 **Since.** In [0.8.0](../three-or-five.md) the past of a new cluster is `incomplete` until `gridline found first` says that there was none. `up` and `demo` say so in a new folder, so a first try still gets numbers. `--earlier-cluster` is gone, and the test that was expected to fail passes.
+
+`up` still called itself the first after its whole folder was lost. It no longer does if its store has another cluster's folder or cannot be read, or with `--replaces` (`TestUpTakesItsClusterForTheFirstOnlyWhileItsStoreShowsNoOther`).
+A second city that shares a store must therefore run `gridline found first`. With the store lost too and no flag, nothing differs from a first start.
