@@ -1,6 +1,6 @@
 # A former member's frame for slots that had come back was refused, and the hand-off acknowledged
 
-A limit. Lost data.
+**Open.** Lost data.
 
 **How it showed.** In an independent review of [the fix for stolen former members](stolen-former-member-is-believed.md), and in one seed of 40 of a new scenario. Only a former member had the frames of a second in which transferred slots had come back late.
 That second stayed `incomplete` for good, and the station counted as drained. Its readings were on the members' disks, but no answer that needed those slots could count them.
@@ -18,3 +18,5 @@ The destination's frames cannot decide, since it may be the one that is down, or
 `TestSlotsThatWereTakenBackStayWithAFormerMemberThatComesAfterAnothersCopy` in internal/station/framestore holds what remains.
 
 **Closed** by [pairs](../../docs/replication.md). A second has one frame, unless it is from before an upgrade to 0.8.0. [What became of the earlier tests](../ported-tests.md).
+
+**Open again** for those seconds. `TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy` is expected to fail. Nothing new was tried, since the argument above still holds.

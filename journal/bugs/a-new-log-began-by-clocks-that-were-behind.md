@@ -1,6 +1,6 @@
 # A new log began inside the old one's seconds, because the clocks were behind
 
-A limit. Wrong answer.
+**Open.** Wrong answer.
 
 **How it showed.** In an independent review's simulation, two members with right clocks were cut off, and saved readings on their lease. The other stations' clocks stepped back 15 s, and `replace-group` was accepted.
 The new log began inside those seconds, and they were answered `empty`. The same then showed for a log that was lost with its disks, and for a successor beside a dead member and an emptied one.
@@ -52,3 +52,10 @@ So is `TestAStolenMemberCannotMakeTheSecondsOfASuccessorIncomplete` in internal/
 
 A change to the stations' rounds later made `TestNoAnswerIsWrongWhenALogIsLostWhileClocksAreBehind` fail. It had passed by its seeds: 3 of 30 failed before that change too. A new leader counted the time from a stored record, which can be 13 s old.
 It now also goes by when the ceilings were last set, which is every 3 s.
+
+**Open again, and narrower.** The two deleted cases with an emptied disk are back as `TestNoAnswerIsWrongWhenADiskIsLostBesideADeadMemberWhileClocksAreBehind`, and passed unchanged. It also takes a group that went on without the coordinators.
+The next epoch now begins after the stopped members' notes. If the clocks are over 3 s behind the store's own time, as after a boot without a clock battery, it also begins after the short ceiling. That needs no clock, and costs at most 15 s more of an outage that those clocks cause anyway.
+`TestNoAnswerIsWrongBesideABadDiskAndADeadMemberWhenTheStoreShowsThatClocksAreBehind` shows that.
+
+What is left is clocks that are behind by no more than the coordinators were away: `...WhenNothingShowsThatClocksAreBehind` is expected to fail. Every running node then sees what it would after a shorter outage with right clocks.
+To wait for the short ceiling always mended it, and to wait beside a disk that is known to be lost mended that half. Both stop a group for longer in ordinary faults, failed `TestAGroupSavesWithinTenSecondsOfARestartBesideADeadMember` and the simulation, and were undone.

@@ -1,6 +1,6 @@
 # A group on three old copies sealed seconds again, although running nodes had seen them sealed
 
-A limit. Wrong answer.
+**Open.** Wrong answer.
 
 **How it showed.** While no coordinator led, a group's three folders were put back from copies that were 6 to 25 s old. Windows were `ok` or `empty` without thousands of saved readings, and those were later called `late`.
 
@@ -32,3 +32,7 @@ Nothing is left to try.
 **Test.** `TestAMergerShowsThatAGroupsDisksAreOldCopies`, `TestGrantorsShowThatAGroupsDisksAreOldCopies`, `TestMembersThatAMergerHasShownToBeOldCopiesRememberThat`, `TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre`, `TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater`, `TestALossThatAMergerHasShownLateOutlastsAPowerCut`, `TestAPausedMergerShowsOldCopiesThatLackNoSeal`, `TestMergersThatAreSilentForOverAnHourStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsReplacedStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsLostStillShowOldCopies` and `TestOldCopiesCallNoSavedReadingLateWhileTheMergersArePaused` in internal/lab/sim. `TestNoMergerAnswersFromOldCopiesWhileAnotherKnowsBetter`, `TestSilentMergersShowOldCopiesWhoseMembersAreReplacedBeforeTheyReport`, `TestSilentMergersShowOldCopiesOfALostLogThatTheyLastSawJustAfterItsRecord` and `TestAllSecondsAreVoidSinceCopiesThatAreOlderThanTheRecordOfALostLog` were expected to fail.
 
 **Now a limit.** Nodes now wait for a coordinator, and a close from disks asks the record and the mergers. Unmarked old copies of which none of those knows better are outside the [fault model](../../docs/replication.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).
+
+**Open again.** A close waits for a silent merger only until it is replaced. If that one alone knew better, saved readings are answered `empty`. `TestMergersThatWereSilentUntilTheyWereGivenUpStillShowOldCopies` in internal/lab/sim is expected to fail.
+We tried waiting until the merger replies or is forgotten, and that test passed. But a plain power cut beside a dead merger then leaves its last seconds in doubt until an operator acts, and loses them after the retention.
+That breaks a promise within the fault model (`TestACloseDoesNotWaitForAMergerThatStaysAway`), and until the merger speaks no node can tell the two runs apart. It was undone.

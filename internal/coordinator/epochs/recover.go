@@ -246,6 +246,11 @@ func (g *group) openNext() {
 	}
 	now := max(g.millis(g.now), g.records.millis(g.now, g.id))
 	first, ok := epoch.Open(g.row.Epochs, g.replies, now, g.View.City.GraceMS)
+	for e := range g.row.Closing {
+		if e.End == 0 && !isNear(now, g.millis(g.now)) { // The clocks have gone back, so they cannot bound a mark that a bad disk has lost.
+			first = max(first, e.Ceilings.Short+1)
+		}
+	}
 	if first > reading.SecondOf(now+noticeMS) {
 		g.lowerCeilings(first)
 		return

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
@@ -15,6 +16,10 @@ import (
 
 // stepBack sets back the clocks of all machines but some, until it is undone.
 func (c *cluster) stepBack(but ...*machine) (undo func()) {
+	return c.stepBy(pick(c, -15*s, -30*s), but...)
+}
+
+func (c *cluster) stepBy(skew time.Duration, but ...*machine) (undo func()) {
 	set := func(skew time.Duration) {
 		for _, m := range c.machines {
 			if !slices.Contains(but, m) {
@@ -22,7 +27,6 @@ func (c *cluster) stepBack(but ...*machine) (undo func()) {
 			}
 		}
 	}
-	skew := pick(c, -15*s, -30*s)
 	c.announce("all clocks but those of %v step by %v", names(but...), skew)
 	set(skew)
 	return func() { set(0) }
@@ -90,22 +94,68 @@ func TestNoAnswerIsWrongWhenALogIsLostWhileClocksAreBehind(t *testing.T) {
 	}
 }
 
-// Two members go on without the third and the coordinators. Then one of them loses power, and the others reboot.
-func TestNoAnswerIsWrongWhenMembersRebootBesideADeadOneWhileClocksAreBehind(t *testing.T) {
-	checkCounts(t, 8, func(c *cluster) {
+// succeedWhileClocksAreBehind lets two members go on without the third and the coordinators. Then the first loses power, and the other clocks step back.
+func succeedWhileClocksAreBehind(meanwhile func(c *cluster, members []*machine)) func(*cluster) {
+	return func(c *cluster) {
 		members := c.runWithSpares()
 		heal := c.cut(members[2])
 		reconnect := c.Impair(c.linksToCoordinators(names(members[:2]...)), sim.Conditions{Cut: true})
 		c.Run(12 * s)
 		c.powerOff(members[0])
 		undo := c.stepBack(members[0])
-		c.powerOff(append(c.all(view.Coordinator), members[1:]...)...)()
+		meanwhile(c, members)
 		heal()
 		reconnect()
 		c.Run(20 * s)
 		undo()
 		c.Run(10 * s)
+	}
+}
+
+func TestNoAnswerIsWrongWhenMembersRebootBesideADeadOneWhileClocksAreBehind(t *testing.T) {
+	checkCounts(t, 8, succeedWhileClocksAreBehind(func(c *cluster, members []*machine) {
+		c.powerOff(append(c.all(view.Coordinator), members[1:]...)...)()
+	}))
+}
+
+func TestNoAnswerIsWrongWhenADiskIsLostBesideADeadMemberWhileClocksAreBehind(t *testing.T) {
+	checkCountsOfEach(t, 8, map[string]func(*cluster){
+		"the leader stays": succeedWhileClocksAreBehind(func(c *cluster, members []*machine) { c.restartEmpty(members[1]) }),
+		"only the absent member knows": succeedWhileClocksAreBehind(func(c *cluster, members []*machine) {
+			c.restartEmpty(members[1])
+			crash(c, members[2])()
+			c.restartCoordinators()
+		}),
 	})
+}
+
+// rebootWithClocksBehind lets a group go on without the coordinators and its spare. Then all lose power,
+// and all but the writer start with clocks that are behind. The backup's disk is old or empty.
+func rebootWithClocksBehind(by time.Duration) func(*cluster) {
+	return func(c *cluster) {
+		members := c.runWithSpares()
+		bad := pick(c, members[1].disk.Snapshot(), nil)
+		c.stopCoordinators()
+		heal := c.cut(members[2])
+		c.Run(12 * s)
+		c.powerOff(c.machines...)
+		members[1].disk.Rollback(bad)
+		undo := c.stepBy(-by)
+		heal()
+		c.startAll(without(c.machines, members[0]))
+		c.Run(25 * s)
+		undo()
+		c.Run(15 * s)
+	}
+}
+
+func TestNoAnswerIsWrongBesideABadDiskAndADeadMemberWhenTheStoreShowsThatClocksAreBehind(t *testing.T) {
+	checkCounts(t, 8, rebootWithClocksBehind(30*s))
+}
+
+func TestNoAnswerIsWrongBesideABadDiskAndADeadMemberWhenNothingShowsThatClocksAreBehind(t *testing.T) {
+	known.Bug(t, "a-new-log-began-by-clocks-that-were-behind")
+	checkCounts(t, 8, rebootWithClocksBehind(13*s))
 }
 
 func TestAnEmptyMemberCatchesUpOnceTheClocksAreNoLongerHoursBehind(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
@@ -386,8 +387,12 @@ func TestNoAnswerIsWrongFromMarkedCopiesThatLackNoRecordedSeal(t *testing.T) {
 
 // oldCopiesBesideSilentMergers puts back all stations' disks while the mergers, which alone know better, are cut off but not given up.
 func oldCopiesBesideSilentMergers(meanwhile func(c *cluster, startCoordinators func())) func(*cluster) {
+	return oldCopiesBesideMergersGivenUpAfter(time.Hour, meanwhile)
+}
+
+func oldCopiesBesideMergersGivenUpAfter(replaceAfter time.Duration, meanwhile func(c *cluster, startCoordinators func())) func(*cluster) {
 	return func(c *cluster) {
-		c.replaceAfter = time.Hour
+		c.replaceAfter = replaceAfter
 		c.changeCity(keepAnHour)
 		c.settle()
 		startCoordinators := c.stopCoordinators()
@@ -407,6 +412,15 @@ func oldCopiesBesideSilentMergers(meanwhile func(c *cluster, startCoordinators f
 		c.Run(5 * s)
 		c.askAboutEachSecond(lost-2, lost+6)
 	}
+}
+
+func TestMergersThatWereSilentUntilTheyWereGivenUpStillShowOldCopies(t *testing.T) {
+	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
+	checkCounts(t, 4, oldCopiesBesideMergersGivenUpAfter(30*s, func(c *cluster, startCoordinators func()) {
+		c.observeOnlyViews() // Only the answers are judged.
+		startCoordinators()
+		c.Run(time.Minute)
+	}))
 }
 
 func TestMergersThatWereSilentStillShowOldCopies(t *testing.T) {

@@ -46,7 +46,7 @@ func (e *Epoch) pastLastMark(all []testimony, now int64) reading.Second {
 	case whole(all):
 		return min(past, mark+1)
 	case stopped(all):
-		return min(past, max(mark+1, byClock))
+		return min(past, max(note+1, mark+1, byClock))
 	case anyStopped(all):
 		// The other two may go on, but without this member's notes they cannot pass the short ceiling.
 		return min(past, max(e.Ceilings.Short+1, note+1, mark+1, byClock))

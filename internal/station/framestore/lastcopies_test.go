@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -32,8 +33,8 @@ func TestTheLastCopiesOfASecondInWhichSlotsWereTakenBackAreAllHandedOff(t *testi
 	c.mustBeComplete()
 }
 
-// A stolen station would offer the same frame, to hide the readings that another group saved in those slots.
-func TestSlotsThatWereTakenBackStayWithAFormerMemberThatComesAfterAnothersCopy(t *testing.T) {
+// formerMemberComesAfterAnothersCopy starts station 1, which alone has a second's further frame, once the members have the first.
+func formerMemberComesAfterAnothersCopy(t *testing.T) *testCluster {
 	sealed, takenBack := takenBackSecond()
 	c := newTestCluster(t, 1, 6)
 	c.made, c.next = [][]byte{sealed, takenBack}, first+1
@@ -47,6 +48,20 @@ func TestSlotsThatWereTakenBackStayWithAFormerMemberThatComesAfterAnothersCopy(t
 	c.setMembers(3, 4, 5)
 	c.seal(60, 5)
 	c.stations[1].start()
+	return c
+}
+
+func TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy(t *testing.T) {
+	known.Bug(t, "a-former-members-frames-contradicted-each-other")
+	c := formerMemberComesAfterAnothersCopy(t)
+	c.seal(60, 5)
+	c.mustBeComplete()
+}
+
+// A stolen station would offer the same frame, to hide the readings that another group saved in those slots.
+func TestSlotsThatWereTakenBackStayWithAFormerMemberThatComesAfterAnothersCopy(t *testing.T) {
+	_, takenBack := takenBackSecond()
+	c := formerMemberComesAfterAnothersCopy(t)
 	c.view.Nodes = map[string]view.Node{"station-1": {Draining: true}}
 	c.seal(60, 5)
 	if c.stations[1].mustHold([][]byte{takenBack}); c.stations[1].PendingHandoffs() == 0 {
@@ -91,4 +106,16 @@ func TestAStationIsStillNeededIfTheMembersHaveRefusedItsSlotsThatWereTakenBack(t
 	if c.seal(60, 5); c.stations[0].PendingHandoffs() == 0 {
 		t.Error("its disk may be thrown away")
 	}
+}
+
+func TestFramesAreCopiedFromASubstituteThatLeftBeforeRowsNamedFormerMembers(t *testing.T) {
+	known.Bug(t, "a-substitute-from-before-the-upgrade-is-a-stranger")
+	c := newTestCluster(t, 1, 6)
+	c.noneChained = true
+	c.seal(150, 5)
+	c.setMembers(3, 4, 5)
+	row := c.view.Groups[0]
+	c.view.Groups[0] = view.Group{Members: row.Members, Epochs: row.Epochs[1:], Inherited: &view.Inherited{End: c.next, Keepers: row.Members}}
+	c.seal(60, 5)
+	c.mustBeComplete()
 }
