@@ -44,6 +44,14 @@ func TestAStandingVehicleHasTheSameHeadingWhenItIsReadAgain(t *testing.T) {
 	mustFaceEast(t, s.batchOf(&reader{run: s.tracks.NewRun()}, stands(2)).readings)
 }
 
+func TestAReadingFromAnotherTimeDoesNotTurnAStandingVehicle(t *testing.T) {
+	for _, second := range []int64{-180, -15, 1e6} {
+		s := newSource()
+		s.batchOf(&s.live, drives(0, east), stands(1), drives(second, west))
+		mustFaceEast(t, s.batchOf(&s.live, stands(2)).readings)
+	}
+}
+
 func TestAStandingVehicleWaitsForTheMessagesThatWereJumpedOver(t *testing.T) {
 	s := newSource()
 	s.batchOf(&s.live, drives(0, west))

@@ -128,6 +128,7 @@ def test_a_backlog_that_hangs_does_not_hold_up_live_readings(station):
 
 def test_more_of_a_backlog_is_under_way_while_it_is_saved_promptly(station, monkeypatch):
     monkeypatch.setattr(gridline.sender, "_BATCH", 1)
+    monkeypatch.setattr(gridline.sender, "_ACK_TIMEOUT_S", 600)  # or resends would make up the eight
     last_eight = threading.Barrier(8, timeout=20)
     only = station(lambda r: "saved" if int(r["vehicle"]) < 20 or last_eight.wait() >= 0 else None)
     with sender(only, later_graces_s=[600], give_up_s=30) as s:

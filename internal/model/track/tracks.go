@@ -23,7 +23,7 @@ type Tracks struct {
 	recent, older map[uint64][]visit // in order of time
 	visits        int                // in recent
 	sinceMS       int64              // when recent was begun
-	keepMS        int64
+	nowMS, keepMS int64              // as Expire was last told
 	lastRun       Run
 }
 
@@ -50,11 +50,11 @@ func (t *Tracks) HasHeadings() bool {
 	return len(t.recent)+len(t.older) > 0
 }
 
-// Expire forgets what no reading of the last keepMS needs. Call it now and then with the time, in milliseconds by any one clock.
+// Expire forgets what no reading of the last keepMS needs. Call it now and then with the time, in Unix milliseconds.
 func (t *Tracks) Expire(nowMS, keepMS int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.keepMS = keepMS; nowMS-t.sinceMS > keepMS+MaxStepMS || len(t.recent) >= maxVehicles || t.visits >= maxAllVisits {
+	if t.nowMS, t.keepMS = nowMS, keepMS; nowMS-t.sinceMS > keepMS+MaxStepMS || len(t.recent) >= maxVehicles || t.visits >= maxAllVisits {
 		t.older, t.recent, t.visits, t.sinceMS = t.recent, nil, 0, nowMS
 	}
 }
@@ -138,8 +138,9 @@ func (v visit) lend(r *reading.Reading) bool {
 
 // pruned leaves out the visits that are not needed once a run has added one at some time.
 func (t *Tracks) pruned(visits []visit, addedMS int64, run Run) []visit {
+	wrongDate := addedMS > t.nowMS+MaxStepMS
 	visits = slices.DeleteFunc(visits, func(v visit) bool {
-		return v.seenMS < addedMS-t.keepMS-MaxStepMS || v.seenMS < addedMS && v.run == run && !v.stop
+		return !wrongDate && (v.seenMS < addedMS-t.keepMS-MaxStepMS || v.seenMS < addedMS && v.run == run && !v.stop)
 	})
 	if len(visits) > maxVisits {
 		oldest := slices.IndexFunc(visits, func(v visit) bool { return v.fromMS != addedMS })
