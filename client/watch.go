@@ -200,7 +200,9 @@ func (s *Subscription) reconnect() error {
 	refusals := 0
 	for tries := 1; s.ctx.Err() == nil; tries++ {
 		err := s.tryNext(limit, tries == 1)
-		if StatusOf(err) == http.StatusNotFound {
+		problem, refused := errors.AsType[*api.Problem](err)
+		notFound := refused && problem.Status == http.StatusNotFound
+		if notFound && len(problem.Errors) > 0 { // A proxy's names no field.
 			return io.EOF
 		}
 		// A gateway may not have heard of a new token.
@@ -208,7 +210,7 @@ func (s *Subscription) reconnect() error {
 			refusals = 0
 		}
 		// The token's limit may be taken up by streams that have been left, of which the gateway has yet to learn.
-		if final(err) && StatusOf(err) != http.StatusTooManyRequests && (refusals == 0 || refusals == len(gateways)) {
+		if final(err) && !notFound && StatusOf(err) != http.StatusTooManyRequests && (refusals == 0 || refusals == len(gateways)) {
 			return err
 		}
 		if s.moved(s.at, err); tries%len(gateways) == 0 {

@@ -42,13 +42,15 @@ func TestAGatewayThatDoesNotKnowTheTokenIsPassedOver(t *testing.T) {
 	}
 }
 
-func TestASubscriptionOutlastsItsTokensLimits(t *testing.T) {
+func TestASubscriptionOutlastsItsTokensLimitsAndAProxy(t *testing.T) {
 	var requests atomic.Int64
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var asked api.WatchRequest
 		json.NewDecoder(r.Body).Decode(&asked)
-		if n := requests.Add(1); n == 2 {
+		if n := requests.Add(1); n == 2 || n == 3 {
 			w.WriteHeader(http.StatusTooManyRequests)
+		} else if n == 4 {
+			http.NotFound(w, r)
 		} else if len(asked.AfterMSOf) > 0 {
 			w.WriteHeader(http.StatusRequestEntityTooLarge)
 		} else {

@@ -191,6 +191,7 @@ func (s *Source) readPasses(ctx context.Context, r *reader, passes map[topicPart
 		if pass == nil {
 			return nil
 		}
+		pass.passCompacted(p.FetchPartition)
 		return func() ([]reading.Reading, span) { return pass.take(p.Records, pass.wants, s.Decode, tally) }
 	})
 }

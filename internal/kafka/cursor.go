@@ -44,6 +44,13 @@ func (t *transaction) includes(record *kgo.Record) bool {
 	return t.producer == record.ProducerID && t.first.Offset <= record.Offset
 }
 
+// passCompacted moves over the messages that are missing before a fetch, if compaction took them. It leaves the markers of transactions.
+func (p *cursor) passCompacted(fetch kgo.FetchPartition) {
+	if fetch.LogStartOffset <= p.next {
+		p.next = max(p.next, fetch.Records[0].Offset)
+	}
+}
+
 // take decodes the wanted messages of a fetch. The caller gets their readings, and the span from which they could be read again.
 func (p *cursor) take(records []*kgo.Record, wanted func(offset int64) bool, decode Decoder, tally *Tally) ([]reading.Reading, span) {
 	first, last := records[0], records[len(records)-1]

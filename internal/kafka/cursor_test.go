@@ -88,3 +88,16 @@ func TestATransactionThatIsTooLargeToKeepIsReadAgainIfItIsCommitted(t *testing.T
 		}
 	}
 }
+
+func TestATransactionOutlastsMessagesThatWereCompactedAway(t *testing.T) {
+	s, records := newSource(reading.Reading{Time: tomorrow}), partitionOf("tppc")
+	var sent []reading.Reading
+	for _, offset := range []int64{0, 3} {
+		fetches := lastMessage(offset)
+		fetches[0].Topics[0].Partitions[0].Records[0] = records[offset]
+		sent = append(sent, s.read(t.Context(), fetches).readings...)
+	}
+	if len(sent) != 1 {
+		t.Errorf("%v are sent", sent)
+	}
+}

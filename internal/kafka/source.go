@@ -218,6 +218,7 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) batch {
 
 // readPartition returns the readings of a fetch that are to be sent now.
 func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPartition) ([]reading.Reading, span) {
+	c.passCompacted(fetch)
 	readings, read := c.take(fetch.Records, func(int64) bool { return true }, s.Decode, s.Tally)
 	s.backlog.add(c.takeReread()...)
 	wasAtEnd, end := c.caughtUp, fetch.HighWatermark

@@ -4,9 +4,9 @@ Fixed. Lost data.
 
 **Found by** an independent test of the connectors.
 
-**How it showed.** A program that spoke Kafka 4's group protocol joined the source's group, and got half of the partitions. Or the broker came back with another password or certificate. The source went on without those readings.
+**How it showed.** A program that spoke Kafka 4's group protocol joined the source's group, and got half of the partitions. Or the broker came back with a certificate of another authority. The source went on without those readings.
 
-**Cause.** It ended only for errors that a poll returns. The library only logs these failures to connect, and under the new protocol the brokers ignore the members' balancers.
+**Cause.** It ended only for errors that a poll returns. The library only logs such a failure to connect, and under the new protocol the brokers ignore the members' balancers.
 
 **Fix.** Every 2 s the source asks the brokers about its group, and it ends if such a trouble lasts for 10 s.
 

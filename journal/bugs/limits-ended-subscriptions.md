@@ -14,4 +14,4 @@ Fixed. Hang.
 
 **Rejected.** A gateway cannot tell an abandoned stream from a slow one, so it cannot free the place sooner.
 
-**Test.** `TestASubscriptionOutlastsItsTokensLimits` in client, and `test_a_subscription_outlasts_its_tokens_limits` in python/tests/test_subscription.py.
+**Test.** `TestASubscriptionOutlastsItsTokensLimitsAndAProxy` in client, and `test_a_subscription_outlasts_its_tokens_limits_and_a_proxy` in python/tests/test_subscription.py.

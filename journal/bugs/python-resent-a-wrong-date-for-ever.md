@@ -1,10 +1,10 @@
 # A few readings with a wrong date kept the Python sender from recovering after an outage
 
-Fixed. Lost data.
+Fixed. Hang.
 
 **Found by** an independent test of the connectors.
 
-**How it showed.** One vehicle in a hundred had a clock that was an hour ahead. After the stations had been away, live readings went on missing their grace.
+**How it showed.** One vehicle in a hundred had a clock that was an hour ahead. A minute after the stations were back from an outage, 572 of 1,971 calls from before were still unsettled.
 
 **Cause.** Such a reading kept its whole batch live, so every batch of the outage was resent by itself, in haste. And `early` never settled one that had been `unknown`.
 

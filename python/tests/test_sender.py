@@ -5,6 +5,7 @@ import json
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 
 import pandas as pd
 import pytest
@@ -133,6 +134,16 @@ def test_more_of_a_backlog_is_under_way_while_it_is_saved_promptly(station, monk
     only = station(lambda r: "saved" if int(r["vehicle"]) < 20 or last_eight.wait() >= 0 else None)
     with sender(only, later_graces_s=[600], give_up_s=30) as s:
         assert s.send([reading(n, age_s=200) for n in range(28)]).counts == {"saved": 28}
+
+
+def test_readings_whose_grace_ends_while_they_wait_go_behind_those_that_can_be_saved(station, monkeypatch):
+    for name in "_BATCH", "_OLD_BATCHES", "_MOST_OLD_BATCHES":
+        monkeypatch.setattr(gridline.sender, name, 1)
+    only = station(lambda r: "saved")
+    monkeypatch.setattr(gridline.sender, "time", SimpleNamespace(monotonic=time.monotonic, time=lambda: time.time() + 300 * bool(only.got)))
+    with sender(only, later_graces_s=[1000]) as s:
+        s.send([reading("first", age_s=800), reading("lost", age_s=800), reading("in time", age_s=200)])
+    assert [batch[0]["vehicle"] for batch in only.got] == ["first", "in time", "lost"]
 
 
 def test_early_settles_a_reading_with_a_wrong_date_that_was_unknown(station):

@@ -4,6 +4,7 @@ import json
 from types import SimpleNamespace
 
 import httpx
+import pytest
 
 from gridline.gateways import Gateways
 from gridline.subscription import Subscription
@@ -44,13 +45,14 @@ def test_a_generation_greater_than_all_before_starts_afresh() -> None:
     assert watch((1, 2), (1, 3), (1, 4), (2, 2), (2, 3), (1, 4), (1, 5)) == [(1, 2), (1, 3), (1, 4), (2, 2), (2, 3), (1, 5)]
 
 
-def test_a_subscription_outlasts_its_tokens_limits() -> None:
+@pytest.mark.parametrize("refusal", [429, 404])
+def test_a_subscription_outlasts_its_tokens_limits_and_a_proxy(refusal: int) -> None:
     ends = iter([1000, 2000])
 
     def serve(request: httpx.Request) -> httpx.Response:
         asked = json.loads(request.content)
         if request.url.host == "full":
-            return httpx.Response(429)
+            return httpx.Response(refusal)
         if asked["after_ms_of"]:
             return httpx.Response(413)
         end = next(ends)

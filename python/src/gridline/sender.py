@@ -399,9 +399,8 @@ class Sender:
 
     async def _queue(self, batch: _Batch) -> bool:
         """Sends a batch behind the live ones, by the end of its present grace. Returns whether a station may have taken it."""
-        now, taken = time.time(), self._loop.create_future()
-        deadline = min(self._deadline(end, now) for end in batch.ends())
-        heapq.heappush(self._backlog, ((deadline, not batch.resend, next(self._arrivals)), batch, taken))
+        taken = self._loop.create_future()
+        self._take_place(batch, taken)
         self._send_backlog()
         try:
             return bool(await taken)
@@ -410,14 +409,21 @@ class Sender:
                 batch.note(dict.fromkeys(range(len(batch.indexes)), _UNKNOWN))
                 batch.given_up = True
 
+    def _take_place(self, batch: _Batch, taken: asyncio.Future[bool]) -> None:
+        now = time.time()
+        deadline = min(self._deadline(end, now) for end in batch.ends())
+        heapq.heappush(self._backlog, ((deadline, not batch.resend, next(self._arrivals)), batch, taken))
+
     def _send_backlog(self) -> None:
         """Puts small batches together. An outage leaves thousands, and a request costs far more than its readings."""
         while self._backlog and len(self._old_posts) < self._old_window:
             turns: dict[_Batch, asyncio.Future[bool]] = {}
             room = _BATCH
             while self._backlog and len(self._backlog[0][1].indexes) <= room:
-                _, batch, taken = heapq.heappop(self._backlog)
-                if not taken.cancelled():
+                (deadline, *_), batch, taken = heapq.heappop(self._backlog)
+                if deadline <= time.time():  # That grace has ended while it waited.
+                    self._take_place(batch, taken)
+                elif not taken.cancelled():
                     turns[batch], batch.under_way = taken, True
                     room -= len(batch.indexes)
             if turns:

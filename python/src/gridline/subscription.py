@@ -156,10 +156,10 @@ class Stream(ABC, Generic[T]):
             try:
                 self._connect([*self._gateways.after(self._url), self._url])
                 return True
-            except NotFound:
-                return False
-            except (Unavailable, NoRoom) as error:
-                if isinstance(error, NoRoom):  # Streams that have been left count for a while. Another gateway may have room meanwhile.
+            except (Unavailable, NoRoom, NotFound) as error:
+                if isinstance(error, NotFound) and error.fields:  # A proxy's names none.
+                    return False
+                if isinstance(error, Refused):  # Streams that have been left count for a while. Another gateway may have room meanwhile.
                     self._url = [*self._gateways.after(self._url), self._url][0]
                 if not warned:
                     log.warning("waiting for answers: %s", error)
