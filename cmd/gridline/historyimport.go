@@ -22,12 +22,13 @@ import (
 )
 
 type historyImportCommand struct {
-	Files     []string      `arg:"" name:"file" type:"path" help:"CSV or Parquet, or a folder of parts, with a vehicle, a time, lon, lat and a speed, and perhaps a heading and a class."`
-	Query     []string      `short:"q" sep:"none" placeholder:"ID" help:"A query to make history for. A * stands for any text. By default all."`
-	Covers    *flags.Period `xor:"earlier" placeholder:"FROM..TO" help:"The period of which the files have all the readings, so that they replace its earlier imports. By default from the first to the last, without pauses of a day or more."`
-	Add       bool          `xor:"earlier" help:"The files are further readings of a time that has been imported, such as another fleet's."`
-	Archive   *bool         `negatable:"" help:"Whether the readings also go into the archive, for later questions about any place. By default they do, if there is one and -q is not given."`
-	readFlags `group:"Reading the files"`
+	Files       []string      `arg:"" name:"file" type:"path" help:"CSV or Parquet, or a folder of parts, with a vehicle, a time, lon, lat and a speed, and perhaps a heading and a class."`
+	Query       []string      `short:"q" sep:"none" placeholder:"ID" help:"A query to make history for. A * stands for any text. By default all."`
+	Covers      *flags.Period `xor:"earlier" placeholder:"FROM..TO" help:"The period of which the files have all the readings, so that they replace its earlier imports. By default from the first to the last, without pauses of a day or more."`
+	Add         bool          `xor:"earlier" help:"The files are further readings of a time that has been imported, such as another fleet's."`
+	TrustSpeeds bool          `help:"Take the speeds in their stated unit, even if the vehicles' positions contradict it."`
+	Archive     *bool         `negatable:"" help:"Whether the readings also go into the archive, for later questions about any place. By default they do, if there is one and -q is not given."`
+	readFlags   `group:"Reading the files"`
 	zoneFlag
 	jsonFlag
 	flags.Cluster
@@ -62,14 +63,14 @@ func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client
 	if err != nil {
 		return err
 	}
-	if im.Zone, im.Additional = zone, c.Add; c.Covers != nil {
+	if im.Zone, im.Additional, im.TrustSpeeds = zone, c.Add, c.TrustSpeeds; c.Covers != nil {
 		im.Cover(c.Covers.From.In(zone), c.Covers.To.In(zone))
 	}
 	bar := newProgressBar("Reading")
 	report := importReport{Skipped: map[string]int{}, Result: importer.Result{Counted: map[string]int{}}}
-	report.Report, err = readfile.Read(ctx, c.Files, format, readfile.Sink{
-		Exclude: im.Exclude, Take: im.Add, Progress: func(share float64, _ int) { bar.show(share) },
-	})
+	sink := im.Sink()
+	sink.Progress = func(share float64, _ int) { bar.show(share) }
+	report.Report, err = readfile.Read(ctx, c.Files, format, sink)
 	bar.end()
 	if err != nil {
 		return err
@@ -84,6 +85,9 @@ func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client
 	}
 	if report.Repeats > 0 {
 		report.LeftOut = append(report.LeftOut, readfile.Reason{Problem: importer.Repeated, Rows: report.Repeats})
+	}
+	if report.Conflicts > 0 {
+		report.LeftOut = append(report.LeftOut, readfile.Reason{Problem: importer.Conflicting, Rows: report.Conflicts})
 	}
 	for _, reason := range report.LeftOut {
 		report.Skipped[reason.String()] = reason.Rows
@@ -148,7 +152,7 @@ func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
 		fmt.Fprintf(w, "%d rows are older than archive_days, and did not go into the archive.\n", r.TooOldToArchive)
 	}
 	if r.Strays > 0 {
-		fmt.Fprintf(w, "%d rows lie apart from the rest in time, and count only in bins that another import covers. If the files have all the readings of that time, give --covers.\n", r.Strays)
+		fmt.Fprintf(w, "%d rows lie apart from the rest in time, and are left out except in bins that another import covers. If the files have all the readings of that time, give --covers.\n", r.Strays)
 	}
 	if len(r.Counted) == 0 {
 		return

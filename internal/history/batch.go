@@ -179,6 +179,8 @@ func (m *merging) add(ctx context.Context, in *api.BatchBin, replace bool) error
 	for i := range own {
 		if m.markFragment(&own[i], &in.NewPart); in.FromArchive {
 			own[i].Manifest = FromArchive
+		} else if own[i].lacking > 1 {
+			own[i].Parts = own[i].Pack(nil)
 		}
 		if old := m.stored[own[i].key()]; old != nil && (old.Manifest != "" || old.Count > 0) {
 			byManifest[old.Manifest] = append(byManifest[old.Manifest], i)

@@ -68,7 +68,9 @@ type Bin struct {
 	NextDueMS int64 `parquet:"next_due_ms,delta"` // that of the bin's next addition, or 0 if it can have no more
 
 	Manifest string `parquet:"manifest,dict"` // of an imported bin: the note that lists its parts, if there is one; see also Moved
-	Parts    []byte `parquet:"parts"`         // each of them, packed, if there are several
+	Parts    []byte `parquet:"parts"`         // each of them, packed, if there are several or the only one lacks several readings
+
+	lacking uint64 // see Lack
 }
 
 // clone returns a copy that shares no memory with a cursor.

@@ -90,9 +90,9 @@ func (h *History) unrecorded(ctx context.Context, bins []Bin, d *Destination) (w
 	for _, q := range d.Queries {
 		firstBins[q.FirstKey()] = q.FirstBin(d.Bin)
 	}
-	from, to := d.Retained, reading.Second(0)
+	from, to := reading.Second(math.MaxInt64), reading.Second(0)
 	for i := range bins {
-		if b := &bins[i]; b.Start() >= firstBins[b.Generation] && b.Start() < d.Retained {
+		if b := &bins[i]; b.Start() < max(firstBins[b.Generation], d.Retained) { // Backfilled and adopted bins are from before the first.
 			inStore[b.key()], from, to = false, min(from, b.Start()), max(to, b.Start()+1)
 		}
 	}

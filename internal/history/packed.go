@@ -11,7 +11,11 @@ import (
 
 // Pack appends what an import knows of a bin's readings, as varints. Files hold such bytes, so their form must not change.
 func (b *Bin) Pack(to []byte) []byte {
-	for _, n := range [...]uint64{math.Float64bits(b.Observed) ^ math.Float64bits(1), b.Count, uint64(b.Standing), b.Sum, b.Slack, uint64(len(b.Speeds))} {
+	observed := b.Observed
+	if b.lacking > 1 {
+		observed = -float64(b.lacking)
+	}
+	for _, n := range [...]uint64{math.Float64bits(observed) ^ math.Float64bits(1), b.Count, uint64(b.Standing), b.Sum, b.Slack, uint64(len(b.Speeds))} {
 		to = binary.AppendUvarint(to, n)
 	}
 	previous := int32(0)
@@ -20,6 +24,10 @@ func (b *Bin) Pack(to []byte) []byte {
 	}
 	return to
 }
+
+// Lack says how many readings an imported bin lacks if it has observed nothing, since its share cannot tell that.
+// The number is packed in place of the share, negated.
+func (b *Bin) Lack(readings uint64) { b.lacking = readings }
 
 // ErrMalformed is the refusal of a batch that the command would not have made.
 var ErrMalformed = errors.New("the batch is malformed")
@@ -36,6 +44,9 @@ func (b *Bin) unpack(from []byte) (rest []byte, err error) {
 		return n
 	}
 	b.Observed, b.Count, b.Standing, b.Sum, b.Slack = math.Float64frombits(next()^math.Float64bits(1)), next(), int64(next()), next(), next()
+	if b.lacking = 0; b.Count == 0 && b.Observed < -1 && b.Observed >= -math.MaxUint32 {
+		b.Observed, b.lacking = 0, uint64(-b.Observed)
+	}
 	entries := min(next(), uint64(len(from)), uint64(reading.MaxSpeed)+2)
 	b.Speeds, b.Weights, b.Weight = make([]int32, entries), make([]int64, entries), 0
 	const mostWeight = math.MaxUint32 * uint64(reading.MaxSpeed)
@@ -82,7 +93,7 @@ func (b *Bin) join(parts []Bin, epsilon float64) (err error) {
 			return ErrMalformed
 		}
 		if b.Parts = part.Pack(b.Parts); part.Count == 0 {
-			lacking += 1 - part.Observed
+			lacking += max(1-part.Observed, float64(part.lacking))
 		} else {
 			lacking += float64(part.Count) * (1/part.Observed - 1)
 		}

@@ -34,6 +34,7 @@ type bin struct {
 	fingerprints fingerprints
 	unreadable   []reading.Reading
 	repeats      int
+	conflicts    int     // further repeats, with another speed
 	observed     float64 // by all queries
 }
 
@@ -75,9 +76,15 @@ func (b *bin) take(rows []reading.Reading, seconds int) {
 		}
 		return cmp.Or(cmp.Compare(lacks(a.row), lacks(b.row)), cmp.Compare(a.row.Speed, b.row.Speed), cmp.Compare(a.row.Attributes, b.row.Attributes))
 	})
-	entries = slices.CompactFunc(entries, func(a, b entry) bool { return identity(a, b) == 0 })
+	entries = slices.CompactFunc(entries, func(one, other entry) bool {
+		repeated := identity(one, other) == 0
+		if repeated && one.row.Speed != other.row.Speed {
+			b.conflicts++
+		}
+		return repeated
+	})
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.fingerprint, b.fingerprint) }) // they nearly always are in order
-	b.readings, b.fingerprints, b.repeats = make([]reading.Reading, len(entries)), make(fingerprints, len(entries)), len(rows)-len(entries)
+	b.readings, b.fingerprints, b.repeats = make([]reading.Reading, len(entries)), make(fingerprints, len(entries)), len(rows)-len(entries)-b.conflicts
 	for i, e := range entries {
 		b.readings[i], b.fingerprints[i] = *e.row, e.fingerprint
 	}

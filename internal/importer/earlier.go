@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -53,14 +54,31 @@ func remade(m *api.Manifest, archived map[int64][]api.Manifest) bool {
 type comparison struct {
 	parts      []fingerprints
 	lacked     []fingerprints // of each part
+	contradict []int          // of each part that stays, how many readings they have with another speed or position
 	keep       []int
 	repeats    fingerprints // of the readings in the parts that stay
-	contradict int          // how many readings of those parts they have with another speed or position
 	same       int          // how many were imported before, just as they are
 	corrected  int          // and how many replace a different one
 }
 
-func (t *target) compare(ctx context.Context, own fingerprints, m *api.Manifest) (c comparison, _ error) {
+// compare is match, but refuses readings that contradict a part that stays.
+func (t *target) compare(ctx context.Context, own fingerprints, m *api.Manifest) (comparison, error) {
+	c, err := t.match(ctx, own, m)
+	for _, readings := range c.contradict {
+		err = cmp.Or(err, t.contradiction(readings, m.StartMS))
+	}
+	return c, err
+}
+
+func (t *target) contradiction(readings int, startMS int64) error {
+	if readings == 0 {
+		return nil
+	}
+	return fmt.Errorf("the files give another speed or position to %d imported readings in the bin of %s, but lack others that came with those: "+
+		"import the corrected files of that time together, or give --covers with the period of which these have all the readings", readings, t.show(startMS))
+}
+
+func (t *target) match(ctx context.Context, own fingerprints, m *api.Manifest) (c comparison, _ error) {
 	if m.Name == history.FromArchive {
 		return c, fmt.Errorf("a query has its bin of %s from the archive, so it can be added to only if that was imported, and these readings go there too: "+
 			"give --archive, or choose other queries with -q", t.show(m.StartMS))
@@ -87,21 +105,31 @@ func (t *target) compare(ctx context.Context, own fingerprints, m *api.Manifest)
 		old := fingerprintsIn(stored)
 		different := old.without(own, identical)
 		lacked := different.without(own.without(old, identical), like)
-		c.parts, c.lacked, c.same = append(c.parts, old), append(c.lacked, lacked), c.same+len(old)-len(different)
-		if len(lacked) == 0 {
+		kin := t.kinships[part.Import]
+		if kin == namesakes {
+			different, lacked = old, old
+		}
+		c.parts, c.lacked, c.contradict = append(c.parts, old), append(c.lacked, lacked), append(c.contradict, 0)
+		// A part whose rows were all unreadable has no fingerprints, so only the rest of its import shows whose it is.
+		if c.same += len(old) - len(different); len(lacked) == 0 && (len(old) > 0 || kin == sameVehicles) {
 			c.corrected += len(different)
 			continue
 		}
 		c.keep, c.repeats = append(c.keep, i), append(c.repeats, old.without(different, identical)...)
-		c.contradict += len(different) - len(lacked)
+		c.contradict[i] = len(different) - len(lacked)
 	}
 	slices.Sort(c.repeats)
-	if c.contradict > 0 {
-		return c, fmt.Errorf("the files give another speed or position to %d imported readings in the bin of %s, but lack others that came with those: "+
-			"import the corrected files of that time together, or give --covers with the period of which these have all the readings", c.contradict, t.show(m.StartMS))
-	}
 	return c, nil
 }
+
+// A kinship is what the reports that the files share with an earlier import say of their vehicles.
+type kinship int
+
+const (
+	strangers    kinship = iota // they share no more than chance explains
+	sameVehicles                // more are at the same position than chance explains
+	namesakes                   // the same ids are elsewhere at the same times: another fleet, or else every position has been corrected
+)
 
 // An overlap is how the files compare with one earlier import.
 type overlap struct {
@@ -109,6 +137,39 @@ type overlap struct {
 	inSameBins    int
 	lacked        int // readings from between the files' first and last
 	firstLackedMS int64
+	overUnread    int // readings of the files in bins where it had only unreadable rows
+
+	shared, inPlace int     // reports that both have; and those of them whose positions have the same hash
+	sharedByChance  float64 // how many of those are to be expected of other vehicles
+	contradiction   error   // one of them
+}
+
+func (o *overlap) kinship() kinship {
+	byChance := float64(o.shared) / (1 << (sameReport - samePosition))
+	switch {
+	case float64(o.shared) <= o.sharedByChance+6*math.Sqrt(o.sharedByChance):
+		return strangers
+	case 2*o.inPlace < o.shared && float64(o.inPlace) <= byChance+6*math.Sqrt(byChance)+3:
+		return namesakes
+	}
+	return sameVehicles
+}
+
+// judge refuses files that may either replace an earlier import or add to it, unless it has been said which.
+func (t *target) judge(o *overlap) error {
+	const choice = "If the files replace it, give --covers with their period; if they are further readings, give --add"
+	switch kin := o.kinship(); {
+	case kin == namesakes && !t.Additional:
+		return fmt.Errorf("an earlier import has %d readings of the same vehicles and times at other positions, so it may be another fleet's. %s", o.shared-o.inPlace, choice)
+	case kin != namesakes && o.contradiction != nil:
+		return o.contradiction
+	case t.Additional:
+	case o.lacked > 0 && 2*o.inSameBins > min(o.rows, t.usable):
+		return fmt.Errorf("an earlier import of the same time has %d readings that the files lack, the first at %s. %s", o.lacked, t.show(o.firstLackedMS), choice)
+	case kin == strangers && 2*o.overUnread > t.usable:
+		return fmt.Errorf("an earlier import had only unreadable rows of this time. %s", choice)
+	}
+	return nil
 }
 
 // checkEarlier refuses files of which it cannot be told what they mean for earlier imports, before anything is stored.
@@ -131,12 +192,13 @@ func (t *target) checkEarlier(ctx context.Context, starts []int64) error {
 	if err := days.Wait(); err != nil {
 		return err
 	}
-	for _, o := range overlaps {
-		if o.lacked > 0 && 2*o.inSameBins > min(o.rows, t.usable) && !t.Additional {
-			return fmt.Errorf("an earlier import of the same time has %d readings that the files lack, the first at %s. "+
-				"If the files replace it, give --covers with their period; if they are further readings, give --add", o.lacked, t.show(o.firstLackedMS))
+	for id, o := range overlaps {
+		if err := t.judge(o); err != nil {
+			return err
 		}
+		t.kinships[id] = cmp.Or(t.kinships[id], o.kinship())
 	}
+	t.kinships[t.id] = sameVehicles // A batch may be sent again.
 	return nil
 }
 
@@ -155,7 +217,7 @@ func (t *target) addOverlaps(ctx context.Context, overlaps map[uint64]*overlap, 
 		if m.Parts == nil && b.noRows {
 			continue
 		}
-		c, err := t.compare(ctx, b.fingerprints, &m)
+		c, err := t.match(ctx, b.fingerprints, &m)
 		if err != nil {
 			return err
 		}
@@ -167,8 +229,14 @@ func (t *target) addOverlaps(ctx context.Context, overlaps map[uint64]*overlap, 
 			if counted[part.Import] = true; overlaps[part.Import] == nil {
 				overlaps[part.Import] = &overlap{rows: part.ImportRows, firstLackedMS: math.MaxInt64}
 			}
-			o := overlaps[part.Import]
-			o.inSameBins += min(len(c.parts[i]), len(b.fingerprints))
+			o, old := overlaps[part.Import], c.parts[i]
+			if o.inSameBins += min(len(old), len(b.fingerprints)); len(old) == 0 {
+				o.overUnread += len(b.fingerprints)
+			}
+			o.shared += len(old) - len(old.without(b.fingerprints, sameReport))
+			o.sharedByChance += float64(len(old)*len(b.fingerprints)) / float64(t.binMS/1000<<(sameSecond-sameReport))
+			o.inPlace += len(old) - len(old.without(b.fingerprints, samePosition))
+			o.contradiction = cmp.Or(o.contradiction, t.contradiction(c.contradict[i], start))
 			for _, f := range c.lacked[i] {
 				if at := f.second(start); t.first <= at && at <= t.last {
 					o.lacked, o.firstLackedMS = o.lacked+1, min(o.firstLackedMS, at.Millis())

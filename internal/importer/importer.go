@@ -31,12 +31,14 @@ const (
 	OutsideSpan = "outside the span that was asked for"
 	OutsideCity = "outside the city"
 	Repeated    = "a repeat of another row's vehicle, time and position"
+	Conflicting = Repeated + ", but with another speed; the one that says more counts, or else the slower"
 )
 
 // An Importer collects readings for some queries.
 type Importer struct {
-	Additional bool           // the files are further readings, so an earlier import may have others of the same time
-	Zone       *time.Location // of days and messages
+	Additional  bool           // the files are further readings, so an earlier import may have others of the same time
+	TrustSpeeds bool           // even if the vehicles' ways suggest another unit
+	Zone        *time.Location // of days and messages
 
 	id              uint64
 	city            *city.City
@@ -48,14 +50,18 @@ type Importer struct {
 
 	oldestBinMS, oldestArchivedMS int64 // that the queries take, and the archive
 
-	mu                      sync.Mutex
-	spool                   spool
-	bins                    map[int64]*held // by start
-	first, last             reading.Second  // of the usable rows
-	usable, timeless        int             // rows in all bins; and unreadable ones without a time
-	hasHeadings, hasClasses bool
-	mayLackHeading          bool // some row may get one from the vehicle's earlier rows
-	moves, turns            bool // some row has a speed other than 0; or a heading over 6, which none has in radians
+	mu               sync.Mutex
+	spool            spool
+	bins             map[int64]*held // by start
+	first, last      reading.Second  // of the usable rows
+	usable, timeless int             // rows in all bins; and unreadable ones without a time
+	hasClasses       bool
+	mayLackHeading   bool // some row may get one from the vehicle's earlier rows
+	variety
+
+	files map[string]*file // by path
+
+	kinships map[uint64]kinship // of the earlier imports, by their ids
 
 	bodyFromMS, bodyLastMS int64 // the first and last bin that do not have only strays
 
@@ -70,7 +76,7 @@ func New(c *city.City, queries []api.Registered) (*Importer, error) {
 	oldestMS := oldestOf(now, c.HistoryDays, binMS)
 	im := &Importer{
 		city: c, binMS: binMS, oldestMS: oldestMS, oldestBinMS: oldestMS, endMS: now.Add(-5*time.Second).UnixMilli() / binMS * binMS,
-		spool: spool{most: mostInMemory}, bins: map[int64]*held{},
+		spool: spool{most: mostInMemory}, bins: map[int64]*held{}, files: map[string]*file{}, kinships: map[uint64]kinship{},
 		Zone: time.UTC, id: rand.Uint64(), first: math.MaxInt64, result: newResult(),
 	}
 	for i := range queries {
@@ -88,7 +94,7 @@ func oldestOf(now time.Time, days int, binMS int64) int64 {
 	return now.AddDate(0, 0, -days).Add(time.Hour).UnixMilli()/binMS*binMS + binMS
 }
 
-// Cover says, before any Add, that the readings are all that there were in a span. Every bin of it is then imported, and no other, and
+// Cover says, before any file is read, that the readings are all that there were in a span. Every bin of it is then imported, and no other, and
 // they replace all earlier imports. Otherwise it is only a guess that a bin without rows had no readings, so it replaces nothing.
 func (im *Importer) Cover(from, to time.Time) {
 	im.fromMS = max(from.UnixMilli()+im.binMS-1, im.oldestMS) / im.binMS * im.binMS
@@ -97,8 +103,13 @@ func (im *Importer) Cover(from, to time.Time) {
 
 func (im *Importer) covers() bool { return im.fromMS != 0 }
 
-// Exclude says why a reading cannot be imported, if it cannot. It is safe for concurrent use.
-func (im *Importer) Exclude(r *reading.Reading) string {
+// Sink takes the files. Its Progress is left to the caller.
+func (im *Importer) Sink() readfile.Sink {
+	return readfile.Sink{Exclude: im.exclude, Take: im.add, Watch: im.watch}
+}
+
+// exclude says why a reading cannot be imported, if it cannot. It is safe for concurrent use.
+func (im *Importer) exclude(r *reading.Reading) string {
 	if reason := im.excludeTime(r.Time); reason != "" || im.city.Grid.Box.Contains(r.Position) {
 		return reason
 	}
@@ -117,8 +128,8 @@ func (im *Importer) excludeTime(ms int64) string {
 	return ""
 }
 
-// Add takes rows that Exclude has let pass, and those that are unreadable. It is safe for concurrent use.
-func (im *Importer) Add(rows []readfile.Row) error {
+// add takes rows that exclude has let pass, and those that are unreadable. It is safe for concurrent use.
+func (im *Importer) add(rows []readfile.Row) error {
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	var b *held
@@ -130,8 +141,7 @@ func (im *Importer) Add(rows []readfile.Row) error {
 				b, start = im.binAt(r.Time), r.Time/im.binMS*im.binMS
 			}
 			im.usable++
-			im.hasHeadings = im.hasHeadings || r.Attributes.Heading() != reading.NoHeading
-			im.moves, im.turns = im.moves || r.Speed > 0, im.turns || r.Attributes.Heading() > track.North+6
+			im.note(&r.Reading)
 			im.mayLackHeading = im.mayLackHeading || track.MayGetHeading(&r.Reading)
 			im.hasClasses = im.hasClasses || r.Attributes.Class() != reading.Other
 			im.first, im.last = min(im.first, r.Second()), max(im.last, r.Second())

@@ -70,7 +70,8 @@ type cluster struct {
 	clock time.Duration // by which the gateway's is ahead
 	once  bool          // a batch that meets another is not made again
 
-	tooLarge int // batches that were refused for that
+	retention time.Duration
+	tooLarge  int // batches that were refused for that
 }
 
 func registered(id string) api.Registered {
@@ -106,7 +107,7 @@ func (c *cluster) Manifests(ctx context.Context, r api.ManifestRequest) ([]api.M
 
 func (c *cluster) Import(ctx context.Context, b *api.Batch) (api.ImportResult, error) {
 	now := time.Now().Add(c.clock).UnixMilli()
-	recorded, _, err := c.ImportBatch(ctx, b, &history.Destination{Queries: c.find(b.Queries), Bin: 300, Retained: reading.SecondOf(now), ImportedMS: now})
+	recorded, _, err := c.ImportBatch(ctx, b, &history.Destination{Queries: c.find(b.Queries), Bin: 300, Retained: reading.SecondOf(now - c.retention.Milliseconds()), ImportedMS: now})
 	if errors.Is(err, history.ErrChanged) && !c.once {
 		err = &api.Problem{Status: http.StatusPreconditionFailed}
 	} else if errors.Is(err, history.ErrTooLarge) {
@@ -139,7 +140,7 @@ func (c *cluster) run(prepare func(*Importer), files ...string) outcome {
 	if im.spool.most = 5; prepare != nil {
 		prepare(im)
 	}
-	o := outcome{cluster: c, Report: must(readfile.Read(c.t.Context(), []string{folder}, readfile.Format{}, readfile.Sink{Exclude: im.Exclude, Take: im.Add}))}
+	o := outcome{cluster: c, Report: must(readfile.Read(c.t.Context(), []string{folder}, readfile.Format{}, im.Sink()))}
 	o.Result, o.err = im.Send(c.t.Context(), c, func(float64) {})
 	return o
 }

@@ -6,7 +6,11 @@ import (
 	"time"
 )
 
-const dayMS = 24 * 3600 * 1000
+const (
+	hourMS        = 3600_000
+	dayMS         = 24 * hourMS
+	shortestDayMS = dayMS - hourMS // when the clocks go forward
+)
 
 // starts returns the bins to import, in order. A pause in the readings means an empty road, unless it lasts a day, or lies among strays.
 // Then it means that the files do not cover that time.
@@ -20,7 +24,7 @@ func (im *Importer) starts() (starts []int64) {
 	withRows := slices.Sorted(maps.Keys(im.bins))
 	im.findBody(withRows)
 	for _, start := range withRows {
-		if n := len(starts); n > 0 && start-starts[n-1] < dayMS && !im.stray(start) && !im.stray(starts[n-1]) {
+		if n := len(starts); n > 0 && start-starts[n-1] < shortestDayMS && !im.stray(start) && !im.stray(starts[n-1]) {
 			for pause := starts[n-1] + im.binMS; pause < start; pause += im.binMS {
 				starts = append(starts, pause)
 			}
@@ -40,24 +44,37 @@ func (im *Importer) findBody(starts []int64) {
 	if len(starts) > 0 {
 		backward := slices.Clone(starts)
 		slices.Reverse(backward)
-		im.bodyFromMS, im.bodyLastMS = im.afterStrays(starts), im.afterStrays(backward)
+		ofDay := im.rowsOfBusiestDay(starts)
+		im.bodyFromMS, im.bodyLastMS = im.afterStrays(starts, ofDay), im.afterStrays(backward, ofDay)
 	}
 }
 
-// afterStrays takes bins from one end inwards, and returns the first of the body. The rows before it are few, and something sets them apart:
-// a pause of an hour, or midnight, or a pause and then a bin with ten times as many as any of theirs. A quiet night has none of those.
-func (im *Importer) afterStrays(starts []int64) int64 {
-	const hourMS, jump = 3600_000, 10
+// rowsOfBusiestDay returns the most rows in any 24 hours.
+func (im *Importer) rowsOfBusiestDay(starts []int64) (most int) {
+	first, rows := 0, 0
+	for _, start := range starts {
+		for rows += im.bins[start].rows(); starts[first] <= start-dayMS; first++ {
+			rows -= im.bins[starts[first]].rows()
+		}
+		most = max(most, rows)
+	}
+	return most
+}
+
+// afterStrays takes bins from one end inwards, and returns the first of the body. The rows before it are few beside those of one day, and something
+// sets them apart: a pause of an hour, or a pause or midnight and then a bin with ten times as many as any of theirs. A quiet night has none of those.
+func (im *Importer) afterStrays(starts []int64, ofDay int) int64 {
+	const jump = 10
 	dayOf := func(ms int64) int { return time.UnixMilli(ms).In(im.Zone).YearDay() }
 	first, outer, most, paused := starts[0], 0, 1, false
 	for i, start := range starts[1:] {
 		before := starts[i]
 		apartMS := max(start-before, before-start)
 		outer, most, paused = outer+im.bins[before].rows(), max(most, im.bins[before].rows()), paused || apartMS > im.binMS
-		if 20*outer >= im.usable {
+		if 20*outer >= ofDay {
 			break
 		}
-		if 100*outer <= im.usable && (apartMS > hourMS || dayOf(start) != dayOf(before)) || paused && im.bins[start].rows() >= jump*most {
+		if 100*outer <= ofDay && apartMS > hourMS || (paused || dayOf(start) != dayOf(before)) && im.bins[start].rows() >= jump*most {
 			first = start
 		}
 	}

@@ -84,7 +84,9 @@ func (c *counter) count(b *bin) []history.Bin {
 		if needsClass(q) {
 			all += noClass[i].Count
 		}
-		bins[i].Observed *= shareOf(int(clear), int(all))
+		if bins[i].Observed *= shareOf(int(clear), int(all)); clear == 0 {
+			bins[i].Lack(all)
+		}
 	}
 	return bins
 }

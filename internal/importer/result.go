@@ -15,10 +15,11 @@ type Result struct {
 	Counted map[string]int `json:"counted"` // readings, by query; only those that got some bin are there
 
 	Repeats        int `json:"-"`
+	Conflicts      int `json:"-"`                         // repeats with another speed, which are not among the Repeats
 	KeptHeadings   int `json:"kept_headings,omitempty"`   // readings of standing vehicles that got one from the vehicle's earlier readings
 	ImportedBefore int `json:"imported_before,omitempty"` // readings that an earlier import had too
 	Corrected      int `json:"corrected,omitempty"`       // and those that it had with another speed or position
-	Strays         int `json:"strays,omitempty"`          // rows outside the time that the files cover
+	Strays         int `json:"strays,omitempty"`          // rows outside the time that the files cover; they and their bins are not among the above
 
 	CountedArchived bool `json:"counted_archived,omitempty"` // Counted includes readings of other imports, from the archive
 
@@ -62,19 +63,19 @@ func (r *Result) add(queries []api.BatchQuery, updates []update, recorded map[st
 		r.Bins, r.FromMS, r.ToMS = r.Bins+1, min(cmp.Or(r.FromMS, u.start), u.start), max(r.ToMS, u.start)
 	}
 	for i, q := range queries {
-		refused, unused, counted := recorded[q.ID], r.Recorded[q.ID], 0
+		refused, unused, counted, taken := recorded[q.ID], r.Recorded[q.ID], 0, false
 		for _, u := range updates {
 			b := &u.own.counts[i]
 			if _, found := slices.BinarySearch(refused, u.start); found {
 				unused = Unused{unused.Bins + 1, unused.Readings + int(b.Count)}
-			} else if counted += int(b.Count); b.Observed < 1 {
+			} else if counted, taken = counted+int(b.Count), true; b.Observed < 1 {
 				r.unobserved[q.ID] += 1 - b.Observed
 			}
 		}
-		if len(refused) > 0 {
+		if unused.Bins > 0 {
 			r.Recorded[q.ID] = unused
 		}
-		if len(refused) < len(updates) {
+		if taken {
 			r.Counted[q.ID] += counted
 		}
 	}

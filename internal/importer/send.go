@@ -48,7 +48,7 @@ type target struct {
 // Send makes the bins and imports them, a few batches at a time and roughly in order. It calls progress after each, from any goroutine.
 func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share float64)) (Result, error) {
 	defer im.spool.file.Close()
-	if err := cmp.Or(im.checkZeros(), im.checkTimes()); err != nil {
+	if err := im.checkRows(); err != nil {
 		return im.result, err
 	}
 	targets, err := im.targets(to)
@@ -116,7 +116,9 @@ func (im *Importer) targets(to Cluster) (targets []*target, _ error) {
 		for _, q := range im.queries {
 			t.names = append(t.names, api.BatchQuery{ID: q.ID, FirstGeneration: q.Key})
 		}
-		t.note = func(updates []update, recorded map[string][]int64) { im.result.add(t.names, updates, recorded) }
+		t.note = func(updates []update, recorded map[string][]int64) {
+			im.result.add(t.names, slices.DeleteFunc(updates, func(u update) bool { return im.stray(u.start) }), recorded)
+		}
 		targets = append(targets, t)
 	}
 	if im.archive != nil {
@@ -170,12 +172,12 @@ type batch struct {
 }
 
 func (im *Importer) run(ctx context.Context, batch *batch, targets []*target) (err error) {
-	bins, repeats, kept := make([]*bin, len(batch.starts)), 0, 0
+	bins, repeats, conflicts, kept := make([]*bin, len(batch.starts)), 0, 0, 0
 	for i, start := range batch.starts {
 		if bins[i], err = im.load(start); err != nil {
 			return err
 		}
-		repeats += bins[i].repeats
+		repeats, conflicts = repeats+bins[i].repeats, conflicts+bins[i].conflicts
 	}
 	if im.hasHeadings && im.mayLackHeading {
 		kept, err = im.completeHeadings(ctx, batch, bins)
@@ -187,6 +189,7 @@ func (im *Importer) run(ctx context.Context, batch *batch, targets []*target) (e
 	}
 	im.mu.Lock()
 	defer im.mu.Unlock()
+	im.result.Conflicts += conflicts
 	im.result.Repeats, im.result.KeptHeadings = im.result.Repeats+repeats, im.result.KeptHeadings+kept
 	return err
 }

@@ -7,6 +7,7 @@ package readfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
@@ -31,6 +33,13 @@ type Sink struct {
 	Exclude  func(*reading.Reading) string // says why a reading is not wanted, if it is not
 	Take     func([]Row) error             // must not keep the slice
 	Progress func(share float64, rows int)
+	Watch    func(path string) Watcher // is called as each file begins
+}
+
+// A Watcher sees the rows of one file as Take gets them, from several goroutines, and is told of its end.
+type Watcher interface {
+	See([]Row)
+	End()
 }
 
 // A job is one call of Read.
@@ -39,6 +48,8 @@ type job struct {
 	format *Format
 	sink   Sink
 	report reporter
+
+	watchers sync.Map // by path
 
 	size int64 // of all files
 	read atomic.Int64
@@ -53,7 +64,7 @@ func Read(ctx context.Context, paths []string, format Format, sink Sink) (Report
 	var files []string
 	for _, path := range paths {
 		found, err := j.list(path, false)
-		if err != nil {
+		if err := cmp.Or(err, checkNotInTable(path)); err != nil {
 			return Report{}, err
 		} else if len(found) == 0 {
 			return Report{}, fmt.Errorf("%s: the folder has no files", path)
@@ -63,8 +74,13 @@ func Read(ctx context.Context, paths []string, format Format, sink Sink) (Report
 	var all *errgroup.Group
 	all, j.ctx = errgroup.WithContext(ctx)
 	all.SetLimit(filesAtOnce)
+	turns := map[string]*sync.Mutex{} // A file may be named twice, and has one watcher at a time.
 	for _, path := range files {
+		turn := cmp.Or(turns[path], new(sync.Mutex))
+		turns[path] = turn
 		all.Go(func() error {
+			turn.Lock()
+			defer turn.Unlock()
 			if err := j.readFile(path); err != nil {
 				return fmt.Errorf("%s: %w", path, err)
 			}
@@ -85,11 +101,11 @@ func (j *job) list(path string, inFolder bool) (files []string, err error) {
 		j.size += info.Size()
 		return []string{path}, nil
 	}
+	if err := checkNotTable(path); err != nil {
+		return nil, err
+	}
 	entries, err := os.ReadDir(path)
 	for _, entry := range entries {
-		if entry.Name() == "_delta_log" {
-			return nil, fmt.Errorf("%s is a Delta table, whose files may hold rows that have been deleted: export it as Parquet", path)
-		}
 		if entry.Name()[0] == '_' || entry.Name()[0] == '.' {
 			continue
 		}
@@ -111,6 +127,11 @@ func (j *job) readFile(path string) error {
 		return err
 	}
 	defer f.Close()
+	if j.sink.Watch != nil {
+		w := j.sink.Watch(path)
+		j.watchers.Store(path, w)
+		defer w.End()
+	}
 	file := countedFile{f, &j.read}
 	in := bufio.NewReader(file)
 	switch magic, _ := in.Peek(4); {

@@ -253,3 +253,14 @@ func BenchmarkReadCSV(b *testing.B) {
 	}
 	b.ReportMetric(rows*float64(b.N)/b.Elapsed().Seconds(), "rows/s")
 }
+
+func TestAZoneMayFollowATimeWithoutColons(t *testing.T) {
+	for _, format := range []string{"%Y%m%dT%H%M%S%z", "%Y%m%dT%H%M%S", "%Y%m%dT%H%M%SZ"} {
+		for _, written := range []string{"150002+0100", "150002+01:00", "080002 -06", "140002Z", "140002 UTC", "150002 Europe/Paris"} {
+			got, report, err := read(t, write(t, head+"7,20270104T"+written+",-5.5,52,0,,car\n"), Format{TimeFormat: format})
+			if !slices.Equal(got, two[1:]) {
+				t.Errorf("%s as %s: %v, %v, %v", written, format, got, report.LeftOut, err)
+			}
+		}
+	}
+}

@@ -141,6 +141,9 @@ func (p *parser) note(which field, what string) { p.counts.assumed.add(p.names[w
 // flush hands over the rows so far.
 func (p *parser) flush() error {
 	j := p.job
+	if w, watched := j.watchers.Load(p.path); watched {
+		w.(Watcher).See(p.rows)
+	}
 	if err := j.sink.Take(p.rows); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package readfile
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -32,7 +33,7 @@ func timeLayouts(format string) ([]string, error) {
 			"2006/1/2 15:04:05", "2006/1/2 15:04", "2006-01-02 3:04:05 PM", "20060102T150405",
 		}, nil
 	}
-	layout := strings.TrimSpace(directives.Replace(format))
+	layout := strings.TrimSpace(strings.TrimSuffix(directives.Replace(format), "Z"))
 	sample := time.Date(2027, 11, 23, 19, 58, 0, 0, time.UTC)
 	if back, _ := time.Parse(layout, sample.Format(layout)); !back.Equal(sample) || strings.Contains(layout, "%") {
 		return nil, fmt.Errorf("--time-format %q must give the year, month, day, hour and minute, as '%%d/%%m/%%Y %%H:%%M:%%S' and '%%m/%%d/%%y %%I:%%M %%p' do", format)
@@ -100,8 +101,15 @@ func (p *parser) timeOfText(c, date cell) cell {
 	}
 	clock, zone := cutZone(written)
 	for range p.timeLayouts {
-		if shown, err := time.Parse(p.timeLayouts[p.layout], clock); err == nil {
+		shown, err := time.Parse(p.timeLayouts[p.layout], clock)
+		if err == nil {
 			return inZone(shown, zone)
+		}
+		// Without colons, only the layout shows where the time ends.
+		if rest, ok := errors.AsType[*time.ParseError](err); ok && rest.LayoutElem == "" && !strings.Contains(strings.TrimSuffix(clock, rest.ValueElem), ":") {
+			if shown, err := time.Parse(p.timeLayouts[p.layout], strings.TrimSuffix(clock, rest.ValueElem)); err == nil {
+				return inZone(shown, strings.TrimSpace(rest.ValueElem)+zone)
+			}
 		}
 		p.layout = (p.layout + 1) % len(p.timeLayouts)
 	}
@@ -115,9 +123,6 @@ func (p *parser) timeOfText(c, date cell) cell {
 func cutZone(written string) (clock, zone string) {
 	end := strings.IndexByte(written, ':')
 	if end < 0 {
-		if clock, ok := strings.CutSuffix(written, "Z"); ok {
-			return clock, "Z"
-		}
 		return written, ""
 	}
 	for end < len(written) && ('0' <= written[end] && written[end] <= ':' || written[end] == '.' || written[end] == ',') {

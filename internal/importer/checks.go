@@ -1,0 +1,108 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/readfile"
+)
+
+// enoughRows show what is wrong with a whole column.
+const enoughRows = 100_000
+
+// A file is judged by itself, since the good ones beside it would hide what is wrong with it.
+// Its sample is its first rows by vehicle and time, which are whole ways in whatever order they come.
+type file struct {
+	mu sync.Mutex
+	evidence
+	sample []reading.Reading
+	last   *reading.Reading // that the sample can have; nil until it has been full
+}
+
+func (im *Importer) watch(path string) readfile.Watcher {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	im.files[path] = new(file)
+	return im.files[path]
+}
+
+// See implements readfile.Watcher.
+func (f *file) See(rows []readfile.Row) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i := range rows {
+		if r := &rows[i]; !r.Unreadable {
+			if f.note(&r.Reading); f.last == nil || byVehicleAndTime(r.Reading, *f.last) < 0 {
+				f.sample = append(f.sample, r.Reading)
+			}
+		}
+	}
+	if len(f.sample) > 2*enoughRows {
+		f.trim()
+	}
+}
+
+func (f *file) trim() {
+	if len(f.sample) > enoughRows {
+		slices.SortFunc(f.sample, byVehicleAndTime)
+		f.sample, f.last = f.sample[:enoughRows], new(f.sample[enoughRows-1])
+	}
+}
+
+// End implements readfile.Watcher.
+func (f *file) End() {
+	f.trim()
+	f.add(f.sample)
+	f.sample = nil
+}
+
+// checkRows refuses columns that the vehicles' ways contradict, in any one file or in all together.
+func (im *Importer) checkRows() error {
+	all, err := im.evidenceOfAll()
+	if err != nil {
+		return err
+	}
+	if all.falseHeadings() {
+		im.hasHeadings = false
+	}
+	for _, path := range slices.Sorted(maps.Keys(im.files)) {
+		f := im.files[path]
+		if err := im.check(&f.evidence); err != nil {
+			return fmt.Errorf("nothing was imported: %s: %w", path, err)
+		} else if im.hasHeadings && f.falseHeadings() {
+			return fmt.Errorf("nothing was imported: %s: its headings are 0 whichever way the vehicles go, or in radians: "+
+				"name the right column with --columns heading=NAME, or import it apart from the other files, so that it counts for no direction", path)
+		}
+	}
+	if err := im.check(&all); err != nil {
+		return fmt.Errorf("nothing was imported: %w", err)
+	}
+	return nil
+}
+
+func (im *Importer) check(e *evidence) error {
+	if err := cmp.Or(e.checkZeros(), e.checkTimes()); err != nil || im.TrustSpeeds {
+		return err
+	}
+	return e.checkUnit()
+}
+
+// evidenceOfAll shows what files that are too small to tell have in common. It stops early if nothing is in doubt.
+func (im *Importer) evidenceOfAll() (evidence, error) {
+	all := evidence{variety: im.variety}
+	for _, start := range slices.Sorted(maps.Keys(im.bins)) {
+		if all.rows >= enoughRows && !all.oftenElsewhere() && im.moves && (im.turns || !im.hasHeadings) {
+			break
+		}
+		rows, err := im.spool.read(&im.bins[start].readings)
+		if err != nil {
+			return all, err
+		}
+		all.add(rows)
+	}
+	return all, nil
+}

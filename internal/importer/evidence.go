@@ -1,0 +1,123 @@
+package importer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
+)
+
+// variety is what any of some rows has.
+type variety struct {
+	hasHeadings  bool
+	moves, turns bool // a speed other than 0; a heading over 6, which none has in radians
+}
+
+func (v *variety) note(r *reading.Reading) {
+	v.hasHeadings = v.hasHeadings || r.Attributes.Heading() != reading.NoHeading
+	v.moves, v.turns = v.moves || r.Speed > 0, v.turns || r.Attributes.Heading() > track.North+6
+}
+
+// evidence is what the vehicles' ways show of some rows' other columns.
+type evidence struct {
+	variety
+	rows int
+
+	// Rows with the vehicle and time of another.
+	elsewhere, standingRepeats, movingRepeats int
+
+	drives, northward int
+	// The drives that were too short for many bends or stops, and those of them whose speeds are far above or below their pace.
+	short, tooFast, tooSlow int
+	jumps                   int // steps that no vehicle makes, which put the positions in doubt rather than the speeds
+}
+
+func byVehicleAndTime(a, b reading.Reading) int {
+	return cmp.Or(cmp.Compare(a.Vehicle, b.Vehicle), cmp.Compare(a.Time, b.Time), cmp.Compare(a.Position.X, b.Position.X), cmp.Compare(a.Position.Y, b.Position.Y))
+}
+
+// add sorts the rows.
+func (e *evidence) add(rows []reading.Reading) {
+	const creeping = reading.Speed(100)
+	slices.SortFunc(rows, byVehicleAndTime)
+	e.rows += len(rows)
+	for i := 1; i < len(rows); i++ {
+		switch a, b := &rows[i-1], &rows[i]; {
+		case a.Vehicle != b.Vehicle:
+		case a.Time != b.Time:
+			e.addStep(a, b)
+		case a.Position != b.Position:
+			e.elsewhere++
+		case b.Speed < creeping:
+			e.standingRepeats++
+		default:
+			e.movingRepeats++
+		}
+	}
+}
+
+func (e *evidence) addStep(from, to *reading.Reading) {
+	const shortSeconds, jumpMPS, far = 60, 100, 1.4 // a mile is 1.6 km
+	metres, seconds := track.Metres(from.Position, to.Position), float64(to.Time-from.Time)/1000
+	if !track.IsDrive(metres, seconds) {
+		if metres > jumpMPS*seconds {
+			e.jumps++
+		}
+		return
+	}
+	if e.drives++; track.GoesNorth(from.Position, to.Position) {
+		e.northward++
+	}
+	if seconds > shortSeconds || from.Speed == 0 || to.Speed == 0 {
+		return
+	}
+	e.short++
+	if stated := (float64(from.Speed) + float64(to.Speed)) / 2 / 100 * seconds; stated > far*metres {
+		e.tooFast++
+	} else if far*stated < metres {
+		e.tooSlow++
+	}
+}
+
+// checkZeros holds speeds that are all 0 against the vehicles' ways, since exports fill a field that they lack with zeros.
+func (e *evidence) checkZeros() error {
+	if e.moves || e.drives < track.TellingDrives {
+		return nil
+	}
+	return errors.New("every speed is 0 although the vehicles drive: name the right column with --columns speed=NAME")
+}
+
+// falseHeadings reports whether they are such zeros, or in radians. Either would leave every road empty that does not run north.
+func (e *evidence) falseHeadings() bool {
+	return e.hasHeadings && !e.turns && e.drives >= track.TellingDrives && 2*e.northward < e.drives
+}
+
+// checkTimes refuses times that are coarser than their vehicles report, as after a spreadsheet has dropped the seconds.
+// A vehicle that moves is then in several places at once, and the rows of one that stands pass for repeats, so jams would vanish.
+// Files that overlap repeat the moving rows too.
+func (e *evidence) checkTimes() error {
+	const fewest = 20
+	if !e.oftenElsewhere() || e.standingRepeats < max(fewest, e.rows/100, 10*e.movingRepeats) {
+		return nil
+	}
+	return fmt.Errorf("%d rows have a vehicle in another place at the same time, so the times seem to have lost their seconds or milliseconds, "+
+		"as in a spreadsheet. %d rows of standing vehicles would then pass for repeats: export the times in full", e.elsewhere, e.standingRepeats)
+}
+
+func (e *evidence) oftenElsewhere() bool { return 10*e.elsewhere >= e.rows }
+
+// checkUnit refuses speeds that are nearly all too high for the vehicles' ways, or too low.
+func (e *evidence) checkUnit() error {
+	wrong, how := e.tooFast, "above"
+	if e.tooSlow > wrong {
+		wrong, how = e.tooSlow, "below"
+	}
+	if wrong < track.TellingDrives || 4*wrong < 3*(e.short+e.jumps) {
+		return nil
+	}
+	return fmt.Errorf("in %d of %d steps from one position to the next, the speeds are far %s the vehicle's pace, so their unit seems to be wrong: "+
+		"give the right --speed-unit, or --trust-speeds if they are right", wrong, e.short, how)
+}

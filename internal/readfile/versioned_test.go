@@ -1,0 +1,22 @@
+package readfile
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/fstest"
+)
+
+func TestNoPartOfAVersionedTableIsRead(t *testing.T) {
+	for _, log := range []string{"_delta_log/0.json", ".hoodie/hoodie.properties", "metadata/v1.metadata.json"} {
+		root := t.TempDir()
+		must(0, os.CopyFS(root, fstest.MapFS{"table/" + log: {}, "table/fleet=a/part": {Data: []byte(clean)}}))
+		must(0, os.Symlink("table/fleet=a", filepath.Join(root, "link")))
+		for _, path := range []string{".", "table", "table/fleet=a", "table/fleet=a/part", "link"} {
+			if _, _, err := read(t, filepath.Join(root, path), Format{}); err == nil || !strings.Contains(err.Error(), "have been deleted") {
+				t.Errorf("%s with %s: %v", path, log, err)
+			}
+		}
+	}
+}
