@@ -32,5 +32,18 @@ The second still copies all of each group in which the station was the spare. An
 It copies what only one has. A silent member counts as not having it.
 
 **Cost.** Each of the pair's logs is read once more after a restart, and there are two small messages for each period and member.
+These are means of simulated runs like those above, before and after this fix and [the one for frames](healthy-before-the-last-frames-were-synced.md). The traffic is all repair between stations.
+
+| restart | runs | healthy after | traffic | readings shed |
+|---|--:|---|---|---|
+| one, 1 Mbit/s, after 65 s of load | 12 | 5.0, then 6.4 s | 155, then 165 kB | 3,527, then 3,631 |
+| the same after 8 to 19 s | 80 | 5.1, then 6.4 s | 143, then 149 kB | 2,311, then 2,232 |
+| all, 2 Mbit/s, after 65 s | 12 | 2.5, then 2.6 s | 955, then 978 kB | 892, then 1,400 |
+| the same after 8 to 19 s | 80 | 6.3, then 6.7 s | 878, then 890 kB | 393, then 301 |
+| all, 1 Mbit/s, after 65 s | 12 | 4.3, then 4.7 s | 972, then 967 kB | 3,667, then 3,981 |
+| the same after 8 to 19 s | 80 | 7.3, then 8.1 s | 868, then 879 kB | 10,169, then 9,840 |
+| one with an empty disk, 2 Mbit/s | 4 | 25 s in both | 7.8, then 5.8 MB | 0, then 212 |
+
+Single runs shed from 0 to several times the mean. We guessed that earlier repair caused the rise in the small samples, but pacing it changed only the time, and the large ones do not show it.
 
 **Test.** `TestAResendIsSettledAfterAllMembersGetOldDisksInTurn` and `TestAPlainRestartCopiesAtMostTheLastPeriodOfALog` in internal/station.
