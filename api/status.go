@@ -68,7 +68,8 @@ type NodeStatus struct {
 	Draining bool   `json:"draining,omitempty"`
 	Drained  bool   `json:"drained,omitempty"` // it has no work left, and can be stopped and forgotten
 	Banned   bool   `json:"banned,omitempty"`
-	Repair   string `json:"repair,omitempty"` // of a node that is down or failing, or a coordinator without a leader: what is being done about it
+	InTouch  bool   `json:"in_touch,omitempty"` // of a gateway: it hears the mergers that it needs
+	Repair   string `json:"repair,omitempty"`   // of a node that is down or failing, or a coordinator without a leader: what is being done about it
 
 	History string `json:"history,omitempty"` // what is wrong with the store of history, or with the archive
 

@@ -2572,6 +2572,10 @@ components:
             - "null"
         http:
           type: string
+        in_touch:
+          type:
+            - boolean
+            - "null"
         load:
           $ref: "#/components/schemas/Load"
         machine:

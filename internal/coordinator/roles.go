@@ -12,7 +12,7 @@ import (
 // A station stands by a road, and may have been stolen.
 func keepToRole(v *view.View, m *nodes.Member, h *wire.Heartbeat) {
 	if m.Role != view.Gateway {
-		h.GatewayMemory = 0
+		h.GatewayMemory, h.InTouch = 0, false
 	}
 	if m.Role != view.Merger {
 		h.Merger = nil

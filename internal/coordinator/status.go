@@ -61,7 +61,7 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	if !s.Alive {
 		return s
 	}
-	s.SkewMS = l.clock.Skew(m.ClockOffset)
+	s.SkewMS, s.InTouch = l.clock.Skew(m.ClockOffset), m.InTouch
 	if s.History = m.History; m.Role == view.Coordinator {
 		s.History = l.archiveDifference(now, m)
 	}

@@ -192,7 +192,9 @@ func (g *Gateway) Advance(now node.Now) time.Duration {
 }
 
 // FillHeartbeat implements node.Role.
-func (g *Gateway) FillHeartbeat(_ node.Now, h *wire.Heartbeat) { h.GatewayMemory = g.Memory }
+func (g *Gateway) FillHeartbeat(_ node.Now, h *wire.Heartbeat) {
+	h.GatewayMemory, h.InTouch = g.Memory, len(g.sources) > 0 && !g.Isolated()
+}
 
 // Ready says why the gateway cannot yet tell which windows are current, or returns nil.
 func (g *Gateway) Ready(node.Now) error {
@@ -241,7 +243,7 @@ func (g *Gateway) Latest(id string) (e Event, ok bool) {
 func (g *Gateway) ReadLatest(id string, e *Event) bool {
 	r := g.byID[id]
 	if r == nil || r.newest < r.oldest {
-		return false
+		return r.readFormer(e)
 	}
 	r.read(r.newest, e)
 	return true

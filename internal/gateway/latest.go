@@ -20,7 +20,7 @@ func (g *Gateway) ReadLatestOf(queries []*Query, keys []uint64, events []Event) 
 			for i, r := range some {
 				switch {
 				case r == nil || r.newest < r.oldest:
-					events[first+i].Query = nil
+					r.readFormer(&events[first+i])
 				case stage < prefetchStages:
 					r.prefetch(stage, r.newest)
 				default:
@@ -29,4 +29,34 @@ func (g *Gateway) ReadLatestOf(queries []*Query, keys []uint64, events []Event) 
 			}
 		}
 	}
+}
+
+// inherit keeps the newest window of the generation before, so that a change takes no query out of a ranking.
+// It is shown under the present name, labels and limit.
+func (r *windowRing) inherit(old *windowRing) {
+	if old == nil || old.FirstKey() != r.FirstKey() || old.MinCount != r.MinCount {
+		return
+	}
+	e := new(Event)
+	if old.newest >= old.oldest {
+		old.read(old.newest, e)
+	} else if !old.readFormer(e) {
+		return
+	}
+	q, was := r.Query, e.Query
+	q.Key, q.Window, q.Refresh, q.FirstEnd, q.text = was.Key, was.Window, max(q.Refresh, was.Refresh), was.FirstEnd, was.text
+	q.Quantiles, q.Thresholds = was.Quantiles, was.Thresholds
+	e.Query, r.former = &q, e
+}
+
+// readFormer sets e to the window that a ring, which may be nil, has inherited. If there is none, e's Query is nil.
+func (r *windowRing) readFormer(e *Event) bool {
+	if r == nil || r.former == nil {
+		e.Query = nil
+		return false
+	}
+	values, above := append(e.Answer.Values[:0], r.former.Answer.Values...), append(e.Answer.Above[:0], r.former.Answer.Above...)
+	*e = *r.former
+	e.Answer.Values, e.Answer.Above = values, above
+	return true
 }

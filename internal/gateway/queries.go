@@ -42,6 +42,7 @@ func (g *Gateway) putQueries(now node.Now, put map[string]*view.Query) {
 	parallel.For(min(runtime.GOMAXPROCS(0), 1+len(arrivals)/perWorker), len(arrivals), func(i int) {
 		a, times := &arrivals[i], g.view.City.Schedule
 		a.ring = newWindowRing(newQuery(*a.row, times), times, a.capacity)
+		a.ring.inherit(a.old)
 		a.listed = listed(&a.ring.Query)
 	})
 	var added []*windowRing

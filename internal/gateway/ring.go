@@ -44,6 +44,7 @@ type windowRing struct {
 	Query
 	lists  []missingList
 	usages []usage // by territory
+	former *Event  // the newest window of an earlier generation, until this one has any
 	ending *ending // nil until it is deleted
 }
 
@@ -201,6 +202,9 @@ func (r *windowRing) settle(a *answer.Packed) bool {
 	w := r.room(a.End, 1+len(a.Figures))
 	w[0] = byte(complete)
 	copy(w.figures(), a.Figures)
+	if r.lastComplete == 0 {
+		r.former = nil
+	}
 	r.lastComplete = a.End
 	r.answered = max(r.answered, a.End)
 	r.newest = max(r.newest, a.End)

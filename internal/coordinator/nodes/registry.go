@@ -42,6 +42,7 @@ type Member struct {
 	Room          *wire.MergerRoom  // of a merger: what it has left for new queries
 	History       string            // of a merger: what is wrong with its store
 	GatewayMemory int               // of a gateway: the bytes that it has for queries
+	InTouch       bool              // of a gateway: it hears the mergers that it needs
 	Archive       *view.Archive     // of a coordinator: the settings in its city file
 
 	OutOfTouch bool // of a station: its groups have gone on to new pairs, and it has not heard
@@ -185,7 +186,7 @@ func (r *Registry) Health(now node.Now, m *Member) plan.Health {
 // Record takes a heartbeat from the process that holds a member's name.
 func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	r.MarkAlive(now, m, h.Clock)
-	m.GatewayMemory, m.Archive = h.GatewayMemory, h.Archive
+	m.GatewayMemory, m.InTouch, m.Archive = h.GatewayMemory, h.InTouch, h.Archive
 	if h.Station != nil && m.Role == view.Station {
 		r.recordStation(m, h.Station)
 	}

@@ -112,6 +112,9 @@ type State struct {
 	LimitMPS  float64 `json:"limit_mps,omitempty"`  // the query's, at the newest breach
 	NoVerdict bool    `json:"no_verdict,omitempty"` // the rule cannot be applied to the query, except perhaps to its standstill
 
+	ForeignSpeed Foreign `json:"foreign_speed,omitzero"`
+	ForeignData  Foreign `json:"foreign_data,omitzero"`
+
 	FirstKey uint64 `json:"first_key,omitempty"` // the query's, which tells it from another with the same id
 	DueMS    int64  `json:"due_ms,omitempty"`    // the end of its next window
 	UnseenMS int64  `json:"unseen_ms,omitempty"` // how much of the speed's episode does not count towards the hold time
@@ -121,7 +124,9 @@ type State struct {
 	reason reason // for the resolutions of the step that led here
 }
 
-func (s *State) hasEpisode() bool { return s.Speed.SinceMS != 0 || s.Data.SinceMS != 0 }
+func (s *State) hasEpisode() bool {
+	return s.Speed.SinceMS != 0 || s.Data.SinceMS != 0 || s.ForeignSpeed.Firing || s.ForeignData.Firing
+}
 
 // Start is a rule's state before any window.
 func (r *Rule) Start() State { return State{CreatedMS: r.CreatedMS, EndMS: r.CreatedMS} }
@@ -139,7 +144,7 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	switch s.Mixed, s.reason = mixed, byTraffic; {
 	case mixed:
 		outcome, s.Speed, s.reason = Missing, Episode{}, roadMixed // what fired may have been the other road's
-	case s.Speed.Firing && (outcome == Unsettled || outcome == NoTraffic && below):
+	case (s.Speed.Firing || s.ForeignSpeed.Firing) && (outcome == Unsettled || outcome == NoTraffic && below):
 		outcome = Missing
 	case outcome == NoTraffic || outcome == Unsettled:
 		s.reason = noReadings
@@ -168,6 +173,7 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	}
 	s.EndMS = a.EndMS
 	s.Last = outcome
+	s.endForeign(mixed || outcome == Clear || outcome == NoTraffic, outcome != Missing)
 	return s
 }
 
@@ -187,7 +193,7 @@ func (s State) Skip(endMS int64) State {
 }
 
 // Retired returns the state once the rule has been deleted or replaced.
-func (s State) Retired() State { return State{EndMS: s.EndMS, reason: notWatched} }
+func (s State) Retired() State { return State{EndMS: s.EndMS, reason: notWatched}.after(s) }
 
 // Name returns the state as the API names it, and since when it has been so.
 func (s State) Name() (name string, sinceMS int64) {
@@ -211,9 +217,10 @@ func (s State) Name() (name string, sinceMS int64) {
 const saveEveryMS = 120_000
 
 // Supersedes reports whether s should take the place of the saved state, so that a gateway that starts later can go on from it.
-func (s State) Supersedes(saved State) bool {
+func (s Saved) Supersedes(saved Saved) bool {
 	holding := s.Speed.SinceMS != 0 && !s.Speed.Firing || s.Data.SinceMS != 0 && !s.Data.Firing
-	changed := s.Speed.Firing != saved.Speed.Firing || s.Data.Firing != saved.Data.Firing ||
-		s.Speed.Firing && s.Speed != saved.Speed || s.Data.Firing && s.Data != saved.Data
-	return s.EndMS > saved.EndMS && (changed || holding && s.EndMS-saved.EndMS >= saveEveryMS)
+	mine, theirs := s.tracks(), saved.tracks()
+	changed := mine[0].firing() != theirs[0].firing() || mine[1].firing() != theirs[1].firing()
+	paid := s.EndMS >= saved.EndMS && len(s.Ended) < len(saved.Ended)
+	return paid || s.EndMS > saved.EndMS && (changed || holding && s.EndMS-saved.EndMS >= saveEveryMS)
 }

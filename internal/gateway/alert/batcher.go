@@ -2,6 +2,7 @@ package alert
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"sync"
 	"time"
@@ -10,9 +11,10 @@ import (
 )
 
 const (
-	maxBatch   = 1000
-	batchEvery = time.Second // unless full batches wait; Slack takes no more
-	maxQueued  = 500_000
+	maxBatch      = 1000
+	maxBatchBytes = 1 << 20     // each alert repeats its labels, and all rules may post at once
+	batchEvery    = time.Second // unless full batches wait; Slack takes no more
+	maxQueued     = 500_000
 	// A delivery is remembered for between one and two of these, in case this gateway comes to the same event later.
 	rememberFor = 5 * time.Minute
 )
@@ -32,36 +34,37 @@ type Batcher struct {
 	rule    *Rule
 	webhook webhook
 	logbook Logbook // nil if every gateway posts
+	backlog *Backlog
 
 	delivered [2]map[uint64]bool // the newer first
 	forgotAt  time.Time
-	busyAt    time.Time // when a full batch was last confirmed, so that more may be about to follow
+	busyAt    time.Time // when a full batch, or the oldest event, was last confirmed, so that more may be about to follow
 
 	mu      sync.Mutex
 	waiting []*queued
+	counted int // how many events the backlog has been told of
+	thinAt  int // so many must wait before episodes are dropped again
 	failure error
 }
 
 type queued struct {
 	Event
-	key  uint64
-	at   time.Time
-	done bool
+	key   uint64
+	at    time.Time
+	tried bool // the receiver may have it
+	done  bool
 }
 
 // NewBatcher returns a batcher for a rule's webhook. It delivers while Run runs.
-func NewBatcher(r *Rule, allowed Allowlist, logbook Logbook) *Batcher {
-	b := &Batcher{rule: r, webhook: webhook{r.Webhook, FormatOf(r.Rule), allowed}}
-	if !b.Repeats() {
+func NewBatcher(r *Rule, allowed Allowlist, logbook Logbook, backlog *Backlog) *Batcher {
+	b := &Batcher{rule: r, webhook: webhook{r.Webhook, FormatOf(r.Rule), allowed}, backlog: backlog}
+	if !r.Repeats() {
 		b.logbook = logbook
 	}
 	return b
 }
 
-// Repeats reports whether the receiver needs each firing alert again, every RepeatEvery.
-func (b *Batcher) Repeats() bool { return b.webhook.format == api.AlertmanagerFormat }
-
-// Send queues events without blocking. When too many wait, the oldest are dropped.
+// Send queues events without blocking. When too many wait at the gateway, the oldest episodes are dropped whole.
 func (b *Batcher) Send(events []Event) {
 	if b.webhook.url == "" || len(events) == 0 {
 		return
@@ -72,7 +75,32 @@ func (b *Batcher) Send(events []Event) {
 	for _, e := range events {
 		b.waiting = append(b.waiting, &queued{Event: e, key: e.key(), at: now})
 	}
-	b.waiting = b.waiting[max(0, len(b.waiting)-maxQueued):]
+	const fairShare = 100 // A rule with less than this part of the backlog does not pay for another's webhook.
+	if limit := b.backlog.limit(); b.recount() > limit && len(b.waiting) > max(b.thinAt, limit/fairShare) {
+		b.thin()
+	}
+}
+
+// recount brings the backlog up to date, and returns its size.
+func (b *Batcher) recount() int {
+	more := len(b.waiting) - b.counted
+	b.counted, b.thinAt = len(b.waiting), min(b.thinAt, len(b.waiting)*9/8)
+	return int(b.backlog.events.Add(int64(more)))
+}
+
+// thin drops up to a quarter of the events. Unless there are very many, it keeps the alerts that still fire, and the resolutions that the receiver awaits.
+func (b *Batcher) thin() {
+	b.waiting = dropUnheard(b.waiting, len(b.waiting)/8+1, func(e *queued) (episodeID, bool, bool) {
+		return episodeID{e.Query, e.alert, e.episode.SinceMS}, e.endMS != 0, e.tried
+	})
+	b.waiting = slices.Delete(b.waiting, 0, max(0, len(b.waiting)-maxQueued))
+	b.thinAt = maxQueued
+	b.recount()
+}
+
+type episodeID struct {
+	query, alert string
+	sinceMS      int64
 }
 
 // Waiting returns how many events wait, and the error of the last try.
@@ -82,15 +110,25 @@ func (b *Batcher) Waiting() (int, error) {
 	return len(b.waiting), b.failure
 }
 
-// Unsent returns the queries of which an event waits.
-func (b *Batcher) Unsent() map[string]bool {
+// Debts returns what waits for each query of a shard.
+func (b *Batcher) Debts(shard int) map[string]Debt {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	ids := map[string]bool{}
+	debts := map[string]Debt{}
 	for _, e := range b.waiting {
-		ids[e.Query] = true
+		if !e.done && shardIndex(e.Query) == shard {
+			debts[e.Query] = debts[e.Query].with(&e.transition)
+		}
 	}
-	return ids
+	return debts
+}
+
+// Close forgets what waits.
+func (b *Batcher) Close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.waiting = nil
+	b.recount()
 }
 
 // Run delivers until ctx ends.
@@ -101,14 +139,14 @@ func (b *Batcher) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		posted, err := b.deliver(ctx)
+		full, err := b.deliver(ctx)
 		b.mu.Lock()
 		b.failure = err
 		b.mu.Unlock()
 		switch {
 		case err != nil:
 			pause = min(max(2*pause, firstRetry), longestRetry)
-		case posted == maxBatch && b.webhook.format != api.SlackFormat:
+		case full && b.webhook.format != api.SlackFormat:
 			pause = 0
 		default:
 			pause = batchEvery
@@ -117,28 +155,41 @@ func (b *Batcher) Run(ctx context.Context) {
 }
 
 // deliver posts one batch, unless that is left to another gateway.
-func (b *Batcher) deliver(ctx context.Context) (posted int, _ error) {
+func (b *Batcher) deliver(ctx context.Context) (full bool, _ error) {
 	if b.logbook != nil {
 		b.readLogbook()
 	}
 	batch := b.nextBatch()
 	if len(batch) == 0 || b.logbook != nil && !b.logbook.Turn(ctx, min(time.Since(batch[0].at), time.Since(b.busyAt)) > takeOverAfter) {
-		return 0, nil
+		return false, nil
 	}
-	notifications, keys := make([]*Notification, len(batch)), make([]uint64, len(batch))
-	for i, e := range batch {
-		notifications[i], keys[i] = b.rule.notificationOf(&e.Event), e.key
-	}
+	notifications := b.compose(batch)
+	full, batch = len(notifications) < len(batch) || len(batch) == maxBatch, batch[:len(notifications)]
 	if err := b.webhook.post(ctx, notifications...); err != nil {
-		return 0, err
+		return false, err
 	}
-	for _, e := range batch {
-		e.done = true
+	keys := make([]uint64, len(batch))
+	b.mu.Lock()
+	for i, e := range batch {
+		e.done, keys[i] = true, e.key
 	}
+	b.mu.Unlock()
 	if b.logbook != nil {
 		b.logbook.Confirm(ctx, keys)
 	}
-	return len(batch), nil
+	return full, nil
+}
+
+// compose returns the notifications of as many of the first events as fit in a post.
+func (b *Batcher) compose(batch []*queued) (notifications []*Notification) {
+	for size := 0; len(batch) > 0 && size < maxBatchBytes; batch = batch[1:] {
+		n := b.rule.notificationOf(&batch[0].Event)
+		if notifications = append(notifications, n); b.webhook.format != api.SlackFormat { // which gets no labels
+			text, _ := json.Marshal(n)
+			size += len(text)
+		}
+	}
+	return notifications
 }
 
 func (b *Batcher) readLogbook() {
@@ -159,11 +210,15 @@ func (b *Batcher) readLogbook() {
 func (b *Batcher) nextBatch() (batch []*queued) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if len(b.waiting) > 0 && b.delivered[0][b.waiting[0].key] {
+		b.busyAt = time.Now()
+	}
 	b.waiting = slices.DeleteFunc(b.waiting, func(e *queued) bool { return e.done || b.delivered[0][e.key] || b.delivered[1][e.key] })
+	b.recount()
 	taken := map[string]bool{}
 	for i := 0; i < len(b.waiting) && len(batch) < maxBatch; i++ {
 		if e := b.waiting[i]; !taken[e.Query] {
-			taken[e.Query], batch = true, append(batch, e)
+			taken[e.Query], e.tried, batch = true, true, append(batch, e)
 		}
 	}
 	return batch

@@ -23,6 +23,9 @@ func FormatOf(r api.Rule) string {
 	return api.PlainFormat
 }
 
+// Repeats reports whether the receiver needs each firing alert again, every RepeatEvery. It ends one that no gateway repeats.
+func (r *Rule) Repeats() bool { return FormatOf(r.Rule) == api.AlertmanagerFormat }
+
 // slackEscaper keeps a query's name from becoming a link, or a mention of everybody.
 var slackEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
 

@@ -41,9 +41,10 @@ type match struct {
 
 // Progress says how new the states of a shard are.
 type Progress struct {
-	ThroughMS int64 `json:"through_ms"` // every window that ends by then has been evaluated
-	ChangedMS int64 `json:"changed_ms"` // the end of the newest window that raised or resolved an alert
-	StirredMS int64 `json:"stirred_ms"` // and of the newest that was part of an episode, or ended one
+	ThroughMS int64 `json:"through_ms"`     // every window that ends by then has been evaluated
+	ChangedMS int64 `json:"changed_ms"`     // the end of the newest window that raised or resolved an alert
+	StirredMS int64 `json:"stirred_ms"`     // and of the newest that was part of an episode, or ended one
+	Owed      int   `json:"owed,omitempty"` // in a record: how many resolutions were waiting
 }
 
 // An Event is the raising or the resolving of one query's alert. It becomes a Notification only when it is posted.
@@ -52,7 +53,7 @@ type Event struct {
 	transition
 }
 
-// NewMatches goes on from the records of the shards, of which any may be nil. It also returns the alerts that had not been delivered.
+// NewMatches goes on from the records of the shards, of which any may be nil. It also returns the events that had not been delivered.
 // The records lack the queries' names and labels, so it looks those up.
 func NewMatches(r *Rule, records [Shards][]byte, lookUp func(id string) (name string, _ labels.Set)) (m *Matches, unsent []Event) {
 	m = &Matches{rule: r, counts: map[string]int{}}
@@ -66,24 +67,27 @@ func NewMatches(r *Rule, records [Shards][]byte, lookUp func(id string) (name st
 		for id, s := range states {
 			x := &match{State: s.State, stirredMS: s.EndMS}
 			x.name, x.Labels = lookUp(id)
-			m.shards[i].matches[id] = x
-			if m.count(x, 1); s.Unsent {
-				unsent = x.events(unsent, id, State{}, x.State)
+			s.Labels = x.Labels
+			if unsent = x.events(unsent, id, s.owed()); s.EndMS != 0 { // Otherwise only its debt is left.
+				m.shards[i].matches[id] = x
+				m.count(x, 1)
 			}
 		}
 	}
 	return m, unsent
 }
 
-func (m *Matches) shardOf(id string) *shard { return &m.shards[xxhash.Sum64String(id)%Shards] }
+func shardIndex(id string) int { return int(xxhash.Sum64String(id) % Shards) }
+
+func (m *Matches) shardOf(id string) *shard { return &m.shards[shardIndex(id)] }
 
 func (m *Matches) count(x *match, n int) {
 	name, _ := x.Name()
 	m.counts[name] += n
 }
 
-func (x *match) events(events []Event, id string, from, to State) []Event {
-	for _, t := range transitions(from, to) {
+func (x *match) events(events []Event, id string, changes []transition) []Event {
+	for _, t := range changes {
 		events = append(events, Event{Query: id, Name: x.name, transition: t})
 	}
 	return events
@@ -108,23 +112,17 @@ func (m *Matches) Step(events []Event, q *gateway.Query, a *api.Answer) []Event 
 		return events
 	}
 	x.stirredMS, s.StirredMS = to.EndMS, max(s.StirredMS, to.EndMS)
-	if events = x.events(events, q.ID, from, to); len(events) > had {
+	if events = x.events(events, q.ID, transitions(from, to)); len(events) > had {
 		s.ChangedMS = max(s.ChangedMS, to.EndMS)
 	}
 	return events
-}
-
-// Has reports whether there is a state of this very query.
-func (m *Matches) Has(q *gateway.Query) bool {
-	x := m.shardOf(q.ID).matches[q.ID]
-	return x != nil && x.IsOf(q)
 }
 
 // Drop forgets a query that no longer matches, and appends the resolutions of its alerts to events.
 func (m *Matches) Drop(events []Event, id string, nowMS int64) []Event {
 	s := m.shardOf(id)
 	x := s.matches[id]
-	for _, e := range x.events(nil, id, x.State, State{EndMS: nowMS, reason: notWatched}) {
+	for _, e := range x.events(nil, id, transitions(x.State, State{EndMS: nowMS, reason: notWatched})) {
 		s.ChangedMS = max(s.ChangedMS, nowMS)
 		events = append(events, e)
 	}
@@ -162,34 +160,40 @@ func (m *Matches) All() iter.Seq2[string, *State] {
 func (m *Matches) Firing() (events []Event) {
 	for id, s := range m.All() {
 		if s.hasEpisode() {
-			events = m.shardOf(id).matches[id].events(events, id, State{}, *s)
+			events = m.shardOf(id).matches[id].events(events, id, transitions(State{}, *s))
 		}
 	}
 	return events
 }
 
-type savedState struct {
-	State
-	Unsent bool `json:"unsent,omitempty"`
+func countEnded(debts map[string]Debt) (n int) {
+	for _, d := range debts {
+		n += len(d.Ended)
+	}
+	return n
 }
 
 // Supersedes reports whether a shard's saved record should be replaced. Every gateway sees the same changes, and the first saves them.
-func (m *Matches) Supersedes(i int, record []byte) bool {
+func (m *Matches) Supersedes(i int, record []byte, debts func(shard int) map[string]Debt) bool {
 	s := &m.shards[i]
 	saved, _ := decodeShard(record, false)
 	unsettled := s.ChangedMS > saved.ThroughMS && m.throughMS >= s.ChangedMS // it was saved while the windows of that time were still coming
-	return m.throughMS >= saved.ThroughMS && (s.ChangedMS > saved.ChangedMS || unsettled || s.StirredMS-saved.StirredMS >= saveEveryMS)
+	paid := saved.Owed > 0 && s.ChangedMS >= saved.ChangedMS && countEnded(debts(i)) < saved.Owed
+	return m.throughMS >= saved.ThroughMS && (s.ChangedMS > saved.ChangedMS || unsettled || paid || s.StirredMS-saved.StirredMS >= saveEveryMS)
 }
 
-// Record copies a shard's states, given which queries have undelivered events. The function that it returns encodes them, on any goroutine.
-func (m *Matches) Record(i int, unsent map[string]bool) (encode func() []byte) {
-	s, states := &m.shards[i], map[string]savedState{}
+// Record copies a shard's states, and its queries' debts. The function that it returns encodes them, on any goroutine.
+func (m *Matches) Record(i int, debts map[string]Debt) (encode func() []byte) {
+	s, states := &m.shards[i], map[string]Saved{}
+	for id, d := range debts {
+		states[id] = Saved{Debt: d}
+	}
 	for id, x := range s.matches {
 		if x.hasEpisode() || x.stirredMS > m.throughMS {
-			states[id] = savedState{x.State, unsent[id]}
+			states[id] = Saved{x.State, debts[id]}
 		}
 	}
-	head, _ := json.Marshal(Progress{m.throughMS, s.ChangedMS, s.StirredMS})
+	head, _ := json.Marshal(Progress{m.throughMS, s.ChangedMS, s.StirredMS, countEnded(debts)})
 	return func() []byte {
 		text, _ := json.Marshal(states)
 		return compressor().EncodeAll(text, append(head, '\n'))
@@ -202,7 +206,7 @@ var (
 )
 
 // decodeShard reads a line of JSON, and then the compressed states. An absent record has neither.
-func decodeShard(record []byte, withStates bool) (p Progress, states map[string]savedState) {
+func decodeShard(record []byte, withStates bool) (p Progress, states map[string]Saved) {
 	head, rest, _ := bytes.Cut(record, []byte("\n"))
 	if json.Unmarshal(head, &p) == nil && withStates {
 		text, _ := decompressor().DecodeAll(rest, nil)

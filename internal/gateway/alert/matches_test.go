@@ -53,10 +53,10 @@ func TestEachMatchHasTheGuaranteesOfARuleOfItsOwn(t *testing.T) {
 	}
 }
 
-func saveAll(m *Matches, unsent map[string]bool) (records [Shards][]byte) {
+func saveAll(m *Matches, debts func(shard int) map[string]Debt) (records [Shards][]byte) {
 	for i := range records {
-		if m.Supersedes(i, nil) {
-			records[i] = m.Record(i, unsent)()
+		if m.Supersedes(i, nil, debts) {
+			records[i] = m.Record(i, debts(i))()
 		}
 	}
 	return records
@@ -74,13 +74,13 @@ func TestAGatewayThatStartsRepeatsOnlyWhatWasNotDelivered(t *testing.T) {
 	first, _ := NewMatches(&anyJam, [Shards][]byte{}, noQuery)
 	replay(first)
 	first.Advance(1000)
-	records := saveAll(first, map[string]bool{"unsent": true})
+	records := saveAll(first, waiting(Event{Query: "unsent"}).Debts)
 	second, unsent := NewMatches(&anyJam, records, noQuery)
 	if again := replay(second); len(again) > 0 || len(unsent) != 1 || unsent[0].Query != "unsent" || second.Counts() != first.Counts() {
 		t.Errorf("it sends %+v and %+v, and has %+v", unsent, again, second.Counts())
 	}
 	for i, record := range records {
-		if second.Supersedes(i, record) {
+		if second.Supersedes(i, record, waiting().Debts) {
 			t.Errorf("shard %d would be saved again", i)
 		}
 	}
@@ -116,7 +116,7 @@ func BenchmarkMatches(b *testing.B) {
 				}
 			}
 			size := 0
-			for _, record := range saveAll(m, nil) {
+			for _, record := range saveAll(m, waiting().Debts) {
 				size += len(record)
 			}
 			b.ReportMetric(float64(size), "saved-bytes")

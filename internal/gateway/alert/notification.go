@@ -25,14 +25,20 @@ type Notification struct {
 	Annotations map[string]string `json:"annotations"`
 	StartsAt    time.Time         `json:"startsAt"`
 	EndsAt      time.Time         `json:"endsAt,omitzero"` // when resolved
+
+	origin *transition
 }
 
 // Firing returns a notification for each of a state's alerts.
 func (r *Rule) Firing(s State) []Notification { return r.Changes(State{}, s) }
 
 // Changes returns the notifications that take a receiver from one state to a later one.
-func (r *Rule) Changes(from, to State) (notifications []Notification) {
-	for _, t := range transitions(from, to) {
+func (r *Rule) Changes(from, to State) []Notification {
+	return r.notificationsOf(transitions(from, to))
+}
+
+func (r *Rule) notificationsOf(changes []transition) (notifications []Notification) {
+	for _, t := range changes {
 		notifications = append(notifications, *r.notificationOf(&Event{Query: r.Query, transition: t}))
 	}
 	return notifications
@@ -70,15 +76,18 @@ var reasons = map[reason]string{
 }
 
 func transitions(from, to State) (all []transition) {
-	for _, c := range [...]struct {
-		name     string
-		from, to Episode
-	}{{SpeedAlert, from.Speed, to.Speed}, {NoDataAlert, from.Data, to.Data}} {
-		if c.from.Firing && c.to != c.from {
-			all = append(all, transition{c.name, c.from, from, max(to.EndMS, c.from.SinceMS), to.reason})
+	next := to.tracks()
+	for i, t := range from.tracks() {
+		name, was, is := alertNames[i], t.firing(), next[i].firing()
+		for _, e := range was {
+			if e.Firing && e != is[0] && e != is[1] {
+				all = append(all, transition{name, e, from, max(to.EndMS, e.SinceMS), to.reason})
+			}
 		}
-		if c.to.Firing && c.to != c.from {
-			all = append(all, transition{c.name, c.to, to, 0, byTraffic})
+		for _, e := range is {
+			if e.Firing && e != was[0] && e != was[1] {
+				all = append(all, transition{name, e, to, 0, byTraffic})
+			}
 		}
 	}
 	return all
@@ -98,7 +107,7 @@ func (r *Rule) notificationOf(e *Event) *Notification {
 	sum := sha256.Sum256(identity)
 	n := &Notification{
 		ID: fmt.Sprintf("%x", sum[:12]), Status: "firing", StartsAt: time.UnixMilli(e.episode.SinceMS).UTC(),
-		Labels: map[string]string{}, Annotations: map[string]string{},
+		Labels: map[string]string{}, Annotations: map[string]string{}, origin: &e.transition,
 	}
 	if e.endMS != 0 {
 		n.Status, n.EndsAt = "resolved", time.UnixMilli(e.endMS).UTC()

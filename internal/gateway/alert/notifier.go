@@ -59,7 +59,7 @@ func NewNotifier(r api.Rule, allowed Allowlist, receipts Receipts) *Notifier {
 	return c
 }
 
-// Send queues notifications without blocking. One that still waits is brought up to date, and when too many wait the oldest is dropped.
+// Send queues notifications without blocking. One that still waits is brought up to date, and when too many wait the oldest episodes are dropped whole.
 func (c *Notifier) Send(notifications []Notification) {
 	if c.url == "" || len(notifications) == 0 {
 		return
@@ -69,11 +69,24 @@ func (c *Notifier) Send(notifications []Notification) {
 	for _, n := range notifications {
 		c.waiting = append(slices.DeleteFunc(c.waiting, func(old *Notification) bool { return old.ID == n.ID && old.Status == n.Status }), &n)
 	}
-	c.waiting = slices.Delete(c.waiting, 0, max(0, len(c.waiting)-maxWaiting))
+	first := c.waiting[0]
+	c.waiting = dropUnheard(c.waiting, (len(c.waiting)-maxWaiting+1)/2, func(n *Notification) (string, bool, bool) {
+		return n.ID, n.Status == "resolved", n == first
+	})
 	select {
 	case c.wake <- struct{}{}:
 	default:
 	}
+}
+
+// Debt returns what waits.
+func (c *Notifier) Debt() (d Debt) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.waiting {
+		d = d.with(n.origin)
+	}
+	return d
 }
 
 // Idle reports whether no notification waits.

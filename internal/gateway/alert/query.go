@@ -23,22 +23,22 @@ func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer) State {
 	if a.EndMS <= s.EndMS || q.FirstKey() < s.FirstKey {
 		return s
 	}
-	replaced := !s.IsOf(q)
+	earlier, replaced := s, s.FirstKey != 0 && s.FirstKey != q.FirstKey()
 	if replaced {
-		s = State{CreatedMS: s.CreatedMS, EndMS: s.EndMS, Data: s.Data}
+		s = State{CreatedMS: s.CreatedMS, EndMS: s.EndMS, Data: s.Data, ForeignData: s.ForeignData}
 		if r.Selector != "" { // A rule that names its query lacks data until the new one has some.
-			s.Data = Episode{}
+			s.Data, s.ForeignData = Episode{}, Foreign{}
 		}
 	}
 	if s = r.judge(s, q, a); replaced {
 		s.reason = queryReplaced
 	}
 	s.FirstKey, s.DueMS = q.FirstKey(), a.EndMS+1000*int64(q.Refresh)
-	return s
+	return s.after(earlier)
 }
 
-// IsOf reports whether the state is a query's own, and not that of an earlier one with the same id.
-func (s *State) IsOf(q *gateway.Query) bool { return s.FirstKey == 0 || s.FirstKey == q.FirstKey() }
+// LeftToOthers is the reason for a gap that raises no alert, since another gateway has the answers.
+const LeftToOthers gateway.Reason = "this gateway is out of touch with the mergers"
 
 // maxPauseMS bounds the gap that a hold time outlasts. A change of a query loses the answers that were on their way.
 const maxPauseMS = 5000
@@ -50,6 +50,9 @@ func (r *Rule) judge(s State, q *gateway.Query, a *api.Answer) State {
 	case gap == gateway.Changed && a.EndMS-a.FirstEndMS < maxPauseMS:
 		s.UnseenMS, s.EndMS = s.UnseenMS+a.EndMS-s.EndMS, a.EndMS
 		return s
+	case gap == LeftToOthers:
+		s.Last = Missing
+		return s.Skip(a.EndMS)
 	case gap == gateway.Changed || gap == gateway.Expired:
 		return s.Skip(a.EndMS)
 	case r.Selector == "":

@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -43,6 +44,8 @@ type alertHandlers struct {
 	webhooks alert.Allowlist
 	monitors map[string]*monitor // by rule id; guarded by the lock of the gateway's state machine, which backend.do holds
 	retiring map[*monitor]bool   // of rules that are gone, until they have sent their resolutions; guarded likewise
+	backlog  alert.Backlog
+	relieved atomic.Bool // see watchRelief
 }
 
 func (h *alertHandlers) register(rs *routes) {

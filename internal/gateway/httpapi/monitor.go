@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/api"
@@ -40,6 +41,9 @@ type monitor struct {
 	notifier *alert.Notifier
 	receipts receipts
 	deleted  chan struct{}
+	finished chan struct{}    // closed once it has sent its last notification
+	earlier  []chan struct{}  // the same of the rules that had its id and webhook
+	relieved *atomic.Bool     // its gateway's
 	many     *selectorMonitor // which takes its place, if the rule has a selector
 
 	mu    sync.Mutex
@@ -63,22 +67,29 @@ func (h *alertHandlers) updateMonitors(v *view.View, u *view.Update) {
 		if !isRule || h.monitors[id] != nil {
 			continue
 		}
-		m := &monitor{backend: h.backend, record: string(record), deleted: make(chan struct{})}
+		m := &monitor{backend: h.backend, record: string(record), deleted: make(chan struct{}), finished: make(chan struct{}), relieved: &h.relieved}
 		if err := json.Unmarshal(record, &m.rule); err != nil {
 			h.log.Error("cannot read an alert rule", "rule", id, "error", err)
 			continue
 		}
 		m.receipts = receipts{h.backend, fmt.Sprint(receiptsRecord, m.rule.CreatedMS, "-", id), h.name}
 		m.notifier = alert.NewNotifier(m.rule.Rule, h.webhooks, m.receipts)
-		m.state = m.saved(v.Records[stateRecord+id])
+		saved := m.saved(v.Records[stateRecord+id])
 		if q := h.backend.standingQuery(m.rule.Query); q != nil {
-			m.state.Labels = q.Labels
+			saved.Labels = q.Labels
+		}
+		m.state = saved.State
+		m.notifier.Send(m.rule.Owed(saved))
+		for old := range h.retiring {
+			if old.rule.ID == id && old.rule.Webhook == m.rule.Webhook {
+				m.earlier = append(m.earlier, old.finished)
+			}
 		}
 		m.memory = memoryOfRule(&m.rule.Rule)
 		run := m.run
 		if m.rule.Selector != "" {
 			var err error
-			if m.many, err = newSelectorMonitor(m, h.webhooks); err != nil {
+			if m.many, err = newSelectorMonitor(m, h.webhooks, &h.backlog); err != nil {
 				h.log.Error("cannot read an alert rule's selector", "rule", id, "error", err)
 				continue
 			}
@@ -87,15 +98,16 @@ func (h *alertHandlers) updateMonitors(v *view.View, u *view.Update) {
 		h.monitors[id] = m
 		go func() {
 			run(h.ctx)
+			close(m.finished)
 			h.backend.host.Do(func(node.Now) { delete(h.retiring, m) })
 		}()
 	}
 }
 
 // saved reads a state's record. One that belongs to an earlier rule of the same id counts as none.
-func (m *monitor) saved(record []byte) (state alert.State) {
+func (m *monitor) saved(record []byte) (state alert.Saved) {
 	if json.Unmarshal(record, &state) != nil || state.CreatedMS != m.rule.CreatedMS {
-		return m.rule.Start()
+		return alert.Saved{State: m.rule.Start()}
 	}
 	return state
 }
@@ -106,9 +118,10 @@ func (m *monitor) current() alert.State {
 	return m.state
 }
 
-func (m *monitor) moveTo(next alert.State) {
+func (m *monitor) move(step func(alert.State) alert.State) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	next := step(m.state)
 	m.notifier.Send(m.rule.Changes(m.state, next))
 	m.state = next
 }
@@ -116,7 +129,7 @@ func (m *monitor) moveTo(next alert.State) {
 func (m *monitor) run(life context.Context) {
 	ctx, stop := context.WithCancel(life)
 	defer stop()
-	go m.notifier.Run(ctx)
+	go m.deliver(ctx, m.notifier.Run)
 	var saver sync.WaitGroup
 	saver.Go(func() { m.keepSaved(ctx) })
 	for m.watch(ctx) != nil && m.sleep(ctx, checkEvery) {
@@ -124,7 +137,7 @@ func (m *monitor) run(life context.Context) {
 	if ctx.Err() != nil {
 		return // a gateway that stops resolves nothing: the others go on
 	}
-	m.moveTo(m.current().Retired())
+	m.move(alert.State.Retired)
 	saver.Wait()
 	if m.rule.Webhook != "" {
 		m.receipts.removeAfter(life, resolveTimeout) // by when every gateway has finished with them
@@ -132,6 +145,14 @@ func (m *monitor) run(life context.Context) {
 	for began := time.Now(); !m.notifier.Idle() && time.Since(began) < resolveTimeout && ctx.Err() == nil; {
 		time.Sleep(100 * time.Millisecond)
 	}
+}
+
+// deliver posts after the rules that this one has replaced. Alertmanager knows an alert by its labels, so a late resolution of theirs would end this one's alert.
+func (m *monitor) deliver(ctx context.Context, run func(context.Context)) {
+	for _, finished := range m.earlier {
+		<-finished
+	}
+	run(ctx)
 }
 
 // sleep reports whether the monitor is still wanted after a time.
@@ -173,6 +194,11 @@ func (m *monitor) follow(ctx context.Context, sub gateway.Subscription, evaluate
 		if err != nil {
 			return err
 		}
+		for i := 0; i < len(events) && m.relieved.Load(); i++ {
+			if events[i].Gap == gateway.Unanswered {
+				events[i].Gap = alert.LeftToOthers
+			}
+		}
 		if evaluate(events, f.offset); f.full(events) {
 			continue
 		}
@@ -181,7 +207,9 @@ func (m *monitor) follow(ctx context.Context, sub gateway.Subscription, evaluate
 		case <-check.C:
 			onCheck()
 		case <-repeat.C:
-			onRepeat()
+			if m.rule.Repeats() && !m.relieved.Load() {
+				onRepeat()
+			}
 		case <-m.deleted:
 			return nil
 		case <-ctx.Done():
@@ -191,7 +219,7 @@ func (m *monitor) follow(ctx context.Context, sub gateway.Subscription, evaluate
 }
 
 func (m *monitor) evaluate(e *gateway.Event) {
-	m.moveTo(m.rule.Judge(m.current(), e.Query, new(answerOf(e))))
+	m.move(func(s alert.State) alert.State { return m.rule.Judge(s, e.Query, new(answerOf(e))) })
 }
 
 // checkQueryExists counts the time for which a rule's query does not exist as a gap.
@@ -203,7 +231,7 @@ func (m *monitor) checkQueryExists() {
 		return m.backend.Millis(now)
 	})
 	if millis != 0 {
-		m.moveTo(m.rule.Absent(m.current(), millis))
+		m.move(func(s alert.State) alert.State { return m.rule.Absent(s, millis) })
 	}
 }
 
@@ -212,15 +240,29 @@ func (m *monitor) keepSaved(ctx context.Context) {
 	key := stateRecord + m.rule.ID
 	for m.sleep(ctx, checkEvery) {
 		old, _ := inspect(m.backend, func(node.Now) []byte { return m.backend.View().Records[key] })
-		if state := m.current(); state.Supersedes(m.saved(old)) {
+		if state, newer := m.merge(m.saved(old)); newer {
 			record, _ := json.Marshal(state)
 			_ = m.backend.control.SwapRecord(ctx, key, old, record) // if it fails, another gateway was first, or the next iteration tries again
 		}
 	}
 	// Each gateway does this after its own last write, so no state outlives its rule.
-	if old, err := m.backend.control.GetRecord(ctx, key); err == nil && m.saved(old) != m.rule.Start() {
+	if old, err := m.backend.control.GetRecord(ctx, key); err == nil && m.saved(old).State != m.rule.Start() {
 		_ = m.backend.control.SwapRecord(ctx, key, old, nil)
 	}
+}
+
+// merge adopts the episodes of the saved state, and returns what should take its place, if anything.
+func (m *monitor) merge(saved alert.Saved) (next alert.Saved, newer bool) {
+	if m.relieved.Load() {
+		return next, false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var adopted []alert.Notification
+	m.state, adopted = m.rule.Adopt(m.state, saved.State)
+	m.notifier.Send(adopted)
+	next = alert.Saved{State: m.state, Debt: m.notifier.Debt()}
+	return next, next.Supersedes(saved)
 }
 
 func (m *monitor) describe() api.Alert {

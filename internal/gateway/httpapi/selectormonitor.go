@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -30,10 +31,10 @@ type selectorMonitor struct {
 	loaded   chan struct{}  // closed once matches is set
 }
 
-func newSelectorMonitor(m *monitor, allowed alert.Allowlist) (s *selectorMonitor, err error) {
+func newSelectorMonitor(m *monitor, allowed alert.Allowlist, backlog *alert.Backlog) (s *selectorMonitor, err error) {
 	s = &selectorMonitor{monitor: m, logbook: newLogbook(m.receipts), loaded: make(chan struct{})}
 	s.keys = numbered(fmt.Sprint(stateRecord, m.rule.CreatedMS, "-", m.rule.ID), alert.Shards)
-	s.batcher = alert.NewBatcher(&m.rule, allowed, s.logbook)
+	s.batcher = alert.NewBatcher(&m.rule, allowed, s.logbook, backlog)
 	s.selector, err = labels.ParseSavedSelector(m.rule.Selector)
 	return s, err
 }
@@ -45,7 +46,8 @@ func (s *selectorMonitor) run(life context.Context) {
 	s.matches, unsent = alert.NewMatches(&s.rule, [alert.Shards][]byte(s.backend.records(s.keys...)), s.lookUp)
 	close(s.loaded)
 	s.batcher.Send(unsent)
-	go s.batcher.Run(ctx)
+	defer s.batcher.Close()
+	go s.deliver(ctx, s.batcher.Run)
 	var saver sync.WaitGroup
 	saver.Go(func() { s.keepSaved(ctx) })
 	for s.watch(ctx) != nil && s.sleep(ctx, checkEvery) {
@@ -53,7 +55,7 @@ func (s *selectorMonitor) run(life context.Context) {
 	if ctx.Err() != nil {
 		return // a gateway that stops resolves nothing: the others go on
 	}
-	s.dropUnless(func(string) bool { return false })
+	s.dropUnless(func(watched) bool { return false })
 	saver.Wait()
 	s.remove(ctx, s.keys)
 	for began := time.Now(); time.Since(began) < resolveTimeout && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
@@ -83,7 +85,7 @@ func (s *selectorMonitor) remove(ctx context.Context, keys []string) {
 	}
 }
 
-// watch evaluates answers until the rule is deleted or the gateway stops. Only this goroutine changes the matches, so it reads them without the lock.
+// watch evaluates answers until the rule is deleted or the gateway stops. Only this goroutine adds and drops matches.
 func (s *selectorMonitor) watch(ctx context.Context) error {
 	var converter converter
 	swept := int64(-1)
@@ -111,62 +113,83 @@ func (s *selectorMonitor) watch(ctx context.Context) error {
 }
 
 func (s *selectorMonitor) repeat() {
-	if !s.batcher.Repeats() {
-		return
-	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	firing := s.matches.Firing()
 	if waiting, _ := s.batcher.Waiting(); waiting <= 2*len(firing) { // or they would pile up while the receiver is down
 		s.batcher.Send(firing)
 	}
 }
 
+// A watched names the query of a match. Its key is 0 until a window has been judged.
+type watched struct {
+	id       string
+	firstKey uint64
+}
+
 // stillMatches must be called with the node's lock held.
-func (s *selectorMonitor) stillMatches(id string) bool {
-	q := s.backend.standingQuery(id)
-	return q != nil && s.selector.Matches(q.Labels) && s.matches.Has(q)
+func (s *selectorMonitor) stillMatches(m watched) bool {
+	q := s.backend.standingQuery(m.id)
+	return q != nil && s.selector.Matches(q.Labels) && (m.firstKey == 0 || m.firstKey == q.FirstKey())
 }
 
 // dropUnless resolves the alerts of the queries that do not stay. It asks with the node's lock held.
-func (s *selectorMonitor) dropUnless(stays func(id string) bool) {
-	var ids []string
-	for id := range s.matches.All() {
-		ids = append(ids, id)
+func (s *selectorMonitor) dropUnless(stays func(watched) bool) {
+	var all []watched
+	s.mu.Lock()
+	for id, state := range s.matches.All() {
+		all = append(all, watched{id, state.FirstKey})
 	}
-	for some := range slices.Chunk(ids, listChunk) {
-		var gone []string
+	s.mu.Unlock()
+	for some := range slices.Chunk(all, listChunk) {
+		var gone []watched
 		millis, _ := inspect(s.backend, func(now node.Now) int64 {
 			gone = slices.DeleteFunc(some, stays)
 			return s.backend.Millis(now)
 		})
 		s.mu.Lock()
-		for _, id := range gone {
-			s.batcher.Send(s.matches.Drop(nil, id, millis))
+		for _, m := range gone {
+			s.batcher.Send(s.matches.Drop(nil, m.id, millis))
 		}
 		s.mu.Unlock()
 	}
 }
 
 func (s *selectorMonitor) keepSaved(ctx context.Context) {
+	var adopted [alert.Shards][]byte // the records that have no episode which this gateway lacks
 	for written := 0; s.sleep(ctx, max(checkEvery, time.Duration(written)*time.Second/savedPerSecond)); {
-		written = 0
+		if written = 0; s.relieved.Load() {
+			continue
+		}
 		for i, key := range s.keys {
 			old := s.backend.records(key)[0]
+			if !bytes.Equal(old, adopted[i]) && s.adopt(old) {
+				adopted[i] = old
+			}
 			if encode := s.recordAfter(i, old); encode != nil {
 				record := encode()
-				written += len(record)
+				written, adopted[i] = written+len(record), record
 				_ = s.backend.control.SwapRecord(ctx, key, old, record) // if it fails, another gateway was first, or the next round tries again
 			}
 		}
 	}
 }
 
+func (s *selectorMonitor) adopt(record []byte) (done bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	events, done := s.matches.Adopt(record)
+	s.batcher.Send(events)
+	return done
+}
+
 func (s *selectorMonitor) recordAfter(shard int, old []byte) (encode func() []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.matches.Supersedes(shard, old) {
+	if !s.matches.Supersedes(shard, old, s.batcher.Debts) {
 		return nil
 	}
-	return s.matches.Record(shard, s.batcher.Unsent())
+	return s.matches.Record(shard, s.batcher.Debts(shard))
 }
 
 func (s *selectorMonitor) describe(a *api.Alert) {

@@ -60,6 +60,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		alerts:  &alertHandlers{backend: b, name: o.Name, ctx: ctx, log: o.Log, webhooks: o.Webhooks, monitors: map[string]*monitor{}, retiring: map[*monitor]bool{}},
 		tokens:  &tokenHandlers{backend: b},
 	}
+	s.alerts.backlog.Memory = &b.Memory
 	history := newHistoryHandlers(ctx, b, o)
 	questions := newQuestionHandlers(b, history, &s.routes.memory)
 	for _, handlers := range []interface{ register(*routes) }{
@@ -81,6 +82,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	}
 	allowNulls(s.routes.huma.OpenAPI())
 	go b.learnTime(ctx)
+	go s.alerts.watchRelief()
 	go questions.keepBackfilling()
 	go questions.keepArchiveTidy()
 	go history.keepCompacting()

@@ -1,0 +1,115 @@
+package alert
+
+// Gateways that got different answers during a fault have different episodes, and a receiver has heard of them all.
+// So each gateway adopts the episodes that another has saved, and resolves them like its own, in case that one is gone by then.
+
+// Foreign is what a state knows of other gateways' episodes of one alert.
+type Foreign struct {
+	Episode          // that fires beside this gateway's own, or without one
+	ResolvedMS int64 `json:"resolved_ms,omitempty"` // when the newest episode that this gateway has resolved began
+}
+
+// A track points to the parts of a state that are about one alert.
+type track struct {
+	own     *Episode
+	foreign *Foreign
+}
+
+// alertNames are in the order of tracks.
+var alertNames = [...]string{SpeedAlert, NoDataAlert}
+
+func (s *State) tracks() [2]track {
+	return [...]track{{&s.Speed, &s.ForeignSpeed}, {&s.Data, &s.ForeignData}}
+}
+
+// firing returns the episodes that fire, the older first. The rest are zero.
+func (t track) firing() (both [2]Episode) {
+	for i, e := range [...]Episode{*t.own, t.foreign.Episode} {
+		if e.Firing {
+			both[i] = e
+		}
+	}
+	if both[0].SinceMS > both[1].SinceMS {
+		both[0], both[1] = both[1], both[0]
+	}
+	return both
+}
+
+// after notes which episodes have been resolved since an earlier state, so that they are not adopted again.
+func (s State) after(earlier State) State {
+	now := s.tracks()
+	for i, was := range earlier.tracks() {
+		resolved, firing := was.foreign.ResolvedMS, now[i].firing()
+		for _, e := range was.firing() {
+			if e != firing[0] && e != firing[1] {
+				resolved = max(resolved, e.SinceMS)
+			}
+		}
+		now[i].foreign.ResolvedMS = resolved
+	}
+	return s
+}
+
+// adopt takes over the episodes of a saved state that is no newer. It resolves at once those that it knows to be over.
+func (s State) adopt(saved State) (State, []transition) {
+	if saved.EndMS > s.EndMS || saved.FirstKey != s.FirstKey {
+		return s, nil
+	}
+	with := s
+	mine := with.tracks()
+	for i, theirs := range saved.tracks() {
+		for _, e := range theirs.firing() {
+			switch t := mine[i]; {
+			case e.SinceMS <= t.foreign.ResolvedMS || e == *t.own || t.foreign.Firing:
+			case t.own.SinceMS != 0 && !t.own.Firing: // which then never fires under an id of its own
+				*t.own = e
+			default:
+				t.foreign.Episode = e
+			}
+		}
+	}
+	if s.Speed.SinceMS == 0 && with.ForeignSpeed != s.ForeignSpeed {
+		with.Value, with.Standstill, with.LimitMPS = saved.Value, saved.Standstill, saved.LimitMPS
+		with.CutoffMS, with.Final = saved.CutoffMS, saved.Final
+	}
+	settled := with
+	settled.endForeign(s.Last == Clear, s.Last != Missing)
+	return settled.after(with), append(transitions(s, with), transitions(with, settled)...)
+}
+
+func (s *State) endForeign(speed, data bool) {
+	if speed {
+		s.ForeignSpeed.Episode = Episode{}
+	}
+	if data {
+		s.ForeignData.Episode = Episode{}
+	}
+}
+
+// Adopt returns the state with the episodes that another gateway has saved, and the notifications that lead there.
+func (r *Rule) Adopt(s, saved State) (State, []Notification) {
+	if r.Repeats() {
+		return s, nil
+	}
+	s, changes := s.adopt(saved)
+	return s, r.notificationsOf(changes)
+}
+
+// Adopt takes over the episodes in a shard's record. It reports false if some of them are of windows that it has yet to evaluate.
+func (m *Matches) Adopt(record []byte) (events []Event, done bool) {
+	_, states := decodeShard(record, !m.rule.Repeats())
+	done = true
+	for id, saved := range states {
+		s := m.shardOf(id)
+		x := s.matches[id]
+		if x == nil {
+			continue
+		}
+		var changes []transition
+		if x.State, changes = x.adopt(saved.State); len(changes) > 0 {
+			x.stirredMS, s.ChangedMS = x.EndMS, max(s.ChangedMS, x.EndMS)
+		}
+		events, done = x.events(events, id, changes), done && saved.EndMS <= x.EndMS
+	}
+	return events, done
+}

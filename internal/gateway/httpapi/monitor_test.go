@@ -1,0 +1,70 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/model/answer"
+)
+
+func TestARulePostsAfterTheOneThatItHasReplaced(t *testing.T) {
+	t.Parallel()
+	var tries atomic.Int32
+	statuses := make(chan string, 100)
+	hook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var list []alert.Notification
+		if json.NewDecoder(r.Body).Decode(&list); list[0].Status == "resolved" && tries.Add(1) == 1 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			statuses <- list[0].Status
+		}
+	}))
+	defer hook.Close()
+	r := newHarness(t, 1, hook.URL)
+	r.add("q")
+	rule := api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: hook.URL + "/api/v2/alerts"}
+	r.must(errorOf(r.client(0).PutRule(t.Context(), "jam", rule)))
+	r.send(r.ok("q", 1, 300))
+	<-statuses
+	r.must(r.client(0).DeleteRule(t.Context(), "jam"))
+	r.must(errorOf(r.client(0).PutRule(t.Context(), "jam", rule)))
+	r.send(r.ok("q", 2, 300), r.ok("q", 3, 300))
+	if first, second := <-statuses, <-statuses; first != "resolved" || second != "firing" {
+		t.Errorf("got %s, and then %s", first, second)
+	}
+}
+
+func TestAChangedQueryKeepsItsRankUntilItsNextWindow(t *testing.T) {
+	r := newHarness(t, 1)
+	r.addRoad("q", "primary", 20)
+	r.catchUp()
+	jam := r.ok("q", 1, 300)
+	jam.Standing = jam.Count
+	r.send(jam)
+	r.change("q", api.Change{Labels: map[string]string{"team": "roads"}})
+	r.change("q", api.Change{Name: new("Quay"), Quantiles: &[]float64{0.85, 0.99}})
+	r.catchUp()
+	text := r.text(r.request("GET", "/v1/latest?order=share_of_limit", ""))
+	if !strings.Contains(text, `"name":"Quay"`) || !strings.Contains(text, `"standstill":true`) {
+		t.Error(text)
+	}
+	if a, err := r.client(0).Latest(t.Context(), "q"); err != nil || a.Generation != jam.Query || a.Values[0].Quantile != 0.5 {
+		t.Errorf("got %+v, %v", a, err)
+	}
+}
+
+func TestAMapCallsNoRoadEmptyWhileItsReadingsMayStillCome(t *testing.T) {
+	r := newHarness(t, 1)
+	r.add("q")
+	r.catchUp()
+	r.send(answer.Answer{Query: r.ok("q", 1, 0).Query, End: testStart + 1, Status: answer.Empty, Observed: 1, MayGrow: true})
+	if text := r.text(r.request("GET", "/v1/latest?format=geojson", "")); !strings.Contains(text, `"no_data"`) || !strings.Contains(text, `"empty"`) {
+		t.Error(text)
+	}
+}
