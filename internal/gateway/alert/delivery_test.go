@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func newTestBatcher(rule Rule, backlog *Backlog) *Batcher {
@@ -148,5 +149,17 @@ func TestLongLabelsMakeShortBatches(t *testing.T) {
 	b.rule.Labels = map[string]string{"note": strings.Repeat("<", 15_000)}
 	if text, _ := encode(api.PlainFormat, b.compose(b.nextBatch())); len(text) > 2*maxBatchBytes {
 		t.Errorf("a post has %d bytes", len(text))
+	}
+}
+
+func TestEveryEpisodeThatWaitsOutlastsItsGateway(t *testing.T) {
+	known.Bug(t, "a-long-outage-of-a-webhook-loses-notifications")
+	m := newReceiver(anyJam, 0).matches
+	var events []Event
+	for second := int64(1); second <= 10; second++ {
+		events = m.Step(events, roadWithLimit("q", 20), medianAt(second, float64(19-second%2*18)))
+	}
+	if _, owed := NewMatches(&anyJam, saveAll(m, waiting(events...).Debts), noQuery); len(owed) != len(events) {
+		t.Errorf("%d of %d notifications are left", len(owed), len(events))
 	}
 }
