@@ -41,17 +41,18 @@ const (
 
 // Config is what a Recorder depends on.
 type Config struct {
-	Env       node.Env
-	Name      string
-	Log       *slog.Logger
-	History   *history.History // nil if this merger has no store
-	View      *view.View
-	Layout    int64
-	Territory int
-	Queries   *query.Table
-	Source    *source.Source
-	Workers   int
-	HasRoom   func() bool // for more bins to wait for the store
+	Env         node.Env
+	Name        string
+	Log         *slog.Logger
+	History     *history.History // nil if this merger has no store
+	View        *view.View
+	Layout      int64
+	Territory   int
+	Queries     *query.Table
+	Source      *source.Source
+	Workers     int
+	HasRoom     func() bool // for more bins to wait for the store
+	RemakeBytes int         // the most that the rows of one remake may take
 }
 
 // roundsPerBin is how often each query is asked during a bin, at least. Very many bins are thus written over that part of the next.
@@ -75,6 +76,7 @@ type Recorder struct {
 
 	remake      *remake        // nil unless one is at work
 	remade      []history.Bin  // by the last one, until they are written
+	toRemake    *remake        // the queries of its span that it had no room for, or nil
 	remadeTo    reading.Second // the end of its span
 	failedHomes map[city.StationID]bool
 
@@ -184,7 +186,7 @@ func (r *Recorder) startJob() {
 
 // Retire lets go of the recorder's engine, which has stopped.
 func (r *Recorder) Retire() {
-	r.Queries, r.remake = nil, nil
+	r.Queries, r.remake, r.toRemake = nil, nil, nil
 	r.retired, r.missing = true, 0
 }
 
@@ -299,6 +301,7 @@ func (r *Recorder) finishJob(j *job) {
 	r.queue = slices.Delete(r.queue, 0, len(j.batches))
 	if len(j.remade) > 0 {
 		r.remade = nil
+		r.remakeNextPiece()
 	}
 	if !r.retired && j.check != nil {
 		r.remakeMissing(j.check)

@@ -20,7 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
-// A remake makes the missing rows of a few bins again, for all the queries that lack any. It reads each home's blocks
+// A remake makes the missing rows of a few bins again, for some of the queries that lack any. It reads each home's blocks
 // from the source, whichever territory that is in, and sums them in the background. There is one at a time.
 //
 // It keeps nothing for later. Rows that stay incomplete are found missing by the next check, and tried again in their turn.
@@ -80,7 +80,7 @@ func (r *Recorder) remakeMissing(c *check) {
 			queued[binKey{b.Key, b.Row}] = true
 		}
 	}
-	m := r.nextRemake(func(yield func(*query.State, history.Row) bool) {
+	r.toRemake = r.nextRemake(func(yield func(*query.State, history.Row) bool) {
 		for _, e := range c.lacking {
 			q := r.Queries.Find(e.key)
 			if q == nil || q.Suspended() {
@@ -95,6 +95,25 @@ func (r *Recorder) remakeMissing(c *check) {
 			}
 		}
 	})
+	r.remakeNextPiece()
+}
+
+// remakeNextPiece starts a remake for as many of the waiting queries as there is room for, if each row has all the speeds that it can.
+func (r *Recorder) remakeNextPiece() {
+	rest := r.toRemake
+	if rest == nil {
+		return
+	}
+	m := &remake{from: rest.from, to: rest.to}
+	for bytes := 0; len(rest.queries) > 0 && bytes <= r.RemakeBytes; rest.queries, rest.wanted = rest.queries[1:], rest.wanted[1:] {
+		if q := r.Queries.Find(rest.queries[0].Key); q != nil && !q.Suspended() {
+			m.queries, m.wanted = append(m.queries, q), append(m.wanted, rest.wanted[0])
+			bytes += len(rest.wanted[0]) * history.BytesOfBin(history.MostSpeeds(q.Epsilon))
+		}
+	}
+	if len(rest.queries) == 0 {
+		r.toRemake = nil
+	}
 	if len(m.queries) > 0 {
 		r.startRemake(m)
 	}
