@@ -110,7 +110,7 @@ type Mask struct {
 
 // An Omission is what the other cluster has, and this one will not answer with, for one reason. All of it lies in the span.
 type Omission struct {
-	Reason string `json:"reason" enum:"overlap,damaged,masked,unfinished" doc:"This cluster has recorded that time itself; a file is damaged; a mask of the other cluster could not be set in this one; or its later graces had not ended."`
+	Reason string `json:"reason" enum:"overlap,damaged,masked,unfinished,imported" doc:"This cluster has recorded that time itself; a file is damaged; a mask of the other cluster could not be set in this one; its later graces had not ended; or this cluster's archive has an import of that time."`
 	Span
 	Bins     int `json:"bins,omitempty"`
 	Files    int `json:"files,omitempty"`
@@ -123,6 +123,7 @@ const (
 	OmittedDamaged    = "damaged"
 	OmittedMasked     = "masked"
 	OmittedUnfinished = "unfinished"
+	OmittedImported   = "imported"
 )
 
 // Omissions has one element for each reason.

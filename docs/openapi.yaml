@@ -2683,12 +2683,13 @@ components:
             - integer
             - "null"
         reason:
-          description: This cluster has recorded that time itself; a file is damaged; a mask of the other cluster could not be set in this one; or its later graces had not ended.
+          description: This cluster has recorded that time itself; a file is damaged; a mask of the other cluster could not be set in this one; its later graces had not ended; or this cluster's archive has an import of that time.
           enum:
             - overlap
             - damaged
             - masked
             - unfinished
+            - imported
           type: string
         to_ms:
           format: int64

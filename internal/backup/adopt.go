@@ -135,6 +135,8 @@ func (a *adopter) explainOmissions() {
 			a.note("Incomplete, since their later graces had not ended: %s. To complete them, run the old cluster until those have, and restore again.", what)
 		case api.OmittedOverlap:
 			a.refuse("Left out, since this cluster was recording by then, and its answers lack them: %s", what)
+		case api.OmittedImported:
+			a.refuse("Left out, since this cluster's archive has an import of that time: %s", what)
 		default:
 			a.refuse("Left out as %s: %s", o.Reason, what)
 		}

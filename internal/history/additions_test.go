@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -147,5 +149,16 @@ func TestAShortStepInTheMiddleOfAQuarterHourGetsItsEarlierCutoffToo(t *testing.T
 	d.check(d.Answer(t.Context(), d.queries[:1], p, func(a *Answer) { got[a.Step] = *a }))
 	if got[0].Complete() || got[1].Count != 1 || got[1].CutoffMS != b.NextDueMS+500 || got[2].Complete() {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestAnImportReplacesABinThatHasLostAnAddition(t *testing.T) {
+	known.Bug(t, "an-import-cannot-finish-a-recorded-bin")
+	d := newGracedDay(t, 1)
+	whole := d.bin(d.queries[0], binOfWednesday(0), later.UnixMilli(), []uint16{1, 2, 3})
+	_, _, err := d.Import(t.Context(), []Bin{whole}, &Destination{Queries: d.queries[:1], Bin: binS, Retained: reading.Second(binOfWednesday(8).Unix())})
+	d.check(err)
+	if a := d.askAt(12, 1, false); a.Count != 3 {
+		t.Errorf("%+v", a)
 	}
 }

@@ -23,6 +23,15 @@ func (h *History) Days(ctx context.Context) ([]reading.Second, error) {
 	return h.days(ctx, everything.from, everything.to)
 }
 
+// End returns that of a day's last bin, or 0.
+func (h *History) End(ctx context.Context, midnight reading.Second) (end reading.Second, _ error) {
+	files, err := h.files(ctx, midnight)
+	for _, f := range files {
+		end = max(end, f.to)
+	}
+	return end, err
+}
+
 // Moved is in place of the manifest of a recorded row from before its query began, if that has its history from another of the same cluster.
 // The other may be deleted while some of its bins are open, or await additions. So mergers take a query's bins to begin with any such row.
 const Moved = "moved"

@@ -21,6 +21,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
@@ -471,5 +472,19 @@ func TestCompactionsThatMeetDamageLeaveNoCopies(t *testing.T) {
 		if err := f.Compact(t.Context(), later, saturday); !errors.Is(err, errDamaged) || f.count("day=") != 2+1 || f.count(damaged) != 1 || f.recorded() != len(bins) {
 			t.Errorf("the compaction gives %v, and leaves %d of %d bins in %d files", err, f.recorded(), len(bins), f.count("day="))
 		}
+	}
+}
+
+func TestTheFilesHoldABinOnceAfterASecondImport(t *testing.T) {
+	known.Bug(t, "raw-files-hold-repeats-and-masked-bins")
+	f, rows := emptyFixture(t, 1), 0
+	for i := range int64(2) {
+		f.write(f.bin(f.queries[0], saturday, later.UnixMilli()+i, []uint16{1}))
+	}
+	f.check(f.eachFile(t.Context(), reading.Second(saturday.Unix())/day*day, func(one file) error {
+		return f.scan(t.Context(), one, &everything, func(*Bin) { rows++ })
+	}))
+	if rows != 1 {
+		t.Errorf("a program that reads every file gets the bin %d times", rows)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
@@ -184,4 +185,18 @@ func TestAQueryThatTakesOverAnothersHistoryGetsTheRestOfItsOpenBins(t *testing.T
 		w.run(90)
 		w.wantFinal(heir, 5, 70)
 	}
+}
+
+func TestBinsOutlastARestartWhileTheStoreIsAwayBeyondTheRetention(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "history-alone-keeps-no-frames")
+	w := newHistoryHarness(t, options{bin: 5, retention: 20})
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.files.Before = func(string, string) error { return errors.New("the store fails") }
+	w.run(60)
+	w.kill("a")
+	w.files.Before = nil
+	w.start("a")
+	w.run(40)
+	w.wantBins(w.lastKey, 5, 65)
 }

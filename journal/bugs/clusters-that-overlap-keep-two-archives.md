@@ -10,4 +10,4 @@ Even where [the overlap is adopted](a-move-drops-the-end-of-the-archive.md), a w
 
 **The cause.** The archive takes each second from one file, and reads the cluster's own time with the cluster's own graces.
 
-**Test:** `TestReadingsWithLaterGracesAreAdoptedWhereTheNewClusterWasIdle`.
+**Tests:** `TestReadingsWithLaterGracesAreAdoptedWhereTheNewClusterWasIdle` and `TestAShortWindowInAnAdoptedOverlapHasItsReadings`.

@@ -29,9 +29,10 @@ type importedBins struct {
 	starts sync.Map
 }
 
+// add leaves out a bin in which an adopted overlap ends, since the rest of that has its later graces.
 func (b *importedBins) add(seconds importedSeconds) {
 	for _, e := range seconds {
-		for start := e.From / b.length * b.length; start < e.To; start += b.length {
+		for start := e.From / b.length * b.length; start+b.length <= e.To; start += b.length {
 			b.starts.Store(start, true)
 		}
 	}

@@ -106,3 +106,13 @@ func TestAnImportedBinHasOneRowWhichAwaitsNoOther(t *testing.T) {
 		t.Errorf("the rows are %+v", rows)
 	}
 }
+
+func TestABinInWhichAnAdoptedOverlapEndsKeepsItsAdditions(t *testing.T) {
+	imported := importedBins{length: bin}
+	imported.add(importedSeconds{{From: monday, To: monday + bin/2}})
+	own := history.Row{Start: monday, Due: monday}.Bin("q", 1, bin, monday+bin)
+	addition := history.Row{Start: monday, Due: monday + bin}.Bin("q", 1, bin, 0)
+	if rows := imported.withoutAdditions([]history.Bin{own, addition}); len(rows) != 2 || rows[0].NextDueMS != addition.DueMS {
+		t.Errorf("the rows are %+v", rows)
+	}
+}

@@ -40,7 +40,7 @@ type questionHandlers struct {
 
 func newQuestionHandlers(b *backend, history *historyHandlers, memory *requestMemory) *questionHandlers {
 	h := &questionHandlers{backend: b, asking: make(chan struct{}, maxQuestions), history: history, memory: memory}
-	b.OnBlock, history.source = h.mergers.Receive, h.source
+	b.OnBlock, history.mergers = h.mergers.Receive, &h.mergers
 	h.mergers.Send = func(home city.StationID, try int, m wire.Message) bool {
 		sent, _ := inspect(b, func(now node.Now) bool { return b.SendToMerger(now, home, try+1, m) }) // The first of a pair writes the archive.
 		return sent
@@ -87,23 +87,36 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 		return nil, err
 	}
 	// Only the archive knows of the time before the cluster was started, which is a grace after its first second. And it is the quicker for a long window.
-	// If its store fails, the stations still have their own readings. A window up to now is then answered as a live one is.
+	// If its store fails or hangs, the stations still have their own readings. A window up to now is then answered as a live one is.
 	const longWindow = 120
 	window := ask.Window{Start: q.FirstEnd - reading.Second(q.Window), End: q.FirstEnd}
 	early, _ := inspect(h.backend, func(node.Now) bool {
 		return window.Start-reading.Second(c.Schedule.First()/time.Second) < h.backend.View().Cluster.First
 	})
-	if state := h.backend.archive(); !retained || state.On() && (early || min(state.Before, window.End)-window.Start >= longWindow) {
+	state := h.backend.archive()
+	needed := !retained || state.On() && early && in.Body.EndMS != 0
+	if needed || state.On() && (early || min(state.Before, window.End)-window.Start >= longWindow) && h.storeAnswers(ctx) {
 		answers, err := h.answerFromArchive(ctx, ask.Question{Query: &q, Period: window}, func(float64) {})
 		if err == nil {
 			h.releaseQuota(ctx)
 			return &askReply{Status: http.StatusOK, Body: answerOf(&answers[0])}, nil
-		} else if !retained || early && in.Body.EndMS != 0 {
+		} else if needed {
 			h.releaseQuota(ctx)
 			return nil, err
 		}
 	}
 	return h.askMergers(ctx, q, c)
+}
+
+// storeAnswers reports whether a small folder of the store can be listed soon.
+func (h *questionHandlers) storeAnswers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, briefTimeout)
+	defer cancel()
+	kept, _, err := h.history.open()
+	if err == nil {
+		_, err = kept.StoredMasks(ctx)
+	}
+	return err == nil
 }
 
 // askMergers makes a query with a single window, waits for its answer, and deletes it. It takes over the caller's quota.

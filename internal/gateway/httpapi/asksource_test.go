@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history/archive"
@@ -43,5 +45,26 @@ func TestAShortWindowFromBeforeTheClusterIsAnsweredByTheArchiveAlone(t *testing.
 	body, _ := json.Marshal(q)
 	if response := r.request("POST", "/v1/ask", string(body), "Content-Type", "application/json"); response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(r.text(response), "no such disk") {
 		t.Errorf("a failing store gives %s", response.Status)
+	}
+}
+
+// answerFromStations has the merger answer the next question that it is given.
+func (r *harness) answerFromStations(end int, speed reading.Speed) {
+	go func() {
+		await(func() bool { return r.asked().Once })
+		r.send(r.ok(r.asked().ID, end, speed))
+	}()
+}
+
+func TestAWindowUpToNowDoesNotWaitForAStoreThatHangs(t *testing.T) {
+	t.Parallel()
+	r := newArchivingHarness(t)
+	r.files.Hung.Store(true)
+	r.answerFromStations(0, 1234)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	a, err := r.client(0).Ask(ctx, api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 60})
+	if r.must(err); a.Status != api.OK {
+		t.Errorf("%+v", a)
 	}
 }

@@ -51,7 +51,7 @@ type historyHandlers struct {
 	users   chan struct{} // a semaphore of the full turns
 	brief   chan struct{} // and one of the brief turn
 	deleted deletedWriter
-	source  func() (*ask.Source, error) // as that of the questions
+	mergers ask.Mergers // those of the questions
 	times   timeLocks
 	masks   chan chan struct{} // asks for the masks to be stored now; the element is closed after the try
 

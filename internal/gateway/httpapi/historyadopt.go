@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 var (
@@ -35,7 +37,7 @@ func (h *historyHandlers) adopt(ctx context.Context, in *struct{ Body api.Adopti
 	if err != nil {
 		return nil, err
 	}
-	a := adoption{Adoption: &in.Body, to: to, backend: h.backend, source: h.source}
+	a := adoption{Adoption: &in.Body, to: to, backend: h.backend, mergers: h.mergers}
 	done, err := useStore(ctx, h, a.run)
 	h.noteChange()
 	switch {
@@ -53,7 +55,7 @@ type adoption struct {
 	*api.Adoption
 	to      *destination
 	backend *backend
-	source  func() (*ask.Source, error)
+	mergers ask.Mergers
 }
 
 func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Adopted, err error) {
@@ -66,7 +68,9 @@ func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Ado
 	done.DaysLeft, done.NextMS = len(days)-1, days[0].Millis()+dayMS
 	heirs, err := a.heirs(ctx, other, &done)
 	if err == nil && a.Cluster != kept.Cluster {
-		err = a.carryMasks(ctx, kept, other)
+		if err = a.carryMasks(ctx, kept, other); err == nil {
+			err = a.stopAtOwnReadings(ctx, other, days[0], heirs)
+		}
 	}
 	var bins, files api.Adopted
 	if err == nil {
@@ -84,13 +88,47 @@ func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Ado
 	return done, err
 }
 
+// stopAtOwnReadings keeps the heirs from taking a day's bins beyond where this cluster is known to have been idle.
+// The other may have run on after its senders had moved, and its bins lack what they sent here.
+func (a *adoption) stopAtOwnReadings(ctx context.Context, other *history.History, midnight reading.Second, heirs map[uint64][]*view.Query) error {
+	if len(heirs) == 0 || midnight.Millis()+dayMS <= a.to.cluster.First.Millis() {
+		return nil
+	}
+	from, err := a.to.archive.OwnFrom(ctx, midnight, a.to.cluster.First)
+	to, failure := other.End(ctx, midnight)
+	if err = cmp.Or(err, failure); err != nil || to <= from {
+		return err
+	}
+	lastBin := a.idleUntil(ctx, from, to) - a.to.Bin
+	for _, queries := range heirs {
+		for i, q := range queries {
+			queries[i] = &view.Query{ID: q.ID, Key: q.FirstKey(), Created: min(q.FirstCreated(), lastBin.Millis())}
+		}
+	}
+	return nil
+}
+
+// source returns this cluster's past, with or without an archive, or nil while the gateway is not ready.
+func (a *adoption) source() *ask.Source {
+	s, _ := inspect(a.backend, func(now node.Now) *ask.Source {
+		if a.backend.Ready(now) != nil {
+			return nil
+		}
+		return ask.SourceOf(a.backend.View(), a.to.archive.Store, a.to.archive.Log, a.backend.Millis(now), a.mergers)
+	})
+	if s != nil && !s.Cluster.Archive.On() {
+		s.Cluster.Archive.Before = s.Open // The stations keep nothing beyond the retention.
+	}
+	return s
+}
+
 // idleUntil first waits for the seal of the seconds, since a new cluster with a long grace may still take readings for them.
 func (a *adoption) idleUntil(ctx context.Context, from, to reading.Second) reading.Second {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout/2)
 	defer cancel()
-	s, _ := a.source()
+	s := a.source()
 	for s != nil && s.SealsSoon(to) && sleep(ctx, 100*time.Millisecond) {
-		s, _ = a.source()
+		s = a.source()
 	}
 	if s == nil {
 		return from

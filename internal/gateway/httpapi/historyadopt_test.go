@@ -8,8 +8,10 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -90,5 +92,49 @@ func TestAnOverlapIsAdoptedUpToTheNewClustersFirstReading(t *testing.T) {
 		if r.must(err); a.Count != 3 || len(done.LeftOut) != 1 || done.LeftOut[0].Readings != 1 {
 			t.Errorf("the count is %d after %+v", a.Count, done)
 		}
+	}
+}
+
+// newOverlappingHarness has a cluster that began three bins ago, and got its first reading in the second. Cluster "old" had one in the first.
+func newOverlappingHarness(t *testing.T) (r *harness, first, bin reading.Second) {
+	r = newHarness(t, 0)
+	bin = reading.Second(r.view.City.HistoryBinS)
+	first = testStart - 3*bin
+	r.view.Cluster.First, r.view.Cluster.Archive = first, view.Archive{Days: 2, Before: testStart}
+	r.view.Cluster.City.RetentionS = 3600
+	r.start()
+	r.archiveOneReading("test", first, first+2*bin)
+	r.archiveOneReading("old", first, first+bin)
+	return r, first, bin
+}
+
+func TestNoBinIsAdoptedOfATimeInWhichTheNewClusterSavedReadings(t *testing.T) {
+	r, first, bin := newOverlappingHarness(t)
+	r.must(errorOf(r.client(0).PutQuery(t.Context(), "q", someQuery())))
+	r.mu.Lock()
+	q := *r.view.Queries["q"]
+	q.Key, q.Created = q.Key+1, testStart.Millis()
+	r.commit(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{"q": &q}}})
+	r.mu.Unlock()
+	old := history.History{Store: &r.files, Cluster: "old"}
+	for start := first - bin; start < first+2*bin; start += bin {
+		r.must(old.Write(t.Context(), []history.Bin{history.Row{Start: start, Due: start}.Bin("q", 7, bin, 0)}))
+	}
+	for range 2 { // The first makes the cluster seem to have the old one's reading.
+		done, err := r.client(0).Adopt(t.Context(), api.Adoption{Cluster: "old", Archive: true, Queries: []api.AdoptedQuery{{Query: "q", Generation: 7}}})
+		if r.must(err); done.Bins != 2 {
+			t.Errorf("%+v", done)
+		}
+	}
+}
+
+func TestAShortWindowInAnAdoptedOverlapHasItsReadings(t *testing.T) {
+	known.Bug(t, "clusters-that-overlap-keep-two-archives")
+	r, first, bin := newOverlappingHarness(t)
+	r.must(errorOf(r.client(0).Adopt(t.Context(), api.Adoption{Cluster: "old", Archive: true})))
+	r.answerFromStations(int(first+bin-testStart), 1234)
+	a, err := r.client(0).Ask(t.Context(), api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 5, EndMS: (first + bin).Millis()})
+	if r.must(err); len(a.Values) != 1 || a.Values[0].SpeedMPS != 9 {
+		t.Errorf("%+v", a)
 	}
 }

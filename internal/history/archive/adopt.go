@@ -51,6 +51,7 @@ type Adoption struct {
 	// IdleUntil returns up to where, in some of its own time, the adopting cluster has no reading and can get none. It may be nil.
 	IdleUntil func(from, to reading.Second) reading.Second
 	idleUntil reading.Second
+	imported  importedBins // by the other
 }
 
 // overIdle is the rank of what is adopted in place of the cluster's own empty seconds. Like an import, it must have all readings of
@@ -66,6 +67,9 @@ func (a *Archive) Adopt(ctx context.Context, d Adoption) (total api.Adopted, _ e
 	}
 	if d.idleUntil = d.Before; err == nil && d.IdleUntil != nil && d.Before < d.Midnight+day {
 		d.idleUntil, err = a.endOfIdleOverlap(ctx, &d, pieces)
+	}
+	if err == nil {
+		d.imported, err = d.Other.Imports().ImportedBins(ctx, ImportsQuery, d.Midnight, d.Midnight+day)
 	}
 	if err != nil {
 		return total, err
@@ -94,21 +98,32 @@ func (a *Archive) Adopt(ctx context.Context, d Adoption) (total api.Adopted, _ e
 	return total, err
 }
 
-// endOfIdleOverlap goes on from where any earlier adoption of the day has got, since this cluster now seems to have readings before that.
-func (a *Archive) endOfIdleOverlap(ctx context.Context, d *Adoption, pieces []file) (reading.Second, error) {
-	own, err := a.filesOfDay(ctx, d.Midnight)
-	others, failure := d.Other.filesOfDay(ctx, d.Midnight)
-	from, to := max(d.Before, d.Midnight), d.Midnight
+// OwnFrom returns from when a day's readings are those of this cluster, given its first second. That is after any overlap that it has adopted.
+func (a *Archive) OwnFrom(ctx context.Context, midnight, first reading.Second) (reading.Second, error) {
+	own, err := a.filesOfDay(ctx, midnight)
+	from := max(first, midnight)
 	for _, f := range own {
 		if f.rank == overIdle {
 			from = max(from, f.To)
 		}
 	}
+	return from, err
+}
+
+func (a *Archive) endOfIdleOverlap(ctx context.Context, d *Adoption, pieces []file) (reading.Second, error) {
+	from, err := a.OwnFrom(ctx, d.Midnight, d.Before)
+	others, failure := d.Other.filesOfDay(ctx, d.Midnight)
+	to := d.Midnight
 	for _, f := range slices.Concat(others, pieces) {
 		to = max(to, min(f.To, d.Midnight+day))
 	}
 	if err = cmp.Or(err, failure); err != nil || to <= from {
 		return from, err
+	}
+	if from == d.Midnight && d.Before < from && !a.City.Schedule.Final(from, 0) { // Readings of the day before may have been due in these seconds.
+		if adoptedTo, err := a.OwnFrom(ctx, from-day, d.Before); err != nil || adoptedTo < from {
+			return from, err
+		}
 	}
 	return d.IdleUntil(from, to), nil
 }
@@ -170,7 +185,8 @@ func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationI
 		unseen := without([]past.Extent{f.Extent}, seen) // A piece may be in its hour's file too.
 		seen = append(seen, f.Extent)
 		err = cmp.Or(err, a.countLeftOut(ctx, f, without(unseen, unmasked), api.OmittedMasked, &adopted.LeftOut),
-			a.countLeftOut(ctx, f, without(without(unseen, masked), wanted), api.OmittedOverlap, &adopted.LeftOut))
+			a.countLeftOut(ctx, f, without(without(unseen, masked), wanted), api.OmittedOverlap, &adopted.LeftOut),
+			a.countLeftOut(ctx, f, a.keptOutByImports(d, f, without(unseen, masked), own), api.OmittedImported, &adopted.LeftOut))
 		for _, e := range without(wanted, taken) {
 			r := f.rank
 			if e.From >= d.Before {
@@ -193,6 +209,24 @@ func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationI
 		err = a.write(ctx, a.fileOf(between, lacking, published), past.OutOfReach(between, a.City.Schedule))
 	}
 	return adopted, err
+}
+
+// keptOutByImports returns those of some seconds that the other has recorded in a file, and this cluster has imported.
+// A rank does not tell that alone, since 0.8.0 gave none to its imports.
+func (a *Archive) keptOutByImports(d *Adoption, f file, seconds []past.Extent, own []file) []past.Extent {
+	var ours, theirs []past.Extent
+	for _, o := range overlapping(f.Extent, own) {
+		if o.rank > overIdle {
+			ours = append(ours, o.Extent)
+		}
+	}
+	if len(ours) == 0 || f.rank > overIdle {
+		return nil
+	}
+	for start := range d.imported {
+		theirs = append(theirs, past.Extent{From: start, To: start + reading.Second(a.City.HistoryBinS)})
+	}
+	return without(seconds, append(theirs, without(seconds, ours)...))
 }
 
 func spanOf(e past.Extent) api.Span { return api.Span{FromMS: e.From.Millis(), ToMS: e.To.Millis()} }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"testing"
 
@@ -128,5 +129,70 @@ func TestReadingsWithLaterGracesAreAdoptedWhereTheNewClusterWasIdle(t *testing.T
 	f.must(err)
 	if got, _, _ := f.readAll(firstHour); len(got) != len(old.given) {
 		t.Errorf("it has %d of %d readings", len(got), len(old.given))
+	}
+}
+
+func TestReadingsThatAnImportKeepsOutAreCounted(t *testing.T) {
+	old, f := newFixture(t), newFixture(t)
+	old.Cluster, f.dir, f.Store = "old", old.dir, old.Store
+	old.writePieces(midnight, midnight+900, 500)
+	want := api.Omissions{{Reason: api.OmittedImported, Span: spanOf(past.Extent{From: midnight, To: midnight + 900}), Readings: len(old.given)}}
+	old.writePieces(midnight+900, midnight+1800, 500)
+	old.must(old.importBlock(t.Context(), old.block(midnight+1800, midnight+2700, 10), overIdle+1))
+	f.must(f.importBlock(t.Context(), f.block(midnight, midnight+900, 10), overIdle+1))
+	for range 2 {
+		if done, err := f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: midnight, Before: midnight + day}); err != nil || !slices.Equal(done.LeftOut, want) {
+			t.Errorf("got %+v for %+v (%v)", done.LeftOut, want, err)
+		}
+	}
+}
+
+func TestDamageInTheMiddleOfAFileIsReportedByItsAdoption(t *testing.T) {
+	known.Bug(t, "adoption-copies-damage-unnoticed")
+	old, f := newFixture(t), newFixture(t)
+	f.Cluster, f.Store = "new", old.Store
+	old.writePieces(midnight, midnight+900, 5000)
+	name := old.files("recent/*")[0]
+	data, err := os.ReadFile(name)
+	old.must(err)
+	data[len(data)/2] ^= 0xff
+	old.must(os.WriteFile(name, data, 0o600))
+	if _, notes, _ := old.readAll(firstHour); (&past.Block{Notes: notes}).Complete() {
+		panic("the file is not damaged")
+	}
+	done, err := f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: midnight, Before: midnight + day})
+	if f.must(err); len(done.LeftOut) != 1 || done.LeftOut[0].Reason != api.OmittedDamaged {
+		t.Errorf("%+v", done)
+	}
+}
+
+func TestAnOverlapDoesNotReplaceWhatTheDayBeforeHadDueInIt(t *testing.T) {
+	for _, idleBefore := range []bool{false, true} {
+		old, f := newFixture(t), newFixture(t)
+		old.Cluster, f.dir, f.Store = "old", old.dir, old.Store
+		var err error
+		f.City.Schedule, err = f.City.Schedule.With([]int{10_500}, midnight-900)
+		f.must(err)
+		old.writePieces(midnight-900, midnight, 10)
+		old.given = nil
+		old.writePieces(midnight, midnight+900, 10)
+		want := old.given
+		if !idleBefore {
+			f.writePieces(midnight, midnight+900, 50)
+			want = f.given
+		}
+		idle := func(from, to reading.Second) reading.Second {
+			if from < midnight && !idleBefore {
+				return from
+			}
+			return to
+		}
+		for _, start := range []reading.Second{midnight - day, midnight} {
+			_, err = f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: start, Before: midnight - 900, IdleUntil: idle})
+			f.must(err)
+		}
+		if got, _, _ := f.readAll(firstHour); !same(got, want) {
+			t.Errorf("it has %d readings for %d; idle before midnight: %v", len(got), len(want), idleBefore)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gridline/gridline/internal/history/store"
 )
@@ -17,6 +18,8 @@ import (
 type Store struct {
 	// Before, if set, is called before each call. If it returns an error, so does the call, which then does nothing.
 	Before func(call, name string) error
+	// Hung makes each listing wait for the end of its context.
+	Hung atomic.Bool
 
 	mu    sync.Mutex
 	files map[string][]byte
@@ -51,7 +54,11 @@ func (s *Store) Lose() {
 }
 
 // List implements store.Store.
-func (s *Store) List(_ context.Context, folder string) (entries []store.Entry, err error) {
+func (s *Store) List(ctx context.Context, folder string) (entries []store.Entry, err error) {
+	if s.Hung.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	err = s.do("list", folder, func() error {
 		for name, data := range s.files {
 			if rest, within := strings.CutPrefix(name, folder+"/"); within {
