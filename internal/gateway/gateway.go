@@ -43,6 +43,7 @@ type Gateway struct {
 	env   node.Env
 	view  *view.View
 	clock clustertime.Gateway
+	masks masks
 
 	byID      map[string]*windowRing
 	byKey     keyIndex
@@ -106,6 +107,7 @@ func New(env node.Env) *Gateway {
 // ApplyView adds and removes mergers and queries to match the view.
 func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	g.view = v
+	g.masks.apply(u.Groups.Put)
 	if u.Cluster != nil { // It may have new graces.
 		clear(g.checkAt)
 		for _, r := range g.rings {
@@ -144,12 +146,12 @@ func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {
 		g.markAlive(now, s)
 		g.clock.Sealed(now, m.Newest, g.view.City.Schedule)
 		complete := g.counts.Complete
-		g.applyBatch(now, s.id, m.Answers)
+		g.applyBatch(now, s.id, g.unmasked(m))
 		g.slow.observe(now, from, m.Trace, g.counts.Complete-complete)
 		s.recordBatch(now, m, g.clock.Millis(now))
 	case *wire.ReplayReply:
 		for _, b := range slices.Backward(m.Batches) {
-			g.applyBatch(now, s.id, b.Answers)
+			g.applyBatch(now, s.id, g.unmasked(&b))
 			s.markReplayed(now, b.Run, b.Number)
 			g.counts.Replayed++
 		}

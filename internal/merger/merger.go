@@ -172,6 +172,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	regraced := m.applyGraces()
 	layoutsChanged := m.applyMasks(u.Groups.Put) || regraced || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
+	m.outbox.SetMaskChanges(now, m.allMaskChanges())
 	if layoutsChanged {
 		m.applyLayouts()
 		m.fetcher.Need(m.neededGroups())
@@ -181,6 +182,13 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.nextTick = now.Mono
 	}
 	m.applyEpochs(now, u.Groups.Put)
+}
+
+func (m *Merger) allMaskChanges() (all int) {
+	for _, changes := range m.maskChanges {
+		all += changes
+	}
+	return all
 }
 
 // applyMasks forgets all that was counted, if a group's masks have changed. It reports whether it has stopped the engines.

@@ -64,10 +64,7 @@ func (p *partner) send(env node.Env, m wire.Message) {
 }
 
 func (m *Merger) newRestorer(e *engine) *restore.Restorer {
-	basis := wire.WindowsBasis{Layout: e.layout.ID, Territory: e.index, Graces: len(e.graces), UnknownPast: m.unknownPast}
-	for _, changes := range m.maskChanges {
-		basis.MaskChanges += changes
-	}
+	basis := wire.WindowsBasis{Layout: e.layout.ID, Territory: e.index, Graces: len(e.graces), UnknownPast: m.unknownPast, MaskChanges: m.allMaskChanges()}
 	return &restore.Restorer{Config: restore.Config{
 		Env: m.env, Log: m.config.Log, Basis: basis, Graces: e.layout.City.Schedule.All(), Queries: e.queries, Workers: e.workers,
 		Backfill: func(grace int, q *query.State, from, to reading.Second) { e.graces[grace].backfill.Add(q, from, to) },

@@ -43,6 +43,7 @@ type Outbox struct {
 	sent        time.Duration
 	subscribers []subscriber
 	bulk        bool
+	maskChanges int
 	trace       *trace.Trace // of the answers that are being added
 }
 
@@ -50,6 +51,8 @@ type batch struct {
 	made    time.Duration
 	newest  reading.Second
 	answers []byte
+
+	maskChanges int
 }
 
 type subscriber struct {
@@ -65,6 +68,14 @@ func New(env node.Env, run uint64, limit int) *Outbox {
 
 // Sealed notes a second that some group has sealed.
 func (o *Outbox) Sealed(s reading.Second) { o.newest = max(o.newest, s) }
+
+// SetMaskChanges says how many changes of masks the answers from now on obey.
+func (o *Outbox) SetMaskChanges(now node.Now, changes int) {
+	if changes != o.maskChanges {
+		o.Flush(now)
+		o.maskChanges = changes
+	}
+}
 
 // Add copies encoded answers into the next batch, and shortens their headers.
 func (o *Outbox) Add(now node.Now, answers []byte) {
@@ -92,7 +103,7 @@ func (o *Outbox) Flush(now node.Now) {
 	switch {
 	case len(o.next) > 0:
 		o.number++
-		o.batches = append(o.batches, batch{now.Mono, o.newest, slices.Clone(o.next)})
+		o.batches = append(o.batches, batch{now.Mono, o.newest, slices.Clone(o.next), o.maskChanges})
 		o.size += len(o.next)
 		o.next, o.last = o.next[:0], answer.Packed{}
 		o.broadcast(now, o.withTrace(now, o.batch(o.number)))
@@ -180,5 +191,5 @@ func (o *Outbox) position() wire.Answers {
 
 func (o *Outbox) batch(number uint64) wire.Answers {
 	b := o.batches[number-o.oldest()]
-	return wire.Answers{Run: o.run, Number: number, Oldest: o.oldest(), Newest: b.newest, Answers: b.answers}
+	return wire.Answers{Run: o.run, Number: number, Oldest: o.oldest(), Newest: b.newest, Answers: b.answers, MaskChanges: b.maskChanges}
 }

@@ -37,6 +37,8 @@ type Answers struct {
 	Newest  reading.Second // the newest second that any group has sealed, which two stations' clocks say has passed
 	Answers []byte         // in the encoding of package answer
 	Trace   *trace.Trace   `cbor:",omitempty"` // of live answers, and not in a replay
+
+	MaskChanges int `cbor:",omitempty"` // how many the merger knew of when it made the batch, in all groups
 }
 
 // ReplayRequest asks for the batches From to To inclusive, which a gateway missed.
