@@ -60,6 +60,7 @@ type scheduler struct {
 	busy          []*queue // those with requests, the least recently served first
 	flights       int
 	narrowFlights int  // those that cross a narrow link
+	idleFlights   int  // of those, the ones that will probably get no reply
 	dirty         bool // something has changed since the queues were last served
 }
 
@@ -138,6 +139,7 @@ type flight struct {
 	cells    []grid.Span
 	deadline time.Duration
 	narrow   bool
+	idle     bool
 }
 
 // Ask fetches from a group until r misses nothing from it.
@@ -191,7 +193,7 @@ func (f *Fetcher) serve(now node.Now, s *scheduler, open bool) {
 		if q.flight != nil && q.flight.deadline <= now.Mono {
 			f.abandon(now, q)
 		}
-		ready := open && q.flight == nil && f.hasRoom(q) && max(q.pausedUntil, q.idleUntil) <= now.Mono
+		ready := open && q.flight == nil && f.hasRoom(now, q) && max(q.pausedUntil, q.idleUntil) <= now.Mono
 		switch {
 		case ready && f.launch(now, q):
 			served = append(served, q)
@@ -234,6 +236,9 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 				s.narrowFlights++
 			}
 			q.flight = &flight{id: m.ID, peer: peer, member: member, requests: requests, cells: m.Cells, deadline: now.Mono + q.priority.timeout(), narrow: q.group.narrow()}
+			if q.flight.idle = q.flight.narrow && f.isLost(now, q.group); q.flight.idle {
+				s.idleFlights++
+			}
 			f.flights[m.ID] = q
 			s.flights++
 			return true
@@ -368,6 +373,9 @@ func (f *Fetcher) finishFlight(q *queue) *flight {
 	s.flights--
 	if flight.narrow {
 		s.narrowFlights--
+	}
+	if flight.idle {
+		s.idleFlights--
 	}
 	s.dirty = true
 	return flight

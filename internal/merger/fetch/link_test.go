@@ -145,3 +145,20 @@ func TestAFrameIsNotFetchedAcrossANarrowLinkWhileOthersOfItsSecondAreStillComing
 		t.Errorf("once the queue had drained, the frame was fetched %d times", w.fetches)
 	}
 }
+
+func TestFetchesFromASilentDistrictLeaveANarrowLinkToTheOtherGroups(t *testing.T) {
+	const silent = townGroups / 2
+	w := newTown()
+	w.block(townGroups)
+	w.run(max(settleTime, lostAfter))
+	for id := range city.StationID(silent) {
+		w.Ask(w.now, id, Bulk, packedNeed{&need{second: 5}})
+		w.Delivered(w.now, silent+id, 9, 1, false)
+	}
+	w.run(time.Second)
+	before := w.fetches
+	w.Ask(w.now, silent, Bulk, packedNeed{&need{second: 5}})
+	if w.run(time.Millisecond); before == 0 || w.fetches != before+1 {
+		t.Errorf("the silent groups have %d fetches, and one that delivers has %d", before, w.fetches-before)
+	}
+}

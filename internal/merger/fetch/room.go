@@ -39,12 +39,21 @@ func (f *Fetcher) reviewRoom(now node.Now) {
 	f.congested = !f.few(waiting)
 }
 
-func (f *Fetcher) hasRoom(q *queue) bool {
+func (f *Fetcher) hasRoom(now node.Now, q *queue) bool {
 	s := &f.schedulers[q.priority]
-	if f.congested {
-		return s.flights == 0
+	idle := s.idleFlights
+	if f.isLost(now, q.group) {
+		idle = 0
 	}
-	return (q.priority == Live || s.flights < maxFlights) && (!q.group.narrow() || f.few(s.narrowFlights+1))
+	if f.congested {
+		return s.flights == idle
+	}
+	return (q.priority == Live || s.flights < maxFlights) && (!q.group.narrow() || f.few(s.narrowFlights-idle+1))
+}
+
+// isLost reports whether a group's stations are probably away. A fetch from those puts nothing on the link, so it takes no other group's place.
+func (f *Fetcher) isLost(now node.Now, g *group) bool {
+	return f.Silent(now, g.id) && now.Mono-g.lastDelivery >= lostAfter && now.Mono >= g.waitsUntil
 }
 
 func (f *Fetcher) replyBytes(g *group) int {
