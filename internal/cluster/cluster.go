@@ -177,7 +177,7 @@ func locked(path string) bool {
 func (c *Cluster) saveCity(wanted *city.City) error {
 	path := filepath.Join(c.dir, cityFile)
 	kept, err := city.Load(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || replacesDamaged(err) { // The coordinators also refuse another city.
 		return writeJSON(path, wanted.File)
 	}
 	if err != nil || reflect.DeepEqual(kept.File, wanted.File) {

@@ -2,7 +2,10 @@ package cluster
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -58,6 +61,15 @@ func readJSON(path string, v any) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// replacesDamaged reports whether an error is about what a file holds, and then warns that the file is made anew.
+func replacesDamaged(err error) bool {
+	if _, unread := errors.AsType[*fs.PathError](err); err == nil || unread {
+		return false
+	}
+	slog.Warn("a file is damaged, and is made anew", "error", err)
+	return true
 }
 
 // writeJSON replaces a file in one step, so that nobody reads half of it.

@@ -60,11 +60,18 @@ func rotated(list []int) []int {
 func openPorts(path string, part bool) (*ports, error) {
 	p := newPorts(part, ephemeralPorts())
 	p.path = path
-	if err := readJSON(path, &p.byUse); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
+	err := readJSON(path, &p.byUse)
 	for _, port := range p.byUse {
+		if err == nil && (p.taken[port] || port <= 0 || port > lastPort) {
+			err = fmt.Errorf("%s: port %d is given twice, or is no port", path, port)
+		}
 		p.taken[port] = true
+	}
+	if part && replacesDamaged(err) { // A whole cluster's coordinators know each other by ports that were drawn at random.
+		clear(p.byUse)
+		clear(p.taken)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	return p, nil
 }
