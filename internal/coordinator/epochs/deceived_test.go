@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -218,4 +219,69 @@ func TestAStationThatCanOnlySendGetsItsSeatsBackOnceItHearsAgain(t *testing.T) {
 	}
 	heal()
 	c.await(30*s, "its return", func() bool { return atHome(c) })
+}
+
+// failOverBesideAWrongClock leaves a city of three with one right clock, and has it go without a leader for some time.
+func failOverBesideAWrongClock(t *testing.T, skew, outage time.Duration) {
+	c := newCluster(t, 3)
+	c.stations[1].Skew = skew
+	c.Run(5 * s)
+	powerOff(c.stations[2])
+	c.Run(5 * s)
+	c.Host(leaderName).Kill()
+	c.Run(outage)
+	c.elect()
+	if c.Run(time.Minute); !c.allSave() {
+		t.Errorf("with a clock that is %v off, a group saves nothing", skew)
+	}
+	if c.newest[0] > c.Second() {
+		t.Errorf("with a clock that is %v off, a second is sealed early", skew)
+	}
+}
+
+func TestOneWrongClockOfTwoDoesNotStopTheSavingAfterAFailover(t *testing.T) {
+	for _, skew := range []time.Duration{30 * s, -30 * s, time.Hour} {
+		failOverBesideAWrongClock(t, skew, 3*s)
+	}
+}
+
+func TestOneWrongClockOfTwoDoesNotStopTheSavingAfterAMinuteWithoutALeader(t *testing.T) {
+	known.Bug(t, "a-new-leader-cannot-choose-between-two-clocks")
+	failOverBesideAWrongClock(t, -30*s, time.Minute)
+}
+
+func TestANewLeaderDoesNotGoByAFastClockThatItSharesWithOneOfTwoStations(t *testing.T) {
+	c := newCluster(t, 3)
+	powerOff(c.stations[2])
+	c.Run(5 * s)
+	for _, name := range []string{c.stations[1].Name, leaderName, "merger-0", "merger-1"} {
+		c.Host(name).Skew = 30 * s
+	}
+	c.elect()
+	if c.Run(time.Minute); c.state.Progress.Ceilings.Short > c.Second()+15 {
+		t.Error("the ceilings follow the fast clock")
+	}
+}
+
+func TestAGroupSoonSavesOnEmptyStationsElsewhereOnceItsOldMembersHaveStopped(t *testing.T) {
+	known.Bug(t, "a-group-that-has-moved-waits-for-its-autonomy")
+	c := newCluster(t, 3)
+	powerOff(c.stations...)
+	for _, st := range c.stations {
+		elsewhere := &station{Host: st.Host, cluster: c, id: st.id, disk: memdisk.New(9), hardware: st.hardware + 100}
+		elsewhere.start()
+	}
+	c.Run(10 * s)
+	c.await(80*s, "saving", c.allSave)
+}
+
+func TestSavingGoesOnAfterAllClocksHaveLeaptAndComeBack(t *testing.T) {
+	known.Bug(t, "clocks-that-leap-stop-the-saving")
+	c := newCluster(t, 3)
+	c.setClocks(time.Hour)
+	c.Run(20 * s)
+	c.setClocks(0)
+	if c.Run(90 * s); c.sealedBy[groupSecond{0, c.Second() - 3}] == 0 || c.newest[0] > c.Second() {
+		t.Errorf("the group has sealed up to %d s ahead, and saves nothing until then", c.newest[0]-c.Second())
+	}
 }

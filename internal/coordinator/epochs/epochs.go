@@ -120,10 +120,31 @@ func (m *Manager) readTime(now node.Now) {
 		millis, known = agreedTime(clocks)
 	}
 	// One station may share its machine with most of the centre. So it cannot bring in a new time against another station.
-	if before := m.millis(now); known && (!m.timeKnown || !isNear(millis, before)) && countNear(clocks, millis) < min(2, len(clocks)) {
+	if before := m.millis(now); known && (!m.timeKnown || !isNear(millis, before)) && countNear(clocks, millis) < min(2, len(clocks)) && !m.isInherited(now, millis, clocks) {
 		millis, known = before, m.timeKnown && countNear(clocks, before) > 0
 	}
 	m.timeKnown, m.timeOffset, m.timeAt = known, millis-now.Mono.Milliseconds(), now.Mono
+}
+
+// isInherited reports whether a new leader's time is the one by which the last set the ceilings, a moment before this term.
+//
+// No earlier clock may fit them as well, or this time could be ahead. And the station that says it must have run since:
+// a box without a clock battery starts at the time at which it stopped, however long ago that was.
+func (m *Manager) isInherited(now node.Now, millis int64, clocks []int64) bool {
+	fits := func(clock int64) bool {
+		left := m.committed.Ceilings.Short.Millis() - (clock - (now.Mono - m.Registry.Started).Milliseconds())
+		return 0 <= left && left <= epoch.ShortCeilingMS
+	}
+	if m.timeKnown || !fits(millis) || slices.ContainsFunc(clocks, func(clock int64) bool { return !isNear(clock, millis) && clock < millis && fits(clock) }) {
+		return false
+	}
+	takesPart := func(r epoch.Report) bool { return r.First != 0 && r.Role != epoch.Stopped }
+	for id := range m.stations {
+		if s := m.heard(now, id); s != nil && isNear(now.Mono.Milliseconds()+m.Registry.ByID[id].ClockOffset, millis) && slices.ContainsFunc(s.Reports, takesPart) {
+			return true
+		}
+	}
+	return false
 }
 
 func countNear(clocks []int64, millis int64) (n int) {
