@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -364,9 +363,17 @@ func TestOnFullCoresASilentWriterIsSparedAndReplacedLater(t *testing.T) {
 // The coordinator reaches both sides, so some groups get a writer on one side and a backup on the other.
 func TestSheddingEndsWithinFiveSecondsOfACutBetweenStations(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "shedding-outlasts-a-cut")
+	checkSheddingAfterACut(t, 2, 45*sec)
+}
+
+func TestSheddingEndsWithinFiveSecondsOfACutAroundOneStation(t *testing.T) {
+	t.Parallel()
+	checkSheddingAfterACut(t, 1, 20*sec)
+}
+
+func checkSheddingAfterACut(t *testing.T, stations int, length time.Duration) {
 	c := newRing(t, 1)
-	side, lastShed := c.nodes[:2], time.Duration(0)
+	side, lastShed := c.nodes[:stations], time.Duration(0)
 	c.Every(loadTick, func() {
 		readings, at := make([]reading.Reading, 1000), c.Elapsed()
 		for i := range readings {
@@ -387,7 +394,7 @@ func TestSheddingEndsWithinFiveSecondsOfACutBetweenStations(t *testing.T) {
 			heals = append(heals, c.Impair(sim.Across(s.Name, other.Name), sim.Conditions{Cut: true}))
 		}
 	}
-	c.Run(45 * sec)
+	c.Run(length)
 	for _, heal := range heals {
 		heal()
 	}

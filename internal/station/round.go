@@ -13,7 +13,7 @@ const onTime = 20 * time.Millisecond
 // knowsTime reports whether the schedule's clock is reliable enough to tell a sender to give up on a reading.
 func (s *Station) knowsTime(now node.Now) bool {
 	clock := s.schedule.Clock(now)
-	return !s.centre.Doubts(now, clock) && s.host.ClocksAgree(now, clock)
+	return !s.centre.Doubts(now, clock) && s.host.ClocksAgree(now, clock) && !s.host.Contradicts(now, clock)
 }
 
 // advanceRound takes the steps of the schedule that are due.

@@ -188,11 +188,15 @@ func (w *writer) admit(now node.Now, from acks.Origin, b packed.Batch) bool {
 	case at <= w.closed:
 		return false
 	case !w.hasRoom(len(b)):
-		s.admission.NoteWait(admission.MaxUplinkWait) // What is refused comes back, and what is shed does not.
+		w.noteWait(now, admission.MaxUplinkWait) // What is refused comes back, and what is shed does not.
 		w.refuse(now, from, b)
 		return true
 	}
 	w.enqueue(now, queued{from: from}, b)
+	// A router that has guessed the owner wrongly needs the rest of the grace for up to two more tries.
+	if second := w.open[at]; at <= w.speculated && second != nil && !second.Owns(b) {
+		w.extraCommitAt = now.Mono
+	}
 	return true
 }
 
@@ -263,11 +267,18 @@ func (w *writer) commit(now node.Now) {
 		w.blockedAt = cmp.Or(w.blockedAt, now.Mono)
 		w.extraCommitAt = now.Mono + rounds.ExtraCommitWait
 	}
-	if w.blockedAt != 0 && w.seat.Writing() {
-		w.station.admission.NoteWait(now.Mono - w.blockedAt)
+	if w.blockedAt != 0 {
+		w.noteWait(now, now.Mono-w.blockedAt)
 	}
 	if !blocked {
 		w.blockedAt = 0
+	}
+}
+
+// noteWait tells admission control that batches wait for the log, unless the backup is silent. Shedding would not bring that back.
+func (w *writer) noteWait(now node.Now, wait time.Duration) {
+	if w.seat.HearsBackup(now) {
+		w.station.admission.NoteWait(wait)
 	}
 }
 

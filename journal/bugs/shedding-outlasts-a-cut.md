@@ -6,6 +6,7 @@ shed nearly all of them from 14 s into the cut, and a share for 8 s after it had
 The simulation shows the cause. A writer that cannot reach its backup notes how long its queue has waited for the log, as if the station were overloaded.
 The station's limit then falls by a tenth in each round, down to 1,000 readings a second, and that limit holds for every group. Afterwards it rises by at most a fifth in each round, so 20,000 take 10 s.
 
-**Open.** Shedding cannot bring a backup back, so such a wait should not lower the limit. But a backup that is short of cores looks alike, and there shedding does help.
+**Fix.** Shedding cannot bring a backup back. So a writer reports no wait once its backup's station has sent nothing for 2 s. One that is short of cores still sends, and there shedding does help.
+Ignoring every long wait for the log was rejected for that reason. The fix costs nothing.
 
-Test: `TestSheddingEndsWithinFiveSecondsOfACutBetweenStations` in internal/station is expected to fail.
+Tests: `TestSheddingEndsWithinFiveSecondsOfACutAroundOneStation` in internal/station fails without it. `TestSheddingEndsWithinFiveSecondsOfACutBetweenStations` first showed the bug, but other changes had made it pass.

@@ -104,22 +104,32 @@ func (g *group) choose() (seats []city.StationID, members []epoch.Process) {
 	rank := func(p epoch.Process) int {
 		switch {
 		case g.delaysItsPairs(p.Station):
-			return 6
+			return 8
 		case running && p.Station == writer && p.Station == g.id:
 			return 0
 		case !g.steady(p.Station) && !(running && p.Station == writer):
-			return 5
-		case p.Station == g.id:
+			return 7
+		case p.Station == g.id && !g.lacksArrivals(p.Station):
 			return 1
 		case running && p.Station == writer && slices.Contains(seats, writer):
 			return 2
-		case slices.Contains(seats, p.Station):
+		case slices.Contains(seats, p.Station) && !g.lacksArrivals(p.Station):
 			return 3
+		case p.Station == g.id:
+			return 4
+		case slices.Contains(seats, p.Station):
+			return 5
 		}
-		return 4
+		return 6
 	}
 	slices.SortStableFunc(members, func(a, b epoch.Process) int { return rank(a) - rank(b) })
 	return seats, members
+}
+
+// lacksArrivals reports whether a station may not have all that a writer needs in order to take delayed readings.
+func (g *group) lacksArrivals(id city.StationID) bool {
+	r := g.Registry.Report(g.now, id, g.id)
+	return len(g.View.City.Schedule.Later()) > 0 && (r == nil || r.Copying || !slices.Contains(g.row.Members, id))
 }
 
 // mayMove reports whether a station that could stay may give up its seat now. Mergers fetch from those that have the seats.

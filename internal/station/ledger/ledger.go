@@ -88,6 +88,9 @@ type Second struct {
 	codedEntries int // that a Coder has made
 }
 
+// Owns reports whether the group has the slots of all of a batch's readings.
+func (s *Second) Owns(b packed.Batch) bool { return b.Owned(s.slotsIn(b.Block())) == b.Len() }
+
 // HasDelayed reports whether readings of earlier seconds have arrived in this one.
 func (s *Second) HasDelayed() bool { return s.hasDelayed }
 

@@ -20,15 +20,23 @@ func (m *Member) follow(now node.Now, msg *message) {
 		}
 		m.touch()
 	}
-	// A writer whose log cannot be followed is as good as silent.
-	if msg.index <= l.position.Index {
+	// A writer whose log cannot be followed is as good as silent, and so is one that does not end its epoch.
+	if msg.index <= l.position.Index && !m.writerOverstays(now) {
 		m.watch.heardWriter(now, msg)
-	} else if !isNext {
+	} else if msg.index > l.position.Index && !isNext {
 		m.acknowledge(kindGap)
 	}
 	if !isNext || m.Closed() != sealed { // otherwise the sync will be acknowledged
 		m.acknowledge(kindAck)
 	}
+}
+
+// writerOverstays reports whether the row has long asked in vain for the epoch's end. The writer may not hear the coordinators, who would fence it.
+func (m *Member) writerOverstays(now node.Now) bool {
+	if !m.row.Ending || m.log.end != 0 {
+		m.watch.obeyedAt = now.Mono
+	}
+	return now.Mono-m.watch.obeyedAt > endingPatience
 }
 
 // fits reports whether the next batch keeps to the rules and quotas.

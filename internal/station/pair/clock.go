@@ -75,11 +75,14 @@ func (c *remoteClock) vote(now node.Now) (int64, bool) {
 // Clock is the cluster's time in Unix milliseconds: the median of this station's clock and its peers'. One wrong clock in three
 // does not move it. A peer that has fallen silent while others have not only breaks a tie, because its clock is extrapolated by
 // the monotonic one, which stands still while this machine is suspended. The stations' time breaks any tie that is left.
+//
+// Peers are of several groups, each of which may have a wrong clock. So none can outvote a clock that the stations' time has just confirmed.
 func (h *Host) Clock(now node.Now) int64 {
 	heard, known := append(make([]int64, 0, 16), now.Wall), append(make([]int64, 0, 16), now.Wall)
 	latest := h.heardAt() // A spare hears no peer, and their last messages may have been held up.
+	hearsCentre := h.centre.heardAt >= latest-2*clustertime.SamplePeriod
 	for _, p := range h.peers {
-		if wall, ok := p.clock.vote(now); ok {
+		if wall, ok := p.clock.vote(now); ok && !(hearsCentre && h.Contradicts(now, wall)) {
 			if known = append(known, wall); p.clock.heardAt >= latest-2*clustertime.SamplePeriod {
 				heard = append(heard, wall)
 			}
@@ -95,6 +98,12 @@ func (h *Host) Clock(now node.Now) int64 {
 		return median
 	}
 	return now.Wall
+}
+
+// Contradicts reports whether this station's clock and the stations' time, as it was last heard, agree with each other and not with a time.
+func (h *Host) Contradicts(now node.Now, millis int64) bool {
+	centre, known := h.centre.wall.Millis(now.Mono)
+	return known && clustertime.Agree(centre, now.Wall) && !clustertime.Agree(millis, now.Wall) && !clustertime.Agree(millis, centre)
 }
 
 // heardAt returns when a peer or a coordinator was last heard.

@@ -28,6 +28,9 @@ const (
 	retry      = 100 * time.Millisecond // between questions to the spare
 	deafAfter  = 800 * time.Millisecond // longer than the usual time between another writer's rounds
 
+	// A writer has this long to hear that its epoch is to end, which is well before the coordinators give up on it.
+	endingPatience = 10 * time.Second
+
 	// A batch of over largeBatch bytes is given the time that it takes at leastRate bytes a second. Round trips then show what it really takes.
 	largeBatch, leastRate = 64 << 10, 1 << 20
 )
@@ -40,6 +43,7 @@ type watch struct {
 	calmUntil  time.Duration
 	retryAt    time.Duration
 	roundAt    time.Duration // on a backup: when the writer's next round is due
+	obeyedAt   time.Duration // on a backup: when the writer last owed the epoch no end
 
 	question       *question // on a spare: one that waits for a sync
 	leftForSilence bool      // its last proposal was not for a broken connection
@@ -50,6 +54,7 @@ type watch struct {
 func (w *watch) reset(now node.Now) {
 	w.calmUntil, w.lost, w.retryAt, w.question = now.Mono+calmPeriod, false, 0, nil
 	w.deadline = now.Mono + w.patience() + calmPatience
+	w.obeyedAt = now.Mono
 }
 
 func (w *watch) patience() time.Duration {
@@ -103,6 +108,11 @@ func (h *Host) extraPatience() time.Duration {
 
 // partner is the other seat of the pair.
 func (m *Member) partner() int { return m.term.writer + m.term.backup - m.seat }
+
+// HearsBackup reports whether the member is a writer whose backup's station has lately sent anything. One that is only overloaded has.
+func (m *Member) HearsBackup(now node.Now) bool {
+	return m.role == epoch.Writer && now.Mono-m.host.peer(m.Backup()).clock.heardAt <= maxPatience
+}
 
 // suspects reports whether the member would rather go on with the spare. One whose own disk is slow leaves that to its partner.
 func (m *Member) suspects(now node.Now) bool {
