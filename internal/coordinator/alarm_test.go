@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -125,5 +126,22 @@ func TestAStationsRevisionRaisesNoAlarm(t *testing.T) {
 	w.forge(5, wire.Heartbeat{Revision: 1<<62 - 1})
 	if w.put(testQuery("a")); w.view().Revision > before+10 {
 		t.Errorf("the revision has gone from %d to %d", before, w.view().Revision)
+	}
+}
+
+func TestAStoreThatHasGoneBackIsNoticedAfterARestartOfTheWholeCentre(t *testing.T) {
+	known.Bug(t, "an-old-store-goes-unnoticed-without-a-witness")
+	w := bootstrappedCluster(t, 6)
+	backup := maps.Clone(w.store.Rows)
+	w.put(testQuery("lost"))
+	w.Run(time.Second)
+	w.store.Rows = backup
+	for _, name := range []string{"gateway-0", "merger-0", "merger-1"} {
+		w.kill(name)
+	}
+	w.elect("coordinator-1")
+	gateway := w.start(view.Node{Name: "gateway-0", Role: view.Gateway}, "")
+	if w.Run(10 * time.Second); gateway.role.seen != nil && gateway.role.seen.Queries["lost"] == nil {
+		t.Error("the cluster goes on without a query that it has acknowledged")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/model/answer"
@@ -45,11 +46,21 @@ func TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory(t *testing.T) {
 
 func TestQueriesThatFilledAMergerAreAllServedAfterItsRestart(t *testing.T) {
 	t.Parallel()
+	checkRestartOfAFullMerger(t, 85)
+}
+
+func TestQueriesThatNearlyFilledAMergerHaveNoGapsWhileItCatchesUp(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-catch-up-left-long-lists")
+	checkRestartOfAFullMerger(t, 94)
+}
+
+func checkRestartOfAFullMerger(t *testing.T, percent int) {
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 30 << 20 })
 	w.hot = 3000
 	large := w.addQueries(10, view.Query{Spec: view.Spec{Area: everywhere, Window: 3}})
 	w.run(25)
-	for room := w.room(); room.MemoryUsed < room.Memory/100*85; room = w.room() {
+	for room := w.room(); room.MemoryUsed < room.Memory/100*percent; room = w.room() {
 		w.addQueries(20, view.Query{Spec: view.Spec{Area: northEast, Window: 1, Epsilon: 0.1}})
 		w.run(1)
 	}

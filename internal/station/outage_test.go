@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -141,9 +142,19 @@ func TestAStationThatStartsWithAWrongClockRoutesReadingsAfterASecond(t *testing.
 	}
 }
 
-// Once it is healthy, its group must be able to lose another.
 func TestARestartedMemberIsSoonHealthyWhateverItsDisk(t *testing.T) {
 	t.Parallel()
+	checkRestartedMember(t, 6*sec)
+}
+
+func TestARestartedMemberIsHealthyWithinASecond(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-restarted-member-waits-for-a-hand-over")
+	checkRestartedMember(t, sec)
+}
+
+// Once it is healthy, its group must be able to lose another.
+func checkRestartedMember(t *testing.T, healthyWithin time.Duration) {
 	for name, damage := range map[string]func(*memdisk.Disk, memdisk.Image){
 		"intact":      func(*memdisk.Disk, memdisk.Image) {},
 		"empty":       func(d *memdisk.Disk, _ memdisk.Image) { d.Wipe() },
@@ -160,7 +171,7 @@ func TestARestartedMemberIsSoonHealthyWhateverItsDisk(t *testing.T) {
 			damage(n.disk, old)
 			n.start()
 			began := c.Elapsed()
-			c.await(6*sec, "its health", func() bool { return n.health() == nil })
+			c.await(healthyWithin, "its health", func() bool { return n.health() == nil })
 			t.Log("it took", c.Elapsed()-began)
 			c.nodes[1].kill()
 			got := c.nodes[0].offer(c.lot(1, c.Millis())...)

@@ -1,6 +1,6 @@
 # Small queries kept the memory of a catch-up
 
-Fixed, but for a limit.
+Partly fixed.
 
 **How it showed.** `TestQueriesThatFilledAMergerAreAllServedAfterItsRestart` failed once. It is deterministic, but a merger that was 85% full before its restart was 98 to 99% full after it,
 so any small change could tip it over. Of 12 seeds, one failed.
@@ -11,6 +11,7 @@ so any small change could tip it over. Of 12 seeds, one failed.
 
 **Fix.** A list that is over twice what the window needs is made anew. The same mergers are now 87 to 89% full after the restart.
 
-**Left.** The catch-up itself still takes that room for some seconds. In one seed of the 12, another than before, the largest queries are suspended meanwhile, and have gaps. That is [a limit](../../docs/overload.md).
+**Open.** The catch-up itself still takes that room for some seconds. In one seed of the 12, another than before, the largest queries are suspended meanwhile, and have gaps.
 
 **Test.** The same, which now also compares the memory before and after.
+`TestQueriesThatNearlyFilledAMergerHaveNoGapsWhileItCatchesUp` in internal/merger is expected to fail.

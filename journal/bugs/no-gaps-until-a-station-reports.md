@@ -1,6 +1,6 @@
 # A centre that starts while every station is down gives no gaps until one reports
 
-A limit. Late answers.
+**Open.** Late answers.
 
 **How it showed.** An independent review found it in the cost of [another fix](a-gateway-took-the-centres-clock.md). Such gateways are not ready, and windows whose patience has ended get their notices only once a station has reported. None is skipped.
 
@@ -12,4 +12,4 @@ A limit. Late answers.
 
 **Test.** `TestGatewaysGetTheTimeForGapsWhileEveryStationIsDown` in internal/coordinator is expected to fail.
 
-**Now a limit.** No window is skipped. [What became of the earlier tests](../ported-tests.md).
+No window is skipped. [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # A query that was dated ahead had no windows until that time came
 
-A limit. Late answers.
+**Open.** Late answers.
 
 **How it showed.** Version 0.3.0 [dated queries by the centre's clock](the-centres-clock-dated-queries.md). One that it dated an hour ahead kept that `first_end_ms` after an upgrade, and had neither answers nor gaps until then.
 
@@ -21,4 +21,4 @@ Deleting it and making it again ends the wait.
 **Test.** `TestAQueryThatWasDatedAheadIsDatedAgain`, `TestAQueryThatWasMadeBeforeTheClocksWereSetBackKeepsItsDate`, `TestTheHistoryOfAQueryThatIsDatedAgainBeginsAtItsNewDate`, `TestAQueryIsNotDatedAgainBeforeWindowsThatAChangeHasMadeAGap` and `TestNoQueryIsDatedAgainWhileNoSealShowsHowFarTheTimeHadCome` in internal/coordinator; `TestAQueryThatIsDatedAgainHasEachWindowOnceForEverySubscriber` and `TestAQueryThatWasMadeAheadAndChangedOnTimeRepeatsNoWindowAfterAnotherChange` in internal/gateway.
 `TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile` in internal/coordinator is expected to fail.
 
-**Now a limit.** What remains breaks no promise, since the query was acknowledged with that first window, and any fix would break the order of its windows. [What became of the earlier tests](../ported-tests.md).
+[What became of the earlier tests](../ported-tests.md).

@@ -1,0 +1,11 @@
+# A stolen former member can forge a frame that has no chain
+
+**Open.** A wrong answer, with a stolen station.
+
+**How it showed.** [An independent review](../checks-reviewed.md) restored a test of it, and [the fix](frames-from-before-an-upgrade-have-no-chain.md) covers only frames that some member has.
+
+**Cause.** No recorded digest covers a later grace's frame, or one from before 0.8.0. If the members lack it, a former member is believed until it is banned.
+
+**Why it is open.** To refuse it would lose an honest station's last copies. Not tried: to make later frames again from the arrivals, which are chained, but are kept for less long.
+
+**Test.** `TestAFormerMemberCannotForgeAFrameWithoutAChainThatNoMemberHas` in internal/station/framestore is expected to fail. Its frame is from before an upgrade.
