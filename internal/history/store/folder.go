@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -64,7 +65,7 @@ func (f Folder) ReadAt(_ context.Context, name string, b []byte, offset int64) e
 // Write implements Store.
 func (f Folder) Write(_ context.Context, name string, data []byte) error {
 	folder := filepath.Dir(f.path(name))
-	file, err := createIn(folder)
+	file, err := createIn(folder, modeOf(name))
 	if err != nil {
 		return err
 	}
@@ -81,12 +82,20 @@ func (f Folder) Write(_ context.Context, name string, data []byte) error {
 	return disk.SyncFolder(folder)
 }
 
+// modeOf is a new file's mode, before the umask. Folders stay open to all, since programs that read history list them all.
+func modeOf(name string) fs.FileMode {
+	if slices.Contains(strings.Split(name, "/"), ArchiveFolder) {
+		return 0o660
+	}
+	return 0o666
+}
+
 // createIn makes an unfinished file. Until it has, a Remove may take the empty folder away.
-func createIn(folder string) (file *os.File, err error) {
+func createIn(folder string, mode fs.FileMode) (file *os.File, err error) {
 	const mostTries = 10
 	for range mostTries {
 		if err = makeFolder(folder); err == nil {
-			file, err = os.Create(filepath.Join(folder, Unfinished+rand.Text()))
+			file, err = os.OpenFile(filepath.Join(folder, Unfinished+rand.Text()), os.O_WRONLY|os.O_CREATE, mode)
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
 			break

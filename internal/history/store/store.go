@@ -10,6 +10,9 @@ import (
 // callTimeout ends a call that a server or a mount never answers, so that the caller can try again.
 const callTimeout = time.Minute
 
+// ArchiveFolder is the name of the folder whose files hold vehicles' positions. A Folder lets only their owner and group read them.
+const ArchiveFolder = "_archive"
+
 // A Store holds files under names whose parts are separated by slashes. It is safe for concurrent use, also by several processes.
 // A change that has failed may still take effect, even later.
 type Store interface {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -399,5 +400,17 @@ func TestAMountThatReturnsOverANewDefaultFolderIsAFailure(t *testing.T) {
 	check(t, errors.Join(os.Rename(point, point+".hidden"), os.Symlink(volume, point)))
 	if m.Verify() == nil {
 		t.Error("a file is hidden by the mount, and the store seems sound")
+	}
+}
+
+func TestOtherUsersCanReadHistoryButNotTheArchive(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0o022))
+	f := Folder(t.TempDir())
+	for name, want := range map[string]fs.FileMode{"c/day/a": 0o644, "c/_archive/day/a": 0o640, "c/_archive/_imports/day/a": 0o640} {
+		check(t, f.Write(t.Context(), name, nil))
+		info, err := os.Stat(f.path(name))
+		if check(t, err); info.Mode() != want {
+			t.Errorf("%s has mode %v", name, info.Mode())
+		}
 	}
 }
