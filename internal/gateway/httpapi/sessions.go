@@ -12,7 +12,6 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/signin"
@@ -22,17 +21,17 @@ import (
 // A session is a token that a gateway makes for a person who has signed in. Each tab has its own.
 const maxSessions, sessionsPerPerson = 20_000, 20
 
-// MountSignIn serves the two steps by which the page signs its user in. They need no token, so they share one limit.
+// MountSignIn serves the two steps by which the page signs its user in. They need no token, so they have a limit of their own.
 func (s *Server) MountSignIn(mux *access.Router, provider *signin.Provider, log *slog.Logger) {
 	const timeout = 20 * time.Second
-	limit, web := rate.NewLimiter(20, 200), &http.Client{Timeout: timeout / 2}
+	limit, web := signin.NewLimiter(), &http.Client{Timeout: timeout / 2}
 	step := func(route string, take func(context.Context, signin.Attempt) (any, error)) {
 		mux.HandleFunc(route, access.Public, func(w http.ResponseWriter, r *http.Request) {
 			var attempt signin.Attempt
 			if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 16<<10)).Decode(&attempt); err != nil {
 				writeProblem(w, http.StatusBadRequest, err.Error())
 				return
-			} else if !limit.Allow() {
+			} else if !limit.Allow(r.RemoteAddr) {
 				writeProblem(w, http.StatusTooManyRequests, "too many are signing in at once; try again shortly")
 				return
 			}

@@ -5,10 +5,15 @@
 package signin
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -67,10 +72,8 @@ func (p *Provider) Finish(ctx context.Context, a Attempt) (Person, error) {
 	if err != nil {
 		return Person{}, err
 	}
-	token, err := flow.Exchange(ctx, a.Code, oauth2.VerifierOption(a.Verifier))
-	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok && refusal.ErrorCode != "" {
-		return Person{}, refused("the provider says %s (%s)", refusal.ErrorCode, refusal.ErrorDescription)
-	} else if err != nil {
+	token, err := redeem(ctx, flow, p.authStyles(provider), a)
+	if err != nil {
 		return Person{}, err
 	}
 	signed, _ := token.Extra("id_token").(string)
@@ -80,9 +83,12 @@ func (p *Provider) Finish(ctx context.Context, a Attempt) (Person, error) {
 	} else if id.Nonce != a.nonce() {
 		return Person{}, refused("the ID token is from another attempt")
 	}
-	claims := map[string]any{}
+	claims := claimSet{}
 	if err := id.Claims(&claims); err != nil {
 		return Person{}, err
+	}
+	if party := claims["azp"]; party != nil && party != "" && party != p.ClientID {
+		return Person{}, refused("the ID token was issued to another client")
 	}
 	// Some providers keep the ID token short.
 	if (claims[p.NameClaim] == nil || claims[p.GroupsClaim] == nil) && provider.UserInfoEndpoint() != "" {
@@ -96,15 +102,66 @@ func (p *Provider) Finish(ctx context.Context, a Attempt) (Person, error) {
 	return p.personOf(claims)
 }
 
+// authStyles lists the ways in which the client may be registered to authenticate, the likeliest first.
+func (p *Provider) authStyles(provider *oidc.Provider) []oauth2.AuthStyle {
+	var announced struct {
+		Methods []string `json:"token_endpoint_auth_methods_supported"`
+	}
+	_ = provider.Claims(&announced) // a list that is unreadable rules nothing out
+	basic, post := slices.Contains(announced.Methods, "client_secret_basic"), slices.Contains(announced.Methods, "client_secret_post")
+	switch {
+	case p.ClientSecret == "" || post && !basic:
+		return []oauth2.AuthStyle{oauth2.AuthStyleInParams}
+	case basic && !post:
+		return []oauth2.AuthStyle{oauth2.AuthStyleInHeader}
+	}
+	return []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams}
+}
+
+// redeem exchanges the code in each style in turn, until the provider accepts it or refuses the code itself.
+func redeem(ctx context.Context, flow *oauth2.Config, styles []oauth2.AuthStyle, a Attempt) (*oauth2.Token, error) {
+	var said []string
+	for _, style := range styles {
+		flow.Endpoint.AuthStyle = style
+		token, err := flow.Exchange(ctx, a.Code, oauth2.VerifierOption(a.Verifier))
+		refusal, ok := errors.AsType[*oauth2.RetrieveError](err)
+		if !ok || refusal.ErrorCode == "" && style == styles[len(styles)-1] {
+			return token, err
+		}
+		said = append(said, fmt.Sprintf("%s (%s)", cmp.Or(refusal.ErrorCode, refusal.Response.Status), refusal.ErrorDescription))
+		if refusal.ErrorCode == "invalid_grant" {
+			break
+		}
+	}
+	return nil, refused("the provider says %s", strings.Join(said, ", and then "))
+}
+
+// A claimSet is what the provider says of a person.
+type claimSet map[string]any
+
+// UnmarshalJSON keeps the text of numbers, which may be groups' ids.
+func (c *claimSet) UnmarshalJSON(text []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	return decoder.Decode((*map[string]any)(c))
+}
+
+// unverified reports whether the provider says anything of the address but that it is verified. Some never say.
+func (c claimSet) unverified() bool {
+	claim := c["email_verified"]
+	verified, _ := strconv.ParseBool(fmt.Sprint(claim))
+	return claim != nil && !verified
+}
+
 // MaxNameBytes bounds a person's name.
 const MaxNameBytes = 190
 
-func (p *Provider) personOf(claims map[string]any) (Person, error) {
+func (p *Provider) personOf(claims claimSet) (Person, error) {
 	name, _ := claims[p.NameClaim].(string)
 	var groups []string
 	switch claim := claims[p.GroupsClaim].(type) {
-	case string:
-		groups = []string{claim}
+	case string, json.Number:
+		groups = []string{fmt.Sprint(claim)}
 	case []any:
 		for _, group := range claim {
 			groups = append(groups, fmt.Sprint(group))
@@ -114,7 +171,7 @@ func (p *Provider) personOf(claims map[string]any) (Person, error) {
 	switch {
 	case name == "" || len(name) > MaxNameBytes || strings.ContainsFunc(name, unicode.IsControl):
 		return Person{}, refused("the provider gives no usable name in the claim %q", p.NameClaim)
-	case p.NameClaim == "email" && fmt.Sprint(claims["email_verified"]) == "false": // or anybody could take over another's queries
+	case p.NameClaim == "email" && claims.unverified(): // or anybody could take over another's queries
 		return Person{}, refused("the provider has not verified the address %s", name)
 	case len(groups) == 0:
 		return Person{}, refused("the provider names no group of %s in the claim %q", name, p.GroupsClaim)

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,6 +60,14 @@ func TestOnlyAGoodIDTokenOfThisAttemptGivesItsGroupsRights(t *testing.T) {
 		{id: claims{"groups": nil}, info: claims{"sub": "7"}, want: `in the claim "groups"`},
 		{id: claims{"groups": []string{"canteen"}}, want: "only in canteen"},
 		{id: claims{"email_verified": false}, want: "not verified"},
+		{id: claims{"email_verified": "False"}, want: "not verified"},
+		{id: claims{"email_verified": 0}, want: "not verified"},
+		{id: claims{"email_verified": true}, want: "[read]}"},
+		{id: claims{"email_verified": "True"}, want: "[read]}"},
+		{id: claims{"groups": []int64{1<<53 + 1}}, want: "[read]}"},
+		{id: claims{"groups": nil}, info: claims{"sub": "7", "groups": int64(1<<53 + 1)}, want: "[read]}"},
+		{id: claims{"aud": []string{"gridline", "payroll"}, "azp": "payroll"}, want: "another client"},
+		{id: claims{"aud": []string{"gridline", "payroll"}, "azp": "gridline"}, want: "[read]}"},
 		{id: claims{"email": "a\nb"}, want: "no usable name"},
 		{id: claims{"nonce": "other"}, want: "another attempt"},
 		{id: claims{"aud": "payroll"}, want: "audience"},
@@ -79,7 +88,7 @@ func TestOnlyAGoodIDTokenOfThisAttemptGivesItsGroupsRights(t *testing.T) {
 		serve("/.well-known/openid-configuration", claims{
 			"issuer": server.URL, "jwks_uri": server.URL + "/keys", "token_endpoint": server.URL + "/token", "userinfo_endpoint": server.URL + "/info",
 		})
-		p, err := load(t, "\ufeff"+`{"issuer": "`+server.URL+`", "client_id": "gridline", "read": ["staff"], "manage": ["roads"], "administer": ["it"]}`)
+		p, err := load(t, "\ufeff"+`{"issuer": "`+server.URL+`", "client_id": "gridline", "read": ["staff", "9007199254740993"], "manage": ["roads"], "administer": ["it"]}`)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -103,5 +112,51 @@ func TestOnlyAGoodIDTokenOfThisAttemptGivesItsGroupsRights(t *testing.T) {
 			t.Errorf("%+v gives %s", c, got)
 		}
 		server.Close()
+	}
+}
+
+func TestACodeIsShownOnlyInWaysThatTheProviderMayTake(t *testing.T) {
+	const basic, post, none = "client_secret_basic", "client_secret_post", "none"
+	for _, c := range []struct {
+		secret    string
+		announced []string
+		want      []string // of which the last is how the client is registered
+	}{
+		{"", []string{none}, []string{none}},
+		{"", []string{basic, post}, []string{none}},
+		{"s", []string{post}, []string{post}},
+		{"s", []string{basic}, []string{basic}},
+		{"s", []string{post, basic}, []string{basic}},
+		{"s", []string{post, basic}, []string{basic, post}},
+		{"s", nil, []string{basic, post}},
+	} {
+		tries := make(chan string, 4)
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Type", "application/json")
+			if self := "http://" + r.Host; r.Method == http.MethodGet {
+				json.NewEncoder(w).Encode(map[string]any{"issuer": self, "token_endpoint": self, "token_endpoint_auth_methods_supported": c.announced})
+				return
+			}
+			used, refusal := none, "invalid_client"
+			if r.Header.Get("Authorization") != "" {
+				used = basic
+			} else if r.FormValue("client_secret") != "" {
+				used = post
+			}
+			if tries <- used; used == c.want[len(c.want)-1] {
+				refusal = "invalid_grant"
+			}
+			w.WriteHeader(http.StatusBadRequest)
+			fmt.Fprintf(w, `{"error": %q}`, refusal)
+		}))
+		_, err := (&Provider{Issuer: server.URL, ClientID: "gridline", ClientSecret: c.secret}).Finish(t.Context(), Attempt{})
+		server.Close()
+		var got []string
+		for len(tries) > 0 {
+			got = append(got, <-tries)
+		}
+		if !slices.Equal(got, c.want) || !errors.Is(err, ErrRefused) || strings.Count(err.Error(), "invalid_") != len(c.want) {
+			t.Errorf("%+v: tried %v, and says %v", c, got, err)
+		}
 	}
 }
