@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 )
 
@@ -44,5 +45,19 @@ func TestTheNewestEntriesAreKeptWithoutGapsUnderEachLeader(t *testing.T) {
 	}
 	if start.After != rounds*perRound || kept < KeptBytes || kept > KeptBytes+1<<20 {
 		t.Errorf("%d bytes are kept, up to entry %d", kept, start.After)
+	}
+}
+
+func TestOneTokensChangesDoNotPushOutAnEntryOfTheSameHour(t *testing.T) {
+	known.Bug(t, "a-managing-token-can-empty-the-audit-log")
+	var log Log
+	log.Add(api.AuditEntry{By: api.RootName, Action: "token.create", Subjects: []string{"intern"}})
+	ids := slices.Repeat([]string{strings.Repeat("x", 64)}, 4096)
+	for range KeptBytes/(64*4096) + 1 {
+		log.Add(api.AuditEntry{By: "intern", Action: "query.create", Subjects: ids})
+		log.Flush()
+	}
+	if entries, err := control.DecodeAudit(log.Read(control.AuditStart{})); err != nil || entries[0].Number != 1 {
+		t.Errorf("the log begins at entry %d: %v", entries[0].Number, err)
 	}
 }

@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/signin"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
@@ -45,4 +47,19 @@ func TestSessionsAreBoundedAndEndOneByOneOrAllTogether(t *testing.T) {
 	expect(404, "DELETE", "/v1/tokens/user:ann%2F%C3%B6", "root")
 	expect(401, "GET", "/v1/me", ann[2])
 	expect(200, "GET", "/v1/me", bo)
+}
+
+func TestARevokedPersonKeepsNoAccessThroughATokenThatTheyMade(t *testing.T) {
+	known.Bug(t, "access-outlasts-its-removal")
+	r := newHarness(t, 0)
+	r.root = access.DigestOf("root")
+	session, err := r.start().tokens.openSession(t.Context(), signin.Person{Name: "ann", Rights: []string{api.RightAdminister}}, time.Hour)
+	r.must(err)
+	var spare api.Token
+	made := r.request("PUT", "/v1/tokens/spare", `{"rights": ["administer"]}`, "Authorization", "Bearer "+session.Secret)
+	r.must(json.NewDecoder(made.Body).Decode(&spare))
+	revoked := r.request("DELETE", "/v1/tokens/user:ann", "", "Authorization", "Bearer root")
+	if used := r.request("GET", "/v1/tokens", "", "Authorization", "Bearer "+spare.Secret); used.StatusCode != 401 {
+		t.Errorf("revoking gives %d, and her token then gets %d", revoked.StatusCode, used.StatusCode)
+	}
 }
