@@ -18,7 +18,10 @@ import (
 // smallCity is the flags for the same city as harness.SmallCity.
 const smallCity = " --stations 4 --grace-ms 1500 "
 
-const briefLoad = " --rate 4000 --queries 30 --seconds 5 --seed 1 "
+const (
+	briefRun  = " --queries 30 --seconds 5 --seed 1 "
+	briefLoad = " --rate 4000" + briefRun
+)
 
 // checkReport checks all of a report that does not depend on the machine's speed.
 func checkReport(t *testing.T, r *bench.Report) {
@@ -57,7 +60,7 @@ func TestPartsOfARunCombineIntoOneReport(t *testing.T) {
 	t.Parallel()
 	tc := harness.Up(t, "")
 	records := t.TempDir()
-	part := fmt.Sprintf("bench part --profile stadium --checks 0 %s --rate 400", briefLoad)
+	part := "bench part --profile stadium --checks 0 --rate 400" + briefRun
 	var parts []*harness.Program
 	for i := range 2 {
 		parts = append(parts, harness.Launch(t, fmt.Sprintf("%s --part %d/2 --api %s --token=%s --out %s/%d", part, i, strings.Join(tc.API, ","), tc.Token, records, i)))

@@ -96,6 +96,7 @@ def test_delayed_readings_pass_over_silent_stations_until_those_answer_again(sta
     with sender(first, second, well, silence_s=0.1, later_graces_s=[600], give_up_s=30) as s:
         try:
             assert s.send([reading(age_s=200)]).statuses == ["saved"]
+            s._silence_s = 600  # On busy cores the third would pass for silent too. Now nothing that goes to another is saved.
             for _ in range(3):
                 assert s.send([reading("later", age_s=200), reading("later")]).statuses == ["saved"] * 2
             assert all(r["vehicle"] != "later" for batch in first.got + second.got for r in batch)
