@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/change"
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
@@ -85,7 +86,7 @@ func TestAStreetBesideAMotorwayHasItsOwnSpeedsOrSaysThatItCannot(t *testing.T) {
 		t.Errorf("with its street's limit it has %s", figures())
 	}
 	at := func(minutes time.Duration) string { return day.Add(minutes * time.Minute).Format(time.RFC3339) }
-	if got := run("history compare " + roof.ID + " --before " + at(0) + ".." + at(5) + " --after " + at(5) + ".." + at(10)); !strings.Contains(got, mixed) || strings.Contains(got, "faster") {
+	if got := run("history compare " + roof.ID + " --before " + at(0) + ".." + at(5) + " --after " + at(5) + ".." + at(10)); !strings.Contains(got, change.Mixed) || strings.Contains(got, "faster") {
 		t.Errorf("a mixed street got a verdict:\n%s", got)
 	}
 

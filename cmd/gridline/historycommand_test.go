@@ -1,8 +1,12 @@
 package main
 
 import (
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
 	"fmt"
 	"maps"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -15,34 +19,91 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/change"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
-func TestAChangeIsReportedOnlyWhenTheBandsAreApart(t *testing.T) {
-	band := func(low, high float64) *step {
-		return &step{Answer: api.Answer{Status: api.OK, Observed: 1, Values: []api.Value{{Quantile: 0.85, SpeedMPS: low, LowMPS: low, HighMPS: high}}}}
+// verdictOn compares two answers that are of the same hour.
+func verdictOn(before, after *step) string {
+	before.EndMS, after.EndMS = 3_600_000, 3_600_000
+	return must(new(stepFlags).newCalendar(time.UTC)).compare(before, after, false)[0].Verdict
+}
+
+func TestAPeriodThatLacksDataGetsNoVerdict(t *testing.T) {
+	at := func(mps, observed float64, final bool) *step {
+		return &step{Answer: api.Answer{Status: api.OK, Count: 1, Observed: observed, Final: final, Values: []api.Value{{SpeedMPS: mps, LowMPS: mps, HighMPS: mps}}}}
 	}
-	for verdict, periods := range map[string][2]*step{
-		"faster": {band(10, 11), band(11.01, 12)}, "slower": {band(10, 11), band(9, 9.99)},
-		tooClose: {band(10, 11), band(11, 12)}, "the same": {band(10, 10), band(10.01, 10.01)},
-		"no figure: ok before, incomplete after": {band(10, 11), {Answer: api.Answer{Status: api.Incomplete}}},
+	const dayLessABin = 287.0 / 288
+	for periods, want := range map[[2]*step]string{
+		{at(2, 1, true), at(12, dayLessABin, true)}:                    change.DataMissing,
+		{at(12, dayLessABin, true), at(12, 1, true)}:                   change.DataMissing,
+		{at(2, 1, true), at(12, 1, false)}:                             change.NotFinal,
+		{at(12, 1, false), at(12, 1, true)}:                            change.NotFinal,
+		{at(2, 1, true), {Answer: api.Answer{Status: api.Incomplete}}}: "no figure: ok before, incomplete after",
 	} {
-		if got := compare(periods[0], periods[1]); got[0].Verdict != verdict {
-			t.Errorf("%q, not %q", got[0].Verdict, verdict)
+		if got := verdictOn(periods[0], periods[1]); got != want {
+			t.Errorf("the verdict is %q, want %q", got, want)
 		}
 	}
 }
 
-func TestAPeriodThatLacksDataGetsNoVerdict(t *testing.T) {
-	at := func(mps, observed float64) *step {
-		return &step{Answer: api.Answer{Status: api.OK, Observed: observed, Values: []api.Value{{SpeedMPS: mps, LowMPS: mps, HighMPS: mps}}}}
+func TestTheCommandTellsAChangeFromScatter(t *testing.T) {
+	monday := time.Date(2020, 3, 2, 0, 0, 0, 0, time.UTC)
+	// In the second week one street is slower throughout, and the other only on Wednesday.
+	mps := func(query string, at time.Time) float64 {
+		switch day := at.Sub(monday) / oneDay; {
+		case query == "calmed" && day >= 7:
+			return 8
+		case day == 9:
+			return 3
+		}
+		return 10
 	}
-	const dayLessABin = 287.0 / 288
-	for _, periods := range [][2]*step{{at(2, 1), at(12, dayLessABin)}, {at(12, dayLessABin), at(12, 1)}} {
-		if got := compare(periods[0], periods[1])[0].Verdict; got != dataMissing {
-			t.Errorf("the verdict is %q", got)
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var asked api.HistoryRequest
+		var answers []api.Answer
+		json.NewDecoder(r.Body).Decode(&asked)
+		for _, id := range asked.Queries {
+			period := must(history.NewPeriod(&asked, 900))
+			means := make([]float64, period.Steps())
+			for ms := asked.FromMS; ms < asked.ToMS; ms += 900_000 {
+				if n, selected := period.StepOf(reading.SecondOf(ms)); selected {
+					means[n] += mps(id, time.UnixMilli(ms)) * 900 / float64(period.Seconds(n))
+				}
+			}
+			for n, mean := range means {
+				start, end := period.Span(n)
+				value := api.Value{Quantile: 0.5, SpeedMPS: mean, LowMPS: mean, HighMPS: mean}
+				answers = append(answers, api.Answer{Query: id, Status: api.OK, StartMS: start.Millis(), EndMS: end.Millis(), Count: 9, Observed: 1, Final: true, Values: []api.Value{value}})
+			}
+		}
+		json.NewEncoder(w).Encode(map[string]any{"history_bin_s": 900, "queries": []api.Registered{{ID: "calmed"}, {ID: "unchanged"}}, "answers": answers})
+	}))
+	defer gateway.Close()
+	for steps, want := range map[stepFlags]map[string]int{
+		{}:                               {"calmed: slower": 1, "unchanged: may be chance": 1},
+		{Days: "mon-fri", Hours: "7-10"}: {"calmed: slower": 1, "unchanged: may be chance": 1},
+		{By: "hour"}:                     {"calmed: slower": 24, "unchanged: may be chance": 24},
+		{Step: 86400}:                    {"calmed: slower": 7, "unchanged: slower": 1, "unchanged: the same": 6},
+		{Step: 900, Days: "mon"}:         {"calmed: may be chance": 96, "unchanged: the same": 96},
+	} {
+		var c historyCompareCommand
+		c.IDs, c.stepFlags, c.Unit = []string{"*"}, steps, "kmh"
+		c.TZ, c.Out = "UTC", filepath.Join(t.TempDir(), "verdicts.csv")
+		check(t, c.Before.UnmarshalText([]byte("2020-03-02..2020-03-09")))
+		check(t, c.After.UnmarshalText([]byte("2020-03-09..2020-03-16")))
+		check(t, c.Run(t.Context(), must(client.New(client.Options{API: []string{gateway.URL}}))))
+		rows, got := must(csv.NewReader(bytes.NewReader(must(os.ReadFile(c.Out)))).ReadAll()), map[string]int{}
+		for _, row := range rows[1:] {
+			got[row[0]+": "+row[slices.Index(rows[0], "verdict")]]++
+		}
+		if !maps.Equal(got, want) {
+			t.Errorf("%+v gives %v, want %v", steps, got, want)
 		}
 	}
 }
@@ -60,8 +121,11 @@ func TestOnlyStepsThatAreAlikeAreCompared(t *testing.T) {
 	byHour, inSteps := periodFlags{stepFlags: stepFlags{By: "weekday-hour", zoneFlag: london}}, periodFlags{stepFlags: stepFlags{Step: 3600, zoneFlag: london}}
 	monday := hoursFrom("2020-03-02", 0)
 	check(t, byHour.checkPairs(monday, hoursFrom("2020-03-09", 0)))
-	check(t, inSteps.checkPairs(monday, hoursFrom("2020-03-11", 0)))
-	if byHour.checkPairs(monday, hoursFrom("2020-03-11", 48)) == nil {
+	check(t, inSteps.checkPairs(monday, hoursFrom("2020-03-09", 0)))
+	if inSteps.checkPairs(monday[7:10], hoursFrom("2020-03-09", 0)[12:15]) == nil {
+		t.Error("the rush hour is set against noon")
+	}
+	if byHour.checkPairs(monday, hoursFrom("2020-03-11", 48)) == nil || inSteps.checkPairs(monday, hoursFrom("2020-03-11", 0)) == nil {
 		t.Error("Monday is set against Wednesday")
 	}
 	if inSteps.checkPairs(monday, hoursFrom("2020-03-28", 0)) == nil {
@@ -174,7 +238,7 @@ func TestTheHistoryCommandWorksOnABucket(t *testing.T) {
 	run("history import "+readings+" --covers "+hour(0)+".."+hour(2), "Read 3 rows, and left out 1.")
 	run("query change all -p 99", "p99")
 	run("history all --unit mph --from "+hour(0)+" --to "+hour(2), "44.7")
-	run("history compare all --before "+hour(0)+".."+hour(1)+" --after "+hour(1)+".."+hour(2), "faster")
+	run("history compare all --before "+hour(0)+".."+hour(1)+" --after "+hour(1)+".."+hour(2), change.OtherHours)
 	run("query rm all", "Deleted")
 	run("history list", "all")
 	generation := fmt.Sprint(" --generation ", q.Generation)
@@ -188,16 +252,16 @@ func TestTheHistoryCommandWorksOnABucket(t *testing.T) {
 
 func TestAStandstillIsSlowerThanAnyTraffic(t *testing.T) {
 	moving := func(mps, standing float64) *step {
-		return &step{Answer: api.Answer{Status: api.OK, Observed: 1, Count: 100, Standing: &standing, Values: []api.Value{{SpeedMPS: mps, LowMPS: mps, HighMPS: mps}}}}
+		return &step{Answer: api.Answer{Status: api.OK, Observed: 1, Final: true, Count: 100, Standing: &standing, Values: []api.Value{{SpeedMPS: mps, LowMPS: mps, HighMPS: mps}}}}
 	}
-	gridlock := &step{Answer: api.Answer{Status: api.Empty, Observed: 1, Count: 100, Standing: new(1.0)}}
+	gridlock := &step{Answer: api.Answer{Status: api.Empty, Observed: 1, Final: true, Count: 100, Standing: new(1.0)}}
 	for verdict, periods := range map[string][2]*step{
 		"slower: standstill after":                  {moving(3, 0.2), moving(14, 0.95)},
 		"faster: standstill before":                 {gridlock, moving(3, 0.2)},
 		"standstill in both":                        {moving(14, 0.9), gridlock},
 		"no figure: empty before, standstill after": {{Answer: api.Answer{Status: api.Empty, Observed: 1}}, gridlock},
 	} {
-		if got := compare(periods[0], periods[1])[0].Verdict; got != verdict {
+		if got := verdictOn(periods[0], periods[1]); got != verdict {
 			t.Errorf("the verdict is %q, want %q", got, verdict)
 		}
 	}
@@ -211,6 +275,7 @@ func TestAPeriodThatHasNotEndedIsCutLikeTheOther(t *testing.T) {
 		"03-22..03-23 03-29..03-30":       "03-22 11:30, 03-29 11:30, true",
 		"03-29..03-30 03-22..03-23":       "03-29 11:30, 03-22 11:30, true",
 		"03-19..03-26 03-26..04-02":       "03-22 11:30, 03-29 11:30, true",
+		"03-15..03-22 03-23..03-30":       "03-22 00:00, 03-29 00:00, true",
 		"03-01..03-15 03-26..04-02":       "03-15 00:00, 03-29 00:00, true",
 		"03-01..03-15 03-29..03-30":       "03-15 00:00, 03-30 00:00, false",
 		"03-22..03-23 03-29..03-29T11:00": "03-23 00:00, 03-29 11:00, false",
@@ -221,7 +286,12 @@ func TestAPeriodThatHasNotEndedIsCutLikeTheOther(t *testing.T) {
 		withYears := func(period string) []byte { return []byte("2027-" + strings.Replace(period, "..", "..2027-", 1)) }
 		check(t, c.Before.UnmarshalText(withYears(before)))
 		check(t, c.After.UnmarshalText(withYears(after)))
-		_, alike := c.cutAlike(newest)
+		c.cutAlike(newest)
+		hours := func(p flags.Period) change.Hours {
+			a := api.Answer{StartMS: p.From.In(zone).UnixMilli(), EndMS: min(p.To.In(zone).UnixMilli(), newest.UnixMilli())}
+			return must(c.newCalendar(zone)).side(&a, 0).Hours
+		}
+		alike := hours(c.Before).Unlike(hours(c.After)) != change.OtherHours
 		if got := fmt.Sprintf("%s, %s, %v", c.Before.To.In(zone).Format("01-02 15:04"), c.After.To.In(zone).Format("01-02 15:04"), alike); got != want {
 			t.Errorf("%s: got %s, want %s", periods, got, want)
 		}

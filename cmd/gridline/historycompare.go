@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/change"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/model/wallclock"
 )
@@ -20,7 +22,7 @@ type historyCompareCommand struct {
 }
 
 func (*historyCompareCommand) Help() string {
-	return `The true change is always within the brackets. They cover the error of the sketches, and not the chance that one week differs from another. Example:
+	return `The true change is always within the brackets. They cover the error of the sketches. "Slower" and "faster" also need periods of like days and hours, and a change that stands out from their scatter. Example:
 
   gridline history compare high-street --before 2027-03-01..2027-03-08 --after 2027-03-15..2027-03-22 --days mon-fri -p 85`
 }
@@ -33,19 +35,18 @@ type comparison struct {
 	After   api.Answer `json:"after"`
 	Change  *api.Value `json:"change,omitempty"`
 	Verdict string     `json:"verdict"`
+
+	value int // the percentile's place in both answers
 }
 
-const (
-	tooClose    = "cannot tell"
-	dataMissing = "data is missing"
-	mixed       = "mixed with another road"
-	otherHours  = "not the same hours"
-
-	// A period has rush hours and nights, so a verdict needs all of it, but for a restart or two. The page has the same figure.
-	wholePeriod = 0.999
-	// A smaller change, in m/s, is under 0.1 km/h, and does not show in the figures.
-	leastChange = 0.03
-)
+// verdictNotes explain the verdicts that need it.
+var verdictNotes = map[string]string{
+	change.TooClose:   "the bands are too wide to tell the periods apart. A query with a smaller epsilon has narrower ones.",
+	change.OtherHours: "the periods have different times of day. For today, give the dates of today and tomorrow, and one other day.",
+	change.OtherDays:  "the periods have different shares of weekdays, Saturdays and Sundays. Give whole weeks, or --days.",
+	change.NotFinal:   "a period counts only the readings that were due so far. Ask again when the last grace has ended.",
+	change.Chance:     "the figures differ, but ordinary scatter can explain that. Longer periods or steps show smaller changes.",
+}
 
 func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	queries, err := c.chooseQueries(ctx, apiClient)
@@ -56,7 +57,7 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 	if err != nil {
 		return err
 	}
-	cut, alike := c.cutAlike(time.Now().Add(-unwrittenFor).Truncate(time.Second).In(zone))
+	cut := c.cutAlike(time.Now().Add(-unwrittenFor).Truncate(time.Second).In(zone))
 	before, err := c.fetch(ctx, apiClient, queries, c.Before.From, c.Before.To)
 	if err != nil {
 		return fmt.Errorf("--before: %w", err)
@@ -76,30 +77,26 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 	if cut != "" {
 		t.notes = append(t.notes, cut)
 	}
-	for i := range before {
-		for _, row := range compare(&before[i], &after[i]) {
-			switch {
-			case row.Before.Count == 0 || row.After.Count == 0:
-			case t.mixedWith[row.Query] != "":
-				row.Verdict = mixed
-			case !alike:
-				row.Verdict = otherHours
-			}
-			all = append(all, row)
-			t.addComparison(&before[i], &after[i], &row)
-		}
+	cal, err := c.newCalendar(zone)
+	if err != nil {
+		return err
 	}
-	if slices.ContainsFunc(all, func(row comparison) bool { return row.Verdict == tooClose }) {
-		t.notes = append(t.notes, `Where it says "`+tooClose+`", the bands are too wide to tell the periods apart. A query with a smaller epsilon has narrower ones.`)
+	for i := range before {
+		all = append(all, cal.compare(&before[i], &after[i], t.mixedWith[before[i].Query] != "")...)
+	}
+	if err := c.ruleOutChance(ctx, apiClient, cal, all); err != nil {
+		return err
+	}
+	for i := range all {
+		t.addComparison(&all[i])
 	}
 	return c.output(t, map[string]any{"comparisons": all})
 }
 
 // cutAlike shortens periods that end after the newest history, and says how. A morning is not like a whole day, so such a period is set
-// against just as much of the other, or else loses its last day. It reports false if part of a day would still stand against other hours.
-func (c *historyCompareCommand) cutAlike(newest time.Time) (words string, alike bool) {
+// against just as much of the other, if that cuts both on the same weekday or on their first. Otherwise it loses its last day.
+func (c *historyCompareCommand) cutAlike(newest time.Time) (words string) {
 	const day = 24 * time.Hour
-	const partOfADay = "Part of a day can be compared only with a period of the same length. For today, give the dates of today and tomorrow."
 	zone, periods := newest.Location(), []*flags.Period{&c.Before, &c.After}
 	shown := func(t time.Time) time.Time {
 		_, offset := t.Zone()
@@ -112,22 +109,20 @@ func (c *historyCompareCommand) cutAlike(newest time.Time) (words string, alike 
 	open := slices.DeleteFunc(slices.Clone(periods), func(p *flags.Period) bool { return !p.To.In(zone).After(newest) })
 	least := min(elapsed(&c.Before), elapsed(&c.After))
 	switch {
-	case len(open) == 0 && c.Hours+c.By == "" && (length(&c.Before) < day) != (length(&c.After) < day):
-		return partOfADay, false
 	case len(open) == 0 || least <= 0:
-		return "", true
-	case length(&c.Before) == length(&c.After):
+		return ""
+	case length(&c.Before) == length(&c.After) && (least < day || start(&c.Before).Weekday() == start(&c.After).Weekday()):
 		for _, p := range periods {
 			shorten(p, least)
 		}
-		return fmt.Sprintf("A period has not ended, so only the first %v of both are compared.", least.Truncate(time.Second)), true
+		return fmt.Sprintf("A period has not ended, so only the first %v of both are compared.", least.Truncate(time.Second))
 	case slices.ContainsFunc(open, func(p *flags.Period) bool { return elapsed(p) < day }):
-		return partOfADay, false
+		return ""
 	}
 	for _, p := range open {
 		shorten(p, elapsed(p).Truncate(day))
 	}
-	return "A period has not ended, so only its whole days are compared.", true
+	return "A period has not ended, so only its whole days are compared."
 }
 
 // checkPairs makes sure that the steps at the same place in both periods are alike.
@@ -148,19 +143,22 @@ func (f *periodFlags) checkPairs(before, after []step) error {
 			return errors.New("the periods do not have the same days and hours")
 		case f.Step%day != 0 && (shift(i)-shift(0))%day != 0:
 			return errors.New("the clocks change within a period, and later steps would be of different hours (--by follows the clocks)")
+		case f.Step%day != 0 && shift(i)%day != 0, f.Step%(7*day) != 0 && (onTheClocks(after[i])/day-onTheClocks(before[i])/day)%7 != 0:
+			return errors.New("the periods' steps begin on different weekdays or at different times of day")
 		}
 	}
 	return nil
 }
 
-func compare(before, after *step) (rows []comparison) {
+// compare gives a row for each percentile. A standstill has one row: its percentiles are those of the few vehicles that moved, or there are none.
+func (c *calendar) compare(before, after *step, mixed bool) (rows []comparison) {
 	row := comparison{Query: before.Query, Step: before.number, Before: before.Answer, After: after.Answer}
-	if verdict := compareStandstill(&before.Answer, &after.Answer); verdict != "" {
-		row.Verdict = verdict
+	if before.Count == 0 || after.Count == 0 {
+		row.Verdict = fmt.Sprintf("no figure: %s before, %s after", statusOf(&before.Answer), statusOf(&after.Answer))
 		return []comparison{row}
 	}
-	if before.Status != api.OK || after.Status != api.OK {
-		row.Verdict = fmt.Sprintf("no figure: %s before, %s after", statusOf(&before.Answer), statusOf(&after.Answer))
+	ofPeriods := change.OfPeriods(c.side(&before.Answer, row.Step), c.side(&after.Answer, row.Step), mixed)
+	if row.Verdict = ofPeriods; before.Standstill() || after.Standstill() {
 		return []comparison{row}
 	}
 	for i, was := range before.Values[:min(len(before.Values), len(after.Values))] {
@@ -168,48 +166,19 @@ func compare(before, after *step) (rows []comparison) {
 		row.Change = &api.Value{
 			Quantile: was.Quantile, SpeedMPS: hundredths(is.SpeedMPS - was.SpeedMPS), LowMPS: hundredths(is.LowMPS - was.HighMPS), HighMPS: hundredths(is.HighMPS - was.LowMPS),
 		}
-		switch low, high := row.Change.LowMPS, row.Change.HighMPS; {
-		case min(before.Observed, after.Observed) < wholePeriod:
-			row.Verdict = dataMissing
-		case low > 0 && row.Change.SpeedMPS >= leastChange:
-			row.Verdict = "faster"
-		case high < 0 && row.Change.SpeedMPS <= -leastChange:
-			row.Verdict = "slower"
-		case -leastChange < low && high < leastChange:
-			row.Verdict = "the same"
-		default:
-			row.Verdict = tooClose
-		}
+		row.value, row.Verdict = i, cmp.Or(ofPeriods, change.OfFigures(was, is))
 		rows = append(rows, row)
 	}
 	return rows
 }
 
-// compareStandstill gives the verdict on two periods with traffic of which either was a standstill, and otherwise none.
-// The percentiles of such a period are those of the few vehicles that moved, or there are none.
-func compareStandstill(before, after *api.Answer) string {
-	switch was, is := before.Standstill(), after.Standstill(); {
-	case !was && !is || before.Count == 0 || after.Count == 0:
-		return ""
-	case min(before.Observed, after.Observed) < wholePeriod:
-		return dataMissing
-	case was && is:
-		return "standstill in both"
-	case is:
-		return "slower: standstill after"
-	}
-	return "faster: standstill before"
-}
-
-func (t *historyTable) addComparison(before, after *step, c *comparison) {
+func (t *historyTable) addComparison(c *comparison) {
+	before, after := &step{c.Before, c.Step}, &step{c.After, c.Step}
 	t.addRow(before)
 	if c.Change != nil {
-		of := func(a *api.Answer) api.Value {
-			return a.Values[slices.IndexFunc(a.Values, func(v api.Value) bool { return v.Quantile == c.Change.Quantile })]
-		}
 		t.set("percentile", percentileName(c.Change.Quantile))
-		t.setSpeed("before", of(&c.Before))
-		t.setSpeed("after", of(&c.After))
+		t.setSpeed("before", c.Before.Values[c.value])
+		t.setSpeed("after", c.After.Values[c.value])
 		t.setSpeed("change", *c.Change)
 	}
 	compared := before.Count > 0 && after.Count > 0
@@ -222,6 +191,9 @@ func (t *historyTable) addComparison(before, after *step, c *comparison) {
 		t.setShare("standing_after", *after.Standing)
 	}
 	t.set("verdict", c.Verdict)
+	if why := verdictNotes[c.Verdict]; why != "" {
+		t.note(fmt.Sprintf("Where it says %q, %s", c.Verdict, why))
+	}
 	t.noteMissing(before)
 	t.noteMissing(after)
 	if least := min(before.Observed, after.Observed); least < 1 && compared {

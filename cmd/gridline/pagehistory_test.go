@@ -97,7 +97,7 @@ func (v pageTest) studyAStreet() {
 	v.sees("#results", `Before and after.*`+studiedStreet+`.*−\d.*Slower`)
 	v.paints("#results", "#d1521b")
 	v.click("#studies [value=today]")
-	v.sees("#results", `^[^\n]*\s+Download CSV\s+85th percentile in km/h · \w+ \d+ \w+, against`)
+	v.sees("#results", `^[^\n]*\s+Download CSV\s+85th percentile in km/h · \w+ \d+ \w+ \d{4}, against`)
 	v.click("#studies [value=week]")
 	v.sees("#results .heat", `Mon(\s+\d+){24}\s+Tue`)
 	v.click("#studies [value=ranking]")

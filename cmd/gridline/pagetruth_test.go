@@ -37,8 +37,7 @@ func TestAPeriodThatHasNotEndedIsComparedWithTheSameHours(t *testing.T) {
 	today := time.Date(now.Year(), now.Month(), now.Day(), 0, 0, 0, 0, zone)
 	slowAfternoons := func(at time.Time) int { return 54 - 36*(at.In(zone).Hour()/15) }
 	v.importSpeeds(today.AddDate(0, 0, -14), now.Truncate(5*time.Minute).Add(-5*time.Minute), slowAfternoons)
-	// The page is held at a time up to which there is history.
-	v.run(`import("./page/history/study.js").then(({Study}) => Object.defineProperty(Study.prototype, "endMS", {get: () => %d, set() {}}))`, today.Add(11*time.Hour).UnixMilli())
+	v.holdHistoryAt(today.Add(11 * time.Hour))
 
 	v.showHistory("change&measure=mean", today, today)
 	v.sees("#results", `both up to 11:00.*54\.0\s+exact\s+54\.0\s+exact\s+0\.0\s+exact\s+No change`)
@@ -49,8 +48,8 @@ func TestAPeriodThatHasNotEndedIsComparedWithTheSameHours(t *testing.T) {
 	}
 	v.showHistory("ranking&measure=mean", today.AddDate(0, 0, -2), today.AddDate(0, 0, 4))
 	v.sees("#results", `both up to 11:00 on day 3.*Nothing has surely changed`)
-	before := "&before_from=" + today.AddDate(0, 0, -14).Format(time.DateOnly) + "&before_to=" + today.AddDate(0, 0, -5).Format(time.DateOnly)
-	v.showHistory("change&measure=mean"+before, today.AddDate(0, 0, -1), today)
+	before := against(today.AddDate(0, 0, -14), today.AddDate(0, 0, -8))
+	v.showHistory("change&measure=mean"+before, today.AddDate(0, 0, -7), today)
 	v.sees("#results", `without today.*No change`)
 	v.showHistory("change&measure=mean"+before, today, today)
 	v.sees("#results", `^Today has not ended`)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/change"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
 )
@@ -213,7 +214,7 @@ func TestGridlockIsTheWorstJamEvenByDistance(t *testing.T) {
 	}
 	// A busy machine may have stalled the stations in either period.
 	table := string(s.Command("history compare street --before " + period(flowingMS) + " --after " + period(jamMS)).MustSucceed(t))
-	if !strings.Contains(table, "slower: standstill after") && !strings.Contains(table, dataMissing) {
+	if !strings.Contains(table, "slower: standstill after") && !strings.Contains(table, change.DataMissing) {
 		t.Error(table)
 	}
 

@@ -1,12 +1,14 @@
 package demo
 
 import (
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/load"
 )
@@ -22,6 +24,18 @@ func TestTheTownKeepsReadingsLongEnoughToMakeABinAgain(t *testing.T) {
 	town, err := NewTown(t.Context())
 	if check(t, err); town.City.RetentionS < 2*town.City.HistoryBinS {
 		t.Errorf("it keeps %d s, and a bin has %d", town.City.RetentionS, town.City.HistoryBinS)
+	}
+}
+
+func TestEveryDistrictHasMadeUpTraffic(t *testing.T) {
+	town, err := NewTown(t.Context())
+	check(t, err)
+	start := time.Date(2027, 3, 1, 8, 0, 0, 0, time.UTC)
+	bins := past{Town: town, random: rand.New(rand.NewPCG(seed, 0))}.bins(start, start.Add(time.Second))
+	for _, id := range []string{"whole-town", "downtown", "stadium", "all-buses"} {
+		if len(bins[id]) != 1 || len(bins[id][0].Counts) == 0 {
+			t.Errorf("%s has %+v", id, bins[id])
+		}
 	}
 }
 

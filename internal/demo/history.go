@@ -58,7 +58,8 @@ type past struct {
 	calmed time.Time
 }
 
-func (p past) send(ctx context.Context, apiClient *client.Client, from, to time.Time) error {
+// bins makes up the bins between two times, by query.
+func (p past) bins(from, to time.Time) map[string][]api.ImportedBin {
 	bins := map[string][]api.ImportedBin{}
 	add := func(id string, start time.Time, h *histogram) { bins[id] = append(bins[id], h.bin(start)) }
 	roads := driving.NewRoads(p.stretches)
@@ -78,16 +79,21 @@ func (p past) send(ctx context.Context, apiClient *client.Client, from, to time.
 				}
 			}
 		}
-		for id, h := range districts {
-			add(id, start, h)
-		}
 		for r, route := range p.routes {
 			for i, h := range p.sample(routeRoads[r], route.Stretches, reading.Bus, busesPerRoute, start) {
 				add(route.Stretches[i].ID, start, &h)
 				districts["all-buses"].add(&h)
 			}
 		}
+		for id, h := range districts {
+			add(id, start, h)
+		}
 	}
+	return bins
+}
+
+func (p past) send(ctx context.Context, apiClient *client.Client, from, to time.Time) error {
+	bins := p.bins(from, to)
 	var request api.Import
 	for id := range bins {
 		request.Queries = append(request.Queries, api.ImportedQuery{Query: id, Bins: bins[id]})

@@ -159,7 +159,14 @@ func TestAnyChoiceOfBinsKeepsTheBoundAndCountsEachOnce(t *testing.T) {
 	} {
 		for _, answers := range f.ask(c.request) {
 			for step, a := range answers {
-				if f.compare(a, func(at time.Time) bool { return c.chosen(at, step) }); a.Observed != 1 {
+				observed := 0.0 // unless some bin is chosen
+				f.compare(a, func(at time.Time) bool {
+					if c.chosen(at, step) {
+						observed = 1
+					}
+					return c.chosen(at, step)
+				})
+				if a.Observed != observed {
 					t.Fatalf("%+v: %+v", c.request, a)
 				}
 			}

@@ -42,3 +42,10 @@ func TestAStepAddsUpWhatItsBinsObservedAlsoAfterCompaction(t *testing.T) {
 		f.check(f.Compact(t.Context(), later, saturday))
 	}
 }
+
+func TestAStepWithNoSelectedBinWasNotObserved(t *testing.T) {
+	a := newFixture(t).ask(api.HistoryRequest{FromMS: tuesday.UnixMilli(), ToMS: tuesday.Add(time.Hour).UnixMilli(), Days: "sat"})[0][0]
+	if a.Observed != 0 {
+		t.Errorf("it passes for an empty road: %+v", a)
+	}
+}

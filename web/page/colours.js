@@ -21,18 +21,23 @@ const RETRY_MS = 10_000; // for a query without history, which may be being impo
 const USUAL_WEEKS = 4;
 
 // Answers from history, by a query's first generation, since its id may go to another:
-// what is usual at this hour, and in the History tab those for its period and the one before.
+// what is usual at this hour, and in the History tab those for its period, and the pairs of before and after that can be compared.
 export const usual = signal(new Map());
-export const past = signal({ answers: new Map(), before: new Map() });
+export const past = signal({ answers: new Map(), compared: new Map() });
 
 const looksBack = () => view.value === "history";
 
 export const showsCells = () => colouring.value === "cells" && !looksBack();
-export const answerOf = (query) => (looksBack() ? past.value.answers.get(query.first_generation) : newestOf(query, (search.value ? found : inView).value));
+
+export function answerOf(query) {
+  if (!looksBack()) return newestOf(query, (search.value ? found : inView).value);
+  const { answers, compared } = past.value;
+  return (colouring.value === "usual" && compared.get(query.first_generation)?.answer) || answers.get(query.first_generation);
+}
 
 // referenceOf is what a query's figure is compared with.
 export function referenceOf(query) {
-  const earlier = (looksBack() ? past.value.before : usual.value).get(query.first_generation);
+  const earlier = looksBack() ? past.value.compared.get(query.first_generation)?.before : usual.value.get(query.first_generation);
   if (colouring.value === "usual") return isStandstill(earlier) ? undefined : figureOf(query, earlier, measure.value);
   if (colouring.value !== "limit" || !query.limit_mps) return undefined;
   const [value, saved] = [fromMPS(query.limit_mps), fromMPS(asSaved(query.limit_mps))];
@@ -67,7 +72,7 @@ function scales() {
     },
     usual: {
       ...ratio, breaks: [50, 70, 90, 110, 130], title: looksBack() ? "Against the period before" : "Against usual for this hour", grey: "no figure, no such history, data missing, or another road mixed in",
-      hint: looksBack() ? "Of the speed before." : `Of the speed on the last four ${hour}, as far as they were recorded.`,
+      hint: looksBack() ? "Of the speed before, if both periods have like days and hours." : `Of the speed on the last four ${hour}, as far as they were recorded.`,
     },
     over: {
       title: "Share above the limit", colours: ["#3fae97", "#a9c75a", "#f2b43c", "#ec7143", "#c22f2a"], breaks: [15, 30, 50, 70], sign: "%", grey: noLimit,

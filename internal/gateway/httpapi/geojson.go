@@ -69,6 +69,9 @@ type featureWriter struct {
 	text  []byte
 	fixed int // the length of the part of the text that is the same for each of the query's answers
 	names []string
+
+	groupBy string // if set, each query's answers are the hours of a day or a week, in order
+	written int
 }
 
 func (w *featureWriter) write(out *listWriter, s shown) error {
@@ -85,6 +88,7 @@ func (w *featureWriter) write(out *listWriter, s shown) error {
 	w.word("status", a.Status)
 	w.time("start_time", a.StartMS, s.answer != nil)
 	w.time("end_time", a.EndMS, s.answer != nil)
+	w.hour()
 	w.whole("count", a.Count, counted)
 	w.real("standing", "", *cmp.Or(a.Standing, new(float64)), a.Standing != nil)
 	w.real("mean", "_mps", a.MeanMPS, ok)
@@ -115,6 +119,17 @@ func (w *featureWriter) begin(q *gateway.Query) error {
 	}
 	w.query, w.fixed = q, len(w.text)
 	return err
+}
+
+// hour tells apart the answers of a request with group_by, which all have the times of the whole period.
+func (w *featureWriter) hour() {
+	if w.groupBy == api.ByWeekdayHour {
+		w.word("weekday", [...]string{"mon", "tue", "wed", "thu", "fri", "sat", "sun"}[w.written/24%7])
+	}
+	if w.groupBy != "" {
+		w.whole("hour", uint64(w.written%24), true)
+	}
+	w.written++
 }
 
 func (w *featureWriter) percentiles(a *api.Answer) {

@@ -107,6 +107,12 @@ School Road 2027-01-15T07:10:00Z no_data <nil> <nil> <nil> <nil>
 	if part := r.features("GET", "/v1/history"+span+"&partial=true", ""); part[0]["traffic"] != "unobserved" {
 		t.Errorf("two bins of three give %v", part)
 	}
+	if hours := r.features("GET", "/v1/history"+span+"&group_by=hour", ""); fmt.Sprint(hours[8]["hour"], " ", hours[8]["traffic"]) != "8 unobserved" {
+		t.Errorf("an hour that the period lacks is %v", hours[8])
+	}
+	if f := r.features("GET", "/v1/history"+span+"&group_by=weekday_hour&partial=true", "")[4*24+7]; fmt.Sprint(f["weekday"], f["hour"], f["status"]) != "fri7ok" {
+		t.Errorf("Friday at seven is %v", f)
+	}
 	r.must(r.client(0).DeleteQuery(t.Context(), "a"))
 	deleted := fmt.Sprint("/v1/queries/a/history", span, "&step_s=300&generation=", made.Generation)
 	await(func() bool { return r.request("GET", deleted, "").StatusCode != 404 })

@@ -247,7 +247,7 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	if err != nil {
 		return nil, err
 	}
-	return answers.reply(format)
+	return answers.reply(format, r.GroupBy)
 }
 
 // HistoryAnswer converts the answer for one step to the public type.

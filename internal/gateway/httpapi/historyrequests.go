@@ -51,7 +51,7 @@ func (h *historyHandlers) findHistory(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	} else if len(queries) == 0 { // in a request, that would mean all
-		return historyEvents{}.reply(in.Output)
+		return historyEvents{}.reply(in.Output, "")
 	}
 	ids := make([]string, len(queries))
 	for i, q := range queries {
@@ -67,7 +67,7 @@ func (h *historyHandlers) postHistory(ctx context.Context, in *struct {
 	return h.answer(ctx, &in.Body, fieldNames{"body.", "body.queries", "body.quantiles", "body.thresholds_mps"}, in.Output)
 }
 
-func (events historyEvents) reply(format Output) (*huma.StreamResponse, error) {
+func (events historyEvents) reply(format Output, groupBy string) (*huma.StreamResponse, error) {
 	if !format.wantsGeoJSON() {
 		return &huma.StreamResponse{Body: func(ctx huma.Context) {
 			ctx.SetHeader("Content-Type", "application/json")
@@ -75,7 +75,7 @@ func (events historyEvents) reply(format Output) (*huma.StreamResponse, error) {
 		}}, nil
 	}
 	var converter converter
-	var features featureWriter
+	features := featureWriter{groupBy: groupBy}
 	return asGeoJSON(streamItems(featureCollection(len(events)), events, func(out *listWriter, e gateway.Event) error {
 		a := converter.answer(&e)
 		return features.write(out, shown{e.Query, a, judge(e.Query, a, wholePeriod)})

@@ -43,10 +43,10 @@ func (f *Facts) Add(other Facts) {
 	}
 }
 
-// Observed returns the share of the whole that had a writer and was not shed.
+// Observed returns the share of the whole that had a writer and was not shed. Where no time was asked about, none was observed.
 func (f *Facts) Observed(whole float64) float64 {
-	if f.Unobserved == 0 {
-		return 1
+	if whole == 0 {
+		return 0
 	}
 	return max(0, 1-f.Unobserved/whole)
 }

@@ -3,7 +3,7 @@
 import json
 import os
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import timedelta
 from pathlib import Path
@@ -20,7 +20,7 @@ from .gateways import Gateways, needs_revision
 from .readings import VehicleClass
 from .sender import Sender
 from .subscription import Subscription
-from .times import Time, millis, timestamp
+from .times import Time, equal_steps, millis, timestamp
 
 
 class Measures(TypedDict, total=False):
@@ -231,10 +231,17 @@ class Client:
         """
         body = _given({
             **_DEFAULTS, "window_s": None, **measures, "area": geometry_of(area),
-            **self._span(start, end, step, tz), "days": days, "hours": hours, "tz": tz, "partial": partial,
+            "days": days, "hours": hours, "tz": tz, "partial": partial,
         })
-        reply = self._gateways.run_job("/v1/ask", body, progress)
-        return to_frame(map(Answer.from_json, reply["answers"]), unit=unit, tz=tz, quantiles=body["quantiles"]).drop(columns="query")
+        spans = self._spans(start, end, step, tz)
+        answers: list[dict[str, Any]] = []
+        for done, span in enumerate(spans):
+            def report(share: float, done: int = done) -> None:
+                if progress:
+                    progress((done + share) / len(spans))
+
+            answers += self._gateways.run_job("/v1/ask", {**body, **span}, report)["answers"]
+        return to_frame(map(Answer.from_json, answers), unit=unit, tz=tz, quantiles=body["quantiles"]).drop(columns="query")
 
     def watch(
         self, *queries: str | Query, selector: str = "", after: Time | None = None, count: int | None = None, silence_s: float = 2
@@ -279,25 +286,30 @@ class Client:
         ids = _ids([queries] if isinstance(queries, str | Query) else queries)
         if not ids:
             raise ValueError("no query was given")
-        body = _given({
-            **self._span(start, end, step, tz), "days": days, "hours": hours, "tz": tz,
-            "quantiles": quantiles, "thresholds_mps": thresholds_mps, "partial": partial,
-        })
-        steps = (body["to_ms"] - body["from_ms"]) // (1000 * body["step_s"]) if body.get("step_s") else 1
-        at_once = max(1, _ANSWERS_AT_ONCE // max(1, steps))
-        replies = (self.request("POST", "/v1/history", {**body, "queries": ids[i:i + at_once]}, timeout_s=120) for i in range(0, len(ids), at_once))
-        answers = (Answer.from_json(answer) for reply in replies for answer in reply["answers"])
-        return to_frame(answers, unit=unit, tz=tz, quantiles=() if quantiles is None else quantiles)
+        body = _given({"days": days, "hours": hours, "tz": tz, "quantiles": quantiles, "thresholds_mps": thresholds_mps, "partial": partial})
+        spans = self._spans(start, end, step, tz)
+        steps = [(span["to_ms"] - span["from_ms"]) // (1000 * span["step_s"]) if span.get("step_s") else 1 for span in spans]
+        at_once = max(1, _ANSWERS_AT_ONCE // max(1, sum(steps)))
 
-    def _span(self, start: Time, end: Time | None, step: timedelta | str | None, tz: str) -> dict[str, Any]:
-        step_s = None if step is None else int(pd.Timedelta(step).total_seconds())
-        from_ms = millis(start, tz)
+        def answers() -> Iterator[Answer]:
+            for first in range(0, len(ids), at_once):
+                some = ids[first:first + at_once]
+                replies = [self.request("POST", "/v1/history", {**body, **span, "queries": some}, timeout_s=120)["answers"] for span in spans]
+                for i in range(len(some)):
+                    for reply, n in zip(replies, steps):
+                        yield from map(Answer.from_json, reply[i * n:(i + 1) * n])
+
+        return to_frame(answers(), unit=unit, tz=tz, quantiles=() if quantiles is None else quantiles)
+
+    def _spans(self, start: Time, end: Time | None, step: timedelta | str | None, tz: str) -> list[dict[str, int]]:
+        """Returns the times of the requests that together have a period's steps. One that has no whole steps is left for the gateway to refuse."""
+        step_s = 0 if step is None else int(pd.Timedelta(step).total_seconds())
+        from_ms, to_ms = millis(start, tz), int(time.time() * 1000) if end is None else millis(end, tz)
+        if step_s > 0 and (runs := equal_steps(from_ms, to_ms, step_s, tz)) and (end is None or runs[-1]["to_ms"] == to_ms):
+            return runs
         if end is None:
-            whole_ms = 1000 * (step_s or self.request("GET", "/v1/city")["history_bin_s"])
-            to_ms = from_ms + (int(time.time() * 1000) - from_ms) // whole_ms * whole_ms
-        else:
-            to_ms = millis(end, tz)
-        return {"from_ms": from_ms, "to_ms": to_ms, "step_s": step_s}
+            to_ms -= (to_ms - from_ms) % (1000 * (step_s or self.request("GET", "/v1/city")["history_bin_s"]))
+        return [_given({"from_ms": from_ms, "to_ms": to_ms, "step_s": step_s or None})]
 
     def sender(self, near: tuple[float, float] | None = None) -> Sender:
         """Returns a sender of readings. It prefers the stations that are `near` a longitude and latitude."""

@@ -14,6 +14,28 @@ def millis(time: Time, tz: str = "UTC") -> int:
     return (stamp if stamp.tzinfo else stamp.tz_localize(tz)).value // 1_000_000
 
 
+def equal_steps(from_ms: int, to_ms: int, step_s: int, tz: str) -> list[dict[str, int]]:
+    """Divides the whole steps between two times into runs of one length.
+
+    Steps of whole days from midnight follow the clocks, so the one in which those change is a run of its own.
+    """
+
+    def midnight(day: pd.Timestamp) -> int:
+        return min(day.tz_localize(tz, ambiguous=summer, nonexistent="shift_forward").value for summer in (True, False)) // 1_000_000
+
+    day = timestamp(from_ms).tz_convert(tz).tz_localize(None).normalize()
+    if step_s % 86400 or midnight(day) != from_ms:
+        end_ms = to_ms - (to_ms - from_ms) % (1000 * step_s)
+        return [{"from_ms": from_ms, "to_ms": end_ms, "step_s": step_s}] if end_ms > from_ms else []
+    runs: list[dict[str, int]] = []
+    while (end_ms := midnight(day := day + pd.Timedelta(seconds=step_s))) <= to_ms:
+        length_s = (end_ms - from_ms) // 1000
+        if not runs or runs[-1]["step_s"] != length_s:
+            runs.append({"from_ms": from_ms, "step_s": length_s})
+        runs[-1]["to_ms"] = from_ms = end_ms
+    return runs
+
+
 @lru_cache(maxsize=4096)  # the answers of a second share their times
 def timestamp(ms: int) -> pd.Timestamp:
     return pd.Timestamp(ms, unit="ms", tz="UTC")

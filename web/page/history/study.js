@@ -5,6 +5,7 @@ import { capital, figureOf, isStandstill, isWhole, measureName, unitOf } from ".
 import { extraGraceMS, now } from "../state.js";
 import { DAY_MS, WEEKDAYS, addDays, codeOf, dateOf, dayName, daysBetween, hourOf, minuteOf, momentOf, startOf, timeOfDay, weekdayOf } from "../time.js";
 import { askHistory } from "./request.js";
+import { hoursOf } from "./verdict.js";
 
 const MAX_STEPS = 10_000;
 const BIN_DELAY_MS = 10_000; // by when a bin is normally written
@@ -40,35 +41,74 @@ export class Study {
   }
 
   // totals gives each query one answer for a period, which is its first and last day.
-  async totals(period, parameters = {}) {
-    return (await this.ask(period, this.queries, parameters)).map(([answer]) => answer);
+  async totals(period, end = this.endOf(period)) {
+    this.checkHasTime(period, end);
+    return (await this.ask(period, this.queries, { to_ms: end })).map(([answer]) => answer);
   }
 
-  // alike says how far both periods of a comparison go: `ends` for each, and `words` if that is short of their last days.
-  // A morning is not like a whole day, so a period that has not ended is set against just as much of the other, or else loses its last day.
+  // endOf is how far a period has history.
+  endOf([, last]) {
+    return Math.min(startOf(addDays(last, 1)), this.endMS);
+  }
+
+  // hours lists a period's hours up to a time that are on the chosen days, and among the chosen hours.
+  hours(period, end = this.endOf(period)) {
+    return hoursOf(startOf(period[0]), end).filter(({ date, hour }) => this.hasHour(hour) && DAYS[this.days].has(weekdayOf(date)));
+  }
+
+  hasHour(hour) {
+    return this.allDay || (hour - this.start + 24) % 24 < (this.end - this.start + 24) % 24;
+  }
+
+  // whyNoTime says why nothing of a period is chosen up to a time, if that is so. It would otherwise look like an empty road.
+  whyNoTime([first, last], end) {
+    if (first > last) return "The last day is before the first.";
+    const hasAnyBefore = (time) => this.hours([first, last], Math.min(time, startOf(addDays(first, 14)))).length > 0;
+    if (hasAnyBefore(end)) return undefined;
+    if (!hasAnyBefore(startOf(addDays(last, 1)))) return `None of the chosen days and hours is in ${datesOf([first, last])}.`;
+    return end > startOf(first) ? "Those hours have not come yet." : `There is no history for that time yet. Its first figures are due at ${minuteOf(startOf(first) + this.binMS)} on ${dayName(first)}.`;
+  }
+
+  checkHasTime(period, end = this.endOf(period)) {
+    const problem = this.whyNoTime(period, end);
+    if (problem) throw new Error(problem);
+  }
+
+  // alike says how far both periods of a comparison go: `ends` for each, and `words` if that is short of their last days. Or it has a `problem`.
   alike() {
+    const cut = this.cut();
+    const whyNoTime = (ends) => this.whyNoTime(this.period, ends[1]) ?? this.whyNoTime(this.before, ends[0]);
+    return { ...cut, problem: whyNoTime([this.endOf(this.before), this.endOf(this.period)]) ?? cut.problem ?? whyNoTime(cut.ends) };
+  }
+
+  // A morning is not like a whole day, so a period that has not ended is set against just as much of the other,
+  // if that cuts both on the same weekday or on their first. Otherwise it loses its last day.
+  cut() {
     const [periods, day] = [[this.before, this.period], dateOf(this.endMS)];
     const whole = periods.map(([, last]) => startOf(addDays(last, 1)));
     const open = periods.filter((_, i) => whole[i] > this.endMS);
     if (open.length === 0) return { ends: whole };
-    if (daysBetween(...this.before) === daysBetween(...this.period)) {
-      const days = Math.min(...open.map(([first]) => daysBetween(first, day)));
+    const days = Math.min(...open.map(([first]) => daysBetween(first, day)));
+    if (daysBetween(...this.before) === daysBetween(...this.period) && (days === 0 || weekdayOf(this.before[0]) === weekdayOf(this.period[0]))) {
       const ends = periods.map(([first]) => momentOf(addDays(first, days), timeOfDay(this.endMS)));
       return { ends, words: `both up to ${minuteOf(this.endMS)}${daysBetween(...this.period) > 0 ? ` on day ${days + 1}` : ""}` };
     }
-    if (open.some(([first]) => first === day)) throw new Error("Today has not ended, so it can be compared only with the same hours of one other day.");
+    if (days === 0) return { problem: "Today has not ended, so it can be compared only with the same hours of one other day." };
     return { ends: whole.map((end) => Math.min(end, startOf(day))), words: "without today" };
   }
 
-  // steps gives each query an answer for each step of a period, up to now.
-  async steps(period, queries) {
-    const first = startOf(period[0]);
-    const count = Math.max(1, Math.round((startOf(addDays(period[1], 1)) - first) / this.stepMS));
+  countSteps([first, last], stepMS = this.stepMS) {
+    return Math.max(1, Math.round((startOf(addDays(last, 1)) - startOf(first)) / stepMS));
+  }
+
+  // steps gives each query an answer for each step of a period that begins before a time.
+  async steps(period, queries, stepMS = this.stepMS, until = now()) {
+    const [first, count] = [startOf(period[0]), this.countSteps(period, stepMS)];
     if (count > MAX_STEPS) throw new Error("That is too many points for one chart. Choose fewer days, or a longer time under “For each”.");
-    const startOfStep = (i) => (this.stepMS === DAY_MS ? startOf(addDays(period[0], i)) : first + i * this.stepMS);
+    const startOfStep = (i) => (stepMS === DAY_MS ? startOf(addDays(period[0], i)) : first + i * stepMS);
     const times = Array.from({ length: count }, (_, i) => startOfStep(i));
     const runs = []; // of equal steps: the day on which the clocks change needs a request of its own
-    for (let i = 0; i === 0 || times[i] < now(); i++) {
+    for (let i = 0; i === 0 || times[i] < until; i++) {
       const [from_ms, to_ms] = [times[i], startOfStep(i + 1)];
       const step_s = (to_ms - from_ms) / 1000;
       if (runs.at(-1)?.step_s === step_s) runs.at(-1).to_ms = to_ms;
@@ -94,7 +134,7 @@ export class Study {
 
   // selects reports whether a step is on the chosen days, and in the chosen hours.
   selects({ start_ms }) {
-    const inHours = this.allDay || this.stepMS === DAY_MS || (hourOf(start_ms) - this.start + 24) % 24 < (this.end - this.start + 24) % 24;
+    const inHours = this.stepMS === DAY_MS || this.hasHour(hourOf(start_ms));
     return inHours && DAYS[this.days].has(weekdayOf(dateOf(start_ms)));
   }
 
@@ -114,11 +154,14 @@ export class Study {
     return { days: DAYS[this.days].title, hours: this.allDay ? "all" : `${this.start}:00 to ${this.end}:00`, source };
   }
 
-  // caption says what is shown, such as "Median in km/h · Mon 1 Mar to Sun 7 Mar · weekdays · 7:00 to 10:00".
+  // caption says what is shown, such as "Median in km/h · Mon 1 Mar to Sun 7 Mar 2027 · weekdays · 7:00 to 10:00".
   caption(when = datesOf(this.period)) {
     const what = `${capital(measureName(this.measure))} in ${unitOf(this.measure)}`;
     return [what, when, this.days !== "all" && DAYS[this.days].title, !this.allDay && `${this.start}:00 to ${this.end}:00`].filter(Boolean).join(" · ");
   }
 }
 
-export const datesOf = ([first, last]) => (first === last ? dayName(first) : `${dayName(first)} to ${dayName(last)}`);
+export function datesOf([first, last]) {
+  const [from, to] = [first, last].map((date) => `${dayName(date)} ${date.slice(0, 4)}`);
+  return first === last ? to : `${first.slice(0, 4) === last.slice(0, 4) ? dayName(first) : from} to ${to}`;
+}

@@ -5,24 +5,7 @@ import { h } from "../dom.js";
 import { STANDSTILL, band, capital, figureOf, formatInt, isStandstill, isWhole, measureName, nameOf, numberless, observedShare, standingShare, unitOf } from "../format.js";
 import { choose, study as form } from "../state.js";
 import { withOffset } from "../time.js";
-
-// A change that is smaller than this does not show in the figures.
-const LEAST_CHANGE = 0.1 - 1e-9;
-
-// changeOf compares two answers. `least` is the smallest size that the change can have, or 0 if it gets no verdict of one.
-export function changeOf(study, query, before, after) {
-  const [a, b] = [study.figureOf(query, before), study.figureOf(query, after)];
-  if (!a || !b) return undefined;
-  const [low, high] = [b.low - a.high, b.high - a.low];
-  const change = { value: b.value - a.value, low, high, observed: Math.min(a.observed, b.observed), mixed: a.mixed, standstill: a.standstill || b.standstill, least: 0 };
-  if (change.mixed) return { ...change, verdict: "mixed with another road" };
-  if (!isWhole(change)) return { ...change, verdict: "data is missing" };
-  if (a.standstill && b.standstill) return { ...change, verdict: "standstill in both" };
-  const least = Math.max(low, -high);
-  if (least <= 0 || Math.abs(change.value) < LEAST_CHANGE) return { ...change, verdict: Math.max(-low, high) < LEAST_CHANGE ? "no change" : "too close to tell" };
-  const [down, up] = study.measure === "over" ? ["less speeding", "more speeding"] : ["slower", "faster"];
-  return { ...change, least, verdict: high < 0 ? down : up };
-}
+import { isChange } from "./compare.js";
 
 function nameCell(query) {
   const onclick = () => (choose(query), form.set({ ...form.value, show: "time" }));
@@ -61,7 +44,7 @@ export function changeTable(study, items, most = Infinity) {
   const signed = (text) => (Number(text) > 0 ? `+${text}` : Number(text) < 0 ? text.replace("-", "−") : "0.0");
   const changeCells = (change) => [
     h("td.number", !change.standstill && [h("b", signed(change.value.toFixed(1))), h("small", band(change, signed))]),
-    h("td.verdict", h(`span.${change.least === 0 ? "" : (change.value < 0) === (study.measure === "over") ? "faster" : "slower"}`, capital(change.verdict))),
+    h("td.verdict", h(`span.${!isChange(study, change) ? "" : (change.value < 0) === (study.measure === "over") ? "faster" : "slower"}`, capital(change.verdict))),
   ];
   const body = h("table.figures.changes",
     h("tr", h("td"), heading("Before"), heading("After"), heading("Change"), h("td"), heading("Readings before", "minor"), heading("Readings after", "minor")),
@@ -77,6 +60,6 @@ export function changeTable(study, items, most = Infinity) {
     standstill_before: isStandstill(before), standstill_after: isStandstill(answer),
     ...study.provenance({ imported: before?.imported || answer?.imported }),
   }));
-  const caveat = "A verdict needs both periods recorded, and is then certain for these readings. It does not say whether the periods were typical, or what caused the change.";
+  const caveat = "A verdict of a change needs like days and hours, all recorded, and a difference that stands out from their scatter. It does not say what caused the change.";
   return { body, note: [rest(items, most), caveat].filter(Boolean).join(" "), rows };
 }

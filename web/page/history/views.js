@@ -5,10 +5,11 @@ import { past } from "../colours.js";
 import { h, narrow } from "../dom.js";
 import { found } from "../finder.js";
 import { formatInt, fromMPS, isStandstill, isWhole, nameOf, observedShare, span, terms, unitOf } from "../format.js";
-import { DAY_MS, WEEKDAYS, addDays, dateOf, daysBetween, minuteOf, today } from "../time.js";
+import { DAY_MS, WEEKDAYS, addDays, dateOf, daysBetween, minuteOf, today, weekdayOf } from "../time.js";
+import { compare, isChange, sideBySide } from "./compare.js";
 import { plot } from "./plot.js";
 import { datesOf } from "./study.js";
-import { changeOf, changeTable, speedTable } from "./tables.js";
+import { changeTable, speedTable } from "./tables.js";
 
 const MAX_HEAT_MAPS = 4;
 const RANKED = 8;
@@ -28,29 +29,49 @@ const captionOf = (study, queries, when) => [study.caption(when), ...(new Set(qu
 const onlySome = (study, shown) => (shown.length < study.queries.length ? ` · only the first ${shown.length} of ${study.queries.length} places are shown` : "");
 const againstBefore = (study) => [datesOf(study.period), `against ${datesOf(study.before)}`, study.alike().words].filter(Boolean).join(", ");
 
-function noFigures(study) {
+function noFigures(study, answers) {
   if (study.measure === "over" && !study.queries.some(({ limit_mps }) => limit_mps)) return new Error("No speed limit is known here. Choose another figure.");
   const begins = study.binMS * Math.ceil(Math.min(...study.queries.map(({ created_ms }) => created_ms)) / study.binMS);
+  const hasHistory = answers.some((answer) => answer?.observed > 0);
+  if (hasHistory) return new Error("There are no figures for this time. What was recorded of it has no readings, or too few to show.");
   const advice = begins >= study.endMS ? `The first are due at ${minuteOf(begins + study.binMS)}.`
     : study.show !== "today" && study.to < today() && dateOf(begins) === today() && "Try the period “Today”.";
   const growth = `History begins when a place is first watched, and grows by ${span(study.binMS / 1000)} at a time.`;
-  return new Error(["There are no figures for this time.", growth, advice].filter(Boolean).join(" "));
+  const earlier = !advice && "Earlier times have it only if they were imported, or taken from the archive when the place was added.";
+  return new Error(["There are no figures for this time.", growth, advice, earlier].filter(Boolean).join(" "));
 }
 
 const isPartial = (figure) => figure && !isWhole(figure);
 
-// matchingSteps finds for each of a period's times the step of another period that is on the same day of it, at the same time on the clocks.
+// matchingSteps finds for each of a period's times the step of another period that lies under it: at the same time on the clocks,
+// and on the same weekday if the other has a whole week. Otherwise their first days go together.
 function matchingSteps(times, others, stepMS) {
-  if (times === others || stepMS === DAY_MS) return [...times.keys()];
-  const placesOf = (all) => all.map((time) => `${daysBetween(dateOf(all[0]), dateOf(time))} ${minuteOf(time)}`);
-  const stepAt = new Map(placesOf(others).map((place, step) => [place, step]));
-  return placesOf(times).map((place) => stepAt.get(place));
+  if (times === others) return [...times.keys()];
+  const [first, otherFirst] = [dateOf(times[0]), dateOf(others[0])];
+  const days = daysBetween(otherFirst, dateOf(others.at(-1))) + 1;
+  const skipped = days < 7 ? 0 : (weekdayOf(first) - weekdayOf(otherFirst) + 7) % 7;
+  const placeOf = (day, time) => `${day} ${stepMS === DAY_MS ? "" : minuteOf(time)}`;
+  const stepAt = new Map(others.map((time, step) => [placeOf(daysBetween(otherFirst, dateOf(time)), time), step]));
+  return times.map((time) => {
+    const day = daysBetween(first, dateOf(time)) + skipped;
+    const wraps = day >= days && day < days + 7 && day % 7 < skipped;
+    return stepAt.get(placeOf(wraps ? day % 7 : day, time));
+  });
+}
+
+// overlayNote says what is not obvious about how an earlier period's steps lie under some times.
+function overlayNote(times, others, steps) {
+  const [top, under] = [times[0], others[steps[0] ?? 0]].map((time) => WEEKDAYS[weekdayOf(dateOf(time))]);
+  const days = (some) => new Set(some.filter(Boolean).map(dateOf)).size;
+  const [drawn, all] = [days(steps.map((step) => others[step])), days(others)];
+  return [top !== under && `${under} lies under ${top}.`, drawn < all && `Only ${drawn} of the ${all} days before are drawn. The download has them all.`];
 }
 
 // chart has a line for each query over a period, and perhaps a dotted one for an earlier period, laid over it.
 async function chart(study, period, earlier) {
   const queries = study.queries.slice(0, earlier ? LINE_COLOURS.length / 2 : LINE_COLOURS.length);
   const periods = [earlier, period].filter(Boolean);
+  if (!earlier) study.checkHasTime(period);
   const replies = await Promise.all(periods.map((dates) => study.steps(dates, queries)));
   const steps = replies.map(({ times }) => matchingSteps(replies.at(-1).times, times, study.stepMS));
   const lines = queries.flatMap((query, i) => periods.map((dates, p) => ({
@@ -59,7 +80,7 @@ async function chart(study, period, earlier) {
     dashed: dates === earlier && queries.length > 1,
     figures: steps[p].map((step) => study.figureOf(query, replies[p].answers[i][step])),
   })));
-  if (!lines.some(({ figures }) => figures.some(Boolean))) throw noFigures(study);
+  if (!lines.some(({ figures }) => figures.some(Boolean))) throw noFigures(study, replies.at(-1).answers.flat());
   const limit = study.measure !== "over" && queries.every(({ limit_mps }) => limit_mps === queries[0].limit_mps) && fromMPS(queries[0].limit_mps);
   return {
     title: titleOf(study.queries),
@@ -68,6 +89,7 @@ async function chart(study, period, earlier) {
     note: [
       "The exact figure is always within the shading.",
       lines.some(({ figures }) => figures.some(isPartial)) && "Where data is missing, a ring shows the figure of the part that was recorded.",
+      ...(earlier ? overlayNote(replies[1].times, replies[0].times, steps[0]) : []),
       limit && "The dashed line is the limit.",
       queries.length < study.queries.length && "The download has all the places.",
     ].filter(Boolean).join(" "),
@@ -85,28 +107,27 @@ async function todayAndLastWeek(study) {
 
 async function table(study) {
   const answers = await study.totals(study.period);
-  if (!answers.some((answer) => answer?.count > 0 || answer?.refused > 0 || answer?.silent_stations > 0)) throw noFigures(study);
+  if (!answers.some((answer) => answer?.count > 0 || answer?.refused > 0 || answer?.silent_stations > 0)) throw noFigures(study, answers);
   const items = study.queries.map((query, i) => ({ query, answer: answers[i] }));
   return [{ title: titleOf(study.queries), caption: captionOf(study, study.queries), ...speedTable(study, items) }];
 }
 
-async function compare(study) {
-  const [before, after] = await Promise.all([study.before, study.period].map((period, i) => study.totals(period, { to_ms: study.alike().ends[i] })));
-  return study.queries.map((query, i) => ({ query, before: before[i], answer: after[i], change: changeOf(study, query, before[i], after[i]) }));
-}
-
 async function beforeAndAfter(study) {
-  const [items, lines] = await Promise.all([compare(study), chart(study, study.period, study.before)]);
+  // The table stands without its chart.
+  const [items, lines] = await Promise.all([compare(study), chart(study, study.period, study.before).catch(({ message }) => ({ note: message }))]);
   return [{ title: "Before and after", caption: study.caption(againstBefore(study)), ...changeTable(study, items) }, lines];
 }
 
-// Changes are ranked by their least size that the ranges allow, so that one which may be no change at all is left out.
+// Changes are ranked by their least size that the ranges allow.
 async function ranking(study) {
-  const items = (await compare(study)).filter(({ query, answer }) => !query.mixed_with && study.figureOf(query, answer));
-  if (items.length === 0) throw noFigures(study);
+  const { problem } = study.alike();
+  const compared = problem ? [] : await compare(study);
+  const answers = await wholeAnswers(study, compared);
+  const items = study.queries.map((query, i) => ({ query, answer: answers[i] })).filter(({ query, answer }) => !query.mixed_with && study.figureOf(query, answer));
+  if (items.length === 0) throw noFigures(study, answers);
   const valueOf = ({ query, answer }) => study.figureOf(query, answer).value * (study.measure === "over" ? -1 : 1);
   const stands = ({ answer }) => study.measure !== "over" && isStandstill(answer);
-  const changed = items.filter(({ change }) => change?.least > 0).sort((a, b) => stands(b) - stands(a) || b.change.least - a.change.least);
+  const changed = compared.filter(({ change }) => isChange(study, change)).sort((a, b) => stands(b) - stands(a) || b.change.least - a.change.least);
   const mixed = study.queries.filter(({ mixed_with }) => mixed_with).length;
   const { queries, total } = found.value;
   const among = `Among ${formatInt(study.queries.length)} places` + (total > queries.length ? `, the largest of ${formatInt(total)}. Search to rank others.` : ".") +
@@ -118,24 +139,37 @@ async function ranking(study) {
     },
     {
       title: "Most changed", caption: study.caption(againstBefore(study)),
-      ...(changed.length > 0 ? changeTable(study, changed, RANKED) : { body: h("p.empty", "Nothing has surely changed, or some of the history is missing.") }),
+      ...(changed.length > 0 ? changeTable(study, changed, RANKED) : { body: h("p.empty", problem ?? "Nothing has surely changed. “Before and after” gives the reason for each place.") }),
     },
   ];
 }
 
+// wholeAnswers are those of all of the period, as in Table. A comparison has them too, unless it was cut short.
+async function wholeAnswers(study, compared) {
+  const { problem, ends } = study.alike();
+  return !problem && ends[1] === study.endOf(study.period) ? compared.map(({ answer }) => answer) : study.totals(study.period);
+}
+
 async function map(study) {
-  past.set({ answers: new Map(), before: new Map() }); // or a failure would leave the last period's colours
-  const items = await compare(study);
-  const byQuery = (field) => new Map(items.map((item) => [item.query.first_generation, item[field]]));
-  if (!study.signal.aborted) past.set({ answers: byQuery("answer"), before: byQuery("before") });
+  past.set({ answers: new Map(), compared: new Map() }); // or a failure would leave the last period's colours
+  const { items, whyNot } = study.alike().problem ? { items: [] } : await sideBySide(study);
+  const answers = await wholeAnswers(study, items);
+  const comparable = items.filter(({ before, answer }) => !whyNot && before?.final && answer?.final);
+  if (study.signal.aborted) return [];
+  past.set({
+    answers: new Map(study.queries.map(({ first_generation }, i) => [first_generation, answers[i]])),
+    compared: new Map(comparable.map((item) => [item.query.first_generation, item])),
+  });
   return [];
 }
 
 async function heatMaps(study) {
   const queries = study.queries.slice(0, MAX_HEAT_MAPS);
+  study.checkHasTime(study.period);
+  const come = new Set(study.hours(study.period).map(({ date, hour }) => 24 * weekdayOf(date) + hour));
   const answers = await study.ask(study.period, queries, { group_by: "weekday_hour" });
   const figures = queries.map((query, i) => answers[i].map((answer) => study.figureOf(query, answer)));
-  if (!figures.flat().some(Boolean)) throw noFigures(study);
+  if (!figures.flat().some(Boolean)) throw noFigures(study, answers.flat());
   const values = figures.flat().filter((figure) => figure && isWhole(figure) && !figure.mixed && !figure.standstill).map(({ value }) => value);
   // All share one scale, which is never so narrow that small differences look large.
   const high = Math.max(...values);
@@ -146,7 +180,7 @@ async function heatMaps(study) {
     note: `Darker is ${study.measure === "over" ? "more speeding" : "slower"}. Each square sums up that hour of all such days in the period.` +
       (figures[i].some((figure) => figure?.standstill) ? " ■ is a standstill." : "") +
       (figures[i].some(isPartial) ? " Where data is missing it has a star and no colour, and is of the part that was recorded." : ""),
-    rows: () => answers[i].map((answer, n) => ({ weekday: WEEKDAYS[Math.floor(n / 24)], hour: n % 24, ...study.rowOf(query, answer) })),
+    rows: () => answers[i].map((answer, n) => ({ weekday: WEEKDAYS[Math.floor(n / 24)], hour: n % 24, ...study.rowOf(query, answer) })).filter((_, n) => come.has(n)),
   }));
 }
 
