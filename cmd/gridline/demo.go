@@ -60,7 +60,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	}
 	defer running.Stop()
 	stadium := &load.Stadium{}
-	controls := &http.Server{Handler: demo.Controls(town, stadium, running)}
+	controls := &http.Server{Handler: demo.Controls(town, stadium, running, running.Manifest().API...)}
 	go controls.Serve(socket)
 	defer controls.Close()
 	return unlessInterrupted(ctx, c.drive(ctx, town, stadium, running))

@@ -256,6 +256,7 @@ func (v pageTest) killTwoStations() {
 	v.click("#kill")
 	v.sees("#readout", `Incomplete.*Only \d+%.*Waiting for station`)
 	v.paints("#chart", "#d98200")
+	v.sees("#demo", "say “incomplete”")
 	v.click("#restart")
 	v.sees("#roles", "24 of 24")
 	v.sees("#readout", "85th percentile")

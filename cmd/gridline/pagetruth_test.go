@@ -315,3 +315,12 @@ func TestARoadThatIsAddedOnThePageKeepsTheMotorwayOut(t *testing.T) {
 		t.Errorf("registered %+v and %+v", long, narrow)
 	}
 }
+
+// holdHistoryAt makes the page take a time for the end of the newest bin, so that a test is the same on any day and at any hour.
+func (v placeTest) holdHistoryAt(end time.Time) {
+	v.run(`import("./page/history/study.js").then(({Study}) => Object.defineProperty(Study.prototype, "endMS", {get: () => %d, set() {}, configurable: true}))`, end.UnixMilli())
+}
+
+func against(first, last time.Time) string {
+	return "&before_from=" + first.Format(time.DateOnly) + "&before_to=" + last.Format(time.DateOnly)
+}

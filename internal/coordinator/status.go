@@ -47,6 +47,19 @@ var whileDown = map[view.Role]string{
 	view.Coordinator: "It is down. The others go on without it. Start it again, with an empty folder if its own is lost: while it is away, of three none can restart, and of five no second can be away.",
 }
 
+// hasLivePartner reports whether some layout pairs a merger with one that is up.
+func (l *leader) hasLivePartner(now node.Now, m *nodes.Member) bool {
+	for _, layout := range l.state.View.Layouts {
+		for _, t := range layout.Territories {
+			answers := func(other *nodes.Member) bool { return slices.Contains(t.Mergers, other.Name) && other.Alive(now) }
+			if slices.Contains(t.Mergers, m.Name) && slices.ContainsFunc(l.registry.All, answers) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	s := api.NodeStatus{
 		Name: m.Name, Role: string(m.Role), HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone,
@@ -56,7 +69,9 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	if m.Role == view.Station {
 		s.Repair = l.epochs.DescribeStation(now, m)
 	} else if !s.Alive && now.Mono-m.LastSeen > limits.NodeTimeout {
-		s.Repair = whileDown[m.Role]
+		if s.Repair = whileDown[m.Role]; m.Role == view.Merger && !l.hasLivePartner(now, m) {
+			s.Repair = "It is down, and no other merger of its pair is up. No speeds are worked out for any area that they had, until one is back or their work has gone to others."
+		}
 	}
 	if !s.Alive {
 		return s

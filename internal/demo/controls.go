@@ -35,7 +35,8 @@ type controls struct {
 }
 
 // Controls serves the buttons of the web page. Each replies with the state that it leaves.
-func Controls(town Town, stadium *load.Stadium, nodes Nodes) http.Handler {
+// The page may have come from any of the gateways, whose URLs are given, since it moves to another when its own dies.
+func Controls(town Town, stadium *load.Stadium, nodes Nodes, gateways ...string) http.Handler {
 	c := &controls{town: town, stadium: stadium, nodes: nodes}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+Path+"town", c.describeTown)
@@ -44,13 +45,17 @@ func Controls(town Town, stadium *load.Stadium, nodes Nodes) http.Handler {
 	mux.HandleFunc("DELETE "+Path+"surge", c.surge(0))
 	mux.HandleFunc("PUT "+Path+"stopped/{station}", c.switchStation(false))
 	mux.HandleFunc("DELETE "+Path+"stopped/{station}", c.switchStation(true))
-	return fromThisSite(mux)
+	return fromThisSite(mux, gateways)
 }
 
 // fromThisSite rejects requests from other sites' pages. The origin check stops cross-site requests. The host check stops
 // DNS rebinding, where another site points its own name at this machine.
-func fromThisSite(next http.Handler) http.Handler {
-	next = http.NewCrossOriginProtection().Handler(next)
+func fromThisSite(next http.Handler, gateways []string) http.Handler {
+	protection := http.NewCrossOriginProtection()
+	for _, url := range gateways {
+		_ = protection.AddTrustedOrigin(url) // what is no origin stays untrusted
+	}
+	next = protection.Handler(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		host, _, _ := net.SplitHostPort(r.Host)
 		if host != "localhost" && !net.ParseIP(host).IsLoopback() {

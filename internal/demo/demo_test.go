@@ -46,7 +46,7 @@ func TestOnlyThisSiteCanKillAndOnlyStations(t *testing.T) {
 	check(t, err)
 	defer socket.Close()
 	nodes := killed{}
-	go http.Serve(socket, Controls(town, &load.Stadium{}, nodes))
+	go http.Serve(socket, Controls(town, &load.Stadium{}, nodes, "http://127.0.0.1:8411"))
 	gateway := Relay(socket.Addr().String())
 
 	for _, c := range []struct {
@@ -61,6 +61,8 @@ func TestOnlyThisSiteCanKillAndOnlyStations(t *testing.T) {
 		{"an image", "GET", "127.0.0.1:8410", "station-1", http.Header{}, 405},
 		{"a preflight", "OPTIONS", "127.0.0.1:8410", "station-1", http.Header{"Origin": {"http://example.org"}}, 405},
 		{"the page, of a merger", "PUT", "127.0.0.1:8410", "merger-0", http.Header{"Sec-Fetch-Site": {"same-origin"}}, 404},
+		{"a page beside the gateways", "PUT", "127.0.0.1:8410", "station-1", http.Header{"Sec-Fetch-Site": {"same-site"}, "Origin": {"http://127.0.0.1:8412"}}, 403},
+		{"the other gateway's page", "PUT", "127.0.0.1:8410", "station-2", http.Header{"Sec-Fetch-Site": {"same-site"}, "Origin": {"http://127.0.0.1:8411"}}, 200},
 		{"the page", "PUT", "127.0.0.1:8410", "station-2", http.Header{"Sec-Fetch-Site": {"same-origin"}}, 200},
 	} {
 		request, response := httptest.NewRequest(c.method, "http://"+c.host+Path+"stopped/"+c.node, nil), httptest.NewRecorder()

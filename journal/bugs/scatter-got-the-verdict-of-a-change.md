@@ -10,6 +10,6 @@
 
 **Cost.** Each place that differs is read a second time, by parts. A step of under an hour can no longer be slower or faster, but for a standstill. One day that is steadily a tenth slower, as in snow, is still called slower.
 
-**Rejected.** A fixed threshold alone knows nothing of quiet streets. A test on the number of readings takes them for independent, and one vehicle sends hundreds. Four standard deviations for every change was the first try: it missed a change of a sixth that came one day before the periods met, so a large change needs three.
+**Rejected.** A fixed threshold alone knows nothing of quiet streets. A test on the number of readings takes them for independent, and one vehicle sends hundreds. Four standard deviations for every change was the first try: it missed a change of a sixth that came one day before the periods met, so a large change needs three. For a share, large was at first 10 points, which one unchanged street of the demo reached on weekday mornings; it is 20.
 
 **Test.** `TestScatterIsSeldomCalledAChangeAndALargeChangeIsFound`, `TestTheCommandTellsAChangeFromScatter`, and the shared cases, in Go and in a browser.

@@ -1,12 +1,13 @@
 // The page's address. Its fragment holds what is being looked at, so that a bookmark and the Back button bring it back.
 
 import { get, pathOf, useToken } from "./api.js";
-import { MAP_MEASURES } from "./colours.js";
+import { MAP_MEASURES, mapMeasures } from "./colours.js";
 import { $ } from "./dom.js";
-import { centre, chosen, chosenID, chosenQuery, measure, pickedColouring, search, study, ticked, vehicles, vehiclesOfAddress, view, watch } from "./state.js";
+import { UNITS } from "./format.js";
+import { centre, chosen, chosenID, chosenQuery, measure, pickedColouring, search, study, ticked, unit, vehicles, vehiclesOfAddress, view, watch } from "./state.js";
 
 // Any other field is one of the History tab's form.
-const FIELDS = ["token", "view", "search", "query", "with", "colour", "figure", "vehicles", "map"];
+const FIELDS = ["token", "view", "search", "query", "with", "colour", "figure", "vehicles", "unit", "map"];
 
 let tickedIDs; // from the address, until their queries have been loaded
 let acted = false; // whether the user has just clicked or chosen something
@@ -17,11 +18,12 @@ export function readAddress() {
   if (fields.has("token")) useToken(fields.get("token"));
   if (fields.has("query")) chosenID.set(fields.get("query"));
   if (fields.has("map")) centre.set(fields.get("map"));
+  if (UNITS.includes(fields.get("unit"))) unit.set(fields.get("unit"));
   search.set(($("search").value = fields.get("search") ?? ""));
   view.set(["history", "cluster"].includes(fields.get("view")) ? fields.get("view") : "traffic");
   if (fields.has("show")) study.set(Object.fromEntries([...fields].filter(([key]) => !FIELDS.includes(key))));
   pickedColouring.set(fields.get("colour"));
-  measure.set(MAP_MEASURES.includes(fields.get("figure")) ? fields.get("figure") : MAP_MEASURES[0]);
+  measure.set(mapMeasures().includes(fields.get("figure")) ? fields.get("figure") : MAP_MEASURES[0]);
   vehicles.set(fields.get("vehicles") ?? "");
   vehiclesOfAddress.set(fields.has("vehicles"));
   const ids = (tickedIDs = fields.getAll("with"));
@@ -44,6 +46,7 @@ function currentFields() {
   if (pickedColouring.value) fields.set("colour", pickedColouring.value);
   if (measure.value !== MAP_MEASURES[0]) fields.set("figure", measure.value);
   if (vehicles.value || vehiclesOfAddress.value || chosen()?.classes) fields.set("vehicles", vehicles.value);
+  fields.set("unit", unit.value);
   if (centre.value) fields.set("map", centre.value);
   return fields;
 }
@@ -58,7 +61,7 @@ export function startAddress() {
     }, { capture: true });
   }
   const stepOf = (fields) => String(new URLSearchParams([...fields].filter(([key, value]) => value && key !== "search" && key !== "map")));
-  watch([view, search, chosenID, chosenQuery, study, ticked, pickedColouring, measure, vehicles, centre], () => {
+  watch([view, search, chosenID, chosenQuery, study, ticked, pickedColouring, measure, vehicles, unit, centre], () => {
     const [was, is] = [new URLSearchParams(location.hash.slice(1)), currentFields()];
     if (acted && stepOf(was) !== stepOf(is)) {
       acted = false;

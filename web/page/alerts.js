@@ -3,7 +3,7 @@
 import { change, get, pathOf } from "./api.js";
 import { $, attempt, h, onSubmit, show } from "./dom.js";
 import { alerts, chosen, chosenID, chosenQuery, loadAlerts, reachable, unit, watch } from "./state.js";
-import { capital, percentile, hundredths, nameOf, span, threshold, toMPS, formatInt } from "./format.js";
+import { capital, percentile, hundredths, nameOf, span, threshold, typedID, typedSpeed, formatInt } from "./format.js";
 import { timeOfDay } from "./time.js";
 
 const MAX_LISTED = 50;
@@ -96,21 +96,27 @@ function item(alert) {
 function startDialog() {
   const dialog = $("alert-dialog");
   const form = dialog.querySelector("form");
-  let query;
+  let query, suggested;
+  const suggestName = () => {
+    const name = `${nameOf(query)}-${form.elements.side.value === "above" ? "fast" : "slow"}`;
+    suggested = name;
+    for (let n = 2; isTaken(suggested); n++) suggested = `${name}-${n}`;
+    form.elements.name.value = suggested;
+  };
+  form.elements.side.onchange = () => form.elements.name.value === suggested && suggestName();
   $("add-alert").onclick = () => {
     query = chosen();
-    form.elements.name.value = `${nameOf(query)}-slow`;
-    for (let n = 2; isTaken(form.elements.name.value); n++) form.elements.name.value = `${nameOf(query)}-slow-${n}`;
+    suggestName();
     form.elements.quantile.replaceChildren(...query.quantiles.map((value) => h("option", { value }, percentile(value))));
     form.querySelector(".problem").textContent = "";
     dialog.showModal();
   };
   form.elements.cancel.onclick = () => dialog.close();
   onSubmit(form, async ({ name, quantile, side, speed, hold, webhook }, closed) => {
-    if (!name.value.trim()) throw new Error("Give it a name.");
-    if (isTaken(name.value.trim())) throw new Error("Another alert has that name.");
-    await change("PUT", pathOf("alerts", name.value.trim()), {
-      query: query.id, quantile: Number(quantile.value), [`${side.value}_mps`]: toMPS(Number(speed.value)),
+    if (side.value === "below" && typedSpeed(speed) === 0) throw new Error("No speed is below 0, so it would never trigger.");
+    if (isTaken(typedID(name))) throw new Error("Another alert has that name.");
+    await change("PUT", pathOf("alerts", typedID(name)), {
+      query: query.id, quantile: Number(quantile.value), [`${side.value}_mps`]: typedSpeed(speed),
       hold_s: Number(hold.value), webhook: webhook.value,
     }, closed);
     await loadAlerts();

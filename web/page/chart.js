@@ -8,6 +8,7 @@ import { fromMPS, numberless, poorlyObserved } from "./format.js";
 import { timeOfDay } from "./time.js";
 
 export const LINE_COLOURS = ["#0f8f83", "#1f66b3", "#b0409b", "#9a6a12", "#5a8a1f", "#55606d", "#d1521b", "#6a4fc9"];
+export const lineColour = (i) => LINE_COLOURS[i % LINE_COLOURS.length];
 
 const FIELDS = ["speed_mps", "high_mps", "low_mps"];
 const FONT = "11px Inter, system-ui, sans-serif";
@@ -24,7 +25,7 @@ export class Chart {
   // onPoint is told which answer the pointer is over, if any.
   constructor(element, query, onPoint) {
     this.query = query;
-    this.lines = LINE_COLOURS.slice(0, query.quantiles.length);
+    this.lines = query.quantiles.map((_, i) => lineColour(i));
     this.plot = new uPlot({
       ...size(element),
       ms: 1,

@@ -6,7 +6,7 @@ import { found, inView, narrowed, newestOf, showsMap } from "./finder.js";
 import { STANDSTILL, asSaved, capital, classesOf, figureOf, formatInt, fromMPS, isStandstill, isWhole, measureName, poorlyObserved, vehicleNames } from "./format.js";
 import { askHistory } from "./history/request.js";
 import { INK } from "./map.js";
-import { chosen, chosenQuery, colouring, measure, now, pickedColouring, search, signal, status, unit, vehicles, vehiclesOfAddress, view, watch, zone } from "./state.js";
+import { chosen, chosenQuery, colouring, measure, now, pickedColouring, search, signal, status, study, unit, vehicles, vehiclesOfAddress, view, watch, zone } from "./state.js";
 import { WEEKDAYS, addDays, codeOf, hourOf, startOf, today, weekdayOf } from "./time.js";
 
 // From slow to fast. Red against blue can be told apart with any kind of colour vision.
@@ -15,6 +15,7 @@ export const SPEED_BREAKS = { "km/h": [10, 20, 30, 40, 60, 80], mph: [5, 10, 20,
 const RATIO_COLOURS = ["#c22f2a", "#ec7143", "#f2b43c", "#3fae97", "#3a78c9", "#6a35ad"];
 export const NO_FIGURE = "#aab4bf";
 export const MAP_MEASURES = ["0.85", "0.5", "mean"];
+export const PAST_MEASURES = ["0.15", "0.5", "0.85", "0.95", "0.99", "mean"];
 
 const RETRY_MS = 10_000; // for a query without history, which may be being imported
 
@@ -26,6 +27,9 @@ export const usual = signal(new Map());
 export const past = signal({ answers: new Map(), compared: new Map() });
 
 const looksBack = () => view.value === "history";
+
+// mapMeasures are the figures that the map can show. History has any percentile, so there they include the chosen one.
+export const mapMeasures = () => [...new Set([...MAP_MEASURES, ...PAST_MEASURES.filter((value) => looksBack() && value === study.value.measure)])];
 
 export const showsCells = () => colouring.value === "cells" && !looksBack();
 
@@ -100,7 +104,7 @@ const mayYetBeImported = (answer) => answer && !supportsComparison({ observed: a
 
 export function startColours({ demo }) {
   $("colouring").onchange = ({ target }) => pickedColouring.set(target.value);
-  $("measure").append(...MAP_MEASURES.map((value) => h("option", { value }, capital(measureName(value)))));
+  watch([view, study], () => mapMeasures().includes(measure.value) || measure.set(MAP_MEASURES[0]));
   $("measure").onchange = ({ target }) => measure.set(target.value);
   // Until the user picks, the map shows the most that its queries allow. Many cities have few known limits, and bus routes none.
   const haveLimits = new Set(); // searches and vehicles; they are remembered, so that moving the map does not switch back and forth
@@ -113,7 +117,7 @@ export function startColours({ demo }) {
     if (showsMap() && !vehiclesOfAddress.value && narrowed(inView).length === 0 && inView.value.queries.length > 0 && !search.value) vehicles.set(classesOf(inView.value.queries[0]));
   });
   watch([chosenQuery], () => chosen() && !vehiclesOfAddress.value && vehicles.set(classesOf(chosen())));
-  watch([colouring, measure, unit, view, zone, search, inView, found, vehicles], () => showLegend(demo));
+  watch([colouring, measure, unit, view, study, zone, search, inView, found, vehicles], () => showLegend(demo));
   let [hour, retriedAt] = ["", 0];
   every(500, async () => {
     if (colouring.value !== "usual" || looksBack()) return;
@@ -137,6 +141,7 @@ function showLegend(demo) {
   const classes = [...new Set(["", vehicles.value, ...[inView, found].flatMap(({ value }) => value.queries.map(classesOf))])].sort();
   show($("colouring"), Object.entries(all).map(([value, { title }]) => h("option", { value, disabled: value === "cells" && looksBack() }, title)));
   $("colouring").value = colouring.value === "cells" && looksBack() ? "speed" : colouring.value;
+  show($("measure"), mapMeasures().map((value) => h("option", { value }, capital(measureName(value)))));
   Object.assign($("measure"), { value: measure.value, hidden: showsCells() || colouring.value === "over" });
   const [sole, ...others] = new Set(narrowed(inView).map(classesOf));
   const shown = search.value ? (others.length === 0 && sole) || "" : vehicles.value;

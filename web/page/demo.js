@@ -61,5 +61,6 @@ function outageHint(stopped) {
   if (stopped.length === 0) return "It stops at once, as in a power cut.";
   const stuck = stationStates().filter(({ group }) => group?.members.filter(running).length < 2).map(({ id }) => id);
   if (stuck.length > 0) return `Only one copy is left of the readings of ${stations(stuck)}. Streets that need it say “incomplete”, and never guess. The rest go on.`;
-  return `${capital(stations(stopped))} ${stopped.length > 1 ? "are" : "is"} dead. Others have copies and stand in, so no answer is lost.`;
+  if (stopped.length > 1) return `${capital(stations(stopped))} are dead. Streets whose readings are out of reach say “incomplete”, and never guess. The rest go on.`;
+  return `${capital(stations(stopped))} is dead. Others have copies of what it saved, and stand in.`;
 }

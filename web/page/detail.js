@@ -1,14 +1,15 @@
 // The panel under the map: the chosen query's answers, as figures and as a chart.
 
 import { change, get, subscribe, pathOf, pathOfShown } from "./api.js";
-import { Chart, LINE_COLOURS } from "./chart.js";
+import { Chart, lineColour } from "./chart.js";
 import { download, rowOf } from "./csv.js";
 import { $, attempt, h, show } from "./dom.js";
 import { overdue, reload } from "./finder.js";
-import { band, capital, counted, describeUsage, figureOf, graceSpan, measureName, nameOf, numberless, observedShare, span, standingShare, terms, unitOf, wayOf } from "./format.js";
+import { band, capital, counted, describeUsage, figureOf, graceSpan, measureName, nameOf, numberless, observedShare, percent, span, standingShare, terms, threshold, unitOf, wayOf } from "./format.js";
 import { askHistory } from "./history/request.js";
 import { alerts, choose, chosen, chosenID, chosenQuery, signal, now, reachable, status, unit, usage, view, watch, zone } from "./state.js";
 import { timeOfDay } from "./time.js";
+import { worst } from "./worst.js";
 
 // Gateways keep five minutes of answers. Asking for a little less avoids a gap at the start.
 const KEPT_MS = 285_000;
@@ -27,25 +28,30 @@ export function startDetail(city) {
     if (chosen()?.generation === query?.generation) return;
     stop?.();
     chart?.destroy();
+    const kept = seriesOf(query) === seriesOf(chosen()) ? answers.value : [];
     [query, chart] = [chosen()];
     [$("chosen").hidden, $("nothing-chosen").hidden] = [!query, Boolean(query)];
-    answers.set([]);
+    answers.set(kept);
     pointedAt.set(undefined);
     if (!query) return;
     $("add-alert").hidden = Boolean(query.mixed_with);
     chart = new Chart($("chart"), query, (answer) => pointedAt.set(answer));
     const after = Math.floor(now()) - (query.grace_ms ?? 0) - KEPT_MS;
-    stop = subscribe(query, after, (answer) => answers.set([...answers.value.slice(1 - MAX_ANSWERS), answer]));
+    stop = subscribe(query, Math.max(after, kept.at(-1)?.end_ms ?? 0), (answer) => answers.set([...answers.value.slice(1 - MAX_ANSWERS), answer]));
+    if (kept.length > 0) return;
     const asked = query;
     earlier(query, after, city).then((older) => asked === query && answers.set([...older, ...answers.value]));
   });
-  watch([answers, unit, zone, alerts, status], () => chart?.show(answers.value, alerts.value.filter((alert) => alert.query === query.id)));
-  watch([answers, unit, zone, pointedAt, reachable, usage, view], () => query && showFigures(query, pointedAt.value, answers.value.at(-1)));
+  watch([answers, unit, zone, alerts, status, reachable], () => chart?.show(answers.value, alerts.value.filter((alert) => alert.query === query.id)));
+  watch([answers, unit, zone, pointedAt, reachable, usage, view, worst], () => query && showFigures(query, pointedAt.value, answers.value.at(-1)));
 
   $("look-back").onclick = () => (choose(query), view.set("history"));
   $("download").onclick = () => attempt(() => download(nameOf(query), answers.value.map((answer) => rowOf(query, answer, measuresOf(query)))));
   $("remove-query").onclick = () => attempt(() => remove(query));
 }
+
+// seriesOf is the same before and after a change that leaves a query's figures as they were, such as a new name or limit.
+const seriesOf = (query) => query && String([query.first_generation, query.window_s, query.refresh_s, query.grace_ms, query.min_count, query.quantiles]);
 
 // earlier returns answers up to a time, for a query that refreshes so seldom that a gateway has few or none of them.
 // They are its newest answer and, if its windows are whole bins, earlier windows from history.
@@ -75,9 +81,12 @@ function showFigures(query, pointedAt, newest) {
     return show($("readout"), h("p.state.warn", "Waiting for data"), h("p.hint", `The last figures were for ${timeOfDay(answer.end_ms)}.`));
   }
   const kind = numberless(query, answer);
-  const past = answer !== newest && h("p.state.warn", `Not now, but at ${timeOfDay(answer.end_ms)}`);
+  const rank = !pointedAt && worst.value?.ranking.find((one) => one.query === query.id && !one.standstill);
+  const past = (answer !== newest || overdue(query, answer)) && h("p.state.warn", `Not now, but at ${timeOfDay(answer.end_ms)}`);
   const notes = [
     query.mixed_with && h("p.hint.warn", `This road cannot be told apart from ${query.mixed_with}, so the figures are of both.`),
+    rank && query.weight === "distance" && h("p.hint",
+      `“Worst now” goes by ${threshold(rank.share_of_limit * rank.limit_mps)}, ${percent(rank.share_of_limit)} of the limit, since it counts the time in queues.`),
     answer.observed < 1 && h("p.hint", `This period was only ${observedShare(answer)}.`),
     answer.status === "ok" && answer.refused > 0 && h("p.hint", `${counted(answer.refused, "reading")} from around here came too late or too early to be saved.`),
     answer.status === "ok" && answer.silent_stations > 0 && h("p.hint", `${counted(answer.silent_stations, "station")} here could not be reached.`),
@@ -86,7 +95,7 @@ function showFigures(query, pointedAt, newest) {
   show($("readout"), past, notes.shift(),
     kind && [h(`h3.${kind.tone}`, kind.title), h("p.hint", `At ${timeOfDay(answer.end_ms)}. ${kind.why(answer)}`)],
     answer.status === "ok" && [
-      query.quantiles.map((quantile, i) => figure(query, answer, quantile, LINE_COLOURS[i])).reverse(),
+      query.quantiles.map((quantile, i) => figure(query, answer, quantile, lineColour(i))).reverse(),
       figure(query, answer, "over"),
       h("p.hint", `Mean ${figureOf(query, answer, "mean").value.toFixed(1)} ${unit.value}`, !kind && answer.standing >= 0.01 && ` · ${standingShare(answer)} standing`,
         h("br"), `${counted(answer.count, "reading")} to ${timeOfDay(answer.end_ms)}`),

@@ -2,6 +2,7 @@
 // Both kinds have `kind`, `redraw(widthM)` and `discard()`.
 
 import { shapeOf } from "./map.js";
+import { view } from "./state.js";
 
 const STYLE = { color: "#1f66b3", weight: 2.5, fillOpacity: 0.15, interactive: false };
 
@@ -16,6 +17,7 @@ export class Drawing {
   }
 
   add({ latlng }) {
+    if (view.value !== "traffic") return; // the other tabs hide its form
     const point = L.marker(latlng, { draggable: true, keyboard: false, icon: L.divIcon({ className: "vertex", iconSize: [13, 13] }) });
     this.points.push(point.on("drag", () => this.redraw()).on("click", L.DomEvent.stop).addTo(this.layers));
     this.redraw();

@@ -3,7 +3,7 @@
 import { change, pathOfShown } from "./api.js";
 import { $, h, onSubmit } from "./dom.js";
 import { reload } from "./finder.js";
-import { SPANS, fromMPS, nameOf, span, toMPS } from "./format.js";
+import { SPANS, fromMPS, nameOf, span, toMPS, typedSpeed } from "./format.js";
 import { choose, chosen } from "./state.js";
 
 export function startEdit(city) {
@@ -26,6 +26,7 @@ export function startEdit(city) {
     if (!fields.name.value.trim()) throw new Error("Give it a name.");
     // A field that is left alone is not sent, so that its rounding changes nothing, and nor does it undo somebody else's change.
     const changes = Object.entries(read(fields)).filter(([key, value]) => value !== shown[key]);
+    if (changes.some(([key]) => key === "limit_mps")) typedSpeed(fields.limit);
     if (changes.length > 0) choose(await (await change("PATCH", pathOfShown(query), Object.fromEntries(changes), closed)).json());
     reload();
     dialog.close();

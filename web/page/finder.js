@@ -52,6 +52,7 @@ function follow(result, wanted) {
     afresh ||= asked !== loaded.asked || (revision !== loaded.revision && now() - loaded.at > RELOAD_MS);
     // The more answers there are, the less often they are loaded: a millisecond for each.
     if (!asked || (!afresh && now() - loaded.answeredAt < result.value.queries.length)) return;
+    const askedAt = now();
     const [latest, list] = await Promise.all([get(`v1/latest?${asked}`), afresh && get(`v1/queries?${asked}`)]);
     if (asked !== parameters()) return;
     if (list) loaded = { asked, revision, at: now() };
@@ -61,7 +62,7 @@ function follow(result, wanted) {
     const changed = queries.filter(({ id, generation }) => answers.has(id) && answers.get(id).generation !== generation);
     for (const { id } of changed) answers.delete(id);
     if (changed.length > 0 || latest.total !== total) loaded.asked = undefined;
-    result.set({ queries, best, answers, total, words });
+    result.set({ queries, best, answers, askedAt, total, words });
   };
   every(1000, load);
   return (afresh) => load(afresh).catch(console.warn);
@@ -77,6 +78,9 @@ function arrange(queries, words) {
   return { queries, best: words ? queries.filter((query) => plain(nameOf(query)).startsWith(start)).sort(alongTheRoute) : [] };
 }
 
+// matchesByID reports whether the search has a word that the query's name lacks.
+export const matchesByID = (query) => plain(search.value).split(" ").some((word) => !plain(nameOf(query)).includes(word) && plain(query.id).includes(word));
+
 // The stretches of a road or a route have the same name up to a comma, and are registered one after another.
 const alongTheRoute = (a, b) => collate(nameOf(a).split(",")[0], nameOf(b).split(",")[0]) || a.first_generation - b.first_generation;
 
@@ -88,8 +92,8 @@ export function overdue(query, answer, slackMS = 2000) {
   return now() - answer.end_ms > 1000 * (query.refresh_s + wait) + Math.max(extraGraceMS.value, query.grace_ms ?? 0) + slackMS;
 }
 
-// newestOf returns a query's newest answer among those loaded, unless that is out of date.
-export function newestOf(query, { answers }) {
+// newestOf returns a query's newest answer among those loaded, unless that was overdue when it was asked for, or that is long ago.
+export function newestOf(query, { answers, askedAt }) {
   const answer = answers.get(query.id);
-  return answer && !overdue(query, answer, 8000) ? answer : undefined;
+  return answer && !overdue(query, answer, 2500 + Math.min(now() - askedAt, 5500)) ? answer : undefined;
 }

@@ -5,8 +5,8 @@ import { $, attempt, h, onSubmit } from "./dom.js";
 import { Districts, Drawing, isLine } from "./drawing.js";
 import { found, inView, reload } from "./finder.js";
 import { backfillFrom } from "./history/backfill.js";
-import { chosenID, status } from "./state.js";
-import { HEADINGS, SPANS, asSaved, capital, counted, graceSpan, hundredths, ordinal, span, toMPS } from "./format.js";
+import { chosenID, status, unit, watch } from "./state.js";
+import { HEADINGS, SPANS, asSaved, capital, counted, fromMPS, graceSpan, hundredths, ordinal, span, toMPS, typedID, typedSpeed } from "./format.js";
 
 const FITTED_AT_ONCE = 100;
 
@@ -34,6 +34,11 @@ export function startForm(map, city) {
   document.addEventListener("keydown", ({ key }) => key === "Escape" && !document.querySelector("dialog[open]") && close());
   onSubmit(form, (_, closed) => register(city, closed));
   explainPrecision();
+  let typedIn = unit.value;
+  watch([unit], () => {
+    for (const field of [fields.limit, fields.least_speed]) field.value &&= Number(fromMPS(toMPS(Number(field.value), typedIn)).toFixed(3));
+    typedIn = unit.value;
+  });
 }
 
 function open(place, title, hint) {
@@ -47,7 +52,7 @@ function open(place, title, hint) {
   while ([...inView.value.queries, ...found.value.queries].some(({ id }) => id === `${drawnArea.kind}-${n}`)) n++;
   fields.name.value = `${drawnArea.kind}-${n}`;
   offerGraces();
-  fields.direction.value = fields.limit.value = fields.classes.value = "";
+  fields.direction.value = fields.limit.value = fields.classes.value = fields.least_speed.value = fields.least_count.value = "";
   form.hidden = false;
   (drawnArea.kind === "districts" ? fields.property : $("map")).focus();
 }
@@ -115,7 +120,7 @@ async function checkNoAlerts(ids) {
 }
 
 async function register(city, closed) {
-  const limit = toMPS(Number(fields.limit.value)) || undefined;
+  const limit = typedSpeed(fields.limit) || undefined;
   const terms = {
     heading_deg: HEADINGS[fields.direction.value],
     direction: fields.direction.value === "along" ? "along" : undefined,
@@ -126,12 +131,12 @@ async function register(city, closed) {
     refresh_s: Number(fields.refresh.value),
     grace_ms: Number(fields.grace.value) || undefined,
     epsilon: Number(fields.epsilon.value),
-    min_speed_mps: asSaved(toMPS(Number(fields.least_speed.value))),
+    min_speed_mps: asSaved(typedSpeed(fields.least_speed)),
     min_count: Number(fields.least_count.value),
     backfill_from_ms: backfillFrom(city),
     width_m: drawnArea.kind === "area" ? undefined : Number(fields.width.value),
   };
-  let id = fields.name.value.trim();
+  let id;
   if (drawnArea.kind === "districts") {
     const areas = drawnArea.collection(drawnArea.namingOptions()[fields.property.selectedIndex].names);
     const roads = areas.features.filter(({ geometry }) => isLine(geometry));
@@ -142,10 +147,11 @@ async function register(city, closed) {
     id = areas.features[0].id;
   } else {
     drawnArea.check();
-    if (!id) throw new Error("Give it a name.");
+    id = typedID(fields.name);
     const [place] = await fit([{ area: drawnArea.geometry(), width_m: terms.width_m }]);
     await checkNoAlerts([id]);
     await change("PUT", pathOf("queries", id), { ...terms, ...place, limit_mps: limit, thresholds_mps: limit && !place.mixed_with ? [limit] : undefined }, closed).catch((error) => {
+      if (error.message.includes("is another query's")) throw new Error("Another place has that name.");
       if (error.message.includes("self-crossing")) throw new Error("The outline crosses itself. Drag a corner to untangle it.");
       throw error.message.includes("outside the city") ? new Error("This is outside the city, so it would have no readings.") : error;
     });

@@ -4,12 +4,29 @@ import { unit } from "./state.js";
 
 const PER_MPS = { "km/h": 3.6, mph: 3600 / 1609.344 };
 
+const MAX_MPS = 163.8;
+
 export const UNITS = Object.keys(PER_MPS);
 export const fromMPS = (mps) => mps * PER_MPS[unit.value];
-export const toMPS = (shown) => shown / PER_MPS[unit.value];
+export const toMPS = (shown, inUnit = unit.value) => shown / PER_MPS[inUnit];
 export const asSaved = (mps) => Math.round(100 * mps) / 100; // what a reading of this speed is saved as
 export const speed = (mps) => fromMPS(mps).toFixed(1);
 export const threshold = (mps) => `${Number(speed(mps))} ${unit.value}`;
+
+// typedSpeed is the speed in a form's field, in m/s.
+export function typedSpeed(field) {
+  const mps = toMPS(Number(field.value));
+  if (mps > MAX_MPS) throw new Error(`A speed can be at most ${Math.floor(fromMPS(MAX_MPS))} ${unit.value}.`);
+  return mps;
+}
+
+// typedID is the name in a form's field. It becomes part of a URL, in which dots or a slash alone mean something else.
+export function typedID(field) {
+  const id = field.value.trim();
+  if (!id) throw new Error("Give it a name.");
+  if ([".", "..", "/"].includes(id)) throw new Error(`It cannot be called “${id}”. Choose another name.`);
+  return id;
+}
 
 // A measure is a quantile as text, "mean", or "over" for the share of the traffic above the limit.
 export const measureName = (measure) => ({ mean: "mean", over: "share above the limit" })[measure] ?? percentile(Number(measure));
@@ -77,6 +94,11 @@ export function stations(ids) {
 
 export const graceSpan = (ms) => span(Math.floor(ms / 1000));
 
+// lateness marks a figure in a list as one that is old because it waited for late readings, or one to which those can still add.
+export function lateness({ final, cutoff_ms, end_ms }) {
+  return [cutoff_ms - end_ms >= 2000 && `${graceSpan(cutoff_ms - end_ms)} ago`, final === false && "so far"].filter(Boolean);
+}
+
 export const HEADINGS = { northbound: [315, 45], eastbound: [45, 135], southbound: [135, 225], westbound: [225, 315] };
 
 const headingName = (range) => Object.keys(HEADINGS).find((name) => String(HEADINGS[name]) === String(range)) ?? `heading ${range.join("° to ")}°`;
@@ -97,7 +119,7 @@ export function terms(query) {
     query.mixed_with && `mixed with ${query.mixed_with}`,
     query.classes ? `${vehicleNames(classesOf(query))} only` : "all traffic",
     query.heading_deg && headingName(query.heading_deg),
-    query.limit_mps && `limit ${Math.round(fromMPS(query.limit_mps))} ${unit.value}`,
+    query.limit_mps && `limit ${threshold(query.limit_mps)}`,
     query.min_speed_mps && `over ${threshold(query.min_speed_mps)}`,
     query.weight === "distance" ? "like a roadside survey" : "by time spent",
   ].filter(Boolean).join(" · ");

@@ -31,7 +31,9 @@ export function health() {
   if (needsToken()) return { tone: "bad", words: "Not live: an access token is needed" };
   if (!reachable.value) return { tone: "bad", words: "Gridline cannot be reached. Trying again…" };
   const { nodes, groups, leader } = status.value;
-  if (!leader) return { tone: "warn", words: "Speeds are live, but nothing can be added or removed just now" };
+  if (!leader) return { tone: "warn", words: "No coordinator leads, so nothing can be added or removed just now" };
+  const mergers = nodes.filter(({ role }) => role === "merger");
+  if (!mergers.some(({ alive }) => alive)) return { tone: "bad", words: "No speeds are being worked out" };
   const late = groups.filter(isLate).map(({ group }) => group);
   if (late.length > 0) return { tone: "bad", words: `Data from ${stations(late)} is held up` };
   const rate = `${formatInt(groups.reduce((sum, group) => sum + group.readings_per_s, 0))} readings a second`;

@@ -1,8 +1,8 @@
 // The search, and the list of queries: each with its newest answer, or in the History tab with a box to tick.
 
 import { $, h, narrow, show } from "./dom.js";
-import { found, inView, listed, newestOf, showsMap } from "./finder.js";
-import { capital, counted, figureOf, formatInt, isStandstill, measureName, nameOf, numberless, observedShare, terms } from "./format.js";
+import { found, inView, listed, matchesByID, newestOf, showsMap } from "./finder.js";
+import { capital, counted, figureOf, formatInt, isStandstill, lateness, measureName, nameOf, numberless, observedShare, terms } from "./format.js";
 import { extentOf, reveal } from "./map.js";
 import { choose, chosenID, chosenQuery, measure, reachable, search, status, studied, study, ticked, unit, view, watch } from "./state.js";
 
@@ -92,7 +92,8 @@ function row(map, query, answer, tabIndex) {
   const [figure, caption] = looksBack ? [h("span")] : headline(query, answer);
   return h("li",
     looksBack && h("button.tick", { role: "checkbox", ariaChecked: selected, ariaLabel: `Add ${nameOf(query)}`, tabIndex: -1, onclick: tick }),
-    h("button.item", { ariaPressed: selected, tabIndex, onclick }, h("b", nameOf(query)), figure, h("small.clipped", capital(terms(query))), h("small.number", caption)));
+    h("button.item", { ariaPressed: selected, tabIndex, onclick }, h("b", nameOf(query)), figure,
+      h("small.clipped", matchesByID(query) && `${query.id} · `, capital(terms(query))), h("small.number", caption)));
 }
 
 // The headline is the map's figure, if the query has it.
@@ -102,5 +103,5 @@ function headline(query, answer) {
   if (kind) return [h(`span.state.${kind.tone}`, kind.title)];
   const shown = figureOf(query, answer, measure.value) ? measure.value : answer.values[0].quantile;
   const caption = query.mixed_with ? "of two roads" : answer.observed < 1 ? observedShare(answer) : measureName(shown).replace(" percentile", "");
-  return [h("span.number", h("b", figureOf(query, answer, shown).value.toFixed(1)), h("small", ` ${unit.value}`)), caption];
+  return [h("span.number", h("b", figureOf(query, answer, shown).value.toFixed(1)), h("small", ` ${unit.value}`)), [caption, ...lateness(answer)].join(", ")];
 }

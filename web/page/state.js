@@ -84,14 +84,28 @@ export async function loadStatus() {
   }
 }
 
+const nullIfGone = (error) => (error.status === 404 ? null : Promise.reject(error));
+
 // loadChosen follows the chosen id, also when its query is changed, or deleted and made again. While there is none, the query is null.
 async function loadChosen() {
   const id = chosenID.value;
   if (!id) return;
-  const query = await get(`${pathOf("queries", id)}?usage=true`).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
+  const query = await get(`${pathOf("queries", id)}?usage=true`).catch(nullIfGone);
   if (id !== chosenID.value) return;
   usage.set(query?.usage);
   if (!query || query.generation !== chosen()?.generation) chosenQuery.set(query);
+}
+
+let tickedAt; // a revision
+
+// loadTicked follows the ticked queries when they are changed, and drops those that are deleted.
+async function loadTicked() {
+  const [was, { revision }] = [ticked.value, status.value];
+  if (!was || view.value !== "history" || revision === tickedAt) return;
+  const is = await Promise.all(was.map(({ id }) => get(pathOf("queries", id)).catch(nullIfGone)));
+  if (was !== ticked.value) return;
+  tickedAt = revision;
+  ticked.set(is.filter(Boolean));
 }
 
 export const loadAlerts = async () => alerts.set((await get("v1/alerts")).alerts ?? []);
@@ -102,6 +116,7 @@ export function keepUpToDate({ demo }) {
   setInterval(() => performance.now() - statusAt > STATUS_MS + 1000 && reachable.set(false), 1000);
   every(1000, loadAlerts);
   every(2000, loadChosen);
+  every(5000, loadTicked);
   watch([chosenID], () => loadChosen().catch(console.warn));
   every(1000, async () => (demo || view.value === "cluster") && plan.set(await get("v1/plan")));
 }

@@ -2,13 +2,13 @@
 
 import { every, get, pathOf } from "./api.js";
 import { $, attempt, h, narrow, show } from "./dom.js";
-import { STANDSTILL, counted, fromMPS, percent } from "./format.js";
+import { STANDSTILL, counted, lateness, percent, threshold } from "./format.js";
 import { extentOf, reveal } from "./map.js";
 import { choose, reachable, search, signal, unit, view, watch } from "./state.js";
 
 const LISTED = 20;
 
-const worst = signal(); // with the search that it is for; null if it could not be loaded
+export const worst = signal(); // with the search that it is for; null if it could not be loaded
 
 export function startWorst(map) {
   const section = $("worst");
@@ -27,20 +27,21 @@ export function startWorst(map) {
     const hint = (words) => h("li.hint", words);
     if (!reachable.value || worst.value === null) return show($("worst-list"), hint("Unknown until Gridline answers again."));
     if (worst.value?.words !== search.value) return show($("worst-list"), hint("Loading…"));
-    const { ranking, total } = worst.value;
-    show($("worst-list"), ranking.map((rank) => row(map, rank)),
-      hint(total > 0 ? `Of ${counted(total, "place")} with a sure figure.` : "No place has a sure figure against a limit, or a sure standstill."));
+    const { ranking, answers, total } = worst.value;
+    show($("worst-list"), ranking.map((rank, i) => row(map, rank, answers[i])),
+      hint(total > 0 ? `Of ${counted(total, "place")} with a figure.` : "No place has a sure figure against a limit, or a sure standstill."));
   });
 }
 
-function row(map, { query: id, name, limit_mps, share_of_limit, standstill }) {
+function row(map, { query: id, name, limit_mps, share_of_limit, standstill }, answer) {
   const onclick = () => attempt(async () => {
     const query = await get(pathOf("queries", id));
     choose(query);
     reveal(map, extentOf(query));
     if (narrow.matches) $("stage").scrollIntoView({ behavior: "smooth" });
   });
-  const figure = standstill ? h(`span.state.${STANDSTILL.tone}`, STANDSTILL.title)
-    : h("span.number", h("b", percent(share_of_limit)), h("small", ` of ${Math.round(fromMPS(limit_mps))} ${unit.value}`));
+  const marks = lateness(answer).map((words) => `, ${words}`);
+  const figure = standstill ? h(`span.state.${STANDSTILL.tone}`, STANDSTILL.title, marks)
+    : h("span.number", h("b", percent(share_of_limit)), h("small", ` of ${threshold(limit_mps)}`, marks));
   return h("li", h("button.item", { onclick, title: name }, h("b.clipped", name), figure));
 }

@@ -1,6 +1,6 @@
 // The History tab: its form, and running the view that the form chooses.
 
-import { MAP_MEASURES } from "../colours.js";
+import { PAST_MEASURES } from "../colours.js";
 import { download } from "../csv.js";
 import { $, attempt, h, narrow, show } from "../dom.js";
 import { found, inView, narrowed } from "../finder.js";
@@ -25,7 +25,7 @@ function periods() {
 }
 
 const STEPS = { 300: "5 minutes", 900: "Quarter hour", 3600: "Hour", 86400: "Day" };
-const MEASURES = ["0.15", "0.5", "0.85", "0.95", "0.99", "mean", "over"];
+const MEASURES = [...PAST_MEASURES, "over"];
 
 export function startHistory(city, { demo }) {
   const fill = (name, options) => form.elements[name].append(...options.map(([value, title]) => h("option", { value }, title)));
@@ -62,12 +62,19 @@ export function startHistory(city, { demo }) {
   narrow.onchange = () => ((shown = undefined), study.set(study.value));
 }
 
+// isOffered reports whether a field of the form can have a value, which may be from a damaged bookmark.
+function isOffered([name, value]) {
+  const field = form.elements.namedItem(name);
+  if (field?.type === "date") return /^\d{4}-\d\d-\d\d$/.test(value) && Date.parse(value) > 0 && value < "9999" && addDays(value, 0) === value;
+  return name === "show" || [...(field?.options ?? [])].some((option) => option.value === value);
+}
+
 // withDefaults completes the form. Unless its dates are given, the period before is the same days of the week, just before.
 function withDefaults() {
-  const choices = { period: "7-days", day: today(), days: "all", start: "0", end: "24", step: "900", measure: "0.85", ...study.value };
-  const [, first, last] = periods()[choices.period] ?? periods()["7-days"];
-  const isDate = (name) => /^\d{4}-\d\d-\d\d$/.test(choices[name]) && Date.parse(choices[name]) > 0;
-  if (first !== undefined || !isDate("from") || !isDate("to")) Object.assign(choices, { from: addDays(today(), first ?? -7), to: addDays(today(), last ?? -1) });
+  const chosen = Object.fromEntries(Object.entries(study.value).filter(isOffered));
+  const choices = { period: "7-days", day: today(), days: "all", start: "0", end: "24", step: "900", measure: "0.85", ...chosen };
+  const [, first, last] = periods()[choices.period];
+  if (first !== undefined || !choices.from || !choices.to) Object.assign(choices, { from: addDays(today(), first ?? -7), to: addDays(today(), last ?? -1) });
   const back = -7 * Math.ceil((Math.abs(daysBetween(choices.from, choices.to)) + 1) / 7);
   return { before_from: addDays(choices.from, back), before_to: addDays(choices.to, back), ...choices, show: Object.hasOwn(VIEWS, choices.show) ? choices.show : "time" };
 }
@@ -76,7 +83,7 @@ function showForm() {
   const choices = withDefaults();
   document.body.dataset.study = choices.show;
   const open = (name) => {
-    if (name === "map" && MAP_MEASURES.includes(choices.measure)) measure.set(choices.measure);
+    if (name === "map" && PAST_MEASURES.includes(choices.measure)) measure.set(choices.measure);
     study.set({ ...study.value, show: name });
   };
   show($("studies"), Object.entries(VIEWS).map(([value, { title }]) => h("button", { value, ariaPressed: value === choices.show, onclick: () => open(value) }, title)));

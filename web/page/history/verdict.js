@@ -9,7 +9,7 @@ const MOST_APART = 0.1;
 
 // The least changes that show in the figures, that matter, and that are more than one day differs from another: in m/s, and in points.
 export const SPEED = { visible: 0.03, notable: 1 / 3.6, betweenDays: (level) => 0.1 * level, down: "slower", up: "faster" };
-export const SHARE = { visible: 0.1, notable: 3, betweenDays: () => 10, down: "less speeding", up: "more speeding" };
+export const SHARE = { visible: 0.1, notable: 3, betweenDays: () => 20, down: "less speeding", up: "more speeding" };
 
 export const CHANCE = "may be chance";
 
