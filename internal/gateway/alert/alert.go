@@ -114,6 +114,7 @@ type State struct {
 
 	ForeignSpeed Foreign `json:"foreign_speed,omitzero"`
 	ForeignData  Foreign `json:"foreign_data,omitzero"`
+	Lapse        Lapse   `json:"lapse,omitzero"`
 
 	FirstKey uint64 `json:"first_key,omitempty"` // the query's, which tells it from another with the same id
 	DueMS    int64  `json:"due_ms,omitempty"`    // the end of its next window
@@ -127,6 +128,11 @@ type State struct {
 func (s *State) hasEpisode() bool {
 	return s.Speed.SinceMS != 0 || s.Data.SinceMS != 0 || s.ForeignSpeed.Firing || s.ForeignData.Firing
 }
+
+func (s *State) speedFires() bool { return s.Speed.Firing || s.ForeignSpeed.Firing }
+
+// lacksReadings reports whether a window has too few readings for a value, and nothing explains that.
+func (o Outcome) lacksReadings() bool { return o == NoTraffic || o == Unsettled }
 
 // Start is a rule's state before any window.
 func (r *Rule) Start() State { return State{CreatedMS: r.CreatedMS, EndMS: r.CreatedMS} }
@@ -144,9 +150,10 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	switch s.Mixed, s.reason = mixed, byTraffic; {
 	case mixed:
 		outcome, s.Speed, s.reason = Missing, Episode{}, roadMixed // what fired may have been the other road's
-	case (s.Speed.Firing || s.ForeignSpeed.Firing) && (outcome == Unsettled || outcome == NoTraffic && below):
+	case outcome.lacksReadings() && s.Lapse.Ended && below: // Traffic has moved.
+	case outcome.lacksReadings() && s.speedFires() && below:
 		outcome = Missing
-	case outcome == NoTraffic || outcome == Unsettled:
+	case outcome.lacksReadings():
 		s.reason = noReadings
 	case outcome == Clear && s.Speed.Firing && r.shareOfLimit() != nil && r.limitMPS != s.LimitMPS:
 		s.reason = limitChanged
@@ -158,9 +165,9 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 			s.UnseenMS = 0
 		}
 		s.Speed.extend(a.EndMS, a.EndMS, hold+s.UnseenMS)
-		s.Value, s.Standstill = value, below && a.Standstill()
+		s.Value, s.Standstill, s.Lapse = value, below && a.Standstill(), Lapse{}
 		s.CutoffMS, s.Final, s.LimitMPS = a.CutoffMS, a.Final, r.limitMPS
-	case outcome == Clear || outcome == NoTraffic || !s.Speed.Firing:
+	case outcome == Clear || outcome.lacksReadings() || !s.Speed.Firing:
 		s.Speed = Episode{}
 	}
 	switch {
@@ -173,7 +180,7 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	}
 	s.EndMS = a.EndMS
 	s.Last = outcome
-	s.endForeign(mixed || outcome == Clear || outcome == NoTraffic, outcome != Missing)
+	s.endForeign(mixed || outcome == Clear || outcome.lacksReadings(), outcome != Missing)
 	return s
 }
 

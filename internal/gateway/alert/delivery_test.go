@@ -86,7 +86,7 @@ func TestAnEpisodeThatOnlyADeadGatewayHadIsResolved(t *testing.T) {
 				return r
 			}
 			r, record := after(c.own), saveAll(after(c.dead).matches, waiting().Debts)[shardIndex("q")]
-			adopt := func() { events, _ := r.matches.Adopt(record); r.hear(events) }
+			adopt := func() { events, _ := r.matches.Adopt(shardIndex("q"), record); r.hear(events) }
 			adopt()
 			r.expect(t, c.atOnce)
 			r.step(q, window('B', 6), window('C', 7))

@@ -9,6 +9,15 @@ type Foreign struct {
 	ResolvedMS int64 `json:"resolved_ms,omitempty"` // when the newest episode that this gateway has resolved began
 }
 
+// A Lapse is a gap in a gateway's answers since the newest breach of a speed alert that fires. The alert may have ended in it.
+type Lapse struct {
+	AfterMS int64 `json:"after_ms"`        // the end of the last window before it
+	Ended   bool  `json:"ended,omitempty"` // another gateway has saved a later state, without the alert
+}
+
+// learnOfEnd notes that another gateway had no speed alert at some time.
+func (l *Lapse) learnOfEnd(atMS int64) { l.Ended = l.Ended || l.AfterMS != 0 && atMS > l.AfterMS }
+
 // A track points to the parts of a state that are about one alert.
 type track struct {
 	own     *Episode
@@ -47,13 +56,27 @@ func (s State) after(earlier State) State {
 		}
 		now[i].foreign.ResolvedMS = resolved
 	}
+	if !s.speedFires() {
+		s.Lapse = Lapse{}
+	}
 	return s
 }
 
 // adopt takes over the episodes of a saved state that is no newer. It resolves at once those that it knows to be over.
-func (s State) adopt(saved State) (State, []transition) {
+func (r *Rule) adopt(s, saved State) (State, []transition) {
 	if saved.EndMS > s.EndMS || saved.FirstKey != s.FirstKey {
 		return s, nil
+	}
+	if saved.Lapse.Ended {
+		saved.Speed, saved.ForeignSpeed = Episode{}, Foreign{}
+	}
+	_, below := r.limit()
+	mayHideJam := below && s.Last.lacksReadings()
+	if r.Repeats() { // Its receiver goes by labels and not by ids, so only a jam that this gateway cannot see matters.
+		if s.speedFires() || !mayHideJam && s.Last != Missing {
+			return s, nil
+		}
+		saved.Data, saved.ForeignData = Episode{}, Foreign{}
 	}
 	with := s
 	mine := with.tracks()
@@ -72,8 +95,11 @@ func (s State) adopt(saved State) (State, []transition) {
 		with.Value, with.Standstill, with.LimitMPS = saved.Value, saved.Standstill, saved.LimitMPS
 		with.CutoffMS, with.Final = saved.CutoffMS, saved.Final
 	}
+	if with.ForeignSpeed != s.ForeignSpeed {
+		with.Lapse = Lapse{} // What has ended was another episode.
+	}
 	settled := with
-	settled.endForeign(s.Last == Clear, s.Last != Missing)
+	settled.endForeign(s.Last == Clear, s.Last != Missing && !(mayHideJam && with.speedFires()))
 	return settled.after(with), append(transitions(s, with), transitions(with, settled)...)
 }
 
@@ -88,27 +114,34 @@ func (s *State) endForeign(speed, data bool) {
 
 // Adopt returns the state with the episodes that another gateway has saved, and the notifications that lead there.
 func (r *Rule) Adopt(s, saved State) (State, []Notification) {
-	if r.Repeats() {
-		return s, nil
+	if saved.FirstKey == s.FirstKey && !saved.speedFires() {
+		s.Lapse.learnOfEnd(saved.EndMS)
 	}
-	s, changes := s.adopt(saved)
+	s, changes := r.adopt(s, saved)
 	return s, r.notificationsOf(changes)
 }
 
-// Adopt takes over the episodes in a shard's record. It reports false if some of them are of windows that it has yet to evaluate.
-func (m *Matches) Adopt(record []byte) (events []Event, done bool) {
-	_, states := decodeShard(record, !m.rule.Repeats())
+// Adopt takes over the episodes in a shard's record. It reports false if the record tells of windows that it has yet to evaluate.
+func (m *Matches) Adopt(i int, record []byte) (events []Event, done bool) {
+	s := &m.shards[i]
+	progress, states := decodeShard(record, true)
 	done = true
-	for id, saved := range states {
-		s := m.shardOf(id)
-		x := s.matches[id]
-		if x == nil {
+	for id, x := range s.matches {
+		saved, found := states[id]
+		if x.speedFires() && !saved.speedFires() {
+			atMS := max(saved.EndMS, progress.ThroughMS)
+			x.Lapse.learnOfEnd(atMS)
+			done = done && atMS <= x.EndMS
+		}
+		if !found {
 			continue
 		}
 		var changes []transition
-		if x.State, changes = x.adopt(saved.State); len(changes) > 0 {
+		m.count(x, -1)
+		if x.State, changes = m.rule.adopt(x.State, saved.State); len(changes) > 0 {
 			x.stirredMS, s.ChangedMS = x.EndMS, max(s.ChangedMS, x.EndMS)
 		}
+		m.count(x, 1)
 		events, done = x.events(events, id, changes), done && saved.EndMS <= x.EndMS
 	}
 	return events, done

@@ -33,6 +33,9 @@ func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer) State {
 	if s = r.judge(s, q, a); replaced {
 		s.reason = queryReplaced
 	}
+	if a.Status == api.Gap {
+		s.Lapse.AfterMS = cmp.Or(s.Lapse.AfterMS, earlier.EndMS)
+	}
 	s.FirstKey, s.DueMS = q.FirstKey(), a.EndMS+1000*int64(q.Refresh)
 	return s.after(earlier)
 }

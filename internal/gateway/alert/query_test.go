@@ -71,12 +71,16 @@ func TestAnEmptyWindowThatMayGrowIsNoEmptyRoadAndNoOutage(t *testing.T) {
 	}
 }
 
-func TestSpeedingEndsWithAnEmptyWindowOnlyIfItIsFinal(t *testing.T) {
-	r, q := newReceiver(Rule{Rule: api.Rule{Selector: "a=b", Quantile: 0.5, AboveMPS: new(20.0)}}, 0), roadWithLimit("q", 20)
-	r.step(q, medianAt(1, 30), &api.Answer{Status: api.Empty, Observed: 1, EndMS: 2000})
-	r.expect(t, "Speed 1 firing")
-	r.step(q, &api.Answer{Status: api.Empty, Observed: 1, EndMS: 3000, Final: true})
-	r.expect(t, "Speed 1 resolved for a reason")
+func TestSpeedingEndsWithAnEmptyWindowUnlessItMayLackTraffic(t *testing.T) {
+	for _, final := range []bool{true, false} { // With later graces, no window at the first is ever final.
+		r, q := newReceiver(Rule{Rule: api.Rule{Selector: "a=b", Quantile: 0.5, AboveMPS: new(20.0)}}, 0), roadWithLimit("q", 20)
+		r.step(q, medianAt(1, 30), &api.Answer{Status: api.Empty, Observed: 1, EndMS: 2000, Final: final, Refused: 1})
+		r.expect(t, "Speed 1 firing")
+		for end := int64(3000); end < 20_000; end += 1000 {
+			r.step(q, &api.Answer{Status: api.Empty, Observed: 1, EndMS: end, Final: final})
+		}
+		r.expect(t, "Speed 1 resolved for a reason")
+	}
 }
 
 func TestAChangeOfAQueryThatEndsAnAlertSaysSo(t *testing.T) {

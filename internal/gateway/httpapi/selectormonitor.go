@@ -163,7 +163,7 @@ func (s *selectorMonitor) keepSaved(ctx context.Context) {
 		}
 		for i, key := range s.keys {
 			old := s.backend.records(key)[0]
-			if !bytes.Equal(old, adopted[i]) && s.adopt(old) {
+			if !bytes.Equal(old, adopted[i]) && s.adopt(i, old) {
 				adopted[i] = old
 			}
 			if encode := s.recordAfter(i, old); encode != nil {
@@ -175,10 +175,10 @@ func (s *selectorMonitor) keepSaved(ctx context.Context) {
 	}
 }
 
-func (s *selectorMonitor) adopt(record []byte) (done bool) {
+func (s *selectorMonitor) adopt(shard int, record []byte) (done bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	events, done := s.matches.Adopt(record)
+	events, done := s.matches.Adopt(shard, record)
 	s.batcher.Send(events)
 	return done
 }
