@@ -20,7 +20,7 @@ scrape_configs:
       - {source_labels: [__name__], regex: "go_.*", action: drop}
 
   # The answers themselves, for dashboards of traffic. Each query makes about ten series:
-  # to take only some, add `params: {query: [harbor, ring-road]}`.
+  # to take only some, add `params: {query: [harbor, ring-road]}`. GridlineStandstill relies on this job's name.
   - job_name: gridline-answers
     authorization:
       type: Bearer
