@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/known"
@@ -93,6 +94,30 @@ func TestAStalledSubscriberGetsAGapForTheAnswersOfADeletedQueryThatAreFreed(t *t
 	h.drop("q")
 	h.add("other", 16, 1)
 	h.expect(stalled, "q gap 11-15")
+}
+
+func TestASubscriberResumesAfterManyQueriesWereDeleted(t *testing.T) {
+	const deleted = 40
+	h := newHarness(t, 500)
+	positions := map[string]Position{}
+	for i := range deleted {
+		q := h.newQuery(fmt.Sprint("q", i), 1, 1)
+		h.put(q)
+		positions[q.ID] = Position{After: testStart + 1, Key: q.Key}
+	}
+	h.answer(1, 5, h.add("stays", 1, 1))
+	for id := range positions {
+		h.drop(id)
+	}
+	events := make([]Event, 2*deleted)
+	for _, e := range events[:h.subscribe(Subscription{AfterOf: positions, LastGaps: true}).Read(events)] {
+		if e.Gap == Deleted {
+			delete(positions, e.Query.ID)
+		}
+	}
+	if len(positions) > 0 {
+		t.Errorf("%d queries have ended without a gap", len(positions))
+	}
 }
 
 func TestAGatewayThatStartedAfterADeletionGivesItsGap(t *testing.T) {

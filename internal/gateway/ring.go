@@ -157,6 +157,9 @@ const prefetchStages = 3
 
 // prefetch starts to load what it takes to write or read a window. Each stage follows the pointers that the one before has loaded.
 func (r *windowRing) prefetch(stage int, end reading.Second) {
+	if stage > 0 && r.isRemains() { // It has no pages.
+		return
+	}
 	switch stage {
 	case 0:
 		prefetch.At(r)
