@@ -10,6 +10,6 @@
 
 **Cost.** Gateways also decode the records of rules for Alertmanager, and look at each of a shard's matches when its record changes.
 
-**Options.** Without the gap as a condition, a gateway that had missed the whole jam would end it for the others.
+**Options.** Without the gap as a condition, a gateway that had missed the whole jam would end it for the others. Reading the records only once it is back was too late, since some eight seconds of windows then come at once.
 
-**Test.** `TestAGatewayThatMissedTheEndOfAJamTakesAnothersWordForIt`, `TestARecordThatComesBeforeTheGapIsReadAgain`, `TestWordOfOneJamsEndDoesNotEndTheNext`.
+**Test.** `TestAGatewayThatMissedTheEndOfAJamTakesAnothersWordForIt`, `TestARecordThatComesBeforeTheGapIsReadAgain`, `TestWordOfOneJamsEndDoesNotEndTheNext`, `TestAGatewayLearnsOfAJamsEndWhileItIsStillCutOff`.

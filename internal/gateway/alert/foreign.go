@@ -112,28 +112,43 @@ func (s *State) endForeign(speed, data bool) {
 	}
 }
 
-// Adopt returns the state with the episodes that another gateway has saved, and the notifications that lead there.
-func (r *Rule) Adopt(s, saved State) (State, []Notification) {
+// NoteEnd returns the state with another gateway's word, if any, that its speed alert has ended. It raises and resolves nothing.
+func (s State) NoteEnd(saved State) State {
 	if saved.FirstKey == s.FirstKey && !saved.speedFires() {
 		s.Lapse.learnOfEnd(saved.EndMS)
 	}
-	s, changes := r.adopt(s, saved)
+	return s
+}
+
+// Adopt returns the state with the episodes that another gateway has saved, and the notifications that lead there.
+func (r *Rule) Adopt(s, saved State) (State, []Notification) {
+	s, changes := r.adopt(s.NoteEnd(saved), saved)
 	return s, r.notificationsOf(changes)
+}
+
+// NoteEnds is like NoteEnd, for each match of a shard.
+func (m *Matches) NoteEnds(i int, record []byte) { m.shards[i].noteEnds(decodeShard(record, true)) }
+
+func (s *shard) noteEnds(progress Progress, states map[string]Saved) (done bool) {
+	done = true
+	for id, x := range s.matches {
+		if saved := states[id]; x.speedFires() && !saved.speedFires() {
+			atMS := max(saved.EndMS, progress.ThroughMS)
+			x.Lapse.learnOfEnd(atMS)
+			done = done && atMS <= x.EndMS
+		}
+	}
+	return done
 }
 
 // Adopt takes over the episodes in a shard's record. It reports false if the record tells of windows that it has yet to evaluate.
 func (m *Matches) Adopt(i int, record []byte) (events []Event, done bool) {
 	s := &m.shards[i]
 	progress, states := decodeShard(record, true)
-	done = true
-	for id, x := range s.matches {
-		saved, found := states[id]
-		if x.speedFires() && !saved.speedFires() {
-			atMS := max(saved.EndMS, progress.ThroughMS)
-			x.Lapse.learnOfEnd(atMS)
-			done = done && atMS <= x.EndMS
-		}
-		if !found {
+	done = s.noteEnds(progress, states)
+	for id, saved := range states {
+		x := s.matches[id]
+		if x == nil {
 			continue
 		}
 		var changes []transition

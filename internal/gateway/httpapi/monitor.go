@@ -253,11 +253,12 @@ func (m *monitor) keepSaved(ctx context.Context) {
 
 // merge adopts the episodes of the saved state, and returns what should take its place, if anything.
 func (m *monitor) merge(saved alert.Saved) (next alert.Saved, newer bool) {
-	if m.relieved.Load() {
-		return next, false
-	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.relieved.Load() {
+		m.state = m.state.NoteEnd(saved.State) // ahead of the windows that come all at once when it is back
+		return next, false
+	}
 	var adopted []alert.Notification
 	m.state, adopted = m.rule.Adopt(m.state, saved.State)
 	m.notifier.Send(adopted)

@@ -158,11 +158,13 @@ func (s *selectorMonitor) dropUnless(stays func(watched) bool) {
 func (s *selectorMonitor) keepSaved(ctx context.Context) {
 	var adopted [alert.Shards][]byte // the records that have no episode which this gateway lacks
 	for written := 0; s.sleep(ctx, max(checkEvery, time.Duration(written)*time.Second/savedPerSecond)); {
-		if written = 0; s.relieved.Load() {
-			continue
-		}
+		written = 0
 		for i, key := range s.keys {
 			old := s.backend.records(key)[0]
+			if s.relieved.Load() {
+				s.noteEnds(i, old)
+				continue
+			}
 			if !bytes.Equal(old, adopted[i]) && s.adopt(i, old) {
 				adopted[i] = old
 			}
@@ -173,6 +175,12 @@ func (s *selectorMonitor) keepSaved(ctx context.Context) {
 			}
 		}
 	}
+}
+
+func (s *selectorMonitor) noteEnds(shard int, record []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.matches.NoteEnds(shard, record)
 }
 
 func (s *selectorMonitor) adopt(shard int, record []byte) (done bool) {
