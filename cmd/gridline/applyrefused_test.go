@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -211,5 +212,28 @@ func TestABackupOfAnotherClusterIsSetAsideAndRestoredWithThisOnesGraces(t *testi
 		if d.run("restore --no-history " + kept[0]); d.query("q").GraceMS != wanted+300 {
 			t.Errorf("a grace of %d ms became %d", wanted, d.query("q").GraceMS)
 		}
+	}
+}
+
+func TestRulesChangePlacesWhileTheirQueriesChangePercentile(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, 0)
+	for quantile, queries := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		q := api.Query{Area: api.Box(-179, -80, 179, 80), Quantiles: []float64{float64(quantile)}, WindowS: 5, RefreshS: 1}
+		on := func(id string) api.Rule { return api.Rule{Query: id, Quantile: q.Quantiles[0], BelowMPS: new(3.0)} }
+		text, err := json.Marshal(map[string]any{"queries": map[string]api.Query{"a": q, "b": q}, "rules": map[string]api.Rule{"r": on(queries[0]), "s": on(queries[1])}})
+		check(t, err)
+		d.run("apply -f " + d.write(string(text)))
+	}
+}
+
+func TestARuleIsRestoredThoughANewOnesSelectorWouldNeedQuotes(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, 0)
+	restore := "restore " + d.write(`{"gridline_backup": 1, "rules": {"r": {"selector": "zone!=old town", "mean": true, "below_mps": 3}}}`)
+	d.run(restore)
+	d.run(restore)
+	if r, err := d.Connect(t).Alert(t.Context(), "r"); err != nil || r.Selector != `zone!="old town"` {
+		t.Errorf("its selector is %s: %v", r.Selector, err)
 	}
 }

@@ -201,6 +201,7 @@ func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.C
 		}
 	}
 	wanted := newFolder()
+	wanted.fromBackup = true
 	if err := wanted.add("", b.read, huma.NewModelValidator()); err != nil {
 		return err
 	}

@@ -36,6 +36,8 @@ type Folder struct {
 	files      map[item]string // from which each was read
 	mistakes   map[item]error
 	registered map[string]*api.Registered // if it is a cluster's
+
+	fromBackup bool // a cluster has accepted its rules before
 }
 
 type item struct{ kind, id string }
@@ -43,7 +45,7 @@ type item struct{ kind, id string }
 const queryKind, ruleKind = "query", "rule"
 
 func newFolder() *Folder {
-	return &Folder{map[string]*api.Query{}, map[string]*api.Rule{}, map[string]bool{}, map[item]string{}, map[item]error{}, map[string]*api.Registered{}}
+	return &Folder{map[string]*api.Query{}, map[string]*api.Rule{}, map[string]bool{}, map[item]string{}, map[item]error{}, map[string]*api.Registered{}, false}
 }
 
 // note keeps the first mistake in a query or a rule, unless err is nil.

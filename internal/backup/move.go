@@ -33,14 +33,21 @@ func (p *Plan) moves() map[string][]Step {
 func (a *applier) moveTogether(ctx context.Context, queries []Step, moves map[string][]Step) error {
 	widened := newFolder()
 	var widening, rules []Step
+	arriving := map[string][]*api.Rule{} // by query; a rule may come from another
+	for _, s := range queries {
+		for _, rule := range moves[s.ID] {
+			r := a.wanted.Rules[rule.ID]
+			rules, arriving[r.Query] = append(rules, rule), append(arriving[r.Query], r)
+		}
+	}
 	for _, s := range queries {
 		q := *a.present.Queries[s.ID]
-		for _, rule := range moves[s.ID] {
-			if r := a.wanted.Rules[rule.ID]; r.Query == s.ID && !httpapi.Answers(&q, r) {
+		for _, r := range arriving[s.ID] {
+			if !httpapi.Answers(&q, r) {
 				q, widened.Queries[s.ID] = answering(q, r), &q
 			}
 		}
-		if rules = append(rules, moves[s.ID]...); widened.Queries[s.ID] != nil {
+		if widened.Queries[s.ID] != nil {
 			widening = append(widening, Step{Action: Change, Kind: queryKind, ID: s.ID})
 		}
 	}

@@ -102,6 +102,9 @@ func planAround(ctx context.Context, apiClient *client.Client, wanted *Folder, p
 	}
 	p.normalize(c)
 	p.allowFor(place)
+	if wanted.fromBackup {
+		p.quoteSelectors()
+	}
 	prunable := p.present.Where(within)
 	for _, s := range slices.Concat(compare(queryKind, p.present.Queries, wanted.Queries, prunable.Queries), compare(ruleKind, p.present.Rules, wanted.Rules, prunable.Rules)) {
 		p.add(s, prune)
@@ -140,6 +143,20 @@ func (p *Plan) allowFor(place api.City) {
 	}
 	if unfilled > 0 {
 		p.Notes = append(p.Notes, fmt.Sprintf("%d queries go without their backfill_from_ms, since this cluster keeps no archive.", unfilled))
+	}
+}
+
+// quoteSelectors gives a saved rule the quotes that a new one's selector needs, unless the cluster has that rule as it is.
+func (p *Plan) quoteSelectors() {
+	for _, id := range slices.Sorted(maps.Keys(p.wanted.Rules)) {
+		r := p.wanted.Rules[id]
+		if _, err := labels.ParseSelector(r.Selector); err == nil || differing(p.present.Rules[id], r) == nil {
+			continue
+		}
+		if meant, err := labels.ParseSavedSelector(r.Selector); err == nil {
+			r.Selector = meant.String()
+			p.Notes = append(p.Notes, fmt.Sprintf("The selector of rule %q gets quotes, and keeps its meaning.", id))
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package labels
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"strings"
 	"testing"
 )
@@ -74,5 +75,14 @@ func TestASavedRuleKeepsASelectorThatWouldBeRefused(t *testing.T) {
 	s, err := ParseSavedSelector(`district!=Old Town`)
 	if err != nil || s.Matches(SetOf(map[string]string{"district": "Old Town"})) || !s.Matches(Set{}) {
 		t.Errorf("got %v, %v", s, err)
+	}
+}
+
+func TestASavedSelectorIsSpeltAnewWithTheSameMeaning(t *testing.T) {
+	for _, text := range []string{`zone!=old town`, `team!=`, `a=b=c,d=`, `zone!~St\. Pauli|a\\\\b|`, `a='b'`, `a=~b c`, `a!="b \"c\", d\e"`} {
+		saved, err := ParseSavedSelector(text)
+		if again, refusal := ParseSelector(saved.String()); err != nil || refusal != nil || !reflect.DeepEqual(saved, again) {
+			t.Errorf("%s becomes %s: %v, %v", text, again, err, refusal)
+		}
 	}
 }

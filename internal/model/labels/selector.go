@@ -121,6 +121,25 @@ func alternatives(pattern string) (values []string, _ error) {
 	return values, nil
 }
 
+// String spells a selector so that ParseSelector cannot mistake it.
+func (s Selector) String() string {
+	conditions := make([]string, len(s))
+	for i, c := range s {
+		is, isNot, values := "=", "!=", slices.Clone(c.values)
+		if len(values) > 1 {
+			is, isNot = "=~", "!~"
+			for j := range values {
+				values[j] = regexp.QuoteMeta(values[j])
+			}
+		}
+		if c.negated {
+			is = isNot
+		}
+		conditions[i] = c.name + is + `"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(strings.Join(values, "|")) + `"`
+	}
+	return strings.Join(conditions, ",")
+}
+
 // Matches reports whether some labels meet every condition.
 func (s Selector) Matches(labels Set) bool {
 	for _, c := range s {
