@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -20,7 +21,7 @@ const (
 // An ending says which was the last window of a ring that has been dropped.
 type ending struct {
 	until  reading.Second
-	reason Reason // Deleted, or Relabelled if the query goes on
+	reason Reason // Relabelled if the query goes on
 }
 
 // remains returns a ring with no answers and no area, which gives only the last gap.
@@ -121,6 +122,9 @@ func (s *Subscriber) forgottenEnding(r *windowRing, read Position) *windowRing {
 	if end.until <= read.After || end.reason == Deleted && read.Key >= r.FirstKey() {
 		return nil
 	}
+	if end.reason == Deleted && read.Key == 0 { // The position may be no more than a time from before the query.
+		end.reason = NotYetMade
+	}
 	was := r.as(&view.Generation{Key: cmp.Or(read.Key, r.FirstKey()), Window: r.Window, Refresh: 1, FirstEnd: read.After + 1})
 	was.Changed = nil
 	return was.remains(end)
@@ -141,17 +145,46 @@ func (c *cursor) lastGapUntil() reading.Second {
 		return 0
 	}
 	until := min(r.ending.until, r.last)
-	if again := s.gateway.byID[r.ID]; again != nil && again.FirstKey() > r.key && s.subscribes(again) {
-		until = min(until, again.firstEndEver()-1)
+	switch again := s.gateway.byID[r.ID]; {
+	case again == nil || !s.subscribes(again):
+		return until
+	case again.FirstKey() > r.key:
+		return min(until, again.firstEndEver()-1)
+	default: // It matches again.
+		return min(until, again.firstEnd-1)
 	}
-	return until
 }
 
 func (c *cursor) readLastGap(e *Event) {
 	r := c.ring
 	*e = Event{Query: &r.Query, Gap: r.ending.reason, GapFrom: c.next}
 	c.next = r.after(c.lastGapUntil())
-	e.Answer.End = c.next - r.step()
+	if e.Answer.End = c.next - r.step(); e.Gap == Relabelled {
+		c.subscriber.noteLeft(r.ID, e.Position())
+	}
+}
+
+// noteLeft remembers the end of the last gap of a query that may match again.
+func (s *Subscriber) noteLeft(id string, at Position) {
+	if s.left == nil {
+		s.left = map[string]Position{}
+	} else if len(s.left) > 2*len(s.gateway.byID) {
+		maps.DeleteFunc(s.left, func(id string, _ Position) bool { return s.gateway.byID[id] == nil })
+	}
+	s.left[id] = at
+}
+
+// leftAfter returns how far a query that matches again had been read when it left the stream. Its last gap took in the windows
+// that were waiting, and the present generation may have those too.
+func (s *Subscriber) leftAfter(r *windowRing) reading.Second {
+	if s.sub.Selector == nil || r.Changed == nil {
+		return 0
+	}
+	read := cmp.Or(s.left[r.ID], s.sub.AfterOf[r.ID])
+	if read.Key < r.FirstKey() || read.Key >= r.key {
+		return 0
+	}
+	return min(read.After, reading.SecondOf(r.created))
 }
 
 // keepOnlyRemains frees the answers of the dropped rings from which some subscriber has yet to read a last gap.

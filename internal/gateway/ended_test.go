@@ -127,3 +127,29 @@ func TestAGatewayThatStartedAfterADeletionGivesItsGap(t *testing.T) {
 	h.restart()
 	h.expect(h.subscribe(byPosition), "q gap 11-15")
 }
+
+func TestAQueryThatMatchesAgainRepeatsNoWindowOfItsGap(t *testing.T) {
+	h, q, s, _, byPosition := beginSelected(t)
+	stalled := h.subscribe(byPosition)
+	byPosition.AfterOf = map[string]Position{"q": {After: testStart + 15, Key: q.Key}}
+	q = ofTeam(h.changed(q, 10, 1), "transit")
+	h.put(q)
+	h.expect(s, "q gap 11-15")
+	q = ofTeam(h.changed(q, 12, 1), "roads")
+	h.put(q)
+	h.answer(13, 17, q)
+	h.expect(s, "q ok 16-17")
+	h.expect(h.subscribe(byPosition), "q ok 16-17")
+	h.expect(stalled, "q gap 11-12, q ok 13-17")
+}
+
+func TestAPositionFromBeforeAQueryWasMadeProvesNoDeletion(t *testing.T) {
+	h := newHarness(t, 500)
+	h.until(15.9)
+	h.add("q", 16, 1)
+	events := make([]Event, 1)
+	h.subscribe(Subscription{LastGaps: true, AfterOf: map[string]Position{"q": {After: testStart + 10}}}).Read(events)
+	if events[0].Gap != NotYetMade {
+		t.Errorf("the gap says %q", events[0].Gap)
+	}
+}

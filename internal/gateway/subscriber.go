@@ -63,6 +63,8 @@ type Subscriber struct {
 	origin     Position // where the stream began, on whichever gateway
 	offset     Offset
 	nextOffset time.Duration
+
+	left map[string]Position // of the queries that have stopped matching
 }
 
 // A cursor is a subscriber's next window of one query.
@@ -182,7 +184,7 @@ func (s *Subscriber) wantsAfter(r *windowRing, key uint64, created int64) readin
 		own.Made = s.sub.Offset.Made
 		own = own.ofQueryMade(created)
 	}
-	return max(s.sub.After, shared.ofQueryMade(created).of(key)-r.delay, own.of(key))
+	return max(s.sub.After, shared.ofQueryMade(created).of(key)-r.delay, own.of(key), s.leftAfter(r))
 }
 
 // offer adds cursors for queries that have just appeared, to the subscribers that include them. Each goes through the shorter list, its own or theirs.
