@@ -46,6 +46,17 @@ func TestAGraceIsNamedRightlyByAStationThatHasNotHeardOfAShorterOne(t *testing.T
 	}
 }
 
+func TestAGraceHasTheCitysNumberAtAStationThatKnowsOnlyFromWritersOfAShorterOne(t *testing.T) {
+	stale := startStationWithGraces(t, always(reading.SavedLater(0)))
+	stale.mu.Lock()
+	stale.writersDelays = []reading.Second{5, 600, 3600}
+	stale.mu.Unlock()
+	sender := connectedSender(t, client.SendOptions{ReportGrace: true}, stale)
+	if statuses, err := sender.Send(t.Context(), readingsAged(1, time.Minute)); err != nil || statuses[0] != reading.SavedLater(1) {
+		t.Errorf("got %d, %v", statuses, err)
+	}
+}
+
 func TestAGraceIsNamedRightlyOnAStreamThatIsOlderThanIt(t *testing.T) {
 	station := startStationWithGraces(t, always(reading.SavedLater(0)))
 	sender := connectedSender(t, client.SendOptions{ReportGrace: true}, station)

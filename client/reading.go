@@ -21,7 +21,8 @@ type (
 	// Attributes are a reading's heading and class. The zero value has neither. NewAttributes makes others.
 	Attributes = reading.Attributes
 	// A ReadingStatus is what became of a reading. With SendOptions.ReportGrace, a reading that was saved in a later grace has none of the
-	// statuses below: its Plain method gives Saved, and its LaterGrace method gives the grace's index among the later ones of [Sender.Graces] or [Stream.Graces].
+	// statuses below: its Plain method gives Saved, and its LaterGrace method gives the grace's index in the city's later_graces_ms.
+	// [Sender.Graces] and [Stream.Graces] may lack an added one. The index is an upper bound among their later ones too, and one beyond them stands for their last.
 	ReadingStatus = reading.Status
 )
 

@@ -148,7 +148,7 @@ func (s *Stream) Send(readings []Reading, settled func([]ReadingStatus)) error {
 	return nil
 }
 
-// Graces returns the lengths of the graces, from the first to the last, in which this stream's statuses count.
+// Graces returns the lengths of the graces, from the first to the last, as the station listed them when the stream began.
 func (s *Stream) Graces() []time.Duration { return lengthsOf(s.times) }
 
 // Err returns why the stream has ended, or nil while it works.

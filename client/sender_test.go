@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -25,6 +26,8 @@ type scriptedStation struct {
 	mu       sync.Mutex
 	received int
 	times    schedule.Schedule
+
+	writersDelays []reading.Second
 }
 
 const stationToken = "secret"
@@ -53,6 +56,8 @@ func (*scriptedStation) Refused(node.Now, int)                                  
 func (*scriptedStation) LiveFrom(node.Now) int64                                { return 0 }
 
 func (s *scriptedStation) Schedule() schedule.Schedule { return s.times }
+
+func (s *scriptedStation) WritersDelays() []reading.Second { return s.writersDelays }
 
 func (s *scriptedStation) OfferWithProgress(_ node.Now, readings []client.Reading, _ func(int), settled func([]client.ReadingStatus)) {
 	if s.received += len(readings); s.status == nil {

@@ -60,3 +60,17 @@ func TestAStationThatHasNotHeardOfAGraceCallsNoReadingWithinItExpired(t *testing
 	unaware.want(within, reading.Unknown) // It has no name for the grace in which the reading is saved.
 	c.members(0)[0].want(within, reading.SavedLater(0))
 }
+
+func TestAStationThatIsCutFromTheCoordinatorLearnsOfAGraceFromAWriter(t *testing.T) {
+	c := newCluster(t, 1)
+	unaware := c.others(c.members(0)...)[0]
+	unaware.cutFromCoordinator()
+	c.ask(control.Request{AddGracesMS: []int{300_500}})
+	c.await(2*time.Minute, "the grace", func() bool { return c.statedFrom() != 0 && c.Millis() > c.statedFrom()+1000 })
+	within := c.someReadings(1)
+	c.Run(5 * sec)
+	unaware.want(within, reading.Unknown)
+	if got := unaware.WritersDelays(); len(got) != 1 || got[0] != 300 {
+		t.Errorf("it knows of the delays %v", got)
+	}
+}

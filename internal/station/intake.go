@@ -130,3 +130,11 @@ func (s *Station) sendAcks(now node.Now) {
 		}
 	}
 }
+
+// WritersDelays implements ingest.Station.
+func (s *Station) WritersDelays() []reading.Second {
+	if s.router == nil {
+		return nil
+	}
+	return s.router.WritersDelays()
+}

@@ -8,10 +8,10 @@ Fixed. Other.
 
 **Cause.** A code counted in the station's present list, which a sender cannot know. The city's list may be longer, and the stream's header older.
 
-**Fix.** A code counts in the list of its own stream's header. If that list cannot name a grace, the station says `unknown` and ends the stream. The Go sender translates each stream's codes into its own list.
+**Fix.** A station numbers its codes by the longest list that a writer has stated, and every writer has an added grace before that gets its first second. Until then a code may not count it, but is always an upper bound in the list of its own stream's header. If that list lacks the grace, the station says `unknown` and ends the stream. The Go sender translates each stream's codes into its own list.
 
 **Cost.** After a grace is added, a stream of version 3 reconnects once, and resends what it had under way.
 
-**Rejected.** Numbering graces in the order of their addition would mislead every sender that follows the documents. No station can number by the city's list, since it may be cut off.
+**Rejected.** Numbering graces in the order of their addition would mislead every sender that follows the documents. Saying that codes count only in the stream's list was the first fix. An independent test showed that senders which go by the city's list were still misled.
 
-**Test.** The two `TestAGraceIsNamedRightly` tests in client.
+**Test.** The two `TestAGraceIsNamedRightly` tests and `TestAGraceHasTheCitysNumberAtAStationThatKnowsOnlyFromWritersOfAShorterOne` in client, and `TestAStationThatIsCutFromTheCoordinatorLearnsOfAGraceFromAWriter`.

@@ -80,6 +80,8 @@ func (s *fakeStation) LiveFrom(node.Now) int64 { return s.liveFrom }
 
 func (s *fakeStation) Schedule() schedule.Schedule { return s.times }
 
+func (s *fakeStation) WritersDelays() []reading.Second { return nil }
+
 func (s *fakeStation) OfferWithProgress(now node.Now, readings []reading.Reading, progress func(int), done func([]reading.Status)) {
 	s.offeredAt = now
 	s.offered = append(s.offered, readings...)

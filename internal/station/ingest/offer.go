@@ -39,6 +39,8 @@ type offer struct {
 	// These are methods, bound once.
 	progress func(int)
 	done     func([]reading.Status)
+
+	writersDelays []reading.Second // when it was completed
 }
 
 var offerPool sync.Pool
@@ -130,6 +132,6 @@ func (o *offer) complete(statuses []reading.Status) {
 		o.free()
 		return
 	}
-	o.statuses, o.latest = append(o.statuses, statuses...), s.schedule()
+	o.statuses, o.latest, o.writersDelays = append(o.statuses, statuses...), s.schedule(), s.station.WritersDelays()
 	s.settle(o)
 }

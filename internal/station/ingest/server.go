@@ -48,6 +48,8 @@ type Station interface {
 	LiveFrom(now node.Now) int64
 	// Schedule returns the city's graces, or the zero Schedule while they are not known.
 	Schedule() schedule.Schedule
+	// WritersDelays returns the delays of the later graces as the groups' writers have stated them. They may know of more.
+	WritersDelays() []reading.Second
 }
 
 // A Server takes readings from senders and offers them to a station.

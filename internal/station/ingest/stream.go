@@ -118,6 +118,7 @@ func (st *stream) take(b []byte, h *harvest) []byte {
 func (st *stream) settle(o *offer) {
 	if !st.closed {
 		st.endIfOutdated(o)
+		st.countAsWriters(o.statuses, o.writersDelays)
 		st.replies = st.appendAck(st.replies, o.number, o.statuses)
 	}
 	st.window.Add(-int64(o.inWindow))
@@ -134,6 +135,19 @@ func (st *stream) endIfOutdated(o *offer) {
 	for i, status := range o.statuses {
 		if grace, later := status.LaterGrace(); later && (grace >= len(st.graces) || st.graces[grace].Delay != present[grace].Delay) {
 			o.statuses[i], st.ended = reading.Unknown, true
+		}
+	}
+}
+
+// countAsWriters makes codes count the graces too that have been added while the station was out of touch with the coordinators.
+// A code only grows by that, so it is an upper bound in the header's list as well as in the city's.
+func (st *stream) countAsWriters(statuses []reading.Status, known []reading.Second) {
+	if len(known) <= len(st.graces) {
+		return
+	}
+	for i, status := range statuses {
+		if grace, later := status.LaterGrace(); later && grace < len(st.graces) {
+			statuses[i] = reading.SavedLater(max(grace, slices.Index(known, st.graces[grace].Delay)))
 		}
 	}
 }

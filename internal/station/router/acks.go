@@ -67,6 +67,9 @@ func (r *Router) mayAnswer(from string, b *batch) bool {
 // receiveStatuses takes the ack of a batch in which not every reading was saved, and corrects the routes by it.
 func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 	ownStatuses := r.laterStatuses(ack.Delays)
+	if n := len(ack.Delays); len(r.writersDelays) < n && n <= schedule.MaxLater {
+		r.writersDelays = slices.Clone(ack.Delays)
+	}
 	defined := len(ack.Statuses) > 0 && len(ack.Statuses) == len(b.origins)
 	for i, status := range ack.Statuses {
 		switch grace, later := status.LaterGrace(); {
@@ -114,6 +117,9 @@ func (r *Router) isAtHome(b *batch, i int) bool {
 	c := r.View.City
 	return i >= len(b.origins) || c.Home(b.contents.At(i).Cell(&c.Grid, b.block)) == b.queue.group
 }
+
+// WritersDelays returns the longest list of later graces that a writer has stated. The view may lack some of them.
+func (r *Router) WritersDelays() []reading.Second { return r.writersDelays }
 
 // laterStatuses returns this station's status for each of a writer's graces. That of one which its view still lacks is unknown.
 func (r *Router) laterStatuses(delays []reading.Second) (statuses [schedule.MaxLater + 1]reading.Status) {

@@ -88,6 +88,7 @@ type Router struct {
 	kept      map[uint64]bool // the hashes of the kept readings
 
 	gracesKnownBefore reading.Second // a grace that the view lacks holds for no earlier second
+	writersDelays     []reading.Second
 
 	pastRoutes              pastRoutes
 	remembered, lastDelayed reading.Second // the newest that it has been given; and that of the last delayed batch
