@@ -6,6 +6,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -88,5 +89,25 @@ func TestNoReadingWaitsForItsHeadingUntilItIsLate(t *testing.T) {
 	b := s.read(t.Context(), lastMessage(40))
 	if ready, rest := s.awaitHeadings(t.Context(), &s.live, append(b.unsure, due), b.run); len(rest) != 1 || len(ready) != 1 || ready[0] != due {
 		t.Errorf("%+v are sent, and %+v wait", ready, rest)
+	}
+}
+
+func TestAVehicleThatIsSeenStandingAllAlongWaitsForNoBacklog(t *testing.T) {
+	s := newSource()
+	s.batchOf(&s.live, drives(0, east), stands(1))
+	s.backlog.addUnread(span{s.ledgers.of(topicPartition{}).hold(kgo.EpochOffset{}), 5})
+	s.live.run = s.tracks.NewRun()
+	for second := int64(2); second < 10; second++ {
+		mustFaceEast(t, s.batchOf(&s.live, stands(second)).readings)
+	}
+	if b := s.batchOf(&s.live, stands(30)); len(b.unsure) != 1 {
+		t.Errorf("%+v are sent at once, though it may have turned since", b.readings)
+	}
+}
+
+func TestASourceThatStartsHoldsUpNoLiveReading(t *testing.T) {
+	known.Bug(t, "standing-vehicles-miss-the-first-grace")
+	if b := newSource(stands(0)).read(t.Context(), lastMessage(40)); len(b.unsure) > 0 {
+		t.Errorf("%+v wait for the partition's past", b.unsure)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 var oneOfEach = []api.Answer{
@@ -82,5 +83,15 @@ func TestNumbersAreWrittenAsStrconvWould(t *testing.T) {
 				t.Fatalf("%s is written as %s", want, got)
 			}
 		}
+	}
+}
+
+func TestARowStatesItsArea(t *testing.T) {
+	known.Bug(t, "an-export-states-no-area")
+	var file bytes.Buffer
+	table := newCSV(&file)
+	err := errors.Join(table.Write(&api.Answer{Query: "q", Status: api.Empty, Area: api.Area{Digest: "0c582db164467517"}}), table.Close())
+	if err != nil || !strings.Contains(file.String(), "0c582db164467517") {
+		t.Errorf("got %s, %v", &file, err)
 	}
 }

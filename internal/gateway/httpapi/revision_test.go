@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/access"
 )
@@ -105,5 +106,18 @@ func TestARuleWaitsLongerForALeaderThanAReadDoes(t *testing.T) {
 	time.AfterFunc(catchUpTimeout+time.Second/2, r.mu.Unlock)
 	if reply := r.request("PUT", "/v1/alerts/jam", `{"query": "q", "quantile": 0.5, "below_mps": 3}`); reply.StatusCode != http.StatusCreated {
 		t.Errorf("%d %s", reply.StatusCode, r.text(reply))
+	}
+}
+
+func TestADeletionWithoutARevisionThatArrivesLateLeavesANewerQueryAlone(t *testing.T) {
+	known.Bug(t, "a-late-request-without-a-revision")
+	r := newHarness(t, 1)
+	r.add("q")
+	heldUp := func() { r.request(http.MethodDelete, "/v1/queries/q", "") }
+	r.must(r.client(0).DeleteQuery(t.Context(), "q"))
+	r.add("q")
+	heldUp()
+	if _, err := r.client(0).Query(t.Context(), "q"); err != nil {
+		t.Error(err)
 	}
 }

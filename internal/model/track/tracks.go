@@ -10,6 +10,8 @@ import (
 const (
 	// maxVisits is how many visits are kept of one vehicle, and maxAllVisits of all the recent ones.
 	maxVisits, maxAllVisits = 64, 4 * maxVehicles
+	// A vehicle that stands where it was noTurnMS ago has not turned since.
+	noTurnMS = 2000
 )
 
 // A Run names readings that were read in order, with none left out between them.
@@ -102,7 +104,10 @@ func (t *Tracks) complete(r *reading.Reading, run Run, onlyIfSure bool) (taken b
 		return true
 	}
 	if stands && onlyIfSure && last.run != run {
-		return false
+		if r.Time-last.seenMS > noTurnMS || Metres(last.position, r.Position) >= wanderMetres {
+			return false
+		}
+		run = last.run // Its next reading is no surer for this one.
 	}
 	here, telling := t.rules.follow(r, last.place, next > 0)
 	if !telling {
