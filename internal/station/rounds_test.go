@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -38,7 +39,16 @@ func TestReadingsReceivedAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *te
 
 func TestReadingsThatComeAroundTheEndOfTheGraceDelayTheFrameByOneCommitAtMost(t *testing.T) {
 	t.Parallel()
-	const hops = 5 // a last commit, the seal, and the delivery
+	checkReadingsAroundTheEndOfTheGrace(t, 5) // a last commit, the seal, and the delivery
+}
+
+func TestAFrameOfReadingsAroundTheEndOfTheGraceWaitsForOneCommitOnly(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-frame-waits-for-the-backup")
+	checkReadingsAroundTheEndOfTheGrace(t, 3)
+}
+
+func checkReadingsAroundTheEndOfTheGrace(t *testing.T, hops time.Duration) {
 	for first := 450 * ms; first < 500*ms; first += 9 * ms {
 		for second := 500 * ms; second < 530*ms; second += 9 * ms {
 			c := newRing(t, 1)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -38,7 +39,17 @@ func TestFramesDoNotWaitForDisksWhenReadingsArePrompt(t *testing.T) {
 
 func TestAFrameWaitsForASilentBackupsSwitchButNotForASilentSpare(t *testing.T) {
 	t.Parallel()
-	for silent, within := range map[string]time.Duration{"station-1": 2 * sec, "station-2": 503 * ms} {
+	checkSilentMembers(t, 2*sec)
+}
+
+func TestAFrameDoesNotWaitForASilentBackup(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-frame-waits-for-the-backup")
+	checkSilentMembers(t, 503*ms)
+}
+
+func checkSilentMembers(t *testing.T, withoutTheBackup time.Duration) {
+	for silent, within := range map[string]time.Duration{"station-1": withoutTheBackup, "station-2": 503 * ms} {
 		c := newRing(t, 1)
 		for _, s := range c.nodes {
 			s.WorkTime = 90 * ms
@@ -131,13 +142,23 @@ func TestAChangeOfWriterAfterTheSpeculativeFrameMakesNoReadingLate(t *testing.T)
 
 func TestFramesDoNotWaitForDisksOverSlowLinks(t *testing.T) {
 	t.Parallel()
+	checkSlowLinks(t, 593*ms) // the seal takes a round trip, and the merger is 30 ms away
+}
+
+func TestAFrameOverSlowLinksWaitsForNoRoundTrip(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-frame-waits-for-the-backup")
+	checkSlowLinks(t, 563*ms)
+}
+
+func checkSlowLinks(t *testing.T, within time.Duration) {
 	c := newRing(t, 1)
 	for _, s := range c.nodes {
 		s.WorkTime = 60 * ms
 	}
 	c.Impair(sim.Everywhere, sim.Conditions{Delay: 30 * ms})
 	c.Run(6 * sec)
-	c.mustHaveBeenPrompt(593 * ms) // The seal takes a round trip, and the merger is 30 ms away.
+	c.mustHaveBeenPrompt(within)
 }
 
 func TestAChangeOfWriterInTheLastRoundLosesNoSlowReading(t *testing.T) {

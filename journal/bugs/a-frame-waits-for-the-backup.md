@@ -12,7 +12,8 @@ Five tests were given wider limits for that. An [independent review](../checks-r
 
 No count or status is wrong.
 
-**Now a limit.** A writer that sealed without its backup's word could not know that it had not been replaced, unless a lease were timed by clocks. So the round trip stays.
+**Open.** No fix was tried. A writer that sealed without its backup's word could not know that it had not been replaced, unless a lease were timed by clocks. So the round trip stays.
 
 Tests: `TestFramesDoNotWaitForDisksOverSlowLinks`, `TestReadingsThatComeAroundTheEndOfTheGraceDelayTheFrameByOneCommitAtMost` and `TestAFrameWaitsForASilentBackupsSwitchButNotForASilentSpare` hold the pair's figures.
+`TestAFrameOverSlowLinksWaitsForNoRoundTrip`, `TestAFrameOfReadingsAroundTheEndOfTheGraceWaitsForOneCommitOnly` and `TestAFrameDoesNotWaitForASilentBackup` hold Raft's, and are expected to fail.
 Two others have met Raft's limits again since a group's members are [in step](../one-poller.md#members-in-step).
