@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/kafka"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 )
@@ -164,19 +165,33 @@ func TestKafka(t *testing.T) {
 func TestALongFirstGraceLosesOnlyTheKafkaReadingsOfAStopOfTheStations(t *testing.T) {
 	long.Only(t, "it starts a Kafka broker")
 	t.Parallel()
-	startBroker(t).newFeed(t, "crashes", 90_000).tryCrashes(t)
+	startBroker(t).newFeed(t, "crashes", 90_000).tryCrashes(t, stopMakesLate)
+}
+
+func TestEveryKafkaReadingCountsOnceThroughCrashesWithinALongFirstGrace(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-close-ends-a-long-first-grace")
+	startBroker(t).newFeed(t, "crashes", 90_000).tryCrashes(t, stopCostsNothing)
 }
 
 func TestEveryKafkaReadingCountsOnceThroughCrashesWithinALaterGrace(t *testing.T) {
 	g := startGraceTest(t, 89_500)
 	b := startBroker(t)
 	b.createTopic("crashes", 4)
-	b.feedOf(t, g.Cluster, "crashes").tryCrashes(t)
+	b.feedOf(t, g.Cluster, "crashes").tryCrashes(t, stopCostsNothing)
 }
 
+// A stopCost says what may become of the readings that are produced around a stop of all stations.
+type stopCost int
+
+const (
+	stopCostsNothing stopCost = iota
+	stopMakesLate
+)
+
 // tryCrashes crashes the source, the stations and the broker. The last grace outlasts each outage, so nothing may be lost,
-// except that the stop of the stations ends a first grace.
-func (f *feed) tryCrashes(t *testing.T) {
+// but for what is allowed.
+func (f *feed) tryCrashes(t *testing.T, allowed stopCost) {
 	source := f.source("")
 	stop := f.drive(5000)
 	for range 4 {
@@ -198,7 +213,7 @@ func (f *feed) tryCrashes(t *testing.T) {
 	}
 	source = f.source("")
 	var mayBeLate int64
-	if len(f.cluster.Target.City.LaterGracesMS) == 0 {
+	if allowed == stopMakesLate {
 		check(t, f.cluster.AwaitServing(t.Context()))
 		time.Sleep(6 * time.Second) // An epoch opens up to 5 s ahead.
 		mayBeLate = f.produced.Load() - beforeTheStop

@@ -12,3 +12,4 @@ With graces of 30 and 45 s, a stop of 2 s made 13 s of a feed that was 25 s late
 
 Test: `TestALongFirstGraceLosesOnlyTheKafkaReadingsOfAStopOfTheStations` allows only the readings of the stop and the next 6 s to be missing.
 `TestALongFirstGraceOutlastsAShortStop` and `TestALaterGraceBesideALongFirstOneOutlastsAShortStop` in internal/station are expected to fail.
+So is `TestEveryKafkaReadingCountsOnceThroughCrashesWithinALongFirstGrace` in cmd/gridline, which allows none to be missing.

@@ -10,3 +10,4 @@
 
 **Test.** `TestWhatACutOffStationHasKeptOutlivesItsRestart` in internal/station is expected to fail. It shows the first cause only.
 `TestADistrictThatIsCutOffUnderSurgesLosesOnlyReadingsThatItCalledUnknown` in cmd/gridline-lab allows the second.
+`TestADistrictThatIsCutOffUnderSurgesLosesNoReadingWithLaterGraces` beside it does not. It is expected to fail, but depends on real time and so may pass.
