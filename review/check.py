@@ -96,7 +96,10 @@ class Check:
         for line in self.of["overload"]:
             self.overload(*line["span"])
         for demand in self.of["demand"]:
-            self.hold(demand["promise"], demand["kept"], demand)
+            if demand.get("known_bug") and not demand["kept"]:
+                self.notes[f"expected failures of {demand['promise']} for the open bug {demand['known_bug']}"] += 1
+            else:
+                self.hold(demand["promise"], demand["kept"], demand)
         return self
 
     def unbroken(self, what, start, end):

@@ -126,14 +126,15 @@ class Faults:
         self.local.up()
         return "kill everything, " + what
 
-    def demand(self, promise, what, condition, seconds):
+    def demand(self, promise, what, condition, seconds, known_bug: str | None = None):
+        """A demand that names a file of journal/bugs is expected to fail. The check counts it apart."""
         start = now_ms()
         try:
             wait_for(condition, seconds, what)
             kept = True
         except TimeoutError:
             kept = False
-        self.record.write("demand", promise=promise, what=what, kept=kept, took=now_ms() - start)
+        self.record.write("demand", promise=promise, what=what, kept=kept, took=now_ms() - start, known_bug=known_bug)
 
     def demand_service(self, what, seconds, is_whole=lambda answer: answer["observed"] == 1):
         """A second that begins from now on must have its readings saved, and be answered in full, for the whole city."""
@@ -145,11 +146,12 @@ class Faults:
 
         self.demand("F1", "service " + what, is_served, seconds)
 
-    def demand_lookup(self, time_ms, but=()):
+    def demand_lookup(self, time_ms, but=(), known_bug: str | None = None):
         """A second that was sealed before the fault is not in doubt, so every group that has a log of it must know that a new reading of it is late."""
         cluster, stations = self.local.cluster, json.loads(self.local.city_path.read_text())["stations"]
         readings = [(0, time_ms, round(station["lon"] * 1e7), round(station["lat"] * 1e7), 1000) for station in stations if station["id"] not in but]
-        self.demand("R2", f"a lookup of {time_ms}", lambda: set(cluster.post_readings(self.random.choice(cluster.stations), readings, 1)) == {"late"}, 8)
+        self.demand("R2", f"a lookup of {time_ms}",
+                    lambda: set(cluster.post_readings(self.random.choice(cluster.stations), readings, 1)) == {"late"}, 8, known_bug)
 
     def duplicate(self):
         """A node is given up while it is only paused. It wakes beside its replacement, which later gives way to it in turn."""
@@ -189,6 +191,8 @@ class Faults:
         self.local.restart([victim])
         self.demand_service(f"without {away}", RESUME_S)
         self.demand_lookup(sealed, but=without_logs)
+        if without_logs:
+            self.demand_lookup(sealed, known_bug="only-the-pair-can-settle-a-resend")
         self.linger(0, 4)
         if is_paused:
             self.local.send([away], signal.SIGCONT)

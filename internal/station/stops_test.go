@@ -68,6 +68,23 @@ func TestAResendIsSettledWhileBothOfItsPairAreAway(t *testing.T) {
 	c.nodes[2].want(saved, reading.Saved)
 }
 
+func TestAResendIsSettledByTheBackupBesideADeadMemberAndAnEmptiedOne(t *testing.T) {
+	t.Parallel()
+	const writer, backup, spare = 0, 1, 2
+	for dead, emptied := range map[int]int{writer: spare, spare: writer} {
+		c := newRing(t, 1)
+		saved := c.someReadings(1)
+		c.nodes[backup].want(saved, reading.Saved)
+		c.Run(3 * sec)
+		c.nodes[dead].kill()
+		c.nodes[emptied].kill()
+		c.nodes[emptied].disk.Wipe()
+		c.nodes[emptied].start()
+		c.Run(15 * sec)
+		c.nodes[emptied].want(saved, reading.Saved)
+	}
+}
+
 func TestWhatACutOffStationHasKeptOutlivesItsRestart(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "a-cut-off-district-loses-kept-readings")

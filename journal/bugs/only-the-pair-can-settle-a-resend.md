@@ -9,3 +9,5 @@
 **Why it is open.** A third copy of the identities would mend it, for three fifths more bytes on the uplinks. It was not built.
 
 **Test.** `TestAResendIsSettledWhileBothOfItsPairAreAway` in internal/station is expected to fail.
+review/faults.py asks for such a lookup too, and counts a failure as expected. It cannot tell a backup from a spare,
+so `TestAResendIsSettledByTheBackupBesideADeadMemberAndAnEmptiedOne` holds the case that must not fail.
