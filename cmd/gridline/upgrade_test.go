@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -147,6 +148,8 @@ type upgraded struct {
 	place    *city.City
 	offset   int64 // of the nodes' clocks, in seconds
 	gateways *client.Client
+
+	healthLogged sync.Once
 }
 
 // clockFile, in a cluster's folder, has the seconds by which its nodes move their clocks as they start.
@@ -240,8 +243,22 @@ func (u *upgraded) settle(second int64) []string {
 			u.t.Errorf("readings of second %d are expired after %d s", second-u.Killed, age)
 		}
 	}
-	u.t.Errorf("readings of second %d get no final status", second-u.Killed)
+	u.t.Errorf("readings of second %d get no final status in time; the last are %v", second-u.Killed, slices.Compact(slices.Sorted(slices.Values(statuses))))
+	u.healthLogged.Do(u.logHealth)
 	return statuses
+}
+
+// logHealth says what each node waits for. The logs may not, by the end of the test.
+func (u *upgraded) logHealth() {
+	var asking sync.WaitGroup
+	for _, n := range u.Nodes() {
+		asking.Go(func() {
+			if err := u.Health(u.t.Context(), n.Name); err != nil {
+				u.t.Logf("%s is not healthy: %v", n.Name, err)
+			}
+		})
+	}
+	asking.Wait()
 }
 
 // resend sends the last seconds again. Each reading keeps its status, or gets its first.
