@@ -6,10 +6,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/faults/drive"
 	"github.com/gridline/gridline/internal/lab/faults/network"
 	"github.com/gridline/gridline/internal/model/view"
@@ -59,20 +57,6 @@ func (s *injection) goOnWithoutVictim() {
 	s.powerOn(s.victim, nil)
 	s.restart(s.victim)
 	s.awaitSettledSeconds()
-}
-
-// awaitSettledSeconds waits until no group has seconds in doubt, but for those that an earlier fault has lost for good.
-func (s *injection) awaitSettledSeconds() {
-	s.require(s.await(s.ctx, func(ctx context.Context) error {
-		status, err := s.status(ctx)
-		for _, g := range status.Groups {
-			i := slices.IndexFunc(s.before.Groups, func(before api.GroupStatus) bool { return before.Group == g.Group })
-			if g.Repair != "" && (i < 0 || strings.Count(g.Repair, ".") > strings.Count(s.before.Groups[i].Repair, ".")) {
-				return fmt.Errorf("group %d: %s", g.Group, g.Repair)
-			}
-		}
-		return err
-	}))
 }
 
 // flap restarts a station every two seconds, as a supervisor does with one that keeps dying, until it has lost its seats.

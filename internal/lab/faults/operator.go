@@ -81,20 +81,17 @@ func loseTwoForGood(s *injection) {
 }
 
 // replaceCutOff cuts off two members of a group, which senders still reach. Those
-// must stop acknowledging readings before the next epoch begins.
+// must stop acknowledging readings before the next epoch begins. A cut loses nothing, so no status or second is excused.
 func replaceCutOff(s *injection) {
-	s.auditHistory(s.ctx) // before the history is lost
+	s.auditHistory(s.ctx) // so that an earlier loss is not blamed on the cut
 	if !s.require(s.awaitRecovery(s.ctx)) {
 		return
 	}
 	members := namesOf(pick(s.random, s.before.Groups).Members)
 	away := without(members, pick(s.random, members))
 	s.say("%s are cut off together", list(away))
-	s.vehicles.lostBeforeMS.Store(math.MaxInt64)
 	for _, rule := range bothWays(network.Rule{From: away, To: without(s.names, away...), Loss: 1}) {
 		defer s.network.Impose(rule)()
 	}
 	s.require(s.awaitRecovery(s.ctx, away...))
-	s.historyMS = time.Now().UnixMilli()
-	s.vehicles.lostBeforeMS.Store(s.historyMS)
 }

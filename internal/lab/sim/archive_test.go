@@ -109,8 +109,8 @@ func (c *cluster) checkArchive() {
 		return
 	}
 	to := c.newestSealed() / binS * binS
-	if !c.await(3*binLimit, func() bool { return c.view.Cluster.Archive.Before >= to }) && c.completeFrom <= c.view.Cluster.First {
-		c.violation("the archive has got only to %.0f", at(c.view.Cluster.Archive.Before.Millis()))
+	if !c.await(3*binLimit, func() bool { return c.view.Cluster.Archive.Before >= to }) && c.completeFrom <= c.view.Cluster.First && !c.archiveHasReachedAnExcuse() {
+		c.violation("the archive has got only to %.0f, and the excuses are %v", at(c.view.Cluster.Archive.Before.Millis()), c.excuses)
 	}
 	r := api.HistoryRequest{FromMS: (c.view.Cluster.First / binS * binS).Millis(), ToMS: to.Millis(), StepS: int64(binS)}
 	period, err := history.NewPeriod(&r, int(binS))
@@ -125,7 +125,9 @@ func (c *cluster) checkArchive() {
 		shown, answers := &gateway.Query{Query: q.row, BBox: area.Bounds(q.row.Area).Degrees()}, make([]api.Answer, len(found))
 		for step, a := range found {
 			answers[step] = httpapi.HistoryAnswer(shown, period, &history.Answer{Answer: a.Answer, Step: step, CutoffMS: a.CutoffMS})
-			if !a.Complete() && a.End-binS >= c.completeFrom+c.longestDelay { // Until then, pieces wait for lost readings of later graces.
+			needed := answers[step]
+			needed.StartMS -= c.longestDelay.Millis() // Pieces wait for lost readings of later graces.
+			if !a.Complete() && needed.StartMS >= c.completeFrom.Millis() && !c.isExcused(&needed, c.longestDelay) {
 				c.violation("the archive lacks readings of %v for %s before %.0f, and has got to %.0f", a.Missing, q.row.ID, at(a.End.Millis()), at(c.view.Cluster.Archive.Before.Millis()))
 			}
 		}

@@ -41,30 +41,11 @@ func (c *cluster) observeEpochs(id city.StationID, g view.Group) {
 	}
 }
 
-// stuckInDoubt reports whether an epoch needs the evidence of a station that is lost for good, or of disks that were lost together.
-func (c *cluster) stuckInDoubt(e *epoch.Epoch) bool {
-	return c.disksLost || slices.ContainsFunc(e.Members, func(p epoch.Process) bool {
-		m := c.machine(p.Station.Name())
-		return m.lost || p.Run <= m.lostRuns
-	})
-}
-
-// giveUpEpochsInDoubt allows the last seconds of such epochs to stay incomplete.
-func (c *cluster) giveUpEpochsInDoubt() {
-	for _, g := range c.view.Groups {
-		for e := range g.Closing {
-			if c.stuckInDoubt(e) {
-				c.completeFrom = max(c.completeFrom, e.End)
-			}
-		}
-	}
-}
-
 // unsettledEpoch describes an epoch that should have been closed, or not be needed, by now.
 func (c *cluster) unsettledEpoch(g view.Group) string {
 	for i := range g.Epochs {
 		e := &g.Epochs[i]
-		if last := i == len(g.Epochs)-1; last && (e.Frozen || e.First == 0) || !last && !e.Closed && !c.stuckInDoubt(e) {
+		if last := i == len(g.Epochs)-1; last && (e.Frozen || e.First == 0) || !last && !e.Closed && c.causeOfDoubt(e) == "" {
 			return fmt.Sprintf("epoch %v is still %s", e.ID, describeEpoch(e))
 		}
 	}

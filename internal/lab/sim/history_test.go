@@ -149,11 +149,17 @@ func (c *cluster) checkHistory() {
 	lacks := func(q *query) bool {
 		lacking = q
 		from := max(due, q.row.FirstBin(binS))
-		return from < to && c.historyOf(q, whole(from))[0].Status == api.Incomplete
+		if from >= to || c.historyOf(q, whole(from))[0].Status != api.Incomplete {
+			return false
+		}
+		each := whole(from)
+		each.StepS = int64(binS)
+		bins := slices.DeleteFunc(c.historyOf(q, each), func(a api.Answer) bool { return a.Status != api.Incomplete })
+		return len(bins) == 0 || slices.ContainsFunc(bins, func(a api.Answer) bool { return !c.isBinExcused(q, &a) })
 	}
 	for end := c.Elapsed() + binLimit; slices.ContainsFunc(c.standing(), lacks) && c.violated == ""; c.Run(2 * s) {
 		if c.Elapsed() > end {
-			c.violation("%s lacks bins between %.0f and %.0f", lacking.row.ID, at(max(due, lacking.row.FirstBin(binS)).Millis()), at(to.Millis()))
+			c.violation("%s lacks bins between %.0f and %.0f, and the excuses are %v", lacking.row.ID, at(max(due, lacking.row.FirstBin(binS)).Millis()), at(to.Millis()), c.excuses)
 		}
 	}
 	for _, q := range c.queries {

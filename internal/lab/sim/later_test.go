@@ -74,6 +74,7 @@ var laterBugs = []mutants.Bug{
 // laterSenders is what senders have learnt of each reading, in a city with later graces.
 type laterSenders struct {
 	longestDelay reading.Second // of the graces that the city has or will have
+	addedMS      []int          // the graces whose addition was acknowledged
 	sent         []reading.Reading
 	fates        map[reading.Reading]*fate
 	framed       map[groupSecond]bool // a first frame has been seen
@@ -132,9 +133,13 @@ func (c *cluster) addGraces(delays []int, after time.Duration) {
 	for _, ms := range c.gracesMS(delays) {
 		c.unhealed++
 		c.After(after+c.Between(0, 12*s), func() {
-			c.call(control.Request{AddGracesMS: []int{ms}}, func(*control.Reply) {
+			c.call(control.Request{AddGracesMS: []int{ms}}, func(reply *control.Reply) {
+				if reply.Failure != nil {
+					c.violation("a grace of %d ms is refused: %v", ms, reply.Failure)
+					return
+				}
 				c.logf("a grace of %d ms is added", ms)
-				c.tally["graces added"]++
+				c.addedMS = append(c.addedMS, ms)
 				c.After(5*s, func() { c.unhealed-- })
 			})
 		})
@@ -249,8 +254,16 @@ func (c *cluster) noteAck(from *machine, r reading.Reading, status reading.Statu
 	}
 }
 
-// auditGraces tells the record of the graces, and checks that no reading was acknowledged in an earlier one than it counts in.
+// auditGraces tells the record of the graces. It checks that the city has those that were added,
+// and that no reading was acknowledged in an earlier one than it counts in.
 func (c *cluster) auditGraces() {
+	for _, ms := range c.addedMS {
+		if slices.Contains(c.times().LaterMS(), ms) {
+			c.tally["graces added"]++
+		} else {
+			c.violation("a grace of %d ms was added, but the city has %v", ms, c.times().LaterMS())
+		}
+	}
 	if c.longestDelay == 0 {
 		return
 	}

@@ -31,7 +31,8 @@ type observer struct {
 	shares            map[cellSecond][]seenShare
 	unobserved        map[shareSecond]bool
 	speculativeFrames map[uint64]*form.Frame
-	completeFrom      reading.Second // earlier seconds may have been lost with a group
+	completeFrom      reading.Second // earlier seconds may have been on disks that the scenario has destroyed
+	excuses           []excuse
 
 	mayBeIncomplete func(*query) bool // whether a query's answers may be incomplete; nil allows it for all
 	promptWithin    time.Duration     // of their grace
@@ -44,6 +45,7 @@ type observer struct {
 
 	graces
 
+	wellBy      time.Duration // unless 0, an incomplete answer needs an excuse from then on
 	symptomAt   time.Duration
 	lastSymptom func() string
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/station/framestore"
 )
 
 func TestASecondOfAnOutageIsObservedOnceAllItsReadingsAreSaved(t *testing.T) {
@@ -28,6 +29,28 @@ func TestASecondOfAnOutageIsObservedOnceAllItsReadingsAreSaved(t *testing.T) {
 				if a.Observed < 1 {
 					c.violation("the second's one reading is %v, and its answer is %s, but %v is observed", status, a.Status, a.Observed)
 				}
+			}
+		}
+	}, nil)
+}
+
+// The status tells only of the seconds after the record.
+func TestOnlySecondsInDoubtWaitForADeadPair(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-recorded-second-waits-for-a-dead-pair")
+	checkSeeds(t, 10, func(c *cluster) {
+		c.changeCity(func(f *city.File) { f.GraceMS, f.CommitMS = 500, 1000 })
+		c.settle()
+		// Every fifth second is recorded. Stop just before the round in which the spare is sent the frame of one.
+		c.Run(5*s - c.Elapsed()%(5*s) + 2250*ms)
+		group := c.city.Stations[0].ID
+		epochs := c.view.Groups[group].Epochs
+		seat := func(n int) *machine { return c.machine(epochs[len(epochs)-1].Members[n].Station.Name()) }
+		c.powerOff(seat(0), seat(1))
+		c.Run(30 * s)
+		for e := range c.view.Groups[group].Closing {
+			if !c.framesOn(seat(2)).Has(framestore.Series{Group: group}, e.Record.Second) {
+				c.violation("second %.0f is not in doubt, but only the dead pair has it", at(e.Record.Second.Millis()))
 			}
 		}
 	}, nil)

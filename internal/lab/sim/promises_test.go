@@ -62,6 +62,8 @@ func (c *cluster) checkTiming(q *query, a *api.Answer, sub *subscriber) {
 	switch grace := time.Duration(c.city.GraceMS) * ms; {
 	case (a.Status == api.Incomplete || a.Status == api.Gap) && !mayBeIncomplete:
 		c.violation("%s, and no fault justifies that: %v%s", what(), a.Missing, a.Reason)
+	case a.Status == api.Incomplete && c.wellBy != 0 && c.Elapsed() > c.wellBy && !c.isExcused(a, q.row.Delay):
+		c.violation("%s, long after healing: it misses %v, and the excuses are %v", what(), a.Missing, c.excuses)
 	case a.Status == api.Incomplete || a.Status == api.Gap:
 		c.symptom("%s: %v%s", what(), a.Missing, a.Reason)
 	case !mayBeIncomplete && c.promptFrom != 0 && a.EndMS >= c.promptFrom && q.acked != nil && q.ackedAt < c.promptFrom && delay > grace+c.promptWithin:
@@ -92,16 +94,23 @@ func (c *cluster) awaitRecovery() {
 	c.symptomAt = healed
 	calm := c.await(cleanupLimit, func() bool {
 		c.lookForSymptoms()
-		c.giveUpEpochsInDoubt()
-		if c.symptomAt > max(healed+limit, time.Duration(c.completeFrom+c.longestDelay-sim.StartTime)*s+afterLoss) {
+		c.excuseEpochsInDoubt()
+		c.wellBy = max(healed+limit, c.feltUntil(c.completeFrom))
+		if c.symptomAt > max(c.wellBy, c.feltUntil(c.endOfDoubt())) {
 			c.violation("%v after healing, %s", (c.symptomAt - healed).Round(s), c.lastSymptom())
 		}
 		return c.Elapsed()-c.symptomAt >= calmSpan && c.pendingCleanup() == ""
 	})
+	c.wellBy = 0
 	if !calm && c.violated == "" {
 		c.violation("%v after healing, %s", cleanupLimit, c.pendingCleanup())
 	}
 	c.tally[fmt.Sprintf("seeds well within %2.0f s of healing", ((c.symptomAt-healed)/(5*s)*5*s+5*s).Seconds())]++
+}
+
+// feltUntil returns until when clients may notice the loss of seconds before end.
+func (c *cluster) feltUntil(end reading.Second) time.Duration {
+	return time.Duration(end+c.longestDelay-sim.StartTime)*s + afterLoss
 }
 
 // newestSealed is the newest second that should be sealed by now.
@@ -186,8 +195,8 @@ func (c *cluster) rereadHistory() {
 		switch a := answerTo(q); {
 		case len(a) == 0:
 			c.violation("the question about the window ending %.0f is not answered", at(q.row.FirstEnd.Millis()))
-		case a[0].Status == api.Gap, a[0].Status == api.Incomplete && a[0].StartMS >= c.completeFrom.Millis():
-			c.violation("the window ending %.0f is %s for ever: %v%s", at(a[0].EndMS), a[0].Status, a[0].Missing, a[0].Reason)
+		case a[0].Status == api.Gap, a[0].Status == api.Incomplete && a[0].StartMS >= c.completeFrom.Millis() && !c.isExcused(&a[0], q.row.Delay):
+			c.violation("the window ending %.0f is %s for ever: %v%s, and the excuses are %v", at(a[0].EndMS), a[0].Status, a[0].Missing, a[0].Reason, c.excuses)
 		}
 	}
 }

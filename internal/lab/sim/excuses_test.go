@@ -1,0 +1,168 @@
+package sim_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/station/framestore"
+)
+
+// An excuse allows some seconds of one group to stay in doubt, because of a fault that was injected.
+type excuse struct {
+	group     city.StationID
+	from, end reading.Second
+	cause     string
+}
+
+func (e excuse) String() string {
+	return fmt.Sprintf("group %d from %.0f to %.0f, after %s", e.group, at(e.from.Millis()), at(e.end.Millis()), e.cause)
+}
+
+// touches reports whether readings of an answer's window may have arrived in the excused seconds, if they were up to delay late.
+func (e excuse) touches(a *api.Answer, delay reading.Second) bool {
+	return e.from < e.end && a.StartMS < e.end.Millis() && e.from.Millis() < a.EndMS+delay.Millis()
+}
+
+// lostMembers names an epoch's members that were lost for good, with their disks.
+func (c *cluster) lostMembers(e *epoch.Epoch) (lost []string) {
+	for _, p := range e.Members {
+		if m := c.machine(p.Station.Name()); m.lost || p.Run <= m.lostRuns {
+			lost = append(lost, m.Name)
+		}
+	}
+	return lost
+}
+
+// causeOfDoubt names the fault that has destroyed evidence which an epoch's close may need. It is empty if there was none.
+func (c *cluster) causeOfDoubt(e *epoch.Epoch) string {
+	switch lost := c.lostMembers(e); {
+	case lost != nil:
+		return fmt.Sprintf("the loss of %v", lost)
+	case c.disksLost:
+		return "the loss of several disks"
+	}
+	return ""
+}
+
+// excuseEpochsInDoubt excuses the unrecorded seconds of such epochs.
+func (c *cluster) excuseEpochsInDoubt() {
+	for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
+		var from reading.Second // An epoch that was pending has no first second, but follows the earlier ones.
+		for _, e := range c.view.Groups[id].Epochs {
+			if from = max(from, e.First, e.Record.Second+1); !e.Fenced || e.Closed || e.End == 0 {
+				continue
+			}
+			doubt := excuse{id, from, e.End, c.causeOfDoubt(&e)}
+			if doubt.cause == "" || slices.Contains(c.excuses, doubt) {
+				continue
+			}
+			if c.allow(doubt); c.disksLost || len(c.lostMembers(&e)) >= epoch.Copies {
+				c.excuseLostFrames(doubt)
+			}
+		}
+	}
+}
+
+// excuseLostFrames excuses the seconds before a doubt whose frames are on no disk that is left.
+func (c *cluster) excuseLostFrames(doubt excuse) {
+	var left []*framestore.Store
+	for _, m := range c.machines {
+		if m.self.Role == view.Station && !m.lost && !m.retired {
+			left = append(left, c.framesOn(m))
+		}
+	}
+	isLost := func(second reading.Second) bool {
+		return second < doubt.from && !c.view.Groups[doubt.group].IsEmpty(second) &&
+			!slices.ContainsFunc(left, func(st *framestore.Store) bool { return st.Has(framestore.Series{Group: doubt.group}, second) })
+	}
+	for end := c.bootstrappedAt; end < doubt.from; end++ {
+		from := end
+		for isLost(end) {
+			end++
+		}
+		if from < end {
+			c.allow(excuse{doubt.group, from, end, doubt.cause + ", with every copy of the frames"})
+		}
+	}
+}
+
+// framesOn opens the frames on a copy of a station's disk.
+func (c *cluster) framesOn(m *machine) *framestore.Store {
+	copied := memdisk.New(0)
+	copied.Rollback(m.disk.Snapshot())
+	folder, err := copied.Sub("frames")
+	must(err)
+	frames, err := framestore.Open(framestore.Frames, folder, nil, m.self.Station, &c.view)
+	must(err)
+	return frames
+}
+
+func (c *cluster) allow(e excuse) {
+	c.logf("excused: %v", e)
+	c.excuses = append(c.excuses, e)
+}
+
+// endOfDoubt returns the second from which on none is excused.
+func (c *cluster) endOfDoubt() (end reading.Second) {
+	for _, e := range c.excuses {
+		end = max(end, e.end)
+	}
+	return end
+}
+
+// isExcused reports whether each group that an incomplete answer misses has an excuse for its window.
+func (c *cluster) isExcused(a *api.Answer, delay reading.Second) bool {
+	for _, group := range a.Missing {
+		if !slices.ContainsFunc(c.excuses, func(e excuse) bool { return int(e.group) == group && e.touches(a, delay) }) {
+			return false
+		}
+	}
+	return len(a.Missing) > 0
+}
+
+// isBinExcused is like isExcused for a bin of history, which does not say whom it misses.
+func (c *cluster) isBinExcused(q *query, bin *api.Answer) bool {
+	return slices.ContainsFunc(c.excuses, func(e excuse) bool {
+		_, needed := c.fractionOf(c.footprintOf(q), e.group)
+		return needed && e.touches(bin, c.longestDelay)
+	})
+}
+
+// archiveHasReachedAnExcuse reports whether the next bin to be archived has excused seconds, for which the archive waits.
+func (c *cluster) archiveHasReachedAnExcuse() bool {
+	next := max(c.view.Cluster.Archive.Before, c.view.Cluster.First) / binS * binS
+	bin := api.Answer{StartMS: next.Millis(), EndMS: (next + binS).Millis()}
+	return slices.ContainsFunc(c.excuses, func(e excuse) bool { return e.touches(&bin, 0) })
+}
+
+func TestAnExcuseCoversOnlyItsOwnGroupAndSeconds(t *testing.T) {
+	var c cluster
+	c.excuses = []excuse{{group: 1, from: 10, end: 20}, {group: 2, from: 30, end: 40}}
+	for _, test := range []struct {
+		second, delay reading.Second
+		missing       []int
+		excused       bool
+	}{
+		{10, 0, []int{1}, true},
+		{19, 0, []int{1}, true},
+		{8, 2, []int{1}, true},
+		{9, 0, []int{1}, false},
+		{7, 2, []int{1}, false},
+		{20, 2, []int{1}, false},
+		{15, 0, []int{1, 2}, false},
+		{15, 0, nil, false},
+	} {
+		a := api.Answer{StartMS: test.second.Millis(), EndMS: (test.second + 1).Millis(), Missing: test.missing}
+		if c.isExcused(&a, test.delay) != test.excused {
+			t.Errorf("wrong for %+v", test)
+		}
+	}
+}
