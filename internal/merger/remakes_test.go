@@ -41,3 +41,17 @@ func TestExactBinsAreMadeAgainForAsFewQueriesAtATimeAsFitTheMemory(t *testing.T)
 		t.Errorf("a small merger wrote %d rows at once, and a large one %d", small, large)
 	}
 }
+
+func TestQueriesWhoseBinsCannotBeMadeAgainHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	w := newHistoryHarness(t, options{bin: 5, retention: 240, configure: func(w *harness) { w.config.MemoryLimit = 128 << 20 }})
+	for range 24 {
+		w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	}
+	w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(0, 0, 1, 1)}})
+	w.silent[8] = true
+	w.run(160)
+	w.files.Lose()
+	w.run(60)
+	w.wantBins(w.lastKey, 5, 90)
+}

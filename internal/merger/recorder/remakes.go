@@ -30,6 +30,9 @@ type remake struct {
 	queries  []*query.State
 	wanted   [][]history.Row // for each query
 
+	// What the span's pieces have found missing, so that only the first waits for a silent group. They have no readings.
+	gaps map[past.Extent]*past.Block
+
 	// These are made in the background.
 	binner  *history.Binner
 	tally   *pane.Tally[history.Row]
@@ -104,7 +107,7 @@ func (r *Recorder) remakeNextPiece() {
 	if rest == nil {
 		return
 	}
-	m := &remake{from: rest.from, to: rest.to}
+	m := &remake{from: rest.from, to: rest.to, gaps: rest.gaps}
 	for bytes := 0; len(rest.queries) > 0 && bytes <= r.RemakeBytes; rest.queries, rest.wanted = rest.queries[1:], rest.wanted[1:] {
 		if q := r.Queries.Find(rest.queries[0].Key); q != nil && !q.Suspended() {
 			m.queries, m.wanted = append(m.queries, q), append(m.wanted, rest.wanted[0])
@@ -132,7 +135,7 @@ func (r *Recorder) nextRemake(wanted iter.Seq2[*query.State, history.Row]) *rema
 			next = min(next, row.Due)
 		}
 	}
-	m := &remake{from: next}
+	m := &remake{from: next, gaps: map[past.Extent]*past.Block{}}
 	if next == query.LastSecond {
 		m.from = oldest
 	}
@@ -178,6 +181,9 @@ func (m *remake) prepare(c *city.City, everywhere *coverage.Territory) {
 	}
 	m.binner = history.BinnerOf(c, rows, compiled)
 	m.tally = m.binner.Tally()
+	for _, gap := range m.gaps {
+		m.tally.Add(gap)
+	}
 }
 
 func (r *Recorder) advanceRemake(now node.Now, m *remake) {
@@ -212,7 +218,9 @@ func (r *Recorder) advanceRemake(now node.Now, m *remake) {
 		}
 	}, func(now node.Now) {
 		if m.summing = false; last {
-			r.remake, r.remade = nil, bins
+			if r.remake, r.remade = nil, bins; len(bins) == 0 { // Otherwise the next piece follows once they are written.
+				r.remakeNextPiece()
+			}
 		} else {
 			r.advanceRemake(now, m)
 		}
@@ -244,6 +252,11 @@ func (m *remake) sum(results []source.Result, workers int) {
 	})
 	for _, t := range tallies {
 		m.tally.Merge(t)
+	}
+	for _, r := range results {
+		if !r.Complete() {
+			m.gaps[r.Extent] = &past.Block{Extent: r.Extent, Notes: slices.DeleteFunc(slices.Clone(r.Notes), func(n past.Note) bool { return n.Kind != past.Missing })}
+		}
 	}
 }
 
