@@ -48,6 +48,7 @@ type Part struct {
 	Checksum     uint64   `json:"checksum,omitempty" doc:"Of the fingerprints."`
 	Rows         []Extent `json:"rows,omitempty" doc:"For the archive: the readings, without their vehicles."`
 	RowsChecksum uint64   `json:"rows_checksum,omitempty"`
+	Unreadable   *uint32  `json:"unreadable,omitempty" doc:"How many of its rows could not be read. Absent if that is not known."`
 }
 
 // An Extent is some bytes of a note.

@@ -596,6 +596,13 @@ components:
         start_ms:
           format: int64
           type: integer
+        unreadable:
+          description: How many of its rows could not be read. Absent if that is not known.
+          format: int32
+          minimum: 0
+          type:
+            - integer
+            - "null"
       required:
         - start_ms
       type: object
@@ -2532,6 +2539,13 @@ components:
           type:
             - integer
             - "null"
+        unreadable:
+          description: How many of its rows could not be read. Absent if that is not known.
+          format: int32
+          minimum: 0
+          type:
+            - integer
+            - "null"
       required:
         - manifest
       type: object
@@ -2739,6 +2753,13 @@ components:
             - "null"
         rows_checksum:
           format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        unreadable:
+          description: How many of its rows could not be read. Absent if that is not known.
+          format: int32
           minimum: 0
           type:
             - integer

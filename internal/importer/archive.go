@@ -41,7 +41,11 @@ func (im *Importer) archiveTarget() (*target, error) {
 		Importer: im, cluster: im.archive, oldestMS: im.oldestArchivedMS, names: []api.BatchQuery{{ID: archive.ImportsQuery.ID}}, rows: im.rowsOf,
 		count: func(b *bin) []history.Bin {
 			n := len(b.readings)
-			return []history.Bin{{Count: uint64(n), Observed: b.observed * shareOf(n, n+len(b.unreadable))}}
+			all := history.Bin{Count: uint64(n), Observed: b.observed * shareOf(n, n+len(b.unreadable))}
+			if all.Observed == 0 {
+				all.Lack(uint64(b.unreadableRows()))
+			}
+			return []history.Bin{all}
 		},
 		note: func(updates []update, recorded map[string][]int64) {
 			im.result.addArchived(updates, recorded[archive.ImportsQuery.ID])

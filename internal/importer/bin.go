@@ -17,6 +17,7 @@ type held struct {
 	readings   list
 	unreadable list // only their position and class are known
 	unplaced   int  // unreadable rows without a position
+	countBytes int  // 0 unless it has been measured
 }
 
 func (h *held) rows() int {
@@ -33,6 +34,7 @@ type bin struct {
 	readings     []reading.Reading // in the order of their fingerprints
 	fingerprints fingerprints
 	unreadable   []reading.Reading
+	unplaced     int // further unreadable rows, without a position
 	repeats      int
 	conflicts    int     // further repeats, with another speed
 	observed     float64 // by all queries
@@ -48,9 +50,11 @@ func (im *Importer) load(start int64) (*bin, error) {
 	rows, err := im.spool.read(&h.readings)
 	unreadable, failure := im.spool.read(&h.unreadable)
 	b.take(rows, int(im.binMS/1000))
-	b.unreadable = unreadable
+	b.unreadable, b.unplaced = unreadable, h.unplaced
 	return b, errors.Join(err, failure)
 }
+
+func (b *bin) unreadableRows() int { return len(b.unreadable) + b.unplaced }
 
 // take gives the bin its rows. Of two copies it keeps the one that says more.
 func (b *bin) take(rows []reading.Reading, seconds int) {

@@ -56,7 +56,9 @@ func (f *file) trim() {
 // End implements readfile.Watcher.
 func (f *file) End() {
 	f.trim()
-	f.add(f.sample)
+	if f.add(f.sample); !travel(f.sample) {
+		f.drives = 0
+	}
 	f.sample = nil
 }
 

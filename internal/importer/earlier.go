@@ -57,13 +57,14 @@ type comparison struct {
 	contradict []int          // of each part that stays, how many readings they have with another speed or position
 	keep       []int
 	repeats    fingerprints // of the readings in the parts that stay
+	unread     fingerprints // a made-up one for each part that stays, and has only unreadable rows
 	same       int          // how many were imported before, just as they are
 	corrected  int          // and how many replace a different one
 }
 
 // compare is match, but refuses readings that contradict a part that stays.
-func (t *target) compare(ctx context.Context, own fingerprints, m *api.Manifest) (comparison, error) {
-	c, err := t.match(ctx, own, m)
+func (t *target) compare(ctx context.Context, b *bin, m *api.Manifest) (comparison, error) {
+	c, err := t.match(ctx, b, m)
 	for _, readings := range c.contradict {
 		err = cmp.Or(err, t.contradiction(readings, m.StartMS))
 	}
@@ -78,7 +79,7 @@ func (t *target) contradiction(readings int, startMS int64) error {
 		"import the corrected files of that time together, or give --covers with the period of which these have all the readings", readings, t.show(startMS))
 }
 
-func (t *target) match(ctx context.Context, own fingerprints, m *api.Manifest) (c comparison, _ error) {
+func (t *target) match(ctx context.Context, b *bin, m *api.Manifest) (c comparison, _ error) {
 	if m.Name == history.FromArchive {
 		return c, fmt.Errorf("a query has its bin of %s from the archive, so it can be added to only if that was imported, and these readings go there too: "+
 			"give --archive, or choose other queries with -q", t.show(m.StartMS))
@@ -86,7 +87,7 @@ func (t *target) match(ctx context.Context, own fingerprints, m *api.Manifest) (
 		return c, fmt.Errorf("the bin of %s has readings from a program or an earlier version, so it is not known which of these it has: "+
 			"give --covers with the period of which the files have all the readings", t.show(m.StartMS))
 	}
-	like := sameReport
+	own, like := b.fingerprints, sameReport
 	if t.Additional {
 		like = samePosition // as in one file, where a vehicle may have several positions at one time
 	}
@@ -111,15 +112,30 @@ func (t *target) match(ctx context.Context, own fingerprints, m *api.Manifest) (
 		}
 		c.parts, c.lacked, c.contradict = append(c.parts, old), append(c.lacked, lacked), append(c.contradict, 0)
 		// A part whose rows were all unreadable has no fingerprints, so only the rest of its import shows whose it is.
-		if c.same += len(old) - len(different); len(lacked) == 0 && (len(old) > 0 || kin == sameVehicles) {
+		anothers := len(old) == 0 && kin != sameVehicles && (part.Unreadable == nil || *part.Unreadable > 0)
+		// Files with just a part's readings, and not its unreadable rows, may be some of those that it came from.
+		lacksUnreadable := t.Additional && slices.Equal(own, old) && b.unreadableRows() < unreadableRows(m, i)
+		if c.same += len(old) - len(different); len(lacked) == 0 && !anothers && !lacksUnreadable {
 			c.corrected += len(different)
 			continue
 		}
 		c.keep, c.repeats = append(c.keep, i), append(c.repeats, old.without(different, identical)...)
-		c.contradict[i] = len(different) - len(lacked)
+		if c.contradict[i] = len(different) - len(lacked); len(old) == 0 && unreadableRows(m, i) > 0 {
+			c.unread = append(c.unread, fingerprint(part.Import))
+		}
 	}
 	slices.Sort(c.repeats)
 	return c, nil
+}
+
+// unreadableRows returns how many one of a manifest's parts has at least. A part with no fingerprints may also have had nothing but repeats of another.
+func unreadableRows(m *api.Manifest, i int) int {
+	if part := &m.Parts[i]; part.Unreadable != nil {
+		return int(*part.Unreadable)
+	} else if len(m.Parts) == 1 && len(part.Fingerprints) == 0 {
+		return 1
+	}
+	return 0
 }
 
 // A kinship is what the reports that the files share with an earlier import say of their vehicles.
@@ -138,6 +154,7 @@ type overlap struct {
 	lacked        int // readings from between the files' first and last
 	firstLackedMS int64
 	overUnread    int // readings of the files in bins where it had only unreadable rows
+	unreadBins    int // those bins, unless its rows are known to be far fewer
 
 	shared, inPlace int     // reports that both have; and those of them whose positions have the same hash
 	sharedByChance  float64 // how many of those are to be expected of other vehicles
@@ -166,7 +183,7 @@ func (t *target) judge(o *overlap) error {
 	case t.Additional:
 	case o.lacked > 0 && 2*o.inSameBins > min(o.rows, t.usable):
 		return fmt.Errorf("an earlier import of the same time has %d readings that the files lack, the first at %s. %s", o.lacked, t.show(o.firstLackedMS), choice)
-	case kin == strangers && 2*o.overUnread > t.usable:
+	case kin == strangers && (2*o.overUnread > t.usable || o.unreadBins > 2): // One at each edge is no sign of a correction.
 		return fmt.Errorf("an earlier import had only unreadable rows of this time. %s", choice)
 	}
 	return nil
@@ -217,7 +234,7 @@ func (t *target) addOverlaps(ctx context.Context, overlaps map[uint64]*overlap, 
 		if m.Parts == nil && b.noRows {
 			continue
 		}
-		c, err := t.match(ctx, b.fingerprints, &m)
+		c, err := t.match(ctx, b, &m)
 		if err != nil {
 			return err
 		}
@@ -230,8 +247,10 @@ func (t *target) addOverlaps(ctx context.Context, overlaps map[uint64]*overlap, 
 				overlaps[part.Import] = &overlap{rows: part.ImportRows, firstLackedMS: math.MaxInt64}
 			}
 			o, old := overlaps[part.Import], c.parts[i]
-			if o.inSameBins += min(len(old), len(b.fingerprints)); len(old) == 0 {
-				o.overUnread += len(b.fingerprints)
+			if o.inSameBins += min(len(old), len(b.fingerprints)); len(old) == 0 && len(b.fingerprints) > 0 && unreadableRows(&m, i) > 0 {
+				if o.overUnread += len(b.fingerprints); part.Unreadable == nil || 2*unreadableRows(&m, i) >= len(b.fingerprints) {
+					o.unreadBins++
+				}
 			}
 			o.shared += len(old) - len(old.without(b.fingerprints, sameReport))
 			o.sharedByChance += float64(len(old)*len(b.fingerprints)) / float64(t.binMS/1000<<(sameSecond-sameReport))

@@ -10,6 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/model/track"
 )
 
+const creeping = reading.Speed(100)
+
 // variety is what any of some rows has.
 type variety struct {
 	hasHeadings  bool
@@ -33,6 +35,7 @@ type evidence struct {
 	// The drives that were too short for many bends or stops, and those of them whose speeds are far above or below their pace.
 	short, tooFast, tooSlow int
 	jumps                   int // steps that no vehicle makes, which put the positions in doubt rather than the speeds
+	unmoved                 int // steps of moving vehicles to the same position. That is stale or rounded, so their other steps are too long.
 }
 
 func byVehicleAndTime(a, b reading.Reading) int {
@@ -41,7 +44,6 @@ func byVehicleAndTime(a, b reading.Reading) int {
 
 // add sorts the rows.
 func (e *evidence) add(rows []reading.Reading) {
-	const creeping = reading.Speed(100)
 	slices.SortFunc(rows, byVehicleAndTime)
 	e.rows += len(rows)
 	for i := 1; i < len(rows); i++ {
@@ -62,16 +64,19 @@ func (e *evidence) add(rows []reading.Reading) {
 func (e *evidence) addStep(from, to *reading.Reading) {
 	const shortSeconds, jumpMPS, far = 60, 100, 1.4 // a mile is 1.6 km
 	metres, seconds := track.Metres(from.Position, to.Position), float64(to.Time-from.Time)/1000
+	moving := min(from.Speed, to.Speed) >= creeping
 	if !track.IsDrive(metres, seconds) {
 		if metres > jumpMPS*seconds {
 			e.jumps++
+		} else if metres == 0 && moving {
+			e.unmoved++
 		}
 		return
 	}
 	if e.drives++; track.GoesNorth(from.Position, to.Position) {
 		e.northward++
 	}
-	if seconds > shortSeconds || from.Speed == 0 || to.Speed == 0 {
+	if seconds > shortSeconds || !moving {
 		return
 	}
 	e.short++
@@ -80,6 +85,20 @@ func (e *evidence) addStep(from, to *reading.Reading) {
 	} else if far*stated < metres {
 		e.tooSlow++
 	}
+}
+
+// travel reports whether the vehicles of some sorted rows get anywhere. The position of one that is parked can wander as fast as it would drive, but not far.
+func travel(rows []reading.Reading) bool {
+	const legMetres, enough = 50, 10
+	legs, from := 0, 0
+	for i := range rows {
+		if rows[i].Vehicle != rows[from].Vehicle {
+			from = i
+		} else if track.Metres(rows[from].Position, rows[i].Position) > legMetres {
+			legs, from = legs+1, i
+		}
+	}
+	return legs >= enough
 }
 
 // checkZeros holds speeds that are all 0 against the vehicles' ways, since exports fill a field that they lack with zeros.
@@ -111,11 +130,11 @@ func (e *evidence) oftenElsewhere() bool { return 10*e.elsewhere >= e.rows }
 
 // checkUnit refuses speeds that are nearly all too high for the vehicles' ways, or too low.
 func (e *evidence) checkUnit() error {
-	wrong, how := e.tooFast, "above"
+	wrong, how, steps := e.tooFast, "above", e.short+e.jumps
 	if e.tooSlow > wrong {
-		wrong, how = e.tooSlow, "below"
+		wrong, how, steps = e.tooSlow, "below", steps+e.unmoved
 	}
-	if wrong < track.TellingDrives || 4*wrong < 3*(e.short+e.jumps) {
+	if wrong < track.TellingDrives || 4*wrong < 3*steps {
 		return nil
 	}
 	return fmt.Errorf("in %d of %d steps from one position to the next, the speeds are far %s the vehicle's pace, so their unit seems to be wrong: "+

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // rowsOf returns a file with a bus's row every ten seconds. Rest gives a row's lon, lat, speed and heading.
@@ -137,5 +140,91 @@ func TestBinsThatWereRecordedForATimeBeforeTheQueryAreNotCalledImported(t *testi
 func TestARepeatWithAnotherSpeedIsReportedAsSuch(t *testing.T) {
 	if o := newCluster(t).take(nil, drive(1, 0, 300, 5), drive(1, 0, 20, 5), drive(1, 50, 80, 9)); o.Repeats != 2 || o.Conflicts != 3 {
 		t.Errorf("%+v", o.Result)
+	}
+}
+
+func TestATrickleOfManyDaysBesideALongFileCoversNothing(t *testing.T) {
+	im := must(New(newCluster(t).city, nil))
+	for i := -20 * 288; i < 30*288; i++ {
+		if rows := 25; i >= 0 || i%12 == 0 && i < -12 {
+			if i < 0 {
+				rows = 1
+			}
+			im.binAt(day.UnixMilli() + int64(i)*im.binMS).readings.length = rows
+			im.usable += rows
+		}
+	}
+	if covered := slices.DeleteFunc(im.starts(), im.stray); len(covered) != 30*288 {
+		t.Errorf("30 days cover %d bins", len(covered))
+	}
+}
+
+func TestTheFileOfAParkedVehicleIsNotTakenForBroken(t *testing.T) {
+	for _, speed := range []string{"0", "0.1"} {
+		parked := head
+		for second := range 60 {
+			parked += fmt.Sprintf("2,%d,%f,0.01,%s,0,bus\n", midnight.UnixMilli()+1000*int64(second), 0.05+float64(second%2)*5e-5, speed)
+		}
+		if o := run(t, rowsOf(1, 0, 600, southward("11,180")), parked); o.err != nil {
+			t.Error(o.err)
+		}
+	}
+}
+
+func TestPositionsThatAreRenewedLessOftenThanSpeedsDoNotContradictThem(t *testing.T) {
+	stale := func(rest string) string {
+		return rowsOf(1, 0, 600, func(second int) string { return southward(rest)(second / 20 * 20) })
+	}
+	if o := run(t, stale("11,180")); o.err != nil {
+		t.Error(o.err)
+	}
+	run(t, stale("40,180")).wantRefusal("far above")
+}
+
+func TestACorrectionOfUnreadableTimeIsNotAddedUnaskedAmongOtherDays(t *testing.T) {
+	c := newCluster(t)
+	c.run(nil, fileOf(drive(1, 0, 300, 5), drive(1, 1200, 1500, 5)), rowsOf(1, 300, 1200, always("0.01,0.01,,0")))
+	c.refuse("unreadable", drive(1, 300, 1200, 5), drive(1, 1500, 9000, 5))
+}
+
+func TestAnImportOfNothingButRepeatsIsNotTakenForUnreadable(t *testing.T) {
+	c, one, other := newCluster(t), drive(1, 0, 900, 5), drive(2, 0, 900, 5)
+	c.take(nil, one, other)
+	c.take(additional, one)
+	c.take(nil, one, other).want(t, map[string]string{"all": "60 60 60"})
+}
+
+func TestAddingOneOfTwoFleetsAgainKeepsTheOthersUnreadableRows(t *testing.T) {
+	c, buses := newCluster(t), drive(2, 0, 600, 5)
+	c.run(nil, fileOf(drive(1, 0, 300, 5), buses), rowsOf(1, 300, 600, always("0.01,0.01,,0")))
+	c.take(additional, buses).want(t, map[string]string{"all": "60 30@0.50"})
+	c.take(nil, drive(1, 0, 600, 5), buses).want(t, map[string]string{"all": "60 60"})
+}
+
+func TestRowsWithoutPositionsAreLackedBesideAnotherFleetAndByALaterQuery(t *testing.T) {
+	c := newCluster(t)
+	c.chosen = []string{"all"}
+	c.run(nil, fileOf(drive(1, 0, 300, 5)), rowsOf(1, 300, 600, always(",,5,0")))
+	c.chosen = []string{"all", "north"}
+	c.take(additional, drive(2, 300, 900, 5)).want(t, map[string]string{"all": "30 30@0.50 30", "north": "30"})
+}
+
+// An archiveOfImports takes the bins that the archive's files are made from.
+type archiveOfImports struct{ *cluster }
+
+func (archiveOfImports) WriteArchive(context.Context, int64) error { return nil }
+
+func TestTheArchiveAndTheQueriesThatAreMadeFromItLackUnreadableRows(t *testing.T) {
+	c, kept := newCluster(t), newCluster(t)
+	imports := new(*archive.ImportsQuery)
+	imports.Key, kept.queries[imports.ID] = 0, imports
+	archived := func(im *Importer) { additional(im); im.IntoArchive(archiveOfImports{kept}, 100) }
+	c.chosen = []string{"all"}
+	c.run(archived, fileOf(drive(1, 0, 300, 5)), rowsOf(1, 300, 600, always("0.01,0.01,,0")))
+	c.chosen = []string{"all", "north"}
+	c.take(archived, drive(2, 300, 600, 5)).want(t, map[string]string{"all": "30 30@0.50", "north": "30@0.50"})
+	start := reading.SecondOf(midnight.UnixMilli()) + 300
+	if got := must(kept.ImportedBins(t.Context(), imports, start, start+300))[start].Observed; got != 0.5 {
+		t.Errorf("the archive has observed %v", got)
 	}
 }

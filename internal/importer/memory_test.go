@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -25,6 +28,20 @@ func TestABatchHasFewerBinsIfItsQueriesKeepManySpeeds(t *testing.T) {
 		im := Importer{queries: slices.Repeat([]*view.Query{{Spec: view.Spec{Epsilon: epsilon}}}, 2000), bins: map[int64]*held{1: busy, 2: busy, 3: busy}}
 		if got := im.batches([]int64{1, 2, 3}); len(got) != want {
 			t.Errorf("with epsilon %v the batches are %v", epsilon, got)
+		}
+	}
+}
+
+func TestStreetsThatHaveFewOfTheRowsShareABatch(t *testing.T) {
+	for at, want := range map[float64]int{0.01: 3, 0.05: 1} {
+		im := must(New(newCluster(t).city, []api.Registered{registered("all")}))
+		im.queries[0].Epsilon, im.queries = 0, slices.Repeat(im.queries, 2000)
+		starts, units := []int64{1, 2, 3}, int32(at*grid.UnitsPerDegree)
+		for _, start := range starts {
+			im.bins[start] = &held{readings: list{length: 6000, last: slices.Repeat([]reading.Reading{{Position: grid.Point{X: units, Y: units}}}, 6000)}}
+		}
+		if must(0, im.measureCounts()); len(im.batches(starts)) != want {
+			t.Errorf("with the rows at %v the batches are %v", at, im.batches(starts))
 		}
 	}
 }

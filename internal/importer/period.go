@@ -44,37 +44,41 @@ func (im *Importer) findBody(starts []int64) {
 	if len(starts) > 0 {
 		backward := slices.Clone(starts)
 		slices.Reverse(backward)
-		ofDay := im.rowsOfBusiestDay(starts)
-		im.bodyFromMS, im.bodyLastMS = im.afterStrays(starts, ofDay), im.afterStrays(backward, ofDay)
+		im.bodyFromMS, im.bodyLastMS = im.afterStrays(starts), im.afterStrays(backward)
 	}
 }
 
-// rowsOfBusiestDay returns the most rows in any 24 hours.
-func (im *Importer) rowsOfBusiestDay(starts []int64) (most int) {
+// rowsOfDays returns the rows of the 24 hours up to each of some bins, which ascend or descend.
+func (im *Importer) rowsOfDays(starts []int64) (ofDays []int) {
 	first, rows := 0, 0
 	for _, start := range starts {
-		for rows += im.bins[start].rows(); starts[first] <= start-dayMS; first++ {
+		for rows += im.bins[start].rows(); apart(starts[first], start) >= dayMS; first++ {
 			rows -= im.bins[starts[first]].rows()
 		}
-		most = max(most, rows)
+		ofDays = append(ofDays, rows)
 	}
-	return most
+	return ofDays
 }
 
-// afterStrays takes bins from one end inwards, and returns the first of the body. The rows before it are few beside those of one day, and something
+func apart(a, b int64) int64 { return max(a-b, b-a) }
+
+// afterStrays takes bins from one end inwards, and returns the first of the body. The rows before it are few, in all and on each day, and something
 // sets them apart: a pause of an hour, or a pause or midnight and then a bin with ten times as many as any of theirs. A quiet night has none of those.
-func (im *Importer) afterStrays(starts []int64, ofDay int) int64 {
+func (im *Importer) afterStrays(starts []int64) int64 {
 	const jump = 10
+	ofDays := im.rowsOfDays(starts)
+	busiest, busiestOuter := slices.Max(ofDays), 0
 	dayOf := func(ms int64) int { return time.UnixMilli(ms).In(im.Zone).YearDay() }
 	first, outer, most, paused := starts[0], 0, 1, false
 	for i, start := range starts[1:] {
 		before := starts[i]
-		apartMS := max(start-before, before-start)
+		apartMS := apart(start, before)
 		outer, most, paused = outer+im.bins[before].rows(), max(most, im.bins[before].rows()), paused || apartMS > im.binMS
-		if 20*outer >= ofDay {
+		if busiestOuter = max(busiestOuter, ofDays[i]); 20*outer >= im.usable || 20*busiestOuter >= busiest {
 			break
 		}
-		if 100*outer <= ofDay && apartMS > hourMS || (paused || dayOf(start) != dayOf(before)) && im.bins[start].rows() >= jump*most {
+		veryFew := 100*outer <= im.usable && 100*busiestOuter <= busiest
+		if veryFew && apartMS > hourMS || (paused || dayOf(start) != dayOf(before)) && im.bins[start].rows() >= jump*most {
 			first = start
 		}
 	}

@@ -58,7 +58,9 @@ func newCounter(c *city.City, queries []*view.Query) *counter {
 func (c *counter) count(b *bin) []history.Bin {
 	bins := c.bins(c.exact(), b.start, b.readings)
 	for i := range bins {
-		bins[i].Observed = b.observed
+		if bins[i].Observed = b.observed; b.observed == 0 {
+			bins[i].Lack(uint64(b.unplaced))
+		}
 	}
 	var headless, unclassed []reading.Reading
 	for i, rows := range [][]reading.Reading{b.readings, b.unreadable} {
@@ -84,8 +86,8 @@ func (c *counter) count(b *bin) []history.Bin {
 		if needsClass(q) {
 			all += noClass[i].Count
 		}
-		if bins[i].Observed *= shareOf(int(clear), int(all)); clear == 0 {
-			bins[i].Lack(all)
+		if bins[i].Observed *= shareOf(int(clear), int(all)); bins[i].Observed == 0 {
+			bins[i].Lack(all + uint64(b.unplaced))
 		}
 	}
 	return bins

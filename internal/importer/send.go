@@ -84,6 +84,9 @@ func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share fl
 func (im *Importer) sendAll(ctx context.Context, starts []int64, targets []*target, progress func(share float64)) error {
 	const mostRows = 4 << 20        // in the batches that are under way, unless one has more
 	const bytesOfRow = 2 * rowBytes // with its fingerprint and copies
+	if err := im.measureCounts(); err != nil {
+		return err
+	}
 	room := semaphore.NewWeighted(mostRows)
 	all, batchCtx := errgroup.WithContext(ctx)
 	all.SetLimit(runtime.GOMAXPROCS(0) + requestsAtOnce)
@@ -217,18 +220,6 @@ func (im *Importer) completeHeadings(ctx context.Context, batch *batch, bins []*
 		}
 	}
 	return kept, nil
-}
-
-// mostCountBytes bounds the queries' bins of one batch, unless those of one start take more.
-const mostCountBytes = 128 << 20
-
-// countBytes returns the most memory that the queries' bins of one start can take.
-func (im *Importer) countBytes(start int64) (bytes int) {
-	rows := im.bins[start].rows()
-	for _, q := range im.queries {
-		bytes += history.BytesOfBin(min(rows, history.MostSpeeds(q.Epsilon)))
-	}
-	return bytes
 }
 
 // batches divides the bins among requests.

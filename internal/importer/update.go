@@ -39,7 +39,7 @@ type merge struct {
 
 func (t *target) newPart(b *bin) *part {
 	p := &part{fingerprints: b.fingerprints.bytes(), counts: t.count(b)}
-	if p.Part = (api.Part{Import: t.id, ImportRows: t.usable, Checksum: xxhash.Sum64(p.fingerprints)}); t.rows != nil {
+	if p.Part = (api.Part{Import: t.id, ImportRows: t.usable, Checksum: xxhash.Sum64(p.fingerprints), Unreadable: new(uint32(b.unreadableRows()))}); t.rows != nil {
 		p.rows = t.rows(b)
 		p.RowsChecksum = xxhash.Sum64(p.rows)
 	}
@@ -57,7 +57,7 @@ func (t *target) newUpdate(ctx context.Context, b *bin, earlier, beside map[int6
 			u.merges = append(u.merges, merge{manifest: m.Name})
 			continue
 		}
-		c, err := t.compare(ctx, b.fingerprints, &m)
+		c, err := t.compare(ctx, b, &m)
 		if err != nil {
 			return u, err
 		}
@@ -73,7 +73,7 @@ func (t *target) newUpdate(ctx context.Context, b *bin, earlier, beside map[int6
 		if !slices.ContainsFunc(m.Parts, func(p api.Part) bool { return p.Import != t.id }) {
 			continue
 		}
-		c, err := t.other.compare(ctx, b.fingerprints, &m)
+		c, err := t.other.compare(ctx, b, &m)
 		if others = append(others, c.others()); err == nil && t.other.rows != nil && len(c.keep) > 0 && !b.noRows {
 			err = t.countArchived(ctx, &u, &m, &c)
 		}
@@ -97,17 +97,19 @@ func (t *target) newUpdate(ctx context.Context, b *bin, earlier, beside map[int6
 }
 
 func (c *comparison) others() fingerprints {
-	return slices.Sorted(slices.Values(slices.Concat(c.lacked...)))
+	return slices.Sorted(slices.Values(append(slices.Concat(c.lacked...), c.unread...)))
 }
 
 // countArchived has an update count all that the archive's bin will have.
 func (t *target) countArchived(ctx context.Context, u *update, m *api.Manifest, c *comparison) (err error) {
-	all := u.without(c.repeats)
+	all, unreadable := u.without(c.repeats), 0
 	for _, i := range c.keep {
+		unreadable += unreadableRows(m, i)
 		if all.readings, err = archive.ReadRows(ctx, t.other.cluster, t.city, all.readings, &m.Parts[i], reading.SecondOf(u.start)); err != nil {
 			return err
 		}
 	}
+	all.observed *= shareOf(len(all.readings), len(all.readings)+unreadable) // The archive does not know where they were.
 	u.own, u.fromArchive = &part{counts: t.count(all)}, true
 	return nil
 }

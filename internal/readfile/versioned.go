@@ -8,7 +8,10 @@ import (
 )
 
 // tableMarks show the root of a table whose log says which of its files count. The others hold deleted and superseded rows.
-var tableMarks = map[string]string{"_delta_log": "a Delta", ".hoodie": "a Hudi", "metadata/*.metadata.json": "an Iceberg"}
+var tableMarks = map[string]string{
+	"_delta_log": "a Delta", ".hoodie": "a Hudi",
+	"metadata/v[0-9]*.metadata.json": "an Iceberg", "metadata/[0-9][0-9][0-9][0-9][0-9]*-*.metadata.json": "an Iceberg",
+}
 
 func checkNotTable(folder string) error {
 	for mark, kind := range tableMarks {

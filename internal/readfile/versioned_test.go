@@ -20,3 +20,11 @@ func TestNoPartOfAVersionedTableIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherMetadataDoesNotMakeATable(t *testing.T) {
+	root := t.TempDir()
+	must(0, os.CopyFS(root, fstest.MapFS{"metadata/vehicles.metadata.json": {}, "metadata/2027-01.metadata.json": {}, "csv/part": {Data: []byte(clean)}}))
+	if _, _, err := read(t, filepath.Join(root, "csv"), Format{}); err != nil {
+		t.Error(err)
+	}
+}

@@ -81,16 +81,12 @@ type periodAnswers struct {
 	memory *reservation
 }
 
-// reserveAnswers takes the memory of a question's answers. Those that have been fetched give way to them.
+// reserveAnswers takes the memory of a question's answers.
 func (h *questionHandlers) reserveAnswers(p *access.Principal, q ask.Question) (*reservation, error) {
 	const ofStep, ofFigure = int(unsafe.Sizeof(ask.Answer{}) + unsafe.Sizeof(gateway.Event{}) + unsafe.Sizeof(gateway.Step{})), 8
 	bytes := q.Period.Steps() * (ofStep + ofFigure*(len(q.Query.Quantiles)+len(q.Query.Thresholds)))
 	held := &reservation{pool: h.memory, principal: p}
-	err := held.add(bytes)
-	if err != nil {
-		h.jobs.RemoveFetched()
-	}
-	return held, err
+	return held, held.add(bytes)
 }
 
 // askAboutPeriod takes over the caller's quota.

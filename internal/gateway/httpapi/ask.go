@@ -40,6 +40,7 @@ type questionHandlers struct {
 
 func newQuestionHandlers(b *backend, history *historyHandlers, memory *requestMemory) *questionHandlers {
 	h := &questionHandlers{backend: b, asking: make(chan struct{}, maxQuestions), history: history, memory: memory}
+	memory.makeRoom = h.jobs.RemoveFetched
 	b.OnBlock, history.mergers = h.mergers.Receive, &h.mergers
 	h.mergers.Send = func(home city.StationID, try int, m wire.Message) bool {
 		sent, _ := inspect(b, func(now node.Now) bool { return b.SendToMerger(now, home, try+1, m) }) // The first of a pair writes the archive.

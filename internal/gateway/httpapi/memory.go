@@ -17,7 +17,8 @@ const smallRequest = 64 << 10
 // requestMemory is the budget of the requests of all tokens but the root, of all questions' answers, and of making old bins.
 // Together they may have half as much as the gateway's queries, and one token half of that.
 type requestMemory struct {
-	queries *int // the bytes that queries may take; 0 for no limit
+	queries  *int   // the bytes that queries may take; 0 for no limit
+	makeRoom func() // if set, lets go of what is only kept, after a refusal. It must not wait for the release.
 
 	mu      sync.Mutex
 	used    int
@@ -54,6 +55,9 @@ func (r *reservation) add(bytes int) error {
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
 	if pool.used+bytes > all || pool.byToken[r.principal]+bytes > all/2 {
+		if pool.makeRoom != nil {
+			pool.makeRoom()
+		}
 		busy := huma.Error429TooManyRequests("this gateway has no memory for another large request now; ask again shortly, or for less at a time")
 		return huma.ErrorWithHeaders(busy, http.Header{"Retry-After": {"1"}})
 	}
