@@ -100,6 +100,27 @@ func TestAPlainRestartCopiesAtMostTheLastPeriodOfALog(t *testing.T) {
 	}
 }
 
+// Reading a log back takes as much CPU as saving it did, which the live readings need.
+func TestAPlainRestartHasTheOtherMembersReadLittleOfTheirLogs(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	c.drive(c.stations(3)...)
+	c.Run(65 * sec)
+	others := func() (read, written int64) {
+		for _, n := range c.nodes[1:] {
+			read, written = read+n.disk.Stats().Read, written+n.disk.Stats().Written
+		}
+		return read, written
+	}
+	before, written := others()
+	c.nodes[0].kill()
+	c.nodes[0].start()
+	c.awaitHealth(10 * sec)
+	if after, _ := others(); after-before > written/100 {
+		t.Errorf("they read %d bytes, and had written %d", after-before, written)
+	}
+}
+
 func TestAStationIsNotHealthyWhileTheCloseAfterAPowerCutIsUnderWay(t *testing.T) {
 	t.Parallel()
 	c := newRing(t, 1)

@@ -29,13 +29,15 @@ func (g *group) periodIn(e *epoch.Epoch, at reading.Second) reading.Second {
 func (g *group) hasCopied(at reading.Second) bool { return g.station.copied.Has(g.id, at) }
 
 // findHeld tells done, from a later call of the logic, which of some seconds of one period the station holds.
-// A log may have a part of a second, which only reading it shows.
+// A log may have a part of a second. Reading it back costs as much as saving it did, so that is left out where the period is known to be whole.
 func (g *group) findHeld(e *epoch.Epoch, from, through reading.Second, done func(node.Now, []reading.Second)) {
 	var held, logged []reading.Second
 	for at := from; at <= through; at++ {
-		if g.hasCopied(at) {
+		seat := g.logOf(at)
+		isLogged := seat != nil && seat.id == e.ID
+		if g.hasCopied(at) || isLogged && seat.IsWhole(g.periodIn(e, at)) && seat.IsWhole(at) {
 			held = append(held, at)
-		} else if seat := g.logOf(at); seat != nil && seat.id == e.ID {
+		} else if isLogged {
 			logged = append(logged, at)
 		}
 	}

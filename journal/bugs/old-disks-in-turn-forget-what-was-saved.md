@@ -31,7 +31,7 @@ The second still copies all of each group in which the station was the spare. An
 **Fix.** The second of those. A new process reads its own log, a period at a time, and asks both others about the seconds that it lacks. They read theirs too, so a part of a second does not count.
 It copies what only one has. A silent member counts as not having it.
 
-**Cost.** Each of the pair's logs is read once more after a restart, and there are two small messages for each period and member.
+**Cost.** Each of the pair's logs was read once more after a restart, which [proved too dear](a-restart-read-every-log-back.md). There are two small messages for each period and member.
 These are means of simulated runs like those above, before and after this fix and [the one for frames](healthy-before-the-last-frames-were-synced.md). The traffic is all repair between stations.
 
 | restart | runs | healthy after | traffic | readings shed |

@@ -62,6 +62,7 @@ func (f *file) ReadAt(b []byte, at int64) (read int, err error) {
 		if at < 0 {
 			return fs.ErrInvalid
 		}
+		f.disk.stats.Read += int64(len(b))
 		if read = copy(b, n.data[min(at, int64(len(n.data))):]); read < len(b) {
 			return io.EOF
 		}

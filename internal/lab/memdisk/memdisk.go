@@ -39,6 +39,7 @@ type Disk struct {
 type Stats struct {
 	Syncs   int // of files and of folders
 	Written int64
+	Read    int64
 }
 
 type directory struct {

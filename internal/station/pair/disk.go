@@ -104,7 +104,7 @@ func (h *Host) open() (err error) {
 			return err
 		}
 		if found.Damaged { // its final seals are still true, but it may lack any entry
-			m.log.position = epoch.Position{}
+			m.log.position, m.log.partialThrough = epoch.Position{}, m.log.mark
 			changes = append(changes, m.change())
 		}
 		m.synced = m.stored()
@@ -146,6 +146,7 @@ func (m *Member) change() wal.Change {
 	for _, s := range unsure {
 		c.State = le.AppendUint64(c.State, uint64(s))
 	}
+	c.State = le.AppendUint64(c.State, uint64(^m.log.partialThrough)) // negative, unlike those
 	m.log.unsaved = wal.Change{CutThrough: c.CutThrough}
 	m.dirty, m.touched = false, false
 	return c
@@ -173,8 +174,11 @@ func (m *Member) restore(kept wal.Kept) error {
 			m.log.hold(wal.Entry{Second: s, Data: data})
 		}
 	}
+	m.log.partialThrough = m.log.mark // 0.8.0 did not say.
 	for len(r.Rest) > 0 {
-		if s := m.log.seconds[r.Second()]; s != nil {
+		if at := r.Second(); at < 0 {
+			m.log.partialThrough = ^at
+		} else if s := m.log.seconds[at]; s != nil {
 			s.unsure = true
 		}
 	}

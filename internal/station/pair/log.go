@@ -41,6 +41,8 @@ type log struct {
 
 	seconds   map[reading.Second]*second // those that have entries and are not cut
 	keptBytes int64
+	// Seconds up to this one may lack entries, since their seals came from another log, or the disk was damaged.
+	partialThrough reading.Second
 
 	unsaved wal.Change // what the disk has not been given
 }
@@ -156,6 +158,7 @@ func (l *log) adopt(m *message) {
 func (l *log) replace(m *message) {
 	l.adopt(m)
 	sealed := l.head().Second
+	l.partialThrough = sealed
 	l.discard(func(s reading.Second) bool { return s > sealed })
 	l.unsaved.CutThrough = min(l.unsaved.CutThrough, sealed) // The other log may have lost a seal that this one was cut by.
 	if l.unsaved.DropFrom == 0 || sealed < l.unsaved.DropFrom {

@@ -99,6 +99,12 @@ func (m *Member) Entries(s reading.Second) [][]byte {
 // Has reports whether the member has any entries of a second, in memory or on disk.
 func (m *Member) Has(s reading.Second) bool { return m.log.seconds[s] != nil }
 
+// IsWhole reports whether a second's seal is final, and was made while the member had all its entries. Of any other, only reading it can tell.
+func (m *Member) IsWhole(s reading.Second) bool {
+	_, sealed := m.SealOf(s)
+	return sealed && s > m.log.partialThrough
+}
+
 // Vouches reports whether the member's entries of a second are the sealed ones if they lead to the sealed digest. A digest need not
 // cover all that entries say. But one list is the beginning of the other, unless this member was replaced as the writer before
 // its last entries were durable, and its successor then appended others.

@@ -34,6 +34,7 @@ var plantedBugs = []mutants.Bug{
 	bug("a-switch-cuts-the-log", pairs, "sealed := l.head().Second\n", "sealed = 1"),
 	bug("the-mark-passes-the-long-ceiling", pairs, "func (m *Member) raiseCeilings(c epoch.Ceilings) {", "c.Long += 1000"),
 	bug("a-replaced-writer-vouches", pairs, "func (m *Member) Vouches(s reading.Second) bool {", "return true"),
+	bug("every-sealed-second-is-whole", pairs, "_, sealed := m.SealOf(s)", "return sealed"),
 	bug("the-mark-needs-no-notes", pairs, "func (m *Member) gatherNotes(want reading.Second) reading.Second {", "return want"),
 	bug("a-successor-begins-before-the-end-is-durable", pairs, "l.end = l.mark + 1", "m.writing.durable.end = l.end; m.beginSuccessor(now)"),
 	bug("a-fenced-member-goes-on", pairs, "m.raiseCeilings(row.Ceilings)", "if row.Fenced && !row.Closed && row.Copy == nil && !isNew { return }"),

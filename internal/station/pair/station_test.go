@@ -106,6 +106,7 @@ func (p *process) round(now node.Now) {
 			p.follow(m)
 			p.write(m, reading.SecondOf(clock))
 			p.checkVouching(m)
+			p.checkWhole(m)
 			p.archiveAndCut(m, w.second()-horizon)
 		}
 	}
@@ -123,6 +124,17 @@ func (p *process) checkVouching(m *pair.Member) {
 		n := min(len(own), len(final))
 		if !slices.EqualFunc(own[:n], final[:n], func(entry []byte, id uint64) bool { return readingID(entry) == id }) {
 			p.world.failf("station %d vouches for the wrong entries of second %d", p.station, relative(s))
+		}
+	}
+}
+
+// checkWhole requires that a member has all the entries of a second that it calls whole, as far as they are in memory.
+func (p *process) checkWhole(m *pair.Member) {
+	for s := m.Oldest(); s <= m.Sealed(); s++ {
+		seal, _ := m.SealOf(s)
+		own, final := m.Entries(s), p.world.history.contents[seal.Digest]
+		if m.IsWhole(s) && (own != nil || !m.Has(s)) && len(own) < len(final) {
+			p.world.failf("station %d calls second %d whole with %d of its %d entries", p.station, relative(s), len(own), len(final))
 		}
 	}
 }
