@@ -7,7 +7,7 @@ After an absence of only 10 s the same held for the guests that stood in for it,
 
 **Fix.** Only the coordinator knows the machines. Its grant now says how many groups wait for a station in order to be on different machines, and the station is unhealthy until that is 0. From there on its copy of the frames keeps it so.
 A first fix waited only until the station had its seat. That still lost 2 s on real processes, since the old epoch runs on until the hand-over ends.
-Only a group's usual members are awaited. Otherwise one group that cannot move would make every other machine of the city unhealthy.
+Only a group's usual members are awaited, or [one other station](nobody-waited-for-a-drained-stations-seats.md). Otherwise one group that cannot move would make every other machine of the city unhealthy.
 
 **Cost.** In a cluster of three machines, such a station is unhealthy for about 15 s more, and for five minutes if it flaps. It takes readings meanwhile.
 

@@ -193,22 +193,41 @@ func (g *group) spread(seats []city.StationID) []city.StationID {
 	return seats
 }
 
-// noteSeatsDue lists, for each usual member, the groups in which its substitute or guest shares a machine, until that epoch has ended.
+// noteSeatsDue lists the groups that wait for each station, to have their members on different machines again, until that epoch has ended.
 // The station is not healthy meanwhile, or the operator would stop the next machine with two of a group's members.
 func (m *Manager) noteSeatsDue(now node.Now) {
-	due := map[city.StationID][]city.StationID{}
+	due, others := map[city.StationID][]city.StationID{}, m.oneOfEachMachine(now)
 	for group, row := range m.View.Groups {
-		for _, id := range addWhile([]city.StationID{group}, row.InitialMembers, func(city.StationID) bool { return true }) {
-			needed := m.Topology.WouldSeparate(id, row.Members) || slices.ContainsFunc(row.Epochs, func(e epoch.Epoch) bool {
+		isNeeded := func(id city.StationID) bool {
+			return m.Topology.WouldSeparate(id, row.Members) || slices.ContainsFunc(row.Epochs, func(e epoch.Epoch) bool {
 				return !e.Closed && !e.Fenced && m.Topology.WouldSeparate(id, stationsOf(e.Members))
 			})
+		}
+		told := false
+		for _, id := range addWhile([]city.StationID{group}, row.InitialMembers, func(city.StationID) bool { return true }) {
 			unaware := slices.Contains(m.seatsDue[id], group) && slices.Contains(row.Members, id) && m.Registry.Report(now, id, group) == nil
-			if member := m.Registry.ByID[id]; member != nil && !member.Draining && (needed || unaware) {
-				due[id] = append(due[id], group)
+			if member := m.Registry.ByID[id]; member != nil && !member.Draining && (isNeeded(id) || unaware) {
+				due[id], told = append(due[id], group), told || member.Alive(now)
 			}
+		}
+		// Its usual member may be gone, or it may never have had one on that machine.
+		if at := slices.IndexFunc(others, isNeeded); at >= 0 && !told {
+			due[others[at]] = append(due[others[at]], group)
 		}
 	}
 	m.seatsDue = due
+}
+
+// oneOfEachMachine returns working stations of as many machines as a group needs. If its members share one, that includes one which has none.
+func (m *Manager) oneOfEachMachine(now node.Now) (stations []city.StationID) {
+	machines := map[string]bool{}
+	for _, member := range m.Registry.All {
+		works := member.Role == view.Station && member.Alive(now) && !member.Draining && !member.Banned
+		if works && !machines[member.Machine] && len(stations) < city.GroupSize {
+			stations, machines[member.Machine] = append(stations, member.Station), true
+		}
+	}
+	return stations
 }
 
 // canWait reports whether the group runs, and two stations that may be trusted have its frames.

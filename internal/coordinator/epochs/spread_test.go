@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -62,15 +63,20 @@ func checkMembersAreMovedApart(t *testing.T, place func(*station) *string) {
 
 func TestAMachineThatReturnsIsAwaitedUntilItHasItsSeatsAgain(t *testing.T) {
 	t.Parallel()
-	checkMachineIsAwaited(t, replaceAfter+15*s)
+	checkMachineIsAwaited(t, replaceAfter+15*s, 0)
 }
 
 func TestAMachineThatReturnsIsAwaitedUntilItsGuestsHaveLeft(t *testing.T) {
 	t.Parallel()
-	checkMachineIsAwaited(t, 10*s)
+	checkMachineIsAwaited(t, 10*s, 0)
 }
 
-func checkMachineIsAwaited(t *testing.T, away time.Duration) {
+func TestAMachineThatReturnsIsAwaitedForTheSeatsOfItsDrainedStationsToo(t *testing.T) {
+	t.Parallel()
+	checkMachineIsAwaited(t, replaceAfter+15*s, 2)
+}
+
+func checkMachineIsAwaited(t *testing.T, away time.Duration, drained int) {
 	c := newCluster(t, 9)
 	for _, st := range c.stations {
 		for i, member := range c.membersOf(st.id) {
@@ -81,6 +87,10 @@ func checkMachineIsAwaited(t *testing.T, away time.Duration) {
 	start(c.stations...)
 	c.Run(30 * s)
 	first := slices.DeleteFunc(slices.Clone(c.stations), func(st *station) bool { return st.host != "machine-0" })
+	for _, st := range first[:drained] {
+		c.do(control.Request{Drain: &st.Name})
+		c.Run(20 * s)
+	}
 	powerOff(first...)
 	c.Run(away)
 
