@@ -181,6 +181,38 @@ func TestForgettingOrBanningTheStationThatAPowerCutHasKilledSettlesItsSeconds(t 
 	}
 }
 
+func TestAnEmptiedStationIsNotHealthyWhileSecondsInDoubtDependOnTheNextDisk(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "new-disks-are-healthy-beside-seconds-in-doubt")
+	c := newRing(t, 1)
+	emptied, dead := c.nodes[0], c.nodes[2]
+	c.powerCut()
+	dead.powerOff()
+	c.await(40*sec, "its replacement", func() bool { return !dead.hasASeat() })
+	emptied.startEmpty()
+	if c.Run(20 * sec); emptied.health() == nil || c.nodes[1].health() != nil {
+		t.Errorf("the emptied station says %v, and the one that has its log %v", emptied.health(), c.nodes[1].health())
+	}
+	dead.start()
+	c.awaitHealth(30 * sec)
+}
+
+func TestStationsWaitForTheCloseThatForgettingAMemberAllows(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	dead := c.nodes[0]
+	c.powerCut()
+	dead.powerOff()
+	c.await(40*sec, "its replacement", func() bool { return !dead.hasASeat() })
+	c.Run(15 * sec)
+	c.ask(control.Request{Forget: &dead.Name})
+	c.Run(50 * time.Millisecond)
+	c.await(10*sec, "its health", func() bool { return c.nodes[1].health() == nil })
+	for e := range c.row(0).Closing {
+		t.Errorf("epoch %v is in doubt", e.ID)
+	}
+}
+
 func TestBanningTwoOfAGroupsMembersLeavesNoSecondInDoubt(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "two-bans-leave-seconds-in-doubt")

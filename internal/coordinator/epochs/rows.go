@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -93,5 +94,13 @@ func (m *Manager) ApplyView(u *view.Update) {
 	}
 	for _, name := range u.Nodes.Drop {
 		delete(m.seen, name)
+	}
+	// A close may have waited for that node. Its members must hear at once that they are no longer excused.
+	if len(u.Nodes.Drop) > 0 || slices.ContainsFunc(slices.Collect(maps.Values(u.Nodes.Put)), func(n view.Node) bool { return n.Banned }) {
+		for id, g := range m.View.Groups {
+			if slices.ContainsFunc(g.Epochs, func(e epoch.Epoch) bool { return e.Excused != nil }) {
+				m.news[id] = true
+			}
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -76,8 +77,25 @@ func TestAMachineThatReturnsIsAwaitedForTheSeatsOfItsDrainedStationsToo(t *testi
 	checkMachineIsAwaited(t, replaceAfter+15*s, 2)
 }
 
+func TestAMachineThatWasAwayTwiceIsNotAwaitedForLong(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-machine-that-flaps-is-unhealthy-for-five-minutes")
+	c, first := onThreeMachines(t)
+	c.flap(1, replaceAfter+15*s, 20*s, first...)
+	c.checkAwaited(t, first, replaceAfter+15*s)
+}
+
 func checkMachineIsAwaited(t *testing.T, away time.Duration, drained int) {
-	c := newCluster(t, 9)
+	c, first := onThreeMachines(t)
+	for _, st := range first[:drained] {
+		c.do(control.Request{Drain: &st.Name})
+		c.Run(20 * s)
+	}
+	c.checkAwaited(t, first, away)
+}
+
+func onThreeMachines(t *testing.T) (c *cluster, first []*station) {
+	c = newCluster(t, 9)
 	for _, st := range c.stations {
 		for i, member := range c.membersOf(st.id) {
 			member.host = fmt.Sprint("machine-", i)
@@ -86,11 +104,10 @@ func checkMachineIsAwaited(t *testing.T, away time.Duration, drained int) {
 	powerOff(c.stations...)
 	start(c.stations...)
 	c.Run(30 * s)
-	first := slices.DeleteFunc(slices.Clone(c.stations), func(st *station) bool { return st.host != "machine-0" })
-	for _, st := range first[:drained] {
-		c.do(control.Request{Drain: &st.Name})
-		c.Run(20 * s)
-	}
+	return c, slices.DeleteFunc(slices.Clone(c.stations), func(st *station) bool { return st.host != "machine-0" })
+}
+
+func (c *cluster) checkAwaited(t *testing.T, first []*station, away time.Duration) {
 	powerOff(first...)
 	c.Run(away)
 

@@ -157,8 +157,8 @@ func (l *log) adopt(m *message) {
 // since the message lacks those, and they may be the last copy.
 func (l *log) replace(m *message) {
 	l.adopt(m)
+	l.partialThrough = l.head().Second
 	sealed := l.head().Second
-	l.partialThrough = sealed
 	l.discard(func(s reading.Second) bool { return s > sealed })
 	l.unsaved.CutThrough = min(l.unsaved.CutThrough, sealed) // The other log may have lost a seal that this one was cut by.
 	if l.unsaved.DropFrom == 0 || sealed < l.unsaved.DropFrom {

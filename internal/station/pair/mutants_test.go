@@ -57,7 +57,7 @@ func TestEachPlantedBugHasItsPlace(t *testing.T) {
 	}
 }
 
-var violation = regexp.MustCompile(`seed \d+ at \S+ (two |a saved|a second|a frame|not within|station \d+ (takes|fails|vouches)).*`)
+var violation = regexp.MustCompile(`seed \d+ at \S+ (two |a saved|a second|a frame|not within|station \d+ (takes|fails|vouches|calls)).*`)
 
 func TestTheSimulationFindsPlantedBugs(t *testing.T) {
 	long.Only(t, "it builds and runs mutants")
