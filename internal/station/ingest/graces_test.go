@@ -40,3 +40,12 @@ func TestOnlyTheThirdVersionOfTheStreamNamesGraces(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreamWhoseListOfGracesIsOutdatedWaitsForNoSlowBatch(t *testing.T) {
+	st, o := &stream{namesGraces: true}, &offer{}
+	st.window.Add(batchWeight)
+	o.statuses, o.latest = []reading.Status{reading.SavedLater(1)}, &stationWithGraces().times
+	if st.endIfOutdated(o); !st.ended || st.owed() {
+		t.Error("the stream stays open, so its sender goes on sending what nobody reads")
+	}
+}

@@ -30,6 +30,7 @@ type stream struct {
 
 	namesGraces bool
 	graces      []schedule.Grace // the later ones that its header listed
+	outdated    bool             // it has ended because those are too few
 }
 
 var protocols = []string{batch.Protocol, batch.SecondProtocol, batch.FirstProtocol}
@@ -134,7 +135,7 @@ func (st *stream) endIfOutdated(o *offer) {
 	present := o.latest.Later()
 	for i, status := range o.statuses {
 		if grace, later := status.LaterGrace(); later && (grace >= len(st.graces) || st.graces[grace].Delay != present[grace].Delay) {
-			o.statuses[i], st.ended = reading.Unknown, true
+			o.statuses[i], st.ended, st.outdated = reading.Unknown, true, true
 		}
 	}
 }
@@ -158,4 +159,5 @@ func (st *stream) full() bool {
 	return int(st.window.Load())+(len(st.out)+st.writing)/ackRunBytes >= streamWindow
 }
 
-func (st *stream) owed() bool { return st.window.Load() > 0 }
+// An outdated stream waits for no ack. One may take seconds, in which its sender would go on sending what nobody reads.
+func (st *stream) owed() bool { return !st.outdated && st.window.Load() > 0 }
