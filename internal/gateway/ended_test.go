@@ -153,3 +153,14 @@ func TestAPositionFromBeforeAQueryWasMadeProvesNoDeletion(t *testing.T) {
 		t.Errorf("the gap says %q", events[0].Gap)
 	}
 }
+
+func TestAGatewayThatStartedAfterAReplacementInventsNoWindows(t *testing.T) {
+	known.Bug(t, "a-new-gateway-guesses-a-replaced-querys-gap")
+	h := newHarness(t, 500)
+	q := h.add("q", 20, 20)
+	h.answer(20, 25, q)
+	h.drop("q")
+	h.add("q", 26, 1)
+	h.restart()
+	h.expect(h.subscribe(Subscription{AfterOf: map[string]Position{"q": {After: testStart + 20, Key: q.Key}}, LastGaps: true}), "")
+}

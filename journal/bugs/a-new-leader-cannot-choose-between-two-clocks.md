@@ -1,6 +1,7 @@
 # A new leader could not choose between two stations' clocks
 
 Fixed for a failover. **Open.** After over 12 s without a leader, nothing is saved until the clock or the third station is put right.
+An independent test found the same after a shorter outage, if the wrong clock is slow by less than that lasts: 4 s slow, and 6 s without a leader.
 
 **How it showed.** An independent test of the pair protocol had one of three stations dead, and one clock 30 s ahead. 12 s after the leader restarted, all saving stopped.
 
@@ -12,4 +13,4 @@ After a longer outage a slow clock fits as well as a right one. Not tried: to co
 **Cost.** None.
 
 **Test.** `TestOneWrongClockOfTwoDoesNotStopTheSavingAfterAFailover` and `TestANewLeaderDoesNotGoByAFastClockThatItSharesWithOneOfTwoStations` in internal/coordinator/epochs.
-`TestOneWrongClockOfTwoDoesNotStopTheSavingAfterAMinuteWithoutALeader` is expected to fail.
+`TestOneWrongClockOfTwoDoesNotStopTheSavingAfterAMinuteWithoutALeader` and `TestASlightlySlowClockOfTwoDoesNotStopTheSavingAfterAFailover` are expected to fail.

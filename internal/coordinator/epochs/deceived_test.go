@@ -250,6 +250,11 @@ func TestOneWrongClockOfTwoDoesNotStopTheSavingAfterAMinuteWithoutALeader(t *tes
 	failOverBesideAWrongClock(t, -30*s, time.Minute)
 }
 
+func TestASlightlySlowClockOfTwoDoesNotStopTheSavingAfterAFailover(t *testing.T) {
+	known.Bug(t, "a-new-leader-cannot-choose-between-two-clocks")
+	failOverBesideAWrongClock(t, -4*s, 6*s)
+}
+
 func TestANewLeaderDoesNotGoByAFastClockThatItSharesWithOneOfTwoStations(t *testing.T) {
 	c := newCluster(t, 3)
 	powerOff(c.stations[2])
