@@ -238,7 +238,9 @@ func TestTheHistoryCommandWorksOnABucket(t *testing.T) {
 	run("history import "+readings+" --covers "+hour(0)+".."+hour(2), "Read 3 rows, and left out 1.")
 	run("query change all -p 99", "p99")
 	run("history all --unit mph --from "+hour(0)+" --to "+hour(2), "44.7")
-	run("history compare all --before "+hour(0)+".."+hour(1)+" --after "+hour(1)+".."+hour(2), change.OtherHours)
+	for _, want := range []string{"36.0         72.0        36.0", change.OtherHours} {
+		run("history compare all --before "+hour(0)+".."+hour(1)+" --after "+hour(1)+".."+hour(2), want)
+	}
 	run("query rm all", "Deleted")
 	run("history list", "all")
 	generation := fmt.Sprint(" --generation ", q.Generation)

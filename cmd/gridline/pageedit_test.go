@@ -140,3 +140,19 @@ func (v placeTest) drawFarRoad() {
 		v.do(chromedp.KeyEvent(kb.Enter))
 	}
 }
+
+func TestGoingBackToAnotherUnitLeavesNoDialogWithASpeedInTheOldOne(t *testing.T) {
+	t.Parallel()
+	v := startPlaceTest(t, harness.City(3), "UTC")
+	for _, button := range []string{"#edit-query", "#add-alert"} {
+		v.run(`location.hash = "query=place&unit=mph"`)
+		v.sees("#chosen-terms", "mph")
+		v.click(button)
+		v.sees("dialog[open]", "mph")
+		v.run(`history.back()`)
+		v.sees("#chosen-terms", "km/h")
+		if v.run(`document.querySelectorAll("dialog[open]").length`) != "0" {
+			t.Fatalf("the dialog of %s would save mph as km/h", button)
+		}
+	}
+}

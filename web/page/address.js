@@ -18,7 +18,7 @@ export function readAddress() {
   if (fields.has("token")) useToken(fields.get("token"));
   if (fields.has("query")) chosenID.set(fields.get("query"));
   if (fields.has("map")) centre.set(fields.get("map"));
-  if (UNITS.includes(fields.get("unit"))) unit.set(fields.get("unit"));
+  if (UNITS.includes(fields.get("unit"))) takeUnit(fields.get("unit"));
   search.set(($("search").value = fields.get("search") ?? ""));
   view.set(["history", "cluster"].includes(fields.get("view")) ? fields.get("view") : "traffic");
   if (fields.has("show")) study.set(Object.fromEntries([...fields].filter(([key]) => !FIELDS.includes(key))));
@@ -35,6 +35,13 @@ export function readAddress() {
   history.replaceState(null, "", `#${currentFields()}`);
   acted = false;
   window.onpopstate = readAddress;
+}
+
+// Back also works while a dialog is open, whose speeds would then be read in another unit than they were shown in.
+function takeUnit(name) {
+  if (name === unit.value) return;
+  document.querySelector("dialog[open]:has(.unit)")?.close();
+  unit.set(name);
 }
 
 function currentFields() {

@@ -33,7 +33,8 @@ export function health() {
   const { nodes, groups, leader } = status.value;
   if (!leader) return { tone: "warn", words: "No coordinator leads, so nothing can be added or removed just now" };
   const mergers = nodes.filter(({ role }) => role === "merger");
-  if (!mergers.some(({ alive }) => alive)) return { tone: "bad", words: "No speeds are being worked out" };
+  // A new leader calls no node alive until it has reported, but names no repair for it yet.
+  if (mergers.every(({ alive, repair }) => !alive && repair)) return { tone: "bad", words: "No speeds are being worked out" };
   const late = groups.filter(isLate).map(({ group }) => group);
   if (late.length > 0) return { tone: "bad", words: `Data from ${stations(late)} is held up` };
   const rate = `${formatInt(groups.reduce((sum, group) => sum + group.readings_per_s, 0))} readings a second`;

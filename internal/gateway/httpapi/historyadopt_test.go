@@ -8,9 +8,11 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -108,14 +110,19 @@ func newOverlappingHarness(t *testing.T) (r *harness, first, bin reading.Second)
 	return r, first, bin
 }
 
-func TestNoBinIsAdoptedOfATimeInWhichTheNewClusterSavedReadings(t *testing.T) {
-	r, first, bin := newOverlappingHarness(t)
-	r.must(errorOf(r.client(0).PutQuery(t.Context(), "q", someQuery())))
+// registerHeir makes the query "q", as of the test's start.
+func (r *harness) registerHeir() {
+	r.must(errorOf(r.client(0).PutQuery(r.t.Context(), "q", someQuery())))
 	r.mu.Lock()
 	q := *r.view.Queries["q"]
 	q.Key, q.Created = q.Key+1, testStart.Millis()
 	r.commit(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{"q": &q}}})
 	r.mu.Unlock()
+}
+
+func TestNoBinIsAdoptedOfATimeInWhichTheNewClusterSavedReadings(t *testing.T) {
+	r, first, bin := newOverlappingHarness(t)
+	r.registerHeir()
 	old := history.History{Store: &r.files, Cluster: "old"}
 	for start := first - bin; start < first+2*bin; start += bin {
 		r.must(old.Write(t.Context(), []history.Bin{history.Row{Start: start, Due: start}.Bin("q", 7, bin, 0)}))
@@ -136,5 +143,21 @@ func TestAShortWindowInAnAdoptedOverlapHasItsReadings(t *testing.T) {
 	a, err := r.client(0).Ask(t.Context(), api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 5, EndMS: (first + bin).Millis()})
 	if r.must(err); len(a.Values) != 1 || a.Values[0].SpeedMPS != 9 {
 		t.Errorf("%+v", a)
+	}
+}
+
+func TestBinsAreAdoptedOnceTheNewClusterIsIdleAgain(t *testing.T) {
+	known.Bug(t, "a-cluster-that-stood-by-adopts-too-few-bins")
+	r, first, bin := newOverlappingHarness(t)
+	own := archive.Archive{Store: &r.files, Cluster: "test", City: r.view.City}
+	for _, b := range past.Blocks(own.City, first+2*bin, testStart, nil) {
+		r.must(own.Write(t.Context(), b))
+	}
+	r.registerHeir()
+	old := history.History{Store: &r.files, Cluster: "old"}
+	r.must(old.Write(t.Context(), []history.Bin{history.Row{Start: first + 2*bin, Due: first + 2*bin}.Bin("q", 7, bin, 0)}))
+	done, err := r.client(0).Adopt(t.Context(), api.Adoption{Cluster: "old", Queries: []api.AdoptedQuery{{Query: "q", Generation: 7}}})
+	if r.must(err); done.Bins != 1 {
+		t.Errorf("%+v", done)
 	}
 }

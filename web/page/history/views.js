@@ -31,7 +31,11 @@ const againstBefore = (study) => [datesOf(study.period), `against ${datesOf(stud
 
 function noFigures(study, answers) {
   if (study.measure === "over" && !study.queries.some(({ limit_mps }) => limit_mps)) return new Error("No speed limit is known here. Choose another figure.");
+  if (study.measure === "over" && answers.some((answer) => answer?.status === "ok")) {
+    return new Error("The share above the limit is not kept here. It needs the limit among the place's thresholds, and no other road mixed in.");
+  }
   const begins = study.binMS * Math.ceil(Math.min(...study.queries.map(({ created_ms }) => created_ms)) / study.binMS);
+  if (answers.some((answer) => answer?.count > 0)) return new Error("There are readings of this time, but they give no such figure: the traffic stood still, or another road is mixed in.");
   const hasHistory = answers.some((answer) => answer?.observed > 0);
   if (hasHistory) return new Error("There are no figures for this time. What was recorded of it has no readings, or too few to show.");
   const advice = begins >= study.endMS ? `The first are due at ${minuteOf(begins + study.binMS)}.`
