@@ -1,0 +1,25 @@
+# What the fixes of 0.9.0 cost
+
+Each bug's [entry](bugs) has its own cost. This is their sum, on one machine of 32 cores, in runs that alternated with 0.8.0 (7fa5b4f7). No checked answer was wrong.
+`city` ran for 30 s at fbca41e1. `crash` ran for 40 s, three times at fbca41e1 and four times at db8cdace. A few fixes came later. `resends` and `feeds` have not been run.
+
+| | | p99, ms | slowest, ms | cores | memory, GB |
+|---|---|---|---|---|---|
+| `city` | 0.8.0 | 538, 524, 526 | 527 to 543 | 4.00, 3.40, 3.46 | 5.4 to 5.5 |
+| | with the fixes | 525, 524, 528 | 529 to 532 | 3.55, 3.56, 3.56 | 5.5 |
+| `crash` | 0.8.0 | 544, 532, 539, 705, 662, 537, 535 | 667 to 883 | 4.1 to 4.6, and 6.0 on a disturbed host | 6.5 to 6.8 |
+| | with the fixes | 672, 536, 541, 539, 542, 545, 535 | 662 to 673, and once 2,240 | 4.1 to 4.5 | 6.8 to 7.1 |
+
+The first run of `crash` with the fixes is void: 1% of its readings were not saved. It was not traced, and its seed was not kept. At that commit a restarted station
+[read all its logs back](bugs/a-restart-read-every-log-back.md), which shed readings in another test, and has since been mended. That may be the cause.
+
+## Availability
+
+- A restarted station is healthy after 6.4 s in the simulation, where it took 5.1 s. One of three machines that returns takes [about 15 s more](bugs/a-machine-was-healthy-before-its-seats-returned.md).
+- A station that is short of disk while the archive is behind [sheds new readings](bugs/stations-dropped-frames-that-were-not-archived.md). With one such disk of three, 11 to 16% were not saved.
+- Each change by a client takes [one more round trip](bugs/a-request-that-was-given-up-ran-later.md) to the leader.
+- A road that empties straight after a jam [keeps its alert](bugs/silence-ended-a-jam.md) until a vehicle passes.
+
+## Formats
+
+Messages have version 9 and folders format 8, so the upgrade stops all nodes and has no way back. A stream of columns takes [93 bytes an answer](bugs/columns-stated-no-area.md), where it took 42.
