@@ -129,6 +129,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 |---|---|
 | [Bugs](bugs) | One file for each bug that was found since 0.3.0, fixed or not. |
 | [What the fixes cost](cost-of-the-fixes.md) | They are kept, for some more cores, and for a wait or an operator's word after some faults. |
+| [What the fixes of 0.9.0 cost](cost-of-the-fixes-in-0.9.md) | No time or cores that were measured, but longer waits for health, and shedding in place of loss. |
 | [The checker](checker.md) | Record only the exceptions, and count ranks exactly. |
 | [The simulation](simulation.md) | Whole clusters run from a seed, with a few kinds of fault in each. |
 | [Faults on real processes](faults.md) | Disks, networks and clocks are broken underneath the program that ships. |

@@ -1,11 +1,11 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, the fix and its cost, and the test that shows it. Most were found by independent reviews of 0.3.0, and some by reviews of the fixes.
-Those that are not marked are fixed. The others are among the [known issues](../../docs/known-issues.md).
+One file for each bug: how it showed, what caused it, the fix and its cost, and the test that shows it. Most were found by independent tests of 0.3.0 and 0.8.0, and some by reviews of the fixes.
+Those that are not marked are fixed. The others are among the [known issues](../../README.md#known-issues) or the [limits](../../docs/known-issues.md).
 
 ## Lost data
 
-- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **A limit.**
+- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **Open.**
 - [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md)
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)
@@ -43,15 +43,79 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Entries that two followers had not saved were taken for a fork](unsaved-entries-were-taken-for-a-fork.md)
 - [Changes are lost if the witnesses and one coordinator all go back to old copies](witnesses-forget-with-a-coordinator.md)
 - [One machine's wrong clock deleted all history](wrong-clock-expires-history.md)
+- [`restore` refused rules whose selectors now need quotes](a-backups-selector-was-refused.md)
+- [A damaged file of the archive is not written again](a-damaged-archive-file-is-not-written-again.md) **Open.**
+- [A group that stayed down held up a Kafka source's whole backlog](a-dead-group-held-up-the-backlog.md)
+- [A large open log could not be handed to the spare, or closed](a-large-open-log-could-not-be-handed-on.md)
+- [A committed Kafka transaction lost its readings beyond 1,048,576](a-large-transaction-was-cut-short.md)
+- [A change that names no revision can undo a later one](a-late-request-without-a-revision.md) **Open.**
+- [Clocks that were a month ahead for three minutes expired the archive](a-leap-of-the-clocks-expired-the-archive.md)
+- [A Kafka source stayed up when it was locked out, or shared its group](a-locked-out-source-stayed-up.md)
+- [A long outage of a webhook can lose notifications](a-long-outage-of-a-webhook-loses-notifications.md) **Open.**
+- [A machine that returned was healthy before it had its seats again](a-machine-was-healthy-before-its-seats-returned.md)
+- [A mask throws away the bins that wait for the store](a-mask-drops-waiting-bins.md)
+- [A misread selector chose every query](a-misread-selector-chose-every-query.md)
+- [A move drops a masked time of all stations](a-move-drops-a-masked-time-of-all-stations.md)
+- [A move drops the end of the old archive](a-move-drops-the-end-of-the-archive.md)
+- [Turning the archive on, or adding a grace, hides readings](a-new-archive-or-grace-hides-readings.md)
+- [Moving a history to a new id leaves a hole](a-new-id-leaves-a-hole-in-history.md)
+- [A power cut lost saved readings on machines without a firmware UUID](a-reboot-without-an-identity-lost-readings.md)
+- [A refused replacement left the query deleted](a-refused-replacement-left-nothing.md)
+- [A request that was given up ran later, against a newer query](a-request-that-was-given-up-ran-later.md)
+- [A resolution died with its gateway](a-resolution-died-with-its-gateway.md)
+- [A restore leaves readings out without a word](a-restore-leaves-readings-out-silently.md)
+- [`export --resume` deleted a complete answer](a-resumed-export-cut-a-whole-answer.md)
+- [`export --resume` skipped the windows of a query that had no row yet](a-resumed-export-skipped-waiting-windows.md)
+- [In a large and regular city, two members could share a machine from the start](a-sample-of-stations-was-all-on-one-machine.md)
+- [Of two values for one flag or parameter, one was dropped](a-second-value-dropped-the-first.md)
+- [The Kafka source lost a district's readings once its five nearest stations were dead](a-source-knew-only-five-stations.md)
+- [A stop unmakes history, and a backlog never gets in](a-stop-unmakes-history.md)
+- [Adoption copies damage in the middle of a file unnoticed](adoption-copies-damage-unnoticed.md) **Open.**
+- [An adopted overlap hid the new cluster's readings at midnight](an-adopted-overlap-hid-readings-at-midnight.md)
+- [An alert is posted before it is saved](an-alert-is-posted-before-it-is-saved.md) **Open.**
+- [An empty cluster's backup overwrote the one that was needed](an-empty-cluster-overwrote-the-last-backup.md)
+- [Stations were healthy for a second after `forget`, before its seconds were settled](an-excuse-outlasted-forget.md)
+- [An import kept an old archive's readings out without a word](an-import-kept-adopted-readings-out-silently.md)
+- [A failover to a coordinator with an old city file removed archived days](an-old-city-file-expired-the-archive.md)
+- [A station that started with an old clock was healthy without its frames](an-old-clock-skipped-the-copy-of-frames.md)
+- [Coordinators whose store has gone back lose changes unless a witness calls](an-old-store-goes-unnoticed-without-a-witness.md) **Open.**
+- [An open Kafka transaction made the source lose other producers' backlog](an-open-transaction-held-up-the-backlog.md)
+- [While the stations were down, the GTFS bridge missed versions of a slow feed](an-outage-slowed-the-bridges-polls.md)
+- [`apply` deleted a rule that was in the way](apply-deleted-a-rule-that-was-in-the-way.md)
+- [Files of the archive were overwritten, or removed before their successors were written](archive-files-were-overwritten-and-removed-too-soon.md)
+- [Clusters that overlap keep two archives](clusters-that-overlap-keep-two-archives.md) **Open.**
+- [In a compacted topic, the Kafka source could drop a committed transaction](compaction-dropped-a-transaction.md)
+- [Connectors never learnt a station's new address](connectors-kept-old-addresses.md)
+- [A fleet erased another with the same ids, and could not be added to it](fleets-with-the-same-ids.md)
+- [Forgetting the station that a power cut had killed left saved readings in doubt for good](forgetting-a-station-left-seconds-in-doubt.md)
+- [An emptied station was healthy before its last frames and its digests were on its disk](healthy-before-the-last-frames-were-synced.md)
+- [Without the archive, a long outage of the store loses bins](history-alone-keeps-no-frames.md) **Open.**
+- [Bins that could not be made again kept all later queries from theirs](hopeless-remakes-held-up-the-rest.md)
+- [A lost file of the archive was not written again, though stations still had its frames](lost-archive-files-were-never-written-again.md)
+- [Machines that were started in turn left a group's copies on one of them](machines-started-in-turn-left-copies-together.md)
+- [Disks that are replaced in turn lose the seconds that are in doubt](new-disks-are-healthy-beside-seconds-in-doubt.md) **Open.**
+- [A machine with a drained station was healthy while groups still had two members on another](nobody-waited-for-a-drained-stations-seats.md)
+- [An import dropped ordinary days and hours at its ends as strays](ordinary-days-dropped-as-strays.md)
+- [The Python sender lost much of a large feed that was a little late](python-could-not-keep-up-with-a-late-feed.md)
+- [The Python sender kept going back to a silent station](python-went-back-to-a-silent-station.md)
+- [`restore` misread refusals](restore-misread-refusals.md)
+- [Stations that were short of disk dropped frames that were not archived](stations-dropped-frames-that-were-not-archived.md)
+- [The archive gave up frames that only waited for their epoch's close](the-archive-gave-frames-up-on-a-timer.md)
+- [While it obeyed a Retry-After, the GTFS bridge let its backlog run out](the-bridge-slept-on-its-backlog.md)
+- [The archive's floor was taken for the user's `min_count`](the-floor-was-taken-for-the-users-min-count.md)
+- [While the archive was behind, its oldest minute was neither repaired nor handed off](the-oldest-unarchived-minute-was-never-copied.md)
+- [The hourly tidying removed imported rows that were in use](tidying-removed-imported-rows.md)
+- [Banning two of a group's members at once leaves its last seconds in doubt](two-bans-leave-seconds-in-doubt.md) **Open.**
+- [Seconds stay in doubt if two members die for good](two-deaths-leave-seconds-in-doubt.md) **Open.**
 
 ## Wrong answer
 
 - [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md)
 - [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md)
 - [A new log claimed slots that a destination still had, if the coordinators had lost the transfer](a-forgotten-transfer-is-not-waited-for.md)
-- [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md) **A limit.**
+- [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md) **Open.**
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
-- [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **A limit.**
+- [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Open.**
 - [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **A limit.**
 - [Originals that were started again mixed the two sides of a fork](rebooted-originals-mixed-two-logs.md)
 - [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **A limit.**
@@ -112,6 +176,63 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Two members with emptied disks trusted a third that was behind](two-emptied-disks-trusted-the-third.md)
 - [A log was replaced while it kept its lease, because the two sides of a cut counted different grantors](two-sides-counted-different-grantors.md)
 - [`maxspeed=GB:zone20` became 20 km/h](zone-limit-in-mph-taken-for-kmh.md)
+- [A change of a query passed for the end of a jam](a-change-of-a-query-passed-for-the-end-of-a-jam.md)
+- [A change took a jam off the list](a-change-took-a-jam-off-the-list.md)
+- [A crawl hides behind a free lane](a-crawl-hides-behind-a-free-lane.md) **Open.**
+- [A gateway and a merger that are both cut off defeat a mask](a-cut-off-gateway-and-merger-defeat-a-mask.md) **Open.**
+- [A cut-off gateway raised a false alarm that nobody resolved](a-cut-off-gateway-raised-an-endless-alarm.md)
+- [A gateway that had been cut off revived a jam that had ended](a-cut-off-gateway-revived-a-jam.md)
+- [A merger that was cut off from the coordinators defeated a mask](a-cut-off-merger-defeated-a-mask.md)
+- [One delayed reading turned a standing queue to another direction](a-delayed-reading-turned-a-queue.md)
+- [A feed that falls behind ends an alert for speeding](a-feed-that-falls-behind-ends-an-alert-for-speeding.md) **Open.**
+- [A gateway that had missed a jam ended the alarm for its dead feed](a-gateway-that-missed-a-jam-ended-its-alarm.md)
+- [A feed that is always late begins as an empty road](a-late-feed-begins-as-an-empty-road.md) **Open.**
+- [A late feed that is shed counts as fully observed](a-late-feed-that-is-shed-is-fully-observed.md) **Open.**
+- [A mask spares bins that were backfilled from an adopted archive](a-mask-spares-backfilled-bins.md)
+- [A missing share passed for a lack of readings](a-missing-share-passed-for-no-readings.md)
+- [A move loses the newest mask](a-move-loses-a-mask.md)
+- [A move within one bin calls the old cluster's part of it empty](a-move-within-a-bin-calls-its-start-empty.md)
+- [A new gateway guesses the last gap of a replaced query](a-new-gateway-guesses-a-replaced-querys-gap.md) **Open.**
+- [A query that was made again inherited an alert](a-new-query-inherited-an-alert.md)
+- [A replaced rule resolved its successor's alert](a-replaced-rule-resolved-its-successors-alert.md)
+- [A Kafka source that starts does not know the heading of a vehicle that has stood for long](a-restart-forgets-a-long-stand.md) **Open.**
+- [A short window calls imported or adopted time empty](a-short-window-calls-adopted-time-empty.md)
+- [After a restart or a fault, the Kafka source saved a standing queue without its heading](a-source-forgot-headings.md)
+- [A query for one direction misses a queue of vehicles that send straight to a station](a-station-carries-no-heading-over.md) **Open.**
+- [A trickle of old rows made weeks of empty roads](a-trickle-passed-for-whole-days.md)
+- [A vendor's outage within the files is imported as an empty road](a-vendors-outage-is-an-empty-road.md) **Open.**
+- [Adopted bins lack their delayed readings](adopted-bins-lack-their-additions.md)
+- [An absent query raised an alarm with no hold time](an-absent-query-had-no-hold-time.md)
+- [An adopted alert was miscounted](an-adopted-alert-was-miscounted.md)
+- [An adopted overlap cost a backfilled bin its delayed readings](an-adopted-overlap-cost-a-bin-its-additions.md)
+- [An old cluster that ran on emptied the new one's history](an-old-cluster-that-ran-on-emptied-history.md)
+- [Before and after compared unlike periods](before-and-after-compared-unlike-periods.md)
+- [A broken file was believed if it lay among good ones](broken-file-among-good-ones.md)
+- [Counts of lost readings die with a station](counts-of-lost-readings-die-with-a-station.md) **Open.**
+- [History by the hour drops half of a clock hour](history-by-hour-drops-half-an-hour.md)
+- [An import stored speeds in a wrong unit as true](import-believed-a-wrong-unit.md)
+- [An import said that it had stored readings which no answer used](import-under-backfilled-bins.md)
+- [With later graces, an import beside archived time counted readings twice, or not at all](imports-beside-archived-time-were-miscounted.md)
+- [A missing daily file was an empty road if the clocks went forward that day](missing-short-day-was-an-empty-road.md)
+- [`observed` can be far too low](observed-can-be-far-too-low.md) **Open.**
+- [One fast car raised an alarm for missing data](one-fast-car-raised-an-alarm-for-missing-data.md)
+- [One car's stop passes for a jam](one-stop-passes-for-a-jam.md) **Open.**
+- [A part of a Delta table was imported with its deleted rows](part-of-a-delta-table.md)
+- [Partial answers miscount the bins of later graces](partial-answers-miscount-bins.md)
+- [Python's days did not follow the clocks](pythons-days-did-not-follow-the-clocks.md)
+- [Ranking and Map left today out](ranking-and-map-left-today-out.md)
+- [Ordinary scatter got the verdict of a change](scatter-got-the-verdict-of-a-change.md)
+- [A second fleet's import turned unreadable hours into an empty road](second-fleet-hid-unreadable-hours.md)
+- [Silence ended a jam](silence-ended-a-jam.md)
+- [An import believes some wrong units](some-wrong-units-pass.md) **Open.**
+- [Stranded senders look like an empty road](stranded-senders-look-like-an-empty-road.md) **Open.**
+- [The demo's buses had no history](the-demos-buses-had-no-history.md)
+- [The manual's SQL counts some readings twice, and masked ones](the-manuals-sql-counts-readings-twice.md)
+- [The page was too sure during faults](the-page-was-too-sure-during-faults.md)
+- [The page's forms changed what was typed](the-pages-forms-changed-what-was-typed.md)
+- [Time that was not asked about had no traffic](time-that-was-not-asked-about-had-no-traffic.md)
+- [Wrong clocks in two groups outvoted a station's right one](two-groups-wrong-clocks-outvoted-a-right-one.md)
+- [Later imports misjudged an earlier one's unreadable rows](unreadable-rows-were-forgotten.md)
 
 ## Crash
 
@@ -131,6 +252,15 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Requests that waited for their refusals killed a station](refused-requests-kill-a-station.md)
 - [Replacing alert rules killed all gateways at once](replaced-rules-kill-gateways.md)
 - [The streams of many tokens could kill a gateway](streams-kill-a-gateway.md)
+- [A webhook that was down killed the gateways](a-webhook-that-was-down-killed-gateways.md)
+- [A backfill of exact queries killed every gateway, and again at each restart](backfill-killed-every-gateway.md)
+- [Long labels of rules killed the gateways](long-labels-of-rules-killed-gateways.md)
+- [The replies to questions about a period killed a gateway](long-replies-killed-a-gateway.md)
+- [A merger died while it made the bins of an outage again](remaking-bins-killed-a-merger.md)
+- [Eight short selectors killed a gateway](short-selector-killed-a-gateway.md)
+- [Adding a file of 288 rows killed a gateway](small-import-killed-a-gateway.md)
+- [Small nodes can run out of memory](small-nodes-can-run-out-of-memory.md) **Open.**
+- [Some of a gateway's work is outside its budget of memory](some-requests-are-outside-the-budget.md) **Open.**
 
 ## Security
 
@@ -161,6 +291,18 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [etcd's port kept any number of connections without a certificate](unlimited-connections-to-etcd.md)
 - [Without TLS, a web page could stop all three coordinators](web-page-stops-coordinators.md)
 - [Webhooks with a space in the query, or a disguised dot segment, were accepted](webhooks-with-hidden-segments.md)
+- [A flood through the staff's proxy stops their sign-ins](a-flood-through-a-proxy-stops-sign-ins.md) **Open.**
+- [A stolen former member can forge a frame that has no chain](a-former-member-can-forge-a-frame-without-a-chain.md) **Open.**
+- [A token that may manage can empty the audit log](a-managing-token-can-empty-the-audit-log.md) **Open.**
+- [A subscriber that resumed after deletions crashed the gateway](a-resumed-stream-crashed-the-gateway.md)
+- [An answer's status shows a lone vehicle under the floor](a-status-shows-a-lone-vehicle.md) **Open.**
+- [A vehicle's id went into a station's log](a-topic-put-an-id-in-the-log.md)
+- [Access outlasts its removal](access-outlasts-its-removal.md) **Open.**
+- [After three coordinators became five, nodes that were not restarted were cut off](added-coordinators-were-strangers.md)
+- [All users of a machine could read the archive](all-users-could-read-the-archive.md)
+- [ID tokens of another client, or with an unverified address, were accepted](doubtful-id-tokens-were-accepted.md)
+- [Jobs outlived their token, and went to the next of its name](jobs-outlived-their-token.md)
+- [One address could stop all sign-ins](one-address-could-stop-all-sign-ins.md)
 
 ## Hang
 
@@ -174,7 +316,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The seconds of a log that was stopped before it began stayed `incomplete` for ever](a-later-transfer-kept-a-stopped-log-from-beginning.md)
 - [A member that had missed a station's return ignored it as leader, and the group could hang](a-member-missed-a-stations-return.md)
 - [Members that were emptied in turn could not tell which readings were saved](emptied-members-forgot-what-was-saved.md)
-- [Members that get old disks in turn cannot tell which readings were saved](old-disks-in-turn-forget-what-was-saved.md) **Open.**
+- [Members that get old disks in turn cannot tell which readings were saved](old-disks-in-turn-forget-what-was-saved.md)
 - [A writer that died cannot answer resends from its last sealed second](a-dead-writer-doubts-its-last-second.md) **Open.**
 - [After an overload, a sender's resends waited behind its backlog until it gave them up](a-resend-waited-behind-a-backlog.md)
 - [One silent member kept the others from taking a former member's last copies](a-silent-member-kept-the-last-copies-unused.md)
@@ -202,16 +344,35 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Readings of the seconds in which a successor waited for its destinations stayed `unknown` on every resend](unknown-while-a-successor-waited.md)
 - [A coordinator that nodes or gateways could not reach led for as long as its etcd port worked](unreachable-leader.md)
 - [The coordinators accepted more queries than a view could carry](view-outgrows-a-message.md)
+- [A copy of a log counted as done when it was cut short, or only in memory](a-copy-of-a-log-was-cut-short.md)
+- [One flipped bit in the launcher's files kept a machine's nodes down](a-damaged-file-stops-the-launcher.md) **Open.**
+- [A station with a full disk kept its seats, and counted as a copy](a-full-disk-counted-as-a-copy.md)
+- [A log that reached its quota never sealed again](a-full-log-never-sealed.md)
+- [A group whose three members have all moved saves nothing for an hour](a-group-that-has-moved-waits-for-its-autonomy.md) **Open.**
+- [A folder that hung held questions for ever](a-hung-folder-hung-questions.md)
+- [A late message blocks an MQTT 3.1.1 client that keeps its session](a-late-message-blocks-an-mqtt-3-session.md) **Open.**
+- [A new layout needs room for every window twice](a-new-layout-needs-room-for-every-window-twice.md) **Open.**
+- [A new layout suspended every query of a merger that was 60% full](a-new-layout-suspended-every-query.md)
+- [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md) **Open.**
+- [A young cluster's questions waited for a store that hung](a-young-clusters-questions-waited-for-the-store.md)
+- [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md) **Open.**
+- [Emptied stations did not copy the logs from before an upgrade](emptied-stations-did-not-copy-logs-from-before-an-upgrade.md)
+- [Subscriptions ended for good at their own token's limits](limits-ended-subscriptions.md)
+- [While the archive waits for one group, all stations keep their frames](one-group-makes-all-stations-keep-their-frames.md) **Open.**
+- [One cut-off member of an outside etcd left no leader](one-member-of-an-outside-etcd-stopped-all.md)
+- [A backfill that waited for a dead group stopped all others](one-waiting-backfill-stopped-the-others.md)
+- [A few readings with a wrong date kept the Python sender from recovering after an outage](python-resent-a-wrong-date-for-ever.md)
+- [A station that had lost its seats for lagging did not get them back](seats-that-were-lost-for-lagging-never-came-back.md)
 
 ## Late answers
 
-- [Shedding outlasts a cut by 10 s](shedding-outlasts-a-cut.md) **Open.**
+- [Shedding outlasts a cut by 10 s](shedding-outlasts-a-cut.md)
 - [A rule was judged by a query that had been changed](a-rule-was-judged-by-an-old-query.md)
-- [A restarted member is of no use to its group for 5 s](a-restarted-member-waits-for-a-hand-over.md) **A limit.**
-- [A close ends a long first grace](a-close-ends-a-long-first-grace.md) **A limit.**
+- [A restarted member is of no use to its group for 5 s](a-restarted-member-waits-for-a-hand-over.md) **Open.**
+- [A close ends a long first grace](a-close-ends-a-long-first-grace.md) **Open.**
 - [A group can save nothing for 6 s after its members have returned](an-outage-outlasts-its-members-return.md)
 - [A reading of a second in doubt holds up the acknowledgement of its batch](a-second-in-doubt-holds-up-a-batch.md)
-- [A frame waits for one particular backup](a-frame-waits-for-the-backup.md) **A limit.**
+- [A frame waits for one particular backup](a-frame-waits-for-the-backup.md) **Open.**
 - [A store that had gone back ran ahead, and the right one then raised the alarm](a-store-that-had-gone-back-ran-ahead.md)
 - [A writer that heard nothing kept its place](a-deaf-writer-kept-its-place.md)
 - [A writer took more than its uplink carries](a-writer-took-more-than-its-uplink-carries.md)
@@ -220,16 +381,16 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A leader whose uplink was full lost its lead](a-full-uplink-deposed-its-leader.md)
 - [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md)
 - [After a reboot beside a dead member, saving resumed in 18 to 20 s and not in 15](a-reboot-delayed-a-successor.md)
-- [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **A limit.**
-- [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md) **A limit.**
-- [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md) **A limit.**
+- [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **Open.**
+- [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md) **Open.**
+- [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md) **Open.**
 - [Draining all of a group's stations made answers late or incomplete](a-drain-made-answers-late.md)
 - [A slot transfer that the plan dropped at once made an answer a second late](a-dropped-destination-delayed-an-answer.md)
 - [A flood of JSON made answers late or `incomplete`](a-flood-of-json-delays-answers.md)
 - [A reading that came after the grace could hold its second's frame up for a further commit](a-frame-waited-for-two-commits.md)
 - [A gateway that started from an old copy answers newer queries only about 12 s after a leader is back](a-gateway-on-an-old-copy-joins-late.md)
 - [With `commit_ms` 1000, the loss of a merger made an answer take 2.1 s](a-lost-relay-costs-a-round.md)
-- [Small queries kept the memory of a catch-up](a-catch-up-left-long-lists.md) **A limit.**
+- [Small queries kept the memory of a catch-up](a-catch-up-left-long-lists.md) **Open.**
 - [After a restart of well-filled mergers, large queries kept getting gaps](a-restart-suspended-large-queries.md)
 - [After a restart, large queries that had grown to fill a merger did not all come back](a-restart-suspends-queries-that-had-grown.md)
 - [A sudden rise in demand had live readings shed, though the cores could just bear it](a-rise-in-demand-that-fits-is-shed.md)
@@ -278,6 +439,70 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A station that woke from a pause called good readings `early`](woken-station-called-readings-early.md)
 - [A token that repeated another's query was told that it was the owner](wrong-owner-of-a-repeated-query.md)
 
+## Other broken promises
+
+- [`--backfill` ignored the time zone](a-backfill-ignored-the-zone.md)
+- [A backfilled query could not be restored without an archive](a-backfilled-query-needed-an-archive-for-good.md)
+- [A backlog on one partition held up a standing queue on another](a-backlog-held-up-a-standing-queue.md)
+- [A banned station stayed silent for good](a-banned-station-stayed-silent.md)
+- [A cluster that stood by adopts too few bins](a-cluster-that-stood-by-adopts-too-few-bins.md) **Open.**
+- [A cut-off district loses readings in spite of later graces](a-cut-off-district-loses-kept-readings.md) **Open.**
+- [An export could not be resumed once one of its queries was deleted](a-deleted-query-kept-an-export-from-resuming.md)
+- [A gap told of a deletion that had not happened](a-gap-told-of-a-deletion-that-never-was.md)
+- [A file's only line lost its `width_m` and `mixed_with`](a-lone-feature-lost-its-properties.md)
+- [A long group number never matched](a-long-group-number-never-matched.md)
+- [One of three machines that is rebooted twice is unhealthy for five minutes](a-machine-that-flaps-is-unhealthy-for-five-minutes.md) **Open.**
+- [A mask can cost other queries their answers](a-mask-can-cost-other-queries-their-answers.md) **Open.**
+- [A gateway that started after a deletion gives no gap for that query](a-new-gateway-knows-no-deleted-query.md) **Open.**
+- [A new label started a hold time again](a-new-label-restarted-a-hold-time.md)
+- [A new leader could make the page say that speeds had stopped](a-new-leader-made-the-page-say-that-speeds-had-stopped.md)
+- [After one reboot, both mergers of a pair stayed on one machine](a-pair-of-mergers-stayed-on-one-machine.md)
+- [A proxy's 404 ended a subscription as if its queries were deleted](a-proxy-ended-a-subscription.md)
+- [A query that was deleted, replaced or relabelled left windows with neither an answer nor a gap](a-query-left-its-stream-without-a-gap.md)
+- [A query that matched a selector again repeated windows](a-query-that-matched-again-repeated-windows.md)
+- [A second that is not in doubt can wait for a dead pair](a-recorded-second-waits-for-a-dead-pair.md) **Open.**
+- [A plain restart had its groups read their logs back, and shed live readings](a-restart-read-every-log-back.md)
+- [A station that returned took the lead before it had the arrivals](a-returning-home-led-without-the-arrivals.md)
+- [A rule and a change of its query both passed](a-rule-and-a-change-both-passed.md)
+- [A rule whose query was gone stopped `apply` and `restore`](a-rule-without-its-query-stopped-apply.md)
+- [A sign-in spent its code on a guess](a-sign-in-spent-its-code-on-a-guess.md)
+- [A silent district kept other groups from being fetched](a-silent-district-held-the-places-for-fetches.md)
+- [A station that had not heard of an added grace named too early a one](a-stale-station-named-too-early-a-grace.md)
+- [A writer that heard no coordinator cost its group 4 s of readings](a-writer-that-heard-no-coordinator-was-fenced.md)
+- [While loans changed, readings that came 200 ms before the seal were late](a-wrong-guess-of-the-owner-came-back-too-late.md)
+- [The path of a bucket's endpoint was dropped](an-endpoints-path-was-dropped.md)
+- [An export's rows state no area](an-export-states-no-area.md) **Open.**
+- [An import cannot replace a recorded bin that has lost an addition](an-import-cannot-finish-a-recorded-bin.md) **Open.**
+- [The floor in a query of 0.8.0 is taken for its own `min_count`](an-old-querys-floor-is-taken-for-its-own.md) **Open.**
+- [A stream stayed open and unread after a grace was added](an-outdated-stream-went-deaf.md)
+- [An overloaded station's MQTT refusal had no status](an-overloaded-refusal-had-no-status.md)
+- [Answers pause while the coordinators of `gridline machine` are changed](changing-the-coordinators-restarts-their-machines.md) **Open.**
+- [A stream of columns stated no area](columns-stated-no-area.md)
+- [Every coordinator could be drained](every-coordinator-could-be-drained.md)
+- [Results that had been fetched kept their token's large requests out](fetched-results-kept-requests-out.md)
+- [Fitting a road of many laps kept cores busy after its caller had gone](fitting-laps-kept-cores-busy.md)
+- [GeoJSON by hour did not name the hour](geojson-by-hour-did-not-name-the-hour.md)
+- [Going back changed a place's limit](going-back-changed-a-places-limit.md)
+- [An import refused good files](good-files-were-refused.md)
+- [An import for many districts took several times its 1 GB](import-took-gigabytes.md)
+- [Kept readings waited behind those of seconds in doubt](kept-readings-waited-behind-seconds-in-doubt.md)
+- [A body over a token's limit got a broken connection in place of 413](large-body-broke-the-connection.md)
+- [One unreadable piece stopped the compaction of all later stations](one-bad-piece-stopped-compaction.md)
+- [A resend is unknown while both logs of its second are away](only-the-pair-can-settle-a-resend.md) **Open.**
+- [`add-streets` with other flags marked good streets as mixed](other-flags-marked-streets-as-mixed.md)
+- [Pages in order of size lost and repeated queries](pages-by-size-lost-queries.md)
+- [History's files hold repeated and masked bins](raw-files-hold-repeats-and-masked-bins.md) **Open.**
+- [`restore` added a grace, and refused the queries that use it](restore-refused-the-grace-that-it-had-added.md)
+- [`apply` never finished when two rules changed places](rules-could-not-change-places.md)
+- [On SeaweedFS the first day of each request was missing](seaweedfs-hid-the-first-day.md)
+- [An import for many exact streets stopped at a token's limit of files](small-batches-used-up-a-days-files.md)
+- [Standing vehicles miss the first grace while a Kafka source looks for their headings](standing-vehicles-miss-the-first-grace.md) **Open.**
+- [The audit log left out what changed in a large query](the-audit-left-out-a-large-querys-change.md)
+- [The page's lists did not say what a figure was](the-pages-lists-did-not-say-what-a-figure-was.md)
+- [A station that waited for a hand-over lost its seats for lagging](waiting-for-a-hand-over-counted-as-lagging.md)
+- [Mending took a note that it could not read for none](what-could-not-be-read-passed-for-absent.md)
+- [A zone could not follow a time without colons](zone-after-a-time-without-colons.md)
+
 ## Faulty test
 
 - [The test of the skipped sync could end before the bug had cost a reading](a-mutants-run-could-end-too-early.md)
@@ -295,3 +520,5 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The test of borrowed views never put back the old view](test-never-put-back-the-old-view.md)
 - [Tests expected two coordinators to go on, though one of them might be out of sync](tests-killed-coordinators-out-of-sync.md)
 - [Two tests of random faults silently ran one seed and none](tests-ran-too-few-seeds.md)
+- [An upgrade's test failed once on overloaded cores](an-upgrades-test-starved-its-stations.md)
+- [The checks excused too much](the-checks-excused-too-much.md)
