@@ -24,3 +24,6 @@ The archive stalled in five seeds of 60, each time at seconds in doubt, which is
 **Cost.** None.
 
 **Test.** `TestOldDoubtExcusesOnlyItsOwnGroupAndSeconds` in internal/lab/faults, and `TestAnExcuseCoversOnlyItsOwnGroupAndSeconds` in internal/lab/sim.
+
+The narrowed check of the archive was wrong at first, which seed 6 showed. It took the names in `missing` for groups in doubt. In an answer from the files alone they are the homes whose pieces are not written yet,
+and a piece also waits for a borrower that is in doubt. Such a home is now excused too, for those seconds and only while the archive has not passed them.

@@ -127,7 +127,7 @@ func (c *cluster) checkArchive() {
 			answers[step] = httpapi.HistoryAnswer(shown, period, &history.Answer{Answer: a.Answer, Step: step, CutoffMS: a.CutoffMS})
 			needed := answers[step]
 			needed.StartMS -= c.longestDelay.Millis() // Pieces wait for lost readings of later graces.
-			if !a.Complete() && needed.StartMS >= c.completeFrom.Millis() && !c.isExcused(&needed, c.longestDelay) {
+			if !a.Complete() && needed.StartMS >= c.completeFrom.Millis() && !c.isPieceExcused(&needed) {
 				c.violation("the archive lacks readings of %v for %s before %.0f, and has got to %.0f", a.Missing, q.row.ID, at(a.End.Millis()), at(c.view.Cluster.Archive.Before.Millis()))
 			}
 		}

@@ -128,6 +128,21 @@ func (c *cluster) isExcused(a *api.Answer, delay reading.Second) bool {
 	return len(a.Missing) > 0
 }
 
+// isPieceExcused is like isExcused for an answer from the archive's files alone, which names the homes whose pieces are not written yet.
+// A piece also waits for the groups that have borrowed slots of its home.
+func (c *cluster) isPieceExcused(a *api.Answer) bool {
+	waits := a.EndMS > c.view.Cluster.Archive.Before.Millis()
+	for _, home := range a.Missing {
+		borrowers := c.view.Groups[city.StationID(home)].Destinations
+		if !slices.ContainsFunc(c.excuses, func(e excuse) bool {
+			return (int(e.group) == home || waits && slices.Contains(borrowers, e.group)) && e.touches(a, c.longestDelay)
+		}) {
+			return false
+		}
+	}
+	return len(a.Missing) > 0
+}
+
 // isBinExcused is like isExcused for a bin of history, which does not say whom it misses.
 func (c *cluster) isBinExcused(q *query, bin *api.Answer) bool {
 	return slices.ContainsFunc(c.excuses, func(e excuse) bool {
