@@ -9,6 +9,8 @@ After an absence of only 10 s the same held for the guests that stood in for it,
 A first fix waited only until the station had its seat. That still lost 2 s on real processes, since the old epoch runs on until the hand-over ends.
 Only a group's usual members are awaited, or [one other station](nobody-waited-for-a-drained-stations-seats.md). Otherwise one group that cannot move would make every other machine of the city unhealthy.
 
+An independent test of the fix found that a new third machine was healthy for its first 0.8 s, until the next tick. Its first grant now has the count (`TestANewMachineIsAwaitedFromItsFirstGrant`).
+
 **Cost.** In a cluster of three machines, such a station is unhealthy for about 15 s more, and for five minutes if it flaps. It takes readings meanwhile.
 
 Tests: `TestAMachineThatReturnsIsAwaitedUntilItHasItsSeatsAgain` and `TestAMachineThatReturnsIsAwaitedUntilItsGuestsHaveLeft` in internal/coordinator/epochs, and `TestAStationIsUnhealthyWhileGroupsWaitForItsMachine` in internal/station.

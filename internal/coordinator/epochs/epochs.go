@@ -45,6 +45,8 @@ type Manager struct {
 	records  records
 	news     map[city.StationID]bool // the groups that should not wait for the next tick
 
+	machinesSeen []city.StationID // one station of each, when seatsDue was worked out
+
 	timeKnown   bool
 	timeOffset  int64 // the stations' time minus the leader's monotonic clock, in milliseconds
 	timeAt      time.Duration

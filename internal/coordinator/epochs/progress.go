@@ -58,7 +58,7 @@ func (m *Manager) Grant(now node.Now, id city.StationID) *wire.Grant {
 			grant.Epochs = append(grant.Epochs, r.ID)
 		}
 	}
-	return &wire.Grant{Grant: grant, LaterGraces: len(m.View.City.Schedule.Later()), SeatsDue: len(m.seatsDue[id])}
+	return &wire.Grant{Grant: grant, LaterGraces: len(m.View.City.Schedule.Later()), SeatsDue: m.seatsDueTo(now, id)}
 }
 
 func (m *Manager) committedEpoch(id epoch.ID) *epoch.Epoch {

@@ -215,7 +215,15 @@ func (m *Manager) noteSeatsDue(now node.Now) {
 			due[others[at]] = append(due[others[at]], group)
 		}
 	}
-	m.seatsDue = due
+	m.seatsDue, m.machinesSeen = due, others
+}
+
+// seatsDueTo does not wait for a tick if the station is the first to be heard of a second or third machine.
+func (m *Manager) seatsDueTo(now node.Now, id city.StationID) int {
+	if len(m.machinesSeen) < city.GroupSize && !m.Topology.SharesMachine(id, m.machinesSeen) {
+		m.noteSeatsDue(now)
+	}
+	return len(m.seatsDue[id])
 }
 
 // oneOfEachMachine returns working stations of as many machines as a group needs. If its members share one, that includes one which has none.

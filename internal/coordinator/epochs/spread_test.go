@@ -77,6 +77,23 @@ func TestAMachineThatReturnsIsAwaitedForTheSeatsOfItsDrainedStationsToo(t *testi
 	checkMachineIsAwaited(t, replaceAfter+15*s, 2)
 }
 
+func TestANewMachineIsAwaitedFromItsFirstGrant(t *testing.T) {
+	t.Parallel()
+	c, first := onThreeMachines(t)
+	powerOff(first...)
+	c.Run(replaceAfter + 15*s + s/2)
+	added := c.addStation()
+	var grants []*wire.Grant
+	c.Tap = func(_, to string, m wire.Message) {
+		if grant, ok := m.(*wire.Grant); ok && to == added.Name {
+			grants = append(grants, grant)
+		}
+	}
+	if c.await(10*s, "a grant", func() bool { return grants != nil }); grants[0].SeatsDue == 0 {
+		t.Error("it is not awaited, though every group is on two machines")
+	}
+}
+
 func TestAMachineThatWasAwayTwiceIsNotAwaitedForLong(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "a-machine-that-flaps-is-unhealthy-for-five-minutes")

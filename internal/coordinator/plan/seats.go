@@ -136,11 +136,16 @@ func (top *Topology) anyOn(machine string, stations []city.StationID) bool {
 	return slices.ContainsFunc(stations, func(id city.StationID) bool { return top.site(id).machine == machine })
 }
 
+// SharesMachine reports whether a station is on the machine of one of some others.
+func (top *Topology) SharesMachine(station city.StationID, others []city.StationID) bool {
+	return top.anyOn(top.site(station).machine, others)
+}
+
 // WouldSeparate reports whether two members share a machine, and a station is on one that has none.
 func (top *Topology) WouldSeparate(station city.StationID, members []city.StationID) bool {
 	for i, id := range members {
-		if top.anyOn(top.site(id).machine, members[:i]) {
-			return !top.anyOn(top.site(station).machine, members)
+		if top.SharesMachine(id, members[:i]) {
+			return !top.SharesMachine(station, members)
 		}
 	}
 	return false
