@@ -72,14 +72,26 @@ func TestAnEmptyWindowThatMayGrowIsNoEmptyRoadAndNoOutage(t *testing.T) {
 }
 
 func TestSpeedingEndsWithAnEmptyWindowUnlessItMayLackTraffic(t *testing.T) {
-	for _, final := range []bool{true, false} { // With later graces, no window at the first is ever final.
-		r, q := newReceiver(Rule{Rule: api.Rule{Selector: "a=b", Quantile: 0.5, AboveMPS: new(20.0)}}, 0), roadWithLimit("q", 20)
-		r.step(q, medianAt(1, 30), &api.Answer{Status: api.Empty, Observed: 1, EndMS: 2000, Final: final, Refused: 1})
-		r.expect(t, "Speed 1 firing")
-		for end := int64(3000); end < 20_000; end += 1000 {
-			r.step(q, &api.Answer{Status: api.Empty, Observed: 1, EndMS: end, Final: final})
+	for _, status := range []string{api.Empty, api.Withheld} {
+		// With later graces, no window at the first is ever final.
+		for final, ended := range map[bool]api.Matches{true: {NoTraffic: 1}, false: {NoVerdict: 1}} {
+			t.Run(fmt.Sprint(status, ", final ", final), func(t *testing.T) {
+				r, q := newReceiver(Rule{Rule: api.Rule{Selector: "a=b", Quantile: 0.5, AboveMPS: new(20.0)}}, 0), roadWithLimit("q", 20)
+				step := func(a *api.Answer, heard string, want api.Matches) {
+					t.Helper()
+					r.step(q, a)
+					if r.expect(t, heard); r.matches.Counts() != want {
+						t.Errorf("at %d ms: %+v, want %+v", a.EndMS, r.matches.Counts(), want)
+					}
+				}
+				step(medianAt(1, 30), "Speed 1 firing", api.Matches{Firing: 1})
+				step(&api.Answer{Status: status, Observed: 1, EndMS: 2000, Final: final, Refused: 1}, "", api.Matches{NoData: 1})
+				step(&api.Answer{Status: status, Observed: 1, EndMS: 3000, Final: final}, "Speed 1 resolved for a reason", ended)
+				for end := int64(4000); end < 20_000; end += 1000 {
+					step(&api.Answer{Status: status, Observed: 1, EndMS: end, Final: final}, "", ended)
+				}
+			})
 		}
-		r.expect(t, "Speed 1 resolved for a reason")
 	}
 }
 
