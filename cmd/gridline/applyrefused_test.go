@@ -237,3 +237,15 @@ func TestARuleIsRestoredThoughANewOnesSelectorWouldNeedQuotes(t *testing.T) {
 		t.Errorf("its selector is %s: %v", r.Selector, err)
 	}
 }
+
+func TestARuleGetsASelectorWhileItsQueryChangesPercentile(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, 0)
+	for _, r := range []api.Rule{{Query: "q", Quantile: 0.5}, {Selector: "team=roads", Quantile: 0.85}} {
+		r.BelowMPS = new(3.0)
+		q := api.Query{Area: api.Box(-179, -80, 179, 80), Quantiles: []float64{r.Quantile}, WindowS: 5, RefreshS: 1, Labels: map[string]string{"team": "roads"}}
+		text, err := json.Marshal(map[string]any{"queries": map[string]api.Query{"q": q}, "rules": map[string]api.Rule{"r": r}})
+		check(t, err)
+		d.run("apply -f " + d.write(string(text)))
+	}
+}

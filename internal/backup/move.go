@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/httpapi"
+	"github.com/gridline/gridline/internal/model/labels"
 )
 
 // moves returns, by query, the steps of the rules that are on something which that query is to lose.
@@ -38,6 +39,9 @@ func (a *applier) moveTogether(ctx context.Context, queries []Step, moves map[st
 		for _, rule := range moves[s.ID] {
 			r := a.wanted.Rules[rule.ID]
 			rules, arriving[r.Query] = append(rules, rule), append(arriving[r.Query], r)
+			for _, id := range a.selected(r, queries) {
+				arriving[id] = append(arriving[id], r)
+			}
 		}
 	}
 	for _, s := range queries {
@@ -68,6 +72,20 @@ func (a *applier) moveTogether(ctx context.Context, queries []Step, moves map[st
 		}
 	}
 	return a.undo(ctx, moved, narrowing)
+}
+
+// selected returns those of some queries that a rule's selector matches now, and that are to have what the rule is on.
+func (p *Plan) selected(r *api.Rule, queries []Step) (ids []string) {
+	selector, err := labels.ParseSavedSelector(r.Selector)
+	if r.Selector == "" || err != nil { // The cluster says what is wrong with it.
+		return nil
+	}
+	for _, s := range queries {
+		if selector.Matches(labels.SetOf(p.present.Queries[s.ID].Labels)) && httpapi.Answers(p.wanted.Queries[s.ID], r) {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
 }
 
 // undo makes some rules, and then some queries, what they were.
