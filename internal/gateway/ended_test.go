@@ -164,3 +164,17 @@ func TestAGatewayThatStartedAfterAReplacementInventsNoWindows(t *testing.T) {
 	h.restart()
 	h.expect(h.subscribe(Subscription{AfterOf: map[string]Position{"q": {After: testStart + 20, Key: q.Key}}, LastGaps: true}), "")
 }
+
+func TestAQueryThatMatchesAgainAndIsChangedRepeatsNoWindowOfItsGap(t *testing.T) {
+	known.Bug(t, "a-query-changed-after-matching-again-repeats-a-window")
+	h, q, stalled, _, _ := beginSelected(t)
+	q = ofTeam(h.changed(q, 10, 1), "transit")
+	h.put(q)
+	again := ofTeam(h.changed(q, 12, 1), "roads")
+	h.put(again)
+	h.answer(13, 13, again)
+	renamed := ofTeam(h.changed(again, 13, 1), "roads")
+	h.put(renamed)
+	h.answer(14, 17, renamed)
+	h.expect(stalled, "q gap 11-12, q ok 13, q ok 14-17")
+}
