@@ -233,6 +233,10 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Time that was not asked about had no traffic](time-that-was-not-asked-about-had-no-traffic.md)
 - [Wrong clocks in two groups outvoted a station's right one](two-groups-wrong-clocks-outvoted-a-right-one.md)
 - [Later imports misjudged an earlier one's unreadable rows](unreadable-rows-were-forgotten.md)
+- [A fleet that is added again with more vehicles hides another's unreadable hours](a-grown-fleet-hides-unreadable-hours.md) **Open.**
+- [After a gateway was cut off, a webhook's last post is a false "firing"](a-resolved-alert-is-posted-as-firing-again.md) **Open.**
+- [A returning gateway posts "resolved" to Alertmanager during a second jam](a-returning-gateway-resolves-a-second-jam.md) **Open.**
+- [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md) **Open.**
 
 ## Crash
 
@@ -502,6 +506,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A station that waited for a hand-over lost its seats for lagging](waiting-for-a-hand-over-counted-as-lagging.md)
 - [Mending took a note that it could not read for none](what-could-not-be-read-passed-for-absent.md)
 - [A zone could not follow a time without colons](zone-after-a-time-without-colons.md)
+- [`apply` refused a rule that got a selector while its query changed percentile](apply-refused-a-rule-that-got-a-selector.md)
 
 ## Faulty test
 
