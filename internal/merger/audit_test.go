@@ -110,6 +110,9 @@ func (w *harness) check(r *record, h received) {
 		fail("it is wrong about being final")
 	}
 	checkComplete(r, &h.Answer, speeds, fail)
+	if want := w.flow(r, &h.Answer, speeds, 1); h.Flow != want && h.Flow != w.flow(r, &h.Answer, speeds, r.Step(reading.Second(w.view.City.HistoryBinS))) {
+		fail("its flow is %+v", want)
+	}
 	if want, refused, silent := w.observed(r, h.End, uint64(len(speeds))); math.Abs(h.Observed-want) > 2e-6 || want == 1 && h.Observed != 1 || h.Refused != refused || h.SilentStations != silent {
 		fail("%v was observed, with %d readings refused and %d stations silent", want, refused, silent)
 	}

@@ -178,7 +178,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [`maxspeed=GB:zone20` became 20 km/h](zone-limit-in-mph-taken-for-kmh.md)
 - [A change of a query passed for the end of a jam](a-change-of-a-query-passed-for-the-end-of-a-jam.md)
 - [A change took a jam off the list](a-change-took-a-jam-off-the-list.md)
-- [A crawl hides behind a free lane](a-crawl-hides-behind-a-free-lane.md) **Open.**
+- [A crawl hid behind a free lane](a-crawl-hides-behind-a-free-lane.md)
 - [A gateway and a merger that are both cut off defeat a mask](a-cut-off-gateway-and-merger-defeat-a-mask.md) **Open.**
 - [A cut-off gateway raised a false alarm that nobody resolved](a-cut-off-gateway-raised-an-endless-alarm.md)
 - [A gateway that had been cut off revived a jam that had ended](a-cut-off-gateway-revived-a-jam.md)
@@ -216,7 +216,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A missing daily file was an empty road if the clocks went forward that day](missing-short-day-was-an-empty-road.md)
 - [`observed` can be far too low](observed-can-be-far-too-low.md) **Open.**
 - [One fast car raised an alarm for missing data](one-fast-car-raised-an-alarm-for-missing-data.md)
-- [One car's stop passes for a jam](one-stop-passes-for-a-jam.md) **Open.**
+- [One car's stop passed for a jam](one-stop-passes-for-a-jam.md)
 - [A part of a Delta table was imported with its deleted rows](part-of-a-delta-table.md)
 - [Partial answers miscount the bins of later graces](partial-answers-miscount-bins.md)
 - [Python's days did not follow the clocks](pythons-days-did-not-follow-the-clocks.md)

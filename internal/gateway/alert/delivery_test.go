@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/answer"
 )
 
 func newTestBatcher(rule Rule, backlog *Backlog) *Batcher {
@@ -24,11 +25,11 @@ func waiting(events ...Event) *Batcher {
 func TestAResolutionThatWaitsOutlastsItsGateway(t *testing.T) {
 	q := roadWithLimit("q", 20)
 	for want, end := range map[string]func(*Matches) []Event{
-		"Speed 1 resolved":              func(m *Matches) []Event { return m.Step(nil, q, medianAt(2, 19)) },
+		"Speed 1 resolved":              func(m *Matches) []Event { return m.Step(nil, q, medianAt(2, 19), answer.Flow{}) },
 		"Speed 1 resolved for a reason": func(m *Matches) []Event { return m.Drop(nil, "q", 2000) },
 		"Speed 1 resolved, Speed 3 firing, Speed 3 resolved, Speed 5 firing": func(m *Matches) (events []Event) {
 			for i, mps := range []float64{19, 1, 19, 1} {
-				events = m.Step(events, q, medianAt(int64(i+2), mps))
+				events = m.Step(events, q, medianAt(int64(i+2), mps), answer.Flow{})
 			}
 			return events
 		},
@@ -81,7 +82,7 @@ func TestAnEpisodeThatOnlyADeadGatewayHadIsResolved(t *testing.T) {
 			after := func(windows string) *receiver {
 				r := newReceiver(anyJam, 10)
 				for i, kind := range windows {
-					r.matches.Step(nil, q, window(kind, i+1))
+					r.matches.Step(nil, q, window(kind, i+1), answer.Flow{})
 				}
 				return r
 			}
@@ -111,9 +112,9 @@ func TestRulesWhoseWebhookIsDownShareOneBacklogAndDropOnlyWholeEpisodes(t *testi
 		batchers[i] = newTestBatcher(anyJam, backlog)
 	}
 	m := newReceiver(anyJam, 0).matches
-	m.Step(nil, q, medianAt(1, 1)) // which was delivered
+	m.Step(nil, q, medianAt(1, 1), answer.Flow{}) // which was delivered
 	for second := int64(2); second < 2000; second += 2 {
-		events := m.Step(m.Step(nil, q, medianAt(second, 19)), q, medianAt(second+1, 1))
+		events := m.Step(m.Step(nil, q, medianAt(second, 19), answer.Flow{}), q, medianAt(second+1, 1), answer.Flow{})
 		for _, b := range batchers {
 			b.Send(events)
 		}
@@ -157,7 +158,7 @@ func TestEveryEpisodeThatWaitsOutlastsItsGateway(t *testing.T) {
 	m := newReceiver(anyJam, 0).matches
 	var events []Event
 	for second := int64(1); second <= 10; second++ {
-		events = m.Step(events, roadWithLimit("q", 20), medianAt(second, float64(19-second%2*18)))
+		events = m.Step(events, roadWithLimit("q", 20), medianAt(second, float64(19-second%2*18)), answer.Flow{})
 	}
 	if _, owed := NewMatches(&anyJam, saveAll(m, waiting(events...).Debts), noQuery); len(owed) != len(events) {
 		t.Errorf("%d of %d notifications are left", len(owed), len(events))

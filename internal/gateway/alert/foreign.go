@@ -92,7 +92,7 @@ func (r *Rule) adopt(s, saved State) (State, []transition) {
 		}
 	}
 	if s.Speed.SinceMS == 0 && with.ForeignSpeed != s.ForeignSpeed {
-		with.Value, with.Standstill, with.LimitMPS = saved.Value, saved.Standstill, saved.LimitMPS
+		with.Value, with.Standstill, with.CrawlMPS, with.LimitMPS = saved.Value, saved.Standstill, saved.CrawlMPS, saved.LimitMPS
 		with.CutoffMS, with.Final = saved.CutoffMS, saved.Final
 	}
 	if with.ForeignSpeed != s.ForeignSpeed {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/answer"
 )
 
 // afterWindows returns a gateway's view of one road after some windows. X is one that it missed while it was cut off.
@@ -77,7 +78,7 @@ func TestAGatewayThatMissedTheEndOfAJamTakesAnothersWordForIt(t *testing.T) {
 				rule.Selector, rule.Query, q.Refresh = "", "q", 5
 				judge := func(s State, windows string) State {
 					for _, kind := range windows {
-						s = rule.Judge(s, q, windowOrCut(kind, int(s.EndMS/5000)+1))
+						s = rule.Judge(s, q, windowOrCut(kind, int(s.EndMS/5000)+1), answer.Flow{})
 					}
 					return s
 				}

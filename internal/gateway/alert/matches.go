@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/labels"
 )
 
@@ -94,7 +95,7 @@ func (x *match) events(events []Event, id string, changes []transition) []Event 
 }
 
 // Step evaluates an answer, and appends what that raises and resolves to events.
-func (m *Matches) Step(events []Event, q *gateway.Query, a *api.Answer) []Event {
+func (m *Matches) Step(events []Event, q *gateway.Query, a *api.Answer, flow answer.Flow) []Event {
 	s := m.shardOf(q.ID)
 	x := s.matches[q.ID]
 	if x == nil {
@@ -102,7 +103,7 @@ func (m *Matches) Step(events []Event, q *gateway.Query, a *api.Answer) []Event 
 		s.matches[q.ID] = x
 		m.count(x, 1)
 	}
-	from, to, had := x.State, m.rule.Judge(x.State, q, a), len(events)
+	from, to, had := x.State, m.rule.Judge(x.State, q, a, flow), len(events)
 	was, _ := from.Name()
 	if is, _ := to.Name(); is != was {
 		m.counts[was]--

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/labels"
 )
 
@@ -45,7 +46,7 @@ func TestEachMatchHasTheGuaranteesOfARuleOfItsOwn(t *testing.T) {
 	} {
 		m, _ := NewMatches(&anyJam, [Shards][]byte{}, noQuery)
 		for _, a := range c.answers {
-			m.Step(nil, c.query, a)
+			m.Step(nil, c.query, a, answer.Flow{})
 		}
 		if m.Counts() != c.want || len(m.Firing()) != c.raised {
 			t.Errorf("%s: %+v, with %d alerts", name, m.Counts(), len(m.Firing()))
@@ -66,7 +67,7 @@ func TestAGatewayThatStartsRepeatsOnlyWhatWasNotDelivered(t *testing.T) {
 	replay := func(m *Matches) (events []Event) {
 		for id, speeds := range map[string][]float64{"over": {1, 1, 19}, "lasting": {1, 1, 1}, "unsent": {19, 19, 1}, "free": {19, 19, 19}} {
 			for i, mps := range speeds {
-				events = m.Step(events, roadWithLimit(id, 20), medianAt(int64(i+1), mps))
+				events = m.Step(events, roadWithLimit(id, 20), medianAt(int64(i+1), mps), answer.Flow{})
 			}
 		}
 		return events
@@ -90,7 +91,7 @@ func TestSlackGetsOneShortMessageForManyAlerts(t *testing.T) {
 	m, _ := NewMatches(&anyJam, [Shards][]byte{}, noQuery)
 	var all []*Notification
 	for i := range maxBatch {
-		all = append(all, anyJam.notificationOf(&m.Step(nil, roadWithLimit(fmt.Sprint(i), 20), medianAt(1, 1))[0]))
+		all = append(all, anyJam.notificationOf(&m.Step(nil, roadWithLimit(fmt.Sprint(i), 20), medianAt(1, 1), answer.Flow{})[0]))
 	}
 	if text, _ := encode(api.SlackFormat, all); len(text) > 4000 || !strings.Contains(string(text), "980 more are firing") {
 		t.Errorf("%s", text)
@@ -109,10 +110,10 @@ func BenchmarkMatches(b *testing.B) {
 			for second := int64(1); b.Loop(); second++ {
 				slow, free := medianAt(second, 1), medianAt(second, 19)
 				for _, q := range roads[:jammed] {
-					m.Step(nil, q, slow)
+					m.Step(nil, q, slow, answer.Flow{})
 				}
 				for _, q := range roads[jammed:] {
-					m.Step(nil, q, free)
+					m.Step(nil, q, free, answer.Flow{})
 				}
 			}
 			size := 0

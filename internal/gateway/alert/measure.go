@@ -11,12 +11,14 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
+// A mean and a reading are rounded by at most so many metres a second.
+const meanRounding, speedRounding = 0.0005, 0.005
+
 // measure returns the percentile, mean or share that the rule is on, with the band that holds its exact value. A share is
 // returned in the fields that are otherwise speeds. It reports false if the answer lacks it.
 func (r *Rule) measure(a *api.Answer) (api.Value, bool) {
 	if r.Mean {
-		const rounding = 0.0005
-		return api.Value{SpeedMPS: a.MeanMPS, LowMPS: max(a.MeanMPS-rounding, 0), HighMPS: a.MeanMPS + rounding}, true
+		return api.Value{SpeedMPS: a.MeanMPS, LowMPS: max(a.MeanMPS-meanRounding, 0), HighMPS: a.MeanMPS + meanRounding}, true
 	}
 	if r.ThresholdMPS != nil {
 		threshold, _ := reading.SpeedOf(*r.ThresholdMPS)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/control"
 )
 
@@ -12,7 +13,7 @@ import (
 func Answered(r *api.Rule, q *gateway.Query) bool { return control.Answers(&q.Spec, r) }
 
 // Judge returns a query's state after one more of its answers, whose times it changes.
-func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer) State {
+func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow) State {
 	if gap := gateway.Reason(a.Reason); gap == gateway.Deleted || gap == gateway.Relabelled {
 		return s // These windows may not be due yet. Absent and Drop deal with a query that has left.
 	}
@@ -30,7 +31,7 @@ func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer) State {
 			s.Data, s.ForeignData = Episode{}, Foreign{}
 		}
 	}
-	if s = r.judge(s, q, a); replaced {
+	if s = r.judge(s, q, a, flow); replaced {
 		s.reason = queryReplaced
 	}
 	if a.Status == api.Gap {
@@ -46,7 +47,7 @@ const LeftToOthers gateway.Reason = "this gateway is out of touch with the merge
 // maxPauseMS bounds the gap that a hold time outlasts. A change of a query loses the answers that were on their way.
 const maxPauseMS = 5000
 
-func (r *Rule) judge(s State, q *gateway.Query, a *api.Answer) State {
+func (r *Rule) judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow) State {
 	// Windows that have not even a gap must not count towards a hold time.
 	s = s.Skip(cmp.Or(a.FirstEndMS, a.EndMS) - 1000*int64(q.Refresh))
 	switch gap := gateway.Reason(a.Reason); {
@@ -66,7 +67,7 @@ func (r *Rule) judge(s State, q *gateway.Query, a *api.Answer) State {
 		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true, reason: notAnswered}
 	}
 	own := *r
-	own.limitMPS = q.LimitMPS
+	own.limitMPS, own.window = q.LimitMPS, windowFlow{flow, q.Window}
 	s = own.Step(s, a, q.Mixed)
 	s.NoVerdict, s.Labels = q.LimitMPS == 0 && r.shareOfLimit() != nil, q.Labels
 	return s

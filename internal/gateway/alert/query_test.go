@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/answer"
 )
 
 // A receiver notes what a rule with a selector tells it.
@@ -25,7 +26,7 @@ func newReceiver(rule Rule, holdS int) *receiver {
 
 func (r *receiver) step(q *gateway.Query, answers ...*api.Answer) {
 	for _, a := range answers {
-		r.hear(r.matches.Step(nil, q, a))
+		r.hear(r.matches.Step(nil, q, a, answer.Flow{}))
 	}
 }
 
@@ -146,7 +147,7 @@ func TestAnEmptyRoadWasNearlyAllObservedAndLacksNoTraffic(t *testing.T) {
 func TestAnAbsentQueryLacksDataFromWhenItsNextWindowWasDue(t *testing.T) {
 	rule, q := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(4.0), HoldS: 20}}, roadWithLimit("q", 20)
 	q.Refresh = 30
-	s := rule.Judge(rule.Start(), q, medianAt(30, 9))
+	s := rule.Judge(rule.Start(), q, medianAt(30, 9), answer.Flow{})
 	for _, second := range []int64{52, 62, 79, 80} {
 		s = rule.Absent(s, 1000*second)
 		if name, _ := s.Name(); name != api.NoData || s.Data.Firing != (second == 80) {

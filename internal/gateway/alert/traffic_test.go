@@ -1,41 +1,142 @@
 package alert
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// byDistance returns a street's answer for a window with some speeds.
-func byDistance(second int64, speeds []reading.Speed) *api.Answer {
+const noise, crawl, free reading.Speed = 10, 50, 900
+
+// traffic gives the speeds of each second's readings.
+type traffic func(second int) []reading.Speed
+
+// byDistance returns a street's answer for the minute before a second.
+func (at traffic) byDistance(end int) (*api.Answer, answer.Flow) {
 	var w sketch.Window
-	b := sketch.NewBuilder()
-	b.AddUnsorted(speeds)
-	w.Add(b.PaneByDistance(0))
-	a, totals := medianAt(second, w.Quantile(0.5).Speed.MPS()), w.Totals()
-	a.Count, a.Standing = totals.Count, new(float64(totals.Standing)/float64(totals.Count))
-	return a
+	var flow answer.Flow
+	for second := max(end-60, 0); second < end; second++ {
+		if speeds := at(second); len(speeds) > 0 {
+			if w.Totals().Count == 0 {
+				flow.Before = second - (end - 60)
+			}
+			b := sketch.NewBuilder()
+			b.AddUnsorted(speeds)
+			pane := b.PaneByDistance(0)
+			w.Add(pane)
+			flow.After, flow.Newest = end-1-second, pane.Totals().MeanByTime(reading.ByDistance)
+		}
+	}
+	totals := w.Totals()
+	a := &api.Answer{Status: api.Empty, Observed: 1, Final: true, EndMS: 1000 * int64(end)}
+	if totals.Weight > 0 {
+		a, flow.MeanByTime = medianAt(int64(end), w.Quantile(0.5).Speed.MPS()), totals.MeanByTime(reading.ByDistance)
+		a.MeanMPS = totals.Mean().MPS()
+	}
+	a.Count, a.Standing = totals.Count, new(float64(totals.Standing)/float64(max(totals.Count, 1)))
+	return a, flow
+}
+
+// firesAt returns the first second of five minutes at which a rule fires on a street with a limit of 30 km/h, or 0.
+func (at traffic) firesAt(rule Rule, holdS int) int {
+	q, s := roadWithLimit("q", 8.33), rule.Start()
+	q.Window, rule.HoldS = 60, holdS
+	for end := 1; end <= 300; end++ {
+		a, flow := at.byDistance(end)
+		if s = rule.Judge(s, q, a, flow); s.Speed.Firing {
+			return end
+		}
+	}
+	return 0
+}
+
+// while is traffic with the same speeds in some seconds, and none in the others.
+func while(has func(second int) bool, speeds ...reading.Speed) traffic {
+	return func(second int) []reading.Speed {
+		if has(second) {
+			return speeds
+		}
+		return nil
+	}
+}
+
+func (at traffic) and(other traffic) traffic {
+	return func(second int) []reading.Speed { return slices.Concat(at(second), other(second)) }
+}
+
+func lanes(slow reading.Speed, held, passing int) traffic {
+	return func(int) []reading.Speed {
+		return slices.Concat(slices.Repeat([]reading.Speed{slow}, held), slices.Repeat([]reading.Speed{free}, passing))
+	}
 }
 
 func TestACrawlBesideAFreeLaneRaisesAnAlert(t *testing.T) {
-	known.Bug(t, "a-crawl-hides-behind-a-free-lane")
-	const noise, crawl, free = 10, 50, 900
-	for _, slow := range []reading.Speed{noise, crawl} {
-		r := newReceiver(anyJam, 0)
-		r.step(roadWithLimit("q", 8.33), byDistance(1, append(slices.Repeat([]reading.Speed{slow}, 18), free, free)))
-		r.expect(t, "Speed 1 firing")
+	onMean := Rule{Rule: api.Rule{Mean: true, BelowMPS: new(3.0)}}
+	for _, rule := range []Rule{anyJam, onMean} {
+		for _, slow := range []reading.Speed{noise, crawl} {
+			for held, want := range map[int]int{18: 31, 17: 31, 10: 0, 2: 0} {
+				if got := lanes(slow, held, 20-held).firesAt(rule, 30); got != want {
+					t.Errorf("%d of 20 at %v m/s fire at %d s, want %d", held, slow.MPS(), got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestNoWindowCrawlsUnlessMostOfItsReadingsAreSlow(t *testing.T) {
+	random, crawls := rand.New(rand.NewPCG(1, 2)), 0
+	for range 20_000 {
+		speeds, slow := make([]reading.Speed, 1+random.IntN(12)), 0
+		for i := range speeds {
+			if speeds[i] = []reading.Speed{0, noise, 299, 300, 301, free}[random.IntN(6)]; speeds[i] < 300 {
+				slow++
+			}
+		}
+		a, flow := traffic(func(int) []reading.Speed { return speeds }).byDistance(1)
+		rule := Rule{Rule: api.Rule{Quantile: 0.5, BelowMPS: new(3.0)}, window: windowFlow{flow, 60}}
+		if rule.crawls(a) {
+			if crawls++; 2*slow <= len(speeds) {
+				t.Fatalf("%v is called a crawl", speeds)
+			}
+		}
+	}
+	if crawls == 0 {
+		t.Error("none was a crawl")
 	}
 }
 
 func TestOneShortStopDoesNotOutlastAHoldTime(t *testing.T) {
-	known.Bug(t, "one-stop-passes-for-a-jam")
-	r := newReceiver(anyJam, 30)
-	for second := 1; second <= 60; second++ { // The car is gone after 11 s, and the window is a minute.
-		r.step(roadWithLimit("q", 8.33), byDistance(int64(second), slices.Repeat([]reading.Speed{1}, min(second, 11))))
+	for _, speed := range []reading.Speed{0, 1} {
+		stop := while(func(s int) bool { return s < 11 }, speed)
+		for name, c := range map[string]struct {
+			traffic
+			holdS, want int
+		}{
+			"a stop":                    {stop, 30, 0},
+			"a stop, and a car passes":  {stop.and(while(func(s int) bool { return s == 40 }, free)), 30, 0},
+			"a stop that outlasts":      {stop, 10, 11},
+			"a stop, with no hold time": {stop, 0, 1},
+			"a car that stays":          {lanes(speed, 1, 0), 30, 31},
+			"a bus that seldom reports": {while(func(s int) bool { return s%30 == 0 }, speed), 45, 61},
+		} {
+			if got := c.firesAt(anyJam, c.holdS); got != c.want {
+				t.Errorf("%s at %v m/s fires at %d s, want %d", name, speed.MPS(), got, c.want)
+			}
+		}
 	}
-	r.expect(t, "")
+}
+
+func TestAJamInAFeedThatIsAlwaysLateFiresAfterItsHoldTime(t *testing.T) {
+	rule, q, s := anyJam, roadWithLimit("q", 8.33), State{}
+	q.Window, rule.HoldS = 60, 30
+	for end := int64(1); end <= 31; end++ {
+		if s = rule.Judge(s, q, medianAt(end, 1), answer.Flow{After: 20}); s.Speed.Firing != (end == 31) {
+			t.Errorf("at %d s: %+v", end, s.Speed)
+		}
+	}
 }

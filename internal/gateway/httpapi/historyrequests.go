@@ -78,6 +78,6 @@ func (events historyEvents) reply(format Output, groupBy string) (*huma.StreamRe
 	features := featureWriter{groupBy: groupBy}
 	return asGeoJSON(streamItems(featureCollection(len(events)), events, func(out *listWriter, e gateway.Event) error {
 		a := converter.answer(&e)
-		return features.write(out, shown{e.Query, a, judge(e.Query, a, wholePeriod)})
+		return features.write(out, shown{e.Query, a, judge(e.Query, a, e.Answer.Flow, wholePeriod)})
 	}))
 }

@@ -46,7 +46,7 @@ func (r *latestReader) shown(i int, c *converter) shown {
 		return shown{query: r.queries[i], verdict: verdict{traffic: noData}}
 	}
 	a := c.answer(e)
-	return shown{e.Query, a, judgeLatest(e.Query, a, r.firstMS, r.nowMS)}
+	return shown{e.Query, a, judgeLatest(e.Query, a, e.Answer.Flow, r.firstMS, r.nowMS)}
 }
 
 type latestSearch struct {

@@ -219,7 +219,7 @@ func (m *monitor) follow(ctx context.Context, sub gateway.Subscription, evaluate
 }
 
 func (m *monitor) evaluate(e *gateway.Event) {
-	m.move(func(s alert.State) alert.State { return m.rule.Judge(s, e.Query, new(answerOf(e))) })
+	m.move(func(s alert.State) alert.State { return m.rule.Judge(s, e.Query, new(answerOf(e)), e.Answer.Flow) })
 }
 
 // checkQueryExists counts the time for which a rule's query does not exist as a gap.

@@ -29,7 +29,7 @@ func (r *harness) addRoads() {
 	for id, change := range map[string]func(*Q, *A){
 		"free":     func(q *Q, a *A) { a.Mean = 11_000 },
 		"motorway": func(q *Q, a *A) { q.LimitMPS, a.Mean = 40, 12_000 },
-		"queue":    func(q *Q, a *A) { q.Weight, a.Mean, a.Standing = api.ByDistance, 10_000, 75 },
+		"queue":    func(q *Q, a *A) { q.Weight, a.Mean, a.Standing, a.Flow.MeanByTime = api.ByDistance, 10_000, 75, 2500 },
 		"by-time":  func(q *Q, a *A) { a.Mean, a.Standing = 5000, 50 },
 		"gridlock": func(q *Q, a *A) {
 			q.Weight, q.LimitMPS, a.Status, a.Count, a.Standing = api.ByDistance, 0, answer.Empty, 300, 300
@@ -105,11 +105,11 @@ func TestTimeBeforeTheClusterBeganCostsNoRoadItsRank(t *testing.T) {
 		"unobserved": {Status: api.OK, Count: 900, Observed: 0.05},
 	} {
 		a.EndMS = 300_000
-		if v := judgeLatest(&gateway.Query{LimitMPS: 10}, &a, 270_000, a.EndMS); v.traffic != want || v.ranked == (want == unobserved) {
+		if v := judgeLatest(&gateway.Query{LimitMPS: 10}, &a, answer.Flow{}, 270_000, a.EndMS); v.traffic != want || v.ranked == (want == unobserved) {
 			t.Errorf("got %+v, want %s", v, want)
 		}
 	}
-	if v := judgeLatest(new(gateway.Query), &api.Answer{Status: api.Empty, EndMS: 300_000, Observed: 0.1}, 270_000, 300_000); v.traffic != unobserved {
+	if v := judgeLatest(new(gateway.Query), &api.Answer{Status: api.Empty, EndMS: 300_000, Observed: 0.1}, answer.Flow{}, 270_000, 300_000); v.traffic != unobserved {
 		t.Errorf("half a minute without readings gives %+v", v)
 	}
 }

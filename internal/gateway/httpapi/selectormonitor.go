@@ -94,7 +94,7 @@ func (s *selectorMonitor) watch(ctx context.Context) error {
 		defer s.mu.Unlock()
 		var raised []alert.Event
 		for i := range events {
-			raised = s.matches.Step(raised, events[i].Query, converter.answer(&events[i]))
+			raised = s.matches.Step(raised, events[i].Query, converter.answer(&events[i]), events[i].Answer.Flow)
 		}
 		s.matches.Advance(read.After.Millis())
 		s.batcher.Send(raised)

@@ -19,6 +19,7 @@ const (
 	moving     = "moving"
 	noTraffic  = "no_traffic"
 
+	oneStop    = "one_stop"
 	mixed      = "mixed"
 	stale      = "stale"
 	unobserved = "unobserved"
@@ -30,10 +31,14 @@ const (
 	staleAfterMS = 10_000
 	// A period of history has rush hours and nights, so a verdict needs all of it, but for a restart or two.
 	wholePeriod = 0.999
+	// One vehicle that is held up for this many seconds, or for half of the window, shows a jam.
+	longestStopS = 30
+	// Traffic at this share of the limit is not held up.
+	flowingShare = 0.5
 )
 
 // judgeLatest gives the verdict on a query's newest answer, in a cluster that began at firstMS.
-func judgeLatest(q *gateway.Query, a *api.Answer, firstMS, nowMS int64) verdict {
+func judgeLatest(q *gateway.Query, a *api.Answer, flow answer.Flow, firstMS, nowMS int64) verdict {
 	if a.CutoffMS != 0 && nowMS > a.CutoffMS+1000*int64(q.Refresh)+staleAfterMS {
 		return verdict{traffic: stale}
 	}
@@ -41,10 +46,22 @@ func judgeLatest(q *gateway.Query, a *api.Answer, firstMS, nowMS int64) verdict 
 	if a.Count > 0 && a.StartMS < firstMS { // The readings are of the time since, and only that can lack any.
 		least *= float64(a.EndMS-firstMS) / float64(a.EndMS-a.StartMS)
 	}
-	return judge(q, a, least)
+	v := judge(q, a, flow, least)
+	if v.ranked && v.shareOfLimit < flowingShare && isOneStop(q, a.Count, flow) {
+		return verdict{traffic: oneStop}
+	}
+	return v
 }
 
-func judge(q *gateway.Query, a *api.Answer, leastObserved float64) verdict {
+// isOneStop reports whether a slow window shows no more than one vehicle that was held up briefly, as at a light.
+// Few readings do not show that by themselves, since a bus in a jam may report only twice a minute.
+func isOneStop(q *gateway.Query, count uint64, flow answer.Flow) bool {
+	brief := min(longestStopS, q.Window/2)
+	flowsAgain := q.LimitMPS > 0 && flow.Newest.MPS() >= flowingShare*q.LimitMPS
+	return flow.Thin(q.Window, count) && count < uint64(brief) && (flow.Span(q.Window) < brief || flowsAgain)
+}
+
+func judge(q *gateway.Query, a *api.Answer, flow answer.Flow, leastObserved float64) verdict {
 	switch {
 	case q.Mixed:
 		return verdict{traffic: mixed}
@@ -64,9 +81,8 @@ func judge(q *gateway.Query, a *api.Answer, leastObserved float64) verdict {
 		return verdict{traffic: moving}
 	}
 	mean := a.MeanMPS
-	// By distance a standing vehicle weighs nothing. With those put back, the mean is still at least that by time, so no jam is overstated.
-	if q.Weight == reading.ByDistance && a.Standing != nil {
-		mean *= 1 - *a.Standing
+	if q.Weight == reading.ByDistance {
+		mean = flow.MeanByTime.MPS()
 	}
 	return verdict{traffic: moving, ranked: true, shareOfLimit: mean / q.LimitMPS}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -36,6 +37,9 @@ func (q *State) answerComplete(a *answer.Answer) {
 		sum.Answer(q.measures, a)
 		count = sum.Totals().Count
 	})
+	if a.Count > 0 {
+		q.describeFlow(&a.Flow)
+	}
 	a.MayGrow = !q.times.Final(q.end, q.Delay)
 	facts := q.observation(q.Start(), q.end)
 	facts.Describe(a, float64(q.Window), count)
@@ -79,6 +83,7 @@ type measures map[string]*view.Spec
 func (m measures) like(s *view.Spec) *view.Spec {
 	const most = 4096
 	key := binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 64), s.MinCount), uint64(len(s.Quantiles)))
+	key = append(key, byte(s.Weight))
 	for _, quantile := range s.Quantiles {
 		key = binary.AppendUvarint(key, math.Float64bits(quantile))
 	}
@@ -89,7 +94,7 @@ func (m measures) like(s *view.Spec) *view.Spec {
 		if len(m) >= most {
 			clear(m)
 		}
-		m[string(key)] = &view.Spec{Quantiles: s.Quantiles, Thresholds: s.Thresholds, MinCount: s.MinCount}
+		m[string(key)] = &view.Spec{Quantiles: s.Quantiles, Thresholds: s.Thresholds, MinCount: s.MinCount, Filter: reading.Filter{Weight: s.Weight}}
 	}
 	return m[string(key)]
 }

@@ -37,6 +37,7 @@ type Answer struct {
 	// When OK or Empty. An empty window has readings if they are weighed by distance, and all stood still.
 	Count    uint64
 	Standing uint64 // how many of them have speed 0
+	Flow     Flow
 
 	// When OK.
 	Error  float64 // the rank error proved for every value and share

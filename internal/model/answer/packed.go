@@ -10,7 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Every merger and gateway keeps five minutes of answers in the form that they are sent in, so that form is small: about 14 bytes for a street's.
+// Every merger and gateway keeps five minutes of answers in the form that they are sent in, so that form is small: about 20 bytes for a street's.
 //
 // A batch is answers one after another. Each has a header, which names its window, and then its figures.
 
@@ -27,6 +27,7 @@ const (
 	hasObservation
 	hasError // and bands
 	hasShares
+	hasFlow
 
 	statusMask = mayGrow - 1
 )
@@ -97,6 +98,9 @@ func (a *Answer) flags() (flags byte) {
 	if len(a.Above) > 0 {
 		flags |= hasShares
 	}
+	if a.Flow != (Flow{}) {
+		flags |= hasFlow
+	}
 	return flags
 }
 
@@ -105,6 +109,11 @@ func (a *Answer) appendFigures(b []byte) []byte {
 	if b = append(b, byte(a.Status)|flags); flags&hasObservation != 0 {
 		b = binary.AppendUvarint(b, uint64(Unobserved(a.Observed)))
 		b = binary.AppendUvarint(binary.AppendUvarint(b, a.Refused), uint64(a.SilentStations))
+	}
+	if f := &a.Flow; flags&hasFlow != 0 {
+		for _, n := range [...]uint64{uint64(f.MeanByTime), uint64(f.Before), uint64(f.After), uint64(f.Newest)} {
+			b = binary.AppendUvarint(b, n)
+		}
 	}
 	switch a.Status {
 	case OK:
@@ -153,6 +162,9 @@ func (p *Packed) Unpack(a *Answer) error {
 	if flags&hasObservation != 0 {
 		a.Observed = Observed(uint32(min(r.number(), million)))
 		a.Refused, a.SilentStations = r.number(), int(min(r.number(), math.MaxInt32))
+	}
+	if flags&hasFlow != 0 {
+		a.Flow = Flow{MeanByTime: Mean(r.number()), Before: int(uint32(r.number())), After: int(uint32(r.number())), Newest: Mean(r.number())}
 	}
 	switch a.Status {
 	case OK:

@@ -148,6 +148,25 @@ func (r *Series) Between(from, to reading.Second) iter.Seq2[reading.Second, Pane
 	}
 }
 
+// Extent returns the first and the last second of a range whose panes are not empty.
+func (r *Series) Extent(from, to reading.Second) (first, last reading.Second, found bool) {
+	for first = range r.Between(from, to) {
+		found = true
+		break
+	}
+	if !found {
+		return 0, 0, false
+	}
+	i := r.find(to)
+	if i == len(r.chunks) || r.chunks[i].first >= to {
+		return first, r.chunks[i-1].end() - 1, true
+	}
+	for s := range r.Between(r.chunks[i].first, to) {
+		last = s
+	}
+	return first, last, true
+}
+
 // Set replaces the pane of a second. Unless packing is allowed, the series shares the pane's memory.
 func (r *Series) Set(s reading.Second, p Pane, packing bool) {
 	i := r.find(s)

@@ -45,6 +45,14 @@ func (t Totals) Mean() answer.Mean {
 	return answer.Mean(10*whole + (twentieths+1)/2)
 }
 
+// MeanByTime is the mean of the readings' speeds, under either weight. The count must not be 0.
+func (t Totals) MeanByTime(weight reading.Weight) answer.Mean {
+	if weight == reading.ByDistance {
+		t = Totals{Weight: t.Count, Sum: t.Weight}
+	}
+	return t.Mean()
+}
+
 // possible reports whether readings within the range of speeds can have these totals.
 func (t Totals) possible() bool {
 	high, low := bits.Mul64(t.Weight, uint64(reading.MaxSpeed))

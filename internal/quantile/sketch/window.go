@@ -121,6 +121,9 @@ func (w *Window) Answer(q *view.Spec, a *answer.Answer) {
 		a.Status, a.Count, a.Standing = answer.Empty, t.Count, t.Standing
 	default:
 		a.Status, a.Count, a.Standing, a.Error, a.Mean = answer.OK, t.Count, t.Standing, w.Error(), t.Mean()
+		if q.Weight == reading.ByDistance {
+			a.Flow.MeanByTime = max(t.MeanByTime(q.Weight), 1)
+		}
 		for _, quantile := range q.Quantiles {
 			a.Values = append(a.Values, w.Quantile(quantile))
 		}

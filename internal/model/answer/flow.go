@@ -1,0 +1,18 @@
+package answer
+
+// A Flow is what rules and rankings need to know of a window besides its figures. The API does not state it.
+// The zero value is a window that is weighed by time, and has readings from end to end.
+type Flow struct {
+	// MeanByTime is 0 unless the window is OK and weighed by distance, by which a few fast vehicles outweigh a jam.
+	MeanByTime Mean
+
+	// Only a live window with readings has these. A query that counts several seconds together has them to that step.
+	Before, After int  // how many seconds at its start, and at its end, have no readings
+	Newest        Mean // by time, of the last second that has some
+}
+
+// Span returns the seconds from a window's first reading to its last.
+func (f Flow) Span(window int) int { return window - f.Before - f.After }
+
+// Thin reports whether one vehicle at a time could have sent all of a window's readings.
+func (f Flow) Thin(window int, count uint64) bool { return int64(count) <= int64(f.Span(window)) }
