@@ -20,7 +20,15 @@ def wait_for(condition, seconds, what):
         time.sleep(0.05)
 
 
-def is_running(pid):
+def is_running(pid: int) -> bool:
+    """A node begins by replacing its own program, and meanwhile /proc can show it as dead. Only its parent is told the truth."""
+    try:
+        return os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None
+    except ChildProcessError:
+        return has_threads(pid)  # the launcher names its nodes only once they serve
+
+
+def has_threads(pid: int) -> bool:
     """A process whose first thread has ended holds its ports and files until its last one has."""
     try:
         state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
@@ -129,5 +137,8 @@ class Local:
 
     def is_healthy(self, name):
         if not is_running(self.nodes[name]["pid"]):
-            raise RuntimeError(f"{name} has stopped by itself: see its log in {self.folder}")
+            raise RuntimeError(f"{name} has stopped by itself. Its logs in {self.folder} end with:\n{self.last_output(name)}")
         return self.cluster.call("GET", self.nodes[name]["http"] + "/healthz").status == 200
+
+    def last_output(self, name: str) -> str:
+        return "".join(log.read_text(errors="replace")[-2000:] for log in self.folder.rglob(f"{name}.log"))

@@ -510,6 +510,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Faulty test
 
+- [The checks from outside took a starting node for a dead one](a-starting-node-was-taken-for-dead.md)
 - [The test of the skipped sync could end before the bug had cost a reading](a-mutants-run-could-end-too-early.md)
 - [The simulation expected a replaced group to know a second from before its new log began](check-of-a-replaced-log-ended-too-soon.md)
 - [CI could pass on a full disk, and fail for a known bug in Python](ci-verdict-could-be-wrong.md)
