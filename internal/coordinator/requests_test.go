@@ -2,9 +2,12 @@ package coordinator
 
 import (
 	"encoding/json"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/ended"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -34,7 +37,7 @@ func TestATryThatArrivesAfterItsEffectWasUndoneChangesNothing(t *testing.T) {
 		"token": {
 			makeToken("t", "secret"),
 			func() { w.expect(nil, revokeToken("t")) },
-			func() bool { return len(w.view().Records) > 0 },
+			func() bool { return w.view().Records[access.RecordPrefix+"t"] != nil },
 		},
 		"drain": {
 			control.Request{Drain: new("station-1")},
@@ -149,5 +152,33 @@ func TestOnlyOneOfARuleAndAChangeThatTakesItsQuantileAwayPasses(t *testing.T) {
 				t.Errorf("rule first: %v, with %s between: they passed %v and %v", ruleFirst, between, firstPassed, secondPassed)
 			}
 		}
+	}
+}
+
+func TestTheLeaderRecordsEachQueryThatLeavesAStream(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	put := func(request string, changes bool) {
+		r := control.Request{PutQueries: testQueries("q", 1)}
+		q, old := &r.PutQueries[0], w.queries()["q0"]
+		if q.Request = []byte(request); changes {
+			q.Changed = &view.Change{Replaces: old.Key}
+		} else if old != nil {
+			r.Ends = map[string]uint64{"q0": old.Key}
+		}
+		w.expect(nil, r)
+	}
+	put(`{"labels":{"team":"a"}}`, false)
+	put(`{"labels":{"team":"a"},"name":"Quay"}`, true)
+	put(`{"labels":{"team":"b"}}`, true)
+	put(`{"labels":{"team":"c"}}`, false)
+	w.remove("q0")
+	var got []string
+	for _, key := range ended.KeysOf(w.view().Records) {
+		for _, e := range ended.Decode(w.view().Records[key]) {
+			got = append(got, fmt.Sprint(e.Labels["team"], " goes on: ", e.Relabelled))
+		}
+	}
+	if want := []string{"a goes on: true", "b goes on: false", "c goes on: false"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }

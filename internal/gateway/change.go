@@ -28,10 +28,15 @@ func (g *Gateway) offerRelabelled(relabelled []*arrival) {
 		if s.sub.Selector == nil {
 			continue
 		}
+		again := map[string]*windowRing{}
 		for _, a := range relabelled {
 			if r := a.ring; s.subscribes(r) && !s.subscribes(a.old) {
 				s.attach(r, s.start(r), Position{After: r.firstEnd - 1, Key: r.key})
+				again[r.ID] = r
 			}
+		}
+		if len(again) > 0 {
+			s.yieldTo(again)
 		}
 	}
 }

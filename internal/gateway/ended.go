@@ -10,52 +10,13 @@ import (
 )
 
 // A query leaves a stream when it is deleted, or when its labels stop matching. Its windows that had ended by then, and that the subscriber
-// has not had, are a last gap. A subscriber that is there reads that from the query's ring. One that resumes later reads it from the ring's
-// remains, which the gateway keeps. If it has none, because it started later, it goes by the position that the subscriber states.
-
-const (
-	// maxEnded is how many remains a gateway keeps, and remainsBytes about what each takes.
-	maxEnded, remainsBytes = 1 << 15, 1000
-)
+// has not had, are a last gap. A subscriber that is there reads that from the query's ring. One that resumes later reads it from the query's
+// remains, which the gateway makes from the coordinators' records (remains.go).
 
 // An ending says which was the last window of a ring that has been dropped.
 type ending struct {
 	until  reading.Second
 	reason Reason // Relabelled if the query goes on
-}
-
-// remains returns a ring with no answers and no area, which gives only the last gap.
-func (q Query) remains(end ending) *windowRing {
-	q.Area, q.Course, q.Request = nil, nil, nil
-	r := newBareRing(q)
-	r.deleted, r.ending = true, &end
-	return r
-}
-
-func (r *windowRing) isRemains() bool { return r.capacity == 0 }
-
-// endedQueries is the remains of the rings that were dropped last.
-type endedQueries struct {
-	all  []*windowRing // oldest first, as in byID
-	byID map[string][]*windowRing
-}
-
-func (e *endedQueries) add(r *windowRing) {
-	if r.once() {
-		return
-	}
-	if len(e.all) == maxEnded {
-		id := e.all[0].ID
-		if e.byID[id] = slices.Delete(e.byID[id], 0, 1); len(e.byID[id]) == 0 {
-			delete(e.byID, id)
-		}
-		e.all[0], e.all = nil, e.all[1:]
-	}
-	if e.byID == nil {
-		e.byID = map[string][]*windowRing{}
-	}
-	r = r.remains(*r.ending)
-	e.all, e.byID[r.ID] = append(e.all, r), append(e.byID[r.ID], r)
 }
 
 // OwesGap reports whether a subscriber that resumes has yet to hear of some windows of a query that has left its stream.
@@ -72,8 +33,8 @@ func (s *Subscriber) missedEndings() (missed []*windowRing) {
 	for _, id := range s.sub.Queries {
 		missed = append(missed, s.missedOf(g.ended.byID[id])...)
 	}
-	for i := 0; s.named == nil && i < len(g.ended.all); i++ {
-		if same := g.ended.byID[g.ended.all[i].ID]; same[0] == g.ended.all[i] {
+	if s.named == nil {
+		for _, same := range g.ended.byID {
 			missed = append(missed, s.missedOf(same)...)
 		}
 	}
@@ -106,8 +67,8 @@ func (s *Subscriber) missedOf(ended []*windowRing) (missed []*windowRing) {
 	return missed
 }
 
-// forgottenEnding makes up the remains that the gateway lacks, if a position shows that r has replaced the query which was being read, or has
-// stopped matching since. When that happened is not known, nor the old query's refresh. So the gap has every second until r began.
+// forgottenEnding is for a position which shows that r has replaced the query that was being read, or has stopped matching since, when the
+// coordinators have no record of that. It returns remains that state only what r's own row does.
 func (s *Subscriber) forgottenEnding(r *windowRing, read Position) *windowRing {
 	if r == nil || r.once() || read.After == 0 || read.Key >= r.key || s.named != nil && !s.named[r.ID] {
 		return nil
@@ -115,19 +76,25 @@ func (s *Subscriber) forgottenEnding(r *windowRing, read Position) *windowRing {
 	if slices.ContainsFunc(s.gateway.ended.byID[r.ID], func(e *windowRing) bool { return e.key >= read.Key && s.subscribes(e) }) {
 		return nil
 	}
-	end := ending{reading.SecondOf(r.created), Relabelled}
-	if s.subscribes(r) {
-		end = ending{min(reading.SecondOf(r.FirstCreated()), r.firstEndEver()-1), Deleted}
+	if s.subscribes(r) { // The other query's windows are not known, so the notice has every second until r began.
+		until := min(reading.SecondOf(r.FirstCreated()), r.firstEndEver()-1)
+		if until <= read.After || read.Key >= r.FirstKey() {
+			return nil
+		}
+		before := r.as(&view.Generation{Key: r.FirstKey(), Window: r.Window, Refresh: 1, FirstEnd: read.After + 1})
+		before.Changed = nil
+		return before.remains(ending{until, NotYetMade})
 	}
-	if end.until <= read.After || end.reason == Deleted && read.Key >= r.FirstKey() {
+	earlier := r.Earlier()
+	if len(earlier) == 0 || read.Key != 0 && read.Key < r.FirstKey() {
 		return nil
 	}
-	if end.reason == Deleted && read.Key == 0 { // The position may be no more than a time from before the query.
-		end.reason = NotYetMade
+	last := earlier[len(earlier)-1] // Any of them may have matched.
+	was := r.as(&last)
+	if was.Changed = nil; len(earlier) > 1 {
+		was.Changed = &view.Change{FirstKey: r.FirstKey(), FirstCreated: r.FirstCreated(), Earlier: earlier[:len(earlier)-1]}
 	}
-	was := r.as(&view.Generation{Key: cmp.Or(read.Key, r.FirstKey()), Window: r.Window, Refresh: 1, FirstEnd: read.After + 1})
-	was.Changed = nil
-	return was.remains(end)
+	return was.remains(ending{last.Until, Relabelled})
 }
 
 // firstEndEver is the end of the first window of the query's first generation.
@@ -144,7 +111,7 @@ func (c *cursor) lastGapUntil() reading.Second {
 	if !r.deleted || !s.sub.LastGaps || c.successor != nil {
 		return 0
 	}
-	until := min(r.ending.until, r.last)
+	until := min(r.ending.until, cmp.Or(c.yieldsAfter, r.last))
 	switch again := s.gateway.byID[r.ID]; {
 	case again == nil || !s.subscribes(again):
 		return until
@@ -152,6 +119,15 @@ func (c *cursor) lastGapUntil() reading.Second {
 		return min(until, again.firstEndEver()-1)
 	default: // It matches again.
 		return min(until, again.firstEnd-1)
+	}
+}
+
+// yieldTo ends the unread last gaps of the queries that match again before their new windows, whatever becomes of those later.
+func (s *Subscriber) yieldTo(again map[string]*windowRing) {
+	for _, c := range s.ready[s.head:] {
+		if r := again[c.ring.ID]; r != nil && c.ring.deleted && c.yieldsAfter == 0 {
+			c.yieldsAfter = r.firstEnd - 1
+		}
 	}
 }
 

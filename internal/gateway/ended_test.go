@@ -2,9 +2,10 @@ package gateway
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -121,7 +122,6 @@ func TestASubscriberResumesAfterManyQueriesWereDeleted(t *testing.T) {
 }
 
 func TestAGatewayThatStartedAfterADeletionGivesItsGap(t *testing.T) {
-	known.Bug(t, "a-new-gateway-knows-no-deleted-query")
 	h, _, _, _, byPosition := beginSelected(t)
 	h.drop("q")
 	h.restart()
@@ -155,7 +155,6 @@ func TestAPositionFromBeforeAQueryWasMadeProvesNoDeletion(t *testing.T) {
 }
 
 func TestAGatewayThatStartedAfterAReplacementInventsNoWindows(t *testing.T) {
-	known.Bug(t, "a-new-gateway-guesses-a-replaced-querys-gap")
 	h := newHarness(t, 500)
 	q := h.add("q", 20, 20)
 	h.answer(20, 25, q)
@@ -166,7 +165,6 @@ func TestAGatewayThatStartedAfterAReplacementInventsNoWindows(t *testing.T) {
 }
 
 func TestAQueryThatMatchesAgainAndIsChangedRepeatsNoWindowOfItsGap(t *testing.T) {
-	known.Bug(t, "a-query-changed-after-matching-again-repeats-a-window")
 	h, q, stalled, _, _ := beginSelected(t)
 	q = ofTeam(h.changed(q, 10, 1), "transit")
 	h.put(q)
@@ -177,4 +175,66 @@ func TestAQueryThatMatchesAgainAndIsChangedRepeatsNoWindowOfItsGap(t *testing.T)
 	h.put(renamed)
 	h.answer(14, 17, renamed)
 	h.expect(stalled, "q gap 11-12, q ok 13, q ok 14-17")
+}
+
+func TestALastGapStatesTheAreaAndWindowOfItsOwnQuery(t *testing.T) {
+	h, q, _, _, byPosition := beginSelected(t)
+	was := *h.g.Query("q")
+	other := ofTeam(h.newQuery("q", 16, 1), "roads")
+	other.Window, other.Epsilon, other.Area[0][0][1].X = 60, 0.05, 900
+	h.put(other)
+	h.restart()
+	events := drain(h.subscribe(byPosition))
+	if got := events[0].Query; len(events) != 1 || got.Key != q.Key || got.Digest != was.Digest || got.BBox != was.BBox || got.Window != q.Window || got.Epsilon != q.Epsilon {
+		t.Errorf("read %d events, the first %s", len(events), events[0].AppendJSON(nil))
+	}
+}
+
+func TestAGatewayThatWasBehindGivesTheGapsOfGenerationsThatItNeverHad(t *testing.T) {
+	h, q, s, _, _ := beginSelected(t)
+	u := &view.Update{Queries: view.Changes[string, *view.Query]{Drop: []string{"q", "brief"}}}
+	h.noteEnd(u, new(ofTeam(h.changed(q, 12, 2), "roads")), nil)
+	h.noteEnd(u, new(ofTeam(h.newQuery("brief", 14, 1), "roads")), nil)
+	delete(h.view.Queries, "q")
+	h.until(30)
+	h.applyView(u)
+	h.expect(s, "brief gap 14-15, q gap 11-12, q gap 14")
+}
+
+func TestTheRecordOfADeletionThatWasCutShortEndsNothing(t *testing.T) {
+	h, q, _, _, byPosition := beginSelected(t)
+	u := &view.Update{}
+	h.noteEnd(u, &q, nil)
+	h.applyView(u)
+	h.answer(11, 17, q)
+	h.expect(h.subscribe(byPosition), "q ok 11-17")
+	h.drop("q")
+	h.expect(h.subscribe(byPosition), "q gap 11-17")
+}
+
+func TestAnEndThatTheCoordinatorsHaveForgottenStillGetsANotice(t *testing.T) {
+	for want, leave := range map[Reason]func(*harness, view.Query) view.Query{
+		Relabelled: func(h *harness, q view.Query) view.Query { return ofTeam(h.changed(q, 15, 1), "transit") },
+		NotYetMade: func(h *harness, _ view.Query) view.Query { return ofTeam(h.newQuery("q", 16, 1), "roads") },
+	} {
+		h, q, _, _, byPosition := beginSelected(t)
+		next := leave(h, q)
+		h.put(next)
+		h.applyView(&view.Update{Records: view.Changes[string, []byte]{Drop: slices.Collect(maps.Keys(h.view.Records))}})
+		h.expect(h.subscribe(byPosition), "q gap 11-15")
+		if e := drain(h.subscribe(byPosition))[0]; e.Gap != want || e.Query.Key != next.FirstKey() || len(h.g.ended.byID) > 0 {
+			t.Errorf("read %s, with the remains of %d ids", e.AppendJSON(nil), len(h.g.ended.byID))
+		}
+	}
+}
+
+func TestASubscriberThatBeganAfterADeletionHearsNothingOfIt(t *testing.T) {
+	h := newHarness(t, 500)
+	q := h.add("q", 1, 1)
+	h.answer(1, 15, q, h.add("gone", 1, 1))
+	h.drop("gone")
+	h.restart()
+	h.answer(16, 20, q)
+	offset := h.offsetOf(h.subscribe(Subscription{Live: true, LastGaps: true}))
+	h.expect(h.subscribe(Subscription{Offset: offset, LastGaps: true}), "")
 }

@@ -3,11 +3,8 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
-	"slices"
 	"strconv"
 	"unsafe"
-
-	jsonv2 "github.com/go-json-experiment/json"
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/labels"
@@ -34,25 +31,11 @@ type Query struct {
 
 func newQuery(of view.Query, times schedule.Schedule) Query {
 	q := Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees()}
-	q.describe()
+	d := of.Description()
+	q.LimitMPS, q.Mixed, q.Labels = d.LimitMPS, d.MixedWith != "", labels.SetOf(d.Labels)
 	q.graceMS = times.GraceMS(of.Delay)
 	q.prepareText()
 	return q
-}
-
-// describe reads the fields that only the request has. They come before its area, which is most of it and is not parsed.
-func (q *Query) describe() {
-	var head struct {
-		LimitMPS  float64           `json:"limit_mps"`
-		MixedWith string            `json:"mixed_with"`
-		Labels    map[string]string `json:"labels"`
-	}
-	text, _, cut := bytes.Cut(q.Request, []byte(`"area":{`)) // in strings quotes are escaped, and no label's value is an object
-	if cut {
-		text = append(slices.Clip(text), `"area":0}`...)
-	}
-	_ = jsonv2.Unmarshal(text, &head) // a gateway wrote it
-	q.LimitMPS, q.Mixed, q.Labels = head.LimitMPS, head.MixedWith != "", labels.SetOf(head.Labels)
 }
 
 // as returns the query as it was in an earlier generation, as far as a gap shows that.

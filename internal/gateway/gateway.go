@@ -101,7 +101,10 @@ func (c *Counts) add(more *Counts) {
 
 // New returns a gateway that knows nothing yet.
 func New(env node.Env) *Gateway {
-	return &Gateway{env: env, byID: map[string]*windowRing{}, byKey: keyIndex{}, warmUpUntil: warmUp}
+	return &Gateway{
+		env: env, byID: map[string]*windowRing{}, byKey: keyIndex{}, warmUpUntil: warmUp,
+		ended: endedQueries{map[string][]*windowRing{}, map[string][]*windowRing{}},
+	}
 }
 
 // ApplyView adds and removes mergers and queries to match the view.
@@ -119,16 +122,9 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	if len(u.Queries.Put) > 0 || len(u.Queries.Drop) > 0 {
 		g.queriesRevision = v.Revision
-	}
-	if len(u.Queries.Put) > 0 {
 		g.limitUnread()
 	}
-	for _, id := range u.Queries.Drop {
-		if _, back := v.Queries[id]; !back && g.byID[id] != nil {
-			g.dropRing(now, g.byID[id], nil)
-		}
-	}
-	g.putQueries(now, u.Queries.Put)
+	g.updateQueries(now, u)
 }
 
 // QueriesRevision changes whenever the queries do.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -9,11 +10,13 @@ import (
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/ended"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/area"
 )
 
 // testStart is the cluster's time when a harness starts. Tests count seconds from it.
@@ -65,10 +68,23 @@ func (h *harness) clock() node.Now {
 func (h *harness) applyView(u *view.Update) {
 	u.Since = h.view.Revision
 	u.Revision = h.view.Revision + 1
+	for _, id := range slices.Concat(u.Queries.Drop, slices.Sorted(maps.Keys(u.Queries.Put))) {
+		h.noteEnd(u, h.view.Queries[id], u.Queries.Put[id])
+	}
 	if err := h.view.Apply(u); err != nil {
 		h.t.Fatal(err)
 	}
 	h.g.ApplyView(h.clock(), &h.view, u)
+}
+
+// noteEnd adds the record that the coordinators write when a query, if there is one, gives way to another or to nil.
+func (h *harness) noteEnd(u *view.Update, q, next *view.Query) {
+	if q == nil || !q.LeavesStreams(next) {
+		return
+	}
+	e := ended.Of(q, next, testStart+reading.Second(h.now/time.Second), area.Digest(q.Area), area.Bounds(q.Area))
+	key := fmt.Sprintf("%s%09d", ended.RecordPrefix, h.view.Revision+1)
+	u.Records.Put = map[string][]byte{key: e.Append(u.Records.Put[key])}
 }
 
 // restart puts a fresh gateway in the old one's place.

@@ -22,21 +22,44 @@ type arrival struct {
 	listed Listed
 }
 
-// putQueries adds the queries that are new, in order of key. A gateway that starts is given all at once, so their rings are made side by side.
-func (g *Gateway) putQueries(now node.Now, put map[string]*view.Query) {
-	arrivals := make([]arrival, 0, len(put))
-	for id, q := range put {
+// updateQueries drops and adds rings. What ends comes first, so that subscribers read the generations of an id in order.
+func (g *Gateway) updateQueries(now node.Now, u *view.Update) {
+	remains, dropped := g.ended.apply(&u.Records), map[string]*windowRing{}
+	for _, id := range u.Queries.Drop {
+		if _, back := g.view.Queries[id]; !back && g.byID[id] != nil {
+			dropped[id] = g.byID[id]
+			g.dropRing(now, dropped[id], nil)
+		}
+	}
+	arrivals := make([]arrival, 0, len(u.Queries.Put))
+	for id, q := range u.Queries.Put {
 		if old := g.byID[id]; old == nil || old.Key != q.Key {
 			arrivals = append(arrivals, arrival{key: q.Key, row: q, old: old})
 		}
 	}
 	slices.SortFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.key, b.key) })
-	for i := range arrivals {
-		a := &arrivals[i]
+	for _, a := range arrivals {
 		if a.old != nil {
+			dropped[a.old.ID] = a.old
 			g.dropRing(now, a.old, a.row)
 		}
-		a.capacity = g.reserve(a.row)
+	}
+	g.offerUnseen(remains, dropped)
+	for _, r := range remains {
+		g.noteKnown(r)
+	}
+	g.putQueries(now, arrivals)
+}
+
+// noteKnown makes offsets cover a query, and all older ones.
+func (g *Gateway) noteKnown(r *windowRing) {
+	g.maxKey, g.lastMade = max(g.maxKey, r.key), max(g.lastMade, reading.SecondOf(r.created))
+}
+
+// putQueries adds the queries that are new, in order of key. A gateway that starts is given all at once, so their rings are made side by side.
+func (g *Gateway) putQueries(now node.Now, arrivals []arrival) {
+	for i := range arrivals {
+		arrivals[i].capacity = g.reserve(arrivals[i].row)
 	}
 	const perWorker = 1000
 	parallel.For(min(runtime.GOMAXPROCS(0), 1+len(arrivals)/perWorker), len(arrivals), func(i int) {
@@ -53,7 +76,6 @@ func (g *Gateway) putQueries(now node.Now, put map[string]*view.Query) {
 			added = append(added, a.ring)
 		} else if a.ring.Labels != a.old.Labels {
 			relabelled = append(relabelled, a)
-			g.ended.add(a.old)
 		}
 	}
 	g.offer(added)
@@ -78,8 +100,7 @@ func (g *Gateway) addRing(now node.Now, r *windowRing, listed Listed) {
 	*g.listing.row(r.index) = listed
 	g.byID[r.ID] = r
 	g.byKey.set(r.key, r)
-	g.maxKey = max(g.maxKey, r.key)
-	g.lastMade = max(g.lastMade, reading.SecondOf(r.created))
+	g.noteKnown(r)
 	for _, o := range g.orphans.take(r.key) {
 		g.applyBatch(now, o.from, o.answer)
 	}
@@ -93,8 +114,8 @@ func (g *Gateway) dropRing(now node.Now, r *windowRing, next *view.Query) {
 	}
 	if next != nil && next.FirstKey() == r.FirstKey() {
 		r.ending.reason = Relabelled
-	} else {
-		g.ended.add(r)
+	} else if last := g.ended.deletionOf(r); last != nil {
+		r.ending.until = max(last.ending.until, r.newest)
 	}
 	g.rings[len(g.rings)-1].index = r.index
 	g.rings, g.checkAt = swapOut(g.rings, r.index), swapOut(g.checkAt, r.index)

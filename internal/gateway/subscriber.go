@@ -80,6 +80,8 @@ type cursor struct {
 
 	earlier   Position // how far the query's earlier generations have been read
 	successor *cursor  // on the next generation, once the query has been changed
+
+	yieldsAfter reading.Second // unless it is 0, the query has matched again, and later windows are another cursor's
 }
 
 func (c *cursor) readable() bool {
@@ -169,6 +171,9 @@ func (r *windowRing) current(millis int64) reading.Second {
 }
 
 func (s *Subscriber) subscribes(r *windowRing) bool {
+	if r.isRemains() && !s.sub.LastGaps {
+		return false
+	}
 	return s.named == nil && !r.once() && (s.sub.Selector == nil || s.sub.Selector.Matches(r.Labels)) || s.named[r.ID]
 }
 

@@ -192,7 +192,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A missing share passed for a lack of readings](a-missing-share-passed-for-no-readings.md)
 - [A move loses the newest mask](a-move-loses-a-mask.md)
 - [A move within one bin calls the old cluster's part of it empty](a-move-within-a-bin-calls-its-start-empty.md)
-- [A new gateway guesses the last gap of a replaced query](a-new-gateway-guesses-a-replaced-querys-gap.md) **Open.**
+- [A new gateway guesses the last gap of a replaced query](a-new-gateway-guesses-a-replaced-querys-gap.md)
 - [A query that was made again inherited an alert](a-new-query-inherited-an-alert.md)
 - [A replaced rule resolved its successor's alert](a-replaced-rule-resolved-its-successors-alert.md)
 - [A Kafka source that starts does not know the heading of a vehicle that has stood for long](a-restart-forgets-a-long-stand.md) **Open.**
@@ -236,7 +236,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A fleet that is added again with more vehicles hides another's unreadable hours](a-grown-fleet-hides-unreadable-hours.md) **Open.**
 - [After a gateway was cut off, a webhook's last post is a false "firing"](a-resolved-alert-is-posted-as-firing-again.md) **Open.**
 - [A returning gateway posts "resolved" to Alertmanager during a second jam](a-returning-gateway-resolves-a-second-jam.md) **Open.**
-- [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md) **Open.**
+- [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md)
 
 ## Crash
 
@@ -457,7 +457,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A long group number never matched](a-long-group-number-never-matched.md)
 - [One of three machines that is rebooted twice is unhealthy for five minutes](a-machine-that-flaps-is-unhealthy-for-five-minutes.md) **Open.**
 - [A mask can cost other queries their answers](a-mask-can-cost-other-queries-their-answers.md) **Open.**
-- [A gateway that started after a deletion gives no gap for that query](a-new-gateway-knows-no-deleted-query.md) **Open.**
+- [A gateway that started after a deletion gives no gap for that query](a-new-gateway-knows-no-deleted-query.md)
 - [A new label started a hold time again](a-new-label-restarted-a-hold-time.md)
 - [A new leader could make the page say that speeds had stopped](a-new-leader-made-the-page-say-that-speeds-had-stopped.md)
 - [After one reboot, both mergers of a pair stayed on one machine](a-pair-of-mergers-stayed-on-one-machine.md)

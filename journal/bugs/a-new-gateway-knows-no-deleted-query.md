@@ -1,13 +1,13 @@
 # A gateway that started after a deletion gives no gap for that query
 
-**Open.** Other.
+Fixed. Other.
 
 **Found by** the author of [the fix for deletions](a-query-left-its-stream-without-a-gap.md).
 
-**How it showed.** A subscriber is away while a query is deleted, and resumes at a gateway that has started since, or has seen 32,768 other queries end. It hears nothing of the windows that it missed. If the query was replaced or relabelled, that is so only for a subscriber that states no position for it.
+**How it showed.** A subscriber was away while a query was deleted, and resumed at a gateway that had started since. It heard nothing of the windows that it had missed.
 
-**Cause.** Only the gateways' memory has deleted queries.
+**Cause.** Only the gateways' memory had deleted queries.
 
-**Rejected.** The subscriber's position gives neither the area nor the time of the deletion, so each reconnection would bring a new gap for every query that was ever deleted. The coordinators would have to keep a row for each deletion.
+**Fix.** [The coordinators record them](a-new-gateway-guesses-a-replaced-querys-gap.md). They keep the last 32,768, as a gateway did: without a bound, deleting queries again and again would fill their disks.
 
-**Test.** `TestAGatewayThatStartedAfterADeletionGivesItsGap` in internal/gateway, which is expected to fail.
+**Test.** `TestAGatewayThatStartedAfterADeletionGivesItsGap` in internal/gateway.

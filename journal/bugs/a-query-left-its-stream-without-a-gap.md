@@ -1,6 +1,6 @@
 # A query that was deleted, replaced or relabelled left windows with neither an answer nor a gap
 
-Fixed, but for [a gateway that starts after the deletion](a-new-gateway-knows-no-deleted-query.md). Other.
+Fixed. Other. The rejected option [was needed after all](a-new-gateway-guesses-a-replaced-querys-gap.md).
 
 **Found by** independent tests of exports and of streams. The documents gave the plain deletion as a limit.
 

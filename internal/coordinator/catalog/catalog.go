@@ -36,6 +36,7 @@ type Catalog struct {
 	room        roomKeeper
 	writes      writeLimit
 	rules       ruleIndex
+	ended       endedLog
 	redateAt    time.Duration // when next to look for queries that were dated ahead
 }
 
@@ -65,6 +66,7 @@ func (c *Catalog) PutQueries(now node.Now, b *state.Batch, queries []view.Query,
 func (c *Catalog) ApplyView(u *view.Update) {
 	c.room.applyView(u)
 	c.rules.applyView(u)
+	c.ended.applyView(u)
 }
 
 // GetQuery returns a query as it will be once b is committed.
@@ -76,9 +78,14 @@ func (c *Catalog) GetQuery(b *state.Batch, id string) (*view.Query, *control.Fai
 }
 
 // DeleteQueries removes those of some queries that are still there.
-func (c *Catalog) DeleteQueries(b *state.Batch, refs []control.QueryRef) {
+func (c *Catalog) DeleteQueries(now node.Now, b *state.Batch, refs []control.QueryRef) {
+	millis, known := c.StationTime(now)
+	if !known {
+		millis = c.Clock.Millis(now)
+	}
 	for _, ref := range refs {
 		if ref.Names(b.Queries.Peek(ref.ID)) {
+			c.ended.note(b, b.Queries.Get(ref.ID), nil, millis)
 			b.Queries.Drop(ref.ID)
 		}
 	}
@@ -129,6 +136,9 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint
 	q.Created, q.Confirmed = created, true
 	if !q.Once || q.FirstEnd == 0 {
 		q.FirstEnd = c.firstEnd(&q)
+	}
+	if exists {
+		c.ended.note(b, old, &q, created)
 	}
 	if exists && q.Changed == nil {
 		b.Queries.Drop(q.ID)
@@ -184,7 +194,7 @@ func (c *Catalog) WriteRecord(now node.Now, b *state.Batch, w *control.RecordWri
 		return control.ErrInvalid.WithDetail("query: it has just been changed or deleted, and no longer has what the rule is on")
 	case len(w.Value) == 0:
 		state.Drop(&b.Records, w.Key)
-	case !exists && len(c.View.Records)+len(b.Records.Put) >= maxRecords:
+	case !exists && len(c.View.Records)-len(c.ended.records)+len(b.Records.Put) >= maxRecords:
 		return control.ErrInvalid.WithDetail("the cluster has %d records already", maxRecords)
 	case !c.room.takesRecord(w):
 		return control.ErrOverLimit.WithDetail("the coordinators are short of room: the alert rules take %.0f MB", float64(c.room.recordBytes)/megabyte)

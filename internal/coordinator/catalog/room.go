@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/ended"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -61,6 +62,9 @@ func (k *roomKeeper) applyView(u *view.Update) {
 		delete(k.recordSizes, key)
 	}
 	for key, value := range u.Records.Put {
+		if ended.IsRecord(key) { // These have a bound of their own.
+			continue
+		}
 		k.recordBytes += len(key) + len(value) - k.recordSizes[key]
 		k.recordSizes[key] = len(key) + len(value)
 	}

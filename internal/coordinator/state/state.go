@@ -15,6 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/auditlog"
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/querylog"
+	"github.com/gridline/gridline/internal/model/ended"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -226,11 +227,18 @@ func (b *Batch) Rows() []etcd.Row {
 	for _, key := range b.retired {
 		rows = append(rows, etcd.Row{Key: key})
 	}
+	for _, key := range ended.KeysOf(b.Records.Put) { // ahead of the queries, so that none ends without a trace
+		rows = append(rows, encodeRow(rowKey(recordTopic, key), b.Revision, b.Records.Put[key]))
+	}
 	for t := range topics {
 		for _, id := range b.expired[t] {
 			rows = append(rows, etcd.Row{Key: rowKey(t, id)})
 		}
-		tables[t].each(&b.Update, func(id string, value any) { rows = append(rows, encodeRow(rowKey(t, id), b.Revision, value)) })
+		tables[t].each(&b.Update, func(id string, value any) {
+			if t != recordTopic || value == nil || !ended.IsRecord(id) {
+				rows = append(rows, encodeRow(rowKey(t, id), b.Revision, value))
+			}
+		})
 		if t == QueryTopic {
 			rows = append(rows, b.Queries.Rows()...)
 		}

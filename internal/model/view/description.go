@@ -1,0 +1,31 @@
+package view
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	jsonv2 "github.com/go-json-experiment/json"
+)
+
+// A Description is the fields of a query that only its Request has.
+type Description struct {
+	LimitMPS  float64           `json:"limit_mps"`
+	MixedWith string            `json:"mixed_with"`
+	Labels    map[string]string `json:"labels"`
+}
+
+// Description reads those. They come before the request's area, which is most of it and is not parsed.
+func (q *Query) Description() (d Description) {
+	text, _, cut := bytes.Cut(q.Request, []byte(`"area":{`)) // in strings quotes are escaped, and no label's value is an object
+	if cut {
+		text = append(slices.Clip(text), `"area":0}`...)
+	}
+	_ = jsonv2.Unmarshal(text, &d) // a gateway wrote it
+	return d
+}
+
+// LeavesStreams reports whether some stream may lose a standing query when another takes its id, or nil does.
+func (q *Query) LeavesStreams(next *Query) bool {
+	return !q.Once && (next == nil || next.FirstKey() != q.FirstKey() || !maps.Equal(q.Description().Labels, next.Description().Labels))
+}
