@@ -63,10 +63,11 @@ type chain struct {
 func (c *chain) next(b *Bin, dueBeforeMS int64, visit func(*term)) {
 	if b.DueMS == 0 {
 		c.endBin(visit)
-		c.facts = b.facts()
+		c.facts = observation.Facts{}
 	} else if b.key() != c.awaited {
 		return
 	}
+	c.facts.Add(b.facts())
 	standing, known := b.standing()
 	t := &c.term
 	t.origin, t.speeds, t.weights, t.slack = origin{b.Generation, b.Query, b.Start(), reading.Second(b.Seconds)}, b.Speeds, b.Weights, b.Slack

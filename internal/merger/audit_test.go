@@ -113,7 +113,7 @@ func (w *harness) check(r *record, h received) {
 	if want := w.flow(r, &h.Answer, speeds, 1); h.Flow != want && h.Flow != w.flow(r, &h.Answer, speeds, r.Step(reading.Second(w.view.City.HistoryBinS))) {
 		fail("its flow is %+v", want)
 	}
-	if want, refused, silent := w.observed(r, h.End, uint64(len(speeds))); math.Abs(h.Observed-want) > 2e-6 || want == 1 && h.Observed != 1 || h.Refused != refused || h.SilentStations != silent {
+	if want, refused, silent := w.observed(r, h.End-reading.Second(r.Window), h.End, w.cutoffMS(r, h.End), uint64(len(speeds))); math.Abs(h.Observed-want) > 2e-6 || want == 1 && h.Observed != 1 || h.Refused != refused || h.SilentStations != silent {
 		fail("%v was observed, with %d readings refused and %d stations silent", want, refused, silent)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -145,7 +146,11 @@ func (w historyHarness) checkHistory(whole bool) {
 				case a.MayGrow != w.mayGrow(end, a.CutoffMS):
 					fail("it is wrong about being final")
 				default:
-					checkComplete(r, &a.Answer, w.exactSpeeds(r, start, end, a.CutoffMS), fail)
+					speeds := w.exactSpeeds(r, start, end, a.CutoffMS)
+					checkComplete(r, &a.Answer, speeds, fail)
+					if want, _, _ := w.observed(r, start, end, a.CutoffMS, uint64(len(speeds))); math.Abs(a.Observed-want) > 2e-6 {
+						fail("%v was observed", want)
+					}
 				}
 			}
 		}

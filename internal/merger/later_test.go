@@ -18,6 +18,7 @@ import (
 type later struct {
 	graces       []laterGrace // in order of length
 	late         map[reading.Second][]lateReading
+	shedLater    map[reading.Second][]frame.Frame // those that say that readings were shed
 	pastLoans    map[reading.Second]map[grid.Cell]frame.Transfer
 	laterArchive map[laterKey][]byte
 	doubts       map[laterKey]bool // these frames cannot be made yet
@@ -46,7 +47,7 @@ type laterKey struct {
 func (w *harness) startLater(gracesMS []int) {
 	w.later = later{
 		late: map[reading.Second][]lateReading{}, pastLoans: map[reading.Second]map[grid.Cell]frame.Transfer{},
-		laterArchive: map[laterKey][]byte{}, doubts: map[laterKey]bool{},
+		laterArchive: map[laterKey][]byte{}, doubts: map[laterKey]bool{}, shedLater: map[reading.Second][]frame.Frame{},
 	}
 	for _, ms := range gracesMS {
 		w.graces = append(w.graces, laterGrace{int64(ms), origin})
@@ -146,7 +147,11 @@ func (w *harness) laterFramesOf(s reading.Second, g laterGrace) []frame.Frame {
 		f := &frames[i]
 		f.Delay, f.Later = w.delayOf(g), w.delaysOf(f.Group, s+w.delayOf(g))
 		needed := func(share frame.Share) bool { return len(share.Speeds) > 0 || w.view.City.Home(share.Cell) != f.Group }
-		if w.laterFrames++; len(f.Transfers) == 0 && !slices.ContainsFunc(f.Shares, needed) {
+		if (int(s-origin)+3*int(f.Group)+int(f.Delay))%97 == 5 {
+			f.Shed = reading.ShareOf(1, 4)
+			w.shedLater[s] = append(w.shedLater[s], *f)
+		}
+		if w.laterFrames++; f.Shed == 0 && len(f.Transfers) == 0 && !slices.ContainsFunc(f.Shares, needed) {
 			*f = frame.Frame{Group: f.Group, Second: s, Graces: frame.Graces{Delay: f.Delay, Later: f.Later, Quiet: true}}
 			w.quietFrames++
 		}

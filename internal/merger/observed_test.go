@@ -36,7 +36,7 @@ func (w *harness) noteObservation(f frame.Frame) {
 }
 
 // observed works out what a window of so many readings should say was observed, cell by cell.
-func (w *harness) observed(r *record, end reading.Second, count uint64) (observed float64, refused uint64, silentStations int) {
+func (w *harness) observed(r *record, start, end reading.Second, cutoffMS int64, count uint64) (observed float64, refused uint64, silentStations int) {
 	g := &w.view.City.Grid
 	if r.weights == nil {
 		cover := pane.Compile(g, &r.Query, nil).Cover
@@ -54,9 +54,14 @@ func (w *harness) observed(r *record, end reading.Second, count uint64) (observe
 	}
 	var saved uint64
 	silent := map[city.StationID]bool{}
-	for s := end - reading.Second(r.Window); s < end; s++ {
+	for s := start; s < end; s++ {
 		if s < origin {
 			unobserved += area
+		}
+		for _, f := range w.shedLater[s] {
+			for i := 0; i < len(f.Shares) && (f.Due()+1).Millis()+int64(w.view.City.GraceMS) <= cutoffMS; i++ {
+				unobserved += r.weights[f.Shares[i].Cell] * f.Shares[i].Slots.Fraction() * f.Shed.Fraction()
+			}
 		}
 		for _, f := range w.sealed[s] {
 			if f.HomeSilent && r.homes[f.Group] {
@@ -73,7 +78,7 @@ func (w *harness) observed(r *record, end reading.Second, count uint64) (observe
 		}
 	}
 	if observed = 1; unobserved > 0 {
-		observed -= unobserved / (area * float64(r.Window))
+		observed = max(0, 1-unobserved/(area*float64(end-start)))
 	}
 	if saved = max(saved, count); refused > saved && count < r.MinCount && count > 0 {
 		observed = 0

@@ -22,6 +22,7 @@ const sealOverdueMS = 500
 type observing struct {
 	tracker *observed.Tracker
 	notes   []heldNote
+	sheds   []heldShed
 }
 
 // A heldNote has been taken from the tracker, and is not yet in its own seconds.
@@ -73,6 +74,11 @@ func (s *Station) noteCounts(now node.Now, router string, counts wire.Counts) {
 			route(g, count.Second, wire.Counts{RefusedCounts: []wire.RefusedCount{count}})
 		}
 	}
+	for _, shed := range counts.DelayedSheds {
+		if g := find(shed.Group); g != nil {
+			route(g, s.schedule.Second(now), wire.Counts{DelayedSheds: []wire.DelayedShed{shed}})
+		}
+	}
 	for _, note := range counts.LeftNotes {
 		if g := s.findGroup(note.Group); g != nil {
 			route(g, note.Second, wire.Counts{LeftNotes: []wire.LeftNote{note}})
@@ -106,6 +112,12 @@ func (s *Station) takeCounts(now node.Now, router string, counts wire.Counts) (t
 			taken = true
 		}
 	}
+	for _, shed := range counts.DelayedSheds {
+		if g := s.findGroup(shed.Group); g != nil && g.arrivalWriter(now) != nil {
+			g.arrivalWriter(now).noteDelayedShed(now, shed)
+			taken = true
+		}
+	}
 	for _, note := range counts.LeftNotes {
 		if w := s.findGroup(note.Group).writerOf(note.Second); w != nil {
 			w.tracker.NoteLeft(now, note)
@@ -131,6 +143,10 @@ func (w *writer) passOnNotes(now node.Now) {
 			}
 		}
 	}
+	for _, shed := range w.sheds {
+		counts.DelayedSheds = append(counts.DelayedSheds, shed.DelayedShed)
+	}
+	w.sheds = nil
 	w.station.noteCounts(now, w.station.name, counts)
 }
 
@@ -163,6 +179,7 @@ func (w *writer) observe(now node.Now, through reading.Second) bool {
 		w.notes = append(w.notes, heldNote{Note: n})
 		return true
 	})
+	w.logDelayedSheds()
 	withinMark := func(n heldNote) bool { return n.From <= w.seat.Mark() }
 	for i := slices.IndexFunc(w.notes, withinMark); i >= 0; i = slices.IndexFunc(w.notes, withinMark) {
 		n := &w.notes[i]

@@ -71,10 +71,13 @@ func (g *group) addToPast(owner ledger.Owner, a *ledger.Arrivals) {
 			p.alikeFrom = a.Second
 		}
 	}
-	for at, rows := range a.Delayed {
+	add := func(at reading.Second, rows ledger.Rows) bool {
 		p.delayed.Append(at, rows)
 		p.lags[at] = max(p.lags[at], a.Second-at)
+		return true
 	}
+	a.Delayed(add)
+	a.Shed(add)
 }
 
 // addSealed takes in a second that the station has just sealed.

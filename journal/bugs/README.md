@@ -187,7 +187,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A feed that falls behind ends an alert for speeding](a-feed-that-falls-behind-ends-an-alert-for-speeding.md) **Open.**
 - [A gateway that had missed a jam ended the alarm for its dead feed](a-gateway-that-missed-a-jam-ended-its-alarm.md)
 - [A feed that is always late begins as an empty road](a-late-feed-begins-as-an-empty-road.md) **Open.**
-- [A late feed that is shed counts as fully observed](a-late-feed-that-is-shed-is-fully-observed.md) **Open.**
+- [A late feed that was shed counted as fully observed](a-late-feed-that-is-shed-is-fully-observed.md)
 - [A mask spares bins that were backfilled from an adopted archive](a-mask-spares-backfilled-bins.md)
 - [A missing share passed for a lack of readings](a-missing-share-passed-for-no-readings.md)
 - [A move loses the newest mask](a-move-loses-a-mask.md)

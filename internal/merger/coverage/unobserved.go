@@ -36,7 +36,7 @@ func (c *Coverage) ObserveHome(f *frame.Frame) {
 
 // ObserveShare notes what a share that was taken from a frame may have missed. A share is taken only once, and so are its cell's refusals.
 func (c *Coverage) ObserveShare(f *frame.Frame, cell grid.Cell, slots reading.Slots) {
-	missed := f.Missed()
+	missed := f.MissedIn(f.Delay)
 	if missed == 0 && len(f.Refused) == 0 {
 		return
 	}

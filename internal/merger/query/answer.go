@@ -41,7 +41,7 @@ func (q *State) answerComplete(a *answer.Answer) {
 		q.describeFlow(&a.Flow)
 	}
 	a.MayGrow = !q.times.Final(q.end, q.Delay)
-	facts := q.observation(q.Start(), q.end)
+	facts := q.observation(q.window)
 	facts.Describe(a, float64(q.Window), count)
 }
 

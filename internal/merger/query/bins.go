@@ -118,7 +118,7 @@ func (q *State) takePanesFor(b *binSum, end, giveUp reading.Second) {
 				q.tidy()
 			}
 			b.panes = q.appendPanes(b.panes, span)
-			b.facts.Add(q.factsOf(span))
+			b.facts.Add(q.observation(span.in))
 			if b.next = span.to; span.to < due+length {
 				return
 			}
@@ -161,14 +161,6 @@ func (q *State) appendPanes(panes []sketch.Pane, r rowSpan) []sketch.Pane {
 		}
 	}
 	return panes
-}
-
-// factsOf returns none for an addition, since a bin's own row says what was observed.
-func (q *State) factsOf(r rowSpan) observation.Facts {
-	if r.Due != r.Start {
-		return observation.Facts{}
-	}
-	return q.observation(r.from, r.to)
 }
 
 func (q *State) bin(r rowSpan, panes []sketch.Pane, facts observation.Facts) Bin {

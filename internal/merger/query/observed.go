@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/timeline"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // observations are the facts about a part's complete seconds. Those of normal running take no room.
@@ -25,8 +26,8 @@ type refusalsIn struct {
 // Observe notes the facts about a complete second. The refusals of a whole span may be given with its first.
 func (p *Part) Observe(s reading.Second, facts observation.Facts) {
 	o := &p.observed
-	if p.Delay > 0 {
-		return
+	if p.Delay > 0 { // A later grace tells only what was shed.
+		facts = observation.Facts{Unobserved: facts.Unobserved}
 	}
 	if facts.Unobserved > 0 || len(facts.Silent) > 0 {
 		o.missed.Set(s, s+1, timeline.Missing{Weight: facts.Unobserved, Stations: facts.Silent})
@@ -78,15 +79,18 @@ func (p *Part) Observed(from, to reading.Second) iter.Seq[ObservedRun] {
 	}
 }
 
-// observation adds up the facts about some complete seconds. Their unit is one second of the whole area.
-func (q *State) observation(from, to reading.Second) (sum observation.Facts) {
+// observation adds up the facts about some complete due seconds of each grace. Their unit is one second of the whole area.
+func (q *State) observation(due func(schedule.Grace) (from, to reading.Second)) (sum observation.Facts) {
 	var area float64
-	for i := range q.Parts {
-		if q.graceOf(i).Delay > 0 {
+	for p := range q.busyParts {
+		if p.Delay == 0 {
+			area += p.all.Weight
+		}
+		o := &p.observed
+		from, to := due(p.Grace)
+		if from >= to {
 			continue
 		}
-		o := &q.Parts[i].observed
-		area += q.Parts[i].all.Weight
 		for r := range o.missed.Runs(from, to) {
 			if !r.Unknown {
 				sum.Add(observation.Facts{Unobserved: r.Missing.Weight * float64(r.To-r.From), Silent: r.Missing.Stations})

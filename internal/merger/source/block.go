@@ -76,10 +76,10 @@ func (n *need) appendRows(rows past.Rows, s *frame.Share) past.Rows {
 	return rows
 }
 
-// describe notes all that was not normal. Only first frames say what was observed.
+// describe notes all that was not normal. Of what was observed, later frames say only how much was shed.
 func (n *need) describe(notes *past.Notebook) {
 	note := func(f past.Fact) {
-		if f.Delay = n.delay; n.delay == 0 || f.Kind == past.Missing || f.Kind == past.Lent {
+		if f.Delay = n.delay; n.delay == 0 || f.Kind == past.Missing || f.Kind == past.Lent || f.Kind == past.Unobserved {
 			notes.Add(n.due, f)
 		}
 	}
@@ -94,7 +94,7 @@ func (n *need) describe(notes *past.Notebook) {
 			if t.group != n.job.Home {
 				note(past.Fact{Kind: past.Lent, Cell: s.Cell, Part: s.Slots.Fraction(), Group: t.group})
 			}
-			if missed := t.observation.Missed(); missed > 0 {
+			if missed := t.observation.MissedIn(n.delay); missed > 0 {
 				note(past.Fact{Kind: past.Unobserved, Cell: s.Cell, Part: missed * s.Slots.Fraction()})
 			}
 			for _, r := range t.observation.RefusedIn(s.Cell) {

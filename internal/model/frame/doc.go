@@ -15,11 +15,11 @@
 //     exists only once every second of arrival up to its due second is sealed or closed. Until then a member sends nothing for it.
 //  3. Its shares and transfers cover the home's cells as those of the first frame do, since a reading belongs to the owner of
 //     its slot in its own second. A borrower's later frame lists the borrowed slots, also if they have no readings.
-//     A later frame without readings, transfers or borrowed slots should be Quiet. It then takes about 40 bytes.
+//     A later frame without readings, shed ones, transfers or borrowed slots should be Quiet. It then takes about 40 bytes.
 //  4. A first frame lists in Later the later graces that its group has in that second. The coordinators
 //     commit a grace to the cluster's row before any group has it. A merger takes no frame that lists a grace which it does not know,
 //     so an old view can delay an answer, but cannot leave a grace out of it.
-//  5. A later frame's Observation is ignored. Only first frames say what was observed, and only they are speculative.
+//  5. Of a later frame's Observation only Shed counts, and adds to that of the earlier graces. Only first frames are speculative.
 //  6. The later frames that are due with a seal are sent at once, in wire.LaterFrames and in the subscribed form. The quiet ones go
 //     before that second's first frame, which saves a merger a pass over its queries. The others follow it in order of delay.
 //     Windows that do not wait need the shorter graces, so a long grace's frame that is slow to make goes in a further message.

@@ -28,6 +28,7 @@ type Observation struct {
 	// group was down, or did not own the slots yet. What was saved is all here.
 	Unobserved bool
 	// Shed is the fraction of the group's readings that were turned away for lack of room.
+	// In a later frame it is what that grace adds to the fraction of all the second's readings.
 	Shed reading.Share
 	// HomeSilent says that the group's own station was out of touch, so that its senders may have reached nobody.
 	HomeSilent bool
@@ -40,6 +41,14 @@ func (o *Observation) Missed() float64 {
 		return 1
 	}
 	return o.Shed.Fraction()
+}
+
+// MissedIn is Missed for a frame of any grace. Only the first tells of an outage.
+func (o *Observation) MissedIn(delay reading.Second) float64 {
+	if delay > 0 {
+		return o.Shed.Fraction()
+	}
+	return o.Missed()
 }
 
 // A Transfer says that another group owns some slots of one of this group's own cells.

@@ -18,13 +18,14 @@ func (m *Forward) code(c *coder) {
 		c.blob((*[]byte)(&b.Batch))
 		c.bool(&b.Lent)
 	})
-	if c.has(len(m.ShedCounts)+len(m.RefusedCounts)+len(m.LeftNotes) > 0) {
+	if c.has(len(m.ShedCounts)+len(m.RefusedCounts)+len(m.DelayedSheds)+len(m.LeftNotes) > 0) {
 		list(c, &m.ShedCounts, func(c *coder, s *ShedCount) {
 			number(c, &s.Group)
 			number(c, &s.Second)
 			number(c, &s.Readings)
 		})
 		c.seldom(&m.RefusedCounts, len(m.RefusedCounts) > 0)
+		c.seldom(&m.DelayedSheds, len(m.DelayedSheds) > 0)
 		c.seldom(&m.LeftNotes, len(m.LeftNotes) > 0)
 	}
 }

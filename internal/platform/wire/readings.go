@@ -29,7 +29,16 @@ type Forward struct {
 type Counts struct {
 	ShedCounts    []ShedCount    `cbor:",omitempty"`
 	RefusedCounts []RefusedCount `cbor:",omitempty"`
+	DelayedSheds  []DelayedShed  `cbor:",omitempty"`
 	LeftNotes     []LeftNote     `cbor:",omitempty"`
+}
+
+// A DelayedShed tells a group's leader of more readings of a second that the sender has shed after their first grace.
+type DelayedShed struct {
+	_      struct{} `cbor:",toarray"`
+	Group  city.StationID
+	Second reading.Second
+	Lots   []packed.ShedLot
 }
 
 // A LeftNote is what a writer that has stopped knew of a second beyond its mark.

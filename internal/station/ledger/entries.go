@@ -19,6 +19,7 @@ const (
 	noteEntry                // an observed.Note
 	attendedEntry            // a zero
 	spelledEntry             // a coded entry's length u32, that entry, and the batches that it stands for
+	shedEntry                // a row for each lot of delayed readings that were shed
 )
 
 const minEntrySize = 2
@@ -215,6 +216,8 @@ func (r *Reader) Replay(at reading.Second) (*Second, error) {
 			n, err := observed.ReadNote(body)
 			s.notes = append(s.notes, n)
 			return err
+		case shedEntry: // Only the arrivals have a use for it.
+			return nil
 		case attendedEntry:
 			s.attended = true
 			return nil

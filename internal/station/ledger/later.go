@@ -118,7 +118,8 @@ func (p *Past) Frame(delay reading.Second) []byte {
 	memory := &pooled.Memory
 	defer func() { sortings.Put(pooled, len(memory.order)*rowSize, cap(memory.order)*rowSize) }()
 	owned, untaken := p.savedIn(delay, memory)
-	if len(owned)+len(untaken)+len(s.loans) > 0 {
+	f.Shed = p.shedIn(delay)
+	if len(owned)+len(untaken)+len(s.loans) > 0 || f.Shed > 0 {
 		after := p.before(delay)
 		builder, other := saved.NewBuilder(), saved.NewBuilder()
 		defer builder.Release()
@@ -129,7 +130,7 @@ func (p *Past) Frame(delay reading.Second) []byte {
 			return b.Fill(shares, readings, &s.group.city.Grid, s.group.salt)
 		}
 		shares, further := s.shares(), sharesFor(untaken, &s.group.city.Grid)
-		if fill(builder, shares, owned)+fill(other, further, untaken)+len(s.loans) > 0 {
+		if fill(builder, shares, owned)+fill(other, further, untaken)+len(s.loans) > 0 || f.Shed > 0 {
 			f.Shares, f.Transfers = append(shares, further...), s.Lent()
 			slices.SortStableFunc(f.Shares, func(a, b frame.Share) int { return cmp.Compare(a.Cell, b.Cell) })
 			return f.Encode()
@@ -162,7 +163,7 @@ func (p *Past) savedIn(delay reading.Second, m *sorting) (owned, untaken []packe
 	order := m.order[:0] // each row's lag, and its offset
 	after := p.before(delay)
 	for at := 0; at < len(p.Delayed); at += rowSize {
-		if lag := p.Delayed[at:].lag(); after < lag && lag <= delay {
+		if lag := p.Delayed[at:].lag(); after < lag && lag <= delay && !p.Delayed[at:].isLot() {
 			order = append(order, uint64(lag)<<48|uint64(at))
 		}
 	}
@@ -249,7 +250,7 @@ func (p *Past) eachUpTo(lag reading.Second, block packed.Block, take func(packed
 		}
 	}
 	for rows := p.Delayed; len(rows) > 0; rows = rows[rowSize:] {
-		if rows.lag() <= lag && rows.block() == block {
+		if rows.lag() <= lag && rows.block() == block && !rows.isLot() {
 			take(rows.record())
 		}
 	}

@@ -41,10 +41,11 @@ type sendQueue struct {
 	usedAt        time.Duration // when its newest batch was begun
 	suppliesUntil time.Duration // it has had delayed batches so lately that its writer may put off an ack
 
-	refused       map[refusalKey]uint32 // of which the leader is yet to be told
-	shed          []shedTotal           // of the seconds that may be open
-	shedDue       bool                  // they do not wait for a round: one's second is closing, or the leader has changed
-	shedding      wire.Shedding         // what the leader has asked for
+	refused       map[refusalKey]uint32               // of which the leader is yet to be told
+	shed          []shedTotal                         // of the seconds that may be open
+	shedLots      map[reading.Second][]packed.ShedLot // of delayed readings, of which it is yet to be told
+	shedDue       bool                                // they do not wait for a round: one's second is closing, or the leader has changed
+	shedding      wire.Shedding                       // what the leader has asked for
 	sheddingUntil time.Duration
 
 	leader       string // empty if unknown
@@ -185,7 +186,7 @@ func (r *Router) FlushThrough(now node.Now, second reading.Second, localOnly boo
 				due = true
 			}
 		}
-		q.shedDue = q.shedDue || slices.ContainsFunc(q.shed, func(c shedTotal) bool { return c.Second == second && !c.told })
+		q.shedDue = q.shedDue || len(q.shedLots) > 0 || slices.ContainsFunc(q.shed, func(c shedTotal) bool { return c.Second == second && !c.told })
 		due = due || q.shedDue
 	}
 	if due {
@@ -209,12 +210,13 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 			q.lately, q.added = q.lately*7/8+float64(q.added), 0
 			r.crowded = slices.DeleteFunc(r.crowded, func(other *sendQueue) bool { return other == q })
 		}
-		if len(q.shed)+len(q.refused) > 0 && q.leader == "" && r.isDistant(q.group) {
+		if len(q.shed)+len(q.shedLots)+len(q.refused) > 0 && q.leader == "" && r.isDistant(q.group) {
 			distant.add(now, q)
 		}
 		if flush || q.shedDue {
 			q.shedDue = false
 			r.sendShedCounts(now, q, &out)
+			r.sendShedLots(now, q, &out)
 		}
 		if flush {
 			r.sendRefusedCounts(now, q, &out)

@@ -164,6 +164,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		case in.Time >= liveFrom && !r.Quota.TakeLive(r.ebb.ease(shedding.Vehicles, at.second), in.Vehicle):
 			req.statuses[i] = reading.Shed
 			r.Counts.NotAdmitted++
+			at.lane.queue.countShedDelayed(ages, at.second, at.record)
 			if r.shedLive.add(at.second, in) {
 				at.lane.queue.countShed(at.second, 1)
 			} else {
@@ -181,10 +182,9 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 			} else if r.add(now, key, second, at.record, req, int32(i)) {
 				continue
 			}
-			if req.statuses[i] = reading.Shed; key.delayed { // What was observed is about the first grace.
-				continue
-			}
-			if second < oldBefore-countedSeconds {
+			req.statuses[i] = reading.Shed
+			key.queue.countShedDelayed(ages, second, at.record)
+			if key.delayed || second < oldBefore-countedSeconds {
 				continue
 			}
 			if old || r.shedLive.add(second, in) {

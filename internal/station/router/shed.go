@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -76,12 +77,20 @@ func (r *Router) spareIfStuck(now node.Now, q *sendQueue, b *batch) {
 
 // Shed turns readings away for a reason of the caller's, and tells their groups. Any that have waited past their own
 // second's seal count against the oldest second that is open, since that second's readings are waiting behind them.
-// Delayed ones do not count.
+// Delayed ones count only against their own.
 func (r *Router) Shed(now node.Now, readings []reading.Reading) []reading.Status {
 	oldest, newest := r.oldBefore(now)+1, reading.SecondOf(r.Schedule.Clock(now)+limits.MaxReadingAheadMS)
 	ages := r.ages(now)
 	for i := range readings {
-		if in := &readings[i]; r.View.City.Grid.Box.Contains(in.Position) && in.Second() <= newest && !ages.isDelayed(in.Second()) {
+		in := &readings[i]
+		if !r.View.City.Grid.Box.Contains(in.Position) || in.Second() > newest {
+			continue
+		}
+		if in.Second() < oldest {
+			cell, _, record := packed.Pack(&r.View.City.Grid, in, in.Second())
+			r.queueFor(r.pastRoutes.owner(r.View.City, cell, in.Vehicle, in.Second())).countShedDelayed(ages, in.Second(), record)
+		}
+		if !ages.isDelayed(in.Second()) {
 			second := max(in.Second(), oldest)
 			r.queueFor(r.ownerOf(in, second)).countShed(second, 1)
 		}

@@ -3,7 +3,6 @@ package router
 import (
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -11,7 +10,6 @@ import (
 )
 
 func TestADelayedReadingThatIsShedIsCounted(t *testing.T) {
-	known.Bug(t, "a-late-feed-that-is-shed-is-fully-observed")
 	now := node.Now{Wall: 1_800_000_001_300}
 	r, c := newSpareRouter(t, now)
 	file := c.File
@@ -22,7 +20,7 @@ func TestADelayedReadingThatIsShedIsCounted(t *testing.T) {
 	}
 	late := []reading.Reading{{Vehicle: 1, Time: now.Wall - 3000, Position: c.Grid.Bounds(c.CellsOf(0)[0]).Min}}
 	r.Offer(now, late, wire.Shedding{Delayed: reading.Whole}, func([]reading.Status) {})
-	if q := r.queueFor(0); r.Counts.NotAdmitted != 1 || len(q.shed)+len(q.refused) == 0 {
-		t.Errorf("%d readings were shed, and their group hears of %v and %v", r.Counts.NotAdmitted, q.shed, q.refused)
+	if q := r.queueFor(0); r.Counts.NotAdmitted != 1 || len(q.shedLots[late[0].Second()]) != 1 || len(q.shed)+len(q.refused) > 0 {
+		t.Errorf("%d readings were shed, and their group hears of %v, %v and %v", r.Counts.NotAdmitted, q.shedLots, q.shed, q.refused)
 	}
 }
