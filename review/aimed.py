@@ -94,7 +94,6 @@ class Aimed(Faults):
         with self.cut(island):
             time.sleep(SPELL_S + 2)
             self.demand_service("from other stations", 2 * RESUME_S)
-            self.record.write("given up", before=now_ms())
         return "cut off " + " ".join(island)
 
     def cut_beside_a_twin(self):
@@ -134,7 +133,6 @@ class Aimed(Faults):
                 change(name)
             time.sleep(2 * SPELL_S)
             time.sleep(SPELL_S)
-        self.record.write("given up", before=now_ms())
         self.demand_service("after the cut", 2 * RESUME_S)
         return idle
 
@@ -166,7 +164,6 @@ class Aimed(Faults):
             time.sleep(4 * SPELL_S)
             time.sleep(SPELL_S)
         self.local.restart(dead)
-        self.record.write("given up", before=now_ms())
         return "cut off " + " ".join(island) + ", and kill " + " ".join(dead)
 
     def frozen(self):
