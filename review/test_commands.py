@@ -68,6 +68,15 @@ class Commands(Probe):
         local.up()
         self.assertEqual(self.window(registered, coming_second())["count"], 1)
 
+    def test_up_finds_new_ports_when_their_file_is_damaged(self) -> None:
+        local = self.fresh()
+        registered = self.put(window_s=600)
+        self.assertEqual(self.send(reading(time_ms=coming_second())), ["saved"])
+        local.kill_everything()
+        local.manifest_path.with_name("ports.json").write_text('{"a": 1000')
+        local.up()
+        self.assertEqual(self.window(registered, coming_second())["count"], 1)
+
     def test_up_is_refused_while_a_node_restarted_by_hand_runs(self):
         local = self.fresh()
         local.kill_everything()

@@ -8,18 +8,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/founding"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -171,25 +168,6 @@ func locked(path string) bool {
 	defer folder.Close()
 	defer syscall.Flock(int(folder.Fd()), syscall.LOCK_UN) // closing is not enough while a fork shares the file
 	return errors.Is(syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
-}
-
-// saveCity copies the city into the folder, or checks that it is the one already there.
-func (c *Cluster) saveCity(wanted *city.City) error {
-	path := filepath.Join(c.dir, cityFile)
-	kept, err := city.Load(path)
-	if errors.Is(err, fs.ErrNotExist) || replacesDamaged(err) { // The coordinators also refuse another city.
-		return writeJSON(path, wanted.File)
-	}
-	if err != nil || reflect.DeepEqual(kept.File, wanted.File) {
-		return err
-	}
-	if !slices.Equal(kept.LaterGracesMS, wanted.LaterGracesMS) {
-		return fmt.Errorf(`%s holds a cluster that began with later_graces_ms %v: leave that in the city file, and add others with "gridline graces add"`, c.dir, kept.LaterGracesMS)
-	}
-	if !reflect.DeepEqual(kept.Fixed(), wanted.Fixed()) {
-		return fmt.Errorf("%s holds a cluster for another city, or with other settings: see %s", c.dir, path)
-	}
-	return writeJSON(path, wanted.File)
 }
 
 // Health says why a node's /healthz does not say 200, or returns nil.

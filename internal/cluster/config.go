@@ -102,7 +102,7 @@ func (b *nodeBuilder) listLocal() {
 	for i := range cmp.Or(b.Coordinators, 3) {
 		name := fmt.Sprint("coordinator-", i)
 		b.selectHost(name)
-		b.listCoordinator(name, b.host, b.ports.port(name+" nodes", 0), b.ports.fixed(name+" etcd peers", 0))
+		b.listCoordinator(name, b.host, b.ports.port(name+" nodes", 0), b.ports.port(name+" etcd peers", 0))
 	}
 	b.listNumbered(view.Gateway, "", cmp.Or(b.Gateways, 2))
 	b.listNumbered(view.Merger, "", cmp.Or(b.Mergers, 2))

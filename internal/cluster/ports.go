@@ -67,7 +67,7 @@ func openPorts(path string, part bool) (*ports, error) {
 		}
 		p.taken[port] = true
 	}
-	if part && replacesDamaged(err) { // A whole cluster's coordinators know each other by ports that were drawn at random.
+	if replacesDamaged(err) {
 		clear(p.byUse)
 		clear(p.taken)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -97,7 +97,7 @@ func (p *ports) port(use string, preferred int) int {
 	return p.fixed(use, preferred)
 }
 
-// fixed is like port, but never changes a port once assigned. etcd needs that, since it identifies members by address.
+// fixed is like port, but never changes a port once assigned.
 func (p *ports) fixed(use string, preferred int) int {
 	port, known := p.byUse[use]
 	if !known {

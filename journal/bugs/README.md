@@ -349,7 +349,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A coordinator that nodes or gateways could not reach led for as long as its etcd port worked](unreachable-leader.md)
 - [The coordinators accepted more queries than a view could carry](view-outgrows-a-message.md)
 - [A copy of a log counted as done when it was cut short, or only in memory](a-copy-of-a-log-was-cut-short.md)
-- [One flipped bit in the launcher's files kept a machine's nodes down](a-damaged-file-stops-the-launcher.md) **Open.**
+- [One flipped bit in the launcher's files kept a machine's nodes down](a-damaged-file-stops-the-launcher.md)
 - [A station with a full disk kept its seats, and counted as a copy](a-full-disk-counted-as-a-copy.md)
 - [A log that reached its quota never sealed again](a-full-log-never-sealed.md)
 - [A group whose three members have all moved saves nothing for an hour](a-group-that-has-moved-waits-for-its-autonomy.md) **Open.**

@@ -1,0 +1,63 @@
+package cluster
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/disk"
+)
+
+// checksumSuffix ends the name of the file by which damage to the copy of the city is told from another city.
+const checksumSuffix = ".sha256"
+
+// saveCity copies the city into the folder, unless another is already there.
+func (c *Cluster) saveCity(wanted *city.City) error {
+	path := filepath.Join(c.dir, cityFile)
+	switch kept, err := loadCopy(path); {
+	case errors.Is(err, fs.ErrNotExist) || replacesDamaged(err): // The coordinators also refuse another city.
+	case err != nil:
+		return err
+	case !slices.Equal(kept.LaterGracesMS, wanted.LaterGracesMS):
+		return fmt.Errorf(`%s holds a cluster that began with later_graces_ms %v: leave that in the city file, and add others with "gridline graces add"`, c.dir, kept.LaterGracesMS)
+	case !reflect.DeepEqual(kept.Fixed(), wanted.Fixed()):
+		return fmt.Errorf("%s holds a cluster for another city, or with other settings: see %s", c.dir, path)
+	case reflect.DeepEqual(kept.File, wanted.File):
+		return saveChecksum(path)
+	}
+	if err := writeJSON(path, wanted.File); err != nil {
+		return err
+	}
+	return saveChecksum(path)
+}
+
+// loadCopy believes a copy that has no checksum, as those of releases before 0.9.0 do not.
+func loadCopy(path string) (*city.City, error) {
+	found, err := checksumOf(path)
+	if err != nil {
+		return nil, err
+	}
+	if saved, err := os.ReadFile(path + checksumSuffix); err == nil && string(saved) != found {
+		return nil, fmt.Errorf("%s does not match its checksum", path)
+	}
+	return city.Load(path)
+}
+
+func saveChecksum(path string) error {
+	sum, err := checksumOf(path)
+	if err != nil {
+		return err
+	}
+	return disk.ReplacePrivate(path+checksumSuffix, []byte(sum))
+}
+
+func checksumOf(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	return fmt.Sprintf("%x\n", sha256.Sum256(text)), err
+}
