@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/state"
@@ -11,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // tendArchive commits the archive's settings and how far the mergers have written it.
@@ -23,7 +23,8 @@ func (l *leader) tendArchive(now node.Now, b *state.Batch) {
 	switch retained, piece := times.Retained(reading.SecondOf(millis)), c.ArchivePiece(); {
 	case !is.On():
 	case was.On():
-		is.Before = max(is.Before, l.layouts.archived())
+		archived, _ := l.layouts.written(func(p *wire.Written) reading.Second { return p.Archived })
+		is.Before = max(is.Before, archived)
 	case !l.state.Bootstrapped() || known && retained <= cluster.First:
 		is.Before = max(is.Before, cluster.First)
 	case known: // It begins with what the stations still have.
@@ -76,22 +77,4 @@ func (l *leader) archiveDifference(now node.Now, m *nodes.Member) string {
 	}
 	return fmt.Sprintf("Its city file has archive_days %d and archive_min_count %d, but %d and %d are in force. They are lowered only once all coordinators are up and agree.",
 		asked.Days, asked.MinCount, is.Days, is.MinCount)
-}
-
-// archived returns the due second before which every territory of some layout has been archived by one of its mergers.
-func (lm *layoutManager) archived() (before reading.Second) {
-	for id, layout := range lm.View.Layouts {
-		var territories []reading.Second
-		for _, t := range layout.Territories {
-			var furthest reading.Second
-			for _, name := range t.Mergers {
-				furthest = max(furthest, lm.archivedBy[name][id])
-			}
-			territories = append(territories, furthest)
-		}
-		if len(territories) > 0 {
-			before = max(before, slices.Min(territories))
-		}
-	}
-	return before
 }

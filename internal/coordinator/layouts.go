@@ -8,7 +8,6 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/coordinator/state"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -24,9 +23,9 @@ const (
 // A layoutManager decides when to start, cancel and retire layouts of mergers.
 type layoutManager struct {
 	nodes.Cluster
-	progress      map[string]map[int64]bool           // for each merger, the layouts in which it has caught up
-	archivedBy    map[string]map[int64]reading.Second // for each merger and layout, as in a wire.LayoutProgress
-	caughtUpSince time.Duration                       // since when the newest layout has been caught up; 0 if it is not
+	progress      map[string]map[int64]bool         // for each merger, the layouts in which it has caught up
+	writtenBy     map[string]map[int64]wire.Written // for each merger and layout
+	caughtUpSince time.Duration                     // since when the newest layout has been caught up; 0 if it is not
 }
 
 // applyView restarts the overlap whenever the layouts change.
@@ -92,12 +91,12 @@ func (lm *layoutManager) reconcile(now node.Now, b *state.Batch) {
 // caught up once stays so while its answers are current and at most a tenth of its queries are backfilling.
 func (lm *layoutManager) recordProgress(now node.Now, m *nodes.Member, load *wire.MergerLoad) {
 	recent := lm.City.Schedule.Open(lm.Clock.Millis(now)) - 5
-	caughtUp, archived := map[int64]bool{}, map[int64]reading.Second{}
+	caughtUp, written := map[int64]bool{}, map[int64]wire.Written{}
 	for _, p := range load.Layouts {
-		archived[p.Layout] = p.Archived
+		written[p.Layout] = p.Written
 		caughtUp[p.Layout] = p.Newest >= recent && (p.Backfilling == 0 || lm.progress[m.Name][p.Layout] && p.Backfilling*10 <= p.Queries)
 	}
-	lm.progress[m.Name], lm.archivedBy[m.Name] = caughtUp, archived
+	lm.progress[m.Name], lm.writtenBy[m.Name] = caughtUp, written
 }
 
 // caughtUp reports whether each territory has a merger that has caught up, and none that is still trying.

@@ -13,7 +13,6 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/control"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -76,7 +75,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		publisher: publish.New(env, stored, info.Registry),
 		catalog:   catalog.New(info, stored.Queries, store.MaxRowBytes()),
 		epochs:    epochs.NewManager(now, info, &stored.Progress),
-		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}, archivedBy: map[string]map[int64]reading.Second{}},
+		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}, writtenBy: map[string]map[int64]wire.Written{}},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
 		alarm:     newAlarm(stored),
 		strays:    strays{nodes: map[string]time.Duration{}},
@@ -195,6 +194,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 	default:
 		l.judgeThePast(b)
 		l.tendArchive(now, b)
+		l.tendHolds(b)
 		l.confirmGraces(b)
 		l.catalog.ExpireQueries(now, b)
 		b.Queries.Clean()

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/history/archive"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/city"
@@ -205,7 +204,6 @@ func TestFilesThatTheStoreLosesAreWrittenAgainWhileStationsHaveTheirFrames(t *te
 
 func TestAFileThatTheStoreDamagesIsWrittenAgainWhileStationsHaveItsFrames(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-damaged-archive-file-is-not-written-again")
 	wantArchivedAgainAfter(t, func(files *memfiles.Store) {
 		for name := range files.Files() {
 			if strings.Contains(name, fmt.Sprint("recent/s", origin)) {

@@ -395,7 +395,9 @@ func (e *engine) overduePanes(now node.Now) reading.Second {
 // progress says how far this engine is from being able to replace those of older layouts.
 func (e *engine) progress() wire.LayoutProgress {
 	newest := e.pending.Newest()
-	p := wire.LayoutProgress{Layout: e.layout.ID, Newest: e.pending.NewestBuilt(), Archived: e.archiver.Before()}
+	p := wire.LayoutProgress{Layout: e.layout.ID, Newest: e.pending.NewestBuilt()}
+	p.Recorded, p.Archived = e.recorder.Before(), e.archiver.Before()
+	p.Waiting, p.OthersArchived = e.archiver.Waiting()
 	if e.queries.Idle() {
 		p.Newest = newest
 	}

@@ -9,10 +9,11 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -189,14 +190,43 @@ func TestAQueryThatTakesOverAnothersHistoryGetsTheRestOfItsOpenBins(t *testing.T
 
 func TestBinsOutlastARestartWhileTheStoreIsAwayBeyondTheRetention(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "history-alone-keeps-no-frames")
 	w := newHistoryHarness(t, options{bin: 5, retention: 20})
 	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.files.Before = func(string, string) error { return errors.New("the store fails") }
+	w.commitRecorded()
 	w.run(60)
 	w.kill("a")
 	w.files.Before = nil
 	w.start("a")
 	w.run(40)
 	w.wantBins(w.lastKey, 5, 65)
+}
+
+// commitRecorded does that from now on, as the coordinators would.
+func (w historyHarness) commitRecorded() {
+	if h := w.hosts["a"]; h != nil {
+		if cluster, load := w.view.Cluster, h.load(); len(load) > 0 && load[0].Recorded > cluster.Recorded {
+			cluster.Recorded = load[0].Recorded
+			w.change(&view.Update{Cluster: &cluster})
+		}
+	}
+	w.after(time.Second, w.commitRecorded)
+}
+
+func TestABacklogIsMadeAroundABinThatIsLostAndThenHoldsNoFrames(t *testing.T) {
+	t.Parallel()
+	w := newHistoryHarness(t, options{bin: 5, retention: 20})
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.unsaved = func(f *frame.Frame) ([]grid.Cell, bool) { return nil, f.Group != 4 || f.Second != origin+42 }
+	w.commitRecorded()
+	w.run(20)
+	w.kill("a")
+	w.run(400)
+	w.start("a")
+	w.run(180)
+	w.wantBins(w.lastKey, 5, 40)
+	w.wantBins(w.lastKey, 45, 590)
+	if held := w.second() - w.view.Cluster.Recorded; held > 20 {
+		t.Errorf("the frames of %d s are held", held)
+	}
 }

@@ -352,7 +352,8 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 			sum := &layouts[n-1]
 			sum.Queries += p.Queries
 			sum.Backfilling += p.Backfilling
-			sum.Newest, sum.Archived = min(sum.Newest, p.Newest), min(sum.Archived, p.Archived)
+			sum.Newest = min(sum.Newest, p.Newest)
+			sum.Add(p.Written)
 		} else {
 			layouts = append(layouts, p)
 		}

@@ -68,7 +68,7 @@ func (s *Station) digestOf(e *epoch.Epoch, second reading.Second) (epoch.Hash, b
 // wanted returns the links before which the station lacks an epoch's digests.
 func (s *Station) wanted(e *epoch.Epoch) (links []epoch.Link) {
 	c, from := s.chains.Of(e.ID), e.First
-	needed := s.frames.Wanted(s.frames.Oldest(wire.Series{Group: e.Group}), framestore.Margin/4)
+	needed := s.frames.Wanted(e.Group, s.frames.Oldest(wire.Series{Group: e.Group}), framestore.Margin/4)
 	for _, anchor := range []epoch.Link{e.Record, s.anchor(e, ownership.Forever)} {
 		if oldest := c.Back(anchor, from); from != 0 && oldest.Second >= max(from, needed) {
 			links = append(links, oldest)

@@ -76,7 +76,7 @@ func (g *group) newestOver() (newest reading.Second) {
 func (g *group) followExpiry(newest reading.Second) (retained reading.Second) {
 	s := g.station
 	retained = newest - s.view.City.Schedule.Retention() - framestore.Margin/2
-	kept := s.view.KeptFrom(retained)
+	kept := min(retained, s.frames.HeldFrom(g.id)-s.view.City.Schedule.Last().Delay)
 	if oldest := s.frames.Oldest(g.series(0)); oldest > 0 { // An empty store has no age.
 		kept = min(kept, oldest+framestore.Margin/2)
 	}

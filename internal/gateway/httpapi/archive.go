@@ -231,8 +231,7 @@ func (h *questionHandlers) keepArchiveTidy() {
 			continue
 		}
 		rank, _ := inspect(h.backend, func(node.Now) int { return h.backend.rank(h.history.name) })
-		state := s.Cluster.Archive
-		hour := past.HourOf(min(state.Before, s.Open-reading.Second(rank*stagger)))
+		hour := past.HourOf(min(s.Cluster.MostlyArchived(), s.Open-reading.Second(rank*stagger)))
 		if hour != tidied {
 			tidied, failures = hour, 0
 		} else if failures == 0 || time.Now().Before(retryAt) {
@@ -241,7 +240,7 @@ func (h *questionHandlers) keepArchiveTidy() {
 		began := time.Now()
 		err := errors.Join(
 			s.Archive.Imports().Compact(ctx, time.Unix(int64(hour), 0).Add(-every), time.Time{}),
-			s.Archive.Expire(ctx, hour, state.Days), s.Archive.Compact(ctx, hour), s.Archive.TidyImported(ctx, importsSince), h.mend(ctx, s))
+			s.Archive.Expire(ctx, hour, s.Cluster.Archive.Days), s.Archive.Compact(ctx, hour, s.Cluster.ArchiveLead.Behind...), s.Archive.TidyImported(ctx, importsSince), h.mend(ctx, s))
 		if err == nil {
 			failures, importsSince = 0, began.AddDate(0, 0, -1) // The store's clock may differ, and a write may reach it late.
 		} else if ctx.Err() == nil {

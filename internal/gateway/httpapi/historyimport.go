@@ -116,7 +116,7 @@ func (h *historyHandlers) destinationOf(ctx context.Context, named []api.BatchQu
 		return nil, err
 	}
 	d := &destination{days: c.HistoryDays, Destination: history.Destination{
-		Bin: reading.Second(c.HistoryBinS), Retained: c.Schedule.Retained(reading.SecondOf(millis)),
+		Bin: reading.Second(c.HistoryBinS), Retained: min(c.Schedule.Retained(reading.SecondOf(millis)), cluster.HistoryHold()),
 		ImportedMS: max(millis, history.BeforeAllImports+1), Token: access.PrincipalOf(ctx).Name,
 	}}
 	d.cluster, d.archive = cluster, &archive.Archive{Store: h.store, Cluster: cluster.ID, City: c, Log: h.log}

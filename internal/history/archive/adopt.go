@@ -182,6 +182,14 @@ func (a *Archive) adoptHome(ctx context.Context, d *Adoption, home city.StationI
 		if len(x.Later) == 0 {
 			wanted = append(wanted, without(unmasked, []past.Extent{{To: d.Before}, {From: d.idleUntil, To: math.MaxInt64}})...)
 		}
+		if len(without(wanted, taken)) > 0 {
+			failure = a.verify(ctx, f)
+		}
+		if errors.Is(failure, errDamaged) {
+			adopted.LeftOut.Add(api.Omission{Reason: api.OmittedDamaged, Span: spanOf(f.Extent), Files: 1})
+			continue
+		}
+		err = cmp.Or(err, failure)
 		unseen := without([]past.Extent{f.Extent}, seen) // A piece may be in its hour's file too.
 		seen = append(seen, f.Extent)
 		err = cmp.Or(err, a.countLeftOut(ctx, f, without(unseen, unmasked), api.OmittedMasked, &adopted.LeftOut),

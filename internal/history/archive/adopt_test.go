@@ -148,7 +148,6 @@ func TestReadingsThatAnImportKeepsOutAreCounted(t *testing.T) {
 }
 
 func TestDamageInTheMiddleOfAFileIsReportedByItsAdoption(t *testing.T) {
-	known.Bug(t, "adoption-copies-damage-unnoticed")
 	old, f := newFixture(t), newFixture(t)
 	f.Cluster, f.Store = "new", old.Store
 	old.writePieces(midnight, midnight+900, 5000)

@@ -11,14 +11,15 @@ import (
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // fileBytes is the size at which an hour goes on in another file. It bounds the memory of a compaction.
 const fileBytes = 32 << 20
 
-// Compact merges the pieces of the hours that end by a due second, before which no piece is still to come.
+// Compact merges the pieces of the hours that end by a due second, before which no piece is still to come but of the homes that are behind.
 // Any gateway that does so, at the same time or after a crash, makes the same files. One hour that fails holds up no other.
-func (a *Archive) Compact(ctx context.Context, complete reading.Second) error {
+func (a *Archive) Compact(ctx context.Context, complete reading.Second, behind ...view.GroupBehind) error {
 	pieces, err := a.listAndSweep(ctx, a.recentFolder())
 	if err != nil {
 		return err
@@ -27,6 +28,9 @@ func (a *Archive) Compact(ctx context.Context, complete reading.Second) error {
 	for _, hour := range hours {
 		if hour.To > complete || ctx.Err() != nil {
 			break
+		}
+		if slices.ContainsFunc(behind, func(g view.GroupBehind) bool { return g.Group == hour.Home && g.From < hour.To }) {
+			continue
 		}
 		if failure := a.settle(ctx, hour, of[hour]); !errors.Is(failure, fs.ErrNotExist) { // which means that another gateway has been quicker
 			err = cmp.Or(err, failure)

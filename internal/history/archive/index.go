@@ -157,6 +157,9 @@ func (a *Archive) readIndex(ctx context.Context, f file, tailBytes int64) (x *in
 	if x.Extent != f.Extent {
 		return nil, nil, damaged("it has been renamed")
 	}
+	if slices.ContainsFunc(x.Groups, func(g rowGroup) bool { return g.Offset+g.Size > f.size }) {
+		return nil, nil, damaged("it has lost some bytes")
+	}
 	if x.Places != placesOf(a.City) {
 		return nil, nil, fmt.Errorf("%w: %w", errDamaged, ErrOtherCity)
 	}

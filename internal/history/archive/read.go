@@ -80,22 +80,6 @@ func (l *Listing) Imported(ctx context.Context, home city.StationID, from, to re
 	return imported, err
 }
 
-// Gaps returns the seconds of a span that no file has, for each of some homes.
-func (a *Archive) Gaps(ctx context.Context, homes []city.StationID, from, to reading.Second) (all []past.Extent, _ error) {
-	l, err := a.List(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, home := range homes {
-		_, gaps, err := l.chooseOverDays(ctx, home, from, to)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, gaps...)
-	}
-	return all, nil
-}
-
 // chooseOverDays is choose for a span of any length.
 func (l *Listing) chooseOverDays(ctx context.Context, home city.StationID, from, to reading.Second) ([]choice, []past.Extent, error) {
 	var files []file

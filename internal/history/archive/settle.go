@@ -29,7 +29,7 @@ func (a *Archive) settle(ctx context.Context, hour past.Extent, pieces []file) (
 		if err != nil {
 			return err
 		}
-		err = a.rearrange(ctx, hour, slices.DeleteFunc(append(overlapping(hour, ofDay), pieces...), func(f file) bool { return unusable[f.path] }))
+		err = a.rearrange(ctx, hour, append(overlapping(hour, ofDay), pieces...), unusable)
 		if err == nil {
 			return damage
 		}
@@ -42,7 +42,8 @@ func (a *Archive) settle(ctx context.Context, hour past.Extent, pieces []file) (
 }
 
 // rearrange writes the files that are wanted, then removes all others, and only then publishes those that would have overlapped.
-func (a *Archive) rearrange(ctx context.Context, hour past.Extent, files []file) error {
+func (a *Archive) rearrange(ctx context.Context, hour past.Extent, all []file, unusable map[string]bool) error {
+	files := slices.DeleteFunc(slices.Clone(all), func(f file) bool { return unusable[f.path] })
 	var wanted []file
 	for chosen, _ := choose(hour, files); len(chosen) > 0; {
 		extent, inputs := nextFile(chosen)
@@ -63,7 +64,10 @@ func (a *Archive) rearrange(ctx context.Context, hour past.Extent, files []file)
 		}
 	}
 	for _, f := range wanted {
-		if f.stage != staged {
+		// What stands in for a part of a damaged file stays staged, since other programs may still read that.
+		if f.stage != staged || slices.ContainsFunc(overlapping(f.Extent, all), func(other file) bool {
+			return unusable[other.path] && other.stage == published && other.rank == f.rank
+		}) {
 			continue
 		}
 		if err := store.Copy(ctx, a.Store, f.path, a.fileOf(f.Extent, f.rank, published).path, f.size); err != nil {

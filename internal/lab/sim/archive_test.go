@@ -13,7 +13,6 @@ import (
 	"github.com/gridline/gridline/internal/gateway/ask"
 	"github.com/gridline/gridline/internal/gateway/httpapi"
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -74,7 +73,6 @@ func TestTheArchiveGoesOnOnceAnEpochIsKnownToBeLost(t *testing.T) {
 
 func TestAGroupInDoubtMakesOnlyItsOwnStationsKeepTheirFrames(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "one-group-makes-all-stations-keep-their-frames")
 	checkSeeds(t, 8, func(c *cluster) {
 		c.archiveUntilTwoMembersDie()
 		before := map[*machine]memdisk.Image{}

@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/lab/mutants"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -192,4 +193,34 @@ func (c *cluster) auditSteps(q *query, r api.HistoryRequest, answers []api.Answe
 		}
 	}
 	return answers
+}
+
+func TestHistoryOutlastsItsMergersWhileTheStoreIsAwayBeyondTheRetention(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 6, func(c *cluster) {
+		c.changeCity(func(f *city.File) { f.RetentionS, f.ResendHorizonS = 30, 15 })
+		c.useStore()
+		if c.seed%2 == 0 {
+			c.addGraces(c.drawLaterGraces(), 3*s)
+		}
+		c.Run(40 * s)
+		from := c.Second() / binS * binS
+		c.tally["stores failed"]++
+		c.failing = true
+		c.Run(300 * s)
+		c.powerOff(c.all(view.Merger)...)
+		c.Run(5 * s)
+		c.failing = false
+		c.startAll(c.all(view.Merger))
+		outage := api.HistoryRequest{FromMS: from.Millis(), ToMS: (from + 300).Millis()}
+		c.Run(binLimit)
+		for _, q := range c.standing() {
+			if q.row.FirstBin(binS) <= from && c.auditHistory(q, outage)[0].Status == api.Incomplete {
+				c.violation("%s lacks bins of the outage", q.row.ID)
+			}
+		}
+		if c.view.Cluster.Recorded < from+300 {
+			c.violation("frames are still held from %.0f", at(c.view.Cluster.Recorded.Millis()))
+		}
+	}, []string{"steps of history"})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,6 +38,7 @@ type Archiver struct {
 	failure   error          // of the last use of the store
 	failedAt  reading.Second
 
+	scrubber   archive.Scrubber
 	searching  bool
 	searchedAt reading.Second // when the store was last searched for files that it has lost
 }
@@ -55,7 +57,7 @@ type ArchiverConfig struct {
 type piece struct {
 	past.Extent
 	busy   bool // it is being read or written
-	again  bool // it was written before, and the store has lost it
+	again  bool // it was written before, and the store has lost or damaged it
 	readAt time.Duration
 	block  *past.Block // once it has been read
 
@@ -83,16 +85,29 @@ const (
 
 // NewArchiver returns an archiver that does nothing while the archive is off.
 func NewArchiver(c ArchiverConfig) *Archiver {
-	return &Archiver{ArchiverConfig: c, length: c.View.City.ArchivePiece()}
+	return &Archiver{ArchiverConfig: c, length: c.View.City.ArchivePiece(), scrubber: archive.Scrubber{Archive: c.Archive}}
 }
 
 // Stop lets the work that is under way end, and starts no more.
 func (a *Archiver) Stop() { a.stopped = true }
 
 // Before returns the due second before which all of the territory is archived.
-func (a *Archiver) Before() reading.Second {
+func (a *Archiver) Before() reading.Second { return a.beforeWithout(nil) }
+
+// Waiting returns the homes that have long lacked some readings, and the due second before which the others are archived.
+func (a *Archiver) Waiting() ([]city.StationID, reading.Second) {
+	homes := map[city.StationID]bool{}
 	for _, p := range a.pieces {
-		if !p.again {
+		if p.tries > 0 && a.isLate(p) {
+			homes[p.Home] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(homes)), a.beforeWithout(homes)
+}
+
+func (a *Archiver) beforeWithout(homes map[city.StationID]bool) reading.Second {
+	for _, p := range a.pieces {
+		if !p.again && !homes[p.Home] {
 			return p.From
 		}
 	}
@@ -109,11 +124,13 @@ func (a *Archiver) Tick(now node.Now, newest reading.Second) {
 		return
 	}
 	a.newest = newest
-	a.pieces = slices.DeleteFunc(a.pieces, func(p *piece) bool { return p.To <= state.Before && !p.busy && !p.again })
+	a.pieces = slices.DeleteFunc(a.pieces, func(p *piece) bool { return p.To <= a.View.Cluster.Archived(p.Home) && !p.busy && !p.again })
 	a.listedTo = max(a.listedTo, state.Before)
 	for to := a.listedTo/a.length*a.length + a.length; to <= newest+1 && len(a.pieces) < maxPieces; to += a.length {
 		for _, home := range a.Homes {
-			a.pieces = append(a.pieces, &piece{Extent: past.Extent{Home: home, From: a.listedTo, To: to}})
+			if to > a.View.Cluster.Archived(home) {
+				a.pieces = append(a.pieces, &piece{Extent: past.Extent{Home: home, From: a.listedTo, To: to}})
+			}
 		}
 		a.listedTo = to
 	}
@@ -155,6 +172,8 @@ func (a *Archiver) work(now node.Now) {
 
 func (a *Archiver) overdue(p *piece) bool { return a.newest >= p.To+a.usualTime() }
 
+func (a *Archiver) isLate(p *piece) bool { return a.newest >= p.To+2*a.usualTime() }
+
 // next chooses a piece to read: a new one, while the cache has its frames; or else the oldest that has not been tried;
 // or else the one that has waited longest to be tried again.
 func (a *Archiver) next(follows, mayRetry bool) *piece {
@@ -187,7 +206,7 @@ func (a *Archiver) check() {
 			return
 		}
 		a.checkedAt = a.newest
-		a.pieces = slices.DeleteFunc(a.pieces, func(p *piece) bool { return !p.busy && listing.HasPiece(p.Extent) })
+		a.pieces = slices.DeleteFunc(a.pieces, func(p *piece) bool { return !p.busy && !p.again && listing.HasPiece(p.Extent) })
 		a.work(now)
 	})
 }
@@ -220,9 +239,9 @@ func (a *Archiver) read(now node.Now, p *piece) {
 
 func (a *Archiver) write(p *piece) {
 	p.busy = true
-	block, lacking := p.block, p.lostAt != 0
+	block, store := p.block, a.wayToStore(p)
 	var err error
-	a.Env.Background(func() { err = a.store(block, lacking) }, func(now node.Now) {
+	a.Env.Background(func() { err = store(context.Background(), block) }, func(now node.Now) {
 		if p.busy = false; err == nil {
 			a.drop(p)
 		}
@@ -235,13 +254,15 @@ func (a *Archiver) drop(p *piece) {
 	a.pieces = slices.DeleteFunc(a.pieces, func(other *piece) bool { return other == p })
 }
 
-// store does not let a block that lacks frames replace a piece. The stations may have dropped them just because another merger had written it.
-func (a *Archiver) store(b *past.Block, lacking bool) error {
-	ctx := context.Background()
-	if lacking {
-		return a.Archive.WriteUnlessThere(ctx, b)
+// wayToStore does not let a block that lacks frames replace a piece. The stations may have dropped them just because another merger had written it.
+func (a *Archiver) wayToStore(p *piece) func(context.Context, *past.Block) error {
+	switch {
+	case p.lostAt != 0:
+		return a.Archive.WriteUnlessThere
+	case p.again:
+		return a.Archive.WriteAgain
 	}
-	return a.Archive.Write(ctx, b)
+	return a.Archive.Write
 }
 
 func (a *Archiver) noteStore(err error) {
@@ -265,8 +286,8 @@ func (a *Archiver) Problem() string {
 	}
 	switch oldest := a.pieces[0]; {
 	case oldest.again:
-		return "The store has lost files of the archive. Those that the stations still have are being written again."
-	case a.newest < oldest.To+2*a.usualTime():
+		return "The store has lost files of the archive, or damaged them. Those that the stations still have are being written again."
+	case !a.isLate(oldest):
 		return ""
 	case len(oldest.unheard) > 0:
 		return fmt.Sprintf("The archive waits for readings that %s may have. Start that station, or forget it.", oldest.unheard[0].Name())

@@ -21,6 +21,8 @@ type check struct {
 	queries       []*query.State // in order of key; it reads only what never changes
 	lacking       []expected
 	missing       int // rows
+
+	heldFrom, firstHeld reading.Second // the second is the first due from the other on that lacks a row, or else the span's end
 }
 
 // expected is the bins that one query should have.
@@ -41,6 +43,7 @@ func (r *Recorder) dueCheck(due reading.Second) *check {
 	r.listKeptBins(to)
 	// The check begins one bin early. If that one is gone, the store has lost files.
 	c := &check{from: r.checkFrom - r.bin, to: to, bin: r.bin, offsets: r.offsets, times: r.View.City.Schedule}
+	c.heldFrom, c.firstHeld = r.backlog.from, to
 	first, _ := slices.BinarySearch(r.keptBins, c.from)
 	c.dues, c.queries = r.keptBins[first:], slices.Clone(r.Queries.All())
 	return c
@@ -48,16 +51,19 @@ func (r *Recorder) dueCheck(due reading.Second) *check {
 
 // listKeptBins lists those before an end. Old ones are added when an outage is settled, and have yet to be checked.
 func (r *Recorder) listKeptBins(end reading.Second) {
-	var bins []reading.Second
+	bins := r.listBacklog(end)
 	for _, kept := range r.View.Kept(r.newest) {
 		for start := max(kept.From+r.bin, r.View.Cluster.First) / r.bin * r.bin; start+r.bin <= min(kept.Through+1, end); start += r.bin {
-			if _, known := slices.BinarySearch(r.keptBins, start); !known {
-				r.checkFrom = min(r.checkFrom, start)
-			}
 			bins = append(bins, start)
 		}
 	}
-	r.keptBins = bins
+	for _, start := range bins {
+		if _, known := slices.BinarySearch(r.keptBins, start); !known {
+			r.checkFrom = min(r.checkFrom, start)
+		}
+	}
+	slices.Sort(bins)
+	r.keptBins = slices.Compact(bins)
 }
 
 func (c *check) run(ctx context.Context, h *history.History) error {
@@ -108,8 +114,11 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 		if len(e.absent) > 0 {
 			c.lacking = append(c.lacking, e)
 		}
-		for _, absent := range e.absent {
+		for i, absent := range e.absent {
 			c.missing += bits.OnesCount16(absent)
+			if due := c.dues[e.from+i]; absent != 0 && due >= c.heldFrom {
+				c.firstHeld = min(c.firstHeld, due)
+			}
 		}
 	}
 	return nil

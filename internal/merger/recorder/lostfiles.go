@@ -4,24 +4,26 @@ import (
 	"context"
 	"slices"
 
+	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// searchForLost looks, from time to time, for archived seconds that the store lacks and the stations still keep, and has them written again.
+// searchForLost looks, from time to time, for archived seconds that the store has lost or damaged and the stations still keep, and has them written again.
 func (a *Archiver) searchForLost(now node.Now) {
 	const longestPause = 300 // seconds; a bucket charges for each listing
-	c, cluster := a.View.City, &a.View.Cluster
+	c, cluster := a.View.City, a.View.Cluster
 	from := max(cluster.First, (c.Schedule.Retained(a.newest)/a.length+1)*a.length)
-	to := cluster.Archive.Before
-	if a.stopped || a.searching || from >= to || a.newest < a.searchedAt+min(reading.Second(c.RetentionS)/4+1, longestPause) ||
+	pause := min(reading.Second(c.RetentionS)/4+1, longestPause)
+	if a.stopped || a.searching || from >= cluster.MostlyArchived() || a.newest < a.searchedAt+pause ||
 		a.Follows(now) || slices.ContainsFunc(a.pieces, func(p *piece) bool { return p.again }) {
 		return
 	}
 	var gaps []past.Extent
 	a.searching = true
-	a.Env.Background(func() { gaps, _ = a.Archive.Gaps(context.Background(), a.Homes, from, to) }, func(now node.Now) { // Writing reports a store that fails.
+	span := archive.Rewritable{From: from, To: cluster.Archived, Expiring: from + 2*pause + a.length}
+	a.Env.Background(func() { gaps, _ = a.scrubber.Gaps(context.Background(), a.Homes, span) }, func(now node.Now) { // Writing reports a store that fails.
 		if a.searching, a.searchedAt = false, a.newest; len(gaps) > 0 {
 			a.Log.Error("the store lacks files of the archive; older ones may be lost for good", "station", gaps[0].Home, "from", gaps[0].From, "gaps", len(gaps))
 		}

@@ -91,6 +91,8 @@ type Recorder struct {
 	checkedAt reading.Second
 	missing   int // bins, at the last check
 
+	backlog backlog
+
 	retired bool
 	retryAt time.Duration // of a retired recorder's next job
 }
@@ -122,6 +124,7 @@ func (r *Recorder) Tick(newest reading.Second) {
 	if r.History == nil {
 		return
 	}
+	r.tickBacklog()
 	// When the queue is full it is the newest bins that are dropped, since the stations will have those longest.
 	if bins := slices.Concat(taken...); len(bins) > 0 && r.HasRoom() {
 		r.queue = append(r.queue, newBatch(newest, bins))
@@ -299,14 +302,20 @@ func (r *Recorder) finishJob(j *job) {
 		return
 	}
 	r.queue = slices.Delete(r.queue, 0, len(j.batches))
+	if slices.ContainsFunc(j.remade, func(b history.Bin) bool { return b.Due() < r.backlog.to }) {
+		r.backlog.moveTo(r.backlog.from)
+	}
 	if len(j.remade) > 0 {
 		r.remade = nil
 		r.remakeNextPiece()
 	}
 	if !r.retired && j.check != nil {
+		r.passBacklog(j.check)
 		r.remakeMissing(j.check)
 	}
 }
+
+func (r *Recorder) storeIsSlow() bool { return r.running && r.newest-r.began >= slowStore }
 
 // A Status is how a recorder is doing.
 type Status struct {
@@ -321,8 +330,8 @@ func (r *Recorder) Status() Status {
 	for _, b := range r.queue {
 		s.WaitingBytes += b.bytes
 	}
-	if waited := r.newest - r.began; r.running && waited >= slowStore {
-		s.Problem = fmt.Sprintf("The store of history has not answered for %v.", time.Duration(waited)*time.Second)
+	if r.storeIsSlow() {
+		s.Problem = fmt.Sprintf("The store of history has not answered for %v.", time.Duration(r.newest-r.began)*time.Second)
 	} else if r.failure != nil {
 		s.Problem = fmt.Sprintf("History cannot be written: %.300v.", r.failure)
 	}

@@ -138,6 +138,7 @@ func (r *Recorder) nextRemake(wanted iter.Seq2[*query.State, history.Row]) *rema
 	m := &remake{from: next, gaps: map[past.Extent]*past.Block{}}
 	if next == query.LastSecond {
 		m.from = oldest
+		r.backlog.rounds++
 	}
 	end := min(m.from+max(1, remakeSpan/r.bin)*r.bin, past.HourOf(m.from)+past.Hour)
 	for q, row := range wanted {

@@ -14,12 +14,3 @@ type Archive struct {
 
 // On reports whether readings are archived.
 func (a Archive) On() bool { return a.Days > 0 }
-
-// KeptFrom takes the oldest second that the retention keeps, and returns the oldest whose frames and epochs must be kept.
-// That is earlier while the archive is behind.
-func (v *View) KeptFrom(retained reading.Second) reading.Second {
-	if a := v.Cluster.Archive; a.On() {
-		return min(retained, a.Before-v.City.Schedule.Last().Delay)
-	}
-	return retained
-}

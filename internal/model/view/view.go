@@ -34,7 +34,7 @@ type View struct {
 	Distant Directory // of the groups that a station has looked up
 }
 
-// Cluster is fixed at bootstrap, but for UnknownPast, Replaces, AddedGraces and Archive.
+// Cluster is fixed at bootstrap, but for UnknownPast, Replaces, AddedGraces and what it says of the store.
 type Cluster struct {
 	ID    string
 	City  city.File
@@ -48,7 +48,10 @@ type Cluster struct {
 	// AddedGraces are the later graces that the city file does not list, in the order of their addition. None is ever removed.
 	AddedGraces []AddedGraces `cbor:",omitempty"`
 
-	Archive Archive `cbor:",omitzero"`
+	Archive     Archive     `cbor:",omitzero"`
+	ArchiveLead ArchiveLead `cbor:",omitzero"`
+	// Recorded is a due second before which history needs no frames. It is 0 until mergers have reported one.
+	Recorded reading.Second `cbor:",omitempty"`
 
 	// Neighbourhood is how many of its nearest neighbours a station hears of. With 0 it hears of all.
 	Neighbourhood int `cbor:",omitempty"`
@@ -105,7 +108,7 @@ func (v *View) Apply(u *Update) error {
 		v.Cluster.AddedGraces = nil
 	}
 	if u.Cluster != nil {
-		v.Cluster.Archive = u.Cluster.Archive
+		v.Cluster.Archive, v.Cluster.ArchiveLead, v.Cluster.Recorded = u.Cluster.Archive, u.Cluster.ArchiveLead, u.Cluster.Recorded
 		if err := v.addGraces(u.Cluster.AddedGraces); err != nil {
 			return err
 		}

@@ -153,5 +153,20 @@ type LayoutProgress struct {
 	Queries     int // that it answers
 	Backfilling int // of those, still waiting for history
 	Newest      reading.Second
-	Archived    reading.Second `cbor:",omitempty"` // the due second before which the archive has all of its territories
+	Written
+}
+
+// Written says before which due seconds the store has what it should of some territories.
+type Written struct {
+	Recorded reading.Second `cbor:",omitempty"` // of history
+	Archived reading.Second `cbor:",omitempty"`
+
+	Waiting        []city.StationID `cbor:",omitempty"` // the homes whose archive waits for readings that are out of reach
+	OthersArchived reading.Second   `cbor:",omitempty"` // of the other homes
+}
+
+// Add takes in further territories.
+func (w *Written) Add(other Written) {
+	w.Recorded, w.Archived = min(w.Recorded, other.Recorded), min(w.Archived, other.Archived)
+	w.Waiting, w.OthersArchived = append(w.Waiting, other.Waiting...), min(w.OthersArchived, other.OthersArchived)
 }

@@ -32,10 +32,7 @@ func (st *Store) oldest(group city.StationID, age reading.Second) reading.Second
 	if st.Needed != nil {
 		oldest = min(oldest, st.Needed(group))
 	}
-	if unarchived, holds := st.oldestUnarchived(); holds {
-		oldest = min(oldest, unarchived)
-	}
-	return oldest
+	return min(oldest, st.HeldFrom(group))
 }
 
 // Oldest returns the first second of a series that is still kept.
@@ -57,12 +54,9 @@ func (st *Store) oldestCompared(idx *seriesIndex) reading.Second {
 }
 
 // Wanted returns the first second of a series that is worth copying, given the oldest that is kept. Those that expire within some margin are not,
-// since stations differ a little on when they do. But frames that are kept for the archive do not expire.
-func (st *Store) Wanted(oldest, margin reading.Second) reading.Second {
-	if unarchived, holds := st.oldestUnarchived(); holds {
-		return min(oldest+margin, unarchived)
-	}
-	return oldest + margin
+// since stations differ a little on when they do. But frames that are held for the store do not expire.
+func (st *Store) Wanted(group city.StationID, oldest, margin reading.Second) reading.Second {
+	return min(oldest+margin, st.HeldFrom(group))
 }
 
 // resumeAges sets the ages so that no frame expires at a start, which may follow a leap.

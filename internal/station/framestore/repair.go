@@ -110,7 +110,7 @@ func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 		return m
 	}
 	_, margin := st.kind.Kept(st.view.City.Schedule)
-	m.From = max(idx.entries[0].second, st.Wanted(st.oldestCompared(idx), margin/2))
+	m.From = max(idx.entries[0].second, st.Wanted(idx.series.Group, st.oldestCompared(idx), margin/2))
 	for from := m.From; from <= m.To; from += wire.DigestSpan {
 		m.Digests = append(m.Digests, idx.digest(from, min(from+wire.DigestSpan-1, m.To)))
 	}

@@ -70,7 +70,8 @@ type Store struct {
 	indexes       []*seriesIndex // in order of series
 	segments      []segment      // those that are no longer written to, oldest first
 	newest        reading.Second
-	full          bool // as Store.Full
+	full          bool           // as Store.Full
+	noRoomBefore  reading.Second // earlier frames are not held for history
 	maintenanceAt time.Duration
 	repaired      int
 	compressed    []byte // the memory in which the last frame was compressed

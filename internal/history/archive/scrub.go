@@ -1,0 +1,105 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Scrubber looks for lost and damaged files while they can still be written again. It is not safe for concurrent use.
+//
+// It reads a file when that is new or has changed, and once more shortly before the stations drop its first frames.
+type Scrubber struct {
+	*Archive
+	sound map[scrubbed]bool
+}
+
+// scrubbed is one reading of one state of a file.
+type scrubbed struct {
+	path           string
+	size, modified int64
+	expiring       bool
+}
+
+// Rewritable are the due seconds that have been archived, and that the stations still keep.
+type Rewritable struct {
+	From     reading.Second
+	To       func(home city.StationID) reading.Second
+	Expiring reading.Second // the next search may be too late for earlier ones
+}
+
+// scrubBytes is about the most that one search reads of a home, oldest first. A merger that starts may have days to read.
+const scrubBytes = 4 * fileBytes
+
+// Gaps returns the seconds of some homes that no file has, or that readers would take from a damaged one.
+func (s *Scrubber) Gaps(ctx context.Context, homes []city.StationID, span Rewritable) (all []past.Extent, _ error) {
+	l, err := s.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sound := map[scrubbed]bool{}
+	for _, home := range homes {
+		if span.To(home) <= span.From {
+			continue
+		}
+		chosen, gaps, failure := l.chooseOverDays(ctx, home, span.From, span.To(home))
+		if failure != nil {
+			return nil, failure
+		}
+		all = append(all, gaps...)
+		var read int64
+		for _, c := range chosen {
+			f := c.file
+			key := scrubbed{f.path, f.size, f.modified.UnixNano(), f.From < span.Expiring}
+			if sound[key] = sound[key] || s.sound[key]; sound[key] || f.imported() || read >= scrubBytes {
+				continue
+			}
+			read += f.size
+			failure := s.unlessRewritten(ctx, f, s.verify(ctx, f))
+			if sound[key] = failure == nil; errors.Is(failure, errDamaged) {
+				s.Log.Error("a file of the archive is damaged", "file", f.path, "error", failure)
+				all = append(all, c.Extent)
+			} else if failure != nil && !errors.Is(failure, fs.ErrNotExist) {
+				err = cmp.Or(err, failure)
+			}
+		}
+	}
+	s.sound = sound
+	return all, err
+}
+
+// verify compares all that a reader could need of a file with its checksums.
+func (a *Archive) verify(ctx context.Context, f file) error {
+	x, tail, err := a.readIndex(ctx, f, usualTail)
+	if err != nil {
+		return err
+	}
+	var buffer []byte
+	return a.readGroups(ctx, f, tail, x.Groups, &buffer, func(g *rowGroup, data []byte) error {
+		if err := pagesOf(g, data).err; err != nil {
+			return damaged("%v", err)
+		}
+		return nil
+	})
+}
+
+// WriteAgain is Write for a whole piece whose seconds may be in a damaged file.
+//
+// A file of a day comes before any piece, so the block is also put beside it, where the shorter one counts. The damaged file
+// stays until all of it has been replaced, since its other row groups may be the only copy of their readings.
+func (a *Archive) WriteAgain(ctx context.Context, b *past.Block) error {
+	files, err := a.list(ctx, a.dayFolder(b.Home, b.From))
+	if err == nil && slices.ContainsFunc(overlapping(b.Extent, files), func(f file) bool { return f.rank == recorded }) {
+		err = a.write(ctx, a.beside(files, b.Extent, recorded), b)
+	}
+	if err != nil {
+		return err
+	}
+	return a.Write(ctx, b) // which has the next compaction look at its hour
+}
