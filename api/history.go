@@ -91,7 +91,7 @@ type Adopted struct {
 	Bins         int            `json:"bins"`
 	ArchiveFiles int            `json:"archive_files"`
 	DaysLeft     int            `json:"days_left"`
-	NextMS       int64          `json:"next_ms" doc:"The from_ms of the next day."`
+	NextMS       int64          `json:"next_ms" doc:"The from_ms of the next request: the next day, or the same if there was time for only a part of it."`
 	Queries      []AdoptedQuery `json:"queries,omitempty" doc:"Those of the request whose generation is known, for the next day."`
 	LeftOut      Omissions      `json:"left_out,omitempty"`
 }

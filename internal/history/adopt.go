@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -37,13 +38,13 @@ func (h *History) End(ctx context.Context, midnight reading.Second) (end reading
 const Moved = "moved"
 
 // Adopt copies a day of another history in the same store. Heirs are the queries that get the bins, by the other's generations.
-// It leaves out those that an heir records itself, and those that only the other's masks hide.
-func (h *History) Adopt(ctx context.Context, other *History, midnight, length reading.Second, heirs map[uint64][]*view.Query) (none api.Adopted, err error) {
+// It leaves out those that an heir records itself, those that only the other's masks hide, and those of a time when this cluster may have been busy.
+func (h *History) Adopt(ctx context.Context, other *History, midnight, length reading.Second, heirs map[uint64][]*view.Query, busy ...past.Extent) (none api.Adopted, err error) {
 	const mostHeld = 8 << 20 // entries
 	if len(heirs) == 0 {
 		return none, nil
 	}
-	a := adoption{heirs: heirs, length: length, foreign: other.Cluster != h.Cluster}
+	a := adoption{heirs: heirs, length: length, busy: busy, foreign: other.Cluster != h.Cluster}
 	a.wouldShow = func(b *Bin) bool { return other.Masked.has(b) && !h.Masked.has(b) }
 	if a.foreign {
 		if err := h.copyNotes(ctx, other, midnight); err != nil {
@@ -87,6 +88,7 @@ type adoption struct {
 	api.Adopted
 	heirs     map[uint64][]*view.Query
 	length    reading.Second
+	busy      []past.Extent
 	foreign   bool            // they are another cluster's
 	wouldShow func(*Bin) bool // a row that the other masks, if it were copied
 
@@ -108,7 +110,7 @@ func (a *adoption) take(b *Bin) {
 		a.awaited.dueMS = b.NextDueMS
 	}
 	for _, q := range a.heirs[b.Generation] {
-		if a.wouldShow(b) || b.Start() >= q.FirstBin(a.length) {
+		if a.wouldShow(b) || a.overlaps(q, b.Start()) {
 			continue
 		}
 		copied := b.clone()
@@ -124,6 +126,11 @@ func (a *adoption) take(b *Bin) {
 	}
 }
 
+// overlaps reports whether an heir's own cluster may have readings of a bin.
+func (a *adoption) overlaps(heir *view.Query, start reading.Second) bool {
+	return start >= heir.FirstBin(a.length) || slices.ContainsFunc(a.busy, func(e past.Extent) bool { return e.From < start+a.length && start < e.To })
+}
+
 // countBin notes which heirs will not answer with the last bin's readings. Within a cluster, they get the rest from the mergers.
 func (a *adoption) countBin() {
 	for _, q := range a.heirs[a.bin.generation] {
@@ -132,7 +139,7 @@ func (a *adoption) countBin() {
 		case !a.foreign || !a.hasReadings:
 		case a.isMasked:
 			o.Reason = api.OmittedMasked
-		case a.bin.startMS >= q.FirstBin(a.length).Millis():
+		case a.overlaps(q, reading.SecondOf(a.bin.startMS)):
 			o.Reason = api.OmittedOverlap
 		case a.awaited.dueMS != 0:
 			o.Reason = api.OmittedUnfinished

@@ -21,13 +21,13 @@ func (files *adoptedFiles) note(b *past.Block, first reading.Second) {
 }
 
 // lacking returns a block that says which seconds of an extent lack a later grace.
-func (files adoptedFiles) lacking(own past.Extent) *past.Block {
+func (files adoptedFiles) lacking(own past.Extent, whole importedSeconds) *past.Block {
 	var notes past.Notebook
 	for _, f := range files {
 		for _, g := range f.Later {
 			from, to := max(own.From, f.From, g.From), min(own.To, f.To)
 			for i, has := range files.have(g, g.Due(from), g.Due(to)) {
-				if !has {
+				if !has && !whole.has(from+reading.Second(i)) {
 					notes.Add(from+reading.Second(i), past.Fact{Kind: past.Missing, Cell: past.AllCells, Part: 1 / float64(1+len(f.Later)), Group: own.Home})
 				}
 			}

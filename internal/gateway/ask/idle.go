@@ -2,27 +2,146 @@ package ask
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/quantile/area"
 )
 
-// IdleUntil returns up to where, from one second to at most another, the whole city is known to have no reading for good.
-// It asks about longer and longer windows, and then shorter ones, so that it reads few readings.
-func (s *Source) IdleUntil(ctx context.Context, from, to reading.Second) reading.Second {
-	box := s.Archive.City.Grid.Box
-	west, south, east, north := box.Min.X-1, box.Min.Y-1, box.Max.X+1, box.Max.Y+1
-	everything := &view.Query{Spec: view.Spec{Area: area.Area{{{{X: west, Y: south}, {X: east, Y: south}, {X: east, Y: north}, {X: west, Y: north}}}}}}
-	for length := reading.Second(1); from < to; {
-		w := Window{from, min(to, from+length)}
-		a, err := s.Answer(ctx, Question{Query: everything, Period: w}, func(float64) {})
-		if err == nil && a[0].Complete() && !a[0].MayGrow && a[0].Count == 0 {
-			from, length = w.End, min(2*length, past.Hour)
+// Idle returns, in order, the stretches of a span in which the whole city is known to have no reading for good. An older cluster's may be adopted for those.
+//
+// Any but the one at the span's start lasted a bin at least, and was fully observed. Senders may have moved here by then,
+// and an outage would leave both clusters without their readings.
+func (s *Source) Idle(ctx context.Context, from, to reading.Second) ([]past.Extent, error) {
+	noted, err := s.idleNotes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	idle, err := s.searchIdle(ctx, from, to+reading.Second(s.Archive.City.HistoryBinS), noted, true)
+	return past.Common(idle, []past.Extent{{From: from, To: to}}), err
+}
+
+// finalBefore returns the first second to which a grace can still add, or has only just ceased to.
+func (s *Source) finalBefore() reading.Second {
+	end := s.Open
+	for _, g := range s.Archive.City.Schedule.Later() {
+		end = min(end, max(g.From, s.Open-1-g.Delay))
+	}
+	return end
+}
+
+// What is known of a second. The greater stands.
+const (
+	quiet = iota
+	unobserved
+	maybeBusy
+	notedIdle
+)
+
+type idleSearch struct {
+	*Source
+	from    reading.Second
+	unused  bool // no sender had come before the span
+	mu      sync.Mutex
+	seconds []byte
+}
+
+// searchIdle reads more and more homes at a time, and of each only what may still be idle. So it reads little of a busy city.
+func (s *Source) searchIdle(ctx context.Context, from, to reading.Second, noted []past.Extent, unused bool) ([]past.Extent, error) {
+	search := &idleSearch{Source: s, from: from, unused: unused, seconds: make([]byte, max(0, min(to, s.finalBefore())-from))}
+	for _, e := range noted {
+		search.mark(e.From, e.To, notedIdle)
+	}
+	l, err := s.list(ctx)
+	homes := s.Archive.City.Stations
+	for n, retries := 1, 4; len(homes) > 0 && err == nil; n = min(2*n, readsOfScan, len(homes)) {
+		dues := search.dues()
+		reads, readCtx := errgroup.WithContext(ctx)
+		for i := 0; i < n && len(dues) > 0; i++ {
+			reads.Go(func() error {
+				return inTurn(readCtx, func() error { return search.readHome(readCtx, l, homes[i].ID, dues) })
+			})
+		}
+		if err = reads.Wait(); errors.Is(err, fs.ErrNotExist) && retries > 0 { // A file has been compacted.
+			retries--
+			l, err = s.list(ctx)
 		} else {
-			to, length = w.End-1, (w.End-w.Start)/2
+			homes = homes[n:]
 		}
 	}
-	return from
+	if err != nil {
+		return nil, err
+	}
+	return search.stretches(), nil
+}
+
+func (s *idleSearch) mark(from, to reading.Second, state byte) {
+	for i := max(0, from-s.from); i < min(to-s.from, reading.Second(len(s.seconds))); i++ {
+		s.seconds[i] = max(s.seconds[i], state)
+	}
+}
+
+// stretches returns those that may be idle, by what has been read.
+func (s *idleSearch) stretches() (all []past.Extent) {
+	start := 0
+	for i := range len(s.seconds) + 1 {
+		if i < len(s.seconds) && s.seconds[i] != maybeBusy && (s.seconds[i] != unobserved || start == 0 && s.unused) {
+			continue
+		}
+		if i-start >= s.Archive.City.HistoryBinS || start == 0 && i > 0 {
+			all = append(all, past.Extent{From: s.from + reading.Second(start), To: s.from + reading.Second(i)})
+		}
+		start = i + 1
+	}
+	return all
+}
+
+// dues returns the due seconds that are yet to be looked at, in extents of no more than an hour.
+func (s *idleSearch) dues() (all []past.Extent) {
+	var next reading.Second
+	for _, e := range s.stretches() {
+		for second := e.From; second < e.To; second++ {
+			last := min(s.Archive.City.Schedule.Last().Due(second), s.Open-1)
+			for next = max(next, second); next <= last && s.seconds[second-s.from] != notedIdle; next++ {
+				if n := len(all); n > 0 && all[n-1].To == next && next%past.Hour != 0 {
+					all[n-1].To++
+				} else {
+					all = append(all, past.Extent{From: next, To: next + 1})
+				}
+			}
+		}
+	}
+	return all
+}
+
+func (s *idleSearch) readHome(ctx context.Context, l *archive.Listing, home city.StationID, dues []past.Extent) error {
+	adopted, err := l.Adopted(ctx, home, s.from, dues[len(dues)-1].To)
+	take := func(b *past.Block) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, c := range b.Cells {
+			for second := range b.Seconds(c) {
+				if !past.Has(adopted, second) {
+					s.mark(second, second+1, maybeBusy)
+				}
+			}
+		}
+		for _, n := range b.Notes {
+			for _, e := range past.Without([]past.Extent{{From: max(n.From, b.From) - n.Delay, To: min(n.To, b.To) - n.Delay}}, adopted) {
+				s.mark(e.From, e.To, map[past.Kind]byte{past.Missing: maybeBusy, past.Unobserved: unobserved}[n.Kind])
+			}
+		}
+	}
+	c := s.Archive.City
+	for i := 0; i < len(dues) && err == nil && len(c.CellsOf(home)) > 0; i++ {
+		want := archive.Want{Extent: past.Extent{Home: home, From: dues[i].From, To: dues[i].To}, Cells: c.CellsOf(home)}
+		err = s.read(ctx, l, want, past.Bounds{Box: c.Grid.Box, Sectors: ^reading.Sectors(0)}, take)
+	}
+	return err
 }

@@ -2,7 +2,6 @@ package ask
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/gridline/gridline/internal/history"
@@ -15,7 +14,7 @@ import (
 type importedSeconds []past.Extent
 
 func (seconds importedSeconds) has(s reading.Second) bool {
-	return slices.ContainsFunc(seconds, func(e past.Extent) bool { return e.From <= s && s < e.To })
+	return past.Has(seconds, s)
 }
 
 // importedAround returns those that may have a grace which counts in an extent.
@@ -29,10 +28,10 @@ type importedBins struct {
 	starts sync.Map
 }
 
-// add leaves out a bin in which an adopted overlap ends, since the rest of that has its later graces.
+// add leaves out a bin in which an adopted overlap begins or ends, since the rest of that has its later graces.
 func (b *importedBins) add(seconds importedSeconds) {
 	for _, e := range seconds {
-		for start := e.From / b.length * b.length; start+b.length <= e.To; start += b.length {
+		for start := (e.From + b.length - 1) / b.length * b.length; start+b.length <= e.To; start += b.length {
 			b.starts.Store(start, true)
 		}
 	}

@@ -191,7 +191,7 @@ func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*
 			want.To = min(end, past.HourOf(want.From)+past.Hour)
 			err = s.read(ctx, l, want, sel.survey.Bounds(want.Home), func(b *past.Block) { adopted.note(b, s.Cluster.First); tally.Add(b) })
 		}
-		tally.Add(adopted.lacking(own))
+		tally.Add(adopted.lacking(own, imported))
 		if !errors.Is(err, fs.ErrNotExist) || try == mostTries {
 			return tally, err
 		}

@@ -87,12 +87,13 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 		h.releaseQuota(ctx)
 		return nil, err
 	}
-	// Only the archive knows of the time before the cluster was started, which is a grace after its first second. And it is the quicker for a long window.
+	// Only the archive knows of the time before the cluster was started, which is a grace after its first second, and of an adopted overlap. And it is the quicker for a long window.
 	// If its store fails or hangs, the stations still have their own readings. A window up to now is then answered as a live one is.
 	const longWindow = 120
 	window := ask.Window{Start: q.FirstEnd - reading.Second(q.Window), End: q.FirstEnd}
 	early, _ := inspect(h.backend, func(node.Now) bool {
-		return window.Start-reading.Second(c.Schedule.First()/time.Second) < h.backend.View().Cluster.First
+		cluster := &h.backend.View().Cluster
+		return window.Start < max(cluster.First+reading.Second(c.Schedule.First()/time.Second), cluster.AdoptedTo)
 	})
 	state := h.backend.archive()
 	needed := !retained || state.On() && early && in.Body.EndMS != 0

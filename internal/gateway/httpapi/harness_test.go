@@ -186,6 +186,10 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 		out.Failure = control.ErrNotFound
 	case in.WriteRecord != nil:
 		out.Failure = r.swap(in.WriteRecord)
+	case in.AdoptedTo != 0:
+		cluster := r.view.Cluster
+		cluster.AdoptedTo = max(cluster.AdoptedTo, in.AdoptedTo)
+		r.commit(&view.Update{Cluster: &cluster})
 	case in.Status:
 		out.Status = &api.ClusterStatus{Leader: "leader", TimeMS: testStart.Millis()}
 		out.StationTimeMS = r.stationTimeMS

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -12,9 +11,9 @@ import (
 	"github.com/gridline/gridline/internal/gateway/ask"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/node"
 )
 
 var (
@@ -37,7 +36,7 @@ func (h *historyHandlers) adopt(ctx context.Context, in *struct{ Body api.Adopti
 	if err != nil {
 		return nil, err
 	}
-	a := adoption{Adoption: &in.Body, to: to, backend: h.backend, mergers: h.mergers}
+	a := adoption{Adoption: &in.Body, to: to, backend: h.backend, ownPast: h.ownPast}
 	done, err := useStore(ctx, h, a.run)
 	h.noteChange()
 	switch {
@@ -55,86 +54,42 @@ type adoption struct {
 	*api.Adoption
 	to      *destination
 	backend *backend
-	mergers ask.Mergers
+	ownPast func() *ask.Source
 }
 
 func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Adopted, err error) {
 	other := &history.History{Store: kept.Store, Cluster: a.Cluster, Log: kept.Log}
 	readings := archive.Adoption{Other: &archive.Archive{Store: kept.Store, Cluster: a.Cluster, Log: kept.Log}, Before: a.to.cluster.First}
+	readings.Deadline = time.Now().Add(storeTimeout / 2)
 	days, err := a.days(ctx, other, readings.Other)
 	if err != nil || len(days) == 0 {
 		return done, err
 	}
 	done.DaysLeft, done.NextMS = len(days)-1, days[0].Millis()+dayMS
 	heirs, err := a.heirs(ctx, other, &done)
+	var busy []past.Extent
 	if err == nil && a.Cluster != kept.Cluster {
-		if err = a.carryMasks(ctx, kept, other); err == nil {
-			err = a.stopAtOwnReadings(ctx, other, days[0], heirs)
+		if err = a.carryMasks(ctx, kept, other); err == nil && len(heirs) > 0 {
+			busy, err = a.busy(ctx, other, days[0])
 		}
 	}
 	var bins, files api.Adopted
-	if err == nil {
-		bins, err = kept.Adopt(ctx, other, days[0], a.to.Bin, heirs)
-	}
 	if err == nil && a.Archive {
 		readings.Midnight, readings.Masked = days[0], other.Masked
-		readings.IdleUntil = func(from, to reading.Second) reading.Second { return a.idleUntil(ctx, from, to) }
-		files, err = a.to.archive.Adopt(ctx, readings)
+		readings.Idle = func(from, to reading.Second) ([]past.Extent, error) { return a.claimIdle(ctx, from, to) }
+		if files, err = a.to.archive.Adopt(ctx, readings); errors.Is(err, archive.ErrOutOfTime) {
+			done.DaysLeft, done.NextMS = len(days), days[0].Millis()
+			return done, nil
+		}
+	}
+	if err == nil {
+		bins, err = kept.Adopt(ctx, other, days[0], a.to.Bin, heirs, busy...)
 	}
 	done.Bins, done.ArchiveFiles = bins.Bins, files.ArchiveFiles
 	for _, o := range slices.Concat(bins.LeftOut, files.LeftOut) {
 		done.LeftOut.Add(o)
 	}
 	return done, err
-}
-
-// stopAtOwnReadings keeps the heirs from taking a day's bins beyond where this cluster is known to have been idle.
-// The other may have run on after its senders had moved, and its bins lack what they sent here.
-func (a *adoption) stopAtOwnReadings(ctx context.Context, other *history.History, midnight reading.Second, heirs map[uint64][]*view.Query) error {
-	if len(heirs) == 0 || midnight.Millis()+dayMS <= a.to.cluster.First.Millis() {
-		return nil
-	}
-	from, err := a.to.archive.OwnFrom(ctx, midnight, a.to.cluster.First)
-	to, failure := other.End(ctx, midnight)
-	if err = cmp.Or(err, failure); err != nil || to <= from {
-		return err
-	}
-	lastBin := a.idleUntil(ctx, from, to) - a.to.Bin
-	for _, queries := range heirs {
-		for i, q := range queries {
-			queries[i] = &view.Query{ID: q.ID, Key: q.FirstKey(), Created: min(q.FirstCreated(), lastBin.Millis())}
-		}
-	}
-	return nil
-}
-
-// source returns this cluster's past, with or without an archive, or nil while the gateway is not ready.
-func (a *adoption) source() *ask.Source {
-	s, _ := inspect(a.backend, func(now node.Now) *ask.Source {
-		if a.backend.Ready(now) != nil {
-			return nil
-		}
-		return ask.SourceOf(a.backend.View(), a.to.archive.Store, a.to.archive.Log, a.backend.Millis(now), a.mergers)
-	})
-	if s != nil && !s.Cluster.Archive.On() {
-		s.Cluster.Archive.Before = s.Open // The stations keep nothing beyond the retention.
-	}
-	return s
-}
-
-// idleUntil first waits for the seal of the seconds, since a new cluster with a long grace may still take readings for them.
-func (a *adoption) idleUntil(ctx context.Context, from, to reading.Second) reading.Second {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout/2)
-	defer cancel()
-	s := a.source()
-	for s != nil && s.SealsSoon(to) && sleep(ctx, 100*time.Millisecond) {
-		s = a.source()
-	}
-	if s == nil {
-		return from
-	}
-	s.Patience = 5 * time.Second
-	return s.IdleUntil(ctx, from, to)
 }
 
 // days returns the midnights of those that are still to be copied, in order.

@@ -9,7 +9,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/past"
@@ -136,7 +135,6 @@ func TestNoBinIsAdoptedOfATimeInWhichTheNewClusterSavedReadings(t *testing.T) {
 }
 
 func TestAShortWindowInAnAdoptedOverlapHasItsReadings(t *testing.T) {
-	known.Bug(t, "clusters-that-overlap-keep-two-archives")
 	r, first, bin := newOverlappingHarness(t)
 	r.must(errorOf(r.client(0).Adopt(t.Context(), api.Adoption{Cluster: "old", Archive: true})))
 	r.answerFromStations(int(first+bin-testStart), 1234)
@@ -147,7 +145,6 @@ func TestAShortWindowInAnAdoptedOverlapHasItsReadings(t *testing.T) {
 }
 
 func TestBinsAreAdoptedOnceTheNewClusterIsIdleAgain(t *testing.T) {
-	known.Bug(t, "a-cluster-that-stood-by-adopts-too-few-bins")
 	r, first, bin := newOverlappingHarness(t)
 	own := archive.Archive{Store: &r.files, Cluster: "test", City: r.view.City}
 	for _, b := range past.Blocks(own.City, first+2*bin, testStart, nil) {

@@ -85,6 +85,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	go s.alerts.watchRelief()
 	go questions.keepBackfilling()
 	go questions.keepArchiveTidy()
+	go questions.history.keepNotingIdleTime()
 	go history.keepCompacting()
 	go history.keepStoringMasks()
 	if s, ok := o.History.(storeOnDisk); ok {

@@ -5,9 +5,9 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -117,7 +117,6 @@ func TestTheTimeBetweenTwoClustersIsMissingAlsoWithinOneBin(t *testing.T) {
 }
 
 func TestReadingsWithLaterGracesAreAdoptedWhereTheNewClusterWasIdle(t *testing.T) {
-	known.Bug(t, "clusters-that-overlap-keep-two-archives")
 	old, f := newFixture(t), newFixture(t)
 	old.Cluster, f.dir, f.Store = "old", old.dir, old.Store
 	b := old.block(midnight, midnight+past.Hour, 500)
@@ -125,7 +124,7 @@ func TestReadingsWithLaterGracesAreAdoptedWhereTheNewClusterWasIdle(t *testing.T
 	old.must(old.Write(t.Context(), b))
 	idle := func(_, to reading.Second) reading.Second { return to }
 	f.must(f.Write(t.Context(), &past.Block{Extent: past.Extent{From: midnight + 2700, To: midnight + past.Hour}}))
-	_, err := f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: midnight, Before: midnight + 2700, IdleUntil: idle})
+	_, err := f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: midnight, Before: midnight + 2700, Idle: idleUntil(idle)})
 	f.must(err)
 	if got, _, _ := f.readAll(firstHour); len(got) != len(old.given) {
 		t.Errorf("it has %d of %d readings", len(got), len(old.given))
@@ -187,11 +186,32 @@ func TestAnOverlapDoesNotReplaceWhatTheDayBeforeHadDueInIt(t *testing.T) {
 			return to
 		}
 		for _, start := range []reading.Second{midnight - day, midnight} {
-			_, err = f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: start, Before: midnight - 900, IdleUntil: idle})
+			_, err = f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: start, Before: midnight - 900, Idle: idleUntil(idle)})
 			f.must(err)
 		}
 		if got, _, _ := f.readAll(firstHour); !same(got, want) {
 			t.Errorf("it has %d readings for %d; idle before midnight: %v", len(got), len(want), idleBefore)
 		}
+	}
+}
+
+// idleUntil returns an Adoption.Idle that knows of one stretch at most, at the start of each span.
+func idleUntil(end func(from, to reading.Second) reading.Second) func(from, to reading.Second) ([]past.Extent, error) {
+	return func(from, to reading.Second) ([]past.Extent, error) {
+		return past.Common([]past.Extent{{From: from, To: to}}, []past.Extent{{To: end(from, to)}}), nil
+	}
+}
+
+func TestAnAdoptionThatRunsOutOfTimeIsFinishedByTheNext(t *testing.T) {
+	old, f := newFixture(t), newFixture(t)
+	old.Cluster, f.dir, f.Store = "old", old.dir, old.Store
+	old.writePieces(midnight, midnight+past.Hour, 500)
+	for _, want := range []error{ErrOutOfTime, ErrOutOfTime, ErrOutOfTime, nil} {
+		if _, err := f.Adopt(t.Context(), Adoption{Other: old.Archive, Midnight: midnight, Before: midnight + day, Deadline: time.Unix(1, 0)}); !errors.Is(err, want) {
+			t.Fatalf("got %v for %v", err, want)
+		}
+	}
+	if !same(f.inDays(), old.given) {
+		t.Errorf("it has %d of %d readings", len(f.inDays()), len(old.given))
 	}
 }

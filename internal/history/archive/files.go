@@ -33,7 +33,7 @@ type file struct {
 	modified time.Time
 }
 
-// A rank says which readings stand, where files differ. Those of one rank have the same. One above recorded is overIdle, or the version of an import.
+// A rank says which readings stand, where files differ. Those of one rank have the same. One above recorded is that of an overlap, or the version of an import.
 type rank int64
 
 const (
@@ -134,10 +134,20 @@ func choose(e past.Extent, files []file) (chosen []choice, gaps []past.Extent) {
 				chosen = append(chosen, choice{past.Extent{Home: e.Home, From: max(gap.From, f.From), To: min(gap.To, f.To)}, f})
 			}
 		}
-		gaps = without(gaps, []past.Extent{f.Extent})
+		gaps = past.Without(gaps, []past.Extent{f.Extent})
 	}
 	slices.SortFunc(chosen, func(a, b choice) int { return cmp.Compare(a.From, b.From) })
 	return chosen, gaps
+}
+
+// extentsOf returns those of the choices whose files are of some kind.
+func extentsOf(chosen []choice, is func(file) bool) (extents []past.Extent) {
+	for _, c := range chosen {
+		if is(c.file) {
+			extents = append(extents, c.Extent)
+		}
+	}
+	return extents
 }
 
 func overlapping(e past.Extent, files []file) (found []file) {

@@ -70,14 +70,9 @@ func (l *Listing) filesOf(ctx context.Context, e past.Extent) ([]file, error) {
 // Imported returns, in order, those of a home's seconds in a span that are taken from imports.
 //
 // An import has all readings of its seconds, whenever they came. So what any other file has of them in a later grace must not be counted, nor missed.
-func (l *Listing) Imported(ctx context.Context, home city.StationID, from, to reading.Second) (imported []past.Extent, _ error) {
+func (l *Listing) Imported(ctx context.Context, home city.StationID, from, to reading.Second) ([]past.Extent, error) {
 	chosen, _, err := l.chooseOverDays(ctx, home, from, to)
-	for _, c := range chosen {
-		if c.file.imported() {
-			imported = append(imported, c.Extent)
-		}
-	}
-	return imported, err
+	return extentsOf(chosen, file.imported), err
 }
 
 // chooseOverDays is choose for a span of any length.
@@ -151,7 +146,7 @@ func (a *Archive) read(ctx context.Context, f file, want *Want, take func(*past.
 	if err != nil {
 		return err
 	}
-	if f.imported() { // It has nothing of earlier seconds, though their later graces were due in it.
+	if f.rank > overIdle { // An import has nothing of earlier seconds, though their later graces were due in it.
 		notes = append(notes, slices.DeleteFunc(past.Throughout(want.Extent, a.City.Schedule, past.Missing), func(n past.Note) bool { return n.Delay == 0 })...)
 	}
 	take(&past.Block{Extent: want.Extent, Notes: notes, Later: x.Later})

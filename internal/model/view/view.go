@@ -52,6 +52,8 @@ type Cluster struct {
 	ArchiveLead ArchiveLead `cbor:",omitzero"`
 	// Recorded is a due second before which history needs no frames. It is 0 until mergers have reported one.
 	Recorded reading.Second `cbor:",omitempty"`
+	// AdoptedTo is the second before which the archive may have another cluster's readings, which the stations lack.
+	AdoptedTo reading.Second `cbor:",omitempty"`
 
 	// Neighbourhood is how many of its nearest neighbours a station hears of. With 0 it hears of all.
 	Neighbourhood int `cbor:",omitempty"`
@@ -109,6 +111,7 @@ func (v *View) Apply(u *Update) error {
 	}
 	if u.Cluster != nil {
 		v.Cluster.Archive, v.Cluster.ArchiveLead, v.Cluster.Recorded = u.Cluster.Archive, u.Cluster.ArchiveLead, u.Cluster.Recorded
+		v.Cluster.AdoptedTo = u.Cluster.AdoptedTo
 		if err := v.addGraces(u.Cluster.AddedGraces); err != nil {
 			return err
 		}

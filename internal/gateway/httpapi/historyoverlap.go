@@ -1,0 +1,95 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/gridline/gridline/internal/gateway/ask"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// busy returns those of the seconds of the other's bins of a day in which this cluster is not known to have been idle.
+// The other may have run on after its senders had moved, and its bins lack what they sent here.
+func (a *adoption) busy(ctx context.Context, other *history.History, midnight reading.Second) ([]past.Extent, error) {
+	from := max(midnight, a.to.cluster.First)
+	if from.Millis() >= midnight.Millis()+dayMS {
+		return nil, nil
+	}
+	to, err := other.End(ctx, midnight)
+	if err != nil || to <= from {
+		return nil, err
+	}
+	idle, err := a.idle(ctx, from, to)
+	return past.Without([]past.Extent{{From: from, To: to}}, idle), err
+}
+
+// claimIdle is idle, and has all gateways answer for that time from the archive, since the stations will lack its readings.
+func (a *adoption) claimIdle(ctx context.Context, from, to reading.Second) ([]past.Extent, error) {
+	idle, err := a.idle(ctx, from, to)
+	if len(idle) == 0 {
+		return nil, err
+	}
+	if _, err := a.backend.control.Call(ctx, &control.Request{AdoptedTo: idle[len(idle)-1].To}); err != nil {
+		return nil, err
+	}
+	return idle, a.backend.catchUp(ctx)
+}
+
+// idle first waits for the seal of the seconds, since a new cluster with a long grace may still take readings for them.
+// If it cannot tell in time, none are known to be idle.
+func (a *adoption) idle(ctx context.Context, from, to reading.Second) ([]past.Extent, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout/2)
+	defer cancel()
+	s := a.ownPast()
+	for s != nil && s.SealsSoon(to) && sleep(ctx, 100*time.Millisecond) {
+		s = a.ownPast()
+	}
+	if s == nil {
+		return nil, nil
+	}
+	idle, err := s.Idle(ctx, from, to)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, nil
+	}
+	return idle, err
+}
+
+// ownPast returns the cluster's, with or without an archive, or nil while the gateway is not ready.
+func (h *historyHandlers) ownPast() *ask.Source {
+	s, _ := inspect(h.backend, func(now node.Now) *ask.Source {
+		if h.store == nil || h.backend.Ready(now) != nil {
+			return nil
+		}
+		return ask.SourceOf(h.backend.View(), h.store, h.log, h.backend.Millis(now), h.mergers)
+	})
+	if s == nil {
+		return nil
+	}
+	if s.Patience = 5 * time.Second; !s.Cluster.Archive.On() {
+		s.Cluster.Archive.Before = s.Open // The stations need keep nothing beyond the retention.
+	}
+	return s
+}
+
+// keepNotingIdleTime does that while there is no archive to tell it.
+func (h *historyHandlers) keepNotingIdleTime() {
+	const longestPause = 5 * time.Minute
+	var standby ask.Standby
+	for last := time.Now(); sleep(h.ctx, time.Second); {
+		c, err := h.backend.city()
+		if err != nil || time.Since(last) < min(time.Duration(c.RetentionS)*time.Second/4, longestPause) {
+			continue
+		}
+		if s := h.ownPast(); s != nil && !s.Cluster.Archive.On() {
+			ctx, cancel := context.WithTimeout(h.ctx, storeTimeout)
+			_ = standby.Note(ctx, s) // Mergers report a store that fails, and the next try covers this one's time.
+			cancel()
+		}
+		last = time.Now()
+	}
+}
