@@ -5,41 +5,103 @@ import (
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/area"
 )
 
 // masks are those of all groups. Mergers apply them, but one that does not hear the coordinators goes on counting the masked seconds.
 type masks struct {
 	byGroup map[city.StationID]view.Masks
 	changes int
+	reaches map[city.StationID]*reach // those that have been needed since any group changed
+
+	// From the best informed merger, since the gateway may not hear the coordinators either.
+	heard        []view.Span
+	heardChanges int
+}
+
+// A reach is where a group may have saved readings: in its home's cells, and in those of each home that has ever lent it slots.
+type reach struct {
+	homes   map[city.StationID]bool
+	box     grid.Box
+	touches map[uint64]bool // by a query's key
 }
 
 func (m *masks) apply(groups map[city.StationID]view.Group) {
 	for id, g := range groups {
-		if more := g.Masks.Changes - m.byGroup[id].Changes; more > 0 {
+		if m.reaches = nil; g.Masks.Changes > m.byGroup[id].Changes {
 			if m.byGroup == nil {
 				m.byGroup = map[city.StationID]view.Masks{}
 			}
-			m.byGroup[id], m.changes = g.Masks, m.changes+more
+			m.byGroup[id], m.changes = g.Masks, m.changes+g.Masks.Changes-m.byGroup[id].Changes
 		}
 	}
 }
 
-// overlap reports whether any group has a masked second from one up to an end.
-func (m *masks) overlap(from, end reading.Second) bool {
-	for _, group := range m.byGroup {
-		if slices.ContainsFunc(group.Spans, func(s view.Span) bool { return s.From < end && from <= s.Through }) {
+// HeardMasks returns the seconds that are masked in some group, if a merger knows of later changes than the view.
+func (g *Gateway) HeardMasks() []view.Span {
+	if g.masks.heardChanges <= g.masks.changes {
+		return nil
+	}
+	return g.masks.heard
+}
+
+// mayBeMasked reports whether a window of a query may need a masked second.
+func (g *Gateway) mayBeMasked(q *view.Query, end reading.Second) bool {
+	overlaps := func(s view.Span) bool { return s.From < end && end-reading.Second(q.Window) <= s.Through }
+	for id, group := range g.masks.byGroup {
+		if slices.ContainsFunc(group.Spans, overlaps) && g.masks.reachOf(g.view, id).has(g.view.City, q) {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(g.HeardMasks(), overlaps) // The view is too old to tell who has lent to whom.
+}
+
+func (m *masks) reachOf(v *view.View, group city.StationID) *reach {
+	if r := m.reaches[group]; r != nil {
+		return r
+	}
+	whole := v.City.Grid.Box
+	r := &reach{homes: map[city.StationID]bool{}, box: grid.Box{Min: whole.Max, Max: whole.Min}, touches: map[uint64]bool{}}
+	for _, s := range v.City.Stations {
+		if s.ID == group || slices.Contains(v.Groups[s.ID].Destinations, group) {
+			r.homes[s.ID] = true
+			for _, cell := range v.City.CellsOf(s.ID) {
+				r.box = r.box.Union(v.City.Grid.Bounds(cell))
+			}
+		}
+	}
+	if m.reaches == nil {
+		m.reaches = map[city.StationID]*reach{}
+	}
+	m.reaches[group] = r
+	return r
+}
+
+// has reports whether a query touches any of its cells.
+func (r *reach) has(c *city.City, q *view.Query) bool {
+	touches, known := r.touches[q.Key]
+	if known || !r.box.Overlaps(area.Bounds(q.Area)) {
+		return touches
+	}
+	for _, span := range area.NewCover(&c.Grid, q.Area).Spans() {
+		for cell := span.First; cell <= span.Last && !touches; cell++ {
+			touches = r.homes[c.Home(cell)]
+		}
+	}
+	r.touches[q.Key] = touches
+	return touches
 }
 
 // unmasked returns a batch's answers, without the complete ones that may count a masked second.
 func (g *Gateway) unmasked(b *wire.Answers) (kept []byte) {
-	if b.MaskChanges >= g.masks.changes {
+	if b.MaskChanges > g.masks.heardChanges {
+		g.masks.heard, g.masks.heardChanges = b.Masked, b.MaskChanges
+	}
+	if b.MaskChanges >= max(g.masks.changes, g.masks.heardChanges) {
 		return b.Answers
 	}
 	var p answer.Packed
@@ -50,11 +112,11 @@ func (g *Gateway) unmasked(b *wire.Answers) (kept []byte) {
 			g.counts.Malformed++
 			break
 		}
-		r := *g.byKey.place(p.Query) // The merger's view is the older, so a query that is not here has ended.
-		if r == nil {
+		r := *g.byKey.place(p.Query)
+		if r == nil { // It has ended, or the gateway's view is too old as well. Then the window's length is unknown.
 			continue
 		}
-		if !g.masks.overlap(p.End-reading.Second(r.Window), p.End) || p.Unpack(&a) == nil && (a.Status == answer.Incomplete || a.Status == answer.Skipped) {
+		if !g.mayBeMasked(&r.Query.Query, p.End) || p.Unpack(&a) == nil && (a.Status == answer.Incomplete || a.Status == answer.Skipped) {
 			kept = p.AppendAfter(kept, nil)
 		}
 	}

@@ -3,20 +3,21 @@ package gateway
 import (
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-func (h *harness) maskFirstSeconds() {
+var firstSeconds = view.Span{From: testStart, Through: testStart + 2}
+
+func (h *harness) maskFirstSeconds(group city.StationID) {
 	u := &view.Update{}
-	u.Groups.Put = map[city.StationID]view.Group{1: {Masks: view.Masks{}.With(view.Span{From: testStart, Through: testStart + 2}, true)}}
+	u.Groups.Put = map[city.StationID]view.Group{group: {Masks: view.Masks{}.With(firstSeconds, true)}}
 	h.applyView(u)
 }
 
 func TestAMergerThatHasNotHeardOfAMaskIsBelievedOnlyAboutOtherSeconds(t *testing.T) {
 	h, q, s := begin(t)
-	h.maskFirstSeconds()
+	h.maskFirstSeconds(0)
 	h.answer(11, 13, q)
 	masked, unaffected := incompleteAnswer(q, 11, 0.8, 1), completeAnswer(q, 12)
 	informed := h.batch(h.b, unaffected.Append(masked.Append(nil)))
@@ -27,11 +28,10 @@ func TestAMergerThatHasNotHeardOfAMaskIsBelievedOnlyAboutOtherSeconds(t *testing
 }
 
 func TestAMaskHoldsAtAGatewayThatHearsOfItFromOneMergerAlone(t *testing.T) {
-	known.Bug(t, "a-cut-off-gateway-and-merger-defeat-a-mask")
 	h, q, s := begin(t)
 	masked := incompleteAnswer(q, 11, 0.8, 1)
 	informed := h.batch(h.b, masked.Append(nil))
-	informed.MaskChanges = 1
+	informed.MaskChanges, informed.Masked = 1, []view.Span{firstSeconds}
 	h.deliver(h.b, &informed)
 	h.send(h.a, completeAnswer(q, 11))
 	h.until(17)
@@ -40,10 +40,19 @@ func TestAMaskHoldsAtAGatewayThatHearsOfItFromOneMergerAlone(t *testing.T) {
 
 // The query lies in a cell of group 0.
 func TestANewGatewayHasTheAnswersFromBeforeAnotherGroupsMask(t *testing.T) {
-	known.Bug(t, "a-mask-can-cost-other-queries-their-answers")
 	h, _, _ := begin(t)
-	h.maskFirstSeconds()
+	h.maskFirstSeconds(1)
 	h.restart()
 	h.until(13)
 	h.expect(h.subscribe(Subscription{}), "q ok 1-10")
+}
+
+func TestAMaskHoldsForTheCellsOfAHomeThatHasLentToItsGroup(t *testing.T) {
+	h, q, s := begin(t)
+	h.maskFirstSeconds(1)
+	h.applyView(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{0: {Destinations: []city.StationID{1}}}}})
+	h.send(h.a, completeAnswer(q, 11))
+	h.send(h.b, incompleteAnswer(q, 11, 0.8, 1))
+	h.until(17)
+	h.expect(s, "q incomplete 11")
 }

@@ -172,7 +172,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	regraced := m.applyGraces()
 	layoutsChanged := m.applyMasks(u.Groups.Put) || regraced || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
-	m.outbox.SetMaskChanges(now, m.allMaskChanges())
+	m.outbox.SetMaskChanges(now, m.allMaskChanges(), v)
 	if layoutsChanged {
 		m.applyLayouts()
 		m.fetcher.Need(m.neededGroups())

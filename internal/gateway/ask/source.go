@@ -68,6 +68,15 @@ func SourceOf(v *view.View, kept store.Store, log *slog.Logger, millis int64, me
 	return s
 }
 
+// MaskEverywhere adds masks whose groups are not known.
+func (s *Source) MaskEverywhere(spans []view.Span) {
+	for _, span := range spans {
+		for _, station := range s.Archive.City.Stations {
+			s.Masks[station.ID] = s.Masks[station.ID].With(span, true)
+		}
+	}
+}
+
 // SealsSoon reports whether some seconds before an end are not sealed, though they are over, or nearly so.
 func (s *Source) SealsSoon(end reading.Second) bool {
 	const nearly = 2

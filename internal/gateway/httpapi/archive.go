@@ -47,6 +47,7 @@ func (h *questionHandlers) source() (s *ask.Source, err error) {
 			return errors.New("this gateway has no store of history")
 		}
 		s = ask.SourceOf(v, h.history.store, h.history.log, h.backend.Millis(now), &h.mergers)
+		s.MaskEverywhere(h.backend.HeardMasks())
 		return nil
 	})
 	return s, err

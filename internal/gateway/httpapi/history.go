@@ -101,7 +101,7 @@ func (h *historyHandlers) open() (kept *history.History, c *city.City, err error
 		if h.store == nil || v == nil {
 			return errors.New("this gateway has no store of history")
 		}
-		kept, c = &history.History{Store: h.store, Cluster: v.Cluster.ID, Log: h.log, Masked: history.MaskedIn(v)}, v.City
+		kept, c = &history.History{Store: h.store, Cluster: v.Cluster.ID, Log: h.log, Masked: append(history.MaskedIn(v), h.backend.HeardMasks()...)}, v.City
 		return nil
 	})
 	return kept, c, err

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/trace"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -43,7 +44,7 @@ type Outbox struct {
 	sent        time.Duration
 	subscribers []subscriber
 	bulk        bool
-	maskChanges int
+	masks       masks
 	trace       *trace.Trace // of the answers that are being added
 }
 
@@ -52,7 +53,12 @@ type batch struct {
 	newest  reading.Second
 	answers []byte
 
-	maskChanges int
+	masks masks
+}
+
+type masks struct {
+	changes int
+	seconds []view.Span
 }
 
 type subscriber struct {
@@ -69,11 +75,11 @@ func New(env node.Env, run uint64, limit int) *Outbox {
 // Sealed notes a second that some group has sealed.
 func (o *Outbox) Sealed(s reading.Second) { o.newest = max(o.newest, s) }
 
-// SetMaskChanges says how many changes of masks the answers from now on obey.
-func (o *Outbox) SetMaskChanges(now node.Now, changes int) {
-	if changes != o.maskChanges {
+// SetMaskChanges says how many changes of masks the answers from now on obey. The view has those.
+func (o *Outbox) SetMaskChanges(now node.Now, changes int, v *view.View) {
+	if changes != o.masks.changes {
 		o.Flush(now)
-		o.maskChanges = changes
+		o.masks = masks{changes, v.Masked()}
 	}
 }
 
@@ -103,7 +109,7 @@ func (o *Outbox) Flush(now node.Now) {
 	switch {
 	case len(o.next) > 0:
 		o.number++
-		o.batches = append(o.batches, batch{now.Mono, o.newest, slices.Clone(o.next), o.maskChanges})
+		o.batches = append(o.batches, batch{now.Mono, o.newest, slices.Clone(o.next), o.masks})
 		o.size += len(o.next)
 		o.next, o.last = o.next[:0], answer.Packed{}
 		o.broadcast(now, o.withTrace(now, o.batch(o.number)))
@@ -186,10 +192,10 @@ func (o *Outbox) oldest() uint64 { return o.number + 1 - uint64(len(o.batches)) 
 
 // position returns a batch without answers, which tells a gateway the oldest and newest batch numbers.
 func (o *Outbox) position() wire.Answers {
-	return wire.Answers{Run: o.run, Number: o.number, Oldest: o.oldest(), Newest: o.newest}
+	return wire.Answers{Run: o.run, Number: o.number, Oldest: o.oldest(), Newest: o.newest, MaskChanges: o.masks.changes, Masked: o.masks.seconds}
 }
 
 func (o *Outbox) batch(number uint64) wire.Answers {
 	b := o.batches[number-o.oldest()]
-	return wire.Answers{Run: o.run, Number: number, Oldest: o.oldest(), Newest: b.newest, Answers: b.answers, MaskChanges: b.maskChanges}
+	return wire.Answers{Run: o.run, Number: number, Oldest: o.oldest(), Newest: b.newest, Answers: b.answers, MaskChanges: b.masks.changes, Masked: b.masks.seconds}
 }

@@ -41,3 +41,22 @@ func (m Masks) With(span Span, masked bool) Masks {
 	}
 	return Masks{spans, m.Changes + 1}
 }
+
+// Masked returns a few spans, in order, that have every second which is masked in any group. If there are too many, the oldest are joined.
+func (v *View) Masked() (joined []Span) {
+	const most = 32
+	var all []Span
+	for _, g := range v.Groups {
+		all = append(all, g.Masks.Spans...)
+	}
+	slices.SortFunc(all, func(a, b Span) int { return cmp.Compare(b.Through, a.Through) })
+	for _, s := range all {
+		if n := len(joined); n == most || n > 0 && joined[n-1].From <= s.Through+1 {
+			joined[n-1].From = min(joined[n-1].From, s.From)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	slices.Reverse(joined)
+	return joined
+}
