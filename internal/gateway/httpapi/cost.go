@@ -108,11 +108,11 @@ func (b *backend) compileWithinLimits(ctx context.Context, id string, q api.Quer
 			return compiled, err
 		}
 	}
-	minCount := max(q.MinCount, b.leastCount(ctx))
+	least := b.leastCount(ctx)
 	principal.RunExpensive(func() {
 		if err = ctx.Err(); err == nil {
 			compiled, err = compile(id, q, areaField, c)
-			compiled.MinCount = minCount // its request keeps the one that was asked for
+			compiled.RaiseToFloor(least) // its request keeps the min_count that was asked for
 			b.recognize(&compiled)
 		}
 	})

@@ -221,7 +221,7 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	period.CutOff(c.Schedule, untilMS)
 	least := h.backend.leastCount(ctx)
 	for i := range queries {
-		queries[i].MinCount = max(queries[i].MinCount, least)
+		queries[i].RaiseToFloor(least)
 	}
 	asked, replyBytes, err := askOf(queries, r, period.Steps(), fields)
 	if err != nil {

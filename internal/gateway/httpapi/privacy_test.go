@@ -42,3 +42,26 @@ func TestRepeatingAnothersQueryNamesItsRealOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestUnderTheFloorAQuestionCannotTellOneReadingFromNone(t *testing.T) {
+	r, end := newHarnessWithTokens(t), testStart-60
+	r.mu.Lock()
+	cluster := r.view.Cluster
+	cluster.Archive, cluster.AdoptedTo = view.Archive{Days: 2, MinCount: 30, Before: end}, end
+	r.commit(&view.Update{Cluster: &cluster})
+	r.mu.Unlock()
+	r.must(r.gateways[0].catchUp(t.Context()))
+	r.archiveOneReading("test", end-60, end)
+	tenant := r.tenant("planner", api.Limits{})
+	for _, speed := range []float64{8, 10} { // The reading has 9.
+		q := api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 5, EndMS: end.Millis(), MinSpeedMPS: speed, MinCount: 30}
+		a, err := tenant.Ask(t.Context(), q)
+		if r.must(err); a.Status != api.Withheld {
+			t.Errorf("from %v m/s it is %s", speed, a.Status)
+		}
+		a, err = r.as("root").Ask(t.Context(), q)
+		if r.must(err); speed == 10 && a.Status != api.Empty {
+			t.Errorf("an administrator is told %s", a.Status)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -82,7 +83,8 @@ type measures map[string]*view.Spec
 
 func (m measures) like(s *view.Spec) *view.Spec {
 	const most = 4096
-	key := binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 64), s.MinCount), uint64(len(s.Quantiles)))
+	key := strconv.AppendBool(make([]byte, 0, 64), s.Floored)
+	key = binary.AppendUvarint(binary.AppendUvarint(key, s.MinCount), uint64(len(s.Quantiles)))
 	key = append(key, byte(s.Weight))
 	for _, quantile := range s.Quantiles {
 		key = binary.AppendUvarint(key, math.Float64bits(quantile))
@@ -94,7 +96,7 @@ func (m measures) like(s *view.Spec) *view.Spec {
 		if len(m) >= most {
 			clear(m)
 		}
-		m[string(key)] = &view.Spec{Quantiles: s.Quantiles, Thresholds: s.Thresholds, MinCount: s.MinCount, Filter: reading.Filter{Weight: s.Weight}}
+		m[string(key)] = &view.Spec{Quantiles: s.Quantiles, Thresholds: s.Thresholds, MinCount: s.MinCount, Floored: s.Floored, Filter: reading.Filter{Weight: s.Weight}}
 	}
 	return m[string(key)]
 }

@@ -30,7 +30,7 @@ func (c *coder) query(q *view.Query) {
 		number(c, n)
 	}
 	changed := q.Changed != nil
-	c.flags(&q.Confirmed, &q.Once, &q.Against, &q.NoHistory, &changed)
+	c.flags(&q.Confirmed, &q.Once, &q.Against, &q.NoHistory, &changed, &q.Floored)
 	c.spec(&q.Spec)
 	if changed && c.reading {
 		q.Changed = new(view.Change)

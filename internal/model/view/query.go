@@ -20,6 +20,8 @@ type Spec struct {
 	Epsilon   float64
 	Patience  int64  // milliseconds; see schedule.Schedule.Wait
 	MinCount  uint64 // an answer over fewer readings is withheld
+	// Floored withholds an answer over no reading too. Its maker is bound by archive_min_count, and could otherwise tell one from none.
+	Floored bool `cbor:",omitempty"`
 	reading.Filter
 
 	// Course is the centre lines of a corridor, if a reading is counted only when it heads along the nearest segment, or
@@ -32,6 +34,11 @@ type Spec struct {
 	NoHistory bool `cbor:",omitempty"`
 	// BackfillFrom is the start of a bin, back to which the query's history is made from the archive, or 0.
 	BackfillFrom reading.Second `cbor:",omitempty"`
+}
+
+// RaiseToFloor binds a query to a least count, unless that is 0.
+func (s *Spec) RaiseToFloor(least uint64) {
+	s.MinCount, s.Floored = max(s.MinCount, least), s.Floored || least > 1
 }
 
 // KeepsHistory reports whether the query's readings are summed in bins.

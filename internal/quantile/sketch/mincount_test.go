@@ -3,16 +3,15 @@ package sketch
 import (
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
 func TestUnderMinCountOneReadingLooksLikeNone(t *testing.T) {
-	known.Bug(t, "a-status-shows-a-lone-vehicle")
 	var w Window
 	var none, one answer.Answer
-	q := &view.Spec{MinCount: 30}
+	q := &view.Spec{}
+	q.RaiseToFloor(30)
 	w.Answer(q, &none)
 	w.AddEntries([]int32{1730}, []int64{1}, 0, Totals{Count: 1, Weight: 1, Sum: 1730})
 	if w.Answer(q, &one); none.Status != one.Status {

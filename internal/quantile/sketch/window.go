@@ -115,7 +115,7 @@ func (w *Window) Totals() Totals { return w.totals }
 // query. It appends to a's slices.
 func (w *Window) Answer(q *view.Spec, a *answer.Answer) {
 	switch t := w.totals; {
-	case t.Count > 0 && t.Count < q.MinCount:
+	case (t.Count > 0 || q.Floored) && t.Count < q.MinCount:
 		a.Status = answer.Withheld
 	case t.Weight == 0:
 		a.Status, a.Count, a.Standing = answer.Empty, t.Count, t.Standing
