@@ -19,7 +19,7 @@ components:
             - array
             - "null"
         next_ms:
-          description: The from_ms of the next day.
+          description: "The from_ms of the next request: the next day, or the same if there was time for only a part of it."
           format: int64
           type: integer
         queries:

@@ -44,7 +44,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Changes are lost if the witnesses and one coordinator all go back to old copies](witnesses-forget-with-a-coordinator.md)
 - [One machine's wrong clock deleted all history](wrong-clock-expires-history.md)
 - [`restore` refused rules whose selectors now need quotes](a-backups-selector-was-refused.md)
-- [A damaged file of the archive is not written again](a-damaged-archive-file-is-not-written-again.md) **Open.**
+- [A damaged file of the archive is not written again](a-damaged-archive-file-is-not-written-again.md)
 - [A group that stayed down held up a Kafka source's whole backlog](a-dead-group-held-up-the-backlog.md)
 - [A large open log could not be handed to the spare, or closed](a-large-open-log-could-not-be-handed-on.md)
 - [A committed Kafka transaction lost its readings beyond 1,048,576](a-large-transaction-was-cut-short.md)
@@ -70,7 +70,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Of two values for one flag or parameter, one was dropped](a-second-value-dropped-the-first.md)
 - [The Kafka source lost a district's readings once its five nearest stations were dead](a-source-knew-only-five-stations.md)
 - [A stop unmakes history, and a backlog never gets in](a-stop-unmakes-history.md)
-- [Adoption copies damage in the middle of a file unnoticed](adoption-copies-damage-unnoticed.md) **Open.**
+- [Adoption copies damage in the middle of a file unnoticed](adoption-copies-damage-unnoticed.md)
 - [An adopted overlap hid the new cluster's readings at midnight](an-adopted-overlap-hid-readings-at-midnight.md)
 - [An alert is posted before it is saved](an-alert-is-posted-before-it-is-saved.md) **Open.**
 - [An empty cluster's backup overwrote the one that was needed](an-empty-cluster-overwrote-the-last-backup.md)
@@ -83,13 +83,13 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [While the stations were down, the GTFS bridge missed versions of a slow feed](an-outage-slowed-the-bridges-polls.md)
 - [`apply` deleted a rule that was in the way](apply-deleted-a-rule-that-was-in-the-way.md)
 - [Files of the archive were overwritten, or removed before their successors were written](archive-files-were-overwritten-and-removed-too-soon.md)
-- [Clusters that overlap keep two archives](clusters-that-overlap-keep-two-archives.md) **Open.**
+- [Clusters that overlap keep two archives](clusters-that-overlap-keep-two-archives.md)
 - [In a compacted topic, the Kafka source could drop a committed transaction](compaction-dropped-a-transaction.md)
 - [Connectors never learnt a station's new address](connectors-kept-old-addresses.md)
 - [A fleet erased another with the same ids, and could not be added to it](fleets-with-the-same-ids.md)
 - [Forgetting the station that a power cut had killed left saved readings in doubt for good](forgetting-a-station-left-seconds-in-doubt.md)
 - [An emptied station was healthy before its last frames and its digests were on its disk](healthy-before-the-last-frames-were-synced.md)
-- [Without the archive, a long outage of the store loses bins](history-alone-keeps-no-frames.md) **Open.**
+- [Without the archive, a long outage of the store loses bins](history-alone-keeps-no-frames.md)
 - [Bins that could not be made again kept all later queries from theirs](hopeless-remakes-held-up-the-rest.md)
 - [A lost file of the archive was not written again, though stations still had its frames](lost-archive-files-were-never-written-again.md)
 - [Machines that were started in turn left a group's copies on one of them](machines-started-in-turn-left-copies-together.md)
@@ -179,7 +179,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A change of a query passed for the end of a jam](a-change-of-a-query-passed-for-the-end-of-a-jam.md)
 - [A change took a jam off the list](a-change-took-a-jam-off-the-list.md)
 - [A crawl hid behind a free lane](a-crawl-hides-behind-a-free-lane.md)
-- [A gateway and a merger that are both cut off defeat a mask](a-cut-off-gateway-and-merger-defeat-a-mask.md) **Open.**
+- [A gateway and a merger that are both cut off defeat a mask](a-cut-off-gateway-and-merger-defeat-a-mask.md)
 - [A cut-off gateway raised a false alarm that nobody resolved](a-cut-off-gateway-raised-an-endless-alarm.md)
 - [A gateway that had been cut off revived a jam that had ended](a-cut-off-gateway-revived-a-jam.md)
 - [A merger that was cut off from the coordinators defeated a mask](a-cut-off-merger-defeated-a-mask.md)
@@ -299,7 +299,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A stolen former member can forge a frame that has no chain](a-former-member-can-forge-a-frame-without-a-chain.md) **Open.**
 - [A token that may manage can empty the audit log](a-managing-token-can-empty-the-audit-log.md) **Open.**
 - [A subscriber that resumed after deletions crashed the gateway](a-resumed-stream-crashed-the-gateway.md)
-- [An answer's status shows a lone vehicle under the floor](a-status-shows-a-lone-vehicle.md) **Open.**
+- [An answer's status shows a lone vehicle under the floor](a-status-shows-a-lone-vehicle.md)
 - [A vehicle's id went into a station's log](a-topic-put-an-id-in-the-log.md)
 - [Access outlasts its removal](access-outlasts-its-removal.md) **Open.**
 - [After three coordinators became five, nodes that were not restarted were cut off](added-coordinators-were-strangers.md)
@@ -362,7 +362,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md) **Open.**
 - [Emptied stations did not copy the logs from before an upgrade](emptied-stations-did-not-copy-logs-from-before-an-upgrade.md)
 - [Subscriptions ended for good at their own token's limits](limits-ended-subscriptions.md)
-- [While the archive waits for one group, all stations keep their frames](one-group-makes-all-stations-keep-their-frames.md) **Open.**
+- [While the archive waits for one group, all stations keep their frames](one-group-makes-all-stations-keep-their-frames.md)
 - [One cut-off member of an outside etcd left no leader](one-member-of-an-outside-etcd-stopped-all.md)
 - [A backfill that waited for a dead group stopped all others](one-waiting-backfill-stopped-the-others.md)
 - [A few readings with a wrong date kept the Python sender from recovering after an outage](python-resent-a-wrong-date-for-ever.md)
@@ -449,14 +449,14 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A backfilled query could not be restored without an archive](a-backfilled-query-needed-an-archive-for-good.md)
 - [A backlog on one partition held up a standing queue on another](a-backlog-held-up-a-standing-queue.md)
 - [A banned station stayed silent for good](a-banned-station-stayed-silent.md)
-- [A cluster that stood by adopts too few bins](a-cluster-that-stood-by-adopts-too-few-bins.md) **Open.**
+- [A cluster that stood by adopts too few bins](a-cluster-that-stood-by-adopts-too-few-bins.md)
 - [A cut-off district loses readings in spite of later graces](a-cut-off-district-loses-kept-readings.md) **Open.**
 - [An export could not be resumed once one of its queries was deleted](a-deleted-query-kept-an-export-from-resuming.md)
 - [A gap told of a deletion that had not happened](a-gap-told-of-a-deletion-that-never-was.md)
 - [A file's only line lost its `width_m` and `mixed_with`](a-lone-feature-lost-its-properties.md)
 - [A long group number never matched](a-long-group-number-never-matched.md)
 - [One of three machines that is rebooted twice is unhealthy for five minutes](a-machine-that-flaps-is-unhealthy-for-five-minutes.md) **Open.**
-- [A mask can cost other queries their answers](a-mask-can-cost-other-queries-their-answers.md) **Open.**
+- [A mask can cost other queries their answers](a-mask-can-cost-other-queries-their-answers.md)
 - [A gateway that started after a deletion gives no gap for that query](a-new-gateway-knows-no-deleted-query.md)
 - [A new label started a hold time again](a-new-label-restarted-a-hold-time.md)
 - [A new leader could make the page say that speeds had stopped](a-new-leader-made-the-page-say-that-speeds-had-stopped.md)

@@ -1,14 +1,19 @@
 # A damaged file of the archive is not written again
 
-**Open.**
-
 **Found by** a review of the published limits.
 
-**How it shows.** The file's steps are `incomplete` for good, even if stations still had its frames when it was damaged. So are those of any file that is lost after the retention, which nothing reports.
+**How it showed.** The file's steps were `incomplete` for good, even if stations still had its frames when it was damaged.
 
-**Cause.** The store is the only copy, and the mergers' search for lost files reads only names.
+**Cause.** The mergers' search for lost files read only names.
 
-**What would fix it.** Within the retention, that search could read each file, at a third more requests and all the archive's bytes once more. That was not tried.
-After the retention no node has the readings, so only a backup or a replicated store can help.
+**Fix.** Within the retention, that search compares each file with its checksums when it is new or has changed, and once more before its first frames expire. A damaged piece is overwritten.
+A compacted file gets shorter ones beside it, which readers prefer. It is removed once they have all its seconds. Until then they stay staged, so that other programs count nothing twice.
 
-**Test.** `TestAFileThatTheStoreDamagesIsWrittenAgainWhileStationsHaveItsFrames`, which is expected to fail.
+**Rejected:** removing the damaged file, whose other row groups may be the only copy; and reading all files in each search, which is twelve times the archive's bytes.
+
+**Cost.** Mergers read the archive's bytes about twice: once as pieces, and once compacted.
+
+**What remains.** Damage that comes after a file's last reading, and changes neither its size nor its date, is not seen in time.
+After the retention nothing can mend a file: two runs that differ only in a reading of that file leave the same bytes on every node, and in the rest of the store. Its steps are `incomplete`, and only a backup or a replicated store helps.
+
+**Tests.** `TestAFileThatTheStoreDamagesIsWrittenAgainWhileStationsHaveItsFrames` and `TestACompactedFileThatRotsIsReplacedAsFarAsItCanBe`.

@@ -7,7 +7,7 @@
 **The cause.** Adoption ended at the new cluster's first second, whether or not that had saved anything.
 
 **The fix.** The gateway asks its own past how long the whole city was finally empty. The old files of that time are adopted with a rank above the cluster's own.
-[Some overlaps remain](clusters-that-overlap-keep-two-archives.md).
+[Other overlaps](clusters-that-overlap-keep-two-archives.md) were mended later.
 
 **It costs** such a restore a wait of up to the first grace.
 

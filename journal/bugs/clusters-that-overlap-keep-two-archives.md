@@ -1,13 +1,20 @@
 # Clusters that overlap keep two archives
 
-**Open.**
-
 **Found by** an independent test of the operator's tools.
 
-**It shows** if the new cluster's first second comes before the old one's last reading, and either the old one had later graces or both saved readings then.
-The new archive has only its own for that time. The restore [counts the others, and fails](a-restore-leaves-readings-out-silently.md), and they stay in the old folder.
-Even where [the overlap is adopted](a-move-drops-the-end-of-the-archive.md), a window of under 120 s from after the new cluster was started goes to its stations, and is `empty` until the retention has passed.
+**It showed** if the new cluster's first second came before the old one's last reading, and the old one had later graces. The new archive had only its own for that time.
+Even where [the overlap was adopted](a-move-drops-the-end-of-the-archive.md), a window of under 120 s went to the new stations, and was `empty` until the retention had passed.
 
-**The cause.** The archive takes each second from one file, and reads the cluster's own time with the cluster's own graces.
+**The cause.** The archive takes each due second from one file, and reads the cluster's own time with the cluster's own graces. Gateways did not know of an adopted overlap.
 
-**Tests:** `TestReadingsWithLaterGracesAreAdoptedWhereTheNewClusterWasIdle` and `TestAShortWindowInAnAdoptedOverlapHasItsReadings`.
+**The fix.** The overlap's readings are written anew as if they had come on time, and so are those of the last grace before it. What the new cluster had due in those seconds is carried over.
+Seconds whose graces the old one has not archived are `incomplete`, until a later restore replaces them. The view says up to when an overlap is adopted, and questions about that time go to the archive.
+
+**Rejected:** copying the files as they are, which loses the late readings that were due after the move; and a second layer of files, which every reader and the manual's SQL would have to know.
+
+**It costs** decoding and encoding the overlap, one large file at a time. Its rows have a `delay_s` of 0.
+
+**A limit remains** where both clusters saved readings at the same time. Take a reading in each archive with the same second, place and speed. In one run a sender gave one reading to both clusters, and in another two vehicles gave one each.
+The archive has no ids, by promise, so the stores are alike, and no count is right for both. The new cluster then answers with its own, and the restore counts the old one's and fails. That also goes for pauses of less than a bin.
+
+**Tests:** `TestAMoveKeepsEachReadingOfBothClustersOnce` and `TestAShortWindowInAnAdoptedOverlapHasItsReadings`; of the limit, `TestAnOverlapIsAdoptedUpToTheNewClustersFirstReading`.
