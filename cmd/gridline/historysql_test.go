@@ -33,18 +33,22 @@ func TestTheManualsSQLCountsEachReadingOfHistoryOnce(t *testing.T) {
 		check(t, kept.Write(t.Context(), []history.Bin{row}))
 	}
 	write(0, 0, 0, 1)
-	write(0, 1, 0, 2)  // its addition
-	write(0, 0, 9, 4)  // an import, which gives way
-	write(1, 2, 0, 8)  // the addition of a bin that was missed
-	write(1, 1, 9, 16) // and an import of that bin
-	write(2, 2, 0, 32) // to be masked
-	write(3, 3, 9, 64) // an import, which a mask spares
+	write(0, 1, 0, 2)   // its addition
+	write(0, 0, 9, 4)   // an import, which gives way
+	write(1, 2, 0, 8)   // the addition of a bin that was missed
+	write(1, 1, 9, 16)  // and an import of that bin
+	write(2, 2, 0, 32)  // to be masked
+	write(3, 3, 9, 64)  // an import, which a mask spares
+	write(4, 4, 0, 128) // that has lost an addition
+	check(t, kept.Write(t.Context(), []history.Bin{{
+		Query: "high-street", Generation: 1, StartMS: 1000 * (first + 4*bin), Seconds: bin, ImportedMS: 9, Replaces: 1, Count: 256, Weight: 256, Speeds: []int32{1000}, Weights: []int64{256},
+	}}))
 
 	sql := regexp.MustCompile("(?s)```sql\n(.*?\n)(SELECT .*?)```").FindStringSubmatch(readText(t, "../../docs/history.md"))
 	check(t, os.WriteFile(filepath.Join(dir, "count.sql"), []byte(sql[1]+sql[2]+";"+sql[1]+"SELECT sum(w) FROM speeds"), 0o600))
-	wantSQLCount(t, dir, 1+2+16+32+64)
+	wantSQLCount(t, dir, 1+2+16+32+64+256)
 	check(t, kept.StoreMasks(t.Context(), []api.Mask{{Group: 7, Span: api.Span{FromMS: 1000 * (first + 3*bin - 1), ToMS: 1000 * (first + 3*bin + 1)}}}))
-	wantSQLCount(t, dir, 1+2+16+64)
+	wantSQLCount(t, dir, 1+2+16+64+256)
 }
 
 func wantSQLCount(t *testing.T, dir string, count int) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -153,12 +152,35 @@ func TestAShortStepInTheMiddleOfAQuarterHourGetsItsEarlierCutoffToo(t *testing.T
 }
 
 func TestAnImportReplacesABinThatHasLostAnAddition(t *testing.T) {
-	known.Bug(t, "an-import-cannot-finish-a-recorded-bin")
 	d := newGracedDay(t, 1)
 	whole := d.bin(d.queries[0], binOfWednesday(0), later.UnixMilli(), []uint16{1, 2, 3})
 	_, _, err := d.Import(t.Context(), []Bin{whole}, &Destination{Queries: d.queries[:1], Bin: binS, Retained: reading.Second(binOfWednesday(8).Unix())})
 	d.check(err)
 	if a := d.askAt(12, 1, false); a.Count != 3 {
 		t.Errorf("%+v", a)
+	}
+}
+
+func TestOnlyAnImportOfAllItsReadingsReplacesARecordedBinAndThatCanBeCorrected(t *testing.T) {
+	d := newGracedDay(t, 1)
+	isTaken := func(readings, retained int) bool {
+		b := d.bin(d.queries[0], binOfWednesday(0), later.UnixMilli(), make([]uint16, readings))
+		recorded, _, err := d.Import(t.Context(), []Bin{b}, &Destination{Queries: d.queries[:1], Bin: binS, Retained: reading.Second(binOfWednesday(retained).Unix())})
+		d.check(err)
+		return len(recorded) == 0
+	}
+	if isTaken(3, 1) || isTaken(0, 8) {
+		t.Fatal("it is replaced while its addition can still be made, or by too few readings")
+	}
+	for _, readings := range []int{3, 2, 4} {
+		taken := isTaken(readings, 8)
+		for source, a := range d.partialAnswers(1) { // That compacts the day.
+			if !taken || a.Count != uint64(readings) {
+				t.Errorf("after an import of %d readings the %s give %+v", readings, source, a)
+			}
+		}
+	}
+	if d = newGracedDay(t, 8); isTaken(9, 12) {
+		t.Error("a whole bin is replaced")
 	}
 }

@@ -34,12 +34,13 @@ const (
 	nextDueColumn
 	manifestColumn
 	partsColumn
+	replacesColumn
 
 	leastColumns = weightsColumn + 1 // of the oldest files
 )
 
 // keyColumns are enough to tell which bins there are.
-var keyColumns = []int{generationColumn, startColumn, importedColumn, secondsColumn, countColumn, dueColumn, manifestColumn}
+var keyColumns = []int{generationColumn, startColumn, importedColumn, secondsColumn, countColumn, dueColumn, nextDueColumn, manifestColumn, replacesColumn}
 
 // errDamaged matches the error of a file that was read, but does not hold bins.
 var errDamaged = errors.New("damaged")
@@ -125,7 +126,11 @@ func (c *cursor) groupIsWanted() bool {
 		}
 	}
 	firstImport, lastImport := bounds(groups[c.group], importedColumn)
-	return want.hasAny(first, last) && (!want.recorded || firstImport == 0) && lastImport >= uint64(want.since)
+	var replaces uint64
+	if len(groups[c.group].ColumnChunks()) > replacesColumn {
+		_, replaces = bounds(groups[c.group], replacesColumn)
+	}
+	return want.hasAny(first, last) && (!want.recorded || firstImport == 0 || replaces != 0) && lastImport >= uint64(want.since)
 }
 
 // decode sets bins to the wanted ones of a row group.
@@ -270,6 +275,8 @@ func (b *Bin) set(column int, v int64) {
 		b.DueMS = v
 	case nextDueColumn:
 		b.NextDueMS = v
+	case replacesColumn:
+		b.Replaces = v
 	case refusedColumn:
 		b.Refused = uint64(v)
 	case savedInCellsColumn:

@@ -70,6 +70,8 @@ type Bin struct {
 	Manifest string `parquet:"manifest,dict"` // of an imported bin: the note that lists its parts, if there is one; see also Moved
 	Parts    []byte `parquet:"parts"`         // each of them, packed, if there are several or the only one lacks several readings
 
+	Replaces int64 `parquet:"replaces,delta"` // 1 in an imported bin that takes the place of a recorded one, which had lost an addition
+
 	lacking uint64 // see Lack
 }
 
@@ -154,10 +156,10 @@ func (k key) compare(other key) int {
 	return cmp.Or(cmp.Compare(k.startMS, other.startMS), cmp.Compare(k.dueMS, other.dueMS))
 }
 
-// compareBins orders bins by key, and puts the best copy first: a recorded one, or else the latest import.
+// compareBins orders bins by key, and puts the best copy first: the latest import that replaces a recorded one, or else that, or else the latest import.
 func compareBins(a, b *Bin) int {
 	if order := a.key().compare(b.key()); order != 0 {
 		return order
 	}
-	return cmp.Or(cmp.Compare(uint64(-a.ImportedMS), uint64(-b.ImportedMS)), cmp.Compare(a.Manifest, b.Manifest))
+	return cmp.Or(cmp.Compare(b.Replaces, a.Replaces), cmp.Compare(uint64(-a.ImportedMS), uint64(-b.ImportedMS)), cmp.Compare(a.Manifest, b.Manifest))
 }

@@ -86,30 +86,72 @@ func ImportResult(recorded []Bin) api.ImportResult {
 
 // unrecorded divides imported bins as Import does. It reuses their slice.
 func (h *History) unrecorded(ctx context.Context, bins []Bin, d *Destination) (wanted, recorded []Bin, err error) {
-	firstBins, inStore := map[uint64]reading.Second{}, map[key]bool{}
+	firstBins, inStore := map[uint64]reading.Second{}, map[key]*recordedBin{}
 	for _, q := range d.Queries {
 		firstBins[q.FirstKey()] = q.FirstBin(d.Bin)
 	}
 	from, to := reading.Second(math.MaxInt64), reading.Second(0)
 	for i := range bins {
 		if b := &bins[i]; b.Start() < max(firstBins[b.Generation], d.Retained) { // Backfilled and adopted bins are from before the first.
-			inStore[b.key()], from, to = false, min(from, b.Start()), max(to, b.Start()+1)
+			inStore[b.key()], from, to = nil, min(from, b.Start()), max(to, b.Start()+1)
 		}
 	}
 	err = h.Recorded(ctx, from, to, func(b *Bin) {
-		if _, asked := inStore[b.key()]; asked {
-			inStore[b.key()] = true
+		bin := key{b.Generation, b.StartMS, 0}
+		if r, asked := inStore[bin]; asked {
+			inStore[bin] = r.with(b)
 		}
 	})
 	wanted = bins[:0]
 	for _, b := range bins {
-		if inStore[b.key()] || b.Start() >= max(firstBins[b.Generation], d.Retained) {
+		r := inStore[b.key()]
+		begun := r != nil && r.has(0)
+		if begun && !r.yieldsTo(&b, d.Retained) || b.Start() >= max(firstBins[b.Generation], d.Retained) {
 			recorded = append(recorded, b)
-		} else {
-			wanted = append(wanted, b)
+			continue
+		} else if begun {
+			b.Replaces = 1
 		}
+		wanted = append(wanted, b)
 	}
 	return wanted, recorded, err
+}
+
+// A recordedBin is what the store has of a bin that is being imported.
+type recordedBin struct {
+	rows     []recordedRow // each once
+	replaced bool          // by an earlier import
+}
+
+type recordedRow struct {
+	dueMS, nextDueMS int64
+	count            uint64
+}
+
+func (r *recordedBin) with(b *Bin) *recordedBin {
+	if r == nil {
+		r = &recordedBin{}
+	}
+	if r.replaced = r.replaced || b.Replaces != 0; !r.has(b.DueMS) {
+		r.rows = append(r.rows, recordedRow{b.DueMS, b.NextDueMS, b.Count})
+	}
+	return r
+}
+
+func (r *recordedBin) has(dueMS int64) bool {
+	return slices.ContainsFunc(r.rows, func(row recordedRow) bool { return row.dueMS == dueMS })
+}
+
+// yieldsTo reports whether an imported bin may take its place. It must lack an addition that the cluster can no longer make,
+// and the import must be a whole bin, with no fewer readings than were recorded.
+func (r *recordedBin) yieldsTo(imported *Bin, retained reading.Second) bool {
+	var count uint64
+	lost := false
+	for _, row := range r.rows {
+		count += row.count
+		lost = lost || row.nextDueMS != 0 && row.nextDueMS < retained.Millis() && !r.has(row.nextDueMS)
+	}
+	return r.replaced || lost && imported.Count >= count && imported.ImportedMS != BeforeAllImports && !imported.fragment()
 }
 
 // Whoever records or reads a day's bins has to list all its files, and each import makes one. So imports stop at these numbers.

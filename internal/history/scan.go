@@ -18,7 +18,7 @@ type selection struct {
 	least, beyond uint64   // only the generations from least on, and before beyond unless that is 0
 	forAnswers    bool     // what only imports need is not read
 	keysOnly      bool     // only the keyColumns are read
-	recorded      bool     // only the bins that were not imported
+	recorded      bool     // only the bins that were not imported, or replace one that was not
 	since         int64    // only the bins whose ImportedMS is at least this
 
 	memory  *allowance // is charged for the open files; nil for no limit
@@ -45,13 +45,14 @@ func (s *selection) meets(f *file) bool {
 }
 
 func (s *selection) has(b *Bin) bool {
-	return s.from <= b.Start() && b.Start() < s.to && s.hasAny(b.Generation, b.Generation) && (!s.recorded || b.ImportedMS == 0) && b.ImportedMS >= s.since
+	return s.from <= b.Start() && b.Start() < s.to && s.hasAny(b.Generation, b.Generation) && (!s.recorded || b.ImportedMS == 0 || b.Replaces != 0) && b.ImportedMS >= s.since
 }
 
 // mostListings is how often a day's files are listed for one reading of them, while compactions keep replacing them.
 const mostListings = 10
 
-// Recorded calls visit at least once for each row that the cluster has recorded, of the bins that start in a span. It reads only their keys.
+// Recorded calls visit at least once for each row that the cluster has recorded, or that replaces one, of the bins that start in a span.
+// It reads only their keys.
 func (h *History) Recorded(ctx context.Context, from, to reading.Second, visit func(*Bin)) error {
 	return h.RecordedOf(ctx, 0, math.MaxUint64, from, to, visit)
 }

@@ -31,6 +31,7 @@ func TestAFileOfHistory(t *testing.T) {
 			return read, err
 		}
 		readsAlike(t, "history.2", today, readFile)
+		readsAlike(t, "history.3", today, readFile)
 		want := must(readFile(today))
 		want.Standing, want.StandingUnknown = 0, true
 		if old, err := readFile(golden(t, "history.1", nil)); err != nil || !reflect.DeepEqual(old, want) {
