@@ -110,6 +110,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Wrong answer
 
+- [A day that was expiring showed files that had been replaced](an-expiring-day-showed-replaced-files.md)
 - [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md)
 - [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md)
 - [A new log claimed slots that a destination still had, if the coordinators had lost the transfer](a-forgotten-transfer-is-not-waited-for.md)
@@ -476,7 +477,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [While loans changed, readings that came 200 ms before the seal were late](a-wrong-guess-of-the-owner-came-back-too-late.md)
 - [The path of a bucket's endpoint was dropped](an-endpoints-path-was-dropped.md)
 - [An export's rows state no area](an-export-states-no-area.md) **Open.**
-- [An import cannot replace a recorded bin that has lost an addition](an-import-cannot-finish-a-recorded-bin.md) **Open.**
+- [An import cannot replace a recorded bin that has lost an addition](an-import-cannot-finish-a-recorded-bin.md)
 - [The floor in a query of 0.8.0 is taken for its own `min_count`](an-old-querys-floor-is-taken-for-its-own.md) **Open.**
 - [A stream stayed open and unread after a grace was added](an-outdated-stream-went-deaf.md)
 - [An overloaded station's MQTT refusal had no status](an-overloaded-refusal-had-no-status.md)

@@ -1,7 +1,6 @@
 package ask
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -54,14 +53,10 @@ func startOf(n int) reading.Second { return monday + reading.Second(n)*shortBin 
 
 // A sharedStore is a faulty store, the nodes that use it, and what they should find in it.
 type sharedStore struct {
-	*world
-	random *rand.Rand
-	sound  Source // reads the files without faults
-	query  view.Query
-
-	late           []func() error // changes that have failed, and are still on their way
-	steps, hanging int
-	asking, healed bool
+	faultyStore
+	sound Source // reads the files without faults
+	query view.Query
+	steps int
 
 	imports  int              // so far; each gives its bins as many readings as its number
 	dates    map[[2]int]int64 // that a bin has had in the archive's Imports, by its number and count
@@ -72,7 +67,8 @@ type sharedStore struct {
 var westernCar = reading.Reading{Position: grid.Point{X: 20_000, Y: 20_000}, Speed: 500, Attributes: reading.AttributesOf(1, reading.Car)}
 
 func newSharedStore(t *testing.T, seed uint64) *sharedStore {
-	s := &sharedStore{world: &world{t: t, files: &memfiles.Store{}, offline: true}, random: rand.New(rand.NewPCG(seed, 0)), query: *western, dates: map[[2]int]int64{}}
+	s := &sharedStore{query: *western, dates: map[[2]int]int64{}}
+	s.faultyStore = faultyStore{world: &world{t: t, files: &memfiles.Store{}, offline: true}, random: rand.New(rand.NewPCG(seed, 0)), meanwhile: s.work, changed: s.afterChange}
 	file := city.File{BBox: []float64{0, 0, 0.02, 0.01}, CellM: 500, HistoryBinS: int(shortBin), LaterGracesMS: []int{400_500}, Stations: stations}
 	var v view.View
 	s.must(v.Apply(&view.Update{Cluster: &view.Cluster{ID: "c", City: file, First: monday, Archive: view.Archive{Days: 30, Before: monday + day}}}))
@@ -87,54 +83,11 @@ func newSharedStore(t *testing.T, seed uint64) *sharedStore {
 	return s
 }
 
-func (s *sharedStore) List(ctx context.Context, folder string) (entries []store.Entry, _ error) {
-	err := s.call(false, func() (err error) { entries, err = s.files.List(ctx, folder); return err })
-	return entries, err
-}
-
-func (s *sharedStore) ReadAt(ctx context.Context, name string, b []byte, offset int64) error {
-	return s.call(false, func() error { return s.files.ReadAt(ctx, name, b, offset) })
-}
-
-func (s *sharedStore) Write(ctx context.Context, name string, data []byte) error {
-	data = slices.Clone(data)
-	return s.call(true, func() error {
-		err := s.files.Write(ctx, name, data)
-		if strings.Contains(name, archive.Folder+"/_imports/day=") {
-			s.noteDates()
-		}
-		s.audit()
-		return err
-	})
-}
-
-func (s *sharedStore) Remove(ctx context.Context, name string) error {
-	return s.call(true, func() error { defer s.audit(); return s.files.Remove(ctx, name) })
-}
-
-func (s *sharedStore) call(changes bool, effect func() error) error {
-	failure := errors.New("the store fails")
-	faults := 100
-	if changes {
-		faults = 16
+func (s *sharedStore) afterChange(name string, written bool) {
+	if written && strings.Contains(name, archive.Folder+"/_imports/day=") {
+		s.noteDates()
 	}
-	switch fault := s.random.IntN(faults); {
-	case s.healed:
-	case fault == 0:
-		return failure
-	case fault == 1 && changes:
-		return errors.Join(effect(), failure)
-	case fault == 2 && changes:
-		s.late = append(s.late, effect)
-		return failure
-	case fault < 6 && s.hanging < 2:
-		s.hanging++
-		for range 1 + s.random.IntN(3) {
-			s.work()
-		}
-		s.hanging--
-	}
-	return effect()
+	s.audit()
 }
 
 // work has some node do one thing. One that fails does not try again, as if it had crashed.
@@ -148,10 +101,7 @@ func (s *sharedStore) work() {
 	case what == 1:
 		_ = s.Archive.TidyImported(ctx, time.Time{})
 	case what == 2 && len(s.late) > 0:
-		i := s.random.IntN(len(s.late))
-		effect := s.late[i]
-		s.late = slices.Delete(s.late, i, i+1)
-		_ = effect()
+		s.landOne()
 	case what == 3:
 		s.inTurn(func() { s.auditArchive(s.Source) })
 	case what == 4:
@@ -167,15 +117,6 @@ func (s *sharedStore) work() {
 
 func (s *sharedStore) history(files store.Store) *history.History {
 	return &history.History{Store: files, Cluster: "c", Log: s.Archive.Log}
-}
-
-// inTurn leaves out a scan within another, which may have the only core.
-func (s *sharedStore) inTurn(scan func()) {
-	if !s.asking && !s.t.Failed() {
-		s.asking = true
-		scan()
-		s.asking = false
-	}
 }
 
 func (s *sharedStore) importFrom(first int) {

@@ -62,7 +62,7 @@ func (a *adoption) idle(ctx context.Context, from, to reading.Second) ([]past.Ex
 // ownPast returns the cluster's, with or without an archive, or nil while the gateway is not ready.
 func (h *historyHandlers) ownPast() *ask.Source {
 	s, _ := inspect(h.backend, func(now node.Now) *ask.Source {
-		if h.store == nil || h.backend.Ready(now) != nil {
+		if h.store == nil || h.backend.View() == nil || h.backend.Ready(now) != nil {
 			return nil
 		}
 		return ask.SourceOf(h.backend.View(), h.store, h.log, h.backend.Millis(now), h.mergers)
@@ -80,16 +80,16 @@ func (h *historyHandlers) ownPast() *ask.Source {
 func (h *historyHandlers) keepNotingIdleTime() {
 	const longestPause = 5 * time.Minute
 	var standby ask.Standby
-	for last := time.Now(); sleep(h.ctx, time.Second); {
-		c, err := h.backend.city()
-		if err != nil || time.Since(last) < min(time.Duration(c.RetentionS)*time.Second/4, longestPause) {
+	for pause, first := time.Second, true; sleep(h.ctx, pause); {
+		s := h.ownPast()
+		if s == nil {
 			continue
 		}
-		if s := h.ownPast(); s != nil && !s.Cluster.Archive.On() {
+		if !first && !s.Cluster.Archive.On() { // A gateway that has just started has more urgent work.
 			ctx, cancel := context.WithTimeout(h.ctx, storeTimeout)
 			_ = standby.Note(ctx, s) // Mergers report a store that fails, and the next try covers this one's time.
 			cancel()
 		}
-		last = time.Now()
+		pause, first = min(time.Duration(s.Archive.City.RetentionS)*time.Second/4, longestPause), false
 	}
 }

@@ -84,7 +84,23 @@ func (a *Archive) removeDay(ctx context.Context, midnight reading.Second) error 
 			err = cmp.Or(err, a.Store.Remove(ctx, f.path))
 		}
 	}
-	return cmp.Or(err, a.removeAll(ctx, path.Dir(a.dayFolder(0, midnight)), 1))
+	for i := 0; i < len(a.City.Stations) && err == nil; i++ {
+		err = a.removeWorstFirst(ctx, a.dayFolder(a.City.Stations[i].ID, midnight))
+	}
+	if err != nil {
+		return err
+	}
+	return a.removeAll(ctx, path.Dir(a.dayFolder(0, midnight)), 1)
+}
+
+// removeWorstFirst removes a folder's files so that none which another has replaced comes to count again.
+func (a *Archive) removeWorstFirst(ctx context.Context, folder string) error {
+	files, err := a.list(ctx, folder)
+	slices.SortFunc(files, bestFirst)
+	for i := len(files) - 1; i >= 0 && err == nil; i-- {
+		err = a.Store.Remove(ctx, files[i].path)
+	}
+	return err
 }
 
 // removeAll removes a file or a folder, with the files that lie up to some levels of folders below it.

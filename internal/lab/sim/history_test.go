@@ -203,7 +203,9 @@ func TestHistoryOutlastsItsMergersWhileTheStoreIsAwayBeyondTheRetention(t *testi
 		if c.seed%2 == 0 {
 			c.addGraces(c.drawLaterGraces(), 3*s)
 		}
-		c.Run(40 * s)
+		c.settle()
+		c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 5, RefreshS: 5, PatienceS: new(2.0)}, 0)
+		c.Run(30 * s)
 		from := c.Second() / binS * binS
 		c.tally["stores failed"]++
 		c.failing = true
