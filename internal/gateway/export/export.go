@@ -65,6 +65,13 @@ type row struct {
 
 	Cutoff *time.Time `parquet:"cutoff,timestamp(millisecond)"`
 	Final  *bool      `parquet:"final"`
+
+	Generation *int64   `parquet:"generation"`
+	AreaDigest *string  `parquet:"area_digest,dict"`
+	West       *float64 `parquet:"area_west"`
+	South      *float64 `parquet:"area_south"`
+	East       *float64 `parquet:"area_east"`
+	North      *float64 `parquet:"area_north"`
 }
 
 // The places of a row's cells, which are those of its fields.
@@ -95,6 +102,12 @@ const (
 	silentStationsAt
 	cutoffAt
 	finalAt
+	generationAt
+	areaDigestAt
+	westAt
+	southAt
+	eastAt
+	northAt
 	width
 )
 
@@ -158,6 +171,12 @@ func (w *answerWriter) Write(a *api.Answer) error {
 	r := &w.row
 	*r = cells{}
 	r[queryAt], r[statusAt], r[startAt], r[endAt], r[epsilonAt] = text(a.Query), text(a.Status), integer(a.StartMS), integer(a.EndMS), float(a.Epsilon)
+	if a.Generation != 0 {
+		r[generationAt] = integer(a.Generation)
+	}
+	if box := a.Area.BBox; a.Area.Digest != "" {
+		r[areaDigestAt], r[westAt], r[southAt], r[eastAt], r[northAt] = text(a.Area.Digest), float(box[0]), float(box[1]), float(box[2]), float(box[3])
+	}
 	if a.Status != api.Incomplete && a.Status != api.Gap {
 		r[observedAt], r[refusedAt], r[silentStationsAt] = float(a.Observed), integer(a.Refused), integer(a.SilentStations)
 		r[cutoffAt], r[finalAt] = integer(a.CutoffMS), flag(a.Final)

@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"errors"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 )
 
 var oneOfEach = []api.Answer{
@@ -36,13 +36,13 @@ func written(t *testing.T, format string) []byte {
 }
 
 func TestCSVTellsZeroFromUnknown(t *testing.T) {
-	const want = `query,status,window_start,window_end,quantile,speed_mps,low_mps,high_mps,count,error,epsilon,covered,missing,gap_first_end,reason,observed,mean_mps,threshold_mps,share,share_low,share_high,standing,refused,silent_stations,cutoff,final
-"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,0,0,0,0,9,0,0,,,,,1,1.5,,,,,0.5,0,0,1970-01-01T00:00:01.5Z,true
-"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,1,2,1.5,3,9,0,0,,,,,1,1.5,,,,,0.5,0,0,1970-01-01T00:00:01.5Z,true
-"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,,,,,9,0,0,,,,,1,1.5,13.89,0,0,0,0.5,0,0,1970-01-01T00:00:01.5Z,true
-q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0,,,,,,,30,1,1970-01-01T00:00:07.5Z,false
-q,incomplete,1970-01-01T00:00:00Z,1970-01-01T00:00:03Z,,,,,,,0,0,4 5,,,,,,,,,,,,,
-q,gap,1970-01-01T00:00:00Z,1970-01-01T00:00:09Z,,,,,,,0,,,1970-01-01T00:00:04Z,why,,,,,,,,,,,
+	const want = `query,status,window_start,window_end,quantile,speed_mps,low_mps,high_mps,count,error,epsilon,covered,missing,gap_first_end,reason,observed,mean_mps,threshold_mps,share,share_low,share_high,standing,refused,silent_stations,cutoff,final,generation,area_digest,area_west,area_south,area_east,area_north
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,0,0,0,0,9,0,0,,,,,1,1.5,,,,,0.5,0,0,1970-01-01T00:00:01.5Z,true,,,,,,
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,1,2,1.5,3,9,0,0,,,,,1,1.5,,,,,0.5,0,0,1970-01-01T00:00:01.5Z,true,,,,,,
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,,,,,9,0,0,,,,,1,1.5,13.89,0,0,0,0.5,0,0,1970-01-01T00:00:01.5Z,true,,,,,,
+q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0,,,,,,,30,1,1970-01-01T00:00:07.5Z,false,,,,,,
+q,incomplete,1970-01-01T00:00:00Z,1970-01-01T00:00:03Z,,,,,,,0,0,4 5,,,,,,,,,,,,,,,,,,,
+q,gap,1970-01-01T00:00:00Z,1970-01-01T00:00:09Z,,,,,,,0,,,1970-01-01T00:00:04Z,why,,,,,,,,,,,,,,,,,
 `
 	if got := string(written(t, "csv")); got != want {
 		t.Error(got)
@@ -87,11 +87,11 @@ func TestNumbersAreWrittenAsStrconvWould(t *testing.T) {
 }
 
 func TestARowStatesItsArea(t *testing.T) {
-	known.Bug(t, "an-export-states-no-area")
+	a := api.Answer{Query: "q", Status: api.Gap, EndMS: 1000, Generation: 7, Area: api.Area{Digest: "0c582db164467517", BBox: [4]float64{-3.1, 53.3, -3.0200001, 53.36}}}
+	path := filepath.Join(t.TempDir(), "a.parquet")
+	check(t, record(t, path, Refuse, []api.Answer{a}).Close()) // by way of a log in CSV
 	var file bytes.Buffer
-	table := newCSV(&file)
-	err := errors.Join(table.Write(&api.Answer{Query: "q", Status: api.Empty, Area: api.Area{Digest: "0c582db164467517"}}), table.Close())
-	if err != nil || !strings.Contains(file.String(), "0c582db164467517") {
-		t.Errorf("got %s, %v", &file, err)
+	if check(t, parquetToCSV(path, &file)); !strings.HasSuffix(file.String(), ",7,0c582db164467517,-3.1,53.3,-3.0200001,53.36\n") {
+		t.Errorf("got %s", &file)
 	}
 }
