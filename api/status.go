@@ -57,19 +57,20 @@ type ClusterStatus struct {
 
 // NodeStatus is one node and its last heartbeat.
 type NodeStatus struct {
-	Name     string `json:"name"`
-	Role     string `json:"role"` // station, merger, gateway or coordinator
-	HTTP     string `json:"http"`
-	Machine  string `json:"machine,omitempty"`
-	Zone     string `json:"zone,omitempty"`
-	Alive    bool   `json:"alive"`
-	SilentMS int64  `json:"silent_ms"` // since its last heartbeat, or since this leader's term began
-	SkewMS   int64  `json:"skew_ms"`   // its clock minus the cluster's
-	Draining bool   `json:"draining,omitempty"`
-	Drained  bool   `json:"drained,omitempty"` // it has no work left, and can be stopped and forgotten
-	Banned   bool   `json:"banned,omitempty"`
-	InTouch  bool   `json:"in_touch,omitempty"` // of a gateway: it hears the mergers that it needs
-	Repair   string `json:"repair,omitempty"`   // of a node that is down or failing, or a coordinator without a leader: what is being done about it
+	Name      string `json:"name"`
+	Role      string `json:"role"` // station, merger, gateway or coordinator
+	HTTP      string `json:"http"`
+	Machine   string `json:"machine,omitempty"`
+	Zone      string `json:"zone,omitempty"`
+	Alive     bool   `json:"alive"`
+	SilentMS  int64  `json:"silent_ms"` // since its last heartbeat, or since this leader's term began
+	SkewMS    int64  `json:"skew_ms"`   // its clock minus the cluster's
+	Draining  bool   `json:"draining,omitempty"`
+	Drained   bool   `json:"drained,omitempty"` // it has no work left, and can be stopped and forgotten
+	Banned    bool   `json:"banned,omitempty"`
+	InTouch   bool   `json:"in_touch,omitempty"`    // of a gateway: it hears the mergers that it needs
+	InTouchMS int64  `json:"in_touch_ms,omitempty"` // and for how long it has, without a break
+	Repair    string `json:"repair,omitempty"`      // of a node that is down or failing, or a coordinator without a leader: what is being done about it
 
 	History string `json:"history,omitempty"` // what is wrong with the store of history, or with the archive
 

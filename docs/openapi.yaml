@@ -2590,6 +2590,11 @@ components:
           type:
             - boolean
             - "null"
+        in_touch_ms:
+          format: int64
+          type:
+            - integer
+            - "null"
         load:
           $ref: "#/components/schemas/Load"
         machine:

@@ -68,6 +68,7 @@ type Gateway struct {
 	nextTick    time.Duration
 	warmUpUntil time.Duration // until then, delayed answers may still arrive, so no window counts as overdue
 	isolated    atomic.Bool
+	isolatedAt  time.Duration // when it last was
 	lanes       [mostLanes]lane
 	counts      Counts
 	slow        slowAnswers
@@ -182,7 +183,9 @@ func (g *Gateway) Advance(now node.Now) time.Duration {
 		s.subscribe(now, g.env)
 		s.requestReplay(now, g.env)
 	}
-	g.isolated.Store(!g.reachesEveryTerritory(now))
+	if g.isolated.Store(!g.reachesEveryTerritory(now)); g.Isolated() {
+		g.isolatedAt = now.Mono
+	}
 	g.settleOverdue(now)
 	g.orphans.expire(now)
 	g.speeds.expire(now)
@@ -190,8 +193,11 @@ func (g *Gateway) Advance(now node.Now) time.Duration {
 }
 
 // FillHeartbeat implements node.Role.
-func (g *Gateway) FillHeartbeat(_ node.Now, h *wire.Heartbeat) {
+func (g *Gateway) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	h.GatewayMemory, h.InTouch = g.Memory, len(g.sources) > 0 && !g.Isolated()
+	if h.InTouch {
+		h.InTouchMS = (now.Mono - g.isolatedAt).Milliseconds()
+	}
 }
 
 // Ready says why the gateway cannot yet tell which windows are current, or returns nil.

@@ -51,7 +51,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A change that names no revision can undo a later one](a-late-request-without-a-revision.md) **Open.**
 - [Clocks that were a month ahead for three minutes expired the archive](a-leap-of-the-clocks-expired-the-archive.md)
 - [A Kafka source stayed up when it was locked out, or shared its group](a-locked-out-source-stayed-up.md)
-- [A long outage of a webhook can lose notifications](a-long-outage-of-a-webhook-loses-notifications.md) **Open.**
+- [A long outage of a webhook can lose notifications](a-long-outage-of-a-webhook-loses-notifications.md)
 - [A machine that returned was healthy before it had its seats again](a-machine-was-healthy-before-its-seats-returned.md)
 - [A mask throws away the bins that wait for the store](a-mask-drops-waiting-bins.md)
 - [A misread selector chose every query](a-misread-selector-chose-every-query.md)
@@ -72,7 +72,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A stop unmakes history, and a backlog never gets in](a-stop-unmakes-history.md)
 - [Adoption copies damage in the middle of a file unnoticed](adoption-copies-damage-unnoticed.md)
 - [An adopted overlap hid the new cluster's readings at midnight](an-adopted-overlap-hid-readings-at-midnight.md)
-- [An alert is posted before it is saved](an-alert-is-posted-before-it-is-saved.md) **Open.**
+- [An alert is posted before it is saved](an-alert-is-posted-before-it-is-saved.md)
 - [An empty cluster's backup overwrote the one that was needed](an-empty-cluster-overwrote-the-last-backup.md)
 - [Stations were healthy for a second after `forget`, before its seconds were settled](an-excuse-outlasted-forget.md)
 - [An import kept an old archive's readings out without a word](an-import-kept-adopted-readings-out-silently.md)
@@ -235,8 +235,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Wrong clocks in two groups outvoted a station's right one](two-groups-wrong-clocks-outvoted-a-right-one.md)
 - [Later imports misjudged an earlier one's unreadable rows](unreadable-rows-were-forgotten.md)
 - [A fleet that is added again with more vehicles hides another's unreadable hours](a-grown-fleet-hides-unreadable-hours.md) **Open.**
-- [After a gateway was cut off, a webhook's last post is a false "firing"](a-resolved-alert-is-posted-as-firing-again.md) **Open.**
-- [A returning gateway posts "resolved" to Alertmanager during a second jam](a-returning-gateway-resolves-a-second-jam.md) **Open.**
+- [After a gateway was cut off, a webhook's last post is a false "firing"](a-resolved-alert-is-posted-as-firing-again.md)
+- [A returning gateway posts "resolved" to Alertmanager during a second jam](a-returning-gateway-resolves-a-second-jam.md)
+- [A gateway that had been unplugged posted a false alarm on its return](an-unplugged-gateway-posted-a-false-alarm.md)
 - [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md)
 
 ## Crash
@@ -476,8 +477,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A writer that heard no coordinator cost its group 4 s of readings](a-writer-that-heard-no-coordinator-was-fenced.md)
 - [While loans changed, readings that came 200 ms before the seal were late](a-wrong-guess-of-the-owner-came-back-too-late.md)
 - [The path of a bucket's endpoint was dropped](an-endpoints-path-was-dropped.md)
-- [An export's rows state no area](an-export-states-no-area.md) **Open.**
 - [An import cannot replace a recorded bin that has lost an addition](an-import-cannot-finish-a-recorded-bin.md)
+- [An export's rows state no area](an-export-states-no-area.md)
 - [The floor in a query of 0.8.0 is taken for its own `min_count`](an-old-querys-floor-is-taken-for-its-own.md) **Open.**
 - [A stream stayed open and unread after a grace was added](an-outdated-stream-went-deaf.md)
 - [An overloaded station's MQTT refusal had no status](an-overloaded-refusal-had-no-status.md)

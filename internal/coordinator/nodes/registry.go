@@ -43,6 +43,7 @@ type Member struct {
 	History       string            // of a merger: what is wrong with its store
 	GatewayMemory int               // of a gateway: the bytes that it has for queries
 	InTouch       bool              // of a gateway: it hears the mergers that it needs
+	InTouchMS     int64             // and for how long it has
 	Archive       *view.Archive     // of a coordinator: the settings in its city file
 
 	OutOfTouch bool // of a station: its groups have gone on to new pairs, and it has not heard
@@ -186,7 +187,7 @@ func (r *Registry) Health(now node.Now, m *Member) plan.Health {
 // Record takes a heartbeat from the process that holds a member's name.
 func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	r.MarkAlive(now, m, h.Clock)
-	m.GatewayMemory, m.InTouch, m.Archive = h.GatewayMemory, h.InTouch, h.Archive
+	m.GatewayMemory, m.InTouch, m.InTouchMS, m.Archive = h.GatewayMemory, h.InTouch, h.InTouchMS, h.Archive
 	if h.Station != nil && m.Role == view.Station {
 		r.recordStation(m, h.Station)
 	}

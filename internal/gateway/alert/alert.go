@@ -19,7 +19,7 @@
 // A rule's state is a function of its query's answers, which are the same at every gateway unless data is missing. So no gateway
 // is elected: each evaluates every rule, and gives an alert an id derived from the rule and the window in which the episode
 // began. Alerts then flow with one gateway left and no coordinator. Every gateway posts to Alertmanager, which drops the
-// duplicates. For other receivers, the gateways share [Receipts].
+// duplicates. For other receivers, the gateways share [Receipts], and save each alert before they post it (courier.go).
 //
 // A rule with a selector has such a state for each of its [Matches], and its notifications are posted many at a time by a [Batcher].
 package alert
@@ -128,7 +128,8 @@ type State struct {
 
 	Labels labels.Set `json:"-"` // the query's, which may be too many to save
 
-	reason reason // for the resolutions of the step that led here
+	reason     reason // for the resolutions of the step that led here
+	unanswered bool   // this gateway got no answer for the newest window
 }
 
 func (s *State) hasEpisode() bool {
@@ -208,6 +209,14 @@ func (s State) Skip(endMS int64) State {
 	return s
 }
 
+// Without returns the state as if a false alarm for missing data had not been raised.
+func (s State) Without(a Alarm) State {
+	if s.Data.SinceMS == a.SinceMS {
+		s.Data = Episode{}
+	}
+	return s
+}
+
 // Retired returns the state once the rule has been deleted or replaced.
 func (s State) Retired() State { return State{EndMS: s.EndMS, reason: notWatched}.after(s) }
 
@@ -238,5 +247,6 @@ func (s Saved) Supersedes(saved Saved) bool {
 	mine, theirs := s.tracks(), saved.tracks()
 	changed := mine[0].firing() != theirs[0].firing() || mine[1].firing() != theirs[1].firing()
 	paid := s.EndMS >= saved.EndMS && len(s.Ended) < len(saved.Ended)
+	changed = changed || len(s.Ended) > 0 && s.Ended[len(s.Ended)-1].EndMS > saved.EndMS
 	return paid || s.EndMS > saved.EndMS && (changed || holding && s.EndMS-saved.EndMS >= saveEveryMS)
 }

@@ -3,8 +3,8 @@ package alert
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/gridline/gridline/api"
@@ -31,33 +31,36 @@ type Logbook interface {
 
 // A Batcher is the Notifier of a rule with a selector, which may raise thousands of alerts at once.
 type Batcher struct {
+	courier
 	rule    *Rule
-	webhook webhook
 	logbook Logbook // nil if every gateway posts
 	backlog *Backlog
 
-	delivered [2]map[uint64]bool // the newer first
-	forgotAt  time.Time
-	busyAt    time.Time // when a full batch, or the oldest event, was last confirmed, so that more may be about to follow
+	forgotAt time.Time
+	busyAt   time.Time // when a full batch, or the oldest event, was last confirmed, so that more may be about to follow
 
-	mu      sync.Mutex
-	waiting []*queued
-	counted int // how many events the backlog has been told of
-	thinAt  int // so many must wait before episodes are dropped again
-	failure error
+	// The courier's lock guards these.
+	delivered [2]map[uint64]bool // the newer first
+	waiting   []*queued
+	counted   int // how many events the backlog has been told of
+	thinAt    int // so many must wait before episodes are dropped again
 }
 
 type queued struct {
 	Event
+	ticket
 	key   uint64
-	at    time.Time
 	tried bool // the receiver may have it
-	done  bool
 }
 
 // NewBatcher returns a batcher for a rule's webhook. It delivers while Run runs.
 func NewBatcher(r *Rule, allowed Allowlist, logbook Logbook, backlog *Backlog) *Batcher {
-	b := &Batcher{rule: r, webhook: webhook{r.Webhook, FormatOf(r.Rule), allowed}, backlog: backlog}
+	b := &Batcher{rule: r, backlog: backlog, delivered: [2]map[uint64]bool{{}}}
+	b.webhook, b.exposed = webhook{r.Webhook, FormatOf(r.Rule), allowed}, map[uint64]bool{}
+	b.tickets = func(yield func(*ticket) bool) {
+		for i := 0; i < len(b.waiting) && yield(&b.waiting[i].ticket); i++ {
+		}
+	}
 	if !r.Repeats() {
 		b.logbook = logbook
 	}
@@ -71,14 +74,28 @@ func (b *Batcher) Send(events []Event) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now := time.Now()
 	for _, e := range events {
-		b.waiting = append(b.waiting, &queued{Event: e, key: e.key(), at: now})
+		b.waiting = append(b.waiting, &queued{Event: e, key: e.key(), ticket: b.issue(e.Query, e.keyAs(true), e.endMS != 0, &e.transition)})
 	}
 	const fairShare = 100 // A rule with less than this part of the backlog does not pay for another's webhook.
 	if limit := b.backlog.limit(); b.recount() > limit && len(b.waiting) > max(b.thinAt, limit/fairShare) {
 		b.thin()
 	}
+}
+
+// Assume queues those of another gateway's ended episodes that this one has not had. It takes none while it is short of room for its own.
+func (b *Batcher) Assume(owed []Event) {
+	if len(owed) == 0 || b.backlog.Crowded() {
+		return
+	}
+	b.mu.Lock()
+	waits := make(map[uint64]bool, len(b.waiting))
+	for _, e := range b.waiting {
+		waits[e.episodeKey] = true
+	}
+	owed = slices.DeleteFunc(owed, func(e Event) bool { return waits[e.keyAs(true)] || b.hasReceipt(e.keyAs(true)) })
+	b.mu.Unlock()
+	b.Send(owed)
 }
 
 // recount brings the backlog up to date, and returns its size.
@@ -108,6 +125,12 @@ func (b *Batcher) Waiting() (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return len(b.waiting), b.failure
+}
+
+// Idle reports whether no event waits.
+func (b *Batcher) Idle() bool {
+	waiting, _ := b.Waiting()
+	return waiting == 0
 }
 
 // Debts returns what waits for each query of a shard.
@@ -140,6 +163,10 @@ func (b *Batcher) Run(ctx context.Context) {
 			return
 		}
 		full, err := b.deliver(ctx)
+		if errors.Is(err, errPutOff) {
+			pause = firstRetry
+			continue
+		}
 		b.mu.Lock()
 		b.failure = err
 		b.mu.Unlock()
@@ -156,22 +183,26 @@ func (b *Batcher) Run(ctx context.Context) {
 
 // deliver posts one batch, unless that is left to another gateway.
 func (b *Batcher) deliver(ctx context.Context) (full bool, _ error) {
-	if b.logbook != nil {
-		b.readLogbook()
-	}
+	b.readLogbook()
 	batch := b.nextBatch()
 	if len(batch) == 0 || b.logbook != nil && !b.logbook.Turn(ctx, min(time.Since(batch[0].at), time.Since(b.busyAt)) > takeOverAfter) {
 		return false, nil
 	}
 	notifications := b.compose(batch)
 	full, batch = len(notifications) < len(batch) || len(batch) == maxBatch, batch[:len(notifications)]
-	if err := b.webhook.post(ctx, notifications...); err != nil {
+	tickets := make([]*ticket, len(batch))
+	for i, e := range batch {
+		tickets[i] = &e.ticket
+	}
+	if err := b.carry(ctx, tickets, notifications, func() bool { return b.overtaken(batch) }); err != nil {
 		return false, err
 	}
 	keys := make([]uint64, len(batch))
 	b.mu.Lock()
 	for i, e := range batch {
-		e.done, keys[i] = true, e.key
+		if b.finish(&e.ticket); b.logbook != nil {
+			keys[i], b.delivered[0][e.key] = e.key, true
+		}
 	}
 	b.mu.Unlock()
 	if b.logbook != nil {
@@ -193,10 +224,16 @@ func (b *Batcher) compose(batch []*queued) (notifications []*Notification) {
 }
 
 func (b *Batcher) readLogbook() {
+	if b.logbook == nil {
+		return
+	}
+	confirmed := b.logbook.Confirmed()
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	if time.Since(b.forgotAt) > rememberFor {
 		b.delivered, b.forgotAt = [2]map[uint64]bool{{}, b.delivered[0]}, time.Now()
 	}
-	for _, batch := range b.logbook.Confirmed() {
+	for _, batch := range confirmed {
 		for _, key := range batch {
 			b.delivered[0][key] = true
 		}
@@ -206,6 +243,20 @@ func (b *Batcher) readLogbook() {
 	}
 }
 
+func (b *Batcher) hasReceipt(key uint64) bool { return b.delivered[0][key] || b.delivered[1][key] }
+
+// isDelivered reports whether some gateway has posted an event. An alert counts as delivered once its resolution is.
+func (b *Batcher) isDelivered(e *queued) bool {
+	return (b.hasReceipt(e.key) || b.hasReceipt(e.episodeKey)) && !b.mustResolve(&e.ticket)
+}
+
+func (b *Batcher) overtaken(batch []*queued) bool {
+	b.readLogbook()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.ContainsFunc(batch, b.isDelivered)
+}
+
 // nextBatch returns the first events that are not delivered. It has one at most of each query, since a receiver need not keep the order within a list.
 func (b *Batcher) nextBatch() (batch []*queued) {
 	b.mu.Lock()
@@ -213,7 +264,12 @@ func (b *Batcher) nextBatch() (batch []*queued) {
 	if len(b.waiting) > 0 && b.delivered[0][b.waiting[0].key] {
 		b.busyAt = time.Now()
 	}
-	b.waiting = slices.DeleteFunc(b.waiting, func(e *queued) bool { return e.done || b.delivered[0][e.key] || b.delivered[1][e.key] })
+	b.waiting = slices.DeleteFunc(b.waiting, func(e *queued) bool {
+		if b.isDelivered(e) {
+			b.finish(&e.ticket)
+		}
+		return e.done
+	})
 	b.recount()
 	taken := map[string]bool{}
 	for i := 0; i < len(b.waiting) && len(batch) < maxBatch; i++ {

@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 )
@@ -16,7 +17,7 @@ type Debt struct {
 	Unsent bool    `json:"unsent,omitempty"` // the alerts that fire may be among them
 	Ended  []Ended `json:"ended,omitempty"`
 
-	raised [2]int64 // the starts of the last two episodes whose alerts wait
+	raised []episodeID // the unresolved episodes whose alerts wait
 }
 
 // An Ended is an episode whose resolution waits.
@@ -29,22 +30,17 @@ type Ended struct {
 	State    State  `json:"state"`
 }
 
-// maxEnded keeps records small. It is the most episodes of one query that a receiver can have open.
-const maxEnded = 4
-
 // with adds the next notification that waits.
 func (d Debt) with(t *transition) Debt {
-	since := t.episode.SinceMS
-	if t.endMS == 0 {
-		d.Unsent, d.raised = true, [...]int64{since, d.raised[0]}
-		return d
-	}
-	unraised := slices.Contains(d.raised[:], since)
-	if len(d.Ended) == maxEnded && !unraised { // What the receiver has heard of comes first.
-		d.Ended = slices.DeleteFunc(d.Ended, func(e Ended) bool { return e.Unraised })
-	}
-	if len(d.Ended) < maxEnded {
-		d.Ended = append(d.Ended, Ended{t.alert, since, t.endMS, t.reason, unraised, t.state})
+	episode := episodeID{alert: t.alert, sinceMS: t.episode.SinceMS}
+	i := slices.Index(d.raised, episode)
+	switch {
+	case t.endMS == 0 && i < 0:
+		d.Unsent, d.raised = true, append(d.raised, episode)
+	case t.endMS != 0:
+		if d.Ended = append(d.Ended, Ended{t.alert, episode.sinceMS, t.endMS, t.reason, i >= 0, t.state}); i >= 0 {
+			d.raised = slices.Delete(d.raised, i, i+1)
+		}
 	}
 	return d
 }
@@ -67,6 +63,35 @@ func (s *Saved) owed() (all []transition) {
 
 // Owed returns the notifications that were waiting when a state was saved.
 func (r *Rule) Owed(s Saved) []Notification { return r.notificationsOf(s.owed()) }
+
+// endedBeside returns what is owed of the episodes that have ended, both in a saved state and in a gateway's own.
+// The gateway that saved them may be gone. A receiver that goes by labels hears from each gateway only what that has seen.
+func (r *Rule) endedBeside(own State, saved Saved) []transition {
+	if r.Repeats() || saved.EndMS > own.EndMS {
+		return nil
+	}
+	saved.Unsent, saved.Labels = false, own.Labels
+	firing := transitions(State{}, own)
+	return slices.DeleteFunc(saved.owed(), func(t transition) bool {
+		return slices.ContainsFunc(firing, func(f transition) bool { return f.alert == t.alert && f.episode == t.episode })
+	})
+}
+
+// OwedBeside returns those notifications of a saved state that a running gateway may have to Assume.
+func (r *Rule) OwedBeside(own State, saved Saved) []Notification {
+	return r.notificationsOf(r.endedBeside(own, saved))
+}
+
+// OwedBeside is the same for the record of a shard.
+func (m *Matches) OwedBeside(i int, record []byte) (owed []Event) {
+	progress, _ := decodeShard(record, false)
+	_, states := decodeShard(record, progress.Owed > 0)
+	for id, saved := range states {
+		x := cmp.Or(m.shards[i].matches[id], &match{State: State{EndMS: m.throughMS}})
+		owed = x.events(owed, id, m.rule.endedBeside(x.State, saved))
+	}
+	return owed
+}
 
 // dropUnheard removes up to so many of the oldest episodes whose alert and resolution both wait in a queue. The receiver then hears of neither.
 // Describe names an item's episode, and says whether it resolves that, and whether the receiver may have had it.
@@ -91,9 +116,12 @@ type Backlog struct {
 	events atomic.Int64
 }
 
+// Crowded reports whether over half of the room is taken.
+func (b *Backlog) Crowded() bool { return int(b.events.Load()) > b.limit()/2 }
+
 // limit is how many events may wait before whole episodes are dropped.
 func (b *Backlog) limit() int {
-	const eventBytes, memoryDivisor = 400, 10
+	const eventBytes, memoryDivisor = 500, 10
 	if *b.Memory == 0 {
 		return maxQueued
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 )
 
@@ -154,7 +153,6 @@ func TestLongLabelsMakeShortBatches(t *testing.T) {
 }
 
 func TestEveryEpisodeThatWaitsOutlastsItsGateway(t *testing.T) {
-	known.Bug(t, "a-long-outage-of-a-webhook-loses-notifications")
 	m := newReceiver(anyJam, 0).matches
 	var events []Event
 	for second := int64(1); second <= 10; second++ {
@@ -162,5 +160,32 @@ func TestEveryEpisodeThatWaitsOutlastsItsGateway(t *testing.T) {
 	}
 	if _, owed := NewMatches(&anyJam, saveAll(m, waiting(events...).Debts), noQuery); len(owed) != len(events) {
 		t.Errorf("%d of %d notifications are left", len(owed), len(events))
+	}
+}
+
+func TestARunningGatewayAssumesTheDebtsOfAnotherOnce(t *testing.T) {
+	q, shard := roadWithLimit("q", 20), shardIndex("q")
+	dead, own := newReceiver(anyJam, 0).matches, newReceiver(anyJam, 0).matches
+	events := dead.Step(dead.Step(nil, q, medianAt(1, 1), answer.Flow{}), q, medianAt(2, 19), answer.Flow{})
+	record, b := saveAll(dead, waiting(events...).Debts)[shard], waiting()
+	own.Step(nil, q, medianAt(1, 19), answer.Flow{})
+	if own.Adopt(shard, record); len(own.OwedBeside(shard, record)) > 0 || !own.Trails(shard) {
+		t.Error("a gateway that is behind must neither post from the record nor write over it")
+	}
+	own.Step(nil, q, medianAt(2, 19), answer.Flow{})
+	for range 2 {
+		if b.Assume(own.OwedBeside(shard, record)); len(b.waiting) != len(events) {
+			t.Errorf("%d of %d notifications wait", len(b.waiting), len(events))
+		}
+	}
+}
+
+func TestAnEpisodeThatBeginsAndEndsBetweenTwoRecordsIsSaved(t *testing.T) {
+	rule := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: "http://ops/"}}
+	c, jam := NewNotifier(rule.Rule, nil, nil), rule.step(State{}, window('B', 1))
+	after := rule.step(jam, window('C', 2))
+	c.Send(append(rule.Firing(jam), rule.Changes(jam, after)...))
+	if !(Saved{after, c.Debt()}).Supersedes(Saved{}) {
+		t.Error("the record is left as it was")
 	}
 }

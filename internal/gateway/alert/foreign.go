@@ -92,8 +92,7 @@ func (r *Rule) adopt(s, saved State) (State, []transition) {
 		}
 	}
 	if s.Speed.SinceMS == 0 && with.ForeignSpeed != s.ForeignSpeed {
-		with.Value, with.Standstill, with.CrawlMPS, with.LimitMPS = saved.Value, saved.Standstill, saved.CrawlMPS, saved.LimitMPS
-		with.CutoffMS, with.Final = saved.CutoffMS, saved.Final
+		with.takeBreach(&saved)
 	}
 	if with.ForeignSpeed != s.ForeignSpeed {
 		with.Lapse = Lapse{} // What has ended was another episode.
@@ -101,6 +100,12 @@ func (r *Rule) adopt(s, saved State) (State, []transition) {
 	settled := with
 	settled.endForeign(s.Last == Clear, s.Last != Missing && !(mayHideJam && with.speedFires()))
 	return settled.after(with), append(transitions(s, with), transitions(with, settled)...)
+}
+
+// takeBreach copies what another state says of its newest breach.
+func (s *State) takeBreach(other *State) {
+	s.Value, s.Standstill, s.CrawlMPS, s.LimitMPS = other.Value, other.Standstill, other.CrawlMPS, other.LimitMPS
+	s.CutoffMS, s.Final = other.CutoffMS, other.Final
 }
 
 func (s *State) endForeign(speed, data bool) {
@@ -113,29 +118,47 @@ func (s *State) endForeign(speed, data bool) {
 }
 
 // NoteEnd returns the state with another gateway's word, if any, that its speed alert has ended. It raises and resolves nothing.
-func (s State) NoteEnd(saved State) State {
+func (r *Rule) NoteEnd(s, saved State) State {
 	if saved.FirstKey == s.FirstKey && !saved.speedFires() {
 		s.Lapse.learnOfEnd(saved.EndMS)
+	}
+	return r.noteNext(s, saved)
+}
+
+// noteNext puts the jam that another gateway has saved in the place of one that is known to have ended, if the receiver goes by labels.
+// That has had the end from the other, and would now take it for the end of the later jam.
+func (r *Rule) noteNext(s, saved State) State {
+	next := saved.tracks()[0].firing()[1]
+	if s.Lapse.Ended && !saved.Lapse.Ended && saved.FirstKey == s.FirstKey && next.SinceMS > s.Lapse.AfterMS && r.Repeats() {
+		s.Speed, s.ForeignSpeed.Episode, s.Lapse = next, Episode{}, Lapse{AfterMS: saved.EndMS}
+		s.takeBreach(&saved)
 	}
 	return s
 }
 
 // Adopt returns the state with the episodes that another gateway has saved, and the notifications that lead there.
 func (r *Rule) Adopt(s, saved State) (State, []Notification) {
-	s, changes := r.adopt(s.NoteEnd(saved), saved)
+	s, changes := r.adopt(r.NoteEnd(s, saved), saved)
 	return s, r.notificationsOf(changes)
 }
 
 // NoteEnds is like NoteEnd, for each match of a shard.
-func (m *Matches) NoteEnds(i int, record []byte) { m.shards[i].noteEnds(decodeShard(record, true)) }
+func (m *Matches) NoteEnds(i int, record []byte) {
+	progress, states := decodeShard(record, true)
+	m.noteEnds(&m.shards[i], progress, states)
+}
 
-func (s *shard) noteEnds(progress Progress, states map[string]Saved) (done bool) {
+func (m *Matches) noteEnds(s *shard, progress Progress, states map[string]Saved) (done bool) {
 	done = true
 	for id, x := range s.matches {
 		if saved := states[id]; x.speedFires() && !saved.speedFires() {
 			atMS := max(saved.EndMS, progress.ThroughMS)
 			x.Lapse.learnOfEnd(atMS)
 			done = done && atMS <= x.EndMS
+		} else if x.Lapse.Ended {
+			m.count(x, -1)
+			x.State = m.rule.noteNext(x.State, saved.State)
+			m.count(x, 1)
 		}
 	}
 	return done
@@ -145,12 +168,13 @@ func (s *shard) noteEnds(progress Progress, states map[string]Saved) (done bool)
 func (m *Matches) Adopt(i int, record []byte) (events []Event, done bool) {
 	s := &m.shards[i]
 	progress, states := decodeShard(record, true)
-	done = s.noteEnds(progress, states)
+	done, s.trails = m.noteEnds(s, progress, states), false
 	for id, saved := range states {
 		x := s.matches[id]
 		if x == nil {
 			continue
 		}
+		s.trails = s.trails || saved.EndMS > x.EndMS && (len(saved.Ended) > 0 || len(transitions(x.State, saved.State)) > 0)
 		var changes []transition
 		m.count(x, -1)
 		if x.State, changes = m.rule.adopt(x.State, saved.State); len(changes) > 0 {
@@ -161,3 +185,6 @@ func (m *Matches) Adopt(i int, record []byte) (events []Event, done bool) {
 	}
 	return events, done
 }
+
+// Trails reports whether the record that was last given to Adopt has news of windows that are still to be evaluated.
+func (m *Matches) Trails(i int) bool { return m.shards[i].trails }

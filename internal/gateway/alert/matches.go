@@ -32,6 +32,7 @@ type Matches struct {
 type shard struct {
 	Progress
 	matches map[string]*match
+	trails  bool // the record that was last adopted has alerts of windows that are still to be evaluated
 }
 
 type match struct {
@@ -61,7 +62,7 @@ func NewMatches(r *Rule, records [Shards][]byte, lookUp func(id string) (name st
 	for i, record := range records {
 		progress, states := decodeShard(record, true)
 		progress.ThroughMS = max(progress.ThroughMS, r.CreatedMS)
-		m.shards[i] = shard{progress, map[string]*match{}}
+		m.shards[i] = shard{Progress: progress, matches: map[string]*match{}}
 		if i == 0 || progress.ThroughMS < m.throughMS {
 			m.throughMS = progress.ThroughMS
 		}
@@ -130,6 +131,13 @@ func (m *Matches) Drop(events []Event, id string, nowMS int64) []Event {
 	m.count(x, -1)
 	delete(s.matches, id)
 	return events
+}
+
+// Forget takes back a false alarm.
+func (m *Matches) Forget(a Alarm) {
+	if x := m.shardOf(a.Of).matches[a.Of]; x != nil {
+		x.State = x.Without(a)
+	}
 }
 
 // Advance says that every window which ends by some time has been evaluated.

@@ -27,7 +27,10 @@ type Notification struct {
 	EndsAt      time.Time         `json:"endsAt,omitzero"` // when resolved
 
 	origin *transition
+	ticket ticket
 }
+
+const resolved = "resolved"
 
 // Firing returns a notification for each of a state's alerts.
 func (r *Rule) Firing(s State) []Notification { return r.Changes(State{}, s) }
@@ -94,8 +97,11 @@ func transitions(from, to State) (all []transition) {
 }
 
 // key is the same at every gateway.
-func (e *Event) key() uint64 {
-	return xxhash.Sum64(fmt.Appendln(nil, e.Query, e.alert, e.episode.SinceMS, e.endMS != 0))
+func (e *Event) key() uint64 { return e.keyAs(e.endMS != 0) }
+
+// keyAs returns the key of the episode's resolution, or of its alert.
+func (e *Event) keyAs(resolution bool) uint64 {
+	return xxhash.Sum64(fmt.Appendln(nil, e.Query, e.alert, e.episode.SinceMS, resolution))
 }
 
 func (r *Rule) notificationOf(e *Event) *Notification {
@@ -110,7 +116,7 @@ func (r *Rule) notificationOf(e *Event) *Notification {
 		Labels: map[string]string{}, Annotations: map[string]string{}, origin: &e.transition,
 	}
 	if e.endMS != 0 {
-		n.Status, n.EndsAt = "resolved", time.UnixMilli(e.endMS).UTC()
+		n.Status, n.EndsAt = resolved, time.UnixMilli(e.endMS).UTC()
 	}
 	if e.reason != byTraffic {
 		n.Annotations["reason"] = reasons[e.reason]

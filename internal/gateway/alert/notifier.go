@@ -1,14 +1,12 @@
 package alert
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"io"
-	"net/http"
+	"errors"
 	"slices"
-	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/api"
 )
@@ -17,7 +15,6 @@ const (
 	// RepeatEvery is how often a firing alert is sent again. Alertmanager forgets one that it has not heard of for five minutes.
 	RepeatEvery = time.Minute
 
-	postTimeout  = 10 * time.Second
 	firstRetry   = 500 * time.Millisecond
 	longestRetry = 30 * time.Second
 	maxWaiting   = 64
@@ -25,9 +22,6 @@ const (
 	// takeOverAfter is how long a gateway leaves a notification to the one that claimed it: time for one post and its receipt.
 	takeOverAfter = postTimeout + 5*time.Second
 )
-
-// webhooks follows no redirect, which could lead anywhere.
-var webhooks = &http.Client{Timeout: postTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
 // Receipts is what the gateways share about one rule's notifications, so that only one of them posts each.
 // It only prevents repeats: when it fails, every gateway posts.
@@ -40,20 +34,24 @@ type Receipts interface {
 
 // A Notifier delivers one rule's notifications in order, and retries until the webhook accepts them.
 type Notifier struct {
-	webhook
+	courier
 	receipts Receipts // nil if every gateway posts
 	wake     chan struct{}
 	claimed  string // the newest notification that this gateway may post without waiting
 
-	mu      sync.Mutex
 	waiting []*Notification
-	failure error
+	ended   []uint64 // the keys of the episodes whose resolutions were queued last
 }
 
 // NewNotifier returns a notifier for a rule's webhook. It delivers while Run runs.
 func NewNotifier(r api.Rule, allowed Allowlist, receipts Receipts) *Notifier {
-	c := &Notifier{webhook: webhook{r.Webhook, FormatOf(r), allowed}, wake: make(chan struct{}, 1)}
-	if c.format != api.AlertmanagerFormat { // which drops repeats itself, and needs them
+	c := &Notifier{wake: make(chan struct{}, 1)}
+	c.webhook, c.exposed = webhook{r.Webhook, FormatOf(r), allowed}, map[uint64]bool{}
+	c.tickets = func(yield func(*ticket) bool) {
+		for i := 0; i < len(c.waiting) && yield(&c.waiting[i].ticket); i++ {
+		}
+	}
+	if !c.goesByLabels() { // Such a receiver drops repeats itself, and needs them.
 		c.receipts = receipts
 	}
 	return c
@@ -66,12 +64,16 @@ func (c *Notifier) Send(notifications []Notification) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.dropDone()
 	for _, n := range notifications {
+		if n.ticket = c.issue("", xxhash.Sum64String(n.ID), n.Status == resolved, n.origin); n.ticket.resolves {
+			c.ended = append(c.ended[max(0, len(c.ended)+1-2*maxWaiting):], n.ticket.episodeKey)
+		}
 		c.waiting = append(slices.DeleteFunc(c.waiting, func(old *Notification) bool { return old.ID == n.ID && old.Status == n.Status }), &n)
 	}
 	first := c.waiting[0]
 	c.waiting = dropUnheard(c.waiting, (len(c.waiting)-maxWaiting+1)/2, func(n *Notification) (string, bool, bool) {
-		return n.ID, n.Status == "resolved", n == first
+		return n.ID, n.Status == resolved, n == first
 	})
 	select {
 	case c.wake <- struct{}{}:
@@ -79,10 +81,19 @@ func (c *Notifier) Send(notifications []Notification) {
 	}
 }
 
+// Assume queues those of another gateway's ended episodes that this one has not had.
+func (c *Notifier) Assume(owed []Notification) {
+	c.mu.Lock()
+	owed = slices.DeleteFunc(owed, func(n Notification) bool { return slices.Contains(c.ended, xxhash.Sum64String(n.ID)) })
+	c.mu.Unlock()
+	c.Send(owed)
+}
+
 // Debt returns what waits.
 func (c *Notifier) Debt() (d Debt) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.dropDone()
 	for _, n := range c.waiting {
 		d = d.with(n.origin)
 	}
@@ -90,11 +101,7 @@ func (c *Notifier) Debt() (d Debt) {
 }
 
 // Idle reports whether no notification waits.
-func (c *Notifier) Idle() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.waiting) == 0
-}
+func (c *Notifier) Idle() bool { return c.next() == nil }
 
 // Failure returns the error of the last try.
 func (c *Notifier) Failure() error {
@@ -111,7 +118,12 @@ func (c *Notifier) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for pause := firstRetry; c.deliver(ctx) != nil; pause = min(2*pause, longestRetry) {
+		for pause := firstRetry; ; pause = min(2*pause, longestRetry) {
+			if err := c.deliver(ctx); err == nil {
+				break
+			} else if errors.Is(err, errPutOff) {
+				pause = firstRetry
+			}
 			select {
 			case <-time.After(pause):
 			case <-ctx.Done():
@@ -123,76 +135,56 @@ func (c *Notifier) Run(ctx context.Context) {
 
 // deliver posts what waits, one notification at a time: a receiver need not keep the order within a list.
 func (c *Notifier) deliver(ctx context.Context) error {
-	for {
-		c.mu.Lock()
-		if len(c.waiting) == 0 {
-			c.mu.Unlock()
-			return nil
-		}
-		n := c.waiting[0]
-		c.mu.Unlock()
-
+	for n := c.next(); n != nil; n = c.next() {
 		err := c.postOnce(ctx, n)
-
+		if errors.Is(err, errPutOff) {
+			return err
+		}
 		c.mu.Lock()
 		if c.failure = err; err == nil {
-			c.waiting = slices.DeleteFunc(c.waiting, func(other *Notification) bool { return other == n })
+			c.finish(&n.ticket)
 		}
 		c.mu.Unlock()
 		if err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
-// postOnce posts a notification unless another gateway does.
-func (c *Notifier) postOnce(ctx context.Context, n *Notification) error {
-	if c.receipts == nil {
-		return c.post(ctx, n)
+// next returns the first notification that waits, or nil.
+func (c *Notifier) next() *Notification {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.dropDone(); len(c.waiting) == 0 {
+		c.failure = nil
+		return nil
 	}
+	return c.waiting[0]
+}
+
+func (c *Notifier) dropDone() {
+	c.waiting = slices.DeleteFunc(c.waiting, func(n *Notification) bool { return n.ticket.done })
+}
+
+// postOnce posts a notification unless another gateway does. An alert counts as delivered once its resolution is.
+func (c *Notifier) postOnce(ctx context.Context, n *Notification) error {
+	c.mu.Lock()
+	shared := c.receipts != nil && !c.mustResolve(&n.ticket)
+	c.mu.Unlock()
 	key := n.ID + " " + n.Status
-	if c.claimed != key && !c.receipts.Delivered(key) && !c.receipts.Claim(ctx, key) {
-		for began := time.Now(); time.Since(began) < takeOverAfter && !c.receipts.Delivered(key) && ctx.Err() == nil; {
+	delivered := func() bool { return shared && (c.receipts.Delivered(key) || c.receipts.Delivered(n.ID+" "+resolved)) }
+	if shared && c.claimed != key && !delivered() && !c.receipts.Claim(ctx, key) {
+		for began := time.Now(); time.Since(began) < takeOverAfter && !delivered() && ctx.Err() == nil; {
 			time.Sleep(200 * time.Millisecond)
 		}
 	}
-	if c.claimed = key; c.receipts.Delivered(key) {
+	if c.claimed = key; delivered() {
 		return nil
 	}
-	err := c.post(ctx, n)
-	if err == nil {
+	err := c.carry(ctx, []*ticket{&n.ticket}, []*Notification{n}, delivered)
+	if err == nil && c.receipts != nil {
 		c.receipts.Confirm(ctx, key)
 	}
 	return err
-}
-
-type webhook struct {
-	url, format string
-	allowed     Allowlist
-}
-
-func (c *webhook) post(ctx context.Context, notifications ...*Notification) error {
-	// The rule was checked when it was made, but perhaps by another gateway, or under an older list.
-	if err := c.allowed.Check(c.url); err != nil {
-		return err
-	}
-	body, err := encode(c.format, notifications)
-	if err != nil {
-		return err
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	response, err := webhooks.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	_, _ = io.CopyN(io.Discard, response.Body, 64<<10) // so that the connection can be used again
-	if response.StatusCode >= 300 {
-		return fmt.Errorf("the webhook answered %s", response.Status)
-	}
-	return nil
 }

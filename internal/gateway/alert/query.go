@@ -37,6 +37,7 @@ func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow)
 	if a.Status == api.Gap {
 		s.Lapse.AfterMS = cmp.Or(s.Lapse.AfterMS, earlier.EndMS)
 	}
+	s.unanswered = gateway.Reason(a.Reason) == gateway.Unanswered
 	s.FirstKey, s.DueMS = q.FirstKey(), a.EndMS+1000*int64(q.Refresh)
 	return s.after(earlier)
 }

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 )
 
 type sharedReceipts map[string]bool
@@ -20,7 +20,6 @@ func (r sharedReceipts) Confirm(_ context.Context, key string)    { r[key] = tru
 func (r sharedReceipts) Delivered(key string) bool                { return r[key] }
 
 func TestAResolvedAlertIsNotPostedAsFiringAgain(t *testing.T) {
-	known.Bug(t, "a-resolved-alert-is-posted-as-firing-again")
 	var last atomic.Value
 	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var list []Notification
@@ -44,16 +43,68 @@ func TestAResolvedAlertIsNotPostedAsFiringAgain(t *testing.T) {
 	post("during the cut", nil, rule.Firing(cutOff), "firing") // No receipt reaches the coordinators.
 	receipts := sharedReceipts{}
 	post("after the cut", receipts, rule.notificationsOf(transitions(cutOff, rule.step(cutOff, window('E', 4)))), "resolved")
+	if len(receipts) != 1 {
+		t.Fatalf("the post left the receipts %v", receipts)
+	}
 	_, adopted := rule.Adopt(other, cutOff)
 	post("once the other gateway has read the saved state", receipts, adopted, "resolved")
 }
 
 func TestAReturningGatewayResolvesNothingAtAlertmanagerDuringASecondJam(t *testing.T) {
-	known.Bug(t, "a-returning-gateway-resolves-a-second-jam")
 	r := afterWindows(api.AlertmanagerFormat, "BBBXXXXX")
 	r.readRecordOf(afterWindows(api.AlertmanagerFormat, "BBBC"))
 	r.readRecordOf(afterWindows(api.AlertmanagerFormat, "BBBCBBB"))
 	if r.goOn("E"); slices.Contains(r.heard, "Speed 5 resolved") {
 		t.Errorf("heard %q, under the labels that the second jam fires with", r.heard)
+	}
+}
+
+func TestAReturningGatewayRepeatsTheSecondJamToAlertmanagerAndResolvesIt(t *testing.T) {
+	r := afterWindows(api.AlertmanagerFormat, "BBBXXXXX")
+	r.readRecordOf(afterWindows(api.AlertmanagerFormat, "BBBC"))
+	r.readRecordOf(afterWindows(api.AlertmanagerFormat, "BBBCBBB"))
+	r.hear(r.matches.Firing())
+	r.goOn("EC")
+	r.expect(t, "Speed 25 firing, Speed 25 resolved")
+}
+
+// cutSince is the Keeper of a gateway that has reached nobody since some time.
+type cutSince time.Time
+
+func (cutSince) Review(context.Context) error            { return nil }
+func (cutSince) Save(context.Context, int) (bool, error) { return false, context.DeadlineExceeded }
+func (cutSince) CatchUp(context.Context) error           { return context.DeadlineExceeded }
+func (c cutSince) LastCut() (from, until time.Time)      { return time.Time(c), time.Now().Add(time.Hour) }
+
+func TestOldNewsOfSpeedsIsNotPostedToAlertmanagerAfterACut(t *testing.T) {
+	rule := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: "http://ops/api/v2/alerts"}}
+	c, jam := NewNotifier(rule.Rule, nil, nil), rule.step(State{}, window('B', 1))
+	c.Keeper = cutSince(time.Now().Add(time.Minute))
+	c.Send(rule.Changes(jam, rule.step(jam, window('C', 2))))
+	if c.Withdraw(time.Now().Add(time.Minute)); c.Idle() {
+		t.Error("it is withdrawn, though no other gateway can have posted it")
+	}
+	if c.Withdraw(time.Now().Add(-time.Hour)); !c.Idle() {
+		t.Error("it still waits")
+	}
+}
+
+func TestAGatewayThatPostedAnAlertOnItsOwnWordAlsoPostsItsResolution(t *testing.T) {
+	var posts atomic.Int32
+	hook := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { posts.Add(1) }))
+	defer hook.Close()
+	allowed, _ := Allow([]string{hook.URL})
+	rule, receipts := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: hook.URL}}, sharedReceipts{}
+	c, jam := NewNotifier(rule.Rule, allowed, receipts), rule.step(State{}, window('B', 1))
+	c.Keeper = cutSince{}
+	for _, notifications := range [][]Notification{rule.Firing(jam), rule.Changes(jam, rule.step(jam, window('C', 2)))} {
+		c.Send(notifications)
+		if err := c.deliver(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		receipts[notifications[0].ID+" resolved"] = true // Another had posted that before, as this gateway now learns.
+	}
+	if posts.Load() != 2 || len(c.exposed) > 0 {
+		t.Errorf("%d posts, and it remembers %v", posts.Load(), c.exposed)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -42,10 +43,11 @@ type alertHandlers struct {
 	ctx      context.Context // stops the monitors
 	log      *slog.Logger
 	webhooks alert.Allowlist
-	monitors map[string]*monitor // by rule id; guarded by the lock of the gateway's state machine, which backend.do holds
-	retiring map[*monitor]bool   // of rules that are gone, until they have sent their resolutions; guarded likewise
+	monitors map[string]*monitor    // by rule id; guarded by the lock of the gateway's state machine, which backend.do holds
+	retiring map[*monitor]time.Time // of rules that are gone, and since when, until they have sent their resolutions; guarded likewise
 	backlog  alert.Backlog
 	relieved atomic.Bool // see watchRelief
+	cuts     cuts
 }
 
 func (h *alertHandlers) register(rs *routes) {
@@ -169,12 +171,14 @@ func (h *alertHandlers) checkRoom(principal *access.Principal, r *api.Rule) erro
 		}
 	}
 	if principal.Limited() && own >= principal.Limits.Rules || len(h.retiring) >= maxRules {
+		h.evictRetired(func(m *monitor) bool { return m.rule.Owner == principal.Name || len(h.retiring) >= maxRules })
 		return huma.Error429TooManyRequests("too many deleted or replaced rules have yet to send their resolutions; try again in a minute")
 	}
 	for _, m := range h.monitors {
 		memory += m.memory
 	}
 	if memory > maxRuleMemory && memoryOfRule(r) > smallRuleMemory {
+		h.evictRetired(func(m *monitor) bool { return m.memory > smallRuleMemory })
 		return huma.Error429TooManyRequests("the gateways have no memory for another large rule; use fewer or shorter labels")
 	}
 	return nil

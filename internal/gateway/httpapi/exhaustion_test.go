@@ -73,7 +73,7 @@ func TestDeletedRulesThatCannotSendTheirResolutionsAreLimited(t *testing.T) {
 }
 
 func TestTheLargeRulesOfAllTokensShareOneLimit(t *testing.T) {
-	h := &alertHandlers{monitors: map[string]*monitor{"a": {memory: maxRuleMemory / 2}}, retiring: map[*monitor]bool{{memory: maxRuleMemory / 2}: true}}
+	h := &alertHandlers{monitors: map[string]*monitor{"a": {memory: maxRuleMemory / 2}}, retiring: map[*monitor]time.Time{{memory: maxRuleMemory / 2}: time.Now()}}
 	root, _ := newHarness(t, 1).gateways[0].tokens.keyring.Find(t.Context(), "")
 	for label, fits := range map[string]bool{"short": true, strings.Repeat("long", 1000): false} {
 		if err := h.checkRoom(root, &api.Rule{Labels: map[string]string{"a": label}}); (err == nil) != fits {

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"io"
 	"log/slog"
@@ -45,6 +46,8 @@ type harness struct {
 	gateways []*host
 	batches  []*wire.Answers
 
+	leaderAway    atomic.Bool
+	nodes         []api.NodeStatus       // as the leader gives them
 	stationTimeMS int64                  // as the leader gives it
 	arriving      func(*control.Request) // if set, it is shown each request before the leader serves it
 }
@@ -54,6 +57,7 @@ type host struct {
 	node.Env
 	*Server
 	web     *httptest.Server
+	stop    context.CancelFunc // ends its work in the background
 	mu      sync.Mutex
 	view    view.View
 	updates chan *view.Update
@@ -87,10 +91,13 @@ func newHarness(t testing.TB, gateways int, webhooks ...string) *harness {
 	return r
 }
 
-func (r *harness) start() *host {
+func (r *harness) start() *host { return r.startAs(rand.Text()) }
+
+func (r *harness) startAs(name string) *host {
 	h := &host{updates: make(chan *view.Update, 1000)}
-	ctx := r.t.Context()
-	h.Server = New(ctx, h, Options{Name: rand.Text(), Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files})
+	var ctx context.Context
+	ctx, h.stop = context.WithCancel(r.t.Context())
+	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files})
 	mux := access.NewRouter(access.NewKeyring(r.root))
 	h.Mount(mux)
 	h.web = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
@@ -158,7 +165,7 @@ func (r *harness) commit(u *view.Update) {
 func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
 	in, err := control.Decode[control.Request](body)
-	if err != nil {
+	if err != nil || r.leaderAway.Load() {
 		return
 	}
 	r.mu.Lock()
@@ -191,7 +198,7 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 		cluster.AdoptedTo = max(cluster.AdoptedTo, in.AdoptedTo)
 		r.commit(&view.Update{Cluster: &cluster})
 	case in.Status:
-		out.Status = &api.ClusterStatus{Leader: "leader", TimeMS: testStart.Millis()}
+		out.Status = &api.ClusterStatus{Leader: "leader", TimeMS: testStart.Millis(), Nodes: r.nodes}
 		out.StationTimeMS = r.stationTimeMS
 	}
 	out.Revision = r.view.Revision
@@ -223,7 +230,7 @@ func (r *harness) putQueries(queries []view.Query) (puts []control.PutResult) {
 
 func (r *harness) swap(w *control.RecordWrite) *control.Failure {
 	switch now := r.view.Records[w.Key]; {
-	case !bytes.Equal(now, w.Old):
+	case w.Swap && !bytes.Equal(now, w.Old):
 		return control.ErrConflict
 	case len(w.Value) == 0:
 		r.commit(&view.Update{Records: view.Changes[string, []byte]{Drop: []string{w.Key}}})

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -23,11 +22,11 @@ type logbook struct {
 	keys    []string // of the ring's records, and then of the turn's
 	seen    [keptBatches][]byte
 	newest  uint64
-	failed  time.Time // when the coordinators last did not answer
+	absence *absence
 }
 
 func newLogbook(r receipts) *logbook {
-	return &logbook{backend: r.backend, gateway: r.gateway, keys: numbered(r.record, keptBatches+1)}
+	return &logbook{backend: r.backend, gateway: r.gateway, absence: r.absence, keys: numbered(r.record, keptBatches+1)}
 }
 
 // numbered returns the keys of so many records that belong together. No id has a tab, so they are no other rule's.
@@ -49,18 +48,9 @@ func (b *backend) records(keys ...string) [][]byte {
 	return values
 }
 
-// swap does not try for a while after a failure, so that absent coordinators delay few batches.
 func (l *logbook) swap(ctx context.Context, key string, old, value []byte) (lost bool) {
-	if time.Since(l.failed) < 2*receiptTimeout {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
-	defer cancel()
-	err := l.backend.control.SwapRecord(ctx, key, old, value)
-	if lost = errors.Is(err, control.ErrConflict); err != nil && !lost {
-		l.failed = time.Now()
-	}
-	return lost
+	err := l.absence.call(ctx, func(ctx context.Context) error { return l.backend.control.SwapRecord(ctx, key, old, value) })
+	return errors.Is(err, control.ErrConflict)
 }
 
 func (l *logbook) Turn(ctx context.Context, take bool) bool {

@@ -25,15 +25,12 @@ const (
 	receiptsRecord = "rule-receipts/"
 )
 
-const (
-	// checkEvery is how often a monitor looks for what no answer announces: a deleted query, or a state that is still to be saved.
-	checkEvery = 2 * time.Second
-	// resolveTimeout is how long a monitor keeps trying to deliver the resolutions of a deleted rule's alerts.
-	resolveTimeout = time.Minute
-)
+// checkEvery is how often a monitor looks for what no answer announces: a deleted query, or a state that is still to be saved.
+const checkEvery = 2 * time.Second
 
 // A monitor subscribes to one rule's query, and evaluates the rule against each answer.
 type monitor struct {
+	*cuts    // its gateway's
 	backend  *backend
 	record   string // the rule as it is saved
 	rule     alert.Rule
@@ -46,6 +43,10 @@ type monitor struct {
 	relieved *atomic.Bool     // its gateway's
 	many     *selectorMonitor // which takes its place, if the rule has a selector
 
+	retiredMS int64       // when the rule was deleted, once that is known
+	evicted   atomic.Bool // it is to give up on what it owes
+	saving    sync.Mutex  // held while a state is written
+
 	mu    sync.Mutex
 	state alert.State
 }
@@ -57,51 +58,63 @@ func (h *alertHandlers) updateMonitors(v *view.View, u *view.Update) {
 	}
 	for id, m := range h.monitors {
 		if m.record != string(v.Records[ruleRecord+id]) {
-			close(m.deleted)
 			delete(h.monitors, id)
-			h.retiring[m] = true
+			h.retire(m)
 		}
 	}
+	h.resumeRetired(u)
 	for key, record := range u.Records.Put {
 		id, isRule := strings.CutPrefix(key, ruleRecord)
 		if !isRule || h.monitors[id] != nil {
 			continue
 		}
-		m := &monitor{backend: h.backend, record: string(record), deleted: make(chan struct{}), finished: make(chan struct{}), relieved: &h.relieved}
-		if err := json.Unmarshal(record, &m.rule); err != nil {
-			h.log.Error("cannot read an alert rule", "rule", id, "error", err)
+		m := h.newMonitor(record, v.Records[stateRecord+id])
+		if m == nil {
 			continue
 		}
-		m.receipts = receipts{h.backend, fmt.Sprint(receiptsRecord, m.rule.CreatedMS, "-", id), h.name}
-		m.notifier = alert.NewNotifier(m.rule.Rule, h.webhooks, m.receipts)
-		saved := m.saved(v.Records[stateRecord+id])
-		if q := h.backend.standingQuery(m.rule.Query); q != nil {
-			saved.Labels = q.Labels
-		}
-		m.state = saved.State
-		m.notifier.Send(m.rule.Owed(saved))
 		for old := range h.retiring {
 			if old.rule.ID == id && old.rule.Webhook == m.rule.Webhook {
 				m.earlier = append(m.earlier, old.finished)
 			}
 		}
-		m.memory = memoryOfRule(&m.rule.Rule)
-		run := m.run
-		if m.rule.Selector != "" {
-			var err error
-			if m.many, err = newSelectorMonitor(m, h.webhooks, &h.backlog); err != nil {
-				h.log.Error("cannot read an alert rule's selector", "rule", id, "error", err)
-				continue
-			}
-			run = m.many.run
-		}
 		h.monitors[id] = m
-		go func() {
-			run(h.ctx)
-			close(m.finished)
-			h.backend.host.Do(func(node.Now) { delete(h.retiring, m) })
-		}()
+		h.start(m)
 	}
+}
+
+// newMonitor goes on from the records of a rule and of its state. It returns nil if it cannot read the rule. The node's lock must be held.
+func (h *alertHandlers) newMonitor(record, state []byte) *monitor {
+	m := &monitor{backend: h.backend, cuts: &h.cuts, record: string(record), deleted: make(chan struct{}), finished: make(chan struct{}), relieved: &h.relieved}
+	err := json.Unmarshal(record, &m.rule)
+	m.receipts = receipts{h.backend, fmt.Sprint(receiptsRecord, m.rule.CreatedMS, "-", m.rule.ID), h.name, new(absence)}
+	if err == nil && m.rule.Selector != "" {
+		m.many, err = newSelectorMonitor(m, h.webhooks, &h.backlog)
+	}
+	if err != nil {
+		h.log.Error("cannot read an alert rule", "rule", m.rule.ID, "error", err)
+		return nil
+	}
+	m.notifier = alert.NewNotifier(m.rule.Rule, h.webhooks, m.receipts)
+	m.notifier.Keeper, m.memory = m, memoryOfRule(&m.rule.Rule)
+	saved := m.saved(state)
+	if q := h.backend.standingQuery(m.rule.Query); q != nil {
+		saved.Labels = q.Labels
+	}
+	m.state = saved.State
+	m.notifier.Send(m.rule.Owed(saved))
+	return m
+}
+
+func (h *alertHandlers) start(m *monitor) {
+	run := m.run
+	if m.many != nil {
+		run = m.many.run
+	}
+	go func() {
+		run(h.ctx)
+		close(m.finished)
+		h.backend.host.Do(func(node.Now) { delete(h.retiring, m) })
+	}()
 }
 
 // saved reads a state's record. One that belongs to an earlier rule of the same id counts as none.
@@ -132,25 +145,43 @@ func (m *monitor) run(life context.Context) {
 	go m.deliver(ctx, m.notifier.Run)
 	var saver sync.WaitGroup
 	saver.Go(func() { m.keepSaved(ctx) })
-	for m.watch(ctx) != nil && m.sleep(ctx, checkEvery) {
+	for !m.isDeleted() && m.watch(ctx) != nil && m.sleep(ctx, checkEvery) {
 	}
 	if ctx.Err() != nil {
 		return // a gateway that stops resolves nothing: the others go on
 	}
 	m.move(alert.State.Retired)
 	saver.Wait()
-	if m.rule.Webhook != "" {
+	m.removeState(ctx)
+	saved := func() []byte {
+		record, _ := json.Marshal(alert.Saved{State: m.rule.Start(), Debt: m.notifier.Debt()})
+		return record
+	}
+	if m.payOff(ctx, m.notifier, saved, func() bool { return false }) && m.rule.Webhook != "" {
 		m.receipts.removeAfter(life, resolveTimeout) // by when every gateway has finished with them
 	}
-	for began := time.Now(); !m.notifier.Idle() && time.Since(began) < resolveTimeout && ctx.Err() == nil; {
-		time.Sleep(100 * time.Millisecond)
+}
+
+// removeState is called by each gateway after its own last write, so no state outlives its rule.
+func (m *monitor) removeState(ctx context.Context) {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	key := stateRecord + m.rule.ID
+	if old, err := m.backend.control.GetRecord(ctx, key); err == nil && m.saved(old).State != m.rule.Start() {
+		_ = m.backend.control.SwapRecord(ctx, key, old, nil)
 	}
 }
 
 // deliver posts after the rules that this one has replaced. Alertmanager knows an alert by its labels, so a late resolution of theirs would end this one's alert.
+// Those have given up by the time that it stops waiting. Others go on, and may be refused for good.
 func (m *monitor) deliver(ctx context.Context, run func(context.Context)) {
+	patience, cancel := context.WithTimeout(ctx, resolveTimeout+resolveTimeout/2)
+	defer cancel()
 	for _, finished := range m.earlier {
-		<-finished
+		select {
+		case <-finished:
+		case <-patience.Done():
+		}
 	}
 	run(ctx)
 }
@@ -233,37 +264,6 @@ func (m *monitor) checkQueryExists() {
 	if millis != 0 {
 		m.move(func(s alert.State) alert.State { return m.rule.Absent(s, millis) })
 	}
-}
-
-// keepSaved saves the state when it changes. It has its own goroutine, because evaluation must not wait for a coordinator.
-func (m *monitor) keepSaved(ctx context.Context) {
-	key := stateRecord + m.rule.ID
-	for m.sleep(ctx, checkEvery) {
-		old, _ := inspect(m.backend, func(node.Now) []byte { return m.backend.View().Records[key] })
-		if state, newer := m.merge(m.saved(old)); newer {
-			record, _ := json.Marshal(state)
-			_ = m.backend.control.SwapRecord(ctx, key, old, record) // if it fails, another gateway was first, or the next iteration tries again
-		}
-	}
-	// Each gateway does this after its own last write, so no state outlives its rule.
-	if old, err := m.backend.control.GetRecord(ctx, key); err == nil && m.saved(old).State != m.rule.Start() {
-		_ = m.backend.control.SwapRecord(ctx, key, old, nil)
-	}
-}
-
-// merge adopts the episodes of the saved state, and returns what should take its place, if anything.
-func (m *monitor) merge(saved alert.Saved) (next alert.Saved, newer bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.relieved.Load() {
-		m.state = m.state.NoteEnd(saved.State) // ahead of the windows that come all at once when it is back
-		return next, false
-	}
-	var adopted []alert.Notification
-	m.state, adopted = m.rule.Adopt(m.state, saved.State)
-	m.notifier.Send(adopted)
-	next = alert.Saved{State: m.state, Debt: m.notifier.Debt()}
-	return next, next.Supersedes(saved)
 }
 
 func (m *monitor) describe() api.Alert {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 )
 
@@ -76,15 +75,5 @@ func TestAGatewayLearnsOfAJamsEndWhileItIsStillCutOff(t *testing.T) {
 	m.state = alert.State{EndMS: 9000, Speed: alert.Episode{SinceMS: 1000, Firing: true}, Lapse: alert.Lapse{AfterMS: 2000}}
 	if _, newer := m.merge(alert.Saved{State: alert.State{EndMS: 5000}}); newer || !m.state.Lapse.Ended {
 		t.Errorf("it saves: %v, and has %+v", newer, m.state)
-	}
-}
-
-func TestAnAlertIsSavedBeforeItIsPosted(t *testing.T) {
-	known.Intermittent(t, "an-alert-is-posted-before-it-is-saved")
-	r := newJamTest(t, 1)
-	r.addRoad("q", "primary", 20)
-	r.send(r.ok("q", 1, 300))
-	if <-r.posted; r.savedShards() == 0 {
-		t.Error("the receiver has an alert that no other gateway could learn of")
 	}
 }

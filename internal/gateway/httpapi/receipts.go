@@ -13,7 +13,7 @@ import (
 
 const (
 	// keptReceipts is how many of a rule's newest notifications are remembered. A gateway that is further behind repeats some.
-	keptReceipts = 16
+	keptReceipts = 64
 	// receiptTimeout is the longest that absent coordinators can delay an alert.
 	receiptTimeout = 2 * time.Second
 )
@@ -23,6 +23,7 @@ type receipts struct {
 	backend *backend
 	record  string // its key
 	gateway string // this one's name
+	absence *absence
 }
 
 type receipt struct {
@@ -33,6 +34,7 @@ type receipt struct {
 
 func (r receipts) Claim(ctx context.Context, notification string) bool {
 	first, err := r.write(ctx, receipt{Notification: notification, Gateway: r.gateway})
+	r.absence.note(err)
 	return err != nil || first.Gateway == r.gateway && !first.Delivered
 }
 

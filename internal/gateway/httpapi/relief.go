@@ -2,10 +2,8 @@ package httpapi
 
 import (
 	"context"
-	"slices"
+	"sync"
 	"time"
-
-	"github.com/gridline/gridline/api"
 )
 
 // watchRelief finds out whether this gateway is cut off from the mergers while another is not. Its gaps then say
@@ -14,16 +12,69 @@ func (h *alertHandlers) watchRelief() {
 	for {
 		select {
 		case <-time.After(time.Second):
-			h.relieved.Store(h.backend.Isolated() && h.anotherIsInTouch())
+			h.cuts.LastCut()
+			h.relieved.Store(h.backend.Isolated() && h.cuts.anotherIsInTouch(h.ctx))
 		case <-h.ctx.Done():
 			return
 		}
 	}
 }
 
-func (h *alertHandlers) anotherIsInTouch() bool {
-	ctx, cancel := context.WithTimeout(h.ctx, receiptTimeout)
+// cutLingers is how long after a cut its gaps may still be on their way to the rules.
+const cutLingers = 5 * time.Second
+
+// cuts knows when this gateway was cut off from the mergers, and whether another was in touch meanwhile.
+type cuts struct {
+	backend *backend
+	gateway string // this one's name
+
+	mu          sync.Mutex
+	from, until time.Time
+
+	asking  sync.Mutex // thousands of rules share one request
+	askedAt time.Time
+	covered time.Time
+	failure error
+}
+
+// LastCut is as in alert.Keeper. It must be called every second, or a cut may go unnoticed.
+func (c *cuts) LastCut() (from, until time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now := time.Now(); c.backend.Isolated() {
+		if now.After(c.until) {
+			c.from = now
+		}
+		c.until = now.Add(cutLingers)
+	}
+	return c.from, c.until
+}
+
+func (c *cuts) anotherIsInTouch(ctx context.Context) bool {
+	since, err := c.coveredSince(ctx)
+	return err == nil && !since.IsZero()
+}
+
+// coveredSince returns the earliest time since which another gateway has been in touch without a break, or zero if none is.
+func (c *cuts) coveredSince(ctx context.Context) (time.Time, error) {
+	called := time.Now()
+	c.asking.Lock()
+	defer c.asking.Unlock()
+	if c.askedAt.After(called) || c.failure == nil && called.Sub(c.askedAt) < time.Second/2 {
+		return c.covered, c.failure
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), receiptTimeout)
 	defer cancel()
-	status, err := h.backend.control.Status(ctx)
-	return err == nil && slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.InTouch && n.Name != h.name })
+	c.askedAt, c.covered = time.Now(), time.Time{}
+	status, err := c.backend.control.Status(ctx)
+	if c.failure = err; err != nil {
+		return c.covered, err
+	}
+	for _, n := range status.Nodes {
+		since := time.Now().Add(-time.Duration(n.InTouchMS) * time.Millisecond)
+		if n.InTouch && n.Name != c.gateway && (c.covered.IsZero() || since.Before(c.covered)) {
+			c.covered = since
+		}
+	}
+	return c.covered, nil
 }

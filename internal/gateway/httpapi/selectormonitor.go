@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -17,9 +16,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// savedPerSecond is the bytes of states that one rule may write. The coordinators keep every version for a while.
-const savedPerSecond = 100 << 10
-
 // A selectorMonitor does the work of a monitor whose rule has a selector. One subscription brings the answers of all its matches.
 type selectorMonitor struct {
 	*monitor
@@ -29,12 +25,18 @@ type selectorMonitor struct {
 	batcher  *alert.Batcher
 	matches  *alert.Matches // guarded by mu
 	loaded   chan struct{}  // closed once matches is set
+	backlog  *alert.Backlog
+
+	// Guarded by mu:
+	adopted      [alert.Shards][]byte // the records that have no episode which this gateway lacks
+	writtenUntil time.Time            // how long what it has saved would take at savedPerSecond
 }
 
 func newSelectorMonitor(m *monitor, allowed alert.Allowlist, backlog *alert.Backlog) (s *selectorMonitor, err error) {
-	s = &selectorMonitor{monitor: m, logbook: newLogbook(m.receipts), loaded: make(chan struct{})}
+	s = &selectorMonitor{monitor: m, logbook: newLogbook(m.receipts), loaded: make(chan struct{}), backlog: backlog}
 	s.keys = numbered(fmt.Sprint(stateRecord, m.rule.CreatedMS, "-", m.rule.ID), alert.Shards)
 	s.batcher = alert.NewBatcher(&m.rule, allowed, s.logbook, backlog)
+	s.batcher.Keeper = s
 	s.selector, err = labels.ParseSavedSelector(m.rule.Selector)
 	return s, err
 }
@@ -50,20 +52,26 @@ func (s *selectorMonitor) run(life context.Context) {
 	go s.deliver(ctx, s.batcher.Run)
 	var saver sync.WaitGroup
 	saver.Go(func() { s.keepSaved(ctx) })
-	for s.watch(ctx) != nil && s.sleep(ctx, checkEvery) {
+	for !s.isDeleted() && s.watch(ctx) != nil && s.sleep(ctx, checkEvery) {
 	}
 	if ctx.Err() != nil {
 		return // a gateway that stops resolves nothing: the others go on
 	}
 	s.dropUnless(func(watched) bool { return false })
 	saver.Wait()
-	s.remove(ctx, s.keys)
-	for began := time.Now(); time.Since(began) < resolveTimeout && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if waiting, _ := s.batcher.Waiting(); waiting == 0 {
-			break
+	if s.payOff(ctx, s.batcher, func() []byte { s.saveDebts(ctx); return nil }, s.backlog.Crowded) {
+		s.remove(ctx, s.keys)
+		time.AfterFunc(resolveTimeout, func() { s.remove(life, s.logbook.keys) }) // by when every gateway has finished with them
+	}
+}
+
+// saveDebts brings the records of a deleted rule up to date, where it owes anything.
+func (s *selectorMonitor) saveDebts(ctx context.Context) {
+	for i, key := range s.keys {
+		if len(s.batcher.Debts(i)) > 0 {
+			_, _ = s.rewrite(ctx, key, true, func(old []byte) []byte { return s.recordAfter(i, old, true) }) // or the older record serves
 		}
 	}
-	time.AfterFunc(resolveTimeout, func() { s.remove(life, s.logbook.keys) }) // by when every gateway has finished with them
 }
 
 func (s *selectorMonitor) lookUp(id string) (name string, set labels.Set) {
@@ -77,6 +85,8 @@ func (s *selectorMonitor) lookUp(id string) (name string, set labels.Set) {
 
 // remove is called by each gateway after its own last write, so no record outlives its rule.
 func (s *selectorMonitor) remove(ctx context.Context, keys []string) {
+	s.saving.Lock()
+	defer s.saving.Unlock()
 	_ = s.backend.catchUp(ctx)
 	for i, old := range s.backend.records(keys...) {
 		if old != nil {
@@ -153,51 +163,6 @@ func (s *selectorMonitor) dropUnless(stays func(watched) bool) {
 		}
 		s.mu.Unlock()
 	}
-}
-
-func (s *selectorMonitor) keepSaved(ctx context.Context) {
-	var adopted [alert.Shards][]byte // the records that have no episode which this gateway lacks
-	for written := 0; s.sleep(ctx, max(checkEvery, time.Duration(written)*time.Second/savedPerSecond)); {
-		written = 0
-		for i, key := range s.keys {
-			old := s.backend.records(key)[0]
-			if s.relieved.Load() {
-				s.noteEnds(i, old)
-				continue
-			}
-			if !bytes.Equal(old, adopted[i]) && s.adopt(i, old) {
-				adopted[i] = old
-			}
-			if encode := s.recordAfter(i, old); encode != nil {
-				record := encode()
-				written, adopted[i] = written+len(record), record
-				_ = s.backend.control.SwapRecord(ctx, key, old, record) // if it fails, another gateway was first, or the next round tries again
-			}
-		}
-	}
-}
-
-func (s *selectorMonitor) noteEnds(shard int, record []byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.matches.NoteEnds(shard, record)
-}
-
-func (s *selectorMonitor) adopt(shard int, record []byte) (done bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	events, done := s.matches.Adopt(shard, record)
-	s.batcher.Send(events)
-	return done
-}
-
-func (s *selectorMonitor) recordAfter(shard int, old []byte) (encode func() []byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.matches.Supersedes(shard, old, s.batcher.Debts) {
-		return nil
-	}
-	return s.matches.Record(shard, s.batcher.Debts(shard))
 }
 
 func (s *selectorMonitor) describe(a *api.Alert) {

@@ -83,11 +83,13 @@ func TestOneRuleFollowsEachQuerysLimitAndLabels(t *testing.T) {
 	await(func() bool { return r.savedShards() == 0 })
 }
 
-func (r jamTest) savedShards() (n int) {
+func (r jamTest) savedShards() int { return r.countRecords(stateRecord) }
+
+func (r jamTest) countRecords(kind string) (n int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for key := range r.view.Records {
-		if strings.HasPrefix(key, stateRecord) {
+		if strings.HasPrefix(key, kind) {
 			n++
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/history/store"
@@ -57,10 +58,10 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		backend: b,
 		Control: b.control,
 		routes:  newRoutes(&b.Memory),
-		alerts:  &alertHandlers{backend: b, name: o.Name, ctx: ctx, log: o.Log, webhooks: o.Webhooks, monitors: map[string]*monitor{}, retiring: map[*monitor]bool{}},
+		alerts:  &alertHandlers{backend: b, name: o.Name, ctx: ctx, log: o.Log, webhooks: o.Webhooks, monitors: map[string]*monitor{}, retiring: map[*monitor]time.Time{}},
 		tokens:  &tokenHandlers{backend: b},
 	}
-	s.alerts.backlog.Memory = &b.Memory
+	s.alerts.backlog.Memory, s.alerts.cuts = &b.Memory, cuts{backend: b, gateway: o.Name}
 	history := newHistoryHandlers(ctx, b, o)
 	questions := newQuestionHandlers(b, history, &s.routes.memory)
 	for _, handlers := range []interface{ register(*routes) }{

@@ -42,8 +42,9 @@ type Heartbeat struct {
 	HasCity bool          `cbor:",omitempty"` // it has the city file, though no view yet
 	Staged  QueryTransfer `cbor:",omitzero"`  // the pieces that a merger or a gateway has set aside
 
-	GatewayMemory int  `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
-	InTouch       bool `cbor:",omitempty"` // a gateway hears the mergers that it needs
+	GatewayMemory int   `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
+	InTouch       bool  `cbor:",omitempty"` // a gateway hears the mergers that it needs
+	InTouchMS     int64 `cbor:",omitempty"` // and for how long it has, without a break
 
 	TurnedAway   TurnedAway `cbor:",omitzero"`  // from a coordinator
 	FirstCluster bool       `cbor:",omitempty"` // from a coordinator: an operator has said that the city has had no other

@@ -1,0 +1,207 @@
+package alert
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/api"
+)
+
+// A gateway turns to the coordinators before it posts. It saves an alert first, so that any other gateway can resolve it. And if a
+// notification has waited while the gateway was cut off, it finds out whether that is still true and still owed.
+// Only when no coordinator answers does it post on its own word.
+
+// A Keeper is a rule's way to the coordinators. An error means that they did not answer.
+type Keeper interface {
+	// Review calls Withdraw, if there is anything in Doubt.
+	Review(ctx context.Context) error
+	// Save has them keep the states and debts of one shard. It reports false if that is to be tried again shortly.
+	Save(ctx context.Context, shard int) (bool, error)
+	// CatchUp brings the gateway's copy of their records up to date.
+	CatchUp(ctx context.Context) error
+	// LastCut returns when the gateway was last out of touch with the mergers. The end is in the future while that lasts.
+	LastCut() (from, until time.Time)
+}
+
+// A ticket is what a courier knows of a notification that waits.
+type ticket struct {
+	Alarm
+	episodeKey uint64 // the same for an alert and its resolution
+	resolves   bool
+	ofSpeed    bool
+	at         time.Time // when it was queued
+	blindSince time.Time // unless it is zero, it is an alarm for the answers that this gateway has lacked since it was cut off then
+	done       bool      // it has been delivered or withdrawn
+}
+
+// An Alarm names an episode. Its query is empty if the rule has only one.
+type Alarm struct {
+	Of      string
+	SinceMS int64
+}
+
+// A courier posts for a Notifier or a Batcher.
+type courier struct {
+	webhook
+	// Keeper must be set before anything is sent. Without one, the gateway always posts on its own word.
+	Keeper Keeper
+
+	savedAt [Shards]time.Time // what was queued before has been saved
+
+	mu      sync.Mutex // also guards the queue and its tickets
+	tickets iter.Seq[*ticket]
+	failure error
+	// The unresolved episodes whose alerts went out after a cut, or beside another gateway's post.
+	// With true, that may have come after another's resolution, so this gateway must post its own.
+	exposed map[uint64]bool
+}
+
+// errPutOff says that no post was made, and that the queue is to be looked at again shortly.
+var errPutOff = errors.New("the post was put off")
+
+func (c *courier) goesByLabels() bool { return c.format == api.AlertmanagerFormat }
+
+// issue returns the ticket for a transition, which may be nil.
+func (c *courier) issue(query string, episodeKey uint64, resolves bool, of *transition) ticket {
+	t := ticket{episodeKey: episodeKey, resolves: resolves, at: time.Now()}
+	if of == nil || c.Keeper == nil {
+		return t
+	}
+	t.Alarm, t.ofSpeed = Alarm{query, of.episode.SinceMS}, of.alert == SpeedAlert
+	if !t.ofSpeed && !resolves && of.state.unanswered && of.episode == of.state.Data {
+		if from, until := c.Keeper.LastCut(); t.at.Before(until) {
+			t.blindSince = from
+		}
+	}
+	return t
+}
+
+// doubtedSince returns the time since which another gateway must have been in touch for a notification to be withdrawn, or zero.
+// That holds for an alarm that is due to this gateway's own blindness. It also holds for news of speeds from before the cut, if the
+// receiver goes by labels: it has had that from the other, and would now take it for news of a later jam.
+func (c *courier) doubtedSince(t *ticket, cut time.Time) time.Time {
+	if _, heard := c.exposed[t.episodeKey]; heard || t.done {
+		return time.Time{}
+	}
+	if c.goesByLabels() && t.ofSpeed && t.at.Before(cut) {
+		return t.at
+	}
+	return t.blindSince
+}
+
+// Doubt reports whether anything waits that Withdraw might take back.
+func (c *courier) Doubt() bool {
+	cut, _ := c.Keeper.LastCut()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for t := range c.tickets {
+		if !c.doubtedSince(t, cut).IsZero() {
+			return true
+		}
+	}
+	return false
+}
+
+// Withdraw takes back what is in doubt, given that another gateway has been in touch since some time. It returns the false alarms,
+// which the states must forget before they take another step.
+func (c *courier) Withdraw(coveredSince time.Time) (alarms []Alarm) {
+	cut, _ := c.Keeper.LastCut()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isFalse := map[uint64]bool{}
+	for t := range c.tickets {
+		switch {
+		case isFalse[t.episodeKey]:
+			t.done = true
+		case coveredSince.Before(c.doubtedSince(t, cut)):
+			if t.done = true; !t.ofSpeed {
+				isFalse[t.episodeKey], alarms = true, append(alarms, t.Alarm)
+			}
+		}
+	}
+	return alarms
+}
+
+// mustResolve reports whether a notification is to be posted whatever the receipts say. The lock must be held.
+func (c *courier) mustResolve(t *ticket) bool { return t.resolves && c.exposed[t.episodeKey] }
+
+// finish marks a notification as delivered. The lock must be held.
+func (c *courier) finish(t *ticket) {
+	if t.done = true; t.resolves {
+		delete(c.exposed, t.episodeKey)
+	}
+}
+
+// carry posts the notifications of some tickets, or returns errPutOff. Overtaken reports whether another gateway has delivered any of them.
+func (c *courier) carry(ctx context.Context, tickets []*ticket, notifications []*Notification, overtaken func() bool) error {
+	if c.Keeper == nil {
+		return c.post(ctx, nil, notifications)
+	}
+	due := func() bool { return !overtaken() && !c.anyDone(tickets) }
+	if c.Keeper.Review(ctx) == nil && !c.save(ctx, tickets) || !due() {
+		return errPutOff
+	}
+	var connected func() bool
+	// The webhook may be out of reach for as long as the coordinators are. So they are asked again once it has been reached.
+	if _, until := c.Keeper.LastCut(); tickets[0].at.Before(until) {
+		connected = func() bool {
+			alone := c.Keeper.Review(ctx) != nil || c.Keeper.CatchUp(ctx) != nil
+			return !overtaken() && c.expose(tickets, alone)
+		}
+	}
+	err := c.post(ctx, connected, notifications)
+	if err == nil && overtaken() {
+		c.expose(tickets, true)
+	}
+	return err
+}
+
+func (c *courier) anyDone(tickets []*ticket) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(tickets, isDone)
+}
+
+func isDone(t *ticket) bool { return t.done }
+
+// expose notes that the receiver may hear some alerts, unless any has been withdrawn.
+func (c *courier) expose(tickets []*ticket, mustResolve bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if slices.ContainsFunc(tickets, isDone) {
+		return false
+	}
+	for _, t := range tickets {
+		if !t.resolves {
+			c.exposed[t.episodeKey] = c.exposed[t.episodeKey] || mustResolve
+		}
+	}
+	return true
+}
+
+// save reports false if some alerts are to wait for their record. None waits for longer than takeOverAfter, or for absent coordinators.
+// A receiver that goes by labels needs no record, since it ends an alert that nobody repeats.
+func (c *courier) save(ctx context.Context, tickets []*ticket) (proceed bool) {
+	var tried [Shards]bool
+	proceed = true
+	for _, t := range tickets {
+		shard, began := shardIndex(t.Of), time.Now()
+		if c.goesByLabels() || t.resolves || tried[shard] || t.at.Before(c.savedAt[shard]) {
+			continue
+		}
+		tried[shard] = true
+		switch saved, err := c.Keeper.Save(ctx, shard); {
+		case err != nil:
+			return true
+		case saved:
+			c.savedAt[shard] = began
+		case began.Sub(t.at) < takeOverAfter:
+			proceed = false
+		}
+	}
+	return proceed
+}

@@ -1,0 +1,133 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// An outageTest has one gateway, a road "q", and a rule "jam" whose webhook can be down.
+type outageTest struct {
+	jamTest
+	down      atomic.Bool
+	refused   atomic.Int32
+	connected atomic.Pointer[func()] // called when a connection to the webhook is opened
+}
+
+func forBothKindsOfRule(t *testing.T, test func(*testing.T, *outageTest)) {
+	t.Parallel()
+	for name, rule := range map[string]api.Rule{"one query": {Query: "q"}, "selector": {Selector: "road=primary"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := &outageTest{jamTest: jamTest{posted: make(chan alert.Notification, 1000)}}
+			hook := httptest.NewUnstartedServer(http.HandlerFunc(r.serveHook))
+			hook.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+				if f := r.connected.Load(); f != nil && state == http.StateNew {
+					(*f)()
+				}
+			}
+			hook.Start()
+			t.Cleanup(hook.Close)
+			r.harness = newHarness(t, 1, hook.URL)
+			r.addRoad("q", "primary", 20)
+			rule.Quantile, rule.BelowMPS, rule.Webhook = 0.5, new(5.0), hook.URL
+			r.must(errorOf(r.client(0).PutRule(t.Context(), "jam", rule)))
+			r.catchUp()
+			test(t, r)
+		})
+	}
+}
+
+func (r *outageTest) serveHook(w http.ResponseWriter, request *http.Request) {
+	if r.down.Load() {
+		r.refused.Add(1)
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	var list []alert.Notification
+	json.NewDecoder(request.Body).Decode(&list)
+	for _, n := range list {
+		r.posted <- n
+	}
+}
+
+// replaceGateway stops the gateway, and starts one with its name that is given none of its answers.
+func (r *outageTest) replaceGateway() {
+	r.mu.Lock()
+	old := r.gateways[0]
+	r.gateways, r.batches = nil, nil
+	r.mu.Unlock()
+	old.stop()
+	r.send()
+	r.startAs(old.alerts.name)
+}
+
+func TestAnAlertIsSavedBeforeItIsPosted(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		seen := map[string]bool{}
+		r.send(r.ok("q", 1, 300))
+		fired := r.next(seen, "q firing")
+		if r.replaceGateway(); r.savedShards() == 0 {
+			t.Fatal("the receiver has an alert that no other gateway could learn of")
+		}
+		r.send(r.ok("q", 1, 1900), r.ok("q", 2, 1900))
+		if n := r.next(seen, "q resolved"); n.ID != fired.ID {
+			t.Errorf("got %+v and then %+v", fired, n)
+		}
+	})
+}
+
+func TestWhatADeletedRuleOwesOutlastsItsGateway(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		seen := map[string]bool{}
+		r.send(r.ok("q", 1, 300))
+		fired := r.next(seen, "q firing")
+		r.down.Store(true)
+		r.must(r.client(0).DeleteRule(t.Context(), "jam"))
+		await(func() bool { return r.refused.Load() > 0 && r.countRecords(retiredRecord) == 1 })
+		r.replaceGateway()
+		r.down.Store(false)
+		if n := r.next(seen, "q resolved"); n.ID != fired.ID || n.Labels["road"] != "primary" || n.Annotations["reason"] == "" {
+			t.Errorf("got %+v and then %+v", fired, n)
+		}
+		await(func() bool { return r.countRecords(retiredRecord)+r.savedShards() == 0 })
+	})
+}
+
+func TestAnUnpluggedGatewayPostsItsAlarmOnlyIfNoOtherStayedInTouch(t *testing.T) {
+	for name, c := range map[string]struct {
+		otherMS int64
+		first   string
+	}{"the other did": {3600_000, alert.SpeedAlert}, "the other was cut off too": {1, alert.NoDataAlert}} {
+		t.Run(name, func(t *testing.T) {
+			forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+				r.send(r.ok("q", 1, 1900))
+				r.mu.Lock()
+				r.nodes = []api.NodeStatus{{Name: "other", InTouch: true, InTouchMS: c.otherMS}}
+				r.mu.Unlock()
+				r.leaderAway.Store(true)
+				r.connected.Store(new(func() { r.leaderAway.Store(false) })) // Both come within reach at once.
+				h := r.gateways[0]
+				for range 6 {
+					h.cutOff()
+				}
+				await(func() bool { return !r.leaderAway.Load() })
+				h.cut = false
+				for end := 2; end <= 80; end++ {
+					r.send(r.ok("q", end, 300))
+				}
+				h.Do(func(now node.Now) { h.Advance(now) })
+				if n := <-r.posted; n.Labels["alertname"] != c.first || n.Status != "firing" {
+					t.Errorf("the first post is %+v", n)
+				}
+			})
+		})
+	}
+}
