@@ -64,6 +64,7 @@ type Gateway struct {
 	cursors     int
 	speeds      cellSpeeds
 
+	pause       pause
 	lastTick    time.Duration
 	nextTick    time.Duration
 	warmUpUntil time.Duration // until then, delayed answers may still arrive, so no window counts as overdue
@@ -177,7 +178,9 @@ func (g *Gateway) Advance(now node.Now) time.Duration {
 		return g.nextTick - now.Mono
 	}
 	g.detectPause(now)
-	g.lastTick = now.Mono
+	if g.lastTick = now.Mono; g.view != nil && now.Mono >= g.pause.readUntil {
+		g.pause.revision = g.view.Revision
+	}
 	g.nextTick = now.Mono + tick
 	for _, s := range g.sources {
 		s.subscribe(now, g.env)

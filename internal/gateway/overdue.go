@@ -25,8 +25,22 @@ const (
 func (g *Gateway) detectPause(now node.Now) {
 	if now.Mono-g.lastTick > tick+time.Second {
 		g.lastTick = now.Mono
-		g.warmUpUntil = now.Mono + warmUp
+		g.warmUpUntil, g.pause.readUntil = now.Mono+warmUp, now.Mono+time.Second
 	}
+}
+
+// A pause is a time in which the gateway did not run.
+type pause struct {
+	revision  int64         // the view's, at the last tick before it
+	readUntil time.Duration // until then, the gateway may be reading requests that came during it
+}
+
+// RevisionBeforePause returns 0, unless a request that is read now may have waited through a pause.
+func (g *Gateway) RevisionBeforePause(now node.Now) int64 {
+	if g.detectPause(now); now.Mono < g.pause.readUntil {
+		return g.pause.revision
+	}
+	return 0
 }
 
 // markAlive records a message from a merger. The first message after losing all mergers starts a warm-up, because it may come from

@@ -48,7 +48,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A group that stayed down held up a Kafka source's whole backlog](a-dead-group-held-up-the-backlog.md)
 - [A large open log could not be handed to the spare, or closed](a-large-open-log-could-not-be-handed-on.md)
 - [A committed Kafka transaction lost its readings beyond 1,048,576](a-large-transaction-was-cut-short.md)
-- [A change that names no revision can undo a later one](a-late-request-without-a-revision.md) **Open.**
+- [A change that names no revision can undo a later one](a-late-request-without-a-revision.md) **A limit.**
 - [Clocks that were a month ahead for three minutes expired the archive](a-leap-of-the-clocks-expired-the-archive.md)
 - [A Kafka source stayed up when it was locked out, or shared its group](a-locked-out-source-stayed-up.md)
 - [A long outage of a webhook can lose notifications](a-long-outage-of-a-webhook-loses-notifications.md)

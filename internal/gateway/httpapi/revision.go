@@ -38,13 +38,22 @@ func (b *backend) withRevision(serve http.HandlerFunc) http.HandlerFunc {
 		text := r.URL.Query().Get(revisionParameter.Name)
 		switch revision, err := strconv.ParseInt(text, 10, 64); {
 		case text == "":
-			serve(w, r.WithContext(b.control.MeantForNow(r.Context())))
+			serve(w, r.WithContext(b.meantForArrival(r.Context())))
 		case err != nil || revision < 1:
 			writeProblem(w, http.StatusUnprocessableEntity, "revision: want the number that GET /v1/revision gives")
 		default:
 			serve(w, r.WithContext(context.WithValue(control.MeantFor(r.Context(), revision), namesRevisionKey{}, true)))
 		}
 	}
+}
+
+// meantForArrival allows for a request that has lain unread while the gateway was paused. Its sender may have gone on at another.
+func (b *backend) meantForArrival(ctx context.Context) context.Context {
+	arrived := b.control.MeantForNow(ctx)
+	if revision, _ := inspect(b, b.RevisionBeforePause); revision != 0 {
+		return control.MeantFor(ctx, revision)
+	}
+	return arrived
 }
 
 // explainStale gives a request that came too late its status. One that named no revision need only be repeated.

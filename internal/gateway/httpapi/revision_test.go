@@ -5,14 +5,15 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 func TestARequestThatRunsLateIsMeantForTheRevisionAtWhichItWasMade(t *testing.T) {
@@ -109,15 +110,35 @@ func TestARuleWaitsLongerForALeaderThanAReadDoes(t *testing.T) {
 	}
 }
 
-func TestADeletionWithoutARevisionThatArrivesLateLeavesANewerQueryAlone(t *testing.T) {
-	known.Bug(t, "a-late-request-without-a-revision")
+func TestARequestWithoutARevisionThatMayHaveLainThroughAPauseIsMeantForTheTimeBefore(t *testing.T) {
 	r := newHarness(t, 1)
-	r.add("q")
-	heldUp := func() { r.request(http.MethodDelete, "/v1/queries/q", "") }
-	r.must(r.client(0).DeleteQuery(t.Context(), "q"))
-	r.add("q")
-	heldUp()
-	if _, err := r.client(0).Query(t.Context(), "q"); err != nil {
-		t.Error(err)
+	h := r.gateways[0]
+	run := func(ticks int) {
+		for range ticks {
+			h.Do(func(now node.Now) { h.Advance(now); h.later += 200 * time.Millisecond })
+		}
+	}
+	var seen atomic.Int64
+	r.mu.Lock()
+	before := r.view.Revision
+	r.arriving = func(in *control.Request) {
+		if in.DeleteQueries != nil {
+			seen.Store(in.Origin.Seen)
+		}
+	}
+	r.mu.Unlock()
+	deleteANewQuery := func() int64 {
+		r.add("q")
+		r.catchUp()
+		r.request(http.MethodDelete, "/v1/queries/q", "")
+		return seen.Load()
+	}
+	run(10)
+	h.Do(func(node.Now) { h.later += 5 * time.Second })
+	if got := deleteANewQuery(); got != before {
+		t.Errorf("the pause began at revision %d, and the leader was told %d", before, got)
+	}
+	if run(10); deleteANewQuery() <= before {
+		t.Error("a request that comes well after the pause is still meant for the time before it")
 	}
 }
