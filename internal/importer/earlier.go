@@ -113,8 +113,8 @@ func (t *target) match(ctx context.Context, b *bin, m *api.Manifest) (c comparis
 		c.parts, c.lacked, c.contradict = append(c.parts, old), append(c.lacked, lacked), append(c.contradict, 0)
 		// A part whose rows were all unreadable has no fingerprints, so only the rest of its import shows whose it is.
 		anothers := len(old) == 0 && kin != sameVehicles && (part.Unreadable == nil || *part.Unreadable > 0)
-		// Files with just a part's readings, and not its unreadable rows, may be some of those that it came from.
-		lacksUnreadable := t.Additional && slices.Equal(own, old) && b.unreadableRows() < unreadableRows(m, i)
+		// Further files that have a part's readings, and not its unreadable rows, may be only some of those that it came from.
+		lacksUnreadable := t.Additional && (len(old) > 0 || len(own) == 0) && b.unreadableRows() < unreadableRows(m, i)
 		if c.same += len(old) - len(different); len(lacked) == 0 && !anothers && !lacksUnreadable {
 			c.corrected += len(different)
 			continue
@@ -267,6 +267,6 @@ func (t *target) addOverlaps(ctx context.Context, overlaps map[uint64]*overlap, 
 	return nil
 }
 
-func (t *target) show(ms int64) string {
-	return time.UnixMilli(ms).In(t.Zone).Format("2006-01-02 15:04:05 MST")
+func (im *Importer) show(ms int64) string {
+	return time.UnixMilli(ms).In(im.Zone).Format("2006-01-02 15:04:05 MST")
 }

@@ -32,10 +32,9 @@ type evidence struct {
 	elsewhere, standingRepeats, movingRepeats int
 
 	drives, northward int
-	// The drives that were too short for many bends or stops, and those of them whose speeds are far above or below their pace.
-	short, tooFast, tooSlow int
-	jumps                   int // steps that no vehicle makes, which put the positions in doubt rather than the speeds
-	unmoved                 int // steps of moving vehicles to the same position. That is stale or rounded, so their other steps are too long.
+	// The drives that can be judged, and those of them whose speeds are far above or below their pace.
+	judged, tooFast, tooSlow int
+	jumps                    int // steps that no vehicle makes, which put the positions in doubt rather than the speeds
 }
 
 func byVehicleAndTime(a, b reading.Reading) int {
@@ -46,11 +45,13 @@ func byVehicleAndTime(a, b reading.Reading) int {
 func (e *evidence) add(rows []reading.Reading) {
 	slices.SortFunc(rows, byVehicleAndTime)
 	e.rows += len(rows)
-	for i := 1; i < len(rows); i++ {
+	for i, from := 1, 0; i < len(rows); i++ {
 		switch a, b := &rows[i-1], &rows[i]; {
 		case a.Vehicle != b.Vehicle:
+		case a.Time != b.Time && a.Position == b.Position && min(a.Speed, b.Speed) >= creeping:
+			continue // The position is stale or rounded, so the step goes on until it changes.
 		case a.Time != b.Time:
-			e.addStep(a, b)
+			e.addStep(&rows[from], b)
 		case a.Position != b.Position:
 			e.elsewhere++
 		case b.Speed < creeping:
@@ -58,28 +59,31 @@ func (e *evidence) add(rows []reading.Reading) {
 		default:
 			e.movingRepeats++
 		}
+		from = i
 	}
 }
 
 func (e *evidence) addStep(from, to *reading.Reading) {
-	const shortSeconds, jumpMPS, far = 60, 100, 1.4 // a mile is 1.6 km
+	const shortSeconds, jumpMPS = 60, 100
 	metres, seconds := track.Metres(from.Position, to.Position), float64(to.Time-from.Time)/1000
 	moving := min(from.Speed, to.Speed) >= creeping
 	if !track.IsDrive(metres, seconds) {
 		if metres > jumpMPS*seconds {
 			e.jumps++
-		} else if metres == 0 && moving {
-			e.unmoved++
 		}
 		return
 	}
 	if e.drives++; track.GoesNorth(from.Position, to.Position) {
 		e.northward++
 	}
-	if seconds > shortSeconds || !moving {
+	if !moving {
 		return
 	}
-	e.short++
+	far := 1.4 // a mile is 1.6 km
+	if seconds > shortSeconds {
+		far = 3 // Bends and stops leave only the 3.6 between km/h and m/s to be seen.
+	}
+	e.judged++
 	if stated := (float64(from.Speed) + float64(to.Speed)) / 2 / 100 * seconds; stated > far*metres {
 		e.tooFast++
 	} else if far*stated < metres {
@@ -130,13 +134,13 @@ func (e *evidence) oftenElsewhere() bool { return 10*e.elsewhere >= e.rows }
 
 // checkUnit refuses speeds that are nearly all too high for the vehicles' ways, or too low.
 func (e *evidence) checkUnit() error {
-	wrong, how, steps := e.tooFast, "above", e.short+e.jumps
+	wrong, how, steps := e.tooFast, "above", e.judged+e.jumps
 	if e.tooSlow > wrong {
-		wrong, how, steps = e.tooSlow, "below", steps+e.unmoved
+		wrong, how = e.tooSlow, "below"
 	}
 	if wrong < track.TellingDrives || 4*wrong < 3*steps {
 		return nil
 	}
 	return fmt.Errorf("in %d of %d steps from one position to the next, the speeds are far %s the vehicle's pace, so their unit seems to be wrong: "+
-		"give the right --speed-unit, or --trust-speeds if they are right", wrong, e.short, how)
+		"give the right --speed-unit, or --trust-speeds if they are right", wrong, e.judged, how)
 }

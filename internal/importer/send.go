@@ -56,6 +56,9 @@ func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share fl
 		return im.result, fmt.Errorf("nothing was imported: %w", err)
 	}
 	starts := im.starts()
+	if err := im.checkPauses(starts); err != nil {
+		return im.result, err
+	}
 	for start, b := range im.bins {
 		if im.stray(start) {
 			im.result.Strays += b.rows()

@@ -201,7 +201,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [After a restart or a fault, the Kafka source saved a standing queue without its heading](a-source-forgot-headings.md)
 - [A query for one direction misses a queue of vehicles that send straight to a station](a-station-carries-no-heading-over.md) **Open.**
 - [A trickle of old rows made weeks of empty roads](a-trickle-passed-for-whole-days.md)
-- [A vendor's outage within the files is imported as an empty road](a-vendors-outage-is-an-empty-road.md) **Open.**
+- [A vendor's outage within the files is imported as an empty road](a-vendors-outage-is-an-empty-road.md) **In part a limit.**
 - [Adopted bins lack their delayed readings](adopted-bins-lack-their-additions.md)
 - [An absent query raised an alarm with no hold time](an-absent-query-had-no-hold-time.md)
 - [An adopted alert was miscounted](an-adopted-alert-was-miscounted.md)

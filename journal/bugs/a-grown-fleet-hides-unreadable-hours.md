@@ -1,11 +1,17 @@
-# A fleet that is added again with more vehicles hides another's unreadable hours
+# A fleet that was added again with more vehicles hid another's unreadable hours
 
-**Open.** Wrong answer.
+Fixed for bins that had a readable row. **Open** for the others.
 
 **Found by** an independent test of the fixes to imports.
 
 **How it showed.** Cars and buses were imported together, with an hour of the cars unreadable. The buses came again with `--add` and one more bus. The cars' hour then passed for a fully observed, empty road.
 
-**Cause.** [The earlier fix](unreadable-rows-were-forgotten.md) keeps a part only if the files have exactly its readings (`lacksUnreadable`). Files that have more replace it, and its unreadable rows are forgotten. No fix has been tried.
+**Cause.** [The earlier fix](unreadable-rows-were-forgotten.md) kept a part only if the files had exactly its readings. Files that had more replaced it, and its unreadable rows were forgotten.
 
-**Test.** `TestUnreadableRowsAreRememberedWhenAnotherFleetComesAgainLarger` in internal/importer.
+**Fix.** Files that are added never replace a part with readings which has more unreadable rows than they do.
+
+**What is left.** A part with nothing but unreadable rows is still replaced by any readings of files that share a vehicle with its import. Keeping it too was tried: a fleet's repaired file could then no longer clear its own unreadable time beside other fleets. The store would have to keep whose rows were unreadable.
+
+**Cost.** In a bin that was partly readable, a repaired file that is given with `--add` does not bring `observed` back to 1. Without that flag, or with `--covers`, it does.
+
+**Test.** `TestUnreadableRowsAreRememberedWhenAnotherFleetComesAgainLarger` in internal/importer. `TestANewVehicleDoesNotRepairABinOfWhichEveryRowWasUnreadable` is expected to fail.

@@ -1,13 +1,15 @@
 # An import believes some wrong units
 
-**Open.**
+Fixed in part. **Open** for units that differ by little, and vehicles that seldom report.
 
 **Found by** a review of the documents, and an independent test of the fixes to imports.
 
-**How it showed.** Knots that are stated as mph are stored 13% too low. Any unit is believed of vehicles that report every two minutes. Speeds 3.6 times too low pass with a row every 5 seconds and a new position every 10.
+**How it showed.** Knots that are stated as mph are stored 13% too low. Any unit was believed of vehicles that report every two minutes. Speeds 3.6 times too low passed with a row every 5 seconds and a new position every 10.
 
-**Cause.** [The check](import-believed-a-wrong-unit.md) needs a factor of 1.4, and steps of up to a minute, since bends and stops make longer ones look slow. Three quarters of the steps must also look too slow, and steps to a repeated position count in the total.
+**Cause.** [The check](import-believed-a-wrong-unit.md) needs a factor of 1.4. It took only steps of up to a minute, since bends and stops make longer ones look slow, and counted steps to a repeated position against the evidence.
 
-**Options.** Closer limits would refuse good files. Matching the positions to roads would give true distances.
+**Fix.** A moving vehicle's step lasts until its position changes. Steps of up to two minutes count, if they are off by a factor of 3.
 
-**Test.** `TestKnotsAreNotTakenForMilesAnHour`, `TestAWrongUnitShowsEvenIfVehiclesReportSeldom` and `TestAWrongUnitShowsEvenIfPositionsRepeat` in internal/importer.
+**What is left.** Noise in the positions lengthens a way by more than a knot differs from a mile an hour, and bends and stops shorten a long step by more than a mile differs from a kilometre. So closer limits would refuse good files. Matching the positions to roads would give true distances, and has not been built.
+
+**Test.** `TestAWrongUnitShowsEvenIfVehiclesReportSeldom` and `TestAWrongUnitShowsEvenIfPositionsRepeat` in internal/importer. `TestKnotsAreNotTakenForMilesAnHour` is expected to fail.

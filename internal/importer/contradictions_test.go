@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/lab/known"
 )
@@ -14,7 +15,6 @@ func TestKnotsAreNotTakenForMilesAnHour(t *testing.T) {
 }
 
 func TestAWrongUnitShowsEvenIfVehiclesReportSeldom(t *testing.T) {
-	known.Bug(t, "some-wrong-units-pass")
 	file := head
 	for second := 0; second < 36_000; second += 120 {
 		file += fmt.Sprintf("1,%d,%s,bus\n", midnight.UnixMilli()+1000*int64(second), southward("40,180")(second))
@@ -23,14 +23,31 @@ func TestAWrongUnitShowsEvenIfVehiclesReportSeldom(t *testing.T) {
 }
 
 func TestAnOutageOfTwentyHoursInSteadyTrafficIsNoEmptyRoad(t *testing.T) {
-	known.Bug(t, "a-vendors-outage-is-an-empty-road")
-	if bins := newCluster(t).take(nil, drive(1, -24*3600, 0, 5), drive(1, 20*3600, 44*3600, 5)).bins("all"); len(bins) != 2*288 {
+	c, before, after := newCluster(t), drive(1, -24*3600, 0, 5), drive(1, 20*3600, 44*3600, 5)
+	c.run(nil, fileOf(before, after)).wantRefusal("00:00:00", "20:00:00", "--covers")
+	c.take(covering(-24*time.Hour, 0), before, after)
+	if bins := c.take(covering(20*time.Hour, 44*time.Hour), before, after).bins("all"); len(bins) != 2*288 {
 		t.Errorf("two days of rows cover %d bins", len(bins))
 	}
 }
 
+func TestNightsAndShortSundaysAreNoOutages(t *testing.T) {
+	for days, sundaysStart := range map[int]int{7: 9, 14: 13} {
+		var rows []row
+		for day := range days {
+			for hour := 6; hour < 22; hour++ {
+				if day%7 != 3 || hour >= sundaysStart {
+					rows = append(rows, row{1, ((day-days)*24 + hour) * 3600, 5})
+				}
+			}
+		}
+		if bins := newCluster(t).take(nil, rows).Bins; bins != (24*days-9)*12+1 {
+			t.Errorf("%d days of service cover %d bins", days, bins)
+		}
+	}
+}
+
 func TestAWrongUnitShowsEvenIfPositionsRepeat(t *testing.T) {
-	known.Bug(t, "some-wrong-units-pass")
 	for _, renewal := range []int{5, 10} {
 		t.Run(fmt.Sprintf("a new position every %d s", renewal), func(t *testing.T) {
 			file := head
@@ -43,7 +60,6 @@ func TestAWrongUnitShowsEvenIfPositionsRepeat(t *testing.T) {
 }
 
 func TestUnreadableRowsAreRememberedWhenAnotherFleetComesAgainLarger(t *testing.T) {
-	known.Bug(t, "a-grown-fleet-hides-unreadable-hours")
 	bus := drive(1, 0, 10800, 5)
 	car := rowsOf(2, 0, 10800, func(second int) string {
 		if second/3600 == 1 {
@@ -72,4 +88,11 @@ func TestUnreadableRowsAreRememberedWhenAnotherFleetComesAgainLarger(t *testing.
 			}
 		})
 	}
+}
+
+func TestANewVehicleDoesNotRepairABinOfWhichEveryRowWasUnreadable(t *testing.T) {
+	known.Bug(t, "a-grown-fleet-hides-unreadable-hours")
+	c, bus := newCluster(t), drive(1, 0, 300, 5)
+	c.run(nil, fileOf(bus), rowsOf(2, 300, 600, always("0.01,0.01,,0")))
+	c.take(additional, bus, drive(3, 300, 600, 5)).want(t, map[string]string{"all": "30 30@0.50"})
 }
