@@ -1,8 +1,11 @@
 package merger
 
 import (
+	"testing"
+
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 func meanOf(speeds []reading.Speed) answer.Mean {
@@ -16,7 +19,7 @@ func meanOf(speeds []reading.Speed) answer.Mean {
 // flow works out that of a window with some speeds, for a query that counts so many seconds together. Every test's answers are checked by it.
 func (w *harness) flow(r *record, h *answer.Answer, speeds []reading.Speed, step reading.Second) (f answer.Flow) {
 	if h.Count == 0 {
-		return f
+		return answer.Flow{Settling: h.Flow.Settling, Lagging: h.Flow.Lagging}
 	}
 	if r.Weight == reading.ByDistance && h.Status == answer.OK {
 		f.MeanByTime = max(meanOf(speeds), 1)
@@ -31,4 +34,43 @@ func (w *harness) flow(r *record, h *answer.Answer, speeds []reading.Speed, step
 	}
 	f.Newest = meanOf(stepAt(last))
 	return f
+}
+
+// lags reports whether readings that a query does not wait for were due in the seconds that an answer's Lagging is about.
+func (w *harness) lags(r *record, h *answer.Answer) bool {
+	last := w.delayOf(w.graces[len(w.graces)-1])
+	to := h.End + last - reading.Second(h.Flow.Settling)
+	from := to - reading.Second(r.Refresh)
+	for s := max(from-last, r.FirstEnd-reading.Second(r.Window)); s < to; s++ {
+		for _, l := range w.late[s] {
+			if due := reading.SecondOf(l.dueMS-int64(w.view.City.GraceMS)) - 1; from <= due && due < to && due-s > r.Delay && r.counts(l.Reading) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func TestAWindowWithoutANumberSaysWhetherLateReadingsStillCome(t *testing.T) {
+	t.Parallel()
+	w := newHarness(t, options{later: []int{3500, 20_500}})
+	var queries []*record
+	for _, spec := range []view.Spec{{Window: 2}, {Window: 2, NoHistory: true}, {Window: 10, Refresh: 5}, {Window: 1, Refresh: 7, Delay: 3}} {
+		spec.Area, spec.MinCount = southWest, 1e9
+		queries = append(queries, w.addQuery(view.Query{Spec: spec}))
+	}
+	w.run(60)
+	w.noneLate = true
+	w.run(60)
+	for _, r := range queries {
+		seen := map[bool]int{}
+		for _, h := range r.received {
+			if seen[h.Flow.Lagging]++; h.Flow.Settling < 20-int(r.Delay) || h.Flow.Lagging != w.lags(r, &h.Answer) {
+				t.Fatalf("%+v has %+v at %d s", r.Spec, h.Answer, h.End-origin)
+			}
+		}
+		if len(seen) != 2 {
+			t.Errorf("%+v was lagging so often: %v", r.Spec, seen)
+		}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/known"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -57,14 +56,4 @@ func TestTheFirstSecondOfALateFeedIsNoEmptyRoad(t *testing.T) {
 	c.Every(100*ms, func() { c.nodes[0].offer(c.lot(20, c.Millis()-lagMS)...) })
 	c.Run(10 * sec)
 	c.expectSignOfLoss(first + 1)
-}
-
-func TestAFeedThatFallsBehindIntoALaterGraceIsNoEmptyRoad(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "a-feed-that-falls-behind-ends-an-alert-for-speeding")
-	c := newRing(t, 1, func(f *city.File) { f.LaterGracesMS = []int{10_000 + f.GraceMS} })
-	c.Run(10 * sec)
-	c.Every(100*ms, func() { c.nodes[0].offer(c.lot(20, c.Millis()-4000)...) })
-	c.Run(10 * sec)
-	c.expectSignOfLoss(c.Second() - 3)
 }

@@ -8,6 +8,6 @@
 
 **Fix.** That part of [the earlier fix](silence-ended-a-jam.md) is undone: an empty window ends an alert for speeding, final or not, and the resolution gives the reason.
 
-**Cost.** [So does a feed that falls behind](a-feed-that-falls-behind-ends-an-alert-for-speeding.md).
+**Cost.** [So did a feed that fell behind](a-feed-that-falls-behind-ends-an-alert-for-speeding.md), until the end was made to wait for the last grace.
 
 **Test.** `TestSpeedingEndsWithAnEmptyWindowUnlessItMayLackTraffic`.

@@ -125,6 +125,7 @@ type State struct {
 	DueMS    int64  `json:"due_ms,omitempty"`    // the end of its next window
 	UnseenMS int64  `json:"unseen_ms,omitempty"` // how much of the speed's episode does not count towards the hold time
 	QuietS   int    `json:"quiet_s,omitempty"`   // how old the newest reading was when that episode began
+	EmptyMS  int64  `json:"empty_ms,omitempty"`  // since when no window has had a number, and no late reading has come
 
 	Labels labels.Set `json:"-"` // the query's, which may be too many to save
 
@@ -153,6 +154,7 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 		return s
 	}
 	outcome, value := r.Evaluate(a)
+	settled := s.settle(outcome == Unsettled, a.EndMS, r.window.Flow)
 	_, below := r.limit()
 	switch s.Mixed, s.reason = mixed, byTraffic; {
 	case mixed:
@@ -160,6 +162,8 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	case outcome.lacksReadings() && s.Lapse.Ended && below: // Traffic has moved.
 	case outcome.lacksReadings() && s.speedFires() && below:
 		outcome = Missing
+	case outcome == Unsettled && s.speedFires() && !s.Lapse.Ended && !settled:
+		outcome = Uncertain // Its feed may have fallen behind.
 	case outcome.lacksReadings():
 		s.reason = noReadings
 	case outcome == Clear && s.Speed.Firing && r.shareOfLimit() != nil && r.limitMPS != s.LimitMPS:
@@ -194,6 +198,16 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	return s
 }
 
+// settle reports whether windows have lacked readings for so long that the first of them is final, and none has come for any.
+func (s *State) settle(unsettled bool, endMS int64, f answer.Flow) bool {
+	if !unsettled || f.Lagging || !s.speedFires() {
+		s.EmptyMS = 0
+		return false
+	}
+	s.EmptyMS = cmp.Or(s.EmptyMS, endMS)
+	return endMS-s.EmptyMS >= 1000*int64(f.Settling)
+}
+
 // Skip returns the state after windows that were answered, but that this gateway came too late to see.
 // They cannot count towards a hold time, and they are no reason to raise or to resolve anything.
 func (s State) Skip(endMS int64) State {
@@ -205,7 +219,7 @@ func (s State) Skip(endMS int64) State {
 			*e = Episode{}
 		}
 	}
-	s.EndMS = endMS
+	s.EndMS, s.EmptyMS = endMS, 0
 	return s
 }
 

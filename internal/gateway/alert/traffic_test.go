@@ -140,3 +140,18 @@ func TestAJamInAFeedThatIsAlwaysLateFiresAfterItsHoldTime(t *testing.T) {
 		}
 	}
 }
+
+func TestSpeedingEndsOnlyOnceNoLaterGraceHasFilledItsEmptyWindows(t *testing.T) {
+	const settling = 20
+	for lagUntil, want := range map[int64]int64{0: 2 + settling, 100: 101 + settling} {
+		rule, q := Rule{Rule: api.Rule{Quantile: 0.5, AboveMPS: new(20.0)}}, roadWithLimit("q", 20)
+		s := rule.Judge(State{}, q, medianAt(1, 30), answer.Flow{})
+		for end := int64(2); end < 200; end++ {
+			flow := answer.Flow{Settling: settling, Lagging: 15 < end && end <= lagUntil}
+			s = rule.Judge(s, q, &api.Answer{Status: api.Empty, Observed: 1, EndMS: 1000 * end}, flow)
+			if s.Speed.Firing != (end < want) || s.Data.Firing {
+				t.Fatalf("with late readings until %d s, the state at %d s is %+v", lagUntil, end, s)
+			}
+		}
+	}
+}

@@ -38,10 +38,11 @@ func (q *State) answerComplete(a *answer.Answer) {
 		sum.Answer(q.measures, a)
 		count = sum.Totals().Count
 	})
-	if a.Count > 0 {
+	if a.MayGrow = !q.times.Final(q.end, q.Delay); a.Count > 0 {
 		q.describeFlow(&a.Flow)
+	} else if a.MayGrow && !q.Once {
+		q.describeLag(&a.Flow)
 	}
-	a.MayGrow = !q.times.Final(q.end, q.Delay)
 	facts := q.observation(q.window)
 	facts.Describe(a, float64(q.Window), count)
 }

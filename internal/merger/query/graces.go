@@ -9,7 +9,7 @@ import (
 // So every grace has a new second at each seal, and is collected, built, backfilled and exchanged in the same way.
 //
 // This file says which due seconds of a grace a query needs. A window needs those of its own seconds, up to its cut-off.
-// Bins need all of them, but only until they have been added up.
+// Bins need all of them, but only until they have been added up. So does describeLag, also for a query without history.
 
 // binSlack is for how many seconds behind the cut-off of the last window a due second is held for its bin.
 // No window waits for a grace that only history needs, so its frames need that time to come and to be built.
@@ -21,7 +21,11 @@ const unbinned = LastSecond
 // useGraces is called once, before the query has any parts.
 func (q *State) useGraces(times *schedule.Schedule, binLength reading.Second) {
 	q.times, q.firstBin, q.binLead = times, q.FirstBin(binLength), unbinned
-	if q.KeepsHistory() && (len(times.Later()) > 0 || q.Refresh > q.Window) {
+	watchesLag := len(times.Later()) > 0 && !q.Once
+	if q.firstHeld = q.firstBin; watchesLag {
+		q.firstHeld = min(q.firstBin, q.FirstEnd-reading.Second(q.Window))
+	}
+	if watchesLag || q.KeepsHistory() && q.Refresh > q.Window {
 		q.binLead = floorTo(reading.Second(q.Window-q.Refresh)+q.Delay-binSlack, q.step)
 	}
 }
@@ -41,7 +45,7 @@ func (q *State) window(g schedule.Grace) (from, to reading.Second) {
 
 // Oldest returns the oldest due second of a grace that is still needed. It never goes back.
 func (q *State) Oldest(g schedule.Grace) reading.Second {
-	oldest := max(q.Start()+q.binLead, g.Due(q.firstBin))
+	oldest := max(q.Start()+q.binLead, g.Due(q.firstHeld))
 	if q.InWindows(g) {
 		oldest = min(oldest, g.Due(q.Start()))
 	}

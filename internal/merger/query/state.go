@@ -38,13 +38,14 @@ type State struct {
 	Outgrown bool           // it was finished for lack of memory, and must be Reset
 	done     bool           // no window is left
 
-	firstBin reading.Second
-	binLead  reading.Second // by how much the oldest due second that its bins may need is after Start
-	step     reading.Second // see steps.go
-	Admitted int64          // when it was last resumed, or entered the Table, in milliseconds of cluster time
-	Compiled *pane.Query
-	Parts    []Part // this territory's first, and each territory's in order of grace
-	Account  budget.Account
+	firstBin  reading.Second
+	firstHeld reading.Second // the first second of which all graces are needed
+	binLead   reading.Second // by how much the oldest due second that its bins may need is after Start
+	step      reading.Second // see steps.go
+	Admitted  int64          // when it was last resumed, or entered the Table, in milliseconds of cluster time
+	Compiled  *pane.Query
+	Parts     []Part // this territory's first, and each territory's in order of grace
+	Account   budget.Account
 
 	times    *schedule.Schedule
 	quiet    []Quiet    // the table's, unless the query has steps or spans territories

@@ -9,6 +9,11 @@ type Flow struct {
 	// Only a live window with readings has these. A query that counts several seconds together has them to that step.
 	Before, After int  // how many seconds at its start, and at its end, have no readings
 	Newest        Mean // by time, of the last second that has some
+
+	// Only a standing query's window that has no count and may grow has these.
+	// Nothing was added to it if no answer is Lagging from it up to the one that ends Settling seconds later.
+	Settling int
+	Lagging  bool // readings have just been due, or may have been, in a grace that the query does not wait for
 }
 
 // Span returns the seconds from a window's first reading to its last.

@@ -110,10 +110,8 @@ func (a *Answer) appendFigures(b []byte) []byte {
 		b = binary.AppendUvarint(b, uint64(Unobserved(a.Observed)))
 		b = binary.AppendUvarint(binary.AppendUvarint(b, a.Refused), uint64(a.SilentStations))
 	}
-	if f := &a.Flow; flags&hasFlow != 0 {
-		for _, n := range [...]uint64{uint64(f.MeanByTime), uint64(f.Before), uint64(f.After), uint64(f.Newest)} {
-			b = binary.AppendUvarint(b, n)
-		}
+	if flags&hasFlow != 0 {
+		b = a.Flow.append(b)
 	}
 	switch a.Status {
 	case OK:
@@ -130,6 +128,29 @@ func (a *Answer) appendFigures(b []byte) []byte {
 		b = append(b, byte(a.Shortage))
 	}
 	return b
+}
+
+// A flow has the fields of one of two kinds of window. The low bit of its first number says which.
+func (f *Flow) append(b []byte) []byte {
+	if f.Settling > 0 {
+		n := uint64(f.Settling)<<2 | 1
+		if f.Lagging {
+			n |= 2
+		}
+		return binary.AppendUvarint(b, n)
+	}
+	for _, n := range [...]uint64{uint64(f.After) << 1, uint64(f.Before), uint64(f.Newest), uint64(f.MeanByTime)} {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func (r *reader) flow() Flow {
+	n := uint32(r.number())
+	if n&1 != 0 {
+		return Flow{Settling: int(n >> 2), Lagging: n&2 != 0 && n>>2 > 0}
+	}
+	return Flow{After: int(n >> 1), Before: int(uint32(r.number())), Newest: Mean(r.number()), MeanByTime: Mean(r.number())}
 }
 
 func (a *Answer) appendSpeeds(b []byte, flags byte) []byte {
@@ -164,7 +185,7 @@ func (p *Packed) Unpack(a *Answer) error {
 		a.Refused, a.SilentStations = r.number(), int(min(r.number(), math.MaxInt32))
 	}
 	if flags&hasFlow != 0 {
-		a.Flow = Flow{MeanByTime: Mean(r.number()), Before: int(uint32(r.number())), After: int(uint32(r.number())), Newest: Mean(r.number())}
+		a.Flow = r.flow()
 	}
 	switch a.Status {
 	case OK:
