@@ -33,7 +33,10 @@ type heldNote struct {
 
 func (w *writer) startObserving(now node.Now) {
 	s := w.station
-	w.tracker = observed.New(now, observed.Config{Group: w.group.id, Self: s.ID, Env: s.Env, View: s.view, Schedule: s.schedule, Centre: &s.centre})
+	w.tracker = observed.New(now, observed.Config{
+		Group: w.group.id, Self: s.ID, Env: s.Env, View: s.view, Schedule: s.schedule, Centre: &s.centre,
+		Feeder: &w.group.feeder, LookUp: s.router.LookUp,
+	})
 	if replaced, _ := w.seat.Replaced(); w.term > 0 {
 		e := w.seat.Epoch()
 		w.tracker.NoteReplaced(now, replaced, e.Members[e.Seat(replaced)].Run)

@@ -18,7 +18,6 @@ func (c *cluster) expectSignOfLoss(second reading.Second) {
 
 func TestSendersThatAFarStationStrandsAreNoEmptyRoad(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "stranded-senders-look-like-an-empty-road")
 	c := newRing(t, 1)
 	far := c.nodes[4]
 	c.Every(100*ms, func() {

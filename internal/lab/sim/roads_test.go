@@ -242,3 +242,25 @@ func checkOneSeed(t *testing.T, run func(*cluster)) {
 		return !t.Failed()
 	})
 }
+
+func TestARoadThatAFarStationFeedsIsSilentWhileThatIsDown(t *testing.T) {
+	t.Parallel()
+	for _, begin := range []func(*cluster) *road{(*cluster).roadOfALargeCity, (*cluster).roadOfASmallCity} {
+		checkOneSeed(t, func(c *cluster) {
+			r := begin(c)
+			far, sending := c.machine(c.city.Home(grid.Cell(c.city.Grid.Cells()-1)).Name()), true
+			r.Every(100*ms, func() {
+				if sending {
+					r.feed(far, 1, 0, nil)
+				}
+			})
+			r.expectSilent(0, 10*s, 5*s)
+			sending = false // The road empties.
+			r.expectSilent(0, 0, 20*s)
+			far.Kill()
+			r.expectSilent(1, 8*s, 20*s)
+			r.start(far)
+			r.expectSilent(0, 15*s, 5*s)
+		})
+	}
+}

@@ -58,6 +58,9 @@ func (t *Tracker) newestStamp(now node.Now) reading.Second {
 
 // NoteHeard is called for each message that the station receives.
 func (t *Tracker) NoteHeard(now node.Now, from string) {
+	if from == t.Feeder.name {
+		t.Feeder.heardAt = now.Mono
+	}
 	for _, c := range t.contacts() {
 		if from == c.name {
 			t.check(now, c)

@@ -5,7 +5,7 @@
 //   - the seconds in which the group had no writer (outage.go);
 //   - how many readings of each second were shed;
 //   - how many readings were refused for their time in each second, by cell and class;
-//   - the seconds in which the group's own station was out of touch (home.go).
+//   - the seconds in which the group's own station was out of touch (home.go), or the one that its last readings came from (feeder.go).
 //
 // Only the station that writes the group's log can take them. Its [Tracker] hands them over as notes before their seconds
 // are closed, and [Notes] put them in the frames. Package observation adds them up for an answer.
@@ -36,6 +36,8 @@ type Config struct {
 	View        *view.View
 	Schedule    *rounds.Schedule
 	Centre      *clustertime.Centre
+	Feeder      *Feeder
+	LookUp      func(node.Now, []city.StationID) // asks for stations that a partial view lacks
 }
 
 // A Tracker lasts for as long as a station writes a group's log.
@@ -43,7 +45,8 @@ type Tracker struct {
 	Config
 	service service
 	home    contact
-	former  contact                 // the writer that it has replaced, while that can have had counts of the present second
+	former  contact // the writer that it has replaced, while that can have had counts of the present second
+	feeder  feederWatch
 	totals  map[routerSecond]uint32 // of what was shed, as last told
 
 	leftSilent reading.Second // the last epoch's writer has called the seconds up to here silent
@@ -71,6 +74,7 @@ func (t *Tracker) NoteRound(now node.Now, writing bool) {
 	t.due = true
 	t.service.noteRound(now, t.Schedule.Interval(), writing)
 	t.watchContacts(now)
+	t.watchFeeder(now)
 }
 
 // NoteShed is called when readings of a second were turned away for lack of room.
