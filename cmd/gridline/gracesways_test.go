@@ -25,7 +25,10 @@ import (
 )
 
 // An agency serves a GTFS-realtime feed, in which each poll finds ten new reports, to a bridge.
-type agency struct{ closed atomic.Bool }
+type agency struct {
+	closed atomic.Bool
+	bridge *harness.Program
+}
 
 func startAgency(g *graceTest, behind time.Duration) *agency {
 	a, at := new(agency), g.Target.City.Stations[1]
@@ -47,7 +50,7 @@ func startAgency(g *graceTest, behind time.Duration) *agency {
 		w.Write(text)
 	}))
 	g.t.Cleanup(server.Close)
-	g.Command("gtfs --every 1s " + server.URL)
+	a.bridge = g.Command("gtfs --every 1s " + server.URL)
 	return a
 }
 

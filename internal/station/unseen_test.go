@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -34,7 +36,6 @@ func TestSendersThatAFarStationStrandsAreNoEmptyRoad(t *testing.T) {
 
 func TestASecondWhoseShedCountDiesIsNotFullyObserved(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "counts-of-lost-readings-die-with-a-station")
 	c := newRing(t, 1)
 	c.Run(5 * sec)
 	far, second := c.nodes[4], c.Second()
@@ -45,14 +46,82 @@ func TestASecondWhoseShedCountDiesIsNotFullyObserved(t *testing.T) {
 	c.expectSignOfLoss(second)
 }
 
-func TestTheFirstSecondOfALateFeedIsNoEmptyRoad(t *testing.T) {
+func TestAllThatAFarStationShedsBeforeItDiesIsCounted(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-late-feed-begins-as-an-empty-road")
+	known.Bug(t, "counts-of-lost-readings-die-with-a-station")
 	c := newRing(t, 1)
+	c.Run(5 * sec)
+	far, second := c.nodes[4], c.Second()
+	c.nodes[0].offer(c.lot(100, c.Millis())...)
+	for _, n := range []int{1, 99} {
+		c.Run(ms)
+		far.Do(func(now node.Now) { far.Shed(now, c.lot(n, second.Millis())) })
+	}
+	far.kill()
+	far.start()
 	c.Run(10 * sec)
+	if got := c.missedBy(0, second); got < 0.5 && !c.frames[groupSecond{0, second}].HomeSilent {
+		t.Errorf("half were shed, and the frame says %v", got)
+	}
+}
+
+func TestStrandedBusesBesideOtherTrafficAreNoEmptyRoad(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "stranded-senders-look-like-an-empty-road")
+	c := newRing(t, 1)
+	far := c.nodes[4]
+	c.Every(100*ms, func() {
+		if c.nodes[0].offer(c.lot(1, c.Millis())...); far.Running() {
+			bus := c.lot(1, c.Millis())[0]
+			bus.Attributes = reading.AttributesOf(reading.NoHeading, reading.Bus)
+			far.offer(bus)
+		}
+	})
+	c.Run(12 * sec)
+	died := c.Second()
+	far.kill()
+	c.Run(15 * sec)
+	c.expectSignOfLoss(died + 8)
+}
+
+func TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "observed-can-be-far-too-low")
+	c := newRing(t, 1)
+	c.Run(5 * sec)
+	first := c.Second()
+	c.Every(100*ms, func() { c.nodes[0].offer(c.lot(10, c.Millis())...) })
+	c.Run(10 * sec)
+	c.nodes[0].offer(c.lot(300, c.Millis()-4000)...)
+	c.Run(15 * sec)
+	var facts observation.Facts
+	for second := first; second < first+20; second++ {
+		for _, r := range c.frames[groupSecond{0, second}].Refused {
+			facts.Refusals.Add(observation.Refusals{Refused: uint64(r.Readings), Saved: uint64(r.Saved)})
+		}
+	}
+	var street answer.Answer
+	if facts.Describe(&street, 20, 10); street.Observed < 1 {
+		t.Errorf("the cell saved 2,000 readings and refused %d, and %v is observed", street.Refused, street.Observed)
+	}
+}
+
+// No node can tell the feed from an empty road any sooner.
+func TestALateFeedShowsFromItsFirstArrival(t *testing.T) {
+	t.Parallel()
 	const lagMS = 4000
-	first := reading.SecondOf(c.Millis() - lagMS)
-	c.Every(100*ms, func() { c.nodes[0].offer(c.lot(20, c.Millis()-lagMS)...) })
-	c.Run(10 * sec)
-	c.expectSignOfLoss(first + 1)
+	for _, readings := range []int{0, 20} {
+		c := newRing(t, 1)
+		c.Run(10 * sec)
+		c.runTo(0)
+		arrival := c.Second()
+		c.Every(100*ms, func() { c.nodes[0].offer(c.lot(readings, c.Millis()-lagMS)...) })
+		c.Run(10 * sec)
+		for second := arrival - lagMS/1000; second < arrival+8; second++ {
+			f, framed := c.frames[groupSecond{0, second}]
+			if want := readings > 0 && second >= arrival; !framed || f.Missed() > 0 || f.HomeSilent || len(f.Refused) > 0 != want {
+				t.Errorf("with %d readings at a time, second %d has %+v", readings, second-arrival, f.Refused)
+			}
+		}
+	}
 }

@@ -185,9 +185,10 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A gateway that had been cut off revived a jam that had ended](a-cut-off-gateway-revived-a-jam.md)
 - [A merger that was cut off from the coordinators defeated a mask](a-cut-off-merger-defeated-a-mask.md)
 - [One delayed reading turned a standing queue to another direction](a-delayed-reading-turned-a-queue.md)
+- [A dead source looks like an empty road](a-dead-source-looks-like-an-empty-road.md) **Open.**
 - [A feed that fell behind ended an alert for speeding](a-feed-that-falls-behind-ends-an-alert-for-speeding.md)
 - [A gateway that had missed a jam ended the alarm for its dead feed](a-gateway-that-missed-a-jam-ended-its-alarm.md)
-- [A feed that is always late begins as an empty road](a-late-feed-begins-as-an-empty-road.md) **Open.**
+- [A feed that is always late begins as an empty road](a-late-feed-begins-as-an-empty-road.md)
 - [A late feed that was shed counted as fully observed](a-late-feed-that-is-shed-is-fully-observed.md)
 - [A mask spares bins that were backfilled from an adopted archive](a-mask-spares-backfilled-bins.md)
 - [A missing share passed for a lack of readings](a-missing-share-passed-for-no-readings.md)

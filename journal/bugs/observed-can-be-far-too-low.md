@@ -1,11 +1,15 @@
 # `observed` can be far too low
 
-**Open.** No count is wrong.
+**Open** for refused and shed readings. For outages it cannot be mended. No count is wrong.
 
-**How it showed.** In [an independent check](../independent-check.md), the first second after an outage had 0.12, with 99.7% saved. An outage whose readings were all saved in later graces stays unobserved.
+**Found by** [an independent check](../independent-check.md).
 
-**Cause.** A second is marked as a whole if a punctual reading might have been missed in it. Later graces do not take the mark back. Refusals are counted by cell, and not by street.
+**How it showed.** The first second after an outage had 0.12, with 99.7% saved. An outage whose readings were all saved in later graces stays unobserved. A burst of refusals lowers it for a quiet street in a busy cell.
 
-**Why it is open.** A station that was down cannot know what it was not sent, so it errs on the low side. No better estimate was tried.
+**Outages: a proof.** Take two runs in which a group is down for the same seconds. In one, every sender resends. The other has further senders, which try once during the outage and give up.
+No node hears of those, so both runs get the same answers. The second may lack any share of its traffic, and must not be called observed. So neither is the first. That is a [limit](../../docs/known-issues.md).
 
-**Test.** `TestASecondOfAnOutageIsObservedOnceAllItsReadingsAreSaved` in internal/lab/sim is expected to fail.
+**What is open.** Refusals are set against what their cell saved in the same second, and not in the whole window. That needs [a sum for each query in each second](../observed.md#measure-and-do-not-estimate), which was not built.
+And a reading that is shed in one grace still counts once the next has saved it. A later frame could give the share back. But shares of an outage and of shedding add up to more than 1, and a bin of history cuts that off, so to subtract would call an outage observed. It needs counts in place of shares.
+
+**Test.** `TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved` passes, and replaces a test that asked for the opposite. `TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved` is expected to fail.

@@ -44,7 +44,7 @@ type sendQueue struct {
 	refused       map[refusalKey]uint32               // of which the leader is yet to be told
 	shed          []shedTotal                         // of the seconds that may be open
 	shedLots      map[reading.Second][]packed.ShedLot // of delayed readings, of which it is yet to be told
-	shedDue       bool                                // they do not wait for a round: one's second is closing, or the leader has changed
+	shedDue       bool                                // they do not wait for a round: one is new or its second is closing, or the leader has changed
 	shedding      wire.Shedding                       // what the leader has asked for
 	sheddingUntil time.Duration
 

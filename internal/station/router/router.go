@@ -138,6 +138,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 	if !takesAll {
 		r.ebb.note(readings, oldBefore)
 	}
+	shedBefore := r.Counts.NotAdmitted + r.Counts.NoRoom
 	var ahead [locatedAtOnce]located
 	for i, end := 0, 0; i < len(readings); i++ {
 		if i == end {
@@ -193,6 +194,9 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 				offered.ShedAgain++
 			}
 		}
+	}
+	if r.Counts.NotAdmitted+r.Counts.NoRoom > shedBefore {
+		r.wakeForShedCounts(now)
 	}
 	r.Counts.Received += len(readings)
 	if r.hasBurst() {

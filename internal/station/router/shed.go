@@ -95,6 +95,7 @@ func (r *Router) Shed(now node.Now, readings []reading.Reading) []reading.Status
 			r.queueFor(r.ownerOf(in, second)).countShed(second, 1)
 		}
 	}
+	r.wakeForShedCounts(now)
 	statuses := slices.Repeat([]reading.Status{reading.Shed}, len(readings))
 	r.Answered(statuses, 0)
 	return statuses
@@ -142,6 +143,14 @@ func (q *sendQueue) countShed(second reading.Second, readings int) {
 		}
 	}
 	q.shed = append(q.shed, shedTotal{ShedCount: wire.ShedCount{Group: q.group, Second: second, Readings: uint32(readings)}})
+	q.shedDue = true
+}
+
+// wakeForShedCounts has the first count of each second sent at once, so that the second is marked even if the station dies before its round.
+func (r *Router) wakeForShedCounts(now node.Now) {
+	if slices.ContainsFunc(r.queues, func(q *sendQueue) bool { return q.shedDue }) {
+		r.wake = now.Mono
+	}
 }
 
 // sendShedCounts puts the totals that have changed in the leader's message. They get no ack, so each is kept for a new leader while one
