@@ -234,7 +234,7 @@ func (a *adopter) copyFile(ctx context.Context, f file, parts []past.Extent) err
 			err = a.merge(ctx, &to, []file{f})
 		}
 	}
-	if err == nil {
+	if err == nil && f.rank != lacking { // That may be copied again each time.
 		a.advanced.Store(true)
 	}
 	return err
