@@ -239,6 +239,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [After a gateway was cut off, a webhook's last post is a false "firing"](a-resolved-alert-is-posted-as-firing-again.md)
 - [A returning gateway posts "resolved" to Alertmanager during a second jam](a-returning-gateway-resolves-a-second-jam.md)
 - [A gateway that had been unplugged posted a false alarm on its return](an-unplugged-gateway-posted-a-false-alarm.md)
+- [A gateway that was paused resolves a later jam at Alertmanager](a-paused-gateway-replays-a-resolution.md) **Open.**
 - [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md)
 
 ## Crash

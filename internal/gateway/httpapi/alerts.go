@@ -47,7 +47,7 @@ type alertHandlers struct {
 	retiring map[*monitor]time.Time // of rules that are gone, and since when, until they have sent their resolutions; guarded likewise
 	backlog  alert.Backlog
 	relieved atomic.Bool // see watchRelief
-	cuts     cuts
+	cuts     *cuts
 }
 
 func (h *alertHandlers) register(rs *routes) {

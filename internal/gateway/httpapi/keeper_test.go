@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
@@ -129,5 +130,14 @@ func TestAnUnpluggedGatewayPostsItsAlarmOnlyIfNoOtherStayedInTouch(t *testing.T)
 				}
 			})
 		})
+	}
+}
+
+func TestWhatAGatewayLoadsAtItsStartHasNotWaitedThroughACut(t *testing.T) {
+	h := newHarness(t, 1).gateways[0]
+	c, loaded := newCuts(h.alerts.backend, "new"), time.Now()
+	h.cutOff() // as it is until it first hears the mergers
+	if from, _ := c.LastCut(); loaded.Before(from) {
+		t.Error("the resolutions that it has taken over could be withdrawn")
 	}
 }

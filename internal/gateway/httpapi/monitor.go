@@ -84,7 +84,7 @@ func (h *alertHandlers) updateMonitors(v *view.View, u *view.Update) {
 
 // newMonitor goes on from the records of a rule and of its state. It returns nil if it cannot read the rule. The node's lock must be held.
 func (h *alertHandlers) newMonitor(record, state []byte) *monitor {
-	m := &monitor{backend: h.backend, cuts: &h.cuts, record: string(record), deleted: make(chan struct{}), finished: make(chan struct{}), relieved: &h.relieved}
+	m := &monitor{backend: h.backend, cuts: h.cuts, record: string(record), deleted: make(chan struct{}), finished: make(chan struct{}), relieved: &h.relieved}
 	err := json.Unmarshal(record, &m.rule)
 	m.receipts = receipts{h.backend, fmt.Sprint(receiptsRecord, m.rule.CreatedMS, "-", m.rule.ID), h.name, new(absence)}
 	if err == nil && m.rule.Selector != "" {

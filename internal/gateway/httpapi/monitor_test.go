@@ -7,10 +7,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 func TestARulePostsAfterTheOneThatItHasReplaced(t *testing.T) {
@@ -75,5 +78,28 @@ func TestAGatewayLearnsOfAJamsEndWhileItIsStillCutOff(t *testing.T) {
 	m.state = alert.State{EndMS: 9000, Speed: alert.Episode{SinceMS: 1000, Firing: true}, Lapse: alert.Lapse{AfterMS: 2000}}
 	if _, newer := m.merge(alert.Saved{State: alert.State{EndMS: 5000}}); newer || !m.state.Lapse.Ended {
 		t.Errorf("it saves: %v, and has %+v", newer, m.state)
+	}
+}
+
+func TestAGatewayThatCatchesUpResolvesNothingAtAlertmanagerDuringASecondJam(t *testing.T) {
+	known.Bug(t, "a-paused-gateway-replays-a-resolution")
+	r := newJamTest(t, 2)
+	r.add("q")
+	jam, err := r.client(0).Alert(t.Context(), "jam")
+	r.must(err)
+	r.must(errorOf(r.client(0).PutRule(t.Context(), "one", api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: jam.Webhook, WebhookFormat: api.AlertmanagerFormat})))
+	r.catchUp()
+	paused, windows := r.gateways[1], []answer.Answer{r.ok("q", 1, 300), r.ok("q", 2, 1900), r.ok("q", 3, 300)}
+	paused.cut = true
+	r.send(windows...)
+	<-r.posted
+	<-r.posted
+	second := <-r.posted
+	paused.Do(func(node.Now) { paused.cut, paused.later = false, 10*time.Second })
+	r.send(windows...)
+	for n := <-r.posted; n.ID != second.ID; n = <-r.posted {
+		if n.Status == "resolved" {
+			t.Errorf("got %+v, under the labels that the second jam fires with", n)
+		}
 	}
 }

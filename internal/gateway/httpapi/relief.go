@@ -3,7 +3,10 @@ package httpapi
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // watchRelief finds out whether this gateway is cut off from the mergers while another is not. Its gaps then say
@@ -12,7 +15,7 @@ func (h *alertHandlers) watchRelief() {
 	for {
 		select {
 		case <-time.After(time.Second):
-			h.cuts.LastCut()
+			h.cuts.poll()
 			h.relieved.Store(h.backend.Isolated() && h.cuts.anotherIsInTouch(h.ctx))
 		case <-h.ctx.Done():
 			return
@@ -28,6 +31,7 @@ type cuts struct {
 	backend *backend
 	gateway string // this one's name
 
+	wasInTouch  atomic.Bool
 	mu          sync.Mutex
 	from, until time.Time
 
@@ -37,12 +41,23 @@ type cuts struct {
 	failure error
 }
 
-// LastCut is as in alert.Keeper. It must be called every second, or a cut may go unnoticed.
+func newCuts(b *backend, gateway string) *cuts {
+	return &cuts{backend: b, gateway: gateway, from: time.Now()}
+}
+
+// poll must be called every second, or a cut may go unnoticed.
+func (c *cuts) poll() {
+	if c.LastCut(); !c.wasInTouch.Load() {
+		c.backend.host.Do(func(now node.Now) { c.wasInTouch.Store(len(c.backend.State(now).Mergers) > 0 && !c.backend.Isolated()) })
+	}
+}
+
+// LastCut is as in alert.Keeper. A gateway is cut off from its start until it is first in touch.
 func (c *cuts) LastCut() (from, until time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if now := time.Now(); c.backend.Isolated() {
-		if now.After(c.until) {
+		if now.After(c.until) && c.wasInTouch.Load() {
 			c.from = now
 		}
 		c.until = now.Add(cutLingers)

@@ -61,7 +61,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		alerts:  &alertHandlers{backend: b, name: o.Name, ctx: ctx, log: o.Log, webhooks: o.Webhooks, monitors: map[string]*monitor{}, retiring: map[*monitor]time.Time{}},
 		tokens:  &tokenHandlers{backend: b},
 	}
-	s.alerts.backlog.Memory, s.alerts.cuts = &b.Memory, cuts{backend: b, gateway: o.Name}
+	s.alerts.backlog.Memory, s.alerts.cuts = &b.Memory, newCuts(b, o.Name)
 	history := newHistoryHandlers(ctx, b, o)
 	questions := newQuestionHandlers(b, history, &s.routes.memory)
 	for _, handlers := range []interface{ register(*routes) }{
