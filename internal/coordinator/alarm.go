@@ -5,47 +5,57 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // The store never goes back while at most one coordinator's disk is bad. If it has all the same, the nodes may be acting on changes that it
-// lacks, and nothing that it decides from then on can be trusted. A merger or a gateway shows that by a revision which the store had not reached.
-// A station's word does not count, since it may have been stolen.
+// lacks, and nothing that it decides from then on can be trusted. A node shows that by a revision which the store lacks, from its memory or its disk.
+// One merger or gateway is believed. A station may have been stolen, so it takes most of those. Until then, each counts as absent.
 //
 // The leader then commits the alarm, and no leader serves again. A leader that has merely been deposed fails to commit it.
 
 // An alarm watches for a store that has gone back.
 type alarm struct {
-	reason string
-	began  int64           // the store's revision at the start of the term
-	heard  map[string]bool // the nodes to which this term may have sent a later one
+	reason   string
+	term     uint32          // signs this leader's revisions; never 0
+	heard    map[string]bool // the mergers and gateways that have called
+	stations map[string]bool // those that have seen a revision which the store lacks
 }
 
-func newAlarm(s *state.State) alarm {
-	return alarm{reason: s.Alarm(), began: s.View.Revision, heard: map[string]bool{}}
+func newAlarm(now node.Now, self view.Node, s *state.State) alarm {
+	term := uint32(xxhash.Sum64String(fmt.Sprintln(self.Name, self.Run, now))) | 1
+	return alarm{reason: s.Alarm(), term: term, heard: map[string]bool{}, stations: map[string]bool{}}
 }
 
 func (a *alarm) raised() bool {
 	return a.reason != ""
 }
 
-// check takes a heartbeat from a node of this cluster, before it is sent anything.
-func (a *alarm) check(m *nodes.Member, h *wire.Heartbeat, revision int64) {
-	if !isWitness(m) {
-		return
+// knowsBetter takes a heartbeat from a node of this cluster, and reports whether the store lacks what that has seen. It must then be sent nothing.
+func (l *leader) knowsBetter(m *nodes.Member, h *wire.Heartbeat) bool {
+	a, lacks := &l.alarm, l.state.Lacks(h.Seen.Revision, h.Seen.Author) || l.state.Lacks(h.Revision, 0)
+	switch {
+	case isWitness(m):
+		a.heard[m.Name] = true
+	case !lacks:
+		delete(a.stations, m.Name)
+	case m.Listed && !a.stations[m.Name]:
+		a.stations[m.Name] = true
+		l.config.Log.Error("ignoring a station that has seen a revision which the store lacks: the store may have gone back", "name", m.Name)
 	}
-	if !a.heard[m.Name] {
-		a.heard[m.Name], revision = true, a.began
+	if lacks && (isWitness(m) || 2*len(a.stations) > max(len(l.registry.ByID), city.GroupSize)) {
+		a.reason = fmt.Sprintf("The coordinators have stopped, because their store has gone back: it lacks revision %d as %s has seen it. "+
+			"Stop them all and put their own folders back, or found a new cluster and restore a backup.", max(h.Seen.Revision, h.Revision), m.Name)
 	}
-	if h.Revision > revision {
-		a.reason = fmt.Sprintf("The coordinators have stopped, because their store has gone back: it was at revision %d, and %s has seen %d. "+
-			"Stop them all and put their own folders back, or found a new cluster and restore a backup.", revision, m.Name, h.Revision)
-	}
+	return lacks
 }
 
 func isWitness(m *nodes.Member) bool { return m.Role == view.Merger || m.Role == view.Gateway }

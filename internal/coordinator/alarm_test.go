@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -130,7 +129,6 @@ func TestAStationsRevisionRaisesNoAlarm(t *testing.T) {
 }
 
 func TestAStoreThatHasGoneBackIsNoticedAfterARestartOfTheWholeCentre(t *testing.T) {
-	known.Bug(t, "an-old-store-goes-unnoticed-without-a-witness")
 	w := bootstrappedCluster(t, 6)
 	backup := maps.Clone(w.store.Rows)
 	w.put(testQuery("lost"))
@@ -140,8 +138,85 @@ func TestAStoreThatHasGoneBackIsNoticedAfterARestartOfTheWholeCentre(t *testing.
 		w.kill(name)
 	}
 	w.elect("coordinator-1")
-	gateway := w.start(view.Node{Name: "gateway-0", Role: view.Gateway}, "")
+	gateway := w.restartOnItsFolder("gateway-0")
 	if w.Run(10 * time.Second); gateway.role.seen != nil && gateway.role.seen.Queries["lost"] == nil {
 		t.Error("the cluster goes on without a query that it has acknowledged")
+	}
+	w.expectAlarm()
+}
+
+func (w *simCluster) restartOnItsFolder(name string) *host {
+	w.kill(name)
+	before := w.hosts[name]
+	before.disk.PowerLoss()
+	return w.start(before.role.self, before.role.seen.Cluster.ID)
+}
+
+func TestALateWitnessShowsAnOldStoreThatHasUsedItsRevisionAgain(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	backup := maps.Clone(w.store.Rows)
+	w.kill("merger-0")
+	w.kill("merger-1")
+	w.put(testQuery("lost"))
+	w.Run(time.Second)
+	w.kill("gateway-0")
+	w.store.Rows = backup
+	w.elect("coordinator-1")
+	for _, q := range testQueries("new", 30) {
+		w.put(q)
+	}
+	w.elect("coordinator-2")
+	gateway := w.restartOnItsFolder("gateway-0")
+	if w.Run(5 * time.Second); gateway.role.seen != nil {
+		t.Error("the gateway serves")
+	}
+	w.expectAlarm()
+}
+
+func TestAWitnessThatIsLateOrDamagedRaisesNoAlarmAgainstTheRightStore(t *testing.T) {
+	for _, terms := range []int{1, 10, 70} {
+		w := bootstrappedCluster(t, 3)
+		w.kill("gateway-0")
+		w.kill("merger-0")
+		w.hosts["merger-0"].disk.FlipBit()
+		for i, q := range testQueries("q", terms) {
+			w.term.Tear(1)
+			w.leader.ask(control.Request{PutQueries: testQueries("torn", 1)})
+			w.elect(coordinatorNames[i%3])
+			w.put(q)
+		}
+		gateway, merger := w.restartOnItsFolder("gateway-0"), w.restartOnItsFolder("merger-0")
+		if w.Run(5 * time.Second); gateway.role.seen == nil || merger.role.seen == nil {
+			t.Errorf("after %d terms, a node does not start", terms)
+		}
+	}
+}
+
+// The whole centre is put back from a snapshot, so only the stations' disks know of the lost change.
+func TestMostStationsShowAnOldStoreAndFewerCountAsAbsent(t *testing.T) {
+	for _, stations := range []int{3, 4} {
+		w := bootstrappedCluster(t, 6)
+		backup := maps.Clone(w.store.Rows)
+		for _, name := range []string{"gateway-0", "merger-0", "merger-1"} {
+			w.kill(name)
+		}
+		w.expect(nil, control.Request{Drain: new("station-5")})
+		w.Run(30 * time.Second)
+		for _, s := range w.city.Stations {
+			w.kill(s.ID.Name())
+		}
+		w.store.Rows = backup
+		w.elect("coordinator-1")
+		for _, s := range w.city.Stations[:stations] {
+			w.restartOnItsFolder(s.ID.Name())
+		}
+		if w.Run(10 * time.Second); w.hosts["station-0"].role.seen != nil {
+			t.Errorf("one of %d stations starts under the old store", stations)
+		}
+		if stations == 4 {
+			w.expectAlarm()
+		} else {
+			w.expect(nil, control.Request{Status: true})
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/coordinator/querylog"
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/memstore"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -101,6 +102,7 @@ func (w *simCluster) startAll() {
 // A host is one run of one node.
 type host struct {
 	attached *node.Attached
+	disk     *memdisk.Disk
 	*sim.Host
 	simCluster  *simCluster
 	role        *role
@@ -135,11 +137,17 @@ func (w *simCluster) startStation(id city.StationID) *host {
 }
 
 func (w *simCluster) start(self view.Node, cluster string) *host {
+	folder := memdisk.New(1)
+	if before := w.hosts[self.Name]; before != nil && before.disk != nil {
+		folder = before.disk
+	}
 	h := w.newHost(self.Name)
+	h.disk = folder
 	self.Run = uint64(h.Starts() + 1)
 	h.role = &role{host: h, self: self, joined: map[city.StationID]time.Duration{}, named: map[city.StationID]bool{}}
 	h.Start(func(env node.Env) node.Logic {
 		h.attached = node.Attach(h.role, env, self, cluster, coordinatorNames)
+		h.attached.KeepWitnessIn(h.disk)
 		return h.attached
 	})
 	return h

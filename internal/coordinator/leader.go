@@ -77,7 +77,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		epochs:    epochs.NewManager(now, info, &stored.Progress),
 		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}, writtenBy: map[string]map[int64]wire.Written{}},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
-		alarm:     newAlarm(stored),
+		alarm:     newAlarm(now, config.Self, stored),
 		strays:    strays{nodes: map[string]time.Duration{}},
 	}
 	l.applyView(now, stored.View.Snapshot())
@@ -221,6 +221,7 @@ func (l *leader) commit(started node.Now, b *state.Batch) {
 		return
 	}
 	if writes {
+		b.Sign(l.alarm.term)
 		l.state.ExpireTombstones(b)
 	}
 	l.committing = true

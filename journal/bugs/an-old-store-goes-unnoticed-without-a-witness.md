@@ -1,11 +1,20 @@
-# Coordinators whose store has gone back lose changes unless a witness calls
+# Coordinators whose store had gone back went on, unless a running witness called
 
-**Open.** Lost data: queries, rules, tokens and revocations.
+Fixed wherever a node or its disk knows better. Lost data: queries, rules, tokens and revocations.
 
-**How it showed.** It is what [an earlier fix](a-store-that-had-gone-back-ran-ahead.md) left. It takes an old copy of one coordinator's folder beside a second bad disk, or a bad disk of a lone coordinator or an outside etcd.
+**How it showed.** A review found it in what [an earlier fix](a-store-that-had-gone-back-ran-ahead.md) left. It takes an old copy of one coordinator's folder beside a second bad disk, or a bad disk of a lone coordinator or an outside etcd.
 
-**Cause.** Only running mergers and gateways remember a later revision, and the leader waits 3.5 s for them.
+**Cause.** Only running mergers and gateways remembered a later revision. Even that showed nothing to a later leader, once the old store had used the number again. Stations did not count.
 
-**Why it is open.** Not tried: to have every node keep the newest revision on its disk. That would raise the alarm, but not bring the changes back.
+**Fix.** Every station, merger and gateway keeps its newest revision in `seen-revision`. A revision is now also known by its author, a random number of the term that committed it, and the store lists its last 64 authors.
+So a witness shows the loss however late it calls, within those terms, and is never served from the old store. One merger or gateway raises the alarm, and so do most of the stations. Fewer stations may be stolen, so they only count as absent.
 
-**Test.** `TestAStoreThatHasGoneBackIsNoticedAfterARestartOfTheWholeCentre` in internal/coordinator is expected to fail.
+The alarm does not bring the changes back: the right folders or a backup do.
+
+**What no fix can do.** Run one: the power fails at T, and a gateway stays dead. Run two: the store is copied at T, a change reaches only that gateway, the power fails, and the copy is put back.
+All other nodes start from the same bytes. The first run must be served, so the second is too, until the gateway calls. The same holds for a snapshot of every disk.
+
+**Cost.** A small synced file at most every 100 ms at a merger or gateway, and every 10 s at a station, while the view changes. Nothing waits for it, so a disk lacks the revisions of that last moment.
+About 12 bytes in each update, and 15 in the centre's heartbeats. Snapshots of several machines that were taken at different moments now raise the alarm, unless the coordinators' are the newest.
+
+**Test.** `TestAStoreThatHasGoneBackIsNoticedAfterARestartOfTheWholeCentre`, `TestALateWitnessShowsAnOldStoreThatHasUsedItsRevisionAgain`, `TestMostStationsShowAnOldStoreAndFewerCountAsAbsent` and `TestAWitnessThatIsLateOrDamagedRaisesNoAlarmAgainstTheRightStore` in internal/coordinator.

@@ -88,7 +88,7 @@ func (p *Publisher) sendPartial(now node.Now, m *recipient) {
 	if !d.connected || !m.Alive(now) || d.sent == 0 && !d.hasCluster || p.env.Queued(m.Name) > backlog {
 		return
 	}
-	u := &view.Update{Since: d.sent, Revision: p.state.PartialNewest()}
+	u := p.state.NewUpdate(d.sent, p.state.PartialNewest())
 	if d.sent < max(1, p.state.OldestBase(state.Stations)) {
 		u = p.partial.interests.update(m, 0)
 	} else if d.stale {

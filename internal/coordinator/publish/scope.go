@@ -114,7 +114,7 @@ func (x *interests) update(m *recipient, since int64) *view.Update {
 	s, v := x.state, &x.state.View
 	x.walk(x.vertex(m.Station))
 	x.follow(m)
-	u := &view.Update{Since: since, Revision: s.PartialNewest()}
+	u := s.NewUpdate(since, s.PartialNewest())
 	u.Groups.Encoded, u.Nodes.Encoded = x.groupRows[:0], x.nodeRows[:0]
 	if s.LastChange(state.ClusterTopic) > since {
 		u.Cluster = new(v.Cluster)

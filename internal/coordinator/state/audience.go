@@ -51,10 +51,15 @@ func (s *State) Newest(a Audience) int64 {
 	return newest
 }
 
+// NewUpdate returns an update from one revision to another, as yet without rows.
+func (s *State) NewUpdate(since, revision int64) *view.Update {
+	return &view.Update{Since: since, Revision: revision, Author: s.AuthorOf(revision)}
+}
+
 // Update returns the changes that an audience needs after revision since, which must be 0 (a full view) or at least
 // OldestBase. Queries are left out. The result shares no mutable memory with the state.
 func (s *State) Update(a Audience, since int64) (u *view.Update, rows int) {
-	u = &view.Update{Since: since, Revision: s.Newest(a)}
+	u = s.NewUpdate(since, s.Newest(a))
 	for t := range topics {
 		if !a.sees(t) {
 			continue

@@ -37,8 +37,9 @@ type head struct {
 	LastKey  uint64        // the key of the newest query
 	Horizons [topics]int64 // by topic: tombstones up to this revision have been deleted
 
-	LastIncarnation int64  `cbor:",omitempty"`
-	Alarm           string `cbor:",omitempty"` // why the coordinators have stopped for good
+	LastIncarnation int64    `cbor:",omitempty"`
+	Alarm           string   `cbor:",omitempty"` // why the coordinators have stopped for good
+	Authors         []author `cbor:",omitempty"` // oldest first
 }
 
 // A State is everything in the store: the view, and the revision at which each of its rows last changed.

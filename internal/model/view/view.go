@@ -71,6 +71,7 @@ type AddedGraces struct {
 type Update struct {
 	Since    int64 // the revision that it applies to; 0 for a snapshot of the whole view
 	Revision int64
+	Author   uint32   `cbor:",omitempty"` // the leader's term that committed Revision, if that is remembered
 	LastKey  uint64   `cbor:",omitempty"`
 	Cluster  *Cluster `cbor:",omitempty"`
 

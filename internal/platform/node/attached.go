@@ -36,6 +36,7 @@ type Attached struct {
 	cityReply    wire.Encoded
 	staged       stagedQueries
 	started      bool
+	witness      witness
 
 	leader        int           // index of the coordinator that gets the heartbeats
 	lastContact   time.Duration // when its last message arrived, or was first tried
@@ -111,7 +112,7 @@ func (a *Attached) Advance(now Now) time.Duration {
 		a.sendHeartbeat(now)
 	}
 	a.askFellows(now)
-	return min(sleep, min(a.due, a.lastHeartbeat+limits.MaxHeartbeatInterval)-now.Mono)
+	return min(sleep, min(a.due, a.keepWitness(now), a.lastHeartbeat+limits.MaxHeartbeatInterval)-now.Mono)
 }
 
 func (a *Attached) tryCoordinator(now Now, coordinator int) {
@@ -131,6 +132,9 @@ func (a *Attached) sendHeartbeat(now Now) {
 	listed.Draining, listed.Drained = false, false
 	if listed != *self || a.seeking {
 		h.Node = self
+	}
+	if a.seeking || !a.started || self.Role != view.Station { // A station's uplink is narrow.
+		h.Seen = a.witness.seen
 	}
 	if a.started {
 		a.role.FillHeartbeat(now, h)
@@ -220,6 +224,7 @@ func (a *Attached) update(now Now, u *view.Update, needs *wire.QueryTransfer) er
 	if err := a.view.Apply(u); err != nil {
 		return err
 	}
+	a.witness.see(u)
 	holder, listed := a.view.Nodes[self.Name]
 	if listed {
 		if err := a.applyHolder(now, holder); err != nil {

@@ -18,7 +18,8 @@ import (
 // A folder is a node's data folder, locked against a second process.
 type folder struct {
 	Owner
-	dir *os.File
+	dir   *os.File
+	files disk.Folder
 }
 
 // An Owner is what a folder's owner file says. A station, merger or gateway writes that when it first joins a cluster.
@@ -44,14 +45,15 @@ const (
 )
 
 func openFolder(path, name string) (*folder, error) {
-	if _, err := disk.OS(path); err != nil {
+	files, err := disk.OS(path)
+	if err != nil {
 		return nil, fmt.Errorf("--dir: %w", err)
 	}
 	dir, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("--dir: %w", err)
 	}
-	f := &folder{dir: dir}
+	f := &folder{dir: dir, files: files}
 	if err := f.lockAndCheck(name); err != nil {
 		f.close()
 		return nil, fmt.Errorf("--dir %s: %w", path, err)

@@ -169,6 +169,7 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 		go logic.neighbours.keepConnected(ctx, p.mesh.Connect)
 	}
 	p.attached = node.Attach(logic, p, p.Self, p.folder.Cluster, coordinators)
+	p.attached.KeepWitnessIn(p.folder.files)
 	p.mesh.SetCluster(p.folder.Cluster)
 	p.attached.OnFirstJoin = func(cluster string) error {
 		p.mesh.SetCluster(cluster)

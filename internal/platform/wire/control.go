@@ -25,6 +25,7 @@ type Heartbeat struct {
 	Node      *view.Node `cbor:",omitempty"` // until the node sees itself, as it is, in its view
 	Cluster   string     `cbor:",omitempty"` // the id of the cluster that the node's disk belongs to, if any
 	Revision  int64      // of the node's view
+	Seen      Seen       `cbor:",omitzero"` // from a station, only while it looks for the leader
 	Clock     int64      // Unix milliseconds
 	WantsTime bool       `cbor:",omitempty"` // from a station or a merger: reply with a CentreTime
 	City      uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
@@ -50,6 +51,13 @@ type Heartbeat struct {
 	FirstCluster bool       `cbor:",omitempty"` // from a coordinator: an operator has said that the city has had no other
 
 	Archive *view.Archive `cbor:",omitempty"` // from a coordinator: the settings in its city file
+}
+
+// Seen is the newest revision that a node has seen, in any of its processes.
+type Seen struct {
+	_        struct{} `cbor:",toarray"`
+	Revision int64
+	Author   uint32 // as in view.Update
 }
 
 // CentreTime is the time that most clocks of the coordinators, mergers and gateways have reached, in Unix milliseconds.
