@@ -68,6 +68,22 @@ func TestThePastIsIncompleteOnceUpFindsItsNodesFoldersEmptied(t *testing.T) {
 	}
 }
 
+func TestThePastIsIncompleteOnceUpHasLostItsFolderAndItsStore(t *testing.T) {
+	long.Only(t, "it starts two clusters")
+	t.Parallel()
+	l := harness.Up(t, "")
+	if got := statusOfThePast(t, l.Connect(t)); got != api.Empty {
+		t.Errorf("a second before the first cluster is %s", got)
+	}
+	check(t, l.Process.Signal(os.Interrupt))
+	l.MustSucceed(t)
+	check(t, os.RemoveAll(l.Dir))
+	l.Up(t)
+	if got := statusOfThePast(t, l.Connect(t)); got != api.Incomplete {
+		t.Errorf("a second of the earlier cluster is %s", got)
+	}
+}
+
 func TestUpTakesItsClusterForTheFirstOnlyWhileItsStoreShowsNoOther(t *testing.T) {
 	t.Parallel()
 	dir, store := t.TempDir(), t.TempDir()

@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/founding"
 	"github.com/gridline/gridline/internal/streets"
 )
 
@@ -57,10 +58,15 @@ func (c *upCommand) Run(ctx context.Context) error {
 	if _, err := c.provider(); err != nil {
 		return err
 	}
+	first := founding.ClaimCity(c.City)
+	if entries, _ := os.ReadDir(c.Dir); !first && len(entries) == 0 {
+		fmt.Fprintf(os.Stderr, "The city may have had another cluster, since %s exists or cannot be made. Windows that reach back before this one are incomplete.\n"+
+			"If no readings were saved before, run: gridline found first --dir %s\n", founding.MarkOf(c.City), c.Dir)
+	}
 	running, err := startCluster(ctx, cluster.Config{
 		City: place, Streets: streetsFile, Dir: c.Dir, APIPort: defaultAPIPort, MQTT: c.MQTT, Security: cluster.Security{TLS: c.TLS},
 		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways, HistoryStore: c.HistoryStore, Args: c.nodeFlags, Tolerant: true,
-		MayReplace: c.mayReplace(ctx),
+		MayReplace: !first || c.mayReplace(ctx),
 	})
 	if err != nil {
 		return err

@@ -21,4 +21,8 @@ for 96 of 774 windows, and a query over an hour would have had none for an hour.
 **Since.** In [0.8.0](../three-or-five.md) the past of a new cluster is `incomplete` until `gridline found first` says that there was none. `up` and `demo` say so in a new folder, so a first try still gets numbers. `--earlier-cluster` is gone, and the test that was expected to fail passes.
 
 `up` still called itself the first after its whole folder was lost. It no longer does if its store has another cluster's folder or cannot be read, or with `--replaces` (`TestUpTakesItsClusterForTheFirstOnlyWhileItsStoreShowsNoOther`).
-A second city that shares a store must therefore run `gridline found first`. With the store lost too and no flag, nothing differs from a first start.
+A second city that shares a store must therefore run `gridline found first`.
+
+The store is in that folder by default, so a review found the usual loss unmended. What survives it is the city file. `up` now makes `FILE.founded` beside that, and calls itself the first only if it has just made it (`TestThePastIsIncompleteOnceUpHasLostItsFolderAndItsStore`).
+So a second try with one city file, or a file in a read-only folder, has `incomplete` windows until they have filled or `gridline found first` is run, and `up` says so.
+With the mark lost too and no flag, every byte and every command is that of a first start, which must be answered.
