@@ -78,7 +78,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [An import kept an old archive's readings out without a word](an-import-kept-adopted-readings-out-silently.md)
 - [A failover to a coordinator with an old city file removed archived days](an-old-city-file-expired-the-archive.md)
 - [A station that started with an old clock was healthy without its frames](an-old-clock-skipped-the-copy-of-frames.md)
-- [Coordinators whose store has gone back lose changes unless a witness calls](an-old-store-goes-unnoticed-without-a-witness.md) **Open.**
+- [Coordinators whose store has gone back lose changes unless a witness calls](an-old-store-goes-unnoticed-without-a-witness.md)
 - [An open Kafka transaction made the source lose other producers' backlog](an-open-transaction-held-up-the-backlog.md)
 - [While the stations were down, the GTFS bridge missed versions of a slow feed](an-outage-slowed-the-bridges-polls.md)
 - [`apply` deleted a rule that was in the way](apply-deleted-a-rule-that-was-in-the-way.md)
