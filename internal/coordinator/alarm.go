@@ -49,7 +49,7 @@ func (l *leader) knowsBetter(m *nodes.Member, h *wire.Heartbeat) bool {
 		delete(a.stations, m.Name)
 	case m.Listed && !a.stations[m.Name]:
 		a.stations[m.Name] = true
-		l.config.Log.Error("ignoring a station that has seen a revision which the store lacks: the store may have gone back", "name", m.Name)
+		l.config.Log.Warn("ignoring a station that has seen a revision which the store lacks: the store may have gone back", "name", m.Name)
 	}
 	if lacks && (isWitness(m) || 2*len(a.stations) > max(len(l.registry.ByID), city.GroupSize)) {
 		a.reason = fmt.Sprintf("The coordinators have stopped, because their store has gone back: it lacks revision %d as %s has seen it. "+
