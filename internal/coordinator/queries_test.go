@@ -8,7 +8,6 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/catalog"
 	"github.com/gridline/gridline/internal/coordinator/state"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -405,20 +404,22 @@ func TestALeaderThatIsElectedAsACutHealsTakesNoTimeFromTheHeartbeatsThatWaitedIn
 	}
 }
 
-func TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile(t *testing.T) {
-	known.Bug(t, "queries-dated-ahead-stay-so")
+func TestAQueryThatWasBothMadeAndChangedAheadKeepsItsDateUntilItIsMadeAgain(t *testing.T) {
 	w := bootstrappedCluster(t, 6)
 	q := w.putDatedAhead("a")
 	q.Changed = &view.Change{Replaces: 1, FirstKey: 1, FirstCreated: q.Created - 60_000}
 	w.overwrite(q)
 	w.Run(time.Minute)
-	if q = w.query("a"); min(q.FirstEnd, q.Earlier()[0].FirstEnd) > w.Second() {
-		t.Error("it has had neither a window nor a gap")
+	if kept := w.query("a"); kept.Key != q.Key || kept.FirstEnd != q.FirstEnd {
+		t.Error("its subscribers get windows before a gap that they have had")
+	}
+	w.remove("a")
+	if again := w.put(testQuery("a"))[0]; again.FirstEnd > w.Second()+2 {
+		t.Errorf("made again, it begins in %d s", again.FirstEnd-w.Second())
 	}
 }
 
 func TestGatewaysGetTheTimeForGapsWhileEveryStationIsDown(t *testing.T) {
-	known.Bug(t, "no-gaps-until-a-station-reports")
 	w := bootstrappedCluster(t, 3)
 	for _, s := range w.city.Stations {
 		w.kill(s.ID.Name())

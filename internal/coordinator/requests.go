@@ -27,6 +27,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Status = l.status(now)
 		if millis, known := l.catalog.StationTime(now); known {
 			reply.StationTimeMS = millis
+		} else if millis, known := l.epochs.ReachedMillis(now); known {
+			reply.StationTimeMS = millis
 		}
 	case !l.state.Bootstrapped():
 		reply.Failure = control.ErrUnavailable.WithDetail("the cluster is not bootstrapped yet")

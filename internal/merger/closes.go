@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -16,22 +17,22 @@ import (
 
 // seenSeals is what came with the live frames of the epochs that are not closed.
 type seenSeals struct {
-	stamps  map[city.StationID][]epoch.Stamp // the highest of each epoch
-	closing map[city.StationID]int           // how many epochs the coordinators are closing, of the groups that have any
+	stamps  map[city.StationID][]wire.SeenSeal // the highest of each epoch
+	closing map[city.StationID]int             // how many epochs the coordinators are closing, of the groups that have any
 }
 
 func newSeenSeals() seenSeals {
-	return seenSeals{map[city.StationID][]epoch.Stamp{}, map[city.StationID]int{}}
+	return seenSeals{map[city.StationID][]wire.SeenSeal{}, map[city.StationID]int{}}
 }
 
 // noteStamp takes the stamp of a live frame, if the epoch is in the view.
-func (m *Merger) noteStamp(group city.StationID, stamp epoch.Stamp) {
-	stamps := m.seals.stamps[group]
-	switch i := slices.IndexFunc(stamps, func(s epoch.Stamp) bool { return s.Number == stamp.Number }); {
+func (m *Merger) noteStamp(group city.StationID, second reading.Second, stamp epoch.Stamp) {
+	stamps, seal := m.seals.stamps[group], wire.SeenSeal{Group: group, Stamp: stamp, Second: second}
+	switch i := slices.IndexFunc(stamps, func(s wire.SeenSeal) bool { return s.Stamp.Number == stamp.Number }); {
 	case i < 0 && m.isUnclosed(group, stamp):
-		m.seals.stamps[group] = append(stamps, stamp)
-	case i >= 0 && stamp.Position().Compare(stamps[i].Position()) > 0:
-		stamps[i] = stamp
+		m.seals.stamps[group] = append(stamps, seal)
+	case i >= 0 && stamp.Position().Compare(stamps[i].Stamp.Position()) > 0:
+		stamps[i] = seal
 	}
 }
 
@@ -42,7 +43,7 @@ func (m *Merger) isUnclosed(group city.StationID, stamp epoch.Stamp) bool {
 // applyEpochs counts the seconds that have been closed without frames, and notes which epochs are being closed.
 func (m *Merger) applyEpochs(now node.Now, groups map[city.StationID]view.Group) {
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
-		m.seals.stamps[id] = slices.DeleteFunc(m.seals.stamps[id], func(s epoch.Stamp) bool { return !m.isUnclosed(id, s) })
+		m.seals.stamps[id] = slices.DeleteFunc(m.seals.stamps[id], func(s wire.SeenSeal) bool { return !m.isUnclosed(id, s.Stamp) })
 		before := m.seals.closing[id]
 		delete(m.seals.closing, id)
 		for range groups[id].Closing {
@@ -58,16 +59,17 @@ func (m *Merger) applyEpochs(now node.Now, groups map[city.StationID]view.Group)
 }
 
 // reportSeals tells the coordinators how far each epoch that they are closing is known to have got.
+// A merger that has lost a group's territory may still be the only one that knows.
 func (m *Merger) reportSeals() (seen []wire.SeenSeal) {
 	for _, id := range slices.Sorted(maps.Keys(m.seals.closing)) {
-		if !slices.ContainsFunc(m.engines, func(e *engine) bool { return e.territory.IsHome(id) }) {
+		if len(m.seals.stamps[id]) == 0 && !slices.ContainsFunc(m.engines, func(e *engine) bool { return e.territory.IsHome(id) }) {
 			continue
 		}
 		for e := range m.view.Groups[id].Closing {
 			seal := wire.SeenSeal{Group: id, Stamp: epoch.Stamp{Number: e.Number}}
-			for _, stamp := range m.seals.stamps[id] {
-				if stamp.Number == e.Number {
-					seal.Stamp = stamp
+			for _, highest := range m.seals.stamps[id] {
+				if highest.Stamp.Number == e.Number {
+					seal = highest
 				}
 			}
 			seen = append(seen, seal)

@@ -61,7 +61,7 @@ func TestSecondsInDoubtAreIncompleteUntilARowSaysThatTheyAreEmpty(t *testing.T) 
 
 	var h wire.Heartbeat
 	w.hosts["a"].merger.FillHeartbeat(w.hosts["a"].clock(), &h)
-	if want := []wire.SeenSeal{{Group: 0, Stamp: epoch.Stamp{Number: 1, Index: 9}}}; !slices.Equal(h.Merger.Seals, want) {
+	if want := []wire.SeenSeal{{Group: 0, Stamp: epoch.Stamp{Number: 1, Index: 9}, Second: origin + 9}}; !slices.Equal(h.Merger.Seals, want) {
 		t.Errorf("it reports the seals %v, and should report %v", h.Merger.Seals, want)
 	}
 

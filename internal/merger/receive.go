@@ -95,7 +95,7 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 	case *wire.Delivery:
 		if only != nil {
 			m.checkOrders(now, a.from, only)
-			m.noteStamp(only.Group, message.Stamp)
+			m.noteStamp(only.Group, only.Second, message.Stamp)
 			m.receiveLive(now, only, message.Holdup, relayed)
 		}
 	case *wire.SpeculativeFrame:
@@ -108,7 +108,7 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 			a.confirm(m.speculative.Confirmed(message))
 		}
 		if f := a.confirmed; f != nil && a.err == nil && (only != nil || len(message.More) == 0) {
-			m.noteStamp(f.Group, message.Stamp)
+			m.noteStamp(f.Group, f.Second, message.Stamp)
 			m.receiveLive(now, f, message.Holdup, relayed)
 		}
 	case *wire.LaterFrames:

@@ -114,7 +114,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md)
 - [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md)
 - [A new log claimed slots that a destination still had, if the coordinators had lost the transfer](a-forgotten-transfer-is-not-waited-for.md)
-- [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md) **Open.**
+- [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md)
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Open.**
 - [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **A limit.**
@@ -361,9 +361,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A late message blocks an MQTT 3.1.1 client that keeps its session](a-late-message-blocks-an-mqtt-3-session.md) **Open.**
 - [A new layout needs room for every window twice](a-new-layout-needs-room-for-every-window-twice.md) **Open.**
 - [A new layout suspended every query of a merger that was 60% full](a-new-layout-suspended-every-query.md)
-- [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md) **Open.**
+- [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md)
 - [A young cluster's questions waited for a store that hung](a-young-clusters-questions-waited-for-the-store.md)
-- [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md) **Open.**
+- [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md)
 - [Emptied stations did not copy the logs from before an upgrade](emptied-stations-did-not-copy-logs-from-before-an-upgrade.md)
 - [Subscriptions ended for good at their own token's limits](limits-ended-subscriptions.md)
 - [While the archive waits for one group, all stations keep their frames](one-group-makes-all-stations-keep-their-frames.md)
@@ -390,8 +390,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md)
 - [After a reboot beside a dead member, saving resumed in 18 to 20 s and not in 15](a-reboot-delayed-a-successor.md)
 - [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **Open.**
-- [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md) **Open.**
-- [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md) **Open.**
+- [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md)
+- [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md)
 - [Draining all of a group's stations made answers late or incomplete](a-drain-made-answers-late.md)
 - [A slot transfer that the plan dropped at once made an answer a second late](a-dropped-destination-delayed-an-answer.md)
 - [A flood of JSON made answers late or `incomplete`](a-flood-of-json-delays-answers.md)

@@ -1,6 +1,6 @@
 # A new log began inside the old one's seconds, because the clocks were behind
 
-**Open.** Wrong answer.
+Fixed wherever the store, a member or a merger shows it. Wrong answer.
 
 **How it showed.** In an independent review's simulation, two members with right clocks were cut off, and saved readings on their lease. The other stations' clocks stepped back 15 s, and `replace-group` was accepted.
 The new log began inside those seconds, and they were answered `empty`. The same then showed for a log that was lost with its disks, and for a successor beside a dead member and an emptied one.
@@ -53,9 +53,21 @@ So is `TestAStolenMemberCannotMakeTheSecondsOfASuccessorIncomplete` in internal/
 A change to the stations' rounds later made `TestNoAnswerIsWrongWhenALogIsLostWhileClocksAreBehind` fail. It had passed by its seeds: 3 of 30 failed before that change too. A new leader counted the time from a stored record, which can be 13 s old.
 It now also goes by when the ceilings were last set, which is every 3 s.
 
-**Open again, and narrower.** The two deleted cases with an emptied disk are back as `TestNoAnswerIsWrongWhenADiskIsLostBesideADeadMemberWhileClocksAreBehind`, and passed unchanged. It also takes a group that went on without the coordinators.
+**Found again, and narrower.** The two deleted cases with an emptied disk are back as `TestNoAnswerIsWrongWhenADiskIsLostBesideADeadMemberWhileClocksAreBehind`, and passed unchanged. It also takes a group that went on without the coordinators.
 The next epoch now begins after the stopped members' notes. If the clocks are over 3 s behind the store's own time, as after a boot without a clock battery, it also begins after the short ceiling. That needs no clock, and costs at most 15 s more of an outage that those clocks cause anyway.
 `TestNoAnswerIsWrongBesideABadDiskAndADeadMemberWhenTheStoreShowsThatClocksAreBehind` shows that.
 
-What is left is clocks that are behind by no more than the coordinators were away: `...WhenNothingShowsThatClocksAreBehind` is expected to fail. Every running node then sees what it would after a shorter outage with right clocks.
+That left clocks that are behind by no more than the coordinators were away: `...WhenNothingShowsThatClocksAreBehind`. Every running node then sees what it would after a shorter outage with right clocks.
 To wait for the short ceiling always mended it, and to wait beside a disk that is known to be lost mended that half. Both stop a group for longer in ordinary faults, failed `TestAGroupSavesWithinTenSecondsOfARestartBesideADeadMember` and the simulation, and were undone.
+
+**The fix.** The wait was long only because a new leader raises the ceilings before it freezes an epoch. The marks from before its term are bounded by the ceiling that it *inherited*, which runs out 15 s after the outage began.
+So without whole evidence, a leader that has not seen the epoch's record rise now opens the next one after that ceiling. The test passes.
+
+Two more forms turned up meanwhile. A group that has passed the short ceiling by its notes may come back as one member with a bad disk. Mergers now report the second of their newest stamp, and if that is ahead of the clocks, the next epoch begins after it
+(`TestNoAnswerIsWrongWhenOnlyTheMergersShowThatClocksAreBehind`). At first the long ceiling was lowered before they had replied, so that waits up to 2 s.
+And the leader counted the time from a record's second, which hid clocks that were behind by less than a long grace (`TestNoAnswerIsWrongWhenALogWithALongGraceIsLostWhileClocksAreBehind`).
+
+It costs nothing unless a group needs a close without whole evidence across a change of leader. Saving then resumes no sooner than 16 s after the last leader's last ceilings.
+
+**What no fix can do.** Run one: the power fails everywhere at T, and at T + 1 min one member returns with an empty disk. Run two: the coordinators stop at T, the group saves for ten minutes, the power fails, and the same nodes return with clocks that say T + 1 min.
+They have the same bytes and the same clocks. The guarantees have the first go on at once, so the second does too. Only a wait for `autonomy_s` would be safe in both. A node that knows better and returns after that comes too late, since no decision is taken back.

@@ -33,6 +33,13 @@ Nothing is left to try.
 
 **Now a limit.** Nodes now wait for a coordinator, and a close from disks asks the record and the mergers. Unmarked old copies of which none of those knows better are outside the [fault model](../../docs/replication.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).
 
-**Open again.** A close waits for a silent merger only until it is replaced. If that one alone knew better, saved readings are answered `empty`. `TestMergersThatWereSilentUntilTheyWereGivenUpStillShowOldCopies` in internal/lab/sim is expected to fail.
+**Open again.** A close waits for a silent merger only until it is replaced. If that one alone knew better, saved readings are answered `empty`. `TestMergersThatWereSilentUntilTheyWereGivenUpStillShowOldCopies` in internal/lab/sim showed that.
 We tried waiting until the merger replies or is forgotten, and that test passed. But a plain power cut beside a dead merger then leaves its last seconds in doubt until an operator acts, and loses them after the retention.
 That breaks a promise within the fault model (`TestACloseDoesNotWaitForAMergerThatStaysAway`), and until the merger speaks no node can tell the two runs apart. It was undone.
+
+**Narrower.** That attempt waited for every merger. But the close had also gone ahead when *none* had replied. It now waits until one of the group's mergers has, or all are forgotten.
+That delays no answer, since nobody could give one meanwhile; resends of those seconds stay `unknown` for as long. A merger that has lost the territory now testifies too. The test above passes.
+
+What is left is a merger that stays silent for `--replace-after`, while another that has restarted or is new vouches for the copies. Until it speaks, that is the power cut beside a dead merger, which must be closed.
+Afterwards only taking back a close would help, which the protocol's fourth rule forbids. `gridline mask` does it by hand. `TestAMergerThatWasGivenUpShowsOldCopiesAfterAnotherHasVouchedForThem` is expected to fail.
+Not tried: to keep the stamps on the mergers' disks, so that one which restarts still knows.

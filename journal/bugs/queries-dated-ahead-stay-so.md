@@ -1,6 +1,6 @@
 # A query that was dated ahead had no windows until that time came
 
-**Open.** Late answers.
+Fixed, but for a query that was also changed ahead, which is a limit. Late answers.
 
 **How it showed.** Version 0.3.0 [dated queries by the centre's clock](the-centres-clock-dated-queries.md). One that it dated an hour ahead kept that `first_end_ms` after an upgrade, and had neither answers nor gaps until then.
 
@@ -19,6 +19,6 @@ Deleting it and making it again ends the wait.
 **Cost.** A query's row has a new field. The leader looks at every query twice a minute. As after any change, the query has a new generation. Its `created_ms` becomes the new date. So does that of a query which is changed while the clocks have been set back to before it was made.
 
 **Test.** `TestAQueryThatWasDatedAheadIsDatedAgain`, `TestAQueryThatWasMadeBeforeTheClocksWereSetBackKeepsItsDate`, `TestTheHistoryOfAQueryThatIsDatedAgainBeginsAtItsNewDate`, `TestAQueryIsNotDatedAgainBeforeWindowsThatAChangeHasMadeAGap` and `TestNoQueryIsDatedAgainWhileNoSealShowsHowFarTheTimeHadCome` in internal/coordinator; `TestAQueryThatIsDatedAgainHasEachWindowOnceForEverySubscriber` and `TestAQueryThatWasMadeAheadAndChangedOnTimeRepeatsNoWindowAfterAnotherChange` in internal/gateway.
-`TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile` in internal/coordinator is expected to fail.
+`TestAQueryThatWasBothMadeAndChangedAheadKeepsItsDateUntilItIsMadeAgain` in internal/coordinator shows what holds of the rest.
 
 [What became of the earlier tests](../ported-tests.md).

@@ -25,6 +25,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/upgrade"
 )
 
@@ -33,15 +34,16 @@ type Manager struct {
 	nodes.Cluster
 	Upgrade   *upgrade.Settler
 	committed *state.Progress
+	inherited epoch.Ceilings // those of the term's start
 
 	stations map[city.StationID]*station
 	awaited  map[city.StationID]awaited
-	seatsOf  map[city.StationID][]city.StationID    // by station: the groups in which it has had a seat in this term
-	seen     map[string]map[epoch.ID]epoch.Position // by merger: how far the epochs that are being closed had got
-	mergers  map[city.StationID][]string            // by home
-	watches  map[epoch.ID]*watch                    // of the epochs that are not closed
-	movedAt  map[city.StationID]time.Duration       // by group: when its seats last changed, while its frames are being copied
-	seatsDue map[city.StationID][]city.StationID    // by station, as of the last tick: see noteSeatsDue
+	seatsOf  map[city.StationID][]city.StationID   // by station: the groups in which it has had a seat in this term
+	seen     map[string]map[epoch.ID]wire.SeenSeal // by merger: how far the epochs that are being closed had got
+	mergers  map[city.StationID][]string           // by home
+	watches  map[epoch.ID]*watch                   // of the epochs that are not closed
+	movedAt  map[city.StationID]time.Duration      // by group: when its seats last changed, while its frames are being copied
+	seatsDue map[city.StationID][]city.StationID   // by station, as of the last tick: see noteSeatsDue
 	records  records
 	news     map[city.StationID]bool // the groups that should not wait for the next tick
 
@@ -60,8 +62,8 @@ type Manager struct {
 // NewManager returns the manager of a term that begins with some committed progress. It follows later changes of that.
 func NewManager(now node.Now, c nodes.Cluster, committed *state.Progress) *Manager {
 	return &Manager{
-		Cluster: c, Upgrade: upgrade.NewSettler(c.View), committed: committed, records: loadRecords(now, committed), lastTick: now.Mono,
-		stations: map[city.StationID]*station{}, seen: map[string]map[epoch.ID]epoch.Position{},
+		Cluster: c, Upgrade: upgrade.NewSettler(c.View), committed: committed, inherited: committed.Ceilings, records: loadRecords(now, committed), lastTick: now.Mono,
+		stations: map[city.StationID]*station{}, seen: map[string]map[epoch.ID]wire.SeenSeal{},
 		awaited: map[city.StationID]awaited{}, seatsOf: map[city.StationID][]city.StationID{},
 		watches: map[epoch.ID]*watch{}, news: map[city.StationID]bool{}, movedAt: map[city.StationID]time.Duration{},
 	}
@@ -122,7 +124,8 @@ func (m *Manager) readTime(now node.Now) {
 		millis, known = agreedTime(clocks)
 	}
 	// One station may share its machine with most of the centre. So it cannot bring in a new time against another station.
-	if before := m.millis(now); known && (!m.timeKnown || !isNear(millis, before)) && countNear(clocks, millis) < min(2, len(clocks)) && !m.isInherited(now, millis, clocks) {
+	if before := m.millis(now); known && (!m.timeKnown || !isNear(millis, before)) && countNear(clocks, millis) < min(2, len(clocks)) &&
+		!m.isInherited(now, millis, clocks) && !m.isCarried(now, millis) {
 		millis, known = before, m.timeKnown && countNear(clocks, before) > 0
 	}
 	m.timeKnown, m.timeOffset, m.timeAt = known, millis-now.Mono.Milliseconds(), now.Mono
@@ -147,6 +150,18 @@ func (m *Manager) isInherited(now node.Now, millis int64, clocks []int64) bool {
 		}
 	}
 	return false
+}
+
+// isCarried reports whether a new leader's time is that of the last grant, as all stations that have had one have carried it on.
+// They do so by their monotonic clocks, so a wrong wall clock has no part in it.
+func (m *Manager) isCarried(now node.Now, millis int64) bool {
+	var carried []int64
+	for _, member := range m.Registry.ByID {
+		if member.Alive(now) && member.GrantedOffset != 0 {
+			carried = append(carried, now.Mono.Milliseconds()+member.GrantedOffset)
+		}
+	}
+	return !m.timeKnown && len(carried) > 0 && countNear(carried, millis) == len(carried)
 }
 
 func countNear(clocks []int64, millis int64) (n int) {

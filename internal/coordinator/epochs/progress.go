@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -33,6 +34,17 @@ func (m *Manager) raiseCeilings(now node.Now, b *state.Batch) {
 	short := reading.SecondOf(m.millis(now) + epoch.ShortCeilingMS)
 	long := reading.SecondOf(m.millis(now)) + m.View.City.Autonomy()
 	b.Progress.Ceilings = higher(m.committed.Ceilings, epoch.Ceilings{Short: short, Long: max(short, long)})
+}
+
+// maxUnseenOutageMS is how far behind the centre's clocks the time may be that ReachedMillis gives.
+const maxUnseenOutageMS = 60_000
+
+// ReachedMillis returns a time that has surely come, for a leader that hears no station: that of the last ceilings, and the length of this term.
+// It lacks the time without a leader, so it is given only if the centre's clocks say that this was short.
+func (m *Manager) ReachedMillis(now node.Now) (millis int64, known bool) {
+	term := now.Mono - m.Registry.Started
+	millis, centre := m.inherited.Short.Millis()-epoch.ShortCeilingMS+term.Milliseconds(), m.Registry.CentreTime(now)
+	return min(millis, centre), term > limits.NodeTimeout && max(centre-millis, millis-centre) <= maxUnseenOutageMS
 }
 
 // ceilings returns the cluster's, as they will be once b is committed.
@@ -99,7 +111,9 @@ func (g *group) noteRecord(e *epoch.Epoch) {
 		g.release(e.ID)
 	} else if e.Record.Second > r.of[e.ID].Second {
 		r.of[e.ID], r.changed[shardOf(e.ID)] = e.Record, true
-		r.zero[e.Group] = e.Record.Second.Millis() - g.now.Mono.Milliseconds()
+		// With a long grace, the second itself is long past.
+		r.zero[e.Group] = (e.Record.Second + reading.Second(e.GracesMS[0]/1000)).Millis() - g.now.Mono.Milliseconds()
+		g.watch(e.ID).recorded = true
 	}
 }
 

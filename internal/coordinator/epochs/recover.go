@@ -37,6 +37,10 @@ type watch struct {
 	endingFor    time.Duration
 	evidenceAt   time.Duration // when the first came, or 0
 	wait         epoch.Wait    // why it is not closed, once it is fenced
+
+	mergersDue    bool  // one may be about to say what it has seen
+	recorded      bool  // its record has risen, so the leader's monotonic clock bounds its time
+	clocksReached int64 // the time of a seal that a merger has seen, if that was ahead of the stations' time
 }
 
 func (m *Manager) watch(id epoch.ID) *watch {
@@ -196,6 +200,7 @@ func (g *group) closeFenced() {
 			w.evidenceAt = g.now.Mono
 		}
 		awaited := g.hearMergers(e)
+		w.mergersDue = len(awaited) > 0 && g.now.Mono-w.evidenceAt < mergersWait
 		changed, wait := e.Close(append(g.givenUp(e), g.replies...), len(awaited) == 0)
 		g.changed, w.wait = g.changed || changed, wait
 		g.excuse(e, wait, awaited)
@@ -247,9 +252,7 @@ func (g *group) openNext() {
 	now := max(g.millis(g.now), g.records.millis(g.now, g.id))
 	first, ok := epoch.Open(g.row.Epochs, g.replies, now, g.View.City.GraceMS)
 	for e := range g.row.Closing {
-		if e.End == 0 && !isNear(now, g.millis(g.now)) { // The clocks have gone back, so they cannot bound a mark that a bad disk has lost.
-			first = max(first, e.Ceilings.Short+1)
-		}
+		first = max(first, g.pastHiddenMarks(e, now))
 	}
 	if first > reading.SecondOf(now+noticeMS) {
 		g.lowerCeilings(first)
@@ -280,10 +283,32 @@ func (g *group) openNext() {
 	}
 }
 
+// pastHiddenMarks returns a second after any mark that a bad disk may have lost, or 0 if the clocks can be trusted to bound those.
+// Now is as for epoch.Open.
+func (g *group) pastHiddenMarks(e *epoch.Epoch, now int64) (past reading.Second) {
+	if e.End != 0 {
+		return 0
+	}
+	if !isNear(now, g.millis(g.now)) { // The clocks have gone back.
+		past = e.Ceilings.Short + 1
+	}
+	w := g.watch(e.ID)
+	if w.wait == epoch.ForCopy || w.wait == epoch.ForMergers { // The evidence is whole.
+		return past
+	}
+	if !w.recorded { // They may have gone back before this term.
+		past = max(past, min(e.Ceilings.Short, g.inherited.Short)+1)
+	}
+	if w.clocksReached != 0 && g.census(e).banned == 0 {
+		past = max(past, min(e.Ceilings.Long, reading.SecondOf(w.clocksReached+epoch.MaxLeadMS)+1)+1)
+	}
+	return past
+}
+
 // lowerCeilings records that the fenced epochs cannot reach a second. The member that has shown this may be lost too before that is near.
 func (g *group) lowerCeilings(past reading.Second) {
 	for e := range g.row.Closing {
-		if long := max(e.Ceilings.Short, past-1); e.End == 0 && long < e.Ceilings.Long {
+		if long := max(e.Ceilings.Short, past-1); e.End == 0 && long < e.Ceilings.Long && !g.watch(e.ID).mergersDue {
 			e.Ceilings.Long, g.changed = long, true
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -107,28 +108,47 @@ func (m *Manager) appendReplies(replies []epoch.Reply, now node.Now, e *epoch.Ep
 
 // RecordMerger takes the seals in a merger's heartbeat.
 func (m *Manager) RecordMerger(name string, seals []wire.SeenSeal) {
-	seen := make(map[epoch.ID]epoch.Position, len(seals))
+	seen := make(map[epoch.ID]wire.SeenSeal, len(seals))
 	for _, s := range seals {
 		id := epoch.ID{Group: s.Group, Number: s.Stamp.Number}
 		if _, known := m.seen[name][id]; !known && m.committedEpoch(id) != nil {
 			m.news[s.Group] = true
 		}
-		seen[id] = s.Stamp.Position()
+		seen[id] = s
 	}
 	m.seen[name] = seen
 }
 
-// hearMergers writes into a fenced epoch's row how far its group's mergers have seen it get, since they forget when they restart.
-// It returns those that have yet to say. One that stays away keeps its territory if there is no other, but is not waited for.
+// hearMergers writes into a fenced epoch's row how far any merger has seen it get, since they forget when they restart.
+// It returns those of the group's own that have yet to say. One that stays away is not waited for once another has replied.
+// Until then nobody could answer from the close, so the wait delays no answer.
 func (g *group) hearMergers(e *epoch.Epoch) (awaited []string) {
-	for _, name := range g.mergers[e.Group] {
-		if position, replied := g.seen[name][e.ID]; !replied {
-			if member := g.Registry.ByName[name]; member != nil && g.Registry.Health(g.now, member) != plan.Dead {
-				awaited = append(awaited, name)
-			}
-		} else if position.Compare(e.Durable) > 0 {
+	w := g.watch(e.ID)
+	for _, seen := range g.seen {
+		seal := seen[e.ID]
+		if position := seal.Stamp.Position(); position.Compare(e.Durable) > 0 {
 			e.Durable, g.changed = position, true
 		}
+		if sealedAt := e.SealTime(seal.Second); sealedAt > g.millis(g.now) && !clustertime.Agree(sealedAt, g.millis(g.now)) {
+			w.clocksReached = max(w.clocksReached, sealedAt)
+		}
+	}
+	var away []string
+	anyReplied := false
+	for _, name := range g.mergers[e.Group] {
+		_, replied := g.seen[name][e.ID]
+		switch member := g.Registry.ByName[name]; {
+		case replied:
+			anyReplied = true
+		case member == nil:
+		case g.Registry.Health(g.now, member) == plan.Dead:
+			away = append(away, name)
+		default:
+			awaited = append(awaited, name)
+		}
+	}
+	if !anyReplied {
+		return append(awaited, away...)
 	}
 	return awaited
 }

@@ -38,6 +38,7 @@ type Member struct {
 	AliveSince time.Duration // the start of its current unbroken series of heartbeats
 
 	ClockOffset   int64             // its wall clock minus the leader's monotonic clock, in milliseconds
+	GrantedOffset int64             // likewise for its heartbeat's Granted; or 0
 	Load          *wire.StationLoad // of a station
 	Room          *wire.MergerRoom  // of a merger: what it has left for new queries
 	History       string            // of a merger: what is wrong with its store
@@ -187,6 +188,9 @@ func (r *Registry) Health(now node.Now, m *Member) plan.Health {
 // Record takes a heartbeat from the process that holds a member's name.
 func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	r.MarkAlive(now, m, h.Clock)
+	if m.GrantedOffset = 0; h.Granted != 0 {
+		m.GrantedOffset = h.Granted - now.Mono.Milliseconds()
+	}
 	m.GatewayMemory, m.InTouch, m.InTouchMS, m.Archive = h.GatewayMemory, h.InTouch, h.InTouchMS, h.Archive
 	if h.Station != nil && m.Role == view.Station {
 		r.recordStation(m, h.Station)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
@@ -154,8 +153,39 @@ func TestNoAnswerIsWrongBesideABadDiskAndADeadMemberWhenTheStoreShowsThatClocksA
 }
 
 func TestNoAnswerIsWrongBesideABadDiskAndADeadMemberWhenNothingShowsThatClocksAreBehind(t *testing.T) {
-	known.Bug(t, "a-new-log-began-by-clocks-that-were-behind")
 	checkCounts(t, 8, rebootWithClocksBehind(13*s))
+}
+
+// The group has passed its short ceiling by its notes, and the only member that returns has lost its own.
+func TestNoAnswerIsWrongWhenOnlyTheMergersShowThatClocksAreBehind(t *testing.T) {
+	checkCounts(t, 4, func(c *cluster) {
+		members := c.runWithSpares()
+		startCoordinators := c.stopCoordinators()
+		c.Run(45 * s)
+		c.powerOff(members...)
+		undo := c.stepBy(-35 * s)
+		c.restartEmpty(members[1])
+		startCoordinators()
+		c.Run(50 * s)
+		undo()
+		c.Run(15 * s)
+	})
+}
+
+func TestNoAnswerIsWrongWhenALogWithALongGraceIsLostWhileClocksAreBehind(t *testing.T) {
+	checkCounts(t, 4, func(c *cluster) {
+		c.changeCity(func(f *city.File) { f.GraceMS, f.ResendHorizonS, f.RetentionS = 30_000, 90, 3600 })
+		c.Run(40 * s)
+		members := c.runWithSpares()
+		c.powerOff(members...)
+		undo := c.stepBy(-25 * s)
+		c.Run(4 * s)
+		c.restartEmpty(members[1])
+		c.start(members[2])
+		c.Run(40 * s)
+		undo()
+		c.Run(40 * s)
+	})
 }
 
 func TestAnEmptyMemberCatchesUpOnceTheClocksAreNoLongerHoursBehind(t *testing.T) {

@@ -415,12 +415,35 @@ func oldCopiesBesideMergersGivenUpAfter(replaceAfter time.Duration, meanwhile fu
 }
 
 func TestMergersThatWereSilentUntilTheyWereGivenUpStillShowOldCopies(t *testing.T) {
-	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
 	checkCounts(t, 4, oldCopiesBesideMergersGivenUpAfter(30*s, func(c *cluster, startCoordinators func()) {
 		c.observeOnlyViews() // Only the answers are judged.
 		startCoordinators()
 		c.Run(time.Minute)
 	}))
+}
+
+func TestAMergerThatWasGivenUpShowsOldCopiesAfterAnotherHasVouchedForThem(t *testing.T) {
+	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
+	checkCounts(t, 4, func(c *cluster) {
+		c.changeCity(keepAnHour)
+		c.settle()
+		c.observeOnlyViews() // Only the answers are judged.
+		startCoordinators, mergers := c.stopCoordinators(), c.all(view.Merger)
+		c.Run(2 * s)
+		putBack, lost := c.copyStations(), c.Second()+1
+		c.Run(5 * s)
+		heal := c.powerOff(append(c.all(view.Station), mergers[1:]...)...)
+		putBack()
+		reconnect := c.cut(mergers[0])
+		heal()
+		startCoordinators()
+		c.Run(70 * s)
+		reconnect()
+		c.Run(30 * s)
+		c.powerOff(mergers...)() // or they would answer from memory
+		c.Run(5 * s)
+		c.askAboutEachSecond(lost-2, lost+6)
+	})
 }
 
 func TestMergersThatWereSilentStillShowOldCopies(t *testing.T) {

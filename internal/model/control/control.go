@@ -117,7 +117,7 @@ type Reply struct {
 	Status *api.ClusterStatus `cbor:",omitempty"`
 	Plan   *api.Plan          `cbor:",omitempty"`
 
-	StationTimeMS int64 `cbor:",omitempty"` // with Status: the cluster's time, if the stations' clocks back it
+	StationTimeMS int64 `cbor:",omitempty"` // with Status: the cluster's time, if the stations' clocks back it or the store shows that they did
 }
 
 // A Failure is a request's refusal by the leader. It matches the error of its kind under errors.Is.

@@ -37,6 +37,7 @@ type Attached struct {
 	staged       stagedQueries
 	started      bool
 	witness      witness
+	granted      Now // the time in the last grant, and when that came
 
 	leader        int           // index of the coordinator that gets the heartbeats
 	lastContact   time.Duration // when its last message arrived, or was first tried
@@ -83,6 +84,9 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 	case *wire.HolderReply:
 		a.hearFellow(now, from, m)
 	default:
+		if g, is := m.(*wire.Grant); is && from == a.coordinators[a.leader] {
+			a.granted = Now{g.Time, now.Mono}
+		}
 		if a.started {
 			a.role.Receive(now, from, m)
 		}
@@ -135,6 +139,9 @@ func (a *Attached) sendHeartbeat(now Now) {
 	}
 	if a.seeking || !a.started || self.Role != view.Station { // A station's uplink is narrow.
 		h.Seen = a.witness.seen
+	}
+	if since := now.Mono - a.granted.Mono; a.granted.Wall != 0 && since > limits.CoordinatorTimeout {
+		h.Granted = a.granted.Wall + since.Milliseconds()
 	}
 	if a.started {
 		a.role.FillHeartbeat(now, h)

@@ -27,6 +27,7 @@ type Heartbeat struct {
 	Revision  int64      // of the node's view
 	Seen      Seen       `cbor:",omitzero"` // from a station, only while it looks for the leader
 	Clock     int64      // Unix milliseconds
+	Granted   int64      `cbor:",omitempty"` // from a station that gets no grants: the time in its last, carried on by its monotonic clock
 	WantsTime bool       `cbor:",omitempty"` // from a station or a merger: reply with a CentreTime
 	City      uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
 
@@ -120,9 +121,10 @@ type MergerLoad struct {
 
 // A SeenSeal is the highest stamp that a merger has had with the frames of an epoch. It has only the epoch's number if there was none.
 type SeenSeal struct {
-	_     struct{} `cbor:",toarray"`
-	Group city.StationID
-	Stamp epoch.Stamp
+	_      struct{} `cbor:",toarray"`
+	Group  city.StationID
+	Stamp  epoch.Stamp
+	Second reading.Second // of the frame that had it
 }
 
 // LinkLoad is what a merger asks of its link from the stations.

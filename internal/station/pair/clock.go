@@ -77,7 +77,11 @@ func (c *remoteClock) vote(now node.Now) (int64, bool) {
 // the monotonic one, which stands still while this machine is suspended. The stations' time breaks any tie that is left.
 //
 // Peers are of several groups, each of which may have a wrong clock. So none can outvote a clock that the stations' time has just confirmed.
+// Nor can they bear out a leap of this one that the stations' time has not made.
 func (h *Host) Clock(now node.Now) int64 {
+	if millis, leapt := h.leap.Without(now); leapt {
+		return millis
+	}
 	heard, known := append(make([]int64, 0, 16), now.Wall), append(make([]int64, 0, 16), now.Wall)
 	latest := h.heardAt() // A spare hears no peer, and their last messages may have been held up.
 	hearsCentre := h.centre.heardAt >= latest-2*clustertime.SamplePeriod
@@ -124,6 +128,7 @@ func (h *Host) ClocksAgree(now node.Now, millis int64) bool {
 		}
 	}
 	count(now.Wall, true)
+	count(h.leap.Without(now))
 	count(h.centre.read(now))
 	for _, p := range h.peers {
 		count(p.clock.read(now))

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/machine"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -52,6 +53,7 @@ type Host struct {
 	disk      syncer
 	peers     []*peer
 	centre    remoteClock
+	leap      clustertime.Leap
 	roundAt   time.Duration
 	closingAt time.Duration
 	urgent    bool
@@ -136,6 +138,7 @@ func (h *Host) SetEpochs(now node.Now, group city.StationID, rows []epoch.Epoch)
 func (h *Host) Grant(now node.Now, g *epoch.Grant) {
 	if g.Time != 0 {
 		h.centre.sample(now, times{wall: g.Time})
+		h.leap.Sample(now, g.Time)
 	}
 	for _, id := range g.Epochs {
 		if m := h.Member(id); m != nil {
