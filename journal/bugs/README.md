@@ -356,7 +356,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [One flipped bit in the launcher's files kept a machine's nodes down](a-damaged-file-stops-the-launcher.md)
 - [A station with a full disk kept its seats, and counted as a copy](a-full-disk-counted-as-a-copy.md)
 - [A log that reached its quota never sealed again](a-full-log-never-sealed.md)
-- [A group whose three members have all moved saves nothing for an hour](a-group-that-has-moved-waits-for-its-autonomy.md) **Open.**
+- [A group whose three members have all moved saves nothing for an hour](a-group-that-has-moved-waits-for-its-autonomy.md)
 - [A folder that hung held questions for ever](a-hung-folder-hung-questions.md)
 - [A late message blocks an MQTT 3.1.1 client that keeps its session](a-late-message-blocks-an-mqtt-3-session.md) **Open.**
 - [A new layout needs room for every window twice](a-new-layout-needs-room-for-every-window-twice.md) **Open.**

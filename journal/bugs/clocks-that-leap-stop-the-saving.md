@@ -8,6 +8,8 @@ Fixed for a group's clocks. For most stations' it is a limit.
 
 **Fix.** A station ignores a leap of 3 s or more that neither its monotonic clock nor the stations' time in its grants has made. It goes on by the monotonic clock for as long as the grants bear that out, and 10 s more.
 
+The test of the remaining case showed that it cost the leap *twice*. Once the time had caught up, the epoch counted as stalled, and the next was opened by the record's time plus the hour since. That sum is now used only without whole evidence.
+
 **What no fix can do.** Run one: the machine of a whole cluster is frozen for an hour, and goes on. Run two: its clocks leap an hour, and come back 20 s later. For those 20 s every node sees the same.
 In the first, saving and answers must resume (`TestAfterALeapOfAllClocksTheSkippedSecondsAreEmptyAndNoRowIsForgotten` allows 15 s). So in the second, the hour's windows have been answered, and a reading that was saved into one would not be counted.
 A longer wait only needs a longer leap. The centre's clocks cannot decide either: stations that leap without them look like stations that were put right before them. And with no leader, a group that leaps looks like one that was frozen.
@@ -15,4 +17,4 @@ A longer wait only needs a longer leap. The centre's clocks cannot decide either
 
 **Cost.** A station that wakes from a suspension goes by its old time until its next grant, or for 10 s if no coordinator leads.
 
-**Test.** `TestAGroupSavesOnWhileItsOwnClocksLeapAndComeBack` and `TestSavingGoesOnOnceTheTimeHasCaughtUpWithALeapOfAllClocks` in internal/coordinator/epochs.
+**Test.** `TestAGroupSavesOnWhileItsOwnClocksLeapAndComeBack` and `TestSavingGoesOnOnceTheTimeHasCaughtUpWithALeapOfAllClocks` in internal/coordinator/epochs; `TestAGroupWhoseClocksLeapAndComeBackSavesThroughout` and `TestNoArchivedSecondIsSavedIntoAfterAllClocksHaveLeaptAndComeBack` in internal/lab/sim.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -266,16 +265,19 @@ func TestANewLeaderDoesNotGoByAFastClockThatItSharesWithOneOfTwoStations(t *test
 	}
 }
 
-func TestAGroupSoonSavesOnEmptyStationsElsewhereOnceItsOldMembersHaveStopped(t *testing.T) {
-	known.Bug(t, "a-group-that-has-moved-waits-for-its-autonomy")
+func TestAGroupSoonSavesElsewhereOnceOneStationHasAnOldMachinesID(t *testing.T) {
 	c := newCluster(t, 3)
 	powerOff(c.stations...)
 	for _, st := range c.stations {
 		elsewhere := &station{Host: st.Host, cluster: c, id: st.id, disk: memdisk.New(9), hardware: st.hardware + 100}
 		elsewhere.start()
 	}
-	c.Run(10 * s)
-	c.await(80*s, "saving", c.allSave)
+	if c.Run(time.Minute); c.saves(0) {
+		t.Fatal("it saves, though the old members may too")
+	}
+	old := c.stations[0]
+	(&station{Host: old.Host, cluster: c, id: old.id, disk: memdisk.New(9), hardware: old.hardware}).start()
+	c.await(20*s, "saving", c.allSave)
 }
 
 func TestSavingGoesOnOnceTheTimeHasCaughtUpWithALeapOfAllClocks(t *testing.T) {

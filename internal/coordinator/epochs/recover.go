@@ -249,7 +249,7 @@ func (g *group) openNext() {
 	if e := g.newest(); !e.Closed && !e.Frozen {
 		return
 	}
-	now := max(g.millis(g.now), g.records.millis(g.now, g.id))
+	now := g.membersMillis()
 	first, ok := epoch.Open(g.row.Epochs, g.replies, now, g.View.City.GraceMS)
 	for e := range g.row.Closing {
 		first = max(first, g.pastHiddenMarks(e, now))
@@ -281,6 +281,17 @@ func (g *group) openNext() {
 	if e := g.newest(); e.Number > 1 {
 		g.Log.Info("opening an epoch", "group", g.id, "epoch", e.Number, "first", first, "members", stationsOf(members))
 	}
+}
+
+// membersMillis returns how far the members' clocks may have got, if the stations' have gone back since the record.
+// Whole evidence has all marks, so the stations' time will then do. Otherwise a step back would be waited out twice.
+func (g *group) membersMillis() int64 {
+	for e := range g.unclosed {
+		if e.End == 0 && g.watch(e.ID).wait != epoch.ForCopy {
+			return max(g.millis(g.now), g.records.millis(g.now, g.id))
+		}
+	}
+	return g.millis(g.now)
 }
 
 // pastHiddenMarks returns a second after any mark that a bad disk may have lost, or 0 if the clocks can be trusted to bound those.

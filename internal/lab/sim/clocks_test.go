@@ -204,6 +204,44 @@ func TestAnEmptyMemberCatchesUpOnceTheClocksAreNoLongerHoursBehind(t *testing.T)
 	})
 }
 
+func TestAGroupWhoseClocksLeapAndComeBackSavesThroughout(t *testing.T) {
+	checkCounts(t, 4, func(c *cluster) {
+		c.runWithSpares()
+		members := c.firstMembers()
+		for _, skew := range []time.Duration{time.Hour, 0} {
+			for _, m := range members {
+				m.Skew = skew
+			}
+			c.Run(15 * s)
+			saved := false
+			c.offerOnce(members[0].Do, members[0].station, c.freshReading(), func() { saved = true })
+			if !c.await(2*s, func() bool { return saved }) {
+				c.violation("a reading is not saved")
+			}
+		}
+	})
+}
+
+func TestNoArchivedSecondIsSavedIntoAfterAllClocksHaveLeaptAndComeBack(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 4, func(c *cluster) {
+		c.changeCity(func(f *city.File) { f.ArchiveDays, f.RetentionS = 1, 3600 })
+		c.useStore()
+		c.settle()
+		c.skewAll(200 * s)
+		c.Run(70 * s)
+		c.skewAll(0)
+		c.Run(10 * s)
+		archived := c.view.Cluster.Archive.Before
+		if archived <= c.Second() {
+			c.violation("the archive has not followed the leap")
+		}
+		if r := c.awaitSaving(220 * s); r.Time < archived.Millis() {
+			c.violation("a reading is saved in a second that had been archived")
+		}
+	}, nil)
+}
+
 // skewAll puts every clock off the true time by the same amount.
 func (c *cluster) skewAll(skew time.Duration) {
 	c.observeOnlyViews()

@@ -13,7 +13,7 @@ const (
 // The caller commits it as the new row's First, and as the End of each row that has none.
 //
 // Epochs are all of the group's, and replies may be of any of them. Now is the stations' time in Unix milliseconds, or the
-// time of the group's record plus the time since it was made, whichever is later.
+// time of the group's record plus the time since it was made, whichever is later. With whole evidence the first will do.
 func Open(epochs []Epoch, replies []Reply, now int64, graceMS int) (first reading.Second, ok bool) {
 	first = reading.SecondOf(now) - reading.Second(graceMS/1000) // With a long grace, the readings of an outage can still be saved.
 	for i := range epochs {
