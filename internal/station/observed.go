@@ -35,7 +35,7 @@ func (w *writer) startObserving(now node.Now) {
 	s := w.station
 	w.tracker = observed.New(now, observed.Config{
 		Group: w.group.id, Self: s.ID, Env: s.Env, View: s.view, Schedule: s.schedule, Centre: &s.centre,
-		Feeder: &w.group.feeder, LookUp: s.router.LookUp,
+		Feeder: &w.group.feeder, LookUp: s.router.LookUp, MayHaveSlept: s.host.MayHaveSlept,
 	})
 	if replaced, _ := w.seat.Replaced(); w.term > 0 {
 		e := w.seat.Epoch()

@@ -16,5 +16,6 @@ A longer wait only needs a longer leap. The centre's clocks cannot decide either
 `archived_ms` then stays ahead with the seals, since it follows them: the seconds before it are final.
 
 **Cost.** A station that wakes from a suspension goes by its old time until its next grant, or for 10 s if no coordinator leads.
+At first those seconds passed for observed (`TestTheSecondsInWhichAGroupWasSuspendedAreNotObserved`). So the first 5 s after a leap of a pair's clocks now do not, though their readings are saved.
 
 **Test.** `TestAGroupSavesOnWhileItsOwnClocksLeapAndComeBack` and `TestSavingGoesOnOnceTheTimeHasCaughtUpWithALeapOfAllClocks` in internal/coordinator/epochs; `TestAGroupWhoseClocksLeapAndComeBackSavesThroughout` and `TestNoArchivedSecondIsSavedIntoAfterAllClocksHaveLeaptAndComeBack` in internal/lab/sim.

@@ -222,6 +222,37 @@ func TestAGroupWhoseClocksLeapAndComeBackSavesThroughout(t *testing.T) {
 	})
 }
 
+// On waking, the wall clocks seem to have leapt.
+func TestTheSecondsInWhichAGroupWasSuspendedAreNotObserved(t *testing.T) {
+	sleep := func(who func(*cluster) []*machine) func(*cluster) {
+		return func(c *cluster) {
+			c.runWithSpares()
+			asleep, from := who(c), c.Second()+1
+			for _, m := range asleep {
+				m.Suspend()
+			}
+			c.Run(pick(c, 6*s, 20*s))
+			for _, m := range asleep {
+				m.Resume()
+			}
+			c.Run(20 * s)
+			for second := from; second < from+4; second++ {
+				if a := c.answerAbout(second, second+1, 5*s); a.Observed == 1 {
+					c.violation("second %.0f is %s, and fully observed", at(second.Millis()), a.Status)
+				}
+			}
+		}
+	}
+	checkCountsOfEach(t, 4, map[string]func(*cluster){
+		"a group":           sleep((*cluster).firstMembers),
+		"the whole cluster": sleep(func(c *cluster) []*machine { return c.machines }),
+		"a group, with no leader": sleep(func(c *cluster) []*machine {
+			c.After(24*s, c.stopCoordinators())
+			return c.firstMembers()
+		}),
+	})
+}
+
 func TestNoArchivedSecondIsSavedIntoAfterAllClocksHaveLeaptAndComeBack(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 4, func(c *cluster) {

@@ -11,6 +11,8 @@ const (
 	minLeap = 3000
 	// vouchesFor is how long the stations' time speaks against a leap after it was last heard. That outlasts a failover.
 	vouchesFor = 10 * time.Second
+	// followsWithin is how long the stations' time may take to follow a leap of most clocks.
+	followsWithin = 5 * time.Second
 )
 
 // Leap tells a station that its clock has leapt ahead while most stations' have not.
@@ -20,11 +22,17 @@ const (
 type Leap struct {
 	offset int64         // of the station's own clock, when it last agreed with the stations' time
 	until  time.Duration // how long the stations' time bears that out
+
+	own      int64         // the offset of its clock at the last sample
+	ownSince time.Duration // the first sample with that
 }
 
 // Sample takes the stations' time from a coordinator.
 func (c *Leap) Sample(now node.Now, millis int64) {
 	mono := now.Mono.Milliseconds()
+	if own := now.Wall - mono; !Agree(own, c.own) {
+		c.own, c.ownSince = own, now.Mono
+	}
 	if Agree(millis, now.Wall) {
 		c.offset = now.Wall - mono
 	}
@@ -40,4 +48,10 @@ func (c *Leap) Sample(now node.Now, millis int64) {
 func (c *Leap) Without(now node.Now) (millis int64, leapt bool) {
 	millis = now.Mono.Milliseconds() + c.offset
 	return millis, now.Mono < c.until && now.Wall-millis >= minLeap
+}
+
+// MayHaveSlept reports whether a leap that is being ignored may yet prove to be the end of a suspension.
+func (c *Leap) MayHaveSlept(now node.Now) bool {
+	_, leapt := c.Without(now)
+	return leapt && (!Agree(now.Wall-now.Mono.Milliseconds(), c.own) || c.until-vouchesFor-c.ownSince < followsWithin)
 }

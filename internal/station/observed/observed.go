@@ -38,6 +38,8 @@ type Config struct {
 	Centre      *clustertime.Centre
 	Feeder      *Feeder
 	LookUp      func(node.Now, []city.StationID) // asks for stations that a partial view lacks
+
+	MayHaveSlept func(node.Now) bool // if set: whether the clock may be going through the seconds of a suspension
 }
 
 // A Tracker lasts for as long as a station writes a group's log.

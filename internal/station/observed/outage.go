@@ -47,7 +47,8 @@ func (s *service) noteRound(now node.Now, interval time.Duration, writing bool) 
 func (t *Tracker) NoteClosing(now node.Now, clock int64, p Progress) {
 	s := &t.service
 	lag, offset := t.Centre.Lag(now, clock), clock-now.Mono.Milliseconds()
-	if lag > maxHarmlessLag || s.offset != 0 && offset-s.offset > maxHarmlessStall.Milliseconds() {
+	slow := lag > maxHarmlessLag || t.MayHaveSlept != nil && t.MayHaveSlept(now)
+	if slow || s.offset != 0 && offset-s.offset > maxHarmlessStall.Milliseconds() {
 		s.resume(now)
 	}
 	if s.offset == 0 || offset > s.offset {

@@ -72,16 +72,21 @@ func (c *remoteClock) vote(now node.Now) (int64, bool) {
 	return wall, ok
 }
 
-// Clock is the cluster's time in Unix milliseconds: the median of this station's clock and its peers'. One wrong clock in three
+// Clock is the cluster's time in Unix milliseconds: the median, unless that has made a leap which the stations' time has not.
+func (h *Host) Clock(now node.Now) int64 {
+	median := h.median(now)
+	if millis, leapt := h.leap.Without(now); leapt && !clustertime.Agree(median, millis) {
+		return millis
+	}
+	return median
+}
+
+// median is the median of this station's clock and its peers'. One wrong clock in three
 // does not move it. A peer that has fallen silent while others have not only breaks a tie, because its clock is extrapolated by
 // the monotonic one, which stands still while this machine is suspended. The stations' time breaks any tie that is left.
 //
 // Peers are of several groups, each of which may have a wrong clock. So none can outvote a clock that the stations' time has just confirmed.
-// Nor can they bear out a leap of this one that the stations' time has not made.
-func (h *Host) Clock(now node.Now) int64 {
-	if millis, leapt := h.leap.Without(now); leapt {
-		return millis
-	}
+func (h *Host) median(now node.Now) int64 {
 	heard, known := append(make([]int64, 0, 16), now.Wall), append(make([]int64, 0, 16), now.Wall)
 	latest := h.heardAt() // A spare hears no peer, and their last messages may have been held up.
 	hearsCentre := h.centre.heardAt >= latest-2*clustertime.SamplePeriod
@@ -102,6 +107,11 @@ func (h *Host) Clock(now node.Now) int64 {
 		return median
 	}
 	return now.Wall
+}
+
+// MayHaveSlept reports whether Clock may be behind, since this machine may have been suspended.
+func (h *Host) MayHaveSlept(now node.Now) bool {
+	return h.leap.MayHaveSlept(now) && h.Clock(now) != h.median(now)
 }
 
 // Contradicts reports whether this station's clock and the stations' time, as it was last heard, agree with each other and not with a time.
