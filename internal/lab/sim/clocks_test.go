@@ -178,13 +178,14 @@ func TestNoAnswerIsWrongWhenALogWithALongGraceIsLostWhileClocksAreBehind(t *test
 		c.Run(40 * s)
 		members := c.runWithSpares()
 		c.powerOff(members...)
-		undo := c.stepBy(-25 * s)
+		lost, undo := c.Second(), c.stepBy(-25*s)
 		c.Run(4 * s)
 		c.restartEmpty(members[1])
 		c.start(members[2])
 		c.Run(40 * s)
 		undo()
 		c.Run(40 * s)
+		c.askAboutEachSecond(lost-20, lost)
 	})
 }
 
