@@ -314,6 +314,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Hang
 
+- [A coordinator with a full disk called the others out of Raft](a-full-coordinator-called-the-others-out-of-raft.md)
 - [A router that was cut off from the coordinators missed a writer's return](a-router-missed-a-writers-return.md)
 - [One machine's clock dated an epoch an hour ahead](one-machines-clock-dated-an-epoch.md)
 - [A change of the witnesses that could not end stopped all changes of queries](a-change-of-witnesses-never-ended.md)

@@ -84,6 +84,8 @@ type Embedded struct {
 	disk    sync.RWMutex // held to replace the member's files, or to start or stop on them
 	running atomic.Pointer[running]
 
+	unwritable atomic.Pointer[string] // why the member cannot save a vote, while it cannot
+
 	life   context.Context // ends when the member has stopped for good, with the reason
 	end    context.CancelCauseFunc
 	tasks  sync.WaitGroup
@@ -398,6 +400,9 @@ func (e *Embedded) HandOver(ctx context.Context) bool {
 
 // Obstacle implements Backend.
 func (e *Embedded) Obstacle() (sentence string) {
+	if why := e.unwritable.Load(); why != nil {
+		return *why
+	}
 	if len(e.config.Peers) > 1 {
 		e.decide(func(m *quorum.Member, _ time.Duration) { sentence = m.Obstacle() })
 	}

@@ -84,6 +84,7 @@ func readImage(r io.Reader, database io.Writer) (*raftLog, error) {
 // The member is given a vote for itself in the log's term, so that it cannot vote twice in it.
 func (e *Embedded) stage(image io.Reader, step quorum.Step) error {
 	staged := folder(filepath.Join(e.config.Dir, "staged"))
+	defer os.RemoveAll(string(staged)) // or a copy that has filled the disk leaves no room for a vote
 	if err := errors.Join(os.RemoveAll(string(staged)), os.MkdirAll(staged.path("snap"), 0o700)); err != nil {
 		return err
 	}

@@ -41,6 +41,10 @@ func (e *Embedded) status() (s quorum.Status) {
 }
 
 func (e *Embedded) serveStatus(w http.ResponseWriter, r *http.Request) {
+	if why := e.unwritable.Load(); why != nil {
+		http.Error(w, *why, http.StatusServiceUnavailable)
+		return
+	}
 	number, _ := strconv.ParseUint(r.FormValue("number"), 10, 64)
 	run, _ := strconv.ParseUint(r.FormValue(runParameter), 10, 64)
 	if name := r.FormValue("name"); name != e.config.Name && e.config.Peers[name] != "" {

@@ -7,11 +7,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"strconv"
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
-	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -19,10 +17,7 @@ import (
 // Package quorum decides whose log it takes, and this file takes the steps. It fetches an image, which is a copy of a member's log and
 // database, stages that in a temporary folder, and installs it in place of its own. It keeps its identity, so etcd's membership changes only to grow (grow.go).
 
-const (
-	voteFile     = "generation" // holds the highest generation of the log in which the member has voted
-	warnInterval = 30 * time.Second
-)
+const warnInterval = 30 * time.Second
 
 var (
 	// ErrSuperseded means that the peers have registered another process under this member's name.
@@ -54,6 +49,9 @@ func (e *Embedded) startAlone(ctx context.Context) error {
 
 // takeSteps does what the member decides, until it has to stop.
 func (e *Embedded) takeSteps(ctx context.Context) error {
+	if err := e.awaitDisk(ctx); err != nil {
+		return err
+	}
 	if err := e.open(); err != nil {
 		return err
 	}
@@ -70,7 +68,7 @@ func (e *Embedded) takeSteps(ctx context.Context) error {
 		var step quorum.Step
 		e.decide(func(m *quorum.Member, now time.Duration) { step = m.Next(now, led) })
 
-		var err error
+		var failure, err error
 		switch step.Action {
 		case quorum.Wait:
 		case quorum.Alarm:
@@ -88,12 +86,16 @@ func (e *Embedded) takeSteps(ctx context.Context) error {
 		case quorum.Superseded:
 			err = ErrSuperseded
 		case quorum.SaveVote:
-			e.done(step, quorum.Log{}, e.saveVote(step.Generation))
+			failure = e.saveVote(step.Generation)
+			e.done(step, quorum.Log{}, failure)
 		default:
-			failure := e.takeLog(ctx, step)
+			failure = e.takeLog(ctx, step)
 			err = e.install()
 			log, _ := e.inspect()
 			e.done(step, log, errors.Join(failure, err))
+		}
+		if err == nil && failure != nil {
+			err = e.awaitDisk(ctx)
 		}
 		if err != nil {
 			return err
@@ -132,14 +134,7 @@ func (e *Embedded) open() error {
 	if log.Damage != "" {
 		e.config.Log.Warn("etcd's data is damaged, and will be replaced", "damage", log.Damage)
 	}
-	dir, err := disk.OS(e.config.Dir)
-	if err != nil {
-		return err
-	}
-	text, _ := disk.ReadFile(dir, voteFile) // one that is lost or unreadable is a bad disk like any other
-	if voted, err := strconv.ParseUint(string(text), 10, 32); err == nil {
-		generation = max(generation, voted)
-	}
+	generation = max(generation, e.savedVote())
 	e.decide(func(m *quorum.Member, now time.Duration) { m.Opened(now, rand.Uint64()|1, log, generation) })
 	return nil
 }
@@ -181,14 +176,6 @@ func (e *Embedded) learnCluster(ctx context.Context) {
 		cluster := e.config.ClusterOf(rows[0])
 		e.decide(func(m *quorum.Member, _ time.Duration) { m.Founded(cluster) })
 	}
-}
-
-func (e *Embedded) saveVote(generation uint64) error {
-	dir, err := disk.OS(e.config.Dir)
-	if err != nil {
-		return err
-	}
-	return disk.WriteFile(dir, voteFile, strconv.AppendUint(nil, generation, 10))
 }
 
 // takeLog stages a checked copy of a peer's files, or of the member's own. install then puts it in their place.
