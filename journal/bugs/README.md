@@ -268,7 +268,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Eight short selectors killed a gateway](short-selector-killed-a-gateway.md)
 - [Adding a file of 288 rows killed a gateway](small-import-killed-a-gateway.md)
 - [Small nodes can run out of memory](small-nodes-can-run-out-of-memory.md) **Open.**
-- [Some of a gateway's work is outside its budget of memory](some-requests-are-outside-the-budget.md) **Open.**
+- [The root's requests were outside a gateway's budget of memory](some-requests-are-outside-the-budget.md)
+- [A collection's shared settings killed a gateway](a-collections-shared-settings-killed-a-gateway.md)
 
 ## Security
 

@@ -114,7 +114,7 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesF
 		}
 	}
 	if err == nil && r.Format == api.ArrowFormat {
-		err = reserve(ctx, columnStreamBytes)
+		err = reserveStream(ctx, columnStreamBytes)
 	}
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -39,15 +40,22 @@ func (b *bodyInTurn) limitValues(memory int, checked bool) {
 // bodyKey finds the bodyInTurn in a request's context.
 type bodyKey struct{}
 
-func newBodyInTurn(r *http.Request, p *access.Principal, turn *sync.Mutex) (*bodyInTurn, error) {
-	b := &bodyInTurn{ReadCloser: r.Body, principal: p, turn: turn, reserved: int(r.ContentLength)}
+// bodyBytes is the length of a request's body or, if that is not announced, the longest that its token may send.
+func bodyBytes(r *http.Request, p *access.Principal) int {
 	if r.ContentLength < 0 {
-		b.reserved = p.Limits.BodyBytes
+		return cmp.Or(p.Limits.BodyBytes, maxQueryBytes)
 	}
-	const copies = 3 // the text, what is decoded from it, and what the handler makes of that
-	if err := reserve(r.Context(), copies*b.reserved); err != nil {
-		return nil, err
-	}
+	return int(r.ContentLength)
+}
+
+// reserveBody comes before a body is read. What is decoded from it can be a hundred times as large, so that is measured and added in its turn.
+func reserveBody(r *http.Request, p *access.Principal) error {
+	const copies = 2 // the text, and what the handler makes of it
+	return reserve(r.Context(), copies*bodyBytes(r, p))
+}
+
+func newBodyInTurn(r *http.Request, p *access.Principal, turn *sync.Mutex) (*bodyInTurn, error) {
+	b := &bodyInTurn{ReadCloser: r.Body, principal: p, turn: turn, reserved: bodyBytes(r, p)}
 	return b, p.Acquire(access.BodyBytes, b.reserved)
 }
 

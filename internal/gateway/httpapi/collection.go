@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -71,6 +72,7 @@ func (h *queryHandlers) compileCollection(ctx context.Context, c *api.Collection
 		return nil, nil, err
 	}
 	seen := make(map[string]int, len(c.Areas.Features))
+	size := 0
 	for i, f := range c.Areas.Features {
 		if f.Geometry.Type == "" {
 			continue
@@ -85,6 +87,9 @@ func (h *queryHandlers) compileCollection(ctx context.Context, c *api.Collection
 		compiled, err := h.backend.compileWithinLimits(ctx, id, q, featureField(i)+".geometry", city)
 		if err != nil {
 			return nil, nil, err
+		}
+		if size += compiledBytes(&compiled); len(queries) > 0 && neverFits(ctx, size) {
+			return nil, nil, refuse(http.StatusRequestEntityTooLarge, "body.areas.features", "this gateway has memory for only %d of these in one request; send fewer at a time", len(queries))
 		}
 		seen[id], queries, features = i, append(queries, compiled), append(features, i)
 	}

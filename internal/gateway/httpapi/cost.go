@@ -116,8 +116,16 @@ func (b *backend) compileWithinLimits(ctx context.Context, id string, q api.Quer
 			b.recognize(&compiled)
 		}
 	})
-	compiled.Owner = principal.Name
-	return compiled, err
+	if compiled.Owner = principal.Name; err != nil {
+		return compiled, err
+	}
+	return compiled, reserve(ctx, compiledBytes(&compiled))
+}
+
+// compiledBytes is what a request holds for each query that it makes. A collection's settings, or a line, can be far shorter.
+func compiledBytes(q *view.Query) int {
+	const copies = 3 // the query, the message to the leader, and the reply
+	return copies * (len(q.Request) + area.Size(q.Area))
 }
 
 // recognize gives a query the request of the one with its id, if they differ only in asking for min_counts that come to the same.

@@ -70,7 +70,7 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 	if in.after == nil {
 		sub.Offset.After = reading.SecondOf(millis - (5 * time.Minute).Milliseconds())
 	}
-	if err := reserve(ctx, exportBytes); err != nil {
+	if err := reserveStream(ctx, exportBytes); err != nil {
 		return nil, err
 	}
 	principal := access.PrincipalOf(ctx)

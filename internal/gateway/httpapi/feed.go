@@ -83,7 +83,7 @@ func (b *backend) subscribeWithinLimits(ctx context.Context, sub gateway.Subscri
 		principal.Release(access.Subscribers, 1)
 		principal.Release(access.Followed, followed)
 	}
-	if err := reserve(ctx, eventBytes*eventsPerRead(sub)+followedBytes*followed); err != nil {
+	if err := reserveStream(ctx, eventBytes*eventsPerRead(sub)+followedBytes*followed); err != nil {
 		release()
 		return nil, err
 	}

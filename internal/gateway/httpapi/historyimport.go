@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -180,7 +181,14 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 	if err != nil {
 		return nil, err
 	}
-	var bins []history.Bin
+	count := 0
+	for _, imported := range in.Body.Queries {
+		count += len(imported.Bins)
+	}
+	if err := reserve(ctx, count*int(unsafe.Sizeof(history.Bin{}))); err != nil {
+		return nil, err
+	}
+	bins := make([]history.Bin, 0, min(count, history.MaxBatchRows))
 	for i, imported := range in.Body.Queries {
 		for j := range imported.Bins {
 			b, err := history.Imported(to.Queries[i], &imported.Bins[j], int(to.Bin), to.ImportedMS)

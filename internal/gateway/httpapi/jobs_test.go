@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -69,7 +68,6 @@ func TestAResultThatHasBeenFetchedGivesWayToAnyRequest(t *testing.T) {
 
 func TestTheRootsLargeRequestsCountAgainstTheGatewaysMemory(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "some-requests-are-outside-the-budget")
 	status, _, goOn := withFullShare(t, true)
 	defer goOn()
 	if got := status("PUT", "/v1/queries/large", largeBody); got != http.StatusTooManyRequests {

@@ -5,17 +5,23 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
 // smallRequest is the bytes that a request may hold without reserving them, so that large ones cannot lock the others out.
 const smallRequest = 64 << 10
 
-// requestMemory is the budget of the requests of all tokens but the root, of all questions' answers, and of making old bins.
+// rootWait is how long a request of the root's waits for memory before it is refused.
+const rootWait = 10 * time.Second
+
+// requestMemory is the budget of all requests but the root's streams, of questions' answers, and of making old bins.
 // Together they may have half as much as the gateway's queries, and one token half of that.
+// The root has its share even if the others have taken everything, so that they cannot keep the operator out.
 type requestMemory struct {
 	queries  *int   // the bytes that queries may take; 0 for no limit
 	makeRoom func() // if set, lets go of what is only kept, after a refusal. It must not wait for the release.
@@ -23,6 +29,8 @@ type requestMemory struct {
 	mu      sync.Mutex
 	used    int
 	byToken map[*access.Principal]int
+	// One of the root's requests may grow beyond its share, or those that have begun could all wait for each other.
+	overdrawn *reservation
 
 	// decoding is held while a large body is decoded, since a malformed one takes a hundred times its size.
 	decoding sync.Mutex
@@ -32,29 +40,63 @@ type requestMemory struct {
 type reservation struct {
 	pool      *requestMemory
 	principal *access.Principal
-	bytes     int
+	needed    int
+	bytes     int // what the pool counts of that
+	waited    time.Duration
 	holders   atomic.Int32 // see holdUntil
 }
 
 type reservationKey struct{}
 
-// reserve adds to the memory of a request, or refuses it.
+// share is the bytes that one token may have, or 0 for no limit.
+func (m *requestMemory) share() int { return *m.queries / 4 }
+
+// reserve adds to the memory of a request, or refuses it. The root's waits first, so this must not be called on the node's loop.
 func reserve(ctx context.Context, bytes int) error {
-	if r, limited := ctx.Value(reservationKey{}).(*reservation); limited {
+	r, counted := ctx.Value(reservationKey{}).(*reservation)
+	if !counted {
+		return nil
+	}
+	for {
+		if err := r.add(bytes); err == nil || !r.ofRoot() || ctx.Err() != nil || r.waited >= rootWait {
+			return err
+		}
+		const pause = 20 * time.Millisecond
+		time.Sleep(pause)
+		r.waited += pause
+	}
+}
+
+// reserveStream is reserve for a request that may never end. The root may have any number, and they must not use up its share.
+func reserveStream(ctx context.Context, bytes int) error {
+	if r, counted := ctx.Value(reservationKey{}).(*reservation); counted && !r.ofRoot() {
 		return r.add(bytes)
 	}
 	return nil
 }
 
-func (r *reservation) add(bytes int) error {
-	if bytes <= smallRequest || *r.pool.queries == 0 {
+// neverFits reports whether so many bytes are too many for the caller even alone. The root may have as many as all queries.
+func neverFits(ctx context.Context, bytes int) bool {
+	r, counted := ctx.Value(reservationKey{}).(*reservation)
+	return counted && r.pool.share() > 0 && bytes > r.pool.share() && (!r.ofRoot() || bytes > *r.pool.queries)
+}
+
+func (r *reservation) ofRoot() bool { return r.principal.Token.Name == api.RootName }
+
+func (r *reservation) add(more int) error {
+	pool, share := r.pool, r.pool.share()
+	bytes := min(r.needed+more, share) - r.bytes // a request that is alone always fits
+	if r.needed+more <= smallRequest || bytes <= 0 {
+		r.needed += more
 		return nil
 	}
-	pool, all := r.pool, *r.pool.queries/2
-	bytes = min(bytes, all/2-r.bytes) // a request that is alone always fits
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	if pool.used+bytes > all || pool.byToken[r.principal]+bytes > all/2 {
+	switch {
+	case pool.byToken[r.principal]+bytes <= share && (pool.used+bytes <= 2*share || r.ofRoot()):
+	case r.ofRoot() && r.bytes > 0 && (pool.overdrawn == nil || pool.overdrawn == r):
+		pool.overdrawn = r
+	default:
 		if pool.makeRoom != nil {
 			pool.makeRoom()
 		}
@@ -63,7 +105,7 @@ func (r *reservation) add(bytes int) error {
 	}
 	pool.used += bytes
 	pool.byToken[r.principal] += bytes
-	r.bytes += bytes
+	r.needed, r.bytes = r.needed+more, r.bytes+bytes
 	return nil
 }
 
@@ -74,7 +116,9 @@ func (r *reservation) release() {
 	if r.pool.byToken[r.principal] -= r.bytes; r.pool.byToken[r.principal] == 0 {
 		delete(r.pool.byToken, r.principal)
 	}
-	r.bytes = 0
+	if r.needed, r.bytes = 0, 0; r.pool.overdrawn == r {
+		r.pool.overdrawn = nil
+	}
 }
 
 // holdUntil releases the reservation once all the contexts that it has been given have ended.

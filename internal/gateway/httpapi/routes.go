@@ -73,14 +73,18 @@ func (rs *routes) serve(w http.ResponseWriter, r *http.Request) {
 		r.Header.Set("Content-Type", "application/json")
 	}
 	p := access.PrincipalOf(r.Context())
-	if p == nil || !p.Limited() {
+	if p == nil {
 		rs.mux.ServeHTTP(w, r)
 		return
 	}
 	held := &reservation{pool: &rs.memory, principal: p}
 	defer held.release()
 	r = r.WithContext(context.WithValue(r.Context(), reservationKey{}, held))
-	if r.ContentLength != 0 {
+	if err := reserveBody(r, p); err != nil {
+		writeProblem(w, http.StatusTooManyRequests, err.Error())
+		return
+	}
+	if r.ContentLength != 0 && p.Limited() {
 		body, err := newBodyInTurn(r, p, &rs.memory.decoding)
 		if err != nil {
 			writeProblem(w, http.StatusTooManyRequests, err.Error())
@@ -138,7 +142,10 @@ func register[I, O any](rs *routes, o operation, handler func(context.Context, *
 		Errors: refusals, Responses: o.replies, MaxBodyBytes: o.maxBody, BodyReadTimeout: 30 * time.Second,
 		DefaultStatus: o.status, SkipValidateBody: o.unchecked, Security: []map[string][]string{{"token": o.right.Names()}},
 	}, func(ctx context.Context, in *I) (*O, error) {
-		endTurn(ctx)
+		err := reserve(ctx, heapBytes(reflect.ValueOf(in).Elem().FieldByName("Body")))
+		if endTurn(ctx); err != nil {
+			return nil, err
+		}
 		out, err := handler(ctx, in)
 		return out, asProblem(explainStale(ctx, err))
 	})
