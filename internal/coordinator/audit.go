@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -40,8 +41,9 @@ func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request)
 		}
 	}
 
-	reply := l.serve(now, b, r)
 	millis := l.clock.Millis(now)
+	l.state.Audit.ExpireCharges(millis)
+	reply := l.serve(now, b, r)
 	note := note(func(action, detail string, subjects ...string) {
 		l.state.Audit.Add(api.AuditEntry{TimeMS: millis, By: cmp.Or(r.Origin.Token.Name, api.RootName), Action: action, Subjects: subjects, Detail: detail})
 	})
@@ -61,6 +63,22 @@ func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request)
 		note.command(r)
 	}
 	return reply
+}
+
+// floodsAudit reports whether a request must be refused because its entry could push a recent one out of the log.
+// Deletions are let through, since there is only so much to delete, and so is whatever an administrator does.
+func (l *leader) floodsAudit(b *state.Batch, r *control.Request) bool {
+	token := r.Origin.Token
+	if token.Name == "" || l.state.Audit.HasRoomFor(token.Name) {
+		return false
+	}
+	author, w := l.recordOf(b, token), r.WriteRecord
+	if w != nil && strings.HasPrefix(w.Key, access.SessionPrefix) { // a sign-in brings its rights along
+		_ = json.Unmarshal(w.Value, &author)
+	}
+	adds := r.Audit != nil || w != nil && len(w.Value) > 0 && isUsersRecord(w.Key) ||
+		slices.ContainsFunc(r.PutQueries, func(q view.Query) bool { return !q.Once })
+	return adds && !slices.Contains(author.Rights, api.RightAdminister)
 }
 
 func (note note) queries(r *control.Request, reply *control.Reply, before []byte) {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -66,5 +67,31 @@ func TestTheChangesOfAQueryWithADetailedAreaAreListed(t *testing.T) {
 	}
 	if got := differences(request(8, 10), request(5, 60)); got != "limit_mps from 8 to 5; window_s from 10 to 60" {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestATokenThatHasFilledItsPartOfTheAuditLogAddsNoMore(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	token := func(name, right string) control.Origin {
+		record := fmt.Appendf(nil, `{"name":%q,"rights":[%q],"digest":"d"}`, name, right)
+		w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: access.RecordPrefix + name, Value: record}})
+		return control.Origin{Token: control.Token{Name: name, Digest: "d"}}
+	}
+	intern, roads, admin := token("intern", "manage"), token("roads", "manage"), token("admin", "administer")
+	megabytes := func(n int) *api.AuditEntry {
+		return &api.AuditEntry{Action: "history.import", Subjects: slices.Repeat([]string{strings.Repeat("x", 1000)}, 1000*n)}
+	}
+	w.expect(nil, control.Request{Origin: intern, Audit: megabytes(68)})
+	w.expect(nil, control.Request{Origin: admin, Audit: megabytes(34)})
+
+	w.elect("coordinator-1")
+	w.expect(control.ErrOverLimit, control.Request{Origin: intern, Audit: megabytes(0)})
+	w.expect(control.ErrOverLimit, control.Request{Origin: intern, PutQueries: testQueries("a", 1)})
+	w.expect(control.ErrOverLimit, control.Request{Origin: intern, WriteRecord: &control.RecordWrite{Key: control.RulePrefix + "a", Value: []byte("{}")}})
+	w.expect(nil, control.Request{Origin: intern, DeleteQueries: []control.QueryRef{{ID: "a"}}})
+	w.expect(nil, control.Request{Origin: roads, PutQueries: testQueries("b", 1)})
+	w.expect(nil, control.Request{Origin: admin, PutQueries: testQueries("c", 1)})
+	if entries, err := control.DecodeAudit(w.expect(nil, control.Request{ReadAudit: &control.AuditStart{}}).Audit); err != nil || entries[0].Number != 1 {
+		t.Errorf("the log has lost its first entry: %v", err)
 	}
 }

@@ -36,6 +36,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = control.ErrRevoked
 	case l.stale(b, r):
 		reply.Stale = true
+	case l.floodsAudit(b, r):
+		reply.Failure = control.ErrOverLimit.WithDetail("the changes of %q in the last seven days fill its part of the audit log", r.Origin.Token.Name)
 	case len(r.PutQueries) > 0:
 		reply.Puts, reply.Failure = l.catalog.PutQueries(now, b, r.PutQueries, r.Ends)
 	case r.GetQuery != nil:
@@ -76,12 +78,21 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 
 // revoked reports whether a user's token is gone once b is committed.
 func (l *leader) revoked(b *state.Batch, token control.Token) bool {
-	if token.Digest == "" {
-		return false
-	}
+	return token.Digest != "" && string(l.recordOf(b, token).Digest) != token.Digest
+}
+
+// recordOf returns what is kept under a token's key once b is committed, or else the zero record.
+func (l *leader) recordOf(b *state.Batch, token control.Token) (record access.Record) {
 	text, _ := state.LookUp(l.state.View.Records, &b.Records, access.KeyOf(token.Name, access.Digest(token.Digest)))
-	var record access.Record
-	return json.Unmarshal(text, &record) != nil || string(record.Digest) != token.Digest
+	if json.Unmarshal(text, &record) != nil {
+		return access.Record{}
+	}
+	return record
+}
+
+// isUsersRecord tells rules and tokens from what gateways write by themselves.
+func isUsersRecord(key string) bool {
+	return strings.HasPrefix(key, control.RulePrefix) || access.IsRecord(key)
 }
 
 // stale reports whether a request could undo a change that its caller had not seen. It may be a try that was given up and
@@ -98,8 +109,7 @@ func (l *leader) stale(b *state.Batch, r *control.Request) bool {
 	case w != nil:
 		present, _ := state.LookUp(l.state.View.Records, &b.Records, w.Key)
 		takesEffect := !w.Swap || bytes.Equal(present, w.Old)
-		ofUser := strings.HasPrefix(w.Key, control.RulePrefix) || access.IsRecord(w.Key)
-		return takesEffect && (len(w.Old) == 0 || ofUser) && (state.Touches(&b.Records, w.Key) || l.state.MayHaveChanged(state.TopicOfRecord(w.Key), w.Key, seen))
+		return takesEffect && (len(w.Old) == 0 || isUsersRecord(w.Key)) && (state.Touches(&b.Records, w.Key) || l.state.MayHaveChanged(state.TopicOfRecord(w.Key), w.Key, seen))
 	case r.Mask != nil:
 		return l.state.MayHaveChanged(state.GroupTopic, fmt.Sprint(r.Mask.Group), seen) || state.Touches(&b.Groups, r.Mask.Group)
 	case subject != nil:

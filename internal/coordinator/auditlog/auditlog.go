@@ -19,7 +19,7 @@ import (
 const (
 	// Prefix begins the key of each segment.
 	Prefix = "audit/"
-	// KeptBytes is the log's retention. It goes by no clock, so a wrong one cannot empty the log.
+	// KeptBytes is the log's retention, beside the entries that are charged to their authors. It goes by no clock, so a wrong one cannot empty the log.
 	KeptBytes = 64 << 20
 
 	segmentBytes = 4 << 10 // the last segment is written again with each entry, until it has so many
@@ -32,13 +32,15 @@ type Log struct {
 	segments []segment // in order of key
 	bytes    int
 	unsaved  int // how many of the last segments have changed since Flush
+	charges
 }
 
 type segment struct {
 	key      string
 	Last     int64 // the number of its last entry
 	LatestMS int64
-	Entries  []byte // in CBOR, one after another
+	Entries  []byte         // in CBOR, one after another
+	Charged  map[string]int `cbor:",omitempty"` // bytes of those, by author
 }
 
 // Load takes a stored row.
@@ -48,6 +50,7 @@ func (l *Log) Load(row etcd.Row) error {
 	at, _ := slices.BinarySearchFunc(l.segments, s.key, func(s segment, key string) int { return strings.Compare(s.key, key) })
 	l.segments = slices.Insert(l.segments, at, s)
 	l.bytes += len(s.Entries)
+	l.countAll(&s, 1)
 	return err
 }
 
@@ -77,6 +80,7 @@ func (l *Log) append(e api.AuditEntry) {
 	s := &l.segments[len(l.segments)-1]
 	s.Last, s.LatestMS, s.Entries = e.Number, max(s.LatestMS, e.TimeMS), append(s.Entries, encoded...)
 	l.bytes, l.unsaved = l.bytes+len(encoded), max(l.unsaved, 1)
+	l.charge(s, e.By, len(encoded))
 }
 
 // Flush returns the rows that the next commit must write.
@@ -85,9 +89,14 @@ func (l *Log) Flush() (rows []etcd.Row) {
 		value, _ := cbor.Marshal(s)
 		rows = append(rows, etcd.Row{Key: s.key, Value: value})
 	}
-	for len(l.segments) > max(l.unsaved, 1) && l.bytes-len(l.segments[0].Entries) >= KeptBytes {
+	for len(l.segments) > max(l.unsaved, 1) && l.bytes-l.total-len(l.segments[0].Entries) >= KeptBytes {
 		rows = append(rows, etcd.Row{Key: l.segments[0].key})
 		l.bytes -= len(l.segments[0].Entries)
+		if l.expired > 0 {
+			l.expired--
+		} else {
+			l.countAll(&l.segments[0], -1)
+		}
 		l.segments[0] = segment{}
 		l.segments = l.segments[1:]
 	}

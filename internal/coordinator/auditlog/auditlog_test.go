@@ -7,7 +7,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/coordinator/etcd"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 )
 
@@ -49,7 +48,6 @@ func TestTheNewestEntriesAreKeptWithoutGapsUnderEachLeader(t *testing.T) {
 }
 
 func TestOneTokensChangesDoNotPushOutAnEntryOfTheSameHour(t *testing.T) {
-	known.Bug(t, "a-managing-token-can-empty-the-audit-log")
 	var log Log
 	log.Add(api.AuditEntry{By: api.RootName, Action: "token.create", Subjects: []string{"intern"}})
 	ids := slices.Repeat([]string{strings.Repeat("x", 64)}, 4096)
@@ -59,5 +57,28 @@ func TestOneTokensChangesDoNotPushOutAnEntryOfTheSameHour(t *testing.T) {
 	}
 	if entries, err := control.DecodeAudit(log.Read(control.AuditStart{})); err != nil || entries[0].Number != 1 {
 		t.Errorf("the log begins at entry %d: %v", entries[0].Number, err)
+	}
+}
+
+func TestATokenHasNoRoomForAWeekUnderAnyLeaderOnceItHasUsedItsPart(t *testing.T) {
+	var first, next Log
+	ids := slices.Repeat([]string{strings.Repeat("x", 1000)}, maxSubjects)
+	for _, author := range []string{"intern", "another"} {
+		for first.HasRoomFor(author) {
+			first.Add(api.AuditEntry{By: author, Subjects: ids})
+		}
+	}
+	for _, row := range first.Flush() {
+		if err := next.Load(row); err != nil {
+			t.Fatal(err)
+		}
+	}
+	next.ExpireCharges(ChargedFor.Milliseconds() - 1)
+	if dropped := len(next.Flush()); next.HasRoomFor("intern") || !next.HasRoomFor("roads") || dropped > 0 {
+		t.Errorf("within the week, %v are charged and %d segments dropped", next.byAuthor, dropped)
+	}
+	next.ExpireCharges(ChargedFor.Milliseconds())
+	if next.Flush(); !next.HasRoomFor("intern") || next.bytes < KeptBytes || next.bytes > KeptBytes+1<<20 {
+		t.Errorf("after it, %v are charged and %d bytes kept", next.byAuthor, next.bytes)
 	}
 }
