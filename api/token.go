@@ -43,6 +43,7 @@ type Limits struct {
 type Token struct {
 	Name      string `json:"name"`
 	CreatedMS int64  `json:"created_ms"`
+	MadeBy    string `json:"made_by,omitempty" doc:"The signed-in person who made it, perhaps through other tokens, as user:NAME."`
 	Grant
 
 	Secret string `json:"secret,omitempty" doc:"What goes after \"Authorization: Bearer\". It is shown only when the token is made."`

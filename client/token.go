@@ -31,3 +31,8 @@ func (c *Client) Tokens(ctx context.Context) ([]api.Token, error) {
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	return c.change(ctx, http.MethodDelete, "/v1/tokens/"+segment(name), nil, nil)
 }
+
+// EndSessions signs the person user:NAME out everywhere. Unlike RevokeToken, it leaves the tokens that they made.
+func (c *Client) EndSessions(ctx context.Context, name string) error {
+	return c.change(ctx, http.MethodDelete, "/v1/tokens/"+segment(name)+"?keep_tokens=true", nil, nil)
+}

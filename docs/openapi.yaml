@@ -3969,6 +3969,11 @@ components:
             - "null"
         limits:
           $ref: "#/components/schemas/Limits"
+        made_by:
+          description: The signed-in person who made it, perhaps through other tokens, as user:NAME.
+          type:
+            - string
+            - "null"
         name:
           type: string
         rights:
@@ -8713,7 +8718,7 @@ paths:
       summary: List the tokens, without their secrets
   /v1/tokens/{name}:
     delete:
-      description: Each node closes the token's connections when it learns of this. Its queries and rules stay. With user:NAME, all of that person's sessions end.
+      description: Each node closes the token's connections when it learns of this. Its queries and rules stay. With user:NAME, all of that person's sessions end, and so do the tokens that they made. Those that may send keep that right alone.
       operationId: revoke-token
       parameters:
         - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
@@ -8730,6 +8735,13 @@ paths:
             pattern: ^([A-Za-z0-9][A-Za-z0-9._@-]{0,63}|user:[^\x00-\x1f]{1,190})$
             patternDescription: "a token's name, or user: and a person's"
             type: string
+        - description: Only sign the person out, and leave the tokens that they made.
+          explode: false
+          in: query
+          name: keep_tokens
+          schema:
+            description: Only sign the person out, and leave the tokens that they made.
+            type: boolean
       responses:
         "204":
           description: No Content

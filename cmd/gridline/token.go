@@ -95,13 +95,18 @@ func (c *tokenListCommand) Run(ctx context.Context, apiClient *client.Client) er
 }
 
 type tokenRevokeCommand struct {
-	Name string `arg:"" help:"The token's name, or user:NAME to sign a person out everywhere."`
+	Name       string `arg:"" help:"The token's name, or user:NAME to sign a person out everywhere and revoke the tokens that they made. Those that may send keep that right."`
+	KeepTokens bool   `help:"Only sign the person out."`
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *tokenRevokeCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	if err := apiClient.RevokeToken(ctx, c.Name); err != nil {
+	revoke := apiClient.RevokeToken
+	if c.KeepTokens {
+		revoke = apiClient.EndSessions
+	}
+	if err := revoke(ctx, c.Name); err != nil {
 		return err
 	}
 	return c.say(map[string]string{"token": c.Name, "state": "revoked"}, "%s is revoked.", c.Name)

@@ -95,3 +95,9 @@ func TestATokenThatHasFilledItsPartOfTheAuditLogAddsNoMore(t *testing.T) {
 		t.Errorf("the log has lost its first entry: %v", err)
 	}
 }
+
+func TestATokenThatIsLeftOnlyToSendChangesNothingThroughAGatewayThatHasNotHeard(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: access.RecordPrefix + "fleet", Value: []byte(`{"rights":["send"],"digest":"d"}`)}})
+	w.expect(control.ErrRevoked, control.Request{Origin: control.Origin{Token: control.Token{Name: "fleet", Digest: "d"}}, PutQueries: testQueries("a", 1)})
+}

@@ -76,9 +76,13 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	return reply
 }
 
-// revoked reports whether a user's token is gone once b is committed.
+// revoked reports whether a user's token is gone, or left with only the right to send, once b is committed.
 func (l *leader) revoked(b *state.Batch, token control.Token) bool {
-	return token.Digest != "" && string(l.recordOf(b, token).Digest) != token.Digest
+	if token.Digest == "" {
+		return false
+	}
+	record := l.recordOf(b, token)
+	return string(record.Digest) != token.Digest || access.RightsOf(record.Rights) == access.Send
 }
 
 // recordOf returns what is kept under a token's key once b is committed, or else the zero record.

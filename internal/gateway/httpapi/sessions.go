@@ -100,21 +100,6 @@ func (h *tokenHandlers) makeRoomFor(ctx context.Context, session api.Token) erro
 	return errors.Join(err, removals.Wait())
 }
 
-// endSessions signs a person out everywhere.
-func (h *tokenHandlers) endSessions(ctx context.Context, name string) error {
-	if err := h.backend.catchUp(ctx); err != nil {
-		return err
-	}
-	sessions, err := h.records(access.SessionPrefix)
-	if sessions = slices.DeleteFunc(sessions, func(s savedToken) bool { return s.Name != name }); err == nil && len(sessions) == 0 {
-		err = refuse(http.StatusNotFound, "path.name", "%q is not signed in", name)
-	}
-	if err != nil {
-		return err
-	}
-	return h.remove(ctx, sessions...)
-}
-
 func (h *tokenHandlers) showOwn(ctx context.Context, _ *struct{}) (*reply[api.Token], error) {
 	return &reply[api.Token]{access.PrincipalOf(ctx).Token}, nil
 }

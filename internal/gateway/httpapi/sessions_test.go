@@ -1,9 +1,21 @@
 package httpapi
 
 import (
+	"crypto/rand"
+	"crypto/rsa"
 	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/signin"
@@ -50,7 +62,6 @@ func TestSessionsAreBoundedAndEndOneByOneOrAllTogether(t *testing.T) {
 }
 
 func TestARevokedPersonKeepsNoAccessThroughATokenThatTheyMade(t *testing.T) {
-	known.Bug(t, "access-outlasts-its-removal")
 	r := newHarness(t, 0)
 	r.root = access.DigestOf("root")
 	session, err := r.start().tokens.openSession(t.Context(), signin.Person{Name: "ann", Rights: []string{api.RightAdminister}}, time.Hour)
@@ -62,4 +73,78 @@ func TestARevokedPersonKeepsNoAccessThroughATokenThatTheyMade(t *testing.T) {
 	if used := r.request("GET", "/v1/tokens", "", "Authorization", "Bearer "+spare.Secret); used.StatusCode != 401 {
 		t.Errorf("revoking gives %d, and her token then gets %d", revoked.StatusCode, used.StatusCode)
 	}
+}
+
+func TestRevokingAPersonReachesTheirTokensTokensButStopsNoFleet(t *testing.T) {
+	r := newHarnessWithTokens(t)
+	signIn := func() string {
+		session, err := r.gateways[0].tokens.openSession(t.Context(), signin.Person{Name: "ann", Rights: []string{api.RightAdminister}}, time.Hour)
+		r.must(err)
+		return session.Secret
+	}
+	create := func(by, name string, rights ...string) string {
+		made, err := r.as(by).CreateToken(t.Context(), name, api.Grant{Rights: rights})
+		r.must(err)
+		return made.Secret
+	}
+	ann := signIn()
+	child := create(ann, "child", api.RightAdminister)
+	create("root", "another", api.RightRead)
+	r.must(r.as("root").EndSessions(t.Context(), "user:ann"))
+	r.expect(ann, "GET /v1/tokens", "", http.StatusUnauthorized, "")
+	create(child, "grandchild", api.RightRead)
+	create(child, "fleet", api.RightSend, api.RightAdminister)
+
+	r.expect(signIn(), "DELETE /v1/tokens/user:ann", "", http.StatusNoContent, "")
+	tokens, err := r.as("root").Tokens(t.Context())
+	left := ""
+	for _, token := range tokens {
+		left += fmt.Sprint(token.Name, token.Rights, token.MadeBy, ";")
+	}
+	if left != "another[read monitor];fleet[send]user:ann;" {
+		t.Errorf("%s are left: %v", left, err)
+	}
+}
+
+func TestASessionEndsOnceTheProviderHasRemovedItsPerson(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "access-outlasts-its-removal")
+	key, _ := rsa.GenerateKey(rand.Reader, 2048)
+	discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "key", Algorithm: oidc.RS256}}}
+	var claims atomic.Pointer[string] // nil while the provider does not know her
+	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		if r.Method == http.MethodGet {
+			discovery.ServeHTTP(w, r)
+		} else if text := claims.Load(); text != nil {
+			fmt.Fprintf(w, `{"access_token": "a", "expires_in": 1, "refresh_token": "r", "id_token": %q}`, oidctest.SignIDToken(key, "key", oidc.RS256, *text))
+		} else {
+			w.WriteHeader(http.StatusBadRequest)
+			fmt.Fprint(w, `{"error": "invalid_grant"}`)
+		}
+	}))
+	defer provider.Close()
+	discovery.SetIssuer(provider.URL)
+	r, mux := newHarnessWithTokens(t), access.NewRouter(access.NewKeyring(""))
+	r.gateways[0].MountSignIn(mux, &signin.Provider{
+		Issuer: provider.URL, ClientID: "gridline", Read: []string{"staff"}, NameClaim: "sub", GroupsClaim: "groups", SessionMinutes: 600,
+	}, slog.New(slog.DiscardHandler))
+	step := func(name string, in, out any) {
+		body, _ := json.Marshal(in)
+		w := httptest.NewRecorder()
+		mux.ServeHTTP(w, httptest.NewRequest("POST", "http://127.0.0.1/sign-in/"+name, strings.NewReader(string(body))))
+		r.must(json.Unmarshal(w.Body.Bytes(), out))
+	}
+	var attempt signin.Attempt
+	var session api.Token
+	step("begin", attempt, &attempt)
+	sent, _ := url.Parse(attempt.URL)
+	claims.Store(new(fmt.Sprintf(`{"iss": %q, "aud": "gridline", "sub": "ann", "groups": "staff", "exp": %d, "nonce": %q}`,
+		provider.URL, time.Now().Add(time.Hour).Unix(), sent.Query().Get("nonce"))))
+	step("finish", attempt, &session)
+	r.expect(session.Secret, "GET /v1/me", "", http.StatusOK, "user:ann")
+
+	claims.Store(nil)
+	time.Sleep(2 * time.Second) // until what the provider gave has expired
+	r.expect(session.Secret, "GET /v1/me", "", http.StatusUnauthorized, "")
 }

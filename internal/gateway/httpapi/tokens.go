@@ -36,7 +36,7 @@ func (h *tokenHandlers) register(rs *routes) {
 	register(rs, operation{route: "GET /v1/tokens", right: Administer, id: "list-tokens", summary: "List the tokens, without their secrets"}, h.listTokens)
 	register(rs, operation{
 		route: "DELETE /v1/tokens/{name}", right: Administer, changes: true, id: "revoke-token", summary: "Revoke a token",
-		details:  "Each node closes the token's connections when it learns of this. Its queries and rules stay. With user:NAME, all of that person's sessions end.",
+		details:  "Each node closes the token's connections when it learns of this. Its queries and rules stay. With user:NAME, all of that person's sessions end, and so do the tokens that they made. Those that may send keep that right alone.",
 		refusals: []int{http.StatusNotFound},
 	}, h.revokeToken)
 	register(rs, operation{route: "GET /v1/me", right: Read, id: "show-own-token", summary: "Show the name, rights and limits of the caller's token"}, h.showOwn)
@@ -63,7 +63,7 @@ func (h *tokenHandlers) createToken(ctx context.Context, in *struct {
 	if others, _ := h.records(access.RecordPrefix); len(others) >= maxTokens {
 		return nil, huma.Error429TooManyRequests("there are as many tokens as the stations can hold; revoke some first")
 	}
-	token := api.Token{Name: in.Name, Grant: in.Body}
+	token := api.Token{Name: in.Name, Grant: in.Body, MadeBy: personBehind(access.PrincipalOf(ctx).Token)}
 	err := h.backend.do(func(now node.Now) error {
 		token.CreatedMS = h.backend.Millis(now)
 		return h.backend.Ready(now)
@@ -88,8 +88,9 @@ func (h *tokenHandlers) save(ctx context.Context, token api.Token) (api.Token, e
 
 type savedToken struct {
 	access.Record
-	key  string
-	text []byte
+	key       string
+	text      []byte
+	remainder []byte // what removing it leaves in its place, if anything
 }
 
 // records returns the tokens whose keys have a prefix, by name and then the oldest first.
@@ -127,10 +128,11 @@ func (h *tokenHandlers) listTokens(ctx context.Context, _ *struct{}) (*reply[api
 }
 
 func (h *tokenHandlers) revokeToken(ctx context.Context, in *struct {
-	Name string `path:"name" pattern:"^([A-Za-z0-9][A-Za-z0-9._@-]{0,63}|user:[^\\x00-\\x1f]{1,190})$" patternDescription:"a token's name, or user: and a person's"`
+	Name       string `path:"name" pattern:"^([A-Za-z0-9][A-Za-z0-9._@-]{0,63}|user:[^\\x00-\\x1f]{1,190})$" patternDescription:"a token's name, or user: and a person's"`
+	KeepTokens bool   `query:"keep_tokens" doc:"Only sign the person out, and leave the tokens that they made."`
 }) (*struct{}, error) {
 	if strings.HasPrefix(in.Name, access.PersonPrefix) {
-		return nil, h.endSessions(ctx, in.Name)
+		return nil, h.revokePerson(ctx, in.Name, in.KeepTokens)
 	}
 	token := savedToken{key: access.RecordPrefix + in.Name}
 	var err error
@@ -143,17 +145,26 @@ func (h *tokenHandlers) revokeToken(ctx context.Context, in *struct {
 	return nil, h.remove(ctx, token)
 }
 
+// outliveToken lets a request that revokes its own token go on, until done is called.
+// The gateway then acts by its own authority, since the leader would refuse the token a second try.
+func outliveToken(ctx context.Context) (_ context.Context, done func()) {
+	return inNameOf(context.WithoutCancel(ctx), tokenOf(ctx).Name), access.ConnOf(ctx).Spare()
+}
+
+func hasOwn(ctx context.Context, tokens []savedToken) bool {
+	own := tokenOf(ctx).Digest
+	return own != "" && slices.ContainsFunc(tokens, func(t savedToken) bool { return string(t.Digest) == own })
+}
+
 func (h *tokenHandlers) remove(ctx context.Context, tokens ...savedToken) error {
-	own := tokenOf(ctx)
-	if slices.ContainsFunc(tokens, func(t savedToken) bool { return string(t.Digest) == own.Digest }) {
-		// The token revokes itself, and the request must outlive it. So the gateway goes on by its own authority,
-		// since the leader would refuse the token a second try.
-		defer access.ConnOf(ctx).Spare()()
-		ctx = inNameOf(context.WithoutCancel(ctx), own.Name)
+	if hasOwn(ctx, tokens) {
+		var done func()
+		ctx, done = outliveToken(ctx)
+		defer done()
 	}
 	for _, t := range tokens {
 		// A conflict means that the token is gone already, and that a newer one has its name.
-		if err := h.backend.control.SwapRecord(ctx, t.key, t.text, nil); err != nil && !errors.Is(err, control.ErrConflict) {
+		if err := h.backend.control.SwapRecord(ctx, t.key, t.text, t.remainder); err != nil && !errors.Is(err, control.ErrConflict) {
 			return err
 		}
 	}
