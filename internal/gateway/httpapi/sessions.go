@@ -31,7 +31,7 @@ func (s *Server) MountSignIn(mux *access.Router, provider *signin.Provider, log 
 			if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 16<<10)).Decode(&attempt); err != nil {
 				writeProblem(w, http.StatusBadRequest, err.Error())
 				return
-			} else if !limit.Allow(r.RemoteAddr) {
+			} else if !limit.Allow(provider.Caller(r)) {
 				writeProblem(w, http.StatusTooManyRequests, "too many are signing in at once; try again shortly")
 				return
 			}

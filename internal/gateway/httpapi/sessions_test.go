@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -147,4 +148,23 @@ func TestASessionEndsOnceTheProviderHasRemovedItsPerson(t *testing.T) {
 	claims.Store(nil)
 	time.Sleep(2 * time.Second) // until what the provider gave has expired
 	r.expect(session.Secret, "GET /v1/me", "", http.StatusUnauthorized, "")
+}
+
+func TestAFloodThroughAListedProxyKeepsNobodyElseOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mux := access.NewRouter(access.NewKeyring(access.DigestOf("root")))
+		new(Server).MountSignIn(mux, &signin.Provider{Proxies: []string{"192.0.2.1"}}, slog.New(slog.DiscardHandler))
+		limited := func(forwardedFor string) bool {
+			w, r := httptest.NewRecorder(), httptest.NewRequest("POST", "/sign-in/finish", strings.NewReader("{}"))
+			r.RemoteAddr, r.Header = "192.0.2.1:1", http.Header{"X-Forwarded-For": {forwardedFor}}
+			mux.ServeHTTP(w, r)
+			return w.Code == http.StatusTooManyRequests
+		}
+		for i := range 1000 {
+			limited(fmt.Sprintf("2001:db8:%d::1, 198.51.100.1", i))
+		}
+		if flooder, person := limited("198.51.100.1"), limited("198.51.100.2"); !flooder || person {
+			t.Errorf("the flooder is limited: %v, and a person: %v", flooder, person)
+		}
+	})
 }

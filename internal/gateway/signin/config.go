@@ -29,6 +29,8 @@ type Provider struct {
 	NameClaim      string   `json:"name_claim"`
 	GroupsClaim    string   `json:"groups_claim"`
 	SessionMinutes int      `json:"session_minutes"`
+
+	Proxies []string `json:"proxies"` // addresses or networks whose X-Forwarded-For is believed
 }
 
 // Load reads a file that describes a provider. It does not contact that, so a gateway starts while it is down.
@@ -63,6 +65,8 @@ func (p *Provider) check() error {
 		return errors.New("nobody could sign in: list groups under read, manage or administer")
 	case p.SessionMinutes < 1 || p.SessionMinutes > week:
 		return fmt.Errorf("session_minutes must be from 1 to %d", week)
+	case slices.ContainsFunc(p.Proxies, func(proxy string) bool { return !networkOf(proxy).IsValid() }):
+		return errors.New("each of proxies must be an IP address, or a network such as 10.0.0.0/24")
 	}
 	return nil
 }
