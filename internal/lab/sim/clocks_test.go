@@ -178,6 +178,7 @@ func TestNoAnswerIsWrongWhenALogWithALongGraceIsLostWhileClocksAreBehind(t *test
 		c.Run(40 * s)
 		members := c.runWithSpares()
 		c.powerOff(members...)
+		c.powerOff(c.all(view.Merger)...)() // or their seals would show it
 		lost, undo := c.Second(), c.stepBy(-25*s)
 		c.Run(4 * s)
 		c.restartEmpty(members[1])
@@ -185,7 +186,13 @@ func TestNoAnswerIsWrongWhenALogWithALongGraceIsLostWhileClocksAreBehind(t *test
 		c.Run(40 * s)
 		undo()
 		c.Run(40 * s)
-		c.askAboutEachSecond(lost-20, lost)
+		for _, g := range c.view.Groups { // Other groups' seconds in doubt would hide this from the answers.
+			for _, e := range g.Epochs {
+				if e.Fenced && e.End != 0 && e.End < lost {
+					c.violation("epoch %v ends among the seconds that it has saved", e.ID)
+				}
+			}
+		}
 	})
 }
 
