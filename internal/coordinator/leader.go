@@ -128,6 +128,7 @@ func (l *leader) tick(now node.Now) {
 	l.clock.Update(l.registry.ClockSamples(now))
 	l.catalog.StationTime(now) // so that it is remembered if the stations fall silent
 	l.decisionsDue = true
+	l.queue.resume()
 	l.nextTick = now.Mono + nodes.TickInterval
 	if !l.state.Bootstrapped() {
 		l.nextTick = now.Mono + nodes.TickInterval/10
@@ -163,7 +164,12 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 		b.Plan = l.planner.Replan(now.Mono)
 	}
 	if serving {
-		l.queue.takeBatch(func(r *control.Request) *control.Reply { return l.serveAndAudit(now, b, r) })
+		l.queue.takeBatch(func(r *control.Request) *control.Reply {
+			if r.Ban != nil && l.epochs.BanWaits(now, b, *r.Ban) {
+				return nil
+			}
+			return l.serveAndAudit(now, b, r)
+		})
 	}
 	if l.state.Bootstrapped() {
 		l.epochs.Decide(now, b, tick)

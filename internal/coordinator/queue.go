@@ -18,6 +18,7 @@ type writeQueue struct {
 	waiting      []call // for the next commit
 	waitingBytes int
 	committing   []call // in the commit that is in flight
+	postponed    []call // until the next tick
 }
 
 // A call is a request and the function that replies to it.
@@ -30,7 +31,7 @@ type call struct {
 
 // add queues a request, or refuses it if the queue is full.
 func (q *writeQueue) add(request *control.Request, reply func(*control.Reply)) {
-	if len(q.waiting) >= maxWaitingCalls || q.waitingBytes >= maxWaitingBytes {
+	if len(q.waiting)+len(q.postponed) >= maxWaitingCalls || q.waitingBytes >= maxWaitingBytes {
 		reply(&control.Reply{Failure: control.ErrUnavailable.WithDetail("too many requests are waiting for the leader")})
 		return
 	}
@@ -45,7 +46,7 @@ func (q *writeQueue) add(request *control.Request, reply func(*control.Reply)) {
 	q.waitingBytes += c.bytes
 }
 
-// takeBatch serves as many waiting requests as fit in one commit, and holds back their results.
+// takeBatch serves as many waiting requests as fit in one commit, and holds back their results. One without a result is postponed.
 func (q *writeQueue) takeBatch(serve func(*control.Request) *control.Reply) {
 	for size := 0; len(q.waiting) > 0 && size < batchBytes && len(q.committing) < batchCalls; {
 		c := q.waiting[0]
@@ -54,9 +55,16 @@ func (q *writeQueue) takeBatch(serve func(*control.Request) *control.Reply) {
 		q.waitingBytes -= c.bytes
 		size += c.bytes
 		c.result = serve(c.request)
-		q.committing = append(q.committing, c)
+		if c.result == nil {
+			q.postponed = append(q.postponed, call{request: c.request, reply: c.reply})
+		} else {
+			q.committing = append(q.committing, c)
+		}
 	}
 }
+
+// resume has the postponed requests served again.
+func (q *writeQueue) resume() { q.waiting, q.postponed = append(q.waiting, q.postponed...), nil }
 
 // acknowledge replies to the calls of a commit that has succeeded.
 func (q *writeQueue) acknowledge(revision int64) {
@@ -70,6 +78,7 @@ func (q *writeQueue) acknowledge(revision int64) {
 
 // abort replies nil to every request, which makes its client try the next leader.
 func (q *writeQueue) abort() {
+	q.resume()
 	for _, c := range append(q.committing, q.waiting...) {
 		c.reply(nil)
 	}

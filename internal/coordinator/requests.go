@@ -64,7 +64,7 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	case r.Forget != nil:
 		reply.Failure = l.registry.Forget(now, b, *r.Forget)
 	case r.Ban != nil:
-		reply.Failure = l.epochs.Ban(b, *r.Ban)
+		reply.Failure = l.epochs.Ban(now, b, *r.Ban)
 	case len(r.AddGracesMS) > 0:
 		reply.Failure = l.addGraces(now, b, r.AddGracesMS)
 	case r.Mask != nil:

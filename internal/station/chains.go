@@ -53,12 +53,15 @@ func (seat *seat) newestSeal() reading.Second {
 }
 
 // anchor returns the link from which a second's digest follows. That is the record if it reaches so far. Beyond it a member
-// goes by the seals that it has been sent.
+// goes by the seals that it has been sent, or that the witnesses of an epoch in doubt had.
 func (s *Station) anchor(e *epoch.Epoch, second reading.Second) epoch.Link {
 	if second <= e.Record.Second || e.Closed {
 		return e.Record
 	}
-	return s.chains.Of(e.ID).Newest()
+	if own := s.chains.Of(e.ID).Newest(); own.Second >= e.Framed().Second || e.Framed().Second <= e.Record.Second {
+		return own
+	}
+	return e.Framed()
 }
 
 func (s *Station) digestOf(e *epoch.Epoch, second reading.Second) (epoch.Hash, bool) {
@@ -129,7 +132,13 @@ func (s *Station) receiveChain(now node.Now, from string, m *wire.ChainReply) {
 		if link == m.Base && len(m.Digests) == 0 && !slices.Contains(g.lacking, from) {
 			g.lacking = append(g.lacking, from)
 		}
-		if link.Second == m.Base.Second+reading.Second(len(m.Digests)) && s.chains.Of(e.ID).Fill(link, chain.Span{Base: m.Base, Digests: m.Digests}) {
+		span := chain.Span{Base: m.Base, Digests: m.Digests}
+		if link.Second != m.Base.Second+reading.Second(len(m.Digests)) {
+			continue
+		} else if link.Second > e.Record.Second { // One station's word must not replace recorded digests.
+			span = span.After(e.Record.Second)
+		}
+		if s.chains.Of(e.ID).Fill(link, span) {
 			sender := slices.IndexFunc(g.keepers(), func(id city.StationID) bool { return id.Name() == from })
 			g.chainAt, g.asked, g.lacking = now.Mono, max(0, sender), nil // the same station may have more
 			g.advertise()

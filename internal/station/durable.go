@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -23,7 +24,10 @@ func (g *group) durable(now node.Now) error {
 		if g.seatedEarlierProcess(e) && !e.Closed && !e.Excuses(s.host.Process()) {
 			return fmt.Errorf("group %d: epoch %d, in which this station's earlier process had a seat, is not closed", g.id, e.Number)
 		}
-		if e.Closed && g.missed(e) && !g.finished[e.Number] {
+		if m := s.host.Member(e.ID); m != nil && !m.Preserves() {
+			return fmt.Errorf("group %d: copying the log of epoch %d, whose last seconds are in doubt", g.id, e.Number)
+		}
+		if e.AtRest() && g.missed(e) && !s.hasFinished(e) {
 			return fmt.Errorf("group %d: saving the last frames and digests of epoch %d", g.id, e.Number)
 		}
 	}
@@ -45,7 +49,7 @@ func (s *Station) diskError() error {
 func (g *group) logIsNeeded(now node.Now) bool {
 	s := g.station
 	return !slices.Contains(g.row().Members, s.ID) && (s.copied.HasAny(g.id) || slices.ContainsFunc(g.seats, func(seat *seat) bool {
-		return seat.Mark() >= max(seat.Oldest(), s.horizon(now)) || seat.Epoch().Closed && !g.finished[seat.id.Number]
+		return seat.Mark() >= max(seat.Oldest(), s.horizon(now)) || seat.Epoch().Closed && !g.finished[seat.id.Number].closed
 	}))
 }
 
@@ -54,22 +58,33 @@ func (g *group) seatedEarlierProcess(e *epoch.Epoch) bool {
 	return seat >= 0 && e.Members[seat] != g.station.host.Process()
 }
 
-// missed reports whether the last seconds of an epoch without this process may be on too few disks.
+// missed reports whether an epoch's last seconds may be on too few disks, and this process cannot count on its own log for them.
 func (g *group) missed(e *epoch.Epoch) bool {
-	return g.seatedEarlierProcess(e) || e.Fenced && e.Seat(g.station.ID) < 0 && slices.Contains(g.row().Members, g.station.ID)
+	return g.seatedEarlierProcess(e) || e.Fenced && (e.Seat(g.station.ID) < 0 || e.Waits()) && slices.Contains(g.row().Members, g.station.ID)
 }
 
+// An extent is how far the frames of an epoch at rest can be proved.
+type extent struct {
+	closed, waits  bool
+	record, framed reading.Second
+}
+
+func extentOf(e *epoch.Epoch) extent {
+	return extent{e.Closed, e.Waits(), e.Record.Second, e.Framed().Second}
+}
+
+// hasFinished is for an epoch that is at rest.
 func (s *Station) hasFinished(e *epoch.Epoch) bool {
 	g := s.findGroup(e.Group)
-	return g == nil || e.Members == nil || g.finished[e.Number] // A group's first epoch has no members, and no seconds.
+	return g == nil || e.Members == nil || g.finished[e.Number] == extentOf(e) // A group's first epoch has no members, and no seconds.
 }
 
-// finishEpochs syncs the stores once they have the last frames of an epoch that has been closed, and then has them compared with the members'.
+// finishEpochs syncs the stores once they have the last frames of an epoch that has come to rest, and then has them compared with the members'.
 func (g *group) finishEpochs() {
-	var made []uint32
+	made := map[uint32]extent{}
 	for i, epochs := 0, g.row().Epochs; i < len(epochs); i++ {
-		if e := &epochs[i]; e.Closed && !g.station.hasFinished(e) && !g.finishing && g.hasMadeAll(e) {
-			made = append(made, e.Number)
+		if e := &epochs[i]; e.AtRest() && !g.station.hasFinished(e) && !g.finishing && g.hasMadeAll(e) {
+			made[e.Number] = extentOf(e)
 		}
 	}
 	if len(made) == 0 {
@@ -81,10 +96,10 @@ func (g *group) finishEpochs() {
 		if g.finishing = false; err != nil {
 			return
 		}
-		finished := map[uint32]bool{}
+		finished := map[uint32]extent{}
 		for _, e := range g.row().Epochs {
-			isNew := slices.Contains(made, e.Number)
-			if finished[e.Number] = isNew || g.finished[e.Number]; isNew && g.missed(&e) {
+			reached, isNew := made[e.Number]
+			if finished[e.Number] = cmp.Or(reached, g.finished[e.Number]); isNew && g.missed(&e) {
 				s.frames.CompareAgain(g.id)
 				s.arrivals.CompareAgain(g.id)
 			}
@@ -96,7 +111,7 @@ func (g *group) finishEpochs() {
 	})
 }
 
-// hasMadeAll reports whether the stores have all that the log can give of a closed epoch, and a member has its digests.
+// hasMadeAll reports whether the stores have all that the log can give of an epoch at rest, and a member has its digests.
 func (g *group) hasMadeAll(e *epoch.Epoch) bool {
 	needsDigests := slices.Contains(g.row().Members, g.station.ID) && len(g.station.wanted(e)) > 0
 	for _, seat := range g.seats {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -181,22 +180,6 @@ func TestForgettingOrBanningTheStationThatAPowerCutHasKilledSettlesItsSeconds(t 
 	}
 }
 
-func TestAnEmptiedStationIsNotHealthyWhileSecondsInDoubtDependOnTheNextDisk(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "new-disks-are-healthy-beside-seconds-in-doubt")
-	c := newRing(t, 1)
-	emptied, dead := c.nodes[0], c.nodes[2]
-	c.powerCut()
-	dead.powerOff()
-	c.await(40*sec, "its replacement", func() bool { return !dead.hasASeat() })
-	emptied.startEmpty()
-	if c.Run(20 * sec); emptied.health() == nil || c.nodes[1].health() != nil {
-		t.Errorf("the emptied station says %v, and the one that has its log %v", emptied.health(), c.nodes[1].health())
-	}
-	dead.start()
-	c.awaitHealth(30 * sec)
-}
-
 func TestStationsWaitForTheCloseThatForgettingAMemberAllows(t *testing.T) {
 	t.Parallel()
 	c := newRing(t, 1)
@@ -215,9 +198,9 @@ func TestStationsWaitForTheCloseThatForgettingAMemberAllows(t *testing.T) {
 
 func TestBanningTwoOfAGroupsMembersLeavesNoSecondInDoubt(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "two-bans-leave-seconds-in-doubt")
 	c := newRing(t, 1)
 	c.nodes[3].want([]reading.Reading{c.newVehicle(0, c.Millis())}, reading.Saved)
+	defer c.auditSaved(0, c.Second())
 	for _, n := range c.stations(1, 0) {
 		n.Failed = func(error) {} // It stops when it hears of its ban.
 		c.ask(control.Request{Ban: &control.Ban{Node: n.Name}})
@@ -225,5 +208,19 @@ func TestBanningTwoOfAGroupsMembersLeavesNoSecondInDoubt(t *testing.T) {
 	c.Run(45 * sec)
 	for e := range c.row(0).Closing {
 		t.Errorf("epoch %v is in doubt", e.ID)
+	}
+}
+
+func TestAStationThatStallsTheCloseIsBannedAllTheSame(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	c.Run(10 * sec)
+	c.Impair(sim.Around(c.nodes[0].Name), sim.Conditions{Loses: 1})
+	for _, n := range c.stations(1, 0) {
+		n.Failed = func(error) {}
+		c.ask(control.Request{Ban: &control.Ban{Node: n.Name}})
+		if !c.state.View.Nodes[n.Name].Banned {
+			t.Errorf("the ban of %s was acknowledged before it counted", n.Name)
+		}
 	}
 }

@@ -78,6 +78,9 @@ func (w *writer) pushFrames(now node.Now) {
 	w.unpushed = nil
 }
 
+// pushed returns the newest second whose frame does not wait for that.
+func (w *writer) pushed() reading.Second { return w.finished - reading.Second(len(w.unpushed)) }
+
 // keep stores the frame of a sealed second. A writer also sends it to the other members, once: one that misses it rebuilds or repairs it.
 func (seat *seat) keep(now node.Now, second sealed) {
 	s := seat.group.station
@@ -268,7 +271,7 @@ func (seat *seat) readBack(at reading.Second, wanted func(reading.Second) bool, 
 func (seat *seat) rebuild() {
 	last := seat.Mark()
 	if w := seat.writer; w != nil {
-		last = w.finished - reading.Second(len(w.unpushed))
+		last = w.pushed()
 	} else if role := seat.Role(); role == epoch.Backup {
 		last = seat.Sealed() - pushedWithin
 	} else if seat.framed < last {

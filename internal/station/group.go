@@ -40,7 +40,7 @@ type group struct {
 	asked        int                                     // how often they have been asked for
 	lacking      []string                                // the stations that have replied without them
 
-	finished  map[uint32]bool // the closed epochs of which it has synced all that it can make
+	finished  map[uint32]extent // by epoch: how it stood when the station had synced all that it could make of it
 	finishing bool            // some more are being synced
 
 	logCopies
@@ -115,7 +115,7 @@ func (s *Station) addGroup(now node.Now, id city.StationID) *group {
 	g.lookups = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.lookUp, Evicted: g.isOnlyInLog, Recent: s.isJustSealed, Load: g.load})
 	g.delayed = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.answerDelayed, Evicted: g.isFinalOnDisk, Load: g.loadFinal})
 	g.past, g.joinedAt, g.finals = s.newPast(), now.Mono, map[reading.Second]*finalSecond{}
-	g.finished = map[uint32]bool{}
+	g.finished = map[uint32]extent{}
 	g.logCopies = logCopies{map[epoch.ID]*logCopy{}, map[heldAsker]bool{}}
 	s.groups = append(s.groups, g)
 	slices.SortFunc(s.groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })

@@ -47,7 +47,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	if s.view == nil {
 		return
 	}
-	h.Epochs, h.WantsTime = s.host.Status(), s.centre.Wanted(now)
+	h.Epochs, h.WantsTime = s.epochStatus(), s.centre.Wanted(now)
 	h.OldLogs = s.old.Report()
 	if span := now.Mono - s.load.since; span >= minSpan || s.load.risesSteeply(now, s.router.Counts) {
 		s.computeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
@@ -65,6 +65,24 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		}
 	}
 	h.Station = &load
+}
+
+// epochStatus adds what the station knows of frames to the pair's status.
+func (s *Station) epochStatus() *epoch.Status {
+	status := s.host.Status()
+	for i := range status.Reports {
+		r := &status.Reports[i]
+		if r.Evidence != nil {
+			r.Evidence.Framed = s.chains.Of(r.ID).Newest()
+		}
+		// A second is recorded only once the spare has been sent it. If the pair died, no other station could prove any frame by that record.
+		for w := range s.writers {
+			if w.seat.id == r.ID && !w.seat.isOver() {
+				r.Links = slices.DeleteFunc(r.Links, func(l epoch.Link) bool { return l.Second > w.pushed() })
+			}
+		}
+	}
+	return status
 }
 
 // sitting returns the process's seat in the newest epoch that it takes part in, or nil.

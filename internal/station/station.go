@@ -29,7 +29,6 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/machine"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -257,7 +256,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.receiveLater(now, from, m)
 	case *wire.FetchRequest:
 		for w := range s.writers { // It may be for a frame that has just been delivered.
-			if w.group.id == m.Group && m.To+m.Delay > w.finished-reading.Second(len(w.unpushed)) {
+			if w.group.id == m.Group && m.To+m.Delay > w.pushed() {
 				w.pushFrames(now)
 			}
 		}

@@ -104,6 +104,9 @@ func (g *group) away(e *epoch.Epoch) (stations []city.StationID) {
 
 func (g *group) describeDoubt(e *epoch.Epoch) string {
 	from := max(e.First, e.Record.Second+1)
+	if framed := e.Framed().Second; framed != 0 { // A spare that was cut off has missed recorded seconds too.
+		from = min(from, framed+1)
+	}
 	if e.First == 0 || from >= e.End {
 		return ""
 	}

@@ -1,9 +1,14 @@
 package epochs
 
 import (
+	"slices"
+	"time"
+
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // This file has an operator's two commands for a station that may have been stolen. Neither can cause a wrong number, and both can be undone.
@@ -11,8 +16,33 @@ import (
 // maxMasks bounds a group's row. Masks are kept for good, since they also hide bins of history.
 const maxMasks = 64
 
+// banWait is for how long after one ban the next may wait. A close takes a fraction of a second, unless its log is large or a thief stalls it.
+const banWait = 8 * time.Second
+
+// BanWaits reports whether a station is needed to close an epoch of which another member has just been banned. It may have the only log that is left.
+// A thief gains nothing that it would not have had if the operator had typed more slowly.
+func (m *Manager) BanWaits(now node.Now, b *state.Batch, ban control.Ban) bool {
+	n, _ := state.LookUp(m.View.Nodes, &b.Nodes, ban.Node)
+	if ban.Undo || n.Role != view.Station || n.Banned || now.Mono > max(m.bannedAt, m.Registry.Started)+banWait {
+		return false
+	}
+	isBanned := func(p epoch.Process) bool {
+		other, _ := state.LookUp(m.View.Nodes, &b.Nodes, p.Station.Name())
+		return other.Banned
+	}
+	needsIt := func(e epoch.Epoch) bool {
+		return !e.Closed && e.Seat(n.Station) >= 0 && slices.ContainsFunc(e.Members, isBanned)
+	}
+	for _, g := range m.View.Groups {
+		if slices.ContainsFunc(g.Epochs, needsIt) {
+			return true
+		}
+	}
+	return false
+}
+
 // Ban refuses a station's name. Its epochs are then fenced and closed without it, and other stations take its seats.
-func (m *Manager) Ban(b *state.Batch, ban control.Ban) *control.Failure {
+func (m *Manager) Ban(now node.Now, b *state.Batch, ban control.Ban) *control.Failure {
 	n, exists := state.LookUp(m.View.Nodes, &b.Nodes, ban.Node)
 	switch {
 	case !exists:
@@ -20,11 +50,19 @@ func (m *Manager) Ban(b *state.Batch, ban control.Ban) *control.Failure {
 	case n.Role != view.Station:
 		return control.ErrConflict.WithDetail("%s is a %s, and only a station can be banned", n.Name, n.Role)
 	case n.Banned == ban.Undo:
-		n.Banned = !ban.Undo
+		n.Banned, m.bannedAt = !ban.Undo, now.Mono
 		m.Log.Warn("changing a ban", "name", n.Name, "banned", n.Banned)
 		state.Put(&b.Nodes, n.Name, n)
 	}
 	return nil
+}
+
+func (g *group) disbelieveBanned(e *epoch.Epoch) {
+	for seat, p := range e.Members {
+		if member := g.Registry.ByID[p.Station]; member != nil && member.Banned && e.Disbelieve(seat) {
+			g.changed = true
+		}
+	}
 }
 
 // Mask makes some seconds of a group incomplete.

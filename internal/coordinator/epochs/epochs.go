@@ -56,6 +56,7 @@ type Manager struct {
 	lastTick    time.Duration
 	ticks       int
 	ceilingsDue time.Duration
+	bannedAt    time.Duration // when a ban last changed
 	seating     *seating // of this tick, once it is needed
 }
 

@@ -201,6 +201,7 @@ func (g *group) closeFenced() {
 		}
 		awaited := g.hearMergers(e)
 		w.mergersDue = len(awaited) > 0 && g.now.Mono-w.evidenceAt < mergersWait
+		g.disbelieveBanned(e)
 		changed, wait := e.Close(append(g.givenUp(e), g.replies...), len(awaited) == 0)
 		g.changed, w.wait = g.changed || changed, wait
 		g.excuse(e, wait, awaited)
@@ -222,15 +223,18 @@ func (g *group) givenUp(e *epoch.Epoch) (replies []epoch.Reply) {
 	return replies
 }
 
-// excuse tells the stations that have given evidence when a close is not about to end, so that they stop waiting for it.
+// excuse tells the stations that have given evidence when a close is not about to end, so that they stop waiting for it,
+// and copy what is left of the epoch.
 func (g *group) excuse(e *epoch.Epoch, wait epoch.Wait, mergers []string) {
 	isAway := func(name string) bool { return !g.Registry.ByName[name].Alive(g.now) }
 	var excused []uint64
 	switch {
 	case e.Closed || wait == epoch.ForCopy && g.testified(e) >= epoch.Copies:
+		e.Newest = epoch.Holder{} // It is set only beside Excused.
 	case wait == epoch.ForMergers && !slices.ContainsFunc(mergers, isAway), g.testified(e) == 0, g.now.Mono-g.watch(e.ID).evidenceAt < mergersWait:
 		return
 	default:
+		g.changed = e.Preserve(g.replies) || g.changed
 		excused = make([]uint64, len(e.Members))
 		copy(excused, e.Excused)
 		for _, r := range g.replies {

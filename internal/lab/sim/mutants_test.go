@@ -126,7 +126,7 @@ var replicationBugs = map[string][]mutants.Bug{
 	"HealthyStationsSurviveAPowerCutWithALostDiskInEachGroup": {
 		{Name: "health-does-not-wait-for-an-epochs-last-frames", Edits: []mutants.Edit{
 			{Package: "internal/station", After: "func (g *group) missed(e *epoch.Epoch) bool {", Code: "return false"},
-			{Package: "internal/station", After: "g.finishing = true", Code: "for _, n := range made { g.finished[n] = true }; g.finishing = false; return"},
+			{Package: "internal/station", After: "g.finishing = true", Code: "for n, reached := range made { g.finished[n] = reached }; g.finishing = false; return"},
 			{Package: "internal/station", After: "func (s *Station) hasFinished(e *epoch.Epoch) bool {", Code: "return false"},
 			{Package: "internal/station/framestore", After: "func (st *Store) areFinal(m *wire.FrameDigests) bool {", Code: "return true"},
 		}},

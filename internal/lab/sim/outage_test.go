@@ -37,7 +37,6 @@ func TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved(t *testing.T)
 // The status tells only of the seconds after the record.
 func TestOnlySecondsInDoubtWaitForADeadPair(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-recorded-second-waits-for-a-dead-pair")
 	checkSeeds(t, 10, func(c *cluster) {
 		c.changeCity(func(f *city.File) { f.GraceMS, f.CommitMS = 500, 1000 })
 		c.settle()

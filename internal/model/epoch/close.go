@@ -33,13 +33,15 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool) (changed bool, wait Wa
 		return false, ""
 	}
 	all := e.testimonies(replies)
+	e.recall(all)
 	// A log that was chosen on whole evidence stays right, whatever is heard later.
 	if c := e.Copy; c != nil && c.Last == e.within(c.Last) {
 		if final, ok := e.copied(replies); ok {
-			e.First, e.Record, e.Closed, e.Copy = c.First, final, true, nil
+			e.First, e.Record = c.First, final
+			e.setClosed()
 			return true, ""
 		}
-		if t := all[c.From]; t.counts() && t.Position == c.Position && (t.Attempt != c.Attempt || t.Final != Link{}) {
+		if t := all[c.From]; e.mayChoose(t) && t.log.Position == c.Position && (t.log.Attempt != c.Attempt || t.log.Final != Link{}) {
 			return false, ForCopy
 		}
 	}
@@ -57,7 +59,7 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool) (changed bool, wait Wa
 		return false, ForNewerLog
 	}
 	if c.First == 0 || c.Last < c.First {
-		e.Closed, e.Copy = true, nil
+		e.setClosed()
 		return true, ""
 	}
 	if old := e.Copy; old != nil {
@@ -70,6 +72,8 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool) (changed bool, wait Wa
 	e.Copy = c
 	return true, ForCopy
 }
+
+func (e *Epoch) setClosed() { e.Closed, e.Copy, e.Witnesses, e.Newest = true, nil, nil, Holder{} }
 
 // within caps a mark at what the epoch can have used.
 func (e *Epoch) within(mark reading.Second) reading.Second {
@@ -84,11 +88,11 @@ func (e *Epoch) within(mark reading.Second) reading.Second {
 func (e *Epoch) choose(all []testimony) *Copy {
 	from := -1
 	for seat, t := range all {
-		if t.counts() && (from < 0 || t.Position.Compare(all[from].Position) > 0) {
+		if e.mayChoose(t) && (from < 0 || t.log.Position.Compare(all[from].log.Position) > 0) {
 			from = seat
 		}
 	}
-	best := all[from]
+	best := all[from].log
 	c := &Copy{From: from, Position: best.Position, First: max(best.First, e.First), Last: e.within(best.Mark)}
 	must := []Link{e.Record}
 	for _, t := range all {

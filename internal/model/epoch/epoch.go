@@ -89,6 +89,9 @@ type Epoch struct {
 	// Excused has, by seat, the Run of a process that has done all it can for a close which waits for nodes that are away, or for lost logs.
 	// Such a process can be healthy while the epoch is in doubt.
 	Excused []uint64 `cbor:",omitempty"`
+	// Witnesses has, by seat, the evidence that was given while the close waited, and Newest the log that all its stations should keep meanwhile.
+	Witnesses []Witness `cbor:",omitempty"`
+	Newest    Holder    `cbor:",omitzero"`
 
 	// Record is the newest sealed second that two members have reported alike.
 	Record Link `cbor:",omitzero"`

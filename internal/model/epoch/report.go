@@ -65,6 +65,7 @@ type Evidence struct {
 	First, End reading.Second `cbor:",omitempty"`
 	Mark, Note reading.Second `cbor:",omitempty"`
 	Seen       Link           `cbor:",omitzero"` // the newest seal that it knows to be final
+	Framed     Link           `cbor:",omitzero"` // the newest whose frame its station has made or been sent
 
 	Attempt uint32 `cbor:",omitempty"` // of the Copy whose log this station has synced
 	Final   Link   `cbor:",omitzero"`  // the chain's head at that copy's last second, or zero if the log does not fit
@@ -123,7 +124,9 @@ func (e *Epoch) Advance(replies []Reply, long reading.Second) (changed bool) {
 			}
 		}
 	}
-	e.Closed = e.End != 0 && e.First != 0 && max(e.Record.Second+1, e.First) == e.End
+	if e.End != 0 && e.First != 0 && max(e.Record.Second+1, e.First) == e.End {
+		e.setClosed()
+	}
 	return e.First != first || e.End != end || e.Record != record || e.Closed
 }
 
@@ -137,6 +140,7 @@ type testimony struct {
 	live, disk bool // the evidence is the member's memory; or its disk, which may be old. With neither, it is none.
 	replied    bool // some process has, if only on another machine
 	knownForMS int64
+	log        *Evidence // what that process has, even if it is no evidence
 }
 
 func (t testimony) counts() bool { return t.live || t.disk }
@@ -153,6 +157,9 @@ func (e *Epoch) testimonies(replies []Reply) []testimony {
 			all[seat] = testimony{Evidence: r.Evidence, live: true}
 		} else if r.From.Machine.ProvesEnded(member.Machine) && !all[seat].live {
 			all[seat] = testimony{Evidence: r.Evidence, disk: r.From.Folder == member.Folder}
+		}
+		if all[seat].Evidence == nil || all[seat].Evidence == r.Evidence {
+			all[seat].log = r.Evidence
 		}
 		if all[seat].replied = true; all[seat].Evidence == r.Evidence {
 			all[seat].knownForMS = r.KnownForMS

@@ -41,6 +41,7 @@ type FrameDigests struct {
 	// The sender has synced all that it will ever make of the group's epochs up to Epoch, but for those in Unfinished.
 	Epoch      uint32   `cbor:",omitempty"`
 	Unfinished []uint32 `cbor:",omitempty"`
+	Preserving bool     `cbor:",omitempty"` // it has yet to sync what it can make of an epoch in doubt
 }
 
 // HandoffAck says that a member has on its disk all the frames that a FrameDigests covered.

@@ -27,6 +27,14 @@ func (s Span) through(second reading.Second) Span {
 	return Span{s.Base, s.Digests[:second-s.Base.Second]}
 }
 
+// After returns the part of the span that follows a second.
+func (s Span) After(second reading.Second) Span {
+	for len(s.Digests) > 0 && s.Base.Second < second {
+		s = Span{s.Base.Next(s.Digests[0]), s.Digests[1:]}
+	}
+	return s
+}
+
 func (s Span) head() epoch.Link {
 	link := s.Base
 	for _, digest := range s.Digests {

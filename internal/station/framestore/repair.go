@@ -100,11 +100,14 @@ func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 	}
 	for i, epochs := 0, st.view.Groups[idx.series.Group].Epochs; i < len(epochs); i++ {
 		e := &epochs[i]
-		if m.Epoch = e.Number; e.Closed && (st.Finished == nil || st.Finished(e)) {
-			m.To = max(m.To, min(idx.newest, e.Record.Second))
-		} else {
+		finished := e.AtRest() && (st.Finished == nil || st.Finished(e))
+		if m.Epoch = e.Number; finished {
+			m.To = max(m.To, min(idx.newest, max(e.Record.Second, e.Framed().Second)))
+		}
+		if !finished || !e.Closed {
 			m.Unfinished = append(m.Unfinished, e.Number)
 		}
+		m.Preserving = m.Preserving || e.Waits() && !finished
 	}
 	if len(idx.entries) == 0 {
 		return m
@@ -150,9 +153,10 @@ func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 	}
 }
 
-// areFinal reports whether some digests cover all that their sender will ever make of the epochs that this station knows to be closed.
+// areFinal reports whether some digests cover all that their sender will ever make of the epochs that this station knows to be closed,
+// and all that it can make of those in doubt.
 func (st *Store) areFinal(m *wire.FrameDigests) bool {
-	return !slices.ContainsFunc(st.view.Groups[m.Group].Epochs, func(e epoch.Epoch) bool {
+	return !m.Preserving && !slices.ContainsFunc(st.view.Groups[m.Group].Epochs, func(e epoch.Epoch) bool {
 		return e.Closed && (e.Number > m.Epoch || slices.Contains(m.Unfinished, e.Number))
 	})
 }

@@ -37,38 +37,60 @@ func (m *Member) advanceClose(now node.Now) time.Duration {
 	if m.row.Fenced && !m.row.Closed && !state.reported {
 		state.reported, m.host.urgent = true, true
 	}
-	switch {
-	case c == nil || m.row.Closed || state.attempt == c.Attempt:
-	case m.log.position != c.Position:
-		if now.Mono >= state.askAt && c.From != m.seat {
-			m.send(c.From, m.message(kindWantCopy))
+	switch source, wanted := m.wantedLog(); {
+	case m.row.Closed:
+	case wanted:
+		if now.Mono >= state.askAt && source.Seat != m.seat {
+			m.send(source.Seat, m.message(kindWantCopy))
 		}
 		if now.Mono >= state.askAt {
 			state.askAt = now.Mono + copyRetry
 		}
 		return state.askAt
-	case m.synced.position == c.Position:
+	case c == nil && m.Preserves():
+	case m.synced.position != m.log.position:
+		if !m.host.disk.busy {
+			m.touch()
+		}
+	case c != nil && state.attempt != c.Attempt && m.log.position == c.Position:
 		state.attempt, state.final, m.host.urgent = c.Attempt, m.lastLink(c), true
-	case !m.host.disk.busy:
-		m.touch()
 	}
 	return never
 }
 
+// wantedLog returns the log that the row asks its stations to have, and whether this one lacks it.
+// While the close waits, any later log will do.
+func (m *Member) wantedLog() (_ epoch.Holder, lacks bool) {
+	if c := m.row.Copy; c != nil && !m.copiesEarly() {
+		return epoch.Holder{Seat: c.From, Position: c.Position}, m.log.position != c.Position
+	}
+	return m.row.Newest, m.log.position.Compare(m.row.Newest.Position) < 0
+}
+
+// copiesEarly reports whether that log is one that no close has chosen.
+func (m *Member) copiesEarly() bool { return m.row.Newest != epoch.Holder{} }
+
+// Preserves reports whether the disk has the newest log that is left of an epoch whose close waits.
+func (m *Member) Preserves() bool { return m.synced.position.Compare(m.row.Newest.Position) >= 0 }
+
 // receiveCopy takes a message from any process of a member's station.
 func (m *Member) receiveCopy(from int, msg *message) {
-	c := m.row.Copy
-	if c == nil || m.role != epoch.Stopped || m.row.Closed {
+	if m.row.Copy == nil && !m.copiesEarly() || m.role != epoch.Stopped || m.row.Closed {
 		return
 	}
-	has := m.log.position == c.Position
-	switch {
-	case msg.kind == kindWantCopy && has && !m.congested(from):
-		m.send(from, m.wholeLog(kindCopy))
-	case msg.kind == kindCopy && !has && from == c.From && c.Position == epoch.Position{Term: msg.term.number, Index: msg.index} && msg.isLog(m.maxOpen()):
-		// The chosen log has everything that was ever acknowledged, so this one is no longer needed as evidence.
+	switch source, lacks := m.wantedLog(); {
+	case msg.kind == kindWantCopy && m.log.position == source.Position && !m.congested(from):
+		sealed := m.Closed()
+		if m.copiesEarly() { // No frame is made of a seal that is not final, so its entries are all there is.
+			sealed = min(sealed, max(m.final, m.log.partialThrough, m.log.base.Second))
+		}
+		m.send(from, m.wholeLog(kindCopy, sealed))
+	case msg.kind == kindCopy && lacks && from == source.Seat && source.Position == epoch.Position{Term: msg.term.number, Index: msg.index} && msg.isLog(m.maxOpen()):
+		// That log has everything that was ever acknowledged from this one, which is so no longer needed as evidence.
 		m.seen = m.evidence().Seen
-		m.log.replace(msg)
+		if m.log.replace(msg); m.copiesEarly() {
+			m.log.doubt()
+		}
 		m.final, m.closing.attempt, m.closing.digests = min(m.final, m.Closed()), 0, nil
 		m.touch()
 	}

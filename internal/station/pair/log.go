@@ -176,6 +176,13 @@ func (l *log) assure() {
 	}
 }
 
+// doubt is for a log whose open seconds are another's, which a later term may have replaced.
+func (l *log) doubt() {
+	for s, kept := range l.seconds {
+		kept.unsure = kept.unsure || s > l.head().Second
+	}
+}
+
 // within reports whether all entries are of seconds in a range.
 func within(entries []wal.Entry, after, through reading.Second) bool {
 	return !slices.ContainsFunc(entries, func(e wal.Entry) bool { return e.Second <= after || e.Second > through })

@@ -47,7 +47,7 @@ var plantedBugs = []mutants.Bug{
 	bug("an-epoch-opens-without-the-clock", epochs, "byClock := reading.SecondOf(now + clockLeadMS)", "byClock = 0"),
 	bug("the-short-ceiling-caps-a-report", epochs, "past := e.Ceilings.Long + 1", "if anyStopped(all) { past = e.Ceilings.Short + 1 }"),
 	bug("a-pending-epoch-is-overlooked", epochs, "first = max(first, e.First, e.End, e.Record.Second+1)", "if e.First == 0 { continue }"),
-	bug("a-close-takes-an-older-log", epochs, "best := all[from]", "for seat, t := range all { if t.counts() && t.Mark >= best.Mark && t.Position.Compare(best.Position) < 0 { from, best = seat, t } }"),
+	bug("a-close-takes-an-older-log", epochs, "best := all[from].log", "for seat, t := range all { if e.mayChoose(t) && t.log.Mark >= best.Mark && t.log.Position.Compare(best.Position) < 0 { from, best = seat, t.log } }"),
 	bug("a-close-needs-no-copy", epochs, "seats[ev.Final] |= 1 << seat", "return ev.Final, true"),
 }
 

@@ -47,7 +47,7 @@ func (m *Member) propose(now node.Now) {
 }
 
 func (m *Member) sendProposal(now node.Now) {
-	msg := m.wholeLog(kindProposal)
+	msg := m.wholeLog(kindProposal, m.Closed())
 	msg.term = term{m.term.number + 1, m.seat, m.term.spare()}
 	m.send(m.term.spare(), msg)
 	syncing := proposalRetry * time.Duration(size(msg.entries)/proposalBytes)
@@ -76,12 +76,12 @@ func (m *Member) Replaced() (station city.StationID, mayLive bool) {
 	return m.row.Members[m.term.spare()].Station, m.watch.leftForSilence
 }
 
-// wholeLog returns a message with the seals, and the entries of the seconds that are open.
-func (m *Member) wholeLog(k kind) message {
+// wholeLog returns a message with the seals up to a second, and the entries of those after it.
+func (m *Member) wholeLog(k kind, sealed reading.Second) message {
 	msg := m.message(k)
 	m.log.describe(&msg)
 	for _, s := range slices.Sorted(maps.Keys(m.log.seconds)) {
-		if s <= m.Closed() {
+		if s <= sealed {
 			continue
 		}
 		entries := m.Entries(s)
@@ -92,6 +92,7 @@ func (m *Member) wholeLog(k kind) message {
 			msg.entries = append(msg.entries, wal.Entry{Second: s, Data: data})
 		}
 	}
+	msg.digests = msg.digests[:sealed-msg.link.Second]
 	return msg
 }
 

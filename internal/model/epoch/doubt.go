@@ -1,0 +1,91 @@
+package epoch
+
+import "slices"
+
+// A close may wait for days, and the disks of the members that have replied may be replaced meanwhile. So the row remembers how far each of
+// their logs went, and all the epoch's stations keep the newest. A later log has everything that was acknowledged from an earlier one,
+// so it can stand for any disk that went no further.
+
+// A Witness is what the row remembers of a member's evidence.
+type Witness struct {
+	Heard    bool     `cbor:",omitempty"` // The rest is zero without this.
+	Position Position `cbor:",omitzero"`
+	Framed   Link     `cbor:",omitzero"`
+}
+
+// A Holder is a seat whose station has a log.
+type Holder struct {
+	Seat     int
+	Position Position
+}
+
+// Preserve sets Witnesses and Newest of a fenced epoch whose close has to wait, and says whether that changed the row.
+func (e *Epoch) Preserve(replies []Reply) (changed bool) {
+	all, witnesses := e.testimonies(replies), make([]Witness, len(e.Members))
+	copy(witnesses, e.Witnesses)
+	for seat, t := range all {
+		if !t.counts() {
+			continue
+		}
+		w := &witnesses[seat]
+		if w.Heard = true; t.Position.Compare(w.Position) > 0 {
+			w.Position = t.Position
+		}
+		if at := t.Framed.Second; at > w.Framed.Second && e.holds(at) && at == e.within(at) {
+			w.Framed = t.Framed
+		}
+	}
+	var newest Holder
+	for seat, t := range all {
+		if t.log != nil && t.log.Position.Compare(newest.Position) > 0 {
+			newest = Holder{seat, t.log.Position}
+		}
+	}
+	changed = newest != e.Newest || !slices.Equal(witnesses, e.Witnesses)
+	e.Witnesses, e.Newest = witnesses, newest
+	return changed
+}
+
+// Disbelieve drops what the row remembers of a seat, and says whether that changed the row.
+func (e *Epoch) Disbelieve(seat int) (changed bool) {
+	if changed = seat < len(e.Witnesses) && e.Witnesses[seat].Heard; changed {
+		e.Witnesses = slices.Clone(e.Witnesses)
+		e.Witnesses[seat] = Witness{}
+	}
+	return changed
+}
+
+// Waits reports whether the epoch is not closed, and what is left of it is being preserved.
+func (e *Epoch) Waits() bool { return e.Witnesses != nil }
+
+// AtRest reports whether the epoch gets no more frames, for good or until a node returns.
+func (e *Epoch) AtRest() bool { return e.Closed || e.Waits() }
+
+// Framed returns the newest link of which a witness had the frame. Beyond the record it is one station's word, and so binds no close.
+func (e *Epoch) Framed() (newest Link) {
+	for _, w := range e.Witnesses {
+		if w.Framed.Second > newest.Second {
+			newest = w.Framed
+		}
+	}
+	return newest
+}
+
+// mayChoose reports whether a close can take the log that a seat's station has. A damaged log has no position.
+func (e *Epoch) mayChoose(t testimony) bool {
+	return t.log != nil && (t.log == t.Evidence && t.counts() || e.Waits() && t.log.Position != Position{})
+}
+
+// recall counts each witness that has since lost its disk as that disk, if a log that goes as far is still there.
+func (e *Epoch) recall(all []testimony) {
+	for seat, w := range e.Witnesses {
+		standsIn := func(t testimony) bool { return e.mayChoose(t) && t.log.Position.Compare(w.Position) >= 0 }
+		t, hadLog := &all[seat], w.Position != Position{}
+		if !w.Heard || t.counts() || hadLog && !slices.ContainsFunc(all, standsIn) {
+			continue
+		}
+		if t.Evidence, t.disk, t.replied = new(Evidence), true, true; !hadLog && !e.mayChoose(*t) {
+			t.log = t.Evidence // Perhaps no member logged anything.
+		}
+	}
+}
