@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -278,6 +279,10 @@ func (s *Station) receiveLater(now node.Now, from string, m *wire.LaterCopies) {
 	for _, compressed := range m.Compressed {
 		f, plain, ok := s.decompress(compressed)
 		_, isGrace := s.view.City.Schedule.Find(f.Delay)
+		sender, _ := city.StationNamed(from)
+		if !s.isRecent(now, f.Due()) && !slices.Contains(s.view.Groups[f.Group].Members, sender) {
+			continue // A former member must not get ahead of the repair from the present ones.
+		}
 		if ok && isGrace && f.Delay > 0 && f.Due() <= s.schedule.Second(now) && s.frames.Believes(from, f.Group, f.Due()) &&
 			!s.frames.Has(wire.Series{Group: f.Group, Delay: f.Delay}, f.Due()) {
 			s.frames.AddCompressed(now, plain, compressed)

@@ -43,13 +43,22 @@ func TestALaterGraceBesideALongFirstOneOutlastsAShortStop(t *testing.T) {
 	c.nodes[0].want(waiting, reading.SavedLater(0))
 }
 
-func TestSecondsInDoubtSettleAfterBothOfAPairHaveDiedForGood(t *testing.T) {
+// No other station has heard of the reading, so to close the epoch without the pair would drop it.
+func TestSecondsThatOnlyADeadPairHasStayInDoubtUntilOneOfItsDisksReturns(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "two-deaths-leave-seconds-in-doubt")
 	c := newRing(t, 1)
+	saved := c.someReadings(1)
+	c.nodes[0].want(saved, reading.Saved)
 	c.nodes[0].powerOff()
 	c.nodes[1].powerOff()
-	c.Run(5 * time.Minute)
+	if c.Run(5 * time.Minute); !c.row(0).AwaitsEpoch(saved[0].Second(), saved[0].Second()) {
+		t.Error("the reading's second is settled")
+	}
+	c.nodes[0].disk.Wipe()
+	c.nodes[0].start()
+	c.nodes[1].start()
+	c.Run(20 * sec)
+	c.auditSaved(0, c.Second())
 	for e := range c.row(0).Closing {
 		t.Errorf("epoch %d is still in doubt", e.Number)
 	}

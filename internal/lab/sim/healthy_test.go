@@ -41,6 +41,38 @@ func TestHealthyStationsSurviveThatWhileTheArchiveIsBehind(t *testing.T) {
 	}, nil)
 }
 
+func TestHealthyStationsKeepSecondsInDoubtThroughNewDisks(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		if len(c.city.Stations) == city.GroupSize { // None can take the dead one's seat, so the others are never healthy.
+			return
+		}
+		c.changeCity(keepAnHour)
+		if c.seed%4 == 3 {
+			c.addGraces(c.drawLaterGraces(), 3*s)
+		}
+		c.runScenario((*cluster).changeDisksBesideADeadMember)
+	}, nil)
+}
+
+// changeDisksBesideADeadMember leaves a member down after a power cut. The other two get new disks, each as soon as all that run are healthy.
+func (c *cluster) changeDisksBesideADeadMember() {
+	c.settle()
+	c.Run(c.Between(0, 20*s))
+	c.awaitFirstHealthyMoment()
+	members := c.someMembers()
+	c.announce("the power is cut, and %s stays down", members[2].Name)
+	comeBack := c.powerOff(members[2])
+	c.powerOff(slices.DeleteFunc(c.all(view.Station), func(m *machine) bool { return m == members[2] })...)()
+	for turn := range 3 {
+		c.awaitFirstHealthyMoment()
+		c.announce("%s gets a new disk", members[turn%2].Name)
+		c.emptyDisks(members[turn%2])
+	}
+	c.awaitFirstHealthyMoment()
+	comeBack()
+}
+
 // strikeWhenHealthy goes round the members of one group, and takes each one's disk as soon as all are healthy.
 func (c *cluster) strikeWhenHealthy() {
 	c.settle()

@@ -136,6 +136,14 @@ var replicationBugs = map[string][]mutants.Bug{
 			{Package: "internal/station/framestore", After: "func (idx *seriesIndex) isSecondOffer(second reading.Second, o offer) bool {", Code: "return false"},
 		}},
 	},
+	"HealthyStationsKeepSecondsInDoubtThroughNewDisks": {
+		bug("a-close-forgets-its-witnesses", "model/epoch", "func (e *Epoch) recall(all []testimony) {", "return"),
+		bug("a-log-in-doubt-is-not-copied", "model/epoch", "newest = Holder{seat, t.log.Position}", "newest = Holder{}"),
+		bug("frames-beyond-the-record-are-not-copied", "model/epoch", "func (e *Epoch) Framed() (newest Link) {", "return Link{}"),
+	},
+	"OnlySecondsInDoubtWaitForADeadPair": {
+		bug("the-record-runs-ahead-of-the-spare", "station", "func(l epoch.Link) bool {", "return false"),
+	},
 	"HealthyStationsSurviveThatWhileTheArchiveIsBehind": {
 		bug("the-oldest-unarchived-frames-are-not-copied", "station/framestore", "func (st *Store) Wanted(group city.StationID, oldest, margin reading.Second) reading.Second {", "return oldest + margin"),
 	},

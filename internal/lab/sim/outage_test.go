@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/known"
@@ -37,19 +38,27 @@ func TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved(t *testing.T)
 // The status tells only of the seconds after the record.
 func TestOnlySecondsInDoubtWaitForADeadPair(t *testing.T) {
 	t.Parallel()
+	killAPairJustAfterASeal(t, 0) // It would be the epoch's first record.
+	killAPairJustAfterASeal(t, 5*s)
+}
+
+func killAPairJustAfterASeal(t *testing.T, after time.Duration) {
 	checkSeeds(t, 10, func(c *cluster) {
 		c.changeCity(func(f *city.File) { f.GraceMS, f.CommitMS = 500, 1000 })
 		c.settle()
 		// Every fifth second is recorded. Stop just before the round in which the spare is sent the frame of one.
-		c.Run(5*s - c.Elapsed()%(5*s) + 2250*ms)
+		c.Run(after + 5*s - c.Elapsed()%(5*s) + 2250*ms)
 		group := c.city.Stations[0].ID
 		epochs := c.view.Groups[group].Epochs
 		seat := func(n int) *machine { return c.machine(epochs[len(epochs)-1].Members[n].Station.Name()) }
 		c.powerOff(seat(0), seat(1))
 		c.Run(30 * s)
 		for e := range c.view.Groups[group].Closing {
-			if !c.framesOn(seat(2)).Has(framestore.Series{Group: group}, e.Record.Second) {
-				c.violation("second %.0f is not in doubt, but only the dead pair has it", at(e.Record.Second.Millis()))
+			frames := c.framesOn(seat(2))
+			for second := e.First; second <= e.Record.Second; second++ {
+				if !frames.Has(framestore.Series{Group: group}, second) {
+					c.violation("second %.0f is not in doubt, but only the dead pair has it", at(second.Millis()))
+				}
 			}
 		}
 	}, nil)

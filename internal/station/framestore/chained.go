@@ -12,6 +12,7 @@ import (
 
 // A second has one first frame, and a chain of digests says which. So it does not matter who sends it.
 // No chain covers a later frame. That is taken only where there is none, and only from a station that could have made it.
+// One that has left may have been stolen since, so it is asked only after the members.
 
 // A Chain knows the digests of the groups' frames.
 type Chain interface {

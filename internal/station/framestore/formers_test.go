@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func TestAFormerMemberCannotAddAFrameOfASecondBeforeItLeft(t *testing.T) {
@@ -145,18 +147,22 @@ func TestSegmentsThatAreCopiedIntoAMembersFolderReachAllMembers(t *testing.T) {
 	c.setMembers(3, 4, 5)
 	c.view.Groups[0] = view.Group{Members: c.view.Groups[0].Members}
 	c.seal(10, 5)
-	c.restart(c.stations[3])
-	image, number := c.stations[3].disk.Snapshot(), c.stations[3].writes.lastSegment
-	for path, files := range c.stations[0].disk.Snapshot() {
+	c.stations[3].copySegmentsOf(c.stations[0])
+	c.seal(60, 5)
+	c.mustBeComplete()
+}
+
+func (s *station) copySegmentsOf(source *station) {
+	s.cluster.restart(s, source)
+	image, number := s.disk.Snapshot(), s.writes.lastSegment
+	for path, files := range source.disk.Snapshot() {
 		for _, name := range slices.Sorted(maps.Keys(files)) {
 			number++
 			image[path][segmentName(number)] = files[name]
 		}
 	}
-	c.stations[3].disk.Rollback(image)
-	c.stations[3].start()
-	c.seal(60, 5)
-	c.mustBeComplete()
+	s.disk.Rollback(image)
+	s.start()
 }
 
 func TestAFormerMemberCannotSpeakOfSlotsThatWereTransferred(t *testing.T) {
@@ -182,5 +188,34 @@ func TestAStationIsStillNeededIfTheMembersHaveRefusedItsReadings(t *testing.T) {
 	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
 	if c.seal(60, 5); c.stations[0].PendingHandoffs() == 0 {
 		t.Error("its disk may be thrown away")
+	}
+}
+
+func TestAFormerMembersLaterFrameIsTakenOnlyIfNoMemberHasOne(t *testing.T) {
+	const delay = 3
+	laterFrame := func(second reading.Second, readings int) []byte {
+		f, _ := frame.Decode(frameOf(0, second, 1, readings))
+		f.Delay = delay
+		return f.Encode()
+	}
+	c := newTestCluster(t, 1, 4)
+	file := c.view.City.File
+	file.LaterGracesMS = []int{file.GraceMS + 1000*delay}
+	c.view.City, _ = city.New(file)
+	c.restart(c.stations...)
+	genuine, lastCopy := laterFrame(first, 5), laterFrame(first+1, 5)
+	c.stations[0].Add(c.now, laterFrame(first, 1))
+	c.stations[0].Add(c.now, lastCopy)
+	c.seal(20, 5)
+	c.stations[1].Store, c.stations[2].Store = nil, nil
+	c.setMembers(1, 2, 3)
+	c.run(time.Minute)
+	for _, s := range c.stations[1:3] {
+		s.forge(genuine) // They return with that frame alone.
+	}
+	c.seal(20, 5)
+	got := c.stations[3].fetch(&wire.FetchRequest{Delay: delay, From: first, To: first + 1}).Frames
+	if !slices.EqualFunc(got, [][]byte{genuine, lastCopy}, slices.Equal) {
+		t.Errorf("the new member's %d frames are not the members' one and the last copy", len(got))
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -51,9 +50,9 @@ func formerMemberComesAfterAnothersCopy(t *testing.T) *testCluster {
 	return c
 }
 
-func TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy(t *testing.T) {
-	known.Bug(t, "a-former-members-frames-contradicted-each-other")
+func TestSlotsThatWereTakenBackAreHandedOffOnceAnOperatorCopiesThem(t *testing.T) {
 	c := formerMemberComesAfterAnothersCopy(t)
+	c.stations[3].copySegmentsOf(c.stations[1])
 	c.seal(60, 5)
 	c.mustBeComplete()
 }
@@ -108,14 +107,18 @@ func TestAStationIsStillNeededIfTheMembersHaveRefusedItsSlotsThatWereTakenBack(t
 	}
 }
 
-func TestFramesAreCopiedFromASubstituteThatLeftBeforeRowsNamedFormerMembers(t *testing.T) {
-	known.Bug(t, "a-substitute-from-before-the-upgrade-is-a-stranger")
+// A stolen station that never had a part in the group would offer the same.
+func TestASubstituteThatNoRowNamesKeepsItsFramesUntilAnOperatorCopiesThem(t *testing.T) {
 	c := newTestCluster(t, 1, 6)
 	c.noneChained = true
 	c.seal(150, 5)
 	c.setMembers(3, 4, 5)
 	row := c.view.Groups[0]
 	c.view.Groups[0] = view.Group{Members: row.Members, Epochs: row.Epochs[1:], Inherited: &view.Inherited{End: c.next, Keepers: row.Members}}
+	if c.seal(60, 5); c.stations[3].Has(Series{}, first) || c.stations[0].PendingHandoffs() == 0 {
+		t.Error("a stranger is believed, or its disk may be thrown away")
+	}
+	c.stations[3].copySegmentsOf(c.stations[0])
 	c.seal(60, 5)
 	c.mustBeComplete()
 }

@@ -148,7 +148,12 @@ func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 	case len(task.spans) == 0:
 		st.finishTask(task)
 	case underWay:
-	case st.hasSeat(from, m.Group) || len(st.repairs.tasks) < maxRepairTasks && slices.ContainsFunc(st.view.Groups[m.Group].Stations(), named(from)):
+	case st.hasSeat(from, m.Group):
+		st.repairs.tasks = append(st.repairs.tasks, task)
+	case !slices.ContainsFunc(st.view.Groups[m.Group].Stations(), named(from)):
+	case m.Delay > 0 && st.awaitedMember(idx) != "":
+		idx.startupRepair.postpone(task)
+	case len(st.repairs.tasks) < maxRepairTasks:
 		st.repairs.tasks = append(st.repairs.tasks, task)
 	}
 }

@@ -24,6 +24,12 @@ type startupRepair struct {
 	member   bool
 	round    int      // how often it has begun again
 	compared []string // the stations whose frames are all on this station's disk; if it is no member, those that have said that they are restored
+
+	postponed []*repairTask // from former members, until all present ones are compared
+}
+
+func (r *startupRepair) postpone(task *repairTask) {
+	r.postponed = append(slices.DeleteFunc(r.postponed, func(o *repairTask) bool { return o.peer == task.peer }), task)
 }
 
 // Restored says which frames the station may be missing, or which member of a former group it waits for, or returns nil.
@@ -105,14 +111,12 @@ func (st *Store) votes(group city.StationID) bool { return st.Votes == nil || st
 
 // awaited names a station that may have frames which this one lacks. If this one has no seat in the group, it names a member that may lack some.
 func (st *Store) awaited(idx *seriesIndex) (string, bool) {
-	r, members := &idx.startupRepair, st.view.Groups[idx.series.Group].Members
+	r := &idx.startupRepair
 	if !r.due || !r.member && st.view.Nodes[st.self.Name()].Draining {
 		return "", false
 	}
-	for _, member := range members {
-		if member != st.self && !slices.Contains(r.compared, member.Name()) {
-			return member.Name(), true
-		}
+	if member := st.awaitedMember(idx); member != "" {
+		return member, true
 	}
 	for _, task := range st.repairs.tasks { // If all the members are new, only a former one has the frames.
 		if task.series == idx.series && !slices.Contains(r.compared, task.peer) {
@@ -120,6 +124,16 @@ func (st *Store) awaited(idx *seriesIndex) (string, bool) {
 		}
 	}
 	return "", false
+}
+
+// awaitedMember names a member that has yet to be compared, or is empty.
+func (st *Store) awaitedMember(idx *seriesIndex) string {
+	for _, member := range st.view.Groups[idx.series.Group].Members {
+		if r := &idx.startupRepair; r.due && member != st.self && !slices.Contains(r.compared, member.Name()) {
+			return member.Name()
+		}
+	}
+	return ""
 }
 
 // CompareAgain has the station wait for the other members anew, since it may have missed the last seconds of an epoch that is now closed.
@@ -165,7 +179,9 @@ func (st *Store) whenSynced(then func()) {
 
 func (st *Store) stopAwaiting(idx *seriesIndex, peer string) {
 	if r := &idx.startupRepair; r.due && !slices.Contains(r.compared, peer) {
-		r.compared = append(r.compared, peer)
+		if r.compared = append(r.compared, peer); st.awaitedMember(idx) == "" {
+			st.repairs.tasks, r.postponed = append(st.repairs.tasks, r.postponed...), nil
+		}
 		_, r.due = st.awaited(idx)
 	}
 }

@@ -152,7 +152,7 @@ func (c *coordinator) step() {
 func (c *coordinator) commit(group int, rows []epoch.Epoch) {
 	same := func(a, b epoch.Epoch) bool {
 		return a.First == b.First && a.End == b.End && a.Ending == b.Ending && a.Frozen == b.Frozen && a.Fenced == b.Fenced &&
-			a.Copy == b.Copy && a.Record == b.Record && a.Closed == b.Closed
+			a.Copy == b.Copy && a.Record == b.Record && a.Closed == b.Closed && a.Newest == b.Newest && slices.Equal(a.Witnesses, b.Witnesses)
 	}
 	if slices.EqualFunc(rows, c.rows[group], same) {
 		return
@@ -184,7 +184,11 @@ func (c *coordinator) decide(group city.StationID, rows []epoch.Epoch, replies [
 		switch {
 		case e.Fenced:
 			e.Durable = w.history.stamps[e.ID]
-			_, c.waits[e.ID] = e.Close(replies, true)
+			if _, c.waits[e.ID] = e.Close(replies, true); e.Closed || c.waits[e.ID] == epoch.ForCopy {
+				e.Newest = epoch.Holder{}
+			} else {
+				e.Preserve(replies)
+			}
 		case stalled && reported && e.Frozen || w.chance(c.whims):
 			c.freeze(e)
 			e.Fenced = true
