@@ -5,7 +5,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Lost data
 
-- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **Open.**
+- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **A limit.**
 - [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md)
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)
@@ -93,7 +93,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Bins that could not be made again kept all later queries from theirs](hopeless-remakes-held-up-the-rest.md)
 - [A lost file of the archive was not written again, though stations still had its frames](lost-archive-files-were-never-written-again.md)
 - [Machines that were started in turn left a group's copies on one of them](machines-started-in-turn-left-copies-together.md)
-- [Disks that are replaced in turn lose the seconds that are in doubt](new-disks-are-healthy-beside-seconds-in-doubt.md) **Open.**
+- [Disks that are replaced in turn lose the seconds that are in doubt](new-disks-are-healthy-beside-seconds-in-doubt.md)
 - [A machine with a drained station was healthy while groups still had two members on another](nobody-waited-for-a-drained-stations-seats.md)
 - [An import dropped ordinary days and hours at its ends as strays](ordinary-days-dropped-as-strays.md)
 - [The Python sender lost much of a large feed that was a little late](python-could-not-keep-up-with-a-late-feed.md)
@@ -105,8 +105,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The archive's floor was taken for the user's `min_count`](the-floor-was-taken-for-the-users-min-count.md)
 - [While the archive was behind, its oldest minute was neither repaired nor handed off](the-oldest-unarchived-minute-was-never-copied.md)
 - [The hourly tidying removed imported rows that were in use](tidying-removed-imported-rows.md)
-- [Banning two of a group's members at once leaves its last seconds in doubt](two-bans-leave-seconds-in-doubt.md) **Open.**
-- [Seconds stay in doubt if two members die for good](two-deaths-leave-seconds-in-doubt.md) **Open.**
+- [Banning two of a group's members at once leaves its last seconds in doubt](two-bans-leave-seconds-in-doubt.md)
+- [Seconds stay in doubt if two members die for good](two-deaths-leave-seconds-in-doubt.md) **A limit.**
 
 ## Wrong answer
 
@@ -391,9 +391,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A leader whose uplink was full lost its lead](a-full-uplink-deposed-its-leader.md)
 - [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md)
 - [After a reboot beside a dead member, saving resumed in 18 to 20 s and not in 15](a-reboot-delayed-a-successor.md)
-- [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **Open.**
 - [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md)
 - [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md)
+- [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **A limit.**
 - [Draining all of a group's stations made answers late or incomplete](a-drain-made-answers-late.md)
 - [A slot transfer that the plan dropped at once made an answer a second late](a-dropped-destination-delayed-an-answer.md)
 - [A flood of JSON made answers late or `incomplete`](a-flood-of-json-delays-answers.md)
@@ -470,7 +470,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A proxy's 404 ended a subscription as if its queries were deleted](a-proxy-ended-a-subscription.md)
 - [A query that was deleted, replaced or relabelled left windows with neither an answer nor a gap](a-query-left-its-stream-without-a-gap.md)
 - [A query that matched a selector again repeated windows](a-query-that-matched-again-repeated-windows.md)
-- [A second that is not in doubt can wait for a dead pair](a-recorded-second-waits-for-a-dead-pair.md) **Open.**
+- [A second that is not in doubt can wait for a dead pair](a-recorded-second-waits-for-a-dead-pair.md)
 - [A plain restart had its groups read their logs back, and shed live readings](a-restart-read-every-log-back.md)
 - [A station that returned took the lead before it had the arrivals](a-returning-home-led-without-the-arrivals.md)
 - [A rule and a change of its query both passed](a-rule-and-a-change-both-passed.md)

@@ -6,6 +6,9 @@
 
 **Cause.** No recorded digest covers a later grace's frame, or one from before 0.8.0. If the members lack it, a former member is believed until it is banned.
 
-**Why it is open.** To refuse it would lose an honest station's last copies. Not tried: to make later frames again from the arrivals, which are chained, but are kept for less long.
+**Mended in part.** A former member could also get ahead of the present ones with a later frame that they did have, at a new or emptied member. That now compares its later frames with every other member's first,
+and takes a former member's unasked copies only of the last 10 s. `TestAFormerMembersLaterFrameIsTakenOnlyIfNoMemberHasOne` shows the first of these.
+
+**Why it is open.** To refuse a frame that no member has would lose an honest station's last copies. Not tried: to make later frames again from the arrivals, which are chained, but are kept for less long; or to put each later frame's digest in a following second's.
 
 **Test.** `TestAFormerMemberCannotForgeAFrameWithoutAChainThatNoMemberHas` in internal/station/framestore is expected to fail. Its frame is from before an upgrade.

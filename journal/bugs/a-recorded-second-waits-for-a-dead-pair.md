@@ -1,14 +1,18 @@
 # A second that is not in doubt can wait for a dead pair
 
-**Open.** Windows are `incomplete`, and the status does not say so. No count is wrong.
+Fixed. Windows were `incomplete`, and the status did not say so. No count was wrong.
 
 **Who found it.** The simulation, in one seed of 270, once it [excused only the seconds in doubt](the-checks-excused-too-much.md).
 
-**How it showed.** A group's writer and backup were lost for good. The second before its seconds in doubt stayed `incomplete` as well, though `gridline status` counts only from the record on.
-The two new members also reported the five seconds before it as missing, which the spare had. That was not traced.
+**How it showed.** A group's writer and backup were lost for good. The second before its seconds in doubt stayed `incomplete` as well, though `gridline status` counted only from the record on.
+The two new members also reported earlier seconds as missing, which the spare had.
 
-**Cause.** Every fifth second is recorded once the pair's heartbeats report its seal. The spare is sent the frame in the writer's next round. With one commit a second that was 750 ms after the seal, and 260 ms after the heartbeats. A pair that dies in between has the only copies.
+**Cause.** Every fifth second was recorded once the pair's heartbeats reported its seal. The spare is sent the frame in the writer's next round, up to 750 ms later. A pair that died in between had the only copies.
+Without that second's digest, no earlier one leads to the record, so none of the epoch's frames could be proved.
 
-**Why it is open.** No fix was tried. The second itself was on [only two disks](two-lost-disks-lose-readings.md). But the status could count from the spare's newest frame, or the record wait for a spare that is up.
+**Fix.** A writer reports a link only once it has sent the frame. A spare that is cut off can still miss it, so the status counts from the witnesses' newest frame if that is older than the record.
+That spare serves its frames, but others do not copy them on its word alone: a thief could then change recorded frames.
 
-**Test.** `TestOnlySecondsInDoubtWaitForADeadPair` in internal/lab/sim is expected to fail.
+**Cost.** The record can be a heartbeat later.
+
+**Test.** `TestOnlySecondsInDoubtWaitForADeadPair` in internal/lab/sim.

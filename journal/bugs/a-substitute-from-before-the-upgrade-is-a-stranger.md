@@ -1,6 +1,6 @@
 # Frames are not copied from a substitute that left its group before the upgrade
 
-**Open.** Late answers.
+A limit. Late answers.
 
 **How it showed.** In an independent review of [the rule that archives copy only from former members](stolen-station-among-stations.md), and then in a test.
 If a cluster is stopped for the upgrade before any member has copied such a station's frames, windows that need them are `incomplete`. The frames stay on its disk, and its drain waits until they expire.
@@ -26,5 +26,7 @@ Only the operator can know better, and can [copy the files to a member](../../do
 
 **Now a limit.** Such frames expire one retention after an upgrade from 0.3.0. [What became of the earlier tests](../ported-tests.md).
 
-**Open again, for small cities.** The stored bytes of an old row do show whether it was signed, so the upgrade again believes the watchers of one that was not (`TestTheWatchersOfARowFromBeforeRowsWereSignedMayHaveItsFrames` in internal/upgrade).
-For rows without watchers, `TestFramesAreCopiedFromASubstituteThatLeftBeforeRowsNamedFormerMembers` is expected to fail.
+**Fixed again, for large cities.** The stored bytes of an old row do show whether it was signed, so the upgrade again believes the watchers of one that was not (`TestTheWatchersOfARowFromBeforeRowsWereSignedMayHaveItsFrames` in internal/upgrade).
+
+**A limit in small ones,** by the two runs above. To believe every station there was considered, and would break the promise that a stolen one cannot alter other groups.
+`TestASubstituteThatNoRowNamesKeepsItsFramesUntilAnOperatorCopiesThem` in internal/station/framestore shows that the frames are kept, that the drain waits, and that the operator's copy works.

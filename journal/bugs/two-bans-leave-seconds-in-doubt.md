@@ -1,12 +1,15 @@
 # Banning two of a group's members at once leaves its last seconds in doubt
 
-**Open.** Lost data. No count is wrong.
+Fixed. Lost data. No count was wrong.
 
 **How it showed.** An independent test of the operator's tools banned a group's backup and then its writer. 16 s with saved readings stayed `incomplete`.
 
-**Cause.** Only the pair has the open seconds, and the spare has the sealed ones since the record only on the writer's word. With both banned, nobody who is believed can say what was saved.
+**Cause.** Only the pair has the open seconds. The second ban took effect before the close that the first had begun could copy them.
 
-**Why it is open.** A ban [counts as a lost disk](forgetting-a-station-left-seconds-in-doubt.md), and this is [two](two-lost-disks-lose-readings.md). To ask the second station before its ban counts would let a thief choose those seconds.
-Not tried: to record the frames that the spare has, which would leave only the open seconds. A second ban after the first epoch is closed loses nothing.
+**Fix.** The leader postpones a ban while an epoch of that station has another banned member and is not closed. It replies only once the ban counts.
+A thief can choose those seconds meanwhile, but it could as well if the operator had typed more slowly. It cannot hold the ban off for more than 8 s after the one before, and a tick.
+If it stalls the close so long, that is [two lost disks](two-deaths-leave-seconds-in-doubt.md).
 
-**Test.** `TestBanningTwoOfAGroupsMembersLeavesNoSecondInDoubt` in internal/station is expected to fail.
+**Cost.** Such a ban usually takes until the leader's next tick, which is up to a second.
+
+**Test.** `TestBanningTwoOfAGroupsMembersLeavesNoSecondInDoubt` and `TestAStationThatStallsTheCloseIsBannedAllTheSame` in internal/station.
