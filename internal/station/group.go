@@ -41,7 +41,7 @@ type group struct {
 	lacking      []string                                // the stations that have replied without them
 
 	finished  map[uint32]extent // by epoch: how it stood when the station had synced all that it could make of it
-	finishing bool            // some more are being synced
+	finishing bool              // some more are being synced
 
 	logCopies
 	laterFrames

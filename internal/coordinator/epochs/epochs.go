@@ -57,7 +57,7 @@ type Manager struct {
 	ticks       int
 	ceilingsDue time.Duration
 	bannedAt    time.Duration // when a ban last changed
-	seating     *seating // of this tick, once it is needed
+	seating     *seating      // of this tick, once it is needed
 }
 
 // NewManager returns the manager of a term that begins with some committed progress. It follows later changes of that.
