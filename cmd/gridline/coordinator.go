@@ -73,6 +73,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.FitMemory()
 	process.LimitGarbage(100)
 	backend, err := c.backend(p)
 	if err != nil {

@@ -27,7 +27,7 @@ func (c *Command) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.FitMemory()
+	memory := p.FitMemory()
 	folder, err := disk.OS(c.Dir)
 	if err != nil {
 		return err
@@ -43,6 +43,7 @@ func (c *Command) Run(ctx context.Context) error {
 	}
 	senders = ingest.New(p.Do, logic)
 	senders.Log = p.Log
+	senders.FitMemory(memory)
 	senders.Mount(p.Mux)
 	if c.MQTT != "" {
 		listener, err := p.ListenForClients("--mqtt", c.MQTT)

@@ -25,8 +25,12 @@ func (p *Process) LimitMemory(megabytes int) int {
 	return limit
 }
 
-// FitMemory is LimitMemory for a station, which is told no limit, and may use all that there is.
-func (p *Process) FitMemory() { p.fitMemory(min(availableMemory(), fitResourceLimits())) }
+// FitMemory is LimitMemory for a station or a coordinator, which is told no limit, and may use all that there is.
+func (p *Process) FitMemory() int {
+	available := min(availableMemory(), fitResourceLimits())
+	p.fitMemory(available)
+	return available
+}
 
 func (p *Process) fitMemory(available int) {
 	collectWithin(available)
@@ -41,10 +45,10 @@ func collectWithin(limit int) {
 // availableMemory is that of the control group, or of the whole machine.
 func availableMemory() int { return min(cgroup.Memory(), 2*systemMemoryLimit()) }
 
-// connectionMemory is what a node that is told no limit gives to connections. The least leaves room for one from each of 5,000 vehicles.
+// connectionMemory is what a node that is told no limit gives to connections.
 func connectionMemory(available int) int {
-	const least, most = 512 << 20, 6400 << 20
-	return max(least, min(available/2, most))
+	const most = 6400 << 20
+	return min(available/2, most)
 }
 
 // EarlyCollector returns a function to call once a second, at a moment when nothing waits for the process.

@@ -180,7 +180,7 @@ func (s *Server) countBuffers(c *conn) {
 
 // limitBuffers takes the buffers of the connections that have gone longest without completing a message. One that needs its buffers is ended.
 func (s *Server) limitBuffers() {
-	for s.buffered > maxBufferedBytes && len(s.buffering) > 0 {
+	for s.buffered > s.mostBuffered && len(s.buffering) > 0 {
 		c := slices.MinFunc(slices.Collect(maps.Keys(s.buffering)), func(a, b *conn) int { return cmp.Compare(a.heardAt, b.heardAt) })
 		if len(c.in)+len(c.out)+c.writing <= minReadBytes {
 			c.in, c.replies, c.out = slices.Clone(c.in), nil, slices.Clone(c.out)

@@ -64,7 +64,8 @@ type Server struct {
 	decoding   *semaphore.Weighted // large bodies
 	waiting    shares              // the weight of the offers that wait for their statuses
 
-	maxHoldUp time.Duration // how long an MQTT message may keep the acks of later ones waiting
+	mostBuffered int           // bytes; see maxBufferedBytes
+	maxHoldUp    time.Duration // how long an MQTT message may keep the acks of later ones waiting
 
 	// Senders repeat their mistakes, so each kind is logged once a minute.
 	acceptLog, bridgeLog, invalidLog rate.Sometimes
@@ -79,20 +80,32 @@ type Server struct {
 
 // New returns a server that reaches the station's logic through do.
 func New(do func(func(node.Now)), station Station) *Server {
-	return &Server{
+	s := &Server{
 		Log:         slog.Default(),
 		do:          do,
 		station:     station,
-		bodies:      semaphore.NewWeighted(maxBodiesBytes),
-		bodyShares:  shares{limit: maxBodiesBytes},
-		decoding:    semaphore.NewWeighted(int64(min(runtime.NumCPU(), mostDecoding))),
-		waiting:     shares{limit: maxWaiting},
 		maxHoldUp:   maxHoldUp,
 		acceptLog:   rate.Sometimes{Interval: time.Minute},
 		bridgeLog:   rate.Sometimes{Interval: time.Minute},
 		invalidLog:  rate.Sometimes{Interval: time.Minute},
 		connections: connections{timed: map[*conn]bool{}, ticking: map[*conn]bool{}, buffering: map[*conn]bool{}},
 	}
+	s.FitMemory(fullMemory)
+	return s
+}
+
+// fullMemory is what a station needs for all of maxBodiesBytes, maxBufferedBytes, maxWaiting and mostDecoding.
+const fullMemory = 1 << 30
+
+// FitMemory shrinks the server's allowances in proportion, for a station of so many bytes. It must be called before the server is used.
+// There is always room for the largest request.
+func (s *Server) FitMemory(bytes int) {
+	part := func(full int) int { return full * min(bytes, fullMemory) / fullMemory }
+	s.bodyShares.limit = max(part(maxBodiesBytes), 2*MaxBodyBytes)
+	s.bodies = semaphore.NewWeighted(int64(s.bodyShares.limit))
+	s.decoding = semaphore.NewWeighted(int64(max(1, min(runtime.NumCPU(), part(mostDecoding)))))
+	s.waiting.limit = max(part(maxWaiting), maxWaiting/3)
+	s.mostBuffered = part(maxBufferedBytes)
 }
 
 // Mount adds the server's routes.

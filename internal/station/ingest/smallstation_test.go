@@ -1,0 +1,33 @@
+package ingest
+
+import (
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/internal/lab/known"
+)
+
+func TestASmallStationHoldsFewerBodies(t *testing.T) {
+	s := newStation()
+	s.FitMemory(fullMemory / 2)
+	s.bodies.TryAcquire(maxBodiesBytes / 2)
+	if w := s.request(strings.NewReader(body(goodJSON))); w.Code != http.StatusServiceUnavailable {
+		t.Errorf("%d %s", w.Code, w.Body)
+	}
+}
+
+func TestOneBodyFitsBesideATinyStationsConnections(t *testing.T) {
+	known.Bug(t, "small-nodes-can-run-out-of-memory")
+	const memory = 96 << 20
+	s, empties := newStation(), `{"readings": [{}`+strings.Repeat(",{}", 1<<18-1)+"]}"
+	s.FitMemory(memory)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	s.request(strings.NewReader(empties))
+	runtime.ReadMemStats(&after)
+	if grown, left := int(after.HeapSys-before.HeapSys), memory/2-s.bodyShares.limit; grown > left {
+		t.Errorf("decoding took %d MiB, and connections and bodies leave %d", grown>>20, left>>20)
+	}
+}
