@@ -8,6 +8,8 @@
 
 **Fix.** `compileWithinLimits` reserves for each query that it makes, for all its callers. `register` measures every decoded body and reserves that before the next is decoded, and an import reserves its bins. Small amounts add up. A collection that would not fit alone gets 413. Six tokens' collections now peak at 306 MB, and their imports at 564 MB.
 
+An import whose bins were two million zeros then still killed a gateway of 700 MB while it was decoded, since only objects counted against the limit on values. Such items are now refused first, and nulls count (`TestNoBinsAreMadeOfMillionsOfOtherValues`).
+
 Stopping at the token's `query_cost` was not built: it would mend only this route, and not for a token with a higher limit.
 
 **Cost.** Large requests at the same time get 429 sooner.

@@ -24,13 +24,14 @@ type bodyInTurn struct {
 
 	marks              string // each of these characters begins a value that takes memory to decode
 	values, mostValues int    // mostValues is 0 for no limit
+	ofNull             int    // how many letters of null have just been read
 }
 
 // valueBytes is about what one value of a malformed body takes, since the validator keeps an error for each.
 const valueBytes = 300
 
 // limitValues refuses the body as too large once it has more values than could be decoded in some memory.
-// One that is not checked against the schema is decoded straight into its type, where only objects are large.
+// One that is not checked against the schema is decoded straight into its type, where only objects are large, and nulls in their place.
 func (b *bodyInTurn) limitValues(memory int, checked bool) {
 	if b.marks, b.mostValues = "{", memory/valueBytes; checked {
 		b.marks = "{[,"
@@ -65,6 +66,9 @@ func (b *bodyInTurn) Read(to []byte) (int, error) {
 	for _, mark := range []byte(b.marks) {
 		b.values += bytes.Count(to[:n], []byte{mark})
 	}
+	if b.marks == "{" {
+		b.countNulls(to[:n])
+	}
 	if b.mostValues > 0 && b.values > b.mostValues {
 		return 0, &http.MaxBytesError{Limit: int64(b.read)}
 	}
@@ -74,6 +78,17 @@ func (b *bodyInTurn) Read(to []byte) (int, error) {
 		b.hasTurn = true
 	}
 	return n, err
+}
+
+func (b *bodyInTurn) countNulls(text []byte) {
+	const null = "null"
+	for _, c := range text {
+		if c != null[b.ofNull] {
+			b.ofNull = 0
+		} else if b.ofNull++; b.ofNull == len(null) {
+			b.values, b.ofNull = b.values+1, 0
+		}
+	}
 }
 
 // decoded ends the body's turn, and gives back its quota. It may be called again.

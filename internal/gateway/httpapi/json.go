@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"reflect"
@@ -54,6 +55,10 @@ func unmarshal(text []byte, v any) error {
 	switch v.(type) {
 	case *api.Note, *api.Batch: // which are megabytes of base64, and come only from the command
 		return jsonv2.Unmarshal(text, v)
+	case *api.Import, *api.ManifestRequest:
+		if err := checkItemsAreObjects(text); err != nil {
+			return err
+		}
 	}
 	if _, loose := v.(*any); loose { // as a body is decoded first, to be held to its schema
 		if _, err := jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowInvalidUTF8(true)).ReadValue(); errors.Is(err, jsontext.ErrDuplicateName) {
@@ -65,6 +70,16 @@ func unmarshal(text []byte, v any) error {
 		err = json.Unmarshal(withPlainIntegers(text), v)
 	}
 	return err
+}
+
+// checkItemsAreObjects is for an import, which no schema has checked. json.Unmarshal would make a whole bin of each 0 before it refused any.
+func checkItemsAreObjects(text []byte) error {
+	var shape struct{ Queries []struct{ Bins []struct{} } }
+	err := jsonv2.Unmarshal(text, &shape, jsonv2.MatchCaseInsensitiveNames(true), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	if wrong, ok := errors.AsType[*jsonv2.SemanticError](err); ok {
+		return fmt.Errorf("%.100q is of the wrong type: queries and bins are arrays of objects", wrong.JSONPointer)
+	}
+	return nil // json.Unmarshal finds bad syntax before it makes anything
 }
 
 // withPlainIntegers rewrites numbers such as 5.0 and 5e0 as 5 in well-formed JSON.

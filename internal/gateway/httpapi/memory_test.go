@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -66,4 +67,17 @@ func TestTheRootHasAShareOfItsOwnAndWaitsForIt(t *testing.T) {
 		time.AfterFunc(time.Second, first.release)
 		grow(second, time.Second)
 	})
+}
+
+func TestNoBinsAreMadeOfMillionsOfOtherValues(t *testing.T) {
+	t.Parallel()
+	var decoded api.Import
+	if err := unmarshal([]byte(`{"queries": [{"BINS": [0, 0, 0]}]}`), &decoded); err == nil || decoded.Queries != nil {
+		t.Errorf("zeros give %+v, %v", decoded, err)
+	}
+	status, _, goOn := withFullShare(t, false)
+	defer goOn()
+	if got := status("POST", "/v1/history/import", `{"queries": [{"bins": [`+strings.Repeat("null,", 5000)+`null]}]}`); got != http.StatusRequestEntityTooLarge {
+		t.Errorf("nulls give %d", got)
+	}
 }
