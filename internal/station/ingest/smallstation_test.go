@@ -27,7 +27,7 @@ func TestOneBodyFitsBesideATinyStationsConnections(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	s.request(strings.NewReader(empties))
 	runtime.ReadMemStats(&after)
-	if grown, left := int(after.HeapSys-before.HeapSys), memory/2-s.bodyShares.limit; grown > left {
-		t.Errorf("decoding took %d MiB, and connections and bodies leave %d", grown>>20, left>>20)
+	if grown, left := int(after.TotalAlloc-before.TotalAlloc), memory/2-s.bodyShares.limit; grown > left {
+		t.Errorf("decoding allocated %d MiB, and connections and bodies leave %d", grown>>20, left>>20)
 	}
 }
