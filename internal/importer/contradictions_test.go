@@ -96,3 +96,46 @@ func TestANewVehicleDoesNotRepairABinOfWhichEveryRowWasUnreadable(t *testing.T) 
 	c.run(nil, fileOf(bus), rowsOf(2, 300, 600, always("0.01,0.01,,0")))
 	c.take(additional, bus, drive(3, 300, 600, 5)).want(t, map[string]string{"all": "30 30@0.50"})
 }
+
+func TestVehiclesThatReportSeldomDoNotHideTheWrongUnitOfOthers(t *testing.T) {
+	for _, speed := range []string{"17.9,180", "6.9,180"} {
+		file := rowsOf(1, 0, 600, southward(speed))
+		for second := 0; second < 9000; second += 90 {
+			file += fmt.Sprintf("2,%d,%s,bus\n", midnight.UnixMilli()+1000*int64(second), southward(speed)(second))
+		}
+		run(t, file).wantRefusal("--speed-unit")
+	}
+}
+
+func TestARefusalNamesEveryPauseThatCoversWouldMakeEmpty(t *testing.T) {
+	var rows []row
+	for hour := range 30 * 24 {
+		if day := hour / 24; !(day == 1 && hour%24 < 8 || day == 10 || day == 11 || day == 20 && hour%24 < 9) {
+			rows = append(rows, row{1, (hour - 30*24) * 3600, 5})
+		}
+	}
+	at := func(day, hour int) string {
+		return "to " + midnight.Add(time.Duration((day-30)*24+hour)*time.Hour).Format(time.DateTime)
+	}
+	run(t, fileOf(rows)).wantRefusal(at(1, 8), at(12, 0), at(20, 9))
+}
+
+func TestAFleetWithAnOutageIsAddedWithoutTouchingThatTime(t *testing.T) {
+	c := newCluster(t)
+	c.take(nil, drive(2, 0, 3600, 5))
+	bins := c.take(additional, drive(1, -24*3600, 0, 5), drive(1, 20*3600, 44*3600, 5)).bins("all")
+	if len(bins) != 2*288+12 {
+		t.Errorf("two days of one fleet and an hour of another cover %d bins", len(bins))
+	}
+}
+
+func TestAnAddedFleetsRepairedFileClearsItsUnreadableRows(t *testing.T) {
+	for name, repaired := range map[string][]row{"with the same speeds": drive(2, 0, 600, 5), "with others": drive(2, 0, 600, 6)} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.take(nil, drive(1, 0, 600, 5))
+			c.run(additional, fileOf(drive(2, 0, 600, 5), drive(3, 0, 300, 5)), rowsOf(3, 300, 600, always("0.01,0.01,,0")))
+			c.take(additional, repaired, drive(3, 0, 600, 5)).want(t, map[string]string{"all": "90 90"})
+		})
+	}
+}

@@ -114,7 +114,9 @@ func (t *target) match(ctx context.Context, b *bin, m *api.Manifest) (c comparis
 		// A part whose rows were all unreadable has no fingerprints, so only the rest of its import shows whose it is.
 		anothers := len(old) == 0 && kin != sameVehicles && (part.Unreadable == nil || *part.Unreadable > 0)
 		// Further files that have a part's readings, and not its unreadable rows, may be only some of those that it came from.
-		lacksUnreadable := t.Additional && (len(old) > 0 || len(own) == 0) && b.unreadableRows() < unreadableRows(m, i)
+		// But they are those files mended if they correct it, or have a reading for each such row and are otherwise like its import.
+		mended := len(different) > 0 || !t.unlike[part.Import] && len(own)+b.unreadableRows() == len(old)+unreadableRows(m, i)
+		lacksUnreadable := t.Additional && !mended && (len(old) > 0 || len(own) == 0) && b.unreadableRows() < unreadableRows(m, i)
 		if c.same += len(old) - len(different); len(lacked) == 0 && !anothers && !lacksUnreadable {
 			c.corrected += len(different)
 			continue
@@ -153,8 +155,9 @@ type overlap struct {
 	inSameBins    int
 	lacked        int // readings from between the files' first and last
 	firstLackedMS int64
-	overUnread    int // readings of the files in bins where it had only unreadable rows
-	unreadBins    int // those bins, unless its rows are known to be far fewer
+	overUnread    int  // readings of the files in bins where it had only unreadable rows
+	unreadBins    int  // those bins, unless its rows are known to be far fewer
+	unlike        bool // in some bin the files lack its readings, or have more than it had rows
 
 	shared, inPlace int     // reports that both have; and those of them whose positions have the same hash
 	sharedByChance  float64 // how many of those are to be expected of other vehicles
@@ -214,6 +217,7 @@ func (t *target) checkEarlier(ctx context.Context, starts []int64) error {
 			return err
 		}
 		t.kinships[id] = cmp.Or(t.kinships[id], o.kinship())
+		t.unlike[id] = t.unlike[id] || o.unlike
 	}
 	t.kinships[t.id] = sameVehicles // A batch may be sent again.
 	return nil
@@ -252,6 +256,7 @@ func (t *target) addOverlaps(ctx context.Context, overlaps map[uint64]*overlap, 
 					o.unreadBins++
 				}
 			}
+			o.unlike = o.unlike || len(c.lacked[i]) > 0 || len(b.fingerprints) > len(old)+unreadableRows(&m, i)
 			o.shared += len(old) - len(old.without(b.fingerprints, sameReport))
 			o.sharedByChance += float64(len(old)*len(b.fingerprints)) / float64(t.binMS/1000<<(sameSecond-sameReport))
 			o.inPlace += len(old) - len(old.without(b.fingerprints, samePosition))

@@ -32,9 +32,19 @@ type evidence struct {
 	elsewhere, standingRepeats, movingRepeats int
 
 	drives, northward int
-	// The drives that can be judged, and those of them whose speeds are far above or below their pace.
-	judged, tooFast, tooSlow int
-	jumps                    int // steps that no vehicle makes, which put the positions in doubt rather than the speeds
+	short, all        paces // Bends and stops hide most wrong units in a long drive, so the short ones are also judged by themselves.
+	jumps             int   // steps that no vehicle makes, which put the positions in doubt rather than the speeds
+}
+
+// paces counts drives, and those of them whose speeds are far above or below their pace.
+type paces struct{ judged, tooFast, tooSlow int }
+
+func (p *paces) add(statedMetres, metres, far float64) {
+	if p.judged++; statedMetres > far*metres {
+		p.tooFast++
+	} else if far*statedMetres < metres {
+		p.tooSlow++
+	}
 }
 
 func byVehicleAndTime(a, b reading.Reading) int {
@@ -79,16 +89,14 @@ func (e *evidence) addStep(from, to *reading.Reading) {
 	if !moving {
 		return
 	}
-	far := 1.4 // a mile is 1.6 km
+	const far, veryFar = 1.4, 3 // A mile is 1.6 km, and a metre a second is 3.6 km/h.
+	stated := (float64(from.Speed) + float64(to.Speed)) / 2 / 100 * seconds
 	if seconds > shortSeconds {
-		far = 3 // Bends and stops leave only the 3.6 between km/h and m/s to be seen.
+		e.all.add(stated, metres, veryFar)
+		return
 	}
-	e.judged++
-	if stated := (float64(from.Speed) + float64(to.Speed)) / 2 / 100 * seconds; stated > far*metres {
-		e.tooFast++
-	} else if far*stated < metres {
-		e.tooSlow++
-	}
+	e.short.add(stated, metres, far)
+	e.all.add(stated, metres, far)
 }
 
 // travel reports whether the vehicles of some sorted rows get anywhere. The position of one that is parked can wander as fast as it would drive, but not far.
@@ -134,13 +142,17 @@ func (e *evidence) oftenElsewhere() bool { return 10*e.elsewhere >= e.rows }
 
 // checkUnit refuses speeds that are nearly all too high for the vehicles' ways, or too low.
 func (e *evidence) checkUnit() error {
-	wrong, how, steps := e.tooFast, "above", e.judged+e.jumps
-	if e.tooSlow > wrong {
-		wrong, how = e.tooSlow, "below"
+	return cmp.Or(e.short.checkUnit(e.jumps), e.all.checkUnit(e.jumps))
+}
+
+func (p paces) checkUnit(jumps int) error {
+	wrong, how, steps := p.tooFast, "above", p.judged+jumps
+	if p.tooSlow > wrong {
+		wrong, how = p.tooSlow, "below"
 	}
 	if wrong < track.TellingDrives || 4*wrong < 3*steps {
 		return nil
 	}
 	return fmt.Errorf("in %d of %d steps from one position to the next, the speeds are far %s the vehicle's pace, so their unit seems to be wrong: "+
-		"give the right --speed-unit, or --trust-speeds if they are right", wrong, e.judged, how)
+		"give the right --speed-unit, or --trust-speeds if they are right", wrong, p.judged, how)
 }

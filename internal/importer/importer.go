@@ -62,6 +62,7 @@ type Importer struct {
 	files map[string]*file // by path
 
 	kinships map[uint64]kinship // of the earlier imports, by their ids
+	unlike   map[uint64]bool    // those from which the files differ by more than unreadable rows
 
 	bodyFromMS, bodyLastMS int64 // the first and last bin that do not have only strays
 
@@ -76,7 +77,7 @@ func New(c *city.City, queries []api.Registered) (*Importer, error) {
 	oldestMS := oldestOf(now, c.HistoryDays, binMS)
 	im := &Importer{
 		city: c, binMS: binMS, oldestMS: oldestMS, oldestBinMS: oldestMS, endMS: now.Add(-5*time.Second).UnixMilli() / binMS * binMS,
-		spool: spool{most: mostInMemory}, bins: map[int64]*held{}, files: map[string]*file{}, kinships: map[uint64]kinship{},
+		spool: spool{most: mostInMemory}, bins: map[int64]*held{}, files: map[string]*file{}, kinships: map[uint64]kinship{}, unlike: map[uint64]bool{},
 		Zone: time.UTC, id: rand.Uint64(), first: math.MaxInt64, result: newResult(),
 	}
 	for i := range queries {

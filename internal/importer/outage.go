@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
-// checkPauses refuses a pause that would be imported as an empty road, though the files' other days have traffic in those hours.
-// It is given the bins to import.
-func (im *Importer) checkPauses(starts []int64) error {
+// withoutOutages looks for pauses that would be imported as empty roads, though the files' other days have traffic in those hours.
+// It is given the bins to import, and refuses them. But further readings cannot cover a period, so their pauses are left as they are.
+func (im *Importer) withoutOutages(starts []int64) ([]int64, error) {
 	const tellingHours = 3 // A Sunday's service may begin that much later.
 	busy := map[int64]bool{}
 	for _, start := range starts {
@@ -17,22 +18,27 @@ func (im *Importer) checkPauses(starts []int64) error {
 		}
 	}
 	usual, withRows := usualHours(busy), slices.Sorted(maps.Keys(im.bins))
+	left := slices.Clone(starts)
+	var pauses []string // also those that stay missing, since to cover them would make them empty
 	for i := 1; i < len(withRows) && !im.covers(); i++ {
 		from, to, unusual := withRows[i-1]+im.binMS, withRows[i], 0
-		if _, imported := slices.BinarySearch(starts, from); !imported {
-			continue
-		}
-		for hour := (from + hourMS - 1) / hourMS; hour < to/hourMS; hour++ {
+		first, imported := slices.BinarySearch(left, from)
+		for hour := (from + hourMS - 1) / hourMS; imported && hour < to/hourMS; hour++ {
 			if usual[hour%24] {
 				unusual++
 			}
 		}
-		if unusual > tellingHours {
-			return fmt.Errorf("nothing was imported: the files have no row from %s to %s, though their other days have traffic in those hours. "+
-				"If nothing ran then, give --covers with the whole period; if the rows are lost, import each side with a --covers of its own", im.show(from), im.show(to))
+		if !imported || unusual > tellingHours {
+			end, _ := slices.BinarySearch(left, to)
+			left, pauses = slices.Delete(left, first, end), append(pauses, fmt.Sprintf("from %s to %s", im.show(from), im.show(to)))
 		}
 	}
-	return nil
+	if len(left) == len(starts) || im.Additional {
+		return left, nil
+	}
+	return nil, fmt.Errorf("nothing was imported: the rows pause in hours in which the files' other days have traffic. There is none %s. "+
+		"Give --covers with each period of which the files have all the readings: its pauses are then empty roads, and its earlier imports are replaced. "+
+		"Or give --add, which leaves these pauses and other imports as they are", strings.Join(pauses, ", nor "))
 }
 
 // usualHours returns the hours of the day that have rows on at least two days, and lack them on one at most, or on too few for a day of the week.

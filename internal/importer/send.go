@@ -55,8 +55,8 @@ func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share fl
 	if err != nil {
 		return im.result, fmt.Errorf("nothing was imported: %w", err)
 	}
-	starts := im.starts()
-	if err := im.checkPauses(starts); err != nil {
+	starts, err := im.withoutOutages(im.starts())
+	if err != nil {
 		return im.result, err
 	}
 	for start, b := range im.bins {

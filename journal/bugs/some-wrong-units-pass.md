@@ -8,8 +8,8 @@ Fixed in part. **Open** for units that differ by little, and vehicles that seldo
 
 **Cause.** [The check](import-believed-a-wrong-unit.md) needs a factor of 1.4. It took only steps of up to a minute, since bends and stops make longer ones look slow, and counted steps to a repeated position against the evidence.
 
-**Fix.** A moving vehicle's step lasts until its position changes. Steps of up to two minutes count, if they are off by a factor of 3.
+**Fix.** A moving vehicle's step lasts until its position changes. Steps of up to two minutes count, if they are off by a factor of 3. The short steps are still judged by themselves too: an independent test found that the long ones outvoted them, so that km/h passed for mph.
 
 **What is left.** Noise in the positions lengthens a way by more than a knot differs from a mile an hour, and bends and stops shorten a long step by more than a mile differs from a kilometre. So closer limits would refuse good files. Matching the positions to roads would give true distances, and has not been built.
 
-**Test.** `TestAWrongUnitShowsEvenIfVehiclesReportSeldom` and `TestAWrongUnitShowsEvenIfPositionsRepeat` in internal/importer. `TestKnotsAreNotTakenForMilesAnHour` is expected to fail.
+**Test.** `TestAWrongUnitShowsEvenIfVehiclesReportSeldom`, `TestVehiclesThatReportSeldomDoNotHideTheWrongUnitOfOthers` and `TestAWrongUnitShowsEvenIfPositionsRepeat` in internal/importer. `TestKnotsAreNotTakenForMilesAnHour` is expected to fail.
