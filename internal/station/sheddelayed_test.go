@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -63,5 +64,29 @@ func TestALaterFrameSaysWhatWasShedAndNotSavedAfterAll(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestWhatIsShedInOneGraceAndSavedInTheNextIsNotMissed(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "observed-can-be-far-too-low")
+	c := newCluster(t, 1, withLaterGraces)
+	c.Run(3 * sec)
+	c.runTo(100 * ms)
+	at, readings, sender := c.Second(), c.someReadings(100), c.members(0)[0]
+	c.Run(2 * sec)
+	sender.Do(func(now node.Now) { sender.Shed(now, readings) })
+	c.Run(10 * sec)
+	sender.offer(readings...)
+	c.Run(100 * sec)
+	var missed float64
+	for _, delay := range []reading.Second{3, 40} {
+		read := sender.frames.Read(wire.Series{Delay: delay}, at+delay, at+delay)
+		f := frame.Reopen(read.Run()[0])
+		missed += f.MissedIn(delay)
+		read.Finish()
+	}
+	if missed > 0 {
+		t.Errorf("all were saved, and the second's frames say that %v was missed", missed)
 	}
 }

@@ -217,8 +217,10 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [With later graces, an import beside archived time counted readings twice, or not at all](imports-beside-archived-time-were-miscounted.md)
 - [A missing daily file was an empty road if the clocks went forward that day](missing-short-day-was-an-empty-road.md)
 - [`observed` can be far too low](observed-can-be-far-too-low.md) **Open.**
+- [One dead station counts as many](one-dead-station-counts-as-many.md) **Open.**
 - [One fast car raised an alarm for missing data](one-fast-car-raised-an-alarm-for-missing-data.md)
-- [One car's stop passed for a jam](one-stop-passes-for-a-jam.md)
+- [One car's stop passes for a jam](one-stop-passes-for-a-jam.md) **Open.**
+- [A jam in a sparse feed never outlasts a hold time](a-sparse-feed-never-outlasts-a-hold-time.md) **Open.**
 - [A part of a Delta table was imported with its deleted rows](part-of-a-delta-table.md)
 - [Partial answers miscount the bins of later graces](partial-answers-miscount-bins.md)
 - [Python's days did not follow the clocks](pythons-days-did-not-follow-the-clocks.md)

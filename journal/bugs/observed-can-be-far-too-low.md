@@ -12,4 +12,4 @@ No node hears of those, so both runs get the same answers. The second may lack a
 **What is open.** Refusals are set against what their cell saved in the same second, and not in the whole window. That needs [a sum for each query in each second](../observed.md#measure-and-do-not-estimate), which was not built.
 And a reading that is shed in one grace still counts once the next has saved it. A later frame could give the share back. But shares of an outage and of shedding add up to more than 1, and a bin of history cuts that off, so to subtract would call an outage observed. It needs counts in place of shares.
 
-**Test.** `TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved` passes, and replaces a test that asked for the opposite. `TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved` is expected to fail.
+**Test.** `TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved` passes, and replaces a test that asked for the opposite. `TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved` and `TestWhatIsShedInOneGraceAndSavedInTheNextIsNotMissed` are expected to fail.

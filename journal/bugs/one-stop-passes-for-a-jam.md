@@ -1,4 +1,6 @@
-# One car's stop passed for a jam
+# One car's stop passes for a jam
+
+Fixed for an alert's hold time. **Open** for the ranking, and for two stops in one window.
 
 **Found by** an independent test of the page.
 
@@ -7,14 +9,13 @@
 **Cause.** The hold time counted windows, and a window of a minute keeps those readings for a minute. An answer did not say when its readings were taken.
 
 **Fix.** Mergers tell gateways when a window's readings begin and end, and the mean of the newest. A jam's hold time runs only as far as the newest reading, and in thin traffic that must be slow too.
-A slow window has the verdict `one_stop`, and no rank, if one vehicle could have sent it all, and it spans under 30 s or has been seen to flow since.
 
-**What was promised.** "From a `standing` of 0.9, the window is the worst jam, whatever its speeds", so that no jam hides behind the few who move. Each such window is still a breach, and is shown as a standstill.
-Two vehicles at once, or one that stays for 30 s or half of the window, rank first as before. The ranking's wording has gained one exception, which is the bug itself: it cannot both put one car's stop first and not.
+**Tried, and undone.** A slow window got no rank if one vehicle's short stop could explain it. An independent test showed that this hid real jams: eight buses that stood for good and reported once a minute had no rank, while their alert fired.
+It also broke the promise that standstills rank first. One stop is the last of them, but still comes before every street that moves.
 
-**Options.** A least count would hide the jams of a bus that reports twice a minute. Ranking such a street last, with its figure of 0, would leave it first on the dashboard.
+**What it needs.** Mergers know no vehicles, so one car's eleven readings look like those of eleven buses, and two stops like a bus that stays. Only stations could tell them apart. A least count would hide the jams of a sparse feed.
 
 **Cost.** Four to six bytes in each answer that is kept, on 14 for a street's. A jam fires with the first report after its hold time, so later by up to the feed's interval.
-Times go by a query's step, which is 10 s for streets, so a query that is refreshed every 30 s or less often still ranks one stop. A few vehicles that each report once look like one, and two stops within a window look like a bus that stays.
+A rule with a hold time needs a window that is at least as long as that interval, or it [never fires](a-sparse-feed-never-outlasts-a-hold-time.md).
 
-**Test.** `TestOneShortStopDoesNotOutlastAHoldTime`, `TestOneShortStopHasNoRank`. The mergers' tests check the times in every answer.
+**Test.** `TestOneShortStopDoesNotOutlastAHoldTime`, `TestAJamIsRankedHoweverSeldomItsVehiclesReport`. `TestOneShortStopDoesNotRankBeforeAQueue` and `TestTwoShortStopsDoNotOutlastAHoldTime` are expected to fail.

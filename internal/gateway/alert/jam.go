@@ -24,11 +24,14 @@ func (r *Rule) slowSpeed() (mps, share float64) {
 }
 
 // crawls reports whether a window that is weighed by distance would surely breach a rule for slow traffic if it were weighed by time,
-// and most of its readings are surely slow.
+// and most of its readings are surely slow. Those that stand are left out: short of a standstill, they may only wait at a light.
 func (r *Rule) crawls(a *api.Answer) bool {
 	_, below := r.limit()
 	slow, share := r.slowSpeed()
 	mean := r.window.MeanByTime.MPS() + meanRounding
+	if a.Standing != nil {
+		mean /= 1 - *a.Standing
+	}
 	slow -= speedRounding
 	return below && r.window.MeanByTime > 0 && mean < slow && mean*mostPace(a.Values, slow) < 1-max(share, 0.5)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/sketch"
@@ -88,6 +89,15 @@ func TestACrawlBesideAFreeLaneRaisesAnAlert(t *testing.T) {
 	}
 }
 
+func TestWaitingAtALightIsNoCrawl(t *testing.T) {
+	if got := lanes(0, 17, 3).firesAt(anyJam, 30); got != 0 {
+		t.Errorf("with no standstill, and all that move at the limit, it fires at %d s", got)
+	}
+	if got := lanes(0, 6, 0).and(lanes(crawl, 12, 2)).firesAt(anyJam, 30); got != 31 {
+		t.Errorf("a queue of which some stand and more crawl fires at %d s", got)
+	}
+}
+
 func TestNoWindowCrawlsUnlessMostOfItsReadingsAreSlow(t *testing.T) {
 	random, crawls := rand.New(rand.NewPCG(1, 2)), 0
 	for range 20_000 {
@@ -128,6 +138,21 @@ func TestOneShortStopDoesNotOutlastAHoldTime(t *testing.T) {
 				t.Errorf("%s at %v m/s fires at %d s, want %d", name, speed.MPS(), got, c.want)
 			}
 		}
+	}
+}
+
+func TestTwoShortStopsDoNotOutlastAHoldTime(t *testing.T) {
+	known.Bug(t, "one-stop-passes-for-a-jam")
+	stops := while(func(s int) bool { return s < 5 || 40 <= s && s < 45 }, 0)
+	if got := stops.firesAt(anyJam, 30); got != 0 {
+		t.Errorf("two stops of 5 s fire at %d s", got)
+	}
+}
+
+func TestABusThatReportsLessOftenThanTheWindowOutlastsAHoldTime(t *testing.T) {
+	known.Bug(t, "a-sparse-feed-never-outlasts-a-hold-time")
+	if while(func(s int) bool { return s%120 == 0 }, 0).firesAt(anyJam, 30) == 0 {
+		t.Error("it has stood for five minutes, and nothing fires")
 	}
 }
 

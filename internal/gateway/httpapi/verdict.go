@@ -19,7 +19,6 @@ const (
 	moving     = "moving"
 	noTraffic  = "no_traffic"
 
-	oneStop    = "one_stop"
 	mixed      = "mixed"
 	stale      = "stale"
 	unobserved = "unobserved"
@@ -31,10 +30,6 @@ const (
 	staleAfterMS = 10_000
 	// A period of history has rush hours and nights, so a verdict needs all of it, but for a restart or two.
 	wholePeriod = 0.999
-	// One vehicle that is held up for this many seconds, or for half of the window, shows a jam.
-	longestStopS = 30
-	// Traffic at this share of the limit is not held up.
-	flowingShare = 0.5
 )
 
 // judgeLatest gives the verdict on a query's newest answer, in a cluster that began at firstMS.
@@ -46,19 +41,7 @@ func judgeLatest(q *gateway.Query, a *api.Answer, flow answer.Flow, firstMS, now
 	if a.Count > 0 && a.StartMS < firstMS { // The readings are of the time since, and only that can lack any.
 		least *= float64(a.EndMS-firstMS) / float64(a.EndMS-a.StartMS)
 	}
-	v := judge(q, a, flow, least)
-	if v.ranked && v.shareOfLimit < flowingShare && isOneStop(q, a.Count, flow) {
-		return verdict{traffic: oneStop}
-	}
-	return v
-}
-
-// isOneStop reports whether a slow window shows no more than one vehicle that was held up briefly, as at a light.
-// Few readings do not show that by themselves, since a bus in a jam may report only twice a minute.
-func isOneStop(q *gateway.Query, count uint64, flow answer.Flow) bool {
-	brief := min(longestStopS, q.Window/2)
-	flowsAgain := q.LimitMPS > 0 && flow.Newest.MPS() >= flowingShare*q.LimitMPS
-	return flow.Thin(q.Window, count) && count < uint64(brief) && (flow.Span(q.Window) < brief || flowsAgain)
+	return judge(q, a, flow, least)
 }
 
 func judge(q *gateway.Query, a *api.Answer, flow answer.Flow, leastObserved float64) verdict {

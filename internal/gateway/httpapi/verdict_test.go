@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -18,28 +19,28 @@ func TestACrawlBesideAFreeLaneRanksByItsMeanOverTime(t *testing.T) {
 	}
 }
 
-func TestOneShortStopHasNoRank(t *testing.T) {
+func TestAJamIsRankedHoweverSeldomItsVehiclesReport(t *testing.T) {
 	q := &gateway.Query{LimitMPS: 10}
 	q.Window = 60
-	for name, c := range map[string]struct {
-		count uint64
-		flow  answer.Flow
-		want  string
-	}{
-		"one reading":               {1, answer.Flow{Before: 59}, oneStop},
-		"a car that stood for 11 s": {11, answer.Flow{Before: 20, After: 29}, oneStop},
-		"and another has passed":    {12, answer.Flow{Before: 20, Newest: 9000}, oneStop},
-		"a car that stays":          {30, answer.Flow{Before: 30}, standstill},
-		"two cars, at once":         {2, answer.Flow{Before: 59}, standstill},
-		"a bus that seldom reports": {2, answer.Flow{Before: 10, After: 19}, standstill},
-		"a queue that a car passes": {600, answer.Flow{Newest: 9000}, standstill},
-	} {
-		a := &api.Answer{Status: api.OK, Observed: 1, Count: c.count, Standing: new(0.91)}
-		if v := judgeLatest(q, a, c.flow, 0, 0); v.traffic != c.want || v.ranked == (c.want == oneStop) {
-			t.Errorf("%s: got %+v, want %s", name, v, c.want)
+	onceAMinute := answer.Flow{Before: 20, After: 30}
+	for _, buses := range []uint64{1, 8} {
+		for standing, want := range map[float64]verdict{1: {standstill, true, 0}, 0: {moving, true, 0.1}} {
+			a := &api.Answer{Status: api.OK, Observed: 1, Count: buses, MeanMPS: 1 - standing, Standing: &standing}
+			if v := judgeLatest(q, a, onceAMinute, 0, 0); v != want {
+				t.Errorf("%d buses give %+v, want %+v", buses, v, want)
+			}
 		}
 	}
-	if v := judgeLatest(q, &api.Answer{Status: api.OK, Observed: 1, Count: 1, MeanMPS: 9}, answer.Flow{Before: 59, Newest: 9000}, 0, 0); !v.ranked {
-		t.Errorf("a car that passes freely gives %+v", v)
+}
+
+func TestOneShortStopDoesNotRankBeforeAQueue(t *testing.T) {
+	known.Bug(t, "one-stop-passes-for-a-jam")
+	q := &gateway.Query{LimitMPS: 10}
+	q.Window = 60
+	show := func(a *api.Answer, flow answer.Flow) *shown { return &shown{q, a, judgeLatest(q, a, flow, 0, 0)} }
+	stop := show(&api.Answer{Status: api.OK, Observed: 1, Count: 11, Standing: new(1.0)}, answer.Flow{Before: 20, After: 29})
+	queue := show(&api.Answer{Status: api.OK, Observed: 1, Count: 1200, MeanMPS: 1, Standing: new(0.5)}, answer.Flow{})
+	if stop.ranked && stop.severity() < queue.severity() {
+		t.Error("a car that stood for 11 s ranks before twenty that crawl")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -263,4 +264,21 @@ func TestARoadThatAFarStationFeedsIsSilentWhileThatIsDown(t *testing.T) {
 			r.expectSilent(0, 15*s, 5*s)
 		})
 	}
+}
+
+func TestOneDeadStationCountsOnceHoweverManyGroupsItFed(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "one-dead-station-counts-as-many")
+	checkOneSeed(t, func(c *cluster) {
+		r := c.roadOfASmallCity()
+		all := c.city.Grid.Box.Degrees()
+		r.area.Area = api.Box(all[0], all[1], all[2], all[3])
+		r.query = c.create(r.area, 0)
+		far := c.machine(c.city.Home(grid.Cell(c.city.Grid.Cells() - 1)).Name())
+		r.expectSilent(0, 10*s, s)
+		r.feed(far, 1, 0, nil)
+		r.Run(s)
+		far.Kill()
+		r.expectSilent(1, 12*s, 5*s)
+	})
 }
