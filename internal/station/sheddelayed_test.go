@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -89,4 +90,19 @@ func TestWhatIsShedInOneGraceAndSavedInTheNextIsNotMissed(t *testing.T) {
 	if missed > 0 {
 		t.Errorf("all were saved, and the second's frames say that %v was missed", missed)
 	}
+}
+
+func TestWhatIsShedAndThenSavedByABorrowerIsNotMissed(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "observed-can-be-far-too-low")
+	c := newRing(t, 1, withLaterGraces)
+	c.lend(c.city.CellsOf(0)[0], view.Transfer{To: 3, Slots: 0xffff})
+	c.Run(8 * sec)
+	at, readings, sender := c.Second(), c.lot(200, c.Millis()), c.nodes[4]
+	c.Run(10 * sec)
+	sender.Do(func(now node.Now) { sender.Shed(now, readings) })
+	c.Run(sec)
+	sender.offer(readings...)
+	c.Run(100 * sec)
+	c.wantShedLater(at, 40, 0)
 }
