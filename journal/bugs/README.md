@@ -363,6 +363,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A group whose three members have all moved saves nothing for an hour](a-group-that-has-moved-waits-for-its-autonomy.md)
 - [A folder that hung held questions for ever](a-hung-folder-hung-questions.md)
 - [A late message blocks an MQTT 3.1.1 client that keeps its session](a-late-message-blocks-an-mqtt-3-session.md) **Open.**
+- [One message of over 256 KiB cut off a whole fleet's MQTT bridge](one-large-message-cut-off-a-bridge.md)
 - [A new layout needs room for every window twice](a-new-layout-needs-room-for-every-window-twice.md) **Open.**
 - [A new layout suspended every query of a merger that was 60% full](a-new-layout-suspended-every-query.md)
 - [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
@@ -95,6 +96,7 @@ type mqttClient struct {
 	wantsReasons  bool
 	maxPacketSize int // the largest that the client accepts
 
+	skipping   int       // bytes of an oversized message that are still to come
 	subscribed bool      // to RefusalsTopic
 	violation  violation // of which it is told after its last ack, if not 0
 }
@@ -189,12 +191,15 @@ func (c *mqttClient) accept(hello *packets.Connect) error {
 
 func (c *mqttClient) take(b []byte, h *harvest) []byte {
 	for {
-		packet, body, err := cutPacket(b, maxPacketBytes)
+		skipped := min(c.skipping, len(b))
+		b, c.skipping = b[skipped:], c.skipping-skipped
+		packet, body, missing, err := c.cut(b)
 		if packet != nil {
 			if c.stalled = packet[0]>>4 == packets.PUBLISH && c.hasMostUnacked(); c.stalled {
 				return b
 			}
 			c.principal.ChargeInput(batchBytes)
+			c.skipping = missing
 			err = c.handle(packet, body, h)
 		}
 		if c.ended = err != nil; c.ended {
@@ -204,6 +209,21 @@ func (c *mqttClient) take(b []byte, h *harvest) []byte {
 			return b
 		}
 	}
+}
+
+// cut is cutPacket, but of an oversized message with QoS 0 it returns the start, and how many bytes that lacks. Before version 5
+// a client cannot be told the limit, and to hang up on a bridge for one device's message would lose those of all the others.
+func (c *mqttClient) cut(b []byte) (packet, body []byte, missing int, err error) {
+	packet, body, err = cutPacket(b, maxPacketBytes)
+	if err != violation(packets.DisconnectPacketTooLarge) || c.version == mqtt5 || b[0]>>4 != packets.PUBLISH || b[0]>>1&3 != 0 {
+		return packet, body, 0, err
+	}
+	const start = 65 << 10 // has any topic
+	if len(b) < start {
+		return nil, nil, 0, nil
+	}
+	length, n := binary.Uvarint(b[1:])
+	return b[:start], b[1+n : start], 1 + n + int(length) - start, nil
 }
 
 // handle acts on one packet. An error ends the connection.

@@ -237,6 +237,22 @@ func TestABridgeWithQoS0IsNeverHeldUpByAMessageThatIsNotSaved(t *testing.T) {
 	s.awaitOffered(t, 3)
 }
 
+func TestAnOversizedMessageWithQoS0CostsABridgeNoOther(t *testing.T) {
+	s := newStation()
+	d := s.connectBridge(t)
+	for _, padding := range []int{maxPacketBytes, 3 << 20} {
+		d.publishTo(ReadingsTopic, 0, goodJSON+strings.Repeat(" ", padding))
+		d.publishTo(ReadingsTopic, 0, goodJSON)
+	}
+	d.publishTo("$SYS/broker/connection/gridline/state", 1, "1")
+	expect3[*old.PubackPacket](d)
+	s.do(func(node.Now) {
+		if len(s.offered) != 2 || s.invalid.Load() != 2 {
+			t.Errorf("%d readings were taken, and %d counted as invalid", len(s.offered), s.invalid.Load())
+		}
+	})
+}
+
 func TestMessagesWithQoS0DoNotWaitForEachOther(t *testing.T) {
 	s := newStation()
 	s.hold()

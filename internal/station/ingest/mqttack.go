@@ -34,7 +34,10 @@ type acks struct {
 	hungUp    bool     // no more are sent
 }
 
-var errTopic = errors.New("publish to " + ReadingsTopic + ", or to a topic below it")
+var (
+	errTopic     = errors.New("publish to " + ReadingsTopic + ", or to a topic below it")
+	errOversized = fmt.Errorf("the message is larger than %d KiB", maxPacketBytes>>10)
+)
 
 func (c *mqttClient) publish(p publish, h *harvest) error {
 	if c.cannotBeRefused(p) {
@@ -68,6 +71,9 @@ func (c *mqttClient) decode(p publish, o *offer, h *harvest) error {
 	case !takesReadings(p.topic):
 		station.Invalid(1)
 		return errTopic
+	case c.skipping > 0:
+		station.Invalid(1)
+		return errOversized
 	case !station.MayDecode(guessed):
 		h.refused += guessed
 		return errOverloaded
