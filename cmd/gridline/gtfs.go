@@ -50,14 +50,15 @@ func (c *gtfsCommand) Validate() error {
 func (c *gtfsCommand) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sender, err := c.sender(ctx)
+	sender, resender, err := c.senders(ctx)
 	if err != nil {
 		return err
 	}
 	defer sender.Close()
+	defer resender.Close()
 	bridge := &gtfs.Bridge{
 		URL: c.Feed.String(), Header: http.Header{}, Fleet: cmp.Or(c.Fleet, c.Feed.Host+c.Feed.Path),
-		DeriveSpeed: c.DeriveSpeed, MPSPerUnit: readfile.MPSPerUnit[c.SpeedUnit], Send: sender.Send,
+		DeriveSpeed: c.DeriveSpeed, MPSPerUnit: readfile.MPSPerUnit[c.SpeedUnit], Send: sender.Send, Resend: resender.Send,
 	}
 	if c.Polls == 0 {
 		bridge.Wait = max(c.Every, time.Second)
@@ -87,29 +88,38 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *gtfsCommand) sender(ctx context.Context) (*client.Sender, error) {
+// senders returns one for new readings, and one for the backlog.
+func (c *gtfsCommand) senders(ctx context.Context) (_, _ *client.Sender, _ error) {
 	if len(c.Station) > 0 {
 		options, err := c.Credentials()
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		return client.NewSender(c.Station, client.SendOptions{Token: options.Token, TLS: options.TLS})
+		return twoSenders(c.Station, client.SendOptions{Token: options.Token, TLS: options.TLS})
 	}
 	options, err := c.Options()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	target, err := load.Discover(ctx, options)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	sender, err := client.NewSender(load.Joined(target.URLs), client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: target.City.Schedule.First()})
+	sender, resender, err := twoSenders(load.Joined(target.URLs), client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: target.City.Schedule.First()})
 	if err == nil {
 		go load.FollowCity(ctx, options, func(c api.City) {
-			_ = sender.SetStations(load.Joined(load.URLsOf(c))) // with none, it keeps the old ones
+			stations := load.Joined(load.URLsOf(c))
+			_, _ = sender.SetStations(stations), resender.SetStations(stations) // with none, they keep the old ones
 		})
 	}
-	return sender, err
+	return sender, resender, err
+}
+
+func twoSenders(stations []string, options client.SendOptions) (first, second *client.Sender, err error) {
+	if first, err = client.NewSender(stations, options); err == nil {
+		second, err = client.NewSender(stations, options)
+	}
+	return first, second, err
 }
 
 func describePoll(p gtfs.Poll, lastGrace time.Duration) string {

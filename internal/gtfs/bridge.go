@@ -12,11 +12,9 @@
 package gtfs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"time"
 
@@ -25,11 +23,8 @@ import (
 	"github.com/gridline/gridline/internal/model/track"
 )
 
-const (
-	sendTimeout = 20 * time.Second
-	// A fetch that takes longer than slowFetch does not keep the unsettled readings waiting.
-	slowFetch = time.Second
-)
+// A fetch that takes longer than slowFetch does not keep the unsettled readings waiting.
+const slowFetch = time.Second
 
 // A Bridge polls one feed. It is not safe for concurrent use.
 type Bridge struct {
@@ -44,10 +39,11 @@ type Bridge struct {
 	DeriveSpeed bool
 	// MPSPerUnit converts the feed's speeds. If it is 0 they are in m/s, as the standard says, and are refused if they cannot be.
 	MPSPerUnit float64
-	// Send sends readings and returns their statuses, as a client.Sender does.
-	Send func(context.Context, []reading.Reading) ([]reading.Status, error)
+	// Send gets each poll's readings, and Resend those that it has not settled within sendTimeout. They must not share a
+	// queue, or the old readings of a group that is down would keep the new ones of all others waiting.
+	Send, Resend SendFunc
 	// Wait, if set, is the longest that a poll waits for statuses, so that no version of the feed is missed while the cluster is down.
-	// The next poll sends what is left. It is an error only when nothing has been settled for sendTimeout.
+	// The sending goes on, and later polls report it. It is an error only when nothing has been settled for sendTimeout.
 	Wait time.Duration
 
 	validators http.Header // ask for the feed only if it has changed
@@ -59,9 +55,7 @@ type Bridge struct {
 	statesSpeeds bool // some report had one above 0
 	pace         pace
 
-	unacked []reading.Reading
-	settled map[string]int // since the last poll, by status
-	stalled time.Duration  // for how long it has waited since a reading was last settled
+	outbox
 }
 
 // A Poll is the result of fetching the feed once.
@@ -89,17 +83,12 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	if b.next = nil; f == nil {
 		f = b.startFetch(ctx)
 	}
-	b.resendDuring(f.running, slowFetch)
+	b.resendDuring(ctx, f.running.Done(), slowFetch)
 	b.fetchedAt = f.began
 	feed, err := f.feed, f.err
 	poll := Poll{Statuses: map[string]int{}, Skipped: map[string]int{}}
-	maps.Copy(poll.Statuses, b.settled)
-	clear(b.settled)
 	if err != nil {
-		if len(b.unacked) > 0 {
-			err = errors.Join(err, b.send(ctx, nil, &poll))
-		}
-		return poll, err
+		return poll, errors.Join(err, b.await(b.deliver(ctx, nil, false), time.Now(), &poll))
 	}
 	first := b.vehicles == nil
 	var readings []reading.Reading
@@ -109,19 +98,33 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	if !first {
 		poll.MedianAgeMS, poll.MaxAgeMS = ages(readings, time.Now())
 	}
+	d, sent := b.deliver(ctx, readings, !first), time.Now()
 	if b.Wait > 0 {
-		started := make(chan *fetching, 1)
-		due := time.AfterFunc(b.Wait-time.Since(f.began), func() { started <- b.startFetch(ctx) })
-		defer func() {
-			if !due.Stop() {
-				b.next = <-started
-			}
-		}()
+		select {
+		case <-d.tried:
+		case <-time.After(b.Wait - time.Since(f.began)):
+			b.next = b.startFetch(ctx)
+		}
 	}
-	if err = b.send(ctx, readings, &poll); first {
-		poll.Lateness = times.Lateness{}
-	}
+	err = b.await(d, sent, &poll)
 	return poll, err
+}
+
+// await waits for a poll's delivery for as long as the poll may, and fills in the statuses.
+func (b *Bridge) await(d *delivery, sent time.Time, poll *Poll) error {
+	var overdue <-chan time.Time
+	if b.Wait > 0 {
+		overdue = time.After(b.Wait - time.Since(sent))
+	}
+	select {
+	case <-d.tried:
+	case <-overdue:
+	}
+	err := b.report(poll, d)
+	if b.Wait == 0 && d.err != nil {
+		return fmt.Errorf("sending: %w", d.err)
+	}
+	return err
 }
 
 // FetchedAt returns when the last poll's fetch began, which may be before that poll did.
@@ -129,61 +132,17 @@ func (b *Bridge) FetchedAt() time.Time { return b.fetchedAt }
 
 // Pause leaves the feed alone for some time, but goes on sending the readings that are unsettled. The next poll reports them.
 func (b *Bridge) Pause(ctx context.Context, wait time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, wait)
+	paused, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	b.resendDuring(ctx, 0)
+	b.resendDuring(ctx, paused.Done(), 0)
 }
 
-// resendDuring returns when ctx ends. Until then, beginning after a delay, it sends the readings that are unsettled.
-func (b *Bridge) resendDuring(ctx context.Context, delay time.Duration) {
+// resendDuring returns when over is closed. If that takes longer than a delay, it sends the readings that wait for the next poll.
+func (b *Bridge) resendDuring(ctx context.Context, over <-chan struct{}, delay time.Duration) {
 	select {
 	case <-time.After(delay):
-	case <-ctx.Done():
-		return
+		b.deliver(ctx, nil, false)
+		<-over
+	case <-over:
 	}
-	if readings := b.unacked; len(readings) > 0 {
-		if b.unacked = nil; b.settled == nil {
-			b.settled = map[string]int{}
-		}
-		statuses, _ := b.Send(ctx, readings) // the next poll meets any error that lasts
-		for i, status := range statuses {
-			if isUnsettled(status) {
-				b.unacked = append(b.unacked, readings[i])
-			} else {
-				b.settled[status.String()]++
-				b.stalled = 0
-			}
-		}
-	}
-	<-ctx.Done()
-}
-
-func isUnsettled(status reading.Status) bool {
-	return status == reading.Unknown || status == reading.Shed
-}
-
-// maxUnacked bounds what is kept through an outage. The oldest go first, being the likeliest to be late by now.
-const maxUnacked = 1 << 18
-
-func (b *Bridge) send(ctx context.Context, readings []reading.Reading, poll *Poll) error {
-	readings = append(b.unacked[max(0, len(b.unacked)-maxUnacked):], readings...)
-	b.unacked = nil
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(b.Wait, sendTimeout))
-	defer cancel()
-	sent := time.Now()
-	statuses, err := b.Send(ctx, readings)
-	for i, status := range statuses {
-		poll.Statuses[status.String()]++
-		poll.Lateness.Note(status, sent.UnixMilli()-readings[i].Time)
-		if isUnsettled(status) {
-			b.unacked = append(b.unacked, readings[i])
-		}
-	}
-	if b.stalled += time.Since(sent); err == nil || len(b.unacked) < len(readings) {
-		b.stalled = 0
-	}
-	if goesOn := b.Wait > 0 && ctx.Err() != nil && b.stalled < sendTimeout; err != nil && !goesOn {
-		return fmt.Errorf("sending: %w", err)
-	}
-	return nil
 }
