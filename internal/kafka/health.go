@@ -31,9 +31,7 @@ func (s *Source) watchBrokers(ctx context.Context, brokers kmsg.Requestor) error
 func (s *Source) trouble(ctx context.Context, brokers kmsg.Requestor) error {
 	ctx, cancel := context.WithTimeout(ctx, brokerTimeout)
 	defer cancel()
-	nothing := kmsg.NewPtrMetadataRequest()
-	nothing.Topics = []kmsg.MetadataRequestTopic{}
-	_, err := nothing.RequestWith(ctx, brokers)
+	err := ping(ctx, brokers)
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || errors.Is(err, kerr.SaslAuthenticationFailed) {
 		return fmt.Errorf("cannot connect to Kafka at %v any more: %w", s.Brokers, err)
 	}

@@ -38,13 +38,13 @@ type batch struct {
 // connect gives a reader its consumer.
 func (s *Source) connect(r *reader, options ...kgo.Opt) (err error) {
 	r.streaks, r.run = map[topicPartition]streak{}, s.tracks.NewRun()
-	r.consumer, err = kgo.NewClient(slices.Concat(s.Connection, options, []kgo.Opt{
-		kgo.SeedBrokers(s.Brokers...), kgo.MetadataMinAge(lookEvery),
+	r.consumer, err = s.seeds.newConsumer(s.Brokers, slices.Concat(s.Connection, options, []kgo.Opt{
+		kgo.MetadataMinAge(lookEvery),
 		// A new group takes the past like any backlog. To start at a time would miss what is produced during that look-up.
 		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), kgo.FetchIsolationLevel(kgo.ReadUncommitted()), kgo.KeepControlRecords(),
 		kgo.KeepRetryableFetchErrors(), // or a deleted topic would be noticed only after many seconds
 		kgo.FetchMinBytes(1 << 20), kgo.FetchMaxWait(linger), kgo.WithLogger(&s.warnings),
-	})...)
+	}))
 	return err
 }
 

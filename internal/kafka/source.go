@@ -66,6 +66,7 @@ type Source struct {
 	SessionTimeout time.Duration // how long a dead source's partitions wait for another
 
 	warnings warnings
+	seeds    seeds
 	ledgers  ledgers
 	backlog  backlog
 	stalled  stalledBacklog
@@ -89,6 +90,11 @@ func (b clusterBalancer) ProtocolName() string { return "gridline-" + b.cluster 
 
 // Run consumes until ctx ends, and then settles and commits what it can. It outlasts failures of brokers and of stations.
 func (s *Source) Run(ctx context.Context) error {
+	stopWatching, err := s.watchSeeds(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopWatching()
 	if err := s.join(); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)
 - [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md)
+- [While one Kafka broker hung, a source could not start](a-hung-broker-kept-a-source-from-starting.md)
 - [While some groups were down, a GTFS bridge stopped saving for the others too](a-dead-group-stalled-the-gtfs-bridge.md)
 - [A witness with a damaged file answered with an earlier record](a-damaged-witness-went-back.md)
 - [A fork of a dropped log made the seconds of all earlier logs void](a-dropped-fork-voided-earlier-logs.md)
