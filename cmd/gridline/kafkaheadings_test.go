@@ -9,12 +9,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func TestANewKafkaSourceKnowsTheHeadingOfAVehicleThatHasStoodForLong(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-restart-forgets-a-long-stand")
 	b := startBroker(t)
 	b.createTopic("queue", 1)
 	b.Client = b.newProducer(kgo.ProducerBatchCompression(kgo.NoCompression()))

@@ -25,7 +25,7 @@ func (s *Source) giveHeadings(r *reader, b *batch) {
 	if s.lacksPast(r) {
 		b.readings, b.unsure = s.tracks.CompleteSure(b.readings, b.run)
 	} else {
-		s.tracks.Complete(b.readings, b.run)
+		b.readings, b.unsure = s.tracks.CompleteUnsought(b.readings, b.run)
 	}
 }
 
@@ -43,12 +43,16 @@ func (s *Source) lacksPast(r *reader) bool {
 	return s.past.isUnread() || r == &s.live && s.backlog.hasUnread() && s.tracks.HasHeadings()
 }
 
-// awaitHeadings waits until the past has been read, or the oldest of the unsure readings can wait no longer.
+// awaitHeadings waits until enough of the past has been read, or the oldest of the unsure readings can wait no longer.
 // It completes and returns those that are to be sent now, which are none if the source is stopping.
 func (s *Source) awaitHeadings(ctx context.Context, r *reader, unsure []reading.Reading, run track.Run) (ready, rest []reading.Reading) {
 	slices.SortStableFunc(unsure, byTime)
-	for began := time.Now(); s.lacksPast(r); {
-		s.past.needed.Store(true)
+	for began := time.Now(); ; {
+		if s.lacksPast(r) {
+			s.past.needed.Store(true)
+		} else if ready, unsure = s.tracks.CompleteUnsought(unsure, run); len(ready) > 0 || len(unsure) == 0 {
+			return ready, unsure
+		}
 		times := s.Stations.Schedule()
 		margin := min(lastMoment, times.Longest()/2)
 		canWait := reading.Reading{Time: times.OpenInAny(time.Now().Add(margin).UnixMilli()).Millis()}

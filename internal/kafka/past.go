@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"maps"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/track"
 )
 
-// pastBytes is about how much of a partition is read for headings, if that is more than its last two minutes. A vehicle may have stood for longer.
+// pastBytes is about how much of a partition is read for all vehicles' headings, if that is more than its last two minutes.
 const pastBytes = 64 << 20
 
 // A start is where the live reader began in a partition, or went on after messages that were too old.
@@ -89,17 +90,73 @@ func (s *Source) readPast(ctx context.Context, fail func(error)) {
 	}
 }
 
+// readBefore reads the messages just before some starts. It leaves a search running for the vehicles that stood all through them.
 func (s *Source) readBefore(ctx context.Context, starts map[*ledger]start, fail func(error)) (done bool) {
-	passes, from := map[topicPartition]*pass{}, map[string]map[int32]kgo.Offset{}
+	parts, earliest, latest := map[*ledger]part{}, int64(math.MaxInt64), int64(0)
 	for l, before := range starts {
 		recent, said := s.lookUp(ctx, l.topicPartition, before.millis-track.MaxStepMS, before.offset)
 		if !said {
 			return false
 		}
-		first := max(0, min(recent, before.offset-pastBytes/before.messageBytes))
+		parts[l] = part{max(0, min(recent, before.offset-pastBytes/before.messageBytes)), before.offset}
+		earliest, latest = min(earliest, before.millis), max(latest, before.millis)
+	}
+	search := s.tracks.NewSearch(latest)
+	if !s.readParts(ctx, parts, fail, func(b batch) {
+		b.sort()
+		s.tracks.Complete(b.readings, b.run)
+		search.Add(b.readings)
+	}) {
+		return false
+	}
+	since := min(latest, time.Now().UnixMilli()) - track.MaxStepMS
+	search.Begin(since, min(since, earliest-track.MaxStepMS))
+	s.settling.Go(func() { s.searchBefore(ctx, parts, since, search, fail) })
+	return true
+}
+
+// searchBefore goes back from the parts that were read, which have all messages since a time, until the search is done.
+func (s *Source) searchBefore(ctx context.Context, read map[*ledger]part, since int64, search *track.Search, fail func(error)) {
+	for step := int64(track.MaxStepMS); !search.Done() && ctx.Err() == nil; {
+		parts, said := s.partsBefore(ctx, read, max(0, since-step))
+		if !said || !s.readParts(ctx, parts, fail, func(b batch) { search.Add(b.readings) }) {
+			load.SleepUntil(ctx, time.Now().Add(lookEvery))
+			continue
+		}
+		maps.Copy(read, parts)
+		since, step = since-step, 2*step
+		search.Reach(since)
+	}
+}
+
+// partsBefore returns the messages since a time that lie before some parts, if the brokers say which those are.
+func (s *Source) partsBefore(ctx context.Context, later map[*ledger]part, millis int64) (parts map[*ledger]part, said bool) {
+	parts = map[*ledger]part{}
+	for l, p := range later {
+		if l.isRevoked() || p.from == 0 {
+			continue
+		}
+		if first, said := s.lookUp(ctx, l.topicPartition, millis, p.from); !said {
+			return nil, false
+		} else if first < p.from {
+			parts[l] = part{first, p.from}
+		}
+	}
+	return parts, true
+}
+
+// A part of a partition is its messages from one offset to before another.
+type part struct{ from, until int64 }
+
+func (s *Source) readParts(ctx context.Context, parts map[*ledger]part, fail func(error), take func(batch)) (done bool) {
+	if len(parts) == 0 {
+		return true
+	}
+	passes, from := map[topicPartition]*pass{}, map[string]map[int32]kgo.Offset{}
+	for l, p := range parts {
 		// Its ledger is never committed.
-		passes[l.topicPartition] = newPass([]span{{newLedger(l.topicPartition).hold(kgo.EpochOffset{Offset: first}), before.offset}})
-		seek(from, l.topicPartition, first)
+		passes[l.topicPartition] = newPass([]span{{newLedger(l.topicPartition).hold(kgo.EpochOffset{Offset: p.from}), p.until}})
+		seek(from, l.topicPartition, p.from)
 	}
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
@@ -110,11 +167,9 @@ func (s *Source) readBefore(ctx context.Context, starts map[*ledger]start, fail 
 	}
 	defer r.consumer.Close()
 	for len(passes) > 0 && ctx.Err() == nil {
-		b := s.readPasses(ctx, r, passes, unreported, fail)
-		b.sort()
-		s.tracks.Complete(b.readings, b.run)
-		for l, before := range starts {
-			if p := passes[l.topicPartition]; p != nil && (p.next >= before.offset || l.isRevoked()) {
+		take(s.readPasses(ctx, r, passes, unreported, fail))
+		for l, wanted := range parts {
+			if p := passes[l.topicPartition]; p != nil && (p.next >= wanted.until || l.isRevoked()) {
 				delete(passes, l.topicPartition)
 				r.consumer.RemoveConsumePartitions(map[string][]int32{l.topic: {l.number}})
 			}

@@ -1,13 +1,17 @@
-# A Kafka source that starts does not know the heading of a vehicle that has stood for long
-
-**Open.** Wrong answer.
+# A Kafka source that started did not know the heading of a vehicle that had stood for long
 
 **Found by** the author of [the fix for restarts](a-source-forgot-headings.md).
 
-**How it showed.** A vehicle last gave a heading over two minutes, and over 64 MiB of its partition, before the source began. It is saved without one until it moves. So are readings whose last grace ends before the source has looked back, as a few can with the default grace.
+**How it showed.** A vehicle last gave a heading over two minutes, and over 64 MiB of its partition, before the source began. It was saved without one until it moved, or as facing north if it gave 0.
 
-**Cause.** The source keeps nothing on disk, and looks back only so far.
+**Cause.** The source keeps nothing on disk, and looked back only so far.
 
-**Rejected.** Looking back without limit would read a whole topic at each start, if some vehicle never gives a heading. Committing the age of the oldest heading in use beside each offset was not tried.
+**Fix.** The vehicles that stood all through that first look are sought further back, in steps that double. The search for one ends where it last drove or was silent for two minutes, or where the topic begins.
+It keeps only the ends of each stand, and takes readings in any order. Only those vehicles' readings wait for it. One that has crept over 20 m without a heading gets the bearing of that whole way.
+A feed in which twenty vehicles drive and none gives a heading is taken to have none, and is not searched.
 
-**Test.** `TestANewKafkaSourceKnowsTheHeadingOfAVehicleThatHasStoodForLong` in cmd/gridline, which is expected to fail.
+**Cost.** A vehicle that has reported from a car park for a day makes a source read a day of its partitions at each start. That vehicle [misses the earlier graces](standing-vehicles-miss-the-first-grace.md) meanwhile, and the group's lag shows it.
+
+**Rejected.** A file of headings does not move with a partition. A note beside each offset holds 4 KB, and a new group has none.
+
+**Test.** `TestANewKafkaSourceKnowsTheHeadingOfAVehicleThatHasStoodForLong` in cmd/gridline, and stands_test.go in internal/model/track.

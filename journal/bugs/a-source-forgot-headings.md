@@ -1,6 +1,6 @@
 # After a restart or a fault, the Kafka source saved a standing queue without its heading
 
-Fixed, but for [a vehicle that has stood for long](a-restart-forgets-a-long-stand.md). Wrong answer.
+Fixed, and later also for [a vehicle that has stood for long](a-restart-forgets-a-long-stand.md). Wrong answer.
 
 **Found by** an independent test of the clients and connectors.
 

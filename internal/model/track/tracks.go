@@ -27,6 +27,7 @@ type Tracks struct {
 	sinceMS       int64              // when recent was begun
 	nowMS, keepMS int64              // as Expire was last told
 	lastRun       Run
+	sought        map[uint64]*stand // by a Search
 }
 
 // A visit is a vehicle's time at one place.
@@ -66,17 +67,33 @@ func (t *Tracks) Complete(readings []reading.Reading, run Run) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i := range readings {
+		t.tellSearch(&readings[i])
 		t.complete(&readings[i], run, false)
 	}
 }
 
 // CompleteSure is Complete while a part of the feed is unread. It takes out the readings whose heading may depend on that part.
 func (t *Tracks) CompleteSure(readings []reading.Reading, run Run) (sure, unsure []reading.Reading) {
+	return t.completeSome(readings, run, true)
+}
+
+// CompleteUnsought is Complete, but takes out the readings whose heading a Search is still looking for.
+func (t *Tracks) CompleteUnsought(readings []reading.Reading, run Run) (sure, unsure []reading.Reading) {
+	return t.completeSome(readings, run, false)
+}
+
+// tellSearch shows a reading to the Search for its vehicle, if there is one, and reports whether it needs what that looks for.
+func (t *Tracks) tellSearch(r *reading.Reading) (sought bool) {
+	of := t.sought[r.Vehicle]
+	return of != nil && of.lastsUntil(r)
+}
+
+func (t *Tracks) completeSome(readings []reading.Reading, run Run, onlyIfSure bool) (sure, unsure []reading.Reading) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	sure = readings[:0]
 	for _, r := range readings {
-		if t.complete(&r, run, true) {
+		if !t.tellSearch(&r) && t.complete(&r, run, onlyIfSure) {
 			sure = append(sure, r)
 		} else {
 			unsure = append(unsure, r)
@@ -86,11 +103,7 @@ func (t *Tracks) CompleteSure(readings []reading.Reading, run Run) (sure, unsure
 }
 
 func (t *Tracks) complete(r *reading.Reading, run Run, onlyIfSure bool) (taken bool) {
-	visits, isRecent := t.recent[r.Vehicle]
-	counted := len(visits)
-	if !isRecent {
-		visits = t.older[r.Vehicle]
-	}
+	visits, counted := t.visitsOf(r.Vehicle)
 	next := len(visits) // the first visit that began after the reading
 	for next > 0 && visits[next-1].fromMS > r.Time {
 		next--
@@ -124,12 +137,24 @@ func (t *Tracks) complete(r *reading.Reading, run Run, onlyIfSure bool) (taken b
 	} else {
 		visits = t.pruned(slices.Insert(visits, next, visit{here, r.Time, run, stands}), r.Time, run)
 	}
+	t.setVisits(r.Vehicle, visits, counted)
+	return true
+}
+
+// visitsOf returns a vehicle's visits, and how many of them count as recent.
+func (t *Tracks) visitsOf(vehicle uint64) (visits []visit, counted int) {
+	if visits, isRecent := t.recent[vehicle]; isRecent {
+		return visits, len(visits)
+	}
+	return t.older[vehicle], 0
+}
+
+func (t *Tracks) setVisits(vehicle uint64, visits []visit, counted int) {
 	if t.recent == nil {
 		t.recent = make(map[uint64][]visit, len(t.older))
 	}
-	t.recent[r.Vehicle] = visits
+	t.recent[vehicle] = visits
 	t.visits += len(visits) - counted
-	return true
 }
 
 // lend gives a reading the visit's heading if it is at the same place, and reports whether it is. Only a stop overrules a heading of 0.
