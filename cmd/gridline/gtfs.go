@@ -63,11 +63,15 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 	if c.Polls == 0 {
 		bridge.Wait = max(c.Every, time.Second)
 	}
+	bridge.MayHold = func() time.Duration { return c.mayHold(ctx, sender) }
 	bridge.Class, _ = reading.ParseClass(c.Class)
 	for name, value := range c.Header {
 		bridge.Header.Set(name, value)
 	}
 	for polls := 1; ctx.Err() == nil; polls++ {
+		if polls == c.Polls {
+			bridge.MayHold = nil
+		}
 		poll, err := bridge.Poll(ctx)
 		switch {
 		case ctx.Err() != nil:
@@ -86,6 +90,15 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 		load.SleepUntil(ctx, bridge.FetchedAt().Add(c.Every))
 	}
 	return nil
+}
+
+// mayHold returns the age up to which a reading can wait for another poll, with time left to send it even if a station fails.
+func (c *gtfsCommand) mayHold(ctx context.Context, sender *client.Sender) time.Duration {
+	const margin = 5 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = sender.Connect(ctx) // Until it knows of the later graces, nothing is held.
+	return slices.Max(sender.Graces()) - c.Every - margin
 }
 
 // senders returns one for new readings, and one for the backlog.
@@ -123,7 +136,7 @@ func twoSenders(stations []string, options client.SendOptions) (first, second *c
 }
 
 func describePoll(p gtfs.Poll, lastGrace time.Duration) string {
-	if len(p.Statuses)+len(p.Skipped) == 0 {
+	if len(p.Statuses)+len(p.Skipped)+p.Held == 0 {
 		return "nothing new"
 	}
 	parts := []string{fmt.Sprintf("%d vehicles", p.Vehicles)}
@@ -136,6 +149,9 @@ func describePoll(p gtfs.Poll, lastGrace time.Duration) string {
 	if p.MaxAgeMS > 0 {
 		line += fmt.Sprintf("; %.1f s old, %.1f s at most", float64(p.MedianAgeMS)/1000, float64(p.MaxAgeMS)/1000)
 		line += lateAdvice(p.Lateness, lastGrace)
+	}
+	if p.Held > 0 {
+		line += fmt.Sprintf("; %d held until the next reports show the unit of their speeds, which --speed-unit would settle", p.Held)
 	}
 	if p.DerivedSpeeds > 0 {
 		line += fmt.Sprintf("; %d speeds derived", p.DerivedSpeeds)

@@ -39,6 +39,8 @@ type Bridge struct {
 	DeriveSpeed bool
 	// MPSPerUnit converts the feed's speeds. If it is 0 they are in m/s, as the standard says, and are refused if they cannot be.
 	MPSPerUnit float64
+	// MayHold, if set, returns the age up to which a reading can wait for the next poll and still be saved. It waits only while the unit is in doubt.
+	MayHold func() time.Duration
 	// Send gets each poll's readings, and Resend those that it has not settled within sendTimeout. They must not share a
 	// queue, or the old readings of a group that is down would keep the new ones of all others waiting.
 	Send, Resend SendFunc
@@ -54,15 +56,17 @@ type Bridge struct {
 	headings     track.Headings
 	statesSpeeds bool // some report had one above 0
 	pace         pace
+	probation    probation
 
 	outbox
 }
 
 // A Poll is the result of fetching the feed once.
 type Poll struct {
-	Vehicles int            `json:"vehicles"` // 0 if the feed has not changed
-	Statuses map[string]int `json:"statuses"` // the new reports, counted by status
-	Skipped  map[string]int `json:"skipped"`  // new reports that could not become readings, by reason
+	Vehicles int            `json:"vehicles"`       // 0 if the feed has not changed
+	Statuses map[string]int `json:"statuses"`       // the new reports, counted by status
+	Skipped  map[string]int `json:"skipped"`        // new reports that could not become readings, by reason
+	Held     int            `json:"held,omitempty"` // until later reports show the unit of their speeds
 
 	// Of the new readings.
 	DerivedSpeeds   int `json:"derived_speeds,omitempty"`
@@ -83,12 +87,12 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	if b.next = nil; f == nil {
 		f = b.startFetch(ctx)
 	}
-	b.resendDuring(ctx, f.running.Done(), slowFetch)
+	b.resendDuring(ctx, f.running.Done(), slowFetch, fetchTimeout)
 	b.fetchedAt = f.began
 	feed, err := f.feed, f.err
 	poll := Poll{Statuses: map[string]int{}, Skipped: map[string]int{}}
 	if err != nil {
-		return poll, errors.Join(err, b.await(b.deliver(ctx, nil, false), time.Now(), &poll))
+		return poll, errors.Join(err, b.await(b.deliver(ctx, b.vet(nil, &poll), false), time.Now(), &poll))
 	}
 	first := b.vehicles == nil
 	var readings []reading.Reading
@@ -98,7 +102,7 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	if !first {
 		poll.MedianAgeMS, poll.MaxAgeMS = ages(readings, time.Now())
 	}
-	d, sent := b.deliver(ctx, readings, !first), time.Now()
+	d, sent := b.deliver(ctx, b.vet(readings, &poll), !first), time.Now()
 	if b.Wait > 0 {
 		select {
 		case <-d.tried:
@@ -134,14 +138,14 @@ func (b *Bridge) FetchedAt() time.Time { return b.fetchedAt }
 func (b *Bridge) Pause(ctx context.Context, wait time.Duration) {
 	paused, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	b.resendDuring(ctx, paused.Done(), 0)
+	b.resendDuring(ctx, paused.Done(), 0, wait)
 }
 
-// resendDuring returns when over is closed. If that takes longer than a delay, it sends the readings that wait for the next poll.
-func (b *Bridge) resendDuring(ctx context.Context, over <-chan struct{}, delay time.Duration) {
+// resendDuring returns when over is closed, which is within longest. If that takes longer than a delay, it sends the readings that wait for the next poll.
+func (b *Bridge) resendDuring(ctx context.Context, over <-chan struct{}, delay, longest time.Duration) {
 	select {
 	case <-time.After(delay):
-		b.deliver(ctx, nil, false)
+		b.deliver(ctx, b.release(longest), false)
 		<-over
 	case <-over:
 	}

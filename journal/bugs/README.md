@@ -200,6 +200,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A query that was made again inherited an alert](a-new-query-inherited-an-alert.md)
 - [A replaced rule resolved its successor's alert](a-replaced-rule-resolved-its-successors-alert.md)
 - [A Kafka source that started did not know the heading of a vehicle that had stood for long](a-restart-forgets-a-long-stand.md)
+- [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md) **A limit.**
 - [A short window calls imported or adopted time empty](a-short-window-calls-adopted-time-empty.md)
 - [After a restart or a fault, the Kafka source saved a standing queue without its heading](a-source-forgot-headings.md)
 - [A query for one direction misses a queue of vehicles that send straight to a station](a-station-carries-no-heading-over.md) **Open.**
