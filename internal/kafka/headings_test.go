@@ -6,7 +6,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -105,9 +104,12 @@ func TestAVehicleThatIsSeenStandingAllAlongWaitsForNoBacklog(t *testing.T) {
 	}
 }
 
-func TestASourceThatStartsHoldsUpNoLiveReading(t *testing.T) {
-	known.Bug(t, "standing-vehicles-miss-the-first-grace")
-	if b := newSource(stands(0)).read(t.Context(), lastMessage(40)); len(b.unsure) > 0 {
-		t.Errorf("%+v wait for the partition's past", b.unsure)
+func TestASourceThatStartsHoldsUpOnlyReadingsWhoseHeadingIsInUnreadMessages(t *testing.T) {
+	queued := stands(0)
+	queued.Vehicle++
+	b := newSource(queued, drives(0, east), stands(1)).read(t.Context(), lastMessage(40))
+	if len(b.unsure) != 1 || b.unsure[0] != queued {
+		t.Fatalf("%+v wait for the partition's past", b.unsure)
 	}
+	mustFaceEast(t, b.readings[1:])
 }

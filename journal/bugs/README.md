@@ -203,7 +203,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md) **A limit.**
 - [A short window calls imported or adopted time empty](a-short-window-calls-adopted-time-empty.md)
 - [After a restart or a fault, the Kafka source saved a standing queue without its heading](a-source-forgot-headings.md)
-- [A query for one direction misses a queue of vehicles that send straight to a station](a-station-carries-no-heading-over.md) **Open.**
+- [A query for one direction misses a queue of vehicles that send straight to a station](a-station-carries-no-heading-over.md) **A limit.**
 - [A trickle of old rows made weeks of empty roads](a-trickle-passed-for-whole-days.md)
 - [A vendor's outage within the files is imported as an empty road](a-vendors-outage-is-an-empty-road.md) **In part a limit.**
 - [Adopted bins lack their delayed readings](adopted-bins-lack-their-additions.md)
@@ -365,7 +365,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A log that reached its quota never sealed again](a-full-log-never-sealed.md)
 - [A group whose three members have all moved saves nothing for an hour](a-group-that-has-moved-waits-for-its-autonomy.md)
 - [A folder that hung held questions for ever](a-hung-folder-hung-questions.md)
-- [A late message blocks an MQTT 3.1.1 client that keeps its session](a-late-message-blocks-an-mqtt-3-session.md) **Open.**
+- [A late message blocks an MQTT 3.1.1 client that keeps its session](a-late-message-blocks-an-mqtt-3-session.md) **A limit.**
 - [One message of over 256 KiB cut off a whole fleet's MQTT bridge](one-large-message-cut-off-a-bridge.md)
 - [A new layout needs room for every window twice](a-new-layout-needs-room-for-every-window-twice.md) **Open.**
 - [A new layout suspended every query of a merger that was 60% full](a-new-layout-suspended-every-query.md)
@@ -512,7 +512,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [`apply` never finished when two rules changed places](rules-could-not-change-places.md)
 - [On SeaweedFS the first day of each request was missing](seaweedfs-hid-the-first-day.md)
 - [An import for many exact streets stopped at a token's limit of files](small-batches-used-up-a-days-files.md)
-- [Standing vehicles miss the first grace while a Kafka source looks for their headings](standing-vehicles-miss-the-first-grace.md) **Open.**
+- [Standing vehicles miss the first grace while a Kafka source looks for their headings](standing-vehicles-miss-the-first-grace.md) **A limit.**
 - [The audit log left out what changed in a large query](the-audit-left-out-a-large-querys-change.md)
 - [The page's lists did not say what a figure was](the-pages-lists-did-not-say-what-a-figure-was.md)
 - [A station that waited for a hand-over lost its seats for lagging](waiting-for-a-hand-over-counted-as-lagging.md)

@@ -1,6 +1,6 @@
 # Standing vehicles miss the first grace while a Kafka source looks for their headings
 
-**Open.** Other.
+**A limit.**
 
 **Found by** an independent test of the fixes to the commands and clients.
 
@@ -10,4 +10,8 @@
 
 **Rejected.** Sending it at once, as 0.8.0 did. The first copy stands, so it would be missing from its direction's answers and history for good.
 
-**Test.** `TestASourceThatStartsHoldsUpNoLiveReading`, which is expected to fail.
+**Why no fix keeps the promises.** Take two topics that differ only in one unread message: in one the vehicle arrived eastwards, and in the other westwards. Until the source has read that, it cannot tell them apart,
+and reading can take longer than any grace. What it sends before then lacks the promised heading in at least one of them, for good. Headings kept on disk would not help, since the message may have come while the source was down.
+So it waits while a later grace can still save the reading. At the end of the last it sends the reading as it is, since the only other choice is to lose it.
+
+**Test.** `TestASourceThatStartsHoldsUpOnlyReadingsWhoseHeadingIsInUnreadMessages` and `TestNoReadingWaitsForItsHeadingUntilItIsLate` in internal/kafka show what holds.

@@ -63,6 +63,10 @@ func TestAHeadingOfZeroStandsUnlessTheVehiclesWayContradictsIt(t *testing.T) {
 	follow(t, &Headings{OfMoving: true}, []step{{0, 0, 9, 90, 90}, {3, 27, 9, 0, 0}})
 }
 
+func TestAVehicleThatHasOnlyEverStoodWithZeroFacesNorthUntilItSaysOtherwise(t *testing.T) {
+	follow(t, new(Headings), []step{{0, 0, 0, 0, 0}, {60, 0, 0, 0, 0}, {61, 3, 3, 90, 90}, {62, 4, 0, 0, 90}})
+}
+
 func TestEverNewIDsTakeBoundedMemory(t *testing.T) {
 	var h Headings
 	for id := range uint64(2*maxVehicles + 1) {
