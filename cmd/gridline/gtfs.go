@@ -92,13 +92,14 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// mayHold returns the age up to which a reading can wait for another poll, with time left to send it even if a station fails.
+// mayHold returns the age up to which a reading can wait for another poll, with half of its last grace left for an outage.
 func (c *gtfsCommand) mayHold(ctx context.Context, sender *client.Sender) time.Duration {
 	const margin = 5 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	_ = sender.Connect(ctx) // Until it knows of the later graces, nothing is held.
-	return slices.Max(sender.Graces()) - c.Every - margin
+	last := slices.Max(sender.Graces())
+	return last - max(margin, last/2) - c.Every
 }
 
 // senders returns one for new readings, and one for the backlog.

@@ -9,7 +9,7 @@ Fixed where the next reports come in time, and show it. The rest is **a limit.**
 **Cause.** The unit shows only in the way between two reports of a vehicle, and the first were sent at once.
 
 **Fix.** Without `--speed-unit`, the first reports are held until there are twenty drives, or as many steps as vehicles and nothing points to a wrong unit. If the feed is then refused, so are they.
-Standing ones are held too, since alone they would look like a jam. None is held until it is late, or beyond the first two minutes.
+Standing ones are held too, since alone they would look like a jam. None is held beyond half of its last grace, which leaves the rest for an outage, or beyond the first two minutes.
 
 **What cannot be fixed.** The first feed of buses at 20 km/h is, byte for byte, that of coaches at 20 m/s. If the last grace ends before the next, refusing it loses the readings of a feed that follows the standard.
 The same holds for as long as nothing drives. There the bridge stops holding before it must, or a fleet at rest would be missing from all earlier graces.
