@@ -37,32 +37,32 @@ const markRecord = "store/mark"
 // A swapRecord changes a record at the coordinators, as control.Client.SwapRecord does.
 type swapRecord func(ctx context.Context, key string, old, value []byte) error
 
-// withStore returns a role that keeps a folder of history in step with the cluster's mark. Only a gateway can change that, so a merger gives no swap.
+// withStore returns a role that keeps a store of history in step with the cluster's mark. Only a gateway can change that, so a merger gives no swap.
 func withStore(ctx context.Context, role node.Role, s store.Store, swap swapRecord) node.Role {
-	mount, ok := s.(*store.Mount)
+	marked, ok := s.(store.Marked)
 	if !ok {
 		return role
 	}
-	return &markWatcher{Role: role, mount: mount, start: sync.OnceFunc(func() { go keepVerifying(ctx, mount, swap) })}
+	return &markWatcher{Role: role, marked: marked, start: sync.OnceFunc(func() { go keepVerifying(ctx, marked, swap) })}
 }
 
 // A markWatcher gives a store the cluster's mark from each view. A role uses the store only once it has a view.
 type markWatcher struct {
 	node.Role
-	mount *store.Mount
-	start func()
+	marked store.Marked
+	start  func()
 }
 
 func (w *markWatcher) ApplyView(now node.Now, v *view.View, u *view.Update) {
-	w.mount.Expect(string(v.Records[markRecord]))
+	w.marked.Expect(string(v.Records[markRecord]))
 	w.start()
 	w.Role.ApplyView(now, v, u)
 }
 
 // keepVerifying looks at the store each second, so that an idle node too notices a move, and has seen the marks before the store is emptied.
-func keepVerifying(ctx context.Context, mount *store.Mount, swap swapRecord) {
+func keepVerifying(ctx context.Context, marked store.Marked, swap swapRecord) {
 	for ctx.Err() == nil {
-		if current, wanted, err := mount.Propose(); err == nil && wanted != current && swap != nil {
+		if current, wanted, err := marked.Propose(); err == nil && wanted != current && swap != nil {
 			_ = swap(ctx, markRecord, []byte(current), []byte(wanted)) // if it fails, another gateway was first, or the next round tries again
 		}
 		select {

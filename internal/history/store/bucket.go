@@ -22,6 +22,7 @@ import (
 type bucket struct {
 	client       minio.Core
 	name, prefix string
+	marks        bucketMarks
 }
 
 // openBucket takes the server, the region and the credentials from where Amazon's own tools look for them.
@@ -47,7 +48,7 @@ func openBucket(location string) (Store, error) {
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
 		Secure: server.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: 3, Transport: transport,
 	})
-	return &bucket{minio.Core{Client: client}, u.Host, strings.Trim(u.Path, "/")}, err
+	return &bucket{client: minio.Core{Client: client}, name: u.Host, prefix: strings.Trim(u.Path, "/")}, err
 }
 
 func (b *bucket) List(ctx context.Context, folder string) (entries []Entry, err error) {
@@ -85,6 +86,9 @@ func (b *bucket) listFolders(ctx context.Context, parent, first, last string) (m
 }
 
 func (b *bucket) copy(ctx context.Context, from, to string) error {
+	if _, err := b.verify(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	_, err := b.client.Client.CopyObject(ctx,
@@ -111,6 +115,9 @@ func (b *bucket) ReadAt(ctx context.Context, name string, into []byte, offset in
 }
 
 func (b *bucket) Write(ctx context.Context, name string, data []byte) error {
+	if _, err := b.verify(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}

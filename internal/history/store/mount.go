@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -144,6 +145,8 @@ func (m *Mount) emptiedOf(here, clusters string) (missing []string, _ error) {
 			remedy := "make the empty file " + m.folder.path(mark)
 			if mark == m.known.own {
 				remedy = "remove " + m.note
+			} else if strings.HasPrefix(mark, bucketMark) {
+				return nil, errNotTheStore(string(m.folder), remedy)
 			}
 			return nil, fmt.Errorf("%s is not the store that it was: mount it, or if it was replaced on purpose, %s", m.folder, remedy)
 		}

@@ -1,0 +1,41 @@
+package store
+
+import (
+	"net/http"
+	"path/filepath"
+	"testing"
+)
+
+func TestOnlyTheBucketThatAGatewayMarkedOrWhereItWasMovedIsWritten(t *testing.T) {
+	serveBucket(t, func(*http.Request) {})
+	ctx := t.Context()
+	open := func(location, mark string) *bucket {
+		s, err := Open(location)
+		check(t, err)
+		s.(Marked).Expect(mark)
+		return s.(*bucket)
+	}
+	_, mark, err := open("s3://traffic/right", "").Propose()
+	check(t, err)
+
+	folder := PerhapsMounted(Folder(filepath.Join(t.TempDir(), "history")), filepath.Join(t.TempDir(), "note"))
+	folder.Expect(mark)
+	other := open("s3://traffic/other", mark)
+	for _, stray := range []Store{folder, other} {
+		if stray.Write(ctx, "c/a", nil) == nil {
+			t.Errorf("a file went to a stray %T", stray)
+		}
+	}
+
+	emptied := open("s3://traffic/right/", mark)
+	check(t, emptied.Remove(ctx, mark))
+	check(t, emptied.Write(ctx, "c/a", nil))
+
+	check(t, open("s3://traffic/other", "").Write(ctx, mark, nil))
+	_, moved, err := other.Propose()
+	check(t, err)
+	check(t, open("s3://traffic/other", moved).Write(ctx, "c/a", nil))
+	if open("s3://traffic/right", moved).Write(ctx, "c/b", nil) == nil {
+		t.Error("a file went to where the store was before its move")
+	}
+}
