@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -307,6 +308,47 @@ func TestABackfillWaitsForWhatMayStillComeAndAnotherGatewayGoesOnFromThere(t *te
 	p := w.period(bin, 25*bin, api.HistoryRequest{StepS: 3 * int64(bin)})
 	p.CutOff(w.Archive.City.Schedule, (w.Open + 30).Millis())
 	w.must(kept.Answer(t.Context(), []*view.Query{&q}, p, func(a *history.Answer) { w.check(&q, p, a.Step, &a.Answer, a.CutoffMS) }))
+}
+
+func TestABackfillIsMadeAgainInAStoreThatHasGoneBack(t *testing.T) {
+	for _, noticedBy := range []string{"the clock", "another backfill"} {
+		w := newWorld(t)
+		first, second := *wide, *wide
+		first.BackfillFrom, first.Created = monday, w.Cluster.Archive.Before.Millis()
+		second.ID, second.Key, second.BackfillFrom, second.Created = "second", first.Key+1, monday, first.Created
+		kept, b := &history.History{Store: w.files, Cluster: "c", Log: w.Archive.Log}, Backfiller{Gateway: "a"}
+		backfill := func(queries ...*view.Query) (rows int) {
+			for more := true; more; {
+				var err error
+				more, err = b.Advance(t.Context(), w.Source, kept, queries, 0)
+				w.must(err)
+			}
+			w.must(kept.Recorded(t.Context(), monday, w.Open, func(b *history.Bin) {
+				if b.Generation == first.FirstKey() {
+					rows++
+				}
+			}))
+			return rows
+		}
+		var written sync.Map
+		w.files.Before = func(call, name string) error {
+			if call == "write" {
+				written.Store(name, nil)
+			}
+			return nil
+		}
+		queries := []*view.Query{&first, &second}
+		all := backfill(&first)
+		for name := range written.Range {
+			w.must(w.files.Remove(t.Context(), name.(string)))
+		}
+		if noticedBy == "the clock" {
+			b.checkedAt, queries = b.checkedAt.Add(-checkEvery), queries[:1]
+		}
+		if rows := backfill(queries...); rows != all || all == 0 {
+			t.Errorf("%s: %d of %d rows are back", noticedBy, rows, all)
+		}
+	}
 }
 
 func TestManyQueriesShareOneBackfill(t *testing.T) {

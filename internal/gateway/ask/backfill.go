@@ -21,10 +21,11 @@ import (
 type Backfiller struct {
 	Gateway string
 
-	progress progress
-	movedAt  time.Time // when another gateway was last seen to make progress, or the work came up
-	leads    bool
-	oldest   reading.Second
+	progress  progress
+	movedAt   time.Time // when another gateway was last seen to make progress, or the work came up
+	checkedAt time.Time // when the progress was last compared with the store's notes
+	leads     bool
+	oldest    reading.Second
 
 	// A query's progress stops at a row that may yet come. The rows beyond that are made once meanwhile, and passed says up to where.
 	passed progress
@@ -35,6 +36,8 @@ type Backfiller struct {
 const (
 	// takeOverAfter is how long a gateway waits for each one before it.
 	takeOverAfter = 20 * time.Second
+	// checkEvery is how often a gateway looks whether the store has gone back.
+	checkEvery = 30 * time.Second
 	// rowsAtOnce bounds the work of one round.
 	rowsAtOnce = 100_000
 
@@ -45,6 +48,11 @@ const (
 // Rank is the gateway's place among all.
 func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.History, queries []*view.Query, rank int) (more bool, err error) {
 	b.oldest = s.oldestDay()
+	if len(queries) > 0 && time.Since(b.checkedAt) >= checkEvery {
+		if _, err := b.followStore(ctx, s, queries); err != nil {
+			return false, err
+		}
+	}
 	if len(b.due(s, queries)) == 0 {
 		b.movedAt, b.leads = time.Time{}, false
 		return false, nil
@@ -80,6 +88,9 @@ func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.Histo
 	if err != nil {
 		return false, err
 	}
+	if wentBack, err := b.followStore(ctx, s, queries); wentBack || err != nil {
+		return wentBack, err
+	}
 	for _, q := range due {
 		more = b.moveOn(q, from, ends[q.FirstKey()], to) || more
 	}
@@ -91,6 +102,21 @@ func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.Histo
 		note[q.FirstKey()] = b.done(q)
 	}
 	return true, writeNote(ctx, s.Archive, "by-"+b.Gateway, note)
+}
+
+// followStore forgets the progress that the store has no note of, since it may have been put back from a backup. It reports whether there was any.
+func (b *Backfiller) followStore(ctx context.Context, s *Source, queries []*view.Query) (wentBack bool, _ error) {
+	notes, err := readNotes(ctx, s.Archive)
+	if err != nil {
+		return false, err
+	}
+	for _, q := range queries {
+		if key := q.FirstKey(); notes[key] < b.progress[key] {
+			b.progress[key], b.passed[key], wentBack = notes[key], 0, true
+		}
+	}
+	b.checkedAt = time.Now()
+	return wentBack, nil
 }
 
 // moveOn notes that a query has had a round, in which nothing was to be waited for before end. It reports whether that has got it further.
