@@ -278,6 +278,7 @@ type role struct {
 	layouts map[int64]time.Duration
 	stuck   bool // it never catches up with a layout, or leads a group
 
+	unheard         int
 	pendingHandoffs int
 }
 
@@ -315,7 +316,7 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 	case view.Merger:
 		heartbeat.Merger = &wire.MergerLoad{Room: r.simCluster.mergerRoom}
 		for id, since := range r.layouts {
-			p := wire.LayoutProgress{Layout: id, Queries: 1, Newest: sealed}
+			p := wire.LayoutProgress{Layout: id, Queries: 1, Newest: sealed, Unheard: r.unheard}
 			if r.stuck || r.simCluster.Elapsed()-since < catchUpTime {
 				p.Backfilling = 1
 			}

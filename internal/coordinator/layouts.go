@@ -83,18 +83,35 @@ func (lm *layoutManager) reconcile(now node.Now, b *state.Batch) {
 	case len(usable) > 0 && (id == 0 || lm.Topology.Outdated(newest, usable, leaving)):
 		lm.Log.Info("starting a layout", "layout", b.Revision, "mergers", len(usable))
 		b.Layouts.Drop = all[min(1, len(all)):]
+		if len(all) > 1 && lm.homesServed(now, id) > lm.homesServed(now, all[0]) {
+			b.Layouts.Drop = all[:len(all)-1]
+		}
 		state.Put(&b.Layouts, b.Revision, lm.Topology.Layout(usable))
 	}
 }
 
+// homesServed counts those whose territory in a layout has a merger that is up.
+func (lm *layoutManager) homesServed(now node.Now, id int64) (homes int) {
+	isUp := func(name string) bool { return lm.Registry.ByName[name] != nil && lm.Registry.ByName[name].Alive(now) }
+	for _, t := range lm.View.Layouts[id].Territories {
+		if slices.ContainsFunc(t.Mergers, isUp) {
+			homes += len(t.Homes)
+		}
+	}
+	return homes
+}
+
 // recordProgress notes in which layouts a merger has caught up. New queries always need some backfill, so a merger that has
 // caught up once stays so while its answers are current and at most a tenth of its queries are backfilling.
+// One that does not hear a running group must not take over from an older layout.
 func (lm *layoutManager) recordProgress(now node.Now, m *nodes.Member, load *wire.MergerLoad) {
 	recent := lm.City.Schedule.Open(lm.Clock.Millis(now)) - 5
+	newest, _ := lm.latest()
 	caughtUp, written := map[int64]bool{}, map[int64]wire.Written{}
 	for _, p := range load.Layouts {
 		written[p.Layout] = p.Written
-		caughtUp[p.Layout] = p.Newest >= recent && (p.Backfilling == 0 || lm.progress[m.Name][p.Layout] && p.Backfilling*10 <= p.Queries)
+		cutOff := p.Unheard > 0 && p.Layout == newest && len(lm.View.Layouts) > 1
+		caughtUp[p.Layout] = !cutOff && p.Newest >= recent && (p.Backfilling == 0 || lm.progress[m.Name][p.Layout] && p.Backfilling*10 <= p.Queries)
 	}
 	lm.progress[m.Name], lm.writtenBy[m.Name] = caughtUp, written
 }

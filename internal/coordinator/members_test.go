@@ -288,6 +288,44 @@ func TestAnOldLayoutStaysUntilTheNewHasCaughtUp(t *testing.T) {
 	}
 }
 
+// drainOntoANewPair has merger-2 and merger-3 take over from the first two.
+func (w *simCluster) drainOntoANewPair(prepare func(*role)) {
+	for _, name := range []string{"merger-2", "merger-3"} {
+		prepare(w.start(view.Node{Name: name, Role: view.Merger}, "").role)
+	}
+	w.Run(2 * time.Second)
+	w.expect(nil, control.Request{Drain: new("merger-0")})
+	w.expect(nil, control.Request{Drain: new("merger-1")})
+	w.Run(time.Minute)
+}
+
+func TestMergersThatDoNotHearARunningGroupDoNotTakeOver(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	var pair []*role
+	w.drainOntoANewPair(func(r *role) { r.unheard, pair = 1, append(pair, r) })
+	if w.drained("merger-0") {
+		t.Fatal("the old pair is drained")
+	}
+	pair[0].unheard, pair[1].unheard = 0, 0
+	if w.Run(15 * time.Second); !w.drained("merger-0") {
+		t.Error("the old pair is not drained")
+	}
+}
+
+func TestAThirdLayoutTakesThePlaceOfOneWhoseMergersAreDead(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.drainOntoANewPair(func(r *role) { r.stuck = true })
+	second := slices.Max(slices.Collect(maps.Keys(w.view().Layouts)))
+	w.kill("merger-0")
+	w.kill("merger-1")
+	w.Run(10 * time.Second)
+	w.expect(nil, control.Request{Drain: new("merger-2")})
+	w.Run(5 * time.Second)
+	if all := slices.Sorted(maps.Keys(w.view().Layouts)); len(all) != 2 || all[0] != second {
+		t.Errorf("layout %d was answering, and there are %v", second, all)
+	}
+}
+
 func TestALayoutIsCancelledWhenItsReasonHasGone(t *testing.T) {
 	w := bootstrappedCluster(t, 6)
 	before := maps.Clone(w.view().Layouts)

@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/exchange"
+	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/orders"
@@ -47,6 +48,7 @@ type engine struct {
 	view    *view.View
 	clock   *clustertime.Merger
 	cache   *framecache.Store
+	fetcher *fetch.Fetcher
 	outbox  *outbox.Outbox
 	budget  *budget.Scheduler
 	partner *partner
@@ -76,7 +78,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	territory := l.Territories[index]
 	workers := m.config.Workers
 	e := &engine{
-		layout: l, index: index, territory: territory,
+		fetcher: m.fetcher, layout: l, index: index, territory: territory,
 		env: m.env, view: m.view, clock: &m.clock, cache: m.cache, outbox: m.outbox, budget: m.budget, partner: &m.partner, metrics: m.metrics, log: m.config.Log, workers: workers, maxHeld: m.memory.unbuilt, clocks: timebox.Clocks{Wall: m.config.Clock, Thread: m.config.ThreadClock},
 	}
 	e.queries = query.NewTable(l, index)
@@ -402,5 +404,6 @@ func (e *engine) progress() wire.LayoutProgress {
 		p.Newest = newest
 	}
 	p.Queries, p.Backfilling = e.queries.Progress(oldestRetained(e.view, newest), newest-pending.LiveSeconds)
+	p.Unheard = len(e.unheard(newest - unheardAfter))
 	return p
 }

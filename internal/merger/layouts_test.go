@@ -5,7 +5,9 @@ import (
 
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // checkNewLayoutOnAFullMerger fills a merger to two thirds with some query, and then has a new layout take over.
@@ -45,4 +47,30 @@ func TestANewLayoutSuspendsNoQueryWithALargeWindow(t *testing.T) {
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 10 << 20 })
 	w.hot = 3000
 	checkNewLayoutOnAFullMerger(t, w, 1, view.Query{Spec: view.Spec{Area: everywhere, Window: 3}})
+}
+
+func TestAMergerIsNotReadyUntilItHearsEachRunningGroup(t *testing.T) {
+	t.Parallel()
+	w := newHarness(t, options{})
+	setDown := func(down bool) {
+		for _, id := range w.view.Groups[4].Members {
+			w.down[id] = down
+		}
+	}
+	want := func(frozen, ready, hears bool) {
+		t.Helper()
+		w.changeGroup(4, func(g *view.Group) { g.Epochs = []epoch.Epoch{{First: origin, Frozen: frozen}} })
+		w.run(20)
+		m := w.hosts["a"].merger
+		if err, unheard := m.Ready(node.Now{}), w.hosts["a"].load()[0].Unheard; (err == nil) != ready || (unheard == 0) != hears {
+			t.Errorf("it says %v, and does not hear %d groups", err, unheard)
+		}
+	}
+	setDown(true)
+	want(false, false, false)
+	want(true, true, true) // No merger can hear a group that is down.
+	setDown(false)
+	want(false, true, true)
+	setDown(true)
+	want(false, true, false)
 }

@@ -150,6 +150,9 @@ func (m *Merger) Ready(node.Now) error {
 		if p := e.progress(); p.Layout == m.engines[0].layout.ID && (p.Backfilling > 0 || p.Newest == 0) {
 			return fmt.Errorf("catching up: %d of %d queries wait for their history", p.Backfilling, p.Queries)
 		}
+		if homes := e.unheard(0); e.layout.ID == m.engines[0].layout.ID && len(homes) > 0 {
+			return fmt.Errorf("catching up: no frame has come from %d running groups, such as that of %s", len(homes), homes[0].Name())
+		}
 	}
 	return nil
 }
@@ -352,6 +355,7 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 			sum := &layouts[n-1]
 			sum.Queries += p.Queries
 			sum.Backfilling += p.Backfilling
+			sum.Unheard += p.Unheard
 			sum.Newest = min(sum.Newest, p.Newest)
 			sum.Add(p.Written)
 		} else {

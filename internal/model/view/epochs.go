@@ -77,3 +77,8 @@ func (g Group) epochStations() (stations []city.StationID) {
 	}
 	return stations
 }
+
+// RunsSince reports whether an epoch that began with a second or before it is neither frozen nor closed.
+func (g Group) RunsSince(second reading.Second) bool {
+	return slices.ContainsFunc(g.Epochs, func(e epoch.Epoch) bool { return !e.Closed && !e.Frozen && !e.Fenced && e.First != 0 && e.First <= second })
+}

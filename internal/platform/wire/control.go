@@ -163,6 +163,7 @@ type LayoutProgress struct {
 	Layout      int64
 	Queries     int // that it answers
 	Backfilling int // of those, still waiting for history
+	Unheard     int `cbor:",omitempty"` // homes whose groups run, and whose frames do not reach it
 	Newest      reading.Second
 	Written
 }
