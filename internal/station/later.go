@@ -26,14 +26,17 @@ const (
 	framesAtOnce, shortDelay = 6, 60
 	// stepsAtOnce bounds the work on seconds without readings, of which an outage leaves many, so that it holds up no seal.
 	stepsAtOnce = 256
+	// passedAtOnce bounds a round's look at the frames that were passed over.
+	passedAtOnce = 2048
 )
 
 // A laterGrace is how far a group has got with the frames of one grace. Its seconds are due seconds.
 type laterGrace struct {
 	schedule.Grace
-	firstDue reading.Second // earlier frames are no longer made
-	asked    reading.Second // a merger has asked for those up to here
-	held     spool.Seconds  // the store has had these, or they cannot be made
+	firstDue reading.Second   // earlier frames are no longer made
+	asked    reading.Second   // a merger has asked for those up to here
+	held     spool.Seconds    // the store has had these, or they cannot be made
+	passed   []reading.Second // those of held that were passed over for want of a second that may yet come
 	synced   syncedThrough
 	reader   *ledger.Reader // of punctual readings. Each grace has its own, so that it reads the seconds in order.
 	lastUsed reading.Second // the newest that had readings
@@ -144,8 +147,10 @@ func (g *group) planFrames(now node.Now, grace *laterGrace, retained, through re
 			g.laterDue = true
 			break
 		}
-		if s.frames.Has(g.series(grace.Delay), due) || at < retained && !g.mayHaveSaved(at, due) {
-			grace.held.Add(due)
+		if has := s.frames.Has(g.series(grace.Delay), due); has || at < retained && !g.mayHaveSaved(at, due) {
+			if grace.held.Add(due); !has && !g.hasNoEpoch(at) {
+				grace.passed = append(grace.passed, due)
+			}
 			steps++
 			continue
 		}
@@ -170,6 +175,21 @@ func (g *group) planFrames(now node.Now, grace *laterGrace, retained, through re
 		}
 	}
 	return jobs
+}
+
+// takeUpPassed looks again at some of the frames that were passed over. Their seconds may since have been settled, or copied from another station.
+func (g *group) takeUpPassed(grace *laterGrace) {
+	for range min(len(grace.passed), passedAtOnce) {
+		due := grace.passed[0]
+		grace.passed = grace.passed[1:]
+		switch at := due - grace.Delay; {
+		case due < grace.firstDue:
+		case g.mayHaveSaved(at, due):
+			grace.held.Remove(due)
+		case !g.hasNoEpoch(at):
+			grace.passed = append(grace.passed, due)
+		}
+	}
 }
 
 // makeFrames runs some jobs. First it sends the frames that needed none.
@@ -255,6 +275,9 @@ func (g *group) deliverLater(now node.Now) {
 func (g *group) laterRound(now node.Now) {
 	g.pushLater(now)
 	g.spill()
+	for _, grace := range g.graces {
+		g.takeUpPassed(grace)
+	}
 	if times := g.station.schedule; times.CommitAt >= times.CloseAt && !g.making {
 		g.readAhead(now, times.Sealing())
 	}

@@ -8,12 +8,14 @@ import (
 )
 
 // willMake is the store's WillMake. After a long stop there may be hours of frames to make, which the archive must not take for lost.
-// It waits without limit, so this is true only of work that needs nothing from any other node.
+// It waits without limit, so this is true only of work that needs nothing from any other node, or from one that the status names.
 func (s *Station) willMake(series wire.Series, from, through reading.Second) bool {
 	g := s.findGroup(series.Group)
 	switch {
 	case g == nil || !s.view.Cluster.Archive.On():
 		return false
+	case s.frames.Seek(series, from, through), series.Delay > 0 && s.arrivals.Seek(g.series(wire.ArrivalsDelay), from-series.Delay, through):
+		return true
 	case series.Delay == 0:
 		return slices.ContainsFunc(g.seats, func(seat *seat) bool { return seat.rebuilding && seat.framed < through && from <= seat.Mark() })
 	}

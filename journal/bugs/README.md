@@ -109,6 +109,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The hourly tidying removed imported rows that were in use](tidying-removed-imported-rows.md)
 - [Banning two of a group's members at once leaves its last seconds in doubt](two-bans-leave-seconds-in-doubt.md)
 - [Seconds stay in doubt if two members die for good](two-deaths-leave-seconds-in-doubt.md) **A limit.**
+- [The archive gave up the readings of members that had died in turn](members-that-died-in-turn-were-given-up.md)
+- [Later frames were never made of seconds that stayed in doubt beyond the retention](later-frames-of-old-seconds-in-doubt-were-never-made.md)
+- [A merger that was not given the bucket archived to a stray folder](a-merger-without-the-bucket-wrote-to-a-stray-folder.md)
 
 ## Wrong answer
 
@@ -519,6 +522,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Mending took a note that it could not read for none](what-could-not-be-read-passed-for-absent.md)
 - [A zone could not follow a time without colons](zone-after-a-time-without-colons.md)
 - [`apply` refused a rule that got a selector while its query changed percentile](apply-refused-a-rule-that-got-a-selector.md)
+- [Mergers that could not answer took over from those that could](mergers-that-were-cut-off-took-over.md)
+- [A backfill was not made again after the store was put back from a backup](a-backfill-was-not-made-again-in-an-older-store.md)
 
 ## Faulty test
 

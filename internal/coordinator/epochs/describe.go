@@ -44,13 +44,13 @@ func (m *Manager) DescribeStation(now node.Now, member *nodes.Member) string {
 	return problem + " " + action
 }
 
-// DescribeGroup tells an operator what a group waits for, if it saves no readings or has seconds in doubt.
+// DescribeGroup tells an operator what a group waits for, if it saves no readings, has seconds in doubt or lacks frames.
 func (m *Manager) DescribeGroup(now node.Now, id city.StationID) string {
 	g := m.openGroup(now, &state.Batch{}, id)
 	if len(g.row.Epochs) == 0 {
 		return m.Upgrade.Describe(id)
 	}
-	sentences := []string{g.describeNewest(), m.Upgrade.Describe(id)}
+	sentences := []string{g.describeNewest(), m.Upgrade.Describe(id), g.describeFormers()}
 	for e := range g.row.Closing {
 		if e.End != 0 {
 			sentences = append(sentences, g.describeDoubt(e))
@@ -61,6 +61,21 @@ func (m *Manager) DescribeGroup(now node.Now, id city.StationID) string {
 		sentences = append(sentences, fmt.Sprintf("Its seconds from %s to %s are masked.", date(span.From), date(span.Through+1)))
 	}
 	return strings.Join(slices.DeleteFunc(sentences, func(s string) bool { return s == "" }), " ")
+}
+
+func (g *group) describeFormers() string {
+	var awaited []city.StationID
+	for _, id := range g.row.Members {
+		if r := g.Registry.Report(g.now, id, g.id); r != nil && len(r.Awaits) == 0 {
+			return ""
+		} else if r != nil {
+			awaited = append(awaited, r.Awaits...)
+		}
+	}
+	if slices.Sort(awaited); len(awaited) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("Its members lack readings that only %s may have. Start those stations, or forget any whose disk is lost for good.", names(slices.Compact(awaited)))
 }
 
 func (g *group) describeNewest() string {

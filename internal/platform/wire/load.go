@@ -36,7 +36,8 @@ type GroupLoad struct {
 	Voting  bool           `cbor:"4,keyasint,omitempty"` // it is a member of an epoch that goes on
 	Sealed  reading.Second `cbor:"5,keyasint"`
 
-	Copying bool `cbor:"30,keyasint,omitempty"` // the member does not count as a copy: its disk may lack some of the past
+	Copying bool             `cbor:"30,keyasint,omitempty"` // the member does not count as a copy: its disk may lack some of the past
+	Awaits  []city.StationID `cbor:"31,keyasint,omitempty"` // former members that may have frames which this one lacks
 
 	Members  []city.StationID `cbor:"16,keyasint,omitempty"` // of its epoch
 	Readings int              `cbor:"18,keyasint,omitempty"` // offered to the group, whether saved or refused

@@ -56,7 +56,7 @@ func (st *Store) wants(task *repairTask, second reading.Second) (digest [sha256.
 		task.handoffID = 0 // The peer may still be needed.
 	case proof == DigestLost:
 		task.handoffID = 0
-		return digest, proof, st.hasSeat(task.peer, task.series.Group) && st.indexFor(task.series).offers[second].peer != task.peer
+		return digest, proof, !task.unproved && st.indexFor(task.series).offers[second].peer != task.peer
 	case proof == Fetching:
 		task.unchecked = true
 	}
@@ -104,6 +104,8 @@ func (st *Store) take(now node.Now, task *repairTask, b []byte) {
 	case !ok:
 	case proof == Known:
 		ok = digest == wanted
+	case proof == DigestLost && !st.hasSeat(task.peer, series.Group): // A former member that is just back has yet to send the chain.
+		ok, task.unproved = false, true
 	case proof == DigestLost:
 		ok = st.indexFor(series).isSecondOffer(second, offer{task.peer, digest})
 	default:

@@ -43,6 +43,7 @@ type seriesIndex struct {
 	digestTimer   digestTimer
 	handoff       handoff
 	startupRepair startupRepair
+	formers       formers
 }
 
 // search returns the place of the first entry that is not before second.

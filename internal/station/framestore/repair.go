@@ -52,6 +52,8 @@ type repairTask struct {
 	final     bool           // the peer had finished with every epoch that was closed
 	round     int            // of the startupRepair, when the digests came
 	unchecked bool           // it has passed over frames that could not be checked yet
+	unproved  bool           // it was sent a frame whose digest no member has
+	epochs    finishedEpochs // the peer's
 	gap       reading.Second // the last from before an upgrade that it has filled
 	spans     []span         // oldest first, and done from the end: new queries want the newest frames
 }
@@ -69,6 +71,9 @@ func (st *Store) sendDigests(now node.Now) {
 		if members := st.view.Groups[idx.series.Group].Members; !slices.Equal(members, timer.members) {
 			timer.members = slices.Clone(members)
 			timer.reset()
+		}
+		if now.Mono >= timer.at || idx.formers.askNow {
+			st.askFormers(idx)
 		}
 		handsOff := st.handsOff(idx)
 		_, restoring := st.awaited(idx)
@@ -95,6 +100,7 @@ func (st *Store) sendDigests(now node.Now) {
 
 func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 	m := &wire.FrameDigests{Series: idx.series, To: idx.newest, Restored: idx.startupRepair.member && st.GroupRestored(idx.series.Group) == nil && st.votes(idx.series.Group)}
+	m.Restored = m.Restored && !st.HasGaps(idx.series.Group)
 	if st.isMember(idx.series.Group) && idx.newest > st.newest-recentSeconds {
 		m.To = st.newest - recentSeconds
 	}
@@ -123,6 +129,8 @@ func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 	if idx := st.index(m.Series); idx != nil && m.Ask {
 		st.env.Send(from, st.digests(idx))
+	} else if m.Ask && !st.isMember(m.Group) && st.hasSeat(from, m.Group) { // A member must learn that a former one has nothing.
+		st.env.Send(from, st.digests(&seriesIndex{series: m.Series}))
 	}
 	if !st.isMember(m.Group) {
 		if idx := st.index(m.Series); idx != nil && st.hasSeat(from, m.Group) {
@@ -135,6 +143,7 @@ func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 	}
 	idx := st.indexFor(m.Series)
 	task := &repairTask{peer: from, series: m.Series, handoffID: m.HandoffID, through: m.To, final: st.areFinal(m), round: idx.startupRepair.round}
+	task.epochs = finishedEpochs{m.Epoch, m.Unfinished}
 	for i, digest := range m.Digests {
 		first := m.From + reading.Second(i*wire.DigestSpan)
 		last := min(first+wire.DigestSpan-1, m.To, math.MaxInt64-1) // so that a loop can pass it
@@ -214,6 +223,7 @@ func (st *Store) finishTask(task *repairTask) {
 	if idx := st.indexFor(task.series); st.hasSeat(task.peer, task.series.Group) {
 		idx.copiedThrough = max(idx.copiedThrough, task.through)
 	}
+	st.indexFor(task.series).formers.noteCopied(task)
 	st.ackHandoff(task)
 	st.noteCompared(task)
 }

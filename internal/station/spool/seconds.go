@@ -28,6 +28,14 @@ func (s *Seconds) Add(at reading.Second) {
 	s.runs = slices.Replace(s.runs, first, end, joined)
 }
 
+// Remove takes a second out of the set.
+func (s *Seconds) Remove(at reading.Second) {
+	if i := s.search(at); s.Covers(at, at) {
+		rest := slices.DeleteFunc([]run{{s.runs[i].from, at - 1}, {at + 1, s.runs[i].through}}, func(r run) bool { return r.from > r.through })
+		s.runs = slices.Replace(s.runs, i, i+1, rest...)
+	}
+}
+
 // Covers reports whether the set has all the seconds from from to through inclusive.
 func (s *Seconds) Covers(from, through reading.Second) bool {
 	i := s.search(through)

@@ -1,0 +1,109 @@
+package station
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A poll counts the members of group 0 by what they say of a frame, and of themselves.
+type poll struct{ have, deny, copies int }
+
+func (c *cluster) pollMembers(at, delay reading.Second) (p poll) {
+	const id = 1 << 40
+	c.Tap = func(_, _ string, m wire.Message) {
+		if reply, ok := m.(*wire.FetchReply); ok && reply.ID == id && !reply.NotYet {
+			p.deny++
+		}
+	}
+	for _, n := range c.members(0) {
+		n.Do(func(now node.Now) {
+			if n.frames.Has(wire.Series{Delay: delay}, at+delay) {
+				p.have++
+			} else {
+				n.Receive(now, mergerName, &wire.FetchRequest{ID: id, From: at, To: at, Delay: delay})
+			}
+			if !n.findGroup(0).report(now).Copying {
+				p.copies++
+			}
+		})
+	}
+	c.Run(sec)
+	return p
+}
+
+// The deaths are so far apart that each epoch closes, and so close that no substitute has anybody to copy from.
+func TestFramesAreNotGivenUpWhileMembersThatDiedInTurnMayHaveThem(t *testing.T) {
+	t.Parallel()
+	for name, fate := range map[string]struct {
+		befall func(*cluster, *testNode)
+		want   poll
+	}{
+		"they return":        {func(_ *cluster, n *testNode) { n.start() }, poll{have: 3, copies: 3}},
+		"they return empty":  {func(_ *cluster, n *testNode) { n.disk.Wipe(); n.start() }, poll{deny: 3, copies: 3}},
+		"they are forgotten": {func(c *cluster, n *testNode) { c.ask(control.Request{Forget: &n.Name}) }, poll{deny: 3, copies: 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newRing(t, 1, withLaterGraces, func(f *city.File) { f.ArchiveDays = 1 })
+			at, old := c.Second(), c.members(0)
+			c.nodes[0].want(c.someReadings(1), reading.Saved)
+			c.Run(5 * sec)
+			for _, n := range old {
+				n.kill()
+				c.Run(8 * sec)
+			}
+			c.Run(90 * sec)
+			for _, delay := range []reading.Second{0, 40, 0, 40} {
+				if p := c.pollMembers(at, delay); p != (poll{}) {
+					t.Fatalf("while they are away, the members say %+v of delay %d", p, delay)
+				}
+			}
+			if awaited := c.members(0)[0].frames.AwaitedFormers(0); !slices.Contains(awaited, old[2].ID) {
+				t.Errorf("a member names only %v", awaited)
+			}
+			for _, n := range old {
+				fate.befall(c, n)
+			}
+			var first, later poll
+			for range 90 {
+				if first, later = c.pollMembers(at, 0), c.pollMembers(at, 40); fate.want.deny == 0 && max(first.deny, later.deny) == 3 {
+					t.Fatalf("all members deny a frame that is on its way: %+v, %+v", first, later)
+				}
+			}
+			if first != fate.want || later != fate.want {
+				t.Errorf("in the end they say %+v of the first frame, and %+v of the later", first, later)
+			}
+			c.awaitHealth(30 * sec)
+		})
+	}
+}
+
+func TestLaterFramesAreMadeOfSecondsThatWereInDoubtBeyondTheRetention(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, withLaterGraces, func(f *city.File) { f.ArchiveDays, f.RetentionS = 1, 20 })
+	from, pair := c.Second(), c.stations(0, 1)
+	c.Run(5 * sec)
+	c.nodes[0].want(c.someReadings(1), reading.Saved)
+	pair[0].kill()
+	pair[1].kill()
+	c.Run(100 * sec)
+	to := c.Second()
+	c.ask(control.Request{Drain: &pair[1].Name})
+	c.Run(150 * sec)
+	c.ask(control.Request{Forget: &pair[0].Name})
+	pair[1].start()
+	c.Run(60 * sec)
+	for _, n := range c.members(0) {
+		for at := from; at < to; at++ {
+			if !c.row(0).IsEmptyThroughout(at, at+40) && !n.frames.Has(wire.Series{Delay: 40}, at+40) {
+				t.Fatalf("%s lacks the later frame of second %d", n.Name, at-from)
+			}
+		}
+	}
+}

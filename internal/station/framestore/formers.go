@@ -1,0 +1,139 @@
+package framestore
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// If a group's members die in turn, their substitutes may have nobody to copy from, and agree that there is nothing to copy.
+// So a frame that a member lacks is not lost until the member has copied from every station that had a part in the group
+// in that second or later, or those stations are forgotten or banned. Until then the member is no full copy.
+
+// formers is what a member knows of the stations that have left a group.
+type formers struct {
+	copied map[string]finishedEpochs // by station: what its digests covered when all its frames were last fetched
+	sought reading.Second            // a due second that a merger has asked for in vain, or 0
+	askNow bool
+}
+
+// finishedEpochs are those of which a station has made all the frames that it will.
+type finishedEpochs struct {
+	newest uint32
+	except []uint32
+}
+
+func (f finishedEpochs) has(e *epoch.Epoch) bool {
+	return e.Number <= f.newest && !slices.Contains(f.except, e.Number)
+}
+
+// Seek reports whether a former member may have a frame of some due seconds that this member lacks. If so, that station is asked.
+func (st *Store) Seek(series Series, from, to reading.Second) bool {
+	idx := st.index(series)
+	if idx == nil || !st.isMember(series.Group) {
+		return false
+	}
+	due := max(from, st.Oldest(series))
+	for due <= to && st.Has(series, due) {
+		due++
+	}
+	if due > to || len(st.mayHave(idx, due)) == 0 {
+		return false
+	}
+	idx.formers.sought, idx.formers.askNow = due, true
+	return true
+}
+
+// AwaitedFormers returns the former members that may have frames of a group which this member lacks.
+func (st *Store) AwaitedFormers(group city.StationID) (stations []city.StationID) {
+	for _, idx := range st.indexes {
+		if idx.series.Group != group || !st.isMember(group) {
+			continue
+		}
+		stations = append(stations, st.mayFillGaps(idx)...)
+		if due := idx.formers.sought; due != 0 && due >= st.Oldest(idx.series) && !st.Has(idx.series, due) {
+			stations = append(stations, st.mayHave(idx, due)...)
+		}
+	}
+	slices.Sort(stations)
+	return slices.Compact(stations)
+}
+
+// HasGaps reports whether this member lacks sealed seconds of a group that a former member may have.
+func (st *Store) HasGaps(group city.StationID) bool {
+	idx := st.index(Series{Group: group})
+	return idx != nil && len(st.mayFillGaps(idx)) > 0
+}
+
+// mayFillGaps is mayHave for the first frames of closed epochs that a member lacks.
+func (st *Store) mayFillGaps(idx *seriesIndex) []city.StationID {
+	group := idx.series.Group
+	if idx.series.Delay != 0 || !st.isMember(group) {
+		return nil
+	}
+	wanted := st.Wanted(group, st.oldest(group, max(idx.age.second, st.newest)), Margin)
+	for i, epochs := 0, st.view.Groups[group].Epochs; i < len(epochs); i++ {
+		e := &epochs[i]
+		if from, to := max(e.First, wanted), e.Record.Second; e.Closed && e.First != 0 && from <= to && len(idx.between(from, to)) <= int(to-from) {
+			return st.mayHave(idx, from)
+		}
+	}
+	return nil
+}
+
+// mayHave returns the former members that may have the frame of a due second. Mergers themselves ask those of epochs that are not closed.
+func (st *Store) mayHave(idx *seriesIndex, due reading.Second) (stations []city.StationID) {
+	row, second := st.view.Groups[idx.series.Group], due
+	if idx.series.Delay > 0 {
+		second -= idx.series.Delay
+	}
+	add := func(id city.StationID) {
+		if n, listed := st.view.Nodes[id.Name()]; listed && !n.Banned && !slices.Contains(row.Members, id) && !slices.Contains(stations, id) {
+			stations = append(stations, id)
+		}
+	}
+	for i := range row.Epochs {
+		e := &row.Epochs[i]
+		for _, p := range e.Members {
+			if e.Closed && second < e.End && !idx.formers.copied[p.Station.Name()].has(e) {
+				add(p.Station)
+			}
+		}
+	}
+	if row.Inherits(second) {
+		for _, id := range row.Inherited.Keepers {
+			if _, copied := idx.formers.copied[id.Name()]; !copied {
+				add(id)
+			}
+		}
+	}
+	return stations
+}
+
+// askFormers asks for the digests of those that are awaited.
+func (st *Store) askFormers(idx *seriesIndex) {
+	stations := st.mayFillGaps(idx)
+	if idx.formers.askNow && st.isMember(idx.series.Group) {
+		stations = append(stations, st.mayHave(idx, idx.formers.sought)...)
+	}
+	if idx.formers.askNow = false; len(stations) == 0 {
+		return
+	}
+	m := st.digests(idx)
+	m.Ask = true
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(stations))) {
+		st.env.Send(id.Name(), m)
+	}
+}
+
+// noteCopied records a finished task.
+func (f *formers) noteCopied(task *repairTask) {
+	if f.copied == nil {
+		f.copied = map[string]finishedEpochs{}
+	}
+	if !task.unproved {
+		f.copied[task.peer] = task.epochs
+	}
+}
