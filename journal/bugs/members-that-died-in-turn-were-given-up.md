@@ -6,7 +6,7 @@
 
 **Cause.** Each epoch closed, and its guests copied nothing. When they got the seats no holder was left. Mergers ask only the members and those of unclosed epochs, and three empty members agreed that they were complete.
 
-**Fix.** A member notes from which former members it has copied everything (framestore/formers.go). While one that had a part in a second or later is outstanding, it answers "not yet" for that second, and the status names the station. If it lacks sealed seconds it counts as no copy, and does not tell a returning station that it is restored. Forgetting, banning or an empty disk ends the wait.
+**Fix.** A member notes from which former members it has copied everything (framestore/formers.go). While one that had a part in a second or later is outstanding, it answers "not yet" for that second, and the status names the station. If it lacks sealed seconds it counts as no copy, and a returning station is not healthy until the members have copied from it. (Having it wait for all gaps to close failed in the simulation, where other former members stay dead.) Forgetting, banning or an empty disk ends the wait.
 Not built: having mergers ask former members. They would take frames that no chain has proved, and a former member cannot make later frames.
 
 **Test.** `TestFramesAreNotGivenUpWhileMembersThatDiedInTurnMayHaveThem` in internal/station.

@@ -122,7 +122,7 @@ func (st *Store) askFormers(idx *seriesIndex) {
 		return
 	}
 	m := st.digests(idx)
-	m.Ask = true
+	m.Ask, m.Restored = true, false
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(stations))) {
 		st.env.Send(id.Name(), m)
 	}

@@ -100,7 +100,6 @@ func (st *Store) sendDigests(now node.Now) {
 
 func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 	m := &wire.FrameDigests{Series: idx.series, To: idx.newest, Restored: idx.startupRepair.member && st.GroupRestored(idx.series.Group) == nil && st.votes(idx.series.Group)}
-	m.Restored = m.Restored && !st.HasGaps(idx.series.Group)
 	if st.isMember(idx.series.Group) && idx.newest > st.newest-recentSeconds {
 		m.To = st.newest - recentSeconds
 	}
@@ -128,7 +127,9 @@ func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 
 func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 	if idx := st.index(m.Series); idx != nil && m.Ask {
-		st.env.Send(from, st.digests(idx))
+		reply := st.digests(idx)
+		reply.Restored = reply.Restored && !slices.ContainsFunc(st.mayFillGaps(idx), named(from)) // Its disk must stay until it is copied.
+		st.env.Send(from, reply)
 	} else if m.Ask && !st.isMember(m.Group) && st.hasSeat(from, m.Group) { // A member must learn that a former one has nothing.
 		st.env.Send(from, st.digests(&seriesIndex{series: m.Series}))
 	}
