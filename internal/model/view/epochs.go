@@ -80,5 +80,7 @@ func (g Group) epochStations() (stations []city.StationID) {
 
 // RunsSince reports whether an epoch that began with a second or before it is neither frozen nor closed.
 func (g Group) RunsSince(second reading.Second) bool {
-	return slices.ContainsFunc(g.Epochs, func(e epoch.Epoch) bool { return !e.Closed && !e.Frozen && !e.Fenced && e.First != 0 && e.First <= second })
+	return slices.ContainsFunc(g.Epochs, func(e epoch.Epoch) bool {
+		return !e.Closed && !e.Frozen && !e.Fenced && e.First != 0 && e.First <= second
+	})
 }
