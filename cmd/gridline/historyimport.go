@@ -37,7 +37,7 @@ type historyImportCommand struct {
 func (*historyImportCommand) Help() string {
 	return `Times are Unix milliseconds, ISO 8601 or Parquet timestamps. Those without a zone are in that of --tz, or else in UTC.
 Files may overlap those of earlier imports, or come again: each reading counts once, and a corrected one replaces the old.
-A bin that the cluster records itself is never replaced. Examples:
+A bin that the cluster records itself is replaced only with --covers, if it has lost its late readings. Examples:
 
   gridline history import march.parquet -q high-street -q 'route-7/*'
   gridline history import vendor/ --columns vehicle=unit,time=gps_time --speed-unit mph --tz America/Chicago`

@@ -184,3 +184,17 @@ func TestOnlyAnImportOfAllItsReadingsReplacesARecordedBinAndThatCanBeCorrected(t
 		t.Error("a whole bin is replaced")
 	}
 }
+
+func TestFilesReplaceARecordedBinOnlyIfTheyAreSaidToCoverIt(t *testing.T) {
+	for _, covers := range []bool{false, true} {
+		d := newGracedDay(t, 1)
+		fleet := d.bin(d.queries[0], binOfWednesday(0), later.UnixMilli(), []uint16{1, 2, 3})
+		batch := api.Batch{Replace: covers, Bins: []api.BatchBin{{StartMS: fleet.StartMS, NewPart: api.NewPart{Counts: fleet.Pack(nil)}}}}
+		to := Destination{Queries: d.queries[:1], Bin: binS, Retained: reading.Second(binOfWednesday(8).Unix()), ImportedMS: fleet.ImportedMS}
+		recorded, _, err := d.ImportBatch(t.Context(), &batch, &to)
+		d.check(err)
+		if a := d.askAt(12, 1, true); (a.Count == fleet.Count) != covers || (len(recorded) == 0) != covers {
+			t.Errorf("covers: %v; %d bins are refused, and the answer is %+v", covers, len(recorded), a)
+		}
+	}
+}

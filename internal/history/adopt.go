@@ -38,13 +38,24 @@ func (h *History) End(ctx context.Context, midnight reading.Second) (end reading
 const Moved = "moved"
 
 // Adopt copies a day of another history in the same store. Heirs are the queries that get the bins, by the other's generations.
-// It leaves out those that an heir records itself, those that only the other's masks hide, and those of a time when this cluster may have been busy.
-func (h *History) Adopt(ctx context.Context, other *History, midnight, length reading.Second, heirs map[uint64][]*view.Query, busy ...past.Extent) (none api.Adopted, err error) {
+// It leaves out those that an heir records itself, and those that only the other's masks hide.
+func (h *History) Adopt(ctx context.Context, other *History, midnight, length reading.Second, heirs map[uint64][]*view.Query) (api.Adopted, error) {
+	return h.AdoptOverlapping(ctx, other, midnight, length, heirs, Overlap{})
+}
+
+// An Overlap is a time in which both clusters ran.
+type Overlap struct {
+	past.Extent
+	Idle []past.Extent // the parts in which the adopting one has no reading, and can get none
+}
+
+// AdoptOverlapping is Adopt, but takes an overlap's bins only from its idle parts. There they also replace the empty ones that an heir has recorded.
+func (h *History) AdoptOverlapping(ctx context.Context, other *History, midnight, length reading.Second, heirs map[uint64][]*view.Query, overlap Overlap) (none api.Adopted, err error) {
 	const mostHeld = 8 << 20 // entries
 	if len(heirs) == 0 {
 		return none, nil
 	}
-	a := adoption{heirs: heirs, length: length, busy: busy, foreign: other.Cluster != h.Cluster}
+	a := adoption{heirs: heirs, length: length, overlap: overlap, foreign: other.Cluster != h.Cluster}
 	a.wouldShow = func(b *Bin) bool { return other.Masked.has(b) && !h.Masked.has(b) }
 	if a.foreign {
 		if err := h.copyNotes(ctx, other, midnight); err != nil {
@@ -79,7 +90,7 @@ func (h *History) Adopt(ctx context.Context, other *History, midnight, length re
 	} else if err != nil {
 		return none, err
 	}
-	a.countBin()
+	a.endBin()
 	return a.Adopted, h.Write(ctx, a.rows)
 }
 
@@ -88,7 +99,7 @@ type adoption struct {
 	api.Adopted
 	heirs     map[uint64][]*view.Query
 	length    reading.Second
-	busy      []past.Extent
+	overlap   Overlap
 	foreign   bool            // they are another cluster's
 	wouldShow func(*Bin) bool // a row that the other masks, if it were copied
 
@@ -99,11 +110,12 @@ type adoption struct {
 	bin                   key
 	awaited               key // its dueMS is 0 unless an addition is
 	isMasked, hasReadings bool
+	replacing             []Bin // its rows for the heirs that have recorded it as empty
 }
 
 func (a *adoption) take(b *Bin) {
 	if own := (key{b.Generation, b.StartMS, 0}); own != a.bin {
-		a.countBin()
+		a.endBin()
 		a.bin, a.awaited, a.isMasked, a.hasReadings = own, own, a.wouldShow(b), false
 	}
 	if a.hasReadings = a.hasReadings || b.Count > 0; b.key() == a.awaited {
@@ -120,26 +132,50 @@ func (a *adoption) take(b *Bin) {
 				copied.Manifest = ""
 			}
 		}
-		if a.rows, a.held = append(a.rows, *copied), a.held+entriesPerRow+len(b.Speeds); b.DueMS == 0 {
-			a.Bins++
+		if b.Start() < q.FirstBin(a.length) {
+			a.add(*copied)
+		} else {
+			copied.Replaces = 1
+			a.replacing = append(a.replacing, *copied)
 		}
 	}
 }
 
-// overlaps reports whether an heir's own cluster may have readings of a bin.
-func (a *adoption) overlaps(heir *view.Query, start reading.Second) bool {
-	return start >= heir.FirstBin(a.length) || slices.ContainsFunc(a.busy, func(e past.Extent) bool { return e.From < start+a.length && start < e.To })
+func (a *adoption) add(b Bin) {
+	if a.rows, a.held = append(a.rows, b), a.held+entriesPerRow+len(b.Speeds); b.DueMS == 0 {
+		a.Bins++
+	}
 }
 
-// countBin notes which heirs will not answer with the last bin's readings. Within a cluster, they get the rest from the mergers.
-func (a *adoption) countBin() {
+// replace adds the last bin's replacing rows only if it is whole, since an heir's empty addition would pass for one that it lacks.
+func (a *adoption) replace() (done bool) {
+	done = len(a.replacing) > 0 && a.replacing[0].DueMS == 0 && a.awaited.dueMS == 0 && a.hasReadings
+	for i := 0; done && i < len(a.replacing); i++ {
+		a.add(a.replacing[i])
+	}
+	a.replacing = a.replacing[:0]
+	return done
+}
+
+// overlaps reports whether an heir's own cluster may have readings of a bin.
+func (a *adoption) overlaps(heir *view.Query, start reading.Second) bool {
+	own := []past.Extent{{From: start, To: start + a.length}}
+	if start < heir.FirstBin(a.length) {
+		own = past.Common(own, []past.Extent{a.overlap.Extent})
+	}
+	return len(past.Without(own, a.overlap.Idle)) > 0
+}
+
+// endBin notes which heirs will not answer with the last bin's readings. Within a cluster, they get the rest from the mergers.
+func (a *adoption) endBin() {
+	replaced := a.replace()
 	for _, q := range a.heirs[a.bin.generation] {
 		o := api.Omission{Span: api.Span{FromMS: a.bin.startMS, ToMS: a.bin.startMS + a.length.Millis()}, Bins: 1}
 		switch {
 		case !a.foreign || !a.hasReadings:
 		case a.isMasked:
 			o.Reason = api.OmittedMasked
-		case a.overlaps(q, reading.SecondOf(a.bin.startMS)):
+		case a.overlaps(q, reading.SecondOf(a.bin.startMS)), !replaced && a.bin.startMS >= q.FirstBin(a.length).Millis():
 			o.Reason = api.OmittedOverlap
 		case a.awaited.dueMS != 0:
 			o.Reason = api.OmittedUnfinished

@@ -113,7 +113,7 @@ func (h *History) ImportBatch(ctx context.Context, batch *api.Batch, to *Destina
 		err = m.add(ctx, &batch.Bins[i], batch.Replace)
 	}
 	if err == nil {
-		m.bins, recorded, err = h.unrecorded(ctx, m.bins, to)
+		m.bins, recorded, err = h.unrecorded(ctx, m.bins, to, batch.Replace)
 	}
 	if err == nil {
 		bytes, err = m.writeManifests(ctx)

@@ -70,7 +70,7 @@ type Bin struct {
 	Manifest string `parquet:"manifest,dict"` // of an imported bin: the note that lists its parts, if there is one; see also Moved
 	Parts    []byte `parquet:"parts"`         // each of them, packed, if there are several or the only one lacks several readings
 
-	Replaces int64 `parquet:"replaces,delta"` // 1 in an imported bin that takes the place of a recorded one, which had lost an addition
+	Replaces int64 `parquet:"replaces,delta"` // 1 if it takes the place of a recorded bin: imported for one that had lost an addition, or adopted for an empty one
 
 	lacking uint64 // see Lack
 }

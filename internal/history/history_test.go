@@ -401,7 +401,7 @@ func TestAnImportIsToldWhichOfItsBinsNoAnswerWouldUse(t *testing.T) {
 	inStore, stillToCome := f.bin(q, saturday, 5, nil), f.bin(q, retained, 5, nil)
 	q.Created = saturday.UnixMilli() - 1
 	wanted, recorded, err := f.unrecorded(t.Context(), []Bin{beforeTheQuery, inStore, lost, stillToCome},
-		&Destination{Queries: []*view.Query{q}, Bin: binS, Retained: reading.Second(retained.Unix())})
+		&Destination{Queries: []*view.Query{q}, Bin: binS, Retained: reading.Second(retained.Unix())}, true)
 	if f.check(err); !reflect.DeepEqual(wanted, []Bin{beforeTheQuery, lost}) || !reflect.DeepEqual(recorded, []Bin{inStore, stillToCome}) {
 		t.Errorf("%+v are wanted, and %+v recorded", wanted, recorded)
 	}

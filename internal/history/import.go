@@ -68,7 +68,7 @@ type Destination struct {
 
 // Import stores the bins that answers would use. It returns the others, which the cluster has recorded or can still record, and the bytes that it has stored.
 func (h *History) Import(ctx context.Context, bins []Bin, to *Destination) (recorded []Bin, bytes int, err error) {
-	if bins, recorded, err = h.unrecorded(ctx, bins, to); err != nil {
+	if bins, recorded, err = h.unrecorded(ctx, bins, to, true); err != nil {
 		return nil, 0, err
 	}
 	w, err := h.writeImport(ctx, bins, to.Token, nil)
@@ -85,7 +85,8 @@ func ImportResult(recorded []Bin) api.ImportResult {
 }
 
 // unrecorded divides imported bins as Import does. It reuses their slice.
-func (h *History) unrecorded(ctx context.Context, bins []Bin, d *Destination) (wanted, recorded []Bin, err error) {
+// Only bins that are said to be whole can replace recorded ones, since nothing shows whether others have the same vehicles.
+func (h *History) unrecorded(ctx context.Context, bins []Bin, d *Destination, whole bool) (wanted, recorded []Bin, err error) {
 	firstBins, inStore := map[uint64]reading.Second{}, map[key]*recordedBin{}
 	for _, q := range d.Queries {
 		firstBins[q.FirstKey()] = q.FirstBin(d.Bin)
@@ -106,7 +107,8 @@ func (h *History) unrecorded(ctx context.Context, bins []Bin, d *Destination) (w
 	for _, b := range bins {
 		r := inStore[b.key()]
 		begun := r != nil && r.has(0)
-		if begun && !r.yieldsTo(&b, d.Retained) || b.Start() >= max(firstBins[b.Generation], d.Retained) {
+		free := !begun || r.replaced || whole && r.yieldsTo(&b, d.Retained)
+		if !free || b.Start() >= max(firstBins[b.Generation], d.Retained) {
 			recorded = append(recorded, b)
 			continue
 		} else if begun {
@@ -132,7 +134,7 @@ func (r *recordedBin) with(b *Bin) *recordedBin {
 	if r == nil {
 		r = &recordedBin{}
 	}
-	if r.replaced = r.replaced || b.Replaces != 0; !r.has(b.DueMS) {
+	if r.replaced = r.replaced || b.Replaces != 0 && b.ImportedMS != 0; !r.has(b.DueMS) {
 		r.rows = append(r.rows, recordedRow{b.DueMS, b.NextDueMS, b.Count})
 	}
 	return r
@@ -151,7 +153,7 @@ func (r *recordedBin) yieldsTo(imported *Bin, retained reading.Second) bool {
 		count += row.count
 		lost = lost || row.nextDueMS != 0 && row.nextDueMS < retained.Millis() && !r.has(row.nextDueMS)
 	}
-	return r.replaced || lost && imported.Count >= count && imported.ImportedMS != BeforeAllImports && !imported.fragment()
+	return lost && imported.Count >= count && imported.ImportedMS != BeforeAllImports && !imported.fragment()
 }
 
 // Whoever records or reads a day's bins has to list all its files, and each import makes one. So imports stop at these numbers.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
@@ -229,4 +230,28 @@ func TestABacklogIsMadeAroundABinThatIsLostAndThenHoldsNoFrames(t *testing.T) {
 	if held := w.second() - w.view.Cluster.Recorded; held > 20 {
 		t.Errorf("the frames of %d s are held", held)
 	}
+}
+
+// wantBinsAfterALongCut checks that history has every bin of five retentions in which some groups did not reach the merger.
+func wantBinsAfterALongCut(t *testing.T, cut func(*harness)) {
+	w := newHistoryHarness(t, options{bin: 60, retention: 120})
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.commitRecorded()
+	w.run(20)
+	cut(w.harness)
+	w.run(600)
+	clear(w.silent[:])
+	w.run(30)
+	w.wantBins(w.lastKey, 60, 600)
+}
+
+func TestBinsOutlastAMergerThatIsCutOffBeyondTheRetention(t *testing.T) {
+	t.Parallel()
+	wantBinsAfterALongCut(t, (*harness).silenceAll)
+}
+
+func TestBinsOutlastAGroupThatIsCutOffBeyondTheRetention(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "history-gives-up-bins-that-stations-had")
+	wantBinsAfterALongCut(t, func(w *harness) { w.silent[4] = true })
 }

@@ -112,6 +112,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The archive gave up the readings of members that had died in turn](members-that-died-in-turn-were-given-up.md)
 - [Later frames were never made of seconds that stayed in doubt beyond the retention](later-frames-of-old-seconds-in-doubt-were-never-made.md)
 - [A merger that was not given the bucket archived to a stray folder](a-merger-without-the-bucket-wrote-to-a-stray-folder.md)
+- [Another fleet's file replaced recorded bins](another-fleets-file-replaced-recorded-bins.md)
+- [Mergers that were cut off gave up the bins that stations held](cut-off-mergers-gave-up-held-bins.md)
+- [History gives up some bins that stations still had](history-gives-up-bins-that-stations-had.md) **Open.**
 
 ## Wrong answer
 
@@ -249,6 +252,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A gateway that had been unplugged posted a false alarm on its return](an-unplugged-gateway-posted-a-false-alarm.md)
 - [A gateway that was paused resolves a later jam at Alertmanager](a-paused-gateway-replays-a-resolution.md) **Open.**
 - [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md)
+- [Queries that were restored ahead of a move had an empty history until it](an-early-restore-emptied-the-overlap.md)
+- [Parts of an overlap of two clusters pass for empty](an-overlap-can-pass-for-empty.md) **Open.**
 
 ## Crash
 
@@ -524,6 +529,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [`apply` refused a rule that got a selector while its query changed percentile](apply-refused-a-rule-that-got-a-selector.md)
 - [Mergers that could not answer took over from those that could](mergers-that-were-cut-off-took-over.md)
 - [A backfill was not made again after the store was put back from a backup](a-backfill-was-not-made-again-in-an-older-store.md)
+- [Gateways read a whole grace of frames to see whether the cluster was idle](the-idle-probe-read-a-whole-grace.md)
+- [Idle time that no gateway noted is not adopted](idle-time-that-nobody-noted.md) **Open.**
+- [A mask costs answers to a home that lent at another time](a-mask-costs-a-former-lender-its-answers.md) **Open.**
 
 ## Faulty test
 

@@ -6,7 +6,7 @@
 
 **The cause.** A recorded first row always came before an imported one, whether or not its additions were there.
 
-**The fix.** The import decides. If an addition is missing and beyond the retention, and the files have no fewer readings than were recorded, its row is marked as replacing the recorded one. Such a row comes first, and later imports of the bin get the mark too.
+**The fix.** The import decides. If an addition is missing and beyond the retention, and the files [are said to cover it](another-fleets-file-replaced-recorded-bins.md) and have no fewer readings than were recorded, its row is marked as replacing the recorded one. Such a row comes first, and later imports of the bin get the mark too.
 
 **Rejected:** having readers and compaction choose between whole bins. They stream rows, and a compaction may see only some of a bin's files.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -103,18 +104,24 @@ func (s *idleSearch) stretches() (all []past.Extent) {
 }
 
 // dues returns the due seconds that are yet to be looked at, in extents of no more than an hour.
+// It has none of those between a second's graces, which may be hours of a busy city.
 func (s *idleSearch) dues() (all []past.Extent) {
-	var next reading.Second
+	var dues []reading.Second
 	for _, e := range s.stretches() {
-		for second := e.From; second < e.To; second++ {
-			last := min(s.Archive.City.Schedule.Last().Due(second), s.Open-1)
-			for next = max(next, second); next <= last && s.seconds[second-s.from] != notedIdle; next++ {
-				if n := len(all); n > 0 && all[n-1].To == next && next%past.Hour != 0 {
-					all[n-1].To++
-				} else {
-					all = append(all, past.Extent{From: next, To: next + 1})
+		for _, g := range s.Archive.City.Schedule.All() {
+			for second := max(e.From, g.From); second < e.To; second++ {
+				if s.seconds[second-s.from] != notedIdle {
+					dues = append(dues, g.Due(second))
 				}
 			}
+		}
+	}
+	slices.Sort(dues)
+	for _, due := range slices.Compact(dues) {
+		if n := len(all); n > 0 && all[n-1].To == due && due%past.Hour != 0 {
+			all[n-1].To++
+		} else {
+			all = append(all, past.Extent{From: due, To: due + 1})
 		}
 	}
 	return all

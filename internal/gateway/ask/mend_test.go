@@ -15,7 +15,7 @@ import (
 )
 
 func (w *world) kept() *history.History {
-	return &history.History{Store: w.files, Cluster: "c", Log: w.Archive.Log}
+	return &history.History{Store: w.files, Cluster: w.Cluster.ID, Log: w.Archive.Log}
 }
 
 func (w *world) checkHistory(q *view.Query, from, to reading.Second) {

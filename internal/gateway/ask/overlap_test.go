@@ -1,16 +1,23 @@
 package ask
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -109,5 +116,123 @@ func TestAClusterWithoutAnArchiveRemembersWhenItStoodBy(t *testing.T) {
 	want := []past.Extent{{From: monday, To: trial}, {From: trial + 1, To: outage}, {From: outage + 10, To: moved}}
 	if got, err := w.Idle(t.Context(), monday, end); err != nil || !slices.Equal(got, want) || len(w.files.Files()) != len(want) {
 		t.Errorf("it was idle in %v, and says %v (%v), by %d notes", want, got, err, len(w.files.Files()))
+	}
+}
+
+// countingMergers add up the seconds that they are asked for.
+type countingMergers struct {
+	*world
+	seconds atomic.Int64
+}
+
+func (m *countingMergers) Block(ctx context.Context, e past.Extent, cells []grid.Cell, bounds past.Bounds, try int) *past.Block {
+	b := m.world.Block(ctx, e, cells, bounds, try)
+	m.seconds.Add(int64(b.To - b.From))
+	return b
+}
+
+func TestABusyClusterReadsOneSecondOfEachGraceToSeeThatItIsNotIdle(t *testing.T) {
+	w := newEmptyWorld(t, &memfiles.Store{}, "new", monday, monday+5*past.Hour, 3_600_500)
+	w.Cluster.Archive = view.Archive{Before: w.Open}
+	w.saveSome(rand.New(rand.NewPCG(1, 0)), w.finalBefore()-1, w.finalBefore())
+	mergers := &countingMergers{world: w}
+	w.Mergers = mergers
+	w.must(new(Standby).Note(t.Context(), w.Source))
+	if read := mergers.seconds.Load(); read == 0 || read > int64(2*len(stations)) || len(w.files.Files()) > 0 {
+		t.Errorf("it has read %d seconds, and made %d notes", read, len(w.files.Files()))
+	}
+}
+
+// newMove returns two clusters that ran side by side for an hour, of which only the old one has readings, in the first bins.
+func newMove(t *testing.T, laterMS ...int) (old, w *world) {
+	old = newEmptyWorld(t, &memfiles.Store{}, "old", monday, monday+past.Hour, laterMS...)
+	w = newEmptyWorld(t, old.files, "new", monday, monday+past.Hour, laterMS...)
+	old.saveSome(rand.New(rand.NewPCG(1, 0)), monday, monday+4*shortBin)
+	old.archiveUpTo(old.Open)
+	return old, w
+}
+
+func (w *world) adoptArchive(old *world) {
+	idle := func(from, to reading.Second) ([]past.Extent, error) { return w.Idle(w.t.Context(), from, to) }
+	_, err := w.Archive.Adopt(w.t.Context(), archive.Adoption{Other: old.Archive, Midnight: monday, Before: w.Cluster.First, Idle: idle})
+	w.must(err)
+}
+
+// wantAllOrIncomplete checks the archive's answer against what both clusters have saved.
+func (w *world) wantAllOrIncomplete(old *world, from, to reading.Second) {
+	a, err := w.Answer(w.t.Context(), Question{Query: western, Period: Window{from, to}}, func(float64) {})
+	if want := old.savedIn(from, to) + w.savedIn(from, to); err != nil || a[0].Complete() && a[0].Count != want {
+		w.t.Errorf("there are %d readings, and it gives %+v (%v)", want, a, err)
+	}
+}
+
+func TestAShortPauseOfTheNewClusterIsNotEmptyIfTheOldOneHadReadings(t *testing.T) {
+	known.Bug(t, "an-overlap-can-pass-for-empty")
+	old, w := newMove(t)
+	for _, second := range []reading.Second{monday, monday + shortBin} {
+		w.saveSome(rand.New(rand.NewPCG(1, 0)), second, second+1)
+	}
+	w.archiveUpTo(w.Open)
+	w.adoptArchive(old)
+	w.wantAllOrIncomplete(old, monday+1, monday+shortBin)
+}
+
+func TestALatePieceDoesNotMakeAnExpiredOverlapEmpty(t *testing.T) {
+	known.Bug(t, "an-overlap-can-pass-for-empty")
+	old, w := newMove(t)
+	w.archiveUpTo(w.Open)
+	w.adoptArchive(old)
+	for later := monday + day; later < monday+4*day; later += day {
+		w.write(0, later)
+	}
+	w.offline = true
+	w.must(w.Archive.Compact(t.Context(), monday+4*day))
+	w.must(w.Archive.Expire(t.Context(), monday+4*day, 1))
+	w.archiveUpTo(monday + shortBin)
+	w.wantAllOrIncomplete(old, monday, monday+shortBin)
+}
+
+// Bins have two rows. The old cluster has stopped before the second bin's addition.
+func TestWholeBinsAreAdoptedInPlaceOfThoseThatAnIdleClusterHasRecorded(t *testing.T) {
+	const delay = 2 * shortBin
+	old, w := newMove(t, int(delay.Millis())+500)
+	write := func(to *world, start, due, next reading.Second, count uint64) {
+		b := history.Row{Start: start, Due: due}.Bin(western.ID, western.Key, shortBin, next)
+		b.Count = count
+		w.must(to.kept().Write(t.Context(), []history.Bin{b}))
+	}
+	for start := monday; start < monday+3*shortBin; start += shortBin {
+		write(w, start, start, start+delay, 0)
+		write(w, start, start+delay, 0, 0)
+		if write(old, start, start, start+delay, 1); start != monday+shortBin {
+			write(old, start, start+delay, 0, 2)
+		}
+	}
+	overlap := history.Overlap{Extent: past.Extent{From: monday, To: w.Open}, Idle: []past.Extent{{From: monday, To: monday + 3*shortBin - 1}}}
+	p, err := history.NewPeriod(&api.HistoryRequest{FromMS: monday.Millis(), ToMS: (monday + 3*shortBin).Millis(), StepS: int64(shortBin)}, int(shortBin))
+	w.must(err)
+	p.CutOff(w.Archive.City.Schedule, w.Open.Millis())
+	for range 2 {
+		done, err := w.kept().AdoptOverlapping(t.Context(), old.kept(), monday, shortBin, map[uint64][]*view.Query{western.Key: {western}}, overlap)
+		w.must(err)
+		imported := history.Bin{Generation: western.Key, StartMS: monday.Millis(), Seconds: int64(shortBin), ImportedMS: 9, Count: 9}
+		_, _, err = w.kept().Import(t.Context(), []history.Bin{imported}, &history.Destination{Queries: []*view.Query{western}, Bin: shortBin, Retained: w.Open})
+		w.must(err)
+		var counts []uint64
+		w.must(w.kept().Answer(t.Context(), []*view.Query{western}, p, func(a *history.Answer) { counts = append(counts, a.Count) }))
+		if !slices.Equal(counts, []uint64{3, 0, 0}) || done.Bins != 1 || len(done.LeftOut) != 1 || done.LeftOut[0].Reason != api.OmittedOverlap || done.LeftOut[0].Bins != 2 {
+			t.Errorf("the counts are %v after %+v", counts, done)
+		}
+		w.must(w.kept().Compact(t.Context(), time.Unix(int64(monday+3*day), 0), time.Time{}))
+	}
+}
+
+func TestAClusterKnowsThatItStoodByThoughNoGatewayNotedItInTime(t *testing.T) {
+	known.Bug(t, "idle-time-that-nobody-noted")
+	w := newEmptyWorld(t, &memfiles.Store{}, "new", monday, monday+3*past.Hour)
+	w.Cluster.Archive = view.Archive{Before: w.Open}
+	w.must(new(Standby).Note(t.Context(), w.Source))
+	if idle, err := w.Idle(t.Context(), monday, w.Open); err != nil || !past.Has(idle, monday) {
+		t.Errorf("it says that it was idle in %v (%v)", idle, err)
 	}
 }

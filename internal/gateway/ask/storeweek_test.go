@@ -169,7 +169,7 @@ func (w *week) adopt(d int) error {
 	idle, failure := findIdle(own.From, own.To)
 	if err = errors.Join(err, failure); err == nil {
 		heirs := map[uint64][]*view.Query{western.Key: {&w.query}}
-		_, err = w.historyOf("new", w).Adopt(ctx, w.historyOf("old", w), midnightOf(d), shortBin, heirs, past.Without([]past.Extent{own}, idle)...)
+		_, err = w.historyOf("new", w).AdoptOverlapping(ctx, w.historyOf("old", w), midnightOf(d), shortBin, heirs, history.Overlap{Extent: own, Idle: idle})
 	}
 	return err
 }

@@ -67,10 +67,10 @@ func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Ado
 	}
 	done.DaysLeft, done.NextMS = len(days)-1, days[0].Millis()+dayMS
 	heirs, err := a.heirs(ctx, other, &done)
-	var busy []past.Extent
+	var overlap history.Overlap
 	if err == nil && a.Cluster != kept.Cluster {
 		if err = a.carryMasks(ctx, kept, other); err == nil && len(heirs) > 0 {
-			busy, err = a.busy(ctx, other, days[0])
+			overlap, err = a.overlap(ctx, other, days[0])
 		}
 	}
 	var bins, files api.Adopted
@@ -83,7 +83,7 @@ func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Ado
 		}
 	}
 	if err == nil {
-		bins, err = kept.Adopt(ctx, other, days[0], a.to.Bin, heirs, busy...)
+		bins, err = kept.AdoptOverlapping(ctx, other, days[0], a.to.Bin, heirs, overlap)
 	}
 	done.Bins, done.ArchiveFiles = bins.Bins, files.ArchiveFiles
 	for _, o := range slices.Concat(bins.LeftOut, files.LeftOut) {

@@ -13,19 +13,15 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// busy returns those of the seconds of the other's bins of a day in which this cluster is not known to have been idle.
-// The other may have run on after its senders had moved, and its bins lack what they sent here.
-func (a *adoption) busy(ctx context.Context, other *history.History, midnight reading.Second) ([]past.Extent, error) {
-	from := max(midnight, a.to.cluster.First)
-	if from.Millis() >= midnight.Millis()+dayMS {
-		return nil, nil
+// overlap returns that of the other's bins of a day. The other may have run on after its senders had moved, and its bins lack what they sent here.
+func (a *adoption) overlap(ctx context.Context, other *history.History, midnight reading.Second) (o history.Overlap, err error) {
+	if o.From = max(midnight, a.to.cluster.First); o.From.Millis() >= midnight.Millis()+dayMS {
+		return o, nil
 	}
-	to, err := other.End(ctx, midnight)
-	if err != nil || to <= from {
-		return nil, err
+	if o.To, err = other.End(ctx, midnight); err == nil && o.From < o.To {
+		o.Idle, err = a.idle(ctx, o.From, o.To)
 	}
-	idle, err := a.idle(ctx, from, to)
-	return past.Without([]past.Extent{{From: from, To: to}}, idle), err
+	return o, err
 }
 
 // claimIdle is idle, and has all gateways answer for that time from the archive, since the stations will lack its readings.

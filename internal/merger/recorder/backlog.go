@@ -1,6 +1,8 @@
 package recorder
 
 import (
+	"github.com/gridline/gridline/internal/merger/pending"
+	"github.com/gridline/gridline/internal/merger/source"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -35,6 +37,13 @@ func (r *Recorder) tickBacklog() {
 	}
 	if b.seconds++; cluster.Recorded > b.from || r.failure != nil || r.storeIsSlow() {
 		b.moveTo(cluster.Recorded)
+	}
+}
+
+// waitOutCut renews the backlog's patience if a read has failed while the merger hears no station at all. That says nothing of what they have.
+func (r *Recorder) waitOutCut(read source.Result) {
+	if !read.Complete() && r.newest > r.Delivered()+pending.LiveSeconds {
+		r.backlog.moveTo(r.backlog.from)
 	}
 }
 

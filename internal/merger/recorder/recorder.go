@@ -50,6 +50,7 @@ type Config struct {
 	Territory   int
 	Queries     *query.Table
 	Source      *source.Source
+	Delivered   func() reading.Second // the newest second of which any group has sent a frame
 	Workers     int
 	HasRoom     func() bool // for more bins to wait for the store
 	RemakeBytes int         // the most that the rows of one remake may take

@@ -201,6 +201,7 @@ func (r *Recorder) advanceRemake(now node.Now, m *remake) {
 		}, func(now node.Now, result source.Result) {
 			m.reading, m.read = m.reading-1, append(m.read, result)
 			r.failedHomes[result.Home] = r.failedHomes[result.Home] || !result.Complete()
+			r.waitOutCut(result)
 			if result.To < m.to {
 				m.left = slices.Insert(m.left, 0, past.Extent{Home: result.Home, From: result.To, To: m.to})
 			}

@@ -3,6 +3,7 @@ package framestore
 import (
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -48,4 +49,13 @@ func TestFramesAreKeptForHistoryOnlyWhileTheDiskHasRoom(t *testing.T) {
 	if c.seal(30, 1); s.Full() || !s.Expired(0, first+kept) {
 		t.Errorf("it keeps frames from %d; full: %v", s.Oldest(Series{})-first, s.Full())
 	}
+}
+
+func TestFramesThatHistoryLacksOutlastANearlyFullDisk(t *testing.T) {
+	known.Bug(t, "history-gives-up-bins-that-stations-had")
+	c, s := singleStation(t, 1)
+	c.view.City.Schedule, c.view.Cluster.Recorded = schedule.New(500, 60, 10), first
+	s.folder = fullDisk{s.folder}
+	c.seal(2*Margin, 1)
+	s.mustHold(c.made)
 }
