@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -48,8 +49,7 @@ var upgradeTroubles = map[string]func(u *upgraded, victim string){
 		u.launch()
 	},
 	"a-station-away": func(u *upgraded, victim string) {
-		u.launch()
-		u.Kill(victim)
+		u.launchWithout(victim)
 		u.awaitStatus("a word of the station that is away", func(s api.Status) bool {
 			return slices.ContainsFunc(s.Groups, func(g api.GroupStatus) bool {
 				return strings.Contains(g.Repair, "before the upgrade are incomplete until the return of "+victim)
@@ -194,9 +194,22 @@ func checkUpgrade(t *testing.T, dir, trouble string, victim int) {
 	u.checkLastBin()
 }
 
-func (u *upgraded) launch() {
+func (u *upgraded) launch() { u.launchAfter(func() error { return nil }) }
+
+// launchWithout locks a node out of its folder until it is dead. A slow launch would otherwise give it time to report.
+func (u *upgraded) launchWithout(absent string) {
+	folder, err := os.Open(filepath.Join(u.dir, absent))
+	check(u.t, err)
+	defer folder.Close()
+	u.launchAfter(sync.OnceValue(func() error { return syscall.Flock(int(folder.Fd()), syscall.LOCK_EX) }))
+	u.Kill(absent)
+	check(u.t, syscall.Flock(int(folder.Fd()), syscall.LOCK_UN))
+}
+
+// launchAfter calls prepare before each start of a node.
+func (u *upgraded) launchAfter(prepare func() error) {
 	var err error
-	u.Cluster, err = cluster.Launch(cluster.Config{City: u.place, Dir: u.dir, Gateways: 1})
+	u.Cluster, err = cluster.Launch(cluster.Config{City: u.place, Dir: u.dir, Gateways: 1, Enter: func(string) error { return prepare() }})
 	check(u.t, err)
 	u.t.Cleanup(func() {
 		for _, n := range u.Nodes() {

@@ -535,6 +535,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Faulty test
 
+- [The station that an upgrade's test keeps away had time to report](an-absent-station-had-time-to-report.md)
 - [The checks from outside took a starting node for a dead one](a-starting-node-was-taken-for-dead.md)
 - [The test of the skipped sync could end before the bug had cost a reading](a-mutants-run-could-end-too-early.md)
 - [The simulation expected a replaced group to know a second from before its new log began](check-of-a-replaced-log-ended-too-soon.md)
