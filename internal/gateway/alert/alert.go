@@ -12,7 +12,7 @@
 // then a window without readings is missing data.
 //
 // A standstill is a breach of every rule for slow traffic, whatever the values of the few vehicles that move.
-// So is a crawl that they outweigh, and a jam's hold time goes by when its readings were taken (jam.go).
+// A jam's hold time goes by when its readings were taken (jam.go).
 //
 // A road that cannot be told apart from another gets no verdict: each of its windows is missing data.
 //
@@ -73,8 +73,6 @@ func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 		return NoTraffic, api.Value{}
 	case a.Status != api.OK || !found:
 		return Missing, api.Value{}
-	case r.crawlsOnly(a):
-		return Breach, v
 	}
 	switch {
 	case r.beyond(v.LowMPS) && r.beyond(v.HighMPS):
@@ -108,11 +106,10 @@ type State struct {
 	Data      Episode   `json:"data"`
 	Value     api.Value `json:"value"` // of the newest breach
 
-	CutoffMS   int64   `json:"cutoff_ms,omitempty"`  // of that breach
-	Final      bool    `json:"final,omitempty"`      // no later grace could add to it
-	Standstill bool    `json:"standstill,omitempty"` // it was one
-	CrawlMPS   float64 `json:"crawl_mps,omitempty"`  // its mean by time, if only that made it a breach
-	Mixed      bool    `json:"mixed,omitempty"`      // data is missing because the query takes in another road
+	CutoffMS   int64 `json:"cutoff_ms,omitempty"`  // of that breach
+	Final      bool  `json:"final,omitempty"`      // no later grace could add to it
+	Standstill bool  `json:"standstill,omitempty"` // it was one
+	Mixed      bool  `json:"mixed,omitempty"`      // data is missing because the query takes in another road
 
 	LimitMPS  float64 `json:"limit_mps,omitempty"`  // the query's, at the newest breach
 	NoVerdict bool    `json:"no_verdict,omitempty"` // the rule cannot be applied to the query, except perhaps to its standstill
@@ -176,9 +173,6 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 			s.UnseenMS, s.QuietS = 0, r.window.After
 		}
 		s.Speed.extend(a.EndMS, a.EndMS, hold+s.UnseenMS+r.lingeredMS(a, s.QuietS))
-		if s.CrawlMPS = 0; r.crawlsOnly(a) {
-			s.CrawlMPS = r.window.MeanByTime.MPS()
-		}
 		s.Value, s.Standstill, s.Lapse = value, below && a.Standstill(), Lapse{}
 		s.CutoffMS, s.Final, s.LimitMPS = a.CutoffMS, a.Final, r.limitMPS
 	case outcome == Clear || outcome.lacksReadings() || !s.Speed.Firing:

@@ -104,7 +104,7 @@ func (r *Rule) adopt(s, saved State) (State, []transition) {
 
 // takeBreach copies what another state says of its newest breach.
 func (s *State) takeBreach(other *State) {
-	s.Value, s.Standstill, s.CrawlMPS, s.LimitMPS = other.Value, other.Standstill, other.CrawlMPS, other.LimitMPS
+	s.Value, s.Standstill, s.LimitMPS = other.Value, other.Standstill, other.LimitMPS
 	s.CutoffMS, s.Final = other.CutoffMS, other.Final
 }
 

@@ -141,10 +141,6 @@ func (r *Rule) notificationOf(e *Event) *Notification {
 	own.limitMPS = s.LimitMPS
 	if own.annotate(n.Annotations, place, s.Value); s.Standstill {
 		n.Annotations["summary"] = place + " is at a standstill: all or nearly all of its vehicles stand still"
-	} else if s.CrawlMPS > 0 {
-		slow, _ := own.slowSpeed()
-		n.Annotations["summary"] = fmt.Sprintf("%s is at a crawl: most of its readings are below %s, and their mean is %s, though some vehicles pass faster",
-			place, formatSpeed(slow), formatSpeed(s.CrawlMPS))
 	}
 	return n
 }
