@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
@@ -20,6 +21,8 @@ const (
 	maxDoublings = 8
 	// mendedAfter is how long a coordinator leads without being cut off before its earlier hand-overs no longer count.
 	mendedAfter = time.Minute
+	// reportsTake is how long a new term may have to wait for the first report of those that were turned away.
+	reportsTake = 3 * time.Second
 )
 
 // A reach notes whether nodes get through to this coordinator. It is safe for concurrent use.
@@ -28,6 +31,8 @@ type reach struct {
 	silence backoff       // since it last heard a node
 	cut     backoff       // while it is cut off from some
 	whole   time.Duration // how long it has led since it last was
+
+	overdue atomic.Bool // a hand-over for a cut was due, and no other has led since
 }
 
 // A backoff times the hand-overs for one reason.
@@ -75,21 +80,40 @@ func (r *reach) passCut(d time.Duration, cutOff bool) bool {
 	return false
 }
 
+// passInTerm is passCut for one second, by which a term has reached some age. A hand-over that fails is tried again.
+// That may be in the next term, since etcd refuses writes during a try, and the same coordinator can be elected again.
+func (r *reach) passInTerm(age time.Duration, cutOff bool) bool {
+	if !cutOff && age <= reportsTake {
+		return false
+	}
+	due := r.passCut(time.Second, cutOff) || cutOff && r.overdue.Load()
+	r.overdue.Store(due)
+	return due
+}
+
+// anotherLeads notes that there is nothing left to hand over.
+func (r *reach) anotherLeads() { r.overdue.Store(false) }
+
 // watch runs until a term ends. It counts ticks, so a leader that was paused does not take that for silence.
 func (r *reach) watch(ctx context.Context, term *etcd.Term, backend etcd.Backend, cutOff func() bool, log *slog.Logger) {
 	ticks := time.NewTicker(time.Second)
 	defer ticks.Stop()
-	for due := false; ; {
+	for age := time.Second; ; age += time.Second {
 		select {
 		case <-ticks.C:
-			cut := cutOff()
-			due = r.passCut(time.Second, cut) || due && cut // a hand-over that fails is tried again
-			if (r.pass(time.Second) || due) && backend.HandOver(ctx) {
-				log.Warn("nodes or gateways' calls do not reach this coordinator, so it lets another lead")
-				term.Resign()
-			}
 		case <-term.Done():
 			return
+		}
+		cut := cutOff()
+		select {
+		case <-term.Done(): // Then that said nothing of the cut.
+			return
+		default:
+		}
+		if due := r.passInTerm(age, cut); (r.pass(time.Second) || due) && backend.HandOver(ctx) {
+			log.Warn("nodes or gateways' calls do not reach this coordinator, so it lets another lead")
+			r.anotherLeads()
+			term.Resign()
 		}
 	}
 }

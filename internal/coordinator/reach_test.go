@@ -50,6 +50,24 @@ func TestALeaderThatIsCutOffFromSomeHandsOverEverMoreSlowlyUntilThatIsMended(t *
 	}
 }
 
+func TestALeaderThatIsElectedAgainGoesOnWithItsHandOver(t *testing.T) {
+	var r reach
+	// Each term hears of the cut in its second second, and ends at the first try to hand over.
+	term := func(seconds int) (triesAt int) {
+		for second := 1; second <= seconds; second++ {
+			if r.passInTerm(time.Duration(second)*time.Second, second > 1) {
+				return second
+			}
+		}
+		return 0
+	}
+	got := []int{term(7), term(60), term(60)}
+	r.anotherLeads()
+	if got = append(got, term(60)); !slices.Equal(got, []int{0, 5, 2, 20}) {
+		t.Errorf("it tries after %v s", got)
+	}
+}
+
 // longestCutOff returns the most seconds in a row, of the next forty, for which the leader finds itself cut off.
 func (w *simCluster) longestCutOff(eachSecond func()) (longest int) {
 	inARow := 0

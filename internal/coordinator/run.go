@@ -80,7 +80,12 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 	}
 	go followFounding(ctx, p, c, backend)
 	go followTokens(ctx, backend, p.Mux.Keyring())
-	follow := func(leader string) { p.Do(func(now node.Now) { c.Follow(now, leader) }) }
+	follow := func(leader string) {
+		if leader != "" && leader != p.Self.Name {
+			reach.anotherLeads()
+		}
+		p.Do(func(now node.Now) { c.Follow(now, leader) })
+	}
 	cutOff := func() (is bool) {
 		p.Do(func(now node.Now) { is = c.CutOff(now) })
 		return is
