@@ -185,7 +185,10 @@ func (b *Batcher) Run(ctx context.Context) {
 func (b *Batcher) deliver(ctx context.Context) (full bool, _ error) {
 	b.readLogbook()
 	batch := b.nextBatch()
-	if len(batch) == 0 || b.logbook != nil && !b.logbook.Turn(ctx, min(time.Since(batch[0].at), time.Since(b.busyAt)) > takeOverAfter) {
+	if len(batch) > 0 && b.logbook != nil && !b.logbook.Turn(ctx, min(time.Since(batch[0].at), time.Since(b.busyAt)) > takeOverAfter) {
+		batch = b.outOfTurn(batch)
+	}
+	if len(batch) == 0 {
 		return false, nil
 	}
 	notifications := b.compose(batch)
@@ -209,6 +212,13 @@ func (b *Batcher) deliver(ctx context.Context) (full bool, _ error) {
 		b.logbook.Confirm(ctx, keys)
 	}
 	return full, nil
+}
+
+// outOfTurn keeps the resolutions that no other gateway will post for this one.
+func (b *Batcher) outOfTurn(batch []*queued) []*queued {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(batch, func(e *queued) bool { return !b.mustResolve(&e.ticket) })
 }
 
 // compose returns the notifications of as many of the first events as fit in a post.

@@ -55,7 +55,7 @@ type courier struct {
 	mu      sync.Mutex // also guards the queue and its tickets
 	tickets iter.Seq[*ticket]
 	failure error
-	// The unresolved episodes whose alerts went out after a cut, or beside another gateway's post.
+	// The unresolved episodes whose alerts went out after a cut, without the coordinators, or beside another gateway's post.
 	// With true, that may have come after another's resolution, so this gateway must post its own.
 	exposed map[uint64]bool
 }
@@ -141,8 +141,11 @@ func (c *courier) carry(ctx context.Context, tickets []*ticket, notifications []
 	if c.Keeper == nil {
 		return c.post(ctx, nil, notifications)
 	}
-	due := func() bool { return !overtaken() && !c.anyDone(tickets) }
-	if c.Keeper.Review(ctx) == nil && !c.save(ctx, tickets) || !due() {
+	unanswered := c.Keeper.Review(ctx)
+	if unanswered == nil {
+		unanswered = c.save(ctx, tickets)
+	}
+	if errors.Is(unanswered, errPutOff) || overtaken() || c.anyDone(tickets) {
 		return errPutOff
 	}
 	var connected func() bool
@@ -154,7 +157,9 @@ func (c *courier) carry(ctx context.Context, tickets []*ticket, notifications []
 		}
 	}
 	err := c.post(ctx, connected, notifications)
-	if err == nil && overtaken() {
+	// Only receipts that are up to date show that an alert has not come after another gateway's resolution.
+	mayBeLast := err == nil && !c.goesByLabels() && slices.ContainsFunc(tickets, func(t *ticket) bool { return !t.resolves })
+	if mayBeLast && (unanswered != nil || c.Keeper.CatchUp(ctx) != nil || overtaken()) {
 		c.expose(tickets, true)
 	}
 	return err
@@ -183,11 +188,10 @@ func (c *courier) expose(tickets []*ticket, mustResolve bool) bool {
 	return true
 }
 
-// save reports false if some alerts are to wait for their record. None waits for longer than takeOverAfter, or for absent coordinators.
+// save returns errPutOff if some alerts are to wait for their record. None waits for longer than takeOverAfter, or for absent coordinators.
 // A receiver that goes by labels needs no record, since it ends an alert that nobody repeats.
-func (c *courier) save(ctx context.Context, tickets []*ticket) (proceed bool) {
+func (c *courier) save(ctx context.Context, tickets []*ticket) (putOff error) {
 	var tried [Shards]bool
-	proceed = true
 	for _, t := range tickets {
 		shard, began := shardIndex(t.Of), time.Now()
 		if c.goesByLabels() || t.resolves || tried[shard] || t.at.Before(c.savedAt[shard]) {
@@ -196,12 +200,12 @@ func (c *courier) save(ctx context.Context, tickets []*ticket) (proceed bool) {
 		tried[shard] = true
 		switch saved, err := c.Keeper.Save(ctx, shard); {
 		case err != nil:
-			return true
+			return err
 		case saved:
 			c.savedAt[shard] = began
 		case began.Sub(t.at) < takeOverAfter:
-			proceed = false
+			putOff = errPutOff
 		}
 	}
-	return proceed
+	return putOff
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/answer"
 )
 
 type sharedReceipts map[string]bool
@@ -90,13 +91,18 @@ func TestOldNewsOfSpeedsIsNotPostedToAlertmanagerAfterACut(t *testing.T) {
 }
 
 func TestAGatewayThatPostedAnAlertOnItsOwnWordAlsoPostsItsResolution(t *testing.T) {
+	expectOwnResolution(t, cutSince{})
+}
+
+func expectOwnResolution(t *testing.T, keeper Keeper) {
+	t.Helper()
 	var posts atomic.Int32
 	hook := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { posts.Add(1) }))
 	defer hook.Close()
 	allowed, _ := Allow([]string{hook.URL})
 	rule, receipts := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: hook.URL}}, sharedReceipts{}
 	c, jam := NewNotifier(rule.Rule, allowed, receipts), rule.step(State{}, window('B', 1))
-	c.Keeper = cutSince{}
+	c.Keeper = keeper
 	for _, notifications := range [][]Notification{rule.Firing(jam), rule.Changes(jam, rule.step(jam, window('C', 2)))} {
 		c.Send(notifications)
 		if err := c.deliver(t.Context()); err != nil {
@@ -106,5 +112,41 @@ func TestAGatewayThatPostedAnAlertOnItsOwnWordAlsoPostsItsResolution(t *testing.
 	}
 	if posts.Load() != 2 || len(c.exposed) > 0 {
 		t.Errorf("%d posts, and it remembers %v", posts.Load(), c.exposed)
+	}
+}
+
+// outOfDate is the Keeper of a gateway that hears the mergers, and gets no news from the coordinators. Its writes may still reach them.
+type outOfDate struct {
+	cutSince
+	saving error
+}
+
+func (k outOfDate) Save(context.Context, int) (bool, error) { return k.saving == nil, k.saving }
+func (outOfDate) LastCut() (from, until time.Time)          { return from, until }
+
+func TestAnAlertThatIsPostedWithoutTheNewestReceiptsIsResolvedByTheSameGateway(t *testing.T) {
+	for _, saving := range []error{nil, context.DeadlineExceeded} {
+		expectOwnResolution(t, outOfDate{saving: saving})
+	}
+}
+
+// anothersTurn is the Logbook of a gateway that leaves the posting to another, which has delivered these events.
+type anothersTurn []uint64
+
+func (anothersTurn) Turn(context.Context, bool) bool   { return false }
+func (anothersTurn) Confirm(context.Context, []uint64) {}
+func (l anothersTurn) Confirmed() [][]uint64           { return [][]uint64{l} }
+
+func TestAResolutionThatIsOwedDespiteItsReceiptDoesNotWaitForTheTurn(t *testing.T) {
+	hook := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer hook.Close()
+	m, q := newReceiver(anyJam, 0).matches, roadWithLimit("q", 20)
+	m.Step(nil, q, medianAt(1, 1), answer.Flow{})
+	b := waiting(m.Step(m.Step(nil, q, medianAt(2, 19), answer.Flow{}), roadWithLimit("other", 20), medianAt(2, 1), answer.Flow{})...)
+	resolution, other := b.waiting[0], b.waiting[1]
+	b.allowed, _ = Allow([]string{hook.URL})
+	b.url, b.logbook, b.exposed[resolution.key] = hook.URL, anothersTurn{resolution.key}, true
+	if _, err := b.deliver(t.Context()); err != nil || !resolution.done || other.done {
+		t.Errorf("posted the resolution: %v, and the other's alert: %v; %v", resolution.done, other.done, err)
 	}
 }
