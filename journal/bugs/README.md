@@ -5,7 +5,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Lost data
 
+- [A deleted rule's alert was never resolved](a-deleted-rules-alert-was-never-resolved.md)
 - [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **A limit.**
+- [A change without a revision that lay at a gateway for under a second can undo a later one](a-short-pause-lets-a-late-request-through.md) **Open.**
 - [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md)
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)
@@ -118,11 +120,13 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Wrong answer
 
+- [After a gateway lost the coordinators, a webhook's last post was a false "firing"](a-late-alert-was-the-last-word.md)
 - [A day that was expiring showed files that had been replaced](an-expiring-day-showed-replaced-files.md)
 - [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md)
 - [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md)
 - [A new log claimed slots that a destination still had, if the coordinators had lost the transfer](a-forgotten-transfer-is-not-waited-for.md)
 - [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md)
+- [An alert that was posted without the coordinators stays firing if its gateway then dies](an-unsaved-alert-dies-with-its-gateway.md) **Open.**
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Open.**
 - [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **A limit.**
@@ -328,6 +332,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Hang
 
+- [A leader that failed to hand over waited twice as long to try again](a-failed-hand-over-was-forgotten.md)
 - [A coordinator with a full disk called the others out of Raft](a-full-coordinator-called-the-others-out-of-raft.md)
 - [A router that was cut off from the coordinators missed a writer's return](a-router-missed-a-writers-return.md)
 - [One machine's clock dated an epoch an hour ahead](one-machines-clock-dated-an-epoch.md)

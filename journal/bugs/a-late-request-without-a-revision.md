@@ -1,6 +1,6 @@
 # A change that names no revision can undo a later one
 
-**A limit,** if the request is held up before it reaches the gateway's machine. Fixed for a gateway that was paused.
+**A limit,** if the request is held up before it reaches the gateway's machine. Fixed for a gateway that was paused, unless [for under a second](a-short-pause-lets-a-late-request-through.md).
 
 **Found by** the author of [the fix for late requests](a-request-that-was-given-up-ran-later.md).
 

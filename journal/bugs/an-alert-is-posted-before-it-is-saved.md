@@ -10,7 +10,7 @@ Fixed.
 
 **Fix.** A gateway turns to the coordinators before it posts (internal/gateway/alert/courier.go). It saves the alert's state first, and writes over no record whose episodes it has yet to adopt. Alertmanager needs no record, since it ends an alert that nobody repeats.
 
-**What is left.** Alerts must flow without a leader. So a gateway posts unsaved if the coordinators do not answer in 2 s, or if it could not write for 15 s. If it then dies before it reaches them, an id that it alone had is known to no node.
+**What is left.** Alerts must flow without a leader. So a gateway posts unsaved if the coordinators do not answer in 2 s, or if it could not write for 15 s. If it then dies before it reaches them, an id that it alone had is known to no node, which is [an open bug](an-unsaved-alert-dies-with-its-gateway.md).
 
 **Cost.** One write before each alert, or up to 16 before a batch. A rule with tens of thousands of episodes at once can exceed its rate of writes, and its alerts then wait for up to 15 s.
 

@@ -77,12 +77,17 @@ func (c *Catalog) GetQuery(b *state.Batch, id string) (*view.Query, *control.Fai
 	return nil, control.ErrNotFound.WithDetail("there is no query %q", id)
 }
 
+// endTime dates the end of a query or a rule, which does not wait for a station to confirm the time.
+func (c *Catalog) endTime(now node.Now) int64 {
+	if millis, known := c.StationTime(now); known {
+		return millis
+	}
+	return c.Clock.Millis(now)
+}
+
 // DeleteQueries removes those of some queries that are still there.
 func (c *Catalog) DeleteQueries(now node.Now, b *state.Batch, refs []control.QueryRef) {
-	millis, known := c.StationTime(now)
-	if !known {
-		millis = c.Clock.Millis(now)
-	}
+	millis := c.endTime(now)
 	for _, ref := range refs {
 		if ref.Names(b.Queries.Peek(ref.ID)) {
 			c.ended.note(b, b.Queries.Get(ref.ID), nil, millis)
@@ -188,6 +193,7 @@ func (c *Catalog) WriteRecord(now node.Now, b *state.Batch, w *control.RecordWri
 	case len(w.Value) > limit:
 		return control.ErrInvalid.WithDetail("a record holds at most %d bytes", limit)
 	case bytes.Equal(old, w.Value):
+		return nil
 	case w.Swap && !bytes.Equal(old, w.Old):
 		return control.ErrConflict.WithDetail("the record %q has changed", w.Key)
 	case w.NeedsQuery && lacksQuery(b, w):
@@ -203,6 +209,12 @@ func (c *Catalog) WriteRecord(now node.Now, b *state.Batch, w *control.RecordWri
 			return refusal
 		}
 		state.Put(&b.Records, w.Key, w.Value)
+	}
+	if w.Retires != nil && exists {
+		saved, _ := state.LookUp(c.View.Records, &b.Records, w.Retires.State)
+		if record := (control.Retirement{Rule: old, AtMS: c.endTime(now), Saved: saved}).Encode(); record != nil && len(record) <= limit {
+			state.Put(&b.Records, w.Retires.Retirement, record)
+		}
 	}
 	return nil
 }

@@ -249,7 +249,7 @@ func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 // save writes a rule in the place of an old record, or of none.
 func (h *alertHandlers) save(ctx context.Context, old []byte, rule alert.Rule, mayBeIdle bool) error {
 	record, _ := json.Marshal(rule)
-	write := &control.RecordWrite{Key: ruleRecord + rule.ID, Value: record, Swap: true, Old: old, NeedsQuery: !mayBeIdle}
+	write := &control.RecordWrite{Key: ruleRecord + rule.ID, Value: record, Swap: true, Old: old, NeedsQuery: !mayBeIdle, Retires: keysToRetire(old)}
 	_, err := h.backend.control.Call(ctx, &control.Request{WriteRecord: write})
 	return err
 }
@@ -314,7 +314,8 @@ func (h *alertHandlers) deleteRule(ctx context.Context, in *Named) (*struct{}, e
 		return nil, notOwner(in.ID)
 	}
 	// After a conflict, another has either replaced the rule, or made a new one after a first try had deleted it. Only the user can say.
-	if err = h.backend.control.SwapRecord(ctx, ruleRecord+in.ID, record, nil); errors.Is(err, control.ErrConflict) {
+	write := &control.RecordWrite{Key: ruleRecord + in.ID, Swap: true, Old: record, Retires: keysToRetire(record)}
+	if _, err = h.backend.control.Call(ctx, &control.Request{WriteRecord: write}); errors.Is(err, control.ErrConflict) {
 		err = refuse(http.StatusConflict, "path.id", "rule %q was replaced meanwhile, and is still there; delete it again", in.ID)
 	}
 	return nil, err

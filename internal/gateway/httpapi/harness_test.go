@@ -229,14 +229,19 @@ func (r *harness) putQueries(queries []view.Query) (puts []control.PutResult) {
 }
 
 func (r *harness) swap(w *control.RecordWrite) *control.Failure {
+	u := &view.Update{Records: view.Changes[string, []byte]{Put: map[string][]byte{}}}
 	switch now := r.view.Records[w.Key]; {
 	case w.Swap && !bytes.Equal(now, w.Old):
 		return control.ErrConflict
 	case len(w.Value) == 0:
-		r.commit(&view.Update{Records: view.Changes[string, []byte]{Drop: []string{w.Key}}})
+		u.Records.Drop = []string{w.Key}
 	default:
-		r.commit(&view.Update{Records: view.Changes[string, []byte]{Put: map[string][]byte{w.Key: w.Value}}})
+		u.Records.Put[w.Key] = w.Value
 	}
+	if keys := w.Retires; keys != nil {
+		u.Records.Put[keys.Retirement] = control.Retirement{Rule: w.Old, AtMS: testStart.Millis(), Saved: r.view.Records[keys.State]}.Encode()
+	}
+	r.commit(u)
 	return nil
 }
 

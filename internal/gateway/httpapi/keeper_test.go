@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -85,6 +86,20 @@ func TestAnAlertIsSavedBeforeItIsPosted(t *testing.T) {
 	})
 }
 
+func TestAnAlertThatWasPostedWithoutALeaderOutlastsItsGateway(t *testing.T) {
+	known.Bug(t, "an-unsaved-alert-dies-with-its-gateway")
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		seen := map[string]bool{}
+		r.leaderAway.Store(true)
+		r.send(r.ok("q", 1, 300))
+		r.next(seen, "q firing")
+		r.replaceGateway()
+		r.leaderAway.Store(false)
+		r.send(r.ok("q", 1, 1900), r.ok("q", 2, 1900), r.ok("q", 3, 300))
+		r.next(seen, "q resolved")
+	})
+}
+
 func TestWhatADeletedRuleOwesOutlastsItsGateway(t *testing.T) {
 	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
 		seen := map[string]bool{}
@@ -100,6 +115,65 @@ func TestWhatADeletedRuleOwesOutlastsItsGateway(t *testing.T) {
 		}
 		await(func() bool { return r.countRecords(retiredRecord)+r.savedShards() == 0 })
 	})
+}
+
+func TestADeletedRuleIsResolvedThoughNoGatewayLivedToLearnOfThat(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		seen := map[string]bool{}
+		r.send(r.ok("q", 1, 300))
+		fired := r.next(seen, "q firing")
+		old := r.gateways[0]
+		r.deleteRuleUnnoticed()
+		if old.stop(); r.countRecords(retiredRecord) == 0 {
+			t.Fatal("the rule has left no record")
+		}
+		r.startAs(old.alerts.name)
+		if n := r.next(seen, "q resolved"); n.ID != fired.ID {
+			t.Errorf("got %+v and then %+v", fired, n)
+		}
+		await(func() bool { return r.countRecords(retiredRecord)+r.savedShards() == 0 })
+	})
+}
+
+func TestAGatewayThatMissedAJamResolvesItBeforeItRemovesTheDeletedRulesRecords(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		r.start().cut = true
+		seen := map[string]bool{}
+		r.send(r.ok("q", 1, 300))
+		fired := r.next(seen, "q firing")
+		old := r.gateways[0]
+		r.deleteRuleUnnoticed()
+		old.stop()
+		await(func() bool { return r.countRecords(retiredRecord)+r.savedShards() == 0 })
+		if len(r.posted) == 0 || r.next(seen, "q resolved").ID != fired.ID {
+			t.Error("the records are gone, and the alert is not resolved")
+		}
+	})
+}
+
+func TestAGatewayThatStillOwesPutsADeletedRulesRecordBack(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		r.send(r.ok("q", 1, 300))
+		r.next(map[string]bool{}, "q firing")
+		jam, err := r.client(0).Alert(t.Context(), "jam")
+		r.must(err)
+		r.down.Store(true)
+		r.must(r.client(0).DeleteRule(t.Context(), "jam"))
+		for range 2 { // The first removal may come before the gateway's own write.
+			r.must(r.gateways[0].alerts.backend.control.PutRecord(t.Context(), retiredKey(&alert.Rule{ID: jam.ID, CreatedMS: jam.CreatedMS}), nil))
+			await(func() bool { return r.countRecords(retiredRecord) == 1 })
+		}
+	})
+}
+
+// deleteRuleUnnoticed deletes the rule by way of the first gateway, which from then on gets no news.
+func (r *outageTest) deleteRuleUnnoticed() {
+	client := r.client(0)
+	r.mu.Lock()
+	r.gateways, r.batches = r.gateways[1:], nil
+	r.mu.Unlock()
+	r.must(client.DeleteRule(r.t.Context(), "jam"))
+	r.send()
 }
 
 func TestAnUnpluggedGatewayPostsItsAlarmOnlyIfNoOtherStayedInTouch(t *testing.T) {

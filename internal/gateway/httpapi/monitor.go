@@ -150,7 +150,7 @@ func (m *monitor) run(life context.Context) {
 	if ctx.Err() != nil {
 		return // a gateway that stops resolves nothing: the others go on
 	}
-	m.move(alert.State.Retired)
+	m.resolveAll()
 	saver.Wait()
 	m.removeState(ctx)
 	saved := func() []byte {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -111,6 +112,15 @@ func TestARuleWaitsLongerForALeaderThanAReadDoes(t *testing.T) {
 }
 
 func TestARequestWithoutARevisionThatMayHaveLainThroughAPauseIsMeantForTheTimeBefore(t *testing.T) {
+	expectRevisionFromBefore(t, 5*time.Second)
+}
+
+func TestARequestWithoutARevisionThatMayHaveLainThroughAShortPauseIsMeantForTheTimeBefore(t *testing.T) {
+	known.Bug(t, "a-short-pause-lets-a-late-request-through")
+	expectRevisionFromBefore(t, 600*time.Millisecond)
+}
+
+func expectRevisionFromBefore(t *testing.T, pause time.Duration) {
 	r := newHarness(t, 1)
 	h := r.gateways[0]
 	run := func(ticks int) {
@@ -134,7 +144,7 @@ func TestARequestWithoutARevisionThatMayHaveLainThroughAPauseIsMeantForTheTimeBe
 		return seen.Load()
 	}
 	run(10)
-	h.Do(func(node.Now) { h.later += 5 * time.Second })
+	h.Do(func(node.Now) { h.later += pause })
 	if got := deleteANewQuery(); got != before {
 		t.Errorf("the pause began at revision %d, and the leader was told %d", before, got)
 	}

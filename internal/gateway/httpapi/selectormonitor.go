@@ -45,7 +45,7 @@ func (s *selectorMonitor) run(life context.Context) {
 	ctx, stop := context.WithCancel(life)
 	defer stop()
 	var unsent []alert.Event
-	s.matches, unsent = alert.NewMatches(&s.rule, [alert.Shards][]byte(s.backend.records(s.keys...)), s.lookUp)
+	s.matches, unsent = s.load()
 	close(s.loaded)
 	s.batcher.Send(unsent)
 	defer s.batcher.Close()
@@ -57,12 +57,17 @@ func (s *selectorMonitor) run(life context.Context) {
 	if ctx.Err() != nil {
 		return // a gateway that stops resolves nothing: the others go on
 	}
-	s.dropUnless(func(watched) bool { return false })
+	s.resolveAll()
 	saver.Wait()
 	if s.payOff(ctx, s.batcher, func() []byte { s.saveDebts(ctx); return nil }, s.backlog.Crowded) {
 		s.remove(ctx, s.keys)
 		time.AfterFunc(resolveTimeout, func() { s.remove(life, s.logbook.keys) }) // by when every gateway has finished with them
 	}
+}
+
+// load returns the saved states, and the events that had not been delivered.
+func (s *selectorMonitor) load() (*alert.Matches, []alert.Event) {
+	return alert.NewMatches(&s.rule, [alert.Shards][]byte(s.backend.records(s.keys...)), s.lookUp)
 }
 
 // saveDebts brings the records of a deleted rule up to date, where it owes anything.

@@ -102,6 +102,8 @@ type RecordWrite struct {
 	Old   []byte // empty for "absent"
 
 	NeedsQuery bool `cbor:",omitempty"` // Value is a rule, whose query must exist and have what it is on
+
+	Retires *RuleKeys `cbor:",omitempty"` // Old is a rule, which leaves a Retirement in the same commit
 }
 
 // A Reply has the field that its request calls for, or a Failure.
