@@ -25,14 +25,19 @@ import (
 // An alarm watches for a store that has gone back.
 type alarm struct {
 	reason   string
-	term     uint32          // signs this leader's revisions; never 0
-	heard    map[string]bool // the mergers and gateways that have called
-	stations map[string]bool // those that have seen a revision which the store lacks
+	term     uint32             // signs this leader's revisions; never 0
+	heard    map[string]bool    // the mergers and gateways that have called
+	stations map[string]dissent // those that have seen a revision which the store lacks
+}
+
+type dissent struct {
+	since  time.Duration
+	logged bool
 }
 
 func newAlarm(now node.Now, self view.Node, s *state.State) alarm {
 	term := uint32(xxhash.Sum64String(fmt.Sprintln(self.Name, self.Run, now))) | 1
-	return alarm{reason: s.Alarm(), term: term, heard: map[string]bool{}, stations: map[string]bool{}}
+	return alarm{reason: s.Alarm(), term: term, heard: map[string]bool{}, stations: map[string]dissent{}}
 }
 
 func (a *alarm) raised() bool {
@@ -40,22 +45,34 @@ func (a *alarm) raised() bool {
 }
 
 // knowsBetter takes a heartbeat from a node of this cluster, and reports whether the store lacks what that has seen. It must then be sent nothing.
-func (l *leader) knowsBetter(m *nodes.Member, h *wire.Heartbeat) bool {
+func (l *leader) knowsBetter(now node.Now, m *nodes.Member, h *wire.Heartbeat) bool {
 	a, lacks := &l.alarm, l.state.Lacks(h.Seen.Revision, h.Seen.Author) || l.state.Lacks(h.Revision, 0)
 	switch {
 	case isWitness(m):
 		a.heard[m.Name] = true
 	case !lacks:
 		delete(a.stations, m.Name)
-	case m.Listed && !a.stations[m.Name]:
-		a.stations[m.Name] = true
-		l.config.Log.Warn("ignoring a station that has seen a revision which the store lacks: the store may have gone back", "name", m.Name)
+	case m.Listed:
+		l.noteDissent(now, m.Name)
 	}
 	if lacks && (isWitness(m) || 2*len(a.stations) > max(len(l.registry.ByID), city.GroupSize)) {
 		a.reason = fmt.Sprintf("The coordinators have stopped, because their store has gone back: it lacks revision %d as %s has seen it. "+
 			"Stop them all and put their own folders back, or found a new cluster and restore a backup.", max(h.Seen.Revision, h.Revision), m.Name)
 	}
 	return lacks
+}
+
+// noteDissent names a station in the log only once the term has outlasted its call. An honest one knows more than a deposed leader does.
+func (l *leader) noteDissent(now node.Now, station string) {
+	d, known := l.alarm.stations[station]
+	if !known {
+		d.since = now.Mono
+	}
+	if !d.logged && l.confirmed.Mono > d.since {
+		d.logged = true
+		l.config.Log.Warn("ignoring a station that has seen a revision which the store lacks: the store may have gone back", "name", station)
+	}
+	l.alarm.stations[station] = d
 }
 
 func isWitness(m *nodes.Member) bool { return m.Role == view.Merger || m.Role == view.Gateway }

@@ -119,6 +119,28 @@ func TestALeaderThatIsOnlyDeposedRaisesNoAlarm(t *testing.T) {
 	w.put(testQuery("b"))
 }
 
+func (h *host) hasBlamedAStation() bool {
+	return strings.Contains(h.warnings.String(), "ignoring a station")
+}
+
+func TestALeaderThatIsOnlyDeposedBlamesNoStation(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	deposed := w.leader
+	deposed.Pause()
+	w.elect("coordinator-1", deposed.Name)
+	w.put(testQuery("a"))
+	holder := w.view().Nodes["station-0"]
+	deposed.Resume()
+	deposed.Do(func(now node.Now) {
+		for range 2 {
+			deposed.coordinator.Receive(now, holder.Name, &wire.Heartbeat{Run: holder.Run, Incarnation: holder.Incarnation, Revision: w.view().Revision})
+		}
+	})
+	if w.Run(5 * time.Second); deposed.hasBlamedAStation() {
+		t.Errorf("it says: %s", &deposed.warnings)
+	}
+}
+
 func TestAStationsRevisionRaisesNoAlarm(t *testing.T) {
 	w, _ := stolenStation(t, 5)
 	before := w.view().Revision
@@ -215,8 +237,8 @@ func TestMostStationsShowAnOldStoreAndFewerCountAsAbsent(t *testing.T) {
 		}
 		if stations == 4 {
 			w.expectAlarm()
-		} else {
-			w.expect(nil, control.Request{Status: true})
+		} else if w.expect(nil, control.Request{Status: true}); !w.leader.hasBlamedAStation() {
+			t.Error("the leader does not say that it ignores them")
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,6 +104,7 @@ func (w *simCluster) startAll() {
 type host struct {
 	attached *node.Attached
 	disk     *memdisk.Disk
+	warnings strings.Builder // of a coordinator
 	*sim.Host
 	simCluster  *simCluster
 	role        *role
@@ -125,7 +127,8 @@ func (w *simCluster) startCoordinator(name string, c *city.City) {
 	h.Start(func(env node.Env) node.Logic {
 		h.coordinator = New(Config{
 			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Machine: w.coordinatorsMachine, Run: uint64(h.Starts())}, City: c, ClusterID: "bootstrapped by " + name,
-			Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: w.replaceAfter, BootstrapAfter: time.Minute,
+			Log:  slog.New(slog.NewTextHandler(&h.warnings, &slog.HandlerOptions{Level: slog.LevelWarn})),
+			Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: w.replaceAfter, BootstrapAfter: time.Minute,
 			FirstCluster: w.firstCluster,
 		}, env)
 		return h.coordinator

@@ -33,7 +33,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		l.env.Send(from, &wire.ViewUpdate{Leader: l.config.Self.Name}) // prompts the node to send its description
 		return
 	}
-	if l.knowsBetter(m, h) {
+	if l.knowsBetter(now, m, h) {
 		return
 	}
 	l.firstCluster = l.firstCluster || h.FirstCluster && m.Role == view.Coordinator
