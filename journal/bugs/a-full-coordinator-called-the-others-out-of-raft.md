@@ -6,7 +6,7 @@
 
 **Cause.** A member that knows of no leader leaves Raft when a peer waits to begin a generation, and cannot go back. That generation needs the peer's vote, which a full disk cannot save. A failed copy also stayed on the disk, and so took the last room.
 
-**Fix.** At its start and after each failed step, a member saves its vote again. Until that works it gives its peers no status, so to them it is down, which they already handle. A failed copy is removed.
+**Fix.** At its start and after each failed step, a member checks that it could save a vote. Until it can, it gives its peers no status, so to them it is down, which they already handle. A failed copy is removed.
 Merely not calling it waiting was rejected: peers take such a member for one that is copying, and wait 72 s for it.
 
 **Cost.** One more sync at a coordinator's start.

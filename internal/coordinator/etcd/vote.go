@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -30,11 +31,25 @@ func (e *Embedded) saveVote(generation uint64) error {
 	return disk.WriteFile(dir, voteFile, strconv.AppendUint(nil, generation, 10))
 }
 
+// probeDisk writes the file that saveVote begins with. It leaves the vote alone, since that may have been unreadable until now.
+func (e *Embedded) probeDisk() error {
+	dir, err := disk.OS(e.config.Dir)
+	if err != nil {
+		return err
+	}
+	f, err := dir.Create(voteFile + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt([]byte("0"), 0)
+	return errors.Join(err, f.Sync(), f.Close(), dir.Remove(voteFile+".new"))
+}
+
 // awaitDisk returns once the member can save a vote. Until then it is down to its peers,
 // which would otherwise leave Raft for a generation that cannot begin without that vote.
 func (e *Embedded) awaitDisk(ctx context.Context) error {
-	for voted := max(e.savedVote(), e.status().Generation); ; {
-		err := e.saveVote(voted)
+	for {
+		err := e.probeDisk()
 		if err == nil {
 			e.unwritable.Store(nil)
 			return nil

@@ -41,3 +41,22 @@ func TestACopyThatFailsTakesNoRoom(t *testing.T) {
 		t.Errorf("its folder is left: %v", err)
 	}
 }
+
+func TestAMemberThatWaitedForItsDiskKeepsTheVoteOnIt(t *testing.T) {
+	c := newTestCluster(t)
+	c.awaitAll()
+	c.stop(0, 1, 2)
+	dir, voted := c.configs[0].Dir, filepath.Join(t.TempDir(), "voted")
+	must(t, os.WriteFile(filepath.Join(dir, voteFile), []byte("300"), 0o600))
+	must(t, os.Rename(dir, voted))
+	mount := filepath.Join(t.TempDir(), "mount")
+	must(t, os.Symlink(mount, dir))
+	c.start(0)
+	c.awaitObstacle(0, "until its disk can be written")
+
+	must(t, os.Rename(voted, mount))
+	c.awaitObstacle(0, "It is waiting")
+	if got := c.members[0].savedVote(); got != 300 {
+		t.Errorf("its vote in generation 300 has become one in %d", got)
+	}
+}
