@@ -84,6 +84,16 @@ func TestThePastIsIncompleteOnceUpHasLostItsFolderAndItsStore(t *testing.T) {
 	}
 }
 
+func TestAnUpThatFailsBeforeItStartsANodeHasFoundedNoCluster(t *testing.T) {
+	t.Parallel()
+	l := &harness.Launcher{Dir: t.TempDir(), CityFile: harness.WriteCity(t, harness.SmallCity())}
+	<-harness.Launch(t, "up --city "+l.CityFile+" --dir "+filepath.Join(l.CityFile, "inside-a-file")).Ended
+	l.Up(t)
+	if got := statusOfThePast(t, l.Connect(t)); got != api.Empty {
+		t.Errorf("a second before the first cluster is %s", got)
+	}
+}
+
 func TestUpTakesItsClusterForTheFirstOnlyWhileItsStoreShowsNoOther(t *testing.T) {
 	t.Parallel()
 	dir, store := t.TempDir(), t.TempDir()

@@ -58,15 +58,10 @@ func (c *upCommand) Run(ctx context.Context) error {
 	if _, err := c.provider(); err != nil {
 		return err
 	}
-	first := founding.ClaimCity(c.City)
-	if entries, _ := os.ReadDir(c.Dir); !first && len(entries) == 0 {
-		fmt.Fprintf(os.Stderr, "The city may have had another cluster, since %s exists or cannot be made. Windows that reach back before this one are incomplete.\n"+
-			"If no readings were saved before, run: gridline found first --dir %s\n", founding.MarkOf(c.City), c.Dir)
-	}
 	running, err := startCluster(ctx, cluster.Config{
 		City: place, Streets: streetsFile, Dir: c.Dir, APIPort: defaultAPIPort, MQTT: c.MQTT, Security: cluster.Security{TLS: c.TLS},
 		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways, HistoryStore: c.HistoryStore, Args: c.nodeFlags, Tolerant: true,
-		MayReplace: !first || c.mayReplace(ctx),
+		MayReplace: func(used bool) bool { return !c.claimCity(used) || c.mayReplace(ctx) },
 	})
 	if err != nil {
 		return err
@@ -81,6 +76,16 @@ func (c *upCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return reportTrouble(ctx, running, os.Stderr)
+}
+
+// claimCity reports whether this is the first cluster to start from the city file.
+func (c *upCommand) claimCity(folderUsed bool) bool {
+	first := founding.ClaimCity(c.City)
+	if !first && !folderUsed {
+		fmt.Fprintf(os.Stderr, "The city may have had another cluster, since %s exists or cannot be made. Windows that reach back before this one are incomplete.\n"+
+			"If no readings were saved before, run: gridline found first --dir %s\n", founding.MarkOf(c.City), c.Dir)
+	}
+	return first
 }
 
 // mayReplace reports whether the city may have had a cluster that has left no trace among the nodes' folders. A store that cannot be read may hide one.

@@ -108,7 +108,7 @@ func (c *Cluster) prepare(config Config) (err error) {
 		return err
 	}
 	if config.Part == nil {
-		if err := c.sayFirst(used || config.MayReplace); err != nil {
+		if err := c.sayFirst(config.MayReplace != nil && config.MayReplace(used) || used); err != nil {
 			return err
 		}
 	}

@@ -36,8 +36,9 @@ type Config struct {
 	// HistoryStore is a folder or a bucket. By default it is the folder history in Dir.
 	HistoryStore string
 
-	// MayReplace keeps a single-machine cluster in a new folder from taking itself for its city's first.
-	MayReplace bool
+	// MayReplace, if set, can keep a single-machine cluster in a new folder from taking itself for its city's first.
+	// It is called once the folder and the ports are ready, and is told whether the folder has been used.
+	MayReplace func(used bool) bool
 
 	// Tolerant lets the cluster count as serving while some of its nodes are not healthy.
 	Tolerant bool
