@@ -333,6 +333,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 ## Hang
 
 - [A leader that failed to hand over waited twice as long to try again](a-failed-hand-over-was-forgotten.md)
+- [A coordinator that returns and dies again can leave the other two without a leader](a-coordinator-that-dies-again-strands-the-others.md) **Open.**
 - [A coordinator with a full disk called the others out of Raft](a-full-coordinator-called-the-others-out-of-raft.md)
 - [A router that was cut off from the coordinators missed a writer's return](a-router-missed-a-writers-return.md)
 - [One machine's clock dated an epoch an hour ahead](one-machines-clock-dated-an-epoch.md)
@@ -439,6 +440,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Misleading output
 
+- [A deposed leader named honest stations as ones to ban](a-deposed-leader-blamed-honest-stations.md)
 - [A writer that dies loses the count of what it shed past its mark](a-writer-takes-a-count-past-its-mark-with-it.md)
 - [Old copies can call a saved reading late, if only a grantor knows better and it stays silent](a-silent-grantor-is-waited-for-only-briefly.md) **A limit.**
 - [A merger refused the frames that it had asked a former member for](a-former-members-reply-was-refused.md)
@@ -470,6 +472,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Other broken promises
 
+- [A coordinator's check of its disk erased its vote](a-check-of-the-disk-erased-a-vote.md)
+- [An `up` that failed counted as the city's first cluster](a-failed-up-counted-as-a-cluster.md)
 - [`--backfill` ignored the time zone](a-backfill-ignored-the-zone.md)
 - [A backfilled query could not be restored without an archive](a-backfilled-query-needed-an-archive-for-good.md)
 - [A backlog on one partition held up a standing queue on another](a-backlog-held-up-a-standing-queue.md)

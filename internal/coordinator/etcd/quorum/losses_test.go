@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func tell(t *testing.T, story func(w *world)) {
@@ -121,4 +123,39 @@ func TestOneOfFiveWhoseCopyFailedLetsTheOthersStandFirst(t *testing.T) {
 	if m.Next(time.Minute+holdBack*time.Second, false).Action != SaveVote {
 		t.Fatal("it does not stand when no other has")
 	}
+}
+
+// returnBesideAPause leaves a bare majority running. One of those pauses, and the last member returns.
+func returnBesideAPause(w *world) (paused, returned string) {
+	for _, name := range w.names[w.majority():] {
+		w.kill(name)
+	}
+	w.expectWrites()
+	paused, returned = w.names[0], w.names[len(w.names)-1]
+	pause(w, paused)
+	w.pass(5 * time.Second)
+	w.start(returned)
+	w.pass(10 * time.Second)
+	return paused, returned
+}
+
+func TestNobodyLeavesRaftForAGenerationThatTooFewCouldVoteFor(t *testing.T) {
+	tell(t, func(w *world) {
+		paused, returned := returnBesideAPause(w)
+		w.kill(returned)
+		w.pass(2 * time.Second)
+		wake(w, paused)
+		w.expectWrites()
+	})
+}
+
+func TestAMajorityGoesOnIfTheOneThatCalledItOutOfRaftDiesBeforeItsVote(t *testing.T) {
+	known.Bug(t, "a-coordinator-that-dies-again-strands-the-others")
+	tell(t, func(w *world) {
+		paused, returned := returnBesideAPause(w)
+		wake(w, paused)
+		w.runUntil(recoveryLimit, func() bool { return !w.hosts[w.names[1]].process.status().Running })
+		w.kill(returned)
+		w.expectWrites()
+	})
 }

@@ -52,8 +52,11 @@ func (m *Member) Status(now time.Duration) Status {
 	s := m.own
 	s.Members = len(m.names)
 	s.Waiting = !m.busy && !s.Running && (s.Vote == 0 || m.impatient(now))
+	s.HearsEnough = s.Waiting && m.hearsEnough()
 	return s
 }
+
+func (m *Member) hearsEnough() bool { return 1+len(m.answering()) >= m.needed() }
 
 func (m *Member) impatient(now time.Duration) bool { return now-m.since >= m.patience }
 
@@ -139,12 +142,15 @@ func (m *Member) supersededAt(peer Status) bool {
 }
 
 // whileRunning takes the member out of Raft when its generation is over, or when it can elect no leader and a peer could vote with it.
+// There is no way back, so it stays while too few answer for a generation to begin.
 func (m *Member) whileRunning(now time.Duration, led bool) Step {
 	if m.own.Leaderless = !led; led {
 		m.ledUntil = now
 	}
 	stuck := now-m.ledUntil >= m.election
-	calls := func(peer Status) bool { return peer.Generation > m.own.Generation || peer.Waiting && stuck }
+	calls := func(peer Status) bool {
+		return peer.Generation > m.own.Generation || peer.Waiting && stuck && (peer.HearsEnough || m.hearsEnough())
+	}
 	if slices.ContainsFunc(m.answering(), calls) {
 		m.own = Status{
 			Name: m.own.Name, EarlierRuns: append(m.own.EarlierRuns, m.own.Run), Generation: m.own.Generation,

@@ -65,10 +65,11 @@ type Status struct {
 	// Holders are the incarnations that it admits to Raft. It has none until its log is safe to start from.
 	Holders map[string]Incarnation
 
-	Running    bool // it is in Raft
-	Leaderless bool // and knows of no leader
-	Waiting    bool // it is out of Raft, and has nothing to do
-	Company    int  // of one in Raft: the peers that it hears to be there with it
+	Running     bool // it is in Raft
+	Leaderless  bool // and knows of no leader
+	Waiting     bool // it is out of Raft, and has nothing to do
+	HearsEnough bool // and as many answer it as must vote for a generation
+	Company     int  // of one in Raft: the peers that it hears to be there with it
 }
 
 func (s Status) lacksLog() bool { return s.Last == Position{} }
