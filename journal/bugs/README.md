@@ -286,6 +286,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Adding a file of 288 rows killed a gateway](small-import-killed-a-gateway.md)
 - [Small nodes can run out of memory](small-nodes-can-run-out-of-memory.md) **Open.**
 - [The root's requests were outside a gateway's budget of memory](some-requests-are-outside-the-budget.md)
+- [One paused client with the root token kept the others out](a-paused-root-client-kept-the-others-out.md)
 - [A collection's shared settings killed a gateway](a-collections-shared-settings-killed-a-gateway.md)
 
 ## Security

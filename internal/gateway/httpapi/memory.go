@@ -30,7 +30,8 @@ type requestMemory struct {
 	used    int
 	byToken map[*access.Principal]int
 	// One of the root's requests may grow beyond its share, or those that have begun could all wait for each other.
-	overdrawn *reservation
+	overdrawn    *reservation
+	writingSince map[*rootReply]time.Time
 
 	// decoding is held while a large body is decoded, since a malformed one takes a hundred times its size.
 	decoding sync.Mutex
@@ -94,9 +95,10 @@ func (r *reservation) add(more int) error {
 	defer pool.mu.Unlock()
 	switch {
 	case pool.byToken[r.principal]+bytes <= share && (pool.used+bytes <= 2*share || r.ofRoot()):
-	case r.ofRoot() && r.bytes > 0 && (pool.overdrawn == nil || pool.overdrawn == r):
+	case r.mayOverdraw():
 		pool.overdrawn = r
 	default:
+		pool.cutStalledReplies()
 		if pool.makeRoom != nil {
 			pool.makeRoom()
 		}
@@ -107,6 +109,13 @@ func (r *reservation) add(more int) error {
 	pool.byToken[r.principal] += bytes
 	r.needed, r.bytes = r.needed+more, r.bytes+bytes
 	return nil
+}
+
+// mayOverdraw needs the pool's lock. A request that needs the whole share would otherwise be refused for as long as any job holds a little.
+func (r *reservation) mayOverdraw() bool {
+	pool := r.pool
+	starved := r.waited >= rootWait*3/4 && pool.byToken[r.principal] < pool.share()
+	return r.ofRoot() && (r.bytes > 0 || starved) && (pool.overdrawn == nil || pool.overdrawn == r)
 }
 
 func (r *reservation) release() {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -80,4 +82,44 @@ func TestNoBinsAreMadeOfMillionsOfOtherValues(t *testing.T) {
 	if got := status("POST", "/v1/history/import", `{"queries": [{"bins": [`+strings.Repeat("null,", 5000)+`null]}]}`); got != http.StatusRequestEntityTooLarge {
 		t.Errorf("nulls give %d", got)
 	}
+}
+
+// A pausedReader takes nothing of a reply.
+type pausedReader struct {
+	http.ResponseWriter
+	cut chan struct{}
+}
+
+func (w pausedReader) Write([]byte) (int, error) { <-w.cut; return 0, os.ErrDeadlineExceeded }
+
+func (w pausedReader) SetWriteDeadline(time.Time) error { w.cut <- struct{}{}; return nil }
+
+func TestAPausedClientWithTheRootTokenKeepsNoOtherOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const share = 10 << 20
+		rs, router := newRoutes(new(4*share)), access.NewRouter(access.NewKeyring(""))
+		router.HandleFunc("/", Read, rs.serve)
+		rs.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+			if err := reserve(r.Context(), share); err != nil {
+				t.Error(err)
+			}
+			fmt.Fprint(w, "a long list")
+		})
+		paused := pausedReader{httptest.NewRecorder(), make(chan struct{})}
+		defer close(paused.cut)
+		go router.ServeHTTP(paused, httptest.NewRequest("GET", "/", nil))
+		synctest.Wait()
+		router.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil))
+	})
+}
+
+func TestASmallJobDoesNotKeepOutTheRootsLargestRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const share = 10 << 20
+		root, _ := access.NewKeyring("").Find(t.Context(), "")
+		pool := &requestMemory{queries: new(4 * share), used: share / 10, byToken: map[*access.Principal]int{root: share / 10}}
+		if err := reserve(context.WithValue(t.Context(), reservationKey{}, &reservation{pool: pool, principal: root}), share); err != nil {
+			t.Error(err)
+		}
+	})
 }

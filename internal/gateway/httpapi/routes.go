@@ -31,6 +31,7 @@ type routes struct {
 func newRoutes(queryMemory *int) *routes {
 	rs := &routes{mux: http.NewServeMux(), methods: map[string][]string{}}
 	rs.memory.queries, rs.memory.byToken = queryMemory, map[*access.Principal]int{}
+	rs.memory.writingSince = map[*rootReply]time.Time{}
 	config := huma.DefaultConfig("Gridline", "1")
 	config.Info.Description = "Standing percentile queries over live vehicle speeds, with guaranteed bounds."
 	config.DocsPath = ""
@@ -83,6 +84,9 @@ func (rs *routes) serve(w http.ResponseWriter, r *http.Request) {
 	if err := reserveBody(r, p); err != nil {
 		writeProblem(w, http.StatusTooManyRequests, err.Error())
 		return
+	}
+	if held.ofRoot() {
+		w = &rootReply{w, held}
 	}
 	if r.ContentLength != 0 && p.Limited() {
 		body, err := newBodyInTurn(r, p, &rs.memory.decoding)
