@@ -40,6 +40,10 @@ func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request)
 			standing = append(standing, ref.ID)
 		}
 	}
+	var revocation []control.RecordWrite
+	if r.RevokePerson != "" {
+		revocation = l.revocationOf(b, r.RevokePerson)
+	}
 
 	millis := l.clock.Millis(now)
 	l.state.Audit.ExpireCharges(millis)
@@ -57,6 +61,10 @@ func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request)
 		}
 	case r.WriteRecord != nil:
 		note.record(r.WriteRecord, before, millis)
+	case r.RevokePerson != "":
+		for _, w := range revocation {
+			note.record(&w, w.Old, millis)
+		}
 	case r.Audit != nil:
 		note(fmt.Sprintf("%.100s", r.Audit.Action), r.Audit.Detail, r.Audit.Subjects...)
 	default:

@@ -51,6 +51,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		}
 	case r.WriteRecord != nil:
 		reply.Failure = l.catalog.WriteRecord(now, b, r.WriteRecord)
+	case r.RevokePerson != "":
+		l.revokePerson(b, r.RevokePerson)
 	case r.ReadAudit != nil:
 		reply.Audit = l.state.Audit.Read(*r.ReadAudit)
 	case r.Plan:
@@ -99,6 +101,10 @@ func isUsersRecord(key string) bool {
 	return strings.HasPrefix(key, control.RulePrefix) || access.IsRecord(key)
 }
 
+func (l *leader) recordChanged(b *state.Batch, key string, seen int64) bool {
+	return state.Touches(&b.Records, key) || l.state.MayHaveChanged(state.TopicOfRecord(key), key, seen)
+}
+
 // stale reports whether a request could undo a change that its caller had not seen. It may be a try that was given up and
 // has arrived late, after a later try has succeeded.
 // A gateway looks up what a user's request replaces only when it runs, so naming that proves nothing.
@@ -113,7 +119,9 @@ func (l *leader) stale(b *state.Batch, r *control.Request) bool {
 	case w != nil:
 		present, _ := state.LookUp(l.state.View.Records, &b.Records, w.Key)
 		takesEffect := !w.Swap || bytes.Equal(present, w.Old)
-		return takesEffect && (len(w.Old) == 0 || isUsersRecord(w.Key)) && (state.Touches(&b.Records, w.Key) || l.state.MayHaveChanged(state.TopicOfRecord(w.Key), w.Key, seen))
+		return takesEffect && (len(w.Old) == 0 || isUsersRecord(w.Key)) && l.recordChanged(b, w.Key, seen)
+	case r.RevokePerson != "":
+		return l.readmitted(b, r.RevokePerson, seen)
 	case r.Mask != nil:
 		return l.state.MayHaveChanged(state.GroupTopic, fmt.Sprint(r.Mask.Group), seen) || state.Touches(&b.Groups, r.Mask.Group)
 	case subject != nil:

@@ -325,6 +325,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [An answer's status shows a lone vehicle under the floor](a-status-shows-a-lone-vehicle.md)
 - [A vehicle's id went into a station's log](a-topic-put-an-id-in-the-log.md)
 - [Access outlasts its removal](access-outlasts-its-removal.md) **Open.**
+- [A person's tokens outran their revocation](a-persons-tokens-outran-their-revocation.md)
 - [After three coordinators became five, nodes that were not restarted were cut off](added-coordinators-were-strangers.md)
 - [All users of a machine could read the archive](all-users-could-read-the-archive.md)
 - [ID tokens of another client, or with an unverified address, were accepted](doubtful-id-tokens-were-accepted.md)

@@ -8,7 +8,7 @@
 
 After `token revoke user:NAME`, a token that this administrator had made still administered, since a token did not record who made it.
 
-It now records the person, and passes that on to the tokens that it makes. Revoking the person removes them until none is left, since one may make another meanwhile. A token keeps its right to send: a fleet's requests look just like those of a person who kept its secret, and refusing them loses readings. The leader takes no change from such a token.
+It now records the person, and passes that on to the tokens that it makes. Revoking the person removes them all [in one step](a-persons-tokens-outran-their-revocation.md). A token keeps its right to send: a fleet's requests look just like those of a person who kept its secret, and refusing them loses readings. The leader takes no change from such a token.
 
 **Cost.** To only sign somebody out now needs `--keep-tokens`. Tokens of earlier releases record no maker. Revoking a plain token still leaves those that it made, since that is how its secret is changed.
 

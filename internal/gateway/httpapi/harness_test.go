@@ -193,6 +193,10 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 		out.Failure = control.ErrNotFound
 	case in.WriteRecord != nil:
 		out.Failure = r.swap(in.WriteRecord)
+	case in.RevokePerson != "":
+		for key, left := range access.Revoke(in.RevokePerson, r.view.Records) {
+			r.swap(&control.RecordWrite{Key: key, Value: left})
+		}
 	case in.AdoptedTo != 0:
 		cluster := r.view.Cluster
 		cluster.AdoptedTo = max(cluster.AdoptedTo, in.AdoptedTo)

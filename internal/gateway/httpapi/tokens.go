@@ -63,7 +63,7 @@ func (h *tokenHandlers) createToken(ctx context.Context, in *struct {
 	if others, _ := h.records(access.RecordPrefix); len(others) >= maxTokens {
 		return nil, huma.Error429TooManyRequests("there are as many tokens as the stations can hold; revoke some first")
 	}
-	token := api.Token{Name: in.Name, Grant: in.Body, MadeBy: personBehind(access.PrincipalOf(ctx).Token)}
+	token := api.Token{Name: in.Name, Grant: in.Body, MadeBy: access.PersonBehind(access.PrincipalOf(ctx).Token)}
 	err := h.backend.do(func(now node.Now) error {
 		token.CreatedMS = h.backend.Millis(now)
 		return h.backend.Ready(now)
@@ -88,9 +88,8 @@ func (h *tokenHandlers) save(ctx context.Context, token api.Token) (api.Token, e
 
 type savedToken struct {
 	access.Record
-	key       string
-	text      []byte
-	remainder []byte // what removing it leaves in its place, if anything
+	key  string
+	text []byte
 }
 
 // records returns the tokens whose keys have a prefix, by name and then the oldest first.
@@ -164,7 +163,7 @@ func (h *tokenHandlers) remove(ctx context.Context, tokens ...savedToken) error 
 	}
 	for _, t := range tokens {
 		// A conflict means that the token is gone already, and that a newer one has its name.
-		if err := h.backend.control.SwapRecord(ctx, t.key, t.text, t.remainder); err != nil && !errors.Is(err, control.ErrConflict) {
+		if err := h.backend.control.SwapRecord(ctx, t.key, t.text, nil); err != nil && !errors.Is(err, control.ErrConflict) {
 			return err
 		}
 	}

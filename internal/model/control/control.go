@@ -58,6 +58,8 @@ type Request struct {
 	GetRecord   *string      `cbor:",omitempty"`
 	WriteRecord *RecordWrite `cbor:",omitempty"`
 
+	RevokePerson string `cbor:",omitempty"` // ends the sessions of user:NAME, and the tokens that they made
+
 	Ban  *Ban  `cbor:",omitempty"`
 	Mask *Mask `cbor:",omitempty"`
 
@@ -78,7 +80,7 @@ type Request struct {
 
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
-	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || r.WriteRecord != nil || r.Audit != nil ||
+	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || r.WriteRecord != nil || r.RevokePerson != "" || r.Audit != nil ||
 		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.AdoptedTo != 0
 }
 

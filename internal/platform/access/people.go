@@ -1,0 +1,40 @@
+package access
+
+import (
+	"bytes"
+	"encoding/json"
+	"strings"
+
+	"github.com/gridline/gridline/api"
+)
+
+// PersonBehind returns the person whose session a token is, or who made it, if any.
+func PersonBehind(t api.Token) string {
+	if strings.HasPrefix(t.Name, PersonPrefix) {
+		return t.Name
+	}
+	return t.MadeBy
+}
+
+// EndsWith reports whether revoking a person takes any right from the token.
+// It keeps its right to send, since the readings of a fleet that is refused could never be had again.
+func (r *Record) EndsWith(person string) bool {
+	return PersonBehind(r.Token) == person && RightsOf(r.Rights) != Send
+}
+
+// Revoke returns, by key, what is left of each record that revoking a person changes. That is nil for one that goes.
+func Revoke(person string, records map[string][]byte) map[string][]byte {
+	left := map[string][]byte{}
+	quoted, _ := json.Marshal(person) // decoding every session would hold up the leader
+	for key, text := range records {
+		var r Record
+		if !IsRecord(key) || !bytes.Contains(text, quoted) || json.Unmarshal(text, &r) != nil || !r.EndsWith(person) {
+			continue
+		}
+		if left[key] = nil; RightsOf(r.Rights)&Send != 0 {
+			r.Rights = Send.Names()
+			left[key], _ = json.Marshal(r)
+		}
+	}
+	return left
+}
