@@ -81,8 +81,11 @@ func (l *leader) floodsAudit(b *state.Batch, r *control.Request) bool {
 		return false
 	}
 	author, w := l.recordOf(b, token), r.WriteRecord
-	if w != nil && strings.HasPrefix(w.Key, access.SessionPrefix) { // a sign-in brings its rights along
-		_ = json.Unmarshal(w.Value, &author)
+	if w != nil && strings.HasPrefix(w.Key, access.SessionPrefix) {
+		if l.state.Audit.MaySignIn(token.Name) {
+			return false
+		}
+		_ = json.Unmarshal(w.Value, &author) // a sign-in brings its rights along
 	}
 	adds := r.Audit != nil || w != nil && len(w.Value) > 0 && isUsersRecord(w.Key) ||
 		slices.ContainsFunc(r.PutQueries, func(q view.Query) bool { return !q.Once })

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -100,4 +101,25 @@ func TestATokenThatIsLeftOnlyToSendChangesNothingThroughAGatewayThatHasNotHeard(
 	w := bootstrappedCluster(t, 6)
 	w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: access.RecordPrefix + "fleet", Value: []byte(`{"rights":["send"],"digest":"d"}`)}})
 	w.expect(control.ErrRevoked, control.Request{Origin: control.Origin{Token: control.Token{Name: "fleet", Digest: "d"}}, PutQueries: testQueries("a", 1)})
+}
+
+// expectAfterAuditFlood has ten tokens take all the room that the audit log has for a week, and expects another's request to succeed.
+func expectAfterAuditFlood(t *testing.T, r control.Request) {
+	w := bootstrappedCluster(t, 6)
+	for i := range 10 {
+		entry := &api.AuditEntry{Subjects: slices.Repeat([]string{strings.Repeat("x", 1000)}, 68_000>>i+1000)}
+		w.leader.ask(control.Request{Origin: control.Origin{Token: control.Token{Name: fmt.Sprint("intern", i)}}, Audit: entry})
+	}
+	r.Origin.Token.Name = "user:ann"
+	w.expect(nil, r)
+}
+
+func TestAFloodOfTheAuditLogStopsNobodyElsesSignIn(t *testing.T) {
+	session := &control.RecordWrite{Key: access.SessionPrefix + "d", Value: []byte(`{"name":"user:ann","rights":["read"],"digest":"d"}`)}
+	expectAfterAuditFlood(t, control.Request{WriteRecord: session})
+}
+
+func TestAFloodOfTheAuditLogStopsNobodyElsesChanges(t *testing.T) {
+	known.Bug(t, "a-full-audit-log-drops-or-refuses")
+	expectAfterAuditFlood(t, control.Request{PutQueries: testQueries("a", 1)})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 )
 
@@ -80,5 +81,21 @@ func TestATokenHasNoRoomForAWeekUnderAnyLeaderOnceItHasUsedItsPart(t *testing.T)
 	next.ExpireCharges(ChargedFor.Milliseconds())
 	if next.Flush(); !next.HasRoomFor("intern") || next.bytes < KeptBytes || next.bytes > KeptBytes+1<<20 {
 		t.Errorf("after it, %v are charged and %d bytes kept", next.byAuthor, next.bytes)
+	}
+}
+
+func TestOneTokensChangesDoNotPushOutAnOldEntry(t *testing.T) {
+	known.Bug(t, "a-full-audit-log-drops-or-refuses")
+	var log Log
+	log.Add(api.AuditEntry{By: api.RootName, Action: "token.create", Subjects: []string{"intern"}})
+	ids := slices.Repeat([]string{strings.Repeat("x", 64)}, 4096)
+	for week := range int64(3) {
+		millis := week * ChargedFor.Milliseconds()
+		for log.ExpireCharges(millis); log.HasRoomFor("intern"); log.Flush() {
+			log.Add(api.AuditEntry{TimeMS: millis, By: "intern", Action: "query.create", Subjects: ids})
+		}
+	}
+	if entries, err := control.DecodeAudit(log.Read(control.AuditStart{})); err != nil || entries[0].Number != 1 {
+		t.Errorf("the log begins at entry %d: %v", entries[0].Number, err)
 	}
 }

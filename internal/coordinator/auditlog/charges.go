@@ -10,6 +10,7 @@ import (
 const (
 	ChargedFor   = 7 * 24 * time.Hour
 	chargedBytes = 2 * KeptBytes
+	signInBytes  = 64 << 10 // what each author has beyond that, so that nobody can keep others from signing in
 )
 
 // charges are the sums of the segments' Charged.
@@ -22,8 +23,13 @@ type charges struct {
 // HasRoomFor reports whether an author's next entry would push none out. Each may have only as much as it leaves free.
 func (c *charges) HasRoomFor(author string) bool { return c.byAuthor[author] < chargedBytes-c.total }
 
+// MaySignIn is HasRoomFor for a sign-in. Other requests cannot use that room, since one may take many times as much.
+func (c *charges) MaySignIn(author string) bool {
+	return c.HasRoomFor(author) || c.byAuthor[author] < signInBytes
+}
+
 func (c *charges) charge(s *segment, author string, bytes int) {
-	if author == "" || author == api.RootName || !c.HasRoomFor(author) {
+	if author == "" || author == api.RootName || !c.MaySignIn(author) {
 		return
 	}
 	if s.Charged == nil {
