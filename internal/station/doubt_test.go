@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -125,4 +126,75 @@ func TestTheSparesFramesReachTheNewMembersAfterBothOfAPairHaveDied(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestAMemberThatNeverStoppedIsHealthyBesideADeadOneAndARestartedOne(t *testing.T) {
+	t.Parallel()
+	for _, order := range [][]int{{0, 1, 2}, {1, 2, 0}, {2, 0, 1}} {
+		c := newRing(t, 1)
+		steady, restarted, dead := c.nodes[order[0]], c.nodes[order[1]], c.nodes[order[2]]
+		c.drive(c.stations(3)...)
+		c.Run(7 * sec)
+		dead.powerOff()
+		restarted.kill()
+		restarted.start()
+		c.Run(15 * sec)
+		if !dead.hasASeat() || !c.row(0).Epochs[1].Waits() {
+			t.Fatal("the dead one has been replaced, or no close waits for it")
+		}
+		steady.Do(func(now node.Now) {
+			if err := steady.findGroup(0).durable(now); err != nil {
+				t.Errorf("%s says %v", steady.Name, err)
+			}
+		})
+	}
+}
+
+func TestResendsKeepTheirStatusThroughNewDisksBesideSecondsInDoubt(t *testing.T) {
+	t.Parallel()
+	for _, order := range [][]int{{0, 1, 2}, {1, 2, 0}, {2, 0, 1}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			t.Parallel()
+			c := newRing(t, 1, func(f *city.File) { f.ResendHorizonS = 120 })
+			var saved []reading.Reading
+			for range 9 { // Some seconds will be recorded, some only sealed, and the last open.
+				c.Run(500 * ms)
+				saved = append(saved, c.newVehicle(0, c.Millis()))
+				c.nodes[3].want(saved[len(saved)-1:], reading.Saved)
+			}
+			dead := c.nodes[order[0]]
+			c.powerCut()
+			dead.powerOff()
+			c.awaitAllHealthy(60 * sec)
+			for _, n := range c.stations(order[1:]...) {
+				n.startEmpty()
+				c.awaitAllHealthy(30 * sec)
+			}
+			dead.disk.Wipe()
+			dead.start()
+			c.awaitAllHealthy(30 * sec)
+			c.nodes[3].want(saved, slices.Repeat([]reading.Status{reading.Saved}, len(saved))...)
+		})
+	}
+}
+
+func TestTheFramesOfASpareThatWasCutOffReachTheNewMembersAfterBothOfAPairHaveDied(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-cut-off-spares-frames-stay-on-one-disk")
+	c := newRing(t, 1)
+	spare := c.nodes[2]
+	c.drive(c.stations(3)...)
+	c.Run(20 * sec)
+	framed := c.Second() - 3
+	heal := c.Impair(func(from, to string) bool {
+		return to == spare.Name && (from == c.nodes[0].Name || from == c.nodes[1].Name)
+	}, sim.Conditions{Loses: 1})
+	c.Run(7 * sec)
+	c.nodes[0].powerOff()
+	c.nodes[1].powerOff()
+	c.stopped = true
+	heal()
+	c.Run(time.Minute)
+	c.awaitAllHealthy(time.Minute)
+	c.auditSaved(0, framed)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -63,6 +64,16 @@ func (g *group) missed(e *epoch.Epoch) bool {
 	return g.seatedEarlierProcess(e) || e.Fenced && (e.Seat(g.station.ID) < 0 || e.Waits()) && slices.Contains(g.row().Members, g.station.ID)
 }
 
+// outlived returns the stations that a close waits for, if this process was the epoch's member. It has lost nothing, so it need not wait for them too.
+func (g *group) outlived(e *epoch.Epoch) (absent []city.StationID) {
+	for seat, p := range e.Members {
+		if e.Awaits(seat) && slices.Contains(e.Members, g.station.host.Process()) {
+			absent = append(absent, p.Station)
+		}
+	}
+	return absent
+}
+
 // An extent is how far the frames of an epoch at rest can be proved.
 type extent struct {
 	closed, waits  bool
@@ -100,8 +111,8 @@ func (g *group) finishEpochs() {
 		for _, e := range g.row().Epochs {
 			reached, isNew := made[e.Number]
 			if finished[e.Number] = cmp.Or(reached, g.finished[e.Number]); isNew && g.missed(&e) {
-				s.frames.CompareAgain(g.id)
-				s.arrivals.CompareAgain(g.id)
+				s.frames.CompareAgain(g.id, g.outlived(&e))
+				s.arrivals.CompareAgain(g.id, g.outlived(&e))
 			}
 		}
 		g.finished = finished

@@ -112,7 +112,7 @@ func (s *Station) followGroups(now node.Now, changes view.Changes[city.StationID
 func (s *Station) addGroup(now node.Now, id city.StationID) *group {
 	g := &group{station: s, id: id, watchers: map[string]time.Duration{}, offers: map[city.StationID][]ownership.Transfer{}}
 	g.ledger, g.sealed = ledger.NewGroup(s.view.City, id, s.salt()), map[reading.Second]*sealedSecond{}
-	g.lookups = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.lookUp, Evicted: g.isOnlyInLog, Recent: s.isJustSealed, Load: g.load})
+	g.lookups = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.lookUp, Evicted: g.isOnlyInLog, AtOnce: g.readsAtOnce, Load: g.load})
 	g.delayed = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.answerDelayed, Evicted: g.isFinalOnDisk, Load: g.loadFinal})
 	g.past, g.joinedAt, g.finals = s.newPast(), now.Mono, map[reading.Second]*finalSecond{}
 	g.finished = map[uint32]extent{}

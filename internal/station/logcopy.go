@@ -16,7 +16,7 @@ import (
 )
 
 // Without later graces, only the two logs of a second can tell which readings were saved in it. A station that starts cannot tell whether
-// its disk is old, and so whether those are still two. So it goes through the seconds within the resend horizon of each closed epoch that named an earlier
+// its disk is old, and so whether those are still two. So it goes through the seconds within the resend horizon of each epoch at rest that named an earlier
 // process of it. If its own disk lacks one, it asks the other members whether theirs have it (logholders.go), and copies it if only one has.
 // After a plain restart that is next to nothing.
 
@@ -31,6 +31,7 @@ type logCopies struct {
 
 // A logCopy is how far one epoch has got, from its newest period to its oldest.
 type logCopy struct {
+	of      extent           // the work begins again if that changes
 	last    reading.Second   // the newest that is still to be done
 	members []city.StationID // the others that have not been passed over
 	short   bool             // a second was left on too few disks, and a member that was passed over may have it
@@ -51,18 +52,18 @@ type periodCopy struct {
 	busy    bool // with the disk
 }
 
-// unfinishedCopies yields the closed epochs that named an earlier process, and that the station has yet to go through.
+// unfinishedCopies yields the epochs at rest that named an earlier process, and that the station has yet to go through.
 func (g *group) unfinishedCopies(now node.Now) func(func(*epoch.Epoch, *logCopy) bool) {
 	return func(yield func(*epoch.Epoch, *logCopy) bool) {
 		s, epochs := g.station, g.row().Epochs
 		for i := range epochs {
 			e := &epochs[i]
 			oldest := max(e.First, s.horizon(now))
-			if !e.Closed || e.Record.Second < oldest || len(e.GracesMS) > 1 || !g.seatedEarlierProcess(e) {
+			if !e.AtRest() || e.LastFramed() < oldest || len(e.GracesMS) > 1 || !g.seatedEarlierProcess(e) {
 				delete(g.copies, e.ID)
 				continue
 			}
-			if g.copies[e.ID] == nil {
+			if c := g.copies[e.ID]; c == nil || c.of != extentOf(e) {
 				g.copies[e.ID] = newLogCopy(e, s.ID)
 			}
 			if c := g.copies[e.ID]; (c.last >= oldest || c.short) && !yield(e, c) {
@@ -73,9 +74,9 @@ func (g *group) unfinishedCopies(now node.Now) func(func(*epoch.Epoch, *logCopy)
 }
 
 func newLogCopy(e *epoch.Epoch, self city.StationID) *logCopy {
-	c := &logCopy{last: e.Record.Second}
-	for _, p := range e.Members {
-		if p.Station != self {
+	c := &logCopy{of: extentOf(e), last: e.LastFramed()}
+	for seat, p := range e.Members {
+		if p.Station != self && !e.Awaits(seat) {
 			c.members = append(c.members, p.Station)
 		}
 	}

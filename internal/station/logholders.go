@@ -12,7 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/station/ledger"
 )
 
-// A station holds a second of a closed epoch if its own log has all the entries, or it has copied them (logcopy.go). This file serves those.
+// A station holds a second of an epoch at rest if its own log has all the entries, or it has copied them (logcopy.go). This file serves those.
 
 // A heldAsker is a station for which an epoch's log is being read.
 type heldAsker struct {
@@ -55,7 +55,7 @@ func (g *group) findHeld(e *epoch.Epoch, from, through reading.Second, done func
 func (s *Station) sharedWith(name string, m wire.LogRequest) (*group, *epoch.Epoch) {
 	id, isStation := city.StationNamed(name)
 	e := s.epoch(m.Epoch)
-	if e == nil || !isStation || e.Seat(id) < 0 || m.Second < e.First || m.Second > e.Record.Second || s.Env.Queued(name) >= limits.ForwardQueueBytes {
+	if e == nil || !isStation || e.Seat(id) < 0 || m.Second < e.First || m.Second > e.LastFramed() || s.Env.Queued(name) >= limits.ForwardQueueBytes {
 		return nil, nil
 	}
 	return s.findGroup(e.Group), e
@@ -65,7 +65,7 @@ func (s *Station) sharedWith(name string, m wire.LogRequest) (*group, *epoch.Epo
 func (s *Station) sendHeld(to string, m *wire.HeldRequest) {
 	g, e := s.sharedWith(to, wire.LogRequest(*m))
 	asker := heldAsker{m.Epoch, to}
-	if g == nil || !g.finished[e.Number].closed || g.answering[asker] {
+	if g == nil || !e.AtRest() || !s.hasFinished(e) || g.answering[asker] {
 		return
 	}
 	g.answering[asker] = true

@@ -63,8 +63,10 @@ func (g *group) isOnlyInLog(second reading.Second) bool {
 	return g.sealed[second] == nil && (g.hasCopied(second) || g.logOf(second) != nil)
 }
 
-func (s *Station) isJustSealed(now node.Now, second reading.Second) bool {
-	return second >= s.schedule.Sealable(s.schedule.Clock(now))-lookups.OlderInMemory
+// readsAtOnce reports whether a second was just sealed, or is a copy, which is read without the rest of its period.
+func (g *group) readsAtOnce(now node.Now, second reading.Second) bool {
+	s := g.station
+	return g.hasCopied(second) || second >= s.schedule.Sealable(s.schedule.Clock(now))-lookups.OlderInMemory
 }
 
 // lookUp answers a batch of a closed second, or reports false if that has yet to be sealed or read.

@@ -110,6 +110,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [While the archive was behind, its oldest minute was neither repaired nor handed off](the-oldest-unarchived-minute-was-never-copied.md)
 - [The hourly tidying removed imported rows that were in use](tidying-removed-imported-rows.md)
 - [Banning two of a group's members at once leaves its last seconds in doubt](two-bans-leave-seconds-in-doubt.md)
+- [The frames of a spare that was cut off stay on its disk alone after the pair has died](a-cut-off-spares-frames-stay-on-one-disk.md) **Open.**
 - [Seconds stay in doubt if two members die for good](two-deaths-leave-seconds-in-doubt.md) **A limit.**
 - [The archive gave up the readings of members that had died in turn](members-that-died-in-turn-were-given-up.md)
 - [Later frames were never made of seconds that stayed in doubt beyond the retention](later-frames-of-old-seconds-in-doubt-were-never-made.md)
@@ -350,6 +351,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Members that were emptied in turn could not tell which readings were saved](emptied-members-forgot-what-was-saved.md)
 - [Members that get old disks in turn cannot tell which readings were saved](old-disks-in-turn-forget-what-was-saved.md)
 - [A writer that died cannot answer resends from its last sealed second](a-dead-writer-doubts-its-last-second.md) **Open.**
+- [New disks beside seconds in doubt left resends unknown](new-disks-forgot-resends-beside-seconds-in-doubt.md)
 - [After an overload, a sender's resends waited behind its backlog until it gave them up](a-resend-waited-behind-a-backlog.md)
 - [One silent member kept the others from taking a former member's last copies](a-silent-member-kept-the-last-copies-unused.md)
 - [A stopped log waited for a dead grantor without end, and resends stayed `unknown`](a-stopped-log-waited-for-a-dead-grantor.md)
@@ -444,6 +446,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 ## Misleading output
 
 - [A deposed leader named honest stations as ones to ban](a-deposed-leader-blamed-honest-stations.md)
+- [A member that never stopped was unhealthy beside seconds in doubt](a-steady-member-was-unhealthy-beside-seconds-in-doubt.md)
 - [A writer that dies loses the count of what it shed past its mark](a-writer-takes-a-count-past-its-mark-with-it.md)
 - [Old copies can call a saved reading late, if only a grantor knows better and it stays silent](a-silent-grantor-is-waited-for-only-briefly.md) **A limit.**
 - [A merger refused the frames that it had asked a former member for](a-former-members-reply-was-refused.md)

@@ -1,6 +1,10 @@
 package epoch
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
 
 // A close may wait for days, and the disks of the members that have replied may be replaced meanwhile. So the row remembers how far each of
 // their logs went, and all the epoch's stations keep the newest. A later log has everything that was acknowledged from an earlier one,
@@ -58,6 +62,9 @@ func (e *Epoch) Disbelieve(seat int) (changed bool) {
 // Waits reports whether the epoch is not closed, and what is left of it is being preserved.
 func (e *Epoch) Waits() bool { return e.Witnesses != nil }
 
+// Awaits reports whether the close waits, and a seat's station has yet to reply.
+func (e *Epoch) Awaits(seat int) bool { return seat < len(e.Excused) && e.Excused[seat] == 0 }
+
 // AtRest reports whether the epoch gets no more frames, for good or until a node returns.
 func (e *Epoch) AtRest() bool { return e.Closed || e.Waits() }
 
@@ -70,6 +77,9 @@ func (e *Epoch) Framed() (newest Link) {
 	}
 	return newest
 }
+
+// LastFramed returns the newest second that is recorded, or of which a witness had the frame.
+func (e *Epoch) LastFramed() reading.Second { return max(e.Record.Second, e.Framed().Second) }
 
 // mayChoose reports whether a close can take the log that a seat's station has. A damaged log has no position.
 func (e *Epoch) mayChoose(t testimony) bool {

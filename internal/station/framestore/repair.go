@@ -107,7 +107,7 @@ func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 		e := &epochs[i]
 		finished := e.AtRest() && (st.Finished == nil || st.Finished(e))
 		if m.Epoch = e.Number; finished {
-			m.To = max(m.To, min(idx.newest, max(e.Record.Second, e.Framed().Second)))
+			m.To = max(m.To, min(idx.newest, e.LastFramed()))
 		}
 		if !finished || !e.Closed {
 			m.Unfinished = append(m.Unfinished, e.Number)

@@ -136,11 +136,18 @@ func (st *Store) awaitedMember(idx *seriesIndex) string {
 	return ""
 }
 
-// CompareAgain has the station wait for the other members anew, since it may have missed the last seconds of an epoch that is now closed.
-func (st *Store) CompareAgain(group city.StationID) {
+// CompareAgain has the station wait for the other members anew, since it may have missed the last seconds of an epoch that is now at rest.
+// It waits for the excepted ones only if it already did.
+func (st *Store) CompareAgain(group city.StationID, except []city.StationID) {
 	for _, idx := range st.indexesFor(group) {
 		r := &idx.startupRepair
-		r.due, r.compared, r.round = true, nil, r.round+1
+		var compared []string
+		for _, id := range except {
+			if !r.due || slices.Contains(r.compared, id.Name()) {
+				compared = append(compared, id.Name())
+			}
+		}
+		r.due, r.compared, r.round = true, compared, r.round+1
 	}
 }
 

@@ -44,8 +44,8 @@ type Config struct {
 	Answer func(node.Now, acks.Origin, packed.Batch) bool
 	// Evicted reports whether a second's readings are only in the log.
 	Evicted func(reading.Second) bool
-	// Recent, if set, reports whether a second is within OlderInMemory. Such a one is searched for at once.
-	Recent func(node.Now, reading.Second) bool
+	// AtOnce, if set, reports whether a second is searched for without the wait after a lull.
+	AtOnce func(node.Now, reading.Second) bool
 	// Load brings such a second into memory, in the background. Done gets the entries that were read, or nil after a failure.
 	Load func(second reading.Second, done func(node.Now, [][]byte))
 }
@@ -134,7 +134,7 @@ func (q *Queue) Search(now node.Now, idle float64) {
 		return
 	}
 	first := q.waiting[q.passed]
-	if recent := q.config.Recent; q.resumeAt < first.since-lull && (recent == nil || !recent(now, first.batch.Second())) {
+	if atOnce := q.config.AtOnce; q.resumeAt < first.since-lull && (atOnce == nil || !atOnce(now, first.batch.Second())) {
 		q.resumeAt = now.Mono + time.Duration(q.config.Salt%uint64(spread))
 		return
 	}
