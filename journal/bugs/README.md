@@ -127,6 +127,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md)
 - [A new log claimed slots that a destination still had, if the coordinators had lost the transfer](a-forgotten-transfer-is-not-waited-for.md)
 - [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md)
+- [Clocks that are behind go unnoticed if the mergers have restarted](clocks-behind-beside-restarted-mergers.md) **Open.**
 - [An alert that was posted without the coordinators stays firing if its gateway then dies](an-unsaved-alert-dies-with-its-gateway.md) **Open.**
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Open.**
@@ -478,6 +479,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Other broken promises
 
+- [Seats move after all stations are healthy](seats-move-after-all-are-healthy.md) **Open.**
 - [A coordinator's check of its disk erased its vote](a-check-of-the-disk-erased-a-vote.md)
 - [An `up` that failed counted as the city's first cluster](a-failed-up-counted-as-a-cluster.md)
 - [`--backfill` ignored the time zone](a-backfill-ignored-the-zone.md)

@@ -43,3 +43,7 @@ That delays no answer, since nobody could give one meanwhile; resends of those s
 What is left is a merger that stays silent for `--replace-after`, while another that has restarted or is new vouches for the copies. Until it speaks, that is the power cut beside a dead merger, which must be closed.
 Afterwards only taking back a close would help, which the protocol's fourth rule forbids. `gridline mask` does it by hand. `TestAMergerThatWasGivenUpShowsOldCopiesAfterAnotherHasVouchedForThem` is expected to fail.
 Not tried: to keep the stamps on the mergers' disks, so that one which restarts still knows.
+
+**Wider than that.** An independent check restored seven scenarios that Raft had passed. All are expected to fail, in internal/lab/sim/unmarked_test.go.
+In two the mergers restart before a coordinator has heard them, in one they are forgotten, and in one the copies lack no seal. The other three had been ported only with marked copies.
+Where no surviving node has a trace of the loss, that is [the limit of snapshots](snapshot-looks-like-a-power-cut.md).

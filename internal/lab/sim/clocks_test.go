@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
@@ -39,13 +41,14 @@ func (c *cluster) runWithSpares() []*machine {
 	return c.someMembers()
 }
 
-func (c *cluster) takeOverWhileClocksAreBehind(side []*machine, meanwhile func()) {
-	c.cut(side...)
+func (c *cluster) takeOverWhileClocksAreBehind(side []*machine, meanwhile func()) (heal func()) {
+	heal = c.cut(side...)
 	undo := c.stepBack(side...)
 	meanwhile()
 	c.runWithFailovers(30 * s)
 	undo()
 	c.Run(20 * s)
+	return heal
 }
 
 func TestNoAnswerIsWrongWhenAGroupIsTakenOverWhileClocksAreBehind(t *testing.T) {
@@ -117,14 +120,64 @@ func TestNoAnswerIsWrongWhenMembersRebootBesideADeadOneWhileClocksAreBehind(t *t
 	}))
 }
 
+// leaveNoTrace has all but the first member forget how far the group got.
+func leaveNoTrace(c *cluster, members []*machine) {
+	c.restartEmpty(members[1])
+	crash(c, members[2])()
+	c.restartCoordinators()
+}
+
 func TestNoAnswerIsWrongWhenADiskIsLostBesideADeadMemberWhileClocksAreBehind(t *testing.T) {
 	checkCountsOfEach(t, 8, map[string]func(*cluster){
-		"the leader stays": succeedWhileClocksAreBehind(func(c *cluster, members []*machine) { c.restartEmpty(members[1]) }),
-		"only the absent member knows": succeedWhileClocksAreBehind(func(c *cluster, members []*machine) {
-			c.restartEmpty(members[1])
-			crash(c, members[2])()
-			c.restartCoordinators()
-		}),
+		"the leader stays":             succeedWhileClocksAreBehind(func(c *cluster, members []*machine) { c.restartEmpty(members[1]) }),
+		"only the absent member knows": succeedWhileClocksAreBehind(leaveNoTrace),
+	})
+}
+
+func TestNoAnswerIsWrongWhenTheOnlyMemberThatKnowsThatClocksWereBehindReturns(t *testing.T) {
+	checkCounts(t, 8, func(c *cluster) {
+		succeedWhileClocksAreBehind(leaveNoTrace)(c)
+		c.startAll(c.all(view.Station))
+		c.Run(10 * s)
+	})
+}
+
+// takeOverAnUntracedLog restarts one member with an empty disk, and has the two others away, after an outage of the coordinators.
+// The other nodes of some roles restart too.
+func (c *cluster) takeOverAnUntracedLog(restarting ...view.Role) (heal func()) {
+	members := c.runWithSpares()
+	startCoordinators := c.stopCoordinators()
+	c.Run(40 * s)
+	return c.takeOverWhileClocksAreBehind(members[:2], func() {
+		c.restartEmpty(members[2])
+		c.powerOff(without(c.all(restarting...), members...)...)()
+		startCoordinators()
+	})
+}
+
+func TestNoAnswerIsWrongWhenClocksAreBehindALogThatWentOnWithoutCoordinators(t *testing.T) {
+	long.Only(t, "it has many cases of over a minute")
+	checkCountsOfEach(t, 16, map[string]func(*cluster){
+		"no other node restarts": func(c *cluster) { c.takeOverAnUntracedLog() },
+		"the stations restart":   func(c *cluster) { c.takeOverAnUntracedLog(view.Station) },
+	})
+}
+
+// Only the answers and statuses are judged here and in the next test, and not the frames.
+func TestNoAnswerIsWrongWhenOnlyOtherStationsShowThatClocksAreBehind(t *testing.T) {
+	known.Bug(t, "clocks-behind-beside-restarted-mergers")
+	checkCounts(t, 8, func(c *cluster) {
+		c.observeOnlyViews()
+		c.takeOverAnUntracedLog(view.Merger)
+	})
+}
+
+func TestNoAnswerIsWrongOnceALogThatClocksEndedTooEarlyIsHeard(t *testing.T) {
+	known.Bug(t, "clocks-behind-beside-restarted-mergers")
+	checkCounts(t, 8, func(c *cluster) {
+		c.observeOnlyViews()
+		c.takeOverAnUntracedLog(view.Station, view.Merger)()
+		c.Run(5 * s)
 	})
 }
 

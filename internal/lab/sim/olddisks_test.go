@@ -280,11 +280,15 @@ func (c *cluster) demandLossShows(takeCopies func() (putBack func()), meanwhile 
 // With a long grace, some of the lost seconds are still open when the stations start again.
 func TestLostSecondsThatWereNotYetSealedAreIncompleteToo(t *testing.T) {
 	t.Parallel()
+	checkLossOfOpenSeconds(t, markAsRestored)
+}
+
+func checkLossOfOpenSeconds(t *testing.T, mark func(...*machine)) {
 	checkSeeds(t, 6, func(c *cluster) {
 		c.changeCity(func(f *city.File) { f.GraceMS, f.ResendHorizonS, f.RetentionS = 20_000, 80, 3600 })
 		c.demandLossShows(func() func() {
 			putBack := c.copyStations()
-			return func() { putBack(); markAsRestored(c.all(view.Station)...) }
+			return func() { putBack(); mark(c.all(view.Station)...) }
 		}, func() {})
 	}, nil)
 }
@@ -311,6 +315,15 @@ func TestLostSecondsAreIncompleteEvenIfTheCopiesWereTakenAfterHundredsOfOutages(
 	long.Only(t, "the city has an hour of outages first")
 	t.Parallel()
 	checkSeeds(t, 1, copiesAfterOutages(270, 12*s), nil)
+}
+
+// switchOften pauses the members of the first cell's home in turn.
+func (c *cluster) switchOften() {
+	members := c.firstMembers()
+	for i := range 96 {
+		c.inject(pause, members[i%len(members)], 2*s)
+		c.Run(5 * s)
+	}
 }
 
 // standStill pauses all stations again and again.
@@ -370,12 +383,16 @@ func TestASnapshotThatIsMarkedAsRestoredGivesNoWrongAnswer(t *testing.T) {
 
 // The copies are from the moment after the newest recorded seal, so only what was saved since shows that they are old.
 func TestNoAnswerIsWrongFromMarkedCopiesThatLackNoRecordedSeal(t *testing.T) {
+	checkCopiesThatLackNoRecordedSeal(t, markAsRestored)
+}
+
+func checkCopiesThatLackNoRecordedSeal(t *testing.T, mark func(...*machine)) {
 	checkCounts(t, 12, func(c *cluster) {
 		c.settle()
 		c.Run(time.Duration(epoch.RecordPeriod-c.Second()%epoch.RecordPeriod)*s + time.Duration(c.city.GraceMS+1000)*ms)
 		putBack := c.copyStations()
 		c.Run(620 * ms)
-		start := c.restartWithoutCoordinators(func() { putBack(); markAsRestored(c.all(view.Station)...) })
+		start := c.restartWithoutCoordinators(func() { putBack(); mark(c.all(view.Station)...) })
 		c.Run(15 * s)
 		start()
 		c.Run(20 * s)
@@ -393,7 +410,7 @@ func oldCopiesBesideSilentMergers(meanwhile func(c *cluster, startCoordinators f
 func oldCopiesBesideMergersGivenUpAfter(replaceAfter time.Duration, meanwhile func(c *cluster, startCoordinators func())) func(*cluster) {
 	return func(c *cluster) {
 		c.replaceAfter = replaceAfter
-		c.changeCity(keepAnHour)
+		c.changeCity(func(f *city.File) { f.RetentionS = max(f.RetentionS, 3600) })
 		c.settle()
 		startCoordinators := c.stopCoordinators()
 		c.Run(2 * s)
@@ -485,11 +502,7 @@ func TestMergersThatWereSilentStillShowOldCopies(t *testing.T) {
 			c.runWithFailovers(2 * time.Minute)
 		}),
 		"after many switches": oldCopiesBesideSilentMergers(func(c *cluster, startCoordinators func()) {
-			members := c.firstMembers()
-			for i := range 96 {
-				c.inject(pause, members[i%len(members)], 2*s)
-				c.Run(5 * s)
-			}
+			c.switchOften()
 			startCoordinators()
 			c.Run(20 * s)
 			emptyAll(c)

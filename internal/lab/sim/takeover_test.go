@@ -212,22 +212,23 @@ func (c *cluster) feed(m *machine, groups []city.StationID) []reading.Second {
 }
 
 // The members save beyond a cut, and are then lost. Backups from the start of the cut hold what disks would that lost power then.
+func restoredAfterATakeover(how func(*machine)) func(*cluster) {
+	return withTwoMembers(func(c *cluster, pair []*machine) {
+		heal, putBack := c.cut(pair...), c.copyDisks(pair...)
+		c.runWithFailovers(35 * s)
+		comeBack := c.powerOff(pair...)
+		putBack()
+		how(pair[0])
+		how(pair[1])
+		heal()
+		comeBack()
+		c.Run(20 * s)
+	})
+}
+
 func TestNoAnswerIsWrongWhenTwoMembersReturnOnOldCopiesAfterATakeover(t *testing.T) {
-	restored := func(how func(*machine)) func(*cluster) {
-		return withTwoMembers(func(c *cluster, pair []*machine) {
-			heal, putBack := c.cut(pair...), c.copyDisks(pair...)
-			c.runWithFailovers(35 * s)
-			comeBack := c.powerOff(pair...)
-			putBack()
-			how(pair[0])
-			how(pair[1])
-			heal()
-			comeBack()
-			c.Run(20 * s)
-		})
-	}
 	checkCountsOfEach(t, 8, map[string]func(*cluster){
-		"marked as restored": restored(func(m *machine) { markAsRestored(m) }),
-		"on other machines":  restored(func(m *machine) { m.self.Machine += "'" }),
+		"marked as restored": restoredAfterATakeover(func(m *machine) { markAsRestored(m) }),
+		"on other machines":  restoredAfterATakeover(func(m *machine) { m.self.Machine += "'" }),
 	})
 }
