@@ -107,3 +107,24 @@ func TestLaterFramesAreMadeOfSecondsThatWereInDoubtBeyondTheRetention(t *testing
 		}
 	}
 }
+
+func TestNoFormerMemberIsAwaitedForTheSecondsOfAStop(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, withLaterGraces, func(f *city.File) { f.ArchiveDays = 1 })
+	for _, n := range c.nodes {
+		n.kill()
+	}
+	c.Run(100 * sec)
+	stopped := c.Second() - 10
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.awaitHealth(60 * sec)
+	c.nodes[0].kill()
+	c.Run(90 * sec)
+	for _, n := range c.members(0) {
+		if n.arrivals.Seek(wire.Series{Delay: wire.ArrivalsDelay}, stopped, stopped+40) {
+			t.Errorf("%s awaits %v", n.Name, n.arrivals.AwaitedFormers(0))
+		}
+	}
+}

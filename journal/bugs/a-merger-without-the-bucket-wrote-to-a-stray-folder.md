@@ -11,3 +11,5 @@
 **Test.** `TestOnlyTheBucketThatAGatewayMarkedOrWhereItWasMovedIsWritten` in internal/history/store.
 
 **Cost.** A store that is moved to or from a bucket needs its `.nodes`, or the file that the error names.
+
+**Later.** A review found that a gateway with a wrong prefix still read it as an empty store. Listings now check the mark too.

@@ -12,3 +12,5 @@ Not built: having mergers ask former members. They would take frames that no cha
 **Test.** `TestFramesAreNotGivenUpWhileMembersThatDiedInTurnMayHaveThem` in internal/station.
 
 **Cost.** After a real loss, the archive waits for each former member that is stopped and not forgotten. The new members' `/healthz` stays 200 meanwhile, since restarting them loses nothing.
+
+**Later.** A review found that members also awaited a dead station for the empty seconds of a stop, and the status reported lacking readings. They now pass over those: `TestNoFormerMemberIsAwaitedForTheSecondsOfAStop`.

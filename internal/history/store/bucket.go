@@ -51,7 +51,14 @@ func openBucket(location string) (Store, error) {
 	return &bucket{client: minio.Core{Client: client}, name: u.Host, prefix: strings.Trim(u.Path, "/")}, err
 }
 
-func (b *bucket) List(ctx context.Context, folder string) (entries []Entry, err error) {
+func (b *bucket) List(ctx context.Context, folder string) ([]Entry, error) {
+	if _, err := b.verify(ctx); err != nil {
+		return nil, err
+	}
+	return b.list(ctx, folder)
+}
+
+func (b *bucket) list(ctx context.Context, folder string) (entries []Entry, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, folder) + "/"}) {
@@ -65,6 +72,9 @@ func (b *bucket) List(ctx context.Context, folder string) (entries []Entry, err 
 }
 
 func (b *bucket) listFolders(ctx context.Context, parent, first, last string) (map[string][]Entry, error) {
+	if _, err := b.verify(ctx); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(callTimeout, cancel) // it may take many requests

@@ -51,7 +51,7 @@ func (b *bucket) verify(ctx context.Context) (mark string, _ error) {
 	if mark == "" || mark == b.ownMark() || mark == b.marks.found.Load() {
 		return mark, nil
 	}
-	marks, err := b.List(ctx, path.Clean(markFolder))
+	marks, err := b.list(ctx, path.Clean(markFolder))
 	if err != nil {
 		return mark, err
 	}

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"path/filepath"
 	"testing"
+
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func TestOnlyTheBucketThatAGatewayMarkedOrWhereItWasMovedIsWritten(t *testing.T) {
@@ -25,6 +27,9 @@ func TestOnlyTheBucketThatAGatewayMarkedOrWhereItWasMovedIsWritten(t *testing.T)
 		if stray.Write(ctx, "c/a", nil) == nil {
 			t.Errorf("a file went to a stray %T", stray)
 		}
+		if _, err := stray.List(ctx, "c"); err == nil {
+			t.Errorf("a stray %T passes for an empty store", stray)
+		}
 	}
 
 	emptied := open("s3://traffic/right/", mark)
@@ -37,5 +42,21 @@ func TestOnlyTheBucketThatAGatewayMarkedOrWhereItWasMovedIsWritten(t *testing.T)
 	check(t, open("s3://traffic/other", moved).Write(ctx, "c/a", nil))
 	if open("s3://traffic/right", moved).Write(ctx, "c/b", nil) == nil {
 		t.Error("a file went to where the store was before its move")
+	}
+}
+
+func TestABucketOfTheSameNameOnAnotherServerIsNotWritten(t *testing.T) {
+	known.Bug(t, "a-namesake-bucket-passes-for-the-store")
+	onNewServer := func() *bucket {
+		serveBucket(t, func(*http.Request) {})
+		s, err := Open("s3://traffic/right")
+		check(t, err)
+		return s.(*bucket)
+	}
+	_, mark, err := onNewServer().Propose()
+	check(t, err)
+	namesake := onNewServer()
+	if namesake.Expect(mark); namesake.Write(t.Context(), "c/a", nil) == nil {
+		t.Error("a file went to another server")
 	}
 }

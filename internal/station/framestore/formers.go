@@ -35,8 +35,8 @@ func (st *Store) Seek(series Series, from, to reading.Second) bool {
 	if idx == nil || !st.isMember(series.Group) {
 		return false
 	}
-	due := max(from, st.Oldest(series))
-	for due <= to && st.Has(series, due) {
+	row, due := st.view.Groups[series.Group], max(from, st.Oldest(series), st.view.Cluster.First+max(series.Delay, 0))
+	for due <= to && (st.Has(series, due) || row.IsEmptyThroughout(due-max(series.Delay, 0), due)) {
 		due++
 	}
 	if due > to || len(st.mayHave(idx, due)) == 0 {
