@@ -19,17 +19,24 @@ type Search struct {
 
 // A stand is what is known of how a vehicle came to stand.
 type stand struct {
-	before  reading.Reading // its last reading that needed no heading
+	before  reading.Reading // its last reading with a heading of its own
+	driven  bool            // some reading needed no heading
 	spells  []spell         // since then, in order of time
 	at      reading.Reading // the one whose heading is sought
-	endedMS int64           // when it next needed none
+	endedMS int64           // when it next had one of its own
 }
 
 // A spell is readings that need a heading, with no long silence between them.
 type spell struct{ first, last reading.Reading }
 
+// movesWithoutHeading reports whether a reading neither gets a heading nor has one. Its vehicle keeps the last, as through a silence.
+func movesWithoutHeading(r *reading.Reading) bool {
+	return !MayGetHeading(r) && r.Attributes.Heading() == reading.NoHeading
+}
+
 func (s *stand) add(r reading.Reading) {
-	if r.Time <= s.before.Time {
+	s.driven = s.driven || !MayGetHeading(&r)
+	if r.Time <= s.before.Time || movesWithoutHeading(&r) {
 		return
 	}
 	if !MayGetHeading(&r) {
@@ -68,7 +75,7 @@ func (s *stand) sought() spell {
 
 // lastsUntil takes a reading that is to be completed, and reports whether it needs the heading that is sought.
 func (s *stand) lastsUntil(r *reading.Reading) bool {
-	if !MayGetHeading(r) && r.Time > s.at.Time {
+	if !MayGetHeading(r) && !movesWithoutHeading(r) && r.Time > s.at.Time {
 		s.endedMS = min(s.endedMS, r.Time)
 	}
 	lasts := MayGetHeading(r) && r.Time < s.endedMS
@@ -107,7 +114,7 @@ func (s *Search) Begin(sinceMS, heardMS int64) {
 	defer t.mu.Unlock()
 	open := map[uint64]*stand{}
 	for vehicle, of := range s.stands {
-		if of.before.Time != 0 {
+		if of.driven {
 			driven++
 		}
 		if len(of.spells) > 0 && t.sought[vehicle] == nil {

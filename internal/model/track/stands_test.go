@@ -38,13 +38,15 @@ func TestASearchGoesBackToWhereAVehicleStopped(t *testing.T) {
 		past         []reading.Reading
 		stated, want int
 	}{
-		"it gives none":       {append(arrives(90), standing(stopped, recent, none)...), none, 90},
-		"it gives 0":          {append(arrives(90), standing(stopped, recent, 0)...), 0, 90},
-		"it had stood before": {slices.Concat(standing(stopped-60_000, stopped-30_000, none), arrives(90), standing(stopped, recent, none)), none, 90},
-		"it came northwards":  {append(arrives(0), standing(stopped, recent, 0)...), 0, 0},
-		"it was silent since": {append(arrives(90), standing(stopped+2*MaxStepMS, recent, none)...), none, none},
-		"it never had one":    {standing(stopped, recent, none), none, none},
-		"it only ever gave 0": {standing(stopped, recent, 0), 0, 0},
+		"it gives none":         {append(arrives(90), standing(stopped, recent, none)...), none, 90},
+		"it gives 0":            {append(arrives(90), standing(stopped, recent, 0)...), 0, 90},
+		"it had stood before":   {slices.Concat(standing(stopped-60_000, stopped-30_000, none), arrives(90), standing(stopped, recent, none)), none, 90},
+		"it rolled with none":   {slices.Concat(arrives(90), []reading.Reading{report(stopped-500, 2, none)}, standing(stopped, recent, none)), none, 90},
+		"it moved up with none": {slices.Concat(arrives(90), standing(stopped, recent, none), []reading.Reading{report(recent-500, 2, none)}), none, 90},
+		"it came northwards":    {append(arrives(0), standing(stopped, recent, 0)...), 0, 0},
+		"it was silent since":   {append(arrives(90), standing(stopped+2*MaxStepMS, recent, none)...), none, none},
+		"it never had one":      {standing(stopped, recent, none), none, none},
+		"it only ever gave 0":   {standing(stopped, recent, 0), 0, 0},
 	} {
 		for range 2 {
 			tracks := new(Tracks)
@@ -82,5 +84,13 @@ func TestAFeedWithoutHeadingsIsNotSearched(t *testing.T) {
 	}
 	if !searchFromNoon(new(Tracks), recent).Done() {
 		t.Error("a parked vehicle is sought")
+	}
+}
+
+func TestAVehicleThatMovesUpWithNoHeadingStillWaitsForTheSearch(t *testing.T) {
+	tracks := new(Tracks)
+	searchFromNoon(tracks, standing(noonMS-MaxStepMS, noonMS, none))
+	if _, unsure := tracks.CompleteUnsought([]reading.Reading{report(noonMS, 2, none), report(noonMS+1000, 0, none)}, tracks.NewRun()); len(unsure) != 1 {
+		t.Errorf("%+v wait", unsure)
 	}
 }
