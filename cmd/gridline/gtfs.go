@@ -68,6 +68,7 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 	for name, value := range c.Header {
 		bridge.Header.Set(name, value)
 	}
+	defer flushBridge(ctx, bridge)
 	for polls := 1; ctx.Err() == nil; polls++ {
 		if polls == c.Polls {
 			bridge.MayHold = nil
@@ -90,6 +91,15 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 		load.SleepUntil(ctx, bridge.FetchedAt().Add(c.Every))
 	}
 	return nil
+}
+
+// flushBridge goes on for a few seconds even if ctx has ended.
+func flushBridge(ctx context.Context, bridge *gtfs.Bridge) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+	defer cancel()
+	if err := bridge.Flush(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
 }
 
 // mayHold returns the age up to which a reading can wait for another poll, with half of its last grace left for an outage.

@@ -1,6 +1,8 @@
 package gtfs
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -30,6 +32,17 @@ func (b *Bridge) vet(readings []reading.Reading, poll *Poll) []reading.Reading {
 	readings = b.release(0)
 	poll.Held = len(p.held)
 	return readings
+}
+
+// Flush sends the readings that are held, since the feed may have moved on before another bridge starts. Call it after the last poll.
+func (b *Bridge) Flush(ctx context.Context) error {
+	b.probation.over = true
+	if held := b.release(0); len(held) > 0 {
+		if _, err := b.Send(ctx, held); err != nil {
+			return fmt.Errorf("sending the %d reports that were held: %w", len(held), err)
+		}
+	}
+	return nil
 }
 
 // release returns the readings that cannot be held until the next poll, if that is put off by so long.

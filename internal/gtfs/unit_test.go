@@ -48,3 +48,13 @@ func TestNoReportWaitsForAUnitThatIsStated(t *testing.T) {
 		t.Errorf("%+v", poll)
 	}
 }
+
+func TestABridgeThatStopsSendsWhatItHolds(t *testing.T) {
+	r, report := withLongGrace(t)
+	if poll, _ := r.poll(feedOf(report(0, 0, 10))); poll.Held != 1 {
+		t.Fatalf("at first: %+v", poll)
+	}
+	if err := r.Flush(t.Context()); err != nil || len(r.saved) != 1 {
+		t.Errorf("saved %+v, with error %v", r.saved, err)
+	}
+}
