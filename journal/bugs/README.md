@@ -213,10 +213,11 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A query that was made again inherited an alert](a-new-query-inherited-an-alert.md)
 - [A replaced rule resolved its successor's alert](a-replaced-rule-resolved-its-successors-alert.md)
 - [A Kafka source that started did not know the heading of a vehicle that had stood for long](a-restart-forgets-a-long-stand.md)
-- [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md) **A limit.**
+- [A vehicle that always gives a heading of 0 counts as northbound](a-constant-zero-passes-for-north.md) **Open.**
+- [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md) **Open.**
 - [A short window calls imported or adopted time empty](a-short-window-calls-adopted-time-empty.md)
 - [After a restart or a fault, the Kafka source saved a standing queue without its heading](a-source-forgot-headings.md)
-- [A query for one direction misses a queue of vehicles that send straight to a station](a-station-carries-no-heading-over.md) **A limit.**
+- [A query for one direction misses a queue of vehicles that send straight to a station](a-station-carries-no-heading-over.md) **Open.**
 - [A trickle of old rows made weeks of empty roads](a-trickle-passed-for-whole-days.md)
 - [A vendor's outage within the files is imported as an empty road](a-vendors-outage-is-an-empty-road.md) **In part a limit.**
 - [Adopted bins lack their delayed readings](adopted-bins-lack-their-additions.md)
@@ -538,7 +539,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [`apply` never finished when two rules changed places](rules-could-not-change-places.md)
 - [On SeaweedFS the first day of each request was missing](seaweedfs-hid-the-first-day.md)
 - [An import for many exact streets stopped at a token's limit of files](small-batches-used-up-a-days-files.md)
-- [Standing vehicles miss the first grace while a Kafka source looks for their headings](standing-vehicles-miss-the-first-grace.md) **A limit.**
+- [A GTFS bridge that starts holds the reports of a feed that follows the standard](a-bridge-that-starts-holds-good-reports.md) **Open.**
+- [Standing vehicles miss the first grace while a Kafka source looks for their headings](standing-vehicles-miss-the-first-grace.md) **Open.**
 - [The audit log left out what changed in a large query](the-audit-left-out-a-large-querys-change.md)
 - [The page's lists did not say what a figure was](the-pages-lists-did-not-say-what-a-figure-was.md)
 - [A station that waited for a hand-over lost its seats for lagging](waiting-for-a-hand-over-counted-as-lagging.md)

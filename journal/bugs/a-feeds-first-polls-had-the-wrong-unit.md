@@ -1,6 +1,6 @@
 # A GTFS feed in km/h had its first polls saved as m/s
 
-Fixed where the next reports come in time, and show it. The rest is **a limit.**
+**Open.** Wrong answer. It is fixed where the next reports come in time, and show it.
 
 **Found by** a reading of the documents, which gave it as a limit.
 
@@ -12,8 +12,11 @@ Fixed where the next reports come in time, and show it. The rest is **a limit.**
 Standing ones are held too, since alone they would look like a jam. None is held beyond half of its last grace, which leaves the rest for an outage, or beyond the first two minutes.
 
 **What cannot be fixed.** The first feed of buses at 20 km/h is, byte for byte, that of coaches at 20 m/s. If the last grace ends before the next, refusing it loses the readings of a feed that follows the standard.
-The same holds for as long as nothing drives. There the bridge stops holding before it must, or a fleet at rest would be missing from all earlier graces.
+The same holds for as long as nothing drives.
 
-**Cost.** After a start, the first reports may count only in a later grace, and are lost if the bridge stops while it holds them and the feed moves on. `--speed-unit mps` avoids both.
+**What is open.** The bridge stops holding before it must: at half of the last grace, after two minutes, when nothing drives, and when it is stopped. A wrong `--speed-unit` is believed, though the ways show it.
+Wrong times in a feed that is seldom rewritten go unnoticed, and spoil derived speeds.
 
-**Test.** unit_test.go in internal/gtfs.
+**Cost.** [Good reports are held too](a-bridge-that-starts-holds-good-reports.md).
+
+**Test.** unit_test.go in internal/gtfs, and `TestAStatedUnitThatTheWaysContradictIsRefused`, which is expected to fail.

@@ -10,7 +10,7 @@
 
 **Rejected.** These were thought through, and not built. Acknowledging the message would call an unsaved reading saved. Acknowledging only the later ones leaves it in the client's window for good, so the client still stops after some twenty late messages, and some clients take a later acknowledgement for that of all.
 
-**Why no fix keeps the promises.** The standard makes a client that keeps its session send every unacknowledged message again, first, and lets it send no other until that is acknowledged.
+**Why no fix keeps the promises.** The standard makes a client that keeps its session send every unacknowledged message again, first, and the client may limit how many it leaves unacknowledged.
 A server has one packet that ends this, the PUBACK, and the client cannot tell one that means "late" from one that means "saved". A CONNACK that says that no session is present, as a station's always does, obliges a client to drop nothing before version 5.
 So with a window of one, either an unsaved reading is acknowledged or nothing more is sent. A larger window fills in any outage that makes as many messages late.
 

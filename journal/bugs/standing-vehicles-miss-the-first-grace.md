@@ -1,6 +1,6 @@
 # Standing vehicles miss the first grace while a Kafka source looks for their headings
 
-**A limit.**
+**Open.** Other, and a wrong answer if the last grace ends first.
 
 **Found by** an independent test of the fixes to the commands and clients.
 
@@ -10,8 +10,12 @@
 
 **Rejected.** Sending it at once, as 0.8.0 did. The first copy stands, so it would be missing from its direction's answers and history for good.
 
-**Why no fix keeps the promises.** Take two topics that differ only in one unread message: in one the vehicle arrived eastwards, and in the other westwards. Until the source has read that, it cannot tell them apart,
-and reading can take longer than any grace. What it sends before then lacks the promised heading in at least one of them, for good. Headings kept on disk would not help, since the message may have come while the source was down.
+**What no fix can do.** Take two topics that differ only in one unread message: in one the vehicle arrived eastwards, and in the other westwards. Until the source has read that, it cannot tell them apart,
+and reading can take longer than any grace. What it sends before then lacks the promised heading in at least one of them, for good.
 So it waits while a later grace can still save the reading. At the end of the last it sends the reading as it is, since the only other choice is to lose it.
 
-**Test.** `TestASourceThatStartsHoldsUpOnlyReadingsWhoseHeadingIsInUnreadMessages` and `TestNoReadingWaitsForItsHeadingUntilItIsLate` in internal/kafka show what holds.
+**What a fix could do.** That argument covers only messages which no source has read. After a quick restart, nearly all of the wait is for messages that the last one had read, up to [a day's](a-restart-forgets-a-long-stand.md).
+Headings kept on disk or in a topic would spare that. This was not tried.
+
+**Test.** `TestASourceThatStartsHoldsUpNoLiveReading`, which is expected to fail.
+`TestASourceThatStartsHoldsUpOnlyReadingsWhoseHeadingIsInUnreadMessages` and `TestNoReadingWaitsForItsHeadingUntilItIsLate` in internal/kafka show what holds.
