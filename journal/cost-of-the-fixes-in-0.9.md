@@ -13,6 +13,15 @@ Each bug's [entry](bugs) has its own cost. This is their sum, on one machine of 
 The first run of `crash` with the fixes is void: 1% of its readings were not saved. It was not traced, and its seed was not kept. At that commit a restarted station
 [read all its logs back](bugs/a-restart-read-every-log-back.md), which shed readings in another test, and has since been mended. That may be the cause.
 
+After the fixes for seconds in doubt, held frames, old stores and alerts, the same runs at 796763d2 gave these. None was void or wrong.
+
+| | | p99, ms | slowest, ms | cores | memory, GB |
+|---|---|---|---|---|---|
+| `city` | 0.8.0 | 551, 534, 527 | 530 to 552 | 3.88, 3.90, 3.67 | 5.4 to 5.5 |
+| | with the fixes | 530, 537, 559 | 532 to 562 | 3.58, 4.07, 4.09 | 5.5 |
+| `crash` | 0.8.0 | 580, 544, 536 | 668 to 682 | 4.75, 4.66, 4.43 | 6.7 to 6.9 |
+| | with the fixes | 543, 540, 547 | 660, 1,090 (seed 644785483, not traced), 669 | 4.18, 4.62, 4.64 | 6.8 to 6.9 |
+
 ## Availability
 
 - A restarted station is healthy after 6.4 s in the simulation, where it took 5.1 s. One of three machines that returns takes [about 15 s more](bugs/a-machine-was-healthy-before-its-seats-returned.md).

@@ -13,3 +13,5 @@
 **Cost.** A store that is moved to or from a bucket needs its `.nodes`, or the file that the error names.
 
 **Later.** A review found that a gateway with a wrong prefix still read it as an empty store. Listings now check the mark too.
+
+**Caused by this fix, and not mended.** A gateway with a wrong prefix that is the first to start after the upgrade claims the mark. The right bucket is then refused until the file that the status names is made. It has no test yet.
