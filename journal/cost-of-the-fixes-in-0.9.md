@@ -1,7 +1,7 @@
 # What the fixes of 0.9.0 cost
 
 Each bug's [entry](bugs) has its own cost. This is their sum, on one machine of 32 cores, in runs that alternated with 0.8.0 (7fa5b4f7). No checked answer was wrong.
-`city` ran for 30 s at fbca41e1. `crash` ran for 40 s, three times at fbca41e1 and four times at db8cdace. A few fixes came later. `resends` and `feeds` have not been run.
+`city` ran for 30 s at fbca41e1. `crash` ran for 40 s, three times at fbca41e1 and four times at db8cdace. A few fixes came later. `feeds` has not been run.
 
 | | | p99, ms | slowest, ms | cores | memory, GB |
 |---|---|---|---|---|---|
@@ -21,6 +21,10 @@ After the fixes for seconds in doubt, held frames, old stores and alerts, the sa
 | | with the fixes | 530, 537, 559 | 532 to 562 | 3.58, 4.07, 4.09 | 5.5 |
 | `crash` | 0.8.0 | 580, 544, 536 | 668 to 682 | 4.75, 4.66, 4.43 | 6.7 to 6.9 |
 | | with the fixes | 543, 540, 547 | 660, 1,090 (seed 644785483, not traced), 669 | 4.18, 4.62, 4.64 | 6.8 to 6.9 |
+| `resends`, 25 s at 31b2dfb3 | 0.8.0 | 643, 675, 675 | 969 to 1,200 | 7.07, 5.89, 10.42 | 9.3 to 9.4 |
+| | with the fixes | 572, 1,030, 671 | 963 to 1,330 | 5.95, 9.27, 5.92 | 9.3 to 9.7 |
+
+In the two runs of `resends` with over nine cores, the machine waited for its host's cores over ten times as long as in the others.
 
 ## Availability
 
