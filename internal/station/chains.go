@@ -71,7 +71,7 @@ func (s *Station) digestOf(e *epoch.Epoch, second reading.Second) (epoch.Hash, b
 // wanted returns the links before which the station lacks an epoch's digests.
 func (s *Station) wanted(e *epoch.Epoch) (links []epoch.Link) {
 	c, from := s.chains.Of(e.ID), e.First
-	needed := s.frames.Wanted(e.Group, s.frames.Oldest(wire.Series{Group: e.Group}), framestore.Margin/4)
+	needed := s.oldestWanted(e.Group)
 	for _, anchor := range []epoch.Link{e.Record, s.anchor(e, ownership.Forever)} {
 		if oldest := c.Back(anchor, from); from != 0 && oldest.Second >= max(from, needed) {
 			links = append(links, oldest)
@@ -79,6 +79,10 @@ func (s *Station) wanted(e *epoch.Epoch) (links []epoch.Link) {
 		from = max(from, anchor.Second+1)
 	}
 	return links
+}
+
+func (s *Station) oldestWanted(group city.StationID) reading.Second {
+	return s.frames.Wanted(group, s.frames.Oldest(wire.Series{Group: group}), framestore.Margin/4)
 }
 
 // fetchChains asks for the digests that the station needs to check the frames that it repairs or rebuilds.
@@ -100,10 +104,15 @@ func (g *group) fetchChains(now node.Now) {
 	}
 	for i := range row.Epochs {
 		e := &row.Epochs[i]
+		g.dropDisproved(e)
 		if len(keepers) == 0 || !slices.Contains(row.Members, s.ID) && s.host.Member(e.ID) == nil && g.copies[e.ID] == nil {
 			continue
 		}
-		for _, link := range s.wanted(e) {
+		links := s.wanted(e)
+		for _, c := range s.wantedHearsay(e) {
+			links = append(links, c.link)
+		}
+		for _, link := range links {
 			for _, id := range keepers {
 				s.Env.Send(id.Name(), &wire.ChainRequest{Epoch: e.ID, To: link})
 			}
@@ -120,6 +129,9 @@ func (s *Station) sendChain(to string, m *wire.ChainRequest) {
 		return
 	}
 	span := s.chains.Of(m.Epoch).Before(m.To, chainReplyDigests)
+	for seat := 0; seat < city.GroupSize && len(span.Digests) == 0; seat++ {
+		span = s.chains.Hearsay(m.Epoch, seat).Before(m.To, chainReplyDigests)
+	}
 	s.Env.Send(to, &wire.ChainReply{Epoch: m.Epoch, Base: span.Base, Digests: span.Digests})
 }
 
@@ -139,12 +151,22 @@ func (s *Station) receiveChain(now node.Now, from string, m *wire.ChainReply) {
 			span = span.After(e.Record.Second)
 		}
 		if s.chains.Of(e.ID).Fill(link, span) {
-			sender := slices.IndexFunc(g.keepers(), func(id city.StationID) bool { return id.Name() == from })
-			g.chainAt, g.asked, g.lacking = now.Mono, max(0, sender), nil // the same station may have more
-			g.advertise()
+			g.noteDigests(now, from)
 			return
 		}
 	}
+	for _, c := range s.wantedHearsay(e) {
+		if s.chains.Hearsay(e.ID, c.seat).Fill(c.link, chain.Span{Base: m.Base, Digests: m.Digests}) {
+			g.noteDigests(now, from)
+		}
+	}
+}
+
+// noteDigests is called when a station has sent some that were missing. It may have more.
+func (g *group) noteDigests(now node.Now, from string) {
+	sender := slices.IndexFunc(g.keepers(), func(id city.StationID) bool { return id.Name() == from })
+	g.chainAt, g.asked, g.lacking = now.Mono, max(0, sender), nil
+	g.advertise()
 }
 
 // digestsAreLost reports whether the other members lack the digests that the station has been asking for.
@@ -181,6 +203,9 @@ func (r *recordedChains) Digest(group city.StationID, second reading.Second) (di
 		return digest, framestore.Known
 	}
 	if g.digestsAreLost() {
+		if claimed, ok := s.claimedDigest(&epochs[i], second); ok {
+			return claimed, framestore.Known
+		}
 		return digest, framestore.DigestLost
 	}
 	if g.chainAt == rounds.Never {

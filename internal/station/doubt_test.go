@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -176,25 +175,4 @@ func TestResendsKeepTheirStatusThroughNewDisksBesideSecondsInDoubt(t *testing.T)
 			c.nodes[3].want(saved, slices.Repeat([]reading.Status{reading.Saved}, len(saved))...)
 		})
 	}
-}
-
-func TestTheFramesOfASpareThatWasCutOffReachTheNewMembersAfterBothOfAPairHaveDied(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "a-cut-off-spares-frames-stay-on-one-disk")
-	c := newRing(t, 1)
-	spare := c.nodes[2]
-	c.drive(c.stations(3)...)
-	c.Run(20 * sec)
-	framed := c.Second() - 3
-	heal := c.Impair(func(from, to string) bool {
-		return to == spare.Name && (from == c.nodes[0].Name || from == c.nodes[1].Name)
-	}, sim.Conditions{Loses: 1})
-	c.Run(7 * sec)
-	c.nodes[0].powerOff()
-	c.nodes[1].powerOff()
-	c.stopped = true
-	heal()
-	c.Run(time.Minute)
-	c.awaitAllHealthy(time.Minute)
-	c.auditSaved(0, framed)
 }

@@ -126,6 +126,7 @@ func (g *group) follow(now node.Now, epochs []epoch.Epoch) {
 	before := g.seats
 	g.seats, g.chainAt = nil, 0
 	for _, e := range epochs {
+		g.dropDisproved(&e)
 		if at := slices.IndexFunc(before, func(seat *seat) bool { return seat.id == e.ID }); at >= 0 {
 			g.seats, before = append(g.seats, before[at]), slices.Delete(before, at, at+1)
 		} else if m := g.station.host.Member(e.ID); m != nil {

@@ -110,7 +110,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [While the archive was behind, its oldest minute was neither repaired nor handed off](the-oldest-unarchived-minute-was-never-copied.md)
 - [The hourly tidying removed imported rows that were in use](tidying-removed-imported-rows.md)
 - [Banning two of a group's members at once leaves its last seconds in doubt](two-bans-leave-seconds-in-doubt.md)
-- [The frames of a spare that was cut off stay on its disk alone after the pair has died](a-cut-off-spares-frames-stay-on-one-disk.md) **Open.**
+- [The frames of a spare that was cut off stayed on its disk alone after the pair had died](a-cut-off-spares-frames-stay-on-one-disk.md)
 - [Seconds stay in doubt if two members die for good](two-deaths-leave-seconds-in-doubt.md) **A limit.**
 - [The archive gave up the readings of members that had died in turn](members-that-died-in-turn-were-given-up.md)
 - [Later frames were never made of seconds that stayed in doubt beyond the retention](later-frames-of-old-seconds-in-doubt-were-never-made.md)

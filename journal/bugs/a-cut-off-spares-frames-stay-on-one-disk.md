@@ -1,14 +1,18 @@
-# The frames of a spare that was cut off stay on its disk alone after the pair has died
+# The frames of a spare that was cut off stayed on its disk alone after the pair had died
 
-**Open.** Lost data. No count is wrong. Found by a test of [the fix for a spare that is up](a-recorded-second-waits-for-a-dead-pair.md).
+Fixed. Lost data. No count was wrong. Found by a test of [the fix for a spare that is up](a-recorded-second-waits-for-a-dead-pair.md).
 
 **How it showed.** A spare was cut off from its pair for 3 s, and both of the pair then died. Two other stations took their seats, and all said 200.
-The spare's disk was replaced, and every second of that epoch became `incomplete`. The status named only the last ones.
+The spare's disk was replaced, and every second of that epoch became `incomplete`.
 
-**Cause.** The record had passed the spare's newest frame. Without the digests in between, none of its frames leads to the record, so the new members refuse them all, and stop waiting for them.
-The same follows if the spare loses its unsynced digests in the power cut that ends the pair.
+**Cause.** The record had passed the spare's newest frame. Without the digests in between, none of its frames led to the record, so the new members refused them all, and stopped waiting for them.
+To take them for good on the spare's word would let a thief change recorded frames.
 
-**Why it is open.** To take them on the spare's word would let a thief change recorded frames.
-Not tried: to keep in the row the newest recorded link that the spare has synced, as a second anchor.
+**Fix.** Once no member has the recorded digests, members copy the frames that lead to a witness's link in the row: its newest, or the last before a gap. They are not healthy before.
+They keep those digests apart, as hearsay. If the recorded ones turn up and differ, or the witness is banned, they drop the frames again. So a thief's frames reach no answer that it could not have given itself.
 
-**Test.** `TestTheFramesOfASpareThatWasCutOffReachTheNewMembersAfterBothOfAPairHaveDied` in internal/station is expected to fail.
+**Not chosen.** A second anchor, which all three members have reported, leaves out the spare's last 5 to 10 s. To close that gap the store would need every second's digest of every group.
+
+**Cost.** A link more in a witness's evidence, and a new kind of row in the files of digests. A ban of that spare gives up its frames, as it did before.
+
+**Test.** `TestTheFramesOfASpareThatWasCutOffReachTheNewMembersAfterBothOfAPairHaveDied` and `TestWhatAStolenSpareHasClaimedOfRecordedSecondsDoesNotLast` in internal/station.

@@ -11,7 +11,7 @@ The two new members also reported earlier seconds as missing, which the spare ha
 Without that second's digest, no earlier one leads to the record, so none of the epoch's frames could be proved.
 
 **Fix.** A writer reports a link only once it has sent the frame. A spare that is cut off can still miss it, so the status counts from the witnesses' newest frame if that is older than the record.
-That spare serves its frames, but others do not copy them on its word alone: a thief could then change recorded frames.
+Others [copy that spare's frames on its word](a-cut-off-spares-frames-stay-on-one-disk.md).
 
 **Cost.** The record can be a heartbeat later.
 

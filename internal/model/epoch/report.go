@@ -66,6 +66,7 @@ type Evidence struct {
 	Mark, Note reading.Second `cbor:",omitempty"`
 	Seen       Link           `cbor:",omitzero"` // the newest seal that it knows to be final
 	Framed     Link           `cbor:",omitzero"` // the newest whose frame its station has made or been sent
+	BeforeGap  Link           `cbor:",omitzero"` // the last before digests that its station has missed
 
 	Attempt uint32 `cbor:",omitempty"` // of the Copy whose log this station has synced
 	Final   Link   `cbor:",omitzero"`  // the chain's head at that copy's last second, or zero if the log does not fit

@@ -58,7 +58,7 @@ type Chain struct {
 
 // Add notes the digest of the second after a link.
 func (c *Chain) Add(previous epoch.Link, digest epoch.Hash) {
-	if known, ok := c.digest(previous.Second + 1); ok && known == digest {
+	if known, ok := c.At(previous.Second + 1); ok && known == digest {
 		return
 	}
 	c.put(previous, digest)
@@ -97,12 +97,34 @@ func (c *Chain) search(second reading.Second) (int, bool) {
 	})
 }
 
-func (c *Chain) digest(second reading.Second) (epoch.Hash, bool) {
+// At returns the digest that it has for a second, which may be false.
+func (c *Chain) At(second reading.Second) (epoch.Hash, bool) {
 	at, found := c.search(second)
 	if !found {
 		return epoch.Hash{}, false
 	}
 	return c.spans[at].Digests[second-c.spans[at].Base.Second-1], true
+}
+
+// All yields what At would, in order.
+func (c *Chain) All(yield func(reading.Second, epoch.Hash) bool) {
+	for _, s := range c.spans {
+		for i, digest := range s.Digests {
+			if !yield(s.Base.Second+1+reading.Second(i), digest) {
+				return
+			}
+		}
+	}
+}
+
+// BeforeGap returns the last link before the first gap, or the zero link if there is none.
+func (c *Chain) BeforeGap() epoch.Link {
+	for i := 1; i < len(c.spans); i++ {
+		if c.spans[i-1].head != c.spans[i].Base {
+			return c.spans[i-1].head
+		}
+	}
+	return epoch.Link{}
 }
 
 // Newest returns the last link, or the zero link.
@@ -135,14 +157,14 @@ func (c *Chain) Digest(trusted epoch.Link, second reading.Second) (epoch.Hash, b
 	if second > trusted.Second || c.Back(trusted, second).Second >= second {
 		return epoch.Hash{}, false
 	}
-	return c.digest(second)
+	return c.At(second)
 }
 
 // Before returns as many as limit digests that lead to a link, for a station that lacks them.
 func (c *Chain) Before(link epoch.Link, limit int) Span {
 	span := Span{Base: c.Back(link, link.Second-reading.Second(limit))}
 	for before := span.Base.Second; before < link.Second; before++ { // The link is a peer's, and may have the greatest second.
-		digest, _ := c.digest(before + 1)
+		digest, _ := c.At(before + 1)
 		span.Digests = append(span.Digests, digest)
 	}
 	return span

@@ -24,6 +24,7 @@ import (
 //
 //	group u32, epoch u32, the base's second i64, the number of digests u32, the base's head, the digests, xxHash of all these u64
 //
+// The epoch's top two bits are 0, or for hearsay the witness's seat plus 1.
 // A later row replaces what earlier ones say of its seconds. Reading stops at a damaged row: digests can be fetched again.
 const (
 	suffix        = ".chain1"
@@ -139,6 +140,12 @@ func (s *Store) Of(id epoch.ID) *Chain {
 		s.chains[id] = &Chain{id: id, store: s}
 	}
 	return s.chains[id]
+}
+
+// Hearsay returns the digests of an epoch that only the station in one of its seats vouches for.
+func (s *Store) Hearsay(id epoch.ID, seat int) *Chain {
+	id.Number |= uint32(seat+1) << 30
+	return s.Of(id)
 }
 
 // Sync calls done, after a later Advance, once the digests that were added so far are durable, or with the reason why they are not.

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -127,6 +129,28 @@ func (idx *seriesIndex) isSecondOffer(second reading.Second, o offer) bool {
 	}
 	idx.offers[second] = o
 	return false
+}
+
+// KeepOnly forgets a second's first frames, except those with some digests. The next process finds them on the disk again.
+func (st *Store) KeepOnly(group city.StationID, second reading.Second, digests []epoch.Hash) {
+	idx, kept := st.index(Series{Group: group}), []uint64(nil)
+	if !st.Has(Series{Group: group}, second) {
+		return
+	}
+	if len(digests) > 0 {
+		read := st.Read(idx.series, second, second) // This takes a thief, and the logic can wait for it.
+		for _, b := range read.Run() {
+			if digest, _ := st.kind.Digest(b); slices.Contains(digests, digest) {
+				kept = append(kept, xxhash.Sum64(b))
+			}
+		}
+		read.Finish()
+	}
+	at, held := idx.search(second), idx.between(second, second)
+	if left := slices.DeleteFunc(slices.Clone(held), func(e entry) bool { return !slices.Contains(kept, e.sum) }); len(left) < len(held) {
+		idx.entries = slices.Replace(idx.entries, at, at+len(held), left...)
+		idx.digestTimer.reset()
+	}
 }
 
 // Has reports whether the store has a frame of a second that is not known to be damaged.
