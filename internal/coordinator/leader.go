@@ -42,6 +42,7 @@ type leader struct {
 	planner   *plan.Planner
 	alarm     alarm
 	strays    strays
+	commits   commitTimes
 
 	committing  bool     // a commit is in flight
 	mustConfirm bool     // the term may be over, so no view is published until a commit has succeeded
@@ -262,6 +263,7 @@ func (l *leader) commit(started node.Now, b *state.Batch) {
 
 // applyView tells every part of a committed change to the view.
 func (l *leader) applyView(now node.Now, u *view.Update) {
+	l.commits.note(now, l.state.View.Revision)
 	for _, name := range slices.Sorted(maps.Keys(u.Nodes.Put)) {
 		if m := l.registry.ByName[name]; m != nil && m.Run != u.Nodes.Put[name].Run {
 			l.announceHolder(m, u.Nodes.Put[name])

@@ -161,7 +161,9 @@ func (a controlHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if p := access.PrincipalOf(r.Context()); p.Limited() { // an administrator, who cannot act in another's name
 			request.Origin.Token = control.Token{Name: p.Name, Digest: string(p.Digest())}
 		}
-		a.process.Do(func(node.Now) { a.coordinator.Handle(request, func(reply *control.Reply) { replies <- reply }) })
+		a.process.Do(func(now node.Now) {
+			a.coordinator.HandleAt(now, request, func(reply *control.Reply) { replies <- reply })
+		})
 	}
 	select {
 	case reply := <-replies:

@@ -7,7 +7,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 - [A deleted rule's alert was never resolved](a-deleted-rules-alert-was-never-resolved.md)
 - [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **A limit.**
-- [A change without a revision that lay at a gateway for under a second can undo a later one](a-short-pause-lets-a-late-request-through.md) **Open.**
+- [A change without a revision that lay at a gateway for under a second could undo a later one](a-short-pause-lets-a-late-request-through.md)
 - [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md)
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)

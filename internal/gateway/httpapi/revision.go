@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/platform/access"
 )
 
 // revisionHandlers keep a request that was given up, and runs late, from undoing what was done since.
@@ -47,13 +48,11 @@ func (b *backend) withRevision(serve http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-// meantForArrival allows for a request that has lain unread while the gateway was paused. Its sender may have gone on at another.
+// meantForArrival allows for a request that has lain unread, since its sender may have gone on at another gateway.
+// The kernel cannot know of a pause of the whole machine, so a long pause counts whatever that says.
 func (b *backend) meantForArrival(ctx context.Context) context.Context {
-	arrived := b.control.MeantForNow(ctx)
-	if revision, _ := inspect(b, b.RevisionBeforePause); revision != 0 {
-		return control.MeantFor(ctx, revision)
-	}
-	return arrived
+	beforePause, _ := inspect(b, b.RevisionBeforePause)
+	return b.control.MeantForArrival(ctx, access.Arrival(ctx), beforePause)
 }
 
 // explainStale gives a request that came too late its status. One that named no revision need only be repeated.

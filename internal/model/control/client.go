@@ -36,8 +36,9 @@ type Client struct {
 
 	mu     sync.Mutex
 	urls   []string
-	leader string // the best guess
-	origin Origin // from the view
+	leader string    // the best guess
+	origin Origin    // from the view
+	seenAt time.Time // when that came
 }
 
 // NewClient returns a client of the coordinators at the given URLs, which may also come later, by ApplyView.
@@ -67,6 +68,7 @@ func (c *Client) ApplyView(v *view.View, u *view.Update) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.origin = Origin{Cluster: v.Cluster.ID, Seen: v.Revision}
+	c.seenAt = time.Now()
 	if len(u.Nodes.Put) == 0 && len(u.Nodes.Drop) == 0 {
 		return
 	}
@@ -99,10 +101,12 @@ func (c *Client) Call(ctx context.Context, request *Request) (*Reply, error) {
 		reply, err := c.send(ctx, &own)
 		if !reply.Stale {
 			return reply, err
-		} else if forUser && time.Now().After(meant.renewableUntil) {
-			return reply, ErrStale
 		}
-		own.Origin.Seen = reply.Revision
+		if !forUser {
+			own.Origin.Seen = reply.Revision
+		} else if own.Origin.Seen, err = c.revisionBefore(ctx, meant, own.Origin); err != nil {
+			return reply, err
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -69,6 +70,8 @@ type Request struct {
 	Audit     *api.AuditEntry `cbor:",omitempty"`
 	ReadAudit *AuditStart     `cbor:",omitempty"`
 
+	CommitsOlderThan time.Duration `cbor:",omitempty"`
+
 	Status bool `cbor:",omitempty"`
 	Plan   bool `cbor:",omitempty"`
 
@@ -114,12 +117,13 @@ type Reply struct {
 	Failure  *Failure `cbor:",omitempty"`
 	Stale    bool     `cbor:",omitempty"` // nothing was done; a caller that still waits asks again, having seen Revision
 
-	Puts   []PutResult        `cbor:",omitempty"`
-	Query  *view.Query        `cbor:",omitempty"`
-	Audit  []byte             `cbor:",omitempty"` // see DecodeAudit
-	Record []byte             `cbor:",omitempty"`
-	Status *api.ClusterStatus `cbor:",omitempty"`
-	Plan   *api.Plan          `cbor:",omitempty"`
+	Commits []Commit           `cbor:",omitempty"` // the newest first
+	Puts    []PutResult        `cbor:",omitempty"`
+	Query   *view.Query        `cbor:",omitempty"`
+	Audit   []byte             `cbor:",omitempty"` // see DecodeAudit
+	Record  []byte             `cbor:",omitempty"`
+	Status  *api.ClusterStatus `cbor:",omitempty"`
+	Plan    *api.Plan          `cbor:",omitempty"`
 
 	StationTimeMS int64 `cbor:",omitempty"` // with Status: the cluster's time, if the stations' clocks back it or the store shows that they did
 }

@@ -120,12 +120,39 @@ func TestACallSaysWhatItHasSeenAndAsksAgainIfThatIsStale(t *testing.T) {
 func TestAUsersWriteThatHasWaitedIsNotSentAgainOverALaterChange(t *testing.T) {
 	c := NewClient(leader(t, func(r *Request) Reply { return Reply{Revision: 9, Stale: r.Origin.Seen < 9} }))
 	c.ApplyView(&view.View{Revision: 5}, &view.Update{})
-	arrived, named := c.MeantForNow(t.Context()), MeantFor(t.Context(), 5)
+	arrived, named := c.MeantForArrival(t.Context(), time.Now(), 0), MeantFor(t.Context(), 5)
 	time.Sleep(time.Second)
 	c.ApplyView(&view.View{Revision: 9}, &view.Update{})
 	for _, ctx := range []context.Context{arrived, named} {
 		if err := c.Drain(ctx, "station-0"); !errors.Is(err, ErrStale) {
 			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestAWriteWithoutARevisionGoesOverAChangeOnlyIfThatCameBeforeItsArrival(t *testing.T) {
+	committed := time.Now().Add(-time.Minute)
+	c := NewClient(leader(t, func(r *Request) Reply {
+		if r.CommitsOlderThan != 0 { // as after a request that was long on its way
+			return Reply{Commits: []Commit{{9, time.Since(committed)}, {8, time.Hour}}}
+		}
+		return Reply{Revision: 9, Stale: r.Origin.Seen < 9}
+	}))
+	for _, seen := range []int64{5, 9} {
+		c.ApplyView(&view.View{Revision: seen}, &view.Update{})
+		for name, try := range map[string]struct {
+			arrival time.Time
+			most    int64
+			want    error
+		}{
+			"after":               {time.Now(), 0, nil},
+			"just before":         {committed.Add(-time.Microsecond), 0, ErrStale},
+			"at an unknown time":  {time.Time{}, 0, ErrStale},
+			"in an earlier pause": {time.Now(), 8, ErrStale},
+		} {
+			if err := c.Drain(c.MeantForArrival(t.Context(), try.arrival, try.most), "station-0"); !errors.Is(err, try.want) {
+				t.Errorf("with a view at %d, one that arrived %s gets %v", seen, name, err)
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -12,9 +13,12 @@ var ErrStale = &Failure{http.StatusPreconditionFailed, "what this request is abo
 type meantForKey struct{}
 
 type meantFor struct {
-	revision       int64
-	renewableUntil time.Time
+	revision int64
+	arrival  time.Time // unless it is zero, any revision from before then will do
+	most     int64     // unless it is zero, none after this will
 }
+
+func (m meantFor) capped(revision int64) int64 { return min(revision, cmp.Or(m.most, revision)) }
 
 // MeantFor makes calls fail with ErrStale rather than write over a change that came after a revision.
 // A user may have given up on a request long before a gateway can tell, and gone on at another.
@@ -22,10 +26,42 @@ func MeantFor(ctx context.Context, revision int64) context.Context {
 	return context.WithValue(ctx, meantForKey{}, meantFor{revision: revision})
 }
 
-// MeantForNow is MeantFor, for a request that has just arrived and names no revision. The view may trail the user's
-// last change, so a revision that the leader gives within a second is taken in its place.
-func (c *Client) MeantForNow(ctx context.Context) context.Context {
+// MeantForArrival is MeantFor, for a request that names no revision. It may write over only what was committed before it arrived.
+// With a zero time, that is nothing. Unless most is 0, it is also nothing after that revision.
+func (c *Client) MeantForArrival(ctx context.Context, arrival time.Time, most int64) context.Context {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return context.WithValue(ctx, meantForKey{}, meantFor{max(c.origin.Seen, 1), time.Now().Add(time.Second)})
+	meant := meantFor{revision: 1, arrival: arrival, most: most}
+	if c.seenAt.Before(arrival) {
+		meant.revision = meant.capped(max(c.origin.Seen, 1))
+	}
+	return context.WithValue(ctx, meantForKey{}, meant)
+}
+
+// A Commit is a revision that had been committed for at least some time when the leader replied.
+type Commit struct {
+	Revision int64
+	Age      time.Duration
+}
+
+// revisionBefore returns a revision after the one seen that was surely committed before a request arrived, or ErrStale.
+// The view may trail the user's last change, so only the leader can tell. The two compare ages, and no clocks.
+// A slow reply hides the commits of the last moments before the arrival, so it asks again while there may be any.
+func (c *Client) revisionBefore(ctx context.Context, meant meantFor, origin Origin) (int64, error) {
+	const tries = 20
+	for try := 0; try < tries && !meant.arrival.IsZero(); try++ {
+		reply, err := c.send(ctx, &Request{Origin: origin, CommitsOlderThan: max(time.Since(meant.arrival), 1)})
+		if err != nil {
+			return 0, err
+		} else if len(reply.Commits) == 0 || meant.capped(reply.Commits[0].Revision) <= origin.Seen {
+			break
+		}
+		waited := time.Since(meant.arrival)
+		for _, commit := range reply.Commits {
+			if commit.Age >= waited && commit.Revision > origin.Seen {
+				return meant.capped(commit.Revision), nil
+			}
+		}
+	}
+	return 0, ErrStale
 }

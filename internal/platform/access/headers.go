@@ -59,10 +59,15 @@ type countedConn struct {
 	net.Conn
 	all      *anonymousBytes
 	counting atomic.Bool
+	stamped  *stampedSocket // which reads in its place, or nil
 }
 
-func (c *countedConn) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
+func (c *countedConn) Read(b []byte) (n int, err error) {
+	if c.stamped != nil {
+		n, err = c.stamped.Read(b)
+	} else {
+		n, err = c.Conn.Read(b)
+	}
 	if c.counting.Load() {
 		c.all.add(c, n)
 	}
@@ -98,10 +103,10 @@ func (l countingListener) Accept() (net.Conn, error) {
 	}
 	secured, ok := conn.(*tls.Conn)
 	if !ok {
-		return &countedConn{Conn: conn, all: l.all}, nil
+		return &countedConn{Conn: conn, all: l.all, stamped: stampedSocketOf(conn)}, nil
 	}
 	under := secured.NetConn().(*UnderTLS)
-	under.Conn = &countedConn{Conn: under.Conn, all: l.all}
+	under.Conn = &countedConn{Conn: under.Conn, all: l.all, stamped: stampedSocketOf(under.Conn)}
 	return conn, nil
 }
 

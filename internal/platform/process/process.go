@@ -198,6 +198,11 @@ func (p *Process) Run(ctx context.Context, logic node.Logic) error {
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(p.Log.Handler(), slog.LevelDebug),
 	}
+	if p.Self.Role == view.Gateway {
+		if err := access.StampArrivals(p.clients); err != nil {
+			p.Log.Warn("cannot tell when requests arrive, so changes should name a revision", "error", err)
+		}
+	}
 	if p.clientTLS != nil {
 		server.Handler = requireTLSExceptProbes(server.Handler)
 		p.clients = newOptionalTLSListener(p.clients, p.clientTLS)
