@@ -15,7 +15,8 @@ type Rule struct {
 	BelowShareOfLimit *float64 `json:"below_share_of_limit,omitempty" exclusiveMinimum:"0" maximum:"5" doc:"In place of below_mps: this share of the query's limit_mps, such as 0.4."`
 	AboveShareOfLimit *float64 `json:"above_share_of_limit,omitempty" exclusiveMinimum:"0" maximum:"5" doc:"In place of above_mps: this share of the query's limit_mps, such as 1.2."`
 
-	Mean bool `json:"mean,omitempty" doc:"Evaluate the mean in place of a percentile."`
+	Mean   bool `json:"mean,omitempty" doc:"Evaluate the mean in place of a percentile."`
+	ByTime bool `json:"by_time,omitempty" doc:"With mean: count each reading once, whatever the query's weight, as the ranking does. By distance, a few fast vehicles outweigh a queue."`
 
 	ThresholdMPS *float64 `json:"threshold_mps,omitempty" minimum:"0" maximum:"163.8" doc:"One of the query's thresholds. Evaluate the share above it in place of a percentile."`
 	BelowShare   *float64 `json:"below_share,omitempty" minimum:"0" maximum:"1" doc:"Fire when that share is surely below this. Give this or above_share."`

@@ -148,6 +148,11 @@ components:
           type:
             - number
             - "null"
+        by_time:
+          description: "With mean: count each reading once, whatever the query's weight, as the ranking does. By distance, a few fast vehicles outweigh a queue."
+          type:
+            - boolean
+            - "null"
         created_ms:
           format: int64
           type: integer
@@ -3683,6 +3688,11 @@ components:
           maximum: 5
           type:
             - number
+            - "null"
+        by_time:
+          description: "With mean: count each reading once, whatever the query's weight, as the ranking does. By distance, a few fast vehicles outweigh a queue."
+          type:
+            - boolean
             - "null"
         hold_s:
           description: How long the breach, or a lack of data, must last.

@@ -25,14 +25,15 @@ type alertAddCommand struct {
 	ID                string            `arg:"" help:"The rule's id."`
 	Query             string            `short:"q" required:"" xor:"queries" placeholder:"ID" help:"The query whose answers the rule is evaluated on."`
 	Selector          selector          `short:"l" required:"" xor:"queries" placeholder:"NAME=VALUE" help:"In place of --query: every query whose labels match, later ones too."`
-	Percentile        *percentile       `short:"p" xor:"measure" placeholder:"50" help:"One of the query's percentiles. By default the 50th."`
+	Percentile        *percentile       `short:"p" xor:"measure" placeholder:"50" help:"One of the query's percentiles. By default the 50th, but see --mean-by-time."`
 	Mean              bool              `xor:"measure" help:"Evaluate the mean in place of a percentile."`
+	MeanByTime        bool              `xor:"measure" help:"Evaluate the mean with each reading counted once, as the ranking does. It is the default for slow traffic: by distance, a few fast vehicles hide a queue."`
 	ShareOver         *float64          `xor:"measure" placeholder:"SPEED" help:"Evaluate the share above one of the query's speeds in place of a percentile. --below and --above are then percentages."`
 	Below             *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly below this."`
 	Above             *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly above this."`
 	BelowShareOfLimit *float64          `required:"" xor:"side" placeholder:"PERCENT" help:"Fire when it is certainly below this percentage of the query's own limit."`
 	AboveShareOfLimit *float64          `required:"" xor:"side" placeholder:"PERCENT" help:"Fire when it is certainly above this percentage of the query's own limit."`
-	Hold              flags.Span        `default:"60s" help:"How long that, or a lack of data, must last."`
+	Hold              *flags.Span       `placeholder:"60s" help:"How long that, or a lack of data, must last. By default 60s, or 50s for slow traffic."`
 	Webhook           string            `placeholder:"URL" help:"Where to post alerts. The gateways must allow it, with --webhook-allow."`
 	WebhookFormat     string            `enum:",plain,alertmanager,slack" default:"" placeholder:"FORMAT" help:"plain, alertmanager or slack. By default the URL decides."`
 	Label             map[string]string `placeholder:"NAME=VALUE" help:"Labels for routing the alerts."`
@@ -45,7 +46,7 @@ type alertAddCommand struct {
 func (*alertAddCommand) Help() string {
 	return `Examples:
 
-  gridline alert add jam -q harbor -p 50 --below 15 --hold 2m --webhook http://localhost:9093/api/v2/alerts
+  gridline alert add jam -q harbor --below 15 --hold 2m --webhook http://localhost:9093/api/v2/alerts
   gridline alert add speeding -q school --share-over 30 --above 15
   gridline alert add main-roads -l 'road=~trunk|primary' --below-share-of-limit 40 --hold 2m`
 }
@@ -54,7 +55,7 @@ func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	if percent := cmp.Or(c.BelowShareOfLimit, c.AboveShareOfLimit); percent != nil && !(2 <= *percent && *percent <= 500 && c.ShareOver == nil) {
 		return errors.New("a share of the limit is a percentage from 2 to 500, such as 40, and does not go with --share-over")
 	}
-	rule := api.Rule{Query: c.Query, Selector: string(c.Selector), Quantile: cmp.Or(c.Percentile, new(percentile(50))).quantile(), HoldS: int(c.Hold), Webhook: c.Webhook, WebhookFormat: c.WebhookFormat, Labels: c.Label}
+	rule := api.Rule{Query: c.Query, Selector: string(c.Selector), Quantile: cmp.Or(c.Percentile, new(percentile(50))).quantile(), HoldS: c.holdS(), Webhook: c.Webhook, WebhookFormat: c.WebhookFormat, Labels: c.Label}
 	c.setCondition(&rule)
 	put := apiClient.PutRule
 	if c.Replace {
@@ -79,6 +80,19 @@ func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	return c.say(a, "Rule %s fires when %s.", a.ID, c.condition(a.Rule))
 }
 
+func (c *alertAddCommand) isBelow() bool { return c.Below != nil || c.BelowShareOfLimit != nil }
+
+// holdS is by default shorter than a query's default window for slow traffic, or a bus that seldom reports could never outlast it.
+func (c *alertAddCommand) holdS() int {
+	switch {
+	case c.Hold != nil:
+		return int(*c.Hold)
+	case c.isBelow():
+		return 50
+	}
+	return 60
+}
+
 func (c *alertAddCommand) setCondition(r *api.Rule) {
 	limit := *cmp.Or(c.Below, c.Above, c.BelowShareOfLimit, c.AboveShareOfLimit)
 	below, above, value := &r.BelowMPS, &r.AboveMPS, c.toMPS(limit)
@@ -88,10 +102,11 @@ func (c *alertAddCommand) setCondition(r *api.Rule) {
 	} else if c.Below == nil && c.Above == nil {
 		below, above, value = &r.BelowShareOfLimit, &r.AboveShareOfLimit, limit/100
 	}
-	if r.Mean = c.Mean; c.Mean || c.ShareOver != nil {
+	r.ByTime = c.MeanByTime || c.isBelow() && c.Percentile == nil && !c.Mean && c.ShareOver == nil
+	if r.Mean = c.Mean || r.ByTime; r.Mean || c.ShareOver != nil {
 		r.Quantile = 0
 	}
-	if c.Below != nil || c.BelowShareOfLimit != nil {
+	if c.isBelow() {
 		*below = &value
 	} else {
 		*above = &value
@@ -113,7 +128,9 @@ func (f unitFlag) condition(r api.Rule) string {
 		return fmt.Sprintf("the share of %s over %s is %s %.10g%% for %d s", r.Query, f.speed(*r.ThresholdMPS), side, 100**cmp.Or(r.BelowShare, r.AboveShare), r.HoldS)
 	}
 	what := percentileName(r.Quantile)
-	if r.Mean {
+	if r.ByTime {
+		what = "the mean by time"
+	} else if r.Mean {
 		what = "the mean"
 	}
 	if share := cmp.Or(r.BelowShareOfLimit, r.AboveShareOfLimit); share != nil {

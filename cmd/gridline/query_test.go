@@ -40,6 +40,7 @@ func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
 		{"query show survey", "car,bus, heading 315 to 45, weighted by distance"},
 		{"alert add fast -q survey --share-over 20 --above 15", "the share of survey over 20.0 km/h is above 15%"},
 		{"alert add slow -q survey --mean --below 15", "the mean of survey is below 15.0 km/h"},
+		{"alert add jam -q survey --below 15", "the mean by time of survey is below 15.0 km/h for 50 s"},
 		{"alert add moving -q all --above 1 --unit mph --hold 0", "above 1.0 mph"},
 		{"watch all -n 5 --unit mph", " mph "},
 		{"query ask -w 600 --class car --above 50", "over 50.0 km/h"},

@@ -194,7 +194,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [`maxspeed=GB:zone20` became 20 km/h](zone-limit-in-mph-taken-for-kmh.md)
 - [A change of a query passed for the end of a jam](a-change-of-a-query-passed-for-the-end-of-a-jam.md)
 - [A change took a jam off the list](a-change-took-a-jam-off-the-list.md)
-- [A crawl hid behind a free lane](a-crawl-hides-behind-a-free-lane.md) **Open.**
+- [A crawl hid behind a free lane](a-crawl-hides-behind-a-free-lane.md)
 - [A gateway and a merger that are both cut off defeat a mask](a-cut-off-gateway-and-merger-defeat-a-mask.md)
 - [A cut-off gateway raised a false alarm that nobody resolved](a-cut-off-gateway-raised-an-endless-alarm.md)
 - [A gateway that had been cut off revived a jam that had ended](a-cut-off-gateway-revived-a-jam.md)

@@ -1,13 +1,24 @@
 # A jam in a sparse feed never outlasts a hold time
 
-**Open.**
+Fixed for vehicles that report one by one. **Open** for the three cases under "What is left".
 
 **Found by** an independent test of [the fix for one car's stop](one-stop-passes-for-a-jam.md), which caused it.
 
-**How it shows.** A bus stands for good, and reports every two minutes. With a window of one minute, a rule with a hold of 30 s goes from `pending` to `no_traffic` and back, and never fires. It used to fire on the first report.
+**How it showed.** A bus stands for good, and reports every two minutes. With a window of one minute, a rule with a hold of 30 s goes from `pending` to `no_traffic` and back, and never fires. It used to fire on the first report.
 
 **Cause.** The hold time needs a second reading, and the empty windows between the two start it again.
 
-**Options.** A hold that outlasts empty windows would fire on any two stops, hours apart. Firing on one report is the bug that was mended, and that needs only plain traffic. A window as long as the feed's interval avoids both.
+**Fix.** A rule remembers breaches that had only sparse readings and ended in empty windows. The third in a row needs no second reading: it fires once its windows have been breaches for the hold time.
+Any moving traffic, or five minutes of empty windows, starts the count again. The command's hold for slow traffic is now 50 s by default, since 60 s is as long as the default window.
 
-**Test.** `TestABusThatReportsLessOftenThanTheWindowOutlastsAHoldTime` in internal/gateway/alert.
+**What is left.**
+
+- Several buses that report within seconds of each other look like one car's stop, and mergers know no vehicles. Counting those would fire on three ordinary stops.
+- Reports with over five minutes of empty windows between them. Some bound is needed, or any three stops in a night would fire.
+- A hold that is as long as the window. The manual promises that an alert fires only after a breach has lasted for its hold time, and these windows are empty before then.
+
+A window as long as the feed's interval avoids all three.
+
+**Rejected.** Firing on one report, which is the bug that was mended. Adding up the breaches' times, which breaks that promise.
+
+**Test.** `TestABusThatReportsLessOftenThanTheWindowOutlastsAHoldTime` and `TestStopsThatAreFarApartAreNoSightingsOfOneJam`. `TestBusesThatSeldomReportAndWithinSecondsOfEachOtherOutlastAHoldTime` is expected to fail.

@@ -1,6 +1,6 @@
 # One car's stop passes for a jam
 
-Fixed for an alert's hold time. **Open** for the ranking, and for two stops in one window.
+Fixed for an alert's hold time. **Open** for the ranking, and for three stops in a row.
 
 **Found by** an independent test of the page.
 
@@ -9,13 +9,17 @@ Fixed for an alert's hold time. **Open** for the ranking, and for two stops in o
 **Cause.** The hold time counted windows, and a window of a minute keeps those readings for a minute. An answer did not say when its readings were taken.
 
 **Fix.** Mergers tell gateways when a window's readings begin and end, and the mean of the newest. A jam's hold time runs only as far as the newest reading, and in thin traffic that must be slow too.
+A silence that is over twice as long as any before it does not count: a car that reported every second has then gone. That rules out two stops in one window.
 
 **Tried, and undone.** A slow window got no rank if one vehicle's short stop could explain it. An independent test showed that this hid real jams: eight buses that stood for good and reported once a minute had no rank, while their alert fired.
 It also broke the promise that standstills rank first. One stop is the last of them, but still comes before every street that moves.
 
-**What it needs.** Mergers know no vehicles, so one car's eleven readings look like those of eleven buses, and two stops like a bus that stays. Only stations could tell them apart. A least count would hide the jams of a sparse feed.
+**Why the ranking stays.** The manual promises that a window with a `standing` of 0.9 is the worst jam, on the page too, and that standstills rank first. One car's stop has a `standing` of 1, and a queue that crawls has less.
+So any order that puts the queue first breaks that promise, whatever the nodes know of vehicles. The only way round is to withhold the answer, by a `min_count` on streets, and that hides a bus that stands for good.
 
-**Cost.** Four to six bytes in each answer that is kept, on 14 for a street's. A jam fires with the first report after its hold time, so later by up to the feed's interval.
-A rule with a hold time needs a window that is at least as long as that interval, or it [never fires](a-sparse-feed-never-outlasts-a-hold-time.md).
+**What three stops need.** Mergers know no vehicles, so three stops of 5 s, 40 s apart, look like five buses that stand and report every 40 s. Only stations could tell them apart. Never counting such a silence would delay that jam's alert eightfold, and enough stops would still add up.
 
-**Test.** `TestOneShortStopDoesNotOutlastAHoldTime`, `TestAJamIsRankedHoweverSeldomItsVehiclesReport`. `TestOneShortStopDoesNotRankBeforeAQueue` and `TestTwoShortStopsDoNotOutlastAHoldTime` are expected to fail.
+**Cost.** Four to six bytes in each answer that is kept, on 14 for a street's. A jam fires with the first report after its hold time, so later by up to the feed's interval, or by two if its reports come in bursts.
+A feed that reports less often than the window is long [can be missed](a-sparse-feed-never-outlasts-a-hold-time.md).
+
+**Test.** `TestOneShortStopDoesNotOutlastAHoldTime`, `TestTwoShortStopsDoNotOutlastAHoldTime`, `TestASilenceCountsTowardsAHoldTimeOnlyInTheRhythmOfItsFeed`, `TestAJamIsRankedHoweverSeldomItsVehiclesReport`. `TestOneShortStopDoesNotRankBeforeAQueue` and `TestThreeShortStopsDoNotOutlastAHoldTime` are expected to fail.

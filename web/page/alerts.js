@@ -8,6 +8,7 @@ import { timeOfDay } from "./time.js";
 
 const MAX_LISTED = 50;
 const MAX_PLACES = 5; // that are named under a rule with a selector
+const BY_TIME = "by_time";
 
 // In the order of urgency.
 const STATES = {
@@ -65,7 +66,7 @@ export function condition(rule) {
   if ("threshold_mps" in rule) return `share over ${threshold(rule.threshold_mps)} ${side} ${hundredths(rule[`${side}_share`])}%`;
   const share = rule[`${side}_share_of_limit`];
   const speed = share ? `${hundredths(share)}% of the limit` : threshold(rule[`${side}_mps`]);
-  return `${rule.mean ? "mean" : percentile(rule.quantile ?? 0)} ${side} ${speed}`;
+  return `${rule.by_time ? "mean by time" : rule.mean ? "mean" : percentile(rule.quantile ?? 0)} ${side} ${speed}`;
 }
 
 // extent says since when a rule fires or, if it has a selector, at how many places it is in its state.
@@ -103,11 +104,23 @@ function startDialog() {
     for (let n = 2; isTaken(suggested); n++) suggested = `${name}-${n}`;
     form.elements.name.value = suggested;
   };
-  form.elements.side.onchange = () => form.elements.name.value === suggested && suggestName();
+  // By distance a few fast vehicles outweigh a queue, so no percentile shows it.
+  let measureChosen;
+  const suggestMeasure = () => {
+    const byTime = form.elements.side.value === "below" && query.weight === "distance";
+    if (!measureChosen) form.elements.quantile.value = byTime ? BY_TIME : query.quantiles[0];
+  };
+  form.elements.quantile.onchange = () => (measureChosen = true);
+  form.elements.side.onchange = () => {
+    if (form.elements.name.value === suggested) suggestName();
+    suggestMeasure();
+  };
   $("add-alert").onclick = () => {
     query = chosen();
     suggestName();
-    form.elements.quantile.replaceChildren(...query.quantiles.map((value) => h("option", { value }, percentile(value))));
+    form.elements.quantile.replaceChildren(...query.quantiles.map((value) => h("option", { value }, percentile(value))), h("option", { value: BY_TIME }, "mean by time"));
+    measureChosen = false;
+    suggestMeasure();
     form.querySelector(".problem").textContent = "";
     dialog.showModal();
   };
@@ -116,7 +129,8 @@ function startDialog() {
     if (side.value === "below" && typedSpeed(speed) === 0) throw new Error("No speed is below 0, so it would never trigger.");
     if (isTaken(typedID(name))) throw new Error("Another alert has that name.");
     await change("PUT", pathOf("alerts", typedID(name)), {
-      query: query.id, quantile: Number(quantile.value), [`${side.value}_mps`]: typedSpeed(speed),
+      query: query.id, ...(quantile.value === BY_TIME ? { mean: true, by_time: true } : { quantile: Number(quantile.value) }),
+      [`${side.value}_mps`]: typedSpeed(speed),
       hold_s: Number(hold.value), webhook: webhook.value,
     }, closed);
     await loadAlerts();

@@ -39,8 +39,9 @@ type Rule struct {
 	Owner     string `json:"owner,omitempty"` // the name of the token that made it
 	api.Rule
 
-	limitMPS float64    // in a copy that is made for one query: its posted limit
-	window   windowFlow // and the window that is being judged
+	limitMPS   float64    // in a copy that is made for one query: its posted limit
+	window     windowFlow // and the window that is being judged
+	meanByTime float64    // of that window, in m/s
 }
 
 // An Outcome is what one window says about a rule.
@@ -117,6 +118,7 @@ type State struct {
 	ForeignSpeed Foreign `json:"foreign_speed,omitzero"`
 	ForeignData  Foreign `json:"foreign_data,omitzero"`
 	Lapse        Lapse   `json:"lapse,omitzero"`
+	Rhythm       Rhythm  `json:"rhythm,omitzero"`
 
 	FirstKey uint64 `json:"first_key,omitempty"` // the query's, which tells it from another with the same id
 	DueMS    int64  `json:"due_ms,omitempty"`    // the end of its next window
@@ -172,11 +174,12 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 		if s.Speed.SinceMS == 0 {
 			s.UnseenMS, s.QuietS = 0, r.window.After
 		}
-		s.Speed.extend(a.EndMS, a.EndMS, hold+s.UnseenMS+r.lingeredMS(a, s.QuietS))
+		heldBack := r.heldBackMS(&s, a)
+		s.Speed.extend(a.EndMS, a.EndMS, hold+heldBack)
 		s.Value, s.Standstill, s.Lapse = value, below && a.Standstill(), Lapse{}
 		s.CutoffMS, s.Final, s.LimitMPS = a.CutoffMS, a.Final, r.limitMPS
 	case outcome == Clear || outcome.lacksReadings() || !s.Speed.Firing:
-		s.Speed = Episode{}
+		s.Rhythm, s.Speed = r.afterEpisode(&s, outcome, a.EndMS), Episode{}
 	}
 	switch {
 	case outcome != Missing:
@@ -213,7 +216,7 @@ func (s State) Skip(endMS int64) State {
 			*e = Episode{}
 		}
 	}
-	s.EndMS, s.EmptyMS = endMS, 0
+	s.EndMS, s.EmptyMS, s.Rhythm = endMS, 0, Rhythm{}
 	return s
 }
 

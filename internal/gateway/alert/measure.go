@@ -18,7 +18,11 @@ const meanRounding, speedRounding = 0.0005, 0.005
 // returned in the fields that are otherwise speeds. It reports false if the answer lacks it.
 func (r *Rule) measure(a *api.Answer) (api.Value, bool) {
 	if r.Mean {
-		return api.Value{SpeedMPS: a.MeanMPS, LowMPS: max(a.MeanMPS-meanRounding, 0), HighMPS: a.MeanMPS + meanRounding}, true
+		mean := a.MeanMPS
+		if r.ByTime {
+			mean = r.meanByTime
+		}
+		return api.Value{SpeedMPS: mean, LowMPS: max(mean-meanRounding, 0), HighMPS: mean + meanRounding}, true
 	}
 	if r.ThresholdMPS != nil {
 		threshold, _ := reading.SpeedOf(*r.ThresholdMPS)
@@ -57,7 +61,9 @@ func (r *Rule) beyond(value float64) bool {
 // annotate describes a breach.
 func (r *Rule) annotate(annotations map[string]string, place string, v api.Value) {
 	what, format, names := fmt.Sprintf("p%.10g of %s", 100*r.Quantile, place), formatSpeed, []string{"speed_mps", "low_mps", "high_mps"}
-	if r.Mean {
+	if r.ByTime {
+		what = "the mean by time of " + place
+	} else if r.Mean {
 		what = "the mean of " + place
 	} else if r.ThresholdMPS != nil {
 		what, format, names = fmt.Sprintf("the share of %s over %s", place, formatSpeed(*r.ThresholdMPS)), formatShare, []string{"share", "low", "high"}

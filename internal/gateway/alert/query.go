@@ -68,7 +68,7 @@ func (r *Rule) judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow)
 		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true, reason: notAnswered}
 	}
 	own := *r
-	own.limitMPS, own.window = q.LimitMPS, windowFlow{flow, q.Window}
+	own.limitMPS, own.window, own.meanByTime = q.LimitMPS, windowFlow{flow, q.Window}, q.MeanByTime(a, flow)
 	s = own.Step(s, a, q.Mixed)
 	s.NoVerdict, s.Labels = q.LimitMPS == 0 && r.shareOfLimit() != nil, q.Labels
 	return s

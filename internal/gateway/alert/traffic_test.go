@@ -45,7 +45,7 @@ func (at traffic) byDistance(end int) (*api.Answer, answer.Flow) {
 // firesAt returns the first second of five minutes at which a rule fires on a street with a limit of 30 km/h, or 0.
 func (at traffic) firesAt(rule Rule, holdS int) int {
 	q, s := roadWithLimit("q", 8.33), rule.Start()
-	q.Window, rule.HoldS = 60, holdS
+	q.Window, q.Weight, rule.HoldS = 60, reading.ByDistance, holdS
 	for end := 1; end <= 300; end++ {
 		a, flow := at.byDistance(end)
 		if s = rule.Judge(s, q, a, flow); s.Speed.Firing {
@@ -76,15 +76,23 @@ func lanes(slow reading.Speed, held, passing int) traffic {
 }
 
 func TestACrawlBesideAFreeLaneRaisesAnAlert(t *testing.T) {
-	known.Bug(t, "a-crawl-hides-behind-a-free-lane")
-	onMean := Rule{Rule: api.Rule{Mean: true, BelowMPS: new(3.0)}}
-	for _, rule := range []Rule{anyJam, onMean} {
+	onShare := Rule{Rule: api.Rule{Mean: true, ByTime: true, BelowShareOfLimit: new(0.4)}}
+	onSpeed := Rule{Rule: api.Rule{Mean: true, ByTime: true, BelowMPS: new(3.0)}}
+	for _, rule := range []Rule{onShare, onSpeed} {
 		for _, slow := range []reading.Speed{noise, crawl} {
 			for held, want := range map[int]int{18: 31, 17: 31, 10: 0, 2: 0} {
 				if got := lanes(slow, held, 20-held).firesAt(rule, 30); got != want {
 					t.Errorf("%d of 20 at %v m/s fire at %d s, want %d", held, slow.MPS(), got, want)
 				}
 			}
+		}
+	}
+}
+
+func TestARuleOnAFigureByDistanceGoesByThatFigure(t *testing.T) {
+	for _, rule := range []Rule{anyJam, {Rule: api.Rule{Mean: true, BelowMPS: new(3.0)}}} {
+		if got := lanes(crawl, 18, 2).firesAt(rule, 30); got != 0 {
+			t.Errorf("%+v fires at %d s", rule.Rule, got)
 		}
 	}
 }
@@ -117,7 +125,6 @@ func TestOneShortStopDoesNotOutlastAHoldTime(t *testing.T) {
 }
 
 func TestTwoShortStopsDoNotOutlastAHoldTime(t *testing.T) {
-	known.Bug(t, "one-stop-passes-for-a-jam")
 	stops := while(func(s int) bool { return s < 5 || 40 <= s && s < 45 }, 0)
 	if got := stops.firesAt(anyJam, 30); got != 0 {
 		t.Errorf("two stops of 5 s fire at %d s", got)
@@ -125,9 +132,53 @@ func TestTwoShortStopsDoNotOutlastAHoldTime(t *testing.T) {
 }
 
 func TestABusThatReportsLessOftenThanTheWindowOutlastsAHoldTime(t *testing.T) {
-	known.Bug(t, "a-sparse-feed-never-outlasts-a-hold-time")
 	if while(func(s int) bool { return s%120 == 0 }, 0).firesAt(anyJam, 30) == 0 {
 		t.Error("it has stood for five minutes, and nothing fires")
+	}
+}
+
+func TestASilenceCountsTowardsAHoldTimeOnlyInTheRhythmOfItsFeed(t *testing.T) {
+	every := func(period, seconds int) traffic { return while(func(s int) bool { return s%period < seconds }, 0) }
+	for name, c := range map[string]struct {
+		traffic
+		want int
+	}{
+		"two stops of a car that reports every 2 s": {while(func(s int) bool { return s%2 == 0 && s%40 < 9 && s < 80 }, 0), 0},
+		"a stop, and later a car that stays":        {while(func(s int) bool { return s < 5 || s >= 40 }, 0), 66},
+		"three buses that report each minute":       {every(60, 3), 121},
+		"short stops, with empty windows between":   {every(90, 5), 0},
+		"two reports, with empty windows between":   {every(200, 1), 0},
+		"three such reports":                        {every(120, 1), 271},
+		"and a car that passes between them":        {every(120, 1).and(while(func(s int) bool { return s == 179 }, free)), 0},
+	} {
+		if got := c.firesAt(anyJam, 30); got != c.want {
+			t.Errorf("%s: it fires at %d s, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestStopsThatAreFarApartAreNoSightingsOfOneJam(t *testing.T) {
+	rule, q, s := anyJam, roadWithLimit("q", 8.33), State{}
+	q.Window, rule.HoldS = 60, 30
+	for end := 1; end < 2000; end++ {
+		a, flow := while(func(s int) bool { return s%400 == 0 }, 0).byDistance(end)
+		if s = rule.Judge(s, q, a, flow); s.Speed.Firing {
+			t.Fatalf("it fires at %d s", end)
+		}
+	}
+}
+
+func TestThreeShortStopsDoNotOutlastAHoldTime(t *testing.T) {
+	known.Bug(t, "one-stop-passes-for-a-jam")
+	if got := while(func(s int) bool { return s%40 < 5 && s < 120 }, 0).firesAt(anyJam, 30); got != 0 {
+		t.Errorf("three stops of 5 s fire at %d s", got)
+	}
+}
+
+func TestBusesThatSeldomReportAndWithinSecondsOfEachOtherOutlastAHoldTime(t *testing.T) {
+	known.Bug(t, "a-sparse-feed-never-outlasts-a-hold-time")
+	if while(func(s int) bool { return s%120 < 3 }, 0).firesAt(anyJam, 30) == 0 {
+		t.Error("they have stood for five minutes, and nothing fires")
 	}
 }
 

@@ -82,6 +82,8 @@ func checkCondition(r *api.Rule) error {
 	switch share := r.ThresholdMPS != nil; {
 	case r.Mean && share || r.Quantile != 0 && (r.Mean || share):
 		return invalid("body.quantile", "give one of quantile, mean and threshold_mps")
+	case r.ByTime && !r.Mean:
+		return invalid("body.by_time", "only the mean can be taken by time; give mean too")
 	case !share && (r.BelowShare != nil || r.AboveShare != nil):
 		return invalid("body.threshold_mps", "a rule on a share needs the speed that it is the share above")
 	case !share && speeds != 1:

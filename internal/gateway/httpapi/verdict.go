@@ -4,7 +4,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/answer"
-	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // A verdict is what an answer says of its road, or why it says nothing. Rankings, metrics and maps all go by it.
@@ -63,9 +62,5 @@ func judge(q *gateway.Query, a *api.Answer, flow answer.Flow, leastObserved floa
 	case q.LimitMPS < 0.01: // which is saved as 0
 		return verdict{traffic: moving}
 	}
-	mean := a.MeanMPS
-	if q.Weight == reading.ByDistance {
-		mean = flow.MeanByTime.MPS()
-	}
-	return verdict{traffic: moving, ranked: true, shareOfLimit: mean / q.LimitMPS}
+	return verdict{traffic: moving, ranked: true, shareOfLimit: q.MeanByTime(a, flow) / q.LimitMPS}
 }
