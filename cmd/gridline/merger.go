@@ -41,6 +41,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		Log:          p.Log,
 		Metrics:      p.Metrics,
 		Store:        history,
+		Folder:       p.Folder(),
 		MemoryLimit:  limit,
 		Cores:        min(process.Cores(), float64(cmp.Or(c.Workers, merger.MaxWorkers))),
 		Clock:        process.Stopwatch,

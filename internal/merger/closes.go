@@ -1,6 +1,7 @@
 package merger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -19,10 +20,11 @@ import (
 type seenSeals struct {
 	stamps  map[city.StationID][]wire.SeenSeal // the highest of each epoch
 	closing map[city.StationID]int             // how many epochs the coordinators are closing, of the groups that have any
+	file    stampFile
 }
 
 func newSeenSeals() seenSeals {
-	return seenSeals{map[city.StationID][]wire.SeenSeal{}, map[city.StationID]int{}}
+	return seenSeals{stamps: map[city.StationID][]wire.SeenSeal{}, closing: map[city.StationID]int{}}
 }
 
 // noteStamp takes the stamp of a live frame, if the epoch is in the view.
@@ -30,9 +32,9 @@ func (m *Merger) noteStamp(group city.StationID, second reading.Second, stamp ep
 	stamps, seal := m.seals.stamps[group], wire.SeenSeal{Group: group, Stamp: stamp, Second: second}
 	switch i := slices.IndexFunc(stamps, func(s wire.SeenSeal) bool { return s.Stamp.Number == stamp.Number }); {
 	case i < 0 && m.isUnclosed(group, stamp):
-		m.seals.stamps[group] = append(stamps, seal)
-	case i >= 0 && stamp.Position().Compare(stamps[i].Stamp.Position()) > 0:
-		stamps[i] = seal
+		m.seals.stamps[group], m.seals.file.stale = append(stamps, seal), true
+	case i >= 0 && cmp.Or(stamp.Position().Compare(stamps[i].Stamp.Position()), cmp.Compare(second, stamps[i].Second)) > 0:
+		stamps[i], m.seals.file.stale = seal, true
 	}
 }
 

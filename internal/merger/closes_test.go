@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -132,4 +133,30 @@ func TestAMaskMakesWindowsIncompleteUntilItIsUndone(t *testing.T) {
 	w.changeGroup(3, func(g *view.Group) { g.Masks = g.Masks.With(seconds, false) })
 	w.run(10)
 	w.wantComplete(r, 32, 38, forever)
+}
+
+func TestStampsOutlastARestartUnlessTheirFileIsDamagedOrAnotherClusters(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*harness, *memdisk.Disk){
+		"kept":    func(*harness, *memdisk.Disk) {},
+		"damaged": func(_ *harness, folder *memdisk.Disk) { folder.FlipBit() },
+		"foreign": func(w *harness, _ *memdisk.Disk) { w.view.Cluster.ID += "'" },
+	} {
+		w, old, next := withOutage(t)
+		folder := memdisk.New(1)
+		w.config.Folder = folder
+		w.start("a")
+		w.config.Folder = nil
+		w.changeGroup(0, func(g *view.Group) { g.Epochs = []epoch.Epoch{{ID: old.ID, First: origin}} })
+		w.run(14)
+		w.kill("a")
+		folder.PowerLoss()
+		meanwhile(w, folder)
+		w.changeGroup(0, func(g *view.Group) { g.Epochs = []epoch.Epoch{old, next} })
+		w.config.Folder = folder
+		seals := w.start("a").merger.reportSeals()
+		if want := map[string]uint64{"kept": 9}[name]; len(seals) != 1 || seals[0].Stamp.Index != want {
+			t.Errorf("%s: it reports the seals %v", name, seals)
+		}
+	}
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
+	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/timebox"
@@ -40,6 +41,7 @@ type Config struct {
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer
 	Store        store.Store // of history; without one no bins are written
+	Folder       disk.Folder // the node's own; without one it keeps no stamps
 
 	MemoryLimit int     // bytes, for the whole process
 	Cores       float64 // that it may use
@@ -167,6 +169,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.source = source.New(source.Config{Env: m.env, View: v, Fetcher: m.fetcher, Cache: m.cache})
 		m.orders = orders.NewSender(m.env, m.bookOf)
 		m.cellSpeeds = cellspeeds.NewServer(m.env, v, m.fetcher, m.cache)
+		m.loadStamps()
 	}
 	m.fetcher.ApplyView(u)
 	m.judgeSuspects(now)
@@ -328,6 +331,7 @@ func (m *Merger) Advance(now node.Now) time.Duration {
 		unbuilt += e.pending.Unbuilt()
 	}
 	m.outbox.Flush(now)
+	m.keepStamps(now)
 	m.source.Advance(now)
 	if additions != m.ordered {
 		m.ordered = additions

@@ -101,6 +101,7 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 	case *wire.SpeculativeFrame:
 		if only != nil {
 			m.checkOrders(now, a.from, only)
+			m.noteStamp(only.Group, only.Second-1, message.Stamp) // Its own second is not sealed yet.
 			m.receiveSpeculative(now, only, message.Sum())
 		}
 	case *wire.ConfirmFrame:

@@ -58,10 +58,15 @@ func (w *writer) finish(now node.Now) {
 
 func (w *writer) deliver(now node.Now, second *ledger.Second) {
 	if s := w.station; s.isRecent(now, second.At) {
-		if durable := w.seat.Durable(); durable != 0 {
-			s.delivery.Stamp(w.group.id, epoch.Stamp{Number: w.seat.id.Number, Term: w.seat.Term(), Index: durable})
-		}
+		w.stamp()
 		s.delivery.Deliver(now, w.group.id, second.Frame(), w.holdup(now, second.At))
+	}
+}
+
+// stamp has the next frames say how far the log is on both disks.
+func (w *writer) stamp() {
+	if durable := w.seat.Durable(); durable != 0 {
+		w.station.delivery.Stamp(w.group.id, epoch.Stamp{Number: w.seat.id.Number, Term: w.seat.Term(), Index: durable})
 	}
 }
 

@@ -37,6 +37,7 @@ func (w *writer) speculate(now node.Now) {
 	}
 	if second := w.second(at); second != nil {
 		w.speculated = at
+		w.stamp()
 		s.delivery.Speculate(now, w.group.id, second.Frame())
 	}
 }

@@ -52,6 +52,7 @@ type Manager struct {
 	timeKnown   bool
 	timeOffset  int64 // the stations' time minus the leader's monotonic clock, in milliseconds
 	timeAt      time.Duration
+	noted       int64 // notedMillis, as of timeAt
 	aged        int64 // the time by which epochs are forgotten, in Unix milliseconds
 	lastTick    time.Duration
 	ticks       int
@@ -130,6 +131,7 @@ func (m *Manager) readTime(now node.Now) {
 		millis, known = before, m.timeKnown && countNear(clocks, before) > 0
 	}
 	m.timeKnown, m.timeOffset, m.timeAt = known, millis-now.Mono.Milliseconds(), now.Mono
+	m.noted = m.notedMillis(now)
 }
 
 // isInherited reports whether a new leader's time is the one by which the last set the ceilings, a moment before this term.

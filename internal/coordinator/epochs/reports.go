@@ -129,9 +129,7 @@ func (g *group) hearMergers(e *epoch.Epoch) (awaited []string) {
 		if position := seal.Stamp.Position(); position.Compare(e.Durable) > 0 {
 			e.Durable, g.changed = position, true
 		}
-		if sealedAt := e.SealTime(seal.Second); sealedAt > g.millis(g.now) && !clustertime.Agree(sealedAt, g.millis(g.now)) {
-			w.clocksReached = max(w.clocksReached, sealedAt)
-		}
+		g.noteReached(w, e.SealTime(seal.Second))
 	}
 	var away []string
 	anyReplied := false
@@ -151,6 +149,28 @@ func (g *group) hearMergers(e *epoch.Epoch) (awaited []string) {
 		return append(awaited, away...)
 	}
 	return awaited
+}
+
+// noteReached takes a time that the clocks are known to have shown.
+func (g *group) noteReached(w *watch, millis int64) {
+	if millis > g.millis(g.now) && !clustertime.Agree(millis, g.millis(g.now)) {
+		w.clocksReached = max(w.clocksReached, millis)
+	}
+}
+
+// notedMillis returns a time that the clocks have shown by the notes of half the stations, since fewer may be stolen.
+// Groups write notes when they go on without the coordinators, which is when the store does not know how far they got.
+func (m *Manager) notedMillis(now node.Now) int64 {
+	var notes []reading.Second
+	for id := range m.stations {
+		if s := m.heard(now, id); s != nil {
+			notes = append(notes, min(s.Note, m.committed.Ceilings.Long))
+		}
+	}
+	if slices.Sort(notes); len(notes) == 0 {
+		return 0
+	}
+	return max(0, notes[len(notes)/2]).Millis() - epoch.MarkLeadMS
 }
 
 // takeReports raises the records, and notes where a hand-over has happened.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -165,7 +164,6 @@ func TestNoAnswerIsWrongWhenClocksAreBehindALogThatWentOnWithoutCoordinators(t *
 
 // Only the answers and statuses are judged here and in the next test, and not the frames.
 func TestNoAnswerIsWrongWhenOnlyOtherStationsShowThatClocksAreBehind(t *testing.T) {
-	known.Bug(t, "clocks-behind-beside-restarted-mergers")
 	checkCounts(t, 8, func(c *cluster) {
 		c.observeOnlyViews()
 		c.takeOverAnUntracedLog(view.Merger)
@@ -173,7 +171,6 @@ func TestNoAnswerIsWrongWhenOnlyOtherStationsShowThatClocksAreBehind(t *testing.
 }
 
 func TestNoAnswerIsWrongOnceALogThatClocksEndedTooEarlyIsHeard(t *testing.T) {
-	known.Bug(t, "clocks-behind-beside-restarted-mergers")
 	checkCounts(t, 8, func(c *cluster) {
 		c.observeOnlyViews()
 		c.takeOverAnUntracedLog(view.Station, view.Merger)()
@@ -222,6 +219,44 @@ func TestNoAnswerIsWrongWhenOnlyTheMergersShowThatClocksAreBehind(t *testing.T) 
 		c.Run(50 * s)
 		undo()
 		c.Run(15 * s)
+	})
+}
+
+// Everything loses power after the groups have passed their short ceilings, and the only member that returns has a bad disk.
+func TestNoAnswerIsWrongWhenOnlyDisksShowThatClocksAreBehind(t *testing.T) {
+	scenario := func(part func(c *cluster, members []*machine) (justAfter func())) func(*cluster) {
+		return func(c *cluster) {
+			members := c.runWithSpares()
+			c.observeOnlyViews()
+			bad := pick(c, members[1].disk.Snapshot(), nil)
+			justAfter := part(c, members)
+			c.Run(60 * s)
+			c.powerOff(c.machines...)
+			members[1].disk.Rollback(bad)
+			undo := c.stepBy(-35 * s)
+			justAfter()
+			c.startAll(without(c.machines, members[0], members[2]))
+			c.Run(50 * s)
+			undo()
+			c.Run(15 * s)
+		}
+	}
+	checkCountsOfEach(t, 8, map[string]func(*cluster){
+		"the other stations'": scenario(func(c *cluster, _ []*machine) func() {
+			c.stopCoordinators()
+			return func() {}
+		}),
+		"the coordinators'": scenario(func(c *cluster, members []*machine) func() {
+			return c.Impair(c.linksToCoordinators(names(members...)), sim.Conditions{Cut: true})
+		}),
+		"the mergers'": withFolders(scenario(func(c *cluster, members []*machine) func() {
+			c.stopCoordinators()
+			return func() {
+				for _, m := range without(c.all(view.Station), members...) {
+					m.disk.Wipe()
+				}
+			}
+		})),
 	})
 }
 

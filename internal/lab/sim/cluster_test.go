@@ -47,6 +47,7 @@ type cluster struct {
 	neighbourhood int  // see view.Cluster
 	firstCluster  bool // an operator has said so, and that has not been used yet
 	asDeployed    bool // no form of delivery is forced, and no merger is short of memory
+	folders       bool // Mergers outlast a restart with their folders. Otherwise each process has an empty one.
 	machines      []*machine
 	hardware      []hardwarePlace
 
@@ -69,11 +70,12 @@ type machine struct {
 	diedAt    int64  // likewise, in its last crash or power cut
 
 	disk     *memdisk.Disk
-	capacity float64 // how much work a station can do in a second
-	lost     bool    // nothing will start it again
-	lostRuns uint64  // the processes up to this one were lost for good, with their disk
-	retired  bool    // likewise, but it was drained first
-	failing  bool    // its disk may stop it
+	folder   *memdisk.Disk // a merger's
+	capacity float64       // how much work a station can do in a second
+	lost     bool          // nothing will start it again
+	lostRuns uint64        // the processes up to this one were lost for good, with their disk
+	retired  bool          // likewise, but it was drained first
+	failing  bool          // its disk may stop it
 
 	attached    *node.Attached
 	station     *station.Station
@@ -138,6 +140,9 @@ func (c *cluster) add(role view.Role) *machine {
 		m.self.Station = city.StationID(n)
 		m.disk = memdisk.New(c.Random.Uint64())
 		m.capacity = pick(c, 1500.0, 2500, 6000)
+	}
+	if role == view.Merger {
+		m.folder = memdisk.New(c.seed + uint64(n))
 	}
 	c.machines = append(c.machines, m)
 	return m
@@ -219,6 +224,9 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 		}
 		if c.files != nil {
 			config.Store = c.files
+		}
+		if c.folders {
+			config.Folder = m.folder
 		}
 		return merger.New(env, config)
 	}

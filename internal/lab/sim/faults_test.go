@@ -69,6 +69,8 @@ func (c *cluster) powerOff(machines ...*machine) (heal func()) {
 		m.diedAt = c.Millis()
 		if m.disk != nil {
 			m.disk.PowerLoss()
+		} else if m.folder != nil {
+			m.folder.PowerLoss()
 		}
 	}
 	return func() { c.startAll(machines) }

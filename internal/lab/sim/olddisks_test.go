@@ -46,7 +46,11 @@ func (c *cluster) expectLoss() {
 
 // checkLoss runs a scenario in which saved readings are lost, and demands that this is noticed. It leaves out cities that are too small.
 func checkLoss(t *testing.T, stations int, scenario func(*cluster)) {
-	checkSeeds(t, 12, func(c *cluster) {
+	checkSeeds(t, 12, noticesLoss(stations, scenario), nil)
+}
+
+func noticesLoss(stations int, scenario func(*cluster)) func(*cluster) {
+	return func(c *cluster) {
 		if len(c.city.Stations) < stations {
 			return
 		}
@@ -60,7 +64,7 @@ func checkLoss(t *testing.T, stations int, scenario func(*cluster)) {
 		if !c.noticedLoss() {
 			c.violation("the loss of a log is not reported")
 		}
-	}, nil)
+	}
 }
 
 // admitAndLeave starts the coordinators just long enough for the nodes that are awake to start, and cuts their power again.
@@ -280,17 +284,17 @@ func (c *cluster) demandLossShows(takeCopies func() (putBack func()), meanwhile 
 // With a long grace, some of the lost seconds are still open when the stations start again.
 func TestLostSecondsThatWereNotYetSealedAreIncompleteToo(t *testing.T) {
 	t.Parallel()
-	checkLossOfOpenSeconds(t, markAsRestored)
+	checkSeeds(t, 6, lossOfOpenSeconds(markAsRestored), nil)
 }
 
-func checkLossOfOpenSeconds(t *testing.T, mark func(...*machine)) {
-	checkSeeds(t, 6, func(c *cluster) {
+func lossOfOpenSeconds(mark func(...*machine)) func(*cluster) {
+	return func(c *cluster) {
 		c.changeCity(func(f *city.File) { f.GraceMS, f.ResendHorizonS, f.RetentionS = 20_000, 80, 3600 })
 		c.demandLossShows(func() func() {
 			putBack := c.copyStations()
 			return func() { putBack(); mark(c.all(view.Station)...) }
 		}, func() {})
-	}, nil)
+	}
 }
 
 func TestLostSecondsAreIncompleteEvenIfTheStationsRestartAgainBeforeTheCoordinators(t *testing.T) {
@@ -383,11 +387,11 @@ func TestASnapshotThatIsMarkedAsRestoredGivesNoWrongAnswer(t *testing.T) {
 
 // The copies are from the moment after the newest recorded seal, so only what was saved since shows that they are old.
 func TestNoAnswerIsWrongFromMarkedCopiesThatLackNoRecordedSeal(t *testing.T) {
-	checkCopiesThatLackNoRecordedSeal(t, markAsRestored)
+	checkCounts(t, 12, copiesThatLackNoRecordedSeal(markAsRestored))
 }
 
-func checkCopiesThatLackNoRecordedSeal(t *testing.T, mark func(...*machine)) {
-	checkCounts(t, 12, func(c *cluster) {
+func copiesThatLackNoRecordedSeal(mark func(...*machine)) func(*cluster) {
+	return func(c *cluster) {
 		c.settle()
 		c.Run(time.Duration(epoch.RecordPeriod-c.Second()%epoch.RecordPeriod)*s + time.Duration(c.city.GraceMS+1000)*ms)
 		putBack := c.copyStations()
@@ -399,7 +403,7 @@ func checkCopiesThatLackNoRecordedSeal(t *testing.T, mark func(...*machine)) {
 		if !c.noticedLoss() {
 			c.violation("the loss of a log is not reported")
 		}
-	})
+	}
 }
 
 // oldCopiesBesideSilentMergers puts back all stations' disks while the mergers, which alone know better, are cut off but not given up.
@@ -439,28 +443,35 @@ func TestMergersThatWereSilentUntilTheyWereGivenUpStillShowOldCopies(t *testing.
 	}))
 }
 
+func TestARestartedMergerShowsOldCopiesWhileTheOtherIsGivenUp(t *testing.T) {
+	checkCounts(t, 4, withFolders(oldCopiesBesideOneCutOffMerger))
+}
+
+// The others have lost their folders.
 func TestAMergerThatWasGivenUpShowsOldCopiesAfterAnotherHasVouchedForThem(t *testing.T) {
 	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
-	checkCounts(t, 4, func(c *cluster) {
-		c.changeCity(keepAnHour)
-		c.settle()
-		c.observeOnlyViews() // Only the answers are judged.
-		startCoordinators, mergers := c.stopCoordinators(), c.all(view.Merger)
-		c.Run(2 * s)
-		putBack, lost := c.copyStations(), c.Second()+1
-		c.Run(5 * s)
-		heal := c.powerOff(append(c.all(view.Station), mergers[1:]...)...)
-		putBack()
-		reconnect := c.cut(mergers[0])
-		heal()
-		startCoordinators()
-		c.Run(70 * s)
-		reconnect()
-		c.Run(30 * s)
-		c.powerOff(mergers...)() // or they would answer from memory
-		c.Run(5 * s)
-		c.askAboutEachSecond(lost-2, lost+6)
-	})
+	checkCounts(t, 4, oldCopiesBesideOneCutOffMerger)
+}
+
+func oldCopiesBesideOneCutOffMerger(c *cluster) {
+	c.changeCity(keepAnHour)
+	c.settle()
+	c.observeOnlyViews() // Only the answers are judged.
+	startCoordinators, mergers := c.stopCoordinators(), c.all(view.Merger)
+	c.Run(2 * s)
+	putBack, lost := c.copyStations(), c.Second()+1
+	c.Run(5 * s)
+	heal := c.powerOff(append(c.all(view.Station), mergers[1:]...)...)
+	putBack()
+	reconnect := c.cut(mergers[0])
+	heal()
+	startCoordinators()
+	c.Run(70 * s)
+	reconnect()
+	c.Run(30 * s)
+	c.powerOff(mergers...)() // or they would answer from memory
+	c.Run(5 * s)
+	c.askAboutEachSecond(lost-2, lost+6)
 }
 
 func TestMergersThatWereSilentStillShowOldCopies(t *testing.T) {

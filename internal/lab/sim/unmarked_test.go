@@ -11,6 +11,24 @@ import (
 
 // In these scenarios nobody marks the old copies as restored, and the mergers that know better later restart, or stay away for long.
 
+// withFolders runs a scenario in which mergers restart on their folders, as they do unless a disk is lost.
+func withFolders(scenario func(*cluster)) func(*cluster) {
+	return func(c *cluster) {
+		c.folders = true
+		scenario(c)
+	}
+}
+
+func checkLossWithFolders(t *testing.T, scenario func(*cluster)) {
+	checkSeeds(t, 12, withFolders(noticesLoss(3, scenario)), nil)
+}
+
+// What a merger has kept must hold up no close, and no epoch, while the disks are true.
+func TestThePromisesHoldWhileMergersKeepTheirFolders(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 24, withFolders((*cluster).runSeed), nil)
+}
+
 // oldCopiesBesidePausedMergers puts back the disks of all stations while no coordinator leads. The mergers are paused as they start.
 func (c *cluster) oldCopiesBesidePausedMergers(age time.Duration) (startCoordinators func()) {
 	startCoordinators = c.startOnOldCopies(age, func() {
@@ -42,8 +60,7 @@ func (c *cluster) restartStationsAndMergersBefore(startCoordinators func()) {
 
 func TestMembersThatAMergerHasShownToBeOldCopiesRememberThat(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
-	checkLoss(t, 3, func(c *cluster) {
+	checkLossWithFolders(t, func(c *cluster) {
 		startCoordinators := c.startOnOldCopies(5*s, func() {})
 		c.Run(20 * s)
 		c.restartStationsAndMergersBefore(startCoordinators)
@@ -52,13 +69,11 @@ func TestMembersThatAMergerHasShownToBeOldCopiesRememberThat(t *testing.T) {
 
 func TestALossThatAMergerHasShownLateOutlastsAPowerCut(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
-	checkLoss(t, 3, func(c *cluster) { c.restartStationsAndMergersBefore(c.oldCopiesBesidePausedMergers(5 * s)) })
+	checkLossWithFolders(t, func(c *cluster) { c.restartStationsAndMergersBefore(c.oldCopiesBesidePausedMergers(5 * s)) })
 }
 
 func TestAPausedMergerShowsOldCopiesThatLackNoSeal(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
 	checkSeeds(t, 12, func(c *cluster) {
 		c.changeCity(func(f *city.File) { f.GraceMS, f.CommitMS = 500, 250 })
 		c.runScenario(func(c *cluster) {
@@ -101,13 +116,12 @@ func TestMergersThatWereForgottenBeyondACutStillShowOldCopies(t *testing.T) {
 
 func TestLostSecondsThatWereNotYetSealedAreIncompleteWithoutAMarkToo(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
-	checkLossOfOpenSeconds(t, func(...*machine) {})
+	checkSeeds(t, 6, withFolders(lossOfOpenSeconds(func(...*machine) {})), nil)
 }
 
 func TestNoAnswerIsWrongFromUnmarkedCopiesThatLackNoRecordedSeal(t *testing.T) {
 	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
-	checkCopiesThatLackNoRecordedSeal(t, func(...*machine) {})
+	checkCounts(t, 12, withFolders(copiesThatLackNoRecordedSeal(func(...*machine) {})))
 }
 
 func TestNoAnswerIsWrongWhenTwoMembersReturnOnUnmarkedCopiesAfterATakeover(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Stamp goes with each final frame that a writer delivers. It says how far the log was on both disks by then.
+// A Stamp goes with each frame that a writer delivers. It says how far the log was on both disks by then.
 type Stamp struct {
 	_      struct{} `cbor:",toarray"`
 	Number uint32   // of the epoch; 0 in a stamp that says nothing

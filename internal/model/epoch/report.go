@@ -41,8 +41,9 @@ func (p Position) Compare(q Position) int {
 // A Status is a station's part of a heartbeat. It has a report for each epoch that names the station and is not closed.
 type Status struct {
 	Process Process
-	Reports []Report `cbor:",omitempty"`
-	SyncMS  int64    `cbor:",omitempty"` // how long its syncs have lately taken. A spare makes none, so this may be old.
+	Reports []Report       `cbor:",omitempty"`
+	SyncMS  int64          `cbor:",omitempty"` // how long its syncs have lately taken. A spare makes none, so this may be old.
+	Note    reading.Second `cbor:",omitempty"` // the newest in any of its logs, which shows how far the clocks have been
 }
 
 // A Report is what one process knows of one epoch.

@@ -26,6 +26,7 @@ import (
 	"github.com/gridline/gridline/internal/model/machine"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/mesh"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -153,6 +154,9 @@ func advertised(host string, l net.Listener) string {
 
 // Ready sets the check that decides whether /healthz returns 200 or 503. It runs under the logic's lock.
 func (p *Process) Ready(test func(node.Now) error) { p.ready = test }
+
+// Folder returns the node's data folder.
+func (p *Process) Folder() disk.Folder { return p.folder.files }
 
 // Serve connects role (a station, merger or gateway) to the coordinators, and runs it until ctx ends or it fails.
 // It fills in the CPU and uplink figures of a station's heartbeats.

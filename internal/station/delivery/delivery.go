@@ -65,7 +65,7 @@ type group struct {
 	packed      packings            // of that
 	copies      map[string]sentCopy // what each subscriber was sent of it
 
-	stamp  epoch.Stamp // for the next final frame
+	stamp  epoch.Stamp // for the next frame
 	finals []*final    // oldest first: those that may yet have to be sent, and the newest
 	later  []*laterFrames
 }
@@ -158,7 +158,7 @@ func (s *Sender) Speculate(now node.Now, id city.StationID, plain []byte) {
 			continue
 		}
 		m := (*wire.SpeculativeFrame)(g.delivery(now, r, g.packed.of(s.packer, plain, r)))
-		if s.send(r, m, m.Frame) {
+		if m.Stamp = g.stamp; s.send(r, m, m.Frame) {
 			g.copies[r.to] = sentCopy{m.Number, m.Sum(), r.Form, len(m.Frame), m.Relay}
 		}
 	}

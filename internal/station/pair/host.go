@@ -151,7 +151,7 @@ func (h *Host) Grant(now node.Now, g *epoch.Grant) {
 func (h *Host) Status() *epoch.Status {
 	s := &epoch.Status{Process: h.Process(), SyncMS: min(h.disk.last, h.disk.usual).Milliseconds()}
 	for _, m := range h.members {
-		if m.row.Members != nil && !m.row.Closed {
+		if s.Note = max(s.Note, m.note); m.row.Members != nil && !m.row.Closed {
 			s.Reports = append(s.Reports, m.report())
 		}
 	}
