@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -193,6 +194,41 @@ func TestALateWitnessShowsAnOldStoreThatHasUsedItsRevisionAgain(t *testing.T) {
 		t.Error("the gateway serves")
 	}
 	w.expectAlarm()
+}
+
+// restartCoordinatorsBesideANewGateway has the coordinators start on some rows, while all the witnesses that they list stay down.
+func (w *simCluster) restartCoordinatorsBesideANewGateway(rows map[string][]byte) (gateway *host) {
+	for _, name := range []string{"gateway-0", "merger-0", "merger-1"} {
+		w.kill(name)
+	}
+	w.store.Rows = rows
+	for _, name := range coordinatorNames {
+		w.kill(name)
+		w.startCoordinator(name, w.city)
+	}
+	w.elect("coordinator-1")
+	gateway = w.start(view.Node{Name: "gateway-1", Role: view.Gateway}, "")
+	w.Run(30 * time.Second)
+	return gateway
+}
+
+func TestAnOldStoreIsNotServedWhileTheWitnessesThatKnowBetterAreDown(t *testing.T) {
+	known.Bug(t, "an-old-store-goes-unnoticed-without-a-witness")
+	w := bootstrappedCluster(t, 6)
+	backup := maps.Clone(w.store.Rows)
+	w.put(testQuery("lost"))
+	w.Run(time.Second)
+	if seen := w.restartCoordinatorsBesideANewGateway(backup).role.seen; seen != nil && seen.Queries["lost"] == nil {
+		t.Error("a gateway serves without a query that was acknowledged")
+	}
+}
+
+// All that run here have the same disks as in the last test, and hear the same.
+func TestTheRightStoreIsServedWhileItsWitnessesAreDown(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	if w.restartCoordinatorsBesideANewGateway(w.store.Rows).role.seen == nil {
+		t.Error("a gateway does not start")
+	}
 }
 
 func TestAWitnessThatIsLateOrDamagedRaisesNoAlarmAgainstTheRightStore(t *testing.T) {

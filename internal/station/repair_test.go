@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -95,6 +96,26 @@ func TestFramesWhoseDigestsAreLostEverywhereAreStillServedAndBlockNoStation(t *t
 		if at := (groupSecond{0, c.first}); !c.fetched[members[1].Name][at] || c.fetched[members[0].Name][at] != wantCopy {
 			t.Errorf("with %d holders it is kept: %v, and copied: %v", holders, c.fetched[members[1].Name][at], c.fetched[members[0].Name][at])
 		}
+	}
+}
+
+func TestAFrameWhoseDigestIsLostIsNotCopiedIfTheMembersDiffer(t *testing.T) {
+	c := newCluster(t, 1, func(f *city.File) { f.ResendHorizonS = 5 })
+	c.Run(30 * sec)
+	members, forged := c.members(0), frame.Frame{Second: c.first}
+	for i, n := range members {
+		n.kill()
+		image := n.disk.Snapshot()
+		maps.DeleteFunc(image, func(path string, _ map[string][]byte) bool {
+			return strings.Contains(path, "digests") || i != 1 && strings.Contains(path, "frames")
+		})
+		n.disk.Rollback(image)
+		n.start()
+	}
+	c.await(10*sec, "its start", func() bool { return members[2].view != nil })
+	members[2].Do(func(now node.Now) { members[2].frames.Add(now, forged.Encode()) })
+	if c.Run(time.Minute); members[0].frames.Has(wire.Series{}, forged.Second) {
+		t.Error("it is copied")
 	}
 }
 
