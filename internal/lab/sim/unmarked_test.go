@@ -114,6 +114,25 @@ func TestMergersThatWereForgottenBeyondACutStillShowOldCopies(t *testing.T) {
 	})
 }
 
+// The disks are true here. Until a merger beyond the cut speaks, the nodes of the last test know no more than these.
+func TestAPowerCutIsSettledBesideNewMergers(t *testing.T) {
+	checkCounts(t, 4, withFolders(func(c *cluster) {
+		c.changeCity(keepAnHour)
+		c.settle()
+		r, mergers := c.awaitSaving(10*s), c.all(view.Merger)
+		c.powerOff(mergers...)
+		c.powerOff(c.all(view.Station, view.Coordinator)...)()
+		for range mergers {
+			c.start(c.add(view.Merger))
+		}
+		for range 9 {
+			c.forget(mergers)
+			c.Run(5 * s)
+		}
+		c.demandCounted(r)
+	}))
+}
+
 func TestLostSecondsThatWereNotYetSealedAreIncompleteWithoutAMarkToo(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 6, withFolders(lossOfOpenSeconds(func(...*machine) {})), nil)
