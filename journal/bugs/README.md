@@ -82,7 +82,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [An import kept an old archive's readings out without a word](an-import-kept-adopted-readings-out-silently.md)
 - [A failover to a coordinator with an old city file removed archived days](an-old-city-file-expired-the-archive.md)
 - [A station that started with an old clock was healthy without its frames](an-old-clock-skipped-the-copy-of-frames.md)
-- [Coordinators whose store has gone back lose changes unless a witness calls](an-old-store-goes-unnoticed-without-a-witness.md)
+- [Coordinators whose store has gone back lose changes unless a witness calls](an-old-store-goes-unnoticed-without-a-witness.md) **Open.**
 - [An open Kafka transaction made the source lose other producers' backlog](an-open-transaction-held-up-the-backlog.md)
 - [While the stations were down, the GTFS bridge missed versions of a slow feed](an-outage-slowed-the-bridges-polls.md)
 - [`apply` deleted a rule that was in the way](apply-deleted-a-rule-that-was-in-the-way.md)
@@ -128,7 +128,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md)
 - [A new log claimed slots that a destination still had, if the coordinators had lost the transfer](a-forgotten-transfer-is-not-waited-for.md)
 - [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md)
-- [Clocks that are behind go unnoticed if the mergers have restarted](clocks-behind-beside-restarted-mergers.md) **Open.**
+- [Clocks that were behind went unnoticed if the mergers had restarted](clocks-behind-beside-restarted-mergers.md)
 - [An alert that was posted without the coordinators stays firing if its gateway then dies](an-unsaved-alert-dies-with-its-gateway.md) **Open.**
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Open.**

@@ -9,6 +9,10 @@
 **Mended in part.** A former member could also get ahead of the present ones with a later frame that they did have, at a new or emptied member. That now compares its later frames with every other member's first,
 and takes a former member's unasked copies only of the last 10 s. `TestAFormerMembersLaterFrameIsTakenOnlyIfNoMemberHasOne` shows the first of these.
 
-**Why it is open.** To refuse a frame that no member has would lose an honest station's last copies. Not tried: to make later frames again from the arrivals, which are chained, but are kept for less long; or to put each later frame's digest in a following second's.
+**Why it is open.** To refuse a frame that no member has would lose an honest station's last copies. We tried taking one only if two stations offer it. The test passed, but six others failed,
+among them `TestFormerMembersHandOffTheirFrames` and `TestTheLastCopiesAreTakenWhileAMemberStaysSilent`: saved readings stayed on one disk. It was undone.
+
+For frames from before 0.8.0 no rule can do better. In one run the former member made the frame from saved readings, and in the other a thief wrote the same bytes. The other two holders are dead in both, and nothing else recorded a digest. The first must be copied.
+That does not hold for later frames. Not tried: to make later frames again from the arrivals, which are chained, but are kept for less long; or to put each later frame's digest in a following second's.
 
 **Test.** `TestAFormerMemberCannotForgeAFrameWithoutAChainThatNoMemberHas` in internal/station/framestore is expected to fail. Its frame is from before an upgrade.

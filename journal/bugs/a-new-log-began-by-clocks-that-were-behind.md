@@ -1,6 +1,6 @@
 # A new log began inside the old one's seconds, because the clocks were behind
 
-Fixed wherever the store, a member or a merger shows it. Wrong answer.
+Fixed wherever the store, a member, a merger or half the stations show it. Wrong answer.
 
 **How it showed.** In an independent review's simulation, two members with right clocks were cut off, and saved readings on their lease. The other stations' clocks stepped back 15 s, and `replace-group` was accepted.
 The new log began inside those seconds, and they were answered `empty`. The same then showed for a log that was lost with its disks, and for a successor beside a dead member and an emptied one.
@@ -70,4 +70,4 @@ And the leader counted the time from a record's second, which hid clocks that we
 It costs nothing unless a group needs a close without whole evidence across a change of leader. Saving then resumes no sooner than 16 s after the last leader's last ceilings.
 
 **What no fix can do.** Run one: the power fails everywhere at T, and at T + 1 min one member returns with an empty disk. Run two: the coordinators stop at T, the group saves for ten minutes, the power fails, and the same nodes return with clocks that say T + 1 min.
-They have the same bytes and the same clocks. The guarantees have the first go on at once, so the second does too. Only a wait for `autonomy_s` would be safe in both. A node that knows better and returns after that comes too late, since no decision is taken back.
+They have the same bytes and the same clocks, unless [their disks show those minutes](clocks-behind-beside-restarted-mergers.md). So in both, the group's mergers and most other stations return with empty disks, or too late. The guarantees have the first go on at once, so the second does too. Only a wait for `autonomy_s` would be safe in both. A node that knows better and returns after that comes too late, since no decision is taken back.

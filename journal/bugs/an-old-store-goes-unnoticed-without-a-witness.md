@@ -1,6 +1,6 @@
 # Coordinators whose store had gone back went on, unless a running witness called
 
-Fixed wherever a node or its disk knows better. Lost data: queries, rules, tokens and revocations.
+**Open** while the nodes that know better are down. Lost data: queries, rules, tokens and revocations.
 
 **How it showed.** A review found it in what [an earlier fix](a-store-that-had-gone-back-ran-ahead.md) left. It takes an old copy of one coordinator's folder beside a second bad disk, or a bad disk of a lone coordinator or an outside etcd.
 
@@ -11,7 +11,13 @@ So a witness shows the loss however late it calls, within those terms, and is ne
 
 The alarm does not bring the changes back: the right folders or a backup do.
 
-**What no fix can do.** Run one: the power fails at T, and a gateway stays dead. Run two: the store is copied at T, a change reaches only that gateway, the power fails, and the copy is put back.
+**What is left.** Coordinators that have restarted wait 3.5 s for the mergers and gateways, and then serve. Until one that knows better calls, a gateway that does not lacks the lost changes, and accepts tokens that those revoked.
+`TestAnOldStoreIsNotServedWhileTheWitnessesThatKnowBetterAreDown` is expected to fail.
+
+A longer wait only moves that moment. To wait without a limit was tried, and that test passed. But then a power cut that kills one gateway stops the city for good: `TestTheRightStoreIsServedWhileItsWitnessesAreDown` failed. It was undone.
+Nor would a quorum of witnesses do. Changes are promised while any stations and both mergers are down, so the gateway that asked may be the only one, and the loss of any one node must be survived.
+
+Run one: the power fails at T, and a gateway stays dead. Run two: the store is copied at T, a change reaches only that gateway, the power fails, and the copy is put back.
 All other nodes start from the same bytes. The first run must be served, so the second is too, until the gateway calls. The same holds for a snapshot of every disk.
 
 **Cost.** A small synced file at most every 100 ms at a merger or gateway, and every 10 s at a station, while the view changes. Nothing waits for it, so a disk lacks the revisions of that last moment.

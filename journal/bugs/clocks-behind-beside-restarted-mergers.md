@@ -1,13 +1,20 @@
-# Clocks that are behind go unnoticed if the mergers have restarted
+# Clocks that were behind went unnoticed if the mergers had restarted
 
-**Open.** Wrong answer, outside the [fault model](../../docs/replication.md#the-fault-model).
+Fixed. Wrong answer, outside the [fault model](../../docs/replication.md#the-fault-model).
 
 **How it showed.** An independent check restored two simulated scenarios that Raft had passed, and that [the port](../ported-tests.md) had dropped. A group saves for 40 s without the coordinators.
-Then two members are cut off and the third is emptied, all other clocks step back by 15 or 30 s, and the mergers restart. Seconds that the cut-off members have sealed are sealed again. It was not tried on real processes.
+Then two members are cut off and the third is emptied, all other clocks step back by 15 or 30 s, and the mergers restart. Seconds that the cut-off members had sealed were sealed again. It was not tried on real processes.
 
-**Cause.** Only a merger's seal [shows how far such a group got](a-new-log-began-by-clocks-that-were-behind.md), and mergers keep nothing on disk. If they go on running, the scenario passes.
-Under Raft other stations were witnesses too, and seconds that two logs had used were made void afterwards.
+**Cause.** Only a merger's memory [showed how far such a group got](a-new-log-began-by-clocks-that-were-behind.md).
 
-**Fix.** None was tried. A station that kept running has seen its clock step back, and could say so. Once all have restarted, only masking the seconds when the members are heard again would help.
+**Fix.** Three kinds of disk now show a time that the clocks have reached. If that is ahead of them, and the evidence is not whole, the next epoch opens after it.
 
-**Test.** `TestNoAnswerIsWrongWhenOnlyOtherStationsShowThatClocksAreBehind` and `TestNoAnswerIsWrongOnceALogThatClocksEndedTooEarlyIsHeard` in internal/lab/sim are expected to fail.
+- Each station reports the newest note in its logs. Groups write notes just when they go on without the coordinators. The median counts, since fewer stations may be stolen.
+- The store's last ceilings do, for a group that alone was cut off from the coordinators.
+- Mergers keep their stamps in their folders.
+
+Marks were not used in place of notes: a close copies a thief's mark to honest stations.
+
+**Cost.** About 10 bytes in a station's heartbeat, once it has written a note. Such a group waits until the clocks have caught up, as the others do.
+
+**Test.** `TestNoAnswerIsWrongWhenOnlyOtherStationsShowThatClocksAreBehind`, `TestNoAnswerIsWrongOnceALogThatClocksEndedTooEarlyIsHeard` and `TestNoAnswerIsWrongWhenOnlyDisksShowThatClocksAreBehind` in internal/lab/sim.

@@ -42,8 +42,21 @@ That delays no answer, since nobody could give one meanwhile; resends of those s
 
 What is left is a merger that stays silent for `--replace-after`, while another that has restarted or is new vouches for the copies. Until it speaks, that is the power cut beside a dead merger, which must be closed.
 Afterwards only taking back a close would help, which the protocol's fourth rule forbids. `gridline mask` does it by hand. `TestAMergerThatWasGivenUpShowsOldCopiesAfterAnotherHasVouchedForThem` is expected to fail.
-Not tried: to keep the stamps on the mergers' disks, so that one which restarts still knows.
 
-**Wider than that.** An independent check restored seven scenarios that Raft had passed. All are expected to fail, in internal/lab/sim/unmarked_test.go.
+**Wider than that.** An independent check restored seven scenarios that Raft had passed. They are in internal/lab/sim/unmarked_test.go, and all failed.
 In two the mergers restart before a coordinator has heard them, in one they are forgotten, and in one the copies lack no seal. The other three had been ported only with marked copies.
 Where no surviving node has a trace of the loss, that is [the limit of snapshots](snapshot-looks-like-a-power-cut.md).
+
+**Mended for mergers that restart.** A merger now keeps its stamps in `seen-stamps`, and speculative frames carry one too. Four of the seven pass, and so does `TestARestartedMergerShowsOldCopiesWhileTheOtherIsGivenUp`.
+Three of those four needed the simulated mergers to have folders, as real ones do. The cost is a synced file of 28 bytes for each running epoch, written a few times a second, for which nothing waits. A power cut loses the last 100 ms of it.
+
+**What is left** has four tests that are expected to fail. In each, the nodes that decide have the same bytes and hear the same as in a run with true disks, which must be settled when its members return.
+
+| the test | its twin with true disks | tried |
+|---|---|---|
+| `TestMergersThatWereForgottenBeyondACutStillShowOldCopies`, `TestAMergerThatWasGivenUpShowsOldCopiesAfterAnotherHasVouchedForThem` | A power cut in which those mergers die for good, and new or emptied ones take over. | Only a merger that has a stamp of the epoch may vouch. Both pass, but `TestAPowerCutIsSettledBesideNewMergers` then loses saved readings. |
+| `TestNoAnswerIsWrongWhenTwoMembersReturnOnUnmarkedCopiesAfterATakeover` | The pair loses power at the moment of the copy. In the test it is cut off from everybody from then on, so nobody ever knew better. | No close from a pair's disks after a takeover. It passes, but `TestSecondsInDoubtAreSettledWhenAMemberReturns` and two more fail. |
+| `TestNoAnswerIsWrongFromUnmarkedCopiesThatLackNoRecordedSeal` | The power fails everywhere 620 ms earlier, at the moment of the copy. | The stamps on disk. They show the loss only for groups that sent a frame in that time. Otherwise no disk that is left has changed. |
+
+In the first row a merger does know better, but speaks after the close. Only taking that back would help, as `gridline mask` does by hand. Stamps at the gateways too would pass those two tests, and fail them again once the gateways restart.
+In the last, a trace of every saved reading would need a third disk's sync before each acknowledgement, and a wait for that disk after each power cut.

@@ -116,7 +116,8 @@ func TestMergersThatWereForgottenBeyondACutStillShowOldCopies(t *testing.T) {
 
 // The disks are true here. Until a merger beyond the cut speaks, the nodes of the last test know no more than these.
 func TestAPowerCutIsSettledBesideNewMergers(t *testing.T) {
-	checkCounts(t, 4, withFolders(func(c *cluster) {
+	t.Parallel()
+	checkSeeds(t, 4, withFolders(func(c *cluster) {
 		c.changeCity(keepAnHour)
 		c.settle()
 		r, mergers := c.awaitSaving(10*s), c.all(view.Merger)
@@ -130,7 +131,7 @@ func TestAPowerCutIsSettledBesideNewMergers(t *testing.T) {
 			c.Run(5 * s)
 		}
 		c.demandCounted(r)
-	}))
+	}), nil)
 }
 
 func TestLostSecondsThatWereNotYetSealedAreIncompleteWithoutAMarkToo(t *testing.T) {
