@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 
 	"github.com/gridline/gridline/internal/demo"
@@ -14,6 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway/signin"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/process"
 	"github.com/gridline/gridline/internal/streets"
 	"github.com/gridline/gridline/web"
@@ -67,7 +69,11 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history, Streets: roads})
+	unsaved, err := disk.OS(filepath.Join(c.Dir, "unsaved-alerts"))
+	if err != nil {
+		p.Log.Warn("cannot note the alerts that are posted without the coordinators", "error", err)
+	}
+	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history, Streets: roads, Unsaved: unsaved})
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gateway.GCPercent)
 	}

@@ -229,6 +229,9 @@ func (g *Gateway) SetClusterTime(now node.Now, millis int64) { g.clock.Hint(now,
 // Millis is a time that the cluster's clock has passed.
 func (g *Gateway) Millis(now node.Now) int64 { return g.clock.Millis(now) }
 
+// FurthestMillis is Millis, but answers that have lain in a socket do not move it back.
+func (g *Gateway) FurthestMillis(now node.Now) int64 { return g.clock.Furthest(now) }
+
 // View returns the gateway's view.
 func (g *Gateway) View() *view.View { return g.view }
 

@@ -8,6 +8,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A deleted rule's alert was never resolved](a-deleted-rules-alert-was-never-resolved.md)
 - [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **A limit.**
 - [A change without a revision that lay at a gateway for under a second could undo a later one](a-short-pause-lets-a-late-request-through.md)
+- [A webhook that is down for long misses whole episodes](a-full-queue-drops-alerts.md) **Open.**
 - [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md)
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)
@@ -258,7 +259,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [After a gateway was cut off, a webhook's last post is a false "firing"](a-resolved-alert-is-posted-as-firing-again.md)
 - [A returning gateway posts "resolved" to Alertmanager during a second jam](a-returning-gateway-resolves-a-second-jam.md)
 - [A gateway that had been unplugged posted a false alarm on its return](an-unplugged-gateway-posted-a-false-alarm.md)
-- [A gateway that was paused resolves a later jam at Alertmanager](a-paused-gateway-replays-a-resolution.md) **Open.**
+- [A gateway that was paused resolved a later jam at Alertmanager](a-paused-gateway-replays-a-resolution.md)
 - [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md)
 - [Queries that were restored ahead of a move had an empty history until it](an-early-restore-emptied-the-overlap.md)
 - [Parts of an overlap of two clusters pass for empty](an-overlap-can-pass-for-empty.md) **Open.**

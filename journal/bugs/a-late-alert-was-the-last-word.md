@@ -10,6 +10,6 @@ Fixed. Wrong answer.
 
 **Fix.** After it has posted an alert, a gateway brings its receipts up to date. If it cannot, or they show another's post, it posts the resolution too. With a selector it does not wait for its turn to do so: a first fix did, and two of five runs lost the resolution to a restart within those 15 s.
 
-**Cost.** One more call to the leader after each alert or batch. The resolution can be a repeat. It is lost if [the gateway dies first](an-unsaved-alert-dies-with-its-gateway.md).
+**Cost.** One more call to the leader after each alert or batch. The resolution can be a repeat. It is lost if [the gateway's folder is lost first](an-unsaved-alert-dies-with-its-gateway.md).
 
 **Test.** `TestAnAlertThatIsPostedWithoutTheNewestReceiptsIsResolvedByTheSameGateway` and `TestAResolutionThatIsOwedDespiteItsReceiptDoesNotWaitForTheTurn` in internal/gateway/alert.

@@ -1,13 +1,18 @@
-# A gateway that was paused resolves a later jam at Alertmanager
+# A gateway that was paused resolved a later jam at Alertmanager
 
-**Open.** Wrong answer.
+Fixed.
 
 **Found by** the author of [the same fix for a gateway that was cut off](a-returning-gateway-resolves-a-second-jam.md).
 
-**How it shows.** One of two gateways is paused for 13 s, in which a jam ends and another begins. It then posts the first one's resolution, and up to a second later the second one's alert. `plain` and `slack` webhooks get neither.
+**How it showed.** One of two gateways is paused for 13 s, in which a jam ends and another begins. It then posts the first one's resolution, and up to a second later the second one's alert. `plain` and `slack` webhooks get neither.
 
 **Cause.** Every gateway posts to Alertmanager what it evaluates, however late, and Alertmanager goes by labels. Under random faults it also showed after cuts, and lasted up to 12 s when the webhook failed between the two posts.
 
-**Options.** No fix has been tried. Late news could be withdrawn while another gateway is in touch, but gateways that stall together would each leave it to the other. Or a late resolution could wait until the gateway has caught up, and be dropped if the query then fires.
+**Fix.** A resolution that is over 2 s late waits until the gateway has evaluated the windows up to the present. It is dropped if the same alert has fired again, since the receiver would merge the two anyway.
 
-**Test.** `TestAGatewayThatCatchesUpResolvesNothingAtAlertmanagerDuringASecondJam` in internal/gateway/httpapi, which is expected to fail.
+**Rejected.** Withdrawing late news while another gateway is in touch: gateways that stall together would each leave it to the other.
+
+**Cost.** A late resolution is up to a second later still, or 20 s if the query's answers stay late. If no gateway got through between two jams, Alertmanager shows them as one.
+A post that is held up after it has left can still come late, as any sender's can. The same gateway's next post mends that.
+
+**Test.** `TestAGatewayThatCatchesUpResolvesNothingAtAlertmanagerDuringASecondJam` and `TestALateResolutionWaitsForThePresentAndGoesOnlyIfNoJamHasFollowed`.

@@ -56,7 +56,7 @@ type queued struct {
 // NewBatcher returns a batcher for a rule's webhook. It delivers while Run runs.
 func NewBatcher(r *Rule, allowed Allowlist, logbook Logbook, backlog *Backlog) *Batcher {
 	b := &Batcher{rule: r, backlog: backlog, delivered: [2]map[uint64]bool{{}}}
-	b.webhook, b.exposed = webhook{r.Webhook, FormatOf(r.Rule), allowed}, map[uint64]bool{}
+	b.webhook, b.exposed, b.notes = webhook{r.Webhook, FormatOf(r.Rule), allowed}, map[uint64]bool{}, map[uint64]Note{}
 	b.tickets = func(yield func(*ticket) bool) {
 		for i := 0; i < len(b.waiting) && yield(&b.waiting[i].ticket); i++ {
 		}
@@ -185,6 +185,8 @@ func (b *Batcher) Run(ctx context.Context) {
 func (b *Batcher) deliver(ctx context.Context) (full bool, _ error) {
 	b.readLogbook()
 	batch := b.nextBatch()
+	held := b.holdBackLate(ticketsOf(batch))
+	batch = slices.DeleteFunc(batch, func(e *queued) bool { return held[&e.ticket] })
 	if len(batch) > 0 && b.logbook != nil && !b.logbook.Turn(ctx, min(time.Since(batch[0].at), time.Since(b.busyAt)) > takeOverAfter) {
 		batch = b.outOfTurn(batch)
 	}
@@ -193,11 +195,7 @@ func (b *Batcher) deliver(ctx context.Context) (full bool, _ error) {
 	}
 	notifications := b.compose(batch)
 	full, batch = len(notifications) < len(batch) || len(batch) == maxBatch, batch[:len(notifications)]
-	tickets := make([]*ticket, len(batch))
-	for i, e := range batch {
-		tickets[i] = &e.ticket
-	}
-	if err := b.carry(ctx, tickets, notifications, func() bool { return b.overtaken(batch) }); err != nil {
+	if err := b.carry(ctx, ticketsOf(batch), notifications, func() bool { return b.overtaken(batch) }); err != nil {
 		return false, err
 	}
 	keys := make([]uint64, len(batch))
@@ -212,6 +210,14 @@ func (b *Batcher) deliver(ctx context.Context) (full bool, _ error) {
 		b.logbook.Confirm(ctx, keys)
 	}
 	return full, nil
+}
+
+func ticketsOf(batch []*queued) []*ticket {
+	tickets := make([]*ticket, len(batch))
+	for i, e := range batch {
+		tickets[i] = &e.ticket
+	}
+	return tickets
 }
 
 // outOfTurn keeps the resolutions that no other gateway will post for this one.

@@ -35,6 +35,9 @@ type ticket struct {
 	ofSpeed    bool
 	at         time.Time // when it was queued
 	blindSince time.Time // unless it is zero, it is an alarm for the answers that this gateway has lacked since it was cut off then
+	endedMS    int64     // of the episode that it resolves
+	lateAtMS   int64     // when it was first found to be late
+	waits      int32     // for how many tries it has been
 	done       bool      // it has been delivered or withdrawn
 }
 
@@ -49,6 +52,9 @@ type courier struct {
 	webhook
 	// Keeper must be set before anything is sent. Without one, the gateway always posts on its own word.
 	Keeper Keeper
+	// These may be set likewise.
+	Pace     Pace
+	Notebook Notebook
 
 	savedAt [Shards]time.Time // what was queued before has been saved
 
@@ -58,10 +64,15 @@ type courier struct {
 	// The unresolved episodes whose alerts went out after a cut, without the coordinators, or beside another gateway's post.
 	// With true, that may have come after another's resolution, so this gateway must post its own.
 	exposed map[uint64]bool
+	// The unresolved episodes whose alerts may have gone out unsaved, or must be resolved by this gateway (unsaved.go).
+	notes        map[uint64]Note
+	notesVersion int
 }
 
 // errPutOff says that no post was made, and that the queue is to be looked at again shortly.
 var errPutOff = errors.New("the post was put off")
+
+var errUnsaved = errors.New("the alert could not be saved in time")
 
 func (c *courier) goesByLabels() bool { return c.format == api.AlertmanagerFormat }
 
@@ -71,7 +82,7 @@ func (c *courier) issue(query string, episodeKey uint64, resolves bool, of *tran
 	if of == nil || c.Keeper == nil {
 		return t
 	}
-	t.Alarm, t.ofSpeed = Alarm{query, of.episode.SinceMS}, of.alert == SpeedAlert
+	t.Alarm, t.ofSpeed, t.endedMS = Alarm{query, of.episode.SinceMS}, of.alert == SpeedAlert, of.endMS
 	if !t.ofSpeed && !resolves && of.state.unanswered && of.episode == of.state.Data {
 		if from, until := c.Keeper.LastCut(); t.at.Before(until) {
 			t.blindSince = from
@@ -120,6 +131,7 @@ func (c *courier) Withdraw(coveredSince time.Time) (alarms []Alarm) {
 		case coveredSince.Before(c.doubtedSince(t, cut)):
 			if t.done = true; !t.ofSpeed {
 				isFalse[t.episodeKey], alarms = true, append(alarms, t.Alarm)
+				c.forgetNote(t.episodeKey)
 			}
 		}
 	}
@@ -133,6 +145,7 @@ func (c *courier) mustResolve(t *ticket) bool { return t.resolves && c.exposed[t
 func (c *courier) finish(t *ticket) {
 	if t.done = true; t.resolves {
 		delete(c.exposed, t.episodeKey)
+		c.forgetNote(t.episodeKey)
 	}
 }
 
@@ -148,6 +161,9 @@ func (c *courier) carry(ctx context.Context, tickets []*ticket, notifications []
 	if errors.Is(unanswered, errPutOff) || overtaken() || c.anyDone(tickets) {
 		return errPutOff
 	}
+	if unanswered != nil {
+		c.note(tickets, notifications)
+	}
 	var connected func() bool
 	// The webhook may be out of reach for as long as the coordinators are. So they are asked again once it has been reached.
 	if _, until := c.Keeper.LastCut(); tickets[0].at.Before(until) {
@@ -161,6 +177,7 @@ func (c *courier) carry(ctx context.Context, tickets []*ticket, notifications []
 	mayBeLast := err == nil && !c.goesByLabels() && slices.ContainsFunc(tickets, func(t *ticket) bool { return !t.resolves })
 	if mayBeLast && (unanswered != nil || c.Keeper.CatchUp(ctx) != nil || overtaken()) {
 		c.expose(tickets, true)
+		c.note(tickets, notifications)
 	}
 	return err
 }
@@ -188,7 +205,8 @@ func (c *courier) expose(tickets []*ticket, mustResolve bool) bool {
 	return true
 }
 
-// save returns errPutOff if some alerts are to wait for their record. None waits for longer than takeOverAfter, or for absent coordinators.
+// save returns errPutOff if some alerts are to wait for their record. None waits for longer than takeOverAfter, or for absent coordinators:
+// any other error says that some go unsaved.
 // A receiver that goes by labels needs no record, since it ends an alert that nobody repeats.
 func (c *courier) save(ctx context.Context, tickets []*ticket) (putOff error) {
 	var tried [Shards]bool
@@ -205,6 +223,8 @@ func (c *courier) save(ctx context.Context, tickets []*ticket) (putOff error) {
 			c.savedAt[shard] = began
 		case began.Sub(t.at) < takeOverAfter:
 			putOff = errPutOff
+		case putOff == nil:
+			putOff = errUnsaved
 		}
 	}
 	return putOff

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 )
 
@@ -64,6 +65,21 @@ func TestARuleForOneQueryKeepsWhatItOwesThroughALongOutage(t *testing.T) {
 	owed := rule.Owed(Saved{state, c.Debt()})
 	if len(c.waiting) > maxWaiting || owed[0].ID != told[0].ID || owed[1].ID != told[1].ID || owed[len(owed)-1].ID != rule.Firing(state)[0].ID {
 		t.Errorf("%d wait, and after %+v it owes %+v", len(c.waiting), told, owed)
+	}
+}
+
+func TestEveryEpisodeWaitsForAWebhookThatIsDown(t *testing.T) {
+	known.Bug(t, "a-full-queue-drops-alerts")
+	const episodes = 10_000
+	rule := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: "http://ops/"}}
+	c, state := NewNotifier(rule.Rule, nil, nil), rule.Start()
+	for i, kind := range strings.Repeat("BC", episodes) {
+		next := rule.step(state, window(kind, i+1))
+		c.Send(rule.Changes(state, next))
+		state = next
+	}
+	if owed := len(c.Debt().Ended); owed != episodes {
+		t.Errorf("%d of %d episodes will be delivered", owed, episodes)
 	}
 }
 

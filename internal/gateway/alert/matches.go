@@ -26,7 +26,8 @@ type Matches struct {
 	rule      *Rule
 	shards    [Shards]shard
 	throughMS int64
-	counts    map[string]int // by the name of the state
+	counts    map[string]int    // by the name of the state
+	inherited map[string][]Note // by query
 }
 
 type shard struct {
@@ -58,7 +59,7 @@ type Event struct {
 // NewMatches goes on from the records of the shards, of which any may be nil. It also returns the events that had not been delivered.
 // The records lack the queries' names and labels, so it looks those up.
 func NewMatches(r *Rule, records [Shards][]byte, lookUp func(id string) (name string, _ labels.Set)) (m *Matches, unsent []Event) {
-	m = &Matches{rule: r, counts: map[string]int{}}
+	m = &Matches{rule: r, counts: map[string]int{}, inherited: map[string][]Note{}}
 	for i, record := range records {
 		progress, states := decodeShard(record, true)
 		progress.ThroughMS = max(progress.ThroughMS, r.CreatedMS)
@@ -95,25 +96,41 @@ func (x *match) events(events []Event, id string, changes []transition) []Event 
 	return events
 }
 
-// Step evaluates an answer, and appends what that raises and resolves to events.
-func (m *Matches) Step(events []Event, q *gateway.Query, a *api.Answer, flow answer.Flow) []Event {
-	s := m.shardOf(q.ID)
-	x := s.matches[q.ID]
+// matchOf adds the match if it is new.
+func (m *Matches) matchOf(id string) *match {
+	s := m.shardOf(id)
+	x := s.matches[id]
 	if x == nil {
 		x = &match{State: State{EndMS: s.ThroughMS}}
-		s.matches[q.ID] = x
+		s.matches[id] = x
 		m.count(x, 1)
 	}
-	from, to, had := x.State, m.rule.Judge(x.State, q, a, flow), len(events)
+	return x
+}
+
+// DueMS is as in Pace.
+func (m *Matches) DueMS(id string) (int64, bool) {
+	if x := m.shardOf(id).matches[id]; x != nil {
+		return x.DueMS, true
+	}
+	return 0, false
+}
+
+// Step evaluates an answer, and appends what that raises and resolves to events.
+func (m *Matches) Step(events []Event, q *gateway.Query, a *api.Answer, flow answer.Flow) []Event {
+	s, x := m.shardOf(q.ID), m.matchOf(q.ID)
+	from, to := x.State, m.rule.Judge(x.State, q, a, flow)
 	was, _ := from.Name()
 	if is, _ := to.Name(); is != was {
 		m.counts[was]--
 		m.counts[is]++
 	}
-	if x.State, x.name = to, q.Name; !from.hasEpisode() && !to.hasEpisode() {
+	x.State, x.name = to, q.Name
+	if events = m.settleNotes(events, q.ID, x, a); !from.hasEpisode() && !to.hasEpisode() {
 		return events
 	}
 	x.stirredMS, s.StirredMS = to.EndMS, max(s.StirredMS, to.EndMS)
+	had := len(events)
 	if events = x.events(events, q.ID, transitions(from, to)); len(events) > had {
 		s.ChangedMS = max(s.ChangedMS, to.EndMS)
 	}
@@ -130,7 +147,7 @@ func (m *Matches) Drop(events []Event, id string, nowMS int64) []Event {
 	}
 	m.count(x, -1)
 	delete(s.matches, id)
-	return events
+	return m.settleNotes(events, id, x, nil)
 }
 
 // Forget takes back a false alarm.

@@ -46,7 +46,7 @@ type Notifier struct {
 // NewNotifier returns a notifier for a rule's webhook. It delivers while Run runs.
 func NewNotifier(r api.Rule, allowed Allowlist, receipts Receipts) *Notifier {
 	c := &Notifier{wake: make(chan struct{}, 1)}
-	c.webhook, c.exposed = webhook{r.Webhook, FormatOf(r), allowed}, map[uint64]bool{}
+	c.webhook, c.exposed, c.notes = webhook{r.Webhook, FormatOf(r), allowed}, map[uint64]bool{}, map[uint64]Note{}
 	c.tickets = func(yield func(*ticket) bool) {
 		for i := 0; i < len(c.waiting) && yield(&c.waiting[i].ticket); i++ {
 		}
@@ -136,6 +136,12 @@ func (c *Notifier) Run(ctx context.Context) {
 // deliver posts what waits, one notification at a time: a receiver need not keep the order within a list.
 func (c *Notifier) deliver(ctx context.Context) error {
 	for n := c.next(); n != nil; n = c.next() {
+		if tickets := []*ticket{&n.ticket}; c.holdBackLate(tickets)[&n.ticket] {
+			if c.anyDone(tickets) {
+				continue
+			}
+			return errPutOff
+		}
 		err := c.postOnce(ctx, n)
 		if errors.Is(err, errPutOff) {
 			return err

@@ -21,6 +21,7 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -48,6 +49,8 @@ type alertHandlers struct {
 	backlog  alert.Backlog
 	relieved atomic.Bool // see watchRelief
 	cuts     *cuts
+	folder   disk.Folder         // for the rules' notebooks, or nil
+	pages    map[string]notePage // that an earlier process has left, until the first view
 }
 
 func (h *alertHandlers) register(rs *routes) {

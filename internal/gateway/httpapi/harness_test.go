@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -40,6 +41,7 @@ type harness struct {
 	root     access.Digest // for the gateways that start from now on; empty for open ones
 	leader   *httptest.Server
 	files    memfiles.Store
+	disk     *memdisk.Disk // has a folder for each gateway's name
 
 	mu       sync.Mutex
 	view     view.View
@@ -75,7 +77,7 @@ func (h *host) Do(f func(node.Now)) {
 }
 
 func newHarness(t testing.TB, gateways int, webhooks ...string) *harness {
-	r := &harness{t: t}
+	r := &harness{t: t, disk: memdisk.New(1)}
 	r.webhooks, _ = alert.Allow(webhooks)
 	r.leader = httptest.NewServer(http.HandlerFunc(r.serveLeader))
 	t.Cleanup(r.leader.Close)
@@ -97,7 +99,9 @@ func (r *harness) startAs(name string) *host {
 	h := &host{updates: make(chan *view.Update, 1000)}
 	var ctx context.Context
 	ctx, h.stop = context.WithCancel(r.t.Context())
-	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files})
+	unsaved, err := r.disk.Sub(name)
+	r.must(err)
+	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files, Unsaved: unsaved})
 	mux := access.NewRouter(access.NewKeyring(r.root))
 	h.Mount(mux)
 	h.web = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {

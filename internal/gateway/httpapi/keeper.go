@@ -125,7 +125,7 @@ func (s *selectorMonitor) Save(ctx context.Context, shard int) (bool, error) {
 // keepSaved saves the state when it changes. It has its own goroutine, because evaluation must not wait for a coordinator.
 func (m *monitor) keepSaved(ctx context.Context) {
 	for m.sleep(ctx, checkEvery) {
-		if m.Review(ctx) == nil { // or others would adopt a false alarm
+		if m.notebook.tidy(); m.Review(ctx) == nil { // or others would adopt a false alarm
 			_, _ = m.save(ctx, false) // if it fails, another gateway was first, or the next iteration tries again
 		}
 	}
@@ -133,7 +133,7 @@ func (m *monitor) keepSaved(ctx context.Context) {
 
 func (s *selectorMonitor) keepSaved(ctx context.Context) {
 	for next := 0; s.sleep(ctx, checkEvery); {
-		if s.Review(ctx) != nil {
+		if s.notebook.tidy(); s.Review(ctx) != nil {
 			continue
 		}
 		for n := 0; n < alert.Shards && s.mayWrite(); n, next = n+1, (next+1)%alert.Shards {

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -61,14 +62,16 @@ func (r *outageTest) serveHook(w http.ResponseWriter, request *http.Request) {
 }
 
 // replaceGateway stops the gateway, and starts one with its name that is given none of its answers.
-func (r *outageTest) replaceGateway() {
+func (r *outageTest) replaceGateway() { r.startAs(r.stopGateway()) }
+
+func (r *outageTest) stopGateway() (name string) {
 	r.mu.Lock()
 	old := r.gateways[0]
 	r.gateways, r.batches = nil, nil
 	r.mu.Unlock()
 	old.stop()
 	r.send()
-	r.startAs(old.alerts.name)
+	return old.alerts.name
 }
 
 func TestAnAlertIsSavedBeforeItIsPosted(t *testing.T) {
@@ -86,14 +89,55 @@ func TestAnAlertIsSavedBeforeItIsPosted(t *testing.T) {
 	})
 }
 
+// postUnsaved has the gateway post an alert without a leader, and stop. It returns the gateway's name.
+func (r *outageTest) postUnsaved(seen map[string]bool) (fired alert.Notification, gateway string) {
+	r.leaderAway.Store(true)
+	r.send(r.ok("q", 1, 300))
+	return r.next(seen, "q firing"), r.stopGateway()
+}
+
+func (r *outageTest) awaitNoNotes(gateway string) {
+	folder, err := r.disk.Sub(gateway)
+	r.must(err)
+	await(func() bool { names, _ := folder.List(); return len(names) == 0 })
+}
+
 func TestAnAlertThatWasPostedWithoutALeaderOutlastsItsGateway(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		seen := map[string]bool{}
+		fired, gateway := r.postUnsaved(seen)
+		r.startAs(gateway)
+		r.leaderAway.Store(false)
+		r.send(r.ok("q", 1, 1900), r.ok("q", 2, 1900), r.ok("q", 3, 300))
+		if n := r.next(seen, "q resolved"); n.ID != fired.ID || n.Labels["road"] != "primary" {
+			t.Errorf("got %+v and then %+v", fired, n)
+		}
+		r.awaitNoNotes(gateway)
+	})
+}
+
+func TestAnAlertThatWasPostedWithoutALeaderIsResolvedIfItsRuleWentMeanwhile(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		seen := map[string]bool{}
+		fired, gateway := r.postUnsaved(seen)
+		r.mu.Lock()
+		r.swap(&control.RecordWrite{Key: ruleRecord + "jam"}) // and other gateways have removed all its records
+		r.mu.Unlock()
+		r.leaderAway.Store(false)
+		r.startAs(gateway)
+		if n := r.next(seen, "q resolved"); n.ID != fired.ID || n.Annotations["reason"] == "" {
+			t.Errorf("got %+v and then %+v", fired, n)
+		}
+		r.awaitNoNotes(gateway)
+	})
+}
+
+func TestAnAlertThatWasPostedWithoutALeaderOutlastsItsGatewaysDisk(t *testing.T) {
 	known.Bug(t, "an-unsaved-alert-dies-with-its-gateway")
 	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
 		seen := map[string]bool{}
-		r.leaderAway.Store(true)
-		r.send(r.ok("q", 1, 300))
-		r.next(seen, "q firing")
-		r.replaceGateway()
+		r.postUnsaved(seen)
+		r.start()
 		r.leaderAway.Store(false)
 		r.send(r.ok("q", 1, 1900), r.ok("q", 2, 1900), r.ok("q", 3, 300))
 		r.next(seen, "q resolved")

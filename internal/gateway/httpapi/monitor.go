@@ -37,6 +37,7 @@ type monitor struct {
 	memory   int // the bytes that the rule takes
 	notifier *alert.Notifier
 	receipts receipts
+	notebook *notebook
 	deleted  chan struct{}
 	finished chan struct{}    // closed once it has sent its last notification
 	earlier  []chan struct{}  // the same of the rules that had its id and webhook
@@ -47,8 +48,9 @@ type monitor struct {
 	evicted   atomic.Bool // it is to give up on what it owes
 	saving    sync.Mutex  // held while a state is written
 
-	mu    sync.Mutex
-	state alert.State
+	mu        sync.Mutex
+	state     alert.State
+	inherited []alert.Note // from an earlier process, and not yet over
 }
 
 // updateMonitors starts and stops monitors to match the rules in the view. The node's lock must be held.
@@ -95,7 +97,15 @@ func (h *alertHandlers) newMonitor(record, state []byte) *monitor {
 		return nil
 	}
 	m.notifier = alert.NewNotifier(m.rule.Rule, h.webhooks, m.receipts)
-	m.notifier.Keeper, m.memory = m, memoryOfRule(&m.rule.Rule)
+	m.notebook = &notebook{folder: h.folder, rule: record, log: h.log, source: m.notifier}
+	m.notifier.Keeper, m.notifier.Pace, m.notifier.Notebook, m.memory = m, m, m.notebook, memoryOfRule(&m.rule.Rule)
+	m.inherited = h.pages[notePageName(record)].Notes
+	delete(h.pages, notePageName(record))
+	if m.many != nil {
+		m.many.batcher.Notebook, m.notebook.source = m.notebook, m.many.batcher
+	} else {
+		m.notifier.Inherit(&m.rule, m.inherited)
+	}
 	saved := m.saved(state)
 	if q := h.backend.standingQuery(m.rule.Query); q != nil {
 		saved.Labels = q.Labels
@@ -111,7 +121,9 @@ func (h *alertHandlers) start(m *monitor) {
 		run = m.many.run
 	}
 	go func() {
-		run(h.ctx)
+		if run(h.ctx); h.ctx.Err() == nil {
+			m.notebook.discard()
+		}
 		close(m.finished)
 		h.backend.host.Do(func(node.Now) { delete(h.retiring, m) })
 	}()
@@ -250,7 +262,18 @@ func (m *monitor) follow(ctx context.Context, sub gateway.Subscription, evaluate
 }
 
 func (m *monitor) evaluate(e *gateway.Event) {
-	m.move(func(s alert.State) alert.State { return m.rule.Judge(s, e.Query, new(answerOf(e)), e.Answer.Flow) })
+	a := new(answerOf(e))
+	m.move(func(s alert.State) alert.State { return m.rule.Judge(s, e.Query, a, e.Answer.Flow) })
+	m.settleNotes(a)
+}
+
+// settleNotes resolves the inherited alerts that the newest answer ends, or without one all.
+func (m *monitor) settleNotes(a *api.Answer) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var resolutions []alert.Notification
+	m.inherited, resolutions = m.rule.SettleNotes(m.inherited, m.state, a)
+	m.notifier.Send(resolutions)
 }
 
 // checkQueryExists counts the time for which a rule's query does not exist as a gap.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -82,7 +81,6 @@ func TestAGatewayLearnsOfAJamsEndWhileItIsStillCutOff(t *testing.T) {
 }
 
 func TestAGatewayThatCatchesUpResolvesNothingAtAlertmanagerDuringASecondJam(t *testing.T) {
-	known.Bug(t, "a-paused-gateway-replays-a-resolution")
 	r := newJamTest(t, 2)
 	r.add("q")
 	jam, err := r.client(0).Alert(t.Context(), "jam")

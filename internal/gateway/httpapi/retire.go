@@ -88,6 +88,7 @@ func (h *alertHandlers) evictRetired(which func(*monitor) bool) {
 // resolveAll ends a deleted rule's alerts, and those that only other gateways have seen.
 func (m *monitor) resolveAll() {
 	labels := m.current().Labels
+	m.settleNotes(nil)
 	m.move(alert.State.Retired)
 	var r control.Retirement
 	if json.Unmarshal(m.backend.records(retiredKey(&m.rule))[0], &r) == nil {

@@ -36,7 +36,7 @@ func newSelectorMonitor(m *monitor, allowed alert.Allowlist, backlog *alert.Back
 	s = &selectorMonitor{monitor: m, logbook: newLogbook(m.receipts), loaded: make(chan struct{}), backlog: backlog}
 	s.keys = numbered(fmt.Sprint(stateRecord, m.rule.CreatedMS, "-", m.rule.ID), alert.Shards)
 	s.batcher = alert.NewBatcher(&m.rule, allowed, s.logbook, backlog)
-	s.batcher.Keeper = s
+	s.batcher.Keeper, s.batcher.Pace = s, s
 	s.selector, err = labels.ParseSavedSelector(m.rule.Selector)
 	return s, err
 }
@@ -46,6 +46,7 @@ func (s *selectorMonitor) run(life context.Context) {
 	defer stop()
 	var unsent []alert.Event
 	s.matches, unsent = s.load()
+	s.batcher.Inherit(s.matches, s.inherited)
 	close(s.loaded)
 	s.batcher.Send(unsent)
 	defer s.batcher.Close()

@@ -21,6 +21,7 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/streets"
 )
@@ -39,6 +40,7 @@ type Options struct {
 	Webhooks alert.Allowlist
 	History  store.Store
 	Streets  *streets.Map // may be nil
+	Unsaved  disk.Folder  // for the alerts that are posted without the coordinators; may be nil
 }
 
 // A Server is a gateway together with its API. It is a node.Role.
@@ -62,6 +64,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		tokens:  &tokenHandlers{backend: b},
 	}
 	s.alerts.backlog.Memory, s.alerts.cuts = &b.Memory, newCuts(b, o.Name)
+	s.alerts.folder, s.alerts.pages = o.Unsaved, readNotePages(o.Unsaved, o.Log)
 	history := newHistoryHandlers(ctx, b, o)
 	questions := newQuestionHandlers(b, history, &s.routes.memory)
 	for _, handlers := range []interface{ register(*routes) }{
@@ -105,4 +108,5 @@ func (s *Server) Mount(mux *access.Router) {
 func (s *Server) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	s.backend.ApplyView(now, v, u)
 	s.alerts.updateMonitors(v, u)
+	s.alerts.resumeNoted()
 }

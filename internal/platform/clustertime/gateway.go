@@ -11,6 +11,9 @@ import (
 // stalledAfter is how long a gateway must have seen no new seal before it trusts a window's end without its wall clock.
 const stalledAfter = 3 * time.Second
 
+// An offset that is within so many milliseconds of the peak takes its place, so that the peak is fresh when a pause begins.
+const peakSlack = 500
+
 // Gateway is a gateway's estimate: the latest time that is sure to have passed.
 //
 // The machine's wall clock never moves it forward, because a clock that is an hour ahead would cause an hour
@@ -23,6 +26,9 @@ type Gateway struct {
 	newest   reading.Second
 	sealedAt time.Duration
 	pace     pace
+
+	peak      int64 // the greatest offset that the estimate has lately been moved back from
+	peakUntil time.Duration
 }
 
 // Known reports whether there is an estimate yet.
@@ -37,6 +43,14 @@ func (c *Gateway) Millis(now node.Now) int64 {
 		return 0
 	}
 	return c.offset + now.Mono.Milliseconds()
+}
+
+// Furthest is like Millis, but for a while ignores that late seals have moved the estimate back, as they do after a pause.
+func (c *Gateway) Furthest(now node.Now) int64 {
+	if now.Mono < c.peakUntil {
+		return max(c.peak, c.offset) + now.Mono.Milliseconds()
+	}
+	return c.Millis(now)
 }
 
 // Sealed records the newest second that a merger has seen sealed.
@@ -74,6 +88,9 @@ func (c *Gateway) Hint(now node.Now, millis int64) {
 }
 
 func (c *Gateway) set(now node.Now, millis int64) {
+	if c.known && (c.offset >= c.peak-peakSlack || now.Mono >= c.peakUntil) {
+		c.peak, c.peakUntil = c.offset, now.Mono+offsetPeriod
+	}
 	c.known = true
 	c.offset = millis - now.Mono.Milliseconds()
 }

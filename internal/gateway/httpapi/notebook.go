@@ -1,0 +1,126 @@
+package httpapi
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/platform/disk"
+)
+
+// A notePage is the file of one rule's alerts that were posted unsaved. It has the rule, which may be gone when it is read.
+type notePage struct {
+	Rule  json.RawMessage `json:"rule"`
+	Notes []alert.Note    `json:"notes"`
+}
+
+func notePageName(rule []byte) string { return fmt.Sprintf("%.12x.json", sha256.Sum256(rule)) }
+
+// readNotePages returns the pages by name. One that cannot be read is removed.
+func readNotePages(folder disk.Folder, log *slog.Logger) map[string]notePage {
+	pages := map[string]notePage{}
+	if folder == nil {
+		return pages
+	}
+	names, err := folder.List()
+	for _, name := range names {
+		var page notePage
+		if text, unread := disk.ReadFile(folder, name); unread == nil && json.Unmarshal(text, &page) == nil && name == notePageName(page.Rule) {
+			pages[name] = page
+		} else {
+			err = errors.Join(err, fmt.Errorf("%s is damaged", name), unread, folder.Remove(name))
+		}
+	}
+	if err != nil {
+		log.Warn("some alerts that were posted without the coordinators may never be resolved", "error", err)
+	}
+	return pages
+}
+
+// A notebook implements alert.Notebook.
+type notebook struct {
+	folder disk.Folder // nil if nothing is kept
+	rule   []byte
+	log    *slog.Logger
+	source interface {
+		Notes() []alert.Note
+		NotesVersion() int
+	}
+
+	mu      sync.Mutex // held while the page is written
+	version int        // of the notes on it
+}
+
+// Write lets a stalled disk delay an alert no longer than absent coordinators do.
+func (n *notebook) Write() {
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.update()
+	}()
+	select {
+	case <-written:
+	case <-time.After(receiptTimeout):
+	}
+}
+
+// tidy takes the resolved alerts off the page, and repeats a write that has failed. It does not wait.
+func (n *notebook) tidy() {
+	if n.mu.TryLock() {
+		go func() {
+			defer n.mu.Unlock()
+			n.update()
+		}()
+	}
+}
+
+func (n *notebook) update() {
+	if version := n.source.NotesVersion(); version != n.version && n.replace(n.source.Notes()) {
+		n.version = version
+	}
+}
+
+// discard is for a deleted rule that has been paid off or given up on.
+func (n *notebook) discard() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.replace(nil)
+	n.folder = nil
+}
+
+func (n *notebook) replace(notes []alert.Note) (done bool) {
+	var err error
+	switch name := notePageName(n.rule); {
+	case n.folder == nil:
+	case len(notes) > 0:
+		text, _ := json.Marshal(notePage{n.rule, notes})
+		err = disk.WriteFile(n.folder, name, text)
+	default:
+		if err = n.folder.Remove(name); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+	}
+	if err != nil {
+		n.log.Warn("cannot note the alerts that were posted without the coordinators", "error", err)
+	}
+	return err == nil
+}
+
+// resumeNoted starts a monitor for each page that the first view has no rule for. The node's lock must be held.
+func (h *alertHandlers) resumeNoted() {
+	for _, page := range h.pages {
+		if m := h.newMonitor(page.Rule, nil); m != nil {
+			h.retire(m)
+			h.start(m)
+		}
+	}
+	h.pages = nil
+}

@@ -1,0 +1,16 @@
+package httpapi
+
+// A monitor is its rule's alert.Pace.
+
+func (m *monitor) NowMS() int64 {
+	millis, _ := inspect(m.backend, m.backend.FurthestMillis)
+	return millis
+}
+
+func (m *monitor) DueMS(string) (int64, bool) { return m.current().DueMS, !m.isDeleted() }
+
+func (s *selectorMonitor) DueMS(query string) (int64, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.matches.DueMS(query)
+}
