@@ -121,6 +121,7 @@ type Registered struct {
 	Usage           *Usage `json:"usage,omitempty" doc:"What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration."`
 
 	AskedMinCount *uint64 `json:"asked_min_count,omitempty" doc:"The min_count that it was registered with, if archive_min_count has raised that."`
+	MayBeFloor    bool    `json:"may_be_floor,omitempty" doc:"Its min_count may have been given it by archive_min_count, under a version that did not keep what was asked for."`
 	Query
 }
 

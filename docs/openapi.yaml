@@ -1338,6 +1338,11 @@ components:
           type:
             - number
             - "null"
+        may_be_floor:
+          description: Its min_count may have been given it by archive_min_count, under a version that did not keep what was asked for.
+          type:
+            - boolean
+            - "null"
         min_count:
           description: An answer over fewer readings is withheld.
           exclusiveMaximum: 9223372036854776000
@@ -3503,6 +3508,11 @@ components:
           minimum: 0
           type:
             - number
+            - "null"
+        may_be_floor:
+          description: Its min_count may have been given it by archive_min_count, under a version that did not keep what was asked for.
+          type:
+            - boolean
             - "null"
         min_count:
           description: An answer over fewer readings is withheld.

@@ -119,7 +119,7 @@ func planAround(ctx context.Context, apiClient *client.Client, wanted *Folder, p
 
 // allowFor keeps what the cluster's settings make of a query from being taken for a difference, which would end its history.
 func (p *Plan) allowFor(place api.City) {
-	raised, unfilled := 0, 0
+	raised, unsure, unfilled := 0, 0, 0
 	for id, q := range p.wanted.Queries {
 		old := p.present.registered[id]
 		switch {
@@ -129,6 +129,10 @@ func (p *Plan) allowFor(place api.City) {
 		case old.AskedMinCount != nil && *old.AskedMinCount == q.MinCount:
 			if q.MinCount = minCountOf(old, *q); q.MinCount > max(*old.AskedMinCount, place.ArchiveMinCount) {
 				raised++
+			}
+		case old.MayBeFloor && q.MinCount < old.MinCount:
+			if q.MinCount = minCountOf(old, *q); q.MinCount == old.MinCount {
+				unsure++
 			}
 		}
 		if q.BackfillFromMS != 0 && place.ArchiveDays == 0 && (old == nil || !changeable(&old.Query, q)) {
@@ -140,6 +144,9 @@ func (p *Plan) allowFor(place api.City) {
 	}
 	if raised > 0 {
 		p.Notes = append(p.Notes, fmt.Sprintf("%d queries keep the higher min_count that archive_min_count gave them.", raised))
+	}
+	if unsure > 0 {
+		p.Notes = append(p.Notes, fmt.Sprintf("%d queries from before 0.9.0 keep a higher min_count, which archive_min_count may have given them. To lower it, remove them first.", unsure))
 	}
 	if unfilled > 0 {
 		p.Notes = append(p.Notes, fmt.Sprintf("%d queries go without their backfill_from_ms, since this cluster keeps no archive.", unfilled))

@@ -517,7 +517,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The path of a bucket's endpoint was dropped](an-endpoints-path-was-dropped.md)
 - [An import cannot replace a recorded bin that has lost an addition](an-import-cannot-finish-a-recorded-bin.md)
 - [An export's rows state no area](an-export-states-no-area.md)
-- [The floor in a query of 0.8.0 is taken for its own `min_count`](an-old-querys-floor-is-taken-for-its-own.md) **Open.**
+- [The floor in a query of 0.8.0 was taken for its own `min_count`](an-old-querys-floor-is-taken-for-its-own.md)
 - [A stream stayed open and unread after a grace was added](an-outdated-stream-went-deaf.md)
 - [An overloaded station's MQTT refusal had no status](an-overloaded-refusal-had-no-status.md)
 - [Answers pause while the coordinators of `gridline machine` are changed](changing-the-coordinators-restarts-their-machines.md) **Open.**

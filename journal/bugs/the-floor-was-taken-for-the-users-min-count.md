@@ -8,7 +8,7 @@ Fixed.
 
 **Fix.** The request keeps what was asked for, and the query what is in force. The API shows both. Files agree with a query if they have either, or if the caller's own floor would give the one in force.
 
-**Cost.** Version 0.8.0 did not keep what was asked for. Its queries agree with files that lack `min_count` only while the floor stays; after that `apply` asks before it replaces them.
+**Cost.** Version 0.8.0 did not keep what was asked for, so its queries needed [a fix of their own](an-old-querys-floor-is-taken-for-its-own.md).
 
 **Rejected.** Putting the asked value in dumps and backups: an administrator's restore would then lift the floor from every team's queries.
 

@@ -112,6 +112,7 @@ func (b *backend) compileWithinLimits(ctx context.Context, id string, q api.Quer
 	principal.RunExpensive(func() {
 		if err = ctx.Err(); err == nil {
 			compiled, err = compile(id, q, areaField, c)
+			compiled.AsAsked = true
 			compiled.RaiseToFloor(least) // its request keeps the min_count that was asked for
 			b.recognize(&compiled)
 		}

@@ -119,7 +119,7 @@ func (h *queryHandlers) putQuery(ctx context.Context, in *struct {
 func (h *queryHandlers) fillOwner(q *view.Query) {
 	h.backend.host.Do(func(node.Now) {
 		if stored := h.backend.Query(q.ID); stored != nil && stored.Key == q.Key {
-			q.Owner, q.MinCount = stored.Owner, stored.MinCount
+			q.Owner, q.MinCount, q.AsAsked = stored.Owner, stored.MinCount, stored.AsAsked
 		}
 	})
 }

@@ -30,7 +30,7 @@ func (c *coder) query(q *view.Query) {
 		number(c, n)
 	}
 	changed := q.Changed != nil
-	c.flags(&q.Confirmed, &q.Once, &q.Against, &q.NoHistory, &changed, &q.Floored)
+	c.flags(&q.Confirmed, &q.Once, &q.Against, &q.NoHistory, &changed, &q.Floored, &q.AsAsked)
 	c.spec(&q.Spec)
 	if changed && c.reading {
 		q.Changed = new(view.Change)

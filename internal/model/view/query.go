@@ -72,6 +72,9 @@ type Query struct {
 	// Confirmed says that the stations' clocks backed Created. Version 0.3.0 could date a query by the centre's alone.
 	Confirmed bool `cbor:",omitempty"`
 
+	// AsAsked says that its Request has the min_count that was asked for. Version 0.8.0 put archive_min_count in its place.
+	AsAsked bool `cbor:",omitempty"`
+
 	Changed *Change `cbor:",omitempty"` // nil unless it has taken the place of a query with the same area and filter
 
 	Owner string `cbor:",omitempty"` // the name of the token that made it; empty for the root
