@@ -32,6 +32,9 @@ func (l *leader) tendArchive(now node.Now, b *state.Batch) {
 	default:
 		return
 	}
+	if is.On() && !was.On() {
+		cluster.ArchivedFrom = is.Before
+	}
 	if is != was {
 		cluster.Archive = is
 		b.Cluster = &cluster

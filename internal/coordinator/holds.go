@@ -9,46 +9,78 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// mostGroupsBehind bounds a row that every node is sent. If the archive waits for more, all groups hold their frames.
+// mostGroupsBehind bounds a row that every node is sent. If the store waits for more, all groups hold their frames.
 const mostGroupsBehind = 512
 
-// tendHolds commits how far history is written, and the archive of the groups that it does not wait for. It follows tendArchive.
-func (l *leader) tendHolds(b *state.Batch) {
+// tendHolds commits how far history is written, and how far it and the archive are for the groups that they do not wait for. It follows tendArchive.
+func (l *leader) tendHolds(now node.Now, b *state.Batch) {
 	v := &l.state.View
 	if v.City == nil {
 		return
 	}
 	cluster := *cmp.Or(b.Cluster, &v.Cluster)
 	// Nothing is held for a second that is within the retention, so that need not be committed for each bin.
-	if recorded, _ := l.layouts.written(func(p *wire.Written) reading.Second { return p.Recorded }); recorded > cluster.Recorded+reading.Second(v.City.RetentionS/4) {
+	step := reading.Second(v.City.RetentionS / 4)
+	recorded, _ := l.layouts.written(func(p *wire.Written) reading.Second { return p.Recorded })
+	if recorded = max(recorded, l.historyGivenUp(now, cluster.Recorded+step)); recorded > cluster.Recorded+step {
 		cluster.Recorded, b.Cluster = recorded, &cluster
 	}
-	others, reports := l.layouts.written(func(p *wire.Written) reading.Second { return p.OthersArchived })
-	if cluster.Archive.On() && others > cluster.MostlyArchived() {
-		if behind := groupsBehind(v, &cluster, reports); len(behind) <= mostGroupsBehind {
-			cluster.ArchiveLead, b.Cluster = view.ArchiveLead{Before: others, Behind: behind}, &cluster
+	others, reports := l.layouts.written(func(p *wire.Written) reading.Second { return p.OthersRecorded })
+	if lead := &cluster.HistoryLead; others > max(recorded, lead.Before)+step {
+		if moveLead(v, lead, cluster.Recorded, others, reports, func(p *wire.Written) []city.StationID { return p.Unrecorded }) {
+			b.Cluster = &cluster
 		}
-	} else if lead := cluster.ArchiveLead.Before; lead != 0 && (!cluster.Archive.On() || lead <= cluster.Archive.Before) {
-		cluster.ArchiveLead, b.Cluster = view.ArchiveLead{}, &cluster
+	} else if lead.Before != 0 && lead.Before <= cluster.Recorded {
+		*lead, b.Cluster = view.Lead{}, &cluster
+	}
+	others, reports = l.layouts.written(func(p *wire.Written) reading.Second { return p.OthersArchived })
+	if lead := &cluster.ArchiveLead; cluster.Archive.On() && others > cluster.MostlyArchived() {
+		if moveLead(v, lead, cluster.Archive.Before, others, reports, func(p *wire.Written) []city.StationID { return p.Waiting }) {
+			b.Cluster = &cluster
+		}
+	} else if lead.Before != 0 && (!cluster.Archive.On() || lead.Before <= cluster.Archive.Before) {
+		*lead, b.Cluster = view.Lead{}, &cluster
 	}
 }
 
-// groupsBehind returns those that may have readings of a home for which the archive waits.
-func groupsBehind(v *view.View, cluster *view.Cluster, reports []wire.Written) (behind []view.GroupBehind) {
+// historyGivenUp returns the due second before which history_hold_s lets no frames be held for history, or 0. It is of use only if it is after some second.
+func (l *leader) historyGivenUp(now node.Now, after reading.Second) reading.Second {
+	c, hold := l.state.View.City, reading.Second(l.config.City.HistoryHoldS)
+	bin := reading.Second(c.HistoryBinS)
+	before := func(millis int64) reading.Second {
+		return c.Schedule.Retained(reading.SecondOf(millis)-hold) / bin * bin
+	}
+	if hold == 0 || before(l.clock.Millis(now)) <= after {
+		return 0
+	}
+	if millis, known := l.catalog.StationTime(now); known {
+		return before(millis)
+	}
+	return 0
+}
+
+// moveLead moves a lead on to a due second, but for the groups that may have readings of the homes which the reports name. It fails if they are too many.
+func moveLead(v *view.View, lead *view.Lead, all, to reading.Second, reports []wire.Written, homes func(*wire.Written) []city.StationID) bool {
 	var groups []city.StationID
-	for _, p := range reports {
-		for _, home := range p.Waiting {
+	for i := range reports {
+		for _, home := range homes(&reports[i]) {
 			groups = append(append(groups, home), v.Groups[home].Destinations...)
 		}
 	}
 	slices.Sort(groups)
-	for _, group := range slices.Compact(groups) {
-		behind = append(behind, view.GroupBehind{Group: group, From: cluster.Archived(group)})
+	if groups = slices.Compact(groups); len(groups) > mostGroupsBehind {
+		return false
 	}
-	return behind
+	moved := view.Lead{Before: to}
+	for _, group := range groups {
+		moved.Behind = append(moved.Behind, view.GroupBehind{Group: group, From: lead.Of(group, all)})
+	}
+	*lead = moved
+	return true
 }
 
 // written returns how far, by some measure, every territory of some layout has been written by one of its mergers, and the reports of those.

@@ -201,7 +201,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 	default:
 		l.judgeThePast(b)
 		l.tendArchive(now, b)
-		l.tendHolds(b)
+		l.tendHolds(now, b)
 		l.confirmGraces(b)
 		l.catalog.ExpireQueries(now, b)
 		b.Queries.Clean()

@@ -82,7 +82,8 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	}
 	if r := m.Load; r != nil {
 		if r.AwaitsArchive {
-			s.History = "Its disk is nearly full, and it keeps readings that are not archived yet. It sheds new ones until the archive catches up, is turned off, or the disk has room."
+			s.History = "Its disk is nearly full, and it keeps readings that the archive or history still lacks. It sheds new ones until those catch up or the disk has room. " +
+				"To give up the old ones instead, turn the archive off and set history_hold_s."
 		}
 		s.Load = &api.Load{
 			Station: int32(m.Station), CPU: r.CPU, CPULimit: r.CPULimit, Uplink: r.Uplink, UplinkLimit: r.UplinkLimit,

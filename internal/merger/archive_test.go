@@ -25,13 +25,19 @@ func newArchiveHarness(t *testing.T, o options) historyHarness {
 	w := newHistoryHarness(t, o)
 	cluster := w.view.Cluster
 	cluster.Archive = view.Archive{Days: 1, Before: origin}
-	u := &view.Update{Cluster: &cluster}
+	w.change(&view.Update{Cluster: &cluster})
+	w.listStations()
+	return w
+}
+
+// listStations gives them rows in the view. Without one a station counts as forgotten, and nothing waits for it.
+func (w historyHarness) listStations() {
+	u := &view.Update{}
 	u.Nodes.Put = map[string]view.Node{}
 	for id := range city.StationID(stationCount) {
 		u.Nodes.Put[id.Name()] = view.Node{Name: id.Name(), Role: view.Station, Station: id}
 	}
 	w.change(u)
-	return w
 }
 
 // archived returns how many readings the archive has of each due second before one, and which of those seconds lack anything.

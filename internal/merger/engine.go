@@ -400,6 +400,7 @@ func (e *engine) progress() wire.LayoutProgress {
 	p := wire.LayoutProgress{Layout: e.layout.ID, Newest: e.pending.NewestBuilt()}
 	p.Recorded, p.Archived = e.recorder.Before(), e.archiver.Before()
 	p.Waiting, p.OthersArchived = e.archiver.Waiting()
+	p.Unrecorded, p.OthersRecorded = e.recorder.Waiting()
 	if e.queries.Idle() {
 		p.Newest = newest
 	}

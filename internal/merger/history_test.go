@@ -4,12 +4,12 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
@@ -235,6 +235,7 @@ func TestABacklogIsMadeAroundABinThatIsLostAndThenHoldsNoFrames(t *testing.T) {
 // wantBinsAfterALongCut checks that history has every bin of five retentions in which some groups did not reach the merger.
 func wantBinsAfterALongCut(t *testing.T, cut func(*harness)) {
 	w := newHistoryHarness(t, options{bin: 60, retention: 120})
+	w.listStations()
 	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.commitRecorded()
 	w.run(20)
@@ -252,6 +253,40 @@ func TestBinsOutlastAMergerThatIsCutOffBeyondTheRetention(t *testing.T) {
 
 func TestBinsOutlastAGroupThatIsCutOffBeyondTheRetention(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "history-gives-up-bins-that-stations-had")
 	wantBinsAfterALongCut(t, func(w *harness) { w.silent[4] = true })
+}
+
+func TestOnlyTheHomesOfQueriesThatWaitHoldTheirFrames(t *testing.T) {
+	t.Parallel()
+	w := newHistoryHarness(t, options{bin: 5, retention: 20})
+	w.listStations()
+	home := w.view.City.Stations[4]
+	corner, _ := grid.PointAt(home.Lon, home.Lat)
+	w.addQuery(view.Query{Spec: view.Spec{Area: [][][]grid.Point{{{corner, {X: corner.X + 100, Y: corner.Y}, {X: corner.X, Y: corner.Y + 100}}}}}})
+	w.commitRecorded()
+	w.run(20)
+	w.silent[4] = true
+	w.run(1000)
+	written := w.hosts["a"].load()[0].Written
+	if written.Recorded > origin+20 || written.OthersRecorded < origin+900 || !slices.Contains(written.Unrecorded, 4) || len(written.Unrecorded) > stationCount/2 {
+		t.Errorf("from %d on it reports %+v", origin, written)
+	}
+	w.silent[4] = false
+	w.run(60)
+	w.wantBins(w.lastKey, 5, 1050)
+	if written = w.hosts["a"].load()[0].Written; written.Recorded < origin+1050 || len(written.Unrecorded) > 0 {
+		t.Errorf("afterwards it reports %+v", written)
+	}
+}
+
+func TestNoFramesAreHeldForAStoreThatIsAwayIfNoQueryKeepsHistory(t *testing.T) {
+	t.Parallel()
+	w := newHistoryHarness(t, options{bin: 5, retention: 20})
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, NoHistory: true}})
+	w.files.Before = func(string, string) error { return errors.New("the store fails") }
+	w.commitRecorded()
+	w.run(100)
+	if held := w.second() - w.view.Cluster.Recorded; held > 30 {
+		t.Errorf("the frames of %d s are held", held)
+	}
 }

@@ -66,7 +66,7 @@ func (s *Station) storesSynced(now node.Now, err error) {
 		s.Log.Warn("frames are missing, and are lost unless another station has them", "seconds", stats.Missing)
 	}
 	if stats.Full && !s.metrics.Archive.Full {
-		s.Log.Error("the disk is nearly full, so new readings are shed until the archive has caught up")
+		s.Log.Error("the disk is nearly full, so new readings are shed until history and the archive have caught up")
 	}
 	s.metrics.Archived(stats)
 	for _, g := range s.groups {

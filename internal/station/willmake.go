@@ -7,12 +7,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// willMake is the store's WillMake. After a long stop there may be hours of frames to make, which the archive must not take for lost.
-// It waits without limit, so this is true only of work that needs nothing from any other node, or from one that the status names.
+// willMake is the store's WillMake. After a long stop there may be hours of frames to make, which history and the archive must not take for lost.
+// They wait without limit, so this is true only of work that needs nothing from any other node, or from one that the status names.
 func (s *Station) willMake(series wire.Series, from, through reading.Second) bool {
 	g := s.findGroup(series.Group)
 	switch {
-	case g == nil || !s.view.Cluster.Archive.On():
+	case g == nil:
 		return false
 	case s.frames.Seek(series, from, through), series.Delay > 0 && s.arrivals.Seek(g.series(wire.ArrivalsDelay), from-series.Delay, through):
 		return true

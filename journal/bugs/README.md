@@ -118,7 +118,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A merger that was not given the bucket archived to a stray folder](a-merger-without-the-bucket-wrote-to-a-stray-folder.md)
 - [Another fleet's file replaced recorded bins](another-fleets-file-replaced-recorded-bins.md)
 - [Mergers that were cut off gave up the bins that stations held](cut-off-mergers-gave-up-held-bins.md)
-- [History gives up some bins that stations still had](history-gives-up-bins-that-stations-had.md) **Open.**
+- [History gave up some bins that stations still had](history-gives-up-bins-that-stations-had.md)
 - [A bucket of the same name on another server passes for the store](a-namesake-bucket-passes-for-the-store.md) **Open.**
 
 ## Wrong answer

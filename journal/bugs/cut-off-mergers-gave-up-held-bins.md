@@ -8,6 +8,6 @@
 
 **The fix.** A read that fails while no group delivers any frame renews the backlog's patience.
 
-**It costs** disk at the stations for as long as the cut lasts. [A cut of only some groups](history-gives-up-bins-that-stations-had.md) is still open.
+**It costs** disk at the stations for as long as the cut lasts. [A cut of only some groups](history-gives-up-bins-that-stations-had.md) was mended later.
 
 **Test:** `TestBinsOutlastAMergerThatIsCutOffBeyondTheRetention`.

@@ -1,13 +1,19 @@
-# History gives up some bins that stations still had
+# History gave up some bins that stations still had
 
-**Open.**
+**Found by** a review of [the fix that holds frames for history](history-alone-keeps-no-frames.md), and an independent test in which a group's members died in turn.
 
-**Found by** a review of [the fix that holds frames for history](history-alone-keeps-no-frames.md).
+**It showed** without the archive, in three ways. A group was out of reach for over `retention_s` and a quarter, while others delivered. Its members died in turn, and their substitutes had nothing. Or the store was away for that long, and a disk was nearly full. Those bins stayed missing.
 
-**It shows** without the archive, in two ways. Some groups are out of the mergers' reach for over `retention_s` and a quarter, while others deliver. Or the store is away for that long, and a group's disks are nearly full. Those bins stay missing.
+**The cause.** History gave up by time, where the archive gives up on evidence. The view had one second for the whole city, so a recorder could not wait for one group without filling all disks. Stations answered "not yet", and coordinators marked an epoch as lost, only while the archive was on. And a nearly full station dropped held frames.
 
-**The cause.** The view has one second for the whole city from which frames are held, so a recorder cannot wait for one group without filling all disks. And a nearly full station drops held frames rather than shed new readings.
+**The fix.** History waits as the archive does, with the same evidence and the same kind of row in the view (`view.Lead`).
+A recorder sweeps its backlog. It passes a row whose readings may yet come, reports the homes of that row's query, and returns to it in the next sweep. Only those homes' groups and their borrowers hold their frames for it.
+A nearly full station sheds new readings once history is two bins overdue. `history_hold_s` ends that, and no frames are held for an absent store if no query keeps history.
 
-**No fix was tried.** The first needs a hold for each group, like the archive's, and a backlog that goes on past the part that waits. The second needs shedding, and a setting with which an operator can end that.
+Remakes also go round for certain now. With bins shorter than a remake, new rows kept them from ever returning to the old ones.
 
-**Tests:** `TestBinsOutlastAGroupThatIsCutOffBeyondTheRetention` and `TestFramesThatHistoryLacksOutlastANearlyFullDisk`.
+**Rejected.** Waiting with the archive on too: one query of the whole city would again [make all stations keep their frames](one-group-makes-all-stations-keep-their-frames.md), and the archive has the readings. Storing a waiting bin's partial sums, so that only the absent group need hold anything: it needs a new kind of row in every reader.
+
+**It costs** availability. Without the archive, a dead group that nobody forgets makes every group in its queries' areas hold frames, and in the end shed. The status and GridlineHistoryNotWritten report it from the start. Other groups hold theirs for the length of a sweep.
+
+**Tests:** `TestBinsOutlastAGroupThatIsCutOffBeyondTheRetention`, `TestOnlyTheHomesOfQueriesThatWaitHoldTheirFrames`, `TestFramesThatHistoryLacksOutlastANearlyFullDisk`, `TestHistoryHoldSLimitsForHowLongFramesAreHeld`, and in the simulation `TestHistoryWaitsForMembersThatDiedInTurn` and its neighbours.

@@ -6,7 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/model/epoch"
 )
 
-// noteLost sets a fenced epoch's Lost. The archive waits for every other epoch, and all stations keep their frames meanwhile.
+// noteLost sets a fenced epoch's Lost. History and the archive wait for every other epoch, and stations keep their frames meanwhile.
 func (g *group) noteLost(e *epoch.Epoch, wait epoch.Wait) {
 	mayTestify := func(p epoch.Process) bool {
 		member := g.Registry.ByID[p.Station]
@@ -14,7 +14,7 @@ func (g *group) noteLost(e *epoch.Epoch, wait epoch.Wait) {
 			return r.ID == e.ID && r.From.Station == p.Station && r.Evidence != nil
 		})
 	}
-	lost := g.View.Cluster.Archive.On() && !e.Closed && e.End != 0 &&
+	lost := !e.Closed && e.End != 0 &&
 		wait != epoch.ForCopy && wait != epoch.ForMergers && !slices.ContainsFunc(e.Members, mayTestify)
 	e.Lost, g.changed = lost, g.changed || lost != e.Lost
 }

@@ -1,24 +1,43 @@
 package recorder
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/source"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// A backlog is the bins that are older than the retention, and may not be in the store: that was away, or the mergers were.
+// A backlog is the bins that are older than the retention, and may not be in the store: that was away, or the mergers were, or some stations.
 // The stations hold their frames until some recorder of each territory has passed them.
 //
-// They are checked and remade like any other, but only a retention's worth at a time. Some can never be made, such as those of a
-// lost group. So a part is given up once the store has worked for a while, and several tries have added nothing to it.
+// They are checked and remade like any other, but in sweeps that take a retention's worth at a time. A row whose readings may yet
+// come waits for the next sweep, and only the homes of its query hold their frames for it. Others can never be made, such as those of a
+// lost group. So the rest of a part is given up once the store has worked for a while, and several tries have added nothing to it.
 type backlog struct {
-	from reading.Second // each bin that was due earlier is stored, or given up
+	from reading.Second // each bin that was due earlier is stored, given up, or waits
 	to   reading.Second // the end of the part that is being worked on
 	more bool           // another part follows
 
 	// Since that part last got a row, or the store failed.
 	seconds, rounds int
+
+	awaitedTo map[uint64]reading.Second // by first key: up to where this sweep has found a query to wait
+	end       reading.Second            // of this sweep, once it has found a wait; otherwise 0
+	waits     waits                     // that this sweep has found
+	swept     waits                     // and the last one that was finished
+	sweptTo   reading.Second
+}
+
+// waits are the rows that a sweep has passed because their readings are out of reach.
+type waits struct {
+	from  reading.Second // the first that was due; 0 if there is none
+	homes map[city.StationID]bool
+	cause string
 }
 
 const (
@@ -27,7 +46,24 @@ const (
 )
 
 // Before returns the due second before which the territory's history needs no frames, or 0 if the recorder cannot tell.
-func (r *Recorder) Before() reading.Second { return r.backlog.from }
+func (r *Recorder) Before() reading.Second {
+	if b := &r.backlog; b.waits.from != 0 {
+		return b.waits.from
+	}
+	return r.backlog.from
+}
+
+// Waiting returns the homes of the queries whose bins wait for readings, and the due second before which the others' frames are not needed.
+func (r *Recorder) Waiting() ([]city.StationID, reading.Second) {
+	b := &r.backlog
+	switch {
+	case b.sweptTo > b.from:
+		return slices.Sorted(maps.Keys(b.swept.homes)), b.sweptTo
+	case b.waits.from != 0:
+		return slices.Sorted(maps.Keys(b.waits.homes)), b.from
+	}
+	return nil, b.from
+}
 
 // tickBacklog counts calls and not seconds, since those leap when a merger has been cut off.
 func (r *Recorder) tickBacklog() {
@@ -35,15 +71,49 @@ func (r *Recorder) tickBacklog() {
 	if b.from == 0 && cluster.Recorded == 0 {
 		b.from = max(cluster.First, r.View.City.Schedule.Retained(r.newest)+r.bin) / r.bin * r.bin
 	}
-	if b.seconds++; cluster.Recorded > b.from || r.failure != nil || r.storeIsSlow() {
+	storeAway := r.failure != nil || r.storeIsSlow()
+	if b.seconds++; cluster.Recorded > b.from || storeAway {
 		b.moveTo(cluster.Recorded)
+	}
+	if storeAway && r.Queries.Loaded() && !slices.ContainsFunc(r.Queries.All(), isRecorded) { // No check can tell that nothing is missing.
+		b.moveTo(r.View.City.Schedule.Retained(r.newest) / r.bin * r.bin)
 	}
 }
 
-// waitOutCut renews the backlog's patience if a read has failed while the merger hears no station at all. That says nothing of what they have.
-func (r *Recorder) waitOutCut(read source.Result) {
-	if !read.Complete() && r.newest > r.Delivered()+pending.LiveSeconds {
-		r.backlog.moveTo(r.backlog.from)
+// causeToWait says in a sentence why the rows that a read has left incomplete must not be given up, or is empty.
+// The archive waits for single groups itself, and bins are then made from it. So with that only a cut from all stations counts.
+func (r *Recorder) causeToWait(read source.Result) string {
+	switch {
+	case read.Complete() || r.View.Cluster.Archives(read.From) && r.newest <= r.Delivered()+pending.LiveSeconds:
+		return ""
+	case len(read.Unheard) > 0:
+		return fmt.Sprintf("History waits for readings that %s may have. Start that station, or forget it.", read.Unheard[0].Name())
+	case read.MayCome:
+		return fmt.Sprintf("History waits for seconds of %s that are not settled yet.", read.Home.Name())
+	}
+	return ""
+}
+
+// noteAwaited takes in which queries a remake has found to wait.
+func (b *backlog) noteAwaited(m *remake) {
+	if len(m.awaited) == 0 || m.to <= b.from || m.from >= b.to {
+		return
+	}
+	if b.awaitedTo == nil {
+		b.awaitedTo, b.waits.homes = map[uint64]reading.Second{}, map[city.StationID]bool{}
+	}
+	waiting := make([]bool, len(m.queries))
+	for _, home := range slices.Sorted(maps.Keys(m.awaited)) {
+		b.waits.cause = m.awaited[home]
+		for _, t := range m.touched[home] {
+			key := m.queries[t.query].FirstKey()
+			waiting[t.query], b.awaitedTo[key] = true, max(b.awaitedTo[key], min(m.to, b.to))
+		}
+	}
+	for home, touches := range m.touched {
+		if slices.ContainsFunc(touches, func(t touch) bool { return waiting[t.query] }) {
+			b.waits.homes[home] = true
+		}
 	}
 }
 
@@ -83,14 +153,55 @@ func (r *Recorder) endOfStop(from reading.Second) reading.Second {
 	return end
 }
 
-// passBacklog moves on to the first bin that a check has found missing, and that may still be made.
-func (r *Recorder) passBacklog(c *check) {
-	b, from := &r.backlog, c.firstHeld
+// passBacklog moves on to the first bin that a check has found missing, and that may still be made in this sweep.
+// It reports whether that is in another part.
+func (r *Recorder) passBacklog(c *check) bool {
+	b := &r.backlog
+	from, awaited := b.firstMissing(c)
 	hopeless := b.rounds >= backlogRounds && b.seconds >= max(leastBacklogPatience, r.View.City.RetentionS/4)
 	if b.more && from > b.to || hopeless && from < b.to {
 		from = b.to
 	}
+	if awaited < from && b.waits.from == 0 {
+		b.waits.from, b.end = awaited, r.View.City.Schedule.Retained(r.newest)
+	}
 	if from > b.from || from >= b.to {
 		b.moveTo(from)
 	}
+	if (from < b.to || b.more) && (b.end == 0 || from < b.end) {
+		return from >= b.to
+	}
+	b.swept, b.sweptTo, b.waits, b.awaitedTo, b.end = b.waits, b.from, waits{}, nil, 0
+	if b.swept.from == 0 {
+		b.swept = waits{}
+		return false
+	}
+	b.from = min(b.from, max(b.swept.from, r.View.Cluster.Recorded))
+	return true
+}
+
+// firstMissing returns the first due of the backlog that lacks a row which does not wait, and the first that lacks one which does. Either may be the check's end.
+func (b *backlog) firstMissing(c *check) (wanted, awaited reading.Second) {
+	wanted, awaited = c.to, c.to
+	for _, e := range c.lacking {
+		awaitedTo := b.awaitedTo[e.firstKey]
+		for i, absent := range e.absent {
+			switch due := c.dues[e.from+i]; {
+			case absent == 0 || due < b.from:
+			case due < awaitedTo:
+				awaited = min(awaited, due)
+			default:
+				wanted = min(wanted, due)
+			}
+		}
+	}
+	return wanted, awaited
+}
+
+// problem says in a sentence what history waits for, if anything.
+func (b *backlog) problem() string {
+	if b.waits.from != 0 {
+		return b.waits.cause
+	}
+	return b.swept.cause
 }

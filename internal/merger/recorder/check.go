@@ -21,8 +21,6 @@ type check struct {
 	queries       []*query.State // in order of key; it reads only what never changes
 	lacking       []expected
 	missing       int // rows
-
-	heldFrom, firstHeld reading.Second // the second is the first due from the other on that lacks a row, or else the span's end
 }
 
 // expected is the bins that one query should have.
@@ -32,6 +30,8 @@ type expected struct {
 	from          int      // into the check's dues
 	absent        []uint16 // for each of those from there on, a bit for each of the offsets
 }
+
+func isRecorded(q *query.State) bool { return q.Owned && q.KeepsHistory() }
 
 // dueCheck returns a check of the bins that should have been written by a second, or nil if none is due.
 func (r *Recorder) dueCheck(due reading.Second) *check {
@@ -43,7 +43,6 @@ func (r *Recorder) dueCheck(due reading.Second) *check {
 	r.listKeptBins(to)
 	// The check begins one bin early. If that one is gone, the store has lost files.
 	c := &check{from: r.checkFrom - r.bin, to: to, bin: r.bin, offsets: r.offsets, times: r.View.City.Schedule}
-	c.heldFrom, c.firstHeld = r.backlog.from, to
 	first, _ := slices.BinarySearch(r.keptBins, c.from)
 	c.dues, c.queries = r.keptBins[first:], slices.Clone(r.Queries.All())
 	return c
@@ -78,7 +77,7 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 	all := make([]expected, 0, len(c.queries))
 	byFirstKey := make(map[uint64]*expected, len(c.queries))
 	for _, q := range c.queries {
-		if q.Owned && q.KeepsHistory() {
+		if isRecorded(q) {
 			all = append(all, expected{key: q.Key, firstKey: q.FirstKey(), firstBin: q.FirstBin(c.bin), absent: slices.Clone(rows)})
 			byFirstKey[q.FirstKey()] = &all[len(all)-1]
 		}
@@ -114,11 +113,8 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 		if len(e.absent) > 0 {
 			c.lacking = append(c.lacking, e)
 		}
-		for i, absent := range e.absent {
+		for _, absent := range e.absent {
 			c.missing += bits.OnesCount16(absent)
-			if due := c.dues[e.from+i]; absent != 0 && due >= c.heldFrom {
-				c.firstHeld = min(c.firstHeld, due)
-			}
 		}
 	}
 	return nil

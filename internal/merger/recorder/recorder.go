@@ -79,6 +79,7 @@ type Recorder struct {
 	remade      []history.Bin  // by the last one, until they are written
 	toRemake    *remake        // the queries of its span that it had no room for, or nil
 	remadeTo    reading.Second // the end of its span
+	remakesEnd  reading.Second // of the round of remakes; new rows would otherwise keep it from returning to the old ones
 	failedHomes map[city.StationID]bool
 
 	queue   []batch // oldest first
@@ -311,8 +312,10 @@ func (r *Recorder) finishJob(j *job) {
 		r.remakeNextPiece()
 	}
 	if !r.retired && j.check != nil {
-		r.passBacklog(j.check)
-		r.remakeMissing(j.check)
+		anotherPart := r.passBacklog(j.check)
+		if r.remakeMissing(j.check); anotherPart {
+			r.checkFrom = min(r.checkFrom, r.backlog.from)
+		}
 	}
 }
 
@@ -335,6 +338,8 @@ func (r *Recorder) Status() Status {
 		s.Problem = fmt.Sprintf("The store of history has not answered for %v.", time.Duration(r.newest-r.began)*time.Second)
 	} else if r.failure != nil {
 		s.Problem = fmt.Sprintf("History cannot be written: %.300v.", r.failure)
+	} else if !r.retired {
+		s.Problem = r.backlog.problem()
 	}
 	return s
 }

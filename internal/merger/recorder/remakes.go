@@ -32,6 +32,8 @@ type remake struct {
 
 	// What the span's pieces have found missing, so that only the first waits for a silent group. They have no readings.
 	gaps map[past.Extent]*past.Block
+	// The homes whose gaps may yet be filled, with the cause.
+	awaited map[city.StationID]string
 
 	// These are made in the background.
 	binner  *history.Binner
@@ -107,7 +109,7 @@ func (r *Recorder) remakeNextPiece() {
 	if rest == nil {
 		return
 	}
-	m := &remake{from: rest.from, to: rest.to, gaps: rest.gaps}
+	m := &remake{from: rest.from, to: rest.to, gaps: rest.gaps, awaited: rest.awaited}
 	for bytes := 0; len(rest.queries) > 0 && bytes <= r.RemakeBytes; rest.queries, rest.wanted = rest.queries[1:], rest.wanted[1:] {
 		if q := r.Queries.Find(rest.queries[0].Key); q != nil && !q.Suspended() {
 			m.queries, m.wanted = append(m.queries, q), append(m.wanted, rest.wanted[0])
@@ -131,13 +133,13 @@ func (r *Recorder) isLive(q *query.State) bool {
 func (r *Recorder) nextRemake(wanted iter.Seq2[*query.State, history.Row]) *remake {
 	oldest, next := query.LastSecond, query.LastSecond
 	for _, row := range wanted {
-		if oldest = min(oldest, row.Due); row.Due >= r.remadeTo {
+		if oldest = min(oldest, row.Due); r.remadeTo <= row.Due && row.Due < r.remakesEnd {
 			next = min(next, row.Due)
 		}
 	}
-	m := &remake{from: next, gaps: map[past.Extent]*past.Block{}}
+	m := &remake{from: next, gaps: map[past.Extent]*past.Block{}, awaited: map[city.StationID]string{}}
 	if next == query.LastSecond {
-		m.from = oldest
+		m.from, r.remakesEnd = oldest, r.newest
 		r.backlog.rounds++
 	}
 	end := min(m.from+max(1, remakeSpan/r.bin)*r.bin, past.HourOf(m.from)+past.Hour)
@@ -201,7 +203,9 @@ func (r *Recorder) advanceRemake(now node.Now, m *remake) {
 		}, func(now node.Now, result source.Result) {
 			m.reading, m.read = m.reading-1, append(m.read, result)
 			r.failedHomes[result.Home] = r.failedHomes[result.Home] || !result.Complete()
-			r.waitOutCut(result)
+			if cause := r.causeToWait(result); cause != "" {
+				m.awaited[result.Home] = cause
+			}
 			if result.To < m.to {
 				m.left = slices.Insert(m.left, 0, past.Extent{Home: result.Home, From: result.To, To: m.to})
 			}
@@ -220,6 +224,7 @@ func (r *Recorder) advanceRemake(now node.Now, m *remake) {
 		}
 	}, func(now node.Now) {
 		if m.summing = false; last {
+			r.backlog.noteAwaited(m)
 			if r.remake, r.remade = nil, bins; len(bins) == 0 { // Otherwise the next piece follows once they are written.
 				r.remakeNextPiece()
 			}

@@ -57,6 +57,12 @@ type File struct {
 	// CentreMbit is the width of a link to the centre that all stations share, or 0 if it is wide or not known.
 	CentreMbit float64 `json:"centre_mbit,omitempty"`
 
+	// HistoryHoldS limits for how long stations hold frames beyond the retention while history lacks their bins.
+	//
+	// It is 0, for no limit, because those bins are then lost. Set it if stations should rather take new readings than keep old ones,
+	// once their disks are nearly full. See journal/bugs/history-gives-up-bins-that-stations-had.md.
+	HistoryHoldS int `json:"history_hold_s,omitempty"`
+
 	// ArchiveDays is for how long sealed readings are kept in the store of history, so that any place can be asked about afterwards.
 	//
 	// It is off because a reading takes 5 to 7 bytes, and because a lone vehicle can be followed in the files. Turn it on
@@ -68,7 +74,7 @@ type File struct {
 
 // Fixed returns the file without the settings that may be changed later.
 func (f File) Fixed() File {
-	f.CentreMbit, f.ArchiveDays, f.ArchiveMinCount = 0, 0, 0
+	f.CentreMbit, f.HistoryHoldS, f.ArchiveDays, f.ArchiveMinCount = 0, 0, 0, 0
 	if f.CommitMS == min(250, f.GraceMS/2) { // Folders of format 1 have this for a file that leaves it out.
 		f.CommitMS = min(500, f.GraceMS)
 	}
@@ -194,6 +200,7 @@ func (f *File) applyDefaults(box grid.Box) error {
 		{"resend_horizon_s", &f.ResendHorizonS, 60 + f.GraceMS/1000, 2 + f.GraceMS/1000, 3600},
 		{"history_bin_s", &f.HistoryBinS, DefaultHistoryBinS, 5, 900},
 		{"history_days", &f.HistoryDays, DefaultHistoryDays, 1, 36_500},
+		{"history_hold_s", &f.HistoryHoldS, 0, 0, math.MaxInt32},
 		{"archive_days", &f.ArchiveDays, 0, 0, 36_500},
 		{"archive_min_count", &f.ArchiveMinCount, defaultArchiveMinCount * min(f.ArchiveDays, 1), 0, math.MaxInt32},
 	} {

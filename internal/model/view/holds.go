@@ -12,13 +12,23 @@ import (
 // NoHold is later than any second, and can be calculated with.
 const NoHold reading.Second = math.MaxInt64 / 2
 
-// An ArchiveLead says that the archive has got beyond Archive.Before for all but a few groups. The zero one says nothing.
-type ArchiveLead struct {
+// A Lead says that the archive, or history, has got further for all but a few groups. The zero one says nothing.
+type Lead struct {
 	Before reading.Second
 	Behind []GroupBehind
 }
 
-// A GroupBehind may have frames that are not archived, from a due second on.
+// Of returns the due second before which a group's frames are not needed, given that of all groups.
+func (l *Lead) Of(group city.StationID, all reading.Second) reading.Second {
+	for _, g := range l.Behind {
+		if g.Group == group {
+			return max(all, g.From)
+		}
+	}
+	return max(all, l.Before)
+}
+
+// A GroupBehind may have frames that the store still needs, from a due second on.
 type GroupBehind struct {
 	_     struct{} `cbor:",toarray"`
 	Group city.StationID
@@ -27,12 +37,7 @@ type GroupBehind struct {
 
 // Archived returns the due second before which the archive needs nothing more of a group, and has all of its home's cells.
 func (c *Cluster) Archived(group city.StationID) reading.Second {
-	for _, g := range c.ArchiveLead.Behind {
-		if g.Group == group {
-			return max(c.Archive.Before, g.From)
-		}
-	}
-	return c.MostlyArchived()
+	return c.ArchiveLead.Of(group, c.Archive.Before)
 }
 
 // MostlyArchived is Archived for the groups that are not behind.
@@ -46,13 +51,21 @@ func (c *Cluster) ArchiveHold(group city.StationID) reading.Second {
 	return c.Archived(group)
 }
 
-// HistoryHold returns the due second from which frames are held for history.
+// HistoryHold returns the due second from which any group's frames are held for history.
 func (c *Cluster) HistoryHold() reading.Second {
 	if c.Recorded == 0 {
 		return NoHold
 	}
 	return c.Recorded
 }
+
+// HistoryHoldOf is HistoryHold for one group.
+func (c *Cluster) HistoryHoldOf(group city.StationID) reading.Second {
+	return c.HistoryLead.Of(group, c.HistoryHold())
+}
+
+// Archives reports whether the archive gets the readings of a due second, so that history's bins can be made from there too.
+func (c *Cluster) Archives(due reading.Second) bool { return c.Archive.On() && due >= c.ArchivedFrom }
 
 // KeptFrom takes the oldest second that the retention keeps, and returns the oldest whose frames and epochs any group must keep.
 func (v *View) KeptFrom(retained reading.Second) reading.Second {

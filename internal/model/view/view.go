@@ -48,10 +48,13 @@ type Cluster struct {
 	// AddedGraces are the later graces that the city file does not list, in the order of their addition. None is ever removed.
 	AddedGraces []AddedGraces `cbor:",omitempty"`
 
-	Archive     Archive     `cbor:",omitzero"`
-	ArchiveLead ArchiveLead `cbor:",omitzero"`
+	Archive     Archive `cbor:",omitzero"`
+	ArchiveLead Lead    `cbor:",omitzero"`
+	// ArchivedFrom is the due second with which the archive began, when it was last turned on.
+	ArchivedFrom reading.Second `cbor:",omitempty"`
 	// Recorded is a due second before which history needs no frames. It is 0 until mergers have reported one.
-	Recorded reading.Second `cbor:",omitempty"`
+	Recorded    reading.Second `cbor:",omitempty"`
+	HistoryLead Lead           `cbor:",omitzero"`
 	// AdoptedTo is the second before which the archive may have another cluster's readings, which the stations lack.
 	AdoptedTo reading.Second `cbor:",omitempty"`
 
@@ -112,7 +115,7 @@ func (v *View) Apply(u *Update) error {
 	}
 	if u.Cluster != nil {
 		v.Cluster.Archive, v.Cluster.ArchiveLead, v.Cluster.Recorded = u.Cluster.Archive, u.Cluster.ArchiveLead, u.Cluster.Recorded
-		v.Cluster.AdoptedTo = u.Cluster.AdoptedTo
+		v.Cluster.ArchivedFrom, v.Cluster.HistoryLead, v.Cluster.AdoptedTo = u.Cluster.ArchivedFrom, u.Cluster.HistoryLead, u.Cluster.AdoptedTo
 		if err := v.addGraces(u.Cluster.AddedGraces); err != nil {
 			return err
 		}

@@ -175,10 +175,14 @@ type Written struct {
 
 	Waiting        []city.StationID `cbor:",omitempty"` // the homes whose archive waits for readings that are out of reach
 	OthersArchived reading.Second   `cbor:",omitempty"` // of the other homes
+
+	Unrecorded     []city.StationID `cbor:",omitempty"` // the homes of the queries whose history waits for such readings
+	OthersRecorded reading.Second   `cbor:",omitempty"` // of the other homes
 }
 
 // Add takes in further territories.
 func (w *Written) Add(other Written) {
 	w.Recorded, w.Archived = min(w.Recorded, other.Recorded), min(w.Archived, other.Archived)
 	w.Waiting, w.OthersArchived = append(w.Waiting, other.Waiting...), min(w.OthersArchived, other.OthersArchived)
+	w.Unrecorded, w.OthersRecorded = append(w.Unrecorded, other.Unrecorded...), min(w.OthersRecorded, other.OthersRecorded)
 }

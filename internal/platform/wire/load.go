@@ -26,7 +26,7 @@ type StationLoad struct {
 	PendingHandoffs int         `cbor:"10,keyasint,omitempty"` // groups that it has left, and whose members may lack some of its frames
 	Unheard         bool        `cbor:"40,keyasint,omitempty"` // no member of those groups replies
 	DiskFails       bool        `cbor:"41,keyasint,omitempty"` // its last write of the log or of frames has failed
-	AwaitsArchive   bool        `cbor:"30,keyasint,omitempty"` // it sheds all readings, because frames that are not archived have nearly filled its disk
+	AwaitsArchive   bool        `cbor:"30,keyasint,omitempty"` // it sheds all readings, because frames that wait for the store have nearly filled its disk
 }
 
 // GroupLoad is what one member knows of a group.

@@ -9,15 +9,20 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-// Frames outlive the retention until the view says that they are archived, however full the disk is. They also wait for history,
-// but only while there is room: to shed readings for its sake would take them from history just the same, and from live answers too.
+// Frames outlive the retention until the view says that the store has what is made of them, however full the disk is.
+// The exception is those that the archive has, and only history lacks: its bins can be made from there too.
 
 // HeldFrom returns the due second from which a group's frames are kept whatever their age.
 func (st *Store) HeldFrom(group city.StationID) reading.Second {
 	if st.kind != Frames {
 		return view.NoHold
 	}
-	return min(st.view.Cluster.ArchiveHold(group), max(st.view.Cluster.HistoryHold(), st.noRoomBefore))
+	cluster := &st.view.Cluster
+	history := cluster.HistoryHoldOf(group)
+	if cluster.Archives(history) {
+		history = max(history, st.noRoomBefore)
+	}
+	return min(cluster.ArchiveHold(group), history)
 }
 
 func (st *Store) checkRoom() {
@@ -27,10 +32,15 @@ func (st *Store) checkRoom() {
 		return
 	}
 	st.noRoomBefore = expired + Margin
-	st.full = len(st.segments) > 0 && st.segments[0].newest < expired && slices.ContainsFunc(st.indexes, func(idx *seriesIndex) bool {
-		return st.view.Cluster.ArchiveHold(idx.series.Group) <= st.segments[0].newest
+	if len(st.segments) == 0 || st.segments[0].newest >= expired {
+		return
+	}
+	overdue := expired - 2*reading.Second(st.view.City.HistoryBinS) // A bin may be longer than the retention.
+	st.full = slices.ContainsFunc(st.indexes, func(idx *seriesIndex) bool {
+		group := idx.series.Group
+		return st.view.Cluster.ArchiveHold(group) <= st.segments[0].newest || st.HeldFrom(group) <= min(st.segments[0].newest, overdue)
 	})
 }
 
-// Full reports whether the disk is nearly full while frames wait for the archive beyond the retention. The station then sheds new readings.
+// Full reports whether the disk is nearly full while frames wait for the store beyond the retention. The station then sheds new readings.
 func (st *Store) Full() bool { return st.full }

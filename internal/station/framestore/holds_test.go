@@ -3,7 +3,6 @@ package framestore
 import (
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -39,8 +38,9 @@ func TestFramesAreKeptUntilTheyAreArchivedEvenIfTheDiskIsFull(t *testing.T) {
 	}
 }
 
-func TestFramesAreKeptForHistoryOnlyWhileTheDiskHasRoom(t *testing.T) {
+func TestArchivedFramesAreKeptForHistoryOnlyWhileTheDiskHasRoom(t *testing.T) {
 	c, s := singleStation(t, 1)
+	c.view.Cluster.Archive = view.Archive{Days: 1, Before: view.NoHold}
 	c.view.City.Schedule, c.view.Cluster.Recorded = schedule.New(500, 60, 10), first
 	const kept = 10 + Margin
 	c.seal(3*kept, 1)
@@ -52,10 +52,26 @@ func TestFramesAreKeptForHistoryOnlyWhileTheDiskHasRoom(t *testing.T) {
 }
 
 func TestFramesThatHistoryLacksOutlastANearlyFullDisk(t *testing.T) {
-	known.Bug(t, "history-gives-up-bins-that-stations-had")
 	c, s := singleStation(t, 1)
 	c.view.City.Schedule, c.view.Cluster.Recorded = schedule.New(500, 60, 10), first
 	s.folder = fullDisk{s.folder}
 	c.seal(2*Margin, 1)
 	s.mustHold(c.made)
+}
+
+func TestANearlyFullStationShedsOnlyOnceHistoryIsOverdueForItsGroups(t *testing.T) {
+	c, s := singleStation(t, 1)
+	c.view.City.Schedule, c.view.City.HistoryBinS, c.view.Cluster.Recorded = schedule.New(500, 60, 10), Margin, first
+	s.folder = fullDisk{s.folder}
+	if c.seal(3*Margin, 1); s.Full() {
+		t.Error("it sheds while a bin may just be open")
+	}
+	c.seal(Margin, 1)
+	if s.mustHold(c.made); !s.Full() {
+		t.Error("it does not ask for readings to be shed")
+	}
+	c.view.Cluster.HistoryLead = view.Lead{Before: first + 4*Margin, Behind: []view.GroupBehind{{Group: 99, From: first}}}
+	if c.seal(5, 1); s.Full() || !s.Expired(0, first+Margin) {
+		t.Errorf("for another group's sake it keeps frames from %d; full: %v", s.Oldest(Series{})-first, s.Full())
+	}
 }

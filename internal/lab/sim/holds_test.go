@@ -1,0 +1,94 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// recordWithoutArchive runs a city with a short retention and one more query, and returns the start of a bin that this has.
+func (c *cluster) recordWithoutArchive() (*query, reading.Second) {
+	c.changeCity(func(f *city.File) { f.RetentionS, f.ResendHorizonS = 30, 15 })
+	c.useStore()
+	if c.seed%2 == 0 {
+		c.addGraces(c.drawLaterGraces(), 3*s)
+	}
+	c.settle()
+	c.Every(trafficTick, c.drive)
+	q := c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 5, RefreshS: 5, PatienceS: new(2.0)}, 0)
+	c.Run(30 * s)
+	return q, c.Second() / binS * binS
+}
+
+// demandHistory waits until no frames are held before a second, and then wants every bin.
+func (c *cluster) demandHistory(q *query, from, to reading.Second) {
+	c.awaitRecorded(to + c.longestDelay)
+	if a := c.auditHistory(q, api.HistoryRequest{FromMS: from.Millis(), ToMS: (to / binS * binS).Millis()})[0]; a.Status == api.Incomplete {
+		c.violation("%s has only %.2f of its bins", q.row.ID, a.Covered)
+	}
+}
+
+func (c *cluster) awaitRecorded(to reading.Second) {
+	if !c.await(400*s, func() bool { return c.view.Cluster.Recorded >= to && c.view.Cluster.HistoryLead.Before == 0 }) {
+		c.violation("frames are still held from %.0f", at(c.view.Cluster.Recorded.Millis()))
+	}
+}
+
+func TestHistoryWaitsForAGroupThatIsAwayAndGoesOnPastIt(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 6, func(c *cluster) {
+		q, from := c.recordWithoutArchive()
+		c.tally["stores failed"]++
+		c.failing = true
+		c.Run(20 * s)
+		to := c.Second() - 10
+		comeBack := c.powerOff(slices.Concat(c.firstMembers(), c.all(view.Merger))...)
+		c.failing = false
+		c.startAll(c.all(view.Merger))
+		c.Run(400 * s)
+		if lead := c.view.Cluster.HistoryLead; lead.Before < c.Second()-200 {
+			c.violation("all groups hold their frames from %.0f", at(max(lead.Before, c.view.Cluster.Recorded).Millis()))
+		}
+		comeBack()
+		c.demandHistory(q, from, to)
+	}, []string{"steps of history"})
+}
+
+func TestHistoryWaitsForMembersThatDiedInTurn(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 6, func(c *cluster) {
+		q, from := c.recordWithoutArchive()
+		startMergers := c.powerOff(c.all(view.Merger)...)
+		c.Run(20 * s)
+		to, members := c.Second(), c.firstMembers()
+		for _, m := range members {
+			c.powerOff(m)
+			c.Run(11 * s)
+		}
+		c.Run(35 * s)
+		startMergers()
+		c.Run(250 * s)
+		c.startAll(members)
+		c.demandHistory(q, from, to)
+	}, []string{"steps of history"})
+}
+
+func TestHistoryGoesOnOnceAGroupsDisksAreKnownToBeLost(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 6, func(c *cluster) {
+		c.recordWithoutArchive()
+		dead := c.firstMembers()[:2]
+		c.powerOff(dead...)
+		c.Run(200 * s)
+		for _, m := range dead {
+			m.disk.Wipe()
+		}
+		c.startAll(dead)
+		c.tally["fault: frames are lost before they are archived"]++
+		c.awaitRecorded(c.Second())
+	}, nil)
+}
