@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,21 +20,24 @@ type storeFlag struct {
 }
 
 // openStore opens the store of a node with a given folder, which must have been opened.
-func (f storeFlag) openStore(dir string) (s store.Store, err error) {
-	asMount := store.Mounted
+func (f storeFlag) openStore(dir string) (store.Store, error) {
+	note := filepath.Join(dir, "history-store")
 	if f.HistoryStore == "" {
-		s, asMount = store.Folder(filepath.Join(filepath.Dir(dir), "history")), store.PerhapsMounted
-	} else if s, err = store.Open(f.HistoryStore); err != nil {
+		return store.PerhapsMounted(store.Folder(filepath.Join(filepath.Dir(dir), "history")), note), nil
+	}
+	s, err := store.Open(f.HistoryStore)
+	if err != nil {
 		return nil, fmt.Errorf("--history-store: %w", err)
 	}
-	if folder, ok := s.(store.Folder); ok {
-		return asMount(folder, filepath.Join(dir, "history-store")), nil
-	}
-	return s, nil
+	return store.WithNote(s, note), nil
 }
 
 // markRecord is the key under which the coordinators keep the cluster's mark of its store.
 const markRecord = "store/mark"
+
+// unusedPrefix comes before a mark while its store has nothing of the cluster. The first gateway may have been given the wrong one,
+// so the mark then yields to a gateway whose store has.
+const unusedPrefix = "unused "
 
 // A swapRecord changes a record at the coordinators, as control.Client.SwapRecord does.
 type swapRecord func(ctx context.Context, key string, old, value []byte) error
@@ -43,7 +48,9 @@ func withStore(ctx context.Context, role node.Role, s store.Store, swap swapReco
 	if !ok {
 		return role
 	}
-	return &markWatcher{Role: role, marked: marked, start: sync.OnceFunc(func() { go keepVerifying(ctx, marked, swap) })}
+	w := &markWatcher{Role: role, marked: marked}
+	w.start = sync.OnceFunc(func() { go w.keepVerifying(ctx, swap) })
+	return w
 }
 
 // A markWatcher gives a store the cluster's mark from each view. A role uses the store only once it has a view.
@@ -51,23 +58,63 @@ type markWatcher struct {
 	node.Role
 	marked store.Marked
 	start  func()
+
+	mu              sync.Mutex
+	cluster, record string
+	used            bool // this node's store has been found to have the cluster's files
 }
 
 func (w *markWatcher) ApplyView(now node.Now, v *view.View, u *view.Update) {
-	w.marked.Expect(string(v.Records[markRecord]))
+	w.update(func() { w.cluster, w.record = v.Cluster.ID, string(v.Records[markRecord]) })
 	w.start()
 	w.Role.ApplyView(now, v, u)
 }
 
+// update makes a change, and tells the store which mark it must have then. It returns the record.
+func (w *markWatcher) update(change func()) string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	change()
+	if mark, unused := strings.CutPrefix(w.record, unusedPrefix); unused && w.used {
+		w.marked.Claim()
+	} else {
+		w.marked.Expect(mark)
+	}
+	return w.record
+}
+
 // keepVerifying looks at the store each second, so that an idle node too notices a move, and has seen the marks before the store is emptied.
-func keepVerifying(ctx context.Context, marked store.Marked, swap swapRecord) {
-	for ctx.Err() == nil {
-		if current, wanted, err := marked.Propose(); err == nil && wanted != current && swap != nil {
-			_ = swap(ctx, markRecord, []byte(current), []byte(wanted)) // if it fails, another gateway was first, or the next round tries again
+func (w *markWatcher) keepVerifying(ctx context.Context, swap swapRecord) {
+	const longestPause = 60 // rounds between two searches for the cluster's files; a bucket charges for each
+	for round := 0; ctx.Err() == nil; round++ {
+		if swap == nil {
+			_ = w.marked.Verify() // The store's users report it.
+		} else {
+			w.propose(ctx, swap, round < longestPause || round%longestPause == 0)
 		}
 		select {
 		case <-time.After(time.Second):
 		case <-ctx.Done():
 		}
+	}
+}
+
+// propose makes this node's mark the cluster's, if that is due.
+func (w *markWatcher) propose(ctx context.Context, swap swapRecord, search bool) {
+	var cluster string
+	var used bool
+	record := w.update(func() { cluster, used = w.cluster, w.used })
+	settled := record != "" && !strings.HasPrefix(record, unusedPrefix)
+	if !settled && !used && search && cluster != "" {
+		entries, _ := w.marked.Peek(ctx, cluster) // If it fails, a later round finds them.
+		used = slices.ContainsFunc(entries, func(e store.Entry) bool { return e.Name == store.ArchiveFolder || !strings.HasPrefix(e.Name, "_") })
+		w.update(func() { w.used = used })
+	}
+	_, wanted, err := w.marked.Propose()
+	if wanted != "" && !settled && !used {
+		wanted = unusedPrefix + wanted
+	}
+	if err == nil && wanted != record {
+		_ = swap(ctx, markRecord, []byte(record), []byte(wanted)) // if it fails, another gateway was first, or the next round tries again
 	}
 }

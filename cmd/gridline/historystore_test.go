@@ -5,8 +5,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/view"
@@ -69,4 +71,50 @@ func TestANewMergerWithoutTheMountIsHeldBackByTheMarkThatAGatewayRecorded(t *tes
 		}
 		must(0, errors.Join(os.Remove(point), os.Rename(point+".away", point), merger.Write(t.Context(), "c/a", nil)))
 	})
+}
+
+// A cluster of 0.8.0 has no mark unless its store is a folder that may be mounted.
+func TestAGatewayWithTheWrongStoreThatStartsFirstYieldsToOneWithTheClustersFiles(t *testing.T) {
+	for _, right := range []string{"", t.TempDir()} {
+		synctest.Test(t, func(t *testing.T) {
+			root := t.TempDir()
+			var mu sync.Mutex
+			v := &view.View{Cluster: view.Cluster{ID: "c"}, Records: map[string][]byte{}}
+			var roles []node.Role
+			swap := func(_ context.Context, key string, old, value []byte) error {
+				mu.Lock()
+				defer mu.Unlock()
+				if string(v.Records[key]) == string(old) {
+					v.Records[key] = value
+				}
+				for _, r := range roles {
+					r.ApplyView(node.Now{}, v, v.Snapshot())
+				}
+				return nil
+			}
+			start := func(location string, swap swapRecord) store.Store {
+				s := must(storeFlag{location}.openStore(must(os.MkdirTemp(root, ""))))
+				mu.Lock()
+				roles = append(roles, withStore(t.Context(), idleRole{}, s, swap))
+				roles[len(roles)-1].ApplyView(node.Now{}, v, v.Snapshot())
+				mu.Unlock()
+				time.Sleep(3 * time.Second)
+				return s
+			}
+			merger := start(right, nil)
+			must(0, merger.Write(t.Context(), "c/day=2027-01-01/a", nil))
+			wrong := start(t.TempDir(), swap)
+			if merger.Write(t.Context(), "c/day=2027-01-01/b", nil) == nil {
+				t.Error("nothing reports that the nodes have different stores")
+			}
+			for _, s := range []store.Store{start(right, swap), merger} {
+				if files, err := s.List(t.Context(), "c/day=2027-01-01"); len(files) != 1 {
+					t.Errorf("the store %q has %v (%v)", right, files, err)
+				}
+			}
+			if _, err := wrong.List(t.Context(), "c"); err == nil {
+				t.Error("the wrong store passes for an empty one")
+			}
+		})
+	}
 }

@@ -14,4 +14,4 @@
 
 **Later.** A review found that a gateway with a wrong prefix still read it as an empty store. Listings now check the mark too.
 
-**Caused by this fix, and not mended.** A gateway with a wrong prefix that is the first to start after the upgrade claims the mark. The right bucket is then refused until the file that the status names is made. It has no test yet.
+**Caused by this fix:** [a wrong gateway kept the mark](a-wrong-gateway-kept-the-stores-mark.md). And marks [are no longer named after the location](a-namesake-bucket-passes-for-the-store.md).

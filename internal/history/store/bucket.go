@@ -52,7 +52,7 @@ func openBucket(location string) (Store, error) {
 }
 
 func (b *bucket) List(ctx context.Context, folder string) ([]Entry, error) {
-	if _, err := b.verify(ctx); err != nil {
+	if err := b.verify(ctx); err != nil {
 		return nil, err
 	}
 	return b.list(ctx, folder)
@@ -72,7 +72,7 @@ func (b *bucket) list(ctx context.Context, folder string) (entries []Entry, err 
 }
 
 func (b *bucket) listFolders(ctx context.Context, parent, first, last string) (map[string][]Entry, error) {
-	if _, err := b.verify(ctx); err != nil {
+	if err := b.verify(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -96,7 +96,7 @@ func (b *bucket) listFolders(ctx context.Context, parent, first, last string) (m
 }
 
 func (b *bucket) copy(ctx context.Context, from, to string) error {
-	if _, err := b.verify(ctx); err != nil {
+	if err := b.verify(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -125,9 +125,13 @@ func (b *bucket) ReadAt(ctx context.Context, name string, into []byte, offset in
 }
 
 func (b *bucket) Write(ctx context.Context, name string, data []byte) error {
-	if _, err := b.verify(ctx); err != nil {
+	if err := b.verify(ctx); err != nil {
 		return err
 	}
+	return b.put(ctx, name, data)
+}
+
+func (b *bucket) put(ctx context.Context, name string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
@@ -136,6 +140,9 @@ func (b *bucket) Write(ctx context.Context, name string, data []byte) error {
 }
 
 func (b *bucket) Remove(ctx context.Context, name string) error {
+	if err := b.verify(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})

@@ -2,64 +2,144 @@ package store
 
 import (
 	"context"
-	"crypto/sha256"
+	"crypto/rand"
 	"fmt"
 	"path"
 	"slices"
-	"sync/atomic"
+	"sync"
+	"time"
 )
 
 // Marked is a store that can tell whether it is the cluster's, by a mark that the coordinators keep.
 type Marked interface {
 	// Expect sets the cluster's mark, which is empty until it has one. It never waits.
 	Expect(mark string)
-	// Propose fails unless this is the cluster's store. It returns the cluster's mark, and what that should be.
+	// Claim is Expect for a store that is to take the place of the marked one. It needs no mark, and proposes its own.
+	Claim()
+	// Verify fails unless this is the cluster's store. It must be called regularly.
+	Verify() error
+	// Propose is Verify, and also returns the cluster's mark and what that should be.
 	Propose() (current, wanted string, _ error)
+	// Peek is List, whether or not this is the cluster's store.
+	Peek(ctx context.Context, folder string) ([]Entry, error)
 }
 
-// bucketMark is how the name of a bucket's mark begins.
-const bucketMark = markFolder + "bucket-"
+// WithNote returns a store as one whose node keeps at a path what it has seen of the marks. A folder becomes a Mount.
+func WithNote(s Store, note string) Store {
+	switch s := s.(type) {
+	case Folder:
+		return Mounted(s, note)
+	case *bucket:
+		s.marks.note = note
+		s.marks.known, _ = readNote(note, s.address()) // Without it the node only cannot put a mark back.
+	}
+	return s
+}
 
-// A bucket's mark is named after its location, so the same location is the store even if it has been emptied.
-// Any other bucket, prefix or folder is the store only if the mark was moved there with the files.
+const (
+	// bucketMark is how the name of a bucket's mark begins.
+	bucketMark = markFolder + "bucket-"
+	// A bucket charges for each request, so a mark that was found is looked for again only after a while.
+	markFoundFor = 5 * time.Minute
+)
+
+// A bucket is the store only if it has the cluster's mark. No name can tell that: one server may have several, and several servers the same.
+//
+// A node that has seen the mark at this very address puts it back, since the bucket may have been emptied, or have a rule for expiry.
+// A gateway makes a new mark at an address that is new to it, so that a copy which was left behind does not pass for the store.
 type bucketMarks struct {
-	expected atomic.Value // the cluster's, as a string
-	found    atomic.Value // the last of those that was found here
-	left     atomic.Bool  // this process has written the bucket's own
+	note string // the path of the node's note, if it has one
+
+	mu       sync.Mutex // is not held during requests
+	expected string     // the cluster's
+	found    string     // the last of those that was found here
+	foundAt  time.Time
+	known    note
 }
 
 func (b *bucket) location() string { return "s3://" + path.Join(b.name, b.prefix) }
 
-func (b *bucket) ownMark() string {
-	return fmt.Sprintf("%s%.16x", bucketMark, sha256.Sum256([]byte(b.location())))
+func (b *bucket) address() string { return b.location() + " at " + b.client.EndpointURL().Host }
+
+func (b *bucket) Expect(mark string) {
+	b.marks.mu.Lock()
+	defer b.marks.mu.Unlock()
+	b.marks.expected = mark
 }
 
-func (b *bucket) Expect(mark string) { b.marks.expected.Store(mark) }
+func (b *bucket) Claim() { b.Expect("") }
+
+func (b *bucket) Peek(ctx context.Context, folder string) ([]Entry, error) {
+	return b.list(ctx, folder)
+}
+
+func (b *bucket) Verify() error {
+	_, err := b.verifyAfter(context.Background(), markFoundFor)
+	return err
+}
 
 func (b *bucket) Propose() (current, wanted string, err error) {
-	ctx := context.Background()
-	if current, err = b.verify(ctx); err == nil && current != b.ownMark() && !b.marks.left.Load() {
-		err = b.Write(ctx, b.ownMark(), nil)
-		b.marks.left.Store(err == nil)
+	ctx, m := context.Background(), &b.marks
+	if current, err = b.verifyAfter(ctx, markFoundFor); err != nil {
+		return "", "", err
 	}
-	return current, b.ownMark(), err
+	m.mu.Lock()
+	own := m.known.own
+	m.mu.Unlock()
+	if own == "" {
+		own = bucketMark + rand.Text()
+		if err := b.put(ctx, own, nil); err != nil {
+			return "", "", err
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.known.own = own
+	b.see(own)
+	return current, m.known.newer(current), nil
 }
 
-// verify returns the cluster's mark, and fails unless the bucket is the store.
-func (b *bucket) verify(ctx context.Context) (mark string, _ error) {
-	mark, _ = b.marks.expected.Load().(string)
-	if mark == "" || mark == b.ownMark() || mark == b.marks.found.Load() {
+// verify fails unless the bucket has been found to be the store.
+func (b *bucket) verify(ctx context.Context) error {
+	_, err := b.verifyAfter(ctx, 1<<63-1)
+	return err
+}
+
+// verifyAfter returns the cluster's mark. It looks for that unless it was found within some time.
+func (b *bucket) verifyAfter(ctx context.Context, age time.Duration) (string, error) {
+	m := &b.marks
+	m.mu.Lock()
+	mark := m.expected
+	sure, seen := mark == "" || mark == m.found && time.Since(m.foundAt) < age, slices.Contains(m.known.seen, mark)
+	m.mu.Unlock()
+	if sure {
 		return mark, nil
 	}
 	marks, err := b.list(ctx, path.Clean(markFolder))
+	switch {
+	case err != nil || slices.ContainsFunc(marks, func(e Entry) bool { return markFolder+e.Name == mark }):
+	case seen:
+		err = b.put(ctx, mark, nil)
+	default:
+		err = errNotTheStore(b.address(), "make the empty file "+b.location()+"/"+mark)
+	}
 	if err != nil {
-		return mark, err
+		return "", err
 	}
-	if !slices.ContainsFunc(marks, func(e Entry) bool { return markFolder+e.Name == mark }) {
-		return mark, errNotTheStore(b.location(), "make the empty file "+b.location()+"/"+mark)
-	}
-	b.marks.found.Store(mark)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.found, m.foundAt = mark, time.Now()
+	b.see(mark)
 	return mark, nil
+}
+
+// see notes a mark that is in the bucket. The caller holds the lock.
+func (b *bucket) see(mark string) {
+	if m := &b.marks; !slices.Contains(m.known.seen, mark) {
+		if m.known.see(mark); m.note != "" {
+			_ = m.known.write(m.note, b.address()) // A sound store does not depend on the node's own disk.
+		}
+	}
 }
 
 func errNotTheStore(location, remedy string) error {

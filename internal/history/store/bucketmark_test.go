@@ -1,11 +1,10 @@
 package store
 
 import (
+	"errors"
 	"net/http"
 	"path/filepath"
 	"testing"
-
-	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func TestOnlyTheBucketThatAGatewayMarkedOrWhereItWasMovedIsWritten(t *testing.T) {
@@ -46,7 +45,6 @@ func TestOnlyTheBucketThatAGatewayMarkedOrWhereItWasMovedIsWritten(t *testing.T)
 }
 
 func TestABucketOfTheSameNameOnAnotherServerIsNotWritten(t *testing.T) {
-	known.Bug(t, "a-namesake-bucket-passes-for-the-store")
 	onNewServer := func() *bucket {
 		serveBucket(t, func(*http.Request) {})
 		s, err := Open("s3://traffic/right")
@@ -58,5 +56,36 @@ func TestABucketOfTheSameNameOnAnotherServerIsNotWritten(t *testing.T) {
 	namesake := onNewServer()
 	if namesake.Expect(mark); namesake.Write(t.Context(), "c/a", nil) == nil {
 		t.Error("a file went to another server")
+	}
+}
+
+// Each machine may have a server of its own under one name, such as localhost.
+func TestOnlyANodeThatHasSeenTheMarkAtAnAddressPutsItBack(t *testing.T) {
+	serveBucket(t, func(*http.Request) {})
+	ctx, note := t.Context(), filepath.Join(t.TempDir(), "note")
+	start := func(note, mark string) *bucket {
+		s, err := Open("s3://traffic/right")
+		check(t, err)
+		b := WithNote(s, note).(*bucket)
+		b.Expect(mark)
+		return b
+	}
+	gateway := start(note+"-gateway", "")
+	_, mark, err := gateway.Propose()
+	check(t, errors.Join(err, start(note, mark).Verify(), gateway.Remove(ctx, mark)))
+
+	stranger := start(note+"-new", mark)
+	if stranger.Write(ctx, "c/a", nil) == nil {
+		t.Error("a new node takes a bucket without the mark for the store")
+	}
+	check(t, start(note, mark).Write(ctx, "c/a", nil))
+	check(t, stranger.Write(ctx, "c/a", nil))
+
+	if _, wanted, err := start(note+"-gateway", mark).Propose(); err != nil || wanted != mark {
+		t.Errorf("a gateway that restarts wants %s for %s (%v)", wanted, mark, err)
+	}
+	serveBucket(t, func(*http.Request) {})
+	if start(note, mark).Verify() == nil {
+		t.Error("a node takes its mark to another server")
 	}
 }

@@ -34,7 +34,8 @@ type Mount struct {
 	calls  calls
 
 	expected atomic.Value // the cluster's mark, as a string
-	writes   atomic.Bool  // this process has begun to write
+	claims   atomic.Bool
+	writes   atomic.Bool // this process has begun to write
 
 	mu     sync.Mutex
 	lazy   bool // it makes no mark while the folder is a plain one
@@ -59,6 +60,12 @@ func PerhapsMounted(folder Folder, note string) *Mount {
 // Expect sets the cluster's mark, which is empty until it has one. It never waits.
 func (m *Mount) Expect(mark string) { m.expected.Store(mark) }
 
+// Claim implements Marked. Even a plain folder is marked from then on.
+func (m *Mount) Claim() {
+	m.claims.Store(true)
+	m.Expect("")
+}
+
 // Verify fails unless the folder is the store. The error never matches fs.ErrNotExist.
 func (m *Mount) Verify() error {
 	_, _, err := m.Propose()
@@ -74,18 +81,20 @@ func (m *Mount) Propose() (current, wanted string, _ error) {
 		return "", "", errors.New(err.Error()) // an absent store must not pass for an absent file
 	}
 	if !m.saved { // A sound store does not depend on the node's own disk, so a failure only means another try.
-		m.saved = m.known.write(m.note, m.folder) == nil
+		m.saved = m.known.write(m.note, string(m.folder)) == nil
 	}
-	if slices.Index(m.known.seen, current) < slices.Index(m.known.seen, m.known.own) {
-		return current, m.known.own, nil
-	}
-	return current, current, nil
+	return current, m.known.newer(current), nil
+}
+
+// Peek implements Marked.
+func (m *Mount) Peek(ctx context.Context, folder string) ([]Entry, error) {
+	return m.folder.List(ctx, folder)
 }
 
 func (m *Mount) verify(clusters string) error {
 	here := m.folder.identity()
 	if m.saved && (m.known.own == "" || m.lacks(m.known.own)) { // An operator may have removed the note.
-		known, err := readNote(m.note, m.folder)
+		known, err := readNote(m.note, string(m.folder))
 		if err != nil {
 			return err
 		}
@@ -96,7 +105,7 @@ func (m *Mount) verify(clusters string) error {
 		if point := m.tables.absentMountOf(string(m.folder)); point != "" && point != m.tables.absentMountOf(m.note) {
 			return fmt.Errorf("%s lies in %s, which %s lists and is not mounted", m.folder, point, m.tables.expected)
 		}
-		if m.lazy && !m.folder.isElsewhere() {
+		if m.lazy && !m.claims.Load() && !m.folder.isElsewhere() {
 			return nil
 		}
 		if err := makeFolder(string(m.folder)); err != nil {

@@ -13,7 +13,7 @@ import (
 // mostSeen bounds the marks in a note. An earlier one matters only if the coordinators go back to it.
 const mostSeen = 100
 
-// A note is what a node remembers of a Mount. The zero note is that of a new node.
+// A note is what a node remembers of a store's marks. The zero note is that of a new node.
 type note struct {
 	own      string   // the node's mark
 	identity string   // of the folder in which it made that
@@ -27,21 +27,29 @@ func (n *note) see(mark string) {
 	}
 }
 
-// text ends with a checksum, so that a note which is damaged, or of another folder, counts as none.
-func (n *note) text(of Folder) string {
-	fields := append([]string{n.own, n.identity}, n.seen...)
-	return fmt.Sprintf("%s %08x\n", strings.Join(fields, " "), crc32.ChecksumIEEE([]byte(strings.Join(fields, "")+string(of))))
+// newer returns the node's own mark if it came after the cluster's, and otherwise that.
+func (n *note) newer(clusters string) string {
+	if slices.Index(n.seen, clusters) < slices.Index(n.seen, n.own) {
+		return n.own
+	}
+	return clusters
 }
 
-func (n *note) write(path string, of Folder) error {
+// text ends with a checksum, so that a note which is damaged, or of another location, counts as none.
+func (n *note) text(of string) string {
+	fields := append([]string{n.own, n.identity}, n.seen...)
+	return fmt.Sprintf("%s %08x\n", strings.Join(fields, " "), crc32.ChecksumIEEE([]byte(strings.Join(fields, "")+of)))
+}
+
+func (n *note) write(path string, of string) error {
 	return disk.ReplacePrivate(path, []byte(n.text(of)))
 }
 
-func readNote(path string, of Folder) (note, error) {
+func readNote(path string, of string) (note, error) {
 	text, err := os.ReadFile(path)
 	if fields := strings.Split(string(text), " "); len(fields) >= 3 {
 		if n := (note{fields[0], fields[1], fields[2 : len(fields)-1]}); n.text(of) == string(text) {
-			if !slices.Contains(n.seen, n.own) { // as version 0.4.0 wrote it
+			if n.own != "" && !slices.Contains(n.seen, n.own) { // as version 0.4.0 wrote it
 				n.see(n.own)
 			}
 			return n, nil
