@@ -43,13 +43,7 @@ func (h *History) Adopt(ctx context.Context, other *History, midnight, length re
 	return h.AdoptOverlapping(ctx, other, midnight, length, heirs, Overlap{})
 }
 
-// An Overlap is a time in which both clusters ran.
-type Overlap struct {
-	past.Extent
-	Idle []past.Extent // the parts in which the adopting one has no reading, and can get none
-}
-
-// AdoptOverlapping is Adopt, but takes an overlap's bins only from its idle parts. There they also replace the empty ones that an heir has recorded.
+// AdoptOverlapping is Adopt, but takes an overlap's bins only from its idle parts, and in place of the empty ones that an heir has recorded.
 func (h *History) AdoptOverlapping(ctx context.Context, other *History, midnight, length reading.Second, heirs map[uint64][]*view.Query, overlap Overlap) (none api.Adopted, err error) {
 	const mostHeld = 8 << 20 // entries
 	if len(heirs) == 0 {
@@ -59,6 +53,9 @@ func (h *History) AdoptOverlapping(ctx context.Context, other *History, midnight
 	a.wouldShow = func(b *Bin) bool { return other.Masked.has(b) && !h.Masked.has(b) }
 	if a.foreign {
 		if err := h.copyNotes(ctx, other, midnight); err != nil {
+			return none, err
+		}
+		if a.empty, err = h.findEmpty(ctx, midnight, overlap.Extent, a.recording()); err != nil {
 			return none, err
 		}
 	}
@@ -100,6 +97,7 @@ type adoption struct {
 	heirs     map[uint64][]*view.Query
 	length    reading.Second
 	overlap   Overlap
+	empty     emptyBins       // the heirs' own, in the overlap
 	foreign   bool            // they are another cluster's
 	wouldShow func(*Bin) bool // a row that the other masks, if it were copied
 
@@ -111,6 +109,19 @@ type adoption struct {
 	awaited               key // its dueMS is 0 unless an addition is
 	isMasked, hasReadings bool
 	replacing             []Bin // its rows for the heirs that have recorded it as empty
+}
+
+// recording returns, in order, the generations of the heirs that have recorded any of the overlap.
+func (a *adoption) recording() (generations []uint64) {
+	for _, heirs := range a.heirs {
+		for _, q := range heirs {
+			if q.FirstBin(a.length) < a.overlap.To {
+				generations = append(generations, q.FirstKey())
+			}
+		}
+	}
+	slices.Sort(generations)
+	return generations
 }
 
 func (a *adoption) take(b *Bin) {
@@ -135,6 +146,9 @@ func (a *adoption) take(b *Bin) {
 		if b.Start() < q.FirstBin(a.length) {
 			a.add(*copied)
 		} else {
+			if observed, _ := a.empty.find(q.FirstKey(), b.Start()); b.DueMS == 0 {
+				copied.Observed = min(copied.Observed, observed)
+			}
 			copied.Replaces = 1
 			a.replacing = append(a.replacing, *copied)
 		}
@@ -162,11 +176,14 @@ func (a *adoption) overlaps(heir *view.Query, start reading.Second) bool {
 	own := []past.Extent{{From: start, To: start + a.length}}
 	if start < heir.FirstBin(a.length) {
 		own = past.Common(own, []past.Extent{a.overlap.Extent})
+	} else if _, empty := a.empty.find(heir.FirstKey(), start); empty {
+		return false
 	}
 	return len(past.Without(own, a.overlap.Idle)) > 0
 }
 
 // endBin notes which heirs will not answer with the last bin's readings. Within a cluster, they get the rest from the mergers.
+// An empty bin of their own must then not stand.
 func (a *adoption) endBin() {
 	replaced := a.replace()
 	for _, q := range a.heirs[a.bin.generation] {
@@ -182,6 +199,12 @@ func (a *adoption) endBin() {
 		}
 		if o.Reason != "" {
 			a.LeftOut.Add(o)
+		}
+		if start := reading.SecondOf(a.bin.startMS); o.Reason != "" && start >= q.FirstBin(a.length) && !a.overlaps(q, start) {
+			row := Row{Start: start, Due: start}.Bin(q.ID, q.FirstKey(), a.length, start+1)
+			row.Observed, _ = a.empty.find(q.FirstKey(), start)
+			row.Replaces, row.Manifest = 1, elsewhere
+			a.rows, a.held = append(a.rows, row), a.held+entriesPerRow
 		}
 	}
 }

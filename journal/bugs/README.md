@@ -263,7 +263,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A gateway that was paused resolved a later jam at Alertmanager](a-paused-gateway-replays-a-resolution.md)
 - [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md)
 - [Queries that were restored ahead of a move had an empty history until it](an-early-restore-emptied-the-overlap.md)
-- [Parts of an overlap of two clusters pass for empty](an-overlap-can-pass-for-empty.md) **Open.**
+- [Parts of an overlap of two clusters passed for empty](an-overlap-can-pass-for-empty.md)
 
 ## Crash
 

@@ -1,16 +1,20 @@
-# Parts of an overlap of two clusters pass for empty
-
-**Open.**
+# Parts of an overlap of two clusters passed for empty
 
 **Found by** the author of [the fix for overlaps](clusters-that-overlap-keep-two-archives.md), and a review of it.
 
-**It shows** as `empty`, where only the old cluster had readings:
+**It showed** as `empty`, where only the old cluster had readings: in a pause of the new cluster that was shorter than a bin, in a district whose senders moved later than others, and in an expired day into which one of the new cluster's pieces landed.
 
-- in a pause of the new cluster that is shorter than a bin, or in a district whose senders moved later than others. The restore counts those readings, and fails;
-- in a day that has expired, if one of the new cluster's pieces reaches the store after that.
+**The cause.** The new cluster's own files say that it observed those seconds, and nothing recorded that another cluster had the traffic.
 
-**The cause.** The new cluster's own files say that it observed those seconds, and nothing records that another cluster had the traffic. The proof that two clusters' readings cannot be added covers only those of the same second and place.
+**The fix.** Before it copies anything, a restore records in `_overlap` each cell and second in which only the old cluster had readings. Those count as missing unless an adopted file has them. The records do not expire, and a later move takes them along.
+In history, a bin that a query has recorded whole and empty is replaced by the old cluster's, whether or not the rest of the city was idle. If that one is masked or unfinished, a row that awaits an addition for ever makes the bin `incomplete`.
 
-**No fix was tried.** Adopting by home and second would make a file for each pause. A lasting record of the overlap could make such steps `incomplete`.
+**A wrong turn.** At first all readers saw the records, and the search for idle time then took them for readings.
 
-**Tests:** `TestAShortPauseOfTheNewClusterIsNotEmptyIfTheOldOneHadReadings` and `TestALatePieceDoesNotMakeAnExpiredOverlapEmpty`. `TestACompleteAnswerStaysSoUntilItIsMaskedOrExpires` excuses the second case.
+**Rejected:** adopting by cell and second. It would rewrite every file of the overlap with both clusters' rows, and could do so only after the new cluster's last grace.
+
+**It costs** one more listing for each question to the archive. A restore decodes both clusters' files of the overlap once for each grace. Where the new cluster has not archived a second yet, it counts as having no reading until the restore is repeated.
+
+**What remains** is [the limit](clusters-that-overlap-keep-two-archives.md) of readings that both clusters have: of one cell and second in the archive, and of one query and bin in history.
+
+**Tests:** `TestAShortPauseOfTheNewClusterIsNotEmptyIfTheOldOneHadReadings`, `TestALatePieceDoesNotMakeAnExpiredOverlapEmpty`, `TestADistrictThatMovesLaterIsNotEmptyAndAThirdClusterKnowsThat` and `TestWholeBinsAreAdoptedInPlaceOfThoseThatAnIdleClusterHasRecorded`.

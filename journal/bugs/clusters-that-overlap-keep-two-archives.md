@@ -15,6 +15,6 @@ Seconds whose graces the old one has not archived are `incomplete`, until a late
 **It costs** decoding and encoding the overlap, one large file at a time. Its rows have a `delay_s` of 0.
 
 **A limit remains** where both clusters saved readings at the same time. Take a reading in each archive with the same second, place and speed. In one run a sender gave one reading to both clusters, and in another two vehicles gave one each.
-The archive has no ids, by promise, so the stores are alike, and no count is right for both. The new cluster then answers with its own, and the restore counts the old one's and fails. That it does so for other seconds and places too is [an open bug](an-overlap-can-pass-for-empty.md).
+The archive has no ids, by promise, so the stores are alike, and no count is right for both. The new cluster then answers with its own, and the restore counts the old one's and fails. [Other seconds and places](an-overlap-can-pass-for-empty.md) are `incomplete`.
 
 **Tests:** `TestAMoveKeepsEachReadingOfBothClustersOnce` and `TestAShortWindowInAnAdoptedOverlapHasItsReadings`; of the limit, `TestAnOverlapIsAdoptedUpToTheNewClustersFirstReading`.

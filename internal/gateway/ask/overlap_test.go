@@ -167,7 +167,6 @@ func (w *world) wantAllOrIncomplete(old *world, from, to reading.Second) {
 }
 
 func TestAShortPauseOfTheNewClusterIsNotEmptyIfTheOldOneHadReadings(t *testing.T) {
-	known.Bug(t, "an-overlap-can-pass-for-empty")
 	old, w := newMove(t)
 	for _, second := range []reading.Second{monday, monday + shortBin} {
 		w.saveSome(rand.New(rand.NewPCG(1, 0)), second, second+1)
@@ -178,7 +177,6 @@ func TestAShortPauseOfTheNewClusterIsNotEmptyIfTheOldOneHadReadings(t *testing.T
 }
 
 func TestALatePieceDoesNotMakeAnExpiredOverlapEmpty(t *testing.T) {
-	known.Bug(t, "an-overlap-can-pass-for-empty")
 	old, w := newMove(t)
 	w.archiveUpTo(w.Open)
 	w.adoptArchive(old)
@@ -192,7 +190,16 @@ func TestALatePieceDoesNotMakeAnExpiredOverlapEmpty(t *testing.T) {
 	w.wantAllOrIncomplete(old, monday, monday+shortBin)
 }
 
-// Bins have two rows. The old cluster has stopped before the second bin's addition.
+const incomplete = -1
+
+func countOf(a *history.Answer) int {
+	if !a.Complete() {
+		return incomplete
+	}
+	return int(a.Count)
+}
+
+// Bins have two rows. The old cluster lacks the second bin's addition. In the third, the new one has readings for other queries.
 func TestWholeBinsAreAdoptedInPlaceOfThoseThatAnIdleClusterHasRecorded(t *testing.T) {
 	const delay = 2 * shortBin
 	old, w := newMove(t, int(delay.Millis())+500)
@@ -218,9 +225,9 @@ func TestWholeBinsAreAdoptedInPlaceOfThoseThatAnIdleClusterHasRecorded(t *testin
 		imported := history.Bin{Generation: western.Key, StartMS: monday.Millis(), Seconds: int64(shortBin), ImportedMS: 9, Count: 9}
 		_, _, err = w.kept().Import(t.Context(), []history.Bin{imported}, &history.Destination{Queries: []*view.Query{western}, Bin: shortBin, Retained: w.Open})
 		w.must(err)
-		var counts []uint64
-		w.must(w.kept().Answer(t.Context(), []*view.Query{western}, p, func(a *history.Answer) { counts = append(counts, a.Count) }))
-		if !slices.Equal(counts, []uint64{3, 0, 0}) || done.Bins != 1 || len(done.LeftOut) != 1 || done.LeftOut[0].Reason != api.OmittedOverlap || done.LeftOut[0].Bins != 2 {
+		var counts []int
+		w.must(w.kept().Answer(t.Context(), []*view.Query{western}, p, func(a *history.Answer) { counts = append(counts, countOf(a)) }))
+		if !slices.Equal(counts, []int{3, incomplete, 3}) || done.Bins != 2 || len(done.LeftOut) != 1 || done.LeftOut[0].Reason != api.OmittedOverlap || done.LeftOut[0].Bins != 1 {
 			t.Errorf("the counts are %v after %+v", counts, done)
 		}
 		w.must(w.kept().Compact(t.Context(), time.Unix(int64(monday+3*day), 0), time.Time{}))
@@ -234,5 +241,26 @@ func TestAClusterKnowsThatItStoodByThoughNoGatewayNotedItInTime(t *testing.T) {
 	w.must(new(Standby).Note(t.Context(), w.Source))
 	if idle, err := w.Idle(t.Context(), monday, w.Open); err != nil || !past.Has(idle, monday) {
 		t.Errorf("it says that it was idle in %v (%v)", idle, err)
+	}
+}
+
+func TestADistrictThatMovesLaterIsNotEmptyAndAThirdClusterKnowsThat(t *testing.T) {
+	old, w := newMove(t)
+	for second := monday; second < monday+4*shortBin; second++ {
+		r := westernCar
+		r.Time, r.Position.X = second.Millis(), w.Archive.City.Grid.Box.Max.X-1
+		w.saved = append(w.saved, saved{r, second})
+	}
+	w.archiveUpTo(w.Open)
+	w.adoptArchive(old)
+	third := newEmptyWorld(t, old.files, "third", monday+2*past.Hour, monday+3*past.Hour)
+	third.adoptArchive(w)
+	for _, cluster := range []*world{w, third} {
+		for from, whole := range map[reading.Second]bool{monday: false, monday + 4*shortBin: true} {
+			a, err := cluster.Answer(t.Context(), Question{Query: western, Period: Window{from, from + shortBin}}, func(float64) {})
+			if err != nil || a[0].Complete() != whole {
+				t.Errorf("%s gives %+v (%v) for %d s after the move began", cluster.Cluster.ID, a, err, from-monday)
+			}
+		}
 	}
 }

@@ -198,7 +198,7 @@ func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*
 		var adopted adoptedFiles
 		for want.From = own.From; want.From < end && err == nil; want.From = want.To {
 			want.To = min(end, past.HourOf(want.From)+past.Hour)
-			err = s.read(ctx, l, want, sel.survey.Bounds(want.Home), func(b *past.Block) { adopted.note(b, s.Cluster.First); tally.Add(b) })
+			err = s.readWithForeign(ctx, l, want, sel.survey.Bounds(want.Home), func(b *past.Block) { adopted.note(b, s.Cluster.First); tally.Add(b) })
 		}
 		tally.Add(adopted.lacking(own, imported))
 		if !errors.Is(err, fs.ErrNotExist) || try == mostTries {
@@ -213,6 +213,19 @@ func (s *Source) list(ctx context.Context) (*archive.Listing, error) {
 	a := *s.Archive
 	a.Store = yieldingStore{a.Store}
 	return a.List(ctx)
+}
+
+// readWithForeign is read, and also says what is missing because an older cluster had it.
+func (s *Source) readWithForeign(ctx context.Context, l *archive.Listing, want archive.Want, bounds past.Bounds, add func(*past.Block)) error {
+	foreign, err := l.Foreign(ctx, want)
+	if err != nil {
+		return err
+	} else if foreign != nil {
+		add(foreign)
+		s = new(*s)
+		s.Cluster.UnknownPast = true // That cluster's files may have expired.
+	}
+	return s.read(ctx, l, want, bounds, add)
 }
 
 // read gives add each second of a want once, and what the masks take from it.

@@ -64,7 +64,6 @@ type week struct {
 	latest   reading.Second   // that any gateway's clock has shown while it expired days
 	moved    reading.Second   // when the senders did
 	adopted  bool             // an adoption of Tuesday has left nothing out
-	relapsed bool             // Tuesday has been written again since it could expire
 	counts   map[auditedBin]uint64
 	complete map[auditedBin]bool
 	seen     map[string]bool
@@ -186,16 +185,12 @@ func (w *week) mayHaveExpired(d int) bool {
 }
 
 // afterChange audits the day of a file that has been written or removed.
-func (w *week) afterChange(name string, written bool) {
+func (w *week) afterChange(name string, _ bool) {
 	for d := range daysOfWeek {
 		var from reading.Second
 		_, _ = fmt.Sscanf(name, "new/_archive/recent/s%d", &from)
 		if from/day*day != midnightOf(d) && !strings.Contains(name, time.Unix(int64(midnightOf(d)), 0).UTC().Format(time.DateOnly)) {
 			continue
-		}
-		// A file of the cluster's own that lands in an expired day brings back none of the adopted readings.
-		if d == 1 && written && w.mayHaveExpired(d) && strings.Contains(name, "_h0.") {
-			w.relapsed = true
 		}
 		w.inTurn(func() { w.auditDay(d) })
 	}
@@ -228,10 +223,8 @@ func (w *week) auditBin(b auditedBin, a *answer.Answer, mayHaveExpired bool) {
 	own := w.savedIn(e.From, e.To)
 	want := own + w.old.savedIn(e.From, e.To)
 	// In its own time the cluster answers for what it has saved, until a restore has added the other's readings.
-	least, awaitsRestore := want, b.of == "the archive" && (!w.adopted || w.relapsed) && w.Cluster.First < e.To && e.From < w.moved
-	if awaitsRestore && w.relapsed {
-		least = own
-	} else if awaitsRestore {
+	least, awaitsRestore := want, b.of == "the archive" && !w.adopted && w.Cluster.First < e.To && e.From < w.moved
+	if awaitsRestore {
 		least = max(own, w.counts[b])
 	}
 	switch {
@@ -239,7 +232,7 @@ func (w *week) auditBin(b auditedBin, a *answer.Answer, mayHaveExpired bool) {
 		w.t.Errorf("%+v has %d readings for %d; masked: %v", b, a.Count, want, masked)
 	case a.Complete():
 		w.complete[b], w.counts[b] = true, a.Count
-	case !w.complete[b] || awaitsRestore && e.From < w.Cluster.First:
+	case !w.complete[b] || awaitsRestore && (e.From < w.Cluster.First || w.counts[b] < want):
 	case masked:
 		w.seen["masked"] = true
 	case mayHaveExpired:

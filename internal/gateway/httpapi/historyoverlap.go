@@ -24,13 +24,13 @@ func (a *adoption) overlap(ctx context.Context, other *history.History, midnight
 	return o, err
 }
 
-// claimIdle is idle, and has all gateways answer for that time from the archive, since the stations will lack its readings.
+// claimIdle is idle, and has all gateways answer for the whole span from the archive, since the stations will lack its readings.
 func (a *adoption) claimIdle(ctx context.Context, from, to reading.Second) ([]past.Extent, error) {
 	idle, err := a.idle(ctx, from, to)
-	if len(idle) == 0 {
+	if err != nil {
 		return nil, err
 	}
-	if _, err := a.backend.control.Call(ctx, &control.Request{AdoptedTo: idle[len(idle)-1].To}); err != nil {
+	if _, err := a.backend.control.Call(ctx, &control.Request{AdoptedTo: to}); err != nil {
 		return nil, err
 	}
 	return idle, a.backend.catchUp(ctx)

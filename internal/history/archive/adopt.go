@@ -172,6 +172,9 @@ func (a *adopter) adoptHome(ctx context.Context, home city.StationID) (adopted a
 		return adopted, err
 	}
 	slices.SortFunc(files, bestFirst)
+	if err := a.recordForeign(ctx, home, files); err != nil {
+		return adopted, err
+	}
 	usable, err := a.copyEarlier(ctx, files, own, &adopted)
 	var overlap []past.Extent
 	if from, to := a.reach(); err == nil && a.Before < to {
