@@ -22,6 +22,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/restore"
 	"github.com/gridline/gridline/internal/merger/speculative"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/model/view"
@@ -38,6 +39,7 @@ type engine struct {
 	layout    *layout.Layout
 	index     int // of the territory, in the layout
 	territory *coverage.Territory
+	borrowers map[city.StationID]reading.Second // of other territories, each with the newest second when it became one; 0 if that was before the engine
 	stopped   bool
 	redundant bool          // the merger also runs an older layout
 	openedAt  time.Duration // the newest second

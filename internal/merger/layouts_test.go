@@ -6,6 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -73,4 +74,25 @@ func TestAMergerIsNotReadyUntilItHearsEachRunningGroup(t *testing.T) {
 	want(false, true, true)
 	setDown(true)
 	want(false, true, false)
+}
+
+func TestAMergerIsNotReadyUntilItHearsTheBorrowersOfItsCells(t *testing.T) {
+	t.Parallel()
+	w := newHarness(t, options{})
+	const borrower = stationCount - 1
+	w.changeGroup(borrower, func(g *view.Group) { g.Epochs = []epoch.Epoch{{First: origin}} })
+	lend := &view.Update{}
+	lend.Plan.Put = map[grid.Cell]view.CellPlan{w.view.City.CellsOf(0)[0]: {Transfers: []view.Transfer{{To: borrower, Slots: 1}}}}
+	w.change(lend)
+	w.putLayout(2, []string{"b"}, []string{"a"})
+	w.dropLayout(1)
+	w.silent[borrower] = true
+	w.start("b")
+	for _, hears := range []bool{false, true} {
+		w.run(20)
+		if err, unheard := w.hosts["b"].merger.Ready(node.Now{}), w.hosts["b"].load()[0].Unheard; (err == nil) != hears || (unheard == 0) != hears {
+			t.Errorf("it says %v, and does not hear %d groups", err, unheard)
+		}
+		w.silent[borrower] = false
+	}
 }

@@ -290,14 +290,7 @@ func (m *Merger) bookOf(home city.StationID) *orders.Book {
 // neededGroups returns the territories' homes, and the groups to which the plan transfers slots of their cells.
 func (m *Merger) neededGroups() (groups []city.StationID) {
 	for _, e := range m.engines {
-		groups = append(groups, e.territory.Homes()...)
-		for cell, plan := range m.view.Plan {
-			for _, transfer := range plan.Transfers {
-				if e.territory.Has(cell) {
-					groups = append(groups, transfer.To)
-				}
-			}
-		}
+		groups = append(groups, e.followPlan()...)
 	}
 	return groups
 }

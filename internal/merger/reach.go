@@ -1,6 +1,9 @@
 package merger
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -11,12 +14,34 @@ import (
 // unheardAfter is how many seconds a running group's deliveries may lag.
 const unheardAfter = 5
 
-// unheard returns the homes whose groups run, and have delivered no second after a given one.
-func (e *engine) unheard(since reading.Second) (homes []city.StationID) {
-	for _, home := range e.territory.Homes() {
-		if e.fetcher.Newest(home) <= since && e.view.Groups[home].RunsSince(e.pending.Newest()-unheardAfter) {
-			homes = append(homes, home)
+// unheard returns the homes and their borrowers whose groups run, and have delivered no second after a given one.
+func (e *engine) unheard(since reading.Second) (groups []city.StationID) {
+	recent, needed := e.pending.Newest()-unheardAfter, slices.Clone(e.territory.Homes())
+	for _, group := range slices.Sorted(maps.Keys(e.borrowers)) {
+		if e.borrowers[group] <= recent { // A new one has had time to deliver.
+			needed = append(needed, group)
 		}
 	}
-	return homes
+	return slices.DeleteFunc(needed, func(group city.StationID) bool {
+		return e.fetcher.Newest(group) > since || !e.view.Groups[group].RunsSince(recent)
+	})
+}
+
+// followPlan notes to which groups of other territories the plan lends slots, and returns all that the engine needs.
+func (e *engine) followPlan() []city.StationID {
+	borrowers := map[city.StationID]reading.Second{}
+	for cell, plan := range e.view.Plan {
+		for _, transfer := range plan.Transfers {
+			if !e.territory.Has(cell) || e.territory.IsHome(transfer.To) {
+				continue
+			}
+			since, known := e.borrowers[transfer.To]
+			if !known && e.borrowers != nil {
+				since = e.pending.Newest()
+			}
+			borrowers[transfer.To] = since
+		}
+	}
+	e.borrowers = borrowers
+	return slices.Concat(e.territory.Homes(), slices.Sorted(maps.Keys(borrowers)))
 }

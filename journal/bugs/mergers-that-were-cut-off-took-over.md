@@ -10,4 +10,4 @@
 
 **Test.** `TestAMergerIsNotReadyUntilItHearsEachRunningGroup` in internal/merger; `TestMergersThatDoNotHearARunningGroupDoNotTakeOver` and `TestAThirdLayoutTakesThePlaceOfOneWhoseMergersAreDead` in internal/coordinator.
 
-**Cost.** A drain of mergers waits for the cut to end, even if the old ones are cut off too. Groups of other territories that borrow slots are not checked.
+**Cost.** A drain of mergers waits for the cut to end, even if the old ones are cut off too.
