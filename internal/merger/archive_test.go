@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -229,4 +230,46 @@ func wantArchivedAgainAfter(t *testing.T, fault func(*memfiles.Store)) {
 	fault(w.files)
 	w.run(40)
 	w.wantArchived(30)
+}
+
+func TestALostFileIsWrittenAgainBeyondTheRetentionWhileItsFramesAreHeldForHistory(t *testing.T) {
+	t.Parallel()
+	w := newArchiveHarness(t, options{retention: 20})
+	cluster := w.view.Cluster
+	cluster.Recorded = origin
+	w.change(&view.Update{Cluster: &cluster})
+	w.run(100)
+	cluster.Archive.Before = origin + 90
+	w.change(&view.Update{Cluster: &cluster})
+	w.run(5)
+	w.files.Lose()
+	w.run(40)
+	w.wantArchived(90)
+}
+
+func TestAFileThatWasLostDuringALongStopIsWrittenAgain(t *testing.T) {
+	t.Parallel()
+	const stop, restart = 30, 200
+	w := newArchiveHarness(t, options{retention: 60})
+	w.run(stop + 5)
+	w.kill("a")
+	unaged := w.archives
+	for group := range unaged {
+		unaged[group] = maps.Clone(unaged[group])
+	}
+	cluster := w.view.Cluster
+	cluster.Archive.Before = origin + restart
+	w.change(&view.Update{Cluster: &cluster})
+	w.files.Lose()
+	w.run(restart - stop - 5)
+	for group := range unaged {
+		maps.Copy(w.archives[group], unaged[group])
+		w.changeGroup(city.StationID(group), func(g *view.Group) {
+			g.Epochs = []epoch.Epoch{{ID: epoch.ID{Number: 1}, First: origin, End: origin + restart, Closed: true}, {ID: epoch.ID{Number: 2}, First: origin + restart}}
+			g.Epochs[0].Record.Second = origin + stop
+		})
+	}
+	w.start("a")
+	w.run(15)
+	w.wantArchived(stop)
 }

@@ -121,6 +121,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [History gave up some bins that stations still had](history-gives-up-bins-that-stations-had.md)
 - [A bucket of the same name on another server passed for the store](a-namesake-bucket-passes-for-the-store.md)
 - [A gateway with the wrong store kept the cluster's mark](a-wrong-gateway-kept-the-stores-mark.md)
+- [A store that is put back forgets a deleted query](a-store-that-is-put-back-forgets-a-deleted-query.md) **Open.**
 
 ## Wrong answer
 
@@ -550,6 +551,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A zone could not follow a time without colons](zone-after-a-time-without-colons.md)
 - [`apply` refused a rule that got a selector while its query changed percentile](apply-refused-a-rule-that-got-a-selector.md)
 - [Mergers that could not answer took over from those that could](mergers-that-were-cut-off-took-over.md)
+- [A merger was healthy without hearing its cells' borrowers](a-merger-was-healthy-without-its-borrowers.md)
 - [A backfill was not made again after the store was put back from a backup](a-backfill-was-not-made-again-in-an-older-store.md)
 - [Gateways read a whole grace of frames to see whether the cluster was idle](the-idle-probe-read-a-whole-grace.md)
 - [Idle time that no gateway noted is not adopted](idle-time-that-nobody-noted.md) **Open.**

@@ -13,7 +13,10 @@ A compacted file gets shorter ones beside it, which readers prefer. It is remove
 
 **Cost.** Mergers read the archive's bytes about twice: once as pieces, and once compacted.
 
-**What remains.** Damage that comes after a file's last reading, and changes neither its size nor its date, is not seen in time.
-After the retention nothing can mend a file: two runs that differ only in a reading of that file leave the same bytes on every node, and in the rest of the store. Its steps are `incomplete`, and only a backup or a replicated store helps.
+**Later.** A review of this limit found two times at which stations have frames beyond the retention: after a long stop, since frames do not age in it, and while they are held for history. The search now covers those too.
+The other places have no copy. History has only sums, a compaction removes its pieces, and an old cluster's folder is a backup that `restore` reads again once the damaged file is removed.
 
-**Tests.** `TestAFileThatTheStoreDamagesIsWrittenAgainWhileStationsHaveItsFrames` and `TestACompactedFileThatRotsIsReplacedAsFarAsItCanBe`.
+**What remains.** Damage that comes after a file's last reading, and changes neither its size nor its date, is not seen in time.
+Once its frames have expired nothing can mend a file: two runs that differ only in a reading of that file leave the same bytes on every node, and in the rest of the store. Its steps are `incomplete`, and only a backup or a replicated store helps.
+
+**Tests.** `TestAFileThatTheStoreDamagesIsWrittenAgainWhileStationsHaveItsFrames`, `TestAFileThatWasLostDuringALongStopIsWrittenAgain`, `TestALostFileIsWrittenAgainBeyondTheRetentionWhileItsFramesAreHeldForHistory` and `TestACompactedFileThatRotsIsReplacedAsFarAsItCanBe`.

@@ -32,6 +32,9 @@ type Rewritable struct {
 	From     reading.Second
 	To       func(home city.StationID) reading.Second
 	Expiring reading.Second // the next search may be too late for earlier ones
+
+	// Held, if set, returns those before From that the stations keep all the same.
+	Held func(home city.StationID) []past.Extent
 }
 
 // scrubBytes is about the most that one search reads of a home, oldest first. A merger that starts may have days to read.
@@ -45,14 +48,18 @@ func (s *Scrubber) Gaps(ctx context.Context, homes []city.StationID, span Rewrit
 	}
 	sound := map[scrubbed]bool{}
 	for _, home := range homes {
-		if span.To(home) <= span.From {
-			continue
+		kept := []past.Extent{{From: span.From, To: span.To(home)}}
+		if span.Held != nil {
+			kept = append(past.Common(span.Held(home), []past.Extent{{To: min(span.From, span.To(home))}}), kept...)
 		}
-		chosen, gaps, failure := l.chooseOverDays(ctx, home, span.From, span.To(home))
-		if failure != nil {
-			return nil, failure
+		var chosen []choice
+		for _, e := range slices.DeleteFunc(kept, func(e past.Extent) bool { return e.To <= e.From }) {
+			some, gaps, failure := l.chooseOverDays(ctx, home, e.From, e.To)
+			if failure != nil {
+				return nil, failure
+			}
+			chosen, all = append(chosen, some...), append(all, gaps...)
 		}
-		all = append(all, gaps...)
 		var read int64
 		for _, c := range chosen {
 			f := c.file
