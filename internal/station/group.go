@@ -17,7 +17,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/lookups"
-	"github.com/gridline/gridline/internal/station/observed"
 	"github.com/gridline/gridline/internal/station/pair"
 )
 
@@ -33,7 +32,6 @@ type group struct {
 	sealed       map[reading.Second]*sealedSecond // those in memory
 	resendsUntil time.Duration                    // they are expected to be asked about until then
 	lookups      *lookups.Queue
-	feeder       observed.Feeder
 	watchers     map[string]time.Duration                // the routers that want to be told of a new writer, and until when
 	offers       map[city.StationID][]ownership.Transfer // by home: the loans that it has last made to this group
 	chainAt      time.Duration                           // when to look for missing digests next

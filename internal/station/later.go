@@ -133,8 +133,9 @@ func (g *group) advanceLater(now node.Now) {
 // A frameJob makes one later frame that may have readings.
 type frameJob struct {
 	*pastRead
-	grace *laterGrace
-	plain []byte
+	grace  *laterGrace
+	silent []city.StationID
+	plain  []byte
 }
 
 // planFrames goes through a grace's missing frames, newest first. It makes those without readings at once, and adds jobs for others.
@@ -161,10 +162,10 @@ func (g *group) planFrames(now node.Now, grace *laterGrace, retained, through re
 		}
 		full := g.making || len(jobs) == framesAtOnce || len(jobs) > 0 && jobs[0].grace.Delay <= shortDelay && grace.Delay > shortDelay
 		if second := p.pastOf(at); !second.MayHave(grace.Delay, p.lags[at]) {
-			g.keepLater(now, grace, due, second.Frame(grace.Delay))
+			g.keepLater(now, grace, due, second.Frame(grace.Delay, p.silentAtEnd(at, grace.Delay)...))
 			steps++
 		} else if !full && g.canRead(at, due) {
-			job := &frameJob{grace: grace}
+			job := &frameJob{grace: grace, silent: p.silentAtEnd(at, grace.Delay)}
 			if grace.ahead != nil && grace.ahead.At == at {
 				job.pastRead, grace.ahead = grace.ahead, nil
 				job.delayed = p.delayed.Reader(at)
@@ -201,7 +202,7 @@ func (g *group) makeFrames(now node.Now, jobs []*frameJob) {
 	g.making = true
 	s.Env.Background(func() {
 		for _, job := range slices.Backward(jobs) { // oldest first
-			job.run(func(second *ledger.Past) { job.plain = second.Frame(job.grace.Delay) })
+			job.run(func(second *ledger.Past) { job.plain = second.Frame(job.grace.Delay, job.silent...) })
 		}
 	}, func(now node.Now) {
 		g.making, g.laterDue = false, true

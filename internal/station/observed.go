@@ -2,6 +2,7 @@ package station
 
 import (
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -23,6 +24,8 @@ type observing struct {
 	tracker *observed.Tracker
 	notes   []heldNote
 	sheds   []heldShed
+
+	recallAt time.Duration // of the feeders, or 0
 }
 
 // A heldNote has been taken from the tracker, and is not yet in its own seconds.
@@ -35,8 +38,10 @@ func (w *writer) startObserving(now node.Now) {
 	s := w.station
 	w.tracker = observed.New(now, observed.Config{
 		Group: w.group.id, Self: s.ID, Env: s.Env, View: s.view, Schedule: s.schedule, Centre: &s.centre,
-		Feeder: &w.group.feeder, LookUp: s.router.LookUp, MayHaveSlept: s.host.MayHaveSlept,
+		LookUp: s.router.LookUp, MayHaveSlept: s.host.MayHaveSlept,
 	})
+	w.recallFeeders()
+	w.recallAt = now.Mono + recallAgainAfter
 	if replaced, _ := w.seat.Replaced(); w.term > 0 {
 		e := w.seat.Epoch()
 		w.tracker.NoteReplaced(now, replaced, e.Members[e.Seat(replaced)].Run)
@@ -105,18 +110,21 @@ func (g *group) secondForRefusals(now node.Now, second reading.Second) reading.S
 func (s *Station) takeCounts(now node.Now, router string, counts wire.Counts) (taken bool) {
 	for _, count := range counts.ShedCounts {
 		if w := s.findGroup(count.Group).writerOf(count.Second); w != nil {
+			w.tracker.NoteFed(now, router)
 			w.tracker.NoteShedTotal(now, router, count.Second, count.Readings)
 			taken = true
 		}
 	}
 	for _, count := range counts.RefusedCounts {
 		if w := s.findGroup(count.Group).writerOf(count.Second); w != nil {
+			w.tracker.NoteFed(now, router)
 			w.tracker.NoteRefused(now, count.Second, count.Cells)
 			taken = true
 		}
 	}
 	for _, shed := range counts.DelayedSheds {
 		if g := s.findGroup(shed.Group); g != nil && g.arrivalWriter(now) != nil {
+			g.noteFed(now, router)
 			g.arrivalWriter(now).noteDelayedShed(now, shed)
 			taken = true
 		}
@@ -142,7 +150,7 @@ func (w *writer) passOnNotes(now node.Now) {
 			counts.RefusedCounts = append(counts.RefusedCounts, wire.RefusedCount{Group: w.group.id, Second: n.From, Cells: n.Refused})
 		} else if w.seat.isOver() && !n.Unobserved { // After a switch, the next writer has the log.
 			for at := max(n.From, w.seat.End()); at <= min(n.Through, w.seat.End()+observed.MaxAhead); at++ {
-				counts.LeftNotes = append(counts.LeftNotes, wire.LeftNote{Group: w.group.id, Second: at, Shed: n.Shed, Silent: n.HomeSilent})
+				counts.LeftNotes = append(counts.LeftNotes, wire.LeftNote{Group: w.group.id, Second: at, Shed: n.Shed, Silent: n.HomeSilent, Feeders: n.Feeders})
 			}
 		}
 	}
@@ -160,6 +168,10 @@ func (w *writer) observeRound(now node.Now) {
 	working := w.seat.Writing() && w.seat.Sealed() >= schedule.Sealable(schedule.Clock(now)-sealOverdueMS)
 	w.tracker.NoteRound(now, working)
 	w.home.NoteRound(now)
+	if w.recallAt != 0 && now.Mono >= w.recallAt {
+		w.recallAt = 0
+		w.recallFeeders()
+	}
 	through := min(schedule.Second(now)-1, schedule.Sealing())
 	if schedule.HadLastRound(through + 1) {
 		through++

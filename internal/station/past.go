@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -31,9 +32,10 @@ const (
 // A past is the seconds of a group that are over, as far as the station has taken them in.
 type past struct {
 	seconds map[reading.Second]*pastSecond
-	known   spool.Seconds                     // the same
-	delayed *spool.Spool                      // the ledger.Rows that came in them, by their own seconds
-	lags    map[reading.Second]reading.Second // by second: how long after it the last of those came
+	known   spool.Seconds                       // the same
+	delayed *spool.Spool                        // the ledger.Rows that came in them, by their own seconds
+	lags    map[reading.Second]reading.Second   // by second: how long after it the last of those came
+	silent  map[reading.Second][]city.StationID // the feeders that were
 
 	// The newest seconds that are alike. Most delayed readings are of those.
 	alikeFrom, newest reading.Second
@@ -50,7 +52,7 @@ type pastSecond struct {
 }
 
 func (s *Station) newPast() *past {
-	return &past{seconds: map[reading.Second]*pastSecond{}, delayed: s.spools.New(), lags: map[reading.Second]reading.Second{}}
+	return &past{seconds: map[reading.Second]*pastSecond{}, delayed: s.spools.New(), lags: map[reading.Second]reading.Second{}, silent: map[reading.Second][]city.StationID{}}
 }
 
 // addToPast takes in a second, unless its graces are not known yet.
@@ -78,6 +80,9 @@ func (g *group) addToPast(owner ledger.Owner, a *ledger.Arrivals) {
 	}
 	a.Delayed(add)
 	a.Shed(add)
+	if silent := a.Silent(); len(silent) > 0 {
+		p.silent[a.Second] = silent
+	}
 }
 
 // addSealed takes in a second that the station has just sealed.
@@ -168,6 +173,7 @@ func (g *group) dropPast() {
 func (p *past) forget(before reading.Second) {
 	maps.DeleteFunc(p.seconds, func(at reading.Second, _ *pastSecond) bool { return at < before })
 	maps.DeleteFunc(p.lags, func(at, _ reading.Second) bool { return at < before })
+	maps.DeleteFunc(p.silent, func(at reading.Second, _ []city.StationID) bool { return at < before })
 	p.known.Forget(before)
 	p.delayed.Forget(before)
 	p.oldest, p.alikeFrom = max(p.oldest, before), max(p.alikeFrom, before)

@@ -1,6 +1,9 @@
 package station
 
 import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/highwater"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -25,6 +28,14 @@ type pastRead struct {
 // pastOf returns a known second without its readings.
 func (p *past) pastOf(at reading.Second) ledger.Past {
 	return ledger.Past{At: at, Owner: p.seconds[at].owner, Graces: p.seconds[at].graces}
+}
+
+// silentAtEnd returns the feeders that were silent when a grace of a known second ended, if it has that one.
+func (p *past) silentAtEnd(at, delay reading.Second) []city.StationID {
+	if !slices.Contains(p.seconds[at].graces, delay) {
+		return nil
+	}
+	return p.silent[at+delay]
 }
 
 // canRead reports whether the station has all that was saved for a second, up to a due second.

@@ -76,7 +76,7 @@ func (s *Station) passOn(now node.Now, m *wire.Lookup) {
 func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 	s, second := g.station, b.Second()
 	w := g.writerOf(second)
-	g.feeder.NoteBatch(now, from.Router)
+	g.noteFed(now, from.Router)
 	if from.Router != s.name {
 		s.noteForwarded(now, b)
 	}

@@ -134,7 +134,7 @@ func TestEverySecondWhoseCountsDieWithAStationSaysSo(t *testing.T) {
 					}
 					c.Run(10 * sec)
 					for second := oldest; second <= newest; second++ {
-						if c.missedBy(0, second) == 0 && !c.frames[groupSecond{0, second}].HomeSilent {
+						if c.missedBy(0, second) == 0 && !slices.Contains(c.silentIn(0, second), victim.ID) {
 							t.Errorf("second %d of %d through %d shows nothing", second, oldest, newest)
 						}
 					}

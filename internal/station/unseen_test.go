@@ -13,7 +13,7 @@ import (
 // expectSignOfLoss requires the first group's frame to tell a second from one of an empty road.
 func (c *cluster) expectSignOfLoss(second reading.Second) {
 	c.Helper()
-	if f, framed := c.frames[groupSecond{0, second}]; framed && f.Missed() == 0 && !f.HomeSilent && len(f.Refused) == 0 {
+	if f, framed := c.frames[groupSecond{0, second}]; framed && f.Missed() == 0 && len(f.SilentOnes()) == 0 && len(f.Refused) == 0 {
 		c.Errorf("second %d lacks its readings, and shows nothing of it", second)
 	}
 }
@@ -48,7 +48,6 @@ func TestASecondWhoseShedCountDiesIsNotFullyObserved(t *testing.T) {
 
 func TestAllThatAFarStationShedsBeforeItDiesIsCounted(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "counts-of-lost-readings-die-with-a-station")
 	c := newRing(t, 1)
 	c.Run(5 * sec)
 	far, second := c.nodes[4], c.Second()
@@ -60,14 +59,13 @@ func TestAllThatAFarStationShedsBeforeItDiesIsCounted(t *testing.T) {
 	far.kill()
 	far.start()
 	c.Run(10 * sec)
-	if got := c.missedBy(0, second); got < 0.5 && !c.frames[groupSecond{0, second}].HomeSilent {
+	if got := c.missedBy(0, second); got < 0.5 && len(c.silentIn(0, second)) == 0 {
 		t.Errorf("half were shed, and the frame says %v", got)
 	}
 }
 
 func TestStrandedBusesBesideOtherTrafficAreNoEmptyRoad(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "stranded-senders-look-like-an-empty-road")
 	c := newRing(t, 1)
 	far := c.nodes[4]
 	c.Every(100*ms, func() {

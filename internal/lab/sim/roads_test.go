@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -268,7 +267,6 @@ func TestARoadThatAFarStationFeedsIsSilentWhileThatIsDown(t *testing.T) {
 
 func TestOneDeadStationCountsOnceHoweverManyGroupsItFed(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "one-dead-station-counts-as-many")
 	checkOneSeed(t, func(c *cluster) {
 		r := c.roadOfASmallCity()
 		all := c.city.Grid.Box.Degrees()

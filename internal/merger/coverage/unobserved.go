@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/observation"
@@ -14,7 +15,7 @@ type unobserved struct {
 	alike  int         // how many of the shares have all slots, and missed as much as the first
 
 	refused []frame.Refusal
-	silent  bool
+	silent  []city.StationID
 }
 
 func (c *Coverage) unobservedAt(home int) *unobserved {
@@ -24,13 +25,15 @@ func (c *Coverage) unobservedAt(home int) *unobserved {
 	return &c.unobserved[home]
 }
 
-// ObserveHome notes whether a frame says that its group's own station was silent. That holds for all of the station's cells, whoever has their slots.
+// ObserveHome notes whom a frame calls silent. That holds for all of its own station's cells, whoever has their slots.
 func (c *Coverage) ObserveHome(f *frame.Frame) {
-	if !f.HomeSilent {
+	silent := f.SilentOnes()
+	if len(silent) == 0 {
 		return
 	}
 	if home, ok := c.territory.index[f.Group]; ok {
-		c.unobservedAt(home).silent = true
+		u := c.unobservedAt(home)
+		u.silent = city.Union(u.silent, silent)
 	}
 }
 
@@ -62,9 +65,7 @@ func (c *Coverage) Observation(f Footprint, classes reading.Classes) (facts obse
 	}
 	for _, part := range f.parts {
 		u := &c.unobserved[part.home]
-		if u.silent {
-			facts.Silent = append(facts.Silent, c.territory.homes[part.home])
-		}
+		facts.Silent = city.Union(facts.Silent, u.silent)
 		if len(u.refused)+len(u.cells) == 0 {
 			continue
 		}

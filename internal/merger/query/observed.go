@@ -26,8 +26,8 @@ type refusalsIn struct {
 // Observe notes the facts about a complete second. The refusals of a whole span may be given with its first.
 func (p *Part) Observe(s reading.Second, facts observation.Facts) {
 	o := &p.observed
-	if p.Delay > 0 { // A later grace tells only what was shed.
-		facts = observation.Facts{Unobserved: facts.Unobserved}
+	if p.Delay > 0 { // A later grace tells only what was shed, and who was silent at its end.
+		facts = observation.Facts{Unobserved: facts.Unobserved, Silent: facts.Silent}
 	}
 	if facts.Unobserved > 0 || len(facts.Silent) > 0 {
 		o.missed.Set(s, s+1, timeline.Missing{Weight: facts.Unobserved, Stations: facts.Silent})

@@ -76,15 +76,19 @@ func (n *need) appendRows(rows past.Rows, s *frame.Share) past.Rows {
 	return rows
 }
 
-// describe notes all that was not normal. Of what was observed, later frames say only how much was shed.
+// describe notes all that was not normal. Of what was observed, later frames say only how much was shed, and which feeders were silent.
 func (n *need) describe(notes *past.Notebook) {
 	note := func(f past.Fact) {
-		if f.Delay = n.delay; n.delay == 0 || f.Kind == past.Missing || f.Kind == past.Lent || f.Kind == past.Unobserved {
+		if f.Delay = n.delay; n.delay == 0 || f.Kind == past.Missing || f.Kind == past.Lent || f.Kind == past.Unobserved || f.Kind == past.FeederSilent {
 			notes.Add(n.due, f)
 		}
 	}
-	if n.silent {
-		note(past.Fact{Kind: past.Silent, Cell: past.AllCells})
+	for _, id := range n.silent {
+		if id == n.job.Home {
+			note(past.Fact{Kind: past.Silent, Cell: past.AllCells})
+		} else {
+			note(past.Fact{Kind: past.FeederSilent, Cell: past.AllCells, Group: id})
+		}
 	}
 	for gap := range n.coverage.Gaps {
 		note(past.Fact{Kind: past.Missing, Cell: gap.Cell, Part: gap.Slots.Fraction(), Group: gap.To})

@@ -20,7 +20,7 @@ type need struct {
 	coverage   *coverage.Coverage
 
 	taken   []takenShares
-	silent  bool
+	silent  []city.StationID
 	denials []denial
 	notYet  bool // a station is going to make a frame of it
 }

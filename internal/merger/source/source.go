@@ -128,7 +128,9 @@ func (s *Source) lookFor(now node.Now, n *need, group city.StationID) {
 }
 
 func (s *Source) offer(now node.Now, n *need, f *form.Frame) {
-	n.silent = n.silent || f.Group == n.job.Home && f.HomeSilent
+	if f.Group == n.job.Home {
+		n.silent = city.Union(n.silent, f.SilentOnes())
+	}
 	if f.Quiet && n.coverage.TakeQuiet(f.Group) {
 		n.progress(now)
 	}

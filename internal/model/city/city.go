@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -24,6 +25,16 @@ func (id StationID) Name() string { return "station-" + strconv.Itoa(int(id)) }
 func StationNamed(name string) (id StationID, ok bool) {
 	number, err := strconv.Atoi(strings.TrimPrefix(name, "station-"))
 	return StationID(number), err == nil && StationID(number).Name() == name
+}
+
+// Union returns the ids of a list that is in order, and of any other, in order. It changes neither, so lists may be shared.
+func Union(ordered, other []StationID) []StationID {
+	for _, id := range other {
+		if i, listed := slices.BinarySearch(ordered, id); !listed {
+			ordered = slices.Insert(slices.Clip(ordered), i, id)
+		}
+	}
+	return ordered
 }
 
 // A Station is a roadside station's id and position.

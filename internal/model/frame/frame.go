@@ -32,6 +32,7 @@ type Observation struct {
 	Shed reading.Share
 	// HomeSilent says that the group's own station was out of touch, so that its senders may have reached nobody.
 	HomeSilent bool
+	Feeders    Feeders
 	Refused    []Refusal // in order of cell and class
 }
 
@@ -71,6 +72,7 @@ const (
 	homeSilentFlag
 	refusedFlag // the head ends with the number of refusals, and a row for each
 	gracesFlag  // the header is followed by the Graces
+	feedersFlag // and then by the Feeders
 
 	knownFlags = 1<<iota - 1
 )
@@ -79,7 +81,7 @@ var le = binary.LittleEndian
 
 // Encode returns the frame's bytes.
 func (f *Frame) Encode() []byte {
-	size := headerSize + rowSize*(len(f.Shares)+len(f.Transfers)+len(f.Refused)+1+min(len(f.Later), 2))
+	size := headerSize + rowSize*(len(f.Shares)+len(f.Transfers)+len(f.Refused)+1+min(len(f.Later), 2)) + feedersHeaderSize + 4*(len(f.Feeders.Silent)+len(f.Feeders.Watched))
 	for i := range f.Shares {
 		size += f.Shares[i].Size()
 	}
@@ -97,11 +99,17 @@ func (f *Frame) Encode() []byte {
 	if !f.Graces.none() {
 		flags |= gracesFlag
 	}
+	if !f.Feeders.None() {
+		flags |= feedersFlag
+	}
 	b = le.AppendUint32(le.AppendUint16(le.AppendUint16(b, version), flags), uint32(f.Group))
 	b = le.AppendUint64(b, uint64(f.Second))
 	b = le.AppendUint32(le.AppendUint32(b, uint32(len(f.Shares))), uint32(len(f.Transfers)))
 	if !f.Graces.none() {
 		b = f.Graces.append(b)
+	}
+	if !f.Feeders.None() {
+		b = f.Feeders.append(b)
 	}
 	if len(f.Refused) > 0 {
 		b = le.AppendUint32(b, uint32(len(f.Refused)))
@@ -152,7 +160,7 @@ type head struct {
 	bytes             []byte
 	flags             byte
 	shares, transfers int
-	graces            []byte
+	graces, feeders   []byte
 	refusalRows       []byte // the end of bytes
 }
 
@@ -174,6 +182,13 @@ func split(b []byte) (h head, rest []byte, err error) {
 			return h, nil, errTruncated
 		}
 		h.graces, rest = rest[:size], rest[size:]
+	}
+	if h.flags&feedersFlag != 0 {
+		size := feedersSize(rest)
+		if len(rest) < size || size == feedersHeaderSize {
+			return h, nil, errTruncated
+		}
+		h.feeders, rest = rest[:size], rest[size:]
 	}
 	if h.flags&refusedFlag != 0 {
 		if len(rest) < 4 || le.Uint32(rest) == 0 || (len(rest)-4)/rowSize < int(le.Uint32(rest)) {
@@ -214,6 +229,9 @@ func openWithTrailer(b []byte, buffer *shareBuffer) (_ Frame, trailer []byte, _ 
 		if f.Graces, err = readGraces(h.graces); err != nil {
 			return Frame{}, nil, err
 		}
+	}
+	if h.flags&feedersFlag != 0 {
+		f.Feeders = readFeeders(h.feeders)
 	}
 	for row := range slices.Chunk(h.refusalRows, rowSize) {
 		if le.Uint32(row[4:]) > uint32(reading.Bicycle) {

@@ -6,8 +6,6 @@
 package observation
 
 import (
-	"slices"
-
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 )
@@ -17,7 +15,7 @@ type Facts struct {
 	// Unobserved is how much of them had no writer or was shed, in a unit that the caller chooses, such as cell-seconds.
 	Unobserved float64
 	Refusals
-	Silent []city.StationID // the area's stations that were out of touch, in order
+	Silent []city.StationID // the area's stations and feeders that were out of touch, in order
 }
 
 // Refusals counts the readings that were turned away for their time.
@@ -36,11 +34,7 @@ func (r *Refusals) Add(other Refusals) {
 func (f *Facts) Add(other Facts) {
 	f.Unobserved += other.Unobserved
 	f.Refusals.Add(other.Refusals)
-	for _, id := range other.Silent {
-		if i, listed := slices.BinarySearch(f.Silent, id); !listed {
-			f.Silent = slices.Insert(slices.Clip(f.Silent), i, id)
-		}
-	}
+	f.Silent = city.Union(f.Silent, other.Silent)
 }
 
 // Observed returns the share of the whole that had a writer and was not shed. Where no time was asked about, none was observed.

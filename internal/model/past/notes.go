@@ -46,6 +46,8 @@ const (
 	Lent       Kind = 5 // Part was saved by Group. That goes without saying of the home.
 	Headless   Kind = 6 // Part was imported without a heading
 	Unclassed  Kind = 7 // Part was imported without a class
+
+	FeederSilent Kind = 8 // Group is another station, or a source, that fed the home and was out of touch
 )
 
 // Complete reports whether nothing is missing from the block.

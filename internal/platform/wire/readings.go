@@ -48,6 +48,8 @@ type LeftNote struct {
 	Second reading.Second
 	Shed   uint32
 	Silent bool
+
+	Feeders frame.Feeders
 }
 
 // A RefusedCount tells a group's leader how many more of the group's readings the sender has called late, early or expired during a second.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -101,6 +102,10 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	}
 	e.Bit(&e.flag, f.Unobserved)
 	e.Bit(&e.flag, f.HomeSilent)
+	if e.Bit(&e.flag, !f.Feeders.None()) {
+		e.stations(f.Feeders.Silent)
+		e.stations(f.Feeders.Watched)
+	}
 	e.refusals(f.Refused)
 	e.Number(&e.header, uint64(len(f.Transfers)))
 	var last grid.Cell
@@ -116,6 +121,13 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 		}
 	}
 	return e.Finish()
+}
+
+func (e *encoder) stations(ids []city.StationID) {
+	e.Number(&e.header, uint64(len(ids)))
+	for _, id := range ids {
+		e.Number(&e.header, uint64(uint32(id)))
+	}
 }
 
 func (e *encoder) refusals(all []frame.Refusal) {

@@ -43,6 +43,9 @@ func Unpack(c *city.City, b []byte) (*Frame, error) {
 	}
 	f.Unobserved = d.Bit(&d.flag)
 	f.HomeSilent = d.Bit(&d.flag)
+	if d.Bit(&d.flag) {
+		f.Feeders = frame.Feeders{Silent: d.stations(), Watched: d.stations()}
+	}
 	f.Refused = d.refusals()
 	var last grid.Cell
 	for n := d.length(&d.header); n > 0 && d.ok(); n-- {
@@ -82,6 +85,13 @@ func (d *decoder) upTo(m *rangecode.Number, limit uint64) uint64 {
 
 func (d *decoder) cellFrom(last grid.Cell) grid.Cell {
 	return last + grid.Cell(d.upTo(&d.cellGap, uint64(d.city.Grid.Cells()-1)-uint64(last)))
+}
+
+func (d *decoder) stations() (ids []city.StationID) {
+	for n := d.length(&d.header); n > 0 && d.ok(); n-- {
+		ids = append(ids, city.StationID(d.upTo(&d.header, math.MaxUint32)))
+	}
+	return ids
 }
 
 func (d *decoder) refusals() (all []frame.Refusal) {

@@ -281,6 +281,8 @@ func (s *Survey) sumOfFact(f *past.Fact, home city.StationID, q *Query, second r
 		}
 	case past.Silent:
 		sum.Facts.Silent = []city.StationID{home}
+	case past.FeederSilent:
+		sum.Facts.Silent = []city.StationID{f.Group}
 	case past.Refused:
 		if q.Filter.Classes.Has(f.Class) {
 			sum.Facts.Refusals = observation.Refusals{Refused: uint64(f.Readings) * uint64(seconds), Saved: uint64(f.Saved) * uint64(seconds)}

@@ -159,6 +159,16 @@ func (st *Store) Has(series Series, second reading.Second) bool {
 	return idx != nil && slices.ContainsFunc(idx.between(second, second), func(e entry) bool { return !e.damaged })
 }
 
+// NewestUpTo returns the newest second, up to one, of which the store has a frame, or 0.
+func (st *Store) NewestUpTo(series Series, second reading.Second) reading.Second {
+	if idx := st.index(series); idx != nil {
+		if i := idx.search(second + 1); i > 0 {
+			return idx.entries[i-1].second
+		}
+	}
+	return 0
+}
+
 // Advertise has the store compare a group's frames with the members' soon.
 func (st *Store) Advertise(group city.StationID) {
 	for _, idx := range st.indexesFor(group) {

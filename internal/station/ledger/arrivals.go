@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/observed"
 )
 
 // Arrivals are a sealed second's entries, kept beyond the log for the later graces. Those need its loans, its own readings with their
@@ -127,6 +128,19 @@ func cutEntry(b []byte) (entry, rest []byte) {
 // Digest returns that of the second.
 func (a *Arrivals) Digest() epoch.Hash {
 	return frame.JoinDigests(a.frameDigest, sha256.Sum256(a.hashed))
+}
+
+// Silent returns the feeders that the second's frame calls silent.
+func (a *Arrivals) Silent() (ids []city.StationID) {
+	for _, entry := range a.Entries {
+		if entry[0] != noteEntry {
+			continue
+		}
+		if n, err := observed.ReadNote(entry[1:]); err == nil && n.From <= a.Second && a.Second <= n.Through {
+			ids = city.Union(ids, n.Feeders.Silent)
+		}
+	}
+	return ids
 }
 
 // PunctualEntries returns copies of the entries that have the second's own readings. A writer puts no delayed ones in those.

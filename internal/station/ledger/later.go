@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
@@ -111,15 +112,17 @@ type Past struct {
 }
 
 // Frame returns the encoded frame of a later grace: the readings that came in it, but for those of which a copy came sooner.
-func (p *Past) Frame(delay reading.Second) []byte {
+// It names the feeders that were silent when the grace ended, since they may have held some.
+func (p *Past) Frame(delay reading.Second, silent ...city.StationID) []byte {
 	s := p.Owner.At(p.At)
 	f := frame.Frame{Group: s.group.id, Second: p.At, Graces: frame.Graces{Delay: delay}}
 	pooled := sortings.Get()
 	memory := &pooled.Memory
 	defer func() { sortings.Put(pooled, len(memory.order)*rowSize, cap(memory.order)*rowSize) }()
 	owned, untaken := p.savedIn(delay, memory)
-	f.Shed = p.shedIn(delay)
-	if len(owned)+len(untaken)+len(s.loans) > 0 || f.Shed > 0 {
+	f.Shed, f.Feeders.Silent = p.shedIn(delay), silent
+	mayLack := f.Shed > 0 || len(silent) > 0
+	if len(owned)+len(untaken)+len(s.loans) > 0 || mayLack {
 		after := p.before(delay)
 		builder, other := saved.NewBuilder(), saved.NewBuilder()
 		defer builder.Release()
@@ -130,7 +133,7 @@ func (p *Past) Frame(delay reading.Second) []byte {
 			return b.Fill(shares, readings, &s.group.city.Grid, s.group.salt)
 		}
 		shares, further := s.shares(), sharesFor(untaken, &s.group.city.Grid)
-		if fill(builder, shares, owned)+fill(other, further, untaken)+len(s.loans) > 0 || f.Shed > 0 {
+		if fill(builder, shares, owned)+fill(other, further, untaken)+len(s.loans) > 0 || mayLack {
 			f.Shares, f.Transfers = append(shares, further...), s.Lent()
 			slices.SortStableFunc(f.Shares, func(a, b frame.Share) int { return cmp.Compare(a.Cell, b.Cell) })
 			return f.Encode()

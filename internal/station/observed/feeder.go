@@ -1,62 +1,159 @@
 package observed
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// All of a group's senders may depend on one station elsewhere. So when its readings stop, the writer keeps in touch with the station
-// that the last ones came from. If that is gone, the group is noted as silent until it is back or forgotten, or readings come from another.
+// Senders may depend on a station elsewhere, and what that has shed or refused is only in its memory. So a writer keeps in touch with every
+// station that has lately sent it readings or counts. Its frames name one that is out of touch until that is back, banned or forgotten.
+// Nobody can tell whether all of its senders have turned to another, so other traffic does not end that.
 //
-// To watch every station that has forwarded some would let one dead box mark a whole city whose source sends to all.
+// Frames also say now and then whom the writer watches, and a new writer begins with those of the last.
 
 const (
-	// Readings have stopped if none has come for this long.
-	feedPause = 2 * time.Second
 	// A station that replies is watched for so long after its last readings, which is more than a feed is left unpolled.
 	feedWatch = 2 * time.Minute
+	// One that has sent nothing for this long is taken to have no counts that could be lost.
+	feedPause = 2 * time.Second
+	// ListedEvery is the most seconds between two frames that list a station which is watched.
+	ListedEvery = 30
 )
 
-// A Feeder is the station that a group's last readings came from. It outlasts a Tracker.
-type Feeder struct {
-	name           string
-	listed         bool // in the view, which may be partial
-	fedAt, heardAt time.Duration
+type feeder struct {
+	id      city.StationID
+	name    string
+	watched time.Duration // since when, or since its last readings
+	busy    time.Duration // until when it may have counts
+	heardAt time.Duration
+	dueAt   time.Duration // of its reply, or 0 if none is awaited
 }
 
-// NoteBatch is called for each batch that the group gets.
-func (f *Feeder) NoteBatch(now node.Now, router string) {
-	*f = Feeder{name: router, fedAt: now.Mono, heardAt: now.Mono}
+// feeders are those that a Tracker watches.
+type feeders struct {
+	all      []*feeder // in order of id
+	byName   map[string]*feeder
+	noted    map[city.StationID]reading.Second // the newest second that calls each silent
+	listedIn reading.Second                    // 0 if there is a new one
 }
 
-// feederWatch is a Tracker's part in that.
-type feederWatch struct {
-	askedAt time.Duration // since when pings have had no reply, if that is after the feeder was heard
-	noted   reading.Second
+// watch returns nil for the group's own station, which is always watched, and for the writer's.
+func (t *Tracker) watch(now node.Now, id city.StationID) *feeder {
+	if id == t.Group || id == t.Self || id < 0 {
+		return nil
+	}
+	fs := &t.feeders
+	i, known := slices.BinarySearchFunc(fs.all, id, func(f *feeder, id city.StationID) int { return cmp.Compare(f.id, id) })
+	if !known {
+		f := &feeder{id: id, name: id.Name(), heardAt: now.Mono}
+		fs.all, fs.byName[f.name], fs.listedIn = slices.Insert(fs.all, i, f), f, 0
+	}
+	fs.all[i].watched = now.Mono
+	return fs.all[i]
 }
 
-func (t *Tracker) watchFeeder(now node.Now) {
-	f, w := t.Feeder, &t.feeder
-	if f.name == "" || now.Mono-f.fedAt < feedPause {
-		return
-	}
-	station, listed := t.View.Nodes[f.name]
-	if f.name == t.Self.Name() || f.name == t.home.name || station.Banned || f.listed && !listed || f.heardAt-f.fedAt > feedWatch {
-		*f = Feeder{}
-		return
-	}
-	if f.listed = listed; w.askedAt <= f.heardAt {
-		w.askedAt = now.Mono
-	}
-	t.Env.Send(f.name, &wire.Ping{})
-	if present := t.Schedule.Second(now); now.Mono-w.askedAt > replyTime && w.noted < present {
-		t.notes, w.noted = append(t.notes, Note{From: w.noted + 1, Through: present, HomeSilent: true}), present
-		if id, ok := city.StationNamed(f.name); ok && !listed && t.View.Partial() { // Its return could not be noticed without its address.
-			t.LookUp(now, []city.StationID{id})
+// NoteFed is called for each batch or count that the group gets.
+func (t *Tracker) NoteFed(now node.Now, router string) {
+	f := t.feeders.byName[router]
+	if f == nil && router != t.home.name {
+		if id, ok := city.StationNamed(router); ok {
+			f = t.watch(now, id)
 		}
+	}
+	if f != nil {
+		f.watched, f.busy, f.heardAt, f.dueAt = now.Mono, now.Mono+feedPause, now.Mono, 0
+	}
+}
+
+// Recall takes up the watch of an earlier writer, as one of its frames tells of it.
+func (t *Tracker) Recall(now node.Now, earlier frame.Feeders) {
+	for _, id := range slices.Concat(earlier.Silent, earlier.Watched) {
+		if id < 0 || t.feeders.byName[id.Name()] != nil {
+			continue
+		}
+		if f := t.watch(now, id); f != nil && slices.Contains(earlier.Silent, id) {
+			t.ping(now, f, firstReplyTime)
+		}
+	}
+}
+
+// NoteGone is called for a station that a partial view lacks, if it is banned or forgotten.
+func (t *Tracker) NoteGone(id city.StationID) {
+	t.dropFeeders(func(f *feeder) bool { return f.id == id })
+}
+
+func (t *Tracker) dropFeeders(gone func(*feeder) bool) {
+	t.feeders.all = slices.DeleteFunc(t.feeders.all, func(f *feeder) bool {
+		if !gone(f) {
+			return false
+		}
+		delete(t.feeders.byName, f.name)
+		return true
+	})
+}
+
+func (t *Tracker) ping(now node.Now, f *feeder, patience time.Duration) {
+	f.dueAt = cmp.Or(f.dueAt, now.Mono+patience)
+	t.Env.Send(f.name, &wire.Ping{})
+}
+
+func (f *feeder) isOverdue(now node.Now) bool { return f.dueAt != 0 && now.Mono >= f.dueAt }
+
+// watchFeeders is a round's work.
+func (t *Tracker) watchFeeders(now node.Now) {
+	t.dropFeeders(func(f *feeder) bool {
+		station, listed := t.View.Nodes[f.name]
+		forgotten := !listed && !t.View.Partial() && f.isOverdue(now) // Otherwise it may be too new for the view.
+		return station.Banned || forgotten || f.heardAt-f.watched > feedWatch
+	})
+	t.checkFeeders(now)
+	var watched, unknown []city.StationID
+	for _, f := range t.feeders.all {
+		watched = append(watched, f.id)
+		if _, listed := t.View.Nodes[f.name]; !listed && f.isOverdue(now) { // Its return could not be noticed without its address.
+			unknown = append(unknown, f.id)
+		}
+		if now.Mono-f.heardAt > t.Schedule.Interval() {
+			t.ping(now, f, replyTime)
+		}
+	}
+	if len(unknown) > 0 {
+		t.LookUp(now, unknown)
+	}
+	if present := t.Schedule.Second(now); len(watched) > 0 && present-t.feeders.listedIn >= ListedEvery {
+		t.notes = append(t.notes, Note{From: present, Through: present, Feeders: frame.Feeders{Watched: watched}})
+		t.feeders.listedIn = present
+	}
+}
+
+func (t *Tracker) checkFeeders(now node.Now) {
+	for _, f := range t.feeders.all {
+		if f.isOverdue(now) {
+			t.noteBreak(now, f)
+			t.noteSilent(f.id, t.Schedule.Second(now))
+		}
+	}
+}
+
+// noteBreak marks every second of which a station that is lost may have had counts.
+func (t *Tracker) noteBreak(now node.Now, f *feeder) {
+	if now.Mono < f.busy {
+		t.noteSilent(f.id, t.newestStamp(now))
+	}
+	f.busy = 0
+}
+
+// noteSilent marks the open seconds up to one.
+func (t *Tracker) noteSilent(id city.StationID, through reading.Second) {
+	if noted := t.feeders.noted[id]; noted < through {
+		t.notes = append(t.notes, Note{From: noted + 1, Through: through, Feeders: frame.Feeders{Silent: []city.StationID{id}}})
+		t.feeders.noted[id] = through
 	}
 }

@@ -15,7 +15,7 @@ import (
 // others have taken its seats. So the writer of its group keeps in touch with it, and notes when it could not.
 //
 // A station that dies also takes its last round's counts with it. They may be of any second that was open, or that a reading could be stamped with.
-// So those seconds are noted too, and likewise if it was the group's writer in place of the home.
+// So those seconds are noted too.
 
 const (
 	// The home is out of touch if it has not replied this long after a round's ping.
@@ -24,7 +24,7 @@ const (
 	firstReplyTime = 150 * time.Millisecond
 )
 
-// A contact is what a writer knows of another station.
+// A contact is what a writer knows of the home.
 type contact struct {
 	name    string // empty if there is none to watch
 	run     uint64 // of its process
@@ -35,7 +35,8 @@ type contact struct {
 	noted   reading.Second // the newest second that has a note
 }
 
-func (c Config) newContact(now node.Now, id city.StationID) contact {
+func (c Config) newHome(now node.Now) contact {
+	id := c.Group
 	if id == c.Self {
 		return contact{}
 	}
@@ -44,12 +45,14 @@ func (c Config) newContact(now node.Now, id city.StationID) contact {
 
 // NoteReplaced is called if the writer has taken over from another, which is one run of a station.
 func (t *Tracker) NoteReplaced(now node.Now, writer city.StationID, run uint64) {
-	c := &t.home
-	if writer != t.Group {
-		c, t.former = &t.former, t.newContact(now, writer)
-		t.Env.Send(c.name, &wire.Ping{})
+	if writer == t.Group {
+		t.home.run, t.home.ahead = run, t.newestStamp(now)
+	} else if f := t.watch(now, writer); f != nil { // It had the group's counts, and perhaps senders of its own.
+		f.busy = now.Mono + feedPause
+		if t.ping(now, f, firstReplyTime); t.View.Nodes[f.name].Run != run {
+			t.noteBreak(now, f)
+		}
 	}
-	c.run, c.ahead = run, t.newestStamp(now)
 }
 
 func (t *Tracker) newestStamp(now node.Now) reading.Second {
@@ -58,49 +61,36 @@ func (t *Tracker) newestStamp(now node.Now) reading.Second {
 
 // NoteHeard is called for each message that the station receives.
 func (t *Tracker) NoteHeard(now node.Now, from string) {
-	if from == t.Feeder.name {
-		t.Feeder.heardAt = now.Mono
+	if f := t.feeders.byName[from]; f != nil {
+		f.heardAt, f.dueAt = now.Mono, 0
 	}
-	for _, c := range t.contacts() {
-		if from == c.name {
-			t.check(now, c)
-			c.heardAt, c.lost = now.Mono, false
-		}
+	if c := &t.home; from == c.name {
+		t.checkHome(now)
+		c.heardAt, c.lost = now.Mono, false
 	}
 }
 
 // NoteLost is called when the connection to a peer breaks.
 func (t *Tracker) NoteLost(now node.Now, peer string) {
-	for _, c := range t.contacts() {
-		if peer == c.name && !c.lost {
-			c.lost, c.ahead = true, t.newestStamp(now)
-		}
+	if f := t.feeders.byName[peer]; f != nil {
+		t.noteBreak(now, f)
+	}
+	if c := &t.home; peer == c.name && !c.lost {
+		c.lost, c.ahead = true, t.newestStamp(now)
 	}
 	maps.DeleteFunc(t.totals, func(key routerSecond, _ uint32) bool { return key.router == peer }) // After a restart it counts from 0.
 }
 
-func (t *Tracker) contacts() [2]*contact { return [...]*contact{&t.home, &t.former} }
-
-func (t *Tracker) watchContacts(now node.Now) {
-	t.checkContacts(now)
-	if t.Schedule.Second(now) > t.former.ahead {
-		t.former = contact{}
-	}
-	for _, c := range t.contacts() {
-		if _, joined := t.View.Nodes[c.name]; joined {
-			t.Env.Send(c.name, &wire.Ping{})
-		}
+func (t *Tracker) watchHome(now node.Now) {
+	t.checkHome(now)
+	if _, joined := t.View.Nodes[t.home.name]; joined {
+		t.Env.Send(t.home.name, &wire.Ping{})
 	}
 }
 
-func (t *Tracker) checkContacts(now node.Now) {
-	for _, c := range t.contacts() {
-		t.check(now, c)
-	}
-}
-
-// check notes all seconds that are open, if a station that has joined the cluster is out of touch or has restarted.
-func (t *Tracker) check(now node.Now, c *contact) {
+// checkHome notes all seconds that are open, if the home has joined the cluster, and is out of touch or has restarted.
+func (t *Tracker) checkHome(now node.Now) {
+	c := &t.home
 	n := Note{From: c.noted + 1, Through: t.Schedule.Second(now), HomeSilent: true}
 	switch station, joined := t.View.Nodes[c.name]; {
 	case !joined || station.Banned: // A banned station cannot be forgotten, but is as surely gone.

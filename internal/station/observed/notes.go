@@ -19,6 +19,7 @@ type Note struct {
 	HomeSilent bool            `cbor:"4,keyasint,omitempty"`
 	Shed       uint32          `cbor:"5,keyasint,omitempty"` // readings
 	Refused    []frame.Refusal `cbor:"6,keyasint,omitempty"` // without their Saved
+	Feeders    frame.Feeders   `cbor:"7,keyasint,omitzero"`
 }
 
 // Append adds the note's encoding to b.
@@ -44,6 +45,7 @@ func (notes Notes) Fill(f *frame.Frame) {
 		if n.From <= f.Second && f.Second <= n.Through {
 			f.Unobserved = f.Unobserved || n.Unobserved
 			f.HomeSilent = f.HomeSilent || n.HomeSilent
+			f.Feeders.Add(n.Feeders)
 			shed += int(n.Shed)
 			refused = append(refused, n.Refused...)
 		}

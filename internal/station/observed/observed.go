@@ -5,7 +5,7 @@
 //   - the seconds in which the group had no writer (outage.go);
 //   - how many readings of each second were shed;
 //   - how many readings were refused for their time in each second, by cell and class;
-//   - the seconds in which the group's own station was out of touch (home.go), or the one that its last readings came from (feeder.go).
+//   - the seconds in which the group's own station was out of touch (home.go), or another that feeds it (feeder.go).
 //
 // Only the station that writes the group's log can take them. Its [Tracker] hands them over as notes before their seconds
 // are closed, and [Notes] put them in the frames. Package observation adds them up for an answer.
@@ -36,7 +36,6 @@ type Config struct {
 	View        *view.View
 	Schedule    *rounds.Schedule
 	Centre      *clustertime.Centre
-	Feeder      *Feeder
 	LookUp      func(node.Now, []city.StationID) // asks for stations that a partial view lacks
 
 	MayHaveSlept func(node.Now) bool // if set: whether the clock may be going through the seconds of a suspension
@@ -47,8 +46,7 @@ type Tracker struct {
 	Config
 	service service
 	home    contact
-	former  contact // the writer that it has replaced, while that can have had counts of the present second
-	feeder  feederWatch
+	feeders feeders
 	totals  map[routerSecond]uint32 // of what was shed, as last told
 
 	leftSilent reading.Second // the last epoch's writer has called the seconds up to here silent
@@ -66,8 +64,9 @@ type routerSecond struct {
 
 // New returns the tracker of a station that has just become a group's writer.
 func New(now node.Now, c Config) *Tracker {
-	t := &Tracker{Config: c, service: service{lastRound: now.Mono, resumed: now.Mono}, home: c.newContact(now, c.Group), totals: map[routerSecond]uint32{}}
-	t.watchContacts(now)
+	t := &Tracker{Config: c, service: service{lastRound: now.Mono, resumed: now.Mono}, home: c.newHome(now), totals: map[routerSecond]uint32{}}
+	t.feeders = feeders{byName: map[string]*feeder{}, noted: map[city.StationID]reading.Second{}}
+	t.watchHome(now)
 	return t
 }
 
@@ -75,8 +74,8 @@ func New(now node.Now, c Config) *Tracker {
 func (t *Tracker) NoteRound(now node.Now, writing bool) {
 	t.due = true
 	t.service.noteRound(now, t.Schedule.Interval(), writing)
-	t.watchContacts(now)
-	t.watchFeeder(now)
+	t.watchHome(now)
+	t.watchFeeders(now)
 }
 
 // NoteShed is called when readings of a second were turned away for lack of room.
@@ -104,6 +103,12 @@ func (t *Tracker) NoteShedTotal(now node.Now, router string, second reading.Seco
 func (t *Tracker) NoteLeft(now node.Now, n wire.LeftNote) {
 	if n.Shed > 0 {
 		t.NoteShed(now, n.Second, n.Shed)
+	}
+	if n.Second <= t.Schedule.Second(now)+MaxAhead {
+		t.Recall(now, n.Feeders)
+		for _, id := range n.Feeders.Silent {
+			t.noteSilent(id, n.Second)
+		}
 	}
 	if n.Silent && t.leftSilent < n.Second && n.Second <= t.Schedule.Second(now)+MaxAhead {
 		t.notes, t.leftSilent = append(t.notes, Note{From: t.leftSilent + 1, Through: n.Second, HomeSilent: true}), n.Second

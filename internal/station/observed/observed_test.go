@@ -25,8 +25,8 @@ func TestAFloodOfLeftNotesMakesAtMostOneForEachSecond(t *testing.T) {
 func TestADeadStationIsSilentUntilItIsBanned(t *testing.T) {
 	for _, banned := range []bool{false, true} {
 		v := &view.View{Nodes: map[string]view.Node{"station-0": {Banned: banned}}}
-		tracker := Tracker{Config: Config{Schedule: new(rounds.Schedule), View: v}}
-		tracker.check(node.Now{Mono: time.Minute}, &contact{name: "station-0", lost: true})
+		tracker := Tracker{Config: Config{Schedule: new(rounds.Schedule), View: v}, home: contact{name: "station-0", lost: true}}
+		tracker.checkHome(node.Now{Mono: time.Minute})
 		if silent := len(tracker.notes) > 0; silent == banned {
 			t.Errorf("banned: %v, silent: %v", banned, silent)
 		}

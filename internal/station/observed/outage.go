@@ -66,5 +66,6 @@ func (t *Tracker) NoteClosing(now node.Now, clock int64, p Progress) {
 	if outage.From <= outage.Through {
 		t.notes, s.noted = append(t.notes, outage), outage.Through
 	}
-	t.checkContacts(now)
+	t.checkHome(now)
+	t.checkFeeders(now)
 }

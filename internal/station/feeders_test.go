@@ -1,0 +1,122 @@
+package station
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+func (c *cluster) silentIn(group city.StationID, second reading.Second) []city.StationID {
+	f := c.frames[groupSecond{group, second}]
+	return f.SilentOnes()
+}
+
+// expectNamed requires each of the first group's frames in [from, until) to call a feeder silent, or not to.
+func (c *cluster) expectNamed(id city.StationID, silent bool, from, until reading.Second) {
+	c.Helper()
+	for second := from; second < until; second++ {
+		if f, framed := c.frames[groupSecond{0, second}]; !framed || slices.Contains(f.Feeders.Silent, id) != silent {
+			c.Fatalf("second %d of %d to %d names %v, and should say of %d: %v; framed: %v", second, from, until, f.Feeders.Silent, id, silent, framed)
+		}
+	}
+}
+
+// feedThrough has the first group fed by its own station, and by another while that runs.
+func (c *cluster) feedThrough(far *testNode) {
+	c.Every(100*ms, func() {
+		for _, n := range []*testNode{c.nodes[0], far} {
+			if n.Running() {
+				n.offer(c.lot(1, c.Millis())...)
+			}
+		}
+	})
+}
+
+func TestAFeederIsSilentUntilItIsBackOrForgottenWhoeverWrites(t *testing.T) {
+	t.Parallel()
+	restartAll := func(c *cluster) {
+		members := c.members(0)
+		for _, n := range members {
+			n.kill()
+		}
+		for _, n := range members {
+			n.start()
+		}
+	}
+	faults := map[string]func(*cluster, *testNode){
+		"it loses power":          func(_ *cluster, far *testNode) { far.powerOff() },
+		"it dies with the writer": func(c *cluster, far *testNode) { far.kill(); c.nodes[0].kill() },
+		"it dies with the group":  func(c *cluster, far *testNode) { far.kill(); restartAll(c) },
+		"the group restarts later": func(c *cluster, far *testNode) {
+			far.kill()
+			c.Run(150 * sec)
+			restartAll(c)
+		},
+	}
+	ends := map[string]func(*cluster, *testNode){
+		"back": func(_ *cluster, far *testNode) { far.rejoin(); far.start() },
+		"forgotten": func(c *cluster, far *testNode) {
+			c.Run(time.Minute)
+			c.ask(control.Request{Forget: &far.Name})
+		},
+	}
+	for how, fail := range faults {
+		for end, heal := range ends {
+			t.Run(how+", "+end, func(t *testing.T) {
+				t.Parallel()
+				c := newRing(t, 1)
+				far := c.nodes[4]
+				c.feedThrough(far)
+				c.Run(45 * sec)
+				c.expectNamed(far.ID, false, c.first+2, c.Second()-2)
+				fail(c, far)
+				c.Run(20 * sec)
+				from := c.Second()
+				c.Run(10 * sec)
+				c.expectNamed(far.ID, true, from, c.Second()-2)
+				heal(c, far)
+				c.Run(10 * sec)
+				c.expectNamed(far.ID, false, c.Second()-5, c.Second()-2)
+			})
+		}
+	}
+}
+
+func TestAStationThatHasLongSentNothingIsNotMissed(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	c.Run(5 * sec)
+	far := c.nodes[4]
+	far.offer(c.lot(1, c.Millis())...)
+	c.Run(130 * sec)
+	far.kill()
+	c.Run(10 * sec)
+	c.expectNamed(far.ID, false, c.first+2, c.Second()-2)
+}
+
+func TestALaterFrameNamesTheFeedersThatWereSilentAtTheEndOfItsGrace(t *testing.T) {
+	t.Parallel()
+	const delay = 40
+	c := newRing(t, 1, withLaterGraces)
+	far := c.nodes[4]
+	c.feedThrough(far)
+	c.Run(60 * sec)
+	died := c.Second()
+	far.kill()
+	c.Run(70 * sec)
+	for due, want := range map[reading.Second][]city.StationID{died - 5: nil, died + 10: {far.ID}} {
+		for _, member := range c.members(0) {
+			read := member.frames.Read(wire.Series{Delay: delay}, due, due)
+			if f := frame.Reopen(read.Run()[0]); !slices.Equal(f.Feeders.Silent, want) {
+				t.Errorf("%d s after the death, %s names %v", due-died, member.Name, f.Feeders.Silent)
+			}
+			read.Finish()
+		}
+	}
+}
