@@ -24,7 +24,7 @@ type Answer struct {
 
 	Observed       float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: the share of the area's cell-seconds that had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running."`
 	Refused        uint64  `json:"refused,omitempty" doc:"When ok, empty or withheld: how many readings of the query's cells and classes were turned away during the window, as late, early or expired. Absent if none."`
-	SilentStations int     `json:"silent_stations,omitempty" doc:"When ok, empty or withheld: how many of the area's stations were out of touch during the window. Their senders may have reached nobody. Absent if none."`
+	SilentStations int     `json:"silent_stations,omitempty" doc:"When ok, empty or withheld: how many stations and sources that serve the area were out of touch during the window. Their senders may have reached nobody. Absent if none."`
 
 	CutoffMS int64 `json:"cutoff_ms,omitempty" doc:"When ok, empty or withheld: it counts each saved reading of its area and window whose grace had ended by this time, and no other."`
 	Final    bool  `json:"final,omitempty" doc:"When ok, empty or withheld: no later grace can add to it. That is always so in a city with one grace."`

@@ -53,6 +53,13 @@ type ClusterStatus struct {
 	Nodes    []NodeStatus   `json:"nodes"`
 	Groups   []GroupStatus  `json:"groups"`
 	Layouts  []LayoutStatus `json:"layouts"`
+	Sources  []SourceStatus `json:"sources,omitempty"`
+}
+
+// SourceStatus is a Kafka topic or a GTFS feed that has been read, and has not been forgotten.
+type SourceStatus struct {
+	Name   string `json:"name"`
+	Silent bool   `json:"silent"` // some of it is not being read, so it counts in every answer's silent_stations
 }
 
 // NodeStatus is one node and its last heartbeat.

@@ -73,7 +73,7 @@ func (c *drainCommand) awaitDrained(ctx context.Context, apiClient *client.Clien
 }
 
 type forgetCommand struct {
-	Node string `arg:"" help:"The name of a node that is drained and stopped."`
+	Node string `arg:"" help:"The name of a node that is drained and stopped, or of a source that has ended."`
 	jsonFlag
 	flags.Cluster
 }
@@ -88,9 +88,9 @@ func (c *forgetCommand) Run(ctx context.Context, apiClient *client.Client) error
 
 // awaitSilence waits the few seconds that the leader needs to notice that a node has stopped.
 func (c *forgetCommand) awaitSilence(ctx context.Context, apiClient *client.Client) {
-	for range 20 {
+	for range 32 {
 		s, _ := apiClient.Status(ctx)
-		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == c.Node && n.Alive }) {
+		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == c.Node && n.Alive }) && !slices.Contains(s.Sources, api.SourceStatus{Name: c.Node}) {
 			return
 		}
 		time.Sleep(250 * time.Millisecond)

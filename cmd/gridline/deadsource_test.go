@@ -1,20 +1,19 @@
 package main
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 )
 
 func TestTheRoadsOfADeadBridgeAreNotCalledEmpty(t *testing.T) {
 	long.Only(t, "it waits for a window to empty")
 	t.Parallel()
-	known.Bug(t, "a-dead-source-looks-like-an-empty-road")
 	file := harness.SmallCity()
 	file.GraceMS = 2500
 	g := &graceTest{Cluster: harness.StartWith(t, file, cluster.Config{}), t: t}
@@ -26,6 +25,7 @@ func TestTheRoadsOfADeadBridgeAreNotCalledEmpty(t *testing.T) {
 	}
 	buses := startAgency(g, 0)
 	await("the buses are counted", func(a api.Answer) bool { return a.Count > 0 })
+	source := awaitSource(g.Cluster, false)
 	check(t, buses.bridge.Process.Kill())
 	const noticeMS, watchMS = 10_000, 15_000 // so many windows that a stall of the machine cannot mark them all
 	from := time.Now().UnixMilli() + noticeMS
@@ -35,4 +35,34 @@ func TestTheRoadsOfADeadBridgeAreNotCalledEmpty(t *testing.T) {
 		}
 		return t.Failed() || a.StartMS > from+watchMS
 	})
+	check(t, g.Gateways.Forget(t.Context(), source))
+	await("the roads are empty", func(a api.Answer) bool { return a.Status == api.Empty && !a.MayLackTraffic() })
+}
+
+// awaitSource returns the name of the cluster's only source, once it is silent or is not.
+func awaitSource(c *harness.Cluster, silent bool) string {
+	s := c.AwaitStatus(fmt.Sprint("the source is silent: ", silent), func(s api.Status) bool { return len(s.Sources) == 1 && s.Sources[0].Silent == silent })
+	return s.Sources[0].Name
+}
+
+func TestATopicIsSilentWhileItsBrokerOrItsSourceIsDown(t *testing.T) {
+	long.Only(t, "it starts Kafka")
+	t.Parallel()
+	f := startBroker(t).newFeed(t, "readings", 500)
+	expect := func(silent int) {
+		t.Helper()
+		awaitSource(f.cluster, silent > 0)
+		f.cluster.Await(fmt.Sprint("an empty answer has silent_stations ", silent), func() bool {
+			a, err := f.cluster.Gateways.Ask(t.Context(), api.Question{Area: api.Box(f.box[0], f.box[1], f.box[2], f.box[3]), Quantiles: []float64{0.5}, WindowS: 2})
+			return err == nil && a.Status == api.Empty && a.SilentStations == silent
+		})
+	}
+	source := f.source("")
+	expect(0)
+	f.kill()
+	expect(1)
+	f.start()
+	expect(0)
+	check(t, source.Process.Kill())
+	expect(1)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/gtfs"
 	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/model/lease"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/readfile"
 )
@@ -29,7 +30,8 @@ type gtfsCommand struct {
 	Fleet       string            `help:"A name that keeps this feed's vehicle ids apart from others. By default the feed's host and path."`
 	Class       string            `default:"other" enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"The class of the feed's vehicles, such as bus or tram."`
 	DeriveSpeed bool              `help:"Take a feed that has no speeds at all, with the straight-line mean since each vehicle's last report."`
-	SpeedUnit   string            `enum:",mps,kmh,mph,knots" default:"" placeholder:"UNIT" help:"mps, kmh, mph or knots. By default mps, as the standard says, and a feed whose speeds are far too high for that is refused."`
+	SpeedUnit   string            `env:"GRIDLINE_FEED_SPEED_UNIT" enum:",mps,kmh,mph,knots" default:"" placeholder:"UNIT" help:"The unit of the feed's speeds, which must be given: mps, as the standard says, or kmh, mph or knots."`
+	TrustSpeeds bool              `help:"Take speeds that are far too high for the ways that the vehicles cover."`
 	Polls       int               `help:"Stop after this many polls, and fail if one of them does."`
 
 	Station       []string `placeholder:"URL" group:"Finding the cluster" help:"Stations to send to. By default any of the cluster's."`
@@ -44,13 +46,17 @@ func (c *gtfsCommand) Validate() error {
 	if c.Every < 100*time.Millisecond {
 		return errors.New("--every must be at least 100ms")
 	}
+	if c.Feed != nil && c.SpeedUnit == "" {
+		return errors.New("give --speed-unit: mps, as the standard says, or kmh, mph or knots. Many feeds ignore the standard, " +
+			"their first reports cannot show that, and a saved speed cannot be corrected. For a feed without speeds, give mps")
+	}
 	return nil
 }
 
 func (c *gtfsCommand) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sender, resender, err := c.senders(ctx)
+	sender, resender, leases, err := c.senders(ctx)
 	if err != nil {
 		return err
 	}
@@ -58,21 +64,18 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 	defer resender.Close()
 	bridge := &gtfs.Bridge{
 		URL: c.Feed.String(), Header: http.Header{}, Fleet: cmp.Or(c.Fleet, c.Feed.Host+c.Feed.Path),
-		DeriveSpeed: c.DeriveSpeed, MPSPerUnit: readfile.MPSPerUnit[c.SpeedUnit], Send: sender.Send, Resend: resender.Send,
+		DeriveSpeed: c.DeriveSpeed, TrustSpeeds: c.TrustSpeeds, MPSPerUnit: readfile.MPSPerUnit[c.SpeedUnit], Send: sender.Send, Resend: resender.Send,
 	}
-	if c.Polls == 0 {
+	if c.Polls == 0 { // Otherwise it is meant to end.
 		bridge.Wait = max(c.Every, time.Second)
+		defer sayLeasesLapse(leases)
+		go keepLease(ctx, bridge, c.Feed, leases)
 	}
-	bridge.MayHold = func() time.Duration { return c.mayHold(ctx, sender) }
 	bridge.Class, _ = reading.ParseClass(c.Class)
 	for name, value := range c.Header {
 		bridge.Header.Set(name, value)
 	}
-	defer flushBridge(ctx, bridge)
 	for polls := 1; ctx.Err() == nil; polls++ {
-		if polls == c.Polls {
-			bridge.MayHold = nil
-		}
 		poll, err := bridge.Poll(ctx)
 		switch {
 		case ctx.Err() != nil:
@@ -93,61 +96,53 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// flushBridge goes on for a few seconds even if ctx has ended.
-func flushBridge(ctx context.Context, bridge *gtfs.Bridge) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
-	defer cancel()
-	if err := bridge.Flush(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, err)
+// keepLease renews the feed's lease for as long as the bridge is at work. Several feeds may have one fleet.
+func keepLease(ctx context.Context, bridge *gtfs.Bridge, feed *url.URL, leases *load.Leases) {
+	renewal := lease.Whole(lease.Name("gtfs-"+bridge.Fleet, feed.Host+feed.Path))
+	for load.SleepUntil(ctx, time.Now().Add(load.RenewEvery)) {
+		if bridge.AtWork() {
+			leases.Renew(ctx, renewal)
+		}
 	}
 }
 
-// mayHold returns the age up to which a reading can wait for another poll, with half of its last grace left for an outage.
-func (c *gtfsCommand) mayHold(ctx context.Context, sender *client.Sender) time.Duration {
-	const margin = 5 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	_ = sender.Connect(ctx) // Until it knows of the later graces, nothing is held.
-	last := slices.Max(sender.Graces())
-	return last - max(margin, last/2) - c.Every
-}
-
 // senders returns one for new readings, and one for the backlog.
-func (c *gtfsCommand) senders(ctx context.Context) (_, _ *client.Sender, _ error) {
+func (c *gtfsCommand) senders(ctx context.Context) (_, _ *client.Sender, _ *load.Leases, _ error) {
 	if len(c.Station) > 0 {
 		options, err := c.Credentials()
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		return twoSenders(c.Station, client.SendOptions{Token: options.Token, TLS: options.TLS})
 	}
 	options, err := c.Options()
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	target, err := load.Discover(ctx, options)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
-	sender, resender, err := twoSenders(load.Joined(target.URLs), client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: target.City.Schedule.First()})
+	sender, resender, leases, err := twoSenders(load.Joined(target.URLs), client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: target.City.Schedule.First()})
 	if err == nil {
 		go load.FollowCity(ctx, options, func(c api.City) {
 			stations := load.Joined(load.URLsOf(c))
 			_, _ = sender.SetStations(stations), resender.SetStations(stations) // with none, they keep the old ones
+			leases.SetStations(stations)
 		})
 	}
-	return sender, resender, err
+	return sender, resender, leases, err
 }
 
-func twoSenders(stations []string, options client.SendOptions) (first, second *client.Sender, err error) {
+func twoSenders(stations []string, options client.SendOptions) (first, second *client.Sender, _ *load.Leases, err error) {
 	if first, err = client.NewSender(stations, options); err == nil {
 		second, err = client.NewSender(stations, options)
 	}
-	return first, second, err
+	return first, second, load.NewLeases(stations, options.Token, options.TLS), err
 }
 
 func describePoll(p gtfs.Poll, lastGrace time.Duration) string {
-	if len(p.Statuses)+len(p.Skipped)+p.Held == 0 {
+	if len(p.Statuses)+len(p.Skipped) == 0 {
 		return "nothing new"
 	}
 	parts := []string{fmt.Sprintf("%d vehicles", p.Vehicles)}
@@ -160,9 +155,6 @@ func describePoll(p gtfs.Poll, lastGrace time.Duration) string {
 	if p.MaxAgeMS > 0 {
 		line += fmt.Sprintf("; %.1f s old, %.1f s at most", float64(p.MedianAgeMS)/1000, float64(p.MaxAgeMS)/1000)
 		line += lateAdvice(p.Lateness, lastGrace)
-	}
-	if p.Held > 0 {
-		line += fmt.Sprintf("; %d held until the next reports show the unit of their speeds, which --speed-unit would settle", p.Held)
 	}
 	if p.DerivedSpeeds > 0 {
 		line += fmt.Sprintf("; %d speeds derived", p.DerivedSpeeds)
@@ -185,7 +177,7 @@ func describePoll(p gtfs.Poll, lastGrace time.Duration) string {
 var pollAdvice = map[string]string{
 	gtfs.NoVehicle:          "this feed has trip updates or alerts: give the URL of the vehicle positions",
 	gtfs.NoSpeed:            "the feed has no speeds, or only 0: see --derive-speed",
-	gtfs.WrongUnit:          "the feed's speeds are far too high for the way that its vehicles cover: give --speed-unit",
+	gtfs.WrongUnit:          "the feed's speeds are far too high for the way that its vehicles cover: give the right --speed-unit, or --trust-speeds if they are right",
 	gtfs.NoID:               "no speed can be derived for a vehicle without an id or a licence plate",
 	gtfs.NoFixTime:          "no speed can be derived, since the feed gives its own time for positions that are older",
 	client.Invalid.String(): "invalid ones are outside the city",

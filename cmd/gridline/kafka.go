@@ -91,6 +91,7 @@ func (c *kafkaCommand) Run(ctx context.Context, apiClient *client.Client) error 
 		return err
 	}
 	defer source.Stations.Close()
+	defer sayLeasesLapse(source.Stations.Leases)
 	if c.Metrics != "" {
 		listener, err := net.Listen("tcp", c.Metrics)
 		if err != nil {

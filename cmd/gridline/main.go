@@ -38,7 +38,7 @@ type commands struct {
 	Certs   certsCommand   `cmd:"" group:"Administering a cluster" help:"Make the certificates and the root token of a cluster on several machines."`
 	Graces  gracesCommand  `cmd:"" group:"Administering a cluster" help:"List how late readings may be, or allow later ones."`
 	Drain   drainCommand   `cmd:"" group:"Administering a cluster" help:"Move a node's work to others, so that it can be stopped."`
-	Forget  forgetCommand  `cmd:"" group:"Administering a cluster" help:"Remove a node that is drained and stopped."`
+	Forget  forgetCommand  `cmd:"" group:"Administering a cluster" help:"Remove a node that is drained and stopped, or a source that has ended."`
 	Ban     banCommand     `cmd:"" group:"Administering a cluster" help:"Refuse a station that may have been stolen."`
 	Mask    maskCommand    `cmd:"" group:"Administering a cluster" help:"Make some seconds of groups incomplete, or undo that."`
 	Backup  backupCommand  `cmd:"" group:"Administering a cluster" help:"Save the queries and alert rules in a file."`

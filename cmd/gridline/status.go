@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -12,6 +13,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -96,7 +98,7 @@ func coordinatorNotes(s *api.Status) (notes []note) {
 	return notes
 }
 
-// repairNotes are the leader's sentences on nodes and groups.
+// repairNotes are the leader's sentences on nodes and groups, and one on each silent source.
 func repairNotes(s *api.Status) (notes []note) {
 	for _, n := range s.Nodes {
 		if n.Repair != "" {
@@ -106,12 +108,28 @@ func repairNotes(s *api.Status) (notes []note) {
 			notes = append(notes, note{n.Name, n.History})
 		}
 	}
+	for _, source := range s.Sources {
+		if source.Silent {
+			notes = append(notes, note{source.Name, "It is not being read. " + silentSourceAdvice(source.Name)})
+		}
+	}
 	for _, g := range s.Groups {
 		if g.Repair != "" {
 			notes = append(notes, note{fmt.Sprint("group ", g.Group), g.Repair})
 		}
 	}
 	return notes
+}
+
+func silentSourceAdvice(name string) string {
+	return "Answers count it in silent_stations until it is back. If it has ended for good: gridline forget " + name
+}
+
+// sayLeasesLapse is for a source that ends.
+func sayLeasesLapse(leases *load.Leases) {
+	for _, name := range leases.Taken() {
+		fmt.Fprintln(os.Stderr, "This no longer reads its feed.", silentSourceAdvice(name))
+	}
 }
 
 func listNotes(w io.Writer, notes []note) {

@@ -17,6 +17,7 @@
 //   - queue.go: requests that wait for a commit;
 //   - alarm.go: what happens if the store has gone back;
 //   - strays.go: nodes and calls that do not reach the leader;
+//   - sources.go: the leases of sources;
 //   - package catalog: queries, records and quotas;
 //   - package epochs: the members of groups, and when each epoch opens and closes;
 //   - layouts.go: changes of the mergers' layout;

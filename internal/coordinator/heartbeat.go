@@ -59,6 +59,7 @@ func (l *leader) takeReport(now node.Now, m *nodes.Member, h *wire.Heartbeat) {
 	case m.Role == view.Station:
 		l.epochs.RecordStation(now, m.Station, m.Run, h.Revision, h.Epochs)
 		l.epochs.Upgrade.Record(m.Station, h.OldLogs)
+		l.renewLeases(now, h.Renewals)
 		if h.Station != nil {
 			l.planner.RecordLoad(now.Mono, m.Station, h.Station)
 		}

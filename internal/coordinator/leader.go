@@ -43,6 +43,7 @@ type leader struct {
 	alarm     alarm
 	strays    strays
 	commits   commitTimes
+	leases    map[string]*sourceLease // by name
 
 	committing  bool     // a commit is in flight
 	mustConfirm bool     // the term may be over, so no view is published until a commit has succeeded
@@ -80,6 +81,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
 		alarm:     newAlarm(now, config.Self, stored),
 		strays:    strays{nodes: map[string]time.Duration{}},
+		leases:    map[string]*sourceLease{},
 	}
 	l.applyView(now, stored.View.Snapshot())
 	return l
@@ -203,6 +205,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 		l.tendArchive(now, b)
 		l.tendHolds(now, b)
 		l.confirmGraces(b)
+		l.tendSources(now, b)
 		l.catalog.ExpireQueries(now, b)
 		b.Queries.Clean()
 		b.Deliveries = l.planner.ChooseDeliveries(now.Mono)

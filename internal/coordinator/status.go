@@ -30,6 +30,9 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 		s.Groups = append(s.Groups, l.groupStatus(now, id))
 	}
 	s.Masks = control.MasksOf(v)
+	for _, source := range v.Cluster.Sources {
+		s.Sources = append(s.Sources, api.SourceStatus{Name: source.Name, Silent: source.Silent})
+	}
 	for _, id := range slices.Sorted(maps.Keys(v.Layouts)) {
 		layout := api.LayoutStatus{Layout: id, CaughtUp: l.layouts.caughtUp(now, id)}
 		for _, t := range v.Layouts[id].Territories {

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -25,6 +26,9 @@ import (
 
 // A fetch that takes longer than slowFetch does not keep the unsettled readings waiting.
 const slowFetch = time.Second
+
+// While one takes longer than hungFetch, the bridge is not at work.
+const hungFetch = 5 * time.Second
 
 // A Bridge polls one feed. It is not safe for concurrent use.
 type Bridge struct {
@@ -37,10 +41,10 @@ type Bridge struct {
 	// A report that has no speed gets the mean speed in a straight line since the vehicle's last one.
 	// That means something else than a speedometer's, so a feed without any speeds needs DeriveSpeed.
 	DeriveSpeed bool
-	// MPSPerUnit converts the feed's speeds. If it is 0 they are in m/s, as the standard says, and are refused if they cannot be.
+	// MPSPerUnit converts the feed's speeds; 0 stands for 1. Many feeds ignore the standard's m/s, and their first reports cannot show that.
 	MPSPerUnit float64
-	// MayHold, if set, returns the age up to which a reading can wait for the next poll and still be saved. It waits only while the unit is in doubt.
-	MayHold func() time.Duration
+	// TrustSpeeds takes them even if they are far too high for the ways that the vehicles cover.
+	TrustSpeeds bool
 	// Send gets each poll's readings, and Resend those that it has not settled within sendTimeout. They must not share a
 	// queue, or the old readings of a group that is down would keep the new ones of all others waiting.
 	Send, Resend SendFunc
@@ -56,17 +60,17 @@ type Bridge struct {
 	headings     track.Headings
 	statesSpeeds bool // some report had one above 0
 	pace         pace
-	probation    probation
+
+	atWork atomic.Bool
 
 	outbox
 }
 
 // A Poll is the result of fetching the feed once.
 type Poll struct {
-	Vehicles int            `json:"vehicles"`       // 0 if the feed has not changed
-	Statuses map[string]int `json:"statuses"`       // the new reports, counted by status
-	Skipped  map[string]int `json:"skipped"`        // new reports that could not become readings, by reason
-	Held     int            `json:"held,omitempty"` // until later reports show the unit of their speeds
+	Vehicles int            `json:"vehicles"` // 0 if the feed has not changed
+	Statuses map[string]int `json:"statuses"` // the new reports, counted by status
+	Skipped  map[string]int `json:"skipped"`  // new reports that could not become readings, by reason
 
 	// Of the new readings.
 	DerivedSpeeds   int `json:"derived_speeds,omitempty"`
@@ -87,22 +91,26 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	if b.next = nil; f == nil {
 		f = b.startFetch(ctx)
 	}
-	b.resendDuring(ctx, f.running.Done(), slowFetch, fetchTimeout)
+	hung := time.AfterFunc(hungFetch, func() { b.atWork.Store(false) })
+	b.resendDuring(ctx, f.running.Done(), slowFetch)
+	hung.Stop()
 	b.fetchedAt = f.began
 	feed, err := f.feed, f.err
 	poll := Poll{Statuses: map[string]int{}, Skipped: map[string]int{}}
 	if err != nil {
-		return poll, errors.Join(err, b.await(b.deliver(ctx, b.vet(nil, &poll), false), time.Now(), &poll))
+		b.atWork.Store(false)
+		return poll, errors.Join(err, b.await(b.deliver(ctx, nil, false), time.Now(), &poll))
 	}
 	first := b.vehicles == nil
 	var readings []reading.Reading
 	if feed != nil {
 		readings = b.newReadings(feed, &poll)
 	}
+	b.atWork.Store(!b.refusesUnit())
 	if !first {
 		poll.MedianAgeMS, poll.MaxAgeMS = ages(readings, time.Now())
 	}
-	d, sent := b.deliver(ctx, b.vet(readings, &poll), !first), time.Now()
+	d, sent := b.deliver(ctx, readings, !first), time.Now()
 	if b.Wait > 0 {
 		select {
 		case <-d.tried:
@@ -131,6 +139,9 @@ func (b *Bridge) await(d *delivery, sent time.Time, poll *Poll) error {
 	return err
 }
 
+// AtWork reports whether the last poll got the feed, and believed its speeds. Any goroutine may call it.
+func (b *Bridge) AtWork() bool { return b.atWork.Load() }
+
 // FetchedAt returns when the last poll's fetch began, which may be before that poll did.
 func (b *Bridge) FetchedAt() time.Time { return b.fetchedAt }
 
@@ -138,14 +149,14 @@ func (b *Bridge) FetchedAt() time.Time { return b.fetchedAt }
 func (b *Bridge) Pause(ctx context.Context, wait time.Duration) {
 	paused, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	b.resendDuring(ctx, paused.Done(), 0, wait)
+	b.resendDuring(ctx, paused.Done(), 0)
 }
 
-// resendDuring returns when over is closed, which is within longest. If that takes longer than a delay, it sends the readings that wait for the next poll.
-func (b *Bridge) resendDuring(ctx context.Context, over <-chan struct{}, delay, longest time.Duration) {
+// resendDuring returns when over is closed. If that takes longer than a delay, it sends the readings that wait for the next poll.
+func (b *Bridge) resendDuring(ctx context.Context, over <-chan struct{}, delay time.Duration) {
 	select {
 	case <-time.After(delay):
-		b.deliver(ctx, b.release(longest), false)
+		b.deliver(ctx, nil, false)
 		<-over
 	case <-over:
 	}

@@ -58,7 +58,6 @@ type pace struct {
 	// Of the drives that ended in a stated speed: their number, their length, and what it would be at that speed.
 	drives, metres, statedMetres float64
 
-	steps   int
 	feeds   int     // that had new reports
 	seconds float64 // about how long those span
 }
@@ -88,7 +87,6 @@ func (p *pace) note(reports []report) (tooSoon bool) {
 		if s.seconds == 0 {
 			continue
 		}
-		p.steps++
 		shortest, tooSoon = min(cmp.Or(shortest, s.seconds), s.seconds), tooSoon || s.isRepeat()
 		if quick := s.metres >= quickMPS*s.seconds; quick && s.afterRepeat {
 			p.leaps++
@@ -115,10 +113,7 @@ func (p *pace) overstatesSpeeds() bool {
 	return p.drives >= track.TellingDrives && p.statedMetres > mostOverstated*p.metres
 }
 
-// doubtsUnit reports whether more reports are needed: too few vehicles have made a step, or the few drives point to a wrong unit.
-func (p *pace) doubtsUnit(vehicles int) bool {
-	return p.drives < track.TellingDrives && (p.steps < vehicles || p.statedMetres > mostOverstated*p.metres)
-}
+func (b *Bridge) refusesUnit() bool { return !b.TrustSpeeds && b.pace.overstatesSpeeds() }
 
 // isPlaceholder reports whether a report's speed is a 0 that its vehicle, or the whole feed, gives however it drives.
 func (b *Bridge) isPlaceholder(r *report) bool {
@@ -129,7 +124,7 @@ func (b *Bridge) isPlaceholder(r *report) bool {
 func (b *Bridge) speed(r *report, tooSoon bool) (_ reading.Speed, why string) {
 	var mps float64
 	switch {
-	case b.MPSPerUnit == 0 && b.pace.overstatesSpeeds():
+	case b.refusesUnit():
 		return 0, WrongUnit
 	case r.statedMPS != nil:
 		mps = *r.statedMPS

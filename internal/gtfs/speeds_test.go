@@ -167,12 +167,12 @@ func TestASpeedThatIsAlwaysZeroIsNoStandstill(t *testing.T) {
 	}
 }
 
-func TestSpeedsInAnotherUnitAreRefusedUntilItIsStated(t *testing.T) {
+func TestSpeedsInAnotherUnitAreRefusedUntilTheRightOneIsStated(t *testing.T) {
 	for _, c := range []struct {
 		stated     float32
 		mpsPerUnit float64
 		want       map[int]int
-	}{{36, 0, map[int]int{36: 24}}, {22, 0, map[int]int{22: 24}}, {14, 0, map[int]int{14: 120}}, {36, 1 / 3.6, map[int]int{10: 120}}, {36, 1, map[int]int{36: 120}}} {
+	}{{36, 0, map[int]int{36: 24}}, {22, 0, map[int]int{22: 24}}, {14, 0, map[int]int{14: 120}}, {36, 1 / 3.6, map[int]int{10: 120}}, {36, 1, map[int]int{36: 24}}} {
 		r := newHarness(t)
 		r.MPSPerUnit = c.mpsPerUnit
 		speeds, skipped := r.drive(10, func(feed, id int) *realtime.FeedEntity { return stating(feed, id, c.stated) })

@@ -34,7 +34,7 @@ func (s *Source) handleErrors(r *reader, fetches kgo.Fetches, fail func(error)) 
 }
 
 // handle deals with the errors of a poll. It returns one if the source cannot read all its messages and waiting will not help.
-// No station hears of messages that are not read, so a source that stayed up would make the roads look empty.
+// A source that stayed up would go on renewing its leases, and make the roads look empty.
 func (s *Source) handle(r *reader, failures []kgo.FetchError, now time.Time) error {
 	for _, f := range failures {
 		at := topicPartition{f.Topic, f.Partition}

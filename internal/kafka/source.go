@@ -67,6 +67,7 @@ type Source struct {
 
 	warnings warnings
 	seeds    seeds
+	assigned assignment
 	ledgers  ledgers
 	backlog  backlog
 	stalled  stalledBacklog
@@ -127,6 +128,7 @@ func (s *Source) Run(ctx context.Context) error {
 		s.settling.Go(func() { r.replay(ctx, sending, fail) })
 	}
 	s.settling.Go(func() { s.readPast(ctx, fail) })
+	s.settling.Go(func() { s.keepLeases(ctx, replayers[0].consumer) })
 	s.settling.Go(func() {
 		if err := s.watchBrokers(ctx, replayers[0].consumer); err != nil { // whose connections carry nothing that is live
 			fail(err)
@@ -157,10 +159,12 @@ func (s *Source) join() error {
 	}
 	// A source that returns under its name is given its old partitions, even if the topics have changed meanwhile.
 	var joined sync.Once
-	rebalanceOnce := func(_ context.Context, consumer *kgo.Client, _ map[string][]int32) {
+	rebalanceOnce := func(_ context.Context, consumer *kgo.Client, given map[string][]int32) {
+		s.assigned.set(given, true)
 		joined.Do(consumer.ForceRebalance)
 	}
 	revoke := func(_ context.Context, _ *kgo.Client, lost map[string][]int32) {
+		s.assigned.set(lost, false)
 		s.ledgers.revoke(func(p topicPartition) bool { return slices.Contains(lost[p.topic], p.number) })
 	}
 	return s.connect(&s.live,
@@ -174,11 +178,7 @@ func (s *Source) join() error {
 func (s *Source) checkTopics(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*brokerTimeout)
 	defer cancel()
-	request := kmsg.NewPtrMetadataRequest()
-	for _, topic := range s.Topics {
-		request.Topics = append(request.Topics, kmsg.MetadataRequestTopic{Topic: &topic})
-	}
-	reply, err := request.RequestWith(ctx, s.live.consumer)
+	reply, err := s.askAboutTopics(ctx, s.live.consumer)
 	if err != nil {
 		return fmt.Errorf("cannot reach Kafka at %v: %w", s.Brokers, err)
 	}
@@ -190,6 +190,14 @@ func (s *Source) checkTopics(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (s *Source) askAboutTopics(ctx context.Context, brokers kmsg.Requestor) (*kmsg.MetadataResponse, error) {
+	request := kmsg.NewPtrMetadataRequest()
+	for _, topic := range s.Topics {
+		request.Topics = append(request.Topics, kmsg.MetadataRequestTopic{Topic: &topic})
+	}
+	return request.RequestWith(ctx, brokers)
 }
 
 // read decodes a poll of the live reader, and moves it past any backlog.

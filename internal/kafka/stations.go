@@ -29,6 +29,8 @@ const (
 
 // Stations sends each reading to the home of its cell, so that no station has to forward a whole city's readings.
 type Stations struct {
+	Leases *load.Leases
+
 	city    *city.City
 	senders map[city.StationID]*client.Sender
 
@@ -44,6 +46,7 @@ func Connect(ctx context.Context, options client.Options) (*Stations, error) {
 		return nil, err
 	}
 	s := &Stations{city: target.City, senders: map[city.StationID]*client.Sender{}, urls: target.URLs}
+	s.Leases = load.NewLeases(load.Joined(s.urls), options.Token, options.TLS)
 	sending := client.SendOptions{ReportGrace: true, Grace: s.city.Schedule.First(), Token: options.Token, TLS: options.TLS, Silence: time.Duration(s.city.CommitMS+150) * time.Millisecond}
 	for home, urls := range s.routes() {
 		if s.senders[home], err = client.NewSender(urls, sending); err != nil {
@@ -81,6 +84,7 @@ func (s *Stations) routes() map[city.StationID][]string {
 func (s *Stations) follow(c api.City) {
 	if urls := load.URLsOf(c); len(urls) == len(s.city.Stations) && !slices.Equal(urls, s.urls) {
 		s.urls = urls
+		s.Leases.SetStations(load.Joined(urls))
 		for home, urls := range s.routes() {
 			_ = s.senders[home].SetStations(urls) // with none, it keeps the old ones
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -70,7 +71,7 @@ func stationsWith(t *testing.T, station *busyStation) *Stations {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &Stations{city: c, senders: map[city.StationID]*client.Sender{}, stopWatching: func() {}}
+	s := &Stations{Leases: new(load.Leases), city: c, senders: map[city.StationID]*client.Sender{}, stopWatching: func() {}}
 	for id, handler := range []http.Handler{station.handler(), down, down} {
 		server := httptest.NewServer(handler)
 		t.Cleanup(server.Close)

@@ -5,10 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/lease"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -100,17 +103,51 @@ func TestAStationThatHasLongSentNothingIsNotMissed(t *testing.T) {
 	c.expectNamed(far.ID, false, c.first+2, c.Second()-2)
 }
 
-func TestALaterFrameNamesTheFeedersThatWereSilentAtTheEndOfItsGrace(t *testing.T) {
+// renew has a station take some parts' renewals for as long as a flag is set.
+func (c *cluster) renew(at *testNode, running *bool, parts ...int) {
+	c.Every(500*ms, func() {
+		if *running {
+			at.Do(func(now node.Now) { at.RenewLease(now, lease.Renewal{Source: "source-buses", Parts: parts, Of: 2}) })
+		}
+	})
+}
+
+func TestASourceIsSilentWhileAPartIsNotRenewedAndUntilItIsForgotten(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	expect := func(silent bool) {
+		t.Helper()
+		c.Run(6 * sec)
+		from := c.Second()
+		c.Run(10 * sec)
+		c.expectNamed(-1, silent, from, c.Second()-2)
+	}
+	first, second := true, true
+	c.renew(c.nodes[3], &first, 0)
+	c.renew(c.nodes[4], &second, 1)
+	c.Run(15 * sec)
+	c.expectNamed(-1, false, c.first+2, c.Second()-2)
+	second = false
+	expect(true)
+	second = true
+	expect(false)
+	first, second = false, false
+	c.nodes[0].kill()
+	expect(true)
+	c.ask(control.Request{Forget: new("source-buses")})
+	expect(false)
+}
+
+func TestALaterFrameNamesTheSourcesThatWereSilentAtTheEndOfItsGrace(t *testing.T) {
 	t.Parallel()
 	const delay = 40
-	c := newRing(t, 1, withLaterGraces)
-	far := c.nodes[4]
-	c.feedThrough(far)
+	c, running := newRing(t, 1, withLaterGraces), true
+	c.renew(c.nodes[4], &running, 0, 1)
 	c.Run(60 * sec)
 	died := c.Second()
-	far.kill()
+	running = false
 	c.Run(70 * sec)
-	for due, want := range map[reading.Second][]city.StationID{died - 5: nil, died + 10: {far.ID}} {
+	for due, want := range map[reading.Second][]city.StationID{died - 5: nil, died + 10: {-1}} {
 		for _, member := range c.members(0) {
 			read := member.frames.Read(wire.Series{Delay: delay}, due, due)
 			if f := frame.Reopen(read.Run()[0]); !slices.Equal(f.Feeders.Silent, want) {
@@ -119,4 +156,16 @@ func TestALaterFrameNamesTheFeedersThatWereSilentAtTheEndOfItsGrace(t *testing.T
 			read.Finish()
 		}
 	}
+}
+
+func TestASourceIsCalledSilentFromItsFirstMissedRenewal(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-dead-source-looks-like-an-empty-road")
+	c, running := newRing(t, 1), true
+	c.renew(c.nodes[4], &running, 0, 1)
+	c.Run(10 * sec)
+	died := c.Second()
+	running = false
+	c.Run(10 * sec)
+	c.expectNamed(-1, true, died+1, died+8)
 }

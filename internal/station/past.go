@@ -35,7 +35,7 @@ type past struct {
 	known   spool.Seconds                       // the same
 	delayed *spool.Spool                        // the ledger.Rows that came in them, by their own seconds
 	lags    map[reading.Second]reading.Second   // by second: how long after it the last of those came
-	silent  map[reading.Second][]city.StationID // the feeders that were
+	silent  map[reading.Second][]city.StationID // by second: the sources that were
 
 	// The newest seconds that are alike. Most delayed readings are of those.
 	alikeFrom, newest reading.Second
@@ -80,7 +80,7 @@ func (g *group) addToPast(owner ledger.Owner, a *ledger.Arrivals) {
 	}
 	a.Delayed(add)
 	a.Shed(add)
-	if silent := a.Silent(); len(silent) > 0 {
+	if silent := a.SilentSources(); len(silent) > 0 {
 		p.silent[a.Second] = silent
 	}
 }

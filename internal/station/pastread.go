@@ -30,7 +30,7 @@ func (p *past) pastOf(at reading.Second) ledger.Past {
 	return ledger.Past{At: at, Owner: p.seconds[at].owner, Graces: p.seconds[at].graces}
 }
 
-// silentAtEnd returns the feeders that were silent when a grace of a known second ended, if it has that one.
+// silentAtEnd returns the sources that were silent when a grace of a known second ended, if it has that one.
 func (p *past) silentAtEnd(at, delay reading.Second) []city.StationID {
 	if !slices.Contains(p.seconds[at].graces, delay) {
 		return nil

@@ -49,6 +49,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	}
 	h.Epochs, h.WantsTime = s.epochStatus(), s.centre.Wanted(now)
 	h.OldLogs = s.old.Report()
+	h.Renewals, s.sources.renewals = s.sources.renewals, nil
 	if span := now.Mono - s.load.since; span >= minSpan || s.load.risesSteeply(now, s.router.Counts) {
 		s.computeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}

@@ -106,6 +106,7 @@ type Station struct {
 	replies   acks.Replies
 	suppliers suppliers
 	naps      naps
+	sources   sources
 	load      load
 	seatsDue  int // as in the last grant
 
@@ -178,6 +179,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	})
 	s.schedule = rounds.New(now, v, s.ID)
 	s.router = s.newRouter()
+	s.noteLeader(now)
 	s.syncAt = now.Mono + time.Duration(s.Run%uint64(s.syncEvery()))
 	s.HeartbeatNow() // No epoch can name this process before the coordinators know its folder.
 	return nil
@@ -232,6 +234,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 			s.host.Grant(now, &m.Grant)
 			s.router.NoteGrant(m)
 			s.seatsDue = m.SeatsDue
+			s.noteLeader(now)
 		}
 	case *wire.Forward:
 		s.receiveForward(now, from, m)
@@ -246,7 +249,11 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.router.ReceiveDirectory(now, m)
 		s.noteForgotten(m)
 	case *wire.Ping:
-		s.Env.Send(from, &wire.Pong{})
+		s.Env.Send(from, &wire.Pong{Run: s.Run})
+	case *wire.Pong:
+		for w := range s.writers {
+			w.tracker.NotePong(from, m.Run)
+		}
 	case *wire.CentreTime:
 		s.centre.Sample(now, m.Millis)
 	case *wire.Loans:

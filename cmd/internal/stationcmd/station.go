@@ -45,6 +45,7 @@ func (c *Command) Run(ctx context.Context) error {
 	senders.Log = p.Log
 	senders.FitMemory(memory)
 	senders.Mount(p.Mux)
+	senders.MountSources(p.Mux, logic.RenewLease)
 	if c.MQTT != "" {
 		listener, err := p.ListenForClients("--mqtt", c.MQTT)
 		if err != nil {

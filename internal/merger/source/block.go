@@ -76,7 +76,7 @@ func (n *need) appendRows(rows past.Rows, s *frame.Share) past.Rows {
 	return rows
 }
 
-// describe notes all that was not normal. Of what was observed, later frames say only how much was shed, and which feeders were silent.
+// describe notes all that was not normal. Of what was observed, later frames say only how much was shed, and which sources were silent.
 func (n *need) describe(notes *past.Notebook) {
 	note := func(f past.Fact) {
 		if f.Delay = n.delay; n.delay == 0 || f.Kind == past.Missing || f.Kind == past.Lent || f.Kind == past.Unobserved || f.Kind == past.FeederSilent {

@@ -9,7 +9,7 @@ import (
 // Feeders are those, besides its own station, through which a group gets readings: other stations, and sources, whose ids are negative.
 // Both lists are in order.
 type Feeders struct {
-	// Silent were out of touch. A later frame has those that were when its grace ended.
+	// Silent were out of touch. A later frame has the sources that were when its grace ended.
 	Silent []city.StationID `cbor:"1,keyasint,omitempty"`
 	// Watched is for the group's next writer. It is given only in some seconds.
 	Watched []city.StationID `cbor:"2,keyasint,omitempty"`

@@ -34,7 +34,7 @@ type View struct {
 	Distant Directory // of the groups that a station has looked up
 }
 
-// Cluster is fixed at bootstrap, but for UnknownPast, Replaces, AddedGraces and what it says of the store.
+// Cluster is fixed at bootstrap, but for UnknownPast, Replaces, AddedGraces, Sources and what it says of the store.
 type Cluster struct {
 	ID    string
 	City  city.File
@@ -58,8 +58,17 @@ type Cluster struct {
 	// AdoptedTo is the second before which the archive may have another cluster's readings, which the stations lack.
 	AdoptedTo reading.Second `cbor:",omitempty"`
 
+	Sources []Source `cbor:",omitempty"` // oldest first
+
 	// Neighbourhood is how many of its nearest neighbours a station hears of. With 0 it hears of all.
 	Neighbourhood int `cbor:",omitempty"`
+}
+
+// A Source has held a lease (package lease), and has not been forgotten.
+type Source struct {
+	Name   string
+	ID     city.StationID // by which frames name it; it is negative
+	Silent bool           `cbor:",omitempty"`
 }
 
 // AddedGraces are later graces that are added in two commits. After the first, each group takes them up with its next epoch.
@@ -116,6 +125,7 @@ func (v *View) Apply(u *Update) error {
 	if u.Cluster != nil {
 		v.Cluster.Archive, v.Cluster.ArchiveLead, v.Cluster.Recorded = u.Cluster.Archive, u.Cluster.ArchiveLead, u.Cluster.Recorded
 		v.Cluster.ArchivedFrom, v.Cluster.HistoryLead, v.Cluster.AdoptedTo = u.Cluster.ArchivedFrom, u.Cluster.HistoryLead, u.Cluster.AdoptedTo
+		v.Cluster.Sources = u.Cluster.Sources
 		if err := v.addGraces(u.Cluster.AddedGraces); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/lease"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -40,6 +41,8 @@ type Heartbeat struct {
 	Epochs  *epoch.Status `cbor:"2,keyasint,omitempty"` // of a station
 
 	OldLogs *OldLogs `cbor:",omitempty"` // of a station, while a row has an old log that is not settled
+
+	Renewals []lease.Renewal `cbor:",omitempty"` // that a station has taken since its last heartbeat
 
 	HasCity bool          `cbor:",omitempty"` // it has the city file, though no view yet
 	Staged  QueryTransfer `cbor:",omitzero"`  // the pieces that a merger or a gateway has set aside

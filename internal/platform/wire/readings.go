@@ -63,7 +63,9 @@ type RefusedCount struct {
 // A Ping asks a station to show that it is in touch, with a Pong.
 type (
 	Ping struct{}
-	Pong struct{}
+	Pong struct {
+		Run uint64 `cbor:",omitempty"` // of its process
+	}
 )
 
 // A ShedCount tells a group's leader how many of the group's readings of a second the sender has shed so far. So it may be repeated.

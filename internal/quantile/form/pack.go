@@ -95,14 +95,18 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	batches := p.byHome(&f)
 
 	e := &encoder{Encoder: rangecode.NewEncoder([]byte{packedMark})}
-	e.Number(&e.header, uint64(len(f.Later))<<laterShift|uint64(f.Delay)<<delayShift|uint64(f.Shed)<<shedShift|uint64(f.Group))
+	group := uint64(f.Group)
+	if !f.Feeders.None() {
+		group |= hasFeeders
+	}
+	e.Number(&e.header, uint64(len(f.Later))<<laterShift|uint64(f.Delay)<<delayShift|uint64(f.Shed)<<shedShift|group)
 	e.Number(&e.header, uint64(f.Second))
 	for _, delay := range f.Later {
 		e.Number(&e.header, uint64(delay))
 	}
 	e.Bit(&e.flag, f.Unobserved)
 	e.Bit(&e.flag, f.HomeSilent)
-	if e.Bit(&e.flag, !f.Feeders.None()) {
+	if !f.Feeders.None() {
 		e.stations(f.Feeders.Silent)
 		e.stations(f.Feeders.Watched)
 	}
@@ -122,6 +126,9 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	}
 	return e.Finish()
 }
+
+// hasFeeders is set in a packed frame's group, which is never negative.
+const hasFeeders = 1 << 31
 
 func (e *encoder) stations(ids []city.StationID) {
 	e.Number(&e.header, uint64(len(ids)))

@@ -36,14 +36,14 @@ func Unpack(c *city.City, b []byte) (*Frame, error) {
 	d := &decoder{Decoder: rangecode.NewDecoder(b[1:]), city: c, budget: 2 * maxReadings}
 	f := &Frame{}
 	first := d.Number(&d.header)
-	f.Group, f.Shed, f.Delay = city.StationID(first), reading.Share(first>>shedShift), reading.Second(uint16(first>>delayShift))
+	f.Group, f.Shed, f.Delay = city.StationID(first&^hasFeeders), reading.Share(first>>shedShift), reading.Second(uint16(first>>delayShift))
 	f.Second = reading.Second(d.Number(&d.header))
 	for range first >> laterShift {
 		f.Later = append(f.Later, reading.Second(d.upTo(&d.header, math.MaxUint16)))
 	}
 	f.Unobserved = d.Bit(&d.flag)
 	f.HomeSilent = d.Bit(&d.flag)
-	if d.Bit(&d.flag) {
+	if first&hasFeeders != 0 {
 		f.Feeders = frame.Feeders{Silent: d.stations(), Watched: d.stations()}
 	}
 	f.Refused = d.refusals()

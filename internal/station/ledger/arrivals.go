@@ -130,8 +130,8 @@ func (a *Arrivals) Digest() epoch.Hash {
 	return frame.JoinDigests(a.frameDigest, sha256.Sum256(a.hashed))
 }
 
-// Silent returns the feeders that the second's frame calls silent.
-func (a *Arrivals) Silent() (ids []city.StationID) {
+// SilentSources returns those that the second's frame calls silent.
+func (a *Arrivals) SilentSources() (ids []city.StationID) {
 	for _, entry := range a.Entries {
 		if entry[0] != noteEntry {
 			continue
@@ -140,7 +140,7 @@ func (a *Arrivals) Silent() (ids []city.StationID) {
 			ids = city.Union(ids, n.Feeders.Silent)
 		}
 	}
-	return ids
+	return slices.DeleteFunc(ids, func(id city.StationID) bool { return id >= 0 })
 }
 
 // PunctualEntries returns copies of the entries that have the second's own readings. A writer puts no delayed ones in those.

@@ -112,7 +112,7 @@ type Past struct {
 }
 
 // Frame returns the encoded frame of a later grace: the readings that came in it, but for those of which a copy came sooner.
-// It names the feeders that were silent when the grace ended, since they may have held some.
+// It names the sources that were silent when the grace ended, since they may have held some.
 func (p *Past) Frame(delay reading.Second, silent ...city.StationID) []byte {
 	s := p.Owner.At(p.At)
 	f := frame.Frame{Group: s.group.id, Second: p.At, Graces: frame.Graces{Delay: delay}}

@@ -16,6 +16,8 @@ import (
 // station that has lately sent it readings or counts. Its frames name one that is out of touch until that is back, banned or forgotten.
 // Nobody can tell whether all of its senders have turned to another, so other traffic does not end that.
 //
+// They name a source while the coordinators call it silent, or cannot be heard.
+//
 // Frames also say now and then whom the writer watches, and a new writer begins with those of the last.
 
 const (
@@ -30,8 +32,10 @@ const (
 type feeder struct {
 	id      city.StationID
 	name    string
-	watched time.Duration // since when, or since its last readings
-	busy    time.Duration // until when it may have counts
+	run     uint64         // of its process, or 0 until that is known
+	ahead   reading.Second // since it was lost, and until it has told its run: the newest second that it can have had counts of
+	watched time.Duration  // since when, or since its last readings
+	busy    time.Duration  // until when it may have counts
 	heardAt time.Duration
 	dueAt   time.Duration // of its reply, or 0 if none is awaited
 }
@@ -52,7 +56,7 @@ func (t *Tracker) watch(now node.Now, id city.StationID) *feeder {
 	fs := &t.feeders
 	i, known := slices.BinarySearchFunc(fs.all, id, func(f *feeder, id city.StationID) int { return cmp.Compare(f.id, id) })
 	if !known {
-		f := &feeder{id: id, name: id.Name(), heardAt: now.Mono}
+		f := &feeder{id: id, name: id.Name(), heardAt: now.Mono, run: t.View.Nodes[id.Name()].Run}
 		fs.all, fs.byName[f.name], fs.listedIn = slices.Insert(fs.all, i, f), f, 0
 	}
 	fs.all[i].watched = now.Mono
@@ -68,7 +72,24 @@ func (t *Tracker) NoteFed(now node.Now, router string) {
 		}
 	}
 	if f != nil {
-		f.watched, f.busy, f.heardAt, f.dueAt = now.Mono, now.Mono+feedPause, now.Mono, 0
+		f.watched, f.busy = now.Mono, now.Mono+feedPause
+		f.noteHeard(now)
+	}
+}
+
+func (f *feeder) noteHeard(now node.Now) {
+	if f.heardAt = now.Mono; f.ahead == 0 {
+		f.dueAt = 0
+	}
+}
+
+// NotePong takes a station's reply. If it has restarted, every second is marked of which it may have had counts.
+func (t *Tracker) NotePong(from string, run uint64) {
+	if f := t.feeders.byName[from]; f != nil {
+		if run != f.run {
+			t.noteSilent(f.id, f.ahead)
+		}
+		f.run, f.ahead, f.dueAt = run, 0, 0
 	}
 }
 
@@ -120,7 +141,7 @@ func (t *Tracker) watchFeeders(now node.Now) {
 		if _, listed := t.View.Nodes[f.name]; !listed && f.isOverdue(now) { // Its return could not be noticed without its address.
 			unknown = append(unknown, f.id)
 		}
-		if now.Mono-f.heardAt > t.Schedule.Interval() {
+		if now.Mono-f.heardAt > t.Schedule.Interval() || f.ahead != 0 || f.run == 0 {
 			t.ping(now, f, replyTime)
 		}
 	}
@@ -136,16 +157,24 @@ func (t *Tracker) watchFeeders(now node.Now) {
 func (t *Tracker) checkFeeders(now node.Now) {
 	for _, f := range t.feeders.all {
 		if f.isOverdue(now) {
-			t.noteBreak(now, f)
+			if f.ahead == 0 {
+				t.noteBreak(now, f)
+			}
 			t.noteSilent(f.id, t.Schedule.Second(now))
+		}
+	}
+	for _, source := range t.View.Cluster.Sources {
+		if source.Silent || !t.HearsLeader(now) {
+			t.noteSilent(source.ID, t.Schedule.Second(now))
 		}
 	}
 }
 
-// noteBreak marks every second of which a station that is lost may have had counts.
+// noteBreak is called when a station is lost.
 func (t *Tracker) noteBreak(now node.Now, f *feeder) {
 	if now.Mono < f.busy {
-		t.noteSilent(f.id, t.newestStamp(now))
+		f.ahead = t.newestStamp(now)
+		t.noteSilent(f.id, t.Schedule.Second(now))
 	}
 	f.busy = 0
 }

@@ -48,10 +48,8 @@ func (t *Tracker) NoteReplaced(now node.Now, writer city.StationID, run uint64) 
 	if writer == t.Group {
 		t.home.run, t.home.ahead = run, t.newestStamp(now)
 	} else if f := t.watch(now, writer); f != nil { // It had the group's counts, and perhaps senders of its own.
-		f.busy = now.Mono + feedPause
-		if t.ping(now, f, firstReplyTime); t.View.Nodes[f.name].Run != run {
-			t.noteBreak(now, f)
-		}
+		f.run, f.ahead = run, t.newestStamp(now)
+		t.ping(now, f, firstReplyTime)
 	}
 }
 
@@ -62,7 +60,7 @@ func (t *Tracker) newestStamp(now node.Now) reading.Second {
 // NoteHeard is called for each message that the station receives.
 func (t *Tracker) NoteHeard(now node.Now, from string) {
 	if f := t.feeders.byName[from]; f != nil {
-		f.heardAt, f.dueAt = now.Mono, 0
+		f.noteHeard(now)
 	}
 	if c := &t.home; from == c.name {
 		t.checkHome(now)

@@ -5,7 +5,7 @@
 //   - the seconds in which the group had no writer (outage.go);
 //   - how many readings of each second were shed;
 //   - how many readings were refused for their time in each second, by cell and class;
-//   - the seconds in which the group's own station was out of touch (home.go), or another that feeds it (feeder.go).
+//   - the seconds in which the group's own station was out of touch (home.go), or another station or a source that feeds it (feeder.go).
 //
 // Only the station that writes the group's log can take them. Its [Tracker] hands them over as notes before their seconds
 // are closed, and [Notes] put them in the frames. Package observation adds them up for an answer.
@@ -37,6 +37,7 @@ type Config struct {
 	Schedule    *rounds.Schedule
 	Centre      *clustertime.Centre
 	LookUp      func(node.Now, []city.StationID) // asks for stations that a partial view lacks
+	HearsLeader func(node.Now) bool              // and so would be told of a source that falls silent
 
 	MayHaveSlept func(node.Now) bool // if set: whether the clock may be going through the seconds of a suspension
 }

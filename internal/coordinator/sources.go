@@ -1,0 +1,86 @@
+package coordinator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/lease"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A sourceLease is what the leader has heard of a source in its own term.
+type sourceLease struct {
+	since time.Duration   // its first renewal
+	until []time.Duration // by part
+}
+
+func (l *leader) renewLeases(now node.Now, renewals []lease.Renewal) {
+	for _, r := range renewals {
+		held := l.leases[r.Source]
+		if r.Check() != nil || held == nil && len(l.leases) >= lease.MaxSources && findSource(l.state.View.Cluster.Sources, r.Source) < 0 {
+			continue
+		}
+		if held == nil {
+			held = &sourceLease{since: now.Mono}
+			l.leases[r.Source] = held
+		}
+		held.until = append(held.until, make([]time.Duration, max(0, r.Of-len(held.until)))...)[:r.Of]
+		for _, part := range r.Parts {
+			held.until[part] = now.Mono + limits.NodeTimeout
+		}
+	}
+}
+
+func findSource(all []view.Source, name string) int {
+	return slices.IndexFunc(all, func(s view.Source) bool { return s.Name == name })
+}
+
+// tendSources commits those that are new, and whether each is silent. Until all parts have had the time to renew, nothing changes.
+func (l *leader) tendSources(now node.Now, b *state.Batch) {
+	was := cmp.Or(b.Cluster, &l.state.View.Cluster).Sources
+	all := slices.Clone(was)
+	for _, name := range slices.Sorted(maps.Keys(l.leases)) {
+		if findSource(all, name) < 0 && len(all) < lease.MaxSources {
+			added := view.Source{Name: name, ID: -1}
+			if n := len(all); n > 0 {
+				added.ID = all[n-1].ID - 1
+			}
+			all = append(all, added)
+		}
+	}
+	for i := range all {
+		held, since := l.leases[all[i].Name], l.registry.Started
+		if held != nil {
+			since = held.since
+		}
+		if held != nil && now.Mono < slices.Min(held.until) {
+			all[i].Silent = false
+		} else if now.Mono-since > limits.NodeTimeout {
+			all[i].Silent = true
+		}
+	}
+	if !slices.Equal(all, was) {
+		l.putSources(b, all)
+	}
+}
+
+func (l *leader) putSources(b *state.Batch, all []view.Source) {
+	b.Cluster = new(*cmp.Or(b.Cluster, &l.state.View.Cluster))
+	b.Cluster.Sources = all
+}
+
+func (l *leader) forgetSource(now node.Now, b *state.Batch, name string) *control.Failure {
+	if held := l.leases[name]; held != nil && now.Mono < slices.Max(held.until) {
+		return control.ErrConflict.WithDetail("%s is still running: stop it first", name)
+	}
+	delete(l.leases, name)
+	all := slices.Clone(cmp.Or(b.Cluster, &l.state.View.Cluster).Sources)
+	l.putSources(b, slices.DeleteFunc(all, func(s view.Source) bool { return s.Name == name }))
+	return nil
+}

@@ -1,0 +1,53 @@
+// Package lease is how a source shows that it is at work. A source is a program that passes on the readings of many vehicles,
+// such as the Kafka source or the GTFS bridge. To a station, one that has died is a sender that has finished.
+//
+// So a source keeps renewing a lease at any station, which tells the leading coordinator in its heartbeats. The coordinators
+// remember each source from its first renewal until an operator forgets it. While its lease has lapsed, all frames call it silent.
+package lease
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// Path is where stations take renewals.
+	Path = "/v1/sources"
+	// MaxSources is the most that a cluster remembers, and MaxParts the most that one can have.
+	MaxSources, MaxParts = 256, 1 << 14
+
+	maxLabel = 64
+)
+
+// A Renewal says that some parts of a source are being read. Several processes may share the parts, or read the same ones.
+type Renewal struct {
+	Source string `json:"source"`
+	Parts  []int  `json:"parts"` // from 0
+	Of     int    `json:"of"`    // how many it has
+}
+
+var validName, notInName = regexp.MustCompile(`^source-[\w.-]{1,80}$`), regexp.MustCompile(`[^\w.]+`)
+
+// Name returns a source's name, given a label that people know it by, and anything else that tells it from others.
+func Name(label, identity string) string {
+	readable := notInName.ReplaceAllString(label, "-")
+	return fmt.Sprintf("source-%s-%06x", readable[:min(len(readable), maxLabel)], xxhash.Sum64String(label+"\x00"+identity)>>40)
+}
+
+// Whole returns the renewal of a source that has one part.
+func Whole(source string) Renewal { return Renewal{source, []int{0}, 1} }
+
+// Check says what is wrong with a renewal.
+func (r *Renewal) Check() error {
+	if !validName.MatchString(r.Source) {
+		return errors.New(`source: want "source-" and up to 80 letters, digits, dots, dashes and underscores`)
+	}
+	if r.Of > MaxParts || len(r.Parts) == 0 || len(r.Parts) > r.Of || slices.Min(r.Parts) < 0 || slices.Max(r.Parts) >= r.Of {
+		return fmt.Errorf("parts: want at least one, each from 0 to below of, which is at most %d", MaxParts)
+	}
+	return nil
+}
