@@ -49,6 +49,7 @@ type Part struct {
 	Rows         []Extent `json:"rows,omitempty" doc:"For the archive: the readings, without their vehicles."`
 	RowsChecksum uint64   `json:"rows_checksum,omitempty"`
 	Unreadable   *uint32  `json:"unreadable,omitempty" doc:"How many of its rows could not be read. Absent if that is not known."`
+	UnreadSum    uint64   `json:"unread_sum,omitempty" doc:"Of hashes of those rows' vehicles and times, by which their repair is known."`
 }
 
 // An Extent is some bytes of a note.

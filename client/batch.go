@@ -3,11 +3,16 @@ package client
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/gridline/gridline/api"
 )
+
+// A small gateway has no memory for all of an import's calls at once. Any may be repeated, so one that it turns away is.
+const busyPause, busyPatience = time.Second, 2 * time.Minute
 
 // Batches makes the calls of "gridline history import", which may change with that command. Other programs use Import.
 type Batches struct {
@@ -51,5 +56,15 @@ func (b Batches) call(ctx context.Context, method, path string, in, out any) err
 	if route, parameters, _ := strings.Cut(path, "?"); b.Archive {
 		path = route + "?archive=true&" + parameters
 	}
-	return b.Client.callWithin(ctx, b.Client.options.Timeout+historyTimeout, method, "/v1/history/import/"+path, in, out)
+	for began := time.Now(); ; {
+		err := b.Client.callWithin(ctx, b.Client.options.Timeout+historyTimeout, method, "/v1/history/import/"+path, in, out)
+		if StatusOf(err) != http.StatusTooManyRequests || time.Since(began) > busyPatience {
+			return err
+		}
+		select {
+		case <-time.After(busyPause/2 + rand.N(busyPause)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }

@@ -382,7 +382,7 @@ components:
             - integer
             - "null"
         silent_stations:
-          description: "When ok, empty or withheld: how many of the area's stations were out of touch during the window. Their senders may have reached nobody. Absent if none."
+          description: "When ok, empty or withheld: how many stations and sources that serve the area were out of touch during the window. Their senders may have reached nobody. Absent if none."
           format: int64
           type:
             - integer
@@ -601,6 +601,13 @@ components:
         start_ms:
           format: int64
           type: integer
+        unread_sum:
+          description: Of hashes of those rows' vehicles and times, by which their repair is known.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
         unreadable:
           description: How many of its rows could not be read. Absent if that is not known.
           format: int32
@@ -1012,6 +1019,12 @@ components:
         revision:
           format: int64
           type: integer
+        sources:
+          items:
+            $ref: "#/components/schemas/SourceStatus"
+          type:
+            - array
+            - "null"
         time_ms:
           format: int64
           type: integer
@@ -2549,6 +2562,13 @@ components:
           type:
             - integer
             - "null"
+        unread_sum:
+          description: Of hashes of those rows' vehicles and times, by which their repair is known.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
         unreadable:
           description: How many of its rows could not be read. Absent if that is not known.
           format: int32
@@ -2767,6 +2787,13 @@ components:
             - array
             - "null"
         rows_checksum:
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        unread_sum:
+          description: Of hashes of those rows' vehicles and times, by which their repair is known.
           format: int64
           minimum: 0
           type:
@@ -3814,6 +3841,17 @@ components:
             - "null"
       required:
         - answers
+      type: object
+    SourceStatus:
+      additionalProperties: false
+      properties:
+        name:
+          type: string
+        silent:
+          type: boolean
+      required:
+        - name
+        - silent
       type: object
     Street:
       additionalProperties: false

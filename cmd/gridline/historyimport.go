@@ -158,7 +158,7 @@ func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
 		return
 	}
 	if r.KeptHeadings > 0 {
-		fmt.Fprintf(w, "%d readings of standing vehicles had no heading, and got one from the vehicle's earlier readings.\n", r.KeptHeadings)
+		fmt.Fprintf(w, "%d readings had no heading, or a 0 that stood for none, and got one from the vehicle's earlier readings.\n", r.KeptHeadings)
 	}
 	if r.ImportedBefore+r.Corrected > 0 {
 		fmt.Fprintf(w, "%d readings had been imported before, and count once. %d of them now have another speed or position.\n", r.ImportedBefore+r.Corrected, r.Corrected)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/readfile"
 )
 
 const unknownClass = archive.UnknownClass
@@ -15,9 +16,10 @@ const unknownClass = archive.UnknownClass
 // held is the rows of one bin, as they were read.
 type held struct {
 	readings   list
-	unreadable list // only their position and class are known
-	unplaced   int  // unreadable rows without a position
-	countBytes int  // 0 unless it has been measured
+	unreadable list   // only their position and class are known
+	unplaced   int    // unreadable rows without a position
+	unreadSum  uint64 // of the reportHash of each unreadable row
+	countBytes int    // 0 unless it has been measured
 }
 
 func (h *held) rows() int {
@@ -35,6 +37,7 @@ type bin struct {
 	fingerprints fingerprints
 	unreadable   []reading.Reading
 	unplaced     int // further unreadable rows, without a position
+	unreadSum    uint64
 	repeats      int
 	conflicts    int     // further repeats, with another speed
 	observed     float64 // by all queries
@@ -49,14 +52,24 @@ func (im *Importer) load(start int64) (*bin, error) {
 	}
 	rows, err := im.spool.read(&h.readings)
 	unreadable, failure := im.spool.read(&h.unreadable)
+	b.unreadable, b.unplaced, b.unreadSum = unreadable, h.unplaced, h.unreadSum
 	b.take(rows, int(im.binMS/1000))
-	b.unreadable, b.unplaced = unreadable, h.unplaced
 	return b, errors.Join(err, failure)
 }
 
 func (b *bin) unreadableRows() int { return len(b.unreadable) + b.unplaced }
 
+// accountsFor reports whether the bin has just the rows that an earlier part could not read: as they were, or some or all of them repaired.
+func (b *bin) accountsFor(unreadSum uint64, old fingerprints) bool {
+	withRepaired := b.unreadSum
+	for _, f := range b.fingerprints.without(old, sameReport) {
+		withRepaired += f.reportHash()
+	}
+	return unreadSum == b.unreadSum || unreadSum == withRepaired
+}
+
 // take gives the bin its rows. Of two copies it keeps the one that says more.
+// Without a vehicle, the other may be a copy or another vehicle's, so it is unreadable.
 func (b *bin) take(rows []reading.Reading, seconds int) {
 	type entry struct {
 		fingerprint
@@ -82,7 +95,9 @@ func (b *bin) take(rows []reading.Reading, seconds int) {
 	})
 	entries = slices.CompactFunc(entries, func(one, other entry) bool {
 		repeated := identity(one, other) == 0
-		if repeated && one.row.Speed != other.row.Speed {
+		if repeated && one.row.Vehicle == readfile.NoVehicle {
+			b.unreadable = append(b.unreadable, *one.row)
+		} else if repeated && one.row.Speed != other.row.Speed {
 			b.conflicts++
 		}
 		return repeated

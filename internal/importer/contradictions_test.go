@@ -91,7 +91,6 @@ func TestUnreadableRowsAreRememberedWhenAnotherFleetComesAgainLarger(t *testing.
 }
 
 func TestANewVehicleDoesNotRepairABinOfWhichEveryRowWasUnreadable(t *testing.T) {
-	known.Bug(t, "a-grown-fleet-hides-unreadable-hours")
 	c, bus := newCluster(t), drive(1, 0, 300, 5)
 	c.run(nil, fileOf(bus), rowsOf(2, 300, 600, always("0.01,0.01,,0")))
 	c.take(additional, bus, drive(3, 300, 600, 5)).want(t, map[string]string{"all": "30 30@0.50"})
@@ -138,4 +137,18 @@ func TestAnAddedFleetsRepairedFileClearsItsUnreadableRows(t *testing.T) {
 			c.take(additional, repaired, drive(3, 0, 600, 5)).want(t, map[string]string{"all": "90 90"})
 		})
 	}
+}
+
+func TestAnotherFleetWithAsManyRowsDoesNotPassForARepair(t *testing.T) {
+	c, bus := newCluster(t), drive(1, 0, 300, 5)
+	c.run(nil, fileOf(bus), rowsOf(2, 0, 300, always("0.01,0.01,,0")))
+	c.take(additional, bus, drive(3, 0, 300, 5))
+	if bins := c.bins("all"); len(bins) != 1 || bins[0].Observed == 1 {
+		t.Errorf("the second vehicle is still unreadable, and the bins are %+v", bins)
+	}
+}
+
+func TestRowsWithoutAVehicleDoNotPassForRepeats(t *testing.T) {
+	rows := strings.ReplaceAll(rowsOf(7, 0, 300, always("0.01,0.01,5,0")), "\n7,", "\n,")
+	run(t, rows+rows[len(head):]).want(t, map[string]string{"all": "30@0.50"})
 }

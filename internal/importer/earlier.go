@@ -117,6 +117,9 @@ func (t *target) match(ctx context.Context, b *bin, m *api.Manifest) (c comparis
 		// But they are those files mended if they correct it, or have a reading for each such row and are otherwise like its import.
 		mended := len(different) > 0 || !t.unlike[part.Import] && len(own)+b.unreadableRows() == len(old)+unreadableRows(m, i)
 		lacksUnreadable := t.Additional && !mended && (len(old) > 0 || len(own) == 0) && b.unreadableRows() < unreadableRows(m, i)
+		if t.Additional && part.UnreadSum != 0 { // Only parts of earlier versions need those guesses.
+			anothers, lacksUnreadable = false, !b.accountsFor(part.UnreadSum, old)
+		}
 		if c.same += len(old) - len(different); len(lacked) == 0 && !anothers && !lacksUnreadable {
 			c.corrected += len(different)
 			continue

@@ -39,6 +39,11 @@ func (f fingerprint) second(binStartMS int64) reading.Second {
 	return reading.SecondOf(binStartMS) + reading.Second(f>>sameSecond)
 }
 
+// reportHash stands for its vehicle and time. Sums of these tell whether two sets of rows are of the same reports.
+func (f fingerprint) reportHash() uint64 {
+	return xxhash.Sum64(binary.LittleEndian.AppendUint64(nil, uint64(f>>sameReport)))
+}
+
 // fingerprints is a list in ascending order.
 type fingerprints []fingerprint
 

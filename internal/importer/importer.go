@@ -143,7 +143,7 @@ func (im *Importer) add(rows []readfile.Row) error {
 			}
 			im.usable++
 			im.note(&r.Reading)
-			im.mayLackHeading = im.mayLackHeading || track.MayGetHeading(&r.Reading)
+			im.mayLackHeading = im.mayLackHeading || track.MayGetHeading(&r.Reading) || r.Attributes.Heading() == track.North
 			im.hasClasses = im.hasClasses || r.Attributes.Class() != reading.Other
 			im.first, im.last = min(im.first, r.Second()), max(im.last, r.Second())
 			im.spool.add(&b.readings, readingOf(r))
@@ -163,7 +163,8 @@ func (im *Importer) addUnreadable(r *readfile.Row, ms int64) {
 	if im.excludeTime(ms) != "" {
 		return
 	}
-	if b := im.binAt(ms); r.HasPosition {
+	b, report := im.binAt(ms), reading.Reading{Vehicle: r.Vehicle, Time: ms}
+	if b.unreadSum += fingerprintOf(&report, ms/im.binMS*im.binMS).reportHash(); r.HasPosition {
 		im.spool.add(&b.unreadable, readingOf(r))
 	} else {
 		b.unplaced++

@@ -16,7 +16,7 @@ type Result struct {
 
 	Repeats        int `json:"-"`
 	Conflicts      int `json:"-"`                         // repeats with another speed, which are not among the Repeats
-	KeptHeadings   int `json:"kept_headings,omitempty"`   // readings of standing vehicles that got one from the vehicle's earlier readings
+	KeptHeadings   int `json:"kept_headings,omitempty"`   // readings that got one from the vehicle's earlier readings
 	ImportedBefore int `json:"imported_before,omitempty"` // readings that an earlier import had too
 	Corrected      int `json:"corrected,omitempty"`       // and those that it had with another speed or position
 	Strays         int `json:"strays,omitempty"`          // rows outside the time that the files cover; they and their bins are not among the above

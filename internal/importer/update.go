@@ -39,7 +39,7 @@ type merge struct {
 
 func (t *target) newPart(b *bin) *part {
 	p := &part{fingerprints: b.fingerprints.bytes(), counts: t.count(b)}
-	if p.Part = (api.Part{Import: t.id, ImportRows: t.usable, Checksum: xxhash.Sum64(p.fingerprints), Unreadable: new(uint32(b.unreadableRows()))}); t.rows != nil {
+	if p.Part = (api.Part{Import: t.id, ImportRows: t.usable, Checksum: xxhash.Sum64(p.fingerprints), Unreadable: new(uint32(b.unreadableRows())), UnreadSum: b.unreadSum}); t.rows != nil {
 		p.rows = t.rows(b)
 		p.RowsChecksum = xxhash.Sum64(p.rows)
 	}

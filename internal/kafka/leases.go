@@ -48,6 +48,9 @@ func (a *assignment) get() map[topicPartition]bool {
 func (s *Source) keepLeases(ctx context.Context, brokers kmsg.Requestor) {
 	for next := time.Now(); load.SleepUntil(ctx, next); {
 		next = time.Now().Add(load.RenewEvery)
+		if s.live.unsure.Load() > 0 { // Answers lack the standing vehicles, or their headings, so a queue may look like an empty road.
+			continue
+		}
 		for _, r := range s.renewals(ctx, brokers) {
 			s.Stations.Leases.Renew(ctx, r)
 		}

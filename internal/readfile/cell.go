@@ -94,7 +94,7 @@ func (c *cell) vehicle() (id uint64, ok bool) {
 	default:
 		name := strings.TrimSpace(c.String())
 		if isNull(name) {
-			return reading.VehicleID(""), true
+			return NoVehicle, true
 		}
 		if first := name[0]; first != '-' && first-'0' > 9 {
 			return reading.VehicleID(name), true
@@ -116,7 +116,7 @@ func (c *cell) vehicle() (id uint64, ok bool) {
 		}
 	}
 	if math.IsNaN(number) {
-		return reading.VehicleID(""), true
+		return NoVehicle, true
 	} else if number != math.Trunc(number) {
 		return reading.VehicleID(c.String()), true
 	}

@@ -8,6 +8,9 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
+// NoVehicle is the id in a row that names none.
+var NoVehicle = reading.VehicleID("")
+
 // A Row is a reading, or what is known of one that was left out because it could not be read.
 type Row struct {
 	reading.Reading
@@ -80,6 +83,8 @@ func (p *parser) parse() {
 	}
 	if r.Vehicle, ok = p.cells[vehicleField].vehicle(); !ok {
 		fault(vehicleField, "is a float that has lost its last digits: write the ids as text or as integers")
+	} else if r.Vehicle == NoVehicle {
+		p.note(vehicleField, "is empty: of such rows with the same time and position only one is counted, and in an import the others lower observed")
 	}
 	if r.SendMS = r.Time; p.ForReplay {
 		r.Station = number(stationField)

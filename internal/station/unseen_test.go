@@ -3,7 +3,6 @@ package station
 import (
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -84,7 +83,6 @@ func TestStrandedBusesBesideOtherTrafficAreNoEmptyRoad(t *testing.T) {
 
 func TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "observed-can-be-far-too-low")
 	c := newRing(t, 1)
 	c.Run(5 * sec)
 	first := c.Second()

@@ -217,7 +217,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A replaced rule resolved its successor's alert](a-replaced-rule-resolved-its-successors-alert.md)
 - [A Kafka source that started did not know the heading of a vehicle that had stood for long](a-restart-forgets-a-long-stand.md)
 - [A vehicle that always gives a heading of 0 counts as northbound](a-constant-zero-passes-for-north.md) **Open.**
-- [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md) **Open.**
+- [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md)
 - [A short window calls imported or adopted time empty](a-short-window-calls-adopted-time-empty.md)
 - [After a restart or a fault, the Kafka source saved a standing queue without its heading](a-source-forgot-headings.md)
 - [A query for one direction misses a queue of vehicles that send straight to a station](a-station-carries-no-heading-over.md) **Open.**
@@ -230,14 +230,14 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [An old cluster that ran on emptied the new one's history](an-old-cluster-that-ran-on-emptied-history.md)
 - [Before and after compared unlike periods](before-and-after-compared-unlike-periods.md)
 - [A broken file was believed if it lay among good ones](broken-file-among-good-ones.md)
-- [Counts of lost readings die with a station](counts-of-lost-readings-die-with-a-station.md) **Open.**
+- [Counts of lost readings die with a station](counts-of-lost-readings-die-with-a-station.md)
 - [History by the hour drops half of a clock hour](history-by-hour-drops-half-an-hour.md)
 - [An import stored speeds in a wrong unit as true](import-believed-a-wrong-unit.md)
 - [An import said that it had stored readings which no answer used](import-under-backfilled-bins.md)
 - [With later graces, an import beside archived time counted readings twice, or not at all](imports-beside-archived-time-were-miscounted.md)
 - [A missing daily file was an empty road if the clocks went forward that day](missing-short-day-was-an-empty-road.md)
 - [`observed` can be far too low](observed-can-be-far-too-low.md) **Open.**
-- [One dead station counts as many](one-dead-station-counts-as-many.md) **Open.**
+- [One dead station counts as many](one-dead-station-counts-as-many.md)
 - [One fast car raised an alarm for missing data](one-fast-car-raised-an-alarm-for-missing-data.md)
 - [One car's stop passes for a jam](one-stop-passes-for-a-jam.md) **Open.**
 - [A jam in a sparse feed never outlasts a hold time](a-sparse-feed-never-outlasts-a-hold-time.md) **Open.**
@@ -249,7 +249,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A second fleet's import turned unreadable hours into an empty road](second-fleet-hid-unreadable-hours.md)
 - [Silence ended a jam](silence-ended-a-jam.md)
 - [An import believes some wrong units](some-wrong-units-pass.md) **Open.**
-- [Stranded senders look like an empty road](stranded-senders-look-like-an-empty-road.md) **Open.**
+- [Stranded senders look like an empty road](stranded-senders-look-like-an-empty-road.md)
 - [The demo's buses had no history](the-demos-buses-had-no-history.md)
 - [The manual's SQL counts some readings twice, and masked ones](the-manuals-sql-counts-readings-twice.md)
 - [The page was too sure during faults](the-page-was-too-sure-during-faults.md)
@@ -257,7 +257,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Time that was not asked about had no traffic](time-that-was-not-asked-about-had-no-traffic.md)
 - [Wrong clocks in two groups outvoted a station's right one](two-groups-wrong-clocks-outvoted-a-right-one.md)
 - [Later imports misjudged an earlier one's unreadable rows](unreadable-rows-were-forgotten.md)
-- [A fleet that is added again with more vehicles hides another's unreadable hours](a-grown-fleet-hides-unreadable-hours.md) **Open.**
+- [A fleet that is added again with more vehicles hides another's unreadable hours](a-grown-fleet-hides-unreadable-hours.md)
+- [Rows without a vehicle passed for repeats](rows-without-a-vehicle-passed-for-repeats.md)
 - [After a gateway was cut off, a webhook's last post is a false "firing"](a-resolved-alert-is-posted-as-firing-again.md)
 - [A returning gateway posts "resolved" to Alertmanager during a second jam](a-returning-gateway-resolves-a-second-jam.md)
 - [A gateway that had been unplugged posted a false alarm on its return](an-unplugged-gateway-posted-a-false-alarm.md)
@@ -542,7 +543,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [`apply` never finished when two rules changed places](rules-could-not-change-places.md)
 - [On SeaweedFS the first day of each request was missing](seaweedfs-hid-the-first-day.md)
 - [An import for many exact streets stopped at a token's limit of files](small-batches-used-up-a-days-files.md)
-- [A GTFS bridge that starts holds the reports of a feed that follows the standard](a-bridge-that-starts-holds-good-reports.md) **Open.**
+- [A GTFS bridge that starts holds the reports of a feed that follows the standard](a-bridge-that-starts-holds-good-reports.md)
+- [An import ended when a small gateway was busy](an-import-ended-at-a-busy-gateway.md)
 - [Standing vehicles miss the first grace while a Kafka source looks for their headings](standing-vehicles-miss-the-first-grace.md) **Open.**
 - [The audit log left out what changed in a large query](the-audit-left-out-a-large-querys-change.md)
 - [The page's lists did not say what a figure was](the-pages-lists-did-not-say-what-a-figure-was.md)

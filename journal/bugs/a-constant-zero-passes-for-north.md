@@ -1,11 +1,18 @@
 # A vehicle that always gives a heading of 0 counts as northbound
 
-**Open.** Wrong answer.
+Fixed in the Kafka source and the import, once it has come 20 m. **Open** until then, and for vehicles that send straight to a station. Wrong answer.
 
 **Found by** a reading of the documents, which gave it as a limit.
 
-**How it showed.** A device that writes 0 for no heading is in the queries for north, wherever it drives.
+**How it showed.** A device that writes 0 for no heading was in the queries for north, wherever it drove.
 
-**Cause.** Stations, the Kafka source and the import take a moving vehicle's heading as it is stated. Only the GTFS bridge compares it with the way covered. Doing that in the source and the import was not tried.
+**Cause.** Only the GTFS bridge compared a moving vehicle's 0 with the way covered.
 
-**Test.** `TestAVehicleThatDrivesEastAndAlwaysGivesZeroDoesNotFaceNorth` in internal/model/track, which is expected to fail.
+**Fix.** The source and the import do so too, for a vehicle that has never stated another heading.
+
+**What is left.** Until a vehicle has come 20 m, its readings are those of one that faces north and whose position wanders. The import could look ahead, and does not. A restarted source begins afresh.
+Stations [follow no vehicle](a-station-carries-no-heading-over.md).
+
+**Cost.** An import with any heading of 0 goes through its bins in turn to complete headings.
+
+**Test.** zero_test.go in internal/model/track, where `TestAVehicleThatAlwaysGivesZeroDoesNotFaceNorthInItsFirstMetres` is expected to fail.

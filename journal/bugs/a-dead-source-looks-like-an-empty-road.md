@@ -1,16 +1,30 @@
 # A dead source looks like an empty road
 
-**Open.** No count is wrong, and it [ends no jam](silence-ended-a-jam.md).
+Fixed from about 4 s after its death. **Open** until then. No count is wrong, and it [ends no jam](silence-ended-a-jam.md).
 
 **Found by** an independent review of the documented limits, and shown by killing a GTFS bridge.
 
-**How it shows.** While a Kafka source, its broker or a GTFS bridge is down, answers are `empty`, with `observed` 1 and neither `refused` nor `silent_stations`. Once they are final, maps and rules say `no_traffic`, and an alert for speeding ends.
+**How it showed.** While a Kafka source, its broker or a GTFS bridge was down, answers were `empty`, with `observed` 1 and no `silent_stations`. Maps and rules said `no_traffic`, and an alert for speeding ended.
 
-**Cause.** Stations measure only what reaches them, and the cluster does not know that a source is meant to be running. To a station, one that has died is a sender that has finished.
+**Cause.** The cluster did not know that a source was meant to be running. To a station, one that has died is a sender that has finished.
 
-**Tried.** Calling a group silent whenever its readings stop, though their station replies. That marked every road that really emptied, and failed `TestARoadThatAFarStationFeedsIsSilentWhileThatIsDown` and two other tests.
+**Fix.** A source renews a lease at any station, which tells the leader in its heartbeat. The cluster's row lists each source until an operator forgets it, and says whether its lease has lapsed.
+Frames then name it like [any other silent feeder](stranded-senders-look-like-an-empty-road.md). So do the later frames whose graces end meanwhile, since a late feed's last seconds are sealed before it dies.
+A writer that does not hear the coordinators calls every source silent. A topic's lease has a part for each partition, so a rebalance, a twin in another group and one dead broker need no rule of their own.
 
-**What it needs.** Sources that register with the coordinators, hold a lease while they are up to date, and are retired by an operator. A broken connection alone is no sign: the source may be back at other stations, and a dead broker breaks none. That was not built.
-Meanwhile [`GridlineSourceSilent`](../../docs/runbook.md#gridlinesourcesilent) watches a source.
+| option | why not |
+|---|---|
+| Call a group silent whenever its readings stop | It was tried, and marked every road that really emptied. |
+| Go by broken connections | The source may be back at other stations, and a dead broker breaks none. |
+| Lower `observed` | A dead bus feed would silence the alerts on cars. |
+| A lease for each process | Every container with a new name would have to be forgotten. |
+| End the lease at an orderly stop | A restart or a shutdown of its machine would then pass for empty roads. |
 
-**Test.** `TestTheRoadsOfADeadBridgeAreNotCalledEmpty` in cmd/gridline.
+**What is left.** The lease lasts 3.5 s, and a heartbeat takes up to one more. Renewals that went to every writer, and had to come before each seal, would close that, at a message to each group in each round. That was not built.
+Nor is a later frame marked if a bridge is back before its grace ends, though the feed may have dropped reports meanwhile. The seconds of the outage itself are marked.
+
+**Cost.** Two requests a second for each source, and two more to Kafka. An operator has to forget a source that has ended. While no coordinator leads, a city with sources has no `no_traffic`.
+Seconds stay marked even if a later grace saves all their readings. Later frames are not quiet while a source is silent.
+
+**Test.** `TestTheRoadsOfADeadBridgeAreNotCalledEmpty` and `TestATopicIsSilentWhileItsBrokerOrItsSourceIsDown` in cmd/gridline, and feeders_test.go in internal/station.
+There `TestASourceIsCalledSilentFromItsFirstMissedRenewal` is expected to fail.

@@ -9,9 +9,11 @@
 **Outages: a proof.** Take two runs in which a group is down for the same seconds. In one, every sender resends. The other has further senders, which try once during the outage and give up.
 No node hears of those, so both runs get the same answers. The second may lack any share of its traffic, and must not be called observed. So neither is the first. That is a [limit](../../docs/known-issues.md).
 
-**What is open.** Refusals are set against what their cell saved in the same second, and not in the whole window. That needs [a sum for each query in each second](../observed.md#measure-and-do-not-estimate), which was not built.
+**Mended in part.** Refusals were set against what their cell saved in the same second alone, so a burst lowered every window that held it. Frames now go on telling what the cell saves, for up to a minute, until that outnumbers them.
+
+**What is open.** A window that ends before then is still too low, since it does not know what was saved before the burst. That needs [a sum for each query in each second](../observed.md#measure-and-do-not-estimate), which was not built.
 And a reading that is shed in one grace still counts once the next has saved it. A later frame could give the share back. But shares of an outage and of shedding add up to more than 1, and a bin of history cuts that off, so to subtract would call an outage observed. It needs counts in place of shares.
 An independent test had 0.50 for seconds of which every reading was resent and saved. Within one grace it had 0.993: a station that does not know of a past loan tells the home what it shed, and the borrower then saves it.
 Both came with [counting shed delayed readings](a-late-feed-that-is-shed-is-fully-observed.md), which stays, since too high a share is worse.
 
-**Test.** `TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved` passes, and replaces a test that asked for the opposite. `TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved`, `TestWhatIsShedAndThenSavedByABorrowerIsNotMissed` and `TestWhatIsShedInOneGraceAndSavedInTheNextIsNotMissed` are expected to fail.
+**Test.** `TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved` passes, and replaces a test that asked for the opposite. So does `TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved`. `TestWhatIsShedAndThenSavedByABorrowerIsNotMissed` and `TestWhatIsShedInOneGraceAndSavedInTheNextIsNotMissed` are expected to fail.

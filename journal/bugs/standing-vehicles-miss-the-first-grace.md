@@ -17,5 +17,7 @@ So it waits while a later grace can still save the reading. At the end of the la
 **What a fix could do.** That argument covers only messages which no source has read. After a quick restart, nearly all of the wait is for messages that the last one had read, up to [a day's](a-restart-forgets-a-long-stand.md).
 Headings kept on disk or in a topic would spare that. This was not tried.
 
+**Mended in part.** While readings wait, the source renews no [lease](a-dead-source-looks-like-an-empty-road.md). So if that takes over about 4 s, a queue does not pass for an empty road.
+
 **Test.** `TestASourceThatStartsHoldsUpNoLiveReading`, which is expected to fail.
 `TestASourceThatStartsHoldsUpOnlyReadingsWhoseHeadingIsInUnreadMessages` and `TestNoReadingWaitsForItsHeadingUntilItIsLate` in internal/kafka show what holds.

@@ -1,17 +1,19 @@
-# Stranded senders look like an empty road
-
-**Open** where other senders still feed the same group. No count is wrong, and it ends no jam.
+# Stranded senders looked like an empty road
 
 **Found by** an independent review of the documented limits.
 
-**How it shows.** Senders reach only one station, outside the query's area, and it dies. Answers are `empty`, with `observed` 1 and no `silent_stations`.
+**How it showed.** Senders reached only one station, outside the query's area, and it died. Answers were `empty`, with `observed` 1 and no `silent_stations`.
 
 **Cause.** A writer watched only its group's own station, and one that wrote in its place.
 
-**Mended in part.** When all of a group's readings stop for 2 s, its writer pings the station that the last came from. While that is gone, the group counts in `silent_stations`. Only the writer's memory has this, so its own restart or replacement ends the mark.
+**Tried.** Watching the station that the last readings came from, once all had stopped. That missed buses beside cars, was forgotten with the writer, and [counted one station many times](one-dead-station-counts-as-many.md).
 
-**What is left.** Buses that depend on a far station, beside cars that do not. To mark the group whenever any station that fed it is silent would let one dead box mark the whole city, if a source sends to all. The mark would have to be by cell and class, in frames, history and the archive. That was not built.
+**Fix.** One rule replaces that and the watch on a former writer: frames name every station that has fed the group in the last two minutes and is out of touch, until it is back, banned or forgotten.
+Every 30 s, and whenever there is a new one, a frame also lists whom the writer watches. A new writer begins with those, so it notices a station that died together with the whole group.
 
-**Cost.** A ping in each round, for two minutes after a group's last reading. One dead station counts once for each group that it fed.
+**Rejected.** Ending the mark when other readings come, or when some of the same vehicles do. Neither shows that no sender is stranded.
 
-**Test.** `TestSendersThatAFarStationStrandsAreNoEmptyRoad` and `TestARoadThatAFarStationFeedsIsSilentWhileThatIsDown` pass. `TestStrandedBusesBesideOtherTrafficAreNoEmptyRoad` is expected to fail.
+**Cost.** The mark is for all of a group's cells and classes. If a source sends to one station or to all, one dead station keeps the whole city from `no_traffic` until it is back or forgotten.
+A feeder that has sent nothing in a round is pinged. Frames have a new optional part, and the archive a new kind of note.
+
+**Test.** `TestStrandedBusesBesideOtherTrafficAreNoEmptyRoad` and `TestAFeederIsSilentUntilItIsBackOrForgottenWhoeverWrites` in internal/station, and `TestARoadThatAFarStationFeedsIsSilentWhileThatIsDown` in internal/lab/sim.

@@ -39,7 +39,7 @@ func runOf(p *query.Part, from, to reading.Second) wire.CountedRun {
 		run.Panes = pane.Append(binary.AppendUvarint(run.Panes, uint64(s-from)))
 	}
 	for o := range p.Observed(from, to) {
-		if o.Unobserved > 0 || o.Refused > 0 || len(o.Silent) > 0 {
+		if o.Unobserved > 0 || o.Refused+o.Saved > 0 || len(o.Silent) > 0 {
 			run.Facts = append(run.Facts, wire.ObservedRun{From: o.From, To: o.To, Unobserved: o.Unobserved, Refused: o.Refused, Saved: o.Saved, Silent: o.Silent})
 		}
 	}

@@ -163,7 +163,7 @@ func (t *Tracks) addStand(before reading.Reading, p spell) {
 		p.first = p.last
 		p.first.Time = before.Time + 1 + int64(1000*Metres(before.Position, p.last.Position)/fastestMPS)
 	}
-	here, telling := t.rules.follow(&p.first, place{before.Position, heading, true, before.Time}, true)
+	here, telling := t.rules.follow(&p.first, place{before.Position, heading, heading != North, before.Time}, true)
 	if telling && Metres(here.position, p.last.Position) >= wanderMetres { // It has crept on.
 		here.seenMS = max(here.seenMS, p.last.Time-MaxStepMS)
 		here, telling = t.rules.follow(&p.last, here, true)

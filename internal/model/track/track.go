@@ -68,7 +68,7 @@ type Headings struct {
 type place struct {
 	position grid.Point
 	heading  reading.Heading
-	stated   bool  // it has stated a heading that was not in doubt
+	stated   bool  // it has stated a heading other than 0
 	seenMS   int64 // the time of its last reading
 }
 
@@ -113,7 +113,7 @@ func (h *Headings) follow(r *reading.Reading, last place, known bool) (here plac
 		}
 	}
 	if own != reading.NoHeading && (own != North || !h.doubtsZero(r, last)) {
-		return place{r.Position, own, true, r.Time}, true
+		return place{r.Position, own, last.stated || own != North, r.Time}, true
 	}
 	if own == reading.NoHeading && !h.OfMoving && (!known || r.Speed >= creeping) {
 		return place{}, false
@@ -140,10 +140,10 @@ func (h *Headings) follow(r *reading.Reading, last place, known bool) (here plac
 }
 
 // doubtsZero reports whether a reading's heading of 0 may stand for none. A track says little of where a vehicle faces, so it takes more
-// to overrule one: the vehicle has had no time to turn, or nearly all that stand have 0, or it has never stated another.
+// to overrule one: the vehicle has had no time to turn, or nearly all that stand have 0, or it has never stated another and moves.
 func (h *Headings) doubtsZero(r *reading.Reading, last place) bool {
 	const turnMS, telling = 5000, 20
-	if h.OfMoving && !last.stated {
+	if !last.stated && (h.OfMoving || r.Speed >= creeping || last.heading != reading.NoHeading && last.heading != North) {
 		return true
 	}
 	unturned := r.Time-last.seenMS <= turnMS && Metres(last.position, r.Position) < wanderMetres

@@ -70,7 +70,7 @@ class Answer:
     refused: int | None = None
     """How many readings of the query's cells and classes were turned away during the window, as late, early or expired."""
     silent_stations: int | None = None
-    """How many of the area's stations were out of touch during the window."""
+    """How many of the area's stations and sources were out of touch during the window."""
     cutoff: pd.Timestamp | None = None
     """It counts each saved reading of its area and window whose grace had ended by this time, and no other."""
     final: bool | None = None
