@@ -25,6 +25,8 @@ const (
 	feedWatch = 2 * time.Minute
 	// One that has sent nothing for this long is taken to have no counts that could be lost.
 	feedPause = 2 * time.Second
+	// A distant station that only an earlier writer has heard from has this long to be looked up, and to reply.
+	lookUpTime = 3 * time.Second
 	// ListedEvery is the most seconds between two frames that list a station which is watched.
 	ListedEvery = 30
 )
@@ -99,8 +101,13 @@ func (t *Tracker) Recall(now node.Now, earlier frame.Feeders) {
 		if id < 0 || t.feeders.byName[id.Name()] != nil {
 			continue
 		}
-		if f := t.watch(now, id); f != nil && slices.Contains(earlier.Silent, id) {
+		f := t.watch(now, id)
+		switch {
+		case f == nil:
+		case slices.Contains(earlier.Silent, id):
 			t.ping(now, f, firstReplyTime)
+		case !t.lists(f):
+			t.ping(now, f, lookUpTime)
 		}
 	}
 }
@@ -125,6 +132,11 @@ func (t *Tracker) ping(now node.Now, f *feeder, patience time.Duration) {
 	t.Env.Send(f.name, &wire.Ping{})
 }
 
+func (t *Tracker) lists(f *feeder) bool {
+	_, listed := t.View.Nodes[f.name]
+	return listed
+}
+
 func (f *feeder) isOverdue(now node.Now) bool { return f.dueAt != 0 && now.Mono >= f.dueAt }
 
 // watchFeeders is a round's work.
@@ -138,7 +150,7 @@ func (t *Tracker) watchFeeders(now node.Now) {
 	var watched, unknown []city.StationID
 	for _, f := range t.feeders.all {
 		watched = append(watched, f.id)
-		if _, listed := t.View.Nodes[f.name]; !listed && f.isOverdue(now) { // Its return could not be noticed without its address.
+		if f.dueAt != 0 && !t.lists(f) && t.View.Partial() { // Its address may be unknown, or have changed.
 			unknown = append(unknown, f.id)
 		}
 		if now.Mono-f.heardAt > t.Schedule.Interval() || f.ahead != 0 || f.run == 0 {

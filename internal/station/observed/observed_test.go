@@ -1,9 +1,12 @@
 package observed
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -29,6 +32,27 @@ func TestADeadStationIsSilentUntilItIsBanned(t *testing.T) {
 		tracker.checkHome(node.Now{Mono: time.Minute})
 		if silent := len(tracker.notes) > 0; silent == banned {
 			t.Errorf("banned: %v, silent: %v", banned, silent)
+		}
+	}
+}
+
+// addressless reaches nobody.
+type addressless struct{ node.Env }
+
+func (addressless) Send(string, wire.Message) bool { return false }
+
+func TestADistantFeederIsLookedUpBeforeANewWriterCallsItSilent(t *testing.T) {
+	var sought []city.StationID
+	tracker := New(node.Now{}, Config{
+		Env: addressless{}, Schedule: new(rounds.Schedule), View: &view.View{Cluster: view.Cluster{Neighbourhood: 1}},
+		LookUp: func(_ node.Now, ids []city.StationID) { sought = ids },
+	})
+	tracker.Recall(node.Now{}, frame.Feeders{Watched: []city.StationID{7}})
+	for _, after := range []time.Duration{time.Millisecond, time.Second, 2 * time.Second, lookUpTime} {
+		tracker.watchFeeders(node.Now{Mono: after, Wall: 1e6 + after.Milliseconds()})
+		silent := slices.ContainsFunc(tracker.notes, func(n Note) bool { return len(n.Feeders.Silent) > 0 })
+		if len(sought) != 1 || silent != (after == lookUpTime) {
+			t.Errorf("after %v it has looked up %v, and calls it silent: %v", after, sought, silent)
 		}
 	}
 }
