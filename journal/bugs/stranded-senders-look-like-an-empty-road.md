@@ -16,6 +16,6 @@ Every 30 s, and whenever there is a new one, a frame also lists whom the writer 
 **Rejected.** Ending the mark when other readings come, or when some of the same vehicles do. Neither shows that no sender is stranded.
 
 **Cost.** The mark is for all of a group's cells and classes. If a source sends to one station or to all, one dead station keeps the whole city from `no_traffic` until it is back or forgotten.
-A feeder that has sent nothing in a round is pinged. Frames have a new optional part, and the archive a new kind of note.
+A feeder that has stopped sending is pinged every 3 s. In each round was too often: that took about a twentieth of a narrow uplink in the simulation. Frames have a new optional part, and the archive a new kind of note.
 
 **Test.** `TestStrandedBusesBesideOtherTrafficAreNoEmptyRoad` and `TestAFeederIsSilentUntilItIsBackOrForgottenWhoeverWrites` in internal/station, and `TestARoadThatAFarStationFeedsIsSilentWhileThatIsDown` in internal/lab/sim.

@@ -25,6 +25,8 @@ const (
 	feedWatch = 2 * time.Minute
 	// One that has sent nothing for this long is taken to have no counts that could be lost.
 	feedPause = 2 * time.Second
+	// A station is pinged once it has missed a round after its last readings, and from then on when it has not been heard for idlePingAfter.
+	idlePingAfter, pingAgainAfter = 3 * time.Second, 900 * time.Millisecond
 	// A distant station that only an earlier writer has heard from has this long to be looked up, and to reply.
 	lookUpTime = 3 * time.Second
 	// ListedEvery is the most seconds between two frames that list a station which is watched.
@@ -32,14 +34,14 @@ const (
 )
 
 type feeder struct {
-	id      city.StationID
-	name    string
-	run     uint64         // of its process, or 0 until that is known
-	ahead   reading.Second // since it was lost, and until it has told its run: the newest second that it can have had counts of
-	watched time.Duration  // since when, or since its last readings
-	busy    time.Duration  // until when it may have counts
-	heardAt time.Duration
-	dueAt   time.Duration // of its reply, or 0 if none is awaited
+	id                city.StationID
+	name              string
+	run               uint64         // of its process, or 0 until that is known
+	ahead             reading.Second // since it was lost, and until it has told its run: the newest second that it can have had counts of
+	watched           time.Duration  // since when, or since its last readings
+	busy              time.Duration  // until when it may have counts
+	heardAt, pingedAt time.Duration
+	dueAt             time.Duration // of its reply, or 0 if none is awaited
 }
 
 // feeders are those that a Tracker watches.
@@ -128,13 +130,25 @@ func (t *Tracker) dropFeeders(gone func(*feeder) bool) {
 }
 
 func (t *Tracker) ping(now node.Now, f *feeder, patience time.Duration) {
-	f.dueAt = cmp.Or(f.dueAt, now.Mono+patience)
+	f.dueAt, f.pingedAt = cmp.Or(f.dueAt, now.Mono+patience), now.Mono
 	t.Env.Send(f.name, &wire.Ping{})
 }
 
 func (t *Tracker) lists(f *feeder) bool {
 	_, listed := t.View.Nodes[f.name]
 	return listed
+}
+
+// needsPing is sparing, since the writer's uplink may be narrow and full.
+func (f *feeder) needsPing(now node.Now, round time.Duration) bool {
+	switch unheard := now.Mono - f.heardAt; {
+	case f.dueAt != 0:
+		return now.Mono-f.pingedAt >= pingAgainAfter
+	case f.ahead != 0 || f.run == 0:
+		return true
+	default:
+		return unheard > idlePingAfter || unheard > round && f.pingedAt <= f.watched
+	}
 }
 
 func (f *feeder) isOverdue(now node.Now) bool { return f.dueAt != 0 && now.Mono >= f.dueAt }
@@ -153,7 +167,7 @@ func (t *Tracker) watchFeeders(now node.Now) {
 		if f.dueAt != 0 && !t.lists(f) && t.View.Partial() { // Its address may be unknown, or have changed.
 			unknown = append(unknown, f.id)
 		}
-		if now.Mono-f.heardAt > t.Schedule.Interval() || f.ahead != 0 || f.run == 0 {
+		if f.needsPing(now, t.Schedule.Interval()) {
 			t.ping(now, f, replyTime)
 		}
 	}
