@@ -25,11 +25,10 @@ func (l *leader) tendHolds(now node.Now, b *state.Batch) {
 	cluster := *cmp.Or(b.Cluster, &v.Cluster)
 	// Nothing is held for a second that is within the retention, so that need not be committed for each bin.
 	step := reading.Second(v.City.RetentionS / 4)
-	recorded, _ := l.layouts.written(func(p *wire.Written) reading.Second { return p.Recorded })
+	recorded, others, reports := l.layouts.recorded(l.state.LastKey())
 	if recorded = max(recorded, l.historyGivenUp(now, cluster.Recorded+step)); recorded > cluster.Recorded+step {
 		cluster.Recorded, b.Cluster = recorded, &cluster
 	}
-	others, reports := l.layouts.written(func(p *wire.Written) reading.Second { return p.OthersRecorded })
 	if lead := &cluster.HistoryLead; others > max(recorded, lead.Before)+step {
 		if moveLead(v, lead, cluster.Recorded, others, reports, func(p *wire.Written) []city.StationID { return p.Unrecorded }) {
 			b.Cluster = &cluster
@@ -45,6 +44,35 @@ func (l *leader) tendHolds(now node.Now, b *state.Batch) {
 	} else if lead.Before != 0 && (!cluster.Archive.On() || lead.Before <= cluster.Archive.Before) {
 		*lead, b.Cluster = view.Lead{}, &cluster
 	}
+}
+
+// A keyCheckpoint says that all queries with later keys were registered after a second.
+type keyCheckpoint struct {
+	key    uint64
+	second reading.Second
+}
+
+// recorded returns how far history is written for all homes and for most, and the reports that name the rest.
+//
+// A merger that was cut off has found nothing missing of the queries that it has not heard of. So a report counts in full only if it covers
+// the newest key. New queries may keep coming, so one that covers the last checkpoint counts up to that.
+func (lm *layoutManager) recorded(lastKey uint64) (all, most reading.Second, reports []wire.Written) {
+	covered := func(p *wire.Written, second reading.Second) reading.Second {
+		switch {
+		case p.Counted >= lastKey:
+			return second
+		case p.Counted >= lm.checkpoint.key:
+			return min(second, lm.checkpoint.second)
+		}
+		return 0
+	}
+	all, _ = lm.written(func(p *wire.Written) reading.Second { return covered(p, p.Recorded) })
+	most, reports = lm.written(func(p *wire.Written) reading.Second { return covered(p, p.OthersRecorded) })
+	if most > 0 || lm.checkpoint.second == 0 {
+		passed, _ := lm.written(func(p *wire.Written) reading.Second { return p.OthersRecorded })
+		lm.checkpoint = keyCheckpoint{lastKey, passed}
+	}
+	return all, most, reports
 }
 
 // historyGivenUp returns the due second before which history_hold_s lets no frames be held for history, or 0. It is of use only if it is after some second.

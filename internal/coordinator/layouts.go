@@ -25,7 +25,8 @@ type layoutManager struct {
 	nodes.Cluster
 	progress      map[string]map[int64]bool         // for each merger, the layouts in which it has caught up
 	writtenBy     map[string]map[int64]wire.Written // for each merger and layout
-	caughtUpSince time.Duration                     // since when the newest layout has been caught up; 0 if it is not
+	checkpoint    keyCheckpoint
+	caughtUpSince time.Duration // since when the newest layout has been caught up; 0 if it is not
 }
 
 // applyView restarts the overlap whenever the layouts change.

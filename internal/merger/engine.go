@@ -403,6 +403,7 @@ func (e *engine) progress() wire.LayoutProgress {
 	p.Recorded, p.Archived = e.recorder.Before(), e.archiver.Before()
 	p.Waiting, p.OthersArchived = e.archiver.Waiting()
 	p.Unrecorded, p.OthersRecorded = e.recorder.Waiting()
+	p.Counted = e.recorder.Counted()
 	if e.queries.Idle() {
 		p.Newest = newest
 	}

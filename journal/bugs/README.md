@@ -119,6 +119,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Another fleet's file replaced recorded bins](another-fleets-file-replaced-recorded-bins.md)
 - [Mergers that were cut off gave up the bins that stations held](cut-off-mergers-gave-up-held-bins.md)
 - [History gave up some bins that stations still had](history-gives-up-bins-that-stations-had.md)
+- [A query that was made while the mergers were cut off lost that time's history](a-new-query-lost-the-history-of-a-cut.md)
 - [A bucket of the same name on another server passed for the store](a-namesake-bucket-passes-for-the-store.md)
 - [A gateway with the wrong store kept the cluster's mark](a-wrong-gateway-kept-the-stores-mark.md)
 - [A store that is put back forgets a deleted query](a-store-that-is-put-back-forgets-a-deleted-query.md) **Open.**

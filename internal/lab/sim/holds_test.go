@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -90,5 +91,33 @@ func TestHistoryGoesOnOnceAGroupsDisksAreKnownToBeLost(t *testing.T) {
 		c.startAll(dead)
 		c.tally["fault: frames are lost before they are archived"]++
 		c.awaitRecorded(c.Second())
+	}, nil)
+}
+
+func TestAQueryThatIsMadeWhileTheMergersReachNoCoordinatorGetsItsHistory(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 6, func(c *cluster) {
+		first, _ := c.recordWithoutArchive()
+		heal := c.Impair(c.linksToCoordinators(names(c.all(view.Merger)...)), sim.Conditions{Cut: true})
+		c.Run(3 * s)
+		q := c.create(first.asked, 0)
+		c.Run(200 * s)
+		to := c.Second()
+		heal()
+		c.demandHistory(q, q.row.FirstBin(binS), to)
+	}, []string{"steps of history"})
+}
+
+func TestFramesAreReleasedWhileQueriesKeepComing(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 2, func(c *cluster) {
+		first, from := c.recordWithoutArchive()
+		for range 150 {
+			c.create(first.asked, 0)
+			c.Run(300 * ms)
+		}
+		if c.view.Cluster.Recorded < from+10 {
+			c.violation("frames are still held from %.0f", at(c.view.Cluster.Recorded.Millis()))
+		}
 	}, nil)
 }

@@ -23,6 +23,9 @@ type backlog struct {
 	to   reading.Second // the end of the part that is being worked on
 	more bool           // another part follows
 
+	first   reading.Second // where it began
+	counted uint64         // all of this is about the queries up to this key
+
 	// Since that part last got a row, or the store failed.
 	seconds, rounds int
 
@@ -65,11 +68,28 @@ func (r *Recorder) Waiting() ([]city.StationID, reading.Second) {
 	return nil, b.from
 }
 
+// Counted returns the key of the newest query for which Before and Waiting hold.
+func (r *Recorder) Counted() uint64 { return r.backlog.counted }
+
+// reopenBacklog goes back to the first bin of the queries that have been admitted since the last call. No job may be running.
+// The coordinators have held the frames from there, since no report has covered those queries.
+func (r *Recorder) reopenBacklog(firstBin reading.Second) {
+	b := &r.backlog
+	if from := max(firstBin, b.first, r.View.Cluster.Recorded); from < b.from {
+		b.from, b.sweptTo = from, min(b.sweptTo, from)
+		if b.moveTo(from); b.waits.from >= from {
+			b.waits.from, b.end = 0, 0
+		}
+	}
+	b.counted = r.Queries.Counted()
+}
+
 // tickBacklog counts calls and not seconds, since those leap when a merger has been cut off.
 func (r *Recorder) tickBacklog() {
 	b, cluster := &r.backlog, &r.View.Cluster
 	if b.from == 0 && cluster.Recorded == 0 {
 		b.from = max(cluster.First, r.View.City.Schedule.Retained(r.newest)+r.bin) / r.bin * r.bin
+		b.first = b.from
 	}
 	storeAway := r.failure != nil || r.storeIsSlow()
 	if b.seconds++; cluster.Recorded > b.from || storeAway {

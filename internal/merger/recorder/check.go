@@ -36,7 +36,9 @@ func isRecorded(q *query.State) bool { return q.Owned && q.KeepsHistory() }
 // dueCheck returns a check of the bins that should have been written by a second, or nil if none is due.
 func (r *Recorder) dueCheck(due reading.Second) *check {
 	to := (due - query.BinPatience) / r.bin * r.bin
-	r.checkFrom = min(r.checkFrom, r.Queries.TakeFirstNewBin()) // A merger may hear of a query late.
+	firstNew := r.Queries.TakeFirstNewBin() // A merger may hear of a query late.
+	r.checkFrom = min(r.checkFrom, firstNew)
+	r.reopenBacklog(firstNew)
 	if !r.Queries.Loaded() || to <= r.checkedTo && (r.checkFrom >= to || r.newest < r.checkedAt+retryAfter) {
 		return nil
 	}

@@ -179,6 +179,8 @@ type Written struct {
 	Waiting        []city.StationID `cbor:",omitempty"` // the homes whose archive waits for readings that are out of reach
 	OthersArchived reading.Second   `cbor:",omitempty"` // of the other homes
 
+	Counted uint64 `cbor:",omitempty"` // what it says of history holds for the queries up to this key
+
 	Unrecorded     []city.StationID `cbor:",omitempty"` // the homes of the queries whose history waits for such readings
 	OthersRecorded reading.Second   `cbor:",omitempty"` // of the other homes
 }
@@ -187,5 +189,6 @@ type Written struct {
 func (w *Written) Add(other Written) {
 	w.Recorded, w.Archived = min(w.Recorded, other.Recorded), min(w.Archived, other.Archived)
 	w.Waiting, w.OthersArchived = append(w.Waiting, other.Waiting...), min(w.OthersArchived, other.OthersArchived)
+	w.Counted = min(w.Counted, other.Counted)
 	w.Unrecorded, w.OthersRecorded = append(w.Unrecorded, other.Unrecorded...), min(w.OthersRecorded, other.OthersRecorded)
 }
