@@ -102,8 +102,8 @@ func (h *History) Remove(ctx context.Context, d *Deleted) error {
 	return h.Store.Remove(ctx, h.pathOf(d))
 }
 
-// tombstones returns the generations that are being removed, in order. One that stands again, as after the coordinators were restored, is not.
-func (h *History) tombstones(ctx context.Context) (generations []uint64, _ error) {
+// Tombstones returns the generations that are being removed, in order. One that stands again, as after the coordinators were restored, is not.
+func (h *History) Tombstones(ctx context.Context) (generations []uint64, _ error) {
 	entries, err := h.Store.List(ctx, path.Join(h.Cluster, tombstoneFolder))
 	for _, e := range entries {
 		var generation uint64
@@ -126,7 +126,7 @@ func (h *History) purgeAll(ctx context.Context, notesBefore time.Time) error {
 // purge rewrites those files of a day that have bins with a tombstone, until it finds none.
 func (h *History) purge(ctx context.Context, midnight reading.Second) error {
 	for clean := false; !clean; {
-		removed, err := h.tombstones(ctx)
+		removed, err := h.Tombstones(ctx)
 		if err != nil || len(removed) == 0 {
 			return err
 		}

@@ -101,7 +101,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	e.answers.evict = func(q *query.State) { e.empty(q, e.budget.Evict(&q.Account)) }
 	e.restorer = m.newRestorer(e)
 	e.recorder, e.archiver = m.newRecorder(e), m.newArchiver(e)
-	e.applyQueries(view.Changes[string, *view.Query]{Put: m.view.Queries})
+	e.applyQueries(view.Changes[string, *view.Query]{Put: m.view.Queries}, 0)
 	return e
 }
 
@@ -115,8 +115,9 @@ func (e *engine) stop() {
 	}
 }
 
-func (e *engine) applyQueries(changes view.Changes[string, *view.Query]) {
-	for _, q := range e.queries.Apply(changes) {
+// applyQueries takes the newest second that is sealed, which the engine may not have opened if it was paused.
+func (e *engine) applyQueries(changes view.Changes[string, *view.Query], sealed reading.Second) {
+	for _, q := range e.queries.Apply(changes, func(q *query.State) { e.recorder.Leave(q, max(sealed, e.pending.Newest())) }) {
 		e.withdraw(q)
 		e.answers.lookAt(q, 0)
 		e.budget.Close(&q.Account)

@@ -81,6 +81,64 @@ func TestAQueryThatAMergerHearsOfLateGetsItsFirstBins(t *testing.T) {
 	w.wantBins(late.Key, 15, 135)
 }
 
+func TestADeletedQueryKeepsItsLastBin(t *testing.T) {
+	t.Parallel()
+	const end = 60
+	for name, meanwhile := range map[string]func(historyHarness, *record){
+		"among too many to ask at once": func(w historyHarness, _ *record) {
+			many := map[string]*view.Query{}
+			for range 8200 {
+				q := w.withDefaults(view.Query{Spec: view.Spec{Area: everywhere, Window: 60, Refresh: 3600, NoHistory: true}})
+				many[q.ID] = &q
+				w.watch(q)
+			}
+			w.run(12)
+			w.change(&view.Update{Queries: view.Changes[string, *view.Query]{Put: many}})
+		},
+		"if it was changed in that bin": func(w historyHarness, r *record) {
+			w.addQuery(view.Query{ID: r.ID, Spec: r.Spec, Changed: r.ChangeAt(w.second())})
+		},
+		"if its seals were late": func(w historyHarness, _ *record) { w.sealLag[4] = 4 * time.Second },
+		"if the merger was paused": func(w historyHarness, _ *record) {
+			w.run(12)
+			w.hosts["a"].pause(8 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newHistoryHarness(t, options{bin: 30})
+			r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+			w.run(end - 15)
+			meanwhile(w, r)
+			w.run(end + 2 - w.now.Seconds())
+			w.drop(r.ID)
+			w.run(30)
+			w.wantFinal(r, end-30, end)
+			if missing := w.hosts["a"].merger.historyStatus().Missing; missing > 0 {
+				t.Errorf("%d bins are still expected", missing)
+			}
+		})
+	}
+}
+
+func TestTheRemovedHistoryOfADeletedQueryIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	w := newHistoryHarness(t, options{bin: 30})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.run(92)
+	w.drop(r.ID)
+	w.run(1)
+	kept := history.History{Store: w.files, Cluster: w.view.Cluster.ID, Log: slog.New(slog.DiscardHandler)}
+	var record history.Deleted
+	record.FirstGeneration = r.Key
+	if err := kept.Remove(t.Context(), &record); err != nil {
+		t.Fatal(err)
+	}
+	w.run(40)
+	if err := kept.Recorded(t.Context(), origin, origin+120, func(b *history.Bin) { t.Errorf("the bin at %d s is back", b.Start()-origin) }); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestBinsThatWaitForTheStoreOutlastTheirLayout(t *testing.T) {
 	t.Parallel()
 	for _, successor := range []string{"a", "b"} {

@@ -173,8 +173,12 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	m.fetcher.ApplyView(u)
 	m.judgeSuspects(now)
+	var sealed reading.Second
+	if m.clock.Known() {
+		sealed = m.clock.Newest(now)
+	}
 	for _, e := range m.engines {
-		e.applyQueries(u.Queries)
+		e.applyQueries(u.Queries, sealed)
 	}
 	regraced := m.applyGraces()
 	layoutsChanged := m.applyMasks(u.Groups.Put) || regraced || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0

@@ -84,7 +84,8 @@ func (t *Table) Between(from, to uint64) []*State {
 }
 
 // Apply applies changes to the view's queries, and returns the admitted queries that were dropped or replaced.
-func (t *Table) Apply(changes view.Changes[string, *view.Query]) (dropped []*State) {
+// It passes each to leaving while that still has its panes.
+func (t *Table) Apply(changes view.Changes[string, *view.Query], leaving func(*State)) (dropped []*State) {
 	var gone []int
 	drop := func(id string) {
 		key, known := t.keys[id]
@@ -114,6 +115,7 @@ func (t *Table) Apply(changes view.Changes[string, *view.Query]) (dropped []*Sta
 	slices.Sort(gone)
 	for _, i := range gone {
 		q := t.admitted[i]
+		leaving(q)
 		q.Finish()
 		t.subjects.remove(q)
 		if dropped = append(dropped, q); q.Owned {

@@ -19,16 +19,17 @@ type check struct {
 	offsets       []reading.Second
 	times         schedule.Schedule
 	queries       []*query.State // in order of key; it reads only what never changes
+	departed      []departed
 	lacking       []expected
 	missing       int // rows
 }
 
 // expected is the bins that one query should have.
 type expected struct {
-	key, firstKey uint64 // a query that is changed gets a new key, but its bins stay under its first
-	firstBin      reading.Second
-	from          int      // into the check's dues
-	absent        []uint16 // for each of those from there on, a bit for each of the offsets
+	key, firstKey uint64         // a query that is changed gets a new key, but its bins stay under its first
+	firstBin, end reading.Second // no row is due from the end on
+	from          int            // into the check's dues
+	absent        []uint16       // for each of those from there on, a bit for each of the offsets
 }
 
 func isRecorded(q *query.State) bool { return q.Owned && q.KeepsHistory() }
@@ -46,7 +47,7 @@ func (r *Recorder) dueCheck(due reading.Second) *check {
 	// The check begins one bin early. If that one is gone, the store has lost files.
 	c := &check{from: r.checkFrom - r.bin, to: to, bin: r.bin, offsets: r.offsets, times: r.View.City.Schedule}
 	first, _ := slices.BinarySearch(r.keptBins, c.from)
-	c.dues, c.queries = r.keptBins[first:], slices.Clone(r.Queries.All())
+	c.dues, c.queries, c.departed = r.keptBins[first:], slices.Clone(r.Queries.All()), r.listDeparted()
 	return c
 }
 
@@ -76,12 +77,23 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 			}
 		}
 	}
-	all := make([]expected, 0, len(c.queries))
+	all := make([]expected, 0, len(c.queries)+len(c.departed))
 	byFirstKey := make(map[uint64]*expected, len(c.queries))
+	expect := func(q *query.State, end reading.Second) {
+		e := expected{key: q.Key, firstKey: q.FirstKey(), firstBin: q.FirstBin(c.bin), end: end, absent: slices.Clone(rows)}
+		after, _ := slices.BinarySearch(c.dues, end)
+		clear(e.absent[after:])
+		all = append(all, e)
+		byFirstKey[e.firstKey] = &all[len(all)-1]
+	}
 	for _, q := range c.queries {
 		if isRecorded(q) {
-			all = append(all, expected{key: q.Key, firstKey: q.FirstKey(), firstBin: q.FirstBin(c.bin), absent: slices.Clone(rows)})
-			byFirstKey[q.FirstKey()] = &all[len(all)-1]
+			expect(q, query.LastSecond)
+		}
+	}
+	for _, d := range c.departed {
+		if byFirstKey[d.FirstKey()] == nil {
+			expect(d.State, d.end)
 		}
 	}
 	for from, to := range c.spans {
@@ -102,6 +114,9 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 				return err
 			}
 		}
+	}
+	if err := c.spareRemoved(ctx, h, byFirstKey); err != nil {
+		return err
 	}
 	for _, e := range all {
 		for bit, offset := range c.offsets {

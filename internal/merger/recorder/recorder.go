@@ -75,6 +75,9 @@ type Recorder struct {
 	roundLength reading.Second // how long after that end the round was still going on
 	roundOver   bool
 
+	departed map[uint64]departed // by key
+	lastBins []query.Bin         // of the queries that have left since the last tick
+
 	remake      *remake        // nil unless one is at work
 	remade      []history.Bin  // by the last one, until they are written
 	toRemake    *remake        // the queries of its span that it had no room for, or nil
@@ -111,7 +114,7 @@ type batch struct {
 // New returns a recorder that has yet to look at the store.
 func New(c Config) *Recorder {
 	bin := reading.Second(c.View.City.HistoryBinS)
-	return &Recorder{Config: c, bin: bin, offsets: c.View.City.Schedule.BinOffsets(bin), failedHomes: map[city.StationID]bool{}}
+	return &Recorder{Config: c, bin: bin, offsets: c.View.City.Schedule.BinOffsets(bin), departed: map[uint64]departed{}, failedHomes: map[city.StationID]bool{}}
 }
 
 // Tick is called with the newest sealed second, once that second's answers have left.
@@ -127,12 +130,16 @@ func (r *Recorder) Tick(newest reading.Second) {
 		return
 	}
 	r.tickBacklog()
-	// When the queue is full it is the newest bins that are dropped, since the stations will have those longest.
-	if bins := slices.Concat(taken...); len(bins) > 0 && r.HasRoom() {
-		r.queue = append(r.queue, newBatch(newest, bins))
-	}
+	r.enqueue(slices.Concat(taken...))
 	if !r.running && (r.failure == nil || newest >= r.began+retryAfter) {
 		r.startJob()
+	}
+}
+
+// enqueue drops the bins if the queue is full. They are the newest, which the stations will have longest.
+func (r *Recorder) enqueue(bins []query.Bin) {
+	if bins, r.lastBins = append(bins, r.lastBins...), nil; len(bins) > 0 && r.HasRoom() {
+		r.queue = append(r.queue, newBatch(r.newest, bins))
 	}
 }
 
@@ -191,7 +198,8 @@ func (r *Recorder) startJob() {
 
 // Retire lets go of the recorder's engine, which has stopped.
 func (r *Recorder) Retire() {
-	r.Queries, r.remake, r.toRemake = nil, nil, nil
+	r.enqueue(nil)
+	r.Queries, r.departed, r.remake, r.toRemake = nil, nil, nil, nil
 	r.retired, r.missing = true, 0
 }
 
@@ -312,6 +320,7 @@ func (r *Recorder) finishJob(j *job) {
 		r.remakeNextPiece()
 	}
 	if !r.retired && j.check != nil {
+		r.forgetDeparted(j.check)
 		anotherPart := r.passBacklog(j.check)
 		if r.remakeMissing(j.check); anotherPart {
 			r.checkFrom = min(r.checkFrom, r.backlog.from)

@@ -87,8 +87,8 @@ func (r *Recorder) remakeMissing(c *check) {
 	}
 	r.toRemake = r.nextRemake(func(yield func(*query.State, history.Row) bool) {
 		for _, e := range c.lacking {
-			q := r.Queries.Find(e.key)
-			if q == nil || q.Suspended() {
+			q := r.find(e.key)
+			if q == nil {
 				continue
 			}
 			live := r.isLive(q)
@@ -111,7 +111,7 @@ func (r *Recorder) remakeNextPiece() {
 	}
 	m := &remake{from: rest.from, to: rest.to, gaps: rest.gaps, awaited: rest.awaited}
 	for bytes := 0; len(rest.queries) > 0 && bytes <= r.RemakeBytes; rest.queries, rest.wanted = rest.queries[1:], rest.wanted[1:] {
-		if q := r.Queries.Find(rest.queries[0].Key); q != nil && !q.Suspended() {
+		if q := r.find(rest.queries[0].Key); q != nil {
 			m.queries, m.wanted = append(m.queries, q), append(m.wanted, rest.wanted[0])
 			bytes += len(rest.wanted[0]) * history.BytesOfBin(history.MostSpeeds(q.Epsilon))
 		}
@@ -126,7 +126,7 @@ func (r *Recorder) remakeNextPiece() {
 
 // isLive reports whether a query has had all of a recent second, as far as it can tell.
 func (r *Recorder) isLive(q *query.State) bool {
-	return !q.Lacks(r.newest - pending.LiveSeconds)
+	return r.departed[q.Key].State != nil || !q.Lacks(r.newest-pending.LiveSeconds)
 }
 
 // nextRemake takes the rows that are wanted, query by query. It chooses those of the first span after the last remake's, or else of the oldest.

@@ -1,0 +1,73 @@
+package recorder
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A departed query has left the table, and its last bins may not be in the store yet. They are checked and remade like any other.
+type departed struct {
+	*query.State                // only its outline
+	end          reading.Second // of its last bin
+}
+
+// Leave takes the finished bins of a query that is about to be dropped, with the newest sealed second.
+func (r *Recorder) Leave(q *query.State, newest reading.Second) {
+	if r.History == nil || !isRecorded(q) || q.Suspended() {
+		return
+	}
+	r.lastBins = append(r.lastBins, q.TakeBins(min(newest, r.newest))...)
+	r.checkFrom = min(r.checkFrom, r.Queries.TakeFirstNewBin())
+	if end := (newest + 1) / r.bin * r.bin; end > max(r.checkFrom, q.FirstBin(r.bin)) {
+		r.departed[q.Key] = departed{q.Outline(), end}
+	}
+}
+
+// find returns the query with a key, if its bins can be remade, or nil.
+func (r *Recorder) find(key uint64) *query.State {
+	if q := r.Queries.Find(key); q != nil && !q.Suspended() {
+		return q
+	}
+	return r.departed[key].State
+}
+
+// listDeparted puts the newest first, since that stands for the earlier generations of its query.
+func (r *Recorder) listDeparted() []departed {
+	return slices.SortedFunc(maps.Values(r.departed), func(a, b departed) int { return cmp.Compare(b.Key, a.Key) })
+}
+
+// spareRemoved expects nothing of a departed query whose history a user has removed.
+// It must follow the look at the bins, since their tombstone is written before they go.
+func (c *check) spareRemoved(ctx context.Context, h *history.History, byFirstKey map[uint64]*expected) error {
+	if len(c.departed) == 0 {
+		return nil
+	}
+	removed, err := h.Tombstones(ctx)
+	for _, key := range removed {
+		if e := byFirstKey[key]; e != nil && e.end != query.LastSecond {
+			clear(e.absent)
+		}
+	}
+	return err
+}
+
+// forgetDeparted drops those of which a check has missed nothing.
+func (r *Recorder) forgetDeparted(c *check) {
+	lacking := map[uint64]bool{}
+	for _, e := range c.lacking {
+		if e.end != query.LastSecond {
+			lacking[e.key] = true
+		}
+	}
+	for _, d := range c.departed {
+		if d.end <= c.to && !lacking[d.Key] {
+			delete(r.departed, d.Key)
+		}
+	}
+}
