@@ -49,8 +49,8 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first, UnknownPast: !l.firstCluster || l.metAnotherCluster, Replaces: l.metAnotherCluster}
 	if b.Cluster.UnknownPast {
 		l.config.Log.Warn(`windows that reach back before this cluster are incomplete: if the city has had no other, run "gridline found first"`)
-		// Subscribers tell a new query by its greater key. No cluster makes a query each microsecond, so the earlier one's are all below this.
-		b.SkipKeys(uint64(first.Millis()) * 1000)
+		// Subscribers tell a new query by its greater key.
+		b.SkipKeysUntil(first.Millis())
 	}
 	if len(l.config.City.Stations) > 3*l.config.Neighbourhood { // in a smaller city, nearly everything concerns every station
 		b.Cluster.Neighbourhood = l.config.Neighbourhood

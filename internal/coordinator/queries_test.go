@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -70,6 +72,58 @@ func TestAChangedQueryTakesOverTheWindowsThatWaitForItsGrace(t *testing.T) {
 		if want := max(first.FirstEnd, w.city.Schedule.Open(put.Created)+1-q.Delay); put.FirstEnd != want {
 			t.Errorf("its first window ends at %d, and not at %d", put.FirstEnd, want)
 		}
+	}
+}
+
+func TestEachWindowOfAChangedQueryIsInOneGeneration(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	q := testQuery("a")
+	q.Delay = 30
+	w.put(q)
+	w.Run(time.Minute)
+	for i, refresh := range []int{60, 60, 1, 2, 3, 6, 1, 1, 7, 1} {
+		old := w.query("a")
+		w.Run(time.Duration(i*i) * time.Second)
+		q.Request, q.Refresh, q.Changed = fmt.Append(nil, "change ", i), refresh, old.ChangeAt(0)
+		w.put(q)
+		next := w.query("a")
+		earlier := next.Earlier()
+		until := earlier[len(earlier)-1].Until
+		for end := old.FirstEnd; end <= w.city.Schedule.Open(next.Created); end += reading.Second(old.Refresh) {
+			if end > until && (end < next.FirstEnd || end%reading.Second(refresh) != 0) {
+				t.Fatalf("change %d leaves the window that ends at %d without an answer or a gap", i, end)
+			}
+		}
+		for _, g := range earlier {
+			if next.FirstEnd <= g.Until {
+				t.Fatalf("after change %d the first window ends at %d, in a gap until %d", i, next.FirstEnd, g.Until)
+			}
+		}
+	}
+}
+
+func TestNoKeyIsGivenOutAgainAfterASnapshotOfTheWholeCluster(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.put(testQuery("kept"))
+	snapshot := maps.Clone(w.store.Rows)
+	given := w.put(testQuery("lost"))[0].Key
+	for range 2 {
+		w.Run(time.Second)
+		for name := range w.hosts {
+			w.kill(name)
+		}
+		w.store.Rows = maps.Clone(snapshot)
+		for _, name := range coordinatorNames {
+			w.startCoordinator(name, w.city)
+		}
+		w.elect(coordinatorNames[0])
+		w.startAll()
+		w.Run(15 * time.Second)
+		key := w.put(testQuery("new"))[0].Key
+		if key <= given || key >= 1<<53 {
+			t.Fatalf("key %d follows %d", key, given)
+		}
+		given = key
 	}
 }
 

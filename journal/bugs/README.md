@@ -12,8 +12,10 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md)
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)
+- [A change of the refresh dropped the windows that waited for a later grace](a-longer-refresh-dropped-waiting-windows.md)
 - [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md)
 - [While one Kafka broker hung, a source could not start](a-hung-broker-kept-a-source-from-starting.md)
+- [A query that was deleted soon after a bin had ended lost that bin](a-deleted-query-lost-its-last-bin.md)
 - [While some groups were down, a GTFS bridge stopped saving for the others too](a-dead-group-stalled-the-gtfs-bridge.md)
 - [A witness with a damaged file answered with an earlier record](a-damaged-witness-went-back.md)
 - [A fork of a dropped log made the seconds of all earlier logs void](a-dropped-fork-voided-earlier-logs.md)
@@ -134,6 +136,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md)
 - [Clocks that were behind went unnoticed if the mergers had restarted](clocks-behind-beside-restarted-mergers.md)
 - [An alert that was posted without the coordinators stays firing if its gateway then dies](an-unsaved-alert-dies-with-its-gateway.md) **Open.**
+- [After a snapshot of the whole cluster, a new query got the history of another](generations-were-given-out-again.md)
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Open.**
 - [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **A limit.**

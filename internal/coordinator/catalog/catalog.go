@@ -37,6 +37,7 @@ type Catalog struct {
 	writes      writeLimit
 	rules       ruleIndex
 	ended       endedLog
+	inherited   bool          // the term has yet to give out a key, and did not found the cluster
 	redateAt    time.Duration // when next to look for queries that were dated ahead
 }
 
@@ -44,7 +45,7 @@ type Catalog struct {
 func New(info nodes.Cluster, queries *querylog.Log, maxRowBytes int) *Catalog {
 	return &Catalog{
 		Cluster: info, maxRowBytes: min(maxRowBytes, control.MaxRowBytes),
-		queries: queries, room: roomKeeper{Cluster: info}, writes: newWriteLimit(),
+		queries: queries, room: roomKeeper{Cluster: info}, writes: newWriteLimit(), inherited: info.View.Cluster.ID != "",
 		rules: ruleIndex{map[string]string{}, map[string]map[string]*api.Rule{}},
 	}
 }
@@ -108,7 +109,7 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint
 		addedCost -= old.Cost
 	}
 	if exists && q.Changed != nil && q.Changed.Replaces == old.Key {
-		q.Changed = old.ChangeAt(c.sealedAt(created) - old.Delay)
+		q.Changed = old.ChangeAt(c.handOver(old, &q, created))
 	}
 	switch {
 	case exists && Repeats(old, &q):
@@ -136,7 +137,7 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint
 		}
 	}
 	quota.spent += addedCost
-	q.Key = b.NextKey()
+	q.Key = c.nextKey(b, created)
 	c.room.add(now, &q)
 	q.Created, q.Confirmed = created, true
 	if !q.Once || q.FirstEnd == 0 {
@@ -152,6 +153,16 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint
 	return control.PutResult{IsNew: true, Key: q.Key, Created: q.Created, FirstEnd: q.FirstEnd}
 }
 
+// nextKey gives out a key at some time. A leader cannot tell whether its store is a snapshot, after which others gave out keys
+// that history still has. So its first one is above all that can have been given out by now.
+func (c *Catalog) nextKey(b *state.Batch, millis int64) uint64 {
+	if c.inherited {
+		b.SkipKeysUntil(millis)
+		c.inherited = false
+	}
+	return b.NextKey()
+}
+
 // Repeats reports whether putting q would only make a stored query what it is already.
 func Repeats(stored, q *view.Query) bool {
 	return bytes.Equal(stored.Request, q.Request) && (q.Changed == nil || q.FirstKey() == stored.FirstKey() && q.MinCount == stored.MinCount)
@@ -160,13 +171,27 @@ func Repeats(stored, q *view.Query) bool {
 // firstEnd returns the end of the first window that is not sealed yet. It may have ended already, but no query has had
 // its answer for it, so the new one is answered together with them. Mergers that hear of the query too late backfill it.
 //
-// A query that is changed takes over the windows that were still waiting for its grace.
+// A query that is changed begins where its last generation ends.
 func (c *Catalog) firstEnd(q *view.Query) reading.Second {
 	refresh, after := reading.Second(q.Refresh), c.sealedAt(q.Created)
-	if q.Changed != nil {
-		after = max(after-q.Delay, c.sealedAt(q.FirstCreated()))
+	if earlier := q.Earlier(); len(earlier) > 0 {
+		after = max(earlier[len(earlier)-1].Until, c.sealedAt(q.FirstCreated()))
 	}
 	return (after/refresh + 1) * refresh
+}
+
+// handOver returns the time after which windows belong to the next generation of a query that is changed. That one takes over
+// those that still wait for their grace, if it has all their ends. Otherwise they stay with the old one, whose subscribers get a gap.
+func (c *Catalog) handOver(old, next *view.Query, millis int64) reading.Second {
+	sealed := c.sealedAt(millis)
+	if next.Refresh < 1 || old.Refresh%next.Refresh != 0 {
+		return sealed
+	}
+	until := sealed - old.Delay
+	for _, g := range old.Earlier() { // whose gap has been given
+		until = max(until, min(g.Until, sealed))
+	}
+	return until
 }
 
 // sealedAt returns the latest end of a window that a query made at some time does not have.

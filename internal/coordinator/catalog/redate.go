@@ -53,7 +53,7 @@ func (c *Catalog) RedateQueries(now node.Now, b *state.Batch) {
 			return
 		}
 		q.Changed = q.ChangeAt(c.sealedAt(millis))
-		q.Key = b.NextKey()
+		q.Key = c.nextKey(b, millis)
 		q.Created, q.Confirmed = millis, true
 		q.FirstEnd = c.firstEnd(&q)
 		b.Queries.Put(&q)

@@ -270,8 +270,11 @@ func (b *Batch) NextKey() uint64 {
 	return b.head.LastKey
 }
 
-// SkipKeys makes the keys of all later queries greater than a number. They must stay below 2^53, which JavaScript can hold.
-func (b *Batch) SkipKeys(through uint64) { b.head.LastKey = max(b.head.LastKey, through) }
+// SkipKeysUntil makes the keys of all later queries greater than any that were given out before some time, since no cluster makes a query each microsecond.
+func (b *Batch) SkipKeysUntil(millis int64) {
+	const most = 1<<53 - 1<<40 // whatever the clock says, they must stay below 2^53, which JavaScript can hold
+	b.head.LastKey = max(b.head.LastKey, uint64(min(max(millis, 0), most/1000))*1000)
+}
 
 // NextIncarnation gives out an incarnation above all earlier ones, and at least the given one.
 func (b *Batch) NextIncarnation(least int64) int64 {
