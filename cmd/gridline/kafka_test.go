@@ -18,7 +18,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/kafka"
 	"github.com/gridline/gridline/internal/lab/harness"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 )
@@ -162,36 +161,21 @@ func TestKafka(t *testing.T) {
 	t.Run("an open transaction holds back only its own readings", b.tryTransactions)
 }
 
-func TestALongFirstGraceLosesOnlyTheKafkaReadingsOfAStopOfTheStations(t *testing.T) {
+func TestEveryKafkaReadingCountsOnceThroughCrashesWithinALongFirstGrace(t *testing.T) {
 	long.Only(t, "it starts a Kafka broker")
 	t.Parallel()
-	startBroker(t).newFeed(t, "crashes", 90_000).tryCrashes(t, stopMakesLate)
-}
-
-func TestEveryKafkaReadingCountsOnceThroughCrashesWithinALongFirstGrace(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "a-close-ends-a-long-first-grace")
-	startBroker(t).newFeed(t, "crashes", 90_000).tryCrashes(t, stopCostsNothing)
+	startBroker(t).newFeed(t, "crashes", 90_000).tryCrashes(t)
 }
 
 func TestEveryKafkaReadingCountsOnceThroughCrashesWithinALaterGrace(t *testing.T) {
 	g := startGraceTest(t, 89_500)
 	b := startBroker(t)
 	b.createTopic("crashes", 4)
-	b.feedOf(t, g.Cluster, "crashes").tryCrashes(t, stopCostsNothing)
+	b.feedOf(t, g.Cluster, "crashes").tryCrashes(t)
 }
 
-// A stopCost says what may become of the readings that are produced around a stop of all stations.
-type stopCost int
-
-const (
-	stopCostsNothing stopCost = iota
-	stopMakesLate
-)
-
-// tryCrashes crashes the source, the stations and the broker. The last grace outlasts each outage, so nothing may be lost,
-// but for what is allowed.
-func (f *feed) tryCrashes(t *testing.T, allowed stopCost) {
+// tryCrashes crashes the source, the stations and the broker. The last grace outlasts each outage, so nothing may be lost.
+func (f *feed) tryCrashes(t *testing.T) {
 	source := f.source("")
 	stop := f.drive(5000)
 	for range 4 {
@@ -201,8 +185,7 @@ func (f *feed) tryCrashes(t *testing.T, allowed stopCost) {
 	}
 
 	// What the source reads now cannot be settled, so its successor must read it again.
-	beforeTheStop := f.produced.Load()
-	f.awaitCommitted(t, beforeTheStop)
+	f.awaitCommitted(t, f.produced.Load())
 	for id := range city.StationID(4) {
 		f.cluster.Kill(id.Name())
 	}
@@ -212,12 +195,6 @@ func (f *feed) tryCrashes(t *testing.T, allowed stopCost) {
 		check(t, f.cluster.Restart(id.Name()))
 	}
 	source = f.source("")
-	var mayBeLate int64
-	if allowed == stopMakesLate {
-		check(t, f.cluster.AwaitServing(t.Context()))
-		time.Sleep(6 * time.Second) // An epoch opens up to 5 s ahead.
-		mayBeLate = f.produced.Load() - beforeTheStop
-	}
 	f.awaitCommitted(t, f.produced.Load())
 
 	// A second member shares the partitions, and takes them all when the first dies.
@@ -230,7 +207,7 @@ func (f *feed) tryCrashes(t *testing.T, allowed stopCost) {
 	f.start()
 	stop()
 	f.awaitCommitted(t, f.produced.Load())
-	if count := f.count(t, api.Measures{}); count > f.produced.Load() || count < f.produced.Load()-mayBeLate {
+	if count := f.count(t, api.Measures{}); count != f.produced.Load() {
 		t.Errorf("%d readings were produced, and %d counted; the last source says %v", f.produced.Load(), count, outcomesOf(t, second))
 	}
 	t.Logf("%d readings", f.produced.Load())

@@ -28,7 +28,7 @@ func (g *group) durable(now node.Now) error {
 		if m := s.host.Member(e.ID); m != nil && !m.Preserves() {
 			return fmt.Errorf("group %d: copying the log of epoch %d, whose last seconds are in doubt", g.id, e.Number)
 		}
-		if e.AtRest() && g.missed(e) && !s.hasFinished(e) {
+		if e.AtRest() && g.missed(e) && !s.hasFinished(e) || g.joinedUnfinished(e) {
 			return fmt.Errorf("group %d: saving the last frames and digests of epoch %d", g.id, e.Number)
 		}
 	}
@@ -64,6 +64,11 @@ func (g *group) missed(e *epoch.Epoch) bool {
 	return g.seatedEarlierProcess(e) || e.Fenced && (e.Seat(g.station.ID) < 0 || e.Waits()) && slices.Contains(g.row().Members, g.station.ID)
 }
 
+// joinedUnfinished reports whether the process has taken an earlier one's place in an epoch, and has yet to sync what was sealed until then.
+func (g *group) joinedUnfinished(e *epoch.Epoch) bool {
+	return e.HasJoined(g.station.host.Process()) && g.finished[e.Number].firstTerm != e.FirstTerm()
+}
+
 // outlived returns the stations that a close waits for, if this process was the epoch's member. It has lost nothing, so it need not wait for them too.
 func (g *group) outlived(e *epoch.Epoch) (absent []city.StationID) {
 	for seat, p := range e.Members {
@@ -74,17 +79,27 @@ func (g *group) outlived(e *epoch.Epoch) (absent []city.StationID) {
 	return absent
 }
 
-// An extent is how far the frames of an epoch at rest can be proved.
+// An extent is how far the frames of an epoch that has rested can be proved.
 type extent struct {
 	closed, waits  bool
 	record, framed reading.Second
+	firstTerm      uint32
 }
+
+func (x extent) last() reading.Second { return max(x.record, x.framed) }
 
 func extentOf(e *epoch.Epoch) extent {
-	return extent{e.Closed, e.Waits(), e.Record.Second, e.Framed().Second}
+	if !e.AtRest() && e.Resumed != nil {
+		return resumedExtent(e)
+	}
+	return extent{e.Closed, e.Waits(), e.Record.Second, e.Framed().Second, e.FirstTerm()}
 }
 
-// hasFinished is for an epoch that is at rest.
+func resumedExtent(e *epoch.Epoch) extent {
+	return extent{record: e.Resumed.Sealed.Second, firstTerm: e.FirstTerm()}
+}
+
+// hasFinished is for an epoch that has rested.
 func (s *Station) hasFinished(e *epoch.Epoch) bool {
 	g := s.findGroup(e.Group)
 	return g == nil || e.Members == nil || g.finished[e.Number] == extentOf(e) // A group's first epoch has no members, and no seconds.
@@ -94,7 +109,7 @@ func (s *Station) hasFinished(e *epoch.Epoch) bool {
 func (g *group) finishEpochs() {
 	made := map[uint32]extent{}
 	for i, epochs := 0, g.row().Epochs; i < len(epochs); i++ {
-		if e := &epochs[i]; e.AtRest() && !g.station.hasFinished(e) && !g.finishing && g.hasMadeAll(e) {
+		if e := &epochs[i]; e.HasRested() && !g.station.hasFinished(e) && !g.finishing && g.hasMadeAll(e) {
 			made[e.Number] = extentOf(e)
 		}
 	}
@@ -110,7 +125,7 @@ func (g *group) finishEpochs() {
 		finished := map[uint32]extent{}
 		for _, e := range g.row().Epochs {
 			reached, isNew := made[e.Number]
-			if finished[e.Number] = cmp.Or(reached, g.finished[e.Number]); isNew && g.missed(&e) {
+			if finished[e.Number] = cmp.Or(reached, g.finished[e.Number]); isNew && (g.missed(&e) || g.joinedUnfinished(&e)) {
 				s.frames.CompareAgain(g.id, g.outlived(&e))
 				s.arrivals.CompareAgain(g.id, g.outlived(&e))
 			}
@@ -122,17 +137,17 @@ func (g *group) finishEpochs() {
 	})
 }
 
-// hasMadeAll reports whether the stores have all that the log can give of an epoch at rest, and a member has its digests.
+// hasMadeAll reports whether the stores have all that the log can give of an epoch that has rested, and a member has its digests.
 func (g *group) hasMadeAll(e *epoch.Epoch) bool {
 	needsDigests := slices.Contains(g.row().Members, g.station.ID) && len(g.station.wanted(e)) > 0
 	for _, seat := range g.seats {
 		if seat.id != e.ID {
 			continue
 		}
-		if seat.rebuild(); seat.rebuilding || seat.writer != nil {
+		if seat.rebuild(); seat.rebuilding || seat.writer != nil && e.AtRest() {
 			return false
 		}
-		needsDigests = needsDigests || seat.framed < min(seat.Mark(), e.Record.Second) && len(g.station.wanted(e)) > 0
+		needsDigests = needsDigests || seat.framed < min(seat.Mark(), extentOf(e).record) && len(g.station.wanted(e)) > 0
 	}
 	return !needsDigests || g.digestsAreLost()
 }

@@ -281,7 +281,9 @@ func (seat *seat) rebuild() {
 	if w := seat.writer; w != nil {
 		last = w.pushed()
 	} else if role := seat.Role(); role == epoch.Backup {
-		last = seat.Sealed() - pushedWithin
+		if last = seat.Sealed() - pushedWithin; seat.Epoch().Resumed != nil {
+			last = max(last, seat.Epoch().Resumed.Sealed.Second)
+		}
 	} else if seat.framed < last {
 		if last = min(last, seat.newestSeal()); role == epoch.Proposer { // which will deliver them too, if it wins
 			last -= pushedWithin

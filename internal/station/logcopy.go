@@ -59,12 +59,13 @@ func (g *group) unfinishedCopies(now node.Now) func(func(*epoch.Epoch, *logCopy)
 		for i := range epochs {
 			e := &epochs[i]
 			oldest := max(e.First, s.horizon(now))
-			if !e.AtRest() || e.LastFramed() < oldest || len(e.GracesMS) > 1 || !g.seatedEarlierProcess(e) {
+			of := g.extentToCopy(e)
+			if of == (extent{}) || of.last() < oldest || len(e.GracesMS) > 1 {
 				delete(g.copies, e.ID)
 				continue
 			}
-			if c := g.copies[e.ID]; c == nil || c.of != extentOf(e) {
-				g.copies[e.ID] = newLogCopy(e, s.ID)
+			if c := g.copies[e.ID]; c == nil || c.of != of {
+				g.copies[e.ID] = newLogCopy(e, of, s.ID)
 			}
 			if c := g.copies[e.ID]; (c.last >= oldest || c.short) && !yield(e, c) {
 				return
@@ -73,8 +74,19 @@ func (g *group) unfinishedCopies(now node.Now) func(func(*epoch.Epoch, *logCopy)
 	}
 }
 
-func newLogCopy(e *epoch.Epoch, self city.StationID) *logCopy {
-	c := &logCopy{of: extentOf(e), last: e.LastFramed()}
+// extentToCopy returns how far an epoch has counted on earlier processes of the station. That is zero until it has rested.
+func (g *group) extentToCopy(e *epoch.Epoch) extent {
+	switch {
+	case e.HasJoined(g.station.host.Process()):
+		return resumedExtent(e)
+	case e.AtRest() && g.seatedEarlierProcess(e):
+		return extentOf(e)
+	}
+	return extent{}
+}
+
+func newLogCopy(e *epoch.Epoch, of extent, self city.StationID) *logCopy {
+	c := &logCopy{of: of, last: of.last()}
 	for seat, p := range e.Members {
 		if p.Station != self && !e.Awaits(seat) {
 			c.members = append(c.members, p.Station)
@@ -116,7 +128,7 @@ func (g *group) copyNext(now node.Now, e *epoch.Epoch, c *logCopy) {
 		switch source, through := c.source(); {
 		case c.last < oldest:
 			if c.short {
-				*c = *newLogCopy(e, s.ID)
+				*c = *newLogCopy(e, c.of, s.ID)
 			}
 			return
 		case !c.checked:

@@ -65,7 +65,7 @@ func (s *Station) sharedWith(name string, m wire.LogRequest) (*group, *epoch.Epo
 func (s *Station) sendHeld(to string, m *wire.HeldRequest) {
 	g, e := s.sharedWith(to, wire.LogRequest(*m))
 	asker := heldAsker{m.Epoch, to}
-	if g == nil || !e.AtRest() || !s.hasFinished(e) || g.answering[asker] {
+	if g == nil || !e.HasRested() || !s.hasFinished(e) || g.answering[asker] {
 		return
 	}
 	g.answering[asker] = true

@@ -42,9 +42,11 @@ func (w *writer) startObserving(now node.Now) {
 	})
 	w.recallFeeders()
 	w.recallAt = now.Mono + recallAgainAfter
-	if replaced, _ := w.seat.Replaced(); w.term > 0 {
+	if replaced, _ := w.seat.Replaced(); w.seat.HasSwitched() {
 		e := w.seat.Epoch()
 		w.tracker.NoteReplaced(now, replaced, e.Members[e.Seat(replaced)].Run)
+	} else if w.term > 0 {
+		w.tracker.NoteStop(now)
 	}
 }
 

@@ -140,7 +140,7 @@ func Open(c Config) (*Station, error) {
 	}
 	s.host, err = pair.Open(pair.Config{
 		Folder: folder, Station: c.ID, Run: c.Run, Machine: c.Machine, Env: c.Env, HeartbeatNow: s.HeartbeatNow,
-		Digest: s.digest, Standalone: s.standalone, Keep: ledger.MaxPeriod, Needs: s.oldestNeeded, Crowded: s.admission.Crowded,
+		Digest: s.digest, MayBeSealed: ledger.IsAttended, Standalone: s.standalone, Keep: ledger.MaxPeriod, Needs: s.oldestNeeded, Crowded: s.admission.Crowded,
 	})
 	return s, err
 }

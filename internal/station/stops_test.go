@@ -24,7 +24,6 @@ func (c *cluster) stopAll(length time.Duration) {
 
 func TestALongFirstGraceOutlastsAShortStop(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-close-ends-a-long-first-grace")
 	c := newRing(t, 1, func(f *city.File) { f.GraceMS = 30_000 })
 	waiting := c.someReadings(1)
 	c.stopAll(2 * sec)
@@ -34,7 +33,6 @@ func TestALongFirstGraceOutlastsAShortStop(t *testing.T) {
 
 func TestALaterGraceBesideALongFirstOneOutlastsAShortStop(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-close-ends-a-long-first-grace")
 	c := newRing(t, 1, func(f *city.File) { f.GraceMS, f.LaterGracesMS = 30_000, []int{45_000} })
 	waiting := c.someReadings(1)
 	c.Run(25 * sec)

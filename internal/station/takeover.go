@@ -43,7 +43,7 @@ func (seat *seat) watchHome(now node.Now) stragglers.Home {
 
 // noteSwitch tells operators that the writer's term has begun with a switch. Role is that of the station that was dropped.
 func (w *writer) noteSwitch(role epoch.Role) {
-	if replaced, mayLive := w.seat.Replaced(); w.term > 0 {
+	if replaced, mayLive := w.seat.Replaced(); w.seat.HasSwitched() {
 		w.station.metrics.Switches.Inc()
 		w.station.Log.Info("replaced a member by the spare", "epoch", w.seat.id, "term", w.term, "station", replaced.Name(), "role", role, "disconnected", !mayLive)
 	}

@@ -75,6 +75,7 @@ func (m *Manager) strike(now node.Now, id city.StationID) {
 
 // noteSwitches benches the member that an epoch's newest term has left out, and notes one that has not heard of that term.
 func (g *group) noteSwitches(e *epoch.Epoch, w *watch) {
+	w.term = max(w.term, e.FirstTerm())
 	for r := range g.fromMembers(e) {
 		if r.Term < w.term && e.End == 0 {
 			g.Registry.ByID[r.From.Station].OutOfTouch = true

@@ -11,7 +11,7 @@ func (g *group) noteLost(e *epoch.Epoch, wait epoch.Wait) {
 	mayTestify := func(p epoch.Process) bool {
 		member := g.Registry.ByID[p.Station]
 		return member != nil && !member.Banned && !slices.ContainsFunc(g.replies, func(r epoch.Reply) bool {
-			return r.ID == e.ID && r.From.Station == p.Station && r.Evidence != nil
+			return r.ID == e.ID && r.From.Station == p.Station && e.Answers(r.Evidence)
 		})
 	}
 	lost := !e.Closed && e.End != 0 &&

@@ -22,7 +22,7 @@ const (
 	// A writer that has not ended its epoch this long after it was asked to does not hear the coordinators, or does not obey them.
 	endingWithin = 30 * time.Second
 	// An epoch that is this far behind, as after a leap of the clocks, is not left to make a frame of each second that it has missed.
-	maxBehind = 2 * time.Minute
+	maxBehind = epoch.MaxBehindMS * time.Millisecond
 	// An epoch is opened only this long before it starts, which lets its members hear of it. Until then one that returns can bring it nearer.
 	noticeMS = 2000
 	// Once the mergers have vouched for the members' disks, the next epoch starts sooner. So the leader waits this long for them.
@@ -202,8 +202,11 @@ func (g *group) closeFenced() {
 		awaited := g.hearMergers(e)
 		w.mergersDue = len(awaited) > 0 && g.now.Mono-w.evidenceAt < mergersWait
 		g.disbelieveBanned(e)
-		changed, wait := e.Close(append(g.givenUp(e), g.replies...), len(awaited) == 0)
-		g.changed, w.wait = g.changed || changed, wait
+		changed, wait := e.Close(append(g.givenUp(e), g.replies...), len(awaited) == 0, g.millis(g.now))
+		if g.changed, w.wait = g.changed || changed, wait; !e.Fenced {
+			g.noteResumed(e)
+			continue
+		}
 		g.excuse(e, wait, awaited)
 		if g.noteRecord(e); e.Closed {
 			g.Log.Info("closed an epoch", "group", g.id, "epoch", e.Number, "last", e.Record.Second)
@@ -212,12 +215,22 @@ func (g *group) closeFenced() {
 	}
 }
 
+// noteResumed forgets what was said to an epoch's fence.
+func (g *group) noteResumed(e *epoch.Epoch) {
+	g.Log.Info("resumed an epoch", "group", g.id, "epoch", e.Number, "sealed", e.Resumed.Sealed.Second, "end", e.End)
+	delete(g.watches, e.ID)
+	for _, seen := range g.seen {
+		delete(seen, e.ID)
+	}
+	g.noteRecord(e)
+}
+
 // givenUp returns a reply for each of an epoch's stations that an operator has forgotten or banned. That says that its disk is lost, and no more:
 // it is what an empty station on another machine would reply.
 func (g *group) givenUp(e *epoch.Epoch) (replies []epoch.Reply) {
 	for _, p := range e.Members {
 		if member := g.Registry.ByID[p.Station]; member == nil || member.Banned {
-			replies = append(replies, epoch.Reply{From: epoch.Process{Station: p.Station}, Report: epoch.Report{ID: e.ID, Evidence: &epoch.Evidence{}}})
+			replies = append(replies, epoch.Reply{From: epoch.Process{Station: p.Station}, Report: epoch.Report{ID: e.ID, Evidence: &epoch.Evidence{FirstTerm: e.FirstTerm()}}})
 		}
 	}
 	return replies
@@ -238,7 +251,7 @@ func (g *group) excuse(e *epoch.Epoch, wait epoch.Wait, mergers []string) {
 		excused = make([]uint64, len(e.Members))
 		copy(excused, e.Excused)
 		for _, r := range g.replies {
-			if seat := e.Seat(r.From.Station); r.ID == e.ID && seat >= 0 && r.Evidence != nil {
+			if seat := e.Seat(r.From.Station); r.ID == e.ID && seat >= 0 && e.Answers(r.Evidence) {
 				excused[seat] = r.From.Run
 			}
 		}
@@ -353,7 +366,7 @@ func (g *group) evidenceIsNew() bool {
 // testified counts the stations that have given evidence on an epoch.
 func (g *group) testified(e *epoch.Epoch) (n int) {
 	for _, r := range g.replies {
-		n += count(r.ID == e.ID && r.Evidence != nil)
+		n += count(r.ID == e.ID && e.Answers(r.Evidence))
 	}
 	return n
 }

@@ -26,9 +26,10 @@ const (
 )
 
 // Close takes the next step in closing a fenced epoch, and says whether that changed the row. It first chooses a log, as
-// Copy. Once two stations have synced that log and agree on its frames, it sets First, Record and Closed.
+// Copy. Once two stations have synced that log and agree on its frames, it sets First, Record and Closed, or resumes the epoch.
+// Now is the stations' time in Unix milliseconds, and decides only between those two.
 // MergersHeard says that each merger of the group is forgotten, or has replied since the fence, and that Durable has those replies.
-func (e *Epoch) Close(replies []Reply, mergersHeard bool) (changed bool, wait Wait) {
+func (e *Epoch) Close(replies []Reply, mergersHeard bool, now int64) (changed bool, wait Wait) {
 	if e.Closed {
 		return false, ""
 	}
@@ -36,7 +37,13 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool) (changed bool, wait Wa
 	e.recall(all)
 	// A log that was chosen on whole evidence stays right, whatever is heard later.
 	if c := e.Copy; c != nil && c.Last == e.within(c.Last) {
-		if final, ok := e.copied(replies); ok {
+		switch final, holders, ok := e.copied(replies); {
+		case ok && c.Resumes && e.End == 0 && c.End == 0: // The next epoch is about to open.
+			return false, ForCopy
+		case ok && c.Resumes:
+			e.resume(replies, holders, final)
+			return true, ""
+		case ok:
 			e.First, e.Record = c.First, final
 			e.setClosed()
 			return true, ""
@@ -62,6 +69,7 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool) (changed bool, wait Wa
 		e.setClosed()
 		return true, ""
 	}
+	e.leaveOpen(c, all[c.From].log, replies, now)
 	if old := e.Copy; old != nil {
 		if old.From == c.From && old.Position == c.Position && old.Last == c.Last && slices.Equal(old.Must, c.Must) {
 			return false, ForNewerLog
@@ -109,21 +117,21 @@ func (e *Epoch) choose(all []testimony) *Copy {
 	return c
 }
 
-// copied returns the last link of the chosen log, if enough stations have synced that log and agree on it.
+// copied returns the last link of the chosen log, and two processes that have synced that log and agree on it.
 // Any disk will do as the second, even one that is no evidence.
-func (e *Epoch) copied(replies []Reply) (Link, bool) {
-	seats := map[Link]uint{}
+func (e *Epoch) copied(replies []Reply) (Link, [Copies]Process, bool) {
+	first := map[Link]Process{}
 	for _, r := range replies {
 		seat, ev := e.Seat(r.From.Station), r.Evidence
-		if r.ID != e.ID || seat < 0 || ev == nil || ev.Attempt != e.Copy.Attempt || ev.Final.Second != e.Copy.Last {
+		if r.ID != e.ID || seat < 0 || !e.Answers(ev) || ev.Attempt != e.Copy.Attempt || ev.Final.Second != e.Copy.Last {
 			continue
 		}
-		if seats[ev.Final]&^(1<<seat) != 0 {
-			return ev.Final, true
+		if other, has := first[ev.Final]; has && other.Station != r.From.Station {
+			return ev.Final, [...]Process{other, r.From}, true
 		}
-		seats[ev.Final] |= 1 << seat
+		first[ev.Final] = r.From
 	}
-	return Link{}, false
+	return Link{}, [Copies]Process{}, false
 }
 
 // Position returns the position that a stamp gives.

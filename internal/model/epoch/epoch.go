@@ -4,8 +4,8 @@
 // A group's seconds are divided among epochs. Each is a row in the coordinators' store, which names the processes
 // that may act in it. The coordinator's duties are these:
 //
-//   - An epoch's members never change, and its number is never used again. Members are on different stations, and there
-//     are three unless only two run.
+//   - An epoch's stations never change, nor its members unless [Close] resumes it, and its number is never used again.
+//     Members are on different stations, and there are three unless only two run.
 //   - It commits one pair of [Ceilings] for the cluster, and sends a [Grant] only for an epoch that is not frozen at the
 //     revision at which those were committed. Freezing writes the newest committed ceilings into the row.
 //   - An epoch's First and End come only from [Open] and [Epoch.Advance], and its Copy and Closed only from [Close]
@@ -71,7 +71,7 @@ type Epoch struct {
 	First reading.Second `cbor:",omitempty"`
 	// End is a second from which on the epoch has none. It is 0 while that is open.
 	End reading.Second `cbor:",omitempty"`
-	// Ending asks the writer to end the epoch, and to have the next epoch begin there if one is pending. It is never undone.
+	// Ending asks the writer to end the epoch, and to have the next epoch begin there if one is pending. Only a resumption undoes it.
 	Ending bool `cbor:",omitempty"`
 
 	// Ceilings are a first grant. While the epoch is Frozen, they are the highest that it has been granted.
@@ -79,7 +79,7 @@ type Epoch struct {
 	Ceilings Ceilings
 	// Frozen says that the epoch gets no more grants. Members take no notice, and it can be undone while End is 0.
 	Frozen bool `cbor:",omitempty"`
-	// Fenced asks the members to stop for good, and their stations for evidence. It is never undone, and implies Frozen.
+	// Fenced asks the members to stop for good, and their stations for evidence. It implies Frozen. Only a resumption undoes it.
 	Fenced bool `cbor:",omitempty"`
 	// Durable is the highest position that a merger has had in a [Stamp], once the epoch is fenced. A log from disks must reach it.
 	// Its mark is no proof, since that was written seconds before the readings.
@@ -92,6 +92,9 @@ type Epoch struct {
 	// Witnesses has, by seat, the evidence that was given while the close waited, and Newest the log that all its stations should keep meanwhile.
 	Witnesses []Witness `cbor:",omitempty"`
 	Newest    Holder    `cbor:",omitzero"`
+
+	// Resumed is set once a close has had the epoch go on, with other members.
+	Resumed *Resumption `cbor:",omitempty"`
 
 	// Record is the newest sealed second that two members have reported alike.
 	Record Link `cbor:",omitzero"`

@@ -77,7 +77,7 @@ func TestWhatACloseWaitsFor(t *testing.T) {
 	} {
 		e := fenced(3)
 		for i, heard := range []bool{false, true} {
-			if _, got := e.Close(replies(&e, kinds, marked), heard); got != want[i] {
+			if _, got := e.Close(replies(&e, kinds, marked), heard, 0); got != want[i] {
 				t.Errorf("%s, heard %v: got %q, want %q", kinds, heard, got, want[i])
 			}
 		}
@@ -88,14 +88,14 @@ func TestACloseTakesTheNewestLogOnceTwoDisksHaveIt(t *testing.T) {
 	e := fenced(3)
 	e.End = 111
 	evidence := []Evidence{marked, {Position: Position{1, 8}, First: 50, Mark: 111}, {}}
-	e.Close(replies(&e, "lll", evidence...), false)
+	e.Close(replies(&e, "lll", evidence...), false, 0)
 	if c := e.Copy; c.From != 1 || c.Last != 110 {
 		t.Fatalf("chose %+v", c)
 	}
 	final := Link{110, Hash{1}}
 	for seat, link := range []Link{{110, Hash{2}}, final, final} {
 		evidence[seat].Attempt, evidence[seat].Final = e.Copy.Attempt, link
-		if e.Close(replies(&e, "lll", evidence...), false); e.Closed != (seat == 2) {
+		if e.Close(replies(&e, "lll", evidence...), false, 0); e.Closed != (seat == 2) {
 			t.Fatalf("after %d replies, closed is %v", seat+1, e.Closed)
 		}
 	}
@@ -107,7 +107,7 @@ func TestACloseTakesTheNewestLogOnceTwoDisksHaveIt(t *testing.T) {
 func TestALogThatLacksWhatAMergerHasSeenClosesNothing(t *testing.T) {
 	e := fenced(3)
 	e.Durable = Position{Index: marked.Position.Index + 1}
-	if changed, wait := e.Close(replies(&e, "ddd", marked), true); changed || wait != ForNewerLog {
+	if changed, wait := e.Close(replies(&e, "ddd", marked), true, 0); changed || wait != ForNewerLog {
 		t.Errorf("got %v, %q", changed, wait)
 	}
 }
@@ -148,7 +148,7 @@ func TestDisksMustReachThePositionThatAMergerHasSeen(t *testing.T) {
 	for kinds, want := range map[string]Wait{"ddd": ForNewerLog, "ldd": ForNewerLog, "ll-": ForCopy} {
 		e := fenced(3)
 		e.Durable = Position{Index: marked.Position.Index + 1}
-		if _, got := e.Close(replies(&e, kinds, marked), true); got != want {
+		if _, got := e.Close(replies(&e, kinds, marked), true, 0); got != want {
 			t.Errorf("%s: got %q, want %q", kinds, got, want)
 		}
 	}

@@ -69,6 +69,9 @@ type Evidence struct {
 	Framed     Link           `cbor:",omitzero"` // the newest whose frame its station has made or been sent
 	BeforeGap  Link           `cbor:",omitzero"` // the last before digests that its station has missed
 
+	Unsealed  reading.Second `cbor:",omitempty"` // no second from here on was sealed on this log, if it is not 0
+	FirstTerm uint32         `cbor:",omitempty"` // that of the row which it answers
+
 	Attempt uint32 `cbor:",omitempty"` // of the Copy whose log this station has synced
 	Final   Link   `cbor:",omitzero"`  // the chain's head at that copy's last second, or zero if the log does not fit
 }
@@ -81,6 +84,9 @@ type Copy struct {
 	First    reading.Second
 	Last     reading.Second
 	Must     []Link `cbor:",omitempty"` // seals that the log has to lead to.
+
+	Resumes bool           `cbor:",omitempty"` // the log's seconds after Last stay open
+	End     reading.Second `cbor:",omitempty"` // the log's own, if it resumes
 }
 
 // A Reply is the latest report on an epoch from a station that is still heard.
@@ -152,7 +158,7 @@ func (e *Epoch) testimonies(replies []Reply) []testimony {
 	all := make([]testimony, len(e.Members))
 	for _, r := range replies {
 		seat := e.Seat(r.From.Station)
-		if !e.Fenced || r.ID != e.ID || seat < 0 || r.Evidence == nil {
+		if !e.Fenced || r.ID != e.ID || seat < 0 || !e.Answers(r.Evidence) {
 			continue
 		}
 		if member := e.Members[seat]; r.From.Run == member.Run {

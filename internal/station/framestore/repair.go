@@ -105,14 +105,14 @@ func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 	}
 	for i, epochs := 0, st.view.Groups[idx.series.Group].Epochs; i < len(epochs); i++ {
 		e := &epochs[i]
-		finished := e.AtRest() && (st.Finished == nil || st.Finished(e))
+		finished := e.HasRested() && (st.Finished == nil || st.Finished(e))
 		if m.Epoch = e.Number; finished {
 			m.To = max(m.To, min(idx.newest, e.LastFramed()))
 		}
 		if !finished || !e.Closed {
 			m.Unfinished = append(m.Unfinished, e.Number)
 		}
-		m.Preserving = m.Preserving || e.Waits() && !finished
+		m.Preserving = m.Preserving || e.HasRested() && !e.Closed && !finished
 	}
 	if len(idx.entries) == 0 {
 		return m

@@ -155,6 +155,11 @@ func (s *Second) Attend(log Log) bool {
 	return s.attended
 }
 
+// IsAttended reports whether some entries say that. No writer seals a second before they do on both disks.
+func IsAttended(entries [][]byte) bool {
+	return slices.ContainsFunc(entries, func(entry []byte) bool { return len(entry) > 0 && entry[0] == attendedEntry })
+}
+
 // Frame returns the encoded frame, which must not be changed. It is made again only after a change.
 func (s *Second) Frame() []byte {
 	if s.frame != nil {

@@ -40,6 +40,9 @@ func (s *service) noteRound(now node.Now, interval time.Duration, writing bool) 
 	}
 }
 
+// NoteStop is called if the writer goes on with a log whose group had stopped, for however short a time.
+func (t *Tracker) NoteStop(now node.Now) { t.service.resume(now) }
+
 // NoteClosing is called before seconds are closed, with the time of the clocks by which they are.
 //
 // The last seal shows when the group last worked, unless that is before the log's first second. Clocks that are slow show

@@ -184,7 +184,10 @@ func (c *coordinator) decide(group city.StationID, rows []epoch.Epoch, replies [
 		switch {
 		case e.Fenced:
 			e.Durable = w.history.stamps[e.ID]
-			if _, c.waits[e.ID] = e.Close(replies, true); e.Closed || c.waits[e.ID] == epoch.ForCopy {
+			if _, c.waits[e.ID] = e.Close(replies, true, c.time()); !e.Fenced {
+				w.history.resumptions++
+				delete(c.progress, e.ID)
+			} else if e.Closed || c.waits[e.ID] == epoch.ForCopy {
 				e.Newest = epoch.Holder{}
 			} else {
 				e.Preserve(replies)
@@ -202,7 +205,7 @@ func (c *coordinator) decide(group city.StationID, rows []epoch.Epoch, replies [
 	if c.drained || len(members) < epoch.Copies {
 		return rows
 	}
-	next := epoch.Epoch{ID: epoch.ID{Group: group, Number: uint32(len(rows) + 1)}, Members: members, GracesMS: []int{graceMS}, Ceilings: c.ceilings}
+	next := epoch.Epoch{ID: epoch.ID{Group: group, Number: uint32(len(rows) + 1)}, Members: members, GracesMS: []int{w.graceMS}, Ceilings: c.ceilings}
 	if len(rows) > 0 {
 		if last := &rows[len(rows)-1]; !last.Frozen && !last.Closed {
 			if last.First == 0 || last.Ending || slices.Equal(last.Members, members) && !w.chance(c.whims) {
@@ -213,7 +216,7 @@ func (c *coordinator) decide(group city.StationID, rows []epoch.Epoch, replies [
 		}
 	}
 	var ok bool
-	if next.First, ok = epoch.Open(rows, replies, c.time(), graceMS); !ok {
+	if next.First, ok = epoch.Open(rows, replies, c.time(), w.graceMS); !ok {
 		for i := range rows {
 			if e := &rows[i]; e.Fenced && !e.Closed && e.End == 0 && next.First != 0 {
 				e.Ceilings.Long = min(e.Ceilings.Long, max(e.Ceilings.Short, next.First-1))

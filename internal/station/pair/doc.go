@@ -19,6 +19,7 @@
 //   - It notices a dead or slow partner or disk, and switches to the spare.
 //   - It ends an epoch whose row says Ending, and tells the next to begin.
 //   - It stops when its row says Fenced, gives evidence from memory or disk, and makes the copy for a close.
+//     If the close resumes the epoch, it goes on from that copy.
 //   - It keeps the id of its folder, and estimates the cluster's time.
 //
 // # What the station must do

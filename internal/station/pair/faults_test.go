@@ -203,9 +203,10 @@ func (s *storm) heal() {
 	}
 }
 
-func runStorm(t *testing.T, seed uint64) {
+func runStorm(t *testing.T, seed uint64, graceMS int) *history {
 	stations := []int{3, 3, 3, 3, 4, 5, 2, 3, 3, 4, 3}[seed%11]
 	s := &storm{world: newWorld(t, seed, stations, 2), calmAt: 90 * sec}
+	s.graceMS = graceMS
 	switch several := seed % 4; {
 	case several == 0:
 		s.wrongClocks = stations
@@ -245,10 +246,11 @@ func runStorm(t *testing.T, seed uint64) {
 		s.run(sec)
 		s.history.checkCopies()
 	}
+	return s.history
 }
 
 func TestInvariantsHoldUnderFaults(t *testing.T) {
 	for seed := range cmp.Or(*seeds, long.Choose[uint64](12, 3000)) {
-		t.Run(fmt.Sprint(*firstSeed+seed), func(t *testing.T) { runStorm(t, *firstSeed+seed) })
+		t.Run(fmt.Sprint(*firstSeed+seed), func(t *testing.T) { runStorm(t, *firstSeed+seed, graceMS) })
 	}
 }

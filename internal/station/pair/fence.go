@@ -24,6 +24,7 @@ type closing struct {
 func (m *Member) evidence() *epoch.Evidence {
 	l := &m.log
 	e := &epoch.Evidence{Position: l.position, First: l.first, End: l.end, Mark: l.mark, Note: m.note, Seen: m.seen}
+	e.Unsealed, e.FirstTerm = m.unsealed(), m.row.FirstTerm()
 	if own, ok := l.linkAt(m.final); ok && own.Second > e.Seen.Second {
 		e.Seen = own
 	}

@@ -21,13 +21,14 @@ type history struct {
 	order    []frameID
 	contents map[epoch.Hash][]uint64 // the readings for which each digest stands
 
-	newest    map[city.StationID]reading.Second // in which each group has saved a reading
-	delivered map[epoch.ID]epoch.Link           // the newest seal that mergers have
-	stamps    map[epoch.ID]epoch.Position       // that came with it
-	archived  map[epoch.ID]reading.Second       // through which two archives have had every frame
-	badDisks  int
-	switches  int
-	lateness  time.Duration // the longest after its second's end that a seal has reached the mergers
+	newest      map[city.StationID]reading.Second // in which each group has saved a reading
+	delivered   map[epoch.ID]epoch.Link           // the newest seal that mergers have
+	stamps      map[epoch.ID]epoch.Position       // that came with it
+	archived    map[epoch.ID]reading.Second       // through which two archives have had every frame
+	badDisks    int
+	switches    int
+	resumptions int
+	lateness    time.Duration // the longest after its second's end that a seal has reached the mergers
 }
 
 type frameID struct {

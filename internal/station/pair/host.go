@@ -28,6 +28,9 @@ type Config struct {
 	// Digest returns what a second would be sealed with, from m.Entries. It is false if they cannot be decoded, which leaves
 	// the epoch in doubt. It is called only for a close.
 	Digest func(m *Member, s reading.Second) (epoch.Hash, bool)
+	// MayBeSealed, if set, reports whether a second has the entry that its writer makes durable shortly before it seals it.
+	// An epoch can be resumed only with that.
+	MayBeSealed func(entries [][]byte) bool
 	// HeartbeatNow, if set, is called when the coordinator is waiting for something that Status now has.
 	HeartbeatNow func()
 	// Crowded, if set, reports whether the machine is short of cores.

@@ -7,13 +7,14 @@ import (
 )
 
 // raiseMark keeps the mark ahead of the clock as far as the ceilings allow, or ends the epoch if the row asks for that.
+// One that has been resumed ends where the next has been opened.
 func (m *Member) raiseMark(now node.Now) {
 	l := &m.log
 	if l.end != 0 {
 		m.beginSuccessor(now)
 		return
 	}
-	if m.row.Ending {
+	if m.row.Ending || l.mark+1 == m.row.End {
 		m.openBatch()
 		l.end = l.mark + 1
 		return

@@ -58,6 +58,9 @@ func (m *Member) Writing() bool { return m.role == epoch.Writer }
 // Term is the newest term that the member knows of.
 func (m *Member) Term() uint32 { return m.term.number }
 
+// HasSwitched reports whether that term began with a switch.
+func (m *Member) HasSwitched() bool { return m.term.number > m.row.FirstTerm() }
+
 // Writer is the writer of that term, which may be over.
 func (m *Member) Writer() city.StationID { return m.row.Members[m.term.writer].Station }
 
@@ -145,12 +148,15 @@ func (m *Member) Cut(through reading.Second) {
 }
 
 func (m *Member) setRow(now node.Now, row *epoch.Epoch) {
-	isNew := m.row.Members == nil
+	isNew, resumed := m.row.Members == nil, row.FirstTerm() > m.row.FirstTerm()
 	m.row, m.seat = *row, row.Seat(m.host.Station)
 	if isNew {
 		m.term = term{backup: 1}
 	}
 	m.raiseCeilings(row.Ceilings)
+	if resumed && !row.Closed {
+		m.resume(now, row.Resumed)
+	}
 	switch {
 	case row.Closed:
 		m.setRole(epoch.Stopped)
@@ -177,9 +183,13 @@ func (m *Member) begin(now node.Now, first reading.Second) {
 	if m.role != epoch.Waiting || first <= 0 {
 		return
 	}
-	m.log.first, m.log.mark, m.log.base, m.final = first, first-1, epoch.Origin(first), first-1
+	m.beginLog(first)
 	m.host.urgent = true
 	m.enter(now, m.term)
+}
+
+func (m *Member) beginLog(first reading.Second) {
+	m.log.first, m.log.mark, m.log.base, m.final = first, first-1, epoch.Origin(first), first-1
 }
 
 // enter takes up the member's role in a term. If that is in the pair, the log must be the term's.
@@ -222,7 +232,7 @@ func (m *Member) send(seat int, msg message) { m.host.send(m.row.Members[seat].S
 func (m *Member) receive(now node.Now, from int, msg *message) {
 	m.begin(now, msg.first)
 	seats := len(m.row.Members)
-	if m.role == epoch.Stopped || msg.first != m.log.first || m.role == epoch.Waiting ||
+	if m.role == epoch.Stopped || msg.first != m.log.first || m.role == epoch.Waiting || !m.row.HasTerm(msg.term.number) ||
 		msg.term.writer >= seats || msg.term.backup >= seats || msg.term.writer == msg.term.backup {
 		return
 	}

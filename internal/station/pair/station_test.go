@@ -56,6 +56,7 @@ func (w *world) start(s *site) {
 		Digest: func(m *pair.Member, s reading.Second) (epoch.Hash, bool) {
 			return w.history.digest(s, m.Entries(s)), true
 		},
+		MayBeSealed: isAttended,
 		Standalone: func(m *pair.Member, s reading.Second) (entries [][]byte) {
 			for _, e := range m.Entries(s) {
 				entries = append(entries, append([]byte{1}, e[1:]...))
@@ -105,6 +106,7 @@ func (p *process) round(now node.Now) {
 		if m.Epoch().Members != nil {
 			p.follow(m)
 			p.write(m, reading.SecondOf(clock))
+			p.attend(m, reading.SecondOf(clock-int64(w.graceMS)))
 			p.checkVouching(m)
 			p.checkWhole(m)
 			p.archiveAndCut(m, w.second()-horizon)
@@ -164,7 +166,7 @@ func (p *process) seal(now node.Now, m *pair.Member) (wake time.Duration) {
 		if wait := m.Epoch().SealTime(s) - p.host.Clock(now); wait > 0 {
 			return now.Mono + time.Duration(wait)*ms
 		}
-		if !m.Seal(p.world.history.digest(s, m.Entries(s))) {
+		if !p.attend(m, s) || !m.Seal(p.world.history.digest(s, m.Entries(s))) {
 			break
 		}
 	}

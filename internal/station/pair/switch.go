@@ -70,7 +70,7 @@ func (m *Member) congested(seat int) bool {
 
 // Replaced returns the station that a writer has dropped from the pair. It may live unless its connection had closed.
 func (m *Member) Replaced() (station city.StationID, mayLive bool) {
-	if m.role != epoch.Writer || m.term.number == 0 {
+	if m.role != epoch.Writer || !m.HasSwitched() {
 		return 0, false
 	}
 	return m.row.Members[m.term.spare()].Station, m.watch.leftForSilence

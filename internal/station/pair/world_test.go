@@ -35,6 +35,7 @@ type world struct {
 
 	sites       []*site // by station, and then any copied machines
 	stations    int
+	graceMS     int // A longer one than usual has writers attend each second, and epochs resumed.
 	coordinator *coordinator
 	history     *history
 
@@ -78,7 +79,7 @@ func (e *events) Pop() any {
 }
 
 func newWorld(t testing.TB, seed uint64, stations, groups int) *world {
-	w := &world{t: t, seed: seed, rng: rand.New(rand.NewPCG(seed, 0)), stations: stations, cuts: map[[2]city.StationID]int{}, delay: 4 * ms}
+	w := &world{t: t, seed: seed, rng: rand.New(rand.NewPCG(seed, 0)), stations: stations, graceMS: graceMS, cuts: map[[2]city.StationID]int{}, delay: 4 * ms}
 	w.history, w.coordinator = newHistory(w), newCoordinator(w, groups)
 	for i := range stations {
 		w.start(w.addSite(city.StationID(i)))
