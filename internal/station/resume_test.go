@@ -114,7 +114,7 @@ func TestAfterAPowerCutALongGraceDelaysNoHealthAndStillSavesTheOutage(t *testing
 	for _, n := range c.nodes {
 		n.powerOff()
 	}
-	c.Run(5 * sec) // The seconds up to the mark end with the epoch.
+	c.Run(5 * sec) // to a second after the mark
 	taken := []reading.Reading{c.reading(0, c.Millis())}
 	c.Run(10 * sec)
 	for _, n := range c.nodes {
@@ -122,9 +122,9 @@ func TestAfterAPowerCutALongGraceDelaysNoHealthAndStillSavesTheOutage(t *testing
 	}
 	c.awaitHealth(15 * sec)
 	c.nodes[1].want(taken, reading.Saved)
-	c.Run(3 * sec)
+	c.await(25*sec, "the first second's frame", func() bool { return c.deliveredAt[groupSecond{0, c.first}] != 0 })
 	if c.fetch(); !c.frames[groupSecond{0, c.first}].Unobserved {
-		t.Error("a second whose grace was cut short counts as observed")
+		t.Error("a second whose grace was interrupted counts as observed")
 	}
 }
 

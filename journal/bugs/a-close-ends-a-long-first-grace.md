@@ -1,15 +1,29 @@
 # A close ends a long first grace
 
-Found by the Kafka source's test of crashes, once groups replicated as pairs. With a first grace of 90 s, and all four stations killed for 3 s, 19,025 of 555,900 readings were never saved.
+Fixed. Lost readings, which had not been confirmed.
 
-Epochs share no second. So when a group stops, the close settles every second up to the mark, however long its grace has still to run, and what is sent for those seconds afterwards is `late`.
-Raft kept them open. No saved reading is lost, and no answer is wrong. A later grace survives a close, and the same test passes with one.
+**Found by** the Kafka source's test of crashes, once groups replicated as pairs, and by an independent test of later graces.
 
-An independent test of later graces found that those suffer too. The next epoch begins after the mark, so the second of arrival jumps ahead by the first grace and 3 s, and each later grace is that much shorter.
-With graces of 30 and 45 s, a stop of 2 s made 13 s of a feed that was 25 s late `late`. A last grace of over twice the first, plus the feed's delay, avoids it.
+**How it showed.** With a first grace of 90 s, and all four stations killed for 3 s, 19,025 of 555,900 readings were never saved. They were `unknown` for the rest of their grace, and then `late`.
+With graces of 30 and 45 s, a stop of 2 s made 13 s of a feed that was 25 s late `late`. Raft had kept such seconds open.
 
-**Open.** No fix was tried. Keeping such a second open would let two epochs share it, which is the rule on which the protocol's safety rests. A later grace is that very feature, built outside the protocol.
+**Cause.** A close settled every second up to the mark, however long its grace had still to run. The next epoch begins after the mark, so the second of arrival also jumped ahead by the first grace.
 
-Test: `TestALongFirstGraceLosesOnlyTheKafkaReadingsOfAStopOfTheStations` allows only the readings of the stop and the next 6 s to be missing.
-`TestALongFirstGraceOutlastsAShortStop` and `TestALaterGraceBesideALongFirstOneOutlastsAShortStop` in internal/station are expected to fail.
-So is `TestEveryKafkaReadingCountsOnceThroughCrashesWithinALongFirstGrace` in cmd/gridline, which allows none to be missing.
+**Fix.** The close seals only the seconds that may have been sealed, and then [resumes the epoch](../../docs/replication.md#recovery) with the two stations that have synced its log.
+Routers and mergers see what they see after any hand-over: an ended epoch whose writer finishes its seconds. It also takes the seconds between its mark and the next epoch, which were empty before.
+
+Seals are not synced, so the disks do not show the newest. But a writer logs that it has attended a second, at most about 2 s before the seal, and seals only once that is durable. That bound needs no clock.
+
+| option | |
+|---|---|
+| Carry the open entries into the next epoch | That must then wait for the close, which may take days. And a second stop may find the entries in neither. |
+| Bound the seals by the clocks, or by the mark less the grace | Clocks may be wrong, and an epoch that has been handed over seals on behind a mark that stands. |
+| Save them in a later grace | The city has none, and mergers would wait for a further frame. |
+| Resume with any grace | With 500 ms the last second is over before a station has restarted. A later grace is still shortened there, by the 2 or 3 s by which the next epoch may begin ahead. |
+
+Wrong at first: the close waited for the row's end, which a row can lack though the log has it. Two of 400 storms found that.
+
+**Cost.** The row and the evidence have new fields. The open seconds' frames come when their grace ends, not at the close. The group's next hand-over waits until then too, as it does after any other.
+
+**Tests.** `TestNoStopEndsALongFirstGrace` and its neighbours, `TestALongFirstGraceOutlastsAShortStop` and `TestALaterGraceBesideALongFirstOneOutlastsAShortStop` in internal/station.
+`TestInvariantsHoldWhileEpochsAreResumed` in internal/station/pair. `TestEveryKafkaReadingCountsOnceThroughCrashesWithinALongFirstGrace` in cmd/gridline.
