@@ -4,6 +4,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/long"
@@ -70,7 +71,11 @@ func TestTheSimulationFindsPlantedBugs(t *testing.T) {
 	for _, b := range plantedBugs {
 		t.Run(b.Name, func(t *testing.T) {
 			t.Parallel()
-			output, _ := exec.CommandContext(t.Context(), filepath.Join(dir, b.Name), "-test.run=Invariants|Ceiling|Bounds|Pending", "-test.failfast", "-seeds=3000").CombinedOutput()
+			tests := "UnderFaults|Ceiling|Bounds|Pending"
+			if strings.Contains(b.Name, "resumption") {
+				tests = "Resumed"
+			}
+			output, _ := exec.CommandContext(t.Context(), filepath.Join(dir, b.Name), "-test.run="+tests, "-test.failfast", "-seeds=3000").CombinedOutput()
 			found := violation.Find(output)
 			if found == nil {
 				t.Fatalf("no invariant was broken:\n%.600s", output)
