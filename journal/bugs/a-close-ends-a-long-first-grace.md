@@ -22,6 +22,7 @@ Seals are not synced, so the disks do not show the newest. But a writer logs tha
 | Resume with any grace | With 500 ms the last second is over before a station has restarted. A later grace is still shortened there, by the 2 or 3 s by which the next epoch may begin ahead. |
 
 Wrong at first: the close waited for the row's end, which a row can lack though the log has it. Two of 400 storms found that.
+And an epoch that was resumed at once delivered its last attended second up to half a second early. The resumption now waits for that second's grace.
 
 **Cost.** The row and the evidence have new fields. The open seconds' frames come when their grace ends, not at the close. The group's next hand-over waits until then too, as it does after any other.
 
