@@ -16,7 +16,7 @@ import (
 )
 
 // A reading that comes after its second's seal was either saved before, or is late. A log that leads to the seal's digest can tell
-// which, unless it is that of a writer who was replaced in that second: frames name no vehicles, so other readings may look alike.
+// which (ledger/term.go).
 //
 // Few readings come so late, so a second soon leaves memory. Senders that have asked about old seconds go on doing so.
 // Seconds therefore stay until they are older than any that was lately asked about, and a stream of resends has the log read only at its start.

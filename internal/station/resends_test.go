@@ -1,26 +1,60 @@
 package station
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/folderid"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 func TestAWriterThatDiedJustAfterASealAnswersResendsOnceItsBackupIsEmptied(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-dead-writer-doubts-its-last-second")
 	checkResendsAfterAWriterDies(t, 60*ms)
 }
 
 func TestAWriterThatDiedASecondAfterASealAnswersResendsOnceItsBackupIsEmptied(t *testing.T) {
 	t.Parallel()
 	checkResendsAfterAWriterDies(t, 1060*ms)
+}
+
+// The old writer's log has one vehicle's reading, and its successor saves the same of another.
+func TestAReplacedWriterDoesNotTakeItsOwnReadingForTheOneThatWasSaved(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	old, backup, sender := c.nodes[0], c.nodes[1], c.nodes[4]
+	c.runTo(100 * ms)
+	lost := c.newVehicle(0, c.Millis()-500)
+	saved := lost
+	saved.Vehicle += 1 << 40
+	sender.offer(lost)
+	c.Run(50 * ms)
+	heal := c.Impair(func(from, to string) bool { return from == old.Name && to == backup.Name }, sim.Conditions{Loses: 1})
+	log := old.findGroup(0).seats[0]
+	c.await(sec, "the last round", func() bool { return ledger.IsAttended(log.Entries(lost.Second())) })
+	sender.powerOff()
+	heal()
+	backup.Do(func(now node.Now) { backup.Lost(now, old.Name) })
+	c.await(sec, "a switch", func() bool { return backup.writes(0) })
+	backup.want([]reading.Reading{saved}, reading.Saved)
+	c.Run(3 * sec)
+
+	own, err := log.ledger.NewReader(log.Entries).Replay(lost.Second())
+	c.fetch()
+	if sealed := c.frames[groupSecond{0, lost.Second()}]; err != nil || !bytes.Equal(own.Frame(), sealed.Encode()) {
+		t.Fatalf("the two logs do not give one frame: %v", err)
+	}
+	old.want([]reading.Reading{lost, saved}, reading.Late, reading.Saved)
+	if digest, known := log.digestOf(lost.Second()); !known || digest == own.Digest() {
+		t.Error("the old writer would answer resends from its own log")
+	}
 }
 
 func checkResendsAfterAWriterDies(t *testing.T, afterSeal time.Duration) {

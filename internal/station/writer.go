@@ -305,7 +305,7 @@ func (w *writer) accept(now node.Now, at reading.Second, delayed bool, batches [
 		}
 	}
 	var statuses [][]reading.Status
-	ok := second != nil && len(own) > 0 && w.canSpellOut(at, own)
+	ok := second != nil && len(own) > 0 && w.canSpellOut(at, own) && second.NoteTerm(w.seat.Term(), w.append)
 	if ok && delayed {
 		ok = second.AddPlain(own, w.append)
 	} else if ok {

@@ -361,7 +361,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A member that had missed a station's return ignored it as leader, and the group could hang](a-member-missed-a-stations-return.md)
 - [Members that were emptied in turn could not tell which readings were saved](emptied-members-forgot-what-was-saved.md)
 - [Members that get old disks in turn cannot tell which readings were saved](old-disks-in-turn-forget-what-was-saved.md)
-- [A writer that died cannot answer resends from its last sealed second](a-dead-writer-doubts-its-last-second.md) **Open.**
+- [A writer that died cannot answer resends from its last sealed second](a-dead-writer-doubts-its-last-second.md)
 - [New disks beside seconds in doubt left resends unknown](new-disks-forgot-resends-beside-seconds-in-doubt.md)
 - [After an overload, a sender's resends waited behind its backlog until it gave them up](a-resend-waited-behind-a-backlog.md)
 - [One silent member kept the others from taking a former member's last copies](a-silent-member-kept-the-last-copies-unused.md)

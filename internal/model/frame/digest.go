@@ -3,7 +3,8 @@ package frame
 import "crypto/sha256"
 
 // A frame names no vehicles. Where there are later graces, stations also keep what arrived in each second, and one digest must prove both.
-// So they keep such a second's first frame with a trailer, which is a hash of those arrivals. Mergers ignore it.
+// So they keep such a second's first frame with a trailer, which is a hash of those arrivals. Without later graces, one has
+// a trailer if a later term than the first has added readings. Mergers ignore it.
 
 const trailerSize = sha256.Size
 
@@ -28,5 +29,5 @@ func JoinDigests(plain, trailer [sha256.Size]byte) [sha256.Size]byte {
 
 // mayEndWith reports whether some bytes may follow the frame's columns.
 func (f *Frame) mayEndWith(rest []byte) bool {
-	return len(rest) == 0 || len(rest) == trailerSize && f.Delay == 0 && len(f.Later) > 0
+	return len(rest) == 0 || len(rest) == trailerSize && f.Delay == 0
 }

@@ -81,8 +81,13 @@ func (s *Second) noteArrived(entry []byte) {
 	s.arrived = append(s.arrived, entry)
 }
 
-// trailer returns the hash of the arrivals with which the frame is kept.
+func (s *Second) hasTrailer() bool { return len(s.group.later) > 0 || s.term != 0 }
+
+// trailer returns the hash with which the frame is kept: that of the arrivals, or without later graces that of the term.
 func (s *Second) trailer() epoch.Hash {
+	if len(s.group.later) == 0 {
+		return sha256.Sum256(le.AppendUint32(nil, s.term))
+	}
 	if s.arrivedHash == nil {
 		return sha256.Sum256(nil)
 	}
@@ -91,7 +96,7 @@ func (s *Second) trailer() epoch.Hash {
 
 // KeptFrame returns the frame as stations keep it, which has the second's digest.
 func (s *Second) KeptFrame() []byte {
-	if len(s.group.later) == 0 {
+	if !s.hasTrailer() {
 		return s.Frame()
 	}
 	trailer := s.trailer()

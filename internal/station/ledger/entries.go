@@ -20,6 +20,7 @@ const (
 	attendedEntry            // a zero
 	spelledEntry             // a coded entry's length u32, that entry, and the batches that it stands for
 	shedEntry                // a row for each lot of delayed readings that were shed
+	termEntry                // a writer's term u32
 )
 
 const minEntrySize = 2
@@ -218,6 +219,8 @@ func (r *Reader) Replay(at reading.Second) (*Second, error) {
 			return err
 		case shedEntry: // Only the arrivals have a use for it.
 			return nil
+		case termEntry:
+			return s.replayTerm(body)
 		case attendedEntry:
 			s.attended = true
 			return nil

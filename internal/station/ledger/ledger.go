@@ -77,6 +77,7 @@ type Second struct {
 	buffers  [][]byte // that hold them, and can be used again
 	notes    observed.Notes
 	attended bool
+	term     uint32 // of the last writer that added readings
 
 	arrived     [][]byte // all batches, if there are later graces
 	arrivedHash hash.Hash
@@ -192,7 +193,7 @@ func (s *Second) appendShares(shares []frame.Share) []frame.Share {
 
 // Digest returns that of the KeptFrame.
 func (s *Second) Digest() epoch.Hash {
-	if s.Frame(); len(s.group.later) > 0 {
+	if s.Frame(); s.hasTrailer() {
 		return frame.JoinDigests(s.digest, s.trailer())
 	}
 	return s.digest

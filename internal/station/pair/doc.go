@@ -37,7 +37,7 @@
 //   - Get each sealed second's frame into two archives. If the writer is gone, or the epoch was closed, it is rebuilt from
 //     [Member.Read] by whoever has the entries. That may be a member that has since left the pair, and so lacks the seal.
 //     Such a member's entries may also be the wrong ones, so a rebuilt frame counts only if it has the sealed digest.
-//     What the digest does not cover, such as which readings were saved, is known only where [Member.Vouches].
+//     So the digest must tell apart any entries of two terms that mean something different.
 //   - Call [Member.Cut] on every member, for seconds that are past the resend horizon and in two archives, or past the
 //     retention. Call [Host.Drop] for a log whose group no longer has a row.
 package pair

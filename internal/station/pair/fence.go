@@ -89,9 +89,7 @@ func (m *Member) receiveCopy(from int, msg *message) {
 	case msg.kind == kindCopy && lacks && from == source.Seat && source.Position == epoch.Position{Term: msg.term.number, Index: msg.index} && msg.isLog(m.maxOpen()):
 		// That log has everything that was ever acknowledged from this one, which is so no longer needed as evidence.
 		m.seen = m.evidence().Seen
-		if m.log.replace(msg); m.copiesEarly() {
-			m.log.doubt()
-		}
+		m.log.replace(msg)
 		m.final, m.closing.attempt, m.closing.digests = min(m.final, m.Closed()), 0, nil
 		m.touch()
 	}

@@ -51,7 +51,7 @@ type second struct {
 	entries [][]byte // nil once they are only on disk
 	bytes   int
 	index   uint64 // of the newest entry that this member appended as the writer of its present term
-	unsure  bool   // it has entries that this member appended as the writer, and does not know its backup to have had
+	unsure  bool   // only as stored by 0.8.0: it has entries that its writer did not know the backup to have had
 }
 
 // head is the link of the newest seal, which may not be final.
@@ -173,13 +173,6 @@ func (l *log) replace(m *message) {
 func (l *log) assure() {
 	for s, kept := range l.seconds {
 		kept.unsure = kept.unsure && s <= l.head().Second
-	}
-}
-
-// doubt is for a log whose open seconds are another's, which a later term may have replaced.
-func (l *log) doubt() {
-	for s, kept := range l.seconds {
-		kept.unsure = kept.unsure || s > l.head().Second
 	}
 }
 

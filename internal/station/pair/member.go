@@ -108,9 +108,8 @@ func (m *Member) IsWhole(s reading.Second) bool {
 	return sealed && s > m.log.partialThrough
 }
 
-// Vouches reports whether the member's entries of a second are the sealed ones if they lead to the sealed digest. A digest need not
-// cover all that entries say. But one list is the beginning of the other, unless this member was replaced as the writer before
-// its last entries were durable, and its successor then appended others.
+// Vouches reports whether the member's entries of a second are the sealed ones if they lead to the sealed digest.
+// That is always so, but for some seconds in a log of version 0.8.0, whose digests did not tell one writer's entries from another's.
 func (m *Member) Vouches(s reading.Second) bool {
 	kept := m.log.seconds[s]
 	return kept == nil || !kept.unsure

@@ -34,7 +34,6 @@ var plantedBugs = []mutants.Bug{
 	bug("a-switch-keeps-stale-entries", pairs, "sealed := l.head().Second\n", "for _, e := range m.entries { l.add(e) }; return"),
 	bug("a-switch-cuts-the-log", pairs, "sealed := l.head().Second\n", "sealed = 1"),
 	bug("the-mark-passes-the-long-ceiling", pairs, "func (m *Member) raiseCeilings(c epoch.Ceilings) {", "c.Long += 1000"),
-	bug("a-replaced-writer-vouches", pairs, "func (m *Member) Vouches(s reading.Second) bool {", "return true"),
 	bug("every-sealed-second-is-whole", pairs, "_, sealed := m.SealOf(s)", "return sealed"),
 	bug("the-mark-needs-no-notes", pairs, "func (m *Member) gatherNotes(want reading.Second) reading.Second {", "return want"),
 	bug("a-successor-begins-before-the-end-is-durable", pairs, "l.end = l.mark + 1", "m.writing.durable.end = l.end; m.beginSuccessor(now)"),
@@ -60,7 +59,7 @@ func TestEachPlantedBugHasItsPlace(t *testing.T) {
 	}
 }
 
-var violation = regexp.MustCompile(`seed \d+ at \S+ (two |a saved|a second|a frame|not within|station \d+ (takes|fails|vouches|calls)).*`)
+var violation = regexp.MustCompile(`seed \d+ at \S+ (two |a saved|a second|a frame|not within|station \d+ (takes|fails|calls)).*`)
 
 func TestTheSimulationFindsPlantedBugs(t *testing.T) {
 	long.Only(t, "it builds and runs mutants")

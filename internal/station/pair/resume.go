@@ -34,8 +34,6 @@ func (m *Member) resume(now node.Now, r *epoch.Resumption) {
 			m.log.seals, m.final, m.log.position.Term = l.seals, r.Sealed.Second, r.Term
 			m.touch()
 		}
-	} else if m.log.position.Term < r.Term {
-		m.log.doubt()
 	}
 	m.closing = closing{}
 	if inPair := m.seat == r.Writer || m.seat == r.Backup; m.row.Fenced || m.row.Members[m.seat].Run != m.host.Run || inPair && !isChosen {

@@ -107,25 +107,8 @@ func (p *process) round(now node.Now) {
 			p.follow(m)
 			p.write(m, reading.SecondOf(clock))
 			p.attend(m, reading.SecondOf(clock-int64(w.graceMS)))
-			p.checkVouching(m)
 			p.checkWhole(m)
 			p.archiveAndCut(m, w.second()-horizon)
-		}
-	}
-}
-
-// checkVouching requires that a member vouches only for entries that begin as the sealed ones do. A damaged disk may lack any.
-func (p *process) checkVouching(m *pair.Member) {
-	h := p.world.history
-	for s := m.Oldest(); s <= m.Mark() && h.badDisks == 0; s++ {
-		f := h.frames[frameID{m.ID().Group, s}]
-		if f == nil || !f.sealed || f.epoch != m.ID() || !m.Vouches(s) {
-			continue
-		}
-		own, final := m.Entries(s), h.contents[f.digest]
-		n := min(len(own), len(final))
-		if !slices.EqualFunc(own[:n], final[:n], func(entry []byte, id uint64) bool { return readingID(entry) == id }) {
-			p.world.failf("station %d vouches for the wrong entries of second %d", p.station, relative(s))
 		}
 	}
 }

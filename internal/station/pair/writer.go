@@ -87,8 +87,7 @@ func (m *Member) append(s reading.Second, data []byte, room int) (index uint64, 
 	b, e := m.openBatch(), wal.Entry{Second: s, Data: data}
 	b.entries = append(b.entries, e)
 	m.writing.bytes += len(data) + entryOverhead
-	kept := m.log.add(e)
-	kept.index, kept.unsure = b.index, true
+	m.log.add(e).index = b.index
 	return b.index, true
 }
 
@@ -239,10 +238,6 @@ func (m *Member) settle(now node.Now) {
 		own := m.synced.any && m.synced.position.Compare(epoch.Position{Term: m.term.number, Index: b.index}) >= 0
 		if !own || b.index >= w.acked {
 			break
-		}
-		for _, e := range b.entries {
-			kept := m.log.seconds[e.Second]
-			kept.unsure = kept.index > b.index
 		}
 		w.bytes -= size(b.entries)
 		w.batches[0], b.entries = batch{}, nil
