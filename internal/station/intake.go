@@ -10,14 +10,16 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/admission"
+	"github.com/gridline/gridline/internal/station/kept"
 	"github.com/gridline/gridline/internal/station/router"
 )
 
 var shedAll = wire.Shedding{Vehicles: reading.Whole, Delayed: reading.Whole, Old: true}
 
-func (s *Station) newRouter() *router.Router {
+func (s *Station) newRouter(queue *kept.Store) *router.Router {
 	return router.New(router.Config{
 		Self: s.name, Run: s.Run, Secret: s.Secret, Env: s.Env, View: s.view, Schedule: s.schedule,
+		Queue:        queue,
 		ForwardLocal: func(now node.Now, f *wire.Forward) { s.receiveForward(now, s.name, f) },
 		QueueLimit:   func() int { return limits.ForwardQueueBytes },
 		Uplink:       s.meter.UplinkLimit,

@@ -1,6 +1,8 @@
 package station
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -31,6 +33,7 @@ type record struct {
 
 	frames      map[groupSecond]frame.Frame
 	digests     map[groupSecond]epoch.Hash
+	trailers    map[groupSecond]string
 	deliveredAt map[groupSecond]time.Duration
 	speculative map[uint64][]byte
 	fetched     map[string]map[groupSecond]bool // by station
@@ -47,7 +50,7 @@ func newRecord() record {
 	return record{
 		statuses: map[reading.Reading]reading.Status{}, told: map[reading.Status]int{}, trafficTick: 97 * ms,
 		frames: map[groupSecond]frame.Frame{}, digests: map[groupSecond]epoch.Hash{}, deliveredAt: map[groupSecond]time.Duration{},
-		speculative: map[uint64][]byte{}, fetched: map[string]map[groupSecond]bool{},
+		trailers: map[groupSecond]string{}, speculative: map[uint64][]byte{}, fetched: map[string]map[groupSecond]bool{},
 	}
 }
 
@@ -220,11 +223,14 @@ func (c *cluster) take(encoded []byte) groupSecond {
 		c.Fatal(err)
 	}
 	at := groupSecond{f.Group, f.Second}
-	digest, _ := frame.Digest(encoded)
-	if before, known := c.digests[at]; known && before != digest {
+	// Stations may keep a frame with a trailer, but deliver it without.
+	plain := f.Encode()
+	digest, _ := frame.Digest(plain)
+	trailer := string(encoded[len(plain):])
+	if before, known := c.digests[at]; known && before != digest || !bytes.HasPrefix(encoded, plain) || trailer != "" && cmp.Or(c.trailers[at], trailer) != trailer {
 		c.Fatalf("group %d has two frames of second %d", f.Group, f.Second-c.first)
 	}
-	c.frames[at], c.digests[at] = f, digest
+	c.frames[at], c.digests[at], c.trailers[at] = f, digest, cmp.Or(trailer, c.trailers[at])
 	return at
 }
 

@@ -40,6 +40,7 @@ import (
 	"github.com/gridline/gridline/internal/station/copied"
 	"github.com/gridline/gridline/internal/station/delivery"
 	"github.com/gridline/gridline/internal/station/framestore"
+	"github.com/gridline/gridline/internal/station/kept"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/metrics"
 	"github.com/gridline/gridline/internal/station/oldlog"
@@ -151,7 +152,8 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	arrivals, third := s.Disk.Sub("arrivals")
 	spools, fourth := s.Disk.Sub("spool")
 	copies, fifth := s.Disk.Sub("copies")
-	if err := errors.Join(err, other, third, fourth, fifth); err != nil {
+	unknown, sixth := s.Disk.Sub("kept")
+	if err := errors.Join(err, other, third, fourth, fifth, sixth); err != nil {
 		return fmt.Errorf("folders for frames: %w", err)
 	}
 	if s.frames, err = framestore.Open(framestore.Frames, frames, s.Env, s.ID, v); err != nil {
@@ -169,6 +171,10 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	if s.copied, err = copied.Open(copies, s.Env); err != nil {
 		return err
 	}
+	queue, err := kept.Open(unknown, s.Env)
+	if err != nil {
+		return err
+	}
 	s.view, s.frames.WillMake = v, s.willMake
 	s.old.FollowView(v)
 	s.frames.CPUTime, s.frames.Chain, s.frames.Votes = s.CPUTime, (*recordedChains)(s), s.votes
@@ -178,7 +184,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.Delivered, Undelivered: s.metrics.Undelivered,
 	})
 	s.schedule = rounds.New(now, v, s.ID)
-	s.router = s.newRouter()
+	s.router = s.newRouter(queue)
 	s.noteLeader(now)
 	s.syncAt = now.Mono + time.Duration(s.Run%uint64(s.syncEvery()))
 	s.HeartbeatNow() // No epoch can name this process before the coordinators know its folder.

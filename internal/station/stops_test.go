@@ -1,6 +1,7 @@
 package station
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/kept"
 )
 
 // stopAll kills all stations for some time, and gives them time to go on.
@@ -92,9 +94,41 @@ func TestAResendIsSettledByTheBackupBesideADeadMemberAndAnEmptiedOne(t *testing.
 	}
 }
 
+func TestACutOffStationKeepsMoreThanItsMemoryHolds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, withLaterGraces)
+	home, at, readings := c.nodes[0], c.Second(), c.newVehicles(3*kept.LotSize)
+	home.router.KeptInMemory = kept.LotSize + 10
+	heal := c.Impair(sim.Around(home.Name), sim.Conditions{Cut: true})
+	home.want(readings, slices.Repeat([]reading.Status{reading.Unknown}, len(readings))...)
+	c.Run(3 * sec)
+	heal()
+	c.Run(50 * sec)
+	if speeds, _ := home.laterSpeeds(at, 40); len(speeds) != len(readings) || home.router.Kept() > 0 {
+		t.Errorf("%d readings are saved, and %d still kept", len(speeds), home.router.Kept())
+	}
+	folder, _ := home.disk.Sub("kept")
+	if names, _ := folder.List(); len(names) > 0 {
+		t.Errorf("%v are left, and name vehicles", names)
+	}
+}
+
+func TestAKeptReadingIsDroppedOnceItsSenderHasSavedIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, withLaterGraces)
+	sender, readings := c.others(c.members(0)...)[0], c.someReadings(2)
+	sender.router.Strained = func() bool { return true }
+	sender.isolate()
+	sender.want(readings, reading.Unknown, reading.Unknown)
+	sender.rejoin()
+	c.Run(5 * sec)
+	if sender.want(readings[:1], reading.SavedLater(1)); sender.router.Kept() != 1 {
+		t.Errorf("it keeps %d readings", sender.router.Kept())
+	}
+}
+
 func TestWhatACutOffStationHasKeptOutlivesItsRestart(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-cut-off-district-loses-kept-readings")
 	c := newCluster(t, 1, withLaterGraces)
 	home, at := c.nodes[0], c.Second()
 	heal := c.Impair(sim.Around(home.Name), sim.Conditions{Loses: 1})
@@ -103,5 +137,6 @@ func TestWhatACutOffStationHasKeptOutlivesItsRestart(t *testing.T) {
 	heal()
 	home.start()
 	c.Run(50 * sec)
-	c.wantLater(at, 40, 0)
+	c.wantLater(at, 3, 0) // It is handed on before that grace has ended.
+	c.wantLater(at, 40)
 }

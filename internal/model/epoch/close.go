@@ -40,7 +40,7 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool, now int64) (changed bo
 		switch final, holders, ok := e.copied(replies); {
 		case ok && c.Resumes && e.End == 0 && c.End == 0: // The next epoch is about to open.
 			return false, ForCopy
-		case ok && c.Resumes && now < e.SealTime(c.Last): // Its writer would call readings late too soon.
+		case ok && c.Resumes && c.Last >= c.First && now < e.SealTime(c.Last): // Its writer would call readings late too soon.
 			return false, ForCopy
 		case ok && c.Resumes:
 			e.resume(replies, holders, final)

@@ -219,6 +219,9 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 		if len(req.graces) != len(graces) {
 			req.countGracesAs(graces)
 		}
+		if len(r.kept) > 0 && !req.own && status.Plain() == reading.Saved {
+			r.noteResent(keptReading{b.contents.SecondOf(i), b.block, b.contents.At(i)})
+		}
 		if req.statuses[from.position] = status; status == ownership.NotOwner || status == ownership.BySecond {
 			r.redirect(now, b, i, req, ack)
 		} else if isMistimed(status) && !req.own {

@@ -236,6 +236,7 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		}
 	}
 	r.lookUp(distant)
+	r.advanceKept(now)
 	for _, item := range out.Items {
 		if item.To == r.Self {
 			r.ForwardLocal(now, item.Message)

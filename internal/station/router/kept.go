@@ -8,13 +8,14 @@ import (
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/kept"
 )
 
 // Where a later grace can still save them, a router keeps the readings that it had to call unknown, and hands them on once their group
-// can be reached. That is for senders that do not resend. They are in memory only, and nobody has been told that they are saved.
+// can be reached. That is for senders that do not resend. They are also on its disk, though nobody has been told that they are saved.
 
 const (
-	// MaxKept bounds those readings, which take about 70 bytes each. Any more are left to their senders.
+	// MaxKept is how many of those readings are in memory, where they take about 80 bytes each. Any more wait on the disk.
 	MaxKept = 1 << 20
 	// A group is handed one at first, and after each success so many times more, up to maxHanded at once.
 	handedGrowth, maxHanded = 16, 4 * fullBatch
@@ -56,8 +57,8 @@ func (q *keptQueue) put(k keptReading) {
 	q.kept[i] = append(q.kept[i], k)
 }
 
-// takeTurn removes and returns the readings that are to be handed on next.
-func (q *keptQueue) takeTurn() (taken []keptReading) {
+// takeTurn removes and returns the readings that are to be handed on next. It passes over those that are needless.
+func (q *keptQueue) takeTurn(needless func(keptReading) bool) (taken []keptReading) {
 	most, i := min(max(1, q.handed[q.turn]*handedGrowth), maxHanded), 0
 	switch q.turn {
 	case newestFirst:
@@ -69,11 +70,11 @@ func (q *keptQueue) takeTurn() (taken []keptReading) {
 	for len(taken) < most && len(q.kept) > 0 {
 		i = min(i, len(q.kept)-1)
 		n := min(most-len(taken), len(q.kept[i]))
-		if taken, q.kept[i] = append(taken, q.kept[i][:n]...), q.kept[i][n:]; len(q.kept[i]) == 0 {
+		if taken, q.kept[i] = append(taken, slices.DeleteFunc(q.kept[i][:n], needless)...), q.kept[i][n:]; len(q.kept[i]) == 0 {
 			q.kept = slices.Delete(q.kept, i, i+1)
 		}
 	}
-	q.handing = true
+	q.handing = len(taken) > 0
 	return taken
 }
 
@@ -86,30 +87,78 @@ func (q *keptQueue) endTurn(handed int) {
 
 // keep adds a reading, unless it has the same already: a sender that resends would otherwise fill the router.
 func (r *Router) keep(now node.Now, q *sendQueue, k keptReading) {
-	if times := r.View.City.Schedule; len(times.Later()) == 0 || k.second < times.OpenInAny(r.Schedule.Clock(now)) || r.kept[k.hash()] {
+	if _, has := r.kept[k.hash()]; has || !r.mayStillBeSaved(now, k.second) {
 		return
 	}
-	if len(r.kept) == MaxKept {
+	fits := len(r.kept) < r.KeptInMemory
+	lot := r.Queue.Add(now, kept.Reading{Group: q.group, Second: k.second, Block: k.block, Record: k.record}, fits)
+	if fits {
+		r.hold(q, k, cmp.Or(lot, new(kept.Lot)))
+	} else if lot == nil {
 		r.Counts.NotKept++
-		return
 	}
+}
+
+func (r *Router) mayStillBeSaved(now node.Now, second reading.Second) bool {
+	times := r.View.City.Schedule
+	return len(times.Later()) > 0 && second >= times.OpenInAny(r.Schedule.Clock(now))
+}
+
+func (r *Router) hold(q *sendQueue, k keptReading, lot *kept.Lot) {
 	if r.kept == nil {
-		r.kept = map[uint64]bool{}
+		r.kept = map[uint64]*kept.Lot{}
 	}
-	r.kept[k.hash()] = true
+	r.kept[k.hash()] = lot
 	q.put(k)
 }
 
+// noteResent is called when a sender's reading has been saved. A kept copy then only waits to be taken from its queue.
+func (r *Router) noteResent(k keptReading) {
+	if lot := r.kept[k.hash()]; lot != nil {
+		lot.Done()
+		r.kept[k.hash()] = nil
+		r.keptResent++
+	}
+}
+
+// release forgets a reading that has been taken from its queue, and reports whether it was still to be handed on.
+func (r *Router) release(k keptReading) bool {
+	waited := r.kept[k.hash()] != nil
+	r.noteResent(k)
+	delete(r.kept, k.hash())
+	r.keptResent--
+	return waited
+}
+
+func (r *Router) releaseIfResent(k keptReading) bool { return r.kept[k.hash()] == nil && !r.release(k) }
+
+// advanceKept writes the new ones to the disk, and takes up those that are only there as memory allows.
+func (r *Router) advanceKept(now node.Now) {
+	r.Queue.Advance(now, r.KeptInMemory-len(r.kept), func(now node.Now, lot *kept.Lot, readings []kept.Reading, lost int) {
+		r.Counts.NotKept += lost
+		for _, read := range readings {
+			k := keptReading{read.Second, read.Block, read.Record}
+			if _, has := r.kept[k.hash()]; has {
+				lot.Done()
+			} else {
+				r.hold(r.queueFor(read.Group), k, lot)
+			}
+		}
+		r.advanceKept(now)
+	})
+}
+
 // Kept returns how many readings wait to be handed on.
-func (r *Router) Kept() int { return len(r.kept) }
+func (r *Router) Kept() int { return len(r.kept) - r.keptResent + r.Queue.OnlyOnDisk() }
 
 // handOn puts some of a group's kept readings in batches, if there is room behind what senders have sent.
 func (r *Router) handOn(now node.Now, q *sendQueue) {
 	oldest := r.View.City.Schedule.OpenInAny(r.Schedule.Clock(now))
 	for ; len(q.kept) > 0 && q.kept[0][0].second < oldest && r.KnowsTime(now); q.kept = slices.Delete(q.kept, 0, 1) {
 		for _, k := range q.kept[0] {
-			delete(r.kept, k.hash())
-			r.Counts.NotKept++
+			if r.release(k) {
+				r.Counts.NotKept++
+			}
 		}
 	}
 	if len(q.kept) == 0 {
@@ -121,7 +170,10 @@ func (r *Router) handOn(now node.Now, q *sendQueue) {
 	if q.handing || r.Strained() || r.heldOf[delayedKind] > maxHeldDelayed/2 || now.Mono < q.sheddingUntil && q.shedding.Delayed > 0 {
 		return
 	}
-	handed := q.takeTurn()
+	handed := q.takeTurn(r.releaseIfResent)
+	if len(handed) == 0 {
+		return
+	}
 	req := r.requests.add(&request{statuses: make([]reading.Status, len(handed)), offered: now.Mono, own: true})
 	req.done = func(statuses []reading.Status) {
 		taken := 0
@@ -129,7 +181,7 @@ func (r *Router) handOn(now node.Now, q *sendQueue) {
 			if statuses[i] == reading.Unknown {
 				q.put(k)
 			} else {
-				delete(r.kept, k.hash())
+				r.release(k)
 				taken++
 			}
 		}

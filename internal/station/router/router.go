@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/admission"
+	"github.com/gridline/gridline/internal/station/kept"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
@@ -39,6 +40,10 @@ type Config struct {
 	View     *view.View
 	Schedule *rounds.Schedule
 	Quota    *admission.Quota // optional
+
+	// Queue has the kept readings, and KeptInMemory of them are in memory too, by default MaxKept.
+	Queue        *kept.Store
+	KeptInMemory int
 
 	// ForwardLocal is called in place of Env.Send for the groups that are led by this station.
 	ForwardLocal func(node.Now, *wire.Forward)
@@ -80,12 +85,13 @@ type Router struct {
 	wake      time.Duration
 	overdueAt time.Duration // when an ack is next overdue
 
-	batches   map[uint64]*batch   // all that are not done
-	displaced map[batchKey]*batch // those that can take more readings, but are not in their lanes' slots
-	ids       *rand.ChaCha8
-	held      int // readings
-	heldOf    [kinds]int
-	kept      map[uint64]bool // the hashes of the kept readings
+	batches    map[uint64]*batch   // all that are not done
+	displaced  map[batchKey]*batch // those that can take more readings, but are not in their lanes' slots
+	ids        *rand.ChaCha8
+	held       int // readings
+	heldOf     [kinds]int
+	kept       map[uint64]*kept.Lot // by the hashes of the kept readings in memory; nil for those that a resend has saved
+	keptResent int                  // how many those are
 
 	gracesKnownBefore reading.Second // a grace that the view lacks holds for no earlier second
 	writersDelays     []reading.Second
@@ -100,7 +106,8 @@ type Router struct {
 
 // New returns a router that holds no readings.
 func New(c Config) *Router {
-	c.Quota = cmp.Or(c.Quota, new(admission.Quota))
+	c.Quota, c.KeptInMemory = cmp.Or(c.Quota, new(admission.Quota)), cmp.Or(c.KeptInMemory, MaxKept)
+	c.Queue = cmp.Or(c.Queue, new(kept.Store))
 	return &Router{
 		Config:     c,
 		routes:     newRoutes(c.View),

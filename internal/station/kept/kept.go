@@ -1,0 +1,207 @@
+// Package kept is a router's queue on disk for the readings that it has called unknown, and has yet to hand on.
+//
+// They are in lots, each of which is a file that is named for its number. That has rows of readings, and then their xxHash.
+// A lot is written anew as it grows, and removed once none of its readings waits. So after a restart some are handed on again, as repeats.
+package kept
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	nameFormat = "%d.kept1"
+	// A row is a vehicle u64, its record's fields u64, its second u48 with its attributes u16, its group u32 and its block u32.
+	rowSize, sumSize = 32, 8
+
+	// MaxReadings bounds those on the disk, and maxUnwritten those that wait for it.
+	MaxReadings, maxUnwritten = 1 << 24, 1 << 20
+	// LotSize is the most that a lot has. It takes more for lotPeriod, so that a vehicle's id is not kept much longer for others' sake.
+	LotSize, lotPeriod = 1 << 12, 10 * time.Second
+)
+
+var le = binary.LittleEndian
+
+// A Reading is one that a group is to be handed.
+type Reading struct {
+	Group  city.StationID
+	Second reading.Second
+	Block  packed.Block
+	Record packed.Record
+}
+
+func (r Reading) appendTo(b []byte) []byte {
+	b = le.AppendUint64(le.AppendUint64(b, r.Record.Vehicle), r.Record.Fields)
+	b = le.AppendUint64(b, uint64(r.Second)<<16|uint64(r.Record.Attributes))
+	return le.AppendUint32(le.AppendUint32(b, uint32(r.Group)), uint32(r.Block))
+}
+
+func readRow(b []byte) Reading {
+	record := packed.Record{Vehicle: le.Uint64(b), Fields: le.Uint64(b[8:]), Attributes: reading.Attributes(le.Uint16(b[16:]))}
+	return Reading{city.StationID(le.Uint32(b[24:])), reading.Second(le.Uint64(b[16:]) >> 16), packed.Block(le.Uint32(b[28:])), record}
+}
+
+// A Lot is the readings of one file.
+type Lot struct {
+	number   uint64
+	size     int    // its readings
+	waiting  int    // of those, the ones that are not done
+	written  int    // and those that the disk has been given
+	rows     []byte // while it can grow, or is not written
+	inMemory bool   // the router has its readings too
+	fullAt   time.Duration
+}
+
+func (l *Lot) name() string { return fmt.Sprintf(nameFormat, l.number) }
+
+// Done says that one of its readings need not be handed on any more.
+func (l *Lot) Done() { l.waiting-- }
+
+// A Store is part of a station's node.Logic.
+type Store struct {
+	folder disk.Folder
+	env    node.Env
+
+	lots            []*Lot        // oldest first
+	growing         map[bool]*Lot // by inMemory
+	next            uint64
+	size, unwritten int
+	busy            bool
+}
+
+// Open finds the lots of earlier processes, and removes any other file.
+func Open(folder disk.Folder, env node.Env) (*Store, error) {
+	s := &Store{folder: folder, env: env, growing: map[bool]*Lot{}}
+	names, err := folder.List()
+	if err != nil {
+		return nil, fmt.Errorf("listing the readings that are kept: %w", err)
+	}
+	for _, name := range names {
+		l := new(Lot)
+		fmt.Sscanf(name, nameFormat, &l.number)
+		if l.size = s.rowsIn(name); name != l.name() || l.size <= 0 || l.size > LotSize {
+			_ = folder.Remove(name) // or after the next start
+			continue
+		}
+		l.waiting, l.written = l.size, l.size
+		s.lots, s.size, s.next = append(s.lots, l), s.size+l.size, max(s.next, l.number+1)
+	}
+	slices.SortFunc(s.lots, func(a, b *Lot) int { return cmp.Compare(a.number, b.number) })
+	return s, nil
+}
+
+func (s *Store) rowsIn(name string) int {
+	f, err := s.folder.Open(name)
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	size, _ := f.Size()
+	return int((size - sumSize) / rowSize)
+}
+
+// Add returns the lot that has taken a reading, or nil if there is no room. Unless the router has it in memory, Advance gives it back later.
+func (s *Store) Add(now node.Now, r Reading, inMemory bool) *Lot {
+	if s.size >= MaxReadings || s.unwritten >= maxUnwritten {
+		return nil
+	}
+	l := s.growing[inMemory]
+	if l == nil || l.size == LotSize {
+		l = &Lot{number: s.next, inMemory: inMemory, fullAt: now.Mono + lotPeriod}
+		s.lots, s.growing[inMemory], s.next = append(s.lots, l), l, s.next+1
+	}
+	l.rows, l.size, l.waiting = r.appendTo(l.rows), l.size+1, l.waiting+1
+	s.size, s.unwritten = s.size+1, s.unwritten+1
+	return l
+}
+
+// OnlyOnDisk returns how many readings wait for room in the router's memory.
+func (s *Store) OnlyOnDisk() (n int) {
+	for _, l := range s.lots {
+		if !l.inMemory {
+			n += l.size
+		}
+	}
+	return n
+}
+
+// Advance starts to write what is new and to remove what is done. If there is room for so many readings, it also reads the oldest lot
+// that is only on disk, and gives take the readings that are intact and the number of the others.
+func (s *Store) Advance(now node.Now, room int, take func(_ node.Now, _ *Lot, _ []Reading, lost int)) {
+	if s.busy || len(s.lots) == 0 {
+		return
+	}
+	var work []func()
+	var toRead *Lot
+	s.lots = slices.DeleteFunc(s.lots, func(l *Lot) bool {
+		reads := toRead == nil && !l.inMemory && room >= LotSize
+		if s.growing[l.inMemory] == l && (reads || l.waiting == 0 || now.Mono >= l.fullAt) {
+			delete(s.growing, l.inMemory)
+		}
+		switch s.unwritten -= l.size - l.written; {
+		case l.waiting == 0:
+			s.size -= l.size
+			work = append(work, func() { _ = s.folder.Remove(l.name()) }) // or after the next start
+		case l.written < l.size:
+			work = append(work, s.writer(l))
+		}
+		if l.written = l.size; s.growing[l.inMemory] != l {
+			l.rows = nil
+		}
+		if reads {
+			toRead = l
+		}
+		return l.waiting == 0
+	})
+	var read []Reading
+	if toRead != nil {
+		work = append(work, func() { read = s.read(toRead) })
+	}
+	if s.busy = len(work) > 0; !s.busy {
+		return
+	}
+	s.env.Background(func() {
+		for _, do := range work {
+			do()
+		}
+	}, func(now node.Now) {
+		if s.busy = false; toRead != nil {
+			toRead.inMemory, toRead.waiting = true, len(read)
+			take(now, toRead, read, toRead.size-len(read))
+		}
+	})
+}
+
+// writer returns the work of writing a lot as it is now. If that fails, or the logs may need the room, the file stays as it was.
+func (s *Store) writer(l *Lot) func() {
+	rows := slices.Clip(l.rows)
+	return func() {
+		if !disk.NearlyFull(s.folder) && disk.WriteFile(s.folder, l.name(), le.AppendUint64(rows, xxhash.Sum64(rows))) != nil {
+			_ = s.folder.Remove(l.name() + ".new") // It names vehicles.
+		}
+	}
+}
+
+// read returns nothing of a file that is damaged.
+func (s *Store) read(l *Lot) (readings []Reading) {
+	b, err := disk.ReadFile(s.folder, l.name())
+	end := len(b) - sumSize
+	if err != nil || end < 0 || end%rowSize != 0 || le.Uint64(b[end:]) != xxhash.Sum64(b[:end]) {
+		return nil
+	}
+	for row := range slices.Chunk(b[:end], rowSize) {
+		readings = append(readings, readRow(row))
+	}
+	return readings
+}
