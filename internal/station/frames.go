@@ -105,6 +105,9 @@ func (seat *seat) keep(now node.Now, second sealed) {
 			m := &wire.SealedFrame{Epoch: seat.id, Previous: previous, Compressed: second.compressed}
 			if hasLogged := id == seat.Backup() && seat.Term() == seat.writer.term && at > seat.writer.closedBeforeTerm; !hasLogged && !narrow {
 				m.Arrivals = second.arrivals
+				if second.arrivals == nil && seat.Epoch().Seat(id) >= 0 && s.meter.HasSpareUplink() {
+					m.Entries = seat.Entries(at)
+				}
 			}
 			s.Env.Send(id.Name(), m)
 		}
@@ -182,7 +185,9 @@ func (s *Station) receiveFrame(now node.Now, from string, m *wire.SealedFrame) {
 			g.chainAt = 0
 		}
 	}
-	g.store(now, sealed{plain, m.Arrivals, m.Compressed})
+	if g.store(now, sealed{plain, m.Arrivals, m.Compressed}); len(m.Entries) > 0 {
+		g.keepThirdCopy(e.ID, at, m.Entries)
+	}
 }
 
 // digest is how the pair checks and seals the last seconds of an epoch that is being closed.

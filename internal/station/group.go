@@ -42,6 +42,7 @@ type group struct {
 	finishing bool              // some more are being synced
 
 	logCopies
+	thirdCopies map[reading.Second]thirdCopy
 	laterFrames
 	delayed *lookups.Queue // the batches of seconds that have later graces, and have missed the first
 	finals  map[reading.Second]*finalSecond
@@ -113,7 +114,7 @@ func (s *Station) addGroup(now node.Now, id city.StationID) *group {
 	g.lookups = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.lookUp, Evicted: g.isOnlyInLog, AtOnce: g.readsAtOnce, Load: g.load})
 	g.delayed = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.answerDelayed, Evicted: g.isFinalOnDisk, Load: g.loadFinal})
 	g.past, g.joinedAt, g.finals = s.newPast(), now.Mono, map[reading.Second]*finalSecond{}
-	g.finished = map[uint32]extent{}
+	g.finished, g.thirdCopies = map[uint32]extent{}, map[reading.Second]thirdCopy{}
 	g.logCopies = logCopies{map[epoch.ID]*logCopy{}, map[heldAsker]bool{}}
 	s.groups = append(s.groups, g)
 	slices.SortFunc(s.groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })

@@ -107,18 +107,24 @@ func (s *Station) sendLog(to string, m *wire.LogRequest) {
 // loadCopy brings a copied second into memory, for lookups.
 func (g *group) loadCopy(at reading.Second, done func(node.Now, [][]byte)) {
 	g.station.copied.Read(g.id, at, func(now node.Now, entries [][]byte, ok bool) {
-		var second *ledger.Second
-		g.station.Env.Background(func() {
-			if replayed, err := g.ledger.ReplayAlone(at, entries); ok && err == nil {
-				second = replayed
+		g.loadWith(at, entries, done, func() *ledger.Second {
+			if second, err := g.ledger.ReplayAlone(at, entries); ok && err == nil {
+				return second
 			}
-		}, func(now node.Now) {
-			if second != nil {
-				g.remember(now, second)
-			} else if g.sealed[at] == nil {
-				g.sealed[at] = &sealedSecond{keptAt: now.Mono}
-			}
-			done(now, append(slices.Clip(entries), nil))
+			return nil
 		})
+	})
+}
+
+// loadWith remembers the second that replay makes of some entries in the background, or that it has made none.
+func (g *group) loadWith(at reading.Second, entries [][]byte, done func(node.Now, [][]byte), replay func() *ledger.Second) {
+	var second *ledger.Second
+	g.station.Env.Background(func() { second = replay() }, func(now node.Now) {
+		if second != nil {
+			g.remember(now, second)
+		} else if g.sealed[at] == nil {
+			g.sealed[at] = &sealedSecond{keptAt: now.Mono}
+		}
+		done(now, append(slices.Clip(entries), nil))
 	})
 }

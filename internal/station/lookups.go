@@ -60,7 +60,7 @@ func (g *group) canLookUp(second reading.Second) bool {
 }
 
 func (g *group) isOnlyInLog(second reading.Second) bool {
-	return g.sealed[second] == nil && (g.hasCopied(second) || g.logOf(second) != nil)
+	return g.sealed[second] == nil && (g.hasCopied(second) || g.logOf(second) != nil || g.hasThirdCopy(second))
 }
 
 // readsAtOnce reports whether a second was just sealed, or is a copy, which is read without the rest of its period.
@@ -101,6 +101,10 @@ func (g *group) load(at reading.Second, done func(node.Now, [][]byte)) {
 	}
 	isEvicted := func(at reading.Second) bool { return g.sealed[at] == nil }
 	seat := g.logOf(at)
+	if seat == nil {
+		g.loadThirdCopy(at, done)
+		return
+	}
 	wanted := func(at reading.Second) bool { return isEvicted(at) && seat.Vouches(at) }
 	seat.readBack(at, wanted, func(now node.Now, seconds map[reading.Second]*ledger.Second, entries [][]byte) {
 		for at, second := range seconds {
@@ -117,6 +121,7 @@ func (g *group) load(at reading.Second, done func(node.Now, [][]byte)) {
 // evict drops the seconds that are unlikely to be asked about, and those for which there is no room.
 func (g *group) evict(now node.Now) {
 	s, seconds := g.station, g.sealed
+	g.forgetThirdCopies(s.horizon(now))
 	newest, keep := s.schedule.Sealable(s.schedule.Clock(now)), reading.Second(0)
 	if now.Mono < g.resendsUntil {
 		keep = lookups.OlderInMemory

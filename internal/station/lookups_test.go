@@ -323,6 +323,7 @@ func TestAFormerMemberThatReturnsAnswersResendsThoughItsEpochIsStillInDoubt(t *t
 	c.nodes[0].kill()
 	c.nodes[1].kill()
 	c.Run(time.Duration(c.awaitEpoch(0, 2)+3-c.Second()) * sec)
+	clear(c.nodes[2].findGroup(0).thirdCopies) // as if the writer's uplink had had no room for them
 	c.nodes[3].want(readings, reading.Unknown, reading.Unknown)
 	c.nodes[0].start()
 	c.Run(3 * sec)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -66,7 +65,6 @@ func TestSecondsThatOnlyADeadPairHasStayInDoubtUntilOneOfItsDisksReturns(t *test
 
 func TestAResendIsSettledWhileBothOfItsPairAreAway(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "only-the-pair-can-settle-a-resend")
 	c := newRing(t, 1)
 	saved := c.someReadings(1)
 	c.nodes[2].want(saved, reading.Saved)

@@ -54,6 +54,7 @@ func (m *SealedFrame) code(c *coder) {
 	c.array(m.Previous.Head[:])
 	c.blob(&m.Compressed)
 	c.blob(&m.Arrivals)
+	list(c, &m.Entries, (*coder).blob)
 }
 
 func (m *LaterCopies) code(c *coder) { list(c, &m.Compressed, (*coder).blob) }

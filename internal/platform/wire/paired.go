@@ -36,6 +36,7 @@ type SealedFrame struct {
 	Previous   epoch.Link `cbor:"-"` // of the second before
 	Compressed []byte     `cbor:"-"`
 	Arrivals   []byte     `cbor:"-"` // if the epoch has later graces, and the receiver's log lacks them
+	Entries    [][]byte   `cbor:"-"` // likewise, if it has none
 }
 
 // LaterCopies go from a station that has made frames of later graces to the members of their group.

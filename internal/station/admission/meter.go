@@ -73,6 +73,9 @@ func (m *Meter) UplinkWait(now node.Now, unsent func() int) time.Duration {
 	return m.queued + time.Duration(float64(unsent())/m.used.UplinkLimit*float64(time.Second))
 }
 
+// HasSpareUplink reports whether the uplink has no stated limit, or has lately been so idle that twice the traffic would leave it room.
+func (m *Meter) HasSpareUplink() bool { return m.uplink < delayedUpTo/2 }
+
 // UplinkLimit returns the uplink's stated width in bytes a second, or 0 if it has none.
 func (m *Meter) UplinkLimit() float64 { return m.used.UplinkLimit }
 
