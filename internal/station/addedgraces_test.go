@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -72,5 +74,21 @@ func TestAStationThatIsCutFromTheCoordinatorLearnsOfAGraceFromAWriter(t *testing
 	unaware.want(within, reading.Unknown)
 	if got := unaware.WritersDelays(); len(got) != 1 || got[0] != 300 {
 		t.Errorf("it knows of the delays %v", got)
+	}
+}
+
+func TestAnAckNamesNoGraceOfTheCitysThatEndsBeforeItsReadingIsDue(t *testing.T) {
+	known.Bug(t, "an-ack-may-not-count-an-added-grace")
+	c := newCluster(t, 1, func(f *city.File) { f.LaterGracesMS = []int{20_500} })
+	readings, writer := c.someReadings(1), c.members(0)[0]
+	for _, n := range c.members(0) {
+		n.cutFromCoordinator()
+	}
+	c.ask(control.Request{AddGracesMS: []int{5500}})
+	c.Run(8 * sec)
+	got := writer.offer(readings...)
+	c.await(3*sec, "an ack", func() bool { return *got != nil })
+	if i, later := (*got)[0].LaterGrace(); later && control.GracesOf(&c.state.View)[1+i].GraceMS < 8000 {
+		t.Errorf("a reading that is 8 s late is said to be in later grace %d, of %v", i, control.GracesOf(&c.state.View))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -71,6 +72,21 @@ func TestAResendIsSettledWhileBothOfItsPairAreAway(t *testing.T) {
 	c.Run(20 * sec) // Its second is then recorded, and not in doubt.
 	c.nodes[0].powerOff()
 	c.nodes[1].powerOff()
+	c.Run(25 * sec)
+	c.nodes[2].want(saved, reading.Saved)
+}
+
+func TestAResendIsSettledByARestartedSpareWhileBothOfItsPairAreAway(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "only-the-pair-can-settle-a-resend")
+	c := newRing(t, 1)
+	saved := c.someReadings(1)
+	c.nodes[2].want(saved, reading.Saved)
+	c.Run(20 * sec)
+	c.nodes[0].powerOff()
+	c.nodes[1].powerOff()
+	c.nodes[2].kill()
+	c.nodes[2].start()
 	c.Run(25 * sec)
 	c.nodes[2].want(saved, reading.Saved)
 }

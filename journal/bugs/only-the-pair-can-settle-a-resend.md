@@ -1,13 +1,18 @@
 # A resend is unknown while both logs of its second are away
 
-**Open.** Senders may never learn a status. No count is wrong.
+**Open** where the spare lacks its copy. Senders may never learn a status. No count is wrong.
 
 **How it showed.** [An independent check](../independent-check.md) had resends stay `unknown` until the horizon had passed. So do delayed readings from before a second in doubt.
 
-**Cause.** Frames have no vehicles, so only the pair's logs can tell whether a reading was saved.
+**Cause.** Frames have no vehicles, so only the pair's logs could tell whether a reading was saved.
 
-**Why it is open.** A third copy of the identities would mend it, for three fifths more bytes on the uplinks. It was not built.
+**Fixed in part.** The writer now sends the spare each sealed second's entries with its frame. The spare keeps them in memory until the horizon, and answers from them if they lead to the sealed digest.
 
-**Test.** `TestAResendIsSettledWhileBothOfItsPairAreAway` in internal/station is expected to fail.
+**What is left.** The spare has no copy if it has restarted since, if it missed an earlier second of the same period, or beyond 64 MB for a group.
+And a writer sends none while it uses 30% or more of a stated uplink, since readings would then be shed for the sake of statuses. A copy on disk would mend the first, for a further write each second. That was not built.
+
+**Cost.** A writer sends its entries twice. The spare holds a horizon's worth of them.
+
+**Test.** `TestAResendIsSettledWhileBothOfItsPairAreAway` in internal/station. `TestAResendIsSettledByARestartedSpareWhileBothOfItsPairAreAway` is expected to fail.
 review/faults.py asks for such a lookup too, and counts a failure as expected. It cannot tell a backup from a spare,
 so `TestAResendIsSettledByTheBackupBesideADeadMemberAndAnEmptiedOne` holds the case that must not fail.
