@@ -8,11 +8,13 @@ Fixed.
 
 **Cause.** Every gateway posts to Alertmanager what it evaluates, however late, and Alertmanager goes by labels. Under random faults it also showed after cuts, and lasted up to 12 s when the webhook failed between the two posts.
 
-**Fix.** A resolution that is over 2 s late waits until the gateway has evaluated the windows up to the present. It is dropped if the same alert has fired again, since the receiver would merge the two anyway.
+**Fix.** A resolution waits until the gateway has evaluated the windows up to the present. It is dropped if the same alert has fired again, since the receiver would merge the two anyway.
+
+**Tried.** Doing so only for one that is over 2 s late. Under random faults one went out 1.9 s late, with the next jam behind it in the queue, and the webhook then failed for 17 s.
 
 **Rejected.** Withdrawing late news while another gateway is in touch: gateways that stall together would each leave it to the other.
 
-**Cost.** A late resolution is up to a second later still, or 20 s if the query's answers stay late. If no gateway got through between two jams, Alertmanager shows them as one.
+**Cost.** A resolution is up to a second later, or 20 s if the query's answers stay late. If no gateway got through between two jams, Alertmanager shows them as one.
 A post that is held up after it has left can still come late, as any sender's can. The same gateway's next post mends that.
 
 **Test.** `TestAGatewayThatCatchesUpResolvesNothingAtAlertmanagerDuringASecondJam` and `TestALateResolutionWaitsForThePresentAndGoesOnlyIfNoJamHasFollowed`.

@@ -35,9 +35,8 @@ type ticket struct {
 	ofSpeed    bool
 	at         time.Time // when it was queued
 	blindSince time.Time // unless it is zero, it is an alarm for the answers that this gateway has lacked since it was cut off then
-	endedMS    int64     // of the episode that it resolves
-	lateAtMS   int64     // when it was first found to be late
-	waits      int32     // for how many tries it has been
+	firstTryMS int64     // the cluster's time when a resolution was first about to be posted
+	waits      int32     // how many tries there have been
 	done       bool      // it has been delivered or withdrawn
 }
 
@@ -82,7 +81,7 @@ func (c *courier) issue(query string, episodeKey uint64, resolves bool, of *tran
 	if of == nil || c.Keeper == nil {
 		return t
 	}
-	t.Alarm, t.ofSpeed, t.endedMS = Alarm{query, of.episode.SinceMS}, of.alert == SpeedAlert, of.endMS
+	t.Alarm, t.ofSpeed = Alarm{query, of.episode.SinceMS}, of.alert == SpeedAlert
 	if !t.ofSpeed && !resolves && of.state.unanswered && of.episode == of.state.Data {
 		if from, until := c.Keeper.LastCut(); t.at.Before(until) {
 			t.blindSince = from

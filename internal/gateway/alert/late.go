@@ -1,11 +1,11 @@
 package alert
 
 // A receiver that goes by labels takes any resolution for the end of the jam that it has now. One that comes late, as from a
-// gateway that was paused, could end a later jam that another gateway has posted. So a late resolution waits until this gateway
+// gateway that was paused, could end a later jam that another gateway has posted. So a resolution waits until this gateway
 // has evaluated the windows up to the present, and is dropped if the same alert has fired again by then.
 
 const (
-	// lateAfterMS is the time in which answers normally come.
+	// lateAfterMS is the time in which answers normally come. A gateway that is further behind has been held up again.
 	lateAfterMS = 2000
 	// maxWaits bounds the tries for which a resolution waits, in case its query's answers stay late. A pause uses up none.
 	maxWaits = 20
@@ -28,27 +28,27 @@ func (c *courier) holdBackLate(tickets []*ticket) (held map[*ticket]bool) {
 		query   string
 		ofSpeed bool
 	}
-	nowMS, late := c.Pace.NowMS(), map[labels]*ticket{}
+	nowMS, ending := c.Pace.NowMS(), map[labels]*ticket{}
 	held = map[*ticket]bool{}
 	for _, t := range tickets {
-		if !t.resolves || nowMS-t.endedMS <= lateAfterMS {
+		if !t.resolves {
 			continue
 		}
-		if late[labels{t.Of, t.ofSpeed}] = t; t.waits == 0 {
-			t.lateAtMS = nowMS
+		if ending[labels{t.Of, t.ofSpeed}] = t; t.waits == 0 {
+			t.firstTryMS = nowMS
 		}
 		dueMS, watched := c.Pace.DueMS(t.Of)
-		held[t] = watched && t.waits < maxWaits && dueMS <= max(t.lateAtMS, nowMS-lateAfterMS)
+		held[t] = watched && t.waits < maxWaits && dueMS <= max(t.firstTryMS, nowMS-lateAfterMS)
 		t.waits++
 	}
-	if len(late) == 0 {
+	if len(ending) == 0 {
 		return nil
 	}
 	// The queue is looked at last, so it has all that was evaluated.
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for next := range c.tickets {
-		if t := late[labels{next.Of, next.ofSpeed}]; t != nil && !next.resolves && !next.done && next.SinceMS > t.SinceMS {
+		if t := ending[labels{next.Of, next.ofSpeed}]; t != nil && !next.resolves && !next.done && next.SinceMS > t.SinceMS {
 			c.finish(t)
 			held[t] = true
 		}

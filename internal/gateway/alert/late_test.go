@@ -21,10 +21,11 @@ func TestALateResolutionWaitsForThePresentAndGoesOnlyIfNoJamHasFollowed(t *testi
 		then       []float64 // the medians from the third second on
 		held, done bool
 	}{
-		"in time":              {3000, []float64{1}, false, false},
-		"still behind":         {6000, []float64{19}, true, false},
-		"caught up":            {6000, []float64{19, 19, 19, 19}, false, false},
-		"a second jam follows": {6000, []float64{1}, true, true},
+		"in time":               {2600, nil, false, false},
+		"a jam follows at once": {3600, []float64{1}, true, true},
+		"still behind":          {6000, []float64{19}, true, false},
+		"caught up":             {6000, []float64{19, 19, 19, 19}, false, false},
+		"a second jam follows":  {6000, []float64{1}, true, true},
 	} {
 		rule := anyJam
 		rule.Webhook, rule.WebhookFormat = "http://ops/", api.AlertmanagerFormat

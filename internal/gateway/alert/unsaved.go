@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/labels"
 )
 
 // An alert that is posted without the coordinators is known to no other gateway. So the gateway first notes it on its own disk.
@@ -14,14 +15,17 @@ import (
 
 // A Note is an alert that the receiver may have had from this gateway alone.
 type Note struct {
-	Query   string `json:"query"`
-	Alert   string `json:"alert"`
-	SinceMS int64  `json:"since_ms"`
-	State   State  `json:"state"`
+	Query   string            `json:"query"`
+	Alert   string            `json:"alert"`
+	SinceMS int64             `json:"since_ms"`
+	State   State             `json:"state"`
+	Labels  map[string]string `json:"labels,omitempty"` // the query's
 }
 
 func (n *Note) raising() transition {
-	return transition{alert: n.Alert, episode: Episode{n.SinceMS, true}, state: n.State}
+	t := transition{alert: n.Alert, episode: Episode{n.SinceMS, true}, state: n.State}
+	t.state.Labels = labels.SetOf(n.Labels)
+	return t
 }
 
 // A Notebook keeps a rule's notes on the gateway's disk.
@@ -40,7 +44,7 @@ func (c *courier) note(tickets []*ticket, notifications []*Notification) {
 	for i, t := range tickets {
 		if _, has := c.notes[t.episodeKey]; !has && !t.resolves && !t.done {
 			n := notifications[i]
-			c.notes[t.episodeKey] = Note{n.Labels["query"], n.origin.alert, n.origin.episode.SinceMS, n.origin.state}
+			c.notes[t.episodeKey] = Note{n.Labels["query"], n.origin.alert, n.origin.episode.SinceMS, n.origin.state, maps.Collect(n.origin.state.Labels.All())}
 			c.notesVersion, added = c.notesVersion+1, true
 		}
 	}
@@ -78,17 +82,24 @@ func (c *courier) inherit(episodeKey uint64, n Note) {
 	c.notes[episodeKey], c.exposed[episodeKey] = n, true
 }
 
-// Inherit takes up the notes of an earlier process.
+// Inherit takes up the notes of an earlier process. That may have died before its post, so alerts for speeds are posted again.
+// One for missing data may have been due to that process alone, and is only resolved.
 func (c *Notifier) Inherit(r *Rule, notes []Note) {
 	for _, n := range notes {
-		c.inherit(xxhash.Sum64String(r.notificationOf(&Event{Query: n.Query, transition: n.raising()}).ID), n)
+		alert := r.notificationOf(&Event{Query: n.Query, transition: n.raising()})
+		if c.inherit(xxhash.Sum64String(alert.ID), n); n.Alert == SpeedAlert {
+			c.Send([]Notification{*alert})
+		}
 	}
 }
 
 // Inherit is the same for a rule with a selector. Its matches then resolve them.
 func (b *Batcher) Inherit(m *Matches, notes []Note) {
 	for _, n := range notes {
-		b.inherit((&Event{Query: n.Query, transition: n.raising()}).keyAs(true), n)
+		alert := Event{Query: n.Query, transition: n.raising()}
+		if b.inherit(alert.keyAs(true), n); n.Alert == SpeedAlert {
+			b.Send([]Event{alert})
+		}
 		m.inherited[n.Query] = append(m.inherited[n.Query], n)
 		m.matchOf(n.Query)
 	}
@@ -105,7 +116,7 @@ func (r *Rule) settleNotes(notes []Note, s State, a *api.Answer) (left []Note, e
 		if n.Alert == SpeedAlert {
 			over = s.Mixed || s.Last == Clear || !below && s.Last == NoTraffic
 		}
-		t.state.Labels, t.endMS, t.reason = s.Labels, max(s.EndMS, n.State.EndMS), s.reason
+		t.endMS, t.reason = max(s.EndMS, n.State.EndMS), s.reason
 		switch {
 		case a == nil:
 			t.reason = notWatched

@@ -108,6 +108,9 @@ func TestAnAlertThatWasPostedWithoutALeaderOutlastsItsGateway(t *testing.T) {
 		fired, gateway := r.postUnsaved(seen)
 		r.startAs(gateway)
 		r.leaderAway.Store(false)
+		if n := <-r.posted; n.ID != fired.ID || n.Status != "firing" || n.Labels["road"] != "primary" {
+			t.Errorf("it cannot know that %+v got through, and posts %+v", fired, n)
+		}
 		r.send(r.ok("q", 1, 1900), r.ok("q", 2, 1900), r.ok("q", 3, 300))
 		if n := r.next(seen, "q resolved"); n.ID != fired.ID || n.Labels["road"] != "primary" {
 			t.Errorf("got %+v and then %+v", fired, n)

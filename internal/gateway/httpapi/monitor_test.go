@@ -89,10 +89,11 @@ func TestAGatewayThatCatchesUpResolvesNothingAtAlertmanagerDuringASecondJam(t *t
 	r.catchUp()
 	paused, windows := r.gateways[1], []answer.Answer{r.ok("q", 1, 300), r.ok("q", 2, 1900), r.ok("q", 3, 300)}
 	paused.cut = true
-	r.send(windows...)
-	<-r.posted
-	<-r.posted
-	second := <-r.posted
+	var second alert.Notification
+	for _, w := range windows {
+		r.send(w)
+		second = <-r.posted
+	}
 	paused.Do(func(node.Now) { paused.cut, paused.later = false, 10*time.Second })
 	r.send(windows...)
 	for n := <-r.posted; n.ID != second.ID; n = <-r.posted {
