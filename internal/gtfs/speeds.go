@@ -21,6 +21,9 @@ type vehicle struct {
 	drives      int // how many of its steps were
 }
 
+// lacksSpeeds reports whether it has driven for long without stating one above 0.
+func (v *vehicle) lacksSpeeds() bool { return !v.statesSpeed && v.drives >= vehicleDrives }
+
 // A step is the way from a vehicle's last report to its new one.
 type step struct {
 	metres, seconds float64 // no seconds if there is no report to start from
@@ -55,7 +58,7 @@ func (v *vehicle) advance(r *report) (s step) {
 type pace struct {
 	leaps, strides int // quick steps that followed a repeated position, and the other quick steps
 
-	// Of the drives that ended in a stated speed: their number, their length, and what it would be at that speed.
+	// Of the drives that ended in a stated speed, or in a 0 that was left out: their number, their length, and what it would be at that speed.
 	drives, metres, statedMetres float64
 
 	feeds   int     // that had new reports
@@ -93,7 +96,8 @@ func (p *pace) note(reports []report) (tooSoon bool) {
 		} else if quick {
 			p.strides++
 		}
-		if mps := reports[i].statedMPS; mps != nil && s.isDrive() {
+		if mps := reports[i].statedMPS; s.isDrive() && (mps != nil || !reports[i].vehicle.lacksSpeeds()) {
+			mps = cmp.Or(mps, new(0.0)) // Without those that end at a stop, the speeds would seem too high.
 			p.drives, p.metres, p.statedMetres = p.drives+1, p.metres+s.metres, p.statedMetres+min(*mps*s.seconds, 4*s.metres) // one absurd speed decides nothing
 		}
 	}
@@ -117,7 +121,7 @@ func (b *Bridge) refusesUnit() bool { return !b.TrustSpeeds && b.pace.overstates
 
 // isPlaceholder reports whether a report's speed is a 0 that its vehicle, or the whole feed, gives however it drives.
 func (b *Bridge) isPlaceholder(r *report) bool {
-	return !r.vehicle.statesSpeed && (r.vehicle.drives >= vehicleDrives || !b.statesSpeeds && b.pace.drives >= track.TellingDrives)
+	return r.vehicle.lacksSpeeds() || !b.statesSpeeds && b.pace.drives >= track.TellingDrives
 }
 
 // speed returns a report's speed, or why it has none.

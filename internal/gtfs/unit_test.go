@@ -37,3 +37,16 @@ func TestABridgeIsAtWorkOnlyWhileItCanReadItsFeed(t *testing.T) {
 		t.Errorf("the feed is gone, and the poll ended with %v", err)
 	}
 }
+
+func TestBusesThatStopAndLeaveOutTheirZerosAreNotRefused(t *testing.T) {
+	_, skipped := newHarness(t).drive(12, func(feed, id int) *realtime.FeedEntity {
+		entity := northbound(id, 60*feed, 300*feed)
+		if (feed+id)%3 == 0 { // They drive for a third of the time.
+			entity.Vehicle.Position.Speed = new(float32(15))
+		}
+		return entity
+	})
+	if skipped[WrongUnit] > 0 {
+		t.Errorf("%v were skipped", skipped)
+	}
+}

@@ -152,3 +152,18 @@ func TestRowsWithoutAVehicleDoNotPassForRepeats(t *testing.T) {
 	rows := strings.ReplaceAll(rowsOf(7, 0, 300, always("0.01,0.01,5,0")), "\n7,", "\n,")
 	run(t, rows+rows[len(head):]).want(t, map[string]string{"all": "30@0.50"})
 }
+
+func TestTrueSpeedsOnStreetsWithCornersAreNotRefused(t *testing.T) {
+	file := head
+	for second := 0; second < 900; second += 30 {
+		const degreesAMetre = 1 / 111_320.0
+		way := float64(second/30%4) * 150 * degreesAMetre // Each step has a corner, and ends 150 m further east and north, or the same back.
+		if second/120%2 == 1 {
+			way = 600*degreesAMetre - way
+		}
+		file += fmt.Sprintf("1,%d,%f,%f,%.1f,45,bus\n", midnight.UnixMilli()+1000*int64(second), 0.01+way, 0.01+way, 9.5)
+	}
+	if err := run(t, file).err; err != nil {
+		t.Error(err)
+	}
+}

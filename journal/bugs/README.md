@@ -222,6 +222,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A Kafka source that started did not know the heading of a vehicle that had stood for long](a-restart-forgets-a-long-stand.md)
 - [A vehicle that always gives a heading of 0 counts as northbound](a-constant-zero-passes-for-north.md) **Open.**
 - [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md)
+- [The GTFS bridge refused a true feed for its unit](a-true-feed-was-refused-for-its-unit.md)
 - [A short window calls imported or adopted time empty](a-short-window-calls-adopted-time-empty.md)
 - [After a restart or a fault, the Kafka source saved a standing queue without its heading](a-source-forgot-headings.md)
 - [A query for one direction misses a queue of vehicles that send straight to a station](a-station-carries-no-heading-over.md) **Open.**

@@ -12,4 +12,9 @@ Fixed in part. **Open** for units that differ by little, and vehicles that seldo
 
 **What is left.** Noise in the positions lengthens a way by more than a knot differs from a mile an hour, and bends and stops shorten a long step by more than a mile differs from a kilometre. So closer limits would refuse good files. Matching the positions to roads would give true distances, and has not been built.
 
-**Test.** `TestAWrongUnitShowsEvenIfVehiclesReportSeldom`, `TestVehiclesThatReportSeldomDoNotHideTheWrongUnitOfOthers` and `TestAWrongUnitShowsEvenIfPositionsRepeat` in internal/importer. `TestKnotsAreNotTakenForMilesAnHour` is expected to fail.
+**Tried.** A factor of 1.1. That refused the knots, and also true speeds on streets with corners. Even 1.4 refuses some true files of buses that stop often and report once a minute, which then need `--trust-speeds`.
+
+**Why no check can settle it.** The import guesses no unit: a flag or the column's name has to state it. Take a file in knots of a vehicle on a straight road, and one in mph of a vehicle that slows just as it reports, or whose speedometer reads 13% low.
+They have the same bytes, and the second has to be imported. So only the user's statement is wrong, and the check is a courtesy.
+
+**Test.** `TestTrueSpeedsOnStreetsWithCornersAreNotRefused`, `TestAWrongUnitShowsEvenIfVehiclesReportSeldom`, `TestVehiclesThatReportSeldomDoNotHideTheWrongUnitOfOthers` and `TestAWrongUnitShowsEvenIfPositionsRepeat` in internal/importer. `TestKnotsAreNotTakenForMilesAnHour` is expected to fail.
