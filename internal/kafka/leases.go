@@ -48,9 +48,6 @@ func (a *assignment) get() map[topicPartition]bool {
 func (s *Source) keepLeases(ctx context.Context, brokers kmsg.Requestor) {
 	for next := time.Now(); load.SleepUntil(ctx, next); {
 		next = time.Now().Add(load.RenewEvery)
-		if s.live.unsure.Load() > 0 { // Answers lack the standing vehicles, or their headings, so a queue may look like an empty road.
-			continue
-		}
 		for _, r := range s.renewals(ctx, brokers) {
 			s.Stations.Leases.Renew(ctx, r)
 		}
@@ -58,6 +55,9 @@ func (s *Source) keepLeases(ctx context.Context, brokers kmsg.Requestor) {
 }
 
 func (s *Source) renewals(ctx context.Context, brokers kmsg.Requestor) (all []lease.Renewal) {
+	if s.live.unsure.Load() > 0 { // Answers lack the standing vehicles, or their headings, so a queue may look like an empty road.
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
 	topics, err := s.askAboutTopics(ctx, brokers)

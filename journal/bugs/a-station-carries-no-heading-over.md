@@ -8,7 +8,10 @@
 
 **Cause.** A station saves each reading as it is sent. Only the connectors and the import follow vehicles.
 
-**Rejected.** These were thought through, and not built. A station could remember each vehicle's last heading. But a restart, or the vehicle's change of station, would lose that, so a fault would change what is saved. Filters would no longer be exact over what senders sent, and an id would be used for more than counting a resend once. The group's writer could derive it from the log, which survives faults, but that ends at the group's border, and ids leave it after the resend horizon.
+**Tried.** [A patch](../../experiments/headings-at-stations.patch) had each station complete headings as the connectors do. The exact checker then failed at least 5 of 20 seeds: queries for a direction counted readings that were sent without one.
+Any station that changes a heading, however it learns it, breaks the promise that filters are exact over what was sent.
+
+**Rejected.** A station could remember each vehicle's last heading. But a restart, or the vehicle's change of station, would lose that, so a fault would change what is saved. Filters would no longer be exact over what senders sent, and an id would be used for more than counting a resend once. The group's writer could derive it from the log, which survives faults, but that ends at the group's border, and ids leave it after the resend horizon.
 
 **What no fix can do.** A vehicle drives in one group's cells, and then stands just across the border, and sends that to another station. The first group is cut off.
 In one run it came eastwards, and in the other northwards. The second group has the same bytes in both, so any heading that it saves is wrong in one, and an acknowledged reading cannot be changed.
