@@ -167,3 +167,14 @@ func TestTrueSpeedsOnStreetsWithCornersAreNotRefused(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestTrueSpeedsOfBusesThatStopBetweenReportsAreNotRefused(t *testing.T) {
+	known.Bug(t, "some-wrong-units-pass")
+	file := head
+	for minute := range 30 { // They drive at 11 m/s for half of each.
+		file += fmt.Sprintf("1,%d,%s,bus\n", midnight.UnixMilli()+60_000*int64(minute), southward("11.1,180")(30*minute))
+	}
+	if err := run(t, file).err; err != nil {
+		t.Error(err)
+	}
+}

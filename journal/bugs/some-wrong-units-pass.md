@@ -17,4 +17,4 @@ Fixed in part. **Open** for units that differ by little, and vehicles that seldo
 **Why no check can settle it.** The import guesses no unit: a flag or the column's name has to state it. Take a file in knots of a vehicle on a straight road, and one in mph of a vehicle that slows just as it reports, or whose speedometer reads 13% low.
 They have the same bytes, and the second has to be imported. So only the user's statement is wrong, and the check is a courtesy.
 
-**Test.** `TestTrueSpeedsOnStreetsWithCornersAreNotRefused`, `TestAWrongUnitShowsEvenIfVehiclesReportSeldom`, `TestVehiclesThatReportSeldomDoNotHideTheWrongUnitOfOthers` and `TestAWrongUnitShowsEvenIfPositionsRepeat` in internal/importer. `TestKnotsAreNotTakenForMilesAnHour` is expected to fail.
+**Test.** `TestTrueSpeedsOnStreetsWithCornersAreNotRefused`, `TestAWrongUnitShowsEvenIfVehiclesReportSeldom`, `TestVehiclesThatReportSeldomDoNotHideTheWrongUnitOfOthers` and `TestAWrongUnitShowsEvenIfPositionsRepeat` in internal/importer. `TestKnotsAreNotTakenForMilesAnHour` and `TestTrueSpeedsOfBusesThatStopBetweenReportsAreNotRefused` are expected to fail.
