@@ -97,7 +97,7 @@ func (p *pace) note(reports []report) (tooSoon bool) {
 			p.strides++
 		}
 		if mps := reports[i].statedMPS; s.isDrive() && (mps != nil || !reports[i].vehicle.lacksSpeeds()) {
-			mps = cmp.Or(mps, new(0.0)) // Without those that end at a stop, the speeds would seem too high.
+			mps = cmp.Or(mps, new(0.0))                                                                                        // Without those that end at a stop, the speeds would seem too high.
 			p.drives, p.metres, p.statedMetres = p.drives+1, p.metres+s.metres, p.statedMetres+min(*mps*s.seconds, 4*s.metres) // one absurd speed decides nothing
 		}
 	}
