@@ -73,6 +73,9 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = l.addGraces(now, b, r.AddGracesMS)
 	case r.Mask != nil:
 		reply.Failure = l.epochs.Mask(b, *r.Mask)
+	case r.Standby != nil:
+		b.Cluster = new(*cmp.Or(b.Cluster, &l.state.View.Cluster))
+		b.Cluster.Standby = *r.Standby
 	case r.AdoptedTo != 0:
 		b.Cluster = new(*cmp.Or(b.Cluster, &l.state.View.Cluster))
 		b.Cluster.AdoptedTo = max(b.Cluster.AdoptedTo, r.AdoptedTo)

@@ -12,6 +12,6 @@
 **The fix.** Every idle stretch of a bin or more is adopted. After the first reading an outage does not count as idle, since senders may have moved by then. Without an archive, gateways note the idle stretches in the store, up to a hundred.
 
 **It costs** each gateway of a cluster without an archive a listing every five minutes, and one second of a busy city's frames, or all of an idle one's.
-Time stays unknown, and is left out and reported, if no gateway could note it within the retention.
+Time stays unknown, and is left out and reported, if [no gateway could note it](idle-time-that-nobody-noted.md).
 
 **Tests:** `TestBinsAreAdoptedOnceTheNewClusterIsIdleAgain` and `TestAClusterWithoutAnArchiveRemembersWhenItStoodBy`.

@@ -234,6 +234,26 @@ func TestWholeBinsAreAdoptedInPlaceOfThoseThatAnIdleClusterHasRecorded(t *testin
 	}
 }
 
+func TestIdleTimeIsNotedAfterTheGatewaysWereAwayBeyondTheRetention(t *testing.T) {
+	const trial, moved, end = monday + 9000, monday + 4*past.Hour + 100, monday + 8*past.Hour
+	w := newEmptyWorld(t, &memfiles.Store{}, "new", monday, monday+600)
+	random := rand.New(rand.NewPCG(1, 0))
+	w.saveSome(random, trial, trial+1)
+	w.saveSome(random, moved, end)
+	for _, open := range []reading.Second{w.Open, end} {
+		var restarted Standby
+		w.Open, w.Cluster.Archive = open, view.Archive{}
+		w.Cluster.Archive.Before = min(open, w.Cluster.StandbyHold())
+		w.must(restarted.Note(t.Context(), w.Source))
+		w.Cluster.Standby = restarted.HoldFrom
+	}
+	w.Cluster.Archive.Before = end
+	want := []past.Extent{{From: monday, To: trial}, {From: trial + 1, To: moved}}
+	if got, err := w.Idle(t.Context(), monday, end); err != nil || !slices.Equal(got, want) || w.Cluster.Standby != 0 {
+		t.Errorf("it was idle in %v, says %v (%v), and holds frames from %d", want, got, err, w.Cluster.Standby)
+	}
+}
+
 func TestAClusterKnowsThatItStoodByThoughNoGatewayNotedItInTime(t *testing.T) {
 	known.Bug(t, "idle-time-that-nobody-noted")
 	w := newEmptyWorld(t, &memfiles.Store{}, "new", monday, monday+3*past.Hour)

@@ -67,7 +67,7 @@ func (h *historyHandlers) ownPast() *ask.Source {
 		return nil
 	}
 	if s.Patience = 5 * time.Second; !s.Cluster.Archive.On() {
-		s.Cluster.Archive.Before = s.Open // The stations need keep nothing beyond the retention.
+		s.Cluster.Archive.Before = min(s.Open, s.Cluster.StandbyHold()) // The stations need keep nothing else beyond the retention.
 	}
 	return s
 }
@@ -84,7 +84,9 @@ func (h *historyHandlers) keepNotingIdleTime() {
 		if !first && !s.Cluster.Archive.On() { // A gateway that has just started has more urgent work.
 			ctx, cancel := context.WithTimeout(h.ctx, storeTimeout)
 			_ = standby.Note(ctx, s) // Mergers report a store that fails, and the next try covers this one's time.
-			cancel()
+			if cancel(); standby.HoldFrom != s.Cluster.Standby {
+				_, _ = h.backend.control.Call(h.ctx, &control.Request{Standby: &standby.HoldFrom})
+			}
 		}
 		pause, first = min(time.Duration(s.Archive.City.RetentionS)*time.Second/4, longestPause), false
 	}

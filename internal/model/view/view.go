@@ -55,6 +55,8 @@ type Cluster struct {
 	// Recorded is a due second before which history needs no frames. It is 0 until mergers have reported one.
 	Recorded    reading.Second `cbor:",omitempty"`
 	HistoryLead Lead           `cbor:",omitzero"`
+	// Standby is the second from which gateways have yet to note that the city was idle. It is 0 unless they last found it so.
+	Standby reading.Second `cbor:",omitempty"`
 	// AdoptedTo is the second before which the archive may have another cluster's readings, which the stations lack.
 	AdoptedTo reading.Second `cbor:",omitempty"`
 
@@ -124,6 +126,7 @@ func (v *View) Apply(u *Update) error {
 	}
 	if u.Cluster != nil {
 		v.Cluster.Archive, v.Cluster.ArchiveLead, v.Cluster.Recorded = u.Cluster.Archive, u.Cluster.ArchiveLead, u.Cluster.Recorded
+		v.Cluster.Standby = u.Cluster.Standby
 		v.Cluster.ArchivedFrom, v.Cluster.HistoryLead, v.Cluster.AdoptedTo = u.Cluster.ArchivedFrom, u.Cluster.HistoryLead, u.Cluster.AdoptedTo
 		v.Cluster.Sources = u.Cluster.Sources
 		if err := v.addGraces(u.Cluster.AddedGraces); err != nil {

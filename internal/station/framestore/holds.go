@@ -10,7 +10,7 @@ import (
 )
 
 // Frames outlive the retention until the view says that the store has what is made of them, however full the disk is.
-// The exception is those that the archive has, and only history lacks: its bins can be made from there too.
+// The exceptions are those that the archive has, since history's bins can be made from there too, and those that may only show idle time.
 
 // HeldFrom returns the due second from which a group's frames are kept whatever their age.
 func (st *Store) HeldFrom(group city.StationID) reading.Second {
@@ -22,7 +22,7 @@ func (st *Store) HeldFrom(group city.StationID) reading.Second {
 	if cluster.Archives(history) {
 		history = max(history, st.noRoomBefore)
 	}
-	return min(cluster.ArchiveHold(group), history)
+	return min(cluster.ArchiveHold(group), history, max(cluster.StandbyHold(), st.noRoomBefore))
 }
 
 func (st *Store) checkRoom() {
