@@ -247,9 +247,14 @@ func TestTheHistoryCommandWorksOnABucket(t *testing.T) {
 	run("history all --step 1h --from "+hour(0)+" --to "+hour(3)+" -o "+saved+generation, "Wrote 3 rows")
 	run("history rm all"+generation, "Removed")
 	run("history list", "No history")
-	if left, err := buckets.ListBucket("traffic", nil, gofakes3.ListBucketPage{}); err != nil || len(left.Contents) != 2 ||
-		!strings.Contains(left.Contents[0].Key, "/.nodes/") || !strings.Contains(left.Contents[1].Key, "/_removed/") {
-		t.Errorf("the bucket has %+v, %v, and not just its mark and a tombstone", left, err)
+	left, err := buckets.ListBucket("traffic", nil, gofakes3.ListBucketPage{})
+	check(t, err)
+	var keys []string
+	for _, object := range left.Contents {
+		keys = append(keys, object.Key)
+	}
+	if len(keys) != 3 || !strings.Contains(keys[0], "/.nodes/") || !strings.Contains(keys[1], "/.nodes/") || !strings.Contains(keys[2], "/_removed/") {
+		t.Errorf("the bucket has %v, and not just each gateway's mark and a tombstone", keys)
 	}
 }
 
