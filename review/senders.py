@@ -13,6 +13,7 @@ import mqtt
 from wire import Altered, now_ms
 
 RESEND_FOR_MS = 55_000  # a little under the resend horizon
+LAST_TRY_MS = 500  # no pause goes on beyond this long before that
 SEALED_WITHIN_MS = 3000  # of its start, a second has its answer
 
 
@@ -121,7 +122,8 @@ class Senders:
         elif verdict != "early" or reading in self.unsettled:
             self.unsettled.add(reading)
             wait = min(3000, max(0, now - reading[1]) // 2)
-            heapq.heappush(self.resends, (now + wait, reading))
+            last_try = reading[1] + RESEND_FOR_MS - LAST_TRY_MS
+            heapq.heappush(self.resends, (min(now + wait, last_try) if now < last_try else now + wait, reading))
 
     def take_due(self):
         now, due = now_ms(), []
