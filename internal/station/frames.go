@@ -105,7 +105,7 @@ func (seat *seat) keep(now node.Now, second sealed) {
 			m := &wire.SealedFrame{Epoch: seat.id, Previous: previous, Compressed: second.compressed}
 			if hasLogged := id == seat.Backup() && seat.Term() == seat.writer.term && at > seat.writer.closedBeforeTerm; !hasLogged && !narrow {
 				m.Arrivals = second.arrivals
-				if second.arrivals == nil && seat.Epoch().Seat(id) >= 0 && s.meter.HasSpareUplink() {
+				if second.arrivals == nil && seat.Epoch().Seat(id) >= 0 && s.hasRoomForThirdCopies() {
 					m.Entries = seat.Entries(at)
 				}
 			}

@@ -23,6 +23,11 @@ type thirdCopy struct {
 	bytes   int
 }
 
+// hasRoomForThirdCopies reports false where sending them could have live readings shed.
+func (s *Station) hasRoomForThirdCopies() bool {
+	return s.meter.HasSpareUplink() && s.admission.HasRoomForThePast()
+}
+
 func (g *group) keepThirdCopy(id epoch.ID, at reading.Second, entries [][]byte) {
 	c := thirdCopy{epoch: id}
 	for _, entry := range entries {

@@ -9,5 +9,7 @@
 **Fixed.** They are now in a queue on disk too, so they outlive a restart, and the bound is 16 million. One that its sender gets saved through the same station is dropped from the backlog.
 That costs a station that cannot reach a group a synced file in each round, and puts those vehicles' ids on its disk.
 
+**What is left.** Kept readings still have no share of an uplink that live ones fill. That was not tried. The test with surges has since passed 3 runs of 3, and had failed 4 of 9.
+
 **Test.** `TestWhatACutOffStationHasKeptOutlivesItsRestart`, `TestACutOffStationKeepsMoreThanItsMemoryHolds` and `TestAKeptReadingIsDroppedOnceItsSenderHasSavedIt` in internal/station.
 `TestADistrictThatIsCutOffUnderSurgesLosesNoReadingWithLaterGraces` in cmd/gridline-lab is expected to fail, but depends on real time and so may pass.

@@ -9,7 +9,8 @@
 **Fixed in part.** The writer now sends the spare each sealed second's entries with its frame. The spare keeps them in memory until the horizon, and answers from them if they lead to the sealed digest.
 
 **What is left.** The spare has no copy if it has restarted since, if it missed an earlier second of the same period, or beyond 64 MB for a group.
-And a writer sends none while it uses 30% or more of a stated uplink, since readings would then be shed for the sake of statuses. A copy on disk would mend the first, for a further write each second. That was not built.
+And a writer sends none while it is short of CPU, or uses 30% or more of a stated uplink, since readings would then be shed for the sake of statuses.
+Without the first of those, two simulated overloads saved only 67% and 83% of their readings. A copy on disk would mend the first, for a further write each second. That was not built.
 
 **Cost.** A writer sends its entries twice. The spare holds a horizon's worth of them.
 
