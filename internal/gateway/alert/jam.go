@@ -24,6 +24,7 @@ const (
 type windowFlow struct {
 	answer.Flow
 	seconds int
+	step    int // its times are known to at most so many seconds
 }
 
 // A Rhythm is how the readings of a jam that does not fire yet have come.
@@ -56,7 +57,8 @@ func (r *Rule) heldBackMS(s *State, a *api.Answer) int64 {
 	case s.Rhythm.Sightings+1 >= sightingsOfAJam && s.Rhythm.sparse():
 		return s.UnseenMS
 	}
-	return s.UnseenMS + 1000*int64(max(w.After-s.QuietS, 0))
+	// The first reading may be from the end of its step, and the newest from the start of its own.
+	return s.UnseenMS + 1000*int64(max(w.After-s.QuietS, 0)+max(w.step-1, 0))
 }
 
 // follow takes in the window after a state. It returns the silence that has ended in it, if that was out of rhythm.

@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // Answered reports whether a query's answers have what a rule is on.
@@ -68,7 +69,7 @@ func (r *Rule) judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow)
 		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true, reason: notAnswered}
 	}
 	own := *r
-	own.limitMPS, own.window, own.meanByTime = q.LimitMPS, windowFlow{flow, q.Window}, q.MeanByTime(a, flow)
+	own.limitMPS, own.window, own.meanByTime = q.LimitMPS, windowFlow{flow, q.Window, min(int(q.Step(view.MaxStep)), q.Window)}, q.MeanByTime(a, flow)
 	s = own.Step(s, a, q.Mixed)
 	s.NoVerdict, s.Labels = q.LimitMPS == 0 && r.shareOfLimit() != nil, q.Labels
 	return s

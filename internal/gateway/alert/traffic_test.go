@@ -157,6 +157,17 @@ func TestASilenceCountsTowardsAHoldTimeOnlyInTheRhythmOfItsFeed(t *testing.T) {
 	}
 }
 
+func TestAStopAcrossTheEndOfAStepDoesNotOutlastAHoldTime(t *testing.T) {
+	rule, q, s := anyJam, roadWithLimit("q", 8.33), State{}
+	q.Window, q.Refresh, rule.HoldS = 300, 60, 60
+	for minute := 1; minute <= 3; minute++ { // With readings in two, they may be a second apart.
+		s = rule.Judge(s, q, medianAt(int64(60*minute), 0), answer.Flow{Before: 300 - 60*minute})
+		if s.Speed.Firing != (minute == 3) {
+			t.Errorf("with readings in %d minutes: %+v", minute, s.Speed)
+		}
+	}
+}
+
 func TestStopsThatAreFarApartAreNoSightingsOfOneJam(t *testing.T) {
 	rule, q, s := anyJam, roadWithLimit("q", 8.33), State{}
 	q.Window, rule.HoldS = 60, 30
