@@ -269,6 +269,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A returning gateway posts "resolved" to Alertmanager during a second jam](a-returning-gateway-resolves-a-second-jam.md)
 - [A gateway that had been unplugged posted a false alarm on its return](an-unplugged-gateway-posted-a-false-alarm.md)
 - [A gateway that was paused resolved a later jam at Alertmanager](a-paused-gateway-replays-a-resolution.md)
+- [A resolution that is held up after it was posted ends a later jam at Alertmanager](a-resolution-in-flight-ends-a-later-jam.md) **Open.**
 - [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md)
 - [Queries that were restored ahead of a move had an empty history until it](an-early-restore-emptied-the-overlap.md)
 - [Parts of an overlap of two clusters passed for empty](an-overlap-can-pass-for-empty.md)

@@ -15,6 +15,6 @@ Fixed.
 **Rejected.** Withdrawing late news while another gateway is in touch: gateways that stall together would each leave it to the other.
 
 **Cost.** A resolution is up to a second later, or 20 s if the query's answers stay late. If no gateway got through between two jams, Alertmanager shows them as one.
-A post that is held up after it has left can still come late, as any sender's can. The same gateway's next post mends that.
+A post that is held up after it has left [can still come late](a-resolution-in-flight-ends-a-later-jam.md).
 
 **Test.** `TestAGatewayThatCatchesUpResolvesNothingAtAlertmanagerDuringASecondJam` and `TestALateResolutionWaitsForThePresentAndGoesOnlyIfNoJamHasFollowed`.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -100,5 +101,34 @@ func TestAGatewayThatCatchesUpResolvesNothingAtAlertmanagerDuringASecondJam(t *t
 		if n.Status == "resolved" {
 			t.Errorf("got %+v, under the labels that the second jam fires with", n)
 		}
+	}
+}
+
+func TestAResolutionThatLayAtAlertmanagerEndsNoLaterJam(t *testing.T) {
+	known.Bug(t, "a-resolution-in-flight-ends-a-later-jam")
+	var paused atomic.Bool
+	resume, read := make(chan struct{}), make(chan alert.Notification, 100)
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var list []alert.Notification
+		if json.NewDecoder(r.Body).Decode(&list); list[0].Status == "resolved" && !paused.Swap(true) {
+			<-resume
+		}
+		read <- list[0]
+	}))
+	defer hook.Close()
+	r := newHarness(t, 2, hook.URL)
+	r.add("q")
+	r.must(errorOf(r.client(0).PutRule(t.Context(), "jam", api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: hook.URL + "/api/v2/alerts"})))
+	r.catchUp()
+	r.send(r.ok("q", 1, 300))
+	<-read
+	<-read
+	r.send(r.ok("q", 2, 1900))
+	<-read
+	r.send(r.ok("q", 3, 300))
+	second := <-read
+	close(resume)
+	if n := <-read; n.Status == "resolved" {
+		t.Errorf("%s is resolved under the labels that %s fires with", n.ID, second.ID)
 	}
 }
