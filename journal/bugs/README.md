@@ -11,6 +11,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A webhook that is down for long misses whole episodes](a-full-queue-drops-alerts.md) **Open.**
 - [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md)
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
+- [A stand-in was seated on the machine of another member, and one lost disk lost readings](a-stand-in-shared-a-machine.md)
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)
 - [A change of the refresh dropped the windows that waited for a later grace](a-longer-refresh-dropped-waiting-windows.md)
 - [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md)
@@ -505,7 +506,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A gap told of a deletion that had not happened](a-gap-told-of-a-deletion-that-never-was.md)
 - [A file's only line lost its `width_m` and `mixed_with`](a-lone-feature-lost-its-properties.md)
 - [A long group number never matched](a-long-group-number-never-matched.md)
-- [One of three machines that is rebooted twice is unhealthy for five minutes](a-machine-that-flaps-is-unhealthy-for-five-minutes.md) **Open.**
+- [One of three machines that is rebooted twice is unhealthy for five minutes](a-machine-that-flaps-is-unhealthy-for-five-minutes.md)
 - [A mask can cost other queries their answers](a-mask-can-cost-other-queries-their-answers.md)
 - [A gateway that started after a deletion gives no gap for that query](a-new-gateway-knows-no-deleted-query.md)
 - [A new label started a hold time again](a-new-label-restarted-a-hold-time.md)

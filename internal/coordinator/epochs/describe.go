@@ -36,7 +36,7 @@ func (m *Manager) DescribeStation(now node.Now, member *nodes.Member) string {
 	if !seated {
 		action = "Other stations have taken its seats."
 	} else if m.Registry.Health(now, member) == plan.Dead {
-		action = "Each of its seats goes to another station as soon as one is free and that group can go on."
+		action = "Each of its seats goes to another station as soon as one is free, on a machine without a member, and that group can go on."
 	}
 	if inDoubt && !member.Alive(now) {
 		action += " Some seconds are incomplete until it returns with its disk."
@@ -96,6 +96,9 @@ func (g *group) describeNewest() string {
 	}
 	first, _ := epoch.Open(g.row.Epochs, g.replies, g.millis(g.now), g.View.City.GraceMS)
 	if first <= reading.SecondOf(g.millis(g.now)+noticeMS) {
+		if g.hasEnoughMachines() {
+			return "It saves nothing, and waits for two stations that can take its seats, on different machines."
+		}
 		return "It saves nothing, and waits for two stations that can take its seats."
 	}
 	for e := range g.unclosed {

@@ -84,15 +84,16 @@ func (g *group) writer(e *epoch.Epoch) (id city.StationID, known bool) {
 // choose returns the stations that should have the group's seats, and the processes of its next epoch: writer, backup and spare.
 // There are no processes if fewer than two run.
 //
-// For a station that is away, a guest is named if any other runs. It has no seat, and so does not copy the group's older frames.
+// For a station that is away, a guest is named if any other may join. It has no seat, and so does not copy the group's older frames.
 func (g *group) choose() (seats []city.StationID, members []epoch.Process) {
 	seats = g.wantedSeats()
 	earlier := stationsOf(g.newest().Members)
-	present := addWhile(addWhile(nil, seats, g.isHeard), earlier, g.steady)
+	present := addWhile(nil, seats, g.isHeard)
 	if len(present) < city.GroupSize {
 		s := g.seatingAt(g.now)
 		stays := func(id city.StationID) bool { return g.isHeard(id) && !g.Registry.ByID[id].Draining }
-		present = s.anyone.Fill(addWhile(s.available.Fill(present), earlier, stays))
+		present = s.available.Fill(s.addApart(present, earlier, g.steady))
+		present = s.anyone.Fill(s.addApart(present, earlier, stays))
 	}
 	for _, id := range addWhile(nil, present, g.isHeard) { // The seating is of the last tick.
 		members = append(members, g.processOf(id))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/limits"
@@ -17,6 +18,9 @@ import (
 
 // This file decides which three stations have a group's seats. A new one must copy the group's frames, so a station that is away
 // keeps its seat until --replace-after, unless the group cannot go on without a substitute.
+//
+// Stations on one machine may have one disk. So in a cluster of three machines or more, none joins a group that has a member on its machine.
+// While there is no other, the group runs with two members, or waits.
 
 // NewGroup returns the row of a group that has had no epoch, and has no readings before a second.
 func NewGroup(id city.StationID, seats []city.StationID, first reading.Second) view.Group {
@@ -63,11 +67,18 @@ func (m *Manager) seatingAt(now node.Now) *seating {
 		}
 	}
 	m.seating = &seating{m.Topology.NewSeating(available), m.Topology.NewSeating(anyone), 16 + len(m.View.Groups)/20 - m.countCopies(now)}
+	apart := m.hasEnoughMachines()
+	m.seating.available.Apart, m.seating.anyone.Apart = apart, apart
 	for _, g := range m.View.Groups {
 		m.seating.count(nil, g.Members)
 		m.seating.count(nil, g.Leaving)
 	}
 	return m.seating
+}
+
+// hasEnoughMachines reports whether each member of a group could have a machine of its own. One that is down counts, until its stations are drained or forgotten.
+func (m *Manager) hasEnoughMachines() bool {
+	return len(m.oneOfEachMachine(func(*nodes.Member) bool { return true })) == city.GroupSize
 }
 
 // copyCountsFor bounds the time for which a copy keeps others from starting, since it may wait for a station that is away.
@@ -96,6 +107,16 @@ func addWhile(stations, from []city.StationID, test func(city.StationID) bool) [
 	for _, id := range from {
 		if len(stations) < city.GroupSize && !slices.Contains(stations, id) && test(id) {
 			stations = append(stations, id)
+		}
+	}
+	return stations
+}
+
+// addApart is addWhile for the stations that may join the others.
+func (s *seating) addApart(stations, from []city.StationID, test func(city.StationID) bool) []city.StationID {
+	for _, id := range from {
+		if s.anyone.Allows(id, stations) {
+			stations = addWhile(stations, []city.StationID{id}, test)
 		}
 	}
 	return stations
@@ -154,9 +175,10 @@ func (g *group) wantedSeats() []city.StationID {
 		}
 		return seats
 	}
-	if !slices.Equal(seats, g.row.Members) {
+	if g.hasNewcomer(seats) {
 		return seats
 	}
+	seats = g.row.Members
 	for _, id := range seats {
 		if g.health(id) == plan.Draining && g.mayMove(seats, id) && g.seatingAt(g.now).moves > 0 {
 			return g.substitute(seats, func(other city.StationID) bool { return other == id })
@@ -193,14 +215,14 @@ func (g *group) spread(seats []city.StationID) []city.StationID {
 	return seats
 }
 
-// noteSeatsDue lists the groups that wait for each station, to have their members on different machines again, until that epoch has ended.
+// noteSeatsDue lists the groups that wait for each station, to be on three machines again, until that epoch has ended.
 // The station is not healthy meanwhile, or the operator would stop the next machine with two of a group's members.
 func (m *Manager) noteSeatsDue(now node.Now) {
-	due, others := map[city.StationID][]city.StationID{}, m.oneOfEachMachine(now)
+	due, others := map[city.StationID][]city.StationID{}, m.oneOfEachMachine(func(member *nodes.Member) bool { return member.Alive(now) })
 	for group, row := range m.View.Groups {
 		isNeeded := func(id city.StationID) bool {
-			return m.Topology.WouldSeparate(id, row.Members) || slices.ContainsFunc(row.Epochs, func(e epoch.Epoch) bool {
-				return !e.Closed && !e.Fenced && m.Topology.WouldSeparate(id, stationsOf(e.Members))
+			return m.Topology.WouldSpread(id, row.Members) || slices.ContainsFunc(row.Epochs, func(e epoch.Epoch) bool {
+				return !e.Closed && !e.Fenced && m.Topology.WouldSpread(id, stationsOf(e.Members))
 			})
 		}
 		told := false
@@ -226,11 +248,11 @@ func (m *Manager) seatsDueTo(now node.Now, id city.StationID) int {
 	return len(m.seatsDue[id])
 }
 
-// oneOfEachMachine returns working stations of as many machines as a group needs. If its members share one, that includes one which has none.
-func (m *Manager) oneOfEachMachine(now node.Now) (stations []city.StationID) {
+// oneOfEachMachine returns stations that pass a test, of as many machines as a group needs. If its members share one, that includes one which has none.
+func (m *Manager) oneOfEachMachine(test func(*nodes.Member) bool) (stations []city.StationID) {
 	machines := map[string]bool{}
 	for _, member := range m.Registry.All {
-		works := member.Role == view.Station && member.Alive(now) && !member.Draining && !member.Banned
+		works := member.Role == view.Station && test(member) && !member.Draining && !member.Banned
 		if works && !machines[member.Machine] && len(stations) < city.GroupSize {
 			stations, machines[member.Machine] = append(stations, member.Station), true
 		}
@@ -278,9 +300,10 @@ func (g *group) substitute(seats []city.StationID, unwanted func(city.StationID)
 		return seats
 	}
 	s := g.seatingAt(g.now)
-	next := addWhile(s.available.Fill(slices.DeleteFunc(slices.Clone(seats), unwanted)), seats, g.isHeard)
-	next = addWhile(next, seats, func(id city.StationID) bool { return g.health(id) != plan.Dead })
-	return addWhile(s.anyone.Fill(next), seats, func(city.StationID) bool { return true })
+	next := s.addApart(s.available.Fill(slices.DeleteFunc(slices.Clone(seats), unwanted)), seats, g.isHeard)
+	next = s.addApart(next, seats, func(id city.StationID) bool { return g.health(id) != plan.Dead })
+	always := func(city.StationID) bool { return true }
+	return addWhile(s.addApart(s.anyone.Fill(next), seats, always), seats, always) // The last is for seats that already share a machine.
 }
 
 // goHome gives substitutes' seats back to the group's own station, and to the others that usually have them.
@@ -300,16 +323,27 @@ func (g *group) goHome(seats []city.StationID) []city.StationID {
 		if id == g.id && !slices.ContainsFunc(staying, func(other city.StationID) bool { return !usual(other) }) {
 			at = len(staying) - 1
 		}
-		if at >= 0 && g.mayMove(staying, staying[at]) && g.seatingAt(g.now).moves > 0 {
+		// It would be the second on its machine, unless it takes the seat of the first.
+		s := g.seatingAt(g.now)
+		if first := slices.IndexFunc(staying, func(other city.StationID) bool { return !s.anyone.Allows(id, []city.StationID{other}) }); first >= 0 {
+			if at = first; id != g.id && usual(staying[at]) {
+				continue
+			}
+		}
+		if at >= 0 && s.anyone.Allows(id, back) && g.mayMove(staying, staying[at]) && s.moves > 0 {
 			staying, back = slices.Delete(staying, at, at+1), append(back, id)
 		}
 	}
 	return append(staying, back...)
 }
 
+func (g *group) hasNewcomer(seats []city.StationID) bool {
+	return slices.ContainsFunc(seats, func(id city.StationID) bool { return !slices.Contains(g.row.Members, id) })
+}
+
 // take gives the group its seats, with its own station first.
 func (g *group) take(seats []city.StationID) {
-	if !slices.ContainsFunc(seats, func(id city.StationID) bool { return !slices.Contains(g.row.Members, id) }) {
+	if !g.hasNewcomer(seats) {
 		return
 	}
 	seats = slices.Clone(seats)

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -96,7 +96,6 @@ func TestANewMachineIsAwaitedFromItsFirstGrant(t *testing.T) {
 
 func TestAMachineThatWasAwayTwiceIsNotAwaitedForLong(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-machine-that-flaps-is-unhealthy-for-five-minutes")
 	c, first := onThreeMachines(t)
 	c.flap(1, replaceAfter+15*s, 20*s, first...)
 	c.checkAwaited(t, first, replaceAfter+15*s)
@@ -145,4 +144,77 @@ func (c *cluster) checkAwaited(t *testing.T, first []*station, away time.Duratio
 			}
 		}
 	}
+}
+
+// keepApart runs the cluster, and fails if a group's seats or a new epoch have two stations of one machine.
+func (c *cluster) keepApart(length time.Duration) {
+	c.Helper()
+	for end := c.Elapsed() + length; c.Elapsed() < end; c.Run(s / 2) {
+		for id, g := range c.state.View.Groups {
+			seated, named := map[string]bool{}, map[string]bool{}
+			for _, member := range c.membersOf(id) {
+				seated[member.host] = true
+			}
+			members := g.Epochs[len(g.Epochs)-1].Members
+			for _, p := range members {
+				named[c.stations[p.Station].host] = true
+			}
+			if len(seated) < len(g.Members) || len(named) < len(members) {
+				c.Fatalf("at %v, group %d has two members on one machine: seats %v, epoch %v", c.Elapsed(), id, g.Members, members)
+			}
+		}
+	}
+}
+
+func (c *cluster) on(host string) []*station {
+	return slices.DeleteFunc(slices.Clone(c.stations), func(st *station) bool { return st.host != host })
+}
+
+func TestOneLostDiskLosesNothingWhileAnotherOfThreeMachinesIsDown(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{12 * s, replaceAfter + 15*s} {
+		c, first := onThreeMachines(t)
+		powerOff(first...)
+		c.keepApart(away)
+		if !c.allSave() {
+			t.Fatal("two machines do not save")
+		}
+		second := c.on("machine-1")
+		powerOff(second...)
+		for _, st := range second {
+			st.disk = memdisk.New(100 + uint64(st.id))
+		}
+		c.keepApart(2 * s)
+		start(append(first, second...)...)
+		c.keepApart(40 * s)
+		c.await(60*s, "the closes", c.settled)
+	}
+}
+
+func TestOneMachineOfThreeSavesNothingUntilAnotherIsDrained(t *testing.T) {
+	t.Parallel()
+	c, first := onThreeMachines(t)
+	powerOff(append(first, c.on("machine-1")...)...)
+	c.keepApart(2 * replaceAfter)
+	c.wantRepair(0, "on different machines")
+	for _, st := range first {
+		c.do(control.Request{Drain: &st.Name})
+	}
+	c.await(30*s, "saving", c.allSave)
+}
+
+func TestSeatsStayApartWhileStationsComeAndGo(t *testing.T) {
+	t.Parallel()
+	c, _ := onThreeMachines(t)
+	for range 60 {
+		if st := c.stations[c.Random.IntN(len(c.stations))]; st.Running() {
+			powerOff(st)
+		} else {
+			start(st)
+		}
+		c.keepApart(time.Duration(1+c.Random.IntN(20)) * s)
+	}
+	start(slices.DeleteFunc(slices.Clone(c.stations), func(st *station) bool { return st.Running() })...)
+	c.keepApart(12 * replaceAfter)
+	c.await(60*s, "the way home", c.settled)
 }

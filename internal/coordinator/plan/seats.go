@@ -59,6 +59,8 @@ func (s *site) sharedDistrict(t *site) float64 {
 
 // A Seating gives out seats to some stations, and counts them.
 type Seating struct {
+	Apart bool // it leaves a seat empty if each available station shares a machine with a member
+
 	top       *Topology
 	available []*site         // in order of zone, and then along the city
 	machines  map[string]bool // theirs
@@ -119,7 +121,15 @@ func (s *Seating) best(members []city.StationID) (best *site) {
 			break
 		}
 	}
+	if best != nil && !s.Allows(best.id, members) {
+		return nil
+	}
 	return best
+}
+
+// Allows reports whether a station may join some members.
+func (s *Seating) Allows(station city.StationID, members []city.StationID) bool {
+	return !s.Apart || !s.top.SharesMachine(station, members)
 }
 
 // hasAnotherMachine reports whether a station is available on a machine that has none of the members.
@@ -141,14 +151,13 @@ func (top *Topology) SharesMachine(station city.StationID, others []city.Station
 	return top.anyOn(top.site(station).machine, others)
 }
 
-// WouldSeparate reports whether two members share a machine, and a station is on one that has none.
-func (top *Topology) WouldSeparate(station city.StationID, members []city.StationID) bool {
+// WouldSpread reports whether some members are on fewer machines than a group needs, and a station is on another.
+func (top *Topology) WouldSpread(station city.StationID, members []city.StationID) bool {
+	short := len(members) < city.GroupSize
 	for i, id := range members {
-		if top.SharesMachine(id, members[:i]) {
-			return !top.SharesMachine(station, members)
-		}
+		short = short || top.SharesMachine(id, members[:i])
 	}
-	return false
+	return short && !top.SharesMachine(station, members)
 }
 
 func (s *Seating) cost(candidate *site, members []city.StationID, seats int) int {
