@@ -3,6 +3,7 @@ package etcd
 import (
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"strings"
 	"sync"
@@ -104,6 +105,30 @@ func TestASupersededMemberNeverVotesAgainAndStops(t *testing.T) {
 	}
 	routes[replaced].move(c.configs[replaced].Listen)
 	c.start(leader, replaced)
+	c.write(1)
+}
+
+func TestAReplacedMemberThatStartsAgainAtItsOldAddressOustsNobody(t *testing.T) {
+	c := newTestCluster(t)
+	c.write(3)
+	c.stop(c.all()...)
+	old := c.configs[0]
+	old.Peers = maps.Clone(old.Peers)
+	c.configs[0].Dir, c.configs[0].Peers[old.Name] = t.TempDir(), freeURL(t)
+	c.start(c.all()...)
+	c.awaitAll()
+
+	returned, err := Embed(old)
+	must(t, err)
+	t.Cleanup(returned.Close)
+	go returned.Start(t.Context())
+	c.await("its attempt to join", func() bool {
+		return returned.status().Running || strings.Contains(returned.Obstacle(), "does not find this process there")
+	})
+	if returned.status().Running {
+		t.Fatal("it has taken the name")
+	}
+	c.stop(1)
 	c.write(1)
 }
 

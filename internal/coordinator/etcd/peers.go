@@ -48,13 +48,22 @@ func (e *Embedded) serveStatus(w http.ResponseWriter, r *http.Request) {
 	number, _ := strconv.ParseUint(r.FormValue("number"), 10, 64)
 	run, _ := strconv.ParseUint(r.FormValue(runParameter), 10, 64)
 	if name := r.FormValue("name"); name != e.config.Name && e.config.Peers[name] != "" {
+		// A replaced machine that boots again can still call, but nobody would call it back.
+		if there, err := e.fetchStatus(r.Context(), name, nil); err != nil || there.Run != run {
+			http.Error(w, fmt.Sprintf("it has %s at %s, and does not find this process there", name, e.config.Peers[name]), http.StatusConflict)
+			return
+		}
 		e.admit(name, quorum.Incarnation{Number: number, Run: run})
 	}
 	json.NewEncoder(w).Encode(e.status())
 }
 
 func (e *Embedded) fetchStatus(ctx context.Context, peer string, registration url.Values) (s quorum.Status, err error) {
-	ctx, cancel := context.WithTimeout(ctx, max(e.config.Election, time.Second))
+	limit := max(e.config.Election, time.Second)
+	if registration != nil { // The peer calls back.
+		limit *= 2
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	err = e.call(ctx, peer, statusPath+"?"+registration.Encode(), &s)
 	s.Name = peer
