@@ -58,6 +58,7 @@ type Config struct {
 	Run     uint64 // as in the process's view.Node
 	Secret  uint64 // random too, and known to no other node
 	Machine machine.ID
+	FateOf  func(run uint64, at machine.ID) machine.Fate // of an earlier process of this station; optional
 
 	Log     *slog.Logger          // optional
 	Metrics prometheus.Registerer // optional
@@ -140,7 +141,7 @@ func Open(c Config) (*Station, error) {
 		return nil, err
 	}
 	s.host, err = pair.Open(pair.Config{
-		Folder: folder, Station: c.ID, Run: c.Run, Machine: c.Machine, Env: c.Env, HeartbeatNow: s.HeartbeatNow,
+		Folder: folder, Station: c.ID, Run: c.Run, Machine: c.Machine, FateOf: c.FateOf, Env: c.Env, HeartbeatNow: s.HeartbeatNow,
 		Digest: s.digest, MayBeSealed: ledger.IsAttended, Standalone: s.standalone, Keep: ledger.MaxPeriod, Needs: s.oldestNeeded, Crowded: s.admission.Crowded,
 	})
 	return s, err

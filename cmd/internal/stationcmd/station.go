@@ -34,7 +34,7 @@ func (c *Command) Run(ctx context.Context) error {
 	}
 	var senders *ingest.Server
 	logic, err := station.Open(station.Config{
-		ID: c.ID, Env: p, Disk: folder, Run: p.Self.Run, Secret: rand.Uint64(), Machine: p.MachineID, Log: p.Log, Metrics: p.Metrics,
+		ID: c.ID, Env: p, Disk: folder, Run: p.Self.Run, Secret: rand.Uint64(), Machine: p.MachineID, FateOf: p.FateOf, Log: p.Log, Metrics: p.Metrics,
 		Collect: func(now node.Now) { senders.Collect(now) }, Nap: p.Nap, HeartbeatNow: p.HeartbeatNow,
 		Usage: p.Usage, CPUTime: process.CPUTime, IdleTime: process.IdleClock(), Weigh: process.Weigher(),
 	})

@@ -113,7 +113,10 @@ func (g *group) describeNewest() string {
 // away returns the members of an epoch whose stations are silent, or run on other machines.
 func (g *group) away(e *epoch.Epoch) (stations []city.StationID) {
 	for _, p := range e.Members {
-		if s := g.heard(g.now, p.Station); s == nil || s.Process != p && !s.Process.Machine.ProvesEnded(p.Machine) {
+		s := g.heard(g.now, p.Station)
+		if s == nil {
+			stations = append(stations, p.Station)
+		} else if ended, _ := s.Process.Succeeds(p, fateIn(s.report(e.ID))); s.Process != p && !ended {
 			stations = append(stations, p.Station)
 		}
 	}

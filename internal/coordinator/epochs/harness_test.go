@@ -256,6 +256,8 @@ type station struct {
 	host, zone string              // where it says that it runs; by default on a host of its own
 	lie        func(*epoch.Status) // if set, changes each status that it sends
 
+	fate machine.Fate // what it finds out about its earlier processes
+
 	copiesSlowly bool // it does not finish copying the frames of a group in which it is a substitute
 
 	pair    *pair.Host
@@ -282,6 +284,7 @@ func (st *station) start() {
 		st.pair, err = pair.Open(pair.Config{
 			Station: st.id, Run: run, Machine: machine.ID{Hardware: st.hardware, Boot: run}, Folder: st.disk, Env: env,
 			HeartbeatNow: attached.HeartbeatNow,
+			FateOf:       func(uint64, machine.ID) machine.Fate { return st.fate },
 			Digest:       func(*pair.Member, reading.Second) (epoch.Hash, bool) { return epoch.Hash{}, true },
 		})
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/machine"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -62,6 +63,9 @@ func (m *Manager) RecordStation(now node.Now, id city.StationID, run uint64, rev
 				next.testifiedAt = map[epoch.ID]time.Duration{}
 			}
 			next.testifiedAt[r.ID] = cmp.Or(s.testifiedAt[r.ID], now.Mono)
+			if fateIn(&r) != fateIn(s.report(r.ID)) { // The member may have run until now.
+				next.testifiedAt[r.ID] = now.Mono
+			}
 		}
 		next.Reports = append(next.Reports, r)
 	}
@@ -84,6 +88,14 @@ func (s *station) report(id epoch.ID) *epoch.Report {
 		return &s.Reports[i]
 	}
 	return nil
+}
+
+// fateIn returns what a report, which may be nil, says of the member.
+func fateIn(r *epoch.Report) machine.Fate {
+	if r == nil || r.Evidence == nil {
+		return machine.MayRun
+	}
+	return r.Evidence.Fate
 }
 
 // heard returns a station's status, or nil unless the process that holds its name is alive and has sent one.

@@ -56,6 +56,17 @@ type Process struct {
 	Folder  uint64 // the id of its log's folder
 }
 
+// Succeeds reports whether a later process of a station shows that an earlier one has ended, and whether it has that one's disk.
+func (p Process) Succeeds(earlier Process, fate machine.Fate) (ended, disk bool) {
+	sameFolder := p.Folder == earlier.Folder
+	// Only 0.8.0 ran stations without a hardware id, and an upgrade from it stops all nodes.
+	upgraded := earlier.Machine.Hardware == 0 && sameFolder && p.Machine.AnotherBoot(earlier.Machine)
+	if upgraded || fate == machine.Left || p.Machine.ProvesEnded(earlier.Machine) {
+		return true, sameFolder
+	}
+	return fate == machine.Gone, false
+}
+
 // Ceilings bound an epoch's mark. The mark never passes Long, and passes Short only as far as every member has synced a note.
 type Ceilings struct {
 	Short, Long reading.Second

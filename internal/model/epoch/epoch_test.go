@@ -153,3 +153,26 @@ func TestDisksMustReachThePositionThatAMergerHasSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatALaterProcessShowsOfAnEarlierOne(t *testing.T) {
+	at := func(hardware, boot, folder uint64) Process {
+		return Process{Machine: machine.ID{Hardware: hardware, Boot: boot}, Folder: folder}
+	}
+	for name, c := range map[string]struct {
+		earlier, later Process
+		fate           machine.Fate
+		ended, disk    bool
+	}{
+		"a copy on another machine":        {at(1, 1, 1), at(2, 2, 1), machine.MayRun, false, false},
+		"moved after it had stopped":       {at(1, 1, 1), at(2, 2, 1), machine.Left, true, true},
+		"moved, and marked as restored":    {at(1, 1, 1), at(2, 2, 2), machine.Left, true, false},
+		"a copy that has outlived it":      {at(1, 1, 1), at(1, 1, 1), machine.Gone, true, false},
+		"rebooted during the upgrade":      {at(0, 1, 1), at(2, 2, 1), machine.MayRun, true, true},
+		"another folder after the upgrade": {at(0, 1, 1), at(2, 2, 2), machine.MayRun, false, false},
+		"a copy beside a process of 0.8.0": {at(0, 1, 1), at(2, 1, 1), machine.MayRun, false, false},
+	} {
+		if ended, disk := c.later.Succeeds(c.earlier, c.fate); ended != c.ended || disk != c.disk {
+			t.Errorf("%s: got %v, %v", name, ended, disk)
+		}
+	}
+}

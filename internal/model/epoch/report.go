@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/machine"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -71,6 +72,8 @@ type Evidence struct {
 
 	Unsealed  reading.Second `cbor:",omitempty"` // no second from here on was sealed on this log, if it is not 0
 	FirstTerm uint32         `cbor:",omitempty"` // that of the row which it answers
+
+	Fate machine.Fate `cbor:",omitempty"` // of the member, if this is a later process
 
 	Attempt uint32 `cbor:",omitempty"` // of the Copy whose log this station has synced
 	Final   Link   `cbor:",omitzero"`  // the chain's head at that copy's last second, or zero if the log does not fit
@@ -163,8 +166,8 @@ func (e *Epoch) testimonies(replies []Reply) []testimony {
 		}
 		if member := e.Members[seat]; r.From.Run == member.Run {
 			all[seat] = testimony{Evidence: r.Evidence, live: true}
-		} else if r.From.Machine.ProvesEnded(member.Machine) && !all[seat].live {
-			all[seat] = testimony{Evidence: r.Evidence, disk: r.From.Folder == member.Folder}
+		} else if ended, disk := r.From.Succeeds(member, r.Evidence.Fate); ended && !all[seat].live {
+			all[seat] = testimony{Evidence: r.Evidence, disk: disk}
 		}
 		if all[seat].Evidence == nil || all[seat].Evidence == r.Evidence {
 			all[seat].log = r.Evidence

@@ -7,9 +7,13 @@ package machine
 // An ID is a set of hashes. Each is 0 if the system does not tell it, and then proves nothing.
 type ID struct {
 	Hardware uint64 `cbor:",omitempty"` // --machine-id, the firmware's UUID, or a network card's address
+	Default  uint64 `cbor:",omitempty"` // what Hardware would be without --machine-id, if that is given
 	Boot     uint64 `cbor:",omitempty"` // the running kernel
 	Socket   uint64 `cbor:",omitempty"` // the port that the process has bound, in one network of that kernel
 	Lock     uint64 `cbor:",omitempty"` // the folder that the process has locked, as that kernel knows it; a copy has another
+
+	Processes uint64 `cbor:",omitempty"` // the part of that kernel in which PID names this process
+	PID       int    `cbor:",omitempty"` // not a hash
 }
 
 // ProvesEnded reports whether another process cannot be running beside the one that has this id.
@@ -18,6 +22,23 @@ type ID struct {
 // Within one boot, two processes cannot bind one port or lock one folder. And one machine runs one kernel at a time.
 func (id ID) ProvesEnded(earlier ID) bool {
 	same := func(a, b uint64) bool { return a != 0 && a == b }
-	rebooted := id.Boot != 0 && earlier.Boot != 0 && id.Boot != earlier.Boot
-	return same(id.Socket, earlier.Socket) || same(id.Lock, earlier.Lock) || rebooted && same(id.Hardware, earlier.Hardware)
+	sameMachine := same(id.Hardware, earlier.Hardware) || same(id.Default, earlier.Hardware)
+	return same(id.Socket, earlier.Socket) || same(id.Lock, earlier.Lock) || sameMachine && id.AnotherBoot(earlier)
 }
+
+// AnotherBoot reports whether two processes are known to have run under different kernels.
+func (id ID) AnotherBoot(other ID) bool {
+	return id.Boot != 0 && other.Boot != 0 && id.Boot != other.Boot
+}
+
+// A Fate is what a process has found out about an earlier one, beyond what their ids prove.
+type Fate uint8
+
+const (
+	// MayRun means nothing.
+	MayRun Fate = iota
+	// Gone means that the kernel of both no longer has it. A copy of its folder may be from before its end.
+	Gone
+	// Left means that it stopped in order, and then said so in the folder that the later one has.
+	Left
+)

@@ -20,6 +20,7 @@ type folder struct {
 	Owner
 	dir   *os.File
 	files disk.Folder
+	left  []string // see leftFile
 }
 
 // An Owner is what a folder's owner file says. A station, merger or gateway writes that when it first joins a cluster.
@@ -58,6 +59,7 @@ func openFolder(path, name string) (*folder, error) {
 		f.close()
 		return nil, fmt.Errorf("--dir %s: %w", path, err)
 	}
+	f.left = readLeft(path)
 	return f, nil
 }
 

@@ -21,8 +21,11 @@ import (
 // machineID says where a process runs that has bound a listener and locked a folder.
 func machineID(o Options, l net.Listener, locked *os.File) (id machine.ID) {
 	hash := func(parts ...any) uint64 { return xxhash.Sum64(fmt.Appendln(nil, parts...)) | 1 }
-	if hardware := cmp.Or(o.MachineID, firmwareID(firmwareFiles()), networkCardID("/sys/class/net")); hardware != "" {
+	if hardware := cmp.Or(firmwareID(firmwareFiles()), networkCardID("/sys/class/net")); hardware != "" && o.BootID == "" { // A launcher's boot is none of the hardware.
 		id.Hardware = hash(hardware)
+	}
+	if o.MachineID != "" {
+		id.Hardware, id.Default = hash(o.MachineID), id.Hardware
 	}
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err == nil || o.BootID != "" {
@@ -33,6 +36,9 @@ func machineID(o Options, l net.Listener, locked *os.File) (id machine.ID) {
 	}
 	if network, err := os.Readlink("/proc/thread-self/ns/net"); err == nil {
 		id.Socket = hash(boot, network, l.Addr())
+	}
+	if processes, err := os.Readlink("/proc/self/ns/pid"); err == nil {
+		id.Processes, id.PID = hash(boot, o.BootID, processes), os.Getpid()
 	}
 	var folder syscall.Stat_t
 	if syscall.Fstat(int(locked.Fd()), &folder) == nil {

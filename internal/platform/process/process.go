@@ -227,6 +227,7 @@ func (p *Process) Run(ctx context.Context, logic node.Logic) error {
 	p.mu.Unlock()
 	server.Close()
 	p.mesh.Close()
+	p.noteLeft()
 	p.folder.close()
 	return err
 }

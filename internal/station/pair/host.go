@@ -33,6 +33,8 @@ type Config struct {
 	MayBeSealed func(entries [][]byte) bool
 	// HeartbeatNow, if set, is called when the coordinator is waiting for something that Status now has.
 	HeartbeatNow func()
+	// FateOf, if set, says what has become of an earlier process of this station.
+	FateOf func(run uint64, at machine.ID) machine.Fate
 	// Crowded, if set, reports whether the machine is short of cores.
 	Crowded func() bool
 

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"os"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/harness"
+)
+
+// startElsewhere starts a station that has stopped with a folder, on another port for nodes.
+func (d *diskLossTest) startElsewhere(name string, flags map[string]string) {
+	flags["--listen"] = "127.0.0.1:0"
+	process, err := d.Duplicate(name, flags)
+	check(d.t, err)
+	d.t.Cleanup(func() { process.Kill(name) })
+}
+
+func (d *diskLossTest) awaitSealed(after time.Time) {
+	d.AwaitStatus("the group to go on", func(s api.Status) bool { return s.Groups[0].SealedMS > after.UnixMilli() })
+}
+
+func TestAGroupWhoseStationsAreKilledSavesAgainOnOtherPortsWithEmptyFolders(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux names its boots")
+	}
+	t.Parallel()
+	d := startDiskLossTest(t)
+	d.save()
+	killEach(d.Cluster, d.members...)
+	for _, name := range d.members {
+		d.startElsewhere(name, map[string]string{"--dir": t.TempDir()})
+	}
+	d.awaitSealed(time.Now().Add(time.Second))
+	d.save()
+}
+
+func TestAGroupWhoseStationsAreStoppedAndMovedTogetherLosesNothing(t *testing.T) {
+	t.Parallel()
+	d := startDiskLossTest(t)
+	before := d.save()
+	for _, name := range d.members {
+		d.Terminate(name)
+	}
+	for _, name := range d.members {
+		dir := t.TempDir()
+		check(t, os.CopyFS(dir, os.DirFS(d.Node(name).DataDir)))
+		d.startElsewhere(name, map[string]string{"--dir": dir, "--machine-id": "new-" + name, "--boot-id": name})
+	}
+	d.awaitSealed(time.Now().Add(time.Second))
+	d.save()
+	if a := d.askAbout(before, harness.Timeout/2); a.Status != api.OK || a.Count != 1 {
+		t.Errorf("the last reading before the move: %+v", a)
+	}
+	d.AwaitStatus("the seconds in doubt", func(s api.Status) bool { return s.Groups[0].Repair == "" })
+}
