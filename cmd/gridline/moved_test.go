@@ -18,8 +18,12 @@ func (d *diskLossTest) startElsewhere(name string, flags map[string]string) {
 	d.t.Cleanup(func() { process.Kill(name) })
 }
 
-func (d *diskLossTest) awaitSealed(after time.Time) {
-	d.AwaitStatus("the group to go on", func(s api.Status) bool { return s.Groups[0].SealedMS > after.UnixMilli() })
+// awaitNewEpoch returns once a fresh reading is not of a second in doubt. Such a one would be sent again until it expires.
+func (d *diskLossTest) awaitNewEpoch() {
+	since := time.Now().Add(time.Second).UnixMilli()
+	d.AwaitStatus("the group to go on", func(s api.Status) bool {
+		return since < s.Groups[0].SealedMS && s.Groups[0].SealedMS < time.Now().UnixMilli()
+	})
 }
 
 func TestAGroupWhoseStationsAreKilledSavesAgainOnOtherPortsWithEmptyFolders(t *testing.T) {
@@ -33,7 +37,7 @@ func TestAGroupWhoseStationsAreKilledSavesAgainOnOtherPortsWithEmptyFolders(t *t
 	for _, name := range d.members {
 		d.startElsewhere(name, map[string]string{"--dir": t.TempDir()})
 	}
-	d.awaitSealed(time.Now().Add(time.Second))
+	d.awaitNewEpoch()
 	d.save()
 }
 
@@ -49,7 +53,7 @@ func TestAGroupWhoseStationsAreStoppedAndMovedTogetherLosesNothing(t *testing.T)
 		check(t, os.CopyFS(dir, os.DirFS(d.Node(name).DataDir)))
 		d.startElsewhere(name, map[string]string{"--dir": dir, "--machine-id": "new-" + name, "--boot-id": name})
 	}
-	d.awaitSealed(time.Now().Add(time.Second))
+	d.awaitNewEpoch()
 	d.save()
 	if a := d.askAbout(before, harness.Timeout/2); a.Status != api.OK || a.Count != 1 {
 		t.Errorf("the last reading before the move: %+v", a)

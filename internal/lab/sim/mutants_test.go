@@ -110,7 +110,7 @@ var replicationBugs = map[string][]mutants.Bug{
 		bug("a-close-ignores-the-record", "model/epoch", "must := []Link{e.Record}", "must = nil"),
 	},
 	"ASnapshotThatIsMarkedAsRestoredGivesNoWrongAnswer": {
-		bug("a-restored-folder-is-evidence", "model/epoch", "disk: r.From.Folder == member.Folder}", "all[seat].disk = true"),
+		bug("a-restored-folder-is-evidence", "model/epoch", "disk: disk}", "all[seat].disk = true"),
 	},
 	"LendersAndBorrowersAreInTurmoil": {{Name: "a-loan-includes-saved-readings", Edits: []mutants.Edit{
 		{Package: "internal/station", After: "loanNotice.Milliseconds()) + 1", Code: "firstLent = 0"},

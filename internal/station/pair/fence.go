@@ -29,9 +29,6 @@ func (m *Member) evidence() *epoch.Evidence {
 		e.Seen = own
 	}
 	e.Attempt, e.Final = m.closing.attempt, m.closing.final
-	if p := m.row.Members[m.seat]; p.Run != m.host.Run && m.host.FateOf != nil {
-		e.Fate = m.host.FateOf(p.Run, p.Machine)
-	}
 	return e
 }
 

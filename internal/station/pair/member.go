@@ -306,6 +306,9 @@ func (m *Member) report() epoch.Report {
 	r := epoch.Report{ID: m.row.ID, Role: m.role, Term: m.term.number, Mark: m.writing.durable.mark, End: m.writing.durable.end}
 	if m.row.Fenced {
 		r.Evidence = m.evidence()
+		if p := m.row.Members[m.seat]; p.Run != m.host.Run && m.host.FateOf != nil {
+			r.Evidence.Fate = m.host.FateOf(p.Run, p.Machine)
+		}
 	}
 	if m.row.Members[m.seat].Run != m.host.Run {
 		return r
