@@ -12,7 +12,7 @@
 And a writer sends none while it is short of CPU, or uses 30% or more of a stated uplink, since readings would then be shed for the sake of statuses.
 Without the first of those, two simulated overloads saved only 67% and 83% of their readings. A copy on disk would mend the first, for a further write each second. That was not built.
 
-**Cost.** A writer sends its entries twice. The spare holds a horizon's worth of them.
+**Cost.** A writer sends its entries twice, and the spare holds a horizon's worth of them. In one run each of `city` with 12 stations, the nodes sent 31.1 bytes a reading in place of 24.8, and a station took 1.7 MB more.
 
 **Test.** `TestAResendIsSettledWhileBothOfItsPairAreAway` in internal/station. `TestAResendIsSettledByARestartedSpareWhileBothOfItsPairAreAway` is expected to fail.
 review/faults.py asks for such a lookup too, and counts a failure as expected. It cannot tell a backup from a spare,

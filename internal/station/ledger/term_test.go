@@ -12,7 +12,8 @@ func TestADigestTellsWhichTermLastAddedReadings(t *testing.T) {
 	for term := range uint32(3) {
 		w := newWriter(t)
 		s := w.Open(start)
-		if !s.NoteTerm(term, w.log) || !s.NoteTerm(term, w.log) || len(w.entries[start]) != int(min(term, 1)) {
+		first := s.NoteTerm(term, w.log)
+		if again := s.NoteTerm(term, w.log); !first || !again || len(w.entries[start]) != int(min(term, 1)) {
 			t.Fatalf("term %d has %d entries", term, len(w.entries[start]))
 		}
 		replayed, err := w.reader().Replay(start)
