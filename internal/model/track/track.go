@@ -140,10 +140,12 @@ func (h *Headings) follow(r *reading.Reading, last place, known bool) (here plac
 }
 
 // doubtsZero reports whether a reading's heading of 0 may stand for none. A track says little of where a vehicle faces, so it takes more
-// to overrule one: the vehicle has had no time to turn, or nearly all that stand have 0, or it has never stated another and moves.
+// to overrule one: the vehicle has had no time to turn, or nearly all that stand have 0, or it has never stated another
+// and is followed closely while it moves.
 func (h *Headings) doubtsZero(r *reading.Reading, last place) bool {
 	const turnMS, telling = 5000, 20
-	if !last.stated && (h.OfMoving || r.Speed >= creeping || last.heading != reading.NoHeading && last.heading != North) {
+	followed, overruled := r.Speed >= creeping && r.Time-last.seenMS <= turnMS, last.heading != reading.NoHeading && last.heading != North
+	if !last.stated && (h.OfMoving || followed || overruled) {
 		return true
 	}
 	unturned := r.Time-last.seenMS <= turnMS && Metres(last.position, r.Position) < wanderMetres

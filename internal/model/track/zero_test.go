@@ -49,6 +49,15 @@ func TestAVehicleThatHasStatedAnotherHeadingIsBelievedWhenItTurnsNorth(t *testin
 	}
 }
 
+func TestAZeroIsBelievedIfTheVehicleHasHadTimeToTurn(t *testing.T) {
+	var h Headings
+	first, second := report(noonMS, 10, 0), report(noonMS+60_000, 10, 0)
+	second.Position.Y = -27_000
+	if h.Complete(&first); h.Complete(&second) {
+		t.Errorf("it gets %v", second.Attributes.Heading())
+	}
+}
+
 func TestAVehicleThatAlwaysGivesZeroDoesNotFaceNorthInItsFirstMetres(t *testing.T) {
 	known.Bug(t, "a-constant-zero-passes-for-north")
 	var h Headings
