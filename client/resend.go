@@ -145,7 +145,7 @@ func (s *Sender) trySend(now time.Time, a *attempt) bool {
 	if now.Before(a.notBefore) {
 		return false
 	}
-	link := s.pick(now, a.notAt)
+	link := s.pickFor(now, a)
 	return link != nil && s.hasRoom(now, a, link) && (!a.charged || s.afford(now, len(a.indexes), true)) && s.write(now, a, link)
 }
 
@@ -174,6 +174,7 @@ func (s *Sender) write(now time.Time, a *attempt, link *stationLink) bool {
 		reopened := old > 0 && link.window.release(statuses, time.Since(now) < promptSilences*s.options.Silence)
 		s.renumber(statuses, stream.times.Later())
 		s.acknowledged(a, link, statuses, charged, stream.Err() != nil)
+		s.hangUpIfDismissed(link)
 		if reopened {
 			s.sendWaiting()
 		}

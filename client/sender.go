@@ -28,6 +28,7 @@ type Sender struct {
 
 	mu           sync.Mutex
 	links        []*stationLink
+	scout        scout
 	budget       retryBudget
 	times        schedule.Schedule // the city's graces, as far as stations have told of them
 	askedAt      time.Time         // for those
@@ -90,6 +91,9 @@ func (s *Sender) SetStations(stations []string) error {
 		} else {
 			s.links = append(s.links, &stationLink{url: station, unacked: map[*attempt]bool{}, window: backlogWindow{size: smallestWindow}})
 		}
+	}
+	if s.scout.untried = nil; slices.Contains(old, s.scout.link) {
+		s.scout.link = nil
 	}
 	for _, l := range old {
 		if stream := l.stream; stream != nil {

@@ -168,6 +168,40 @@ func TestASenderLeavesASilentStationLongBeforeTheTimeout(t *testing.T) {
 	}
 }
 
+func TestASenderGetsPastADistrictThatIsCutOffButAnswers(t *testing.T) {
+	t.Parallel()
+	for name, inDistrict := range map[string]func(client.Reading) client.ReadingStatus{
+		"and saves nothing": always(client.Unknown),
+		"and saves its own readings": func(r client.Reading) client.ReadingStatus {
+			return []client.ReadingStatus{client.Unknown, client.Saved}[r.Vehicle]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var stations []*scriptedStation
+			for range 6 {
+				stations = append(stations, startStation(t, inDistrict))
+			}
+			sender := connectedSender(t, client.SendOptions{}, append(stations, startStation(t, always(client.Saved)))...)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			own := liveReadings(1)
+			own[0].Vehicle = 1
+			var feed sync.WaitGroup
+			feed.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					sender.Submit(own, func([]client.ReadingStatus) {})
+				}
+			})
+			if statuses, err := sender.Send(ctx, liveReadings(1)); err != nil || statuses[0] != client.Saved {
+				t.Errorf("got %v, %v", statuses, err)
+			}
+			cancel()
+			feed.Wait()
+		})
+	}
+}
+
 func TestTheAckOfASlowStationCountsAfterItsReadingsWentElsewhereToo(t *testing.T) {
 	slow, other := startStation(t, always(client.Saved)), startStation(t, nil)
 	sender := connectedSender(t, client.SendOptions{Silence: time.Millisecond}, slow, other)

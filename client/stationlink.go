@@ -19,7 +19,7 @@ const (
 	// For this long after a station has shed a part of a batch, it is taken to be busy rather than broken. Another station
 	// would have to forward the same readings to the same groups, which costs more just when there is no room.
 	busySpan = 5 * time.Second
-	// If this many are avoided, the trouble is one that they share, and a station further off would do no better.
+	// If this many are avoided, the trouble is one that they share, and a scout is tried in place of the next.
 	mostAvoided = 3
 	// So many stations that refuse a token speak for all, unless one has taken it.
 	mostRefusals = 5
@@ -33,12 +33,15 @@ type stationLink struct {
 	window     backlogWindow
 	avoidUntil time.Time
 	busyUntil  time.Time
-	silences   int // how many times SendOptions.Silence has passed since the last ack
+	dismissed  bool // it was the scout, and has not been needed since
+	silences   int  // how many times SendOptions.Silence has passed since the last ack
 
 	dialling  bool
 	dialledAt time.Time
 	failure   error // of the last dial
 }
+
+func (l *stationLink) isConnected() bool { return l.stream != nil && l.stream.Err() == nil }
 
 // noteAck takes the statuses of a batch. That a busy station leaves resends Unknown says nothing of how it does with live readings.
 func (l *stationLink) noteAck(now time.Time, statuses []ReadingStatus, live bool) {
@@ -59,8 +62,8 @@ func (s *Sender) pick(now time.Time, notAt *stationLink) *stationLink {
 	var working, avoided, last *stationLink
 	candidates, avoidedCount := 0, 0
 	for _, l := range s.links {
-		switch {
-		case l.stream == nil || l.stream.Err() != nil:
+		switch l.dismissed = false; {
+		case !l.isConnected():
 			if s.dial(now, l); l.dialling && l.failure == nil && now.Sub(l.dialledAt) < dialPatience {
 				candidates++
 			}
@@ -78,7 +81,20 @@ func (s *Sender) pick(now time.Time, notAt *stationLink) *stationLink {
 			break
 		}
 	}
+	if working == nil && avoidedCount == mostAvoided {
+		working = s.pickScout(now, notAt)
+	}
 	return cmp.Or(working, avoided, last)
+}
+
+// pickFor is pick for an attempt. One that keeps failing tries the scout too, since stations that save other readings are not avoided.
+func (s *Sender) pickFor(now time.Time, a *attempt) *stationLink {
+	if a.tries >= mostAvoided {
+		if l := s.pickScout(now, a.notAt); l != nil {
+			return l
+		}
+	}
+	return s.pick(now, a.notAt)
 }
 
 // dial starts to connect, unless that was just tried.
@@ -111,6 +127,7 @@ func (s *Sender) dial(now time.Time, l *stationLink) {
 		case len(s.waiting) > 0 && s.pick(time.Now(), nil) != nil:
 			s.sendWaiting()
 		}
+		s.hangUpIfDismissed(l)
 	}()
 }
 
@@ -118,7 +135,7 @@ func (s *Sender) dial(now time.Time, l *stationLink) {
 func (s *Sender) tokenIsRefused() bool {
 	refusals := 0
 	for _, l := range s.links {
-		if l.stream != nil && l.stream.Err() == nil {
+		if l.isConnected() {
 			return false
 		}
 		if RefusesToken(l.failure) {

@@ -16,6 +16,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)
 - [A change of the refresh dropped the windows that waited for a later grace](a-longer-refresh-dropped-waiting-windows.md)
 - [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md)
+- [The Go sender never got past four stations that were cut off but answered](a-sender-never-got-past-a-cut-off-district.md)
+- [A Python sender that started in an outage gave its readings up after a minute](a-sender-gave-up-before-it-knew-the-graces.md)
 - [While one Kafka broker hung, a source could not start](a-hung-broker-kept-a-source-from-starting.md)
 - [A query that was deleted soon after a bin had ended lost that bin](a-deleted-query-lost-its-last-bin.md)
 - [While some groups were down, a GTFS bridge stopped saving for the others too](a-dead-group-stalled-the-gtfs-bridge.md)

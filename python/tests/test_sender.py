@@ -246,6 +246,38 @@ def test_a_backlog_that_is_given_up_on_its_way_is_unknown_and_stays_so(station):
     assert outcome.statuses == ["unknown"]
 
 
+def test_a_sender_that_starts_in_an_outage_keeps_its_readings_beyond_the_horizon(station, caplog):
+    down = station(lambda r: "saved", code=503, graces="500, 600500")
+    with gridline.Sender([down.url], horizon_s=0) as s:
+        outcome = s.submit([reading()])
+        while not outcome.done() and "the readings are kept" not in caplog.text:
+            time.sleep(0.05)
+        down.code = 200
+    assert outcome.result().statuses == ["saved"]
+
+
+def test_a_sender_gives_up_after_the_horizon_once_it_knows_the_graces(station):
+    with gridline.Sender([station(lambda r: "unknown", graces="500").url], horizon_s=0) as s:
+        assert s.submit([reading()]).result(60).statuses == ["unknown"]
+
+
+def test_a_sender_gives_nothing_up_within_a_long_first_grace(station):
+    replies = iter(["unknown"] * 3)
+    with gridline.Sender([station(lambda r: next(replies, "saved"), graces="300000").url], later_graces_s=[], grace_s=300, horizon_s=0) as s:
+        assert s.send([reading()]).statuses == ["saved"]
+
+
+def test_a_resend_goes_past_a_cut_off_district_to_the_station_that_has_just_saved(station):
+    district, well = [station(lambda r: "unknown") for _ in range(3)], station(lambda r: "saved")
+    with sender(*district, well) as s:
+        assert s.send([reading()]).statuses == ["saved"]
+        for each in s._stations[:3]:
+            each.failed -= gridline.sender._AVOID_S
+        s._stations[3].heard += 3600  # however slow the test is
+        assert s.send([reading()]).statuses == ["saved"]
+    assert [len(each.got) for each in district] == [2, 1, 1]
+
+
 def test_a_sender_that_holds_too_much_gives_up_the_oldest(station):
     down = station(lambda r: "saved", code=503)
     with sender(down, max_held=2) as s:

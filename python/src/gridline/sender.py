@@ -39,6 +39,7 @@ _HASTY_TRIES = 3  # live readings get so many without a pause
 _MOST_REFUSALS = 5  # so many stations that refuse a token speak for all
 _OLD_BATCHES = 4  # requests with readings that are not live, under way at once
 _MOST_OLD_BATCHES = 64  # That number grows while they are saved promptly.
+_LONGEST_GRACE_S = 6 * 3600  # that any city can have
 _SURELY_EARLY_S = 60  # a reading that is so far ahead is not live, and no earlier request can have saved it
 
 # "shed" and "early" speak only of one request, so they do not undo an "unknown" from another. Every other status is final.
@@ -195,13 +196,14 @@ class Sender:
     `Client.sender` makes one with the cluster's own settings. Make one directly if your token may only send.
     `silence_s` is a little over the city's time between commits. `grace_s` and `later_graces_s` hold until a station has stated the city's graces.
 
-    It gives readings up after `give_up_s`: by default the city's resend horizon, `horizon_s`, plus its last later grace.
+    It gives readings up after `give_up_s`: by default the city's last grace plus its resend horizon, `horizon_s`.
+    Until `later_graces_s` or a station has stated the graces, it takes the last to be six hours.
     While over `max_held` readings from `submit` are unsettled, it gives up the oldest. Threads can share a sender.
     While a station fails, it calls `find_stations` now and then for their present URLs.
     """
 
     def __init__(
-        self, stations: Sequence[str], *, token: str | None = None, ca: str | None = None, grace_s: float = 0.5, later_graces_s: Sequence[float] = (),
+        self, stations: Sequence[str], *, token: str | None = None, ca: str | None = None, grace_s: float = 0.5, later_graces_s: Sequence[float] | None = None,
         silence_s: float = 0.65, horizon_s: float = 60, give_up_s: float | None = None, max_held: int = 1_000_000,
         find_stations: Callable[[], Sequence[str]] | None = None,
     ) -> None:
@@ -209,7 +211,8 @@ class Sender:
         self._every_station: dict[str, _Station] = {}  # by URL, with those that have moved
         self._use(stations)
         self._find_stations, self._find_after = find_stations, -math.inf
-        self._graces_s = [grace_s, *later_graces_s]
+        self._graces_s = [grace_s, *(later_graces_s or ())]
+        self._knows_graces, self._warned = later_graces_s is not None, False
         self._silence_s, self._horizon_s, self._give_up_s = silence_s, horizon_s, give_up_s
         self._held: dict[asyncio.Future[None], int] = {}  # the size of each submission, oldest first, by what gives it up
         self._room = max_held
@@ -299,9 +302,12 @@ class Sender:
         if bounded:
             self._hold(crowded_out, len(ends))
         try:
-            # The limit grows if a station tells of a longer grace meanwhile.
+            # The limit changes if a station tells of the graces meanwhile.
             while not settled.done() and not crowded_out.done() and (left := began + self._patience_s() - time.monotonic()) > 0:
-                await asyncio.wait([settled, crowded_out], timeout=left, return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait([settled, crowded_out], timeout=min(left, max(self._horizon_s, 1)), return_when=asyncio.FIRST_COMPLETED)
+                if not self._knows_graces and not self._warned and time.monotonic() - began >= self._horizon_s:
+                    self._warned = True
+                    log.warning("no station has taken a request yet, such as %s; the readings are kept", self._stations[0].url)
             if settled.done():
                 settled.result()
         except Exception as error:
@@ -323,7 +329,8 @@ class Sender:
         self._room -= readings
 
     def _patience_s(self) -> float:
-        return self._graces_s[-1] - self._graces_s[0] + self._horizon_s if self._give_up_s is None else self._give_up_s
+        last_grace_s = self._graces_s[-1] if self._knows_graces else _LONGEST_GRACE_S
+        return last_grace_s + self._horizon_s if self._give_up_s is None else self._give_up_s
 
     def _deadline(self, end: float, now: float) -> float:
         """Returns when the grace ends in which a reading whose second has this end would now be saved, or infinity if its last has ended."""
@@ -337,7 +344,10 @@ class Sender:
         return self._sealed() < max(batch.ends()) < time.time() + _SURELY_EARLY_S
 
     def _pick(self, but: _Station | None = None) -> _Station:
-        """Returns the first station that has not failed lately, or else the one that failed longest ago. Silent ones come last."""
+        """Returns the first station that has not failed lately, or else the one that failed longest ago. Silent ones come last.
+
+        A resend prefers one that has just saved all that it was sent, since those before it in the list may be cut off together.
+        """
         now = time.monotonic()
         for station in self._stations:
             if station.silent and station.probe not in self._errands and now - station.failed >= _PROBE_EVERY_S:
@@ -345,7 +355,8 @@ class Sender:
         if self._find_stations and now >= self._find_after and any(now - station.failed < _AVOID_S for station in self._stations):
             self._find_after = math.inf
             self._run_errand(self._find(self._find_stations))
-        return min(self._stations, key=lambda s: (s.silent, s is but, max(s.failed, now - _AVOID_S)))
+        recently = now - _AVOID_S
+        return min(self._stations, key=lambda s: (s.silent, s is but, max(s.failed, recently), but is None or s.failed > -math.inf or s.heard < recently))
 
     def _run_errand(self, errand: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(errand)
@@ -495,7 +506,7 @@ class Sender:
                 others = {other["index"]: {"status": "saved"} | other for other in reply["others"] + reply.get("delayed", [])}
                 graces_s = [int(ms) / 1000 for ms in response.headers.get_list("Gridline-Graces-Ms", split_commas=True)]
                 self._graces_s = max(graces_s, self._graces_s, key=len)  # None is ever removed, so a shorter list is out of date.
-                station.heard = time.monotonic()
+                station.heard, self._knows_graces = time.monotonic(), True
                 for each in self._stations:  # They may have heard of the token by now.
                     each.refuses_token = False
             elif station.refuses_token and not self._token_is_refused():

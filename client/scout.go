@@ -1,0 +1,63 @@
+package client
+
+import (
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+)
+
+// A scout is a station from further down a sender's list, for when several of the first answer but cannot save. They may be a district
+// that is cut off. Or the trouble may be one that all share, so only one scout is connected, and it is changed at most once a second.
+type scout struct {
+	link    *stationLink
+	since   time.Time
+	untried []*stationLink // in random order, since neighbours in the list may share a fault
+}
+
+const scoutSpan = time.Second
+
+// pickScout returns the scout if it works, or else nil.
+func (s *Sender) pickScout(now time.Time, notAt *stationLink) *stationLink {
+	l := s.scout.link
+	if l != nil && l.isConnected() && !now.Before(l.avoidUntil) {
+		if l == notAt {
+			return nil
+		}
+		return l
+	}
+	patience := scoutSpan
+	if l != nil && l.dialling {
+		patience = 3 * dialPatience
+	}
+	if len(s.links) > mostAvoided && now.Sub(s.scout.since) >= patience {
+		s.replaceScout(now)
+	}
+	return nil
+}
+
+func (s *Sender) replaceScout(now time.Time) {
+	c := &s.scout
+	if len(c.untried) == 0 {
+		c.untried = slices.Clone(s.links[mostAvoided:])
+		rand.Shuffle(len(c.untried), func(i, j int) { c.untried[i], c.untried[j] = c.untried[j], c.untried[i] })
+	}
+	old := c.link
+	c.link, c.untried, c.since = c.untried[0], c.untried[1:], now
+	if old != nil && old != c.link {
+		old.dismissed = true
+		s.hangUpIfDismissed(old)
+	}
+	if c.link.dismissed = false; !c.link.isConnected() {
+		s.dial(now, c.link)
+	}
+	c.link.avoidUntil = time.Time{}
+}
+
+// hangUpIfDismissed ends the stream to a former scout once it has nothing under way.
+func (s *Sender) hangUpIfDismissed(l *stationLink) {
+	if stream := l.stream; l.dismissed && stream != nil && len(l.unacked) == 0 {
+		l.stream, l.dismissed = nil, false
+		stream.fail(net.ErrClosed)
+	}
+}
