@@ -36,6 +36,36 @@ def test_labels_are_changed_one_by_one_and_choose_queries(city):
         assert set(next(frames)["query"]) == {"ring"}
 
 
+def test_a_geometry_collection_is_an_area_or_a_road(city):
+    squares = shapely.GeometryCollection([shapely.box(5.06, 52.06, 5.07, 52.07), shapely.box(5.08, 52.06, 5.09, 52.07)])
+    lines = shapely.GeometryCollection([shapely.LineString([(5.06, 52.09, 3), (5.07, 52.09, 4)])])
+    added = [city.add_query("squares", squares), *city.add_queries(geopandas.GeoDataFrame({"width_m": [30]}, index=["lines"], geometry=[lines]))]
+    try:
+        assert [shapely.geometry.shape(query).geom_type for query in added] == ["MultiPolygon", "MultiLineString"]
+    finally:
+        for query in added:
+            city.delete_query(query.id)
+
+
+@pytest.fixture
+def in_helsinki():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("TZ", "EET-2")
+        time.tzset()
+        yield
+    time.tzset()
+
+
+def test_a_time_without_a_zone_is_refused_where_it_would_be_misread(city, in_helsinki):
+    local = pd.Timestamp.now() - pd.Timedelta(minutes=2)
+    box = 5.06, 52.06, 5.07, 52.07
+    for call in (lambda: city.watch(after=local), lambda: city.watch_frames(after=local), lambda: city.ask(box, end=local), lambda: city.audit(local)):
+        with pytest.raises(ValueError, match="no time zone"):
+            call()
+    city.watch(after=local.to_pydatetime().astimezone()).close()
+    city.watch_frames(after=local, tz="Etc/GMT-2").close()
+
+
 def test_a_shapefile_in_metres_becomes_queries_whose_answers_make_a_table(city, tmp_path):
     shapes = [shapely.box(5.05, 52.05, 5.1095, 52.13), shapely.box(5.1095, 52.05, 5.17, 52.07)]
     places = geopandas.GeoDataFrame({"code": ["west", "quiet/.."], "name": ["Westkwartier", None]}, geometry=shapes, crs="EPSG:4326")

@@ -35,6 +35,8 @@ def geometry_of(area: Area) -> dict[str, Any]:
         west, south, east, north = shape
         shape = {"type": "Polygon", "coordinates": [[(west, south), (east, south), (east, north), (west, north), (west, south)]]}
     shape = shape.get("geometry", shape)
+    if shape.get("type") == "GeometryCollection":
+        return {"type": "GeometryCollection", "geometries": [geometry_of(member) for member in shape.get("geometries", [])]}
     return {"type": shape.get("type"), "coordinates": _without_heights(shape.get("coordinates", []))}
 
 
@@ -52,9 +54,14 @@ def features_of(areas: pd.DataFrame | str | PathLike[str], id_column: str | None
     for id, shape, width, name in zip(ids, table.geometry, widths, names):
         if shape is None:
             raise ValueError(f"the row {id!r} has no geometry")
-        properties = {"name": str(name)} | ({"width_m": float(width)} if pd.notna(width) and "Line" in shape.geom_type else {})
-        features.append({"type": "Feature", "id": str(id), "geometry": geometry_of(shape), "properties": properties})
+        geometry = geometry_of(shape)
+        properties = {"name": str(name)} | ({"width_m": float(width)} if pd.notna(width) and _has_lines(geometry) else {})
+        features.append({"type": "Feature", "id": str(id), "geometry": geometry, "properties": properties})
     return features
+
+
+def _has_lines(geometry: Mapping[str, Any]) -> bool:
+    return any("Line" in member["type"] for member in geometry.get("geometries", [geometry]))
 
 
 def _in_degrees(shapes: Any) -> Any:

@@ -20,7 +20,7 @@ from .gateways import Gateways, needs_revision
 from .readings import VehicleClass
 from .sender import Sender
 from .subscription import Subscription
-from .times import Time, equal_steps, millis, timestamp
+from .times import Time, equal_steps, millis, millis_of_moment, millis_of_past, timestamp
 
 
 class Measures(TypedDict, total=False):
@@ -194,7 +194,7 @@ class Client:
 
     def audit(self, start: Time | None = None, *, by: str = "", action: str = "", subject: str = "") -> pd.DataFrame:
         """Lists who changed what, the oldest first. It needs the right to administer."""
-        wanted = {"from_ms": 0 if start is None else millis(start), "by": by, "action": action, "subject": subject, "limit": 10_000}
+        wanted = {"from_ms": 0 if start is None else millis_of_moment(start, "start"), "by": by, "action": action, "subject": subject, "limit": 10_000}
         entries: list[dict[str, Any]] = []
         more = True
         while more:
@@ -207,7 +207,7 @@ class Client:
 
     def ask(self, area: Area, *, end: Time | None = None, **question: Unpack[Question]) -> Answer:
         """Asks once about a window that ends now, or at a whole second within the cluster's retention, by default an hour."""
-        body = {**_DEFAULTS, **question, "area": geometry_of(area), "end_ms": 0 if end is None else millis(end)}
+        body = {**_DEFAULTS, **question, "area": geometry_of(area), "end_ms": 0 if end is None else millis_of_moment(end, "end")}
         return Answer.from_json(self.request("POST", "/v1/ask", body, timeout_s=question.get("patience_s", 30) + self._gateways.timeout))
 
     def ask_period(
@@ -251,7 +251,7 @@ class Client:
         It starts with the next answers, or with the windows that end `after` a time within the last five minutes.
         A gateway that says nothing for `silence_s` is left for another, and no window is missed or repeated.
         """
-        return Subscription(self._gateways, _ids(queries), None if after is None else millis(after), count, silence_s, selector)
+        return Subscription(self._gateways, _ids(queries), None if after is None else millis_of_moment(after, "after"), count, silence_s, selector)
 
     def watch_frames(
         self, *queries: str | Query, selector: str = "", after: Time | None = None, unit: Unit = "kmh", tz: str = "UTC", silence_s: float = 2
@@ -260,7 +260,7 @@ class Client:
 
         The columns are those of `to_frame`, and `generation`, `first_end`, and the area's digest and box.
         """
-        return FrameSubscription(self._gateways, _ids(queries), None if after is None else millis(after, tz), silence_s, unit, tz, selector)
+        return FrameSubscription(self._gateways, _ids(queries), None if after is None else millis_of_past(after, "after", tz), silence_s, unit, tz, selector)
 
     def history(
         self,

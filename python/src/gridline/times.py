@@ -7,11 +7,29 @@ import pandas as pd
 
 Time = datetime | str
 
+_CLOCK_MARGIN = pd.Timedelta(minutes=1)
+
 
 def millis(time: Time, tz: str = "UTC") -> int:
     """A time without a zone of its own is taken to be in `tz`."""
     stamp = pd.Timestamp(time)
     return (stamp if stamp.tzinfo else stamp.tz_localize(tz)).value // 1_000_000
+
+
+def millis_of_moment(time: Time, name: str) -> int:
+    """Is `millis` for a call that has no `tz`. A time without a zone could be in UTC or on this machine's clock, so those must agree."""
+    stamp = pd.Timestamp(time)
+    if not stamp.tzinfo and stamp.to_pydatetime(warn=False).astimezone().utcoffset():
+        raise ValueError(f"`{name}` has no time zone: give it one, as by datetime.now().astimezone()")
+    return millis(stamp)
+
+
+def millis_of_past(time: Time, name: str, tz: str) -> int:
+    """Refuses a time without a zone that lies ahead in `tz`, and so was meant in another."""
+    ms = millis(time, tz)
+    if not pd.Timestamp(time).tzinfo and timestamp(ms) > pd.Timestamp.now("UTC") + _CLOCK_MARGIN:
+        raise ValueError(f"`{name}` has no time zone, and lies ahead in {tz}: give it one, or set `tz`")
+    return ms
 
 
 def equal_steps(from_ms: int, to_ms: int, step_s: int, tz: str) -> list[dict[str, int]]:
