@@ -108,6 +108,14 @@ func TestTheCommandTellsAChangeFromScatter(t *testing.T) {
 	}
 }
 
+func TestAComparisonRefusesSharesThatItWouldNotShow(t *testing.T) {
+	var c historyCompareCommand
+	c.Above = []float64{50}
+	if err := c.Run(t.Context(), nil); err == nil || !strings.HasPrefix(err.Error(), "--above") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestOnlyStepsThatAreAlikeAreCompared(t *testing.T) {
 	hoursFrom := func(date string, firstNumber int) (steps []step) {
 		start, err := time.Parse(time.DateOnly, date)

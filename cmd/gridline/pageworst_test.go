@@ -3,6 +3,9 @@ package main
 import (
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
@@ -41,4 +44,18 @@ func TestThePageRanksPlacesByNameAndAgainstTheLimit(t *testing.T) {
 	})`); covered != "4,0" {
 		t.Errorf("the chart's labels, and those of them that are covered: %s", covered)
 	}
+}
+
+func TestTheListKeepsAStandstillUntilAChangedPlaceHasAnswered(t *testing.T) {
+	t.Parallel()
+	v := startPlaceTest(t, harness.City(3), "UTC")
+	home := v.cluster.Target.City.Stations[0]
+	_, err := v.cluster.Gateways.ChangeQuery(t.Context(), "place", api.Change{WindowS: new(600)}) // so that no window is empty
+	check(t, err)
+	keepSending(t, v.cluster.Node("station-0").HTTP, v.cluster.ClientOptions().Token, func(report reportFunc) { report("car", 0, home.Lon, home.Lat, 0) })
+	v.sees("#query-list", "Standstill")
+	_, err = v.cluster.Gateways.ChangeQuery(t.Context(), "place", api.Change{Name: new("Old Quay"), RefreshS: new(3600)})
+	check(t, err)
+	v.do(chromedp.Reload())
+	v.sees("#query-list", `Old Quay\s+Standstill`)
 }

@@ -59,7 +59,7 @@ function follow(result, wanted) {
     loaded.answeredAt = now();
     const { queries, best, total } = list ? { ...arrange(list.queries ?? [], words), total: list.total } : result.value;
     const answers = new Map(latest.answers.map((answer) => [answer.query, answer]));
-    const changed = queries.filter(({ id, generation }) => answers.has(id) && answers.get(id).generation !== generation);
+    const changed = queries.filter((query) => answers.has(query.id) && !isOf(query, answers.get(query.id)));
     for (const { id } of changed) answers.delete(id);
     if (changed.length > 0 || latest.total !== total) loaded.asked = undefined;
     result.set({ queries, best, answers, askedAt, total, words });
@@ -67,6 +67,9 @@ function follow(result, wanted) {
   every(1000, load);
   return (afresh) => load(afresh).catch(console.warn);
 }
+
+// Until a changed query has answered, its newest answer is that of an earlier generation.
+const isOf = (query, { generation }) => query.first_generation <= generation && generation <= query.generation;
 
 const collate = new Intl.Collator("en", { numeric: true }).compare;
 const plain = (text) => `${text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase().replace(/[^\p{L}\p{N}]+/gu, " ").trim()} `;
