@@ -11,6 +11,9 @@ const (
 	Gap        = "gap"        // no answer can be given for the windows ending from FirstEndMS to EndMS
 )
 
+// RelabelledReason is that of the last gap of a query that has stopped matching a stream's selector.
+const RelabelledReason = "the labels of the query no longer match, and these answers were not made yet or are no longer kept"
+
 // An Answer is about one window of one query, [StartMS, EndMS), or is a gap of one or more windows.
 type Answer struct {
 	Query   string  `json:"query"`

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"unsafe"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -90,7 +91,7 @@ const (
 	Expired    Reason = "these answers are no longer kept"
 	Changed    Reason = "the query was changed, and these answers were not made yet or are no longer kept"
 	Deleted    Reason = "the query was deleted, and these answers were not made yet or are no longer kept"
-	Relabelled Reason = "the labels of the query no longer match, and these answers were not made yet or are no longer kept"
+	Relabelled Reason = api.RelabelledReason
 	NotYetMade Reason = "the query was made after these windows; an earlier one with its id may have had them"
 	NoCPU      Reason = "the mergers are short of CPU for this query; a larger epsilon or a simpler area needs less"
 	NoMemory   Reason = "the mergers are short of memory for this query; a shorter window or a larger epsilon needs less"

@@ -135,6 +135,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [After a gateway lost the coordinators, a webhook's last post was a false "firing"](a-late-alert-was-the-last-word.md)
 - [A day that was expiring showed files that had been replaced](an-expiring-day-showed-replaced-files.md)
 - [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md)
+- [After a street was changed, the page's list showed Waiting in place of its standstill](the-list-dropped-a-changed-streets-standstill.md)
 - [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md)
 - [A new log claimed slots that a destination still had, if the coordinators had lost the transfer](a-forgotten-transfer-is-not-waited-for.md)
 - [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md)
@@ -364,6 +365,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The drain of a station whose log had gone on beyond a cut waited until its frames expired](a-drain-waited-for-disputed-frames.md)
 - [While the authority was changed, a station could be cut off from its peers](a-former-authority-cut-a-station-off.md)
 - [A gateway that started before the stations gave up an hour of future windows](a-gateway-took-the-centres-clock.md)
+- [East of Greenwich, Python's `watch` hung on a time without a zone](a-time-without-a-zone-hung-a-watch.md)
 - [The seconds of a log that was stopped before it began stayed `incomplete` for ever](a-later-transfer-kept-a-stopped-log-from-beginning.md)
 - [A member that had missed a station's return ignored it as leader, and the group could hang](a-member-missed-a-stations-return.md)
 - [Members that were emptied in turn could not tell which readings were saved](emptied-members-forgot-what-was-saved.md)
@@ -470,6 +472,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Old copies can call a saved reading late, if only a grantor knows better and it stays silent](a-silent-grantor-is-waited-for-only-briefly.md) **A limit.**
 - [A merger refused the frames that it had asked a former member for](a-former-members-reply-was-refused.md)
 - [`observed` was too low for one second, 10 s after all faults had healed](a-healthy-router-was-taken-to-be-held-up.md)
+- [`history compare` accepted `--above` and showed nothing of it](compare-ignored-above.md)
 - [A heavy query over a lost group got gaps for lack of CPU on an idle merger](a-lost-group-looked-like-a-lack-of-cpu.md)
 - [A merger whose view was behind took a new member for a stranger](a-merger-took-a-new-member-for-a-stranger.md)
 - [A restarted station that had lost its seat was healthy while its group had only two voters](a-replaced-station-was-healthy-too-soon.md)
@@ -500,6 +503,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Seats move after all stations are healthy](seats-move-after-all-are-healthy.md) **Open.**
 - [A coordinator's check of its disk erased its vote](a-check-of-the-disk-erased-a-vote.md)
 - [An `up` that failed counted as the city's first cluster](a-failed-up-counted-as-a-cluster.md)
+- [Python could not give a GeometryCollection as an area](python-refused-a-geometry-collection.md)
 - [`--backfill` ignored the time zone](a-backfill-ignored-the-zone.md)
 - [A backfilled query could not be restored without an archive](a-backfilled-query-needed-an-archive-for-good.md)
 - [A backlog on one partition held up a standing queue on another](a-backlog-held-up-a-standing-queue.md)
@@ -507,6 +511,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A cluster that stood by adopts too few bins](a-cluster-that-stood-by-adopts-too-few-bins.md)
 - [A cut-off district loses readings in spite of later graces](a-cut-off-district-loses-kept-readings.md) **Open.**
 - [An export could not be resumed once one of its queries was deleted](a-deleted-query-kept-an-export-from-resuming.md)
+- [A query that matched again repeated a window after a failover without positions](a-window-came-in-two-gaps.md)
 - [A gap told of a deletion that had not happened](a-gap-told-of-a-deletion-that-never-was.md)
 - [A file's only line lost its `width_m` and `mixed_with`](a-lone-feature-lost-its-properties.md)
 - [A long group number never matched](a-long-group-number-never-matched.md)

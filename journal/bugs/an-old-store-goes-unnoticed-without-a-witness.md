@@ -24,3 +24,5 @@ All other nodes start from the same bytes. The first run must be served, so the 
 About 12 bytes in each update, and 15 in the centre's heartbeats. Snapshots of several machines that were taken at different moments now raise the alarm, unless the coordinators' are the newest.
 
 **Test.** `TestAStoreThatHasGoneBackIsNoticedAfterARestartOfTheWholeCentre`, `TestALateWitnessShowsAnOldStoreThatHasUsedItsRevisionAgain`, `TestMostStationsShowAnOldStoreAndFewerCountAsAbsent` and `TestAWitnessThatIsLateOrDamagedRaisesNoAlarmAgainstTheRightStore` in internal/coordinator.
+
+**A snapshot of the whole cluster** leaves no node that knows better. A mask that was set after it is then gone like any other change, and the gateways remove it from the store of history too, so its bins count again until it is set anew or a backup is restored. They cannot tell it from a mask that was undone while the store was away.

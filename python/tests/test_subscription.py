@@ -7,7 +7,7 @@ import httpx
 import pytest
 
 from gridline.gateways import Gateways
-from gridline.subscription import Subscription
+from gridline.subscription import RELABELLED, Position, Subscription
 
 
 def watch(*windows: tuple[int, int]) -> list[tuple[int, int]]:
@@ -43,6 +43,14 @@ def test_another_query_under_a_lost_ones_id_has_all_its_windows() -> None:
 
 def test_a_generation_greater_than_all_before_starts_afresh() -> None:
     assert watch((1, 2), (1, 3), (1, 4), (2, 2), (2, 3), (1, 4), (1, 5)) == [(1, 2), (1, 3), (1, 4), (2, 2), (2, 3), (1, 5)]
+
+
+def test_a_query_that_matches_again_repeats_no_window_of_its_gap_at_a_gateway_that_was_not_told_of_it() -> None:
+    position = Position()
+    assert position.advance({"generation": 1, "status": "gap", "reason": RELABELLED, "first_end_ms": 1000, "end_ms": 5000}, True)
+    assert not position.advance({"generation": 2, "status": "ok", "end_ms": 5000}, False)
+    gap = {"generation": 3, "status": "gap", "first_end_ms": 5000, "end_ms": 9000}
+    assert position.advance(gap, False) and gap["first_end_ms"] == 6000
 
 
 @pytest.mark.parametrize("refusal", [429, 404])

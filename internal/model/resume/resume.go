@@ -19,6 +19,7 @@ type Position struct {
 	earlier    []uint64 // the others that have been read
 	firstMS    int64    // the end of the first window that was read
 	furthestMS int64    // the latest end in any generation
+	leftMS     int64    // the end of the gap with which the query last stopped matching
 }
 
 // Advance moves on to an answer, and reports whether it is new. It cuts from a gap the windows that have been read.
@@ -29,7 +30,8 @@ type Position struct {
 func (p *Position) Advance(a *api.Answer) bool { return p.advance(a, true) }
 
 // AdvanceUnstated is Advance for a stream whose gateway was not told the position. One that is behind
-// then holds nothing back, so every smaller generation counts as read before.
+// then holds nothing back, so every smaller generation counts as read before. Nor does it know with which gap
+// the query has left the stream, so it may repeat those windows in a later generation.
 func (p *Position) AdvanceUnstated(a *api.Answer) bool { return p.advance(a, false) }
 
 // Trim reports whether an answer has a window that ends after a time, and cuts the others from a gap.
@@ -51,6 +53,11 @@ func (p *Position) advance(a *api.Answer, stated bool) bool {
 		if !Trim(a, read) {
 			return false
 		}
+	} else if !stated && !Trim(a, p.leftMS) {
+		return false
+	}
+	if a.Status == api.Gap && a.Reason == api.RelabelledReason {
+		p.leftMS = a.EndMS
 	}
 	if p.firstMS == 0 {
 		p.firstMS = a.EndMS

@@ -44,3 +44,14 @@ func TestAGapLeavesOutTheWindowsThatWereRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueryThatMatchesAgainRepeatsNoWindowOfItsGapAtAGatewayThatWasNotToldOfIt(t *testing.T) {
+	var p Position
+	p.Advance(&api.Answer{Generation: 1, Status: api.Gap, Reason: api.RelabelledReason, FirstEndMS: 1000, EndMS: 5000})
+	if p.AdvanceUnstated(&api.Answer{Generation: 2, Status: api.Gap, FirstEndMS: 3000, EndMS: 4000}) || p.AdvanceUnstated(&api.Answer{Generation: 3, EndMS: 5000}) {
+		t.Error("a window of the gap is new")
+	}
+	if gap := (api.Answer{Generation: 3, Status: api.Gap, FirstEndMS: 5000, EndMS: 9000}); !p.AdvanceUnstated(&gap) || gap.FirstEndMS != 6000 {
+		t.Errorf("got %+v", gap)
+	}
+}

@@ -10,11 +10,12 @@ import httpx
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from .answers import Unit, per_mps, percentile_columns, share_columns
 from .gateways import Gateways
-from .subscription import MAX_POSITIONS, Position, Stream
+from .subscription import MAX_POSITIONS, RELABELLED, Position, Stream
 
 _NEVER = np.iinfo(np.int64).max
 _EDGES = "area_west", "area_south", "area_east", "area_north"
@@ -41,9 +42,10 @@ class _Positions:
         new = end_ms > self._last_ms[places]
         given_ms = batch["first_end_ms"].fill_null(0).to_numpy()
         first_end_ms = np.maximum(given_ms, self._last_ms[places] + 1000)
-        changed = np.isin(places, places[~same])
+        left = pc.equal(batch["reason"], RELABELLED).fill_null(False).to_numpy(zero_copy_only=False)
+        changed = np.isin(places, places[~same | left])
         for row in np.flatnonzero(changed):
-            answer = {"generation": int(generation[row]), "end_ms": int(end_ms[row]), "status": "gap", "first_end_ms": given_ms[row]}
+            answer = {"generation": int(generation[row]), "end_ms": int(end_ms[row]), "status": "gap", "first_end_ms": given_ms[row], "reason": left[row] and RELABELLED}
             new[row] = self._position(int(places[row])).advance(answer, stated)
             first_end_ms[row] = answer["first_end_ms"]
         plain = new & ~changed
