@@ -49,7 +49,12 @@ type harness struct {
 func newHarness(t *testing.T) *harness {
 	r := &harness{feeds: make(chan []byte, 1)}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		feed := <-r.feeds
+		var feed []byte
+		select {
+		case feed = <-r.feeds:
+		case <-t.Context().Done(): // A last poll that was slow has begun the next fetch.
+			return
+		}
 		etag := fmt.Sprintf(`"%x"`, feed)
 		w.Header().Set("ETag", etag)
 		if request.Header.Get("If-None-Match") == etag {
