@@ -13,7 +13,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
-	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -71,25 +70,6 @@ func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request)
 		note.command(r)
 	}
 	return reply
-}
-
-// floodsAudit reports whether a request must be refused because its entry could push a recent one out of the log.
-// Deletions are let through, since there is only so much to delete, and so is whatever an administrator does.
-func (l *leader) floodsAudit(b *state.Batch, r *control.Request) bool {
-	token := r.Origin.Token
-	if token.Name == "" || l.state.Audit.HasRoomFor(token.Name) {
-		return false
-	}
-	author, w := l.recordOf(b, token), r.WriteRecord
-	if w != nil && strings.HasPrefix(w.Key, access.SessionPrefix) {
-		if l.state.Audit.MaySignIn(token.Name) {
-			return false
-		}
-		_ = json.Unmarshal(w.Value, &author) // a sign-in brings its rights along
-	}
-	adds := r.Audit != nil || w != nil && len(w.Value) > 0 && isUsersRecord(w.Key) ||
-		slices.ContainsFunc(r.PutQueries, func(q view.Query) bool { return !q.Once })
-	return adds && !slices.Contains(author.Rights, api.RightAdminister)
 }
 
 func (note note) queries(r *control.Request, reply *control.Reply, before []byte) {

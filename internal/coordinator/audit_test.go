@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -103,7 +103,7 @@ func TestATokenThatIsLeftOnlyToSendChangesNothingThroughAGatewayThatHasNotHeard(
 	w.expect(control.ErrRevoked, control.Request{Origin: control.Origin{Token: control.Token{Name: "fleet", Digest: "d"}}, PutQueries: testQueries("a", 1)})
 }
 
-// expectAfterAuditFlood has ten tokens take all the room that the audit log has for a week, and expects another's request to succeed.
+// expectAfterAuditFlood has ten tokens take all the room that the audit log has while nothing is stored, and expects another's request to succeed.
 func expectAfterAuditFlood(t *testing.T, r control.Request) {
 	w := bootstrappedCluster(t, 6)
 	for i := range 10 {
@@ -120,6 +120,35 @@ func TestAFloodOfTheAuditLogStopsNobodyElsesSignIn(t *testing.T) {
 }
 
 func TestAFloodOfTheAuditLogStopsNobodyElsesChanges(t *testing.T) {
-	known.Bug(t, "a-full-audit-log-drops-or-refuses")
 	expectAfterAuditFlood(t, control.Request{PutQueries: testQueries("a", 1)})
+}
+
+func TestTheRoomOfAFloodedAuditLogComesBackOnceItIsStored(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	large := func(author string) control.Request {
+		entry := &api.AuditEntry{Subjects: slices.Repeat([]string{strings.Repeat("x", 1000)}, 34_000)}
+		return control.Request{Origin: control.Origin{Token: control.Token{Name: author}}, Audit: entry}
+	}
+	for _, author := range []string{"a", "b", "c", "d", "", ""} {
+		w.expect(nil, large(author))
+	}
+	w.expect(control.ErrOverLimit, large("ann"))
+	w.expect(control.ErrOverLimit, large(""))
+	w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: access.RecordPrefix + "new", Value: []byte("{}")}})
+	w.elect("coordinator-1")
+	w.expect(nil, control.Request{GetRecord: new(control.AuditDueKey)})
+
+	for stored := int64(0); ; {
+		batch, _ := control.DecodeAudit(w.expect(nil, control.Request{StoredAudit: &stored}).Audit)
+		if len(batch) == 0 {
+			break
+		} else if batch[0].Number != stored+1 {
+			t.Fatalf("entry %d is to be stored after %d", batch[0].Number, stored)
+		}
+		stored = batch[len(batch)-1].Number
+	}
+	w.elect("coordinator-0")
+	w.Run(time.Second)
+	w.expect(control.ErrNotFound, control.Request{GetRecord: new(control.AuditDueKey)})
+	w.expect(nil, large("ann"))
 }

@@ -205,6 +205,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 		l.tendArchive(now, b)
 		l.tendHolds(now, b)
 		l.confirmGraces(b)
+		l.tendAudit(b)
 		l.tendSources(now, b)
 		l.catalog.ExpireQueries(now, b)
 		b.Queries.Clean()

@@ -37,7 +37,7 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	case l.stale(b, r):
 		reply.Stale = true
 	case l.floodsAudit(b, r):
-		reply.Failure = control.ErrOverLimit.WithDetail("the changes of %q in the last seven days fill its part of the audit log", r.Origin.Token.Name)
+		reply.Failure = l.auditRefusal(r.Origin.Token)
 	case len(r.PutQueries) > 0:
 		reply.Puts, reply.Failure = l.catalog.PutQueries(now, b, r.PutQueries, r.Ends)
 	case r.GetQuery != nil:
@@ -54,7 +54,10 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	case r.RevokePerson != "":
 		l.revokePerson(b, r.RevokePerson)
 	case r.ReadAudit != nil:
-		reply.Audit = l.state.Audit.Read(*r.ReadAudit)
+		reply.Audit, reply.AuditDropped = l.state.Audit.Read(*r.ReadAudit), l.state.Audit.Dropped()
+	case r.StoredAudit != nil:
+		l.state.Audit.MarkStored(*r.StoredAudit)
+		reply.Audit = l.state.Audit.Batch()
 	case r.Plan:
 		reply.Plan = l.plan(now)
 	case r.Drain != nil:

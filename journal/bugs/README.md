@@ -341,7 +341,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A flood through the staff's proxy stops their sign-ins](a-flood-through-a-proxy-stops-sign-ins.md) **Open.**
 - [A stolen former member can forge a frame that has no chain](a-former-member-can-forge-a-frame-without-a-chain.md) **Open.**
 - [A token that may manage could empty the audit log](a-managing-token-can-empty-the-audit-log.md)
-- [A full audit log drops old entries, or refuses others' changes](a-full-audit-log-drops-or-refuses.md) **Open.**
+- [A full audit log drops old entries, or refuses others' changes](a-full-audit-log-drops-or-refuses.md)
 - [A subscriber that resumed after deletions crashed the gateway](a-resumed-stream-crashed-the-gateway.md)
 - [An answer's status shows a lone vehicle under the floor](a-status-shows-a-lone-vehicle.md)
 - [A vehicle's id went into a station's log](a-topic-put-an-id-in-the-log.md)

@@ -2,11 +2,15 @@
 //
 // Entries are packed into segments, each of which is one row of the store. A commit writes them before the changes that they
 // tell of, so no change is without its entry. A commit that fails ends the term, and the next leader loads the log afresh.
+//
+// Gateways copy the entries to the store of history (stored.go), and only those that are there are ever dropped. While that store
+// fails, the log grows, and authors who add much are refused (charges.go).
 package auditlog
 
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
@@ -19,7 +23,7 @@ import (
 const (
 	// Prefix begins the key of each segment.
 	Prefix = "audit/"
-	// KeptBytes is the log's retention, beside the entries that are charged to their authors. It goes by no clock, so a wrong one cannot empty the log.
+	// KeptBytes is how much of the newest entries the leader holds, although they are stored.
 	KeptBytes = 64 << 20
 
 	segmentBytes = 4 << 10 // the last segment is written again with each entry, until it has so many
@@ -32,6 +36,9 @@ type Log struct {
 	segments []segment // in order of key
 	bytes    int
 	unsaved  int // how many of the last segments have changed since Flush
+
+	stored      int64 // the number up to which the store of history has the entries
+	markUnsaved bool  // that has changed since Flush
 	charges
 }
 
@@ -45,12 +52,20 @@ type segment struct {
 
 // Load takes a stored row.
 func (l *Log) Load(row etcd.Row) error {
+	if row.Key == storedKey {
+		var through int64
+		err := cbor.Unmarshal(row.Value, &through)
+		l.loadMark(through)
+		return err
+	}
 	s := segment{key: row.Key}
 	err := cbor.Unmarshal(row.Value, &s)
 	at, _ := slices.BinarySearchFunc(l.segments, s.key, func(s segment, key string) int { return strings.Compare(s.key, key) })
 	l.segments = slices.Insert(l.segments, at, s)
 	l.bytes += len(s.Entries)
-	l.countAll(&s, 1)
+	if s.Last > l.stored {
+		l.countAll(&s, 1)
+	}
 	return err
 }
 
@@ -89,18 +104,17 @@ func (l *Log) Flush() (rows []etcd.Row) {
 		value, _ := cbor.Marshal(s)
 		rows = append(rows, etcd.Row{Key: s.key, Value: value})
 	}
-	for len(l.segments) > max(l.unsaved, 1) && l.bytes-l.total-len(l.segments[0].Entries) >= KeptBytes {
+	if l.markUnsaved {
+		value, _ := cbor.Marshal(l.stored)
+		rows = append(rows, etcd.Row{Key: storedKey, Value: value})
+	}
+	for len(l.segments) > max(l.unsaved, 1) && l.segments[0].Last <= l.stored && l.bytes-len(l.segments[0].Entries) >= KeptBytes {
 		rows = append(rows, etcd.Row{Key: l.segments[0].key})
 		l.bytes -= len(l.segments[0].Entries)
-		if l.expired > 0 {
-			l.expired--
-		} else {
-			l.countAll(&l.segments[0], -1)
-		}
 		l.segments[0] = segment{}
 		l.segments = l.segments[1:]
 	}
-	l.unsaved = 0
+	l.unsaved, l.markUnsaved = 0, false
 	return rows
 }
 
@@ -112,4 +126,13 @@ func (l *Log) Read(start control.AuditStart) (entries []byte) {
 		}
 	}
 	return entries
+}
+
+// Dropped returns the number of the last entry that only the store of history can have.
+func (l *Log) Dropped() int64 {
+	if len(l.segments) == 0 {
+		return 0
+	}
+	first, _ := strconv.ParseInt(strings.TrimPrefix(l.segments[0].key, Prefix), 16, 64)
+	return first - 1
 }

@@ -1,13 +1,13 @@
 package auditlog
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/coordinator/etcd"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 )
 
@@ -18,6 +18,7 @@ func TestTheNewestEntriesAreKeptWithoutGapsUnderEachLeader(t *testing.T) {
 	for range rounds {
 		for _, subjects := range [][]string{many, nil} {
 			log.Add(api.AuditEntry{Subjects: subjects, Detail: "\xff"})
+			log.MarkStored(math.MaxInt64)
 			for _, row := range log.Flush() {
 				if store[row.Key] = row.Value; len(row.Value) == 0 {
 					delete(store, row.Key)
@@ -61,31 +62,50 @@ func TestOneTokensChangesDoNotPushOutAnEntryOfTheSameHour(t *testing.T) {
 	}
 }
 
-func TestATokenHasNoRoomForAWeekUnderAnyLeaderOnceItHasUsedItsPart(t *testing.T) {
+func TestATokenHasNoRoomUnderAnyLeaderUntilItsEntriesAreStored(t *testing.T) {
 	var first, next Log
-	ids := slices.Repeat([]string{strings.Repeat("x", 1000)}, maxSubjects)
 	for _, author := range []string{"intern", "another"} {
-		for first.HasRoomFor(author) {
-			first.Add(api.AuditEntry{By: author, Subjects: ids})
-		}
+		flood(t, &first, author, func() {})
 	}
 	for _, row := range first.Flush() {
 		if err := next.Load(row); err != nil {
 			t.Fatal(err)
 		}
 	}
-	next.ExpireCharges(ChargedFor.Milliseconds() - 1)
+	next.ExpireCharges(100 * ChargedFor.Milliseconds())
 	if dropped := len(next.Flush()); next.HasRoomFor("intern") || !next.HasRoomFor("roads") || dropped > 0 {
-		t.Errorf("within the week, %v are charged and %d segments dropped", next.byAuthor, dropped)
+		t.Errorf("before, %v are charged and %d segments dropped", next.byAuthor, dropped)
 	}
-	next.ExpireCharges(ChargedFor.Milliseconds())
+	next.MarkStored(math.MaxInt64)
 	if next.Flush(); !next.HasRoomFor("intern") || next.bytes < KeptBytes || next.bytes > KeptBytes+1<<20 {
-		t.Errorf("after it, %v are charged and %d bytes kept", next.byAuthor, next.bytes)
+		t.Errorf("afterwards, %v are charged and %d bytes kept", next.byAuthor, next.bytes)
+	}
+}
+
+// flood adds entries until their author has no room.
+func flood(t *testing.T, log *Log, author string, afterEach func()) {
+	ids := slices.Repeat([]string{strings.Repeat("x", 1000)}, maxSubjects)
+	for added := 0; log.HasRoomFor(author); added += 1000 * maxSubjects {
+		if added > allowanceBytes {
+			t.Fatal(author, "is never refused")
+		}
+		log.Add(api.AuditEntry{By: author, Subjects: ids})
+		afterEach()
+	}
+}
+
+func TestATokenCannotFillTheStore(t *testing.T) {
+	var log Log
+	flood(t, &log, "intern", func() { log.MarkStored(math.MaxInt64) })
+	if log.ExpireCharges(ChargedFor.Milliseconds() - 1); log.HasRoomFor("intern") || log.InReserve("intern", 1) || !log.HasRoomFor("roads") {
+		t.Error("the allowance is not the token's own, or has come back early")
+	}
+	if log.ExpireCharges(ChargedFor.Milliseconds()); !log.HasRoomFor("intern") {
+		t.Error("the allowance has not come back")
 	}
 }
 
 func TestOneTokensChangesDoNotPushOutAnOldEntry(t *testing.T) {
-	known.Bug(t, "a-full-audit-log-drops-or-refuses")
 	var log Log
 	log.Add(api.AuditEntry{By: api.RootName, Action: "token.create", Subjects: []string{"intern"}})
 	ids := slices.Repeat([]string{strings.Repeat("x", 64)}, 4096)

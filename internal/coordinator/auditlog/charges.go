@@ -1,67 +1,68 @@
 package auditlog
 
-import (
-	"time"
+import "time"
 
-	"github.com/gridline/gridline/api"
-)
-
-// For ChargedFor, a token's entries push no others out. They are charged to it instead, and all that are charged may have chargedBytes.
+// Two things bound what an author may add. The leader has to hold every entry until it is stored, so those are charged to their
+// authors. And nobody shall fill the store, so each has an allowance that comes back after ChargedFor.
 const (
-	ChargedFor   = 7 * 24 * time.Hour
-	chargedBytes = 2 * KeptBytes
-	signInBytes  = 64 << 10 // what each author has beyond that, so that nobody can keep others from signing in
+	ChargedFor     = 24 * time.Hour
+	allowanceBytes = KeptBytes
+
+	sharedBytes  = 2 * KeptBytes // of entries that are not stored
+	mostBytes    = 3 * KeptBytes // the same, for administrators
+	reserveBytes = 64 << 10      // what each author has beyond those, so that nobody can keep others from working
 )
 
-// charges are the sums of the segments' Charged.
 type charges struct {
-	total    int
-	byAuthor map[string]int
-	expired  int // how many of the first segments no longer count
+	total    int            // bytes of the entries that are not stored
+	byAuthor map[string]int // the same
+
+	added   map[string]int // since sinceMS, stored or not; a new leader begins afresh
+	sinceMS int64
 }
 
-// HasRoomFor reports whether an author's next entry would push none out. Each may have only as much as it leaves free.
-func (c *charges) HasRoomFor(author string) bool { return c.byAuthor[author] < chargedBytes-c.total }
+// HasRoomFor reports whether an author may add entries of any size. Each may have only as much unstored as it leaves free.
+func (c *charges) HasRoomFor(author string) bool {
+	return c.byAuthor[author] < sharedBytes-c.total && !c.Spent(author)
+}
 
-// MaySignIn is HasRoomFor for a sign-in. Other requests cannot use that room, since one may take many times as much.
-func (c *charges) MaySignIn(author string) bool {
-	return c.HasRoomFor(author) || c.byAuthor[author] < signInBytes
+// Spent reports whether an author has used up its allowance.
+func (c *charges) Spent(author string) bool { return c.added[author] >= allowanceBytes }
+
+// InReserve reports whether so many more bytes fit into the room that no other author can take.
+func (c *charges) InReserve(author string, bytes int) bool {
+	return c.byAuthor[author]+bytes <= reserveBytes && !c.Spent(author)
+}
+
+// Full reports whether even administrators must wait for entries to be stored.
+func (c *charges) Full() bool { return c.total >= mostBytes }
+
+// ExpireCharges renews the allowances when that is due, or when the clock has gone back by as much.
+func (c *charges) ExpireCharges(nowMS int64) {
+	if max(nowMS-c.sinceMS, c.sinceMS-nowMS) >= ChargedFor.Milliseconds() {
+		c.added, c.sinceMS = nil, nowMS
+	}
 }
 
 func (c *charges) charge(s *segment, author string, bytes int) {
-	if author == "" || author == api.RootName || !c.MaySignIn(author) {
-		return
-	}
-	if s.Charged == nil {
-		s.Charged = map[string]int{}
-	}
-	s.Charged[author] += bytes
-	c.count(author, bytes)
+	c.total += bytes
+	add(&s.Charged, author, bytes)
+	add(&c.byAuthor, author, bytes)
+	add(&c.added, author, bytes)
 }
 
 func (c *charges) countAll(s *segment, sign int) {
+	c.total += sign * len(s.Entries)
 	for author, bytes := range s.Charged {
-		c.count(author, sign*bytes)
+		add(&c.byAuthor, author, sign*bytes)
 	}
 }
 
-func (c *charges) count(author string, bytes int) {
-	if c.byAuthor == nil {
-		c.byAuthor = map[string]int{}
+func add(sums *map[string]int, author string, bytes int) {
+	if *sums == nil {
+		*sums = map[string]int{}
 	}
-	c.total += bytes
-	if c.byAuthor[author] += bytes; c.byAuthor[author] == 0 {
-		delete(c.byAuthor, author)
-	}
-}
-
-// ExpireCharges ends those that are old, or that a wrong clock has dated as far ahead.
-func (l *Log) ExpireCharges(nowMS int64) {
-	for ; l.expired < len(l.segments)-1; l.expired++ { // the last may still grow
-		s := &l.segments[l.expired]
-		if max(nowMS-s.LatestMS, s.LatestMS-nowMS) < ChargedFor.Milliseconds() {
-			return
-		}
-		l.countAll(s, -1)
+	if (*sums)[author] += bytes; (*sums)[author] == 0 {
+		delete(*sums, author)
 	}
 }

@@ -10,8 +10,11 @@ import (
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
-// auditHandlers read the audit log, which the leading coordinator keeps.
-type auditHandlers struct{ backend *backend }
+// auditHandlers read the audit log. The leading coordinator has its newest entries, and the store of history the rest.
+type auditHandlers struct {
+	backend *backend
+	history *historyHandlers
+}
 
 func (h *auditHandlers) register(rs *routes) {
 	register(rs, operation{route: "GET /v1/audit", right: Administer, compress: true, id: "read-audit", summary: "List who changed what, the oldest first"}, h.read)
@@ -34,13 +37,13 @@ func (s *auditSearch) matches(e *api.AuditEntry) bool {
 func (h *auditHandlers) read(ctx context.Context, in *auditSearch) (*reply[api.AuditPage], error) {
 	const mostSubjects, bytesPerRead = 20_000, 256 << 10
 	page, subjects := api.AuditPage{Entries: []api.AuditEntry{}}, 0
-	for {
-		entries, err := h.backend.control.ReadAudit(ctx, control.AuditStart{After: in.After, FromMS: in.FromMS})
-		if err != nil || len(entries) == 0 {
-			return &reply[api.AuditPage]{page}, err
+	for entries, err := range h.pieces(ctx, control.AuditStart{After: in.After, FromMS: in.FromMS}) {
+		if err != nil {
+			return nil, err
 		}
 		for _, e := range entries {
-			if !in.matches(&e) {
+			matches := in.matches(&e)
+			if in.After = max(in.After, e.Number); !matches {
 				continue
 			}
 			if page.More = len(page.Entries) == in.Limit || subjects >= mostSubjects; page.More {
@@ -51,7 +54,7 @@ func (h *auditHandlers) read(ctx context.Context, in *auditSearch) (*reply[api.A
 			}
 			page.Entries, subjects = append(page.Entries, e), subjects+len(e.Subjects)
 		}
-		in.After = entries[len(entries)-1].Number
 		access.PrincipalOf(ctx).ThrottleOutput(access.ConnOf(ctx), bytesPerRead) // what does not match is no less work for the leader
 	}
+	return &reply[api.AuditPage]{page}, nil
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/coordinator/auditlog"
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/memfiles"
@@ -49,6 +50,7 @@ type harness struct {
 	batches  []*wire.Answers
 
 	leaderAway    atomic.Bool
+	audit         *auditlog.Log          // the leader's, if a test needs one
 	nodes         []api.NodeStatus       // as the leader gives them
 	stationTimeMS int64                  // as the leader gives it
 	arriving      func(*control.Request) // if set, it is shown each request before the leader serves it
@@ -201,6 +203,11 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 		for key, left := range access.Revoke(in.RevokePerson, r.view.Records) {
 			r.swap(&control.RecordWrite{Key: key, Value: left})
 		}
+	case in.ReadAudit != nil && r.audit != nil:
+		out.Audit, out.AuditDropped = r.audit.Read(*in.ReadAudit), r.audit.Dropped()
+	case in.StoredAudit != nil:
+		r.audit.MarkStored(*in.StoredAudit)
+		out.Audit = r.audit.Batch()
 	case in.AdoptedTo != 0:
 		cluster := r.view.Cluster
 		cluster.AdoptedTo = max(cluster.AdoptedTo, in.AdoptedTo)

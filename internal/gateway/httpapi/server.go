@@ -67,6 +67,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	s.alerts.folder, s.alerts.pages = o.Unsaved, readNotePages(o.Unsaved, o.Log)
 	history := newHistoryHandlers(ctx, b, o)
 	questions := newQuestionHandlers(b, history, &s.routes.memory)
+	audit := &auditHandlers{backend: b, history: history}
 	for _, handlers := range []interface{ register(*routes) }{
 		&queryHandlers{backend: b, alerts: s.alerts, history: history},
 		history,
@@ -80,7 +81,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		&graceHandlers{backend: b},
 		s.tokens,
 		&revisionHandlers{backend: b},
-		&auditHandlers{backend: b},
+		audit,
 	} {
 		handlers.register(s.routes)
 	}
@@ -92,6 +93,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	go questions.history.keepNotingIdleTime()
 	go history.keepCompacting()
 	go history.keepStoringMasks()
+	go audit.keepStoring()
 	if s, ok := o.History.(storeOnDisk); ok {
 		go b.watchDisk(ctx, s)
 	}

@@ -84,7 +84,7 @@ func (f Folder) Write(_ context.Context, name string, data []byte) error {
 
 // modeOf is a new file's mode, before the umask. Folders stay open to all, since programs that read history list them all.
 func modeOf(name string) fs.FileMode {
-	if slices.Contains(strings.Split(name, "/"), ArchiveFolder) {
+	if parts := strings.Split(name, "/"); slices.Contains(parts, ArchiveFolder) || slices.Contains(parts, AuditFolder) {
 		return 0o660
 	}
 	return 0o666

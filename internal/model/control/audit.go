@@ -15,9 +15,23 @@ func (c *Client) Audit(ctx context.Context, action, detail string, subjects ...s
 	return err
 }
 
-// ReadAudit returns the next entries of the audit log, of which the first may be from before the start. There are none at its end.
-func (c *Client) ReadAudit(ctx context.Context, start AuditStart) (entries []api.AuditEntry, _ error) {
+// ReadAudit returns the leader's next entries, of which the first may be from before the start. There are none at the log's end.
+// Those up to the number dropped are only in the store of history.
+func (c *Client) ReadAudit(ctx context.Context, start AuditStart) (entries []api.AuditEntry, dropped int64, _ error) {
 	reply, err := c.Call(ctx, &Request{ReadAudit: &start})
+	if err != nil {
+		return nil, 0, err
+	}
+	entries, err = DecodeAudit(reply.Audit)
+	return entries, reply.AuditDropped, err
+}
+
+// AuditDueKey is that of a record which exists while UnstoredAudit has something to give.
+const AuditDueKey = "audit/due"
+
+// UnstoredAudit tells the leader that the entries up to a number are in the store of history, and returns the next ones to put there.
+func (c *Client) UnstoredAudit(ctx context.Context, stored int64) ([]api.AuditEntry, error) {
+	reply, err := c.Call(ctx, &Request{StoredAudit: &stored})
 	if err != nil {
 		return nil, err
 	}

@@ -68,8 +68,9 @@ type Request struct {
 	AdoptedTo   reading.Second  `cbor:",omitempty"` // raises that of the view's cluster
 	Standby     *reading.Second `cbor:",omitempty"` // sets that of the view's cluster
 
-	Audit     *api.AuditEntry `cbor:",omitempty"`
-	ReadAudit *AuditStart     `cbor:",omitempty"`
+	Audit       *api.AuditEntry `cbor:",omitempty"`
+	ReadAudit   *AuditStart     `cbor:",omitempty"`
+	StoredAudit *int64          `cbor:",omitempty"` // see UnstoredAudit
 
 	CommitsOlderThan time.Duration `cbor:",omitempty"`
 
@@ -126,6 +127,7 @@ type Reply struct {
 	Status  *api.ClusterStatus `cbor:",omitempty"`
 	Plan    *api.Plan          `cbor:",omitempty"`
 
+	AuditDropped  int64 `cbor:",omitempty"` // see ReadAudit
 	StationTimeMS int64 `cbor:",omitempty"` // with Status: the cluster's time, if the stations' clocks back it or the store shows that they did
 }
 

@@ -1,0 +1,82 @@
+package httpapi
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history/auditfiles"
+	"github.com/gridline/gridline/internal/model/control"
+)
+
+func (h *auditHandlers) files() (auditfiles.Files, error) {
+	kept, _, err := h.history.open()
+	if err != nil {
+		return auditfiles.Files{}, err
+	}
+	return auditfiles.Files{Store: kept.Store, Cluster: kept.Cluster}, nil
+}
+
+// keepStoring copies the audit log to the store of history whenever the leader asks for that.
+func (h *auditHandlers) keepStoring() {
+	for ctx, failing := h.history.ctx, false; ; {
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return
+		}
+		if files, err := h.files(); err == nil && h.backend.records(control.AuditDueKey)[0] != nil {
+			if err = h.store(ctx, files); err != nil && !failing {
+				h.history.log.Warn("cannot copy the audit log to the store of history; the coordinators hold it meanwhile", "error", err)
+			}
+			failing = err != nil
+		}
+	}
+}
+
+func (h *auditHandlers) store(ctx context.Context, files auditfiles.Files) error {
+	for stored := int64(0); ; {
+		entries, err := h.backend.control.UnstoredAudit(ctx, stored)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		if err := files.Write(ctx, entries); err != nil {
+			return err
+		}
+		stored = entries[len(entries)-1].Number
+	}
+}
+
+// pieces yields the log from a start on: the leader's entries, and before them those that only the store has.
+// A piece may begin with entries that came before. The newest must be readable without the store, so what that fails to give is left out.
+func (h *auditHandlers) pieces(ctx context.Context, start control.AuditStart) iter.Seq2[[]api.AuditEntry, error] {
+	return func(yield func([]api.AuditEntry, error) bool) {
+		for {
+			entries, dropped, err := h.backend.control.ReadAudit(ctx, start)
+			if dropped > start.After && !h.readStored(ctx, start, dropped, yield) {
+				return
+			}
+			if err == nil && len(entries) == 0 || !yield(entries, err) || err != nil {
+				return
+			}
+			start.After = entries[len(entries)-1].Number
+		}
+	}
+}
+
+// readStored reports whether its caller wants more.
+func (h *auditHandlers) readStored(ctx context.Context, start control.AuditStart, through int64, yield func([]api.AuditEntry, error) bool) bool {
+	files, err := h.files()
+	if err != nil {
+		return true
+	}
+	for entries, err := range files.Between(ctx, start, through) {
+		if err != nil {
+			h.history.log.Warn("some of the audit log cannot be read from the store of history", "error", err)
+		} else if !yield(entries, nil) {
+			return false
+		}
+	}
+	return ctx.Err() == nil || yield(nil, ctx.Err())
+}

@@ -1,0 +1,62 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/coordinator/auditlog"
+	"github.com/gridline/gridline/internal/model/control"
+)
+
+func TestEntriesThatTheLeaderHasDroppedAreReadFromTheStore(t *testing.T) {
+	r := newHarness(t, 2)
+	const entries = 150
+	r.mu.Lock()
+	r.audit = new(auditlog.Log)
+	for i := range entries {
+		r.audit.Add(api.AuditEntry{TimeMS: int64(i), Subjects: append(slices.Repeat([]string{strings.Repeat("x", 1000)}, 499), "all")})
+	}
+	r.swap(&control.RecordWrite{Key: control.AuditDueKey, Value: []byte("true")})
+	r.mu.Unlock()
+	var dropped int64
+	await(func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.audit.Flush()
+		dropped = r.audit.Dropped()
+		return !r.audit.Due()
+	})
+	expect := func(parameters string, first, last int64) {
+		t.Helper()
+		var page api.AuditPage
+		r.must(json.NewDecoder(r.request("GET", "/v1/audit?subject=all&"+parameters, "").Body).Decode(&page))
+		var got, want []int64
+		for _, e := range page.Entries {
+			got = append(got, e.Number)
+		}
+		for ; first <= last; first++ {
+			want = append(want, first)
+		}
+		if !slices.Equal(got, want) || page.More != (last < entries) {
+			t.Errorf("%s gives %v, and more: %v", parameters, got, page.More)
+		}
+	}
+	if dropped < 10 {
+		t.Fatalf("the leader has dropped %d entries", dropped)
+	}
+	expect("", 1, entries)
+	expect("after=4&limit=3", 5, 7)
+	expect("from_ms=7&limit=20", 8, 27)
+
+	files, err := r.files.List(t.Context(), "test/_audit")
+	r.must(err)
+	r.must(r.files.Write(t.Context(), "test/_audit/"+files[0].Name, []byte("damaged")))
+	expect("limit=2", 4, 5)
+	for _, file := range files {
+		r.must(r.files.Remove(t.Context(), "test/_audit/"+file.Name))
+	}
+	expect("limit=1", dropped+1, dropped+1)
+}
