@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/model/control"
 )
 
 func TestEveryChangeIsAuditedOnceThroughALeadersDeath(t *testing.T) {
@@ -68,5 +69,31 @@ func TestEveryChangeIsAuditedOnceThroughALeadersDeath(t *testing.T) {
 	}
 	if table := string(c.Command("audit --subject 0-0 --action history --by roads --from 24h").MustSucceed(t)); !strings.Contains(table, "0-0: 25 bins, for 25 queries in all") || strings.Contains(table, "query.") {
 		t.Errorf("the command prints\n%s", table)
+	}
+}
+
+func TestTheAuditLogIsCopiedToTheStoreOfHistory(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.City(3), nil)
+	leader := control.NewClient(c.Node("coordinator-0").HTTP, c.Node("coordinator-1").HTTP, c.Node("coordinator-2").HTTP)
+	leader.SetCredentials(c.ClientOptions().Token, nil)
+	const entries = 140 // of half a MB, which is more than the coordinators keep
+	for range entries {
+		check(t, leader.Audit(t.Context(), "large", "", append(slices.Repeat([]string{strings.Repeat("x", 1000)}, 499), "all")...))
+	}
+	c.Await("the coordinators have dropped the first entry", func() bool {
+		_, dropped, _ := leader.ReadAudit(t.Context(), control.AuditStart{})
+		return dropped > 0
+	})
+	c.Kill(c.AwaitStatus("a coordinator leads", func(s api.Status) bool { return s.Leader != "" }).Leader)
+	var last int64
+	for e, err := range c.Gateways.Audit(t.Context(), client.AuditSearch{Subject: "all"}) {
+		if check(t, err); e.Number != last+1 {
+			t.Fatalf("entry %d follows %d", e.Number, last)
+		}
+		last = e.Number
+	}
+	if last < entries {
+		t.Errorf("the log ends at entry %d", last)
 	}
 }

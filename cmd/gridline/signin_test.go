@@ -1,16 +1,21 @@
 package main
 
 import (
+	"context"
+	"io"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
+	"golang.org/x/oauth2"
 
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
@@ -93,6 +98,18 @@ func TestStaffSignInThroughKeycloak(t *testing.T) {
 		t.Errorf("after signing out, the token gives %d", status)
 	}
 
+	var stopFlood func()
+	leaver := signIn("leaver", "gateway-1", func(gateway string) { stopFlood = floodSignIn(t, c.Node(gateway).HTTP) })
+	c.Await("the leaver is signed in during a flood", func() bool { return strings.Contains(string(c.Command("token list").MustSucceed(t)), "user:leaver") })
+	stopFlood()
+	leaver.sees("#readout", `50\.0 km/h`)
+	secret = leaver.run(`sessionStorage.getItem("token")`)
+	removeAtKeycloak(t, issuer, "leaver")
+	c.Await("the leaver's session ends", func() bool {
+		status, _ := request(t, http.DefaultClient, "GET", c.Node("gateway-0").HTTP+"/v1/me", secret, "")
+		return status == http.StatusUnauthorized
+	})
+
 	planner := signIn("planner", "gateway-0", restart)
 	planner.sees("#readout", `50\.0 km/h`)
 	stopProvider()
@@ -105,10 +122,38 @@ func TestStaffSignInThroughKeycloak(t *testing.T) {
 	viewer.sees("#sign-in-problem", "provider is out of reach")
 
 	log := strings.Join(strings.Fields(string(c.Command("audit").MustSucceed(t))), " ")
-	for _, want := range []string{"user:viewer@example.org session.delete", "user:planner@example.org session.create", "user:planner@example.org alert.create place-slow"} {
+	for _, want := range []string{"(provider) session.delete user:leaver@example.org", "user:viewer@example.org session.delete", "user:planner@example.org session.create", "user:planner@example.org alert.create place-slow"} {
 		if !strings.Contains(log, want) {
 			t.Errorf("the audit log lacks %q: %s", want, log)
 		}
+	}
+}
+
+// floodSignIn sends false codes until it is stopped. It returns once they are refused for their number.
+func floodSignIn(t *testing.T, gateway string) (stop func()) {
+	ctx, stop := context.WithCancel(t.Context())
+	var crowded atomic.Bool
+	for range 16 {
+		go func() {
+			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				if response, err := http.Post(gateway+"/sign-in/finish", "", strings.NewReader(`{"code": "false"}`)); err == nil {
+					crowded.CompareAndSwap(false, response.StatusCode == http.StatusTooManyRequests)
+					io.Copy(io.Discard, response.Body)
+					response.Body.Close()
+				}
+			}
+		}()
+	}
+	harness.Await(t, "the flood is refused", crowded.Load)
+	return stop
+}
+
+func removeAtKeycloak(t *testing.T, issuer, user string) {
+	admin := &oauth2.Config{ClientID: "admin-cli", Endpoint: oauth2.Endpoint{TokenURL: issuer + "/protocol/openid-connect/token", AuthStyle: oauth2.AuthStyleInParams}}
+	token := must(admin.PasswordCredentialsToken(t.Context(), "it", "test"))
+	address := strings.Replace(issuer, "/realms/", "/admin/realms/", 1) + "/users/" + user
+	if status, text := request(t, http.DefaultClient, "DELETE", address, token.AccessToken, ""); status != http.StatusNoContent {
+		t.Fatalf("Keycloak says %d %s", status, text)
 	}
 }
 

@@ -1,6 +1,6 @@
 # A flood through the staff's proxy stops their sign-ins
 
-**Open,** except behind a proxy that the sign-in file lists.
+**Open,** only with a provider that does not allow `code id_token`.
 
 **Found by** an independent review of the documented limits.
 
@@ -10,9 +10,15 @@
 
 **Mended.** `X-Forwarded-For` gives the address if the request comes from one of the file's `proxies`. Anybody can forge that header, so it cannot be believed by default.
 
-**What is left.** A flood that truly shares a person's address, or has very many. Swap the person's request with one of the flood's, and the gateway sees the same until it asks the provider. So no limiter that asks about fewer codes than it gets can promise a first sign-in. That is no proof that nothing helps. These were not built:
+**Mended for any flood.** The provider can vouch for a person without being asked by the gateway: in OpenID Connect's hybrid flow, the browser comes back with a signed ID token beside its code. After a 429 the page takes that way, which needs no second password. The gateway checks the signature and the attempt's nonce, and then draws on an allowance of that account alone. It keeps nothing for an unfinished sign-in.
 
-- Bounding the requests in progress, and not their rate, passes the flood to the provider under the client's own secret. A provider that then blocks the client stops sign-ins at all gateways.
-- A mark that a browser keeps from an earlier sign-in would give returning people an allowance of their own. It needs a key that the gateways share.
+Beginning a sign-in and checking a signature need only what the provider publishes. Callers share that for a second, so neither step has a limit that a stranger could use up.
 
-**Test.** `TestAFloodThroughAListedProxyKeepsNobodyElseOut` and `TestOnlyListedProxiesAreBelieved` pass. `TestAFloodLeavesRoomForPeopleBehindTheSameProxy` shows what is left.
+**Cost.** The client must be allowed the hybrid flow, and during a flood an ID token passes through the page's address. It is of no use without the attempt's verifier. The plain flow stays first, since every provider has it.
+
+**What is left, and why.** With only the plain flow, a code is opaque. Swap the person's request with one of a flood from the same address, and the gateway sees the same until it asks the provider. So no gateway that asks about fewer codes than it gets can promise a first sign-in. These were not built:
+
+- Asking about all passes the flood to the provider under the client's own secret. A provider that then blocks the client stops sign-ins at all gateways.
+- A mark that a browser keeps from an earlier sign-in would help only returning people, and a proof of work only against a flood with few cores.
+
+**Test.** `TestStaffSignInThroughKeycloak` signs in during a flood from the same address. Also `TestNoFloodUsesUpTheAllowanceOfAnAccountThatIsVouchedFor`, `TestAFloodOfBeginningsAndFalseVouchersCostsTheProviderLittle`, `TestAFloodThroughAListedProxyKeepsNobodyElseOut` and `TestOnlyListedProxiesAreBelieved`. `TestAFloodLeavesRoomForPeopleBehindTheSameProxy` shows what is left.

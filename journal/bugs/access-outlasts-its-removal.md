@@ -1,6 +1,6 @@
 # Access outlasts its removal
 
-**Open,** for a person who is removed only at the provider. Of the other two ways, one is mended and one cannot be.
+**Open,** for a person who is removed at a provider that can no longer be asked about them.
 
 **Found by** an independent review of the documented limits.
 
@@ -20,8 +20,18 @@ Take two runs. In one, all coordinators die, and the node's other links fail. In
 
 What still holds: the leader refuses the token's changes (`TestEachChangeIsAuditedOnceAndNothingElseIs`), and a token expires by the node's own clock (expiry_test.go in internal/platform/access).
 
-## A person who is removed at the provider: open
+## A person who is removed at the provider: mended while it can be asked
 
-The provider is asked only at signing in, so the session lasts until it expires or is revoked. Sessions are promised to outlast a dead provider, so by the same argument it could be asked again only at best effort. That was not built. It needs refresh tokens that all gateways share and renew in turn. And `invalid_grant` is the reply both for a removed person and for an idle session at the provider, which must not end Gridline's.
+**Cause.** The provider was asked only at signing in.
 
-**Test.** `TestASessionEndsOnceTheProviderHasRemovedItsPerson` in internal/gateway/httpapi.
+**Fix.** Gateways use the refresh token at least every five minutes, whether or not the session is in use, so the provider's own never goes idle. The session ends on `invalid_grant`, or if the new ID token's groups give fewer rights.
+
+The token is in a record of its own, encrypted under the client's secret and the root token's digest. A provider may take it only once, so a gateway first marks the record by compare and swap. Each waits by its own timer from the record's last change, so no clocks are compared.
+
+**Options that were not built.** Encrypting under the session's secret would allow a check only during a request, so a closed tab would go idle at the provider. Keeping the token in the session's record would change that record, which closes the session's connections.
+
+**Cost.** Two commits and one to three requests to the provider for each session and check. Signing out at the provider now ends the session too. So does a provider that forgets its sessions, or lets them expire without having said when: `no_recheck` is for those. A full room for rules no longer stops sign-ins or these records.
+
+**What is left, and why.** `invalid_grant` also comes for a token that has expired, as after a long outage, and for one that was replaced in a reply that got lost. Take two runs in which the provider is down until the token expires. In one the person is then removed. The gateways get the same bytes in both, and have no other credential that concerns this person. Sessions are promised to outlast a dead provider, so the session must go on in the second run, and therefore does in the first. The same holds if the provider gives no refresh token. A provider's own interface for administrators would tell the runs apart, but OpenID Connect has none.
+
+**Test.** `TestASessionEndsWithinFiveMinutesOfTheProvidersWord`, `TestASessionOutlastsWhatSaysNothingOfItsPerson`, `TestASessionEndsOnceTheProviderHasRemovedItsPerson`, and `TestStaffSignInThroughKeycloak`, which deletes a user. `TestASessionEndsIfItsPersonIsRemovedAfterALongOutageOfTheProvider` shows what is left.

@@ -7,7 +7,7 @@ import { capital } from "./format.js";
 async function step(name, body) {
   const response = await fetch(`sign-in/${name}`, { method: "POST", body: JSON.stringify(body) }).catch(() => {});
   const reply = await response?.json().catch(() => {});
-  if (!response?.ok) throw new Error(reply?.detail ? `${capital(reply.detail)}.` : "Gridline cannot be reached.");
+  if (!response?.ok) throw new Error(reply?.detail ? `${capital(reply.detail)}.` : "Gridline cannot be reached.", { cause: response?.status });
   return reply;
 }
 
@@ -15,14 +15,21 @@ const explain = ({ message }) => ($("sign-in-problem").textContent = message);
 
 // finishSignIn acts if the provider has just sent the browser back, and restores the address from before.
 export async function finishSignIn() {
-  const [told, begun] = [new URLSearchParams(location.search), JSON.parse(sessionStorage.getItem("sign-in"))];
-  if (!told.has("state")) return;
+  const begun = JSON.parse(sessionStorage.getItem("sign-in"));
+  const told = [location.search, ...(begun?.crowded ? [location.hash] : [])].map((part) => new URLSearchParams(part.slice(1))).find((part) => part.has("state"));
+  if (!told) return;
   const ours = begun?.state === told.get("state"); // or another site could sign this tab in as somebody else
   history.replaceState(null, "", location.pathname + (ours ? begun.hash : location.hash));
   if (!ours) return;
   sessionStorage.removeItem("sign-in");
-  if (told.has("error")) return explain({ message: `The provider says: ${told.get("error_description") ?? told.get("error")}` });
-  await step("finish", { ...begun, hash: undefined, code: told.get("code") }).then(({ secret }) => useToken(secret), explain);
+  if (told.has("error")) return explain({ message: `${begun.crowded ?? ""} The provider says: ${told.get("error_description") ?? told.get("error")}`.trim() });
+  const { page, verifier } = begun;
+  await step("finish", { page, verifier, code: told.get("code"), voucher: told.get("id_token") }).then(({ secret }) => useToken(secret), (error) => {
+    if (error.cause !== 429 || begun.crowded) return explain(error);
+    // The provider knows the person by now, so it sends the browser straight back, with a voucher that passes the crowd.
+    sessionStorage.setItem("sign-in", JSON.stringify({ ...begun, crowded: error.message }));
+    location.assign(begun.voucher_url);
+  });
 }
 
 export function offerSignIn() {

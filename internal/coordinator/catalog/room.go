@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/nodes"
@@ -14,6 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/model/ended"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -121,7 +123,7 @@ func (k *roomKeeper) refusal(now node.Now, b *state.Batch, q *view.Query) *contr
 // batch adds little, so only what is committed counts.
 func (k *roomKeeper) takesRecord(w *control.RecordWrite) bool {
 	growth := len(w.Key) + len(w.Value) - k.recordSizes[w.Key]
-	return growth <= 0 || k.recordBytes+growth <= maxRecordBytes || state.TopicOfRecord(w.Key) == state.TokenTopic
+	return growth <= 0 || k.recordBytes+growth <= maxRecordBytes || access.IsRecord(w.Key) || strings.HasPrefix(w.Key, access.RenewalPrefix)
 }
 
 const megabyte = 1e6

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/gateway/signin"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -51,6 +52,8 @@ type Server struct {
 	routes *routes
 	alerts *alertHandlers
 	tokens *tokenHandlers
+	checks signin.Checks
+	ctx    context.Context // ends the work in the background
 }
 
 // New makes a gateway and its API. What they do in the background ends with ctx.
@@ -58,6 +61,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	b := newBackend(host)
 	s := &Server{
 		backend: b,
+		ctx:     ctx,
 		Control: b.control,
 		routes:  newRoutes(&b.Memory),
 		alerts:  &alertHandlers{backend: b, name: o.Name, ctx: ctx, log: o.Log, webhooks: o.Webhooks, monitors: map[string]*monitor{}, retiring: map[*monitor]time.Time{}},
@@ -111,4 +115,5 @@ func (s *Server) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	s.backend.ApplyView(now, v, u)
 	s.alerts.updateMonitors(v, u)
 	s.alerts.resumeNoted()
+	s.noteRenewals(u)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/signin"
@@ -21,26 +22,28 @@ import (
 // A session is a token that a gateway makes for a person who has signed in. Each tab has its own.
 const maxSessions, sessionsPerPerson = 20_000, 20
 
-// MountSignIn serves the two steps by which the page signs its user in. They need no token, so they have a limit of their own.
+var errCrowded = errors.New("too many are signing in at once; try again shortly")
+
+// MountSignIn serves the two steps by which the page signs its user in, and starts the checks of sessions.
+// The steps need no token, so what they ask of the provider has a limit of its own.
 func (s *Server) MountSignIn(mux *access.Router, provider *signin.Provider, log *slog.Logger) {
-	const timeout = 20 * time.Second
-	limit, web := signin.NewLimiter(), &http.Client{Timeout: timeout / 2}
-	step := func(route string, take func(context.Context, signin.Attempt) (any, error)) {
+	limit, web, logged := signin.NewLimiter(), signin.NewClient(http.DefaultTransport), rate.NewLimiter(20, 200)
+	s.checks.Start(provider, sessionRecords{s.backend}, web, string(mux.Keyring().Root()), log)
+	step := func(route string, take func(ctx context.Context, a signin.Attempt, caller string) (any, error)) {
 		mux.HandleFunc(route, access.Public, func(w http.ResponseWriter, r *http.Request) {
 			var attempt signin.Attempt
 			if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 16<<10)).Decode(&attempt); err != nil {
 				writeProblem(w, http.StatusBadRequest, err.Error())
 				return
-			} else if !limit.Allow(provider.Caller(r)) {
-				writeProblem(w, http.StatusTooManyRequests, "too many are signing in at once; try again shortly")
-				return
 			}
-			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(timeout)) // the router's would end the request's context
-			ctx, cancel := context.WithTimeout(oidc.ClientContext(r.Context(), web), timeout)
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(signin.Timeout)) // the router's would end the request's context
+			ctx, cancel := context.WithTimeout(oidc.ClientContext(r.Context(), web), signin.Timeout)
 			defer cancel()
-			result, err := take(ctx, attempt)
+			result, err := take(ctx, attempt, provider.Caller(r))
 			if err != nil {
-				log.Warn("a sign-in failed", "error", err)
+				if err != errCrowded && logged.Allow() {
+					log.Warn("a sign-in failed", "error", err)
+				}
 				writeProblem(w, statusOfSignIn(err), err.Error())
 				return
 			}
@@ -49,19 +52,34 @@ func (s *Server) MountSignIn(mux *access.Router, provider *signin.Provider, log 
 			_ = json.NewEncoder(w).Encode(result)
 		})
 	}
-	step("POST /sign-in/begin", func(ctx context.Context, a signin.Attempt) (any, error) { return provider.Begin(ctx, a.Page) })
-	step("POST /sign-in/finish", func(ctx context.Context, a signin.Attempt) (any, error) {
-		person, err := provider.Finish(ctx, a)
+	step("POST /sign-in/begin", func(ctx context.Context, a signin.Attempt, _ string) (any, error) { return provider.Begin(ctx, a.Page) })
+	step("POST /sign-in/finish", func(ctx context.Context, a signin.Attempt, caller string) (any, error) {
+		if a.Voucher == "" {
+			if !limit.Allow(caller) {
+				return nil, errCrowded
+			}
+		} else if account, err := provider.Vouched(ctx, a); err != nil {
+			return nil, err
+		} else if !limit.AllowVouched(account) {
+			return nil, errCrowded
+		}
+		person, renewal, err := provider.Finish(ctx, a)
 		if err != nil {
 			return nil, err
 		}
-		return s.tokens.openSession(ctx, person, time.Duration(provider.SessionMinutes)*time.Minute)
+		session, err := s.tokens.openSession(ctx, person, time.Duration(provider.SessionMinutes)*time.Minute)
+		if err != nil {
+			return nil, err
+		}
+		return session, s.checks.Add(ctx, string(access.DigestOf(session.Secret)), renewal)
 	})
 }
 
 func statusOfSignIn(err error) int {
 	if errors.Is(err, signin.ErrRefused) {
 		return http.StatusForbidden
+	} else if err == errCrowded {
+		return http.StatusTooManyRequests
 	}
 	return http.StatusServiceUnavailable
 }

@@ -20,7 +20,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/signin"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
@@ -109,7 +108,6 @@ func TestRevokingAPersonReachesTheirTokensTokensButStopsNoFleet(t *testing.T) {
 
 func TestASessionEndsOnceTheProviderHasRemovedItsPerson(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "access-outlasts-its-removal")
 	key, _ := rsa.GenerateKey(rand.Reader, 2048)
 	discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "key", Algorithm: oidc.RS256}}}
 	var claims atomic.Pointer[string] // nil while the provider does not know her
@@ -146,7 +144,10 @@ func TestASessionEndsOnceTheProviderHasRemovedItsPerson(t *testing.T) {
 	r.expect(session.Secret, "GET /v1/me", "", http.StatusOK, "user:ann")
 
 	claims.Store(nil)
-	time.Sleep(2 * time.Second) // until what the provider gave has expired
+	await(func() bool { // how soon is for package signin's tests, which have a clock of their own
+		left, _ := r.gateways[0].tokens.records(access.SessionPrefix)
+		return len(left) == 0
+	})
 	r.expect(session.Secret, "GET /v1/me", "", http.StatusUnauthorized, "")
 }
 

@@ -29,6 +29,7 @@ type Provider struct {
 	NameClaim      string   `json:"name_claim"`
 	GroupsClaim    string   `json:"groups_claim"`
 	SessionMinutes int      `json:"session_minutes"`
+	NoRecheck      bool     `json:"no_recheck"` // for a provider that ends its own sessions sooner, without saying when
 
 	Proxies []string `json:"proxies"` // addresses or networks whose X-Forwarded-For is believed
 }

@@ -9,26 +9,27 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A Limiter bounds the steps of signing in, each of which makes requests to the provider. It is safe for concurrent use.
+// A Limiter bounds the codes that are shown to the provider, which alone can tell a false one. It is safe for concurrent use.
 //
 // One address may use all of the shared allowance, since it may be a whole office's. A flood can empty that, so there is
-// also a reserve, of which each address gets only a little.
+// also a reserve, of which each address gets only a little. A flood can empty that too. But a code that comes with a voucher
+// draws on neither: it has an allowance of its account's, which no stranger can use.
 type Limiter struct {
 	shared, reserve *rate.Limiter
 
-	mu    sync.Mutex
-	parts map[netip.Prefix]*rate.Limiter // of those that drew on the reserve lately, whose rate therefore bounds their number
+	mu       sync.Mutex
+	parts    map[netip.Prefix]*rate.Limiter // of those that drew on the reserve lately, whose rate therefore bounds their number
+	accounts map[string]*rate.Limiter       // of those that were vouched for lately
 }
 
 // NewLimiter returns a Limiter with its full allowances.
 func NewLimiter() *Limiter {
 	const perSecond, atOnce = 20, 200
-	return &Limiter{shared: rate.NewLimiter(perSecond, atOnce), reserve: rate.NewLimiter(perSecond, atOnce), parts: map[netip.Prefix]*rate.Limiter{}}
+	return &Limiter{shared: rate.NewLimiter(perSecond, atOnce), reserve: rate.NewLimiter(perSecond, atOnce), parts: map[netip.Prefix]*rate.Limiter{}, accounts: map[string]*rate.Limiter{}}
 }
 
 // Allow reports whether a request from a host and port may take a step now.
 func (l *Limiter) Allow(address string) bool {
-	const partInterval, partAtOnce = 5 * time.Second, 10
 	if l.shared.Allow() {
 		return true
 	}
@@ -37,12 +38,23 @@ func (l *Limiter) Allow(address string) bool {
 	if l.reserve.Tokens() < 1 {
 		return false
 	}
-	source := sourceOf(address)
-	if l.parts[source] == nil {
-		maps.DeleteFunc(l.parts, func(_ netip.Prefix, part *rate.Limiter) bool { return part.Tokens() >= partAtOnce })
-		l.parts[source] = rate.NewLimiter(rate.Every(partInterval), partAtOnce)
+	return allowPart(l.parts, sourceOf(address)) && l.reserve.Allow()
+}
+
+// AllowVouched is Allow for an account at the provider.
+func (l *Limiter) AllowVouched(account string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return allowPart(l.accounts, account)
+}
+
+func allowPart[K comparable](parts map[K]*rate.Limiter, key K) bool {
+	const interval, atOnce = 5 * time.Second, 10
+	if parts[key] == nil {
+		maps.DeleteFunc(parts, func(_ K, part *rate.Limiter) bool { return part.Tokens() >= atOnce })
+		parts[key] = rate.NewLimiter(rate.Every(interval), atOnce)
 	}
-	return l.parts[source].Allow() && l.reserve.Allow()
+	return parts[key].Allow()
 }
 
 // sourceOf is an IPv4 address, or the /64 within which an IPv6 host can choose its own.

@@ -56,3 +56,19 @@ func TestAFloodLeavesRoomForPeopleBehindTheSameProxy(t *testing.T) {
 		}
 	})
 }
+
+func TestNoFloodUsesUpTheAllowanceOfAnAccountThatIsVouchedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, allowed := NewLimiter(), 0
+		flood(l, "192.0.2.1:%d")
+		flood(l, "[2001:db8:%d::]:1")
+		for range 1000 {
+			if l.AllowVouched("insider") {
+				allowed++
+			}
+		}
+		if allowed != 10 || !l.AllowVouched("ann") {
+			t.Errorf("one account took %d steps, or another is kept out", allowed)
+		}
+	})
+}

@@ -1,7 +1,7 @@
 // Package signin finds out who a person is and what they may do, by OpenID Connect's code flow with PKCE.
 //
 // It keeps nothing between the two steps. The browser's tab holds the attempt's secrets, and the provider is asked for its
-// addresses and keys each time. So any gateway can finish what another began, and nothing else depends on the provider.
+// addresses and keys. So any gateway can finish what another began. Afterwards the provider can end a session, but not by failing (Checks).
 package signin
 
 import (
@@ -35,6 +35,10 @@ type Attempt struct {
 	State    string `json:"state"`
 	Verifier string `json:"verifier"`
 	Code     string `json:"code"` // which the page adds, if the provider has sent it with that state
+
+	// If the Limiter has refused the code, the browser goes here, and comes back with another code and a Voucher.
+	VoucherURL string `json:"voucher_url"`
+	Voucher    string `json:"voucher"` // an ID token, which the gateway can check by itself
 }
 
 // nonce ties the ID token to the verifier, even at a provider that ignores PKCE.
@@ -62,44 +66,88 @@ func (p *Provider) Begin(ctx context.Context, page string) (Attempt, error) {
 		return Attempt{}, err
 	}
 	a := Attempt{Page: page, State: rand.Text(), Verifier: oauth2.GenerateVerifier()}
-	a.URL = flow.AuthCodeURL(a.State, oauth2.S256ChallengeOption(a.Verifier), oidc.Nonce(a.nonce()))
+	challenge, nonce := oauth2.S256ChallengeOption(a.Verifier), oidc.Nonce(a.nonce())
+	a.URL = flow.AuthCodeURL(a.State, challenge, nonce)
+	a.VoucherURL = flow.AuthCodeURL(a.State, challenge, nonce, oauth2.SetAuthURLParam("response_type", "code id_token"))
 	return a, nil
 }
 
-// Finish redeems an attempt's code.
-func (p *Provider) Finish(ctx context.Context, a Attempt) (Person, error) {
+// Vouched returns the account at the provider that an attempt's voucher is from. It needs only what the provider publishes.
+func (p *Provider) Vouched(ctx context.Context, a Attempt) (account string, _ error) {
+	provider, _, err := p.discover(ctx, a.Page)
+	if err != nil {
+		return "", err
+	}
+	id, err := p.verifyFor(ctx, provider, a, a.Voucher)
+	if err != nil {
+		return "", err
+	}
+	return id.Subject, nil
+}
+
+// Finish redeems an attempt's code. The renewal is nil if the provider gives none.
+func (p *Provider) Finish(ctx context.Context, a Attempt) (Person, *Renewal, error) {
 	provider, flow, err := p.discover(ctx, a.Page)
 	if err != nil {
-		return Person{}, err
+		return Person{}, nil, err
 	}
-	token, err := redeem(ctx, flow, p.authStyles(provider), a)
+	token, err := redeem(flow, p.authStyles(provider), func() (*oauth2.Token, error) {
+		return flow.Exchange(ctx, a.Code, oauth2.VerifierOption(a.Verifier))
+	})
 	if err != nil {
-		return Person{}, err
+		return Person{}, nil, err
 	}
+	id, err := p.verifyFor(ctx, provider, a, idTokenOf(token))
+	if err != nil {
+		return Person{}, nil, err
+	}
+	claims, err := p.claimsOf(ctx, provider, id, token)
+	if err != nil {
+		return Person{}, nil, err
+	}
+	person, err := p.personOf(claims)
+	return person, renewalOf(token), err
+}
+
+func idTokenOf(token *oauth2.Token) string {
 	signed, _ := token.Extra("id_token").(string)
+	return signed
+}
+
+func (p *Provider) verify(ctx context.Context, provider *oidc.Provider, signed string) (*oidc.IDToken, error) {
 	id, err := provider.VerifierContext(ctx, &oidc.Config{ClientID: p.ClientID}).Verify(ctx, signed)
 	if err != nil {
-		return Person{}, refused("%v", err)
-	} else if id.Nonce != a.nonce() {
-		return Person{}, refused("the ID token is from another attempt")
+		return nil, refused("%v", err)
 	}
+	return id, nil
+}
+
+func (p *Provider) verifyFor(ctx context.Context, provider *oidc.Provider, a Attempt, signed string) (*oidc.IDToken, error) {
+	id, err := p.verify(ctx, provider, signed)
+	if err == nil && id.Nonce != a.nonce() {
+		return nil, refused("the ID token is from another attempt")
+	}
+	return id, err
+}
+
+func (p *Provider) claimsOf(ctx context.Context, provider *oidc.Provider, id *oidc.IDToken, token *oauth2.Token) (claimSet, error) {
 	claims := claimSet{}
 	if err := id.Claims(&claims); err != nil {
-		return Person{}, err
+		return nil, err
 	}
 	if party := claims["azp"]; party != nil && party != "" && party != p.ClientID {
-		return Person{}, refused("the ID token was issued to another client")
+		return nil, refused("the ID token was issued to another client")
 	}
 	// Some providers keep the ID token short.
 	if (claims[p.NameClaim] == nil || claims[p.GroupsClaim] == nil) && provider.UserInfoEndpoint() != "" {
 		info, err := provider.UserInfo(ctx, oauth2.StaticTokenSource(token))
 		if err != nil {
-			return Person{}, err
+			return nil, err
 		} else if info.Subject != id.Subject || info.Claims(&claims) != nil {
-			return Person{}, refused("the provider describes another person than its ID token")
+			return nil, refused("the provider describes another person than its ID token")
 		}
 	}
-	return p.personOf(claims)
+	return claims, nil
 }
 
 // authStyles lists the ways in which the client may be registered to authenticate, the likeliest first.
@@ -118,20 +166,23 @@ func (p *Provider) authStyles(provider *oidc.Provider) []oauth2.AuthStyle {
 	return []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams}
 }
 
-// redeem exchanges the code in each style in turn, until the provider accepts it or refuses the code itself.
-func redeem(ctx context.Context, flow *oauth2.Config, styles []oauth2.AuthStyle, a Attempt) (*oauth2.Token, error) {
+// errInvalidGrant is matched, beside ErrRefused, if the provider refuses a code or a refresh token, and not the client.
+var errInvalidGrant = errors.New("invalid_grant")
+
+// redeem makes an exchange in each style in turn, until the provider accepts it or refuses the grant itself.
+func redeem(flow *oauth2.Config, styles []oauth2.AuthStyle, exchange func() (*oauth2.Token, error)) (*oauth2.Token, error) {
 	var said []string
 	for _, style := range styles {
 		flow.Endpoint.AuthStyle = style
-		token, err := flow.Exchange(ctx, a.Code, oauth2.VerifierOption(a.Verifier))
+		token, err := exchange()
 		refusal, ok := errors.AsType[*oauth2.RetrieveError](err)
 		if !ok || refusal.ErrorCode == "" && style == styles[len(styles)-1] {
 			return token, err
 		}
-		said = append(said, fmt.Sprintf("%s (%s)", cmp.Or(refusal.ErrorCode, refusal.Response.Status), refusal.ErrorDescription))
-		if refusal.ErrorCode == "invalid_grant" {
-			break
+		if refusal.ErrorCode == errInvalidGrant.Error() {
+			return nil, fmt.Errorf("%w%w (%s)", refused("the provider says %s", strings.Join(append(said, ""), ", and then ")), errInvalidGrant, refusal.ErrorDescription)
 		}
+		said = append(said, fmt.Sprintf("%s (%s)", cmp.Or(refusal.ErrorCode, refusal.Response.Status), refusal.ErrorDescription))
 	}
 	return nil, refused("the provider says %s", strings.Join(said, ", and then "))
 }
@@ -156,9 +207,7 @@ func (c claimSet) unverified() bool {
 // MaxNameBytes bounds a person's name.
 const MaxNameBytes = 190
 
-func (p *Provider) personOf(claims claimSet) (Person, error) {
-	name, _ := claims[p.NameClaim].(string)
-	var groups []string
+func (p *Provider) groupsOf(claims claimSet) (groups []string) {
 	switch claim := claims[p.GroupsClaim].(type) {
 	case string, json.Number:
 		groups = []string{fmt.Sprint(claim)}
@@ -167,6 +216,12 @@ func (p *Provider) personOf(claims claimSet) (Person, error) {
 			groups = append(groups, fmt.Sprint(group))
 		}
 	}
+	return groups
+}
+
+func (p *Provider) personOf(claims claimSet) (Person, error) {
+	name, _ := claims[p.NameClaim].(string)
+	groups := p.groupsOf(claims)
 	rights := p.rightsOf(groups)
 	switch {
 	case name == "" || len(name) > MaxNameBytes || strings.ContainsFunc(name, unicode.IsControl):

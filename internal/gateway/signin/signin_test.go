@@ -107,7 +107,7 @@ func TestOnlyAGoodIDTokenOfThisAttemptGivesItsGroupsRights(t *testing.T) {
 		serve("/token", claims{"access_token": "a", "id_token": oidctest.SignIDToken(signer, "key", oidc.RS256, string(text))})
 		serve("/info", c.info)
 
-		person, err := p.Finish(t.Context(), attempt)
+		person, _, err := p.Finish(t.Context(), attempt)
 		if got := fmt.Sprint(person, err); !strings.Contains(got, c.want) || (person.Rights == nil) != errors.Is(err, ErrRefused) {
 			t.Errorf("%+v gives %s", c, got)
 		}
@@ -149,7 +149,7 @@ func TestACodeIsShownOnlyInWaysThatTheProviderMayTake(t *testing.T) {
 			w.WriteHeader(http.StatusBadRequest)
 			fmt.Fprintf(w, `{"error": %q}`, refusal)
 		}))
-		_, err := (&Provider{Issuer: server.URL, ClientID: "gridline", ClientSecret: c.secret}).Finish(t.Context(), Attempt{})
+		_, _, err := (&Provider{Issuer: server.URL, ClientID: "gridline", ClientSecret: c.secret}).Finish(t.Context(), Attempt{})
 		server.Close()
 		var got []string
 		for len(tries) > 0 {

@@ -33,6 +33,9 @@ func NewKeyring(root Digest) *Keyring {
 // Disabled reports whether the node asks for no tokens.
 func (k *Keyring) Disabled() bool { return k.rootDigest == "" }
 
+// Root returns the root token's digest.
+func (k *Keyring) Root() Digest { return k.rootDigest }
+
 // ApplyView takes the tokens from among all the records there are, and revokes those that have gone.
 func (k *Keyring) ApplyView(records map[string][]byte) {
 	k.mu.Lock()

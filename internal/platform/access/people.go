@@ -38,3 +38,7 @@ func Revoke(person string, records map[string][]byte) map[string][]byte {
 	}
 	return left
 }
+
+// RenewalPrefix and a session's digest are the key of the record by which gateways ask the provider about its person.
+// That is written after the session, and outlives it by some minutes.
+const RenewalPrefix = "renewal/"

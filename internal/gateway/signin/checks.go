@@ -1,0 +1,168 @@
+package signin
+
+import (
+	"context"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	mathrand "math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+)
+
+// Sessions are the cluster's records of sessions and of their renewals, by id.
+type Sessions interface {
+	// Person returns whose a session is, unless it has ended.
+	Person(id string) (_ Person, lasts bool)
+	// End ends a session, if it has not ended.
+	End(ctx context.Context, id string) error
+	// SwapRenewal replaces a renewal's record if it is still old. An empty one is absent.
+	SwapRenewal(ctx context.Context, id string, old, next []byte) error
+}
+
+// Checks end the sessions of people whom the provider has removed. They are safe for concurrent use.
+//
+// A provider may take each refresh token only once. So every gateway waits until a renewal has been unchanged for a while, and
+// the one that then changes it first has the turn. No session ends because the provider fails, or has merely let its own run out.
+type Checks struct {
+	mu      sync.Mutex
+	timers  map[string]*time.Timer
+	checker *checker
+}
+
+type checker struct {
+	provider *Provider
+	sessions Sessions
+	web      *http.Client
+	seal     cipher.AEAD
+	log      *slog.Logger
+	running  chan struct{} // a semaphore
+}
+
+// Start makes the checks that fall due from now on. All gateways must have the same secret.
+func (c *Checks) Start(p *Provider, sessions Sessions, web *http.Client, secret string, log *slog.Logger) {
+	const atOnce = 32
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.checker = &checker{p, sessions, web, sealer(secret, p.ClientSecret), log, make(chan struct{}, atOnce)}
+}
+
+// Add has a new session checked from now on, if it has a renewal. It must come after Start.
+func (c *Checks) Add(ctx context.Context, id string, r *Renewal) error {
+	if r == nil || c.checker.provider.NoRecheck {
+		return nil
+	}
+	return c.checker.sessions.SwapRenewal(ctx, id, nil, c.checker.recordOf(id, *r))
+}
+
+// Changed is told of each change to a renewal's record. The checks go on until that is empty, or ctx ends.
+func (c *Checks) Changed(ctx context.Context, id string, record []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if timer := c.timers[id]; timer != nil {
+		timer.Stop()
+		delete(c.timers, id)
+	}
+	var r Renewal
+	if json.Unmarshal(record, &r) != nil {
+		return
+	}
+	if c.timers == nil {
+		c.timers = map[string]*time.Timer{}
+	}
+	every := min(max(r.Every, time.Second), longestUnchecked)
+	wait := every/2 + mathrand.N(every/2)
+	if r.Turn != "" {
+		wait = max(wait, Timeout)
+	}
+	var timer *time.Timer
+	current := func() (*checker, bool) {
+		return c.checker, c.timers[id] == timer && ctx.Err() == nil
+	}
+	timer = time.AfterFunc(wait, func() {
+		c.mu.Lock()
+		checker, due := current()
+		c.mu.Unlock()
+		if checker != nil && due {
+			checker.check(ctx, id, r, record)
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if _, unchanged := current(); unchanged {
+			timer.Reset(wait)
+		}
+	})
+	c.timers[id] = timer
+}
+
+func (c *checker) recordOf(id string, r Renewal) []byte {
+	r.Token = c.seal.Seal(nil, nil, r.Token, []byte(id))
+	record, _ := json.Marshal(r)
+	return record
+}
+
+// check asks about one session. A record that it fails to write is either another gateway's by then, or is tried again later.
+func (c *checker) check(ctx context.Context, id string, r Renewal, record []byte) {
+	c.running <- struct{}{}
+	defer func() { <-c.running }()
+	person, lasts := c.sessions.Person(id)
+	if !lasts || c.provider.NoRecheck {
+		_ = c.sessions.SwapRenewal(ctx, id, record, nil)
+		return
+	}
+	warn := func(err error) {
+		c.log.Warn("cannot ask the provider about a session, which goes on", "person", person.Name, "error", err)
+	}
+	token, err := c.seal.Open(nil, nil, r.Token, []byte(id))
+	if err != nil {
+		warn(errors.New("it was opened under another client_secret or root token"))
+		return
+	}
+	asking, cancel := context.WithTimeout(oidc.ClientContext(ctx, c.web), Timeout)
+	defer cancel()
+	provider, flow, err := c.provider.discover(asking, "")
+	if err != nil {
+		warn(err)
+		return
+	}
+	turn := r
+	turn.Turn = rand.Text()
+	taken, _ := json.Marshal(turn)
+	if c.sessions.SwapRenewal(asking, id, record, taken) != nil {
+		c.persist(ctx, func() error { return c.sessions.SwapRenewal(ctx, id, taken, record) }) // it may have been written all the same
+		return
+	}
+	next, err := c.provider.renew(asking, provider, flow, string(token), person.Rights)
+	left := taken
+	switch refused := errors.Is(err, errInvalidGrant); {
+	case errors.Is(err, errRemoved) || refused && !r.explainsRefusal():
+		c.log.Info("ending a session", "person", person.Name, "reason", err)
+		c.persist(ctx, func() error { return c.sessions.End(ctx, id) })
+		left, err = nil, nil
+	case refused:
+		left = nil
+	case next != nil:
+		left = c.recordOf(id, *next)
+	case errors.Is(err, ErrRefused): // the client was, so the token is unused
+		left = record
+	}
+	if err != nil {
+		warn(err)
+	}
+	c.persist(ctx, func() error { return c.sessions.SwapRenewal(ctx, id, taken, left) })
+}
+
+// ErrChanged is matched by the error of a SwapRenewal that found another record.
+var ErrChanged = errors.New("the renewal has changed")
+
+// persist repeats a write until the coordinators have answered it, since the provider would not say the same again.
+func (c *checker) persist(ctx context.Context, write func() error) {
+	for err := write(); err != nil && !errors.Is(err, ErrChanged) && ctx.Err() == nil; err = write() {
+		time.Sleep(time.Second)
+	}
+}
