@@ -64,7 +64,7 @@ func (k *roomKeeper) applyView(u *view.Update) {
 		delete(k.recordSizes, key)
 	}
 	for key, value := range u.Records.Put {
-		if ended.IsRecord(key) { // These have a bound of their own.
+		if ended.IsRecord(key) || strings.HasPrefix(key, access.RenewalPrefix) { // These have a bound of their own.
 			continue
 		}
 		k.recordBytes += len(key) + len(value) - k.recordSizes[key]
@@ -119,7 +119,7 @@ func (k *roomKeeper) refusal(now node.Now, b *state.Batch, q *view.Query) *contr
 	return nil
 }
 
-// takesRecord reports whether there is room for a record. There always is for a token, since those are few. One
+// takesRecord reports whether there is room for a record. There always is for a token or a session, since those are few. One
 // batch adds little, so only what is committed counts.
 func (k *roomKeeper) takesRecord(w *control.RecordWrite) bool {
 	growth := len(w.Key) + len(w.Value) - k.recordSizes[w.Key]
