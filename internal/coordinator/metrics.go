@@ -30,7 +30,7 @@ var gauges = []struct {
 	}},
 	{gauge("skewed_nodes", "Nodes whose clocks are over a second from the cluster's."), func(now node.Now, l *leader) (n int) {
 		for _, m := range l.registry.All {
-			if skew := l.clock.Skew(m.ClockOffset); m.Alive(now) && max(skew, -skew) > 1000 {
+			if skew := l.clock.Skew(m.ClockOffset + m.Leap); m.Alive(now) && max(skew, -skew) > 1000 {
 				n++
 			}
 		}

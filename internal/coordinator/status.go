@@ -79,7 +79,7 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	if !s.Alive {
 		return s
 	}
-	s.SkewMS, s.InTouch, s.InTouchMS = l.clock.Skew(m.ClockOffset), m.InTouch, m.InTouchMS
+	s.SkewMS, s.InTouch, s.InTouchMS = l.clock.Skew(m.ClockOffset+m.Leap), m.InTouch, m.InTouchMS
 	if s.History = m.History; m.Role == view.Coordinator {
 		s.History = l.archiveDifference(now, m)
 	}

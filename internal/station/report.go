@@ -47,7 +47,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	if s.view == nil {
 		return
 	}
-	h.Epochs, h.WantsTime = s.epochStatus(), s.centre.Wanted(now)
+	h.Epochs, h.WantsTime, h.Leap = s.epochStatus(), s.centre.Wanted(now), s.host.IgnoredLeap(now)
 	h.OldLogs = s.old.Report()
 	h.Renewals, s.sources.renewals = s.sources.renewals, nil
 	if span := now.Mono - s.load.since; span >= minSpan || s.load.risesSteeply(now, s.router.Counts) {

@@ -52,6 +52,7 @@ type Manager struct {
 	timeKnown   bool
 	timeOffset  int64 // the stations' time minus the leader's monotonic clock, in milliseconds
 	timeAt      time.Duration
+	mostLeapt   bool  // half of the live stations ignore a leap
 	noted       int64 // notedMillis, as of timeAt
 	aged        int64 // the time by which epochs are forgotten, in Unix milliseconds
 	lastTick    time.Duration
@@ -132,6 +133,11 @@ func (m *Manager) readTime(now node.Now) {
 	}
 	m.timeKnown, m.timeOffset, m.timeAt = known, millis-now.Mono.Milliseconds(), now.Mono
 	m.noted = m.notedMillis(now)
+	leapt := 0
+	for _, member := range m.Registry.ByID {
+		leapt += count(member.Leap != 0 && member.Alive(now))
+	}
+	m.mostLeapt = 2*leapt >= len(clocks)
 }
 
 // isInherited reports whether a new leader's time is the one by which the last set the ceilings, a moment before this term.

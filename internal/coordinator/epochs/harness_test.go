@@ -355,8 +355,8 @@ func (st *station) Advance(now node.Now) time.Duration {
 	return min(st.pair.Advance(now), st.roundAt) - now.Mono
 }
 
-func (st *station) FillHeartbeat(_ node.Now, h *wire.Heartbeat) {
-	h.Epochs, h.Station = st.pair.Status(), &wire.StationLoad{CPULimit: 1}
+func (st *station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
+	h.Epochs, h.Station, h.Leap = st.pair.Status(), &wire.StationLoad{CPULimit: 1}, st.pair.IgnoredLeap(now)
 	for _, r := range h.Epochs.Reports {
 		if r.Role != epoch.Stopped {
 			g := st.view.Groups[r.Group]

@@ -140,8 +140,10 @@ const maxSkewMS = 3000
 
 func isNear(a, b int64) bool { return max(a-b, b-a) <= maxSkewMS }
 
+// hasWrongClock counts a leap that the station ignores, since a restart would forget it, unless there are too few stations without one.
 func (m *Manager) hasWrongClock(id city.StationID) bool {
-	return !isNear(m.Registry.ByID[id].ClockOffset, m.timeOffset)
+	member := m.Registry.ByID[id]
+	return !isNear(member.ClockOffset, m.timeOffset) || member.Leap != 0 && !m.mostLeapt
 }
 
 // steady reports whether a station may be made a writer or a backup while another could be.

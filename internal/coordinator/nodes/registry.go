@@ -38,6 +38,7 @@ type Member struct {
 	AliveSince time.Duration // the start of its current unbroken series of heartbeats
 
 	ClockOffset   int64             // its wall clock minus the leader's monotonic clock, in milliseconds
+	Leap          int64             // how much further ahead a leap has put that clock, which neither the station nor the centre has followed
 	GrantedOffset int64             // likewise for its heartbeat's Granted; or 0
 	Load          *wire.StationLoad // of a station
 	Room          *wire.MergerRoom  // of a merger: what it has left for new queries
@@ -187,7 +188,10 @@ func (r *Registry) Health(now node.Now, m *Member) plan.Health {
 
 // Record takes a heartbeat from the process that holds a member's name.
 func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
-	r.MarkAlive(now, m, h.Clock)
+	if m.Leap = 0; m.Role == view.Station && h.Leap > 0 && clustertime.IsFalseLeap(h.Clock-h.Leap, h.Clock, r.CentreTime(now)) {
+		m.Leap = h.Leap
+	}
+	r.MarkAlive(now, m, h.Clock-m.Leap)
 	if m.GrantedOffset = 0; h.Granted != 0 {
 		m.GrantedOffset = h.Granted - now.Mono.Milliseconds()
 	}

@@ -29,24 +29,49 @@ type remoteClock struct {
 type times struct {
 	wall, mono int64
 	yourMono   int64 // the least that the receiver's can be; 0 if unknown
+	leap       leapState
 }
 
-const timesSize = 24
+const timesSize = 25
+
+// A leapState says whether a station ignores a leap of its clock.
+type leapState byte
+
+const (
+	noLeap       leapState = iota
+	doubtfulLeap           // Its wall time includes the leap.
+	falseLeap              // Its wall time does not.
+)
 
 func (s times) appendTo(b []byte) []byte {
-	return le.AppendUint64(le.AppendUint64(le.AppendUint64(b, uint64(s.wall)), uint64(s.mono)), uint64(s.yourMono))
+	return append(le.AppendUint64(le.AppendUint64(le.AppendUint64(b, uint64(s.wall)), uint64(s.mono)), uint64(s.yourMono)), byte(s.leap))
 }
 
 func readTimes(r *wal.Reader) times {
-	return times{int64(r.Uint64()), int64(r.Uint64()), int64(r.Uint64())}
+	return times{int64(r.Uint64()), int64(r.Uint64()), int64(r.Uint64()), leapState(r.Uint8())}
 }
 
-func (c *remoteClock) timesFor(now node.Now) times {
+func (h *Host) timesFor(now node.Now, p *peer) times {
 	s := times{wall: now.Wall, mono: now.Mono.Milliseconds()}
-	if mono, ok := c.mono.Millis(now.Mono); ok {
+	if mono, ok := p.clock.mono.Millis(now.Mono); ok {
 		s.yourMono = mono
 	}
+	if h.leap.MayHaveSlept(now) {
+		s.leap = doubtfulLeap
+	} else if millis, leapt := h.leap.Without(now); leapt {
+		s.wall, s.leap = millis, falseLeap
+	}
 	return s
+}
+
+func (h *Host) takeTimes(now node.Now, p *peer, s times) {
+	p.clock.sample(now, s)
+	if s.leap != doubtfulLeap {
+		h.leap.Witness(now, s.wall)
+	}
+	if stations, known := h.centre.read(now); s.leap == falseLeap && known && clustertime.Agree(stations, s.wall) {
+		h.leap.Inherit(now, s.wall)
+	}
 }
 
 func (c *remoteClock) sample(now node.Now, s times) {
@@ -72,10 +97,10 @@ func (c *remoteClock) vote(now node.Now) (int64, bool) {
 	return wall, ok
 }
 
-// Clock is the cluster's time in Unix milliseconds: the median, unless that has made a leap which the stations' time has not.
+// Clock is the cluster's time in Unix milliseconds: the median, unless that has made a leap which is being ignored.
 func (h *Host) Clock(now node.Now) int64 {
 	median := h.median(now)
-	if millis, leapt := h.leap.Without(now); leapt && !clustertime.Agree(median, millis) {
+	if millis, leapt := h.leap.Without(now); leapt && median > millis && !clustertime.Agree(median, millis) {
 		return millis
 	}
 	return median
@@ -107,6 +132,14 @@ func (h *Host) median(now node.Now) int64 {
 		return median
 	}
 	return now.Wall
+}
+
+// IgnoredLeap returns how many milliseconds of this station's clock are a leap that it does not go by.
+func (h *Host) IgnoredLeap(now node.Now) int64 {
+	if millis, leapt := h.leap.Without(now); leapt {
+		return now.Wall - millis
+	}
+	return 0
 }
 
 // MayHaveSlept reports whether Clock may be behind, since this machine may have been suspended.

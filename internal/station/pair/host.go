@@ -188,7 +188,7 @@ func (h *Host) Receive(now node.Now, from city.StationID, p *wire.Pair) {
 		case msg.kind >= kindWantCopy:
 			m.receiveCopy(seat, &msg)
 		case isSender(m.row.Members[seat]):
-			h.peer(from).clock.sample(now, sent)
+			h.takeTimes(now, h.peer(from), sent)
 			m.receive(now, seat, &msg)
 		}
 	}
@@ -256,7 +256,7 @@ func (h *Host) flush(now node.Now) {
 		if len(p.outbox) == 0 {
 			continue
 		}
-		p.clock.timesFor(now).appendTo(le.AppendUint64(p.outbox[:0], h.Run))
+		h.timesFor(now, p).appendTo(le.AppendUint64(p.outbox[:0], h.Run))
 		h.Env.Send(p.name, &wire.Pair{Data: p.outbox})
 		if p.outbox = p.outbox[:0]; cap(p.outbox) > maxOutbox {
 			p.outbox = nil

@@ -1,0 +1,112 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// In these scenarios the stations' clocks leap ahead, and the centre's are right.
+
+func leap(machines []*machine, by time.Duration) {
+	for _, m := range machines {
+		m.Skew = by
+	}
+}
+
+// demandAnswers requires that a fresh reading is saved at once, and counted.
+func (c *cluster) demandAnswers() {
+	r := c.awaitSaving(2 * s)
+	c.Run(2 * s)
+	c.demandCounted(r)
+}
+
+func TestSavingGoesOnWhileAllStationsClocksLeapAndComeBack(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*cluster){
+		"and nothing else":           func(*cluster) {},
+		"across a failover":          (*cluster).restartCoordinators,
+		"with no leader for a while": func(c *cluster) { c.After(40*s, c.stopCoordinators()); c.Run(40 * s) },
+		"and each restarts in turn": func(c *cluster) {
+			for _, m := range c.all(view.Station) {
+				c.powerOff(m)()
+				c.Run(15 * s)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkSeeds(t, 4, func(c *cluster) {
+				c.settle()
+				c.Run(5 * s)
+				leap(c.all(view.Station), pick(c, 25*s, 30*time.Minute, 24*time.Hour))
+				c.Run(8 * s)
+				meanwhile(c)
+				c.Run(12 * s)
+				c.demandAnswers()
+				leap(c.all(view.Station), 0)
+				c.Run(3 * s)
+				c.demandAnswers()
+			}, nil)
+		})
+	}
+}
+
+func TestSavingGoesOnAfterALeapThatBeganWhileNoCoordinatorLed(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 8, func(c *cluster) {
+		c.settle()
+		c.Run(5 * s)
+		leaping := pick(c, c.firstMembers(), c.all(view.Station))
+		start := c.stopCoordinators()
+		c.Run(30 * s)
+		leap(leaping, 30*time.Minute)
+		c.Run(30 * s)
+		c.awaitSaving(2 * s)
+		leap(leaping, 0)
+		start()
+		c.Run(10 * s)
+		c.demandAnswers()
+	}, nil)
+}
+
+// To the stations, these look like a leap.
+func TestStationsFollowALeapThatIsTrue(t *testing.T) {
+	t.Parallel()
+	suspend := func(c *cluster, asleep []*machine) {
+		for _, m := range asleep {
+			m.Suspend()
+		}
+		c.Run(time.Minute)
+		for _, m := range asleep {
+			m.Resume()
+		}
+	}
+	for name, scenario := range map[string]func(*cluster){
+		"all were suspended": func(c *cluster) { suspend(c, c.all(view.Station)) },
+		"all were slow": func(c *cluster) {
+			c.skewStations(-time.Minute)
+			c.Run(20 * s)
+			c.skewStations(0)
+		},
+		"each is suspended in turn, with no leader": func(c *cluster) {
+			c.stopCoordinators()
+			c.Run(15 * s)
+			for _, m := range c.firstMembers() {
+				m.Suspend()
+				c.Run(8 * s)
+				m.Resume()
+				c.Run(10 * s)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkSeeds(t, 4, func(c *cluster) {
+				c.settle()
+				c.Run(5 * s)
+				scenario(c)
+				c.awaitSaving(15 * s)
+			}, nil)
+		})
+	}
+}
