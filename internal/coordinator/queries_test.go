@@ -9,6 +9,7 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/catalog"
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -483,6 +484,50 @@ func TestGatewaysGetTheTimeForGapsWhileEveryStationIsDown(t *testing.T) {
 	w.Run(time.Minute)
 	if w.expect(nil, control.Request{Status: true}).StationTimeMS == 0 {
 		t.Error("the centre's clocks are right, and the leader gives no time")
+	}
+}
+
+// returnWithoutStations has all lose power for ten minutes, and the centre run for one.
+func returnWithoutStations(t *testing.T, meanwhile func(*simCluster)) *simCluster {
+	w := bootstrappedCluster(t, 3)
+	for _, s := range w.city.Stations {
+		w.kill(s.ID.Name())
+	}
+	w.leader.Pause()
+	w.Run(10 * time.Minute)
+	meanwhile(w)
+	w.elect("coordinator-1")
+	w.Run(time.Minute)
+	return w
+}
+
+func TestGatewaysGetATimeThatHasPassedHoweverLongTheOutageWas(t *testing.T) {
+	for _, meanwhile := range []func(*simCluster){func(*simCluster) {}, (*simCluster).putCentreAhead} {
+		w := returnWithoutStations(t, meanwhile)
+		reply := w.expect(nil, control.Request{Status: true})
+		if behind := time.Duration(w.Millis()-reply.PassedTimeMS) * time.Millisecond; behind < 10*time.Minute || behind > 10*time.Minute+10*time.Second {
+			t.Errorf("the time is %v behind", behind)
+		}
+	}
+}
+
+func TestGatewaysGetThePresentTimeAfterALongOutageWhileEveryStationIsDown(t *testing.T) {
+	known.Bug(t, "no-gaps-until-a-station-reports")
+	w := returnWithoutStations(t, func(*simCluster) {})
+	if w.Millis()-w.expect(nil, control.Request{Status: true}).StationTimeMS > 3000 {
+		t.Error("the centre's clocks are right, and gaps are late by the outage")
+	}
+}
+
+func TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile(t *testing.T) {
+	known.Bug(t, "queries-dated-ahead-stay-so")
+	w := bootstrappedCluster(t, 6)
+	q := w.putDatedAhead("a")
+	q.Changed = &view.Change{Replaces: 1, FirstKey: 1, FirstCreated: q.Created - 60_000}
+	w.overwrite(q)
+	w.Run(time.Minute)
+	if q = w.query("a"); min(q.FirstEnd, q.Earlier()[0].FirstEnd) > w.Second() {
+		t.Error("it has had neither a window nor a gap")
 	}
 }
 

@@ -27,8 +27,10 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Status = l.status(now)
 		if millis, known := l.catalog.StationTime(now); known {
 			reply.StationTimeMS = millis
-		} else if millis, known := l.epochs.ReachedMillis(now); known {
+		} else if millis, recent := l.epochs.ReachedMillis(now); recent {
 			reply.StationTimeMS = millis
+		} else {
+			reply.PassedTimeMS = millis
 		}
 	case !l.state.Bootstrapped():
 		reply.Failure = control.ErrUnavailable.WithDetail("the cluster is not bootstrapped yet")

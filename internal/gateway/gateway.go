@@ -205,7 +205,7 @@ func (g *Gateway) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 
 // Ready says why the gateway cannot yet tell which windows are current, or returns nil.
 func (g *Gateway) Ready(node.Now) error {
-	if !g.clock.Known() {
+	if !g.clock.Current() {
 		return errors.New("this gateway has not yet learnt the time from a merger or a coordinator")
 	}
 	return nil
@@ -225,6 +225,9 @@ func (g *Gateway) Healthy(now node.Now) error {
 
 // SetClusterTime gives the cluster's time to a gateway that has not learnt it from any merger.
 func (g *Gateway) SetClusterTime(now node.Now, millis int64) { g.clock.Hint(now, millis) }
+
+// SetPassedTime gives such a gateway a time that may be long past. It gives gaps by that, but is not ready.
+func (g *Gateway) SetPassedTime(now node.Now, millis int64) { g.clock.Passed(now, millis) }
 
 // Millis is a time that the cluster's clock has passed.
 func (g *Gateway) Millis(now node.Now) int64 { return g.clock.Millis(now) }

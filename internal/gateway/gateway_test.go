@@ -98,6 +98,26 @@ func TestAGatewayStartedWithoutMergersGivesGapsOnceToldTheTime(t *testing.T) {
 	h.expect(s, "q gap 11-22")
 }
 
+func TestAGatewayGivesGapsByATimeThatIsLongPastButIsNotReady(t *testing.T) {
+	h, q, _ := begin(t)
+	h.a.cut = true
+	h.b.cut = true
+	h.until(600)
+	h.restart()
+	s := h.subscribe(Subscription{After: testStart + 10})
+	h.g.SetPassedTime(h.clock(), (testStart + 10).Millis())
+	h.until(620.5)
+	if h.expect(s, "q gap 11-22"); h.g.Ready(h.clock()) == nil {
+		t.Error("it takes old windows for the present ones")
+	}
+	h.a = &merger{name: "a", run: 3}
+	h.b = &merger{name: "b", run: 4}
+	h.answer(621, 640, q)
+	if h.expect(s, "q gap 23-620, q ok 621-640"); h.g.Ready(h.clock()) != nil {
+		t.Error("it is not ready once seconds are sealed")
+	}
+}
+
 func TestIncompletesFlowThoughNothingHasBeenSealedForLong(t *testing.T) {
 	h := newHarness(t, 500)
 	q := h.add("q", 1, 1)

@@ -282,9 +282,9 @@ func TestAGroupSoonSavesElsewhereOnceOneStationHasAnOldMachinesID(t *testing.T) 
 
 func TestSavingGoesOnOnceTheTimeHasCaughtUpWithALeapOfAllClocks(t *testing.T) {
 	c := newCluster(t, 3)
-	c.setClocks(time.Hour)
+	c.setAllClocks(time.Hour)
 	c.Run(20 * s)
-	c.setClocks(0)
+	c.setAllClocks(0)
 	if c.Run(time.Hour + 90*s); c.sealedBy[groupSecond{0, c.Second() - 3}] == 0 || c.newest[0] > c.Second() {
 		t.Errorf("the group has sealed up to %d s ahead, and saves nothing until then", c.newest[0]-c.Second())
 	}

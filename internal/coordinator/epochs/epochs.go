@@ -128,7 +128,7 @@ func (m *Manager) readTime(now node.Now) {
 	}
 	// One station may share its machine with most of the centre. So it cannot bring in a new time against another station.
 	if before := m.millis(now); known && (!m.timeKnown || !isNear(millis, before)) && countNear(clocks, millis) < min(2, len(clocks)) &&
-		!m.isInherited(now, millis, clocks) && !m.isCarried(now, millis) {
+		!m.isInherited(now, millis, clocks) && !m.isCarried(now, millis) && !m.isAloneInReach(now, millis, clocks) && (m.timeKnown || !m.Registry.TwoKernelsSay(now, millis)) {
 		millis, known = before, m.timeKnown && countNear(clocks, before) > 0
 	}
 	m.timeKnown, m.timeOffset, m.timeAt = known, millis-now.Mono.Milliseconds(), now.Mono
@@ -171,6 +171,13 @@ func (m *Manager) isCarried(now node.Now, millis int64) bool {
 		}
 	}
 	return !m.timeKnown && len(carried) > 0 && countNear(carried, millis) == len(carried)
+}
+
+// isAloneInReach reports whether a new leader's time is the only one that is not before what the store shows to have passed.
+func (m *Manager) isAloneInReach(now node.Now, millis int64, clocks []int64) bool {
+	isPast := func(clock int64) bool { return clock < m.storedMillis(now)-maxSkewMS }
+	isRival := func(clock int64) bool { return !isNear(clock, millis) && !isPast(clock) }
+	return !m.timeKnown && !isPast(millis) && slices.ContainsFunc(clocks, isPast) && !slices.ContainsFunc(clocks, isRival)
 }
 
 func countNear(clocks []int64, millis int64) (n int) {

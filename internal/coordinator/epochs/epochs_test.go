@@ -232,7 +232,7 @@ func (c *cluster) setClocks(skew time.Duration) {
 func TestAfterALeapOfAllClocksTheSkippedSecondsAreEmptyAndNoRowIsForgotten(t *testing.T) {
 	c := newCluster(t, 3)
 	from := c.Second()
-	c.setClocks(24 * time.Hour)
+	c.setAllClocks(24 * time.Hour)
 	c.await(15*s, "saving", func() bool { return c.newest[0] >= c.Second()+24*3600-2 })
 	if c.Run(10 * s); !c.row(0).IsEmpty(from+3600) || c.row(0).Epochs[0].Number != 0 {
 		t.Errorf("the row is %+v", c.row(0))

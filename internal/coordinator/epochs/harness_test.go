@@ -48,6 +48,7 @@ type cluster struct {
 	sealedBy    map[groupSecond]uint32
 	newest      map[city.StationID]reading.Second
 	log         strings.Builder
+	centreBoot  uint64 // the leader's kernel, if it tells
 
 	busy, longest time.Duration // the real time that the leader has taken: in all, and in one call
 	stored        int           // bytes that it has committed
@@ -107,7 +108,7 @@ func (c *cluster) elect() {
 	h.Start(func(env node.Env) node.Logic {
 		c.coordinator = coordinator.New(coordinator.Config{
 			FirstCluster: true,
-			Self:         view.Node{Name: leaderName, Role: view.Coordinator, Run: uint64(h.Starts())}, City: c.city, ClusterID: "test",
+			Self:         view.Node{Name: leaderName, Role: view.Coordinator, Run: uint64(h.Starts()), Boot: c.centreBoot}, City: c.city, ClusterID: "test",
 			Log:  slog.New(slog.NewTextHandler(&c.log, &slog.HandlerOptions{ReplaceAttr: stamp})),
 			Plan: plan.Settings{Mode: plan.Full}, ReplaceAfter: replaceAfter, BootstrapAfter: time.Minute, Neighbourhood: 12,
 		}, env)
@@ -253,6 +254,7 @@ type station struct {
 	id         city.StationID
 	disk       *memdisk.Disk
 	hardware   uint64
+	boot       uint64              // its kernel as its row gives it, if that does
 	host, zone string              // where it says that it runs; by default on a host of its own
 	lie        func(*epoch.Status) // if set, changes each status that it sends
 
@@ -277,7 +279,7 @@ func (c *cluster) addStation() *station {
 func (st *station) start() {
 	st.Start(func(env node.Env) node.Logic {
 		run := st.cluster.Random.Uint64() | 1
-		self := view.Node{Name: st.Name, Role: view.Station, Station: st.id, Machine: cmp.Or(st.host, st.Name), Zone: st.zone, Run: run}
+		self := view.Node{Name: st.Name, Role: view.Station, Station: st.id, Machine: cmp.Or(st.host, st.Name), Zone: st.zone, Run: run, Boot: st.boot}
 		attached := node.Attach(st, env, self, "", []string{leaderName})
 		var err error
 		st.roundAt = 0

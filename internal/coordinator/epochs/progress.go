@@ -36,15 +36,22 @@ func (m *Manager) raiseCeilings(now node.Now, b *state.Batch) {
 	b.Progress.Ceilings = higher(m.committed.Ceilings, epoch.Ceilings{Short: short, Long: max(short, long)})
 }
 
-// maxUnseenOutageMS is how far behind the centre's clocks the time may be that ReachedMillis gives.
+// maxUnseenOutageMS is how far behind the centre's clocks a time may be, and still pass for the present.
 const maxUnseenOutageMS = 60_000
 
-// ReachedMillis returns a time that has surely come, for a leader that hears no station: that of the last ceilings, and the length of this term.
-// It lacks the time without a leader, so it is given only if the centre's clocks say that this was short.
-func (m *Manager) ReachedMillis(now node.Now) (millis int64, known bool) {
-	term := now.Mono - m.Registry.Started
-	millis, centre := m.inherited.Short.Millis()-epoch.ShortCeilingMS+term.Milliseconds(), m.Registry.CentreTime(now)
-	return min(millis, centre), term > limits.NodeTimeout && max(centre-millis, millis-centre) <= maxUnseenOutageMS
+// ReachedMillis returns a time that has surely come, for a leader that hears no station, or 0 while they may yet be heard.
+// It lacks the time without a leader, and is recent if the centre's clocks say that this was short.
+func (m *Manager) ReachedMillis(now node.Now) (millis int64, recent bool) {
+	if m.inherited.Short == 0 || now.Mono-m.Registry.Started <= limits.NodeTimeout {
+		return 0, false
+	}
+	millis, centre := m.storedMillis(now), m.Registry.CentreTime(now)
+	return min(millis, centre), max(centre-millis, millis-centre) <= maxUnseenOutageMS
+}
+
+// storedMillis returns the time at which the last leader set the ceilings, plus the length of this term.
+func (m *Manager) storedMillis(now node.Now) int64 {
+	return m.inherited.Short.Millis() - epoch.ShortCeilingMS + (now.Mono - m.Registry.Started).Milliseconds()
 }
 
 // ceilings returns the cluster's, as they will be once b is committed.

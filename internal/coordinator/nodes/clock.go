@@ -114,6 +114,18 @@ func (r *Registry) centreAgrees(now node.Now, millis int64) bool {
 	return 2*agreed > len(r.Central)
 }
 
+// TwoKernelsSay reports whether a station and a node of the centre say a time, by clocks that cannot be one and the same.
+func (r *Registry) TwoKernelsSay(now node.Now, millis int64) bool {
+	for _, station := range r.ByID {
+		for _, m := range r.Central {
+			if station.says(now, millis) && m.says(now, millis) && station.Boot != 0 && m.Boot != 0 && station.Boot != m.Boot {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // says reports whether a node is alive, and its clock agrees with a time.
 func (m *Member) says(now node.Now, millis int64) bool {
 	return m.Alive(now) && clustertime.Agree(now.Mono.Milliseconds()+m.ClockOffset, millis)

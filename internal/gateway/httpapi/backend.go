@@ -144,8 +144,12 @@ func (b *backend) learnTime(ctx context.Context) {
 func (b *backend) askTime(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	if reply, err := b.control.Call(ctx, &control.Request{Status: true}); err == nil && reply.StationTimeMS != 0 {
+	switch reply, err := b.control.Call(ctx, &control.Request{Status: true}); {
+	case err != nil:
+	case reply.StationTimeMS != 0:
 		b.host.Do(func(now node.Now) { b.SetClusterTime(now, reply.StationTimeMS) })
+	case reply.PassedTimeMS != 0:
+		b.host.Do(func(now node.Now) { b.SetPassedTime(now, reply.PassedTimeMS) })
 	}
 }
 

@@ -129,6 +129,7 @@ type Reply struct {
 
 	AuditDropped  int64 `cbor:",omitempty"` // see ReadAudit
 	StationTimeMS int64 `cbor:",omitempty"` // with Status: the cluster's time, if the stations' clocks back it or the store shows that they did
+	PassedTimeMS  int64 `cbor:",omitempty"` // or else a time that has surely passed, perhaps long ago
 }
 
 // A Failure is a request's refusal by the leader. It matches the error of its kind under errors.Is.

@@ -31,6 +31,7 @@ type Node struct {
 	Banned   bool           `cbor:",omitempty"` // of a station: an operator has refused its name
 
 	Run         uint64 `cbor:",omitempty"` // drawn at random when the process starts
+	Boot        uint64 `cbor:",omitempty"` // as in machine.ID: processes with the same one share a clock
 	Incarnation int64  `cbor:",omitempty"` // greater than that of any process that had the name before
 }
 

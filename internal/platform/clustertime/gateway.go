@@ -21,6 +21,7 @@ const peakSlack = 500
 // seal sets the estimate. A seal that arrives late moves it back only as far as floor allows, unless the seals keep a steady pace.
 type Gateway struct {
 	known  bool
+	behind bool // by an outage of unknown length
 	offset int64
 
 	newest   reading.Second
@@ -33,6 +34,9 @@ type Gateway struct {
 
 // Known reports whether there is an estimate yet.
 func (c *Gateway) Known() bool { return c.known }
+
+// Current reports whether the estimate is near the present, and not just a time that has passed.
+func (c *Gateway) Current() bool { return c.known && !c.behind }
 
 // Newest returns the newest second that is known to be sealed.
 func (c *Gateway) Newest() reading.Second { return c.newest }
@@ -80,10 +84,18 @@ func (c *Gateway) WindowEnded(now node.Now, end reading.Second) {
 	}
 }
 
-// Hint sets the estimate if there is none yet.
+// Hint sets the estimate unless it is current.
 func (c *Gateway) Hint(now node.Now, millis int64) {
-	if !c.known {
-		c.set(now, millis)
+	if !c.Current() {
+		c.set(now, max(millis, c.Millis(now)))
+	}
+}
+
+// Passed is Hint for a time that may be long past. That is enough to give up the windows before it.
+func (c *Gateway) Passed(now node.Now, millis int64) {
+	if !c.Current() {
+		c.Hint(now, millis)
+		c.behind = true
 	}
 }
 
@@ -91,6 +103,6 @@ func (c *Gateway) set(now node.Now, millis int64) {
 	if c.known && (c.offset >= c.peak-peakSlack || now.Mono >= c.peakUntil) {
 		c.peak, c.peakUntil = c.offset, now.Mono+offsetPeriod
 	}
-	c.known = true
+	c.known, c.behind = true, false
 	c.offset = millis - now.Mono.Milliseconds()
 }

@@ -120,6 +120,7 @@ func (p *Process) bind() error {
 	}
 	p.Self.Address = advertised(o.Advertise, nodes)
 	p.MachineID = machineID(*o, nodes, p.folder.dir)
+	p.Self.Boot = p.MachineID.Boot
 	if p.clients, err = p.listen("--http", o.HTTP); err != nil {
 		nodes.Close()
 		return err
