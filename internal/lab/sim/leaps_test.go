@@ -9,12 +9,6 @@ import (
 
 // In these scenarios the stations' clocks leap ahead, and the centre's are right.
 
-func leap(machines []*machine, by time.Duration) {
-	for _, m := range machines {
-		m.Skew = by
-	}
-}
-
 // demandAnswers requires that a fresh reading is saved at once, and counted.
 func (c *cluster) demandAnswers() {
 	r := c.awaitSaving(2 * s)
@@ -39,12 +33,12 @@ func TestSavingGoesOnWhileAllStationsClocksLeapAndComeBack(t *testing.T) {
 			checkSeeds(t, 4, func(c *cluster) {
 				c.settle()
 				c.Run(5 * s)
-				leap(c.all(view.Station), pick(c, 25*s, 30*time.Minute, 24*time.Hour))
+				setClocks(c.all(view.Station), pick(c, 25*s, 30*time.Minute, 24*time.Hour))
 				c.Run(8 * s)
 				meanwhile(c)
 				c.Run(12 * s)
 				c.demandAnswers()
-				leap(c.all(view.Station), 0)
+				setClocks(c.all(view.Station), 0)
 				c.Run(3 * s)
 				c.demandAnswers()
 			}, nil)
@@ -60,10 +54,10 @@ func TestSavingGoesOnAfterALeapThatBeganWhileNoCoordinatorLed(t *testing.T) {
 		leaping := pick(c, c.firstMembers(), c.all(view.Station))
 		start := c.stopCoordinators()
 		c.Run(30 * s)
-		leap(leaping, 30*time.Minute)
+		setClocks(leaping, 30*time.Minute)
 		c.Run(30 * s)
 		c.awaitSaving(2 * s)
-		leap(leaping, 0)
+		setClocks(leaping, 0)
 		start()
 		c.Run(10 * s)
 		c.demandAnswers()

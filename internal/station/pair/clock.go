@@ -23,6 +23,7 @@ type remoteClock struct {
 	wall, mono clustertime.Peer
 	atMost     int64 // the peer's wall clock minus this process's monotonic one, in milliseconds; 0 if unknown
 	heardAt    time.Duration
+	leap       leapState
 }
 
 // Times come before a station's messages, in milliseconds.
@@ -34,13 +35,13 @@ type times struct {
 
 const timesSize = 25
 
-// A leapState says whether a station ignores a leap of its clock.
+// A leapState says whether a station ignores a leap of its clock. The wall time that it sends never includes that.
 type leapState byte
 
 const (
 	noLeap       leapState = iota
-	doubtfulLeap           // Its wall time includes the leap.
-	falseLeap              // Its wall time does not.
+	doubtfulLeap           // It may have been suspended.
+	falseLeap
 )
 
 func (s times) appendTo(b []byte) []byte {
@@ -56,10 +57,10 @@ func (h *Host) timesFor(now node.Now, p *peer) times {
 	if mono, ok := p.clock.mono.Millis(now.Mono); ok {
 		s.yourMono = mono
 	}
-	if h.leap.MayHaveSlept(now) {
-		s.leap = doubtfulLeap
-	} else if millis, leapt := h.leap.Without(now); leapt {
-		s.wall, s.leap = millis, falseLeap
+	if millis, leapt := h.leap.Without(now); leapt {
+		if s.wall, s.leap = millis, falseLeap; h.leap.MayHaveSlept(now) {
+			s.leap = doubtfulLeap
+		}
 	}
 	return s
 }
@@ -77,6 +78,7 @@ func (h *Host) takeTimes(now node.Now, p *peer, s times) {
 func (c *remoteClock) sample(now node.Now, s times) {
 	c.wall.Sample(now.Mono, s.wall)
 	c.mono.Sample(now.Mono, s.mono)
+	c.leap = s.leap
 	if c.heardAt, c.atMost = now.Mono, 0; s.yourMono != 0 {
 		c.atMost = s.wall - s.yourMono
 	}
@@ -99,7 +101,7 @@ func (c *remoteClock) vote(now node.Now) (int64, bool) {
 
 // Clock is the cluster's time in Unix milliseconds: the median, unless that has made a leap which is being ignored.
 func (h *Host) Clock(now node.Now) int64 {
-	median := h.median(now)
+	median := h.median(now, false)
 	if millis, leapt := h.leap.Without(now); leapt && median > millis && !clustertime.Agree(median, millis) {
 		return millis
 	}
@@ -111,12 +113,16 @@ func (h *Host) Clock(now node.Now) int64 {
 // the monotonic one, which stands still while this machine is suspended. The stations' time breaks any tie that is left.
 //
 // Peers are of several groups, each of which may have a wrong clock. So none can outvote a clock that the stations' time has just confirmed.
-func (h *Host) median(now node.Now) int64 {
+// With ifSlept, a peer that may have been suspended is taken to have this station's clock.
+func (h *Host) median(now node.Now, ifSlept bool) int64 {
 	heard, known := append(make([]int64, 0, 16), now.Wall), append(make([]int64, 0, 16), now.Wall)
 	latest := h.heardAt() // A spare hears no peer, and their last messages may have been held up.
 	hearsCentre := h.centre.heardAt >= latest-2*clustertime.SamplePeriod
 	for _, p := range h.peers {
 		if wall, ok := p.clock.vote(now); ok && !(hearsCentre && h.Contradicts(now, wall)) {
+			if ifSlept && p.clock.leap == doubtfulLeap {
+				wall = now.Wall
+			}
 			if known = append(known, wall); p.clock.heardAt >= latest-2*clustertime.SamplePeriod {
 				heard = append(heard, wall)
 			}
@@ -144,7 +150,7 @@ func (h *Host) IgnoredLeap(now node.Now) int64 {
 
 // MayHaveSlept reports whether Clock may be behind, since this machine may have been suspended.
 func (h *Host) MayHaveSlept(now node.Now) bool {
-	return h.leap.MayHaveSlept(now) && h.Clock(now) != h.median(now)
+	return h.leap.MayHaveSlept(now) && !clustertime.Agree(h.Clock(now), h.median(now, true))
 }
 
 // Contradicts reports whether this station's clock and the stations' time, as it was last heard, agree with each other and not with a time.
