@@ -263,6 +263,9 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		}
 	case *wire.CentreTime:
 		s.centre.Sample(now, m.Millis)
+	case *wire.SubscribeFrames:
+		s.host.TakeMergersTime(now, m.Clock)
+		s.delivery.Receive(now, from, m)
 	case *wire.Loans:
 		s.receiveLoans(now, from, m)
 	case *wire.SealedFrame:

@@ -32,7 +32,7 @@ type pairHeader struct {
 }
 
 // pairPrefix is the size of the sender's run and clocks.
-const pairPrefix = 32
+const pairPrefix = 33
 
 // readPair panics unless it understands every byte, so that a change of the format cannot leave the thieves harmless.
 func readPair(p *wire.Pair) (messages []pairMessage) {

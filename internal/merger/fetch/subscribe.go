@@ -97,14 +97,14 @@ func (f *Fetcher) RenewSubscriptions(now node.Now) {
 		m.reminders = max(m.reminders-1, 0)
 		m.sent = now.Mono
 		m.due = now.Mono + renewAfter
-		if !f.env.Send(m.name, f.subscription(m)) {
+		if !f.env.Send(m.name, f.subscription(now, m)) {
 			m.due = now.Mono + resubscribeAfter
 		}
 	}
 }
 
-func (f *Fetcher) subscription(m *member) *wire.SubscribeFrames {
-	s := &wire.SubscribeFrames{Partner: f.partner}
+func (f *Fetcher) subscription(now node.Now, m *member) *wire.SubscribeFrames {
+	s := &wire.SubscribeFrames{Partner: f.partner, Clock: now.Wall}
 	for _, g := range m.groups {
 		s.Groups = append(s.Groups, g.wanted)
 	}

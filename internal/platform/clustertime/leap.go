@@ -9,8 +9,10 @@ import (
 const (
 	// minLeap is the least step ahead, in milliseconds, that counts as a leap.
 	minLeap = 3000
-	// vouchesFor is how long the stations' time outweighs a peer's clock after it was last heard. That outlasts a failover.
-	vouchesFor = 10 * time.Second
+	// ledFor is how long the stations' time outweighs a peer's clock after it was last heard.
+	ledFor = 3 * time.Second
+	// vouchesFor is how long another clock speaks against a leap after it was last heard. That outlasts a failover, and the pause between two subscriptions of a merger.
+	vouchesFor = 12 * time.Second
 	// followsWithin is how long the stations' time may take to follow a leap that is true.
 	followsWithin = 5 * time.Second
 )
@@ -19,10 +21,12 @@ const (
 //
 // Stations may share a source of time, and then agree on its error. But seconds that they seal early are lost, even once their clocks are back,
 // whereas to ignore a true leap costs time only while that lasts. The monotonic clock alone cannot tell a false leap from a correction, or from
-// the end of a suspension. The stations' time can, since it follows a leap only with the centre's clocks ([IsFalseLeap]). So can a peer that has not leapt.
+// the end of a suspension. The stations' time can, since it follows a leap only with the centre's clocks ([IsFalseLeap]). So can a peer or a merger that has not leapt.
+// With none to ask, a leap is followed after vouchesFor, since stations must go on without the centre.
 type Leap struct {
-	offset int64         // of the time that it goes by if it has leapt; 0 until its clock has agreed with the stations' time
-	until  time.Duration // how long the stations' time bears that out
+	offset    int64         // of the time that it goes by if it has leapt; 0 until its clock has agreed with the stations' time
+	vouchedAt time.Duration // when another clock last bore that out
+	ledUntil  time.Duration // peers count only from then on
 
 	own      int64         // the offset of its clock at the last sample
 	ownSince time.Duration // the first sample with that
@@ -30,48 +34,68 @@ type Leap struct {
 
 // Sample takes the stations' time from a coordinator.
 func (c *Leap) Sample(now node.Now, millis int64) {
+	c.ledUntil = now.Mono + ledFor
 	mono := now.Mono.Milliseconds()
-	if own := now.Wall - mono; !Agree(own, c.own) {
-		c.own, c.ownSince = own, now.Mono
-	}
 	switch {
 	case Agree(millis, now.Wall):
-		c.offset = now.Wall - mono
+		c.vouch(now, now.Wall-mono)
 	case c.offset == 0:
-		return
 	case Agree(millis, mono+c.offset):
-	case millis > mono+c.offset:
-		c.offset, c.ownSince = millis-mono, now.Mono
-	default: // An earlier time may only have waited on its way.
-		return
+		c.vouch(now, c.offset)
+	case millis > mono+c.offset: // An earlier time may only have waited on its way.
+		c.vouch(now, millis-mono)
+		c.ownSince = now.Mono
 	}
-	c.until = now.Mono + vouchesFor
 }
 
-// Witness takes the time of a peer that is in no doubt of it. While no coordinator is heard, that can show a leap to be true.
+// Witness takes the time of a peer that is in no doubt of it.
 func (c *Leap) Witness(now node.Now, millis int64) {
-	if now.Mono >= c.until && Agree(millis, now.Wall) && c.MayHaveSlept(now) {
-		c.offset = now.Wall - now.Mono.Milliseconds()
+	if now.Mono < c.ledUntil || c.offset == 0 {
+		return
 	}
+	if _, leapt := c.Without(now); Agree(millis, now.Wall) && (!leapt || !c.isFalse(now)) {
+		c.vouch(now, now.Wall-now.Mono.Milliseconds())
+	}
+	c.Uphold(now, millis)
+}
+
+// Uphold takes the time of a clock that can speak against a leap, but not for one.
+func (c *Leap) Uphold(now node.Now, millis int64) {
+	if c.offset != 0 && Agree(millis, now.Mono.Milliseconds()+c.offset) {
+		c.vouch(now, c.offset)
+	}
+}
+
+func (c *Leap) vouch(now node.Now, offset int64) {
+	if own := now.Wall - now.Mono.Milliseconds(); !Agree(own, c.own) {
+		c.own, c.ownSince = own, now.Mono
+	}
+	c.offset, c.vouchedAt = offset, now.Mono
 }
 
 // Inherit takes the time of a peer that knows its own leap to be false, if the stations' time agrees. A process that has started since the leap has not seen it.
 func (c *Leap) Inherit(now node.Now, millis int64) {
-	if mono := now.Mono.Milliseconds(); c.offset == 0 && now.Wall-millis >= minLeap {
-		*c = Leap{offset: millis - mono, until: now.Mono + vouchesFor, own: now.Wall - mono, ownSince: now.Mono - followsWithin}
+	if c.offset == 0 && now.Wall-millis >= minLeap {
+		c.vouch(now, millis-now.Mono.Milliseconds())
+		c.ownSince = now.Mono - followsWithin
 	}
 }
 
 // Without returns what the station's clock would show if it had not leapt, and whether it has.
 func (c *Leap) Without(now node.Now) (millis int64, leapt bool) {
 	millis = now.Mono.Milliseconds() + c.offset
-	return millis, c.offset != 0 && now.Wall-millis >= minLeap
+	return millis, c.offset != 0 && now.Wall-millis >= minLeap && (now.Mono < c.vouchedAt+vouchesFor || c.isFalse(now))
 }
 
 // MayHaveSlept reports whether a leap that is being ignored may yet prove to be the end of a suspension.
 func (c *Leap) MayHaveSlept(now node.Now) bool {
 	_, leapt := c.Without(now)
-	return leapt && (!Agree(now.Wall-now.Mono.Milliseconds(), c.own) || c.until-vouchesFor-c.ownSince < followsWithin)
+	return leapt && !c.isFalse(now)
+}
+
+// isFalse reports whether the earlier time was still borne out long after the leap.
+func (c *Leap) isFalse(now node.Now) bool {
+	return Agree(now.Wall-now.Mono.Milliseconds(), c.own) && c.vouchedAt-c.ownSince >= followsWithin
 }
 
 // IsFalseLeap reports whether the centre's time speaks against a station's leap from one time to another. Both may have waited on their way.

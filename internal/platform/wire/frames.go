@@ -38,6 +38,7 @@ const FrameLeaseSeconds = 30
 type SubscribeFrames struct {
 	Groups  []GroupSubscription
 	Partner string `cbor:",omitempty"`
+	Clock   int64  `cbor:",omitempty"` // the merger's, in Unix milliseconds
 }
 
 // GroupSubscription is one group of a SubscribeFrames.
