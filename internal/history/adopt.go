@@ -200,7 +200,11 @@ func (a *adoption) endBin() {
 		if o.Reason != "" {
 			a.LeftOut.Add(o)
 		}
-		if start := reading.SecondOf(a.bin.startMS); o.Reason != "" && start >= q.FirstBin(a.length) && !a.overlaps(q, start) {
+		start := reading.SecondOf(a.bin.startMS)
+		if a.overlap.Found != nil && a.hasReadings && start+a.length > a.overlap.From && !a.overlaps(q, start) {
+			a.overlap.Found(start)
+		}
+		if o.Reason != "" && start >= q.FirstBin(a.length) && !a.overlaps(q, start) {
 			row := Row{Start: start, Due: start}.Bin(q.ID, q.FirstKey(), a.length, start+1)
 			row.Observed, _ = a.empty.find(q.FirstKey(), start)
 			row.Replaces, row.Manifest = 1, elsewhere

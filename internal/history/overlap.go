@@ -12,6 +12,9 @@ import (
 type Overlap struct {
 	past.Extent
 	Idle []past.Extent // the parts in which the adopting one has no reading, and can get none
+
+	// Found, if set, is told the start of each bin of it in which the other had readings, and the adopting one had none for an heir.
+	Found func(start reading.Second)
 }
 
 // elsewhere is in place of the manifest of a row that stands for a bin whose readings another cluster had, and that could not be adopted.

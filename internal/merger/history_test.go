@@ -348,3 +348,28 @@ func TestNoFramesAreHeldForAStoreThatIsAwayIfNoQueryKeepsHistory(t *testing.T) {
 		t.Errorf("the frames of %d s are held", held)
 	}
 }
+
+// The query that had them was deleted, and is restored from a backup.
+func TestBinsThatAreMovedToAQueryLongAfterTheyEndedAreFinished(t *testing.T) {
+	t.Parallel()
+	w := newHistoryHarness(t, options{bin: 5})
+	deleted := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.run(32)
+	w.drop(deleted.ID)
+	w.run(60)
+	heir := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.run(20)
+	kept := &history.History{Store: w.files, Cluster: w.view.Cluster.ID, Log: slog.New(slog.DiscardHandler)}
+	days, err := kept.Days(t.Context())
+	for i := 0; err == nil && i < len(days); i++ {
+		_, err = kept.Adopt(t.Context(), kept, days[i], 5, map[uint64][]*view.Query{deleted.Key: {w.view.Queries[heir.ID]}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := w.view.Cluster
+	cluster.Adopted.Moves++
+	w.change(&view.Update{Cluster: &cluster})
+	w.run(30)
+	w.wantBins(heir.Key, 5, 120)
+}

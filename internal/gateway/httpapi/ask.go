@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/ask"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -110,6 +111,26 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 	return h.askMergers(ctx, q, c)
 }
 
+// allowForAdoption makes those of a period's answers incomplete for whose time history has readings that came from another cluster as bins alone.
+func (h *questionHandlers) allowForAdoption(steps []gateway.Event, period ask.Period) {
+	adopted, _ := inspect(h.backend, func(node.Now) view.Adopted { return h.backend.View().Cluster.Adopted })
+	lacking := map[int]reading.Second{}
+	from, _ := period.Span(0)
+	_, to := period.Span(period.Steps() - 1)
+	for _, span := range adopted.Foreign {
+		for second := max(span.From, from); second < min(span.Through+1, to); second++ {
+			if step, selected := period.StepOf(second); selected {
+				lacking[step]++
+			}
+		}
+	}
+	for step, seconds := range lacking {
+		if e := &steps[step]; e.Gap == "" && e.Answer.Complete() {
+			e.Answer = answer.Answer{End: e.Answer.End, Status: answer.Incomplete, Covered: 1 - float64(seconds)/float64(period.Seconds(step))}
+		}
+	}
+}
+
 // storeAnswers reports whether a small folder of the store can be listed soon.
 func (h *questionHandlers) storeAnswers(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, briefTimeout)
@@ -144,6 +165,7 @@ func (h *questionHandlers) askMergers(ctx context.Context, q view.Query, c *city
 		if events, err := f.read(); err != nil {
 			return nil, err
 		} else if len(events) > 0 {
+			h.allowForAdoption(events, ask.Window{Start: events[0].Start(), End: q.FirstEnd})
 			return &askReply{Status: http.StatusOK, Body: answerOf(&events[0])}, nil
 		}
 	}

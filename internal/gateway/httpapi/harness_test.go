@@ -212,6 +212,10 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 		cluster := r.view.Cluster
 		cluster.AdoptedTo = max(cluster.AdoptedTo, in.AdoptedTo)
 		r.commit(&view.Update{Cluster: &cluster})
+	case in.Adopted != nil:
+		cluster := r.view.Cluster
+		cluster.Adopted = cluster.Adopted.With(*in.Adopted, 0)
+		r.commit(&view.Update{Cluster: &cluster})
 	case in.Status:
 		out.Status = &api.ClusterStatus{Leader: "leader", TimeMS: testStart.Millis(), Nodes: r.nodes}
 		out.StationTimeMS = r.stationTimeMS

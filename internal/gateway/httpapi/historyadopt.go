@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway/ask"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -83,13 +84,40 @@ func (a *adoption) run(ctx context.Context, kept *history.History) (done api.Ado
 		}
 	}
 	if err == nil {
-		bins, err = kept.AdoptOverlapping(ctx, other, days[0], a.to.Bin, heirs, overlap)
+		bins, err = a.adoptBins(ctx, kept, other, days[0], heirs, overlap)
 	}
 	done.Bins, done.ArchiveFiles = bins.Bins, files.ArchiveFiles
 	for _, o := range slices.Concat(bins.LeftOut, files.LeftOut) {
 		done.LeftOut.Add(o)
 	}
 	return done, err
+}
+
+// adoptBins copies a day of them, and tells the cluster what its mergers and gateways must know of those.
+func (a *adoption) adoptBins(ctx context.Context, kept, other *history.History, midnight reading.Second, heirs map[uint64][]*view.Query, overlap history.Overlap) (api.Adopted, error) {
+	var news view.Adopted
+	archived, err := (&archive.Archive{Store: kept.Store, Cluster: a.Cluster, Log: kept.Log}).Days(ctx)
+	if err != nil {
+		return api.Adopted{}, err
+	}
+	starts := map[reading.Second]bool{}
+	if overlap.From < overlap.To && !(a.to.cluster.Archive.On() && slices.Contains(archived, midnight)) { // or the archive answers for them
+		overlap.Found = func(start reading.Second) { starts[start] = true }
+	}
+	bins, err := kept.AdoptOverlapping(ctx, other, midnight, a.to.Bin, heirs, overlap)
+	for start := range starts {
+		news.Foreign = append(news.Foreign, view.Span{From: start, Through: start + a.to.Bin - 1})
+	}
+	if a.Cluster == kept.Cluster && bins.Bins > 0 {
+		news.Moves = 1
+	}
+	if err != nil || news.Moves+len(news.Foreign) == 0 {
+		return bins, err
+	}
+	if _, err := a.backend.control.Call(ctx, &control.Request{Adopted: new(view.Adopted{}.With(news, 0))}); err != nil {
+		return bins, err
+	}
+	return bins, a.backend.catchUp(ctx)
 }
 
 // days returns the midnights of those that are still to be copied, in order.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"testing"
@@ -156,5 +157,41 @@ func TestBinsAreAdoptedOnceTheNewClusterIsIdleAgain(t *testing.T) {
 	done, err := r.client(0).Adopt(t.Context(), api.Adoption{Cluster: "old", Queries: []api.AdoptedQuery{{Query: "q", Generation: 7}}})
 	if r.must(err); done.Bins != 1 {
 		t.Errorf("%+v", done)
+	}
+}
+
+// adoptABinWithAReading adopts the one that cluster "old", which kept no archive, has for a time in which this one was idle.
+func adoptABinWithAReading(t *testing.T) (r *harness, start, end reading.Second) {
+	r = newHarness(t, 0)
+	bin := reading.Second(r.view.City.HistoryBinS)
+	first := testStart - 3*bin
+	r.view.Cluster.First, r.view.Cluster.Archive = first, view.Archive{Days: 2, Before: testStart}
+	r.view.Cluster.City.RetentionS = 3600
+	r.start()
+	own := archive.Archive{Store: &r.files, Cluster: "test", City: r.view.City}
+	for _, b := range past.Blocks(own.City, first, testStart, nil) {
+		r.must(own.Write(t.Context(), b))
+	}
+	r.registerHeir()
+	row := history.Row{Start: first + bin, Due: first + bin}.Bin("q", 7, bin, 0)
+	row.Count = 1
+	r.must((&history.History{Store: &r.files, Cluster: "old"}).Write(t.Context(), []history.Bin{row}))
+	done, err := r.client(0).Adopt(t.Context(), api.Adoption{Cluster: "old", Queries: []api.AdoptedQuery{{Query: "q", Generation: 7}}})
+	if r.must(err); done.Bins != 1 {
+		t.Fatalf("%+v", done)
+	}
+	return r, first + bin, first + 2*bin
+}
+
+func TestAWindowIsIncompleteWhereOnlyAdoptedBinsHaveItsReadings(t *testing.T) {
+	r, _, end := adoptABinWithAReading(t)
+	for _, window := range []int{20, 200} { // from the stations, and from the archive
+		if window == 20 {
+			r.answerFromStations(int(end+10-testStart), 1234)
+		}
+		a, err := r.client(0).Ask(t.Context(), api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: window, EndMS: (end + 10).Millis()})
+		if r.must(err); a.Status != api.Incomplete || math.Abs(a.Covered-10/float64(window)) > 1e-9 {
+			t.Errorf("%+v", a)
+		}
 	}
 }

@@ -39,6 +39,9 @@ func (r *Recorder) dueCheck(due reading.Second) *check {
 	to := (due - query.BinPatience) / r.bin * r.bin
 	firstNew := r.Queries.TakeFirstNewBin() // A merger may hear of a query late.
 	r.checkFrom = min(r.checkFrom, firstNew)
+	if moves := r.View.Cluster.Adopted.Moves; moves != r.moves { // A query's bins may now begin long before it did.
+		r.checkFrom, r.moves = 0, moves
+	}
 	r.reopenBacklog(firstNew)
 	if !r.Queries.Loaded() || to <= r.checkedTo && (r.checkFrom >= to || r.newest < r.checkedAt+retryAfter) {
 		return nil

@@ -66,6 +66,7 @@ type Request struct {
 
 	AddGracesMS []int           `cbor:",omitempty"`
 	AdoptedTo   reading.Second  `cbor:",omitempty"` // raises that of the view's cluster
+	Adopted     *view.Adopted   `cbor:",omitempty"` // is added to that
 	Standby     *reading.Second `cbor:",omitempty"` // sets that of the view's cluster
 
 	Audit       *api.AuditEntry `cbor:",omitempty"`
@@ -86,7 +87,7 @@ type Request struct {
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
 	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || r.WriteRecord != nil || r.RevokePerson != "" || r.Audit != nil ||
-		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.AdoptedTo != 0 || r.Standby != nil
+		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.AdoptedTo != 0 || r.Adopted != nil || r.Standby != nil
 }
 
 // A QueryRef names a query by the id that its user chose and by a key that it has had since it was registered.

@@ -59,6 +59,7 @@ type Cluster struct {
 	Standby reading.Second `cbor:",omitempty"`
 	// AdoptedTo is the second before which the archive may have another cluster's readings, which the stations lack.
 	AdoptedTo reading.Second `cbor:",omitempty"`
+	Adopted   Adopted        `cbor:",omitzero"`
 
 	Sources []Source `cbor:",omitempty"` // oldest first
 
@@ -128,6 +129,7 @@ func (v *View) Apply(u *Update) error {
 		v.Cluster.Archive, v.Cluster.ArchiveLead, v.Cluster.Recorded = u.Cluster.Archive, u.Cluster.ArchiveLead, u.Cluster.Recorded
 		v.Cluster.Standby = u.Cluster.Standby
 		v.Cluster.ArchivedFrom, v.Cluster.HistoryLead, v.Cluster.AdoptedTo = u.Cluster.ArchivedFrom, u.Cluster.HistoryLead, u.Cluster.AdoptedTo
+		v.Cluster.Adopted = u.Cluster.Adopted
 		v.Cluster.Sources = u.Cluster.Sources
 		if err := v.addGraces(u.Cluster.AddedGraces); err != nil {
 			return err
