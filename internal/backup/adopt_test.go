@@ -7,20 +7,22 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 )
 
-// backUpAndRestore uses a cluster that has one mask, and no queries. Each adoption must be given that mask.
+// backUpAndRestore uses a cluster that has one mask, one ban until it is backed up, and no queries. Each adoption must be given that mask.
 func backUpAndRestore(t *testing.T, leftOut ...api.Omission) Result {
 	masks := []api.Mask{{Group: 3, Span: api.Span{FromMS: 5000, ToMS: 9000}}}
+	var backedUp atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var reply any = struct{}{}
 		switch r.URL.Path {
 		case "/v1/status":
-			reply = api.ClusterStatus{Cluster: "new", Leader: "leader", Masks: masks}
+			reply = api.ClusterStatus{Cluster: "new", Leader: "leader", Masks: masks, Nodes: []api.NodeStatus{{Name: "station-7", Banned: !backedUp.Load()}}}
 		case "/v1/graces":
 			reply = map[string][]api.Grace{"graces": {{GraceMS: 500}}}
 		case "/v1/history/adopt":
@@ -44,6 +46,7 @@ func backUpAndRestore(t *testing.T, leftOut ...api.Omission) Result {
 		t.Fatal(err)
 	}
 	b.Cluster = "old"
+	backedUp.Store(true)
 	result, err := b.Restore(t.Context(), c, Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -59,5 +62,11 @@ func TestARestoreFailsIfItLeavesOutReadings(t *testing.T) {
 	r = backUpAndRestore(t, api.Omission{Reason: api.OmittedOverlap, Readings: 30})
 	if len(r.Refused) != 1 || !strings.Contains(r.Refused[0], "30 archived readings") || !strings.Contains(r.Refused[0], "Keep the folder old") {
 		t.Errorf("with clusters that overlap: %+v", r)
+	}
+}
+
+func TestANewClusterTakesOverTheBans(t *testing.T) {
+	if r := backUpAndRestore(t); !strings.Contains(fmt.Sprint(r.Notes), "station-7 is banned") {
+		t.Errorf("%+v", r)
 	}
 }

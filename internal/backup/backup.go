@@ -46,6 +46,8 @@ type Backup struct {
 
 	Masks []api.Mask `json:"masks,omitempty"` // for a cluster that adopts the history
 
+	Banned []string `json:"banned,omitempty"` // stations, whose certificates another cluster may accept too
+
 	read bodies // as Parse found them
 }
 
@@ -73,6 +75,11 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	b := &Backup{
 		Format: format, Cluster: status.Cluster, Taken: time.UnixMilli(status.TimeMS).UTC(),
 		Queries: map[string]api.Query{}, Rules: map[string]api.Rule{}, Histories: historiesOf(list.Queries), Masks: status.Masks,
+	}
+	for _, n := range status.Nodes {
+		if n.Banned {
+			b.Banned = append(b.Banned, n.Name)
+		}
 	}
 	for _, g := range graces[1:] {
 		b.LaterGracesMS = append(b.LaterGracesMS, g.GraceMS)
@@ -167,13 +174,16 @@ type Options struct {
 	Progress  func(share float64) // of adopting the history
 }
 
-// Restore adds the graces, registers the queries and then the rules, which become the caller's, and then adopts their history.
+// Restore sets the bans, adds the graces, registers the queries and then the rules, which become the caller's, and then adopts their history.
 // One that is refused does not stop the others; any other failure does.
 func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Options) (r Result, err error) {
 	a := adopter{Backup: b, Options: o, client: apiClient, result: &r}
 	// A query with backfill_from_ms reads the archive as soon as it is registered. Otherwise nothing should wait for that.
 	archiveFirst := slices.ContainsFunc(slices.Collect(maps.Values(b.Queries)), func(q api.Query) bool { return q.BackfillFromMS != 0 })
-	if err = b.restoreGraces(ctx, apiClient, &r); err == nil && archiveFirst {
+	if err = a.restoreBans(ctx); err == nil {
+		err = b.restoreGraces(ctx, apiClient, &r)
+	}
+	if err == nil && archiveFirst {
 		err = a.adoptArchive(ctx)
 	}
 	if err == nil {
@@ -201,7 +211,7 @@ func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.C
 		}
 	}
 	wanted := newFolder()
-	wanted.fromBackup = true
+	wanted.fromBackup, wanted.sparesQueries = true, !replace
 	if err := wanted.add("", b.read, huma.NewModelValidator()); err != nil {
 		return err
 	}

@@ -37,7 +37,8 @@ type Folder struct {
 	mistakes   map[item]error
 	registered map[string]*api.Registered // if it is a cluster's
 
-	fromBackup bool // a cluster has accepted its rules before
+	fromBackup    bool // a cluster has accepted its rules before
+	sparesQueries bool // none is to be replaced
 }
 
 type item struct{ kind, id string }
@@ -45,7 +46,7 @@ type item struct{ kind, id string }
 const queryKind, ruleKind = "query", "rule"
 
 func newFolder() *Folder {
-	return &Folder{map[string]*api.Query{}, map[string]*api.Rule{}, map[string]bool{}, map[item]string{}, map[item]error{}, map[string]*api.Registered{}, false}
+	return &Folder{map[string]*api.Query{}, map[string]*api.Rule{}, map[string]bool{}, map[item]string{}, map[item]error{}, map[string]*api.Registered{}, false, false}
 }
 
 // note keeps the first mistake in a query or a rule, unless err is nil.

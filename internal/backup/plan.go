@@ -119,7 +119,7 @@ func planAround(ctx context.Context, apiClient *client.Client, wanted *Folder, p
 
 // allowFor keeps what the cluster's settings make of a query from being taken for a difference, which would end its history.
 func (p *Plan) allowFor(place api.City) {
-	raised, unsure, unfilled := 0, 0, 0
+	raised, unsure, unfilled, running := 0, 0, 0, 0
 	for id, q := range p.wanted.Queries {
 		old := p.present.registered[id]
 		switch {
@@ -140,6 +140,9 @@ func (p *Plan) allowFor(place api.City) {
 				p.wanted.note(queryKind, id, errors.New("backfill_from_ms: this cluster keeps no archive, so its history cannot be made again"))
 			}
 			unfilled++
+		} else if q.BackfillFromMS != 0 && p.wanted.sparesQueries && old != nil && old.BackfillFromMS == 0 { // as an earlier restore has left it
+			q.BackfillFromMS = 0
+			running++
 		}
 	}
 	if raised > 0 {
@@ -147,6 +150,9 @@ func (p *Plan) allowFor(place api.City) {
 	}
 	if unsure > 0 {
 		p.Notes = append(p.Notes, fmt.Sprintf("%d queries from before 0.9.0 keep a higher min_count, which archive_min_count may have given them. To lower it, remove them first.", unsure))
+	}
+	if running > 0 {
+		p.Notes = append(p.Notes, fmt.Sprintf("%d queries go on without their backfill_from_ms. To make them again from the archive, use --replace.", running))
 	}
 	if unfilled > 0 {
 		p.Notes = append(p.Notes, fmt.Sprintf("%d queries go without their backfill_from_ms, since this cluster keeps no archive.", unfilled))

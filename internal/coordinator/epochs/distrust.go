@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/view"
@@ -44,6 +45,10 @@ func (m *Manager) BanWaits(now node.Now, b *state.Batch, ban control.Ban) bool {
 // Ban refuses a station's name. Its epochs are then fenced and closed without it, and other stations take its seats.
 func (m *Manager) Ban(now node.Now, b *state.Batch, ban control.Ban) *control.Failure {
 	n, exists := state.LookUp(m.View.Nodes, &b.Nodes, ban.Node)
+	id, isStation := city.StationNamed(ban.Node)
+	if !exists && isStation && slices.ContainsFunc(m.View.City.Stations, func(s city.Station) bool { return s.ID == id }) { // It may have been stolen before it joined.
+		n, exists = view.Node{Name: ban.Node, Role: view.Station, Station: id}, true
+	}
 	switch {
 	case !exists:
 		return control.ErrNotFound.WithDetail("there is no node %q", ban.Node)

@@ -549,3 +549,22 @@ func BenchmarkTheLeadersSecond(b *testing.B) {
 		})
 	}
 }
+
+func TestAStationCanBeBannedBeforeItHasJoined(t *testing.T) {
+	c := newCluster(t, 6)
+	thief := c.stations[5]
+	c.do(control.Request{Drain: &thief.Name})
+	c.Run(time.Minute)
+	powerOff(thief)
+	c.Run(time.Minute)
+	c.do(control.Request{Forget: &thief.Name}) // The city file still has it.
+	c.do(control.Request{Ban: &control.Ban{Node: thief.Name}})
+	thief.start()
+	c.elect()
+	if c.Run(time.Minute); !c.allSave() || c.state.View.Nodes[thief.Name].Run != 0 {
+		t.Fatalf("all save: %v; its row is %+v", c.allSave(), c.state.View.Nodes[thief.Name])
+	}
+	c.do(control.Request{Ban: &control.Ban{Node: thief.Name, Undo: true}})
+	thief.start()
+	c.await(time.Minute, "its joining", func() bool { return c.state.View.Nodes[thief.Name].Run != 0 && c.allSave() })
+}

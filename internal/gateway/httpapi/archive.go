@@ -309,19 +309,25 @@ func rowsOf(queries []*gateway.Query) (rows []*view.Query) {
 
 // checkBackfill refuses a new query whose past cannot be made. One that exists may be repeated or changed, however old it is.
 func (b *backend) checkBackfill(id string, q *api.Query) error {
-	const field = "body.backfill_from_ms"
-	if err := checkMillis(field, q.BackfillFromMS); err != nil || q.BackfillFromMS == 0 {
+	if err := checkBackfillAlone(q); err != nil || q.BackfillFromMS == 0 {
 		return err
 	}
 	return b.do(func(node.Now) error {
-		switch {
-		case q.History != nil && !*q.History:
-			return invalid(field, "the query keeps no history")
-		case b.Query(id) == nil && !b.View().Cluster.Archive.On():
-			return invalid(field, "this cluster keeps no archive; set archive_days in the city file")
+		if b.Query(id) == nil && !b.View().Cluster.Archive.On() {
+			return invalid(backfillField, "this cluster keeps no archive; set archive_days in the city file")
 		}
 		return nil
 	})
+}
+
+const backfillField = "body.backfill_from_ms"
+
+// checkBackfillAlone is the part of that which needs no cluster.
+func checkBackfillAlone(q *api.Query) error {
+	if q.BackfillFromMS != 0 && q.History != nil && !*q.History {
+		return invalid(backfillField, "the query keeps no history")
+	}
+	return checkMillis(backfillField, q.BackfillFromMS)
 }
 
 // backfillBytes estimates the size of a new query's old bins.

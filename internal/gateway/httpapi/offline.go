@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ func CheckID(id string) error { return inWords(checkID("body.id", id)) }
 // Normalize checks a query that fits the schema, and rewrites it as it would be shown once registered.
 func Normalize(q *api.Query, c *city.City) error {
 	compiled, err := compile("", *q, "body.area", c)
-	if err != nil {
+	if err = cmp.Or(err, checkBackfillAlone(q)); err != nil {
 		return inWords(err)
 	}
 	*q = api.Query{}
