@@ -27,6 +27,7 @@ type Gateway struct {
 	newest   reading.Second
 	sealedAt time.Duration
 	pace     pace
+	leap     followedLeap
 
 	peak      int64 // the greatest offset that the estimate has lately been moved back from
 	peakUntil time.Duration
@@ -46,7 +47,7 @@ func (c *Gateway) Millis(now node.Now) int64 {
 	if !c.known {
 		return 0
 	}
-	return c.offset + now.Mono.Milliseconds()
+	return c.offset + now.Mono.Milliseconds() - c.leap.undone(now, c.sealedAt)
 }
 
 // Furthest is like Millis, but for a while ignores that late seals have moved the estimate back, as they do after a pause.
@@ -65,6 +66,9 @@ func (c *Gateway) Sealed(now node.Now, newest reading.Second, times schedule.Sch
 		if !c.pace.steady() || millis >= c.Millis(now)-maxJitter {
 			millis = max(millis, floor(now, c.Millis(now), now.Mono-c.sealedAt))
 		}
+		if c.Current() {
+			c.leap.note(now, millis-now.Mono.Milliseconds()-c.offset)
+		}
 		c.set(now, millis)
 		c.newest = newest
 		c.sealedAt = now.Mono
@@ -79,7 +83,7 @@ func (c *Gateway) WindowEnded(now node.Now, end reading.Second) {
 	if now.Mono-c.sealedAt <= stalledAfter {
 		millis = min(millis, now.Wall)
 	}
-	if millis > c.Millis(now) {
+	if millis > c.Millis(now) && c.leap.undone(now, c.sealedAt) == 0 {
 		c.set(now, millis)
 	}
 }

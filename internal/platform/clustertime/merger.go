@@ -41,6 +41,8 @@ type Merger struct {
 	periodEnd        time.Duration
 	wallOffset       int64 // the same of the merger's own wall clock, when the period began
 
+	leap followedLeap
+
 	told, centre int64 // the offsets of the stations' time and of the centre's, as a coordinator last gave them
 
 	seals             map[city.StationID]seal // each group's latest
@@ -59,6 +61,7 @@ type seal struct {
 func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, groups int) bool {
 	mono := now.Mono.Milliseconds()
 	offset := c.Schedule.SealTime(s) - mono
+	known, before, undone := c.known, max(c.offset, c.previous), c.leap.undone(now, c.latestAt)
 	if c.seals == nil || now.Mono-c.latestAt > frameInterval {
 		c.seals = map[city.StationID]seal{}
 		c.firstAt = now.Mono
@@ -75,6 +78,9 @@ func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, gr
 	case !c.known:
 		c.known = true
 		c.beginPeriod(now, offset, offset)
+	case undone > 0 && offset < before-minStep:
+		offset = max(offset, before-undone)
+		c.beginPeriod(now, offset, offset)
 	case stepBack > minStep && offset < c.offset-minStep:
 		// Both the stations' clocks and the merger's have been set back. Until the old offsets went, no window would be waited for.
 		offset = max(offset, c.offset-stepBack)
@@ -86,6 +92,9 @@ func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, gr
 		c.beginPeriod(now, max(offset, lowest), c.offset)
 	default:
 		c.offset = max(c.offset, offset)
+	}
+	if known {
+		c.leap.note(now, max(c.offset, c.previous)-before)
 	}
 	return true
 }
@@ -146,7 +155,7 @@ func (c *Merger) Known() bool { return c.known }
 
 // Millis returns the cluster's time.
 func (c *Merger) Millis(now node.Now) int64 {
-	return now.Mono.Milliseconds() + max(c.offset, c.previous)
+	return now.Mono.Milliseconds() + max(c.offset, c.previous) - c.leap.undone(now, c.latestAt)
 }
 
 // UntilSealed returns how long it is until a second should be sealed.
