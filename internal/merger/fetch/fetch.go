@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,6 +53,7 @@ const (
 	firstBackoff = 50 * time.Millisecond
 	demoteAfter  = 4 * time.Second // a request that still fails by then gets Bulk priority
 	maxBackoff   = time.Second     // of a queue that keeps failing
+	retryTurn    = 2 * time.Second // how often a retry that is overdue by as much goes before the new requests
 	maxRetryWait = 8 * time.Second // between attempts at a request that no member can satisfy
 )
 
@@ -82,6 +84,7 @@ type queue struct {
 	failures    int           // in a row
 	pausedUntil time.Duration // nothing is sent before this
 	idleUntil   time.Duration // no request is due before this
+	retryTurnAt time.Duration
 }
 
 // queue returns the one for a request. Fetches of history spare the uplink of the first member, which usually leads.
@@ -281,6 +284,9 @@ func (q *queue) choose(now node.Now) (requests []*pending, next int) {
 			lead = r
 		}
 	}
+	if lead.tries == 0 {
+		lead = cmp.Or(q.starvedRetry(now), lead)
+	}
 	if lead.due > now.Mono {
 		q.idleUntil = lead.due
 		return nil, 0
@@ -301,6 +307,22 @@ func (q *queue) choose(now node.Now) (requests []*pending, next int) {
 		last++
 	}
 	return requests[first : last+1], next
+}
+
+// starvedRetry returns the retry whose turn it is, or nil. New requests are due first, and on a busy merger there may always be one.
+func (q *queue) starvedRetry(now node.Now) (oldest *pending) {
+	if now.Mono < q.retryTurnAt {
+		return nil
+	}
+	for _, r := range q.requests {
+		if r.tries > 0 && r.due <= now.Mono-retryTurn && (oldest == nil || r.due <= oldest.due) {
+			oldest = r
+		}
+	}
+	if oldest != nil { // The wait for a silent member does not count.
+		q.retryTurnAt = now.Mono + q.priority.timeout() + retryTurn
+	}
+	return oldest
 }
 
 func missingSpans(requests []*pending, id city.StationID) (spans []grid.Span) {

@@ -148,3 +148,19 @@ func TestANewQuerysFrameIsNotFirstAskedOfALeaderThatWasReplaced(t *testing.T) {
 		t.Errorf("it is unmet after asking %v", m.asked)
 	}
 }
+
+func TestARetryIsNotKeptWaitingByNewRequestsThatNeverEnd(t *testing.T) {
+	var m *members
+	m = newMembers(1, func(peer string, s reading.Second) bool {
+		return s > 0 || m.now.Mono > time.Second && peer != "station-9"
+	})
+	m.run(time.Second)
+	for s := reading.Second(2); m.now.Mono < 12*time.Second; s += 2 {
+		m.requests[s] = &need{second: s}
+		m.fetcher.Ask(m.now, 0, Bulk, m.requests[s])
+		m.run(10 * time.Millisecond)
+	}
+	if !m.requests[0].met {
+		t.Error("the members have had the frame for 11 s")
+	}
+}
