@@ -11,8 +11,10 @@ const (
 	minLeap = 3000
 	// ledFor is how long the stations' time outweighs a peer's clock after it was last heard.
 	ledFor = 3 * time.Second
-	// vouchesFor is how long another clock speaks against a leap after it was last heard. That outlasts a failover, and the pause between two subscriptions of a merger.
-	vouchesFor = 12 * time.Second
+	// vouchesFor is how long another clock speaks against a leap after it was last heard. That outlasts a failover.
+	vouchesFor = 10 * time.Second
+	// upholdsFor is the same for a merger's, which is heard every 10 s.
+	upholdsFor = 12 * time.Second
 	// followsWithin is how long the stations' time may take to follow a leap that is true.
 	followsWithin = 5 * time.Second
 )
@@ -26,6 +28,7 @@ const (
 type Leap struct {
 	offset    int64         // of the time that it goes by if it has leapt; 0 until its clock has agreed with the stations' time
 	vouchedAt time.Duration // when another clock last bore that out
+	until     time.Duration // and for how long
 	ledUntil  time.Duration // peers count only from then on
 
 	own      int64         // the offset of its clock at the last sample
@@ -53,16 +56,20 @@ func (c *Leap) Witness(now node.Now, millis int64) {
 	if now.Mono < c.ledUntil || c.offset == 0 {
 		return
 	}
-	if _, leapt := c.Without(now); Agree(millis, now.Wall) && (!leapt || !c.isFalse(now)) {
-		c.vouch(now, now.Wall-now.Mono.Milliseconds())
+	mono := now.Mono.Milliseconds()
+	switch _, leapt := c.Without(now); {
+	case Agree(millis, now.Wall) && (!leapt || !c.isFalse(now)):
+		c.vouch(now, now.Wall-mono)
+	case Agree(millis, mono+c.offset):
+		c.vouch(now, c.offset)
 	}
-	c.Uphold(now, millis)
 }
 
-// Uphold takes the time of a clock that can speak against a leap, but not for one.
+// Uphold takes the time of a merger, which can speak against a leap, but not for one.
 func (c *Leap) Uphold(now node.Now, millis int64) {
 	if c.offset != 0 && Agree(millis, now.Mono.Milliseconds()+c.offset) {
 		c.vouch(now, c.offset)
+		c.until = now.Mono + upholdsFor
 	}
 }
 
@@ -70,7 +77,7 @@ func (c *Leap) vouch(now node.Now, offset int64) {
 	if own := now.Wall - now.Mono.Milliseconds(); !Agree(own, c.own) {
 		c.own, c.ownSince = own, now.Mono
 	}
-	c.offset, c.vouchedAt = offset, now.Mono
+	c.offset, c.vouchedAt, c.until = offset, now.Mono, max(c.until, now.Mono+vouchesFor)
 }
 
 // Inherit takes the time of a peer that knows its own leap to be false, if the stations' time agrees. A process that has started since the leap has not seen it.
@@ -84,7 +91,7 @@ func (c *Leap) Inherit(now node.Now, millis int64) {
 // Without returns what the station's clock would show if it had not leapt, and whether it has.
 func (c *Leap) Without(now node.Now) (millis int64, leapt bool) {
 	millis = now.Mono.Milliseconds() + c.offset
-	return millis, c.offset != 0 && now.Wall-millis >= minLeap && (now.Mono < c.vouchedAt+vouchesFor || c.isFalse(now))
+	return millis, c.offset != 0 && now.Wall-millis >= minLeap && (now.Mono < c.until || c.isFalse(now))
 }
 
 // MayHaveSlept reports whether a leap that is being ignored may yet prove to be the end of a suspension.
