@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -99,5 +101,18 @@ func TestAMaskCanBeUndoneAfterAHistoryHasMovedToANewId(t *testing.T) {
 	}
 	if d.Masked = nil; d.askAt(7, 4, false).Count != 12 {
 		t.Errorf("without the mask: %+v", d.askAt(7, 4, false))
+	}
+}
+
+func TestAClustersOwnBinsAreNotCalledLeftOutWhenTheyComeBack(t *testing.T) {
+	known.Bug(t, "a-restore-takes-a-clusters-own-bins-for-lost")
+	own, first := newGracedDay(t, 4), reading.Second(binOfWednesday(0).Unix())
+	other, heir := &History{Store: own.Store, Cluster: "other", Log: own.Log}, &view.Query{ID: "heir", Key: 999, Created: binOfWednesday(6).UnixMilli()}
+	_, err := other.Adopt(t.Context(), own.History, first, binS, map[uint64][]*view.Query{own.queries[0].Key: {heir}})
+	own.check(err)
+	overlap := Overlap{Extent: past.Extent{From: first, To: first + 6*binS}}
+	done, err := own.AdoptOverlapping(t.Context(), other, first, binS, map[uint64][]*view.Query{heir.Key: {own.queries[0]}}, overlap)
+	if own.check(err); len(done.LeftOut) > 0 {
+		t.Errorf("%+v", done.LeftOut)
 	}
 }

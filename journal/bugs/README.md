@@ -6,7 +6,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 ## Lost data
 
 - [A deleted rule's alert was never resolved](a-deleted-rules-alert-was-never-resolved.md)
-- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **A limit.**
+- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **Open.**
 - [A change without a revision that lay at a gateway for under a second could undo a later one](a-short-pause-lets-a-late-request-through.md)
 - [A webhook that is down for long misses whole episodes](a-full-queue-drops-alerts.md) **Open.**
 - [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md)
@@ -20,6 +20,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A Python sender that started in an outage gave its readings up after a minute](a-sender-gave-up-before-it-knew-the-graces.md)
 - [While one Kafka broker hung, a source could not start](a-hung-broker-kept-a-source-from-starting.md)
 - [A query that was deleted soon after a bin had ended lost that bin](a-deleted-query-lost-its-last-bin.md)
+- [A deleted query that was restored lacked its last bins](a-restored-query-lacked-its-last-bins.md)
 - [While some groups were down, a GTFS bridge stopped saving for the others too](a-dead-group-stalled-the-gtfs-bridge.md)
 - [A witness with a damaged file answered with an earlier record](a-damaged-witness-went-back.md)
 - [A fork of a dropped log made the seconds of all earlier logs void](a-dropped-fork-voided-earlier-logs.md)
@@ -110,6 +111,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The Python sender lost much of a large feed that was a little late](python-could-not-keep-up-with-a-late-feed.md)
 - [The Python sender kept going back to a silent station](python-went-back-to-a-silent-station.md)
 - [`restore` misread refusals](restore-misread-refusals.md)
+- [`apply` and `restore` misjudged `backfill_from_ms`](plans-misjudged-a-backfill.md)
+- [A restore takes a cluster's own history for another's, and says that it is left out](a-restore-takes-a-clusters-own-bins-for-lost.md) **Open.**
 - [Stations that were short of disk dropped frames that were not archived](stations-dropped-frames-that-were-not-archived.md)
 - [The archive gave up frames that only waited for their epoch's close](the-archive-gave-frames-up-on-a-timer.md)
 - [While it obeyed a Retry-After, the GTFS bridge let its backlog run out](the-bridge-slept-on-its-backlog.md)
@@ -229,6 +232,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md)
 - [The GTFS bridge refused a true feed for its unit](a-true-feed-was-refused-for-its-unit.md)
 - [A short window calls imported or adopted time empty](a-short-window-calls-adopted-time-empty.md)
+- [Questions called time empty for which history had adopted readings](adopted-bins-were-empty-to-a-question.md)
 - [After a restart or a fault, the Kafka source saved a standing queue without its heading](a-source-forgot-headings.md)
 - [A query for one direction misses a queue of vehicles that send straight to a station](a-station-carries-no-heading-over.md) **Open.**
 - [A trickle of old rows made weeks of empty roads](a-trickle-passed-for-whole-days.md)
@@ -340,6 +344,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Webhooks with a space in the query, or a disguised dot segment, were accepted](webhooks-with-hidden-segments.md)
 - [A flood through the staff's proxy stops their sign-ins](a-flood-through-a-proxy-stops-sign-ins.md) **Open.**
 - [A stolen former member can forge a frame that has no chain](a-former-member-can-forge-a-frame-without-a-chain.md) **Open.**
+- [A cluster that was restored from a backup accepted a banned station](bans-were-in-no-backup.md)
 - [A token that may manage could empty the audit log](a-managing-token-can-empty-the-audit-log.md)
 - [A full audit log drops old entries, or refuses others' changes](a-full-audit-log-drops-or-refuses.md)
 - [A subscriber that resumed after deletions crashed the gateway](a-resumed-stream-crashed-the-gateway.md)
@@ -409,9 +414,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [One message of over 256 KiB cut off a whole fleet's MQTT bridge](one-large-message-cut-off-a-bridge.md)
 - [A new layout needs room for every window twice](a-new-layout-needs-room-for-every-window-twice.md) **Open.**
 - [A new layout suspended every query of a merger that was 60% full](a-new-layout-suspended-every-query.md)
-- [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md)
+- [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md) **Open.**
 - [A young cluster's questions waited for a store that hung](a-young-clusters-questions-waited-for-the-store.md)
-- [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md)
+- [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md) **Open.**
 - [Emptied stations did not copy the logs from before an upgrade](emptied-stations-did-not-copy-logs-from-before-an-upgrade.md)
 - [Subscriptions ended for good at their own token's limits](limits-ended-subscriptions.md)
 - [While the archive waits for one group, all stations keep their frames](one-group-makes-all-stations-keep-their-frames.md)
@@ -437,8 +442,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A leader whose uplink was full lost its lead](a-full-uplink-deposed-its-leader.md)
 - [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md)
 - [After a reboot beside a dead member, saving resumed in 18 to 20 s and not in 15](a-reboot-delayed-a-successor.md)
-- [A centre that starts while every station is down gives no gaps until one reports](no-gaps-until-a-station-reports.md)
-- [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md)
+- [A centre that starts while every station is down gives its gaps late](no-gaps-until-a-station-reports.md) **Open.**
+- [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md) **Open.**
+- [New fetches could keep a retry waiting for ever](new-fetches-starved-a-retry.md)
 - [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **A limit.**
 - [Draining all of a group's stations made answers late or incomplete](a-drain-made-answers-late.md)
 - [A slot transfer that the plan dropped at once made an answer a second late](a-dropped-destination-delayed-an-answer.md)

@@ -1,6 +1,6 @@
 # A former member's frame for slots that had come back was refused, and the hand-off acknowledged
 
-Fixed, but for a limit. Lost data.
+**Open** for seconds from before an upgrade to 0.8.0. Lost data.
 
 **How it showed.** In an independent review of [the fix for stolen former members](stolen-former-member-is-believed.md), and in one seed of 40 of a new scenario. Only a former member had the frames of a second in which transferred slots had come back late.
 That second stayed `incomplete` for good, and the station counted as drained. Its readings were on the members' disks, but no answer that needed those slots could count them.
@@ -19,7 +19,9 @@ The destination's frames cannot decide, since it may be the one that is down, or
 
 **Closed** by [pairs](../../docs/replication.md). A second has one frame, unless it is from before an upgrade to 0.8.0. [What became of the earlier tests](../ported-tests.md).
 
-**A limit** for those seconds. A merger needs the second frame only if it cannot get the borrower's, since it takes slots that a borrower's frame lacks for empty.
+**Why it is open** for those seconds. A merger needs the second frame only if it cannot get the borrower's, since it takes slots that a borrower's frame lacks for empty.
 So take two runs in which the borrower's frame is out of reach. In one the slots were taken back. In the other the borrower saved readings in them, and a former member that has since been stolen makes up the empty frame.
 Frames carry no signature, so every node that can be heard has the same disk and messages in both. To take the frame gives an `ok` answer without saved readings in the second run.
-Only an operator can tell them apart, and `TestSlotsThatWereTakenBackAreHandedOffOnceAnOperatorCopiesThem` shows that way. It replaces a test that was expected to fail, and demanded the opposite of the one above in the same run.
+Only an operator can tell them apart, and `TestSlotsThatWereTakenBackAreHandedOffOnceAnOperatorCopiesThem` shows that way.
+We tried taking a frame without readings over slots that were transferred. `TestAFormerMemberCannotSpeakOfSlotsThatWereTransferred` then failed, which is that second run. It was undone.
+`TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy` is expected to fail.

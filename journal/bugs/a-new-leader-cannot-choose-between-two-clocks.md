@@ -1,6 +1,6 @@
 # A new leader could not choose between two stations' clocks
 
-Fixed unless both stations have restarted too. Nothing was saved until the clock or the third station was put right.
+**Open** if both stations have restarted too, and the centre runs on their machines. Nothing is saved until the clock or the third station is put right.
 
 **How it showed.** An independent test of the pair protocol had one of three stations dead, and one clock 30 s ahead. 12 s after the leader restarted, all saving stopped.
 
@@ -10,10 +10,14 @@ Fixed unless both stations have restarted too. Nothing was saved until the clock
 After a longer outage a slow clock fits as well as a right one, and an independent test found the same with one that was 4 s slow and 6 s without a leader.
 So a station that gets no grants now reports the time in its last one, carried on by its monotonic clock. A time that all such reports agree with is enough too.
 
-**What no fix can do.** After a restart of everything, one station and the centre say one time, and the other station an hour less. Either that station is slow, or the first shares its machine's fast clock with the centre.
-Names of machines cannot tell, since containers on one clock have several. Each run has one wrong clock, and either choice seals an hour wrongly in one of them. So the leader waits for a third clock.
+After a restart of everything, a clock loses if it is behind the time that the store shows to have passed. And the centre counts as a clock of its own if it runs on another kernel than the station that agrees with it.
+Names of machines could not tell that, since containers on one clock have several, but the kernel's boot id does.
 
-**Cost.** 17 bytes in a station's heartbeats while it gets no grants.
+**What no fix can do.** Two machines return, and each has a station. One has most of the centre. Their clocks are 30 s apart, and both are after the store's time. Either may be the wrong one, and no node has another.
+To go by the later seals seconds early in one run. To go by the earlier calls seconds of the outage observed in the other. So the leader waits for a third clock. Readings' own times could be one, which was not tried.
+
+**Cost.** 17 bytes in a station's heartbeats while it gets no grants, and 14 in each node's row. After a power cut, a station and a centre that are wrong alike now outvote a right station, as two stations would.
 
 **Test.** `TestOneWrongClockOfTwoDoesNotStopTheSavingAfterAFailover` and `TestANewLeaderDoesNotGoByAFastClockThatItSharesWithOneOfTwoStations` in internal/coordinator/epochs.
 `TestOneWrongClockOfTwoDoesNotStopTheSavingAfterAMinuteWithoutALeader` and `TestASlightlySlowClockOfTwoDoesNotStopTheSavingAfterAFailover` there show the longer outages.
+`TestACentreWithAClockOfItsOwnChoosesBetweenTwoStationsAfterAPowerCut` and `TestAClockThatIsBehindTheStoreLosesToTheOtherAfterAPowerCut` show the restarts. `TestOneWrongClockOfTwoMachinesDoesNotStopTheSavingAfterAPowerCut` is expected to fail.

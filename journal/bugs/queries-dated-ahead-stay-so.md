@@ -1,6 +1,6 @@
 # A query that was dated ahead had no windows until that time came
 
-Fixed, but for a query that was also changed ahead, which is a limit. Late answers.
+**Open** for a query that was also changed ahead. Late answers.
 
 **How it showed.** Version 0.3.0 [dated queries by the centre's clock](the-centres-clock-dated-queries.md). One that it dated an hour ahead kept that `first_end_ms` after an upgrade, and had neither answers nor gaps until then.
 
@@ -14,11 +14,11 @@ A query whose *change* was dated ahead is left alone. Its subscribers have had a
 If it was also made ahead, the windows before its first date have neither an answer nor a gap. No node knows which subscribers have had the later gap, so any notice could reach them out of order.
 That was tried on a gateway, with a new generation whose gap reaches back to the present. Subscribers that stayed got nothing more. One that had had the gap of seconds 3540 to 3600, and resumed from its offset, then got one from second 11. Without the change it gets the same gap again.
 No fix exists that keeps the order: such a subscriber has been told of a later window, and its offset is the same as that of one which has not. Nor can the query be refused, since it has been acknowledged, with a `first_end_ms` that is after all these windows.
-Deleting it and making it again ends the wait.
+Deleting it and making it again ends the wait. We also tried having the leader do that. It gives the id windows before a gap that it has had, which `TestAQueryThatWasBothMadeAndChangedAheadKeepsItsDateUntilItIsMadeAgain` refuses, so that is left to the owner.
 
 **Cost.** A query's row has a new field. The leader looks at every query twice a minute. As after any change, the query has a new generation. Its `created_ms` becomes the new date. So does that of a query which is changed while the clocks have been set back to before it was made.
 
 **Test.** `TestAQueryThatWasDatedAheadIsDatedAgain`, `TestAQueryThatWasMadeBeforeTheClocksWereSetBackKeepsItsDate`, `TestTheHistoryOfAQueryThatIsDatedAgainBeginsAtItsNewDate`, `TestAQueryIsNotDatedAgainBeforeWindowsThatAChangeHasMadeAGap` and `TestNoQueryIsDatedAgainWhileNoSealShowsHowFarTheTimeHadCome` in internal/coordinator; `TestAQueryThatIsDatedAgainHasEachWindowOnceForEverySubscriber` and `TestAQueryThatWasMadeAheadAndChangedOnTimeRepeatsNoWindowAfterAnotherChange` in internal/gateway.
-`TestAQueryThatWasBothMadeAndChangedAheadKeepsItsDateUntilItIsMadeAgain` in internal/coordinator shows what holds of the rest.
+`TestAQueryThatWasBothMadeAndChangedAheadKeepsItsDateUntilItIsMadeAgain` in internal/coordinator shows what holds of the rest, and `TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile` beside it is expected to fail.
 
 [What became of the earlier tests](../ported-tests.md).

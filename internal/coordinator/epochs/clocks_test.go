@@ -74,6 +74,19 @@ func TestSavingGoesOnAfterAllClocksButMostOfTheCentresHaveLeaptAndComeBack(t *te
 	c.mustSaveAfterALeap(c.setClocks)
 }
 
+func TestSavingGoesOnAfterAllStationsHaveRestartedWithClocksThatWereAhead(t *testing.T) {
+	known.Bug(t, "clocks-that-leap-stop-the-saving")
+	c := newCluster(t, 3)
+	c.mustSaveAfterALeap(func(skew time.Duration) {
+		for _, st := range c.stations {
+			if st.Skew = skew; skew != 0 {
+				powerOff(st)
+				st.start()
+			}
+		}
+	})
+}
+
 func TestSavingGoesOnAfterAllClocksHaveLeaptAndComeBack(t *testing.T) {
 	known.Bug(t, "clocks-that-leap-stop-the-saving")
 	c := newCluster(t, 3)
