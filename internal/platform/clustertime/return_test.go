@@ -13,14 +13,14 @@ import (
 func leapAndReturn(own func(second int) int64, check func(second int, role string, ahead int64)) {
 	const origin = 1_700_000_000
 	times := schedule.New(500, 60, 3600)
-	merger, gateway, newest := Merger{Schedule: times}, Gateway{}, reading.Second(0)
+	merger, gateway, newest := Merger{Schedule: times}, Gateway{}, reading.Second(origin-2)
 	for second := range 120 {
 		millis := reading.Second(origin+second).Millis() + 510
 		now, sealed := node.Now{Mono: time.Duration(second+100) * time.Second, Wall: millis + own(second)}, times.Sealed(millis+leapIn(second))
-		if sealed > newest {
-			newest = sealed
-			merger.Sealed(now, 0, sealed, 1)
-			gateway.Sealed(now, sealed, times)
+		for newest < sealed {
+			newest++
+			merger.Sealed(now, 0, newest, 1)
+			gateway.Sealed(now, newest, times)
 		}
 		check(second, "merger", merger.Millis(now)-millis)
 		check(second, "gateway", gateway.Millis(now)-millis)
