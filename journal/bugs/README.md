@@ -417,6 +417,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md) **Open.**
 - [A young cluster's questions waited for a store that hung](a-young-clusters-questions-waited-for-the-store.md)
 - [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md) **Open.**
+- [A station with an empty disk is unhealthy for minutes on narrow uplinks](an-empty-disk-fills-slowly-over-narrow-uplinks.md) **Open.**
 - [Emptied stations did not copy the logs from before an upgrade](emptied-stations-did-not-copy-logs-from-before-an-upgrade.md)
 - [Subscriptions ended for good at their own token's limits](limits-ended-subscriptions.md)
 - [While the archive waits for one group, all stations keep their frames](one-group-makes-all-stations-keep-their-frames.md)

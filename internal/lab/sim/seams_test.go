@@ -126,16 +126,26 @@ func (c *cluster) skewStations(skew time.Duration) {
 	}
 }
 
-func TestSecondsInDoubtOutliveClocksThatLeapAhead(t *testing.T) {
+func TestSecondsInDoubtOutliveClocksThatLeapAhead(t *testing.T) { leapWhileSecondsAreInDoubt(t) }
+
+func TestSecondsInDoubtOutliveALeapThatMostOfTheCentreMakesToo(t *testing.T) {
+	leapWhileSecondsAreInDoubt(t, view.Merger, view.Gateway)
+}
+
+// leapWhileSecondsAreInDoubt has the clocks of the stations leap and come back, with those of some other roles.
+func leapWhileSecondsAreInDoubt(t *testing.T, others ...view.Role) {
 	checkAimed(t, func(f *city.File) { f.RetentionS = 300 }, func(c *cluster) {
 		doubted := c.newestEpoch()
 		comeBack := c.powerOff(c.machinesOf(doubted)[:2]...)
 		c.awaitSaving(40 * s)
 		c.announce("the stations' clocks are ten minutes ahead")
-		c.skewStations(10 * time.Minute)
-		c.Run(10 * s)
-		c.skewStations(0)
-		c.Run(10 * s)
+		for _, skew := range []time.Duration{10 * time.Minute, 0} {
+			c.skewStations(skew)
+			for _, role := range others {
+				setClocks(c.all(role), skew)
+			}
+			c.Run(10 * s)
+		}
 		comeBack()
 		c.Run(20 * s)
 		if e := c.view.Groups[doubted.Group].Epochs; !slices.ContainsFunc(e, func(e epoch.Epoch) bool { return e.ID == doubted.ID && e.Closed }) {

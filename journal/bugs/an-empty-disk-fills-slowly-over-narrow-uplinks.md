@@ -1,0 +1,20 @@
+# A station with an empty disk is unhealthy for minutes on narrow uplinks
+
+**Open.** Nothing is lost, but its groups cannot lose another disk meanwhile.
+
+**Found by** [an independent check](../independent-check.md): with later graces and uplinks of 2 Mbit/s, stations were unhealthy for over 90 s after a power cut, and readings `unknown` for a minute. That check also empties or replaces a disk in most of its power cuts.
+
+**The cause.** The station must copy all retained frames of its groups, over uplinks that also carry live readings. These are simulated runs of six stations with 4,000 readings a second, and a power cut of 25 s:
+
+| saved for | disks | all healthy after |
+|---|---|--:|
+| 40 s, or 2 minutes | kept | 13 to 18 s |
+| 40 s | one emptied | 29 to 45 s |
+| 8 minutes | one emptied | 114 s |
+
+The check itself, repeated with its two seeds and five power cuts each, recovered in time, and settled every reading. So the minute of `unknown` was not seen again.
+
+**What failed.** Giving repair three quarters of the uplink, in place of one, made the last run take 100 s. It was undone. No share is enough for a full retention, whose frames take many minutes at 2 Mbit/s.
+To say healthy before they are copied would let an operator take the next disk. Not tried: to copy them in a smaller form.
+
+**Tests:** `TestStationsOnNarrowUplinksAreHealthyInTimeAfterAPowerCut` in internal/lab/sim passes, and `TestAnEmptiedStationOnNarrowUplinksIsHealthyInTime` is expected to fail.
