@@ -62,6 +62,10 @@ func (g *group) reasonToHandOver(e *epoch.Epoch, members []epoch.Process) string
 	if writer, known := g.writer(e); known && writer != members[0].Station && g.isFresh(members[0].Station) {
 		return members[0].Station.Name() + " takes the lead"
 	}
+	if _, pair := g.pairOf(e); len(pair) == epoch.Copies && g.together(pair[0].From, pair[1].From) && !g.together(members[0], members[1]) &&
+		g.isFresh(members[0].Station) && g.isFresh(members[1].Station) && g.steady(members[1].Station) {
+		return "its pair is on one machine"
+	}
 	for r := range g.fromMembers(e) {
 		if r.Role == epoch.Backup && g.delaysItsPairs(r.From.Station) && r.From != members[1] && g.steady(members[1].Station) {
 			return r.From.Station.Name() + " has a slow disk"
@@ -124,7 +128,16 @@ func (g *group) choose() (seats []city.StationID, members []epoch.Process) {
 		return 6
 	}
 	slices.SortStableFunc(members, func(a, b epoch.Process) int { return rank(a) - rank(b) })
+	// Members share a machine in a cluster of two, and until seats have been moved apart.
+	if len(members) == city.GroupSize && g.together(members[0], members[1]) && !g.together(members[0], members[2]) &&
+		g.steady(members[2].Station) && !g.delaysItsPairs(members[2].Station) {
+		members[1], members[2] = members[2], members[1]
+	}
 	return seats, members
+}
+
+func (g *group) together(a, b epoch.Process) bool {
+	return g.Topology.SharesMachine(a.Station, []city.StationID{b.Station})
 }
 
 // lacksArrivals reports whether a station may not have all that a writer needs in order to take delayed readings.

@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -217,4 +219,50 @@ func TestSeatsStayApartWhileStationsComeAndGo(t *testing.T) {
 	start(slices.DeleteFunc(slices.Clone(c.stations), func(st *station) bool { return st.Running() })...)
 	c.keepApart(12 * replaceAfter)
 	c.await(60*s, "the way home", c.settled)
+}
+
+func TestOnTwoMachinesEachPairHasBothAlsoAfterOneHasFrozen(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	for _, st := range c.stations {
+		st.host = fmt.Sprint("machine-", st.id/4)
+	}
+	powerOff(c.stations...)
+	start(c.stations...)
+	c.Run(60 * s)
+	c.flap(1, s, 30*s, c.on("machine-1")...)
+	handOvers := strings.Count(c.log.String(), "handing over")
+	if c.Run(60 * s); strings.Count(c.log.String(), "handing over") > handOvers {
+		t.Error("the groups do not come to rest")
+	}
+	for id, g := range c.state.View.Groups {
+		e, hosts := g.Epochs[len(g.Epochs)-1], map[string]bool{}
+		for _, st := range c.membersOf(id) {
+			for _, r := range st.pair.Status().Reports {
+				if r.ID == e.ID && (r.Role == epoch.Writer || r.Role == epoch.Backup) {
+					hosts[st.host] = true
+				}
+			}
+		}
+		if len(hosts) < 2 {
+			t.Errorf("group %d saves on %v alone", id, hosts)
+		}
+	}
+}
+
+func TestNoSeatMovesAfterAStationThatHasFlappedIsNoLongerAwaited(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "seats-move-after-all-are-healthy")
+	c, awaited := newCluster(t, 9), true
+	c.flap(4, 6*s, 20*s, c.stations[0])
+	c.Tap = func(_, to string, m wire.Message) {
+		if grant, ok := m.(*wire.Grant); ok && to == c.stations[0].Name {
+			awaited = grant.SeatsDue > 0
+		}
+	}
+	c.await(90*s, "the end of the wait", func() bool { return !awaited })
+	moves := strings.Count(c.log.String(), "changing a group")
+	if c.Run(11 * replaceAfter); strings.Count(c.log.String(), "changing a group") > moves {
+		t.Error("seats have moved")
+	}
 }
