@@ -35,6 +35,7 @@ const (
 // A Cluster is the processes that were started from one folder. It is safe for concurrent use.
 type Cluster struct {
 	dir          string
+	config       Config // with its secrets prepared; only Supervise uses it
 	lock         *os.File
 	ports        *ports
 	token, ca    string
@@ -97,6 +98,7 @@ func (c *Cluster) prepare(config Config) (err error) {
 	if err := config.prepareSecrets(); err != nil {
 		return err
 	}
+	c.config = config
 	if err := c.awaitOldNodesGone(); err != nil {
 		return err
 	}

@@ -71,10 +71,13 @@ func names(nodes []Node) (names []string) {
 }
 
 // PartNames returns the names of the nodes that a Part will have.
-func (c Config) PartNames() []string {
-	b := nodeBuilder{Config: c, listen: map[string]int{}}
+func (c Config) PartNames() []string { return names(c.partBuilder().nodes) }
+
+// partBuilder lists a Part's nodes and all coordinators, and takes no ports.
+func (c Config) partBuilder() *nodeBuilder {
+	b := &nodeBuilder{Config: c, listen: map[string]int{}}
 	b.listPart()
-	return names(b.nodes)
+	return b
 }
 
 func (c *Config) scheme() string {

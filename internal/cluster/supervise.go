@@ -25,6 +25,9 @@ func (c *Cluster) Supervise(ctx context.Context, log *slog.Logger) {
 	for _, n := range c.Nodes() {
 		watchers.Go(func() { c.supervise(ctx, n, log) })
 	}
+	if c.config.Part != nil {
+		watchers.Go(func() { c.followCoordinators(ctx, log) })
+	}
 	watchers.Wait()
 }
 

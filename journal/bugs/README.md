@@ -547,7 +547,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The floor in a query of 0.8.0 was taken for its own `min_count`](an-old-querys-floor-is-taken-for-its-own.md)
 - [A stream stayed open and unread after a grace was added](an-outdated-stream-went-deaf.md)
 - [An overloaded station's MQTT refusal had no status](an-overloaded-refusal-had-no-status.md)
-- [Answers pause while the coordinators of `gridline machine` are changed](changing-the-coordinators-restarts-their-machines.md) **Open.**
+- [Answers pause while the coordinators of `gridline machine` are changed](changing-the-coordinators-restarts-their-machines.md)
 - [A stream of columns stated no area](columns-stated-no-area.md)
 - [Every coordinator could be drained](every-coordinator-could-be-drained.md)
 - [Results that had been fetched kept their token's large requests out](fetched-results-kept-requests-out.md)

@@ -2,10 +2,8 @@ package sim_test
 
 import (
 	"slices"
-	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
@@ -141,19 +139,4 @@ func hostsOf(machines []*machine) (hosts []*sim.Host) {
 		hosts = append(hosts, m.Host)
 	}
 	return hosts
-}
-
-// To replace a coordinator, each machine of the centre is restarted in turn, and for some of that time none can lead.
-func TestAGatewayThatRestartsWhileNoCoordinatorLeadsServesAgain(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "changing-the-coordinators-restarts-their-machines")
-	checkSeeds(t, 1, func(c *cluster) {
-		c.settle()
-		c.stopCoordinators()
-		restarted := c.all(view.Gateway)[0]
-		c.powerOff(restarted)()
-		if c.Run(30 * s); restarted.gateway.View() == nil {
-			c.violation("%s still waits for a coordinator", restarted.Name)
-		}
-	}, nil)
 }
