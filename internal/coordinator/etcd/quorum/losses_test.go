@@ -149,6 +149,22 @@ func TestNobodyLeavesRaftForAGenerationThatTooFewCouldVoteFor(t *testing.T) {
 	})
 }
 
+func TestTwoOfThreeThatCanElectALeaderAreNotCalledOutOfRaft(t *testing.T) {
+	tell(t, func(w *world) {
+		if len(w.names) > 3 {
+			return
+		}
+		paused, returned := returnBesideAPause(w)
+		wake(w, paused)
+		left := func(name string) bool { return !w.hosts[name].process.status().Running }
+		if w.runUntil(recoveryLimit, func() bool { return left(w.names[0]) || left(w.names[1]) }) {
+			w.fail("one has left Raft")
+		}
+		w.kill(returned)
+		w.expectWrites()
+	})
+}
+
 func TestAMajorityGoesOnIfTheOneThatCalledItOutOfRaftDiesBeforeItsVote(t *testing.T) {
 	known.Bug(t, "a-coordinator-that-dies-again-strands-the-others")
 	tell(t, func(w *world) {
@@ -156,6 +172,28 @@ func TestAMajorityGoesOnIfTheOneThatCalledItOutOfRaftDiesBeforeItsVote(t *testin
 		wake(w, paused)
 		w.runUntil(recoveryLimit, func() bool { return !w.hosts[w.names[1]].process.status().Running })
 		w.kill(returned)
+		w.expectWrites()
+	})
+}
+
+func TestAMajorityThatWasCutApartGoesOnIfTheOneThatCalledItOutOfRaftDies(t *testing.T) {
+	known.Bug(t, "a-coordinator-that-dies-again-strands-the-others")
+	tell(t, func(w *world) {
+		for _, name := range w.names[w.majority():] {
+			w.kill(name)
+		}
+		w.expectWrites()
+		stayed, returned := w.names[:w.majority()], w.names[len(w.names)-1]
+		for _, a := range stayed {
+			for _, b := range stayed {
+				w.cut[[2]string{a, b}] = true
+			}
+		}
+		w.pass(5 * time.Second)
+		w.start(returned)
+		w.runUntil(recoveryLimit, func() bool { return !w.hosts[stayed[0]].process.status().Running })
+		w.kill(returned)
+		clear(w.cut)
 		w.expectWrites()
 	})
 }

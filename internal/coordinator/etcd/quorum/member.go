@@ -9,6 +9,7 @@ import (
 // Waits, in units of etcd's election timeout.
 const (
 	firstElection = 3  // etcd's first election after a start takes up to two
+	lastChance    = 4  // for a majority that may be in Raft to elect a leader, once a peer could begin a generation with them
 	holdBack      = 2  // for a peer to stand, before a member whose last copy failed stands itself
 	minPatience   = 3  // for a vote to lead to a new generation. It doubles each time that this runs out, since a copy may be long.
 	maxPatience   = 48 // so that a member that stalls is never waited for without end
@@ -28,6 +29,8 @@ type Member struct {
 	failed   bool          // its last attempt to take a log
 	alone    time.Duration // when it last had too few peers to stand with
 	ledUntil time.Duration // when it last knew of a leader
+	calledAt time.Duration // since when it has been awake without one, while a peer could begin a generation with it
+	ranAt    time.Duration // when it last looked for a step in Raft
 
 	obstacle obstacle
 }
@@ -143,15 +146,21 @@ func (m *Member) supersededAt(peer Status) bool {
 
 // whileRunning takes the member out of Raft when its generation is over, or when it can elect no leader and a peer could vote with it.
 // There is no way back, so it stays while too few answer for a generation to begin.
+// If a majority may still be in Raft, they get time for an election first: the peer may die again, and they could not begin without it.
 func (m *Member) whileRunning(now time.Duration, led bool) Step {
 	if m.own.Leaderless = !led; led {
 		m.ledUntil = now
 	}
 	stuck := now-m.ledUntil >= m.election
-	calls := func(peer Status) bool {
-		return peer.Generation > m.own.Generation || peer.Waiting && stuck && (peer.HearsEnough || m.hearsEnough())
+	calls := func(peer Status) bool { return peer.Waiting && (peer.HearsEnough || m.hearsEnough()) }
+	called := slices.ContainsFunc(m.answering(), calls)
+	if paused := now-m.ranAt >= m.election; led || paused || !called {
+		m.calledAt = now
 	}
-	if slices.ContainsFunc(m.answering(), calls) {
+	m.ranAt = now
+	out := m.peersThat(func(peer Status) bool { return !peer.Running })
+	hopeless := len(m.names)-len(out) < m.majority() || now-m.calledAt >= lastChance*m.election
+	if called && stuck && hopeless || slices.ContainsFunc(m.answering(), func(peer Status) bool { return peer.Generation > m.own.Generation }) {
 		m.own = Status{
 			Name: m.own.Name, EarlierRuns: append(m.own.EarlierRuns, m.own.Run), Generation: m.own.Generation,
 			Log: Log{Founding: m.own.Founding},
