@@ -182,7 +182,7 @@ func (s *Station) Healthy(now node.Now) error {
 		return fmt.Errorf("its clock is %v off the other stations'", time.Duration(now.Wall-clock)*time.Millisecond)
 	}
 	if s.seatsDue > 0 {
-		return fmt.Errorf("%d groups are waiting to give this station its seats again", s.seatsDue)
+		return fmt.Errorf("%d groups are on fewer than three machines until this station has its seats again", s.seatsDue)
 	}
 	for _, g := range s.groups {
 		seat := g.sitting()

@@ -121,7 +121,7 @@ func TestAStationIsUnhealthyWhileGroupsWaitForItsMachine(t *testing.T) {
 	t.Parallel()
 	n := newRing(t, 1).nodes[0]
 	n.Do(func(now node.Now) { n.Receive(now, coordinatorName, &wire.Grant{SeatsDue: 2}) })
-	if err := n.health(); err == nil || !strings.Contains(err.Error(), "its seats again") {
+	if err := n.health(); err == nil || !strings.Contains(err.Error(), "fewer than three machines") {
 		t.Errorf("its health is %v", err)
 	}
 }

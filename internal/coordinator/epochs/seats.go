@@ -66,7 +66,7 @@ func (m *Manager) seatingAt(now node.Now) *seating {
 			available = append(available, id)
 		}
 	}
-	m.seating = &seating{m.Topology.NewSeating(available), m.Topology.NewSeating(anyone), m.maxCopies() - m.countCopies(now)}
+	m.seating = &seating{m.Topology.NewSeating(available), m.Topology.NewSeating(anyone), 16 + len(m.View.Groups)/20 - m.countCopies(now)}
 	apart := m.hasEnoughMachines()
 	m.seating.available.Apart, m.seating.anyone.Apart = apart, apart
 	for _, g := range m.View.Groups {
@@ -80,9 +80,6 @@ func (m *Manager) seatingAt(now node.Now) *seating {
 func (m *Manager) hasEnoughMachines() bool {
 	return len(m.oneOfEachMachine(func(*nodes.Member) bool { return true })) == city.GroupSize
 }
-
-// maxCopies is how many groups may copy their frames to a new seat at once, unless they must.
-func (m *Manager) maxCopies() int { return 16 + len(m.View.Groups)/20 }
 
 // copyCountsFor bounds the time for which a copy keeps others from starting, since it may wait for a station that is away.
 const copyCountsFor = 2 * time.Minute
@@ -220,6 +217,39 @@ func (g *group) spread(seats []city.StationID) []city.StationID {
 	return seats
 }
 
+// noteSeatsDue lists the groups that wait for each station, to be on three machines again, until that epoch has ended.
+// The station is not healthy meanwhile, or the operator would stop the next machine with two of a group's members.
+func (m *Manager) noteSeatsDue(now node.Now) {
+	due, others := map[city.StationID][]city.StationID{}, m.oneOfEachMachine(func(member *nodes.Member) bool { return member.Alive(now) })
+	for group, row := range m.View.Groups {
+		isNeeded := func(id city.StationID) bool {
+			return m.Topology.WouldSpread(id, row.Members) || slices.ContainsFunc(row.Epochs, func(e epoch.Epoch) bool {
+				return !e.Closed && !e.Fenced && m.Topology.WouldSpread(id, stationsOf(e.Members))
+			})
+		}
+		told := false
+		for _, id := range addWhile([]city.StationID{group}, row.InitialMembers, func(city.StationID) bool { return true }) {
+			unaware := slices.Contains(m.seatsDue[id], group) && slices.Contains(row.Members, id) && m.Registry.Report(now, id, group) == nil
+			if member := m.Registry.ByID[id]; member != nil && !member.Draining && (isNeeded(id) || unaware) {
+				due[id], told = append(due[id], group), told || member.Alive(now)
+			}
+		}
+		// Its usual member may be gone, or it may never have had one on that machine.
+		if at := slices.IndexFunc(others, isNeeded); at >= 0 && !told {
+			due[others[at]] = append(due[others[at]], group)
+		}
+	}
+	m.seatsDue, m.machinesSeen = due, others
+}
+
+// seatsDueTo does not wait for a tick if the station is the first to be heard of a second or third machine.
+func (m *Manager) seatsDueTo(now node.Now, id city.StationID) int {
+	if len(m.machinesSeen) < city.GroupSize && !m.Topology.SharesMachine(id, m.machinesSeen) {
+		m.noteSeatsDue(now)
+	}
+	return len(m.seatsDue[id])
+}
+
 // oneOfEachMachine returns stations that pass a test, of as many machines as a group needs. If its members share one, that includes one which has none.
 func (m *Manager) oneOfEachMachine(test func(*nodes.Member) bool) (stations []city.StationID) {
 	machines := map[string]bool{}
@@ -278,14 +308,10 @@ func (g *group) substitute(seats []city.StationID, unwanted func(city.StationID)
 	return addWhile(s.addApart(s.anyone.Fill(next), seats, always), seats, always) // The last is for seats that already share a machine.
 }
 
-func isUsual(id, group city.StationID, row *view.Group) bool {
-	return id == group || slices.Contains(row.InitialMembers, id)
-}
-
 // goHome gives substitutes' seats back to the group's own station, and to the others that usually have them.
 // As many move at once as leaves one seat that has the frames.
 func (g *group) goHome(seats []city.StationID) []city.StationID {
-	usual := func(id city.StationID) bool { return isUsual(id, g.id, &g.row) }
+	usual := func(id city.StationID) bool { return id == g.id || slices.Contains(g.row.InitialMembers, id) }
 	staying, back := slices.Clone(seats), []city.StationID{}
 	for _, id := range append([]city.StationID{g.id}, g.row.InitialMembers...) {
 		if slices.Contains(seats, id) || slices.Contains(back, id) || !g.isAvailable(g.now, id) {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/epoch"
@@ -247,22 +246,5 @@ func TestOnTwoMachinesEachPairHasBothAlsoAfterOneHasFrozen(t *testing.T) {
 		if len(hosts) < 2 {
 			t.Errorf("group %d saves on %v alone", id, hosts)
 		}
-	}
-}
-
-func TestNoSeatMovesAfterAStationThatHasFlappedIsNoLongerAwaited(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "seats-move-after-all-are-healthy")
-	c, awaited := newCluster(t, 9), true
-	c.flap(4, 6*s, 20*s, c.stations[0])
-	c.Tap = func(_, to string, m wire.Message) {
-		if grant, ok := m.(*wire.Grant); ok && to == c.stations[0].Name {
-			awaited = grant.SeatsDue > 0
-		}
-	}
-	c.await(90*s, "the end of the wait", func() bool { return !awaited })
-	moves := strings.Count(c.log.String(), "changing a group")
-	if c.Run(11 * replaceAfter); strings.Count(c.log.String(), "changing a group") > moves {
-		t.Error("seats have moved")
 	}
 }

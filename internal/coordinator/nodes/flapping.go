@@ -57,6 +57,3 @@ func (r *Registry) trackFlaps(now node.Now, elapsed time.Duration) {
 }
 
 func (r *Registry) quietSpan() time.Duration { return max(minQuiet, quietPeriods*r.replaceAfter) }
-
-// Flaps reports whether a station is left without seats until it has been calm for long.
-func (m *Member) Flaps() bool { return m.flaps.flapping }

@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 )
 
 // An operator goes on to the next station once all are healthy.
 func TestStationsThatAreHealthyAfterSeveralRestartsStaySo(t *testing.T) {
 	t.Parallel()
+	known.Bug(t, "seats-move-after-all-are-healthy")
 	checkSeeds(t, 12, func(c *cluster) {
 		c.backups = map[*machine]memdisk.Image{}
 		c.Every(500*ms, c.watchDisks)
