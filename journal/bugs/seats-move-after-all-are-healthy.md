@@ -7,6 +7,9 @@ An independent check then restarted one or two members three times. In 10 of 12 
 
 **Cause.** A station that keeps restarting loses its seats for a while. With none it is healthy, as its substitutes are. When the seats go home, it must copy the frames that it has missed.
 
+**Narrowed.** In one simulated run the last move came 20 s after healing, since a seat had first gone to a stranger although a usual member was back. Those now come first, which saves one move.
+`TestAUsualMemberThatIsBackTakesADeadSubstitutesSeatAtOnce` in internal/coordinator/epochs shows that.
+
 **What failed.** The coordinator counted a station as awaited, and so unhealthy, from its return until it had its usual seats, unless it flapped. The test below then passed 100 seeds.
 But stations were unhealthy for over 20 s after faults had healed, which several other simulations forbid, so that was taken out.
 

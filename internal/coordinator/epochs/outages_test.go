@@ -143,3 +143,24 @@ func TestAGroupSavesWithinTenSecondsOfARestartBesideADeadMember(t *testing.T) {
 		c.await(restarted+11*s-c.Elapsed(), "the first seal", func() bool { return c.saves(0) })
 	}
 }
+
+func TestAUsualMemberThatIsBackTakesADeadSubstitutesSeatAtOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 12)
+	usual := c.membersOf(0)[2]
+	powerOff(usual)
+	c.Run(replaceAfter + 20*s)
+	stayed := c.membersOf(0)
+	powerOff(stayed[1:]...) // The group stops, and must have others.
+	start(usual)
+	for range 2 { // In zones of their own they would be the first choice.
+		added := c.addStation()
+		powerOff(added)
+		added.zone = added.Name
+		added.start()
+	}
+	c.await(30*s, "a new epoch", func() bool { return !slices.Equal(c.membersOf(0), stayed) })
+	if !slices.Contains(c.membersOf(0), usual) {
+		t.Errorf("the seats have gone to %v, though %s is back", names(c.membersOf(0)...), usual.Name)
+	}
+}

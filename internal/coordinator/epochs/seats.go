@@ -296,13 +296,17 @@ func (g *group) expectsStatus(seats []city.StationID) (expects bool) {
 	return expects
 }
 
-// substitute replaces the unwanted stations, as far as others are available.
+// substitute replaces the unwanted stations, as far as others are available. Usual members come first, or the seat would soon move again.
 func (g *group) substitute(seats []city.StationID, unwanted func(city.StationID) bool) []city.StationID {
 	if !slices.ContainsFunc(seats, unwanted) {
 		return seats
 	}
 	s := g.seatingAt(g.now)
-	next := s.addApart(s.available.Fill(slices.DeleteFunc(slices.Clone(seats), unwanted)), seats, g.isHeard)
+	isBack := func(id city.StationID) bool {
+		return !slices.Contains(seats, id) && g.isAvailable(g.now, id) && !g.stations[id].bench.slowDisk
+	}
+	next := s.addApart(slices.DeleteFunc(slices.Clone(seats), unwanted), append([]city.StationID{g.id}, g.row.InitialMembers...), isBack)
+	next = s.addApart(s.available.Fill(next), seats, g.isHeard)
 	next = s.addApart(next, seats, func(id city.StationID) bool { return g.health(id) != plan.Dead })
 	always := func(city.StationID) bool { return true }
 	return addWhile(s.addApart(s.anyone.Fill(next), seats, always), seats, always) // The last is for seats that already share a machine.
