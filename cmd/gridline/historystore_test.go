@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -73,34 +74,40 @@ func TestANewMergerWithoutTheMountIsHeldBackByTheMarkThatAGatewayRecorded(t *tes
 	})
 }
 
+// nodeStarter returns a function that starts a node of one cluster with a store, and gives it time to look at that. It needs a synctest bubble.
+func nodeStarter(t *testing.T) (start func(location string, swap swapRecord) store.Store, swap swapRecord) {
+	root := t.TempDir()
+	var mu sync.Mutex
+	v := &view.View{Cluster: view.Cluster{ID: "c"}, Records: map[string][]byte{}}
+	var roles []node.Role
+	swap = func(_ context.Context, key string, old, value []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if string(v.Records[key]) == string(old) {
+			v.Records[key] = value
+		}
+		for _, r := range roles {
+			r.ApplyView(node.Now{}, v, v.Snapshot())
+		}
+		return nil
+	}
+	start = func(location string, swap swapRecord) store.Store {
+		s := must(storeFlag{location}.openStore(must(os.MkdirTemp(root, ""))))
+		mu.Lock()
+		roles = append(roles, withStore(t.Context(), idleRole{}, s, swap))
+		roles[len(roles)-1].ApplyView(node.Now{}, v, v.Snapshot())
+		mu.Unlock()
+		time.Sleep(3 * time.Second)
+		return s
+	}
+	return start, swap
+}
+
 // A cluster of 0.8.0 has no mark unless its store is a folder that may be mounted.
 func TestAGatewayWithTheWrongStoreThatStartsFirstYieldsToOneWithTheClustersFiles(t *testing.T) {
 	for _, right := range []string{"", t.TempDir()} {
 		synctest.Test(t, func(t *testing.T) {
-			root := t.TempDir()
-			var mu sync.Mutex
-			v := &view.View{Cluster: view.Cluster{ID: "c"}, Records: map[string][]byte{}}
-			var roles []node.Role
-			swap := func(_ context.Context, key string, old, value []byte) error {
-				mu.Lock()
-				defer mu.Unlock()
-				if string(v.Records[key]) == string(old) {
-					v.Records[key] = value
-				}
-				for _, r := range roles {
-					r.ApplyView(node.Now{}, v, v.Snapshot())
-				}
-				return nil
-			}
-			start := func(location string, swap swapRecord) store.Store {
-				s := must(storeFlag{location}.openStore(must(os.MkdirTemp(root, ""))))
-				mu.Lock()
-				roles = append(roles, withStore(t.Context(), idleRole{}, s, swap))
-				roles[len(roles)-1].ApplyView(node.Now{}, v, v.Snapshot())
-				mu.Unlock()
-				time.Sleep(3 * time.Second)
-				return s
-			}
+			start, swap := nodeStarter(t)
 			merger := start(right, nil)
 			must(0, merger.Write(t.Context(), "c/day=2027-01-01/a", nil))
 			wrong := start(t.TempDir(), swap)
@@ -117,4 +124,19 @@ func TestAGatewayWithTheWrongStoreThatStartsFirstYieldsToOneWithTheClustersFiles
 			}
 		})
 	}
+}
+
+func TestAWrongGatewayThatStartsFirstYieldsThoughAMergerHasItsStoreToo(t *testing.T) {
+	known.Bug(t, "a-wrong-machine-keeps-the-stores-mark")
+	synctest.Test(t, func(t *testing.T) {
+		start, swap := nodeStarter(t)
+		right, wrong := t.TempDir(), t.TempDir()
+		must(0, store.Folder(right).Write(t.Context(), "c/day=2027-01-01/a", nil))
+		start(wrong, swap)
+		_ = start(wrong, nil).Write(t.Context(), "c/day=2027-02-01/b", nil) // It may be held back.
+		time.Sleep(10 * time.Second)
+		if _, err := start(right, swap).List(t.Context(), "c"); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
@@ -372,4 +373,40 @@ func TestBinsThatAreMovedToAQueryLongAfterTheyEndedAreFinished(t *testing.T) {
 	w.change(&view.Update{Cluster: &cluster})
 	w.run(30)
 	w.wantBins(heir.Key, 5, 120)
+}
+
+func TestAQueryThatIsHeardOfLateGetsItsOldBinsThoughAnotherIsDeletedMeanwhile(t *testing.T) {
+	t.Parallel()
+	w := newHistoryHarness(t, options{bin: 5, retention: 20})
+	others := w.addQueries(20, view.Query{Spec: view.Spec{Area: everywhere}})
+	w.run(5)
+	cluster := w.view.Cluster
+	cluster.Recorded = origin + 5
+	w.change(&view.Update{Cluster: &cluster})
+	w.run(75)
+	late := w.withDefaults(view.Query{Spec: view.Spec{Area: everywhere}})
+	late.Created, late.FirstEnd = (origin + 10).Millis(), origin+11
+	w.change(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{late.ID: new(late)}}})
+	w.watch(late)
+	for _, r := range others {
+		w.run(0.05)
+		w.drop(r.ID)
+	}
+	w.run(30)
+	w.wantBins(late.Key, 15, 80)
+}
+
+func TestBinsOutlastASuspensionBeyondTheRetention(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-long-suspension-loses-bins")
+	w := newHistoryHarness(t, options{bin: 5, retention: 20, configure: func(w *harness) { w.short, w.config.MemoryLimit = true, 30<<20 }})
+	w.run(3)
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(3000)}})
+	w.commitRecorded()
+	w.run(120) // The query's index does not fit.
+	w.kill("a")
+	w.config.MemoryLimit = 1 << 30
+	w.start("a")
+	w.run(60)
+	w.wantBins(r.Key, 5, 140)
 }

@@ -10,6 +10,6 @@
 
 **Rejected:** adding the server's name to the mark's. One server may have several names, and each machine may have its own under `localhost`.
 
-**It costs** a listing for each node every five minutes. For that long after the mark has gone, a new node may count the store as failing. If all nodes are new by then, the file that the error names must be made.
+**It costs** a listing for each node every 15 s. For that long after the mark has gone, a new node may count the store as failing. If all nodes are new by then, the file that the error names must be made.
 
 **Tests:** `TestABucketOfTheSameNameOnAnotherServerIsNotWritten` and `TestOnlyANodeThatHasSeenTheMarkAtAnAddressPutsItBack`.

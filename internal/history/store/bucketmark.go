@@ -40,7 +40,8 @@ const (
 	// bucketMark is how the name of a bucket's mark begins.
 	bucketMark = markFolder + "bucket-"
 	// A bucket charges for each request, so a mark that was found is looked for again only after a while.
-	markFoundFor = 5 * time.Minute
+	// New mergers wait for that if the bucket was emptied, and must then make its bins within 30 s.
+	markFoundFor = 15 * time.Second
 )
 
 // A bucket is the store only if it has the cluster's mark. No name can tell that: one server may have several, and several servers the same.

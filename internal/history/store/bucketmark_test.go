@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func TestOnlyTheBucketThatAGatewayMarkedOrWhereItWasMovedIsWritten(t *testing.T) {
@@ -88,4 +89,20 @@ func TestOnlyANodeThatHasSeenTheMarkAtAnAddressPutsItBack(t *testing.T) {
 	if start(note, mark).Verify() == nil {
 		t.Error("a node takes its mark to another server")
 	}
+}
+
+func TestANewNodeGetsAnEmptiedBucketInTimeToMakeItsBins(t *testing.T) {
+	serveBucket(t, func(*http.Request) {})
+	open := func() *bucket {
+		s, err := Open("s3://traffic/right")
+		check(t, err)
+		return s.(*bucket)
+	}
+	gateway, merger := open(), open()
+	_, mark, err := gateway.Propose()
+	gateway.Expect(mark)
+	merger.Expect(mark)
+	check(t, errors.Join(err, gateway.Remove(t.Context(), mark)))
+	gateway.marks.foundAt = gateway.marks.foundAt.Add(-20 * time.Second)
+	check(t, errors.Join(gateway.Verify(), merger.Write(t.Context(), "c/a", nil)))
 }

@@ -205,8 +205,11 @@ func (t *Table) Admit(cluster *view.Cluster, newest reading.Second, millis int64
 // Counted returns the key up to which every query of the view has been admitted, or is not this territory's.
 func (t *Table) Counted() uint64 { return t.counted.key }
 
-// TakeFirstNewBin returns the start of the earliest bin of the queries that have been admitted since the last call, or LastSecond.
+// FirstNewBin returns the start of the earliest bin of the queries that have been admitted since it was last taken, or LastSecond.
 // It leaves out those that go on with the history of a query that the table had.
+func (t *Table) FirstNewBin() reading.Second { return t.counted.firstBin }
+
+// TakeFirstNewBin is FirstNewBin, for the one caller that then looks for those bins.
 func (t *Table) TakeFirstNewBin() (first reading.Second) {
 	first, t.counted.firstBin = t.counted.firstBin, LastSecond
 	return first

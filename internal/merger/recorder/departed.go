@@ -23,8 +23,8 @@ func (r *Recorder) Leave(q *query.State, newest reading.Second) {
 		return
 	}
 	r.lastBins = append(r.lastBins, q.TakeBins(min(newest, r.newest))...)
-	r.checkFrom = min(r.checkFrom, r.Queries.TakeFirstNewBin())
-	if end := (newest + 1) / r.bin * r.bin; end > max(r.checkFrom, q.FirstBin(r.bin)) {
+	verified := min(r.checkFrom, r.Queries.FirstNewBin())
+	if end := (newest + 1) / r.bin * r.bin; end > max(verified, q.FirstBin(r.bin)) {
 		r.departed[q.Key] = departed{q.Outline(), end}
 	}
 }
