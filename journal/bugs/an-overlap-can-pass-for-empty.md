@@ -15,6 +15,6 @@ In history, a bin that a query has recorded whole and empty is replaced by the o
 
 **It costs** one more listing for each question to the archive. A restore decodes both clusters' files of the overlap once for each grace. Where the new cluster has not archived a second yet, it counts as having no reading until the restore is repeated.
 
-**What remains** is [the limit](clusters-that-overlap-keep-two-archives.md) of readings that both clusters have: of one cell and second in the archive, and of one query and bin in history.
+**What remains** is [the limit](clusters-that-overlap-keep-two-archives.md) of readings that both clusters have of one cell and second, and in history [the bin of the move](the-bin-of-a-move-lacks-the-old-readings.md).
 
 **Tests:** `TestAShortPauseOfTheNewClusterIsNotEmptyIfTheOldOneHadReadings`, `TestALatePieceDoesNotMakeAnExpiredOverlapEmpty`, `TestADistrictThatMovesLaterIsNotEmptyAndAThirdClusterKnowsThat` and `TestWholeBinsAreAdoptedInPlaceOfThoseThatAnIdleClusterHasRecorded`.

@@ -234,6 +234,32 @@ func TestWholeBinsAreAdoptedInPlaceOfThoseThatAnIdleClusterHasRecorded(t *testin
 	}
 }
 
+// The senders move in the middle of a bin, and both archives show that no second has readings in both clusters.
+func TestTheBinOfAMoveHasBothClustersReadingsOrIsIncomplete(t *testing.T) {
+	known.Bug(t, "the-bin-of-a-move-lacks-the-old-readings")
+	const moved, end = monday + shortBin/2, monday + past.Hour
+	old := newEmptyWorld(t, &memfiles.Store{}, "old", monday-past.Hour, end)
+	w := newEmptyWorld(t, old.files, "new", monday, end)
+	for cluster, second := range map[*world]reading.Second{old: monday, w: moved} {
+		cluster.saveSome(rand.New(rand.NewPCG(1, 0)), second, second+1)
+		cluster.archiveUpTo(end)
+		b := history.Row{Start: monday, Due: monday}.Bin(western.ID, western.Key, shortBin, 0)
+		b.Count = 1
+		w.must(cluster.kept().Write(t.Context(), []history.Bin{b}))
+	}
+	w.adoptArchive(old)
+	overlap := history.Overlap{Extent: past.Extent{From: monday, To: end}, Idle: []past.Extent{{From: monday, To: moved}, {From: moved + 1, To: end}}}
+	_, err := w.kept().AdoptOverlapping(t.Context(), old.kept(), monday, shortBin, map[uint64][]*view.Query{western.Key: {western}}, overlap)
+	w.must(err)
+	p, err := history.NewPeriod(&api.HistoryRequest{FromMS: monday.Millis(), ToMS: (monday + shortBin).Millis()}, int(shortBin))
+	w.must(err)
+	w.must(w.kept().Answer(t.Context(), []*view.Query{western}, p, func(a *history.Answer) {
+		if count := countOf(a); count != 2 && count != incomplete {
+			t.Errorf("history has %d of 2 readings", count)
+		}
+	}))
+}
+
 func TestIdleTimeIsNotedAfterTheGatewaysWereAwayBeyondTheRetention(t *testing.T) {
 	const trial, moved, end = monday + 9000, monday + 4*past.Hour + 100, monday + 8*past.Hour
 	w := newEmptyWorld(t, &memfiles.Store{}, "new", monday, monday+600)
