@@ -15,5 +15,6 @@ Remakes also go round for certain now. With bins shorter than a remake, new rows
 **Rejected.** Waiting with the archive on too: one query of the whole city would again [make all stations keep their frames](one-group-makes-all-stations-keep-their-frames.md), and the archive has the readings. Storing a waiting bin's partial sums, so that only the absent group need hold anything: it needs a new kind of row in every reader.
 
 **It costs** availability. Without the archive, a dead group that nobody forgets makes every group in its queries' areas hold frames, and in the end shed. The status and GridlineHistoryNotWritten report it from the start. Other groups hold theirs for the length of a sweep.
+A nearly full station also sheds while bins that cannot be made wait to be given up.
 
 **Tests:** `TestBinsOutlastAGroupThatIsCutOffBeyondTheRetention`, `TestOnlyTheHomesOfQueriesThatWaitHoldTheirFrames`, `TestFramesThatHistoryLacksOutlastANearlyFullDisk`, `TestHistoryHoldSLimitsForHowLongFramesAreHeld`, and in the simulation `TestHistoryWaitsForMembersThatDiedInTurn` and its neighbours.
