@@ -73,7 +73,10 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.FitMemory()
+	memory, err := p.FitMemory(process.LeastCoordinatorMB)
+	if err != nil {
+		return err
+	}
 	process.LimitGarbage(100)
 	backend, err := c.backend(p)
 	if err != nil {
@@ -85,7 +88,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	}
 	return coordinator.Run(ctx, p, coordinator.Config{
 		Self: p.Self, City: place, ClusterID: newClusterID(), Log: p.Log, Addresses: c.Coordinators,
-		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter, Dir: c.Dir,
+		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter, Dir: c.Dir, Memory: memory,
 	}, backend)
 }
 

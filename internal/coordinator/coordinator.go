@@ -70,6 +70,7 @@ type Config struct {
 
 	FirstCluster bool   // an operator has said that the city has had no other
 	Dir          string // where Run looks for that
+	Memory       int    // bytes; 0 if it is not known
 
 	Plan           plan.Settings
 	Neighbourhood  int           // for view.Cluster, if this coordinator bootstraps a city of over three times as many stations
@@ -224,7 +225,7 @@ func (c *Coordinator) Advance(now node.Now) time.Duration {
 
 func (c *Coordinator) ownHeartbeat(now node.Now) *wire.Heartbeat {
 	h := c.registration.FillHeartbeat(now)
-	h.Node = &c.registration.Self
+	h.Node, h.CoordinatorMemory = &c.registration.Self, c.config.Memory
 	h.City, h.FirstCluster, h.Archive = c.city, c.config.FirstCluster, archiveOf(c.config.City)
 	return h
 }

@@ -271,6 +271,8 @@ const catchUpTime = 3 * time.Second
 
 // A role does no work, and reports what a station or a merger would.
 type role struct {
+	cramped, waitsForOthers bool // of a merger
+
 	editLoad func(*wire.GroupLoad)
 
 	*host
@@ -322,6 +324,9 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 			p := wire.LayoutProgress{Layout: id, Queries: 1, Newest: sealed, Unheard: r.unheard}
 			if r.stuck || r.simCluster.Elapsed()-since < catchUpTime {
 				p.Backfilling = 1
+			}
+			if p.Cramped = r.cramped; r.waitsForOthers {
+				p.Backfilling, p.ForOthers = p.Backfilling+1, 1
 			}
 			heartbeat.Merger.Layouts = append(heartbeat.Merger.Layouts, p)
 		}

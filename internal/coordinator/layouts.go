@@ -25,6 +25,7 @@ type layoutManager struct {
 	nodes.Cluster
 	progress      map[string]map[int64]bool         // for each merger, the layouts in which it has caught up
 	writtenBy     map[string]map[int64]wire.Written // for each merger and layout
+	cramped       map[string]bool                   // the mergers that have no room for all of the newest layout
 	checkpoint    keyCheckpoint
 	caughtUpSince time.Duration // since when the newest layout has been caught up; 0 if it is not
 }
@@ -105,16 +106,35 @@ func (lm *layoutManager) homesServed(now node.Now, id int64) (homes int) {
 // recordProgress notes in which layouts a merger has caught up. New queries always need some backfill, so a merger that has
 // caught up once stays so while its answers are current and at most a tenth of its queries are backfilling.
 // One that does not hear a running group must not take over from an older layout.
+// While some merger has no room for its parts of queries, their owners would wait for ever, so each counts only its own work.
 func (lm *layoutManager) recordProgress(now node.Now, m *nodes.Member, load *wire.MergerLoad) {
 	recent := lm.City.Schedule.Open(lm.Clock.Millis(now)) - 5
 	newest, _ := lm.latest()
 	caughtUp, written := map[int64]bool{}, map[int64]wire.Written{}
+	lm.cramped[m.Name] = slices.ContainsFunc(load.Layouts, func(p wire.LayoutProgress) bool { return p.Cramped })
 	for _, p := range load.Layouts {
+		if lm.anyCramped(now, p.Layout) {
+			p.Backfilling -= p.ForOthers
+		}
 		written[p.Layout] = p.Written
 		cutOff := p.Unheard > 0 && p.Layout == newest && len(lm.View.Layouts) > 1
 		caughtUp[p.Layout] = !cutOff && p.Newest >= recent && (p.Backfilling == 0 || lm.progress[m.Name][p.Layout] && p.Backfilling*10 <= p.Queries)
 	}
 	lm.progress[m.Name], lm.writtenBy[m.Name] = caughtUp, written
+}
+
+// anyCramped reports whether some territory of a layout has mergers that are up, and all of those are cramped.
+func (lm *layoutManager) anyCramped(now node.Now, id int64) bool {
+	return slices.ContainsFunc(lm.View.Layouts[id].Territories, func(t view.Territory) (cramped bool) {
+		for _, name := range t.Mergers {
+			if m := lm.Registry.ByName[name]; m != nil && m.Alive(now) {
+				if cramped = lm.cramped[name]; !cramped {
+					break
+				}
+			}
+		}
+		return cramped
+	})
 }
 
 // caughtUp reports whether each territory has a merger that has caught up, and none that is still trying.

@@ -77,7 +77,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		publisher: publish.New(env, stored, info.Registry),
 		catalog:   catalog.New(info, stored.Queries, store.MaxRowBytes()),
 		epochs:    epochs.NewManager(now, info, &stored.Progress),
-		layouts:   layoutManager{Cluster: info, progress: map[string]map[int64]bool{}, writtenBy: map[string]map[int64]wire.Written{}},
+		layouts:   layoutManager{Cluster: info, cramped: map[string]bool{}, progress: map[string]map[int64]bool{}, writtenBy: map[string]map[int64]wire.Written{}},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.Topology, info.View),
 		alarm:     newAlarm(now, config.Self, stored),
 		strays:    strays{nodes: map[string]time.Duration{}},
@@ -127,6 +127,9 @@ func (l *leader) tick(now node.Now) {
 	l.firstCluster = l.firstCluster || l.config.FirstCluster
 	l.registry.RequestJoin(now, l.owner.ownHeartbeat(now))
 	l.registry.MarkAlive(now, l.registry.ByName[l.config.Self.Name], now.Wall)
+	if self := l.registry.ByName[l.config.Self.Name]; self != nil {
+		self.CoordinatorMemory = l.config.Memory
+	}
 	l.registry.Tick(now)
 	l.clock.Update(l.registry.ClockSamples(now))
 	l.catalog.StationTime(now) // so that it is remembered if the stations fall silent

@@ -288,6 +288,29 @@ func TestAnOldLayoutStaysUntilTheNewHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestANewLayoutDoesNotWaitForPartsThatHaveNoRoomUntilTheOldHasGone(t *testing.T) {
+	w := bootstrappedCluster(t, 8)
+	var added []*role
+	for _, name := range []string{"merger-2", "merger-3"} {
+		added = append(added, w.start(view.Node{Name: name, Role: view.Merger}, "").role)
+	}
+	added[0].waitsForOthers = true
+	expect := func(layouts int) {
+		t.Helper()
+		if w.Run(time.Minute); len(w.view().Layouts) != layouts {
+			t.Fatalf("the layouts are %v", w.view().Layouts)
+		}
+	}
+	expect(2)
+	added[1].stuck = true
+	for _, name := range []string{"merger-0", "merger-1", "merger-2", "merger-3"} {
+		w.hosts[name].role.cramped = true
+	}
+	expect(2)
+	added[1].stuck = false
+	expect(1)
+}
+
 // drainOntoANewPair has merger-2 and merger-3 take over from the first two.
 func (w *simCluster) drainOntoANewPair(prepare func(*role)) {
 	for _, name := range []string{"merger-2", "merger-3"} {

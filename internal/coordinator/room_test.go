@@ -73,3 +73,12 @@ func TestQueriesAreRefusedWhenAGatewayCouldNotKeepTheirAnswers(t *testing.T) {
 		t.Error("a new leader forgot what the queries take")
 	}
 }
+
+func TestALeaderGoesByItsOwnMemoryToo(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.leader.coordinator.config.Memory = 1000
+	w.Run(time.Second)
+	if put := w.put(testQuery("a"))[0]; put.Failure == nil || !strings.Contains(put.Failure.Detail, "coordinators are short") {
+		t.Error(put.Failure)
+	}
+}

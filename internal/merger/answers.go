@@ -167,7 +167,7 @@ func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second
 			return
 		}
 		complete := q.Complete()
-		if !complete && millis < a.lastChance(q) && q.Awaits(q.End()) && (!q.Suspended() || q.Once) {
+		if !complete && millis < a.lastChance(q) && q.Awaits(q.End()) && a.waits(q, millis) {
 			return
 		}
 		if q.Behind = complete && !summed || answered >= windowsAtOnce && (!q.Small || answered == smallWindowsAtOnce); q.Behind {
@@ -181,6 +181,12 @@ func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second
 			*q.Deadline = a.deadline(q)
 		}
 	}
+}
+
+// waits reports whether a query's next window may still get its data.
+// One that stands by gets no more time for each try, or missed windows that never fit would keep it from the new ones.
+func (a *answerer) waits(q *query.State, millis int64) bool {
+	return !q.Suspended() || q.Once || q.Account.StandsBy() && millis < max(a.patienceEnd(q, q.End()+q.Delay), a.clock.Millis(a.resumed)+maxCatchUp)
 }
 
 // catchUp gives some of the queries that are behind their next turn. It reports false if there are none.

@@ -42,6 +42,7 @@ type engine struct {
 	borrowers map[city.StationID]reading.Second // of other territories, each with the newest second when it became one; 0 if that was before the engine
 	stopped   bool
 	redundant bool          // the merger also runs an older layout
+	handsOver bool          // some queries have been left to a newer layout
 	openedAt  time.Duration // the newest second
 	restoring bool          // the queries that are being admitted are older than the engine, so the partner should have their windows
 
@@ -409,6 +410,10 @@ func (e *engine) progress() wire.LayoutProgress {
 		p.Newest = newest
 	}
 	p.Queries, p.Backfilling = e.queries.Progress(oldestRetained(e.view, newest), newest-pending.LiveSeconds)
+	if p.Backfilling > 0 {
+		p.ForOthers = e.queries.WaitingForOthers(oldestRetained(e.view, newest), newest-pending.LiveSeconds)
+	}
+	p.Cramped = e.redundant && e.budget.Cramped()
 	p.Unheard = len(e.unheard(newest - unheardAfter))
 	return p
 }

@@ -1,9 +1,10 @@
 package merger
 
 import (
+	"fmt"
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -44,10 +45,67 @@ func TestANewLayoutSuspendsNoneOfManySmallQueries(t *testing.T) {
 
 func TestANewLayoutSuspendsNoQueryWithALargeWindow(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-new-layout-needs-room-for-every-window-twice")
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 10 << 20 })
 	w.hot = 3000
 	checkNewLayoutOnAFullMerger(t, w, 1, view.Query{Spec: view.Spec{Area: everywhere, Window: 3}})
+}
+
+// fillWithWindows has large queries take as much as they may of a merger's room.
+func fillWithWindows(t *testing.T, mergers ...[]string) (*harness, []*record) {
+	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 10 << 20 })
+	if len(mergers) > 0 {
+		w.putLayout(1, mergers...)
+		w.config.MemoryLimit = 1 << 30
+		w.start("b")
+	}
+	w.hot = 3000
+	w.run(1)
+	var records []*record
+	for room := w.room(); room.MemoryUsed < room.Memory/10*7; room = w.room() {
+		records = append(records, w.addQueries(2, view.Query{Spec: view.Spec{Area: everywhere, Window: 3}})...)
+		w.run(3)
+	}
+	w.run(20)
+	return w, records
+}
+
+func TestAChangeOfLayoutOnAFullMergerCostsNoWindowHoweverItEnds(t *testing.T) {
+	long.Only(t, "it checks large windows by brute force")
+	t.Parallel()
+	for _, c := range []struct {
+		overlap float64
+		dropped int64
+	}{{15, 1}, {15, 2}, {2, 1}, {3, 2}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			w, records := fillWithWindows(t)
+			from := int(w.now.Seconds())
+			w.putLayout(2, []string{"a"})
+			w.run(c.overlap)
+			w.dropLayout(c.dropped)
+			w.run(15)
+			for _, r := range records {
+				w.wantComplete(r, from, from+int(c.overlap)+12, forever)
+			}
+		})
+	}
+}
+
+func TestANewLayoutCatchesUpOnAFullMergerWhoseQueriesCrossItsBorder(t *testing.T) {
+	long.Only(t, "it checks large windows by brute force")
+	t.Parallel()
+	w, records := fillWithWindows(t, []string{"a"}, []string{"b"})
+	from := int(w.now.Seconds())
+	w.putLayout(2, []string{"a"}, []string{"b"})
+	w.run(30)
+	if a, b := w.hosts["a"].load()[1], w.hosts["b"].load()[1]; !a.Cramped || b.Cramped || a.Backfilling > a.ForOthers || b.Backfilling > b.ForOthers {
+		t.Errorf("the coordinators would wait for %+v and %+v", a, b)
+	}
+	w.dropLayout(1)
+	w.run(15)
+	for _, r := range records {
+		w.wantComplete(r, from, from+42, forever)
+	}
 }
 
 func TestAMergerIsNotReadyUntilItHearsEachRunningGroup(t *testing.T) {

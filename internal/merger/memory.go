@@ -8,13 +8,15 @@ import (
 )
 
 // memoryShares divide a merger's memory limit. Together they take under two thirds of it, and the rest is for garbage.
-type memoryShares struct{ frames, answers, unbuilt, queries int }
+// Queries may borrow some of that after a start, and while two layouts run.
+type memoryShares struct{ frames, answers, unbuilt, queries, loan int }
 
 func (c *Config) memoryShares() memoryShares {
 	const base = 48 << 20 // the program, the grid and the connections
 	limit := c.MemoryLimit
 	s := memoryShares{frames: min(c.HistoryBytes, limit/5), answers: min(outbox.MostBytes, limit/10), unbuilt: min(pending.MostUnbuilt, limit/20)}
 	s.queries = max(limit/100*65-s.frames-s.answers-s.unbuilt-base, limit/10)
+	s.loan = min(limit/10, s.queries/3)
 	return s
 }
 

@@ -51,8 +51,34 @@ func TestQueriesThatFilledAMergerAreAllServedAfterItsRestart(t *testing.T) {
 
 func TestQueriesThatNearlyFilledAMergerHaveNoGapsWhileItCatchesUp(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-catch-up-left-long-lists")
 	checkRestartOfAFullMerger(t, 94)
+}
+
+func TestManyLargeQueriesThatFilledAMergerHaveNoGapsWhileItCatchesUp(t *testing.T) {
+	long.Only(t, "it checks large windows by brute force")
+	t.Parallel()
+	for _, away := range []int{1, 11, 50} {
+		w, records := fillWithWindows(t)
+		back := w.outage("a", away)
+		w.run(25)
+		for _, r := range records {
+			w.wantComplete(r, back-away-1, back+22, forever)
+		}
+	}
+}
+
+func TestAMergerThatRestartsWithAFarLowerLimitKeepsWithinIt(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "small-nodes-can-run-out-of-memory")
+	const lower = 10 << 20
+	w := newShortHarness(t, 0, func(*Config) {})
+	w.addQueries(6000, view.Query{Spec: view.Spec{Area: northEast, Window: 1, Refresh: 60, Epsilon: 0.1}})
+	w.run(3)
+	w.config.MemoryLimit = lower
+	w.outage("a", 1)
+	if w.run(5); w.room().MemoryUsed > lower {
+		t.Errorf("its queries take %d bytes", w.room().MemoryUsed)
+	}
 }
 
 func checkRestartOfAFullMerger(t *testing.T, percent int) {

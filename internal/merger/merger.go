@@ -123,6 +123,8 @@ func New(env node.Env, c Config) *Merger {
 	memory := c.memoryShares()
 	answers := outbox.New(env, c.Run, memory.answers)
 	answers.Wall = c.Wall
+	scheduler := budget.New(c.Cores, memory.queries)
+	scheduler.Lend(memory.loan)
 	return &Merger{
 		memory:      memory,
 		config:      c,
@@ -135,7 +137,7 @@ func New(env node.Env, c Config) *Merger {
 		speculative: speculative.Frames{},
 		outbox:      answers,
 		maskChanges: map[city.StationID]int{},
-		budget:      budget.New(c.Cores, memory.queries),
+		budget:      scheduler,
 	}
 }
 
@@ -356,6 +358,7 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 			sum := &layouts[n-1]
 			sum.Queries += p.Queries
 			sum.Backfilling += p.Backfilling
+			sum.ForOthers += p.ForOthers
 			sum.Unheard += p.Unheard
 			sum.Newest = min(sum.Newest, p.Newest)
 			sum.Add(p.Written)

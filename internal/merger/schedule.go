@@ -62,6 +62,9 @@ func (m *Merger) plan(now node.Now) bool {
 	for i, e := range m.engines {
 		reviewed[i] = e.reviews.due(e.queries)
 		e.moveOn(now, reviewed[i], e.pending.Newest())
+	}
+	m.handOver(reviewed)
+	for i := range m.engines {
 		all = appendReviews(all, reviewed[i], m.planned)
 	}
 	decisions := m.budget.Plan(m.planned, all)

@@ -417,7 +417,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A folder that hung held questions for ever](a-hung-folder-hung-questions.md)
 - [A late message blocks an MQTT 3.1.1 client that keeps its session](a-late-message-blocks-an-mqtt-3-session.md) **A limit.**
 - [One message of over 256 KiB cut off a whole fleet's MQTT bridge](one-large-message-cut-off-a-bridge.md)
-- [A new layout needs room for every window twice](a-new-layout-needs-room-for-every-window-twice.md) **Open.**
+- [A new layout needs room for every window twice](a-new-layout-needs-room-for-every-window-twice.md)
 - [A new layout suspended every query of a merger that was 60% full](a-new-layout-suspended-every-query.md)
 - [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md) **Open.**
 - [A young cluster's questions waited for a store that hung](a-young-clusters-questions-waited-for-the-store.md)
@@ -458,7 +458,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A reading that came after the grace could hold its second's frame up for a further commit](a-frame-waited-for-two-commits.md)
 - [A gateway that started from an old copy answers newer queries only about 12 s after a leader is back](a-gateway-on-an-old-copy-joins-late.md)
 - [With `commit_ms` 1000, the loss of a merger made an answer take 2.1 s](a-lost-relay-costs-a-round.md)
-- [Small queries kept the memory of a catch-up](a-catch-up-left-long-lists.md) **Open.**
+- [Small queries kept the memory of a catch-up](a-catch-up-left-long-lists.md)
 - [After a restart of well-filled mergers, large queries kept getting gaps](a-restart-suspended-large-queries.md)
 - [After a restart, large queries that had grown to fill a merger did not all come back](a-restart-suspends-queries-that-had-grown.md)
 - [A sudden rise in demand had live readings shed, though the cores could just bear it](a-rise-in-demand-that-fits-is-shed.md)

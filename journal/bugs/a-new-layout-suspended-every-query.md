@@ -9,6 +9,6 @@ no suspension could lower it, and nothing fitted, in either layout.
 
 Putting the spare in a dead merger's place within the same layout was considered. It would spare the other pairs the double work, but does nothing for added mergers, and is a second way to change a layout.
 
-**Cost.** While two layouts run, the newer one's fixed bytes come out of the third of the memory that is kept for garbage. Windows still [need room twice](a-new-layout-needs-room-for-every-window-twice.md).
+**Cost.** While two layouts run, the newer one's fixed bytes come out of the third of the memory that is kept for garbage. Windows still [needed room twice](a-new-layout-needs-room-for-every-window-twice.md).
 
 Test: `TestANewLayoutSuspendsNoneOfManySmallQueries` in internal/merger.

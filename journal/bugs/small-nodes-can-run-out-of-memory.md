@@ -1,6 +1,6 @@
 # Small nodes can run out of memory
 
-**Open,** for stations with under 512 MB, for coordinators, and after a restart with a far lower limit.
+**Open,** after a restart with a far lower limit.
 
 **Found by** an independent review of the documented limits.
 
@@ -12,6 +12,12 @@
 
 **Cost.** A station with under 1 GiB takes fewer connections: at 512 MiB, 2,621 over HTTP or four times as many streams.
 
-**What is left.** A station of 300 MB still dies of that load. It must have room for a body of 16 MiB, and the reports of invalid readings are charged only after they have been made. A coordinator holds all queries and the audit log, whatever it has. Mergers and gateways hold every query's area, which was admitted under their old limit.
+**Mended by refusing.** A station of 300 MB still died of that load, since it must have room for a body of 16 MiB and for what that decodes to. A station now starts only with 512 MB, and a coordinator with 1 GB, less an eighth for the kernel. At a data limit of 448 MB, a station peaked at 229 MB under 5,200 connections and 72 large bodies, of two kinds.
 
-**Test.** `TestASmallNodeTakesNoMoreConnectionsThanItsMemoryHolds` and `TestASmallStationHoldsFewerBodies` pass. `TestOneBodyFitsBesideATinyStationsConnections` in internal/station/ingest shows what is left at a station. The other causes have none.
+Coordinators report their memory, and the leader admits only as many queries as the smallest could hold when it takes over.
+
+**Cost.** A smaller station no longer starts, although 25 MB do for honest senders.
+
+**What is left.** Mergers, gateways and coordinators hold every query's area, which was admitted under their old limit. The view arrives before a node can tell its size, so a refusal would have to come from the coordinators. That was not built.
+
+**Test.** `TestANodeWithTooLittleMemoryIsRefused`, `TestOneBodyFitsBesideTheSmallestStationsConnections`, `TestQueriesFitTheCoordinatorWithLeastMemory`, `TestALeaderGoesByItsOwnMemoryToo`, `TestASmallNodeTakesNoMoreConnectionsThanItsMemoryHolds` and `TestASmallStationHoldsFewerBodies` pass. `TestAMergerThatRestartsWithAFarLowerLimitKeepsWithinIt` shows what is left.

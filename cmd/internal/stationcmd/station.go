@@ -27,7 +27,10 @@ func (c *Command) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	memory := p.FitMemory()
+	memory, err := p.FitMemory(process.LeastStationMB)
+	if err != nil {
+		return err
+	}
 	folder, err := disk.OS(c.Dir)
 	if err != nil {
 		return err

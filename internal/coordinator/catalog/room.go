@@ -27,6 +27,8 @@ const (
 	// maxStoredBytes bounds the control.Size of all queries. Packed, they take a third of that
 	// in the leader's memory and in etcd, and at most twice as much with dead entries.
 	maxStoredBytes = 2560 << 20
+	// They may also be only this part of a coordinator's memory. One that takes over holds them twice, beside the audit log and etcd.
+	storedShare = 4
 	// All records must fit in the message that has a whole view.
 	maxRecordBytes = limits.MessageBytes / 8
 )
@@ -44,6 +46,7 @@ type roomKeeper struct {
 
 	batch         *state.Batch // the newest that a query was offered to
 	gatewayMemory int          // the least that any gateway had when it began
+	storedBytes   int          // what the coordinator with least memory could then hold, since any may lead
 
 	layout int64
 	byHome map[city.StationID]*view.Territory // in that layout
@@ -132,15 +135,18 @@ const megabyte = 1e6
 func (k *roomKeeper) refusalBySize(now node.Now, b *state.Batch, q *view.Query) *control.Failure {
 	if k.batch != b {
 		k.batch = b
-		k.gatewayMemory = math.MaxInt
+		k.gatewayMemory, k.storedBytes = math.MaxInt, maxStoredBytes
 		for _, m := range k.Registry.Central {
+			if m.Role == view.Coordinator && m.CoordinatorMemory > 0 {
+				k.storedBytes = min(k.storedBytes, m.CoordinatorMemory/storedShare)
+			}
 			if m.GatewayMemory > 0 && m.Alive(now) {
 				k.gatewayMemory = min(k.gatewayMemory, m.GatewayMemory)
 			}
 		}
 	}
 	used := b.Queries.Usage
-	if used.Bytes+control.Size(q) > limits.RoomFor(control.Size(q), maxStoredBytes) {
+	if used.Bytes+control.Size(q) > limits.RoomFor(control.Size(q), k.storedBytes) {
 		return control.ErrOverLimit.WithDetail("the coordinators are short of room: the queries take %.0f MB. An area with fewer vertices needs less", float64(used.Bytes)/megabyte)
 	}
 	if free := limits.RoomFor(q.Kept, k.gatewayMemory) - used.Kept; q.Kept > free {

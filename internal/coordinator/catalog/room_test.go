@@ -47,3 +47,20 @@ func TestQueriesThatDoNotCompressFitInEtcdsQuotaThreeTimes(t *testing.T) {
 		t.Errorf("it has accepted %d MB", accepted>>20)
 	}
 }
+
+func TestQueriesFitTheCoordinatorWithLeastMemory(t *testing.T) {
+	const memory = 1 << 30
+	large, small := &nodes.Member{CoordinatorMemory: 64 * memory}, &nodes.Member{CoordinatorMemory: memory}
+	large.Role, small.Role = view.Coordinator, view.Coordinator
+	k := roomKeeper{Cluster: nodes.Cluster{Registry: &nodes.Registry{Central: []*nodes.Member{large, small}}}}
+	stored, _ := state.Load(nil)
+	b, body := stored.NewBatch(), make([]byte, 1<<20)
+	for i := range memory / len(body) {
+		if q := (&view.Query{ID: fmt.Sprint(i), Request: body}); k.refusalBySize(node.Now{}, b, q) == nil {
+			b.Queries.Put(q)
+		}
+	}
+	if accepted := b.Queries.Usage.Queries * len(body); accepted > memory/4 || accepted < memory/8 {
+		t.Errorf("it has accepted %d MB", accepted>>20)
+	}
+}

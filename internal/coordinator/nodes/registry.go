@@ -48,6 +48,8 @@ type Member struct {
 	InTouchMS     int64             // and for how long it has
 	Archive       *view.Archive     // of a coordinator: the settings in its city file
 
+	CoordinatorMemory int // of a coordinator: all its bytes
+
 	OutOfTouch bool // of a station: its groups have gone on to new pairs, and it has not heard
 
 	reported  bool          // it has sent a heartbeat in this term
@@ -195,6 +197,7 @@ func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	if m.GrantedOffset = 0; h.Granted != 0 {
 		m.GrantedOffset = h.Granted - now.Mono.Milliseconds()
 	}
+	m.CoordinatorMemory = h.CoordinatorMemory
 	m.GatewayMemory, m.InTouch, m.InTouchMS, m.Archive = h.GatewayMemory, h.InTouch, h.InTouchMS, h.Archive
 	if h.Station != nil && m.Role == view.Station {
 		r.recordStation(m, h.Station)

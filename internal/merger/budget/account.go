@@ -18,7 +18,8 @@ type Account struct {
 	origin   Origin
 	question bool // it is a one-off, whose work is all on the past
 
-	redundant bool // the merger also runs an older layout, which comes first
+	redundant            bool // the merger also runs an older layout, which comes first
+	handedOver, standsBy bool // see overlap.go
 
 	meter
 	memory
@@ -152,7 +153,7 @@ func (r Review) update(now reading.Second, short bool) {
 func (r Review) classAt(now reading.Second) class {
 	isNew := r.service == answer.Suspended || r.since > now-NewcomerSeconds
 	switch {
-	case r.Done:
+	case r.Done || r.handedOver:
 		return finished
 	case isNew && r.origin == vouched && !r.redundant:
 		return returning

@@ -46,6 +46,11 @@ type Scheduler struct {
 	overflowed  bool          // the queries that were in the view at the start have not all fitted, so some had no place before
 	established []uint64      // the keys of the large queries in that class
 	short       bool          // the last plan left some query without room
+
+	unsettled      reading.Second // when it last admitted queries that are older than itself, or ran two layouts
+	catchingUp     bool           // that was lately, and they fit together
+	cramped        bool
+	mostLent, lent int // bytes; see overlap.go
 }
 
 // A Decision has changed how a query is served. The merger must empty one that it has suspended, and fill one that it has resumed.
@@ -70,7 +75,11 @@ func (s *Scheduler) Admit(now reading.Second, queries []Review, redundant bool) 
 	for _, q := range queries {
 		q.room, q.redundant = &s.unreserved, redundant
 		s.enter(q.Account, false)
+		if q.claim() != Added {
+			s.unsettled = now
+		}
 	}
+	s.updateLoan(now)
 	used := s.used()
 	for _, q := range s.ranked(queries) {
 		service, shortage := answer.Prompt, s.place(&used, q, newcomer)
@@ -109,7 +118,7 @@ func (s *Scheduler) decide(now reading.Second, a *Account, service answer.Servic
 	d := Decision{a, a.service}
 	switch a.service = service; {
 	case service == answer.Suspended:
-		a.class, a.shortage = suspended, shortage
+		a.class, a.shortage, a.standsBy = suspended, shortage, s.mayStandBy(a, shortage)
 		a.reserved = max(a.reserved, a.needed)
 	case d.Was == answer.Suspended:
 		a.class, a.since = newcomer, now
@@ -120,7 +129,7 @@ func (s *Scheduler) decide(now reading.Second, a *Account, service answer.Servic
 
 // Watches reports whether a query takes so much that it must be in every plan.
 func (s *Scheduler) Watches(a *Account) bool {
-	return a.service == answer.Deferred || a.work > smallWork/4 || !s.isSmall(a.demand())
+	return a.service == answer.Deferred || a.StandsBy() || a.work > smallWork/4 || !s.isSmall(a.demand())
 }
 
 // Plan decides afresh how some queries are served. It is called once a second, with all that it Watches and any of the others.
@@ -136,6 +145,7 @@ func (s *Scheduler) Plan(now reading.Second, queries []Review) (decisions []Deci
 	}
 	// This is remembered, because the needs of those that are then suspended are soon underestimated.
 	s.overflowed = s.heirs > 0 && (s.overflowed || s.inherited.plus(load{bytes: s.fixed}).exceeds(s.capacity))
+	s.updateLoan(now)
 
 	crowded := s.used().exceeds(s.capacity.roomIn(s.capacity))
 	settled := s.served // of those that need not compete for their place
@@ -143,7 +153,7 @@ func (s *Scheduler) Plan(now reading.Second, queries []Review) (decisions []Deci
 	kept := make([]*Account, 0, len(queries))
 	for _, q := range queries {
 		switch {
-		case q.Done:
+		case q.Done || q.handedOver:
 		case q.unsure():
 			competing = append(competing, q)
 		case crowded:
@@ -153,7 +163,7 @@ func (s *Scheduler) Plan(now reading.Second, queries []Review) (decisions []Deci
 			kept = append(kept, q.Account)
 		}
 	}
-	s.short = false
+	s.short, s.cramped = false, false
 	used, next := load{bytes: s.fixed}, established
 	settle := func(through class) {
 		for ; next <= through; next++ {
@@ -170,7 +180,8 @@ func (s *Scheduler) Plan(now reading.Second, queries []Review) (decisions []Deci
 			kept = append(kept, q.Account)
 			continue
 		}
-		s.short = true
+		s.short, q.standsBy = true, s.mayStandBy(q.Account, shortage)
+		s.cramped = s.cramped || q.redundant && shortage == answer.ShortOfMemory
 		if q.service != answer.Suspended || shortage != q.shortage {
 			decisions = append(decisions, s.decide(now, q.Account, answer.Suspended, shortage))
 		}
@@ -215,9 +226,13 @@ func (s *Scheduler) place(used *load, q Review, c class) answer.Shortage {
 		room, most = load{sevenEighths(room.work), sevenEighths(room.bytes)}, sevenEighths(most)
 	}
 	switch claim := q.claim(); {
+	case q.redundant && s.lent > 0:
+		room.bytes = max(room.bytes, sevenEighths(s.capacity.bytes+s.lent))
 	case claim == Added:
 	case claim == vouched || claim == Old && !s.overflowed: // Before the start it may have grown into the room that is kept for small queries.
-		room = s.capacity
+		if room = s.capacity; !s.overflowed {
+			room.bytes += s.lent
+		}
 	default: // Or it had its place first, and they have then filled that room.
 		room = room.plus(s.inheritedSmall)
 		room = load{min(room.work, s.capacity.work), min(room.bytes, s.capacity.bytes)}

@@ -33,6 +33,8 @@ type ledger struct {
 	served   [classes]load
 	services [answer.Suspended + 1]int
 
+	copies, fixedOfCopies int // of the queries that are redundant
+
 	// Of the queries that were in the view at the start.
 	heirs                     int
 	inherited, inheritedSmall load
@@ -41,22 +43,26 @@ type ledger struct {
 // An entry is what one account has added to the ledger.
 type entry struct {
 	load
-	fixed     int
-	lasting   int
-	taken     int // from the unreserved bytes
-	class     class
-	service   answer.Service
-	served    bool
-	inherited bool
+	fixed      int
+	lasting    int
+	taken      int // from the unreserved bytes
+	class      class
+	service    answer.Service
+	served     bool
+	inherited  bool
+	copied     int // the fixed bytes of one that is redundant
+	handedOver bool
 }
 
 // enter adds an account as it is now.
 func (l *ledger) enter(a *Account, inherited bool) {
-	a.booked = entry{load: a.demand(), lasting: a.lasting, class: a.class, service: a.service, served: a.class != finished && !a.unsure(), inherited: inherited}
+	a.booked = entry{load: a.demand(), lasting: a.lasting, class: a.class, service: a.service, served: a.class != finished && !a.unsure(), inherited: inherited, handedOver: a.handedOver}
 	// No suspension frees a second layout's fixed bytes, so counting them would only stop the layout that answers.
 	// Part of them is shared with that, and the rest comes out of the room for garbage until it is retired.
 	if !a.redundant {
 		a.booked.fixed, a.booked.taken = a.fixed, a.fixed
+	} else {
+		a.booked.copied = a.fixed
 	}
 	if a.booked.served {
 		a.booked.taken += a.reserved
@@ -75,7 +81,10 @@ func (l *ledger) add(a *Account, sign int) {
 	change := e.times(sign)
 	l.unreserved.Add(int64(-sign * e.taken))
 	l.fixed += sign * e.fixed
-	l.services[e.service] += sign
+	l.copies, l.fixedOfCopies = l.copies+sign*min(e.copied, 1), l.fixedOfCopies+sign*e.copied
+	if !e.handedOver {
+		l.services[e.service] += sign
+	}
 	if e.served {
 		l.served[e.class] = l.served[e.class].plus(change)
 	}

@@ -16,7 +16,7 @@ import (
 // If the window is complete, Slide must have reached it.
 func (q *State) Answer(a *answer.Answer) {
 	a.Reset(q.Key, q.end)
-	if q.Complete() {
+	if q.wasComplete = q.Complete(); q.wasComplete {
 		q.answerComplete(a)
 		q.Account.CaughtUp()
 	} else {
@@ -31,6 +31,9 @@ func (q *State) Answer(a *answer.Answer) {
 		q.SkipTo(q.end + 1)
 	}
 }
+
+// KeepsUp reports whether the last answer was complete, and the next is not overdue.
+func (q *State) KeepsUp(newest reading.Second) bool { return q.wasComplete && q.end+q.Delay > newest }
 
 func (q *State) answerComplete(a *answer.Answer) {
 	var count uint64

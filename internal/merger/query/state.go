@@ -38,6 +38,8 @@ type State struct {
 	Outgrown bool           // it was finished for lack of memory, and must be Reset
 	done     bool           // no window is left
 
+	wasComplete bool // its last answer
+
 	firstBin  reading.Second
 	firstHeld reading.Second // the first second of which all graces are needed
 	binLead   reading.Second // by how much the oldest due second that its bins may need is after Start
@@ -298,10 +300,17 @@ func (q *State) Lacks(s reading.Second) bool {
 }
 
 // hasUnknown reports whether nothing is known of some needed second, not even what is missing, among those from one on that are due before another.
-func (q *State) hasUnknown(from, to reading.Second) bool {
+func (q *State) hasUnknown(from, to reading.Second) bool { return q.hasUnknownIn(q.Parts, from, to) }
+
+// lacksOwnPart is hasUnknown for this territory alone.
+func (q *State) lacksOwnPart(from, to reading.Second) bool {
+	return q.hasUnknownIn(q.Parts[:len(q.times.All())], from, to)
+}
+
+func (q *State) hasUnknownIn(parts []Part, from, to reading.Second) bool {
 	q.CopyAllQuiet()
-	for i := range q.Parts {
-		p := &q.Parts[i]
+	for i := range parts {
+		p := &parts[i]
 		if first, end := q.Needed(p.Grace, to); p.hasUnknown(max(first, p.Due(from)), end) {
 			return true
 		}

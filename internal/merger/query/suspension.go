@@ -44,6 +44,6 @@ func (t *Table) Reset(q *State, cluster *view.Cluster, newest reading.Second) *S
 func (q *State) blank() *State {
 	fresh := new(*q)
 	fresh.Parts, fresh.pool = slices.Clone(q.Parts), nil
-	fresh.done, fresh.Behind, fresh.Outgrown = false, false, false
+	fresh.done, fresh.Behind, fresh.Outgrown, fresh.wasComplete = false, false, false, false
 	return fresh
 }

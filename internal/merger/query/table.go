@@ -238,7 +238,6 @@ func (t *Table) Progress(from, to reading.Second) (owned, backfilling int) {
 		unadmitted := len(t.uncompiled) + t.compiling + len(t.compiled)
 		return t.owned + unadmitted, len(t.initial) + unadmitted
 	}
-	const mostWaiting, mostSeen = 8192, 1 << 17
 	var waiting []*State
 	n := len(t.initial)
 	for ; n > max(0, len(t.initial)-mostSeen) && len(waiting) < mostWaiting; n-- {
@@ -252,7 +251,20 @@ func (t *Table) Progress(from, to reading.Second) (owned, backfilling int) {
 	return t.owned, len(t.initial)
 }
 
+// WaitingForOthers returns how many of the queries that Progress found waiting lack only other territories' panes.
+func (t *Table) WaitingForOthers(from, to reading.Second) (n int) {
+	for _, q := range t.initial[max(0, len(t.initial)-mostWaiting):] {
+		if !q.done && !q.lacksOwnPart(from, floorTo(to, q.step)) {
+			n++
+		}
+	}
+	return n
+}
+
 // Rebuilding reports whether most queries were found to wait for their history, so that few answers wait for the cores.
 func (t *Table) Rebuilding() bool { return 2*len(t.initial) > t.owned }
 
 func (t *Table) binLength() reading.Second { return reading.Second(t.layout.City.HistoryBinS) }
+
+// These bound the queries that one report of progress looks at.
+const mostWaiting, mostSeen = 8192, 1 << 17

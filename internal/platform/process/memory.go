@@ -2,6 +2,7 @@ package process
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -25,11 +26,28 @@ func (p *Process) LimitMemory(megabytes int) int {
 	return limit
 }
 
+// The least memory with which a role holds all that it may be sent, as its machine would be sold. The kernel keeps some of that.
+const (
+	LeastStationMB     = 512
+	LeastCoordinatorMB = 1024
+)
+
 // FitMemory is LimitMemory for a station or a coordinator, which is told no limit, and may use all that there is.
-func (p *Process) FitMemory() int {
+// It refuses a process with too little, which would work only until it is busy.
+func (p *Process) FitMemory(leastMB int) (int, error) {
+	if err := checkMemory(min(availableMemory(), dataLimit()), leastMB); err != nil {
+		return 0, fmt.Errorf("a %s %w", p.Self.Role, err)
+	}
 	available := min(availableMemory(), fitResourceLimits())
 	p.fitMemory(available)
-	return available
+	return available, nil
+}
+
+func checkMemory(bytes, leastMB int) error {
+	if bytes < leastMB<<20/8*7 {
+		return fmt.Errorf("needs %d MB of memory, and its machine, control group or resource limits allow %d", leastMB, bytes>>20)
+	}
+	return nil
 }
 
 func (p *Process) fitMemory(available int) {

@@ -18,6 +18,13 @@ func systemMemoryLimit() int {
 	return int(uint64(machine.Totalram) * uint64(machine.Unit) / 2)
 }
 
+// dataLimit is the resource limit on the heap and the stacks.
+func dataLimit() int {
+	limit := unix.Rlimit{Cur: math.MaxInt}
+	_ = unix.Getrlimit(unix.RLIMIT_DATA, &limit) // then there is none
+	return int(min(limit.Cur, math.MaxInt))
+}
+
 // fitResourceLimits returns how many bytes the resource limits leave for the heap. They count mappings, among them
 // each thread's whole stack, so it also lowers GOMAXPROCS until the stacks take about a quarter.
 func fitResourceLimits() int {

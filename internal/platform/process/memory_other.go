@@ -7,3 +7,5 @@ import "math"
 func systemMemoryLimit() int { return defaultMemoryLimit }
 
 func fitResourceLimits() int { return math.MaxInt }
+
+func dataLimit() int { return math.MaxInt }

@@ -48,6 +48,8 @@ type Heartbeat struct {
 	HasCity bool          `cbor:",omitempty"` // it has the city file, though no view yet
 	Staged  QueryTransfer `cbor:",omitzero"`  // the pieces that a merger or a gateway has set aside
 
+	CoordinatorMemory int `cbor:",omitempty"` // all the bytes that a coordinator has
+
 	GatewayMemory int   `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
 	InTouch       bool  `cbor:",omitempty"` // a gateway hears the mergers that it needs
 	InTouchMS     int64 `cbor:",omitempty"` // and for how long it has, without a break
@@ -170,6 +172,9 @@ type LayoutProgress struct {
 	Unheard     int `cbor:",omitempty"` // homes whose groups run, and whose frames do not reach it
 	Newest      reading.Second
 	Written
+
+	ForOthers int  `cbor:",omitempty"` // of those that are backfilling, how many wait only for other territories
+	Cramped   bool `cbor:",omitempty"` // some queries have no room until the older layout has gone
 }
 
 // Written says before which due seconds the store has what it should of some territories.

@@ -240,7 +240,7 @@ func (r *Series) Forget(before reading.Second) {
 
 // Trim gives back the room of a list that has once been far longer than the usual number of panes, as in a catch-up.
 func (r *Series) Trim(usual int) {
-	if cap(r.chunks) > 2*usual && len(r.chunks) <= usual {
+	if cap(r.chunks) >= 2*usual && len(r.chunks) <= usual {
 		r.chunks = append([]chunk(nil), r.chunks...)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/platform/process"
 )
 
 func TestASmallStationHoldsFewerBodies(t *testing.T) {
@@ -18,9 +18,8 @@ func TestASmallStationHoldsFewerBodies(t *testing.T) {
 	}
 }
 
-func TestOneBodyFitsBesideATinyStationsConnections(t *testing.T) {
-	known.Bug(t, "small-nodes-can-run-out-of-memory")
-	const memory = 96 << 20
+func TestOneBodyFitsBesideTheSmallestStationsConnections(t *testing.T) {
+	const memory = process.LeastStationMB << 20 / 8 * 7
 	s, empties := newStation(), `{"readings": [{}`+strings.Repeat(",{}", 1<<18-1)+"]}"
 	s.FitMemory(memory)
 	var before, after runtime.MemStats
