@@ -31,6 +31,11 @@ func TestNoMoreIsAcceptedThanFitsInTheMessageWithAWholeView(t *testing.T) {
 	if !k.takesRecord(&control.RecordWrite{Key: access.RecordPrefix + "new", Value: body}) {
 		t.Error("there is no room for a token")
 	}
+	for _, prefix := range []string{access.SessionPrefix, access.RenewalPrefix} {
+		if !k.takesRecord(&control.RecordWrite{Key: prefix + "new", Value: body}) {
+			t.Error("there is no room for", prefix)
+		}
+	}
 }
 
 func TestQueriesThatDoNotCompressFitInEtcdsQuotaThreeTimes(t *testing.T) {
