@@ -30,7 +30,7 @@ type gtfsCommand struct {
 	Fleet       string            `help:"A name that keeps this feed's vehicle ids apart from others. By default the feed's host and path."`
 	Class       string            `default:"other" enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"The class of the feed's vehicles, such as bus or tram."`
 	DeriveSpeed bool              `help:"Take a feed that has no speeds at all, with the straight-line mean since each vehicle's last report."`
-	SpeedUnit   string            `env:"GRIDLINE_FEED_SPEED_UNIT" enum:",mps,kmh,mph,knots" default:"" placeholder:"UNIT" help:"The unit of the feed's speeds, which must be given: mps, as the standard says, or kmh, mph or knots."`
+	SpeedUnit   string            `enum:",mps,kmh,mph,knots" default:"" placeholder:"UNIT" help:"mps, kmh, mph or knots. By default mps, as the standard says, and the first reports wait until the next confirm that."`
 	TrustSpeeds bool              `help:"Take speeds that are far too high for the ways that the vehicles cover."`
 	Polls       int               `help:"Stop after this many polls, and fail if one of them does."`
 
@@ -45,10 +45,6 @@ func (c *gtfsCommand) Validate() error {
 	}
 	if c.Every < 100*time.Millisecond {
 		return errors.New("--every must be at least 100ms")
-	}
-	if c.Feed != nil && c.SpeedUnit == "" {
-		return errors.New("give --speed-unit: mps, as the standard says, or kmh, mph or knots. Many feeds ignore the standard, " +
-			"their first reports cannot show that, and a saved speed cannot be corrected. For a feed without speeds, give mps")
 	}
 	return nil
 }
@@ -71,11 +67,16 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 		defer sayLeasesLapse(leases)
 		go keepLease(ctx, bridge, c.Feed, leases)
 	}
+	bridge.MayHold = func() time.Duration { return c.mayHold(ctx, sender) }
 	bridge.Class, _ = reading.ParseClass(c.Class)
 	for name, value := range c.Header {
 		bridge.Header.Set(name, value)
 	}
+	defer flushBridge(ctx, bridge)
 	for polls := 1; ctx.Err() == nil; polls++ {
+		if polls == c.Polls {
+			bridge.MayHold = nil
+		}
 		poll, err := bridge.Poll(ctx)
 		switch {
 		case ctx.Err() != nil:
@@ -94,6 +95,25 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 		load.SleepUntil(ctx, bridge.FetchedAt().Add(c.Every))
 	}
 	return nil
+}
+
+// flushBridge goes on for a few seconds even if ctx has ended.
+func flushBridge(ctx context.Context, bridge *gtfs.Bridge) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+	defer cancel()
+	if err := bridge.Flush(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+}
+
+// mayHold returns the age up to which a reading can wait for another poll, with half of its last grace left for an outage.
+func (c *gtfsCommand) mayHold(ctx context.Context, sender *client.Sender) time.Duration {
+	const margin = 5 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = sender.Connect(ctx) // Until it knows of the later graces, nothing is held.
+	last := slices.Max(sender.Graces())
+	return last - max(margin, last/2) - c.Every
 }
 
 // keepLease renews the feed's lease for as long as the bridge is at work. Several feeds may have one fleet.
@@ -142,7 +162,7 @@ func twoSenders(stations []string, options client.SendOptions) (first, second *c
 }
 
 func describePoll(p gtfs.Poll, lastGrace time.Duration) string {
-	if len(p.Statuses)+len(p.Skipped) == 0 {
+	if len(p.Statuses)+len(p.Skipped)+p.Held == 0 {
 		return "nothing new"
 	}
 	parts := []string{fmt.Sprintf("%d vehicles", p.Vehicles)}
@@ -155,6 +175,9 @@ func describePoll(p gtfs.Poll, lastGrace time.Duration) string {
 	if p.MaxAgeMS > 0 {
 		line += fmt.Sprintf("; %.1f s old, %.1f s at most", float64(p.MedianAgeMS)/1000, float64(p.MaxAgeMS)/1000)
 		line += lateAdvice(p.Lateness, lastGrace)
+	}
+	if p.Held > 0 {
+		line += fmt.Sprintf("; %d held until the next reports show the unit of their speeds, which --speed-unit would settle", p.Held)
 	}
 	if p.DerivedSpeeds > 0 {
 		line += fmt.Sprintf("; %d speeds derived", p.DerivedSpeeds)

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"strings"
 	"testing"
 	"time"
 
@@ -49,14 +48,8 @@ func TestTheGTFSBridgePresentsItsTokenToANamedStationAndStopsIfItIsRefused(t *te
 
 func TestAHeaderForTheFeedMayHoldASemicolon(t *testing.T) {
 	var command gtfsCommand
-	_, err := kong.Must(&command).Parse([]string{"http://agency.example", "--speed-unit", "mps", "--header", "Cookie=a=1; b=2", "--header", `x-key=k\;`})
+	_, err := kong.Must(&command).Parse([]string{"http://agency.example", "--header", "Cookie=a=1; b=2", "--header", `x-key=k\;`})
 	if want := (map[string]string{"Cookie": "a=1; b=2", "x-key": `k\;`}); err != nil || !maps.Equal(command.Header, want) {
 		t.Errorf("got %q, %v", command.Header, err)
-	}
-}
-
-func TestABridgeDoesNotGuessTheUnit(t *testing.T) {
-	if _, err := kong.Must(new(gtfsCommand)).Parse([]string{"http://agency.example"}); err == nil || !strings.Contains(err.Error(), "--speed-unit") {
-		t.Errorf("got %v", err)
 	}
 }

@@ -41,9 +41,11 @@ type Bridge struct {
 	// A report that has no speed gets the mean speed in a straight line since the vehicle's last one.
 	// That means something else than a speedometer's, so a feed without any speeds needs DeriveSpeed.
 	DeriveSpeed bool
-	// MPSPerUnit converts the feed's speeds; 0 stands for 1. Many feeds ignore the standard's m/s, and their first reports cannot show that.
+	// MPSPerUnit converts the feed's speeds. If it is 0 they are in m/s, as the standard says, which the first reports cannot show.
 	MPSPerUnit float64
-	// TrustSpeeds takes them even if they are far too high for the ways that the vehicles cover.
+	// MayHold, if set, returns the age up to which a reading can wait for the next poll and still be saved. It waits only while the unit is in doubt.
+	MayHold func() time.Duration
+	// TrustSpeeds takes speeds even if they are far too high for the ways that the vehicles cover.
 	TrustSpeeds bool
 	// Send gets each poll's readings, and Resend those that it has not settled within sendTimeout. They must not share a
 	// queue, or the old readings of a group that is down would keep the new ones of all others waiting.
@@ -60,6 +62,7 @@ type Bridge struct {
 	headings     track.Headings
 	statesSpeeds bool // some report had one above 0
 	pace         pace
+	probation    probation
 
 	atWork atomic.Bool
 
@@ -68,9 +71,10 @@ type Bridge struct {
 
 // A Poll is the result of fetching the feed once.
 type Poll struct {
-	Vehicles int            `json:"vehicles"` // 0 if the feed has not changed
-	Statuses map[string]int `json:"statuses"` // the new reports, counted by status
-	Skipped  map[string]int `json:"skipped"`  // new reports that could not become readings, by reason
+	Vehicles int            `json:"vehicles"`       // 0 if the feed has not changed
+	Statuses map[string]int `json:"statuses"`       // the new reports, counted by status
+	Skipped  map[string]int `json:"skipped"`        // new reports that could not become readings, by reason
+	Held     int            `json:"held,omitempty"` // until later reports show the unit of their speeds
 
 	// Of the new readings.
 	DerivedSpeeds   int `json:"derived_speeds,omitempty"`
@@ -92,25 +96,25 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 		f = b.startFetch(ctx)
 	}
 	hung := time.AfterFunc(hungFetch, func() { b.atWork.Store(false) })
-	b.resendDuring(ctx, f.running.Done(), slowFetch)
+	b.resendDuring(ctx, f.running.Done(), slowFetch, fetchTimeout)
 	hung.Stop()
 	b.fetchedAt = f.began
 	feed, err := f.feed, f.err
 	poll := Poll{Statuses: map[string]int{}, Skipped: map[string]int{}}
 	if err != nil {
 		b.atWork.Store(false)
-		return poll, errors.Join(err, b.await(b.deliver(ctx, nil, false), time.Now(), &poll))
+		return poll, errors.Join(err, b.await(b.deliver(ctx, b.vet(nil, &poll), false), time.Now(), &poll))
 	}
 	first := b.vehicles == nil
 	var readings []reading.Reading
 	if feed != nil {
 		readings = b.newReadings(feed, &poll)
 	}
-	b.atWork.Store(!b.refusesUnit())
 	if !first {
 		poll.MedianAgeMS, poll.MaxAgeMS = ages(readings, time.Now())
 	}
-	d, sent := b.deliver(ctx, readings, !first), time.Now()
+	d, sent := b.deliver(ctx, b.vet(readings, &poll), !first), time.Now()
+	b.atWork.Store(!b.refusesUnit() && poll.Held == 0)
 	if b.Wait > 0 {
 		select {
 		case <-d.tried:
@@ -139,7 +143,7 @@ func (b *Bridge) await(d *delivery, sent time.Time, poll *Poll) error {
 	return err
 }
 
-// AtWork reports whether the last poll got the feed, and believed its speeds. Any goroutine may call it.
+// AtWork reports whether the last poll got the feed, believed its speeds and held no report back. Any goroutine may call it.
 func (b *Bridge) AtWork() bool { return b.atWork.Load() }
 
 // FetchedAt returns when the last poll's fetch began, which may be before that poll did.
@@ -149,14 +153,14 @@ func (b *Bridge) FetchedAt() time.Time { return b.fetchedAt }
 func (b *Bridge) Pause(ctx context.Context, wait time.Duration) {
 	paused, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	b.resendDuring(ctx, paused.Done(), 0)
+	b.resendDuring(ctx, paused.Done(), 0, wait)
 }
 
-// resendDuring returns when over is closed. If that takes longer than a delay, it sends the readings that wait for the next poll.
-func (b *Bridge) resendDuring(ctx context.Context, over <-chan struct{}, delay time.Duration) {
+// resendDuring returns when over is closed, which is within longest. If that takes longer than a delay, it sends the readings that wait for the next poll.
+func (b *Bridge) resendDuring(ctx context.Context, over <-chan struct{}, delay, longest time.Duration) {
 	select {
 	case <-time.After(delay):
-		b.deliver(ctx, nil, false)
+		b.deliver(ctx, b.release(longest), false)
 		<-over
 	case <-over:
 	}

@@ -104,6 +104,9 @@ func (b *Bridge) newReports(feed *feed, poll *Poll, now time.Time) (reports []re
 		if r.vehicle = b.vehicles[r.Vehicle]; r.vehicle.time != r.Time || r.vehicle.position != r.Position {
 			r.step = r.vehicle.advance(&r)
 			b.statesSpeeds = b.statesSpeeds || r.statesMotion()
+			if r.named && r.statesMotion() && b.probation.began.IsZero() {
+				b.probation.began = now
+			}
 			reports = append(reports, r)
 		}
 		r.vehicle.seen = now

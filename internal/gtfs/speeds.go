@@ -61,6 +61,7 @@ type pace struct {
 	// Of the drives that ended in a stated speed, or in a 0 that was left out: their number, their length, and what it would be at that speed.
 	drives, metres, statedMetres float64
 
+	steps   int
 	feeds   int     // that had new reports
 	seconds float64 // about how long those span
 }
@@ -90,6 +91,7 @@ func (p *pace) note(reports []report) (tooSoon bool) {
 		if s.seconds == 0 {
 			continue
 		}
+		p.steps++
 		shortest, tooSoon = min(cmp.Or(shortest, s.seconds), s.seconds), tooSoon || s.isRepeat()
 		if quick := s.metres >= quickMPS*s.seconds; quick && s.afterRepeat {
 			p.leaps++
@@ -97,7 +99,8 @@ func (p *pace) note(reports []report) (tooSoon bool) {
 			p.strides++
 		}
 		if mps := reports[i].statedMPS; s.isDrive() && (mps != nil || !reports[i].vehicle.lacksSpeeds()) {
-			mps = cmp.Or(mps, new(0.0))                                                                                        // Without those that end at a stop, the speeds would seem too high.
+			// Without those that end at a stop, the speeds would seem too high.
+			mps = cmp.Or(mps, new(0.0))
 			p.drives, p.metres, p.statedMetres = p.drives+1, p.metres+s.metres, p.statedMetres+min(*mps*s.seconds, 4*s.metres) // one absurd speed decides nothing
 		}
 	}
@@ -115,6 +118,11 @@ func (p *pace) repeatsOldPositions() bool { return p.strides < stridesPerLeap*p.
 
 func (p *pace) overstatesSpeeds() bool {
 	return p.drives >= track.TellingDrives && p.statedMetres > mostOverstated*p.metres
+}
+
+// doubtsUnit reports whether more reports are needed: too few vehicles have made a step, or the few drives point to a wrong unit.
+func (p *pace) doubtsUnit(vehicles int) bool {
+	return p.drives < track.TellingDrives && (p.steps < vehicles || p.statedMetres > mostOverstated*p.metres)
 }
 
 func (b *Bridge) refusesUnit() bool { return !b.TrustSpeeds && b.pace.overstatesSpeeds() }

@@ -233,7 +233,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A replaced rule resolved its successor's alert](a-replaced-rule-resolved-its-successors-alert.md)
 - [A Kafka source that started did not know the heading of a vehicle that had stood for long](a-restart-forgets-a-long-stand.md)
 - [A vehicle that always gives a heading of 0 counts as northbound](a-constant-zero-passes-for-north.md) **Open.**
-- [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md)
+- [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md) **Open.**
 - [The GTFS bridge refused a true feed for its unit](a-true-feed-was-refused-for-its-unit.md)
 - [A short window calls imported or adopted time empty](a-short-window-calls-adopted-time-empty.md)
 - [Questions called time empty for which history had adopted readings](adopted-bins-were-empty-to-a-question.md)
@@ -573,7 +573,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [`apply` never finished when two rules changed places](rules-could-not-change-places.md)
 - [On SeaweedFS the first day of each request was missing](seaweedfs-hid-the-first-day.md)
 - [An import for many exact streets stopped at a token's limit of files](small-batches-used-up-a-days-files.md)
-- [A GTFS bridge that starts holds the reports of a feed that follows the standard](a-bridge-that-starts-holds-good-reports.md)
+- [A GTFS bridge that starts holds the reports of a feed that follows the standard](a-bridge-that-starts-holds-good-reports.md) **Open.**
 - [An import ended when a small gateway was busy](an-import-ended-at-a-busy-gateway.md)
 - [Standing vehicles miss the first grace while a Kafka source looks for their headings](standing-vehicles-miss-the-first-grace.md) **Open.**
 - [The audit log left out what changed in a large query](the-audit-left-out-a-large-querys-change.md)

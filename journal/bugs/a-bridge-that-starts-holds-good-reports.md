@@ -1,11 +1,15 @@
-# A GTFS bridge that started held the reports of a feed that follows the standard
+# A GTFS bridge that starts holds the reports of a feed that follows the standard
+
+**Open.** Other. Their loss at an orderly stop is fixed.
 
 **Found by** an independent test of the fixes to the feeds.
 
-**How it showed.** A feed in m/s was rewritten every 15 s, in a city with later graces of 10 s and 45 s. None of its first 50 reports counted within 10 s, and none at all if the bridge was killed.
+**How it showed.** A feed in m/s was rewritten every 15 s, in a city with later graces of 10 s and 45 s. None of its first 50 reports counted within 10 s. After a SIGTERM to the bridge, none counted at all. With `--speed-unit mps`, all did.
 
-**Cause.** The bridge held its first reports in memory until their unit showed.
+**Cause.** The bridge [holds its first reports](a-feeds-first-polls-had-the-wrong-unit.md) until their unit shows, in memory, and dropped them when it ended.
 
-**Fix.** [The unit has to be stated](a-feeds-first-polls-had-the-wrong-unit.md), and nothing is held.
+**Fix.** A bridge that ends sends them first, for up to 5 s. They still miss the earlier graces, and are lost if it is killed and the feed moves on.
 
-**Test.** `TestTheFirstReportsOfAStandardFeedAreSentAtOnce` in internal/gtfs.
+**Rejected.** Holding nothing. A feed in km/h would then put wrong speeds into history at each start. Demanding `--speed-unit` was [built and undone](a-feeds-first-polls-had-the-wrong-unit.md).
+
+**Test.** `TestABridgeThatStopsSendsWhatItHolds`, and `TestTheFirstReportsOfAStandardFeedAreSentAtOnce`, which is expected to fail. Both are in internal/gtfs.

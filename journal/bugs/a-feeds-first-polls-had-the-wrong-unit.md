@@ -1,16 +1,26 @@
 # A GTFS feed in km/h had its first polls saved as m/s
 
+**Open.** Wrong answer. It is fixed where the next reports come in time, and show it.
+
 **Found by** a reading of the documents, which gave it as a limit.
 
-**How it showed.** Buses at 36 km/h were saved at 36 m/s for a poll or two after each start, until the bridge refused the feed. A wrong `--speed-unit` was believed for good.
+**How it showed.** Buses at 36 km/h were saved at 36 m/s for a poll or two after each start, until the bridge refused the feed.
 
-**Cause.** The bridge guessed that a feed follows the standard. The first feed of buses at 20 km/h is, byte for byte, that of coaches at 20 m/s.
+**Cause.** The unit shows only in the way between two reports of a vehicle, and the first were sent at once.
 
-**Tried.** Holding the first reports until the next showed the unit. That had to give up before their grace ended, and [held good reports too](a-bridge-that-starts-holds-good-reports.md).
+**Fix.** Without `--speed-unit`, the first reports are held until there are twenty drives, or as many steps as vehicles and nothing points to a wrong unit. If the feed is then refused, so are they.
+Standing ones are held too, since alone they would look like a jam. None is held beyond half of its last grace, which leaves the rest for an outage, or beyond the first two minutes.
+A stated unit is checked too. Once the ways contradict the unit, the bridge skips the reports unless it is given `--trust-speeds`. It [renews no lease](a-dead-source-looks-like-an-empty-road.md) while it skips or holds them.
 
-**Fix.** The bridge does not start without `--speed-unit`. Once the ways contradict that, it skips the reports and lets its lease lapse, unless it is given `--trust-speeds`.
-Until then it saves what the operator has stated.
+**Tried and undone.** For a few hours of development the bridge refused to start without `--speed-unit`, and held nothing. That closed this bug and its cost on paper, since a wrong unit was then the operator's word.
+But it broke the released and documented command for everybody whose feed follows the standard, and they gained nothing. Nor did the others: whoever does not know the unit types `mps`, and then has the first reports saved where they would have been held.
 
-**Cost.** Every command line of an earlier version needs the flag, or `GRIDLINE_FEED_SPEED_UNIT`.
+**What cannot be fixed.** The first feed of buses at 20 km/h is, byte for byte, that of coaches at 20 m/s. If the last grace ends before the next, refusing it loses the readings of a feed that follows the standard.
+The same holds for as long as nothing drives.
 
-**Test.** `TestABridgeDoesNotGuessTheUnit` in cmd/gridline, and `TestAStatedUnitThatTheWaysContradictIsRefused` in internal/gtfs.
+**What is open.** The bridge stops holding before it must: at half of the last grace, after two minutes, when nothing drives, and when it is stopped. With a wrong `--speed-unit`, reports are saved until twenty drives contradict it.
+Wrong times in a feed that is seldom rewritten go unnoticed, and spoil derived speeds.
+
+**Cost.** [Good reports are held too](a-bridge-that-starts-holds-good-reports.md).
+
+**Test.** unit_test.go in internal/gtfs, and `TestNoReportIsSavedInAWrongUnit`, which is expected to fail.
