@@ -2,13 +2,17 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/model/lease"
 )
 
 func TestTheRoadsOfADeadBridgeAreNotCalledEmpty(t *testing.T) {
@@ -65,4 +69,26 @@ func TestATopicIsSilentWhileItsBrokerOrItsSourceIsDown(t *testing.T) {
 	expect(0)
 	check(t, source.Process.Kill())
 	expect(1)
+}
+
+func TestOneTokenLeavesRoomForTheSourcesOfOthers(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "one-token-can-fill-the-list-of-sources")
+	c := harness.StartWith(t, harness.SmallCity(), cluster.Config{})
+	stations := []string{c.Node("station-0").HTTP}
+	token := must(c.Gateways.CreateToken(t.Context(), "car", api.Grant{Rights: []string{api.RightSend}}))
+	car, buses := load.NewLeases(stations, token.Secret, nil), load.NewLeases(stations, c.ClientOptions().Token, nil)
+	c.AwaitStatus("the token has filled the list", func(s api.Status) bool {
+		for i := range lease.MaxSources {
+			car.Renew(t.Context(), lease.Whole(fmt.Sprint("source-", i)))
+		}
+		return len(s.Sources) == lease.MaxSources
+	})
+	for range 10 {
+		buses.Renew(t.Context(), lease.Whole("source-buses"))
+		time.Sleep(lease.RenewEvery)
+	}
+	if s := must(c.Gateways.Status(t.Context())); !slices.ContainsFunc(s.Sources, func(s api.SourceStatus) bool { return s.Name == "source-buses" }) {
+		t.Error("the cluster does not know of the buses' source")
+	}
 }

@@ -65,7 +65,7 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 	if c.Polls == 0 { // Otherwise it is meant to end.
 		bridge.Wait = max(c.Every, time.Second)
 		defer sayLeasesLapse(leases)
-		go keepLease(ctx, bridge, c.Feed, leases)
+		go keepLease(ctx, bridge, c.sourceName(), leases)
 	}
 	bridge.MayHold = func() time.Duration { return c.mayHold(ctx, sender) }
 	bridge.Class, _ = reading.ParseClass(c.Class)
@@ -116,12 +116,16 @@ func (c *gtfsCommand) mayHold(ctx context.Context, sender *client.Sender) time.D
 	return last - max(margin, last/2) - c.Every
 }
 
-// keepLease renews the feed's lease for as long as the bridge is at work. Several feeds may have one fleet.
-func keepLease(ctx context.Context, bridge *gtfs.Bridge, feed *url.URL, leases *load.Leases) {
-	renewal := lease.Whole(lease.Name("gtfs-"+bridge.Fleet, feed.Host+feed.Path))
-	for load.SleepUntil(ctx, time.Now().Add(load.RenewEvery)) {
+// sourceName does not show the feed's path, which may hold a key. Several feeds may have one fleet.
+func (c *gtfsCommand) sourceName() string {
+	return lease.Name("gtfs-"+cmp.Or(c.Fleet, c.Feed.Host), c.Feed.Host+c.Feed.Path)
+}
+
+// keepLease renews the feed's lease for as long as the bridge is at work.
+func keepLease(ctx context.Context, bridge *gtfs.Bridge, source string, leases *load.Leases) {
+	for load.SleepUntil(ctx, time.Now().Add(lease.RenewEvery)) {
 		if bridge.AtWork() {
-			leases.Renew(ctx, renewal)
+			leases.Renew(ctx, lease.Whole(source))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,5 +52,14 @@ func TestAHeaderForTheFeedMayHoldASemicolon(t *testing.T) {
 	_, err := kong.Must(&command).Parse([]string{"http://agency.example", "--header", "Cookie=a=1; b=2", "--header", `x-key=k\;`})
 	if want := (map[string]string{"Cookie": "a=1; b=2", "x-key": `k\;`}); err != nil || !maps.Equal(command.Header, want) {
 		t.Errorf("got %q, %v", command.Header, err)
+	}
+}
+
+func TestTheNameOfAFeedsLeaseDoesNotShowItsPath(t *testing.T) {
+	name := func(path string) string {
+		return (&gtfsCommand{Feed: &url.URL{Host: "agency.example", Path: path}}).sourceName()
+	}
+	if buses, trams := name("/SECRET/buses"), name("/SECRET/trams"); strings.Contains(buses, "SECRET") || buses == trams {
+		t.Errorf("the names are %s and %s", buses, trams)
 	}
 }

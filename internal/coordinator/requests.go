@@ -69,7 +69,7 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = l.registry.Drain(now, b, *r.Undrain, false)
 	case r.Forget != nil && l.config.Addresses[*r.Forget] != "":
 		reply.Failure = nodes.CoordinatorIsNeeded(*r.Forget)
-	case r.Forget != nil && findSource(l.state.View.Cluster.Sources, *r.Forget) >= 0:
+	case r.Forget != nil && view.FindSource(l.state.View.Cluster.Sources, *r.Forget) >= 0:
 		reply.Failure = l.forgetSource(now, b, *r.Forget)
 	case r.Forget != nil:
 		reply.Failure = l.registry.Forget(now, b, *r.Forget)

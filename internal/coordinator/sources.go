@@ -23,7 +23,7 @@ type sourceLease struct {
 func (l *leader) renewLeases(now node.Now, renewals []lease.Renewal) {
 	for _, r := range renewals {
 		held := l.leases[r.Source]
-		if r.Check() != nil || held == nil && len(l.leases) >= lease.MaxSources && findSource(l.state.View.Cluster.Sources, r.Source) < 0 {
+		if r.Check() != nil || held == nil && len(l.leases) >= lease.MaxSources && view.FindSource(l.state.View.Cluster.Sources, r.Source) < 0 {
 			continue
 		}
 		if held == nil {
@@ -37,20 +37,17 @@ func (l *leader) renewLeases(now node.Now, renewals []lease.Renewal) {
 	}
 }
 
-func findSource(all []view.Source, name string) int {
-	return slices.IndexFunc(all, func(s view.Source) bool { return s.Name == name })
-}
-
 // tendSources commits those that are new, and whether each is silent. Until all parts have had the time to renew, nothing changes.
 func (l *leader) tendSources(now node.Now, b *state.Batch) {
 	was := cmp.Or(b.Cluster, &l.state.View.Cluster).Sources
 	all := slices.Clone(was)
 	for _, name := range slices.Sorted(maps.Keys(l.leases)) {
-		if findSource(all, name) < 0 && len(all) < lease.MaxSources {
+		if view.FindSource(all, name) < 0 && len(all) < lease.MaxSources {
 			added := view.Source{Name: name, ID: -1}
 			if n := len(all); n > 0 {
 				added.ID = all[n-1].ID - 1
 			}
+			l.config.Log.Info("a new source holds a lease", "name", name)
 			all = append(all, added)
 		}
 	}

@@ -47,7 +47,7 @@ func (a *assignment) get() map[topicPartition]bool {
 // keepLeases renews them until ctx ends.
 func (s *Source) keepLeases(ctx context.Context, brokers kmsg.Requestor) {
 	for next := time.Now(); load.SleepUntil(ctx, next); {
-		next = time.Now().Add(load.RenewEvery)
+		next = time.Now().Add(lease.RenewEvery)
 		for _, r := range s.renewals(ctx, brokers) {
 			s.Stations.Leases.Renew(ctx, r)
 		}

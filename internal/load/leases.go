@@ -5,30 +5,26 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/gridline/gridline/internal/model/lease"
 )
 
-const (
-	// RenewEvery is how often a source renews its lease.
-	RenewEvery = 500 * time.Millisecond
-	// renewTimeout leaves time to try another station before a lease lapses.
-	renewTimeout = 1500 * time.Millisecond
-	// A renewal is offered to at most so many stations.
-	renewTries = 4
-)
+// A renewal is offered to at most so many stations.
+const renewTries = 4
 
 // Leases renews those of a program's sources, at one station for as long as that works. It is safe for concurrent use.
 type Leases struct {
 	token  string
 	client *http.Client
+	noRoom sync.Once
 
 	mu       sync.Mutex
 	stations []string
@@ -38,8 +34,8 @@ type Leases struct {
 
 // NewLeases takes the URLs of some stations.
 func NewLeases(stations []string, token string, security *tls.Config) *Leases {
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: security.Clone(), IdleConnTimeout: 4 * RenewEvery}
-	return &Leases{token: token, client: &http.Client{Transport: transport, Timeout: renewTimeout}, stations: stations, taken: map[string]bool{}}
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: security.Clone(), IdleConnTimeout: 4 * lease.RenewEvery}
+	return &Leases{token: token, client: &http.Client{Transport: transport, Timeout: lease.RenewTimeout}, stations: stations, taken: map[string]bool{}}
 }
 
 // SetStations replaces the stations, unless it is given none.
@@ -61,7 +57,12 @@ func (l *Leases) Renew(ctx context.Context, r lease.Renewal) {
 		if len(stations) == 0 || ctx.Err() != nil {
 			return
 		}
-		taken := l.post(ctx, stations[at%len(stations)], body)
+		status := l.post(ctx, stations[at%len(stations)], body)
+		if status == http.StatusConflict {
+			l.noRoom.Do(func() { fmt.Fprintf(os.Stderr, "%s: %v\n", r.Source, lease.ErrNoRoom) })
+			return
+		}
+		taken := status == http.StatusNoContent
 		l.mu.Lock()
 		if taken {
 			l.taken[r.Source] = true
@@ -74,20 +75,21 @@ func (l *Leases) Renew(ctx context.Context, r lease.Renewal) {
 	}
 }
 
-func (l *Leases) post(ctx context.Context, station string, body []byte) bool {
+// post returns the status of the reply, or 0.
+func (l *Leases) post(ctx context.Context, station string, body []byte) int {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(station, "/")+lease.Path, bytes.NewReader(body))
 	if err != nil {
-		return false
+		return 0
 	}
 	if l.token != "" {
 		request.Header.Set("Authorization", "Bearer "+l.token)
 	}
 	reply, err := l.client.Do(request)
 	if err != nil {
-		return false
+		return 0
 	}
 	reply.Body.Close()
-	return reply.StatusCode == http.StatusNoContent
+	return reply.StatusCode
 }
 
 // Taken returns the sources that the cluster has been told of, in order.

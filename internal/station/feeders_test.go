@@ -169,3 +169,22 @@ func TestASourceIsCalledSilentFromItsFirstMissedRenewal(t *testing.T) {
 	c.Run(10 * sec)
 	c.expectNamed(-1, true, died+1, died+8)
 }
+
+func TestALaterFrameNamesASourceThatWasSilentEarlierInItsGrace(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-dead-source-looks-like-an-empty-road")
+	const delay = 40
+	c, running := newRing(t, 1, withLaterGraces), true
+	c.renew(c.nodes[4], &running, 0, 1)
+	c.Run(60 * sec)
+	lastUnread := c.Second() - 2 // Its reports come late, and the feed drops them while the bridge is down.
+	running = false
+	c.Run(20 * sec)
+	running = true
+	c.Run(50 * sec)
+	read := c.members(0)[0].frames.Read(wire.Series{Delay: delay}, lastUnread+delay, lastUnread+delay)
+	defer read.Finish()
+	if f := frame.Reopen(read.Run()[0]); len(f.Feeders.Silent)+len(c.silentIn(0, lastUnread)) == 0 {
+		t.Error("neither of that second's frames names the source")
+	}
+}

@@ -6,34 +6,57 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/lease"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// maxRenewedParts bounds what one heartbeat says of sources.
-const maxRenewedParts = 2 * lease.MaxParts
+const (
+	// maxRenewedParts bounds what one heartbeat says of sources.
+	maxRenewedParts = 2 * lease.MaxParts
+	// A station that has not heard the leader for this long sends sources to another, while their leases still hold.
+	replyMissedAfter = limits.MaxHeartbeatInterval + 400*time.Millisecond
+	// After this long it can no longer tell which sources are silent. A change of leader takes less.
+	leaderLostAfter = 10 * time.Second
+)
 
 // sources is the station's part in their leases.
 type sources struct {
 	renewals    []lease.Renewal // for the next heartbeat
-	leaderUntil time.Duration   // the leader's last reply shows for so long that the view is up to date
+	leaderHeard time.Duration
 }
 
-// RenewLease takes a checked renewal. It reports false if that may not reach the leader, so that the source tries another station.
-func (s *Station) RenewLease(now node.Now, r lease.Renewal) bool {
+// RenewLease takes a checked renewal. It passes on even one that may not reach the leader, since there may be a new one by then.
+func (s *Station) RenewLease(now node.Now, r lease.Renewal) lease.Outcome {
+	if s.view == nil {
+		return lease.TryAnother
+	}
+	if all := s.view.Cluster.Sources; len(all) >= lease.MaxSources && view.FindSource(all, r.Source) < 0 {
+		return lease.NoRoom
+	}
+	if !s.sources.add(r) || now.Mono-s.sources.leaderHeard > replyMissedAfter {
+		return lease.TryAnother
+	}
+	return lease.Taken
+}
+
+// add reports whether the next heartbeat has the renewal.
+func (s *sources) add(r lease.Renewal) bool {
 	parts := len(r.Parts)
-	for _, held := range s.sources.renewals {
+	for _, held := range s.renewals {
 		if held.Source == r.Source && held.Of == r.Of && slices.Equal(held.Parts, r.Parts) {
-			return s.hearsLeader(now)
+			return true
 		}
 		parts += len(held.Parts)
 	}
-	if !s.hearsLeader(now) || parts > maxRenewedParts || len(s.sources.renewals) >= 4*lease.MaxSources {
+	if parts > maxRenewedParts || len(s.renewals) >= 4*lease.MaxSources {
 		return false
 	}
-	s.sources.renewals = append(s.sources.renewals, r)
+	s.renewals = append(s.renewals, r)
 	return true
 }
 
-func (s *Station) noteLeader(now node.Now) { s.sources.leaderUntil = now.Mono + limits.NodeTimeout }
+func (s *Station) noteLeader(now node.Now) { s.sources.leaderHeard = now.Mono }
 
-func (s *Station) hearsLeader(now node.Now) bool { return now.Mono < s.sources.leaderUntil }
+func (s *Station) hearsLeader(now node.Now) bool {
+	return now.Mono-s.sources.leaderHeard < leaderLostAfter
+}

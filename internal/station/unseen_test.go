@@ -3,6 +3,7 @@ package station
 import (
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -83,6 +84,17 @@ func TestStrandedBusesBesideOtherTrafficAreNoEmptyRoad(t *testing.T) {
 
 func TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved(t *testing.T) {
 	t.Parallel()
+	expectQuietStreetObserved(t, 20)
+}
+
+func TestABurstOfRefusalsLeavesAWindowThatEndsJustAfterItObserved(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "observed-can-be-far-too-low")
+	expectQuietStreetObserved(t, 12)
+}
+
+// expectQuietStreetObserved looks at a window of so many seconds, in a cell that has a burst of refusals after ten.
+func expectQuietStreetObserved(t *testing.T, seconds reading.Second) {
 	c := newRing(t, 1)
 	c.Run(5 * sec)
 	first := c.Second()
@@ -91,14 +103,14 @@ func TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved(t *testing.T) {
 	c.nodes[0].offer(c.lot(300, c.Millis()-4000)...)
 	c.Run(15 * sec)
 	var facts observation.Facts
-	for second := first; second < first+20; second++ {
+	for second := first; second < first+seconds; second++ {
 		for _, r := range c.frames[groupSecond{0, second}].Refused {
 			facts.Refusals.Add(observation.Refusals{Refused: uint64(r.Readings), Saved: uint64(r.Saved)})
 		}
 	}
 	var street answer.Answer
-	if facts.Describe(&street, 20, 10); street.Observed < 1 {
-		t.Errorf("the cell saved 2,000 readings and refused %d, and %v is observed", street.Refused, street.Observed)
+	if facts.Describe(&street, float64(seconds), 10); street.Observed < 1 {
+		t.Errorf("the cell saved 100 readings a second and refused %d, and %v is observed", street.Refused, street.Observed)
 	}
 }
 

@@ -220,6 +220,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A merger that was cut off from the coordinators defeated a mask](a-cut-off-merger-defeated-a-mask.md)
 - [One delayed reading turned a standing queue to another direction](a-delayed-reading-turned-a-queue.md)
 - [A dead source looks like an empty road](a-dead-source-looks-like-an-empty-road.md) **Open.**
+- [A change of leader called every source silent](a-change-of-leader-called-sources-silent.md)
 - [A feed that fell behind ended an alert for speeding](a-feed-that-falls-behind-ends-an-alert-for-speeding.md)
 - [A gateway that had missed a jam ended the alarm for its dead feed](a-gateway-that-missed-a-jam-ended-its-alarm.md)
 - [A feed that is always late begins as an empty road](a-late-feed-begins-as-an-empty-road.md)
@@ -347,6 +348,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [etcd's port kept any number of connections without a certificate](unlimited-connections-to-etcd.md)
 - [Without TLS, a web page could stop all three coordinators](web-page-stops-coordinators.md)
 - [Webhooks with a space in the query, or a disguised dot segment, were accepted](webhooks-with-hidden-segments.md)
+- [The name of a GTFS feed's lease showed its path](a-lease-showed-its-feeds-path.md)
+- [One token can fill the list of sources](one-token-can-fill-the-list-of-sources.md) **Open.**
 - [A flood through the staff's proxy stops their sign-ins](a-flood-through-a-proxy-stops-sign-ins.md) **Open.**
 - [A stolen former member can forge a frame that has no chain](a-former-member-can-forge-a-frame-without-a-chain.md) **Open.**
 - [A cluster that was restored from a backup accepted a banned station](bans-were-in-no-backup.md)

@@ -10,7 +10,7 @@ Fixed from about 4 s after its death. **Open** until then. No count is wrong, an
 
 **Fix.** A source renews a lease at any station, which tells the leader in its heartbeat. The cluster's row lists each source until an operator forgets it, and says whether its lease has lapsed.
 Frames then name it like [any other silent feeder](stranded-senders-look-like-an-empty-road.md). So do the later frames whose graces end meanwhile, since a late feed's last seconds are sealed before it dies.
-A writer that does not hear the coordinators calls every source silent. A topic's lease has a part for each partition, so a rebalance, a twin in another group and one dead broker need no rule of their own.
+A writer that has not heard the coordinators [for 10 s](a-change-of-leader-called-sources-silent.md) calls every source silent. A topic's lease has a part for each partition, so a rebalance, a twin in another group and one dead broker need no rule of their own.
 
 | option | why not |
 |---|---|
@@ -22,9 +22,11 @@ A writer that does not hear the coordinators calls every source silent. A topic'
 
 **What is left.** The lease lasts 3.5 s, and a heartbeat takes up to one more. Renewals that went to every writer, and had to come before each seal, would close that, at a message to each group in each round. That was not built.
 Nor is a later frame marked if a bridge is back before its grace ends, though the feed may have dropped reports meanwhile. The seconds of the outage itself are marked.
+Marking every grace that an outage touches would mark up to six hours of history for each restart of a Kafka source, which loses nothing.
+A source that dies as the leader changes, or as a writer is cut off from it, goes unmarked for up to about 13 s.
 
 **Cost.** Two requests a second for each source, and two more to Kafka. An operator has to forget a source that has ended. While no coordinator leads, a city with sources has no `no_traffic`.
 Seconds stay marked even if a later grace saves all their readings. Later frames are not quiet while a source is silent.
 
 **Test.** `TestTheRoadsOfADeadBridgeAreNotCalledEmpty` and `TestATopicIsSilentWhileItsBrokerOrItsSourceIsDown` in cmd/gridline, and feeders_test.go in internal/station.
-There `TestASourceIsCalledSilentFromItsFirstMissedRenewal` is expected to fail.
+There `TestASourceIsCalledSilentFromItsFirstMissedRenewal` and `TestALaterFrameNamesASourceThatWasSilentEarlierInItsGrace` are expected to fail.

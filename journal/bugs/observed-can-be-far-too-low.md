@@ -16,4 +16,4 @@ And a reading that is shed in one grace still counts once the next has saved it.
 An independent test had 0.50 for seconds of which every reading was resent and saved. Within one grace it had 0.993: a station that does not know of a past loan tells the home what it shed, and the borrower then saves it.
 Both came with [counting shed delayed readings](a-late-feed-that-is-shed-is-fully-observed.md), which stays, since too high a share is worse.
 
-**Test.** `TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved` passes, and replaces a test that asked for the opposite. So does `TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved`. `TestWhatIsShedAndThenSavedByABorrowerIsNotMissed` and `TestWhatIsShedInOneGraceAndSavedInTheNextIsNotMissed` are expected to fail.
+**Test.** `TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved` passes, and replaces a test that asked for the opposite. So does `TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved`. `TestABurstOfRefusalsLeavesAWindowThatEndsJustAfterItObserved`, `TestWhatIsShedAndThenSavedByABorrowerIsNotMissed` and `TestWhatIsShedInOneGraceAndSavedInTheNextIsNotMissed` are expected to fail.

@@ -17,4 +17,8 @@ Fixed in part. **Open** for units that differ by little, and vehicles that seldo
 **Why no check can settle it.** The import guesses no unit: a flag or the column's name has to state it. Take a file in knots of a vehicle on a straight road, and one in mph of a vehicle that slows just as it reports, or whose speedometer reads 13% low.
 They have the same bytes, and the second has to be imported. So only the user's statement is wrong, and the check is a courtesy.
 
+**An independent review** accepts that for knots and mph. Any two units that are closer than bends, stops and noise give such a pair of files.
+It does not accept it for the rest. A vehicle that covers more ground than its speeds allow points to a wrong unit however seldom it reports, so the limits of two minutes and a factor of 3 are our choice.
+And the refusal of true speeds comes from judging only the steps that move at both ends, much as it did [in the bridge](a-true-feed-was-refused-for-its-unit.md). So the bug stays open.
+
 **Test.** `TestTrueSpeedsOnStreetsWithCornersAreNotRefused`, `TestAWrongUnitShowsEvenIfVehiclesReportSeldom`, `TestVehiclesThatReportSeldomDoNotHideTheWrongUnitOfOthers` and `TestAWrongUnitShowsEvenIfPositionsRepeat` in internal/importer. `TestKnotsAreNotTakenForMilesAnHour` and `TestTrueSpeedsOfBusesThatStopBetweenReportsAreNotRefused` are expected to fail.

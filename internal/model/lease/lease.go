@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -20,6 +21,11 @@ const (
 	// MaxSources is the most that a cluster remembers, and MaxParts the most that one can have.
 	MaxSources, MaxParts = 256, 1 << 14
 
+	// RenewEvery is how often a source renews its lease.
+	RenewEvery = 500 * time.Millisecond
+	// RenewTimeout leaves time to try another station before a lease lapses.
+	RenewTimeout = 1500 * time.Millisecond
+
 	maxLabel = 64
 )
 
@@ -29,6 +35,18 @@ type Renewal struct {
 	Parts  []int  `json:"parts"` // from 0
 	Of     int    `json:"of"`    // how many it has
 }
+
+// An Outcome is what a station makes of a renewal.
+type Outcome int
+
+const (
+	Taken      Outcome = iota
+	TryAnother         // it may not reach the leader
+	NoRoom             // the cluster has MaxSources others
+)
+
+// ErrNoRoom explains NoRoom.
+var ErrNoRoom = fmt.Errorf("the cluster remembers %d other sources, so answers will not show if this one is down: see gridline status, and forget some", MaxSources)
 
 var validName, notInName = regexp.MustCompile(`^source-[\w.-]{1,80}$`), regexp.MustCompile(`[^\w.]+`)
 

@@ -74,6 +74,11 @@ type Source struct {
 	Silent bool           `cbor:",omitempty"`
 }
 
+// FindSource returns the index of the source that has a name, or -1.
+func FindSource(all []Source, name string) int {
+	return slices.IndexFunc(all, func(s Source) bool { return s.Name == name })
+}
+
 // AddedGraces are later graces that are added in two commits. After the first, each group takes them up with its next epoch.
 // The second sets Everywhere, and only that is promised to users.
 type AddedGraces struct {

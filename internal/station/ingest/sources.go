@@ -12,8 +12,8 @@ import (
 
 const maxRenewalBytes = 8 * lease.MaxParts
 
-// MountSources adds the route by which sources renew their leases. The station's logic calls renew, which reports whether it could.
-func (s *Server) MountSources(mux *access.Router, renew func(node.Now, lease.Renewal) bool) {
+// MountSources adds the route by which sources renew their leases. The station's logic calls renew.
+func (s *Server) MountSources(mux *access.Router, renew func(node.Now, lease.Renewal) lease.Outcome) {
 	mux.HandleFunc(lease.Path, access.Send, only(http.MethodPost, func(w http.ResponseWriter, r *http.Request) {
 		var renewal lease.Renewal
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(senderTimeout))
@@ -25,14 +25,17 @@ func (s *Server) MountSources(mux *access.Router, renew func(node.Now, lease.Ren
 			refuse(w, http.StatusBadRequest, err.Error())
 			return
 		}
-		renewed := make(chan bool, 1)
+		renewed := make(chan lease.Outcome, 1)
 		s.do(func(now node.Now) { renewed <- renew(now, renewal) })
 		select {
 		case <-r.Context().Done():
-		case ok := <-renewed:
-			if ok {
+		case outcome := <-renewed:
+			switch outcome {
+			case lease.Taken:
 				w.WriteHeader(http.StatusNoContent)
-			} else {
+			case lease.NoRoom:
+				refuse(w, http.StatusConflict, lease.ErrNoRoom.Error())
+			default:
 				refuse(w, http.StatusServiceUnavailable, "this station cannot reach the coordinators: try another")
 			}
 		}

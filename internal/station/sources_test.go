@@ -1,0 +1,71 @@
+package station
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/lease"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+func (n *testNode) renew(source string) (outcome lease.Outcome) {
+	n.Do(func(now node.Now) { outcome = n.RenewLease(now, lease.Whole(source)) })
+	return outcome
+}
+
+// keepLease renews one at a station until that declines, and then at another.
+func (c *cluster) keepLease(at, other *testNode) {
+	c.Every(lease.RenewEvery, func() {
+		if at.renew("source-buses") != lease.Taken {
+			at, other = other, at
+			at.renew("source-buses")
+		}
+	})
+	c.Run(10 * sec)
+}
+
+func TestAChangeOfLeaderCallsNoSourceSilentButALongLackOfOneDoes(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	c.keepLease(c.nodes[3], c.nodes[4])
+	c.Host(coordinatorName).Kill()
+	c.Run(6 * sec)
+	c.startCoordinator()
+	c.Run(15 * sec)
+	c.expectNamed(-1, false, c.first+2, c.Second()-2)
+
+	c.Host(coordinatorName).Kill()
+	c.Run(11 * sec)
+	from := c.Second()
+	c.Run(10 * sec)
+	c.expectNamed(-1, true, from, c.Second()-2)
+}
+
+func TestALeaseOutlastsTheCutOfItsStationFromTheCoordinators(t *testing.T) {
+	t.Parallel()
+	for phase := time.Duration(0); phase < sec; phase += 200 * ms {
+		c := newRing(t, 1)
+		at := c.nodes[3]
+		c.keepLease(at, c.nodes[4])
+		c.runTo(phase)
+		c.Impair(func(from, to string) bool {
+			return from == at.Name && to == coordinatorName || from == coordinatorName && to == at.Name
+		}, sim.Conditions{Loses: 1})
+		c.Run(10 * sec)
+		c.expectNamed(-1, false, c.first+2, c.Second()-2)
+	}
+}
+
+func TestASourceIsToldIfTheClusterHasNoRoomForIt(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	for i := range lease.MaxSources {
+		c.nodes[3].renew(fmt.Sprint("source-", i))
+	}
+	c.Run(5 * sec)
+	if known, further := c.nodes[4].renew("source-7"), c.nodes[4].renew("source-buses"); known != lease.Taken || further != lease.NoRoom {
+		t.Errorf("a known source gets %v, and a further one %v", known, further)
+	}
+}
