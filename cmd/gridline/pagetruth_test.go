@@ -141,7 +141,7 @@ func TestARoadIsNotCalledEmptyWhenItsVehiclesMayBeHidden(t *testing.T) {
 	v.sees("#readout", `Nothing moving.*either empty or jammed`)
 	v.choose("place")
 	check(t, syscall.Kill(v.cluster.Node("station-0").PID, syscall.SIGKILL))
-	v.sees("#readout", `Out of touch.*1 station here could not be reached`)
+	v.sees("#readout", `Out of touch.*1 station or feed here could not be reached`)
 	v.sees("#query-list", `^(?!.*No traffic).*place\s+Out of touch`)
 }
 

@@ -166,7 +166,7 @@ func observedNote(a *api.Answer) (note string) {
 		note += ", " + counted(int(a.Refused), "reading", "readings") + " refused as late or early"
 	}
 	if a.SilentStations > 0 {
-		note += ", " + counted(a.SilentStations, "station", "stations") + " silent"
+		note += ", " + counted(a.SilentStations, "station or feed", "stations or feeds") + " silent"
 	}
 	if a.CutoffMS != 0 && !a.Final {
 		note += ", as due by " + timeOfDay(a.CutoffMS) + ": more may come"

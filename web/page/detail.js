@@ -5,7 +5,7 @@ import { Chart, lineColour } from "./chart.js";
 import { download, rowOf } from "./csv.js";
 import { $, attempt, h, show } from "./dom.js";
 import { overdue, reload } from "./finder.js";
-import { band, capital, counted, describeUsage, figureOf, graceSpan, measureName, nameOf, numberless, observedShare, percent, span, standingShare, terms, threshold, unitOf, wayOf } from "./format.js";
+import { band, capital, counted, describeUsage, feeders, figureOf, graceSpan, measureName, nameOf, numberless, observedShare, percent, span, standingShare, terms, threshold, unitOf, wayOf } from "./format.js";
 import { askHistory } from "./history/request.js";
 import { alerts, choose, chosen, chosenID, chosenQuery, signal, now, reachable, status, unit, usage, view, watch, zone } from "./state.js";
 import { timeOfDay } from "./time.js";
@@ -89,7 +89,7 @@ function showFigures(query, pointedAt, newest) {
       `“Worst now” goes by ${threshold(rank.share_of_limit * rank.limit_mps)}, ${percent(rank.share_of_limit)} of the limit, since it counts the time in queues.`),
     answer.observed < 1 && h("p.hint", `This period was only ${observedShare(answer)}.`),
     answer.status === "ok" && answer.refused > 0 && h("p.hint", `${counted(answer.refused, "reading")} from around here came too late or too early to be saved.`),
-    answer.status === "ok" && answer.silent_stations > 0 && h("p.hint", `${counted(answer.silent_stations, "station")} here could not be reached.`),
+    answer.status === "ok" && answer.silent_stations > 0 && h("p.hint", `${feeders(answer.silent_stations)} here could not be reached.`),
     answer.final === false && h("p.hint", `It counts what was due by ${timeOfDay(answer.cutoff_ms)}. Late readings can still add to this period.`),
   ];
   show($("readout"), past, notes.shift(),

@@ -68,6 +68,7 @@ export const vehicleNames = (classes) => classes.split(",").map((name) => ({ "":
 
 export const formatInt = (n) => Math.round(n).toLocaleString("en");
 export const counted = (n, thing) => `${n.toLocaleString("en")} ${thing}${n === 1 ? "" : "s"}`;
+export const feeders = (n) => (n === 1 ? "1 station or feed" : `${n.toLocaleString("en")} stations or feeds`);
 export const percent = (part) => `${Math.round(100 * part)}%`;
 export const hundredths = (part) => Number((100 * part).toPrecision(12));
 export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
@@ -171,7 +172,7 @@ const NUMBERLESS = {
   },
   silent: {
     title: "Out of touch", tone: "warn", colour: "#8a6d3b",
-    why: ({ silent_stations }) => `${counted(silent_stations, "station")} here could not be reached, so there may have been traffic.`,
+    why: ({ silent_stations }) => `${feeders(silent_stations)} here could not be reached, so there may have been traffic.`,
   },
   withheld: { title: "Too few readings", tone: "", colour: "#7a5cc2", why: () => "So few are not shown, to protect privacy." },
   incomplete: {
