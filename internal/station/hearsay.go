@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/epoch"
@@ -11,6 +12,23 @@ import (
 // and its disk must not stay the only one that has them. So the members copy them on that word, and keep those digests apart, as hearsay.
 // The witness may have been stolen: its frames are dropped again if the recorded digests turn up and differ, or if it is banned.
 
+// bridge returns the end of a chain that has all of this station's digests of an epoch, and zeros in the gaps between them. Without a gap it is zero.
+// That chain only grows, so a link that the row has taken stays on it.
+func (s *Station) bridge(id epoch.ID) epoch.Link {
+	e, own := s.epoch(id), s.chains.Of(id)
+	if e == nil || e.First == 0 || !own.HasGap() {
+		return epoch.Link{}
+	}
+	bridged := s.chains.Hearsay(id, e.Seat(s.ID))
+	link := cmp.Or(bridged.Newest(), epoch.Link{Second: max(own.Oldest().Second, e.First-1, s.oldestWanted(e.Group)-1)})
+	for link.Second < min(own.Newest().Second, e.Ceilings.Long) {
+		digest, _ := own.At(link.Second + 1)
+		bridged.Add(link, digest)
+		link = link.Next(digest)
+	}
+	return bridged.Newest()
+}
+
 // A claim is a link up to which a witness has an epoch's digests.
 type claim struct {
 	seat int
@@ -19,23 +37,23 @@ type claim struct {
 
 func claims(e *epoch.Epoch) (all []claim) {
 	for seat, w := range e.Witnesses {
-		for _, link := range []epoch.Link{w.Framed, w.BeforeGap} {
-			if link.Second != 0 {
-				all = append(all, claim{seat, link})
-			}
+		if w.Bridged.Second != 0 {
+			all = append(all, claim{seat, w.Bridged})
+		} else if w.Framed.Second != 0 && w.Framed.Second < e.Record.Second {
+			all = append(all, claim{seat, w.Framed})
 		}
 	}
 	return all
 }
 
-// wantedHearsay returns the links before which the station lacks the witnesses' digests. It needs none while it has the recorded ones.
+// wantedHearsay returns the links before which the station lacks the witnesses' digests. It needs none while its own chain is whole.
 func (s *Station) wantedHearsay(e *epoch.Epoch) (wanted []claim) {
 	own, from := s.chains.Of(e.ID), max(e.First, s.oldestWanted(e.Group))
-	if !e.Waits() || own.Back(e.Record, from).Second < from {
+	if !e.Waits() || len(s.wanted(e)) == 0 {
 		return nil
 	}
 	for _, c := range claims(e) {
-		if c.link.Second >= e.Record.Second || own.Back(c.link, from).Second < from {
+		if own.Back(c.link, from).Second < from {
 			continue
 		}
 		if c.link = s.chains.Hearsay(e.ID, c.seat).Back(c.link, from); c.link.Second >= from {
@@ -48,7 +66,7 @@ func (s *Station) wantedHearsay(e *epoch.Epoch) (wanted []claim) {
 // claimedDigest returns the digest that a witness has for a second.
 func (s *Station) claimedDigest(e *epoch.Epoch, second reading.Second) (epoch.Hash, bool) {
 	for _, c := range claims(e) {
-		if digest, ok := s.chains.Hearsay(e.ID, c.seat).Digest(c.link, second); ok {
+		if digest, ok := s.chains.Hearsay(e.ID, c.seat).Digest(c.link, second); ok && digest != (epoch.Hash{}) {
 			return digest, true
 		}
 	}
@@ -66,13 +84,21 @@ func (g *group) dropDisproved(e *epoch.Epoch) {
 		own, banned := s.chains.Of(e.ID), s.view.Nodes[p.Station.Name()].Banned
 		unproved := own.Back(e.Record, e.First).Second
 		for second, claimed := range hearsay.All {
-			var truth []epoch.Hash
-			if recorded, has := own.At(second); has && second > unproved {
-				truth = append(truth, recorded)
-			} else if !banned {
+			if claimed == (epoch.Hash{}) {
 				continue
-			} else if other, has := s.claimedDigest(e, second); has {
-				truth = append(truth, other)
+			}
+			var truth []epoch.Hash
+			known, has := own.At(second) // Even one that is not proved came from elsewhere than this claim.
+			if has {
+				truth = append(truth, known)
+			}
+			if !has || second <= unproved {
+				if !banned {
+					continue
+				}
+				if other, has := s.claimedDigest(e, second); has {
+					truth = append(truth, other)
+				}
 			}
 			if !slices.Contains(truth, claimed) {
 				s.frames.KeepOnly(g.id, second, truth)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -127,4 +128,67 @@ func TestWhatAStolenSpareHasClaimedOfRecordedSecondsDoesNotLast(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABanDropsNoFrameThatAWitnessHadFromItsWriter(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	spare, second := c.nodes[2], c.first+5
+	c.loseThePairBesideACutOffSpare(func(func()) {})
+	spare.Do(func(node.Now) {
+		spare.chains.Hearsay(c.row(0).Epochs[1].ID, 0).Add(epoch.Link{Second: second - 1}, epoch.Hash{1})
+	})
+	for _, n := range c.nodes[3:] {
+		n.kill()
+	}
+	c.ask(control.Request{Ban: &control.Ban{Node: c.nodes[0].Name}})
+	if c.Run(5 * sec); !spare.frames.Has(wire.Series{}, second) {
+		t.Error("the frame is gone")
+	}
+}
+
+// keepsTheFramesOfASpareWithGaps has the spare hear its pair only now and then, while they never hear it. Then they die, and its disk is replaced.
+func keepsTheFramesOfASpareWithGaps(t *testing.T, start time.Duration, gaps int) {
+	c := newRing(t, 1)
+	spare := c.nodes[2]
+	ofPair := func(name string) bool { return name == c.nodes[0].Name || name == c.nodes[1].Name }
+	c.drive(c.stations(3)...)
+	c.Run(start)
+	c.Impair(func(from, to string) bool { return from == spare.Name && ofPair(to) }, sim.Conditions{Loses: 1})
+	for range gaps {
+		heal := c.Impair(func(from, to string) bool { return to == spare.Name && ofPair(from) }, sim.Conditions{Loses: 1})
+		c.Run(sec)
+		heal()
+		c.Run(2 * sec)
+	}
+	c.nodes[0].powerOff()
+	c.nodes[1].powerOff()
+	c.stopped = true
+	var held []reading.Second
+	for second := c.first; second < c.Second(); second++ {
+		if spare.frames.Has(wire.Series{}, second) {
+			held = append(held, second)
+		}
+	}
+	c.Run(time.Minute)
+	c.awaitAllHealthy(time.Minute)
+	spare.startEmpty()
+	c.awaitAllHealthy(time.Minute)
+	for _, second := range held {
+		if !spare.frames.Has(wire.Series{}, second) {
+			t.Errorf("with gaps from %v on, the frame of second %d is lost; the record is %d", start, second-c.first, c.row(0).Epochs[1].Record.Second-c.first)
+		}
+	}
+}
+
+func TestTheFramesOfASpareAreCopiedWhereverItsGapIs(t *testing.T) {
+	t.Parallel()
+	for i := range time.Duration(epoch.RecordPeriod) {
+		keepsTheFramesOfASpareWithGaps(t, 20*sec+i*sec, 1)
+	}
+}
+
+func TestTheFramesBetweenASparesGapsAreCopied(t *testing.T) {
+	t.Parallel()
+	keepsTheFramesOfASpareWithGaps(t, 20*sec, 4)
 }

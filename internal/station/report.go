@@ -74,7 +74,7 @@ func (s *Station) epochStatus() *epoch.Status {
 	for i := range status.Reports {
 		r := &status.Reports[i]
 		if r.Evidence != nil {
-			r.Evidence.Framed, r.Evidence.BeforeGap = s.chains.Of(r.ID).Newest(), s.chains.Of(r.ID).BeforeGap()
+			r.Evidence.Framed, r.Evidence.Bridged = s.chains.Of(r.ID).Newest(), s.bridge(r.ID)
 		}
 		// A second is recorded only once the spare has been sent it. If the pair died, no other station could prove any frame by that record.
 		for w := range s.writers {

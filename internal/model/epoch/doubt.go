@@ -12,10 +12,10 @@ import (
 
 // A Witness is what the row remembers of a member's evidence.
 type Witness struct {
-	Heard     bool     `cbor:",omitempty"` // The rest is zero without this.
-	Position  Position `cbor:",omitzero"`
-	Framed    Link     `cbor:",omitzero"`
-	BeforeGap Link     `cbor:",omitzero"`
+	Heard    bool     `cbor:",omitempty"` // The rest is zero without this.
+	Position Position `cbor:",omitzero"`
+	Framed   Link     `cbor:",omitzero"`
+	Bridged  Link     `cbor:",omitzero"`
 }
 
 // A Holder is a seat whose station has a log.
@@ -39,8 +39,8 @@ func (e *Epoch) Preserve(replies []Reply) (changed bool) {
 		if at := t.Framed.Second; at > w.Framed.Second && e.holds(at) && at == e.within(at) {
 			w.Framed = t.Framed
 		}
-		if at := t.BeforeGap.Second; at > w.BeforeGap.Second && e.holds(at) && at < e.Record.Second {
-			w.BeforeGap = t.BeforeGap
+		if at := t.Bridged.Second; at > w.Bridged.Second && e.holds(at) && at == e.within(at) {
+			w.Bridged = t.Bridged
 		}
 	}
 	var newest Holder

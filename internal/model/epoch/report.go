@@ -68,7 +68,7 @@ type Evidence struct {
 	Mark, Note reading.Second `cbor:",omitempty"`
 	Seen       Link           `cbor:",omitzero"` // the newest seal that it knows to be final
 	Framed     Link           `cbor:",omitzero"` // the newest whose frame its station has made or been sent
-	BeforeGap  Link           `cbor:",omitzero"` // the last before digests that its station has missed
+	Bridged    Link           `cbor:",omitzero"` // if its station has missed some digests, the end of a chain that has zeros for those
 
 	Unsealed  reading.Second `cbor:",omitempty"` // no second from here on was sealed on this log, if it is not 0
 	FirstTerm uint32         `cbor:",omitempty"` // that of the row which it answers

@@ -117,14 +117,22 @@ func (c *Chain) All(yield func(reading.Second, epoch.Hash) bool) {
 	}
 }
 
-// BeforeGap returns the last link before the first gap, or the zero link if there is none.
-func (c *Chain) BeforeGap() epoch.Link {
+// HasGap reports whether some digests do not lead to the newest link.
+func (c *Chain) HasGap() bool {
 	for i := 1; i < len(c.spans); i++ {
 		if c.spans[i-1].head != c.spans[i].Base {
-			return c.spans[i-1].head
+			return true
 		}
 	}
-	return epoch.Link{}
+	return false
+}
+
+// Oldest returns the first link, or the zero link.
+func (c *Chain) Oldest() epoch.Link {
+	if len(c.spans) == 0 {
+		return epoch.Link{}
+	}
+	return c.spans[0].Base
 }
 
 // Newest returns the last link, or the zero link.
