@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -119,4 +120,50 @@ func TestExpiredDigestsLeaveMemoryAndDisk(t *testing.T) {
 	}
 	mustHave(t, s.Of(id), 1088, 1200)
 	mustHave(t, open(t, d).Of(id), 1088, 1200)
+}
+
+// unsynced is a folder whose process is killed before any sync has had an effect.
+type unsynced struct{ disk.Folder }
+
+type unsyncedFile struct{ disk.File }
+
+func (unsynced) Sync() error     { return nil }
+func (unsyncedFile) Sync() error { return nil }
+
+func (u unsynced) Create(name string) (disk.File, error) {
+	f, err := u.Folder.Create(name)
+	return unsyncedFile{f}, err
+}
+
+func TestDigestsThatAnEarlierProcessLeftUnsyncedAreDurableAfterASync(t *testing.T) {
+	for name, faults := range map[string]struct {
+		killed                  bool
+		failBefore, failAtStart int
+	}{
+		"it was killed before its sync":     {killed: true},
+		"the first sync after that fails":   {killed: true, failAtStart: 1},
+		"it was killed after a failed sync": {failBefore: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(10) {
+				d := memdisk.New(seed)
+				earlier := open(t, d)
+				if faults.killed {
+					earlier.folder = unsynced{d}
+				}
+				add(earlier.Of(id), first, 1070)
+				d.FailSyncs(faults.failBefore)
+				_ = sync(earlier, node.Now{}, keepAll)
+
+				d.FailSyncs(faults.failAtStart)
+				s := open(t, d)
+				add(s.Of(id), first, 1080)
+				if err := sync(s, node.Now{}, keepAll); err != nil {
+					t.Fatal(err)
+				}
+				d.PowerLoss()
+				mustHave(t, open(t, d).Of(id), first, 1080)
+			}
+		})
+	}
 }

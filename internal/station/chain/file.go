@@ -114,24 +114,36 @@ func Open(folder disk.Folder, env node.Env) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listing the digests of frames: %w", err)
 	}
-	for _, name := range names {
+	for i, name := range names {
 		number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
 		if err != nil {
 			continue
 		}
 		f := &file{number: number, newest: map[city.StationID]reading.Second{}}
 		s.files = append(s.files, f)
+		// The last process may have died between a write and its sync, and Add takes what is here as saved.
+		durable := i < len(names)-1 || s.syncFile(name) == nil
 		b, _ := disk.ReadFile(folder, name)
 		for r, rest, ok := cutRow(b); ok; r, rest, ok = cutRow(rest) {
 			f.note(r)
 			c, link := s.Of(r.id), r.Base
 			for _, digest := range r.Digests {
-				c.put(link, digest)
+				if c.put(link, digest); !durable {
+					s.unsaved.add(r.id, link, digest)
+				}
 				link = link.Next(digest)
 			}
 		}
 	}
 	return s, nil
+}
+
+func (s *Store) syncFile(name string) error {
+	f, err := s.folder.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close(), s.folder.Sync())
 }
 
 // Of returns an epoch's chain, which may be empty.
@@ -237,6 +249,9 @@ func (s *Store) write(name string, at int64, b []byte) error {
 	}
 	if _, err = f.WriteAt(b, at); err == nil {
 		err = f.Sync()
+	}
+	if err != nil {
+		_ = f.Truncate(at) // or the next process would find them in the cache, and take them as saved
 	}
 	if err = errors.Join(err, f.Close()); at == 0 {
 		err = cmp.Or(err, s.folder.Sync())
