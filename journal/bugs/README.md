@@ -121,6 +121,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The hourly tidying removed imported rows that were in use](tidying-removed-imported-rows.md)
 - [Banning two of a group's members at once leaves its last seconds in doubt](two-bans-leave-seconds-in-doubt.md)
 - [The frames of a spare that was cut off stayed on its disk alone after the pair had died](a-cut-off-spares-frames-stay-on-one-disk.md)
+- [Digests that a killed process had never synced counted as saved](digests-that-were-never-synced-counted-as-saved.md)
+- [The notes of a few stations stopped other groups after a power cut](a-few-stations-notes-stopped-other-groups.md)
+- [Days of restarts make a group's row too large for the store](days-of-restarts-outgrow-a-row.md) **Open.**
 - [Seconds stay in doubt if two members die for good](two-deaths-leave-seconds-in-doubt.md) **A limit.**
 - [The archive gave up the readings of members that had died in turn](members-that-died-in-turn-were-given-up.md)
 - [Later frames were never made of seconds that stayed in doubt beyond the retention](later-frames-of-old-seconds-in-doubt-were-never-made.md)

@@ -16,3 +16,6 @@ For frames from before 0.8.0 no rule can do better. In one run the former member
 That does not hold for later frames. Not tried: to make later frames again from the arrivals, which are chained, but are kept for less long; or to put each later frame's digest in a following second's.
 
 **Test.** `TestAFormerMemberCannotForgeAFrameWithoutAChainThatNoMemberHas` in internal/station/framestore is expected to fail. Its frame is from before an upgrade.
+
+**An independent check of the proof.** It holds only for a frame whose other two holders were already gone at the upgrade, or a station that was stolen before it.
+Otherwise the upgrade could have recorded a digest that two holders agreed on. That it does not is our own choice, so that is left to try too.

@@ -71,3 +71,6 @@ It costs nothing unless a group needs a close without whole evidence across a ch
 
 **What no fix can do.** Run one: the power fails everywhere at T, and at T + 1 min one member returns with an empty disk. Run two: the coordinators stop at T, the group saves for ten minutes, the power fails, and the same nodes return with clocks that say T + 1 min.
 They have the same bytes and the same clocks, unless [their disks show those minutes](clocks-behind-beside-restarted-mergers.md). So in both, the group's mergers and most other stations return with empty disks, or too late. The guarantees have the first go on at once, so the second does too. Only a wait for `autonomy_s` would be safe in both. A node that knows better and returns after that comes too late, since no decision is taken back.
+
+**An independent check of the proof.** It holds where nothing that is running has a trace of those minutes, and the second run is outside the fault model, so this may stay a limit.
+The two runs are alike only if history's store and the gateways are lost or away too: bins from those minutes would show the time, and nothing reads them for that. A minority of stations with notes is ignored, since they may be stolen.

@@ -60,3 +60,7 @@ Three of those four needed the simulated mergers to have folders, as real ones d
 
 In the first row a merger does know better, but speaks after the close. Only taking that back would help, as `gridline mask` does by hand. Stamps at the gateways too would pass those two tests, and fail them again once the gateways restart.
 In the last, a trace of every saved reading would need a third disk's sync before each acknowledgement, and a wait for that disk after each power cut.
+
+**An independent check of that table.** The second and third rows hold: no node or disk that is left differs between the runs, and the run with true disks must be settled.
+The first row holds only until the merger speaks, and its two tests ask afterwards. By then the runs differ. That a close is never taken back is our own rule, so it proves nothing about those answers.
+Left to try: keep the closed log's position in the row, and mask the epoch's last seconds when a merger shows a later stamp.

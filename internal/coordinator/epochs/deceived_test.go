@@ -303,3 +303,20 @@ func TestAGroupSavesOnWhileItsOwnClocksLeapAndComeBack(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNotesOfAFewStationsThatAreHeardFirstHoldUpNoOtherGroup(t *testing.T) {
+	c := newCluster(t, 9)
+	members := c.membersOf(0)
+	thief := c.stations[slices.IndexFunc(c.stations, func(st *station) bool { return !slices.Contains(members, st) })]
+	thief.lie = func(status *epoch.Status) { status.Note = c.Second() + 3000 }
+	powerOff(c.stations...)
+	c.elect()
+	start(thief, members[0])
+	c.Run(10 * s)
+	for _, st := range c.stations {
+		if !st.Running() && st != members[2] {
+			st.start()
+		}
+	}
+	c.await(30*s, "saving", func() bool { return c.saves(0) })
+}

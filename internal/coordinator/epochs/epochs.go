@@ -132,7 +132,7 @@ func (m *Manager) readTime(now node.Now) {
 		millis, known = before, m.timeKnown && countNear(clocks, before) > 0
 	}
 	m.timeKnown, m.timeOffset, m.timeAt = known, millis-now.Mono.Milliseconds(), now.Mono
-	m.noted = m.notedMillis(now)
+	m.noted = m.notedMillis()
 	leapt := 0
 	for _, member := range m.Registry.ByID {
 		leapt += count(member.Leap != 0 && member.Alive(now))

@@ -15,6 +15,9 @@ import (
 // copyingWait is how long a move that is not urgent waits for a member that stays to have all of the group's frames.
 const copyingWait = time.Minute
 
+// Each epoch stays in the row for the retention. So a station that has had over manyProcesses there gets no epoch for another until that has run for provenAfter.
+const manyProcesses, provenAfter = 64, 45 * time.Second
+
 // handOver commits the next epoch as pending, if the open one does not have the processes that it should.
 func (g *group) handOver() {
 	e := g.newest()
@@ -42,14 +45,17 @@ func (g *group) handOver() {
 
 func (g *group) reasonToHandOver(e *epoch.Epoch, members []epoch.Process) string {
 	for _, p := range members {
-		if e.Seat(p.Station) < 0 {
+		switch {
+		case slices.Contains(e.Members, p):
+		case g.mayDieAgain(p.Station):
+		case e.Seat(p.Station) < 0:
 			return p.Station.Name() + " joins"
-		} else if !slices.Contains(e.Members, p) {
+		default:
 			return p.Station.Name() + " has restarted"
 		}
 	}
 	for _, p := range e.Members {
-		if !slices.Contains(members, p) && g.health(p.Station) == plan.Dead {
+		if !slices.Contains(stationsOf(members), p.Station) && g.health(p.Station) == plan.Dead {
 			return p.Station.Name() + " leaves"
 		}
 	}
@@ -59,7 +65,7 @@ func (g *group) reasonToHandOver(e *epoch.Epoch, members []epoch.Process) string
 	if term, _ := g.pairOf(e); term > g.watch(e.ID).term { // The member that this term has left out is yet to be benched, and may be dead.
 		return ""
 	}
-	if writer, known := g.writer(e); known && writer != members[0].Station && g.isFresh(members[0].Station) {
+	if writer, known := g.writer(e); known && writer != members[0].Station && g.isFresh(members[0].Station) && !g.mayDieAgain(members[0].Station) {
 		return members[0].Station.Name() + " takes the lead"
 	}
 	if _, pair := g.pairOf(e); len(pair) == epoch.Copies && g.together(pair[0].From, pair[1].From) && !g.together(members[0], members[1]) &&
@@ -72,6 +78,20 @@ func (g *group) reasonToHandOver(e *epoch.Epoch, members []epoch.Process) string
 		}
 	}
 	return ""
+}
+
+// mayDieAgain reports whether a station that is heard has restarted many times, and has only just done so again.
+func (g *group) mayDieAgain(id city.StationID) bool {
+	if g.now.Mono-g.stations[id].since >= provenAfter {
+		return false
+	}
+	runs := map[uint64]bool{}
+	for _, e := range g.row.Epochs {
+		if seat := e.Seat(id); seat >= 0 {
+			runs[e.Members[seat].Run] = true
+		}
+	}
+	return len(runs) > manyProcesses
 }
 
 // writer returns the station that writes in the newest term that a member has reported.

@@ -40,7 +40,8 @@ type watch struct {
 
 	mergersDue    bool  // one may be about to say what it has seen
 	recorded      bool  // its record has risen, so the leader's monotonic clock bounds its time
-	clocksReached int64 // a time that mergers' seals, stations' notes or the ceilings show, if that was ahead of the stations' time
+	clocksReached int64 // a time that mergers' seals or the ceilings show, if that was ahead of the stations' time
+	notesAhead    bool  // The stations' notes have shown such a time.
 }
 
 func (m *Manager) watch(id epoch.ID) *watch {
@@ -326,10 +327,15 @@ func (g *group) pastHiddenMarks(e *epoch.Epoch, now int64) (past reading.Second)
 	}
 	if !w.recorded { // They may have gone back before this term.
 		past = max(past, min(e.Ceilings.Short, g.inherited.Short)+1)
-		g.noteReached(w, max(g.noted, g.inherited.Short.Millis()-epoch.ShortCeilingMS+epoch.CeilingPeriodMS))
+		g.noteReached(w, g.inherited.Short.Millis()-epoch.ShortCeilingMS+epoch.CeilingPeriodMS)
+		w.notesAhead = w.notesAhead || g.isAhead(g.noted)
 	}
-	if w.clocksReached != 0 && g.census(e).banned == 0 {
-		past = max(past, min(e.Ceilings.Long, reading.SecondOf(w.clocksReached+epoch.MaxLeadMS)+1)+1)
+	reached := w.clocksReached
+	if w.notesAhead {
+		reached = max(reached, g.noted)
+	}
+	if reached > 0 && g.census(e).banned == 0 {
+		past = max(past, min(e.Ceilings.Long, reading.SecondOf(reached+epoch.MaxLeadMS)+1)+1)
 	}
 	return past
 }

@@ -21,6 +21,8 @@ type station struct {
 	bench bench
 
 	testifiedAt map[epoch.ID]time.Duration // when this process first gave evidence
+	since       time.Duration              // when it was first heard in this term
+	newestNote  reading.Second             // that any of the station's processes has reported in this term
 
 	revision int64 // of its view
 	unaware  bool  // It has been given up, and its view has not moved since. One that can only send would otherwise be tried again and again.
@@ -42,7 +44,7 @@ func (m *Manager) RecordStation(now node.Now, id city.StationID, run uint64, rev
 	case s.Process.Run == run: // A process stays where it is. A stolen one could otherwise cause one hand-over after another.
 		return
 	default:
-		s.testifiedAt = nil
+		s.testifiedAt, s.since = nil, now.Mono
 		for _, group := range m.seatsOf[id] {
 			m.news[group] = true
 		}
@@ -69,7 +71,7 @@ func (m *Manager) RecordStation(now node.Now, id city.StationID, run uint64, rev
 		}
 		next.Reports = append(next.Reports, r)
 	}
-	s.Status, s.testifiedAt = next.Status, next.testifiedAt
+	s.Status, s.testifiedAt, s.newestNote = next.Status, next.testifiedAt, max(s.newestNote, status.Note)
 }
 
 // maxLinks is more than a true report has.
@@ -165,18 +167,23 @@ func (g *group) hearMergers(e *epoch.Epoch) (awaited []string) {
 
 // noteReached takes a time that the clocks are known to have shown.
 func (g *group) noteReached(w *watch, millis int64) {
-	if millis > g.millis(g.now) && !clustertime.Agree(millis, g.millis(g.now)) {
+	if g.isAhead(millis) {
 		w.clocksReached = max(w.clocksReached, millis)
 	}
 }
 
-// notedMillis returns a time that the clocks have shown by the notes of half the stations, since fewer may be stolen.
+func (g *group) isAhead(millis int64) bool {
+	return millis > g.millis(g.now) && !clustertime.Agree(millis, g.millis(g.now))
+}
+
+// notedMillis returns a time that the clocks have shown by the notes of half the stations, since fewer may be stolen or have had wrong clocks.
+// It counts those that this term has heard, so it can fall as more return.
 // Groups write notes when they go on without the coordinators, which is when the store does not know how far they got.
-func (m *Manager) notedMillis(now node.Now) int64 {
+func (m *Manager) notedMillis() int64 {
 	var notes []reading.Second
-	for id := range m.stations {
-		if s := m.heard(now, id); s != nil {
-			notes = append(notes, min(s.Note, m.committed.Ceilings.Long))
+	for id, s := range m.stations {
+		if member := m.Registry.ByID[id]; member != nil && !member.Banned {
+			notes = append(notes, min(s.newestNote, m.committed.Ceilings.Long))
 		}
 	}
 	if slices.Sort(notes); len(notes) == 0 {
