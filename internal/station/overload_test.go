@@ -20,6 +20,7 @@ type sharedLoad struct {
 	perTick        int
 	hasty          bool // a live reading that is shed is sent again in the next tick
 	offered, saved map[reading.Second]int
+	unsaved        map[groupSecond]int
 }
 
 const (
@@ -30,6 +31,7 @@ const (
 
 func newSharedLoad(t *testing.T, seed uint64, adjust ...func(*city.File)) *sharedLoad {
 	l := &sharedLoad{cluster: newCluster(t, seed, adjust...), perTick: usualPerTick, offered: map[reading.Second]int{}, saved: map[reading.Second]int{}}
+	l.unsaved = map[groupSecond]int{}
 	cpu := &sim.CPU{PerTurn: 300 * time.Microsecond, PerByte: time.Microsecond}
 	for _, s := range l.nodes {
 		s.CPU = cpu
@@ -42,12 +44,31 @@ func newSharedLoad(t *testing.T, seed uint64, adjust ...func(*city.File)) *share
 				home := (id + city.StationID(i%3/2)) % citySize // a third are the neighbour's
 				readings[i] = l.newVehicle(l.city.CellsOf(home)[0], l.Millis())
 				l.statuses[readings[i]] = reading.Shed
+				l.unsaved[l.placeOf(readings[i])]++
 			}
 			l.offered[l.Second()] += len(readings)
 			l.send(l.nodes[id], readings)
 		}
 	})
 	return l
+}
+
+func (l *sharedLoad) placeOf(r reading.Reading) groupSecond {
+	cell, _, _ := l.city.Grid.Locate(r.Position)
+	return groupSecond{l.city.Home(cell), r.Second()}
+}
+
+// mustTellOfShedding demands that a second had readings shed, and that just the groups that lack some say so. A mild overload may spare a group.
+func (l *sharedLoad) mustTellOfShedding(second reading.Second) {
+	if l.saved[second] == l.offered[second] {
+		l.Fatalf("nothing of second %d was shed", second)
+	}
+	for _, n := range l.nodes {
+		at := groupSecond{n.id, second}
+		if missed := new(l.frames[at]).Missed(); (missed > 0) != (l.unsaved[at] > 0) {
+			l.Fatalf("%+v lacks %d readings, and says that it missed %v", at, l.unsaved[at], missed)
+		}
+	}
 }
 
 func (l *sharedLoad) send(to *testNode, readings []reading.Reading) {
@@ -63,6 +84,7 @@ func (l *sharedLoad) send(to *testNode, readings []reading.Reading) {
 					again = append(again, r)
 				case reading.Saved:
 					l.saved[r.Second()]++
+					l.unsaved[l.placeOf(r)]--
 				case reading.Shed:
 					if l.hasty && l.Millis() < r.Second().Millis()+1350 {
 						shed = append(shed, r)
@@ -130,7 +152,10 @@ func TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes(t *testing.T) {
 		for second := began + settling; second < last; second++ {
 			saved, offered := l.saved[second], l.offered[second]
 			t.Logf("seed %d, second %d: %d of %d", seed, second-began, saved, offered)
-			if second < ended && (saved < usual || new(l.frames[groupSecond{0, second}]).Missed() == 0) || second >= ended+settling && saved < offered {
+			if second < ended {
+				l.mustTellOfShedding(second)
+			}
+			if second < ended && saved < usual || second >= ended+settling && saved < offered {
 				t.Errorf("seed %d: in second %d of an overload of %d, %d of %d readings were saved", seed, second-began, peakSeconds, saved, offered)
 			}
 		}
