@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 )
 
 // A route is a proxy at a member's address. Moving it to another process closes its connections.
@@ -95,11 +94,10 @@ func TestASupersededMemberNeverVotesAgainAndStops(t *testing.T) {
 	c.members[replaced] = old
 	c.isolate(replaced, false)
 	c.expectNoLeader()
-	select {
-	case <-old.running.Load().Server.StoppingNotify():
-	case <-time.After(waitLimit):
-		t.Fatal("the old process runs on")
-	}
+	c.await("the old process to leave Raft", func() bool {
+		member := old.running.Load()
+		return member == nil || member.stopped()
+	})
 	if _, err := old.Campaign(t.Context(), func(string) {}); !errors.Is(err, ErrSuperseded) {
 		t.Fatal(err)
 	}
@@ -134,12 +132,15 @@ func TestAReplacedMemberThatStartsAgainAtItsOldAddressOustsNobody(t *testing.T) 
 
 // isolate drops, or stops dropping, all Raft messages to and from a member.
 func (c *testCluster) isolate(member int, isolated bool) {
-	e := c.members[member]
-	for _, m := range e.running.Load().Server.Cluster().Members() {
+	e := c.members[member].running.Load()
+	if e == nil && !isolated { // It has left Raft to compare logs, and the cuts went with its server.
+		return
+	}
+	for _, m := range e.Server.Cluster().Members() {
 		if isolated {
-			e.running.Load().Server.CutPeer(m.ID)
+			e.Server.CutPeer(m.ID)
 		} else {
-			e.running.Load().Server.MendPeer(m.ID)
+			e.Server.MendPeer(m.ID)
 		}
 	}
 }
