@@ -617,3 +617,4 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Two tests of random faults silently ran one seed and none](tests-ran-too-few-seeds.md)
 - [An upgrade's test failed once on overloaded cores](an-upgrades-test-starved-its-stations.md)
 - [The checks excused too much](the-checks-excused-too-much.md)
+- [Three tests assumed what the system does not promise](three-tests-assumed-too-much.md)
