@@ -23,7 +23,7 @@ type Answer struct {
 	Area    Area    `json:"area"`
 	Epsilon float64 `json:"epsilon"`
 
-	Generation uint64 `json:"generation" doc:"Tells apart queries that have had the same id. One that was made later has a greater one, also in a cluster that replaces another."`
+	Generation uint64 `json:"generation" doc:"Tells apart queries that have had the same id. One that was made later has a greater one. In a cluster that replaces another, it is greater than those that were given out before that cluster was founded."`
 
 	Observed       float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: the share of the area's cell-seconds that had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running."`
 	Refused        uint64  `json:"refused,omitempty" doc:"When ok, empty or withheld: how many readings of the query's cells and classes were turned away during the window, as late, early or expired. Absent if none."`

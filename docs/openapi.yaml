@@ -337,7 +337,7 @@ components:
             - integer
             - "null"
         generation:
-          description: Tells apart queries that have had the same id. One that was made later has a greater one, also in a cluster that replaces another.
+          description: Tells apart queries that have had the same id. One that was made later has a greater one. In a cluster that replaces another, it is greater than those that were given out before that cluster was founded.
           format: int64
           minimum: 0
           type: integer

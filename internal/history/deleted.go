@@ -147,6 +147,23 @@ func (h *History) purge(ctx context.Context, midnight reading.Second) error {
 	return nil
 }
 
+// PurgeWritten is for whoever has just written bins of deleted queries, by generation. A user may have removed their history meanwhile.
+func (h *History) PurgeWritten(ctx context.Context, starts map[uint64][]reading.Second) error {
+	removed, err := h.Tombstones(ctx)
+	own, midnights := *h, map[reading.Second]bool{}
+	own.Standing = map[uint64]bool{}
+	for _, generation := range removed {
+		own.Standing[generation] = starts[generation] == nil // for all that the caller knows
+		for _, start := range starts[generation] {
+			midnights[start/day*day] = true
+		}
+	}
+	for midnight := range midnights {
+		err = errors.Join(err, own.purge(ctx, midnight))
+	}
+	return err
+}
+
 // expireTombstones removes the tombstones that are an hour old, after a last look for what a node wrote just before it crashed.
 func (h *History) expireTombstones(ctx context.Context, settled time.Time) error {
 	entries, err := h.Store.List(ctx, path.Join(h.Cluster, tombstoneFolder))

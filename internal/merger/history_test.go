@@ -128,16 +128,58 @@ func TestTheRemovedHistoryOfADeletedQueryIsNotMadeAgain(t *testing.T) {
 	w.run(92)
 	w.drop(r.ID)
 	w.run(1)
+	w.removeForGood(r)
+}
+
+func TestBinsThatComeLateDoNotBringARemovedHistoryBack(t *testing.T) {
+	t.Parallel()
+	w := newHistoryHarness(t, options{bin: 30})
+	r, twin := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}}), w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.run(87)
+	w.hosts["a"].pause(20 * time.Second)
+	w.run(5)
+	w.drop(r.ID)
+	w.run(6)
+	w.removeForGood(r)
+	w.wantFinal(twin, 30, 90)
+}
+
+// removeForGood removes a deleted query's history, and checks that none of it is back after a while.
+func (w historyHarness) removeForGood(r *record) {
 	kept := history.History{Store: w.files, Cluster: w.view.Cluster.ID, Log: slog.New(slog.DiscardHandler)}
 	var record history.Deleted
 	record.FirstGeneration = r.Key
-	if err := kept.Remove(t.Context(), &record); err != nil {
-		t.Fatal(err)
+	if err := kept.Remove(w.t.Context(), &record); err != nil {
+		w.t.Fatal(err)
 	}
 	w.run(40)
-	if err := kept.Recorded(t.Context(), origin, origin+120, func(b *history.Bin) { t.Errorf("the bin at %d s is back", b.Start()-origin) }); err != nil {
-		t.Fatal(err)
+	err := kept.Recorded(w.t.Context(), origin, origin+120, func(b *history.Bin) {
+		if b.Generation == r.Key {
+			w.t.Errorf("the bin at %d s is back", b.Start()-origin)
+		}
+	})
+	if err != nil {
+		w.t.Fatal(err)
 	}
+}
+
+func TestAQueryThatIsDeletedWhileItsMergersAreDownKeepsItsLastBins(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-query-deleted-without-mergers-loses-bins")
+	w := newHistoryHarness(t, options{bin: 30})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.run(55)
+	names := slices.Sorted(maps.Keys(w.hosts))
+	for _, name := range names {
+		w.kill(name)
+	}
+	w.run(10)
+	w.drop(r.ID)
+	for _, name := range names {
+		w.start(name)
+	}
+	w.run(60)
+	w.wantFinal(r, 30, 60)
 }
 
 func TestBinsThatWaitForTheStoreOutlastTheirLayout(t *testing.T) {

@@ -20,6 +20,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A Python sender that started in an outage gave its readings up after a minute](a-sender-gave-up-before-it-knew-the-graces.md)
 - [While one Kafka broker hung, a source could not start](a-hung-broker-kept-a-source-from-starting.md)
 - [A query that was deleted soon after a bin had ended lost that bin](a-deleted-query-lost-its-last-bin.md)
+- [A query that is deleted while its mergers are down loses its last bins](a-query-deleted-without-mergers-loses-bins.md) **Open.**
 - [A deleted query that was restored lacked its last bins](a-restored-query-lacked-its-last-bins.md)
 - [While some groups were down, a GTFS bridge stopped saving for the others too](a-dead-group-stalled-the-gtfs-bridge.md)
 - [A witness with a damaged file answered with an earlier record](a-damaged-witness-went-back.md)
@@ -60,7 +61,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A group that stayed down held up a Kafka source's whole backlog](a-dead-group-held-up-the-backlog.md)
 - [A large open log could not be handed to the spare, or closed](a-large-open-log-could-not-be-handed-on.md)
 - [A committed Kafka transaction lost its readings beyond 1,048,576](a-large-transaction-was-cut-short.md)
-- [A change that names no revision can undo a later one](a-late-request-without-a-revision.md) **A limit.**
+- [A change that names no revision can undo a later one](a-late-request-without-a-revision.md) **Open.**
 - [Clocks that were a month ahead for three minutes expired the archive](a-leap-of-the-clocks-expired-the-archive.md)
 - [A Kafka source stayed up when it was locked out, or shared its group](a-locked-out-source-stayed-up.md)
 - [A long outage of a webhook can lose notifications](a-long-outage-of-a-webhook-loses-notifications.md)
@@ -152,6 +153,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Clocks that were behind went unnoticed if the mergers had restarted](clocks-behind-beside-restarted-mergers.md)
 - [An alert that was posted without the coordinators stays firing if its gateway then dies](an-unsaved-alert-dies-with-its-gateway.md) **Open.**
 - [After a snapshot of the whole cluster, a new query got the history of another](generations-were-given-out-again.md)
+- [A snapshot of the whole cluster lifts the masks that were set after it](a-snapshot-lifts-later-masks.md) **Open.**
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Open.**
 - [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **A limit.**
@@ -286,6 +288,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A returning gateway posts "resolved" to Alertmanager during a second jam](a-returning-gateway-resolves-a-second-jam.md)
 - [A gateway that had been unplugged posted a false alarm on its return](an-unplugged-gateway-posted-a-false-alarm.md)
 - [A gateway that was paused resolved a later jam at Alertmanager](a-paused-gateway-replays-a-resolution.md)
+- [A gateway that restarted resolved an alarm that had never fired](an-alarm-was-resolved-without-having-fired.md)
 - [A resolution that is held up after it was posted ends a later jam at Alertmanager](a-resolution-in-flight-ends-a-later-jam.md) **Open.**
 - [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md)
 - [Queries that were restored ahead of a move had an empty history until it](an-early-restore-emptied-the-overlap.md)
@@ -439,6 +442,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Late answers
 
+- [With a long first grace, each resolution reached Alertmanager 10 or 20 s late](a-long-grace-held-resolutions-back.md)
 - [Shedding outlasts a cut by 10 s](shedding-outlasts-a-cut.md)
 - [A rule was judged by a query that had been changed](a-rule-was-judged-by-an-old-query.md)
 - [A restarted member is of no use to its group for 5 s](a-restarted-member-waits-for-a-hand-over.md) **Open.**
@@ -518,6 +522,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Other broken promises
 
+- [A removed history got its last bins back](late-bins-brought-a-removed-history-back.md)
 - [Seats move after all stations are healthy](seats-move-after-all-are-healthy.md) **Open.**
 - [A coordinator's check of its disk erased its vote](a-check-of-the-disk-erased-a-vote.md)
 - [An `up` that failed counted as the city's first cluster](a-failed-up-counted-as-a-cluster.md)

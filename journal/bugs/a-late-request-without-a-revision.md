@@ -1,6 +1,6 @@
 # A change that names no revision can undo a later one
 
-**A limit,** if the request is held up before it reaches the gateway's machine, and its connection is then still open. Fixed for [any wait on that machine](a-short-pause-lets-a-late-request-through.md), and for a sender or proxy that has hung up.
+**Open** if the request is held up before it reaches the gateway's machine, and its connection is then still open. Lost data: a deleted query comes back, or a new one goes. Fixed for [any wait on that machine](a-short-pause-lets-a-late-request-through.md), and for a sender or proxy that has hung up.
 
 **Found by** the author of [the fix for late requests](a-request-that-was-given-up-ran-later.md).
 
@@ -15,4 +15,7 @@
 **Tried.** Refusing a change without `revision` whenever its subject has ever changed. That removes the case, but a plain `PUT` and then a plain `DELETE` fail for good, and an outside check that does only that could no longer be set up.
 Refusing only the `PUT` of a deleted id would fail the same check one request later. The manual has always allowed both, and the second run above is exactly such a use. A redirect that adds the revision is not followed by `curl` or Python's `urllib`.
 
-**Test.** `TestARequestWithoutARevisionThatMayHaveLainThroughAPauseIsMeantForTheTimeBefore`. With a revision, any delay is safe: `TestARequestThatRunsLateIsMeantForTheRevisionAtWhichItWasMade`.
+**A second reader's judgement.** The two runs are alike to every node, so no gateway can keep both of the manual's promises: that a plain `PUT` of a deleted id is served, and that a creation never follows a later deletion.
+But it is our choice to take changes without a revision, and the second promise is stated without that exception. So this is a bug, and no limit. Only a version of the API that demands a revision can end it.
+
+**Test.** `TestACreationThatAProxyHeldUpDoesNotUndoALaterDeletion`, on processes, is expected to fail. `TestARequestWithoutARevisionThatMayHaveLainThroughAPauseIsMeantForTheTimeBefore`. With a revision, any delay is safe: `TestARequestThatRunsLateIsMeantForTheRevisionAtWhichItWasMade`.

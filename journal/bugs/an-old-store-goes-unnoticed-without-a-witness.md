@@ -25,7 +25,7 @@ About 12 bytes in each update, and 15 in the centre's heartbeats. Snapshots of s
 
 **Test.** `TestAStoreThatHasGoneBackIsNoticedAfterARestartOfTheWholeCentre`, `TestALateWitnessShowsAnOldStoreThatHasUsedItsRevisionAgain`, `TestMostStationsShowAnOldStoreAndFewerCountAsAbsent` and `TestAWitnessThatIsLateOrDamagedRaisesNoAlarmAgainstTheRightStore` in internal/coordinator.
 
-**A snapshot of the whole cluster** leaves no node that knows better. A mask that was set after it is then gone like any other change, and the gateways remove it from the store of history too, so its bins count again until it is set anew or a backup is restored. They cannot tell it from a mask that was undone while the store was away.
+**A snapshot of the whole cluster** leaves no node that knows better. But the store of history may, [of masks](a-snapshot-lifts-later-masks.md).
 
 **An independent check of the proof.** It holds. It needs only that a dead gateway must not stop the city, and so does not rest on the 3.5 s: any wait that ends has the same two runs.
 It covers the time in which every node that knows better is away. It does not cover a minority of stations that know better and run. Those are ignored so that a stolen one cannot stop the city, which is a choice.

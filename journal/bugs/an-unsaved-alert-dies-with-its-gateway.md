@@ -8,10 +8,9 @@ Fixed for a gateway that restarts. **Open** for one that never returns with its 
 
 **Cause.** Alerts must flow without a leader, and only that gateway's memory has what it posted. The others resolve an id only if they came to the same one.
 
-**Fix.** Before it posts an alert unsaved, a gateway notes it in its folder, with the rule. After a restart it posts such an alert for speeds again, and resolves each once traffic is seen to move, or at once if the rule is gone.
+**Fix.** Before it posts an alert unsaved, a gateway notes it in its folder, with the rule. After a restart it posts each such alert again, and resolves it once traffic is seen to move, or at once if the rule is gone.
 
 **Cost.** A synced write before each such post, which waits for at most 2 s. The gateway's folder can hold a webhook's URL until the alert is resolved.
-An alert for missing data that was noted and never got through is resolved without having fired.
 
 **What is left.** The manual promises that alerts go on with no leading coordinator, so a gateway that reaches only the mergers and the webhook must post. Take two runs in which it is then lost for good.
 In one its post got through, and in the other it died just before. No other node can tell them apart, but both are served by a resolution, if that has the right id. The id comes from the windows that the lost gateway saw, which during a fault no other may have seen.

@@ -10,6 +10,6 @@ Fixed. Wrong answer.
 
 It relies on the stations' clocks being later than when the lost generations were given out.
 
-**Cost.** After the first restart or failover, new generations have 16 digits, and take more bytes in messages. They can then also be greater than those of a cluster that was founded to replace this one, which the clients already allow for.
+**Cost.** After the first restart or failover, new generations have 16 digits, and take more bytes in messages. They can then also be greater than those of a cluster that was founded to replace this one, which the clients already allow for: on processes, `watch` moved from such a cluster to its successor with no hole.
 
 **Test.** `TestNoKeyIsGivenOutAgainAfterASnapshotOfTheWholeCluster` in internal/coordinator.

@@ -35,7 +35,7 @@ type ticket struct {
 	ofSpeed    bool
 	at         time.Time // when it was queued
 	blindSince time.Time // unless it is zero, it is an alarm for the answers that this gateway has lacked since it was cut off then
-	firstTryMS int64     // the cluster's time when a resolution was first about to be posted
+	firstTryMS int64     // the end of the windows that could have been answered when a resolution was first about to be posted
 	waits      int32     // how many tries there have been
 	done       bool      // it has been delivered or withdrawn
 }
@@ -130,7 +130,6 @@ func (c *courier) Withdraw(coveredSince time.Time) (alarms []Alarm) {
 		case coveredSince.Before(c.doubtedSince(t, cut)):
 			if t.done = true; !t.ofSpeed {
 				isFalse[t.episodeKey], alarms = true, append(alarms, t.Alarm)
-				c.forgetNote(t.episodeKey)
 			}
 		}
 	}
@@ -168,7 +167,11 @@ func (c *courier) carry(ctx context.Context, tickets []*ticket, notifications []
 	if _, until := c.Keeper.LastCut(); tickets[0].at.Before(until) {
 		connected = func() bool {
 			alone := c.Keeper.Review(ctx) != nil || c.Keeper.CatchUp(ctx) != nil
-			return !overtaken() && c.expose(tickets, alone)
+			goes := !overtaken() && c.expose(tickets, alone)
+			if goes && unanswered != nil {
+				c.note(tickets, notifications)
+			}
+			return goes
 		}
 	}
 	err := c.post(ctx, connected, notifications)

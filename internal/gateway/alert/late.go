@@ -7,6 +7,8 @@ package alert
 const (
 	// lateAfterMS is the time in which answers normally come. A gateway that is further behind has been held up again.
 	lateAfterMS = 2000
+	// sealLeadMS is how long before its seal a window is waited for, so that no resolution races another gateway's alert.
+	sealLeadMS = 500
 	// maxWaits bounds the tries for which a resolution waits, in case its query's answers stay late. A pause uses up none.
 	maxWaits = 20
 )
@@ -15,6 +17,8 @@ const (
 type Pace interface {
 	// NowMS returns the cluster's time.
 	NowMS() int64
+	// GraceMS returns the city's first grace.
+	GraceMS() int64
 	// DueMS returns the end of the next window that is to be evaluated for a query, and false if none will be.
 	DueMS(query string) (int64, bool)
 }
@@ -28,7 +32,8 @@ func (c *courier) holdBackLate(tickets []*ticket) (held map[*ticket]bool) {
 		query   string
 		ofSpeed bool
 	}
-	nowMS, ending := c.Pace.NowMS(), map[labels]*ticket{}
+	// No gateway has the answer for a window that is still in its grace.
+	nowMS, ending := c.Pace.NowMS()-max(c.Pace.GraceMS()-sealLeadMS, 0), map[labels]*ticket{}
 	held = map[*ticket]bool{}
 	for _, t := range tickets {
 		if !t.resolves {

@@ -10,12 +10,22 @@ import (
 // paceAt is the Pace of some matches at one time.
 type paceAt struct {
 	*Matches
-	nowMS int64
+	nowMS, graceMS int64
 }
 
-func (p paceAt) NowMS() int64 { return p.nowMS }
+func (p paceAt) NowMS() int64   { return p.nowMS }
+func (p paceAt) GraceMS() int64 { return p.graceMS }
 
 func TestALateResolutionWaitsForThePresentAndGoesOnlyIfNoJamHasFollowed(t *testing.T) {
+	holdsOnlyLateResolutions(t, 500)
+}
+
+func TestAResolutionWaitsForNoWindowThatIsInItsGrace(t *testing.T) {
+	holdsOnlyLateResolutions(t, 3000)
+}
+
+// holdsOnlyLateResolutions states its times for a grace of 500 ms. With a longer one, all answers come that much later.
+func holdsOnlyLateResolutions(t *testing.T, graceMS int64) {
 	for name, c := range map[string]struct {
 		nowMS      int64
 		then       []float64 // the medians from the third second on
@@ -30,7 +40,7 @@ func TestALateResolutionWaitsForThePresentAndGoesOnlyIfNoJamHasFollowed(t *testi
 		rule := anyJam
 		rule.Webhook, rule.WebhookFormat = "http://ops/", api.AlertmanagerFormat
 		b, m, q := NewBatcher(&rule, nil, nil, &Backlog{Memory: new(0)}), newReceiver(rule, 0).matches, roadWithLimit("q", 20)
-		b.Keeper, b.Pace = cutSince{}, paceAt{m, c.nowMS}
+		b.Keeper, b.Pace = cutSince{}, paceAt{m, c.nowMS + graceMS - 500, graceMS}
 		m.Step(nil, q, medianAt(1, 1), answer.Flow{}) // which was delivered
 		for i, median := range append([]float64{19}, c.then...) {
 			b.Send(m.Step(nil, q, medianAt(int64(2+i), median), answer.Flow{}))

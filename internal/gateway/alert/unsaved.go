@@ -34,7 +34,8 @@ type Notebook interface {
 	Write()
 }
 
-// note has the alerts among some notifications written to the notebook.
+// note has the alerts among some notifications written to the notebook. An alarm for this gateway's own blindness
+// is left out until it has reached the webhook, since it may yet be withdrawn.
 func (c *courier) note(tickets []*ticket, notifications []*Notification) {
 	if c.Notebook == nil || c.goesByLabels() {
 		return
@@ -42,7 +43,8 @@ func (c *courier) note(tickets []*ticket, notifications []*Notification) {
 	added := false
 	c.mu.Lock()
 	for i, t := range tickets {
-		if _, has := c.notes[t.episodeKey]; !has && !t.resolves && !t.done {
+		_, reached := c.exposed[t.episodeKey]
+		if _, has := c.notes[t.episodeKey]; !has && !t.resolves && !t.done && (reached || t.blindSince.IsZero()) {
 			n := notifications[i]
 			c.notes[t.episodeKey] = Note{n.Labels["query"], n.origin.alert, n.origin.episode.SinceMS, n.origin.state, maps.Collect(n.origin.state.Labels.All())}
 			c.notesVersion, added = c.notesVersion+1, true
@@ -82,14 +84,12 @@ func (c *courier) inherit(episodeKey uint64, n Note) {
 	c.notes[episodeKey], c.exposed[episodeKey] = n, true
 }
 
-// Inherit takes up the notes of an earlier process. That may have died before its post, so alerts for speeds are posted again.
-// One for missing data may have been due to that process alone, and is only resolved.
+// Inherit takes up the notes of an earlier process. That may have died before its post, so they are posted again.
 func (c *Notifier) Inherit(r *Rule, notes []Note) {
 	for _, n := range notes {
 		alert := r.notificationOf(&Event{Query: n.Query, transition: n.raising()})
-		if c.inherit(xxhash.Sum64String(alert.ID), n); n.Alert == SpeedAlert {
-			c.Send([]Notification{*alert})
-		}
+		c.inherit(xxhash.Sum64String(alert.ID), n)
+		c.Send([]Notification{*alert})
 	}
 }
 
@@ -97,9 +97,8 @@ func (c *Notifier) Inherit(r *Rule, notes []Note) {
 func (b *Batcher) Inherit(m *Matches, notes []Note) {
 	for _, n := range notes {
 		alert := Event{Query: n.Query, transition: n.raising()}
-		if b.inherit(alert.keyAs(true), n); n.Alert == SpeedAlert {
-			b.Send([]Event{alert})
-		}
+		b.inherit(alert.keyAs(true), n)
+		b.Send([]Event{alert})
 		m.inherited[n.Query] = append(m.inherited[n.Query], n)
 		m.matchOf(n.Query)
 	}

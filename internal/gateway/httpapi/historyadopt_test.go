@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/past"
@@ -75,6 +76,20 @@ func TestAMaskIsInTheStoreWhenItIsAcknowledged(t *testing.T) {
 	stored, err := (&history.History{Store: &r.files, Cluster: "test"}).StoredMasks(t.Context())
 	if r.must(err); !slices.Equal(stored, []api.Mask{mask}) {
 		t.Errorf("the store has %v", stored)
+	}
+}
+
+func TestAMaskThatOnlyTheStoreHasOutlastsASnapshotOfTheWholeCluster(t *testing.T) {
+	known.Bug(t, "a-snapshot-lifts-later-masks")
+	r, kept := newMaskingHarness(t), api.Mask{Group: 2, Span: api.Span{FromMS: 5000, ToMS: 9000}}
+	r.mask("PUT", kept)
+	r.mu.Lock()
+	r.commit(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{2: {}}}}) // as it was before any mask
+	r.mu.Unlock()
+	r.mask("PUT", api.Mask{Group: 1, Span: kept.Span}) // or the store would be told only after some seconds
+	stored, err := (&history.History{Store: &r.files, Cluster: "test"}).StoredMasks(t.Context())
+	if r.must(err); !slices.Contains(stored, kept) {
+		t.Errorf("nobody has lifted %v, and the store has %v", kept, stored)
 	}
 }
 

@@ -1,9 +1,16 @@
 package httpapi
 
+import "github.com/gridline/gridline/internal/platform/node"
+
 // A monitor is its rule's alert.Pace.
 
 func (m *monitor) NowMS() int64 {
 	millis, _ := inspect(m.backend, m.backend.FurthestMillis)
+	return millis
+}
+
+func (m *monitor) GraceMS() int64 {
+	millis, _ := inspect(m.backend, func(node.Now) int64 { return m.backend.View().City.Schedule.GraceMS(0) })
 	return millis
 }
 

@@ -57,6 +57,34 @@ func (c *check) spareRemoved(ctx context.Context, h *history.History, byFirstKey
 	return err
 }
 
+func (r *Recorder) binsOfDeleted(j *job) map[uint64][]reading.Second {
+	starts := map[uint64][]reading.Second{}
+	add := func(id string, firstKey uint64, start reading.Second) {
+		if q := r.View.Queries[id]; q == nil || q.FirstKey() != firstKey {
+			starts[firstKey] = append(starts[firstKey], start)
+		}
+	}
+	for _, batch := range j.batches {
+		for i := range batch.bins {
+			add(batch.bins[i].Query, batch.bins[i].Key, batch.bins[i].Start)
+		}
+	}
+	for i := range j.remade {
+		add(j.remade[i].Query, j.remade[i].Generation, j.remade[i].Start())
+	}
+	return starts
+}
+
+// purgeRemoved takes back the bins that a job has written after a user removed their history. A failure holds up no other bins.
+func (j *job) purgeRemoved(ctx context.Context, h *history.History) {
+	if len(j.deleted) == 0 || j.err != nil {
+		return
+	}
+	if err := h.PurgeWritten(ctx, j.deleted); err != nil {
+		h.Log.Warn("late bins of a history that was removed may stay until its tombstone expires", "error", err)
+	}
+}
+
 // forgetDeparted drops those of which a check has missed nothing.
 func (r *Recorder) forgetDeparted(c *check) {
 	lacking := map[uint64]bool{}

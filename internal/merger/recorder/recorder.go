@@ -179,6 +179,7 @@ func newBatch(second reading.Second, bins []query.Bin) batch {
 type job struct {
 	batches []batch
 	remade  []history.Bin
+	deleted map[uint64][]reading.Second // the starts of those bins whose queries no longer stand, by first key
 	check   *check
 	workers int
 	err     error
@@ -216,14 +217,15 @@ func (r *Recorder) Drain(now node.Now) (empty bool) {
 
 func (r *Recorder) start(j *job) {
 	r.running, r.began = true, r.newest
-	j.workers = max(1, r.Workers/4)
+	j.workers, j.deleted = max(1, r.Workers/4), r.binsOfDeleted(j)
 	h, bin := r.History, r.bin
 	r.Env.Background(func() { j.run(h, bin) }, func(node.Now) { r.finishJob(j) })
 }
 
 func (j *job) run(h *history.History, length reading.Second) {
 	ctx := context.Background()
-	if j.err = j.write(ctx, h, length); j.err == nil && j.check != nil {
+	j.err = j.write(ctx, h, length)
+	if j.purgeRemoved(ctx, h); j.err == nil && j.check != nil {
 		j.err = j.check.run(ctx, h)
 	}
 	for i := 0; j.err != nil && i < len(j.batches); i++ { // They stay in memory.
