@@ -108,6 +108,11 @@ type Mask struct {
 	Span
 }
 
+// Covers reports whether a mask hides all that another does.
+func (m Mask) Covers(other Mask) bool {
+	return m.Group == other.Group && m.FromMS <= other.FromMS && other.ToMS <= m.ToMS
+}
+
 // An Omission is what the other cluster has, and this one will not answer with, for one reason. All of it lies in the span.
 type Omission struct {
 	Reason string `json:"reason" enum:"overlap,damaged,masked,unfinished,imported" doc:"This cluster has recorded that time itself; a file is damaged; a mask of the other cluster could not be set in this one; its later graces had not ended; or this cluster's archive has an import of that time."`

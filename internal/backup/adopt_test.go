@@ -70,3 +70,29 @@ func TestANewClusterTakesOverTheBans(t *testing.T) {
 		t.Errorf("%+v", r)
 	}
 }
+
+func TestItsOwnClusterGetsTheMasksThatItLacksAndIsToldOfTheBans(t *testing.T) {
+	kept, lost := api.Mask{Group: 3, Span: api.Span{FromMS: 5000, ToMS: 9000}}, api.Mask{Group: 4, Span: api.Span{FromMS: 5000, ToMS: 9000}}
+	changes := make(chan string, 10)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			changes <- r.URL.Path
+		}
+		w.Header().Set("Content-Type", "application/json")
+		json.NewEncoder(w).Encode(api.ClusterStatus{Cluster: "own", Leader: "leader", Masks: []api.Mask{kept}})
+	}))
+	defer server.Close()
+	c, err := client.New(client.Options{API: []string{server.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	b := Backup{Cluster: "own", Masks: []api.Mask{kept, lost}, Banned: []string{"station-7"}}
+	r, err := b.Restore(t.Context(), c, Options{NoHistory: true})
+	if notes := fmt.Sprint(r.Notes); err != nil || !strings.Contains(notes, "gridline mask 4 ") || !strings.Contains(notes, "gridline ban station-7") {
+		t.Errorf("%+v (%v)", r, err)
+	}
+	if len(changes) != 1 || <-changes != "/v1/groups/4/mask" {
+		t.Error("it has not set just the mask that was lost")
+	}
+}

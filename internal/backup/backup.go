@@ -44,7 +44,7 @@ type Backup struct {
 
 	LaterGracesMS []int `json:"later_graces_ms,omitempty"` // the city file lacks those that were added to the running cluster
 
-	Masks []api.Mask `json:"masks,omitempty"` // for a cluster that adopts the history
+	Masks []api.Mask `json:"masks,omitempty"`
 
 	Banned []string `json:"banned,omitempty"` // stations, whose certificates another cluster may accept too
 
@@ -181,6 +181,9 @@ func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Option
 	// A query with backfill_from_ms reads the archive as soon as it is registered. Otherwise nothing should wait for that.
 	archiveFirst := slices.ContainsFunc(slices.Collect(maps.Values(b.Queries)), func(q api.Query) bool { return q.BackfillFromMS != 0 })
 	if err = a.restoreBans(ctx); err == nil {
+		err = a.restoreMasks(ctx)
+	}
+	if err == nil {
 		err = b.restoreGraces(ctx, apiClient, &r)
 	}
 	if err == nil && archiveFirst {

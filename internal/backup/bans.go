@@ -10,17 +10,22 @@ import (
 	"github.com/gridline/gridline/client"
 )
 
-// restoreBans sets those that another cluster lacks. The backup's own has them, unless they have been lifted since.
+// restoreBans sets those that another cluster lacks. The backup's own may have lifted them since, or lost them with a snapshot.
+// A ban stops a station, so that choice is the operator's.
 func (a *adopter) restoreBans(ctx context.Context) error {
 	if len(a.Banned) == 0 {
 		return nil
 	}
 	status, err := a.client.Status(ctx)
-	if err != nil || status.Cluster == a.Cluster {
+	if err != nil {
 		return err
 	}
 	for _, name := range a.Banned {
 		if slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name && n.Banned }) {
+			continue
+		}
+		if status.Cluster == a.Cluster {
+			a.result.Notes = append(a.result.Notes, fmt.Sprintf("%s was banned when the backup was taken, and is not now. To ban it again: gridline ban %[1]s", name))
 			continue
 		}
 		switch err := a.client.Ban(ctx, name); {

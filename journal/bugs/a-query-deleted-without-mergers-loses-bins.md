@@ -10,6 +10,6 @@ By the code, a change of the layout between a deletion and the next check does t
 **Cause.** A bin is made from its query's area. After the deletion, only the memory of the mergers that had the query holds that: the coordinators forget it, and its record in the store has only the box.
 
 **Options.** No fix has been tried. The coordinators could keep a deleted query's row, with its end, until the mergers report its bins stored. That needs a new state of a query in the view, and room for it after a large `apply --prune`.
-Until then, delete a query only while `gridline status` shows no missing bins. With the archive, a new query can be given that time.
+Until then, delete a query only once its history has the bins that you want. With the archive, a new query can be given that time.
 
 **Test.** `TestAQueryThatIsDeletedWhileItsMergersAreDownKeepsItsLastBins` in internal/merger is expected to fail.

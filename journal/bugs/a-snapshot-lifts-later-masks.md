@@ -1,6 +1,6 @@
 # A snapshot of the whole cluster lifts the masks that were set after it
 
-**Open.** Wrong answer.
+**Open** until a backup is restored. Wrong answer.
 
 **Found by** an independent test of snapshots.
 
@@ -8,7 +8,9 @@
 
 **Cause.** The gateways make the store's masks equal to the coordinators'. They cannot tell one that the coordinators have lost from one that was lifted while the store was away.
 
-**Options.** No fix has been tried, and one is possible, since the store knows better. Each group counts the changes of its masks. A store that held that count would show that the coordinators had gone back, and a gateway could set the masks again.
-History would have to wait for that comparison after each start. Until then, restore the last backup after a snapshot: it has the masks.
+**Fixed in part.** The manual says to restore the last backup then, but a restore left out the masks in the backup's own cluster, and the bans. It now sets the masks that are lacking, and names the bans. The cost is that a mask which was lifted on purpose comes back too, with a note.
 
-**Test.** `TestAMaskThatOnlyTheStoreHasOutlastsASnapshotOfTheWholeCluster` in internal/gateway/httpapi is expected to fail.
+**Options.** No fix for the rest has been tried, and one is possible, since the store knows better. Each group counts the changes of its masks. A store that held that count would show that the coordinators had gone back, and a gateway could set the masks again.
+History would have to wait for that comparison after each start.
+
+**Test.** `TestAMaskThatOnlyTheStoreHasOutlastsASnapshotOfTheWholeCluster` in internal/gateway/httpapi is expected to fail. The restore has `TestItsOwnClusterGetsTheMasksThatItLacksAndIsToldOfTheBans` in internal/backup.

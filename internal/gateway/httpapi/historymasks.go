@@ -37,8 +37,7 @@ func (a *adoption) carryMasks(ctx context.Context, kept, other *history.History)
 		early, rest, group := m, m, city.StationID(m.Group)
 		early.ToMS = min(m.ToMS, a.to.cluster.First.Millis())
 		if _, exists := a.to.archive.City.Index(group); exists && early.FromMS < early.ToMS {
-			covers := func(s api.Mask) bool { return s.Group == m.Group && s.FromMS <= early.FromMS && early.ToMS <= s.ToMS }
-			if !slices.ContainsFunc(set, covers) {
+			if !slices.ContainsFunc(set, func(s api.Mask) bool { return s.Covers(early) }) {
 				if err := a.backend.control.Mask(ctx, control.Mask{Group: group, Seconds: history.SecondsOf(early)}); err != nil {
 					return err
 				}
