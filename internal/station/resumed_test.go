@@ -5,8 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -80,6 +82,44 @@ func TestAResendIsSettledAfterDisksAreEmptiedInTurnBesideAResumedEpoch(t *testin
 		c.nodes[3].wantSaved(saved)
 		c.auditSaved(0, saved[0].Second())
 	}
+}
+
+func TestAMemberThatRestartsBesideAResumedEpochIsHealthyAfterOneGrace(t *testing.T) {
+	t.Parallel()
+	for restarted := range 3 {
+		c := newRing(t, 1, withLongGrace)
+		c.powerCut()
+		c.awaitHealth(20 * sec)
+		c.Run(3 * sec)
+		saved := c.someReadings(1)
+		c.nodes[0].want(saved, reading.Saved)
+		c.nodes[restarted].startEmpty()
+		c.awaitHealth(50 * sec)
+		c.nodes[3].wantSaved(saved)
+		c.auditSaved(0, saved[0].Second())
+	}
+}
+
+func TestABanDoesNotEndALongFirstGrace(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-close-without-resumption-ends-a-grace")
+	c := newRing(t, 1, withLongGrace)
+	waiting := c.someReadings(1)
+	c.nodes[2].powerOff()
+	c.ask(control.Request{Ban: &control.Ban{Node: c.nodes[2].Name}})
+	c.Run(15 * sec)
+	c.nodes[3].wantSaved(waiting)
+}
+
+func TestAQuickRestartDoesNotShortenALaterGrace(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-close-without-resumption-ends-a-grace")
+	c := newRing(t, 1, func(f *city.File) { f.LaterGracesMS = []int{10_500} })
+	c.Run(15 * sec)
+	c.powerCut()
+	c.awaitEpoch(0, 2)
+	aSecondLeft := c.newVehicle(0, c.Millis()-9500)
+	c.nodes[0].want([]reading.Reading{aSecondLeft}, reading.SavedLater(0))
 }
 
 func (n *testNode) wantSaved(readings []reading.Reading) {

@@ -447,6 +447,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A rule was judged by a query that had been changed](a-rule-was-judged-by-an-old-query.md)
 - [A restarted member is of no use to its group for 5 s](a-restarted-member-waits-for-a-hand-over.md) **Open.**
 - [A close ends a long first grace](a-close-ends-a-long-first-grace.md)
+- [A close that does not resume its epoch ends a grace early](a-close-without-resumption-ends-a-grace.md) **Open.**
+- [A resumed epoch held up the next hand-over](a-resumed-epoch-held-up-a-hand-over.md)
 - [A group can save nothing for 6 s after its members have returned](an-outage-outlasts-its-members-return.md)
 - [A reading of a second in doubt holds up the acknowledgement of its batch](a-second-in-doubt-holds-up-a-batch.md)
 - [A frame waits for one particular backup](a-frame-waits-for-the-backup.md) **Open.**

@@ -1,6 +1,6 @@
 # A close ends a long first grace
 
-Fixed. Lost readings, which had not been confirmed.
+Fixed, [but for closes that do not resume](a-close-without-resumption-ends-a-grace.md). Lost readings, which had not been confirmed.
 
 **Found by** the Kafka source's test of crashes, once groups replicated as pairs, and by an independent test of later graces.
 
@@ -24,7 +24,7 @@ Seals are not synced, so the disks do not show the newest. But a writer logs tha
 Wrong at first: the close waited for the row's end, which a row can lack though the log has it. Two of 400 storms found that.
 And an epoch that was resumed at once delivered its last attended second up to half a second early. The resumption now waits for that second's grace.
 
-**Cost.** The row and the evidence have new fields. The open seconds' frames come when their grace ends, not at the close. The group's next hand-over waits until then too, as it does after any other.
+**Cost.** The row and the evidence have new fields. The open seconds' frames come when their grace ends, not at the close.
 
 **Tests.** `TestNoStopEndsALongFirstGrace` and its neighbours, `TestALongFirstGraceOutlastsAShortStop` and `TestALaterGraceBesideALongFirstOneOutlastsAShortStop` in internal/station.
 `TestInvariantsHoldWhileEpochsAreResumed` in internal/station/pair. `TestEveryKafkaReadingCountsOnceThroughCrashesWithinALongFirstGrace` in cmd/gridline.

@@ -24,8 +24,8 @@ func (g *group) handOver() {
 	if e.Closed || e.Frozen || e.First == 0 {
 		return
 	}
-	if previous := &g.row.Epochs[max(0, len(g.row.Epochs)-2)]; previous != e && !previous.Closed && !previous.Fenced {
-		return // one at a time
+	if previous := &g.row.Epochs[max(0, len(g.row.Epochs)-2)]; previous != e && !previous.Closed && !previous.Fenced && previous.Resumed == nil {
+		return // One at a time. But waiting for one that was resumed would keep a restarted member unhealthy for two graces.
 	}
 	if w := g.watch(e.ID); max(w.mark, w.sealed) < e.First || w.stalledFor > stalledAfter/2 {
 		return
