@@ -449,6 +449,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A close ends a long first grace](a-close-ends-a-long-first-grace.md)
 - [A close that does not resume its epoch ends a grace early](a-close-without-resumption-ends-a-grace.md) **Open.**
 - [A resumed epoch held up the next hand-over](a-resumed-epoch-held-up-a-hand-over.md)
+- [Missing bins wait behind those that are in doubt](remakes-wait-for-seconds-in-doubt.md) **Open.**
 - [A group can save nothing for 6 s after its members have returned](an-outage-outlasts-its-members-return.md)
 - [A reading of a second in doubt holds up the acknowledgement of its batch](a-second-in-doubt-holds-up-a-batch.md)
 - [A frame waits for one particular backup](a-frame-waits-for-the-backup.md) **Open.**

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -118,6 +119,38 @@ func TestFramesAreReleasedWhileQueriesKeepComing(t *testing.T) {
 		}
 		if c.view.Cluster.Recorded < from+10 {
 			c.violation("frames are still held from %.0f", at(c.view.Cluster.Recorded.Millis()))
+		}
+	}, nil)
+}
+
+func TestAnEmptiedStoreHasItsBinsBackInTimeBesideSecondsInDoubt(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "remakes-wait-for-seconds-in-doubt")
+	checkSeeds(t, 6, func(c *cluster) {
+		c.changeCity(keepAnHour)
+		c.usePartialViews()
+		c.useStore()
+		c.settle()
+		c.Every(trafficTick, c.drive)
+		q := c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 5, RefreshS: 5, PatienceS: new(2.0)}, 0)
+		c.Run(30 * s)
+		first := q.row.FirstBin(binS)
+		hasBin := func() bool {
+			return c.historyOf(q, api.HistoryRequest{FromMS: first.Millis(), ToMS: (first + binS).Millis()})[0].Status != api.Incomplete
+		}
+		var struck []*machine
+		for id := range city.StationID(len(c.city.Stations)) {
+			if members := c.membersOf(id); len(struck) < 6 && len(without(members, struck...)) == len(members) {
+				struck = append(struck, members...)
+				c.powerOff(members[:2]...)
+			}
+		}
+		c.Run(60 * s)
+		for range 3 {
+			if c.files.Lose(); !c.await(binLimit, hasBin) {
+				c.violation("a bin from before the deaths is not back after %v", binLimit)
+			}
+			c.Run(7 * s)
 		}
 	}, nil)
 }
