@@ -35,8 +35,8 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool, now int64) (changed bo
 	}
 	all := e.testimonies(replies)
 	e.recall(all)
-	// A log that was chosen on whole evidence stays right, whatever is heard later.
-	if c := e.Copy; c != nil && c.Last == e.within(c.Last) {
+	// A log that was chosen on whole evidence stays right, whatever is heard later. But the next epoch may since have taken its last marks, if those were not durable.
+	if c := e.Copy; c != nil && c.Last == e.within(c.Last) && c.Mark == e.within(c.Mark) {
 		switch final, holders, ok := e.copied(replies); {
 		case ok && c.Resumes && e.End == 0 && c.End == 0: // The next epoch is about to open.
 			return false, ForCopy
@@ -73,7 +73,7 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool, now int64) (changed bo
 	}
 	e.leaveOpen(c, all[c.From].log, replies, now)
 	if old := e.Copy; old != nil {
-		if old.From == c.From && old.Position == c.Position && old.Last == c.Last && slices.Equal(old.Must, c.Must) {
+		if old.From == c.From && old.Position == c.Position && old.Last == c.Last && old.Mark == c.Mark && slices.Equal(old.Must, c.Must) {
 			return false, ForNewerLog
 		}
 		c.Attempt = old.Attempt

@@ -176,3 +176,28 @@ func TestWhatALaterProcessShowsOfAnEarlierOne(t *testing.T) {
 		}
 	}
 }
+
+// The next epoch opens after the marks of the evidence, and a log that is none may have gone further.
+func TestNoEpochIsResumedWithAMarkInTheNext(t *testing.T) {
+	for end, resumes := range map[reading.Second]bool{113: true, 112: false, 101: false} {
+		e, log := fenced(3), marked
+		e.GracesMS, log.Unsealed = []int{20_000}, 101
+		step := func() {
+			if e.Copy != nil {
+				log.Attempt, log.Final = e.Copy.Attempt, Link{e.Copy.Last, Hash{1}}
+			}
+			e.Close(replies(&e, "lll", log), true, 125_000)
+		}
+		if step(); !e.Copy.Resumes {
+			t.Fatalf("chose %+v", e.Copy)
+		}
+		e.End = end
+		step()
+		if !resumes {
+			step()
+		}
+		if (e.Resumed != nil) != resumes || !resumes && (!e.Closed || e.Record.Second != end-1) {
+			t.Errorf("with the next epoch at %d, it is %+v", end, e)
+		}
+	}
+}

@@ -89,7 +89,8 @@ type Copy struct {
 	Must     []Link `cbor:",omitempty"` // seals that the log has to lead to.
 
 	Resumes bool           `cbor:",omitempty"` // the log's seconds after Last stay open
-	End     reading.Second `cbor:",omitempty"` // the log's own, if it resumes
+	Mark    reading.Second `cbor:",omitempty"` // the log's own, if it resumes
+	End     reading.Second `cbor:",omitempty"` // likewise
 }
 
 // A Reply is the latest report on an epoch from a station that is still heard.

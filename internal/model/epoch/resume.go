@@ -73,7 +73,7 @@ func (e *Epoch) leaveOpen(c *Copy, log *Evidence, replies []Reply, now int64) {
 	case slices.ContainsFunc(replies, givenUp):
 	case e.Resumed != nil && e.Resumed.Sealed.Second == sealed && !slices.ContainsFunc(replies, isNew): // These members have tried in vain.
 	default:
-		c.Last, c.Resumes, c.End = sealed, true, log.End
+		c.Last, c.Resumes, c.Mark, c.End = sealed, true, log.Mark, log.End
 	}
 }
 
