@@ -7,7 +7,7 @@
 **How it showed.** With a first grace of 30 s, a member was banned. Readings of the 20 s before, which came with 10 s or more to spare, were `unknown` and then `late`. Without the ban all were saved.
 And with graces of 0.5 and 10.5 s, all stations were restarted at once. For about 3 s, readings with up to 3 s of their last grace left were held, and then `late`.
 
-**Cause.** Such a close seals every second up to the mark, and the next epoch begins after that. `leaveOpen` in internal/model/epoch resumes no epoch that has a banned or forgotten member, has stalled again since it was resumed, or has a first grace under 1.5 s.
+**Cause.** Such a close seals every second up to the mark, and the next epoch begins after that. `leaveOpen` in internal/model/epoch resumes no epoch that has a banned or forgotten member, has stalled again since it was resumed, has a log whose mark is in the next epoch, or has a first grace under 1.5 s.
 
 **Fix.** None was tried. A resumed row would have to lose the banned member's seat, or it is fenced again at once. With a short first grace, the seconds up to the next epoch would have to be resumed for their delayed readings alone.
 
