@@ -89,15 +89,17 @@ func TestAResendIsSettledAfterAllMembersGetOldDisksInTurn(t *testing.T) {
 
 func TestAResendIsSettledAfterAllMembersGetMarkedOldDisksInTurn(t *testing.T) {
 	t.Parallel()
-	checkResendsAfterOldDisks(t, func(n *testNode) {
-		logs, err := n.disk.Sub(LogFolder)
-		if err == nil {
-			err = disk.WriteFile(logs, folderid.RestoredFile, nil)
-		}
-		if err != nil {
-			n.cluster.Fatal(err)
-		}
-	})
+	checkResendsAfterOldDisks(t, (*testNode).markRestored)
+}
+
+func (n *testNode) markRestored() {
+	logs, err := n.disk.Sub(LogFolder)
+	if err == nil {
+		err = disk.WriteFile(logs, folderid.RestoredFile, nil)
+	}
+	if err != nil {
+		n.cluster.Fatal(err)
+	}
 }
 
 func checkResendsAfterOldDisks(t *testing.T, beforeStart func(*testNode)) {

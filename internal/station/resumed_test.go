@@ -100,6 +100,37 @@ func TestAMemberThatRestartsBesideAResumedEpochIsHealthyAfterOneGrace(t *testing
 	}
 }
 
+// The writer goes on raising its mark alone. Its log is then no evidence, and yet the newest.
+func TestNoSecondIsInTwoEpochsAfterAWriterOutlivesItsPartnersAndIsRestored(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		c := newRing(t, seed, withLongGrace)
+		c.Run(c.Between(5*sec, 6*sec))
+		for _, n := range c.nodes[1:] {
+			n.kill()
+		}
+		c.Run(3 * sec)
+		c.nodes[0].kill()
+		c.nodes[0].markRestored()
+		c.nodes[0].start()
+		c.Run(6 * sec)
+		for _, n := range c.nodes[1:] {
+			n.start()
+		}
+		first := c.awaitEpoch(0, 2)
+		c.Run(5 * sec)
+		var saved []reading.Reading
+		for at := first; at < first+3; at++ {
+			for _, n := range c.nodes {
+				saved = append(saved, c.newVehicle(0, at.Millis()))
+				n.wantSaved(saved[len(saved)-1:])
+			}
+		}
+		c.Run(45 * sec)
+		c.auditSaved(0, saved[len(saved)-1].Second())
+	}
+}
+
 func TestABanDoesNotEndALongFirstGrace(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "a-close-without-resumption-ends-a-grace")

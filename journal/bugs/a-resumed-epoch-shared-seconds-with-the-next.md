@@ -14,4 +14,4 @@ A close chooses again if the next epoch has taken the copy's last second. But a 
 
 **Cost.** That close [ends the first grace](a-close-without-resumption-ends-a-grace.md), as it did already if the next epoch had opened first.
 
-**Test.** `TestNoEpochIsResumedWithAMarkInTheNext` in internal/model/epoch.
+**Test.** `TestNoEpochIsResumedWithAMarkInTheNext` in internal/model/epoch, and `TestNoSecondIsInTwoEpochsAfterAWriterOutlivesItsPartnersAndIsRestored` in internal/station.
