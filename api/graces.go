@@ -1,5 +1,7 @@
 package api
 
+import "slices"
+
 // A Grace is one of the times after a second's end up to which its readings are saved.
 type Grace struct {
 	GraceMS      int   `json:"grace_ms"`
@@ -7,9 +9,28 @@ type Grace struct {
 	PartlyFromMS int64 `json:"partly_from_ms,omitempty" doc:"Present if a fault has held up some groups. The others have it from this second on."`
 }
 
-// Graces are all of a city's, from the first to the last.
+// Graces are all of a city's. Each list is in order of length.
 type Graces struct {
-	Graces []Grace `json:"graces"`
+	Graces []Grace `json:"graces" doc:"The list in which an acknowledgement's code counts."`
+	Adding []Grace `json:"adding,omitempty" doc:"Those that some group has yet to take up, but for the city's last."`
+}
+
+// ListGraces sets apart those of a city's graces that some station may not count yet, since each would shift the numbers of the longer ones.
+// The code of a station that does count them is then too high, which is still an upper bound, because the last grace is always listed.
+func ListGraces(all []Grace) (list Graces) {
+	for i, g := range all {
+		if g.FromMS == 0 && 0 < i && i < len(all)-1 {
+			list.Adding = append(list.Adding, g)
+		} else {
+			list.Graces = append(list.Graces, g)
+		}
+	}
+	return list
+}
+
+// All returns both lists as one, in order of length.
+func (g Graces) All() []Grace {
+	return slices.SortedFunc(slices.Values(slices.Concat(g.Graces, g.Adding)), func(a, b Grace) int { return a.GraceMS - b.GraceMS })
 }
 
 // NewGraces are later graces to add to a running cluster.

@@ -42,18 +42,19 @@ type Offender struct {
 
 // ClusterStatus is the cluster as its leader sees it. The JSON form is fit to show to people.
 type ClusterStatus struct {
-	Cluster  string         `json:"cluster"` // empty until the cluster is bootstrapped
-	Leader   string         `json:"leader"`
-	Revision int64          `json:"revision"`
-	TimeMS   int64          `json:"time_ms"` // by the median of the nodes' clocks
-	FirstMS  int64          `json:"first_ms"`
-	Queries  int            `json:"queries"`
-	Graces   []Grace        `json:"graces,omitempty"`
-	Masks    []Mask         `json:"masks,omitempty"`
-	Nodes    []NodeStatus   `json:"nodes"`
-	Groups   []GroupStatus  `json:"groups"`
-	Layouts  []LayoutStatus `json:"layouts"`
-	Sources  []SourceStatus `json:"sources,omitempty"`
+	Cluster      string         `json:"cluster"` // empty until the cluster is bootstrapped
+	Leader       string         `json:"leader"`
+	Revision     int64          `json:"revision"`
+	TimeMS       int64          `json:"time_ms"` // by the median of the nodes' clocks
+	FirstMS      int64          `json:"first_ms"`
+	Queries      int            `json:"queries"`
+	Graces       []Grace        `json:"graces,omitempty"`
+	AddingGraces []Grace        `json:"adding_graces,omitempty" doc:"As adding in /v1/graces."`
+	Masks        []Mask         `json:"masks,omitempty"`
+	Nodes        []NodeStatus   `json:"nodes"`
+	Groups       []GroupStatus  `json:"groups"`
+	Layouts      []LayoutStatus `json:"layouts"`
+	Sources      []SourceStatus `json:"sources,omitempty"`
 }
 
 // SourceStatus is a Kafka topic or a GTFS feed that has been read, and has not been forgotten.

@@ -974,6 +974,13 @@ components:
     ClusterReport:
       additionalProperties: false
       properties:
+        adding_graces:
+          description: As adding in /v1/graces.
+          items:
+            $ref: "#/components/schemas/Grace"
+          type:
+            - array
+            - "null"
         cluster:
           type: string
         first_ms:
@@ -1793,7 +1800,15 @@ components:
     Graces:
       additionalProperties: false
       properties:
+        adding:
+          description: Those that some group has yet to take up, but for the city's last.
+          items:
+            $ref: "#/components/schemas/Grace"
+          type:
+            - array
+            - "null"
         graces:
+          description: The list in which an acknowledgement's code counts.
           items:
             $ref: "#/components/schemas/Grace"
           type:

@@ -26,11 +26,11 @@ type gracesListCommand struct {
 }
 
 func (c *gracesListCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	graces, err := apiClient.Graces(ctx)
+	graces, err := apiClient.AllGraces(ctx)
 	if err != nil {
 		return err
 	}
-	return c.print(api.Graces{Graces: graces}, graceTable(graces))
+	return c.print(api.ListGraces(graces), graceTable(graces))
 }
 
 type gracesAddCommand struct {
@@ -55,7 +55,7 @@ func (c *gracesAddCommand) Run(ctx context.Context, apiClient *client.Client) er
 	if err != nil {
 		return err
 	}
-	return c.print(api.Graces{Graces: graces}, graceTable(graces))
+	return c.print(api.ListGraces(graces), graceTable(graces))
 }
 
 func graceTable(graces []api.Grace) func(*tabwriter.Writer) {
@@ -115,7 +115,7 @@ func (f graceFlag) graceMS(ctx context.Context, apiClient *client.Client) (int, 
 	if f.Grace == 0 {
 		return 0, nil
 	}
-	graces, err := apiClient.Graces(ctx)
+	graces, err := apiClient.AllGraces(ctx)
 	if err != nil {
 		return 0, err
 	}

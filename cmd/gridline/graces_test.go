@@ -102,7 +102,7 @@ func (g *graceTest) drive(each int, ages ...time.Duration) (stop func()) {
 
 // checkAnswers checks every query's answers up to the first that is enough.
 func (g *graceTest) checkAnswers(afterMS int64, enough func(api.Answer) bool) {
-	graces, err := g.Gateways.Graces(g.t.Context())
+	graces, err := g.Gateways.AllGraces(g.t.Context())
 	check(g.t, err)
 	for _, grace := range graces {
 		g.Graces = append(g.Graces, audit.Grace{MS: int64(grace.GraceMS), FromMS: cmp.Or(grace.PartlyFromMS, grace.FromMS)})

@@ -54,8 +54,9 @@ func summarise(w io.Writer, s *api.Status) {
 		readings += g.Readings
 	}
 	fmt.Fprintf(w, "%d readings/s, %s. The leader is %s.\n", readings, counted(s.Queries, "query", "queries"), s.Leader)
-	fmt.Fprintf(w, "Graces: %s.", listGraces(s.Graces))
-	for _, g := range s.Graces {
+	graces := api.Graces{Graces: s.Graces, Adding: s.AddingGraces}.All()
+	fmt.Fprintf(w, "Graces: %s.", listGraces(graces))
+	for _, g := range graces {
 		if g.FromMS == 0 {
 			fmt.Fprintf(w, " That of %v waits until every group runs and has heard of it.", graceSpan(g.GraceMS))
 		} else if g.FromMS > s.TimeMS {

@@ -68,7 +68,7 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	graces, err := apiClient.Graces(ctx)
+	graces, err := apiClient.AllGraces(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -219,7 +219,7 @@ func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.C
 		return err
 	}
 	wanted.findIdle()
-	graces, err := apiClient.Graces(ctx)
+	graces, err := apiClient.AllGraces(ctx)
 	if err != nil {
 		return err
 	} else if n := wanted.roundGraces(graces); n > 0 {
@@ -281,7 +281,7 @@ func (f *Folder) roundGraces(graces []api.Grace) (rounded int) {
 
 // restoreGraces adds only those that the cluster lacks, since that takes the right to administer.
 func (b *Backup) restoreGraces(ctx context.Context, apiClient *client.Client, r *Result) error {
-	graces, err := apiClient.Graces(ctx)
+	graces, err := apiClient.AllGraces(ctx)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -12,7 +11,7 @@ import (
 )
 
 // statedFrom returns the from_ms of the city's only later grace.
-func (c *cluster) statedFrom() int64 { return control.GracesOf(&c.state.View)[1].FromMS }
+func (c *cluster) statedFrom() int64 { return control.GracesOf(&c.state.View).Graces[1].FromMS }
 
 // cutFromCoordinator silently loses all that a station and the coordinator send each other.
 func (n *testNode) cutFromCoordinator() {
@@ -78,7 +77,6 @@ func TestAStationThatIsCutFromTheCoordinatorLearnsOfAGraceFromAWriter(t *testing
 }
 
 func TestAnAckNamesNoGraceOfTheCitysThatEndsBeforeItsReadingIsDue(t *testing.T) {
-	known.Bug(t, "an-ack-may-not-count-an-added-grace")
 	c := newCluster(t, 1, func(f *city.File) { f.LaterGracesMS = []int{20_500} })
 	readings, writer := c.someReadings(1), c.members(0)[0]
 	for _, n := range c.members(0) {
@@ -88,7 +86,7 @@ func TestAnAckNamesNoGraceOfTheCitysThatEndsBeforeItsReadingIsDue(t *testing.T) 
 	c.Run(8 * sec)
 	got := writer.offer(readings...)
 	c.await(3*sec, "an ack", func() bool { return *got != nil })
-	if i, later := (*got)[0].LaterGrace(); later && control.GracesOf(&c.state.View)[1+i].GraceMS < 8000 {
+	if i, later := (*got)[0].LaterGrace(); later && control.GracesOf(&c.state.View).Graces[1+i].GraceMS < 8000 {
 		t.Errorf("a reading that is 8 s late is said to be in later grace %d, of %v", i, control.GracesOf(&c.state.View))
 	}
 }

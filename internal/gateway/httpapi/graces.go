@@ -29,8 +29,8 @@ func (h *graceHandlers) register(rs *routes) {
 }
 
 func (h *graceHandlers) list(context.Context, *struct{}) (*reply[api.Graces], error) {
-	graces, err := inspect(h.backend, func(node.Now) []api.Grace { return control.GracesOf(h.backend.View()) })
-	return &reply[api.Graces]{api.Graces{Graces: graces}}, err
+	graces, err := inspect(h.backend, func(node.Now) api.Graces { return control.GracesOf(h.backend.View()) })
+	return &reply[api.Graces]{graces}, err
 }
 
 func (h *graceHandlers) add(ctx context.Context, in *struct{ Body api.NewGraces }) (*reply[api.Graces], error) {
@@ -53,6 +53,6 @@ func (h *graceHandlers) add(ctx context.Context, in *struct{ Body api.NewGraces 
 	ctx, cancel := context.WithTimeout(ctx, takeUpWait)
 	defer cancel()
 	isPending := func(g api.Grace) bool { return g.FromMS == 0 }
-	_ = h.backend.awaitView(ctx, func(v *view.View) bool { return !slices.ContainsFunc(control.GracesOf(v), isPending) }) // The list shows how it went.
+	_ = h.backend.awaitView(ctx, func(v *view.View) bool { return !slices.ContainsFunc(control.GracesOf(v).All(), isPending) }) // The list shows how it went.
 	return h.list(ctx, nil)
 }

@@ -15,10 +15,11 @@ func (c *Client) AddGraces(ctx context.Context, gracesMS []int) error {
 }
 
 // GracesOf returns a cluster's graces as the API lists them.
-func GracesOf(v *view.View) (graces []api.Grace) {
+func GracesOf(v *view.View) api.Graces {
 	if v.City == nil {
-		return nil
+		return api.Graces{}
 	}
+	var graces []api.Grace
 	for _, g := range v.City.Schedule.All() {
 		grace := api.Grace{GraceMS: int(v.City.Schedule.GraceMS(g.Delay)), FromMS: max(g.From, v.Cluster.First).Millis()}
 		for _, added := range v.Cluster.AddedGraces {
@@ -28,5 +29,5 @@ func GracesOf(v *view.View) (graces []api.Grace) {
 		}
 		graces = append(graces, grace)
 	}
-	return graces
+	return api.ListGraces(graces)
 }
