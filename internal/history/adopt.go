@@ -49,13 +49,16 @@ func (h *History) AdoptOverlapping(ctx context.Context, other *History, midnight
 	if len(heirs) == 0 {
 		return none, nil
 	}
-	a := adoption{heirs: heirs, length: length, overlap: overlap, foreign: other.Cluster != h.Cluster}
+	a := adoption{heirs: heirs, length: length, overlap: overlap, foreign: other.Cluster != h.Cluster, isNewTo: map[*view.Query]bool{}}
 	a.wouldShow = func(b *Bin) bool { return other.Masked.has(b) && !h.Masked.has(b) }
 	if a.foreign {
 		if err := h.copyNotes(ctx, other, midnight); err != nil {
 			return none, err
 		}
-		if a.empty, err = h.findEmpty(ctx, midnight, overlap.Extent, a.recording()); err != nil {
+		if a.empty, err = h.findEmpty(ctx, midnight, overlap.Extent, a.heirsBefore(overlap.To)); err != nil {
+			return none, err
+		}
+		if a.own, err = h.findHeld(ctx, midnight, &a); err != nil {
 			return none, err
 		}
 	}
@@ -98,6 +101,7 @@ type adoption struct {
 	length    reading.Second
 	overlap   Overlap
 	empty     emptyBins       // the heirs' own, in the overlap
+	own       heldRows        // and those with readings
 	foreign   bool            // they are another cluster's
 	wouldShow func(*Bin) bool // a row that the other masks, if it were copied
 
@@ -108,14 +112,15 @@ type adoption struct {
 	bin                   key
 	awaited               key // its dueMS is 0 unless an addition is
 	isMasked, hasReadings bool
-	replacing             []Bin // its rows for the heirs that have recorded it as empty
+	isNewTo               map[*view.Query]bool // the heirs that lack some of its readings
+	replacing             []Bin                // its rows for the heirs that have recorded it as empty
 }
 
-// recording returns, in order, the generations of the heirs that have recorded any of the overlap.
-func (a *adoption) recording() (generations []uint64) {
+// heirsBefore returns, in order, the generations of the heirs that began to record before a second.
+func (a *adoption) heirsBefore(second reading.Second) (generations []uint64) {
 	for _, heirs := range a.heirs {
 		for _, q := range heirs {
-			if q.FirstBin(a.length) < a.overlap.To {
+			if q.FirstBin(a.length) < second {
 				generations = append(generations, q.FirstKey())
 			}
 		}
@@ -127,12 +132,16 @@ func (a *adoption) recording() (generations []uint64) {
 func (a *adoption) take(b *Bin) {
 	if own := (key{b.Generation, b.StartMS, 0}); own != a.bin {
 		a.endBin()
+		clear(a.isNewTo)
 		a.bin, a.awaited, a.isMasked, a.hasReadings = own, own, a.wouldShow(b), false
 	}
 	if a.hasReadings = a.hasReadings || b.Count > 0; b.key() == a.awaited {
 		a.awaited.dueMS = b.NextDueMS
 	}
 	for _, q := range a.heirs[b.Generation] {
+		if b.Count > 0 && !a.own.has(q.FirstKey(), b) {
+			a.isNewTo[q] = true
+		}
 		if a.wouldShow(b) || a.overlaps(q, b.Start()) {
 			continue
 		}
@@ -140,7 +149,7 @@ func (a *adoption) take(b *Bin) {
 		copied.Query, copied.Generation = q.ID, q.FirstKey()
 		if b.ImportedMS == 0 {
 			if copied.Manifest = Moved; a.foreign {
-				copied.Manifest = ""
+				copied.Manifest = adopted
 			}
 		}
 		if b.Start() < q.FirstBin(a.length) {
@@ -190,6 +199,7 @@ func (a *adoption) endBin() {
 		o := api.Omission{Span: api.Span{FromMS: a.bin.startMS, ToMS: a.bin.startMS + a.length.Millis()}, Bins: 1}
 		switch {
 		case !a.foreign || !a.hasReadings:
+		case !a.isNewTo[q] && a.overlaps(q, reading.SecondOf(a.bin.startMS)): // The heir's own have come back.
 		case a.isMasked:
 			o.Reason = api.OmittedMasked
 		case a.overlaps(q, reading.SecondOf(a.bin.startMS)), !replaced && a.bin.startMS >= q.FirstBin(a.length).Millis():

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -105,7 +104,6 @@ func TestAMaskCanBeUndoneAfterAHistoryHasMovedToANewId(t *testing.T) {
 }
 
 func TestAClustersOwnBinsAreNotCalledLeftOutWhenTheyComeBack(t *testing.T) {
-	known.Bug(t, "a-restore-takes-a-clusters-own-bins-for-lost")
 	own, first := newGracedDay(t, 4), reading.Second(binOfWednesday(0).Unix())
 	other, heir := &History{Store: own.Store, Cluster: "other", Log: own.Log}, &view.Query{ID: "heir", Key: 999, Created: binOfWednesday(6).UnixMilli()}
 	_, err := other.Adopt(t.Context(), own.History, first, binS, map[uint64][]*view.Query{own.queries[0].Key: {heir}})
@@ -113,6 +111,18 @@ func TestAClustersOwnBinsAreNotCalledLeftOutWhenTheyComeBack(t *testing.T) {
 	overlap := Overlap{Extent: past.Extent{From: first, To: first + 6*binS}}
 	done, err := own.AdoptOverlapping(t.Context(), other, first, binS, map[uint64][]*view.Query{heir.Key: {own.queries[0]}}, overlap)
 	if own.check(err); len(done.LeftOut) > 0 {
+		t.Errorf("%+v", done.LeftOut)
+	}
+}
+
+func TestABinThatAnotherClusterRecordedIsLeftOutHoweverAlike(t *testing.T) {
+	own, first := newGracedDay(t, 4), reading.Second(binOfWednesday(0).Unix())
+	for name, data := range own.files.Files() {
+		own.check(own.files.Write(t.Context(), "other"+strings.TrimPrefix(name, own.Cluster), data))
+	}
+	other, overlap := &History{Store: own.Store, Cluster: "other", Log: own.Log}, Overlap{Extent: past.Extent{From: first, To: first + 6*binS}}
+	done, err := own.AdoptOverlapping(t.Context(), other, first, binS, map[uint64][]*view.Query{own.queries[0].Key: {own.queries[0]}}, overlap)
+	if own.check(err); len(done.LeftOut) != 1 || done.LeftOut[0].Bins != 4 {
 		t.Errorf("%+v", done.LeftOut)
 	}
 }

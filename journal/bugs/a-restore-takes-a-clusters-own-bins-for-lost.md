@@ -1,13 +1,19 @@
 # A restore takes a cluster's own history for another's, and says that it is left out
 
-**Open.** Misleading output. Nothing is lost.
+Fixed. Misleading output. Nothing is lost.
 
 **Found by** an independent test of the operator's tools.
 
-**It shows** when senders move from one cluster to a second and back, with a restore each way. The second restore exits with 1, and says that the second cluster has the only copy of bins and readings that it had adopted from the first.
+**It showed** when senders move from one cluster to a second and back, with a restore each way. The second restore exits with 1, and says that the second cluster has the only copy of bins and readings that it had adopted from the first.
 
 **The cause.** An adopted bin or file does not say where it came from, so it is [an overlap](clusters-that-overlap-keep-two-archives.md) like any other.
 
-**Not tried.** To pass over all from before the second cluster began would also hide what it has imported, or adopted from a third. Each adopted row and file would have to name its cluster, also through compaction.
+**The fix.** A recorded row is marked `adopted` when it is copied. Such a row, or an imported one, is not counted if the heir has the same.
+In the archive, a small file for each home and day lists the adopted extents with their cluster and rank, and so outlasts compaction. Those are not counted while that cluster still has them. A later move takes the lists along.
 
-**Test:** `TestAClustersOwnBinsAreNotCalledLeftOutWhenTheyComeBack` in internal/history is expected to fail.
+**Rejected.** Passing over all from before the second cluster began, which would hide what it has imported, or adopted from a third. Comparing rows alone, since two clusters can record alike bins of different vehicles.
+
+**It costs** a second reading of the heirs' bins in the overlap, and a listing and a file for each home and day.
+Where the marks are missing the restore still errs towards keeping the folder: for what 0.8.0 adopted, and for a day of the archive whose adoption was killed between the copy and the list.
+
+**Tests:** `TestAClustersOwnBinsAreNotCalledLeftOutWhenTheyComeBack`, `TestABinThatAnotherClusterRecordedIsLeftOutHoweverAlike` and `TestAClustersOwnReadingsAreNotCalledLeftOutWhenTheyComeBack`.

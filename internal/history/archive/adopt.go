@@ -71,6 +71,9 @@ type adopter struct {
 
 	advanced atomic.Bool
 	decoding sync.Mutex // bounds the memory that rows take
+
+	noting  sync.Mutex
+	written map[city.StationID][]origin
 }
 
 // reach returns the day with the longest grace before and after it.
@@ -119,7 +122,7 @@ func (a *adopter) findIdle(ctx context.Context, pieces []file) error {
 // Adopt copies what it lacks of an adoption, and says of how many of the other's files it now has readings, and what it has left out.
 func (a *Archive) Adopt(ctx context.Context, adoption Adoption) (total api.Adopted, _ error) {
 	const homesAtOnce = 16
-	d := &adopter{Archive: a, Adoption: adoption}
+	d := &adopter{Archive: a, Adoption: adoption, written: map[city.StationID][]origin{}}
 	err := d.prepare(ctx)
 	if err != nil {
 		return total, err
@@ -128,7 +131,7 @@ func (a *Archive) Adopt(ctx context.Context, adoption Adoption) (total api.Adopt
 	all, homeCtx := errgroup.WithContext(ctx)
 	all.SetLimit(homesAtOnce)
 	for i, s := range a.City.Stations {
-		all.Go(func() (err error) { counts[i], err = d.adoptHome(homeCtx, s.ID); return err })
+		all.Go(func() (err error) { counts[i], err = d.adoptHome(homeCtx, ctx, s.ID); return err })
 	}
 	if err = all.Wait(); err == nil {
 		heir := *ImportsQuery
@@ -162,7 +165,7 @@ func (a *Archive) checkHomes(ctx context.Context, d *Adoption, pieces []file) er
 	return err
 }
 
-func (a *adopter) adoptHome(ctx context.Context, home city.StationID) (adopted api.Adopted, _ error) {
+func (a *adopter) adoptHome(ctx, outer context.Context, home city.StationID) (adopted api.Adopted, _ error) {
 	files, err := a.theirFiles.filesOf(ctx, past.Extent{Home: home, From: a.Midnight, To: a.Midnight + day})
 	if err != nil || len(files) == 0 {
 		return adopted, err
@@ -175,6 +178,10 @@ func (a *adopter) adoptHome(ctx context.Context, home city.StationID) (adopted a
 	if err := a.recordForeign(ctx, home, files); err != nil {
 		return adopted, err
 	}
+	origins, err := a.Other.readOrigins(ctx, home, a.Midnight)
+	if err != nil {
+		return adopted, err
+	}
 	usable, err := a.copyEarlier(ctx, files, own, &adopted)
 	var overlap []past.Extent
 	if from, to := a.reach(); err == nil && a.Before < to {
@@ -184,8 +191,9 @@ func (a *adopter) adoptHome(ctx context.Context, home city.StationID) (adopted a
 		}
 		adopted.ArchiveFiles += more
 	}
-	if err == nil {
-		err = a.countOmissions(ctx, usable, own, overlap, &adopted.LeftOut)
+	// Another home's running out of time must not stop this, since the next adoption skips what is written.
+	if err = cmp.Or(err, a.saveOrigins(outer, home, origins)); err == nil {
+		err = a.countOmissions(ctx, usable, own, origins, overlap, &adopted.LeftOut)
 	}
 	// Questions take the start of a cluster's first bin as empty. But the other may have saved readings in it, which it never archived.
 	end := slices.MaxFunc(files, func(f, g file) int { return cmp.Compare(f.To, g.To) }).To
@@ -235,6 +243,9 @@ func (a *adopter) copyFile(ctx context.Context, f file, parts []past.Extent) err
 			err = store.Copy(ctx, a.Store, f.path, to.path, f.size)
 		} else {
 			err = a.merge(ctx, &to, []file{f})
+		}
+		if err == nil {
+			a.noteOrigin(parts[i], f.rank)
 		}
 	}
 	if err == nil && f.rank != lacking { // That may be copied again each time.

@@ -215,3 +215,34 @@ func TestAnAdoptionThatRunsOutOfTimeIsFinishedByTheNext(t *testing.T) {
 		t.Errorf("it has %d of %d readings", len(f.inDays()), len(old.given))
 	}
 }
+
+func TestAClustersOwnReadingsAreNotCalledLeftOutWhenTheyComeBack(t *testing.T) {
+	const moved, end = midnight + 1800, midnight + past.Hour
+	for name, began := range map[string]reading.Second{"after it": moved, "beside it": moved - 500} {
+		t.Run(name, func(t *testing.T) {
+			first, second, third := newFixture(t), newFixture(t), newFixture(t)
+			first.Cluster, second.Cluster, second.Store, third.Store = "first", "second", first.Store, first.Store
+			leftOut := func(to, from *fixture, before reading.Second, idle func(from, to reading.Second) ([]past.Extent, error)) (readings int) {
+				done, err := to.Adopt(t.Context(), Adoption{Other: from.Archive, Midnight: midnight, Before: before, Idle: idle})
+				to.must(err)
+				for _, o := range done.LeftOut {
+					readings += o.Readings
+				}
+				return readings
+			}
+			first.writePieces(midnight, moved, 500)
+			leftOut(second, first, began, idleUntil(func(_, to reading.Second) reading.Second { return to }))
+			if n := leftOut(first, second, midnight, nil); n != 0 {
+				t.Errorf("%d of its own readings are left out", n)
+			}
+			second.writePieces(moved, end, 500)
+			second.must(second.Compact(t.Context(), end+past.Hour))
+			leftOut(third, second, end, nil)
+			for _, from := range []*fixture{second, third} {
+				if n := leftOut(first, from, midnight, nil); n != len(second.given) {
+					t.Errorf("%d readings are left out of %s, and it lacks %d", n, from.Cluster, len(second.given))
+				}
+			}
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/past"
@@ -11,12 +12,13 @@ import (
 )
 
 // countOmissions counts the readings that an adoption has not taken of a home's files, which are given best first.
-func (a *adopter) countOmissions(ctx context.Context, files, own []file, overlap []past.Extent, all *api.Omissions) (err error) {
+func (a *adopter) countOmissions(ctx context.Context, files, own []file, origins []origin, overlap []past.Extent, all *api.Omissions) (err error) {
 	var seen []past.Extent
 	for _, f := range files {
+		returned, mixed := a.returned(f, origins, own)
 		count := func(reason string, extents, adopted []past.Extent) {
 			for _, e := range extents {
-				n, failure := a.countReadings(ctx, f, e, adopted)
+				n, failure := a.countReadings(ctx, f, e, adopted, mixed)
 				if errors.Is(failure, errDamaged) {
 					all.Add(omissionOfDamage(e))
 				} else if err = cmp.Or(err, failure); n > 0 {
@@ -24,7 +26,7 @@ func (a *adopter) countOmissions(ctx context.Context, files, own []file, overlap
 				}
 			}
 		}
-		unseen := past.Without([]past.Extent{f.Extent}, seen) // A piece may be in its hour's file too.
+		unseen := past.Without([]past.Extent{f.Extent}, slices.Concat(seen, returned)) // A piece may be in its hour's file too.
 		unmasked := past.Without(unseen, a.masked)
 		seen = append(seen, f.Extent)
 		count(api.OmittedMasked, past.Without(unseen, unmasked), nil)
@@ -58,15 +60,16 @@ func omissionOfDamage(e past.Extent) api.Omission {
 	return api.Omission{Reason: api.OmittedDamaged, Span: spanOf(e), Files: 1}
 }
 
-// countReadings counts those of a file that were due in an extent, and are not in the files of an adopted overlap.
-func (a *adopter) countReadings(ctx context.Context, f file, e past.Extent, overlap []past.Extent) (n int, _ error) {
+// countReadings counts those of a file that were due in an extent, and are not in the files of an adopted overlap,
+// nor this cluster's own, which have returned.
+func (a *adopter) countReadings(ctx context.Context, f file, e past.Extent, overlap []past.Extent, returned []origin) (n int, _ error) {
 	x, _, err := a.readIndex(ctx, f, usualTail)
 	if err != nil {
 		return 0, err
 	}
 	switch seconds := []past.Extent{{From: e.From - x.longestDelay(), To: e.To}}; {
 	case len(past.Without(seconds, overlap)) == 0:
-	case len(past.Common(seconds, overlap)) == 0 && e == f.Extent:
+	case len(past.Common(seconds, overlap)) == 0 && len(returned) == 0 && e == f.Extent:
 		for _, g := range x.Groups {
 			n += g.Rows
 		}
@@ -74,6 +77,9 @@ func (a *adopter) countReadings(ctx context.Context, f file, e past.Extent, over
 		err = a.read(ctx, f, &Want{Extent: e}, func(b *past.Block) {
 			for _, c := range b.Cells {
 				for second, r := range e.Seconds(c) {
+					if slices.ContainsFunc(returned, func(o origin) bool { return o.has(second, second+reading.Second(r.Delay)) }) {
+						continue
+					}
 					if !past.Has(overlap, second) && (second >= a.Before || !past.Has(overlap, second+reading.Second(r.Delay))) {
 						n++
 					}

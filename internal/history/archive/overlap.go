@@ -219,9 +219,13 @@ func (o *overlappingHome) store(ctx context.Context, b *past.Block, finished rea
 			return err
 		}
 		o.advanced.Store(true)
+		o.noteOrigin(whole.Extent, overIdle)
 	}
 	if rest.Valid() {
-		return o.importBlock(ctx, &rest, overIdleUnfinished)
+		if err := o.importBlock(ctx, &rest, overIdleUnfinished); err != nil {
+			return err
+		}
+		o.noteOrigin(rest.Extent, overIdleUnfinished)
 	}
 	return nil
 }
