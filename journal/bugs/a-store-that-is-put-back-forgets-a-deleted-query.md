@@ -1,13 +1,20 @@
 # A store that is put back forgets a deleted query
 
-**Open.**
+**Open,** but only for a query that is seconds older than the backup.
 
 **Found by** an independent test of the operator's tools.
 
-**It shows** if a query is deleted after the store's backup was taken, and that is put back. `history list` lacks it, so its bins can be read only from the files, and `history rm` cannot remove them. They expire as usual.
+**It showed** if a query is deleted after the store's backup was taken, and that is put back. `history list` lacks it, so its bins can be read only from the files, and `history rm` cannot remove them. They expire as usual.
 
 **The cause.** What is needed to read a deleted query's bins is written to the store at its deletion, and the coordinators then forget it.
 
-**No fix was tried.** The bins do not have the query's `min_count`, so listing it from them could show a lone vehicle. The store would need a roster of the standing queries, which `history rm` and expiry would have to prune too.
+**The fix so far.** The store has a roster of the standing queries, in `_standing`. Gateways add to it every 2 s if there is a new or changed query, and at once after an import.
+An enrolled query that is gone, and has neither a record nor a tombstone, gets its record when deleted queries are next listed or looked for. `history rm` and the five-minute compaction prune the roster.
 
-**Test:** `TestAQueryThatWasDeletedSinceTheStoresBackupIsListedOnceThatIsPutBack`.
+**Rejected.** Listing a query from its bins, which lack its `min_count`, and so could show a lone vehicle. Keeping deleted queries at the coordinators, whose state would grow with each deletion.
+
+**It costs** a copy of each query's definition, without its coordinates. The roster is written anew at each removal of a history, and at each compaction after a deletion.
+
+**What is left.** A backfill or an adoption can write bins before their query is enrolled, and a backup may fall in between. To close that, writers of bins would have to wait for the roster. That was not tried.
+
+**Tests:** `TestAQueryThatWasDeletedSinceTheStoresBackupIsListedOnceThatIsPutBack` and `TestAQueryIsEnrolledWithoutAnImport`. `TestAQueryThatGotBinsJustBeforeTheStoresBackupIsListedOnceThatIsPutBack` is expected to fail.

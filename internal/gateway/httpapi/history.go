@@ -51,6 +51,7 @@ type historyHandlers struct {
 	users   chan struct{} // a semaphore of the full turns
 	brief   chan struct{} // and one of the brief turn
 	deleted deletedWriter
+	roster  history.Roster
 	mergers ask.Mergers // those of the questions
 	times   timeLocks
 	masks   chan chan struct{} // asks for the masks to be stored now; the element is closed after the try
@@ -60,7 +61,7 @@ type historyHandlers struct {
 
 func newHistoryHandlers(ctx context.Context, b *backend, o Options) *historyHandlers {
 	return &historyHandlers{
-		backend: b, ctx: ctx, name: o.Name, log: o.Log, store: o.History,
+		backend: b, ctx: ctx, name: o.Name, log: o.Log, store: o.History, roster: history.Roster{RecordOf: recordOf},
 		users: make(chan struct{}, maxStoreUsers), brief: make(chan struct{}, 1), deleted: newDeletedWriter(), masks: make(chan chan struct{}),
 	}
 }

@@ -205,7 +205,9 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 		return nil, err
 	}
 	return importReplyOf(storeCharged(ctx, h, func(ctx context.Context, kept *history.History) ([]history.Bin, int, error) {
-		return kept.Import(ctx, bins, &to.Destination)
+		stored, bytes, err := kept.Import(ctx, bins, &to.Destination)
+		h.enrolAfter(ctx, kept, to, err)
+		return stored, bytes, err
 	}))
 }
 
@@ -242,7 +244,9 @@ func (h *historyHandlers) importBatch(ctx context.Context, in *struct {
 		if in.Archive {
 			return to.archive.ImportBatch(ctx, in.Body, &to.Destination, max(to.cluster.First, to.cluster.Archive.Before))
 		}
-		return kept.ImportBatch(ctx, &in.Body, &to.Destination)
+		stored, bytes, err := kept.ImportBatch(ctx, &in.Body, &to.Destination)
+		h.enrolAfter(ctx, kept, to, err)
+		return stored, bytes, err
 	}))
 }
 

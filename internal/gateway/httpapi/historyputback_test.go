@@ -1,24 +1,72 @@
 package httpapi
 
 import (
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/answer"
 )
 
-func TestAQueryThatWasDeletedSinceTheStoresBackupIsListedOnceThatIsPutBack(t *testing.T) {
-	known.Bug(t, "a-store-that-is-put-back-forgets-a-deleted-query")
-	r, ctx := newHarness(t, 1), t.Context()
-	r.must(errorOf(r.client(0).PutQuery(ctx, "a", someQuery())))
-	r.must(r.client(0).ImportHistory(ctx, twoBins("a")))
-	backup := r.files.Files()
-	r.must(r.client(0).DeleteQuery(ctx, "a"))
+// deleteAndPutBack deletes a query after a backup of the store, puts that back, and returns what is listed of the query.
+func (r *harness) deleteAndPutBack(id string) []api.DeletedQuery {
+	ctx, backup := r.t.Context(), r.files.Files()
+	r.must(r.client(0).DeleteQuery(ctx, id))
 	await(func() bool { return len(r.files.Files()) > len(backup) })
 	r.files.Lose()
 	for name, data := range backup {
 		r.must(r.files.Write(ctx, name, data))
 	}
-	if deleted, err := r.client(0).DeletedQueries(ctx, "a"); len(deleted) != 1 {
-		t.Errorf("the store has its bins, and lists %v (%v)", deleted, err)
+	deleted, err := r.client(0).DeletedQueries(ctx, id)
+	r.must(err)
+	return deleted
+}
+
+func TestAQueryThatWasDeletedSinceTheStoresBackupIsListedOnceThatIsPutBack(t *testing.T) {
+	r, ctx := newHarness(t, 1), t.Context()
+	q := someQuery()
+	q.MinCount = 7
+	r.must(errorOf(r.client(0).PutQuery(ctx, "a", q)))
+	r.must(r.client(0).ImportHistory(ctx, twoBins("a")))
+	deleted := r.deleteAndPutBack("a")
+	if len(deleted) != 1 || deleted[0].MinCount != 7 {
+		t.Fatalf("the store has its bins, and lists %v", deleted)
+	}
+	r.send(answer.Answer{End: testStart + 10}) // time passes
+	r.must(r.client(0).RemoveHistory(ctx, "a", deleted[0].Generation))
+	if deleted, err := r.client(0).DeletedQueries(ctx, "a"); len(deleted) > 0 || err != nil || len(r.files.Files()) != 1 {
+		t.Errorf("after its removal there are %d files, and it lists %v (%v)", len(r.files.Files()), deleted, err)
+	}
+}
+
+func TestAQueryIsEnrolledWithoutAnImport(t *testing.T) {
+	r := newHarness(t, 1)
+	r.must(errorOf(r.client(0).PutQuery(t.Context(), "a", someQuery())))
+	go newHistoryHandlers(t.Context(), r.gateways[0].backend, Options{History: &r.files}).keepEnrolling(time.Millisecond)
+	await(func() bool {
+		for name := range r.files.Files() {
+			if strings.Contains(name, "_standing") {
+				return true
+			}
+		}
+		return false
+	})
+	if deleted := r.deleteAndPutBack("a"); len(deleted) != 1 {
+		t.Errorf("it lists %v", deleted)
+	}
+}
+
+func TestAQueryThatGotBinsJustBeforeTheStoresBackupIsListedOnceThatIsPutBack(t *testing.T) {
+	known.Bug(t, "a-store-that-is-put-back-forgets-a-deleted-query")
+	r, ctx := newHarness(t, 1), t.Context()
+	q, err := r.client(0).PutQuery(ctx, "a", someQuery())
+	r.must(err)
+	backfilled := history.Bin{Query: "a", Generation: q.FirstGeneration, StartMS: hourAgo, Seconds: 300, Observed: 1}
+	r.must((&history.History{Store: &r.files, Cluster: "test"}).Write(ctx, []history.Bin{backfilled}))
+	if deleted := r.deleteAndPutBack("a"); len(deleted) != 1 {
+		t.Errorf("the store has its bins, and lists %v", deleted)
 	}
 }

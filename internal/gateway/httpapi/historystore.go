@@ -15,7 +15,6 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/quantile/area"
 )
 
 // A deletedWriter stores the records of deleted queries, without holding up a deletion when the store fails.
@@ -44,9 +43,7 @@ func (h *historyHandlers) keepDeleted(queries []*view.Query) {
 		if !q.KeepsHistory() {
 			continue
 		}
-		d := &history.Deleted{BBox: area.Bounds(q.Area).Degrees()}
-		d.Registered, _ = registered(q, area.Digest(q.Area))
-		d.Area.Coordinates = []byte("[]") // they can be a megabyte, and reading the bins needs only the digest and the box
+		d := recordOf(q)
 		d.DeletedMS = millis
 		select {
 		case h.deleted.waiting <- struct{}{}:
@@ -84,7 +81,12 @@ func (w deletedWriter) write(ctx context.Context, kept *history.History, d *hist
 
 func (h *historyHandlers) findDeleted(ctx context.Context, field, id string, generation uint64) (*history.Deleted, error) {
 	found, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]*history.Deleted, error) {
-		return kept.ListDeleted(ctx, id, 1, func(first, last uint64) bool { return first <= generation && generation <= last })
+		wanted := func(first, last uint64) bool { return first <= generation && generation <= last }
+		if found, err := kept.ListDeleted(ctx, id, 1, wanted); len(found) > 0 || err != nil {
+			return found, err
+		}
+		h.recoverDeleted(ctx, kept)
+		return kept.ListDeleted(ctx, id, 1, wanted)
 	})
 	if err != nil {
 		return nil, err
@@ -109,12 +111,15 @@ func (h *historyHandlers) listDeleted(ctx context.Context, in *struct {
 	Before int64  `query:"before" minimum:"0" doc:"Only those of an earlier generation."`
 }) (*reply[api.DeletedQueries], error) {
 	const page = 200
-	_ = h.backend.catchUp(ctx) // without a leader the list is as old as the view
+	current := h.backend.catchUp(ctx) == nil // without a leader the list is as old as the view
 	standing, err := h.standingKeys()
 	if err != nil {
 		return nil, err
 	}
 	found, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]*history.Deleted, error) {
+		if current {
+			h.recoverDeleted(ctx, kept)
+		}
 		return kept.ListDeleted(ctx, in.Query, page+1, func(first, last uint64) bool { return !standing[first] && (in.Before == 0 || last < uint64(in.Before)) })
 	})
 	list := api.DeletedQueries{Queries: []api.DeletedQuery{}, More: len(found) > page}
@@ -154,6 +159,9 @@ func (h *historyHandlers) removeHistory(ctx context.Context, in *struct {
 	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (*struct{}, error) {
 		defer h.noteChange()
 		kept.Standing = standing
+		if err := h.roster.Recover(ctx, kept, h.census, true); err != nil { // The roster must not keep the query either.
+			return nil, err
+		}
 		return nil, kept.Remove(ctx, d)
 	})
 }
@@ -204,7 +212,7 @@ func (h *historyHandlers) keepCompacting() {
 		} else {
 			kept.TendFrom = reading.Second(now.Unix()) - recent
 		}
-		err = kept.Compact(h.ctx, now.Add(-settle-wait), now.AddDate(0, 0, -c.HistoryDays))
+		err = errors.Join(h.tendRoster(kept), kept.Compact(h.ctx, now.Add(-settle-wait), now.AddDate(0, 0, -c.HistoryDays)))
 		if err = errors.Join(err, kept.Sum(h.ctx, now.Add(time.Since(began)-wait))); err != nil && h.ctx.Err() == nil {
 			h.log.Error("cannot compact history", "error", err)
 		}

@@ -42,6 +42,8 @@ type Options struct {
 	History  store.Store
 	Streets  *streets.Map // may be nil
 	Unsaved  disk.Folder  // for the alerts that are posted without the coordinators; may be nil
+
+	EnrolEvery time.Duration // how often new queries are noted in the store; 0 means 2 s
 }
 
 // A Server is a gateway together with its API. It is a node.Role.
@@ -96,6 +98,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	go questions.keepArchiveTidy()
 	go questions.history.keepNotingIdleTime()
 	go history.keepCompacting()
+	go history.keepEnrolling(cmp.Or(o.EnrolEvery, 2*time.Second))
 	go history.keepStoringMasks()
 	go audit.keepStoring()
 	if s, ok := o.History.(storeOnDisk); ok {
