@@ -8,6 +8,11 @@
 
 **Cause.** Every gateway posts to Alertmanager, which goes by labels and takes posts in any order.
 
-**Options.** No fix has been tried. A label with the episode's id would keep the jams apart, but gateways can give one jam two ids, which would then notify twice.
+**Tried: a label with the episode's id** ([patch](../../experiments/episode-label.patch)). The late resolution then has other labels than the next jam.
+But one incomplete answer at one gateway gives a jam two ids, and so two alerts for as long as it lasts. The patch's second test shows that, and passes without the label. That fault is far more common than this one.
+
+**Tried: other times.** Alertmanager 0.25 was posted a jam and then an older resolution, which ended before the jam began or after it. The jam had an `endsAt` five minutes ahead, or none. In all four cases it was resolved.
+
+**Not tried.** Agreeing on the label through the coordinators, which a gateway without them could not do. `Expect: 100-continue` with a last look before the body goes, which would leave a pause after that.
 
 **Test.** `TestAResolutionThatLayAtAlertmanagerEndsNoLaterJam` in internal/gateway/httpapi, which is expected to fail.
