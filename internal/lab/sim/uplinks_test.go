@@ -1,0 +1,48 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// cutPowerOnNarrowUplinks has a city with later graces and uplinks of 2 Mbit/s save 4,000 readings a second for a time, and lose power for 25 s.
+func (c *cluster) cutPowerOnNarrowUplinks(after time.Duration, meanwhile func()) {
+	c.changeCity(keepAnHour)
+	c.useLaterGraces(2, 7, 20)
+	for _, m := range c.all(view.Station) {
+		m.capacity = 1e9
+		m.SetUplink(250_000)
+	}
+	c.settle()
+	c.Every(100*ms, func() {
+		for range 4 {
+			c.emit(grid.Cell(c.Random.IntN(c.city.Grid.Cells())), 100)
+		}
+	})
+	c.Run(after)
+	start := c.powerOff(c.machines...)
+	meanwhile()
+	c.Run(25 * s)
+	start()
+	c.Run(2 * s)
+	if !c.await(88*s, func() bool { return c.unhealthy() == nil }) {
+		c.violation("90 s after the power came back, %v", c.unhealthy())
+	}
+}
+
+func TestStationsOnNarrowUplinksAreHealthyInTimeAfterAPowerCut(t *testing.T) {
+	long.Only(t, "it simulates half a million readings")
+	t.Parallel()
+	checkOneSeed(t, func(c *cluster) { c.cutPowerOnNarrowUplinks(2*time.Minute, func() {}) })
+}
+
+func TestAnEmptiedStationOnNarrowUplinksIsHealthyInTime(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "an-empty-disk-fills-slowly-over-narrow-uplinks")
+	checkOneSeed(t, func(c *cluster) { c.cutPowerOnNarrowUplinks(8*time.Minute, func() { c.firstMembers()[0].disk.Wipe() }) })
+}
