@@ -12,7 +12,7 @@ from functools import cached_property
 import geometry
 from town import BIN_S
 from truth import Truth, Weighted
-from wire import VERDICTS
+from wire import VERDICTS, closed_windows
 
 PROMISES = {
     "R1": "no reading is both saved and late",
@@ -345,14 +345,18 @@ class Check:
 
     def timeliness(self):
         """Only steady subscribers are timed, each window at the first of them to have it whole."""
-        best = {}
+        best, closed = {}, {}
         for line in self.of["answer"]:
-            answer = line["answer"]
-            if line["subscriber"].startswith("steady") and answer["query"] in self.queries:
-                key = answer["query"], answer["end_ms"]
-                arrival = answer["status"] in ("incomplete", "gap"), line["at"]
+            answer, name = line["answer"], line["answer"]["query"]
+            if not line["subscriber"].startswith("steady") or name not in self.queries:
+                continue
+            deleted = self.deletions.get(name, {}).get("sent")
+            if windows := closed_windows(self.queries[name]["body"], answer, line["at"], deleted):
+                closed |= {(name, end): (not waiting, max(end, deleted)) for end, waiting in windows}
+            else:
+                key, arrival = (name, answer["end_ms"]), (answer["status"] in ("incomplete", "gap"), line["at"])
                 best[key] = min(best.get(key, arrival), arrival)
-        for (name, end), (lacking, at) in best.items():
+        for (name, end), (lacking, at) in (closed | best).items():
             delay, faults = at - max(end, self.queries[name]["at"]), self.faults_during(end, at)
             if not faults and self.is_query_in_doubt(name, end - 20_000):  # it waits for its patience, behind others that do
                 self.hold("T1", not lacking or self.is_query_in_doubt(name, end), name, end, "lacking, and not in doubt")

@@ -175,3 +175,14 @@ def events(response):
             data = []
         elif line.startswith(":"):
             yield last_id, None
+
+
+def closed_windows(query: dict, answer: dict, at: int, deleted: int | None) -> list[tuple[int, bool]]:
+    """The ends of the windows in a query's last gap, each with whether it could still be waiting when the client sent the deletion.
+
+    Any other event has none, and neither has such a gap unless the client had asked for the deletion by then.
+    """
+    if deleted is None or at < deleted or answer["status"] != "gap" or not answer["reason"].startswith("the query was deleted"):
+        return []
+    waits_ms = query.get("grace_ms", 500) + query.get("patience_s", 5) * 1000 + 2000
+    return [(end, deleted <= end + waits_ms) for end in range(answer["first_end_ms"], answer["end_ms"] + 1, query["refresh_s"] * 1000)]

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy
 from cutoffs.clients import BIN_MS, HORIZON_MS, Record
 from pyarrow import parquet
-from wire import CLASSES, attributes
+from wire import CLASSES, attributes, closed_windows
 
 NEVER = 1 << 62
 SETTLING_MS = 8000
@@ -109,11 +109,20 @@ class Verdict:
         key, end = (source, answer["query"]), answer["end_ms"]
         expected = ends[key] + query["refresh_s"] * 1000 if key in ends else query["first_end_ms"]
         self.test("S1", answer.get("first_end_ms", end) == expected, at, source, "expected", expected, answer)
-        ends[key], cutoff = end, end + query["grace_ms"]
-        if self.calm(answer["start_ms"], at) and cutoff > query["made"] + 5000:
-            self.test("G6", answer["status"] in ("ok", "empty") and at <= cutoff + 2000, at, source, at - cutoff, "ms after its cut-off", answer)
+        ends[key] = end
+        closed = closed_windows(query, answer, at, query.get("deleted"))
+        for closed_end, waiting in closed:
+            self.check_time(source, max(closed_end, query["deleted"]), query, answer, (closed_end - query["window_s"] * 1000, closed_end), waiting)
+        if not closed:
+            self.check_time(source, at, query, answer, (answer["start_ms"], end), answer["status"] in ("ok", "empty"))
+
+    def check_time(self, source: str, at: int, query: dict, answer: dict, window: tuple[int, int], whole: bool) -> None:
+        start, end = window
+        cutoff = end + query["grace_ms"]
+        if self.calm(start, at) and cutoff > query["made"] + 5000:
+            self.test("G6", whole and at <= cutoff + 2000, at, source, at - cutoff, "ms after its cut-off", answer)
         elif self.calm(end, at) and cutoff > query["made"] + 5000 and not self.record.lossy:
-            self.test("G7", answer["status"] in ("ok", "empty"), at, source, answer)
+            self.test("G7", whole, at, source, answer)
 
     def check_last_windows(self, ends: dict) -> None:
         ended = self.record.ended
