@@ -27,6 +27,7 @@ func (s *Station) newRouter(queue *kept.Store) *router.Router {
 		Quota:        s.admission.Quota(),
 		Crowded:      s.admission.Crowded,
 		KnowsTime:    s.knowsTime,
+		IgnoresLeap:  func(now node.Now) bool { return s.host.IgnoredLeap(now) != 0 },
 		Answered:     s.metrics.Answered,
 	})
 }

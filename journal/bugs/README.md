@@ -209,6 +209,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Counts of refused and shed readings went to a former writer](counts-went-to-a-former-writer.md)
 - [While any readings were shed, `observed` took every fall in traffic for a loss, without end](shedding-kept-the-busiest-second-as-usual.md)
 - [Slow clocks after a power cut hid the outage](slow-clocks-hid-an-outage.md)
+- [Stations that ignored the correction of their clocks reported empty roads](an-ignored-correction-looked-like-empty-roads.md)
 - [A stolen station that had once had slots of a home could make that home's past seconds empty](stolen-destination-gives-back-too-much.md)
 - [A stolen station can make its own group a destination of another group's slots](stolen-station-joins-transfers.md)
 - [A stolen station could replace the readings of any group at the mergers](stolen-station-replaces-frames.md)
@@ -432,6 +433,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md) **Open.**
 - [A young cluster's questions waited for a store that hung](a-young-clusters-questions-waited-for-the-store.md)
 - [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md) **Open.**
+- [Stations whose slow clocks are put right stay slow until the centre's are](stations-stay-slow-with-the-centre.md) **Open.**
+- [Stations whose clocks were put right in turn kept each other slow while no coordinator led](stations-put-right-in-turn-kept-each-other-slow.md)
 - [A station with an empty disk is unhealthy for minutes on narrow uplinks](an-empty-disk-fills-slowly-over-narrow-uplinks.md) **Open.**
 - [Emptied stations did not copy the logs from before an upgrade](emptied-stations-did-not-copy-logs-from-before-an-upgrade.md)
 - [Subscriptions ended for good at their own token's limits](limits-ended-subscriptions.md)
@@ -504,6 +507,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A restarted station that had lost its seat was healthy while its group had only two voters](a-replaced-station-was-healthy-too-soon.md)
 - [A merger that had restarted took a former member for a stranger](a-restarted-merger-took-a-former-member-for-a-stranger.md)
 - [`--step 1d` left out the last day if the clocks had gone forward in the period](daily-steps-dropped-the-last-day.md)
+- [The review took a deleted query's last gap for a missed window](a-deleted-querys-last-gap-failed-the-review.md)
 - [A deletion was acknowledged, and the query or rule stayed, if another client changed it at that moment](deletion-beside-a-change.md)
 - [`gridline gtfs --station` dropped its token unless `--api` was given too](gtfs-station-flag-dropped-the-token.md)
 - [A healthy station's /healthz said "catching up" now and then](healthy-station-said-catching-up.md)

@@ -25,3 +25,5 @@ Frames carry no signature, so every node that can be heard has the same disk and
 Only an operator can tell them apart, and `TestSlotsThatWereTakenBackAreHandedOffOnceAnOperatorCopiesThem` shows that way.
 We tried taking a frame without readings over slots that were transferred. `TestAFormerMemberCannotSpeakOfSlotsThatWereTransferred` then failed, which is that second run. It was undone.
 `TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy` is expected to fail.
+
+An independent review, by reading, accepts the proof while the borrower's frame is out of reach. It does not cover the drain's wait when that frame can be had.

@@ -16,6 +16,9 @@ Names of machines could not tell that, since containers on one clock have severa
 **What no fix can do.** Two machines return, and each has a station. One has most of the centre. Their clocks are 30 s apart, and both are after the store's time. Either may be the wrong one, and no node has another.
 To go by the later seals seconds early in one run. To go by the earlier calls seconds of the outage observed in the other. So the leader waits for a third clock. Readings' own times could be one, which was not tried.
 
+**An independent review** accepts only that answers cannot be on time in both runs. It does not prove that saving must stop.
+The leader could seal by the earlier clock, and call those seconds not observed. That is right in one run, and only late in the other if readings are taken up to the later clock. The 5 s that they may be ahead is a constant of ours.
+
 **Cost.** 17 bytes in a station's heartbeats while it gets no grants, and 14 in each node's row. After a power cut, a station and a centre that are wrong alike now outvote a right station, as two stations would.
 
 **Test.** `TestOneWrongClockOfTwoDoesNotStopTheSavingAfterAFailover` and `TestANewLeaderDoesNotGoByAFastClockThatItSharesWithOneOfTwoStations` in internal/coordinator/epochs.

@@ -25,9 +25,12 @@ It had been argued that the centre cannot decide, since stations that leap witho
 In the first, saving and answers must resume within 30 s. So in the second, the hour's windows have been answered, and a reading that was saved into one would not be counted. A longer wait only needs a longer leap.
 `archived_ms` then stays ahead with the seals. Where no coordinator and no merger is in reach, the same holds of the stations' clocks alone.
 
+**An independent review** accepts that for standing queries: the hour's windows have had their events, and cannot come again. It does not prove that saving must stop.
+The skipped windows could have been given gaps instead of `empty`, and their seconds left unsealed. That seconds are sealed in order is our design.
+
 **Not tried.** A station that starts has seen no leap. If most do so at once with clocks that are ahead, they outvote the centre, though a leader that has run throughout could tell them. Readings' own times could be a further witness.
 
-**Cost.** If the stations and the centre were slow together, and only the stations are put right, they stay slow until the centre is too, or they restart. Readings are `early` meanwhile.
+**Cost.** If the stations and the centre were slow together, and only the stations are put right, they [stay slow](stations-stay-slow-with-the-centre.md) until the centre is too. Readings are `unknown` meanwhile.
 Stations that wake from a suspension go by their old time until their next grant, or for up to 12 s if no coordinator leads. The first 5 to 15 s after a pair's leap are not observed, though their readings are saved.
 A byte in each message of a pair, and the time in each subscription.
 

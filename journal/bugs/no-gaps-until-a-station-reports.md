@@ -14,5 +14,7 @@ If it is over a minute from the centre's clocks, they are still not ready: quest
 **What no fix can do.** Take two starts after a power cut, with the same disks and the same readings of the centre's clocks. In one those are right, and an hour has passed. In the other they are an hour ahead. Until a station reports, the centre does the same in both.
 Gaps for that hour are due in the first. In the second they would give up windows that have not begun, so no window would be answered for an hour after every fault had healed.
 
+An independent review accepts this proof. It rests on no constant of ours, and on real processes every window of such an outage had its gap, in order.
+
 **Tests.** `TestGatewaysGetATimeThatHasPassedHoweverLongTheOutageWas` and `TestGatewaysGetTheTimeForGapsWhileEveryStationIsDown` in internal/coordinator; `TestAGatewayGivesGapsByATimeThatIsLongPastButIsNotReady` in internal/gateway.
 `TestGatewaysGetThePresentTimeAfterALongOutageWhileEveryStationIsDown` in internal/coordinator is expected to fail. [What became of the earlier tests](../ported-tests.md).

@@ -16,6 +16,8 @@ That was tried on a gateway, with a new generation whose gap reaches back to the
 No fix exists that keeps the order: such a subscriber has been told of a later window, and its offset is the same as that of one which has not. Nor can the query be refused, since it has been acknowledged, with a `first_end_ms` that is after all these windows.
 Deleting it and making it again ends the wait. We also tried having the leader do that. It gives the id windows before a gap that it has had, which `TestAQueryThatWasBothMadeAndChangedAheadKeepsItsDateUntilItIsMadeAgain` refuses, so that is left to the owner.
 
+An independent review accepts this for a subscriber that has had the later gap: it can have either the order or the earlier windows. For one that has not, it rests on the offsets that have been given out, which do not tell the two apart.
+
 **Cost.** A query's row has a new field. The leader looks at every query twice a minute. As after any change, the query has a new generation. Its `created_ms` becomes the new date. So does that of a query which is changed while the clocks have been set back to before it was made.
 
 **Test.** `TestAQueryThatWasDatedAheadIsDatedAgain`, `TestAQueryThatWasMadeBeforeTheClocksWereSetBackKeepsItsDate`, `TestTheHistoryOfAQueryThatIsDatedAgainBeginsAtItsNewDate`, `TestAQueryIsNotDatedAgainBeforeWindowsThatAChangeHasMadeAGap` and `TestNoQueryIsDatedAgainWhileNoSealShowsHowFarTheTimeHadCome` in internal/coordinator; `TestAQueryThatIsDatedAgainHasEachWindowOnceForEverySubscriber` and `TestAQueryThatWasMadeAheadAndChangedOnTimeRepeatsNoWindowAfterAnotherChange` in internal/gateway.

@@ -87,6 +87,14 @@ func TestSavingGoesOnAfterAllStationsHaveRestartedWithClocksThatWereAhead(t *tes
 	})
 }
 
+func TestALeapThatMostOfTheCentreDoesNotMakeSkipsNoSecondAndForgetsNoRow(t *testing.T) {
+	c := newCluster(t, 3)
+	c.setClocks(24 * time.Hour)
+	if c.Run(25 * s); c.sealedBy[groupSecond{0, c.Second() - 3}] == 0 || c.newest[0] > c.Second() || c.row(0).Epochs[0].Number != 0 {
+		t.Errorf("the newest seal is %d s from now, and the row is %+v", c.newest[0]-c.Second(), c.row(0))
+	}
+}
+
 func TestSavingGoesOnAfterAllClocksHaveLeaptAndComeBack(t *testing.T) {
 	known.Bug(t, "clocks-that-leap-stop-the-saving")
 	c := newCluster(t, 3)

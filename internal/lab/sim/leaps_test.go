@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -64,6 +66,49 @@ func TestSavingGoesOnAfterALeapThatBeganWhileNoCoordinatorLed(t *testing.T) {
 	}, nil)
 }
 
+// slowDown sets the clocks of some machines back by a minute, and waits until the stations go by that.
+func (c *cluster) slowDown(machines []*machine) {
+	c.settle()
+	c.observeOnlyViews()
+	setClocks(machines, -time.Minute)
+	c.Run(80 * s)
+}
+
+func TestStationsThatArePutRightInTurnSaveWhileNoCoordinatorLeads(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 8, func(c *cluster) {
+		c.slowDown(c.all(view.Station))
+		c.stopCoordinators()
+		c.Run(15 * s)
+		for _, m := range c.all(view.Station) {
+			m.Skew = 0
+			c.Run(8 * s)
+		}
+		c.Run(15 * s)
+		c.awaitSaving(2 * s)
+	}, nil)
+}
+
+func TestStationsThatArePutRightBeforeTheCentreSaveOnceItIs(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 4, func(c *cluster) {
+		c.slowDown(c.machines)
+		setClocks(c.all(view.Station), 0)
+		c.Run(30 * s)
+		setClocks(c.machines, 0)
+		c.awaitSaving(15 * s)
+	}, nil)
+}
+
+func TestStationsThatArePutRightBeforeTheCentreSaveMeanwhile(t *testing.T) {
+	known.Bug(t, "stations-stay-slow-with-the-centre")
+	checkSeeds(t, 1, func(c *cluster) {
+		c.slowDown(c.machines)
+		setClocks(c.all(view.Station), 0)
+		c.awaitSaving(30 * s)
+	}, nil)
+}
+
 // To the stations, these look like a leap.
 func TestStationsFollowALeapThatIsTrue(t *testing.T) {
 	t.Parallel()
@@ -103,4 +148,17 @@ func TestStationsFollowALeapThatIsTrue(t *testing.T) {
 			}, nil)
 		})
 	}
+}
+
+func TestReadingsThatComeAtTheTimeOfAnIgnoredLeapLeaveTheRoadUnobserved(t *testing.T) {
+	t.Parallel()
+	checkOneSeed(t, func(c *cluster) {
+		r := c.roadOfASmallCity()
+		c.observeOnlyViews()
+		r.Run(5 * s)
+		setClocks(c.all(view.Station), time.Hour)
+		r.Every(100*ms, func() { r.feed(r.home, 1, -time.Hour, nil) })
+		r.Run(20 * s)
+		r.expect("the senders go by the stations' clocks", 3*s, 10*s, func(a *api.Answer) bool { return a.Observed == 0 && a.Refused > 0 })
+	})
 }

@@ -31,13 +31,15 @@ type Leap struct {
 	until     time.Duration // and for how long
 	ledUntil  time.Duration // peers count only from then on
 
+	centreUntil time.Duration // a merger that has leapt too counts only from then on
+
 	own      int64         // the offset of its clock at the last sample
 	ownSince time.Duration // the first sample with that
 }
 
 // Sample takes the stations' time from a coordinator.
 func (c *Leap) Sample(now node.Now, millis int64) {
-	c.ledUntil = now.Mono + ledFor
+	c.ledUntil, c.centreUntil = now.Mono+ledFor, max(c.centreUntil, now.Mono+vouchesFor)
 	mono := now.Mono.Milliseconds()
 	switch {
 	case Agree(millis, now.Wall):
@@ -65,11 +67,16 @@ func (c *Leap) Witness(now node.Now, millis int64) {
 	}
 }
 
-// Uphold takes the time of a merger, which can speak against a leap, but not for one.
-func (c *Leap) Uphold(now node.Now, millis int64) {
-	if c.offset != 0 && Agree(millis, now.Mono.Milliseconds()+c.offset) {
+// SampleMerger takes the time of a merger. It bears a leap out only once no coordinator and no merger speaks against it.
+// Peers cannot: those that were put right one after the other each go by the old time because the others do.
+func (c *Leap) SampleMerger(now node.Now, millis int64) {
+	switch mono := now.Mono.Milliseconds(); {
+	case c.offset == 0:
+	case Agree(millis, mono+c.offset):
 		c.vouch(now, c.offset)
-		c.until = now.Mono + upholdsFor
+		c.until, c.centreUntil = now.Mono+upholdsFor, now.Mono+upholdsFor
+	case Agree(millis, now.Wall) && now.Mono >= c.centreUntil:
+		c.vouch(now, now.Wall-mono)
 	}
 }
 

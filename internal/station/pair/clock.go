@@ -99,8 +99,8 @@ func (c *remoteClock) vote(now node.Now) (int64, bool) {
 	return wall, ok
 }
 
-// TakeMergersTime takes a merger's clock, which counts only against a leap.
-func (h *Host) TakeMergersTime(now node.Now, millis int64) { h.leap.Uphold(now, millis) }
+// TakeMergersTime takes a merger's clock, which only helps to judge a leap.
+func (h *Host) TakeMergersTime(now node.Now, millis int64) { h.leap.SampleMerger(now, millis) }
 
 // Clock is the cluster's time in Unix milliseconds: the median, unless that has made a leap which is being ignored.
 func (h *Host) Clock(now node.Now) int64 {

@@ -57,6 +57,8 @@ type Config struct {
 	Crowded func() bool
 	// KnowsTime reports whether the clock is reliable enough to call a reading early or expired.
 	KnowsTime func(node.Now) bool
+	// IgnoresLeap, if set, reports whether the station does not go by a leap of its own clock.
+	IgnoresLeap func(node.Now) bool
 	// Answered is told the statuses of each request, and how long they took.
 	Answered func([]reading.Status, time.Duration)
 }
@@ -163,6 +165,9 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		case in.Time > newest && in.Time <= now.Wall+limits.MaxReadingAheadMS:
 			// Peers whose messages are held up seem to have slow clocks, so they cannot overrule this station's own.
 			req.statuses[i] = reading.Unknown
+			if r.IgnoresLeap != nil && r.IgnoresLeap(now) { // The leap may be true, and then this is all the traffic.
+				r.refuse(now, in)
+			}
 		case in.Time > newest:
 			req.statuses[i] = reading.Early
 			r.refuse(now, in)
