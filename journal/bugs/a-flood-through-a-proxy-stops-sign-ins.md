@@ -21,4 +21,6 @@ Beginning a sign-in and checking a signature need only what the provider publish
 - Asking about all passes the flood to the provider under the client's own secret. A provider that then blocks the client stops sign-ins at all gateways.
 - A mark that a browser keeps from an earlier sign-in would help only returning people, and a proof of work only against a flood with few cores.
 
+**Judged by** an independent tester: the swap is sound, but it rests on two choices of ours: that the gateway asks about fewer codes than it gets, and that it, not the browser, redeems them. A page with a public client could redeem its own code and bring the ID token, with no hybrid flow. So this is no proof that a fix is impossible, and the bug stays open. On a real Keycloak, a voucher that was unsigned, another attempt's, replayed, or without its own code gave no session.
+
 **Test.** `TestStaffSignInThroughKeycloak` signs in during a flood from the same address. Also `TestNoFloodUsesUpTheAllowanceOfAnAccountThatIsVouchedFor`, `TestAFloodOfBeginningsAndFalseVouchersCostsTheProviderLittle`, `TestAFloodThroughAListedProxyKeepsNobodyElseOut` and `TestOnlyListedProxiesAreBelieved`. `TestAFloodLeavesRoomForPeopleBehindTheSameProxy` shows what is left.

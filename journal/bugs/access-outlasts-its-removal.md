@@ -1,6 +1,6 @@
 # Access outlasts its removal
 
-**Open,** for a person who is removed at a provider that can no longer be asked about them.
+**Open,** for a person who is removed at a provider that does not say so, or can no longer be asked about them.
 
 **Found by** an independent review of the documented limits.
 
@@ -24,14 +24,18 @@ What still holds: the leader refuses the token's changes (`TestEachChangeIsAudit
 
 **Cause.** The provider was asked only at signing in.
 
-**Fix.** Gateways use the refresh token at least every five minutes, whether or not the session is in use, so the provider's own never goes idle. The session ends on `invalid_grant`, or if the new ID token's groups give fewer rights.
+**Fix.** Gateways use the refresh token at least every five minutes, whether or not the session is in use, so the provider's own never goes idle. The session ends if the new ID token's groups give fewer rights, or if the provider says that the person is disabled. With `end_with_provider` it also ends on any other `invalid_grant` that no outage explains, which [was the default at first](a-providers-restart-ended-every-session.md).
 
 The token is in a record of its own, encrypted under the client's secret and the root token's digest. A provider may take it only once, so a gateway first marks the record by compare and swap. Each waits by its own timer from the record's last change, so no clocks are compared.
 
 **Options that were not built.** Encrypting under the session's secret would allow a check only during a request, so a closed tab would go idle at the provider. Keeping the token in the session's record would change that record, which closes the session's connections.
 
-**Cost.** Two commits and one to three requests to the provider for each session and check. Signing out at the provider now ends the session too. So does a provider that forgets its sessions, or lets them expire without having said when: `no_recheck` is for those. A full room for rules no longer stops sign-ins or these records.
+**Cost.** Two commits and one to three requests to the provider for each session and check. A full room for rules no longer stops sign-ins or these records.
 
 **What is left, and why.** `invalid_grant` also comes for a token that has expired, as after a long outage, and for one that was replaced in a reply that got lost. Take two runs in which the provider is down until the token expires. In one the person is then removed. The gateways get the same bytes in both, and have no other credential that concerns this person. Sessions are promised to outlast a dead provider, so the session must go on in the second run, and therefore does in the first. The same holds if the provider gives no refresh token. A provider's own interface for administrators would tell the runs apart, but OpenID Connect has none.
 
-**Test.** `TestASessionEndsWithinFiveMinutesOfTheProvidersWord`, `TestASessionOutlastsWhatSaysNothingOfItsPerson`, `TestASessionEndsOnceTheProviderHasRemovedItsPerson`, and `TestStaffSignInThroughKeycloak`, which deletes a user. `TestASessionEndsIfItsPersonIsRemovedAfterALongOutageOfTheProvider` shows what is left.
+A plain `invalid_grant` is no better. Keycloak 26 answers "Session not active" both for a deleted person and for one who has signed out there, whose session is promised its `session_minutes`.
+
+**Judged by** an independent tester: the argument holds for a gateway that has only OpenID Connect's sign-in and refresh, and the last case was seen on a real Keycloak. It does not show that no fix is possible. A credential for the provider's directory, or removals that the provider pushes (SCIM, shared signals), would tell the runs apart. So the bug stays open. The argument about a node that is cut off holds as it stands.
+
+**Test.** `TestASessionEndsWithinFiveMinutesOfTheProvidersWord`, `TestASessionOutlastsWhatSaysNothingOfItsPerson`, `TestASessionEndsOnceTheProviderHasRemovedItsPerson`, and `TestStaffSignInThroughKeycloak`, which deletes a user. `TestASessionEndsIfItsPersonIsRemovedAfterALongOutageOfTheProvider` and `TestASessionEndsIfItsPersonIsRemovedAndTheProviderDoesNotSaySo` show what is left.

@@ -28,7 +28,7 @@ type Sessions interface {
 // Checks end the sessions of people whom the provider has removed. They are safe for concurrent use.
 //
 // A provider may take each refresh token only once. So every gateway waits until a renewal has been unchanged for a while, and
-// the one that then changes it first has the turn. No session ends because the provider fails, or has merely let its own run out.
+// the one that then changes it first has the turn. No session ends because the provider fails, or has merely ended its own.
 type Checks struct {
 	mu      sync.Mutex
 	timers  map[string]*time.Timer
@@ -54,7 +54,7 @@ func (c *Checks) Start(p *Provider, sessions Sessions, web *http.Client, secret 
 
 // Add has a new session checked from now on, if it has a renewal. It must come after Start.
 func (c *Checks) Add(ctx context.Context, id string, r *Renewal) error {
-	if r == nil || c.checker.provider.NoRecheck {
+	if r == nil {
 		return nil
 	}
 	return c.checker.sessions.SwapRenewal(ctx, id, nil, c.checker.recordOf(id, *r))
@@ -111,7 +111,7 @@ func (c *checker) check(ctx context.Context, id string, r Renewal, record []byte
 	c.running <- struct{}{}
 	defer func() { <-c.running }()
 	person, lasts := c.sessions.Person(id)
-	if !lasts || c.provider.NoRecheck {
+	if !lasts {
 		_ = c.sessions.SwapRenewal(ctx, id, record, nil)
 		return
 	}
@@ -137,10 +137,10 @@ func (c *checker) check(ctx context.Context, id string, r Renewal, record []byte
 		c.persist(ctx, func() error { return c.sessions.SwapRenewal(ctx, id, taken, record) }) // it may have been written all the same
 		return
 	}
-	next, err := c.provider.renew(asking, provider, flow, string(token), person.Rights)
+	next, err := c.provider.renew(asking, provider, flow, string(token), person.Rights, r.NamesGroups)
 	left := taken
 	switch refused := errors.Is(err, errInvalidGrant); {
-	case errors.Is(err, errRemoved) || refused && !r.explainsRefusal():
+	case errors.Is(err, errRemoved) || refused && c.provider.EndWithProvider && !r.explainsRefusal():
 		c.log.Info("ending a session", "person", person.Name, "reason", err)
 		c.persist(ctx, func() error { return c.sessions.End(ctx, id) })
 		left, err = nil, nil

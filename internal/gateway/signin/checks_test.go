@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -33,7 +34,7 @@ type office struct {
 	gateways [3]Checks
 
 	mu                                sync.Mutex
-	group                             string
+	group, reason                     string // the second is given with a refusal
 	removed, down, losesReply, noLead bool
 	token, reads, refusals            int // the first is the refresh token that is valid
 	renewed                           time.Time
@@ -41,11 +42,14 @@ type office struct {
 	record                            []byte
 }
 
-func inOffice(t *testing.T, name string, f func(*office)) {
+func inOffice(t *testing.T, name string, f func(*office), preparations ...func(*office, *Provider)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			o := &office{t: t, group: "roads", renewed: time.Now()}
 			p := &Provider{Issuer: "https://id", ClientID: "gridline", Read: []string{"staff"}, Manage: []string{"roads"}, GroupsClaim: "groups"}
+			for _, prepare := range preparations {
+				prepare(o, p)
+			}
 			for i := range o.gateways {
 				o.gateways[i].Start(p, o, NewClient(o), "secret", slog.New(slog.DiscardHandler))
 			}
@@ -57,6 +61,8 @@ func inOffice(t *testing.T, name string, f func(*office)) {
 		})
 	})
 }
+
+func endWithProvider(_ *office, p *Provider) { p.EndWithProvider = true }
 
 // after makes a change, waits, and expects the session to have ended or not.
 func (o *office) after(wait time.Duration, change func(), ended bool) {
@@ -88,12 +94,13 @@ func (o *office) RoundTrip(r *http.Request) (*http.Response, error) {
 	case o.removed || r.FormValue("refresh_token") != fmt.Sprint("refresh-", o.token) || time.Since(o.renewed) > idleAtProvider:
 		o.refusals++
 		w.WriteHeader(http.StatusBadRequest)
-		fmt.Fprint(w, `{"error": "invalid_grant"}`)
+		fmt.Fprintf(w, `{"error": "invalid_grant", "error_description": %q}`, o.reason)
 	default:
 		if o.token, o.renewed = o.token+1, time.Now(); o.losesReply {
 			return nil, errors.New("connection reset")
 		}
 		claims := fmt.Sprintf(`{"iss": "https://id", "aud": "gridline", "sub": "ann", "groups": %q, "exp": %d}`, o.group, time.Now().Unix()+3600)
+		claims = strings.Replace(claims, `"groups": "", `, "", 1)
 		fmt.Fprintf(w, `{"access_token": "a", "expires_in": 3600, "refresh_token": "refresh-%d", "refresh_expires_in": %v, "id_token": %q}`,
 			o.token, idleAtProvider.Seconds(), oidctest.SignIDToken(signingKey(), "key", oidc.RS256, claims))
 	}
@@ -135,17 +142,19 @@ func (o *office) SwapRenewal(_ context.Context, id string, old, next []byte) err
 }
 
 func TestASessionEndsWithinFiveMinutesOfTheProvidersWord(t *testing.T) {
-	inOffice(t, "removed", func(o *office) { o.after(5*time.Minute, func() { o.removed = true }, true) })
+	inOffice(t, "removed", func(o *office) { o.after(5*time.Minute, func() { o.removed = true }, true) }, endWithProvider)
+	inOffice(t, "disabled", func(o *office) { o.after(5*time.Minute, func() { o.removed, o.reason = true, "User disabled" }, true) })
+	inOffice(t, "in no group", func(o *office) { o.after(5*time.Minute, func() { o.group = "" }, true) })
 	inOffice(t, "in no listed group", func(o *office) { o.after(5*time.Minute, func() { o.group = "canteen" }, true) })
 	inOffice(t, "with fewer rights", func(o *office) { o.after(5*time.Minute, func() { o.group = "staff" }, true) })
 	inOffice(t, "after a short outage", func(o *office) {
 		o.after(15*time.Minute, func() { o.down, o.removed = true, true }, false)
 		o.after(5*time.Minute, func() { o.down = false }, true)
-	})
+	}, endWithProvider)
 	inOffice(t, "as the leader goes", func(o *office) {
 		o.after(time.Hour, func() { o.removed, o.noLead = true, true }, false)
 		o.after(2*time.Second, func() { o.noLead = false }, true)
-	})
+	}, endWithProvider)
 }
 
 func TestASessionOutlastsWhatSaysNothingOfItsPerson(t *testing.T) {
@@ -160,8 +169,20 @@ func TestASessionOutlastsWhatSaysNothingOfItsPerson(t *testing.T) {
 	inOffice(t, "a long outage", func(o *office) {
 		o.after(time.Hour, func() { o.down = true }, false)
 		o.after(time.Hour, func() { o.down = false }, false)
+	}, endWithProvider)
+	inOffice(t, "a lost reply", func(o *office) { o.after(time.Hour, func() { o.losesReply = true }, false) }, endWithProvider)
+}
+
+func TestASessionOutlastsTheProvidersOwn(t *testing.T) {
+	inOffice(t, "signed out there", func(o *office) { o.after(time.Hour, func() { o.token, o.reason = -1, "Session not active" }, false) })
+	inOffice(t, "forgotten in a restart", func(o *office) {
+		o.after(time.Minute, func() { o.down = true }, false)
+		o.after(time.Hour, func() { o.down, o.token = false, -1 }, false)
 	})
-	inOffice(t, "a lost reply", func(o *office) { o.after(time.Hour, func() { o.losesReply = true }, false) })
+}
+
+func TestASessionOutlastsRenewalsThatNameNoGroups(t *testing.T) {
+	inOffice(t, "ever", func(o *office) { o.after(time.Hour, func() {}, false) }, func(o *office, _ *Provider) { o.group = "" })
 }
 
 func TestTheRenewalOfASessionThatHasEndedIsRemoved(t *testing.T) {
@@ -173,7 +194,12 @@ func TestASessionEndsIfItsPersonIsRemovedAfterALongOutageOfTheProvider(t *testin
 	inOffice(t, "removed", func(o *office) {
 		o.after(time.Hour, func() { o.down = true }, false)
 		o.after(time.Hour, func() { o.down, o.removed = false, true }, true)
-	})
+	}, endWithProvider)
+}
+
+func TestASessionEndsIfItsPersonIsRemovedAndTheProviderDoesNotSaySo(t *testing.T) {
+	known.Bug(t, "access-outlasts-its-removal")
+	inOffice(t, "removed", func(o *office) { o.after(5*time.Minute, func() { o.removed = true }, true) })
 }
 
 func TestAFloodOfBeginningsAndFalseVouchersCostsTheProviderLittle(t *testing.T) {

@@ -29,7 +29,10 @@ type Provider struct {
 	NameClaim      string   `json:"name_claim"`
 	GroupsClaim    string   `json:"groups_claim"`
 	SessionMinutes int      `json:"session_minutes"`
-	NoRecheck      bool     `json:"no_recheck"` // for a provider that ends its own sessions sooner, without saying when
+
+	// EndWithProvider also ends a session if the provider stops renewing it and does not say why, which catches a deleted person.
+	// It is off since a sign-out there, or a provider that has lost its sessions, looks the same (journal/bugs/access-outlasts-its-removal.md).
+	EndWithProvider bool `json:"end_with_provider"`
 
 	Proxies []string `json:"proxies"` // addresses or networks whose X-Forwarded-For is believed
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -24,6 +25,9 @@ type Renewal struct {
 	Token    []byte        `json:"token"` // the provider's refresh token, which is sealed in a record
 	Every    time.Duration `json:"every_ns"`
 	LapsesMS int64         `json:"lapses_ms,omitempty"` // when the token does, if the provider has said
+
+	// NamesGroups is set once a renewal has named the person's groups. Some providers do that only at a sign-in, and others leave out an empty list.
+	NamesGroups bool `json:"names_groups,omitempty"`
 
 	// Turn is set while a gateway uses the token. It stays if the reply is lost, and the provider may then have replaced the token.
 	Turn string `json:"turn,omitempty"`
@@ -65,15 +69,21 @@ func sealer(secrets ...string) cipher.AEAD {
 // errRemoved is matched if the provider knows a person, but no longer gives them their session's rights.
 var errRemoved = errors.New("the provider no longer gives the session's rights")
 
+// removals are the reasons for an invalid_grant that speak of the person, and not of the provider's own session. These are Keycloak's.
+var removals = []string{"(User disabled)", "(Unknown user)"}
+
 // renew uses a refresh token. There may be a next one beside an error.
-func (p *Provider) renew(ctx context.Context, provider *oidc.Provider, flow *oauth2.Config, refreshToken string, rights []string) (*Renewal, error) {
+func (p *Provider) renew(ctx context.Context, provider *oidc.Provider, flow *oauth2.Config, refreshToken string, rights []string, namesGroups bool) (*Renewal, error) {
 	token, err := redeem(flow, p.authStyles(provider), func() (*oauth2.Token, error) {
 		return flow.TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
 	})
-	if err != nil {
+	if errors.Is(err, errInvalidGrant) && slices.ContainsFunc(removals, func(reason string) bool { return strings.HasSuffix(err.Error(), reason) }) {
+		return nil, fmt.Errorf("%w: %w", errRemoved, err)
+	} else if err != nil {
 		return nil, err
 	}
-	next, signed := renewalOf(token), idTokenOf(token)
+	next, signed := renewalOf(token), idTokenOf(token) // if there is no new refresh token, the library keeps the old one
+	next.NamesGroups = namesGroups
 	if signed == "" { // then only the groups of the sign-in are known
 		return next, nil
 	}
@@ -84,6 +94,9 @@ func (p *Provider) renew(ctx context.Context, provider *oidc.Provider, flow *oau
 	claims, err := p.claimsOf(ctx, provider, id, token)
 	if err != nil {
 		return next, err
+	}
+	if next.NamesGroups = namesGroups || claims[p.GroupsClaim] != nil; !next.NamesGroups && !p.EndWithProvider {
+		return next, nil
 	}
 	if now := p.rightsOf(p.groupsOf(claims)); slices.ContainsFunc(rights, func(right string) bool { return right != api.RightMonitor && !slices.Contains(now, right) }) {
 		return next, errRemoved
