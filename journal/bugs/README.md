@@ -363,10 +363,12 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A cluster that was restored from a backup accepted a banned station](bans-were-in-no-backup.md)
 - [A token that may manage could empty the audit log](a-managing-token-can-empty-the-audit-log.md)
 - [A full audit log drops old entries, or refuses others' changes](a-full-audit-log-drops-or-refuses.md)
+- [Audit files that went were not written again](audit-files-that-went-were-not-written-again.md)
 - [A subscriber that resumed after deletions crashed the gateway](a-resumed-stream-crashed-the-gateway.md)
 - [An answer's status shows a lone vehicle under the floor](a-status-shows-a-lone-vehicle.md)
 - [A vehicle's id went into a station's log](a-topic-put-an-id-in-the-log.md)
 - [Access outlasts its removal](access-outlasts-its-removal.md) **Open.**
+- [A provider's restart ended every session](a-providers-restart-ended-every-session.md)
 - [A person's tokens outran their revocation](a-persons-tokens-outran-their-revocation.md)
 - [After three coordinators became five, nodes that were not restarted were cut off](added-coordinators-were-strangers.md)
 - [All users of a machine could read the archive](all-users-could-read-the-archive.md)

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/api"
@@ -41,11 +42,40 @@ func (h *auditHandlers) store(ctx context.Context, files auditfiles.Files) error
 		if err != nil || len(entries) == 0 {
 			return err
 		}
+		if stored == 0 {
+			if err := h.storeAgain(ctx, files, entries[0].Number-1); err != nil {
+				return err
+			}
+		}
 		if err := files.Write(ctx, entries); err != nil {
 			return err
 		}
 		stored = entries[len(entries)-1].Number
 	}
+}
+
+// storeAgain copies the entries up to a number that the leader still has, and the store lacks: it may have been emptied or put back, or another was used.
+func (h *auditHandlers) storeAgain(ctx context.Context, files auditfiles.Files, through int64) error {
+	gaps, err := files.Gaps(ctx, through)
+	if err != nil {
+		return err
+	}
+	for _, gap := range gaps {
+		for gap.After < gap.Through {
+			entries, _, err := h.backend.control.ReadAudit(ctx, control.AuditStart{After: gap.After})
+			if err != nil {
+				return err
+			}
+			entries = slices.DeleteFunc(entries, func(e api.AuditEntry) bool { return e.Number <= gap.After || e.Number > gap.Through })
+			if len(entries) == 0 {
+				break
+			} else if err := files.Write(ctx, entries); err != nil {
+				return err
+			}
+			gap.After = entries[len(entries)-1].Number
+		}
+	}
+	return nil
 }
 
 // pieces yields the log from a start on: the leader's entries, and before them those that only the store has.

@@ -60,3 +60,42 @@ func TestEntriesThatTheLeaderHasDroppedAreReadFromTheStore(t *testing.T) {
 	}
 	expect("limit=1", dropped+1, dropped+1)
 }
+
+func TestEntriesThatTheStoreHasLostAreCopiedAgainBeforeTheLeaderDropsThem(t *testing.T) {
+	r := newHarness(t, 1)
+	add := func(entries int) {
+		r.mu.Lock()
+		for range entries {
+			r.audit.Add(api.AuditEntry{Subjects: append(slices.Repeat([]string{strings.Repeat("x", 1000)}, 499), "all")})
+		}
+		r.audit.Flush()
+		r.swap(&control.RecordWrite{Key: control.AuditDueKey, Value: []byte("true")})
+		r.mu.Unlock()
+		await(func() bool {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			return !r.audit.Due()
+		})
+	}
+	r.mu.Lock()
+	r.audit = new(auditlog.Log)
+	r.mu.Unlock()
+	add(13)
+	files, err := r.files.List(t.Context(), "test/_audit")
+	r.must(err)
+	for _, lost := range []int{0, 2, 3} {
+		r.must(r.files.Remove(t.Context(), "test/_audit/"+files[lost].Name))
+	}
+	add(3)
+	add(134)
+	r.mu.Lock()
+	r.audit.Flush()
+	dropped := r.audit.Dropped()
+	r.mu.Unlock()
+
+	var page api.AuditPage
+	r.must(json.NewDecoder(r.request("GET", "/v1/audit?subject=all", "").Body).Decode(&page))
+	if dropped < 13 || len(page.Entries) != 150 {
+		t.Errorf("with %d dropped, %d of 150 entries are read", dropped, len(page.Entries))
+	}
+}

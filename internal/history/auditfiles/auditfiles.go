@@ -52,6 +52,35 @@ func (f Files) Write(ctx context.Context, entries []api.AuditEntry) error {
 	return f.Store.Write(ctx, path.Join(f.folder(), name), file.Bytes())
 }
 
+// A Gap is the numbers of some consecutive entries that no file has.
+type Gap struct{ After, Through int64 }
+
+// Gaps returns those up to a number, in order.
+func (f Files) Gaps(ctx context.Context, through int64) (gaps []Gap, _ error) {
+	files, err := f.Store.List(ctx, f.folder())
+	if err != nil {
+		return nil, err
+	}
+	var covered int64
+	for _, file := range files {
+		if first, last, _, ok := parseName(file.Name); ok && first <= through {
+			if first > covered+1 {
+				gaps = append(gaps, Gap{covered, first - 1})
+			}
+			covered = max(covered, last)
+		}
+	}
+	if covered < through {
+		gaps = append(gaps, Gap{covered, through})
+	}
+	return gaps, nil
+}
+
+func parseName(name string) (first, last, latestMS int64, ok bool) {
+	_, err := fmt.Sscanf(name, fileName, &first, &last, &latestMS)
+	return first, last, latestMS, err == nil
+}
+
 // Between yields the entries up to a number, by file and in order, or why it cannot. The first may be from before the start.
 func (f Files) Between(ctx context.Context, start control.AuditStart, through int64) iter.Seq2[[]api.AuditEntry, error] {
 	return func(yield func([]api.AuditEntry, error) bool) {
@@ -63,8 +92,7 @@ func (f Files) Between(ctx context.Context, start control.AuditStart, through in
 			return
 		}
 		for _, file := range files {
-			var first, last, latestMS int64
-			if _, err := fmt.Sscanf(file.Name, fileName, &first, &last, &latestMS); err != nil || last <= start.After || first > through || latestMS < start.FromMS {
+			if first, last, latestMS, ok := parseName(file.Name); !ok || last <= start.After || first > through || latestMS < start.FromMS {
 				continue
 			}
 			entries, err := f.read(ctx, file)
