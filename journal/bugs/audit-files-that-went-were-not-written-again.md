@@ -2,7 +2,7 @@
 
 **Found by** the tester of [the copy in the store](a-full-audit-log-drops-or-refuses.md). It was never released.
 
-**How it showed.** The store lost its first files of the audit log, as when it is emptied or put back from a backup. The coordinators still had every entry. After 64 MiB more they dropped those, and the log no longer began at 1.
+**How it showed.** In a test of the gateway, the store lost some files of the audit log, as when it is emptied or put back from a backup. The coordinators still had every entry. After 64 MiB more they dropped those, and the log had gaps.
 
 **Cause.** The leader keeps one number up to which entries are stored, and nobody looked at the store again. A first gateway with a wrong `--history-store` had the same effect, by the code.
 
