@@ -49,7 +49,7 @@ func (h *History) AdoptOverlapping(ctx context.Context, other *History, midnight
 	if len(heirs) == 0 {
 		return none, nil
 	}
-	a := adoption{heirs: heirs, length: length, overlap: overlap, foreign: other.Cluster != h.Cluster, isNewTo: map[*view.Query]bool{}}
+	a := adoption{other: other, heirs: heirs, length: length, overlap: overlap, foreign: other.Cluster != h.Cluster, isNewTo: map[*view.Query]bool{}}
 	a.wouldShow = func(b *Bin) bool { return other.Masked.has(b) && !h.Masked.has(b) }
 	if a.foreign {
 		if err := h.copyNotes(ctx, other, midnight); err != nil {
@@ -97,6 +97,7 @@ func (h *History) AdoptOverlapping(ctx context.Context, other *History, midnight
 // An adoption takes the other history's rows in order.
 type adoption struct {
 	api.Adopted
+	other     *History
 	heirs     map[uint64][]*view.Query
 	length    reading.Second
 	overlap   Overlap
@@ -138,8 +139,9 @@ func (a *adoption) take(b *Bin) {
 	if a.hasReadings = a.hasReadings || b.Count > 0; b.key() == a.awaited {
 		a.awaited.dueMS = b.NextDueMS
 	}
+	origin := a.other.originOf(b)
 	for _, q := range a.heirs[b.Generation] {
-		if b.Count > 0 && !a.own.has(q.FirstKey(), b) {
+		if b.Count > 0 && !a.own.has(q.FirstKey(), origin, b) {
 			a.isNewTo[q] = true
 		}
 		if a.wouldShow(b) || a.overlaps(q, b.Start()) {
@@ -149,7 +151,7 @@ func (a *adoption) take(b *Bin) {
 		copied.Query, copied.Generation = q.ID, q.FirstKey()
 		if b.ImportedMS == 0 {
 			if copied.Manifest = Moved; a.foreign {
-				copied.Manifest = adopted
+				copied.Manifest = origin
 			}
 		}
 		if b.Start() < q.FirstBin(a.length) {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"reflect"
@@ -117,12 +118,30 @@ func TestAClustersOwnBinsAreNotCalledLeftOutWhenTheyComeBack(t *testing.T) {
 
 func TestABinThatAnotherClusterRecordedIsLeftOutHoweverAlike(t *testing.T) {
 	own, first := newGracedDay(t, 4), reading.Second(binOfWednesday(0).Unix())
-	for name, data := range own.files.Files() {
-		own.check(own.files.Write(t.Context(), "other"+strings.TrimPrefix(name, own.Cluster), data))
-	}
-	other, overlap := &History{Store: own.Store, Cluster: "other", Log: own.Log}, Overlap{Extent: past.Extent{From: first, To: first + 6*binS}}
+	other, overlap := own.twinIn("other"), Overlap{Extent: past.Extent{From: first, To: first + 6*binS}}
 	done, err := own.AdoptOverlapping(t.Context(), other, first, binS, map[uint64][]*view.Query{own.queries[0].Key: {own.queries[0]}}, overlap)
 	if own.check(err); len(done.LeftOut) != 1 || done.LeftOut[0].Bins != 4 {
 		t.Errorf("%+v", done.LeftOut)
 	}
+}
+
+func TestABinThatAThirdClusterRecordedIsLeftOutHoweverAlike(t *testing.T) {
+	own, first := newGracedDay(t, 4), reading.Second(binOfWednesday(0).Unix())
+	third := own.twinIn("third")
+	other, heir := &History{Store: own.Store, Cluster: "other", Log: own.Log}, &view.Query{ID: "heir", Key: 999, Created: binOfWednesday(6).UnixMilli()}
+	_, err := other.Adopt(t.Context(), third, first, binS, map[uint64][]*view.Query{own.queries[0].Key: {heir}})
+	own.check(err)
+	overlap := Overlap{Extent: past.Extent{From: first, To: first + 6*binS}}
+	done, err := own.AdoptOverlapping(t.Context(), other, first, binS, map[uint64][]*view.Query{heir.Key: {own.queries[0]}}, overlap)
+	if own.check(err); len(done.LeftOut) != 1 || done.LeftOut[0].Bins != 4 {
+		t.Errorf("%+v", done.LeftOut)
+	}
+}
+
+// twinIn returns the history of another cluster that has recorded the very same bins.
+func (f *fixture) twinIn(cluster string) *History {
+	for name, data := range f.files.Files() {
+		f.check(f.files.Write(context.Background(), cluster+strings.TrimPrefix(name, f.Cluster), data))
+	}
+	return &History{Store: f.Store, Cluster: cluster, Log: f.Log}
 }

@@ -4,28 +4,40 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// adopted is in place of the manifest of a row that another cluster has recorded.
-const adopted = "adopted"
+// adoptedFrom and a cluster's id are in place of the manifest of a row that this other cluster has recorded.
+const adoptedFrom = "adopted from "
+
+// originOf says which cluster has recorded one of the history's rows. It is empty for an imported one.
+func (h *History) originOf(b *Bin) string {
+	switch {
+	case b.ImportedMS != 0:
+		return ""
+	case strings.HasPrefix(b.Manifest, adoptedFrom):
+		return b.Manifest
+	}
+	return adoptedFrom + h.Cluster
+}
 
 // heldRows are the sorted digests of a cluster's rows. Another cluster may have adopted them, and bring them back.
 type heldRows []uint64
 
-func digestOf(generation uint64, b *Bin) uint64 {
-	return xxhash.Sum64(fmt.Append(nil, generation, b.StartMS, b.DueMS, b.ImportedMS, b.Count, b.Weight, b.Sum))
+func digestOf(generation uint64, origin string, b *Bin) uint64 {
+	return xxhash.Sum64(fmt.Appendln(nil, generation, origin, b.StartMS, b.DueMS, b.ImportedMS, b.Count, b.Weight, b.Sum))
 }
 
-// has reports whether another cluster's row is a copy of a generation's. One that it has recorded itself is not, however alike.
-func (h heldRows) has(generation uint64, b *Bin) bool {
-	if len(h) == 0 || b.Manifest != adopted && b.ImportedMS == 0 {
+// has reports whether another cluster's row is a copy of a generation's. One of another origin is not, however alike.
+func (h heldRows) has(generation uint64, origin string, b *Bin) bool {
+	if len(h) == 0 {
 		return false
 	}
-	_, found := slices.BinarySearch(h, digestOf(generation, b))
+	_, found := slices.BinarySearch(h, digestOf(generation, origin, b))
 	return found
 }
 
@@ -42,7 +54,7 @@ func (h *History) findHeld(ctx context.Context, midnight reading.Second, a *adop
 	want := selection{from: a.overlap.From / a.length * a.length, to: a.overlap.To, generations: a.heirsBefore(everything.to)}
 	err = h.read(ctx, midnight, files, &want, func(b *Bin) {
 		if b.Count > 0 {
-			held = append(held, digestOf(b.Generation, b))
+			held = append(held, digestOf(b.Generation, h.originOf(b), b))
 		}
 	})
 	slices.Sort(held)

@@ -114,7 +114,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The Python sender kept going back to a silent station](python-went-back-to-a-silent-station.md)
 - [`restore` misread refusals](restore-misread-refusals.md)
 - [`apply` and `restore` misjudged `backfill_from_ms`](plans-misjudged-a-backfill.md)
-- [A restore takes a cluster's own history for another's, and says that it is left out](a-restore-takes-a-clusters-own-bins-for-lost.md)
+- [A restore takes a cluster's own history for another's, and says that it is left out](a-restore-takes-a-clusters-own-bins-for-lost.md) **Open.**
+- [A restore kept silent about the only good copy](a-restore-kept-silent-about-the-only-good-copy.md)
+- [Changes of queries piled up in the store's roster](changes-piled-up-in-the-roster.md)
 - [Stations that were short of disk dropped frames that were not archived](stations-dropped-frames-that-were-not-archived.md)
 - [The archive gave up frames that only waited for their epoch's close](the-archive-gave-frames-up-on-a-timer.md)
 - [While it obeyed a Retry-After, the GTFS bridge let its backlog run out](the-bridge-slept-on-its-backlog.md)

@@ -8,7 +8,7 @@
 
 **The cause.** What is needed to read a deleted query's bins is written to the store at its deletion, and the coordinators then forget it.
 
-**The fix so far.** The store has a roster of the standing queries, in `_standing`. Gateways add to it every 2 s if there is a new or changed query, and at once after an import.
+**The fix so far.** The store has a roster of the standing queries, in `_standing`. Gateways add to it every 2 s if there is a new query, at once after an import, and every five minutes for [changed ones](changes-piled-up-in-the-roster.md).
 An enrolled query that is gone, and has neither a record nor a tombstone, gets its record when deleted queries are next listed or looked for. `history rm` and the five-minute compaction prune the roster.
 
 **Rejected.** Listing a query from its bins, which lack its `min_count`, and so could show a lone vehicle. Keeping deleted queries at the coordinators, whose state would grow with each deletion.

@@ -70,3 +70,24 @@ func TestAQueryThatGotBinsJustBeforeTheStoresBackupIsListedOnceThatIsPutBack(t *
 		t.Errorf("the store has its bins, and lists %v", deleted)
 	}
 }
+
+func TestChangesOfAQueryDoNotPileUpInTheRoster(t *testing.T) {
+	r, ctx := newHarness(t, 1), t.Context()
+	records := func(id string) (n int) {
+		for name, data := range r.files.Files() {
+			if strings.Contains(name, "_standing") {
+				n += strings.Count(string(data), `"id":"`+id+`"`)
+			}
+		}
+		return n
+	}
+	go newHistoryHandlers(ctx, r.gateways[0].backend, Options{History: &r.files}).keepEnrolling(time.Millisecond)
+	r.must(errorOf(r.client(0).PutQuery(ctx, "a", someQuery())))
+	await(func() bool { return records("a") > 0 })
+	r.must(errorOf(r.client(0).ChangeQuery(ctx, "a", api.Change{Name: new("renamed")})))
+	r.must(errorOf(r.client(0).PutQuery(ctx, "b", someQuery())))
+	await(func() bool { return records("b") > 0 })
+	if n := records("a"); n != 1 {
+		t.Errorf("it has %d records", n)
+	}
+}

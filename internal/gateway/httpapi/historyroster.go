@@ -53,7 +53,8 @@ func (h *historyHandlers) enrolAfter(ctx context.Context, kept *history.History,
 	}
 }
 
-// keepEnrolling adds new and changed queries to the store's roster. It uses the store only when there are some.
+// keepEnrolling adds new queries to the store's roster. It uses the store only when there are some.
+// Changes wait for tendRoster, since a record of each could fill the store.
 func (h *historyHandlers) keepEnrolling(every time.Duration) {
 	var newest uint64
 	for sleep(h.ctx, every) {
@@ -62,13 +63,13 @@ func (h *historyHandlers) keepEnrolling(every time.Duration) {
 			continue
 		}
 		queries, _ := h.recorded()
-		if queries = slices.DeleteFunc(queries, func(q *view.Query) bool { return q.Key <= newest }); len(queries) == 0 {
+		if queries = slices.DeleteFunc(queries, func(q *view.Query) bool { return q.FirstKey() <= newest }); len(queries) == 0 {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(h.ctx, storeTimeout)
 		if h.roster.Enrol(ctx, kept, queries) == nil {
 			for _, q := range queries {
-				newest = max(newest, q.Key)
+				newest = max(newest, q.FirstKey())
 			}
 		}
 		cancel()

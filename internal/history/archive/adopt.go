@@ -193,6 +193,9 @@ func (a *adopter) adoptHome(ctx, outer context.Context, home city.StationID) (ad
 	}
 	// Another home's running out of time must not stop this, since the next adoption skips what is written.
 	if err = cmp.Or(err, a.saveOrigins(outer, home, origins)); err == nil {
+		origins, err = a.stillOwn(ctx, home, origins, own)
+	}
+	if err == nil {
 		err = a.countOmissions(ctx, usable, own, origins, overlap, &adopted.LeftOut)
 	}
 	// Questions take the start of a cluster's first bin as empty. But the other may have saved readings in it, which it never archived.

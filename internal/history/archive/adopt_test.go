@@ -3,11 +3,13 @@ package archive
 import (
 	"errors"
 	"os"
+	"path"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -244,5 +246,45 @@ func TestAClustersOwnReadingsAreNotCalledLeftOutWhenTheyComeBack(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// movedAway returns a cluster with half an hour of readings, and another that has adopted them.
+func movedAway(t *testing.T) (first, second *fixture, adoption Adoption) {
+	first, second = newFixture(t), newFixture(t)
+	first.Cluster, second.dir, second.Store = "first", first.dir, first.Store
+	first.writePieces(midnight, midnight+1800, 500)
+	adoption = Adoption{Other: first.Archive, Midnight: midnight, Before: midnight + 1800}
+	_, err := second.Adopt(t.Context(), adoption)
+	second.must(err)
+	return first, second, adoption
+}
+
+func TestAClustersOwnReadingsAreLeftOutIfItsCopyIsDamaged(t *testing.T) {
+	first, second, _ := movedAway(t)
+	pieces, err := first.list(t.Context(), first.recentFolder())
+	first.must(err)
+	piece := slices.MaxFunc(pieces, func(f, g file) int { return int(f.size - g.size) })
+	data := make([]byte, piece.size)
+	first.must(first.Store.ReadAt(t.Context(), piece.path, data, 0))
+	data[len(data)/2] ^= 0xff
+	first.must(first.Store.Write(t.Context(), piece.path, data))
+	done, err := first.Adopt(t.Context(), Adoption{Other: second.Archive, Midnight: midnight, Before: midnight})
+	if first.must(err); len(done.LeftOut) != 1 || done.LeftOut[0].FromMS > piece.From.Millis() || done.LeftOut[0].ToMS != piece.To.Millis() {
+		t.Errorf("the other has the only good copy of %v, and %+v is left out", piece.Extent, done.LeftOut)
+	}
+}
+
+func TestAClustersOwnReadingsAreNotCalledLeftOutIfTheirAdoptionWasKilled(t *testing.T) {
+	known.Bug(t, "a-restore-takes-a-clusters-own-bins-for-lost")
+	first, second, adoption := movedAway(t)
+	for _, s := range second.City.Stations { // It had not written these yet.
+		second.must(second.Store.Remove(t.Context(), path.Join(second.dayFolder(s.ID, midnight), originsName)))
+	}
+	_, err := second.Adopt(t.Context(), adoption)
+	second.must(err)
+	done, err := first.Adopt(t.Context(), Adoption{Other: second.Archive, Midnight: midnight, Before: midnight})
+	if first.must(err); len(done.LeftOut) > 0 {
+		t.Errorf("%+v", done.LeftOut)
 	}
 }

@@ -12,10 +12,11 @@ import (
 )
 
 // countOmissions counts the readings that an adoption has not taken of a home's files, which are given best first.
+// It passes over those of some origins, which are this cluster's own.
 func (a *adopter) countOmissions(ctx context.Context, files, own []file, origins []origin, overlap []past.Extent, all *api.Omissions) (err error) {
 	var seen []past.Extent
 	for _, f := range files {
-		returned, mixed := a.returned(f, origins, own)
+		returned, mixed := returnedIn(f, origins)
 		count := func(reason string, extents, adopted []past.Extent) {
 			for _, e := range extents {
 				n, failure := a.countReadings(ctx, f, e, adopted, mixed)

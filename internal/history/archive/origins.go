@@ -3,8 +3,11 @@ package archive
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"io/fs"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
@@ -83,24 +86,49 @@ func (a *adopter) saveOrigins(ctx context.Context, home city.StationID, theirs [
 	return a.Store.Write(ctx, path.Join(a.dayFolder(home, a.Midnight), originsName), text)
 }
 
-// returned gives the extents in which one of the other's files has this cluster's readings, which it still has too: nothing else, or some of the other's.
-func (a *adopter) returned(f file, theirs []origin, own []file) (whole []past.Extent, mixed []origin) {
-	var kept []past.Extent
-	for _, o := range overlapping(f.Extent, slices.Concat(own, a.ourPieces[f.Home])) {
-		if o.rank != lacking {
-			kept = append(kept, past.Without([]past.Extent{o.Extent}, kept)...)
-		}
-	}
+// stillOwn returns the parts of the other's origins that this cluster gave it, and can still read. The other may have the only good copy of the rest.
+// What cannot be verified by the deadline is taken as damaged.
+func (a *adopter) stillOwn(ctx context.Context, home city.StationID, theirs []origin, own []file) (kept []origin, _ error) {
+	own = slices.Concat(own, a.ourPieces[home])
+	failures, delay := map[string]error{}, a.City.Schedule.Last().Delay
 	for _, o := range theirs {
-		if o.Cluster != a.Cluster || o.Rank != f.rank {
+		if o.Cluster != a.Cluster {
 			continue
 		}
-		for _, o.Extent = range past.Common(past.Common([]past.Extent{o.Extent}, []past.Extent{f.Extent}), kept) {
-			if o.To <= o.Before {
-				whole = append(whole, o.Extent)
-			} else {
-				mixed = append(mixed, o)
+		chosen, _ := choose(past.Extent{Home: home, From: o.From, To: o.To + delay}, own)
+		var bad []past.Extent
+		for _, c := range chosen {
+			failure, known := failures[c.file.path]
+			if !known {
+				if failure = ErrOutOfTime; a.Deadline.IsZero() || time.Now().Before(a.Deadline) {
+					failure = a.verify(ctx, c.file)
+				}
+				failures[c.file.path] = failure
 			}
+			if errors.Is(failure, errDamaged) || errors.Is(failure, fs.ErrNotExist) || errors.Is(failure, ErrOutOfTime) {
+				bad = append(bad, past.Extent{From: c.From - delay, To: c.To}) // The other may have its late readings under their own seconds.
+			} else if failure != nil {
+				return nil, failure
+			}
+		}
+		held := extentsOf(chosen, func(f file) bool { return f.rank != lacking })
+		for _, o.Extent = range past.Without(past.Common([]past.Extent{o.Extent}, held), bad) {
+			kept = append(kept, o)
+		}
+	}
+	return kept, nil
+}
+
+// returnedIn gives the extents in which one of the other's files has the readings of some origins: nothing else, or some of the other's.
+func returnedIn(f file, origins []origin) (whole []past.Extent, mixed []origin) {
+	for _, o := range origins {
+		if o.From, o.To = max(o.From, f.From), min(o.To, f.To); !o.Valid() || o.Rank != f.rank {
+			continue
+		}
+		if o.To <= o.Before {
+			whole = append(whole, o.Extent)
+		} else {
+			mixed = append(mixed, o)
 		}
 	}
 	return whole, mixed
