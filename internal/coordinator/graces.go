@@ -11,9 +11,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// graceNotice is how long after its commit an added grace begins at the soonest. By then every group that is in touch has it.
-const graceNotice reading.Second = 10
-
 // addGraces gives the cluster those of some later graces that it lacks, or else none of them.
 func (l *leader) addGraces(now node.Now, b *state.Batch, gracesMS []int) *control.Failure {
 	millis, known := l.catalog.StationTime(now)
@@ -24,7 +21,7 @@ func (l *leader) addGraces(now node.Now, b *state.Batch, gracesMS []int) *contro
 	for _, uncommitted := range cluster.AddedGraces[len(l.state.View.Cluster.AddedGraces):] {
 		times, _ = times.With(uncommitted.GracesMS, uncommitted.From) // It was checked when it joined the batch.
 	}
-	added := view.AddedGraces{From: reading.SecondOf(millis) + graceNotice}
+	added := view.AddedGraces{From: reading.SecondOf(millis) + view.GraceNotice}
 	for _, ms := range slices.Sorted(slices.Values(gracesMS)) {
 		delay, err := times.DelayOf(ms)
 		if err != nil {

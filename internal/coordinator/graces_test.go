@@ -17,7 +17,7 @@ func TestGracesAreAddedOnceAndAllOrNone(t *testing.T) {
 	w.expect(control.ErrInvalid, control.Request{AddGracesMS: []int{60_000, 500}})
 	w.expect(control.ErrConflict, control.Request{AddGracesMS: []int{60_000, 70_000, 80_000, 90_000}})
 	v := w.view()
-	if added := v.Cluster.AddedGraces; len(added) != 2 || added[0].From < v.Cluster.First+graceNotice || !slices.Equal(v.City.Schedule.LaterMS(), []int{5500, 10_500, 30_500}) {
+	if added := v.Cluster.AddedGraces; len(added) != 2 || added[0].From < v.Cluster.First+view.GraceNotice || !slices.Equal(v.City.Schedule.LaterMS(), []int{5500, 10_500, 30_500}) {
 		t.Errorf("the additions are %+v", added)
 	}
 	w.Run(20 * time.Second)

@@ -72,22 +72,13 @@ func (m *Merger) applyGraces() (stopped bool) {
 	if len(times.Later()) == len(m.clock.Schedule.Later()) {
 		return false
 	}
-	m.clock.Schedule = times
+	m.clock.Schedule, m.knownGraces.outdated = times, false
 	m.source.EndAll()
 	for _, e := range m.engines {
 		m.retire(e)
 	}
 	m.engines = nil
 	return true
-}
-
-// listsUnknownGrace reports whether a frame shows that this merger's view lacks a grace.
-// Answers from such frames would leave out that grace's readings, so they are fetched again once the view has caught up.
-func (m *Merger) listsUnknownGrace(f *form.Frame) bool {
-	return slices.ContainsFunc(f.Later, func(delay reading.Second) bool {
-		_, known := m.clock.Schedule.Find(delay)
-		return !known
-	})
 }
 
 // receiveLater handles a frame of a later grace that has just ended. It does not tell the time, since it may have been slow to make.

@@ -227,6 +227,21 @@ func TestAMergerWhoseViewLacksANewGraceLeavesNoReadingOut(t *testing.T) {
 	}
 }
 
+func TestAMergerWhoseViewLacksANewGraceWritesNoAdditionWithoutIt(t *testing.T) {
+	t.Parallel()
+	w := newHistoryHarness(t, options{bin: 5, later: []int{2500, 7500}})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.run(12)
+	w.hosts["a"].stale = true
+	w.addGrace(4500)
+	w.run(40)
+	w.hosts["a"].stale = false
+	w.hosts["a"].call(w.hosts["a"].applyUpdates)
+	w.run(60)
+	w.checkHistory(false)
+	w.wantFinal(r, 10, 60)
+}
+
 func TestAGraceIsAddedToARunningClusterWithoutLosingAWindow(t *testing.T) {
 	t.Parallel()
 	w := newHistoryHarness(t, options{bin: 5})

@@ -145,14 +145,14 @@ func (w *harness) laterFramesOf(s reading.Second, g laterGrace) []frame.Frame {
 	frames := w.frames(s, readings, loans)
 	for i := range frames {
 		f := &frames[i]
-		f.Delay, f.Later = w.delayOf(g), w.delaysOf(f.Group, s+w.delayOf(g))
+		f.Delay, f.Later = w.delayOf(g), nil
 		needed := func(share frame.Share) bool { return len(share.Speeds) > 0 || w.view.City.Home(share.Cell) != f.Group }
 		if (int(s-origin)+3*int(f.Group)+int(f.Delay))%97 == 5 {
 			f.Shed = reading.ShareOf(1, 4)
 			w.shedLater[s] = append(w.shedLater[s], *f)
 		}
 		if w.laterFrames++; f.Shed == 0 && len(f.Transfers) == 0 && !slices.ContainsFunc(f.Shares, needed) {
-			*f = frame.Frame{Group: f.Group, Second: s, Graces: frame.Graces{Delay: f.Delay, Later: f.Later, Quiet: true}}
+			*f = frame.Frame{Group: f.Group, Second: s, Graces: frame.Graces{Delay: f.Delay, Quiet: true}}
 			w.quietFrames++
 		}
 	}

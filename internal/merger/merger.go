@@ -95,6 +95,7 @@ type Merger struct {
 
 	clock       clustertime.Merger
 	seals       seenSeals
+	knownGraces knownGraces
 	fetcher     *fetch.Fetcher
 	cache       *framecache.Store
 	source      *source.Source

@@ -59,6 +59,7 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 		}
 	case *wire.CentreTime:
 		m.clock.Told(now, message.Stations, message.Millis)
+		m.knownGraces.told(message.Stations)
 	case *wire.SubscribeAnswers:
 		m.outbox.Subscribe(now, from)
 	case *wire.ReplayRequest:
@@ -85,7 +86,7 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 	}
 	relayed := a.from == m.partner.name
 	unpacked := len(a.frames)
-	a.frames = slices.DeleteFunc(a.frames, func(f *form.Frame) bool { return m.isForeign(now, a, f) || m.listsUnknownGrace(f) })
+	a.frames = slices.DeleteFunc(a.frames, func(f *form.Frame) bool { return m.isForeign(now, a, f) || !m.knownGraces.takes(f, &m.clock.Schedule) })
 	bytes := m.metrics.deliveredBytes
 	var only *form.Frame
 	if len(a.frames) > 0 && a.frames[0].Delay == 0 {

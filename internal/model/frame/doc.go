@@ -18,7 +18,7 @@
 //     A later frame without readings, shed ones, transfers or borrowed slots should be Quiet. It then takes about 40 bytes.
 //  4. A first frame lists in Later the later graces that its group has in that second. The coordinators
 //     commit a grace to the cluster's row before any group has it. A merger takes no frame that lists a grace which it does not know,
-//     so an old view can delay an answer, but cannot leave a grace out of it.
+//     and no later frame until it is sure of that list. So an old view can delay an answer, but cannot leave a grace out of it.
 //  5. Of a later frame's Observation only Shed counts, and adds to that of the earlier graces. Only first frames are speculative.
 //  6. The later frames that are due with a seal are sent at once, in wire.LaterFrames and in the subscribed form. The quiet ones go
 //     before that second's first frame, which saves a merger a pass over its queries. The others follow it in order of delay.

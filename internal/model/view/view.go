@@ -87,6 +87,9 @@ type AddedGraces struct {
 	Everywhere reading.Second `cbor:",omitempty"` // every group has them from this second on; 0 while some group lacks them
 }
 
+// GraceNotice is how long after its commit an added grace begins at the soonest. By then every group that is in touch has it.
+const GraceNotice reading.Second = 10
+
 // An Update takes a view from one revision to a later one.
 type Update struct {
 	Since    int64 // the revision that it applies to; 0 for a snapshot of the whole view
