@@ -16,8 +16,10 @@ func TestThePageNamesThePlacesAtWhichARuleWithASelectorFires(t *testing.T) {
 	v.sees("#alert-list", "Triggered at 1 of 1")
 	v.run(`import("./page/state.js").then(({choose}) => choose())`)
 	v.sees("#alert-list .place", "^<b>Ring$")
+	v.cluster.Command("query change place --name Ringway").MustSucceed(t)
+	v.sees("#alert-list .place", "^Ringway$")
 	v.click("#alert-list .place")
-	v.sees("#chosen-name", "Ring")
+	v.sees("#chosen-name", "Ringway")
 }
 
 func TestThePageOffersTheMeanByTimeForSlowTrafficOnAPlaceThatIsWeighedByDistance(t *testing.T) {

@@ -500,6 +500,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Misleading output
 
+- [The page's list of alerts kept a place's old name](the-alerts-kept-a-places-old-name.md)
 - [A deposed leader named honest stations as ones to ban](a-deposed-leader-blamed-honest-stations.md)
 - [A member that never stopped was unhealthy beside seconds in doubt](a-steady-member-was-unhealthy-beside-seconds-in-doubt.md)
 - [A writer that dies loses the count of what it shed past its mark](a-writer-takes-a-count-past-its-mark-with-it.md)
@@ -636,3 +637,4 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [An upgrade's test failed once on overloaded cores](an-upgrades-test-starved-its-stations.md)
 - [The checks excused too much](the-checks-excused-too-much.md)
 - [Three tests assumed what the system does not promise](three-tests-assumed-too-much.md)
+- [The HTTP tests' stand-in leader recorded no deletion](a-stand-in-leader-recorded-no-deletion.md)

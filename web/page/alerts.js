@@ -8,6 +8,7 @@ import { timeOfDay } from "./time.js";
 
 const MAX_LISTED = 50;
 const MAX_PLACES = 5; // that are named under a rule with a selector
+const NAME_AGE_MS = 30000; // after which a place's name is asked for again
 const BY_TIME = "by_time";
 
 // In the order of urgency.
@@ -28,19 +29,20 @@ export function startAlerts() {
       sorted.length > MAX_LISTED && h("li.hint", `… and ${formatInt(sorted.length - MAX_LISTED)} less urgent.`),
       sorted.length === 0 && h("li.hint", "There are none. Choose a street or area, and then “Add alert”."));
   });
-  watch([chosenQuery], () => chosen() && names.set(chosen().id, nameOf(chosen())));
+  watch([chosenQuery], () => chosen() && names.set(chosen().id, { name: nameOf(chosen()), at: performance.now() }));
   startDialog();
 }
 
 const names = new Map(); // of the listed alerts' places, by id
 
-// placeName is the id until the name has been loaded, or if the place has been removed.
+// placeName is the id until a name has been loaded.
 function placeName(id) {
-  if (!names.has(id)) {
-    names.set(id, id);
-    get(pathOf("queries", id)).then((query) => names.set(id, nameOf(query)), ({ status }) => status || names.delete(id));
+  const known = names.get(id) ?? { name: id, at: -Infinity };
+  if (performance.now() - known.at > NAME_AGE_MS) {
+    names.set(id, Object.assign(known, { at: performance.now() }));
+    get(pathOf("queries", id)).then((query) => (known.name = nameOf(query)), ({ status }) => status || (known.at = -Infinity));
   }
-  return names.get(id);
+  return known.name;
 }
 
 const triggered = new Map(); // the first places at which a rule with a selector fires, by its id

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -25,11 +26,13 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/ended"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/area"
 )
 
 // testStart is the cluster's time, which stands still unless an answer moves it. Tests count seconds from it.
@@ -44,10 +47,11 @@ type harness struct {
 	files    memfiles.Store
 	disk     *memdisk.Disk // has a folder for each gateway's name
 
-	mu       sync.Mutex
-	view     view.View
-	gateways []*host
-	batches  []*wire.Answers
+	mu        sync.Mutex
+	view      view.View
+	gateways  []*host
+	newestEnd reading.Second // of the answers that were sent
+	batches   []*wire.Answers
 
 	leaderAway    atomic.Bool
 	audit         *auditlog.Log          // the leader's, if a test needs one
@@ -191,6 +195,7 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 		var u view.Update
 		for _, ref := range in.DeleteQueries {
 			u.Queries.Drop = append(u.Queries.Drop, ref.ID)
+			r.noteEnd(&u, r.view.Queries[ref.ID])
 		}
 		r.commit(&u)
 	case in.GetRecord != nil && r.view.Records[*in.GetRecord] != nil:
@@ -222,6 +227,16 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	}
 	out.Revision = r.view.Revision
 	cbor.NewEncoder(w).Encode(out)
+}
+
+// noteEnd adds the record that the coordinators write when a query, if there is one, is deleted.
+func (r *harness) noteEnd(u *view.Update, q *view.Query) {
+	if q == nil || !q.LeavesStreams(nil) {
+		return
+	}
+	e := ended.Of(q, nil, max(testStart, r.newestEnd), area.Digest(q.Area), area.Bounds(q.Area))
+	key := fmt.Sprintf("%s%09d", ended.RecordPrefix, r.view.Revision+1)
+	u.Records.Put = map[string][]byte{key: e.Append(u.Records.Put[key])}
 }
 
 func (r *harness) putQueries(queries []view.Query) (puts []control.PutResult) {
@@ -270,7 +285,7 @@ func (r *harness) send(answers ...answer.Answer) {
 	b := &wire.Answers{Run: 1, Number: uint64(len(r.batches)), Oldest: 1, Newest: testStart - 1}
 	for _, a := range answers {
 		b.Answers = a.Append(b.Answers)
-		b.Newest = max(b.Newest, a.End-1)
+		b.Newest, r.newestEnd = max(b.Newest, a.End-1), max(r.newestEnd, a.End)
 	}
 	r.batches = append(r.batches, b)
 	for _, h := range r.gateways {

@@ -1,0 +1,7 @@
+# The HTTP tests' stand-in leader recorded no deletion
+
+**Found by** CI. `TestAWatchSurvivesADeadGatewayAndASilentOne` failed in about one run of fifty on busy cores: a deleted query had no last gap.
+
+**Cause.** The test kills the gateway just after the deletion. If the gap had not been sent by then, the next gateway makes it from the coordinators' record of the deletion, which the stand-in never wrote.
+
+**Fix.** The stand-in writes that record, as the coordinators do. The test is unchanged.
