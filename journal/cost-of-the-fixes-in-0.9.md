@@ -1,7 +1,7 @@
 # What the fixes of 0.9.0 cost
 
 Each bug's [entry](bugs) has its own cost. This is their sum, on one machine of 32 cores, in runs that alternated with 0.8.0 (7fa5b4f7). No checked answer was wrong.
-`city` ran for 30 s at fbca41e1. `crash` ran for 40 s, three times at fbca41e1 and four times at db8cdace. A few fixes came later. `feeds` has not been run.
+`city` ran for 30 s at fbca41e1. `crash` ran for 40 s, three times at fbca41e1 and four times at db8cdace. A few fixes came later.
 
 | | | p99, ms | slowest, ms | cores | memory, GB |
 |---|---|---|---|---|---|
@@ -26,10 +26,21 @@ After the fixes for seconds in doubt, held frames, old stores and alerts, the sa
 
 In the two runs of `resends` with over nine cores, the machine waited for its host's cores over ten times as long as in the others.
 
+At 99dd5ac0 the spare is also sent each second's entries, which takes [a quarter more bytes](bugs/only-the-pair-can-settle-a-resend.md) between stations. Runs of 25 s, none void or wrong:
+
+| | | p99, ms | slowest, ms | cores | memory, GB |
+|---|---|---|---|---|---|
+| `city` | 0.8.0 | 565, 527, 542 | 530 to 566 | 4.27, 3.53, 4.65 | 5.2 to 5.3 |
+| | with the fixes | 528, 537, 535 | 531 to 541 | 3.53, 4.44, 4.37 | 5.8 to 5.9 |
+| `feeds` | 0.8.0 | 677, 616, 643 | 622 to 686 | 8.26, 7.54, 8.16 | 7.2 |
+| | with the fixes | 633, 725, 646 | 637 to 731 | 7.73, 9.99, 9.82 | 7.3 to 7.6 |
+
 ## Availability
 
 - A restarted station is healthy after 6.4 s in the simulation, where it took 5.1 s. One of three machines that returns takes [about 15 s more](bugs/a-machine-was-healthy-before-its-seats-returned.md).
 - A station that is short of disk while the archive is behind [sheds new readings](bugs/stations-dropped-frames-that-were-not-archived.md). With one such disk of three, 11 to 16% were not saved.
+- Without the archive, stations [hold frames for history](bugs/history-gives-up-bins-that-stations-had.md) too, so a store that stays away ends in shedding.
+- With one of just three machines down there is [no stand-in](bugs/a-stand-in-shared-a-machine.md), and with two down nothing is saved.
 - Each change by a client takes [one more round trip](bugs/a-request-that-was-given-up-ran-later.md) to the leader.
 - A road that empties straight after a jam [keeps its alert](bugs/silence-ended-a-jam.md) until a vehicle passes.
 

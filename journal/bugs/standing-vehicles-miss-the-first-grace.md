@@ -19,5 +19,7 @@ Headings kept on disk or in a topic would spare that. This was not tried.
 
 **Mended in part.** While readings wait, the source renews no [lease](a-dead-source-looks-like-an-empty-road.md). So if that takes over about 4 s, a queue does not pass for an empty road.
 
+`TestANewKafkaSourceKnowsTheHeadingOfAVehicleThatHasStoodForLong` once lacked its heading, with `-race` at a load of over 200. It has 100 MB to read within a grace of 20 s, so this is the likely cause. That was not proved.
+
 **Test.** `TestASourceThatStartsHoldsUpNoLiveReading`, which is expected to fail.
 `TestASourceThatStartsHoldsUpOnlyReadingsWhoseHeadingIsInUnreadMessages` and `TestNoReadingWaitsForItsHeadingUntilItIsLate` in internal/kafka show what holds.
