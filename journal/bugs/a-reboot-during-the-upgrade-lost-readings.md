@@ -9,7 +9,7 @@ Fixed. Lost data.
 **Cause.** The stored epochs had no hardware id, so no later process could prove a reboot, and no disk was evidence. Adding `--machine-id` to a machine that had gone by its UUID did the same.
 
 **Fix.** Only 0.8.0 ran stations without an id, and the upgrade stops all nodes. So such a member has ended once a process in another boot has its folder.
-A station with `--machine-id` also reports the id that it would have had without, which counts against an earlier process that went by that.
+A station with `--machine-id` also reports the id that it would have had without, which counts against a process of 0.8.0 that went by that, and [against no other](a-clone-with-its-own-id-passed-for-a-reboot.md).
 
 **Rejected.** To take every member of 0.8.0 as ended, whoever replies. An operator who had missed three old stations would then get two epochs for one second.
 

@@ -1,6 +1,6 @@
 # A stand-in was seated on the machine of another member, and one lost disk lost readings
 
-Fixed. Lost data, and wrong answers.
+Fixed. Lost data, and wrong answers. [Two machines](on-two-machines-one-lost-disk-loses-readings.md) and [the cost](no-stand-in-while-a-third-machine-is-down.md) are open bugs.
 
 **Found by** an independent test of the core, with nine stations on three machines.
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -123,6 +124,8 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 		g.fence(e, "it is far behind the clocks")
 	case w.endingFor >= endingWithin:
 		g.fence(e, "its writer does not hand it over")
+	case e.End != 0 && c.heard == 0 && g.isLeftBehind(e):
+		g.fence(e, "its members were lost before it was closed")
 	case e.End != 0:
 	case e.First == 0 && previous != nil && previous.Frozen && previous.End == 0: // or its ceiling would keep the group from ever going on
 		g.freeze(e)
@@ -131,6 +134,11 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 	case e.Frozen && c.running >= epoch.Copies:
 		e.Frozen, g.changed = false, true
 	}
+}
+
+// isLeftBehind reports whether a later epoch has begun, and all members of this one are dead. Unfenced, it would count as running for ever.
+func (g *group) isLeftBehind(e *epoch.Epoch) bool {
+	return g.newest() != e && g.newest().First != 0 && !slices.ContainsFunc(e.Members, func(p epoch.Process) bool { return g.health(p.Station) != plan.Dead })
 }
 
 // isFarBehind goes by a writer and its backup alone, since what any other member has sealed may be from long ago.

@@ -22,7 +22,9 @@ type ID struct {
 // Within one boot, two processes cannot bind one port or lock one folder. And one machine runs one kernel at a time.
 func (id ID) ProvesEnded(earlier ID) bool {
 	same := func(a, b uint64) bool { return a != 0 && a == b }
-	sameMachine := same(id.Hardware, earlier.Hardware) || same(id.Default, earlier.Hardware)
+	// A clone that has kept the UUID is given --machine-id to tell it apart. So Default counts only against 0.8.0,
+	// which gave no PID, and whose nodes the upgrade has stopped.
+	sameMachine := same(id.Hardware, earlier.Hardware) || earlier.PID == 0 && same(id.Default, earlier.Hardware)
 	return same(id.Socket, earlier.Socket) || same(id.Lock, earlier.Lock) || sameMachine && id.AnotherBoot(earlier)
 }
 
