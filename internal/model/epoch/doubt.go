@@ -49,6 +49,12 @@ func (e *Epoch) Preserve(replies []Reply) (changed bool) {
 			newest = Holder{seat, t.log.Position}
 		}
 	}
+	if c := e.Copy; c != nil && newest != e.Newest && newest.Position.Compare(c.Position) > 0 {
+		// The stations will give up the chosen log for this one, so their word that they have it no longer counts.
+		again := *c
+		again.Attempt++
+		e.Copy = &again
+	}
 	changed = newest != e.Newest || !slices.Equal(witnesses, e.Witnesses)
 	e.Witnesses, e.Newest = witnesses, newest
 	return changed

@@ -201,3 +201,27 @@ func TestNoEpochIsResumedWithAMarkInTheNext(t *testing.T) {
 		}
 	}
 }
+
+// Stations give up the chosen log for a newer one while a close waits. What they said of it before may come later.
+func TestNoCloseRestsOnALogThatItsHoldersWereToldToReplace(t *testing.T) {
+	for index, closes := range map[uint64]bool{marked.Position.Index: true, marked.Position.Index + 1: false} {
+		e, chosen, third := fenced(3), marked, marked
+		e.Close(replies(&e, "ll-", chosen), true, 0)
+		before := e
+		chosen.Attempt, chosen.Final, third.Position.Index = e.Copy.Attempt, Link{e.Copy.Last, Hash{1}}, index
+		e.Preserve(replies(&e, "--l", third))
+		if e.Close(replies(&e, "lll", chosen, chosen, third), true, 0); e.Closed != closes {
+			t.Fatalf("after a third log at %d, it is %+v", index, e)
+		}
+		if before.Copy.Attempt != chosen.Attempt {
+			t.Error("an earlier row has changed")
+		}
+		if closes {
+			continue
+		}
+		e.Newest, chosen.Attempt = Holder{}, e.Copy.Attempt
+		if e.Close(replies(&e, "lll", chosen, chosen, third), true, 0); !e.Closed {
+			t.Errorf("though both still have the log, it is %+v", e)
+		}
+	}
+}
