@@ -6,6 +6,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 ## Lost data
 
 - [A merger that had not heard of an added grace left its readings out of history](an-old-view-left-an-added-grace-out-of-history.md)
+- [A close rested on a log that its holders had replaced](a-close-rested-on-a-replaced-log.md)
 - [A resumed epoch shared seconds with the next](a-resumed-epoch-shared-seconds-with-the-next.md)
 - [A deleted rule's alert was never resolved](a-deleted-rules-alert-was-never-resolved.md)
 - [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **Open.**
