@@ -197,7 +197,9 @@ func (m *merger) Receive(_ node.Now, from string, message wire.Message) {
 		}
 	case *wire.FetchReply:
 		for _, encoded := range d.Frames {
-			m.fetched[from][m.take(encoded)], m.fetchedThrough = true, d.Through
+			at := m.take(encoded)
+			m.mustBeAsSealed(from, at, encoded)
+			m.fetched[from][at], m.fetchedThrough = true, d.Through
 		}
 	}
 }
@@ -232,6 +234,21 @@ func (c *cluster) take(encoded []byte) groupSecond {
 	}
 	c.frames[at], c.digests[at], c.trailers[at] = f, digest, cmp.Or(trailer, c.trailers[at])
 	return at
+}
+
+// mustBeAsSealed requires that a frame which a station keeps has its second's digest, which covers any trailer.
+func (c *cluster) mustBeAsSealed(keeper string, at groupSecond, encoded []byte) {
+	epochs := c.row(at.group).Epochs
+	i, _ := epoch.Locate(epochs, at.second)
+	digest, _ := frame.Digest(c.unpack(encoded).Encoded)
+	for _, n := range c.nodes {
+		if i < 0 || !n.Running() || n.chains == nil {
+			continue
+		}
+		if sealed, known := n.digestOf(&epochs[i], at.second); known && sealed != digest {
+			c.Fatalf("%s keeps another frame of group %d in second %d than was sealed", keeper, at.group, at.second-c.first)
+		}
+	}
 }
 
 // fetch asks every station for all the frames that it keeps.

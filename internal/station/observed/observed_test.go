@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -53,6 +54,24 @@ func TestADistantFeederIsLookedUpBeforeANewWriterCallsItSilent(t *testing.T) {
 		silent := slices.ContainsFunc(tracker.notes, func(n Note) bool { return len(n.Feeders.Silent) > 0 })
 		if len(sought) != 1 || silent != (after == lookUpTime) {
 			t.Errorf("after %v it has looked up %v, and calls it silent: %v", after, sought, silent)
+		}
+	}
+}
+
+func TestADistantFeederThatIsHeardIsNotSilentWhileItIsLookedUp(t *testing.T) {
+	known.Bug(t, "a-new-distant-feeder-is-called-silent")
+	tracker := New(node.Now{}, Config{
+		Env: addressless{}, Schedule: new(rounds.Schedule), View: &view.View{Cluster: view.Cluster{Neighbourhood: 1}},
+		LookUp: func(node.Now, []city.StationID) {},
+	})
+	for after := time.Duration(0); after < 2*time.Second; after += 150 * time.Millisecond {
+		now := node.Now{Mono: after, Wall: 1e6 + after.Milliseconds()}
+		if after%(750*time.Millisecond) == 0 {
+			tracker.NoteFed(now, "station-7")
+		}
+		tracker.watchFeeders(now)
+		if slices.ContainsFunc(tracker.notes, func(n Note) bool { return len(n.Feeders.Silent) > 0 }) {
+			t.Fatalf("it is called silent after %v", after)
 		}
 	}
 }

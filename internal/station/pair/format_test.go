@@ -47,3 +47,18 @@ func TestAStoredLogIsStillRead(t *testing.T) {
 		t.Errorf("the entries are %q", got)
 	}
 }
+
+// Version 0.8.0 listed the seconds whose entries its backup might lack. A log that is taken up makes its open ones true.
+func TestALogThatIsTakenUpVouchesForItsOpenSecondsAlone(t *testing.T) {
+	l, msg := newLone(t, 1), goodBatch()
+	l.hear(0, 1, msg.appendTo(nil))
+	l.log.seal(epoch.Hash{7})
+	l.log.seconds[first].unsure, l.log.seconds[first+4].unsure = true, true
+	if l.Vouches(first) || l.Vouches(first+4) {
+		t.Fatal("it vouches for a second that it is unsure of")
+	}
+	l.resume(l.now, &epoch.Resumption{Term: 1, Writer: 0, Backup: 2, Position: l.log.position, Sealed: l.log.head()})
+	if sealed, open := l.Vouches(first), l.Vouches(first+4); sealed || !open {
+		t.Errorf("it vouches for the sealed second: %v, and for the open one: %v", sealed, open)
+	}
+}
