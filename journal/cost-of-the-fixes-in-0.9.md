@@ -26,7 +26,7 @@ After the fixes for seconds in doubt, held frames, old stores and alerts, the sa
 
 In the two runs of `resends` with over nine cores, the machine waited for its host's cores over ten times as long as in the others.
 
-At 99dd5ac0 the spare is also sent each second's entries, which takes [a quarter more bytes](bugs/only-the-pair-can-settle-a-resend.md) between stations. Runs of 25 s, none void or wrong:
+At 99dd5ac0 the spare is also sent each second's entries, which takes [a quarter more bytes](bugs/only-the-pair-can-settle-a-resend.md) between stations. `crash` ran for 40 s and the others for 25 s, the last two at daad6914. None was void or wrong.
 
 | | | p99, ms | slowest, ms | cores | memory, GB |
 |---|---|---|---|---|---|
@@ -34,6 +34,10 @@ At 99dd5ac0 the spare is also sent each second's entries, which takes [a quarter
 | | with the fixes | 528, 537, 535 | 531 to 541 | 3.53, 4.44, 4.37 | 5.8 to 5.9 |
 | `feeds` | 0.8.0 | 677, 616, 643 | 622 to 686 | 8.26, 7.54, 8.16 | 7.2 |
 | | with the fixes | 633, 725, 646 | 637 to 731 | 7.73, 9.99, 9.82 | 7.3 to 7.6 |
+| `crash` | 0.8.0 | 658, 686, 548 | 941 to 1,770 | 5.28, 4.37, 4.59 | 6.6 to 6.8 |
+| | with the fixes | 540, 545, 567 | 666 to 675 | 4.37, 4.76, 4.93 | 7.6 to 7.8 |
+| `resends` | 0.8.0 | 665, 713, 676 | 966 to 1,140 | 6.25, 6.21, 6.57 | 9.2 to 9.4 |
+| | with the fixes | 666, 670, 663 | 966 to 1,030 | 5.84, 7.08, 6.83 | 9.7 to 9.9 |
 
 ## Availability
 

@@ -229,17 +229,25 @@ func TestAMergerWhoseViewLacksANewGraceLeavesNoReadingOut(t *testing.T) {
 
 func TestAMergerWhoseViewLacksANewGraceWritesNoAdditionWithoutIt(t *testing.T) {
 	t.Parallel()
-	w := newHistoryHarness(t, options{bin: 5, later: []int{2500, 7500}})
-	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
-	w.run(12)
-	w.hosts["a"].stale = true
-	w.addGrace(4500)
-	w.run(40)
-	w.hosts["a"].stale = false
-	w.hosts["a"].call(w.hosts["a"].applyUpdates)
-	w.run(60)
-	w.checkHistory(false)
-	w.wantFinal(r, 10, 60)
+	for _, speculating := range []bool{false, true} { // The confirmations of speculative frames list no graces.
+		w := newHistoryHarness(t, options{bin: 5, later: []int{2500, 7500}})
+		w.speculating, w.misspeculation = speculating, 0.3
+		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+		w.run(12)
+		w.hosts["a"].stale = true
+		w.addGrace(4500)
+		w.run(25)
+		known := &w.hosts["a"].merger.knownGraces
+		sure := maps.Clone(known.byGroup)
+		if w.run(15); !maps.Equal(known.byGroup, sure) {
+			t.Errorf("it lacks a grace, but is sure of them up to %v, and was up to %v", known.byGroup, sure)
+		}
+		w.hosts["a"].stale = false
+		w.hosts["a"].call(w.hosts["a"].applyUpdates)
+		w.run(60)
+		w.checkHistory(false)
+		w.wantFinal(r, 10, 60)
+	}
 }
 
 func TestAGraceIsAddedToARunningClusterWithoutLosingAWindow(t *testing.T) {

@@ -86,7 +86,10 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 	}
 	relayed := a.from == m.partner.name
 	unpacked := len(a.frames)
-	a.frames = slices.DeleteFunc(a.frames, func(f *form.Frame) bool { return m.isForeign(now, a, f) || !m.knownGraces.takes(f, &m.clock.Schedule) })
+	_, isDifference := a.message.(*wire.ConfirmFrame) // That lists no graces, and is of no use without its speculative frame.
+	a.frames = slices.DeleteFunc(a.frames, func(f *form.Frame) bool {
+		return m.isForeign(now, a, f) || !isDifference && !m.knownGraces.takes(f, &m.clock.Schedule)
+	})
 	bytes := m.metrics.deliveredBytes
 	var only *form.Frame
 	if len(a.frames) > 0 && a.frames[0].Delay == 0 {

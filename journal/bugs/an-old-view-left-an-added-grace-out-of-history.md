@@ -11,6 +11,8 @@ So it wrote the addition from the graces that it knew. A row that the store has 
 **Fix.** A later frame is taken only if its group's first frame of the second before it is due, or of a later one, has been taken, or if the leader has twice given the time, and no grace could have begun since.
 The second way serves groups that send no first frames. It is closed once any frame has shown an unknown grace. Listing the graces in later frames would have changed frames that members must make alike.
 
+At first a confirmation's difference, which lists no graces either, passed for a first frame. An independent test of the fix still saw short bins in 7 runs of 20. With differences left out, 14 of 14 were whole.
+
 **Cost.** A merger that has just started, or hears no leader, fetches a later frame again if it came before that evidence. Rows that were written short stay so.
 
 **Test.** `TestAMergerWhoseViewLacksANewGraceWritesNoAdditionWithoutIt` in internal/merger, whose stations now make later frames as real ones do.

@@ -13,4 +13,4 @@ It gives up a part once the store has worked for a quarter of the retention, or 
 
 **It costs** disk at the stations during an outage, and a commit each quarter of the retention. An import is refused for bins that are still held.
 
-**Tests:** `TestHistoryOutlastsItsMergersWhileTheStoreIsAwayBeyondTheRetention`, `TestABacklogIsMadeAroundABinThatIsLostAndThenHoldsNoFrames` and `TestFramesAreKeptForHistoryOnlyWhileTheDiskHasRoom`.
+**Tests:** `TestHistoryOutlastsItsMergersWhileTheStoreIsAwayBeyondTheRetention`, `TestABacklogIsMadeAroundABinThatIsLostAndThenHoldsNoFrames` and `TestArchivedFramesAreKeptForHistoryOnlyWhileTheDiskHasRoom`.

@@ -51,8 +51,9 @@ func TestAShortWindowFromBeforeTheClusterIsAnsweredByTheArchiveAlone(t *testing.
 // answerFromStations has the merger answer the next question that it is given.
 func (r *harness) answerFromStations(end int, speed reading.Speed) {
 	go func() {
-		await(func() bool { return r.asked().Once })
-		r.send(r.ok(r.asked().ID, end, speed))
+		var q view.Query // The leader may have a standing query too.
+		await(func() bool { q = r.asked(); return q.Once })
+		r.send(r.ok(q.ID, end, speed))
 	}()
 }
 
