@@ -14,3 +14,6 @@ The close now had to wait, so the row told all to copy that newest log. Then the
 **Cost.** One more exchange with the coordinator in such a close.
 
 **Test.** `TestNoCloseRestsOnALogThatItsHoldersWereToldToReplace` in internal/model/epoch, and that seed.
+
+**A planted bug that the simulation no longer finds.** One that let evidence outlast a resumption was once caught, and is now missed in 13,000 seeds. Which change did that was not traced.
+`TestEvidenceDoesNotOutlastAResumption` pins the rule in its place, and fails with that bug.

@@ -225,3 +225,14 @@ func TestNoCloseRestsOnALogThatItsHoldersWereToldToReplace(t *testing.T) {
 		}
 	}
 }
+
+// What members said before an epoch was resumed does not show that they have stopped since.
+func TestEvidenceDoesNotOutlastAResumption(t *testing.T) {
+	for firstTerm, want := range map[uint32]Wait{0: ForFence, termSpan: ForCopy} {
+		e, log := fenced(3), marked
+		e.Resumed, log.FirstTerm = &Resumption{Term: termSpan, Backup: 1, Joined: make([]bool, 3)}, firstTerm
+		if _, wait := e.Close(replies(&e, "lll", log), true, 0); wait != want {
+			t.Errorf("with evidence of term %d: %q, want %q", firstTerm, wait, want)
+		}
+	}
+}
