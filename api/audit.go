@@ -15,6 +15,7 @@ type AuditEntry struct {
 
 // An AuditPage is some entries of the audit log, the oldest first.
 type AuditPage struct {
-	Entries []AuditEntry `json:"entries" nullable:"false"`
-	More    bool         `json:"more" doc:"There may be later ones; ask for those after the last number here."`
+	Entries    []AuditEntry `json:"entries" nullable:"false"`
+	More       bool         `json:"more" doc:"There may be later ones; ask for those after the last number here."`
+	Incomplete bool         `json:"incomplete,omitempty" doc:"Older entries may be left out, since the store of history could not give them."`
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -20,11 +21,15 @@ type AuditSearch struct {
 	Subject string
 }
 
+// ErrAuditIncomplete follows the last entry if some could not be read.
+var ErrAuditIncomplete = errors.New("older entries may be left out, since the store of history could not give them; the gateway's log says why")
+
 // Audit yields the entries of the audit log that match, the oldest first. An error ends them.
 func (c *Client) Audit(ctx context.Context, s AuditSearch) iter.Seq2[api.AuditEntry, error] {
 	return func(yield func(api.AuditEntry, error) bool) {
 		v := url.Values{"after": {fmt.Sprint(s.After)}, "from_ms": {fmt.Sprint(s.FromMS)}, "by": {s.By}, "action": {s.Action}, "subject": {s.Subject}, "limit": {"10000"}}
 		maps.DeleteFunc(v, func(_ string, values []string) bool { return values[0] == "" })
+		incomplete := false
 		for more := true; more; {
 			var page api.AuditPage
 			if err := c.call(ctx, http.MethodGet, "/v1/audit?"+v.Encode(), nil, &page); err != nil {
@@ -36,7 +41,10 @@ func (c *Client) Audit(ctx context.Context, s AuditSearch) iter.Seq2[api.AuditEn
 					return
 				}
 			}
-			more = page.More
+			more, incomplete = page.More, incomplete || page.Incomplete
+		}
+		if incomplete {
+			yield(api.AuditEntry{}, ErrAuditIncomplete)
 		}
 	}
 }

@@ -502,6 +502,11 @@ components:
           items:
             $ref: "#/components/schemas/AuditEntry"
           type: array
+        incomplete:
+          description: Older entries may be left out, since the store of history could not give them.
+          type:
+            - boolean
+            - "null"
         more:
           description: There may be later ones; ask for those after the last number here.
           type: boolean

@@ -369,6 +369,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A cluster that was restored from a backup accepted a banned station](bans-were-in-no-backup.md)
 - [A token that may manage could empty the audit log](a-managing-token-can-empty-the-audit-log.md)
 - [A full audit log drops old entries, or refuses others' changes](a-full-audit-log-drops-or-refuses.md)
+- [A search of the audit log did not say that the store had failed](an-audit-search-hid-a-failing-store.md)
 - [Audit files that went were not written again](audit-files-that-went-were-not-written-again.md)
 - [A subscriber that resumed after deletions crashed the gateway](a-resumed-stream-crashed-the-gateway.md)
 - [An answer's status shows a lone vehicle under the floor](a-status-shows-a-lone-vehicle.md)

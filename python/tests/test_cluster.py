@@ -243,6 +243,13 @@ def test_the_worst_roads_are_a_table(city):
     assert none.empty and set(none.columns) <= set(worst.columns)
 
 
+def test_an_audit_log_that_lacks_entries_comes_with_a_warning(city, monkeypatch):
+    entry = {"number": 7, "time_ms": 0, "by": "ann", "action": "query.create"}
+    monkeypatch.setattr(city, "request", lambda *_, **__: {"entries": [entry], "more": False, "incomplete": True})
+    with pytest.warns(UserWarning, match="left out"):
+        assert list(city.audit().number) == [7]
+
+
 def test_the_audit_log_is_a_table(city):
     assert city.audit(subject="audited").empty
     city.add_query("audited", BOX)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -38,7 +39,9 @@ func (h *auditHandlers) read(ctx context.Context, in *auditSearch) (*reply[api.A
 	const mostSubjects, bytesPerRead = 20_000, 256 << 10
 	page, subjects := api.AuditPage{Entries: []api.AuditEntry{}}, 0
 	for entries, err := range h.pieces(ctx, control.AuditStart{After: in.After, FromMS: in.FromMS}) {
-		if err != nil {
+		if errors.Is(err, errAuditLeftOut) {
+			page.Incomplete = true
+		} else if err != nil {
 			return nil, err
 		}
 		for _, e := range entries {

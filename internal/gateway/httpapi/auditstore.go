@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -78,8 +79,10 @@ func (h *auditHandlers) storeAgain(ctx context.Context, files auditfiles.Files, 
 	return nil
 }
 
+var errAuditLeftOut = errors.New("the store of history cannot give some entries")
+
 // pieces yields the log from a start on: the leader's entries, and before them those that only the store has.
-// A piece may begin with entries that came before. The newest must be readable without the store, so what that fails to give is left out.
+// A piece may begin with entries that came before. The newest must be readable without the store, so they still follow an errAuditLeftOut.
 func (h *auditHandlers) pieces(ctx context.Context, start control.AuditStart) iter.Seq2[[]api.AuditEntry, error] {
 	return func(yield func([]api.AuditEntry, error) bool) {
 		for {
@@ -99,12 +102,14 @@ func (h *auditHandlers) pieces(ctx context.Context, start control.AuditStart) it
 func (h *auditHandlers) readStored(ctx context.Context, start control.AuditStart, through int64, yield func([]api.AuditEntry, error) bool) bool {
 	files, err := h.files()
 	if err != nil {
-		return true
+		return yield(nil, errAuditLeftOut)
 	}
 	for entries, err := range files.Between(ctx, start, through) {
 		if err != nil {
 			h.history.log.Warn("some of the audit log cannot be read from the store of history", "error", err)
-		} else if !yield(entries, nil) {
+			entries, err = nil, errAuditLeftOut
+		}
+		if !yield(entries, err) {
 			return false
 		}
 	}

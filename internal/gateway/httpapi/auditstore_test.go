@@ -29,7 +29,7 @@ func TestEntriesThatTheLeaderHasDroppedAreReadFromTheStore(t *testing.T) {
 		dropped = r.audit.Dropped()
 		return !r.audit.Due()
 	})
-	expect := func(parameters string, first, last int64) {
+	expect := func(parameters string, first, last int64, incomplete bool) {
 		t.Helper()
 		var page api.AuditPage
 		r.must(json.NewDecoder(r.request("GET", "/v1/audit?subject=all&"+parameters, "").Body).Decode(&page))
@@ -40,25 +40,27 @@ func TestEntriesThatTheLeaderHasDroppedAreReadFromTheStore(t *testing.T) {
 		for ; first <= last; first++ {
 			want = append(want, first)
 		}
-		if !slices.Equal(got, want) || page.More != (last < entries) {
-			t.Errorf("%s gives %v, and more: %v", parameters, got, page.More)
+		if !slices.Equal(got, want) || page.More != (last < entries) || page.Incomplete != incomplete {
+			t.Errorf("%s gives %v, more: %v, incomplete: %v", parameters, got, page.More, page.Incomplete)
 		}
 	}
 	if dropped < 10 {
 		t.Fatalf("the leader has dropped %d entries", dropped)
 	}
-	expect("", 1, entries)
-	expect("after=4&limit=3", 5, 7)
-	expect("from_ms=7&limit=20", 8, 27)
+	expect("", 1, entries, false)
+	expect("after=4&limit=3", 5, 7, false)
+	expect("from_ms=7&limit=20", 8, 27, false)
 
 	files, err := r.files.List(t.Context(), "test/_audit")
 	r.must(err)
 	r.must(r.files.Write(t.Context(), "test/_audit/"+files[0].Name, []byte("damaged")))
-	expect("limit=2", 4, 5)
+	expect("limit=2", 4, 5, true)
+	expect("after=3&limit=2", 4, 5, false)
+	expect("from_ms=148", 149, entries, false)
 	for _, file := range files {
 		r.must(r.files.Remove(t.Context(), "test/_audit/"+file.Name))
 	}
-	expect("limit=1", dropped+1, dropped+1)
+	expect("limit=1", dropped+1, dropped+1, false)
 }
 
 func TestEntriesThatTheStoreHasLostAreCopiedAgainBeforeTheLeaderDropsThem(t *testing.T) {

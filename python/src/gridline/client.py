@@ -3,6 +3,7 @@
 import json
 import os
 import time
+import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import timedelta
@@ -201,6 +202,8 @@ class Client:
             page = self.request("GET", _url("/v1/audit", **wanted, after=entries[-1]["number"] if entries else 0), timeout_s=60)
             entries += ({"subjects": [], "detail": "", **entry} for entry in page["entries"])
             more = page["more"]
+            if page.get("incomplete"):
+                warnings.warn("older entries may be left out, since the store of history could not give them", stacklevel=2)
         table = pd.DataFrame(entries, columns=["number", "time_ms", "by", "action", "subjects", "detail"])
         table.insert(1, "time", pd.to_datetime(table.pop("time_ms"), unit="ms", utc=True))
         return table
