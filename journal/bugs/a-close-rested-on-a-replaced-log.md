@@ -15,5 +15,6 @@ The close now had to wait, so the row told all to copy that newest log. Then the
 
 **Test.** `TestNoCloseRestsOnALogThatItsHoldersWereToldToReplace` in internal/model/epoch, and that seed.
 
-**A planted bug that the simulation no longer finds.** One that let evidence outlast a resumption was once caught, and is now missed in 13,000 seeds. Which change did that was not traced.
-`TestEvidenceDoesNotOutlastAResumption` pins the rule in its place, and fails with that bug.
+**A planted bug that the storms find only by luck.** One that lets evidence outlast a resumption was taken off the list when it seemed to be missed in 13,000 seeds. A second look found it at seed 1529, five times of five; why the first missed it was not traced.
+It needs a resumed pair that saves unheard, and a second fence that the spare answers before the pair's old reports expire. The spare's log is then the newest, and replaces the pair's.
+`TestNothingIsLostIfAResumedPairIsFencedAgainBeforeItIsHeard` leads the simulation there, so the bug is planted again, and is found whatever the storms draw. `TestEvidenceDoesNotOutlastAResumption` pins the rule by itself.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/station/pair"
 )
@@ -41,4 +42,49 @@ func TestInvariantsHoldWhileEpochsAreResumed(t *testing.T) {
 	if t.Logf("%d resumptions", resumptions); resumptions == 0 && *seeds == 0 {
 		t.Error("no epoch was resumed")
 	}
+}
+
+// The pair hears that it is resumed, and saves. It is not heard, so its newest reports are still those that it gave
+// for the first fence. If they counted for a second one, the spare's log would be the newest, and replace the pair's.
+func TestNothingIsLostIfAResumedPairIsFencedAgainBeforeItIsHeard(t *testing.T) {
+	for seed := range long.Choose[uint64](4, 100) {
+		w := newWorld(t, seed, 3, 1)
+		w.graceMS = 25_000
+		w.run(30*sec + w.between(0, sec))
+		c := w.coordinator
+		fence := func() {
+			rows := slices.Clone(c.rows[0])
+			c.freeze(&rows[0])
+			rows[0].Fenced = true
+			c.commit(0, rows)
+		}
+		fence()
+		for limit := w.now + 10*sec; c.rows[0][0].Resumed == nil; w.run(ms / 2) { // No message is so quick.
+			if w.now > limit {
+				t.Fatalf("seed %d: the epoch is not resumed", seed)
+			}
+		}
+		e := c.rows[0][0]
+		healWriter, healBackup := w.cut(e.Members[e.Resumed.Writer].Station, centre), w.cut(e.Members[e.Resumed.Backup].Station, centre)
+		saved := w.history.savedIn(e.ID)
+		if w.run(1500 * ms); w.history.savedIn(e.ID) == saved {
+			t.Fatalf("seed %d: the pair saves nothing", seed)
+		}
+		fence()
+		w.run(1500 * ms)
+		healWriter()
+		healBackup()
+		w.until(60*sec, "the epoch is closed", func() bool { return c.rows[0][0].Closed })
+		w.run(sec) // The members learn the last seals, which are held against what was saved.
+		w.until(10*sec, "the group saves", w.saves)
+	}
+}
+
+func (h *history) savedIn(id epoch.ID) (n int) {
+	for _, f := range h.frames {
+		if f.epoch == id {
+			n += len(f.saved)
+		}
+	}
+	return n
 }
