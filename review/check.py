@@ -51,6 +51,7 @@ PROMISES = {
 }
 RECOVERY_MS = 8000  # after a fault has been undone, until times are normal again
 HISTORY_MS = 30_000
+NO_DATA_MS = 10_000  # until missing data is an alert
 
 
 def first_end(answer):
@@ -69,6 +70,17 @@ def least_observed(answer):
     """Senders are late on purpose. Their refusals can lower observed this far, and only a break in the service further."""
     refused, count = answer.get("refused", 0), answer["count"]
     return count / (count + refused) - 2e-6 if refused > count else 1
+
+
+def may_end_an_alert(answer: dict) -> bool:
+    return answer["status"] in ("ok", "empty") and answer["observed"] >= 0.9
+
+
+def is_no_data(answer: dict) -> bool:
+    """Whether a window that was answered in full is one that the API calls no_data, if it shows no breach."""
+    if answer["status"] == "ok":
+        return answer["observed"] < 0.5
+    return answer["status"] == "empty" and bool(answer["observed"] < 0.9 or answer.get("refused") or answer.get("silent_stations"))
 
 
 class Check:
@@ -374,20 +386,36 @@ class Check:
         rules = {(line["rule"], line["body"]["query"]): line["body"] for line in self.of["rule"]}
         for listing in self.of["rules"]:
             self.hold("L3", listing["rules"] == sorted({name for name, _ in rules}), listing)
-        announced = defaultdict(set)
+        announced, resolved = defaultdict(set), defaultdict(dict)
         for line in self.of["notice"]:
             notice = line["notice"]
             name, start = (notice["labels"]["rule"], notice["labels"]["query"]), milliseconds(notice["startsAt"])
             if notice["labels"]["alertname"] == "GridlineNoData":
-                self.hold("L2", any(not fault["single"] for fault in self.faults_during(start, start + 10_000)), notice)
+                is_stormy = any(not fault["single"] for fault in self.faults_during(start, start + NO_DATA_MS))
+                self.hold("L2", is_stormy or self.has_only_refusals(name[1], start), notice)
             elif notice["status"] == "firing":
                 held = range(start, start + rules[name]["hold_s"] * 1000 + 1, 1000)
                 self.hold("L1", all(self.is_breached(rules[name], end) for end in held), notice)
                 announced[name].add(start)
             else:
                 self.hold("L1", not self.is_breached(rules[name], milliseconds(notice["endsAt"])), notice)
+                resolved[name][start] = min(milliseconds(notice["endsAt"]), resolved[name].get(start, math.inf))
         for line in self.of["rule"]:
-            self.breaches(line["body"], line["at"] // 1000 * 1000 + 3000, announced[line["rule"], line["body"]["query"]])
+            name = line["rule"], line["body"]["query"]
+            self.breaches(line["body"], line["at"] // 1000 * 1000 + 3000, {start: resolved[name].get(start, math.inf) for start in announced[name]})
+
+    @cached_property
+    def watched(self) -> dict[tuple[str, int], list[dict]]:
+        """What subscribers got for each window of the queries that rules watch."""
+        names, answers = {line["body"]["query"] for line in self.of["rule"]}, defaultdict(list)
+        for answer in (line["answer"] for line in self.of["answer"] if line["answer"]["query"] in names):
+            for end in range(first_end(answer), answer["end_ms"] + 1, 1000):
+                answers[answer["query"], end].append(answer)
+        return answers
+
+    def has_only_refusals(self, query: str, start: int) -> bool:
+        """Once the load has stopped, the last resends may be refused for so long that an alarm for missing data is due."""
+        return start > self.of["stop"][0]["at"] and all(any(map(is_no_data, self.watched[query, end])) for end in range(start, start + NO_DATA_MS + 1, 1000))
 
     def is_breached(self, rule, end):
         """The rules watch an exact query of one second, so its band is the percentile itself."""
@@ -395,14 +423,21 @@ class Check:
         rank = max(1, math.ceil(Fraction(str(rule["quantile"])) * len(speeds)))
         return bool(speeds) and speeds[rank - 1] > hundredths(rule["above_mps"])
 
-    def breaches(self, rule, since, announced):
-        """Each breach that lasts for the hold time must be announced, unless several nodes failed about then."""
+    def breaches(self, rule: dict, since: int, announced: dict[int, float]) -> None:
+        """Each breach that lasts for the hold time must be announced, unless several nodes failed about then. The alerts are given from start to end."""
         hold = rule["hold_s"] * 1000
         for start in range(since, self.of["stop"][0]["at"] - hold, 1000):
             lasts = all(self.is_breached(rule, end) for end in range(start, start + hold + 1, 1000))
             is_calm = all(fault["single"] for fault in self.faults_during(start - 1000, start + hold + 2000))
             if lasts and is_calm and not self.is_breached(rule, start - 1000):
-                self.hold("L2", start in announced, rule, "is breached from", start)
+                self.hold("L2", start in announced or self.still_fires(rule, announced, start), rule, "is breached from", start)
+
+    def still_fires(self, rule: dict, announced: dict[int, float], start: int) -> bool:
+        """Whether an earlier alert is open at a breach's start, and no window since it began was fit to end it."""
+        def keeps_firing(end: int) -> bool:
+            return self.is_breached(rule, end) or not all(map(may_end_an_alert, self.watched[rule["query"], end]))
+
+        return any(first < start < last and all(map(keeps_firing, range(first, start, 1000))) for first, last in announced.items())
 
     def files(self) -> None:
         for line in self.of["applied"]:

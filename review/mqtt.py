@@ -38,12 +38,22 @@ def receive(incoming):
     return kind, take(incoming, size)
 
 
+def statuses_of(refusal: dict, count: int) -> list[str]:
+    """A message that was not read has `error`, and none of its readings is saved. One `shed` then stands for them all."""
+    others = {other["index"]: other["status"] for other in refusal["others"]}
+    if "error" in refusal:
+        statuses = ["shed" if others == {0: "shed"} else "a good message that could not be read"] * count
+    else:
+        statuses = [others.get(index, "saved") for index in range(count)]
+    return statuses if statuses.count("saved") == refusal["saved"] < count else ["a refusal at odds with its count"] * count
+
+
 def publish(cluster, version, station, readings, timeout):
     """Returns a verdict for each reading. An acknowledgement that says success counts as saved, and no refusal may come with it."""
     properties = b"\0" if version == V5 else b""
     messages = {number: range(first, min(first + READINGS_PER_MESSAGE, len(readings)))
                 for number, first in enumerate(range(0, len(readings), READINGS_PER_MESSAGE), 2)}
-    verdicts, refusals = ["unknown"] * len(readings), {}
+    verdicts, refused = ["unknown"] * len(readings), set()
     try:
         with cluster.connect(cluster.mqtt[station], timeout) as link, link.makefile("rb") as incoming:
             login = text("") + text("review") + text(cluster.token)
@@ -59,15 +69,16 @@ def publish(cluster, version, station, readings, timeout):
                 kind, body = receive(incoming)
                 if kind == PUBLISH:
                     refusal = json.loads(body[len(text("gridline/refusals") + properties):])
-                    others = refusals[refusal["packet_id"]] = {other["index"]: other["status"] for other in refusal["others"]}
-                    for index, place in enumerate(messages[refusal["packet_id"]]):  # in 3.1.1 no acknowledgement follows
-                        verdicts[place] = others.get(index, "unknown" if "error" in refusal else "saved")
+                    places = messages[refusal["packet_id"]]
+                    refused.add(refusal["packet_id"])
+                    verdicts[places.start:places.stop] = statuses_of(refusal, len(places))  # in 3.1.1 no acknowledgement follows
                 elif kind == PUBACK:
                     number, is_success = int.from_bytes(body[:2]), body[2:3] in (b"", b"\0")
-                    others = refusals.get(number, {})
-                    agrees = is_success == (not others)
-                    for index, place in enumerate(messages.pop(number)):
-                        verdicts[place] = others.get(index, "saved") if agrees else "a reason code at odds with the refusal"
+                    places = messages.pop(number)
+                    if is_success == (number in refused):
+                        verdicts[places.start:places.stop] = ["a reason code at odds with the refusal"] * len(places)
+                    elif is_success:
+                        verdicts[places.start:places.stop] = ["saved"] * len(places)
     except OSError:
         pass
     return verdicts

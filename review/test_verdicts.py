@@ -1,7 +1,14 @@
-"""The checkers excuse a deleted query's last gap, and no missed window."""
+"""The checkers excuse what the manual allows, and nothing beside it."""
 
+import io
+import json
 import unittest
+from datetime import UTC, datetime
+from types import SimpleNamespace
+from unittest.mock import MagicMock
 
+import geometry
+import mqtt
 from check import Check
 
 END = 1_000_000
@@ -43,3 +50,77 @@ class LastGap(unittest.TestCase):
         other = gap(END + 300, "steady-1", "no merger answered in time")
         self.assertEqual(broken(deletion(END + 200), other), {"T1"})
         self.assertEqual(broken(deletion(END + 200), other, gap(END + 300)), {"T1"})
+
+
+def published(version: int, refusal: dict | None, code: int | None) -> list[str]:
+    """The verdicts on a message of three readings, if the station sends a refusal, and then an acknowledgement with a code."""
+    properties = b"\0" if version == mqtt.V5 else b""
+    replies = mqtt.packet(mqtt.CONNACK, 0, b"\0\0") + mqtt.packet(mqtt.SUBSCRIBE + 1, 0, b"\0\1\0")
+    if refusal:
+        replies += mqtt.packet(mqtt.PUBLISH, 0, mqtt.text("gridline/refusals") + properties + json.dumps(refusal | {"packet_id": 2}).encode())
+    if code is not None:
+        replies += mqtt.packet(mqtt.PUBACK, 0, bytes([0, 2, code]))
+    link = MagicMock()
+    link.__enter__().makefile.return_value = io.BytesIO(replies)
+    cluster = SimpleNamespace(token="", mqtt={"station": ""}, connect=lambda *_: link)
+    return mqtt.publish(cluster, version, "station", [(vehicle, END, 0, 0, 100) for vehicle in range(3)], 1)
+
+
+class Refusals(unittest.TestCase):
+    SHED = [{"index": 0, "status": "shed"}]
+
+    def test_one_shed_beside_an_error_stands_for_every_reading(self) -> None:
+        for version, code in (mqtt.V3, None), (mqtt.V5, 0x97):
+            self.assertEqual(published(version, {"error": "overloaded", "saved": 0, "others": self.SHED}, code), ["shed"] * 3)
+
+    def test_without_an_error_the_others_are_saved(self) -> None:
+        for version, code in (mqtt.V3, None), (mqtt.V5, 0x97):
+            self.assertEqual(published(version, {"saved": 2, "others": self.SHED}, code), ["shed", "saved", "saved"])
+
+    def test_replies_that_contradict_themselves_give_no_status(self) -> None:
+        for refusal, code in ({"saved": 0, "others": self.SHED}, 0x97), ({"saved": 2, "others": self.SHED}, 0), (None, 0x97):
+            self.assertIn("at odds", published(mqtt.V5, refusal, code)[1])
+
+
+AREA = geometry.to_geojson([[[(0, 0), (100, 0), (100, 100), (0, 100)]]])
+RULE = {"query": "a", "quantile": 0.5, "above_mps": 10, "hold_s": 0}
+
+
+def notice(name: str, start: int, end: int | None = None) -> dict:
+    def stamp(second: int) -> str:
+        return datetime.fromtimestamp(END // 1000 + second, UTC).isoformat()
+
+    state = {"status": "firing"} if end is None else {"status": "resolved", "endsAt": stamp(end)}
+    return {"kind": "notice", "notice": {"labels": {"alertname": name, "rule": "r", "query": "a"}, "startsAt": stamp(start), **state}}
+
+
+def broken_alerts(windows: str, *notices: dict, stop: int | None = None) -> set[str]:
+    """The windows end at END and each second after. They are Breached, Clear, clear but Little observed, Empty, or empty with Refusals."""
+    lines = [{"kind": "put", "query": "a", "status": 201, "body": QUERY | {"area": AREA}}, {"kind": "rule", "rule": "r", "at": END - 3000, "body": RULE},
+             {"kind": "stop", "at": END + 1000 * (stop or len(windows))}, *notices]
+    for second, kind in enumerate(windows):
+        end = END + 1000 * second
+        answer = {"query": "a", "end_ms": end, "status": "empty" if kind in "ER" else "ok", "observed": 0.89 if kind == "L" else 0.9, "refused": kind == "R"}
+        readings = [] if kind in "ER" else [[1, end - 500, 50, 50, 2000 if kind == "B" else 500]]
+        lines += [{"kind": "answer", "answer": answer}, {"kind": "readings", "readings": readings, "verdicts": ["saved"]}]
+    check = Check(lines)
+    check.alerts()
+    return set(check.broken)
+
+
+class Alerts(unittest.TestCase):
+    FIRST = notice("GridlineSpeed", 1)
+
+    def test_an_alert_goes_on_through_windows_that_were_little_observed(self) -> None:
+        self.assertEqual(broken_alerts("CBLLBC", self.FIRST, notice("GridlineSpeed", 1, 5)), set())
+
+    def test_any_other_breach_needs_its_own_alert(self) -> None:
+        self.assertEqual(broken_alerts("CBCLBC", self.FIRST, notice("GridlineSpeed", 1, 5)), {"L2"})
+        self.assertEqual(broken_alerts("CBLLBC", self.FIRST, notice("GridlineSpeed", 1, 2)), {"L2"})
+        self.assertEqual(broken_alerts("CCLLBC"), {"L2"})
+
+    def test_missing_data_is_an_alarm_only_for_ten_seconds_of_refusals_after_the_load(self) -> None:
+        alarm = notice("GridlineNoData", 2)
+        self.assertEqual(broken_alerts("CC" + "R" * 11, alarm, stop=1), set())
+        self.assertEqual(broken_alerts("CC" + "R" * 10 + "E", alarm, stop=1), {"L2"})
+        self.assertEqual(broken_alerts("CC" + "R" * 11, alarm), {"L2"})
