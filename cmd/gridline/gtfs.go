@@ -116,9 +116,9 @@ func (c *gtfsCommand) mayHold(ctx context.Context, sender *client.Sender) time.D
 	return last - max(margin, last/2) - c.Every
 }
 
-// sourceName does not show the feed's path, which may hold a key. Several feeds may have one fleet.
+// sourceName does not show the feed's path or query, which may hold a key. Several feeds may have one fleet.
 func (c *gtfsCommand) sourceName() string {
-	return lease.Name("gtfs-"+cmp.Or(c.Fleet, c.Feed.Host), c.Feed.Host+c.Feed.Path)
+	return lease.Name("gtfs-"+cmp.Or(c.Fleet, c.Feed.Host), c.Feed.Host+c.Feed.RequestURI())
 }
 
 // keepLease renews the feed's lease for as long as the bridge is at work.

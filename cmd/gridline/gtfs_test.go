@@ -55,6 +55,15 @@ func TestAHeaderForTheFeedMayHoldASemicolon(t *testing.T) {
 	}
 }
 
+func TestFeedsThatDifferOnlyInTheirQueryHaveALeaseEach(t *testing.T) {
+	name := func(query string) string {
+		return (&gtfsCommand{Feed: &url.URL{Host: "agency.example", Path: "/positions", RawQuery: query}}).sourceName()
+	}
+	if buses, trams := name("key=SECRET&agency=A"), name("key=SECRET&agency=B"); strings.Contains(buses, "SECRET") || buses == trams {
+		t.Errorf("the names are %s and %s", buses, trams)
+	}
+}
+
 func TestTheNameOfAFeedsLeaseDoesNotShowItsPath(t *testing.T) {
 	name := func(path string) string {
 		return (&gtfsCommand{Feed: &url.URL{Host: "agency.example", Path: path}}).sourceName()

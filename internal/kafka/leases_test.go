@@ -40,3 +40,44 @@ func TestASourceRenewsOnlyThePartitionsThatItReadsInFull(t *testing.T) {
 		t.Errorf("while a reading waits for its heading, it renews %+v", got)
 	}
 }
+
+// growingPartition is a broker with one partition.
+type growingPartition struct{ end int64 }
+
+func (b *growingPartition) Request(_ context.Context, request kmsg.Request) (kmsg.Response, error) {
+	if _, ok := request.(*kmsg.ListOffsetsRequest); ok {
+		topic := kmsg.ListOffsetsResponseTopic{Topic: "readings", Partitions: []kmsg.ListOffsetsResponseTopicPartition{{Offset: b.end}}}
+		return &kmsg.ListOffsetsResponse{Topics: []kmsg.ListOffsetsResponseTopic{topic}}, nil
+	}
+	topic := kmsg.MetadataResponseTopic{Topic: new("readings"), Partitions: []kmsg.MetadataResponseTopicPartition{{}}}
+	return &kmsg.MetadataResponse{Topics: []kmsg.MetadataResponseTopic{topic}}, nil
+}
+
+func TestASourceRenewsAPartitionOnlyWhileItKeepsUp(t *testing.T) {
+	s := &Source{Topics: []string{"readings"}}
+	s.assigned.set(map[string][]int32{"readings": {0}}, true)
+	c := &cursor{ledger: s.ledgers.of(topicPartition{"readings", 0})}
+	for _, step := range []struct {
+		what                   string
+		fetchedTo, next, end   int64 // there is no fetch if next is 0
+		allTooOld, wantRenewal bool
+	}{
+		{what: "a quiet partition", end: 100, wantRenewal: true},
+		{what: "messages have just come", end: 200, wantRenewal: true},
+		{what: "they are read, and more have come", fetchedTo: 200, next: 200, end: 300, wantRenewal: true},
+		{what: "no fetch comes", end: 400},
+		{what: "a fetch falls short", fetchedTo: 250, next: 250, end: 500},
+		{what: "it jumps", fetchedTo: 260, next: 550, end: 600},
+		{what: "all that it fetches is too old", fetchedTo: 700, next: 700, end: 700, allTooOld: true},
+		{what: "it is at the end", end: 700, wantRenewal: true},
+		{what: "more come", end: 900, wantRenewal: true},
+		{what: "the topic is made again", end: 0, wantRenewal: true},
+	} {
+		if c.next = step.next; c.next > 0 {
+			s.noteProgress(c, step.fetchedTo, step.end, step.allTooOld)
+		}
+		if got := s.renewals(t.Context(), &growingPartition{step.end}); len(got) > 0 != step.wantRenewal {
+			t.Errorf("%s: it renews %+v", step.what, got)
+		}
+	}
+}

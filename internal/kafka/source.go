@@ -235,10 +235,11 @@ func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPa
 	c.passCompacted(fetch)
 	readings, read := c.take(fetch.Records, func(int64) bool { return true }, s.Decode, s.Tally)
 	s.backlog.add(c.takeReread()...)
-	wasAtEnd, end := c.caughtUp, fetch.HighWatermark
+	wasAtEnd, end, decoded := c.caughtUp, fetch.HighWatermark, len(readings)
 	if c.caughtUp = c.next+endSlack >= end; !wasAtEnd || !c.caughtUp {
 		readings = s.withoutTooOld(&s.live, readings)
 	}
+	defer s.noteProgress(c, read.until, end, decoded > 0 && len(readings) == 0)
 	if len(readings) == 0 && c.next < end {
 		if useful := s.firstSince(ctx, c, s.Stations.oldestUseful(), end); useful > c.next {
 			s.Tally.add(TooOld, c.skipTo(useful))
@@ -264,6 +265,15 @@ func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPa
 		}
 	}
 	return readings, read
+}
+
+// noteProgress tells the leases where a fetch, and any jump after it, has left a cursor.
+func (s *Source) noteProgress(c *cursor, fetchedTo, end int64, allTooOld bool) {
+	reached := c.next
+	if c.caughtUp { // Compaction may have taken the last messages.
+		reached = max(reached, end)
+	}
+	s.assigned.reach(c.ledger.topicPartition, reached, allTooOld || c.next != fetchedTo)
 }
 
 // firstSince asks the broker for the first message whose timestamp is not before a time, and returns end if there is none.

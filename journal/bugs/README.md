@@ -233,6 +233,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A merger that was cut off from the coordinators defeated a mask](a-cut-off-merger-defeated-a-mask.md)
 - [One delayed reading turned a standing queue to another direction](a-delayed-reading-turned-a-queue.md)
 - [A dead source looks like an empty road](a-dead-source-looks-like-an-empty-road.md) **Open.**
+- [A Kafka source that fell behind kept its lease](a-source-that-fell-behind-kept-its-lease.md)
+- [Two GTFS feeds at one path shared a lease](two-feeds-shared-one-lease.md)
 - [A change of leader called every source silent](a-change-of-leader-called-sources-silent.md)
 - [A feed that fell behind ended an alert for speeding](a-feed-that-falls-behind-ends-an-alert-for-speeding.md)
 - [A gateway that had missed a jam ended the alarm for its dead feed](a-gateway-that-missed-a-jam-ended-its-alarm.md)
