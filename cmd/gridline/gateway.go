@@ -73,7 +73,11 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		p.Log.Warn("cannot note the alerts that are posted without the coordinators", "error", err)
 	}
-	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history, Streets: roads, Unsaved: unsaved})
+	owed, err := disk.OS(filepath.Join(c.Dir, "owed-alerts"))
+	if err != nil {
+		p.Log.Warn("the alerts that wait for their webhooks can be kept only in memory", "error", err)
+	}
+	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history, Streets: roads, Unsaved: unsaved, Owed: owed})
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gateway.GCPercent)
 	}

@@ -1,15 +1,30 @@
 # A webhook that is down for long misses whole episodes
 
-**Open.** Lost data.
+Fixed while one gateway that saw them keeps its folder. **Open** for the cases under "What is left". Lost data.
 
 **Found by** a review of the manual, which promised delivery at least once on one page and admitted the loss on another.
 
-**How it shows.** While a webhook fails, a rule for one query keeps 64 notifications. Beyond that, the oldest episodes that began and ended meanwhile are never posted.
-Rules with selectors share room for 500,000. What a deleted rule owes is given up after a day. An alert that still fires, and the resolution of one that was delivered, are kept below those 500,000.
+**How it showed.** While a webhook failed, a rule for one query kept 64 notifications, and rules with selectors 500,000 in all. Beyond that, the oldest episodes were never posted.
 
-**Cause.** What waits is kept in the gateways' memory, and in one record at the coordinators that is written whole at each change. Both need a bound.
+**Cause.** What waits was kept only in the gateways' memory, and in one record at the coordinators that is written whole at each change. Both need a bound.
 
-**Options.** No fix has been built. A higher bound only puts the loss off. A log on the gateways' disks, or in the store of history, would hold years of episodes, but needs its own way to agree on what was delivered.
-Not evaluating while the queue is full loses the same alerts, since answers are kept for five minutes.
+**Fix.** What was dropped now goes on a shelf: compressed pages in the gateway's folder. Every gateway evaluates every rule, so each has a copy. A page is synced before the record that no longer has its episodes is saved.
+Only episodes that have ended go there, so a page that is read much later leaves nothing firing. Pages are posted before what is newer, and after the earlier episodes of the same alert.
+Alerts that fire and awaited resolutions are no longer dropped beyond 500,000 either. The number of matches bounds them.
 
-**Test.** `TestEveryEpisodeWaitsForAWebhookThatIsDown` in internal/gateway/alert, which is expected to fail.
+| option | why not |
+|---|---|
+| A higher bound | It only puts the loss off. |
+| Not evaluating while the queue is full | Answers are kept for five minutes. |
+| Pages at the coordinators | A dead webhook could fill their store, and every gateway's view. |
+| The newest on the shelf, as a plain queue | The coordinators would not know of the alerts that fire, and an old resolution could end one at Alertmanager. |
+
+**Cost.** Receipts cover the newest 64 notifications, so after a long outage each gateway may repeat the backlog. A rule's new alerts wait behind its pages. A page of a rule for one query takes a block of the disk for 16 episodes.
+
+**What is left.**
+
+- Every gateway that saw the episodes loses its folder before the webhook is back. The store of history would outlast that where it is shared, but needs a way to hand a lost gateway's pages to another.
+- The disk is nearly full, and 32 MB of pages wait in memory, or the gateway restarts meanwhile. Further episodes are dropped, with an error in the log.
+- What a deleted rule owes is still given up after a day, or sooner if its room is needed.
+
+**Test.** `TestEveryEpisodeWaitsForAWebhookThatIsDown` and `TestEveryEpisodeOfEveryMatchWaitsForAWebhookThatIsDown` in internal/gateway/alert. `TestWhatOverflowsAQueueOutlastsItsGateway` in internal/gateway/httpapi, where `TestWhatOverflowsAQueueOutlastsItsGatewaysDisk` is expected to fail.

@@ -215,7 +215,7 @@ func TestANotifierRetriesInOrderAndFollowsNoRedirect(t *testing.T) {
 	}))
 	defer hook.Close()
 	allowed, _ := Allow([]string{hook.URL})
-	c := NewNotifier(api.Rule{Webhook: hook.URL + "/alerts"}, allowed, nil)
+	c := NewNotifier(&Rule{Rule: api.Rule{Webhook: hook.URL + "/alerts"}}, allowed, nil)
 	c.Send([]Notification{{ID: "1", Status: "firing"}, {ID: "1", Status: "firing"}, {ID: "1", Status: "resolved"}})
 	go c.Run(t.Context())
 	if first, second := <-taken, <-taken; first != "/alerts firing" || second != "/alerts resolved" {
@@ -260,7 +260,7 @@ func (claimedByADeadGateway) Delivered(string) bool              { return false 
 func TestANotificationIsTakenOverFromAGatewayThatDies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// No URL is allowed, so a post shows as a failure and needs no network.
-		c := NewNotifier(api.Rule{Webhook: "http://ops/"}, nil, claimedByADeadGateway{})
+		c := NewNotifier(&Rule{Rule: api.Rule{Webhook: "http://ops/"}}, nil, claimedByADeadGateway{})
 		c.Send([]Notification{{ID: "1", Status: "firing"}})
 		go c.Run(t.Context())
 		if time.Sleep(postTimeout); c.Failure() != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -32,7 +33,6 @@ type Logbook interface {
 // A Batcher is the Notifier of a rule with a selector, which may raise thousands of alerts at once.
 type Batcher struct {
 	courier
-	rule    *Rule
 	logbook Logbook // nil if every gateway posts
 	backlog *Backlog
 
@@ -41,33 +41,21 @@ type Batcher struct {
 
 	// The courier's lock guards these.
 	delivered [2]map[uint64]bool // the newer first
-	waiting   []*queued
-	counted   int // how many events the backlog has been told of
-	thinAt    int // so many must wait before episodes are dropped again
-}
-
-type queued struct {
-	Event
-	ticket
-	key   uint64
-	tried bool // the receiver may have it
+	counted   int                // how many events the backlog has been told of
+	thinAt    int                // so many must wait before episodes are shelved again
 }
 
 // NewBatcher returns a batcher for a rule's webhook. It delivers while Run runs.
 func NewBatcher(r *Rule, allowed Allowlist, logbook Logbook, backlog *Backlog) *Batcher {
-	b := &Batcher{rule: r, backlog: backlog, delivered: [2]map[uint64]bool{{}}}
-	b.webhook, b.exposed, b.notes = webhook{r.Webhook, FormatOf(r.Rule), allowed}, map[uint64]bool{}, map[uint64]Note{}
-	b.tickets = func(yield func(*ticket) bool) {
-		for i := 0; i < len(b.waiting) && yield(&b.waiting[i].ticket); i++ {
-		}
-	}
+	b := &Batcher{backlog: backlog, delivered: [2]map[uint64]bool{{}}}
+	b.init(r, allowed)
 	if !r.Repeats() {
 		b.logbook = logbook
 	}
 	return b
 }
 
-// Send queues events without blocking. When too many wait at the gateway, the oldest episodes are dropped whole.
+// Send queues events without blocking. When too many wait at the gateway, the oldest episodes are shelved.
 func (b *Batcher) Send(events []Event) {
 	if b.webhook.url == "" || len(events) == 0 {
 		return
@@ -75,12 +63,18 @@ func (b *Batcher) Send(events []Event) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, e := range events {
-		b.waiting = append(b.waiting, &queued{Event: e, key: e.key(), ticket: b.issue(e.Query, e.keyAs(true), e.endMS != 0, &e.transition)})
+		b.waiting = append(b.waiting, b.enqueue(e))
 	}
 	const fairShare = 100 // A rule with less than this part of the backlog does not pay for another's webhook.
 	if limit := b.backlog.limit(); b.recount() > limit && len(b.waiting) > max(b.thinAt, limit/fairShare) {
-		b.thin()
+		b.shelve(len(b.waiting)/8 + 1)
+		b.thinAt = math.MaxInt
+		b.recount()
 	}
+}
+
+func (b *Batcher) enqueue(e Event) *queued {
+	return &queued{Event: e, key: e.key(), ticket: b.issue(&e, e.keyAs(true), e.endMS != 0)}
 }
 
 // Assume queues those of another gateway's ended episodes that this one has not had. It takes none while it is short of room for its own.
@@ -105,32 +99,11 @@ func (b *Batcher) recount() int {
 	return int(b.backlog.events.Add(int64(more)))
 }
 
-// thin drops up to a quarter of the events. Unless there are very many, it keeps the alerts that still fire, and the resolutions that the receiver awaits.
-func (b *Batcher) thin() {
-	b.waiting = dropUnheard(b.waiting, len(b.waiting)/8+1, func(e *queued) (episodeID, bool, bool) {
-		return episodeID{e.Query, e.alert, e.episode.SinceMS}, e.endMS != 0, e.tried
-	})
-	b.waiting = slices.Delete(b.waiting, 0, max(0, len(b.waiting)-maxQueued))
-	b.thinAt = maxQueued
-	b.recount()
-}
-
-type episodeID struct {
-	query, alert string
-	sinceMS      int64
-}
-
-// Waiting returns how many events wait, and the error of the last try.
+// Waiting returns how many events wait in memory, and the error of the last try.
 func (b *Batcher) Waiting() (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return len(b.waiting), b.failure
-}
-
-// Idle reports whether no event waits.
-func (b *Batcher) Idle() bool {
-	waiting, _ := b.Waiting()
-	return waiting == 0
 }
 
 // Debts returns what waits for each query of a shard.
@@ -150,7 +123,7 @@ func (b *Batcher) Debts(shard int) map[string]Debt {
 func (b *Batcher) Close() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.waiting = nil
+	b.waiting, b.page = nil, nil
 	b.recount()
 }
 
@@ -185,6 +158,12 @@ func (b *Batcher) Run(ctx context.Context) {
 func (b *Batcher) deliver(ctx context.Context) (full bool, _ error) {
 	b.readLogbook()
 	batch := b.nextBatch()
+	for len(batch) == 0 && !b.Shelf.Empty() {
+		if err := b.turnPage(b.enqueue); err != nil {
+			return false, err
+		}
+		batch = b.nextBatch()
+	}
 	held := b.holdBackLate(ticketsOf(batch))
 	batch = slices.DeleteFunc(batch, func(e *queued) bool { return held[&e.ticket] })
 	if len(batch) > 0 && b.logbook != nil && !b.logbook.Turn(ctx, min(time.Since(batch[0].at), time.Since(b.busyAt)) > takeOverAfter) {
@@ -194,7 +173,7 @@ func (b *Batcher) deliver(ctx context.Context) (full bool, _ error) {
 		return false, nil
 	}
 	notifications := b.compose(batch)
-	full, batch = len(notifications) < len(batch) || len(batch) == maxBatch, batch[:len(notifications)]
+	full, batch = len(notifications) < len(batch) || len(batch) == maxBatch || !b.Shelf.Empty(), batch[:len(notifications)]
 	if err := b.carry(ctx, ticketsOf(batch), notifications, func() bool { return b.overtaken(batch) }); err != nil {
 		return false, err
 	}
@@ -277,19 +256,19 @@ func (b *Batcher) overtaken(batch []*queued) bool {
 func (b *Batcher) nextBatch() (batch []*queued) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.waiting) > 0 && b.delivered[0][b.waiting[0].key] {
+	if len(b.waiting) > 0 && b.delivered[0][b.waiting[0].key] || slices.ContainsFunc(b.page, b.isDelivered) {
 		b.busyAt = time.Now()
 	}
-	b.waiting = slices.DeleteFunc(b.waiting, func(e *queued) bool {
+	for _, e := range slices.Concat(b.page, b.waiting) {
 		if b.isDelivered(e) {
 			b.finish(&e.ticket)
 		}
-		return e.done
-	})
+	}
+	b.dropDone()
 	b.recount()
-	taken := map[string]bool{}
-	for i := 0; i < len(b.waiting) && len(batch) < maxBatch; i++ {
-		if e := b.waiting[i]; !taken[e.Query] {
+	taken, turn := map[string]bool{}, b.inTurn()
+	for i := 0; i < len(turn) && len(batch) < maxBatch; i++ {
+		if e := turn[i]; !taken[e.Query] {
 			taken[e.Query], e.tried, batch = true, true, append(batch, e)
 		}
 	}

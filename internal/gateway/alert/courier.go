@@ -3,7 +3,6 @@ package alert
 import (
 	"context"
 	"errors"
-	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -54,11 +53,17 @@ type courier struct {
 	// These may be set likewise.
 	Pace     Pace
 	Notebook Notebook
+	Shelf    *Shelf
+
+	rule    *Rule
+	hasPage bool // the shelf's oldest has been taken up
+	unread  int  // how often that has failed
 
 	savedAt [Shards]time.Time // what was queued before has been saved
 
-	mu      sync.Mutex // also guards the queue and its tickets
-	tickets iter.Seq[*ticket]
+	mu      sync.Mutex // also guards the tickets
+	waiting []*queued
+	page    []*queued // what is left of the shelf's oldest (overflow.go)
 	failure error
 	// The unresolved episodes whose alerts went out after a cut, without the coordinators, or beside another gateway's post.
 	// With true, that may have come after another's resolution, so this gateway must post its own.
@@ -68,6 +73,22 @@ type courier struct {
 	notesVersion int
 }
 
+func (c *courier) init(r *Rule, allowed Allowlist) {
+	c.rule, c.webhook, c.Shelf = r, webhook{r.Webhook, FormatOf(r.Rule), allowed}, shelfInMemory()
+	c.exposed, c.notes = map[uint64]bool{}, map[uint64]Note{}
+}
+
+// tickets yields those in memory. The lock must be held.
+func (c *courier) tickets(yield func(*ticket) bool) {
+	for _, queue := range [...][]*queued{c.page, c.waiting} {
+		for _, e := range queue {
+			if !yield(&e.ticket) {
+				return
+			}
+		}
+	}
+}
+
 // errPutOff says that no post was made, and that the queue is to be looked at again shortly.
 var errPutOff = errors.New("the post was put off")
 
@@ -75,13 +96,15 @@ var errUnsaved = errors.New("the alert could not be saved in time")
 
 func (c *courier) goesByLabels() bool { return c.format == api.AlertmanagerFormat }
 
-// issue returns the ticket for a transition, which may be nil.
-func (c *courier) issue(query string, episodeKey uint64, resolves bool, of *transition) ticket {
+// issue returns the ticket for an event.
+func (c *courier) issue(of *Event, episodeKey uint64, resolves bool) ticket {
 	t := ticket{episodeKey: episodeKey, resolves: resolves, at: time.Now()}
-	if of == nil || c.Keeper == nil {
+	if c.Keeper == nil {
 		return t
 	}
-	t.Alarm, t.ofSpeed = Alarm{query, of.episode.SinceMS}, of.alert == SpeedAlert
+	if t.SinceMS, t.ofSpeed = of.episode.SinceMS, of.alert == SpeedAlert; c.rule.Selector != "" {
+		t.Of = of.Query
+	}
 	if !t.ofSpeed && !resolves && of.state.unanswered && of.episode == of.state.Data {
 		if from, until := c.Keeper.LastCut(); t.at.Before(until) {
 			t.blindSince = from

@@ -93,23 +93,6 @@ func (m *Matches) OwedBeside(i int, record []byte) (owed []Event) {
 	return owed
 }
 
-// dropUnheard removes up to so many of the oldest episodes whose alert and resolution both wait in a queue. The receiver then hears of neither.
-// Describe names an item's episode, and says whether it resolves that, and whether the receiver may have had it.
-func dropUnheard[T any, K comparable](queue []*T, episodes int, describe func(*T) (episode K, resolves, tried bool)) []*T {
-	raised := map[K]int{}
-	for i := 0; i < len(queue) && episodes > 0; i++ {
-		episode, resolves, tried := describe(queue[i])
-		if j, waits := raised[episode]; resolves && waits {
-			queue[i], queue[j] = nil, nil
-			episodes--
-			delete(raised, episode)
-		} else if !resolves && !tried {
-			raised[episode] = i
-		}
-	}
-	return slices.DeleteFunc(queue, func(item *T) bool { return item == nil })
-}
-
 // A Backlog counts the events that wait in all of a gateway's batchers.
 type Backlog struct {
 	Memory *int // the bytes that the gateway has for queries, or 0 if that is not limited
@@ -119,7 +102,7 @@ type Backlog struct {
 // Crowded reports whether over half of the room is taken.
 func (b *Backlog) Crowded() bool { return int(b.events.Load()) > b.limit()/2 }
 
-// limit is how many events may wait before whole episodes are dropped.
+// limit is how many events may wait before whole episodes are shelved.
 func (b *Backlog) limit() int {
 	const eventBytes, memoryDivisor = 500, 10
 	if *b.Memory == 0 {

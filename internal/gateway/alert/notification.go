@@ -27,7 +27,6 @@ type Notification struct {
 	EndsAt      time.Time         `json:"endsAt,omitzero"` // when resolved
 
 	origin *transition
-	ticket ticket
 }
 
 const resolved = "resolved"

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/gridline/gridline/api"
 )
 
 const (
@@ -39,25 +37,20 @@ type Notifier struct {
 	wake     chan struct{}
 	claimed  string // the newest notification that this gateway may post without waiting
 
-	waiting []*Notification
-	ended   []uint64 // the keys of the episodes whose resolutions were queued last
+	ended []uint64 // the keys of the episodes whose resolutions were queued last
 }
 
 // NewNotifier returns a notifier for a rule's webhook. It delivers while Run runs.
-func NewNotifier(r api.Rule, allowed Allowlist, receipts Receipts) *Notifier {
+func NewNotifier(r *Rule, allowed Allowlist, receipts Receipts) *Notifier {
 	c := &Notifier{wake: make(chan struct{}, 1)}
-	c.webhook, c.exposed, c.notes = webhook{r.Webhook, FormatOf(r), allowed}, map[uint64]bool{}, map[uint64]Note{}
-	c.tickets = func(yield func(*ticket) bool) {
-		for i := 0; i < len(c.waiting) && yield(&c.waiting[i].ticket); i++ {
-		}
-	}
+	c.init(r, allowed)
 	if !c.goesByLabels() { // Such a receiver drops repeats itself, and needs them.
 		c.receipts = receipts
 	}
 	return c
 }
 
-// Send queues notifications without blocking. One that still waits is brought up to date, and when too many wait the oldest episodes are dropped whole.
+// Send queues notifications without blocking. One that still waits is brought up to date, and when too many wait the oldest episodes are shelved.
 func (c *Notifier) Send(notifications []Notification) {
 	if c.url == "" || len(notifications) == 0 {
 		return
@@ -66,19 +59,28 @@ func (c *Notifier) Send(notifications []Notification) {
 	defer c.mu.Unlock()
 	c.dropDone()
 	for _, n := range notifications {
-		if n.ticket = c.issue("", xxhash.Sum64String(n.ID), n.Status == resolved, n.origin); n.ticket.resolves {
-			c.ended = append(c.ended[max(0, len(c.ended)+1-2*maxWaiting):], n.ticket.episodeKey)
+		e := c.enqueue(&n)
+		if e.resolves {
+			c.ended = append(c.ended[max(0, len(c.ended)+1-2*maxWaiting):], e.episodeKey)
 		}
-		c.waiting = append(slices.DeleteFunc(c.waiting, func(old *Notification) bool { return old.ID == n.ID && old.Status == n.Status }), &n)
+		c.waiting = append(slices.DeleteFunc(c.waiting, func(old *queued) bool { return old.composed.ID == n.ID && old.resolves == e.resolves }), e)
 	}
-	first := c.waiting[0]
-	c.waiting = dropUnheard(c.waiting, (len(c.waiting)-maxWaiting+1)/2, func(n *Notification) (string, bool, bool) {
-		return n.ID, n.Status == resolved, n == first
-	})
+	if len(c.waiting) > maxWaiting {
+		c.shelve((len(c.waiting) - maxWaiting/2) / 2)
+	}
 	select {
 	case c.wake <- struct{}{}:
 	default:
 	}
+}
+
+func (c *Notifier) enqueue(n *Notification) *queued {
+	e := &queued{Event: Event{Query: c.rule.Query}, composed: n}
+	if n.origin != nil {
+		e.transition = *n.origin
+	}
+	e.ticket = c.issue(&e.Event, xxhash.Sum64String(n.ID), n.Status == resolved)
+	return e
 }
 
 // Assume queues those of another gateway's ended episodes that this one has not had.
@@ -89,19 +91,16 @@ func (c *Notifier) Assume(owed []Notification) {
 	c.Send(owed)
 }
 
-// Debt returns what waits.
+// Debt returns what waits in the queue.
 func (c *Notifier) Debt() (d Debt) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.dropDone()
-	for _, n := range c.waiting {
-		d = d.with(n.origin)
+	for _, e := range c.waiting {
+		d = d.with(&e.transition)
 	}
 	return d
 }
-
-// Idle reports whether no notification waits.
-func (c *Notifier) Idle() bool { return c.next() == nil }
 
 // Failure returns the error of the last try.
 func (c *Notifier) Failure() error {
@@ -113,11 +112,6 @@ func (c *Notifier) Failure() error {
 // Run delivers until ctx ends.
 func (c *Notifier) Run(ctx context.Context) {
 	for {
-		select {
-		case <-c.wake:
-		case <-ctx.Done():
-			return
-		}
 		for pause := firstRetry; ; pause = min(2*pause, longestRetry) {
 			if err := c.deliver(ctx); err == nil {
 				break
@@ -130,25 +124,36 @@ func (c *Notifier) Run(ctx context.Context) {
 				return
 			}
 		}
+		select {
+		case <-c.wake:
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
 // deliver posts what waits, one notification at a time: a receiver need not keep the order within a list.
 func (c *Notifier) deliver(ctx context.Context) error {
-	for n := c.next(); n != nil; n = c.next() {
-		if tickets := []*ticket{&n.ticket}; c.holdBackLate(tickets)[&n.ticket] {
+	for e := c.next(); e != nil || !c.Shelf.Empty(); e = c.next() {
+		if e == nil {
+			if err := c.turnPage(func(e Event) *queued { return c.enqueue(c.rule.notificationOf(&e)) }); err != nil {
+				return err
+			}
+			continue
+		}
+		if tickets := []*ticket{&e.ticket}; c.holdBackLate(tickets)[&e.ticket] {
 			if c.anyDone(tickets) {
 				continue
 			}
 			return errPutOff
 		}
-		err := c.postOnce(ctx, n)
+		err := c.postOnce(ctx, e.composed, &e.ticket)
 		if errors.Is(err, errPutOff) {
 			return err
 		}
 		c.mu.Lock()
 		if c.failure = err; err == nil {
-			c.finish(&n.ticket)
+			c.finish(&e.ticket)
 		}
 		c.mu.Unlock()
 		if err != nil {
@@ -158,25 +163,24 @@ func (c *Notifier) deliver(ctx context.Context) error {
 	return nil
 }
 
-// next returns the first notification that waits, or nil.
-func (c *Notifier) next() *Notification {
+// next returns the first notification that is in turn, or nil.
+func (c *Notifier) next() *queued {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.dropDone(); len(c.waiting) == 0 {
+	c.dropDone()
+	turn := c.inTurn()
+	if len(turn) == 0 {
 		c.failure = nil
 		return nil
 	}
-	return c.waiting[0]
-}
-
-func (c *Notifier) dropDone() {
-	c.waiting = slices.DeleteFunc(c.waiting, func(n *Notification) bool { return n.ticket.done })
+	turn[0].tried = true
+	return turn[0]
 }
 
 // postOnce posts a notification unless another gateway does. An alert counts as delivered once its resolution is.
-func (c *Notifier) postOnce(ctx context.Context, n *Notification) error {
+func (c *Notifier) postOnce(ctx context.Context, n *Notification, t *ticket) error {
 	c.mu.Lock()
-	shared := c.receipts != nil && !c.mustResolve(&n.ticket)
+	shared := c.receipts != nil && !c.mustResolve(t)
 	c.mu.Unlock()
 	key := n.ID + " " + n.Status
 	delivered := func() bool { return shared && (c.receipts.Delivered(key) || c.receipts.Delivered(n.ID+" "+resolved)) }
@@ -188,7 +192,7 @@ func (c *Notifier) postOnce(ctx context.Context, n *Notification) error {
 	if c.claimed = key; delivered() {
 		return nil
 	}
-	err := c.carry(ctx, []*ticket{&n.ticket}, []*Notification{n}, delivered)
+	err := c.carry(ctx, []*ticket{t}, []*Notification{n}, delivered)
 	if err == nil && c.receipts != nil {
 		c.receipts.Confirm(ctx, key)
 	}

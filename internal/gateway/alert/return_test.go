@@ -31,7 +31,7 @@ func TestAResolvedAlertIsNotPostedAsFiringAgain(t *testing.T) {
 	allowed, _ := Allow([]string{hook.URL})
 	rule := Rule{ID: "jam", Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: hook.URL}}
 	post := func(when string, receipts Receipts, notifications []Notification, want string) {
-		c := NewNotifier(rule.Rule, allowed, receipts)
+		c := NewNotifier(&rule, allowed, receipts)
 		c.Send(notifications)
 		if err := c.deliver(t.Context()); err != nil || last.Load() != want {
 			t.Fatalf("%s, the last post says %v, want %s (error: %v)", when, last.Load(), want, err)
@@ -79,7 +79,7 @@ func (c cutSince) LastCut() (from, until time.Time)      { return time.Time(c), 
 
 func TestOldNewsOfSpeedsIsNotPostedToAlertmanagerAfterACut(t *testing.T) {
 	rule := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: "http://ops/api/v2/alerts"}}
-	c, jam := NewNotifier(rule.Rule, nil, nil), rule.step(State{}, window('B', 1))
+	c, jam := NewNotifier(&rule, nil, nil), rule.step(State{}, window('B', 1))
 	c.Keeper = cutSince(time.Now().Add(time.Minute))
 	c.Send(rule.Changes(jam, rule.step(jam, window('C', 2))))
 	if c.Withdraw(time.Now().Add(time.Minute)); c.Idle() {
@@ -101,7 +101,7 @@ func expectOwnResolution(t *testing.T, keeper Keeper) {
 	defer hook.Close()
 	allowed, _ := Allow([]string{hook.URL})
 	rule, receipts := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: hook.URL}}, sharedReceipts{}
-	c, jam := NewNotifier(rule.Rule, allowed, receipts), rule.step(State{}, window('B', 1))
+	c, jam := NewNotifier(&rule, allowed, receipts), rule.step(State{}, window('B', 1))
 	c.Keeper = keeper
 	for _, notifications := range [][]Notification{rule.Firing(jam), rule.Changes(jam, rule.step(jam, window('C', 2)))} {
 		c.Send(notifications)

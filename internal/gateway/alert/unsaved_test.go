@@ -47,7 +47,7 @@ func TestAnAlarmForBeingCutOffOutlastsARestartOnlyIfItHadReachedTheWebhook(t *te
 			allowed, _ = Allow([]string{hook.URL})
 		}
 		rule := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: hook.URL}}
-		c := NewNotifier(rule.Rule, allowed, nil)
+		c := NewNotifier(&rule, allowed, nil)
 		page := &notedPage{source: c, text: []byte("[]")}
 		c.Keeper, c.Notebook = cutSince(time.Now()), page
 		blind := rule.Step(State{}, &api.Answer{Status: api.Gap, FirstEndMS: 1000, EndMS: 20_000}, false)
@@ -60,7 +60,7 @@ func TestAnAlarmForBeingCutOffOutlastsARestartOnlyIfItHadReachedTheWebhook(t *te
 		if err := json.Unmarshal(page.text, &notes); err != nil {
 			t.Fatal(err)
 		}
-		c = NewNotifier(rule.Rule, allowed, nil)
+		c = NewNotifier(&rule, allowed, nil)
 		c.Inherit(&rule, notes)
 		_, resolutions := rule.SettleNotes(notes, rule.Step(State{}, medianAt(30, 19), false), medianAt(30, 19))
 		if fires, resolves := !c.Idle(), len(resolutions) > 0; fires != reachable || resolves != reachable {

@@ -71,7 +71,7 @@ func TestWindowsThatAQueryDidNotHaveCountTowardsNoHoldTime(t *testing.T) {
 	}
 	changed := gateway.Event{Query: q, Gap: gateway.Changed, GapFrom: testStart + 2, Answer: answer.Answer{End: testStart + 19}}
 	for name, events := range map[string][]gateway.Event{"changed": {breach(1), changed, breach(20)}, "made again": {breach(1), breach(20)}} {
-		m := &monitor{rule: rule, notifier: alert.NewNotifier(rule.Rule, nil, nil)}
+		m := &monitor{rule: rule, notifier: alert.NewNotifier(&rule, nil, nil)}
 		for i := range events {
 			if m.evaluate(&events[i]); m.state.Speed.Firing || m.state.Data.Firing {
 				t.Errorf("%s: event %d raised an alert: %+v", name, i, m.state)

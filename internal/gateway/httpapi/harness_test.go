@@ -107,7 +107,9 @@ func (r *harness) startAs(name string) *host {
 	ctx, h.stop = context.WithCancel(r.t.Context())
 	unsaved, err := r.disk.Sub(name)
 	r.must(err)
-	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files, Unsaved: unsaved, EnrolEvery: time.Hour})
+	owed, err := unsaved.Sub("owed")
+	r.must(err)
+	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files, Unsaved: unsaved, Owed: owed, EnrolEvery: time.Hour})
 	mux := access.NewRouter(access.NewKeyring(r.root))
 	h.Mount(mux)
 	h.web = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {

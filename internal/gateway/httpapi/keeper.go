@@ -57,6 +57,7 @@ func (m *monitor) rewrite(ctx context.Context, key string, insist bool, next fun
 		if record == nil {
 			return false, nil
 		}
+		m.shelf.Flush()
 		err := m.receipts.absence.call(ctx, func(ctx context.Context) error {
 			err := m.backend.control.SwapRecord(ctx, key, old, record)
 			if saved = err == nil; !errors.Is(err, control.ErrConflict) || !insist {
@@ -125,6 +126,7 @@ func (s *selectorMonitor) Save(ctx context.Context, shard int) (bool, error) {
 // keepSaved saves the state when it changes. It has its own goroutine, because evaluation must not wait for a coordinator.
 func (m *monitor) keepSaved(ctx context.Context) {
 	for m.sleep(ctx, checkEvery) {
+		m.shelf.Tidy()
 		if m.notebook.tidy(); m.Review(ctx) == nil { // or others would adopt a false alarm
 			_, _ = m.save(ctx, false) // if it fails, another gateway was first, or the next iteration tries again
 		}
@@ -133,6 +135,7 @@ func (m *monitor) keepSaved(ctx context.Context) {
 
 func (s *selectorMonitor) keepSaved(ctx context.Context) {
 	for next := 0; s.sleep(ctx, checkEvery); {
+		s.shelf.Tidy()
 		if s.notebook.tidy(); s.Review(ctx) != nil {
 			continue
 		}

@@ -38,6 +38,7 @@ type monitor struct {
 	notifier *alert.Notifier
 	receipts receipts
 	notebook *notebook
+	shelf    *alert.Shelf
 	deleted  chan struct{}
 	finished chan struct{}    // closed once it has sent its last notification
 	earlier  []chan struct{}  // the same of the rules that had its id and webhook
@@ -96,24 +97,28 @@ func (h *alertHandlers) newMonitor(record, state []byte) *monitor {
 		h.log.Error("cannot read an alert rule", "rule", m.rule.ID, "error", err)
 		return nil
 	}
-	m.notifier = alert.NewNotifier(m.rule.Rule, h.webhooks, m.receipts)
+	m.notifier = alert.NewNotifier(&m.rule, h.webhooks, m.receipts)
 	m.notebook = &notebook{folder: h.folder, rule: record, log: h.log, source: m.notifier}
 	m.notifier.Keeper, m.notifier.Pace, m.notifier.Notebook, m.memory = m, m, m.notebook, memoryOfRule(&m.rule.Rule)
 	m.inherited = h.pages[notePageName(record)].Notes
 	delete(h.pages, notePageName(record))
-	if m.many != nil {
-		m.many.batcher.Notebook, m.notebook.source = m.notebook, m.many.batcher
+	if m.shelf = h.shelves.Of(record); m.many != nil {
+		m.many.batcher.Notebook, m.many.batcher.Shelf, m.notebook.source = m.notebook, m.shelf, m.many.batcher
 	} else {
+		m.notifier.Shelf = m.shelf
 		m.notifier.Inherit(&m.rule, m.inherited)
 	}
 	saved := m.saved(state)
 	if q := h.backend.standingQuery(m.rule.Query); q != nil {
 		saved.Labels = q.Labels
 	}
-	m.state = saved.State
+	m.state, saved.Unsent = saved.State, saved.Unsent || m.shelfMayEndJams()
 	m.notifier.Send(m.rule.Owed(saved))
 	return m
 }
+
+// shelfMayEndJams reports whether the alerts that fire must be queued at the start. Old resolutions are then left out for them.
+func (m *monitor) shelfMayEndJams() bool { return m.rule.Repeats() && !m.shelf.Empty() }
 
 func (h *alertHandlers) start(m *monitor) {
 	run := m.run
@@ -123,6 +128,7 @@ func (h *alertHandlers) start(m *monitor) {
 	go func() {
 		if run(h.ctx); h.ctx.Err() == nil {
 			m.notebook.discard()
+			m.shelf.Discard()
 		}
 		close(m.finished)
 		h.backend.host.Do(func(node.Now) { delete(h.retiring, m) })

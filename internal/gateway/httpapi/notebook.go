@@ -114,13 +114,19 @@ func (n *notebook) replace(notes []alert.Note) (done bool) {
 	return err == nil
 }
 
-// resumeNoted starts a monitor for each page that the first view has no rule for. The node's lock must be held.
+// resumeNoted starts a monitor for each page and each shelf that the first view has no rule for. The node's lock must be held.
 func (h *alertHandlers) resumeNoted() {
-	for _, page := range h.pages {
-		if m := h.newMonitor(page.Rule, nil); m != nil {
+	resume := func(rule []byte) {
+		if m := h.newMonitor(rule, nil); m != nil {
 			h.retire(m)
 			h.start(m)
 		}
+	}
+	for _, page := range h.pages {
+		resume(page.Rule)
+	}
+	for _, rule := range h.shelves.Unclaimed() {
+		resume(rule)
 	}
 	h.pages = nil
 }

@@ -115,6 +115,7 @@ func (s *selectorMonitor) resolveAll() {
 func (m *monitor) payOff(ctx context.Context, q queue, saved func() []byte, crowded func() bool) bool {
 	began, checkedAt, recorded := time.Now(), time.Now(), m.retiredMS != 0
 	for pause := 100 * time.Millisecond; !q.Idle() && ctx.Err() == nil; time.Sleep(pause) {
+		m.shelf.Tidy()
 		millis, _ := inspect(m.backend, m.backend.Millis)
 		if m.retiredMS == 0 {
 			m.retiredMS = millis
@@ -130,6 +131,7 @@ func (m *monitor) payOff(ctx context.Context, q queue, saved func() []byte, crow
 		}
 		if !recorded && leavesRecord(&m.rule) {
 			record := control.Retirement{Rule: json.RawMessage(m.record), AtMS: m.retiredMS, Saved: saved()}.Encode()
+			m.shelf.Flush()
 			recorded = m.receipts.absence.call(ctx, func(ctx context.Context) error { return m.backend.control.PutRecord(ctx, retiredKey(&m.rule), record) }) == nil
 		}
 	}

@@ -47,6 +47,9 @@ func (s *selectorMonitor) run(life context.Context) {
 	var unsent []alert.Event
 	s.matches, unsent = s.load()
 	s.batcher.Inherit(s.matches, s.inherited)
+	if s.shelfMayEndJams() {
+		unsent = append(unsent, s.matches.Firing()...)
+	}
 	close(s.loaded)
 	s.batcher.Send(unsent)
 	defer s.batcher.Close()

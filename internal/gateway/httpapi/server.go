@@ -42,6 +42,7 @@ type Options struct {
 	History  store.Store
 	Streets  *streets.Map // may be nil
 	Unsaved  disk.Folder  // for the alerts that are posted without the coordinators; may be nil
+	Owed     disk.Folder  // for those that have long waited for their webhooks; may be nil
 
 	EnrolEvery time.Duration // how often new queries are noted in the store; 0 means 2 s
 }
@@ -71,6 +72,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	}
 	s.alerts.backlog.Memory, s.alerts.cuts = &b.Memory, newCuts(b, o.Name)
 	s.alerts.folder, s.alerts.pages = o.Unsaved, readNotePages(o.Unsaved, o.Log)
+	s.alerts.shelves = alert.OpenShelves(o.Owed, o.Log)
 	history := newHistoryHandlers(ctx, b, o)
 	questions := newQuestionHandlers(b, history, &s.routes.memory)
 	audit := &auditHandlers{backend: b, history: history}

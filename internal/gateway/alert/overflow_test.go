@@ -1,0 +1,171 @@
+package alert
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/platform/disk"
+)
+
+// An inbox is a webhook that keeps what it gets, by query.
+type inbox struct {
+	url     string
+	allowed Allowlist
+
+	mu  sync.Mutex
+	got map[string][]string
+}
+
+func newInbox(t *testing.T) *inbox {
+	in := &inbox{got: map[string][]string{}}
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var list []Notification
+		json.NewDecoder(r.Body).Decode(&list)
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.add(list...)
+	}))
+	t.Cleanup(hook.Close)
+	in.url = hook.URL
+	in.allowed, _ = Allow([]string{hook.URL})
+	return in
+}
+
+func (in *inbox) add(list ...Notification) {
+	for _, n := range list {
+		text, _ := json.Marshal(n)
+		in.got[n.Labels["query"]] = append(in.got[n.Labels["query"]], string(text))
+	}
+}
+
+func (in *inbox) expect(t *testing.T, all []Notification) {
+	t.Helper()
+	want := inbox{got: map[string][]string{}}
+	want.add(all...)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for query, list := range want.got {
+		if !slices.Equal(in.got[query], list) {
+			t.Errorf("%s: %d of %d notifications came, or not as they were raised", query, len(in.got[query]), len(list))
+		}
+	}
+}
+
+// flap sends so many episodes and the start of another. The receiver may have had the first alert.
+func flap(c *Notifier, episodes int) (all []Notification, last State) {
+	for i, kind := range strings.Repeat("BC", episodes) + "B" {
+		next := c.rule.step(last, window(kind, i+1))
+		changes := c.rule.Changes(last, next)
+		c.Send(changes)
+		c.next()
+		all, last = append(all, changes...), next
+	}
+	return all, last
+}
+
+func shelfIn(folder disk.Folder) *Shelf {
+	return OpenShelves(folder, slog.New(slog.DiscardHandler)).Of([]byte("{}"))
+}
+
+// A fullFolder takes no file.
+type fullFolder struct{ disk.Folder }
+
+func (fullFolder) Create(string) (disk.File, error) { return nil, disk.ErrFull }
+
+func TestEveryEpisodeWaitsForAWebhookThatIsDown(t *testing.T) {
+	for _, fault := range []string{"none", "a restart", "a full disk"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			in := newInbox(t)
+			folder, _ := memdisk.New(1).Sub("owed")
+			if fault == "a full disk" {
+				folder = fullFolder{folder}
+			}
+			rule := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: in.url}}
+			c := NewNotifier(&rule, in.allowed, nil)
+			c.Shelf = shelfIn(folder)
+			all, state := flap(c, 10_000)
+			if len(c.waiting) > maxWaiting {
+				t.Errorf("%d wait in memory", len(c.waiting))
+			}
+			if fault == "a restart" {
+				for c.Shelf.nextDirty() != nil {
+					c.Shelf.Flush()
+				}
+				owed := rule.Owed(Saved{state, c.Debt()})
+				c = NewNotifier(&rule, in.allowed, nil)
+				c.Shelf = shelfIn(folder)
+				c.Send(owed)
+			}
+			if err := c.deliver(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			in.expect(t, all)
+			if files, _ := folder.List(); len(files) > 0 || !c.Idle() || c.Shelf.all.unwritten.Load() != 0 {
+				t.Errorf("%d files and %d bytes are left", len(files), c.Shelf.all.unwritten.Load())
+			}
+		})
+	}
+}
+
+func drain(ctx context.Context, b *Batcher) (err error) {
+	for !b.Idle() && err == nil {
+		_, err = b.deliver(ctx)
+	}
+	return err
+}
+
+func TestEveryEpisodeOfEveryMatchWaitsForAWebhookThatIsDown(t *testing.T) {
+	in, rule := newInbox(t), anyJam
+	rule.Webhook = in.url
+	b, m := NewBatcher(&rule, in.allowed, nil, &Backlog{Memory: new(4_000_000)}), newReceiver(rule, 0).matches
+	var all []Notification
+	for second := int64(1); second <= 200; second++ {
+		for i := range int64(100) {
+			events := m.Step(nil, roadWithLimit(fmt.Sprint("q", i), 20), medianAt(second, float64(1+second/(1+i%7)%2*18)), answer.Flow{})
+			b.Send(events)
+			for _, e := range events {
+				all = append(all, *rule.notificationOf(&e))
+			}
+		}
+		if second == 3 {
+			b.nextBatch() // which fails
+		}
+	}
+	if len(b.waiting) > b.backlog.limit()*9/8 || len(all) < 4*len(b.waiting) {
+		t.Errorf("%d of %d wait in memory", len(b.waiting), len(all))
+	}
+	if err := drain(t.Context(), b); err != nil {
+		t.Fatal(err)
+	}
+	in.expect(t, all)
+}
+
+func TestADamagedPageCostsOnlyItsOwnEpisodes(t *testing.T) {
+	in := newInbox(t)
+	folder, _ := memdisk.New(1).Sub("owed")
+	c := NewNotifier(&Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: in.url}}, in.allowed, nil)
+	c.Shelf = shelfIn(folder)
+	all, _ := flap(c, 100)
+	for c.Shelf.nextDirty() != nil {
+		c.Shelf.Flush()
+	}
+	files, _ := folder.List()
+	disk.WriteFile(folder, files[1], []byte("{}\nnonsense"))
+	if err := c.deliver(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	const onAPage = maxWaiting / 2
+	in.expect(t, slices.Delete(all, 2+onAPage, 2+2*onAPage))
+}
