@@ -60,7 +60,8 @@ type ClusterStatus struct {
 // SourceStatus is a Kafka topic or a GTFS feed that has been read, and has not been forgotten.
 type SourceStatus struct {
 	Name   string `json:"name"`
-	Silent bool   `json:"silent"` // some of it is not being read, so it counts in every answer's silent_stations
+	Silent bool   `json:"silent"`          // some of it is not being read, so it counts in every answer's silent_stations
+	Token  string `json:"token,omitempty"` // the name of the token that first renewed its lease, unless that was the root
 }
 
 // NodeStatus is one node and its last heartbeat.

@@ -3869,6 +3869,8 @@ components:
           type: string
         silent:
           type: boolean
+        token:
+          type: string
       required:
         - name
         - silent

@@ -90,7 +90,8 @@ func (c *forgetCommand) Run(ctx context.Context, apiClient *client.Client) error
 func (c *forgetCommand) awaitSilence(ctx context.Context, apiClient *client.Client) {
 	for range 32 {
 		s, _ := apiClient.Status(ctx)
-		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == c.Node && n.Alive }) && !slices.Contains(s.Sources, api.SourceStatus{Name: c.Node}) {
+		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == c.Node && n.Alive }) &&
+			!slices.ContainsFunc(s.Sources, func(s api.SourceStatus) bool { return s.Name == c.Node && !s.Silent }) {
 			return
 		}
 		time.Sleep(250 * time.Millisecond)

@@ -2,14 +2,12 @@ package main
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/lease"
@@ -73,22 +71,19 @@ func TestATopicIsSilentWhileItsBrokerOrItsSourceIsDown(t *testing.T) {
 
 func TestOneTokenLeavesRoomForTheSourcesOfOthers(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "one-token-can-fill-the-list-of-sources")
 	c := harness.StartWith(t, harness.SmallCity(), cluster.Config{})
 	stations := []string{c.Node("station-0").HTTP}
 	token := must(c.Gateways.CreateToken(t.Context(), "car", api.Grant{Rights: []string{api.RightSend}}))
-	car, buses := load.NewLeases(stations, token.Secret, nil), load.NewLeases(stations, c.ClientOptions().Token, nil)
-	c.AwaitStatus("the token has filled the list", func(s api.Status) bool {
+	other := must(c.Gateways.CreateToken(t.Context(), "buses", api.Grant{Rights: []string{api.RightSend}}))
+	car, buses := load.NewLeases(stations, token.Secret, nil), load.NewLeases(stations, other.Secret, nil)
+	c.AwaitStatus("the token has all the sources that it can get", func(s api.Status) bool {
 		for i := range lease.MaxSources {
 			car.Renew(t.Context(), lease.Whole(fmt.Sprint("source-", i)))
 		}
-		return len(s.Sources) == lease.MaxSources
+		return len(s.Sources) >= lease.MaxSources/2
 	})
-	for range 10 {
+	c.AwaitStatus("the cluster knows of the buses' source, beside the token's", func(s api.Status) bool {
 		buses.Renew(t.Context(), lease.Whole("source-buses"))
-		time.Sleep(lease.RenewEvery)
-	}
-	if s := must(c.Gateways.Status(t.Context())); !slices.ContainsFunc(s.Sources, func(s api.SourceStatus) bool { return s.Name == "source-buses" }) {
-		t.Error("the cluster does not know of the buses' source")
-	}
+		return len(s.Sources) == lease.MaxSources/2+1 && s.Sources[0].Token == "car" && s.Sources[len(s.Sources)-1].Name == "source-buses"
+	})
 }

@@ -17,17 +17,18 @@ import (
 // A sourceLease is what the leader has heard of a source in its own term.
 type sourceLease struct {
 	since time.Duration   // its first renewal
+	token string          // that came with that
 	until []time.Duration // by part
 }
 
 func (l *leader) renewLeases(now node.Now, renewals []lease.Renewal) {
 	for _, r := range renewals {
 		held := l.leases[r.Source]
-		if r.Check() != nil || held == nil && len(l.leases) >= lease.MaxSources && view.FindSource(l.state.View.Cluster.Sources, r.Source) < 0 {
+		if r.Check() != nil || held == nil && !view.AdmitsSource(l.state.View.Cluster.Sources, r.Source, r.Token) {
 			continue
 		}
 		if held == nil {
-			held = &sourceLease{since: now.Mono}
+			held = &sourceLease{since: now.Mono, token: r.Token}
 			l.leases[r.Source] = held
 		}
 		held.until = append(held.until, make([]time.Duration, max(0, r.Of-len(held.until)))...)[:r.Of]
@@ -42,12 +43,14 @@ func (l *leader) tendSources(now node.Now, b *state.Batch) {
 	was := cmp.Or(b.Cluster, &l.state.View.Cluster).Sources
 	all := slices.Clone(was)
 	for _, name := range slices.Sorted(maps.Keys(l.leases)) {
-		if view.FindSource(all, name) < 0 && len(all) < lease.MaxSources {
-			added := view.Source{Name: name, ID: -1}
+		if token := l.leases[name].token; !view.AdmitsSource(all, name, token) {
+			delete(l.leases, name)
+		} else if view.FindSource(all, name) < 0 {
+			added := view.Source{Name: name, ID: -1, Token: token}
 			if n := len(all); n > 0 {
 				added.ID = all[n-1].ID - 1
 			}
-			l.config.Log.Info("a new source holds a lease", "name", name)
+			l.config.Log.Info("a new source holds a lease", "name", name, "token", token)
 			all = append(all, added)
 		}
 	}

@@ -32,7 +32,7 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 	}
 	s.Masks = control.MasksOf(v)
 	for _, source := range v.Cluster.Sources {
-		s.Sources = append(s.Sources, api.SourceStatus{Name: source.Name, Silent: source.Silent})
+		s.Sources = append(s.Sources, api.SourceStatus{Name: source.Name, Silent: source.Silent, Token: source.Token})
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.Layouts)) {
 		layout := api.LayoutStatus{Layout: id, CaughtUp: l.layouts.caughtUp(now, id)}

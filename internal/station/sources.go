@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxRenewedParts bounds what one heartbeat says of sources.
-	maxRenewedParts = 2 * lease.MaxParts
+	// maxRenewedParts and maxRenewals bound what one heartbeat says of sources. One token gets half.
+	maxRenewedParts, maxRenewals = 4 * lease.MaxParts, 8 * lease.MaxSources
 	// A station that has not heard the leader for this long sends sources to another, while their leases still hold.
 	replyMissedAfter = limits.MaxHeartbeatInterval + 400*time.Millisecond
 	// After this long it can no longer tell which sources are silent. A change of leader takes less.
@@ -30,7 +30,7 @@ func (s *Station) RenewLease(now node.Now, r lease.Renewal) lease.Outcome {
 	if s.view == nil {
 		return lease.TryAnother
 	}
-	if all := s.view.Cluster.Sources; len(all) >= lease.MaxSources && view.FindSource(all, r.Source) < 0 {
+	if !view.AdmitsSource(s.view.Cluster.Sources, r.Source, r.Token) {
 		return lease.NoRoom
 	}
 	if !s.sources.add(r) || now.Mono-s.sources.leaderHeard > replyMissedAfter {
@@ -41,14 +41,18 @@ func (s *Station) RenewLease(now node.Now, r lease.Renewal) lease.Outcome {
 
 // add reports whether the next heartbeat has the renewal.
 func (s *sources) add(r lease.Renewal) bool {
-	parts := len(r.Parts)
+	parts, renewals := 2*len(r.Parts), 2
 	for _, held := range s.renewals {
 		if held.Source == r.Source && held.Of == r.Of && slices.Equal(held.Parts, r.Parts) {
 			return true
 		}
-		parts += len(held.Parts)
+		weight := 1
+		if held.Token == r.Token {
+			weight = 2
+		}
+		parts, renewals = parts+weight*len(held.Parts), renewals+weight
 	}
-	if parts > maxRenewedParts || len(s.renewals) >= 4*lease.MaxSources {
+	if parts > maxRenewedParts || renewals > maxRenewals {
 		return false
 	}
 	s.renewals = append(s.renewals, r)

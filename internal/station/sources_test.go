@@ -69,3 +69,28 @@ func TestASourceIsToldIfTheClusterHasNoRoomForIt(t *testing.T) {
 		t.Errorf("a known source gets %v, and a further one %v", known, further)
 	}
 }
+
+func TestOneTokenFillsNeitherAHeartbeatNorTheListOfSources(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	renew := func(token, source string) (outcome lease.Outcome) {
+		r := lease.Whole(source)
+		r.Token = token
+		c.nodes[3].Do(func(now node.Now) { outcome = c.nodes[3].RenewLease(now, r) })
+		return outcome
+	}
+	c.Run(2 * sec)
+	for i := range maxRenewals {
+		renew("car", fmt.Sprint("source-", i))
+	}
+	if got := renew("buses", "source-buses"); got != lease.Taken {
+		t.Errorf("in the same heartbeat another token gets %v", got)
+	}
+	c.Run(5 * sec)
+	if own, other := renew("car", "source-car"), renew("trams", "source-trams"); own != lease.NoRoom || other != lease.Taken {
+		t.Errorf("the token then gets %v, and another %v", own, other)
+	}
+	if all := c.nodes[3].view.Cluster.Sources; len(all) != lease.MaxSources/2+1 {
+		t.Errorf("there are %d sources", len(all))
+	}
+}

@@ -365,7 +365,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Without TLS, a web page could stop all three coordinators](web-page-stops-coordinators.md)
 - [Webhooks with a space in the query, or a disguised dot segment, were accepted](webhooks-with-hidden-segments.md)
 - [The name of a GTFS feed's lease showed its path](a-lease-showed-its-feeds-path.md)
-- [One token can fill the list of sources](one-token-can-fill-the-list-of-sources.md) **Open.**
+- [One token can fill the list of sources](one-token-can-fill-the-list-of-sources.md)
 - [A flood through the staff's proxy stops their sign-ins](a-flood-through-a-proxy-stops-sign-ins.md) **Open.**
 - [A stolen former member can forge a frame that has no chain](a-former-member-can-forge-a-frame-without-a-chain.md) **Open.**
 - [A cluster that was restored from a backup accepted a banned station](bans-were-in-no-backup.md)

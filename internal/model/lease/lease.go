@@ -34,6 +34,8 @@ type Renewal struct {
 	Source string `json:"source"`
 	Parts  []int  `json:"parts"` // from 0
 	Of     int    `json:"of"`    // how many it has
+
+	Token string `json:"-" cbor:",omitempty"` // the name of the one that the station was shown; empty for the root
 }
 
 // An Outcome is what a station makes of a renewal.
@@ -42,11 +44,17 @@ type Outcome int
 const (
 	Taken      Outcome = iota
 	TryAnother         // it may not reach the leader
-	NoRoom             // the cluster has MaxSources others
+	NoRoom             // the cluster has too many others, in all or of its token
 )
 
+// HasRoom reports whether a token may add a source to all that there are, given how many of those are its own.
+// Any but the root may have no more than it leaves free.
+func HasRoom(token string, own, all int) bool {
+	return all < MaxSources && (token == "" || own < MaxSources-all)
+}
+
 // ErrNoRoom explains NoRoom.
-var ErrNoRoom = fmt.Errorf("the cluster remembers %d other sources, so answers will not show if this one is down: see gridline status, and forget some", MaxSources)
+var ErrNoRoom = fmt.Errorf("the cluster remembers %d sources, and of one token no more than it leaves free, so answers will not show if this one is down: see gridline status, and forget some", MaxSources)
 
 var validName, notInName = regexp.MustCompile(`^source-[\w.-]{1,80}$`), regexp.MustCompile(`[^\w.]+`)
 
@@ -57,7 +65,7 @@ func Name(label, identity string) string {
 }
 
 // Whole returns the renewal of a source that has one part.
-func Whole(source string) Renewal { return Renewal{source, []int{0}, 1} }
+func Whole(source string) Renewal { return Renewal{Source: source, Parts: []int{0}, Of: 1} }
 
 // Check says what is wrong with a renewal.
 func (r *Renewal) Check() error {

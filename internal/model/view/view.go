@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/lease"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -72,11 +73,26 @@ type Source struct {
 	Name   string
 	ID     city.StationID // by which frames name it; it is negative
 	Silent bool           `cbor:",omitempty"`
+	Token  string         `cbor:",omitempty"` // that first named it; empty for the root
 }
 
 // FindSource returns the index of the source that has a name, or -1.
 func FindSource(all []Source, name string) int {
 	return slices.IndexFunc(all, func(s Source) bool { return s.Name == name })
+}
+
+// AdmitsSource reports whether a source is among all, or its token may add it.
+func AdmitsSource(all []Source, name, token string) bool {
+	own := 0
+	for _, s := range all {
+		if s.Name == name {
+			return true
+		}
+		if s.Token == token {
+			own++
+		}
+	}
+	return lease.HasRoom(token, own, len(all))
 }
 
 // AddedGraces are later graces that are added in two commits. After the first, each group takes them up with its next epoch.

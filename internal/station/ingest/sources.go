@@ -25,6 +25,7 @@ func (s *Server) MountSources(mux *access.Router, renew func(node.Now, lease.Ren
 			refuse(w, http.StatusBadRequest, err.Error())
 			return
 		}
+		renewal.Token = access.PrincipalOf(r.Context()).Name
 		renewed := make(chan lease.Outcome, 1)
 		s.do(func(now node.Now) { renewed <- renew(now, renewal) })
 		select {
