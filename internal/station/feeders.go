@@ -50,8 +50,11 @@ func (w *writer) recallFeeders() {
 	})
 }
 
-// noteForgotten ends the watch on the distant stations that a directory no longer has.
-func (s *Station) noteForgotten(reply *wire.DirectoryReply) {
+// noteDirectory pings the distant stations whose addresses have come, and ends the watch on those that a directory no longer has.
+func (s *Station) noteDirectory(now node.Now, reply *wire.DirectoryReply) {
+	for w := range s.writers {
+		w.tracker.NoteLookedUp(now)
+	}
 	for id := range reply.Members {
 		if station, joined := reply.Nodes[id.Name()]; !joined || station.Banned {
 			for w := range s.writers {

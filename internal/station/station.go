@@ -254,7 +254,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.expectAcks(now)
 	case *wire.DirectoryReply:
 		s.router.ReceiveDirectory(now, m)
-		s.noteForgotten(m)
+		s.noteDirectory(now, m)
 	case *wire.Ping:
 		s.Env.Send(from, &wire.Pong{Run: s.Run})
 	case *wire.Pong:

@@ -553,7 +553,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A backfilled query could not be restored without an archive](a-backfilled-query-needed-an-archive-for-good.md)
 - [A backlog on one partition held up a standing queue on another](a-backlog-held-up-a-standing-queue.md)
 - [A banned station stayed silent for good](a-banned-station-stayed-silent.md)
-- [A distant station that begins to feed a group is called silent](a-new-distant-feeder-is-called-silent.md) **Open.**
+- [A distant station that begins to feed a group is called silent](a-new-distant-feeder-is-called-silent.md)
 - [A cluster that stood by adopts too few bins](a-cluster-that-stood-by-adopts-too-few-bins.md)
 - [A cut-off district loses readings in spite of later graces](a-cut-off-district-loses-kept-readings.md) **Open.**
 - [An export could not be resumed once one of its queries was deleted](a-deleted-query-kept-an-export-from-resuming.md)

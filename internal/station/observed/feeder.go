@@ -29,6 +29,8 @@ const (
 	idlePingAfter, pingAgainAfter = 3 * time.Second, 900 * time.Millisecond
 	// A distant station that only an earlier writer has heard from has this long to be looked up, and to reply.
 	lookUpTime = 3 * time.Second
+	// One that has been heard, but has no address yet, is silent only once it has gone unheard for this long.
+	unheardTime = time.Second
 	// ListedEvery is the most seconds between two frames that list a station which is watched.
 	ListedEvery = 30
 )
@@ -42,6 +44,7 @@ type feeder struct {
 	busy              time.Duration  // until when it may have counts
 	heardAt, pingedAt time.Duration
 	dueAt             time.Duration // of its reply, or 0 if none is awaited
+	unaddressed       bool          // its last ping could not be sent, for lack of an address
 }
 
 // feeders are those that a Tracker watches.
@@ -93,7 +96,7 @@ func (t *Tracker) NotePong(from string, run uint64) {
 		if run != f.run {
 			t.noteSilent(f.id, f.ahead)
 		}
-		f.run, f.ahead, f.dueAt = run, 0, 0
+		f.run, f.ahead, f.dueAt, f.unaddressed = run, 0, 0, false
 	}
 }
 
@@ -131,7 +134,16 @@ func (t *Tracker) dropFeeders(gone func(*feeder) bool) {
 
 func (t *Tracker) ping(now node.Now, f *feeder, patience time.Duration) {
 	f.dueAt, f.pingedAt = cmp.Or(f.dueAt, now.Mono+patience), now.Mono
-	t.Env.Send(f.name, &wire.Ping{})
+	f.unaddressed = !t.Env.Send(f.name, &wire.Ping{}) && t.View.Partial() && t.View.AddressOf(f.name) == ""
+}
+
+// NoteLookedUp sends the pings that have waited for an address.
+func (t *Tracker) NoteLookedUp(now node.Now) {
+	for _, f := range t.feeders.all {
+		if f.unaddressed && f.dueAt != 0 {
+			t.ping(now, f, replyTime)
+		}
+	}
 }
 
 func (t *Tracker) lists(f *feeder) bool {
@@ -143,7 +155,7 @@ func (t *Tracker) lists(f *feeder) bool {
 func (f *feeder) needsPing(now node.Now, round time.Duration) bool {
 	switch unheard := now.Mono - f.heardAt; {
 	case f.dueAt != 0:
-		return now.Mono-f.pingedAt >= pingAgainAfter
+		return f.unaddressed || now.Mono-f.pingedAt >= pingAgainAfter
 	case f.ahead != 0 || f.run == 0:
 		return true
 	default:
@@ -164,11 +176,14 @@ func (t *Tracker) watchFeeders(now node.Now) {
 	var watched, unknown []city.StationID
 	for _, f := range t.feeders.all {
 		watched = append(watched, f.id)
-		if f.dueAt != 0 && !t.lists(f) && t.View.Partial() { // Its address may be unknown, or have changed.
-			unknown = append(unknown, f.id)
-		}
+		awaited := f.dueAt != 0
 		if f.needsPing(now, t.Schedule.Interval()) {
-			t.ping(now, f, replyTime)
+			if t.ping(now, f, replyTime); f.unaddressed && !awaited {
+				f.dueAt = max(f.dueAt, f.heardAt+unheardTime)
+			}
+		}
+		if (awaited || f.unaddressed) && !t.lists(f) && t.View.Partial() { // Its address may be unknown, or have changed.
+			unknown = append(unknown, f.id)
 		}
 	}
 	if len(unknown) > 0 {

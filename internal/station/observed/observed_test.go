@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -59,7 +58,6 @@ func TestADistantFeederIsLookedUpBeforeANewWriterCallsItSilent(t *testing.T) {
 }
 
 func TestADistantFeederThatIsHeardIsNotSilentWhileItIsLookedUp(t *testing.T) {
-	known.Bug(t, "a-new-distant-feeder-is-called-silent")
 	tracker := New(node.Now{}, Config{
 		Env: addressless{}, Schedule: new(rounds.Schedule), View: &view.View{Cluster: view.Cluster{Neighbourhood: 1}},
 		LookUp: func(node.Now, []city.StationID) {},
@@ -72,6 +70,45 @@ func TestADistantFeederThatIsHeardIsNotSilentWhileItIsLookedUp(t *testing.T) {
 		tracker.watchFeeders(now)
 		if slices.ContainsFunc(tracker.notes, func(n Note) bool { return len(n.Feeders.Silent) > 0 }) {
 			t.Fatalf("it is called silent after %v", after)
+		}
+	}
+}
+
+// A dialler reaches the stations whose addresses a view has.
+type dialler struct {
+	node.Env
+	view  *view.View
+	pings int
+}
+
+func (d *dialler) Send(to string, _ wire.Message) bool {
+	known := d.view.AddressOf(to) != ""
+	if known {
+		d.pings++
+	}
+	return known
+}
+
+func TestADistantFeederIsPingedOnceItsAddressComesAndIsSilentIfItDoesNotReply(t *testing.T) {
+	at := func(d time.Duration) node.Now { return node.Now{Mono: d, Wall: 1e6 + d.Milliseconds()} }
+	for _, replies := range []bool{true, false} {
+		env, sought := &dialler{view: &view.View{Cluster: view.Cluster{Neighbourhood: 1}}}, 0
+		tracker := New(node.Now{}, Config{
+			Env: env, Schedule: new(rounds.Schedule), View: env.view,
+			LookUp: func(node.Now, []city.StationID) { sought++ },
+		})
+		tracker.NoteFed(at(0), "station-7")
+		tracker.watchFeeders(at(100 * time.Millisecond))
+		env.view.Distant.Nodes = map[string]view.Node{"station-7": {Address: "far", Incarnation: 1}}
+		if tracker.NoteLookedUp(at(200 * time.Millisecond)); sought != 1 || env.pings != 1 {
+			t.Fatalf("it was looked up %d times, and pinged %d times", sought, env.pings)
+		}
+		if replies {
+			tracker.NotePong("station-7", 1)
+		}
+		tracker.watchFeeders(at(unheardTime))
+		if silent := slices.ContainsFunc(tracker.notes, func(n Note) bool { return len(n.Feeders.Silent) > 0 }); silent == replies {
+			t.Errorf("replies: %v, silent: %v", replies, silent)
 		}
 	}
 }
