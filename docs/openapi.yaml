@@ -3870,7 +3870,9 @@ components:
         silent:
           type: boolean
         token:
-          type: string
+          type:
+            - string
+            - "null"
       required:
         - name
         - silent
