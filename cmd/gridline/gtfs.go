@@ -124,7 +124,7 @@ func (c *gtfsCommand) sourceName() string {
 // keepLease renews the feed's lease for as long as the bridge is at work.
 func keepLease(ctx context.Context, bridge *gtfs.Bridge, source string, leases *load.Leases) {
 	for load.SleepUntil(ctx, time.Now().Add(lease.RenewEvery)) {
-		if bridge.AtWork() {
+		if bridge.AtWork(time.Now()) {
 			leases.Renew(ctx, lease.Whole(source))
 		}
 	}

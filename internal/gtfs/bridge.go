@@ -27,7 +27,7 @@ import (
 // A fetch that takes longer than slowFetch does not keep the unsettled readings waiting.
 const slowFetch = time.Second
 
-// While one takes longer than hungFetch, the bridge is not at work.
+// While one takes longer than hungFetch, or is overdue by as much, the bridge is not at work.
 const hungFetch = 5 * time.Second
 
 // A Bridge polls one feed. It is not safe for concurrent use.
@@ -51,7 +51,7 @@ type Bridge struct {
 	// queue, or the old readings of a group that is down would keep the new ones of all others waiting.
 	Send, Resend SendFunc
 	// Wait, if set, is the longest that a poll waits for statuses, so that no version of the feed is missed while the cluster is down.
-	// The sending goes on, and later polls report it. It is an error only when nothing has been settled for sendTimeout.
+	// The next poll is due as long after this one's end. The sending goes on, and later polls report it. It is an error only when nothing has been settled for sendTimeout.
 	Wait time.Duration
 
 	validators http.Header // ask for the feed only if it has changed
@@ -65,6 +65,7 @@ type Bridge struct {
 	probation    probation
 
 	atWork atomic.Bool
+	due    atomic.Pointer[time.Time] // of the next poll; nil during one
 
 	outbox
 }
@@ -91,6 +92,8 @@ type Poll struct {
 // Poll fetches the feed, and sends the reports that it has not seen before.
 // After an error the bridge can go on, and sends again the readings whose status is unknown.
 func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
+	b.due.Store(nil)
+	defer func() { b.due.Store(new(time.Now().Add(b.Wait))) }()
 	f := b.next
 	if b.next = nil; f == nil {
 		f = b.startFetch(ctx)
@@ -143,8 +146,12 @@ func (b *Bridge) await(d *delivery, sent time.Time, poll *Poll) error {
 	return err
 }
 
-// AtWork reports whether the last poll got the feed, believed its speeds and held no report back. Any goroutine may call it.
-func (b *Bridge) AtWork() bool { return b.atWork.Load() }
+// AtWork reports whether the last poll got the feed, believed its speeds and held no report back, and the next is not long overdue.
+// Any goroutine may call it.
+func (b *Bridge) AtWork(now time.Time) bool {
+	due := b.due.Load()
+	return b.atWork.Load() && (due == nil || now.Sub(*due) < hungFetch)
+}
 
 // FetchedAt returns when the last poll's fetch began, which may be before that poll did.
 func (b *Bridge) FetchedAt() time.Time { return b.fetchedAt }

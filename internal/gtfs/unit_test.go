@@ -64,23 +64,32 @@ func TestAStatedUnitThatTheWaysContradictIsRefused(t *testing.T) {
 		r := newHarness(t)
 		r.MPSPerUnit, r.TrustSpeeds = 1, trusted
 		speeds, skipped := r.drive(10, func(feed, id int) *realtime.FeedEntity { return stating(feed, id, 36) })
-		if skipped[WrongUnit] == 0 != trusted || r.AtWork() != trusted {
-			t.Errorf("trusted: %v; buses at 10 m/s that state 36 got %v, and the bridge is at work: %v", trusted, speeds, r.AtWork())
+		if skipped[WrongUnit] == 0 != trusted || r.AtWork(time.Now()) != trusted {
+			t.Errorf("trusted: %v; buses at 10 m/s that state 36 got %v, and the bridge is at work: %v", trusted, speeds, r.AtWork(time.Now()))
 		}
 	}
 }
 
 func TestABridgeIsAtWorkOnlyWhileItCanReadItsFeed(t *testing.T) {
 	r := newHarness(t)
-	if r.AtWork() {
+	if r.AtWork(time.Now()) {
 		t.Error("it has fetched nothing yet")
 	}
-	if r.poll(feedOf(stating(0, 0, 10))); !r.AtWork() {
+	if r.poll(feedOf(stating(0, 0, 10))); !r.AtWork(time.Now()) {
 		t.Error("it has read the feed")
 	}
 	r.URL = "nowhere:"
-	if _, err := r.Poll(t.Context()); err == nil || r.AtWork() {
+	if _, err := r.Poll(t.Context()); err == nil || r.AtWork(time.Now()) {
 		t.Errorf("the feed is gone, and the poll ended with %v", err)
+	}
+}
+
+func TestABridgeWhoseNextPollIsOverdueIsNotAtWork(t *testing.T) {
+	r := newHarness(t)
+	r.Wait = time.Minute
+	r.poll(feedOf(stating(0, 0, 10)))
+	if due := time.Now().Add(r.Wait); !r.AtWork(due) || r.AtWork(due.Add(hungFetch)) {
+		t.Errorf("at work when the poll is due: %v, and later: %v", r.AtWork(due), r.AtWork(due.Add(hungFetch)))
 	}
 }
 
@@ -99,10 +108,10 @@ func TestBusesThatStopAndLeaveOutTheirZerosAreNotRefused(t *testing.T) {
 
 func TestABridgeIsNotAtWorkWhileItHoldsReports(t *testing.T) {
 	r, report := withLongGrace(t)
-	if r.poll(feedOf(report(0, 0, 10))); r.AtWork() {
+	if r.poll(feedOf(report(0, 0, 10))); r.AtWork(time.Now()) {
 		t.Error("no answer has its report")
 	}
-	if r.poll(feedOf(report(1, 0, 10))); !r.AtWork() || len(r.saved) != 2 {
+	if r.poll(feedOf(report(1, 0, 10))); !r.AtWork(time.Now()) || len(r.saved) != 2 {
 		t.Errorf("after the next, it has saved %+v", r.saved)
 	}
 }

@@ -7,6 +7,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 - [A merger that had not heard of an added grace left its readings out of history](an-old-view-left-an-added-grace-out-of-history.md)
 - [A close rested on a log that its holders had replaced](a-close-rested-on-a-replaced-log.md)
+- [Python's sender took any refusal as final](pythons-sender-took-any-refusal-as-final.md)
 - [A resumed epoch shared seconds with the next](a-resumed-epoch-shared-seconds-with-the-next.md)
 - [A deleted rule's alert was never resolved](a-deleted-rules-alert-was-never-resolved.md)
 - [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **Open.**
@@ -234,6 +235,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [One delayed reading turned a standing queue to another direction](a-delayed-reading-turned-a-queue.md)
 - [A dead source looks like an empty road](a-dead-source-looks-like-an-empty-road.md) **Open.**
 - [A Kafka source that fell behind kept its lease](a-source-that-fell-behind-kept-its-lease.md)
+- [A GTFS bridge whose output was not read kept its lease](a-blocked-bridge-kept-its-lease.md)
 - [Two GTFS feeds at one path shared a lease](two-feeds-shared-one-lease.md)
 - [A change of leader called every source silent](a-change-of-leader-called-sources-silent.md)
 - [A feed that fell behind ended an alert for speeding](a-feed-that-falls-behind-ends-an-alert-for-speeding.md)

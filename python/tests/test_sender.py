@@ -18,14 +18,14 @@ def station():
     """Starts a station that gives each reading the status, or the later grace, that a function returns. Its `got` lists the batches."""
     servers = []
 
-    def start(status_of, code=200, graces=None):
+    def start(status_of, code=200, graces=None, most=None):
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self):
                 readings = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["readings"]
                 server.got.append(readings)
                 server.awake.wait(60)
                 others = [{"index": i, "status": status} for i, r in enumerate(readings) if (status := status_of(r)) != "saved"]
-                self.send_response(server.code)
+                self.send_response(413 if most and len(readings) > most else server.code)
                 if graces:
                     self.send_header("Gridline-Graces-Ms", graces)
                 self.end_headers()
@@ -72,6 +72,35 @@ def test_a_shed_reading_gets_one_more_chance_only_while_it_is_live(station):
     with sender(first, second) as s:
         assert s.send([reading("old", age_s=200), reading("live")]).statuses == ["shed", "shed"]
     assert sorted(batch[0]["vehicle"] for batch in first.got + second.got) == ["live", "live", "old"]
+
+
+@pytest.mark.parametrize("age_s", [0, 200])
+def test_requests_that_are_too_large_for_the_token_are_made_smaller(station, age_s):
+    only = station(lambda r: int(r["vehicle"]) + 1, most=50)
+    with sender(only, later_graces_s=[600]) as s:
+        outcomes = [s.submit([reading(n, age_s) for n in range(first, first + 10)]) for first in range(0, 400, 10)]
+    assert [grace for outcome in outcomes for _, grace in sorted(outcome.result().delayed.items())] == list(range(1, 401))
+
+
+def test_a_station_whose_proxy_refuses_for_it_is_passed_over(station):
+    with sender(station(lambda r: "saved", code=404), station(lambda r: "saved")) as s:
+        assert s.send([reading()]).statuses == ["saved"]
+
+
+def test_a_proxys_refusal_is_an_outage_once_a_station_has_been_heard(station):
+    def recover(_):
+        only.code = 404 if len(only.got) == 2 else 200
+        return "saved"
+
+    only = station(recover)
+    with sender(only) as s:
+        assert s.send([reading()]).statuses + s.send([reading()]).statuses == ["saved", "saved"]
+    assert len(only.got) == 3
+
+
+def test_addresses_that_are_no_stations_are_an_error(station):
+    with sender(station(lambda r: "saved", code=404), station(lambda r: "saved", code=404)) as s, pytest.raises(gridline.NotFound):
+        s.send([reading()])
 
 
 def test_shed_does_not_undo_unknown(station):

@@ -110,6 +110,7 @@ class _Station:
     silent: bool = False  # it is passed over until it has answered again
     probe: asyncio.Task[None] | None = None
     refuses_token: bool = False
+    doubtful: bool = False  # its address has given a reply that no station gives
     idle: list[httpx.AsyncClient] = field(default_factory=list)
 
     async def post(self, body: bytes, settings: Mapping[str, Any]) -> httpx.Response:
@@ -219,6 +220,7 @@ class Sender:
         self._most_gathered = min(_BATCH, max_held // 100)  # They are given up together.
         self._gathering = threading.Lock()
         self._gathered = _Submission()
+        self._most_sent = _BATCH  # in one request; it shrinks if that is too large for the token
         self._budget = _RetryBudget()
         self._backlog: list[tuple[tuple[float, ...], _Batch, asyncio.Future[bool]]] = []  # a heap
         self._arrivals = itertools.count()
@@ -386,8 +388,23 @@ class Sender:
         """One station's word is not enough, since it may not have heard of a new token."""
         return sum(s.refuses_token for s in self._stations) >= min(len(self._stations), _MOST_REFUSALS)
 
+    def _addresses_are_wrong(self) -> bool:
+        """A proxy may give any reply for a station that is down, so that counts only until one has been heard."""
+        never_heard = all(s.heard == -math.inf for s in self._every_station.values())
+        return never_heard and sum(s.doubtful for s in self._stations) >= min(len(self._stations), _MOST_REFUSALS)
+
+    async def _settle_in_parts(self, batch: _Batch) -> None:
+        parts = [batch.indexes[first:first + self._most_sent] for first in range(0, len(batch.indexes), self._most_sent)]
+        tasks = [asyncio.create_task(self._settle(_Batch(batch.submission, part, resend=batch.resend))) for part in parts]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            await _cancel(tasks)
+
     async def _settle(self, batch: _Batch) -> None:
         for failures in itertools.count(1):
+            if len(batch.indexes) > self._most_sent:
+                return await self._settle_in_parts(batch)
             live = self._is_live(batch)
             taken = await (self._attempt([batch], self._pick(but=batch.station), self._silence_s) if live else self._queue(batch))
             # What no station took is sent elsewhere free of charge, since that adds no load.
@@ -429,8 +446,8 @@ class Sender:
         """Puts small batches together. An outage leaves thousands, and a request costs far more than its readings."""
         while self._backlog and len(self._old_posts) < self._old_window:
             turns: dict[_Batch, asyncio.Future[bool]] = {}
-            room = _BATCH
-            while self._backlog and len(self._backlog[0][1].indexes) <= room:
+            room = self._most_sent
+            while self._backlog and (not turns or len(self._backlog[0][1].indexes) <= room):
                 (deadline, *_), batch, taken = heapq.heappop(self._backlog)
                 if deadline <= time.time():  # That grace has ended while it waited.
                     self._take_place(batch, taken)
@@ -446,7 +463,7 @@ class Sender:
         statuses = [batch.outcome.statuses[i] for batch in turns for i in batch.indexes]
         if "shed" in statuses or "unknown" in statuses or time.monotonic() - began > _OLD_SILENCES * self._silence_s:
             self._old_window = max(self._old_window // 2, _OLD_BATCHES)
-        elif self._backlog and "saved" in statuses and len(statuses) + len(self._backlog[0][1].indexes) > _BATCH:
+        elif self._backlog and "saved" in statuses and len(statuses) + len(self._backlog[0][1].indexes) > self._most_sent:
             self._old_window = min(self._old_window + 1, _MOST_OLD_BATCHES)
         for batch, taken in turns.items():
             batch.under_way = False
@@ -493,7 +510,7 @@ class Sender:
             await _cancel(list(posts))
 
     async def _post(self, batches: Sequence[_Batch], station: _Station, *, hedge: bool = False) -> bool:
-        """Makes one request, and notes the statuses. Returns False if the station could not be reached, or refused the token."""
+        """Makes one request, and notes the statuses. Returns False if the station could not be reached, or refused the token or the size."""
         readings: list[bytes] = []
         for batch in batches:
             readings += map(batch.submission.readings.texts.__getitem__, batch.indexes)
@@ -512,8 +529,15 @@ class Sender:
             elif station.refuses_token and not self._token_is_refused():
                 others = dict.fromkeys(others, {"status": "shed", "detail": f"{station.url} refuses the token"})
                 return False
+            elif response.status_code == 413 and len(readings) > 1:
+                self._most_sent = min(self._most_sent, len(readings) // 2)
+                others = dict.fromkeys(others, {"status": "shed", "detail": f"the request was too large for {station.url}"})
+                return False
             elif not response.is_server_error and response.status_code != 429:
-                raise refusal_in(response)
+                station.doubtful = True
+                if response.status_code in (401, 403, 413) or self._addresses_are_wrong():
+                    raise refusal_in(response)
+                others = dict.fromkeys(others, _UNKNOWN | {"detail": f"{station.url} says {response.status_code}"})
         except (httpx.ConnectError, httpx.ConnectTimeout) as error:
             log.info("cannot reach %s: %r", station.url, error)
             others = dict.fromkeys(others, {"status": "shed", "detail": f"cannot reach {station.url}: {error!r}"})
