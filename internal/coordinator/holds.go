@@ -29,6 +29,7 @@ func (l *leader) tendHolds(now node.Now, b *state.Batch) {
 	if recorded = max(recorded, l.historyGivenUp(now, cluster.Recorded+step)); recorded > cluster.Recorded+step {
 		cluster.Recorded, b.Cluster = recorded, &cluster
 	}
+	l.catalog.NoteRecorded(now, b, max(recorded, cluster.Recorded))
 	if lead := &cluster.HistoryLead; others > max(recorded, lead.Before)+step {
 		if moveLead(v, lead, cluster.Recorded, others, reports, func(p *wire.Written) []city.StationID { return p.Unrecorded }) {
 			b.Cluster = &cluster

@@ -46,7 +46,7 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	case r.GetQuery != nil:
 		reply.Query, reply.Failure = l.catalog.GetQuery(b, *r.GetQuery)
 	case len(r.DeleteQueries) > 0:
-		l.catalog.DeleteQueries(now, b, r.DeleteQueries)
+		reply.Failure = l.catalog.DeleteQueries(now, b, r.DeleteQueries)
 	case r.GetRecord != nil:
 		reply.Record, _ = state.LookUp(l.state.View.Records, &b.Records, *r.GetRecord)
 		if reply.Record == nil {

@@ -166,6 +166,9 @@ func (h *History) PurgeWritten(ctx context.Context, starts map[uint64][]reading.
 
 // expireTombstones removes the tombstones that are an hour old, after a last look for what a node wrote just before it crashed.
 func (h *History) expireTombstones(ctx context.Context, settled time.Time) error {
+	if end := time.Unix(int64(h.Unrecorded), 0); h.Unrecorded != 0 && end.Before(settled) {
+		settled = end
+	}
 	entries, err := h.Store.List(ctx, path.Join(h.Cluster, tombstoneFolder))
 	entries = slices.DeleteFunc(entries, func(e store.Entry) bool { return e.Modified.After(settled.Add(-time.Hour)) })
 	if err == nil && len(entries) > 0 {

@@ -21,6 +21,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memfiles"
@@ -390,6 +391,29 @@ func TestBinsThatAreRemovedWhileAnotherNodeRewritesThemStayRemoved(t *testing.T)
 		}
 		if f.check(f.Compact(t.Context(), later, saturday)); f.count(tombstoneFolder) > 0 {
 			t.Errorf("after %s, a tombstone stays", name)
+		}
+	}
+}
+
+// A tuesdaysStore has files that were all written on that day.
+type tuesdaysStore struct{ store.Store }
+
+func (s tuesdaysStore) List(ctx context.Context, folder string) ([]store.Entry, error) {
+	entries, err := s.Store.List(ctx, folder)
+	for i := range entries {
+		entries[i].Modified = tuesday
+	}
+	return entries, err
+}
+
+func TestATombstoneStaysWhileMergersMayMakeADeletedQuerysBins(t *testing.T) {
+	f := emptyFixture(t, 1)
+	f.Store = tuesdaysStore{f.Store}
+	f.check(f.Remove(t.Context(), f.keepDeleted(f.queries[0])))
+	for left, unrecorded := range slices.Backward([]reading.Second{0, reading.Second(tuesday.Unix())}) {
+		f.Unrecorded = unrecorded
+		if f.check(f.Compact(t.Context(), later, saturday)); f.count(tombstoneFolder) != left {
+			t.Errorf("with bins to make up to %d, %d tombstones are left", unrecorded, f.count(tombstoneFolder))
 		}
 	}
 }

@@ -102,6 +102,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	e.answers.evict = func(q *query.State) { e.empty(q, e.budget.Evict(&q.Account)) }
 	e.restorer = m.newRestorer(e)
 	e.recorder, e.archiver = m.newRecorder(e), m.newArchiver(e)
+	e.recorder.NoteDeleted(m.view.Records)
 	e.applyQueries(view.Changes[string, *view.Query]{Put: m.view.Queries}, 0)
 	return e
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/unrecorded"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -200,8 +201,15 @@ func (w *harness) addQuery(q view.Query) *record {
 	return w.watch(q)
 }
 
+// drop deletes a query, with the record that a coordinator would keep of it.
 func (w *harness) drop(id string) {
-	w.change(&view.Update{Queries: view.Changes[string, *view.Query]{Drop: []string{id}}})
+	u := &view.Update{Queries: view.Changes[string, *view.Query]{Drop: []string{id}}}
+	bin := reading.Second(w.view.City.HistoryBinS)
+	end := w.view.City.Schedule.Open(origin.Millis()+w.now.Milliseconds()) / bin * bin
+	if q := w.view.Queries[id]; q != nil && q.KeepsHistory() && end > max(w.view.Cluster.Recorded, q.FirstBin(bin)) {
+		u.Records.Put = map[string][]byte{unrecorded.Key(end, w.view.Revision+1, 0): unrecorded.Encode(q)}
+	}
+	w.change(u)
 }
 
 // A host is one run of a merger, and its node.Env.

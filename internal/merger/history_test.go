@@ -165,7 +165,6 @@ func (w historyHarness) removeForGood(r *record) {
 
 func TestAQueryThatIsDeletedWhileItsMergersAreDownKeepsItsLastBins(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-query-deleted-without-mergers-loses-bins")
 	w := newHistoryHarness(t, options{bin: 30})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(55)
@@ -180,6 +179,39 @@ func TestAQueryThatIsDeletedWhileItsMergersAreDownKeepsItsLastBins(t *testing.T)
 	}
 	w.run(60)
 	w.wantFinal(r, 30, 60)
+}
+
+func TestAQueryThatComesAndGoesWhileItsMergerIsCutOffGetsItsBins(t *testing.T) {
+	t.Parallel()
+	w := newHistoryHarness(t, options{bin: 5})
+	w.run(12)
+	h := w.hosts["a"]
+	h.stale = true
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.run(50)
+	w.drop(r.ID)
+	h.stale, h.updates = false, []*view.Update{w.view.Snapshot()}
+	w.run(30)
+	w.wantBins(r.Key, 15, 60)
+}
+
+func TestADeletedQuerysBinsOutlastTheStoreAndTheLayout(t *testing.T) {
+	t.Parallel()
+	w := newHistoryHarness(t, options{bin: 5, retention: 20})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
+	w.commitRecorded()
+	w.run(20)
+	w.files.Before = func(string, string) error { return errors.New("the store fails") }
+	w.run(42)
+	w.drop(r.ID)
+	w.kill("a")
+	w.start("a")
+	w.putLayout(2, []string{"a"})
+	w.dropLayout(1)
+	w.run(60)
+	w.files.Before = nil
+	w.run(30)
+	w.wantBins(r.Key, 5, 60)
 }
 
 func TestBinsThatWaitForTheStoreOutlastTheirLayout(t *testing.T) {

@@ -181,6 +181,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		sealed = m.clock.Newest(now)
 	}
 	for _, e := range m.engines {
+		e.recorder.NoteDeleted(u.Records.Put)
 		e.applyQueries(u.Queries, sealed)
 	}
 	regraced := m.applyGraces()

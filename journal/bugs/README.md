@@ -26,7 +26,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A Python sender that started in an outage gave its readings up after a minute](a-sender-gave-up-before-it-knew-the-graces.md)
 - [While one Kafka broker hung, a source could not start](a-hung-broker-kept-a-source-from-starting.md)
 - [A query that was deleted soon after a bin had ended lost that bin](a-deleted-query-lost-its-last-bin.md)
-- [A query that is deleted while its mergers are down loses its last bins](a-query-deleted-without-mergers-loses-bins.md) **Open.**
+- [A query that was deleted while its mergers were down lost its last bins](a-query-deleted-without-mergers-loses-bins.md)
 - [A deleted query that was restored lacked its last bins](a-restored-query-lacked-its-last-bins.md)
 - [While some groups were down, a GTFS bridge stopped saving for the others too](a-dead-group-stalled-the-gtfs-bridge.md)
 - [A witness with a damaged file answered with an earlier record](a-damaged-witness-went-back.md)

@@ -10,6 +10,6 @@ Fixed. Lost data.
 
 **Cost.** The compiled areas of the queries that leave between a bin's end and its check stay in memory until then, outside the mergers' budget.
 
-The outline is only in memory, so a query that is [deleted while its mergers are down](a-query-deleted-without-mergers-loses-bins.md) still loses bins.
+The outline is only in memory, so a query that is [deleted while its mergers are down](a-query-deleted-without-mergers-loses-bins.md) needed another fix.
 
 **Test.** `TestADeletedQueryKeepsItsLastBin` and `TestTheRemovedHistoryOfADeletedQueryIsNotMadeAgain` in internal/merger.

@@ -1,15 +1,20 @@
-# A query that is deleted while its mergers are down loses its last bins
+# A query that was deleted while its mergers were down lost its last bins
 
-**Open.** Lost data.
+Fixed. Lost data.
 
 **Found by** an independent test of [the fix for a deleted query's last bin](a-deleted-query-lost-its-last-bin.md). 0.8.0 has it too.
 
-**How it shows.** Both mergers were killed, a query was deleted 12 s later, and they were started again. Its bins of that time stayed `incomplete`, while its twin's were made again. With the mergers only paused, it has them all.
-By the code, a change of the layout between a deletion and the next check does the same.
+**How it showed.** Both mergers were killed, a query was deleted 12 s later, and they were started again. Its bins of that time stayed `incomplete`, while its twin's were made again.
+So did those of a query that came and went while its mergers were cut off, and of one that was deleted just before a change of the layout.
 
-**Cause.** A bin is made from its query's area. After the deletion, only the memory of the mergers that had the query holds that: the coordinators forget it, and its record in the store has only the box.
+**Cause.** A bin is made from its query's area. After the deletion, only the memory of the mergers that had the query held that.
 
-**Options.** No fix has been tried. The coordinators could keep a deleted query's row, with its end, until the mergers report its bins stored. That needs a new state of a query in the view, and room for it after a large `apply --prune`.
-Until then, delete a query only once its history has the bins that you want. With the archive, a new query can be given that time.
+**Fix.** If the mergers have not reported the query's last bin as stored, the commit that deletes or replaces it also keeps it in a record (internal/model/unrecorded). That goes once they have.
+A recorder takes such queries from the view, and makes no check until it has compiled them. It keeps them until its backlog has passed them: before, it dropped a departed query after the backlog's first part.
+A tombstone does not expire while an older record stands, or a merger could make a removed history again.
 
-**Test.** `TestAQueryThatIsDeletedWhileItsMergersAreDownKeepsItsLastBins` in internal/merger is expected to fail.
+**Rejected.** The area in the store's record: the store may be away just then. A new state of a query in the view: every reader of queries would have to skip it. Dropping the oldest records for room: that is the same loss.
+
+**Cost.** Mergers and gateways are sent up to 64 MB of records. Beyond that, such a deletion is refused until history has caught up. A cluster whose mergers have never had a store refuses none, and keeps the records for the retention.
+
+**Tests.** `TestAQueryThatIsDeletedWhileItsMergersAreDownKeepsItsLastBins` and the two after it in internal/merger, `TestAQueryThatIsDeletedWithoutMergersGetsItsBinsAndIsThenForgotten` in internal/lab/sim, and `TestATombstoneStaysWhileMergersMayMakeADeletedQuerysBins`.

@@ -37,6 +37,7 @@ type Catalog struct {
 	writes      writeLimit
 	rules       ruleIndex
 	ended       endedLog
+	unrecorded  unrecordedLog
 	inherited   bool          // the term has yet to give out a key, and did not found the cluster
 	redateAt    time.Duration // when next to look for queries that were dated ahead
 }
@@ -68,6 +69,7 @@ func (c *Catalog) ApplyView(u *view.Update) {
 	c.room.applyView(u)
 	c.rules.applyView(u)
 	c.ended.applyView(u)
+	c.unrecorded.applyView(u)
 }
 
 // GetQuery returns a query as it will be once b is committed.
@@ -87,14 +89,24 @@ func (c *Catalog) endTime(now node.Now) int64 {
 }
 
 // DeleteQueries removes those of some queries that are still there.
-func (c *Catalog) DeleteQueries(now node.Now, b *state.Batch, refs []control.QueryRef) {
-	millis := c.endTime(now)
+func (c *Catalog) DeleteQueries(now node.Now, b *state.Batch, refs []control.QueryRef) *control.Failure {
+	var queries []*view.Query
 	for _, ref := range refs {
 		if ref.Names(b.Queries.Peek(ref.ID)) {
-			c.ended.note(b, b.Queries.Get(ref.ID), nil, millis)
-			b.Queries.Drop(ref.ID)
+			queries = append(queries, b.Queries.Get(ref.ID))
 		}
 	}
+	millis := c.endTime(now)
+	if refusal := c.keepUnrecorded(b, millis, queries...); refusal != nil {
+		return refusal
+	}
+	for _, q := range queries {
+		if b.Queries.Peek(q.ID) != nil { // or it is named twice
+			c.ended.note(b, q, nil, millis)
+			b.Queries.Drop(q.ID)
+		}
+	}
+	return nil
 }
 
 var noQuery = new(view.Query)
@@ -133,6 +145,11 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint
 	}
 	if q.Owner != "" {
 		if refusal := c.writes.spend(now, control.Size(&q)); refusal != nil {
+			return control.PutResult{Failure: refusal}
+		}
+	}
+	if exists && q.Changed == nil {
+		if refusal := c.keepUnrecorded(b, created, old); refusal != nil {
 			return control.PutResult{Failure: refusal}
 		}
 	}
@@ -225,7 +242,7 @@ func (c *Catalog) WriteRecord(now node.Now, b *state.Batch, w *control.RecordWri
 		return control.ErrInvalid.WithDetail("query: it has just been changed or deleted, and no longer has what the rule is on")
 	case len(w.Value) == 0:
 		state.Drop(&b.Records, w.Key)
-	case !exists && len(c.View.Records)-len(c.ended.records)+len(b.Records.Put) >= maxRecords:
+	case !exists && len(c.View.Records)-len(c.ended.records)-len(c.unrecorded.records)+len(b.Records.Put) >= maxRecords:
 		return control.ErrInvalid.WithDetail("the cluster has %d records already", maxRecords)
 	case !c.room.takesRecord(w):
 		return control.ErrOverLimit.WithDetail("the coordinators are short of room: the alert rules take %.0f MB", float64(c.room.recordBytes)/megabyte)

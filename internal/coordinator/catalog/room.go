@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/ended"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/unrecorded"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -67,7 +68,7 @@ func (k *roomKeeper) applyView(u *view.Update) {
 		delete(k.recordSizes, key)
 	}
 	for key, value := range u.Records.Put {
-		if ended.IsRecord(key) || strings.HasPrefix(key, access.RenewalPrefix) { // These have a bound of their own.
+		if ended.IsRecord(key) || unrecorded.IsRecord(key) || strings.HasPrefix(key, access.RenewalPrefix) { // These have a bound of their own.
 			continue
 		}
 		k.recordBytes += len(key) + len(value) - k.recordSizes[key]

@@ -16,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/querylog"
 	"github.com/gridline/gridline/internal/model/ended"
+	"github.com/gridline/gridline/internal/model/unrecorded"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -228,7 +229,7 @@ func (b *Batch) Rows() []etcd.Row {
 	for _, key := range b.retired {
 		rows = append(rows, etcd.Row{Key: key})
 	}
-	for _, key := range ended.KeysOf(b.Records.Put) { // ahead of the queries, so that none ends without a trace
+	for _, key := range append(ended.KeysOf(b.Records.Put), unrecorded.KeysOf(b.Records.Put)...) { // ahead of the queries, so that none ends without a trace
 		rows = append(rows, encodeRow(rowKey(recordTopic, key), b.Revision, b.Records.Put[key]))
 	}
 	for t := range topics {
@@ -236,7 +237,7 @@ func (b *Batch) Rows() []etcd.Row {
 			rows = append(rows, etcd.Row{Key: rowKey(t, id)})
 		}
 		tables[t].each(&b.Update, func(id string, value any) {
-			if t != recordTopic || value == nil || !ended.IsRecord(id) {
+			if t != recordTopic || value == nil || !ended.IsRecord(id) && !unrecorded.IsRecord(id) {
 				rows = append(rows, encodeRow(rowKey(t, id), b.Revision, value))
 			}
 		})

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/unrecorded"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -184,6 +185,7 @@ func (h *historyHandlers) keepCompacting() {
 		}
 		var gateways []string
 		var now time.Time
+		var firstUnrecorded reading.Second
 		err := h.backend.do(func(at node.Now) error {
 			if err := h.backend.Ready(at); err != nil {
 				return err
@@ -192,6 +194,9 @@ func (h *historyHandlers) keepCompacting() {
 				if n.Role == view.Gateway {
 					gateways = append(gateways, name)
 				}
+			}
+			if keys := unrecorded.KeysOf(h.backend.View().Records); len(keys) > 0 {
+				firstUnrecorded = unrecorded.EndOf(keys[0])
 			}
 			now = time.UnixMilli(min(h.backend.Millis(at), at.Wall))
 			return nil
@@ -206,7 +211,7 @@ func (h *historyHandlers) keepCompacting() {
 		slices.Sort(gateways)
 		rank, _ := slices.BinarySearch(gateways, h.name)
 		began, wait := time.Now(), time.Duration(rank)*stagger
-		kept.GrowsFor = c.Schedule.Last().Delay
+		kept.GrowsFor, kept.Unrecorded = c.Schedule.Last().Delay, firstUnrecorded
 		if began.After(allDaysDue) || began.Sub(time.UnixMilli(h.changedMS.Load())) < wait+settle+3*every {
 			allDaysDue = began.Add(allDaysEvery)
 		} else {

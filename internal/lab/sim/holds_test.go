@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/unrecorded"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -57,6 +58,28 @@ func TestHistoryWaitsForAGroupThatIsAwayAndGoesOnPastIt(t *testing.T) {
 		}
 		comeBack()
 		c.demandHistory(q, from, to)
+	}, []string{"steps of history"})
+}
+
+func TestAQueryThatIsDeletedWithoutMergersGetsItsBinsAndIsThenForgotten(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 6, func(c *cluster) {
+		old, from := c.recordWithoutArchive()
+		startMergers := c.powerOff(c.all(view.Merger)...)
+		unseen := c.create(old.asked, 0)
+		c.Run(pick(c, 20*s, 700*s)) // The backlog then has several parts.
+		to := c.Second() - 2 - c.longestDelay
+		c.delete(old, func() {})
+		c.delete(unseen, func() {})
+		c.Run(10 * s)
+		startMergers()
+		c.demandHistory(old, from, to)
+		if first := unseen.row.FirstBin(binS); first+binS <= to {
+			c.demandHistory(unseen, first, to)
+		}
+		if !c.await(60*s, func() bool { return len(unrecorded.KeysOf(c.view.Records)) == 0 }) {
+			c.violation("the coordinators still keep the deleted queries")
+		}
 	}, []string{"steps of history"})
 }
 

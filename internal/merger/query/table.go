@@ -107,7 +107,7 @@ func (t *Table) Apply(changes view.Changes[string, *view.Query], leaving func(*S
 			t.inView.firstBin = min(t.inView.firstBin, q.FirstBin(t.binLength()))
 		}
 		drop(id)
-		if t.tiles.Overlaps(t.layout.Bounds(q)) {
+		if t.MayOwn(q) {
 			t.keys[id] = q.Key
 			t.uncompiled = append(t.uncompiled, q)
 		}
@@ -163,6 +163,17 @@ func (t *Table) Compile(env node.Env, workers int) {
 		slices.SortFunc(compiled, ByKey)
 		compiled = slices.CompactFunc(compiled, func(a, b *State) bool { return a.Key == b.Key })
 	}, func(node.Now) { t.compiled, t.compiling = compiled, 0 })
+}
+
+// MayOwn reports whether a query's bounding box overlaps the territory.
+func (t *Table) MayOwn(row *view.Query) bool { return t.tiles.Overlaps(t.layout.Bounds(row)) }
+
+// OutlineOf compiles a query that is not in the table. It returns nil unless the territory owns it. Any goroutine may call it.
+func (t *Table) OutlineOf(row *view.Query) *State {
+	if q := t.compile(row); q != nil && q.Owned {
+		return q.Outline()
+	}
+	return nil
 }
 
 // Admitting reports whether any compiled queries wait for Admit.

@@ -95,7 +95,7 @@ func (r *Recorder) tickBacklog() {
 	if b.seconds++; cluster.Recorded > b.from || storeAway {
 		b.moveTo(cluster.Recorded)
 	}
-	if storeAway && r.Queries.Loaded() && !slices.ContainsFunc(r.Queries.All(), isRecorded) { // No check can tell that nothing is missing.
+	if storeAway && r.Queries.Loaded() && r.compiling+len(r.departed) == 0 && !slices.ContainsFunc(r.Queries.All(), isRecorded) { // No check can tell that nothing is missing.
 		b.moveTo(r.View.City.Schedule.Retained(r.newest) / r.bin * r.bin)
 	}
 }

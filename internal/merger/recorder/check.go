@@ -20,6 +20,7 @@ type check struct {
 	times         schedule.Schedule
 	queries       []*query.State // in order of key; it reads only what never changes
 	departed      []departed
+	succeeded     map[uint64]bool // the keys of those of them for which a later generation stands
 	lacking       []expected
 	missing       int // rows
 }
@@ -36,9 +37,12 @@ func isRecorded(q *query.State) bool { return q.Owned && q.KeepsHistory() }
 
 // dueCheck returns a check of the bins that should have been written by a second, or nil if none is due.
 func (r *Recorder) dueCheck(due reading.Second) *check {
+	if r.compiling > 0 {
+		return nil
+	}
 	to := (due - query.BinPatience) / r.bin * r.bin
-	firstNew := r.Queries.TakeFirstNewBin() // A merger may hear of a query late.
-	r.checkFrom = min(r.checkFrom, firstNew)
+	firstNew := min(r.Queries.TakeFirstNewBin(), r.firstDeleted) // A merger may hear of a query late.
+	r.checkFrom, r.firstDeleted = min(r.checkFrom, firstNew), query.LastSecond
 	if moves := r.View.Cluster.Adopted.Moves; moves != r.moves { // A query's bins may now begin long before it did.
 		r.checkFrom, r.moves = 0, moves
 	}
@@ -94,9 +98,12 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 			expect(q, query.LastSecond)
 		}
 	}
+	c.succeeded = map[uint64]bool{}
 	for _, d := range c.departed {
 		if byFirstKey[d.FirstKey()] == nil {
 			expect(d.State, d.end)
+		} else {
+			c.succeeded[d.Key] = true
 		}
 	}
 	for from, to := range c.spans {

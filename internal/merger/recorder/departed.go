@@ -9,6 +9,10 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/unrecorded"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
 // A departed query has left the table, and its last bins may not be in the store yet. They are checked and remade like any other.
@@ -25,8 +29,55 @@ func (r *Recorder) Leave(q *query.State, newest reading.Second) {
 	r.lastBins = append(r.lastBins, q.TakeBins(min(newest, r.newest))...)
 	verified := min(r.checkFrom, r.Queries.FirstNewBin())
 	if end := (newest + 1) / r.bin * r.bin; end > max(verified, q.FirstBin(r.bin)) {
-		r.departed[q.Key] = departed{q.Outline(), end}
+		r.keepDeparted(q.Outline(), end)
 	}
+}
+
+func (r *Recorder) keepDeparted(outline *query.State, end reading.Second) {
+	r.departed[outline.Key] = departed{outline, max(end, r.departed[outline.Key].end)}
+}
+
+// NoteDeleted takes some of the view's records, before the table hears of the deletions that came with them.
+// They have the deleted queries whose bins the coordinators do not know to be stored, which the table may never have had.
+func (r *Recorder) NoteDeleted(records map[string][]byte) {
+	if r.History == nil {
+		return
+	}
+	var rows []*view.Query
+	var ends []reading.Second
+	for _, key := range unrecorded.KeysOf(records) {
+		end := unrecorded.EndOf(key)
+		for _, row := range unrecorded.Decode(records[key]) {
+			switch q := r.Queries.Find(row.Key); {
+			case q != nil && q.Key <= r.Counted(): // The checks have covered it so far.
+				if isRecorded(q) && end > r.Before() {
+					r.keepDeparted(q.Outline(), end)
+				}
+			case r.departed[row.Key].end < end && r.Queries.MayOwn(row):
+				rows, ends = append(rows, row), append(ends, end)
+			}
+		}
+	}
+	if len(rows) > 0 {
+		r.compileDeleted(rows, ends)
+	}
+}
+
+// compileDeleted holds up the checks, which would find nothing missing of these queries.
+func (r *Recorder) compileDeleted(rows []*view.Query, ends []reading.Second) {
+	table, workers, outlines := r.Queries, max(1, r.Workers/4), make([]*query.State, len(rows))
+	r.compiling++
+	r.Env.Background(func() {
+		parallel.For(workers, len(rows), func(i int) { outlines[i] = table.OutlineOf(rows[i]) })
+	}, func(node.Now) {
+		r.compiling--
+		for i, q := range outlines {
+			if q != nil && !r.retired {
+				r.keepDeparted(q, ends[i])
+				r.firstDeleted = min(r.firstDeleted, q.FirstBin(r.bin))
+			}
+		}
+	})
 }
 
 // find returns the query with a key, if its bins can be remade, or nil.
@@ -85,7 +136,7 @@ func (j *job) purgeRemoved(ctx context.Context, h *history.History) {
 	}
 }
 
-// forgetDeparted drops those of which a check has missed nothing.
+// forgetDeparted drops those of which a check has missed nothing. It sees only a part of the backlog, so that must have passed them too.
 func (r *Recorder) forgetDeparted(c *check) {
 	lacking := map[uint64]bool{}
 	for _, e := range c.lacking {
@@ -94,7 +145,7 @@ func (r *Recorder) forgetDeparted(c *check) {
 		}
 	}
 	for _, d := range c.departed {
-		if d.end <= c.to && !lacking[d.Key] {
+		if end := r.departed[d.Key].end; end == d.end && end <= c.to && !lacking[d.Key] && (end <= r.Before() || c.succeeded[d.Key]) {
 			delete(r.departed, d.Key)
 		}
 	}

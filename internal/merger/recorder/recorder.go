@@ -78,6 +78,9 @@ type Recorder struct {
 	departed map[uint64]departed // by key
 	lastBins []query.Bin         // of the queries that have left since the last tick
 
+	compiling    int            // jobs, for deleted queries that the table did not have
+	firstDeleted reading.Second // the first bin of those that no check has covered, or LastSecond
+
 	remake      *remake        // nil unless one is at work
 	remade      []history.Bin  // by the last one, until they are written
 	toRemake    *remake        // the queries of its span that it had no room for, or nil
@@ -115,7 +118,7 @@ type batch struct {
 // New returns a recorder that has yet to look at the store.
 func New(c Config) *Recorder {
 	bin := reading.Second(c.View.City.HistoryBinS)
-	return &Recorder{Config: c, bin: bin, offsets: c.View.City.Schedule.BinOffsets(bin), departed: map[uint64]departed{}, failedHomes: map[city.StationID]bool{}}
+	return &Recorder{Config: c, bin: bin, offsets: c.View.City.Schedule.BinOffsets(bin), departed: map[uint64]departed{}, firstDeleted: query.LastSecond, failedHomes: map[city.StationID]bool{}}
 }
 
 // Tick is called with the newest sealed second, once that second's answers have left.
@@ -323,8 +326,8 @@ func (r *Recorder) finishJob(j *job) {
 		r.remakeNextPiece()
 	}
 	if !r.retired && j.check != nil {
-		r.forgetDeparted(j.check)
 		anotherPart := r.passBacklog(j.check)
+		r.forgetDeparted(j.check)
 		if r.remakeMissing(j.check); anotherPart {
 			r.checkFrom = min(r.checkFrom, r.backlog.from)
 		}

@@ -12,6 +12,13 @@ import (
 // A Record is all of a query but its Name and Request.
 type Record []byte
 
+// RecordOf returns a query's.
+func RecordOf(q *view.Query) Record {
+	var c coder
+	c.query(q)
+	return c.data
+}
+
 // Read returns the record's query.
 func (r Record) Read() (*view.Query, error) {
 	c, q := coder{data: r, reading: true}, new(view.Query)
