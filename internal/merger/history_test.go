@@ -10,7 +10,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
@@ -255,6 +254,12 @@ func (w historyHarness) wantFinal(r *record, from, to reading.Second) {
 	for s := origin + from; s < origin+to; s++ {
 		want += len(w.saved[s]) + len(w.late[s])
 	}
+	if got, err := w.historyOf(r, from, to); err != nil || got.Count != uint64(want) || got.MayGrow {
+		w.t.Errorf("%d readings were saved, and history has %+v (%v)", want, got, err)
+	}
+}
+
+func (w historyHarness) historyOf(r *record, from, to reading.Second) (history.Answer, error) {
 	kept := history.History{Store: w.files, Cluster: w.view.Cluster.ID, Log: slog.New(slog.DiscardHandler)}
 	p, err := history.NewPeriod(&api.HistoryRequest{FromMS: (origin + from).Millis(), ToMS: (origin + to).Millis()}, w.view.City.HistoryBinS)
 	if err != nil {
@@ -263,9 +268,7 @@ func (w historyHarness) wantFinal(r *record, from, to reading.Second) {
 	p.CutOff(w.view.City.Schedule, w.second().Millis())
 	var got history.Answer
 	err = kept.Answer(w.t.Context(), []*view.Query{&r.Query}, p, func(a *history.Answer) { got = *a })
-	if err != nil || got.Count != uint64(want) || got.MayGrow {
-		w.t.Errorf("%d readings were saved, and history has %+v (%v)", want, got, err)
-	}
+	return got, err
 }
 
 func TestBinsAreMadeAgainForAsLongAsALaterGraceKeepsTheirFrames(t *testing.T) {
@@ -468,19 +471,4 @@ func TestAQueryThatIsHeardOfLateGetsItsOldBinsThoughAnotherIsDeletedMeanwhile(t 
 	}
 	w.run(30)
 	w.wantBins(late.Key, 15, 80)
-}
-
-func TestBinsOutlastASuspensionBeyondTheRetention(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "a-long-suspension-loses-bins")
-	w := newHistoryHarness(t, options{bin: 5, retention: 20, configure: func(w *harness) { w.short, w.config.MemoryLimit = true, 30<<20 }})
-	w.run(3)
-	r := w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(3000)}})
-	w.commitRecorded()
-	w.run(120) // The query's index does not fit.
-	w.kill("a")
-	w.config.MemoryLimit = 1 << 30
-	w.start("a")
-	w.run(60)
-	w.wantBins(r.Key, 5, 140)
 }

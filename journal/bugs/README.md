@@ -144,7 +144,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A bucket of the same name on another server passed for the store](a-namesake-bucket-passes-for-the-store.md)
 - [A gateway with the wrong store kept the cluster's mark](a-wrong-gateway-kept-the-stores-mark.md)
 - [A deletion could hide a query that a merger had just heard of](a-deletion-hid-a-late-query.md)
-- [A query that is suspended beyond the retention loses those bins](a-long-suspension-loses-bins.md) **Open.**
+- [Suspended queries lose bins if one core cannot make them in time](a-long-suspension-loses-bins.md) **Open.**
 - [New mergers waited five minutes for a bucket that was emptied](new-mergers-waited-for-an-emptied-bucket.md)
 - [A gateway and a merger with the same wrong store keep the cluster's mark](a-wrong-machine-keeps-the-stores-mark.md) **Open.**
 - [A store that is put back forgets a deleted query](a-store-that-is-put-back-forgets-a-deleted-query.md) **Open.**

@@ -48,6 +48,8 @@ const (
 	backlogRounds        = 3  // that have begun, so that at least two have tried every row
 )
 
+func (r *Recorder) backlogPatience() int { return max(leastBacklogPatience, r.View.City.RetentionS/4) }
+
 // Before returns the due second before which the territory's history needs no frames, or 0 if the recorder cannot tell.
 func (r *Recorder) Before() reading.Second {
 	if b := &r.backlog; b.waits.from != 0 {
@@ -177,8 +179,8 @@ func (r *Recorder) endOfStop(from reading.Second) reading.Second {
 // It reports whether that is in another part.
 func (r *Recorder) passBacklog(c *check) bool {
 	b := &r.backlog
-	from, awaited := b.firstMissing(c)
-	hopeless := b.rounds >= backlogRounds && b.seconds >= max(leastBacklogPatience, r.View.City.RetentionS/4)
+	from, awaited := b.firstMissing(c, r.isOverrun)
+	hopeless := b.rounds >= backlogRounds && b.seconds >= r.backlogPatience()
 	if b.more && from > b.to || hopeless && from < b.to {
 		from = b.to
 	}
@@ -201,9 +203,12 @@ func (r *Recorder) passBacklog(c *check) bool {
 }
 
 // firstMissing returns the first due of the backlog that lacks a row which does not wait, and the first that lacks one which does. Either may be the check's end.
-func (b *backlog) firstMissing(c *check) (wanted, awaited reading.Second) {
+func (b *backlog) firstMissing(c *check, excused func(key uint64) bool) (wanted, awaited reading.Second) {
 	wanted, awaited = c.to, c.to
 	for _, e := range c.lacking {
+		if excused(e.key) {
+			continue
+		}
 		awaitedTo := b.awaitedTo[e.firstKey]
 		for i, absent := range e.absent {
 			switch due := c.dues[e.from+i]; {

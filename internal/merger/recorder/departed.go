@@ -19,22 +19,25 @@ import (
 type departed struct {
 	*query.State                // only its outline
 	end          reading.Second // of its last bin
+	costly       bool           // the merger had no room for it, or may not have had
 }
 
 // Leave takes the finished bins of a query that is about to be dropped, with the newest sealed second.
 func (r *Recorder) Leave(q *query.State, newest reading.Second) {
-	if r.History == nil || !isRecorded(q) || q.Suspended() {
+	if r.History == nil || !isRecorded(q) {
 		return
 	}
-	r.lastBins = append(r.lastBins, q.TakeBins(min(newest, r.newest))...)
+	if !q.Suspended() {
+		r.lastBins = append(r.lastBins, q.TakeBins(min(newest, r.newest))...)
+	}
 	verified := min(r.checkFrom, r.Queries.FirstNewBin())
 	if end := (newest + 1) / r.bin * r.bin; end > max(verified, q.FirstBin(r.bin)) {
-		r.keepDeparted(q.Outline(), end)
+		r.keepDeparted(q.Outline(), end, q.Suspended())
 	}
 }
 
-func (r *Recorder) keepDeparted(outline *query.State, end reading.Second) {
-	r.departed[outline.Key] = departed{outline, max(end, r.departed[outline.Key].end)}
+func (r *Recorder) keepDeparted(outline *query.State, end reading.Second, costly bool) {
+	r.departed[outline.Key] = departed{outline, max(end, r.departed[outline.Key].end), costly}
 }
 
 // NoteDeleted takes some of the view's records, before the table hears of the deletions that came with them.
@@ -51,7 +54,7 @@ func (r *Recorder) NoteDeleted(records map[string][]byte) {
 			switch q := r.Queries.Find(row.Key); {
 			case q != nil && q.Key <= r.Counted(): // The checks have covered it so far.
 				if isRecorded(q) && end > r.Before() {
-					r.keepDeparted(q.Outline(), end)
+					r.keepDeparted(q.Outline(), end, q.Suspended())
 				}
 			case r.departed[row.Key].end < end && r.Queries.MayOwn(row):
 				rows, ends = append(rows, row), append(ends, end)
@@ -73,19 +76,11 @@ func (r *Recorder) compileDeleted(rows []*view.Query, ends []reading.Second) {
 		r.compiling--
 		for i, q := range outlines {
 			if q != nil && !r.retired {
-				r.keepDeparted(q, ends[i])
+				r.keepDeparted(q, ends[i], q.Compiled.Cover.IndexSize() > 0)
 				r.firstDeleted = min(r.firstDeleted, q.FirstBin(r.bin))
 			}
 		}
 	})
-}
-
-// find returns the query with a key, if its bins can be remade, or nil.
-func (r *Recorder) find(key uint64) *query.State {
-	if q := r.Queries.Find(key); q != nil && !q.Suspended() {
-		return q
-	}
-	return r.departed[key].State
 }
 
 // listDeparted puts the newest first, since that stands for the earlier generations of its query.

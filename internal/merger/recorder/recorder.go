@@ -81,11 +81,7 @@ type Recorder struct {
 	compiling    int            // jobs, for deleted queries that the table did not have
 	firstDeleted reading.Second // the first bin of those that no check has covered, or LastSecond
 
-	remake      *remake        // nil unless one is at work
-	remade      []history.Bin  // by the last one, until they are written
-	toRemake    *remake        // the queries of its span that it had no room for, or nil
-	remadeTo    reading.Second // the end of its span
-	remakesEnd  reading.Second // of the round of remakes; new rows would otherwise keep it from returning to the old ones
+	usual, slow lane
 	failedHomes map[city.StationID]bool
 
 	queue   []batch // oldest first
@@ -118,7 +114,7 @@ type batch struct {
 // New returns a recorder that has yet to look at the store.
 func New(c Config) *Recorder {
 	bin := reading.Second(c.View.City.HistoryBinS)
-	return &Recorder{Config: c, bin: bin, offsets: c.View.City.Schedule.BinOffsets(bin), departed: map[uint64]departed{}, firstDeleted: query.LastSecond, failedHomes: map[city.StationID]bool{}}
+	return &Recorder{Config: c, bin: bin, offsets: c.View.City.Schedule.BinOffsets(bin), departed: map[uint64]departed{}, firstDeleted: query.LastSecond, slow: lane{isSlow: true}, failedHomes: map[city.StationID]bool{}}
 }
 
 // Tick is called with the newest sealed second, once that second's answers have left.
@@ -133,6 +129,7 @@ func (r *Recorder) Tick(newest reading.Second) {
 	if r.History == nil {
 		return
 	}
+	r.slow.tick(r.backlogPatience())
 	r.tickBacklog()
 	r.enqueue(slices.Concat(taken...))
 	if !r.running && (r.failure == nil || newest >= r.began+retryAfter) {
@@ -182,6 +179,7 @@ func newBatch(second reading.Second, bins []query.Bin) batch {
 type job struct {
 	batches []batch
 	remade  []history.Bin
+	lanes   []*lane                     // that those are from
 	deleted map[uint64][]reading.Second // the starts of those bins whose queries no longer stand, by first key
 	check   *check
 	workers int
@@ -195,27 +193,42 @@ func (r *Recorder) startJob() {
 	for n < len(r.queue) && r.queue[n].second <= due {
 		n++
 	}
-	j := &job{batches: slices.Clone(r.queue[:n]), remade: r.remade, check: r.dueCheck(due - r.roundLength - min(r.roundLength, partnerLead))}
-	if n+len(j.remade) > 0 || j.check != nil {
+	j := r.newJob(r.queue[:n])
+	if j.check = r.dueCheck(due - r.roundLength - min(r.roundLength, partnerLead)); n+len(j.remade) > 0 || j.check != nil {
 		r.start(j)
 	}
+}
+
+// newJob returns one that writes some batches, and all that has been remade.
+func (r *Recorder) newJob(batches []batch) *job {
+	j := &job{batches: slices.Clone(batches), remade: slices.Concat(r.usual.remade, r.slow.remade)}
+	for _, l := range r.lanes() {
+		if len(l.remade) > 0 {
+			j.lanes = append(j.lanes, l)
+		}
+	}
+	return j
 }
 
 // Retire lets go of the recorder's engine, which has stopped.
 func (r *Recorder) Retire() {
 	r.enqueue(nil)
-	r.Queries, r.departed, r.remake, r.toRemake = nil, nil, nil, nil
+	r.Queries, r.departed = nil, nil
+	for _, l := range r.lanes() {
+		l.remake, l.toRemake = nil, nil
+	}
 	r.retired, r.missing = true, 0
 }
 
 // Drain takes the place of Tick for a retired recorder, until it reports that no bins wait.
 // The stations may no longer have their seconds, so no other recorder could make them again.
 func (r *Recorder) Drain(now node.Now) (empty bool) {
-	if !r.running && len(r.queue)+len(r.remade) > 0 && now.Mono >= r.retryAt {
+	empty = len(r.queue)+len(r.usual.remade)+len(r.slow.remade) == 0
+	if !r.running && !empty && now.Mono >= r.retryAt {
 		r.retryAt = now.Mono + retryAfter*time.Second
-		r.start(&job{batches: slices.Clone(r.queue), remade: r.remade})
+		r.start(r.newJob(r.queue))
 	}
-	return len(r.queue)+len(r.remade) == 0
+	return empty
 }
 
 func (r *Recorder) start(j *job) {
@@ -321,9 +334,9 @@ func (r *Recorder) finishJob(j *job) {
 	if slices.ContainsFunc(j.remade, func(b history.Bin) bool { return b.Due() < r.backlog.to }) {
 		r.backlog.moveTo(r.backlog.from)
 	}
-	if len(j.remade) > 0 {
-		r.remade = nil
-		r.remakeNextPiece()
+	for _, l := range j.lanes {
+		l.remade = nil
+		r.remakeNextPiece(l)
 	}
 	if !r.retired && j.check != nil {
 		anotherPart := r.passBacklog(j.check)

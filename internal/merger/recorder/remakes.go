@@ -3,6 +3,7 @@ package recorder
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/merger/coverage"
@@ -21,11 +22,12 @@ import (
 )
 
 // A remake makes the missing rows of a few bins again, for some of the queries that lack any. It reads each home's blocks
-// from the source, whichever territory that is in, and sums them in the background. There is one at a time.
+// from the source, whichever territory that is in, and sums them in the background. Each lane has one at a time.
 //
 // It keeps nothing for later. Rows that stay incomplete are found missing by the next check, and tried again in their turn.
 // The homes that have failed go first then, so that no other is read for a query that cannot be completed.
 type remake struct {
+	lane     *lane
 	from, to reading.Second // due seconds
 	queries  []*query.State
 	wanted   [][]history.Row // for each query
@@ -60,10 +62,7 @@ const (
 	homesAtOnce, blockRows = 4, 1 << 20
 )
 
-// remakeMissing notes what a check has found, and starts a remake if none is at work.
-//
-// While a query's live seconds are incomplete, its old ones probably are too, so it is put off. But those seconds may just be late,
-// for longer than the stations retain them. So that ends after a quarter of the retention.
+// remakeMissing notes what a check has found, and starts a remake in each lane that is idle.
 func (r *Recorder) remakeMissing(c *check) {
 	verified := r.checkFrom
 	r.checkFrom, r.checkedTo, r.checkedAt, r.missing = c.to, c.to, r.newest, c.missing
@@ -76,48 +75,66 @@ func (r *Recorder) remakeMissing(c *check) {
 			r.checkFrom = 0
 		}
 	}
-	if r.remake != nil || len(r.remade) > 0 {
-		return
-	}
-	queued := map[binKey]bool{}
-	for _, batch := range r.queue {
-		for _, b := range batch.bins {
-			queued[binKey{b.Key, b.Row}] = true
+	for _, l := range r.lanes() {
+		if l.remake == nil && len(l.remade) == 0 {
+			l.begin(r.nextRemake(l, r.wantedRows(l, c)))
+			r.remakeNextPiece(l)
 		}
 	}
-	r.toRemake = r.nextRemake(func(yield func(*query.State, history.Row) bool) {
+}
+
+// wantedRows yields those of a check's missing rows that a lane is to make now.
+//
+// While a query's live seconds are incomplete, its old ones probably are too, so it is put off. But those seconds may just be late,
+// for longer than the stations retain them. So that ends after a quarter of the retention.
+// A suspended query is put off likewise, since it may soon be resumed. It is left to the archive, if that has the time.
+func (r *Recorder) wantedRows(l *lane, c *check) iter.Seq2[*query.State, history.Row] {
+	queued := sync.OnceValue(func() map[binKey]bool {
+		all := map[binKey]bool{}
+		for _, batch := range r.queue {
+			for _, b := range batch.bins {
+				all[binKey{b.Key, b.Row}] = true
+			}
+		}
+		return all
+	})
+	return func(yield func(*query.State, history.Row) bool) {
 		for _, e := range c.lacking {
-			q := r.find(e.key)
-			if q == nil {
+			q, own := r.find(e.key)
+			if q == nil || own != l {
 				continue
 			}
-			live := r.isLive(q)
+			suspended := l.isSlow && e.end == query.LastSecond
+			live := !suspended && r.isLive(q)
 			for row := range c.absentRows(&e) {
-				putOff := !live && row.Due+r.bin > r.newest-reading.Second(r.View.City.RetentionS/4)
-				if !putOff && !queued[binKey{e.firstKey, row}] && !yield(q, row) {
+				putOff := !live && row.Due+r.bin > r.newest-reading.Second(r.View.City.RetentionS/4) || suspended && r.View.Cluster.Archives(row.Due)
+				if !putOff && !queued()[binKey{e.firstKey, row}] && !yield(q, row) {
 					return
 				}
 			}
 		}
-	})
-	r.remakeNextPiece()
+	}
 }
 
 // remakeNextPiece starts a remake for as many of the waiting queries as there is room for, if each row has all the speeds that it can.
-func (r *Recorder) remakeNextPiece() {
-	rest := r.toRemake
+func (r *Recorder) remakeNextPiece(l *lane) {
+	rest := l.toRemake
 	if rest == nil {
 		return
 	}
-	m := &remake{from: rest.from, to: rest.to, gaps: rest.gaps, awaited: rest.awaited}
+	m := &remake{lane: l, from: rest.from, to: rest.to, gaps: rest.gaps, awaited: rest.awaited}
 	for bytes := 0; len(rest.queries) > 0 && bytes <= r.RemakeBytes; rest.queries, rest.wanted = rest.queries[1:], rest.wanted[1:] {
-		if q := r.find(rest.queries[0].Key); q != nil {
+		if q, own := r.find(rest.queries[0].Key); q != nil && own == l {
 			m.queries, m.wanted = append(m.queries, q), append(m.wanted, rest.wanted[0])
-			bytes += len(rest.wanted[0]) * history.BytesOfBin(history.MostSpeeds(q.Epsilon))
+			size := len(rest.wanted[0]) * history.BytesOfBin(history.MostSpeeds(q.Epsilon))
+			if l.isSlow {
+				size = (size + q.Compiled.Size() + q.Compiled.Cover.IndexSize()) * slowShare
+			}
+			bytes += size
 		}
 	}
 	if len(rest.queries) == 0 {
-		r.toRemake = nil
+		l.toRemake = nil
 	}
 	if len(m.queries) > 0 {
 		r.startRemake(m)
@@ -130,17 +147,18 @@ func (r *Recorder) isLive(q *query.State) bool {
 }
 
 // nextRemake takes the rows that are wanted, query by query. It chooses those of the first span after the last remake's, or else of the oldest.
-func (r *Recorder) nextRemake(wanted iter.Seq2[*query.State, history.Row]) *remake {
+func (r *Recorder) nextRemake(l *lane, wanted iter.Seq2[*query.State, history.Row]) *remake {
 	oldest, next := query.LastSecond, query.LastSecond
 	for _, row := range wanted {
-		if oldest = min(oldest, row.Due); r.remadeTo <= row.Due && row.Due < r.remakesEnd {
+		if oldest = min(oldest, row.Due); l.remadeTo <= row.Due && row.Due < l.remakesEnd {
 			next = min(next, row.Due)
 		}
 	}
 	m := &remake{from: next, gaps: map[past.Extent]*past.Block{}, awaited: map[city.StationID]string{}}
 	if next == query.LastSecond {
-		m.from, r.remakesEnd = oldest, r.newest
-		r.backlog.rounds++
+		if m.from, l.remakesEnd = oldest, r.newest; !l.isSlow {
+			r.backlog.rounds++
+		}
 	}
 	end := min(m.from+max(1, remakeSpan/r.bin)*r.bin, past.HourOf(m.from)+past.Hour)
 	for q, row := range wanted {
@@ -157,7 +175,7 @@ func (r *Recorder) nextRemake(wanted iter.Seq2[*query.State, history.Row]) *rema
 }
 
 func (r *Recorder) startRemake(m *remake) {
-	r.remake, r.remadeTo = m, m.to
+	m.lane.remake, m.lane.remadeTo = m, m.to
 	c, everywhere := r.View.City, r.Source.Everywhere()
 	r.Env.Background(func() { m.prepare(c, everywhere) }, func(now node.Now) {
 		for _, failed := range []bool{true, false} {
@@ -175,7 +193,10 @@ func (m *remake) prepare(c *city.City, everywhere *coverage.Territory) {
 	m.book, m.touched = orders.NewBook(c, everywhere), map[city.StationID][]touch{}
 	rows, compiled := make([]*view.Query, len(m.queries)), make([]*pane.Query, len(m.queries))
 	for i, q := range m.queries {
-		q = q.Outline()
+		if q = q.Outline(); m.lane.isSlow {
+			q.Compiled = pane.Compile(&c.Grid, q.ForPanes(), nil)
+			q.Compiled.Cover.KeepOneIndex()
+		}
 		rows[i], compiled[i], q.Footprint = q.Query, q.Compiled, everywhere.Footprint(q.Compiled.Cover)
 		m.book.Add(q)
 		for home, needsAll := range q.Homes(everywhere) {
@@ -193,13 +214,17 @@ func (r *Recorder) advanceRemake(now node.Now, m *remake) {
 	if m.summing || r.retired {
 		return
 	}
-	for ; len(m.left) > 0 && m.reading < homesAtOnce; m.left = m.left[1:] {
+	homes, workers, book := homesAtOnce, max(1, r.Workers/4), m.book
+	if m.lane.isSlow {
+		homes, workers, book = 1, 1, nil // No station is to make such a query's panes.
+	}
+	for ; len(m.left) > 0 && m.reading < homes; m.left = m.left[1:] {
 		if !m.needs(m.left[0].Home) {
 			continue
 		}
 		m.reading++
 		r.Source.Read(now, source.Request{
-			Extent: m.left[0], Cells: m.binner.Cells(m.left[0].Home), Book: m.book, MaxRows: blockRows, Priority: fetch.Bulk, Patience: readPatience,
+			Extent: m.left[0], Cells: m.binner.Cells(m.left[0].Home), Book: book, MaxRows: blockRows, Priority: fetch.Bulk, Patience: readPatience,
 		}, func(now node.Now, result source.Result) {
 			m.reading, m.read = m.reading-1, append(m.read, result)
 			r.failedHomes[result.Home] = r.failedHomes[result.Home] || !result.Complete()
@@ -219,14 +244,14 @@ func (r *Recorder) advanceRemake(now node.Now, m *remake) {
 	m.read, m.summing = nil, true
 	var bins []history.Bin
 	r.Env.Background(func() {
-		if m.sum(read, max(1, r.Workers/4)); last {
+		if m.sum(read, workers); last {
 			bins = m.bins()
 		}
 	}, func(now node.Now) {
 		if m.summing = false; last {
 			r.backlog.noteAwaited(m)
-			if r.remake, r.remade = nil, bins; len(bins) == 0 { // Otherwise the next piece follows once they are written.
-				r.remakeNextPiece()
+			if m.lane.remake, m.lane.remade = nil, bins; len(bins) == 0 { // Otherwise the next piece follows once they are written.
+				r.remakeNextPiece(m.lane)
 			}
 		} else {
 			r.advanceRemake(now, m)

@@ -33,6 +33,7 @@ type Cover struct {
 
 	crowded    map[int32]*crowdedCell // by index in border
 	indexBytes int
+	oneIndex   bool // see KeepOneIndex
 }
 
 func (c *Cover) allEdges() []edge {

@@ -71,6 +71,9 @@ func (c *Cover) DropIndexes() {
 	}
 }
 
+// KeepOneIndex makes the cover drop a cell's index before it builds the next. It must be called before any point is tested.
+func (c *Cover) KeepOneIndex() { c.oneIndex = true }
+
 // indexFor returns the index with which to test some more points of a crowded cell, or nil if there is none yet.
 func (c Clip) indexFor(points int, box *timebox.Box) *index {
 	cell := c.cover.crowded[c.index]
@@ -78,6 +81,9 @@ func (c Clip) indexFor(points int, box *timebox.Box) *index {
 		return nil
 	}
 	if cell.index.Load() == nil && cell.tested.Add(int64(points)) >= pointsBeforeIndex && box.MayInvest(time.Duration(len(c.terms))*treeTime) && cell.building.TryLock() {
+		if c.cover.oneIndex {
+			c.cover.DropIndexes()
+		}
 		if in := new(index); in.build(c, box) {
 			cell.index.Store(in)
 		}

@@ -90,6 +90,18 @@ func TestASelectionIsTheSameBeforeAndAfterItsIndexIsBuilt(t *testing.T) {
 	}
 }
 
+func TestACoverCanKeepOneIndexAtATime(t *testing.T) {
+	twoCells := oneCell
+	twoCells.Height, twoCells.Rows = oneCell.Height/2, 2
+	cover := NewCover(&twoCells, comb(2000))
+	cover.KeepOneIndex()
+	for i := range 2 {
+		if cover.Clip(i).indexFor(pointsBeforeIndex, nil) == nil || cover.Clip(1-i).indexFor(0, nil) != nil {
+			t.Errorf("cell %d is not the only one with an index", i)
+		}
+	}
+}
+
 func TestNoIndexIsBuiltFromSomeOfACellsParts(t *testing.T) {
 	speeds, x, y := readingsInOneCell(pointsBeforeIndex)
 	cover := NewCover(&oneCell, append(comb(500), [][]grid.Point{{{X: 100, Y: 8800}, {X: 5000, Y: 8800}, {X: 5000, Y: 8950}}}))

@@ -1,0 +1,64 @@
+package recorder
+
+import (
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A lane makes one remake at a time. The slow one is for the queries that the merger has had no room for, so that no other bins wait behind theirs.
+// It takes one core, and keeps one cell's index of each query. The backlog waits for it only while it is faster than time passes.
+type lane struct {
+	isSlow bool
+
+	remake     *remake        // nil unless one is at work
+	remade     []history.Bin  // by the last one, until they are written
+	toRemake   *remake        // the queries of its span that it had no room for, or nil
+	remadeTo   reading.Second // the end of its span
+	remakesEnd reading.Second // of the round of remakes; new rows would otherwise keep it from returning to the old ones
+
+	behind int // by how many seconds its remakes have taken longer than they span
+}
+
+// slowShare is the part of RemakeBytes that the slow lane may take.
+const slowShare = 8
+
+func (r *Recorder) lanes() [2]*lane { return [...]*lane{&r.usual, &r.slow} }
+
+// find returns the query with a key, or nil, and the lane in which its bins are made again.
+func (r *Recorder) find(key uint64) (*query.State, *lane) {
+	q, d := r.Queries.Find(key), r.departed[key]
+	slow := q != nil && q.Suspended()
+	if q == nil {
+		q, slow = d.State, d.costly
+	}
+	if slow {
+		return q, &r.slow
+	}
+	return q, &r.usual
+}
+
+// begin takes the span of the next remake, which is empty if no row is wanted.
+func (l *lane) begin(m *remake) {
+	if l.toRemake = m; len(m.queries) == 0 {
+		l.behind = 0
+	} else {
+		l.behind = max(l.behind, 0) - int(m.to-m.from)
+	}
+}
+
+// tick counts a second.
+func (l *lane) tick(patience int) {
+	if l.remake != nil && l.behind <= 2*patience {
+		l.behind++
+	}
+}
+
+// isOverrun reports whether a query's bins take too long to make. Holding frames for those would fill the stations' disks.
+func (r *Recorder) isOverrun(key uint64) bool {
+	if r.slow.behind <= r.backlogPatience() {
+		return false
+	}
+	_, l := r.find(key)
+	return l.isSlow
+}
