@@ -47,7 +47,7 @@ func TestTheManualsSQLCountsEachReadingOfHistoryOnce(t *testing.T) {
 	sql := regexp.MustCompile("(?s)```sql\n(.*?\n)(SELECT .*?)```").FindStringSubmatch(readText(t, "../../docs/history.md"))
 	check(t, os.WriteFile(filepath.Join(dir, "count.sql"), []byte(sql[1]+sql[2]+";"+sql[1]+"SELECT sum(w) FROM speeds"), 0o600))
 	wantSQLCount(t, dir, 1+2+16+32+64+256)
-	check(t, kept.StoreMasks(t.Context(), []api.Mask{{Group: 7, Span: api.Span{FromMS: 1000 * (first + 3*bin - 1), ToMS: 1000 * (first + 3*bin + 1)}}}))
+	check(t, kept.ReplaceMasks(t.Context(), nil, []history.StoredMask{{Mask: api.Mask{Group: 7, Span: api.Span{FromMS: 1000 * (first + 3*bin - 1), ToMS: 1000 * (first + 3*bin + 1)}}, Changes: 1}}))
 	wantSQLCount(t, dir, 1+2+16+64+256)
 }
 

@@ -21,12 +21,14 @@ func TestAnotherClusterAdoptsTheBinsThatAreNeitherMaskedNorItsOwn(t *testing.T) 
 	old := newFixture(t)
 	want, first := old.ask(api.HistoryRequest{StepS: binS}), reading.Second(saturday.Unix())
 	for _, masked := range []reading.Second{first + 7*binS, first + binS} { // the first mask is undone
-		old.check(old.StoreMasks(t.Context(), []api.Mask{{Span: api.Span{FromMS: masked.Millis(), ToMS: (masked + 1).Millis()}}}))
+		before, err := old.StoredMasks(t.Context())
+		old.check(err)
+		old.check(old.ReplaceMasks(t.Context(), before, []StoredMask{{Mask: api.Mask{Span: api.Span{FromMS: masked.Millis(), ToMS: (masked + 1).Millis()}}}}))
 	}
 	stored, err := old.StoredMasks(t.Context())
 	old.check(err)
 	for _, m := range stored {
-		old.Masked = append(old.Masked, SecondsOf(m))
+		old.Masked = append(old.Masked, SecondsOf(m.Mask))
 	}
 	f, heirs := &fixture{t: t, History: &History{Store: old.Store, Cluster: "new", Log: old.Log}}, map[uint64][]*view.Query{}
 	for i, q := range old.queries {

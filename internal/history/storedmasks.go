@@ -7,14 +7,16 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
 // The store has a file for each mask, since the masks must outlive the coordinators if the history does.
 const (
-	masksFolder           = "_masked"
-	maskName, groupOfMask = "s%d-%d", "_g%d"
+	masksFolder                          = "_masked"
+	maskName, groupOfMask, changesOfMask = "s%d-%d", "_g%d", "_c%d"
 )
 
 // UnknownGroup is that of a mask which 0.8.0 has stored.
@@ -25,28 +27,56 @@ func SecondsOf(m api.Mask) view.Span {
 	return view.Span{From: reading.SecondOf(m.FromMS), Through: reading.SecondOf(m.ToMS - 1)}
 }
 
+// A StoredMask is one of the store's.
+type StoredMask struct {
+	api.Mask
+	Changes int // that its group's masks had had when it was written
+}
+
+// MasksToStore returns those of a view.
+func MasksToStore(v *view.View) (masks []StoredMask) {
+	for _, m := range control.MasksOf(v) {
+		masks = append(masks, StoredMask{m, v.Groups[city.StationID(m.Group)].Masks.Changes})
+	}
+	return masks
+}
+
+// LostMasks returns the parts of some stored masks that a view lacks, though it knows of no lifting. It is then stale, or from a snapshot.
+func LostMasks(v *view.View, stored []StoredMask) (lost []control.Mask) {
+	for _, m := range stored {
+		if g, exists := v.Groups[city.StationID(m.Group)]; exists {
+			for _, span := range g.Masks.Lost(SecondsOf(m.Mask), m.Changes) {
+				lost = append(lost, control.Mask{Group: city.StationID(m.Group), Seconds: span})
+			}
+		}
+	}
+	return lost
+}
+
 // StoredMasks returns those of the store.
-func (h *History) StoredMasks(ctx context.Context) (masks []api.Mask, _ error) {
+func (h *History) StoredMasks(ctx context.Context) (masks []StoredMask, _ error) {
 	entries, err := h.Store.List(ctx, path.Join(h.Cluster, masksFolder))
 	for _, e := range entries {
-		s, group := view.Span{}, UnknownGroup
-		if fields, _ := fmt.Sscanf(e.Name, maskName+groupOfMask, &s.From, &s.Through, &group); fields >= 2 {
-			masks = append(masks, api.Mask{Group: group, Span: api.Span{FromMS: s.From.Millis(), ToMS: (s.Through + 1).Millis()}})
+		s, group, changes := view.Span{}, UnknownGroup, 0
+		if fields, _ := fmt.Sscanf(e.Name, maskName+groupOfMask+changesOfMask, &s.From, &s.Through, &group, &changes); fields >= 2 {
+			masks = append(masks, StoredMask{api.Mask{Group: group, Span: api.Span{FromMS: s.From.Millis(), ToMS: (s.Through + 1).Millis()}}, changes})
 		}
 	}
 	return masks, err
 }
 
-// StoreMasks gives the store just these.
-func (h *History) StoreMasks(ctx context.Context, masks []api.Mask) error {
-	pathOf := func(m api.Mask) string {
-		name := fmt.Sprintf(maskName, SecondsOf(m).From, SecondsOf(m).Through)
+// ReplaceMasks gives the store some masks in place of those that it had before they were read. So it removes none that is newer.
+func (h *History) ReplaceMasks(ctx context.Context, stored, masks []StoredMask) (err error) {
+	pathOf := func(m StoredMask) string {
+		name := fmt.Sprintf(maskName, SecondsOf(m.Mask).From, SecondsOf(m.Mask).Through)
 		if m.Group != UnknownGroup {
 			name += fmt.Sprintf(groupOfMask, m.Group)
 		}
+		if m.Changes != 0 {
+			name += fmt.Sprintf(changesOfMask, m.Changes)
+		}
 		return path.Join(h.Cluster, masksFolder, name)
 	}
-	stored, err := h.StoredMasks(ctx)
 	for _, m := range masks {
 		if err == nil && !slices.Contains(stored, m) {
 			err = h.Store.Write(ctx, pathOf(m), nil)

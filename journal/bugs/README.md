@@ -161,7 +161,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Clocks that were behind went unnoticed if the mergers had restarted](clocks-behind-beside-restarted-mergers.md)
 - [An alert that was posted without the coordinators stays firing if its gateway then dies](an-unsaved-alert-dies-with-its-gateway.md) **Open.**
 - [After a snapshot of the whole cluster, a new query got the history of another](generations-were-given-out-again.md)
-- [A snapshot of the whole cluster lifts the masks that were set after it](a-snapshot-lifts-later-masks.md) **Open.**
+- [A snapshot of the whole cluster lifted the masks that were set after it](a-snapshot-lifts-later-masks.md)
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Open.**
 - [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **A limit.**

@@ -1,16 +1,21 @@
-# A snapshot of the whole cluster lifts the masks that were set after it
+# A snapshot of the whole cluster lifted the masks that were set after it
 
-**Open** until a backup is restored. Wrong answer.
+Fixed. Wrong answer.
 
 **Found by** an independent test of snapshots.
 
-**How it shows.** A mask is set, and all nodes are then put back from an earlier snapshot. The store of history is not, and still has the bins that the mask hid. The gateways remove the mask from the store, and those bins count again, with no warning.
+**How it showed.** A mask was set, and all nodes were then put back from an earlier snapshot. The store of history was not, and still had the bins that the mask hid. The gateways removed the mask from the store, and those bins counted again, with no warning.
 
-**Cause.** The gateways make the store's masks equal to the coordinators'. They cannot tell one that the coordinators have lost from one that was lifted while the store was away.
+**Cause.** The gateways made the store's masks equal to the coordinators'. They could not tell one that the coordinators had lost from one that was lifted while the store was away.
 
-**Fixed in part.** The manual says to restore the last backup then, but a restore left out the masks in the backup's own cluster, and the bans. It now sets the masks that are lacking, and names the bans. The cost is that a mask which was lifted on purpose comes back too, with a note.
+**Fix.** A group's row now lists its last lifts, and a stored mask's name has its group's count of changes. A stored mask goes only if a later lift covers it. Otherwise a gateway sets it again, as soon as it starts.
+Until it has, each read of history or of the archive first lists the store's masks, and hides those seconds too. A restore of the cluster's own backup also sets the masks that are lacking, and names the bans.
 
-**Options.** No fix for the rest has been tried, and one is possible, since the store knows better. Each group counts the changes of its masks. A store that held that count would show that the coordinators had gone back, and a gateway could set the masks again.
-History would have to wait for that comparison after each start.
+**Rejected.** Comparing the counts alone: a new mask, set while the store is still away, makes them equal again.
 
-**Test.** `TestAMaskThatOnlyTheStoreHasOutlastsASnapshotOfTheWholeCluster` in internal/gateway/httpapi is expected to fail. The restore has `TestItsOwnClusterGetsTheMasksThatItLacksAndIsToldOfTheBans` in internal/backup.
+**What no node can know.** The mergers' answers go by the snapshot's masks until a gateway has read the store. Before that, the cluster is in the very state of one in which the mask was never set, and an absent store must delay no live answer.
+A mask that the store never got, as it was away, is only in backups.
+
+**Cost.** Up to eight lifts in a group's row, of which the oldest stands for all before it. Each change of a group's masks renames all of that group's files.
+
+**Tests.** `TestAMaskThatOnlyTheStoreHasOutlastsASnapshotOfTheWholeCluster` and the two after it in internal/gateway/httpapi, `TestOnlyMasksThatWentBackHaveLostAnySeconds`, and `TestItsOwnClusterGetsTheMasksThatItLacksAndIsToldOfTheBans`.

@@ -55,6 +55,7 @@ func (h *questionHandlers) source() (s *ask.Source, err error) {
 
 // answerFromArchive first waits for the period's end, if that is about to be sealed.
 func (h *questionHandlers) answerFromArchive(ctx context.Context, q ask.Question, progress func(float64)) (answers historyEvents, _ error) {
+	unconfirmed, failure := h.history.unconfirmedMasks(ctx)
 	s, err := h.source()
 	for _, end := q.Period.Span(q.Period.Steps() - 1); s != nil && s.SealsSoon(end) && ctx.Err() == nil; s, err = h.source() {
 		time.Sleep(50 * time.Millisecond)
@@ -63,8 +64,9 @@ func (h *questionHandlers) answerFromArchive(ctx context.Context, q ask.Question
 		return nil, cmp.Or(err, invalid("body.to_ms", "this cluster keeps no archive; ask about a window_s, or set archive_days in the city file"))
 	}
 	s.Patience = time.Duration(q.Query.Patience) * time.Millisecond
+	s.MaskEverywhere(unconfirmed)
 	found, err := s.Answer(ctx, q, progress)
-	if err != nil {
+	if err = cmp.Or(err, failure); err != nil {
 		return nil, fmt.Errorf("the archive cannot be read: %w", err)
 	}
 	shown := new(gateway.Query{Query: *q.Query, Digest: area.Digest(q.Query.Area), BBox: area.Bounds(q.Query.Area).Degrees()}.Asking(nil, nil))

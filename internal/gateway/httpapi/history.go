@@ -56,7 +56,8 @@ type historyHandlers struct {
 	times   timeLocks
 	masks   chan chan struct{} // asks for the masks to be stored now; the element is closed after the try
 
-	changedMS atomic.Int64 // when a request last changed some old days
+	masksCompared atomic.Bool  // the view has had all of the store's masks
+	changedMS     atomic.Int64 // when a request last changed some old days
 }
 
 func newHistoryHandlers(ctx context.Context, b *backend, o Options) *historyHandlers {
@@ -175,20 +176,23 @@ func readStore[T any](ctx context.Context, h *historyHandlers, f storeUse[T]) (n
 
 // inTurn calls f, and ends the turn. A folder that hangs ignores contexts, so f runs on a goroutine that can be left behind.
 func inTurn[T any](ctx context.Context, h *historyHandlers, t turn, f storeUse[T]) (none T, _ error) {
-	kept, _, err := h.open()
+	_, _, err := h.open()
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		t.leave()
 		return none, err
 	}
-	kept.MaxBytes = t.memory
 	ctx, cancel := context.WithTimeout(ctx, t.time)
 	defer cancel()
 	var result T
 	done := make(chan error, 1)
 	go func() {
 		defer t.leave()
-		var err error
-		result, err = f(ctx, kept)
+		unconfirmed, err := h.unconfirmedMasks(ctx)
+		kept, _, failure := h.open()
+		if err = cmp.Or(err, failure); err == nil {
+			kept.MaxBytes, kept.Masked = t.memory, append(kept.Masked, unconfirmed...)
+			result, err = f(ctx, kept)
+		}
 		done <- err
 	}()
 	select {

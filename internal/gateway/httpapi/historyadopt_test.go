@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"net/http"
@@ -10,7 +11,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/past"
@@ -74,13 +74,12 @@ func TestAMaskIsInTheStoreWhenItIsAcknowledged(t *testing.T) {
 	r, mask := newMaskingHarness(t), api.Mask{Group: 2, Span: api.Span{FromMS: 5000, ToMS: 9000}}
 	r.mask("PUT", mask)
 	stored, err := (&history.History{Store: &r.files, Cluster: "test"}).StoredMasks(t.Context())
-	if r.must(err); !slices.Equal(stored, []api.Mask{mask}) {
+	if r.must(err); !slices.Equal(stored, []history.StoredMask{{Mask: mask, Changes: 1}}) {
 		t.Errorf("the store has %v", stored)
 	}
 }
 
 func TestAMaskThatOnlyTheStoreHasOutlastsASnapshotOfTheWholeCluster(t *testing.T) {
-	known.Bug(t, "a-snapshot-lifts-later-masks")
 	r, kept := newMaskingHarness(t), api.Mask{Group: 2, Span: api.Span{FromMS: 5000, ToMS: 9000}}
 	r.mask("PUT", kept)
 	r.mu.Lock()
@@ -88,8 +87,52 @@ func TestAMaskThatOnlyTheStoreHasOutlastsASnapshotOfTheWholeCluster(t *testing.T
 	r.mu.Unlock()
 	r.mask("PUT", api.Mask{Group: 1, Span: kept.Span}) // or the store would be told only after some seconds
 	stored, err := (&history.History{Store: &r.files, Cluster: "test"}).StoredMasks(t.Context())
-	if r.must(err); !slices.Contains(stored, kept) {
+	if r.must(err); !slices.Contains(stored, history.StoredMask{Mask: kept, Changes: 1}) {
 		t.Errorf("nobody has lifted %v, and the store has %v", kept, stored)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if masks := control.MasksOf(&r.view); !slices.Contains(masks, kept) {
+		t.Errorf("the coordinators have %v", masks)
+	}
+}
+
+func TestAMaskThatWasLiftedStaysSoThoughTheStoreStillHasIt(t *testing.T) {
+	r, lifted := newMaskingHarness(t), api.Mask{Group: 2, Span: api.Span{FromMS: 5000, ToMS: 9000}}
+	kept := &history.History{Store: &r.files, Cluster: "test"}
+	r.mask("PUT", lifted)
+	backup, err := kept.StoredMasks(t.Context())
+	r.must(err)
+	r.mask("DELETE", lifted)
+	r.must(kept.ReplaceMasks(t.Context(), nil, backup))
+	r.mask("PUT", api.Mask{Group: 1, Span: lifted.Span})
+	stored, err := kept.StoredMasks(t.Context())
+	if r.must(err); len(stored) != 1 || stored[0].Group != 1 {
+		t.Errorf("the store has %v", stored)
+	}
+}
+
+// This leader takes no masks, so the gateway never gets to set it again.
+func TestWhatOnlyTheStoreMasksIsHiddenFromTheStart(t *testing.T) {
+	r := newHarness(t, 0)
+	bin := reading.Second(r.view.City.HistoryBinS)
+	start := testStart - 2*bin
+	r.view.Cluster.First, r.view.Cluster.Archive = start, view.Archive{Days: 2, Before: testStart}
+	r.view.Groups = map[city.StationID]view.Group{0: {}}
+	kept := &history.History{Store: &r.files, Cluster: "test"}
+	r.must(kept.ReplaceMasks(t.Context(), nil, []history.StoredMask{{Mask: api.Mask{Span: api.Span{FromMS: start.Millis(), ToMS: (start + 1).Millis()}}, Changes: 1}}))
+	r.start()
+	r.archiveOneReading("test", start, start+2*bin)
+	key := r.registerHeir()
+	r.must(kept.Write(t.Context(), []history.Bin{history.Row{Start: start, Due: start}.Bin("q", key, bin, 0), history.Row{Start: start + bin, Due: start + bin}.Bin("q", key, bin, 0)}))
+	var past api.History
+	r.must(json.Unmarshal([]byte(r.text(r.request("GET", fmt.Sprintf("/v1/queries/q/history?from_ms=%d&to_ms=%d&step_s=%d", start.Millis(), testStart.Millis(), bin), ""))), &past))
+	if len(past.Answers) != 2 || past.Answers[0].Status != api.Incomplete || past.Answers[1].Status == api.Incomplete {
+		t.Errorf("history has %+v", past)
+	}
+	a, err := r.client(0).Ask(t.Context(), api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: int(bin), EndMS: (start + bin).Millis()})
+	if r.must(err); a.Status != api.Incomplete {
+		t.Errorf("the archive has %+v", a)
 	}
 }
 
@@ -126,13 +169,14 @@ func newOverlappingHarness(t *testing.T) (r *harness, first, bin reading.Second)
 }
 
 // registerHeir makes the query "q", as of the test's start.
-func (r *harness) registerHeir() {
+func (r *harness) registerHeir() (key uint64) {
 	r.must(errorOf(r.client(0).PutQuery(r.t.Context(), "q", someQuery())))
 	r.mu.Lock()
 	q := *r.view.Queries["q"]
 	q.Key, q.Created = q.Key+1, testStart.Millis()
 	r.commit(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{"q": &q}}})
 	r.mu.Unlock()
+	return q.Key
 }
 
 func TestNoBinIsAdoptedOfATimeInWhichTheNewClusterSavedReadings(t *testing.T) {

@@ -11,6 +11,31 @@ import (
 type Masks struct {
 	Spans   []Span // in order, with gaps between them
 	Changes int    // so far, so that of two rows the newer is known
+	Lifts   []Lift `cbor:",omitempty"` // oldest first
+}
+
+// A Lift is a change that has taken some seconds out of the masks.
+type Lift struct {
+	Span    Span
+	Changes int // with this one
+}
+
+// maxLifts bounds a group's row. The oldest that is kept also stands for all before it.
+const maxLifts = 8
+
+// Lost returns the parts of a span that was masked after so many changes, and that is no longer though nobody has lifted it.
+// The masks have then gone back to a snapshot.
+func (m Masks) Lost(span Span, changes int) []Span {
+	lost := []Span{span}
+	for _, s := range m.Spans {
+		lost = spansWith(lost, s, false)
+	}
+	for _, l := range m.Lifts {
+		if l.Changes > changes {
+			lost = spansWith(lost, l.Span, false)
+		}
+	}
+	return lost
 }
 
 // Has reports whether a second is masked.
@@ -20,8 +45,22 @@ func (m Masks) Has(s reading.Second) bool {
 
 // With returns the masks with some seconds masked, or no longer masked.
 func (m Masks) With(span Span, masked bool) Masks {
-	var spans []Span
-	for _, old := range m.Spans {
+	spans := spansWith(m.Spans, span, masked)
+	if slices.Equal(spans, m.Spans) {
+		return m
+	}
+	if m.Spans, m.Changes = spans, m.Changes+1; !masked {
+		m.Lifts = append(slices.Clone(m.Lifts), Lift{span, m.Changes})
+	}
+	if l := m.Lifts; len(l) > maxLifts {
+		l[1].Span = Span{From: min(l[0].Span.From, l[1].Span.From), Through: max(l[0].Span.Through, l[1].Span.Through)}
+		m.Lifts = l[1:]
+	}
+	return m
+}
+
+func spansWith(before []Span, span Span, masked bool) (spans []Span) {
+	for _, old := range before {
 		switch {
 		case old.Through+1 < span.From || span.Through+1 < old.From:
 			spans = append(spans, old)
@@ -36,10 +75,7 @@ func (m Masks) With(span Span, masked bool) Masks {
 	}
 	spans = slices.DeleteFunc(spans, func(s Span) bool { return s.Through < s.From })
 	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
-	if slices.Equal(spans, m.Spans) {
-		return m
-	}
-	return Masks{spans, m.Changes + 1}
+	return spans
 }
 
 // Masked returns a few spans, in order, that have every second which is masked in any group. If there are too many, the oldest are joined.

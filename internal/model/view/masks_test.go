@@ -25,3 +25,25 @@ func TestMasksAreTheSecondsThatWereLastMasked(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyMasksThatWentBackHaveLostAnySeconds(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	past := []Masks{{}}
+	for range 200 {
+		from := reading.Second(random.IntN(300))
+		now := past[len(past)-1].With(Span{From: from, Through: from + reading.Second(random.IntN(30))}, random.IntN(2) == 0)
+		past = append(past, now)
+		for _, then := range past {
+			for _, span := range then.Spans {
+				if lost := now.Lost(span, then.Changes); len(lost) > 0 {
+					t.Fatalf("%v has lost %v of %v", now, lost, then)
+				}
+				for s := span.From; s <= span.Through; s++ {
+					if snapshot := past[then.Changes/2]; (Masks{Spans: snapshot.Lost(span, then.Changes)}).Has(s) == snapshot.Has(s) {
+						t.Fatalf("%v is wrong about second %d of %v", snapshot, s, then)
+					}
+				}
+			}
+		}
+	}
+}
