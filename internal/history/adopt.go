@@ -50,12 +50,17 @@ func (h *History) AdoptOverlapping(ctx context.Context, other *History, midnight
 		return none, nil
 	}
 	a := adoption{other: other, heirs: heirs, length: length, overlap: overlap, foreign: other.Cluster != h.Cluster, isNewTo: map[*view.Query]bool{}}
+	a.ownBins, a.onlyOthersTo = ownBins{}, map[*view.Query]reading.Second{}
 	a.wouldShow = func(b *Bin) bool { return other.Masked.has(b) && !h.Masked.has(b) }
 	if a.foreign {
 		if err := h.copyNotes(ctx, other, midnight); err != nil {
 			return none, err
 		}
-		if a.empty, err = h.findEmpty(ctx, midnight, overlap.Extent, a.heirsBefore(overlap.To)); err != nil {
+		andNext := overlap.Extent
+		if overlap.From < overlap.To {
+			andNext.To += length
+		}
+		if a.empty, err = h.findEmpty(ctx, midnight, andNext, a.heirsBefore(andNext.To)); err != nil {
 			return none, err
 		}
 		if a.own, err = h.findHeld(ctx, midnight, &a); err != nil {
@@ -91,7 +96,10 @@ func (h *History) AdoptOverlapping(ctx context.Context, other *History, midnight
 		return none, err
 	}
 	a.endBin()
-	return a.Adopted, h.Write(ctx, a.rows)
+	if err = h.Write(ctx, a.rows); err == nil && len(a.shared)+len(a.onlyOthersTo) > 0 {
+		err = h.markShared(ctx, midnight, &a)
+	}
+	return a.Adopted, err
 }
 
 // An adoption takes the other history's rows in order.
@@ -103,16 +111,21 @@ type adoption struct {
 	overlap   Overlap
 	empty     emptyBins       // the heirs' own, in the overlap
 	own       heldRows        // and those with readings
+	ownBins   ownBins         // and the totals of those
 	foreign   bool            // they are another cluster's
 	wouldShow func(*Bin) bool // a row that the other masks, if it were copied
 
 	rows []Bin // to be written
 	held int   // their entries
 
+	shared       []sharedBin
+	onlyOthersTo map[*view.Query]reading.Second // the end of an heir's last bin so far, if only the other had readings in that
+
 	// Of the bin whose rows are coming.
 	bin                   key
 	awaited               key // its dueMS is 0 unless an addition is
 	isMasked, hasReadings bool
+	count, sum            uint64
 	isNewTo               map[*view.Query]bool // the heirs that lack some of its readings
 	replacing             []Bin                // its rows for the heirs that have recorded it as empty
 }
@@ -135,7 +148,9 @@ func (a *adoption) take(b *Bin) {
 		a.endBin()
 		clear(a.isNewTo)
 		a.bin, a.awaited, a.isMasked, a.hasReadings = own, own, a.wouldShow(b), false
+		a.count, a.sum = 0, 0
 	}
+	a.count, a.sum = a.count+b.Count, a.sum+b.Sum
 	if a.hasReadings = a.hasReadings || b.Count > 0; b.key() == a.awaited {
 		a.awaited.dueMS = b.NextDueMS
 	}
@@ -213,6 +228,7 @@ func (a *adoption) endBin() {
 			a.LeftOut.Add(o)
 		}
 		start := reading.SecondOf(a.bin.startMS)
+		a.noteShared(q, start)
 		if a.overlap.Found != nil && a.hasReadings && start+a.length > a.overlap.From && !a.overlaps(q, start) {
 			a.overlap.Found(start)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // An Overlap is a time in which both clusters ran.
@@ -15,6 +16,8 @@ type Overlap struct {
 
 	// Found, if set, is told the start of each bin of it in which the other had readings, and the adopting one had none for an heir.
 	Found func(start reading.Second)
+	// OnlyOthers, if set, reports whether the archives have a cell of a query and a second of a bin in which only the other had readings.
+	OnlyOthers func(q *view.Query, start reading.Second) bool
 }
 
 // elsewhere is in place of the manifest of a row that stands for a bin whose readings another cluster had, and that could not be adopted.
@@ -54,7 +57,7 @@ func (h *History) findEmpty(ctx context.Context, midnight reading.Second, span p
 		if b.DueMS == 0 {
 			awaited, bin = b.key(), observedBin{b.Start(), b.Observed}
 		}
-		if b.key() != awaited || b.ImportedMS != 0 || b.Count > 0 && b.Replaces == 0 {
+		if b.key() != awaited || b.ImportedMS != 0 || b.Manifest == shared || b.Count > 0 && b.Replaces == 0 {
 			awaited = key{}
 		} else if awaited.dueMS = b.NextDueMS; b.NextDueMS == 0 || b.Replaces != 0 {
 			awaited, empty[b.Generation] = key{}, append(empty[b.Generation], bin)

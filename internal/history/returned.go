@@ -41,7 +41,7 @@ func (h heldRows) has(generation uint64, origin string, b *Bin) bool {
 	return found
 }
 
-// findHeld returns the rows with readings that an adoption's heirs have in a day's overlap.
+// findHeld returns the rows with readings that an adoption's heirs have in a day's overlap, and adds them up in its ownBins.
 func (h *History) findHeld(ctx context.Context, midnight reading.Second, a *adoption) (heldRows, error) {
 	if a.overlap.From >= a.overlap.To {
 		return nil, nil
@@ -53,7 +53,7 @@ func (h *History) findHeld(ctx context.Context, midnight reading.Second, a *adop
 	var held heldRows
 	want := selection{from: a.overlap.From / a.length * a.length, to: a.overlap.To, generations: a.heirsBefore(everything.to)}
 	err = h.read(ctx, midnight, files, &want, func(b *Bin) {
-		if b.Count > 0 {
+		if a.ownBins.add(b); b.Count > 0 {
 			held = append(held, digestOf(b.Generation, h.originOf(b), b))
 		}
 	})

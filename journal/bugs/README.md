@@ -305,7 +305,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md)
 - [Queries that were restored ahead of a move had an empty history until it](an-early-restore-emptied-the-overlap.md)
 - [Parts of an overlap of two clusters passed for empty](an-overlap-can-pass-for-empty.md)
-- [The bin in which senders move lacks the old cluster's readings](the-bin-of-a-move-lacks-the-old-readings.md) **Open.**
+- [The bin in which senders move can lack the old cluster's readings](the-bin-of-a-move-lacks-the-old-readings.md) **Open.**
 
 ## Crash
 

@@ -1,14 +1,24 @@
-# The bin in which senders move lacks the old cluster's readings
+# The bin in which senders move can lack the old cluster's readings
 
-**Open.**
+**Open,** but only until a restore is run after that bin is final.
 
 **Found by** the author of [the fix for overlaps](an-overlap-can-pass-for-empty.md), and confirmed by a review.
 
-**It shows** if the new cluster already had the query, and the senders moved in the middle of a bin. After `restore`, history answers for that bin with the new cluster's readings alone. The restore counts the others, and exits with 1.
+**It showed** if the new cluster already had the query, and the senders moved in the middle of a bin. After `restore`, history answered for that bin with the new cluster's readings alone.
+If the old cluster was stopped during that bin, it had no row of it, and the restore said nothing.
 
-**The cause.** A bin that the heir has recorded with readings always stands.
+**The cause.** A bin that the heir had recorded with readings always stood.
 
-**No fix was tried.** [The proof](clusters-that-overlap-keep-two-archives.md) covers readings of one second and place. It also covers a bin in the middle of an overlap without an archive: if senders fed both clusters, the new one's bin is right and must stay.
-But where the archives, or the new cluster's idle seconds, show that no reading can be in both, the bin could be the sum, or at least `incomplete`.
+**The fix so far** (internal/history/shared.go). The heir's bin becomes `incomplete` if the old one has readings too, and the city was idle for a part of it, or only the old cluster had the bin before, or the old bin has more readings,
+or they differ and the archives have a cell and second that only the old cluster had. So does the bin after one that only the old cluster had, if the old one never recorded it.
+The row that says so keeps the heir's readings.
 
-**Test:** `TestTheBinOfAMoveHasBothClustersReadingsOrIsIncomplete`.
+**Rejected.** Adding the two: senders may have fed both clusters for a part of the bin. Making every bin of an overlap `incomplete`: feeding both for a week is a good way to move, and those bins are right.
+Without archives, a bin in the midst of a gradual move looks just like those once the new cluster has the most readings. [The proof](clusters-that-overlap-keep-two-archives.md) covers that.
+
+**It costs** the bins at both ends of each pause of the city while both clusters are fed, and any in which the new cluster missed a reading that the old one saved.
+
+**What is left.** If the old cluster has stored the bin and the new one has not, or awaits its later graces, the restore may not be able to tell. It counts the old readings as left out, and exits with 1. The new bin then stands until the restore is repeated.
+Marking all such bins was rejected: a marked bin is not recorded any more, so a later restore could not see that it was empty, or right.
+
+**Tests:** `TestTheBinOfAMoveHasBothClustersReadingsOrIsIncomplete`, and sharedbins_test.go in internal/gateway/ask, in which `TestTheBinOfAMoveIsIncompleteThoughItIsStoredAfterTheRestore` is expected to fail.

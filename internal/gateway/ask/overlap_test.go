@@ -236,7 +236,6 @@ func TestWholeBinsAreAdoptedInPlaceOfThoseThatAnIdleClusterHasRecorded(t *testin
 
 // The senders move in the middle of a bin, and both archives show that no second has readings in both clusters.
 func TestTheBinOfAMoveHasBothClustersReadingsOrIsIncomplete(t *testing.T) {
-	known.Bug(t, "the-bin-of-a-move-lacks-the-old-readings")
 	const moved, end = monday + shortBin/2, monday + past.Hour
 	old := newEmptyWorld(t, &memfiles.Store{}, "old", monday-past.Hour, end)
 	w := newEmptyWorld(t, old.files, "new", monday, end)

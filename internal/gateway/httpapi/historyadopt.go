@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -104,7 +105,10 @@ func (a *adoption) adoptBins(ctx context.Context, kept, other *history.History, 
 	if overlap.From < overlap.To && !(a.to.cluster.Archive.On() && slices.Contains(archived, midnight)) { // or the archive answers for them
 		overlap.Found = func(start reading.Second) { starts[start] = true }
 	}
+	foreign := ask.NewForeignCells(ctx, a.to.archive)
+	overlap.OnlyOthers = foreign.Touch
 	bins, err := kept.AdoptOverlapping(ctx, other, midnight, a.to.Bin, heirs, overlap)
+	err = cmp.Or(err, foreign.Err())
 	for start := range starts {
 		news.Foreign = append(news.Foreign, view.Span{From: start, Through: start + a.to.Bin - 1})
 	}

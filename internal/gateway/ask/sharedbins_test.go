@@ -1,0 +1,111 @@
+package ask
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/lab/memfiles"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// record gives a cluster's history some bins from the start of the day on, with those counts.
+func (w *world) record(counts ...int) {
+	for i, count := range counts {
+		start := monday + reading.Second(i)*shortBin
+		b := history.Row{Start: start, Due: start}.Bin(western.ID, western.Key, shortBin, 0)
+		b.Count = uint64(count)
+		w.must(w.kept().Write(w.t.Context(), []history.Bin{b}))
+	}
+}
+
+// adoptBins adopts those of that day, in which the city was never idle.
+func (w *world) adoptBins(old *world) {
+	end, err := old.kept().End(w.t.Context(), monday)
+	w.must(err)
+	foreign := NewForeignCells(w.t.Context(), w.Archive)
+	overlap := history.Overlap{Extent: past.Extent{From: monday, To: end}, OnlyOthers: foreign.Touch}
+	_, err = w.kept().AdoptOverlapping(w.t.Context(), old.kept(), monday, shortBin, map[uint64][]*view.Query{western.Key: {western}}, overlap)
+	w.must(err)
+	w.must(foreign.Err())
+}
+
+func (w *world) wantCounts(want ...int) {
+	w.t.Helper()
+	end := monday + reading.Second(len(want))*shortBin
+	p, err := history.NewPeriod(&api.HistoryRequest{FromMS: monday.Millis(), ToMS: end.Millis(), StepS: int64(shortBin)}, int(shortBin))
+	w.must(err)
+	p.CutOff(w.Archive.City.Schedule, w.Open.Millis())
+	counts := make([]int, len(want))
+	w.must(w.kept().Answer(w.t.Context(), []*view.Query{western}, p, func(a *history.Answer) { counts[a.Step] = countOf(a) }))
+	if !slices.Equal(counts, want) {
+		w.t.Errorf("the counts are %v, and not %v", counts, want)
+	}
+}
+
+func newOverlap(t *testing.T) (old, w *world) {
+	old = newEmptyWorld(t, &memfiles.Store{}, "old", monday, monday+past.Hour)
+	return old, newEmptyWorld(t, old.files, "new", monday, monday+past.Hour)
+}
+
+func TestABinThatLacksTheOldClustersReadingsIsIncompleteAndNoOther(t *testing.T) {
+	for name, c := range map[string]struct{ old, own, want []int }{
+		"a district moves":               {[]int{9, 2, 0}, []int{0, 7, 9}, []int{9, incomplete, 9}},
+		"and the old cluster stops":      {[]int{9}, []int{0, 7, 9}, []int{9, incomplete, 9}},
+		"it stops before the senders":    {[]int{9}, []int{0, 0, 9}, []int{9, incomplete, 9}},
+		"it has more":                    {[]int{8, 0}, []int{1, 9}, []int{incomplete, 9}},
+		"both are fed, and then the new": {[]int{9, 9, 4}, []int{9, 9, 9, 9}, []int{9, 9, 9, 9}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old, w := newOverlap(t)
+			old.record(c.old...)
+			w.record(c.own...)
+			for range 3 {
+				w.adoptBins(old)
+				w.wantCounts(c.want...)
+				w.must(w.kept().Compact(t.Context(), time.Unix(int64(monday+3*day), 0), time.Time{}))
+			}
+		})
+	}
+}
+
+func TestTheOldClustersBinIsStillAdoptedIfItComesAfterARestore(t *testing.T) {
+	old, w := newOverlap(t)
+	old.record(9)
+	w.record(0, 0)
+	w.adoptBins(old)
+	old.record(9, 8)
+	w.adoptBins(old)
+	w.wantCounts(9, 8)
+}
+
+func TestTheArchivesTellAGradualMoveFromSendersThatFeedBoth(t *testing.T) {
+	old, w := newOverlap(t)
+	for cluster, seconds := range map[*world][]reading.Second{old: {1, shortBin + 1}, w: {0, 2, shortBin + 1, shortBin + 2}} {
+		for _, second := range seconds {
+			cluster.saveSome(rand.New(rand.NewPCG(1, 0)), monday+second, monday+second+1)
+		}
+		cluster.archiveUpTo(cluster.Open)
+	}
+	old.record(1, 1)
+	w.record(2, 2)
+	w.adoptArchive(old)
+	w.adoptBins(old)
+	w.wantCounts(incomplete, 2)
+}
+
+func TestTheBinOfAMoveIsIncompleteThoughItIsStoredAfterTheRestore(t *testing.T) {
+	known.Bug(t, "the-bin-of-a-move-lacks-the-old-readings")
+	old, w := newOverlap(t)
+	old.record(9, 2)
+	w.record(0)
+	w.adoptBins(old)
+	w.record(0, 7)
+	w.wantCounts(9, incomplete)
+}
