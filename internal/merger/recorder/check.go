@@ -16,6 +16,7 @@ import (
 type check struct {
 	from, to, bin reading.Second
 	dues          []reading.Second // the starts of those of the span's bins that the stations keep
+	wholeFrom     reading.Second   // no later bin is left to another part of the backlog
 	offsets       []reading.Second
 	times         schedule.Schedule
 	queries       []*query.State // in order of key; it reads only what never changes
@@ -55,6 +56,9 @@ func (r *Recorder) dueCheck(due reading.Second) *check {
 	c := &check{from: r.checkFrom - r.bin, to: to, bin: r.bin, offsets: r.offsets, times: r.View.City.Schedule}
 	first, _ := slices.BinarySearch(r.keptBins, c.from)
 	c.dues, c.queries, c.departed = r.keptBins[first:], slices.Clone(r.Queries.All()), r.listDeparted()
+	if r.backlog.more || r.backlog.waits.from != 0 {
+		c.wholeFrom = c.times.Retained(r.newest) + r.bin
+	}
 	return c
 }
 

@@ -131,7 +131,7 @@ func (j *job) purgeRemoved(ctx context.Context, h *history.History) {
 	}
 }
 
-// forgetDeparted drops those of which a check has missed nothing. It sees only a part of the backlog, so that must have passed them too.
+// forgetDeparted drops those of which a check has missed nothing. If it has not seen all their bins, the backlog must have passed them too.
 func (r *Recorder) forgetDeparted(c *check) {
 	lacking := map[uint64]bool{}
 	for _, e := range c.lacking {
@@ -140,7 +140,8 @@ func (r *Recorder) forgetDeparted(c *check) {
 		}
 	}
 	for _, d := range c.departed {
-		if end := r.departed[d.Key].end; end == d.end && end <= c.to && !lacking[d.Key] && (end <= r.Before() || c.succeeded[d.Key]) {
+		seen := c.wholeFrom <= d.FirstBin(r.bin) || d.end <= r.Before() || c.succeeded[d.Key]
+		if seen && d.end <= c.to && !lacking[d.Key] && d.end == r.departed[d.Key].end {
 			delete(r.departed, d.Key)
 		}
 	}
