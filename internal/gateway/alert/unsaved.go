@@ -82,9 +82,24 @@ func (c *courier) inherit(episodeKey uint64, n Note) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.notes[episodeKey], c.exposed[episodeKey] = n, true
+	c.notesVersion++
 }
 
-// Inherit takes up the notes of an earlier process. That may have died before its post, so they are posted again.
+// Beside returns those notes whose episodes are not among others.
+func Beside(notes, others []Note) []Note {
+	known := map[episodeID]bool{}
+	for _, n := range others {
+		known[episodeID{n.Query, n.Alert, n.SinceMS}] = true
+	}
+	return slices.DeleteFunc(notes, func(n Note) bool { return known[episodeID{n.Query, n.Alert, n.SinceMS}] })
+}
+
+// Inherited returns the notes that are not yet over.
+func (m *Matches) Inherited() []Note {
+	return slices.Concat(slices.Collect(maps.Values(m.inherited))...)
+}
+
+// Inherit takes up the notes of another process. That may have died before its post, so they are posted again.
 func (c *Notifier) Inherit(r *Rule, notes []Note) {
 	for _, n := range notes {
 		alert := r.notificationOf(&Event{Query: n.Query, transition: n.raising()})

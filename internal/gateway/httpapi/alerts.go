@@ -49,6 +49,7 @@ type alertHandlers struct {
 	backlog  alert.Backlog
 	relieved atomic.Bool // see watchRelief
 	cuts     *cuts
+	estate   estate
 	shelves  *alert.Shelves
 	folder   disk.Folder         // for the rules' notebooks, or nil
 	pages    map[string]notePage // that an earlier process has left, until the first view

@@ -135,15 +135,58 @@ func TestAnAlertThatWasPostedWithoutALeaderIsResolvedIfItsRuleWentMeanwhile(t *t
 	})
 }
 
+func (r *outageTest) copies() int {
+	files, _ := r.files.List(r.t.Context(), "test/"+estateFolder)
+	return len(files)
+}
+
+// expectResolvedByAnother starts a gateway that does not see the jam.
+func (r *outageTest) expectResolvedByAnother(seen map[string]bool, fired alert.Notification) {
+	r.start()
+	r.leaderAway.Store(false)
+	r.send(r.ok("q", 1, 1900), r.ok("q", 2, 1900))
+	await(func() bool { return len(r.posted) > 0 || r.copies() == 0 })
+	r.send(r.ok("q", 3, 1900), r.ok("q", 4, 300))
+	if n := r.next(seen, "q resolved"); n.ID != fired.ID || n.Labels["road"] != "primary" {
+		r.t.Errorf("got %+v and then %+v", fired, n)
+	}
+	await(func() bool { return r.copies() == 0 })
+}
+
 func TestAnAlertThatWasPostedWithoutALeaderOutlastsItsGatewaysDisk(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		seen := map[string]bool{}
+		fired, _ := r.postUnsaved(seen)
+		r.expectResolvedByAnother(seen, fired)
+	})
+}
+
+func TestAnAlertThatWasPostedWithoutALeaderOrTheStoreOutlastsItsGatewaysDisk(t *testing.T) {
 	known.Bug(t, "an-unsaved-alert-dies-with-its-gateway")
 	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
 		seen := map[string]bool{}
-		r.postUnsaved(seen)
-		r.start()
+		fired, _ := r.postUnsaved(seen)
+		files, _ := r.files.List(t.Context(), "test/"+estateFolder)
+		for _, f := range files { // as if the store had been out of reach
+			r.must(r.files.Remove(t.Context(), "test/"+estateFolder+"/"+f.Name))
+		}
+		r.expectResolvedByAnother(seen, fired)
+	})
+}
+
+func TestTheNotesOfAGatewayThatIsThereAreLeftToIt(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		_, gateway := r.postUnsaved(map[string]bool{})
+		r.mu.Lock()
+		r.nodes = []api.NodeStatus{{Name: gateway, SilentMS: 3000}}
+		r.mu.Unlock()
+		h := r.start()
 		r.leaderAway.Store(false)
-		r.send(r.ok("q", 1, 1900), r.ok("q", 2, 1900), r.ok("q", 3, 300))
-		r.next(seen, "q resolved")
+		m := h.jamMonitor()
+		r.must(h.alerts.inheritAll(map[string]*monitor{m.notebook.name: m}))
+		if n := len(m.notebook.source.Notes()); n != 0 || r.copies() != 1 {
+			t.Errorf("it has taken %d notes, and %d copies are left", n, r.copies())
+		}
 	})
 }
 

@@ -51,7 +51,7 @@ type monitor struct {
 
 	mu        sync.Mutex
 	state     alert.State
-	inherited []alert.Note // from an earlier process, and not yet over
+	inherited []alert.Note // from another process, and not yet over
 }
 
 // updateMonitors starts and stops monitors to match the rules in the view. The node's lock must be held.
@@ -98,10 +98,11 @@ func (h *alertHandlers) newMonitor(record, state []byte) *monitor {
 		return nil
 	}
 	m.notifier = alert.NewNotifier(&m.rule, h.webhooks, m.receipts)
-	m.notebook = &notebook{folder: h.folder, rule: record, log: h.log, source: m.notifier}
+	m.notebook = &notebook{folder: h.folder, estate: &h.estate, name: notePageName(record), rule: record, log: h.log, source: m.notifier}
 	m.notifier.Keeper, m.notifier.Pace, m.notifier.Notebook, m.memory = m, m, m.notebook, memoryOfRule(&m.rule.Rule)
-	m.inherited = h.pages[notePageName(record)].Notes
-	delete(h.pages, notePageName(record))
+	page := h.pages[m.notebook.name]
+	m.inherited, m.notebook.stored = page.Notes, page.Copy
+	delete(h.pages, m.notebook.name)
 	if m.shelf = h.shelves.Of(record); m.many != nil {
 		m.many.batcher.Notebook, m.many.batcher.Shelf, m.notebook.source = m.notebook, m.shelf, m.many.batcher
 	} else {

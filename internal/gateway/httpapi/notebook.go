@@ -18,6 +18,7 @@ import (
 type notePage struct {
 	Rule  json.RawMessage `json:"rule"`
 	Notes []alert.Note    `json:"notes"`
+	Copy  string          `json:"copy,omitempty"` // its name in the estate
 }
 
 func notePageName(rule []byte) string { return fmt.Sprintf("%.12x.json", sha256.Sum256(rule)) }
@@ -46,6 +47,8 @@ func readNotePages(folder disk.Folder, log *slog.Logger) map[string]notePage {
 // A notebook implements alert.Notebook.
 type notebook struct {
 	folder disk.Folder // nil if nothing is kept
+	estate *estate
+	name   string // of its page
 	rule   []byte
 	log    *slog.Logger
 	source interface {
@@ -53,8 +56,12 @@ type notebook struct {
 		NotesVersion() int
 	}
 
-	mu      sync.Mutex // held while the page is written
-	version int        // of the notes on it
+	mu             sync.Mutex // held while the page is written
+	version        int        // of the notes on it
+	copied         int        // and of those in the estate
+	stored, wanted string     // the names of its copy there, and of the next
+	copyAfter      time.Time
+	discarded      bool
 }
 
 // Write lets a stalled disk delay an alert no longer than absent coordinators do.
@@ -62,14 +69,25 @@ func (n *notebook) Write() {
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.update()
+		n.write()
 	}()
 	select {
 	case <-written:
 	case <-time.After(receiptTimeout):
 	}
+}
+
+// write reports whether the estate has the notes.
+func (n *notebook) write() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.update()
+}
+
+func (n *notebook) hasCopy(name string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return name == n.stored || name == n.wanted
 }
 
 // tidy takes the resolved alerts off the page, and repeats a write that has failed. It does not wait.
@@ -82,10 +100,29 @@ func (n *notebook) tidy() {
 	}
 }
 
-func (n *notebook) update() {
-	if version := n.source.NotesVersion(); version != n.version && n.replace(n.source.Notes()) {
+func (n *notebook) update() (copied bool) {
+	version := n.source.NotesVersion()
+	if version == n.version && version == n.copied || n.discarded {
+		return !n.discarded
+	}
+	notes := n.source.Notes()
+	if version != n.copied {
+		if n.wanted = ""; len(notes) > 0 {
+			n.wanted = n.estate.newCopyName(n.name, version)
+		}
+	}
+	if version != n.version && n.replace(notes) {
 		n.version = version
 	}
+	if version != n.copied && time.Now().After(n.copyAfter) {
+		if err := n.estate.replace(n.stored, n.wanted, notes); err != nil {
+			n.log.Warn("cannot copy the notes of alerts to the store of history", "error", err)
+			n.copyAfter = time.Now().Add(copyPause)
+		} else {
+			n.copied, n.stored = version, n.wanted
+		}
+	}
+	return n.copied == version
 }
 
 // discard is for a deleted rule that has been paid off or given up on.
@@ -93,18 +130,19 @@ func (n *notebook) discard() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.replace(nil)
-	n.folder = nil
+	_ = n.estate.replace(n.stored, "", nil) // or it expires
+	n.discarded = true
 }
 
 func (n *notebook) replace(notes []alert.Note) (done bool) {
 	var err error
-	switch name := notePageName(n.rule); {
+	switch {
 	case n.folder == nil:
 	case len(notes) > 0:
-		text, _ := json.Marshal(notePage{n.rule, notes})
-		err = disk.WriteFile(n.folder, name, text)
+		text, _ := json.Marshal(notePage{n.rule, notes, n.wanted})
+		err = disk.WriteFile(n.folder, n.name, text)
 	default:
-		if err = n.folder.Remove(name); errors.Is(err, fs.ErrNotExist) {
+		if err = n.folder.Remove(n.name); errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
 	}

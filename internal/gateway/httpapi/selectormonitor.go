@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/api"
@@ -26,6 +27,7 @@ type selectorMonitor struct {
 	matches  *alert.Matches // guarded by mu
 	loaded   chan struct{}  // closed once matches is set
 	backlog  *alert.Backlog
+	unswept  atomic.Bool // notes have added matches, whose queries may be gone
 
 	// Guarded by mu:
 	adopted      [alert.Shards][]byte // the records that have no episode which this gateway lacks
@@ -104,7 +106,7 @@ func (s *selectorMonitor) remove(ctx context.Context, keys []string) {
 	}
 }
 
-// watch evaluates answers until the rule is deleted or the gateway stops. Only this goroutine adds and drops matches.
+// watch evaluates answers until the rule is deleted or the gateway stops. Only this goroutine drops matches.
 func (s *selectorMonitor) watch(ctx context.Context) error {
 	var converter converter
 	swept := int64(-1)
@@ -122,7 +124,7 @@ func (s *selectorMonitor) watch(ctx context.Context) error {
 	again := false
 	sweep := func() {
 		revision, _ := inspect(s.backend, func(node.Now) int64 { return s.backend.QueriesRevision() })
-		if revision != swept || again {
+		if s.unswept.Swap(false) || revision != swept || again {
 			s.dropUnless(s.stillMatches)
 		}
 		swept, again = revision, revision != swept

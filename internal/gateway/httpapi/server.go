@@ -72,7 +72,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	}
 	s.alerts.backlog.Memory, s.alerts.cuts = &b.Memory, newCuts(b, o.Name)
 	s.alerts.folder, s.alerts.pages = o.Unsaved, readNotePages(o.Unsaved, o.Log)
-	s.alerts.shelves = alert.OpenShelves(o.Owed, o.Log)
+	s.alerts.shelves, s.alerts.estate = alert.OpenShelves(o.Owed, o.Log), newEstate(b, o.History, o.Name)
 	history := newHistoryHandlers(ctx, b, o)
 	questions := newQuestionHandlers(b, history, &s.routes.memory)
 	audit := &auditHandlers{backend: b, history: history}
@@ -96,6 +96,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	allowNulls(s.routes.huma.OpenAPI())
 	go b.learnTime(ctx)
 	go s.alerts.watchRelief()
+	go s.alerts.keepInheriting()
 	go questions.keepBackfilling()
 	go questions.keepArchiveTidy()
 	go questions.history.keepNotingIdleTime()
