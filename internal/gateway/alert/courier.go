@@ -74,7 +74,7 @@ type courier struct {
 }
 
 func (c *courier) init(r *Rule, allowed Allowlist) {
-	c.rule, c.webhook, c.Shelf = r, webhook{r.Webhook, FormatOf(r.Rule), allowed}, shelfInMemory()
+	c.rule, c.webhook, c.Shelf = r, webhook{url: r.Webhook, format: FormatOf(r.Rule), allowed: allowed}, shelfInMemory()
 	c.exposed, c.notes = map[uint64]bool{}, map[uint64]Note{}
 }
 
@@ -198,6 +198,9 @@ func (c *courier) carry(ctx context.Context, tickets []*ticket, notifications []
 		}
 	}
 	err := c.post(ctx, connected, notifications)
+	if errors.Is(err, errPutOff) {
+		lookAfresh(tickets)
+	}
 	// Only receipts that are up to date show that an alert has not come after another gateway's resolution.
 	mayBeLast := err == nil && !c.goesByLabels() && slices.ContainsFunc(tickets, func(t *ticket) bool { return !t.resolves })
 	if mayBeLast && (unanswered != nil || c.Keeper.CatchUp(ctx) != nil || overtaken()) {

@@ -60,3 +60,10 @@ func (c *courier) holdBackLate(tickets []*ticket) (held map[*ticket]bool) {
 	}
 	return held
 }
+
+// lookAfresh has resolutions wait again for the windows up to the present.
+func lookAfresh(tickets []*ticket) {
+	for _, t := range tickets {
+		t.waits = 0
+	}
+}

@@ -7,8 +7,11 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/gridline/gridline/api"
 )
 
 const postTimeout = 10 * time.Second
@@ -19,13 +22,14 @@ var webhooks, webhooksAfresh = newWebhookClient(true), newWebhookClient(false)
 // newWebhookClient returns a client that follows no redirect, which could lead anywhere.
 func newWebhookClient(keepAlive bool) *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.DisableKeepAlives = !keepAlive
+	transport.DisableKeepAlives, transport.ExpectContinueTimeout = !keepAlive, unaskedWait
 	return &http.Client{Transport: transport, Timeout: postTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
 type webhook struct {
 	url, format string
 	allowed     Allowlist
+	handshake   handshake
 }
 
 // post calls the webhook once. Unless connected is nil, a new connection is opened, and nothing is sent on it if that then reports false.
@@ -38,6 +42,8 @@ func (c *webhook) post(ctx context.Context, connected func() bool, notifications
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, postTimeout)
+	defer cancel()
 	client := webhooks
 	var calledOff atomic.Bool
 	if connected != nil {
@@ -53,7 +59,12 @@ func (c *webhook) post(ctx context.Context, connected func() bool, notifications
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := client.Do(request)
+	var response *http.Response
+	if c.format == api.AlertmanagerFormat {
+		response, err = c.handshake.do(client, request, slices.ContainsFunc(notifications, func(n *Notification) bool { return n.Status == resolved }))
+	} else {
+		response, err = client.Do(request)
+	}
 	if err != nil && calledOff.Load() {
 		return errPutOff
 	} else if err != nil {
