@@ -16,4 +16,10 @@ And a reading that is shed in one grace still counts once the next has saved it.
 An independent test had 0.50 for seconds of which every reading was resent and saved. Within one grace it had 0.993: a station that does not know of a past loan tells the home what it shed, and the borrower then saves it.
 Both came with [counting shed delayed readings](a-late-feed-that-is-shed-is-fully-observed.md), which stays, since too high a share is worse.
 
+**Tried: giving the share back** ([patch](../../experiments/shed-given-back.patch)). A later frame states a negative share for what its grace has saved, and mergers add up signed shares. `TestWhatIsShedInOneGraceAndSavedInTheNextIsNotMissed` then passes.
+But `TestRandomFaultsWithLaterGraces`, with such frames added, fails on history: 0.967012 where 0.967148 was observed. A stored row holds a share from 0 to 1, and the charge and its return can fall in different rows.
+So history would disagree with the live answer, and a row that is cut off at 0 could come out too high. It needs signed rows, in a format that 0.8.0's stores lack. The patch is not applied.
+
+**Considered for loans.** The home could pass a lot on to the borrower of its four named readings. But a loan is mostly of some slots, so the rest of the lot would then go missing from the home's share, which errs upwards.
+
 **Test.** `TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved` passes, and replaces a test that asked for the opposite. So does `TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved`. `TestABurstOfRefusalsLeavesAWindowThatEndsJustAfterItObserved`, `TestWhatIsShedAndThenSavedByABorrowerIsNotMissed` and `TestWhatIsShedInOneGraceAndSavedInTheNextIsNotMissed` are expected to fail.
