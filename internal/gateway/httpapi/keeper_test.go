@@ -93,7 +93,9 @@ func TestAnAlertIsSavedBeforeItIsPosted(t *testing.T) {
 func (r *outageTest) postUnsaved(seen map[string]bool) (fired alert.Notification, gateway string) {
 	r.leaderAway.Store(true)
 	r.send(r.ok("q", 1, 300))
-	return r.next(seen, "q firing"), r.stopGateway()
+	fired = r.next(seen, "q firing")
+	await(func() bool { return r.copies() > 0 })
+	return fired, r.stopGateway()
 }
 
 func (r *outageTest) awaitNoNotes(gateway string) {
