@@ -34,6 +34,8 @@ def ip(words):
 
 
 class Aimed(Faults):
+    lost_groups: list[int] | None = None  # if a fault knows whose seconds it puts in doubt
+
     def without_coordinators(self):
         """With no coordinator, stations are paused one at a time. Their groups may stop meanwhile. Then one restarts, and waits."""
         coordinators, stations = self.local.named("coordinator"), self.local.named("station")
@@ -139,7 +141,9 @@ class Aimed(Faults):
     def twins_of_a_group(self):
         """A whole group is cut off, and empty stations are started in all three names. That loses its disks, and it waits for autonomy_s."""
         island = self.group()
+        before = self.groups_with_two_of(island)
         self.move(island)
+        self.lost_groups = sorted(before | self.groups_with_two_of(island))
         with self.cut(island):
             for name in island:
                 self.local.duplicate(name)
@@ -150,6 +154,11 @@ class Aimed(Faults):
         self.demand_service("after the cut", 2 * RESUME_S)
         self.in_doubt = 0, now_ms()
         return "start twins of " + " ".join(island)
+
+    def groups_with_two_of(self, names: list[str]) -> set[int]:
+        """Only these can lose both copies of a second with those stations' disks."""
+        status, _ = self.local.cluster.insist(self.random, "GET", "/v1/status")
+        return {group["group"] for group in status.body["groups"] if sum(f"station-{member}" in names for member in group["members"]) >= 2}
 
     def cut_off_half(self):
         """Two members are cut off, and more are killed, up to half of the city. A spare is started."""
@@ -400,7 +409,7 @@ def main():
         start, faults.in_doubt, faults.recorder, faults.senders = now_ms(), None, recorder, recorder.senders
         what = getattr(faults, options.fault)()
         local.await_health()
-        record.write("fault", what=what, single=False, **{"from": start}, **({"in_doubt": faults.in_doubt} if faults.in_doubt else {}))
+        record.write("fault", what=what, single=False, groups=faults.lost_groups, **{"from": start}, **({"in_doubt": faults.in_doubt} if faults.in_doubt else {}))
         time.sleep(RECOVERY_MS / 1000 + CALM_S)
         recorder.finish(faults.in_doubt)
     check = Check(read(folder / "record.jsonl")).run()

@@ -101,7 +101,7 @@ class Check:
 
     def run(self):
         self.hold("X1", self.of["end"] and not self.of["crash"], self.of["crash"][:1])
-        for step in (self.readings, self.answers, self.histories, self.streams, self.registrations, self.timeliness, self.alerts, self.files, self.audit, self.tokens):
+        for step in (self.readings, self.answers, self.histories, self.streams, self.registrations, self.timeliness, self.losses, self.alerts, self.files, self.audit, self.tokens):
             step()
         for line in self.of["unbroken"]:
             self.unbroken(line["what"], *line["span"])
@@ -381,6 +381,16 @@ class Check:
             blamed = max(faults, key=lambda fault: (fault["from"] <= end + 1500, fault["from"]))
             cost = self.costs[blamed["from"]]
             cost[:] = cost[0] + lacking, max(cost[1], delay)
+
+    def losses(self) -> None:
+        """A fault that names the groups which it puts in doubt excuses no other, once it is over."""
+        for fault in self.of["fault"]:
+            if fault.get("groups") is None:
+                continue
+            live = [line for line in self.of["answer"] if not self.faults_during(line["answer"]["end_ms"], line["answer"]["end_ms"] + 1500)]
+            for line in live + self.of["ask"]:
+                if line["answer"]["status"] == "incomplete" and line["at"] > fault["at"] + RECOVERY_MS:
+                    self.hold("A6", set(line["answer"]["missing"]) <= set(fault["groups"]), "only these were lost:", fault["groups"], line["answer"])
 
     def alerts(self):
         rules = {(line["rule"], line["body"]["query"]): line["body"] for line in self.of["rule"]}

@@ -84,7 +84,7 @@ class Recorder:
     def finish(self, in_doubt=None):
         """Settles every reading, and then asks for all of them again, from the stations' disks if need be.
 
-        If a span of time is in doubt for good, it asks for all before that and all after.
+        If a span of time is in doubt for good, it asks for all before that and all after, and then for the whole, to see what is missing.
         """
         self.stopping.set()
         self.record.write("stop")
@@ -95,6 +95,7 @@ class Recorder:
             if self.began < in_doubt[0]:
                 self.ask_for_all(random, self.began, in_doubt[0])
             self.ask_for_all(random, in_doubt[1], now_ms() - 2000)
+            self.ask_for_all(random, self.began, now_ms() - 2000, is_due=False)
         else:
             self.put(random, "everything", self.census(window=3600) | {"patience_s": 20})
         for number, gateway in enumerate(self.cluster.gateways):
@@ -136,11 +137,12 @@ class Recorder:
         if reply.status == 200:
             self.record.write("ask", body=body, answer=reply.body)
 
-    def ask_for_all(self, random, start, end):
+    def ask_for_all(self, random, start, end, is_due: bool = True):
         body = self.census(window=end // 1000 - start // 1000) | {"end_ms": end // 1000 * 1000, "patience_s": 20}
         del body["refresh_s"]
         reply = self.cluster.call("POST", random.choice(self.cluster.gateways) + "/v1/ask", body, timeout=30)
-        self.record.write("total", status=reply.body["status"] if reply.status == 200 else reply.status)
+        if is_due:
+            self.record.write("total", status=reply.body["status"] if reply.status == 200 else reply.status)
         if reply.status == 200:
             self.record.write("ask", body=body, answer=reply.body)
 

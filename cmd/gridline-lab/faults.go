@@ -20,6 +20,7 @@ type faultsCommand struct {
 	Coordinators  int   `group:"Changing the cluster" default:"3" enum:"3,5" help:"Number of coordinators."`
 	Rate          int   `group:"Changing the cluster" default:"1800" help:"Readings a second. A surge multiplies those of three stations by 50."`
 	TLS           bool  `name:"tls" group:"Changing the cluster" help:"Use TLS between nodes and with clients."`
+	Archive       bool  `group:"Changing the cluster" help:"Turn the archive of readings on, and check its answers too."`
 	LaterGracesMS []int `group:"Changing the cluster" placeholder:"MS" help:"The city's later graces. The faults of a district's links then last for the longest less 45 s, and may lose no reading."`
 	nodeBinaryFlag
 	Dir  string `group:"Changing the cluster" type:"existingdir" help:"Where to make the folder for the nodes' logs. By default among temporary files."`

@@ -52,6 +52,15 @@ func TestHistoryIsKeptThroughFaultsOfItsStore(t *testing.T) {
 	}
 }
 
+func TestTheArchiveIsKeptThroughFaults(t *testing.T) {
+	long.Only(t, "a cluster is broken for a minute")
+	t.Parallel()
+	report, succeeded := injectFaults(t, "--archive --faults 6 --together 2 --only blackout,lose-two,empty-disk-station,no-mergers,full-store,pause-leader")
+	if !succeeded || report.Faults != 6 || report.ArchivedBins == 0 {
+		t.Errorf("%d faults, %d answers of the archive checked: %v", report.Faults, report.ArchivedBins, report.Err())
+	}
+}
+
 func TestADistrictThatIsCutOffLosesNoReadingWithLaterGraces(t *testing.T) {
 	long.Only(t, "it waits for a grace of a minute")
 	t.Parallel()

@@ -41,6 +41,9 @@ func newTestCluster(ctx context.Context, o Options) (r *testCluster, err error) 
 	r = &testCluster{drives: map[string]*drive.Drive{}}
 	file := traffic.NewCity(o.Stations, o.Seed)
 	file.HistoryBinS, file.LaterGracesMS = binS, o.LaterGracesMS
+	if o.Archive {
+		file.ArchiveDays = 1
+	}
 	if r.city, err = city.New(file); err != nil {
 		return r, err
 	}

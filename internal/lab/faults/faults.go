@@ -45,6 +45,7 @@ type Options struct {
 	Rate              int // readings a second, without the surge
 	LaterGracesMS     []int
 	TLS               bool
+	Archive           bool
 	Binary            string
 	Dir               string // where to make the folder for the nodes' logs
 	Keep              bool   // the logs, even of a run that finds nothing

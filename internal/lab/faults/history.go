@@ -23,7 +23,7 @@ func (r *run) auditHistory(ctx context.Context) {
 		r.cluster.Restart(name)
 	}
 	until := time.Now().UnixMilli()
-	if !r.awaitRecovery(ctx) || !r.auditBins(ctx, r.historyMS, until) {
+	if !r.awaitRecovery(ctx) || !r.auditBins(ctx, r.historyMS, until) || !r.auditArchive(ctx, r.historyMS, until) {
 		return
 	}
 	for ; r.historyMS < until && ctx.Err() == nil; r.historyMS += sliceMS {

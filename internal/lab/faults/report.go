@@ -56,6 +56,7 @@ type Report struct {
 	CoverageChecked int           `json:"coverage_checked"`
 	HistorySeconds  int           `json:"history_seconds"` // that were asked for again after the faults
 	Bins            int           `json:"bins"`            // of history, that were checked
+	ArchivedBins    int           `json:"archived_bins"`   // of answers from the archive, that were checked
 	MedianMS        int64         `json:"median_ms"`       // the median time from a window's end to its answer
 	Episodes        []Episode     `json:"episodes"`
 	Logs            string        `json:"logs,omitempty"`
@@ -87,6 +88,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	fmt.Fprintf(table, "%d answers were checked exactly, %d only loosely, and %d for their coverage. %d s of readings and %d bins of history were read back.\n\n",
 		r.Checked, r.Undecided, r.CoverageChecked, r.HistorySeconds, r.Bins)
+	if r.ArchivedBins > 0 {
+		fmt.Fprintf(table, "%d answers came from the archive.\n\n", r.ArchivedBins)
+	}
 	for _, p := range r.Promises {
 		outcome := "kept"
 		if p.Broken > 0 {
