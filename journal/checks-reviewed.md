@@ -79,7 +79,7 @@ None of the undeclared ones hid a wrong count or status. Several had kept their 
 
 ### Looser, with a reason
 
-- `twins_of_a_group` loses three disks, and its wait for `autonomy_s` was given up. It does excuse incomplete answers of every group, and not only that one.
+- `twins_of_a_group` loses three disks, and its wait for `autonomy_s` was given up. It once excused incomplete answers of every group, and now only of those that have two of the three as members. Unsettled resends and history's missing bins are still excused for the whole city.
 - Scenarios with two copied or old disks now demand only that nothing is wrong, where some demanded complete answers.
 - Of the 150, most are of witnesses, forcing, saved views and lost commits, and 66 of the [estimates of `observed`](observed.md). The others have successors, which were matched by their names or their cases.
 
@@ -151,3 +151,24 @@ It also read the simulation's rows of the [ported tests](ported-tests.md#deleted
 - Lost demands are back: that a loss is reported, that emptied members catch up, and that slots were lent at all. Old snapshots, and records with valid checksums, are fuzzed again.
 - Three scenarios had been dropped as Raft's, though they are inside the fault model: a disk lost during a drain beside a dead member, a power cut with a lost disk during a hand-over, and a replacement beside a dead member. They pass.
 - Three that were dropped as the limit *old disks* pass too, and are back. A fourth, in which the mergers restart before a coordinator has heard them, gives wrong statuses and frames: it is that limit.
+
+## Since 0.8.0
+
+Every line that a test lost since 7fa5b4f7 was read beside what took its place. Seven tests have lost their names, and each has a successor.
+
+| change | verdict |
+|---|---|
+| The pair's check of vouching, and its planted bug, are gone. | Their mechanism is. `TestAReplacedWriterDoesNotTakeItsOwnReadingForTheOneThatWasSaved` fails if the digest leaves out the term. No storm tries that any more. |
+| The planted `evidence-outlasts-a-resumption` was dropped. | Looser. It is [back](bugs/a-close-rested-on-a-replaced-log.md). |
+| A frame whose digest is lost may be copied from two members that agree. | Meant. One member's word, and two that differ, are still refused. |
+| A frame after a power cut in a long grace is awaited for 25 s, and not 3. | Meant: the epoch is resumed, and the second keeps its grace. |
+| Tests of unarchived frames, of bands that touch, of 0.9 observed in an empty window, and the wait for seconds in doubt. | Moved, and as strict. |
+| Kafka's crashes, a cut-off pair's statuses, and the simulation's seconds in doubt. | Stricter. |
+
+The review's own programs gave three kinds of false alarm:
+
+- An MQTT message that a station had no time to read has one `shed` for all its readings. The client took the rest for saved, which broke R1 and A1, and would mislead L1. The station's refusal has `error` and `"saved": 0`, as the manual says, and it cannot list readings that it has not decoded. The client now holds each refusal to its count.
+- L2 wanted a new alert for a breach after a clear window, though that was too little observed to end the old one. It now takes the old one, if it is still open and no window since was fit to end it.
+- L2 took `GridlineNoData` after the load for false. It now allows one only if each of its first ten seconds was answered as the manual's `no_data`.
+
+`gridline-lab faults --archive` now checks the archive too, and CI runs it.

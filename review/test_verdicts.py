@@ -52,6 +52,16 @@ class LastGap(unittest.TestCase):
         self.assertEqual(broken(deletion(END + 200), other, gap(END + 300)), {"T1"})
 
 
+class Losses(unittest.TestCase):
+    def test_only_the_groups_that_a_fault_names_may_stay_missing(self) -> None:
+        fault = {"kind": "fault", "from": 0, "at": END - 20_000, "single": False, "groups": [1, 4]}
+        for kind in "answer", "ask":
+            for missing, broken_promises in ([4], set()), ([2, 4], {"A6"}):
+                check = Check([fault, {"kind": kind, "at": END, "answer": {"status": "incomplete", "end_ms": END, "missing": missing}}])
+                check.losses()
+                self.assertEqual(set(check.broken), broken_promises)
+
+
 def published(version: int, refusal: dict | None, code: int | None) -> list[str]:
     """The verdicts on a message of three readings, if the station sends a refusal, and then an acknowledgement with a code."""
     properties = b"\0" if version == mqtt.V5 else b""
