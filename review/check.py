@@ -101,7 +101,8 @@ class Check:
 
     def run(self):
         self.hold("X1", self.of["end"] and not self.of["crash"], self.of["crash"][:1])
-        for step in (self.readings, self.answers, self.histories, self.streams, self.registrations, self.timeliness, self.losses, self.alerts, self.files, self.audit, self.tokens):
+        for step in (self.readings, self.answers, self.histories, self.streams, self.registrations, self.timeliness, self.losses,
+                     self.alerts, self.files, self.audit, self.tokens):
             step()
         for line in self.of["unbroken"]:
             self.unbroken(line["what"], *line["span"])
