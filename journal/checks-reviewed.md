@@ -171,4 +171,6 @@ The review's own programs gave three kinds of false alarm:
 - L2 wanted a new alert for a breach after a clear window, though that was too little observed to end the old one. It now takes the old one, if it is still open and no window since was fit to end it.
 - L2 took `GridlineNoData` after the load for false. It now allows one only if each of its first ten seconds was answered as the manual's `no_data`.
 
+F1's misses by a fraction of a second are the system's, and its limit stays. In seed 88101, beside a dead member and a bad disk, the first whole second began after 7.2, 7.8 and 9.6 s, and was answered after 12.2, 12.9 and 14.8 s: each time with the last window in doubt, when its patience ended.
+
 `gridline-lab faults --archive` now checks the archive too, and CI runs it.

@@ -112,8 +112,16 @@ class Check:
             if demand.get("known_bug") and not demand["kept"]:
                 self.notes[f"expected failures of {demand['promise']} for the open bug {demand['known_bug']}"] += 1
             else:
-                self.hold(demand["promise"], demand["kept"], demand)
+                self.hold(demand["promise"], demand["kept"], demand, *([] if demand["kept"] else self.first_whole_second(demand["at"] - demand["took"])))
         return self
+
+    def first_whole_second(self, since: int) -> list[str]:
+        """Tells a group that saved nothing from an answer that waited behind the patience of windows in doubt."""
+        for line in self.of["answer"]:
+            answer = line["answer"]
+            if answer["query"] == "census" and answer["status"] == "ok" and answer["start_ms"] > since and answer["observed"] == 1:
+                return [f"the first whole second began after {answer['start_ms'] - since} ms, and was answered after {line['at'] - since} ms"]
+        return []
 
     def unbroken(self, what, start, end):
         answers = [line["answer"] for line in self.of["answer"] if line["answer"]["query"] == "census"]
