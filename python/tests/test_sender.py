@@ -7,6 +7,7 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
+import httpx
 import pandas as pd
 import pytest
 
@@ -80,6 +81,21 @@ def test_requests_that_are_too_large_for_the_token_are_made_smaller(station, age
     with sender(only, later_graces_s=[600]) as s:
         outcomes = [s.submit([reading(n, age_s) for n in range(first, first + 10)]) for first in range(0, 400, 10)]
     assert [grace for outcome in outcomes for _, grace in sorted(outcome.result().delayed.items())] == list(range(1, 401))
+
+
+def test_a_backlog_whose_requests_time_out_is_sent_in_smaller_ones(station, monkeypatch):
+    monkeypatch.setattr(gridline.sender, "_FIRST_PAUSE_S", 0.01)
+    only, post = station(lambda r: "saved"), gridline.sender._Station.post
+
+    async def over_a_narrow_link(self, body, settings):
+        if body.count(b"vehicle") > 600:
+            self.silent = True
+            raise httpx.WriteTimeout("too slow")
+        return await post(self, body, settings)
+
+    monkeypatch.setattr(gridline.sender._Station, "post", over_a_narrow_link)
+    with sender(only, later_graces_s=[600], give_up_s=60) as s:
+        assert s.send([reading(n, age_s=200) for n in range(2000)]).counts == {"saved": 2000}
 
 
 def test_a_station_whose_proxy_refuses_for_it_is_passed_over(station):

@@ -39,6 +39,7 @@ _HASTY_TRIES = 3  # live readings get so many without a pause
 _MOST_REFUSALS = 5  # so many stations that refuse a token speak for all
 _OLD_BATCHES = 4  # requests with readings that are not live, under way at once
 _MOST_OLD_BATCHES = 64  # That number grows while they are saved promptly.
+_SMALLEST_OLD_BATCH = 128  # While even the fewest are slow, they shrink to this size.
 _LONGEST_GRACE_S = 6 * 3600  # that any city can have
 _SURELY_EARLY_S = 60  # a reading that is so far ahead is not live, and no earlier request can have saved it
 
@@ -225,7 +226,7 @@ class Sender:
         self._backlog: list[tuple[tuple[float, ...], _Batch, asyncio.Future[bool]]] = []  # a heap
         self._arrivals = itertools.count()
         self._old_posts: set[asyncio.Task[Any] | None] = set()
-        self._old_window = _OLD_BATCHES
+        self._old_window, self._old_size = _OLD_BATCHES, _BATCH
         self._errands: set[asyncio.Task[None]] = set()  # no submission waits for them
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="gridline sender", daemon=True)
@@ -393,8 +394,11 @@ class Sender:
         never_heard = all(s.heard == -math.inf for s in self._every_station.values())
         return never_heard and sum(s.doubtful for s in self._stations) >= min(len(self._stations), _MOST_REFUSALS)
 
-    async def _settle_in_parts(self, batch: _Batch) -> None:
-        parts = [batch.indexes[first:first + self._most_sent] for first in range(0, len(batch.indexes), self._most_sent)]
+    def _request_size(self, *, live: bool) -> int:
+        return self._most_sent if live else min(self._most_sent, self._old_size)
+
+    async def _settle_in_parts(self, batch: _Batch, size: int) -> None:
+        parts = [batch.indexes[first:first + size] for first in range(0, len(batch.indexes), size)]
         tasks = [asyncio.create_task(self._settle(_Batch(batch.submission, part, resend=batch.resend))) for part in parts]
         try:
             await asyncio.gather(*tasks)
@@ -403,9 +407,9 @@ class Sender:
 
     async def _settle(self, batch: _Batch) -> None:
         for failures in itertools.count(1):
-            if len(batch.indexes) > self._most_sent:
-                return await self._settle_in_parts(batch)
             live = self._is_live(batch)
+            if len(batch.indexes) > (size := self._request_size(live=live)):
+                return await self._settle_in_parts(batch, size)
             taken = await (self._attempt([batch], self._pick(but=batch.station), self._silence_s) if live else self._queue(batch))
             # What no station took is sent elsewhere free of charge, since that adds no load.
             if taken:
@@ -446,12 +450,16 @@ class Sender:
         """Puts small batches together. An outage leaves thousands, and a request costs far more than its readings."""
         while self._backlog and len(self._old_posts) < self._old_window:
             turns: dict[_Batch, asyncio.Future[bool]] = {}
-            room = self._most_sent
+            room = size = self._request_size(live=False)
             while self._backlog and (not turns or len(self._backlog[0][1].indexes) <= room):
                 (deadline, *_), batch, taken = heapq.heappop(self._backlog)
                 if deadline <= time.time():  # That grace has ended while it waited.
                     self._take_place(batch, taken)
-                elif not taken.cancelled():
+                elif taken.cancelled():
+                    continue
+                elif len(batch.indexes) > size:  # It comes back in parts.
+                    taken.set_result(False)
+                else:
                     turns[batch], batch.under_way = taken, True
                     room -= len(batch.indexes)
             if turns:
@@ -461,10 +469,7 @@ class Sender:
         station, began = self._pick(but=next(iter(turns)).station), time.monotonic()
         (result,) = await asyncio.gather(self._attempt(list(turns), station, _OLD_SILENCES * self._silence_s), return_exceptions=True)
         statuses = [batch.outcome.statuses[i] for batch in turns for i in batch.indexes]
-        if "shed" in statuses or "unknown" in statuses or time.monotonic() - began > _OLD_SILENCES * self._silence_s:
-            self._old_window = max(self._old_window // 2, _OLD_BATCHES)
-        elif self._backlog and "saved" in statuses and len(statuses) + len(self._backlog[0][1].indexes) > self._most_sent:
-            self._old_window = min(self._old_window + 1, _MOST_OLD_BATCHES)
+        self._pace_backlog(statuses, slow=time.monotonic() - began > _OLD_SILENCES * self._silence_s or station.silent)
         for batch, taken in turns.items():
             batch.under_way = False
             if not taken.cancelled():
@@ -473,6 +478,18 @@ class Sender:
             await asyncio.sleep(_FIRST_PAUSE_S)
         self._old_posts.discard(asyncio.current_task())
         self._send_backlog()
+
+    def _pace_backlog(self, statuses: Sequence[Status], *, slow: bool) -> None:
+        """Takes the outcome of a request. Over a narrow link, even the fewest large ones would all time out together."""
+        if slow and self._old_window == _OLD_BATCHES:
+            self._old_size = max(self._old_size // 2, _SMALLEST_OLD_BATCH)
+        elif slow or "shed" in statuses or "unknown" in statuses:
+            self._old_window = max(self._old_window // 2, _OLD_BATCHES)
+        elif self._backlog and "saved" in statuses and len(statuses) + len(self._backlog[0][1].indexes) > self._request_size(live=False):
+            if self._old_size < min(_BATCH, self._most_sent):
+                self._old_size = min(self._old_size + _SMALLEST_OLD_BATCH, _BATCH)
+            else:
+                self._old_window = min(self._old_window + 1, _MOST_OLD_BATCHES)
 
     def _is_worth_resending(self, batch: _Batch, index: int) -> bool:
         """A reading that was shed is so while a later grace can save it."""
