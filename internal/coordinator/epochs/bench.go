@@ -73,12 +73,14 @@ func (m *Manager) strike(now node.Now, id city.StationID) {
 	s.bench.until = now.Mono + s.bench.length
 }
 
-// noteSwitches benches the member that an epoch's newest term has left out, and notes one that has not heard of that term.
+// noteSwitches benches the member that an epoch's newest term has left out, and notes one that has not heard of that term, or of the epoch.
 func (g *group) noteSwitches(e *epoch.Epoch, w *watch) {
 	w.term = max(w.term, e.FirstTerm())
-	for r := range g.fromMembers(e) {
-		if r.Term < w.term && e.End == 0 {
-			g.Registry.ByID[r.From.Station].OutOfTouch = true
+	for _, p := range e.Members {
+		if s := g.heard(g.now, p.Station); s != nil && s.Process == p && e.End == 0 {
+			if r := s.report(e.ID); r == nil || r.Term < w.term {
+				g.Registry.ByID[p.Station].OutOfTouch = true
+			}
 		}
 	}
 	term, pair := g.pairOf(e)

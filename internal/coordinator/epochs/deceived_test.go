@@ -220,6 +220,22 @@ func TestAStationThatCanOnlySendGetsItsSeatsBackOnceItHearsAgain(t *testing.T) {
 	c.await(30*s, "its return", func() bool { return atHome(c) })
 }
 
+// A node that gets no reply tries one coordinator after another, so the leader hears it for a few seconds at a time.
+func TestAStationThatCanOnlySendLosesItsSeatsThoughItIsHeardNowAndThen(t *testing.T) {
+	c := newCluster(t, 6)
+	st := c.stations[0]
+	c.Impair(sim.To(st.Name), sim.Conditions{Loses: 1})
+	for range 2 {
+		heal := c.Impair(sim.From(st.Name), sim.Conditions{Loses: 1})
+		c.Run(replaceAfter / 2)
+		heal()
+		c.Run(8 * s)
+	}
+	if slices.Contains(c.row(0).Members, st.id) {
+		t.Error("it still has its seat")
+	}
+}
+
 // failOverBesideAWrongClock leaves a city of three with one right clock, and has it go without a leader for some time.
 func failOverBesideAWrongClock(t *testing.T, skew, outage time.Duration) {
 	c := newCluster(t, 3)

@@ -50,7 +50,7 @@ type Member struct {
 
 	CoordinatorMemory int // of a coordinator: all its bytes
 
-	OutOfTouch bool // of a station: its groups have gone on to new pairs, and it has not heard
+	OutOfTouch bool // of a station: its groups have gone on to new pairs or epochs, and it has not heard
 
 	reported  bool          // it has sent a heartbeat in this term
 	silentFor time.Duration // how long it has been silent while most stations were alive
