@@ -44,7 +44,7 @@ At 99dd5ac0 the spare is also sent each second's entries, which takes [a quarter
 - A restarted station is healthy after 6.4 s in the simulation, where it took 5.1 s. One of three machines that returns takes [about 15 s more](bugs/a-machine-was-healthy-before-its-seats-returned.md).
 - A station that is short of disk while the archive is behind [sheds new readings](bugs/stations-dropped-frames-that-were-not-archived.md). With one such disk of three, 11 to 16% were not saved.
 - Without the archive, stations [hold frames for history](bugs/history-gives-up-bins-that-stations-had.md) too, so a store that stays away ends in shedding.
-- With one of just three machines down there is [no stand-in](bugs/a-stand-in-shared-a-machine.md), and with two down nothing is saved.
+- On two machines, each group [depends on one member](bugs/no-stand-in-while-a-third-machine-is-down.md), and while only one of several runs nothing is saved.
 - Each change by a client takes [one more round trip](bugs/a-request-that-was-given-up-ran-later.md) to the leader.
 - A road that empties straight after a jam [keeps its alert](bugs/silence-ended-a-jam.md) until a vehicle passes.
 

@@ -117,13 +117,13 @@ func (s *Station) neededArrivals(id city.StationID) reading.Second {
 	needed := ownership.Forever
 	if g := s.findGroup(id); g != nil {
 		for _, grace := range g.graces {
-			needed = min(needed, grace.unsafeFrom()-grace.Delay-arrivalsMargin)
+			needed = min(needed, g.unsafeFrom(grace)-grace.Delay-arrivalsMargin)
 		}
 	}
 	return needed
 }
 
 // unsafeFrom returns the first due second whose frame is still of use, and is not known to be on two disks.
-func (grace *laterGrace) unsafeFrom() reading.Second {
-	return max(grace.firstDue, grace.synced.onTwoDisks()+1)
+func (g *group) unsafeFrom(grace *laterGrace) reading.Second {
+	return max(grace.firstDue, g.station.onTwoDisks(grace.synced)+1)
 }

@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
@@ -56,7 +57,8 @@ type testNode struct {
 	id      city.StationID
 	rejoin  func() // undoes isolate
 
-	reportsNothing bool // in its heartbeats
+	reportsNothing bool   // in its heartbeats
+	machine        string // where it says that it runs; by default on one of its own
 }
 
 // newCluster returns a cluster whose stations are all healthy. They stand in a row, with three cells each.
@@ -229,7 +231,7 @@ func (n *testNode) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 func (n *testNode) start() {
 	n.Start(func(env node.Env) node.Logic {
 		run := n.cluster.Random.Uint64() | 1
-		attached := node.Attach(n, env, view.Node{Name: n.Name, Role: view.Station, Station: n.id, Machine: n.Name, Run: run}, "", []string{coordinatorName})
+		attached := node.Attach(n, env, view.Node{Name: n.Name, Role: view.Station, Station: n.id, Machine: cmp.Or(n.machine, n.Name), Run: run}, "", []string{coordinatorName})
 		var err error
 		n.Station, err = Open(Config{
 			ID: n.id, Env: env, Disk: n.disk, Run: run, Secret: n.cluster.Random.Uint64(), Machine: machine.ID{Hardware: 1 + uint64(n.id), Boot: run},

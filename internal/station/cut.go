@@ -21,11 +21,21 @@ import (
 type syncedThrough map[string]reading.Second
 
 // onTwoDisks returns up to which second enough have it, or 0.
-func (s syncedThrough) onTwoDisks() reading.Second {
-	if len(s) < epoch.Copies {
+// The stations of another machine count as one, since this station may have the only copy that is not on its disk.
+func (s *Station) onTwoDisks(synced syncedThrough) reading.Second {
+	type disk struct{ machine, station string }
+	disks := map[disk]reading.Second{}
+	for name, through := range synced {
+		d := disk{machine: s.view.Nodes[name].Machine}
+		if d.machine == "" || d.machine == s.view.Nodes[s.name].Machine {
+			d.station = name
+		}
+		disks[d] = max(disks[d], through)
+	}
+	if len(disks) < epoch.Copies {
 		return 0
 	}
-	return slices.Sorted(maps.Values(s))[len(s)-epoch.Copies]
+	return slices.Sorted(maps.Values(disks))[len(disks)-epoch.Copies]
 }
 
 // syncEvery is the time between syncs of the store. Two of them fit in the resend horizon, so that they do not delay a cut.
@@ -95,7 +105,7 @@ func (g *group) awaitedOnDisk(yield func(wire.SyncedRequest, syncedThrough) bool
 		}
 	}
 	for _, grace := range g.graces {
-		if !yield(wire.SyncedRequest{Series: g.series(grace.Delay), From: grace.unsafeFrom(), Through: g.station.schedule.Sealing()}, grace.synced) {
+		if !yield(wire.SyncedRequest{Series: g.series(grace.Delay), From: g.unsafeFrom(grace), Through: g.station.schedule.Sealing()}, grace.synced) {
 			return
 		}
 	}
@@ -144,7 +154,7 @@ func (s *Station) cutLogs(now node.Now) {
 // cut gives up the whole periods before a second that two stores have, or that have expired.
 func (seat *seat) cut(horizon reading.Second) {
 	e, oldest, last := seat.Epoch(), seat.Oldest(), min(seat.Mark(), seat.newestSeal())
-	through := max(oldest-1, min(last, horizon-1, seat.synced.onTwoDisks()))
+	through := max(oldest-1, min(last, horizon-1, seat.group.station.onTwoDisks(seat.synced)))
 	for through < min(last, horizon-1) && seat.group.station.frames.Expired(e.Group, through+1) {
 		through++
 	}

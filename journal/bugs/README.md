@@ -19,7 +19,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A stand-in was seated on the machine of another member, and one lost disk lost readings](a-stand-in-shared-a-machine.md)
 - [A reboot during the upgrade from 0.8.0 lost readings, and stopped every group for an hour](a-reboot-during-the-upgrade-lost-readings.md)
 - [A clone with a `--machine-id` of its own passed for its original's reboot](a-clone-with-its-own-id-passed-for-a-reboot.md)
-- [With stations on only two machines, one lost disk loses saved readings](on-two-machines-one-lost-disk-loses-readings.md) **Open.**
+- [With stations on only two machines, one lost disk lost saved readings](on-two-machines-one-lost-disk-loses-readings.md)
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)
 - [A change of the refresh dropped the windows that waited for a later grace](a-longer-refresh-dropped-waiting-windows.md)
 - [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md)
@@ -438,8 +438,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A station with a full disk kept its seats, and counted as a copy](a-full-disk-counted-as-a-copy.md)
 - [A log that reached its quota never sealed again](a-full-log-never-sealed.md)
 - [A group whose three members have all moved saves nothing for an hour](a-group-that-has-moved-waits-for-its-autonomy.md) **Open.**
-- [While one of just three machines is down, groups have no spare, and while two are down nothing is saved](no-stand-in-while-a-third-machine-is-down.md) **Open.**
+- [On two machines a group depends on one of its members, and on one of several nothing is saved](no-stand-in-while-a-third-machine-is-down.md) **Open.**
 - [An epoch whose members were lost in its hand-over kept stations unhealthy for good](an-ended-epoch-was-never-fenced.md)
+- [A station that could only send kept its seats](a-station-that-could-only-send-kept-its-seats.md)
 - [A replaced coordinator that started again ousted its replacement](a-replaced-coordinator-ousted-its-replacement.md)
 - [A folder that hung held questions for ever](a-hung-folder-hung-questions.md)
 - [A late message blocks an MQTT 3.1.1 client that keeps its session](a-late-message-blocks-an-mqtt-3-session.md) **A limit.**

@@ -6,9 +6,9 @@ Fixed. No reading was lost, and no answer was late or wrong.
 
 **Cause.** A station that was twice away for 30 s gets no seat for five minutes, and [is unhealthy](a-machine-was-healthy-before-its-seats-returned.md) while groups need its machine.
 
-**Fix.** [No stand-in shares a machine with a member](a-stand-in-shared-a-machine.md) any more, so the stations of one of three machines keep their seats while it is away. They join again as soon as they are heard.
+**Fix.** [A stand-in shares a machine with a member](on-two-machines-one-lost-disk-loses-readings.md) only while no station of a third machine is heard. So those of one of three machines get their seats back as soon as they have been heard for a few seconds.
 
-**Cost.** Such a machine is not damped, as in a city of three stations: each return is a hand-over. No frames are copied to others for it.
+**Cost.** Such a machine is not damped: each return is a hand-over, and each long absence has frames copied to stand-ins.
 
 **Rejected.** To call it healthy without its seats would lose readings when the next machine is reinstalled.
 

@@ -1,6 +1,6 @@
 # A stand-in was seated on the machine of another member, and one lost disk lost readings
 
-Fixed. Lost data, and wrong answers. [Two machines](on-two-machines-one-lost-disk-loses-readings.md) and [the cost](no-stand-in-while-a-third-machine-is-down.md) are open bugs.
+Fixed. Lost data, and wrong answers. The fix below has since given way to [the option that it rejected](on-two-machines-one-lost-disk-loses-readings.md), and part of [the cost](no-stand-in-while-a-third-machine-is-down.md) is an open bug.
 
 **Found by** an independent test of the core, with nine stations on three machines.
 
@@ -18,4 +18,4 @@ Where members do share a machine, as in a cluster of two, each epoch begins with
 **Cost.** While one of three machines is down, groups have no spare, so the death of another member needs a close. While two are down and a coordinator elsewhere leads, nothing is saved until one returns or its stations are drained: before, readings were called saved on one disk.
 The stations of a lost machine keep their seats until a new machine runs, or all of them are drained.
 
-**Test.** `TestOneLostDiskLosesNothingWhileAnotherOfThreeMachinesIsDown`, `TestOneMachineOfThreeSavesNothingUntilAnotherIsDrained`, `TestOnTwoMachinesEachPairHasBothAlsoAfterOneHasFrozen` and `TestSeatsStayApartWhileStationsComeAndGo` in internal/coordinator/epochs.
+**Test.** `TestOneLostDiskLosesNothingWhileAnotherOfThreeMachinesIsDown`, `TestOneMachineOfThreeSavesNothingUntilTheOthersAreDrained`, `TestOnTwoMachinesEachPairHasBothAlsoAfterOneHasFrozen` and `TestSeatsStayApartWhileStationsComeAndGo` in internal/coordinator/epochs.

@@ -1,21 +1,26 @@
-# While one of just three machines is down, groups have no spare, and while two are down nothing is saved
+# On two machines a group depends on one of its members, and on one of several nothing is saved
 
-**Open.** Broken promises about time. No answer is wrong, and no saved reading is lost. It is the price of [a fix of lost data](a-stand-in-shared-a-machine.md), which stays because that was worse.
+**Open.** Broken promises about time. No answer is wrong, and no saved reading is lost. It is the price of two fixes of lost data, on [three machines](a-stand-in-shared-a-machine.md) and on [two](on-two-machines-one-lost-disk-loses-readings.md), which stay because that was worse.
 
-**Found by** the review of that fix, with nine stations on three machines.
+**Found by** the review of the first, with nine stations on three machines.
 
-**How it showed.** The guarantees promise a spare after 4 s, a substitute after `--replace-after`, and saving within 30 s of the loss of two members.
+**How it showed.** The guarantees promise that two members go on within a second, a spare after 4 s, a substitute after `--replace-after`, and saving within 30 s of the loss of two members.
 
-| fault | before that fix | now |
+| fault | after the first fix | now |
 |---|---|---|
-| A machine is down for 40 s | Others have its seats. | Its stations keep them, and there is no spare. |
-| Then one more station is paused | No window is `incomplete`. | Its groups stop for about 5 s, and up to 11 s are `incomplete` until it is back. |
-| Then two are, of one group | It saves again after about 20 s. | It waits for one of them, or for `autonomy_s`. |
-| The machines have seven stations, one and one, and those two are paused | All save again after 19 s. | No group saves until one is back, or is drained. |
+| A machine is down for 40 s | Its stations keep their seats, and there is no spare. | Mended. |
+| Then two members of one group are paused | It waits for one of them, or for `autonomy_s`. | Mended. |
+| Or just one station is | All its groups stop for about 5 s, and up to 11 s are `incomplete` until it is back. | That is so only for the groups in which it is alone on its machine. |
+| The machines have seven stations, one and one, and those two are paused | No group saves until one is back, or is drained. | The same, until one is back or both are drained. |
 
-**Cause.** No station joins a group that has a member on its machine. A fourth machine avoids all four.
+The second fix has brought the last two to clusters of two machines.
 
-**What is left to try.** For the first three: seat the stand-in, but have the members refuse a term whose pair shares a machine, and leave that pair out of a close. That changes the pair protocol.
-In the last, only one machine runs, and a saved reading must be on two disks. It needs a way to know that two stations of a machine have a disk each.
+**Cause.** Two stations of one machine form no pair. So with three members on two machines, one is in every pair. A fourth machine avoids both faults.
 
-**Test.** `TestAStationsDeathCostsNoSecondWhileOneOfThreeMachinesIsDown` and `TestGroupsSaveAgainWhenTwoMembersOnThreeMachinesAreLost` in internal/coordinator/epochs are expected to fail.
+**What is left to try.** For the third row: two spares, one on each machine, or a switch to a process that the epoch does not name. Either changes the single vote on which a switch rests.
+
+**Why the last row cannot be mended as it stands.** Take two runs in which only one machine runs, and its stations have one disk. They are alike until a reading is answered, and in one that disk is then lost.
+Saying `saved` loses a reading to one bad disk in that run. Never saying it breaks the promise of saving within 30 s in the other. Only a machine whose stations are known to have a disk each could do better, and nothing tells that.
+
+**Tests.** `TestAStationsDeathCostsNoSecondWhileOneOfThreeMachinesIsDown` and `TestGroupsSaveAgainWhenTwoMembersOnThreeMachinesAreLost` in internal/coordinator/epochs are expected to fail.
+`TestOthersStandInWhileOneOfThreeMachinesIsDown`, `TestTheSpareOfAGroupOnTwoMachinesReplacesTheMemberBesideIt` and `TestGroupsSaveAgainWhenTwoMembersAreLostWhileOneOfThreeMachinesIsDown` show what is mended.

@@ -36,7 +36,7 @@ func (m *Manager) DescribeStation(now node.Now, member *nodes.Member) string {
 	if !seated {
 		action = "Other stations have taken its seats."
 	} else if m.Registry.Health(now, member) == plan.Dead {
-		action = "Each of its seats goes to another station as soon as one is free, on a machine without a member, and that group can go on."
+		action = "Each of its seats goes to another station as soon as one is free, and that group can go on."
 	}
 	if inDoubt && !member.Alive(now) {
 		action += " Some seconds are incomplete until it returns with its disk."
@@ -89,14 +89,14 @@ func (g *group) describeNewest() string {
 			return "" // The epoch that hands over saves until then.
 		}
 		return fmt.Sprintf("It saves again from %s, the first second that its earlier members cannot have used.", clock(e.First))
-	case !e.Closed && !e.Frozen && g.census(e).running < epoch.Copies:
+	case !e.Closed && !e.Frozen && !g.census(e).pairRuns:
 		return fmt.Sprintf("It has lost touch with %s. Unless they go on, other stations take over within half a minute.", names(away))
 	case !e.Closed && !e.Frozen:
 		return ""
 	}
 	first, _ := epoch.Open(g.row.Epochs, g.replies, g.millis(g.now), g.View.City.GraceMS)
 	if first <= reading.SecondOf(g.millis(g.now)+noticeMS) {
-		if g.hasEnoughMachines() {
+		if g.hasSeveralMachines() {
 			return "It saves nothing, and waits for two stations that can take its seats, on different machines."
 		}
 		return "It saves nothing, and waits for two stations that can take its seats."
@@ -136,7 +136,7 @@ func (g *group) describeDoubt(e *epoch.Epoch) string {
 	switch wait, away := g.watch(e.ID).wait, g.away(e); {
 	case wait == epoch.ForMergers:
 		return fmt.Sprintf("%s are incomplete until there is word from %s.", span, strings.Join(mergers, " and "))
-	case wait == epoch.ForCopy && g.census(e).heard < epoch.Copies:
+	case wait == epoch.ForCopy && !e.HasPair(func(seat int) bool { return g.isHeard(e.Members[seat].Station) }):
 		return fmt.Sprintf("%s are incomplete until a second disk has them. Start %s, even with an empty folder.", span, names(away))
 	case wait == epoch.ForCopy || wait == "":
 		return span + " are being settled."

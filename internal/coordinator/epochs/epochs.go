@@ -267,7 +267,7 @@ func (g *group) newest() *epoch.Epoch { return &g.row.Epochs[len(g.row.Epochs)-1
 // add appends an epoch, which is pending if first is 0.
 func (g *group) add(members []epoch.Process, first reading.Second) {
 	g.row.Epochs = append(g.row.Epochs, epoch.Epoch{
-		ID: epoch.ID{Group: g.id, Number: g.newest().Number + 1}, Members: members, First: first,
+		ID: epoch.ID{Group: g.id, Number: g.newest().Number + 1}, Members: members, Together: g.seatsTogether(members), First: first,
 		GracesMS: append([]int{g.View.City.GraceMS}, g.View.City.Schedule.LaterMS()...), Ceilings: g.ceilings(g.b),
 	})
 	g.changed = true

@@ -106,7 +106,7 @@ func (g *group) writer(e *epoch.Epoch) (id city.StationID, known bool) {
 }
 
 // choose returns the stations that should have the group's seats, and the processes of its next epoch: writer, backup and spare.
-// There are no processes if fewer than two run.
+// There are no processes if no two run that may form a pair.
 //
 // For a station that is away, a guest is named if any other may join. It has no seat, and so does not copy the group's older frames.
 func (g *group) choose() (seats []city.StationID, members []epoch.Process) {
@@ -122,7 +122,7 @@ func (g *group) choose() (seats []city.StationID, members []epoch.Process) {
 	for _, id := range addWhile(nil, present, g.isHeard) { // The seating is of the last tick.
 		members = append(members, g.processOf(id))
 	}
-	if len(members) < 2 {
+	if !g.hasPair(stationsOf(members), seats) {
 		return seats, nil
 	}
 	writer, running := g.writer(g.newest())
@@ -148,12 +148,22 @@ func (g *group) choose() (seats []city.StationID, members []epoch.Process) {
 		return 6
 	}
 	slices.SortStableFunc(members, func(a, b epoch.Process) int { return rank(a) - rank(b) })
-	// Members share a machine in a cluster of two, and until seats have been moved apart.
-	if len(members) == city.GroupSize && g.together(members[0], members[1]) && !g.together(members[0], members[2]) &&
-		g.steady(members[2].Station) && !g.delaysItsPairs(members[2].Station) {
+	if slices.Equal(g.seatsTogether(members), []int{0, 1}) {
 		members[1], members[2] = members[2], members[1]
 	}
 	return seats, members
+}
+
+// seatsTogether returns the two members that share a machine, if a third has another.
+func (g *group) seatsTogether(members []epoch.Process) []int {
+	for b := range members {
+		for a := range b {
+			if g.together(members[a], members[b]) && !g.Topology.OnOneMachine(stationsOf(members)) {
+				return []int{a, b}
+			}
+		}
+	}
+	return nil
 }
 
 func (g *group) together(a, b epoch.Process) bool {

@@ -10,9 +10,7 @@ import (
 func (g *group) noteLost(e *epoch.Epoch, wait epoch.Wait) {
 	mayTestify := func(p epoch.Process) bool {
 		member := g.Registry.ByID[p.Station]
-		return member != nil && !member.Banned && !slices.ContainsFunc(g.replies, func(r epoch.Reply) bool {
-			return r.ID == e.ID && r.From.Station == p.Station && e.Answers(r.Evidence)
-		})
+		return member != nil && !member.Banned && !g.hasTestified(e, p.Station)
 	}
 	lost := !e.Closed && e.End != 0 &&
 		wait != epoch.ForCopy && wait != epoch.ForMergers && !slices.ContainsFunc(e.Members, mayTestify)

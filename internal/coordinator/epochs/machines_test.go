@@ -2,10 +2,14 @@ package epochs_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -19,12 +23,12 @@ func TestAnEpochWhoseMembersAreLostInItsHandOverKeepsNobodyAwaited(t *testing.T)
 	group := first[0].id
 	at := len(c.row(group).Epochs) - 1
 	start(first...)
-	c.await(30*s, "the end of the epoch of two", func() bool { return c.row(group).Epochs[at].End != 0 })
+	c.await(30*s, "the end of the epoch on two machines", func() bool { return c.row(group).Epochs[at].End != 0 })
 	for _, p := range c.row(group).Epochs[at].Members {
 		powerOff(c.stations[p.Station])
 	}
 	c.Run(2 * replaceAfter)
-	if e := c.row(group).Epochs[at]; e.Closed || len(e.Members) != epoch.Copies {
+	if e := c.row(group).Epochs[at]; e.Closed || e.Together == nil {
 		t.Fatalf("the loss has missed the hand-over: %+v", e)
 	}
 	c.Tap = func(_, to string, m wire.Message) {
@@ -35,26 +39,159 @@ func TestAnEpochWhoseMembersAreLostInItsHandOverKeepsNobodyAwaited(t *testing.T)
 	c.Run(2 * s)
 }
 
-func TestOneLostDiskLosesNothingOnceOneOfThreeMachinesIsDrained(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "on-two-machines-one-lost-disk-loses-readings")
-	c, first := onThreeMachines(t)
-	for _, st := range first {
+func (c *cluster) drain(stations ...*station) {
+	for _, st := range stations {
 		c.do(control.Request{Drain: &st.Name})
 	}
+}
+
+func onTwoMachines(t *testing.T) *cluster {
+	c, first := onThreeMachines(t)
+	c.drain(first...)
 	c.Run(60 * s)
-	second := c.on("machine-1")
-	powerOff(second...)
-	for _, st := range second {
+	return c
+}
+
+func (c *cluster) hasNoDoubt() bool {
+	return c.allSave() && !slices.ContainsFunc(c.stations, func(st *station) bool {
+		return slices.ContainsFunc(c.row(st.id).Epochs, func(e epoch.Epoch) bool { return e.Fenced && !e.Closed })
+	})
+}
+
+func (c *cluster) loseDisk(stations ...*station) {
+	powerOff(stations...)
+	for _, st := range stations {
 		st.disk = memdisk.New(100 + uint64(st.id))
 	}
-	c.Run(2 * s)
-	start(second...)
-	c.await(120*s, "the closes", func() bool {
-		return c.allSave() && !slices.ContainsFunc(c.stations, func(st *station) bool {
-			return slices.ContainsFunc(c.row(st.id).Epochs, func(e epoch.Epoch) bool { return e.Fenced && !e.Closed })
-		})
-	})
+	c.keepApart(2 * s)
+	start(stations...)
+}
+
+func TestOneLostDiskLosesNothingOnceOneOfThreeMachinesIsDrained(t *testing.T) {
+	t.Parallel()
+	c := onTwoMachines(t)
+	c.loseDisk(c.on("machine-1")...)
+	c.await(120*s, "the closes", c.hasNoDoubt)
+}
+
+func TestOneLostDiskLosesNothingWhileTheOtherOfTwoMachinesIsDown(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{s, 12 * s, replaceAfter + 15*s} {
+		c := onTwoMachines(t)
+		powerOff(c.on("machine-1")...)
+		c.keepApart(away)
+		c.loseDisk(c.on("machine-2")...)
+		start(c.on("machine-1")...)
+		c.keepApart(40 * s)
+		c.await(60*s, "the closes", c.hasNoDoubt)
+	}
+}
+
+// alone returns the member of a group's newest epoch that has a machine to itself.
+func (c *cluster) alone(group city.StationID) *station {
+	e := c.row(group).Epochs[len(c.row(group).Epochs)-1]
+	return c.stations[e.Members[3-e.Together[0]-e.Together[1]].Station]
+}
+
+func TestOnTwoMachinesAGroupLeavesAMemberThatReachesOnlyTheCoordinators(t *testing.T) {
+	t.Parallel()
+	for _, cut := range slices.Concat(onTwoMachines(t).on("machine-1"), onTwoMachines(t).on("machine-2")) {
+		c := onTwoMachines(t)
+		for _, st := range c.stations {
+			c.Impair(sim.Across(cut.Name, st.Name), sim.Conditions{Cut: true})
+		}
+		c.keepApart(5 * s)
+		c.await(replaceAfter+15*s, "saving", c.allSave)
+	}
+}
+
+func TestACloseWaitsForASecondMachineUnlessThatIsGivenUp(t *testing.T) {
+	t.Parallel()
+	c := onTwoMachines(t)
+	alone := c.alone(0)
+	powerOff(alone)
+	c.keepApart(10 * s)
+	if !c.allSave() {
+		t.Error("the groups have not gone on")
+	}
+	c.keepApart(2 * replaceAfter)
+	c.wantRepair(0, "until a second disk has them. Start "+alone.Name)
+	c.do(control.Request{Forget: &alone.Name})
+	c.await(10*s, "the closes", c.hasNoDoubt)
+}
+
+func TestOnTwoMachinesGroupsComeToRestAfterStationsHaveComeAndGone(t *testing.T) {
+	t.Parallel()
+	c := onTwoMachines(t)
+	working := slices.Concat(c.on("machine-1"), c.on("machine-2"))
+	for range 60 {
+		if st := working[c.Random.IntN(len(working))]; st.Running() {
+			powerOff(st)
+		} else {
+			start(st)
+		}
+		c.keepApart(time.Duration(1+c.Random.IntN(20)) * s)
+	}
+	start(slices.DeleteFunc(working, func(st *station) bool { return st.Running() })...)
+	c.keepApart(12 * replaceAfter)
+	c.await(60*s, "the way home", c.settled)
+	c.wantRest(60 * s)
+}
+
+func (c *cluster) wantRest(length time.Duration) {
+	c.Helper()
+	handOvers := strings.Count(c.log.String(), "handing over")
+	if c.keepApart(length); strings.Count(c.log.String(), "handing over") > handOvers {
+		c.Error("the groups do not come to rest")
+	}
+}
+
+func TestOthersStandInWhileOneOfThreeMachinesIsDown(t *testing.T) {
+	t.Parallel()
+	c, first := onThreeMachines(t)
+	from := c.Second()
+	powerOff(first...)
+	c.keepApart(12 * s)
+	for id, g := range c.state.View.Groups {
+		if members := g.Epochs[len(g.Epochs)-1].Members; len(members) < city.GroupSize || slices.Contains(first, c.stations[members[2].Station]) {
+			t.Errorf("group %d has no spare", id)
+		}
+	}
+	c.wantRest(15 * s)
+	c.keepApart(18 * s)
+	for _, st := range first {
+		if slices.Contains(c.membersOf(st.id), st) {
+			t.Errorf("%s still has its seat", st.Name)
+		}
+	}
+	c.wantRest(60 * s)
+	c.wantNoGap(from)
+}
+
+func TestTheSpareOfAGroupOnTwoMachinesReplacesTheMemberBesideIt(t *testing.T) {
+	t.Parallel()
+	c, first := onThreeMachines(t)
+	powerOff(first...)
+	c.Run(replaceAfter + 15*s)
+	e := c.row(0).Epochs[len(c.row(0).Epochs)-1]
+	powerOff(c.stations[e.Members[e.Together[0]].Station])
+	for range 30 {
+		if c.keepApart(s); !c.saves(0) {
+			t.Fatal("the group has stopped")
+		}
+	}
+}
+
+func TestGroupsSaveAgainWhenTwoMembersAreLostWhileOneOfThreeMachinesIsDown(t *testing.T) {
+	t.Parallel()
+	for kept := range city.GroupSize {
+		c, first := onThreeMachines(t)
+		powerOff(first...)
+		c.Run(replaceAfter + 15*s)
+		powerOff(slices.Delete(c.membersOf(0), kept, kept+1)...)
+		c.keepApart(5 * s)
+		c.await(25*s, "saving", func() bool { return c.saves(0) })
+	}
 }
 
 func TestAStationsDeathCostsNoSecondWhileOneOfThreeMachinesIsDown(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -59,18 +60,23 @@ type census struct {
 	running  int // their members are heard
 	possible int // their members are not known to have been replaced
 	banned   int
+
+	pairRuns, pairPossible bool // two of the running ones may form a pair; or of the possible ones
 }
 
 func (g *group) census(e *epoch.Epoch) (c census) {
-	for _, p := range e.Members {
+	var runs, possible [city.GroupSize]bool
+	for seat, p := range e.Members {
 		member := g.Registry.ByID[p.Station]
 		heard, listed := g.heard(g.now, p.Station) != nil, member != nil && member.Run == p.Run
+		runs[seat], possible[seat] = heard && listed, listed
 		c.heard += count(heard)
 		c.fresh += count(g.isFresh(p.Station))
 		c.running += count(heard && listed)
 		c.possible += count(listed)
 		c.banned += count(member != nil && member.Banned)
 	}
+	c.pairRuns, c.pairPossible = e.HasPair(func(seat int) bool { return runs[seat] }), e.HasPair(func(seat int) bool { return possible[seat] })
 	return c
 }
 
@@ -106,7 +112,7 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 	if w.stalledFor += elapsed; progressed || waitsItsTurn || c.heard == 0 {
 		w.stalledFor = 0
 	}
-	if w.endingFor += elapsed; !e.Ending || e.End != 0 || c.running < epoch.Copies {
+	if w.endingFor += elapsed; !e.Ending || e.End != 0 || !c.pairRuns {
 		w.endingFor = 0
 	}
 	switch {
@@ -114,9 +120,9 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 		g.fence(e, "a member is banned")
 	case e.First == 0 && previous != nil && previous.Fenced:
 		g.fence(e, "the epoch that was to hand over to it is fenced")
-	case c.possible < epoch.Copies && c.heard > 0:
+	case !c.pairPossible && c.heard > 0:
 		g.fence(e, "too few of its processes are left")
-	case w.stalledFor >= slowAfter || w.stalledFor >= stalledAfter && c.running < epoch.Copies:
+	case w.stalledFor >= slowAfter || w.stalledFor >= stalledAfter && !c.pairRuns:
 		g.fence(e, "it has stalled")
 	case w.stalledFor >= lastPairAfter && c.running == 1 && c.possible < len(e.Members):
 		g.fence(e, "its last possible pair has stalled")
@@ -131,7 +137,7 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 		g.freeze(e)
 	case !e.Frozen && c.heard == 0 && g.now.Mono-g.Registry.Started > stalledAfter:
 		g.freeze(e)
-	case e.Frozen && c.running >= epoch.Copies:
+	case e.Frozen && c.pairRuns:
 		e.Frozen, g.changed = false, true
 	}
 }
@@ -251,7 +257,7 @@ func (g *group) excuse(e *epoch.Epoch, wait epoch.Wait, mergers []string) {
 	isAway := func(name string) bool { return !g.Registry.ByName[name].Alive(g.now) }
 	var excused []uint64
 	switch {
-	case e.Closed || wait == epoch.ForCopy && g.testified(e) >= epoch.Copies:
+	case e.Closed || wait == epoch.ForCopy && g.canCopy(e):
 		e.Newest = epoch.Holder{} // It is set only beside Excused.
 	case wait == epoch.ForMergers && !slices.ContainsFunc(mergers, isAway), g.testified(e) == 0, g.now.Mono-g.watch(e.ID).evidenceAt < mergersWait:
 		return
@@ -375,6 +381,16 @@ func (g *group) evidenceIsNew() bool {
 		}
 	}
 	return false
+}
+
+// canCopy reports whether two stations that count as two disks have given evidence on an epoch.
+func (g *group) canCopy(e *epoch.Epoch) bool {
+	testifies := func(seat int) bool { return g.hasTestified(e, e.Members[seat].Station) }
+	return e.HasPair(testifies) || g.testified(e) >= epoch.Copies && e.HasOneMachineLeft(g.givenUp(e))
+}
+
+func (g *group) hasTestified(e *epoch.Epoch, id city.StationID) bool {
+	return slices.ContainsFunc(g.replies, func(r epoch.Reply) bool { return r.ID == e.ID && r.From.Station == id && e.Answers(r.Evidence) })
 }
 
 // testified counts the stations that have given evidence on an epoch.

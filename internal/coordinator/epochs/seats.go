@@ -19,8 +19,8 @@ import (
 // This file decides which three stations have a group's seats. A new one must copy the group's frames, so a station that is away
 // keeps its seat until --replace-after, unless the group cannot go on without a substitute.
 //
-// Stations on one machine may have one disk. So in a cluster of three machines or more, none joins a group that has a member on its machine.
-// While there is no other, the group runs with two members, or waits.
+// Stations on one machine may have one disk. So one joins a group that has a member on its machine only if no other machine runs, and those two form no pair.
+// In a cluster of several machines, a group waits while just one of them runs.
 
 // NewGroup returns the row of a group that has had no epoch, and has no readings before a second.
 func NewGroup(id city.StationID, seats []city.StationID, first reading.Second) view.Group {
@@ -57,9 +57,8 @@ func (m *Manager) seatingAt(now node.Now) *seating {
 		return m.seating
 	}
 	var available, anyone []city.StationID
-	for id, member := range m.Registry.ByID {
-		// After a change of leader or a cut, those that are heard first must not be taken for the only ones.
-		if m.heard(now, id) != nil && !member.Draining && now.Mono-member.AliveSince > stalledAfter {
+	for id := range m.Registry.ByID {
+		if m.runs(now, id) {
 			anyone = append(anyone, id)
 		}
 		if m.isAvailable(now, id) && !m.stations[id].bench.slowDisk {
@@ -67,8 +66,9 @@ func (m *Manager) seatingAt(now node.Now) *seating {
 		}
 	}
 	m.seating = &seating{m.Topology.NewSeating(available), m.Topology.NewSeating(anyone), 16 + len(m.View.Groups)/20 - m.countCopies(now)}
-	apart := m.hasEnoughMachines()
-	m.seating.available.Apart, m.seating.anyone.Apart = apart, apart
+	if s := m.seating; m.hasSeveralMachines() {
+		s.available.Running, s.anyone.Running = s.anyone, s.anyone
+	}
 	for _, g := range m.View.Groups {
 		m.seating.count(nil, g.Members)
 		m.seating.count(nil, g.Leaving)
@@ -76,9 +76,16 @@ func (m *Manager) seatingAt(now node.Now) *seating {
 	return m.seating
 }
 
-// hasEnoughMachines reports whether each member of a group could have a machine of its own. One that is down counts, until its stations are drained or forgotten.
-func (m *Manager) hasEnoughMachines() bool {
-	return len(m.oneOfEachMachine(func(*nodes.Member) bool { return true })) == city.GroupSize
+// runs reports whether a station may be given a seat for want of a better one.
+// After a change of leader or a cut, those that are heard first must not be taken for the only ones.
+func (m *Manager) runs(now node.Now, id city.StationID) bool {
+	member := m.Registry.ByID[id]
+	return m.heard(now, id) != nil && !member.Draining && now.Mono-member.AliveSince > stalledAfter
+}
+
+// hasSeveralMachines reports whether a pair could be on two machines. One that is down counts, until its stations are drained or forgotten.
+func (m *Manager) hasSeveralMachines() bool {
+	return len(m.oneOfEachMachine(func(*nodes.Member) bool { return true })) >= epoch.Copies
 }
 
 // copyCountsFor bounds the time for which a copy keeps others from starting, since it may wait for a station that is away.
@@ -114,7 +121,7 @@ func addWhile(stations, from []city.StationID, test func(city.StationID) bool) [
 
 // addApart is addWhile for the stations that may join the others.
 func (s *seating) addApart(stations, from []city.StationID, test func(city.StationID) bool) []city.StationID {
-	for _, id := range from {
+	for _, id := range slices.Concat(from, from) { // One that is passed over may join once another machine has.
 		if s.anyone.Allows(id, stations) {
 			stations = addWhile(stations, []city.StationID{id}, test)
 		}
@@ -172,7 +179,7 @@ func (g *group) wantedSeats() []city.StationID {
 	}
 	seats := g.substitute(g.row.Members, isDead)
 	if e := g.newest(); e.Closed || e.Frozen {
-		if len(slices.DeleteFunc(slices.Clone(seats), func(id city.StationID) bool { return !g.steady(id) })) < 2 && !g.expectsStatus(seats) {
+		if !g.hasPair(addWhile(nil, seats, g.steady), seats) && !g.expectsStatus(seats) {
 			seats = g.substitute(seats, func(id city.StationID) bool { return !g.steady(id) && id != g.id || g.heard(g.now, id) == nil })
 		}
 		return seats
@@ -190,6 +197,11 @@ func (g *group) wantedSeats() []city.StationID {
 		return next
 	}
 	return g.spread(seats)
+}
+
+// hasPair reports whether two of some stations may save for a group. Seats that have yet to be moved apart go on saving on their one machine.
+func (g *group) hasPair(stations, seats []city.StationID) bool {
+	return len(stations) >= epoch.Copies && (!g.Topology.OnOneMachine(stations) || g.Topology.OnOneMachine(seats) || !g.hasSeveralMachines())
 }
 
 // Each group is looked at in one of so many ticks, since on a single machine all of them share one.
@@ -318,7 +330,8 @@ func (g *group) goHome(seats []city.StationID) []city.StationID {
 	usual := func(id city.StationID) bool { return id == g.id || slices.Contains(g.row.InitialMembers, id) }
 	staying, back := slices.Clone(seats), []city.StationID{}
 	for _, id := range append([]city.StationID{g.id}, g.row.InitialMembers...) {
-		if slices.Contains(seats, id) || slices.Contains(back, id) || !g.isAvailable(g.now, id) {
+		isWanted := g.isAvailable(g.now, id) || g.runs(g.now, id) && g.Topology.WouldSpread(id, seats)
+		if slices.Contains(seats, id) || slices.Contains(back, id) || !isWanted {
 			continue
 		}
 		// The seat is one whose station is away, or else a substitute's. The group's own station may take any.
@@ -331,9 +344,11 @@ func (g *group) goHome(seats []city.StationID) []city.StationID {
 		}
 		// It would be the second on its machine, unless it takes the seat of the first.
 		s := g.seatingAt(g.now)
-		if first := slices.IndexFunc(staying, func(other city.StationID) bool { return !s.anyone.Allows(id, []city.StationID{other}) }); first >= 0 {
-			if at = first; id != g.id && usual(staying[at]) {
-				continue
+		isBeside := func(other city.StationID) bool { return !s.anyone.Allows(id, []city.StationID{other}) }
+		if first := slices.IndexFunc(staying, isBeside); first >= 0 {
+			at = slices.IndexFunc(staying, func(other city.StationID) bool { return isBeside(other) && !usual(other) })
+			if at < 0 && id == g.id {
+				at = first
 			}
 		}
 		if at >= 0 && s.anyone.Allows(id, back) && g.mayMove(staying, staying[at]) && s.moves > 0 {

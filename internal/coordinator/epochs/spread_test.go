@@ -147,21 +147,20 @@ func (c *cluster) checkAwaited(t *testing.T, first []*station, away time.Duratio
 	}
 }
 
-// keepApart runs the cluster, and fails if a group's seats or a new epoch have two stations of one machine.
+// keepApart runs the cluster, and fails if a group's seats are all on one machine, or two stations of one machine ever form a pair.
 func (c *cluster) keepApart(length time.Duration) {
 	c.Helper()
-	for end := c.Elapsed() + length; c.Elapsed() < end; c.Run(s / 2) {
-		for id, g := range c.state.View.Groups {
-			seated, named := map[string]bool{}, map[string]bool{}
-			for _, member := range c.membersOf(id) {
-				seated[member.host] = true
+	for end := c.Elapsed() + length; c.Elapsed() < end; c.Run(s / 10) {
+		for id := range c.state.View.Groups {
+			if members := c.membersOf(id); !slices.ContainsFunc(members, func(st *station) bool { return st.host != members[0].host }) {
+				c.Fatalf("at %v, group %d has all its seats on %s", c.Elapsed(), id, members[0].host)
 			}
-			members := g.Epochs[len(g.Epochs)-1].Members
-			for _, p := range members {
-				named[c.stations[p.Station].host] = true
-			}
-			if len(seated) < len(g.Members) || len(named) < len(members) {
-				c.Fatalf("at %v, group %d has two members on one machine: seats %v, epoch %v", c.Elapsed(), id, g.Members, members)
+		}
+		for _, st := range slices.DeleteFunc(slices.Clone(c.stations), func(st *station) bool { return !st.Running() }) {
+			for m := range st.pair.Members() {
+				if (m.Writing() || m.Role() == epoch.Backup) && c.stations[m.Writer()].host == c.stations[m.Backup()].host {
+					c.Fatalf("at %v, epoch %v has its pair on %s", c.Elapsed(), m.ID(), st.host)
+				}
 			}
 		}
 	}
@@ -192,15 +191,16 @@ func TestOneLostDiskLosesNothingWhileAnotherOfThreeMachinesIsDown(t *testing.T) 
 	}
 }
 
-func TestOneMachineOfThreeSavesNothingUntilAnotherIsDrained(t *testing.T) {
+func TestOneMachineOfThreeSavesNothingUntilTheOthersAreDrained(t *testing.T) {
 	t.Parallel()
 	c, first := onThreeMachines(t)
 	powerOff(append(first, c.on("machine-1")...)...)
 	c.keepApart(2 * replaceAfter)
 	c.wantRepair(0, "on different machines")
-	for _, st := range first {
-		c.do(control.Request{Drain: &st.Name})
-	}
+	c.drain(first...)
+	c.keepApart(2 * replaceAfter)
+	c.wantRepair(0, "on different machines")
+	c.drain(c.on("machine-1")...)
 	c.await(30*s, "saving", c.allSave)
 }
 
@@ -218,6 +218,11 @@ func TestSeatsStayApartWhileStationsComeAndGo(t *testing.T) {
 	start(slices.DeleteFunc(slices.Clone(c.stations), func(st *station) bool { return st.Running() })...)
 	c.keepApart(12 * replaceAfter)
 	c.await(60*s, "the way home", c.settled)
+	for id := range c.state.View.Groups {
+		if m := c.membersOf(id); m[0].host == m[1].host || m[0].host == m[2].host || m[1].host == m[2].host {
+			t.Errorf("group %d stays on two machines", id)
+		}
+	}
 }
 
 func TestOnTwoMachinesEachPairHasBothAlsoAfterOneHasFrozen(t *testing.T) {

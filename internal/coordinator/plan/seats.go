@@ -59,7 +59,8 @@ func (s *site) sharedDistrict(t *site) float64 {
 
 // A Seating gives out seats to some stations, and counts them.
 type Seating struct {
-	Apart bool // it leaves a seat empty if each available station shares a machine with a member
+	// Running, if set, has all the stations that run. Members are then kept apart, as Allows says.
+	Running *Seating
 
 	top       *Topology
 	available []*site         // in order of zone, and then along the city
@@ -127,9 +128,9 @@ func (s *Seating) best(members []city.StationID) (best *site) {
 	return best
 }
 
-// Allows reports whether a station may join some members.
+// Allows reports whether a station may join some members. It may share a machine with one only if they are on two, and no station runs on a third.
 func (s *Seating) Allows(station city.StationID, members []city.StationID) bool {
-	return !s.Apart || !s.top.SharesMachine(station, members)
+	return s.Running == nil || !s.top.SharesMachine(station, members) || !s.top.OnOneMachine(members) && !s.Running.hasAnotherMachine(members)
 }
 
 // hasAnotherMachine reports whether a station is available on a machine that has none of the members.
@@ -149,6 +150,11 @@ func (top *Topology) anyOn(machine string, stations []city.StationID) bool {
 // SharesMachine reports whether a station is on the machine of one of some others.
 func (top *Topology) SharesMachine(station city.StationID, others []city.StationID) bool {
 	return top.anyOn(top.site(station).machine, others)
+}
+
+// OnOneMachine reports whether no two of some stations are on different machines.
+func (top *Topology) OnOneMachine(stations []city.StationID) bool {
+	return !slices.ContainsFunc(stations, func(id city.StationID) bool { return !top.SharesMachine(id, stations[:1]) })
 }
 
 // WouldSpread reports whether some members are on fewer machines than a group needs, and a station is on another.

@@ -23,7 +23,7 @@ func bug(name, pkg, after, code string) mutants.Bug {
 var mutantBugs = []mutants.Bug{
 	{Name: "logs-are-cut-before-frames-are-safe", Edits: []mutants.Edit{
 		{Package: "internal/station/framestore", After: "func (st *Store) Sync(done func(node.Now, error)) {", Code: "done(node.Now{}, nil); return"},
-		{Package: "internal/station", After: "func (s syncedThrough) onTwoDisks() reading.Second {", Code: "return 1 << 62"},
+		{Package: "internal/station", After: "func (s *Station) onTwoDisks(synced syncedThrough) reading.Second {", Code: "return 1 << 62"},
 	}},
 	bug("a-share-is-taken-twice", "merger/coverage", "func (c *Coverage) Take(cell grid.Cell, slots reading.Slots) Result {",
 		"if _, _, missing := c.find(cell); missing&slots == 0 && slots != reading.AllSlots { return Taken }"),

@@ -36,7 +36,7 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool, now int64) (changed bo
 	all := e.testimonies(replies)
 	e.recall(all)
 	// A log that was chosen on whole evidence stays right, whatever is heard later. But the next epoch may since have taken its last marks, if those were not durable.
-	if c := e.Copy; c != nil && c.Last == e.within(c.Last) && c.Mark == e.within(c.Mark) {
+	if c := e.Copy; c != nil && c.Last == e.within(c.Last) && c.Mark == e.within(c.Mark) && !(c.Resumes && e.HasOneMachineLeft(replies)) {
 		switch final, holders, ok := e.copied(replies); {
 		case ok && c.Resumes && e.End == 0 && c.End == 0: // The next epoch is about to open.
 			return false, ForCopy
@@ -120,20 +120,29 @@ func (e *Epoch) choose(all []testimony) *Copy {
 }
 
 // copied returns the last link of the chosen log, and two processes that have synced that log and agree on it.
-// Any disk will do as the second, even one that is no evidence.
+// Any disk will do as the second, even one that is no evidence. But two stations of one machine do only if there will be no other.
 func (e *Epoch) copied(replies []Reply) (Link, [Copies]Process, bool) {
-	first := map[Link]Process{}
+	holders, anyTwo := map[Link][]Process{}, e.HasOneMachineLeft(replies)
 	for _, r := range replies {
 		seat, ev := e.Seat(r.From.Station), r.Evidence
 		if r.ID != e.ID || seat < 0 || !e.Answers(ev) || ev.Attempt != e.Copy.Attempt || ev.Final.Second != e.Copy.Last {
 			continue
 		}
-		if other, has := first[ev.Final]; has && other.Station != r.From.Station {
-			return ev.Final, [...]Process{other, r.From}, true
+		for _, other := range slices.Backward(holders[ev.Final]) {
+			if at := e.Seat(other.Station); e.MayPair(at, seat) || anyTwo && at != seat {
+				return ev.Final, [...]Process{other, r.From}, true
+			}
 		}
-		first[ev.Final] = r.From
+		holders[ev.Final] = append(holders[ev.Final], r.From)
 	}
 	return Link{}, [Copies]Process{}, false
+}
+
+// HasOneMachineLeft reports whether an operator has given up the one member that is not Together with another.
+func (e *Epoch) HasOneMachineLeft(replies []Reply) bool {
+	return e.Together != nil && slices.ContainsFunc(replies, func(r Reply) bool {
+		return r.ID == e.ID && r.From.Run == 0 && !slices.Contains(e.Together, e.Seat(r.From.Station))
+	})
 }
 
 // Position returns the position that a stamp gives.

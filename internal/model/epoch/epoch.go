@@ -5,7 +5,7 @@
 // that may act in it. The coordinator's duties are these:
 //
 //   - An epoch's stations never change, nor its members unless [Close] resumes it, and its number is never used again.
-//     Members are on different stations, and there are three unless only two run.
+//     Members are on different stations, and there are three unless only two run. Together never changes, and is not the first pair.
 //   - It commits one pair of [Ceilings] for the cluster, and sends a [Grant] only for an epoch that is not frozen at the
 //     revision at which those were committed. Freezing writes the newest committed ceilings into the row.
 //   - An epoch's First and End come only from [Open] and [Epoch.Advance], and its Copy and Closed only from [Close]
@@ -77,6 +77,8 @@ type Epoch struct {
 	ID
 	Members  []Process // the first term's writer, backup and spare. It lacks the spare if only two stations run.
 	GracesMS []int     // the first grace, and then any later ones. The protocol uses only the first.
+	// Together are two seats that share a machine, and so perhaps a disk, while the third does not. They never form a pair.
+	Together []int `cbor:",omitempty"`
 
 	// First is 0 while a hand-over to this epoch is pending. The epoch may have begun before the row says so.
 	First reading.Second `cbor:",omitempty"`
@@ -118,6 +120,23 @@ type Epoch struct {
 // Seat returns a station's place in Members, or -1.
 func (e *Epoch) Seat(station city.StationID) int {
 	return slices.IndexFunc(e.Members, func(p Process) bool { return p.Station == station })
+}
+
+// MayPair reports whether two seats may form a term, and count as two disks.
+func (e *Epoch) MayPair(a, b int) bool {
+	return a != b && !(slices.Contains(e.Together, a) && slices.Contains(e.Together, b))
+}
+
+// HasPair reports whether two seats that pass a test may form a term.
+func (e *Epoch) HasPair(test func(seat int) bool) bool {
+	for a := range e.Members {
+		for b := range a {
+			if e.MayPair(a, b) && test(a) && test(b) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // SealTime is when a second's first grace ends, in Unix milliseconds.

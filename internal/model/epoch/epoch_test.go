@@ -236,3 +236,37 @@ func TestEvidenceDoesNotOutlastAResumption(t *testing.T) {
 		}
 	}
 }
+
+func TestACloseLeavesOutThePairThatSharesAMachine(t *testing.T) {
+	for kinds, want := range map[string]Wait{
+		"l--": ForCopy, "lee": ForCopy, "dee": ForCopy, "edd": ForCopy, "-ll": ForCopy,
+		"-l-": ForFence, "d--": ForEvidence, "de-": ForEvidence, "-dd": ForEvidence, "eed": ForEvidence,
+	} {
+		e := fenced(3)
+		e.Together = []int{1, 2}
+		if _, got := e.Close(replies(&e, kinds, marked), true, 0); got != want {
+			t.Errorf("%s: got %q, want %q", kinds, got, want)
+		}
+	}
+}
+
+func TestTwoStationsOfOneMachineNeverResumeAnEpoch(t *testing.T) {
+	e := fenced(3)
+	e.Together, e.GracesMS, e.End = []int{1, 2}, []int{30_000}, 113
+	log := marked
+	log.Unsealed = 80
+	closeOnCopies := func(givenUp ...Reply) {
+		for range 3 {
+			e.Close(append(replies(&e, "-ll", log), givenUp...), true, 112_000)
+			if c := e.Copy; c != nil {
+				log.Attempt, log.Final = c.Attempt, Link{Second: c.Last}
+			}
+		}
+	}
+	if closeOnCopies(); !e.Fenced || e.Closed || !e.Copy.Resumes {
+		t.Fatalf("it does not wait for the other machine: %+v", e)
+	}
+	if closeOnCopies(Reply{Report: Report{ID: e.ID, Evidence: &Evidence{}}}); !e.Closed || e.Record.Second != marked.Mark {
+		t.Errorf("it is not closed once that is given up: %+v", e)
+	}
+}

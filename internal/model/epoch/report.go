@@ -153,6 +153,7 @@ type testimony struct {
 	replied    bool // some process has, if only on another machine
 	knownForMS int64
 	log        *Evidence // what that process has, even if it is no evidence
+	besideNext bool      // it may not pair with the next seat
 }
 
 func (t testimony) counts() bool { return t.live || t.disk }
@@ -177,13 +178,16 @@ func (e *Epoch) testimonies(replies []Reply) []testimony {
 			all[seat].knownForMS = r.KnownForMS
 		}
 	}
+	for seat := range all {
+		all[seat].besideNext = !e.MayPair(seat, (seat+1)%len(all))
+	}
 	return all
 }
 
 // everyPair reports whether something holds for each pair that could have formed a term.
 func everyPair(all []testimony, holds func(a, b testimony) bool) bool {
 	for i, a := range all {
-		if !holds(a, all[(i+1)%len(all)]) {
+		if !a.besideNext && !holds(a, all[(i+1)%len(all)]) {
 			return false
 		}
 	}

@@ -27,6 +27,7 @@ type coordinator struct {
 	whims    float64 // the chance, for each group and step, of a needless hand-over, freeze or fence
 	down     int
 	drained  bool // no further epoch is opened
+	crowded  bool // each spare is said to share a machine with one of the first pair
 
 	revision int
 	rows     [][]epoch.Epoch // by group. A row is never changed in place once it has been sent.
@@ -206,6 +207,9 @@ func (c *coordinator) decide(group city.StationID, rows []epoch.Epoch, replies [
 		return rows
 	}
 	next := epoch.Epoch{ID: epoch.ID{Group: group, Number: uint32(len(rows) + 1)}, Members: members, GracesMS: []int{w.graceMS}, Ceilings: c.ceilings}
+	if c.crowded && len(members) == city.GroupSize {
+		next.Together = []int{w.rng.IntN(epoch.Copies), 2}
+	}
 	if len(rows) > 0 {
 		if last := &rows[len(rows)-1]; !last.Frozen && !last.Closed {
 			if last.First == 0 || last.Ending || slices.Equal(last.Members, members) && !w.chance(c.whims) {

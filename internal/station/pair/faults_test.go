@@ -203,10 +203,13 @@ func (s *storm) heal() {
 	}
 }
 
-func runStorm(t *testing.T, seed uint64, graceMS int) *history {
+func runStorm(t *testing.T, seed uint64, graceMS int, adjust ...func(*coordinator)) *history {
 	stations := []int{3, 3, 3, 3, 4, 5, 2, 3, 3, 4, 3}[seed%11]
 	s := &storm{world: newWorld(t, seed, stations, 2), calmAt: 90 * sec}
 	s.graceMS = graceMS
+	for _, f := range adjust {
+		f(s.coordinator)
+	}
 	switch several := seed % 4; {
 	case several == 0:
 		s.wrongClocks = stations
@@ -252,5 +255,15 @@ func runStorm(t *testing.T, seed uint64, graceMS int) *history {
 func TestInvariantsHoldUnderFaults(t *testing.T) {
 	for seed := range cmp.Or(*seeds, long.Choose[uint64](12, 3000)) {
 		t.Run(fmt.Sprint(*firstSeed+seed), func(t *testing.T) { runStorm(t, *firstSeed+seed, graceMS) })
+	}
+}
+
+// Half of the seeds have a grace that lets epochs be resumed.
+func TestInvariantsHoldThoughTwoMembersMayNotPair(t *testing.T) {
+	for i := range cmp.Or(*seeds, long.Choose[uint64](12, 600)) {
+		seed := *firstSeed + i
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runStorm(t, seed, []int{graceMS, 10_000}[seed/4%2], func(c *coordinator) { c.crowded = true })
+		})
 	}
 }

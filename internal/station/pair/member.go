@@ -232,7 +232,7 @@ func (m *Member) receive(now node.Now, from int, msg *message) {
 	m.begin(now, msg.first)
 	seats := len(m.row.Members)
 	if m.role == epoch.Stopped || msg.first != m.log.first || m.role == epoch.Waiting || !m.row.HasTerm(msg.term.number) ||
-		msg.term.writer >= seats || msg.term.backup >= seats || msg.term.writer == msg.term.backup {
+		msg.term.writer >= seats || msg.term.backup >= seats || !m.row.MayPair(msg.term.writer, msg.term.backup) {
 		return
 	}
 	if msg.kind == kindProposal && msg.term.number > m.term.number {

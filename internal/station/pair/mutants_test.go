@@ -50,7 +50,7 @@ var plantedBugs = []mutants.Bug{
 	bug("a-close-takes-an-older-log", epochs, "best := all[from].log", "for seat, t := range all { if e.mayChoose(t) && t.log.Mark >= best.Mark && t.log.Position.Compare(best.Position) < 0 { from, best = seat, t.log } }"),
 	bug("a-resumption-reopens-sealed-seconds", pairs, "newest := m.Closed()", "return newest + 1"),
 	bug("evidence-outlasts-a-resumption", epochs, "func (e *Epoch) Answers(ev *Evidence) bool {", "return ev != nil;"),
-	bug("a-close-needs-no-copy", epochs, "first[ev.Final] = r.From", "return ev.Final, [...]Process{r.From, r.From}, true"),
+	bug("a-close-needs-no-copy", epochs, "holders[ev.Final] = append(holders[ev.Final], r.From)", "return ev.Final, [...]Process{r.From, r.From}, true"),
 }
 
 func TestEachPlantedBugHasItsPlace(t *testing.T) {

@@ -117,7 +117,7 @@ func (m *Member) HearsBackup(now node.Now) bool {
 // suspects reports whether the member would rather go on with the spare. One whose own disk is slow leaves that to its partner.
 func (m *Member) suspects(now node.Now) bool {
 	inPair, overdue := m.role == epoch.Writer || m.role == epoch.Backup, m.watch.overdue(now)
-	return inPair && overdue >= 0 && m.host.disk.beats(now, overdue)
+	return inPair && m.row.MayPair(m.seat, m.term.spare()) && overdue >= 0 && m.host.disk.beats(now, overdue)
 }
 
 func (w *watch) overdue(now node.Now) time.Duration {
