@@ -1,7 +1,9 @@
 """The package against a real cluster."""
 
+import gc
 import signal
 import subprocess
+import threading
 import time
 
 import geopandas
@@ -248,6 +250,20 @@ def test_an_audit_log_that_lacks_entries_comes_with_a_warning(city, monkeypatch)
     monkeypatch.setattr(city, "request", lambda *_, **__: {"entries": [entry], "more": False, "incomplete": True})
     with pytest.warns(UserWarning, match="left out"):
         assert list(city.audit().number) == [7]
+
+
+def test_a_subscription_that_was_left_can_be_collected_during_another_call(city):
+    city.add_query("left", BOX)
+    gc.collect()
+    answers = city.watch("left")
+    next(answers)
+    collection = threading.Thread(target=gc.collect, daemon=True)
+    with city._gateways.http._transport._pool._optional_thread_lock:  # as each request takes it
+        del answers
+        collection.start()
+        collection.join(20)
+        assert not collection.is_alive()
+    city.delete_query("left")
 
 
 def test_the_audit_log_is_a_table(city):

@@ -68,5 +68,5 @@ def test_a_subscription_outlasts_its_tokens_limits_and_a_proxy(refusal: int) -> 
         return httpx.Response(200, headers={"Gridline-Start": "1"}, text=f"data: {json.dumps(gap | {'area': {'digest': '0', 'bbox': [0] * 4}})}\n\n")
 
     gateways = Gateways(["http://first", "http://full"], None, None, 10)
-    gateways.http = httpx.Client(transport=httpx.MockTransport(serve))
+    gateways.http_for_stream = lambda: httpx.Client(transport=httpx.MockTransport(serve))
     assert [answer.end.timestamp() for answer in Subscription(gateways, ["q"], None, 2, 1)] == [1, 2]

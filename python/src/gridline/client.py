@@ -130,7 +130,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        self._gateways.http.close()
+        self._gateways.close()
 
     def request(self, method: str, path: str, body: Any = None, *, timeout_s: float | None = None) -> Any:
         """Makes any call of the API, such as `request("GET", "/v1/status")`, and returns its JSON."""

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import ssl
+import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
@@ -45,9 +46,20 @@ class Gateways:
     """A cluster's gateways. They are interchangeable, and every request is safe to repeat."""
 
     def __init__(self, urls: Sequence[str], token: str | None, ca: str | None, timeout: float) -> None:
-        self.http = httpx.Client(**connection_settings(urls, token, ca))
+        self._settings = connection_settings(urls, token, ca)
+        self.http = httpx.Client(**self._settings)
+        self._streams: weakref.WeakSet[httpx.Response] = weakref.WeakSet()
         self.urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
         self.token, self.ca, self.timeout = token, ca, timeout
+
+    def close(self) -> None:
+        self.http.close()
+        for response in list(self._streams):
+            response.close()
+
+    def http_for_stream(self) -> httpx.Client:
+        """A stream shares no pool. The garbage collector may close it at any moment, also while the same thread holds another pool's lock."""
+        return httpx.Client(**self._settings, limits=httpx.Limits(max_keepalive_connections=0))
 
     def after(self, url: str) -> list[str]:
         """Lists the other gateways, beginning with the next."""
@@ -62,11 +74,14 @@ class Gateways:
         content = None if body is None else encode(body)
         failures = []
         unknown_token = None  # a gateway may not have heard of a new token
+        http = self.http_for_stream() if stream and not self.http.is_closed else self.http
         for url in self.urls if urls is None else urls:
-            request = self.http.build_request(method, url + path, content=content, headers=headers, timeout=httpx.Timeout(timeout or self.timeout, connect=2))
+            request = http.build_request(method, url + path, content=content, headers=headers, timeout=httpx.Timeout(timeout or self.timeout, connect=2))
             try:
-                response = self.http.send(request, stream=stream)
+                response = http.send(request, stream=stream)
                 if response.is_success:
+                    if stream:
+                        self._streams.add(response)
                     self.urls = [url, *self.after(url)]
                     return url, response
                 response.read()
