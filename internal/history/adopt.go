@@ -8,6 +8,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history/store"
@@ -66,6 +67,9 @@ func (h *History) AdoptOverlapping(ctx context.Context, other *History, midnight
 		if a.own, err = h.findHeld(ctx, midnight, &a); err != nil {
 			return none, err
 		}
+		if a.rivals, err = h.findRivals(ctx, midnight, &a); err != nil {
+			return none, err
+		}
 	}
 	files, err := other.files(ctx, midnight)
 	if err != nil {
@@ -109,9 +113,10 @@ type adoption struct {
 	heirs     map[uint64][]*view.Query
 	length    reading.Second
 	overlap   Overlap
-	empty     emptyBins       // the heirs' own, in the overlap
-	own       heldRows        // and those with readings
-	ownBins   ownBins         // and the totals of those
+	empty     emptyBins // the heirs' own, in the overlap
+	own       heldRows  // and those with readings
+	ownBins   ownBins   // and the totals of those
+	rivals    map[key]rival
 	foreign   bool            // they are another cluster's
 	wouldShow func(*Bin) bool // a row that the other masks, if it were copied
 
@@ -126,6 +131,7 @@ type adoption struct {
 	awaited               key // its dueMS is 0 unless an addition is
 	isMasked, hasReadings bool
 	count, sum            uint64
+	origin                string               // of its first row
 	isNewTo               map[*view.Query]bool // the heirs that lack some of its readings
 	replacing             []Bin                // its rows for the heirs that have recorded it as empty
 }
@@ -148,7 +154,7 @@ func (a *adoption) take(b *Bin) {
 		a.endBin()
 		clear(a.isNewTo)
 		a.bin, a.awaited, a.isMasked, a.hasReadings = own, own, a.wouldShow(b), false
-		a.count, a.sum = 0, 0
+		a.count, a.sum, a.origin = 0, 0, strings.Clone(a.other.originOf(b))
 	}
 	a.count, a.sum = a.count+b.Count, a.sum+b.Sum
 	if a.hasReadings = a.hasReadings || b.Count > 0; b.key() == a.awaited {
@@ -164,12 +170,14 @@ func (a *adoption) take(b *Bin) {
 		}
 		copied := b.clone()
 		copied.Query, copied.Generation = q.ID, q.FirstKey()
-		if b.ImportedMS == 0 {
-			if copied.Manifest = Moved; a.foreign {
-				copied.Manifest = origin
-			}
+		switch {
+		case b.ImportedMS != 0 || b.Manifest == elsewhere || b.Manifest == shared:
+		case a.foreign:
+			copied.Manifest = origin
+		case !strings.HasPrefix(b.Manifest, adoptedFrom): // This cluster's stations cannot finish another's bins.
+			copied.Manifest = Moved
 		}
-		if b.Start() < q.FirstBin(a.length) {
+		if !a.holds(q, b.Start()) {
 			a.add(*copied)
 		} else {
 			if observed, _ := a.empty.find(q.FirstKey(), b.Start()); b.DueMS == 0 {
@@ -197,10 +205,15 @@ func (a *adoption) replace() (done bool) {
 	return done
 }
 
-// overlaps reports whether an heir's own cluster may have readings of a bin.
+// overlaps reports whether an heir's own cluster may have readings of a bin, or a third one that it has the bin from.
 func (a *adoption) overlaps(heir *view.Query, start reading.Second) bool {
 	own := []past.Extent{{From: start, To: start + a.length}}
-	if start < heir.FirstBin(a.length) {
+	r, contested := a.rivalOf(heir, start)
+	if empty := r.whole && r.count == 0; contested && r.origin != "" && !empty {
+		return true
+	} else if contested && r.origin == "" && empty {
+		return false
+	} else if start < heir.FirstBin(a.length) {
 		own = past.Common(own, []past.Extent{a.overlap.Extent})
 	} else if _, empty := a.empty.find(heir.FirstKey(), start); empty {
 		return false
@@ -219,7 +232,7 @@ func (a *adoption) endBin() {
 		case !a.isNewTo[q] && a.overlaps(q, reading.SecondOf(a.bin.startMS)): // The heir's own have come back.
 		case a.isMasked:
 			o.Reason = api.OmittedMasked
-		case a.overlaps(q, reading.SecondOf(a.bin.startMS)), !replaced && a.bin.startMS >= q.FirstBin(a.length).Millis():
+		case a.overlaps(q, reading.SecondOf(a.bin.startMS)), !replaced && a.holds(q, reading.SecondOf(a.bin.startMS)):
 			o.Reason = api.OmittedOverlap
 		case a.awaited.dueMS != 0:
 			o.Reason = api.OmittedUnfinished
@@ -232,7 +245,7 @@ func (a *adoption) endBin() {
 		if a.overlap.Found != nil && a.hasReadings && start+a.length > a.overlap.From && !a.overlaps(q, start) {
 			a.overlap.Found(start)
 		}
-		if o.Reason != "" && start >= q.FirstBin(a.length) && !a.overlaps(q, start) {
+		if o.Reason != "" && a.holds(q, start) && !a.overlaps(q, start) {
 			row := Row{Start: start, Due: start}.Bin(q.ID, q.FirstKey(), a.length, start+1)
 			row.Observed, _ = a.empty.find(q.FirstKey(), start)
 			row.Replaces, row.Manifest = 1, elsewhere

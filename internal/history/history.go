@@ -73,7 +73,7 @@ type Bin struct {
 	Manifest string `parquet:"manifest,dict"` // of an imported bin: the note that lists its parts, if there is one; see also Moved
 	Parts    []byte `parquet:"parts"`         // each of them, packed, if there are several or the only one lacks several readings
 
-	Replaces int64 `parquet:"replaces,delta"` // 1 if it takes the place of a recorded bin: imported for one that had lost an addition, or adopted for an empty one
+	Replaces int64 `parquet:"replaces,delta"` // not 0 if it takes the place of a recorded bin: imported for one that had lost an addition, or adopted for an empty one
 
 	lacking uint64 // see Lack
 }
@@ -164,5 +164,13 @@ func compareBins(a, b *Bin) int {
 	if order := a.key().compare(b.key()); order != 0 {
 		return order
 	}
-	return cmp.Or(cmp.Compare(b.Replaces, a.Replaces), cmp.Compare(uint64(-a.ImportedMS), uint64(-b.ImportedMS)), cmp.Compare(a.Manifest, b.Manifest))
+	return cmp.Or(cmp.Compare(b.Replaces, a.Replaces), cmp.Compare(uint64(-a.ImportedMS), uint64(-b.ImportedMS)), cmp.Compare(b.fullness(), a.fullness()), cmp.Compare(a.Manifest, b.Manifest))
+}
+
+// fullness decides between recorded rows that differ, as when a backfill has read the archive just before another cluster's was adopted.
+func (b *Bin) fullness() uint64 {
+	if b.ImportedMS != 0 || b.awaitsForever() {
+		return 0
+	}
+	return 1 + b.Count
 }

@@ -24,6 +24,8 @@ type Overlap struct {
 // It awaits an addition that never comes, so the bin is incomplete. A whole one that is adopted later sorts before it.
 const elsewhere = "elsewhere"
 
+func (b *Bin) awaitsForever() bool { return b.NextDueMS == (b.Start() + 1).Millis() }
+
 // emptyBins are those that a cluster has recorded whole and without a reading, with what was observed of each.
 // A query's senders may have moved later than others, so the cluster need not have been idle.
 type emptyBins map[uint64][]observedBin

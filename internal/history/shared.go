@@ -59,6 +59,9 @@ func (s sharedBin) key() key { return key{s.heir.FirstKey(), s.start.Millis(), 0
 // isShared reports whether an heir's bin lacks readings of the last one, which is left out. If the senders have fed both clusters throughout, it does not.
 func (a *adoption) isShared(q *view.Query, start reading.Second) bool {
 	own, found := a.ownBins.find(q.FirstKey(), start)
+	if r, contested := a.rivalOf(q, start); contested && r.count > 0 {
+		own, found = r.ownBin, true
+	}
 	switch {
 	case !found:
 		return false
@@ -79,14 +82,15 @@ func (a *adoption) noteShared(q *view.Query, start reading.Second) {
 	if a.hasReadings && overlaps && a.isNewTo[q] && !a.isMasked && a.isShared(q, start) {
 		a.shared = append(a.shared, sharedBin{q, start})
 	}
-	if delete(a.onlyOthersTo, q); a.hasReadings && !overlaps && start+a.length > a.overlap.From && a.overlap.From < a.overlap.To {
+	_, contested := a.rivalOf(q, start)
+	if delete(a.onlyOthersTo, q); a.hasReadings && !overlaps && (contested || start+a.length > a.overlap.From && a.overlap.From < a.overlap.To) {
 		a.onlyOthersTo[q] = start + a.length
 	}
 }
 
 // noteUnfinished is for a query whose senders were with the other cluster alone, up to a bin that this did not record. It may have stopped during that.
 func (a *adoption) noteUnfinished(q *view.Query) {
-	if start := a.onlyOthersTo[q]; start >= q.FirstBin(a.length) {
+	if start := a.onlyOthersTo[q]; a.holds(q, start) {
 		a.shared = append(a.shared, sharedBin{q, start})
 	}
 }
@@ -128,11 +132,17 @@ func (h *History) replaceShared(ctx context.Context, midnight reading.Second, a 
 			return err
 		}
 	}
-	rows = slices.DeleteFunc(rows, func(b Bin) bool { return b.ImportedMS != 0 || b.Replaces != 0 })
+	rows = slices.DeleteFunc(rows, func(b Bin) bool {
+		return b.ImportedMS != 0 || b.awaitsForever() || b.Manifest == adoptedFrom+a.other.Cluster
+	})
 	for i := range rows {
 		b := &rows[i]
-		b.Replaces, b.Manifest, b.NextDueMS = 1, shared, (b.Start() + 1).Millis()
-		if _, empty := a.empty.find(b.Generation, b.Start()); empty { // The other's may yet be adopted.
+		_, empty := a.empty.find(b.Generation, b.Start())
+		if r, contested := a.rivals[b.key()]; contested {
+			empty = r.whole && r.count == 0
+		}
+		b.Replaces, b.Manifest, b.NextDueMS = b.Replaces+1, shared, (b.Start() + 1).Millis()
+		if empty { // The other's may yet be adopted.
 			b.Manifest = elsewhere
 		}
 	}

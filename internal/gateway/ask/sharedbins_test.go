@@ -109,3 +109,114 @@ func TestTheBinOfAMoveIsIncompleteThoughItIsStoredAfterTheRestore(t *testing.T) 
 	w.record(0, 7)
 	w.wantCounts(9, incomplete)
 }
+
+// adoptAs gives a query that began after the day's first hour the bins of an earlier one, and returns what was left out.
+func (w *world) adoptAs(heir *view.Query, from *world) api.Omissions {
+	done, err := w.kept().Adopt(w.t.Context(), from.kept(), monday, shortBin, map[uint64][]*view.Query{western.Key: {heir}})
+	w.must(err)
+	return done.LeftOut
+}
+
+func lateHeir(key uint64) *view.Query {
+	heir := *western
+	heir.Key, heir.Created = key, (monday + past.Hour).Millis()
+	return &heir
+}
+
+func TestTwoClustersThatOverlappedAreAdoptedIntoAThirdInEitherOrder(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 0, 1}, {1, 0, 1, 0}} {
+		old, next := newOverlap(t)
+		old.record(9, 8, 2, 0, 0)
+		next.record(0, 0, 7, 6, 5)
+		w := newEmptyWorld(t, old.files, "third", monday+past.Hour, monday+2*past.Hour)
+		for i, from := range order {
+			leftOut := w.adoptAs(lateHeir(western.Key), []*world{old, next}[from])
+			if i == 1 && len(leftOut) != 1 {
+				t.Errorf("it left out %v", leftOut)
+			}
+			if i > 0 {
+				w.wantCounts(9, 8, incomplete, 6, 5)
+				w.must(w.kept().Compact(t.Context(), time.Unix(int64(monday+3*day), 0), time.Time{}))
+			}
+		}
+	}
+}
+
+// recordInTwoRows writes the first bin of the day, and its addition if there is a second count.
+func (w *world) recordInTwoRows(counts ...uint64) {
+	for i, count := range counts {
+		b := history.Row{Start: monday, Due: monday + reading.Second(i)*shortBin}.Bin(western.ID, western.Key, shortBin, reading.Second(1-i)*(monday+shortBin))
+		b.Count = count
+		w.must(w.kept().Write(w.t.Context(), []history.Bin{b}))
+	}
+}
+
+func TestAdoptedBinsTakeThePlaceOfThoseThatWereBackfilledFromAnIdleArchive(t *testing.T) {
+	old, w := newMove(t, int(shortBin.Millis())+500)
+	w.recordInTwoRows(0, 0)
+	old.recordInTwoRows(4)
+	w.adoptAs(lateHeir(western.Key), old)
+	w.wantCounts(incomplete)
+	old.recordInTwoRows(4, 5)
+	w.adoptAs(lateHeir(western.Key), old)
+	w.wantCounts(9)
+}
+
+func TestOfTwoRecordedRowsThatDifferTheOneWithReadingsCounts(t *testing.T) {
+	_, w := newOverlap(t)
+	w.record(0, 8, 0, 6)
+	w.record(9, 0, 7, 0)
+	w.wantCounts(9, 8, 7, 6)
+}
+
+func TestAdoptedBinsAreNotLeftToTheMergersToFinishWhenTheirQueryIsRenamed(t *testing.T) {
+	old, w := newMove(t, int(shortBin.Millis())+500)
+	old.recordInTwoRows(4)
+	w.adoptAs(lateHeir(western.Key), old)
+	w.adoptAs(lateHeir(western.Key+1), w)
+	rows := 0
+	w.must(w.kept().RecordedOf(t.Context(), western.Key+1, western.Key+1, monday, monday+shortBin, func(b *history.Bin) {
+		if rows++; b.Manifest == history.Moved {
+			t.Error("the mergers would make its addition from their own stations")
+		}
+	}))
+	if rows != 1 {
+		t.Errorf("it has %d rows", rows)
+	}
+}
+
+func TestWhatADeadClusterHadNotArchivedIsNotEmptyInOneThatStoodBy(t *testing.T) {
+	const died, moved = monday + 2*shortBin, monday + 3*shortBin + 7
+	old, w := newOverlap(t)
+	random := rand.New(rand.NewPCG(1, 0))
+	old.saveSome(random, monday, died+shortBin/2)
+	old.archiveUpTo(died)
+	w.saveSome(random, moved, w.Open)
+	w.archiveUpTo(w.Open)
+	isComplete := func(from, to reading.Second) bool {
+		a, err := w.Answer(t.Context(), Question{Query: western, Period: Window{from, to}}, func(float64) {})
+		w.must(err)
+		return a[0].Complete()
+	}
+	for range 2 {
+		w.adoptArchive(old)
+		if w.wantAllOrIncomplete(old, died, died+shortBin); !isComplete(monday, died) || !isComplete(moved, w.Open) {
+			t.Error("the time before the death or after the move is incomplete")
+		}
+	}
+	old.archiveUpTo(w.Open) // It has come back.
+	w.adoptArchive(old)
+	if w.wantAllOrIncomplete(old, monday, w.Open); !isComplete(monday, w.Open) {
+		t.Error("its last seconds stay incomplete")
+	}
+}
+
+func TestNoBinIsBackfilledOfATimeThatWasAdoptedAsBinsAlone(t *testing.T) {
+	_, w := newOverlap(t)
+	w.archiveUpTo(w.Open)
+	w.Cluster.Adopted.Foreign = []view.Span{{From: monday + shortBin, Through: monday + 2*shortBin - 1}}
+	bins, _, err := w.bins(t.Context(), []*view.Query{western}, monday, monday+3*shortBin)
+	if w.must(err); len(bins) != 2 || bins[0].Start() != monday || bins[1].Start() != monday+2*shortBin {
+		t.Errorf("it makes %+v", bins)
+	}
+}

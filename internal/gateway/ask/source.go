@@ -217,6 +217,7 @@ func (s *Source) list(ctx context.Context) (*archive.Listing, error) {
 
 // readWithForeign is read, and also says what is missing because an older cluster had it.
 func (s *Source) readWithForeign(ctx context.Context, l *archive.Listing, want archive.Want, bounds past.Bounds, add func(*past.Block)) error {
+	add(s.onlyInBins(want.Extent))
 	foreign, err := l.Foreign(ctx, want)
 	if err != nil {
 		return err
@@ -226,6 +227,19 @@ func (s *Source) readWithForeign(ctx context.Context, l *archive.Listing, want a
 		s.Cluster.UnknownPast = true // That cluster's files may have expired.
 	}
 	return s.read(ctx, l, want, bounds, add)
+}
+
+// onlyInBins returns a block that lacks the seconds whose readings came from another cluster as bins alone.
+func (s *Source) onlyInBins(e past.Extent) *past.Block {
+	b := &past.Block{Extent: e}
+	for _, span := range s.Cluster.Adopted.Foreign {
+		for _, n := range past.Throughout(e, s.Archive.City.Schedule, past.Missing) {
+			if n.From, n.To = max(n.From, span.From+n.Delay), min(n.To, span.Through+1+n.Delay); n.From < n.To {
+				b.Notes = append(b.Notes, n)
+			}
+		}
+	}
+	return b
 }
 
 // read gives add each second of a want once, and what the masks take from it.

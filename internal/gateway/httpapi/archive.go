@@ -75,9 +75,6 @@ func (h *questionHandlers) answerFromArchive(ctx context.Context, q ask.Question
 		start, _ := q.Period.Span(step)
 		answers[step] = gateway.Event{Query: shown, Answer: a.Answer, Step: &gateway.Step{Start: start, CutoffMS: a.CutoffMS}}
 	}
-	if !q.Partial {
-		h.allowForAdoption(answers, q.Period)
-	}
 	return answers, nil
 }
 

@@ -111,23 +111,15 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 	return h.askMergers(ctx, q, c)
 }
 
-// allowForAdoption makes those of a period's answers incomplete for whose time history has readings that came from another cluster as bins alone.
-func (h *questionHandlers) allowForAdoption(steps []gateway.Event, period ask.Period) {
+// allowForAdoption makes the mergers' answer incomplete if history has readings of its window that came from another cluster as bins alone.
+func (h *questionHandlers) allowForAdoption(e *gateway.Event, end reading.Second) {
 	adopted, _ := inspect(h.backend, func(node.Now) view.Adopted { return h.backend.View().Cluster.Adopted })
-	lacking := map[int]reading.Second{}
-	from, _ := period.Span(0)
-	_, to := period.Span(period.Steps() - 1)
+	var lacking reading.Second
 	for _, span := range adopted.Foreign {
-		for second := max(span.From, from); second < min(span.Through+1, to); second++ {
-			if step, selected := period.StepOf(second); selected {
-				lacking[step]++
-			}
-		}
+		lacking += max(0, min(span.Through+1, end)-max(span.From, e.Start()))
 	}
-	for step, seconds := range lacking {
-		if e := &steps[step]; e.Gap == "" && e.Answer.Complete() {
-			e.Answer = answer.Answer{End: e.Answer.End, Status: answer.Incomplete, Covered: 1 - float64(seconds)/float64(period.Seconds(step))}
-		}
+	if lacking > 0 && e.Gap == "" && e.Answer.Complete() {
+		e.Answer = answer.Answer{End: e.Answer.End, Status: answer.Incomplete, Covered: 1 - float64(lacking)/float64(end-e.Start())}
 	}
 }
 
@@ -165,7 +157,7 @@ func (h *questionHandlers) askMergers(ctx context.Context, q view.Query, c *city
 		if events, err := f.read(); err != nil {
 			return nil, err
 		} else if len(events) > 0 {
-			h.allowForAdoption(events, ask.Window{Start: events[0].Start(), End: q.FirstEnd})
+			h.allowForAdoption(&events[0], q.FirstEnd)
 			return &askReply{Status: http.StatusOK, Body: answerOf(&events[0])}, nil
 		}
 	}

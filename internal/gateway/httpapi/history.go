@@ -56,6 +56,8 @@ type historyHandlers struct {
 	times   timeLocks
 	masks   chan chan struct{} // asks for the masks to be stored now; the element is closed after the try
 
+	compareMasksEvery time.Duration // since the store may be put back to a backup
+
 	masksCompared atomic.Bool  // the view has had all of the store's masks
 	changedMS     atomic.Int64 // when a request last changed some old days
 }
@@ -64,6 +66,7 @@ func newHistoryHandlers(ctx context.Context, b *backend, o Options) *historyHand
 	return &historyHandlers{
 		backend: b, ctx: ctx, name: o.Name, log: o.Log, store: o.History, roster: history.Roster{RecordOf: recordOf},
 		users: make(chan struct{}, maxStoreUsers), brief: make(chan struct{}, 1), deleted: newDeletedWriter(), masks: make(chan chan struct{}),
+		compareMasksEvery: 30 * time.Second,
 	}
 }
 

@@ -7,10 +7,12 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/past"
@@ -109,6 +111,23 @@ func TestAMaskThatWasLiftedStaysSoThoughTheStoreStillHasIt(t *testing.T) {
 	stored, err := kept.StoredMasks(t.Context())
 	if r.must(err); len(stored) != 1 || stored[0].Group != 1 {
 		t.Errorf("the store has %v", stored)
+	}
+}
+
+func TestAStoreThatIsPutBackGetsTheLaterMasksAgain(t *testing.T) {
+	long.Waits(t, "a gateway looks at the masks every five seconds")
+	t.Parallel()
+	r := newMaskingHarness(t)
+	r.mask("PUT", api.Mask{Group: 2, Span: api.Span{FromMS: 5000, ToMS: 9000}})
+	h := newHistoryHandlers(t.Context(), r.gateways[0].backend, Options{History: &r.files})
+	h.compareMasksEvery = 0
+	go h.keepStoringMasks()
+	h.storeMasksNow(t.Context())
+	r.files.Lose()
+	for deadline := time.Now().Add(20 * time.Second); len(r.files.Files()) == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the store stays without the mask")
+		}
 	}
 }
 

@@ -58,6 +58,7 @@ func (a *adoption) carryMasks(ctx context.Context, kept, other *history.History)
 func (h *historyHandlers) keepStoringMasks() {
 	const untilFirstView, usualPause = 100 * time.Millisecond, 5 * time.Second
 	var stored []history.StoredMask
+	var storedAt time.Time
 	for pause, known := untilFirstView, false; ; {
 		tried, asked := make(chan struct{}), false
 		select {
@@ -67,9 +68,9 @@ func (h *historyHandlers) keepStoringMasks() {
 			return
 		}
 		if kept, _, err := h.open(); err == nil {
-			if masks, _ := h.backend.masksToStore(); asked || !known || !slices.Equal(masks, stored) {
+			if masks, _ := h.backend.masksToStore(); asked || !known || !slices.Equal(masks, stored) || len(masks) > 0 && time.Since(storedAt) >= h.compareMasksEvery {
 				stored, err = h.storeMasks(kept)
-				known = err == nil
+				known, storedAt = err == nil, time.Now()
 			}
 			pause = usualPause
 		} else if h.store == nil {

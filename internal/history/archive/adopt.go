@@ -199,7 +199,7 @@ func (a *adopter) adoptHome(ctx, outer context.Context, home city.StationID) (ad
 		err = a.countOmissions(ctx, usable, own, origins, overlap, &adopted.LeftOut)
 	}
 	// Questions take the start of a cluster's first bin as empty. But the other may have saved readings in it, which it never archived.
-	end := slices.MaxFunc(files, func(f, g file) int { return cmp.Compare(f.To, g.To) }).To
+	end := endOf(files)
 	between, bin := past.Extent{Home: home, From: end, To: a.Before}, reading.Second(a.City.HistoryBinS)
 	if err == nil && between.Valid() && end >= a.Before/bin*bin && len(overlapping(between, own)) == 0 {
 		err = a.write(ctx, a.fileOf(between, lacking, published), past.OutOfReach(between, a.City.Schedule))

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,7 +96,19 @@ func (a *adopter) recordForeign(ctx context.Context, home city.StationID, theirs
 	for i := 0; i < len(hours) && err == nil; i++ {
 		err = a.recordHour(ctx, ours, hours[i], overlapping(hours[i], done))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return a.recordTail(ctx, ours, home, endOf(theirs), done)
+}
+
+func endOf(files []file) reading.Second {
+	return slices.MaxFunc(files, func(f, g file) int { return cmp.Compare(f.To, g.To) }).To
+}
+
+// sourceOfRecords returns the first part of the rank of one kind of them.
+func (a *adopter) sourceOfRecords(kind string) rank {
+	return rank(xxhash.Sum64String(a.Other.Cluster+kind)>>(sourceBits+2) + 1)
 }
 
 // recordHour makes one record, unless it is among some that are there, and removes those that it replaces.
@@ -110,7 +123,7 @@ func (a *adopter) recordHour(ctx context.Context, own *Listing, hour past.Extent
 	if err != nil {
 		return err
 	}
-	source := rank(xxhash.Sum64String(a.Other.Cluster)>>(sourceBits+2) + 1)
+	source := a.sourceOfRecords("")
 	record := file{Extent: hour, stage: published, rank: source<<sourceBits | rank(uint32(xxhash.Sum64(fmt.Append(nil, unarchived, gaps))))}
 	if !slices.ContainsFunc(done, func(f file) bool { return f.rank == record.rank }) {
 		if a.isOutOfTime() {
