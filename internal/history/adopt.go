@@ -38,6 +38,10 @@ func (h *History) End(ctx context.Context, midnight reading.Second) (end reading
 // The other may be deleted while some of its bins are open, or await additions. So mergers take a query's bins to begin with any such row.
 const Moved = "moved"
 
+// MadeLater is in place of the manifest of a row that was backfilled from the cluster's own time. It never becomes Moved, since the archive may have had
+// readings of that time which the stations lack.
+const MadeLater = "backfilled"
+
 // Adopt copies a day of another history in the same store. Heirs are the queries that get the bins, by the other's generations.
 // It leaves out those that an heir records itself, and those that only the other's masks hide.
 func (h *History) Adopt(ctx context.Context, other *History, midnight, length reading.Second, heirs map[uint64][]*view.Query) (api.Adopted, error) {
@@ -45,18 +49,36 @@ func (h *History) Adopt(ctx context.Context, other *History, midnight, length re
 }
 
 // AdoptOverlapping is Adopt, but takes an overlap's bins only from its idle parts, and in place of the empty ones that an heir has recorded.
-func (h *History) AdoptOverlapping(ctx context.Context, other *History, midnight, length reading.Second, heirs map[uint64][]*view.Query, overlap Overlap) (none api.Adopted, err error) {
-	const mostHeld = 8 << 20 // entries
-	if len(heirs) == 0 {
-		return none, nil
+func (h *History) AdoptOverlapping(ctx context.Context, other *History, midnight, length reading.Second, heirs map[uint64][]*view.Query, overlap Overlap) (total api.Adopted, _ error) {
+	const generationsAtOnce = 2048 // since the totals of the bins that their heirs have are kept in memory
+	if len(heirs) > 0 && other.Cluster != h.Cluster {
+		if err := h.copyNotes(ctx, other, midnight); err != nil {
+			return total, err
+		}
 	}
+	for generations := range slices.Chunk(slices.Sorted(maps.Keys(heirs)), generationsAtOnce) {
+		some := map[uint64][]*view.Query{}
+		for _, generation := range generations {
+			some[generation] = heirs[generation]
+		}
+		done, err := h.adoptSome(ctx, other, midnight, length, some, overlap)
+		if err != nil {
+			return total, err
+		}
+		total.Bins += done.Bins
+		for _, o := range done.LeftOut {
+			total.LeftOut.Add(o)
+		}
+	}
+	return total, nil
+}
+
+func (h *History) adoptSome(ctx context.Context, other *History, midnight, length reading.Second, heirs map[uint64][]*view.Query, overlap Overlap) (none api.Adopted, err error) {
+	const mostHeld = 8 << 20 // entries
 	a := adoption{other: other, heirs: heirs, length: length, overlap: overlap, foreign: other.Cluster != h.Cluster, isNewTo: map[*view.Query]bool{}}
 	a.ownBins, a.onlyOthersTo = ownBins{}, map[*view.Query]reading.Second{}
 	a.wouldShow = func(b *Bin) bool { return other.Masked.has(b) && !h.Masked.has(b) }
 	if a.foreign {
-		if err := h.copyNotes(ctx, other, midnight); err != nil {
-			return none, err
-		}
 		andNext := overlap.Extent
 		if overlap.From < overlap.To {
 			andNext.To += length
@@ -174,7 +196,7 @@ func (a *adoption) take(b *Bin) {
 		case b.ImportedMS != 0 || b.Manifest == elsewhere || b.Manifest == shared:
 		case a.foreign:
 			copied.Manifest = origin
-		case !strings.HasPrefix(b.Manifest, adoptedFrom): // This cluster's stations cannot finish another's bins.
+		case b.Manifest != MadeLater && !strings.HasPrefix(b.Manifest, adoptedFrom): // This cluster's stations cannot finish another's bins.
 			copied.Manifest = Moved
 		}
 		if !a.holds(q, b.Start()) {

@@ -5,7 +5,7 @@ Fixed. Lost data.
 **Found by** an independent test of [the fix for a deleted query's last bin](a-deleted-query-lost-its-last-bin.md). 0.8.0 has it too.
 
 **How it showed.** Both mergers were killed, a query was deleted 12 s later, and they were started again. Its bins of that time stayed `incomplete`, while its twin's were made again.
-So did those of a query that came and went while its mergers were cut off, and of one that was deleted just before a change of the layout.
+So did those of a query that came and went while its mergers were cut off, and of one that was deleted just before a change of the layout. A later test lost them by setting and lifting a mask, which also restarts the recorders.
 
 **Cause.** A bin is made from its query's area. After the deletion, only the memory of the mergers that had the query held that.
 

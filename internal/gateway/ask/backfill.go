@@ -208,6 +208,8 @@ func (s *Source) oldOnes(queries []*view.Query, all []history.Bin) (bins []histo
 			if b.Count > 0 {
 				b.Manifest = history.FromArchive
 			}
+		} else {
+			b.Manifest = history.MadeLater
 		}
 		if q.BackfillFrom <= b.Start() && b.Start() < q.FirstBin(length) {
 			bins = append(bins, b)

@@ -169,18 +169,20 @@ func TestOfTwoRecordedRowsThatDifferTheOneWithReadingsCounts(t *testing.T) {
 	w.wantCounts(9, 8, 7, 6)
 }
 
-func TestAdoptedBinsAreNotLeftToTheMergersToFinishWhenTheirQueryIsRenamed(t *testing.T) {
+func TestAdoptedAndBackfilledBinsAreNotLeftToTheMergersToFinishWhenTheirQueryIsRenamed(t *testing.T) {
 	old, w := newMove(t, int(shortBin.Millis())+500)
 	old.recordInTwoRows(4)
 	w.adoptAs(lateHeir(western.Key), old)
+	next := history.Row{Start: monday + shortBin, Due: monday + shortBin}.Bin(western.ID, western.Key, shortBin, 0)
+	w.must(w.kept().Write(t.Context(), w.oldOnes([]*view.Query{lateHeir(western.Key)}, []history.Bin{next})))
 	w.adoptAs(lateHeir(western.Key+1), w)
 	rows := 0
-	w.must(w.kept().RecordedOf(t.Context(), western.Key+1, western.Key+1, monday, monday+shortBin, func(b *history.Bin) {
+	w.must(w.kept().RecordedOf(t.Context(), western.Key+1, western.Key+1, monday, monday+2*shortBin, func(b *history.Bin) {
 		if rows++; b.Manifest == history.Moved {
 			t.Error("the mergers would make its addition from their own stations")
 		}
 	}))
-	if rows != 1 {
+	if rows != 2 {
 		t.Errorf("it has %d rows", rows)
 	}
 }
@@ -219,4 +221,16 @@ func TestNoBinIsBackfilledOfATimeThatWasAdoptedAsBinsAlone(t *testing.T) {
 	if w.must(err); len(bins) != 2 || bins[0].Start() != monday || bins[1].Start() != monday+2*shortBin {
 		t.Errorf("it makes %+v", bins)
 	}
+}
+
+// Both clusters ran, and the senders were with the one that died without having stored its last bin.
+func TestADeadClustersLastBinIsIncompleteInAThirdThatAdoptsItsStandbyAfterIt(t *testing.T) {
+	known.Bug(t, "a-standbys-idle-time-can-pass-for-empty")
+	old, next := newOverlap(t)
+	old.record(9)
+	next.record(0, 0)
+	w := newEmptyWorld(t, old.files, "third", monday+past.Hour, monday+2*past.Hour)
+	w.adoptAs(lateHeir(western.Key), old)
+	w.adoptAs(lateHeir(western.Key), next)
+	w.wantCounts(9, incomplete)
 }

@@ -1,0 +1,25 @@
+# A standby's idle time can pass for an empty road
+
+**Open,** but only for time of which the old cluster left no record. Wrong answers.
+
+**Found by** an independent test of moves between clusters.
+
+**It showed** in five ways, each as `empty` or too low a count, with `observed` 1, after a restore into a cluster that had run idle beside the old one.
+
+| Where | Cause | Fix |
+|---|---|---|
+| A restored query was renamed | Adopted and backfilled rows became `moved`, so the mergers finished them from their own idle stations | Only rows that the cluster's mergers recorded do |
+| The archive, after the old cluster's death | Only cells that were busy in the old files counted as missing | If it still had the senders, so do the two bins after its last file, up to the new cluster's first reading (archive/tail.go) |
+| Backfills and partial questions, if the old cluster had no archive | Only finished answers were checked against the adopted spans | The archive's one reader, `ask.Source`, counts them as missing |
+| A query that had backfilled the standby time | Its empty rows and the adopted ones passed for copies of each other | An adoption treats a bin of another origin like one that the heir has recorded (history/rivals.go) |
+| Two clusters that had overlapped, restored into a third | Likewise | Likewise. Of two recorded rows that still differ, the fuller counts |
+
+**A wrong turn.** Sparing only the adopted rows at a rename was not enough: one earlier backfilled row made the mergers go back over all of them.
+
+**It costs** one more reading of the heirs' bins of each day, and up to two bins of the archive after a clean stop of the old cluster, if the senders move only later.
+
+**What is left.** The old cluster leaves no record of when it stopped saving. So these stay `empty`: what it had not stored beyond one bin of history or two of the archive, as when its store was away before it died;
+its last bin in a third cluster that adopts it before its standby; and what a query without an old history backfilled before the restore. Backfilled rows that 0.8.0 wrote still become `moved`.
+Calling all of a standby's time after the old cluster's end `incomplete` would close the first. It was not tried.
+
+**Tests** are in internal/gateway/ask/sharedbins_test.go. `TestADeadClustersLastBinIsIncompleteInAThirdThatAdoptsItsStandbyAfterIt` is expected to fail.
