@@ -34,7 +34,7 @@ func (a *adopter) recordTail(ctx context.Context, own *Listing, home city.Statio
 	return err
 }
 
-// findTail returns it up to this cluster's first reading of the home.
+// findTail returns it up to this cluster's first reading of the home. It is empty if that came earlier.
 func (a *adopter) findTail(ctx context.Context, own *Listing, home city.StationID, end reading.Second) (none past.Extent, _ error) {
 	if end <= a.Before {
 		return none, nil
@@ -43,7 +43,8 @@ func (a *adopter) findTail(ctx context.Context, own *Listing, home city.StationI
 	if later, _, err := a.theirFiles.chooseOverDays(ctx, home, end, end+bin); len(later) > 0 || err != nil {
 		return none, err
 	}
-	if !past.Has(a.idle, end-1) {
+	since := end
+	if !past.Has(a.idle, end-1) { // A district may move later than the rest.
 		last := past.Extent{Home: home, From: max(a.Before, end-bin, past.HourOf(end-1)), To: end}
 		theirs, _, err := a.theirFiles.chooseOverDays(ctx, home, last.From, last.To)
 		if err != nil {
@@ -52,9 +53,10 @@ func (a *adopter) findTail(ctx context.Context, own *Listing, home city.StationI
 		if b, _, err := a.findForeign(ctx, own, last, theirs); err != nil || len(b.Notes) == 0 {
 			return none, err
 		}
+		since = last.From
 	}
 	tail := past.Extent{Home: home, From: end, To: end + tailBins*bin}
-	for from := end; from < tail.To; from = past.HourOf(from) + past.Hour {
+	for from := since; from < tail.To; from = past.HourOf(from) + past.Hour {
 		hour := past.Extent{Home: home, From: from, To: min(tail.To, past.HourOf(from)+past.Hour)}
 		ours, _, err := own.chooseOverDays(ctx, home, hour.From, hour.To)
 		if err != nil {
