@@ -7,7 +7,7 @@ const RootName = "(root)"
 type AuditEntry struct {
 	Number   int64    `json:"number" doc:"Entries are numbered from 1, without gaps."`
 	TimeMS   int64    `json:"time_ms"`
-	By       string   `json:"by" doc:"A token's name, user:NAME for someone who has signed in, or (root)."`
+	By       string   `json:"by" doc:"A token's name, user:NAME for someone who has signed in, (root), or (coordinators) for a mask that they have set."`
 	Action   string   `json:"action" doc:"Such as query.create."`
 	Subjects []string `json:"subjects,omitempty" doc:"The ids or names of what was changed."`
 	Detail   string   `json:"detail,omitempty"`

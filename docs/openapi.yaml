@@ -469,7 +469,7 @@ components:
           description: Such as query.create.
           type: string
         by:
-          description: A token's name, user:NAME for someone who has signed in, or (root).
+          description: A token's name, user:NAME for someone who has signed in, (root), or (coordinators) for a mask that they have set.
           type: string
         detail:
           type:

@@ -72,6 +72,16 @@ func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request)
 	return reply
 }
 
+// auditOwnMasks logs the masks that no request has asked for.
+func (l *leader) auditOwnMasks(now node.Now) {
+	note := note(func(action, detail string, subjects ...string) {
+		l.state.Audit.Add(api.AuditEntry{TimeMS: l.clock.Millis(now), By: "(coordinators)", Action: action, Subjects: subjects, Detail: detail})
+	})
+	for _, mask := range l.epochs.TakeMasks() {
+		note.command(&control.Request{Mask: &mask})
+	}
+}
+
 func (note note) queries(r *control.Request, reply *control.Reply, before []byte) {
 	var ended, created, changed []string
 	for i, put := range reply.Puts {

@@ -70,6 +70,7 @@ func (l *leader) takeReport(now node.Now, m *nodes.Member, h *wire.Heartbeat) {
 		l.strays.note(now, l.registry, h.TurnedAway)
 	case h.Merger != nil:
 		l.epochs.RecordMerger(m.Name, h.Merger.Seals)
+		l.epochs.RecordDisproofs(h.Merger.Disproofs)
 		l.planner.RecordLink(now.Mono, m.Name, h.Merger.Link)
 		l.layouts.recordProgress(now, m, h.Merger)
 	}

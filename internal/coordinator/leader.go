@@ -179,6 +179,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	}
 	if l.state.Bootstrapped() {
 		l.epochs.Decide(now, b, tick)
+		l.auditOwnMasks(now)
 	}
 	l.commit(now, b)
 	return min(wake, max(l.planner.Due(), now.Mono+time.Millisecond))

@@ -16,9 +16,9 @@ import (
 // The coordinators may have to close an epoch from disks alone, which could be old copies. Each live frame says how far the log
 // had got, so a merger can show that a log is not whole. This file is the merger's part in closing epochs.
 
-// seenSeals is what came with the live frames of the epochs that are not closed.
+// seenSeals is what came with the live frames of the epochs that are not closed, or were closed without it.
 type seenSeals struct {
-	stamps  map[city.StationID][]wire.SeenSeal // the highest of each epoch
+	stamps  map[city.StationID][]wire.SeenSeal // the highest of each epoch, before and after each resumption
 	closing map[city.StationID]int             // how many epochs the coordinators are closing, of the groups that have any
 	file    stampFile
 }
@@ -30,7 +30,7 @@ func newSeenSeals() seenSeals {
 // noteStamp takes the stamp of a live frame, if the epoch is in the view.
 func (m *Merger) noteStamp(group city.StationID, second reading.Second, stamp epoch.Stamp) {
 	stamps, seal := m.seals.stamps[group], wire.SeenSeal{Group: group, Stamp: stamp, Second: second}
-	switch i := slices.IndexFunc(stamps, func(s wire.SeenSeal) bool { return s.Stamp.Number == stamp.Number }); {
+	switch i := slices.IndexFunc(stamps, func(s wire.SeenSeal) bool { return s.Stamp.SharesMembers(stamp) }); {
 	case i < 0 && m.isUnclosed(group, stamp):
 		m.seals.stamps[group], m.seals.file.stale = append(stamps, seal), true
 	case i >= 0 && cmp.Or(stamp.Position().Compare(stamps[i].Stamp.Position()), cmp.Compare(second, stamps[i].Second)) > 0:
@@ -42,10 +42,29 @@ func (m *Merger) isUnclosed(group city.StationID, stamp epoch.Stamp) bool {
 	return slices.ContainsFunc(m.view.Groups[group].Epochs, func(e epoch.Epoch) bool { return e.Number == stamp.Number && !e.Closed })
 }
 
+// disproves reports whether a stamp shows that a close has taken an old copy of a log.
+func (m *Merger) disproves(s wire.SeenSeal) bool {
+	return slices.ContainsFunc(m.view.Groups[s.Group].Epochs, func(e epoch.Epoch) bool {
+		return e.Number == s.Stamp.Number && e.IsDisprovedBy(s.Stamp.Position())
+	})
+}
+
+// reportDisproofs returns such stamps.
+func (m *Merger) reportDisproofs() (disproofs []wire.SeenSeal) {
+	for _, id := range slices.Sorted(maps.Keys(m.seals.stamps)) {
+		for _, s := range m.seals.stamps[id] {
+			if m.disproves(s) {
+				disproofs = append(disproofs, s)
+			}
+		}
+	}
+	return disproofs
+}
+
 // applyEpochs counts the seconds that have been closed without frames, and notes which epochs are being closed.
 func (m *Merger) applyEpochs(now node.Now, groups map[city.StationID]view.Group) {
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
-		m.seals.stamps[id] = slices.DeleteFunc(m.seals.stamps[id], func(s wire.SeenSeal) bool { return !m.isUnclosed(id, s.Stamp) })
+		m.seals.stamps[id] = slices.DeleteFunc(m.seals.stamps[id], func(s wire.SeenSeal) bool { return !m.isUnclosed(id, s.Stamp) && !m.disproves(s) })
 		before := m.seals.closing[id]
 		delete(m.seals.closing, id)
 		for range groups[id].Closing {
@@ -70,7 +89,7 @@ func (m *Merger) reportSeals() (seen []wire.SeenSeal) {
 		for e := range m.view.Groups[id].Closing {
 			seal := wire.SeenSeal{Group: id, Stamp: epoch.Stamp{Number: e.Number}}
 			for _, highest := range m.seals.stamps[id] {
-				if highest.Stamp.Number == e.Number {
+				if highest.Stamp.Number == e.Number && highest.Stamp.Position().Compare(seal.Stamp.Position()) >= 0 {
 					seal = highest
 				}
 			}

@@ -371,6 +371,6 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(), Link: m.linkLoad(now)}
 	h.WantsTime = true
 	h.Merger.History = m.reportHistory()
-	h.Merger.Seals = m.reportSeals()
+	h.Merger.Seals, h.Merger.Disproofs = m.reportSeals(), m.reportDisproofs()
 	m.setGauges(now, layouts)
 }

@@ -64,3 +64,10 @@ In the last, a trace of every saved reading would need a third disk's sync befor
 **An independent check of that table.** The second and third rows hold: no node or disk that is left differs between the runs, and the run with true disks must be settled.
 The first row holds only until the merger speaks, and its two tests ask afterwards. By then the runs differ. That a close is never taken back is our own rule, so it proves nothing about those answers.
 Left to try: keep the closed log's position in the row, and mask the epoch's last seconds when a merger shows a later stamp.
+
+**Mended for a merger that speaks late.** That was done. A close from disks alone leaves the log's position in the row, as `Unproven`, also if it resumes the epoch. A merger keeps a stamp that goes beyond one, and repeats it in its heartbeats.
+The leader then sets an ordinary mask, with an audit entry, once for each close, so an operator can lift it. It runs from the last known seal, less the later graces, to a grace and 6 s into the next epoch, which was opened by the copy's mark.
+No close is taken back, and no frame or bin is deleted. The test is the one that would have held up the close, had the merger been heard in time, so true disks never meet it. The simulation fails on such a mask unless old copies were put back.
+Both tests of the first row pass unchanged. `TestALateMergerShowsOldCopiesOfAnEpochThatWasResumed` and `TestAnOperatorCanLiftTheMaskOfALateMerger` are new. It costs about 20 bytes in the row for each close from disks, and some good seconds on either side of a loss.
+
+**Still open** are the second and third rows, the answers and `late` statuses that were given before the merger spoke, and a merger that returns after the retention.

@@ -77,7 +77,7 @@ func (m *Manager) Mask(b *state.Batch, mask control.Mask) *control.Failure {
 		return control.ErrNotFound.WithDetail("there is no group %d", mask.Group)
 	}
 	masks := g.Masks.With(mask.Seconds, !mask.Undo)
-	if len(masks.Spans) > maxMasks {
+	if len(masks.Spans) > max(maxMasks, len(g.Masks.Spans)) { // A loss is masked even beyond the limit.
 		return control.ErrConflict.WithDetail("group %d has %d masks, which is the most: lift some, or cover several with one", mask.Group, maxMasks)
 	}
 	if masks.Changes != g.Masks.Changes {

@@ -20,6 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -47,6 +48,9 @@ type Manager struct {
 	records  records
 	news     map[city.StationID]bool // the groups that should not wait for the next tick
 
+	disproofs map[city.StationID][]epoch.Stamp // by group, until it is next decided
+	masks     []control.Mask                   // that those have led to
+
 	machinesSeen []city.StationID // one station of each, when seatsDue was worked out
 
 	timeKnown   bool
@@ -68,7 +72,8 @@ func NewManager(now node.Now, c nodes.Cluster, committed *state.Progress) *Manag
 		Cluster: c, Upgrade: upgrade.NewSettler(c.View), committed: committed, inherited: committed.Ceilings, records: loadRecords(now, committed), lastTick: now.Mono,
 		stations: map[city.StationID]*station{}, seen: map[string]map[epoch.ID]wire.SeenSeal{},
 		awaited: map[city.StationID]awaited{}, seatsOf: map[city.StationID][]city.StationID{},
-		watches: map[epoch.ID]*watch{}, news: map[city.StationID]bool{}, movedAt: map[city.StationID]time.Duration{},
+		disproofs: map[city.StationID][]epoch.Stamp{},
+		watches:   map[epoch.ID]*watch{}, news: map[city.StationID]bool{}, movedAt: map[city.StationID]time.Duration{},
 	}
 }
 
@@ -245,6 +250,7 @@ func (m *Manager) decideGroup(now node.Now, b *state.Batch, id city.StationID, e
 	g.takeReports()
 	g.stopStalled(elapsed)
 	g.closeFenced()
+	g.takeDisproofs()
 	g.openNext()
 	g.handOver()
 	g.forgetOld()

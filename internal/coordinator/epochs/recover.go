@@ -218,6 +218,7 @@ func (g *group) closeFenced() {
 		w.mergersDue = len(awaited) > 0 && g.now.Mono-w.evidenceAt < mergersWait
 		g.disbelieveBanned(e)
 		changed, wait := e.Close(append(g.givenUp(e), g.replies...), len(awaited) == 0, g.millis(g.now))
+		g.maskIfDisproved(e, e.Durable) // A merger may have spoken while the log was being copied.
 		if g.changed, w.wait = g.changed || changed, wait; !e.Fenced {
 			g.noteResumed(e)
 			continue

@@ -22,6 +22,9 @@ func (c *cluster) expectsError(message string) bool {
 	if strings.HasPrefix(message, "no station has some frames") {
 		return c.tally["fault: frames are lost before they are archived"] > 0
 	}
+	if strings.HasPrefix(message, "masking seconds") {
+		return c.disksLost && c.tally["fault: the disks of %v are put back from copies"] > 0
+	}
 	if message == "the store has gone back" {
 		return c.tally["fault: the store loses its newest commits"] > 0
 	}

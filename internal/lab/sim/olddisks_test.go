@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
@@ -449,7 +448,6 @@ func TestARestartedMergerShowsOldCopiesWhileTheOtherIsGivenUp(t *testing.T) {
 
 // The others have lost their folders.
 func TestAMergerThatWasGivenUpShowsOldCopiesAfterAnotherHasVouchedForThem(t *testing.T) {
-	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
 	checkCounts(t, 4, oldCopiesBesideOneCutOffMerger)
 }
 

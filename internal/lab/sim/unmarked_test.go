@@ -99,7 +99,6 @@ func silentUntil(replaceAfter time.Duration, meanwhile func(*cluster)) func(*clu
 }
 
 func TestMergersThatWereForgottenBeyondACutStillShowOldCopies(t *testing.T) {
-	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
 	checkCounts(t, 4, func(c *cluster) {
 		silentUntil(c.replaceAfter, func(c *cluster) {
 			mergers := c.all(view.Merger)

@@ -43,9 +43,11 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool, now int64) (changed bo
 		case ok && c.Resumes && c.Last >= c.First && now < e.SealTime(c.Last): // Its writer would call readings late too soon.
 			return false, ForCopy
 		case ok && c.Resumes:
+			e.take(c)
 			e.resume(replies, holders, final)
 			return true, ""
 		case ok:
+			e.take(c)
 			e.First, e.Record = c.First, final
 			e.setClosed()
 			return true, ""
@@ -67,7 +69,11 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool, now int64) (changed bo
 	if slices.ContainsFunc(c.Must, func(l Link) bool { return l.Second > c.Last }) || !certain && c.Position.Compare(e.Durable) < 0 {
 		return false, ForNewerLog
 	}
+	if !certain {
+		c.Unproven = e.unproven(c)
+	}
 	if c.First == 0 || c.Last < c.First {
+		e.take(c)
 		e.setClosed()
 		return true, ""
 	}

@@ -106,6 +106,9 @@ type Epoch struct {
 	Witnesses []Witness `cbor:",omitempty"`
 	Newest    Holder    `cbor:",omitzero"`
 
+	// Unproven has the logs that its closes have taken from disks alone. There are several only if it was resumed.
+	Unproven []Unproven `cbor:",omitempty"`
+
 	// Resumed is set once a close has had the epoch go on, with other members.
 	Resumed *Resumption `cbor:",omitempty"`
 

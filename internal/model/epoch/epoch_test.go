@@ -270,3 +270,15 @@ func TestTwoStationsOfOneMachineNeverResumeAnEpoch(t *testing.T) {
 		t.Errorf("it is not closed once that is given up: %+v", e)
 	}
 }
+
+func TestOnlyALaterPositionOfTheSameMembersDisprovesALog(t *testing.T) {
+	e := Epoch{GracesMS: []int{500}, End: 40, Unproven: []Unproven{{Position: Position{2, 7}, From: 20}}}
+	for p, want := range map[Position]bool{{2, 7}: false, {1, 9}: false, {2, 8}: true, {3, 1}: true, {termSpan, 9}: false} {
+		if got := e.IsDisprovedBy(p); got != want {
+			t.Errorf("%v: got %v", p, got)
+		}
+	}
+	if from, through := e.Disprove(Position{2, 8}, 900_000); from != 20 || through != 47 || e.IsDisprovedBy(Position{2, 9}) {
+		t.Errorf("the seconds %d to %d are lost, and the row has %+v", from, through, e.Unproven)
+	}
+}

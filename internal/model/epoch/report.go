@@ -91,6 +91,8 @@ type Copy struct {
 	Resumes bool           `cbor:",omitempty"` // the log's seconds after Last stay open
 	Mark    reading.Second `cbor:",omitempty"` // the log's own, if it resumes
 	End     reading.Second `cbor:",omitempty"` // likewise
+
+	Unproven *Unproven `cbor:",omitempty"` // if it is from disks alone
 }
 
 // A Reply is the latest report on an epoch from a station that is still heard.

@@ -7,7 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Masks are the seconds of a group that an operator has made incomplete. Their frames and bins are kept, so a mask can be undone.
+// Masks are the seconds of a group that an operator has made incomplete, or the coordinators after a loss. Their frames and bins are kept, so a mask can be undone.
 type Masks struct {
 	Spans   []Span // in order, with gaps between them
 	Changes int    // so far, so that of two rows the newer is known

@@ -123,6 +123,8 @@ type MergerLoad struct {
 	Link    LinkLoad    `cbor:",omitzero"`
 	History string      `cbor:",omitempty"` // what is wrong with its store
 	Seals   []SeenSeal  `cbor:",omitempty"` // for each epoch of its homes that is being closed
+
+	Disproofs []SeenSeal `cbor:",omitempty"` // those that go beyond a log which a close has taken from disks
 }
 
 // A SeenSeal is the highest stamp that a merger has had with the frames of an epoch. It has only the epoch's number if there was none.

@@ -1,0 +1,62 @@
+package epoch
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A close from disks alone does not wait for ever for a merger, since that may be dead. But the disks may be old copies, and that merger
+// the only one that knows. So the row remembers where the log ended, and a merger that has seen it go further says so whenever it returns.
+
+// An Unproven is a log that a close has taken from disks alone.
+type Unproven struct {
+	_         struct{} `cbor:",toarray"`
+	FirstTerm uint32   // of the members that were fenced
+	Position  Position
+	From      reading.Second // the first second that was not known to be sealed
+	Disproved bool           // It was an old copy, and its seconds have been masked.
+}
+
+// Lacks reports whether a position that was durable shows the log to be an old copy. One from after a resumption shows nothing.
+func (u Unproven) Lacks(p Position) bool {
+	return !u.Disproved && p.Term/termSpan <= u.FirstTerm/termSpan && p.Compare(u.Position) > 0
+}
+
+// SharesMembers reports whether two stamps are of one epoch, with no resumption between them.
+func (s Stamp) SharesMembers(t Stamp) bool {
+	return s.Number == t.Number && s.Term/termSpan == t.Term/termSpan
+}
+
+// IsDisprovedBy reports whether a position that was durable shows that a close has lost entries, which the row does not say yet.
+func (e *Epoch) IsDisprovedBy(p Position) bool {
+	return slices.ContainsFunc(e.Unproven, func(u Unproven) bool { return u.Lacks(p) })
+}
+
+// Disprove notes that, and returns the seconds that may then lack saved readings. From is 0 if the epoch has no first second.
+// Now is the stations' time in Unix milliseconds.
+func (e *Epoch) Disprove(p Position, now int64) (from, through reading.Second) {
+	e.Unproven = slices.Clone(e.Unproven)
+	u := &e.Unproven[slices.IndexFunc(e.Unproven, func(u Unproven) bool { return u.Lacks(p) })]
+	u.Disproved = true
+	if e.End != 0 { // The next epoch was opened by the copy's mark, up to a grace in the past.
+		now = min(now, e.SealTime(e.End))
+	}
+	return u.From, max(e.End-1, reading.SecondOf(now+clockLeadMS))
+}
+
+// unproven describes a log that was chosen from disks alone.
+func (e *Epoch) unproven(c *Copy) *Unproven {
+	u := &Unproven{FirstTerm: e.FirstTerm(), Position: c.Position, From: c.First}
+	for _, l := range c.Must {
+		u.From = max(u.From, l.Second+1)
+	}
+	return u
+}
+
+// take notes that a close has ended with a log.
+func (e *Epoch) take(c *Copy) {
+	if c.Unproven != nil {
+		e.Unproven = append(slices.Clip(e.Unproven), *c.Unproven)
+	}
+}
