@@ -20,7 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/upgrade"
 )
 
-// Each row of the view, but for a query, is one row of the store. Its key is "topic/id", and its value is the revision that wrote it, followed
+// Each row of the view, but for a query and a group's closed epochs, is one row of the store. Its key is "topic/id", and its value is the revision that wrote it, followed
 // by CBOR. A removed row stays for a while as a tombstone, which has only the revision. So a new leader can tell a node what
 // it has missed without sending a full view.
 

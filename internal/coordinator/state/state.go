@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -15,14 +16,16 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/auditlog"
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/querylog"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ended"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/unrecorded"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
 const (
 	// format is the version of the stored rows. Those of earlier versions can be read too.
-	format  = 4
+	format  = 5
 	headKey = "head"
 	// KeptTombstones is how many removed rows of a topic are remembered. A node that has missed more gets a full view.
 	KeptTombstones = 4096
@@ -51,6 +54,7 @@ type State struct {
 	Audit    auditlog.Log // which, unlike the rest, already has the entries of a commit in flight
 	head     head
 	history  [topics]history
+	shelves  map[city.StationID]shelf
 	retired  []string // the keys of rows that the next commit deletes
 }
 
@@ -87,6 +91,7 @@ func Load(rows []etcd.Row) (*State, error) {
 	for t := range s.history {
 		slices.SortStableFunc(s.history[t].changes, func(a, b change) int { return cmp.Compare(a.Revision, b.Revision) })
 	}
+	s.unshelve(&found)
 	var err error
 	if s.Queries, err = querylog.Load(found.segments, found.singles, s.head.Horizons[QueryTopic]); err != nil {
 		return nil, err
@@ -99,6 +104,7 @@ type loaded struct {
 	view.Update
 	segments []etcd.Row
 	singles  []querylog.Change
+	epochs   []epoch.Epoch
 }
 
 func (l *loaded) addSingle(id string, revision int64, value []byte) (err error) {
@@ -133,6 +139,10 @@ func (s *State) load(snapshot *loaded, row etcd.Row) error {
 	}
 	if id, isQuery := strings.CutPrefix(row.Key, querylog.SinglePrefix); isQuery {
 		return snapshot.addSingle(id, revision, value)
+	}
+	if strings.HasPrefix(row.Key, EpochPrefix) {
+		snapshot.epochs = append(snapshot.epochs, epoch.Epoch{})
+		return decoding.Unmarshal(value, &snapshot.epochs[len(snapshot.epochs)-1])
 	}
 	name, id, _ := strings.Cut(row.Key, "/")
 	t := slices.Index(topicNames[:], name)
@@ -187,11 +197,13 @@ type Batch struct {
 	head     head
 	expired  [topics][]string // the ids of tombstones to delete
 	retired  []string
+	base     *State
+	shelves  map[city.StationID]shelf // those that its rows change
 }
 
 // NewBatch returns an empty batch for the next revision.
 func (s *State) NewBatch() *Batch {
-	return &Batch{Update: view.Update{Since: -1, Revision: s.View.Revision + 1}, Queries: s.Queries.NewBatch(s.View.Revision + 1), head: s.head, retired: s.retired}
+	return &Batch{Update: view.Update{Since: -1, Revision: s.View.Revision + 1}, Queries: s.Queries.NewBatch(s.View.Revision + 1), head: s.head, retired: s.retired, base: s}
 }
 
 // ExpireTombstones makes a batch delete the oldest tombstones of any topic that has too many.
@@ -225,6 +237,7 @@ func Touched[K comparable, V any](c view.Changes[K, V]) bool { return len(c.Put)
 // Rows returns what the store must write, in order.
 func (b *Batch) Rows() []etcd.Row {
 	b.head.Horizons[QueryTopic] = b.Queries.Horizon
+	b.shelves = map[city.StationID]shelf{}
 	rows := []etcd.Row{encodeRow(headKey, b.Revision, b.head)}
 	for _, key := range b.retired {
 		rows = append(rows, etcd.Row{Key: key})
@@ -237,7 +250,9 @@ func (b *Batch) Rows() []etcd.Row {
 			rows = append(rows, etcd.Row{Key: rowKey(t, id)})
 		}
 		tables[t].each(&b.Update, func(id string, value any) {
-			if t != recordTopic || value == nil || !ended.IsRecord(id) && !unrecorded.IsRecord(id) {
+			if t == GroupTopic {
+				rows = append(rows, b.groupRows(id, value)...)
+			} else if t != recordTopic || value == nil || !ended.IsRecord(id) && !unrecorded.IsRecord(id) {
 				rows = append(rows, encodeRow(rowKey(t, id), b.Revision, value))
 			}
 		})
@@ -252,6 +267,7 @@ func (b *Batch) Rows() []etcd.Row {
 func (s *State) Apply(b *Batch) error {
 	s.head, s.retired = b.head, nil
 	s.Queries.Apply(b.Queries)
+	maps.Copy(s.shelves, b.shelves)
 	for t := range topics {
 		h := &s.history[t]
 		for _, id := range b.expired[t] {
