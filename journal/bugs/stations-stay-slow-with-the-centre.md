@@ -1,6 +1,6 @@
 # Stations whose slow clocks are put right stay slow until the centre's are
 
-**Open.** It costs time, and readings that their senders give up meanwhile.
+**Open** while no coordinator leads, and for a quarter of the lag. It costs time, and readings that their senders give up meanwhile.
 
 **Found by** the author of [the fix for leaps](clocks-that-leap-stop-the-saving.md), which caused it, and shown on real processes by an independent test.
 
@@ -11,6 +11,14 @@ Stations that reach neither a coordinator nor a merger do the same until they re
 
 **Why that fix stays.** This ends when the wrong clocks are set. A false leap that is followed stops the saving for as long as the leap, after every clock is right again.
 
-**Not tried.** The readings' own times differ between the two cases, and could decide.
+**Mended in part.** The readings' own times now decide. A station samples ten a second, and its heartbeat votes for its leap or against it. The leader counts the leapt clocks if most stations have made that leap, and more of them vote for it than against.
 
-**Test.** In internal/lab/sim, `TestStationsThatArePutRightBeforeTheCentreSaveOnceItIs` shows what holds, and `TestStationsThatArePutRightBeforeTheCentreSaveMeanwhile` is expected to fail.
+Senders that share the stations' false source of time look the same, also if they leap first. So a station votes for a leap only once its readings have been that far ahead for a quarter of its length. The time before the leap counts, so an operator's correction is usually followed within seconds.
+To follow the readings at once was rejected: a false leap of a day that the senders shared for seconds would stop the saving for a day.
+
+**Cost.** A false leap that most stations and their senders share for over a quarter of its length is followed, and saving then stops for as long as the leap. Before, those senders' readings were refused while it lasted, and no longer.
+
+**What is left.** That wait, and the time in which no coordinator leads. A station cannot go by its own readings alone, since one sender may be all that it has.
+
+**Tests.** In internal/lab/sim, `TestStationsThatArePutRightBeforeTheCentreSaveMeanwhile`, `TestStationsFollowACorrectionAtOnceIfTheirReadingsHaveLongBeenAhead` and `TestAFalseLeapIsNotFollowedForSendersThatShareIt`.
+`TestStationsThatArePutRightBeforeTheCentreSaveWhileNoCoordinatorLeads` is expected to fail.

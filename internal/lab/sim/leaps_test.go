@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -101,9 +102,72 @@ func TestStationsThatArePutRightBeforeTheCentreSaveOnceItIs(t *testing.T) {
 }
 
 func TestStationsThatArePutRightBeforeTheCentreSaveMeanwhile(t *testing.T) {
+	checkSeeds(t, 1, func(c *cluster) {
+		c.slowDown(c.machines)
+		setClocks(c.all(view.Station), 0)
+		c.awaitSaving(30 * s)
+	}, nil)
+}
+
+// offerSteadily offers some stations readings whose times are off by a skew.
+func (c *cluster) offerSteadily(stations []*machine, skew *time.Duration) {
+	c.Every(250*ms, func() {
+		for _, m := range stations {
+			r := c.anyReading()
+			r.Time += skew.Milliseconds()
+			c.offerOnce(m.Do, m.station, r)
+		}
+	})
+}
+
+func TestStationsFollowACorrectionAtOnceIfTheirReadingsHaveLongBeenAhead(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 8, func(c *cluster) {
+		c.offerSteadily(pick(c, c.all(view.Station), c.all(view.Station)[:1]), new(time.Duration))
+		c.slowDown(c.machines)
+		setClocks(c.all(view.Station), 0)
+		c.awaitSaving(10 * s)
+		c.Run(20 * s)
+		c.restartCoordinators()
+		c.Run(20 * s)
+		c.demandComplete(c.awaitSaving(2 * s).Second())
+	}, nil)
+}
+
+func TestAFalseLeapIsNotFollowedForSendersThatShareIt(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]struct {
+		sharing     int
+		leap, lasts time.Duration
+	}{"all, briefly": {math.MaxInt, time.Hour, time.Minute}, "those of one station": {1, time.Minute, 2 * time.Minute}} {
+		sharing, leap, lasts := fault.sharing, fault.leap, fault.lasts
+		t.Run(name, func(t *testing.T) {
+			checkSeeds(t, 4, func(c *cluster) {
+				stations, skew := c.all(view.Station), new(time.Duration)
+				c.settle()
+				c.observeOnlyViews()
+				c.offerSteadily(stations[:min(sharing, len(stations))], skew)
+				c.offerSteadily(stations[min(sharing, len(stations)):], new(time.Duration))
+				c.Run(5 * s)
+				*skew = leap
+				c.Run(5 * s)
+				setClocks(stations, leap)
+				c.Run(lasts)
+				*skew = 0
+				setClocks(stations, 0)
+				c.Run(3 * s)
+				c.awaitSaving(2 * s)
+			}, nil)
+		})
+	}
+}
+
+func TestStationsThatArePutRightBeforeTheCentreSaveWhileNoCoordinatorLeads(t *testing.T) {
 	known.Bug(t, "stations-stay-slow-with-the-centre")
 	checkSeeds(t, 1, func(c *cluster) {
 		c.slowDown(c.machines)
+		c.stopCoordinators()
+		c.Run(15 * s)
 		setClocks(c.all(view.Station), 0)
 		c.awaitSaving(30 * s)
 	}, nil)
