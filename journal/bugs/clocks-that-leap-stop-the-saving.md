@@ -1,6 +1,6 @@
 # Clocks that leap and come back stop the saving for as long as the leap
 
-**Open** if most of the centre's clocks leap too, or most stations restart while theirs are ahead. Fixed otherwise.
+**Open** if most of the centre's clocks leap too, or [the senders' do for long](stations-stay-slow-with-the-centre.md), or most stations restart together with the leader while theirs are ahead. Fixed otherwise.
 
 **How it showed.** In [a review of the protocol](../pair-review.md). If a group's clocks, or most stations', leap an hour ahead and come back, nothing is saved for an hour. [A step back](all-clocks-step-back.md) does the same.
 On real processes, nine stations that were 600 s ahead for 15 s saved nothing for ten minutes. An independent test also saw answers stay `incomplete` for 50 s after saving had resumed from a leap of all clocks by 25 s.
@@ -28,11 +28,13 @@ In the first, saving and answers must resume within 30 s. So in the second, the 
 **An independent review** accepts that for standing queries: the hour's windows have had their events, and cannot come again. It does not prove that saving must stop.
 The skipped windows could have been given gaps instead of `empty`, and their seconds left unsealed. That seconds are sealed in order is our design.
 
-**Not tried.** A station that starts has seen no leap. If most do so at once with clocks that are ahead, they outvote the centre, though a leader that has run throughout could tell them. Readings' own times could be a further witness.
+**Stations that restart.** A new process has seen no leap, so most stations that started at once with clocks ahead outvoted the centre. The leader now compares a new process's clock with that of the station's last, if the centre still bears that out, and its grant tells the process of the leap.
+A new leader has no such memory, and to it they are like stations that are right beside a slow centre. Not tried: to let the readings' times decide that too.
+The cost is that a restart no longer makes stations follow a correction that the centre has not had.
 
 **Cost.** If the stations and the centre were slow together, and only the stations are put right, they [stay slow](stations-stay-slow-with-the-centre.md) until the centre is too. Readings are `unknown` meanwhile.
 Stations that wake from a suspension go by their old time until their next grant, or for up to 12 s if no coordinator leads. The first 5 to 15 s after a pair's leap are not observed, though their readings are saved.
 A byte in each message of a pair, and the time in each subscription.
 
 **Tests.** `TestSavingGoesOnWhileAllStationsClocksLeapAndComeBack`, `TestSavingGoesOnAfterALeapThatBeganWhileNoCoordinatorLed`, `TestStationsFollowALeapThatIsTrue` and `TestTheSecondsInWhichAGroupWasSuspendedAreNotObserved` in internal/lab/sim; `TestEstimatesComeBackFromALeapWithTheNodesOwnClock` in internal/platform/clustertime.
-In internal/coordinator/epochs, `TestSavingGoesOnAfterAllClocksHaveLeaptAndComeBack` and `TestSavingGoesOnAfterAllStationsHaveRestartedWithClocksThatWereAhead` are expected to fail.
+`TestSavingGoesOnAfterAllStationsHaveStartedWithClocksThatAreAhead` in internal/lab/sim is for restarts. In internal/coordinator/epochs, `TestSavingGoesOnAfterAllClocksHaveLeaptAndComeBack` is expected to fail.

@@ -75,7 +75,6 @@ func TestSavingGoesOnAfterAllClocksButMostOfTheCentresHaveLeaptAndComeBack(t *te
 }
 
 func TestSavingGoesOnAfterAllStationsHaveRestartedWithClocksThatWereAhead(t *testing.T) {
-	known.Bug(t, "clocks-that-leap-stop-the-saving")
 	c := newCluster(t, 3)
 	c.mustSaveAfterALeap(func(skew time.Duration) {
 		for _, st := range c.stations {

@@ -72,6 +72,9 @@ func (m *Manager) Grant(now node.Now, id city.StationID) *wire.Grant {
 		return nil
 	}
 	grant := epoch.Grant{Ceilings: m.committed.Ceilings, Time: m.millis(now)}
+	if member := m.Registry.ByID[id]; member != nil {
+		grant.Leapt = member.Leap != 0
+	}
 	for _, r := range s.Reports {
 		if e := m.committedEpoch(r.ID); e != nil && !e.Frozen && !e.Closed && slices.Contains(e.Members, s.Process) {
 			grant.Epochs = append(grant.Epochs, r.ID)

@@ -21,11 +21,28 @@ type correction struct {
 
 // falseLeap returns how much of the clock in a heartbeat is a leap that the stations' time should not follow.
 func (r *Registry) falseLeap(now node.Now, m *Member, h *wire.Heartbeat) int64 {
-	corrected := now.Mono < r.correction.until && clustertime.Agree(h.Clock-now.Mono.Milliseconds(), r.correction.offset)
-	if m.Role != view.Station || h.Leap <= 0 || corrected || !clustertime.IsFalseLeap(h.Clock-h.Leap, h.Clock, r.CentreTime(now)) {
+	if m.Role != view.Station {
 		return 0
 	}
-	return h.Leap
+	leap := cmp.Or(h.Leap, r.unseenLeap(now, m, h))
+	corrected := now.Mono < r.correction.until && clustertime.Agree(h.Clock-now.Mono.Milliseconds(), r.correction.offset)
+	if leap <= 0 || corrected || !clustertime.IsFalseLeap(h.Clock-leap, h.Clock, r.CentreTime(now)) {
+		leap = 0
+	}
+	if leap == 0 || h.Leap != 0 {
+		m.judgedRun = h.Run
+	}
+	return leap
+}
+
+// unseenLeap returns how far a new process's clock is ahead of the station's last, if the centre still bears that out.
+// The process cannot know, until a grant tells it.
+func (r *Registry) unseenLeap(now node.Now, m *Member, h *wire.Heartbeat) int64 {
+	earlier := now.Mono.Milliseconds() + m.ClockOffset
+	if !m.reported || h.Run == m.judgedRun || h.Clock-earlier < clustertime.MinLeap || !clustertime.Agree(earlier, r.CentreTime(now)) {
+		return 0
+	}
+	return h.Clock - earlier
 }
 
 // countLeapVotes takes the vote in a heartbeat, and notes a correction.

@@ -58,6 +58,8 @@ type Member struct {
 	troubles  troubles      // of a station
 	flaps     flaps         // likewise
 
+	judgedRun uint64 // of a station: the last process that could judge its own leaps
+
 	steadyOffset int64 // with which every ClockOffset has agreed since steadySince
 	steadySince  time.Duration
 }

@@ -49,6 +49,25 @@ func TestSavingGoesOnWhileAllStationsClocksLeapAndComeBack(t *testing.T) {
 	}
 }
 
+func TestSavingGoesOnAfterAllStationsHaveStartedWithClocksThatAreAhead(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 8, func(c *cluster) {
+		c.settle()
+		c.Run(5 * s)
+		start := c.powerOff(c.all(view.Station)...)
+		c.Run(pick(c, 0, 20*s))
+		setClocks(c.all(view.Station), pick(c, 25*s, 24*time.Hour))
+		start()
+		c.awaitSaving(30 * s)
+		c.restartCoordinators()
+		c.Run(20 * s)
+		c.demandAnswers()
+		setClocks(c.all(view.Station), 0)
+		c.Run(3 * s)
+		c.demandAnswers()
+	}, nil)
+}
+
 func TestSavingGoesOnAfterALeapThatBeganWhileNoCoordinatorLed(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 8, func(c *cluster) {

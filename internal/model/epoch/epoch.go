@@ -158,6 +158,7 @@ type Grant struct {
 	Ceilings Ceilings
 	Epochs   []ID
 	Time     int64 `cbor:",omitempty"` // the stations' time as the coordinator knows it, in Unix milliseconds
+	Leapt    bool  `cbor:",omitempty"` // The station's clock has leapt from that, perhaps before it started.
 }
 
 // A Coverage says what a group's rows tell of one second.

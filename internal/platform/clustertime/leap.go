@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// minLeap is the least step ahead, in milliseconds, that counts as a leap.
-	minLeap = 3000
+	// MinLeap is the least step ahead, in milliseconds, that counts as a leap.
+	MinLeap = 3000
 	// ledFor is how long the stations' time outweighs a peer's clock after it was last heard.
 	ledFor = 3 * time.Second
 	// vouchesFor is how long another clock speaks against a leap after it was last heard. That outlasts a failover.
@@ -87,9 +87,10 @@ func (c *Leap) vouch(now node.Now, offset int64) {
 	c.offset, c.vouchedAt, c.until = offset, now.Mono, max(c.until, now.Mono+vouchesFor)
 }
 
-// Inherit takes the time of a peer that knows its own leap to be false, if the stations' time agrees. A process that has started since the leap has not seen it.
+// Inherit takes the time of a peer that knows its own leap to be false, if the stations' time agrees, or that of a leader which has seen the leap.
+// A process that has started since the leap has not seen it.
 func (c *Leap) Inherit(now node.Now, millis int64) {
-	if c.offset == 0 && now.Wall-millis >= minLeap {
+	if c.offset == 0 && now.Wall-millis >= MinLeap {
 		c.vouch(now, millis-now.Mono.Milliseconds())
 		c.ownSince = now.Mono - followsWithin
 	}
@@ -98,7 +99,7 @@ func (c *Leap) Inherit(now node.Now, millis int64) {
 // Without returns what the station's clock would show if it had not leapt, and whether it has.
 func (c *Leap) Without(now node.Now) (millis int64, leapt bool) {
 	millis = now.Mono.Milliseconds() + c.offset
-	return millis, c.offset != 0 && now.Wall-millis >= minLeap && (now.Mono < c.until || c.isFalse(now))
+	return millis, c.offset != 0 && now.Wall-millis >= MinLeap && (now.Mono < c.until || c.isFalse(now))
 }
 
 // MayHaveSlept reports whether a leap that is being ignored may yet prove to be the end of a suspension.

@@ -26,14 +26,14 @@ type followedLeap struct {
 // note takes how far a seal has moved the estimate.
 func (l *followedLeap) note(now node.Now, moved int64) {
 	l.by = max(0, l.by+moved)
-	if own := now.Wall - now.Mono.Milliseconds(); own > l.own-minLeap || moved <= -minLeap || now.Mono-l.ownAt > returnsWithin {
+	if own := now.Wall - now.Mono.Milliseconds(); own > l.own-MinLeap || moved <= -MinLeap || now.Mono-l.ownAt > returnsWithin {
 		l.own, l.ownAt = own, now.Mono
 	}
 }
 
 // undone returns how much of the leap the node's clock has taken back, if the seals have stopped too.
 func (l *followedLeap) undone(now node.Now, sealedAt time.Duration) int64 {
-	if back := l.own - (now.Wall - now.Mono.Milliseconds()); min(back, l.by) >= minLeap && now.Mono-sealedAt > sealsStopAfter {
+	if back := l.own - (now.Wall - now.Mono.Milliseconds()); min(back, l.by) >= MinLeap && now.Mono-sealedAt > sealsStopAfter {
 		return min(back, l.by)
 	}
 	return 0

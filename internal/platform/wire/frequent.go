@@ -9,6 +9,7 @@ func (m *Grant) code(c *coder) {
 	number(c, &m.Ceilings.Long)
 	list(c, &m.Epochs, codeEpoch)
 	number(c, &m.Time)
+	c.bool(&m.Leapt)
 }
 
 func (m *Forward) code(c *coder) {
