@@ -157,3 +157,18 @@ func (n *testNode) wantSaved(readings []reading.Reading) {
 	n.cluster.Helper()
 	n.want(readings, slices.Repeat([]reading.Status{reading.Saved}, len(readings))...)
 }
+
+// An epoch that was resumed after the first ban would be left with one disk.
+func TestTwoBansInALongFirstGraceLoseNoSavedReading(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, withLongGrace)
+	saved := c.someReadings(1)
+	c.nodes[3].wantSaved(saved)
+	for _, n := range []*testNode{c.nodes[2], c.nodes[1]} {
+		n.powerOff()
+		c.ask(control.Request{Ban: &control.Ban{Node: n.Name}})
+		c.Run(9 * sec)
+	}
+	c.Run(60 * sec)
+	c.auditSaved(0, saved[len(saved)-1].Second())
+}

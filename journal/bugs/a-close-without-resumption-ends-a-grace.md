@@ -9,6 +9,9 @@ And with graces of 0.5 and 10.5 s, all stations were restarted at once. For abou
 
 **Cause.** Such a close seals every second up to the mark, and the next epoch begins after that. `leaveOpen` in internal/model/epoch resumes no epoch that has a banned or forgotten member, has stalled again since it was resumed, has a log whose mark is in the next epoch, or has a first grace under 1.5 s.
 
-**Fix.** None was tried. A resumed row would have to lose the banned member's seat, or it is fenced again at once. With a short first grace, the seconds up to the next epoch would have to be resumed for their delayed readings alone.
+**Tried.** [A patch](../../experiments/resume-after-a-ban.patch) resumes the epoch after a ban, and does not fence it again for that one. The ban's test then passes. But the epoch stays open on two stations for a whole grace, and a second ban waits only 8 s.
+That leaves one disk, and saved readings are in doubt for good (`TestTwoBansInALongFirstGraceLoseNoSavedReading`). It was not kept. Either the second ban would have to wait for up to 120 s, or another station would have to take the seat.
+
+**Not tried.** With a short first grace, the seconds up to the next epoch would have to be resumed for their delayed readings alone.
 
 **Test.** `TestABanDoesNotEndALongFirstGrace` and `TestAQuickRestartDoesNotShortenALaterGrace` in internal/station are expected to fail.
