@@ -26,6 +26,8 @@ const origin = reading.Second(1_800_000_000)
 // A harness runs real mergers among fake stations, with a simulated network and clock that a seed determines.
 // Every answer that a merger gives is checked against the readings as it is given.
 type harness struct {
+	onFail func(error) // if nil, a merger that stops fails the test
+
 	heartbeatLag, centresSkew time.Duration // by which the stations' time is behind at the coordinator, and the centre's is ahead
 
 	t      testing.TB
@@ -337,4 +339,9 @@ func (h *host) Background(work func(), then func(node.Now)) {
 	})
 }
 
-func (h *host) Fail(err error) { h.t.Fatal(err) }
+func (h *host) Fail(err error) {
+	if h.onFail == nil {
+		h.t.Fatal(err)
+	}
+	h.onFail(err)
+}

@@ -67,16 +67,39 @@ func TestManyLargeQueriesThatFilledAMergerHaveNoGapsWhileItCatchesUp(t *testing.
 	}
 }
 
-func TestAMergerThatRestartsWithAFarLowerLimitKeepsWithinIt(t *testing.T) {
+var smallQuery = view.Query{Spec: view.Spec{Area: northEast, Window: 1, Refresh: 60, Epsilon: 0.1}}
+
+func TestAMergerThatRestartsWithAFarLowerLimitKeepsWithinItOrStopsAndSaysSo(t *testing.T) {
+	t.Parallel()
+	const lower = 10 << 20
+	for queries, stops := range map[int]bool{2000: false, 6000: true} {
+		w := newShortHarness(t, 0, func(*Config) {})
+		w.addQueries(queries, smallQuery)
+		w.run(3)
+		var reason string
+		w.config.MemoryLimit, w.onFail = lower, func(err error) { reason = err.Error() }
+		w.outage("a", 1)
+		if w.run(5); w.room().MemoryUsed > lower {
+			t.Errorf("%d queries take %d bytes", queries, w.room().MemoryUsed)
+		}
+		if strings.Contains(reason, "--memory-mb") != stops {
+			t.Errorf("with %d queries, its reason to stop is %q", queries, reason)
+		}
+		if admitted := len(w.hosts["a"].merger.engines[0].queries.All()); stops && admitted > 0 || !stops && admitted != queries {
+			t.Errorf("it has admitted %d of %d queries", admitted, queries)
+		}
+	}
+}
+
+// The coordinators admit a query if either merger of a pair has room for it.
+func TestAMergerWhosePartnerHasFarMoreMemoryKeepsWithinItsOwn(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "small-nodes-can-run-out-of-memory")
-	const lower = 10 << 20
-	w := newShortHarness(t, 0, func(*Config) {})
-	w.addQueries(6000, view.Query{Spec: view.Spec{Area: northEast, Window: 1, Refresh: 60, Epsilon: 0.1}})
+	const small = 10 << 20
+	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = small })
 	w.run(3)
-	w.config.MemoryLimit = lower
-	w.outage("a", 1)
-	if w.run(5); w.room().MemoryUsed > lower {
+	w.addQueries(6000, smallQuery)
+	if w.run(5); w.room().MemoryUsed > small {
 		t.Errorf("its queries take %d bytes", w.room().MemoryUsed)
 	}
 }

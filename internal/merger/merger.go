@@ -164,7 +164,8 @@ func (m *Merger) Ready(node.Now) error {
 
 // ApplyView implements node.Role.
 func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
-	if m.view == nil {
+	first := m.view == nil
+	if first {
 		m.view = v
 		m.clock.Schedule = v.City.Schedule
 		m.fetcher = fetch.New(m.env, v)
@@ -194,6 +195,11 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	} else if len(u.Plan.Put)+len(u.Plan.Drop) > 0 {
 		m.fetcher.FollowPlan(now, m.neededGroups())
 		m.nextTick = now.Mono
+	}
+	if first { // One that runs is not stopped: it suspends what it has no room for.
+		for _, e := range m.engines {
+			e.queries.MemoryAtStart = m.config.MemoryLimit
+		}
 	}
 	m.applyEpochs(now, u.Groups.Put)
 }

@@ -1,6 +1,6 @@
 # Small nodes can run out of memory
 
-**Open,** after a restart with a far lower limit.
+**Open,** for the cases under "What is left".
 
 **Found by** an independent review of the documented limits.
 
@@ -18,6 +18,16 @@ Coordinators report their memory, and the leader admits only as many queries as 
 
 **Cost.** A smaller station no longer starts, although 25 MB do for honest senders.
 
-**What is left.** Mergers, gateways and coordinators hold every query's area, which was admitted under their old limit. The view arrives before a node can tell its size, so a refusal would have to come from the coordinators. That was not built.
+**Mended by stopping.** Mergers and gateways hold every query's area, which was admitted under their old limit. After a restart with 10 MB, a merger took 19 MB for 6,000 queries.
+Queries come in pieces, so a node that starts now adds them up as they come, and stops with the reason at three quarters of its limit. A merger does the same while it compiles its first territories, and then admits none.
+Each territory is counted by itself, since two layouts at once would otherwise stop a merger that restarts with its old limit. With 500 areas of 4,000 vertices on real processes, mergers of 18 and 40 MB and a gateway of 40 MB stopped so, and both served with 1,000 MB.
 
-**Test.** `TestANodeWithTooLittleMemoryIsRefused`, `TestOneBodyFitsBesideTheSmallestStationsConnections`, `TestQueriesFitTheCoordinatorWithLeastMemory`, `TestALeaderGoesByItsOwnMemoryToo`, `TestASmallNodeTakesNoMoreConnectionsThanItsMemoryHolds` and `TestASmallStationHoldsFewerBodies` pass. `TestAMergerThatRestartsWithAFarLowerLimitKeepsWithinIt` shows what is left.
+**Cost.** Such a node no longer starts, even where its machine has memory to spare beyond the limit.
+
+**What is left.**
+
+- A node that runs is never stopped. One merger of a pair is enough to admit a query, so a far smaller partner can outgrow its limit. To stop it would let a new layout or a burst of queries stop both.
+- What is counted is the least that the queries take. A gateway just under the mark, or a merger with several territories, can still go over.
+- A coordinator above its floor of 1 GB reads its store without such a check.
+
+**Test.** `TestANodeWithTooLittleMemoryIsRefused`, `TestOneBodyFitsBesideTheSmallestStationsConnections`, `TestQueriesFitTheCoordinatorWithLeastMemory`, `TestALeaderGoesByItsOwnMemoryToo`, `TestASmallNodeTakesNoMoreConnectionsThanItsMemoryHolds`, `TestASmallStationHoldsFewerBodies`, `TestANodeStopsAsSoonAsThePiecesOfItsFirstViewOutgrowItsMemory` and `TestAMergerThatRestartsWithAFarLowerLimitKeepsWithinItOrStopsAndSaysSo` pass. `TestAMergerWhosePartnerHasFarMoreMemoryKeepsWithinItsOwn` shows what is left.

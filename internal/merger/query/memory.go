@@ -13,10 +13,15 @@ import (
 // EmptySize is about the memory of a query without its area and its panes. It includes its entries in the view and in the merger's tables.
 const EmptySize = 950 + int(unsafe.Sizeof(State{}))
 
+// fixedSize is what a query holds even when it is suspended.
+func (q *State) fixedSize() int {
+	return EmptySize + area.Size(q.Area) + q.Compiled.Size() + q.Footprint.Size()
+}
+
 // openAccount opens the account of a query that is being admitted.
 func (q *State) openAccount(newest reading.Second, initial bool) {
 	a := budget.Application{Key: q.Key, Question: q.Once, Indexes: q.Compiled.Cover.IndexSize()}
-	a.Fixed = EmptySize + area.Size(q.Area) + q.Compiled.Size() + q.Footprint.Size()
+	a.Fixed = q.fixedSize()
 	switch {
 	case !initial: // Until it has been measured, it is taken to need what the coordinators allowed for.
 		a.Estimate = q.Memory

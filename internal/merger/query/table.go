@@ -2,8 +2,12 @@ package query
 
 import (
 	"cmp"
+	"fmt"
+	"math"
 	"slices"
+	"sync/atomic"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -14,6 +18,9 @@ import (
 
 // A Table is the queries of one territory. A query from the view is first compiled in the background, and then admitted.
 type Table struct {
+	// MemoryAtStart is the merger's limit, if the table is one of its first. It stops the merger if the view's queries do not fit.
+	MemoryAtStart int
+
 	layout    *layout.Layout
 	territory int
 	tiles     *pane.Territory
@@ -156,13 +163,29 @@ func (t *Table) Compile(env node.Env, workers int) {
 		workers = (workers + 3) / 4
 	}
 	t.uncompiled, t.compiling = nil, len(rows)
-	compiled := make([]*State, len(rows))
+	compiled, room := make([]*State, len(rows)), new(atomic.Int64)
+	if room.Store(math.MaxInt64); !t.loaded && t.MemoryAtStart > 0 {
+		room.Store(int64(limits.MostForDefinitions(t.MemoryAtStart)))
+	}
 	env.Background(func() {
-		parallel.For(workers, len(rows), func(i int) { compiled[i] = t.compile(rows[i]) })
+		parallel.For(workers, len(rows), func(i int) {
+			if room.Load() < 0 {
+				return
+			}
+			if compiled[i] = t.compile(rows[i]); compiled[i] != nil {
+				room.Add(-int64(compiled[i].fixedSize()))
+			}
+		})
 		compiled = slices.DeleteFunc(compiled, func(q *State) bool { return q == nil })
 		slices.SortFunc(compiled, ByKey)
 		compiled = slices.CompactFunc(compiled, func(a, b *State) bool { return a.Key == b.Key })
-	}, func(node.Now) { t.compiled, t.compiling = compiled, 0 })
+	}, func(node.Now) {
+		if room.Load() < 0 { // Some were left out, so none may be admitted.
+			env.Fail(fmt.Errorf("this merger's %d MB hold only about %d of its %d queries, even if all are suspended; raise --memory-mb, or delete queries", t.MemoryAtStart>>20, len(compiled), len(rows)))
+			return
+		}
+		t.compiled, t.compiling = compiled, 0
+	})
 }
 
 // MayOwn reports whether a query's bounding box overlaps the territory.

@@ -25,6 +25,8 @@ const (
 type Attached struct {
 	// OnFirstJoin, if set, is called with the cluster's id before the role's first ApplyView.
 	OnFirstJoin func(cluster string) error
+	// Memory, if set, is the bytes that the node may use. It stops if the queries of its first view do not fit.
+	Memory int
 
 	role         Role
 	env          Env
@@ -189,7 +191,9 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 		err = a.applyHolder(now, *m.Holder)
 	}
 	if m.Piece != nil {
-		a.staged.add(&a.view, m.Piece)
+		if a.staged.add(&a.view, m.Piece); err == nil && !a.started {
+			err = a.staged.checkFit(a.Memory)
+		}
 	}
 	if err == nil && m.Update != nil {
 		err = a.update(now, m.Update, m.Needs)

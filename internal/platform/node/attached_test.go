@@ -117,3 +117,30 @@ func TestANodeFollowsALeaderThatWasAddedAfterItsStart(t *testing.T) {
 		t.Fatalf("the role saw revisions %v", r.seen)
 	}
 }
+
+func TestANodeStopsAsSoonAsThePiecesOfItsFirstViewOutgrowItsMemory(t *testing.T) {
+	const megabyte = 1 << 20
+	for name, c := range map[string]struct {
+		started bool
+		ids     []string
+		stops   bool
+	}{
+		"they fit":            {ids: []string{"a", "b", "c"}},
+		"they do not":         {ids: []string{"a", "b", "c", "d"}, stops: true},
+		"some replace others": {ids: []string{"a", "b", "c", "a", "b"}},
+		"it has started":      {ids: []string{"a", "b", "c", "d"}, started: true},
+	} {
+		r := newHarness(t, "")
+		if r.attached.Memory = 5 * megabyte; c.started {
+			r.update("a", 0, 5)
+		}
+		for i, id := range c.ids {
+			piece := &wire.QueryPiece{QueryTransfer: wire.QueryTransfer{Through: int64(i + 1)}, After: int64(i), AsOf: 9}
+			piece.Changes.Queries = []*view.Query{{ID: id, Key: uint64(i + 1), Request: make([]byte, megabyte)}}
+			r.attached.Receive(r.now, "a", &wire.ViewUpdate{Leading: true, Piece: piece})
+		}
+		if (r.failure != nil) != c.stops {
+			t.Errorf("%s: its failure is %v", name, r.failure)
+		}
+	}
+}

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"unsafe"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -15,6 +18,7 @@ type stagedQueries struct {
 
 	put           map[string]*view.Query
 	kept, dropped map[string]bool
+	bytes         int // of those in put
 }
 
 // add takes a piece that continues the transfer or begins another, and ignores any other.
@@ -33,6 +37,9 @@ func (s *stagedQueries) add(v *view.View, p *wire.QueryPiece) {
 	}
 	s.QueryTransfer, s.asOf = p.QueryTransfer, max(s.asOf, p.AsOf)
 	for _, q := range p.Changes.Queries {
+		if earlier := s.put[q.ID]; earlier != nil {
+			s.bytes -= sizeOf(earlier)
+		}
 		switch old := v.Queries[q.ID]; {
 		case q.IsTombstone():
 			delete(s.put, q.ID)
@@ -48,8 +55,28 @@ func (s *stagedQueries) add(v *view.View, p *wire.QueryPiece) {
 			delete(s.kept, q.ID)
 			delete(s.dropped, q.ID)
 			s.put[q.ID] = q
+			s.bytes += sizeOf(q)
 		}
 	}
+}
+
+// sizeOf is the least memory that a query takes in a view.
+func sizeOf(q *view.Query) int {
+	size := int(unsafe.Sizeof(*q)) + len(q.ID) + len(q.Name) + len(q.Request)
+	for _, part := range q.Area {
+		for _, ring := range part {
+			size += len(ring) * int(unsafe.Sizeof(ring[0]))
+		}
+	}
+	return size
+}
+
+// checkFit refuses to take more pieces than a node's memory holds. A memory of 0 is no limit.
+func (s *stagedQueries) checkFit(memory int) error {
+	if memory > 0 && s.bytes > limits.MostForDefinitions(memory) {
+		return fmt.Errorf("the first %d of the cluster's queries alone take %d MB, of this node's %d; raise --memory-mb, or delete queries", len(s.put), s.bytes>>20, memory>>20)
+	}
+	return nil
 }
 
 // complete gives an update the queries that it needs, and reports whether they are here.

@@ -20,6 +20,7 @@ const defaultMemoryLimit = 2000 << 20
 // and returns the limit in bytes.
 func (p *Process) LimitMemory(megabytes int) int {
 	limit := min(cmp.Or(megabytes<<20, min(cgroup.Memory(), systemMemoryLimit())), fitResourceLimits())
+	p.memory = limit
 	collectWithin(limit)
 	p.Mux.Keyring().LimitConnections(limit)
 	p.Log.Info("memory is limited", "mb", limit>>20)

@@ -47,6 +47,7 @@ type Process struct {
 	rootToken string // empty if the node knows only its digest
 
 	options   Options
+	memory    int // bytes, or 0 unless LimitMemory has been called
 	folder    *folder
 	clients   net.Listener
 	mesh      *mesh.Mesh
@@ -174,6 +175,7 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 		go logic.neighbours.keepConnected(ctx, p.mesh.Connect)
 	}
 	p.attached = node.Attach(logic, p, p.Self, p.folder.Cluster, coordinators)
+	p.attached.Memory = p.memory
 	p.attached.KeepWitnessIn(p.folder.files)
 	p.mesh.SetCluster(p.folder.Cluster)
 	p.attached.OnFirstJoin = func(cluster string) error {
