@@ -3,9 +3,12 @@ package station
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -127,4 +130,39 @@ func TestNoFormerMemberIsAwaitedForTheSecondsOfAStop(t *testing.T) {
 			t.Errorf("%s awaits %v", n.Name, n.arrivals.AwaitedFormers(0))
 		}
 	}
+}
+
+// The thief keeps back the arrivals, from which the members could make the true frame.
+func TestAFormerMemberCannotForgeALaterFrameThatNoMemberHas(t *testing.T) {
+	known.Bug(t, "a-former-member-can-forge-a-frame-without-a-chain")
+	c := newRing(t, 1, withLaterGraces)
+	at, old := c.Second(), c.members(0)
+	c.nodes[0].want(c.someReadings(1), reading.Saved)
+	c.Run(45 * sec)
+	for _, n := range old {
+		n.kill()
+		c.Run(8 * sec)
+	}
+	c.Run(30 * sec)
+	thief, forged := old[2], frame.Frame{Second: at, Shares: []frame.Share{{Slots: reading.AllSlots, Speeds: []reading.Speed{777}, X: []uint16{0}, Y: []uint16{0}}}}
+	forged.Delay = 40
+	c.ask(control.Request{Drain: &thief.Name})
+	thief.disk.Wipe()
+	thief.start()
+	c.Run(3 * sec)
+	thief.Do(func(now node.Now) { thief.frames.Add(now, forged.Encode()) })
+	c.Run(2 * time.Minute)
+	check := func(when string) {
+		for _, n := range c.members(0) {
+			if speeds, _ := n.laterSpeeds(at, 40); slices.Contains(speeds, 777) {
+				t.Errorf("%s, %s has the forged frame", when, n.Name)
+			}
+		}
+	}
+	check("while the other two are away")
+	for _, n := range old[:2] {
+		c.ask(control.Request{Forget: &n.Name})
+	}
+	c.Run(2 * time.Minute)
+	check("once they are forgotten")
 }

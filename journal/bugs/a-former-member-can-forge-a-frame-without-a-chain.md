@@ -13,9 +13,13 @@ and takes a former member's unasked copies only of the last 10 s. `TestAFormerMe
 among them `TestFormerMembersHandOffTheirFrames` and `TestTheLastCopiesAreTakenWhileAMemberStaysSilent`: saved readings stayed on one disk. It was undone.
 
 For frames from before 0.8.0 no rule can do better. In one run the former member made the frame from saved readings, and in the other a thief wrote the same bytes. The other two holders are dead in both, and nothing else recorded a digest. The first must be copied.
-That does not hold for later frames. Not tried: to make later frames again from the arrivals, which are chained, but are kept for less long; or to put each later frame's digest in a following second's.
+That does not hold for later frames.
 
-**Test.** `TestAFormerMemberCannotForgeAFrameWithoutAChainThatNoMemberHas` in internal/station/framestore is expected to fail. Its frame is from before an upgrade.
+**Tried for later frames.** With [a patch](../../experiments/remade-later-frames.patch), a member refuses a former member's later frame while it can make that from the arrivals, which are chained, or another former member may still bring those.
+That only delays the thief, who keeps the arrivals back: once the other two holders were forgotten, all three members took the forged frame. Until then an honest station's last copy is refused too, since it looks the same. It was not kept.
+Not tried: to put each later frame's digest in a following second's. Both of the pair make that frame from the log alone, so the digest would need an entry there.
+
+**Test.** `TestAFormerMemberCannotForgeAFrameWithoutAChainThatNoMemberHas` in internal/station/framestore is expected to fail. Its frame is from before an upgrade. `TestAFormerMemberCannotForgeALaterFrameThatNoMemberHas` in internal/station shows it for a later grace's.
 
 **An independent check of the proof.** It holds only for a frame whose other two holders were already gone at the upgrade, or a station that was stolen before it.
 Otherwise the upgrade could have recorded a digest that two holders agreed on. That it does not is our own choice, so that is left to try too.

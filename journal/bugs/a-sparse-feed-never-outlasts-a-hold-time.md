@@ -19,6 +19,9 @@ Any moving traffic, or five minutes of empty windows, starts the count again. Th
 
 A window as long as the feed's interval avoids all three.
 
+**Tried.** A feed has a fixed period, and chance stops have none. [A patch](../../experiments/bursts-in-a-period.patch) counts three bursts as sightings if they are evenly spaced, to a second.
+The buses then fired, but so did a stop of 5 s every 90 s, as at a traffic light, which `TestASilenceCountsTowardsAHoldTimeOnlyInTheRhythmOfItsFeed` forbids. To tell those apart takes a count of vehicles, which only stations could give. That was not built.
+
 **Rejected.** Firing on one report, which is the bug that was mended. Adding up the breaches' times, which breaks that promise.
 
 **Test.** `TestABusThatReportsLessOftenThanTheWindowOutlastsAHoldTime` and `TestStopsThatAreFarApartAreNoSightingsOfOneJam`. `TestBusesThatSeldomReportAndWithinSecondsOfEachOtherOutlastAHoldTime` is expected to fail.

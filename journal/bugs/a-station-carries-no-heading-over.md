@@ -11,12 +11,16 @@
 **Tried.** [A patch](../../experiments/headings-at-stations.patch) had each station complete headings as the connectors do. The exact checker then failed at least 5 of 20 seeds: queries for a direction counted readings that were sent without one.
 Any station that changes a heading, however it learns it, breaks the promise that filters are exact over what was sent.
 
+[A second](../../experiments/headless-lower-observed.patch) had mergers lower a directed query's `observed` by the share of each cell's readings that stand and have no heading, as an import does.
+6 of 20 seeds failed, on the promise that `observed` is exactly 1 in normal running. It cannot be had in every form either: a station that sends panes sends no readings to count, so two mergers would differ on one window.
+And it goes by cell, so cars that are parked nearby would lower it too, and below 0.9 a street has no rank and its jam never resolves.
+
 **Rejected.** A station could remember each vehicle's last heading. But a restart, or the vehicle's change of station, would lose that, so a fault would change what is saved. Filters would no longer be exact over what senders sent, and an id would be used for more than counting a resend once. The group's writer could derive it from the log, which survives faults, but that ends at the group's border, and ids leave it after the resend horizon.
 
 **What no fix can do.** A vehicle drives in one group's cells, and then stands just across the border, and sends that to another station. The first group is cut off.
 In one run it came eastwards, and in the other northwards. The second group has the same bytes in both, so any heading that it saves is wrong in one, and an acknowledged reading cannot be changed.
 To wait would make a healthy group refuse readings for another's fault, and it cannot even know which vehicles the other has seen.
-That leaves the plain case open, in which one group has both readings. Nor does it rule out lowering `observed` for readings that lack the heading, as an import does. Neither was tried.
+That leaves the plain case open, in which one group has both readings. Nor does it rule out a new field that counts the readings which were left out. That breaks no promise, but stations' panes, mergers' exchanges, answers and history would all have to carry it. Neither was built.
 
 A 0 is no different. A vehicle that has stood with 0 since its feed began sends the same bytes as one that faces north, which an exact filter must count.
 That is a limit. One that [drives with 0](a-constant-zero-passes-for-north.md) can be told apart.

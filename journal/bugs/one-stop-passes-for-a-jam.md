@@ -17,7 +17,10 @@ It also broke the promise that standstills rank first. One stop is the last of t
 **Why the ranking stays.** The manual promises that a window with a `standing` of 0.9 is the worst jam, on the page too, and that standstills rank first. One car's stop has a `standing` of 1, and a queue that crawls has less.
 So any order that puts the queue first breaks that promise, whatever the nodes know of vehicles. The only way round is to withhold the answer, by a `min_count` on streets, and that hides a bus that stands for good.
 
-A second reader agrees that the promised order forbids another ranking. That order is our own choice, though, so this proves no fix impossible: a note beside a standstill that is seconds long has not been tried. The bug stays open.
+A second reader agrees that the promised order forbids another ranking. That order is our own choice, though, so this proves no fix impossible. The bug stays open.
+
+**Tried: a note.** [A patch](../../experiments/brief-standstills.patch) calls a standstill brief if its readings span under a quarter of the window, and one vehicle could have sent them.
+That marks the car's stop. But it also marks one bus, or eight within 10 s, that stand for good and report once a minute, so it would tell people to pass over real jams. The order is the same as before. It was not shown in the API.
 
 **What three stops need.** Mergers know no vehicles, so three stops of 5 s, 40 s apart, look like five buses that stand and report every 40 s. Only stations could tell them apart. Never counting such a silence would delay that jam's alert eightfold, and enough stops would still add up.
 
