@@ -24,15 +24,33 @@ func (s *Source) Mend(ctx context.Context, kept *history.History, queries []*vie
 	if notes[0] <= s.Open { // Otherwise the clocks were ahead when it was written.
 		from = max(from, notes[0])
 	}
+	deleted, err := kept.ListUnmended(ctx, from)
+	queries, ends := withDeleted(queries, deleted)
 	for hour := from; hour < end && ctx.Err() == nil; hour += past.Hour {
-		if err = cmp.Or(err, s.mendHour(ctx, kept, queries, hour)); err == nil {
+		if err = cmp.Or(err, s.mendHour(ctx, kept, queries, ends, hour)); err == nil {
 			err = writeNote(ctx, s.Archive, name, progress{0: hour + past.Hour})
 		}
 	}
 	return cmp.Or(err, ctx.Err())
 }
 
-func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []*view.Query, hour reading.Second) error {
+// withDeleted adds to the standing queries the deleted ones, and returns the ends of those by their first keys. A deletion may have failed, or been repeated.
+func withDeleted(standing []*view.Query, deleted []history.Unmended) (all []*view.Query, ends progress) {
+	all, ends = slices.Clone(standing), progress{}
+	listed := map[uint64]bool{}
+	for _, q := range standing {
+		listed[q.FirstKey()] = true
+	}
+	slices.SortFunc(deleted, func(a, b history.Unmended) int { return cmp.Compare(b.End, a.End) })
+	for _, d := range deleted {
+		if !listed[d.FirstKey()] {
+			all, ends[d.FirstKey()], listed[d.FirstKey()] = append(all, d.Query), d.End, true
+		}
+	}
+	return all, ends
+}
+
+func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []*view.Query, ends progress, hour reading.Second) error {
 	c := s.Archive.City
 	length, rows := reading.Second(c.HistoryBinS), history.NewBinner(c, nil).Rows(hour, hour+past.Hour)
 	place := make(map[history.Row]int, len(rows))
@@ -62,7 +80,7 @@ func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []
 	}
 	for key, flags := range absent {
 		for i, row := range rows {
-			flags[i] = flags[i] && row.Start >= firstBin[key]
+			flags[i] = flags[i] && row.Start >= firstBin[key] && (ends[key] == 0 || row.Due < ends[key])
 		}
 	}
 	lacking := slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return !slices.Contains(absent[q.FirstKey()], true) })
@@ -74,5 +92,14 @@ func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []
 			return err
 		}
 	}
-	return nil
+	written := map[uint64][]reading.Second{}
+	for _, q := range lacking {
+		if ends[q.FirstKey()] != 0 {
+			written[q.FirstKey()] = []reading.Second{hour - c.Schedule.Last().Delay - length, hour}
+		}
+	}
+	if len(written) == 0 {
+		return nil
+	}
+	return kept.PurgeWritten(ctx, written)
 }

@@ -95,7 +95,7 @@ func newWeek(t *testing.T, seed uint64, seen map[string]bool) *week {
 		for n := range dueBins {
 			w.must(w.old.Archive.Write(t.Context(), w.old.block(pieceOfBin(d, n))))
 		}
-		w.must(w.old.mendHour(t.Context(), w.historyOf("old", w.files), []*view.Query{western}, midnightOf(d)))
+		w.must(w.old.mendHour(t.Context(), w.historyOf("old", w.files), []*view.Query{western}, nil, midnightOf(d)))
 	}
 	w.moved, w.query.Created = moved, moved.Millis()
 	return w
@@ -152,7 +152,7 @@ func (w *week) archive(d, n int) error {
 }
 
 func (w *week) mend(d int) error {
-	return new(*w.Source).mendHour(w.t.Context(), w.historyOf("new", w), []*view.Query{&w.query}, midnightOf(d))
+	return new(*w.Source).mendHour(w.t.Context(), w.historyOf("new", w), []*view.Query{&w.query}, nil, midnightOf(d))
 }
 
 func (w *week) adopt(d int) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // deleteAndPutBack deletes a query after a backup of the store, puts that back, and returns what is listed of the query.
@@ -89,5 +90,25 @@ func TestChangesOfAQueryDoNotPileUpInTheRoster(t *testing.T) {
 	await(func() bool { return records("b") > 0 })
 	if n := records("a"); n != 1 {
 		t.Errorf("it has %d records", n)
+	}
+}
+
+func TestADeletedQueryIsKeptWholeForMendingIfThereIsAnArchive(t *testing.T) {
+	r, ctx := newArchivingHarness(t), t.Context()
+	r.must(errorOf(r.client(0).PutQuery(ctx, "q", someQuery())))
+	r.mu.Lock()
+	q := *r.view.Queries["q"]
+	q.Key, q.Created = q.Key+1, hourAgo
+	r.commit(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{"q": &q}}})
+	r.mu.Unlock()
+	r.send(answer.Answer{End: testStart + 10}) // so that the gateway knows the time
+	r.must(r.client(0).DeleteQuery(ctx, "q"))
+	var kept []history.Unmended
+	await(func() bool {
+		kept, _ = (&history.History{Store: &r.files, Cluster: "test"}).ListUnmended(ctx, 0)
+		return len(kept) > 0
+	})
+	if len(kept) != 1 || len(kept[0].Area) == 0 || kept[0].End <= q.FirstBin(300) {
+		t.Errorf("the store has %+v", kept)
 	}
 }

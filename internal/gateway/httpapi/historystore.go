@@ -30,7 +30,7 @@ func newDeletedWriter() deletedWriter {
 // unless the store stalls, and repeats them in the background.
 func (h *historyHandlers) keepDeleted(queries []*view.Query) {
 	const stalledAfter = time.Second
-	kept, _, err := h.open()
+	kept, c, err := h.open()
 	if err != nil {
 		return
 	}
@@ -39,18 +39,30 @@ func (h *historyHandlers) keepDeleted(queries []*view.Query) {
 		defer func() { <-h.deleted.bulk }()
 	}
 	millis, _ := inspect(h.backend, h.backend.Millis)
-	tried, started := make(chan struct{}, len(queries)), 0
+	tried, started := make(chan struct{}, len(queries)+1), 0
+	start := func(write func(context.Context) error) bool {
+		select {
+		case h.deleted.waiting <- struct{}{}:
+			started++
+			go h.deleted.write(h.ctx, write, tried)
+			return true
+		default:
+			return false
+		}
+	}
+	bin := reading.Second(c.HistoryBinS)
+	end := c.Schedule.Open(millis) / bin * bin
+	withBins := slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return !q.KeepsHistory() || q.FirstBin(bin) >= end })
+	if h.backend.archive().On() && len(withBins) > 0 && !start(func(ctx context.Context) error { return kept.KeepUnmended(ctx, end, withBins) }) {
+		h.log.Error("holes in the history of deleted queries will not be mended, because the store is failing", "queries", len(withBins))
+	}
 	for _, q := range queries {
 		if !q.KeepsHistory() {
 			continue
 		}
 		d := recordOf(q)
 		d.DeletedMS = millis
-		select {
-		case h.deleted.waiting <- struct{}{}:
-			started++
-			go h.deleted.write(h.ctx, kept, d, tried)
-		default:
+		if !start(func(ctx context.Context) error { return kept.KeepDeleted(ctx, d) }) {
 			h.log.Error("a deleted query's history can now be read only from its files, because the store is failing", "query", q.ID, "generation", q.FirstKey())
 		}
 	}
@@ -64,12 +76,12 @@ func (h *historyHandlers) keepDeleted(queries []*view.Query) {
 }
 
 // write stores a record that holds a place among those waiting, and reports its first try.
-func (w deletedWriter) write(ctx context.Context, kept *history.History, d *history.Deleted, tried chan<- struct{}) {
+func (w deletedWriter) write(ctx context.Context, store func(context.Context) error, tried chan<- struct{}) {
 	const retryEvery = 10 * time.Second
 	defer func() { <-w.waiting }()
 	for first := true; ctx.Err() == nil; first = false {
 		w.writing <- struct{}{}
-		err := kept.KeepDeleted(ctx, d)
+		err := store(ctx)
 		if <-w.writing; first {
 			tried <- struct{}{}
 		}
