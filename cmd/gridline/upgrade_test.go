@@ -124,6 +124,42 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 	}
 }
 
+func TestAnUpgradeWhoseStopOutlastsTheRetentionKeepsTheLastBin(t *testing.T) {
+	long.Waits(t, "it starts two clusters")
+	if !clock.Available {
+		t.Skip("the nodes' clocks cannot be set to the time of the stored folders")
+	}
+	for format, away := range map[string]string{"format-6": "", "format-3": "station-1"} {
+		t.Run(format, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			unpackFolder(t, filepath.Join("testdata/released", format)+".tar.zst", dir)
+			u := openOldRun(t, dir)
+			if u.setClock(u.Killed + 3*int64(u.place.RetentionS)); away == "" {
+				u.launch()
+			} else {
+				u.launchWithout(away)
+				u.savesNewReadings()
+				check(t, u.Restart(away))
+			}
+			from, bin := u.awaitLastBin()
+			var saved, unknown uint64
+			for _, status := range slices.Concat(u.Statuses[from-u.First : min(from+5-u.First, int64(len(u.Statuses)))]...) {
+				switch status {
+				case "saved":
+					saved++
+				case "unknown":
+					unknown++
+				}
+			}
+			if saved == 0 || bin.Count < saved || bin.Count > saved+unknown {
+				t.Errorf("the bin that was open at the stop has %d readings, of %d saved and %d unknown", bin.Count, saved, unknown)
+			}
+			u.savesNewReadings()
+		})
+	}
+}
+
 func TestAnOldProgramsClusterIsUpgraded(t *testing.T) {
 	dir := t.TempDir()
 	switch {
@@ -173,12 +209,17 @@ func (u *upgraded) setClock(second int64) {
 
 func (u *upgraded) now() int64 { return time.Now().Unix() + u.offset }
 
-func checkUpgrade(t *testing.T, dir, trouble string, victim int) {
+func openOldRun(t *testing.T, dir string) *upgraded {
 	u := &upgraded{t: t, dir: dir}
 	text, err := os.ReadFile(filepath.Join(dir, runFile))
 	check(t, cmp.Or(err, json.Unmarshal(text, &u.oldRun)))
 	u.place, err = city.Parse(u.City)
 	check(t, err)
+	return u
+}
+
+func checkUpgrade(t *testing.T, dir, trouble string, victim int) {
+	u := openOldRun(t, dir)
 	u.setClock(u.Killed + 3)
 	upgradeTroubles[trouble](u, city.StationID(victim%len(u.place.Stations)).Name())
 	u.resend()
@@ -380,13 +421,18 @@ func (u *upgraded) checkLastBin() {
 	if u.place.HistoryBinS != 5 {
 		return
 	}
-	from := (u.Killed - 1) / 5 * 5
+	from, bin := u.awaitLastBin()
+	if want := u.ask(from, 5, 30).Count; bin.Count != want {
+		u.t.Errorf("the bin that was open at the stop has %d readings, and not %d", bin.Count, want)
+	}
+}
+
+func (u *upgraded) awaitLastBin() (from int64, _ api.Answer) {
+	from = (u.Killed - 1) / 5 * 5
 	var bins []api.Answer
 	harness.Await(u.t, "the bin that was open at the stop", func() bool {
 		bins, _ = u.gateways.History(u.t.Context(), api.HistoryRequest{FromMS: from * 1000, ToMS: (from + 5) * 1000})
 		return len(bins) == 1 && bins[0].Status != api.Incomplete
 	})
-	if want := u.ask(from, 5, 30).Count; bins[0].Count != want {
-		u.t.Errorf("the bin that was open at the stop has %d readings, and not %d", bins[0].Count, want)
-	}
+	return from, bins[0]
 }

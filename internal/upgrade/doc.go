@@ -8,7 +8,8 @@
 //  3. Once all but one of the voters have reported, no old process can commit any more. The coordinator then ends the old logs after
 //     every second that they or their borrowers can have used, and the group's epochs begin there (settle.go).
 //  4. Once all have, it chooses the copy with the highest term and index, as an election would. When two disks have that copy,
-//     the log is settled. Its stations apply the remaining entries, and seal the seconds up to the end as unobserved.
+//     the log is settled, and its end moves back to where the cluster was stopped (stop.go). Its stations apply the remaining entries,
+//     and seal the seconds up to the end as unobserved.
 //
 // Until then those seconds have no frames, and so are incomplete. Each decision is committed before anyone acts on it, and no copy is changed,
 // so any node may stop at any time. journal/upgrading-from-raft.md has the alternatives.

@@ -21,7 +21,7 @@ type evidence struct {
 }
 
 func (s *Settler) evidenceOn(group city.StationID, past *view.Inherited, log view.OldLog) evidence {
-	e := evidence{voters: log.Voters, used: max(log.First-1, log.Sealed, log.Handover-1)}
+	e := evidence{voters: log.Voters, used: max(log.First-1, log.Sealed)}
 	var sound []city.StationID
 	for _, id := range past.Keepers {
 		for _, c := range s.reports[id] {

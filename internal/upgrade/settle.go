@@ -63,7 +63,11 @@ func (s *Settler) Decide(now time.Duration, present reading.Second, id city.Stat
 	for i := len(past.Logs) - 1; i >= 0; i-- {
 		log := &past.Logs[i]
 		if !log.Settled {
-			settle(log, s.evidenceOn(id, &past, *log))
+			if i+1 == len(past.Logs) {
+				s.settleNewest(id, &past, row)
+			} else {
+				settle(log, s.evidenceOn(id, &past, *log))
+			}
 			past.Keepers = union(past.Keepers, log.Voters)
 		}
 		if log.Handover == 0 && i+1 < len(past.Logs) {
@@ -169,10 +173,13 @@ func (s *Settler) Count() (inDoubt, lost int) {
 
 func (s *Settler) doubts(id city.StationID) (inDoubt, lost bool, silent []city.StationID) {
 	if past := s.view.Groups[id].Inherited; past != nil {
-		for _, log := range past.Logs {
+		for i, log := range past.Logs {
 			if !log.Settled {
 				e := s.evidenceOn(id, past, log)
 				inDoubt, lost, silent = true, lost || e.lost && len(e.silent) == 0, union(silent, e.silent)
+				if i+1 == len(past.Logs) {
+					silent = union(silent, s.awaited(id, past, e))
+				}
 			}
 		}
 	}

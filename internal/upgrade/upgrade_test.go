@@ -19,7 +19,8 @@ type stations = []city.StationID
 
 type fixture struct {
 	*Settler
-	now time.Duration
+	now     time.Duration
+	present reading.Second // by the clocks; at first it is before anything in the logs
 }
 
 func newFixture(t *testing.T, rows ...raftRow) *fixture {
@@ -32,7 +33,7 @@ func newFixture(t *testing.T, rows ...raftRow) *fixture {
 		}
 		v.Groups[city.StationID(id)] = g
 	}
-	return &fixture{Settler: NewSettler(v)}
+	return &fixture{Settler: NewSettler(v), present: 50}
 }
 
 func (f *fixture) report(from stations, copies ...view.OldCopy) {
@@ -41,12 +42,12 @@ func (f *fixture) report(from stations, copies ...view.OldCopy) {
 	}
 }
 
-// decide returns group 0's row after some ticks. The clocks say second 50, which is before anything in the logs.
+// decide returns group 0's row after some ticks.
 func (f *fixture) decide() view.Group {
 	row := f.view.Groups[0]
 	for range 4 {
 		f.now += time.Second
-		f.Decide(f.now, 50, 0, &row)
+		f.Decide(f.now, f.present, 0, &row)
 	}
 	f.view.Groups[0] = row
 	return row
@@ -113,5 +114,44 @@ func TestTheWatchersOfARowFromBeforeRowsWereSignedMayHaveItsFrames(t *testing.T)
 		if err := Group(&row, stored); err != nil || slices.Contains(row.Inherited.Keepers, 89) != (signature == nil) {
 			t.Errorf("with the signature %q: %+v, %v", signature, row.Inherited, err)
 		}
+	}
+}
+
+// afterALongStop has a home that has lent slots to group 1. Their logs stopped two hours ago.
+func afterALongStop(t *testing.T) *fixture {
+	f := newFixture(t, raftRow{Members: stations{0, 1, 2}, First: 10}, raftRow{Members: stations{3, 4, 5}, First: 10})
+	f.view.City = &city.City{File: city.File{RetentionS: 3600, HistoryBinS: 300}}
+	f.present = 7300
+	f.report(stations{0, 1, 2}, view.OldCopy{Begun: 10, Sealed: 98, Used: 100, Borrowers: stations{1}})
+	return f
+}
+
+func TestTheStopOfAnUpgradeIsAGapBetweenEpochs(t *testing.T) {
+	f := afterALongStop(t)
+	f.report(stations{3, 4, 5}, view.OldCopy{Group: 1, Begun: 10, Used: 102})
+	row := f.decide()
+	row.Epochs[0].End = 7305
+	if gaps := slices.Collect(row.Frameless); !slices.Equal(gaps, []view.Span{{From: 103, Through: 7304}}) || !row.Inherits(102) || row.Inherits(103) {
+		t.Errorf("the gaps are %v, after %+v", gaps, row.Inherited)
+	}
+}
+
+func TestALongStopIsNotTakenForEmptyUntilABorrowersCopiesAreAllHeard(t *testing.T) {
+	f := afterALongStop(t)
+	f.report(stations{3, 4}, view.OldCopy{Group: 1, Begun: 10, Used: 102})
+	if row := f.decide(); row.Epochs[0].First < f.present || row.Inherited.Logs[0].Settled || !strings.Contains(f.Describe(0), "the return of station-5") {
+		t.Fatalf("got %+v, %q", row.Inherited, f.Describe(0))
+	}
+	f.report(stations{5}, view.OldCopy{Group: 1, Begun: 10, Used: 140})
+	if row := f.decide(); row.Epochs[0].First != 141 || row.Inherited.Logs[0].Handover != 141 || f.Describe(0) != "" {
+		t.Errorf("got %+v, %q", row.Inherited, f.Describe(0))
+	}
+}
+
+func TestAStopIsNotTakenForEmptyIfABorrowersDisksAreLost(t *testing.T) {
+	f := afterALongStop(t)
+	f.report(stations{3, 4, 5})
+	if row := f.decide(); row.Epochs[0].First < f.present || !row.Inherited.Logs[0].Settled {
+		t.Errorf("got %+v", row.Inherited)
 	}
 }
