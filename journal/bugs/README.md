@@ -162,6 +162,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md)
 - [Clocks that were behind went unnoticed if the mergers had restarted](clocks-behind-beside-restarted-mergers.md)
 - [An alert that was posted without the coordinators stays firing if its gateway then dies](an-unsaved-alert-dies-with-its-gateway.md) **Open.**
+- [A gateway that returned ended a jam at Alertmanager with the backlog of a replaced rule](old-pages-of-a-replaced-rule-ended-a-jam.md)
+- [A gateway that returned left an old jam firing at Alertmanager](half-a-shelved-episode-was-withdrawn.md)
+- [An inherited alert fired until the end of a later jam](an-inherited-alert-outlasted-its-jam.md)
 - [After a snapshot of the whole cluster, a new query got the history of another](generations-were-given-out-again.md)
 - [A snapshot of the whole cluster lifted the masks that were set after it](a-snapshot-lifts-later-masks.md)
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
@@ -553,6 +556,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Other broken promises
 
+- [The first episode of a long outage was posted among later ones](the-first-episode-of-an-outage-lost-its-turn.md)
 - [A removed history got its last bins back](late-bins-brought-a-removed-history-back.md)
 - [Seats move after all stations are healthy](seats-move-after-all-are-healthy.md) **Open.**
 - [A coordinator's check of its disk erased its vote](a-check-of-the-disk-erased-a-vote.md)

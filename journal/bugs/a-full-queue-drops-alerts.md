@@ -1,6 +1,6 @@
 # A webhook that is down for long misses whole episodes
 
-Fixed while one gateway that saw them keeps its folder. **Open** for the cases under "What is left". Lost data.
+Fixed while the gateways that have shelved them keep their folders. **Open** for the cases under "What is left". Lost data.
 
 **Found by** a review of the manual, which promised delivery at least once on one page and admitted the loss on another.
 
@@ -23,8 +23,9 @@ Alerts that fire and awaited resolutions are no longer dropped beyond 500,000 ei
 
 **What is left.**
 
-- Every gateway that saw the episodes loses its folder before the webhook is back. The store of history would outlast that where it is shared, but needs a way to hand a lost gateway's pages to another.
+- Every gateway that has shelved an episode loses its folder before the webhook is back. That may be only one: a gateway that restarts goes on from the saved record, which lacks what another has shelved.
+  The store of history would outlast that where it is shared, but needs a way to hand a lost gateway's pages to another.
 - The disk is nearly full, and 32 MB of pages wait in memory, or the gateway restarts meanwhile. Further episodes are dropped, with an error in the log.
 - What a deleted rule owes is still given up after a day, or sooner if its room is needed.
 
-**Test.** `TestEveryEpisodeWaitsForAWebhookThatIsDown` and `TestEveryEpisodeOfEveryMatchWaitsForAWebhookThatIsDown` in internal/gateway/alert. `TestWhatOverflowsAQueueOutlastsItsGateway` in internal/gateway/httpapi, where `TestWhatOverflowsAQueueOutlastsItsGatewaysDisk` is expected to fail.
+**Test.** `TestEveryEpisodeWaitsForAWebhookThatIsDown` and `TestEveryEpisodeOfEveryMatchWaitsForAWebhookThatIsDown` in internal/gateway/alert. `TestWhatOverflowsAQueueOutlastsItsGateway` in internal/gateway/httpapi, where `TestWhatOverflowsAQueueOutlastsItsGatewaysDisk` and `TestWhatADeletedRuleOwesOutlastsTheNeedForItsRoom` are expected to fail. So is `TestEveryEpisodeOutlastsARestartWithAFullDisk`.

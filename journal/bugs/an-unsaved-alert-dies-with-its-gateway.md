@@ -18,4 +18,4 @@ In one its post got through, and in the other it died just before. No other node
 Telling the other gateways or the mergers first would narrow this to the loss of all that it could reach. Gateways have no link for that, and it has not been built.
 
 **Test.** `TestAnAlertThatWasPostedWithoutALeaderOutlastsItsGateway`, `TestAnAlertThatWasPostedWithoutALeaderIsResolvedIfItsRuleWentMeanwhile` and `TestANotedJamEndsOnlyWhenTrafficIsSeenToMoveAfterIt`.
-`TestAnAlertThatWasPostedWithoutALeaderOutlastsItsGatewaysDisk` passes, and `TestAnAlertThatWasPostedWithoutALeaderOrTheStoreOutlastsItsGatewaysDisk` is expected to fail.
+`TestAnAlertThatWasPostedWithoutALeaderOutlastsItsGatewaysDisk` passes, and `TestAnAlertThatWasPostedWithoutALeaderOrTheStoreOutlastsItsGatewaysDisk` and `TestAnAlertThatWasPostedWithoutALeaderOutlastsItsGatewaysDiskAndItsRule` are expected to fail.

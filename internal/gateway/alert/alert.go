@@ -128,6 +128,7 @@ type State struct {
 
 	Labels labels.Set `json:"-"` // the query's, which may be too many to save
 
+	clearMS    int64  // the end of the newest window that this gateway has seen to be clear
 	reason     reason // for the resolutions of the step that led here
 	unanswered bool   // this gateway got no answer for the newest window
 }
@@ -190,7 +191,9 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 		s.Data.extend(a.EndMS, a.EndMS, max(hold, minMissingMS))
 	}
 	s.EndMS = a.EndMS
-	s.Last = outcome
+	if s.Last = outcome; outcome == Clear {
+		s.clearMS = a.EndMS
+	}
 	s.endForeign(mixed || outcome == Clear || outcome.lacksReadings(), outcome != Missing)
 	return s
 }

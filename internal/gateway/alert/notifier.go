@@ -86,7 +86,10 @@ func (c *Notifier) enqueue(n *Notification) *queued {
 // Assume queues those of another gateway's ended episodes that this one has not had.
 func (c *Notifier) Assume(owed []Notification) {
 	c.mu.Lock()
-	owed = slices.DeleteFunc(owed, func(n Notification) bool { return slices.Contains(c.ended, xxhash.Sum64String(n.ID)) })
+	owed = slices.DeleteFunc(owed, func(n Notification) bool {
+		key := xxhash.Sum64String(n.ID)
+		return slices.Contains(c.ended, key) || slices.ContainsFunc(c.waiting, func(e *queued) bool { return e.resolves && e.episodeKey == key })
+	})
 	c.mu.Unlock()
 	c.Send(owed)
 }

@@ -23,7 +23,7 @@ type shelved struct {
 	Name       string            `json:"name,omitempty"`
 	Labels     map[string]string `json:"labels,omitempty"`
 	Raised     State             `json:"raised"`
-	At         [2]time.Time      `json:"at"` // when its alert and its resolution were queued
+	At         time.Time         `json:"at"` // when its resolution was queued; its alert gets the same, so that neither is withdrawn alone
 	BlindSince time.Time         `json:"blind_since,omitzero"`
 }
 
@@ -56,7 +56,7 @@ func (c *courier) shelve(most int) {
 			raised[id] = e
 		case raised[id] != nil && !heard[id] && !moved[id]:
 			first, end := raised[id], Ended{e.alert, id.sinceMS, e.endMS, e.reason, true, e.state}
-			all = append(all, shelved{end, e.Query, e.Name, maps.Collect(e.state.Labels.All()), first.state, [2]time.Time{first.at, e.at}, first.blindSince})
+			all = append(all, shelved{end, e.Query, e.Name, maps.Collect(e.state.Labels.All()), first.state, e.at, first.blindSince})
 			moved[id] = true
 		}
 	}
@@ -95,7 +95,7 @@ func (c *courier) turnPage(enqueue func(Event) *queued) error {
 		s.State.Labels = s.Raised.Labels
 		alert := enqueue(Event{s.Query, s.Name, transition{s.Alert, Episode{s.SinceMS, true}, s.Raised, 0, byTraffic}})
 		end := enqueue(Event{s.Query, s.Name, transition{s.Alert, Episode{s.SinceMS, true}, s.State, s.EndMS, s.Reason}})
-		alert.at, end.at, alert.blindSince = s.At[0], s.At[1], s.BlindSince
+		alert.at, end.at, alert.blindSince = s.At, s.At, s.BlindSince
 		page = append(page, alert, end)
 	}
 	c.mu.Lock()

@@ -11,8 +11,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -116,6 +118,51 @@ func TestEveryEpisodeWaitsForAWebhookThatIsDown(t *testing.T) {
 				t.Errorf("%d files and %d bytes are left", len(files), c.Shelf.all.unwritten.Load())
 			}
 		})
+	}
+}
+
+func TestEveryEpisodeOutlastsARestartWithAFullDisk(t *testing.T) {
+	known.Bug(t, "a-full-queue-drops-alerts")
+	in := newInbox(t)
+	folder, _ := memdisk.New(1).Sub("owed")
+	rule := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: in.url}}
+	c, restarted := NewNotifier(&rule, in.allowed, nil), NewNotifier(&rule, in.allowed, nil)
+	c.Shelf = shelfIn(fullFolder{folder})
+	all, state := flap(c, maxWaiting)
+	c.Shelf.Flush()
+	restarted.Shelf = shelfIn(folder)
+	restarted.Send(rule.Owed(Saved{state, c.Debt()}))
+	if err := restarted.deliver(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	in.expect(t, all)
+}
+
+// A gateway assumes what the saved record owes, also if it has saved that itself.
+func TestTheFirstEpisodeOfALongOutageKeepsItsTurn(t *testing.T) {
+	in := newInbox(t)
+	c := NewNotifier(&Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: in.url}}, in.allowed, nil)
+	all, state := flap(c, 3*maxWaiting)
+	c.Assume(c.rule.OwedBeside(state, Saved{state, c.Debt()}))
+	if c.shelve(maxWaiting); c.deliver(t.Context()) != nil {
+		t.Fatal(c.Failure())
+	}
+	in.expect(t, all)
+}
+
+// Alertmanager would show an alert without its resolution for five minutes.
+func TestAShelvedEpisodeIsWithdrawnWholeOrNotAtAll(t *testing.T) {
+	rule := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: "http://ops/api/v2/alerts"}}
+	c, jam, began := NewNotifier(&rule, nil, nil), rule.step(State{}, window('B', 1)), time.Now()
+	c.Keeper = cutSince(began.Add(time.Hour))
+	c.Send(append(rule.Firing(jam), rule.Changes(jam, rule.step(jam, window('C', 2)))...))
+	c.waiting[1].at = began.Add(2 * time.Minute)
+	c.shelve(1)
+	if err := c.turnPage(func(e Event) *queued { return c.enqueue(rule.notificationOf(&e)) }); err != nil {
+		t.Fatal(err)
+	}
+	if c.Withdraw(began.Add(time.Minute)); c.page[0].done != c.page[1].done {
+		t.Errorf("the alert is withdrawn: %v, and its resolution: %v", c.page[0].done, c.page[1].done)
 	}
 }
 

@@ -136,6 +136,8 @@ func (r *Rule) settleNotes(notes []Note, s State, a *api.Answer) (left []Note, e
 			t.reason = notWatched
 		case n.State.FirstKey != 0 && s.FirstKey > n.State.FirstKey && n.Alert == SpeedAlert:
 			t.reason = queryReplaced
+		case !over && n.Alert == SpeedAlert && s.clearMS > n.State.EndMS: // It was inherited after its end.
+			t.endMS, t.reason = s.clearMS, byTraffic
 		case !over || s.EndMS <= n.State.EndMS:
 			left = append(left, n)
 			continue

@@ -176,6 +176,46 @@ func TestAnAlertThatWasPostedWithoutALeaderOrTheStoreOutlastsItsGatewaysDisk(t *
 	})
 }
 
+func TestAnAlertThatIsInheritedDuringALaterJamEndsWhenTrafficMoved(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		fired, _ := r.postUnsaved(map[string]bool{})
+		r.start()
+		r.send(r.ok("q", 1, 1900), r.ok("q", 2, 1900), r.ok("q", 3, 300))
+		later := <-r.posted
+		r.leaderAway.Store(false)
+		n := <-r.posted
+		for n.ID != fired.ID {
+			n = <-r.posted
+		}
+		for r.send(r.ok("q", 4, 300), r.ok("q", 5, 1900)); n.ID != fired.ID || n.Status != "resolved"; {
+			n = <-r.posted
+		}
+		if n.EndsAt.After(later.StartsAt) {
+			t.Errorf("it ends at %v, though the next jam began at %v", n.EndsAt, later.StartsAt)
+		}
+	})
+}
+
+func TestAnAlertThatWasPostedWithoutALeaderOutlastsItsGatewaysDiskAndItsRule(t *testing.T) {
+	known.Bug(t, "an-unsaved-alert-dies-with-its-gateway")
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		r.postUnsaved(map[string]bool{})
+		r.start()
+		r.leaderAway.Store(false)
+		r.must(r.client(0).DeleteRule(t.Context(), "jam"))
+		for {
+			select {
+			case n := <-r.posted:
+				if n.Status == "resolved" {
+					return
+				}
+			case <-time.After(2 * goneAfter):
+				t.Fatal("it is not resolved")
+			}
+		}
+	})
+}
+
 func TestTheNotesOfAGatewayThatIsThereAreLeftToIt(t *testing.T) {
 	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
 		_, gateway := r.postUnsaved(map[string]bool{})

@@ -164,7 +164,11 @@ func (h *alertHandlers) resumeNoted() {
 		resume(page.Rule)
 	}
 	for _, rule := range h.shelves.Unclaimed() {
-		resume(rule)
+		if keysToRetire(rule) != nil {
+			resume(rule)
+		} else { // Its receiver goes by labels, which a later rule may have.
+			go h.shelves.Of(rule).Discard()
+		}
 	}
 	h.pages = nil
 }

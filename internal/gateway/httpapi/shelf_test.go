@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"testing"
+	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -95,12 +97,53 @@ func TestWhatOverflowsAQueueOutlastsItsRule(t *testing.T) {
 	})
 }
 
+// Alertmanager would take its resolutions for those of a later rule of the same id.
+func TestAGatewayThatReturnsPostsAlertmanagerNothingOfADeletedRule(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		rule := r.gateways[0].jamMonitor().rule.Rule
+		rule.WebhookFormat = api.AlertmanagerFormat
+		r.must(r.client(0).DeleteRule(t.Context(), "jam"))
+		r.must(errorOf(r.client(0).PutRule(t.Context(), "jam", rule)))
+		r.catchUp()
+		gateway := r.jamThroughOutage()
+		r.mu.Lock()
+		r.swap(&control.RecordWrite{Key: ruleRecord + "jam"})
+		r.mu.Unlock()
+		r.down.Store(false)
+		r.startAs(gateway)
+		folder, err := r.disk.Sub(gateway)
+		r.must(err)
+		owed, err := folder.Sub("owed")
+		r.must(err)
+		await(func() bool { names, _ := owed.List(); return len(names) == 0 })
+		if n := len(r.posted); n > 1 { // The stopped gateway may have had one on its way.
+			t.Errorf("%d notifications were posted", n)
+		}
+	})
+}
+
 func TestWhatOverflowsAQueueOutlastsItsGatewaysDisk(t *testing.T) {
 	known.Bug(t, "a-full-queue-drops-alerts")
 	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
 		r.jamThroughOutage()
 		if n := r.countJams(r.start()); n != shelvedJams {
 			t.Errorf("%d of %d jams were posted", n, shelvedJams)
+		}
+	})
+}
+
+func TestWhatADeletedRuleOwesOutlastsTheNeedForItsRoom(t *testing.T) {
+	known.Bug(t, "a-full-queue-drops-alerts")
+	forBothKindsOfRule(t, func(t *testing.T, r *outageTest) {
+		m := r.startAs(r.jamThroughOutage()).jamMonitor()
+		m.evicted.Store(true)
+		r.must(r.client(0).DeleteRule(t.Context(), "jam"))
+		select {
+		case <-m.finished:
+			if m.shelf.Empty() {
+				t.Error("its pages are gone, and the webhook has had none")
+			}
+		case <-time.After(2 * resolveTimeout):
 		}
 	})
 }

@@ -1,0 +1,13 @@
+# The first episode of a long outage was posted among later ones
+
+Caused by [the shelf](a-full-queue-drops-alerts.md). It was never released, and nothing was lost.
+
+**Found by** an independent reading of that fix.
+
+**How it showed.** After a webhook had been down for over about 160 jams, the first of them came after many later ones.
+
+**Cause.** That episode stays in the queue, since the receiver may have it, and so in the saved record. A gateway assumes the record's episodes that are not among its last 128, which queued this one anew.
+
+**Fix.** It assumes none whose resolution waits in its own queue.
+
+**Test.** `TestTheFirstEpisodeOfALongOutageKeepsItsTurn` in internal/gateway/alert.
