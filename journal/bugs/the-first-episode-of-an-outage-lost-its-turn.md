@@ -4,7 +4,7 @@ Caused by [the shelf](a-full-queue-drops-alerts.md). It was never released, and 
 
 **Found by** an independent reading of that fix.
 
-**How it showed.** After a webhook had been down for over about 160 jams, the first of them came after many later ones.
+**How it showed.** Only in a test: after over 128 jams, the first came after many later ones. Two runs of real processes kept the order, since a retry came before the next shelving.
 
 **Cause.** That episode stays in the queue, since the receiver may have it, and so in the saved record. A gateway assumes the record's episodes that are not among its last 128, which queued this one anew.
 
