@@ -94,7 +94,7 @@ func TestABacklogGoesByTheEndOfEachReadingsGrace(t *testing.T) {
 	settled := make(chan struct{}, len(want))
 	done := func([]client.ReadingStatus) { settled <- struct{}{} }
 	station.mu.Lock()
-	sender.Submit(readingsAged(2*client.MaxBatch, want[0]), done) // These fill the window.
+	sender.Submit(readingsAged(2*client.MaxBatch, want[0]), done) // The first of these fill the uplink, and the rest wait for their turn.
 	for _, age := range slices.Backward(want[1:]) {
 		sender.Submit(readingsAged(1, age), done)
 	}
@@ -104,7 +104,7 @@ func TestABacklogGoesByTheEndOfEachReadingsGrace(t *testing.T) {
 	}
 	station.mu.Lock()
 	defer station.mu.Unlock()
-	if ages = slices.Compact(ages); !slices.Equal(ages, want) {
+	if ages = slices.Compact(ages); !slices.Equal(ages, slices.Insert(want, 5, want[0])) {
 		t.Errorf("they came in the order %v", ages)
 	}
 }

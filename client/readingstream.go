@@ -76,6 +76,7 @@ type Stream struct {
 	number   uint32
 	pending  map[uint32]pendingBatch
 	readings int // how many are in pending, plus one for each batch so that empty batches count towards the backlog
+	pings    int // how many of those batches are pings, whose acks do not end a silence
 	err      error
 
 	expectedSince time.Time // zero if no ack is awaited
@@ -86,6 +87,7 @@ type pendingBatch struct {
 	size    int
 	sent    time.Time
 	settled func([]ReadingStatus)
+	isPing  bool
 }
 
 // DialStream connects to the station at a URL such as http://127.0.0.1:8500. The context governs the connecting only.
@@ -131,21 +133,37 @@ func (s *Stream) Send(readings []Reading, settled func([]ReadingStatus)) error {
 	if s.err != nil {
 		return s.err
 	}
-	if s.readings > 0 && s.readings+len(readings) > s.backlog {
+	if waiting := s.readings - s.pings; waiting > 0 && waiting+len(readings) > s.backlog {
 		return ErrBacklog
 	}
-	s.number++
-	s.pending[s.number] = pendingBatch{len(readings), time.Now(), settled}
-	if len(s.pending) == 1 {
+	s.queue(readings, pendingBatch{settled: settled})
+	if len(s.pending)-s.pings == 1 {
 		s.expectAck()
 	}
+	return nil
+}
+
+// ping calls done once the station has read all that was sent before, or the stream has ended.
+func (s *Stream) ping(done func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err == nil {
+		s.pings++
+		s.queue(nil, pendingBatch{settled: func([]ReadingStatus) { done() }, isPing: true})
+	}
+}
+
+// queue adds a batch to what is written. The caller holds the lock.
+func (s *Stream) queue(readings []Reading, p pendingBatch) {
+	s.number++
+	p.size, p.sent = len(readings), time.Now()
+	s.pending[s.number] = p
 	s.readings += len(readings) + 1
 	s.unsent = batch.Append(s.unsent, s.number, readings)
 	select {
 	case s.wake <- struct{}{}:
 	default:
 	}
-	return nil
 }
 
 // Graces returns the lengths of the graces, from the first to the last, as the station listed them when the stream began.
@@ -244,6 +262,7 @@ func (s *Stream) readAcks() error {
 			return fmt.Errorf("connection to the station broke: %w", err)
 		}
 		rest := in[:len(in)+n]
+		heard := false // anything but the ack of a ping
 		for {
 			m, complete, err := batch.NextAck(rest)
 			if err != nil {
@@ -252,12 +271,15 @@ func (s *Stream) readAcks() error {
 			if !complete {
 				break
 			}
-			if statuses, err = s.settle(m, statuses); err != nil {
+			var isPing bool
+			if statuses, isPing, err = s.settle(m, statuses); err != nil {
 				return err
 			}
-			rest = rest[m.Size():]
+			rest, heard = rest[m.Size():], heard || !isPing
 		}
-		in = append(in[:0], rest...)
+		if in = append(in[:0], rest...); !heard && len(rest) == 0 {
+			continue
+		}
 		s.mu.Lock()
 		s.noteGap()
 		s.expectAck()
@@ -280,7 +302,7 @@ func (s *Stream) expectAck() {
 		return
 	}
 	var deadline time.Time
-	if s.expectedSince = (time.Time{}); len(s.pending) > 0 {
+	if s.expectedSince = (time.Time{}); len(s.pending) > s.pings {
 		s.expectedSince = time.Now()
 		deadline = s.expectedSince.Add(max(s.silence, s.longestGap*6/5))
 	}
@@ -305,23 +327,25 @@ func (s *Stream) readPastSilence(into []byte) (int, error) {
 	}
 }
 
-func (s *Stream) settle(m batch.Message, buffer []ReadingStatus) ([]ReadingStatus, error) {
+func (s *Stream) settle(m batch.Message, buffer []ReadingStatus) (_ []ReadingStatus, isPing bool, _ error) {
 	s.mu.Lock()
 	p, ok := s.pending[m.Number]
 	s.mu.Unlock()
 	if !ok {
-		return nil, fmt.Errorf("ack for batch %d, which is not waiting for one", m.Number)
+		return nil, false, fmt.Errorf("ack for batch %d, which is not waiting for one", m.Number)
 	}
 	statuses, err := m.Statuses(buffer, p.size)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	s.mu.Lock()
 	delete(s.pending, m.Number)
-	s.readings -= p.size + 1
+	if s.readings -= p.size + 1; p.isPing {
+		s.pings--
+	}
 	s.mu.Unlock()
 	p.settled(statuses)
-	return statuses, nil
+	return statuses, p.isPing, nil
 }
 
 // A StreamRefusal is a station's HTTP reply to a request for a stream that it did not grant.

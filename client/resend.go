@@ -44,11 +44,17 @@ type attempt struct {
 }
 
 func newAttempt(sub *submission, indexes []int32) *attempt {
-	a := &attempt{submission: sub, indexes: indexes, oldest: math.MaxInt64}
-	for _, i := range indexes {
-		a.oldest, a.newest = min(a.oldest, sub.readings[i].Time), max(a.newest, sub.readings[i].Time)
-	}
+	a := &attempt{submission: sub}
+	a.narrow(indexes)
 	return a
+}
+
+// narrow sets the readings of an attempt that has not been sent.
+func (a *attempt) narrow(indexes []int32) {
+	a.indexes, a.oldest, a.newest = indexes, math.MaxInt64, 0
+	for _, i := range indexes {
+		a.oldest, a.newest = min(a.oldest, a.readings[i].Time), max(a.newest, a.readings[i].Time)
+	}
 }
 
 // certainty ranks the statuses. Shed and Early speak only of one request, so they do not replace an Unknown from another, which may have saved the reading.
@@ -146,7 +152,28 @@ func (s *Sender) trySend(now time.Time, a *attempt) bool {
 		return false
 	}
 	link := s.pickFor(now, a)
-	return link != nil && s.hasRoom(now, a, link) && (!a.charged || s.afford(now, len(a.indexes), true)) && s.write(now, a, link)
+	for link != nil && s.hasRoom(now, a, link) {
+		size := len(a.indexes)
+		if a.newest < s.liveFrom(now) {
+			if s.pingIfDue(link); !link.uplink.hasRoom() {
+				break
+			}
+			size = min(size, link.uplink.nextSize())
+		}
+		if a.charged && !s.afford(now, size, true) {
+			break
+		}
+		if size == len(a.indexes) {
+			return s.write(now, a, link)
+		}
+		first := *a
+		if first.narrow(a.indexes[:size]); !s.write(now, &first, link) {
+			break
+		}
+		a.attempts++
+		a.narrow(a.indexes[size:])
+	}
+	return false
 }
 
 var batchPool = sync.Pool{New: func() any { return new([]Reading) }}
@@ -168,14 +195,20 @@ func (s *Sender) write(now time.Time, a *attempt, link *stationLink) bool {
 		old = len(batch)
 	}
 	stream, charged := link.stream, a.charged || a.hedged
+	uplink := s.uplinkOf(link)
+	sent := tally{live: uplink.sent.live + len(batch) - old, old: uplink.sent.old + old}
+	liveAhead := sent.live - uplink.arrived.live
 	err := stream.Send(batch, func(statuses []ReadingStatus) {
 		s.lock()
 		defer s.unlock()
 		reopened := old > 0 && link.window.release(statuses, time.Since(now) < promptSilences*s.options.Silence)
+		if old == 0 && stream.Err() == nil {
+			s.noteLive(uplink, liveAhead, time.Since(now))
+		}
 		s.renumber(statuses, stream.times.Later())
 		s.acknowledged(a, link, statuses, charged, stream.Err() != nil)
 		s.hangUpIfDismissed(link)
-		if reopened {
+		if s.noteArrival(uplink, sent); reopened {
 			s.sendWaiting()
 		}
 	})
@@ -190,6 +223,9 @@ func (s *Sender) write(now time.Time, a *attempt, link *stationLink) bool {
 	}
 	link.window.used += old
 	link.unacked[a] = true
+	if uplink.sent = sent; old > 0 {
+		s.pingIfDue(link)
+	}
 	return true
 }
 

@@ -30,6 +30,7 @@ type Sender struct {
 	links        []*stationLink
 	scout        scout
 	budget       retryBudget
+	uplinkLimit  int               // that of the uplink which was last fitted
 	times        schedule.Schedule // the city's graces, as far as stations have told of them
 	askedAt      time.Time         // for those
 	waiting      []*attempt        // for a station, for their pause to end, for room in a window, or for the budget

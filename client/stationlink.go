@@ -29,6 +29,7 @@ const (
 type stationLink struct {
 	url        string
 	stream     *Stream
+	uplink     *uplink // of that stream
 	unacked    map[*attempt]bool
 	window     backlogWindow
 	avoidUntil time.Time
@@ -109,7 +110,7 @@ func (s *Sender) dial(now time.Time, l *stationLink) {
 		s.lock()
 		defer s.unlock()
 		l.dialling = false
-		l.stream, l.failure = stream, err
+		l.stream, l.uplink, l.failure = stream, new(uplink), err
 		l.avoidUntil = time.Time{}
 		if stream != nil {
 			s.learnGraces(stream.header)

@@ -8,6 +8,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A merger that had not heard of an added grace left its readings out of history](an-old-view-left-an-added-grace-out-of-history.md)
 - [A close rested on a log that its holders had replaced](a-close-rested-on-a-replaced-log.md)
 - [Python's sender took any refusal as final](pythons-sender-took-any-refusal-as-final.md)
+- [The Go sender's backlog never got through a narrow link](gos-backlog-never-fitted-a-narrow-link.md)
 - [Python's backlog never got through a narrow link](pythons-backlog-never-fitted-a-narrow-link.md)
 - [A resumed epoch shared seconds with the next](a-resumed-epoch-shared-seconds-with-the-next.md)
 - [A deleted rule's alert was never resolved](a-deleted-rules-alert-was-never-resolved.md)

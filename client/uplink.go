@@ -1,0 +1,116 @@
+package client
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// uplinkQueue is how much longer than on an idle path a backlog may make a ping take.
+	uplinkQueue = 100 * time.Millisecond
+	// A station reads a busy stream only once in each commit_ms, which is so much less than SendOptions.Silence.
+	silenceMargin = 150 * time.Millisecond
+	// How many readings of a backlog may be on the way, at least and at first. The first are 15 kB.
+	leastOnTheWay, firstOnTheWay = 128, 512
+	// The limit can double in each round trip, but grows slowly for a while after it was too high.
+	cautiousGrowth, cautionSpan = 1.1, 5 * time.Second
+)
+
+// An uplink keeps a backlog within what one stream's path carries. Live readings would otherwise queue behind it, and on a narrow
+// path no batch would arrive before the stream's timeout. A backlogWindow cannot see to that: an ack may be slow because a group
+// is down, and sending less would then only lose the other groups' readings. So the path is timed with pings, which a station
+// answers as soon as it has read them.
+type uplink struct {
+	limit         int           // on the backlog that is on the way; 0 until the stream is used
+	sent, arrived tally         // so far, and of those what the station is known to have read
+	pinged        int           // how much of the backlog was sent before the last ping
+	full          bool          // an attempt waits for room
+	idle          time.Duration // what a ping takes with no backlog ahead of it
+	overfullAt    time.Time     // when the way last took too long
+	idleIsKnown   bool          // or is being measured
+}
+
+// A tally counts readings.
+type tally struct{ live, old int }
+
+// uplinkOf returns a link's uplink. One that is new begins with what the sender has last learnt, so a change of station costs no slow start.
+func (s *Sender) uplinkOf(link *stationLink) *uplink {
+	link.uplink.limit = cmp.Or(link.uplink.limit, s.uplinkLimit, firstOnTheWay)
+	return link.uplink
+}
+
+// batchSize lets two batches be on the way. At the least limit there is one, so the path falls idle and can be timed again.
+func (u *uplink) batchSize() int { return max(u.limit/2, leastOnTheWay) }
+
+// nextSize is batchSize, or less if that would go far beyond the limit.
+func (u *uplink) nextSize() int {
+	return min(u.batchSize(), max(u.limit-u.sent.old+u.arrived.old, leastOnTheWay))
+}
+
+func (u *uplink) hasRoom() bool {
+	u.full = u.sent.old-u.arrived.old >= u.limit
+	return !u.full
+}
+
+// needsPing reports whether a batch's worth has been sent since the last ping, or anything has and there is no more room.
+func (u *uplink) needsPing() bool {
+	untimed := u.sent.old - max(u.pinged, u.arrived.old)
+	return untimed >= u.batchSize() || untimed > 0 && u.sent.old-u.arrived.old >= u.limit
+}
+
+// allowance is how long the way to a station may take. The queue must also last until the next look at what waits.
+func (s *Sender) allowance(u *uplink) time.Duration {
+	return max(u.idle, s.options.Silence-silenceMargin) + uplinkQueue + pollCosts*s.lastPoll
+}
+
+// fit takes how long the way took with some readings on it. A long time lowers the limit, and a short one can only raise it.
+func (s *Sender) fit(u *uplink, ahead int, took time.Duration) {
+	allowed, growth := s.allowance(u), 2.0
+	if time.Since(u.overfullAt) < cautionSpan {
+		growth = cautiousGrowth
+	}
+	fits := int(float64(ahead) * min(growth, float64(allowed)/float64(max(took, 1))))
+	if took > allowed {
+		u.limit, u.idleIsKnown, u.overfullAt = max(min(u.limit, fits), leastOnTheWay), false, time.Now()
+	} else {
+		u.limit = max(u.limit, fits)
+	}
+	s.uplinkLimit = u.limit
+}
+
+// pingIfDue is called before and after readings of a backlog are written.
+func (s *Sender) pingIfDue(link *stationLink) {
+	u, stream := s.uplinkOf(link), link.stream
+	sent, ahead := u.sent, u.sent.old-u.arrived.old
+	if ahead == 0 && u.idleIsKnown || ahead > 0 && !u.needsPing() {
+		return
+	}
+	u.pinged, u.idleIsKnown = sent.old, u.idleIsKnown || ahead == 0
+	began := time.Now()
+	stream.ping(func() {
+		took := time.Since(began)
+		s.lock()
+		defer s.unlock()
+		if ahead == 0 {
+			u.idle = min(took, s.allowance(u)+uplinkQueue) // A station may have been paused.
+		} else if stream.Err() == nil || took > s.allowance(u) {
+			s.fit(u, ahead, took)
+		}
+		s.noteArrival(u, sent)
+	})
+}
+
+// noteLive takes how long a live batch waited for its ack, with so many live readings on the way. A backlog may have as many.
+func (s *Sender) noteLive(u *uplink, ahead int, took time.Duration) {
+	if ahead > u.limit && took <= s.allowance(u) {
+		u.limit, s.uplinkLimit = ahead, ahead
+	}
+}
+
+// noteArrival takes what a station has read. It sends more of a backlog, unless it is too soon for another look at what waits.
+func (s *Sender) noteArrival(u *uplink, sent tally) {
+	u.arrived = tally{max(u.arrived.live, sent.live), max(u.arrived.old, sent.old)}
+	if u.full && u.hasRoom() && time.Since(s.polledAt) >= pollCosts*s.lastPoll {
+		s.sendWaiting()
+	}
+}
