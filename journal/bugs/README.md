@@ -19,6 +19,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
 - [A stand-in was seated on the machine of another member, and one lost disk lost readings](a-stand-in-shared-a-machine.md)
 - [An upgrade from before 0.8.0 whose stop outlasted the retention lost the last bin](a-long-upgrade-lost-the-last-bin.md)
+- [After a long upgrade from before 0.8.0, no hold covers the last bin](the-first-hold-misses-a-long-upgrades-last-bin.md) **Open.**
 - [A reboot during the upgrade from 0.8.0 lost readings, and stopped every group for an hour](a-reboot-during-the-upgrade-lost-readings.md)
 - [A clone with a `--machine-id` of its own passed for its original's reboot](a-clone-with-its-own-id-passed-for-a-reboot.md)
 - [With stations on only two machines, one lost disk lost saved readings](on-two-machines-one-lost-disk-loses-readings.md)
