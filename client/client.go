@@ -174,6 +174,10 @@ func (c *Client) request(ctx context.Context, method, url string, body []byte, e
 	defer response.Body.Close()
 	problem := &api.Problem{Title: http.StatusText(response.StatusCode)}
 	_ = json.NewDecoder(io.LimitReader(response.Body, 1<<20)).Decode(problem) // a proxy's refusal may not be JSON
+	// A gateway's own 404 says what it lacks.
+	if response.StatusCode == http.StatusNotFound && problem.Detail == "" && len(problem.Errors) == 0 {
+		return reply{}, fmt.Errorf("%s says %s, and is no gateway or a proxy that cannot reach one", request.URL.Host, response.Status)
+	}
 	problem.Status = response.StatusCode
 	return reply{}, problem
 }

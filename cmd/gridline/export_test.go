@@ -126,6 +126,8 @@ func TestAnExportIsResumedThoughOneOfItsQueriesIsDeleted(t *testing.T) {
 		var asked api.WatchRequest
 		if json.NewDecoder(r.Body).Decode(&asked); asked.LastEventID == "" && strings.Join(asked.Queries, "") != "kept" {
 			w.WriteHeader(http.StatusNotFound)
+			fmt.Fprint(w, `{"detail":"there is no such query"}`)
+			return
 		}
 		fmt.Fprintln(w, `data: {"query":"kept","status":"empty","generation":1,"end_ms":2000}`)
 	}))

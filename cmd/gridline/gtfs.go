@@ -162,7 +162,9 @@ func twoSenders(stations []string, options client.SendOptions) (first, second *c
 	if first, err = client.NewSender(stations, options); err == nil {
 		second, err = client.NewSender(stations, options)
 	}
-	return first, second, load.NewLeases(stations, options.Token, options.TLS), err
+	leases := load.NewLeases(stations, options.Token, options.TLS)
+	leases.Sender = first
+	return first, second, leases, err
 }
 
 func describePoll(p gtfs.Poll, lastGrace time.Duration) string {

@@ -30,6 +30,9 @@ const slowFetch = time.Second
 // While one takes longer than hungFetch, or is overdue by as much, the bridge is not at work.
 const hungFetch = 5 * time.Second
 
+// Nor is it after so many reports in a row that lack a time, or a speed and the means to derive one.
+const unusableInARow = 10
+
 // A Bridge polls one feed. It is not safe for concurrent use.
 type Bridge struct {
 	URL    string
@@ -63,6 +66,7 @@ type Bridge struct {
 	statesSpeeds bool // some report had one above 0
 	pace         pace
 	probation    probation
+	unusable     int // reports since the last that became a reading
 
 	atWork atomic.Bool
 	due    atomic.Pointer[time.Time] // of the next poll; nil during one
@@ -112,12 +116,13 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	var readings []reading.Reading
 	if feed != nil {
 		readings = b.newReadings(feed, &poll)
+		b.noteUnusable(&poll, len(readings))
 	}
 	if !first {
 		poll.MedianAgeMS, poll.MaxAgeMS = ages(readings, time.Now())
 	}
 	d, sent := b.deliver(ctx, b.vet(readings, &poll), !first), time.Now()
-	b.atWork.Store(!b.refusesUnit() && poll.Held == 0)
+	b.atWork.Store(!b.refusesUnit() && poll.Held == 0 && b.unusable < unusableInARow)
 	if b.Wait > 0 {
 		select {
 		case <-d.tried:
@@ -127,6 +132,17 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	}
 	err = b.await(d, sent, &poll)
 	return poll, err
+}
+
+// noteUnusable takes a new version of the feed. Vehicles without a position do not count, since they may stand in a depot all night.
+func (b *Bridge) noteUnusable(poll *Poll, readings int) {
+	if readings > 0 || poll.Vehicles == 0 {
+		b.unusable = 0
+		return
+	}
+	for _, why := range []string{NoTime, NoSpeed, BadSpeed, NoID, NoFixTime} {
+		b.unusable += poll.Skipped[why]
+	}
 }
 
 // await waits for a poll's delivery for as long as the poll may, and fills in the statuses.
@@ -146,8 +162,8 @@ func (b *Bridge) await(d *delivery, sent time.Time, poll *Poll) error {
 	return err
 }
 
-// AtWork reports whether the last poll got the feed, believed its speeds and held no report back, and the next is not long overdue.
-// Any goroutine may call it.
+// AtWork reports whether the last poll got the feed, could use its reports, believed its speeds and held no report back,
+// and the next is not long overdue. Any goroutine may call it.
 func (b *Bridge) AtWork(now time.Time) bool {
 	due := b.due.Load()
 	return b.atWork.Load() && (due == nil || now.Sub(*due) < hungFetch)

@@ -269,3 +269,15 @@ func TestTheFeedIsFetchedOnTimeWhileAPollWaitsForStatuses(t *testing.T) {
 		t.Errorf("the fetch is not kept for the next poll, and the error is %v", err)
 	}
 }
+
+func TestABridgeIsNotAtWorkWhileItSkipsAllReports(t *testing.T) {
+	r := newHarness(t)
+	for i := range uint64(unusableInARow) {
+		if r.poll(feedOf(bus("a", noon+i, 53, nil))); r.AtWork(time.Now()) != (i+1 < unusableInARow) {
+			t.Errorf("after %d reports without a speed, it is at work: %v", i+1, r.AtWork(time.Now()))
+		}
+	}
+	if r.poll(feedOf(bus("a", noon+unusableInARow, 53, ten))); !r.AtWork(time.Now()) {
+		t.Error("the feed has speeds again")
+	}
+}

@@ -6,7 +6,11 @@ import "sync"
 type assignment struct {
 	mu         sync.Mutex
 	partitions map[topicPartition]*progress
+	bad        map[string]int // of each topic, the messages since the last that had a reading
 }
+
+// After so many bad messages in a row, a topic cannot be read. Fewer may be strays, which must not mark a quiet one for good.
+const badInARow = 10
 
 // progress is that of the live reader in one partition.
 type progress struct {
@@ -28,6 +32,7 @@ func (a *assignment) set(partitions map[string][]int32, has bool) {
 				a.partitions[of] = &progress{}
 			} else {
 				delete(a.partitions, of)
+				delete(a.bad, topic) // They may have been that partition's.
 			}
 		}
 	}
@@ -48,6 +53,18 @@ func (a *assignment) reach(of topicPartition, offset int64, passedOver bool) {
 	}
 }
 
+// noteMessages takes how many of a fetch's messages had readings, and how many had only errors.
+func (a *assignment) noteMessages(topic string, good, bad int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.bad == nil {
+		a.bad = map[string]int{}
+	}
+	if a.bad[topic] += bad; good > 0 {
+		a.bad[topic] = 0
+	}
+}
+
 // keepsUp takes a partition's present end, and reports whether the live reader has read its way to an earlier one.
 func (a *assignment) keepsUp(of topicPartition, end int64) bool {
 	a.mu.Lock()
@@ -62,7 +79,7 @@ func (a *assignment) keepsUp(of topicPartition, end int64) bool {
 	if p.reached < min(p.owed, end) {
 		return false
 	}
-	read := !p.passedOver
+	read := !p.passedOver && a.bad[of.topic] < badInARow
 	p.owed, p.passedOver = end, false
 	return read
 }

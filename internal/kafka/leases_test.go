@@ -2,11 +2,14 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // threePartitions are brokers whose last partition has no leader.
@@ -78,6 +81,20 @@ func TestASourceRenewsAPartitionOnlyWhileItKeepsUp(t *testing.T) {
 		}
 		if got := s.renewals(t.Context(), &growingPartition{step.end}); len(got) > 0 != step.wantRenewal {
 			t.Errorf("%s: it renews %+v", step.what, got)
+		}
+	}
+}
+
+func TestASourceDoesNotRenewATopicWhoseMessagesAreAllBad(t *testing.T) {
+	s := newSource(drives(0, east))
+	s.Topics = []string{"readings"}
+	s.assigned.set(map[string][]int32{"readings": {0}}, true)
+	good, bad := s.Decode, func([]byte) ([]reading.Reading, []error) { return nil, []error{errors.New("no speed")} }
+	for offset, decode := range append(slices.Repeat([]Decoder{bad}, badInARow), good) {
+		s.Decode = decode
+		s.read(t.Context(), lastMessage(int64(offset)))
+		if got := s.renewals(t.Context(), &growingPartition{int64(offset) + 1}); len(got) == 0 != (offset+1 == badInARow) {
+			t.Errorf("after %d messages, it renews %+v", offset+1, got)
 		}
 	}
 }

@@ -233,7 +233,7 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) batch {
 // readPartition returns the readings of a fetch that are to be sent now.
 func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPartition) ([]reading.Reading, span) {
 	c.passCompacted(fetch)
-	readings, read := c.take(fetch.Records, func(int64) bool { return true }, s.Decode, s.Tally)
+	readings, read := s.takeLive(c, fetch.Records)
 	s.backlog.add(c.takeReread()...)
 	wasAtEnd, end, decoded := c.caughtUp, fetch.HighWatermark, len(readings)
 	if c.caughtUp = c.next+endSlack >= end; !wasAtEnd || !c.caughtUp {
@@ -265,6 +265,22 @@ func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPa
 		}
 	}
 	return readings, read
+}
+
+// takeLive decodes all the messages of a fetch, and tells the leases whether they could be read.
+func (s *Source) takeLive(c *cursor, records []*kgo.Record) ([]reading.Reading, span) {
+	var good, bad int
+	defer func() { s.assigned.noteMessages(c.ledger.topic, good, bad) }()
+	decode := func(message []byte) ([]reading.Reading, []error) {
+		readings, problems := s.Decode(message)
+		if len(readings) > 0 {
+			good++
+		} else if len(problems) > 0 {
+			bad++
+		}
+		return readings, problems
+	}
+	return c.take(records, func(int64) bool { return true }, decode, s.Tally)
 }
 
 // noteProgress tells the leases where a fetch, and any jump after it, has left a cursor.

@@ -53,6 +53,7 @@ func Connect(ctx context.Context, options client.Options) (*Stations, error) {
 			return nil, err
 		}
 	}
+	s.Leases.Sender = s.senders[s.city.Stations[0].ID] // It has stand-ins all over the city.
 	ctx, s.stopWatching = context.WithCancel(ctx)
 	go load.FollowCity(ctx, options, s.follow)
 	return s, nil

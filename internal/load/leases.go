@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/lease"
 )
 
@@ -22,6 +24,9 @@ const renewTries = 4
 
 // Leases renews those of a program's sources, at one station for as long as that works. It is safe for concurrent use.
 type Leases struct {
+	// Sender, if set, is one that carries the readings. Nothing is renewed while it can open no stream, though plain requests may pass.
+	Sender *client.Sender
+
 	token  string
 	client *http.Client
 	noRoom sync.Once
@@ -34,7 +39,8 @@ type Leases struct {
 
 // NewLeases takes the URLs of some stations.
 func NewLeases(stations []string, token string, security *tls.Config) *Leases {
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: security.Clone(), IdleConnTimeout: 4 * lease.RenewEvery}
+	// Renewals take the way of the readings, whose streams obey no HTTP_PROXY.
+	transport := &http.Transport{TLSClientConfig: security.Clone(), IdleConnTimeout: 4 * lease.RenewEvery}
 	return &Leases{token: token, client: &http.Client{Transport: transport, Timeout: lease.RenewTimeout}, stations: stations, taken: map[string]bool{}}
 }
 
@@ -49,6 +55,9 @@ func (l *Leases) SetStations(stations []string) {
 
 // Renew returns once a station has taken the renewal, or several have failed to. The lease then lapses, which is what it is for.
 func (l *Leases) Renew(ctx context.Context, r lease.Renewal) {
+	if l.Sender != nil && isCutOff(l.Sender) {
+		return
+	}
 	body, _ := json.Marshal(r) // It has only text and numbers.
 	for range renewTries {
 		l.mu.Lock()
@@ -73,6 +82,14 @@ func (l *Leases) Renew(ctx context.Context, r lease.Renewal) {
 			return
 		}
 	}
+}
+
+// isCutOff reports whether the last dial of each of a sender's stations has failed. It dials again, without waiting.
+func isCutOff(sender *client.Sender) bool {
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	err := sender.Connect(ended)
+	return err != nil && !errors.Is(err, context.Canceled)
 }
 
 // post returns the status of the reply, or 0.

@@ -10,6 +10,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Python's sender took any refusal as final](pythons-sender-took-any-refusal-as-final.md)
 - [The Go sender's backlog never got through a narrow link](gos-backlog-never-fitted-a-narrow-link.md)
 - [Python's backlog never got through a narrow link](pythons-backlog-never-fitted-a-narrow-link.md)
+- [Slow replies starved Python's backlog](slow-replies-starved-pythons-backlog.md)
+- [A proxy's page with 200 failed Python's readings](a-proxys-page-failed-pythons-readings.md)
 - [A resumed epoch shared seconds with the next](a-resumed-epoch-shared-seconds-with-the-next.md)
 - [A deleted rule's alert was never resolved](a-deleted-rules-alert-was-never-resolved.md)
 - [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **Open.**
@@ -243,6 +245,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A dead source looks like an empty road](a-dead-source-looks-like-an-empty-road.md) **Open.**
 - [A Kafka source that fell behind kept its lease](a-source-that-fell-behind-kept-its-lease.md)
 - [A GTFS bridge whose output was not read kept its lease](a-blocked-bridge-kept-its-lease.md)
+- [A source that could send nothing kept its lease](a-source-that-sent-nothing-kept-its-lease.md)
+- [Leases went through a proxy that the readings did not](leases-went-through-a-proxy.md)
+- [A proxy's 404 passed for the cluster's in ordinary calls](a-proxys-404-denied-a-query.md)
 - [Two GTFS feeds at one path shared a lease](two-feeds-shared-one-lease.md)
 - [A change of leader called every source silent](a-change-of-leader-called-sources-silent.md)
 - [A feed that fell behind ended an alert for speeding](a-feed-that-falls-behind-ends-an-alert-for-speeding.md)

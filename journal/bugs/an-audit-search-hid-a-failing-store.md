@@ -2,7 +2,7 @@
 
 Wrong answer, caused by [keeping older entries in the store](a-full-audit-log-drops-or-refuses.md).
 
-**Found by** an independent tester of that fix, by reading. It was then shown in the API's harness, and not on processes.
+**Found by** an independent tester of that fix, by reading. It was then shown in the API's harness. The fix was checked on processes, with a damaged file and a store that was away.
 
 **How it showed.** With a damaged file or a store that was away, `GET /v1/audit?subject=X` was a plain 200 without the older entries. It looked as if nobody had touched X.
 

@@ -8,7 +8,7 @@ Lost readings, which had not been confirmed.
 
 **Cause.** The backlog's least window was four requests of 4,096 readings. They shared the link, so all timed out together, and began again at the same size.
 
-**Fix.** While even four requests are slow, each halves the size, down to 128 readings. Prompt ones raise it again before they raise the number. The same run now saves all, with 5 MB.
+**Fix.** While even four requests [time out](slow-replies-starved-pythons-backlog.md), each halves the size, down to 128 readings. Prompt ones raise it again before they raise the number. The same run now saves all, with 5 MB.
 
 **Cost.** After an outage in which requests timed out, the backlog begins with small ones.
 

@@ -3,6 +3,7 @@
 import httpx
 import pytest
 
+from gridline import NotFound, Unavailable
 from gridline.gateways import Gateways
 
 
@@ -35,3 +36,11 @@ def test_an_interrupt_cancels_the_job() -> None:
     with pytest.raises(KeyboardInterrupt):
         gateways.run_job("/ask", {}, interrupt)
     assert calls == ["POST one/ask", "DELETE one/ask/a"]
+
+
+def test_a_proxys_not_found_is_not_the_clusters() -> None:
+    gateways, _ = scripted((404, None), (200, {}), (404, {"detail": "there is no such query"}), (404, None), (404, None))
+    assert gateways.open("GET", "/q")[0] == "http://two"
+    for error in NotFound, Unavailable:
+        with pytest.raises(error):
+            gateways.open("GET", "/q")

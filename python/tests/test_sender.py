@@ -98,6 +98,28 @@ def test_a_backlog_whose_requests_time_out_is_sent_in_smaller_ones(station, monk
         assert s.send([reading(n, age_s=200) for n in range(2000)]).counts == {"saved": 2000}
 
 
+def test_a_backlog_whose_replies_are_only_slow_stays_in_large_requests(station):
+    def slowly(r):
+        time.sleep(0.1 if int(r["vehicle"]) % 4096 == 0 else 0)
+        return "saved"
+
+    only = station(slowly)
+    with sender(only, later_graces_s=[600], silence_s=0.01, give_up_s=60) as s:
+        assert s.send([reading(n, age_s=200) for n in range(6 * 4096)]).counts == {"saved": 6 * 4096}
+    assert {len(batch) for batch in only.got if batch} == {4096}
+
+
+def test_a_proxys_page_with_200_is_passed_over(station, monkeypatch):
+    page, post = station(lambda r: "saved"), gridline.sender._Station.post
+
+    async def behind_a_proxy(self, body, settings):
+        return httpx.Response(200, text="<html/>") if f":{page.server_port}/" in self.url else await post(self, body, settings)
+
+    monkeypatch.setattr(gridline.sender._Station, "post", behind_a_proxy)
+    with sender(page, station(lambda r: "saved")) as s:
+        assert s.send([reading()]).statuses == ["saved"]
+
+
 def test_a_station_whose_proxy_refuses_for_it_is_passed_over(station):
     with sender(station(lambda r: "saved", code=404), station(lambda r: "saved")) as s:
         assert s.send([reading()]).statuses == ["saved"]

@@ -1,5 +1,7 @@
 """The errors that this package raises. Those that come from a server carry its explanation."""
 
+from typing import Any
+
 import httpx
 
 
@@ -50,12 +52,21 @@ class NoRoom(Refused):
 _KINDS = {400: Invalid, 401: NotAllowed, 403: NotAllowed, 404: NotFound, 409: Conflict, 413: Invalid, 422: Invalid, 429: NoRoom}
 
 
+def _problem_in(response: httpx.Response) -> dict[str, Any]:
+    try:
+        return dict(response.json())
+    except (ValueError, TypeError):
+        return {}
+
+
+def is_from_proxy(response: httpx.Response) -> bool:
+    """Some proxies say 404 for a gateway that is down. A gateway's own says what it lacks."""
+    return response.status_code == httpx.codes.NOT_FOUND and _problem_in(response).keys().isdisjoint({"detail", "errors"})
+
+
 def refusal_in(response: httpx.Response) -> Refused:
     """Reads the RFC 9457 problem in a response. A proxy's response may have none."""
-    try:
-        problem = dict(response.json())
-    except (ValueError, TypeError):
-        problem = {}
+    problem = _problem_in(response)
     fields = {error.get("location", "").removeprefix("body."): error.get("message", "") for error in problem.get("errors") or []}
     detail = problem.get("detail") or f"{response.status_code} {response.reason_phrase}"
     return _KINDS.get(response.status_code, Refused)(response.status_code, detail, fields)

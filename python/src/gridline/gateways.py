@@ -9,7 +9,7 @@ from typing import Any
 
 import httpx
 
-from .errors import Conflict, NotFound, Refused, Unavailable, refusal_in
+from .errors import Conflict, NotFound, Refused, Unavailable, is_from_proxy, refusal_in
 
 _UNTIL_JOB_S = 5
 _MOST_ROUNDS = 10
@@ -91,7 +91,7 @@ class Gateways:
             if response.status_code == 401:
                 unknown_token = refusal_in(response)
                 continue
-            if not response.is_server_error:
+            if not response.is_server_error and not is_from_proxy(response):
                 raise refusal_in(response)
             failures.append(f"{url}: {refusal_in(response)}")
         if unknown_token and not (failures and stream):  # a subscription waits for the gateways that are down

@@ -39,7 +39,7 @@ _HASTY_TRIES = 3  # live readings get so many without a pause
 _MOST_REFUSALS = 5  # so many stations that refuse a token speak for all
 _OLD_BATCHES = 4  # requests with readings that are not live, under way at once
 _MOST_OLD_BATCHES = 64  # That number grows while they are saved promptly.
-_SMALLEST_OLD_BATCH = 128  # While even the fewest are slow, they shrink to this size.
+_SMALLEST_OLD_BATCH = 128  # While even the fewest time out, they shrink to this size.
 _LONGEST_GRACE_S = 6 * 3600  # that any city can have
 _SURELY_EARLY_S = 60  # a reading that is so far ahead is not live, and no earlier request can have saved it
 
@@ -469,7 +469,7 @@ class Sender:
         station, began = self._pick(but=next(iter(turns)).station), time.monotonic()
         (result,) = await asyncio.gather(self._attempt(list(turns), station, _OLD_SILENCES * self._silence_s), return_exceptions=True)
         statuses = [batch.outcome.statuses[i] for batch in turns for i in batch.indexes]
-        self._pace_backlog(statuses, slow=time.monotonic() - began > _OLD_SILENCES * self._silence_s or station.silent)
+        self._pace_backlog(statuses, time.monotonic() - began, silent=station.silent)
         for batch, taken in turns.items():
             batch.under_way = False
             if not taken.cancelled():
@@ -479,17 +479,21 @@ class Sender:
         self._old_posts.discard(asyncio.current_task())
         self._send_backlog()
 
-    def _pace_backlog(self, statuses: Sequence[Status], *, slow: bool) -> None:
-        """Takes the outcome of a request. Over a narrow link, even the fewest large ones would all time out together."""
-        if slow and self._old_window == _OLD_BATCHES:
+    def _pace_backlog(self, statuses: Sequence[Status], took_s: float, *, silent: bool) -> None:
+        """Takes the outcome of a request. Over a narrow link, even the fewest large ones would all time out together.
+
+        Only that makes them smaller. If replies are slow for another reason, small requests would be no quicker.
+        """
+        size = self._request_size(live=False)
+        was_full = bool(self._backlog) and "saved" in statuses and len(statuses) + len(self._backlog[0][1].indexes) > size
+        if set(statuses) == {"unknown"} and (silent or took_s >= _ACK_TIMEOUT_S) and self._old_window == _OLD_BATCHES:
             self._old_size = max(self._old_size // 2, _SMALLEST_OLD_BATCH)
-        elif slow or "shed" in statuses or "unknown" in statuses:
+        elif was_full and took_s < _ACK_TIMEOUT_S / 2:
+            self._old_size = min(self._old_size + _SMALLEST_OLD_BATCH, _BATCH)
+        if "shed" in statuses or "unknown" in statuses or took_s > _OLD_SILENCES * self._silence_s:
             self._old_window = max(self._old_window // 2, _OLD_BATCHES)
-        elif self._backlog and "saved" in statuses and len(statuses) + len(self._backlog[0][1].indexes) > self._request_size(live=False):
-            if self._old_size < min(_BATCH, self._most_sent):
-                self._old_size = min(self._old_size + _SMALLEST_OLD_BATCH, _BATCH)
-            else:
-                self._old_window = min(self._old_window + 1, _MOST_OLD_BATCHES)
+        elif was_full and size == self._most_sent:
+            self._old_window = min(self._old_window + 1, _MOST_OLD_BATCHES)
 
     def _is_worth_resending(self, batch: _Batch, index: int) -> bool:
         """A reading that was shed is so while a later grace can save it."""
@@ -535,9 +539,8 @@ class Sender:
         try:
             response = await station.post(b'{"readings":[%s]}' % b",".join(readings), self._settings)
             station.refuses_token = response.status_code in (401, 403)
-            if response.is_success:
-                reply = response.json()
-                others = {other["index"]: {"status": "saved"} | other for other in reply["others"] + reply.get("delayed", [])}
+            if (stated := _others_in(response)) is not None:
+                others = stated
                 graces_s = [int(ms) / 1000 for ms in response.headers.get_list("Gridline-Graces-Ms", split_commas=True)]
                 self._graces_s = max(graces_s, self._graces_s, key=len)  # None is ever removed, so a shorter list is out of date.
                 station.heard, self._knows_graces = time.monotonic(), True
@@ -570,6 +573,15 @@ class Sender:
                 first += len(batch.indexes)
             station.failed = time.monotonic() if any(other["status"] in ("unknown", "shed") for other in others.values()) else -math.inf
         return True
+
+
+def _others_in(response: httpx.Response) -> dict[int, dict[str, Any]] | None:
+    """Returns a station's replies for all but the readings that it simply saved. A proxy's page has none, even if it comes with 200."""
+    try:
+        reply = response.json() if response.is_success else {}
+        return {other["index"]: {"status": "saved"} | other for other in reply["others"] + reply.get("delayed", [])}
+    except (ValueError, TypeError, KeyError):
+        return None
 
 
 async def _cancel(tasks: Sequence[asyncio.Future[Any]]) -> None:
