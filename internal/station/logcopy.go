@@ -17,7 +17,7 @@ import (
 
 // Without later graces, only the two logs of a second can tell which readings were saved in it. A station that starts cannot tell whether
 // its disk is old, and so whether those are still two. So it goes through the seconds within the resend horizon of each epoch at rest that named an earlier
-// process of it. If its own disk lacks one, it asks the other members whether theirs have it (logholders.go), and copies it if only one has.
+// process of it. If its own disk lacks one, it asks the other members whether theirs have it (logholders.go), and copies it if only one machine has.
 // After a plain restart that is next to nothing.
 
 // A request is repeated after copyRetry, and its station is passed over after copyPatience.
@@ -122,7 +122,7 @@ func (g *group) copyNext(now node.Now, e *epoch.Epoch, c *logCopy) {
 	for s := g.station; !c.busy && g.copies[e.ID] == c && s.knowsTime(now); {
 		first, oldest := g.periodIn(e, c.last), max(e.First, s.horizon(now))
 		maps.DeleteFunc(c.missing, func(at reading.Second, _ epoch.Hash) bool {
-			return at < oldest || g.hasCopied(at) || len(c.holders(at)) >= epoch.Copies
+			return at < oldest || g.hasCopied(at) || c.isOnTwoDisks(e, at)
 		})
 		unasked := slices.IndexFunc(c.members, func(id city.StationID) bool { _, replied := c.held[id]; return !replied })
 		switch source, through := c.source(); {
@@ -167,6 +167,11 @@ func (g *group) passedOverAMember(e *epoch.Epoch, c *logCopy) bool {
 
 func (c *logCopy) holders(at reading.Second) []city.StationID {
 	return slices.DeleteFunc(slices.Clone(c.members), func(id city.StationID) bool { return !slices.Contains(c.held[id], at) })
+}
+
+func (c *logCopy) isOnTwoDisks(e *epoch.Epoch, at reading.Second) bool {
+	holders := c.holders(at)
+	return e.HasPair(func(seat int) bool { return slices.Contains(holders, e.Members[seat].Station) })
 }
 
 // source returns the newest missing second that a member has, or 0, and that member.

@@ -6,18 +6,23 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 )
+
+func (c *cluster) moveToTwoMachines() {
+	for _, n := range c.nodes {
+		n.kill()
+		n.machine = fmt.Sprint("machine-", n.id/3)
+		n.start()
+	}
+	c.Run(60 * sec)
+}
 
 func TestOnTwoMachinesEitherDiskMayBeLostUnderLoad(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		c := newCluster(t, seed, func(f *city.File) { f.GraceMS = []int{500, 5000}[seed/2] })
-		for _, n := range c.nodes {
-			n.kill()
-			n.machine = fmt.Sprint("machine-", n.id/3)
-			n.start()
-		}
-		c.Run(60 * sec)
+		c.moveToTwoMachines()
 		c.first = c.Second() + 1
 		lost := slices.Clone(c.nodes[3*(seed%2):][:3])
 		c.drive(c.others(lost...)...)
@@ -32,5 +37,26 @@ func TestOnTwoMachinesEitherDiskMayBeLostUnderLoad(t *testing.T) {
 		}
 		c.Run(40 * sec)
 		c.audit(c.stop())
+	}
+}
+
+func TestAResendIsSettledAfterTwoMachinesAreEmptiedInTurn(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		c := newCluster(t, seed, func(f *city.File) { f.ResendHorizonS = 120 })
+		c.moveToTwoMachines()
+		readings := []reading.Reading{c.reading(0, c.Millis())}
+		c.nodes[0].want(readings, reading.Saved)
+		c.Run(10 * sec)
+		for turn := range uint64(3) {
+			emptied := c.nodes[3*((seed+turn)%2):][:3]
+			for _, n := range emptied {
+				n.powerOff()
+				n.disk.Wipe()
+				n.start()
+			}
+			c.awaitHealth(20 * sec)
+		}
+		c.nodes[0].want(readings, reading.Saved)
 	}
 }

@@ -25,6 +25,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A reboot during the upgrade from 0.8.0 lost readings, and stopped every group for an hour](a-reboot-during-the-upgrade-lost-readings.md)
 - [A clone with a `--machine-id` of its own passed for its original's reboot](a-clone-with-its-own-id-passed-for-a-reboot.md)
 - [With stations on only two machines, one lost disk lost saved readings](on-two-machines-one-lost-disk-loses-readings.md)
+- [A close waited for stations that had been forgotten](a-close-waited-for-forgotten-stations.md)
+- [Two machines that were emptied in turn left resends unknown](two-emptied-machines-left-resends-unknown.md)
 - [Seconds were made void although the log had not forked](good-seconds-were-taken-for-a-fork.md)
 - [A change of the refresh dropped the windows that waited for a later grace](a-longer-refresh-dropped-waiting-windows.md)
 - [After a burst over a token's rate, every reading was late for long after](a-burst-made-everything-late.md)

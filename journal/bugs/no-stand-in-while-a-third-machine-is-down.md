@@ -13,7 +13,8 @@
 | Or just one station is | All its groups stop for about 5 s, and up to 11 s are `incomplete` until it is back. | That is so only for the groups in which it is alone on its machine. |
 | The machines have seven stations, one and one, and those two are paused | No group saves until one is back, or is drained. | The same, until one is back or both are drained. |
 
-The second fix has brought the last two to clusters of two machines.
+The second fix has brought the last two to clusters of two machines. A dead station counts for the machine that it last named. So after `gridline up` had been moved to another host,
+a spare that had been stopped before left the other groups without substitutes, and its own without an epoch. Forgetting or draining such a station ends that.
 
 **Cause.** Two stations of one machine form no pair. So with three members on two machines, one is in every pair. A fourth machine avoids both faults.
 

@@ -219,3 +219,19 @@ func TestGroupsSaveAgainWhenTwoMembersOnThreeMachinesAreLost(t *testing.T) {
 	c.Run(5 * s)
 	c.await(25*s, "saving", c.allSave)
 }
+
+func TestEpochsCloseOnceTheOtherOfTwoMachinesIsForgotten(t *testing.T) {
+	t.Parallel()
+	c := onTwoMachines(t)
+	lost := c.on("machine-1")
+	powerOff(lost...)
+	c.keepApart(2 * replaceAfter)
+	c.drain(lost...)
+	c.await(30*s, "saving", c.allSave)
+	c.Run(5 * s)
+	for _, st := range lost {
+		c.do(control.Request{Undrain: &st.Name})
+		c.do(control.Request{Forget: &st.Name})
+	}
+	c.await(10*s, "the closes", c.hasNoDoubt)
+}

@@ -126,13 +126,16 @@ func (e *Epoch) choose(all []testimony) *Copy {
 }
 
 // copied returns the last link of the chosen log, and two processes that have synced that log and agree on it.
-// Any disk will do as the second, even one that is no evidence. But two stations of one machine do only if there will be no other.
+// Any disk will do as the second, even one that is no evidence. But one machine, or one station, is enough only if there will be no other.
 func (e *Epoch) copied(replies []Reply) (Link, [Copies]Process, bool) {
 	holders, anyTwo := map[Link][]Process{}, e.HasOneMachineLeft(replies)
 	for _, r := range replies {
 		seat, ev := e.Seat(r.From.Station), r.Evidence
 		if r.ID != e.ID || seat < 0 || !e.Answers(ev) || ev.Attempt != e.Copy.Attempt || ev.Final.Second != e.Copy.Last {
 			continue
+		}
+		if e.isLastLeft(seat, replies) {
+			return ev.Final, [...]Process{r.From, r.From}, true
 		}
 		for _, other := range slices.Backward(holders[ev.Final]) {
 			if at := e.Seat(other.Station); e.MayPair(at, seat) || anyTwo && at != seat {
@@ -144,11 +147,23 @@ func (e *Epoch) copied(replies []Reply) (Link, [Copies]Process, bool) {
 	return Link{}, [Copies]Process{}, false
 }
 
-// HasOneMachineLeft reports whether an operator has given up the one member that is not Together with another.
+// HasOneMachineLeft reports whether an operator has given up so many stations that no two of the others may form a pair.
 func (e *Epoch) HasOneMachineLeft(replies []Reply) bool {
-	return e.Together != nil && slices.ContainsFunc(replies, func(r Reply) bool {
-		return r.ID == e.ID && r.From.Run == 0 && !slices.Contains(e.Together, e.Seat(r.From.Station))
-	})
+	return !e.HasPair(func(seat int) bool { return !e.isGivenUp(seat, replies) })
+}
+
+// isLastLeft reports whether an operator has given up the stations of all other seats.
+func (e *Epoch) isLastLeft(seat int, replies []Reply) bool {
+	for other := range e.Members {
+		if e.isGivenUp(other, replies) == (other == seat) {
+			return false
+		}
+	}
+	return true
+}
+
+func (e *Epoch) isGivenUp(seat int, replies []Reply) bool {
+	return slices.ContainsFunc(replies, func(r Reply) bool { return r.ID == e.ID && r.From.Run == 0 && e.Seat(r.From.Station) == seat })
 }
 
 // Position returns the position that a stamp gives.

@@ -282,3 +282,28 @@ func TestOnlyALaterPositionOfTheSameMembersDisprovesALog(t *testing.T) {
 		t.Errorf("the seconds %d to %d are lost, and the row has %+v", from, through, e.Unproven)
 	}
 }
+
+func TestAStationClosesAloneOnlyIfAllOthersAreGivenUp(t *testing.T) {
+	for _, graceMS := range []int{500, 30_000} {
+		e := fenced(3)
+		e.Together, e.GracesMS, e.End = []int{1, 2}, []int{graceMS}, 113
+		log := marked
+		log.Unsealed = 80
+		var givenUp []Reply
+		for _, p := range e.Members[1:] {
+			if e.Closed {
+				t.Errorf("it has not waited for %v", p.Station)
+			}
+			givenUp = append(givenUp, Reply{From: Process{Station: p.Station}, Report: Report{ID: e.ID, Evidence: &Evidence{}}})
+			for range 3 {
+				e.Close(append(replies(&e, "l--", log), givenUp...), true, 112_000)
+				if c := e.Copy; c != nil {
+					log.Attempt, log.Final = c.Attempt, Link{Second: c.Last}
+				}
+			}
+		}
+		if !e.Closed || e.Record.Second != marked.Mark {
+			t.Errorf("with a grace of %d ms, it is not closed at its mark: %+v", graceMS, e)
+		}
+	}
+}
