@@ -44,7 +44,7 @@ func (s *Station) OfferWithProgress(now node.Now, readings []reading.Reading, pr
 		return
 	}
 	if len(readings) > 0 && s.senders.Wanted(now) {
-		s.senders.Sample(now, readings[len(readings)-1].Time, s.schedule.Clock(now))
+		s.senders.Sample(now, readings[len(readings)-1].Time, s.schedule.Clock(now), s.host.IgnoredLeap(now))
 	}
 	s.noteDelay(now)
 	shedding := s.shedding(now)

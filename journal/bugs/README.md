@@ -468,6 +468,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A young cluster's questions waited for a store that hung](a-young-clusters-questions-waited-for-the-store.md)
 - [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md) **Open.**
 - [Stations whose slow clocks are put right stay slow until the centre's are](stations-stay-slow-with-the-centre.md) **Open.**
+- [A false leap that the senders shared was followed](a-leap-that-senders-shared-was-followed.md)
 - [Stations whose clocks were put right in turn kept each other slow while no coordinator led](stations-put-right-in-turn-kept-each-other-slow.md)
 - [A station with an empty disk is unhealthy for minutes on narrow uplinks](an-empty-disk-fills-slowly-over-narrow-uplinks.md) **Open.**
 - [Emptied stations did not copy the logs from before an upgrade](emptied-stations-did-not-copy-logs-from-before-an-upgrade.md)

@@ -1,6 +1,6 @@
 # Stations whose slow clocks are put right stay slow until the centre's are
 
-**Open** while no coordinator leads, and for a quarter of the lag. It costs time, and readings that their senders give up meanwhile.
+**Open** while no coordinator leads, if the lag was new, and for a quarter of the lag after a restart. It costs time, and readings that their senders give up meanwhile.
 
 **Found by** the author of [the fix for leaps](clocks-that-leap-stop-the-saving.md), which caused it, and shown on real processes by an independent test.
 
@@ -16,9 +16,12 @@ Stations that reach neither a coordinator nor a merger do the same until they re
 Senders that share the stations' false source of time look the same, also if they leap first. So a station votes for a leap only once its readings have been that far ahead for a quarter of its length. The time before the leap counts, so an operator's correction is usually followed within seconds.
 To follow the readings at once was rejected: a false leap of a day that the senders shared for seconds would stop the saving for a day.
 
-**Cost.** A false leap that most stations and their senders share for over a quarter of its length is followed, and saving then stops for as long as the leap. Before, those senders' readings were refused while it lasted, and no longer.
+That alone [followed false leaps that the senders shared](a-leap-that-senders-shared-was-followed.md). So if a station has seen its readings leap, only the time before its own leap counts.
 
-**What is left.** That wait, and the time in which no coordinator leads. A station cannot go by its own readings alone, since one sender may be all that it has.
+**Cost.** A false leap is still followed if the senders made it a quarter of its length earlier, or share it for that long with stations that had not seen them on time. Saving then stops for as long as the leap.
+
+**What is left.** Stations that are set sooner than a quarter of the lag after it arose, as after a pause of all machines, wait for the centre. Stations that restart wait for that quarter anew, which [the leader's memory of their clocks](clocks-that-leap-stop-the-saving.md) has caused.
+And nothing is followed while no coordinator leads. A station cannot go by its own readings alone, since one sender may be all that it has.
 
 **Tests.** In internal/lab/sim, `TestStationsThatArePutRightBeforeTheCentreSaveMeanwhile`, `TestStationsFollowACorrectionAtOnceIfTheirReadingsHaveLongBeenAhead` and `TestAFalseLeapIsNotFollowedForSendersThatShareIt`.
-`TestStationsThatArePutRightBeforeTheCentreSaveWhileNoCoordinatorLeads` is expected to fail.
+`TestStationsThatArePutRightBeforeTheCentreSaveWhileNoCoordinatorLeads`, `TestStationsThatArePutRightBeforeTheCentreSaveIfTheLagWasNew` and `TestStationsThatArePutRightBeforeTheCentreSaveAfterARestart` are expected to fail.

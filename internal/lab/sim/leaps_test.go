@@ -245,3 +245,75 @@ func TestReadingsThatComeAtTheTimeOfAnIgnoredLeapLeaveTheRoadUnobserved(t *testi
 		r.expect("the senders go by the stations' clocks", 3*s, 10*s, func(a *api.Answer) bool { return a.Observed == 0 && a.Refused > 0 })
 	})
 }
+
+// shareALeap has the senders' clocks leap by two minutes, and later the stations'. Saving must go on once both are back.
+func (c *cluster) shareALeap(later time.Duration) {
+	stations, skew := c.all(view.Station), new(time.Duration)
+	c.settle()
+	c.observeOnlyViews()
+	c.offerSteadily(stations, skew)
+	c.Run(5 * s)
+	*skew = 2 * time.Minute
+	c.Run(later)
+	setClocks(stations, *skew)
+	c.Run(time.Minute)
+	*skew = 0
+	setClocks(stations, 0)
+	c.awaitSaving(30 * s)
+}
+
+func TestSavingGoesOnAfterALeapThatTheSendersHaveLongShared(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 8, func(c *cluster) { c.shareALeap(pick(c, 0, 2*s, 20*s)) }, nil)
+}
+
+func TestSavingGoesOnAfterALeapThatTheSendersMadeLongBefore(t *testing.T) {
+	known.Bug(t, "clocks-that-leap-stop-the-saving")
+	checkSeeds(t, 1, func(c *cluster) { c.shareALeap(45 * s) }, nil)
+}
+
+func TestSavingGoesOnAfterStationsWithClocksAheadHaveRestartedWithTheLeader(t *testing.T) {
+	known.Bug(t, "clocks-that-leap-stop-the-saving")
+	checkSeeds(t, 1, func(c *cluster) {
+		c.settle()
+		c.observeOnlyViews()
+		start := c.powerOff(c.all(view.Station)...)
+		setClocks(c.all(view.Station), 10*time.Minute)
+		c.restartCoordinators()
+		start()
+		c.Run(30 * s)
+		setClocks(c.all(view.Station), 0)
+		c.awaitSaving(30 * s)
+	}, nil)
+}
+
+// A new process does not know for how long the readings have been ahead.
+func TestStationsThatArePutRightBeforeTheCentreSaveAfterARestart(t *testing.T) {
+	known.Bug(t, "stations-stay-slow-with-the-centre")
+	checkSeeds(t, 1, func(c *cluster) {
+		c.offerSteadily(c.all(view.Station), new(time.Duration))
+		c.slowDown(c.machines)
+		setClocks(c.machines, -4*time.Minute)
+		c.Run(200 * s)
+		start := c.powerOff(c.all(view.Station)...)
+		setClocks(c.all(view.Station), 0)
+		start()
+		c.awaitSaving(30 * s)
+	}, nil)
+}
+
+// To the stations this looks like a false leap that their senders share.
+func TestStationsThatArePutRightBeforeTheCentreSaveIfTheLagWasNew(t *testing.T) {
+	known.Bug(t, "stations-stay-slow-with-the-centre")
+	checkSeeds(t, 1, func(c *cluster) {
+		c.offerSteadily(c.all(view.Station), new(time.Duration))
+		c.settle()
+		c.observeOnlyViews()
+		c.Run(5 * s)
+		setClocks(c.machines, -8*time.Minute)
+		c.Run(100 * s)
+		setClocks(c.all(view.Station), 0)
+		c.Run(2 * time.Minute)
+		c.awaitSaving(30 * s)
+	}, nil)
+}
