@@ -320,7 +320,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Queries that were restored ahead of a move had an empty history until it](an-early-restore-emptied-the-overlap.md)
 - [Parts of an overlap of two clusters passed for empty](an-overlap-can-pass-for-empty.md)
 - [A standby's idle time can pass for an empty road](a-standbys-idle-time-can-pass-for-empty.md) **Open.**
-- [A deleted query's holes were never mended from the archive](a-deleted-querys-holes-were-not-mended.md)
+- [A deleted query's holes may not be mended from the archive](a-deleted-querys-holes-were-not-mended.md) **Open.**
+- [Deleted queries outgrew the memory of mergers and gateways](deleted-queries-outgrew-memory.md)
 - [A store that was put back never got the later masks](a-store-that-was-put-back-lacked-later-masks.md)
 - [The bin in which senders move can lack the old cluster's readings](the-bin-of-a-move-lacks-the-old-readings.md) **Open.**
 

@@ -1,6 +1,6 @@
-# A deleted query's holes were never mended from the archive
+# A deleted query's holes may not be mended from the archive
 
-Fixed. Lost data.
+**Open,** but only if the store fails at the deletion and its gateway then stops, or the store is put back. Lost data.
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,10 +8,14 @@ Fixed. Lost data.
 
 **Cause.** With the archive, mergers give such bins up, and leave them to the gateways' hourly mending. That covered only the standing queries.
 
-**Fix.** With the archive on, a gateway writes the queries that it deletes or replaces to the store's `_unmended`, with the end of their last bin. The mending takes them too, unless their history has been removed, and drops the file once it has passed that end.
+**The fix so far.** With the archive on, a gateway writes the queries that it deletes or replaces to the store's `_unmended`, with the end of their last bin. The mending takes them too, unless their history has been removed, and drops the file once it has passed that end.
 
 **Rejected.** Keeping them at the coordinators, like [those that the mergers still need](a-query-deleted-without-mergers-loses-bins.md): every deletion would take room there for hours, and a large one would be refused.
 
-**Cost.** One more file for each request that deletes queries. Like a deleted query's record, it waits in the gateway's memory while the store fails, and is lost with the gateway then, or with a store that is put back. The archive still has those readings.
+**Cost.** One more file for each request that deletes queries.
 
-**Tests.** `TestADeletedQuerysHolesAreMendedUpToItsEndUnlessItsHistoryWasRemoved` in internal/gateway/ask, and `TestADeletedQueryIsKeptWholeForMendingIfThereIsAnArchive` in internal/gateway/httpapi.
+**What is left.** That file waits in the gateway's memory while the store fails, and is lost with the gateway then, or with a store that is put back. An independent test showed the first on real processes: the query was listed again from the roster, and kept its five holes.
+The archive still has those readings, so a new query can be backfilled.
+The roster has no areas to mend from. The coordinators' record is there only if a bin has ended since the store failed. Refusing the deletion would close the first case, but a full store is freed by deleting queries and removing their history. None of these was tried in code.
+
+**Tests.** `TestADeletedQuerysHolesAreMendedUpToItsEndUnlessItsHistoryWasRemoved` in internal/gateway/ask, and `TestADeletedQueryIsKeptWholeForMendingIfThereIsAnArchive` in internal/gateway/httpapi. `TestAQueryThatIsDeletedWhileTheStoreFailsIsKeptForMendingThoughItsGatewayStops` is expected to fail.

@@ -24,30 +24,32 @@ func (s *Source) Mend(ctx context.Context, kept *history.History, queries []*vie
 	if notes[0] <= s.Open { // Otherwise the clocks were ahead when it was written.
 		from = max(from, notes[0])
 	}
-	deleted, err := kept.ListUnmended(ctx, from)
-	queries, ends := withDeleted(queries, deleted)
+	err = kept.DropUnmended(ctx, from)
 	for hour := from; hour < end && ctx.Err() == nil; hour += past.Hour {
-		if err = cmp.Or(err, s.mendHour(ctx, kept, queries, ends, hour)); err == nil {
+		if err = cmp.Or(err, s.mendHour(ctx, kept, queries, nil, hour), s.mendDeleted(ctx, kept, queries, hour)); err == nil {
 			err = writeNote(ctx, s.Archive, name, progress{0: hour + past.Hour})
 		}
 	}
 	return cmp.Or(err, ctx.Err())
 }
 
-// withDeleted adds to the standing queries the deleted ones, and returns the ends of those by their first keys. A deletion may have failed, or been repeated.
-func withDeleted(standing []*view.Query, deleted []history.Unmended) (all []*view.Query, ends progress) {
-	all, ends = slices.Clone(standing), progress{}
-	listed := map[uint64]bool{}
+// mendDeleted mends an hour of the deleted queries, up to their ends. A deletion may have failed, or been repeated.
+func (s *Source) mendDeleted(ctx context.Context, kept *history.History, standing []*view.Query, hour reading.Second) error {
+	stands := make(map[uint64]bool, len(standing))
 	for _, q := range standing {
-		listed[q.FirstKey()] = true
+		stands[q.FirstKey()] = true
 	}
-	slices.SortFunc(deleted, func(a, b history.Unmended) int { return cmp.Compare(b.End, a.End) })
-	for _, d := range deleted {
-		if !listed[d.FirstKey()] {
-			all, ends[d.FirstKey()], listed[d.FirstKey()] = append(all, d.Query), d.End, true
+	return kept.EachUnmended(ctx, hour, s.room(), func(deleted []history.Unmended) error {
+		var queries []*view.Query
+		ends := progress{}
+		slices.SortFunc(deleted, func(a, b history.Unmended) int { return cmp.Compare(b.End, a.End) })
+		for _, d := range deleted {
+			if key := d.FirstKey(); !stands[key] && ends[key] == 0 {
+				queries, ends[key] = append(queries, d.Query), d.End
+			}
 		}
-	}
-	return all, ends
+		return s.mendHour(ctx, kept, queries, ends, hour)
+	})
 }
 
 func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []*view.Query, ends progress, hour reading.Second) error {

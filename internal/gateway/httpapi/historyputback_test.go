@@ -1,7 +1,9 @@
 package httpapi
 
 import (
+	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,22 +95,57 @@ func TestChangesOfAQueryDoNotPileUpInTheRoster(t *testing.T) {
 	}
 }
 
-func TestADeletedQueryIsKeptWholeForMendingIfThereIsAnArchive(t *testing.T) {
-	r, ctx := newArchivingHarness(t), t.Context()
-	r.must(errorOf(r.client(0).PutQuery(ctx, "q", someQuery())))
+// putOld registers a query as if that had been an hour ago.
+func (r *harness) putOld(id string) view.Query {
+	r.must(errorOf(r.client(0).PutQuery(r.t.Context(), id, someQuery())))
 	r.mu.Lock()
-	q := *r.view.Queries["q"]
+	q := *r.view.Queries[id]
 	q.Key, q.Created = q.Key+1, hourAgo
-	r.commit(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{"q": &q}}})
+	r.commit(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{id: &q}}})
 	r.mu.Unlock()
 	r.send(answer.Answer{End: testStart + 10}) // so that the gateway knows the time
-	r.must(r.client(0).DeleteQuery(ctx, "q"))
-	var kept []history.Unmended
-	await(func() bool {
-		kept, _ = (&history.History{Store: &r.files, Cluster: "test"}).ListUnmended(ctx, 0)
-		return len(kept) > 0
-	})
-	if len(kept) != 1 || len(kept[0].Area) == 0 || kept[0].End <= q.FirstBin(300) {
+	return q
+}
+
+func (r *harness) unmended() (all []history.Unmended) {
+	r.must((&history.History{Store: &r.files, Cluster: "test"}).EachUnmended(r.t.Context(), 0, 0, func(some []history.Unmended) error {
+		all = append(all, some...)
+		return nil
+	}))
+	return all
+}
+
+func TestADeletedQueryIsKeptWholeForMendingIfThereIsAnArchive(t *testing.T) {
+	r := newArchivingHarness(t)
+	q := r.putOld("q")
+	r.must(r.client(0).DeleteQuery(t.Context(), "q"))
+	await(func() bool { return len(r.unmended()) > 0 })
+	if kept := r.unmended(); len(kept) != 1 || len(kept[0].Area) == 0 || kept[0].End <= q.FirstBin(300) {
 		t.Errorf("the store has %+v", kept)
+	}
+}
+
+func TestAQueryThatIsDeletedWhileTheStoreFailsIsKeptForMendingThoughItsGatewayStops(t *testing.T) {
+	known.Bug(t, "a-deleted-querys-holes-were-not-mended")
+	r := newHarness(t, 0)
+	var fails atomic.Bool
+	r.files.Before = func(string, string) error {
+		if fails.Load() {
+			return errors.New("the store fails")
+		}
+		return nil
+	}
+	r.view.Cluster.First, r.view.Cluster.Archive = testStart-10, view.Archive{Days: 2, Before: testStart - 10}
+	old := r.start()
+	r.putOld("q")
+	r.must(r.client(0).ImportHistory(t.Context(), twoBins("q"))) // which enrols it
+	fails.Store(true)
+	r.must(r.client(0).DeleteQuery(t.Context(), "q"))
+	old.stop()
+	fails.Store(false)
+	r.start()
+	listed, err := r.client(1).DeletedQueries(t.Context(), "q")
+	if r.must(err); len(r.unmended()) != 1 {
+		t.Errorf("%d deleted queries are listed, and %d are kept for mending", len(listed), len(r.unmended()))
 	}
 }

@@ -17,10 +17,20 @@ import (
 
 // A departed query has left the table, and its last bins may not be in the store yet. They are checked and remade like any other.
 type departed struct {
-	*query.State                // only its outline
+	*query.State                // only its outline, and not compiled
 	end          reading.Second // of its last bin
 	costly       bool           // the merger had no room for it, or may not have had
+	bytes        int            // that it takes once it is compiled
 }
+
+// departedOf leaves the compiling to each remake. No budget covers these queries, and a long road takes a thousand times its record.
+func departedOf(q *query.State, end reading.Second, costly bool) departed {
+	d := departed{q.Outline(), end, costly, compiledBytes(q)}
+	d.Compiled = nil
+	return d
+}
+
+func compiledBytes(q *query.State) int { return q.Compiled.Size() + q.Compiled.Cover.IndexSize() }
 
 // Leave takes the finished bins of a query that is about to be dropped, with the newest sealed second.
 func (r *Recorder) Leave(q *query.State, newest reading.Second) {
@@ -32,12 +42,13 @@ func (r *Recorder) Leave(q *query.State, newest reading.Second) {
 	}
 	verified := min(r.checkFrom, r.Queries.FirstNewBin())
 	if end := (newest + 1) / r.bin * r.bin; end > max(verified, q.FirstBin(r.bin)) {
-		r.keepDeparted(q.Outline(), end, q.Suspended())
+		r.keepDeparted(departedOf(q, end, q.Suspended()))
 	}
 }
 
-func (r *Recorder) keepDeparted(outline *query.State, end reading.Second, costly bool) {
-	r.departed[outline.Key] = departed{outline, max(end, r.departed[outline.Key].end), costly}
+func (r *Recorder) keepDeparted(d departed) {
+	d.end = max(d.end, r.departed[d.Key].end)
+	r.departed[d.Key] = d
 }
 
 // NoteDeleted takes some of the view's records, before the table hears of the deletions that came with them.
@@ -54,7 +65,7 @@ func (r *Recorder) NoteDeleted(records map[string][]byte) {
 			switch q := r.Queries.Find(row.Key); {
 			case q != nil && q.Key <= r.Counted(): // The checks have covered it so far.
 				if isRecorded(q) && end > r.Before() {
-					r.keepDeparted(q.Outline(), end, q.Suspended())
+					r.keepDeparted(departedOf(q, end, q.Suspended()))
 				}
 			case r.departed[row.Key].end < end && r.Queries.MayOwn(row):
 				rows, ends = append(rows, row), append(ends, end)
@@ -68,16 +79,20 @@ func (r *Recorder) NoteDeleted(records map[string][]byte) {
 
 // compileDeleted holds up the checks, which would find nothing missing of these queries.
 func (r *Recorder) compileDeleted(rows []*view.Query, ends []reading.Second) {
-	table, workers, outlines := r.Queries, max(1, r.Workers/4), make([]*query.State, len(rows))
+	table, workers, owned := r.Queries, max(1, r.Workers/4), make([]departed, len(rows))
 	r.compiling++
 	r.Env.Background(func() {
-		parallel.For(workers, len(rows), func(i int) { outlines[i] = table.OutlineOf(rows[i]) })
+		parallel.For(workers, len(rows), func(i int) {
+			if q := table.OutlineOf(rows[i]); q != nil {
+				owned[i] = departedOf(q, ends[i], q.Compiled.Cover.IndexSize() > 0)
+			}
+		})
 	}, func(node.Now) {
 		r.compiling--
-		for i, q := range outlines {
-			if q != nil && !r.retired {
-				r.keepDeparted(q, ends[i], q.Compiled.Cover.IndexSize() > 0)
-				r.firstDeleted = min(r.firstDeleted, q.FirstBin(r.bin))
+		for _, d := range owned {
+			if d.State != nil && !r.retired {
+				r.keepDeparted(d)
+				r.firstDeleted = min(r.firstDeleted, d.FirstBin(r.bin))
 			}
 		}
 	})

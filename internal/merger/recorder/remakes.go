@@ -127,8 +127,13 @@ func (r *Recorder) remakeNextPiece(l *lane) {
 		if q, own := r.find(rest.queries[0].Key); q != nil && own == l {
 			m.queries, m.wanted = append(m.queries, q), append(m.wanted, rest.wanted[0])
 			size := len(rest.wanted[0]) * history.BytesOfBin(history.MostSpeeds(q.Epsilon))
+			if q.Compiled == nil {
+				size += r.departed[q.Key].bytes
+			} else if l.isSlow {
+				size += compiledBytes(q)
+			}
 			if l.isSlow {
-				size = (size + q.Compiled.Size() + q.Compiled.Cover.IndexSize()) * slowShare
+				size *= slowShare
 			}
 			bytes += size
 		}
@@ -193,8 +198,10 @@ func (m *remake) prepare(c *city.City, everywhere *coverage.Territory) {
 	m.book, m.touched = orders.NewBook(c, everywhere), map[city.StationID][]touch{}
 	rows, compiled := make([]*view.Query, len(m.queries)), make([]*pane.Query, len(m.queries))
 	for i, q := range m.queries {
-		if q = q.Outline(); m.lane.isSlow {
+		if q = q.Outline(); m.lane.isSlow || q.Compiled == nil {
 			q.Compiled = pane.Compile(&c.Grid, q.ForPanes(), nil)
+		}
+		if m.lane.isSlow {
 			q.Compiled.Cover.KeepOneIndex()
 		}
 		rows[i], compiled[i], q.Footprint = q.Query, q.Compiled, everywhere.Footprint(q.Compiled.Cover)
