@@ -4,7 +4,7 @@ Fixed. A crash.
 
 **Found by** an independent test of two fixes: [the coordinators' records of deleted queries](a-query-deleted-without-mergers-loses-bins.md), and [their mending from the archive](a-deleted-querys-holes-were-not-mended.md).
 
-**How it showed.** While the store was away, 5,600 long roads came and went in a city of 20,000 cells, under 300 at a time. Mergers with a limit of 400 MB grew to 930 MB, and took that much again when they were restarted.
+**How it showed.** While the store was away, 5,600 long roads came and went in a city of 20,000 cells, under 300 at a time. Mergers with a limit of 400 MB grew to 930 MB, and had reached 740 MB again soon after a restart.
 With the archive on, 19,000 areas of 1,000 vertices came and went within one hour. A gateway with a limit of 250 MB then took 281 MB to mend that hour.
 
 **Cause.** A merger kept each deleted query compiled until its bins were stored, outside its budget. That can be hundreds of times its record, so the bound on the records was none on this. A restart used to end it, by losing those bins. With the records, each start compiled them all again.
@@ -12,6 +12,6 @@ A gateway read all of `_unmended` at once.
 
 **Fix.** A merger keeps only the query's row. Each remake compiles its own, and counts them against its room. A gateway mends as many files' queries at a time as its background work has room for.
 
-**Cost.** A deleted query is compiled for each remake. A gateway reads the keys of an hour's bins once for each lot. The rows are still outside a merger's budget: up to 64 MB of records, unpacked.
+**Cost.** A deleted query is compiled for each remake. A merger that starts still compiles each once before it makes any missing bin, which took minutes for those roads on a busy core. A gateway reads the keys of an hour's bins once for each lot. The rows are still outside a merger's budget: up to 64 MB of records, unpacked.
 
 **Tests.** `TestADeletedQueryThatWaitsForTheStoreIsNotKeptCompiled` in internal/merger, and `TestDeletedQueriesAreMendedAsManyAtATimeAsThereIsRoomFor` in internal/gateway/ask.
