@@ -77,6 +77,7 @@ func (h *History) adoptSome(ctx context.Context, other *History, midnight, lengt
 	const mostHeld = 8 << 20 // entries
 	a := adoption{other: other, heirs: heirs, length: length, overlap: overlap, foreign: other.Cluster != h.Cluster, isNewTo: map[*view.Query]bool{}}
 	a.ownBins, a.onlyOthersTo = ownBins{}, map[*view.Query]reading.Second{}
+	a.doubted, a.undoubted = map[key]bool{}, map[key]bool{}
 	a.wouldShow = func(b *Bin) bool { return other.Masked.has(b) && !h.Masked.has(b) }
 	if a.foreign {
 		andNext := overlap.Extent
@@ -125,6 +126,9 @@ func (h *History) adoptSome(ctx context.Context, other *History, midnight, lengt
 	if err = h.Write(ctx, a.rows); err == nil && len(a.shared)+len(a.onlyOthersTo) > 0 {
 		err = h.markShared(ctx, midnight, &a)
 	}
+	if err == nil && len(a.undoubted) > 0 {
+		err = h.removeDoubts(ctx, midnight, other.Cluster, a.undoubted)
+	}
 	return a.Adopted, err
 }
 
@@ -147,10 +151,13 @@ type adoption struct {
 
 	shared       []sharedBin
 	onlyOthersTo map[*view.Query]reading.Second // the end of an heir's last bin so far, if only the other had readings in that
+	doubted      map[key]bool                   // the heirs' bins that have a doubt about the other
+	undoubted    map[key]bool                   // and those of them that the other has since recorded as empty
 
 	// Of the bin whose rows are coming.
 	bin                   key
 	awaited               key // its dueMS is 0 unless an addition is
+	hasFirstRow           bool
 	isMasked, hasReadings bool
 	count, sum            uint64
 	origin                string               // of its first row
@@ -176,7 +183,7 @@ func (a *adoption) take(b *Bin) {
 		a.endBin()
 		clear(a.isNewTo)
 		a.bin, a.awaited, a.isMasked, a.hasReadings = own, own, a.wouldShow(b), false
-		a.count, a.sum, a.origin = 0, 0, strings.Clone(a.other.originOf(b))
+		a.count, a.sum, a.origin, a.hasFirstRow = 0, 0, strings.Clone(a.other.originOf(b)), b.DueMS == 0
 	}
 	a.count, a.sum = a.count+b.Count, a.sum+b.Sum
 	if a.hasReadings = a.hasReadings || b.Count > 0; b.key() == a.awaited {
@@ -193,6 +200,8 @@ func (a *adoption) take(b *Bin) {
 		copied := b.clone()
 		copied.Query, copied.Generation = q.ID, q.FirstKey()
 		switch {
+		case b.isDoubt(): // The row that it hides stays behind.
+			copied.Manifest = shared
 		case b.ImportedMS != 0 || b.Manifest == elsewhere || b.Manifest == shared:
 		case a.foreign:
 			copied.Manifest = origin
@@ -264,6 +273,9 @@ func (a *adoption) endBin() {
 		}
 		start := reading.SecondOf(a.bin.startMS)
 		a.noteShared(q, start)
+		if own := (key{q.FirstKey(), a.bin.startMS, 0}); a.doubted[own] && a.hasFirstRow && a.awaited.dueMS == 0 && !a.hasReadings {
+			a.undoubted[own] = true
+		}
 		if a.overlap.Found != nil && a.hasReadings && start+a.length > a.overlap.From && !a.overlaps(q, start) {
 			a.overlap.Found(start)
 		}

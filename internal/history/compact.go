@@ -126,8 +126,8 @@ func batches(files []file) (batches [][]file) {
 	return slices.DeleteFunc(batches, func(batch []file) bool { return len(batch) == 1 })
 }
 
-// replace writes the bins of some files to new ones, but for those of some generations, and then removes the old files. Either all of them are set aside, or none.
-func (h *History) replace(ctx context.Context, files []file, without []uint64) error {
+// replace writes the bins of some files to new ones, but for any that are to be left out, and then removes the old files. Either all of them are set aside, or none.
+func (h *History) replace(ctx context.Context, files []file, leftOut func(*Bin) bool) error {
 	w := writer{History: h}
 	for _, f := range files {
 		w.replaced += f.Name
@@ -137,8 +137,8 @@ func (h *History) replace(ctx context.Context, files []file, without []uint64) e
 			return err
 		}
 	}
-	err := h.merge(ctx, files, &everything, false, func(b *Bin) error {
-		if _, left := slices.BinarySearch(without, b.Generation); left {
+	err := h.merge(ctx, files, &selection{to: everything.to, behindDoubts: true}, false, func(b *Bin) error {
+		if leftOut != nil && leftOut(b) {
 			return nil
 		}
 		return w.add(ctx, b)

@@ -153,7 +153,9 @@ func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
 		}
 	}
 	c.bins = slices.DeleteFunc(c.rows, func(b Bin) bool { return !c.want.has(&b) })
-	c.bins = slices.CompactFunc(c.bins, func(a, b Bin) bool { return a.key() == b.key() })
+	if !c.want.behindDoubts {
+		c.bins = slices.CompactFunc(c.bins, func(a, b Bin) bool { return a.key() == b.key() })
+	}
 	for i := range c.bins {
 		if !c.want.keysOnly && !c.bins[i].consistent() {
 			return errors.New("a bin's entries do not match its totals")

@@ -138,7 +138,7 @@ func (h *History) purge(ctx context.Context, midnight reading.Second) error {
 				return err
 			}
 			clean = false
-			return h.replace(ctx, []file{f}, removed)
+			return h.replace(ctx, []file{f}, want.has)
 		})
 		if err != nil {
 			return err

@@ -54,7 +54,7 @@ func (h *History) findEmpty(ctx context.Context, midnight reading.Second, span p
 	}
 	var awaited key
 	var bin observedBin
-	empty, want := emptyBins{}, selection{from: span.From, to: span.To, generations: generations}
+	empty, want := emptyBins{}, selection{from: span.From, to: span.To, generations: generations, noDoubts: true}
 	return empty, h.read(ctx, midnight, files, &want, func(b *Bin) {
 		if b.DueMS == 0 {
 			awaited, bin = b.key(), observedBin{b.Start(), b.Observed}

@@ -51,7 +51,7 @@ func (h *History) findHeld(ctx context.Context, midnight reading.Second, a *adop
 		return nil, err
 	}
 	var held heldRows
-	want := selection{from: a.overlap.From / a.length * a.length, to: a.overlap.To, generations: a.heirsBefore(everything.to)}
+	want := selection{from: a.overlap.From / a.length * a.length, to: a.overlap.To, generations: a.heirsBefore(everything.to), noDoubts: true}
 	err = h.read(ctx, midnight, files, &want, func(b *Bin) {
 		if a.ownBins.add(b); b.Count > 0 {
 			held = append(held, digestOf(b.Generation, h.originOf(b), b))

@@ -15,7 +15,7 @@ type rival struct {
 	origin string // empty if it is this cluster's own
 }
 
-// findRivals returns a day's. It leaves out the bins that the heirs have recorded as they ran.
+// findRivals returns a day's. It leaves out the bins that the heirs have recorded as they ran, and notes the doubted ones in the adoption.
 func (h *History) findRivals(ctx context.Context, midnight reading.Second, a *adoption) (map[key]rival, error) {
 	files, err := h.files(ctx, midnight)
 	if err != nil {
@@ -31,6 +31,9 @@ func (h *History) findRivals(ctx context.Context, midnight reading.Second, a *ad
 	var awaited key
 	return rivals, h.read(ctx, midnight, files, &want, func(b *Bin) {
 		first := key{b.Generation, b.StartMS, 0}
+		if b.Manifest == unfinishedIn+a.other.Cluster {
+			a.doubted[first] = true
+		}
 		if b.DueMS == 0 {
 			r := rival{ownBin: ownBin{start: b.Start()}}
 			if strings.HasPrefix(b.Manifest, adoptedFrom) || b.Manifest == shared && b.Count > 0 {

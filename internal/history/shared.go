@@ -90,7 +90,7 @@ func (a *adoption) noteShared(q *view.Query, start reading.Second) {
 
 // noteUnfinished is for a query whose senders were with the other cluster alone, up to a bin that this did not record. It may have stopped during that.
 func (a *adoption) noteUnfinished(q *view.Query) {
-	if start := a.onlyOthersTo[q]; a.holds(q, start) {
+	if start := a.onlyOthersTo[q]; a.holds(q, start) && !a.doubted[sharedBin{q, start}.key()] {
 		a.shared = append(a.shared, sharedBin{q, start})
 	}
 }
@@ -113,9 +113,10 @@ func (h *History) markShared(ctx context.Context, midnight reading.Second, a *ad
 }
 
 func (h *History) replaceShared(ctx context.Context, midnight reading.Second, a *adoption, bins []sharedBin) error {
-	rows, want := make([]Bin, len(bins)), selection{from: everything.to}
+	rows, want := make([]Bin, len(bins)), selection{from: everything.to, noDoubts: true}
 	for i, s := range bins {
 		rows[i] = Row{Start: s.start, Due: s.start}.Bin(s.heir.ID, s.heir.FirstKey(), a.length, 0)
+		rows[i].Manifest = unfinishedIn + a.other.Cluster // unless the heir has recorded it
 		want.from, want.to, want.generations = min(want.from, s.start), max(want.to, s.start+a.length), append(want.generations, s.heir.FirstKey())
 	}
 	want.generations = slices.Compact(want.generations)
@@ -141,9 +142,11 @@ func (h *History) replaceShared(ctx context.Context, midnight reading.Second, a 
 		if r, contested := a.rivals[b.key()]; contested {
 			empty = r.whole && r.count == 0
 		}
-		b.Replaces, b.Manifest, b.NextDueMS = b.Replaces+1, shared, (b.Start() + 1).Millis()
+		b.Replaces, b.NextDueMS = b.Replaces+1, (b.Start() + 1).Millis()
 		if empty { // The other's may yet be adopted.
 			b.Manifest = elsewhere
+		} else if !b.isDoubt() {
+			b.Manifest = shared
 		}
 	}
 	return h.Write(ctx, rows)

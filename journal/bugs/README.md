@@ -172,7 +172,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A gateway that returned left an old jam firing at Alertmanager](half-a-shelved-episode-was-withdrawn.md)
 - [An inherited alert fired until the end of a later jam](an-inherited-alert-outlasted-its-jam.md)
 - [After a snapshot of the whole cluster, a new query got the history of another](generations-were-given-out-again.md)
-- [A snapshot of the whole cluster lifted the masks that were set after it](a-snapshot-lifts-later-masks.md)
+- [A snapshot of the whole cluster lifted the masks that were set after it](a-snapshot-lifts-later-masks.md) **Open.**
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Open.**
 - [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **A limit.**
@@ -322,6 +322,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A standby's idle time can pass for an empty road](a-standbys-idle-time-can-pass-for-empty.md) **Open.**
 - [A deleted query's holes may not be mended from the archive](a-deleted-querys-holes-were-not-mended.md) **Open.**
 - [Deleted queries outgrew the memory of mergers and gateways](deleted-queries-outgrew-memory.md)
+- [A restore beside a running old cluster cost a bin for good](an-early-restore-cost-a-bin.md)
+- [After a move there and back, an archive hid its own readings](a-move-back-hid-an-archives-own-readings.md)
 - [A store that was put back never got the later masks](a-store-that-was-put-back-lacked-later-masks.md)
 - [The bin in which senders move can lack the old cluster's readings](the-bin-of-a-move-lacks-the-old-readings.md) **Open.**
 

@@ -1,6 +1,6 @@
 # A snapshot of the whole cluster lifted the masks that were set after it
 
-Fixed. Wrong answer.
+**Open,** but only for the mergers' answers, until a gateway has reached the store. Wrong answer.
 
 **Found by** an independent test of snapshots.
 
@@ -13,9 +13,12 @@ Until it has, each read of history or of the archive first lists the store's mas
 
 **Rejected.** Comparing the counts alone: a new mask, set while the store is still away, makes them equal again.
 
-**What no node can know.** The mergers' answers go by the snapshot's masks until a gateway has read the store. Before that, the cluster is in the very state of one in which the mask was never set, and an absent store must delay no live answer.
+**What is left.** The mergers' answers go by the snapshot's masks until a gateway has read the store. A review showed it on real processes: with the store away, a one-off question counted all 500 readings of a window with a masked second, and was `incomplete` once the store was back.
+No node can know of the mask before that. But it is no limit: the stations' `logs/restored` says that there was a snapshot, so answers could be `incomplete` from then until the store is read. That was not tried.
+Doing so at each start of a gateway is no way out, since an absent store must delay no live answer.
 A mask that the store never got, as it was away, is only in backups.
 
 **Cost.** Up to eight lifts in a group's row, of which the oldest stands for all before it. Each change of a group's masks renames all of that group's files.
 
 **Tests.** `TestAMaskThatOnlyTheStoreHasOutlastsASnapshotOfTheWholeCluster` and the two after it in internal/gateway/httpapi, `TestOnlyMasksThatWentBackHaveLostAnySeconds`, and `TestItsOwnClusterGetsTheMasksThatItLacksAndIsToldOfTheBans`.
+`TestWhatOnlyTheStoreMasksIsNotCountedByTheMergersWhileTheStoreIsAway` is expected to fail.

@@ -19,7 +19,8 @@
 **It costs** one more reading of the heirs' bins of each day, and up to two bins of the archive after a clean stop of the old cluster, if the senders move only later.
 
 **What is left.** The old cluster leaves no record of when it stopped saving. So these stay `empty`: what it had not stored beyond one bin of history or two of the archive, as when its store was away before it died, or in the archive anything at a station whose senders had begun to move;
-its last bin in a third cluster that adopts it before its standby; and what a query without an old history backfilled before the restore. Backfilled rows that 0.8.0 wrote still become `moved`.
+its last bin in a third cluster that adopts it before its standby; and what a query without an old history backfilled before the restore. Rows that 0.8.0 backfilled or adopted have no manifest, and still become `moved`.
+On real processes, a rename soon after the upgrade made a standby's missing bin `empty`, in which the old cluster had saved 311 readings.
 Calling all of a standby's time after the old cluster's end `incomplete` would close the first. It was not tried.
 
-**Tests** are in internal/gateway/ask/sharedbins_test.go. `TestADeadClustersLastBinIsIncompleteInAThirdThatAdoptsItsStandbyAfterIt` is expected to fail.
+**Tests** are in internal/gateway/ask/sharedbins_test.go. `TestADeadClustersLastBinIsIncompleteInAThirdThatAdoptsItsStandbyAfterIt` and `TestBinsThatAnEarlierVersionAdoptedAreNotLeftToTheMergersToFinish` are expected to fail.

@@ -85,6 +85,39 @@ func TestTheOldClustersBinIsStillAdoptedIfItComesAfterARestore(t *testing.T) {
 	w.wantCounts(9, 8)
 }
 
+// The old cluster may have died during that bin, or be running.
+func TestABinThatWasOpenAtARestoreIsIncompleteOnlyUntilBothClustersHaveRecordedIt(t *testing.T) {
+	for name, c := range map[string]struct{ old, own, want int }{
+		"the senders had moved": {0, 7, 7},
+		"they had not":          {8, 0, 8},
+		"there were none":       {0, 0, 0},
+		"they moved during it":  {2, 7, incomplete},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old, w := newOverlap(t)
+			compact := func() { w.must(w.kept().Compact(t.Context(), time.Unix(int64(monday+3*day), 0), time.Time{})) }
+			old.record(9)
+			w.record(0)
+			w.adoptBins(old)
+			w.must(w.kept().Recorded(t.Context(), monday+shortBin, monday+2*shortBin, func(*history.Bin) { t.Error("the mergers would not record it") }))
+			w.record(0, c.own)
+			for range 2 {
+				compact()
+				w.wantCounts(9, incomplete)
+				w.adoptBins(old)
+				w.wantCounts(9, incomplete)
+			}
+			old.record(9, c.old)
+			for range 2 {
+				w.adoptBins(old)
+				w.wantCounts(9, c.want)
+				compact()
+				w.wantCounts(9, c.want)
+			}
+		})
+	}
+}
+
 func TestTheArchivesTellAGradualMoveFromSendersThatFeedBoth(t *testing.T) {
 	old, w := newOverlap(t)
 	for cluster, seconds := range map[*world][]reading.Second{old: {1, shortBin + 1}, w: {0, 2, shortBin + 1, shortBin + 2}} {
@@ -187,6 +220,19 @@ func TestAdoptedAndBackfilledBinsAreNotLeftToTheMergersToFinishWhenTheirQueryIsR
 	}
 }
 
+// Version 0.8.0 gave no manifest to the rows that it adopted.
+func TestBinsThatAnEarlierVersionAdoptedAreNotLeftToTheMergersToFinish(t *testing.T) {
+	known.Bug(t, "a-standbys-idle-time-can-pass-for-empty")
+	_, w := newMove(t, int(shortBin.Millis())+500)
+	w.recordInTwoRows(4)
+	w.adoptAs(lateHeir(western.Key+1), w)
+	w.must(w.kept().RecordedOf(t.Context(), western.Key+1, western.Key+1, monday, monday+shortBin, func(b *history.Bin) {
+		if b.Manifest == history.Moved {
+			t.Error("the mergers would make its addition from their own stations")
+		}
+	}))
+}
+
 func TestWhatADeadClusterHadNotArchivedIsNotEmptyInOneThatStoodBy(t *testing.T) {
 	const died, moved = monday + 2*shortBin, monday + 3*shortBin + 7
 	old, w := newOverlap(t)
@@ -210,6 +256,25 @@ func TestWhatADeadClusterHadNotArchivedIsNotEmptyInOneThatStoodBy(t *testing.T) 
 	w.adoptArchive(old)
 	if w.wantAllOrIncomplete(old, monday, w.Open); !isComplete(monday, w.Open) {
 		t.Error("its last seconds stay incomplete")
+	}
+}
+
+func TestAMoveThereAndBackLeavesEachArchiveItsOwnReadings(t *testing.T) {
+	const moved = monday + 3*shortBin
+	old, w := newOverlap(t)
+	random := rand.New(rand.NewPCG(1, 0))
+	old.saveSome(random, monday, moved)
+	w.saveSome(random, moved, w.Open)
+	old.archiveUpTo(w.Open)
+	w.archiveUpTo(w.Open)
+	for _, move := range [][2]*world{{old, w}, {w, old}, {old, w}} {
+		from, to := move[0], move[1]
+		to.adoptArchive(from)
+		a, err := to.Answer(t.Context(), Question{Query: western, Period: Window{monday, w.Open}}, func(float64) {})
+		if w.must(err); !a[0].Complete() {
+			t.Errorf("the archive of the %s cluster has %+v", to.Archive.Cluster, a[0])
+		}
+		to.wantAllOrIncomplete(from, monday, w.Open)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -152,6 +153,21 @@ func TestWhatOnlyTheStoreMasksIsHiddenFromTheStart(t *testing.T) {
 	a, err := r.client(0).Ask(t.Context(), api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: int(bin), EndMS: (start + bin).Millis()})
 	if r.must(err); a.Status != api.Incomplete {
 		t.Errorf("the archive has %+v", a)
+	}
+}
+
+func TestWhatOnlyTheStoreMasksIsNotCountedByTheMergersWhileTheStoreIsAway(t *testing.T) {
+	known.Bug(t, "a-snapshot-lifts-later-masks")
+	r, end := newHarness(t, 0), testStart-400
+	r.view.Groups = map[city.StationID]view.Group{0: {}}
+	kept := &history.History{Store: &r.files, Cluster: "test"}
+	r.must(kept.ReplaceMasks(t.Context(), nil, []history.StoredMask{{Mask: api.Mask{Span: api.Span{FromMS: (end - 60).Millis(), ToMS: end.Millis()}}, Changes: 1}}))
+	r.files.Hung.Store(true)
+	r.start()
+	r.answerFromStations(-400, 1234)
+	a, err := r.client(0).Ask(t.Context(), api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 60, EndMS: end.Millis()})
+	if r.must(err); a.Status != api.Incomplete {
+		t.Errorf("the masked minute is %s", a.Status)
 	}
 }
 

@@ -84,6 +84,10 @@ func (a *adopter) recordForeign(ctx context.Context, home city.StationID, theirs
 	if err != nil {
 		return err
 	}
+	inherited = slices.DeleteFunc(inherited, func(f file) bool { // They would hide this cluster's own readings.
+		source := f.rank >> sourceBits
+		return source == sourceOfRecords(a.Cluster, "") || source == sourceOfRecords(a.Cluster, tailRecords)
+	})
 	ours := a.ourFiles()
 	done, err := ours.foreignFiles(ctx, past.Extent{Home: home, From: a.Midnight, To: a.Midnight + day})
 	for _, f := range inherited {
@@ -106,9 +110,9 @@ func endOf(files []file) reading.Second {
 	return slices.MaxFunc(files, func(f, g file) int { return cmp.Compare(f.To, g.To) }).To
 }
 
-// sourceOfRecords returns the first part of the rank of one kind of them.
-func (a *adopter) sourceOfRecords(kind string) rank {
-	return rank(xxhash.Sum64String(a.Other.Cluster+kind)>>(sourceBits+2) + 1)
+// sourceOfRecords returns the first part of the rank of one kind of those about a cluster.
+func sourceOfRecords(cluster, kind string) rank {
+	return rank(xxhash.Sum64String(cluster+kind)>>(sourceBits+2) + 1)
 }
 
 // recordHour makes one record, unless it is among some that are there, and removes those that it replaces.
@@ -123,7 +127,7 @@ func (a *adopter) recordHour(ctx context.Context, own *Listing, hour past.Extent
 	if err != nil {
 		return err
 	}
-	source := a.sourceOfRecords("")
+	source := sourceOfRecords(a.Other.Cluster, "")
 	record := file{Extent: hour, stage: published, rank: source<<sourceBits | rank(uint32(xxhash.Sum64(fmt.Append(nil, unarchived, gaps))))}
 	if !slices.ContainsFunc(done, func(f file) bool { return f.rank == record.rank }) {
 		if a.isOutOfTime() {

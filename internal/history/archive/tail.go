@@ -13,11 +13,14 @@ import (
 // tailBins is for how long after its last file a cluster is taken to have saved readings: the bin that was open, and one that was being archived.
 const tailBins = 2
 
+// tailRecords is the kind of the records of that time.
+const tailRecords = "/tail"
+
 // recordTail records the time after a home's last file as foreign, if the senders were still with the other cluster then.
 // It removes the records that an earlier adoption has made of that, among some of the day's.
 func (a *adopter) recordTail(ctx context.Context, own *Listing, home city.StationID, end reading.Second, done []file) error {
 	tail, err := a.findTail(ctx, own, home, end)
-	source := a.sourceOfRecords("/tail")
+	source := sourceOfRecords(a.Other.Cluster, tailRecords)
 	var wanted []string
 	for from := tail.From; from < tail.To && err == nil; from = past.HourOf(from) + past.Hour {
 		record := file{Extent: past.Extent{Home: home, From: from, To: min(tail.To, past.HourOf(from)+past.Hour)}, stage: published, rank: source << sourceBits}
