@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -59,4 +60,38 @@ func TestAResendIsSettledAfterTwoMachinesAreEmptiedInTurn(t *testing.T) {
 		}
 		c.nodes[0].want(readings, reading.Saved)
 	}
+}
+
+func TestAResendIsSettledAfterTheMachineThatSavedAloneIsEmptied(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "resends-stay-with-the-machine-that-saved-alone")
+	c := newCluster(t, 1, func(f *city.File) { f.ResendHorizonS = 120 })
+	first, second := c.nodes[:3], c.nodes[3:]
+	for _, n := range c.nodes {
+		n.kill()
+		n.machine = "machine-0"
+		n.start()
+	}
+	c.Run(20 * sec)
+	for _, n := range second {
+		n.powerOff()
+	}
+	c.Run(90 * sec)
+	readings := []reading.Reading{c.reading(0, c.Millis())}
+	c.nodes[0].want(readings, reading.Saved)
+	for _, n := range second {
+		n.machine = "machine-1"
+		n.disk.Wipe()
+		n.start()
+	}
+	c.Run(30 * sec)
+	c.awaitHealth(20 * sec)
+	c.nodes[0].want(readings, reading.Saved)
+	for _, n := range first {
+		n.powerOff()
+		n.disk.Wipe()
+		n.start()
+	}
+	c.awaitHealth(20 * sec)
+	c.nodes[0].want(readings, reading.Saved)
 }

@@ -625,6 +625,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A body over a token's limit got a broken connection in place of 413](large-body-broke-the-connection.md)
 - [One unreadable piece stopped the compaction of all later stations](one-bad-piece-stopped-compaction.md)
 - [A resend is unknown while both logs of its second are away](only-the-pair-can-settle-a-resend.md) **Open.**
+- [Only the machine that saved a second alone can settle its resends](resends-stay-with-the-machine-that-saved-alone.md) **Open.**
+- [A lost machine could not be drained if only two stations were left](a-lost-machine-could-not-be-drained.md)
 - [An ack's code may not count a grace that is being added](an-ack-may-not-count-an-added-grace.md)
 - [`add-streets` with other flags marked good streets as mixed](other-flags-marked-streets-as-mixed.md)
 - [Pages in order of size lost and repeated queries](pages-by-size-lost-queries.md)

@@ -24,4 +24,5 @@ a spare that had been stopped before left the other groups without substitutes, 
 Saying `saved` loses a reading to one bad disk in that run. Never saying it breaks the promise of saving within 30 s in the other. Only a machine whose stations are known to have a disk each could do better, and nothing tells that.
 
 **Tests.** `TestAStationsDeathCostsNoSecondWhileOneOfThreeMachinesIsDown` and `TestGroupsSaveAgainWhenTwoMembersOnThreeMachinesAreLost` in internal/coordinator/epochs are expected to fail.
+So are `TestOnTwoMachinesARestartStopsNoGroup`, in which a restart of the lone member stops its groups for about 5 s, and `TestOneMachineGoesOnWithoutAStoppedStationUnderAnotherName`.
 `TestOthersStandInWhileOneOfThreeMachinesIsDown`, `TestTheSpareOfAGroupOnTwoMachinesReplacesTheMemberBesideIt` and `TestGroupsSaveAgainWhenTwoMembersAreLostWhileOneOfThreeMachinesIsDown` show what is mended.

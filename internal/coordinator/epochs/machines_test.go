@@ -235,3 +235,104 @@ func TestEpochsCloseOnceTheOtherOfTwoMachinesIsForgotten(t *testing.T) {
 	}
 	c.await(10*s, "the closes", c.hasNoDoubt)
 }
+
+// moveTo restarts all stations, each on the machine that is given for it.
+func (c *cluster) moveTo(hosts ...string) {
+	powerOff(c.stations...)
+	for i, st := range c.stations {
+		st.host = hosts[i]
+	}
+	start(c.stations...)
+	c.Run(90 * s)
+}
+
+// withTwoStationsLeft loses the larger of two machines, and drains its stations.
+func withTwoStationsLeft(t *testing.T) (c *cluster, lost []*station) {
+	c = newCluster(t, 6)
+	c.moveTo("kept", "kept", "lost", "lost", "lost", "lost")
+	lost = c.on("lost")
+	powerOff(lost...)
+	c.keepApart(2 * replaceAfter)
+	c.drain(lost...)
+	c.await(30*s, "saving", c.allSave)
+	return c, lost
+}
+
+func TestALostMachineIsForgottenOnceAThirdStationHasItsSeats(t *testing.T) {
+	t.Parallel()
+	c, lost := withTwoStationsLeft(t)
+	spare := c.addStation()
+	powerOff(spare)
+	spare.host = "kept"
+	start(spare)
+	c.Run(2 * replaceAfter)
+	for _, st := range lost {
+		c.do(control.Request{Undrain: &st.Name})
+		c.do(control.Request{Forget: &st.Name})
+	}
+	c.await(10*s, "the closes", c.hasNoDoubt)
+}
+
+func TestTwoStationsSaveAloneUntilADrainedMachineReturns(t *testing.T) {
+	t.Parallel()
+	c, lost := withTwoStationsLeft(t)
+	if c.ask(control.Request{Drain: &c.stations[0].Name}).Failure == nil {
+		t.Error("one of the last two stations may be drained")
+	}
+	start(lost...)
+	for _, st := range lost {
+		c.do(control.Request{Undrain: &st.Name})
+	}
+	c.await(60*s, "the closes", c.hasNoDoubt)
+	c.await(12*replaceAfter, "the way home", c.settled)
+	c.keepApart(10 * s)
+}
+
+func (c *cluster) wantNoStopFromRestart(st *station) {
+	c.Helper()
+	st.Kill()
+	c.Run(s)
+	start(st)
+	for at := range 30 {
+		if c.Run(s); !c.allSave() {
+			c.Errorf("a group has stopped, %d s after the restart of %s", 1+at, st.Name)
+		}
+	}
+}
+
+func TestOnThreeMachinesARestartStopsNoGroup(t *testing.T) {
+	t.Parallel()
+	c, first := onThreeMachines(t)
+	c.wantNoStopFromRestart(first[0])
+}
+
+func TestOnTwoMachinesARestartStopsNoGroup(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "no-stand-in-while-a-third-machine-is-down")
+	c := onTwoMachines(t)
+	c.wantNoStopFromRestart(c.alone(0))
+}
+
+func restartAllButOne(t *testing.T, host string) {
+	c := newCluster(t, 6)
+	c.moveTo(slices.Repeat([]string{"old"}, 6)...)
+	powerOff(c.stations...)
+	others := c.stations[:5]
+	for _, st := range others {
+		st.host = host
+	}
+	start(others...)
+	c.Run(replaceAfter)
+	c.await(30*s, "saving", c.allSave)
+}
+
+func TestOneMachineGoesOnWithoutAStoppedStation(t *testing.T) {
+	t.Parallel()
+	restartAllButOne(t, "old")
+}
+
+func TestOneMachineGoesOnWithoutAStoppedStationUnderAnotherName(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "no-stand-in-while-a-third-machine-is-down")
+	restartAllButOne(t, "new")
+}

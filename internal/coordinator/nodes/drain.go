@@ -6,6 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -29,6 +30,9 @@ func (r *Registry) Drain(now node.Now, b *state.Batch, name string, draining boo
 		}
 	}
 	needed := map[view.Role]int{view.Station: city.GroupSize, view.Merger: 1, view.Gateway: 1}[n.Role]
+	if m := r.ByName[name]; n.Role == view.Station && m != nil && m.silentFor >= r.replaceAfter {
+		needed = epoch.Copies // It does no work, and may keep the last two from saving on their one machine.
+	}
 	if draining && others < needed {
 		return control.ErrConflict.WithDetail("%d other nodes could take the work of %s, and %d are needed", others, name, needed)
 	}
