@@ -43,9 +43,6 @@ func (s *Station) OfferWithProgress(now node.Now, readings []reading.Reading, pr
 		done(slices.Repeat([]reading.Status{reading.Unknown}, len(readings)))
 		return
 	}
-	if len(readings) > 0 && s.senders.Wanted(now) {
-		s.senders.Sample(now, readings[len(readings)-1].Time, s.schedule.Clock(now), s.host.IgnoredLeap(now))
-	}
 	s.noteDelay(now)
 	shedding := s.shedding(now)
 	s.admission.Admit(now, s.meter.RoomForOld(s.meter.UplinkWait(now, s.unsent), packed.RecordSize), func() admission.Offer {

@@ -48,7 +48,6 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		return
 	}
 	h.Epochs, h.WantsTime, h.Leap = s.epochStatus(), s.centre.Wanted(now), s.host.IgnoredLeap(now)
-	h.LeapVote = s.senders.Vote(now, h.Leap)
 	h.OldLogs = s.old.Report()
 	h.Renewals, s.sources.renewals = s.sources.renewals, nil
 	if span := now.Mono - s.load.since; span >= minSpan || s.load.risesSteeply(now, s.router.Counts) {

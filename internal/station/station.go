@@ -100,7 +100,6 @@ type Station struct {
 
 	schedule  *rounds.Schedule
 	centre    clustertime.Centre
-	senders   clustertime.Senders
 	router    *router.Router
 	admission admission.Controller
 	meter     admission.Meter

@@ -1,6 +1,6 @@
 # Clocks that leap and come back stop the saving for as long as the leap
 
-**Open** if most of the centre's clocks leap too, or [the senders' do long before](stations-stay-slow-with-the-centre.md), or most stations restart together with the leader while theirs are ahead. Fixed otherwise.
+**Open** if most of the centre's clocks leap too, or most stations restart together with the leader while theirs are ahead. Fixed otherwise.
 
 **How it showed.** In [a review of the protocol](../pair-review.md). If a group's clocks, or most stations', leap an hour ahead and come back, nothing is saved for an hour. [A step back](all-clocks-step-back.md) does the same.
 On real processes, nine stations that were 600 s ahead for 15 s saved nothing for ten minutes. An independent test also saw answers stay `incomplete` for 50 s after saving had resumed from a leap of all clocks by 25 s.
@@ -29,7 +29,7 @@ In the first, saving and answers must resume within 30 s. So in the second, the 
 The skipped windows could have been given gaps instead of `empty`, and their seconds left unsealed. That seconds are sealed in order is our design.
 
 **Stations that restart.** A new process has seen no leap, so most stations that started at once with clocks ahead outvoted the centre. The leader now compares a new process's clock with that of the station's last, if the centre still bears that out, and its grant tells the process of the leap.
-A new leader has no such memory, and to it they are like stations that are right beside a slow centre. Not tried: to let the readings' times decide that too.
+A new leader has no such memory, and to it they are like stations that are right beside a slow centre. The readings' times [cannot decide that](a-leap-that-senders-shared-was-followed.md).
 The cost is that a restart no longer makes stations follow a correction that the centre has not had.
 
 **Cost.** If the stations and the centre were slow together, and only the stations are put right, they [stay slow](stations-stay-slow-with-the-centre.md) until the centre is too. Readings are `unknown` meanwhile.
@@ -38,4 +38,4 @@ A byte in each message of a pair, and the time in each subscription.
 
 **Tests.** `TestSavingGoesOnWhileAllStationsClocksLeapAndComeBack`, `TestSavingGoesOnAfterALeapThatBeganWhileNoCoordinatorLed`, `TestStationsFollowALeapThatIsTrue` and `TestTheSecondsInWhichAGroupWasSuspendedAreNotObserved` in internal/lab/sim; `TestEstimatesComeBackFromALeapWithTheNodesOwnClock` in internal/platform/clustertime.
 `TestSavingGoesOnAfterAllStationsHaveStartedWithClocksThatAreAhead` in internal/lab/sim is for restarts. In internal/coordinator/epochs, `TestSavingGoesOnAfterAllClocksHaveLeaptAndComeBack` is expected to fail.
-So are `TestSavingGoesOnAfterALeapThatTheSendersMadeLongBefore` and `TestSavingGoesOnAfterStationsWithClocksAheadHaveRestartedWithTheLeader` in internal/lab/sim.
+So is `TestSavingGoesOnAfterStationsWithClocksAheadHaveRestartedWithTheLeader` in internal/lab/sim.

@@ -1,6 +1,6 @@
 # Stations whose slow clocks are put right stay slow until the centre's are
 
-**Open** while no coordinator leads, if the lag was new, and for a quarter of the lag after a restart. It costs time, and readings that their senders give up meanwhile.
+**Open.** It costs time, and readings that their senders give up meanwhile.
 
 **Found by** the author of [the fix for leaps](clocks-that-leap-stop-the-saving.md), which caused it, and shown on real processes by an independent test.
 
@@ -11,17 +11,10 @@ Stations that reach neither a coordinator nor a merger do the same until they re
 
 **Why that fix stays.** This ends when the wrong clocks are set. A false leap that is followed stops the saving for as long as the leap, after every clock is right again.
 
-**Mended in part.** The readings' own times now decide. A station samples ten a second, and its heartbeat votes for its leap or against it. The leader counts the leapt clocks if most stations have made that leap, and more of them vote for it than against.
+**Restarts.** Stations that all restarted with right clocks used to end it. They no longer do, since the leader [remembers their clocks](clocks-that-leap-stop-the-saving.md). That stays for the same reason.
 
-Senders that share the stations' false source of time look the same, also if they leap first. So a station votes for a leap only once its readings have been that far ahead for a quarter of its length. The time before the leap counts, so an operator's correction is usually followed within seconds.
-To follow the readings at once was rejected: a false leap of a day that the senders shared for seconds would stop the saving for a day.
+**What failed.** Letting the readings' own times decide. A station voted for its leap once its readings had been that far ahead for a quarter of its length, and the leader counted the votes. On real processes, saving resumed about 20 s after the correction.
+But senders may share the stations' false source of time, so [false leaps were followed](a-leap-that-senders-shared-was-followed.md). Counting only the time before a station's own leap, if it had seen its readings on time, was not enough, and the votes were taken out.
 
-That alone [followed false leaps that the senders shared](a-leap-that-senders-shared-was-followed.md). So if a station has seen its readings leap, only the time before its own leap counts.
-
-**Cost.** A false leap is still followed if the senders made it a quarter of its length earlier, or share it for that long with stations that had not seen them on time. Saving then stops for as long as the leap.
-
-**What is left.** Stations that are set sooner than a quarter of the lag after it arose, as after a pause of all machines, wait for the centre. Stations that restart wait for that quarter anew, which [the leader's memory of their clocks](clocks-that-leap-stop-the-saving.md) has caused.
-And nothing is followed while no coordinator leads. A station cannot go by its own readings alone, since one sender may be all that it has.
-
-**Tests.** In internal/lab/sim, `TestStationsThatArePutRightBeforeTheCentreSaveMeanwhile`, `TestStationsFollowACorrectionAtOnceIfTheirReadingsHaveLongBeenAhead` and `TestAFalseLeapIsNotFollowedForSendersThatShareIt`.
-`TestStationsThatArePutRightBeforeTheCentreSaveWhileNoCoordinatorLeads`, `TestStationsThatArePutRightBeforeTheCentreSaveIfTheLagWasNew` and `TestStationsThatArePutRightBeforeTheCentreSaveAfterARestart` are expected to fail.
+**Tests.** In internal/lab/sim, `TestStationsThatArePutRightBeforeTheCentreSaveOnceItIs` shows what holds.
+`TestStationsThatArePutRightBeforeTheCentreSaveMeanwhile`, `TestStationsFollowACorrectionAtOnceIfTheirReadingsHaveLongBeenAhead`, `TestStationsThatArePutRightBeforeTheCentreSaveWhileNoCoordinatorLeads`, `TestStationsThatArePutRightBeforeTheCentreSaveIfTheLagWasNew` and `TestStationsThatArePutRightBeforeTheCentreSaveAfterARestart` are expected to fail.

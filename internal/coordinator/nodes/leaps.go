@@ -2,7 +2,6 @@ package nodes
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
@@ -10,23 +9,13 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// correctionLasts is long enough for all stations to follow. Those that have done so vote no more.
-const correctionLasts = 10 * time.Second
-
-// A correction is a leap that most stations have made, and that their readings bear out against the centre.
-type correction struct {
-	offset int64
-	until  time.Duration
-}
-
 // falseLeap returns how much of the clock in a heartbeat is a leap that the stations' time should not follow.
 func (r *Registry) falseLeap(now node.Now, m *Member, h *wire.Heartbeat) int64 {
 	if m.Role != view.Station {
 		return 0
 	}
 	leap := cmp.Or(h.Leap, r.unseenLeap(now, m, h))
-	corrected := now.Mono < r.correction.until && clustertime.Agree(h.Clock-now.Mono.Milliseconds(), r.correction.offset)
-	if leap <= 0 || corrected || !clustertime.IsFalseLeap(h.Clock-leap, h.Clock, r.CentreTime(now)) {
+	if leap <= 0 || !clustertime.IsFalseLeap(h.Clock-leap, h.Clock, r.CentreTime(now)) {
 		leap = 0
 	}
 	if leap == 0 || h.Leap != 0 {
@@ -43,22 +32,4 @@ func (r *Registry) unseenLeap(now node.Now, m *Member, h *wire.Heartbeat) int64 
 		return 0
 	}
 	return h.Clock - earlier
-}
-
-// countLeapVotes takes the vote in a heartbeat, and notes a correction.
-func (r *Registry) countLeapVotes(now node.Now, m *Member, h *wire.Heartbeat) {
-	if m.leapVote = cmp.Compare(h.LeapVote, 0); m.Role != view.Station || m.leapVote <= 0 {
-		return
-	}
-	offset, alive, leapt, votes := m.ClockOffset+m.Leap, 0, 0, 0
-	for _, other := range r.ByID {
-		if other.Alive(now) && !other.Banned {
-			if alive++; clustertime.Agree(other.ClockOffset+other.Leap, offset) {
-				leapt, votes = leapt+1, votes+other.leapVote
-			}
-		}
-	}
-	if 2*leapt > alive && votes > 0 {
-		r.correction = correction{offset, now.Mono + correctionLasts}
-	}
 }

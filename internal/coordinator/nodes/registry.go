@@ -39,7 +39,6 @@ type Member struct {
 
 	ClockOffset   int64             // its wall clock minus the leader's monotonic clock, in milliseconds
 	Leap          int64             // how much further ahead a leap has put that clock, which neither the station nor the centre has followed
-	leapVote      int               // what the station's readings say of that
 	GrantedOffset int64             // likewise for its heartbeat's Granted; or 0
 	Load          *wire.StationLoad // of a station
 	Room          *wire.MergerRoom  // of a merger: what it has left for new queries
@@ -92,7 +91,6 @@ type Registry struct {
 	LastMergerArrival time.Duration
 	nextAdmit         time.Duration // no node is admitted before then
 	lastTick          time.Duration
-	correction        correction
 	MostAlive         bool // more than half the stations are alive
 	Informed          bool // enough are alive to move work: most, or two
 }
@@ -196,7 +194,6 @@ func (r *Registry) Health(now node.Now, m *Member) plan.Health {
 func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	m.Leap = r.falseLeap(now, m, h)
 	r.MarkAlive(now, m, h.Clock-m.Leap)
-	r.countLeapVotes(now, m, h)
 	if m.GrantedOffset = 0; h.Granted != 0 {
 		m.GrantedOffset = h.Granted - now.Mono.Milliseconds()
 	}

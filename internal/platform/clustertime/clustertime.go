@@ -6,7 +6,6 @@
 //   - A station samples the wall clocks of its peers ([Peer]) and takes their [Median].
 //   - A station also asks for the time at the centre, only to tell whether that median is slow ([Centre]).
 //   - It ignores a leap of its own clock until a coordinator, a merger or a peer bears it out ([Leap]).
-//   - It tells the leader whether its readings come at the time of such a leap ([Senders]).
 //   - The leading coordinator takes the median of the wall clocks in the nodes' heartbeats ([Leader]).
 //   - A merger derives a lower bound from the seconds that groups have sealed ([Merger]).
 //   - A gateway derives a lower bound from the seals that mergers pass on ([Gateway]).

@@ -23,7 +23,7 @@ const (
 //
 // Stations may share a source of time, and then agree on its error. But seconds that they seal early are lost, even once their clocks are back,
 // whereas to ignore a true leap costs time only while that lasts. The monotonic clock alone cannot tell a false leap from a correction, or from
-// the end of a suspension. The stations' time can, since it follows a leap only with the centre's clocks ([IsFalseLeap]) or the [Senders]. So can a peer or a merger that has not leapt.
+// the end of a suspension. The stations' time can, since it follows a leap only with the centre's clocks ([IsFalseLeap]). So can a peer or a merger that has not leapt.
 // With none to ask, a leap is followed after vouchesFor, since stations must go on without the centre.
 type Leap struct {
 	offset    int64         // of the time that it goes by if it has leapt; 0 until its clock has agreed with the stations' time

@@ -29,7 +29,6 @@ type Heartbeat struct {
 	Seen      Seen       `cbor:",omitzero"` // from a station, only while it looks for the leader
 	Clock     int64      // Unix milliseconds
 	Leap      int64      `cbor:",omitempty"` // from a station: how much of that is a leap which it ignores
-	LeapVote  int        `cbor:",omitempty"` // 1 if its readings bear that out, and -1 if they speak against it
 	Granted   int64      `cbor:",omitempty"` // from a station that gets no grants: the time in its last, carried on by its monotonic clock
 	WantsTime bool       `cbor:",omitempty"` // from a station or a merger: reply with a CentreTime
 	City      uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
