@@ -653,6 +653,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Faulty test
 
+- [A test's shift of the clock crashed a node](a-shift-of-the-clock-crashed-a-node.md)
 - [The station that an upgrade's test keeps away had time to report](an-absent-station-had-time-to-report.md)
 - [The checks from outside took a starting node for a dead one](a-starting-node-was-taken-for-dead.md)
 - [The test of the skipped sync could end before the bug had cost a reading](a-mutants-run-could-end-too-early.md)

@@ -1,11 +1,12 @@
 //go:build linux
 
-// Package clock sets the wall clock of one child process wrong.
+// Package clock sets the wall clock of one Go process wrong.
 //
 // Linux has a time namespace, but it leaves the wall clock alone. A process reads the time by calling
 // clock_gettime in its vDSO, a small library that the kernel maps into it. Writing there, as a debugger
-// would, gives that process a private copy. So the function is made to jump to a few instructions that
-// ask the kernel and add an offset. All of the process is fooled, etcd and TLS too, and its program needs no switch.
+// would, gives that process a private copy. So it gets a few instructions that ask the kernel and add an offset,
+// and the Go runtime's pointer to the function is turned to those. The function itself stays, since a thread may be in it.
+// All of the process is fooled, etcd and TLS too, and its program needs no switch.
 package clock
 
 import (
@@ -36,7 +37,7 @@ func detour(seconds int32) []byte {
 	return append(binary.LittleEndian.AppendUint32(code, uint32(seconds)), 0xc3) // ret
 }
 
-// Shift puts a process's wall clock some whole seconds from the true time. The process must be stopped meanwhile.
+// Shift puts a process's wall clock some whole seconds from the true time. To be shifted again, it must be stopped meanwhile.
 func Shift(pid int, by time.Duration) error {
 	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", pid), os.O_RDWR, 0)
 	if err != nil {
@@ -61,9 +62,35 @@ func Shift(pid int, by time.Duration) error {
 	if _, err := memory.WriteAt(code, start+spare); err != nil {
 		return err
 	}
-	const jump, jumpSize = 0xe9, 5
-	_, err = memory.WriteAt(binary.LittleEndian.AppendUint32([]byte{jump}, uint32(spare-entry-jumpSize)), start+entry)
+	pointer, err := findPointer(pid, memory, start+entry, start+spare)
+	if err != nil {
+		return err
+	}
+	_, err = memory.WriteAt(binary.LittleEndian.AppendUint64(nil, uint64(start+spare)), pointer)
 	return err
+}
+
+// findPointer returns the address of the runtime's variable that has one of some values. A program may lack its symbols.
+func findPointer(pid int, memory *os.File, values ...int64) (address int64, err error) {
+	program, err := elf.Open(fmt.Sprintf("/proc/%d/exe", pid))
+	if err != nil {
+		return 0, err
+	}
+	defer program.Close()
+	section := program.Section(".noptrbss")
+	if section == nil || program.Type != elf.ET_EXEC {
+		return 0, errors.New("the process is no Go program at a fixed address")
+	}
+	variables := make([]byte, section.Size)
+	if _, err := memory.ReadAt(variables, int64(section.Addr)); err != nil {
+		return 0, err
+	}
+	for _, value := range values {
+		if at := bytes.Index(variables, binary.LittleEndian.AppendUint64(nil, uint64(value))); at >= 0 {
+			return int64(section.Addr) + int64(at), nil
+		}
+	}
+	return 0, errors.New("the process does not call the vDSO's clock_gettime")
 }
 
 func findVDSO(pid int) (start, end int64, err error) {

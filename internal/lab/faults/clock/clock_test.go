@@ -42,6 +42,7 @@ func TestAShiftMovesTheWallClockAndNoOther(t *testing.T) {
 		return time.Until(time.Unix(seconds, 0)).Round(time.Hour), (time.Duration(age) * time.Second).Round(time.Hour)
 	}
 	hoursOff()
+	before := clockGettimeOf(t, child.Process.Pid)
 	for _, by := range []time.Duration{time.Hour, -time.Hour, 0} {
 		if err := Shift(child.Process.Pid, by); err != nil {
 			t.Fatal(err)
@@ -50,4 +51,29 @@ func TestAShiftMovesTheWallClockAndNoOther(t *testing.T) {
 			t.Errorf("shifted by %v, the wall clock is off by %v and the monotonic one by %v", by, wall, monotonic)
 		}
 	}
+	if after := clockGettimeOf(t, child.Process.Pid); after != before {
+		t.Errorf("the function, in which a thread may be, went from %x to %x", before, after)
+	}
+}
+
+// clockGettimeOf returns the first instructions of a process's clock_gettime.
+func clockGettimeOf(t *testing.T, pid int) [16]byte {
+	start, end, err := findVDSO(pid)
+	if err != nil {
+		t.Fatal(err)
+	}
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", pid))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer memory.Close()
+	image := make([]byte, end-start)
+	if _, err := memory.ReadAt(image, start); err != nil {
+		t.Fatal(err)
+	}
+	entry, err := findClockGettime(image)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return [16]byte(image[entry:])
 }
