@@ -124,7 +124,7 @@ func (s *Sender) checkGraces(now time.Time, link *stationLink, statuses []Readin
 	go func() {
 		ctx, cancel := context.WithTimeout(s.ctx, askEvery)
 		defer cancel()
-		if conn, header, err := openStream(ctx, link.url, s.options); err == nil {
+		if conn, header, _, err := openStream(ctx, link.url, s.options); err == nil {
 			conn.Close()
 			s.lock()
 			defer s.unlock()

@@ -79,7 +79,8 @@ type Stream struct {
 	pings    int // how many of those batches are pings, whose acks do not end a silence
 	err      error
 
-	expectedSince time.Time // zero if no ack is awaited
+	handshake     time.Duration // how long the station took to grant it, which is about one round trip
+	expectedSince time.Time     // zero if no ack is awaited
 	longestGap    time.Duration
 }
 
@@ -108,7 +109,7 @@ func dialStream(ctx context.Context, station string, o SendOptions, onSilence fu
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	var err error
-	if s.conn, s.header, err = openStream(ctx, station, o); err != nil {
+	if s.conn, s.header, s.handshake, err = openStream(ctx, station, o); err != nil {
 		return nil, fmt.Errorf("station %s: %w", station, err)
 	}
 	s.times, _ = batch.Graces(s.header)
@@ -358,10 +359,10 @@ func (r *StreamRefusal) Error() string {
 	return fmt.Sprintf("stream refused with %d %s: %s", r.Code, http.StatusText(r.Code), r.Body)
 }
 
-func openStream(ctx context.Context, station string, o SendOptions) (net.Conn, http.Header, error) {
+func openStream(ctx context.Context, station string, o SendOptions) (_ net.Conn, _ http.Header, handshake time.Duration, _ error) {
 	request, err := http.NewRequest(http.MethodGet, strings.TrimSuffix(station, "/")+batch.Path, nil)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", batch.SecondProtocol)
@@ -373,18 +374,19 @@ func openStream(ctx context.Context, station string, o SendOptions) (net.Conn, h
 	}
 	conn, err := dialStation(ctx, request, o.TLS)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	began := time.Now()
 	header, err := upgrade(conn, request)
 	if !stop() {
 		err = ctx.Err()
 	}
 	if err != nil {
 		conn.Close()
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
-	return conn, header, nil
+	return conn, header, time.Since(began), nil
 }
 
 func dialStation(ctx context.Context, request *http.Request, config *tls.Config) (net.Conn, error) {

@@ -114,6 +114,7 @@ func (s *Sender) dial(now time.Time, l *stationLink) {
 		l.avoidUntil = time.Time{}
 		if stream != nil {
 			s.learnGraces(stream.header)
+			l.uplink.roundTrip = min(stream.handshake, longestRoundTrip)
 		}
 		if s.cause = cmp.Or(err, s.cause); RefusesToken(err) {
 			s.cause = errors.New(err.Error()) // so that a caller does not take it for the whole cluster's word

@@ -10,6 +10,10 @@ const (
 	uplinkQueue = 100 * time.Millisecond
 	// A station reads a busy stream only once in each commit_ms, which is so much less than SendOptions.Silence.
 	silenceMargin = 150 * time.Millisecond
+	// longestCommit is the most that commit_ms can be.
+	longestCommit = time.Second
+	// A handshake that takes longer than this has waited for something else than the path.
+	longestRoundTrip = 2 * time.Second
 	// How many readings of a backlog may be on the way, at least and at first. The first are 15 kB.
 	leastOnTheWay, firstOnTheWay = 128, 512
 	// The limit can double in each round trip, but grows slowly for a while after it was too high.
@@ -25,6 +29,7 @@ type uplink struct {
 	sent, arrived tally         // so far, and of those what the station is known to have read
 	pinged        int           // how much of the backlog was sent before the last ping
 	full          bool          // an attempt waits for room
+	roundTrip     time.Duration // the least that the handshake or any ping has taken
 	idle          time.Duration // what a ping takes with no backlog ahead of it
 	overfullAt    time.Time     // when the way last took too long
 	idleIsKnown   bool          // or is being measured
@@ -59,8 +64,10 @@ func (u *uplink) needsPing() bool {
 }
 
 // allowance is how long the way to a station may take. The queue must also last until the next look at what waits.
+// Silence may not have been set to suit the city, so commit_ms is also taken to be as long as the first grace allows.
 func (s *Sender) allowance(u *uplink) time.Duration {
-	return max(u.idle, s.options.Silence-silenceMargin) + uplinkQueue + pollCosts*s.lastPoll
+	commit := max(s.options.Silence-silenceMargin, min(s.times.First(), longestCommit))
+	return max(u.idle, u.roundTrip+commit) + uplinkQueue + pollCosts*s.lastPoll
 }
 
 // fit takes how long the way took with some readings on it. A long time lowers the limit, and a short one can only raise it.
@@ -91,6 +98,9 @@ func (s *Sender) pingIfDue(link *stationLink) {
 		took := time.Since(began)
 		s.lock()
 		defer s.unlock()
+		if stream.Err() == nil {
+			u.roundTrip = min(u.roundTrip, took)
+		}
 		if ahead == 0 {
 			u.idle = min(took, s.allowance(u)+uplinkQueue) // A station may have been paused.
 		} else if stream.Err() == nil || took > s.allowance(u) {

@@ -147,7 +147,8 @@ func (c *gtfsCommand) senders(ctx context.Context) (_, _ *client.Sender, _ *load
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	sender, resender, leases, err := twoSenders(load.Joined(target.URLs), client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: target.City.Schedule.First()})
+	silence := time.Duration(max(target.City.CommitMS, 500)+150) * time.Millisecond
+	sender, resender, leases, err := twoSenders(load.Joined(target.URLs), client.SendOptions{Token: options.Token, TLS: options.TLS, Grace: target.City.Schedule.First(), Silence: silence})
 	if err == nil {
 		go load.FollowCity(ctx, options, func(c api.City) {
 			stations := load.Joined(load.URLsOf(c))

@@ -12,6 +12,6 @@ The path is timed with empty batches, which a station answers as soon as it has 
 **Options that failed.** Allowing 100 ms over the idle ping gave a fifth of a link of 1 Mbit/s, since a station reads a busy stream only once in each `commit_ms`. Allowing 700 ms made a tenth of the live readings miss their first grace.
 Not tried was a lower floor for the existing window. That is halved by any slow or `unknown` ack, so one group that is down would have throttled the backlog of all the others.
 
-**The cost.** On a fast link a new sender takes two or three seconds to reach full batches.
+**The cost.** On a fast link a new sender takes two or three seconds to reach full batches, and about 12 s with round trips of 600 ms.
 
 **Tests:** `TestABacklogGetsThroughAnUplinkThatCarriesNoFullBatchWithinTheTimeout`, `TestLittleOfABacklogGoesAheadOfALiveReadingWhileTheStationHasReadNone`, `TestSlowAcksAreNotTakenForANarrowUplink`.
