@@ -284,6 +284,7 @@ type role struct {
 	stuck   bool // it never catches up with a layout, or leads a group
 
 	unheard         int
+	written         wire.Written
 	pendingHandoffs int
 }
 
@@ -321,7 +322,7 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 	case view.Merger:
 		heartbeat.Merger = &wire.MergerLoad{Room: r.simCluster.mergerRoom}
 		for id, since := range r.layouts {
-			p := wire.LayoutProgress{Layout: id, Queries: 1, Newest: sealed, Unheard: r.unheard}
+			p := wire.LayoutProgress{Layout: id, Queries: 1, Newest: sealed, Unheard: r.unheard, Written: r.written}
 			if r.stuck || r.simCluster.Elapsed()-since < catchUpTime {
 				p.Backfilling = 1
 			}

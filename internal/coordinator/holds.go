@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -26,6 +27,14 @@ func (l *leader) tendHolds(now node.Now, b *state.Batch) {
 	// Nothing is held for a second that is within the retention, so that need not be committed for each bin.
 	step := reading.Second(v.City.RetentionS / 4)
 	recorded, others, reports := l.layouts.recorded(l.state.LastKey())
+	if cluster.Recorded == 0 { // Versions up to 0.8.0 had no hold, and a merger's first does not reach back beyond a long stop.
+		switch stop, known := l.epochs.LastRan(); {
+		case !known:
+			recorded, others = 0, 0
+		case stop != 0 && stop+max(step, epoch.ShortCeilingMS/1000) < reading.SecondOf(l.clock.Millis(now)):
+			recorded, others = v.FirstHold(stop), 0
+		}
+	}
 	if recorded = max(recorded, l.historyGivenUp(now, cluster.Recorded+step)); recorded > cluster.Recorded+step {
 		cluster.Recorded, b.Cluster = recorded, &cluster
 	}
@@ -59,7 +68,8 @@ type keyCheckpoint struct {
 // the newest key. New queries may keep coming, so one that covers the last checkpoint counts up to that.
 func (lm *layoutManager) recorded(lastKey uint64) (all, most reading.Second, reports []wire.Written) {
 	covered := func(p *wire.Written, second reading.Second) reading.Second {
-		switch {
+		switch hold := lm.View.Cluster.Recorded; {
+		case hold != 0 && hold < p.Began:
 		case p.Counted >= lastKey:
 			return second
 		case p.Counted >= lm.checkpoint.key:

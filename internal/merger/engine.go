@@ -406,7 +406,7 @@ func (e *engine) progress() wire.LayoutProgress {
 	p.Recorded, p.Archived = e.recorder.Before(), e.archiver.Before()
 	p.Waiting, p.OthersArchived = e.archiver.Waiting()
 	p.Unrecorded, p.OthersRecorded = e.recorder.Waiting()
-	p.Counted = e.recorder.Counted()
+	p.Counted, p.Began = e.recorder.Counted(), e.recorder.Began()
 	if e.queries.Idle() {
 		p.Newest = newest
 	}

@@ -342,7 +342,7 @@ func TestBinsOutlastARestartWhileTheStoreIsAwayBeyondTheRetention(t *testing.T) 
 // commitRecorded does that from now on, as the coordinators would.
 func (w historyHarness) commitRecorded() {
 	if h := w.hosts["a"]; h != nil {
-		if cluster, load := w.view.Cluster, h.load(); len(load) > 0 && load[0].Recorded > cluster.Recorded {
+		if cluster, load := w.view.Cluster, h.load(); len(load) > 0 && load[0].Recorded > cluster.Recorded && load[0].Began <= cluster.HistoryHold() {
 			cluster.Recorded = load[0].Recorded
 			w.change(&view.Update{Cluster: &cluster})
 		}

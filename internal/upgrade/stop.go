@@ -76,3 +76,26 @@ func (s *Settler) settleNewest(id city.StationID, past *view.Inherited, row *vie
 	}
 	*newest = log
 }
+
+// Stop returns a second shortly before the old version was stopped, or 0 if that is long past or no copy tells.
+// It reports false until some group has ended its old logs, and so can save again.
+func (s *Settler) Stop() (stop reading.Second, known bool) {
+	inheriting := 0
+	for id, g := range s.view.Groups {
+		if g.Inherited == nil {
+			continue
+		}
+		if inheriting++; g.Inherited.End == 0 {
+			continue
+		}
+		known = true
+		log := g.Inherited.Logs[len(g.Inherited.Logs)-1]
+		if e := s.evidenceOn(id, g.Inherited, log); log.Settled || e.best != nil {
+			stop = max(stop, e.used)
+		}
+	}
+	if 2*inheriting <= len(s.view.Groups) {
+		return 0, true
+	}
+	return stop, known
+}

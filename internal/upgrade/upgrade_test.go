@@ -155,3 +155,15 @@ func TestAStopIsNotTakenForEmptyIfABorrowersDisksAreLost(t *testing.T) {
 		t.Errorf("got %+v", row.Inherited)
 	}
 }
+
+func TestTheStopIsKnownOnceAGroupCanSaveAgain(t *testing.T) {
+	f := afterALongStop(t)
+	if _, known := f.Stop(); known {
+		t.Error("it is known before any log has ended")
+	}
+	f.report(stations{3, 4}, view.OldCopy{Group: 1, Begun: 10, Used: 102})
+	f.decide()
+	if stop, known := f.Stop(); stop != 100 || !known {
+		t.Errorf("got %d, %v", stop, known)
+	}
+}

@@ -9,6 +9,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A close rested on a log that its holders had replaced](a-close-rested-on-a-replaced-log.md)
 - [Python's sender took any refusal as final](pythons-sender-took-any-refusal-as-final.md)
 - [The Go sender's backlog never got through a narrow link](gos-backlog-never-fitted-a-narrow-link.md)
+- [The Go sender took a long round trip, or slow rounds, for a narrow uplink](a-slow-round-passed-for-a-narrow-uplink.md)
 - [Python's backlog never got through a narrow link](pythons-backlog-never-fitted-a-narrow-link.md)
 - [Slow replies starved Python's backlog](slow-replies-starved-pythons-backlog.md)
 - [A proxy's page with 200 failed Python's readings](a-proxys-page-failed-pythons-readings.md)
@@ -21,7 +22,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
 - [A stand-in was seated on the machine of another member, and one lost disk lost readings](a-stand-in-shared-a-machine.md)
 - [An upgrade from before 0.8.0 whose stop outlasted the retention lost the last bin](a-long-upgrade-lost-the-last-bin.md)
-- [After a long upgrade from before 0.8.0, no hold covers the last bin](the-first-hold-misses-a-long-upgrades-last-bin.md) **Open.**
+- [After a long upgrade, no hold covered the last bin](the-first-hold-misses-a-long-upgrades-last-bin.md)
+- [No frames are held for history until a merger has reported](no-hold-until-a-merger-has-reported.md) **Open.**
 - [A reboot during the upgrade from 0.8.0 lost readings, and stopped every group for an hour](a-reboot-during-the-upgrade-lost-readings.md)
 - [A clone with a `--machine-id` of its own passed for its original's reboot](a-clone-with-its-own-id-passed-for-a-reboot.md)
 - [With stations on only two machines, one lost disk lost saved readings](on-two-machines-one-lost-disk-loses-readings.md)

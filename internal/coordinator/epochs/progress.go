@@ -36,6 +36,14 @@ func (m *Manager) raiseCeilings(now node.Now, b *state.Batch) {
 	b.Progress.Ceilings = higher(m.committed.Ceilings, epoch.Ceilings{Short: short, Long: max(short, long)})
 }
 
+// LastRan returns about when the cluster last ran before this term, or 0 if nothing tells. It reports false while Raft's logs have yet to.
+func (m *Manager) LastRan() (reading.Second, bool) {
+	if stop, known := m.Upgrade.Stop(); stop != 0 || !known {
+		return stop, known
+	}
+	return max(0, m.inherited.Short-epoch.ShortCeilingMS/1000), true
+}
+
 // maxUnseenOutageMS is how far behind the centre's clocks a time may be, and still pass for the present.
 const maxUnseenOutageMS = 60_000
 

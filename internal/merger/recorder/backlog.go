@@ -73,10 +73,16 @@ func (r *Recorder) Waiting() ([]city.StationID, reading.Second) {
 // Counted returns the key of the newest query for which Before and Waiting hold.
 func (r *Recorder) Counted() uint64 { return r.backlog.counted }
 
+// Began returns the due second before which Before and Waiting say nothing, or 0.
+func (r *Recorder) Began() reading.Second { return r.backlog.first }
+
 // reopenBacklog goes back to the first bin of the queries that have been admitted since the last call. No job may be running.
 // The coordinators have held the frames from there, since no report has covered those queries.
 func (r *Recorder) reopenBacklog(firstBin reading.Second) {
 	b := &r.backlog
+	if hold := r.View.Cluster.Recorded; hold != 0 && hold < b.first { // The cluster's first hold is from before a stop.
+		b.first, firstBin = hold, hold
+	}
 	if from := max(firstBin, b.first, r.View.Cluster.Recorded); from < b.from {
 		b.from, b.sweptTo = from, min(b.sweptTo, from)
 		if b.moveTo(from); b.waits.from >= from {
@@ -90,7 +96,7 @@ func (r *Recorder) reopenBacklog(firstBin reading.Second) {
 func (r *Recorder) tickBacklog() {
 	b, cluster := &r.backlog, &r.View.Cluster
 	if b.from == 0 && cluster.Recorded == 0 {
-		b.from = max(cluster.First, r.View.City.Schedule.Retained(r.newest)+r.bin) / r.bin * r.bin
+		b.from = r.View.FirstHold(r.newest)
 		b.first = b.from
 	}
 	storeAway := r.failure != nil || r.storeIsSlow()

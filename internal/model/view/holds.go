@@ -59,6 +59,12 @@ func (c *Cluster) HistoryHold() reading.Second {
 	return c.Recorded
 }
 
+// FirstHold returns the start of the oldest bin that was wholly within the retention at some second.
+func (v *View) FirstHold(at reading.Second) reading.Second {
+	bin := reading.Second(v.City.HistoryBinS)
+	return max(v.Cluster.First, v.City.Schedule.Retained(at)+bin) / bin * bin
+}
+
 // HistoryHoldOf is HistoryHold for one group.
 func (c *Cluster) HistoryHoldOf(group city.StationID) reading.Second {
 	return c.HistoryLead.Of(group, c.HistoryHold())

@@ -188,6 +188,8 @@ type Written struct {
 	OthersArchived reading.Second   `cbor:",omitempty"` // of the other homes
 
 	Counted uint64 `cbor:",omitempty"` // what it says of history holds for the queries up to this key
+	// Began is where it began, if the cluster had no hold then. It says nothing of the history before that.
+	Began reading.Second `cbor:",omitempty"`
 
 	Unrecorded     []city.StationID `cbor:",omitempty"` // the homes of the queries whose history waits for such readings
 	OthersRecorded reading.Second   `cbor:",omitempty"` // of the other homes
@@ -197,6 +199,6 @@ type Written struct {
 func (w *Written) Add(other Written) {
 	w.Recorded, w.Archived = min(w.Recorded, other.Recorded), min(w.Archived, other.Archived)
 	w.Waiting, w.OthersArchived = append(w.Waiting, other.Waiting...), min(w.OthersArchived, other.OthersArchived)
-	w.Counted = min(w.Counted, other.Counted)
+	w.Counted, w.Began = min(w.Counted, other.Counted), max(w.Began, other.Began)
 	w.Unrecorded, w.OthersRecorded = append(w.Unrecorded, other.Unrecorded...), min(w.OthersRecorded, other.OthersRecorded)
 }
