@@ -168,14 +168,15 @@ func (c *Client) request(ctx context.Context, method, url string, body []byte, e
 	if err != nil {
 		return reply{}, err
 	}
-	if response.StatusCode < 300 {
+	isPage := response.StatusCode == http.StatusOK && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html")
+	if response.StatusCode < 300 && !isPage {
 		return reply{response.Body, response.Header}, nil
 	}
 	defer response.Body.Close()
 	problem := &api.Problem{Title: http.StatusText(response.StatusCode)}
 	_ = json.NewDecoder(io.LimitReader(response.Body, 1<<20)).Decode(problem) // a proxy's refusal may not be JSON
 	// A gateway's own 404 says what it lacks.
-	if response.StatusCode == http.StatusNotFound && problem.Detail == "" && len(problem.Errors) == 0 {
+	if isPage || response.StatusCode == http.StatusNotFound && problem.Detail == "" && len(problem.Errors) == 0 {
 		return reply{}, fmt.Errorf("%s says %s, and is no gateway or a proxy that cannot reach one", request.URL.Host, response.Status)
 	}
 	problem.Status = response.StatusCode

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 )
 
@@ -20,5 +22,17 @@ func TestAProxysNotFoundIsNotTheClusters(t *testing.T) {
 	}
 	if _, err := c.Latest(t.Context(), "q"); err == nil || StatusOf(err) != 0 {
 		t.Errorf("with both gateways down: %v", err)
+	}
+}
+
+func TestAProxysPageConfirmsNoRemoval(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "<html>Back soon</html>") }))
+	defer proxy.Close()
+	c, err := New(Options{API: []string{proxy.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if c.RemoveHistory(t.Context(), "q", 1) == nil {
+		t.Error("the history is said to be removed")
 	}
 }

@@ -30,9 +30,6 @@ const slowFetch = time.Second
 // While one takes longer than hungFetch, or is overdue by as much, the bridge is not at work.
 const hungFetch = 5 * time.Second
 
-// Nor is it after so many reports in a row that lack a time, or a speed and the means to derive one.
-const unusableInARow = 10
-
 // A Bridge polls one feed. It is not safe for concurrent use.
 type Bridge struct {
 	URL    string
@@ -66,7 +63,7 @@ type Bridge struct {
 	statesSpeeds bool // some report had one above 0
 	pace         pace
 	probation    probation
-	unusable     int // reports since the last that became a reading
+	unusable     unusable
 
 	atWork atomic.Bool
 	due    atomic.Pointer[time.Time] // of the next poll; nil during one
@@ -116,13 +113,13 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	var readings []reading.Reading
 	if feed != nil {
 		readings = b.newReadings(feed, &poll)
-		b.noteUnusable(&poll, len(readings))
+		b.unusable.endVersion(&poll)
 	}
 	if !first {
 		poll.MedianAgeMS, poll.MaxAgeMS = ages(readings, time.Now())
 	}
 	d, sent := b.deliver(ctx, b.vet(readings, &poll), !first), time.Now()
-	b.atWork.Store(!b.refusesUnit() && poll.Held == 0 && b.unusable < unusableInARow)
+	b.atWork.Store(!b.refusesUnit() && poll.Held == 0 && !b.unusable.tooMany())
 	if b.Wait > 0 {
 		select {
 		case <-d.tried:
@@ -132,17 +129,6 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	}
 	err = b.await(d, sent, &poll)
 	return poll, err
-}
-
-// noteUnusable takes a new version of the feed. Vehicles without a position do not count, since they may stand in a depot all night.
-func (b *Bridge) noteUnusable(poll *Poll, readings int) {
-	if readings > 0 || poll.Vehicles == 0 {
-		b.unusable = 0
-		return
-	}
-	for _, why := range []string{NoTime, NoSpeed, BadSpeed, NoID, NoFixTime} {
-		b.unusable += poll.Skipped[why]
-	}
 }
 
 // await waits for a poll's delivery for as long as the poll may, and fills in the statuses.

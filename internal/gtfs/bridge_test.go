@@ -270,6 +270,38 @@ func TestTheFeedIsFetchedOnTimeWhileAPollWaitsForStatuses(t *testing.T) {
 	}
 }
 
+func TestStraysDoNotKeepABridgeFromWorkBetweenTheReportsOfTheOthers(t *testing.T) {
+	r, absurd := newHarness(t), new(float32(6553.5))
+	for i := range uint64(2 * unusableInARow) {
+		if r.poll(feedOf(bus("a", noon, 53, ten), bus("b", noon, 53, ten), bus("stray", noon+i, 53, absurd))); !r.AtWork(time.Now()) {
+			t.Fatalf("it is not at work after %d reports of one stray", i+1)
+		}
+	}
+}
+
+func TestParkedVehiclesDoNotHideThatTheOthersAreSkipped(t *testing.T) {
+	for name, parkedReports := range map[string]uint64{"with old reports": 0, "with new reports": 1} {
+		t.Run(name, func(t *testing.T) {
+			r := newHarness(t)
+			poll := func(i uint64, speed float32) bool {
+				at := noon + i*parkedReports
+				r.poll(feedOf(bus("a", noon+i, 53+float32(i)/10_000, &speed), bus("parked", at, 53, nil), bus("too", at, 53, nil), bus("old", noon, 53, ten), bus("older", noon, 53, ten)))
+				return r.AtWork(time.Now())
+			}
+			r.TrustSpeeds = true
+			poll(0, 10)
+			for i := uint64(1); i <= unusableInARow; i++ {
+				if atWork := poll(i, 6553.5); atWork != (i < unusableInARow) {
+					t.Errorf("after %d unusable reports, it is at work: %v", i, atWork)
+				}
+			}
+			if !poll(unusableInARow+1, 10) {
+				t.Error("the feed has speeds again")
+			}
+		})
+	}
+}
+
 func TestABridgeIsNotAtWorkWhileItSkipsAllReports(t *testing.T) {
 	r := newHarness(t)
 	for i := range uint64(unusableInARow) {

@@ -62,9 +62,13 @@ func (b *Bridge) newReadings(feed *feed, poll *Poll) (readings []reading.Reading
 		var why string
 		r.Speed, why = b.speed(r, tooSoon)
 		derived := r.named && b.headings.Complete(&r.Reading)
-		if why != "" {
+		if b.unusable.noteNew(r, why, now); why != "" {
 			poll.Skipped[why]++
 			continue
+		}
+		if v, remembered := b.vehicles[r.Vehicle]; remembered {
+			v.read = now
+			b.vehicles[r.Vehicle] = v
 		}
 		readings = append(readings, r.Reading)
 		if r.statedMPS == nil {
@@ -108,6 +112,8 @@ func (b *Bridge) newReports(feed *feed, poll *Poll, now time.Time) (reports []re
 				b.probation.began = now
 			}
 			reports = append(reports, r)
+		} else {
+			b.unusable.noteUnchanged(&r.vehicle, now)
 		}
 		r.vehicle.seen = now
 		b.vehicles[r.Vehicle] = r.vehicle

@@ -14,6 +14,7 @@ type vehicle struct {
 	time     int64
 	position grid.Point
 	seen     time.Time // when a feed last had it
+	read     time.Time // when it last gave a reading
 
 	repeated    bool // the last had the position of the one before
 	statesSpeed bool // some report had one above 0

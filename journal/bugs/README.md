@@ -172,6 +172,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [An alert that was posted without the coordinators stays firing if its gateway then dies](an-unsaved-alert-dies-with-its-gateway.md) **Open.**
 - [A gateway that returned ended a jam at Alertmanager with the backlog of a replaced rule](old-pages-of-a-replaced-rule-ended-a-jam.md)
 - [A gateway that returned left an old jam firing at Alertmanager](half-a-shelved-episode-was-withdrawn.md)
+- [Alertmanager showed ended jams for minutes while a backlog was replayed](a-slow-replay-showed-ended-jams.md)
 - [An inherited alert fired until the end of a later jam](an-inherited-alert-outlasted-its-jam.md)
 - [After a snapshot of the whole cluster, a new query got the history of another](generations-were-given-out-again.md)
 - [A snapshot of the whole cluster lifted the masks that were set after it](a-snapshot-lifts-later-masks.md) **Open.**
@@ -250,8 +251,11 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A Kafka source that fell behind kept its lease](a-source-that-fell-behind-kept-its-lease.md)
 - [A GTFS bridge whose output was not read kept its lease](a-blocked-bridge-kept-its-lease.md)
 - [A source that could send nothing kept its lease](a-source-that-sent-nothing-kept-its-lease.md)
+- [One stray bus made a healthy feed silent](one-stray-bus-silenced-a-feed.md)
+- [A parked bus kept the lease of a broken feed](a-parked-bus-hid-a-broken-feed.md)
 - [Leases went through a proxy that the readings did not](leases-went-through-a-proxy.md)
 - [A proxy's 404 passed for the cluster's in ordinary calls](a-proxys-404-denied-a-query.md)
+- [A proxy's page with 200 passed for a gateway's reply](a-proxys-page-confirmed-a-removal.md)
 - [Two GTFS feeds at one path shared a lease](two-feeds-shared-one-lease.md)
 - [A change of leader called every source silent](a-change-of-leader-called-sources-silent.md)
 - [A feed that fell behind ended an alert for speeding](a-feed-that-falls-behind-ends-an-alert-for-speeding.md)

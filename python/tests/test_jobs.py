@@ -44,3 +44,10 @@ def test_a_proxys_not_found_is_not_the_clusters() -> None:
     for error in NotFound, Unavailable:
         with pytest.raises(error):
             gateways.open("GET", "/q")
+
+
+def test_a_proxys_page_is_not_the_clusters_reply() -> None:
+    gateways = Gateways(["http://proxy", "http://gateway"], None, None, 1)
+    replies = iter([httpx.Response(200, html="<html>Back soon</html>"), httpx.Response(200, json={})])
+    gateways.http = httpx.Client(transport=httpx.MockTransport(lambda _: next(replies)))
+    assert gateways.open("GET", "/q")[0] == "http://gateway"

@@ -165,12 +165,13 @@ func (b *Batcher) deliver(ctx context.Context) (full bool, _ error) {
 		batch = b.nextBatch()
 	}
 	held := b.holdBackLate(ticketsOf(batch))
+	leftOut := len(held) > 0 && b.allDone(batch) // One that still waits has only so many tries.
 	batch = slices.DeleteFunc(batch, func(e *queued) bool { return held[&e.ticket] })
 	if len(batch) > 0 && b.logbook != nil && !b.logbook.Turn(ctx, min(time.Since(batch[0].at), time.Since(b.busyAt)) > takeOverAfter) {
 		batch = b.outOfTurn(batch)
 	}
 	if len(batch) == 0 {
-		return false, nil
+		return leftOut, nil
 	}
 	notifications := b.compose(batch)
 	full, batch = len(notifications) < len(batch) || len(batch) == maxBatch || !b.Shelf.Empty(), batch[:len(notifications)]
@@ -189,6 +190,12 @@ func (b *Batcher) deliver(ctx context.Context) (full bool, _ error) {
 		b.logbook.Confirm(ctx, keys)
 	}
 	return full, nil
+}
+
+func (b *Batcher) allDone(batch []*queued) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !slices.ContainsFunc(batch, func(e *queued) bool { return !e.done })
 }
 
 func ticketsOf(batch []*queued) []*ticket {

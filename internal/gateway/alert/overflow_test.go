@@ -199,6 +199,35 @@ func TestEveryEpisodeOfEveryMatchWaitsForAWebhookThatIsDown(t *testing.T) {
 	in.expect(t, all)
 }
 
+// Until it is through, Alertmanager shows jams that are over. But a resolution that waits for its windows must not use up its tries.
+func TestABacklogGoesOnAtOnceAfterResolutionsThatAreAllLeftOut(t *testing.T) {
+	for _, oneWaits := range []bool{false, true} {
+		in, rule := newInbox(t), anyJam
+		rule.Webhook, rule.WebhookFormat = in.url, api.AlertmanagerFormat
+		b, m := NewBatcher(&rule, in.allowed, nil, &Backlog{Memory: new(0)}), newReceiver(rule, 0).matches
+		b.Keeper, b.Pace = cutSince{}, heldUp{}
+		for i, speed := range []float64{1, 19, 1} {
+			b.Send(m.Step(nil, roadWithLimit("jammed", 20), medianAt(int64(i+1), speed), answer.Flow{}))
+			if oneWaits && i < 2 {
+				b.Send(m.Step(nil, roadWithLimit("free", 20), medianAt(int64(i+1), speed), answer.Flow{}))
+			}
+		}
+		if _, err := b.deliver(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if atOnce, err := b.deliver(t.Context()); atOnce == oneWaits || err != nil {
+			t.Errorf("one waits: %v, and it goes on at once: %v (error: %v)", oneWaits, atOnce, err)
+		}
+	}
+}
+
+// heldUp is the pace of a gateway that has a minute's windows to evaluate.
+type heldUp struct{}
+
+func (heldUp) NowMS() int64               { return 64_000 }
+func (heldUp) GraceMS() int64             { return 0 }
+func (heldUp) DueMS(string) (int64, bool) { return 4000, true }
+
 func TestADamagedPageCostsOnlyItsOwnEpisodes(t *testing.T) {
 	in := newInbox(t)
 	folder, _ := memdisk.New(1).Sub("owed")

@@ -60,7 +60,9 @@ def _problem_in(response: httpx.Response) -> dict[str, Any]:
 
 
 def is_from_proxy(response: httpx.Response) -> bool:
-    """Some proxies say 404 for a gateway that is down. A gateway's own says what it lacks."""
+    """Some proxies say 404 for a gateway that is down, or show a page with 200. A gateway's own 404 says what it lacks."""
+    if response.status_code == httpx.codes.OK:
+        return bool(response.headers.get("Content-Type", "").startswith("text/html"))
     return response.status_code == httpx.codes.NOT_FOUND and _problem_in(response).keys().isdisjoint({"detail", "errors"})
 
 

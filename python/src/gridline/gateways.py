@@ -79,7 +79,7 @@ class Gateways:
             request = http.build_request(method, url + path, content=content, headers=headers, timeout=httpx.Timeout(timeout or self.timeout, connect=2))
             try:
                 response = http.send(request, stream=stream)
-                if response.is_success:
+                if response.is_success and not is_from_proxy(response):
                     if stream:
                         self._streams.add(response)
                     self.urls = [url, *self.after(url)]
