@@ -39,6 +39,15 @@ At 99dd5ac0 the spare is also sent each second's entries, which takes [a quarter
 | `resends` | 0.8.0 | 665, 713, 676 | 966 to 1,140 | 6.25, 6.21, 6.57 | 9.2 to 9.4 |
 | | with the fixes | 666, 670, 663 | 966 to 1,030 | 5.84, 7.08, 6.83 | 9.7 to 9.9 |
 
+At b71d78ff, with the records of deleted queries and the rule for machines, both ran for 25 s. None was void or wrong.
+
+| | | p99, ms | slowest, ms | cores | memory, GB |
+|---|---|---|---|---|---|
+| `city` | 0.8.0 | 546, 527, 527 | 532 to 552 | 4.09, 3.73, 3.46 | 5.3 to 5.4 |
+| | with the fixes | 530, 531, 529 | 533 to 541 | 3.59, 3.72, 3.60 | 5.9 to 6.0 |
+| `feeds` | 0.8.0 | 721, 625, 613 | 614 to 725 | 9.75, 7.60, 7.23 | 7.1 to 7.2 |
+| | with the fixes | 623, 622, 622 | 625 to 630 | 7.70, 7.39, 7.52 | 7.3 to 7.4 |
+
 ## Availability
 
 - A restarted station is healthy after 6.4 s in the simulation, where it took 5.1 s. One of three machines that returns takes [about 15 s more](bugs/a-machine-was-healthy-before-its-seats-returned.md).
@@ -50,4 +59,4 @@ At 99dd5ac0 the spare is also sent each second's entries, which takes [a quarter
 
 ## Formats
 
-Messages have version 9 and folders format 8, so the upgrade stops all nodes and has no way back. A stream of columns takes [93 bytes an answer](bugs/columns-stated-no-area.md), where it took 42.
+Messages have version 9 and folders format 8, so the upgrade stops all nodes and has no way back. The coordinators' rows have format 5. A stream of columns takes [93 bytes an answer](bugs/columns-stated-no-area.md), where it took 42.

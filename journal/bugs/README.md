@@ -327,7 +327,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Parts of an overlap of two clusters passed for empty](an-overlap-can-pass-for-empty.md)
 - [A standby's idle time can pass for an empty road](a-standbys-idle-time-can-pass-for-empty.md) **Open.**
 - [A deleted query's holes may not be mended from the archive](a-deleted-querys-holes-were-not-mended.md) **Open.**
-- [Deleted queries outgrew the memory of mergers and gateways](deleted-queries-outgrew-memory.md)
+- [Deleted queries outgrew the memory of mergers and gateways](deleted-queries-outgrew-memory.md) **Open.**
 - [A restore beside a running old cluster cost a bin for good](an-early-restore-cost-a-bin.md)
 - [After a move there and back, an archive hid its own readings](a-move-back-hid-an-archives-own-readings.md)
 - [A store that was put back never got the later masks](a-store-that-was-put-back-lacked-later-masks.md)

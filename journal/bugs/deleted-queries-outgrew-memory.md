@@ -1,6 +1,6 @@
 # Deleted queries outgrew the memory of mergers and gateways
 
-Fixed. A crash.
+**Open,** though narrowed. A crash.
 
 **Found by** an independent test of two fixes: [the coordinators' records of deleted queries](a-query-deleted-without-mergers-loses-bins.md), and [their mending from the archive](a-deleted-querys-holes-were-not-mended.md).
 
@@ -13,5 +13,9 @@ A gateway read all of `_unmended` at once.
 **Fix.** A merger keeps only the query's row. Each remake compiles its own, and counts them against its room. A gateway mends as many files' queries at a time as its background work has room for.
 
 **Cost.** A deleted query is compiled for each remake. A merger that starts still compiles each once before it makes any missing bin, which took minutes for those roads on a busy core. A gateway reads the keys of an hour's bins once for each lot. The rows are still outside a merger's budget: up to 64 MB of records, unpacked.
+
+**What is left.** In the same run, mergers of 400 MB now took 294 MB while the store was away. But they took 566 MB with 3,900 deleted roads, and 877 MB with 5,700, once it was back. Half of the heap was frames that remakes had opened.
+With 5,700, bins were still missing 120 s later. No fix was tried for that, or for the rows. The records were kept, since the loss that they end is worse.
+`TestDeletedQueriesThatWaitForTheStoreStayWithinAMergersMemory` is expected to fail. It shows a restart while the store is away, and not the store's return.
 
 **Tests.** `TestADeletedQueryThatWaitsForTheStoreIsNotKeptCompiled` in internal/merger, and `TestDeletedQueriesAreMendedAsManyAtATimeAsThereIsRoomFor` in internal/gateway/ask.
