@@ -4,6 +4,8 @@
 
 **It showed** if the upgrade's stop outlasted the retention, and the store of history or the mergers were then away for most of another. The stations dropped the frames of the bin that was open at the stop, and history never got it.
 
+Only the case of the mergers was seen on processes. With and without this fix, some bins inside so long a stop, which have no readings, were still `incomplete` a minute later. That is not traced.
+
 **The cause.** The versions up to 0.8.0 recorded no hold for history. The first one came from a merger and began with the retention, and a hold never moves back.
 
 **The fix.** After a stop of over a quarter of the retention, the coordinators set the first hold themselves, a retention before the stop. They know that from the last ceilings, or from the Raft logs of the first group that can save again.

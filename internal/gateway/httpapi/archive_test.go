@@ -63,7 +63,7 @@ func TestBadQuestionsAboutAPeriodNameTheirField(t *testing.T) {
 	}
 	r.expect("", "POST /v1/ask", "{"+somePlace+"}", http.StatusUnprocessableEntity, "window_s")
 	r.expect("", "POST /v1/ask", fmt.Sprintf(`{%s, "to_ms": %d}`, somePlace, dayAgo.Millis()), http.StatusUnprocessableEntity, "from_ms")
-	r.files.Before = func(string, string) error { return errors.New("no such disk") }
+	r.files.SetBefore(func(string, string) error { return errors.New("no such disk") })
 	r.expect("", "POST /v1/ask", aboutThatHour(""), http.StatusServiceUnavailable, "no such disk")
 }
 
@@ -94,7 +94,7 @@ func TestASlowQuestionBecomesAJobOfItsOwnToken(t *testing.T) {
 	r.must(err)
 	r.archiveThreeReadings()
 	goOn := make(chan struct{})
-	r.files.Before = func(string, string) error { <-goOn; return nil }
+	r.files.SetBefore(func(string, string) error { <-goOn; return nil })
 	job := r.expect("root", "POST /v1/ask", aboutThatHour(""), http.StatusAccepted, `"progress":0`).Header.Get("Location")
 	r.expect(other.Secret, "GET "+job, "", http.StatusNotFound, "")
 	r.expect(other.Secret, "DELETE "+job, "", http.StatusNotFound, "")

@@ -41,7 +41,7 @@ func TestAShortWindowFromBeforeTheClusterIsAnsweredByTheArchiveAlone(t *testing.
 	if r.must(err); a.Count != 1 {
 		t.Errorf("%+v", a)
 	}
-	r.files.Before = func(string, string) error { return errors.New("no such disk") }
+	r.files.SetBefore(func(string, string) error { return errors.New("no such disk") })
 	body, _ := json.Marshal(q)
 	if response := r.request("POST", "/v1/ask", string(body), "Content-Type", "application/json"); response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(r.text(response), "no such disk") {
 		t.Errorf("a failing store gives %s", response.Status)

@@ -60,7 +60,7 @@ func TestTheHistoryRouteAnswersAsALiveQueryWould(t *testing.T) {
 			t.Errorf("%s gives %+v", bad, problem)
 		}
 	}
-	r.files.Before = func(string, string) error { return errors.New("no such disk") }
+	r.files.SetBefore(func(string, string) error { return errors.New("no such disk") })
 	if response := r.request("GET", span, ""); response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(r.text(response), "no such disk") {
 		t.Errorf("a failing store gives %s", response.Status)
 	}
@@ -186,13 +186,13 @@ func TestOneTokenHasOneTurnAtTheStore(t *testing.T) {
 	slow := api.HistoryRequest{FromMS: hourAgo, ToMS: hourAgo + 300_000}
 	var turns atomic.Int32
 	done := make(chan struct{})
-	r.files.Before = func(call, _ string) error {
+	r.files.SetBefore(func(call, _ string) error {
 		if call == "read" {
 			turns.Add(1)
 			<-done
 		}
 		return nil
-	}
+	})
 	var requests sync.WaitGroup
 	for range maxStoreUsers {
 		requests.Go(func() { _, _ = greedy.History(ctx, slow) })
@@ -215,13 +215,13 @@ func TestSeveralTokensLeaveATurnAtTheStoreToOthers(t *testing.T) {
 	r.must(other.ImportHistory(ctx, twoBins("a")))
 	var turns atomic.Int32
 	done := make(chan struct{})
-	r.files.Before = func(call, _ string) error {
+	r.files.SetBefore(func(call, _ string) error {
 		if call == "read" {
 			turns.Add(1)
 			<-done
 		}
 		return nil
-	}
+	})
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	defer close(done)

@@ -129,12 +129,12 @@ func TestAQueryThatIsDeletedWhileTheStoreFailsIsKeptForMendingThoughItsGatewaySt
 	known.Bug(t, "a-deleted-querys-holes-were-not-mended")
 	r := newHarness(t, 0)
 	var fails atomic.Bool
-	r.files.Before = func(string, string) error {
+	r.files.SetBefore(func(string, string) error {
 		if fails.Load() {
 			return errors.New("the store fails")
 		}
 		return nil
-	}
+	})
 	r.view.Cluster.First, r.view.Cluster.Archive = testStart-10, view.Archive{Days: 2, Before: testStart - 10}
 	old := r.start()
 	r.putOld("q")

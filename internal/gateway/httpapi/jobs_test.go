@@ -21,7 +21,7 @@ func TestAJobHoldsTheMemoryOfItsAnswersAndEndsWithItsToken(t *testing.T) {
 	r.archiveThreeReadings()
 	goOn := make(chan struct{})
 	defer close(goOn)
-	r.files.Before = func(string, string) error { <-goOn; return nil }
+	r.files.SetBefore(func(string, string) error { <-goOn; return nil })
 	long := fmt.Sprintf(`{%s, "from_ms": %d, "to_ms": %d, "step_s": 300}`, somePlace, (dayAgo - 96*past.Hour).Millis(), dayAgo.Millis())
 	job := r.expect(analyst.Secret, "POST /v1/ask", long, http.StatusAccepted, "").Header.Get("Location")
 	r.expect(analyst.Secret, "POST /v1/ask", long, http.StatusTooManyRequests, "memory")
@@ -46,7 +46,7 @@ func withFullShare(t *testing.T, ofRoot bool) (status func(method, path, body st
 	r.gateways[0].Do(func(node.Now) { r.gateways[0].Memory = 1 << 20 })
 	r.archiveThreeReadings()
 	held, goOn := context.WithCancel(t.Context())
-	r.files.Before = func(string, string) error { <-held.Done(); return nil }
+	r.files.SetBefore(func(string, string) error { <-held.Done(); return nil })
 	days := fmt.Sprintf(`{%s, "from_ms": %d, "to_ms": %d, "step_s": 300}`, somePlace, (dayAgo - 96*past.Hour).Millis(), dayAgo.Millis())
 	return func(method, path, body string) int {
 		return r.request(method, path, body, "Authorization", "Bearer "+token).StatusCode

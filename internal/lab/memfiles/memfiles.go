@@ -17,6 +17,7 @@ import (
 // A Store implements store.Store. The zero Store is empty. All its files seem to be very old.
 type Store struct {
 	// Before, if set, is called before each call. If it returns an error, so does the call, which then does nothing.
+	// Once other goroutines use the store, change it with SetBefore.
 	Before func(call, name string) error
 	// Hung makes each listing wait for the end of its context.
 	Hung atomic.Bool
@@ -25,9 +26,19 @@ type Store struct {
 	files map[string][]byte
 }
 
+// SetBefore changes Before while the store is in use.
+func (s *Store) SetBefore(before func(call, name string) error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Before = before
+}
+
 func (s *Store) do(call, name string, f func() error) error {
-	if s.Before != nil {
-		if err := s.Before(call, name); err != nil {
+	s.mu.Lock()
+	before := s.Before
+	s.mu.Unlock()
+	if before != nil {
+		if err := before(call, name); err != nil {
 			return err
 		}
 	}
