@@ -25,7 +25,7 @@ import (
 
 const (
 	// format is the version of the stored rows. Those of earlier versions can be read too.
-	format  = 5
+	format  = 6
 	headKey = "head"
 	// KeptTombstones is how many removed rows of a topic are remembered. A node that has missed more gets a full view.
 	KeptTombstones = 4096

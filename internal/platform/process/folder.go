@@ -40,7 +40,7 @@ const (
 	ownerFile = "owner.json"
 	// Each version first creates an empty file "format-N" before it writes anything that an earlier one would misread.
 	// Corrupt contents cannot forge a file name, and it also covers files without a version of ours, such as etcd's.
-	folderFormat = 8
+	folderFormat = 9
 	// ownerFormat is the format in which the owner file last changed.
 	ownerFormat = 2
 )

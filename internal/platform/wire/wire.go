@@ -18,7 +18,7 @@ import (
 )
 
 // Version changes only when old and new nodes can no longer talk.
-const Version = 9
+const Version = 10
 
 // A Message is a pointer to one of this package's registered structs. Encoded can be sent as one too.
 type Message any
