@@ -21,7 +21,7 @@ func TestRowsOfThisFormatStayReadableAndOthersAreRefused(t *testing.T) {
 		t.Fatalf("%+v, %v", s, err)
 	}
 	rows[0].Value = []byte("\x05something else")
-	for _, other := range []byte{6, 9} {
+	for _, other := range []byte{7, 9} {
 		rows[3].Value = append([]byte("\x81\x01\xa1\x66Format"), other)
 		if _, err := Load(rows); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format ", other)) {
 			t.Errorf("format %d: got %v", other, err)

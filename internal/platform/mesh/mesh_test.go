@@ -153,12 +153,12 @@ func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
 	}
 }
 
-func TestTheGreetingOfVersion9IsReadAndThatOfAnyOtherRefused(t *testing.T) {
+func TestTheGreetingOfVersion10IsReadAndThatOfAnyOtherRefused(t *testing.T) {
 	const rest = "\x02\x07\x00\x00\x00\x00\x00\x00\x00me\x05\x00\x00\x00\x00\x00\x00\x00\x04city"
-	if g, err := readGreeting(strings.NewReader("gridline\x09" + rest)); err != nil || g != (greeting{"me", 7, 5, "city"}) {
+	if g, err := readGreeting(strings.NewReader("gridline\x0a" + rest)); err != nil || g != (greeting{"me", 7, 5, "city"}) {
 		t.Errorf("got %+v, %v", g, err)
 	}
-	for _, version := range []string{"\x08", "\x0a"} {
+	for _, version := range []string{"\x09", "\x0b"} {
 		if _, err := readGreeting(strings.NewReader("gridline" + version + rest)); !errors.Is(err, errVersion) {
 			t.Errorf("version %q: got %v", version, err)
 		}

@@ -34,8 +34,8 @@ func TestAFolderOrPortThatCannotBeUsedIsRefusedWithTheReason(t *testing.T) {
 	refused(options, "merger-1", "holds the data of merger-0")
 	os.WriteFile(filepath.Join(options.Dir, ownerFile), first.folder.format1OwnerText(), 0o600)
 	refused(options, "merger-1", "holds the data of merger-0")
-	os.WriteFile(filepath.Join(options.Dir, "format-9"), nil, 0o600)
-	refused(options, "merger-0", "format 9")
+	os.WriteFile(filepath.Join(options.Dir, "format-10"), nil, 0o600)
+	refused(options, "merger-0", "format 10")
 }
 
 func TestAFolderOfFormat2KeepsItsClusterAndIsClosedToOlderVersions(t *testing.T) {
@@ -51,7 +51,7 @@ func TestAFolderOfFormat2KeepsItsClusterAndIsClosedToOlderVersions(t *testing.T)
 	if f.Cluster != "ours" {
 		t.Errorf("it belongs to the cluster %q", f.Cluster)
 	}
-	if _, err := os.Stat(filepath.Join(dir, "format-8")); err != nil {
+	if _, err := os.Stat(filepath.Join(dir, "format-9")); err != nil {
 		t.Error(err)
 	}
 	if _, err := os.Stat(filepath.Join(dir, "metadata")); err == nil {
