@@ -112,12 +112,7 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 		return nil
 	}
 	a.Observed = s.skip(`,"observed":`).number()
-	if s.has(`,"refused":`) {
-		a.Refused = s.integer()
-	}
-	if s.has(`,"silent_stations":`) {
-		a.SilentStations = int(s.integer())
-	}
+	s.readLacks(a)
 	if s.has(`,"standing":`) {
 		a.Standing = p.keep(s.number())
 	}
@@ -150,6 +145,34 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 		return nil
 	}
 	return q
+}
+
+// readLacks reads the fields that say what the readings may not show. A count that is not known is left to the slow path.
+func (s *scanner) readLacks(a *api.Answer) {
+	if s.has(`,"refused":`) {
+		a.Refused = s.integer()
+	}
+	if s.has(`,"refused_share":`) {
+		a.RefusedShare = s.number()
+	}
+	if s.has(`,"silent_stations":`) {
+		a.SilentStations = int(s.integer())
+	}
+	if s.has(`,"silent_share":`) {
+		a.SilentShare = s.number()
+	}
+	if s.has(`,"without_heading":`) {
+		a.WithoutHeading = int64(s.integer())
+	}
+	if s.has(`,"without_class":`) {
+		a.WithoutClass = int64(s.integer())
+	}
+	for more := s.has(`,"doubt":["`); more; {
+		a.Doubt = append(a.Doubt, string(s.name()))
+		if more = s.has(`","`); !more {
+			s.skip(`"]`)
+		}
+	}
 }
 
 func (p *parser) keep(share float64) *float64 {

@@ -313,6 +313,19 @@ components:
           type:
             - integer
             - "null"
+        doubt:
+          description: "When ok, empty or withheld: why these readings may not be those of the road. The figures are true of the saved readings, but no verdict, rank or end of an alert rests on them. Absent if there is no doubt."
+          items:
+            enum:
+              - unobserved
+              - refused
+              - silent
+              - without_heading
+              - without_class
+            type: string
+          type:
+            - array
+            - "null"
         end_ms:
           format: int64
           type: integer
@@ -381,6 +394,18 @@ components:
           type:
             - integer
             - "null"
+        refused_share:
+          description: "When ok or empty: at most this share of the readings of the query's cells and classes was refused. Absent if none."
+          format: double
+          type:
+            - number
+            - "null"
+        silent_share:
+          description: "In history and the archive: the share of the selected time that lies in bins with a silent station or source. Absent if none."
+          format: double
+          type:
+            - number
+            - "null"
         silent_stations:
           description: "When ok, empty or withheld: how many stations and sources that serve the area were out of touch during the window. Their senders may have reached nobody. Absent if none."
           format: int64
@@ -410,6 +435,18 @@ components:
             $ref: "#/components/schemas/Value"
           type:
             - array
+            - "null"
+        without_class:
+          description: "Likewise, for a query whose classes leave out other: those of the class other, which is that of a reading that states none, unless their speed or a stated heading rules them out."
+          format: int64
+          type:
+            - integer
+            - "null"
+        without_heading:
+          description: "When ok, empty or withheld, for a query with a direction: the exact number of saved readings in its area and window that pass its other filters, and state no heading. Absent if none. It is -1 where the number is not known or not told: in history that was recorded without it, if it is below min_count, and in a withheld answer."
+          format: int64
+          type:
+            - integer
             - "null"
       required:
         - query

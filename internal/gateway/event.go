@@ -26,8 +26,9 @@ type Query struct {
 
 	LimitMPS float64 // 0 if it has none
 
-	graceMS int64  // from a window's end to its cut-off
-	text    []byte // length-prefixed JSON fragments: up to the status; the area, generation and epsilon; the start of each value
+	clusterFirst reading.Second // the cluster has no earlier readings
+	graceMS      int64          // from a window's end to its cut-off
+	text         []byte         // length-prefixed JSON fragments: up to the status; the area, generation and epsilon; the start of each value
 }
 
 func newQuery(of view.Query, times schedule.Schedule) Query {
@@ -127,6 +128,7 @@ type Step struct {
 	CutoffMS        int64
 	Imported        float64
 	StandingUnknown bool
+	UnjudgedUnknown bool
 }
 
 var statusNames = [...]string{answer.OK: "ok", answer.Empty: "empty", answer.Withheld: "withheld", answer.Incomplete: "incomplete"}
@@ -173,13 +175,7 @@ func (e *Event) AppendJSON(b []byte) []byte {
 	b = strconv.AppendInt(append(b, `,"end_ms":`...), a.End.Millis(), 10)
 	b, fragments = nextFragment(b, fragments)
 	if e.Gap == "" && a.Status != answer.Incomplete {
-		b = appendObserved(append(b, `,"observed":`...), a.Observed)
-		if a.Refused > 0 {
-			b = strconv.AppendUint(append(b, `,"refused":`...), a.Refused, 10)
-		}
-		if a.SilentStations > 0 {
-			b = strconv.AppendInt(append(b, `,"silent_stations":`...), int64(a.SilentStations), 10)
-		}
+		b = e.appendLacks(b)
 		if share, known := e.Standing(); known {
 			b = appendFloat(append(b, `,"standing":`...), share)
 		}

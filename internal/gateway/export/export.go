@@ -72,6 +72,12 @@ type row struct {
 	South      *float64 `parquet:"area_south"`
 	East       *float64 `parquet:"area_east"`
 	North      *float64 `parquet:"area_north"`
+
+	RefusedShare   *float64 `parquet:"refused_share"`
+	SilentShare    *float64 `parquet:"silent_share"`
+	WithoutHeading *int64   `parquet:"without_heading"`
+	WithoutClass   *int64   `parquet:"without_class"`
+	Doubt          *string  `parquet:"doubt,dict"`
 }
 
 // The places of a row's cells, which are those of its fields.
@@ -108,6 +114,11 @@ const (
 	southAt
 	eastAt
 	northAt
+	refusedShareAt
+	silentShareAt
+	withoutHeadingAt
+	withoutClassAt
+	doubtAt
 	width
 )
 
@@ -180,6 +191,13 @@ func (w *answerWriter) Write(a *api.Answer) error {
 	if a.Status != api.Incomplete && a.Status != api.Gap {
 		r[observedAt], r[refusedAt], r[silentStationsAt] = float(a.Observed), integer(a.Refused), integer(a.SilentStations)
 		r[cutoffAt], r[finalAt] = integer(a.CutoffMS), flag(a.Final)
+		r[silentShareAt], r[withoutHeadingAt], r[withoutClassAt] = float(a.SilentShare), integer(a.WithoutHeading), integer(a.WithoutClass)
+		if a.Status != api.Withheld {
+			r[refusedShareAt] = float(a.RefusedShare)
+		}
+		if a.InDoubt() {
+			r[doubtAt] = text(strings.Join(a.Doubt, " "))
+		}
 		if a.Standing != nil {
 			r[standingAt] = float(*a.Standing)
 		}

@@ -155,10 +155,10 @@ func (c *converter) answer(e *gateway.Event) *api.Answer {
 		Values: a.Values[:0], Above: a.Above[:0],
 		Query: q.ID, Status: e.Status(), StartMS: e.Start().Millis(), EndMS: from.End.Millis(),
 		Area: api.Area{Digest: q.Digest, BBox: q.BBox}, Generation: q.Key, Epsilon: q.Epsilon,
-		Observed: from.Observed, Refused: from.Refused, SilentStations: from.SilentStations,
 	}
 	if e.Gap == "" && from.Complete() {
 		a.CutoffMS, a.Final = e.CutoffMS(), !from.MayGrow
+		e.DescribeLacks(a)
 	}
 	if share, known := e.Standing(); known {
 		c.standing, a.Standing = share, &c.standing

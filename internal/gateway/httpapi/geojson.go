@@ -98,6 +98,11 @@ func (w *featureWriter) write(out *listWriter, s shown) error {
 	w.real("observed", "", a.Observed, complete)
 	w.whole("refused", a.Refused, complete)
 	w.whole("silent_stations", uint64(a.SilentStations), complete)
+	w.real("refused_share", "", a.RefusedShare, counted)
+	w.real("silent_share", "", a.SilentShare, complete)
+	w.signed("without_heading", a.WithoutHeading, complete)
+	w.signed("without_class", a.WithoutClass, complete)
+	w.word("doubt", strings.Join(a.Doubt, " "))
 	if w.key("final", "", complete) {
 		w.text = strconv.AppendBool(w.text, a.Final)
 	}
@@ -201,6 +206,12 @@ func (w *featureWriter) real(name, suffix string, value float64, known bool) {
 func (w *featureWriter) whole(name string, value uint64, known bool) {
 	if w.key(name, "", known) {
 		w.text = strconv.AppendUint(w.text, value, 10)
+	}
+}
+
+func (w *featureWriter) signed(name string, value int64, known bool) {
+	if w.key(name, "", known) {
+		w.text = strconv.AppendInt(w.text, value, 10)
 	}
 }
 

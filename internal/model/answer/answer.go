@@ -30,7 +30,10 @@ type Answer struct {
 	// When complete. Package observation says what they mean.
 	Observed       float64
 	Refused        uint64
+	RefusedShare   float64
 	SilentStations int
+	SilentShare    float64 // only of a period, so it is never sent
+	Unjudged       reading.Unjudged
 
 	MayGrow bool // when complete: a later grace can add to its window, so it is not final
 
@@ -55,6 +58,11 @@ type Answer struct {
 
 // Complete reports whether the answer accounts for all of its window.
 func (a *Answer) Complete() bool { return a.Status < Incomplete }
+
+// LacksNothing reports whether a complete answer knows of no traffic that its readings may not show.
+func (a *Answer) LacksNothing() bool {
+	return a.Observed == 1 && a.Refused == 0 && a.SilentStations == 0 && a.Unjudged == reading.Unjudged{}
+}
 
 // A Value is a percentile, with a band that holds the exact one.
 type Value struct{ Speed, Low, High reading.Speed }

@@ -6,6 +6,7 @@ package columns
 
 import (
 	"math"
+	"strings"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
@@ -29,6 +30,10 @@ type table struct {
 	count, standing, refused          numbers[int64]
 	mean, silent                      numbers[int32]
 	final                             flags
+
+	refusedShare                 numbers[float64]
+	withoutHeading, withoutClass numbers[int64]
+	doubt                        texts
 
 	values           lists
 	quantile         numbers[float64]
@@ -58,6 +63,7 @@ func (t *table) layout() structs {
 		{"observed", &t.observed}, {"refused", &t.refused}, {"silent_stations", &t.silent}, {"cutoff_ms", &t.cutoff}, {"final", &t.final},
 		{"covered", &t.covered}, {"missing", &t.missing}, {"first_end_ms", &t.firstEnd}, {"reason", &t.reason},
 		{"area_digest", &t.digest}, {"area_bbox", &t.bbox},
+		{"refused_share", &t.refusedShare}, {"without_heading", &t.withoutHeading}, {"without_class", &t.withoutClass}, {"doubt", &t.doubt},
 	}
 }
 
@@ -96,6 +102,10 @@ func (t *table) add(a *api.Answer) {
 	t.observed.add(a.Observed, complete)
 	t.refused.add(int64(a.Refused), complete)
 	t.silent.add(int32(a.SilentStations), complete)
+	t.refusedShare.add(a.RefusedShare, ok || a.Status == api.Empty)
+	t.withoutHeading.add(a.WithoutHeading, complete)
+	t.withoutClass.add(a.WithoutClass, complete)
+	t.doubt.add(strings.Join(a.Doubt, " "), a.InDoubt())
 	t.cutoff.add(a.CutoffMS, complete)
 	t.final.add(a.Final, complete)
 	t.covered.add(a.Covered, incomplete)
@@ -136,11 +146,15 @@ func (t *table) read(i int, a *api.Answer, memory *blocks) {
 		Status: api.OK, Generation: t.generation.values[i], StartMS: t.start.values[i], EndMS: t.end.values[i],
 		Epsilon: t.epsilon.values[i], Error: t.error.values[i], Count: uint64(t.count.values[i]), MeanMPS: answer.Mean(t.mean.values[i]).MPS(),
 		Observed: t.observed.values[i], Refused: uint64(t.refused.values[i]), SilentStations: int(t.silent.values[i]),
+		RefusedShare: t.refusedShare.values[i], WithoutHeading: t.withoutHeading.values[i], WithoutClass: t.withoutClass.values[i],
 		CutoffMS: t.cutoff.values[i], Final: t.final.at(i),
 		Covered: t.covered.values[i], FirstEndMS: t.firstEnd.values[i], Reason: string(t.reason.at(i)),
 	}
 	if status := t.status.at(i); string(status) != api.OK {
 		a.Status = string(status)
+	}
+	if doubt := t.doubt.at(i); len(doubt) > 0 {
+		a.Doubt = strings.Fields(string(doubt))
 	}
 	if t.standing.has(i) {
 		a.Standing = &cut(&memory.standing, 1)[0]

@@ -56,9 +56,9 @@ func NewWriter(to io.Writer) *Writer {
 
 // Add copies an answer into the next batch. It returns about how many bytes that takes.
 func (w *Writer) Add(a *api.Answer) (bytes int) {
-	const row, item = 196, 14
+	const row, item = 224, 14
 	w.add(a)
-	return row + len(a.Query) + len(a.Reason) + item*(len(a.Values)+len(a.Above)+len(a.Missing))
+	return row + len(a.Query) + len(a.Reason) + item*(len(a.Values)+len(a.Above)+len(a.Missing)+len(a.Doubt))
 }
 
 // Flush writes a batch, even if it has no answers. Those are keep-alives, mostly the same as the last, which is then not encoded again.

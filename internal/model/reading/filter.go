@@ -18,6 +18,12 @@ func (f Filter) OfAttributes() Filter { return Filter{Headings: f.Headings, Clas
 // ReadsAttributes reports whether the filter depends on a reading's heading or class.
 func (f Filter) ReadsAttributes() bool { return f.Classes != 0 || f.Headings.First != NoHeading }
 
+// Unjudged counts the readings of an area that a filter leaves out only for what they do not state. None is in both counts.
+type Unjudged struct {
+	Heading uint64 // they pass its least speed and its classes, and have no heading
+	Class   uint64 // they are of the class Other, pass its least speed, and have no heading that it rules out
+}
+
 // Headings are those that run clockwise from First to Last, both included. The zero value has all, and NoHeading too.
 type Headings struct{ First, Last Heading }
 

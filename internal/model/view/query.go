@@ -41,6 +41,9 @@ func (s *Spec) RaiseToFloor(least uint64) {
 	s.MinCount, s.Floored = max(s.MinCount, least), s.Floored || least > 1
 }
 
+// NeedsHeading reports whether the query counts no reading that lacks one.
+func (s *Spec) NeedsHeading() bool { return s.Filter.NeedsHeading() || len(s.Course) > 0 }
+
 // KeepsHistory reports whether the query's readings are summed in bins.
 func (s *Spec) KeepsHistory() bool { return !s.Once && !s.NoHistory }
 

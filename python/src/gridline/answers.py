@@ -75,6 +75,16 @@ class Answer:
     """It counts each saved reading of its area and window whose grace had ended by this time, and no other."""
     final: bool | None = None
     """Whether no later grace can add to it. That is always so in a city with one grace."""
+    refused_share: float | None = None
+    """At most this share of the readings of the query's cells and classes was refused."""
+    silent_share: float | None = None
+    """In history: the share of the bins in which a station or source was out of touch."""
+    without_heading: int | None = None
+    """How many readings a query with a direction left out because they state no heading. It is -1 if that is not known."""
+    without_class: int | None = None
+    """How many readings a query with classes left out because they state no class. It is -1 if that is not known."""
+    doubt: tuple[str, ...] = ()
+    """Why these readings may not be those of the road: `unobserved`, `refused`, `silent`, `without_heading` or `without_class`."""
 
     @property
     def standstill(self) -> bool:
@@ -93,6 +103,8 @@ class Answer:
             first_end=timestamp(a["first_end_ms"]) if "first_end_ms" in a else None,
             standing=a.get("standing"), refused=a.get("refused", if_absent), silent_stations=a.get("silent_stations", if_absent),
             cutoff=timestamp(a["cutoff_ms"]) if "cutoff_ms" in a else None, final=a.get("final"),
+            refused_share=a.get("refused_share", 0 if "count" in a else None), silent_share=a.get("silent_share", if_absent),
+            without_heading=a.get("without_heading", if_absent), without_class=a.get("without_class", if_absent), doubt=tuple(a.get("doubt", ())),
         )
 
 
@@ -117,7 +129,8 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
 
     The columns are `query`, `status`, `start`, `end` and `count`; for each percentile such as `p85_kmh`, `p85_low_kmh` and `p85_high_kmh`;
     `mean_kmh`; for each threshold such as `above_50_kmh`, `above_50_kmh_low` and `above_50_kmh_high`; and `error`, `observed`, `covered`,
-    `imported`, `reason`, `standing`, `refused`, `silent_stations`, `cutoff` and `final`.
+    `imported`, `reason`, `standing`, `refused`, `silent_stations`, `cutoff`, `final`, `refused_share`, `silent_share`, `without_heading`,
+    `without_class` and `doubt`, whose reasons are separated by spaces.
     Any `quantiles` get their columns even if no answer has a speed.
     """
     scale = per_mps(unit)
@@ -145,4 +158,6 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
         *(column(name, "float") for name in ("error", "observed", "covered", "imported")), column("reason", "string"),
         column("standing", "float"), column("refused", "Int64"), column("silent_stations", "Int64"),
         column("cutoff", "datetime64[ms, UTC]").dt.tz_convert(tz), column("final", "boolean"),
+        column("refused_share", "float"), column("silent_share", "float"), column("without_heading", "Int64"), column("without_class", "Int64"),
+        pd.Series([" ".join(a.doubt) or None for a in rows], dtype="string", name="doubt"),
     ], axis="columns")

@@ -135,7 +135,10 @@ class FrameSubscription(Stream[pd.DataFrame]):
             **self._shares(batch), "error": floats("error"), "observed": floats("observed"), "covered": floats("covered"), "imported": np.nan,
             "reason": typed("reason", "string"), "standing": floats("standing_count") / np.maximum(floats("count"), 1),
             "refused": typed("refused", "Int64"), "silent_stations": typed("silent_stations", "Int64"),
-            "cutoff": times("cutoff_ms"), "final": typed("final", "boolean"), "generation": batch["generation"].to_numpy(), "first_end": times("first_end_ms"),
+            "cutoff": times("cutoff_ms"), "final": typed("final", "boolean"),
+            "refused_share": floats("refused_share"), "silent_share": 0 * floats("observed"),
+            "without_heading": typed("without_heading", "Int64"), "without_class": typed("without_class", "Int64"), "doubt": typed("doubt", "string"),
+            "generation": batch["generation"].to_numpy(), "first_end": times("first_end_ms"),
             "area_digest": batch["area_digest"].to_pandas(), **dict(zip(_EDGES, batch["area_bbox"].flatten().to_numpy().reshape(-1, len(_EDGES)).T)),
         })
 

@@ -1,0 +1,78 @@
+package api
+
+// The reasons for doubt: that an answer's readings may not be those of its road.
+const (
+	DoubtUnobserved     = "unobserved"      // readings could not be saved, in an outage or for lack of room
+	DoubtRefused        = "refused"         // readings were turned away for their time
+	DoubtSilent         = "silent"          // a station or a source was out of touch
+	DoubtWithoutHeading = "without_heading" // readings state no heading, and the query has a direction
+	DoubtWithoutClass   = "without_class"   // readings state no class, and the query has classes
+)
+
+// NotKnown is the value of WithoutHeading or WithoutClass where the answer cannot give the count.
+const NotKnown = -1
+
+// The least Observed that leaves no doubt.
+const (
+	WholeWindow = 0.9
+	// A period has rush hours and nights, so it needs all of its time, but for a restart or two.
+	WholePeriod = 0.999
+)
+
+const (
+	// Any feed has some stragglers, and some vehicles that state little.
+	mostLeftOut = 0.1
+	// A silent source may have had any share of the readings, so only a restart or two is passed over.
+	mostSilent = 0.01
+)
+
+// FindDoubt returns the reasons for which no verdict may rest on an answer, in a fixed order, or nil if there are none.
+// It is the one rule for maps, rankings, comparisons and alerts. Gateways put its result in Doubt, which all others read.
+//
+// Where there are no readings, anything that was left out is a reason, since it may have been the whole of the traffic.
+// That an answer is not Final is no reason. Neither are few readings, which are true of themselves.
+func (a *Answer) FindDoubt(leastObserved float64) (reasons []string) {
+	if a.Status != OK && a.Status != Empty && a.Status != Withheld {
+		return nil
+	}
+	none := a.Count == 0
+	if a.Observed < leastObserved {
+		reasons = append(reasons, DoubtUnobserved)
+	}
+	if a.Refused > 0 && (none || a.RefusedShare > mostLeftOut) {
+		reasons = append(reasons, DoubtRefused)
+	}
+	if ofOneWindow := a.SilentShare == 0; a.SilentStations > 0 && (none || ofOneWindow || a.SilentShare > mostSilent) {
+		reasons = append(reasons, DoubtSilent)
+	}
+	unjudged := float64(max(a.WithoutHeading, 0) + max(a.WithoutClass, 0))
+	if none || unjudged/(unjudged+float64(a.Count)) > mostLeftOut {
+		if a.WithoutHeading > 0 || none && a.WithoutHeading == NotKnown {
+			reasons = append(reasons, DoubtWithoutHeading)
+		}
+		if a.WithoutClass > 0 || none && a.WithoutClass == NotKnown {
+			reasons = append(reasons, DoubtWithoutClass)
+		}
+	}
+	return reasons
+}
+
+// InDoubt reports whether the answer's readings may not be those of its road. Its figures are true of them all the same.
+func (a *Answer) InDoubt() bool { return len(a.Doubt) > 0 }
+
+// DoubtText puts a reason for doubt in words for people.
+func DoubtText(reason string) string {
+	switch reason {
+	case DoubtUnobserved:
+		return "part of the time was not recorded"
+	case DoubtRefused:
+		return "readings were refused as late or early"
+	case DoubtSilent:
+		return "a station or source was out of touch"
+	case DoubtWithoutHeading:
+		return "readings state no heading"
+	case DoubtWithoutClass:
+		return "readings state no class"
+	}
+	return reason
+}

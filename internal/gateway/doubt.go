@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"strconv"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/answer"
+)
+
+// DescribeLacks gives the public form of a complete answer the fields that say what its readings may not show, and their Doubt.
+func (e *Event) DescribeLacks(to *api.Answer) {
+	a := &e.Answer
+	to.Status, to.Count = statusNames[a.Status], a.Count
+	to.Observed, to.Refused, to.RefusedShare = a.Observed, a.Refused, a.RefusedShare
+	to.SilentStations, to.SilentShare = a.SilentStations, a.SilentShare
+	to.WithoutHeading, to.WithoutClass = int64(a.Unjudged.Heading), int64(a.Unjudged.Class)
+	if to.Count > 0 { // Readings that were counted are a reason, even where their number cannot be given.
+		to.Doubt = to.FindDoubt(e.leastObserved())
+	}
+	to.WithoutHeading, to.WithoutClass = e.stated(a.Unjudged.Heading, e.Query.NeedsHeading()), e.stated(a.Unjudged.Class, e.Query.NeedsClass())
+	if to.Count == 0 {
+		to.Doubt = to.FindDoubt(e.leastObserved())
+	}
+}
+
+// stated returns what may be said of the readings that one of the query's filters could not judge.
+// They are withheld like those that it counts, and with them, since they would help to work out that count.
+func (e *Event) stated(readings uint64, filtered bool) int64 {
+	q := e.Query
+	withheld := e.Answer.Status == answer.Withheld || readings < q.MinCount
+	if withheld && readings > 0 || filtered && (withheld && q.Floored || e.lacksUnjudged()) {
+		return api.NotKnown
+	}
+	return int64(readings)
+}
+
+func (e *Event) lacksUnjudged() bool { return e.Step != nil && e.Step.UnjudgedUnknown }
+
+func (e *Event) leastObserved() float64 {
+	if e.Step != nil {
+		return api.WholePeriod
+	}
+	start, end := e.Start(), e.Answer.End
+	if first := e.Query.clusterFirst; e.Answer.Count > 0 && start < first { // The readings are of the time since, and only that can lack any.
+		return api.WholeWindow * float64(end-first) / float64(end-start)
+	}
+	return api.WholeWindow
+}
+
+// appendLacks adds those fields as JSON.
+func (e *Event) appendLacks(b []byte) []byte {
+	from := &e.Answer
+	b = appendObserved(append(b, `,"observed":`...), from.Observed)
+	if from.LacksNothing() && !e.lacksUnjudged() && !e.Query.Floored {
+		return b
+	}
+	var a api.Answer
+	e.DescribeLacks(&a)
+	if a.Refused > 0 {
+		b = strconv.AppendUint(append(b, `,"refused":`...), a.Refused, 10)
+	}
+	if a.RefusedShare > 0 {
+		b = appendObserved(append(b, `,"refused_share":`...), a.RefusedShare)
+	}
+	if a.SilentStations > 0 {
+		b = strconv.AppendInt(append(b, `,"silent_stations":`...), int64(a.SilentStations), 10)
+	}
+	if a.SilentShare > 0 {
+		b = appendObserved(append(b, `,"silent_share":`...), a.SilentShare)
+	}
+	if a.WithoutHeading != 0 {
+		b = strconv.AppendInt(append(b, `,"without_heading":`...), a.WithoutHeading, 10)
+	}
+	if a.WithoutClass != 0 {
+		b = strconv.AppendInt(append(b, `,"without_class":`...), a.WithoutClass, 10)
+	}
+	if !a.InDoubt() {
+		return b
+	}
+	b = append(b, `,"doubt":[`...)
+	for i, reason := range a.Doubt {
+		b = append(append(append(appendComma(b, i), '"'), reason...), '"')
+	}
+	return append(b, ']')
+}
