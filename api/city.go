@@ -7,6 +7,8 @@ type City struct {
 	Grid     Grid          `json:"grid"`
 	FirstMS  int64         `json:"first_ms"` // all time before it is empty
 
+	TimeZone string `json:"time_zone,omitempty" doc:"The IANA name of the zone of the city's clocks. Absent if it has none."`
+
 	CellM          float64 `json:"cell_m"`
 	GraceMS        int     `json:"grace_ms"`
 	LaterGracesMS  []int   `json:"later_graces_ms,omitempty" doc:"Further graces, for readings that miss the first. Absent if there are none."`
@@ -19,6 +21,11 @@ type City struct {
 	ArchiveDays     int    `json:"archive_days,omitempty" doc:"For how long readings are archived. Absent if they are not."`
 	ArchiveMinCount uint64 `json:"archive_min_count,omitempty" doc:"The least min_count of all but administrators."`
 	ArchivedMS      int64  `json:"archived_ms,omitempty" doc:"The readings that were due before this time are in the archive's files."`
+}
+
+// A TimeZone is the zone of a city's clocks.
+type TimeZone struct {
+	TimeZone string `json:"time_zone" maxLength:"100" doc:"An IANA name, such as Europe/London. Empty if the city has none."`
 }
 
 // A CityStation is a station's position, and the URL at which it takes readings once it has joined.

@@ -14,7 +14,7 @@ type HistoryRequest struct {
 
 	Days    string `json:"days,omitempty" maxLength:"100" doc:"Only the bins that start on these days, such as mon,tue or mon-fri."`
 	Hours   string `json:"hours,omitempty" maxLength:"100" doc:"Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."`
-	TZ      string `json:"tz,omitempty" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default UTC."`
+	TZ      string `json:"tz,omitempty" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none."`
 	Partial bool   `json:"partial,omitempty" doc:"Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete."`
 
 	Quantiles     []float64 `json:"quantiles,omitempty" maxItems:"128" doc:"By default each query's own."`

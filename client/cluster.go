@@ -25,6 +25,21 @@ func (c *Client) City(ctx context.Context) (city api.City, err error) {
 	return city, err
 }
 
+// TimeZone returns the IANA name of the zone of the city's clocks, or "" if it has none.
+func (c *Client) TimeZone(ctx context.Context) (string, error) {
+	var zone api.TimeZone
+	err := c.call(ctx, http.MethodGet, "/v1/time-zone", nil, &zone)
+	if StatusOf(err) == http.StatusNotFound { // The gateway is of a version in which no city has one.
+		return "", nil
+	}
+	return zone.TimeZone, err
+}
+
+// SetTimeZone gives the city a time zone, or another.
+func (c *Client) SetTimeZone(ctx context.Context, name string) error {
+	return c.change(ctx, http.MethodPut, "/v1/time-zone", api.TimeZone{TimeZone: name}, nil)
+}
+
 // Cells returns the current speeds, for a map.
 func (c *Client) Cells(ctx context.Context) (cells api.Cells, err error) {
 	err = c.call(ctx, http.MethodGet, "/v1/cells", nil, &cells)

@@ -979,6 +979,11 @@ components:
           type:
             - array
             - "null"
+        time_zone:
+          description: The IANA name of the zone of the city's clocks. Absent if it has none.
+          type:
+            - string
+            - "null"
       required:
         - bbox
         - stations
@@ -2063,7 +2068,7 @@ components:
           minimum: 0
           type: integer
         tz:
-          description: The IANA name of the zone of the days and hours. By default UTC.
+          description: The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none.
           maxLength: 100
           type:
             - string
@@ -3405,7 +3410,7 @@ components:
             - integer
             - "null"
         tz:
-          description: The IANA name of the zone of the days and hours. By default UTC.
+          description: The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none.
           maxLength: 100
           type:
             - string
@@ -4071,6 +4076,16 @@ components:
       required:
         - mergers
         - stations
+      type: object
+    TimeZone:
+      additionalProperties: false
+      properties:
+        time_zone:
+          description: An IANA name, such as Europe/London. Empty if the city has none.
+          maxLength: 100
+          type: string
+      required:
+        - time_zone
       type: object
     Token:
       additionalProperties: false
@@ -5794,12 +5809,12 @@ paths:
             description: "Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
             maxLength: 100
             type: string
-        - description: The IANA name of the zone of the days and hours. By default UTC.
+        - description: The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none.
           explode: false
           in: query
           name: tz
           schema:
-            description: The IANA name of the zone of the days and hours. By default UTC.
+            description: The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none.
             maxLength: 100
             type: string
         - description: Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete.
@@ -8309,12 +8324,12 @@ paths:
             description: "Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
             maxLength: 100
             type: string
-        - description: The IANA name of the zone of the days and hours. By default UTC.
+        - description: The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none.
           explode: false
           in: query
           name: tz
           schema:
-            description: The IANA name of the zone of the days and hours. By default UTC.
+            description: The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none.
             maxLength: 100
             type: string
         - description: Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete.
@@ -8791,6 +8806,144 @@ paths:
         - token:
             - monitor
       summary: List the nodes, for Prometheus's service discovery
+  /v1/time-zone:
+    get:
+      operationId: show-time-zone
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/TimeZone"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Show the city's time zone
+    put:
+      description: Nothing that is stored changes. Requests without tz take their days and hours in it.
+      operationId: set-time-zone
+      parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/TimeZone"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/TimeZone"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Give the city a time zone, or another
   /v1/tokens:
     get:
       operationId: list-tokens

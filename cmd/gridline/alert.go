@@ -141,11 +141,15 @@ func (f unitFlag) condition(r api.Rule) string {
 
 type alertListCommand struct {
 	unitFlag
+	zoneFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *alertListCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	alerts, err := apiClient.Alerts(ctx)
 	if err != nil {
 		return err
@@ -184,11 +188,15 @@ func describeMatches(m *api.Matches) string {
 type alertShowCommand struct {
 	ID string `arg:"" help:"The rule's id."`
 	unitFlag
+	zoneFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *alertShowCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	a, err := apiClient.Alert(ctx, c.ID)
 	if err != nil {
 		return err

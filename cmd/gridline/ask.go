@@ -36,6 +36,9 @@ func (c *queryAskCommand) Run(ctx context.Context, line *kong.Context, apiClient
 	if err := c.checkFlags(line); err != nil {
 		return err
 	}
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	q, features, err := c.query(ctx, apiClient)
 	if len(features) > 1 {
 		err = cmp.Or(err, fmt.Errorf("--area: a question is about one area, and this file has %d", len(features)))
@@ -50,7 +53,7 @@ func (c *queryAskCommand) Run(ctx context.Context, line *kong.Context, apiClient
 	if c.From != nil {
 		return c.askAboutPeriod(ctx, apiClient, question)
 	}
-	question.WindowS, question.EndMS = q.WindowS, int64(c.End)
+	question.WindowS, question.EndMS = q.WindowS, c.End.Millis(localZone())
 	done := showWaiting("Fetching the saved readings")
 	a, err := apiClient.Ask(ctx, question)
 	if done(); err != nil {
@@ -66,7 +69,7 @@ func (c *queryAskCommand) checkFlags(line *kong.Context) error {
 		case f == nil:
 		case c.From != nil && slices.Contains([]string{"window", "end"}, f.Name):
 			return fmt.Errorf("give --from or --%s, not both", f.Name)
-		case c.From == nil && slices.Contains([]string{"to", "step", "by", "days", "hours", "partial", "out", "tz"}, f.Name):
+		case c.From == nil && slices.Contains([]string{"to", "step", "by", "days", "hours", "partial", "out"}, f.Name):
 			return fmt.Errorf("--%s goes with --from", f.Name)
 		}
 	}

@@ -21,18 +21,22 @@ type auditCommand struct {
 	By      string       `placeholder:"NAME" help:"Only those of a token, or of a person such as user:ann@example.org."`
 	Action  string       `help:"Only those whose action begins with this, such as query or query.delete."`
 	Subject string       `placeholder:"ID" help:"Only those about a query, rule, token, node or group."`
+	zoneFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *auditCommand) Run(ctx context.Context, apiClient *client.Client) (err error) {
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	out := bufio.NewWriter(os.Stdout)
 	table, lines := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), json.NewEncoder(out)
 	defer func() { err = errors.Join(err, table.Flush(), out.Flush()) }()
 	if !c.JSON {
 		fmt.Fprintln(table, "NUMBER\tTIME\tBY\tACTION\tWHAT")
 	}
-	for e, err := range apiClient.Audit(ctx, client.AuditSearch{After: c.After, FromMS: int64(c.From), By: c.By, Action: c.Action, Subject: c.Subject}) {
+	for e, err := range apiClient.Audit(ctx, client.AuditSearch{After: c.After, FromMS: c.From.Millis(localZone()), By: c.By, Action: c.Action, Subject: c.Subject}) {
 		if err != nil {
 			return err
 		} else if c.JSON {
@@ -47,7 +51,7 @@ func (c *auditCommand) Run(ctx context.Context, apiClient *client.Client) (err e
 		if what != "" && e.Detail != "" {
 			what += ": "
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", e.Number, time.UnixMilli(e.TimeMS).Format(time.DateTime), e.By, e.Action, what+e.Detail)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", e.Number, localTime(e.TimeMS).Format(time.DateTime), e.By, e.Action, what+e.Detail)
 	}
 	return nil
 }

@@ -118,7 +118,8 @@ func (c *demoCommand) drive(ctx context.Context, town demo.Town, stadium *load.S
 }
 
 const demoBanner = `
-%d made-up cars and some buses are driving through central Helsinki. The buses report up to 20 s late. Open the live map:
+%d made-up cars and some buses are driving through central Helsinki. The buses report up to 20 s late.
+Days and hours are those of %[7]s. Open the live map:
 
     %s
 
@@ -143,7 +144,7 @@ func (c *demoCommand) welcome(running *cluster.Cluster) error {
 	}
 	token := running.Manifest().Token // which ends with the demo, so it may be printed anywhere
 	serving.Page = serving.API[0] + "/#token=" + token
-	return c.say(serving, demoBanner, demo.Cars, serving.Page, invocation(), where, serving.API[0], token)
+	return c.say(serving, demoBanner, demo.Cars, serving.Page, invocation(), where, serving.API[0], token, demo.TimeZone)
 }
 
 // invocation is what to type in order to run this program.

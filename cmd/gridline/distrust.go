@@ -32,6 +32,7 @@ type maskCommand struct {
 	From   flags.Moment `required:"" placeholder:"TIME" help:"The start: a span before now such as 2h, a time of day, or RFC 3339."`
 	To     flags.Moment `placeholder:"TIME" help:"The end. By default now."`
 	Undo   bool         `help:"Count those seconds again."`
+	zoneFlag
 	jsonFlag
 	flags.Cluster
 }
@@ -42,11 +43,14 @@ func (*maskCommand) Help() string {
 }
 
 func (c *maskCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	act, state := apiClient.Mask, "masked"
 	if c.Undo {
 		act, state = apiClient.Unmask, "counted again"
 	}
-	from, to := int64(c.From), int64(c.To)
+	from, to := c.From.Millis(localZone()), c.To.Millis(localZone())
 	if to == 0 {
 		to = time.Now().UnixMilli()
 	}
@@ -55,7 +59,7 @@ func (c *maskCommand) Run(ctx context.Context, apiClient *client.Client) error {
 			return fmt.Errorf("group %d: %w", group, err)
 		}
 	}
-	text := func(ms int64) string { return time.UnixMilli(ms).Format(time.RFC3339) }
+	text := func(ms int64) string { return localTime(ms).Format(time.RFC3339) }
 	return c.say(map[string]any{"groups": c.Groups, "from_ms": from, "to_ms": to, "masked": !c.Undo},
 		"The seconds of groups %v from %s to %s are %s.", c.Groups, text(from), text(to), state)
 }

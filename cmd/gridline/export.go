@@ -12,6 +12,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/gateway/export"
 )
 
@@ -35,15 +36,21 @@ A kill loses nothing that was received. A Parquet file is brought up to date fro
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
+	if err := c.chooseZoneOf(ctx, &c.Cluster); err != nil {
+		return err
+	}
 	c.columns = true
 	file, err := c.open(ctx)
 	if err != nil {
 		return err
 	}
+	if c.TZ != "" {
+		file.WriteTimesIn(localZone())
+	}
 	// A query that has no row yet starts where the file does. A later --after would leave a hole.
 	if file.FirstEndMS != 0 {
-		c.After, c.dueAfterMS = 0, file.FirstEndMS-1
-	} else if !file.EmptyAt.IsZero() && c.After == 0 {
+		c.After, c.dueAfterMS = flags.Moment{}, file.FirstEndMS-1
+	} else if !file.EmptyAt.IsZero() && c.After == (flags.Moment{}) {
 		c.dueAfterMS = file.EmptyAt.Add(-answeredWithin).UnixMilli()
 	}
 	written := 0

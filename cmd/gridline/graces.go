@@ -21,11 +21,15 @@ type gracesCommand struct {
 }
 
 type gracesListCommand struct {
+	zoneFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *gracesListCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	graces, err := apiClient.AllGraces(ctx)
 	if err != nil {
 		return err
@@ -35,6 +39,7 @@ func (c *gracesListCommand) Run(ctx context.Context, apiClient *client.Client) e
 
 type gracesAddCommand struct {
 	Graces []graceSpan `arg:"" name:"grace" help:"How late a reading may be, such as 30s, 2m or 1h."`
+	zoneFlag
 	jsonFlag
 	flags.Cluster
 }
@@ -47,6 +52,9 @@ A city can have six later graces, of up to 6h. None can be removed, so add few, 
 }
 
 func (c *gracesAddCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	isPending := func(g api.Grace) bool { return g.FromMS == 0 }
 	graces, err := apiClient.AddGraces(ctx, millisOf(c.Graces)...)
 	for try := 0; try < 4 && err == nil && slices.ContainsFunc(graces, isPending); try++ { // Each waits some seconds for the groups.
@@ -62,7 +70,7 @@ func graceTable(graces []api.Grace) func(*tabwriter.Writer) {
 	return func(w *tabwriter.Writer) {
 		fmt.Fprintln(w, "GRACE\tGRACE_MS\tFOR READINGS TAKEN FROM")
 		for _, g := range graces {
-			from := time.UnixMilli(g.FromMS).Format(time.DateTime)
+			from := localTime(g.FromMS).Format(time.DateTime)
 			if g.FromMS == 0 {
 				from = "not yet: some group has not taken it up (see gridline status)"
 			}

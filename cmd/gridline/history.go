@@ -261,6 +261,9 @@ func (*historyShowCommand) Help() string {
 }
 
 func (c *historyShowCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	queries, err := c.chooseQueries(ctx, apiClient)
 	if err != nil {
 		return err
@@ -278,11 +281,15 @@ func (c *historyShowCommand) Run(ctx context.Context, apiClient *client.Client) 
 
 type historyListCommand struct {
 	ID string `arg:"" optional:"" help:"Only the queries that had this id."`
+	zoneFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *historyListCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	deleted, err := apiClient.DeletedQueries(ctx, c.ID)
 	if err != nil {
 		return err
@@ -294,7 +301,7 @@ func (c *historyListCommand) Run(ctx context.Context, apiClient *client.Client) 
 	return c.print(list, func(w *tabwriter.Writer) {
 		fmt.Fprintln(w, "ID\tGENERATION\tCREATED\tDELETED")
 		for _, q := range deleted {
-			fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", q.ID, q.Generation, time.UnixMilli(q.CreatedMS).Format(time.DateTime), time.UnixMilli(q.DeletedMS).Format(time.DateTime))
+			fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", q.ID, q.Generation, localTime(q.CreatedMS).Format(time.DateTime), localTime(q.DeletedMS).Format(time.DateTime))
 		}
 	})
 }

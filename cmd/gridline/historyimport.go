@@ -35,7 +35,7 @@ type historyImportCommand struct {
 }
 
 func (*historyImportCommand) Help() string {
-	return `Times are Unix milliseconds, ISO 8601 or Parquet timestamps. Those without a zone are in that of --tz, or else in UTC.
+	return `Times are Unix milliseconds, ISO 8601 or Parquet timestamps. Those without a zone are in that of --tz, or else in the city's, or else in UTC.
 Files may overlap those of earlier imports, or come again: each reading counts once, and a corrected one replaces the old.
 A bin that the cluster records itself is replaced only with --covers, if it has lost its late readings. Examples:
 
@@ -51,6 +51,9 @@ type importReport struct {
 }
 
 func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	zone, err := c.zone()
 	if err != nil {
 		return err

@@ -15,37 +15,6 @@ import (
 	"github.com/gridline/gridline/api"
 )
 
-// zoneFlag chooses the zone of the times that people type and read.
-type zoneFlag struct {
-	TZ string `name:"tz" env:"GRIDLINE_TZ" placeholder:"ZONE" help:"Time zone, such as Europe/London. By default this machine's."`
-}
-
-func (f zoneFlag) zone() (*time.Location, error) {
-	if f.TZ == "" {
-		return time.Local, nil
-	}
-	zone, err := time.LoadLocation(f.TZ)
-	if err != nil {
-		return nil, fmt.Errorf("--tz: %q is not the IANA name of a time zone, such as Europe/London", f.TZ)
-	}
-	return zone, nil
-}
-
-// zoneName returns a name by which a gateway knows the zone. Go calls this machine's zone just Local.
-func (f zoneFlag) zoneName() (string, error) {
-	link, _ := os.Readlink("/etc/localtime")
-	_, linked, _ := strings.Cut(link, "zoneinfo/")
-	for _, name := range []string{f.TZ, strings.TrimPrefix(os.Getenv("TZ"), ":"), linked} {
-		if _, err := time.LoadLocation(name); err == nil && name != "" {
-			return name, nil
-		}
-	}
-	if name, _ := time.Now().Zone(); name == "UTC" {
-		return name, nil
-	}
-	return "", errors.New("give --tz, since this machine's time zone has no name")
-}
-
 // A historyTable is rows for people or for a file, in the user's unit and zone.
 type historyTable struct {
 	*periodFlags

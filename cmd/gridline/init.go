@@ -21,6 +21,7 @@ type initCommand struct {
 	Stations    int         `xor:"stations" placeholder:"N" help:"Propose so many stations. By default one for each 100 km of road, from 3 to 24."`
 	StationsCSV string      `xor:"stations" type:"existingfile" placeholder:"FILE" help:"Take the stations from a file with the columns lon, lat and perhaps id."`
 	Graces      []graceSpan `placeholder:"5s,30s,2m,1h" help:"Later graces, for readings that are over half a second late. They can also be added afterwards."`
+	TZ          string      `name:"tz" placeholder:"ZONE" help:"The city's time zone, such as Europe/London. By default the one in which its roads lie."`
 	Overwrite   bool        `help:"Replace the files if they exist."`
 	jsonFlag
 }
@@ -30,6 +31,7 @@ type initSummary struct {
 	City      string    `json:"city"`
 	Streets   string    `json:"streets"`
 	BBox      []float64 `json:"bbox"`
+	TimeZone  string    `json:"time_zone"`
 	Stations  int       `json:"stations"`
 	Stretches int       `json:"stretches"`
 	RoadKM    float64   `json:"road_km"`
@@ -37,7 +39,8 @@ type initSummary struct {
 }
 
 const initBanner = `Found %.0f km of road, in %d stretches. %.0f%% of it has a posted limit.
-Wrote %s, with %d stations, and %s. Next:
+The city's time zone is %[7]s.%[8]s
+Wrote %[4]s, with %[5]d stations, and %[6]s. Next:
 
     gridline up --city %[4]s
 
@@ -71,6 +74,14 @@ func (c *initCommand) Run(ctx context.Context) error {
 	}
 	file := streets.City(roads.Features)
 	file.LaterGracesMS = millisOf(c.Graces)
+	file.TimeZone = c.TZ
+	otherZone := ""
+	if c.TZ == "" {
+		if file.TimeZone, otherZone, err = zoneOfRoads(roads); err != nil {
+			return err
+		}
+	}
+	told.TimeZone = file.TimeZone
 	if file.Stations, err = c.stations(roads, told.RoadKM); err != nil {
 		return err
 	}
@@ -89,7 +100,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 	if len(c.Graces) == 0 {
 		banner += initWithoutGraces
 	}
-	return c.say(told, banner, told.RoadKM, told.Stretches, 100*told.PostedKM/told.RoadKM, told.City, told.Stations, told.Streets)
+	return c.say(told, banner, told.RoadKM, told.Stretches, 100*told.PostedKM/told.RoadKM, told.City, told.Stations, told.Streets, told.TimeZone, otherZone)
 }
 
 func (c *initCommand) readExtract(ctx context.Context) (api.Streets, error) {

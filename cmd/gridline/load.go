@@ -158,6 +158,7 @@ func (c *loadCommand) replay(ctx context.Context, place *city.City, summary *loa
 		return load.Load{}, errors.New("--origin-ms must be a multiple of 1000")
 	}
 	fmt.Fprintf(os.Stderr, "Reading %s ...\n", c.Replay)
+	c.TZ = cmp.Or(c.TZ, place.TimeZone)
 	format, err := c.format(c.zoneFlag)
 	if err != nil {
 		return load.Load{}, err

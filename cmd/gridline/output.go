@@ -82,6 +82,6 @@ func counted(n int, one, many string) string {
 	return fmt.Sprint(n, " ", many)
 }
 
-func timeOfDay(ms int64) string { return time.UnixMilli(ms).Format(time.TimeOnly) }
+func timeOfDay(ms int64) string { return localTime(ms).Format(time.TimeOnly) }
 
 func percentileName(quantile float64) string { return fmt.Sprintf("p%.10g", 100*quantile) }

@@ -148,6 +148,9 @@ func (*queryAddCommand) Help() string {
 }
 
 func (c *queryAddCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	q, features, err := c.query(ctx, apiClient)
 	if err != nil {
 		return err
@@ -261,11 +264,15 @@ func (c *queryListCommand) Run(ctx context.Context, apiClient *client.Client) er
 type queryShowCommand struct {
 	ID string `arg:"" help:"The query's id."`
 	unitFlag
+	zoneFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *queryShowCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	var shown struct {
 		api.Registered
 		Latest *api.Answer `json:"latest,omitempty"`

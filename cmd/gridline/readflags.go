@@ -13,7 +13,7 @@ type readFlags struct {
 	Classes          map[string]string `mapsep:"," placeholder:"NAME=CLASS,..." help:"The file's own names of classes, such as van=car,hgv=truck."`
 }
 
-// format leaves the zone out unless it is given, so that a file means the same on every machine.
+// format leaves the zone out unless it is given or the city's, so that a file means the same on every machine.
 func (f *readFlags) format(tz zoneFlag) (format readfile.Format, err error) {
 	format = readfile.Format{
 		Columns: f.Columns, SpeedUnit: f.SpeedUnit, EmptySpeedIsZero: f.EmptySpeedIsZero, TimeUnit: f.TimeUnit, TimeFormat: f.TimeFormat, Class: f.Class, Classes: f.Classes,

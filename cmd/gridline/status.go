@@ -60,7 +60,7 @@ func summarise(w io.Writer, s *api.Status) {
 		if g.FromMS == 0 {
 			fmt.Fprintf(w, " That of %v waits until every group runs and has heard of it.", graceSpan(g.GraceMS))
 		} else if g.FromMS > s.TimeMS {
-			fmt.Fprintf(w, " That of %v begins at %s.", graceSpan(g.GraceMS), timeOfDay(g.FromMS))
+			fmt.Fprintf(w, " That of %v begins in %d s.", graceSpan(g.GraceMS), (g.FromMS-s.TimeMS+999)/1000)
 		}
 	}
 	fmt.Fprint(w, "\n\n")

@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/model/wallclock"
 )
 
 type tokenCommand struct {
@@ -26,30 +27,39 @@ type tokenCreateCommand struct {
 	Rights  []string       `required:"" enum:"send,read,manage,administer,monitor" placeholder:"RIGHT" help:"Any of send, read, manage, administer and monitor."`
 	Limit   map[string]int `mapsep:"," placeholder:"NAME=N" help:"Limits other than the defaults, such as connections=5000. docs/security.md lists them."`
 	Expires expiry         `placeholder:"WHEN" help:"When it ends: after a span such as 90d or 12h, or at the start of a date such as 2027-12-31. By default never."`
+	zoneFlag
 	jsonFlag
 	flags.Cluster
 }
 
-// An expiry is in Unix milliseconds, or 0 for never.
-type expiry int64
+// An expiry is a span from now, or a date.
+type expiry string
 
 // UnmarshalText parses an expiry from the command line.
 func (e *expiry) UnmarshalText(text []byte) error {
-	at, err := time.ParseInLocation(time.DateOnly, string(text), time.Local)
-	var span flags.Span
-	if err != nil && span.UnmarshalText(text) == nil {
-		at, err = time.Now().Add(time.Duration(span)*time.Second), nil
-	}
-	if err != nil || !at.After(time.Now()) {
+	const lastZone = -12 * 3600 // The city's zone is not known yet.
+	*e = expiry(text)
+	if e.millis(time.FixedZone("", lastZone)) <= time.Now().UnixMilli() {
 		return fmt.Errorf("%q is neither a span such as 90d or 12h, nor a date to come such as 2027-12-31", text)
 	}
-	*e = expiry(at.UnixMilli())
 	return nil
 }
 
-func (e expiry) String() string {
-	at := time.UnixMilli(int64(e))
-	if e == 0 {
+// millis returns 0 for no expiry.
+func (e expiry) millis(zone *time.Location) int64 {
+	if date, err := time.Parse(time.DateOnly, string(e)); err == nil {
+		return wallclock.Reached(date, zone).UnixMilli()
+	}
+	var span flags.Span
+	if span.UnmarshalText([]byte(e)) != nil {
+		return 0
+	}
+	return time.Now().Add(time.Duration(span) * time.Second).UnixMilli()
+}
+
+func describeExpiry(ms int64) string {
+	at := localTime(ms)
+	if ms == 0 {
 		return "never"
 	} else if at.Before(time.Now()) {
 		return at.Format(time.DateTime) + " (expired)"
@@ -58,7 +68,7 @@ func (e expiry) String() string {
 }
 
 func (c *tokenCreateCommand) Run(ctx context.Context) error {
-	grant := api.Grant{Rights: c.Rights, ExpiresMS: int64(c.Expires)}
+	grant := api.Grant{Rights: c.Rights}
 	text, _ := json.Marshal(c.Limit)
 	limits := json.NewDecoder(bytes.NewReader(text))
 	if limits.DisallowUnknownFields(); limits.Decode(&grant.Limits) != nil {
@@ -68,6 +78,10 @@ func (c *tokenCreateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
+	grant.ExpiresMS = c.Expires.millis(localZone())
 	token, err := apiClient.CreateToken(ctx, c.Name, grant)
 	if err != nil {
 		return err
@@ -77,11 +91,15 @@ func (c *tokenCreateCommand) Run(ctx context.Context) error {
 }
 
 type tokenListCommand struct {
+	zoneFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *tokenListCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	tokens, err := apiClient.Tokens(ctx)
 	if err != nil {
 		return err
@@ -89,7 +107,7 @@ func (c *tokenListCommand) Run(ctx context.Context, apiClient *client.Client) er
 	return c.print(api.TokenList{Tokens: tokens}, func(table *tabwriter.Writer) {
 		fmt.Fprintln(table, "NAME\tRIGHTS\tMADE\tEXPIRES")
 		for _, t := range tokens {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", t.Name, strings.Join(t.Rights, ","), time.UnixMilli(t.CreatedMS).Format(time.DateTime), expiry(t.ExpiresMS))
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", t.Name, strings.Join(t.Rights, ","), localTime(t.CreatedMS).Format(time.DateTime), describeExpiry(t.ExpiresMS))
 		}
 	})
 }

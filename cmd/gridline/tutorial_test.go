@@ -12,7 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/demo"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/model/wallclock"
 )
 
 // The tutorial's blocks are told apart by what follows the opening fence:
@@ -52,10 +54,10 @@ func follow(t *testing.T, document, dir string) {
 	if strings.Contains(readText(t, "../../docs/"+document), "duckdb") {
 		script += withDuckDB(t)
 	}
-	if hour := time.Now().UTC().Hour(); hour > 0 && hour < 23 { // the tutorial counts days back, so it must not run over midnight
-		script += "export TZ=UTC\n"
-	} else {
-		script += "export TZ=Asia/Tokyo\n"
+	const longest = 4 * time.Minute
+	zone := must(wallclock.Zone(demo.TimeZone))
+	if left := time.Until(wallclock.StartOfDay(time.Now().In(zone), 1)); left < longest {
+		time.Sleep(left) // The tutorial counts days back, so it must not run over the town's midnight.
 	}
 	printed := ""
 	expected := map[string]string{} // by the file that has what was printed

@@ -25,6 +25,7 @@ type streamFlags struct {
 	After flags.Moment `placeholder:"TIME" help:"Start with the windows that end after this: how long ago (2m), a time today, or RFC 3339. Five minutes are kept."`
 	For   flags.Span   `placeholder:"10m" help:"Stop after so long."`
 	Count int          `short:"n" help:"Stop after so many answers."`
+	zoneFlag
 	flags.Cluster
 
 	columns    bool
@@ -38,7 +39,7 @@ func (s *streamFlags) subscribe(ctx context.Context, lastEndMS map[string]int64)
 		return nil, err
 	}
 	var toldAt time.Time
-	return apiClient.Watch(ctx, client.WatchOptions{Queries: s.IDs, Selector: string(s.Selector), AfterMS: int64(s.After), DueAfterMS: s.dueAfterMS, AfterMSOf: lastEndMS, Columns: s.columns, Moved: func(from string, why error) {
+	return apiClient.Watch(ctx, client.WatchOptions{Queries: s.IDs, Selector: string(s.Selector), AfterMS: s.After.Millis(localZone()), DueAfterMS: s.dueAfterMS, AfterMSOf: lastEndMS, Columns: s.columns, Moved: func(from string, why error) {
 		if time.Since(toldAt) > 10*time.Second {
 			toldAt = time.Now()
 			fmt.Fprintf(os.Stderr, "Lost %s (%v). Trying again; no window will be skipped.\n", from, why)
@@ -91,6 +92,9 @@ type watchCommand struct {
 }
 
 func (c *watchCommand) Run(ctx context.Context) error {
+	if err := c.chooseZoneOf(ctx, &c.Cluster); err != nil {
+		return err
+	}
 	go c.noteMixed(ctx)
 	width := 0
 	return c.each(ctx, nil, func(answers []api.Answer) (err error) {

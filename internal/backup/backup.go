@@ -44,6 +44,8 @@ type Backup struct {
 
 	LaterGracesMS []int `json:"later_graces_ms,omitempty"` // the city file lacks those that were added to the running cluster
 
+	TimeZone string `json:"time_zone,omitempty"` // likewise
+
 	Masks []api.Mask `json:"masks,omitempty"`
 
 	Banned []string `json:"banned,omitempty"` // stations, whose certificates another cluster may accept too
@@ -75,6 +77,9 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	b := &Backup{
 		Format: format, Cluster: status.Cluster, Taken: time.UnixMilli(status.TimeMS).UTC(),
 		Queries: map[string]api.Query{}, Rules: map[string]api.Rule{}, Histories: historiesOf(list.Queries), Masks: status.Masks,
+	}
+	if b.TimeZone, err = apiClient.TimeZone(ctx); err != nil {
+		return nil, err
 	}
 	for _, n := range status.Nodes {
 		if n.Banned {
@@ -185,6 +190,9 @@ func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Option
 	}
 	if err == nil {
 		err = b.restoreGraces(ctx, apiClient, &r)
+	}
+	if err == nil {
+		err = b.restoreTimeZone(ctx, apiClient, &r)
 	}
 	if err == nil && archiveFirst {
 		err = a.adoptArchive(ctx)

@@ -176,6 +176,8 @@ func (note note) command(r *control.Request) {
 		note("node."+un[r.Ban.Undo]+"ban", "", r.Ban.Node)
 	case len(r.AddGracesMS) > 0:
 		note("graces.add", fmt.Sprint(r.AddGracesMS, " ms"))
+	case r.SetTimeZone != "":
+		note("time-zone.set", r.SetTimeZone)
 	case r.Mask != nil:
 		s := r.Mask.Seconds
 		note("group."+un[r.Mask.Undo]+"mask", "from "+utc(s.From.Millis())+" to "+utc((s.Through+1).Millis()), fmt.Sprint(r.Mask.Group))

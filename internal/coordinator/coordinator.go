@@ -227,6 +227,7 @@ func (c *Coordinator) ownHeartbeat(now node.Now) *wire.Heartbeat {
 	h := c.registration.FillHeartbeat(now)
 	h.Node, h.CoordinatorMemory = &c.registration.Self, c.config.Memory
 	h.City, h.FirstCluster, h.Archive = c.city, c.config.FirstCluster, archiveOf(c.config.City)
+	h.TimeZone = c.config.City.TimeZone
 	return h
 }
 

@@ -208,6 +208,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 		l.judgeThePast(b)
 		l.tendArchive(now, b)
 		l.tendHolds(now, b)
+		l.tendTimeZone(now, b)
 		l.confirmGraces(b)
 		l.tendAudit(b)
 		l.tendSources(now, b)

@@ -77,6 +77,9 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = l.epochs.Ban(now, b, *r.Ban)
 	case len(r.AddGracesMS) > 0:
 		reply.Failure = l.addGraces(now, b, r.AddGracesMS)
+	case r.SetTimeZone != "":
+		b.Cluster = new(*cmp.Or(b.Cluster, &l.state.View.Cluster))
+		b.Cluster.TimeZone = r.SetTimeZone
 	case r.Mask != nil:
 		reply.Failure = l.epochs.Mask(b, *r.Mask)
 	case r.Standby != nil:

@@ -34,7 +34,7 @@ type histogram [100]float64
 // MakeUpHistory imports bins for the town's queries, the newest day first, and calls ready. It then
 // waits to add the bin in which the demo began, since the cluster records only those that begin later.
 func (t Town) MakeUpHistory(ctx context.Context, apiClient *client.Client, ready func()) error {
-	bin, now := time.Duration(t.City.HistoryBinS)*time.Second, time.Now()
+	bin, now := time.Duration(t.City.HistoryBinS)*time.Second, time.Now().In(t.City.Zone())
 	current := now.Truncate(bin)
 	p := past{Town: t, random: rand.New(rand.NewPCG(seed, 0)), calmed: wallclock.StartOfDay(now, -7)}
 	for day, to := 0, current; day <= HistoryDays+1; day++ { // one more, for a browser whose days begin earlier
@@ -116,7 +116,7 @@ func (p past) sample(roads *driving.Roads, stretches []streets.Stretch, class re
 		if start.Before(p.calmed) && strings.HasPrefix(s.Name, CalmedStreet) {
 			factor = uncalmed
 		}
-		roads.Sample(s.ID, class, reading.Second(start.Unix()), sampledTrips, p.random, func(mps, seconds float64) {
+		roads.Sample(s.ID, class, start, sampledTrips, p.random, func(mps, seconds float64) {
 			histograms[i][min(int(mps*factor*100/speedStep+0.5), len(histogram{})-1)] += seconds
 			total += seconds
 		})

@@ -35,6 +35,9 @@ const (
 	// the stadium's stations would need to deal with the crowd alone.
 	UplinkMbit = 2.5
 
+	// TimeZone is that of the town's clocks.
+	TimeZone = "Europe/Helsinki"
+
 	stations      = 24
 	busesPerRoute = 20
 	seed          = 6
@@ -80,6 +83,7 @@ func NewTown(ctx context.Context) (t Town, err error) {
 	}
 	file := streets.City(t.Streets.Features)
 	file.Stations = streets.ProposeStations(t.Streets.Features, stations)
+	file.TimeZone = TimeZone
 	file.CellM = 25 // so that the map shows single streets
 	file.LaterGracesMS = []int{5500, busGraceMS}
 	file.HistoryBinS = 15 * 60

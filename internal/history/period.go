@@ -7,11 +7,11 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	_ "time/tzdata" // a gateway's machine may have no zones
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/wallclock"
 )
 
 // MaxSteps is the most answers that a request may ask of one query.
@@ -63,8 +63,8 @@ func NewPeriod(r *api.HistoryRequest, binS int) (p *Period, err error) {
 	case r.GroupBy != "" && r.StepS != 0:
 		return nil, invalid("group_by", "give group_by or step_s, not both")
 	}
-	if p.zone, err = time.LoadLocation(r.TZ); err != nil || r.TZ == "Local" {
-		return nil, invalid("tz", "%q is not the IANA name of a time zone, such as Europe/London", r.TZ)
+	if p.zone, err = wallclock.Zone(r.TZ); err != nil {
+		return nil, invalid("tz", "%v", err)
 	}
 	if !parseRanges(r.Days, p.days[:], parseDays) {
 		return nil, invalid("days", "%q is not a list of mon, tue, wed, thu, fri, sat and sun, or of ranges such as mon-fri", r.Days)

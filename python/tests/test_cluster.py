@@ -271,3 +271,15 @@ def test_the_audit_log_is_a_table(city):
     city.add_query("audited", BOX)
     city.delete_query("audited")
     assert list(city.audit(subject="audited").action) == ["query.create", "query.delete"]
+
+
+def test_dates_and_tables_are_in_the_citys_zone(city):
+    assert city.time_zone() is None
+    city.request("PUT", "/v1/time-zone", {"time_zone": "America/Chicago"})
+    city.add_query("q", BOX)
+    day = (pd.Timestamp.now("America/Chicago") - pd.Timedelta(days=3)).strftime("%Y-%m-%d")
+    for tz, zone in (None, "America/Chicago"), ("UTC", "UTC"):
+        start = city.history("q", day, f"{day} 12:00", tz=tz).start[0]
+        assert start == pd.Timestamp(day, tz=zone) and str(start.tz) == zone
+    end = pd.Timestamp.now("UTC").floor("s").tz_convert("America/Chicago") - pd.Timedelta(seconds=20)
+    assert city.ask(BOX, end=end.strftime("%Y-%m-%d %H:%M:%S")).end == end

@@ -19,9 +19,10 @@ assert len(live) == 4
 """
 
 
-def test_the_notebook_finds_the_change_that_the_demo_made_up(program, tmp_path, monkeypatch):
+def test_the_notebook_finds_the_change_that_the_demo_made_up(program, tmp_path):
     # The demo and the notebook both count days back, so midnight must not fall between them.
-    monkeypatch.setenv("TZ", zone := "UTC" if 0 < pd.Timestamp.now("UTC").hour < 23 else "Asia/Tokyo")
+    zone = "Europe/Helsinki"
+    wait_until(lambda: pd.Timestamp.now(zone).strftime("%H:%M") < "23:58")
     oldest = pd.Timestamp.now(zone).normalize() - pd.Timedelta(days=14)
 
     def has_history():

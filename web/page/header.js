@@ -3,7 +3,7 @@
 import { useToken } from "./api.js";
 import { $, h, onSubmit, show } from "./dom.js";
 import { health } from "./health.js";
-import { reachable, side, status, unit, view, watch, zone } from "./state.js";
+import { cityZone, pickedZone, reachable, side, status, unit, view, watch } from "./state.js";
 import { UNITS } from "./format.js";
 
 export function startHeader(map, settings) {
@@ -34,13 +34,15 @@ function startSettings(map, settings) {
   const dialog = $("settings-dialog");
   const form = dialog.querySelector("form");
   const { url, credit, token, cancel, zone: zones, side: sides } = form.elements;
-  zones.append(...[...new Set([zone.value, "UTC", ...Intl.supportedValuesOf("timeZone")])].sort().map((name) => h("option", name)));
+  const names = [...new Set([pickedZone.value || "UTC", "UTC", ...Intl.supportedValuesOf("timeZone")])].sort();
+  zones.append(h("option", { value: "" }), ...names.map((name) => h("option", name)));
+  watch([cityZone], () => (zones.options[0].text = cityZone.value ? `The city's: ${cityZone.value}` : "This computer's, since the city has none"));
   let tiles;
   const restore = () => {
     url.value = localStorage.getItem("base map") ?? settings.base_map;
     credit.value = localStorage.getItem("base map credit") ?? settings.base_map_credit;
     token.value = "";
-    [zones.value, sides.value] = [zone.value, side.value];
+    [zones.value, sides.value] = [pickedZone.value, side.value];
   };
   const showBaseMap = () => {
     tiles?.remove();
@@ -55,9 +57,9 @@ function startSettings(map, settings) {
     if (url.value && !isTileURL(url.value)) throw new Error("A base map's URL begins with http, and has {z}, {x} and {y} in it.");
     localStorage.setItem("base map", url.value);
     localStorage.setItem("base map credit", credit.value);
-    if (zones.value !== zone.value) localStorage.setItem("zone", zones.value);
+    localStorage.setItem("zone", zones.value);
     localStorage.setItem("side", sides.value);
-    zone.set(zones.value);
+    pickedZone.set(zones.value);
     side.set(sides.value);
     if (token.value) useToken(token.value);
     showBaseMap();

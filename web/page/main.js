@@ -18,7 +18,7 @@ import { startMap } from "./map.js";
 import { startPlaces } from "./places.js";
 import { finishSignIn, offerSignIn } from "./signin.js";
 import { startSpeeds } from "./speeds.js";
-import { chosenID, extraGraceMS, keepUpToDate, loadStatus } from "./state.js";
+import { chosenID, extraGraceMS, followZone, keepUpToDate, loadStatus } from "./state.js";
 import { startStations } from "./stations.js";
 import { startStreets } from "./streets.js";
 import { startWorst } from "./worst.js";
@@ -31,6 +31,7 @@ const settings = await retry(() => get("page/settings.json"));
 if (settings.sign_in) offerSignIn();
 const city = await retry(() => get("v1/city"));
 extraGraceMS.set(Math.max(0, city.grace_ms - USUAL_GRACE_MS));
+followZone(city);
 await retry(loadStatus);
 if (settings.demo && !chosenID.value) chosenID.set("stadium");
 

@@ -32,7 +32,8 @@ export const signal = (value) => new Signal(value);
 // What the user has chosen.
 export const view = signal("traffic");
 export const unit = signal(localStorage.getItem("unit") === "mph" ? "mph" : "km/h");
-export const zone = signal(localStorage.getItem("zone") ?? Intl.DateTimeFormat().resolvedOptions().timeZone);
+export const pickedZone = signal(localStorage.getItem("zone") ?? ""); // empty for the city's
+export const zone = signal("UTC"); // in which times are shown: see followZone
 export const side = signal(localStorage.getItem("side") ?? "right"); // of the road, on which traffic drives
 export const search = signal("");
 export const chosenID = signal();
@@ -106,6 +107,20 @@ async function loadTicked() {
   if (was !== ticked.value) return;
   tickedAt = revision;
   ticked.set(is.filter(Boolean));
+}
+
+export const cityZone = signal(""); // empty if it has none
+
+const ownZone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+
+// followZone shows times in the zone that the user has picked, or else in the city's, or else in this computer's.
+export function followZone(city) {
+  cityZone.set(city.time_zone ?? "");
+  watch([pickedZone, cityZone], () => {
+    const wanted = pickedZone.value || cityZone.value || ownZone;
+    if (zone.value !== wanted) zone.set(wanted);
+  });
+  every(10_000, async () => cityZone.set((await get("v1/time-zone")).time_zone));
 }
 
 export const loadAlerts = async () => alerts.set((await get("v1/alerts")).alerts ?? []);

@@ -29,23 +29,34 @@ func (s *Span) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// A Moment is a time in Unix milliseconds, typed as a span before now, a time of day, or RFC 3339. Zero is none.
-type Moment int64
+// A Moment is typed as a span before now, a time of day, or RFC 3339. Its zone is chosen after it is parsed.
+type Moment struct {
+	at      time.Time // for a time of day, the moment at which it was typed
+	ofToday string
+}
 
 // UnmarshalText parses a Moment from the command line.
 func (m *Moment) UnmarshalText(text []byte) error {
-	now := time.Now()
-	at, err := time.Parse(time.RFC3339, string(text))
-	if ago, notSpan := time.ParseDuration(string(text)); notSpan == nil {
-		at = now.Add(-ago.Abs())
-		err = nil
-	} else if err != nil {
-		at, err = time.Parse(time.DateTime, now.Format(time.DateOnly)+" "+string(text))
-		at = wallclock.Reached(at, time.Local)
-	}
-	if err != nil {
+	if ago, err := time.ParseDuration(string(text)); err == nil {
+		*m = Moment{at: time.Now().Add(-ago.Abs())}
+	} else if at, err := time.Parse(time.RFC3339, string(text)); err == nil {
+		*m = Moment{at: at}
+	} else if _, err := time.Parse(time.TimeOnly, string(text)); err == nil {
+		*m = Moment{time.Now(), string(text)}
+	} else {
 		return fmt.Errorf("%q is not a time: say how long ago (10m), a time today (17:30:00), or 2027-03-01T17:30:00Z", text)
 	}
-	*m = Moment(at.Unix() * 1000)
 	return nil
+}
+
+// Millis returns the whole second in Unix milliseconds, or 0 if none was typed.
+func (m Moment) Millis(zone *time.Location) int64 {
+	if m.at.IsZero() {
+		return 0
+	}
+	if m.ofToday != "" {
+		shown, _ := time.Parse(time.DateTime, m.at.In(zone).Format(time.DateOnly)+" "+m.ofToday) // it has been checked
+		m.at = wallclock.Reached(shown, zone)
+	}
+	return m.at.Unix() * 1000
 }

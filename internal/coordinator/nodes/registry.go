@@ -47,6 +47,7 @@ type Member struct {
 	InTouch       bool              // of a gateway: it hears the mergers that it needs
 	InTouchMS     int64             // and for how long it has
 	Archive       *view.Archive     // of a coordinator: the settings in its city file
+	TimeZone      string            // likewise
 
 	CoordinatorMemory int // of a coordinator: all its bytes
 
@@ -199,6 +200,7 @@ func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	}
 	m.CoordinatorMemory = h.CoordinatorMemory
 	m.GatewayMemory, m.InTouch, m.InTouchMS, m.Archive = h.GatewayMemory, h.InTouch, h.InTouchMS, h.Archive
+	m.TimeZone = h.TimeZone
 	if h.Station != nil && m.Role == view.Station {
 		r.recordStation(m, h.Station)
 	}

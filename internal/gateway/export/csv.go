@@ -3,6 +3,7 @@ package export
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -39,6 +40,7 @@ func canResume(names []string) bool {
 // A csvWriter remembers each column's last text, since most cells repeat the one above.
 type csvWriter struct {
 	to    io.Writer
+	zone  *time.Location // nil for UTC
 	lines []byte
 	last  cells
 	texts [width][]byte
@@ -53,7 +55,7 @@ func (c *csvWriter) write(r *cells) error {
 	for i := range r {
 		if cell := &r[i]; cell.present {
 			if *cell != c.last[i] {
-				c.last[i], c.texts[i] = *cell, cell.appendTo(c.texts[i][:0], kinds[i])
+				c.last[i], c.texts[i] = *cell, cell.appendTo(c.texts[i][:0], kinds[i], cmp.Or(c.zone, time.UTC))
 			}
 			lines = append(lines, c.texts[i]...)
 		}
@@ -74,14 +76,14 @@ func (c *csvWriter) flush() error {
 
 func (c *csvWriter) Close() error { return c.flush() }
 
-func (c *cell) appendTo(b []byte, k kind) []byte {
+func (c *cell) appendTo(b []byte, k kind, zone *time.Location) []byte {
 	switch k {
 	case floatKind:
 		return appendFloat(b, math.Float64frombits(c.number))
 	case integerKind:
 		return strconv.AppendInt(b, int64(c.number), 10)
 	case timeKind:
-		return time.UnixMilli(int64(c.number)).UTC().AppendFormat(b, time.RFC3339Nano)
+		return time.UnixMilli(int64(c.number)).In(zone).AppendFormat(b, time.RFC3339Nano)
 	case flagKind:
 		return strconv.AppendBool(b, c.number != 0)
 	}

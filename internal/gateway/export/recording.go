@@ -158,6 +158,13 @@ func (r *Recording) replaceLog(fill func(io.Writer) error) error {
 	return err
 }
 
+// WriteTimesIn has the times of further CSV rows written in a zone, with its offset, in place of UTC.
+func (r *Recording) WriteTimesIn(zone *time.Location) {
+	for i := range r.scribes {
+		r.scribes[i].lines.zone = zone
+	}
+}
+
 // Write adds answers. Once it returns, killing the process cannot lose them.
 func (r *Recording) Write(answers ...api.Answer) error {
 	if err := context.Cause(r.running); err != nil {

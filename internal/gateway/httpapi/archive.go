@@ -128,6 +128,9 @@ func (h *questionHandlers) compileAboutPeriod(ctx context.Context, in api.Questi
 	if err := cmp.Or(checkMillis("body.from_ms", in.FromMS), checkMillis("body.to_ms", in.ToMS)); err != nil {
 		return q, err
 	}
+	if in.TZ, err = h.backend.timeZone(in.TZ); err != nil {
+		return q, err
+	}
 	period, err := history.NewPeriod(&api.HistoryRequest{FromMS: in.FromMS, ToMS: in.ToMS, StepS: in.StepS, GroupBy: in.GroupBy, Days: in.Days, Hours: in.Hours, TZ: in.TZ}, c.HistoryBinS)
 	if bad, ok := errors.AsType[*history.FieldError](err); ok {
 		return q, invalid("body."+bad.Field, "%s", bad.Problem)

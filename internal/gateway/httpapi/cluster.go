@@ -112,7 +112,7 @@ func (h *clusterHandlers) describeCity(context.Context, *struct{}) (*reply[api.C
 		c := v.City
 		g := &v.City.Grid
 		described := api.City{
-			BBox: g.Box.Degrees(), FirstMS: v.Cluster.First.Millis(),
+			BBox: g.Box.Degrees(), FirstMS: v.Cluster.First.Millis(), TimeZone: v.Cluster.TimeZone,
 			Grid:  api.Grid{Cols: g.Cols, Rows: g.Rows, WidthDeg: float64(g.Width) / grid.UnitsPerDegree, HeightDeg: float64(g.Height) / grid.UnitsPerDegree},
 			CellM: c.CellM, GraceMS: c.GraceMS, LaterGracesMS: c.Schedule.LaterMS(), CommitMS: c.CommitMS, RetentionS: c.RetentionS, ResendHorizonS: c.ResendHorizonS,
 			HistoryBinS: c.HistoryBinS, HistoryDays: c.HistoryDays,

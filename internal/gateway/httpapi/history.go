@@ -221,6 +221,9 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	if err != nil {
 		return nil, err
 	}
+	if r.TZ, err = h.backend.timeZone(r.TZ); err != nil {
+		return nil, err
+	}
 	var period *history.Period
 	access.PrincipalOf(ctx).RunExpensive(func() { period, err = history.NewPeriod(r, c.HistoryBinS) }) // centuries take seconds
 	if bad, ok := errors.AsType[*history.FieldError](err); ok {

@@ -17,7 +17,7 @@ type Bins struct {
 	GroupBy    string    `query:"group_by" enum:"hour,weekday_hour" doc:"In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."`
 	Days       string    `query:"days" maxLength:"100" doc:"Only the bins that start on these days, such as mon,tue or mon-fri."`
 	Hours      string    `query:"hours" maxLength:"100" doc:"Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."`
-	TZ         string    `query:"tz" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default UTC."`
+	TZ         string    `query:"tz" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none."`
 	Partial    bool      `query:"partial" doc:"Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete."`
 	Quantiles  []float64 `query:"quantile,explode" maxItems:"128" doc:"By default the query's own."`
 	Thresholds []float64 `query:"threshold_mps,explode" maxItems:"128" doc:"By default the query's own."`

@@ -87,6 +87,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		&clusterHandlers{backend: b, name: o.Name},
 		&distrustHandlers{backend: b, history: history},
 		&graceHandlers{backend: b},
+		&zoneHandlers{backend: b},
 		s.tokens,
 		&revisionHandlers{backend: b},
 		audit,

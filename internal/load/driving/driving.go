@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/city"
@@ -26,6 +27,7 @@ const (
 // Traffic is the vehicles of one city. Add its fleets before the first call of Fill.
 type Traffic struct {
 	city   *city.City
+	zone   *time.Location // of its rush hours
 	fleets []*fleet
 
 	mu      sync.Mutex
@@ -54,7 +56,7 @@ type vehicle struct {
 
 // New returns a city's traffic, with no vehicles yet.
 func New(c *city.City, seed uint64) *Traffic {
-	return &Traffic{city: c, random: rand.New(rand.NewPCG(seed, 0)), waiting: map[stationSecond][]reading.Reading{}}
+	return &Traffic{city: c, zone: c.Zone(), random: rand.New(rand.NewPCG(seed, 0)), waiting: map[stationSecond][]reading.Reading{}}
 }
 
 // AddCars puts cars, with some trucks and motorcycles among them, on the roads.
@@ -115,7 +117,7 @@ func (t *Traffic) Fill(s *load.StationSecond) {
 
 // move takes every vehicle one second on. Each reports to the station nearest to it.
 func (t *Traffic) move(second reading.Second) {
-	at := rushAt(second)
+	at := rushAt(time.Unix(int64(second), 0).In(t.zone))
 	for _, f := range t.fleets {
 		out := f.vehicles
 		if f.crowd != nil {

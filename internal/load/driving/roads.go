@@ -102,9 +102,8 @@ func (s *segment) onward(random *rand.Rand) (chosen *segment) {
 // A rush is how near a moment is to the peaks of the morning and of the evening, each from 0 to 1.
 type rush struct{ morning, evening float64 }
 
-// rushAt goes by this machine's time zone.
-func rushAt(second reading.Second) rush {
-	t := time.Unix(int64(second), 0)
+// rushAt goes by the clocks of t's zone.
+func rushAt(t time.Time) rush {
 	hour := float64(t.Hour()) + float64(t.Minute())/60
 	peak := func(at, width float64) float64 { return math.Exp(-math.Pow((hour-at)/width, 2)) }
 	day := 0.05 + 0.15*peak(13, 5)
@@ -129,8 +128,8 @@ func (s *segment) cross(class reading.Class, at rush, random *rand.Rand) (mps, w
 
 // Sample makes up what vehicles of a class would report on their way along a stretch, at some time: a speed, and for how many seconds.
 // The seconds are multiplied by how busy the road is. This is far quicker than moving a fleet.
-func (r *Roads) Sample(id string, class reading.Class, second reading.Second, vehicles int, random *rand.Rand, report func(mps, seconds float64)) {
-	at, segments := rushAt(second), r.ofID[id]
+func (r *Roads) Sample(id string, class reading.Class, when time.Time, vehicles int, random *rand.Rand, report func(mps, seconds float64)) {
+	at, segments := rushAt(when), r.ofID[id]
 	for range vehicles {
 		for i := range segments {
 			mps, wait := segments[i].cross(class, at, random)

@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/wallclock"
 )
 
 // A StationID is a station's id in the city file. It also names the group that keeps that station's log.
@@ -48,6 +50,9 @@ type Station struct {
 type File struct {
 	BBox     []float64 `json:"bbox"` // west, south, east, north
 	Stations []Station `json:"stations"`
+
+	// TimeZone is the IANA name of the zone of the city's clocks. The one in force is the view's, since an administrator can set another.
+	TimeZone string `json:"time_zone,omitempty"`
 
 	CellM   float64 `json:"cell_m,omitempty"`   // side of a cell; by default about 50 cells a station
 	GraceMS int     `json:"grace_ms,omitempty"` // from a second's end to its seal
@@ -86,10 +91,19 @@ type File struct {
 // Fixed returns the file without the settings that may be changed later.
 func (f File) Fixed() File {
 	f.CentreMbit, f.HistoryHoldS, f.ArchiveDays, f.ArchiveMinCount = 0, 0, 0, 0
+	f.TimeZone = ""
 	if f.CommitMS == min(250, f.GraceMS/2) { // Folders of format 1 have this for a file that leaves it out.
 		f.CommitMS = min(500, f.GraceMS)
 	}
 	return f
+}
+
+// Zone returns the file's time zone, or this machine's if it has none.
+func (f *File) Zone() *time.Location {
+	if zone, err := wallclock.Zone(f.TimeZone); err == nil && f.TimeZone != "" {
+		return zone
+	}
+	return time.Local
 }
 
 // Autonomy returns AutonomyS, or its default of an hour.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/jsonfile"
 	"github.com/gridline/gridline/internal/model/mistake"
+	"github.com/gridline/gridline/internal/model/wallclock"
 )
 
 // Load reads and checks a city file.
@@ -58,6 +59,9 @@ func Parse(text []byte) (*City, error) {
 	c, err := New(f)
 	if err != nil {
 		return nil, err
+	}
+	if _, err := wallclock.Zone(f.TimeZone); err != nil {
+		return nil, fmt.Errorf("time_zone: %w", err)
 	}
 	for i, s := range given.Stations {
 		// A missing field would silently decode as 0.

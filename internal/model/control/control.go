@@ -64,6 +64,8 @@ type Request struct {
 	Ban  *Ban  `cbor:",omitempty"`
 	Mask *Mask `cbor:",omitempty"`
 
+	SetTimeZone string `cbor:",omitempty"`
+
 	AddGracesMS []int           `cbor:",omitempty"`
 	AdoptedTo   reading.Second  `cbor:",omitempty"` // raises that of the view's cluster
 	Adopted     *view.Adopted   `cbor:",omitempty"` // is added to that
@@ -86,7 +88,7 @@ type Request struct {
 
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
-	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || r.WriteRecord != nil || r.RevokePerson != "" || r.Audit != nil ||
+	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || r.WriteRecord != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Audit != nil ||
 		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.AdoptedTo != 0 || r.Adopted != nil || r.Standby != nil
 }
 

@@ -35,7 +35,7 @@ type View struct {
 	Distant Directory // of the groups that a station has looked up
 }
 
-// Cluster is fixed at bootstrap, but for UnknownPast, Replaces, AddedGraces, Sources and what it says of the store.
+// Cluster is fixed at bootstrap, but for UnknownPast, Replaces, AddedGraces, Sources, the time zone and what it says of the store.
 type Cluster struct {
 	ID    string
 	City  city.File
@@ -63,6 +63,10 @@ type Cluster struct {
 	Adopted   Adopted        `cbor:",omitzero"`
 
 	Sources []Source `cbor:",omitempty"` // oldest first
+
+	// TimeZone is the zone of the city's clocks, or empty if it has none. FilesZone is the last on which the coordinators' city files have agreed.
+	TimeZone  string `cbor:",omitempty"`
+	FilesZone string `cbor:",omitempty"`
 
 	// Neighbourhood is how many of its nearest neighbours a station hears of. With 0 it hears of all.
 	Neighbourhood int `cbor:",omitempty"`
@@ -155,6 +159,7 @@ func (v *View) Apply(u *Update) error {
 		v.Cluster.ArchivedFrom, v.Cluster.HistoryLead, v.Cluster.AdoptedTo = u.Cluster.ArchivedFrom, u.Cluster.HistoryLead, u.Cluster.AdoptedTo
 		v.Cluster.Adopted = u.Cluster.Adopted
 		v.Cluster.Sources = u.Cluster.Sources
+		v.Cluster.TimeZone, v.Cluster.FilesZone = u.Cluster.TimeZone, u.Cluster.FilesZone
 		if err := v.addGraces(u.Cluster.AddedGraces); err != nil {
 			return err
 		}

@@ -2,7 +2,21 @@
 // instants or none, and time.Date then promises no particular result: west of Greenwich, a skipped midnight falls on the day before.
 package wallclock
 
-import "time"
+import (
+	"fmt"
+	"strings"
+	"time"
+	_ "time/tzdata" // the machine may have no zones
+)
+
+// Zone returns the zone that has an IANA name, or UTC for no name. It refuses the names that mean something else on each machine.
+func Zone(name string) (*time.Location, error) {
+	zone, err := time.LoadLocation(name)
+	if err != nil || name == "Local" || name != "" && !strings.ContainsAny(name[:1], "ABCDEFGHIJKLMNOPQRSTUVWXYZ") {
+		return nil, fmt.Errorf("%q is not the IANA name of a time zone, such as Europe/London", name)
+	}
+	return zone, nil
+}
 
 // Instants returns when a zone's clocks first and last show what a time in UTC shows.
 // If they skip it, ok is false, and both are the instant at which they do.

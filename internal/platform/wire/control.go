@@ -57,7 +57,8 @@ type Heartbeat struct {
 	TurnedAway   TurnedAway `cbor:",omitzero"`  // from a coordinator
 	FirstCluster bool       `cbor:",omitempty"` // from a coordinator: an operator has said that the city has had no other
 
-	Archive *view.Archive `cbor:",omitempty"` // from a coordinator: the settings in its city file
+	Archive  *view.Archive `cbor:",omitempty"` // from a coordinator: the settings in its city file
+	TimeZone string        `cbor:",omitempty"` // likewise
 }
 
 // Seen is the newest revision that a node has seen, in any of its processes.

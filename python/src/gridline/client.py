@@ -140,12 +140,28 @@ class Client:
             _, response = self._gateways.open(method, path, body, timeout=timeout_s)
         return response.json() if response.content else None
 
-    def add_query(self, id: str, area: Area, *, backfill_from: Time | None = None, tz: str = "UTC", **settings: Unpack[Settings]) -> Query:
+    def time_zone(self) -> str | None:
+        """Returns the IANA name of the city's time zone, if it has one. It is the default of every `tz`, which is otherwise UTC."""
+        return self.request("GET", "/v1/time-zone")["time_zone"] or None
+
+    def _zone(self, tz: str | None) -> str:
+        return tz or self.time_zone() or "UTC"
+
+    def _moment(self, time: Time, name: str) -> int:
+        return millis_of_moment(time, name, None if pd.Timestamp(time).tzinfo else self.time_zone())
+
+    def _standing(self, backfill_from: Time | None, tz: str | None) -> dict[str, Any]:
+        settings = {**_DEFAULTS, "refresh_s": 1}
+        if backfill_from is None:
+            return settings
+        return {**settings, "backfill_from_ms": millis(backfill_from, "UTC" if pd.Timestamp(backfill_from).tzinfo else self._zone(tz))}
+
+    def add_query(self, id: str, area: Area, *, backfill_from: Time | None = None, tz: str | None = None, **settings: Unpack[Settings]) -> Query:
         """Registers a standing query. The same again is harmless, and another under the same id raises `Conflict`.
 
         With `backfill_from`, its history is made from the cluster's archive, back to that time, which is in `tz` unless it has a zone.
         """
-        return Query.from_json(self.request("PUT", _path(id), {**_standing(backfill_from, tz), **settings, "area": geometry_of(area)}))
+        return Query.from_json(self.request("PUT", _path(id), {**self._standing(backfill_from, tz), **settings, "area": geometry_of(area)}))
 
     def add_queries(
         self,
@@ -155,7 +171,7 @@ class Client:
         id_prefix: str = "",
         name_column: str | None = None,
         backfill_from: Time | None = None,
-        tz: str = "UTC",
+        tz: str | None = None,
         **settings: Unpack[Settings],
     ) -> list[Query]:
         """Registers a query for each row of a GeoDataFrame, or of a shapefile or any other file that GeoPandas reads, in any coordinate system.
@@ -163,7 +179,7 @@ class Client:
         Each one's id is `id_prefix` and its `id_column`, by default the index. A column `width_m` gives lines their own widths.
         """
         collection = {"type": "FeatureCollection", "features": features_of(areas, id_column, name_column)}
-        body = {**_standing(backfill_from, tz), **settings, "areas": collection, "id_prefix": id_prefix, "name_property": "name" if name_column else ""}
+        body = {**self._standing(backfill_from, tz), **settings, "areas": collection, "id_prefix": id_prefix, "name_property": "name" if name_column else ""}
         return [Query.from_json(q) for q in self.request("POST", "/v1/queries", body, timeout_s=60)["queries"]]
 
     def query(self, id: str) -> Query:
@@ -185,17 +201,17 @@ class Client:
         """Returns a query's newest answer."""
         return Answer.from_json(self.request("GET", _path(id) + "/latest"))
 
-    def worst(self, count: int = 20, *, search: str = "", selector: str = "", unit: Unit = "kmh", tz: str = "UTC") -> pd.DataFrame:
+    def worst(self, count: int = 20, *, search: str = "", selector: str = "", unit: Unit = "kmh", tz: str | None = None) -> pd.DataFrame:
         """Ranks the worst jams now. The columns are those of `to_frame`, after `name`, `share_of_limit`, `standstill` and such as `limit_kmh`."""
         reply = self.request("GET", _url("/v1/latest", order="share_of_limit", limit=count, search=search, selector=selector))
         ranks = pd.DataFrame(reply["ranking"], columns=["name", "share_of_limit", "standstill", "limit_mps"])
         ranks = ranks.astype({"share_of_limit": float, "standstill": bool, "limit_mps": float})
         ranks[f"limit_{unit}"] = ranks.pop("limit_mps") * per_mps(unit)
-        return ranks.join(to_frame(map(Answer.from_json, reply["answers"]), unit=unit, tz=tz))
+        return ranks.join(to_frame(map(Answer.from_json, reply["answers"]), unit=unit, tz=self._zone(tz)))
 
     def audit(self, start: Time | None = None, *, by: str = "", action: str = "", subject: str = "") -> pd.DataFrame:
         """Lists who changed what, the oldest first. It needs the right to administer."""
-        wanted = {"from_ms": 0 if start is None else millis_of_moment(start, "start"), "by": by, "action": action, "subject": subject, "limit": 10_000}
+        wanted = {"from_ms": 0 if start is None else self._moment(start, "start"), "by": by, "action": action, "subject": subject, "limit": 10_000}
         entries: list[dict[str, Any]] = []
         more = True
         while more:
@@ -210,7 +226,7 @@ class Client:
 
     def ask(self, area: Area, *, end: Time | None = None, **question: Unpack[Question]) -> Answer:
         """Asks once about a window that ends now, or at a whole second within the cluster's retention, by default an hour."""
-        body = {**_DEFAULTS, **question, "area": geometry_of(area), "end_ms": 0 if end is None else millis_of_moment(end, "end")}
+        body = {**_DEFAULTS, **question, "area": geometry_of(area), "end_ms": 0 if end is None else self._moment(end, "end")}
         return Answer.from_json(self.request("POST", "/v1/ask", body, timeout_s=question.get("patience_s", 30) + self._gateways.timeout))
 
     def ask_period(
@@ -222,7 +238,7 @@ class Client:
         step: timedelta | str | None = None,
         days: str | None = None,
         hours: str | None = None,
-        tz: str = "UTC",
+        tz: str | None = None,
         unit: Unit = "kmh",
         partial: bool = False,
         progress: Callable[[float], object] | None = None,
@@ -232,6 +248,7 @@ class Client:
 
         While it takes long, it calls `progress` about once a second with the share that is done. An interrupt cancels the work.
         """
+        tz = self._zone(tz)
         body = _given({
             **_DEFAULTS, "window_s": None, **measures, "area": geometry_of(area),
             "days": days, "hours": hours, "tz": tz, "partial": partial,
@@ -254,15 +271,16 @@ class Client:
         It starts with the next answers, or with the windows that end `after` a time within the last five minutes.
         A gateway that says nothing for `silence_s` is left for another, and no window is missed or repeated.
         """
-        return Subscription(self._gateways, _ids(queries), None if after is None else millis_of_moment(after, "after"), count, silence_s, selector)
+        return Subscription(self._gateways, _ids(queries), None if after is None else self._moment(after, "after"), count, silence_s, selector)
 
     def watch_frames(
-        self, *queries: str | Query, selector: str = "", after: Time | None = None, unit: Unit = "kmh", tz: str = "UTC", silence_s: float = 2
+        self, *queries: str | Query, selector: str = "", after: Time | None = None, unit: Unit = "kmh", tz: str | None = None, silence_s: float = 2
     ) -> FrameSubscription:
         """Is `watch` for thousands of queries: it yields a table of the answers that came together.
 
         The columns are those of `to_frame`, and `generation`, `first_end`, and the area's digest and box.
         """
+        tz = self._zone(tz)
         return FrameSubscription(self._gateways, _ids(queries), None if after is None else millis_of_past(after, "after", tz), silence_s, unit, tz, selector)
 
     def history(
@@ -274,7 +292,7 @@ class Client:
         step: timedelta | str | None = None,
         days: str | None = None,
         hours: str | None = None,
-        tz: str = "UTC",
+        tz: str | None = None,
         unit: Unit = "kmh",
         quantiles: Sequence[float] | None = None,
         thresholds_mps: Sequence[float] | None = None,
@@ -283,12 +301,13 @@ class Client:
         """Returns a row for each `step` (such as "15min") of each query, or without a step one for the whole span. `to_frame` lists the columns.
 
         The times and the step must be multiples of the city's bin, by default five minutes. `end` is by default that of the last whole step.
-        `days` ("mon-fri") and `hours` ("7-10") select a part of each step. They, and times without a zone, are in the zone `tz`.
+        `days` ("mon-fri") and `hours` ("7-10") select a part of each step. They, and times without a zone, are in the zone `tz`, by default the city's.
         Any `quantiles` may be asked, by default each query's own. A step that lacks a bin is `incomplete`, unless `partial` asks for what there is.
         """
         ids = _ids([queries] if isinstance(queries, str | Query) else queries)
         if not ids:
             raise ValueError("no query was given")
+        tz = self._zone(tz)
         body = _given({"days": days, "hours": hours, "tz": tz, "quantiles": quantiles, "thresholds_mps": thresholds_mps, "partial": partial})
         spans = self._spans(start, end, step, tz)
         steps = [(span["to_ms"] - span["from_ms"]) // (1000 * span["step_s"]) if span.get("step_s") else 1 for span in spans]
@@ -359,10 +378,6 @@ def connect(
     if not token and (file := env("GRIDLINE_TOKEN_FILE")):
         token = Path(file).read_text().strip()
     return Client(found["api"], token=token or found.get("token"), ca=ca or env("GRIDLINE_CA") or found.get("ca"))
-
-
-def _standing(backfill_from: Time | None, tz: str) -> dict[str, Any]:
-    return {**_DEFAULTS, "refresh_s": 1} | ({} if backfill_from is None else {"backfill_from_ms": millis(backfill_from, tz)})
 
 
 def _given(fields: Mapping[str, Any]) -> dict[str, Any]:

@@ -16,12 +16,13 @@ def millis(time: Time, tz: str = "UTC") -> int:
     return (stamp if stamp.tzinfo else stamp.tz_localize(tz)).value // 1_000_000
 
 
-def millis_of_moment(time: Time, name: str) -> int:
-    """Is `millis` for a call that has no `tz`. A time without a zone could be in UTC or on this machine's clock, so those must agree."""
-    stamp = pd.Timestamp(time)
-    if not stamp.tzinfo and stamp.to_pydatetime(warn=False).astimezone().utcoffset():
+def millis_of_moment(time: Time, name: str, city_tz: str | None) -> int:
+    """Is `millis` for a call that has no `tz`. Text is on the city's clocks. Any other time without a zone may be on this machine's, so those must agree."""
+    stamp, tz = pd.Timestamp(time), city_tz or "UTC"
+    is_clear = stamp.tzinfo or city_tz and isinstance(time, str)
+    if not is_clear and stamp.to_pydatetime(warn=False).astimezone().utcoffset() != stamp.tz_localize(tz).utcoffset():
         raise ValueError(f"`{name}` has no time zone: give it one, as by datetime.now().astimezone()")
-    return millis(stamp)
+    return millis(stamp, tz)
 
 
 def millis_of_past(time: Time, name: str, tz: str) -> int:
