@@ -148,6 +148,7 @@ func Embed(c Config) (*Embedded, error) {
 	mux.HandleFunc("GET "+statusPath, e.serveStatus)
 	mux.HandleFunc("GET "+imagePath, e.serveImage)
 	mux.HandleFunc("GET "+commitPath, e.serveCommit)
+	mux.HandleFunc("POST "+echoPath, serveEcho)
 	mux.HandleFunc("/", e.serveRaft)
 	e.server = &http.Server{
 		Handler: refuseBrowsers(mux), ConnContext: withConn, ConnState: new(newcomers).stateChanged,
@@ -348,6 +349,7 @@ func (e *Embedded) Campaign(ctx context.Context, follow func(leader string)) (*T
 	defer cancel()
 	r, err := member.client.Put(try, Prefix+leaderKey, e.config.Name)
 	if err != nil {
+		e.stepAsideIfStalled(ctx, member, err)
 		return nil, err
 	}
 	term := newTerm(ctx, member.client, Prefix, embeddedLimits, r.Header.Revision)
@@ -355,7 +357,9 @@ func (e *Embedded) Campaign(ctx context.Context, follow func(leader string)) (*T
 	go func() {
 		member.awaitOtherLeader(term.ctx, member.Server.MemberID())
 		term.cancel(errors.New("this member no longer leads etcd"))
+		e.stepAsideIfStalled(ctx, member, term.Err())
 	}()
+	go e.watchPaths(term)
 	return term, nil
 }
 

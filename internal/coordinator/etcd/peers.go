@@ -195,7 +195,11 @@ func (e *Embedded) call(ctx context.Context, peer, path string, reply any) error
 }
 
 func (e *Embedded) get(ctx context.Context, peer, path string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.config.Peers[peer]+path, nil)
+	return e.request(ctx, http.MethodGet, peer, path, nil)
+}
+
+func (e *Embedded) request(ctx context.Context, method, peer, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, e.config.Peers[peer]+path, body)
 	if err != nil {
 		return nil, err
 	}

@@ -38,8 +38,14 @@ type Network struct {
 // A Rule drops or delays the packets from some hosts to some others.
 type Rule struct {
 	From, To []string
+	Over     int           // if set, only packets of more bytes
+	Firewall *Firewall     // if set, only packets that this does not let through
 	Loss     float64       // from 0 to 1, which is a cut
 	Delay    time.Duration // each packet takes from half of this to all of it, so packets pass each other
+}
+
+func (r *Rule) strikes(packet []byte) bool {
+	return len(packet) > r.Over && (r.Firewall == nil || !r.Firewall.passes(packet))
 }
 
 // New makes a network of the named hosts and Outside.
@@ -159,7 +165,7 @@ func (n *Network) route(from *host, packet []byte) (to *host, delay time.Duratio
 		return nil, 0
 	}
 	for _, r := range n.rules {
-		if !slices.Contains(r.From, from.name) || !slices.Contains(r.To, to.name) {
+		if !slices.Contains(r.From, from.name) || !slices.Contains(r.To, to.name) || !r.strikes(packet) {
 			continue
 		}
 		if rand.Float64() < r.Loss {
