@@ -45,6 +45,10 @@ type Answer struct {
 
 	Standing *float64 `json:"standing,omitempty" doc:"When ok or empty: the exact share of the readings whose speed is 0, whatever the query's weight. From 0.9 on the traffic is at a standstill. Absent if the query has min_speed_mps, which leaves those readings out, and for history that was recorded without it."`
 
+	Thin bool `json:"thin,omitempty" doc:"When ok or empty: one vehicle can account for the readings, but for at most four. The figures are true of them, but show no standstill, and get no rank or verdict. Absent if not."`
+
+	Verdict *Verdict `json:"verdict,omitempty" doc:"Only in a list that was asked for with verdicts=true."`
+
 	MeanMPS float64 `json:"mean_mps,omitempty" doc:"When ok: the mean speed under the query's weight, exact to the nearest 0.001."`
 	Above   []Share `json:"above,omitempty" doc:"When ok: one for each of the query's thresholds."`
 
@@ -60,9 +64,12 @@ type Answer struct {
 // StandstillShare is the least Standing at which traffic is at a standstill.
 const StandstillShare = 0.9
 
-// Standstill reports whether all or nearly all of the readings are of standing vehicles. That is the worst jam, whatever the
-// values say: weighed by distance, those vehicles count for nothing, and the values are of the few that move.
-func (a *Answer) Standstill() bool {
+// Standstill reports whether the traffic stands: nearly all of the readings do, and they are more than one vehicle's stop.
+func (a *Answer) Standstill() bool { return a.ReadingsStand() && !a.Thin }
+
+// ReadingsStand reports whether all or nearly all of the readings are of standing vehicles, however few. The values then say little:
+// weighed by distance, those vehicles count for nothing, and the values are of the few that move.
+func (a *Answer) ReadingsStand() bool {
 	return a.Status == Empty && a.Count > 0 || a.Standing != nil && *a.Standing >= StandstillShare
 }
 
@@ -99,8 +106,9 @@ func (a Answer) MarshalJSON() ([]byte, error) {
 
 // LatestAnswers is the newest answers of some queries.
 type LatestAnswers struct {
+	LeftOut *LeftOut `json:"left_out,omitempty" doc:"In a ranking."`
 	Answers []Answer `json:"answers" nullable:"false"`
-	Ranking []Rank   `json:"ranking,omitzero" doc:"With order=share_of_limit: one for each answer."`
+	Ranking []Rank   `json:"ranking,omitzero" doc:"With order=delay or share_of_limit: one for each answer."`
 	Total   int      `json:"total" doc:"How many queries match, and in a ranking have a rank. That may be more than the limit."`
 }
 

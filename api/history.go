@@ -29,7 +29,10 @@ const (
 
 // History is an answer for each step of each query that was asked for: first all the steps of the first query, and so on.
 type History struct {
+	LeftOut *LeftOut `json:"left_out,omitempty" doc:"In a ranking."`
 	Answers []Answer `json:"answers"`
+	Ranking []Rank   `json:"ranking,omitzero" doc:"With an order: one for each answer."`
+	Total   int      `json:"total,omitempty" doc:"With an order: how many of the queries have a rank. That may be more than the limit."`
 }
 
 // An Import is bins that were made from old readings. Each replaces an earlier import of the same bin, but never one that the cluster recorded.

@@ -1,10 +1,72 @@
 package api
 
+import "iter"
+
+// The orders of a ranking.
+const (
+	ByDelay        = "delay"
+	ByShareOfLimit = "share_of_limit"
+)
+
+// JamShare is the share of its limit below which a road's mean speed by time is a jam.
+const JamShare = 0.4
+
+// The values of Verdict.Traffic. Only the first two are claims about the road.
+const (
+	TrafficStandstill = "standstill"
+	TrafficMoving     = "moving"
+	TrafficNone       = "no_traffic" // there are no readings, and nothing explains that
+	TrafficThin       = "thin"       // one vehicle can account for the figures
+	TrafficMixed      = "mixed"
+	TrafficUnobserved = "unobserved" // the answer is in doubt
+	TrafficStale      = "stale"
+	TrafficNoData     = "no_data"
+)
+
+// A Verdict is what an answer shows of its road, or why it shows nothing.
+type Verdict struct {
+	Traffic string `json:"traffic" enum:"standstill,moving,no_traffic,thin,mixed,unobserved,stale,no_data"`
+	Jam     bool   `json:"jam" doc:"The readings show a standstill, or a mean speed under 40% of the limit. If traffic is unobserved, other readings may be missing."`
+
+	ShareOfLimit *float64 `json:"share_of_limit,omitempty" doc:"As in a ranking. Absent if the answer has no rank."`
+	Delay        *float64 `json:"delay,omitempty" doc:"Likewise."`
+}
+
 // A Rank is one query's place among the worst jams.
 type Rank struct {
 	Query        string  `json:"query"`
 	Name         string  `json:"name" doc:"The query's name, or else its id."`
 	LimitMPS     float64 `json:"limit_mps,omitempty"`
+	Delay        float64 `json:"delay" doc:"Readings a second, times the share of their time that they lose against the limit, with one stop left out. If every vehicle reports each second, it is the vehicle-hours lost in an hour."`
 	ShareOfLimit float64 `json:"share_of_limit" doc:"The mean speed, with standing vehicles counted, over the limit. It is 0 in a standstill."`
+	Jam          bool    `json:"jam" doc:"It is a standstill, or share_of_limit is under 0.4."`
 	Standstill   bool    `json:"standstill"`
+	Doubtful     bool    `json:"doubtful,omitempty" doc:"The saved readings show a jam, but others may be missing. The answer's doubt says why."`
+}
+
+// LeftOut counts the queries that match and have no rank, by the reason.
+type LeftOut struct {
+	Thin       int `json:"thin" doc:"One vehicle can account for the figures."`
+	Doubtful   int `json:"doubtful" doc:"Readings may be missing, and those that were saved show no jam."`
+	Mixed      int `json:"mixed" doc:"Another road's readings are among the road's own."`
+	NoLimit    int `json:"no_limit" doc:"The traffic moves, and the query has no limit."`
+	NoReadings int `json:"no_readings"`
+	NoData     int `json:"no_data" doc:"The answer is incomplete, withheld, a gap, overdue or not there yet."`
+}
+
+// Reasons yields each reason that applies, in words that follow its count.
+func (l *LeftOut) Reasons() iter.Seq2[string, int] {
+	return func(yield func(string, int) bool) {
+		for _, reason := range []struct {
+			words string
+			count int
+		}{
+			{"with too few readings", l.Thin}, {"whose readings may be missing", l.Doubtful}, {"mixed with another road", l.Mixed},
+			{"without a limit", l.NoLimit}, {"with no readings", l.NoReadings}, {"without an answer", l.NoData},
+		} {
+			if reason.count > 0 && !yield(reason.words, reason.count) {
+				return
+			}
+		}
+	}
 }

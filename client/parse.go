@@ -116,6 +116,7 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 	if s.has(`,"standing":`) {
 		a.Standing = p.keep(s.number())
 	}
+	a.Thin = s.has(`,"thin":true`)
 	a.CutoffMS = int64(s.skip(`,"cutoff_ms":`).integer())
 	if a.Final = s.has(`,"final":true`); !a.Final {
 		s.skip(`,"final":false`)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -16,6 +17,7 @@ type Search struct {
 	Limit int
 
 	Selector string // that a query's labels must match, such as road=~primary|trunk
+	Order    string // of a ranking: api.ByDelay, the default, or api.ByShareOfLimit
 }
 
 func (s Search) parameters() string {
@@ -49,7 +51,14 @@ func (c *Client) FindLatest(ctx context.Context, s Search) (latest api.LatestAns
 
 // Worst returns the worst jams among the queries that match, by default a hundred, with a Rank for each answer.
 func (c *Client) Worst(ctx context.Context, s Search) (worst api.LatestAnswers, err error) {
-	err = c.call(ctx, http.MethodGet, "/v1/latest"+s.parameters()+"&order=share_of_limit", nil, &worst)
+	err = c.call(ctx, http.MethodGet, "/v1/latest"+s.parameters()+"&order="+url.QueryEscape(cmp.Or(s.Order, api.ByDelay)), nil, &worst)
+	return worst, err
+}
+
+// WorstInHistory is Worst for the one period of a request, which chooses the queries. Of the Search, it takes the Order and the Limit.
+func (c *Client) WorstInHistory(ctx context.Context, r api.HistoryRequest, s Search) (worst api.History, err error) {
+	path := "/v1/history" + Search{Limit: s.Limit}.parameters() + "&order=" + url.QueryEscape(cmp.Or(s.Order, api.ByDelay))
+	err = c.call(ctx, http.MethodPost, path, r, &worst)
 	return worst, err
 }
 

@@ -429,6 +429,11 @@ components:
             - incomplete
             - gap
           type: string
+        thin:
+          description: "When ok or empty: one vehicle can account for the readings, but for at most four. The figures are true of them, but show no standstill, and get no rank or verdict. Absent if not."
+          type:
+            - boolean
+            - "null"
         values:
           description: "When ok: one for each of the query's quantiles."
           items:
@@ -436,6 +441,9 @@ components:
           type:
             - array
             - "null"
+        verdict:
+          $ref: "#/components/schemas/Verdict"
+          description: Only in a list that was asked for with verdicts=true.
         without_class:
           description: "Likewise, for a query whose classes leave out other: those of the class other, which is that of a reading that states none, unless their speed or a stated heading rules them out."
           format: int64
@@ -464,6 +472,9 @@ components:
           items:
             $ref: "#/components/schemas/Feature"
           type: array
+        left_out:
+          $ref: "#/components/schemas/LeftOut"
+          description: In a ranking.
         name:
           description: Of the layer.
           type: string
@@ -1979,6 +1990,22 @@ components:
           type:
             - array
             - "null"
+        left_out:
+          $ref: "#/components/schemas/LeftOut"
+          description: In a ranking.
+        ranking:
+          description: "With an order: one for each answer."
+          items:
+            $ref: "#/components/schemas/Rank"
+          type:
+            - array
+            - "null"
+        total:
+          description: "With an order: how many of the queries have a rank. That may be more than the limit."
+          format: int64
+          type:
+            - integer
+            - "null"
       required:
         - answers
       type: object
@@ -2196,8 +2223,11 @@ components:
           items:
             $ref: "#/components/schemas/Answer"
           type: array
+        left_out:
+          $ref: "#/components/schemas/LeftOut"
+          description: In a ranking.
         ranking:
-          description: "With order=share_of_limit: one for each answer."
+          description: "With order=delay or share_of_limit: one for each answer."
           items:
             $ref: "#/components/schemas/Rank"
           type:
@@ -2229,6 +2259,40 @@ components:
         - layout
         - caught_up
         - territories
+      type: object
+    LeftOut:
+      additionalProperties: false
+      properties:
+        doubtful:
+          description: Readings may be missing, and those that were saved show no jam.
+          format: int64
+          type: integer
+        mixed:
+          description: Another road's readings are among the road's own.
+          format: int64
+          type: integer
+        no_data:
+          description: The answer is incomplete, withheld, a gap, overdue or not there yet.
+          format: int64
+          type: integer
+        no_limit:
+          description: The traffic moves, and the query has no limit.
+          format: int64
+          type: integer
+        no_readings:
+          format: int64
+          type: integer
+        thin:
+          description: One vehicle can account for the figures.
+          format: int64
+          type: integer
+      required:
+        - thin
+        - doubtful
+        - mixed
+        - no_limit
+        - no_readings
+        - no_data
       type: object
     Limits:
       additionalProperties: false
@@ -3445,6 +3509,18 @@ components:
     Rank:
       additionalProperties: false
       properties:
+        delay:
+          description: Readings a second, times the share of their time that they lose against the limit, with one stop left out. If every vehicle reports each second, it is the vehicle-hours lost in an hour.
+          format: double
+          type: number
+        doubtful:
+          description: The saved readings show a jam, but others may be missing. The answer's doubt says why.
+          type:
+            - boolean
+            - "null"
+        jam:
+          description: It is a standstill, or share_of_limit is under 0.4.
+          type: boolean
         limit_mps:
           format: double
           type:
@@ -3464,7 +3540,9 @@ components:
       required:
         - query
         - name
+        - delay
         - share_of_limit
+        - jam
         - standstill
       type: object
     Refusal:
@@ -4196,6 +4274,39 @@ components:
         - speed_mps
         - low_mps
         - high_mps
+      type: object
+    Verdict:
+      additionalProperties: false
+      properties:
+        delay:
+          description: Likewise.
+          format: double
+          type:
+            - number
+            - "null"
+        jam:
+          description: The readings show a standstill, or a mean speed under 40% of the limit. If traffic is unobserved, other readings may be missing.
+          type: boolean
+        share_of_limit:
+          description: As in a ranking. Absent if the answer has no rank.
+          format: double
+          type:
+            - number
+            - "null"
+        traffic:
+          enum:
+            - standstill
+            - moving
+            - no_traffic
+            - thin
+            - mixed
+            - unobserved
+            - stale
+            - no_data
+          type: string
+      required:
+        - traffic
+        - jam
       type: object
     WatchRequest:
       additionalProperties: false
@@ -5850,6 +5961,16 @@ paths:
             type:
               - array
               - "null"
+        - description: Rank the queries over the whole period, as GET /v1/latest does for now. The limit is then by default 100, and at most 10,000.
+          explode: false
+          in: query
+          name: order
+          schema:
+            description: Rank the queries over the whole period, as GET /v1/latest does for now. The limit is then by default 100, and at most 10,000.
+            enum:
+              - delay
+              - share_of_limit
+            type: string
         - description: With geojson, each answer is a feature with its query's geometry and flat properties.
           explode: false
           in: query
@@ -5860,6 +5981,13 @@ paths:
               - json
               - geojson
             type: string
+        - description: Give each answer its verdict. Features always have it.
+          explode: false
+          in: query
+          name: verdicts
+          schema:
+            description: Give each answer its verdict. Features always have it.
+            type: boolean
       responses:
         "200":
           content:
@@ -5920,6 +6048,25 @@ paths:
       description: It gives at most 250,000 answers.
       operationId: post-history
       parameters:
+        - description: Rank the queries over the whole period, as GET /v1/latest does for now. The limit is then by default 100, and at most 10,000.
+          explode: false
+          in: query
+          name: order
+          schema:
+            description: Rank the queries over the whole period, as GET /v1/latest does for now. The limit is then by default 100, and at most 10,000.
+            enum:
+              - delay
+              - share_of_limit
+            type: string
+        - description: "With an order: how many to give."
+          explode: false
+          in: query
+          name: limit
+          schema:
+            description: "With an order: how many to give."
+            format: int64
+            minimum: 1
+            type: integer
         - description: With geojson, each answer is a feature with its query's geometry and flat properties.
           explode: false
           in: query
@@ -5930,6 +6077,13 @@ paths:
               - json
               - geojson
             type: string
+        - description: Give each answer its verdict. Features always have it.
+          explode: false
+          in: query
+          name: verdicts
+          schema:
+            description: Give each answer its verdict. Features always have it.
+            type: boolean
       requestBody:
         content:
           application/json:
@@ -6807,15 +6961,16 @@ paths:
             description: Only those whose id comes later. Give the last id of one page to get the next.
             maxLength: 200
             type: string
-        - description: "As for GET /v1/queries, or by share_of_limit: the worst jams first, by default 100 and at most 10,000."
+        - description: "As for GET /v1/queries. Or a ranking, by default of 100 and at most of 10,000: the greatest delay first, or standstills and then the least share of the limit."
           explode: false
           in: query
           name: order
           schema:
-            description: "As for GET /v1/queries, or by share_of_limit: the worst jams first, by default 100 and at most 10,000."
+            description: "As for GET /v1/queries. Or a ranking, by default of 100 and at most of 10,000: the greatest delay first, or standstills and then the least share of the limit."
             enum:
               - id
               - size
+              - delay
               - share_of_limit
             type: string
         - description: With geojson, each answer is a feature with its query's geometry and flat properties.
@@ -6828,6 +6983,13 @@ paths:
               - json
               - geojson
             type: string
+        - description: Give each answer its verdict. Features always have it.
+          explode: false
+          in: query
+          name: verdicts
+          schema:
+            description: Give each answer its verdict. Features always have it.
+            type: boolean
       responses:
         "200":
           content:
@@ -8375,6 +8537,13 @@ paths:
               - json
               - geojson
             type: string
+        - description: Give each answer its verdict. Features always have it.
+          explode: false
+          in: query
+          name: verdicts
+          schema:
+            description: Give each answer its verdict. Features always have it.
+            type: boolean
       responses:
         "200":
           content:

@@ -68,7 +68,7 @@ func (c *calendar) parts(row *comparison, side *api.Answer, steps []step) (parts
 		s := &steps[i]
 		switch start := time.UnixMilli(s.StartMS).In(c.zone); {
 		case !c.selects(row.Step, start) && c.byHour:
-		case s.Standstill():
+		case s.ReadingsStand():
 			parts = append(parts, change.Part{Start: start})
 		case s.Status == api.OK:
 			parts = append(parts, change.Part{Start: start, Value: s.Values[row.value].SpeedMPS})

@@ -164,6 +164,11 @@ func (e *Event) Standing() (share float64, known bool) {
 	return float64(a.Standing) / float64(max(a.Count, 1)), known
 }
 
+// Evidence returns what is left of an answer without one vehicle's stop.
+func (e *Event) Evidence() answer.Evidence {
+	return e.Answer.Evidence(int(e.Answer.End - e.Start()))
+}
+
 // AppendJSON adds the event in the form of the public API. Every query's answer is written within
 // the same few milliseconds of each second, and the last waits for all the others, so it is done by hand.
 // The Go client reads ok and empty answers many times faster in just this layout, so change client/parse.go with it.
@@ -178,6 +183,9 @@ func (e *Event) AppendJSON(b []byte) []byte {
 		b = e.appendLacks(b)
 		if share, known := e.Standing(); known {
 			b = appendFloat(append(b, `,"standing":`...), share)
+		}
+		if e.Evidence().Thin {
+			b = append(b, `,"thin":true`...)
 		}
 		b = strconv.AppendInt(append(b, `,"cutoff_ms":`...), e.CutoffMS(), 10)
 		b = strconv.AppendBool(append(b, `,"final":`...), !a.MayGrow)

@@ -65,7 +65,7 @@ func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 	_, below := r.limit()
 	wellObserved := a.Observed >= answer.WellObserved
 	switch {
-	case a.Standstill() && (below || a.Status == api.Empty):
+	case a.ReadingsStand() && (below || a.Status == api.Empty):
 		v = api.Value{Quantile: r.Quantile} // Every speed is 0, and so is every share above one.
 	case (a.Status == api.Empty || a.Status == api.Withheld) && wellObserved && !a.MayLackTraffic():
 		if !a.Final {
@@ -177,7 +177,7 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 		}
 		heldBack := r.heldBackMS(&s, a)
 		s.Speed.extend(a.EndMS, a.EndMS, hold+heldBack)
-		s.Value, s.Standstill, s.Lapse = value, below && a.Standstill(), Lapse{}
+		s.Value, s.Standstill, s.Lapse = value, below && a.ReadingsStand(), Lapse{}
 		s.CutoffMS, s.Final, s.LimitMPS = a.CutoffMS, a.Final, r.limitMPS
 	case outcome == Clear || outcome.lacksReadings() || !s.Speed.Firing:
 		s.Rhythm, s.Speed = r.afterEpisode(&s, outcome, a.EndMS), Episode{}

@@ -28,13 +28,13 @@ func TestEachStatusHasItsOwnFieldsAndNoOthers(t *testing.T) {
 	r.request("GET", "/v1/queries/q", "")
 	q, _ := inspect(r.gateways[0].backend, func(node.Now) *gateway.Query { return r.gateways[0].Query("q") })
 	for want, e := range map[string]gateway.Event{
-		`"observed":1,"standing":0,"cutoff_ms":500,"final":true,"error":0,"count":3,"values":[{"quantile":0,"speed_mps":0.00,"low_mps":0.00,"high_mps":163.05}],"mean_mps":0.000`: {
+		`"observed":1,"standing":0,"thin":true,"cutoff_ms":500,"final":true,"error":0,"count":3,"values":[{"quantile":0,"speed_mps":0.00,"low_mps":0.00,"high_mps":163.05}],"mean_mps":0.000`: {
 			Answer: answer.Answer{Observed: 1, Count: 3, Values: []answer.Value{{High: 16305}}},
 		},
-		`"observed":1,"refused":2,"refused_share":0.2,"silent_stations":1,"without_heading":3,"without_class":4,"doubt":["refused","silent","without_heading","without_class"],"standing":0.375,"cutoff_ms":500,"final":true,"error":0.125,"count":8,"values":[{"quantile":0,"speed_mps":0.00,"low_mps":0.00,"high_mps":0.00}],"mean_mps":163.051,"above":[{"speed_mps":13.89,"share":0.25,"low":0.125,"high":0.375}]`: {
+		`"observed":1,"refused":2,"refused_share":0.2,"silent_stations":1,"without_heading":3,"without_class":4,"doubt":["refused","silent","without_heading","without_class"],"standing":0.375,"thin":true,"cutoff_ms":500,"final":true,"error":0.125,"count":8,"values":[{"quantile":0,"speed_mps":0.00,"low_mps":0.00,"high_mps":0.00}],"mean_mps":163.051,"above":[{"speed_mps":13.89,"share":0.25,"low":0.125,"high":0.375}]`: {
 			Answer: answer.Answer{Observed: 1, Refused: 2, RefusedShare: 0.2, SilentStations: 1, Unjudged: reading.Unjudged{Heading: 3, Class: 4}, Count: 8, Standing: 3, Error: 0.125, Values: []answer.Value{{}}, Mean: 163051, Above: []float64{0.25}},
 		},
-		`"observed":1,"standing":1,"cutoff_ms":500,"final":false,"count":7`: {Answer: answer.Answer{Status: answer.Empty, Observed: 1, Count: 7, Standing: 7, MayGrow: true}},
+		`"observed":1,"standing":1,"thin":true,"cutoff_ms":500,"final":false,"count":7`: {Answer: answer.Answer{Status: answer.Empty, Observed: 1, Count: 7, Standing: 7, MayGrow: true}},
 
 		`"observed":0,"doubt":["unobserved"],"standing":0,"cutoff_ms":500,"final":true,"count":0`:                                          {Answer: answer.Answer{Status: answer.Empty}},
 		`"observed":0.25,"refused":9,"without_heading":-1,"doubt":["unobserved","refused","without_heading"],"cutoff_ms":500,"final":true`: {Answer: answer.Answer{Status: answer.Withheld, Observed: 0.25, Refused: 9, Unjudged: reading.Unjudged{Heading: 7}}},

@@ -157,7 +157,7 @@ func (c *converter) answer(e *gateway.Event) *api.Answer {
 		Area: api.Area{Digest: q.Digest, BBox: q.BBox}, Generation: q.Key, Epsilon: q.Epsilon,
 	}
 	if e.Gap == "" && from.Complete() {
-		a.CutoffMS, a.Final = e.CutoffMS(), !from.MayGrow
+		a.CutoffMS, a.Final, a.Thin = e.CutoffMS(), !from.MayGrow, e.Evidence().Thin
 		e.DescribeLacks(a)
 	}
 	if share, known := e.Standing(); known {

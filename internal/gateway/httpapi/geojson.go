@@ -24,6 +24,8 @@ const geoJSONType = "application/geo+json"
 // Output is the part of a URL that asks for answers as the features of a map.
 type Output struct {
 	Format string `query:"format" enum:"json,geojson" doc:"With geojson, each answer is a feature with its query's geometry and flat properties."`
+
+	Verdicts bool `query:"verdicts" doc:"Give each answer its verdict. Features always have it."`
 }
 
 func (f Output) wantsGeoJSON() bool { return f.Format == "geojson" }
@@ -32,12 +34,13 @@ func (f Output) wantsGeoJSON() bool { return f.Format == "geojson" }
 type answerFeatures struct {
 	Type     string        `json:"type" enum:"FeatureCollection"`
 	Name     string        `json:"name" doc:"Of the layer."`
+	LeftOut  *api.LeftOut  `json:"left_out,omitempty" doc:"In a ranking."`
 	Features []api.Feature `json:"features" nullable:"false"`
 	Total    int           `json:"total" doc:"How many match, which may be more than the limit."`
 }
 
 func featureCollection(total int) answerFeatures {
-	return answerFeatures{"FeatureCollection", "gridline", []api.Feature{}, total}
+	return answerFeatures{Type: "FeatureCollection", Name: "gridline", Features: []api.Feature{}, Total: total}
 }
 
 // orGeoJSON describes the reply of an operation that takes an Output.
@@ -85,6 +88,9 @@ func (w *featureWriter) write(out *listWriter, s shown) error {
 	ok, counted, complete := a.Status == api.OK, a.Status == api.OK || a.Status == api.Empty, a.CutoffMS != 0
 	w.word("traffic", s.traffic)
 	w.real("share_of_limit", "", s.shareOfLimit, s.ranked)
+	w.real("delay", "", s.delay, s.ranked)
+	w.key("jam", "", true)
+	w.text = strconv.AppendBool(w.text, s.jam)
 	w.word("status", a.Status)
 	w.time("start_time", a.StartMS, s.answer != nil)
 	w.time("end_time", a.EndMS, s.answer != nil)

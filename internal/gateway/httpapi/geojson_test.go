@@ -54,18 +54,20 @@ func TestEveryPlaceIsAFeatureWithTheSameColumnsWhateverItsAnswer(t *testing.T) {
 			t.Errorf("%v has other columns than %v", f, features[0])
 		}
 	}
-	if want := `at-a-light standstill 0 0.95 10
-by-time moving 0.5 0.95 100
+	if want := `at-a-light standstill 0 0.95 30
+by-time moving 0.5 0.95 200
 free moving 1.1 0.95 100
 gridlock standstill 0 <nil> 300
 incomplete no_data <nil> <nil> <nil>
 late-feed unobserved <nil> <nil> 0
 motorway moving 0.3 0.95 100
 no-limit moving <nil> 0.95 100
+one-stop thin <nil> 0.95 10
 only-moving no_data <nil> <nil> 0
 outage unobserved <nil> 0.95 100
 queue moving 0.25 0.95 100
 quiet no_traffic <nil> <nil> 0
+shed-jam unobserved 0.16 0.95 400
 two-roads mixed <nil> 0.95 100
 withheld no_data <nil> <nil> <nil>
 `; got != want {
@@ -80,12 +82,15 @@ func TestHistoryIsFeaturesAlsoOfADeletedQuery(t *testing.T) {
 	r := newHarness(t, 1)
 	q := someQuery()
 	q.Name, q.LimitMPS, q.ThresholdsMPS, q.Quantiles = "School Road", 10, []float64{10, 2.5, 10}, []float64{0.5, 0.999, 0.5}
+	q.Epsilon = 0
 	made, err := r.client(0).PutQuery(t.Context(), "a", q)
 	r.must(err)
 	q.History = new(false)
 	_, err = r.client(0).PutQuery(t.Context(), "without", q)
 	r.must(err)
-	r.must(r.client(0).ImportHistory(t.Context(), twoBins("a")))
+	bins := twoBins("a")
+	bins.Queries[0].Bins[0].Counts = []uint32{100, 200, 100}
+	r.must(r.client(0).ImportHistory(t.Context(), bins))
 	span := fmt.Sprintf("?format=geojson&from_ms=%d&to_ms=%d", hourAgo, hourAgo+900_000)
 	check := func(method, path, body string) {
 		got := ""

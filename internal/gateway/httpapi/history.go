@@ -212,7 +212,7 @@ func inTurn[T any](ctx context.Context, h *historyHandlers, t turn, f storeUse[T
 // fieldNames are what the two forms of a request call their fields.
 type fieldNames struct{ prefix, queries, quantiles, thresholds string }
 
-func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fields fieldNames, format Output) (*huma.StreamResponse, error) {
+func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fields fieldNames, format Output, ranked *ranking) (*huma.StreamResponse, error) {
 	_, c, err := h.open()
 	if err != nil {
 		return nil, err
@@ -228,6 +228,9 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	access.PrincipalOf(ctx).RunExpensive(func() { period, err = history.NewPeriod(r, c.HistoryBinS) }) // centuries take seconds
 	if bad, ok := errors.AsType[*history.FieldError](err); ok {
 		return nil, invalid(fields.prefix+bad.Field, "%s", bad.Problem)
+	}
+	if ranked != nil && period.Steps() != 1 {
+		return nil, invalid("query.order", "a ranking is of one period; leave out step_s and group_by")
 	}
 	period.CutOff(c.Schedule, untilMS)
 	least := h.backend.leastCount(ctx)
@@ -258,7 +261,7 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	if err != nil {
 		return nil, err
 	}
-	return answers.reply(format, r.GroupBy)
+	return answers.reply(ctx, format, r.GroupBy, ranked)
 }
 
 // HistoryAnswer converts the answer for one step to the public type.

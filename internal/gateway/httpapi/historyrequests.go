@@ -1,7 +1,9 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
+	"math"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -36,48 +38,93 @@ func (h *historyHandlers) getHistory(ctx context.Context, in *struct {
 	Bins
 	Output
 }) (*huma.StreamResponse, error) {
-	return h.answer(ctx, in.of([]string{in.ID}, in.Generation), fieldNames{"query.", "path.id", "query.quantile", "query.threshold_mps"}, in.Output)
+	return h.answer(ctx, in.of([]string{in.ID}, in.Generation), fieldNames{"query.", "path.id", "query.quantile", "query.threshold_mps"}, in.Output, nil)
 }
 
 func (h *historyHandlers) findHistory(ctx context.Context, in *struct {
 	Search
 	Page
 	Bins
+	RankOrder
 	Output
 }) (*huma.StreamResponse, error) {
+	ranked, err := in.ranking(in.Limit, in.Page)
+	if err != nil {
+		return nil, err
+	}
+	if ranked != nil {
+		in.Limit = math.MaxInt // it is the ranking's
+	}
 	_ = h.backend.catchUp(ctx) // without a leader, those that this gateway knows are found
 	in.keepsHistory = true
 	queries, _, err := h.backend.find(&querySearch{Search: in.Search, Page: in.Page})
 	if err != nil {
 		return nil, err
 	} else if len(queries) == 0 { // in a request, that would mean all
-		return historyEvents{}.reply(in.Output, "")
+		return historyEvents{}.reply(ctx, in.Output, "", ranked)
 	}
 	ids := make([]string, len(queries))
 	for i, q := range queries {
 		ids[i] = q.ID
 	}
-	return h.answer(ctx, in.of(ids, 0), fieldNames{"query.", "query.search", "query.quantile", "query.threshold_mps"}, in.Output)
+	return h.answer(ctx, in.of(ids, 0), fieldNames{"query.", "query.search", "query.quantile", "query.threshold_mps"}, in.Output, ranked)
 }
 
 func (h *historyHandlers) postHistory(ctx context.Context, in *struct {
+	RankOrder
+	Limit int `query:"limit" minimum:"1" doc:"With an order: how many to give."`
 	Output
 	Body api.HistoryRequest
 }) (*huma.StreamResponse, error) {
-	return h.answer(ctx, &in.Body, fieldNames{"body.", "body.queries", "body.quantiles", "body.thresholds_mps"}, in.Output)
+	ranked, err := in.ranking(cmp.Or(in.Limit, math.MaxInt), Page{})
+	if err != nil {
+		return nil, err
+	}
+	return h.answer(ctx, &in.Body, fieldNames{"body.", "body.queries", "body.quantiles", "body.thresholds_mps"}, in.Output, ranked)
 }
 
-func (events historyEvents) reply(format Output, groupBy string) (*huma.StreamResponse, error) {
-	if !format.wantsGeoJSON() {
-		return &huma.StreamResponse{Body: func(ctx huma.Context) {
-			ctx.SetHeader("Content-Type", "application/json")
-			_ = marshal(ctx.BodyWriter(), events) // it fails only if the client has gone
-		}}, nil
+// RankOrder is the part of a URL that asks for history as a ranking.
+type RankOrder struct {
+	Order string `query:"order" enum:"delay,share_of_limit" doc:"Rank the queries over the whole period, as GET /v1/latest does for now. The limit is then by default 100, and at most 10,000."`
+}
+
+// ranking returns an empty ranking, or nil if none is asked for.
+func (in RankOrder) ranking(limit int, page Page) (*ranking, error) {
+	if in.Order == "" {
+		return nil, nil
 	}
-	var converter converter
-	features := featureWriter{groupBy: groupBy}
-	return asGeoJSON(streamItems(featureCollection(len(events)), events, func(out *listWriter, e gateway.Event) error {
-		a := converter.answer(&e)
-		return features.write(out, shown{e.Query, a, judge(e.Query, a, e.Answer.Flow, wholePeriod)})
-	}))
+	return newRanking(in.Order, limit, page)
+}
+
+// reply gives the answers in their order, or else in a ranking.
+func (events historyEvents) reply(ctx context.Context, format Output, groupBy string, ranked *ranking) (*huma.StreamResponse, error) {
+	var scratch converter
+	switch {
+	case ranked != nil:
+		for i := range events {
+			ranked.add(shownPeriod(&events[i], new(converter)))
+		}
+		return ranked.reply(ctx, format)
+	case format.wantsGeoJSON():
+		features := featureWriter{groupBy: groupBy}
+		return asGeoJSON(streamItems(featureCollection(len(events)), events, func(out *listWriter, e gateway.Event) error {
+			return features.write(out, shownPeriod(&e, &scratch))
+		}))
+	case format.Verdicts:
+		var text []byte
+		return streamItems(api.History{Answers: []api.Answer{}}, events, func(out *listWriter, e gateway.Event) error {
+			text = shownPeriod(&e, &scratch).addTo(e.AppendJSON(text[:0]))
+			return out.add(text)
+		})
+	}
+	return &huma.StreamResponse{Body: func(ctx huma.Context) {
+		ctx.SetHeader("Content-Type", "application/json")
+		_ = marshal(ctx.BodyWriter(), events) // it fails only if the client has gone
+	}}, nil
+}
+
+// shownPeriod judges an answer from history.
+func shownPeriod(e *gateway.Event, c *converter) shown {
+	a := c.answer(e)
+	return shown{e.Query, a, judge(e, a)}
 }

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"math"
 	"runtime"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -18,7 +17,6 @@ type latestReader struct {
 	queries []*gateway.Query
 	keys    []uint64
 	events  []gateway.Event // one for each query; its Query is nil if there is no answer
-	firstMS int64           // when the cluster began
 	nowMS   int64
 }
 
@@ -33,7 +31,7 @@ func (r *latestReader) read(queries []*gateway.Query) error {
 	r.events = r.events[:len(queries)]
 	defer runtime.Gosched() // or a goroutine that waits for the lock may not run before this one has taken it again
 	return r.backend.do(func(now node.Now) error {
-		r.firstMS, r.nowMS = r.backend.View().Cluster.First.Millis(), r.backend.Millis(now)
+		r.nowMS = r.backend.Millis(now)
 		r.backend.ReadLatestOf(queries, r.keys, r.events)
 		return nil
 	})
@@ -43,21 +41,21 @@ func (r *latestReader) read(queries []*gateway.Query) error {
 func (r *latestReader) shown(i int, c *converter) shown {
 	e := &r.events[i]
 	if e.Query == nil {
-		return shown{query: r.queries[i], verdict: verdict{traffic: noData}}
+		return shown{query: r.queries[i], verdict: verdict{traffic: api.TrafficNoData}}
 	}
 	a := c.answer(e)
-	return shown{e.Query, a, judgeLatest(e.Query, a, e.Answer.Flow, r.firstMS, r.nowMS)}
+	return shown{e.Query, a, judgeLatest(e, a, r.nowMS)}
 }
 
 type latestSearch struct {
 	Search
 	Page
-	Order string `query:"order" enum:"id,size,share_of_limit" doc:"As for GET /v1/queries, or by share_of_limit: the worst jams first, by default 100 and at most 10,000."`
+	Order string `query:"order" enum:"id,size,delay,share_of_limit" doc:"As for GET /v1/queries. Or a ranking, by default of 100 and at most of 10,000: the greatest delay first, or standstills and then the least share of the limit."`
 	Output
 }
 
 func (h *findHandlers) listLatest(ctx context.Context, in *latestSearch) (*huma.StreamResponse, error) {
-	if in.Order == "share_of_limit" {
+	if in.Order == api.ByDelay || in.Order == api.ByShareOfLimit {
 		return h.listWorst(ctx, in)
 	}
 	queries, total, err := h.backend.find(&querySearch{in.Search, in.Page, in.Order})
@@ -65,8 +63,8 @@ func (h *findHandlers) listLatest(ctx context.Context, in *latestSearch) (*huma.
 		return nil, err
 	}
 	reader := latestReader{backend: h.backend}
+	var converter converter
 	if in.wantsGeoJSON() {
-		var converter converter
 		var features featureWriter
 		return asGeoJSON(streamList(ctx, featureCollection(total), queries, func(out *listWriter, some []*gateway.Query) error {
 			err := reader.read(some)
@@ -82,6 +80,9 @@ func (h *findHandlers) listLatest(ctx context.Context, in *latestSearch) (*huma.
 		for i := 0; err == nil && i < len(some); i++ {
 			if e := &reader.events[i]; e.Query != nil {
 				text = e.AppendJSON(text[:0])
+				if in.Verdicts {
+					text = reader.shown(i, &converter).addTo(text)
+				}
 				err = out.add(text)
 			}
 		}
@@ -90,29 +91,12 @@ func (h *findHandlers) listLatest(ctx context.Context, in *latestSearch) (*huma.
 }
 
 func (h *findHandlers) listWorst(ctx context.Context, in *latestSearch) (*huma.StreamResponse, error) {
-	limit := in.Limit
-	switch {
-	case in.After != "":
-		return nil, invalid("query.after", "a ranking has no pages")
-	case limit == math.MaxInt:
-		limit = defaultRanked
-	case limit > maxRanked:
-		return nil, invalid("query.limit", "a ranking has at most %d", maxRanked)
-	}
-	worst, total, err := h.ranker.worst(&in.Search, limit)
+	r, err := newRanking(in.Order, in.Limit, in.Page)
 	if err != nil {
 		return nil, err
 	}
-	queries, ranks := make([]*gateway.Query, len(worst)), make([]api.Rank, len(worst))
-	for i := range worst {
-		queries[i], ranks[i] = worst[i].query, worst[i].rank()
-	}
-	if err := reserveList(ctx, queries, func(q *gateway.Query) int { return len(q.Request) + figureBytes(q) }); err != nil {
+	if err := h.ranker.fill(r, &in.Search); err != nil {
 		return nil, err
 	}
-	if in.wantsGeoJSON() {
-		return asGeoJSON(streamItems(featureCollection(total), worst, new(featureWriter).write))
-	}
-	frame := api.LatestAnswers{Answers: []api.Answer{}, Ranking: ranks, Total: total}
-	return streamItems(frame, worst, func(out *listWriter, s shown) error { return out.marshal(s.answer) })
+	return r.reply(ctx, in.Output)
 }

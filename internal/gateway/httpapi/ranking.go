@@ -2,9 +2,12 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
+	"math"
 	"slices"
-	"sync"
-	"time"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
@@ -12,98 +15,134 @@ import (
 
 const defaultRanked, maxRanked = 100, 10_000
 
-// A ranker finds the worst jams. That takes a look at every query's newest answer, so all requests share one survey,
-// and each reads afresh only the answers that it shows. Nothing is done while nobody asks.
-type ranker struct {
-	backend *backend
-
-	mu    sync.Mutex
-	last  []match // never changed, only replaced
-	until time.Time
-}
-
-// A shown is a query with its newest answer, if it has one.
+// A shown is a query with an answer, if it has one.
 type shown struct {
 	query  *gateway.Query
 	answer *api.Answer
 	verdict
 }
 
-// severity is least for the worst jam. Of two standstills, that is the one with more vehicles.
-func (s *shown) severity() int64 {
-	if s.traffic == standstill {
-		return -1 - int64(1000*s.answer.Count)/int64(s.query.Window)
-	}
-	return int64(1e9 * s.shareOfLimit)
-}
-
 func (s *shown) rank() api.Rank {
 	q := s.query
-	return api.Rank{Query: q.ID, Name: cmp.Or(q.Name, q.ID), LimitMPS: q.LimitMPS, ShareOfLimit: s.shareOfLimit, Standstill: s.traffic == standstill}
+	return api.Rank{
+		Query: q.ID, Name: cmp.Or(q.Name, q.ID), LimitMPS: q.LimitMPS, Delay: s.delay, ShareOfLimit: s.shareOfLimit,
+		Jam: s.jam, Standstill: s.answer.Standstill(), Doubtful: s.traffic == api.TrafficUnobserved,
+	}
 }
 
-// worst returns the worst of the queries that a search chooses, and how many of those have a rank.
-func (r *ranker) worst(in *Search, limit int) (worst []shown, total int, err error) {
-	ranked, err := r.survey()
-	if err != nil {
-		return nil, 0, err
-	}
-	matches, first := in.matcher(), shortlist{limit: 2 * limit} // some may have cleared since the survey
-	for _, m := range ranked {
-		if matches(m.Listed) {
-			first.add(m)
-		}
-	}
-	reader := latestReader{backend: r.backend}
-	total = first.total
-	for some := range slices.Chunk(first.queries(), listChunk) {
-		if err := reader.read(some); err != nil {
-			return nil, 0, err
-		}
-		for i := range some {
-			if s := reader.shown(i, new(converter)); s.ranked {
-				worst = append(worst, s)
-			} else {
-				total--
-			}
-		}
-	}
-	slices.SortStableFunc(worst, func(a, b shown) int { return cmp.Compare(a.severity(), b.severity()) })
-	return worst[:min(len(worst), limit)], total, nil
+// A place is all that a ranking needs of an answer to sort or count it.
+type place struct {
+	byDelay, byShare int64 // least for the worst
+	whyNot           omission
 }
 
-// survey returns the queries that have a rank. One of many queries is reused for nine times as long as its work took, up to five seconds.
-func (r *ranker) survey() ([]match, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	began := time.Now()
-	if began.Before(r.until) {
-		return r.last, nil
+// An omission is why an answer has no rank. It is 0 if it has one.
+type omission uint8
+
+const (
+	isThin omission = iota + 1
+	isDoubtful
+	isMixed
+	hasNoLimit
+	hasNoReadings
+	hasNoData
+)
+
+func (s *shown) place() place {
+	switch {
+	case s.ranked && s.answer.Standstill():
+		byDelay := -int64(1e11 * s.delay)
+		return place{byDelay: byDelay, byShare: byDelay - 1}
+	case s.ranked:
+		return place{byDelay: -int64(1e11 * s.delay), byShare: int64(1e9 * s.shareOfLimit)}
+	case s.traffic == api.TrafficThin:
+		return place{whyNot: isThin}
+	case s.traffic == api.TrafficUnobserved:
+		return place{whyNot: isDoubtful}
+	case s.traffic == api.TrafficMixed:
+		return place{whyNot: isMixed}
+	case s.traffic == api.TrafficMoving:
+		return place{whyNot: hasNoLimit}
+	case s.traffic != api.TrafficStale && s.answer != nil && s.answer.Status == api.Empty:
+		return place{whyNot: hasNoReadings}
 	}
-	listing, err := r.backend.listing()
-	ranked := make([]match, 0, len(r.last)+listChunk)
-	reader := latestReader{backend: r.backend}
-	var converter converter
-	var rows []*gateway.Listed
-	var queries []*gateway.Query
-	flush := func() {
-		err = cmp.Or(err, reader.read(queries))
-		for i := 0; err == nil && i < len(rows); i++ {
-			if s := reader.shown(i, &converter); s.ranked {
-				ranked = append(ranked, match{rows[i], s.severity()})
-			}
+	return place{whyNot: hasNoData}
+}
+
+// A ranking gathers the worst of some answers, live or from history, and counts the others.
+type ranking struct {
+	order string
+	limit int
+
+	worst  []shown
+	counts [hasNoData + 1]int // by omission
+}
+
+func newRanking(order string, limit int, page Page) (*ranking, error) {
+	switch {
+	case page.After != "":
+		return nil, invalid("query.after", "a ranking has no pages")
+	case limit == math.MaxInt:
+		limit = defaultRanked
+	case limit > maxRanked:
+		return nil, invalid("query.limit", "a ranking has at most %d", maxRanked)
+	}
+	return &ranking{order: order, limit: limit}, nil
+}
+
+// severity is least for the worst place.
+func (r *ranking) severity(p place) int64 {
+	switch {
+	case r.order == api.ByShareOfLimit:
+		return p.byShare
+	case p.byDelay == 0: // those that lose nothing come last, the slowest first
+		return p.byShare
+	}
+	return p.byDelay
+}
+
+func (r *ranking) add(s shown) {
+	r.counts[s.place().whyNot]++
+	if !s.ranked {
+		return
+	}
+	r.worst = append(r.worst, s)
+	if len(r.worst) > 2*r.limit {
+		r.cut()
+	}
+}
+
+// cut sorts the answers, and keeps the worst.
+func (r *ranking) cut() {
+	slices.SortFunc(r.worst, func(a, b shown) int {
+		return cmp.Or(cmp.Compare(r.severity(a.place()), r.severity(b.place())), strings.Compare(a.query.ID, b.query.ID))
+	})
+	r.worst = r.worst[:min(len(r.worst), r.limit)]
+}
+
+func (r *ranking) reply(ctx context.Context, format Output) (*huma.StreamResponse, error) {
+	r.cut()
+	queries, ranks := make([]*gateway.Query, len(r.worst)), make([]api.Rank, len(r.worst))
+	for i := range r.worst {
+		queries[i], ranks[i] = r.worst[i].query, r.worst[i].rank()
+	}
+	if err := reserveList(ctx, queries, func(q *gateway.Query) int { return len(q.Request) + figureBytes(q) }); err != nil {
+		return nil, err
+	}
+	total, leftOut := r.counts[0], &api.LeftOut{
+		Thin: r.counts[isThin], Doubtful: r.counts[isDoubtful], Mixed: r.counts[isMixed],
+		NoLimit: r.counts[hasNoLimit], NoReadings: r.counts[hasNoReadings], NoData: r.counts[hasNoData],
+	}
+	if format.wantsGeoJSON() {
+		frame := featureCollection(total)
+		frame.LeftOut = leftOut
+		return asGeoJSON(streamItems(frame, r.worst, new(featureWriter).write))
+	}
+	frame := api.LatestAnswers{LeftOut: leftOut, Answers: []api.Answer{}, Ranking: ranks, Total: total}
+	return streamItems(frame, r.worst, func(out *listWriter, s shown) error {
+		if format.Verdicts {
+			s.answer.Verdict = s.public()
 		}
-		rows, queries = rows[:0], queries[:0]
-	}
-	many := false
-	for row := range listing.All() {
-		if rows, queries = append(rows, row), append(queries, row.Query); len(rows) == listChunk {
-			flush()
-			many = true
-		}
-	}
-	if flush(); err == nil && many {
-		r.last, r.until = ranked, time.Now().Add(min(9*time.Since(began), 5*time.Second))
-	}
-	return ranked, err
+		return out.marshal(s.answer)
+	})
 }

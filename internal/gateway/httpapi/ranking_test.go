@@ -30,14 +30,16 @@ func (r *harness) addRoads() {
 		"free":     func(q *Q, a *A) { a.Mean = 11_000 },
 		"motorway": func(q *Q, a *A) { q.LimitMPS, a.Mean = 40, 12_000 },
 		"queue":    func(q *Q, a *A) { q.Weight, a.Mean, a.Standing, a.Flow.MeanByTime = api.ByDistance, 10_000, 75, 2500 },
-		"by-time":  func(q *Q, a *A) { a.Mean, a.Standing = 5000, 50 },
+		"by-time":  func(q *Q, a *A) { a.Count, a.Mean, a.Standing = 200, 5000, 50 },
 		"gridlock": func(q *Q, a *A) {
 			q.Weight, q.LimitMPS, a.Status, a.Count, a.Standing = api.ByDistance, 0, answer.Empty, 300, 300
 		},
-		"at-a-light":  func(q *Q, a *A) { a.Count, a.Standing = 10, 9 },
+		"at-a-light":  func(q *Q, a *A) { a.Count, a.Standing = 30, 27 },
+		"one-stop":    func(q *Q, a *A) { a.Count, a.Standing, a.Mean = 10, 10, 0 },
 		"no-limit":    func(q *Q, a *A) { q.LimitMPS = 0 },
 		"two-roads":   func(q *Q, a *A) { q.MixedWith, a.Standing = "A10", 100 },
-		"outage":      func(q *Q, a *A) { a.Observed, a.Standing = 0.5, 100 },
+		"outage":      func(q *Q, a *A) { a.Observed, a.Mean = 0.5, 9000 },
+		"shed-jam":    func(q *Q, a *A) { a.Observed, a.Count, a.Mean = 0.86, 400, 1600 },
 		"quiet":       func(q *Q, a *A) { a.Status, a.Count = answer.Empty, 0 },
 		"late-feed":   func(q *Q, a *A) { a.Status, a.Count, a.Refused = answer.Empty, 0, 7 },
 		"only-moving": func(q *Q, a *A) { q.MinSpeedMPS, a.Status, a.Count = 1, answer.Empty, 0 },
@@ -57,7 +59,7 @@ func (r *harness) addRoads() {
 	}
 }
 
-func TestTheWorstRoadsComeFirstAndDoubtfulOnesHaveNoRank(t *testing.T) {
+func TestTheWorstRoadsComeFirstAndTheOthersAreCounted(t *testing.T) {
 	r := newHarness(t, 1)
 	r.addRoads()
 	ranking := func(s client.Search) (text string) {
@@ -67,22 +69,27 @@ func TestTheWorstRoadsComeFirstAndDoubtfulOnesHaveNoRank(t *testing.T) {
 			if a := worst.Answers[i]; a.Query != rank.Query || a.Standstill() != rank.Standstill || rank.Name != `The "`+a.Query+`"` {
 				t.Errorf("%+v goes with %+v", rank, a)
 			}
-			text += fmt.Sprint(rank.Query, " ", rank.ShareOfLimit, ", ")
+			if rank.Doubtful != (rank.Query == "shed-jam") || rank.Jam != (rank.ShareOfLimit < 0.4) {
+				t.Errorf("%+v", rank)
+			}
+			text += fmt.Sprintf("%s %.2g, ", rank.Query, rank.ShareOfLimit)
 		}
-		return text + fmt.Sprint("of ", worst.Total)
+		return text + fmt.Sprint("of ", worst.Total, " ", *worst.LeftOut)
 	}
 	for want, s := range map[string]client.Search{
-		"gridlock 0, at-a-light 0, queue 0.25, motorway 0.3, by-time 0.5, free 1.1, of 6": {},
-		"gridlock 0, of 6":   {Limit: 1},
-		"motorway 0.3, of 1": {Text: "motor"},
-		"of 0":               {BBox: &[4]float64{1, 1, 2, 2}},
+		"shed-jam 0.16, gridlock 0, by-time 0.5, queue 0.25, motorway 0.3, at-a-light 0, free 1.1, of 7 {1 2 1 1 2 2}": {},
+		"gridlock 0, at-a-light 0, shed-jam 0.16, queue 0.25, motorway 0.3, by-time 0.5, free 1.1, of 7 {1 2 1 1 2 2}": {Order: api.ByShareOfLimit},
+		"shed-jam 0.16, of 7 {1 2 1 1 2 2}": {Limit: 1},
+		"motorway 0.3, of 1 {0 0 0 0 0 0}":  {Text: "motor"},
+		"of 0 {1 0 0 0 0 0}":                {Text: "one-stop"},
+		"of 0 {0 0 0 0 0 0}":                {BBox: &[4]float64{1, 1, 2, 2}},
 	} {
 		if got := ranking(s); got != want {
 			t.Errorf("%+v gives %s, want %s", s, got, want)
 		}
 	}
 	metrics := r.text(r.request("GET", "/v1/metrics", ""))
-	if shares := regexp.MustCompile(`share_of_limit_ratio\{.*`).FindAllString(metrics, -1); len(shares) != 6 || !slices.Contains(shares, `share_of_limit_ratio{query="queue"} 0.25`) ||
+	if shares := regexp.MustCompile(`share_of_limit_ratio\{.*`).FindAllString(metrics, -1); len(shares) != 7 || !slices.Contains(shares, `share_of_limit_ratio{query="queue"} 0.25`) ||
 		!strings.Contains(metrics, `gridline_query_info{name="The \"queue\"",query="queue"} 1`) {
 		t.Error(metrics)
 	}
@@ -93,24 +100,32 @@ func TestTheWorstRoadsComeFirstAndDoubtfulOnesHaveNoRank(t *testing.T) {
 	}
 
 	r.gateways[0].Do(func(node.Now) { r.gateways[0].later += 20 * time.Second })
-	if got := ranking(client.Search{}); got != "of 0" || strings.Contains(r.text(r.request("GET", "/v1/metrics", "")), "share_of_limit_ratio{") {
+	if got := ranking(client.Search{}); got != "of 0 {0 0 0 0 0 16}" || strings.Contains(r.text(r.request("GET", "/v1/metrics", "")), "share_of_limit_ratio{") {
 		t.Errorf("stale answers are ranked: %s", got)
 	}
 }
 
 func TestTimeBeforeTheClusterBeganCostsNoRoadItsRank(t *testing.T) {
-	for want, a := range map[string]api.Answer{
-		"standstill": {Status: api.Empty, Count: 900, Standing: new(1.0), Observed: 0.1},
-		"moving":     {Status: api.OK, Count: 900, Observed: 0.095},
-		"unobserved": {Status: api.OK, Count: 900, Observed: 0.05},
+	r := newHarness(t, 1)
+	r.add("a")
+	r.must(r.gateways[0].catchUp(t.Context()))
+	q, err := inspect(r.gateways[0].backend, func(node.Now) *gateway.Query { return r.gateways[0].Query("a") })
+	r.must(err)
+	end := r.view.Cluster.First + 1 // a tenth of the window
+	for _, c := range []struct {
+		want string
+		answer.Answer
+	}{
+		{"standstill", answer.Answer{Status: answer.Empty, Count: 900, Standing: 900, Observed: 0.1}},
+		{"moving", answer.Answer{Count: 900, Observed: 0.095}},
+		{"unobserved", answer.Answer{Count: 900, Observed: 0.05}},
+		{"unobserved", answer.Answer{Status: answer.Empty, Observed: 0.1}},
 	} {
-		a.EndMS = 300_000
-		if v := judgeLatest(&gateway.Query{LimitMPS: 10}, &a, answer.Flow{}, 270_000, a.EndMS); v.traffic != want || v.ranked == (want == unobserved) {
-			t.Errorf("got %+v, want %s", v, want)
+		c.End = end
+		e := gateway.Event{Query: q, Answer: c.Answer}
+		if v := judgeLatest(&e, new(answerOf(&e)), end.Millis()); v.traffic != c.want {
+			t.Errorf("%+v gives %+v", c, v)
 		}
-	}
-	if v := judgeLatest(new(gateway.Query), &api.Answer{Status: api.Empty, EndMS: 300_000, Observed: 0.1}, answer.Flow{}, 270_000, 300_000); v.traffic != unobserved {
-		t.Errorf("half a minute without readings gives %+v", v)
 	}
 }
 

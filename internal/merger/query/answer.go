@@ -43,6 +43,9 @@ func (q *State) answerComplete(a *answer.Answer) {
 	})
 	if a.MayGrow = !q.times.Final(q.end, q.Delay); a.Count > 0 {
 		q.describeFlow(&a.Flow)
+		if a.Count < answer.DenseCount && a.Flow.Span(q.Window) > answer.StopS {
+			a.Flow.Stop = q.findStop()
+		}
 	} else if a.MayGrow && !q.Once {
 		q.describeLag(&a.Flow)
 	}

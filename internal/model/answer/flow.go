@@ -9,6 +9,7 @@ type Flow struct {
 	// Only a live window with readings has these. A query that counts several seconds together has them to that step.
 	Before, After int  // how many seconds at its start, and at its end, have no readings
 	Newest        Mean // by time, of the last second that has some
+	Stop          Stop // only if they span more than StopS, and are fewer than DenseCount
 
 	// Only a standing query's window that has no count and may grow has these.
 	// Nothing was added to it if no answer is Lagging from it up to the one that ends Settling seconds later.

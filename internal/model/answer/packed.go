@@ -139,8 +139,11 @@ func (f *Flow) append(b []byte) []byte {
 		}
 		return binary.AppendUvarint(b, n)
 	}
-	for _, n := range [...]uint64{uint64(f.After) << 1, uint64(f.Before), uint64(f.Newest), uint64(f.MeanByTime)} {
+	for _, n := range [...]uint64{uint64(f.After) << 1, uint64(f.Before), uint64(f.Newest), uint64(f.MeanByTime), f.Stop.Count} {
 		b = binary.AppendUvarint(b, n)
+	}
+	if f.Stop.Count > 0 {
+		b = binary.AppendUvarint(b, uint64(f.Stop.MeanAside))
 	}
 	return b
 }
@@ -150,7 +153,11 @@ func (r *reader) flow() Flow {
 	if n&1 != 0 {
 		return Flow{Settling: int(n >> 2), Lagging: n&2 != 0 && n>>2 > 0}
 	}
-	return Flow{After: int(n >> 1), Before: int(uint32(r.number())), Newest: Mean(r.number()), MeanByTime: Mean(r.number())}
+	f := Flow{After: int(n >> 1), Before: int(uint32(r.number())), Newest: Mean(r.number()), MeanByTime: Mean(r.number()), Stop: Stop{Count: r.number()}}
+	if f.Stop.Count > 0 {
+		f.Stop.MeanAside = Mean(r.number())
+	}
+	return f
 }
 
 func (a *Answer) appendSpeeds(b []byte, flags byte) []byte {

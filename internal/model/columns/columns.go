@@ -29,7 +29,7 @@ type table struct {
 	epsilon, error, observed, covered numbers[float64]
 	count, standing, refused          numbers[int64]
 	mean, silent                      numbers[int32]
-	final                             flags
+	final, thin                       flags
 
 	refusedShare                 numbers[float64]
 	withoutHeading, withoutClass numbers[int64]
@@ -64,6 +64,7 @@ func (t *table) layout() structs {
 		{"covered", &t.covered}, {"missing", &t.missing}, {"first_end_ms", &t.firstEnd}, {"reason", &t.reason},
 		{"area_digest", &t.digest}, {"area_bbox", &t.bbox},
 		{"refused_share", &t.refusedShare}, {"without_heading", &t.withoutHeading}, {"without_class", &t.withoutClass}, {"doubt", &t.doubt},
+		{"thin", &t.thin},
 	}
 }
 
@@ -108,6 +109,7 @@ func (t *table) add(a *api.Answer) {
 	t.doubt.add(strings.Join(a.Doubt, " "), a.InDoubt())
 	t.cutoff.add(a.CutoffMS, complete)
 	t.final.add(a.Final, complete)
+	t.thin.add(a.Thin, complete)
 	t.covered.add(a.Covered, incomplete)
 	for _, id := range a.Missing {
 		t.station.add(int32(id), true)
@@ -147,7 +149,7 @@ func (t *table) read(i int, a *api.Answer, memory *blocks) {
 		Epsilon: t.epsilon.values[i], Error: t.error.values[i], Count: uint64(t.count.values[i]), MeanMPS: answer.Mean(t.mean.values[i]).MPS(),
 		Observed: t.observed.values[i], Refused: uint64(t.refused.values[i]), SilentStations: int(t.silent.values[i]),
 		RefusedShare: t.refusedShare.values[i], WithoutHeading: t.withoutHeading.values[i], WithoutClass: t.withoutClass.values[i],
-		CutoffMS: t.cutoff.values[i], Final: t.final.at(i),
+		CutoffMS: t.cutoff.values[i], Final: t.final.at(i), Thin: t.thin.at(i),
 		Covered: t.covered.values[i], FirstEndMS: t.firstEnd.values[i], Reason: string(t.reason.at(i)),
 	}
 	if status := t.status.at(i); string(status) != api.OK {

@@ -53,6 +53,14 @@ func (t Totals) MeanByTime(weight reading.Weight) answer.Mean {
 	return t.Mean()
 }
 
+// SumMPS is the sum of the speeds of a few readings, under either weight.
+func (t Totals) SumMPS(weight reading.Weight) float64 {
+	if weight == reading.ByDistance {
+		return float64(t.Weight) / 100
+	}
+	return float64(t.Sum) / 100
+}
+
 // possible reports whether readings within the range of speeds can have these totals.
 func (t Totals) possible() bool {
 	high, low := bits.Mul64(t.Weight, uint64(reading.MaxSpeed))

@@ -1,0 +1,83 @@
+package answer
+
+// Readings name no vehicles, and a vehicle that stops goes on reporting. So a claim about a road rests only on what is left once the
+// readings that one vehicle's stop can account for are set aside: at most one a second, within any StopS seconds.
+const (
+	// StopS outlasts the red of nearly every signal, and a bus's halt.
+	StopS = 90
+	// LeastOthers is how many readings must be left. Fewer are often a second car at the same signal.
+	LeastOthers = 5
+	// DenseCount is the count from which one stop matters too little for its time to be looked for.
+	DenseCount = 5 * StopS
+)
+
+// A Sample is the totals of some readings.
+type Sample struct {
+	Count, Standing uint64
+	SumMPS          float64 // of their speeds
+}
+
+// Add counts other readings too.
+func (s *Sample) Add(other Sample) {
+	s.Count, s.Standing, s.SumMPS = s.Count+other.Count, s.Standing+other.Standing, s.SumMPS+other.SumMPS
+}
+
+// Subtract undoes Add.
+func (s *Sample) Subtract(other Sample) {
+	s.Count, s.Standing, s.SumMPS = s.Count-other.Count, s.Standing-other.Standing, s.SumMPS-other.SumMPS
+}
+
+// A Stop is what one vehicle's stop can account for in an answer, wherever that stop was.
+type Stop struct {
+	Count     uint64 // the most readings
+	MeanAside Mean   // the highest that the mean by time can be without them
+}
+
+// StopAmong returns what one stop accounts for, if it is among a part of the readings that spans some seconds.
+func (s Sample) StopAmong(part Sample, seconds int) Stop {
+	stop := Stop{Count: min(part.Count, uint64(max(min(seconds, StopS), 0)))}
+	if stop.Count > part.Standing {
+		s.SumMPS -= part.SumMPS * float64(stop.Count-part.Standing) / float64(part.Count-part.Standing)
+	}
+	if stop.Count < s.Count {
+		stop.MeanAside = Mean(max(1000*s.SumMPS, 0)/float64(s.Count-stop.Count) + 0.5)
+	}
+	return stop
+}
+
+// Or returns the worse of two stops, in each respect.
+func (s Stop) Or(other Stop) Stop {
+	return Stop{max(s.Count, other.Count), max(s.MeanAside, other.MeanAside)}
+}
+
+// Evidence is what is left of an answer without one stop.
+type Evidence struct {
+	Others  uint64  // readings
+	MeanMPS float64 // by time, at most
+	Thin    bool    // too little is left for a standstill, a rank or a verdict
+}
+
+// standstillTenths is api.StandstillShare.
+const standstillTenths = 9
+
+// Evidence weighs an answer whose window or period lasts some seconds. If the merger has not said when the readings were taken, the stop
+// may be among any of them.
+func (a *Answer) Evidence(seconds int) Evidence {
+	mean := a.Mean
+	if a.Flow.MeanByTime != 0 {
+		mean = a.Flow.MeanByTime
+	}
+	stop := a.Flow.Stop
+	if stop.Count == 0 {
+		all := Sample{a.Count, a.Standing, float64(a.Count) * mean.MPS()}
+		stop = all.StopAmong(all, a.Flow.Span(seconds))
+	}
+	claiming := a.Count
+	if 10*a.Standing >= standstillTenths*a.Count {
+		claiming = a.Standing
+	}
+	return Evidence{
+		Others: a.Count - min(stop.Count, a.Count), MeanMPS: max(mean, stop.MeanAside).MPS(),
+		Thin: a.Count > 0 && claiming < stop.Count+LeastOthers,
+	}
+}
