@@ -18,6 +18,7 @@
 //   - alarm.go: what happens if the store has gone back;
 //   - strays.go: nodes and calls that do not reach the leader;
 //   - sources.go: the leases of sources;
+//   - duties.go: which gateway has each duty;
 //   - package catalog: queries, records and quotas;
 //   - package epochs: the members of groups, and when each epoch opens and closes;
 //   - layouts.go: changes of the mergers' layout;

@@ -283,6 +283,7 @@ type role struct {
 	layouts map[int64]time.Duration
 	stuck   bool // it never catches up with a layout, or leads a group
 
+	inTouch         bool // of a gateway
 	unheard         int
 	written         wire.Written
 	pendingHandoffs int
@@ -333,6 +334,9 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 		}
 	case view.Gateway:
 		heartbeat.GatewayMemory = r.simCluster.gatewayMemory
+		if r.inTouch {
+			heartbeat.InTouch, heartbeat.InTouchMS = true, time.Minute.Milliseconds()
+		}
 	case view.Station:
 		heartbeat.Station = &wire.StationLoad{CPULimit: 1, PendingHandoffs: r.pendingHandoffs}
 		for _, id := range slices.Sorted(maps.Keys(r.joined)) {

@@ -212,6 +212,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 		l.confirmGraces(b)
 		l.tendAudit(b)
 		l.tendSources(now, b)
+		l.tendDuties(now, b)
 		l.catalog.ExpireQueries(now, b)
 		b.Queries.Clean()
 		b.Deliveries = l.planner.ChooseDeliveries(now.Mono)

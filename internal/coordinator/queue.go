@@ -42,6 +42,11 @@ func (q *writeQueue) add(request *control.Request, reply func(*control.Reply)) {
 	if w := request.WriteRecord; w != nil {
 		c.bytes += len(w.Key) + len(w.Value) + len(w.Old)
 	}
+	if w := request.DutyWrite; w != nil {
+		for _, record := range w.Records {
+			c.bytes += len(record.Key) + len(record.Value)
+		}
+	}
 	q.waiting = append(q.waiting, c)
 	q.waitingBytes += c.bytes
 }

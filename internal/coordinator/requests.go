@@ -54,6 +54,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		}
 	case r.WriteRecord != nil:
 		reply.Failure = l.catalog.WriteRecord(now, b, r.WriteRecord)
+	case r.DutyWrite != nil:
+		reply.Failure = l.writeForDuty(now, b, r.DutyWrite)
 	case r.RevokePerson != "":
 		l.revokePerson(b, r.RevokePerson)
 	case r.ReadAudit != nil:
@@ -138,6 +140,8 @@ func (l *leader) stale(b *state.Batch, r *control.Request) bool {
 		present, _ := state.LookUp(l.state.View.Records, &b.Records, w.Key)
 		takesEffect := !w.Swap || bytes.Equal(present, w.Old)
 		return takesEffect && (len(w.Old) == 0 || isUsersRecord(w.Key)) && l.recordChanged(b, w.Key, seen)
+	case r.DutyWrite != nil:
+		return slices.ContainsFunc(r.DutyWrite.Records, func(record control.Record) bool { return l.recordChanged(b, record.Key, seen) })
 	case r.RevokePerson != "":
 		return l.readmitted(b, r.RevokePerson, seen)
 	case r.Mask != nil:

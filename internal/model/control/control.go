@@ -58,6 +58,7 @@ type Request struct {
 
 	GetRecord   *string      `cbor:",omitempty"`
 	WriteRecord *RecordWrite `cbor:",omitempty"`
+	DutyWrite   *DutyWrite   `cbor:",omitempty"`
 
 	RevokePerson string `cbor:",omitempty"` // ends the sessions of user:NAME, and the tokens that they made
 
@@ -88,7 +89,7 @@ type Request struct {
 
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
-	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || r.WriteRecord != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Audit != nil ||
+	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || r.WriteRecord != nil || r.DutyWrite != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Audit != nil ||
 		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.AdoptedTo != 0 || r.Adopted != nil || r.Standby != nil
 }
 
@@ -114,6 +115,20 @@ type RecordWrite struct {
 	NeedsQuery bool `cbor:",omitempty"` // Value is a rule, whose query must exist and have what it is on
 
 	Retires *RuleKeys `cbor:",omitempty"` // Old is a rule, which leaves a Retirement in the same commit
+}
+
+// A DutyWrite sets records for the holder of a duty. It gets ErrConflict if that term is over, and without records it only asks that.
+// Each record is written whole or not at all. After a failure, any of them may have been.
+type DutyWrite struct {
+	Duty    view.Duty
+	Term    int64
+	Records []Record
+}
+
+// A Record is a key and its value, which is empty if there is none.
+type Record struct {
+	Key   string
+	Value []byte
 }
 
 // A Reply has the field that its request calls for, or a Failure.

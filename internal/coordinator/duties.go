@@ -1,0 +1,63 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	// A holder has this long to find a new leader. It may have much to commit, which no other gateway could make up.
+	holderFindsLeader = 2 * limits.NodeTimeout
+	// A gateway takes over from a holder that hears no mergers once it has heard them for this long itself.
+	inTouchToTakeOver = 2 * time.Second
+)
+
+// tendDuties gives each duty to another gateway if its holder is gone, or lacks the answers that the other has.
+func (l *leader) tendDuties(now node.Now, b *state.Batch) {
+	var best *nodes.Member
+	for _, m := range l.registry.Central {
+		if m.Role == view.Gateway && m.Listed && m.Alive(now) && (best == nil || m.InTouchMS > best.InTouchMS) {
+			best = m
+		}
+	}
+	if best == nil {
+		return
+	}
+	for _, duty := range view.Duties {
+		if !l.keepsDuty(now, view.DecodeHolder(l.state.View.Records[duty.Key()]), best) {
+			state.Put(&b.Records, duty.Key(), view.Holder{Gateway: best.Name, Run: best.Run, Term: b.Revision}.Encode())
+			l.config.Log.Info("giving a duty to a gateway", "duty", duty, "gateway", best.Name)
+		}
+	}
+}
+
+func (l *leader) keepsDuty(now node.Now, holder view.Holder, rival *nodes.Member) bool {
+	m := l.registry.ByName[holder.Gateway]
+	switch {
+	case m == nil || !m.Listed || m.Run != holder.Run:
+		return false
+	case !m.Alive(now):
+		return now.Mono-l.registry.Started < holderFindsLeader
+	}
+	return m.InTouch || rival.InTouchMS < inTouchToTakeOver.Milliseconds()
+}
+
+// writeForDuty adds a holder's records to b, unless its term is over.
+func (l *leader) writeForDuty(now node.Now, b *state.Batch, w *control.DutyWrite) *control.Failure {
+	record, _ := state.LookUp(l.state.View.Records, &b.Records, w.Duty.Key())
+	if holder := view.DecodeHolder(record); holder.Term != w.Term {
+		return control.ErrConflict.WithDetail("the duty of %s has gone to %s", w.Duty, holder.Gateway)
+	}
+	for _, r := range w.Records {
+		if refusal := l.catalog.WriteRecord(now, b, &control.RecordWrite{Key: r.Key, Value: r.Value}); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
