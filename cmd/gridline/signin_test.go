@@ -52,7 +52,7 @@ func TestStaffSignInThroughKeycloak(t *testing.T) {
 	t.Parallel()
 	issuer, stopProvider := startKeycloak(t)
 	file := filepath.Join(t.TempDir(), "sign-in.json")
-	check(t, os.WriteFile(file, []byte(`{"issuer": "`+issuer+`", "client_id": "gridline", "client_secret": "only-for-tests", "read": ["staff"], "manage": ["roads"], "end_with_provider": true}`), 0o600))
+	check(t, os.WriteFile(file, []byte(`{"issuer": "`+issuer+`", "client_id": "gridline", "client_secret": "only-for-tests", "read": ["staff"], "manage": ["roads"]}`), 0o600))
 	c := harness.Start(t, harness.City(3), func(n cluster.Node) []string {
 		return map[view.Role][]string{view.Gateway: {"--sign-in", file}}[n.Role]
 	})

@@ -67,11 +67,16 @@ func (s *Server) MountSignIn(mux *access.Router, provider *signin.Provider, log 
 		if err != nil {
 			return nil, err
 		}
-		session, err := s.tokens.openSession(ctx, person, time.Duration(provider.SessionMinutes)*time.Minute)
+		lasts := time.Duration(provider.SessionMinutes) * time.Minute
+		if renewal == nil {
+			log.Warn("the provider gave no refresh token, so the session is short: add the scope offline_access", "person", person.Name)
+			return s.tokens.openSession(ctx, person, min(lasts, signin.LongestUnconfirmed))
+		}
+		session, err := s.tokens.openSession(ctx, person, lasts)
 		if err != nil {
 			return nil, err
 		}
-		return session, s.checks.Add(ctx, string(access.DigestOf(session.Secret)), renewal)
+		return session, s.checks.Add(ctx, string(access.DigestOf(session.Secret)), *renewal)
 	})
 }
 

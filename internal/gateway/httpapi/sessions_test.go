@@ -126,7 +126,7 @@ func TestASessionEndsOnceTheProviderHasRemovedItsPerson(t *testing.T) {
 	discovery.SetIssuer(provider.URL)
 	r, mux := newHarnessWithTokens(t), access.NewRouter(access.NewKeyring(""))
 	r.gateways[0].MountSignIn(mux, &signin.Provider{
-		Issuer: provider.URL, ClientID: "gridline", Read: []string{"staff"}, NameClaim: "sub", GroupsClaim: "groups", SessionMinutes: 600, EndWithProvider: true,
+		Issuer: provider.URL, ClientID: "gridline", Read: []string{"staff"}, NameClaim: "sub", GroupsClaim: "groups", SessionMinutes: 600,
 	}, slog.New(slog.DiscardHandler))
 	step := func(name string, in, out any) {
 		body, _ := json.Marshal(in)

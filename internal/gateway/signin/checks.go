@@ -25,10 +25,13 @@ type Sessions interface {
 	SwapRenewal(ctx context.Context, id string, old, next []byte) error
 }
 
-// Checks end the sessions of people whom the provider has removed. They are safe for concurrent use.
+// Checks end every session that the provider does not keep confirming. They are safe for concurrent use.
+//
+// Providers word a removal in many ways, and some not at all, so no reason is read. Any refusal ends a session at once,
+// and any other failure ends it within LongestUnconfirmed.
 //
 // A provider may take each refresh token only once. So every gateway waits until a renewal has been unchanged for a while, and
-// the one that then changes it first has the turn. No session ends because the provider fails, or has merely ended its own.
+// the one that then changes it first has the turn.
 type Checks struct {
 	mu      sync.Mutex
 	timers  map[string]*time.Timer
@@ -52,12 +55,9 @@ func (c *Checks) Start(p *Provider, sessions Sessions, web *http.Client, secret 
 	c.checker = &checker{p, sessions, web, sealer(secret, p.ClientSecret), log, make(chan struct{}, atOnce)}
 }
 
-// Add has a new session checked from now on, if it has a renewal. It must come after Start.
-func (c *Checks) Add(ctx context.Context, id string, r *Renewal) error {
-	if r == nil {
-		return nil
-	}
-	return c.checker.sessions.SwapRenewal(ctx, id, nil, c.checker.recordOf(id, *r))
+// Add has a new session checked from now on. It must come after Start.
+func (c *Checks) Add(ctx context.Context, id string, r Renewal) error {
+	return c.checker.sessions.SwapRenewal(ctx, id, nil, c.checker.recordOf(id, r))
 }
 
 // Changed is told of each change to a renewal's record. The checks go on until that is empty, or ctx ends.
@@ -75,7 +75,7 @@ func (c *Checks) Changed(ctx context.Context, id string, record []byte) {
 	if c.timers == nil {
 		c.timers = map[string]*time.Timer{}
 	}
-	every := min(max(r.Every, time.Second), longestUnchecked)
+	every := r.interval()
 	wait := every/2 + mathrand.N(every/2)
 	if r.Turn != "" {
 		wait = max(wait, Timeout)
@@ -115,46 +115,49 @@ func (c *checker) check(ctx context.Context, id string, r Renewal, record []byte
 		_ = c.sessions.SwapRenewal(ctx, id, record, nil)
 		return
 	}
-	warn := func(err error) {
-		c.log.Warn("cannot ask the provider about a session, which goes on", "person", person.Name, "error", err)
+	held, next, err := c.ask(ctx, id, r, record, person)
+	switch {
+	case errors.Is(err, errNoTurn):
+		return
+	case errors.Is(err, ErrRefused), err != nil && r.isLastCheck():
+		c.log.Info("ending a session", "person", person.Name, "reason", err)
+		c.persist(ctx, func() error { return c.sessions.End(ctx, id) })
+		next = nil
+	case err != nil:
+		c.log.Warn("cannot ask the provider about a session, which ends unless that works soon", "person", person.Name, "error", err)
 	}
+	c.persist(ctx, func() error { return c.sessions.SwapRenewal(ctx, id, held, next) })
+}
+
+var errNoTurn = errors.New("another gateway has the turn, or no coordinator leads")
+
+// ask takes the turn and uses the refresh token. It returns the record as it now stands, and the one that should follow it.
+func (c *checker) ask(ctx context.Context, id string, r Renewal, record []byte, person Person) (held, next []byte, _ error) {
 	token, err := c.seal.Open(nil, nil, r.Token, []byte(id))
 	if err != nil {
-		warn(errors.New("it was opened under another client_secret or root token"))
-		return
+		return record, record, errors.New("it was opened under another client_secret or root token")
 	}
 	asking, cancel := context.WithTimeout(oidc.ClientContext(ctx, c.web), Timeout)
 	defer cancel()
 	provider, flow, err := c.provider.discover(asking, "")
 	if err != nil {
-		warn(err)
-		return
+		return record, record, err
 	}
 	turn := r
 	turn.Turn = rand.Text()
 	taken, _ := json.Marshal(turn)
 	if c.sessions.SwapRenewal(asking, id, record, taken) != nil {
 		c.persist(ctx, func() error { return c.sessions.SwapRenewal(ctx, id, taken, record) }) // it may have been written all the same
-		return
+		return nil, nil, errNoTurn
 	}
-	next, err := c.provider.renew(asking, provider, flow, string(token), person.Rights, r.NamesGroups)
-	left := taken
-	switch refused := errors.Is(err, errInvalidGrant); {
-	case errors.Is(err, errRemoved) || refused && c.provider.EndWithProvider && !r.explainsRefusal():
-		c.log.Info("ending a session", "person", person.Name, "reason", err)
-		c.persist(ctx, func() error { return c.sessions.End(ctx, id) })
-		left, err = nil, nil
-	case refused:
-		left = nil
-	case next != nil:
-		left = c.recordOf(id, *next)
-	case errors.Is(err, ErrRefused): // the client was, so the token is unused
-		left = record
+	renewed, err := c.provider.renew(asking, provider, flow, string(token), person.Rights)
+	if renewed == nil {
+		return taken, taken, err
 	}
 	if err != nil {
-		warn(err)
+		renewed.ConfirmedMS = r.ConfirmedMS
 	}
-	c.persist(ctx, func() error { return c.sessions.SwapRenewal(ctx, id, taken, left) })
+	return taken, c.recordOf(id, *renewed), err
 }
 
 // ErrChanged is matched by the error of a SwapRenewal that found another record.

@@ -21,7 +21,6 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/lab/known"
 )
 
 var signingKey = sync.OnceValue(func() *rsa.PrivateKey { key, _ := rsa.GenerateKey(rand.Reader, 2048); return key })
@@ -36,24 +35,24 @@ type office struct {
 	mu                                sync.Mutex
 	group, reason                     string // the second is given with a refusal
 	removed, down, losesReply, noLead bool
+	noIDToken, noUserInfo             bool
+	status                            int // of a refusal
+	code                              string
 	token, reads, refusals            int // the first is the refresh token that is valid
 	renewed                           time.Time
 	ended                             bool
 	record                            []byte
 }
 
-func inOffice(t *testing.T, name string, f func(*office), preparations ...func(*office, *Provider)) {
+func inOffice(t *testing.T, name string, f func(*office)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			o := &office{t: t, group: "roads", renewed: time.Now()}
+			o := &office{t: t, group: "roads", status: http.StatusBadRequest, code: "invalid_grant", renewed: time.Now()}
 			p := &Provider{Issuer: "https://id", ClientID: "gridline", Read: []string{"staff"}, Manage: []string{"roads"}, GroupsClaim: "groups"}
-			for _, prepare := range preparations {
-				prepare(o, p)
-			}
 			for i := range o.gateways {
 				o.gateways[i].Start(p, o, NewClient(o), "secret", slog.New(slog.DiscardHandler))
 			}
-			if err := o.gateways[0].Add(t.Context(), "id", &Renewal{Token: []byte("refresh-0"), Every: longestUnchecked}); err != nil {
+			if err := o.gateways[0].Add(t.Context(), "id", Renewal{Token: []byte("refresh-0"), Every: longestUnchecked, ConfirmedMS: time.Now().UnixMilli()}); err != nil {
 				t.Fatal(err)
 			}
 			o.after(time.Hour, func() {}, false)
@@ -61,8 +60,6 @@ func inOffice(t *testing.T, name string, f func(*office), preparations ...func(*
 		})
 	})
 }
-
-func endWithProvider(_ *office, p *Provider) { p.EndWithProvider = true }
 
 // after makes a change, waits, and expects the session to have ended or not.
 func (o *office) after(wait time.Duration, change func(), ended bool) {
@@ -86,6 +83,13 @@ func (o *office) RoundTrip(r *http.Request) (*http.Response, error) {
 	switch {
 	case o.down:
 		return nil, errors.New("connection refused")
+	case r.URL.Path == "/userinfo" && o.noUserInfo:
+		w.WriteHeader(http.StatusUnauthorized)
+	case r.URL.Path == "/userinfo":
+		fmt.Fprint(w, strings.Replace(fmt.Sprintf(`{"groups": %q, "sub": "ann"}`, o.group), `"groups": "", `, "", 1))
+	case r.URL.Path == "/.well-known/openid-configuration":
+		o.reads++
+		fmt.Fprint(w, `{"issuer": "https://id", "token_endpoint": "https://id/token", "jwks_uri": "https://id/keys", "userinfo_endpoint": "https://id/userinfo"}`)
 	case r.Method == http.MethodGet:
 		o.reads++
 		discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: signingKey().Public(), KeyID: "key", Algorithm: oidc.RS256}}}
@@ -93,16 +97,20 @@ func (o *office) RoundTrip(r *http.Request) (*http.Response, error) {
 		discovery.ServeHTTP(w, r)
 	case o.removed || r.FormValue("refresh_token") != fmt.Sprint("refresh-", o.token) || time.Since(o.renewed) > idleAtProvider:
 		o.refusals++
-		w.WriteHeader(http.StatusBadRequest)
-		fmt.Fprintf(w, `{"error": "invalid_grant", "error_description": %q}`, o.reason)
+		w.WriteHeader(o.status)
+		fmt.Fprintf(w, `{"error": %q, "error_description": %q}`, o.code, o.reason)
 	default:
 		if o.token, o.renewed = o.token+1, time.Now(); o.losesReply {
 			return nil, errors.New("connection reset")
 		}
 		claims := fmt.Sprintf(`{"iss": "https://id", "aud": "gridline", "sub": "ann", "groups": %q, "exp": %d}`, o.group, time.Now().Unix()+3600)
 		claims = strings.Replace(claims, `"groups": "", `, "", 1)
+		signed := oidctest.SignIDToken(signingKey(), "key", oidc.RS256, claims)
+		if o.noIDToken {
+			signed = ""
+		}
 		fmt.Fprintf(w, `{"access_token": "a", "expires_in": 3600, "refresh_token": "refresh-%d", "refresh_expires_in": %v, "id_token": %q}`,
-			o.token, idleAtProvider.Seconds(), oidctest.SignIDToken(signingKey(), "key", oidc.RS256, claims))
+			o.token, idleAtProvider.Seconds(), signed)
 	}
 	return w.Result(), nil
 }
@@ -142,22 +150,45 @@ func (o *office) SwapRenewal(_ context.Context, id string, old, next []byte) err
 }
 
 func TestASessionEndsWithinFiveMinutesOfTheProvidersWord(t *testing.T) {
-	inOffice(t, "removed", func(o *office) { o.after(5*time.Minute, func() { o.removed = true }, true) }, endWithProvider)
-	inOffice(t, "disabled", func(o *office) { o.after(5*time.Minute, func() { o.removed, o.reason = true, "User disabled" }, true) })
-	inOffice(t, "in no group", func(o *office) { o.after(5*time.Minute, func() { o.group = "" }, true) })
-	inOffice(t, "in no listed group", func(o *office) { o.after(5*time.Minute, func() { o.group = "canteen" }, true) })
-	inOffice(t, "with fewer rights", func(o *office) { o.after(5*time.Minute, func() { o.group = "staff" }, true) })
+	for name, change := range map[string]func(*office){
+		"removed without a reason":       func(o *office) { o.removed = true },
+		"disabled":                       func(o *office) { o.removed, o.reason = true, "User disabled" },
+		"disabled in other words":        func(o *office) { o.removed, o.reason = true, "AADSTS50057: The user account is disabled." },
+		"refused with another code":      func(o *office) { o.removed, o.status, o.code = true, http.StatusForbidden, "access_denied" },
+		"signed out there":               func(o *office) { o.token, o.reason = -1, "Session not active" },
+		"in no group":                    func(o *office) { o.group = "" },
+		"in no listed group":             func(o *office) { o.group = "canteen" },
+		"with fewer rights":              func(o *office) { o.group = "staff" },
+		"with fewer rights, by UserInfo": func(o *office) { o.noIDToken, o.group = true, "staff" },
+		"in no group, by UserInfo":       func(o *office) { o.noIDToken, o.group = true, "" },
+	} {
+		inOffice(t, name, func(o *office) { o.after(5*time.Minute, func() { change(o) }, true) })
+	}
 	inOffice(t, "after a short outage", func(o *office) {
-		o.after(15*time.Minute, func() { o.down, o.removed = true, true }, false)
+		o.after(4*time.Minute, func() { o.down, o.removed = true, true }, false)
 		o.after(5*time.Minute, func() { o.down = false }, true)
-	}, endWithProvider)
+	})
 	inOffice(t, "as the leader goes", func(o *office) {
 		o.after(time.Hour, func() { o.removed, o.noLead = true, true }, false)
 		o.after(2*time.Second, func() { o.noLead = false }, true)
-	}, endWithProvider)
+	})
 }
 
-func TestASessionOutlastsWhatSaysNothingOfItsPerson(t *testing.T) {
+func TestASessionThatTheProviderDoesNotConfirmEndsWithinAQuarterOfAnHour(t *testing.T) {
+	for name, change := range map[string]func(*office){
+		"out of reach": func(o *office) { o.down = true },
+		"failing": func(o *office) {
+			o.removed, o.status, o.code = true, http.StatusServiceUnavailable, "temporarily_unavailable"
+		},
+		"refusing without a code":         func(o *office) { o.removed, o.code = true, "" },
+		"renewing, but refusing UserInfo": func(o *office) { o.noIDToken, o.noUserInfo = true, true },
+		"losing its replies":              func(o *office) { o.losesReply = true },
+	} {
+		inOffice(t, name, func(o *office) { o.after(15*time.Minute, func() { change(o) }, true) })
+	}
+}
+
+func TestASessionLastsWhileTheProviderConfirmsIt(t *testing.T) {
 	inOffice(t, "a day of checks", func(o *office) {
 		o.after(24*time.Hour, func() {}, false)
 		o.after(0, func() {
@@ -166,40 +197,19 @@ func TestASessionOutlastsWhatSaysNothingOfItsPerson(t *testing.T) {
 			}
 		}, false)
 	})
-	inOffice(t, "a long outage", func(o *office) {
-		o.after(time.Hour, func() { o.down = true }, false)
+	inOffice(t, "by UserInfo alone", func(o *office) { o.after(time.Hour, func() { o.noIDToken = true }, false) })
+	inOffice(t, "through a short outage", func(o *office) {
+		o.after(4*time.Minute, func() { o.down = true }, false)
 		o.after(time.Hour, func() { o.down = false }, false)
-	}, endWithProvider)
-	inOffice(t, "a lost reply", func(o *office) { o.after(time.Hour, func() { o.losesReply = true }, false) }, endWithProvider)
-}
-
-func TestASessionOutlastsTheProvidersOwn(t *testing.T) {
-	inOffice(t, "signed out there", func(o *office) { o.after(time.Hour, func() { o.token, o.reason = -1, "Session not active" }, false) })
-	inOffice(t, "forgotten in a restart", func(o *office) {
-		o.after(time.Minute, func() { o.down = true }, false)
-		o.after(time.Hour, func() { o.down, o.token = false, -1 }, false)
 	})
-}
-
-func TestASessionOutlastsRenewalsThatNameNoGroups(t *testing.T) {
-	inOffice(t, "ever", func(o *office) { o.after(time.Hour, func() {}, false) }, func(o *office, _ *Provider) { o.group = "" })
+	inOffice(t, "through a short overload", func(o *office) {
+		o.after(4*time.Minute, func() { o.removed, o.status, o.code = true, http.StatusTooManyRequests, "slow_down" }, false)
+		o.after(time.Hour, func() { o.removed = false }, false)
+	})
 }
 
 func TestTheRenewalOfASessionThatHasEndedIsRemoved(t *testing.T) {
 	inOffice(t, "signed out", func(o *office) { o.after(5*time.Minute, func() { o.ended = true }, true) })
-}
-
-func TestASessionEndsIfItsPersonIsRemovedAfterALongOutageOfTheProvider(t *testing.T) {
-	known.Bug(t, "access-outlasts-its-removal")
-	inOffice(t, "removed", func(o *office) {
-		o.after(time.Hour, func() { o.down = true }, false)
-		o.after(time.Hour, func() { o.down, o.removed = false, true }, true)
-	}, endWithProvider)
-}
-
-func TestASessionEndsIfItsPersonIsRemovedAndTheProviderDoesNotSaySo(t *testing.T) {
-	known.Bug(t, "access-outlasts-its-removal")
-	inOffice(t, "removed", func(o *office) { o.after(5*time.Minute, func() { o.removed = true }, true) })
 }
 
 func TestAFloodOfBeginningsAndFalseVouchersCostsTheProviderLittle(t *testing.T) {

@@ -30,8 +30,7 @@ type Provider struct {
 	GroupsClaim    string   `json:"groups_claim"`
 	SessionMinutes int      `json:"session_minutes"`
 
-	// EndWithProvider also ends a session if the provider stops renewing it and does not say why, which catches a deleted person.
-	// It is off since a sign-out there, or a provider that has lost its sessions, looks the same (journal/bugs/access-outlasts-its-removal.md).
+	// EndWithProvider has no effect, since every session ends with the provider's. Files that were written for 0.9.0 may have the key.
 	EndWithProvider bool `json:"end_with_provider"`
 
 	Proxies []string `json:"proxies"` // addresses or networks whose X-Forwarded-For is believed

@@ -1,7 +1,7 @@
 // Package signin finds out who a person is and what they may do, by OpenID Connect's code flow with PKCE.
 //
 // It keeps nothing between the two steps. The browser's tab holds the attempt's secrets, and the provider is asked for its
-// addresses and keys. So any gateway can finish what another began. Afterwards the provider can end a session, but not by failing (Checks).
+// addresses and keys. So any gateway can finish what another began. A session then lasts only while the provider confirms it (Checks).
 package signin
 
 import (
@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -166,9 +167,6 @@ func (p *Provider) authStyles(provider *oidc.Provider) []oauth2.AuthStyle {
 	return []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams}
 }
 
-// errInvalidGrant is matched, beside ErrRefused, if the provider refuses a code or a refresh token, and not the client.
-var errInvalidGrant = errors.New("invalid_grant")
-
 // redeem makes an exchange in each style in turn, until the provider accepts it or refuses the grant itself.
 func redeem(flow *oauth2.Config, styles []oauth2.AuthStyle, exchange func() (*oauth2.Token, error)) (*oauth2.Token, error) {
 	var said []string
@@ -176,15 +174,19 @@ func redeem(flow *oauth2.Config, styles []oauth2.AuthStyle, exchange func() (*oa
 		flow.Endpoint.AuthStyle = style
 		token, err := exchange()
 		refusal, ok := errors.AsType[*oauth2.RetrieveError](err)
-		if !ok || refusal.ErrorCode == "" && style == styles[len(styles)-1] {
+		if !ok || isOutage(refusal.Response.StatusCode) || refusal.ErrorCode == "" && style == styles[len(styles)-1] {
 			return token, err
 		}
-		if refusal.ErrorCode == errInvalidGrant.Error() {
-			return nil, fmt.Errorf("%w%w (%s)", refused("the provider says %s", strings.Join(append(said, ""), ", and then ")), errInvalidGrant, refusal.ErrorDescription)
-		}
 		said = append(said, fmt.Sprintf("%s (%s)", cmp.Or(refusal.ErrorCode, refusal.Response.Status), refusal.ErrorDescription))
+		if refusal.ErrorCode == "invalid_grant" {
+			break
+		}
 	}
 	return nil, refused("the provider says %s", strings.Join(said, ", and then "))
+}
+
+func isOutage(status int) bool {
+	return status >= http.StatusInternalServerError || status == http.StatusTooManyRequests
 }
 
 // A claimSet is what the provider says of a person.
