@@ -1938,6 +1938,13 @@ components:
           format: int32
           minimum: 0
           type: integer
+        former:
+          items:
+            format: int32
+            type: integer
+          type:
+            - array
+            - "null"
         group:
           format: int32
           type: integer

@@ -2,11 +2,16 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/model/city"
 )
 
 type banCommand struct {
@@ -17,14 +22,39 @@ type banCommand struct {
 }
 
 func (c *banCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	act, state, next := apiClient.Ban, "banned", `If it may have falsified readings, "gridline mask" hides its groups' seconds.`
 	if c.Undo {
-		act, state, next = apiClient.Unban, "accepted", "It can be started again."
+		if err := apiClient.Unban(ctx, c.Node); err != nil {
+			return err
+		}
+		return c.say(map[string]string{"node": c.Node, "state": "accepted"}, "%s is accepted. It can be started again.", c.Node)
 	}
-	if err := act(ctx, c.Node); err != nil {
+	if err := apiClient.Ban(ctx, c.Node); err != nil {
 		return err
 	}
-	return c.say(map[string]string{"node": c.Node, "state": state}, "%s is %s. %s", c.Node, state, next)
+	status, err := apiClient.Status(ctx)
+	if err == nil && status.Leader == "" {
+		err = errors.New("no coordinator leads")
+	}
+	if err != nil {
+		return fmt.Errorf("%s is banned, but its groups cannot be listed; repeat the command: %w", c.Node, err)
+	}
+	groups, advice := groupsEverSeating(c.Node, status.Groups), "It has had no seat in any group."
+	if len(groups) > 0 {
+		advice = fmt.Sprintf("It could falsify any second whose frames these groups still kept when it was stolen. To hide those seconds:\n\n    gridline mask %s --from TIME\n\n"+
+			"TIME is the theft less retention_s.", strings.Trim(fmt.Sprint(groups), "[]"))
+	}
+	return c.say(map[string]any{"node": c.Node, "state": "banned", "groups": groups}, "%s is banned. %s", c.Node, advice)
+}
+
+// groupsEverSeating lists the groups that take frames from a station: those of which it is a member or a former member.
+func groupsEverSeating(station string, all []api.GroupStatus) []int32 {
+	groups := []int32{}
+	for _, g := range all {
+		if slices.ContainsFunc(slices.Concat(g.Members, g.Former), func(id int32) bool { return city.StationID(id).Name() == station }) {
+			groups = append(groups, g.Group)
+		}
+	}
+	return groups
 }
 
 type maskCommand struct {

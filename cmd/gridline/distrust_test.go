@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,9 +39,24 @@ func TestAStolenStationIsBannedAndItsSecondsAreMaskedUntilThatIsUndone(t *testin
 		})
 	}
 
-	tc.Command("ban station-1").MustSucceed(t)
+	before, err := apiClient.Status(t.Context())
+	check(t, err)
+	advice := "gridline mask"
+	for _, g := range before.Groups {
+		if slices.Contains(g.Members, 1) {
+			advice += fmt.Sprint(" ", g.Group)
+		}
+	}
+	ban := func() {
+		t.Helper()
+		if said := string(tc.Command("ban station-1").MustSucceed(t)); !strings.Contains(said, advice+" --from") {
+			t.Errorf("it does not advise %q: %s", advice, said)
+		}
+	}
+	ban()
 	tc.AwaitStatus("its seats to go to others", func(s api.Status) bool { return !seated(s) && wellLed(s) })
 	tc.Await("the station to stop", func() bool { return !tc.Running("station-1") })
+	ban() // of a former member
 	wantAnswer(api.Empty)
 
 	mask := fmt.Sprintf("mask 1 --from %s", end.Add(-time.Minute).UTC().Format(time.RFC3339))

@@ -16,11 +16,13 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 )
 
 // installed returns the path of something that .ci/install-integrations puts in bin.
 func installed(t *testing.T, name string) string {
 	t.Helper()
+	long.Only(t, "it needs bin/"+name)
 	path, err := filepath.Abs("../../bin/" + name)
 	if _, missing := os.Stat(path); err != nil || missing != nil {
 		t.Fatalf("there is no bin/%s: run .ci/install-integrations", name)

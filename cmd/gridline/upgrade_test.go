@@ -105,14 +105,14 @@ var upgradeTroubles = map[string]func(u *upgraded, victim string){
 }
 
 func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
-	long.Waits(t, "it starts fourteen clusters")
+	long.Waits(t, "it starts sixteen clusters")
 	if !clock.Available {
 		t.Skip("the nodes' clocks cannot be set to the time of the stored folders")
 	}
 	for i, name := range []string{
 		"format-1/none", "format-2/none", "format-3/none", "format-4/none", "format-5/none", "format-6/none",
 		"format-1/crashes", "format-2/a-long-stop", "format-3/an-empty-disk", "format-4/a-log-without-its-end", "format-5/a-station-away", "format-6/new-disks-and-a-drain",
-		"format-7/none", "format-7/crashes",
+		"format-7/none", "format-7/crashes", "format-8/none", "format-8/crashes",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

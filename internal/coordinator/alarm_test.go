@@ -2,11 +2,11 @@ package coordinator
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -212,15 +212,26 @@ func (w *simCluster) restartCoordinatorsBesideANewGateway(rows map[string][]byte
 	return gateway
 }
 
-func TestAnOldStoreIsNotServedWhileTheWitnessesThatKnowBetterAreDown(t *testing.T) {
-	known.Bug(t, "an-old-store-goes-unnoticed-without-a-witness")
+func TestTheStatusNamesTheWitnessesThatCouldShowAnOldStoreAndTheFirstToReturnDoes(t *testing.T) {
+	t.Parallel()
 	w := bootstrappedCluster(t, 6)
 	backup := maps.Clone(w.store.Rows)
 	w.put(testQuery("lost"))
 	w.Run(time.Second)
-	if seen := w.restartCoordinatorsBesideANewGateway(backup).role.seen; seen != nil && seen.Queries["lost"] == nil {
-		t.Error("a gateway serves without a query that was acknowledged")
+	w.restartCoordinatorsBesideANewGateway(backup)
+	var named []string
+	for _, n := range w.expect(nil, control.Request{Status: true}).Status.Nodes {
+		if strings.Contains(n.Repair, "old copies") {
+			named = append(named, n.Name)
+		}
 	}
+	slices.Sort(named)
+	if !slices.Equal(named, []string{"gateway-0", "merger-0", "merger-1"}) {
+		t.Errorf("the status names %v", named)
+	}
+	w.restartOnItsFolder("gateway-0")
+	w.Run(5 * time.Second)
+	w.expectAlarm()
 }
 
 // All that run here have the same disks as in the last test, and hear the same.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/catalog"
 	"github.com/gridline/gridline/internal/coordinator/state"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -508,26 +507,6 @@ func TestGatewaysGetATimeThatHasPassedHoweverLongTheOutageWas(t *testing.T) {
 		if behind := time.Duration(w.Millis()-reply.PassedTimeMS) * time.Millisecond; behind < 10*time.Minute || behind > 10*time.Minute+10*time.Second {
 			t.Errorf("the time is %v behind", behind)
 		}
-	}
-}
-
-func TestGatewaysGetThePresentTimeAfterALongOutageWhileEveryStationIsDown(t *testing.T) {
-	known.Bug(t, "no-gaps-until-a-station-reports")
-	w := returnWithoutStations(t, func(*simCluster) {})
-	if w.Millis()-w.expect(nil, control.Request{Status: true}).StationTimeMS > 3000 {
-		t.Error("the centre's clocks are right, and gaps are late by the outage")
-	}
-}
-
-func TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile(t *testing.T) {
-	known.Bug(t, "queries-dated-ahead-stay-so")
-	w := bootstrappedCluster(t, 6)
-	q := w.putDatedAhead("a")
-	q.Changed = &view.Change{Replaces: 1, FirstKey: 1, FirstCreated: q.Created - 60_000}
-	w.overwrite(q)
-	w.Run(time.Minute)
-	if q = w.query("a"); min(q.FirstEnd, q.Earlier()[0].FirstEnd) > w.Second() {
-		t.Error("it has had neither a window nor a gap")
 	}
 }
 

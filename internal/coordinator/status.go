@@ -76,6 +76,9 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 		if s.Repair = whileDown[m.Role]; m.Role == view.Merger && !l.hasLivePartner(now, m) {
 			s.Repair = "It is down, and no other merger of its pair is up. No speeds are worked out for any area that they had, until one is back or their work has gone to others."
 		}
+		if m.Role != view.Coordinator && !m.Reported() {
+			s.Repair += " This leader has not heard it yet. If folders of other nodes have been put back from old copies, it may be the only node that can show that."
+		}
 	}
 	if !s.Alive {
 		return s
@@ -113,6 +116,11 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 			if reported.Copying {
 				s.Copying = append(s.Copying, int32(m))
 			}
+		}
+	}
+	for _, station := range slices.Compact(slices.Sorted(slices.Values(g.Stations()))) {
+		if !slices.Contains(g.Members, station) {
+			s.Former = append(s.Former, int32(station))
 		}
 	}
 	s.SealedMS = max(l.registry.NewestSeal(id)+1, g.First).Millis()

@@ -15,6 +15,9 @@ import (
 
 // Receive implements node.Logic.
 func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
+	if m.view != nil && m.view.Bans(from) {
+		return
+	}
 	switch message := message.(type) {
 	case *wire.Delivery:
 		m.acknowledge(from, message)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -132,10 +131,9 @@ func TestNoFormerMemberIsAwaitedForTheSecondsOfAStop(t *testing.T) {
 	}
 }
 
-// The thief keeps back the arrivals, from which the members could make the true frame.
-func TestAFormerMemberCannotForgeALaterFrameThatNoMemberHas(t *testing.T) {
-	known.Bug(t, "a-former-member-can-forge-a-frame-without-a-chain")
-	c := newRing(t, 1, withLaterGraces)
+// membersWithAForgedLaterFrame has a former member offer a frame whose other holders are gone. It keeps back the arrivals,
+// from which the members could make the true frame.
+func (c *cluster) membersWithAForgedLaterFrame(justBefore func(thief *testNode)) (deceived int) {
 	at, old := c.Second(), c.members(0)
 	c.nodes[0].want(c.someReadings(1), reading.Saved)
 	c.Run(45 * sec)
@@ -150,19 +148,41 @@ func TestAFormerMemberCannotForgeALaterFrameThatNoMemberHas(t *testing.T) {
 	thief.disk.Wipe()
 	thief.start()
 	c.Run(3 * sec)
+	justBefore(thief)
 	thief.Do(func(now node.Now) { thief.frames.Add(now, forged.Encode()) })
 	c.Run(2 * time.Minute)
-	check := func(when string) {
-		for _, n := range c.members(0) {
-			if speeds, _ := n.laterSpeeds(at, 40); slices.Contains(speeds, 777) {
-				t.Errorf("%s, %s has the forged frame", when, n.Name)
-			}
-		}
-	}
-	check("while the other two are away")
 	for _, n := range old[:2] {
 		c.ask(control.Request{Forget: &n.Name})
 	}
 	c.Run(2 * time.Minute)
-	check("once they are forgotten")
+	for _, n := range c.members(0) {
+		if speeds, _ := n.laterSpeeds(at, 40); slices.Contains(speeds, 777) {
+			deceived++
+		}
+	}
+	return deceived
+}
+
+// An honest station's last copy has the same bytes, so the frame is taken. A ban then advises a mask for each group that lists the thief.
+func TestTheStatusListsAFormerMemberThatHasForgedAFrameThatNoMemberHad(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, withLaterGraces)
+	var thief *testNode
+	deceived := c.membersWithAForgedLaterFrame(func(n *testNode) { thief = n })
+	if former := c.status().Groups[0].Former; deceived == 0 || !slices.Contains(former, int32(thief.id)) {
+		t.Errorf("%d members have the frame of %s, and the former members are %v", deceived, thief.Name, former)
+	}
+}
+
+func TestABannedFormerMemberThatRunsOnCannotForgeAFrame(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, withLaterGraces)
+	deceived := c.membersWithAForgedLaterFrame(func(thief *testNode) {
+		thief.cutFromCoordinator() // or it would stop when it is told to
+		c.ask(control.Request{Ban: &control.Ban{Node: thief.Name}})
+		c.Run(3 * sec)
+	})
+	if deceived > 0 {
+		t.Errorf("%d members have the forged frame", deceived)
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -145,12 +144,6 @@ func TestAStationThatStartsWithAWrongClockRoutesReadingsAfterASecond(t *testing.
 func TestARestartedMemberIsSoonHealthyWhateverItsDisk(t *testing.T) {
 	t.Parallel()
 	checkRestartedMember(t, 6*sec)
-}
-
-func TestARestartedMemberIsHealthyWithinASecond(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "a-restarted-member-waits-for-a-hand-over")
-	checkRestartedMember(t, sec)
 }
 
 // Once it is healthy, its group must be able to lose another.

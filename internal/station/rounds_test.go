@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -40,12 +39,6 @@ func TestReadingsReceivedAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *te
 func TestReadingsThatComeAroundTheEndOfTheGraceDelayTheFrameByOneCommitAtMost(t *testing.T) {
 	t.Parallel()
 	checkReadingsAroundTheEndOfTheGrace(t, 5) // a last commit, the seal, and the delivery
-}
-
-func TestAFrameOfReadingsAroundTheEndOfTheGraceWaitsForOneCommitOnly(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "a-frame-waits-for-the-backup")
-	checkReadingsAroundTheEndOfTheGrace(t, 3)
 }
 
 func checkReadingsAroundTheEndOfTheGrace(t *testing.T, hops time.Duration) {

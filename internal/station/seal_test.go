@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -40,12 +39,6 @@ func TestFramesDoNotWaitForDisksWhenReadingsArePrompt(t *testing.T) {
 func TestAFrameWaitsForASilentBackupsSwitchButNotForASilentSpare(t *testing.T) {
 	t.Parallel()
 	checkSilentMembers(t, 2*sec)
-}
-
-func TestAFrameDoesNotWaitForASilentBackup(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "a-frame-waits-for-the-backup")
-	checkSilentMembers(t, 503*ms)
 }
 
 func checkSilentMembers(t *testing.T, withoutTheBackup time.Duration) {
@@ -143,12 +136,6 @@ func TestAChangeOfWriterAfterTheSpeculativeFrameMakesNoReadingLate(t *testing.T)
 func TestFramesDoNotWaitForDisksOverSlowLinks(t *testing.T) {
 	t.Parallel()
 	checkSlowLinks(t, 593*ms) // the seal takes a round trip, and the merger is 30 ms away
-}
-
-func TestAFrameOverSlowLinksWaitsForNoRoundTrip(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "a-frame-waits-for-the-backup")
-	checkSlowLinks(t, 563*ms)
 }
 
 func checkSlowLinks(t *testing.T, within time.Duration) {

@@ -224,7 +224,7 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 
 // Receive implements node.Logic.
 func (s *Station) Receive(now node.Now, from string, m wire.Message) {
-	if s.view == nil {
+	if s.view == nil || s.view.Bans(from) {
 		return
 	}
 	for w := range s.writers {

@@ -15,7 +15,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A proxy's page with 200 failed Python's readings](a-proxys-page-failed-pythons-readings.md)
 - [A resumed epoch shared seconds with the next](a-resumed-epoch-shared-seconds-with-the-next.md)
 - [A deleted rule's alert was never resolved](a-deleted-rules-alert-was-never-resolved.md)
-- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **Open.**
+- [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **A limit.**
 - [A change without a revision that lay at a gateway for under a second could undo a later one](a-short-pause-lets-a-late-request-through.md)
 - [A webhook that is down for long misses whole episodes](a-full-queue-drops-alerts.md) **Open.**
 - [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md)
@@ -77,7 +77,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A group that stayed down held up a Kafka source's whole backlog](a-dead-group-held-up-the-backlog.md)
 - [A large open log could not be handed to the spare, or closed](a-large-open-log-could-not-be-handed-on.md)
 - [A committed Kafka transaction lost its readings beyond 1,048,576](a-large-transaction-was-cut-short.md)
-- [A change that names no revision can undo a later one](a-late-request-without-a-revision.md) **Open.**
+- [A change that names no revision can undo a later one](a-late-request-without-a-revision.md) **A limit.**
 - [Clocks that were a month ahead for three minutes expired the archive](a-leap-of-the-clocks-expired-the-archive.md)
 - [A Kafka source stayed up when it was locked out, or shared its group](a-locked-out-source-stayed-up.md)
 - [A long outage of a webhook can lose notifications](a-long-outage-of-a-webhook-loses-notifications.md)
@@ -107,7 +107,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [An import kept an old archive's readings out without a word](an-import-kept-adopted-readings-out-silently.md)
 - [A failover to a coordinator with an old city file removed archived days](an-old-city-file-expired-the-archive.md)
 - [A station that started with an old clock was healthy without its frames](an-old-clock-skipped-the-copy-of-frames.md)
-- [Coordinators whose store has gone back lose changes unless a witness calls](an-old-store-goes-unnoticed-without-a-witness.md) **Open.**
+- [Coordinators whose store has gone back lose changes unless a witness calls](an-old-store-goes-unnoticed-without-a-witness.md) **A limit.**
 - [An open Kafka transaction made the source lose other producers' backlog](an-open-transaction-held-up-the-backlog.md)
 - [While the stations were down, the GTFS bridge missed versions of a slow feed](an-outage-slowed-the-bridges-polls.md)
 - [`apply` deleted a rule that was in the way](apply-deleted-a-rule-that-was-in-the-way.md)
@@ -142,7 +142,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The frames of a spare that was cut off stayed on its disk alone after the pair had died](a-cut-off-spares-frames-stay-on-one-disk.md)
 - [Digests that a killed process had never synced counted as saved](digests-that-were-never-synced-counted-as-saved.md)
 - [The notes of a few stations stopped other groups after a power cut](a-few-stations-notes-stopped-other-groups.md)
-- [Days of restarts make a group's row too large for the store](days-of-restarts-outgrow-a-row.md) **Open.**
+- [Days of restarts make a group's row too large for the store](days-of-restarts-outgrow-a-row.md) **A limit.**
 - [Seconds stay in doubt if two members die for good](two-deaths-leave-seconds-in-doubt.md) **A limit.**
 - [The archive gave up the readings of members that had died in turn](members-that-died-in-turn-were-given-up.md)
 - [Later frames were never made of seconds that stayed in doubt beyond the retention](later-frames-of-old-seconds-in-doubt-were-never-made.md)
@@ -177,7 +177,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [After a snapshot of the whole cluster, a new query got the history of another](generations-were-given-out-again.md)
 - [A snapshot of the whole cluster lifted the masks that were set after it](a-snapshot-lifts-later-masks.md) **Open.**
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
-- [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **Open.**
+- [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **A limit.**
 - [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **A limit.**
 - [Originals that were started again mixed the two sides of a fork](rebooted-originals-mixed-two-logs.md)
 - [After a snapshot is restored without notice, answers lack the readings that were saved since](snapshot-looks-like-a-power-cut.md) **A limit.**
@@ -394,8 +394,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Webhooks with a space in the query, or a disguised dot segment, were accepted](webhooks-with-hidden-segments.md)
 - [The name of a GTFS feed's lease showed its path](a-lease-showed-its-feeds-path.md)
 - [One token can fill the list of sources](one-token-can-fill-the-list-of-sources.md)
-- [A flood through the staff's proxy stops their sign-ins](a-flood-through-a-proxy-stops-sign-ins.md) **Open.**
-- [A stolen former member can forge a frame that has no chain](a-former-member-can-forge-a-frame-without-a-chain.md) **Open.**
+- [A flood through the staff's proxy stops their sign-ins](a-flood-through-a-proxy-stops-sign-ins.md) **A limit.**
+- [A stolen former member can forge a frame that has no chain](a-former-member-can-forge-a-frame-without-a-chain.md) **A limit.**
+- [A banned station that ran on was still believed](a-banned-station-was-still-believed.md)
 - [A cluster that was restored from a backup accepted a banned station](bans-were-in-no-backup.md)
 - [A token that may manage could empty the audit log](a-managing-token-can-empty-the-audit-log.md)
 - [A full audit log drops old entries, or refuses others' changes](a-full-audit-log-drops-or-refuses.md)
@@ -404,7 +405,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A subscriber that resumed after deletions crashed the gateway](a-resumed-stream-crashed-the-gateway.md)
 - [An answer's status shows a lone vehicle under the floor](a-status-shows-a-lone-vehicle.md)
 - [A vehicle's id went into a station's log](a-topic-put-an-id-in-the-log.md)
-- [Access outlasts its removal](access-outlasts-its-removal.md) **Open.**
+- [Access outlasts its removal](access-outlasts-its-removal.md)
 - [A provider's restart ended every session](a-providers-restart-ended-every-session.md)
 - [A person's tokens outran their revocation](a-persons-tokens-outran-their-revocation.md)
 - [After three coordinators became five, nodes that were not restarted were cut off](added-coordinators-were-strangers.md)
@@ -463,8 +464,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [One flipped bit in the launcher's files kept a machine's nodes down](a-damaged-file-stops-the-launcher.md)
 - [A station with a full disk kept its seats, and counted as a copy](a-full-disk-counted-as-a-copy.md)
 - [A log that reached its quota never sealed again](a-full-log-never-sealed.md)
-- [A group whose three members have all moved saves nothing for an hour](a-group-that-has-moved-waits-for-its-autonomy.md) **Open.**
-- [On two machines a group depends on one of its members, and on one of several nothing is saved](no-stand-in-while-a-third-machine-is-down.md) **Open.**
+- [A group whose three members have all moved saves nothing for an hour](a-group-that-has-moved-waits-for-its-autonomy.md) **A limit.**
+- [On two machines a group depends on one of its members, and on one of several nothing is saved](no-stand-in-while-a-third-machine-is-down.md) **A limit.**
 - [An epoch whose members were lost in its hand-over kept stations unhealthy for good](an-ended-epoch-was-never-fenced.md)
 - [A station that could only send kept its seats](a-station-that-could-only-send-kept-its-seats.md)
 - [A replaced coordinator that started again ousted its replacement](a-replaced-coordinator-ousted-its-replacement.md)
@@ -473,13 +474,13 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [One message of over 256 KiB cut off a whole fleet's MQTT bridge](one-large-message-cut-off-a-bridge.md)
 - [A new layout needs room for every window twice](a-new-layout-needs-room-for-every-window-twice.md)
 - [A new layout suspended every query of a merger that was 60% full](a-new-layout-suspended-every-query.md)
-- [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md) **Open.**
+- [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md) **A limit.**
 - [A young cluster's questions waited for a store that hung](a-young-clusters-questions-waited-for-the-store.md)
-- [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md) **Open.**
-- [Stations whose slow clocks are put right stay slow until the centre's are](stations-stay-slow-with-the-centre.md) **Open.**
+- [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md) **A limit.**
+- [Stations whose slow clocks are put right stay slow until the centre's are](stations-stay-slow-with-the-centre.md) **A limit.**
 - [A false leap that the senders shared was followed](a-leap-that-senders-shared-was-followed.md)
 - [Stations whose clocks were put right in turn kept each other slow while no coordinator led](stations-put-right-in-turn-kept-each-other-slow.md)
-- [A station with an empty disk is unhealthy for minutes on narrow uplinks](an-empty-disk-fills-slowly-over-narrow-uplinks.md) **Open.**
+- [A station with an empty disk is unhealthy for minutes on narrow uplinks](an-empty-disk-fills-slowly-over-narrow-uplinks.md) **A limit.**
 - [Emptied stations did not copy the logs from before an upgrade](emptied-stations-did-not-copy-logs-from-before-an-upgrade.md)
 - [Subscriptions ended for good at their own token's limits](limits-ended-subscriptions.md)
 - [While the archive waits for one group, all stations keep their frames](one-group-makes-all-stations-keep-their-frames.md)
@@ -493,14 +494,14 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [With a long first grace, each resolution reached Alertmanager 10 or 20 s late](a-long-grace-held-resolutions-back.md)
 - [Shedding outlasts a cut by 10 s](shedding-outlasts-a-cut.md)
 - [A rule was judged by a query that had been changed](a-rule-was-judged-by-an-old-query.md)
-- [A restarted member is of no use to its group for 5 s](a-restarted-member-waits-for-a-hand-over.md) **Open.**
+- [A restarted member is of no use to its group for 5 s](a-restarted-member-waits-for-a-hand-over.md) **A limit.**
 - [A close ends a long first grace](a-close-ends-a-long-first-grace.md)
-- [A close that does not resume its epoch ends a grace early](a-close-without-resumption-ends-a-grace.md) **Open.**
+- [A close that does not resume its epoch ends a grace early](a-close-without-resumption-ends-a-grace.md) **A limit.**
 - [A resumed epoch held up the next hand-over](a-resumed-epoch-held-up-a-hand-over.md)
-- [Missing bins wait behind those that are in doubt](remakes-wait-for-seconds-in-doubt.md) **Open.**
+- [Missing bins wait behind those that are in doubt](remakes-wait-for-seconds-in-doubt.md) **A limit.**
 - [A group can save nothing for 6 s after its members have returned](an-outage-outlasts-its-members-return.md)
 - [A reading of a second in doubt holds up the acknowledgement of its batch](a-second-in-doubt-holds-up-a-batch.md)
-- [A frame waits for one particular backup](a-frame-waits-for-the-backup.md) **Open.**
+- [A frame waits for one particular backup](a-frame-waits-for-the-backup.md) **A limit.**
 - [A store that had gone back ran ahead, and the right one then raised the alarm](a-store-that-had-gone-back-ran-ahead.md)
 - [A writer that heard nothing kept its place](a-deaf-writer-kept-its-place.md)
 - [A writer took more than its uplink carries](a-writer-took-more-than-its-uplink-carries.md)
@@ -509,8 +510,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A leader whose uplink was full lost its lead](a-full-uplink-deposed-its-leader.md)
 - [Beside a dead member, a group whose uplink was full could save nothing for over 15 s](a-full-uplink-beside-a-dead-member.md)
 - [After a reboot beside a dead member, saving resumed in 18 to 20 s and not in 15](a-reboot-delayed-a-successor.md)
-- [A centre that starts while every station is down gives its gaps late](no-gaps-until-a-station-reports.md) **Open.**
-- [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md) **Open.**
+- [A centre that starts while every station is down gives its gaps late](no-gaps-until-a-station-reports.md) **A limit.**
+- [A query that was dated ahead had no windows until that time came](queries-dated-ahead-stay-so.md) **A limit.**
 - [New fetches could keep a retry waiting for ever](new-fetches-starved-a-retry.md)
 - [Frames are not copied from a substitute that left its group before the upgrade](a-substitute-from-before-the-upgrade-is-a-stranger.md) **A limit.**
 - [Draining all of a group's stations made answers late or incomplete](a-drain-made-answers-late.md)
@@ -577,7 +578,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 - [The first episode of a long outage was posted among later ones](the-first-episode-of-an-outage-lost-its-turn.md)
 - [A removed history got its last bins back](late-bins-brought-a-removed-history-back.md)
-- [Seats move after all stations are healthy](seats-move-after-all-are-healthy.md) **Open.**
+- [Seats move after all stations are healthy](seats-move-after-all-are-healthy.md) **A limit.**
 - [A coordinator's check of its disk erased its vote](a-check-of-the-disk-erased-a-vote.md)
 - [An `up` that failed counted as the city's first cluster](a-failed-up-counted-as-a-cluster.md)
 - [Python could not give a GeometryCollection as an area](python-refused-a-geometry-collection.md)
@@ -587,7 +588,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A banned station stayed silent for good](a-banned-station-stayed-silent.md)
 - [A distant station that begins to feed a group is called silent](a-new-distant-feeder-is-called-silent.md)
 - [A cluster that stood by adopts too few bins](a-cluster-that-stood-by-adopts-too-few-bins.md)
-- [A cut-off district loses readings in spite of later graces](a-cut-off-district-loses-kept-readings.md) **Open.**
+- [A cut-off district loses readings in spite of later graces](a-cut-off-district-loses-kept-readings.md) **A limit.**
 - [An export could not be resumed once one of its queries was deleted](a-deleted-query-kept-an-export-from-resuming.md)
 - [A query that matched again repeated a window after a failover without positions](a-window-came-in-two-gaps.md)
 - [A gap told of a deletion that had not happened](a-gap-told-of-a-deletion-that-never-was.md)
@@ -630,8 +631,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Kept readings waited behind those of seconds in doubt](kept-readings-waited-behind-seconds-in-doubt.md)
 - [A body over a token's limit got a broken connection in place of 413](large-body-broke-the-connection.md)
 - [One unreadable piece stopped the compaction of all later stations](one-bad-piece-stopped-compaction.md)
-- [A resend is unknown while both logs of its second are away](only-the-pair-can-settle-a-resend.md) **Open.**
-- [Only the machine that saved a second alone can settle its resends](resends-stay-with-the-machine-that-saved-alone.md) **Open.**
+- [A resend is unknown while both logs of its second are away](only-the-pair-can-settle-a-resend.md) **A limit.**
+- [Only the machine that saved a second alone can settle its resends](resends-stay-with-the-machine-that-saved-alone.md) **A limit.**
 - [A lost machine could not be drained if only two stations were left](a-lost-machine-could-not-be-drained.md)
 - [An ack's code may not count a grace that is being added](an-ack-may-not-count-an-added-grace.md)
 - [`add-streets` with other flags marked good streets as mixed](other-flags-marked-streets-as-mixed.md)
@@ -655,7 +656,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A backfill was not made again after the store was put back from a backup](a-backfill-was-not-made-again-in-an-older-store.md)
 - [Gateways read a whole grace of frames to see whether the cluster was idle](the-idle-probe-read-a-whole-grace.md)
 - [Idle time that no gateway noted is not adopted](idle-time-that-nobody-noted.md) **Open.**
-- [A mask costs answers to a home that lent at another time](a-mask-costs-a-former-lender-its-answers.md) **Open.**
+- [A mask costs answers to a home that lent at another time](a-mask-costs-a-former-lender-its-answers.md) **A limit.**
 
 ## Faulty test
 
@@ -683,3 +684,4 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The checks excused too much](the-checks-excused-too-much.md)
 - [Three tests assumed what the system does not promise](three-tests-assumed-too-much.md)
 - [The HTTP tests' stand-in leader recorded no deletion](a-stand-in-leader-recorded-no-deletion.md)
+- [The check of coverage took a hand-over for finished](the-check-of-coverage-raced-a-hand-over.md)

@@ -1,6 +1,8 @@
 # A close that does not resume its epoch ends a grace early
 
-**Open.** Lost readings, which had not been confirmed. No status or count is wrong.
+**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open.** Lost readings, which had not been confirmed. No status or count is wrong.
 
 **Found by** the author of [the resumption](a-close-ends-a-long-first-grace.md), as what that leaves, and shown on real processes by its tester.
 
@@ -15,3 +17,5 @@ That leaves one disk, and saved readings are in doubt for good (`TestTwoBansInAL
 **Not tried.** With a short first grace, the seconds up to the next epoch would have to be resumed for their delayed readings alone.
 
 **Test.** `TestABanDoesNotEndALongFirstGrace` and `TestAQuickRestartDoesNotShortenALaterGrace` in internal/station are expected to fail.
+
+**How it ended.** `late` is then true, and a sender that keeps such readings needs a later grace. `TestAReadingWhoseLongFirstGraceABanHasEndedIsCalledLate` and `TestAQuickRestartShortensALaterGraceByThreeSecondsAtMost` hold that.

@@ -1,6 +1,8 @@
 # A cut-off district loses readings in spite of later graces
 
-**Open** under surges that fill its uplinks. The readings were never called saved.
+**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open** under surges that fill its uplinks. The readings were never called saved.
 
 **How it showed.** In [runs with a district's link cut](../cabinets.md) under surges, readings that nobody sent again were dropped.
 
@@ -13,3 +15,5 @@ That costs a station that cannot reach a group a synced file in each round, and 
 
 **Test.** `TestWhatACutOffStationHasKeptOutlivesItsRestart`, `TestACutOffStationKeepsMoreThanItsMemoryHolds` and `TestAKeptReadingIsDroppedOnceItsSenderHasSavedIt` in internal/station.
 `TestADistrictThatIsCutOffUnderSurgesLosesNoReadingWithLaterGraces` in cmd/gridline-lab is expected to fail, but depends on real time and so may pass.
+
+**How it ended.** Those readings were `unknown`, so their senders still have them. `TestADistrictThatIsCutOffUnderSurgesLosesOnlyReadingsThatItCalledUnknown` holds that.

@@ -1,6 +1,8 @@
 # A stolen former member can forge a frame that has no chain
 
-**Open.** A wrong answer, with a stolen station.
+**A limit,** by the proof below. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open.** A wrong answer, with a stolen station.
 
 **How it showed.** [An independent review](../checks-reviewed.md) restored a test of it, and [the fix](frames-from-before-an-upgrade-have-no-chain.md) covers only frames that some member has.
 
@@ -23,3 +25,6 @@ Not tried: to put each later frame's digest in a following second's. Both of the
 
 **An independent check of the proof.** It holds only for a frame whose other two holders were already gone at the upgrade, or a station that was stolen before it.
 Otherwise the upgrade could have recorded a digest that two holders agreed on. That it does not is our own choice, so that is left to try too.
+
+**How it ended.** A stolen station is beyond the fault model, and as a member it could make up readings that no chain would show. So a chain for later frames would narrow the thief's reach and end nothing. The manual now says that it can falsify every group in which it had a seat within the retention, the status lists those (`former`), and `ban` prints the mask for all of them.
+Writing the test of that statement showed that [a ban did not stop it](a-banned-station-was-still-believed.md). `TestTheStatusListsAFormerMemberThatHasForgedAFrameThatNoMemberHad` holds the rest.

@@ -1,6 +1,8 @@
 # A former member's frame for slots that had come back was refused, and the hand-off acknowledged
 
-**Open** for seconds from before an upgrade to 0.8.0. Lost data.
+**A limit,** by the proof below. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open** for seconds from before an upgrade to 0.8.0. Lost data.
 
 **How it showed.** In an independent review of [the fix for stolen former members](stolen-former-member-is-believed.md), and in one seed of 40 of a new scenario. Only a former member had the frames of a second in which transferred slots had come back late.
 That second stayed `incomplete` for good, and the station counted as drained. Its readings were on the members' disks, but no answer that needed those slots could count them.
@@ -27,3 +29,5 @@ We tried taking a frame without readings over slots that were transferred. `Test
 `TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy` is expected to fail.
 
 An independent review, by reading, accepts the proof while the borrower's frame is out of reach. It does not cover the drain's wait when that frame can be had.
+
+**How it ended.** Nothing is lost: the second is `incomplete`, the station keeps the frame and is not called drained, and an operator can copy it. `TestSlotsThatWereTakenBackStayWithAFormerMemberThatComesAfterAnothersCopy` and `TestSlotsThatWereTakenBackAreHandedOffOnceAnOperatorCopiesThem` hold that.

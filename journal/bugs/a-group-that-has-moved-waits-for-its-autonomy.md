@@ -1,6 +1,8 @@
 # A group whose three members have all moved saves nothing for an hour
 
-**Open** for other machines that have neither an old one's id nor the folder of a station that stopped in order. Nothing is saved meanwhile.
+**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open** for other machines that have neither an old one's id nor the folder of a station that stopped in order. Nothing is saved meanwhile.
 
 **How it showed.** [An independent check](../independent-check.md) replaced all three by empty stations on other ports. The group waited for `autonomy_s`, although the old ones had stopped.
 
@@ -22,3 +24,5 @@ That argument does not cover stations that stop in order and are replaced by emp
 
 **Test.** `TestAGroupWhoseStationsAreKilledSavesAgainOnOtherPortsWithEmptyFolders` and `TestAGroupWhoseStationsAreStoppedAndMovedTogetherLosesNothing` in cmd/gridline.
 In internal/coordinator/epochs, `TestAGroupSavesOnceItsMembersSuccessorsFindThemGone` and `TestAGroupSoonSavesElsewhereOnceOneStationHasAnOldMachinesID`. `TestAGroupSavesSoonAfterAllItsMachinesAreLostAndReplaced` there is expected to fail.
+
+**How it ended.** The status now names `--machine-id`. `TestAGroupSoonSavesElsewhereOnceOneStationHasAnOldMachinesID` holds both the wait and its end.

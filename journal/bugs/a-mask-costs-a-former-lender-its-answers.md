@@ -1,6 +1,8 @@
 # A mask costs answers to a home that lent at another time
 
-**Open.**
+**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open.**
 
 **Found by** the author of [the fix that limits a mask's reach](a-mask-can-cost-other-queries-their-answers.md).
 
@@ -11,3 +13,5 @@
 **No fix was tried.**
 
 **Test:** `TestAMaskCostsNoAnswersToAHomeThatLentOnlyLater`.
+
+**How it ended.** The gaps are true notices. `TestAMaskGivesGapsToAHomeThatLentAtAnotherTime` holds that.

@@ -1,6 +1,8 @@
 # A new leader could not choose between two stations' clocks
 
-**Open** if both stations have restarted too, and the centre runs on their machines. Nothing is saved until the clock or the third station is put right.
+**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open** if both stations have restarted too, and the centre runs on their machines. Nothing is saved until the clock or the third station is put right.
 
 **How it showed.** An independent test of the pair protocol had one of three stations dead, and one clock 30 s ahead. 12 s after the leader restarted, all saving stopped.
 
@@ -24,3 +26,5 @@ The leader could seal by the earlier clock, and call those seconds not observed.
 **Test.** `TestOneWrongClockOfTwoDoesNotStopTheSavingAfterAFailover` and `TestANewLeaderDoesNotGoByAFastClockThatItSharesWithOneOfTwoStations` in internal/coordinator/epochs.
 `TestOneWrongClockOfTwoDoesNotStopTheSavingAfterAMinuteWithoutALeader` and `TestASlightlySlowClockOfTwoDoesNotStopTheSavingAfterAFailover` there show the longer outages.
 `TestACentreWithAClockOfItsOwnChoosesBetweenTwoStationsAfterAPowerCut` and `TestAClockThatIsBehindTheStoreLosesToTheOtherAfterAPowerCut` show the restarts. `TestOneWrongClockOfTwoMachinesDoesNotStopTheSavingAfterAPowerCut` is expected to fail.
+
+**How it ended.** `TestTwoMachinesWhoseClocksDisagreeAfterAPowerCutSaveOnceAThirdStartsOrTheClockIsSet` holds what the status says, and both ways out.

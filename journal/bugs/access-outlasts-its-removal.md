@@ -1,6 +1,8 @@
 # Access outlasts its removal
 
-**Open,** for a person who is removed at a provider that does not say so, or can no longer be asked about them.
+**Fixed,** as the last paragraph says. A node that is cut off stays a limit.
+
+**It was open,** for a person who is removed at a provider that does not say so, or can no longer be asked about them.
 
 **Found by** an independent review of the documented limits.
 
@@ -39,3 +41,9 @@ A plain `invalid_grant` is no better. Keycloak 26 answers "Session not active" b
 **Judged by** an independent tester: the argument holds for a gateway that has only OpenID Connect's sign-in and refresh, and the last case was seen on a real Keycloak. It does not show that no fix is possible. A credential for the provider's directory, or removals that the provider pushes (SCIM, shared signals), would tell the runs apart. So the bug stays open. The argument about a node that is cut off holds as it stands.
 
 **Test.** `TestASessionEndsWithinFiveMinutesOfTheProvidersWord`, `TestASessionOutlastsWhatSaysNothingOfItsPerson`, `TestASessionEndsOnceTheProviderHasRemovedItsPerson`, and `TestStaffSignInThroughKeycloak`, which deletes a user. `TestASessionEndsIfItsPersonIsRemovedAfterALongOutageOfTheProvider` and `TestASessionEndsIfItsPersonIsRemovedAndTheProviderDoesNotSaySo` show what is left.
+
+**How it ended.** The promise that kept it open was that a session outlasts the provider's own, and a dead provider. That promise is withdrawn. A session now lasts only while the provider confirms its rights, so no reason is read: any refusal ends it, and any other failure ends it within 15 minutes of the last confirmation. Without a refresh token it lasts 15 minutes.
+Two more forms had been found meanwhile: a renewal without an ID token, whose groups only UserInfo has, and Entra ID's words for a disabled account. Both had kept an administrator's session.
+
+Sessions of 15 minutes with a silent redirect, and no refresh token, would have removed 330 lines. They lost: the token that the page gives for commands and Python would end in the midst of a study, a redirect discards a half-filled form, and a person whom an operator has signed out would be signed in again at once.
+The cost is that [a provider that loses its sessions](a-providers-restart-ended-every-session.md), or is down for over 5 to 15 minutes, signs everybody out. Tokens go on. `TestASessionEndsWithinFiveMinutesOfTheProvidersWord` has ten wordings, and `TestASessionThatTheProviderDoesNotConfirmEndsWithinAQuarterOfAnHour` five failures.

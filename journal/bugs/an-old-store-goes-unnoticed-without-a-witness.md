@@ -1,6 +1,8 @@
 # Coordinators whose store had gone back went on, unless a running witness called
 
-**Open** while the nodes that know better are down. Lost data: queries, rules, tokens and revocations.
+**A limit,** by the proof below. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open** while the nodes that know better are down. Lost data: queries, rules, tokens and revocations.
 
 **How it showed.** A review found it in what [an earlier fix](a-store-that-had-gone-back-ran-ahead.md) left. It takes an old copy of one coordinator's folder beside a second bad disk, or a bad disk of a lone coordinator or an outside etcd.
 
@@ -29,3 +31,5 @@ About 12 bytes in each update, and 15 in the centre's heartbeats. Snapshots of s
 
 **An independent check of the proof.** It holds. It needs only that a dead gateway must not stop the city, and so does not rest on the 3.5 s: any wait that ends has the same two runs.
 It covers the time in which every node that knows better is away. It does not cover a minority of stations that know better and run. Those are ignored so that a stolen one cannot stop the city, which is a choice.
+
+**How it ended.** It needs two bad disks among the coordinators. The status now names each merger and gateway that the leader has not heard, and says that it may know better. `TestTheStatusNamesTheWitnessesThatCouldShowAnOldStoreAndTheFirstToReturnDoes` holds that.

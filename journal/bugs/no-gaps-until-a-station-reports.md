@@ -1,6 +1,8 @@
 # A centre that starts while every station is down gives its gaps late
 
-**Open** for their lateness alone: every window now gets its gap.
+**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open** for their lateness alone: every window now gets its gap.
 
 **How it showed.** An independent review found it in the cost of [another fix](a-gateway-took-the-centres-clock.md). Gateways had no time, and windows whose patience had ended got their notices only once a station had reported.
 
@@ -18,3 +20,5 @@ An independent review accepts this proof. It rests on no constant of ours, and o
 
 **Tests.** `TestGatewaysGetATimeThatHasPassedHoweverLongTheOutageWas` and `TestGatewaysGetTheTimeForGapsWhileEveryStationIsDown` in internal/coordinator; `TestAGatewayGivesGapsByATimeThatIsLongPastButIsNotReady` in internal/gateway.
 `TestGatewaysGetThePresentTimeAfterALongOutageWhileEveryStationIsDown` in internal/coordinator is expected to fail. [What became of the earlier tests](../ported-tests.md).
+
+**How it ended.** `TestGatewaysGetATimeThatHasPassedHoweverLongTheOutageWas` holds what the proof leaves.

@@ -1,6 +1,8 @@
 # On two machines a group depends on one of its members, and on one of several nothing is saved
 
-**Open.** Broken promises about time. No answer is wrong, and no saved reading is lost. It is the price of two fixes of lost data, on [three machines](a-stand-in-shared-a-machine.md) and on [two](on-two-machines-one-lost-disk-loses-readings.md), which stay because that was worse.
+**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open.** Broken promises about time. No answer is wrong, and no saved reading is lost. It is the price of two fixes of lost data, on [three machines](a-stand-in-shared-a-machine.md) and on [two](on-two-machines-one-lost-disk-loses-readings.md), which stay because that was worse.
 
 **Found by** the review of the first, with nine stations on three machines.
 
@@ -26,3 +28,5 @@ Saying `saved` loses a reading to one bad disk in that run. Never saying it brea
 **Tests.** `TestAStationsDeathCostsNoSecondWhileOneOfThreeMachinesIsDown` and `TestGroupsSaveAgainWhenTwoMembersOnThreeMachinesAreLost` in internal/coordinator/epochs are expected to fail.
 So are `TestOnTwoMachinesARestartStopsNoGroup`, in which a restart of the lone member stops its groups for about 5 s, and `TestOneMachineGoesOnWithoutAStoppedStationUnderAnotherName`.
 `TestOthersStandInWhileOneOfThreeMachinesIsDown`, `TestTheSpareOfAGroupOnTwoMachinesReplacesTheMemberBesideIt` and `TestGroupsSaveAgainWhenTwoMembersAreLostWhileOneOfThreeMachinesIsDown` show what is mended.
+
+**How it ended.** The times of the guarantees are for four machines or more, and the status now names the machines whose stations must be drained. `TestSavingGoesOnSoonAfterAStationsDeathWhileOneOfThreeMachinesIsDown`, `TestOneOfThreeMachinesSavesOnceTheOthersStationsAreDrained`, `TestOnTwoMachinesARestartOfTheLoneMemberStopsItsGroupBrieflyAndLeavesNoDoubt` and `TestARenamedMachineGoesOnOnceItsStoppedStationIsDrained` hold that. A standing warning below four machines was not added: most small clusters would show it for ever, and it would hide the notes that ask for an act.

@@ -1,6 +1,8 @@
 # A group on three old copies sealed seconds again, although running nodes had seen them sealed
 
-**Open.** Wrong answer.
+**A limit,** by the proof below. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open.** Wrong answer.
 
 **How it showed.** While no coordinator led, a group's three folders were put back from copies that were 6 to 25 s old. Windows were `ok` or `empty` without thousands of saved readings, and those were later called `late`.
 
@@ -71,3 +73,5 @@ No close is taken back, and no frame or bin is deleted. The test is the one that
 Both tests of the first row pass unchanged. `TestALateMergerShowsOldCopiesOfAnEpochThatWasResumed` and `TestAnOperatorCanLiftTheMaskOfALateMerger` are new. It costs about 20 bytes in the row for each close from disks, and some good seconds on either side of a loss.
 
 **Still open** are the second and third rows, the answers and `late` statuses that were given before the merger spoke, and a merger that returns after the retention.
+
+**How it ended.** It needs two or more unmarked old copies in one group. What is left is a power cut to every node that runs. The guarantee says that such answers lack what was saved since the copy, and never call that time fully observed. `TestNoSecondThatUnmarkedCopiesLackIsCalledFullyObserved` holds that in the two scenarios, and the status names the mergers that have not been heard.

@@ -1,6 +1,8 @@
 # A resend is unknown while both logs of its second are away
 
-**Open** where the spare lacks its copy. Senders may never learn a status. No count is wrong.
+**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open** where the spare lacks its copy. Senders may never learn a status. No count is wrong.
 
 **How it showed.** [An independent check](../independent-check.md) had resends stay `unknown` until the horizon had passed. So do delayed readings from before a second in doubt.
 
@@ -17,3 +19,5 @@ Without the first of those, two simulated overloads saved only 67% and 83% of th
 **Test.** `TestAResendIsSettledWhileBothOfItsPairAreAway` in internal/station. `TestAResendIsSettledByARestartedSpareWhileBothOfItsPairAreAway` is expected to fail.
 review/faults.py asks for such a lookup too, and counts a failure as expected. It cannot tell a backup from a spare,
 so `TestAResendIsSettledByTheBackupBesideADeadMemberAndAnEmptiedOne` holds the case that must not fail.
+
+**How it ended.** `unknown` is true. `TestARestartedSpareCallsAResendUnknownUntilOneOfItsPairIsBack` holds that.

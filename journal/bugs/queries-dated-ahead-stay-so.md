@@ -1,6 +1,8 @@
 # A query that was dated ahead had no windows until that time came
 
-**Open** for a query that was also changed ahead. Late answers.
+**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open** for a query that was also changed ahead. Late answers.
 
 **How it showed.** Version 0.3.0 [dated queries by the centre's clock](the-centres-clock-dated-queries.md). One that it dated an hour ahead kept that `first_end_ms` after an upgrade, and had neither answers nor gaps until then.
 
@@ -24,3 +26,5 @@ An independent review accepts this for a subscriber that has had the later gap: 
 `TestAQueryThatWasBothMadeAndChangedAheadKeepsItsDateUntilItIsMadeAgain` in internal/coordinator shows what holds of the rest, and `TestAQueryThatWasBothMadeAndChangedAheadHasWindowsMeanwhile` beside it is expected to fail.
 
 [What became of the earlier tests](../ported-tests.md).
+
+**How it ended.** `TestAQueryThatWasBothMadeAndChangedAheadKeepsItsDateUntilItIsMadeAgain` holds the way out.

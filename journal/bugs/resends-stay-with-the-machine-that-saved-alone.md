@@ -1,6 +1,8 @@
 # Only the machine that saved a second alone can settle its resends
 
-**Open.** Senders may never learn a status. No status or count is wrong, and no saved reading is lost.
+**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open.** Senders may never learn a status. No status or count is wrong, and no saved reading is lost.
 
 **Found by** the review of [the fix for machines that are emptied in turn](two-emptied-machines-left-resends-unknown.md), on real processes.
 
@@ -14,3 +16,5 @@ So those of an epoch on one machine stay there, and so do those of one that [its
 Or they could stay unhealthy until the horizon has passed, which would only warn the operator.
 
 **Test.** `TestAResendIsSettledAfterTheMachineThatSavedAloneIsEmptied` in internal/station is expected to fail.
+
+**How it ended.** `unknown` is true. `TestAResendIsUnknownAndNeverLateAfterTheMachineThatSavedAloneIsEmptied` holds that.

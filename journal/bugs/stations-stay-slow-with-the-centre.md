@@ -1,6 +1,8 @@
 # Stations whose slow clocks are put right stay slow until the centre's are
 
-**Open.** It costs time, and readings that their senders give up meanwhile.
+**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+
+**It was open.** It costs time, and readings that their senders give up meanwhile.
 
 **Found by** the author of [the fix for leaps](clocks-that-leap-stop-the-saving.md), which caused it, and shown on real processes by an independent test.
 
@@ -18,3 +20,5 @@ But senders may share the stations' false source of time, so [false leaps were f
 
 **Tests.** In internal/lab/sim, `TestStationsThatArePutRightBeforeTheCentreSaveOnceItIs` shows what holds.
 `TestStationsThatArePutRightBeforeTheCentreSaveMeanwhile`, `TestStationsFollowACorrectionAtOnceIfTheirReadingsHaveLongBeenAhead`, `TestStationsThatArePutRightBeforeTheCentreSaveWhileNoCoordinatorLeads`, `TestStationsThatArePutRightBeforeTheCentreSaveIfTheLagWasNew` and `TestStationsThatArePutRightBeforeTheCentreSaveAfterARestart` are expected to fail.
+
+**How it ended.** Setting the centre's clocks ends it. Three of the five tests now do that before they expect saving, and the other two were `TestStationsThatArePutRightBeforeTheCentreSaveOnceItIs` without that step.

@@ -2,6 +2,7 @@ package epochs
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -97,17 +98,32 @@ func (g *group) describeNewest() string {
 	first, _ := epoch.Open(g.row.Epochs, g.replies, g.millis(g.now), g.View.City.GraceMS)
 	if first <= reading.SecondOf(g.millis(g.now)+noticeMS) {
 		if g.hasSeveralMachines() {
-			return "It saves nothing, and waits for two stations that can take its seats, on different machines."
+			return "It saves nothing, and waits for two stations that can take its seats, on different machines." + g.describeSilentMachines()
 		}
 		return "It saves nothing, and waits for two stations that can take its seats."
 	}
 	for e := range g.unclosed {
 		if e.End == 0 && first > e.Ceilings.Long && first > max(e.Ceilings.Short, reading.SecondOf(g.millis(g.now)+2*epoch.MaxLeadMS))+1 {
 			return fmt.Sprintf("It has no word from the machines of %s, which may still be saving readings beyond a cut. Start a station on one of them, "+
-				"even with an empty folder. Otherwise other stations take over at %s, when autonomy_s has passed.", names(g.away(e)), clock(first))
+				"even with an empty folder. If one is off for good, start its station elsewhere with that machine's --machine-id. Otherwise other stations take over at %s, when autonomy_s has passed.", names(g.away(e)), clock(first))
 		}
 	}
 	return fmt.Sprintf("It saves nothing until %s, because %s may go on until then beyond a cut.", clock(first), names(away))
+}
+
+// describeSilentMachines names the machines that count for the groups' placement although none of their stations is heard.
+func (g *group) describeSilentMachines() string {
+	heard := map[string]bool{}
+	for id, member := range g.Registry.ByID {
+		if !member.Draining && !member.Banned {
+			heard[member.Machine] = heard[member.Machine] || g.isHeard(id)
+		}
+	}
+	maps.DeleteFunc(heard, func(_ string, isHeard bool) bool { return isHeard })
+	if len(heard) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" To save on one machine, drain the stations of %s.", strings.Join(slices.Sorted(maps.Keys(heard)), " and "))
 }
 
 // away returns the members of an epoch whose stations are silent, or run on other machines.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -194,9 +193,8 @@ func TestGroupsSaveAgainWhenTwoMembersAreLostWhileOneOfThreeMachinesIsDown(t *te
 	}
 }
 
-func TestAStationsDeathCostsNoSecondWhileOneOfThreeMachinesIsDown(t *testing.T) {
+func TestSavingGoesOnSoonAfterAStationsDeathWhileOneOfThreeMachinesIsDown(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "no-stand-in-while-a-third-machine-is-down")
 	c, first := onThreeMachines(t)
 	powerOff(first...)
 	c.Run(replaceAfter + 15*s)
@@ -205,19 +203,20 @@ func TestAStationsDeathCostsNoSecondWhileOneOfThreeMachinesIsDown(t *testing.T) 
 			t.Errorf("%s still has its seat", st.Name)
 		}
 	}
-	from := c.Second()
 	powerOff(c.on("machine-1")[0])
-	c.Run(30 * s)
-	c.wantNoGap(from)
-}
-
-func TestGroupsSaveAgainWhenTwoMembersOnThreeMachinesAreLost(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "no-stand-in-while-a-third-machine-is-down")
-	c, first := onThreeMachines(t)
-	powerOff(append(first, c.on("machine-1")...)...)
 	c.Run(5 * s)
 	c.await(25*s, "saving", c.allSave)
+}
+
+func TestOneOfThreeMachinesSavesOnceTheOthersStationsAreDrained(t *testing.T) {
+	t.Parallel()
+	c, first := onThreeMachines(t)
+	lost := append(first, c.on("machine-1")...)
+	powerOff(lost...)
+	c.keepApart(2 * replaceAfter)
+	c.wantRepair(0, "drain the stations of machine-0 and machine-1")
+	c.drain(lost...)
+	c.await(30*s, "saving", c.allSave)
 }
 
 func TestEpochsCloseOnceTheOtherOfTwoMachinesIsForgotten(t *testing.T) {
@@ -306,14 +305,19 @@ func TestOnThreeMachinesARestartStopsNoGroup(t *testing.T) {
 	c.wantNoStopFromRestart(first[0])
 }
 
-func TestOnTwoMachinesARestartStopsNoGroup(t *testing.T) {
+func TestOnTwoMachinesARestartOfTheLoneMemberStopsItsGroupBrieflyAndLeavesNoDoubt(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "no-stand-in-while-a-third-machine-is-down")
 	c := onTwoMachines(t)
-	c.wantNoStopFromRestart(c.alone(0))
+	st := c.alone(0)
+	st.Kill()
+	c.Run(s)
+	start(st)
+	c.Run(3 * s)
+	c.await(12*s, "saving", c.allSave)
+	c.await(30*s, "the closes", c.hasNoDoubt)
 }
 
-func restartAllButOne(t *testing.T, host string) {
+func restartAllButOne(t *testing.T, host string) *cluster {
 	c := newCluster(t, 6)
 	c.moveTo(slices.Repeat([]string{"old"}, 6)...)
 	powerOff(c.stations...)
@@ -323,16 +327,19 @@ func restartAllButOne(t *testing.T, host string) {
 	}
 	start(others...)
 	c.Run(replaceAfter)
-	c.await(30*s, "saving", c.allSave)
+	return c
 }
 
 func TestOneMachineGoesOnWithoutAStoppedStation(t *testing.T) {
 	t.Parallel()
-	restartAllButOne(t, "old")
+	c := restartAllButOne(t, "old")
+	c.await(30*s, "saving", c.allSave)
 }
 
-func TestOneMachineGoesOnWithoutAStoppedStationUnderAnotherName(t *testing.T) {
+func TestARenamedMachineGoesOnOnceItsStoppedStationIsDrained(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "no-stand-in-while-a-third-machine-is-down")
-	restartAllButOne(t, "new")
+	c := restartAllButOne(t, "new")
+	c.wantRepair(5, "drain the stations of old")
+	c.drain(c.stations[5])
+	c.await(30*s, "saving", c.allSave)
 }

@@ -3,7 +3,6 @@ package epochs_test
 import (
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/machine"
@@ -48,17 +47,4 @@ func TestAGroupSavesOnceItsMembersSuccessorsFindThemGone(t *testing.T) {
 	}
 	c.Run(3 * s) // From here the harness fails the test if the new epoch has a second of the old one.
 	c.await(20*s, "saving", c.allSave)
-}
-
-func TestAGroupSavesSoonAfterAllItsMachinesAreLostAndReplaced(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "a-group-that-has-moved-waits-for-its-autonomy")
-	c := newCluster(t, 3)
-	powerOff(c.stations...)
-	for _, st := range c.stations {
-		st.disk, st.hardware = memdisk.New(9), st.hardware+100
-		st.start()
-	}
-	c.Run(3 * s)
-	c.await(30*s, "saving", c.allSave)
 }

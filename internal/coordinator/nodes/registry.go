@@ -69,6 +69,9 @@ func (m *Member) Alive(now node.Now) bool {
 	return m.reported && now.Mono-m.LastSeen <= limits.NodeTimeout
 }
 
+// Reported reports whether the node has sent a heartbeat in this term.
+func (m *Member) Reported() bool { return m.reported }
+
 // Troubled reports whether a station keeps restarting or falling silent, or does not keep up with its groups.
 func (m *Member) Troubled() bool {
 	return m.troubles.lagging() || m.troubles.keepsRestarting() || m.troubles.failing || m.flaps.flapping

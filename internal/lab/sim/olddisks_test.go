@@ -386,7 +386,12 @@ func TestASnapshotThatIsMarkedAsRestoredGivesNoWrongAnswer(t *testing.T) {
 
 // The copies are from the moment after the newest recorded seal, so only what was saved since shows that they are old.
 func TestNoAnswerIsWrongFromMarkedCopiesThatLackNoRecordedSeal(t *testing.T) {
-	checkCounts(t, 12, copiesThatLackNoRecordedSeal(markAsRestored))
+	checkCounts(t, 12, func(c *cluster) {
+		copiesThatLackNoRecordedSeal(markAsRestored)(c)
+		if !c.noticedLoss() {
+			c.violation("the loss of a log is not reported")
+		}
+	})
 }
 
 func copiesThatLackNoRecordedSeal(mark func(...*machine)) func(*cluster) {
@@ -399,9 +404,6 @@ func copiesThatLackNoRecordedSeal(mark func(...*machine)) func(*cluster) {
 		c.Run(15 * s)
 		start()
 		c.Run(20 * s)
-		if !c.noticedLoss() {
-			c.violation("the loss of a log is not reported")
-		}
 	}
 }
 

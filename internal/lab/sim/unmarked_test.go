@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -138,12 +139,37 @@ func TestLostSecondsThatWereNotYetSealedAreIncompleteWithoutAMarkToo(t *testing.
 	checkSeeds(t, 6, withFolders(lossOfOpenSeconds(func(...*machine) {})), nil)
 }
 
-func TestNoAnswerIsWrongFromUnmarkedCopiesThatLackNoRecordedSeal(t *testing.T) {
-	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
-	checkCounts(t, 12, withFolders(copiesThatLackNoRecordedSeal(func(...*machine) {})))
-}
-
-func TestNoAnswerIsWrongWhenTwoMembersReturnOnUnmarkedCopiesAfterATakeover(t *testing.T) {
-	known.Bug(t, "old-copies-beside-nodes-that-knew-better")
-	checkCounts(t, 8, restoredAfterATakeover(func(*machine) {}))
+// To every node, these are a power cut at the moment of the copy. With marked copies no answer is wrong.
+func TestNoSecondThatUnmarkedCopiesLackIsCalledFullyObserved(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]func(*cluster){
+		"that lack no recorded seal": withFolders(copiesThatLackNoRecordedSeal(func(...*machine) {})),
+		"after a takeover":           restoredAfterATakeover(func(*machine) {}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkSeeds(t, 8, func(c *cluster) {
+				saved := map[reading.Second]uint64{}
+				c.Every(250*ms, func() {
+					for _, m := range c.all(view.Station) {
+						r := c.anyReading()
+						c.offerOnce(m.Do, m.station, r, func() { saved[reading.SecondOf(r.Time)]++ })
+					}
+				})
+				scenario(c)
+				if c.Elapsed() == 0 {
+					return // The scenario does not suit the seed's city.
+				}
+				end := c.Second() - 5
+				for second := end - 60; second < end; second++ {
+					a := c.answerAbout(second, second+1, 2*s)
+					if a.Status != api.Incomplete && a.Status != api.Gap && a.Count < saved[second] {
+						c.tally["seconds that lack readings"]++
+						if a.Observed == 1 {
+							c.violation("second %.0f has %d of %d saved readings, and is called fully observed", at(second.Millis()), a.Count, saved[second])
+						}
+					}
+				}
+			}, []string{"seconds that lack readings"})
+		})
+	}
 }

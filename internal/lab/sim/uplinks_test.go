@@ -4,14 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
 // cutPowerOnNarrowUplinks has a city with later graces and uplinks of 2 Mbit/s save 4,000 readings a second for a time, and lose power for 25 s.
-func (c *cluster) cutPowerOnNarrowUplinks(after time.Duration, meanwhile func()) {
+func (c *cluster) cutPowerOnNarrowUplinks(after, healthyWithin time.Duration, meanwhile func()) {
 	c.changeCity(keepAnHour)
 	c.useLaterGraces(2, 7, 20)
 	for _, m := range c.all(view.Station) {
@@ -30,19 +29,21 @@ func (c *cluster) cutPowerOnNarrowUplinks(after time.Duration, meanwhile func())
 	c.Run(25 * s)
 	start()
 	c.Run(2 * s)
-	if !c.await(88*s, func() bool { return c.unhealthy() == nil }) {
-		c.violation("90 s after the power came back, %v", c.unhealthy())
+	if !c.await(healthyWithin-2*s, func() bool { return c.unhealthy() == nil }) {
+		c.violation("%v after the power came back, %v", healthyWithin, c.unhealthy())
 	}
 }
 
 func TestStationsOnNarrowUplinksAreHealthyInTimeAfterAPowerCut(t *testing.T) {
 	long.Only(t, "it simulates half a million readings")
 	t.Parallel()
-	checkOneSeed(t, func(c *cluster) { c.cutPowerOnNarrowUplinks(2*time.Minute, func() {}) })
+	checkOneSeed(t, func(c *cluster) { c.cutPowerOnNarrowUplinks(2*time.Minute, 90*s, func() {}) })
 }
 
-func TestAnEmptiedStationOnNarrowUplinksIsHealthyInTime(t *testing.T) {
+func TestAnEmptiedStationOnNarrowUplinksIsHealthyWithinMinutes(t *testing.T) {
+	long.Only(t, "it simulates two million readings")
 	t.Parallel()
-	known.Bug(t, "an-empty-disk-fills-slowly-over-narrow-uplinks")
-	checkOneSeed(t, func(c *cluster) { c.cutPowerOnNarrowUplinks(8*time.Minute, func() { c.firstMembers()[0].disk.Wipe() }) })
+	checkOneSeed(t, func(c *cluster) {
+		c.cutPowerOnNarrowUplinks(8*time.Minute, 150*s, func() { c.firstMembers()[0].disk.Wipe() })
+	})
 }

@@ -71,6 +71,9 @@ func (v *View) HasPartIn(name string, group city.StationID) bool {
 	return slices.ContainsFunc(v.MembersOf(group), is) || slices.ContainsFunc(v.Groups[group].Stations(), is)
 }
 
+// Bans reports whether an operator has refused a name. A stolen station does not stop when it is told to, so no node may listen to it.
+func (v *View) Bans(name string) bool { return v.Nodes[name].Banned }
+
 // MayLead reports whether a station is known to be one of StationsOf.
 func (v *View) MayLead(name string, group city.StationID) bool {
 	is := func(id city.StationID) bool { return id.Name() == name }

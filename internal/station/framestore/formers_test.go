@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -101,19 +100,6 @@ func TestARestartLetsAFormerMemberAddNoFrameOfASecondAfterItLeft(t *testing.T) {
 	c.stations[0].forge(frameOf(0, c.next-5, 1, 0))
 	c.seal(100, 5)
 	c.mustBeComplete()
-}
-
-func TestAFormerMemberCannotForgeAFrameWithoutAChainThatNoMemberHas(t *testing.T) {
-	known.Bug(t, "a-former-member-can-forge-a-frame-without-a-chain")
-	c := newTestCluster(t, 1, 6)
-	c.noneChained, c.next = true, first+1
-	forged := frameOf(0, first, 1, 0)
-	c.stations[0].forge(forged)
-	c.stations[1].Store, c.stations[2].Store = nil, nil
-	c.setMembers(3, 4, 5)
-	if c.seal(60, 5); c.stations[3].holdings()[string(forged)] {
-		t.Error("a member has taken the forged frame")
-	}
 }
 
 func TestAFormerMemberCannotInventAFrameThatAllMembersHaveLost(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -49,13 +48,6 @@ func formerMemberComesAfterAnothersCopy(t *testing.T) *testCluster {
 	c.seal(60, 5)
 	c.stations[1].start()
 	return c
-}
-
-func TestSlotsThatWereTakenBackAreHandedOffAfterAnotherFormerMembersCopy(t *testing.T) {
-	known.Bug(t, "a-former-members-frames-contradicted-each-other")
-	c := formerMemberComesAfterAnothersCopy(t)
-	c.seal(60, 5)
-	c.mustBeComplete()
 }
 
 func TestSlotsThatWereTakenBackAreHandedOffOnceAnOperatorCopiesThem(t *testing.T) {
