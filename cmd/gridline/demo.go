@@ -121,7 +121,7 @@ const demoBanner = `
 %d made-up cars and some buses are driving through central Helsinki. The buses report up to 20 s late.
 Days and hours are those of %[7]s. Open the live map:
 
-    %s
+    %[2]s
 
 There you can draw an area, empty the stadium, or kill a station. Or, in another terminal in this folder:
 
