@@ -73,30 +73,36 @@ type DeletedQueries struct {
 	More    bool           `json:"more,omitempty" doc:"There are older ones; ask for those before the last generation here."`
 }
 
-// An Adoption copies one day of another cluster's history, which must be in the same store, to this cluster's. It can be repeated.
-type Adoption struct {
-	Cluster string         `json:"cluster" pattern:"^[A-Za-z0-9][A-Za-z0-9_-]*$" maxLength:"100" doc:"The id of the other cluster, which names its folder. It may be this one's, for a query that has got another id."`
-	Queries []AdoptedQuery `json:"queries,omitempty" maxItems:"10000"`
-	Archive bool           `json:"archive,omitempty" doc:"Its archive is copied too."`
-	FromMS  int64          `json:"from_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"The day is the first that begins at or after this."`
-	AsOfMS  int64          `json:"as_of_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"A query without a generation gets the bins of the one that had its id at this time."`
-	Masks   []Mask         `json:"masks,omitempty" maxItems:"100000" doc:"The other cluster's. These, and those that it has stored, are set in this one for the time before it began."`
+// A Continuation has a cluster continue another's history, which must be in the same store. It can be repeated.
+type Continuation struct {
+	Cluster string           `json:"cluster" pattern:"^[A-Za-z0-9][A-Za-z0-9_-]*$" maxLength:"100" doc:"The id of the other cluster, which names its folder. It may be this one's, for a query that was deleted or has got another id."`
+	MovedMS int64            `json:"moved_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"Since when the senders have sent everything to this cluster. By default that is the time of the first request. This cluster's time up to then is incomplete."`
+	Masks   []Mask           `json:"masks,omitempty" maxItems:"100000" doc:"The other cluster's. These, and those that it has stored, are set in this one for the time before it began."`
+	Queries []ContinuedQuery `json:"queries,omitempty" maxItems:"10000"`
+	AsOfMS  int64            `json:"as_of_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"A query without a generation gets the bins of the one that had its id at this time."`
+	Replace bool             `json:"replace,omitempty" doc:"Also change a query whose own bins are older than the retention. Those are kept like a deleted query's."`
 }
 
-// An AdoptedQuery gets the bins of one that had the same area, filters, weight and epsilon. The caller answers for that.
-type AdoptedQuery struct {
+// A ContinuedQuery gets the bins of one that had the same area, filters, weight and epsilon. The caller answers for that.
+type ContinuedQuery struct {
 	Query      string `json:"query"`
 	Generation uint64 `json:"generation,omitempty" doc:"The other query's first_generation."`
 }
 
-// Adopted is what an Adoption has done.
-type Adopted struct {
-	Bins         int            `json:"bins"`
-	ArchiveFiles int            `json:"archive_files"`
-	DaysLeft     int            `json:"days_left"`
-	NextMS       int64          `json:"next_ms" doc:"The from_ms of the next request: the next day, or the same if there was time for only a part of it."`
-	Queries      []AdoptedQuery `json:"queries,omitempty" doc:"Those of the request whose generation is known, for the next day."`
-	LeftOut      Omissions      `json:"left_out,omitempty"`
+// Continued is what a Continuation has done.
+type Continued struct {
+	Folders []EarlierFolder `json:"folders,omitempty" doc:"Those that the cluster now reads beside its own, oldest first."`
+	Move    *Span           `json:"move,omitempty" doc:"The cluster's own time that is incomplete."`
+	Queries int             `json:"queries" doc:"How many of the request's now have that history."`
+	Refused []Refusal       `json:"refused,omitempty"`
+	Notes   []string        `json:"notes,omitempty"`
+}
+
+// An EarlierFolder is that of an earlier cluster.
+type EarlierFolder struct {
+	Cluster   string `json:"cluster"`
+	UntilMS   int64  `json:"until_ms" doc:"What it has of later times does not count."`
+	OtherCity bool   `json:"other_city,omitempty" doc:"Its archive has other cells or stations, and is neither read nor expired."`
 }
 
 // A Span is the time from FromMS up to ToMS.
@@ -114,37 +120,4 @@ type Mask struct {
 // Covers reports whether a mask hides all that another does.
 func (m Mask) Covers(other Mask) bool {
 	return m.Group == other.Group && m.FromMS <= other.FromMS && other.ToMS <= m.ToMS
-}
-
-// An Omission is what the other cluster has, and this one will not answer with, for one reason. All of it lies in the span.
-type Omission struct {
-	Reason string `json:"reason" enum:"overlap,damaged,masked,unfinished,imported" doc:"This cluster has recorded that time itself; a file is damaged; a mask of the other cluster could not be set in this one; its later graces had not ended; or this cluster's archive has an import of that time."`
-	Span
-	Bins     int `json:"bins,omitempty"`
-	Files    int `json:"files,omitempty"`
-	Readings int `json:"readings,omitempty" doc:"Of the archive."`
-}
-
-// The reasons for an Omission.
-const (
-	OmittedOverlap    = "overlap"
-	OmittedDamaged    = "damaged"
-	OmittedMasked     = "masked"
-	OmittedUnfinished = "unfinished"
-	OmittedImported   = "imported"
-)
-
-// Omissions has one element for each reason.
-type Omissions []Omission
-
-// Add counts one more.
-func (all *Omissions) Add(o Omission) {
-	for i := range *all {
-		if sum := &(*all)[i]; sum.Reason == o.Reason {
-			sum.Span = Span{min(sum.FromMS, o.FromMS), max(sum.ToMS, o.ToMS)}
-			sum.Bins, sum.Files, sum.Readings = sum.Bins+o.Bins, sum.Files+o.Files, sum.Readings+o.Readings
-			return
-		}
-	}
-	*all = append(*all, o)
 }

@@ -113,12 +113,15 @@ type Registered struct {
 	FirstEndMS      int64  `json:"first_end_ms" doc:"The end of the query's first window."`
 	CreatedMS       int64  `json:"created_ms"`
 	Generation      uint64 `json:"generation" doc:"As in each answer."`
-	FirstGeneration uint64 `json:"first_generation" doc:"The generation before any change. Files of history have this one."`
-	Digest          string `json:"digest" doc:"Of the area, as in each answer."`
-	Stale           bool   `json:"stale,omitempty" doc:"The gateway could reach no leading coordinator, so the query may have been deleted since."`
-	Owner           string `json:"owner,omitempty" doc:"The name of the token that made it, unless that is the root token."`
-	Cost            int    `json:"cost" doc:"What it counts against that token's query_cost."`
-	Usage           *Usage `json:"usage,omitempty" doc:"What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration."`
+	FirstGeneration uint64 `json:"first_generation" doc:"The generation before any change, or that of the query whose history it continues. Files of history have this one."`
+
+	ContinuesHistory bool `json:"continues_history,omitempty" doc:"A restore has given it the history of another query."`
+
+	Digest string `json:"digest" doc:"Of the area, as in each answer."`
+	Stale  bool   `json:"stale,omitempty" doc:"The gateway could reach no leading coordinator, so the query may have been deleted since."`
+	Owner  string `json:"owner,omitempty" doc:"The name of the token that made it, unless that is the root token."`
+	Cost   int    `json:"cost" doc:"What it counts against that token's query_cost."`
+	Usage  *Usage `json:"usage,omitempty" doc:"What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration."`
 
 	AskedMinCount *uint64 `json:"asked_min_count,omitempty" doc:"The min_count that it was registered with, if archive_min_count has raised that."`
 	MayBeFloor    bool    `json:"may_be_floor,omitempty" doc:"Its min_count may have been given it by archive_min_count, under a version that did not keep what was asked for."`

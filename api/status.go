@@ -51,6 +51,7 @@ type ClusterStatus struct {
 	Graces       []Grace        `json:"graces,omitempty"`
 	AddingGraces []Grace        `json:"adding_graces,omitempty" doc:"As adding in /v1/graces."`
 	Masks        []Mask         `json:"masks,omitempty"`
+	MasksUnsure  bool           `json:"masks_unsure,omitempty" doc:"The cluster may have been put back from a snapshot, so all windows are incomplete until a gateway has read the masks in the store of history."`
 	Nodes        []NodeStatus   `json:"nodes"`
 	Groups       []GroupStatus  `json:"groups"`
 	Layouts      []LayoutStatus `json:"layouts"`

@@ -84,8 +84,8 @@ func (c *Client) RemoveHistory(ctx context.Context, id string, generation uint64
 	return c.callWithin(ctx, c.options.Timeout+historyTimeout, http.MethodDelete, path, nil, nil)
 }
 
-// Adopt copies one day of another cluster's history.
-func (c *Client) Adopt(ctx context.Context, a api.Adoption) (done api.Adopted, err error) {
-	err = c.callWithin(ctx, c.options.Timeout+historyTimeout, http.MethodPost, "/v1/history/adopt", a, &done)
+// ContinueHistory has the cluster continue another's history.
+func (c *Client) ContinueHistory(ctx context.Context, r api.Continuation) (done api.Continued, err error) {
+	err = c.callWithin(ctx, c.options.Timeout+historyTimeout, http.MethodPost, "/v1/history/continue", r, &done)
 	return done, err
 }

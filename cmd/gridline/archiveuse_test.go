@@ -87,7 +87,7 @@ func TestImportedReadingsCountOnceInQuestionsAndOutliveTheirCluster(t *testing.T
 	next.midnight = o.midnight
 	edit(`"all":{`, `"town":{`)
 	for range 2 {
-		next.says("restore "+backup, "1 queries have their history.*The archive has the old one's")
+		next.says("restore "+backup, "1 queries have their history.*is read from the store's folder")
 		next.says("history town"+hours, once)
 		next.says("query ask"+hours, once)
 	}

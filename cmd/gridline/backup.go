@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
@@ -20,13 +21,16 @@ type backupCommand struct {
 }
 
 func (*backupCommand) Help() string {
-	return "A backup holds every standing query, alert rule and later grace, as JSON. It holds no readings and no tokens."
+	return "A backup holds every standing query, alert rule, later grace, ban and mask, and the audit log, as JSON. It holds no readings and no tokens."
 }
 
 func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	b, err := backup.Take(ctx, apiClient)
 	if err != nil {
 		return err
+	}
+	if err := b.AddAudit(ctx, apiClient); err != nil { // The queries must be saved even while the store is away.
+		fmt.Fprintf(os.Stderr, "The backup lacks some or all of the audit log: %v\n", err)
 	}
 	if c.File == "-" {
 		return b.Write(os.Stdout)
@@ -41,17 +45,18 @@ func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error
 }
 
 type restoreCommand struct {
-	File      string `arg:"" help:"What \"gridline backup\" wrote, or - for standard input."`
-	Replace   bool   `help:"Where an id is taken by another rule, or by a query that counts other readings, replace that one. Its subscribers' streams end."`
-	NoHistory bool   `help:"Do not adopt the history and the archive of the cluster that was backed up."`
-	Unedited  bool   `help:"For a backup of 0.7.0 or earlier: its queries have not been edited, so each may get the history of its id."`
+	File      string       `arg:"" help:"What \"gridline backup\" wrote, or - for standard input."`
+	Replace   bool         `help:"Where an id is taken by another rule, or by a query that counts other readings, replace that one. Its subscribers' streams end."`
+	NoHistory bool         `help:"Do not continue the history and the archive of the cluster that was backed up."`
+	Moved     flags.Moment `placeholder:"TIME" help:"Since when the senders have sent everything to this cluster: a span before now such as 10m, a time of day, or RFC 3339. Its time up to then is incomplete. By default up to the first restore."`
+	Unedited  bool         `help:"For a backup of 0.7.0 or earlier: its queries have not been edited, so each may get the history of its id."`
 	jsonFlag
 	flags.Cluster
 }
 
 func (*restoreCommand) Help() string {
-	return `A query that is there with another name, limit, window or percentiles is changed, and keeps its history. A new cluster adopts
-the old one's history and archive, if they are in its store. A restore that was cut short can be run again.`
+	return `A query that is there with another name, limit, window or percentiles is changed, and keeps its history. A new cluster continues
+the old one's history and archive, if they are in its store and the old one has stopped. A restore that was cut short can be run again.`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -66,10 +71,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if !c.JSON {
 		fmt.Fprintf(os.Stderr, "Restoring %d queries and %d rules ...\n", len(b.Queries), len(b.Rules))
 	}
-	bar := newProgressBar("Adopting the history")
-	result, err := b.Restore(ctx, apiClient, backup.Options{Replace: c.Replace, NoHistory: c.NoHistory, Unedited: c.Unedited, Progress: bar.show})
-	bar.end()
-	said := c.say(result, "%d queries and %d rules are in place.%s%s", result.Queries, result.Rules, describeAdded(result.AddedGracesMS), describeAdopted(result.Adopted))
+	result, err := b.Restore(ctx, apiClient, backup.Options{Replace: c.Replace, NoHistory: c.NoHistory, Unedited: c.Unedited, MovedMS: int64(c.Moved)})
+	said := c.say(result, "%d queries and %d rules are in place.%s%s", result.Queries, result.Rules, describeAdded(result.AddedGracesMS), describeHistory(result.History))
 	for _, line := range slices.Concat(result.Notes, result.Refused) {
 		fmt.Fprintln(os.Stderr, line)
 	}
@@ -86,12 +89,18 @@ func describeAdded(gracesMS []int) (text string) {
 	return text
 }
 
-func describeAdopted(a backup.Adopted) (text string) {
-	if a.Bins > 0 {
-		text += fmt.Sprintf("\n%d queries have their history, with %d bins.", a.Queries, a.Bins)
+func describeHistory(a backup.Continued) (text string) {
+	date := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
+	if a.Queries > 0 {
+		text += fmt.Sprintf("\n%d queries have their history.", a.Queries)
 	}
-	if a.ArchiveFiles > 0 {
-		text += fmt.Sprintf("\nThe archive has the old one's %d files.", a.ArchiveFiles)
+	for _, f := range a.Folders {
+		if f.UntilMS > 0 {
+			text += fmt.Sprintf("\nHistory up to %s is read from the store's folder %s. Do not remove that.", date(f.UntilMS), f.Cluster)
+		}
+	}
+	if a.Move != nil {
+		text += fmt.Sprintf("\nThe time of the move is incomplete, up to %s. If the senders had moved sooner, restore again with --moved.", date(a.Move.ToMS))
 	}
 	for _, note := range a.Notes {
 		text += "\n" + note

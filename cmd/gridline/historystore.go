@@ -4,14 +4,17 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/history/succession"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 // storeFlag says where the mergers and gateways of a cluster keep its history.
@@ -32,13 +35,6 @@ func (f storeFlag) openStore(dir string) (store.Store, error) {
 	return store.WithNote(s, note), nil
 }
 
-// markRecord is the key under which the coordinators keep the cluster's mark of its store.
-const markRecord = "store/mark"
-
-// unusedPrefix comes before a mark while its store has nothing of the cluster. The first gateway may have been given the wrong one,
-// so the mark then yields to a gateway whose store has.
-const unusedPrefix = "unused "
-
 // A swapRecord changes a record at the coordinators, as control.Client.SwapRecord does.
 type swapRecord func(ctx context.Context, key string, old, value []byte) error
 
@@ -48,73 +44,93 @@ func withStore(ctx context.Context, role node.Role, s store.Store, swap swapReco
 	if !ok {
 		return role
 	}
-	w := &markWatcher{Role: role, marked: marked}
-	w.start = sync.OnceFunc(func() { go w.keepVerifying(ctx, swap) })
+	w := &storeWatcher{Role: role, store: s, marked: marked}
+	w.start = sync.OnceFunc(func() {
+		marked.Demand(fmt.Errorf("the cluster has not marked its store yet. A gateway does that once its store has the cluster's folder: "+
+			"check --history-store, or to begin a new history there, make the empty file %s/_begin in it", w.seen().ID))
+		go w.keepVerifying(ctx, swap)
+		go w.keepOwning(ctx, swap != nil)
+	})
 	return w
 }
 
-// A markWatcher gives a store the cluster's mark from each view. A role uses the store only once it has a view.
-type markWatcher struct {
+// A storeWatcher gives a store the cluster's mark from each view, and shuts it once another cluster owns the history. A role uses the store only once it has a view.
+type storeWatcher struct {
 	node.Role
+	store  store.Store
 	marked store.Marked
 	start  func()
-
-	mu              sync.Mutex
-	cluster, record string
-	used            bool // this node's store has been found to have the cluster's files
+	state  atomic.Pointer[storeState]
 }
 
-func (w *markWatcher) ApplyView(now node.Now, v *view.View, u *view.Update) {
-	w.update(func() { w.cluster, w.record = v.Cluster.ID, string(v.Records[markRecord]) })
+// A storeState is what a view says of the store.
+type storeState struct {
+	view.Cluster
+	record string // of the mark
+}
+
+func (w *storeWatcher) seen() *storeState { return w.state.Load() }
+
+func (w *storeWatcher) ApplyView(now node.Now, v *view.View, u *view.Update) {
+	record := string(v.Records[control.StoreMarkKey])
+	if was := w.seen(); was == nil || was.record != record || u.Cluster != nil {
+		w.state.Store(&storeState{v.Cluster, record})
+		if record == control.NewStoreMark {
+			record = ""
+		}
+		w.marked.Expect(format8.StoreMark(record))
+	}
 	w.start()
 	w.Role.ApplyView(now, v, u)
 }
 
-// update makes a change, and tells the store which mark it must have then. It returns the record.
-func (w *markWatcher) update(change func()) string {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	change()
-	if mark, unused := strings.CutPrefix(w.record, unusedPrefix); unused && w.used {
-		w.marked.Claim()
-	} else {
-		w.marked.Expect(mark)
-	}
-	return w.record
-}
-
 // keepVerifying looks at the store each second, so that an idle node too notices a move, and has seen the marks before the store is emptied.
-func (w *markWatcher) keepVerifying(ctx context.Context, swap swapRecord) {
-	const longestPause = 60 // rounds between two searches for the cluster's files; a bucket charges for each
-	for round := 0; ctx.Err() == nil; round++ {
+func (w *storeWatcher) keepVerifying(ctx context.Context, swap swapRecord) {
+	for {
 		if swap == nil {
 			_ = w.marked.Verify() // The store's users report it.
 		} else {
-			w.propose(ctx, swap, round < longestPause || round%longestPause == 0)
+			w.propose(ctx, swap)
 		}
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
+		if !load.SleepUntil(ctx, time.Now().Add(time.Second)) {
+			return
 		}
 	}
 }
 
-// propose makes this node's mark the cluster's, if that is due.
-func (w *markWatcher) propose(ctx context.Context, swap swapRecord, search bool) {
-	var cluster string
-	var used bool
-	record := w.update(func() { cluster, used = w.cluster, w.used })
-	settled := record != "" && !strings.HasPrefix(record, unusedPrefix)
-	if !settled && !used && search && cluster != "" {
-		entries, _ := w.marked.Peek(ctx, cluster) // If it fails, a later round finds them.
-		used = slices.ContainsFunc(entries, func(e store.Entry) bool { return e.Name == store.ArchiveFolder || !strings.HasPrefix(e.Name, "_") })
-		w.update(func() { w.used = used })
-	}
+// propose makes this node's mark the cluster's, if that is due. A cluster that has run without one has its files somewhere, so a store without them is not its own.
+func (w *storeWatcher) propose(ctx context.Context, swap swapRecord) {
+	seen := w.seen()
 	_, wanted, err := w.marked.Propose()
-	if wanted != "" && !settled && !used {
-		wanted = unusedPrefix + wanted
+	if err != nil || wanted == seen.record {
+		return
 	}
-	if err == nil && wanted != record {
-		_ = swap(ctx, markRecord, []byte(record), []byte(wanted)) // if it fails, another gateway was first, or the next round tries again
+	if seen.record == "" {
+		if entries, _ := w.marked.Peek(ctx, seen.ID); len(entries) == 0 { // If that has failed, a later round finds them.
+			return
+		}
+	}
+	_ = swap(ctx, control.StoreMarkKey, []byte(seen.record), []byte(wanted)) // if it fails, another gateway was first, or the next round tries again
+}
+
+// keepOwning looks for a cluster that has taken over the history. A gateway also tells such clusters that this one runs. Whatever fails is tried again.
+func (w *storeWatcher) keepOwning(ctx context.Context, isGateway bool) {
+	const describeEvery = 5 * time.Minute
+	var describedAt time.Time
+	for {
+		cluster := &w.seen().Cluster
+		switch successor, err := succession.Successor(ctx, w.marked.Peek, cluster.ID); {
+		case err != nil:
+		case successor != "":
+			w.marked.Shut(succession.ErrHandedOver(successor))
+		default:
+			w.marked.Shut(nil)
+			if isGateway && succession.Renew(ctx, w.store, cluster.ID) == nil && time.Since(describedAt) > describeEvery && succession.Describe(ctx, w.store, cluster) == nil {
+				describedAt = time.Now()
+			}
+		}
+		if !load.SleepUntil(ctx, time.Now().Add(succession.RenewEvery(w.store))) {
+			return
+		}
 	}
 }

@@ -5,13 +5,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/gridline/gridline/internal/history/store"
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -57,7 +58,7 @@ func (idleRole) ApplyView(node.Now, *view.View, *view.Update) {}
 func TestANewMergerWithoutTheMountIsHeldBackByTheMarkThatAGatewayRecorded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		point := filepath.Join(t.TempDir(), "mount")
-		v := &view.View{Records: map[string][]byte{}}
+		v := &view.View{Records: map[string][]byte{control.StoreMarkKey: []byte(control.NewStoreMark)}}
 		start := func(swap swapRecord) store.Store {
 			s := must(storeFlag{point}.openStore(t.TempDir()))
 			withStore(t.Context(), idleRole{}, s, swap).ApplyView(node.Now{}, v, v.Snapshot())
@@ -104,39 +105,69 @@ func nodeStarter(t *testing.T) (start func(location string, swap swapRecord) sto
 }
 
 // A cluster of 0.8.0 has no mark unless its store is a folder that may be mounted.
-func TestAGatewayWithTheWrongStoreThatStartsFirstYieldsToOneWithTheClustersFiles(t *testing.T) {
-	for _, right := range []string{"", t.TempDir()} {
-		synctest.Test(t, func(t *testing.T) {
-			start, swap := nodeStarter(t)
-			merger := start(right, nil)
-			must(0, merger.Write(t.Context(), "c/day=2027-01-01/a", nil))
-			wrong := start(t.TempDir(), swap)
-			if merger.Write(t.Context(), "c/day=2027-01-01/b", nil) == nil {
-				t.Error("nothing reports that the nodes have different stores")
-			}
-			for _, s := range []store.Store{start(right, swap), merger} {
-				if files, err := s.List(t.Context(), "c/day=2027-01-01"); len(files) != 1 {
-					t.Errorf("the store %q has %v (%v)", right, files, err)
-				}
-			}
-			if _, err := wrong.List(t.Context(), "c"); err == nil {
-				t.Error("the wrong store passes for an empty one")
-			}
-		})
-	}
-}
-
-func TestAWrongGatewayThatStartsFirstYieldsThoughAMergerHasItsStoreToo(t *testing.T) {
-	known.Bug(t, "a-wrong-machine-keeps-the-stores-mark")
+func TestAWrongMachineThatStartsFirstNeitherMarksItsStoreNorWritesThere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start, swap := nodeStarter(t)
 		right, wrong := t.TempDir(), t.TempDir()
 		must(0, store.Folder(right).Write(t.Context(), "c/day=2027-01-01/a", nil))
-		start(wrong, swap)
-		_ = start(wrong, nil).Write(t.Context(), "c/day=2027-02-01/b", nil) // It may be held back.
-		time.Sleep(10 * time.Second)
-		if _, err := start(right, swap).List(t.Context(), "c"); err != nil {
-			t.Error(err)
+		merger, others := start(right, nil), []store.Store{start(wrong, swap), start(wrong, nil)}
+		for _, s := range append(others, merger) {
+			if err := s.Write(t.Context(), "c/day=2027-02-01/b", nil); err == nil || !strings.Contains(err.Error(), "c/_begin") {
+				t.Errorf("a write before the mark: %v", err)
+			}
+		}
+		for _, s := range []store.Store{start(right, swap), merger} {
+			if files, err := s.List(t.Context(), "c/day=2027-01-01"); len(files) != 1 {
+				t.Errorf("the right store has %v (%v)", files, err)
+			}
+		}
+		for _, s := range others {
+			if _, err := s.List(t.Context(), "c"); err == nil {
+				t.Error("the wrong store passes for an empty one")
+			}
+		}
+		if _, err := os.Stat(filepath.Join(wrong, "c")); err == nil {
+			t.Error("the wrong store has the cluster's folder")
+		}
+	})
+}
+
+func TestAWrongGatewayDoesNotTakeTheMarkFromAPlainDefaultFolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start, swap := nodeStarter(t)
+		merger := start("", nil)
+		must(0, merger.Write(t.Context(), "c/day=2027-01-01/a", nil))
+		if _, err := start(t.TempDir(), swap).List(t.Context(), "c"); err == nil {
+			t.Error("the wrong store passes for an empty one")
+		}
+		must(0, merger.Write(t.Context(), "c/day=2027-01-01/b", nil))
+	})
+}
+
+func TestAnOperatorCanNameAnEmptyStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start, swap := nodeStarter(t)
+		empty := t.TempDir()
+		gateway := start(empty, swap)
+		must(0, store.Folder(empty).Write(t.Context(), "c/_begin", nil))
+		must(0, gateway.Write(t.Context(), "c/day=2027-01-01/a", nil))
+	})
+}
+
+func TestAClusterWhoseHistoryIsTakenOverStopsWriting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start, swap := nodeStarter(t)
+		shared := t.TempDir()
+		must(0, store.Folder(shared).Write(t.Context(), "c/day=2027-01-01/a", nil))
+		nodes := []store.Store{start(shared, swap), start(shared, nil)}
+		must(0, store.Folder(shared).Write(t.Context(), "c/_owner/continued-by-next", nil))
+		time.Sleep(3 * time.Second)
+		for _, s := range nodes {
+			for _, err := range []error{s.Write(t.Context(), "c/day=2027-01-01/b", nil), s.Remove(t.Context(), "c/day=2027-01-01/a")} {
+				if err == nil || !strings.Contains(err.Error(), "cluster next has taken over") {
+					t.Errorf("a change of the store: %v", err)
+				}
+			}
 		}
 	})
 }

@@ -63,6 +63,9 @@ func summarise(w io.Writer, s *api.Status) {
 			fmt.Fprintf(w, " That of %v begins in %d s.", graceSpan(g.GraceMS), (g.FromMS-s.TimeMS+999)/1000)
 		}
 	}
+	if s.MasksUnsure {
+		fmt.Fprint(w, "\nThe cluster may have been put back from a snapshot. All windows are incomplete until a gateway has read the masks in the store of history.")
+	}
 	fmt.Fprint(w, "\n\n")
 	for _, role := range []view.Role{view.Station, view.Merger, view.Gateway, view.Coordinator} {
 		var all, up int

@@ -50,6 +50,8 @@ type Backup struct {
 
 	Banned []string `json:"banned,omitempty"` // stations, whose certificates another cluster may accept too
 
+	Audit []api.AuditEntry `json:"audit,omitempty"` // for people to read; a restore leaves the cluster's own log as it is
+
 	read bodies // as Parse found them
 }
 
@@ -99,6 +101,17 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 		b.Rules[a.ID] = a.Rule
 	}
 	return b, nil
+}
+
+// AddAudit adds the audit log. If it fails, the backup has the entries that could be read.
+func (b *Backup) AddAudit(ctx context.Context, apiClient *client.Client) error {
+	for e, err := range apiClient.Audit(ctx, client.AuditSearch{}) {
+		if err != nil {
+			return err
+		}
+		b.Audit = append(b.Audit, e)
+	}
+	return nil
 }
 
 var errNoLeader = errors.New("no coordinator leads, so the newest queries and rules might be missed: try again")
@@ -167,25 +180,27 @@ type Result struct {
 	Refused []string `json:"refused,omitempty"`
 	Notes   []string `json:"notes,omitempty"`
 
-	AddedGracesMS []int   `json:"added_graces_ms,omitempty"`
-	Adopted       Adopted `json:"adopted"`
+	AddedGracesMS []int     `json:"added_graces_ms,omitempty"`
+	History       Continued `json:"history"`
 }
 
 // Options are the choices of a restore.
 type Options struct {
 	Replace   bool // what has an id, and cannot be changed in place, is replaced
 	NoHistory bool
-	Unedited  bool                // the queries are as they were backed up, so their history can be found by id
-	Progress  func(share float64) // of adopting the history
+	Unedited  bool  // the queries are as they were backed up, so their history can be found by id
+	MovedMS   int64 // as in api.Continuation
 }
 
-// Restore sets the bans, adds the graces, registers the queries and then the rules, which become the caller's, and then adopts their history.
+// Restore takes over the history, sets the bans, adds the graces, registers the queries and then the rules, which become the caller's, and gives the queries their bins.
 // One that is refused does not stop the others; any other failure does.
 func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Options) (r Result, err error) {
-	a := adopter{Backup: b, Options: o, client: apiClient, result: &r}
-	// A query with backfill_from_ms reads the archive as soon as it is registered. Otherwise nothing should wait for that.
-	archiveFirst := slices.ContainsFunc(slices.Collect(maps.Values(b.Queries)), func(q api.Query) bool { return q.BackfillFromMS != 0 })
-	if err = a.restoreBans(ctx); err == nil {
+	a := restorer{Backup: b, Options: o, client: apiClient, result: &r}
+	err = a.takeOver(ctx)
+	if err == nil {
+		err = a.restoreBans(ctx)
+	}
+	if err == nil {
 		err = a.restoreMasks(ctx)
 	}
 	if err == nil {
@@ -194,19 +209,12 @@ func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Option
 	if err == nil {
 		err = b.restoreTimeZone(ctx, apiClient, &r)
 	}
-	if err == nil && archiveFirst {
-		err = a.adoptArchive(ctx)
-	}
 	if err == nil {
 		err = b.restoreQueriesAndRules(ctx, apiClient, o.Replace, &r)
 	}
 	if err == nil {
-		err = a.adoptBins(ctx)
+		err = a.giveHistories(ctx)
 	}
-	if err == nil && !archiveFirst {
-		err = a.adoptArchive(ctx)
-	}
-	a.explainOmissions()
 	slices.Sort(r.Refused)
 	return r, err
 }

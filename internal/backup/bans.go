@@ -12,7 +12,7 @@ import (
 
 // restoreBans sets those that another cluster lacks. The backup's own may have lifted them since, or lost them with a snapshot.
 // A ban stops a station, so that choice is the operator's.
-func (a *adopter) restoreBans(ctx context.Context) error {
+func (a *restorer) restoreBans(ctx context.Context) error {
 	if len(a.Banned) == 0 {
 		return nil
 	}

@@ -12,7 +12,7 @@ import (
 
 // restoreMasks sets those that the backup's own cluster lacks, as after a snapshot. Another cluster gets them with the history.
 // One that was lifted on purpose looks the same, but a mask destroys nothing, while its loss gives wrong answers.
-func (a *adopter) restoreMasks(ctx context.Context) error {
+func (a *restorer) restoreMasks(ctx context.Context) error {
 	if len(a.Masks) == 0 {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/epochs"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -59,6 +60,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	for id, seats := range l.topology.FirstSeats(present) {
 		state.Put(&b.Groups, id, epochs.NewGroup(id, seats, first))
 	}
+	state.Put(&b.Records, control.StoreMarkKey, []byte(control.NewStoreMark))
 	l.tendArchive(now, b)
 	l.config.Log.Info("bootstrapping the cluster", "id", b.Cluster.ID, "stations", len(present), "mergers", len(mergers))
 }

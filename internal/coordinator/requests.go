@@ -12,7 +12,6 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -84,16 +83,10 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		b.Cluster.TimeZone = r.SetTimeZone
 	case r.Mask != nil:
 		reply.Failure = l.epochs.Mask(b, *r.Mask)
-	case r.Standby != nil:
-		b.Cluster = new(*cmp.Or(b.Cluster, &l.state.View.Cluster))
-		b.Cluster.Standby = *r.Standby
-	case r.AdoptedTo != 0:
-		b.Cluster = new(*cmp.Or(b.Cluster, &l.state.View.Cluster))
-		b.Cluster.AdoptedTo = max(b.Cluster.AdoptedTo, r.AdoptedTo)
-	case r.Adopted != nil:
-		b.Cluster = new(*cmp.Or(b.Cluster, &l.state.View.Cluster))
-		retained := l.state.View.City.Schedule.Retained(min(l.clock.Second(now), reading.SecondOf(now.Wall)))
-		b.Cluster.Adopted = b.Cluster.Adopted.With(*r.Adopted, retained-reading.Second(b.Cluster.Archive.Days+2)*24*3600)
+	case r.Succession != nil:
+		reply.Failure = l.succeed(now, b, r.Succession)
+	case r.MasksAgreed != 0:
+		l.agreeOnMasks(b, r.MasksAgreed)
 	}
 	return reply
 }

@@ -30,7 +30,7 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 	for _, id := range slices.Sorted(maps.Keys(v.Groups)) {
 		s.Groups = append(s.Groups, l.groupStatus(now, id))
 	}
-	s.Masks = control.MasksOf(v)
+	s.Masks, s.MasksUnsure = control.MasksOf(v), v.Cluster.MasksUnsure != 0
 	for _, source := range v.Cluster.Sources {
 		s.Sources = append(s.Sources, api.SourceStatus{Name: source.Name, Silent: source.Silent, Token: source.Token})
 	}

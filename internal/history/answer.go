@@ -110,7 +110,7 @@ func (r *request) chunks() [][]int {
 	for i := range order {
 		order[i] = i
 	}
-	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(r.queries[a].FirstKey(), r.queries[b].FirstKey()) })
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(r.queries[a].HistoryKey(), r.queries[b].HistoryKey()) })
 	return slices.Collect(slices.Chunk(order, max(1, min(chunkQueries, chunkSteps/max(1, r.longSteps)))))
 }
 
@@ -160,7 +160,7 @@ type chunk struct {
 func (r *request) newChunk(indexes []int) *chunk {
 	c := &chunk{request: r, indexes: indexes, totals: make([]sharedTotal, len(indexes)*r.longSteps), answered: make([]bool, len(indexes)*len(r.long))}
 	for _, i := range indexes {
-		c.generations = append(c.generations, r.queries[i].FirstKey())
+		c.generations = append(c.generations, r.queries[i].HistoryKey())
 	}
 	return c
 }
@@ -215,7 +215,9 @@ func (p *pass) add(t *term) {
 		p.step = step
 		p.query, _ = slices.BinarySearch(p.generations, t.generation)
 	}
-	if t.query != p.queries[p.indexes[p.query]].ID || t.binLength != p.period.bin || p.memory.exceeded.Load() {
+	// Up to 0.8.0, a snapshot of the coordinators could give one key to two queries. A history that is continued may have had other ids.
+	q := p.queries[p.indexes[p.query]]
+	if t.query != q.ID && q.Continues.Key == 0 || t.binLength != p.period.bin || p.memory.exceeded.Load() {
 		return
 	}
 	if p.long[step] < 0 {

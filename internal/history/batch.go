@@ -29,7 +29,7 @@ var ErrChanged = errors.New("another import has changed these bins meanwhile")
 func importedOf(queries []*view.Query, fromMS, toMS int64) *selection {
 	want := &selection{from: reading.SecondOf(fromMS), to: reading.SecondOf(toMS), since: BeforeAllImports + 1}
 	for _, q := range queries {
-		want.generations = append(want.generations, q.FirstKey())
+		want.generations = append(want.generations, q.HistoryKey())
 	}
 	slices.Sort(want.generations)
 	return want
@@ -81,7 +81,7 @@ func (h *History) ImportedBins(ctx context.Context, q *view.Query, from, to read
 	var rows []Bin
 	files, err := h.files(ctx, from/day*day)
 	if err == nil {
-		want := selection{from: from, to: to, generations: []uint64{q.FirstKey()}, since: BeforeAllImports}
+		want := selection{from: from, to: to, generations: []uint64{q.HistoryKey()}, since: BeforeAllImports}
 		err = h.read(ctx, from/day*day, files, &want, func(b *Bin) { rows = append(rows, *b) })
 	}
 	bins, read := map[reading.Second]ImportedBin{}, map[string]manifest{}
@@ -254,7 +254,7 @@ func (m *merging) unpack(startMS int64, packed []byte) (rows []Bin, err error) {
 	rows = make([]Bin, len(m.to.Queries))
 	for i, q := range m.to.Queries {
 		b := &rows[i]
-		*b = Bin{Query: q.ID, Generation: q.FirstKey(), StartMS: startMS, Seconds: int64(m.to.Bin), ImportedMS: m.to.ImportedMS}
+		*b = Bin{Query: q.ID, Generation: q.HistoryKey(), StartMS: startMS, Seconds: int64(m.to.Bin), ImportedMS: m.to.ImportedMS}
 		if packed, err = b.unpack(packed); err != nil || b.Slack > sketch.Budget(b.Weight, q.Epsilon) {
 			return nil, ErrMalformed
 		}

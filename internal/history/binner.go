@@ -66,7 +66,7 @@ func (b *Binner) AppendBins(bins []Bin, t *pane.Tally[Row], query int, rows []Ro
 		if !sum.Complete() {
 			continue
 		}
-		bin := row.Bin(q.ID, q.FirstKey(), b.length, b.times.NextDueBin(row.Start, row.Due, b.length))
+		bin := row.Bin(q.ID, q.HistoryKey(), b.length, b.times.NextDueBin(row.Start, row.Due, b.length))
 		bin.Observe(sum.Facts)
 		if len(sum.Panes) == 1 && sum.Panes[0].Size() < smallPane {
 			bin.Fill(sum.Panes[0])

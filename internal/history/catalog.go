@@ -102,7 +102,11 @@ func (c *catalog) digest(days span) uint64 {
 	hash := xxhash.New()
 	for midnight := days.from; midnight < days.to; midnight += day {
 		for i := range c.bins[midnight] {
-			_, _ = hash.WriteString(c.bins[midnight][i].Name)
+			f := &c.bins[midnight][i]
+			_, _ = hash.WriteString(f.Name)
+			if f.Until != 0 {
+				_, _ = fmt.Fprint(hash, f.Until)
+			}
 		}
 		_, _ = hash.WriteString("/")
 	}

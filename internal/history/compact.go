@@ -137,7 +137,7 @@ func (h *History) replace(ctx context.Context, files []file, leftOut func(*Bin) 
 			return err
 		}
 	}
-	err := h.merge(ctx, files, &selection{to: everything.to, behindDoubts: true}, false, func(b *Bin) error {
+	err := h.merge(ctx, files, &everything, false, func(b *Bin) error {
 		if leftOut != nil && leftOut(b) {
 			return nil
 		}

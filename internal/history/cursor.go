@@ -152,10 +152,8 @@ func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
 			return err
 		}
 	}
-	c.bins = slices.DeleteFunc(c.rows, func(b Bin) bool { return !c.want.has(&b) })
-	if !c.want.behindDoubts {
-		c.bins = slices.CompactFunc(c.bins, func(a, b Bin) bool { return a.key() == b.key() })
-	}
+	c.bins = slices.DeleteFunc(c.rows, func(b Bin) bool { return !c.want.has(&b) || c.file.endsBefore(&b) })
+	c.bins = slices.CompactFunc(c.bins, func(a, b Bin) bool { return a.key() == b.key() })
 	for i := range c.bins {
 		if !c.want.keysOnly && !c.bins[i].consistent() {
 			return errors.New("a bin's entries do not match its totals")

@@ -44,6 +44,30 @@ func (f *file) covers(b *Bin) bool {
 	return f.from <= b.Start() && b.Start() < f.to && f.first <= b.Generation && b.Generation <= f.last
 }
 
+// endsBefore reports whether one of the file's rows is of a time that an earlier cluster has handed over.
+func (f *file) endsBefore(b *Bin) bool {
+	return f.Until != 0 && b.Start()+reading.Second(b.Seconds) > reading.Second(f.Until)
+}
+
+// SecondsOfFile returns the span of the file of bins that has a path, or two zeros if it is no such file.
+func SecondsOfFile(name string) (from, to reading.Second) {
+	midnight, notDay := time.Parse(dayFolder, path.Base(path.Dir(name)))
+	files := new(History).parse(reading.Second(midnight.Unix()), []store.Entry{{Name: path.Base(name)}})
+	if notDay != nil || len(files) == 0 {
+		return 0, 0
+	}
+	return files[0].from, files[0].to
+}
+
+// End returns that of the last bin, or 0.
+func (h *History) End(ctx context.Context) (end reading.Second, _ error) {
+	midnights, err := h.days(ctx, everything.from, everything.to)
+	for i := len(midnights) - 1; i >= 0 && end == 0 && err == nil; i-- {
+		err = h.eachFile(ctx, midnights[i], func(f file) error { end = max(end, f.to); return nil })
+	}
+	return end, err
+}
+
 func (h *History) folderOf(midnight reading.Second) string {
 	return path.Join(h.Cluster, nameOfDay(midnight))
 }
@@ -88,6 +112,9 @@ func (h *History) parse(midnight reading.Second, entries []store.Entry) (files [
 		f := file{Entry: e, path: path.Join(folder, e.Name), aside: path.Ext(e.Name) == path.Ext(asideName)}
 		if _, err := fmt.Sscanf(e.Name, nameFormat(f.aside), &f.from, &f.to, &f.first, &f.last, &f.hash); err == nil {
 			f.from, f.to = midnight+f.from, midnight+f.to
+			if e.Until != 0 {
+				f.to = min(f.to, reading.Second(e.Until))
+			}
 			files = append(files, f)
 		}
 	}

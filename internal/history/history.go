@@ -70,10 +70,10 @@ type Bin struct {
 	DueMS     int64 `parquet:"due_ms,delta"`      // of an addition: the start of the later bin in which its readings were due; otherwise 0
 	NextDueMS int64 `parquet:"next_due_ms,delta"` // that of the bin's next addition, or 0 if it can have no more
 
-	Manifest string `parquet:"manifest,dict"` // of an imported bin: the note that lists its parts, if there is one; see also Moved
+	Manifest string `parquet:"manifest,dict"` // of an imported bin: the note that lists its parts, if there is one
 	Parts    []byte `parquet:"parts"`         // each of them, packed, if there are several or the only one lacks several readings
 
-	Replaces int64 `parquet:"replaces,delta"` // not 0 if it takes the place of a recorded bin: imported for one that had lost an addition, or adopted for an empty one
+	Replaces int64 `parquet:"replaces,delta"` // not 0 if it takes the place of a recorded bin, such as one that had lost an addition
 
 	lacking uint64 // see Lack
 }
@@ -167,9 +167,9 @@ func compareBins(a, b *Bin) int {
 	return cmp.Or(cmp.Compare(b.Replaces, a.Replaces), cmp.Compare(uint64(-a.ImportedMS), uint64(-b.ImportedMS)), cmp.Compare(b.fullness(), a.fullness()), cmp.Compare(a.Manifest, b.Manifest))
 }
 
-// fullness decides between recorded rows that differ, as when a backfill has read the archive just before another cluster's was adopted.
+// fullness decides between recorded rows that differ, which 0.9.0 could store. A row whose next addition is due a second after its start is never whole.
 func (b *Bin) fullness() uint64 {
-	if b.ImportedMS != 0 || b.awaitsForever() {
+	if b.ImportedMS != 0 || b.NextDueMS == (b.Start()+1).Millis() {
 		return 0
 	}
 	return 1 + b.Count

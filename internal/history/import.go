@@ -22,7 +22,7 @@ const Backfilled = BeforeAllImports + 1
 
 // Imported weighs and rounds exact counts as a query asks, and returns them as a bin of so many seconds.
 func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS int64) (Bin, error) {
-	b := Bin{Query: q.ID, Generation: q.FirstKey(), StartMS: counts.StartMS, Seconds: int64(seconds), ImportedMS: importedMS, Observed: 1}
+	b := Bin{Query: q.ID, Generation: q.HistoryKey(), StartMS: counts.StartMS, Seconds: int64(seconds), ImportedMS: importedMS, Observed: 1}
 	if len(counts.SpeedsCMPS) != len(counts.Counts) {
 		return b, errors.New("speeds_cmps and counts differ in length")
 	}
@@ -89,11 +89,11 @@ func ImportResult(recorded []Bin) api.ImportResult {
 func (h *History) unrecorded(ctx context.Context, bins []Bin, d *Destination, whole bool) (wanted, recorded []Bin, err error) {
 	firstBins, inStore := map[uint64]reading.Second{}, map[key]*recordedBin{}
 	for _, q := range d.Queries {
-		firstBins[q.FirstKey()] = q.FirstBin(d.Bin)
+		firstBins[q.HistoryKey()] = q.FirstBin(d.Bin)
 	}
 	from, to := reading.Second(math.MaxInt64), reading.Second(0)
 	for i := range bins {
-		if b := &bins[i]; b.Start() < max(firstBins[b.Generation], d.Retained) { // Backfilled and adopted bins are from before the first.
+		if b := &bins[i]; b.Start() < max(firstBins[b.Generation], d.Retained) { // Backfilled bins, and an earlier cluster's, are from before the first.
 			inStore[b.key()], from, to = nil, min(from, b.Start()), max(to, b.Start()+1)
 		}
 	}

@@ -13,6 +13,7 @@ type Masked []view.Span
 
 // MaskedIn returns those of a view, in order.
 func MaskedIn(v *view.View) (m Masked) {
+	m = v.Cluster.Succession.Hidden()
 	for _, g := range v.Groups {
 		m = append(m, g.Masks.Spans...)
 	}

@@ -162,7 +162,7 @@ func (p *Period) dueBefore(step int) reading.Second {
 }
 
 // additionsBeforeMS returns the time before which a step counts the additions of the bins up to an end.
-// Bins that have no later grace in this city may have been adopted with those of another. They grow no more, so they need them all.
+// Bins that have no later grace in this city may have those of an earlier cluster. They grow no more, so they need them all.
 func (p *Period) additionsBeforeMS(step int, end reading.Second) int64 {
 	if p.times.Final(end, 0) && p.earlier == nil {
 		return math.MaxInt64

@@ -102,7 +102,7 @@ func (r *Roster) Enrol(ctx context.Context, h *History, queries []*view.Query) e
 	if err != nil {
 		return err
 	}
-	return r.write(ctx, h, slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return enrolled[q.FirstKey()] >= q.Key }))
+	return r.write(ctx, h, slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return enrolled[q.HistoryKey()] >= q.Key }))
 }
 
 // A Census returns all queries that keep history, and the cluster's time. Both must be no older than its call.
@@ -121,7 +121,7 @@ func (r *Roster) Recover(ctx context.Context, h *History, census Census, prune b
 		return err
 	}
 	for _, q := range standing {
-		delete(gone, q.FirstKey())
+		delete(gone, q.HistoryKey())
 	}
 	if err := h.keepGone(ctx, files, maps.Clone(gone), ms); err != nil || !prune || len(gone) == 0 && len(files) <= mostSpareFiles+len(standing)/mostInFile {
 		return err

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -20,12 +19,9 @@ type selection struct {
 	forAnswers    bool     // what only imports need is not read
 	keysOnly      bool     // only the keyColumns are read
 	recorded      bool     // only the bins that were not imported, or replace one that was not
-	noDoubts      bool     // as if there were none
-	behindDoubts  bool     // after a doubt, the next copy of its row is visited too
 	since         int64    // only the bins whose ImportedMS is at least this
 
-	memory  *allowance // is charged for the open files; nil for no limit
-	skipped func(file) // if set, it is told of each damaged file
+	memory *allowance // is charged for the open files; nil for no limit
 }
 
 var (
@@ -48,22 +44,21 @@ func (s *selection) meets(f *file) bool {
 }
 
 func (s *selection) has(b *Bin) bool {
-	return s.from <= b.Start() && b.Start() < s.to && s.hasAny(b.Generation, b.Generation) && (!s.recorded || b.ImportedMS == 0 || b.Replaces != 0) && b.ImportedMS >= s.since &&
-		!(s.noDoubts && b.isDoubt())
+	return s.from <= b.Start() && b.Start() < s.to && s.hasAny(b.Generation, b.Generation) && (!s.recorded || b.ImportedMS == 0 || b.Replaces != 0) && b.ImportedMS >= s.since
 }
 
 // mostListings is how often a day's files are listed for one reading of them, while compactions keep replacing them.
 const mostListings = 10
 
 // Recorded calls visit at least once for each row that the cluster has recorded, or that replaces one, of the bins that start in a span.
-// It reads only their keys, and passes over doubts.
+// It reads only their keys.
 func (h *History) Recorded(ctx context.Context, from, to reading.Second, visit func(*Bin)) error {
 	return h.RecordedOf(ctx, 0, math.MaxUint64, from, to, visit)
 }
 
 // RecordedOf is Recorded for the generations from first to last.
 func (h *History) RecordedOf(ctx context.Context, first, last uint64, from, to reading.Second, visit func(*Bin)) error {
-	want := selection{from: from, to: to, least: first, beyond: last + 1, keysOnly: true, recorded: true, noDoubts: true}
+	want := selection{from: from, to: to, least: first, beyond: last + 1, keysOnly: true, recorded: true}
 	for midnight := from / day * day; midnight < to; midnight += day {
 		err := h.eachFile(ctx, midnight, func(f file) error {
 			return h.scan(ctx, f, &want, visit)
@@ -130,12 +125,10 @@ func (h *History) merge(ctx context.Context, files []file, want *selection, skip
 		}
 	}
 	heap.Init(&open)
-	for last, doubt := (key{}), ""; len(open) > 0; {
+	for last := (key{}); len(open) > 0; {
 		c := open[0]
-		if b := &c.bins[0]; c.opened && (b.key() != last || doubt != "" && b.Manifest != doubt) {
-			if last, doubt = b.key(), ""; want.behindDoubts && b.isDoubt() {
-				doubt = strings.Clone(b.Manifest)
-			}
+		if b := &c.bins[0]; c.opened && b.key() != last {
+			last = b.key()
 			// Recorded copies are all alike. But a damaged file may have held the copy that replaced an imported one.
 			if b.ImportedMS == 0 || !slices.ContainsFunc(damaged, func(f file) bool { return f.covers(b) }) {
 				if err := visit(b); err != nil {
@@ -147,9 +140,6 @@ func (h *History) merge(ctx context.Context, files []file, want *selection, skip
 			if err := errors.Join(ctx.Err(), c.fill()); errors.Is(err, errDamaged) && skipDamaged {
 				h.Log.Error("skipped a file of history", "error", err)
 				c.bins, damaged = nil, append(damaged, c.file)
-				if want.skipped != nil {
-					want.skipped(c.file)
-				}
 			} else if err != nil {
 				return err
 			}

@@ -83,7 +83,7 @@ func (h *History) EachUnmended(ctx context.Context, after reading.Second, room i
 			return err
 		}
 		for _, q := range unrecorded.Decode(record) {
-			if kept[q.FirstKey()] {
+			if kept[q.HistoryKey()] {
 				queries = append(queries, Unmended{q, files[i].end})
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/parallel"
@@ -31,6 +32,7 @@ const (
 // An answerer decides when each window is answered: as soon as it is complete, or else at its deadline.
 type answerer struct {
 	clock   *clustertime.Merger
+	cluster *view.Cluster
 	outbox  *outbox.Outbox
 	metrics *metrics
 	workers int
@@ -170,16 +172,32 @@ func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second
 		if !complete && millis < a.lastChance(q) && q.Awaits(q.End()) && a.waits(q, millis) {
 			return
 		}
+		if complete && a.cluster.MasksUnsure != 0 && millis < a.lastChance(q) {
+			return
+		}
 		if q.Behind = complete && !summed || answered >= windowsAtOnce && (!q.Small || answered == smallWindowsAtOnce); q.Behind {
 			b.behind = append(b.behind, q)
 			return
 		}
 		q.Answer(&b.scratch)
+		a.makeIncompleteIfUnsure(&b.scratch, q.Window)
 		b.encoded = b.scratch.Append(b.encoded)
 		b.counts[b.scratch.Status]++
 		if q.Deadline != nil {
 			*q.Deadline = a.deadline(q)
 		}
+	}
+}
+
+// makeIncompleteIfUnsure makes an answer incomplete if the stations' readings may not be all of its window's, or may be masked.
+func (a *answerer) makeIncompleteIfUnsure(given *answer.Answer, window int) {
+	unsure := a.cluster.MovedBy() - (given.End - reading.Second(window))
+	if a.cluster.MasksUnsure != 0 {
+		unsure = reading.Second(window)
+	}
+	if unsure > 0 && given.Complete() {
+		given.Reset(given.Query, given.End)
+		given.Status, given.Covered = answer.Incomplete, max(0, 1-float64(unsure)/float64(window))
 	}
 }
 

@@ -98,7 +98,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	e.live = build.NewLive(builders, territory.Size())
 	e.precompute = speculative.NewPrecomputer(m.speculative, territory, e.live)
 	e.background = build.NewBackground(m.env, builders, e.live)
-	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers, blocks: map[uint64]*block{}}
+	e.answers = &answerer{clock: &m.clock, cluster: &m.view.Cluster, outbox: m.outbox, metrics: m.metrics, workers: workers, blocks: map[uint64]*block{}}
 	e.answers.evict = func(q *query.State) { e.empty(q, e.budget.Evict(&q.Account)) }
 	e.restorer = m.newRestorer(e)
 	e.recorder, e.archiver = m.newRecorder(e), m.newArchiver(e)

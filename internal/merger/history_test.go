@@ -313,12 +313,7 @@ func TestAQueryThatTakesOverAnothersHistoryGetsTheRestOfItsOpenBins(t *testing.T
 		w := newHistoryHarness(t, options{bin: 5, later: later})
 		old := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 		w.run(52)
-		heir := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
-		kept := &history.History{Store: w.files, Cluster: w.view.Cluster.ID}
-		const day = 86400
-		if _, err := kept.Adopt(t.Context(), kept, origin/day*day, 5, map[uint64][]*view.Query{old.Key: {&heir.Query}}); err != nil {
-			t.Fatal(err)
-		}
+		heir := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}, Continues: view.Continuation{Key: old.Key, Since: old.Created}})
 		w.drop(old.ID)
 		w.run(90)
 		w.wantFinal(heir, 5, 70)
@@ -435,21 +430,9 @@ func TestBinsThatAreMovedToAQueryLongAfterTheyEndedAreFinished(t *testing.T) {
 	w.run(32)
 	w.drop(deleted.ID)
 	w.run(60)
-	heir := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
-	w.run(20)
-	kept := &history.History{Store: w.files, Cluster: w.view.Cluster.ID, Log: slog.New(slog.DiscardHandler)}
-	days, err := kept.Days(t.Context())
-	for i := 0; err == nil && i < len(days); i++ {
-		_, err = kept.Adopt(t.Context(), kept, days[i], 5, map[uint64][]*view.Query{deleted.Key: {w.view.Queries[heir.ID]}})
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	cluster := w.view.Cluster
-	cluster.Adopted.Moves++
-	w.change(&view.Update{Cluster: &cluster})
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}, Continues: view.Continuation{Key: deleted.Key, Since: deleted.Created}})
 	w.run(30)
-	w.wantBins(heir.Key, 5, 120)
+	w.wantBins(deleted.Key, 5, 100)
 }
 
 func TestAQueryThatIsHeardOfLateGetsItsOldBinsThoughAnotherIsDeletedMeanwhile(t *testing.T) {

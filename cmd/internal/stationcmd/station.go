@@ -23,7 +23,10 @@ type Command struct {
 
 // Run runs the station until ctx ends.
 func (c *Command) Run(ctx context.Context) error {
-	p, err := process.Open(c.Options, view.Node{Name: c.ID.Name(), Role: view.Station, Station: c.ID})
+	p, err := process.Open(c.Options, view.Node{Name: c.ID.Name(), Role: view.Station, Station: c.ID, Restored: isRestored(c.Dir)})
+	if err == nil && p.Self.Restored {
+		err = keepUntold(c.Dir)
+	}
 	if err != nil {
 		return err
 	}
@@ -57,5 +60,8 @@ func (c *Command) Run(ctx context.Context) error {
 		go senders.ServeMQTT(ctx, listener, p.Mux.Keyring())
 	}
 	p.Ready(logic.Healthy)
+	if p.Self.Restored {
+		return p.Serve(ctx, removingUntold(logic, c.Dir))
+	}
 	return p.Serve(ctx, logic)
 }

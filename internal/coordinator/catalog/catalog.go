@@ -182,7 +182,7 @@ func (c *Catalog) nextKey(b *state.Batch, millis int64) uint64 {
 
 // Repeats reports whether putting q would only make a stored query what it is already.
 func Repeats(stored, q *view.Query) bool {
-	return bytes.Equal(stored.Request, q.Request) && (q.Changed == nil || q.FirstKey() == stored.FirstKey() && q.MinCount == stored.MinCount)
+	return bytes.Equal(stored.Request, q.Request) && (q.Changed == nil || q.FirstKey() == stored.FirstKey() && q.Continues == stored.Continues && q.MinCount == stored.MinCount)
 }
 
 // firstEnd returns the end of the first window that is not sealed yet. It may have ended already, but no query has had

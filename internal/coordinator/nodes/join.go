@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -63,6 +64,11 @@ func (r *Registry) Admit(now node.Now, b *state.Batch) {
 		b.NoteIncarnation(max(n.Incarnation, listed.Incarnation))
 		if n.Incarnation == 0 {
 			n.Incarnation = b.NextIncarnation(now.Wall / 1000)
+		}
+		// If this leader has heard the process before, the coordinators were not put back with the station.
+		if m := r.ByName[name]; n.Restored && n.Run != listed.Run && (m == nil || !m.reported) && r.view.City != nil {
+			b.Cluster = new(*cmp.Or(b.Cluster, &r.view.Cluster))
+			b.Cluster.MasksUnsure = max(b.Cluster.MasksUnsure+1, reading.SecondOf(now.Wall))
 		}
 		if n != listed {
 			state.Put(&b.Nodes, name, n)

@@ -324,7 +324,7 @@ func TestABackfillIsMadeAgainInAStoreThatHasGoneBack(t *testing.T) {
 				w.must(err)
 			}
 			w.must(kept.Recorded(t.Context(), monday, w.Open, func(b *history.Bin) {
-				if b.Generation == first.FirstKey() {
+				if b.Generation == first.HistoryKey() {
 					rows++
 				}
 			}))

@@ -77,7 +77,7 @@ func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.Histo
 	due, from, to := b.nextRound(s, due)
 	b.rounds++
 	for _, q := range due {
-		b.lastIn[q.FirstKey()] = b.rounds
+		b.lastIn[q.HistoryKey()] = b.rounds
 	}
 	ends, err := s.writeBins(ctx, kept, due, from, to, func(some []*view.Query, bins []history.Bin, ends progress) []history.Bin {
 		madeBefore := func(row history.Bin) bool {
@@ -92,14 +92,14 @@ func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.Histo
 		return wentBack, err
 	}
 	for _, q := range due {
-		more = b.moveOn(q, from, ends[q.FirstKey()], to) || more
+		more = b.moveOn(q, from, ends[q.HistoryKey()], to) || more
 	}
 	if !more {
 		return false, nil
 	}
 	note := progress{}
 	for _, q := range queries {
-		note[q.FirstKey()] = b.done(q)
+		note[q.HistoryKey()] = b.done(q)
 	}
 	return true, writeNote(ctx, s.Archive, "by-"+b.Gateway, note)
 }
@@ -111,7 +111,7 @@ func (b *Backfiller) followStore(ctx context.Context, s *Source, queries []*view
 		return false, err
 	}
 	for _, q := range queries {
-		if key := q.FirstKey(); notes[key] < b.progress[key] {
+		if key := q.HistoryKey(); notes[key] < b.progress[key] {
 			b.progress[key], b.passed[key], wentBack = notes[key], 0, true
 		}
 	}
@@ -122,18 +122,18 @@ func (b *Backfiller) followStore(ctx context.Context, s *Source, queries []*view
 // moveOn notes that a query has had a round, in which nothing was to be waited for before end. It reports whether that has got it further.
 func (b *Backfiller) moveOn(q *view.Query, from, end, to reading.Second) (moved bool) {
 	if done := b.done(q); from <= done && done < end {
-		b.progress[q.FirstKey()], moved = end, true
+		b.progress[q.HistoryKey()], moved = end, true
 	}
-	return b.passed.merge(progress{q.FirstKey(): to}) || moved
+	return b.passed.merge(progress{q.HistoryKey(): to}) || moved
 }
 
 // done returns the due second before which a query needs nothing more.
 func (b *Backfiller) done(q *view.Query) reading.Second {
-	return max(q.BackfillFrom, b.oldest, b.progress[q.FirstKey()])
+	return max(q.BackfillFrom, b.oldest, b.progress[q.HistoryKey()])
 }
 
 func (b *Backfiller) next(s *Source, q *view.Query) reading.Second {
-	if passed := b.passed[q.FirstKey()]; passed < s.ready(q) {
+	if passed := b.passed[q.HistoryKey()]; passed < s.ready(q) {
 		return max(b.done(q), passed)
 	}
 	return b.done(q)
@@ -153,7 +153,7 @@ func (b *Backfiller) due(s *Source, queries []*view.Query) []*view.Query {
 
 // nextRound chooses a span, and the queries that share one reading of it. The queries take turns, so that one which is long, or waits, holds up no other.
 func (b *Backfiller) nextRound(s *Source, due []*view.Query) (queries []*view.Query, from, to reading.Second) {
-	lead := slices.MinFunc(due, func(p, q *view.Query) int { return cmp.Compare(b.lastIn[p.FirstKey()], b.lastIn[q.FirstKey()]) })
+	lead := slices.MinFunc(due, func(p, q *view.Query) int { return cmp.Compare(b.lastIn[p.HistoryKey()], b.lastIn[q.HistoryKey()]) })
 	bin := reading.Second(s.Archive.City.HistoryBinS)
 	from = b.next(s, lead)
 	to = min(s.ready(lead), from/day*day+day, from+s.spanFor(due), from+max(1, reading.Second(rowsAtOnce/len(due)))*bin)
@@ -190,7 +190,7 @@ func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to readi
 				end = min(end, row.Due)
 			}
 		}
-		ends[q.FirstKey()] = end
+		ends[q.HistoryKey()] = end
 	}
 	return imported.withoutAdditions(binner.Bins(all, from, to)), ends, nil
 }
@@ -199,7 +199,7 @@ func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to readi
 func (s *Source) oldOnes(queries []*view.Query, all []history.Bin) (bins []history.Bin) {
 	length, byKey := reading.Second(s.Archive.City.HistoryBinS), make(map[uint64]*view.Query, len(queries))
 	for _, q := range queries {
-		byKey[q.FirstKey()] = q
+		byKey[q.HistoryKey()] = q
 	}
 	for _, b := range all {
 		q, imported := byKey[b.Generation], b.Start()+length <= s.Cluster.First
@@ -208,8 +208,6 @@ func (s *Source) oldOnes(queries []*view.Query, all []history.Bin) (bins []histo
 			if b.Count > 0 {
 				b.Manifest = history.FromArchive
 			}
-		} else {
-			b.Manifest = history.MadeLater
 		}
 		if q.BackfillFrom <= b.Start() && b.Start() < q.FirstBin(length) {
 			bins = append(bins, b)

@@ -28,7 +28,7 @@ type importedBins struct {
 	starts sync.Map
 }
 
-// add leaves out a bin in which an adopted overlap begins or ends, since the rest of that has its later graces.
+// add leaves out a bin in which an overlap that 0.9.0 copied begins or ends, since the rest of that has its later graces.
 func (b *importedBins) add(seconds importedSeconds) {
 	for _, e := range seconds {
 		for start := (e.From + b.length - 1) / b.length * b.length; start+b.length <= e.To; start += b.length {

@@ -46,11 +46,3 @@ func TestAWindowTakesNoHoleInAnEarlierPastAsEmpty(t *testing.T) {
 		}
 	}
 }
-
-func TestNoSecondIsIdleWhileAGraceCanStillAddToIt(t *testing.T) {
-	w := newWorld(t, 600_500)
-	w.saved = nil
-	if got, err := w.Idle(t.Context(), w.Cluster.Archive.Before, w.Open); len(got) != 1 || got[0] != (past.Extent{From: w.Cluster.Archive.Before, To: w.Open - 601}) {
-		t.Errorf("at %d it was idle in %v (%v)", w.Open, got, err)
-	}
-}

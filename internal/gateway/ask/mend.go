@@ -37,14 +37,14 @@ func (s *Source) Mend(ctx context.Context, kept *history.History, queries []*vie
 func (s *Source) mendDeleted(ctx context.Context, kept *history.History, standing []*view.Query, hour reading.Second) error {
 	stands := make(map[uint64]bool, len(standing))
 	for _, q := range standing {
-		stands[q.FirstKey()] = true
+		stands[q.HistoryKey()] = true
 	}
 	return kept.EachUnmended(ctx, hour, s.room(), func(deleted []history.Unmended) error {
 		var queries []*view.Query
 		ends := progress{}
 		slices.SortFunc(deleted, func(a, b history.Unmended) int { return cmp.Compare(b.End, a.End) })
 		for _, d := range deleted {
-			if key := d.FirstKey(); !stands[key] && ends[key] == 0 {
+			if key := d.HistoryKey(); !stands[key] && ends[key] == 0 {
 				queries, ends[key] = append(queries, d.Query), d.End
 			}
 		}
@@ -62,7 +62,7 @@ func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []
 	absent := make(map[uint64][]bool, len(queries)) // by a query's first key, and a row's place
 	firstBin := make(map[uint64]reading.Second, len(queries))
 	for _, q := range queries {
-		absent[q.FirstKey()], firstBin[q.FirstKey()] = slices.Repeat([]bool{true}, len(rows)), q.FirstBin(length)
+		absent[q.HistoryKey()], firstBin[q.HistoryKey()] = slices.Repeat([]bool{true}, len(rows)), q.FirstBin(length)
 	}
 	flagOf := func(b *history.Bin) *bool {
 		if i, due := place[history.Row{Start: b.Start(), Due: b.Due()}]; due && absent[b.Generation] != nil {
@@ -70,11 +70,7 @@ func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []
 		}
 		return new(false)
 	}
-	found := func(b *history.Bin) {
-		if *flagOf(b) = false; b.Manifest == history.Moved { // Its query goes on recording it.
-			firstBin[b.Generation] = min(firstBin[b.Generation], b.Start())
-		}
-	}
+	found := func(b *history.Bin) { *flagOf(b) = false }
 	for _, offset := range c.Schedule.BinOffsets(length) {
 		if err := kept.Recorded(ctx, hour-offset, hour+past.Hour-offset, found); err != nil {
 			return err
@@ -85,7 +81,7 @@ func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []
 			flags[i] = flags[i] && row.Start >= firstBin[key] && (ends[key] == 0 || row.Due < ends[key])
 		}
 	}
-	lacking := slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return !slices.Contains(absent[q.FirstKey()], true) })
+	lacking := slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return !slices.Contains(absent[q.HistoryKey()], true) })
 	for some := range slices.Chunk(lacking, max(1, rowsAtOnce/len(rows))) {
 		_, err := s.writeBins(ctx, kept, some, hour, hour+past.Hour, func(_ []*view.Query, bins []history.Bin, _ progress) []history.Bin {
 			return slices.DeleteFunc(bins, func(b history.Bin) bool { return !*flagOf(&b) })
@@ -96,8 +92,8 @@ func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []
 	}
 	written := map[uint64][]reading.Second{}
 	for _, q := range lacking {
-		if ends[q.FirstKey()] != 0 {
-			written[q.FirstKey()] = []reading.Second{hour - c.Schedule.Last().Delay - length, hour}
+		if ends[q.HistoryKey()] != 0 {
+			written[q.HistoryKey()] = []reading.Second{hour - c.Schedule.Last().Delay - length, hour}
 		}
 	}
 	if len(written) == 0 {

@@ -48,17 +48,6 @@ func TestMendingSkipsNoHourWhateverBecomesOfItsNote(t *testing.T) {
 	}
 }
 
-func TestMendingGoesOnFromABinThatWasMovedToItsQuery(t *testing.T) {
-	w, heir := newWorld(t, 5500), *wide
-	heir.Created = (monday + 2*bin).Millis()
-	moved, _, err := w.bins(t.Context(), []*view.Query{&heir}, monday, monday+bin)
-	w.must(err)
-	moved[0].Manifest = history.Moved
-	w.must(w.kept().Write(t.Context(), moved))
-	w.must(w.Mend(t.Context(), w.kept(), []*view.Query{&heir}))
-	w.checkHistory(&heir, 0, 4*bin)
-}
-
 // mergersInDoubt lack the easternmost home's first second after the archive's end.
 type mergersInDoubt struct{ *world }
 

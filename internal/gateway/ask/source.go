@@ -19,6 +19,7 @@ import (
 
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/history/succession"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
@@ -26,6 +27,7 @@ import (
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 // A Source is a cluster's past, as of one moment.
@@ -40,8 +42,8 @@ type Source struct {
 	// Memory is the bytes that making bins may take, or 0 for no limit.
 	Memory int
 
-	// An adopted archive may have graces that this cluster does not know. Its readings count as if they had come on time.
-	adoptedGraces bool
+	// An earlier cluster's archive may have graces that this cluster does not know. Its readings count as if they had come on time.
+	earlierGraces bool
 	// A window across the cluster's start takes all time before that as empty, like a live one, unless the archive has some of it.
 	// Otherwise that goes only for the rest of the cluster's first bin.
 	emptyBefore bool
@@ -57,7 +59,7 @@ type Mergers interface {
 // SourceOf returns the past of a view's cluster at a time. It keeps nothing of the view that may change.
 func SourceOf(v *view.View, kept store.Store, log *slog.Logger, millis int64, mergers Mergers) *Source {
 	s := &Source{
-		Archive: &archive.Archive{Store: kept, Cluster: v.Cluster.ID, City: v.City, Log: log},
+		Archive: &archive.Archive{Store: succession.Through(kept, &v.Cluster), Cluster: v.Cluster.ID, City: v.City, Log: log},
 		Cluster: v.Cluster, Masks: map[city.StationID]view.Masks{}, Open: v.City.Schedule.Open(millis), Mergers: mergers,
 	}
 	for id, g := range v.Groups {
@@ -65,6 +67,8 @@ func SourceOf(v *view.View, kept store.Store, log *slog.Logger, millis int64, me
 			s.Masks[id] = g.Masks
 		}
 	}
+	s.MaskEverywhere(v.Cluster.Succession.Hidden())
+	s.Cluster.UnknownPast = s.Cluster.UnknownPast || len(v.Cluster.Succession.Earlier) > 0
 	return s
 }
 
@@ -99,7 +103,7 @@ type selection[B comparable] struct {
 }
 
 var (
-	errAdoptedGraces = errors.New("the archive has readings of an earlier cluster's later graces")
+	errEarlierGraces = errors.New("the archive has readings of an earlier cluster's later graces")
 	errEarlierPast   = errors.New("the archive has readings from before the cluster")
 )
 
@@ -107,8 +111,8 @@ var (
 func (s *Source) again(f func() error) error {
 	for {
 		switch err := f(); {
-		case errors.Is(err, errAdoptedGraces):
-			s.adoptedGraces = true
+		case errors.Is(err, errEarlierGraces):
+			s.earlierGraces = true
 		case errors.Is(err, errEarlierPast):
 			s.emptyBefore = false
 		default:
@@ -181,7 +185,7 @@ func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*
 		return sel.binOf(second, due)
 	}
 	end := own.To
-	if s.adoptedGraces {
+	if s.earlierGraces {
 		end = max(end, min(end+schedule.MaxDelay, s.Cluster.First))
 	}
 	l, err := listing()
@@ -193,14 +197,14 @@ func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*
 		}
 		tally := pane.NewTally(sel.survey, binOf)
 		if tally.TakesColumns(want.Home) {
-			want.Needs, want.AllTimes = tally.Needs, s.adoptedGraces
+			want.Needs, want.AllTimes = tally.Needs, s.earlierGraces
 		}
-		var adopted adoptedFiles
+		var earlier earlierFiles
 		for want.From = own.From; want.From < end && err == nil; want.From = want.To {
 			want.To = min(end, past.HourOf(want.From)+past.Hour)
-			err = s.readWithForeign(ctx, l, want, sel.survey.Bounds(want.Home), func(b *past.Block) { adopted.note(b, s.Cluster.First); tally.Add(b) })
+			err = s.readWithForeign(ctx, l, want, sel.survey.Bounds(want.Home), func(b *past.Block) { earlier.note(b, s.Cluster.First); tally.Add(b) })
 		}
-		tally.Add(adopted.lacking(own, imported))
+		tally.Add(earlier.lacking(own, imported))
 		if !errors.Is(err, fs.ErrNotExist) || try == mostTries {
 			return tally, err
 		}
@@ -218,7 +222,7 @@ func (s *Source) list(ctx context.Context) (*archive.Listing, error) {
 // readWithForeign is read, and also says what is missing because an older cluster had it.
 func (s *Source) readWithForeign(ctx context.Context, l *archive.Listing, want archive.Want, bounds past.Bounds, add func(*past.Block)) error {
 	add(s.onlyInBins(want.Extent))
-	foreign, err := l.Foreign(ctx, want)
+	foreign, err := format8.Overlap(ctx, l, s.Archive.Cluster, want)
 	if err != nil {
 		return err
 	} else if foreign != nil {
@@ -232,7 +236,7 @@ func (s *Source) readWithForeign(ctx context.Context, l *archive.Listing, want a
 // onlyInBins returns a block that lacks the seconds whose readings came from another cluster as bins alone.
 func (s *Source) onlyInBins(e past.Extent) *past.Block {
 	b := &past.Block{Extent: e}
-	for _, span := range s.Cluster.Adopted.Foreign {
+	for _, span := range s.Cluster.BinsAlone() {
 		for _, n := range past.Throughout(e, s.Archive.City.Schedule, past.Missing) {
 			if n.From, n.To = max(n.From, span.From+n.Delay), min(n.To, span.Through+1+n.Delay); n.From < n.To {
 				b.Notes = append(b.Notes, n)
@@ -248,9 +252,9 @@ func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want
 	var unknownGraces error
 	take := func(b *past.Block) {
 		for _, g := range b.Later {
-			if adopted := g.From < s.Cluster.First; adopted && b.From < s.Cluster.First && !s.adoptedGraces {
-				unknownGraces = errAdoptedGraces
-			} else if !adopted && b.From >= s.Cluster.First && !slices.Contains(times.Later(), g) {
+			if earlier := g.From < s.Cluster.First; earlier && b.From < s.Cluster.First && !s.earlierGraces {
+				unknownGraces = errEarlierGraces
+			} else if !earlier && b.From >= s.Cluster.First && !slices.Contains(times.Later(), g) {
 				unknownGraces = errors.New("the city has just been given a further grace")
 			}
 		}

@@ -1,7 +1,6 @@
 package ask
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/history/succession"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
@@ -22,7 +22,8 @@ import (
 )
 
 // A cluster takes over from an older one on Tuesday, and is stopped from that day until Friday. Each day has a few bins, which
-// are archived, adopted, masked, mended, compacted and expired in any order, in a faultyStore. No station has any of them.
+// are archived, masked, mended, compacted and expired in any order, in a faultyStore. No station has any of them.
+// The older cluster never learns that it has lost its history, and goes on writing and compacting.
 func TestACompleteAnswerStaysSoUntilItIsMaskedOrExpires(t *testing.T) {
 	seen := map[string]bool{}
 	for seed := range uint64(long.Choose(6, 60)) {
@@ -63,8 +64,6 @@ type week struct {
 	begun    [daysOfWeek]bool // some of the day may be in the archive
 	latest   reading.Second   // that any gateway's clock has shown while it expired days
 	moved    reading.Second   // when the senders did
-	adopted  bool             // an adoption of Tuesday has left nothing out
-	counts   map[auditedBin]uint64
 	complete map[auditedBin]bool
 	seen     map[string]bool
 }
@@ -75,16 +74,20 @@ type auditedBin struct {
 }
 
 func newWeek(t *testing.T, seed uint64, seen map[string]bool) *week {
-	w := &week{query: *western, complete: map[auditedBin]bool{}, counts: map[auditedBin]uint64{}, seen: seen}
+	w := &week{query: *western, complete: map[auditedBin]bool{}, seen: seen}
 	random, end := rand.New(rand.NewPCG(seed, 1)), midnightOf(daysOfWeek)
 	first := tuesday + reading.Second(random.IntN(500))
 	moved := first + reading.Second(random.IntN(400))
 	w.old = newEmptyWorld(t, &memfiles.Store{}, "old", monday, end, 400_500)
 	w.faultyStore = faultyStore{world: newEmptyWorld(t, w.old.files, "new", first, end, 20_500, 350_500), random: random, meanwhile: w.work, changed: w.afterChange}
 	for _, cluster := range []*world{w.old, w.world} {
-		cluster.offline, cluster.Archive.City.Stations = true, cluster.Archive.City.Stations[:1] // An adoption works on several homes at once.
+		cluster.offline, cluster.Archive.City.Stations = true, cluster.Archive.City.Stations[:1]
 	}
-	w.sound, w.Archive = *w.Source, &archive.Archive{Store: w, Cluster: "new", City: w.Archive.City, Log: w.Archive.Log}
+	w.Cluster.Succession = view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old", Until: first}}, Move: view.Span{From: first, Through: moved}}
+	w.Cluster.UnknownPast = true
+	w.Masks[0] = w.masksOfTheMove()
+	w.Archive.Store = succession.Through(w.files, &w.Cluster)
+	w.sound, w.Archive = *w.Source, &archive.Archive{Store: succession.Through(w, &w.Cluster), Cluster: "new", City: w.Archive.City, Log: w.Archive.Log}
 	for d := range daysOfWeek {
 		if from, to := midnightOf(d), startOfBin(d, busyBins); !isStopped(d) {
 			w.old.saveSome(random, from, min(to, moved))
@@ -97,12 +100,17 @@ func newWeek(t *testing.T, seed uint64, seen map[string]bool) *week {
 		}
 		w.must(w.old.mendHour(t.Context(), w.historyOf("old", w.files), []*view.Query{western}, nil, midnightOf(d)))
 	}
+	w.begun[0], w.begun[1] = true, true
 	w.moved, w.query.Created = moved, moved.Millis()
 	return w
 }
 
 func (w *week) historyOf(cluster string, files store.Store) *history.History {
-	return &history.History{Store: files, Cluster: cluster, Log: w.Archive.Log, Masked: w.Masks[0].Spans}
+	return &history.History{Store: succession.Through(files, &w.Cluster), Cluster: cluster, Log: w.Archive.Log, Masked: w.Masks[0].Spans}
+}
+
+func (w *week) masksOfTheMove() view.Masks {
+	return view.Masks{}.With(w.Cluster.Succession.Move, true)
 }
 
 // work has some node do one thing. One that fails does not try again, as if it had crashed.
@@ -124,10 +132,10 @@ func (w *week) work() {
 		})
 		w.audit()
 	case what == 4:
-		w.inTurn(func() { clear(w.Masks) })
+		w.inTurn(func() { w.Masks[0] = w.masksOfTheMove() })
 		w.audit()
 	case what < 8:
-		_ = w.adopt(d % 2)
+		w.runOldCluster(max(d, 1))
 	case what < 10:
 		w.inTurn(func() { _ = w.mend(d) })
 	case what < 12 && len(w.late) > 0:
@@ -155,22 +163,21 @@ func (w *week) mend(d int) error {
 	return new(*w.Source).mendHour(w.t.Context(), w.historyOf("new", w), []*view.Query{&w.query}, nil, midnightOf(d))
 }
 
-func (w *week) adopt(d int) error {
-	ctx, old := w.t.Context(), *w.old.Archive
-	old.Store, w.begun[d] = w, true
-	findIdle := func(from, to reading.Second) (idle []past.Extent, err error) {
-		w.inTurn(func() { idle, err = w.Idle(ctx, from, to) })
-		return idle, err
+// runOldCluster has it write a day, from which it lacks the readings since the move, and compact all.
+func (w *week) runOldCluster(d int) {
+	ctx := w.t.Context()
+	for n := range dueBins {
+		if piece := pieceOfBin(d, n); piece.From >= w.Cluster.First {
+			w.must(w.old.Archive.Write(ctx, w.old.block(piece)))
+			empty := history.Row{Start: piece.From, Due: piece.From}.Bin(western.ID, western.Key, shortBin, 0)
+			w.must(w.historyOf("old", w.files).Write(ctx, []history.Bin{empty}))
+		}
 	}
-	done, err := w.Archive.Adopt(ctx, archive.Adoption{Other: &old, Midnight: midnightOf(d), Before: w.Cluster.First, Idle: findIdle})
-	w.adopted = w.adopted || d == 1 && err == nil && len(done.LeftOut) == 0
-	own := past.Extent{From: w.Cluster.First, To: startOfBin(1, dueBins)}
-	idle, failure := findIdle(own.From, own.To)
-	if err = errors.Join(err, failure); err == nil {
-		heirs := map[uint64][]*view.Query{western.Key: {&w.query}}
-		_, err = w.historyOf("new", w).AdoptOverlapping(ctx, w.historyOf("old", w), midnightOf(d), shortBin, heirs, history.Overlap{Extent: own, Idle: idle})
+	if w.random.IntN(2) == 0 {
+		w.must(w.old.Archive.Compact(ctx, w.Open))
+		w.must(w.historyOf("old", w.files).Compact(ctx, time.Unix(int64(w.Open), 0), time.Time{}))
 	}
-	return err
+	w.audit()
 }
 
 // mayHaveExpired goes by the archive's rule: a day is old by some clock, and more than so many later ones were observed.
@@ -188,7 +195,7 @@ func (w *week) mayHaveExpired(d int) bool {
 func (w *week) afterChange(name string, _ bool) {
 	for d := range daysOfWeek {
 		var from reading.Second
-		_, _ = fmt.Sscanf(name, "new/_archive/recent/s%d", &from)
+		_, _ = fmt.Sscanf(name[len("new"):], "/_archive/recent/s%d", &from)
 		if from/day*day != midnightOf(d) && !strings.Contains(name, time.Unix(int64(midnightOf(d)), 0).UTC().Format(time.DateOnly)) {
 			continue
 		}
@@ -220,19 +227,13 @@ func (w *week) auditDay(d int) {
 func (w *week) auditBin(b auditedBin, a *answer.Answer, mayHaveExpired bool) {
 	e := pieceOfBin(b.day, b.n)
 	masked := slices.ContainsFunc(w.Masks[0].Spans, func(s view.Span) bool { return s.From < e.To && e.From <= s.Through })
-	own := w.savedIn(e.From, e.To)
-	want := own + w.old.savedIn(e.From, e.To)
-	// In its own time the cluster answers for what it has saved, until a restore has added the other's readings.
-	least, awaitsRestore := want, b.of == "the archive" && !w.adopted && w.Cluster.First < e.To && e.From < w.moved
-	if awaitsRestore {
-		least = max(own, w.counts[b])
-	}
+	want := w.savedIn(e.From, e.To) + w.old.savedIn(e.From, e.To)
 	switch {
-	case a.Complete() && (masked || a.Count < least || a.Count > want):
+	case a.Complete() && (masked || a.Count != want):
 		w.t.Errorf("%+v has %d readings for %d; masked: %v", b, a.Count, want, masked)
 	case a.Complete():
-		w.complete[b], w.counts[b] = true, a.Count
-	case !w.complete[b] || awaitsRestore && (e.From < w.Cluster.First || w.counts[b] < want):
+		w.complete[b] = true
+	case !w.complete[b]:
 	case masked:
 		w.seen["masked"] = true
 	case mayHaveExpired:
@@ -242,19 +243,16 @@ func (w *week) auditBin(b auditedBin, a *answer.Answer, mayHaveExpired bool) {
 	}
 }
 
-// heal lets all changes land, and has all work done once more. Only the bin of the move may then be missing, and only from history.
+// heal lets all changes land, and has all work done once more. Only the bins of the move may then be missing, and those whose last grace ended during it.
 func (w *week) heal() {
 	w.healed = true
-	clear(w.Masks)
+	w.Masks[0] = w.masksOfTheMove()
 	for _, effect := range w.late {
 		w.must(effect())
 	}
 	for d := range daysOfWeek {
 		for n := range dueBins {
 			w.must(w.archive(d, n))
-		}
-		if d < 2 {
-			w.must(w.adopt(d))
 		}
 		w.inTurn(func() { w.must(w.mend(d)) })
 	}
@@ -263,8 +261,10 @@ func (w *week) heal() {
 	w.audit()
 	for i := 0; i < daysOfWeek*busyBins && !w.t.Failed(); i++ {
 		d, n := i/busyBins, i%busyBins
-		ofMove := startOfBin(d, n+1) == w.query.FirstBin(shortBin)
-		if archived, recorded := w.complete[auditedBin{"the archive", d, n}], w.complete[auditedBin{"history", d, n}]; !archived || !recorded && !ofMove {
+		if startOfBin(d, n+1)+w.old.Archive.City.Schedule.Last().Delay > w.Cluster.First && startOfBin(d, n) <= w.moved || startOfBin(d, n) < w.Cluster.First && w.mayHaveExpired(d) {
+			continue // Nobody writes the older cluster's days again.
+		}
+		if archived, recorded := w.complete[auditedBin{"the archive", d, n}], w.complete[auditedBin{"history", d, n}]; !archived || !recorded {
 			w.t.Errorf("bin %d of day %d is archived: %v, and in history: %v", n, d, archived, recorded)
 		}
 	}

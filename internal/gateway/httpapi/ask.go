@@ -42,7 +42,7 @@ type questionHandlers struct {
 func newQuestionHandlers(b *backend, history *historyHandlers, memory *requestMemory) *questionHandlers {
 	h := &questionHandlers{backend: b, asking: make(chan struct{}, maxQuestions), history: history, memory: memory}
 	memory.makeRoom = h.jobs.RemoveFetched
-	b.OnBlock, history.mergers = h.mergers.Receive, &h.mergers
+	b.OnBlock = h.mergers.Receive
 	h.mergers.Send = func(home city.StationID, try int, m wire.Message) bool {
 		sent, _ := inspect(b, func(now node.Now) bool { return b.SendToMerger(now, home, try+1, m) }) // The first of a pair writes the archive.
 		return sent
@@ -88,13 +88,13 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 		h.releaseQuota(ctx)
 		return nil, err
 	}
-	// Only the archive knows of the time before the cluster was started, which is a grace after its first second, and of an adopted overlap. And it is the quicker for a long window.
+	// Only the archive knows of the time before the cluster was started, which is a grace after its first second, and of an overlap that 0.9.0 copied. And it is the quicker for a long window.
 	// If its store fails or hangs, the stations still have their own readings. A window up to now is then answered as a live one is.
 	const longWindow = 120
 	window := ask.Window{Start: q.FirstEnd - reading.Second(q.Window), End: q.FirstEnd}
 	early, _ := inspect(h.backend, func(node.Now) bool {
 		cluster := &h.backend.View().Cluster
-		return window.Start < max(cluster.First+reading.Second(c.Schedule.First()/time.Second), cluster.AdoptedTo)
+		return window.Start < max(cluster.First+reading.Second(c.Schedule.First()/time.Second), cluster.AdoptedTo, cluster.MovedBy())
 	})
 	state := h.backend.archive()
 	needed := !retained || state.On() && early && in.Body.EndMS != 0
@@ -111,11 +111,11 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 	return h.askMergers(ctx, q, c)
 }
 
-// allowForAdoption makes the mergers' answer incomplete if history has readings of its window that came from another cluster as bins alone.
-func (h *questionHandlers) allowForAdoption(e *gateway.Event, end reading.Second) {
-	adopted, _ := inspect(h.backend, func(node.Now) view.Adopted { return h.backend.View().Cluster.Adopted })
+// allowForOverlap makes the mergers' answer incomplete if history has readings of its window that came from another cluster as bins alone.
+func (h *questionHandlers) allowForOverlap(e *gateway.Event, end reading.Second) {
+	spans, _ := inspect(h.backend, func(node.Now) []view.Span { return h.backend.View().Cluster.BinsAlone() })
 	var lacking reading.Second
-	for _, span := range adopted.Foreign {
+	for _, span := range spans {
 		lacking += max(0, min(span.Through+1, end)-max(span.From, e.Start()))
 	}
 	if lacking > 0 && e.Gap == "" && e.Answer.Complete() {
@@ -157,7 +157,7 @@ func (h *questionHandlers) askMergers(ctx context.Context, q view.Query, c *city
 		if events, err := f.read(); err != nil {
 			return nil, err
 		} else if len(events) > 0 {
-			h.allowForAdoption(&events[0], q.FirstEnd)
+			h.allowForOverlap(&events[0], q.FirstEnd)
 			return &askReply{Status: http.StatusOK, Body: answerOf(&events[0])}, nil
 		}
 	}

@@ -112,6 +112,7 @@ func (h *queryHandlers) compileChange(ctx context.Context, old *view.Query, gene
 	}
 	q.MinCount, q.Floored, q.AsAsked = max(q.MinCount, old.MinCount), q.Floored || old.Floored, old.AsAsked
 	q.Owner, q.Changed = old.Owner, &view.Change{Replaces: old.Key, FirstKey: old.FirstKey(), FirstCreated: old.FirstCreated()}
+	q.Continues = old.Continues
 	access.PrincipalOf(ctx).ThrottleInput(access.ConnOf(ctx), len(q.Request)) // the whole query is stored again, as if it had been sent
 	return q, nil
 }

@@ -197,7 +197,7 @@ func canonical(q api.Query) (text []byte, err error) {
 
 // registered is a saved query as the API shows it.
 func registered(q *view.Query, digest string) (api.Registered, error) {
-	r := api.Registered{ID: q.ID, FirstEndMS: q.FirstEnd.Millis(), CreatedMS: q.FirstCreated(), Generation: q.Key, FirstGeneration: q.FirstKey(), Digest: digest, Owner: q.Owner, Cost: q.Cost}
+	r := api.Registered{ID: q.ID, FirstEndMS: q.FirstEnd.Millis(), CreatedMS: q.FirstCreated(), Generation: q.Key, FirstGeneration: q.HistoryKey(), ContinuesHistory: q.Continues.Key != 0, Digest: digest, Owner: q.Owner, Cost: q.Cost}
 	err := json.Unmarshal(q.Request, &r.Query)
 	r.MayBeFloor = !q.AsAsked && q.Owner != "" && r.MinCount > 1 // no floor binds the root
 	if r.MinCount < q.MinCount {

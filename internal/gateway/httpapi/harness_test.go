@@ -215,13 +215,13 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	case in.StoredAudit != nil:
 		r.audit.MarkStored(*in.StoredAudit)
 		out.Audit = r.audit.Batch()
-	case in.AdoptedTo != 0:
+	case in.Succession != nil && len(in.Succession.Earlier) > 0:
 		cluster := r.view.Cluster
-		cluster.AdoptedTo = max(cluster.AdoptedTo, in.AdoptedTo)
+		cluster.Succession = *in.Succession
 		r.commit(&view.Update{Cluster: &cluster})
-	case in.Adopted != nil:
+	case in.MasksAgreed != 0:
 		cluster := r.view.Cluster
-		cluster.Adopted = cluster.Adopted.With(*in.Adopted, 0)
+		cluster.MasksUnsure = 0
 		r.commit(&view.Update{Cluster: &cluster})
 	case in.Status:
 		out.Status = &api.ClusterStatus{Leader: "leader", TimeMS: testStart.Millis(), Nodes: r.nodes}

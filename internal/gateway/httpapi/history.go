@@ -17,9 +17,9 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
-	"github.com/gridline/gridline/internal/gateway/ask"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/history/succession"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -52,7 +52,6 @@ type historyHandlers struct {
 	brief   chan struct{} // and one of the brief turn
 	deleted deletedWriter
 	roster  history.Roster
-	mergers ask.Mergers // those of the questions
 	times   timeLocks
 	masks   chan chan struct{} // asks for the masks to be stored now; the element is closed after the try
 
@@ -87,10 +86,6 @@ func (h *historyHandlers) register(rs *routes) {
 	}, h.postHistory)
 	h.registerImports(rs)
 	register(rs, operation{
-		route: "POST /v1/history/adopt", right: Administer, id: "adopt-history", summary: "Copy a day of another cluster's history and archive",
-		refusals: []int{http.StatusNotFound, http.StatusConflict}, maxBody: maxHistoryBytes,
-	}, h.adopt)
-	register(rs, operation{
 		route: "GET /v1/history/deleted", right: Read, id: "list-deleted", summary: "List the deleted queries whose history is kept",
 	}, h.listDeleted)
 	register(rs, operation{
@@ -106,7 +101,7 @@ func (h *historyHandlers) open() (kept *history.History, c *city.City, err error
 		if h.store == nil || v == nil {
 			return errors.New("this gateway has no store of history")
 		}
-		kept, c = &history.History{Store: h.store, Cluster: v.Cluster.ID, Log: h.log, Masked: append(history.MaskedIn(v), h.backend.HeardMasks()...)}, v.City
+		kept, c = &history.History{Store: succession.Through(h.store, &v.Cluster), Cluster: v.Cluster.ID, Log: h.log, Masked: append(history.MaskedIn(v), h.backend.HeardMasks()...)}, v.City
 		return nil
 	})
 	return kept, c, err
@@ -323,6 +318,9 @@ func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, field
 		ID: d.ID, Key: d.Generation, Changed: &view.Change{FirstKey: d.FirstGeneration},
 		Spec: view.Spec{Quantiles: d.Quantiles, Epsilon: d.Epsilon, MinCount: d.MinCount},
 	}}
+	if d.ContinuesHistory {
+		q.Continues.Key = d.FirstGeneration
+	}
 	q.Request = []byte(`{"area":null}`) // its record has no coordinates
 	q.LimitMPS, q.Mixed, q.Name = d.LimitMPS, d.MixedWith != "", d.Name
 	if d.Weight == api.ByDistance {
@@ -335,7 +333,10 @@ func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, field
 
 // hasHad reports whether a generation of a query's id is this query's, before or after some change.
 func hasHad(q *view.Query, generation uint64) bool {
-	return q.FirstKey() <= generation && generation <= q.Key
+	if q.Continues.Key != 0 && generation == q.FirstKey() && generation != q.Key { // That is of the bins which it had before its restore.
+		return generation == q.Continues.Key
+	}
+	return generation == q.HistoryKey() || q.FirstKey() <= generation && generation <= q.Key
 }
 
 // standing returns copies of the queries with some ids, which must all keep history. Without ids it returns all that do and that match.

@@ -15,6 +15,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/history/succession"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -120,7 +121,7 @@ func (h *historyHandlers) destinationOf(ctx context.Context, named []api.BatchQu
 		Bin: reading.Second(c.HistoryBinS), Retained: min(c.Schedule.Retained(reading.SecondOf(millis)), cluster.HistoryHold()),
 		ImportedMS: max(millis, history.BeforeAllImports+1), Token: access.PrincipalOf(ctx).Name,
 	}}
-	d.cluster, d.archive = cluster, &archive.Archive{Store: h.store, Cluster: cluster.ID, City: c, Log: h.log}
+	d.cluster, d.archive = cluster, &archive.Archive{Store: succession.Through(h.store, &cluster), Cluster: cluster.ID, City: c, Log: h.log}
 	if len(named) == 0 {
 		return d, nil
 	}
@@ -134,7 +135,7 @@ func (h *historyHandlers) destinationOf(ctx context.Context, named []api.BatchQu
 		if !access.PrincipalOf(ctx).Owns(q.Owner) {
 			return nil, refuse(http.StatusForbidden, "body.queries", "%q was made with another token, so importing needs the right to administer", q.ID)
 		}
-		if named[i].FirstGeneration != 0 && named[i].FirstGeneration != q.FirstKey() {
+		if named[i].FirstGeneration != 0 && named[i].FirstGeneration != q.HistoryKey() {
 			return nil, refuse(http.StatusConflict, fmt.Sprintf("body.queries[%d].first_generation", i), "query %q has been deleted and made again since these bins were made", q.ID)
 		}
 		d.Queries = append(d.Queries, q)

@@ -9,8 +9,8 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -23,38 +23,7 @@ func (b *backend) masks(ctx context.Context) ([]api.Mask, error) {
 	return inspect(b, func(node.Now) []api.Mask { return control.MasksOf(b.View()) })
 }
 
-// carryMasks sets the other cluster's masks in this one, before anything that they hide is copied. They can then still be undone.
-// It leaves to the other history those that it cannot set, since they are of this cluster's own time, or of no group that it has.
-func (a *adoption) carryMasks(ctx context.Context, kept, other *history.History) error {
-	stored, err := other.StoredMasks(ctx)
-	set, failure := a.backend.masks(ctx)
-	if err := cmp.Or(err, failure); err != nil {
-		return err
-	}
-	all := slices.Clone(a.Masks)
-	for _, m := range stored {
-		all = append(all, m.Mask)
-	}
-	for _, m := range all {
-		early, rest, group := m, m, city.StationID(m.Group)
-		early.ToMS = min(m.ToMS, a.to.cluster.First.Millis())
-		if _, exists := a.to.archive.City.Index(group); exists && early.FromMS < early.ToMS {
-			if !slices.ContainsFunc(set, func(s api.Mask) bool { return s.Covers(early) }) {
-				if err := a.backend.control.Mask(ctx, control.Mask{Group: group, Seconds: history.SecondsOf(early)}); err != nil {
-					return err
-				}
-				set = append(set, early)
-			}
-			kept.Masked, rest.FromMS = append(kept.Masked, history.SecondsOf(early)), early.ToMS
-		}
-		if rest.FromMS < rest.ToMS {
-			other.Masked = append(other.Masked, history.SecondsOf(rest))
-		}
-	}
-	return a.backend.catchUp(ctx) // or this gateway could answer from the copies before it has the masks
-}
-
-// keepStoringMasks tells the store of each change of the masks, for a cluster that may adopt this one's history, or that is put back to a snapshot.
+// keepStoringMasks tells the store of each change of the masks, for a cluster that may continue this one's history, or that is put back to a snapshot.
 func (h *historyHandlers) keepStoringMasks() {
 	const untilFirstView, usualPause = 100 * time.Millisecond, 5 * time.Second
 	var stored []history.StoredMask
@@ -68,7 +37,7 @@ func (h *historyHandlers) keepStoringMasks() {
 			return
 		}
 		if kept, _, err := h.open(); err == nil {
-			if masks, _ := h.backend.masksToStore(); asked || !known || !slices.Equal(masks, stored) || len(masks) > 0 && time.Since(storedAt) >= h.compareMasksEvery {
+			if masks, _ := h.backend.masksToStore(); asked || !known || h.backend.masksUnsure() != 0 || !slices.Equal(masks, stored) || len(masks) > 0 && time.Since(storedAt) >= h.compareMasksEvery {
 				stored, err = h.storeMasks(kept)
 				known, storedAt = err == nil, time.Now()
 			}
@@ -84,12 +53,25 @@ func (b *backend) masksToStore() ([]history.StoredMask, error) {
 	return inspect(b, func(node.Now) []history.StoredMask { return history.MasksToStore(b.View()) })
 }
 
+func (b *backend) masksUnsure() reading.Second {
+	unsure, _ := inspect(b, func(node.Now) reading.Second { return b.View().Cluster.MasksUnsure })
+	return unsure
+}
+
+// noteUnsureMasks has the masks compared at once if live answers wait for that.
+func (h *historyHandlers) noteUnsureMasks(u *view.Update) {
+	if u.Cluster != nil && u.Cluster.MasksUnsure != 0 {
+		go h.storeMasksNow(h.ctx)
+	}
+}
+
 func (b *backend) lostMasks(stored []history.StoredMask) ([]control.Mask, error) {
 	return inspect(b, func(node.Now) []control.Mask { return history.LostMasks(b.View(), stored) })
 }
 
 // storeMasks first sets again those that only the store has kept. It returns what the store then has.
 func (h *historyHandlers) storeMasks(kept *history.History) ([]history.StoredMask, error) {
+	unsure := h.backend.masksUnsure()
 	stored, err := kept.StoredMasks(h.ctx)
 	if err == nil {
 		err = h.backend.catchUp(h.ctx) // after the listing, or a new mask would pass for a lost one
@@ -111,6 +93,11 @@ func (h *historyHandlers) storeMasks(kept *history.History) ([]history.StoredMas
 		return nil, cmp.Or(err, errors.New("the coordinators still lack a mask"))
 	}
 	h.masksCompared.Store(true)
+	if unsure != 0 {
+		if _, err := h.backend.control.Call(h.ctx, &control.Request{MasksAgreed: unsure}); err != nil {
+			return nil, err
+		}
+	}
 	return masks, kept.ReplaceMasks(h.ctx, stored, masks)
 }
 

@@ -63,13 +63,13 @@ func (h *historyHandlers) keepEnrolling(every time.Duration) {
 			continue
 		}
 		queries, _ := h.recorded()
-		if queries = slices.DeleteFunc(queries, func(q *view.Query) bool { return q.FirstKey() <= newest }); len(queries) == 0 {
+		if queries = slices.DeleteFunc(queries, func(q *view.Query) bool { return q.HistoryKey() <= newest }); len(queries) == 0 {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(h.ctx, storeTimeout)
 		if h.roster.Enrol(ctx, kept, queries) == nil {
 			for _, q := range queries {
-				newest = max(newest, q.FirstKey())
+				newest = max(newest, q.HistoryKey())
 			}
 		}
 		cancel()

@@ -63,7 +63,7 @@ func (h *historyHandlers) keepDeleted(queries []*view.Query) {
 		d := recordOf(q)
 		d.DeletedMS = millis
 		if !start(func(ctx context.Context) error { return kept.KeepDeleted(ctx, d) }) {
-			h.log.Error("a deleted query's history can now be read only from its files, because the store is failing", "query", q.ID, "generation", q.FirstKey())
+			h.log.Error("a deleted query's history can now be read only from its files, because the store is failing", "query", q.ID, "generation", q.HistoryKey())
 		}
 	}
 	for range started {
@@ -114,7 +114,7 @@ func (h *historyHandlers) standingKeys() (map[uint64]bool, error) {
 	listing, err := h.backend.listing()
 	keys := map[uint64]bool{}
 	for row := range listing.All() {
-		keys[row.Query.FirstKey()] = true
+		keys[row.Query.HistoryKey()] = true
 	}
 	return keys, err
 }

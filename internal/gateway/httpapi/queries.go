@@ -55,6 +55,10 @@ func (h *queryHandlers) register(rs *routes) {
 		details: "Each succeeds or is refused by itself. The same body again is harmless, and completes one that was cut short.",
 		maxBody: maxCollectionBytes,
 	}, h.editQueries)
+	register(rs, operation{
+		route: "POST /v1/history/continue", right: Administer, id: "continue-history", summary: "Continue an earlier cluster's history and archive, and give queries their bins",
+		details: "This is what gridline restore calls. It can be repeated.", refusals: []int{http.StatusNotFound, http.StatusConflict}, maxBody: maxHistoryBytes,
+	}, h.continueHistory)
 }
 
 // Named is a request for the query or the rule whose id is in the path.

@@ -52,11 +52,12 @@ type Server struct {
 	*backend
 	Control *control.Client
 
-	routes *routes
-	alerts *alertHandlers
-	tokens *tokenHandlers
-	checks signin.Checks
-	ctx    context.Context // ends the work in the background
+	routes  *routes
+	alerts  *alertHandlers
+	tokens  *tokenHandlers
+	history *historyHandlers
+	checks  signin.Checks
+	ctx     context.Context // ends the work in the background
 }
 
 // New makes a gateway and its API. What they do in the background ends with ctx.
@@ -74,6 +75,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	s.alerts.folder, s.alerts.pages = o.Unsaved, readNotePages(o.Unsaved, o.Log)
 	s.alerts.shelves, s.alerts.estate = alert.OpenShelves(o.Owed, o.Log), newEstate(b, o.History, o.Name)
 	history := newHistoryHandlers(ctx, b, o)
+	s.history = history
 	questions := newQuestionHandlers(b, history, &s.routes.memory)
 	audit := &auditHandlers{backend: b, history: history}
 	for _, handlers := range []interface{ register(*routes) }{
@@ -100,7 +102,6 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	go s.alerts.keepInheriting()
 	go questions.keepBackfilling()
 	go questions.keepArchiveTidy()
-	go questions.history.keepNotingIdleTime()
 	go history.keepCompacting()
 	go history.keepEnrolling(cmp.Or(o.EnrolEvery, 2*time.Second))
 	go history.keepStoringMasks()
@@ -120,6 +121,7 @@ func (s *Server) Mount(mux *access.Router) {
 // ApplyView passes a view update to the gateway, and starts and stops the monitors of alert rules.
 func (s *Server) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	s.backend.ApplyView(now, v, u)
+	s.history.noteUnsureMasks(u)
 	s.alerts.updateMonitors(v, u)
 	s.alerts.resumeNoted()
 	s.noteRenewals(u)

@@ -6,10 +6,29 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 )
+
+// Days returns the start of each day that has files, in any order and perhaps more than once.
+func (a *Archive) Days(ctx context.Context) (midnights []reading.Second, _ error) {
+	pieces, err := a.list(ctx, a.recentFolder())
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range pieces {
+		midnights = append(midnights, f.From/day*day)
+	}
+	entries, err := a.Store.List(ctx, path.Join(a.Cluster, Folder))
+	for _, e := range entries {
+		if t, notDay := time.Parse(dayLayout, e.Name); notDay == nil {
+			midnights = append(midnights, reading.Second(t.Unix()))
+		}
+	}
+	return midnights, err
+}
 
 // Expire removes the days that ended over so many days before a second. That comes from a clock, and the store is the only copy.
 // So a day goes only when the store also has more than that many later ones in which something was observed. Mergers fill the time

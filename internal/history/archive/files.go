@@ -28,17 +28,19 @@ type file struct {
 	rank  rank
 	stage stage
 
+	named    past.Extent // unless zero, the extent in its name, of which only the start counts
 	path     string
 	size     int64
 	modified time.Time
 }
 
-// A rank says which readings stand, where files differ. Those of one rank have the same. One above recorded is that of an overlap, or the version of an import.
+// A rank says which readings stand, where files differ. Those of one rank have the same. One above overIdle is the version of an import.
 type rank int64
 
 const (
 	lacking  rank = -1 // a merger had given up some frames
 	recorded rank = 0  // also every file of 0.8.0
+	overIdle rank = 2  // 0.9.0 gave this and 1 to an overlapping cluster's readings. Unlike an import, such a file keeps what was due in it of other seconds.
 )
 
 // A stage is how far readings have got on their way to where other programs look for them.
@@ -105,10 +107,25 @@ func (a *Archive) filesAmong(folder string, entries []store.Entry) (files []file
 			f.rank = lacking
 		}
 		if _, err := fmt.Sscanf(name, extentFormat, &f.From, &f.To, &f.Home); err == nil && f.Valid() && f.name() == entry.Name {
+			if entry.Until != 0 {
+				f.named, f.To = f.Extent, reading.Second(entry.Until)
+			}
 			files = append(files, f)
 		}
 	}
 	return files
+}
+
+// whole returns the extent that the file holds.
+func (f file) whole() past.Extent { return cmp.Or(f.named, f.Extent) }
+
+// SecondsOfFile returns the due seconds of the archive's file that has a path, or two zeros if it is no such file.
+func SecondsOfFile(name string) (from, to reading.Second) {
+	files := new(Archive).filesAmong("", []store.Entry{{Name: path.Base(name)}})
+	if len(files) == 0 {
+		return 0, 0
+	}
+	return files[0].From, files[0].To
 }
 
 // bestFirst is the order in which files count. Each file that is made from others comes before them: it is of a later stage, or is a part of one.

@@ -84,7 +84,7 @@ func (a *Archive) tidyImportedDay(ctx context.Context, midnight reading.Second) 
 	return err
 }
 
-// renew makes an hour's files again if any is older than its bins. It leaves out a bin without files, which an adoption may have masked.
+// renew makes an hour's files again if any is older than its bins. It leaves out a bin without files, which 0.9.0 did not copy from an earlier cluster if it was masked.
 func (a *Archive) renew(ctx context.Context, hour reading.Second, files []file) error {
 	bins, err := a.Imports().ImportedBins(ctx, ImportsQuery, hour, hour+past.Hour)
 	version, stale := versionOf(bins), false

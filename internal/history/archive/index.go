@@ -64,6 +64,9 @@ const (
 // errDamaged is the error of a file that is not as it was written, or is not of this city.
 var errDamaged = errors.New("the file cannot be used")
 
+// ErrOtherCity matches the error of a file whose cells or homes are not this city's.
+var ErrOtherCity = errors.New("it is of a city with another box, other cells or other stations")
+
 func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", errDamaged, fmt.Sprintf(format, args...))
 }
@@ -161,7 +164,7 @@ func (a *Archive) readIndex(ctx context.Context, f file, tailBytes int64) (x *in
 	if err = errors.Join(err, decoding.Unmarshal(encoded, &x)); err != nil {
 		return nil, nil, damaged("%v", err)
 	}
-	if x.Extent != f.Extent {
+	if x.Extent != f.whole() {
 		return nil, nil, damaged("it has been renamed")
 	}
 	if slices.ContainsFunc(x.Groups, func(g rowGroup) bool { return g.Offset+g.Size > f.size }) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
@@ -36,7 +37,7 @@ func (w *Want) fieldsOf(f file, g *rowGroup) (fields past.Fields) {
 	} else if w.Needs == nil {
 		return allFields
 	}
-	if fields = w.Needs(w.Extent, g.reach()); fields != 0 && (w.AllTimes || w.Extent != f.Extent) {
+	if fields = w.Needs(w.Extent, g.reach()); fields != 0 && (w.AllTimes || w.Extent != f.whole()) {
 		fields |= past.Times
 	}
 	return fields
@@ -47,6 +48,7 @@ type Listing struct {
 	archive *Archive
 	recent  map[city.StationID][]file
 	days    sync.Map // by folder: a func that lists it once
+	others  sync.Map // the same, for Entries
 }
 
 // List lists the small files. A day's are listed later, when they are needed, so that a compaction in between can hide nothing.
@@ -65,6 +67,32 @@ func (l *Listing) filesOf(ctx context.Context, e past.Extent) ([]file, error) {
 	list, _ := l.days.LoadOrStore(folder, sync.OnceValues(func() ([]file, error) { return l.archive.list(ctx, folder) }))
 	ofDay, err := list.(func() ([]file, error))()
 	return append(overlapping(e, ofDay), overlapping(e, l.recent[e.Home])...), err
+}
+
+// Entries lists any folder of the store, once for each Listing.
+func (l *Listing) Entries(ctx context.Context, folder string) ([]store.Entry, error) {
+	list, _ := l.others.LoadOrStore(folder, sync.OnceValues(func() ([]store.Entry, error) { return l.archive.Store.List(ctx, folder) }))
+	return list.(func() ([]store.Entry, error))()
+}
+
+// NotesIn returns the notes on a want from all of a folder's files, and whether any file is of the want's hour. A damaged file lacks everything.
+func (l *Listing) NotesIn(ctx context.Context, folder string, want Want) (notes []past.Note, found bool, _ error) {
+	entries, err := l.Entries(ctx, folder)
+	if err != nil {
+		return nil, false, err
+	}
+	files := overlapping(hourOf(want.Extent), l.archive.filesAmong(folder, entries))
+	for _, f := range files {
+		f.rank = recorded
+		err := l.archive.read(ctx, f, &want, func(b *past.Block) { notes = append(notes, b.Notes...) })
+		if errors.Is(err, errDamaged) {
+			l.archive.Log.Error("passed over a file of the archive", "file", f.path, "error", err)
+			notes = append(notes, past.Note{From: want.From, To: want.To, Fact: past.Fact{Kind: past.Missing, Cell: past.AllCells, Part: 1, Group: want.Home}})
+		} else if err != nil {
+			return nil, false, err
+		}
+	}
+	return notes, len(files) > 0, nil
 }
 
 // Imported returns, in order, those of a home's seconds in a span that are taken from imports.

@@ -48,7 +48,7 @@ func (a *Archive) rearrange(ctx context.Context, hour past.Extent, all []file, u
 	for chosen, _ := choose(hour, files); len(chosen) > 0; {
 		extent, inputs := nextFile(chosen)
 		f := inputs[0]
-		if chosen = chosen[len(inputs):]; f.stage == piece || f.Extent != extent {
+		if chosen = chosen[len(inputs):]; f.stage == piece || f.whole() != extent {
 			f = a.beside(files, extent, f.rank)
 			if err := a.merge(ctx, &f, inputs); err != nil {
 				return err
@@ -88,7 +88,7 @@ func nextFile(chosen []choice) (extent past.Extent, inputs []file) {
 		if size += c.file.size; first.stage != piece || c.file.stage != piece || c.file.rank != first.rank || c.From != extent.To || size > fileBytes {
 			break
 		}
-		if last := inputs[len(inputs)-1]; last.To != c.file.From { // They have other seconds in common, which would count twice.
+		if last := inputs[len(inputs)-1]; last.whole().To != c.file.From { // They have other seconds in common, which would count twice.
 			break
 		}
 		extent.To, inputs = c.To, append(inputs, c.file)

@@ -23,6 +23,7 @@ type bucket struct {
 	client       minio.Core
 	name, prefix string
 	marks        bucketMarks
+	gate
 }
 
 // openBucket takes the server, the region and the credentials from where Amazon's own tools look for them.
@@ -65,13 +66,13 @@ func (b *bucket) list(ctx context.Context, folder string) (entries []Entry, err 
 		if object.Err != nil {
 			return nil, object.Err
 		}
-		entries = append(entries, Entry{path.Base(object.Key), object.Size, object.LastModified})
+		entries = append(entries, Entry{Name: path.Base(object.Key), Size: object.Size, Modified: object.LastModified})
 	}
 	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
 	return entries, ctx.Err()
 }
 
-func (b *bucket) listFolders(ctx context.Context, parent, first, last string) (map[string][]Entry, error) {
+func (b *bucket) ListFolders(ctx context.Context, parent, first, last string) (map[string][]Entry, error) {
 	if err := b.verify(ctx); err != nil {
 		return nil, err
 	}
@@ -89,7 +90,7 @@ func (b *bucket) listFolders(ctx context.Context, parent, first, last string) (m
 		if folder > last {
 			break
 		} else if folder >= first && name != "" && !strings.Contains(name, "/") {
-			found[folder] = append(found[folder], Entry{name, object.Size, object.LastModified})
+			found[folder] = append(found[folder], Entry{Name: name, Size: object.Size, Modified: object.LastModified})
 		}
 	}
 	return found, ctx.Err()

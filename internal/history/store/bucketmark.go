@@ -14,8 +14,10 @@ import (
 type Marked interface {
 	// Expect sets the cluster's mark, which is empty until it has one. It never waits.
 	Expect(mark string)
-	// Claim is Expect for a store that is to take the place of the marked one. It needs no mark, and proposes its own.
-	Claim()
+	// Demand has all calls fail with an error while the cluster has no mark. A plain default folder needs none.
+	Demand(unmarked error)
+	// Shut has all calls fail with an error, or work again if that is nil.
+	Shut(reason error)
 	// Verify fails unless this is the cluster's store. It must be called regularly.
 	Verify() error
 	// Propose is Verify, and also returns the cluster's mark and what that should be.
@@ -68,8 +70,6 @@ func (b *bucket) Expect(mark string) {
 	b.marks.expected = mark
 }
 
-func (b *bucket) Claim() { b.Expect("") }
-
 func (b *bucket) Peek(ctx context.Context, folder string) ([]Entry, error) {
 	return b.list(ctx, folder)
 }
@@ -102,8 +102,10 @@ func (b *bucket) Propose() (current, wanted string, err error) {
 
 // verify fails unless the bucket has been found to be the store.
 func (b *bucket) verify(ctx context.Context) error {
-	_, err := b.verifyAfter(ctx, 1<<63-1)
-	return err
+	return b.pass(ctx, func() (bool, error) {
+		mark, err := b.verifyAfter(ctx, 1<<63-1)
+		return mark != "", err
+	})
 }
 
 // verifyAfter returns the cluster's mark. It looks for that unless it was found within some time.

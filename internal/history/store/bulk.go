@@ -24,8 +24,8 @@ type copier interface {
 // ListFolders lists each folder in a parent whose name is from first to last, and returns the entries by that name.
 // A bucket does so with one request for each thousand files.
 func ListFolders(ctx context.Context, s Store, parent, first, last string) (map[string][]Entry, error) {
-	if b, ok := s.(*bucket); ok {
-		return b.listFolders(ctx, parent, first, last)
+	if b, ok := s.(folderLister); ok {
+		return b.ListFolders(ctx, parent, first, last)
 	}
 	found := map[string][]Entry{}
 	folders, err := s.List(ctx, parent)
@@ -37,8 +37,14 @@ func ListFolders(ctx context.Context, s Store, parent, first, last string) (map[
 	return found, err
 }
 
+type folderLister interface {
+	ListFolders(ctx context.Context, parent, first, last string) (map[string][]Entry, error)
+}
+
 // IsRemote reports whether each call of a store takes tens of milliseconds, so that many should be under way at once.
 func IsRemote(s Store) bool {
-	_, ok := s.(*bucket)
-	return ok
+	r, ok := s.(interface{ IsRemote() bool })
+	return ok && r.IsRemote()
 }
+
+func (*bucket) IsRemote() bool { return true }

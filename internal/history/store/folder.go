@@ -43,7 +43,7 @@ func (f Folder) list(folder string) (entries []Entry, anyGone bool, _ error) {
 	for _, e := range found {
 		info, err := e.Info()
 		if err == nil {
-			entries = append(entries, Entry{e.Name(), info.Size(), info.ModTime()})
+			entries = append(entries, Entry{Name: e.Name(), Size: info.Size(), Modified: info.ModTime()})
 		} else if unlessAbsent(err) != nil {
 			return nil, false, err
 		}

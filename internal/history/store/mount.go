@@ -32,10 +32,10 @@ type Mount struct {
 	note   string // the path of the node's note
 	tables mountTables
 	calls  calls
+	gate
 
 	expected atomic.Value // the cluster's mark, as a string
-	claims   atomic.Bool
-	writes   atomic.Bool // this process has begun to write
+	writes   atomic.Bool  // this process has begun to write
 
 	mu     sync.Mutex
 	lazy   bool // it makes no mark while the folder is a plain one
@@ -59,12 +59,6 @@ func PerhapsMounted(folder Folder, note string) *Mount {
 
 // Expect sets the cluster's mark, which is empty until it has one. It never waits.
 func (m *Mount) Expect(mark string) { m.expected.Store(mark) }
-
-// Claim implements Marked. Even a plain folder is marked from then on.
-func (m *Mount) Claim() {
-	m.claims.Store(true)
-	m.Expect("")
-}
 
 // Verify fails unless the folder is the store. The error never matches fs.ErrNotExist.
 func (m *Mount) Verify() error {
@@ -105,7 +99,7 @@ func (m *Mount) verify(clusters string) error {
 		if point := m.tables.absentMountOf(string(m.folder)); point != "" && point != m.tables.absentMountOf(m.note) {
 			return fmt.Errorf("%s lies in %s, which %s lists and is not mounted", m.folder, point, m.tables.expected)
 		}
-		if m.lazy && !m.claims.Load() && !m.folder.isElsewhere() {
+		if m.lazy && !m.folder.isElsewhere() {
 			return nil
 		}
 		if err := makeFolder(string(m.folder)); err != nil {
@@ -185,10 +179,16 @@ func (m *Mount) errChanged() error {
 	return fmt.Errorf("another folder has just come to be at %s", m.folder)
 }
 
+// isClusters is Verify, and also reports whether the folder has the cluster's mark, or is a plain one that needs none.
+func (m *Mount) isClusters() (bool, error) {
+	current, wanted, err := m.Propose()
+	return current != "" || wanted == "", err
+}
+
 // do makes a call about a name between two verifications, since the mount may go at any time.
 func (m *Mount) do(ctx context.Context, name string, call func() error) error {
 	return m.calls.do(ctx, name, func() error {
-		if err := m.Verify(); err != nil {
+		if err := m.pass(ctx, m.isClusters); err != nil {
 			return err
 		}
 		err := call()

@@ -34,6 +34,7 @@ type Entry struct {
 	Name     string // within its folder
 	Size     int64
 	Modified time.Time
+	Until    int64 // unless 0, what the file has from this Unix second on does not count
 }
 
 // Open returns the store at a path or at s3://bucket/prefix. It touches nothing, so a node starts even if its store is absent.

@@ -164,7 +164,7 @@ func (q *State) appendPanes(panes []sketch.Pane, r rowSpan) []sketch.Pane {
 }
 
 func (q *State) bin(r rowSpan, panes []sketch.Pane, facts observation.Facts) Bin {
-	return Bin{Row: r.Row, NextDue: q.times.NextDueBin(r.Start, r.Due, r.length), Query: q.ID, Key: q.FirstKey(), Panes: panes, Facts: facts, Bound: q.Epsilon}
+	return Bin{Row: r.Row, NextDue: q.times.NextDueBin(r.Start, r.Due, r.length), Query: q.ID, Key: q.HistoryKey(), Panes: panes, Facts: facts, Bound: q.Epsilon}
 }
 
 // TakeBins returns the bins that have become complete. It must be called several times for each bin, with the newest sealed second.

@@ -110,7 +110,7 @@ func (t *Table) Apply(changes view.Changes[string, *view.Query], leaving func(*S
 		if known && key == q.Key {
 			continue
 		}
-		if continues := known && key >= q.FirstKey(); q.KeepsHistory() && !continues {
+		if continues := known && key >= q.FirstKey() && q.Continues.Key == 0; q.KeepsHistory() && !continues {
 			t.inView.firstBin = min(t.inView.firstBin, q.FirstBin(t.binLength()))
 		}
 		drop(id)

@@ -134,7 +134,7 @@ func (b *backlog) noteAwaited(m *remake) {
 	for _, home := range slices.Sorted(maps.Keys(m.awaited)) {
 		b.waits.cause = m.awaited[home]
 		for _, t := range m.touched[home] {
-			key := m.queries[t.query].FirstKey()
+			key := m.queries[t.query].HistoryKey()
 			waiting[t.query], b.awaitedTo[key] = true, max(b.awaitedTo[key], min(m.to, b.to))
 		}
 	}

@@ -44,9 +44,6 @@ func (r *Recorder) dueCheck(due reading.Second) *check {
 	to := (due - query.BinPatience) / r.bin * r.bin
 	firstNew := min(r.Queries.TakeFirstNewBin(), r.firstDeleted) // A merger may hear of a query late.
 	r.checkFrom, r.firstDeleted = min(r.checkFrom, firstNew), query.LastSecond
-	if moves := r.View.Cluster.Adopted.Moves; moves != r.moves { // A query's bins may now begin long before it did.
-		r.checkFrom, r.moves = 0, moves
-	}
 	r.reopenBacklog(firstNew)
 	if !r.Queries.Loaded() || to <= r.checkedTo && (r.checkFrom >= to || r.newest < r.checkedAt+retryAfter) {
 		return nil
@@ -91,7 +88,7 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 	all := make([]expected, 0, len(c.queries)+len(c.departed))
 	byFirstKey := make(map[uint64]*expected, len(c.queries))
 	expect := func(q *query.State, end reading.Second) {
-		e := expected{key: q.Key, firstKey: q.FirstKey(), firstBin: q.FirstBin(c.bin), end: end, absent: slices.Clone(rows)}
+		e := expected{key: q.Key, firstKey: q.HistoryKey(), firstBin: q.FirstBin(c.bin), end: end, absent: slices.Clone(rows)}
 		after, _ := slices.BinarySearch(c.dues, end)
 		clear(e.absent[after:])
 		all = append(all, e)
@@ -104,7 +101,7 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 	}
 	c.succeeded = map[uint64]bool{}
 	for _, d := range c.departed {
-		if byFirstKey[d.FirstKey()] == nil {
+		if byFirstKey[d.HistoryKey()] == nil {
 			expect(d.State, d.end)
 		} else {
 			c.succeeded[d.Key] = true
@@ -116,9 +113,6 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 				e := byFirstKey[b.Generation]
 				if e == nil {
 					return
-				}
-				if b.Manifest == history.Moved {
-					e.firstBin = min(e.firstBin, b.Start())
 				}
 				if i, found := slices.BinarySearch(c.dues, b.Due()); found && b.Due() == b.Start()+offset {
 					e.absent[i] &^= 1 << bit

@@ -121,7 +121,7 @@ func (c *check) spareRemoved(ctx context.Context, h *history.History, byFirstKey
 func (r *Recorder) binsOfDeleted(j *job) map[uint64][]reading.Second {
 	starts := map[uint64][]reading.Second{}
 	add := func(id string, firstKey uint64, start reading.Second) {
-		if q := r.View.Queries[id]; q == nil || q.FirstKey() != firstKey {
+		if q := r.View.Queries[id]; q == nil || q.HistoryKey() != firstKey {
 			starts[firstKey] = append(starts[firstKey], start)
 		}
 	}

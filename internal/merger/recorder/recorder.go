@@ -94,7 +94,6 @@ type Recorder struct {
 	checkedTo reading.Second
 	checkedAt reading.Second
 	missing   int // bins, at the last check
-	moves     int // of the view's, by then
 
 	backlog backlog
 

@@ -301,12 +301,7 @@ func (m *remake) sum(results []source.Result, workers int) {
 
 func (m *remake) bins() (bins []history.Bin) {
 	for i, rows := range m.wanted {
-		for _, b := range m.binner.AppendBins(nil, m.tally, i, rows) {
-			if b.Start() < m.queries[i].FirstBin(reading.Second(b.Seconds)) {
-				b.Manifest = history.Moved // so that later checks expect its additions
-			}
-			bins = append(bins, b)
-		}
+		bins = m.binner.AppendBins(bins, m.tally, i, rows)
 	}
 	return bins
 }

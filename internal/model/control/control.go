@@ -31,6 +31,10 @@ const (
 	MaxRequestBytes = 32 << 20
 	// MaxRowBytes bounds one encoded query or record. A record is a key and an opaque value that gateways keep in etcd.
 	MaxRowBytes = 4 << 20
+	// StoreMarkKey is that of the record with the cluster's mark of its store of history.
+	StoreMarkKey = "store/mark"
+	// NewStoreMark is that record until a new cluster's first gateway has seen its store. Only then may an empty store get the mark.
+	NewStoreMark = "new"
 	// RulePrefix and an alert rule's id are the key of its record.
 	RulePrefix = "rule/"
 )
@@ -67,10 +71,10 @@ type Request struct {
 
 	SetTimeZone string `cbor:",omitempty"`
 
-	AddGracesMS []int           `cbor:",omitempty"`
-	AdoptedTo   reading.Second  `cbor:",omitempty"` // raises that of the view's cluster
-	Adopted     *view.Adopted   `cbor:",omitempty"` // is added to that
-	Standby     *reading.Second `cbor:",omitempty"` // sets that of the view's cluster
+	AddGracesMS []int `cbor:",omitempty"`
+
+	Succession  *view.Succession `cbor:",omitempty"` // sets that of the view's cluster, if it names any folder. Later queries get keys that no earlier cluster gave out.
+	MasksAgreed reading.Second   `cbor:",omitempty"` // clears the cluster's MasksUnsure, if it is still this
 
 	Audit       *api.AuditEntry `cbor:",omitempty"`
 	ReadAudit   *AuditStart     `cbor:",omitempty"`
@@ -90,7 +94,7 @@ type Request struct {
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
 	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || r.WriteRecord != nil || r.DutyWrite != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Audit != nil ||
-		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.AdoptedTo != 0 || r.Adopted != nil || r.Standby != nil
+		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.Succession != nil || r.MasksAgreed != 0
 }
 
 // A QueryRef names a query by the id that its user chose and by a key that it has had since it was registered.

@@ -45,6 +45,10 @@ func (c *coder) query(q *view.Query) {
 	if changed {
 		c.change(q.Changed)
 	}
+	if c.reading && len(c.data) > 0 || q.Continues.Key != 0 {
+		number(c, &q.Continues.Key)
+		number(c, &q.Continues.Since)
+	}
 }
 
 func (c *coder) spec(s *view.Spec) {

@@ -70,20 +70,12 @@ func (c *Cluster) HistoryHoldOf(group city.StationID) reading.Second {
 	return c.HistoryLead.Of(group, c.HistoryHold())
 }
 
-// StandbyHold returns the due second from which frames are held until gateways have noted the idle time. An archive has that itself.
-func (c *Cluster) StandbyHold() reading.Second {
-	if c.Standby == 0 || c.Archive.On() {
-		return NoHold
-	}
-	return c.Standby
-}
-
 // Archives reports whether the archive gets the readings of a due second, so that history's bins can be made from there too.
 func (c *Cluster) Archives(due reading.Second) bool { return c.Archive.On() && due >= c.ArchivedFrom }
 
 // KeptFrom takes the oldest second that the retention keeps, and returns the oldest whose frames and epochs any group must keep.
 func (v *View) KeptFrom(retained reading.Second) reading.Second {
-	held := min(v.Cluster.HistoryHold(), v.Cluster.StandbyHold())
+	held := v.Cluster.HistoryHold()
 	if a := v.Cluster.Archive; a.On() {
 		held = min(held, a.Before)
 	}

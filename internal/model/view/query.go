@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/grid"
@@ -80,6 +81,8 @@ type Query struct {
 
 	Changed *Change `cbor:",omitempty"` // nil unless it has taken the place of a query with the same area and filter
 
+	Continues Continuation `cbor:",omitzero"`
+
 	Owner string `cbor:",omitempty"` // the name of the token that made it; empty for the root
 	Cost  int    `cbor:",omitempty"` // what it counts against that token's limit
 
@@ -104,6 +107,12 @@ type Change struct {
 
 	// Earlier is what the query was before, oldest first. Gateways need it to say which windows a subscriber has missed.
 	Earlier []Generation `cbor:",omitempty"`
+}
+
+// A Continuation gives a query the history of another that counted the same readings. The zero value gives none.
+type Continuation struct {
+	Key   uint64 // under which those bins are kept
+	Since int64  // in Unix milliseconds: this cluster records the bins that start later
 }
 
 // A Generation is the windows that a query had until it was changed.
@@ -148,13 +157,19 @@ func (q *Query) ChangeAt(until reading.Second) *Change {
 	return &Change{Replaces: q.Key, FirstKey: q.FirstKey(), FirstCreated: q.FirstCreated(), Earlier: earlier}
 }
 
-// FirstKey is the key that the query had before any change. Its bins are kept under it.
+// FirstKey is the key that the query had before any change.
 func (q *Query) FirstKey() uint64 {
 	if q.Changed != nil {
 		return q.Changed.FirstKey
 	}
 	return q.Key
 }
+
+// HistoryKey is the key under which the query's bins are kept.
+func (q *Query) HistoryKey() uint64 { return cmp.Or(q.Continues.Key, q.FirstKey()) }
+
+// HistorySince is the time after which this cluster records the query's bins.
+func (q *Query) HistorySince() int64 { return cmp.Or(q.Continues.Since, q.FirstCreated()) }
 
 // FirstCreated is when the query was registered, before any change. If that was dated ahead of a change, the change's date counts.
 func (q *Query) FirstCreated() int64 {
@@ -166,5 +181,5 @@ func (q *Query) FirstCreated() int64 {
 
 // FirstBin is the start of the query's first bin of history, in a city whose bins have a given length.
 func (q *Query) FirstBin(length reading.Second) reading.Second {
-	return (reading.SecondOf(q.FirstCreated())/length + 1) * length
+	return (reading.SecondOf(q.HistorySince())/length + 1) * length
 }

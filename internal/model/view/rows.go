@@ -29,6 +29,7 @@ type Node struct {
 	Draining bool           `cbor:",omitempty"` // its work is being moved to others
 	Drained  bool           `cbor:",omitempty"` // of a station: this process has reported that others have all its logs and frames
 	Banned   bool           `cbor:",omitempty"` // of a station: an operator has refused its name
+	Restored bool           `cbor:",omitempty"` // of a station: an operator had marked this process's folder as an old copy
 
 	Run         uint64 `cbor:",omitempty"` // drawn at random when the process starts
 	Boot        uint64 `cbor:",omitempty"` // as in machine.ID: processes with the same one share a clock

@@ -56,11 +56,16 @@ type Cluster struct {
 	// Recorded is a due second before which history needs no frames. It is 0 until mergers have reported one.
 	Recorded    reading.Second `cbor:",omitempty"`
 	HistoryLead Lead           `cbor:",omitzero"`
-	// Standby is the second from which gateways have yet to note that the city was idle. It is 0 unless they last found it so.
-	Standby reading.Second `cbor:",omitempty"`
-	// AdoptedTo is the second before which the archive may have another cluster's readings, which the stations lack.
-	AdoptedTo reading.Second `cbor:",omitempty"`
-	Adopted   Adopted        `cbor:",omitzero"`
+
+	Succession Succession `cbor:",omitzero"`
+	// MasksUnsure, unless 0, is when a station last came back from a snapshot that may be of the coordinators too.
+	// The store may then have masks that the view lacks, so no window is complete until a gateway has compared them.
+	MasksUnsure reading.Second `cbor:",omitempty"`
+
+	// Only 0.9.0 set these two, when it copied the history of a cluster that overlapped this one.
+	// Before AdoptedTo the archive may have readings that the stations lack. Foreign are as Succession.BinsAlone.
+	AdoptedTo reading.Second           `cbor:",omitempty"`
+	Adopted   struct{ Foreign []Span } `cbor:",omitzero"`
 
 	Sources []Source `cbor:",omitempty"` // oldest first
 
@@ -155,7 +160,7 @@ func (v *View) Apply(u *Update) error {
 	}
 	if u.Cluster != nil {
 		v.Cluster.Archive, v.Cluster.ArchiveLead, v.Cluster.Recorded = u.Cluster.Archive, u.Cluster.ArchiveLead, u.Cluster.Recorded
-		v.Cluster.Standby = u.Cluster.Standby
+		v.Cluster.Succession, v.Cluster.MasksUnsure = u.Cluster.Succession, u.Cluster.MasksUnsure
 		v.Cluster.ArchivedFrom, v.Cluster.HistoryLead, v.Cluster.AdoptedTo = u.Cluster.ArchivedFrom, u.Cluster.HistoryLead, u.Cluster.AdoptedTo
 		v.Cluster.Adopted = u.Cluster.Adopted
 		v.Cluster.Sources = u.Cluster.Sources

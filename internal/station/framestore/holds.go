@@ -22,7 +22,7 @@ func (st *Store) HeldFrom(group city.StationID) reading.Second {
 	if cluster.Archives(history) {
 		history = max(history, st.noRoomBefore)
 	}
-	return min(cluster.ArchiveHold(group), history, max(cluster.StandbyHold(), st.noRoomBefore))
+	return min(cluster.ArchiveHold(group), history)
 }
 
 func (st *Store) checkRoom() {

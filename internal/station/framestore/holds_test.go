@@ -75,15 +75,3 @@ func TestANearlyFullStationShedsOnlyOnceHistoryIsOverdueForItsGroups(t *testing.
 		t.Errorf("for another group's sake it keeps frames from %d; full: %v", s.Oldest(Series{})-first, s.Full())
 	}
 }
-
-func TestFramesAreKeptUntilIdleTimeIsNotedOnlyWhileTheDiskHasRoom(t *testing.T) {
-	c, s := singleStation(t, 1)
-	c.view.City.Schedule, c.view.Cluster.Standby = schedule.New(500, 60, 10), first
-	const kept = 10 + Margin
-	c.seal(3*kept, 1)
-	s.mustHold(c.made)
-	s.folder = fullDisk{s.folder}
-	if c.seal(30, 1); s.Full() || !s.Expired(0, first+kept) {
-		t.Errorf("it keeps frames from %d; full: %v", s.Oldest(Series{})-first, s.Full())
-	}
-}

@@ -14,8 +14,8 @@ import (
 	"github.com/gridline/gridline/client"
 )
 
-// backUpAndRestore uses a cluster that has one mask, one ban until it is backed up, and no queries. Each adoption must be given that mask.
-func backUpAndRestore(t *testing.T, leftOut ...api.Omission) Result {
+// backUpAndRestore uses a cluster that has one mask, one ban until it is backed up, and no queries. The continuation must be given that mask.
+func backUpAndRestore(t *testing.T, folders ...api.EarlierFolder) Result {
 	masks := []api.Mask{{Group: 3, Span: api.Span{FromMS: 5000, ToMS: 9000}}}
 	var backedUp atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -25,12 +25,12 @@ func backUpAndRestore(t *testing.T, leftOut ...api.Omission) Result {
 			reply = api.ClusterStatus{Cluster: "new", Leader: "leader", Masks: masks, Nodes: []api.NodeStatus{{Name: "station-7", Banned: !backedUp.Load()}}}
 		case "/v1/graces":
 			reply = map[string][]api.Grace{"graces": {{GraceMS: 500}}}
-		case "/v1/history/adopt":
-			var asked api.Adoption
+		case "/v1/history/continue":
+			var asked api.Continuation
 			if err := json.NewDecoder(r.Body).Decode(&asked); err != nil || !slices.Equal(asked.Masks, masks) {
-				t.Errorf("the adoption is %+v (%v)", asked, err)
+				t.Errorf("the continuation is %+v (%v)", asked, err)
 			}
-			reply = api.Adopted{LeftOut: leftOut}
+			reply = api.Continued{Folders: folders}
 		}
 		w.Header().Set("Content-Type", "application/json")
 		json.NewEncoder(w).Encode(reply)
@@ -54,14 +54,12 @@ func backUpAndRestore(t *testing.T, leftOut ...api.Omission) Result {
 	return result
 }
 
-func TestARestoreFailsIfItLeavesOutReadings(t *testing.T) {
-	r := backUpAndRestore(t, api.Omission{Reason: api.OmittedUnfinished, Span: api.Span{ToMS: 9000}, Bins: 7})
-	if len(r.Refused) > 0 || !strings.Contains(fmt.Sprint(r.Adopted.Notes), "7 bins between 1970-01-01T00:00:00Z and 1970-01-01T00:00:09Z") {
-		t.Errorf("with bins that are copied, but unfinished: %+v", r)
+func TestARestoreFailsIfItLeavesTheArchiveBehind(t *testing.T) {
+	if r := backUpAndRestore(t, api.EarlierFolder{Cluster: "old"}); len(r.Refused) > 0 || len(r.History.Folders) != 1 {
+		t.Errorf("with the same city: %+v", r)
 	}
-	r = backUpAndRestore(t, api.Omission{Reason: api.OmittedOverlap, Readings: 30})
-	if len(r.Refused) != 1 || !strings.Contains(r.Refused[0], "30 archived readings") || !strings.Contains(r.Refused[0], "Keep the folder old") {
-		t.Errorf("with clusters that overlap: %+v", r)
+	if r := backUpAndRestore(t, api.EarlierFolder{Cluster: "old", OtherCity: true}); len(r.Refused) != 1 || !strings.Contains(r.Refused[0], "folder old") {
+		t.Errorf("with another city: %+v", r)
 	}
 }
 

@@ -8,20 +8,20 @@ import (
 	"github.com/gridline/gridline/internal/model/schedule"
 )
 
-// adoptedFiles are the blocks without rows that were read of one home, from before the cluster began.
+// earlierFiles are the blocks without rows that were read of one home, from before the cluster began.
 //
 // An earlier cluster's second is whole only with all of its later graces. Those of its last seconds were never archived, since they were not due when it ended.
 // The schedule of this cluster cannot tell that, so it goes by the graces that each file lists.
-type adoptedFiles []past.Block
+type earlierFiles []past.Block
 
-func (files *adoptedFiles) note(b *past.Block, first reading.Second) {
+func (files *earlierFiles) note(b *past.Block, first reading.Second) {
 	if len(b.Cells) == 0 && b.From < first {
 		*files = append(*files, past.Block{Extent: past.Extent{Home: b.Home, From: b.From, To: min(b.To, first)}, Notes: b.Notes, Later: b.Later})
 	}
 }
 
 // lacking returns a block that says which seconds of an extent lack a later grace.
-func (files adoptedFiles) lacking(own past.Extent, whole importedSeconds) *past.Block {
+func (files earlierFiles) lacking(own past.Extent, whole importedSeconds) *past.Block {
 	var notes past.Notebook
 	for _, f := range files {
 		for _, g := range f.Later {
@@ -37,7 +37,7 @@ func (files adoptedFiles) lacking(own past.Extent, whole importedSeconds) *past.
 }
 
 // have reports, for each due second of a span, whether a file with a grace was read, and not found damaged afterwards.
-func (files adoptedFiles) have(g schedule.Grace, from, to reading.Second) []bool {
+func (files earlierFiles) have(g schedule.Grace, from, to reading.Second) []bool {
 	has := make([]bool, max(0, to-from))
 	mark := func(first, end reading.Second, value bool) {
 		for due := max(first, from); due < min(end, to); due++ {

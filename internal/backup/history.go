@@ -1,0 +1,191 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+)
+
+// A History says where a query's bins are in its cluster's folder, and what they count.
+// It stands apart from the query, which people edit: a query with another id still finds it, and one with another area does not.
+type History struct {
+	Query      string `json:"query"`
+	Generation uint64 `json:"generation"`
+	Subject    string `json:"subject"`
+}
+
+func keepsHistory(q *api.Query) bool { return q.History == nil || *q.History }
+
+// subjectOf is a hash of all that decides what is in a query's bins. Backups hold it, so it must not change.
+func subjectOf(q *api.Query) string {
+	var coordinates any
+	_ = json.Unmarshal(q.Area.Coordinates, &coordinates) // an editor may have spelt the numbers anew
+	text, _ := json.Marshal([]any{
+		q.Area.Type, coordinates, q.WidthM, q.Epsilon, q.MinSpeedMPS, q.HeadingDeg, q.Direction, slices.Sorted(slices.Values(q.Classes)), cmp.Or(q.Weight, api.ByTime),
+	})
+	sum := sha256.Sum256(text)
+	return fmt.Sprintf("%x", sum[:12])
+}
+
+func historiesOf(queries []api.Registered) (all []History) {
+	for _, q := range queries {
+		if keepsHistory(&q.Query) {
+			all = append(all, History{q.ID, q.FirstGeneration, subjectOf(&q.Query)})
+		}
+	}
+	slices.SortFunc(all, func(a, b History) int { return cmp.Compare(a.Generation, b.Generation) })
+	return all
+}
+
+// inOrder returns the queries' ids in the order in which they were registered, as far as that is known. Files of history are in that order.
+func (b *Backup) inOrder() []string {
+	generations := map[string]uint64{}
+	for _, h := range b.Histories {
+		generations[h.Query] = h.Generation
+	}
+	return slices.SortedFunc(maps.Keys(b.Queries), func(x, y string) int { return cmp.Or(cmp.Compare(generations[x], generations[y]), cmp.Compare(x, y)) })
+}
+
+// Continued is the history that a restore has brought along.
+type Continued struct {
+	Queries int                 `json:"queries"`
+	Folders []api.EarlierFolder `json:"folders,omitempty"`
+	Move    *api.Span           `json:"move,omitempty"`
+	Notes   []string            `json:"notes,omitempty"` // on what it has not
+}
+
+type restorer struct {
+	*Backup
+	Options
+	client *client.Client
+	result *Result
+}
+
+func (a *restorer) note(format string, args ...any) {
+	if note, notes := fmt.Sprintf(format, args...), &a.result.History.Notes; !slices.Contains(*notes, note) {
+		*notes = append(*notes, note)
+	}
+}
+
+func (a *restorer) sameCluster(ctx context.Context) (bool, error) {
+	status, err := a.client.Status(ctx)
+	return status.Cluster == a.Cluster, err
+}
+
+// takeOver has the cluster continue the backed-up one's history. A conflict has a remedy, so it ends the restore before that has changed anything.
+func (a *restorer) takeOver(ctx context.Context) error {
+	a.NoHistory = a.NoHistory || a.Cluster == ""
+	if a.NoHistory {
+		return nil
+	}
+	if same, err := a.sameCluster(ctx); err != nil || same {
+		return err
+	}
+	done, err := a.client.ContinueHistory(ctx, api.Continuation{Cluster: a.Cluster, MovedMS: a.MovedMS, Masks: a.Masks})
+	a.result.History.Folders, a.result.History.Move = done.Folders, done.Move
+	for _, note := range done.Notes {
+		a.note("%s", note)
+	}
+	for _, f := range done.Folders {
+		if f.OtherCity {
+			a.result.Refused = append(a.result.Refused, fmt.Sprintf("the archive in the store's folder %s is of a city with another box, other cells or other stations. It stays there, and is not read.", f.Cluster))
+		}
+	}
+	return a.unlessRefused(err)
+}
+
+// unlessRefused notes why the cluster will not continue the history. The queries are of use without it.
+func (a *restorer) unlessRefused(err error) error {
+	switch client.StatusOf(err) {
+	case http.StatusForbidden, http.StatusNotFound: // There may be none.
+		a.note("No history: %v", err)
+	case http.StatusUnprocessableEntity:
+		a.result.Refused = append(a.result.Refused, fmt.Sprintf("the history: %v. It stays in the store's folder %s.", err, a.Cluster))
+	default:
+		return err
+	}
+	a.NoHistory = true
+	return nil
+}
+
+// giveHistories gives the restored queries the bins of those that were backed up.
+func (a *restorer) giveHistories(ctx context.Context) error {
+	const queriesAtOnce = 10_000
+	if a.NoHistory {
+		return nil
+	}
+	heirs, err := a.heirs(ctx)
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(heirs, queriesAtOnce) {
+		done, err := a.client.ContinueHistory(ctx, api.Continuation{Cluster: a.Cluster, Queries: some, AsOfMS: max(0, a.Taken.UnixMilli()), Replace: a.Replace})
+		if err != nil {
+			return a.unlessRefused(err)
+		}
+		a.result.History.Queries += done.Queries
+		for _, r := range done.Refused {
+			a.result.Refused = append(a.result.Refused, fmt.Sprintf("the history of query %q: %s", r.ID, r.Detail))
+		}
+	}
+	return nil
+}
+
+// heirs returns the restored queries that count what a backed-up one did. Each history has one: the query with its id, if there is one.
+func (a *restorer) heirs(ctx context.Context) (heirs []api.ContinuedQuery, _ error) {
+	same, err := a.sameCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	queries, err := a.client.Queries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	restored := map[string]*api.Registered{}
+	subjects := map[string]string{}
+	for i := range queries {
+		q := &queries[i]
+		if wanted, listed := a.Queries[q.ID]; listed && keepsHistory(&q.Query) && subjectOf(&q.Query) == subjectOf(&wanted) {
+			restored[q.ID], subjects[q.ID] = q, subjectOf(&wanted)
+		}
+	}
+	give := func(id string, generation uint64) {
+		if !same || generation != restored[id].FirstGeneration {
+			heirs = append(heirs, api.ContinuedQuery{Query: id, Generation: generation})
+		}
+		delete(subjects, id)
+	}
+	unclaimed := map[string][]uint64{} // by subject
+	for _, h := range a.Histories {
+		if subjects[h.Query] == h.Subject {
+			give(h.Query, h.Generation)
+		} else {
+			unclaimed[h.Subject] = append(unclaimed[h.Subject], h.Generation)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(subjects)) {
+		subject := subjects[id]
+		if alike := unclaimed[subject]; len(alike) > 0 {
+			unclaimed[subject] = alike[1:]
+			give(id, alike[0])
+		} else if a.Histories == nil && a.Unedited && !same {
+			give(id, 0)
+		}
+	}
+	switch {
+	case same || len(subjects) == 0:
+	case a.Histories == nil:
+		a.note("No history: a backup of 0.7.0 or earlier does not say what its queries' bins count. If nobody has edited it, restore it again with --unedited.")
+	default:
+		a.note("%d queries begin a new history, since none was left with their area, filters, weight and epsilon.", len(subjects))
+	}
+	return heirs, nil
+}

@@ -1,0 +1,39 @@
+package format8
+
+import (
+	"context"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/past"
+)
+
+// OverlapFolder has a file of notes for each home and hour in which a cluster of 0.9.0 ran beside one whose archive it copied.
+// They name each cell and second in which only the other cluster had readings. The archive's own files call those empty.
+//
+// The files are read where they are. Moving their notes would mean rewriting the archive's files under their own names.
+const OverlapFolder = "_overlap"
+
+// Overlap returns a block that lacks what only another cluster had of a want, or nil if none is known to have run in its hour.
+func Overlap(ctx context.Context, l *archive.Listing, cluster string, want archive.Want) (*past.Block, error) {
+	top, day := path.Join(cluster, OverlapFolder), time.Unix(int64(want.From), 0).UTC().Format("day=2006-01-02")
+	days, err := l.Entries(ctx, top)
+	if err != nil || !slices.ContainsFunc(days, func(e store.Entry) bool { return e.Name == day }) {
+		return nil, err
+	}
+	notes, found, err := l.NotesIn(ctx, path.Join(top, day, want.Home.Name()), want)
+	if err != nil || !found {
+		return nil, err
+	}
+	whole, err := l.Imported(ctx, want.Home, want.From, want.To) // which includes the other cluster's readings that were copied
+	lacking, rest := &past.Block{Extent: want.Extent}, past.Without([]past.Extent{want.Extent}, whole)
+	for _, n := range notes {
+		for _, e := range past.Common(rest, []past.Extent{{From: n.From, To: n.To}}) {
+			lacking.Notes = append(lacking.Notes, past.Note{From: e.From, To: e.To, Fact: n.Fact})
+		}
+	}
+	return lacking, err
+}
