@@ -1,102 +1,5 @@
 components:
   schemas:
-    Adopted:
-      additionalProperties: false
-      properties:
-        archive_files:
-          format: int64
-          type: integer
-        bins:
-          format: int64
-          type: integer
-        days_left:
-          format: int64
-          type: integer
-        left_out:
-          items:
-            $ref: "#/components/schemas/Omission"
-          type:
-            - array
-            - "null"
-        next_ms:
-          description: "The from_ms of the next request: the next day, or the same if there was time for only a part of it."
-          format: int64
-          type: integer
-        queries:
-          description: Those of the request whose generation is known, for the next day.
-          items:
-            $ref: "#/components/schemas/AdoptedQuery"
-          type:
-            - array
-            - "null"
-      required:
-        - bins
-        - archive_files
-        - days_left
-        - next_ms
-      type: object
-    AdoptedQuery:
-      additionalProperties: false
-      properties:
-        generation:
-          description: The other query's first_generation.
-          format: int64
-          minimum: 0
-          type:
-            - integer
-            - "null"
-        query:
-          type: string
-      required:
-        - query
-      type: object
-    Adoption:
-      additionalProperties: false
-      properties:
-        archive:
-          description: Its archive is copied too.
-          type:
-            - boolean
-            - "null"
-        as_of_ms:
-          description: A query without a generation gets the bins of the one that had its id at this time.
-          format: int64
-          maximum: 7258118400000
-          minimum: 0
-          type:
-            - integer
-            - "null"
-        cluster:
-          description: The id of the other cluster, which names its folder. It may be this one's, for a query that has got another id.
-          maxLength: 100
-          pattern: ^[A-Za-z0-9][A-Za-z0-9_-]*$
-          type: string
-        from_ms:
-          description: The day is the first that begins at or after this.
-          format: int64
-          maximum: 7258118400000
-          minimum: 0
-          type:
-            - integer
-            - "null"
-        masks:
-          description: The other cluster's. These, and those that it has stored, are set in this one for the time before it began.
-          items:
-            $ref: "#/components/schemas/Mask"
-          maxItems: 100000
-          type:
-            - array
-            - "null"
-        queries:
-          items:
-            $ref: "#/components/schemas/AdoptedQuery"
-          maxItems: 10000
-          type:
-            - array
-            - "null"
-      required:
-        - cluster
-      type: object
     Alert:
       additionalProperties: false
       properties:
@@ -1072,6 +975,11 @@ components:
           type:
             - array
             - "null"
+        masks_unsure:
+          description: The cluster may have been put back from a snapshot, so all windows are incomplete until a gateway has read the masks in the store of history.
+          type:
+            - boolean
+            - "null"
         nodes:
           items:
             $ref: "#/components/schemas/NodeStatus"
@@ -1281,6 +1189,100 @@ components:
         - refresh_s
         - epsilon
       type: object
+    Continuation:
+      additionalProperties: false
+      properties:
+        as_of_ms:
+          description: A query without a generation gets the bins of the one that had its id at this time.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        cluster:
+          description: The id of the other cluster, which names its folder. It may be this one's, for a query that was deleted or has got another id.
+          maxLength: 100
+          pattern: ^[A-Za-z0-9][A-Za-z0-9_-]*$
+          type: string
+        masks:
+          description: The other cluster's. These, and those that it has stored, are set in this one for the time before it began.
+          items:
+            $ref: "#/components/schemas/Mask"
+          maxItems: 100000
+          type:
+            - array
+            - "null"
+        moved_ms:
+          description: Since when the senders have sent everything to this cluster. By default that is the time of the first request. This cluster's time up to then is incomplete.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        queries:
+          items:
+            $ref: "#/components/schemas/ContinuedQuery"
+          maxItems: 10000
+          type:
+            - array
+            - "null"
+        replace:
+          description: Also change a query whose own bins are older than the retention. Those are kept like a deleted query's.
+          type:
+            - boolean
+            - "null"
+      required:
+        - cluster
+      type: object
+    Continued:
+      additionalProperties: false
+      properties:
+        folders:
+          description: Those that the cluster now reads beside its own, oldest first.
+          items:
+            $ref: "#/components/schemas/EarlierFolder"
+          type:
+            - array
+            - "null"
+        move:
+          $ref: "#/components/schemas/Span"
+          description: The cluster's own time that is incomplete.
+        notes:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        queries:
+          description: How many of the request's now have that history.
+          format: int64
+          type: integer
+        refused:
+          items:
+            $ref: "#/components/schemas/Refusal"
+          type:
+            - array
+            - "null"
+      required:
+        - queries
+      type: object
+    ContinuedQuery:
+      additionalProperties: false
+      properties:
+        generation:
+          description: The other query's first_generation.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        query:
+          type: string
+      required:
+        - query
+      type: object
     DeletedQueries:
       additionalProperties: false
       properties:
@@ -1335,6 +1337,11 @@ components:
           type:
             - array
             - "null"
+        continues_history:
+          description: A restore has given it the history of another query.
+          type:
+            - boolean
+            - "null"
         cost:
           description: What it counts against that token's query_cost.
           format: int64
@@ -1367,7 +1374,7 @@ components:
           format: int64
           type: integer
         first_generation:
-          description: The generation before any change. Files of history have this one.
+          description: The generation before any change, or that of the query whose history it continues. Files of history have this one.
           format: int64
           minimum: 0
           type: integer
@@ -1550,6 +1557,24 @@ components:
         - form
         - error_budget
         - reason
+      type: object
+    EarlierFolder:
+      additionalProperties: false
+      properties:
+        cluster:
+          type: string
+        other_city:
+          description: Its archive has other cells or stations, and is neither read nor expired.
+          type:
+            - boolean
+            - "null"
+        until_ms:
+          description: What it has of later times does not count.
+          format: int64
+          type: integer
+      required:
+        - cluster
+        - until_ms
       type: object
     Edit:
       additionalProperties: false
@@ -2840,49 +2865,6 @@ components:
         - build_ms
         - gateway_ms
       type: object
-    Omission:
-      additionalProperties: false
-      properties:
-        bins:
-          format: int64
-          type:
-            - integer
-            - "null"
-        files:
-          format: int64
-          type:
-            - integer
-            - "null"
-        from_ms:
-          format: int64
-          maximum: 253402300800000
-          minimum: 0
-          type: integer
-        readings:
-          description: Of the archive.
-          format: int64
-          type:
-            - integer
-            - "null"
-        reason:
-          description: This cluster has recorded that time itself; a file is damaged; a mask of the other cluster could not be set in this one; its later graces had not ended; or this cluster's archive has an import of that time.
-          enum:
-            - overlap
-            - damaged
-            - masked
-            - unfinished
-            - imported
-          type: string
-        to_ms:
-          format: int64
-          maximum: 253402300800000
-          minimum: 0
-          type: integer
-      required:
-        - reason
-        - from_ms
-        - to_ms
-      type: object
     Part:
       additionalProperties: false
       properties:
@@ -3605,6 +3587,11 @@ components:
           type:
             - array
             - "null"
+        continues_history:
+          description: A restore has given it the history of another query.
+          type:
+            - boolean
+            - "null"
         cost:
           description: What it counts against that token's query_cost.
           format: int64
@@ -3634,7 +3621,7 @@ components:
           format: int64
           type: integer
         first_generation:
-          description: The generation before any change. Files of history have this one.
+          description: The generation before any change, or that of the query whose history it continues. Files of history have this one.
           format: int64
           minimum: 0
           type: integer
@@ -4003,6 +3990,23 @@ components:
       required:
         - name
         - silent
+      type: object
+    Span:
+      additionalProperties: false
+      properties:
+        from_ms:
+          format: int64
+          maximum: 253402300800000
+          minimum: 0
+          type: integer
+        to_ms:
+          format: int64
+          maximum: 253402300800000
+          minimum: 0
+          type: integer
+      required:
+        - from_ms
+        - to_ms
       type: object
     Street:
       additionalProperties: false
@@ -6177,21 +6181,22 @@ paths:
         - token:
             - read
       summary: Answer for any choice of bins, for many queries
-  /v1/history/adopt:
+  /v1/history/continue:
     post:
-      operationId: adopt-history
+      description: This is what gridline restore calls. It can be repeated.
+      operationId: continue-history
       requestBody:
         content:
           application/json:
             schema:
-              $ref: "#/components/schemas/Adoption"
+              $ref: "#/components/schemas/Continuation"
         required: true
       responses:
         "200":
           content:
             application/json:
               schema:
-                $ref: "#/components/schemas/Adopted"
+                $ref: "#/components/schemas/Continued"
           description: OK
         "400":
           content:
@@ -6268,7 +6273,7 @@ paths:
       security:
         - token:
             - administer
-      summary: Copy a day of another cluster's history and archive
+      summary: Continue an earlier cluster's history and archive, and give queries their bins
   /v1/history/deleted:
     get:
       operationId: list-deleted
