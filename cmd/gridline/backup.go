@@ -50,6 +50,7 @@ type restoreCommand struct {
 	NoHistory bool         `help:"Do not continue the history and the archive of the cluster that was backed up."`
 	Moved     flags.Moment `placeholder:"TIME" help:"Since when the senders have sent everything to this cluster: a span before now such as 10m, a time of day, or RFC 3339. Its time up to then is incomplete. By default up to the first restore."`
 	Unedited  bool         `help:"For a backup of 0.7.0 or earlier: its queries have not been edited, so each may get the history of its id."`
+	zoneFlag
 	jsonFlag
 	flags.Cluster
 }
@@ -68,10 +69,13 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
+	}
 	if !c.JSON {
 		fmt.Fprintf(os.Stderr, "Restoring %d queries and %d rules ...\n", len(b.Queries), len(b.Rules))
 	}
-	result, err := b.Restore(ctx, apiClient, backup.Options{Replace: c.Replace, NoHistory: c.NoHistory, Unedited: c.Unedited, MovedMS: int64(c.Moved)})
+	result, err := b.Restore(ctx, apiClient, backup.Options{Replace: c.Replace, NoHistory: c.NoHistory, Unedited: c.Unedited, MovedMS: c.Moved.Millis(localZone())})
 	said := c.say(result, "%d queries and %d rules are in place.%s%s", result.Queries, result.Rules, describeAdded(result.AddedGracesMS), describeHistory(result.History))
 	for _, line := range slices.Concat(result.Notes, result.Refused) {
 		fmt.Fprintln(os.Stderr, line)
