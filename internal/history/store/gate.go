@@ -27,7 +27,7 @@ func (g *gate) Shut(why error) { g.shut.Store(reason{why}) }
 
 // pass fails unless a call may be made. Verify reports whether the store has the cluster's mark.
 func (g *gate) pass(ctx context.Context, verify func() (marked bool, _ error)) error {
-	for deadline := time.Now().Add(markWait); ; time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(markWait); ; {
 		if err := reasonIn(&g.shut); err != nil {
 			return err
 		}
@@ -36,7 +36,12 @@ func (g *gate) pass(ctx context.Context, verify func() (marked bool, _ error)) e
 		if err != nil || marked || unmarked == nil {
 			return err
 		}
-		if ctx.Err() != nil || time.Now().After(deadline) {
+		if time.Now().After(deadline) {
+			return unmarked
+		}
+		select {
+		case <-time.After(20 * time.Millisecond):
+		case <-ctx.Done():
 			return unmarked
 		}
 	}
