@@ -111,6 +111,7 @@ func TestAResumedExportStartsAQueryWithoutRowsWhereItsWindowsWereDue(t *testing.
 	defer gateway.Close()
 	for wantMS, rows := range map[int64][]api.Answer{beganMS - 1: {{Query: "quick", Status: api.Empty, EndMS: beganMS}}, beganMS - answeredWithin.Milliseconds(): nil} {
 		command := exportCommand{Out: filepath.Join(t.TempDir(), "answers.csv"), Resume: true}
+		command.TZ = "UTC" // or it would ask this gateway for the city's
 		command.API, command.Count = []string{gateway.URL}, 1
 		file := must(export.Record(command.Out, export.Refuse))
 		check(t, errors.Join(file.Write(rows...), file.Close(), os.Chtimes(command.Out, time.Time{}, time.UnixMilli(beganMS))))
@@ -137,6 +138,7 @@ func TestAnExportIsResumedThoughOneOfItsQueriesIsDeleted(t *testing.T) {
 	check(t, errors.Join(file.Write(api.Answer{Query: "deleted", Status: api.Empty, EndMS: 1000}), file.Close()))
 	for other, resumes := range map[string]bool{"deleted": true, "misspelt": false} {
 		command := exportCommand{Out: path, Resume: true}
+		command.TZ = "UTC" // or it would ask this gateway for the city's
 		command.API, command.IDs, command.Count = []string{gateway.URL}, []string{"kept", other}, 1
 		if err := command.Run(t.Context()); (err == nil) != resumes {
 			t.Errorf("with a query that is %s: %v", other, err)

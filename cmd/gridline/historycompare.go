@@ -49,11 +49,11 @@ var verdictNotes = map[string]string{
 }
 
 func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	if err := c.chooseZone(ctx, apiClient); err != nil {
-		return err
-	}
 	if len(c.Above) > 0 && !c.JSON {
 		return errors.New("--above: only percentiles are compared. For the shares, add --json, or ask for each period with \"gridline history\"")
+	}
+	if err := c.chooseZone(ctx, apiClient); err != nil {
+		return err
 	}
 	queries, err := c.chooseQueries(ctx, apiClient)
 	if err != nil {
