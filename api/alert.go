@@ -11,6 +11,7 @@ type Rule struct {
 	BelowMPS *float64 `json:"below_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Fire when the percentile or the mean is surely below this. Give this or above_mps."`
 	AboveMPS *float64 `json:"above_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Fire when the percentile or the mean is surely above this."`
 	HoldS    int      `json:"hold_s,omitempty" minimum:"0" maximum:"86400" doc:"How long the breach, or a lack of data, must last."`
+	ReportS  int      `json:"report_s,omitempty" minimum:"0" maximum:"3600" doc:"The longest time between a vehicle's reports. A silence of over twice that, and over 5 s, starts a jam's hold time again. It is at most the query's window, which is the default."`
 
 	BelowShareOfLimit *float64 `json:"below_share_of_limit,omitempty" exclusiveMinimum:"0" maximum:"5" doc:"In place of below_mps: this share of the query's limit_mps, such as 0.4."`
 	AboveShareOfLimit *float64 `json:"above_share_of_limit,omitempty" exclusiveMinimum:"0" maximum:"5" doc:"In place of above_mps: this share of the query's limit_mps, such as 1.2."`
@@ -37,11 +38,11 @@ const (
 // The states of a rule.
 const (
 	Normal    = "normal"     // not surely beyond the threshold
-	Pending   = "pending"    // surely beyond it, but not yet for the hold time
+	Pending   = "pending"    // surely beyond it, but not yet for the hold time, or by no more than one stop
 	Firing    = "firing"     // it was, and has not surely come back
-	NoTraffic = "no_traffic" // the newest window was empty or withheld, final and nearly all observed, with no refused reading or silent station
+	NoTraffic = "no_traffic" // the newest window was empty or withheld, final and in no doubt
 	NoData    = "no_data"    // the newest window was incomplete, a gap or too little observed, or the query is gone, or readings have stopped during a jam
-	NoVerdict = "no_verdict" // the query has no limit to go by, or no readings yet in a window that may grow; or it matches a selector, but is mixed or lacks what the rule is on
+	NoVerdict = "no_verdict" // the answer is in doubt, or the query has no limit to go by, or no readings yet in a window that may grow; or it matches a selector, but is mixed or lacks what the rule is on
 )
 
 // Hidden stands for a webhook, or for its error, where the caller may not see it.

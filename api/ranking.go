@@ -26,22 +26,25 @@ const (
 // A Verdict is what an answer shows of its road, or why it shows nothing.
 type Verdict struct {
 	Traffic string `json:"traffic" enum:"standstill,moving,no_traffic,thin,mixed,unobserved,stale,no_data"`
-	Jam     bool   `json:"jam" doc:"The readings show a standstill, or a mean speed under 40% of the limit. If traffic is unobserved, other readings may be missing."`
+	Jam     bool   `json:"jam" doc:"The readings show a standstill, or a mean speed under 40% of the limit, which is at most 50% without one stop. If traffic is unobserved, other readings may be missing."`
 
-	ShareOfLimit *float64 `json:"share_of_limit,omitempty" doc:"As in a ranking. Absent if the answer has no rank."`
-	Delay        *float64 `json:"delay,omitempty" doc:"Likewise."`
+	ShareOfLimit    *float64 `json:"share_of_limit,omitempty" doc:"As in a ranking. Absent if the answer has no rank."`
+	Delay           *float64 `json:"delay,omitempty" doc:"Likewise."`
+	AssumedLimitMPS float64  `json:"assumed_limit_mps,omitempty" doc:"Likewise."`
+	MeanByTimeMPS   *float64 `json:"mean_by_time_mps,omitempty" doc:"The mean of the readings, each counted once, whatever the query's weight. Only if traffic is moving or standstill, or it is a jam."`
 }
 
 // A Rank is one query's place among the worst jams.
 type Rank struct {
-	Query        string  `json:"query"`
-	Name         string  `json:"name" doc:"The query's name, or else its id."`
-	LimitMPS     float64 `json:"limit_mps,omitempty"`
-	Delay        float64 `json:"delay" doc:"Readings a second, times the share of their time that they lose against the limit, with one stop left out. If every vehicle reports each second, it is the vehicle-hours lost in an hour."`
-	ShareOfLimit float64 `json:"share_of_limit" doc:"The mean speed, with standing vehicles counted, over the limit. It is 0 in a standstill."`
-	Jam          bool    `json:"jam" doc:"It is a standstill, or share_of_limit is under 0.4."`
-	Standstill   bool    `json:"standstill"`
-	Doubtful     bool    `json:"doubtful,omitempty" doc:"The saved readings show a jam, but others may be missing. The answer's doubt says why."`
+	Query           string  `json:"query"`
+	Name            string  `json:"name" doc:"The query's name, or else its id."`
+	LimitMPS        float64 `json:"limit_mps,omitempty"`
+	AssumedLimitMPS float64 `json:"assumed_limit_mps,omitempty" doc:"For a jam on a street without a limit: the lowest that its kind of road usually has, which the other figures go by."`
+	Delay           float64 `json:"delay" doc:"Readings a second, times the share of their time that they lose against the limit, with one stop left out. If every vehicle reports each second, it is the vehicle-hours lost in an hour."`
+	ShareOfLimit    float64 `json:"share_of_limit" doc:"The mean speed, with standing vehicles counted, over the limit. It is 0 in a standstill."`
+	Jam             bool    `json:"jam" doc:"It is a standstill, or share_of_limit is under 0.4, and at most 0.5 without one stop."`
+	Standstill      bool    `json:"standstill"`
+	Doubtful        bool    `json:"doubtful,omitempty" doc:"The saved readings show a jam, but others may be missing. The answer's doubt says why."`
 }
 
 // LeftOut counts the queries that match and have no rank, by the reason.

@@ -123,6 +123,14 @@ components:
           type:
             - string
             - "null"
+        report_s:
+          description: The longest time between a vehicle's reports. A silence of over twice that, and over 5 s, starts a jam's hold time again. It is at most the query's window, which is the default.
+          format: int64
+          maximum: 3600
+          minimum: 0
+          type:
+            - integer
+            - "null"
         selector:
           description: Watch every query whose labels match, later ones too. Each has its own state and alerts.
           maxLength: 1000
@@ -3498,6 +3506,12 @@ components:
     Rank:
       additionalProperties: false
       properties:
+        assumed_limit_mps:
+          description: "For a jam on a street without a limit: the lowest that its kind of road usually has, which the other figures go by."
+          format: double
+          type:
+            - number
+            - "null"
         delay:
           description: Readings a second, times the share of their time that they lose against the limit, with one stop left out. If every vehicle reports each second, it is the vehicle-hours lost in an hour.
           format: double
@@ -3508,7 +3522,7 @@ components:
             - boolean
             - "null"
         jam:
-          description: It is a standstill, or share_of_limit is under 0.4.
+          description: It is a standstill, or share_of_limit is under 0.4, and at most 0.5 without one stop.
           type: boolean
         limit_mps:
           format: double
@@ -3901,6 +3915,14 @@ components:
           type:
             - string
             - "null"
+        report_s:
+          description: The longest time between a vehicle's reports. A silence of over twice that, and over 5 s, starts a jam's hold time again. It is at most the query's window, which is the default.
+          format: int64
+          maximum: 3600
+          minimum: 0
+          type:
+            - integer
+            - "null"
         selector:
           description: Watch every query whose labels match, later ones too. Each has its own state and alerts.
           maxLength: 1000
@@ -4289,6 +4311,12 @@ components:
     Verdict:
       additionalProperties: false
       properties:
+        assumed_limit_mps:
+          description: Likewise.
+          format: double
+          type:
+            - number
+            - "null"
         delay:
           description: Likewise.
           format: double
@@ -4296,8 +4324,14 @@ components:
             - number
             - "null"
         jam:
-          description: The readings show a standstill, or a mean speed under 40% of the limit. If traffic is unobserved, other readings may be missing.
+          description: The readings show a standstill, or a mean speed under 40% of the limit, which is at most 50% without one stop. If traffic is unobserved, other readings may be missing.
           type: boolean
+        mean_by_time_mps:
+          description: The mean of the readings, each counted once, whatever the query's weight. Only if traffic is moving or standstill, or it is a jam.
+          format: double
+          type:
+            - number
+            - "null"
         share_of_limit:
           description: As in a ranking. Absent if the answer has no rank.
           format: double

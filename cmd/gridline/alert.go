@@ -34,6 +34,7 @@ type alertAddCommand struct {
 	BelowShareOfLimit *float64          `required:"" xor:"side" placeholder:"PERCENT" help:"Fire when it is certainly below this percentage of the query's own limit."`
 	AboveShareOfLimit *float64          `required:"" xor:"side" placeholder:"PERCENT" help:"Fire when it is certainly above this percentage of the query's own limit."`
 	Hold              *flags.Span       `placeholder:"60s" help:"How long that, or a lack of data, must last. By default 60s, or 50s for slow traffic."`
+	ReportEvery       flags.Span        `placeholder:"30s" help:"The longest time between a vehicle's reports. A silence of over twice that starts a jam's hold time again. By default the query's window."`
 	Webhook           string            `placeholder:"URL" help:"Where to post alerts. The gateways must allow it, with --webhook-allow."`
 	WebhookFormat     string            `enum:",plain,alertmanager,slack" default:"" placeholder:"FORMAT" help:"plain, alertmanager or slack. By default the URL decides."`
 	Label             map[string]string `placeholder:"NAME=VALUE" help:"Labels for routing the alerts."`
@@ -48,14 +49,14 @@ func (*alertAddCommand) Help() string {
 
   gridline alert add jam -q harbor --below 15 --hold 2m --webhook http://localhost:9093/api/v2/alerts
   gridline alert add speeding -q school --share-over 30 --above 15
-  gridline alert add main-roads -l 'road=~trunk|primary' --below-share-of-limit 40 --hold 2m`
+  gridline alert add main-roads -l 'road=~trunk|primary' --below-share-of-limit 40 --hold 2m --report-every 30s`
 }
 
 func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	if percent := cmp.Or(c.BelowShareOfLimit, c.AboveShareOfLimit); percent != nil && !(2 <= *percent && *percent <= 500 && c.ShareOver == nil) {
 		return errors.New("a share of the limit is a percentage from 2 to 500, such as 40, and does not go with --share-over")
 	}
-	rule := api.Rule{Query: c.Query, Selector: string(c.Selector), Quantile: cmp.Or(c.Percentile, new(percentile(50))).quantile(), HoldS: c.holdS(), Webhook: c.Webhook, WebhookFormat: c.WebhookFormat, Labels: c.Label}
+	rule := api.Rule{Query: c.Query, Selector: string(c.Selector), Quantile: cmp.Or(c.Percentile, new(percentile(50))).quantile(), HoldS: c.holdS(), ReportS: int(c.ReportEvery), Webhook: c.Webhook, WebhookFormat: c.WebhookFormat, Labels: c.Label}
 	c.setCondition(&rule)
 	put := apiClient.PutRule
 	if c.Replace {

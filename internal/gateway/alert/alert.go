@@ -5,14 +5,13 @@
 // Neither does missing data: it has an alert of its own, and a speed alert that was firing when its station went down keeps
 // firing.
 //
-// A breach counts however little of the window was observed. A window counts as clear, or as without traffic, only if nearly all
-// of it was observed. An empty one must also have had no refused readings and no silent station.
+// A breach counts even in an answer that is in doubt. A window counts as clear, or as without traffic, only if it is in none.
 //
 // An answer cannot tell an empty road from a feed that has stopped. So a jam ends only when traffic is seen to move, and until
 // then a window without readings is missing data.
 //
 // A standstill is a breach of every rule for slow traffic, whatever the values of the few vehicles that move.
-// A jam's hold time goes by when its readings were taken (jam.go).
+// One reading or one stop raises no alert, and a jam's hold time goes by when its readings were taken (jam.go).
 //
 // A road that cannot be told apart from another gets no verdict: each of its windows is missing data.
 //
@@ -63,11 +62,10 @@ const minObserved = 0.5
 func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 	v, found := r.measure(a)
 	_, below := r.limit()
-	wellObserved := a.Observed >= answer.WellObserved
 	switch {
 	case a.ReadingsStand() && (below || a.Status == api.Empty):
 		v = api.Value{Quantile: r.Quantile} // Every speed is 0, and so is every share above one.
-	case (a.Status == api.Empty || a.Status == api.Withheld) && wellObserved && !a.MayLackTraffic():
+	case (a.Status == api.Empty || a.Status == api.Withheld) && !a.InDoubt():
 		if !a.Final {
 			return Unsettled, api.Value{}
 		}
@@ -78,9 +76,9 @@ func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 	switch {
 	case r.beyond(v.LowMPS) && r.beyond(v.HighMPS):
 		return Breach, v
-	case a.Observed < minObserved || a.Status == api.Empty && a.MayLackTraffic():
+	case a.Observed < minObserved || a.Status == api.Empty && a.InDoubt():
 		return Missing, api.Value{}
-	case r.beyond(v.LowMPS) || r.beyond(v.HighMPS) || !wellObserved:
+	case r.beyond(v.LowMPS) || r.beyond(v.HighMPS) || a.InDoubt():
 		return Uncertain, v
 	default:
 		return Clear, v
@@ -113,17 +111,16 @@ type State struct {
 	Mixed      bool  `json:"mixed,omitempty"`      // data is missing because the query takes in another road
 
 	LimitMPS  float64 `json:"limit_mps,omitempty"`  // the query's, at the newest breach
-	NoVerdict bool    `json:"no_verdict,omitempty"` // the rule cannot be applied to the query, except perhaps to its standstill
+	NoVerdict bool    `json:"no_verdict,omitempty"` // the answer is in doubt, or the rule cannot be applied to the query, except perhaps to its standstill
 
 	ForeignSpeed Foreign `json:"foreign_speed,omitzero"`
 	ForeignData  Foreign `json:"foreign_data,omitzero"`
 	Lapse        Lapse   `json:"lapse,omitzero"`
-	Rhythm       Rhythm  `json:"rhythm,omitzero"`
+	Run          Run     `json:"run,omitzero"`
 
 	FirstKey uint64 `json:"first_key,omitempty"` // the query's, which tells it from another with the same id
 	DueMS    int64  `json:"due_ms,omitempty"`    // the end of its next window
 	UnseenMS int64  `json:"unseen_ms,omitempty"` // how much of the speed's episode does not count towards the hold time
-	QuietS   int    `json:"quiet_s,omitempty"`   // how old the newest reading was when that episode began
 	EmptyMS  int64  `json:"empty_ms,omitempty"`  // since when no window has had a number, and no late reading has come
 
 	Labels labels.Set `json:"-"` // the query's, which may be too many to save
@@ -173,14 +170,18 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	switch {
 	case outcome == Breach:
 		if s.Speed.SinceMS == 0 {
-			s.UnseenMS, s.QuietS = 0, r.window.After
+			s.UnseenMS = 0
 		}
-		heldBack := r.heldBackMS(&s, a)
-		s.Speed.extend(a.EndMS, a.EndMS, hold+heldBack)
+		wasFiring := s.Speed.Firing
+		s.Speed.extend(a.EndMS, a.EndMS, hold+s.UnseenMS)
+		if !wasFiring {
+			r.follow(&s, a.EndMS)
+			s.Speed.Firing = s.Speed.Firing && r.mayFire(&s, a)
+		}
 		s.Value, s.Standstill, s.Lapse = value, below && a.ReadingsStand(), Lapse{}
 		s.CutoffMS, s.Final, s.LimitMPS = a.CutoffMS, a.Final, r.limitMPS
 	case outcome == Clear || outcome.lacksReadings() || !s.Speed.Firing:
-		s.Rhythm, s.Speed = r.afterEpisode(&s, outcome, a.EndMS), Episode{}
+		s.Run, s.Speed = r.runAfter(&s, outcome, a.EndMS), Episode{}
 	}
 	switch {
 	case outcome != Missing:
@@ -219,7 +220,7 @@ func (s State) Skip(endMS int64) State {
 			*e = Episode{}
 		}
 	}
-	s.EndMS, s.EmptyMS, s.Rhythm = endMS, 0, Rhythm{}
+	s.EndMS, s.EmptyMS, s.Run = endMS, 0, Run{}
 	return s
 }
 

@@ -50,6 +50,12 @@ func window(kind rune, end int) *api.Answer {
 		a.Status = api.Gap
 		a.FirstEndMS = a.EndMS
 	}
+	return withDoubt(a)
+}
+
+// withDoubt gives an answer the doubt that a gateway would.
+func withDoubt(a *api.Answer) *api.Answer {
+	a.Doubt = a.FindDoubt(api.WholeWindow)
 	return a
 }
 
@@ -108,7 +114,7 @@ func TestOnlyAWindowThatWasNearlyAllObservedEndsAJam(t *testing.T) {
 		a := window('C', 2)
 		a.Status = c.status
 		a.Observed = c.observed
-		next := rule.step(jam, a)
+		next := rule.step(jam, withDoubt(a))
 		if name, _ := next.Name(); name != c.state || next.Speed.Firing != (c.state != api.Normal) {
 			t.Errorf("%s with %v observed: %s, %+v", c.status, c.observed, name, next)
 		}
@@ -135,7 +141,7 @@ func TestAStandstillIsNamedAndHidesNoSpeeding(t *testing.T) {
 	firing := speeding.step(speeding.Start(), window('N', 1))
 	doubtful := window('S', 2)
 	doubtful.SilentStations = 1
-	if !firing.Speed.Firing || !speeding.step(firing, doubtful).Speed.Firing || speeding.step(firing, window('S', 2)).Speed.Firing {
+	if !firing.Speed.Firing || !speeding.step(firing, withDoubt(doubtful)).Speed.Firing || speeding.step(firing, window('S', 2)).Speed.Firing {
 		t.Errorf("%+v", firing)
 	}
 }

@@ -1,97 +1,113 @@
 package alert
 
 import (
+	"cmp"
+
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
 )
 
-// A window keeps a vehicle's readings after it has gone, so one short stop is a breach for as long as the window.
-// The hold time of a jam therefore also goes by when its readings were taken.
+// A window keeps a vehicle's readings after it has gone, so one reading or one stop is a breach for as long as the window.
+// An alert therefore also needs more than one stop can account for, and a jam's hold time goes by when its readings were taken.
 //
 // Answers name no vehicles. A silence between two slow readings may be the wait for a standing bus's next report, or an empty
-// road between two cars' stops. It counts towards the hold time only if it fits the rhythm in which the readings have come.
+// road between two cars' stops. Only the rule's ReportS can say which.
 
-const (
-	// A silence of up to usualSilenceS always counts. A feed whose readings are further apart than that is sparse.
-	usualSilenceS = 5
-	// Only the third sighting shows that a vehicle reports less often than the window is long. Two may be any two stops.
-	sightingsOfAJam = 3
-	// maxUnsightedMS is the longest run of empty windows between two such sightings. A new gateway can replay as much.
-	maxUnsightedMS = 300_000
-)
+// shortSilenceS never starts a hold time again.
+const shortSilenceS = 5
 
-// A windowFlow is what a rule for slow traffic knows of a window besides its answer.
+// A windowFlow is what a rule knows of a window besides its answer.
 type windowFlow struct {
 	answer.Flow
+	answer.Evidence
 	seconds int
 	step    int // its times are known to at most so many seconds
 }
 
-// A Rhythm is how the readings of a jam that does not fire yet have come.
-type Rhythm struct {
-	NewestMS  int64 `json:"newest_ms,omitempty"`  // when the newest was taken; between episodes, when the last of those ended
-	IntervalS int32 `json:"interval_s,omitempty"` // the longest time between two in this episode; 0 while all are of one second
-	Sightings int32 `json:"sightings,omitempty"`  // the sparse episodes before this one, with only empty windows after each
+// A Run is the readings of a breach that does not fire yet, since the last silence that was too long.
+type Run struct {
+	FirstMS  int64 `json:"first_ms,omitempty"` // when the reading was taken that was then the newest
+	NewestMS int64 `json:"newest_ms,omitempty"`
+
+	// The reports that were each beyond the threshold, with no other between them.
+	BeyondMS int64 `json:"beyond_ms,omitempty"` // when the first was taken
+	Reports  int   `json:"reports,omitempty"`   // how many came too long after it for one stop
 }
 
-func (r *Rule) holdsByReadings() bool {
+// longestSilenceMS allows for one report that is lost or overtaken.
+func (r *Rule) longestSilenceMS() int64 {
+	return 1000 * int64(max(2*cmp.Or(r.ReportS, r.window.seconds), shortSilenceS))
+}
+
+// speed returns the speed that parts the readings which make a breach from the others.
+func (r *Rule) speed() (mps float64, below bool) {
+	mps, below = r.limit()
+	return *cmp.Or(r.ThresholdMPS, &mps), below
+}
+
+// follow adds a breach to the run of the state before it.
+func (r *Rule) follow(s *State, endMS int64) {
+	run, newestMS := &s.Run, endMS-1000*int64(r.window.After)
+	if run.FirstMS != 0 && newestMS <= run.NewestMS {
+		return
+	}
+	// The time since the window before may have had other readings.
+	if run.FirstMS == 0 || newestMS-run.NewestMS-(endMS-s.EndMS) >= r.longestSilenceMS() {
+		*run = Run{FirstMS: newestMS}
+	}
+	run.NewestMS = newestMS
+	speed, below := r.speed()
+	switch {
+	case below != (r.window.Newest.MPS() <= speed):
+		run.BeyondMS, run.Reports = 0, 0
+	case run.BeyondMS == 0:
+		run.BeyondMS = newestMS
+	case newestMS-run.BeyondMS >= 1000*answer.StopS+r.window.vagueMS():
+		run.Reports++
+	}
+}
+
+// vagueMS is how much closer two readings may be than their steps: the first at the end of one, and the second at the start of another.
+func (w *windowFlow) vagueMS() int64 { return 1000 * int64(max(w.step-1, 0)) }
+
+// runAfter returns what is left of a run in a window that is no breach. It waits through empty windows for the next report.
+func (r *Rule) runAfter(s *State, outcome Outcome, endMS int64) Run {
+	if outcome.lacksReadings() && !s.Speed.Firing && endMS-s.Run.NewestMS <= r.longestSilenceMS() {
+		return s.Run
+	}
+	return Run{}
+}
+
+// mayFire reports whether the readings bear out a breach whose windows have lasted for the hold time.
+func (r *Rule) mayFire(s *State, a *api.Answer) bool {
 	_, below := r.limit()
-	return below && r.HoldS > 0
+	if below && r.HoldS > 0 && s.Run.NewestMS-s.Run.FirstMS < 1000*int64(r.HoldS)+s.UnseenMS+r.window.vagueMS() {
+		return false
+	}
+	reports := 1
+	if r.ReportS == 0 { // Nothing says that two reports are of one vehicle, so they may be any two stops.
+		reports = max(2, min(r.window.seconds/60, answer.LeastOthers))
+	}
+	return s.Run.Reports >= reports || r.outweighsOneStop(s, a)
 }
 
-// heldBackMS follows the rhythm of a breach's readings, and returns how much of its episode does not count towards the hold time.
-func (r *Rule) heldBackMS(s *State, a *api.Answer) int64 {
-	if !r.holdsByReadings() || s.Speed.Firing {
-		return s.UnseenMS
-	}
-	w := r.window
-	s.UnseenMS += s.Rhythm.follow(w, a, s)
-	slow, _ := r.limit()
-	if r.ThresholdMPS != nil {
-		slow = *r.ThresholdMPS
-	}
+// outweighsOneStop reports whether a window's breach would be one without any single stop.
+func (r *Rule) outweighsOneStop(s *State, a *api.Answer) bool {
+	w := &r.window
+	speed, below := r.speed()
 	switch {
-	// In dense traffic a low percentile can be slow for good while the mean is not.
-	case w.Newest.MPS() > slow && w.Thin(w.seconds, a.Count):
-		return s.UnseenMS + 1000*int64(w.seconds)
-	case s.Rhythm.Sightings+1 >= sightingsOfAJam && s.Rhythm.sparse():
-		return s.UnseenMS
+	case w.Thin:
+		return false
+	case !below || w.StaysBelow(speed):
+		return true
+	case r.Mean:
+		return false
 	}
-	// The first reading may be from the end of its step, and the newest from the start of its own.
-	return s.UnseenMS + 1000*int64(max(w.After-s.QuietS, 0)+max(w.step-1, 0))
-}
-
-// follow takes in the window after a state. It returns the silence that has ended in it, if that was out of rhythm.
-func (y *Rhythm) follow(w windowFlow, a *api.Answer, s *State) (silenceMS int64) {
-	newestMS := a.EndMS - 1000*int64(w.After)
-	if s.Speed.SinceMS == 0 || y.NewestMS == 0 {
-		y.NewestMS, y.IntervalS = newestMS, 0
-		if span := int64(w.Span(w.seconds)); span > 1 && a.Count > 1 {
-			y.IntervalS = int32(max((span-1)/int64(a.Count-1), 1))
-		}
-		return 0
+	// A low percentile can be slow while the mean is not. Its slow readings must then be too many for a stop, or outlast one.
+	slowShare := r.Quantile
+	if r.BelowShare != nil {
+		slowShare = 1 - *r.BelowShare
 	}
-	sinceMS := max(newestMS-y.NewestMS, 0)
-	silenceMS = sinceMS - (a.EndMS - s.EndMS)
-	if y.IntervalS == 0 || silenceMS <= 1000*int64(max(2*y.IntervalS, usualSilenceS)) {
-		silenceMS = 0
-	}
-	y.NewestMS, y.IntervalS = y.NewestMS+sinceMS, max(y.IntervalS, int32(sinceMS/1000))
-	return silenceMS
-}
-
-func (y *Rhythm) sparse() bool { return y.IntervalS == 0 || y.IntervalS > usualSilenceS }
-
-// afterEpisode returns what is remembered of the rhythm in a window that ends a state's episode, or follows its end.
-func (r *Rule) afterEpisode(s *State, outcome Outcome, endMS int64) Rhythm {
-	y := s.Rhythm
-	switch {
-	case !r.holdsByReadings() || !outcome.lacksReadings() || s.Speed.Firing || !y.sparse():
-		return Rhythm{}
-	case s.Speed.SinceMS != 0:
-		return Rhythm{NewestMS: endMS, Sightings: y.Sightings + 1}
-	case endMS-y.NewestMS > maxUnsightedMS:
-		return Rhythm{}
-	}
-	return y
+	tooMany := slowShare*float64(a.Count) >= float64(a.Count-w.Others+answer.LeastOthers)
+	return tooMany || a.EndMS-s.Speed.SinceMS > 1000*int64(w.seconds+answer.StopS)
 }

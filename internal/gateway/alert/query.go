@@ -69,9 +69,10 @@ func (r *Rule) judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow)
 		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true, reason: notAnswered}
 	}
 	own := *r
-	own.limitMPS, own.window, own.meanByTime = q.LimitMPS, windowFlow{flow, q.Window, min(int(q.Step(view.MaxStep)), q.Window)}, q.MeanByTime(a, flow)
+	own.limitMPS, own.meanByTime = q.LimitMPS, q.MeanByTime(a, flow)
+	own.window = windowFlow{flow, q.Evidence(a, flow), q.Window, min(int(q.Step(view.MaxStep)), q.Window)}
 	s = own.Step(s, a, q.Mixed)
-	s.NoVerdict, s.Labels = q.LimitMPS == 0 && r.shareOfLimit() != nil, q.Labels
+	s.NoVerdict, s.Labels = a.InDoubt() || q.LimitMPS == 0 && r.shareOfLimit() != nil, q.Labels
 	return s
 }
 

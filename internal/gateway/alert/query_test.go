@@ -86,7 +86,7 @@ func TestSpeedingEndsWithAnEmptyWindowUnlessItMayLackTraffic(t *testing.T) {
 					}
 				}
 				step(medianAt(1, 30), "Speed 1 firing", api.Matches{Firing: 1})
-				step(&api.Answer{Status: status, Observed: 1, EndMS: 2000, Final: final, Refused: 1}, "", api.Matches{NoData: 1})
+				step(withDoubt(&api.Answer{Status: status, Observed: 1, EndMS: 2000, Final: final, Refused: 1}), "", api.Matches{NoData: 1})
 				step(&api.Answer{Status: status, Observed: 1, EndMS: 3000, Final: final}, "Speed 1 resolved for a reason", ended)
 				for end := int64(4000); end < 20_000; end += 1000 {
 					step(&api.Answer{Status: status, Observed: 1, EndMS: end, Final: final}, "", ended)
@@ -137,7 +137,7 @@ func TestAnEmptyRoadWasNearlyAllObservedAndLacksNoTraffic(t *testing.T) {
 			{Observed: 0.9}: NoTraffic, {Observed: 0.89}: Missing, {Observed: 1, Refused: 1}: Missing, {Observed: 1, SilentStations: 1}: Missing,
 		} {
 			a.Status, a.Final = status, true
-			if got, _ := anyJam.Evaluate(a); got != want {
+			if got, _ := anyJam.Evaluate(withDoubt(a)); got != want {
 				t.Errorf("%+v: %v", a, got)
 			}
 		}
@@ -153,5 +153,20 @@ func TestAnAbsentQueryLacksDataFromWhenItsNextWindowWasDue(t *testing.T) {
 		if name, _ := s.Name(); name != api.NoData || s.Data.Firing != (second == 80) {
 			t.Errorf("at %d s: %+v", second, s)
 		}
+	}
+}
+
+func TestNoKindOfDoubtEndsAnAlertOrStopsOneFromFiring(t *testing.T) {
+	for _, reason := range []string{api.DoubtUnobserved, api.DoubtRefused, api.DoubtSilent, api.DoubtWithoutHeading, api.DoubtWithoutClass} {
+		r, q := newReceiver(anyJam, 0), roadWithLimit("q", 20)
+		clear, jam, clearAgain := medianAt(1, 19), medianAt(2, 1), medianAt(3, 19)
+		clear.Doubt, jam.Doubt, clearAgain.Doubt = []string{reason}, []string{reason}, []string{reason}
+		if r.step(q, clear); r.matches.Counts() != (api.Matches{NoVerdict: 1}) {
+			t.Errorf("%s: %+v", reason, r.matches.Counts())
+		}
+		r.step(q, jam, clearAgain)
+		r.expect(t, "Speed 2 firing")
+		r.step(q, medianAt(4, 19))
+		r.expect(t, "Speed 2 resolved")
 	}
 }

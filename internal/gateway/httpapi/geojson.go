@@ -89,6 +89,8 @@ func (w *featureWriter) write(out *listWriter, s shown) error {
 	w.word("traffic", s.traffic)
 	w.real("share_of_limit", "", s.shareOfLimit, s.ranked)
 	w.real("delay", "", s.delay, s.ranked)
+	w.real("mean_by_time", "_mps", s.meanMPS, s.shown)
+	w.real("assumed_limit", "_mps", s.assumedLimit, s.assumedLimit > 0)
 	w.key("jam", "", true)
 	w.text = strconv.AppendBool(w.text, s.jam)
 	w.word("status", a.Status)

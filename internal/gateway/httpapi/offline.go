@@ -64,7 +64,7 @@ func Answers(q *api.Query, r *api.Rule) bool { return q != nil && alert.Answered
 // figuresOf returns as much of a query as says which figures its answers have.
 func figuresOf(q *api.Query) *gateway.Query {
 	var answered gateway.Query
-	answered.Quantiles = q.Quantiles
+	answered.Quantiles, answered.Window = q.Quantiles, q.WindowS
 	for _, mps := range q.ThresholdsMPS {
 		speed, _ := reading.SpeedOf(mps)
 		answered.Thresholds = append(answered.Thresholds, speed)

@@ -25,7 +25,7 @@ type shown struct {
 func (s *shown) rank() api.Rank {
 	q := s.query
 	return api.Rank{
-		Query: q.ID, Name: cmp.Or(q.Name, q.ID), LimitMPS: q.LimitMPS, Delay: s.delay, ShareOfLimit: s.shareOfLimit,
+		Query: q.ID, Name: cmp.Or(q.Name, q.ID), LimitMPS: q.LimitMPS, AssumedLimitMPS: s.assumedLimit, Delay: s.delay, ShareOfLimit: s.shareOfLimit,
 		Jam: s.jam, Standstill: s.answer.Standstill(), Doubtful: s.traffic == api.TrafficUnobserved,
 	}
 }

@@ -13,16 +13,16 @@ type verdict struct {
 	jam     bool
 	ranked  bool
 
+	shown   bool    // the readings show how the traffic moves
+	meanMPS float64 // by time, if so
+
 	// If ranked.
 	shareOfLimit, delay float64
+	assumedLimit        float64
 }
 
-const (
-	// staleAfterMS is how long an answer stands after the next was due.
-	staleAfterMS = 10_000
-	// A jam that would be above this share of the limit without one stop is that stop. In dense traffic no jam is.
-	clearShare = 0.5
-)
+// staleAfterMS is how long an answer stands after the next was due.
+const staleAfterMS = 10_000
 
 // judgeLatest gives the verdict on a query's newest answer.
 func judgeLatest(e *gateway.Event, a *api.Answer, nowMS int64) verdict {
@@ -53,7 +53,6 @@ func judge(e *gateway.Event, a *api.Answer) verdict {
 // judgeReadings gives the verdict that the saved readings would get if none were missing.
 func judgeReadings(e *gateway.Event, a *api.Answer) verdict {
 	q, evidence := e.Query, e.Evidence()
-	hasLimit := q.LimitMPS >= 0.01 // a lower one is saved as 0
 	switch {
 	case a.Count == 0 && q.MinSpeed > 0: // the road is either empty or jammed
 		return verdict{traffic: api.TrafficNoData}
@@ -63,26 +62,44 @@ func judgeReadings(e *gateway.Event, a *api.Answer) verdict {
 		return verdict{traffic: api.TrafficNone}
 	case evidence.Thin:
 		return verdict{traffic: api.TrafficThin}
-	case !hasLimit && !a.Standstill():
-		return verdict{traffic: api.TrafficMoving}
 	}
-	v, shareAside := verdict{traffic: api.TrafficStandstill, jam: true, ranked: true}, 0.0
-	if hasLimit {
-		shareAside = evidence.MeanMPS / q.LimitMPS
+	v := verdict{traffic: api.TrafficMoving, shown: true, meanMPS: q.MeanByTime(a, e.Answer.Flow)}
+	limit := q.LimitMPS
+	if limit < 0.01 { // which is saved as 0
+		limit = lowestLimits[q.Labels.Get("road")]
+		v.assumedLimit = limit
 	}
-	if !a.Standstill() {
-		v.shareOfLimit = q.MeanByTime(a, e.Answer.Flow) / q.LimitMPS
-		v.traffic, v.jam = api.TrafficMoving, v.shareOfLimit < api.JamShare
+	if a.Standstill() {
+		v.traffic, v.jam = api.TrafficStandstill, true
+	} else if limit > 0 {
+		v.shareOfLimit, v.jam = v.meanMPS/limit, v.meanMPS/limit < api.JamShare
 	}
-	if v.jam && shareAside > clearShare {
-		return verdict{traffic: api.TrafficThin}
+	if v.jam && limit > 0 && !evidence.StaysBelow(api.JamShare*limit) {
+		if a.Standstill() || 2*evidence.Others < a.Count {
+			return verdict{traffic: api.TrafficThin}
+		}
+		v.jam = false // The others are most of the traffic, and are slow, but less so.
 	}
-	v.delay = float64(evidence.Others) * max(1-shareAside, 0) / float64(e.Answer.End-e.Start())
+	if !v.jam && (limit == 0 || v.assumedLimit > 0) {
+		return verdict{traffic: v.traffic, shown: true, meanMPS: v.meanMPS}
+	}
+	lost := 1.0
+	if limit > 0 {
+		lost = max(1-evidence.MeanMPS/limit, 0)
+	}
+	v.ranked, v.delay = true, lost*float64(evidence.Others)/float64(e.Answer.End-e.Start())
 	return v
 }
 
+// lowestLimits stand in for a street's limit where none is posted or known, by its label road. Traffic that is a jam against one of these is
+// a jam against any limit that such a road usually has. Faster traffic gets no rank.
+var lowestLimits = map[string]float64{"motorway": 22.22, "trunk": 13.89, "primary": 8.33, "secondary": 8.33, "tertiary": 8.33, "minor": 5.56}
+
 func (v verdict) public() *api.Verdict {
-	public := &api.Verdict{Traffic: v.traffic, Jam: v.jam}
+	public := &api.Verdict{Traffic: v.traffic, Jam: v.jam, AssumedLimitMPS: v.assumedLimit}
+	if v.shown {
+		public.MeanByTimeMPS = &v.meanMPS
+	}
 	if v.ranked {
 		public.ShareOfLimit, public.Delay = &v.shareOfLimit, &v.delay
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -32,5 +33,30 @@ func TestOneShortStopDoesNotRankBeforeAQueue(t *testing.T) {
 	}
 	if queue := judged(reading.ByTime, answer.Answer{Count: 1200, Standing: 600, Mean: 1000}); !queue.jam || queue.delay < 16 || queue.delay > 18 {
 		t.Errorf("twenty cars that crawl give %+v", queue.verdict)
+	}
+}
+
+func TestAStreetWithoutALimitIsRankedOnlyInAJamThatNoUsualLimitExplains(t *testing.T) {
+	for _, c := range []struct {
+		road string
+		mean answer.Mean
+		jam  bool
+	}{{"motorway", 5300, true}, {"motorway", 12_000, false}, {"primary", 5300, false}, {"primary", 2000, true}, {"", 1000, false}} {
+		q := &gateway.Query{Labels: labels.SetOf(map[string]string{"road": c.road})}
+		q.Window = 60
+		s := shownPeriod(&gateway.Event{Query: q, Answer: answer.Answer{Observed: 1, Count: 1000, Mean: c.mean}}, new(converter))
+		if s.traffic != api.TrafficMoving || s.jam != c.jam || s.ranked != c.jam || (s.assumedLimit > 0) != c.jam || *s.public().MeanByTimeMPS != c.mean.MPS() {
+			t.Errorf("%+v gives %+v", c, s.verdict)
+		}
+	}
+}
+
+func TestOneStopAmongPassingCarsIsNoJamAndNoDelay(t *testing.T) {
+	for passing, want := range map[uint64]string{3: api.TrafficThin, 6: api.TrafficThin, 25: api.TrafficThin, 45: api.TrafficMoving, 400: api.TrafficMoving} {
+		count := 40 + passing
+		s := judged(reading.ByTime, answer.Answer{Count: count, Standing: 40, Mean: answer.Mean(10_000 * passing / count)})
+		if s.traffic != want || s.jam || s.delay > 0.01 || s.answer.Standstill() {
+			t.Errorf("with %d readings of other cars: %+v", passing, s.verdict)
+		}
 	}
 }

@@ -13,18 +13,16 @@ const (
 
 // A Sample is the totals of some readings.
 type Sample struct {
-	Count, Standing uint64
-	SumMPS          float64 // of their speeds
+	Count  uint64
+	SumMPS float64 // of their speeds
 }
 
 // Add counts other readings too.
-func (s *Sample) Add(other Sample) {
-	s.Count, s.Standing, s.SumMPS = s.Count+other.Count, s.Standing+other.Standing, s.SumMPS+other.SumMPS
-}
+func (s *Sample) Add(other Sample) { s.Count, s.SumMPS = s.Count+other.Count, s.SumMPS+other.SumMPS }
 
 // Subtract undoes Add.
 func (s *Sample) Subtract(other Sample) {
-	s.Count, s.Standing, s.SumMPS = s.Count-other.Count, s.Standing-other.Standing, s.SumMPS-other.SumMPS
+	s.Count, s.SumMPS = s.Count-other.Count, s.SumMPS-other.SumMPS
 }
 
 // A Stop is what one vehicle's stop can account for in an answer, wherever that stop was.
@@ -36,8 +34,8 @@ type Stop struct {
 // StopAmong returns what one stop accounts for, if it is among a part of the readings that spans some seconds.
 func (s Sample) StopAmong(part Sample, seconds int) Stop {
 	stop := Stop{Count: min(part.Count, uint64(max(min(seconds, StopS), 0)))}
-	if stop.Count > part.Standing {
-		s.SumMPS -= part.SumMPS * float64(stop.Count-part.Standing) / float64(part.Count-part.Standing)
+	if stop.Count == part.Count { // Otherwise the speeds may all be the other vehicles'.
+		s.SumMPS -= part.SumMPS
 	}
 	if stop.Count < s.Count {
 		stop.MeanAside = Mean(max(1000*s.SumMPS, 0)/float64(s.Count-stop.Count) + 0.5)
@@ -57,6 +55,12 @@ type Evidence struct {
 	Thin    bool    // too little is left for a standstill, a rank or a verdict
 }
 
+// StaysBelow reports whether traffic whose mean is below a speed is still about that slow without the stop.
+// The allowance is what one stop can make of DenseCount readings, so dense traffic always passes.
+func (e Evidence) StaysBelow(mps float64) bool {
+	return e.MeanMPS <= mps*DenseCount/(DenseCount-StopS)
+}
+
 // standstillTenths is api.StandstillShare.
 const standstillTenths = 9
 
@@ -69,7 +73,7 @@ func (a *Answer) Evidence(seconds int) Evidence {
 	}
 	stop := a.Flow.Stop
 	if stop.Count == 0 {
-		all := Sample{a.Count, a.Standing, float64(a.Count) * mean.MPS()}
+		all := Sample{a.Count, float64(a.Count) * mean.MPS()}
 		stop = all.StopAmong(all, a.Flow.Span(seconds))
 	}
 	claiming := a.Count

@@ -19,6 +19,3 @@ type Flow struct {
 
 // Span returns the seconds from a window's first reading to its last.
 func (f Flow) Span(window int) int { return window - f.Before - f.After }
-
-// Thin reports whether one vehicle at a time could have sent all of a window's readings.
-func (f Flow) Thin(window int, count uint64) bool { return int64(count) <= int64(f.Span(window)) }
