@@ -34,7 +34,7 @@ type Answer struct {
 	WithoutHeading int64   `json:"without_heading,omitempty" doc:"When ok, empty or withheld, for a query with a direction: the exact number of saved readings in its area and window that pass its other filters, and state no heading. Absent if none. It is -1 where the number is not known or not told: in history that was recorded without it, if it is below min_count, and in a withheld answer."`
 	WithoutClass   int64   `json:"without_class,omitempty" doc:"Likewise, for a query whose classes leave out other: those of the class other, which is that of a reading that states none, unless their speed or a stated heading rules them out."`
 
-	Doubt []string `json:"doubt,omitempty" enum:"unobserved,refused,silent,without_heading,without_class" doc:"When ok, empty or withheld: why these readings may not be those of the road. The figures are true of the saved readings, but no verdict, rank or end of an alert rests on them. Absent if there is no doubt."`
+	Doubt []string `json:"doubt,omitempty" enum:"unobserved,refused,silent,without_heading,without_class,mixed" doc:"When ok, empty or withheld: why these readings may not be those of the road. The figures are true of the saved readings, but no verdict, rank or end of an alert rests on them. Absent if there is no doubt."`
 
 	CutoffMS int64 `json:"cutoff_ms,omitempty" doc:"When ok, empty or withheld: it counts each saved reading of its area and window whose grace had ended by this time, and no other."`
 	Final    bool  `json:"final,omitempty" doc:"When ok, empty or withheld: no later grace can add to it. That is always so in a city with one grace."`

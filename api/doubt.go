@@ -7,6 +7,7 @@ const (
 	DoubtSilent         = "silent"          // a station or a source was out of touch
 	DoubtWithoutHeading = "without_heading" // readings state no heading, and the query has a direction
 	DoubtWithoutClass   = "without_class"   // readings state no class, and the query has classes
+	DoubtMixed          = "mixed"           // the query has MixedWith; only a gateway knows that, and adds it to what FindDoubt gives
 )
 
 // NotKnown is the value of WithoutHeading or WithoutClass where the answer cannot give the count.
@@ -73,6 +74,8 @@ func DoubtText(reason string) string {
 		return "readings state no heading"
 	case DoubtWithoutClass:
 		return "readings state no class"
+	case DoubtMixed:
+		return "another road's readings are mixed in"
 	}
 	return reason
 }

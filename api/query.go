@@ -52,7 +52,7 @@ type Query struct {
 	Name     string  `json:"name,omitempty" maxLength:"300" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]*$" patternDescription:"free of control characters" doc:"What people call it. It need not be unique."`
 	LimitMPS float64 `json:"limit_mps,omitempty" minimum:"0" maximum:"163.8" doc:"The posted speed limit, for maps and charts. It changes no answer."`
 
-	MixedWith string `json:"mixed_with,omitempty" maxLength:"300" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]*$" patternDescription:"free of control characters" doc:"The name of a road that is too close to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict."`
+	MixedWith string `json:"mixed_with,omitempty" maxLength:"300" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]*$" patternDescription:"free of control characters" doc:"The name of a road that is too close for its readings, with their position errors, to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict."`
 
 	Labels map[string]string `json:"labels,omitempty" maxProperties:"16" doc:"What selectors choose it by. A name is up to 63 of a-z, A-Z, 0-9 and _, and begins with no digit. A value is up to 100 characters, and an empty one is no label."`
 

@@ -233,6 +233,7 @@ components:
               - silent
               - without_heading
               - without_class
+              - mixed
             type: string
           type:
             - array
@@ -1453,7 +1454,7 @@ components:
             - number
             - "null"
         mixed_with:
-          description: The name of a road that is too close to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict.
+          description: The name of a road that is too close for its readings, with their position errors, to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict.
           maxLength: 300
           pattern: ^[^\x00-\x1f\x7f-\x9f]*$
           patternDescription: free of control characters
@@ -3054,7 +3055,7 @@ components:
             - number
             - "null"
         mixed_with:
-          description: The name of a road that is too close to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict.
+          description: The name of a road that is too close for its readings, with their position errors, to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict.
           maxLength: 300
           pattern: ^[^\x00-\x1f\x7f-\x9f]*$
           patternDescription: free of control characters
@@ -3258,7 +3259,7 @@ components:
             - number
             - "null"
         mixed_with:
-          description: The name of a road that is too close to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict.
+          description: The name of a road that is too close for its readings, with their position errors, to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict.
           maxLength: 300
           pattern: ^[^\x00-\x1f\x7f-\x9f]*$
           patternDescription: free of control characters
@@ -3706,7 +3707,7 @@ components:
             - number
             - "null"
         mixed_with:
-          description: The name of a road that is too close to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict.
+          description: The name of a road that is too close for its readings, with their position errors, to be kept out of the area. The answers are of both roads' traffic, so they get no colour, rank or verdict.
           maxLength: 300
           pattern: ^[^\x00-\x1f\x7f-\x9f]*$
           patternDescription: free of control characters

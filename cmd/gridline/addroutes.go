@@ -51,7 +51,8 @@ func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Clien
 		if len(classes) == 0 {
 			classes = []string{route.Class.String()}
 		}
-		for i := range route.Stretches {
+		for i, s := range route.Stretches {
+			route.Stretches[i].Name = route.Title(classes...) + strings.TrimPrefix(s.Name, route.Title(route.Class.String()))
 			route.Stretches[i].WidthM = cmp.Or(c.Width, route.Stretches[i].WidthM)
 		}
 		sets = append(sets, stretchSet{route.Stretches, api.Measures{Classes: classes, Weight: c.Weight}, route.Labels(), nil})
@@ -63,12 +64,36 @@ func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Clien
 	if err := c.register(ctx, apiClient, &told, sets...); err != nil {
 		return err
 	}
-	var notes []string
+	notes := []string{"Each counts every vehicle of its classes that goes that way, whatever its route."}
+	renamed, err := renameRoutes(ctx, apiClient, routes, existing)
+	if err != nil {
+		return err
+	}
+	if renamed > 0 {
+		notes = append(notes, fmt.Sprintf("%d earlier queries were named for one route's vehicles, and now say what they count.", renamed))
+	}
 	if len(outdated) > 0 {
 		notes = append(notes, "Between their stops the buses no longer follow these earlier queries, whose way has changed. They are kept for their history:\n  "+
 			c.Prefix+strings.Join(outdated, "\n  "+c.Prefix))
 	}
 	return c.report(told, notes)
+}
+
+// renameRoutes gives a true name to each of the routes' queries that still has one such as "Bus 1, stop 3".
+func renameRoutes(ctx context.Context, apiClient *client.Client, routes []gtfs.Route, existing map[string]api.Registered) (int, error) {
+	titled := map[string]*gtfs.Route{}
+	for i, route := range routes {
+		titled["Bus "+route.Name], titled["Tram "+route.Name] = &routes[i], &routes[i]
+	}
+	var changes []api.ChangeWithID
+	for _, q := range existing {
+		title, rest, found := strings.Cut(q.Name, ", stop ")
+		if route := titled[title]; found && route != nil && len(q.Classes) > 0 {
+			name := fmt.Sprintf("%.300s", route.Title(q.Classes...)+rest)
+			changes = append(changes, api.ChangeWithID{ID: q.ID, Change: api.Change{Name: &name}})
+		}
+	}
+	return len(changes), changeAll(ctx, apiClient, changes)
 }
 
 func (c *queryAddRoutesCommand) readRoutes() ([]gtfs.Route, gtfs.Flaws, error) {

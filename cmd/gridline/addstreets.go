@@ -76,10 +76,8 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 			return err
 		}
 	}
-	for some := range slices.Chunk(relabelled, api.MaxEdits) {
-		if edited, err := apiClient.EditQueries(ctx, api.Edit{Change: some}); err != nil || edited.Err() != nil {
-			return cmp.Or(err, edited.Err())
-		}
+	if err := changeAll(ctx, apiClient, relabelled); err != nil {
+		return err
 	}
 	if c.Limits {
 		if err := c.setLimits(ctx, apiClient, otherLimit); err != nil {
@@ -94,10 +92,10 @@ func (c *queryAddStreetsCommand) Run(ctx context.Context, apiClient *client.Clie
 		notes = append(notes, fmt.Sprintf("%d earlier queries keep their own width and direction. To have second ones as the flags ask, add --prefix.", unlike))
 	}
 	if told.Narrowed > 0 {
-		notes = append(notes, fmt.Sprintf("%d of them end half-way to a road beside them, or leave out a part where it joins.", told.Narrowed))
+		notes = append(notes, fmt.Sprintf("%d of them are narrower beside another road, or leave out a part that is too close to it.", told.Narrowed))
 	}
 	if i := slices.IndexFunc(stretches, func(s streets.Stretch) bool { return s.Mixed }); i >= 0 {
-		notes = append(notes, fmt.Sprintf("%d cannot be told apart from another road, such as %q from %s. They are marked mixed_with, and get no colour or verdict.",
+		notes = append(notes, fmt.Sprintf("%d cannot be told apart from another road, or are within reach of its position errors, such as %q beside %s. They are marked mixed_with, and get no colour, rank or verdict.",
 			told.Mixed, stretches[i].Name, stretches[i].Beside))
 	}
 	if !c.Replace && len(tooWide) > 0 {
@@ -176,6 +174,17 @@ func (c *queryAddStreetsCommand) setLimits(ctx context.Context, apiClient *clien
 		_, err := apiClient.ChangeQuery(ctx, c.Prefix+s.ID, api.Change{LimitMPS: &s.LimitMPS})
 		return err
 	})
+}
+
+// changeAll makes changes in as few requests as it can.
+func changeAll(ctx context.Context, apiClient *client.Client, changes []api.ChangeWithID) error {
+	for some := range slices.Chunk(changes, api.MaxEdits) {
+		edited, err := apiClient.EditQueries(ctx, api.Edit{Change: some})
+		if err != nil || edited.Err() != nil {
+			return cmp.Or(err, edited.Err())
+		}
+	}
+	return nil
 }
 
 // changeEach makes many changes at once, so that they share commits.

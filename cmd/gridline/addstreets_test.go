@@ -15,9 +15,9 @@ import (
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
-// School Street runs 15 m from a motorway's line, and Roof Street right over a tunnel. All traffic goes east.
+// School Street runs 37 m from a motorway's line, and Roof Street right over a tunnel. All traffic goes east.
 const besideAMotorway = `<osm>
-<node id="1" lat="52.10000" lon="5.100"/><node id="2" lat="52.10000" lon="5.105"/><node id="3" lat="52.09986" lon="5.1001"/><node id="4" lat="52.09986" lon="5.1049"/>
+<node id="1" lat="52.10000" lon="5.100"/><node id="2" lat="52.10000" lon="5.105"/><node id="3" lat="52.09967" lon="5.1001"/><node id="4" lat="52.09967" lon="5.1049"/>
 <node id="5" lat="52.10200" lon="5.100"/><node id="6" lat="52.10200" lon="5.105"/><node id="7" lat="52.10203" lon="5.100"/><node id="8" lat="52.10203" lon="5.105"/>
 <node id="9" lat="52.10400" lon="5.100"/><node id="10" lat="52.10400" lon="5.105"/>
 <way id="1"><nd ref="1"/><nd ref="2"/><tag k="highway" v="motorway"/><tag k="name" v="Motorway"/><tag k="maxspeed" v="100"/></way>
@@ -60,7 +60,7 @@ func TestAStreetBesideAMotorwayHasItsOwnSpeedsOrSaysThatItCannot(t *testing.T) {
 	day := time.Now().UTC().Truncate(24*time.Hour).AddDate(0, 0, -2)
 	rows := "vehicle,t_ms,lon,lat,speed_mps,heading_deg\n"
 	for _, at := range []time.Time{day, day.Add(5 * time.Minute)} {
-		for vehicle, reading := range []string{"52.09986,7", "52.09994,28", fmt.Sprintf("52.10203,%d", 7+at.Minute())} {
+		for vehicle, reading := range []string{"52.09967,7", "52.09994,28", fmt.Sprintf("52.10203,%d", 7+at.Minute())} {
 			rows += fmt.Sprintf("%d,%d,5.102,%s,90\n", vehicle+1, at.UnixMilli(), reading)
 		}
 	}

@@ -109,7 +109,7 @@ func (v pageTest) studyAStreet() {
 
 func (v pageTest) studyABusRoute() {
 	v.click("#studies [value=time]")
-	v.fill("#search", "bus 1")
+	v.fill("#search", "route 1")
 	v.sees("#list-head", "Select all 11")
 	v.click("#tick-all")
 	v.fill("#study [name=days]", "mon-fri")
@@ -134,7 +134,7 @@ func (v pageTest) studyABusRoute() {
 	}
 	v.click("#studies [value=map]")
 	v.paints(".leaflet-places-pane", "#f2b43c")
-	if got := v.run(`["search", "colouring", "measure", "vehicles"].map((id) => document.getElementById(id).value)`); got != "bus 1,speed,0.5,bus" {
+	if got := v.run(`["search", "colouring", "measure", "vehicles"].map((id) => document.getElementById(id).value)`); got != "route 1,speed,0.5,bus" {
 		v.t.Errorf("the route's map shows %s", got)
 	}
 	v.fill("#search", "")

@@ -21,6 +21,9 @@ func (e *Event) DescribeLacks(to *api.Answer) {
 	if to.Count == 0 {
 		to.Doubt = to.FindDoubt(e.leastObserved())
 	}
+	if e.Query.Mixed {
+		to.Doubt = append(to.Doubt, api.DoubtMixed)
+	}
 }
 
 // stated returns what may be said of the readings that one of the query's filters could not judge.
@@ -51,7 +54,7 @@ func (e *Event) leastObserved() float64 {
 func (e *Event) appendLacks(b []byte) []byte {
 	from := &e.Answer
 	b = appendObserved(append(b, `,"observed":`...), from.Observed)
-	if from.LacksNothing() && !e.lacksUnjudged() && !e.Query.Floored {
+	if from.LacksNothing() && !e.lacksUnjudged() && !e.Query.Floored && !e.Query.Mixed {
 		return b
 	}
 	var a api.Answer

@@ -31,6 +31,15 @@ type Route struct {
 	Straight  []string          // the ids of those that are straight lines, for lack of a shape
 }
 
+// Title begins the name of each of the route's queries, up to the stop's number. A reading names no route, so a query counts all vehicles of its classes.
+func (r *Route) Title(classes ...string) string {
+	plurals := make([]string, len(classes))
+	for i, class := range classes {
+		plurals[i] = cmp.Or(map[string]string{"bus": "buses", "other": "other vehicles"}[class], class+"s")
+	}
+	return fmt.Sprintf("Route %s, all %s, stop ", r.Name, strings.Join(plurals, " and "))
+}
+
 // Labels returns those of the route's queries.
 func (r *Route) Labels() map[string]string {
 	name := strings.Join(strings.FieldsFunc(r.Name, unicode.IsControl), " ")
@@ -145,7 +154,7 @@ func (s *schedule) addStretches(h hop, others int) {
 	for i, leg := range legs {
 		stretch := streets.Stretch{
 			ID:   fmt.Sprintf("%v-%s-%s-%s-%06x", route.Class, streets.Slug(route.Name, "route"), streets.Slug(from, "stop"), streets.Slug(to, "stop"), xxhash.Sum64String(h.key())>>40),
-			Name: fmt.Sprintf("%s %s, stop %d: %s to %s", map[reading.Class]string{reading.Bus: "Bus", reading.Tram: "Tram"}[route.Class], route.Name, h.number, from, to),
+			Name: fmt.Sprintf("%s%d: %s to %s", route.Title(route.Class.String()), h.number, from, to),
 			Line: leg, Corridor: streets.Corridor{Parts: []streets.Line{leg}, WidthM: corridorWidth},
 		}
 		if others > 0 {

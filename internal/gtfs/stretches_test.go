@@ -43,10 +43,10 @@ func TestStretchesFollowTheShapeFromStopToStop(t *testing.T) {
 		}
 	}
 	want := []string{
-		"bus, 0 straight: Bus 7, stop 1: Depot to Out, 111 m",
-		"bus, 0 straight: Bus 7, stop 2: Out to Top, 111 m",
-		"bus, 0 straight: Bus 7, stop 3: Top to End, East, 445 m",
-		"tram, 1 straight: Tram 4, stop 1: End, East to Top, 315 m",
+		"bus, 0 straight: Route 7, all buses, stop 1: Depot to Out, 111 m",
+		"bus, 0 straight: Route 7, all buses, stop 2: Out to Top, 111 m",
+		"bus, 0 straight: Route 7, all buses, stop 3: Top to End, East, 445 m",
+		"tram, 1 straight: Route 4, all trams, stop 1: End, East to Top, 315 m",
 	}
 	if err != nil || !slices.Equal(got, want) {
 		t.Errorf("got %q, %v", got, err)

@@ -1,11 +1,13 @@
 package merger
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 func meanOf(speeds []reading.Speed) answer.Mean {
@@ -33,7 +35,34 @@ func (w *harness) flow(r *record, h *answer.Answer, speeds []reading.Speed, step
 		f.After += int(step)
 	}
 	f.Newest = meanOf(stepAt(last))
+	if h.Count >= answer.DenseCount || f.Span(r.Window) <= answer.StopS {
+		return f
+	}
+	var steps [][]reading.Speed
+	for s := h.End - reading.Second(r.Window); s < h.End; s += step {
+		steps = append(steps, stepAt(s))
+	}
+	f.Stop = worstStop(steps, int(step))
 	return f
+}
+
+// worstStop tries a stop that begins in the last second of each step that has readings.
+func worstStop(steps [][]reading.Speed, step int) (stop answer.Stop) {
+	sampleOf := func(steps [][]reading.Speed) answer.Sample {
+		speeds := slices.Concat(steps...)
+		return answer.Sample{Count: uint64(len(speeds)), Sum: 10 * sketch.SumOf(speeds)}
+	}
+	for first := range steps {
+		if len(steps[first]) == 0 {
+			continue
+		}
+		last := min(first+(step-1+answer.StopS-1)/step, len(steps)-1)
+		for len(steps[last]) == 0 {
+			last--
+		}
+		stop = stop.Or(sampleOf(steps).StopAmong(sampleOf(steps[first:last+1]), (last+1-first)*step))
+	}
+	return stop
 }
 
 // lags reports whether readings that a query does not wait for were due in the seconds that an answer's Lagging is about.

@@ -15,6 +15,7 @@ import (
 //
 //   - It ends half-way to any road beside it whose traffic it would count.
 //   - It has a gap where the two are too close to be told apart, as where a ramp joins.
+//   - It also stays out of reach of the position errors on a greater or faster road. A few of those can outnumber a side street's own readings.
 //   - If too little is left, it is mixed: its figures are those of both roads.
 const (
 	sampleStep = 5 // metres
@@ -32,6 +33,13 @@ const (
 
 // leastGaps are the metres between two centre lines, by the kind of the greater road, below which half-way is within that road's lanes and the error of a position.
 var leastGaps = []float64{14, 12, 10, 10, 10, 10}
+
+// reaches are the metres from a road's centre line, by its kind, within which enough of its readings fall to outweigh a lesser road's.
+// They allow for its lanes, and for a hundred times the traffic on a motorway.
+var reaches = []float64{30, 25, 15, 15, 10, 10}
+
+// fasterBy is the least difference in m/s between two limits at which one road's readings spoil the other's, whatever their kinds.
+const fasterBy = 5
 
 // A Corridor is the area in which a road's traffic is counted.
 type Corridor struct {
@@ -110,23 +118,34 @@ func (n *Network) FitDrawn(lines []Line, widthM float64, directed bool) Corridor
 // fit narrows and cuts a corridor, given spots all along it.
 func (n *Network) fit(c Corridor, spots []spot, directed bool) Corridor {
 	widthM := c.WidthM
-	// room is how wide the corridor may be at each spot: the distance to the next road, or 0 if that is too close.
+	// room is how wide the corridor may be at each spot: 0 if another road is too close.
 	room := make([]float64, len(spots))
-	closest, narrowest := math.Inf(1), widthM
+	closest, closestGap, narrowest := math.Inf(1), 0.0, widthM
 	for i, at := range spots {
+		room[i] = widthM
+		keepOut := func(other spot, gap, width, leastWidth float64) {
+			if width < leastWidth {
+				width, narrowest = 0, min(narrowest, leastWidth)
+			}
+			room[i] = min(room[i], math.Floor(width))
+			if width < min(widthM, closest) || width == closest && gap < closestGap {
+				closest, closestGap, c.Beside = width, gap, nameOf(other.street)
+			}
+		}
 		other, gap := n.nearest(at.point, max(widthM, leastGaps[0]), func(other spot) bool { return intrudes(at, other, directed) })
-		if room[i] = widthM; other.street == nil {
-			continue
+		if other.street != nil {
+			least := leastGaps[rank(other.street.Properties.Kind)]
+			if at.street != nil {
+				least = max(least, leastGaps[rank(at.street.Properties.Kind)])
+			}
+			keepOut(other, gap, gap, least)
 		}
-		least := leastGaps[rank(other.street.Properties.Kind)]
-		if at.street != nil {
-			least = max(least, leastGaps[rank(at.street.Properties.Kind)])
-		}
-		if room[i] = min(widthM, math.Floor(gap)); gap < least {
-			room[i], narrowest = 0, min(narrowest, least)
-		}
-		if room[i] < widthM && gap < closest {
-			closest, c.Beside = gap, nameOf(other.street)
+		narrowestUseful := min(widthM, slices.Min(leastGaps))
+		for other, gap := range n.within(at.point, reaches[0]+widthM/2) {
+			reach := reaches[rank(other.street.Properties.Kind)]
+			if gap < reach+widthM/2 && outweighs(other.street, at.street) && intrudes(at, other, directed) {
+				keepOut(other, gap, 2*(gap-reach), narrowestUseful)
+			}
 		}
 	}
 	if c.Beside == "" {
@@ -171,6 +190,16 @@ func partsWithRoom(spots []spot, room []float64, width float64) (parts []Line, m
 func parallel(at, other spot, directed bool) bool {
 	turn := Turn(at.bearing, other.bearing)
 	return turn <= parallelTurn || turn >= 180-parallelTurn && !(directed && other.street.Properties.OneWay)
+}
+
+// outweighs reports whether one road is of a greater kind than another, or has a clearly higher limit. One that is not on the map is of the least kind.
+func outweighs(road, lesser *api.Street) bool {
+	if lesser == nil {
+		return rank(road.Properties.Kind) < len(Kinds)-1
+	}
+	p, q := &road.Properties, &lesser.Properties
+	own := max(q.LimitMPS, q.LimitBackMPS)
+	return rank(p.Kind) < rank(q.Kind) || own > 0 && max(p.LimitMPS, p.LimitBackMPS) >= own+fasterBy
 }
 
 // twins reports whether two spots are on the two carriageways of one road.

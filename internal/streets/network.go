@@ -71,26 +71,36 @@ func (l Line) samples(step float64) iter.Seq[spot] {
 
 // nearest returns the nearest spot to p, within some metres, of the streets that `wanted` accepts at that spot.
 func (n *Network) nearest(p Point, metres float64, wanted func(spot) bool) (found spot, distance float64) {
-	lat := (metres + indexStep/2) / grid.MetresPerDegree
-	lon := lat / max(math.Cos(p[1]*math.Pi/180), 0.01)
-	first, last := squareOf(Point{p[0] - lon, p[1] - lat}), squareOf(Point{p[0] + lon, p[1] + lat})
-	for x := first[0]; x <= last[0]; x++ {
-		for y := first[1]; y <= last[1]; y++ {
-			for _, s := range n.squares[[2]int32{x, y}] {
-				street := &n.streets[s.street]
-				a, b := street.Geometry.Coordinates[s.from], street.Geometry.Coordinates[s.from+1]
-				if min(a[0], b[0]) > p[0]+lon || max(a[0], b[0]) < p[0]-lon || min(a[1], b[1]) > p[1]+lat || max(a[1], b[1]) < p[1]-lat {
-					continue
-				}
-				if share, d := Nearest(a, b, p); d < metres {
-					if at := (spot{street: street, point: Between(a, b, share), bearing: float64(s.bearing)}); wanted(at) {
-						found, metres = at, d
+	for at, d := range n.within(p, metres) {
+		if d < metres && wanted(at) {
+			found, metres = at, d
+		}
+	}
+	return found, metres
+}
+
+// within yields the nearest spot to p of each segment that is within some metres, and its distance. A segment may come twice.
+func (n *Network) within(p Point, metres float64) iter.Seq2[spot, float64] {
+	return func(yield func(spot, float64) bool) {
+		lat := (metres + indexStep/2) / grid.MetresPerDegree
+		lon := lat / max(math.Cos(p[1]*math.Pi/180), 0.01)
+		first, last := squareOf(Point{p[0] - lon, p[1] - lat}), squareOf(Point{p[0] + lon, p[1] + lat})
+		for x := first[0]; x <= last[0]; x++ {
+			for y := first[1]; y <= last[1]; y++ {
+				for _, s := range n.squares[[2]int32{x, y}] {
+					street := &n.streets[s.street]
+					a, b := street.Geometry.Coordinates[s.from], street.Geometry.Coordinates[s.from+1]
+					if min(a[0], b[0]) > p[0]+lon || max(a[0], b[0]) < p[0]-lon || min(a[1], b[1]) > p[1]+lat || max(a[1], b[1]) < p[1]-lat {
+						continue
+					}
+					share, d := Nearest(a, b, p)
+					if d < metres && !yield(spot{street: street, point: Between(a, b, share), bearing: float64(s.bearing)}, d) {
+						return
 					}
 				}
 			}
 		}
 	}
-	return found, metres
 }
 
 // rank is 0 for a motorway, and greater for smaller roads.

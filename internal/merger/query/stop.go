@@ -24,7 +24,7 @@ func (q *State) findStop() (stop answer.Stop) {
 			if totals.Count == 0 {
 				continue
 			}
-			sample := answer.Sample{Count: totals.Count, SumMPS: totals.SumMPS(q.measures.Weight)}
+			sample := totals.Sample(q.measures.Weight)
 			samples = append(samples, timedSample{floorTo(second-p.Delay, q.step), sample})
 			all.Add(sample)
 		}

@@ -1,5 +1,7 @@
 package answer
 
+import "math"
+
 // Readings name no vehicles, and a vehicle that stops goes on reporting. So a claim about a road rests only on what is left once the
 // readings that one vehicle's stop can account for are set aside: at most one a second, within any StopS seconds.
 const (
@@ -13,16 +15,16 @@ const (
 
 // A Sample is the totals of some readings.
 type Sample struct {
-	Count  uint64
-	SumMPS float64 // of their speeds
+	Count uint64
+	Sum   uint64 // of their speeds, in the unit of a Mean
 }
 
 // Add counts other readings too.
-func (s *Sample) Add(other Sample) { s.Count, s.SumMPS = s.Count+other.Count, s.SumMPS+other.SumMPS }
+func (s *Sample) Add(other Sample) { s.Count, s.Sum = s.Count+other.Count, s.Sum+other.Sum }
 
 // Subtract undoes Add.
 func (s *Sample) Subtract(other Sample) {
-	s.Count, s.SumMPS = s.Count-other.Count, s.SumMPS-other.SumMPS
+	s.Count, s.Sum = s.Count-other.Count, s.Sum-other.Sum
 }
 
 // A Stop is what one vehicle's stop can account for in an answer, wherever that stop was.
@@ -35,10 +37,10 @@ type Stop struct {
 func (s Sample) StopAmong(part Sample, seconds int) Stop {
 	stop := Stop{Count: min(part.Count, uint64(max(min(seconds, StopS), 0)))}
 	if stop.Count == part.Count { // Otherwise the speeds may all be the other vehicles'.
-		s.SumMPS -= part.SumMPS
+		s.Sum -= part.Sum
 	}
 	if stop.Count < s.Count {
-		stop.MeanAside = Mean(max(1000*s.SumMPS, 0)/float64(s.Count-stop.Count) + 0.5)
+		stop.MeanAside = Mean(min(s.Sum/(s.Count-stop.Count), math.MaxUint32))
 	}
 	return stop
 }
@@ -73,7 +75,7 @@ func (a *Answer) Evidence(seconds int) Evidence {
 	}
 	stop := a.Flow.Stop
 	if stop.Count == 0 {
-		all := Sample{a.Count, float64(a.Count) * mean.MPS()}
+		all := Sample{a.Count, a.Count * uint64(mean)}
 		stop = all.StopAmong(all, a.Flow.Span(seconds))
 	}
 	claiming := a.Count

@@ -53,12 +53,12 @@ func (t Totals) MeanByTime(weight reading.Weight) answer.Mean {
 	return t.Mean()
 }
 
-// SumMPS is the sum of the speeds of a few readings, under either weight.
-func (t Totals) SumMPS(weight reading.Weight) float64 {
+// Sample is the count and the sum of the speeds of a few readings, under either weight.
+func (t Totals) Sample(weight reading.Weight) answer.Sample {
 	if weight == reading.ByDistance {
-		return float64(t.Weight) / 100
+		t.Sum = t.Weight
 	}
-	return float64(t.Sum) / 100
+	return answer.Sample{Count: t.Count, Sum: 10 * t.Sum}
 }
 
 // possible reports whether readings within the range of speeds can have these totals.
