@@ -98,7 +98,7 @@ func TestAStreetBesideAMotorwayHasItsOwnSpeedsOrSaysThatItCannot(t *testing.T) {
 	if said := run("query add-streets"); !strings.Contains(said, "--replace") || find("school").MixedWith != "Motorway" {
 		t.Errorf("it said %s, and left %+v", said, find("school"))
 	}
-	if run("query add-streets --replace"); find("school").MixedWith != "" || find("school").WidthM != 15 || find("roof").FirstGeneration != roof.FirstGeneration {
+	if run("query add-streets --replace"); find("school").MixedWith != "" || find("school").WidthM != 13 || find("roof").FirstGeneration != roof.FirstGeneration {
 		t.Errorf("replacing left %+v and %+v", find("school"), find("roof"))
 	}
 }
