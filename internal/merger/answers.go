@@ -180,7 +180,7 @@ func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second
 			return
 		}
 		q.Answer(&b.scratch)
-		a.makeIncompleteIfUnsure(&b.scratch, q.Window)
+		q.MakeIncomplete(&b.scratch, a.sureFrom())
 		b.encoded = b.scratch.Append(b.encoded)
 		b.counts[b.scratch.Status]++
 		if q.Deadline != nil {
@@ -189,16 +189,12 @@ func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second
 	}
 }
 
-// makeIncompleteIfUnsure makes an answer incomplete if the stations' readings may not be all of its window's, or may be masked.
-func (a *answerer) makeIncompleteIfUnsure(given *answer.Answer, window int) {
-	unsure := a.cluster.MovedBy() - (given.End - reading.Second(window))
+// sureFrom returns the second before which the stations may lack readings that an earlier cluster saved, or have some that the store masks.
+func (a *answerer) sureFrom() reading.Second {
 	if a.cluster.MasksUnsure != 0 {
-		unsure = reading.Second(window)
+		return query.LastSecond
 	}
-	if unsure > 0 && given.Complete() {
-		given.Reset(given.Query, given.End)
-		given.Status, given.Covered = answer.Incomplete, max(0, 1-float64(unsure)/float64(window))
-	}
+	return a.cluster.MovedBy()
 }
 
 // waits reports whether a query's next window may still get its data.

@@ -97,7 +97,8 @@ func (w *harness) check(r *record, h received) {
 		return
 	}
 	if h.Status == answer.Incomplete {
-		canFill := !w.view.Cluster.UnknownPast || h.End-reading.Second(r.Window) >= origin
+		start := h.End - reading.Second(r.Window)
+		canFill := (!w.view.Cluster.UnknownPast || start >= origin) && start >= w.view.Cluster.MovedBy()
 		if !(h.Covered >= 0 && h.Covered < 1) || len(h.Missing) == 0 || canFill && h.late < time.Duration(r.Patience)*time.Millisecond {
 			fail("not a proper incomplete answer")
 		}

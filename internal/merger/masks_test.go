@@ -60,3 +60,22 @@ func TestAWindowThatReachesIntoAnUnknownPastDoesNotWaitForIt(t *testing.T) {
 	}
 	w.wantComplete(r, 20, 27, forever)
 }
+
+func TestNoWindowIsCompleteWhileTheStoreMayHaveOtherMasksNorOneFromBeforeAMove(t *testing.T) {
+	t.Parallel()
+	w := threeTerritories(t, options{})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 3, Patience: 2000}})
+	unsure, moved := w.view.Cluster, w.view.Cluster
+	unsure.MasksUnsure = origin
+	moved.Succession = view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old"}}, Move: view.Span{Through: origin + 16}}
+	w.change(&view.Update{Cluster: &unsure})
+	w.run(12)
+	w.change(&view.Update{Cluster: &moved})
+	w.run(18)
+	for end := origin + 4; end < origin+20; end++ {
+		if h := r.best(end); h == nil || h.Complete() {
+			t.Fatalf("for the window that ends at %d: %+v", end-origin, h)
+		}
+	}
+	w.wantComplete(r, 20, 27, forever)
+}

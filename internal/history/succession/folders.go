@@ -148,7 +148,7 @@ func (f *folders) ReadAt(ctx context.Context, name string, b []byte, offset int6
 // Remove removes the oldest first, so that none which was hidden comes to count again.
 func (f *folders) Remove(ctx context.Context, name string) error {
 	for _, p := range f.placesOfFile(name) {
-		if err := f.Store.Remove(ctx, p.path); err != nil {
+		if err := f.Store.Remove(ctx, p.path); err != nil && !errors.Is(err, fs.ErrExist) { // A folder stays while it has files that do not count.
 			return err
 		}
 	}

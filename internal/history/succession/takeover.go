@@ -53,6 +53,8 @@ type Plan struct {
 	view.Succession
 	Masks []history.StoredMask // of the earlier clusters
 	Notes []string
+	// OfFormat8 says that the last cluster has never said that it runs, as releases up to 0.9.0 did not.
+	OfFormat8 bool
 }
 
 // Plan reads the store, and changes nothing.
@@ -82,7 +84,7 @@ func (t *Takeover) Plan(ctx context.Context) (*Plan, error) {
 	if err := t.checkFit(ctx, p); err != nil {
 		return nil, err
 	}
-	p.Move = t.move()
+	p.Move, p.OfFormat8 = t.move(), owner.renewedAt().IsZero()
 	return p, nil
 }
 

@@ -32,6 +32,21 @@ func (q *State) Answer(a *answer.Answer) {
 	}
 }
 
+// MakeIncomplete takes the figures from one of the query's answers, if its window begins before a second.
+func (q *State) MakeIncomplete(a *answer.Answer, sureFrom reading.Second) {
+	unsure := sureFrom - (a.End - reading.Second(q.Window))
+	if unsure <= 0 || !a.Complete() || q.Footprint.Empty() && len(q.Parts) == 1 {
+		return
+	}
+	a.Reset(a.Query, a.End)
+	a.Status, a.Covered = answer.Incomplete, max(0, 1-float64(unsure)/float64(q.Window))
+	for i := range q.Parts {
+		a.Missing = append(a.Missing, q.Parts[i].all.Stations...)
+	}
+	slices.Sort(a.Missing)
+	a.Missing = slices.Compact(a.Missing)
+}
+
 // KeepsUp reports whether the last answer was complete, and the next is not overdue.
 func (q *State) KeepsUp(newest reading.Second) bool { return q.wasComplete && q.end+q.Delay > newest }
 

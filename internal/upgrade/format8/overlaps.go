@@ -4,7 +4,6 @@ import (
 	"context"
 	"path"
 	"slices"
-	"time"
 
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/history/store"
@@ -19,7 +18,7 @@ const OverlapFolder = "_overlap"
 
 // Overlap returns a block that lacks what only another cluster had of a want, or nil if none is known to have run in its hour.
 func Overlap(ctx context.Context, l *archive.Listing, cluster string, want archive.Want) (*past.Block, error) {
-	top, day := path.Join(cluster, OverlapFolder), time.Unix(int64(want.From), 0).UTC().Format("day=2006-01-02")
+	top, day := path.Join(cluster, OverlapFolder), dayFolder(want.From)
 	days, err := l.Entries(ctx, top)
 	if err != nil || !slices.ContainsFunc(days, func(e store.Entry) bool { return e.Name == day }) {
 		return nil, err
