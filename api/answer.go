@@ -25,12 +25,12 @@ type Answer struct {
 
 	Generation uint64 `json:"generation" doc:"Tells apart queries that have had the same id. One that was made later has a greater one. In a cluster that replaces another, it is greater than those that were given out before that cluster was founded."`
 
-	Observed       float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: the share of the area's cell-seconds that had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running."`
+	Observed       float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: at least this share of the area's cell-seconds had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running."`
 	Refused        uint64  `json:"refused,omitempty" doc:"When ok, empty or withheld: how many readings of the query's cells and classes were turned away during the window, as late, early or expired. Absent if none."`
 	SilentStations int     `json:"silent_stations,omitempty" doc:"When ok, empty or withheld: how many stations and sources that serve the area were out of touch during the window. Their senders may have reached nobody. Absent if none."`
 
-	RefusedShare   float64 `json:"refused_share,omitempty" doc:"When ok or empty: at most this share of the readings of the query's cells and classes was refused. Absent if none."`
-	SilentShare    float64 `json:"silent_share,omitempty" doc:"In history and the archive: the share of the selected time that lies in bins with a silent station or source. Absent if none."`
+	RefusedShare   float64 `json:"refused_share,omitempty" doc:"When ok or empty: at most this share of the area's readings was refused. It is refused over refused plus count, since a refusal's place is known only by its cell. Absent if none."`
+	SilentShare    float64 `json:"silent_share,omitempty" doc:"In history: the share of the selected bins in which a station or source was silent. In the archive: at most this share of the cell-seconds had one. Absent if none."`
 	WithoutHeading int64   `json:"without_heading,omitempty" doc:"When ok, empty or withheld, for a query with a direction: the exact number of saved readings in its area and window that pass its other filters, and state no heading. Absent if none. It is -1 where the number is not known or not told: in history that was recorded without it, if it is below min_count, and in a withheld answer."`
 	WithoutClass   int64   `json:"without_class,omitempty" doc:"Likewise, for a query whose classes leave out other: those of the class other, which is that of a reading that states none, unless their speed or a stated heading rules them out."`
 

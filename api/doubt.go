@@ -25,6 +25,7 @@ const (
 	mostLeftOut = 0.1
 	// A silent source may have had any share of the readings, so only a restart or two is passed over.
 	mostSilent = 0.01
+	rounding   = 2e-6 // of two shares
 )
 
 // FindDoubt returns the reasons for which no verdict may rest on an answer, in a fixed order, or nil if there are none.
@@ -37,7 +38,9 @@ func (a *Answer) FindDoubt(leastObserved float64) (reasons []string) {
 		return nil
 	}
 	none := a.Count == 0
-	if a.Observed < leastObserved {
+	// Refusals that outnumber the readings lower Observed too, and are then the reason.
+	loweredByRefusals := a.Refused > a.Count && a.Observed+a.RefusedShare >= 1-rounding
+	if a.Observed < leastObserved && !loweredByRefusals {
 		reasons = append(reasons, DoubtUnobserved)
 	}
 	if a.Refused > 0 && (none || a.RefusedShare > mostLeftOut) {

@@ -11,7 +11,7 @@ import (
 func (e *Event) DescribeLacks(to *api.Answer) {
 	a := &e.Answer
 	to.Status, to.Count = statusNames[a.Status], a.Count
-	to.Observed, to.Refused, to.RefusedShare = a.Observed, a.Refused, a.RefusedShare
+	to.Observed, to.Refused, to.RefusedShare = a.Observed, a.Refused, a.RefusedShare()
 	to.SilentStations, to.SilentShare = a.SilentStations, a.SilentShare
 	to.WithoutHeading, to.WithoutClass = int64(a.Unjudged.Heading), int64(a.Unjudged.Class)
 	if to.Count > 0 { // Readings that were counted are a reason, even where their number cannot be given.

@@ -37,6 +37,7 @@ type Answer struct {
 
 	CutoffMS        int64 // when it is complete
 	StandingUnknown bool  // some of its bins do not say how many readings stood still
+	UnjudgedUnknown bool  // or how many the query's filter could not judge
 
 	lackingFrom reading.Second // as in wholeBins, if the step lacks only additions
 }
@@ -138,7 +139,7 @@ type total struct {
 
 func (s *total) add(t *term) {
 	if t.totals.Weight <= maxWeight-s.window.Totals().Weight {
-		s.window.AddEntries(t.speeds, t.weights, t.slack, t.totals)
+		s.window.AddEntries(t.speeds, t.weights, t.slack, t.totals, t.unjudged)
 		s.wholeBins.add(&t.wholeBins)
 	}
 }
@@ -274,6 +275,7 @@ func (c *chunk) answer(query, step int, s *total) {
 		a.Status, a.Covered = answer.Incomplete, share(float64(s.bins))
 	} else {
 		a.Imported, a.StandingUnknown = share(float64(s.imported)), s.standingUnknown
+		a.UnjudgedUnknown, a.SilentShare = s.unjudgedUnknown, answer.CeilShare(float64(s.silent), float64(selected))
 		s.window.Answer(&c.queries[a.Query].Spec, &a.Answer)
 		a.CutoffMS = c.period.times.Cutoff(c.period.dueBefore(step), 0)
 		a.MayGrow = s.mayGrow || s.bins < selected && len(c.period.times.Later()) > 0

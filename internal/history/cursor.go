@@ -35,6 +35,8 @@ const (
 	manifestColumn
 	partsColumn
 	replacesColumn
+	withoutHeadingColumn
+	withoutClassColumn
 
 	leastColumns = weightsColumn + 1 // of the oldest files
 )
@@ -143,6 +145,7 @@ func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
 	c.speeds, c.weights, c.silent = c.speeds[:0], c.weights[:0], c.silent[:0]
 	for i := 0; i < rows && len(chunks) < len(leaves); i++ {
 		c.rows[i] = Bin{Standing: unknownStanding}
+		c.rows[i].forgetUnjudged()
 	}
 	for column, chunk := range chunks {
 		if c.want.keysOnly && !slices.Contains(keyColumns, column) || c.want.forAnswers && (column == manifestColumn || column == partsColumn) {
@@ -277,6 +280,10 @@ func (b *Bin) set(column int, v int64) {
 		b.NextDueMS = v
 	case replacesColumn:
 		b.Replaces = v
+	case withoutHeadingColumn:
+		b.WithoutHeading = v
+	case withoutClassColumn:
+		b.WithoutClass = v
 	case refusedColumn:
 		b.Refused = uint64(v)
 	case savedInCellsColumn:

@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/observation"
@@ -75,6 +76,9 @@ type Bin struct {
 
 	Replaces int64 `parquet:"replaces,delta"` // not 0 if it takes the place of a recorded bin, such as one that had lost an addition
 
+	WithoutHeading int64 `parquet:"without_heading,delta"` // as reading.Unjudged; or both are api.NotKnown
+	WithoutClass   int64 `parquet:"without_class,delta"`
+
 	lacking uint64 // see Lack
 }
 
@@ -113,6 +117,16 @@ func (b *Bin) standing() (n uint64, known bool) {
 	return uint64(max(b.Standing, 0)), b.Standing != unknownStanding
 }
 
+// unjudged returns the counts of the readings that its query's filter could not judge. An old bin does not know them.
+func (b *Bin) unjudged() (_ reading.Unjudged, known bool) {
+	if b.WithoutHeading < 0 || b.WithoutClass < 0 {
+		return reading.Unjudged{}, false
+	}
+	return reading.Unjudged{Heading: uint64(b.WithoutHeading), Class: uint64(b.WithoutClass)}, true
+}
+
+func (b *Bin) forgetUnjudged() { b.WithoutHeading, b.WithoutClass = api.NotKnown, api.NotKnown }
+
 // Start is the bin's first second.
 func (b *Bin) Start() reading.Second { return reading.SecondOf(b.StartMS) }
 
@@ -123,6 +137,7 @@ func (b *Bin) Due() reading.Second { return reading.SecondOf(cmp.Or(b.DueMS, b.S
 func (b *Bin) Fill(p sketch.Pane) {
 	totals, entries := p.Totals(), p.Entries()
 	b.Count, b.Standing, b.Weight, b.Sum, b.Slack = totals.Count, int64(totals.Standing), totals.Weight, totals.Sum, p.Slack()
+	b.WithoutHeading, b.WithoutClass = int64(p.Unjudged().Heading), int64(p.Unjudged().Class)
 	b.Speeds, b.Weights = make([]int32, len(entries)), make([]int64, len(entries))
 	for i, e := range entries {
 		b.Speeds[i], b.Weights[i] = int32(e.Speed), int64(e.Weight)

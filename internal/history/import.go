@@ -54,6 +54,7 @@ func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS in
 	}
 	exact, err := sketch.PaneOf(entries, 0, totals)
 	b.Fill(sketch.Merge(q.Epsilon, exact))
+	b.forgetUnjudged() // The caller has done the filtering.
 	return b, err
 }
 

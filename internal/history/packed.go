@@ -9,14 +9,25 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// Pack appends what an import knows of a bin's readings, as varints. Files hold such bytes, so their form must not change.
+// hasUnjudged is a bit of a packed bin's number of entries, which says that the counts of unjudged readings follow.
+const hasUnjudged = 1 << 15
+
+// Pack appends what an import knows of a bin's readings, as varints. Files hold such bytes, so every form must stay readable.
 func (b *Bin) Pack(to []byte) []byte {
 	observed := b.Observed
 	if b.lacking > 1 {
 		observed = -float64(b.lacking)
 	}
-	for _, n := range [...]uint64{math.Float64bits(observed) ^ math.Float64bits(1), b.Count, uint64(b.Standing), b.Sum, b.Slack, uint64(len(b.Speeds))} {
+	entries := uint64(len(b.Speeds))
+	unjudged, known := b.unjudged()
+	if known {
+		entries |= hasUnjudged
+	}
+	for _, n := range [...]uint64{math.Float64bits(observed) ^ math.Float64bits(1), b.Count, uint64(b.Standing), b.Sum, b.Slack, entries} {
 		to = binary.AppendUvarint(to, n)
+	}
+	if known {
+		to = binary.AppendUvarint(binary.AppendUvarint(to, unjudged.Heading), unjudged.Class)
 	}
 	previous := int32(0)
 	for i, speed := range b.Speeds {
@@ -47,7 +58,12 @@ func (b *Bin) unpack(from []byte) (rest []byte, err error) {
 	if b.lacking = 0; b.Count == 0 && b.Observed < -1 && b.Observed >= -math.MaxUint32 {
 		b.Observed, b.lacking = 0, uint64(-b.Observed)
 	}
-	entries := min(next(), uint64(len(from)), uint64(reading.MaxSpeed)+2)
+	entries := next()
+	b.forgetUnjudged()
+	if entries&hasUnjudged != 0 {
+		b.WithoutHeading, b.WithoutClass = int64(min(next(), math.MaxUint32)), int64(min(next(), math.MaxUint32))
+	}
+	entries = min(entries&^hasUnjudged, uint64(len(from)), uint64(reading.MaxSpeed)+2)
 	b.Speeds, b.Weights, b.Weight = make([]int32, entries), make([]int64, entries), 0
 	const mostWeight = math.MaxUint32 * uint64(reading.MaxSpeed)
 	speed := int32(0)
@@ -68,7 +84,9 @@ func (b *Bin) pane() (sketch.Pane, error) {
 	for i, speed := range b.Speeds {
 		entries[i] = sketch.Entry{Speed: reading.Speed(speed), Weight: uint64(b.Weights[i])}
 	}
-	return sketch.PaneOf(entries, b.Slack, sketch.Totals{Count: b.Count, Standing: uint64(b.Standing), Weight: b.Weight, Sum: b.Sum})
+	unjudged, _ := b.unjudged()
+	p, err := sketch.PaneOf(entries, b.Slack, sketch.Totals{Count: b.Count, Standing: uint64(b.Standing), Weight: b.Weight, Sum: b.Sum})
+	return p.With(unjudged), err
 }
 
 // parts returns what each import gave to the bin.
@@ -103,6 +121,11 @@ func (b *Bin) join(parts []Bin, epsilon float64) (err error) {
 		return ErrMalformed
 	} else if b.Count > 0 {
 		b.Observed = float64(b.Count) / (float64(b.Count) + lacking)
+	}
+	for i := range parts {
+		if _, known := parts[i].unjudged(); !known {
+			b.forgetUnjudged()
+		}
 	}
 	return nil
 }

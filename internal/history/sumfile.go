@@ -21,7 +21,7 @@ import (
 //
 // Its name has the unit of its sums, the digest of their bins, the generations that it is for, the latest time
 // at which any of its rows is due, and the number of its blocks.
-const sumName = "%c_%016x_g%d-%d_d%d_b%d.sums2"
+const sumName = "%c_%016x_g%d-%d_d%d_b%d.sums3"
 
 const (
 	sumBlockBytes = 64 << 10 // a block ends with the first query that fills this
@@ -83,16 +83,20 @@ func (w *sumWriter) finish(ctx context.Context, last uint64) error {
 	return err
 }
 
-func (t *term) encode(to []byte) []byte {
-	standingUnknown := uint64(0)
-	if t.standingUnknown {
-		standingUnknown = 1
+func bit(b bool) uint64 {
+	if b {
+		return 1
 	}
+	return 0
+}
+
+func (t *term) encode(to []byte) []byte {
 	at := len(to)
 	to = append(to, 0, 0, 0, 0) // its length, so that it can be passed over
 	for _, n := range [...]uint64{
 		t.generation, uint64(t.start), uint64(t.binLength), t.slack, t.totals.Count, t.totals.Standing, t.totals.Weight, t.totals.Sum, t.totals.SumHigh,
-		uint64(t.bins), uint64(t.imported), standingUnknown, uint64(t.unfinished), uint64(t.lackingFrom),
+		uint64(t.bins), uint64(t.imported), bit(t.standingUnknown), uint64(t.unfinished), uint64(t.lackingFrom),
+		uint64(t.silent), bit(t.unjudgedUnknown), t.unjudged.Heading, t.unjudged.Class,
 		math.Float64bits(t.facts.Unobserved), t.facts.Refused, t.facts.Saved, uint64(len(t.facts.Silent)),
 	} {
 		to = binary.AppendUvarint(to, n)
@@ -134,6 +138,7 @@ func (t *term) decode(v varints) {
 	t.binLength, t.slack = reading.Second(v.next()), v.next()
 	t.totals.Count, t.totals.Standing, t.totals.Weight, t.totals.Sum, t.totals.SumHigh = v.next(), v.next(), v.next(), v.next(), v.next()
 	t.wholeBins = wholeBins{bins: int(v.next()), imported: int(v.next()), standingUnknown: v.next() != 0, unfinished: int(v.next()), lackingFrom: reading.Second(v.next())}
+	t.silent, t.unjudgedUnknown, t.unjudged = int(v.next()), v.next() != 0, reading.Unjudged{Heading: v.next(), Class: v.next()}
 	t.facts.Unobserved, t.facts.Refused, t.facts.Saved = math.Float64frombits(v.next()), v.next(), v.next()
 	for range v.next() {
 		t.facts.Silent = append(t.facts.Silent, city.StationID(v.next()))

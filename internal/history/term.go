@@ -15,10 +15,11 @@ const maxWeight = 1 << 62
 // A term is something that an answer adds up: one row of a bin, or the stored sum of an hour, a day or a month.
 type term struct {
 	origin
-	speeds  []int32
-	weights []int64
-	slack   uint64
-	totals  sketch.Totals
+	speeds   []int32
+	weights  []int64
+	slack    uint64
+	totals   sketch.Totals
+	unjudged reading.Unjudged
 	wholeBins
 }
 
@@ -32,9 +33,9 @@ type origin struct {
 
 // wholeBins describes the bins of which all rows up to the cut-off have been added.
 type wholeBins struct {
-	bins, imported           int
-	mayGrow, standingUnknown bool
-	facts                    observation.Facts
+	bins, imported, silent                    int
+	mayGrow, standingUnknown, unjudgedUnknown bool
+	facts                                     observation.Facts
 
 	unfinished  int            // further bins, which lack an addition
 	lackingFrom reading.Second // when the first of those was due, or 0
@@ -43,6 +44,7 @@ type wholeBins struct {
 func (w *wholeBins) add(other *wholeBins) {
 	w.bins, w.imported = w.bins+other.bins, w.imported+other.imported
 	w.mayGrow, w.standingUnknown = w.mayGrow || other.mayGrow, w.standingUnknown || other.standingUnknown
+	w.silent, w.unjudgedUnknown = w.silent+other.silent, w.unjudgedUnknown || other.unjudgedUnknown
 	w.facts.Add(other.facts)
 	w.unfinished, w.lackingFrom = w.unfinished+other.unfinished, earlierOf(w.lackingFrom, other.lackingFrom)
 }
@@ -72,6 +74,8 @@ func (c *chain) next(b *Bin, dueBeforeMS int64, visit func(*term)) {
 	t := &c.term
 	t.origin, t.speeds, t.weights, t.slack = origin{b.Generation, b.Query, b.Start(), reading.Second(b.Seconds)}, b.Speeds, b.Weights, b.Slack
 	t.totals, t.wholeBins = sketch.Totals{Count: b.Count, Standing: standing, Weight: b.Weight, Sum: b.Sum}, wholeBins{standingUnknown: !known}
+	t.unjudged, known = b.unjudged()
+	t.unjudgedUnknown = !known
 	if b.NextDueMS != 0 && b.NextDueMS < dueBeforeMS {
 		c.awaited = key{b.Generation, b.StartMS, b.NextDueMS}
 		c.hold(*t)
@@ -84,6 +88,7 @@ func (c *chain) next(b *Bin, dueBeforeMS int64, visit func(*term)) {
 	if t.bins, t.mayGrow, t.facts = 1, b.NextDueMS != 0, c.facts; b.ImportedMS != 0 {
 		t.imported = 1
 	}
+	t.silent = min(len(c.facts.Silent), 1)
 	visit(t)
 }
 

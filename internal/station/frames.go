@@ -52,9 +52,6 @@ func (w *writer) finish(now node.Now) {
 		}
 		w.unpushed = append(w.unpushed, kept)
 		w.group.lastSaved = second.Len()
-		if w.tracker.FollowsRefusals(at) {
-			w.tracker.NoteSealed(at, frame.Reopen(second.Frame()).Refused)
-		}
 		w.group.remember(now, second)
 	}
 }

@@ -205,7 +205,7 @@ func (s *Source) oldOnes(queries []*view.Query, all []history.Bin) (bins []histo
 		q, imported := byKey[b.Generation], b.Start()+length <= s.Cluster.First
 		if imported {
 			b.ImportedMS = history.Backfilled // so that an import can replace it, but not with a guess
-			if b.Count > 0 {
+			if b.Count > 0 || b.WithoutHeading+b.WithoutClass > 0 {
 				b.Manifest = history.FromArchive
 			}
 		}

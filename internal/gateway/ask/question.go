@@ -194,6 +194,7 @@ func (a *answering) answer(step int, sum pane.Sum) (r Answer) {
 	window.Answer(&a.Query.Spec, &r.Answer)
 	sum.Facts.Unobserved += sum.Missing
 	sum.Facts.Describe(&r.Answer, whole, window.Totals().Count)
+	r.SilentShare = answer.CeilShare(sum.SilentTime, whole)
 	r.Observed = answer.Observed(answer.Unobserved(r.Observed))
 	dueEnd := a.times.RecentEnd(r.End, a.times.Cutoff(a.dueEnd, 0))
 	r.CutoffMS, r.MayGrow = a.times.Cutoff(dueEnd, 0), !a.times.Final(r.End, dueEnd-r.End)

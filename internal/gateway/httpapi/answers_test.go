@@ -32,7 +32,7 @@ func TestEachStatusHasItsOwnFieldsAndNoOthers(t *testing.T) {
 			Answer: answer.Answer{Observed: 1, Count: 3, Values: []answer.Value{{High: 16305}}},
 		},
 		`"observed":1,"refused":2,"refused_share":0.2,"silent_stations":1,"without_heading":3,"without_class":4,"doubt":["refused","silent","without_heading","without_class"],"standing":0.375,"thin":true,"cutoff_ms":500,"final":true,"error":0.125,"count":8,"values":[{"quantile":0,"speed_mps":0.00,"low_mps":0.00,"high_mps":0.00}],"mean_mps":163.051,"above":[{"speed_mps":13.89,"share":0.25,"low":0.125,"high":0.375}]`: {
-			Answer: answer.Answer{Observed: 1, Refused: 2, RefusedShare: 0.2, SilentStations: 1, Unjudged: reading.Unjudged{Heading: 3, Class: 4}, Count: 8, Standing: 3, Error: 0.125, Values: []answer.Value{{}}, Mean: 163051, Above: []float64{0.25}},
+			Answer: answer.Answer{Observed: 1, Refused: 2, SilentStations: 1, Unjudged: reading.Unjudged{Heading: 3, Class: 4}, Count: 8, Standing: 3, Error: 0.125, Values: []answer.Value{{}}, Mean: 163051, Above: []float64{0.25}},
 		},
 		`"observed":1,"standing":1,"thin":true,"cutoff_ms":500,"final":false,"count":7`: {Answer: answer.Answer{Status: answer.Empty, Observed: 1, Count: 7, Standing: 7, MayGrow: true}},
 

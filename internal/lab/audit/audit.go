@@ -9,7 +9,7 @@
 //   - A StreamChecker takes a query's answers as a subscriber got them, and checks all that needs no
 //     readings: order, presence, and that each answer is well formed and about what was asked.
 //   - Verify counts the saved readings in the window and area of each answer that were due by its cut-off, and checks its
-//     count, its rank errors, its bands, its mean and its shares.
+//     count, its rank errors, its bands, its mean, its shares, and its counts of the readings that its filter cannot judge.
 //
 // A Record does all three for a run that is small enough to be written down reading by reading.
 package audit

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"math/big"
 	"strconv"
@@ -22,6 +23,8 @@ type tally struct {
 	doubtful   uint64         // readings that may or may not have been
 	rankCounts [][4]rankCount // for each of the answer's values, indexed by the constants below
 	thresholds []rankCount    // for each of its shares
+
+	unjudged, perhapsUnjudged [unjudgedKinds]uint64 // as count and doubtful
 }
 
 // A rankCount is the weight of the readings that are no faster than a speed, in units of 0.01 m/s.
@@ -65,6 +68,7 @@ func nearestSpeed(mps float64) int { return int(math.Round(mps * 100)) }
 type sums struct {
 	count    uint64
 	standing uint64
+	unjudged [unjudgedKinds]uint64
 	upto     []uint64 // for each speed up to the fastest, the weight of those that are no faster
 	weighted uint64   // the sum of weight times speed
 }
@@ -74,12 +78,16 @@ func (t *tally) add(s *sums, due Due) {
 	if cutoff := t.answer.CutoffMS; cutoff < due.LatestMS {
 		if cutoff >= due.EarliestMS {
 			t.doubtful += s.count
+			t.perhapsUnjudged[withoutHeading] += s.unjudged[withoutHeading]
+			t.perhapsUnjudged[withoutClass] += s.unjudged[withoutClass]
 		}
 		return
 	}
 	last := len(s.upto) - 1
 	t.count += s.count
 	t.standing += s.standing
+	t.unjudged[withoutHeading] += s.unjudged[withoutHeading]
+	t.unjudged[withoutClass] += s.unjudged[withoutClass]
 	t.weight += s.upto[last]
 	t.weighted += s.weighted
 	add := func(counts []rankCount) {
@@ -96,7 +104,7 @@ func (t *tally) add(s *sums, due Due) {
 }
 
 func (t *tally) verify(q *Query, result *Result) {
-	violation := t.verifyCount(q)
+	violation := cmp.Or(t.verifyCount(q), t.verifyUnjudged(q))
 	// An answer with the count of the certain readings can hold no other, and so is checked in full.
 	if t.doubtful > 0 && t.answer.Count != t.count {
 		result.Undecided++

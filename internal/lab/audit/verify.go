@@ -169,16 +169,29 @@ func (c *counter) countSecond(cases []*queryCase, truth Truth, second int64) {
 	})
 }
 
-// sum sets the counter's sums to those of the query's readings.
-func (c *counter) sum(qc *queryCase) {
+// countBySpeed counts the readings of a query's area that pass a test and its least speed. The result is valid until the next call.
+func (c *counter) countBySpeed(qc *queryCase, test func(client.Position, client.Attributes) bool) []uint32 {
 	speeds := int(c.fastest) + 1
 	c.counts = slices.Grow(c.counts[:0], speeds)[:speeds]
 	clear(c.counts)
-	c.count(qc.footprint, qc.query.Filter(), c.counts)
+	c.count(qc.footprint, test, c.counts)
 	clear(c.counts[:min(speeds, nearestSpeed(qc.query.Asked.MinSpeedMPS))])
+	return c.counts
+}
+
+// sum sets the counter's sums to those of the query's readings.
+func (c *counter) sum(qc *queryCase) {
+	speeds := int(c.fastest) + 1
 	s := sums{upto: slices.Grow(c.sums.upto[:0], speeds)[:speeds]}
+	for kind, test := range qc.query.unjudged() {
+		if test != nil {
+			for _, n := range c.countBySpeed(qc, test) {
+				s.unjudged[kind] += uint64(n)
+			}
+		}
+	}
 	total, byDistance := uint64(0), qc.query.Asked.Weight == api.ByDistance
-	for speed, n := range c.counts {
+	for speed, n := range c.countBySpeed(qc, qc.query.Filter()) {
 		weight := uint64(n)
 		if byDistance {
 			weight *= uint64(speed)

@@ -242,7 +242,7 @@ func (in *Increment) useReduced(clocks timebox.Clocks, workers int) {
 					r.Unusable = true
 					return
 				}
-				if p.Count() > 0 {
+				if p.Size() > 0 {
 					panes = append(panes, p)
 				}
 			}

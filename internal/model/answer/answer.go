@@ -30,7 +30,6 @@ type Answer struct {
 	// When complete. Package observation says what they mean.
 	Observed       float64
 	Refused        uint64
-	RefusedShare   float64
 	SilentStations int
 	SilentShare    float64 // only of a period, so it is never sent
 	Unjudged       reading.Unjudged
@@ -59,9 +58,18 @@ type Answer struct {
 // Complete reports whether the answer accounts for all of its window.
 func (a *Answer) Complete() bool { return a.Status < Incomplete }
 
+// RefusedShare is the most that the refused readings can be of those of the answer's area. Refusals are known only by
+// cell and class, so it takes them all to have lain in the area. A withheld answer has none, since it would give away the count.
+func (a *Answer) RefusedShare() float64 {
+	if a.Status == Withheld {
+		return 0
+	}
+	return CeilShare(float64(a.Refused), float64(a.Refused+a.Count))
+}
+
 // LacksNothing reports whether a complete answer knows of no traffic that its readings may not show.
 func (a *Answer) LacksNothing() bool {
-	return a.Observed == 1 && a.Refused == 0 && a.SilentStations == 0 && a.Unjudged == reading.Unjudged{}
+	return a.Observed >= 1 && a.Refused == 0 && a.SilentStations == 0 && a.Unjudged == reading.Unjudged{}
 }
 
 // A Value is a percentile, with a band that holds the exact one.
@@ -104,6 +112,14 @@ func Unobserved(observed float64) uint32 {
 
 // FloorObserved rounds a bound on Observed down to what can be sent, so that it still holds when it arrives.
 func FloorObserved(bound float64) float64 { return math.Floor(bound*million) / million }
+
+// CeilShare returns a part's share of a whole, rounded up to millionths, and at most 1.
+func CeilShare(part, whole float64) float64 {
+	if part == 0 {
+		return 0
+	}
+	return min(1, math.Ceil(part*million/whole)/million)
+}
 
 // Observed is the inverse of Unobserved.
 func Observed(unobserved uint32) float64 { return float64(million-unobserved) / million }

@@ -89,7 +89,7 @@ func (a *Answer) flags() (flags byte) {
 	if a.MayGrow {
 		flags |= mayGrow
 	}
-	if a.Complete() && (a.Observed < 1 || a.Refused > 0 || a.SilentStations > 0) {
+	if a.Complete() && !a.LacksNothing() {
 		flags |= hasObservation
 	}
 	if a.Error != 0 || slices.ContainsFunc(a.Values, func(v Value) bool { return v.Low != v.Speed || v.High != v.Speed }) {
@@ -109,6 +109,7 @@ func (a *Answer) appendFigures(b []byte) []byte {
 	if b = append(b, byte(a.Status)|flags); flags&hasObservation != 0 {
 		b = binary.AppendUvarint(b, uint64(Unobserved(a.Observed)))
 		b = binary.AppendUvarint(binary.AppendUvarint(b, a.Refused), uint64(a.SilentStations))
+		b = binary.AppendUvarint(binary.AppendUvarint(b, a.Unjudged.Heading), a.Unjudged.Class)
 	}
 	if flags&hasFlow != 0 {
 		b = a.Flow.append(b)
@@ -190,6 +191,7 @@ func (p *Packed) Unpack(a *Answer) error {
 	if flags&hasObservation != 0 {
 		a.Observed = Observed(uint32(min(r.number(), million)))
 		a.Refused, a.SilentStations = r.number(), int(min(r.number(), math.MaxInt32))
+		a.Unjudged = reading.Unjudged{Heading: r.number(), Class: r.number()}
 	}
 	if flags&hasFlow != 0 {
 		a.Flow = r.flow()

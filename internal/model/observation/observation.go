@@ -21,7 +21,7 @@ type Facts struct {
 // Refusals counts the readings that were turned away for their time.
 type Refusals struct {
 	Refused uint64
-	Saved   uint64 // in the same cell and class as one of those, in its second and perhaps some after
+	Saved   uint64 // in the same cell and class as one of those, and in its second
 }
 
 // Add counts other refusals too.

@@ -24,6 +24,16 @@ type Unjudged struct {
 	Class   uint64 // they are of the class Other, pass its least speed, and have no heading that it rules out
 }
 
+// Add counts others too.
+func (u *Unjudged) Add(other Unjudged) {
+	u.Heading, u.Class = u.Heading+other.Heading, u.Class+other.Class
+}
+
+// Less returns the counts without some that were added.
+func (u Unjudged) Less(other Unjudged) Unjudged {
+	return Unjudged{u.Heading - other.Heading, u.Class - other.Class}
+}
+
 // Headings are those that run clockwise from First to Last, both included. The zero value has all, and NoHeading too.
 type Headings struct{ First, Last Heading }
 

@@ -1,6 +1,7 @@
 package area
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -54,10 +55,23 @@ func (s *Selection) Add(c Clip, speeds []reading.Speed, x, y []uint16) {
 // AddMatching adds those of a share's readings from first up to end that have a filter's headings and classes.
 // Unless bend is nil, they must follow a course in place of those headings.
 func (s *Selection) AddMatching(c Clip, share *frame.Share, first, end int, f *reading.Filter, course *Course, bend *Bend) {
+	s.add(c, share, first, end, f, course, bend, false)
+}
+
+// AddHeadless is AddMatching for the readings of some classes that have no heading.
+func (s *Selection) AddHeadless(c Clip, share *frame.Share, first, end int, classes reading.Classes) {
+	s.add(c, share, first, end, &reading.Filter{Classes: classes}, nil, nil, true)
+}
+
+func (s *Selection) add(c Clip, share *frame.Share, first, end int, f *reading.Filter, course *Course, bend *Bend, headless bool) {
 	for crowded := len(c.terms) > maxPlainTerms; first < end; crowded = false {
 		s.jobs = slices.Grow(s.jobs, 1)[:len(s.jobs)+1]
 		j := &s.jobs[len(s.jobs)-1]
-		j.match.Set(f, course, bend)
+		if headless {
+			j.match = Match{classes: uint16(cmp.Or(f.Classes, math.MaxUint8))}
+		} else {
+			j.match.Set(f, course, bend)
+		}
 		j.clip, j.speeds, j.x, j.y, j.more = c, share.Speeds[first:end], &share.X[:end][first], &share.Y[:end][first], false
 		if len(share.Attributes) > 0 {
 			j.attributes = &share.Attributes[:end][first]

@@ -63,6 +63,7 @@ func answerFrom(q *view.Query, panes ...sketch.Pane) api.Answer {
 	var from answer.Answer
 	w.Answer(&q.Spec, &from)
 	a := api.Answer{Status: []string{api.OK, api.Empty}[from.Status], EndMS: 1000, Count: from.Count, Error: from.Error, MeanMPS: from.Mean.MPS()}
+	a.WithoutHeading, a.WithoutClass = int64(from.Unjudged.Heading), int64(from.Unjudged.Class)
 	for i, v := range from.Values {
 		a.Values = append(a.Values, api.Value{Quantile: q.Quantiles[i], SpeedMPS: v.Speed.MPS(), LowMPS: v.Low.MPS(), HighMPS: v.High.MPS()})
 	}

@@ -14,6 +14,8 @@ type paneModels struct {
 	entries, slack, median  rangecode.Number
 	count, standing, sumOff rangecode.Number
 	weighed, sumBelow       rangecode.Bit
+	hasUnjudged             rangecode.Bit
+	headless, classless     rangecode.Number
 	units                   [4]rangecode.Number // by whether the pane is exact, and whether the entry is its first
 	uneven                  [2]rangecode.Bit    // by whether the entry is at an end
 }
@@ -116,6 +118,10 @@ func (e *encoder) pane(p sketch.Pane) {
 		e.Number(&m.count, totals.Count)
 	}
 	e.Number(&m.standing, totals.Standing)
+	if u := p.Unjudged(); e.Bit(&m.hasUnjudged, u != reading.Unjudged{}) {
+		e.Number(&m.headless, u.Heading)
+		e.Number(&m.classless, u.Class)
+	}
 	if slack > 0 {
 		guess := totalsOf(entries).Sum
 		e.Bit(&m.sumBelow, totals.Sum < guess)
@@ -131,6 +137,11 @@ func (d *decoder) pane() sketch.Pane {
 		totals.Count = d.Number(&m.count)
 	}
 	totals.Standing = d.Number(&m.standing)
+	var unjudged reading.Unjudged
+	if d.Bit(&m.hasUnjudged) {
+		unjudged.Heading = d.upTo(&m.headless, maxReadings)
+		unjudged.Class = d.upTo(&m.classless, maxReadings)
+	}
 	if slack > 0 && d.Bit(&m.sumBelow) {
 		totals.Sum -= d.Number(&m.sumOff)
 	} else if slack > 0 {
@@ -138,7 +149,7 @@ func (d *decoder) pane() sketch.Pane {
 	}
 	p, err := sketch.PaneOf(entries, slack, totals)
 	d.failed = d.failed || err != nil || totals.Count > maxReadings || totals.Weight > maxWeight
-	return p
+	return p.With(unjudged)
 }
 
 // entries encodes each entry's gap and weight. Rounding has left all weights but the first and the last a whole number of units.

@@ -32,6 +32,7 @@ type Task struct {
 	GivenUp bool // it exceeded the builder's limits, and has no pane
 
 	hasTiles bool
+	needs    omissions
 	sectored int32 // how many cells it would read by sector
 	query    *Query
 	place    uint64
@@ -41,7 +42,7 @@ type Task struct {
 // Assign says which query a task is for. usual is about the longest that it has recently taken, or 0 if it is new.
 func (t *Task) Assign(q *Query, usual time.Duration) {
 	t.query, t.place, t.hasTiles, t.usual = q, q.place, len(q.tiles) > 0, usual
-	if q.readsSectors() {
+	if t.needs = q.needs; q.readsSectors() {
 		t.sectored = int32(len(q.border))
 	}
 }
@@ -88,10 +89,11 @@ func (b *Builder) Build(tasks []*Task, shares []frame.Share) {
 		col, row := p.grid.ColRow(p.shares[i].Cell)
 		call.extent = call.extent.around(tile{col: col, row: row, cols: 1, rows: 1})
 	}
-	reads := 0
+	reads, needed := 0, omissions(0)
 	for _, t := range tasks {
-		reads += int(t.sectored)
+		reads, needed = reads+int(t.sectored), needed|t.needs
 	}
+	call.noteOmissions(needed)
 	if b.sectored.shares = b.sectored.shares[:0]; reads >= leastReadsOfCopy*p.cells {
 		b.sectored.fill(p, call.workers)
 	}

@@ -23,6 +23,8 @@ type call struct {
 	share    float64 // of each query's bound
 	untiled  bool    // inner cells are read one by one
 	extent   tile    // around the shares
+
+	unjudgedBefore map[reading.Speed][]reading.Unjudged // by least speed, and then by share: those of the layer in earlier shares
 }
 
 // buildLayer fills the tiles that some subjects use with the readings that pass a filter on attributes, and returns the time that it took.
@@ -73,6 +75,10 @@ func (c *call) makeFiltered(subjects []subject) {
 		return
 	}
 	took := c.buildLayer(subjects, subjects[0][0].query.Filter.OfAttributes())
+	clock := c.Clocks.Stopwatch()
+	began := clock.Now()
+	c.sumUnjudged(subjects)
+	took += clock.Now() - began
 	if isNew {
 		c.slack.Add(-int64(took))
 	}
@@ -177,7 +183,7 @@ func (c *call) collectInner(g *Collector, q *Query) {
 		switch t := &c.tiles[number]; {
 		case !shared:
 			for i := c.tileShares[number].first; i < c.tileShares[number].last; i++ {
-				g.Add(&c.shares[i], q.Filter)
+				g.addWhole(&c.shares[i], &q.Filter)
 			}
 		case q.Filter.MinSpeed > 0:
 			fast := t.From(sketch.Below(t.Moving(), q.Filter.MinSpeed))
@@ -187,6 +193,9 @@ func (c *call) collectInner(g *Collector, q *Query) {
 		default:
 			g.builder.AddRun(t)
 		}
+	}
+	if q.needs != 0 {
+		c.collectUnjudgedInner(g, q, shared)
 	}
 }
 
@@ -216,6 +225,9 @@ func (c *call) collectBorder(g *Collector, q *Query) {
 			for i := shares.first; i < shares.last; i++ {
 				g.addMatching(&c.shares[i], clip, &q.Filter, q.course, bend)
 			}
+			if q.needs != 0 {
+				c.collectUnjudged(g, q, shares, clip, bend)
+			}
 			continue
 		}
 		s := &c.sectored.shares[c.sectored.index[shares.first]]
@@ -223,6 +235,11 @@ func (c *call) collectBorder(g *Collector, q *Query) {
 		g.unsorted.AddMatching(clip, &s.Share, int(one.first), int(one.last), &q.Filter, q.course, bend)
 		if other.first < other.last {
 			g.unsorted.AddMatching(clip, &s.Share, int(other.first), int(other.last), &q.Filter, q.course, bend)
+		}
+		if q.needs&noClass != 0 {
+			c.collectUnjudged(g, q, shares, clip, bend)
+		} else if headless := int(s.starts[1]); headless > 0 {
+			g.unjudged.add(noHeading, clip, &s.Share, 0, headless, &q.Filter, nil, nil)
 		}
 	}
 }

@@ -18,6 +18,7 @@ type Collector struct {
 	unclipped []unclipped
 	clipped   area.Selection
 	unsorted  area.Selection // from sectored shares
+	unjudged  unjudgedCounter
 }
 
 // unclipped is a list of speeds from cells that are wholly in the area.
@@ -38,12 +39,19 @@ func (c *Collector) Release() {
 }
 
 // Within limits the collector's time. A pane that it makes after the box has expired lacks readings.
-func (c *Collector) Within(box *timebox.Box) { c.clipped.Box, c.unsorted.Box = box, box }
+func (c *Collector) Within(box *timebox.Box) {
+	c.clipped.Box, c.unsorted.Box, c.unjudged.headless.Box, c.unjudged.classless.Box = box, box, box, box
+}
 
 // Add adds the readings of a share that pass a filter.
 func (c *Collector) Add(s *frame.Share, f reading.Filter) {
+	c.addWhole(s, &f)
+	c.unjudged.addAny(area.Everywhere, s, 0, len(s.Speeds), &f, nil, nil)
+}
+
+func (c *Collector) addWhole(s *frame.Share, f *reading.Filter) {
 	if f.ReadsAttributes() {
-		c.AddClipped(s, area.Everywhere, f)
+		c.addMatching(s, area.Everywhere, f, nil, nil)
 	} else {
 		c.unclipped = append(c.unclipped, unclipped{s.Speeds, f.MinSpeed})
 	}
@@ -51,7 +59,13 @@ func (c *Collector) Add(s *frame.Share, f reading.Filter) {
 
 // AddClipped adds the readings of a share that are within a clip and pass a filter.
 func (c *Collector) AddClipped(s *frame.Share, clip area.Clip, f reading.Filter) {
-	c.addMatching(s, clip, &f, nil, nil)
+	c.addCounting(s, clip, &f, nil, nil)
+}
+
+// addCounting is addMatching, and also counts the readings that the filter cannot judge.
+func (c *Collector) addCounting(s *frame.Share, clip area.Clip, f *reading.Filter, course *area.Course, bend *area.Bend) {
+	c.addMatching(s, clip, f, course, bend)
+	c.unjudged.addAny(clip, s, 0, len(s.Speeds), f, course, bend)
 }
 
 func (c *Collector) addMatching(s *frame.Share, clip area.Clip, f *reading.Filter, course *area.Course, bend *area.Bend) {
@@ -67,7 +81,7 @@ func (c *Collector) addMatching(s *frame.Share, clip area.Clip, f *reading.Filte
 func (c *Collector) AddCovered(s *frame.Share, cell grid.Cell, cover *area.Cover, course *area.Course, f reading.Filter) {
 	if course != nil {
 		if bend := course.In(cell); bend != nil {
-			c.addMatching(s, course.Clip(bend), &f, course, bend)
+			c.addCounting(s, course.Clip(bend), &f, course, bend)
 		}
 	} else if cover.Holds(cell) {
 		c.Add(s, f)
@@ -86,7 +100,7 @@ func (c *Collector) Pane(epsilon float64, weight reading.Weight) sketch.Pane {
 func (c *Collector) quickPane(epsilon float64, weight reading.Weight) sketch.Pane {
 	c.selectReadings()
 	if p, listed := c.builder.List(sketch.MostListed(epsilon), weight); listed {
-		return p
+		return p.With(c.unjudged.take())
 	}
 	return c.round(epsilon, weight)
 }
@@ -110,7 +124,7 @@ func (c *Collector) selectReadings() {
 
 func (c *Collector) round(epsilon float64, weight reading.Weight) sketch.Pane {
 	if weight == reading.ByDistance {
-		return c.builder.PaneByDistance(epsilon)
+		return c.builder.PaneByDistance(epsilon).With(c.unjudged.take())
 	}
-	return c.builder.Pane(epsilon)
+	return c.builder.Pane(epsilon).With(c.unjudged.take())
 }

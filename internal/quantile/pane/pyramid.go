@@ -24,10 +24,11 @@ type pyramid struct {
 	tileShares []interval          // by tile: its shares
 
 	// The shares that have readings, in order of tile. Those of any tile are then consecutive.
-	keys   []uint64 // tile<<32 | index among those given
-	shares []frame.Share
-	cells  int   // that have any
-	starts []int // each share's offset within one depth of the buffer, and then the total
+	keys    []uint64 // tile<<32 | index among those given
+	shares  []frame.Share
+	omitted []omissions // by share
+	cells   int         // that have any
+	starts  []int       // each share's offset within one depth of the buffer, and then the total
 
 	// For each depth of the pyramid, space for all readings. A tile writes at its own depth, from its first share's start.
 	buffer     []reading.Speed

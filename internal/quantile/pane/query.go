@@ -25,6 +25,8 @@ type Query struct {
 
 	course *area.Course // nil unless the direction follows a line that bends
 
+	needs omissions // what a reading must state for it to be judged
+
 	place     uint64
 	extent    tile         // the cells of the area's bounding box, with the tile number of its middle cell
 	tiles     []uint32     // that are wholly in the area
@@ -62,7 +64,7 @@ func Compile(g *grid.Grid, q *view.Query, t *Territory) *Query {
 			c.border = append(c.border, borderCell{root.leaf(col, row), int32(i)})
 		}
 	}
-	c.place = placeOf(c)
+	c.place, c.needs = placeOf(c), neededBy(&c.Filter, c.course)
 	c.tiles = slices.Clone(c.tiles)
 	c.border = slices.Clone(c.border)
 	return c

@@ -27,7 +27,7 @@ type sectored struct {
 	columns frame.Share     // the memory for all of them
 }
 
-// fill copies those of a pyramid's shares that have attributes.
+// fill copies a pyramid's shares.
 func (s *sectored) fill(p *pyramid, workers int) {
 	if n := p.starts[len(p.shares)]; len(s.columns.Speeds) < n {
 		n += n / 4
@@ -59,6 +59,7 @@ func (s *sectoredShare) copy(shares []frame.Share) {
 		prefetch.Start(from.Y)
 	}
 	for i := range shares {
+		next[0] += uint32(len(shares[i].Speeds) - len(shares[i].Attributes))
 		for _, a := range shares[i].Attributes {
 			next[a.Heading().Sector()]++
 		}
@@ -69,6 +70,13 @@ func (s *sectoredShare) copy(shares []frame.Share) {
 	speeds, x, y, attributes := s.Speeds, s.X, s.Y, s.Attributes
 	for i := range shares {
 		from := &shares[i]
+		if len(from.Attributes) == 0 {
+			at := next[0]
+			next[0] += uint32(copy(speeds[at:], from.Speeds))
+			copy(x[at:], from.X)
+			copy(y[at:], from.Y)
+			clear(attributes[at:next[0]])
+		}
 		for i, a := range from.Attributes {
 			sector := a.Heading().Sector()
 			to := next[sector]

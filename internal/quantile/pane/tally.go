@@ -86,6 +86,8 @@ type Sum struct {
 	Panes []sketch.Pane
 	Facts observation.Facts
 
+	SilentTime float64 // added up over the stations and sources that were silent
+
 	Missing  float64          // each of a second's graces counts alike
 	Stations []city.StationID // from which that is missing, in order
 }
@@ -101,6 +103,7 @@ func (s *Sum) Add(other Sum) {
 	}
 	s.Facts.Add(other.Facts)
 	s.Missing += other.Missing
+	s.SilentTime += other.SilentTime
 	for _, id := range other.Stations {
 		if i, listed := slices.BinarySearch(s.Stations, id); !listed {
 			s.Stations = slices.Insert(s.Stations, i, id)
@@ -170,7 +173,7 @@ func (t *Tally[B]) addSorted(b *past.Block, home *surveyedHome) {
 	}
 	for bin, shares := range sorter.shares {
 		for i := 0; i < len(home.queries) && len(shares) > 0; i++ {
-			if p := t.survey.queries[home.queries[i]].paneOfCells(t.survey.spans[home.queries[i]], shares); p.Count() > 0 {
+			if p := t.survey.queries[home.queries[i]].paneOfCells(t.survey.spans[home.queries[i]], shares); p.Size() > 0 {
 				t.sum(home.queries[i], int32(bin)).Add(Sum{Panes: []sketch.Pane{p}})
 			}
 		}
@@ -276,13 +279,13 @@ func (s *Survey) sumOfFact(f *past.Fact, home city.StationID, q *Query, second r
 	case past.Unobserved:
 		sum.Facts.Unobserved = f.Part * seconds * share
 	case past.Headless, past.Unclassed:
-		if f.Kind == past.Headless && (q.course != nil || q.Filter.NeedsHeading()) || f.Kind == past.Unclassed && q.Filter.NeedsClass() {
+		if f.Kind == past.Headless && q.needs&noHeading != 0 || f.Kind == past.Unclassed && q.needs&noClass != 0 {
 			sum.Facts.Unobserved = f.Part * seconds * share
 		}
 	case past.Silent:
-		sum.Facts.Silent = []city.StationID{home}
+		sum.Facts.Silent, sum.SilentTime = []city.StationID{home}, seconds*share
 	case past.FeederSilent:
-		sum.Facts.Silent = []city.StationID{f.Group}
+		sum.Facts.Silent, sum.SilentTime = []city.StationID{f.Group}, seconds*share
 	case past.Refused:
 		if q.Filter.Classes.Has(f.Class) {
 			sum.Facts.Refusals = observation.Refusals{Refused: uint64(f.Readings) * uint64(seconds), Saved: uint64(f.Saved) * uint64(seconds)}

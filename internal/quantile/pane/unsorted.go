@@ -34,7 +34,7 @@ func (t *Tally[B]) Needs(e past.Extent, r past.Reach) (needs past.Fields) {
 		if needs |= past.Speeds; !q.takesAll(all) {
 			needs |= past.Places
 		}
-		if q.course != nil || q.Filter.NeedsHeading() {
+		if q.needs&noHeading != 0 {
 			needs |= past.Headings
 		}
 		if q.Filter.Classes != 0 {
@@ -55,12 +55,13 @@ func (q *Query) within(r past.Reach, buffer *area.Clip) (_ area.Clip, some, all 
 	return q.Cover.Within(r.First, r.Box, buffer)
 }
 
-// sectorsIn returns those in which a reading that counts may head, in a cell that the query touches.
+// sectorsIn returns those in which a reading that counts, or that cannot be judged, may head in a cell that the query touches.
 func (q *Query) sectorsIn(cell grid.Cell) reading.Sectors {
+	const headless = 1
 	if q.course != nil {
-		return q.course.In(cell).Maybe.Sectors()
+		return headless | q.course.In(cell).Maybe.Sectors()
 	}
-	return q.Filter.Headings.Sectors()
+	return headless | q.Filter.Headings.Sectors()
 }
 
 // takesAll reports whether only their speeds matter of some readings, given whether they are all in the area.
@@ -86,6 +87,7 @@ type sieve struct {
 	columns   past.Columns
 	runs      []binRun
 	selection area.Selection
+	unjudged  unjudgedCounter
 	kept      map[sumKey]*keptSpeeds
 	spare     []*keptSpeeds
 	size      int
@@ -98,8 +100,9 @@ type binRun struct {
 }
 
 type keptSpeeds struct {
-	speeds  []reading.Speed
-	stopped int // besides those
+	speeds   []reading.Speed
+	stopped  int // besides those
+	unjudged reading.Unjudged
 }
 
 var sieves = sync.Pool{New: func() any { return &sieve{kept: map[sumKey]*keptSpeeds{}} }}
@@ -139,8 +142,9 @@ func (t *Tally[B]) sift(s *sieve, e past.Extent, c *past.Columns) {
 			if !q.takesAll(all) {
 				s.selection.AddMatching(clip, &c.Share, run.first, run.end, &q.Filter, q.course, bend)
 				speeds, stopped = s.selection.SelectAll()
+				s.unjudged.addAny(clip, &c.Share, run.first, run.end, &q.Filter, q.course, bend)
 			}
-			s.keep(sumKey{int32(i), run.bin}, speeds, stopped)
+			s.keep(sumKey{int32(i), run.bin}, speeds, stopped, s.unjudged.take())
 		}
 		if s.size >= mostKept {
 			t.empty(s)
@@ -175,7 +179,7 @@ func (t *Tally[B]) appendRuns(runs []binRun, e past.Extent, c *past.Columns) []b
 	return runs
 }
 
-func (s *sieve) keep(key sumKey, speeds []reading.Speed, stopped int) {
+func (s *sieve) keep(key sumKey, speeds []reading.Speed, stopped int, unjudged reading.Unjudged) {
 	k := s.kept[key]
 	if k == nil {
 		if k = new(keptSpeeds); len(s.spare) > 0 {
@@ -184,6 +188,7 @@ func (s *sieve) keep(key sumKey, speeds []reading.Speed, stopped int) {
 		s.kept[key] = k
 	}
 	k.speeds, k.stopped, s.size = append(k.speeds, speeds...), k.stopped+stopped, s.size+len(speeds)
+	k.unjudged.Add(unjudged)
 }
 
 // empty moves what a sieve has kept into the sums.
@@ -198,7 +203,7 @@ func (t *Tally[B]) empty(s *sieve) {
 		}
 		g.builder.AddUnsorted(k.speeds)
 		g.builder.AddStopped(k.stopped)
-		if p := g.round(q.Epsilon, q.Filter.Weight); p.Count() > 0 {
+		if p := g.round(q.Epsilon, q.Filter.Weight).With(k.unjudged); p.Size() > 0 {
 			t.sum(int(key.query), key.bin).Add(Sum{Panes: []sketch.Pane{p}})
 		}
 		if *k = (keptSpeeds{speeds: k.speeds[:0]}); len(s.spare) < mostSpare {

@@ -132,13 +132,21 @@ func Join(epsilon float64, panes ...Pane) Pane {
 	b := builders.Get().(*Builder)
 	defer builders.Put(b)
 	all, most := listing{moving: b.listed[:0]}, MostListed(epsilon)
+	var unjudged reading.Unjudged
 	for _, p := range panes {
-		l, size := parseListing(p.bytes())
+		more, judged := p.split()
+		if unjudged.Add(more); judged.Size() == 0 {
+			continue
+		}
+		l, size := parseListing(judged.bytes())
 		if size == 0 || len(all.moving)+len(l.moving) > most {
 			return b.merge(epsilon, panes)
 		}
 		all = listing{all.count + l.count, append(all.moving, l.moving...), l.byDistance}
 		b.listed = all.moving
 	}
-	return all.encode()
+	if all.count == 0 {
+		return Pane{}.With(unjudged)
+	}
+	return all.encode().With(unjudged)
 }

@@ -80,7 +80,7 @@ func (e huge) weight() uint64  { return uint64(e & maxHuge) }
 
 // Count is the exact number of readings.
 func (p Pane) Count() uint64 {
-	count, _ := binary.Uvarint(p.bytes())
+	count, _ := binary.Uvarint(p.judged().bytes())
 	return count
 }
 
@@ -92,7 +92,7 @@ func (p Pane) Size() int { return len(p.data) }
 
 // Within reports whether the pane's error is small enough for a query with this bound.
 func (p Pane) Within(epsilon float64) bool {
-	if _, size := parseListing(p.bytes()); size > 0 {
+	if _, size := parseListing(p.judged().bytes()); size > 0 {
 		return true
 	}
 	c := p.decode()
@@ -118,6 +118,22 @@ func BorrowPane(b []byte) (p Pane, rest []byte, err error) {
 	if len(b) > 0 && b[0] == 0 {
 		return Pane{}, b[1:], nil
 	}
+	prefix := 0
+	if paneAt(b).hasUnjudged() {
+		_, prefix = parseUnjudged(b)
+	}
+	size := checkedSize(b[prefix:])
+	if size == 0 {
+		return Pane{}, nil, errors.New("malformed pane")
+	}
+	return paneAt(b[:prefix+size]), b[prefix+size:], nil
+}
+
+// checkedSize returns that of the first pane in b, which has no prefix: 0 if it is malformed.
+func checkedSize(b []byte) int {
+	if len(b) > 0 && b[0] == 0 {
+		return 1
+	}
 	l, size := parseListing(b)
 	ok := l.consistent()
 	if size == 0 {
@@ -126,9 +142,9 @@ func BorrowPane(b []byte) (p Pane, rest []byte, err error) {
 		ok = size > 0 && c.consistent()
 	}
 	if !ok {
-		return Pane{}, nil, errors.New("malformed pane")
+		return 0
 	}
-	return paneAt(b[:size]), b[size:], nil
+	return size
 }
 
 // Clone returns a copy that keeps no other memory alive.
@@ -137,7 +153,7 @@ func (p Pane) Clone() Pane { return Pane{strings.Clone(p.data)} }
 func (p Pane) bytes() []byte { return unsafe.Slice(unsafe.StringData(p.data), len(p.data)) }
 
 func (p Pane) decode() contents {
-	c, _ := parse(p.bytes())
+	c, _ := parse(p.judged().bytes())
 	return c
 }
 

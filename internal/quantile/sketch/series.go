@@ -19,7 +19,9 @@ type Series struct {
 	chunks []chunk        // in order, and none empty
 	end    reading.Second // no pane is of this second or a later one
 	bytes  int            // of the chunks' buffers
-	panes  int
+	panes  int32
+
+	hadBlank bool // a pane whose readings were all unjudged
 }
 
 // A chunk is the panes of some seconds, in order. No byte of it is written twice, so the panes that it returns need not be copies.
@@ -98,7 +100,7 @@ func newChunk(s reading.Second, p Pane, kind chunkKind) chunk {
 func (r *Series) End() reading.Second { return r.end }
 
 // Len is the number of panes that are not empty.
-func (r *Series) Len() int { return r.panes }
+func (r *Series) Len() int { return int(r.panes) }
 
 // Size returns the bytes of the series' own list, and those of its panes.
 func (r *Series) Size() (list, panes int) {
@@ -148,27 +150,35 @@ func (r *Series) Between(from, to reading.Second) iter.Seq2[reading.Second, Pane
 	}
 }
 
-// Extent returns the first and the last second of a range whose panes are not empty.
+// Extent returns the first and the last second of a range whose panes have readings.
 func (r *Series) Extent(from, to reading.Second) (first, last reading.Second, found bool) {
-	for first = range r.Between(from, to) {
-		found = true
-		break
+	for s, p := range r.Between(from, to) {
+		if !r.hadBlank || p.Count() > 0 {
+			first, found = s, true
+			break
+		}
 	}
 	if !found {
 		return 0, 0, false
 	}
 	i := r.find(to)
-	if i == len(r.chunks) || r.chunks[i].first >= to {
+	if !r.hadBlank && (i == len(r.chunks) || r.chunks[i].first >= to) {
 		return first, r.chunks[i-1].end() - 1, true
 	}
-	for s := range r.Between(r.chunks[i].first, to) {
-		last = s
+	last = first
+	for i = min(i, len(r.chunks)-1); last == first && i >= 0 && r.chunks[i].end() > first; i-- {
+		for s, p := range r.Between(max(first, r.chunks[i].first), min(to, r.chunks[i].end())) {
+			if p.Count() > 0 {
+				last = s
+			}
+		}
 	}
 	return first, last, true
 }
 
 // Set replaces the pane of a second. Unless packing is allowed, the series shares the pane's memory.
 func (r *Series) Set(s reading.Second, p Pane, packing bool) {
+	r.hadBlank = r.hadBlank || p.hasUnjudged() && p.Count() == 0
 	i := r.find(s)
 	if i < len(r.chunks) && r.chunks[i].first <= s {
 		r.rewrite(i, s, p, packing)
@@ -213,7 +223,7 @@ func (r *Series) rewrite(i int, s reading.Second, p Pane, packing bool) {
 	for second, pane := range old.Between(s+1, c.end()) {
 		fresh.Set(second, pane, true)
 	}
-	r.panes += min(p.Size(), 1) - min(old.At(s).Size(), 1)
+	r.panes += int32(min(p.Size(), 1) - min(old.At(s).Size(), 1))
 	r.bytes += fresh.bytes - cap(c.buffer)
 	r.chunks = slices.Replace(r.chunks, i, i+1, fresh.chunks...)
 }

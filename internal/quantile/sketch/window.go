@@ -20,6 +20,8 @@ type Window struct {
 	totals Totals
 	slack  uint64 // the most by which any rank is wrong: the sum over the panes
 
+	unjudged reading.Unjudged
+
 	list   list
 	small  table[uint16]
 	medium table[uint32]
@@ -32,6 +34,9 @@ type Window struct {
 
 // Add counts a pane's readings.
 func (w *Window) Add(p Pane) {
+	if p.hasUnjudged() {
+		p = w.takeUnjudged(p)
+	}
 	if l, size := parseListing(p.bytes()); size > 0 {
 		totals := l.totals()
 		if w.byDistance = l.byDistance; w.isTable() || !w.list.takes(len(l.moving)) {
@@ -47,9 +52,19 @@ func (w *Window) Add(p Pane) {
 	}
 }
 
+// takeUnjudged adds a pane's counts of unjudged readings, and returns the rest of it.
+func (w *Window) takeUnjudged(p Pane) Pane {
+	unjudged, judged := p.split()
+	w.unjudged.Add(unjudged)
+	return judged
+}
+
 // AddAll is Add for many panes. It sorts a list only once.
 func (w *Window) AddAll(panes iter.Seq2[reading.Second, Pane]) {
 	for _, p := range panes {
+		if p.hasUnjudged() {
+			p = w.takeUnjudged(p)
+		}
 		l, size := parseListing(p.bytes())
 		if size > 0 && !w.isTable() && w.list.takes(len(l.moving)) {
 			w.totals.Add(l.totals())
@@ -62,8 +77,9 @@ func (w *Window) AddAll(panes iter.Seq2[reading.Second, Pane]) {
 }
 
 // AddEntries is Add for a sketch that is given as its parts. The speeds must ascend, and the weights add up to the total.
-func (w *Window) AddEntries(speeds []int32, weights []int64, slack uint64, totals Totals) {
+func (w *Window) AddEntries(speeds []int32, weights []int64, slack uint64, totals Totals, unjudged reading.Unjudged) {
 	w.widen(totals.Weight)
+	w.unjudged.Add(unjudged)
 	w.totals.Add(totals)
 	w.slack += slack
 	switch w.unlisted++; {
@@ -79,11 +95,14 @@ func (w *Window) AddEntries(speeds []int32, weights []int64, slack uint64, total
 
 // Subtract takes away a pane that was added.
 func (w *Window) Subtract(p Pane) {
+	if p.hasUnjudged() {
+		w.unjudged, p = w.unjudged.Less(p.Unjudged()), p.judged()
+	}
 	if l, size := parseListing(p.bytes()); size > 0 {
 		wasQuiet := w.totals.Count <= shortList/2
 		w.totals.subtract(l.totals())
 		if w.applyListed(&l, math.MaxUint64); wasQuiet && w.unlisted == 0 && w.isTable() {
-			*w = Window{totals: w.totals, byDistance: l.byDistance, list: slices.Concat(w.small.list(l), w.medium.list(l), w.large.list(l))}
+			*w = Window{totals: w.totals, unjudged: w.unjudged, byDistance: l.byDistance, list: slices.Concat(w.small.list(l), w.medium.list(l), w.large.list(l))}
 		}
 	} else if p.Size() > 0 {
 		c := p.decode()
@@ -103,6 +122,7 @@ func (w *Window) Clear() {
 	clear(w.medium)
 	clear(w.large)
 	w.totals, w.slack, w.list, w.fullest, w.unlisted = Totals{}, 0, w.list[:0], 0, 0
+	w.unjudged = reading.Unjudged{}
 }
 
 // Size is about the memory that the window takes.
@@ -111,9 +131,13 @@ func (w *Window) Size() int { return 2*cap(w.list) + 2*cap(w.small) + 4*cap(w.me
 // Totals returns the window's exact sums.
 func (w *Window) Totals() Totals { return w.totals }
 
+// Unjudged returns the counts of the readings that its query's filter could not judge.
+func (w *Window) Unjudged() reading.Unjudged { return w.unjudged }
+
 // Answer gives a the status, counts, error, values, mean and shares with which this window, taken as complete, answers a
 // query. It appends to a's slices.
 func (w *Window) Answer(q *view.Spec, a *answer.Answer) {
+	a.Unjudged = w.unjudged
 	switch t := w.totals; {
 	case (t.Count > 0 || q.Floored) && t.Count < q.MinCount:
 		a.Status = answer.Withheld
@@ -216,6 +240,7 @@ func (w *Window) upTo(speed reading.Speed) uint64 {
 
 // Growth is about how much Size would grow if a pane were added. For a listing it leaves out the small steps by which a list or a table gets longer.
 func (w *Window) Growth(p Pane) int {
+	p = p.judged()
 	if l, size := parseListing(p.bytes()); size > 0 {
 		most := l.count * l.weight(reading.MaxSpeed)
 		if !w.isTable() && w.list.takes(len(l.moving)) || w.isTable() && bytesFor(w.fullest+most) <= w.width() {

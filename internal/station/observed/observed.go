@@ -50,9 +50,6 @@ type Tracker struct {
 	feeders feeders
 	totals  map[routerSecond]uint32 // of what was shed, as last told
 
-	bursts    map[frame.Refusal]burst // by cell and class
-	refusedIn reading.Second          // the newest second that has been given refusals
-
 	leftSilent reading.Second // the last epoch's writer has called the seconds up to here silent
 
 	// These are yet to be handed over.
@@ -70,7 +67,6 @@ type routerSecond struct {
 func New(now node.Now, c Config) *Tracker {
 	t := &Tracker{Config: c, service: service{lastRound: now.Mono, resumed: now.Mono}, home: c.newHome(now), totals: map[routerSecond]uint32{}}
 	t.feeders = feeders{byName: map[string]*feeder{}, noted: map[city.StationID]reading.Second{}}
-	t.bursts = map[frame.Refusal]burst{}
 	t.watchHome(now)
 	return t
 }
@@ -165,7 +161,6 @@ func (t *Tracker) Offer(p Progress, through reading.Second, take func(Note) bool
 	if t.due {
 		t.refusals = slices.DeleteFunc(t.refusals, func(n Note) bool {
 			second := max(n.From, p.Closed+1, p.Announced+1)
-			t.refusedIn = max(t.refusedIn, second)
 			return take(Note{From: second, Through: second, Refused: n.Refused}) || n.From < through-MaxAhead
 		})
 	}

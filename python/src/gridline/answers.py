@@ -76,7 +76,7 @@ class Answer:
     final: bool | None = None
     """Whether no later grace can add to it. That is always so in a city with one grace."""
     refused_share: float | None = None
-    """At most this share of the readings of the query's cells and classes was refused."""
+    """At most this share of the area's readings was refused."""
     silent_share: float | None = None
     """In history: the share of the bins in which a station or source was out of touch."""
     without_heading: int | None = None

@@ -1,0 +1,160 @@
+package pane
+
+import (
+	"unsafe"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/parallel"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// A query with a direction or classes also counts the readings of its area that it leaves out only for what they do not state.
+// That takes a second clip of a share, so it is done only for the shares that have any such reading.
+
+// omissions are the fields that some readings do not state, or that a query needs.
+type omissions uint8
+
+const (
+	noHeading omissions = 1 << iota
+	noClass
+)
+
+func neededBy(f *reading.Filter, course *area.Course) (o omissions) {
+	if course != nil || f.NeedsHeading() {
+		o |= noHeading
+	}
+	if f.NeedsClass() {
+		o |= noClass
+	}
+	return o
+}
+
+// omissionsIn returns those of any of a share's readings from first up to end. It looks at four in each word.
+func omissionsIn(s *frame.Share, first, end int) (o omissions) {
+	if len(s.Attributes) == 0 {
+		return noHeading | noClass
+	}
+	const ones, tops = 0x0001_0001_0001_0001, 0x8000_8000_8000_8000
+	const classes = (1<<reading.ClassBits - 1) * ones
+	// No attribute has its top bit, so a subtraction sets that only in a word with a field of 0.
+	var headings, others uint64
+	rest := s.Attributes[first:end]
+	for ; len(rest) >= 4; rest = rest[4:] {
+		four := *(*uint64)(unsafe.Pointer(&rest[0]))
+		headings, others = headings|(four&^classes-ones), others|(four&classes-ones)
+	}
+	for _, a := range rest {
+		headings, others = headings|(uint64(a.Heading())-1), others|(uint64(a.Class())-1)
+	}
+	if headings&tops != 0 {
+		o |= noHeading
+	}
+	if others&tops != 0 {
+		o |= noClass
+	}
+	return o
+}
+
+// An unjudgedCounter counts them for one query at a time.
+type unjudgedCounter struct {
+	headless, classless area.Selection
+	minSpeed            reading.Speed
+	counted             reading.Unjudged
+}
+
+// add is Selection.AddMatching for readings that may have some omissions, all of which the query needs.
+func (c *unjudgedCounter) add(o omissions, clip area.Clip, s *frame.Share, first, end int, f *reading.Filter, course *area.Course, bend *area.Bend) {
+	c.minSpeed = f.MinSpeed
+	others := reading.Filter{Headings: f.Headings, Classes: reading.Classes(0).With(reading.Other)}
+	if o&noHeading != 0 {
+		c.headless.AddHeadless(clip, s, first, end, f.Classes)
+	}
+	if o&noClass != 0 {
+		c.classless.AddMatching(clip, s, first, end, &others, course, bend)
+	}
+	if o == noHeading|noClass {
+		c.classless.AddHeadless(clip, s, first, end, others.Classes)
+	}
+}
+
+// addAny is add for readings whose omissions are not known.
+func (c *unjudgedCounter) addAny(clip area.Clip, s *frame.Share, first, end int, f *reading.Filter, course *area.Course, bend *area.Bend) {
+	if needed := neededBy(f, course); needed != 0 {
+		c.add(needed&omissionsIn(s, first, end), clip, s, first, end, f, course, bend)
+	}
+}
+
+// take returns the counts of all that was added, and empties the counter.
+func (c *unjudgedCounter) take() reading.Unjudged {
+	u := c.counted
+	c.counted = reading.Unjudged{}
+	u.Add(reading.Unjudged{Heading: c.count(&c.headless), Class: c.count(&c.classless)})
+	return u
+}
+
+func (c *unjudgedCounter) count(s *area.Selection) (n uint64) {
+	moving, stopped := s.SelectAll()
+	if c.minSpeed == 0 {
+		return uint64(len(moving) + stopped)
+	}
+	for _, speed := range moving {
+		if speed >= c.minSpeed {
+			n++
+		}
+	}
+	return n
+}
+
+// noteOmissions looks at each of a call's shares once, if any of its queries needs that.
+func (c *call) noteOmissions(needed omissions) {
+	c.omitted = extended(c.omitted[:0], len(c.shares))
+	if clear(c.omitted); needed == 0 {
+		return
+	}
+	parallel.ForChunked(c.workers, len(c.shares), func(_, i int) { c.omitted[i] = needed & omissionsIn(&c.shares[i], 0, len(c.shares[i].Speeds)) })
+}
+
+// sumUnjudged makes running totals over the shares for the subjects of the layer, so that a tile takes one subtraction.
+func (c *call) sumUnjudged(subjects []subject) {
+	c.unjudgedBefore = map[reading.Speed][]reading.Unjudged{}
+	var counter unjudgedCounter
+	for _, s := range subjects {
+		q := s[0].query
+		if c.unjudgedBefore[q.Filter.MinSpeed] != nil {
+			continue
+		}
+		before := make([]reading.Unjudged, len(c.shares)+1)
+		for i := range c.shares {
+			before[i+1] = before[i]
+			if o := q.needs & c.omitted[i]; o != 0 {
+				share := &c.shares[i]
+				counter.add(o, area.Everywhere, share, sketch.Below(share.Speeds, q.Filter.MinSpeed), len(share.Speeds), &q.Filter, nil, nil)
+				before[i+1].Add(counter.take())
+			}
+		}
+		c.unjudgedBefore[q.Filter.MinSpeed] = before
+	}
+}
+
+// collectUnjudgedInner counts those of a query's tiles.
+func (c *call) collectUnjudgedInner(g *Collector, q *Query, shared bool) {
+	before := c.unjudgedBefore[q.Filter.MinSpeed]
+	for _, number := range q.tiles {
+		shares := c.tileShares[number]
+		if shared {
+			g.unjudged.counted.Add(before[shares.last].Less(before[shares.first]))
+		} else {
+			c.collectUnjudged(g, q, shares, area.Everywhere, nil)
+		}
+	}
+}
+
+func (c *call) collectUnjudged(g *Collector, q *Query, shares interval, clip area.Clip, bend *area.Bend) {
+	for i := shares.first; i < shares.last; i++ {
+		if o := q.needs & c.omitted[i]; o != 0 {
+			g.unjudged.add(o, clip, &c.shares[i], 0, len(c.shares[i].Speeds), &q.Filter, q.course, bend)
+		}
+	}
+}
