@@ -56,6 +56,16 @@ type ClusterStatus struct {
 	Groups       []GroupStatus  `json:"groups"`
 	Layouts      []LayoutStatus `json:"layouts"`
 	Sources      []SourceStatus `json:"sources,omitempty"`
+	Refusals     Refusals       `json:"refusals,omitzero" doc:"Absent if no reading has lately been refused."`
+}
+
+// Refusals count the readings that the running stations have turned away in the last one to two minutes, other than for lack of room.
+type Refusals struct {
+	Received  int   `json:"received" doc:"All readings of that time."`
+	Late      int   `json:"late" doc:"Those that a grace could have saved."`
+	Misdated  int   `json:"misdated" doc:"Those that were early, or older than any grace can be."`
+	Invalid   int   `json:"invalid"`
+	LateAgeMS int64 `json:"late_age_ms" doc:"Of the oldest that was late."`
 }
 
 // SourceStatus is a Kafka topic or a GTFS feed that has been read, and has not been forgotten.
@@ -97,7 +107,8 @@ type Load struct {
 	Received    int     `json:"received_per_s"`
 	Owned       int     `json:"owned_per_s"`
 	Replicated  int     `json:"replicated_per_s"`
-	Refused     int     `json:"refused_per_s"`
+	Refused     int     `json:"refused_per_s" doc:"Shed, for lack of room."`
+	Rejected    int     `json:"rejected_per_s" doc:"Called late, early, expired or invalid."`
 }
 
 // GroupStatus is one station's group.

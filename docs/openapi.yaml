@@ -287,7 +287,7 @@ components:
             - array
             - "null"
         observed:
-          description: "When ok, empty or withheld: the share of the area's cell-seconds that had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running."
+          description: "When ok, empty or withheld: at least this share of the area's cell-seconds had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running."
           format: double
           type:
             - number
@@ -307,13 +307,13 @@ components:
             - integer
             - "null"
         refused_share:
-          description: "When ok or empty: at most this share of the readings of the query's cells and classes was refused. Absent if none."
+          description: "When ok or empty: at most this share of the area's readings was refused. It is refused over refused plus count, since a refusal's place is known only by its cell. Absent if none."
           format: double
           type:
             - number
             - "null"
         silent_share:
-          description: "In history and the archive: the share of the selected time that lies in bins with a silent station or source. Absent if none."
+          description: "In history: the share of the selected bins in which a station or source was silent. In the archive: at most this share of the cell-seconds had one. Absent if none."
           format: double
           type:
             - number
@@ -998,6 +998,9 @@ components:
         queries:
           format: int64
           type: integer
+        refusals:
+          $ref: "#/components/schemas/Refusals"
+          description: Absent if no reading has lately been refused.
         revision:
           format: int64
           type: integer
@@ -2504,6 +2507,11 @@ components:
           format: int64
           type: integer
         refused_per_s:
+          description: Shed, for lack of room.
+          format: int64
+          type: integer
+        rejected_per_s:
+          description: Called late, early, expired or invalid.
           format: int64
           type: integer
         replicated_per_s:
@@ -2529,6 +2537,7 @@ components:
         - owned_per_s
         - replicated_per_s
         - refused_per_s
+        - rejected_per_s
       type: object
     Manifest:
       additionalProperties: false
@@ -3564,6 +3573,35 @@ components:
         - id
         - status
         - detail
+      type: object
+    Refusals:
+      additionalProperties: false
+      properties:
+        invalid:
+          format: int64
+          type: integer
+        late:
+          description: Those that a grace could have saved.
+          format: int64
+          type: integer
+        late_age_ms:
+          description: Of the oldest that was late.
+          format: int64
+          type: integer
+        misdated:
+          description: Those that were early, or older than any grace can be.
+          format: int64
+          type: integer
+        received:
+          description: All readings of that time.
+          format: int64
+          type: integer
+      required:
+        - received
+        - late
+        - misdated
+        - invalid
+        - late_age_ms
       type: object
     Registered:
       additionalProperties: false

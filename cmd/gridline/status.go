@@ -42,6 +42,7 @@ func (c *statusCommand) Run(ctx context.Context, apiClient *client.Client) error
 			return
 		}
 		summarise(w, &s)
+		listRefusals(w, &s)
 		listNotes(w, repairNotes(&s))
 		listOffenders(w, s.Gateway)
 		c.listStations(w, &s)
@@ -126,7 +127,7 @@ func repairNotes(s *api.Status) (notes []note) {
 }
 
 func silentSourceAdvice(name string) string {
-	return "Answers count it in silent_stations until it is back. If it has ended for good: gridline forget " + name
+	return "Every answer is in doubt until it is back, and counts it in silent_stations. If it has ended for good: gridline forget " + name
 }
 
 // sayLeasesLapse is for a source that ends.
@@ -190,23 +191,22 @@ func (c *statusCommand) listStations(w io.Writer, s *api.Status) {
 	for _, n := range s.Nodes {
 		nodes[n.Name] = n
 	}
+	loadOf := func(g api.GroupStatus) *api.Load {
+		return cmp.Or(nodes[city.StationID(g.Group).Name()].Load, new(api.Load))
+	}
+	turnedAway := func(g api.GroupStatus) int { return loadOf(g).Rejected + loadOf(g).Refused }
 	groups := slices.Clone(s.Groups)
 	if !c.All {
 		slices.SortStableFunc(groups, func(a, b api.GroupStatus) int {
-			return cmp.Or(copies(a)-copies(b), b.Readings-a.Readings)
+			return cmp.Or(copies(a)-copies(b), turnedAway(b)-turnedAway(a), b.Readings-a.Readings)
 		})
 		groups = groups[:min(len(groups), listed)]
 	}
-	fmt.Fprintln(w, "\nSTATION\tREADINGS/S\tREFUSED/S\tCORES\tLOG LED BY\tCOPIES\tEPOCH\tLAG")
+	fmt.Fprintln(w, "\nSTATION\tREADINGS/S\tREFUSED/S\tSHED/S\tCORES\tLOG LED BY\tCOPIES\tEPOCH\tLAG")
 	for _, g := range groups {
-		var refused int
-		var cores float64
-		if load := nodes[city.StationID(g.Group).Name()].Load; load != nil {
-			refused = load.Refused
-			cores = load.CPU
-		}
-		fmt.Fprintf(w, "%d\t%d\t%d\t%.2f\t%s\t%d of %d\t%d\t%.1f s\n",
-			g.Group, g.Readings, refused, cores, cmp.Or(g.Leader, "nobody"), copies(g), len(g.Members), g.Epoch, float64(g.LagMS)/1000)
+		load := loadOf(g)
+		fmt.Fprintf(w, "%d\t%d\t%d\t%d\t%.2f\t%s\t%d of %d\t%d\t%.1f s\n",
+			g.Group, g.Readings, load.Rejected, load.Refused, load.CPU, cmp.Or(g.Leader, "nobody"), copies(g), len(g.Members), g.Epoch, float64(g.LagMS)/1000)
 	}
 	if more := len(s.Groups) - len(groups); more > 0 {
 		fmt.Fprintf(w, "... and %d more; --all lists them.\n", more)

@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func (l *leader) status(now node.Now) *api.ClusterStatus {
@@ -31,6 +32,7 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 		s.Groups = append(s.Groups, l.groupStatus(now, id))
 	}
 	s.Masks, s.MasksUnsure = control.MasksOf(v), v.Cluster.MasksUnsure != 0
+	s.Refusals = l.refusals(now)
 	for _, source := range v.Cluster.Sources {
 		s.Sources = append(s.Sources, api.SourceStatus{Name: source.Name, Silent: source.Silent, Token: source.Token})
 	}
@@ -42,6 +44,19 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 		s.Layouts = append(s.Layouts, layout)
 	}
 	return s
+}
+
+func (l *leader) refusals(now node.Now) api.Refusals {
+	var sum wire.Refusals
+	for _, m := range l.registry.All {
+		if m.Load != nil && m.Alive(now) {
+			sum.Add(m.Load.Recent)
+		}
+	}
+	if sum.Late+sum.Misdated+sum.Invalid == 0 {
+		return api.Refusals{}
+	}
+	return api.Refusals(sum)
 }
 
 // whileDown tells an operator what is being done about a node other than a station.
@@ -94,7 +109,7 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 		}
 		s.Load = &api.Load{
 			Station: int32(m.Station), CPU: r.CPU, CPULimit: r.CPULimit, Uplink: r.Uplink, UplinkLimit: r.UplinkLimit,
-			Received: r.Received, Replicated: r.Replicated, Refused: r.Refused,
+			Received: r.Received, Replicated: r.Replicated, Refused: r.Refused, Rejected: r.Rejected,
 		}
 		for _, g := range r.Groups {
 			s.Load.Owned += g.Readings

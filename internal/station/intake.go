@@ -68,7 +68,10 @@ func (s *Station) Refused(now node.Now, readings int) {
 }
 
 // Invalid implements ingest.Station.
-func (s *Station) Invalid(readings int) { s.metrics.Invalid(readings) }
+func (s *Station) Invalid(readings int) {
+	s.metrics.Invalid(readings)
+	s.refusals.undecoded.Add(int64(readings))
+}
 
 // MayDecode implements ingest.Station.
 func (s *Station) MayDecode(readings int) bool { return s.admission.MayDecode(readings) }

@@ -128,7 +128,9 @@ func (s *Station) computeRates(now node.Now, rate func(int) int) {
 		Refused:       rate(routed.NoRoom + routed.NotAdmitted + s.load.refused),
 		RefusedUnread: rate(routed.NotAdmitted),
 		Replicated:    rate(s.load.replicated),
+		Rejected:      rate(s.refusals.add(now, routed)),
 	}}
+	s.load.rates.Recent = s.refusals.recent()
 	for w := range s.writers {
 		w.computeRates(now, rate)
 	}

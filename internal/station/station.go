@@ -110,6 +110,7 @@ type Station struct {
 	naps      naps
 	sources   sources
 	load      load
+	refusals  refusals
 	seatsDue  int // as in the last grant
 
 	syncAt   time.Duration // when the store is next synced

@@ -90,6 +90,8 @@ func (g *group) describeNewest() string {
 			return "" // The epoch that hands over saves until then.
 		}
 		return fmt.Sprintf("It saves again from %s, the first second that its earlier members cannot have used.", clock(e.First))
+	case !e.Closed && !e.Frozen && !g.census(e).pairRuns && len(away) == 0:
+		return "Its stations are up, but no two of them report that they are saving. Unless they go on, other stations take over within half a minute."
 	case !e.Closed && !e.Frozen && !g.census(e).pairRuns:
 		return fmt.Sprintf("It has lost touch with %s. Unless they go on, other stations take over within half a minute.", names(away))
 	case !e.Closed && !e.Frozen:
@@ -104,11 +106,25 @@ func (g *group) describeNewest() string {
 	}
 	for e := range g.unclosed {
 		if e.End == 0 && first > e.Ceilings.Long && first > max(e.Ceilings.Short, reading.SecondOf(g.millis(g.now)+2*epoch.MaxLeadMS))+1 {
+			if len(g.away(e)) == 0 {
+				return fmt.Sprintf("It saves nothing until it has a reply from %s. They are up, and may be short of CPU or disk.", names(g.unheard(e)))
+			}
 			return fmt.Sprintf("It has no word from the machines of %s, which may still be saving readings beyond a cut. Start a station on one of them, "+
 				"even with an empty folder. If one is off for good, start its station elsewhere with that machine's --machine-id. Otherwise other stations take over at %s, when autonomy_s has passed.", names(g.away(e)), clock(first))
 		}
 	}
-	return fmt.Sprintf("It saves nothing until %s, because %s may go on until then beyond a cut.", clock(first), names(away))
+	return fmt.Sprintf("It saves nothing until %s, because %s may go on until then beyond a cut.", clock(first), names(g.unheard(e)))
+}
+
+// unheard returns the members of a stopped epoch that are away, or else those that have yet to give evidence on it, or else all.
+func (g *group) unheard(e *epoch.Epoch) []city.StationID {
+	if away := g.away(e); len(away) > 0 {
+		return away
+	}
+	if slow := slices.DeleteFunc(stationsOf(e.Members), func(id city.StationID) bool { return g.hasTestified(e, id) }); len(slow) > 0 {
+		return slow
+	}
+	return stationsOf(e.Members)
 }
 
 // describeSilentMachines names the machines that count for the groups' placement although none of their stations is heard.
@@ -153,13 +169,15 @@ func (g *group) describeDoubt(e *epoch.Epoch) string {
 	case wait == epoch.ForMergers:
 		return fmt.Sprintf("%s are incomplete until there is word from %s.", span, strings.Join(mergers, " and "))
 	case wait == epoch.ForCopy && !e.HasPair(func(seat int) bool { return g.isHeard(e.Members[seat].Station) }):
-		return fmt.Sprintf("%s are incomplete until a second disk has them. Start %s, even with an empty folder.", span, names(away))
+		return fmt.Sprintf("%s are incomplete until a second disk has them. Start %s, even with an empty folder.", span, names(g.unheard(e)))
 	case wait == epoch.ForCopy || wait == "":
 		return span + " are being settled."
 	case wait == epoch.ForEvidence && len(away) == 1 && g.Registry.ByID[away[0]] != nil && !g.isHeard(away[0]):
 		return fmt.Sprintf("%s are incomplete until the return of %s. If its disk is lost for good, start it empty or forget it.", span, names(away))
 	case len(away) > 0:
 		return fmt.Sprintf("%s are incomplete until the return of %s, on the same machines and disks.", span, names(away))
+	case !e.Lost:
+		return fmt.Sprintf("%s are incomplete until there is word from %s.", span, names(g.unheard(e)))
 	}
 	return fmt.Sprintf("%s are incomplete, because the disks of %s have lost readings.", span, names(stationsOf(e.Members)))
 }
@@ -180,8 +198,8 @@ func (m *Manager) Lost(now node.Now) (n int) {
 	_, n = m.Upgrade.Count()
 	for _, g := range m.View.Groups {
 		for e := range g.Closing {
-			w, silent := m.watches[e.ID], slices.ContainsFunc(e.Members, func(p epoch.Process) bool { return m.heard(now, p.Station) == nil })
-			n += count(e.End != 0 && !silent && w != nil && w.wait != epoch.ForCopy && w.wait != epoch.ForMergers)
+			silent := slices.ContainsFunc(e.Members, func(p epoch.Process) bool { return m.heard(now, p.Station) == nil })
+			n += count(e.Lost && !silent)
 		}
 	}
 	return n

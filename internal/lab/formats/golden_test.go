@@ -104,9 +104,9 @@ func TestBatchesAndAcks(t *testing.T) {
 
 func TestAnswers(t *testing.T) {
 	ok := answer.Answer{Query: 300, End: second, Observed: 0.5, Count: 5000, Error: 0.004, Values: []answer.Value{{Speed: 20, Low: 10, High: 30}},
-		Mean: 215, Above: []float64{0.25}}
+		Mean: 215, Unjudged: reading.Unjudged{Heading: 7, Class: 300}, Above: []float64{0.25}}
 	incomplete := answer.Answer{Query: 301, End: second, Status: answer.Incomplete, Covered: 0.75, Missing: []city.StationID{4}}
-	readsAlike(t, "answers.8", incomplete.Append(ok.Append(nil)), func(b []byte) (both [2]answer.Answer, err error) {
+	readsAlike(t, "answers.9", incomplete.Append(ok.Append(nil)), func(b []byte) (both [2]answer.Answer, err error) {
 		var p answer.Packed
 		for i := 0; err == nil && i < len(both); i++ {
 			if b, err = p.Next(b); err == nil {
@@ -142,7 +142,7 @@ func TestOrdersAndPackedFrames(t *testing.T) {
 	}
 	orders := form.EncodeOrders(order)
 	readsAlike(t, "orders.2", orders, func(b []byte) ([]byte, error) { return pack(b, view.Panes) })
-	for name, f := range map[string]view.Form{"compact.3": view.Compact, "panes.4": view.Panes} {
+	for name, f := range map[string]view.Form{"compact.3": view.Compact, "panes.5": view.Panes} {
 		readsAlike(t, name, must(pack(orders, f)), func(b []byte) (*form.Frame, error) { return form.Unpack(sampleCity, b) })
 	}
 }
@@ -152,8 +152,11 @@ func TestPanes(t *testing.T) {
 	c := pane.GetCollector()
 	defer c.Release()
 	c.Add(&frame.Reopen(sampleFrame(400)).Shares[0], reading.Filter{})
-	readsAlike(t, "pane.4", c.Pane(0.05, reading.ByTime).Append(nil), func(b []byte) (sketch.Pane, error) {
-		p, _, err := sketch.ReadPane(b)
-		return p, err
-	})
+	plain := c.Pane(0.05, reading.ByTime)
+	for name, today := range map[string]sketch.Pane{"pane.4": plain, "unjudged.1": plain.With(reading.Unjudged{Heading: 7, Class: 300})} {
+		readsAlike(t, name, today.Append(nil), func(b []byte) (sketch.Pane, error) {
+			p, _, err := sketch.ReadPane(b)
+			return p, err
+		})
+	}
 }

@@ -32,6 +32,7 @@ func TestAFileOfHistory(t *testing.T) {
 		}
 		readsAlike(t, "history.2", today, readFile)
 		readsAlike(t, "history.3", today, readFile)
+		readsAlike(t, "history.4", today, readFile)
 		want := must(readFile(today))
 		want.Standing, want.StandingUnknown = 0, true
 		if old, err := readFile(golden(t, "history.1", nil)); err != nil || !reflect.DeepEqual(old, want) {

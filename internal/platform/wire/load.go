@@ -27,6 +27,23 @@ type StationLoad struct {
 	Unheard         bool        `cbor:"40,keyasint,omitempty"` // no member of those groups replies
 	DiskFails       bool        `cbor:"41,keyasint,omitempty"` // its last write of the log or of frames has failed
 	AwaitsArchive   bool        `cbor:"30,keyasint,omitempty"` // it sheds all readings, because frames that wait for the store have nearly filled its disk
+
+	Rejected int      `cbor:"42,keyasint,omitempty"` // readings that were called late, early, expired or invalid
+	Recent   Refusals `cbor:"43,keyasint,omitzero"`
+}
+
+// Refusals count the readings of the last one to two minutes.
+type Refusals struct {
+	Received  int   `cbor:"1,keyasint,omitempty"`
+	Late      int   `cbor:"2,keyasint,omitempty"` // a grace could have saved them
+	Misdated  int   `cbor:"3,keyasint,omitempty"` // early, or older than any grace
+	Invalid   int   `cbor:"4,keyasint,omitempty"`
+	LateAgeMS int64 `cbor:"5,keyasint,omitempty"` // of the oldest that was late
+}
+
+// Add counts others too.
+func (r *Refusals) Add(other Refusals) {
+	*r = Refusals{r.Received + other.Received, r.Late + other.Late, r.Misdated + other.Misdated, r.Invalid + other.Invalid, max(r.LateAgeMS, other.LateAgeMS)}
 }
 
 // GroupLoad is what one member knows of a group.

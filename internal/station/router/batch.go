@@ -226,6 +226,7 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 			r.redirect(now, b, i, req, ack)
 		} else if isMistimed(status) && !req.own {
 			record := b.contents.At(i)
+			r.countAge(r.Schedule.Clock(now) - b.contents.SecondOf(i).Millis())
 			r.countRefused(now, record.Cell(&r.View.City.Grid, b.block), record.Vehicle, record.Attributes)
 		}
 		if req.pending--; req.pending <= req.tellAt {

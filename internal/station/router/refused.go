@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/outbox"
@@ -34,7 +35,18 @@ func isMistimed(s reading.Status) bool {
 
 func (r *Router) refuse(now node.Now, in *reading.Reading) {
 	cell, _, _ := r.View.City.Grid.Locate(in.Position)
+	r.countAge(r.Schedule.Clock(now) - in.Time)
 	r.countRefused(now, cell, in.Vehicle, in.Attributes)
+}
+
+// countAge counts a refused reading for the cluster's status.
+func (r *Router) countAge(ageMS int64) {
+	if ageMS < 0 || ageMS > schedule.MaxDelay.Millis() {
+		r.Counts.Misdated++
+		return
+	}
+	r.Counts.Late++
+	r.Counts.Note(reading.Late, ageMS)
 }
 
 func (r *Router) countRefused(now node.Now, cell grid.Cell, vehicle uint64, a reading.Attributes) {

@@ -15,6 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -70,6 +71,11 @@ type Counts struct {
 	NotAdmitted int // of those, shed by admission control
 	Redirected  int // forwarded again, to another group
 	NotKept     int // called unknown, and then given up for lack of room or time
+
+	Late     int // refused, though a grace could have saved them
+	Misdated int // refused as early, or as older than any grace
+	Outside  int // the city
+	schedule.Lateness
 }
 
 // A Router is not safe for concurrent use.
@@ -159,6 +165,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		switch in, at := &readings[i], &ahead[i%locatedAtOnce]; {
 		case at.lane == nil:
 			req.statuses[i] = reading.Invalid
+			r.Counts.Outside++
 		case in.Time > newest && !r.KnowsTime(now): // If the clock is slow, this may be all the traffic that the road has.
 			req.statuses[i] = reading.Unknown
 			r.refuse(now, in)
