@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -20,8 +21,10 @@ func TestAStepAddsUpWhatItsBinsObservedAlsoAfterCompaction(t *testing.T) {
 		{},
 	} {
 		b := f.bin(q, tuesday.Add(time.Duration(i)*binS*time.Second), 0, []uint16{0, 0, 0, 900})
+		b.WithoutHeading, b.WithoutClass = 5, 0
 		if b.Observe(facts); i == 3 {
 			b.Standing = unknownStanding
+			b.forgetUnjudged()
 		}
 		bins = append(bins, b)
 	}
@@ -38,8 +41,23 @@ func TestAStepAddsUpWhatItsBinsObservedAlsoAfterCompaction(t *testing.T) {
 			if a.Observed != want.observed || a.Refused != want.refused || a.SilentStations != want.silent || a.Standing != want.standing || a.StandingUnknown != want.unknown {
 				t.Errorf("got %+v, want %+v", a, want)
 			}
+			if newer := min(want.bins, 3); a.Unjudged.Heading != uint64(5*newer) || a.UnjudgedUnknown != want.unknown || a.SilentShare != float64(newer)/float64(want.bins) {
+				t.Errorf("%d bins give %+v", want.bins, a)
+			}
 		}
 		f.check(f.Compact(t.Context(), later, saturday))
+	}
+}
+
+func TestJoinedImportsAddUpTheirUnjudgedReadingsUnlessOneIsTooOldToKnow(t *testing.T) {
+	older := []byte{0, 1, 0, 9, 0, 1, 9, 1} // one reading, as 0.9.0 packed it
+	newer := (&Bin{Observed: 1, WithoutHeading: 3, WithoutClass: 400}).Pack(nil)
+	for want, packed := range map[[2]int64][]byte{{6, 800}: slices.Concat(newer, newer), {api.NotKnown, api.NotKnown}: slices.Concat(newer, older)} {
+		var joined Bin
+		parts, err := (&Bin{Parts: packed}).parts()
+		if err != nil || len(parts) != 2 || joined.join(parts, 0) != nil || [2]int64{joined.WithoutHeading, joined.WithoutClass} != want {
+			t.Errorf("got %+v, %v; want %v", joined, err, want)
+		}
 	}
 }
 

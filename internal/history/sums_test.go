@@ -37,6 +37,8 @@ func summedFixture(t *testing.T) *fixture {
 			switch random.IntN(12) {
 			case 0:
 				b.ImportedMS = 5
+			case 4, 5, 6:
+				b.WithoutHeading, b.WithoutClass = random.Int64N(9), 300
 			case 1:
 				b.Observed, b.Refused, b.SavedInCells, b.SilentStations = 0.5, 9, 1, []int32{random.Int32N(300)}
 			case 2:

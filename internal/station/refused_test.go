@@ -19,10 +19,8 @@ func (c *cluster) refusedBySecond() (bySecond map[reading.Second]int, total int)
 	bySecond = map[reading.Second]int{}
 	for at, o := range c.frames {
 		for _, r := range o.Refused {
-			if r.Readings > 0 { // After a burst, rows without any tell what was saved.
-				bySecond[at.second] += int(r.Readings)
-				total += int(r.Readings)
-			}
+			bySecond[at.second] += int(r.Readings)
+			total += int(r.Readings)
 		}
 	}
 	return bySecond, total

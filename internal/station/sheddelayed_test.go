@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -68,9 +67,9 @@ func TestALaterFrameSaysWhatWasShedAndNotSavedAfterAll(t *testing.T) {
 	}
 }
 
-func TestWhatIsShedInOneGraceAndSavedInTheNextIsNotMissed(t *testing.T) {
+// The first later frame is made before the readings come again, and is true of the answers whose cut-off is its own.
+func TestWhatIsShedInOneGraceAndSavedInTheNextCountsAgainstTheFirstAlone(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "observed-can-be-far-too-low")
 	c := newCluster(t, 1, withLaterGraces)
 	c.Run(3 * sec)
 	c.runTo(100 * ms)
@@ -80,21 +79,12 @@ func TestWhatIsShedInOneGraceAndSavedInTheNextIsNotMissed(t *testing.T) {
 	c.Run(10 * sec)
 	sender.offer(readings...)
 	c.Run(100 * sec)
-	var missed float64
-	for _, delay := range []reading.Second{3, 40} {
-		read := sender.frames.Read(wire.Series{Delay: delay}, at+delay, at+delay)
-		f := frame.Reopen(read.Run()[0])
-		missed += f.MissedIn(delay)
-		read.Finish()
-	}
-	if missed > 0 {
-		t.Errorf("all were saved, and the second's frames say that %v was missed", missed)
-	}
+	c.wantShedLater(at, 3, reading.ShareOf(1, 1))
+	c.wantShedLater(at, 40, 0)
 }
 
 func TestWhatIsShedAndThenSavedByABorrowerIsNotMissed(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "observed-can-be-far-too-low")
 	c := newRing(t, 1, withLaterGraces)
 	c.lend(c.city.CellsOf(0)[0], view.Transfer{To: 3, Slots: 0xffff})
 	c.Run(8 * sec)

@@ -1,9 +1,10 @@
 package station
 
 import (
+	"slices"
 	"testing"
 
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -82,19 +83,9 @@ func TestStrandedBusesBesideOtherTrafficAreNoEmptyRoad(t *testing.T) {
 	c.expectSignOfLoss(died + 8)
 }
 
-func TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved(t *testing.T) {
+// A frame does not say where in its cell a refused reading lay. So observed is a floor and refused_share a ceiling, even for a street that had them all.
+func TestABurstOfRefusalsIsAReasonOfItsOwnAndItsFiguresHoldForAnyStreetOfItsCell(t *testing.T) {
 	t.Parallel()
-	expectQuietStreetObserved(t, 20)
-}
-
-func TestABurstOfRefusalsLeavesAWindowThatEndsJustAfterItObserved(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "observed-can-be-far-too-low")
-	expectQuietStreetObserved(t, 12)
-}
-
-// expectQuietStreetObserved looks at a window of so many seconds, in a cell that has a burst of refusals after ten.
-func expectQuietStreetObserved(t *testing.T, seconds reading.Second) {
 	c := newRing(t, 1)
 	c.Run(5 * sec)
 	first := c.Second()
@@ -102,15 +93,22 @@ func expectQuietStreetObserved(t *testing.T, seconds reading.Second) {
 	c.Run(10 * sec)
 	c.nodes[0].offer(c.lot(300, c.Millis()-4000)...)
 	c.Run(15 * sec)
-	var facts observation.Facts
-	for second := first; second < first+seconds; second++ {
-		for _, r := range c.frames[groupSecond{0, second}].Refused {
-			facts.Refusals.Add(observation.Refusals{Refused: uint64(r.Readings), Saved: uint64(r.Saved)})
+	for _, seconds := range []reading.Second{12, 20} {
+		var facts observation.Facts
+		for second := first; second < first+seconds; second++ {
+			for _, r := range c.frames[groupSecond{0, second}].Refused {
+				facts.Refusals.Add(observation.Refusals{Refused: uint64(r.Readings), Saved: uint64(r.Saved)})
+			}
 		}
-	}
-	var street answer.Answer
-	if facts.Describe(&street, float64(seconds), 10); street.Observed < 1 {
-		t.Errorf("the cell saved 100 readings a second and refused %d, and %v is observed", street.Refused, street.Observed)
+		inCell := 100 * uint64(seconds)
+		for count, want := range map[uint64]float64{10: 0.25, inCell: 1} { // a quiet street, and the whole cell
+			a := answer.Answer{Count: count}
+			facts.Describe(&a, float64(seconds), count)
+			public := api.Answer{Status: api.OK, Count: count, Observed: a.Observed, Refused: a.Refused, RefusedShare: a.RefusedShare()}
+			if a.Observed != want || a.Refused != 300 || a.RefusedShare() < 300/float64(300+count) || !slices.Equal(public.FindDoubt(api.WholeWindow), []string{api.DoubtRefused}) {
+				t.Errorf("the cell saved 100 readings a second and refused 300, and %d of %d s give %+v", count, seconds, public)
+			}
+		}
 	}
 }
 

@@ -141,24 +141,34 @@ func (w *world) ask(q Question) []Answer {
 func (w *world) check(q *view.Query, p Period, step int, a *answer.Answer, cutoffMS int64) {
 	w.t.Helper()
 	var speeds []reading.Speed
+	var unjudged reading.Unjudged
 	from, to := p.Span(step)
 	box := area.Bounds(q.Area)
 	for _, r := range w.saved {
-		if r.Second() < from || r.Second() >= to || !box.Contains(r.Position) || r.Speed < q.MinSpeed || !q.Classes.Has(r.Attributes.Class()) || !q.Headings.Has(r.Attributes.Heading()) {
+		heading, class := r.Attributes.Heading(), r.Attributes.Class()
+		ruledOut := !q.Classes.Has(class) && class != reading.Other || !q.Headings.Has(heading) && heading != reading.NoHeading
+		if r.Second() < from || r.Second() >= to || !box.Contains(r.Position) || r.Speed < q.MinSpeed || ruledOut {
 			continue
 		}
 		if own, selected := p.StepOf(r.Second()); !selected || own != step {
 			continue
 		}
 		if w.Archive.City.Schedule.SealTime(r.due) <= cutoffMS || r.Second() < w.Cluster.First {
-			speeds = append(speeds, r.Speed)
+			switch {
+			case !q.Classes.Has(class):
+				unjudged.Class++
+			case !q.Headings.Has(heading):
+				unjudged.Heading++
+			default:
+				speeds = append(speeds, r.Speed)
+			}
 		} else if !a.MayGrow {
 			w.t.Fatalf("step %d is final before all its readings are due", step)
 		}
 	}
 	slices.Sort(speeds)
 	standing, _ := slices.BinarySearch(speeds, 1)
-	if !a.Complete() || a.Count != uint64(len(speeds)) || a.Standing != uint64(standing) || a.Count > 0 && a.Values[0].Speed != p85(speeds, q.Weight) {
+	if !a.Complete() || a.Count != uint64(len(speeds)) || a.Standing != uint64(standing) || a.Unjudged != unjudged || a.Count > 0 && a.Values[0].Speed != p85(speeds, q.Weight) {
 		w.t.Fatalf("step %d has %d readings, and its answer is %+v", step, len(speeds), a)
 	}
 }

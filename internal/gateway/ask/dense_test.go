@@ -61,7 +61,7 @@ func TestBusyCellsAreCountedExactlyForAnyAreaFilterAndPeriod(t *testing.T) {
 	}
 
 	steps := must(history.NewPeriod(&api.HistoryRequest{FromMS: first.Millis(), ToMS: (first + 3*bin).Millis(), StepS: int64(bin)}, int(bin)))
-	counted, queries := 0, long.Choose(48, 96)
+	counted, unjudged, queries := 0, 0, long.Choose(48, 96)
 	for n := range queries {
 		if n == queries/2 {
 			must(0, s.Archive.Compact(t.Context(), first+past.Hour))
@@ -77,6 +77,11 @@ func TestBusyCellsAreCountedExactlyForAnyAreaFilterAndPeriod(t *testing.T) {
 			return !box.Contains(r.Position) || float64(r.Speed) < 100*q.MinSpeedMPS || !truth.Area.Contains(r.Position) || filter != nil && !filter(r.Position, r.Attributes)
 		})
 		counted += len(own)
+		headless := slices.DeleteFunc(slices.Clone(all), func(r reading.Reading) bool {
+			return !compiled.NeedsHeading() || r.Attributes.Heading() != reading.NoHeading || !compiled.Classes.Has(r.Attributes.Class()) ||
+				!box.Contains(r.Position) || float64(r.Speed) < 100*q.MinSpeedMPS || !truth.Area.Contains(r.Position)
+		})
+		unjudged += len(headless)
 		for _, p := range []ask.Period{ask.Window{Start: first, End: first + bins*bin - delay}, ask.Window{Start: first + 4, End: first + 27}, steps} {
 			for step, a := range must(s.Answer(t.Context(), ask.Question{Query: &compiled, Period: p}, func(float64) {})) {
 				var count, standing uint64
@@ -87,13 +92,17 @@ func TestBusyCellsAreCountedExactlyForAnyAreaFilterAndPeriod(t *testing.T) {
 						count, standing, fastest = count+1, standing+uint64(1-min(r.Speed, 1)), max(fastest, r.Speed)
 					}
 				}
+				within := slices.DeleteFunc(slices.Clone(headless), func(r reading.Reading) bool { return r.Second() < from || r.Second() >= to })
+				if a.Unjudged.Heading != uint64(len(within)) {
+					t.Fatalf("query %d from %d to %d has %d readings without a heading: %+v", n, from-first, to-first, len(within), a)
+				}
 				if !a.Complete() || a.Count != count || a.Standing != standing || count > 0 && a.Values[0].Speed != fastest {
 					t.Fatalf("query %d from %d to %d has %d readings, %d standing, and at most %d: %+v", n, from-first, to-first, count, standing, fastest, a)
 				}
 			}
 		}
 	}
-	if counted < len(all) {
-		t.Errorf("the areas have only %d readings", counted)
+	if counted < len(all) || unjudged == 0 {
+		t.Errorf("the areas have only %d readings, and %d without a heading", counted, unjudged)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
@@ -44,6 +45,9 @@ func measuredQuery(t *testing.T, m *traffic.Model, n int) (api.Query, *view.Quer
 		fallthrough
 	case 6:
 		q.Measures.Classes, row.Classes = []string{"other", "car"}, row.Classes.With(reading.Other).With(reading.Car)
+	}
+	if n >= 64 && n%8 != 1 { // These cannot judge the class other.
+		q.Measures.Classes, row.Classes = []string{"car", "bus"}, reading.Classes(0).With(reading.Car).With(reading.Bus)
 	}
 	if n%5 < 2 {
 		q.Measures.Weight, row.Weight = api.ByDistance, reading.ByDistance
@@ -88,7 +92,13 @@ func TestFiltersAndWeightsAreExactInEveryForm(t *testing.T) {
 		cell, x, y := c.Grid.Locate(r.Position)
 		s := &shares[cell]
 		s.Speeds, s.X, s.Y = append(s.Speeds, r.Speed), append(s.X, x), append(s.Y, y)
-		if cell%5 == 0 {
+		if i%9 == 0 && cell%5 != 1 {
+			r.Attributes = reading.AttributesOf(reading.NoHeading, r.Attributes.Class())
+		}
+		if i%4 == 0 && cell%5 != 2 {
+			r.Attributes = reading.AttributesOf(r.Attributes.Heading(), reading.Other)
+		}
+		if readings[i] = r; cell%5 == 0 {
 			readings[i].Attributes = 0
 		} else {
 			s.Attributes = append(s.Attributes, r.Attributes)
@@ -98,7 +108,7 @@ func TestFiltersAndWeightsAreExactInEveryForm(t *testing.T) {
 		shares[cell].Cell = grid.Cell(cell)
 	}
 
-	const queries = 64
+	const queries = 128
 	var checked [queries]*audit.Query
 	var rows [queries]*view.Query
 	var compiled [queries]*pane.Query
@@ -119,6 +129,23 @@ func TestFiltersAndWeightsAreExactInEveryForm(t *testing.T) {
 	}
 	together := pane.NewBuilder(&c.Grid, 2).Panes(compiled[:], shares)
 	check("together", func(n int) []sketch.Pane { return together[n : n+1] })
+	untiled := pane.NewBuilder(&c.Grid, 2)
+	untiled.Untiled = true
+	for way, b := range map[string]*pane.Builder{"few at a time": pane.NewBuilder(&c.Grid, 2), "untiled": untiled} {
+		check(way, func(n int) []sketch.Pane { return b.Panes(compiled[n:n+1], shares) })
+	}
+	for _, together := range []int{1, queries} { // A tally of few queries does not sort its readings.
+		var tally *pane.Tally[int]
+		check(fmt.Sprint("in tallies of ", together), func(n int) []sketch.Pane {
+			if n%together == 0 {
+				tally = pane.NewTally(pane.NewSurvey(c, compiled[n:n+together]), func(_, _ reading.Second) (int, bool) { return 0, true })
+				for _, b := range past.Blocks(c, 0, 1, slices.Clone(readings)) {
+					tally.Add(b)
+				}
+			}
+			return tally.Sum(n%together, 0).Panes
+		})
+	}
 	check("alone", func(n int) []sketch.Pane { return []sketch.Pane{compiled[n].Pane(nil, shares)} })
 
 	for kind, form := range map[Kind]view.Form{Compact: view.Compact, Sketched: view.Panes} {
