@@ -205,5 +205,5 @@ func (t *historyTable) addComparison(c *comparison) {
 	if least := min(before.Observed, after.Observed); least < 1 && compared {
 		t.setShare("observed", least)
 	}
-	t.setLacks(before.Refused+after.Refused, max(before.SilentStations, after.SilentStations))
+	t.setLacks(before, after)
 }

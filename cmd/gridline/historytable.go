@@ -127,7 +127,7 @@ func (t *historyTable) addStep(s *step) {
 	if s.Observed < 1 || t.Out != "" {
 		t.setShare("observed", s.Observed)
 	}
-	t.setLacks(s.Refused, s.SilentStations)
+	t.setLacks(s)
 	if s.Imported > 0 {
 		t.setShare("imported", s.Imported)
 	}
@@ -145,13 +145,22 @@ func statusOf(a *api.Answer) string {
 	return a.Status
 }
 
-// setLacks gives the last row what may have kept readings from its figures.
-func (t *historyTable) setLacks(refused uint64, silentStations int) {
-	if refused > 0 {
-		t.set("refused", int64(refused))
+// setLacks gives the last row what may have kept readings from the figures of its steps.
+func (t *historyTable) setLacks(steps ...*step) {
+	var refused, silent, headless, classless int64
+	var doubts []string
+	for _, s := range steps {
+		refused, silent = refused+int64(s.Refused), max(silent, int64(s.SilentStations))
+		headless, classless = headless+max(s.WithoutHeading, 0), classless+max(s.WithoutClass, 0)
+		doubts = append(doubts, s.Doubt...)
 	}
-	if silentStations > 0 {
-		t.set("silent_stations", int64(silentStations))
+	for i, n := range [...]int64{refused, silent, headless, classless} {
+		if n > 0 {
+			t.set([...]string{"refused", "silent_stations", "without_heading", "without_class"}[i], n)
+		}
+	}
+	if slices.Sort(doubts); len(doubts) > 0 {
+		t.set("doubt", strings.Join(slices.Compact(doubts), " "))
 	}
 }
 

@@ -172,8 +172,22 @@ func observedNote(a *api.Answer) (note string) {
 	if a.SilentStations > 0 {
 		note += ", " + counted(a.SilentStations, "station or feed", "stations or feeds") + " silent"
 	}
+	note += unjudgedNote(a.WithoutHeading, "heading") + unjudgedNote(a.WithoutClass, "class")
+	if a.InDoubt() {
+		note += ", so in doubt"
+	}
 	if a.CutoffMS != 0 && !a.Final {
 		note += ", as due by " + timeOfDay(a.CutoffMS) + ": more may come"
 	}
 	return note
+}
+
+func unjudgedNote(readings int64, field string) string {
+	switch readings {
+	case 0:
+		return ""
+	case api.NotKnown:
+		return ", any without a " + field + " left out"
+	}
+	return fmt.Sprintf(", %d without a %s left out", readings, field)
 }

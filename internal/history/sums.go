@@ -180,6 +180,7 @@ func (s *summer) add(t *term, start reading.Second, lastDueMS int64) {
 	}
 	s.sum.slack += t.slack
 	s.sum.totals.Add(t.totals)
+	s.sum.unjudged.Add(t.unjudged)
 	s.sum.wholeBins.add(&t.wholeBins)
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -158,33 +157,33 @@ func TestALaterFrameNamesTheSourcesThatWereSilentAtTheEndOfItsGrace(t *testing.T
 	}
 }
 
-func TestASourceIsCalledSilentFromItsFirstMissedRenewal(t *testing.T) {
+// Until its lease has lapsed, a dead source has sent just what one does whose producer has stopped, or whose roads are empty.
+func TestADeadSourceIsNamedWithinFiveSecondsAndOneThatOnlyHasNoReadingsNever(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-dead-source-looks-like-an-empty-road")
-	c, running := newRing(t, 1), true
-	c.renew(c.nodes[4], &running, 0, 1)
-	c.Run(10 * sec)
-	died := c.Second()
-	running = false
-	c.Run(10 * sec)
-	c.expectNamed(-1, true, died+1, died+8)
+	for _, survives := range []bool{false, true} {
+		c, running := newRing(t, 1), true
+		c.renew(c.nodes[4], &running, 0, 1)
+		c.Run(10 * sec)
+		stopped := c.Second()
+		running = survives
+		c.Run(20 * sec)
+		c.expectNamed(-1, false, stopped-5, stopped+1)
+		c.expectNamed(-1, !survives, stopped+5, stopped+18)
+	}
 }
 
-func TestALaterFrameNamesASourceThatWasSilentEarlierInItsGrace(t *testing.T) {
+// A feed may drop its late reports while the bridge is down, as it may at any other time. The outage's own seconds are named.
+func TestASourceThatIsBackWithinAGraceIsNamedInTheSecondsOfItsOutage(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-dead-source-looks-like-an-empty-road")
-	const delay = 40
 	c, running := newRing(t, 1, withLaterGraces), true
 	c.renew(c.nodes[4], &running, 0, 1)
 	c.Run(60 * sec)
-	lastUnread := c.Second() - 2 // Its reports come late, and the feed drops them while the bridge is down.
+	died := c.Second()
 	running = false
 	c.Run(20 * sec)
 	running = true
 	c.Run(50 * sec)
-	read := c.members(0)[0].frames.Read(wire.Series{Delay: delay}, lastUnread+delay, lastUnread+delay)
-	defer read.Finish()
-	if f := frame.Reopen(read.Run()[0]); len(f.Feeders.Silent)+len(c.silentIn(0, lastUnread)) == 0 {
-		t.Error("neither of that second's frames names the source")
-	}
+	c.expectNamed(-1, false, died-10, died+1)
+	c.expectNamed(-1, true, died+5, died+20)
+	c.expectNamed(-1, false, died+23, died+60)
 }

@@ -83,16 +83,24 @@ func TestWhatIsShedInOneGraceAndSavedInTheNextCountsAgainstTheFirstAlone(t *test
 	c.wantShedLater(at, 40, 0)
 }
 
-func TestWhatIsShedAndThenSavedByABorrowerIsNotMissed(t *testing.T) {
+// The home cannot see what a borrower has saved. So what it calls shed is at least what was lost, and observed is a floor.
+func TestWhatIsShedInALentCellIsNeverUnderstated(t *testing.T) {
 	t.Parallel()
-	c := newRing(t, 1, withLaterGraces)
-	c.lend(c.city.CellsOf(0)[0], view.Transfer{To: 3, Slots: 0xffff})
-	c.Run(8 * sec)
-	at, readings, sender := c.Second(), c.lot(200, c.Millis()), c.nodes[4]
-	c.Run(10 * sec)
-	sender.Do(func(now node.Now) { sender.Shed(now, readings) })
-	c.Run(sec)
-	sender.offer(readings...)
-	c.Run(100 * sec)
-	c.wantShedLater(at, 40, 0)
+	for _, resent := range []bool{false, true} {
+		c := newRing(t, 1, withLaterGraces)
+		c.lend(c.city.CellsOf(0)[0], view.Transfer{To: 3, Slots: 0xffff})
+		c.Run(8 * sec)
+		at, readings, sender := c.Second(), c.lot(200, c.Millis()), c.nodes[4]
+		c.Run(10 * sec)
+		sender.Do(func(now node.Now) { sender.Shed(now, readings) })
+		if c.Run(sec); resent {
+			sender.offer(readings...)
+		}
+		c.Run(100 * sec)
+		read := c.members(0)[0].frames.Read(wire.Series{Delay: 40}, at+40, at+40)
+		if shed := frame.Reopen(read.Run()[0]).Shed; (shed == reading.Whole) == resent {
+			t.Errorf("resent: %v, and the home says that %.3f was shed", resent, shed.Fraction())
+		}
+		read.Finish()
+	}
 }

@@ -34,6 +34,11 @@ var families = []family{
 		func(a *api.Answer) float64 { return float64(a.Refused) }, api.OK, api.Empty, api.Withheld),
 	single("silent_stations", "The area's stations that were out of touch during the newest window. Absent when incomplete or in a gap.",
 		func(a *api.Answer) float64 { return float64(a.SilentStations) }, api.OK, api.Empty, api.Withheld),
+	{"doubt", "1 for each reason why the newest answer's readings may not be those of its road.", "reason", func(a *api.Answer, add func(string, float64)) {
+		for _, reason := range a.Doubt {
+			add(reason, 1)
+		}
+	}},
 	{"standing_ratio", "The share of the newest window's readings that stand still. From 0.9 on that is a standstill, whatever the speeds say. Absent unless that answer has it.", "",
 		func(a *api.Answer, add func(string, float64)) {
 			if a.Standing != nil {

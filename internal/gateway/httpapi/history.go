@@ -326,7 +326,10 @@ func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, field
 	if d.Weight == api.ByDistance {
 		q.Weight = reading.ByDistance
 	}
-	q.MinSpeed = minSpeedOf(d.MinSpeedMPS)
+	q.MinSpeed, q.Classes = minSpeedOf(d.MinSpeedMPS), classesOf(d.Classes)
+	if d.HeadingDeg != nil || d.Direction != "" { // Its answers depend only on whether it needs a heading.
+		q.Headings = reading.HeadingsOf(0, 359)
+	}
 	q.Thresholds, err = speedsOf(fields.thresholds, d.ThresholdsMPS)
 	return []gateway.Query{q}, d.DeletedMS, err
 }

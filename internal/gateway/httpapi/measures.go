@@ -22,10 +22,7 @@ func compileMeasures(q *view.Query, m api.Measures, lines area.Lines, cover *are
 	if m.HeadingDeg != nil {
 		q.Headings = reading.HeadingsOf(m.HeadingDeg[0], m.HeadingDeg[1])
 	}
-	for _, name := range m.Classes {
-		class, _ := reading.ParseClass(name) // the schema lists them
-		q.Classes = q.Classes.With(class)
-	}
+	q.Classes = classesOf(m.Classes)
 	if m.Weight == api.ByDistance {
 		q.Weight = reading.ByDistance
 	}
@@ -42,6 +39,14 @@ func compileMeasures(q *view.Query, m api.Measures, lines area.Lines, cover *are
 		return invalid("body.direction", "give direction or heading_deg, not both")
 	}
 	return compileDirection(q, lines, m.Direction, cover)
+}
+
+func classesOf(names []string) (classes reading.Classes) {
+	for _, name := range names {
+		class, _ := reading.ParseClass(name) // the schema lists them
+		classes = classes.With(class)
+	}
+	return classes
 }
 
 func speedsOf(field string, inMPS []float64) (speeds []reading.Speed, _ error) {
