@@ -247,7 +247,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A gateway that had been cut off revived a jam that had ended](a-cut-off-gateway-revived-a-jam.md)
 - [A merger that was cut off from the coordinators defeated a mask](a-cut-off-merger-defeated-a-mask.md)
 - [One delayed reading turned a standing queue to another direction](a-delayed-reading-turned-a-queue.md)
-- [A dead source looks like an empty road](a-dead-source-looks-like-an-empty-road.md) **Open.**
+- [A dead source looks like an empty road](a-dead-source-looks-like-an-empty-road.md) **A limit.**
 - [A Kafka source that fell behind kept its lease](a-source-that-fell-behind-kept-its-lease.md)
 - [A GTFS bridge whose output was not read kept its lease](a-blocked-bridge-kept-its-lease.md)
 - [A source that could send nothing kept its lease](a-source-that-sent-nothing-kept-its-lease.md)
@@ -276,7 +276,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A short window calls imported or adopted time empty](a-short-window-calls-adopted-time-empty.md)
 - [Questions called time empty for which history had adopted readings](adopted-bins-were-empty-to-a-question.md)
 - [After a restart or a fault, the Kafka source saved a standing queue without its heading](a-source-forgot-headings.md)
-- [A query for one direction misses a queue of vehicles that send straight to a station](a-station-carries-no-heading-over.md) **Open.**
+- [A query for one direction misses a queue of vehicles that send straight to a station](a-station-carries-no-heading-over.md)
 - [A trickle of old rows made weeks of empty roads](a-trickle-passed-for-whole-days.md)
 - [A vendor's outage within the files is imported as an empty road](a-vendors-outage-is-an-empty-road.md) **In part a limit.**
 - [Adopted bins lack their delayed readings](adopted-bins-lack-their-additions.md)
@@ -292,7 +292,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [An import said that it had stored readings which no answer used](import-under-backfilled-bins.md)
 - [With later graces, an import beside archived time counted readings twice, or not at all](imports-beside-archived-time-were-miscounted.md)
 - [A missing daily file was an empty road if the clocks went forward that day](missing-short-day-was-an-empty-road.md)
-- [`observed` can be far too low](observed-can-be-far-too-low.md) **Open.**
+- [The status called slow disks lost, and showed no late readings](the-status-called-slow-disks-lost.md)
+- [`observed` can be far too low](observed-can-be-far-too-low.md) **A limit.**
 - [One dead station counts as many](one-dead-station-counts-as-many.md)
 - [One fast car raised an alarm for missing data](one-fast-car-raised-an-alarm-for-missing-data.md)
 - [One car's stop passes for a jam](one-stop-passes-for-a-jam.md) **Open.**

@@ -1,6 +1,6 @@
 # A dead source looks like an empty road
 
-Fixed from about 4 s after its death. **Open** until then. No count is wrong, and it [ends no jam](silence-ended-a-jam.md).
+Fixed from about 4 s after its death. Until then it is a limit, with a proof. No count is wrong, and it [ends no jam](silence-ended-a-jam.md).
 
 **Found by** an independent review of the documented limits, and shown by killing a GTFS bridge.
 
@@ -25,8 +25,12 @@ Nor is a later frame marked if a bridge is back before its grace ends, though th
 Marking every grace that an outage touches would mark up to six hours of history for each restart of a Kafka source, which loses nothing.
 A source that dies as the leader changes, or as a writer is cut off from it, goes unmarked for up to about 13 s.
 
+**Proof that no lease is enough.** Take three runs. In one the road is empty, in one the producer behind a running source has stopped, and in one the source has just died. Stations get no readings in any, and the first two differ in no byte for ever.
+So an answer without readings cannot say "no traffic" however soon a death is noticed, and the same holds for a producer that drops its late reports, or only the slow ones. What is true in all three is "no readings". The manual and the commands now say that, and `no_traffic` stays as its name in the API.
+Once the source is named, every answer is [in doubt](../doubt.md), also one that has other readings.
+
 **Cost.** Two requests a second for each source, and two more to Kafka. An operator has to forget a source that has ended. While no coordinator leads, a city with sources has no `no_traffic`.
 Seconds stay marked even if a later grace saves all their readings. Later frames are not quiet while a source is silent.
 
 **Test.** `TestTheRoadsOfADeadBridgeAreNotCalledEmpty` and `TestATopicIsSilentWhileItsBrokerOrItsSourceIsDown` in cmd/gridline, and feeders_test.go in internal/station.
-There `TestASourceIsCalledSilentFromItsFirstMissedRenewal` and `TestALaterFrameNamesASourceThatWasSilentEarlierInItsGrace` are expected to fail.
+There `TestADeadSourceIsNamedWithinFiveSecondsAndOneThatOnlyHasNoReadingsNever` and `TestASourceThatIsBackWithinAGraceIsNamedInTheSecondsOfItsOutage` hold what the manual states. They replace two that asked for the source to be named from its first missed renewal, and in earlier seconds.

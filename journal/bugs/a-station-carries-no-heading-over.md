@@ -1,6 +1,6 @@
 # A query for one direction misses a queue of vehicles that send straight to a station
 
-**Open.** Wrong answer.
+Wrong answer. Fixed.
 
 **Found by** a reading of the documents, which give it as a limit.
 
@@ -20,10 +20,12 @@ And it goes by cell, so cars that are parked nearby would lower it too, and belo
 **What no fix can do.** A vehicle drives in one group's cells, and then stands just across the border, and sends that to another station. The first group is cut off.
 In one run it came eastwards, and in the other northwards. The second group has the same bytes in both, so any heading that it saves is wrong in one, and an acknowledged reading cannot be changed.
 To wait would make a healthy group refuse readings for another's fault, and it cannot even know which vehicles the other has seen.
-That leaves the plain case open, in which one group has both readings. Nor does it rule out a new field that counts the readings which were left out. That breaks no promise, but stations' panes, mergers' exchanges, answers and history would all have to carry it. Neither was built.
+That leaves the plain case open, in which one group has both readings. Nor does it rule out a new field that counts the readings which were left out.
+
+**Fix.** That field. Every pane [counts the readings that its filter could not judge](../doubt.md), and an answer of which they are over a tenth is in doubt, so it gives no verdict. Stations still save each reading as it was sent.
 
 A 0 is no different. A vehicle that has stood with 0 since its feed began sends the same bytes as one that faces north, which an exact filter must count.
 That is a limit. One that [drives with 0](a-constant-zero-passes-for-north.md) can be told apart.
 
-**Test.** `TestAVehicleThatSendsStraightToAStationKeepsItsHeadingWhileItStands` in internal/station/ingest, which is expected to fail.
+**Test.** `TestAQueueThatStatesNoHeadingOrClassIsCountedAndPutsItsAnswersInDoubt` in cmd/gridline. It replaces a test that asked a station to carry a heading over, which the exact checker forbids.
 `TestAStationSavesEachHeadingAsItWasSent` in internal/station/ingest, and `TestAVehicleThatHasOnlyEverStoodWithZeroFacesNorthUntilItSaysOtherwise` in internal/model/track, show what holds.

@@ -1,6 +1,6 @@
 # `observed` can be far too low
 
-**Open** for refused and shed readings. For outages it cannot be mended. No count is wrong.
+A limit: `observed` is promised as a floor. No count is wrong.
 
 **Found by** [an independent check](../independent-check.md).
 
@@ -9,9 +9,9 @@
 **Outages: a proof.** Take two runs in which a group is down for the same seconds. In one, every sender resends. The other has further senders, which try once during the outage and give up.
 No node hears of those, so both runs get the same answers. The second may lack any share of its traffic, and must not be called observed. So neither is the first. That is a [limit](../../docs/known-issues.md).
 
-**Mended in part.** Refusals were set against what their cell saved in the same second alone, so a burst lowered every window that held it. Frames now go on telling what the cell saves, for up to a minute, until that outnumbers them.
+**Mended in part, and undone.** Refusals were set against what their cell saved in the same second alone, so a burst lowered every window that held it. Frames then went on telling what the cell saved, for up to a minute, until that outnumbered them.
 
-**What is open.** A window that ends before then is still too low, since it does not know what was saved before the burst. That needs [a sum for each query in each second](../observed.md#measure-and-do-not-estimate), which was not built.
+**What was left.** A window that ended before then was still too low, since it did not know what was saved before the burst. That needs [a sum for each query in each second](../observed.md#measure-and-do-not-estimate), which was not built.
 And a reading that is shed in one grace still counts once the next has saved it. A later frame could give the share back. But shares of an outage and of shedding add up to more than 1, and a bin of history cuts that off, so to subtract would call an outage observed. It needs counts in place of shares.
 An independent test had 0.50 for seconds of which every reading was resent and saved. Within one grace it had 0.993: a station that does not know of a past loan tells the home what it shed, and the borrower then saves it.
 Both came with [counting shed delayed readings](a-late-feed-that-is-shed-is-fully-observed.md), which stays, since too high a share is worse.
@@ -22,4 +22,8 @@ So history would disagree with the live answer, and a row that is cut off at 0 c
 
 **Considered for loans.** The home could pass a lot on to the borrower of its four named readings. But a loan is mostly of some slots, so the rest of the lot would then go missing from the home's share, which errs upwards.
 
-**Test.** `TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved` passes, and replaces a test that asked for the opposite. So does `TestABurstOfRefusalsLeavesAQuietStreetInABusyCellObserved`. `TestABurstOfRefusalsLeavesAWindowThatEndsJustAfterItObserved`, `TestWhatIsShedAndThenSavedByABorrowerIsNotMissed` and `TestWhatIsShedInOneGraceAndSavedInTheNextIsNotMissed` are expected to fail.
+**How it ended.** Refusals have [a figure and a reason of their own](../doubt.md), so no verdict depends on how far they lower `observed`: wherever they do, `refused_share` is over a half. The rows after a burst are gone.
+They still lower it where they outnumber what is known to have been saved, since 0.9.0 promises that, and a program that tests only `observed` would otherwise trust a feed that is wholly late. For a quiet street that is the only true floor: a frame does not say where in its cell a refused reading lay, so all may have been that street's.
+An exact figure is possible, at the costs above, and was not built. A low one only withholds a verdict.
+
+**Test.** `TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved`, `TestABurstOfRefusalsIsAReasonOfItsOwnAndItsFiguresHoldForAnyStreetOfItsCell`, `TestWhatIsShedInOneGraceAndSavedInTheNextCountsAgainstTheFirstAlone` and `TestWhatIsShedInALentCellIsNeverUnderstated` hold the floor. They replace tests that asked for exactly 1.

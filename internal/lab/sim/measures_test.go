@@ -85,5 +85,6 @@ var measureBugs = []mutants.Bug{
 	bug("an-order-forgets-the-way-of-travel", "quantile/form", "shape: &shape{area: a, against: q.Against}}", "c.shape.against = false"),
 	bug("a-station-weighs-by-time", "quantile/form", "finish := func(epsilon float64, weight reading.Weight) {", "weight = reading.ByTime"),
 	bug("a-packed-pane-has-the-mean-of-its-entries", "quantile/form", "entries, slack, totals := p.Entries(), p.Slack(), p.Totals()", "totals.Sum = totalsOf(entries).Sum"),
+	bug("a-packed-pane-judges-every-reading", "quantile/form", "unjudged.Class = d.upTo(&m.classless, maxReadings)", "unjudged.Heading = 0"),
 	bug("a-share-includes-its-threshold", "quantile/sketch", "func (w *Window) upTo(speed reading.Speed) uint64 {", "speed = max(speed, 1) - 1"),
 }

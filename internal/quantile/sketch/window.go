@@ -131,9 +131,6 @@ func (w *Window) Size() int { return 2*cap(w.list) + 2*cap(w.small) + 4*cap(w.me
 // Totals returns the window's exact sums.
 func (w *Window) Totals() Totals { return w.totals }
 
-// Unjudged returns the counts of the readings that its query's filter could not judge.
-func (w *Window) Unjudged() reading.Unjudged { return w.unjudged }
-
 // Answer gives a the status, counts, error, values, mean and shares with which this window, taken as complete, answers a
 // query. It appends to a's slices.
 func (w *Window) Answer(q *view.Spec, a *answer.Answer) {
