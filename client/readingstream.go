@@ -53,6 +53,9 @@ type SendOptions struct {
 	MaxHeld int
 	// GiveUpAfter, if set, is how long readings may stay unsettled before they are sent no more.
 	GiveUpAfter time.Duration
+	// NoHeadingFill sends readings exactly as they are given. Otherwise one that lacks a heading gets it from the vehicle's earlier
+	// readings, where their positions and speeds agree on one (docs/feeds.md). The caller's readings never change.
+	NoHeadingFill bool
 	// NoRetryBudget makes the sender resend at least every second, however loaded the cluster is. It is for testing clusters.
 	NoRetryBudget bool
 }

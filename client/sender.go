@@ -12,7 +12,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/track"
 )
 
 // A Sender sends readings, and resends them until it knows what became of each. That is safe, because a reading counts once
@@ -22,9 +24,10 @@ import (
 // retry budget, and only live readings, whose first grace has not ended, are sent in haste. In a city with later graces it
 // also resends what was shed, behind the live readings, for as long as that can still be saved. docs/ingest.md has the rules.
 type Sender struct {
-	options SendOptions
-	ctx     context.Context // of the dials; it ends with Close
-	cancel  context.CancelFunc
+	options  SendOptions
+	ctx      context.Context // of the dials; it ends with Close
+	cancel   context.CancelFunc
+	headings track.Filler
 
 	mu           sync.Mutex
 	links        []*stationLink
@@ -62,7 +65,7 @@ func NewSender(stations []string, o SendOptions) (*Sender, error) {
 	o.Silence = cmp.Or(o.Silence, 650*time.Millisecond)
 	o.Grace = cmp.Or(o.Grace, 500*time.Millisecond)
 	o.MaxHeld = cmp.Or(o.MaxHeld, 1<<23)
-	s := &Sender{options: o, times: schedule.New(int(o.Grace.Milliseconds()), 0, 0)}
+	s := &Sender{options: o, headings: track.Filler{Zeros: track.BelieveZeros}, times: schedule.New(int(o.Grace.Milliseconds()), 0, 0)}
 	if err := s.SetStations(stations); err != nil {
 		return nil, err
 	}
@@ -132,6 +135,9 @@ func (s *Sender) Submit(readings []Reading, settled func([]ReadingStatus)) {
 
 func (s *Sender) submit(readings []Reading, bounded bool, settled func([]ReadingStatus)) *submission {
 	now := time.Now()
+	if !s.options.NoHeadingFill {
+		readings = s.withHeadings(readings, now)
+	}
 	s.lock()
 	from := s.liveFrom(now)
 	s.unlock()
@@ -160,6 +166,21 @@ func (s *Sender) submit(readings []Reading, bounded bool, settled func([]Reading
 	}
 	s.finish(sub)
 	return sub
+}
+
+// withHeadings returns a copy of the readings if any of them gets a heading.
+func (s *Sender) withHeadings(readings []Reading, now time.Time) []Reading {
+	var filled []Reading
+	s.headings.Find(readings, now.UnixMilli(), func(i int, heading reading.Heading) {
+		if filled == nil {
+			filled = slices.Clone(readings)
+		}
+		track.SetHeading(&filled[i], heading)
+	})
+	if filled == nil {
+		return readings
+	}
+	return filled
 }
 
 // hold counts a submission against MaxHeld, and gives up the oldest to make room for it.

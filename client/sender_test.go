@@ -97,6 +97,25 @@ func TestASenderResendsOnlyWhatIsUnknownPastDeadAndSilentStations(t *testing.T) 
 	}
 }
 
+func TestASenderFillsInHeadingsUnlessItIsToldNotTo(t *testing.T) {
+	for _, asGiven := range []bool{false, true} {
+		var got []reading.Heading
+		station := startStation(t, func(r client.Reading) client.ReadingStatus {
+			got = append(got, r.Attributes.Heading())
+			return client.Saved
+		})
+		north, _ := reading.HeadingOf(0)
+		now := time.Now().Add(time.Minute).UnixMilli()
+		readings := []client.Reading{{Time: now, Speed: 300, Attributes: reading.AttributesOf(north, reading.Bus)}, {Time: now + 1000}}
+		_, err := startSender(t, client.SendOptions{Token: stationToken, NoHeadingFill: asGiven}, station.url).Send(t.Context(), readings)
+		station.mu.Lock()
+		if err != nil || got[0] != north || (got[1] == north) == asGiven || readings[1].Attributes != 0 {
+			t.Errorf("as given: %v; the station got %v, the caller has %+v, and the error is %v", asGiven, got, readings, err)
+		}
+		station.mu.Unlock()
+	}
+}
+
 func TestASenderDoesNotRetryARefusedToken(t *testing.T) {
 	_, err := startSender(t, client.SendOptions{Token: "wrong"}, startStation(t, nil).url).Send(t.Context(), make([]client.Reading, 1))
 	if refusal, ok := errors.AsType[*client.StreamRefusal](err); !ok || refusal.Code != http.StatusUnauthorized {

@@ -79,7 +79,9 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [The mergers' cache of frames](frame-cache.md) | It keeps only as much of the past as is read, earns little garbage, and holds sparse frames compressed. |
 | [Frames on disk](frames-on-disk.md) | One file for each station, written in bulk, and repaired by comparing digests. |
 | [What feeds and files lack](missing-fields.md) | What has one meaning is worked out, what could be misread must be stated, and what is left out lowers `observed`. |
-| [Kafka and brokers' bridges](brokers.md) | A backlog is skipped, not replayed, and nothing that cannot count may hold up what can. |
+| [Filling in headings](headings.md) | One filler for every way in, from memory and only where positions and speeds agree. It gives none where a simpler rule guessed. |
+| [The unit of speeds](speed-units.md) | It is stated, and a run without it only measures. One check judges each vehicle by a vote of its steps. |
+| [Kafka and brokers' bridges](brokers.md) | What is too old of a backlog is not sent, and nothing that cannot count may hold up what can. |
 
 ## Delivering an answer
 

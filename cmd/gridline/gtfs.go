@@ -28,10 +28,11 @@ type gtfsCommand struct {
 	Header      map[string]string `env:"GRIDLINE_FEED_HEADER" mapsep:"\n" placeholder:"NAME=VALUE" help:"A header for the feed's server, such as its key. The variable takes one on each line."`
 	Every       time.Duration     `default:"5s" help:"Time between polls. Keep within what the feed's terms allow."`
 	Fleet       string            `help:"A name that keeps this feed's vehicle ids apart from others. By default the feed's host and path."`
-	Class       string            `default:"other" enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"The class of the feed's vehicles, such as bus or tram."`
-	DeriveSpeed bool              `help:"Take a feed that has no speeds at all, with the straight-line mean since each vehicle's last report."`
-	SpeedUnit   string            `enum:",mps,kmh,mph,knots" default:"" placeholder:"UNIT" help:"mps, kmh, mph or knots. By default mps, as the standard says, and the first reports wait until the next confirm that."`
-	TrustSpeeds bool              `help:"Take speeds that are far too high for the ways that the vehicles cover."`
+	SpeedUnit   string            `enum:",mps,kmh,mph,knots" default:"" placeholder:"UNIT" help:"mps, kmh, mph or knots. Without it nothing is sent: the speeds are measured against the positions, and the command to run is printed."`
+	Class       string            `enum:",other,car,truck,bus,tram,motorcycle,bicycle" default:"" placeholder:"CLASS" help:"The class of the feed's vehicles, such as bus or tram. The queries of routes count no vehicle without one."`
+	DeriveSpeed bool              `help:"Take a feed that has no speeds at all, with the straight-line mean since each vehicle's last report. It needs no unit."`
+	FeedTime    bool              `help:"Give the feed's time to reports that have none. A vehicle that has fallen silent then counts again in each new feed."`
+	TrustSpeeds bool              `help:"Take speeds that are far too high or low for the ways that the vehicles cover."`
 	Polls       int               `help:"Stop after this many polls, and fail if one of them does."`
 
 	Station       []string `placeholder:"URL" group:"Finding the cluster" help:"Stations to send to. By default any of the cluster's."`
@@ -50,6 +51,24 @@ func (c *gtfsCommand) Validate() error {
 }
 
 func (c *gtfsCommand) Run(ctx context.Context) error {
+	bridge := &gtfs.Bridge{
+		URL: c.Feed.String(), Header: http.Header{}, Fleet: cmp.Or(c.Fleet, c.Feed.Host+c.Feed.Path),
+		DeriveSpeed: c.DeriveSpeed, FeedTime: c.FeedTime, TrustSpeeds: c.TrustSpeeds, MPSPerUnit: readfile.MPSPerUnit[c.SpeedUnit],
+	}
+	bridge.Class, _ = reading.ParseClass(c.Class)
+	for name, value := range c.Header {
+		bridge.Header.Set(name, value)
+	}
+	if !bridge.Measures() {
+		if err := c.send(ctx, bridge); err != nil || !bridge.Measures() {
+			return err
+		}
+	}
+	return c.measure(ctx, bridge)
+}
+
+// send returns early if a feed whose speeds were to be derived turns out to state some.
+func (c *gtfsCommand) send(ctx context.Context, bridge *gtfs.Bridge) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sender, resender, leases, err := c.senders(ctx)
@@ -58,30 +77,36 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 	}
 	defer sender.Close()
 	defer resender.Close()
-	bridge := &gtfs.Bridge{
-		URL: c.Feed.String(), Header: http.Header{}, Fleet: cmp.Or(c.Fleet, c.Feed.Host+c.Feed.Path),
-		DeriveSpeed: c.DeriveSpeed, TrustSpeeds: c.TrustSpeeds, MPSPerUnit: readfile.MPSPerUnit[c.SpeedUnit], Send: sender.Send, Resend: resender.Send,
-	}
+	bridge.Send, bridge.Resend = sender.Send, resender.Send
 	if c.Polls == 0 { // Otherwise it is meant to end.
 		bridge.Wait = max(c.Every, time.Second)
 		defer sayLeasesLapse(leases)
 		go keepLease(ctx, bridge, c.sourceName(), leases)
 	}
-	bridge.MayHold = func() time.Duration { return c.mayHold(ctx, sender) }
-	bridge.Class, _ = reading.ParseClass(c.Class)
-	for name, value := range c.Header {
-		bridge.Header.Set(name, value)
+	if c.Class == "" {
+		fmt.Fprintln(os.Stderr, "These vehicles have no class, so the queries of routes do not count them: give --class, such as bus or tram.")
 	}
-	defer flushBridge(ctx, bridge)
-	for polls := 1; ctx.Err() == nil; polls++ {
-		if polls == c.Polls {
-			bridge.MayHold = nil
+	began, warned := time.Now(), false
+	return c.poll(ctx, bridge, func(poll gtfs.Poll) (done bool, _ error) {
+		if bridge.Measures() {
+			return true, nil
 		}
+		if poll.Skipped[gtfs.WrongUnit] > 0 && !warned {
+			warned = true
+			fmt.Fprintln(os.Stderr, wrongUnitWarning(began, time.Now(), slices.Max(sender.Graces())))
+		}
+		return false, c.say(poll, "%s  %s", time.Now().Format(time.TimeOnly), describePoll(poll, slices.Max(sender.Graces())))
+	})
+}
+
+// poll hands each poll to take, until that is done or --polls are over.
+func (c *gtfsCommand) poll(ctx context.Context, bridge *gtfs.Bridge, take func(gtfs.Poll) (done bool, _ error)) error {
+	for polls := 1; ctx.Err() == nil; polls++ {
 		poll, err := bridge.Poll(ctx)
 		switch {
 		case ctx.Err() != nil:
 		case err == nil:
-			if err := c.say(poll, "%s  %s", time.Now().Format(time.TimeOnly), describePoll(poll, slices.Max(sender.Graces()))); err != nil || polls == c.Polls {
+			if done, err := take(poll); done || err != nil || polls == c.Polls {
 				return err
 			}
 		case c.Polls > 0 || client.RefusesToken(err):
@@ -95,25 +120,6 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 		load.SleepUntil(ctx, bridge.FetchedAt().Add(c.Every))
 	}
 	return nil
-}
-
-// flushBridge goes on for a few seconds even if ctx has ended.
-func flushBridge(ctx context.Context, bridge *gtfs.Bridge) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
-	defer cancel()
-	if err := bridge.Flush(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-	}
-}
-
-// mayHold returns the age up to which a reading can wait for another poll, with half of its last grace left for an outage.
-func (c *gtfsCommand) mayHold(ctx context.Context, sender *client.Sender) time.Duration {
-	const margin = 5 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	_ = sender.Connect(ctx) // Until it knows of the later graces, nothing is held.
-	last := slices.Max(sender.Graces())
-	return last - max(margin, last/2) - c.Every
 }
 
 // sourceName does not show the feed's path or query, which may hold a key. Several feeds may have one fleet.
@@ -160,6 +166,7 @@ func (c *gtfsCommand) senders(ctx context.Context) (_, _ *client.Sender, _ *load
 }
 
 func twoSenders(stations []string, options client.SendOptions) (first, second *client.Sender, _ *load.Leases, err error) {
+	options.NoHeadingFill = true // The bridge has done it.
 	if first, err = client.NewSender(stations, options); err == nil {
 		second, err = client.NewSender(stations, options)
 	}
@@ -169,7 +176,7 @@ func twoSenders(stations []string, options client.SendOptions) (first, second *c
 }
 
 func describePoll(p gtfs.Poll, lastGrace time.Duration) string {
-	if len(p.Statuses)+len(p.Skipped)+p.Held == 0 {
+	if len(p.Statuses)+len(p.Skipped) == 0 {
 		return "nothing new"
 	}
 	parts := []string{fmt.Sprintf("%d vehicles", p.Vehicles)}
@@ -183,8 +190,9 @@ func describePoll(p gtfs.Poll, lastGrace time.Duration) string {
 		line += fmt.Sprintf("; %.1f s old, %.1f s at most", float64(p.MedianAgeMS)/1000, float64(p.MaxAgeMS)/1000)
 		line += lateAdvice(p.Lateness, lastGrace)
 	}
-	if p.Held > 0 {
-		line += fmt.Sprintf("; %d held until the next reports show the unit of their speeds, which --speed-unit would settle", p.Held)
+	if len(p.WrongUnit) > 0 {
+		const mostNamed = 3
+		line += fmt.Sprintf("; the unit is wrong for %.40q", p.WrongUnit[:min(len(p.WrongUnit), mostNamed)])
 	}
 	if p.DerivedSpeeds > 0 {
 		line += fmt.Sprintf("; %d speeds derived", p.DerivedSpeeds)
@@ -207,7 +215,9 @@ func describePoll(p gtfs.Poll, lastGrace time.Duration) string {
 var pollAdvice = map[string]string{
 	gtfs.NoVehicle:          "this feed has trip updates or alerts: give the URL of the vehicle positions",
 	gtfs.NoSpeed:            "the feed has no speeds, or only 0: see --derive-speed",
-	gtfs.WrongUnit:          "the feed's speeds are far too high for the way that its vehicles cover: give the right --speed-unit, or --trust-speeds if they are right",
+	gtfs.WrongUnit:          "their speeds are far too high or low for the way that they cover: give the right --speed-unit, or --trust-speeds if they are right",
+	gtfs.NoTime:             "a report needs a time of its own: see --feed-time",
+	gtfs.Jump:               "no speed is derived from a position that no vehicle could have reached",
 	gtfs.NoID:               "no speed can be derived for a vehicle without an id or a licence plate",
 	gtfs.NoFixTime:          "no speed can be derived, since the feed gives its own time for positions that are older",
 	client.Invalid.String(): "invalid ones are outside the city",

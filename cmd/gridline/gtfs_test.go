@@ -16,6 +16,7 @@ import (
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/gtfs"
 )
 
 func TestTheGTFSBridgePresentsItsTokenToANamedStationAndStopsIfItIsRefused(t *testing.T) {
@@ -37,7 +38,7 @@ func TestTheGTFSBridgePresentsItsTokenToANamedStationAndStopsIfItIsRefused(t *te
 	}))
 	defer station.Close()
 
-	command := gtfsCommand{Every: time.Second, Station: []string{station.URL}, Cluster: flags.Cluster{Token: "revoked", Dir: t.TempDir()}}
+	command := gtfsCommand{Every: time.Second, SpeedUnit: "mps", FeedTime: true, Station: []string{station.URL}, Cluster: flags.Cluster{Token: "revoked", Dir: t.TempDir()}}
 	command.Feed, err = url.Parse(agency.URL)
 	check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
@@ -70,5 +71,26 @@ func TestTheNameOfAFeedsLeaseDoesNotShowItsPath(t *testing.T) {
 	}
 	if buses, trams := name("/SECRET/buses"), name("/SECRET/trams"); strings.Contains(buses, "SECRET") || buses == trams {
 		t.Errorf("the names are %s and %s", buses, trams)
+	}
+}
+
+func TestTheGTFSBridgeWithoutAUnitFailsAndNeedsNoCluster(t *testing.T) {
+	feed := must(proto.Marshal(&realtime.FeedMessage{Header: &realtime.FeedHeader{GtfsRealtimeVersion: new("2.0")}}))
+	agency := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(feed) }))
+	defer agency.Close()
+	command := gtfsCommand{Feed: must(url.Parse(agency.URL)), Polls: 1, Cluster: flags.Cluster{Dir: t.TempDir()}}
+	if err := command.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "--speed-unit") {
+		t.Errorf("the bridge ended with %v", err)
+	}
+}
+
+func TestAUnitIsSuggestedOnlyIfTheMeasurementFitsIt(t *testing.T) {
+	for ratio, want := range map[float64]string{0.95: "mps", 1.25: "mps", 1.6: "UNIT", 2.3: "mph", 3.6: "kmh", 4.4: "kmh", 0.3: "UNIT", 9: "UNIT"} {
+		if _, got := adviceOn(gtfs.Measurement{Steps: 100, Ratio: ratio}); got != "--speed-unit "+want {
+			t.Errorf("%v times the pace suggests %s", ratio, got)
+		}
+	}
+	if _, got := adviceOn(gtfs.Measurement{Steps: 3, Ratio: 1}); got != "--speed-unit UNIT" {
+		t.Errorf("three steps suggest %s", got)
 	}
 }

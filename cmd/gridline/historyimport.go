@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/importer"
 	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/readfile"
 )
 
@@ -91,6 +92,9 @@ func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client
 	}
 	if report.Conflicts > 0 {
 		report.LeftOut = append(report.LeftOut, readfile.Reason{Problem: importer.Conflicting, Rows: report.Conflicts})
+	}
+	if report.WrongUnit > 0 {
+		report.LeftOut = append(report.LeftOut, readfile.Reason{Problem: importer.WrongUnit, Rows: report.WrongUnit})
 	}
 	for _, reason := range report.LeftOut {
 		report.Skipped[reason.String()] = reason.Rows
@@ -204,10 +208,15 @@ func (r *importReport) shortfall() error {
 		return strings.Join(ids, ", ")
 	}
 	if len(r.LackHeadings) > 0 {
-		problems = append(problems, fmt.Sprintf("no row has a heading, or only 0 whichever way it goes, or one in radians, so the queries for a direction got nothing (%s): name its column with --columns heading=NAME", some(r.LackHeadings)))
+		problems = append(problems, fmt.Sprintf("the headings are in radians, or there are none and no vehicle's way shows any, so the queries for a direction got nothing (%s): name its column with --columns heading=NAME", some(r.LackHeadings)))
 	}
 	if len(r.LackClasses) > 0 {
 		problems = append(problems, fmt.Sprintf("no row has a class, so the queries for one got nothing (%s): give --class, --classes or --columns class=NAME", some(r.LackClasses)))
+	}
+	if first := r.FirstWrongUnit; r.WrongUnit > 0 {
+		problems = append(problems, fmt.Sprintf("%d rows were left out and lower observed, since their vehicles' speeds seem to be in another unit (one is at %s, at lon %.5f and lat %.5f): "+
+			"convert them and import the files again, or give --trust-speeds if they are right",
+			r.WrongUnit, time.UnixMilli(first.Time).UTC().Format(time.RFC3339), float64(first.Position.X)/grid.UnitsPerDegree, float64(first.Position.Y)/grid.UnitsPerDegree))
 	}
 	var unused importer.Unused
 	for _, u := range r.Recorded {

@@ -154,7 +154,7 @@ func TestKafka(t *testing.T) {
 	long.Only(t, "it starts a Kafka broker")
 	t.Parallel()
 	b := startBroker(t)
-	t.Run("a backlog is skipped and counted", b.tryBacklog)
+	t.Run("a backlog that is too old is counted, and not sent", b.tryBacklog)
 	t.Run("safety messages come over TLS with a password, and bad ones are skipped", b.trySafetyMessages)
 	t.Run("new partitions, and a topic that is made again, are read", b.tryChangingTopic)
 	t.Run("each of two clusters gets every reading, or its source ends", b.tryTwoClusters)
@@ -226,7 +226,7 @@ func (b *broker) tryBacklog(t *testing.T) {
 	f.awaitCommitted(t, 1000)
 	crash(source)
 
-	// Were the whole backlog fetched, the garbage near its end would be counted as bad.
+	// Its timestamps may be wrong, so the backlog is read from its end, where the garbage is.
 	f.produce(backlog, time.Now())
 	f.publish([]byte("garbage"), time.Now())
 	f.Flush(t.Context())
@@ -235,7 +235,7 @@ func (b *broker) tryBacklog(t *testing.T) {
 	f.produce(1000, time.Now())
 	source = f.source("")
 	f.awaitCommitted(t, f.produced.Load()+1)
-	if got, want := outcomesOf(t, source).Outcomes, map[string]int64{"saved": 1000, kafka.TooOld: backlog + 1}; !maps.Equal(got, want) {
+	if got, want := outcomesOf(t, source).Outcomes, map[string]int64{"saved": 1000, kafka.TooOld: backlog, kafka.Bad: 1}; !maps.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

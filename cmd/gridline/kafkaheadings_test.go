@@ -2,37 +2,67 @@ package main
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/gridline/gridline/api"
 )
 
-func TestANewKafkaSourceKnowsTheHeadingOfAVehicleThatHasStoodForLong(t *testing.T) {
+func TestAKafkaSourceThatStartsAgainKnowsTheHeadingOfAVehicleThatStands(t *testing.T) {
 	t.Parallel()
 	b := startBroker(t)
 	b.createTopic("queue", 1)
-	b.Client = b.newProducer(kgo.ProducerBatchCompression(kgo.NoCompression()))
 	f, messages := b.newCluster(t, "queue", 20_000), int64(0)
 	report := func(times int, vehicle string, ago time.Duration, rest string) {
 		for at := time.Now().Add(-ago); times > 0; times-- {
-			f.publish(fmt.Appendf(nil, `{"vehicle":%q,"time_ms":%d,"lon":%f,"lat":%f,%s}`, vehicle, at.UnixMilli(), f.box[0]+0.001, f.box[1]+0.001, rest), at)
+			f.publish(fmt.Appendf(nil, `{"vehicle":%q,"time_ms":%d,"lon":%f,"lat":%f,%s}`, vehicle, at.UnixMilli(), f.box[0]+0.001, f.box[1]+0.001, rest), noTimestamp)
 			messages++
 		}
+		check(t, f.Flush(t.Context()))
 	}
-	large := `"speed_mps":9` + strings.Repeat(" ", 500_000) // stands for a busy topic's other messages
-	report(4, "other", 210*time.Second, large)
 	report(1, "queued", 200*time.Second, `"speed_mps":3,"heading_deg":90`)
-	report(200, "other", 190*time.Second, large)
+	report(1000, "other", 190*time.Second, `"speed_mps":9`)
 	report(1, "queued", 100*time.Second, `"speed_mps":0`)
-	check(t, f.Flush(t.Context()))
+	source := f.source("")
+	f.awaitCommitted(t, messages)
+	crash(source)
 	report(1, "queued", 0, `"speed_mps":0`)
 	f.source("")
 	f.awaitCommitted(t, messages)
 	if east := f.count(t, api.Measures{HeadingDeg: []int{45, 135}}); east != 1 {
 		t.Errorf("the east has %d readings, and all directions %d", east, f.count(t, api.Measures{}))
+	}
+}
+
+// noTimestamp is what several producer libraries give their records.
+var noTimestamp = time.UnixMilli(-1)
+
+func TestAKafkaBacklogIsSavedWhateverItsTimestampsAre(t *testing.T) {
+	t.Parallel()
+	b := startBroker(t)
+	stamps := []func(time.Time) time.Time{
+		func(time.Time) time.Time { return noTimestamp },
+		func(at time.Time) time.Time { return time.UnixMilli(at.Unix()) },
+		func(at time.Time) time.Time { return at.Add(-time.Hour) },
+		func(at time.Time) time.Time { return at.Add(30 * time.Minute) },
+	}
+	b.createTopic("stamps", int32(len(stamps))) // They take turns, so each partition has one kind.
+	f, messages := b.newCluster(t, "stamps", 60_000), int64(0)
+	report := func(vehicles int, ago time.Duration) {
+		at := time.Now().Add(-ago)
+		for vehicle := range vehicles {
+			message := fmt.Appendf(nil, `{"vehicle":"%d","time_ms":%d,"lon":%f,"lat":%f,"speed_mps":9}`, vehicle, at.UnixMilli(), f.box[0]+0.001, f.box[1]+0.001)
+			f.publish(message, stamps[vehicle%len(stamps)](at))
+			messages++
+		}
+		check(t, f.Flush(t.Context()))
+	}
+	report(400_000, 10*time.Minute)
+	report(400, 0)
+	report(80_000, 9*time.Minute)
+	f.source("")
+	f.awaitCommitted(t, messages)
+	if saved := f.count(t, api.Measures{}); saved != 400 {
+		t.Errorf("%d of the 400 readings within their grace are saved", saved)
 	}
 }

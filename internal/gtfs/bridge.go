@@ -41,11 +41,12 @@ type Bridge struct {
 	// A report that has no speed gets the mean speed in a straight line since the vehicle's last one.
 	// That means something else than a speedometer's, so a feed without any speeds needs DeriveSpeed.
 	DeriveSpeed bool
-	// MPSPerUnit converts the feed's speeds. If it is 0 they are in m/s, as the standard says, which the first reports cannot show.
+	// MPSPerUnit converts the feed's speeds. Many feeds do not keep to the standard's m/s, and no first report can show it.
+	// So without it the bridge only measures, unless it derives all its speeds.
 	MPSPerUnit float64
-	// MayHold, if set, returns the age up to which a reading can wait for the next poll and still be saved. It waits only while the unit is in doubt.
-	MayHold func() time.Duration
-	// TrustSpeeds takes speeds even if they are far too high for the ways that the vehicles cover.
+	// FeedTime gives the feed's time to a report that has none. A vehicle that is silent then counts again in each new feed.
+	FeedTime bool
+	// TrustSpeeds takes speeds even if they are far too high or low for the ways that the vehicles cover.
 	TrustSpeeds bool
 	// Send gets each poll's readings, and Resend those that it has not settled within sendTimeout. They must not share a
 	// queue, or the old readings of a group that is down would keep the new ones of all others waiting.
@@ -58,12 +59,13 @@ type Bridge struct {
 	fetchedAt  time.Time
 	next       *fetching // for the next poll, if that was due while the last still waited
 
-	vehicles     map[uint64]vehicle
-	headings     track.Headings
-	statesSpeeds bool // some report had one above 0
-	pace         pace
-	probation    probation
-	unusable     unusable
+	vehicles      map[uint64]vehicle
+	seen          map[identity]time.Time // when a feed last had each report
+	headings      track.Filler
+	units         track.Units
+	statesSpeeds  bool // some report had one above 0
+	pace          pace
+	lacksVehicles bool // too many of them are unusable
 
 	atWork atomic.Bool
 	due    atomic.Pointer[time.Time] // of the next poll; nil during one
@@ -73,10 +75,10 @@ type Bridge struct {
 
 // A Poll is the result of fetching the feed once.
 type Poll struct {
-	Vehicles int            `json:"vehicles"`       // 0 if the feed has not changed
-	Statuses map[string]int `json:"statuses"`       // the new reports, counted by status
-	Skipped  map[string]int `json:"skipped"`        // new reports that could not become readings, by reason
-	Held     int            `json:"held,omitempty"` // until later reports show the unit of their speeds
+	Vehicles  int            `json:"vehicles"`             // 0 if the feed has not changed
+	Statuses  map[string]int `json:"statuses"`             // the new reports, counted by status
+	Skipped   map[string]int `json:"skipped"`              // new reports that could not become readings, by reason
+	WrongUnit []string       `json:"wrong_unit,omitempty"` // the ids of the vehicles whose speeds are contradicted
 
 	// Of the new readings.
 	DerivedSpeeds   int `json:"derived_speeds,omitempty"`
@@ -100,26 +102,25 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 		f = b.startFetch(ctx)
 	}
 	hung := time.AfterFunc(hungFetch, func() { b.atWork.Store(false) })
-	b.resendDuring(ctx, f.running.Done(), slowFetch, fetchTimeout)
+	b.resendDuring(ctx, f.running.Done(), slowFetch)
 	hung.Stop()
 	b.fetchedAt = f.began
 	feed, err := f.feed, f.err
 	poll := Poll{Statuses: map[string]int{}, Skipped: map[string]int{}}
 	if err != nil {
 		b.atWork.Store(false)
-		return poll, errors.Join(err, b.await(b.deliver(ctx, b.vet(nil, &poll), false), time.Now(), &poll))
+		return poll, errors.Join(err, b.await(b.deliver(ctx, nil, false), time.Now(), &poll))
 	}
 	first := b.vehicles == nil
 	var readings []reading.Reading
 	if feed != nil {
 		readings = b.newReadings(feed, &poll)
-		b.unusable.endVersion(&poll)
 	}
 	if !first {
 		poll.MedianAgeMS, poll.MaxAgeMS = ages(readings, time.Now())
 	}
-	d, sent := b.deliver(ctx, b.vet(readings, &poll), !first), time.Now()
-	b.atWork.Store(!b.refusesUnit() && poll.Held == 0 && !b.unusable.tooMany())
+	d, sent := b.deliver(ctx, readings, !first), time.Now()
+	b.atWork.Store(!b.Measures() && !b.lacksVehicles)
 	if b.Wait > 0 {
 		select {
 		case <-d.tried:
@@ -148,7 +149,7 @@ func (b *Bridge) await(d *delivery, sent time.Time, poll *Poll) error {
 	return err
 }
 
-// AtWork reports whether the last poll got the feed, could use its reports, believed its speeds and held no report back,
+// AtWork reports whether the last poll got the feed, could use the reports of nearly all its vehicles,
 // and the next is not long overdue. Any goroutine may call it.
 func (b *Bridge) AtWork(now time.Time) bool {
 	due := b.due.Load()
@@ -162,14 +163,14 @@ func (b *Bridge) FetchedAt() time.Time { return b.fetchedAt }
 func (b *Bridge) Pause(ctx context.Context, wait time.Duration) {
 	paused, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	b.resendDuring(ctx, paused.Done(), 0, wait)
+	b.resendDuring(ctx, paused.Done(), 0)
 }
 
-// resendDuring returns when over is closed, which is within longest. If that takes longer than a delay, it sends the readings that wait for the next poll.
-func (b *Bridge) resendDuring(ctx context.Context, over <-chan struct{}, delay, longest time.Duration) {
+// resendDuring returns when over is closed. If that takes longer than a delay, it sends the readings that wait for the next poll.
+func (b *Bridge) resendDuring(ctx context.Context, over <-chan struct{}, delay time.Duration) {
 	select {
 	case <-time.After(delay):
-		b.deliver(ctx, b.release(longest), false)
+		b.deliver(ctx, nil, false)
 		<-over
 	case <-over:
 	}

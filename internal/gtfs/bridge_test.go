@@ -22,7 +22,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-const noon = 1798761600
+const noon = 1767268800
 
 func bus(id string, at uint64, lat float32, speed *float32) *realtime.FeedEntity {
 	return &realtime.FeedEntity{Id: new("entity"), Vehicle: &realtime.VehiclePosition{
@@ -63,7 +63,7 @@ func newHarness(t *testing.T) *harness {
 		w.Write(feed)
 	}))
 	t.Cleanup(server.Close)
-	r.Bridge = Bridge{URL: server.URL, Fleet: "metro", Send: func(_ context.Context, readings []reading.Reading) ([]reading.Status, error) {
+	r.Bridge = Bridge{URL: server.URL, Fleet: "metro", MPSPerUnit: 1, Send: func(_ context.Context, readings []reading.Reading) ([]reading.Status, error) {
 		if r.down {
 			return slices.Repeat([]reading.Status{reading.Unknown}, len(readings)), errors.New("down")
 		}
@@ -82,6 +82,7 @@ var ten = new(float32(10))
 
 func TestEachReportIsSentOnceWithItsOwnTime(t *testing.T) {
 	r := newHarness(t)
+	r.FeedTime = true
 	r.poll(feedOf(bus("a", noon, 53.5, ten), bus("b", 0, 53.25, ten)))
 	second := feedOf(bus("a", noon+1, 53.5, ten), bus("b", 0, 53.25, ten), bus("a", noon+1, 53.5, ten))
 	r.poll(second)
@@ -101,11 +102,11 @@ func TestABearingBecomesTheHeading(t *testing.T) {
 	r := newHarness(t)
 	r.Class = reading.Tram
 	buses := []*realtime.FeedEntity{bus("a", noon, 53, ten), bus("b", noon, 53, ten), bus("c", noon, 53, ten), bus("d", noon, 53, ten)}
-	for i, bearing := range []float32{87.5, 0, -1} {
+	for i, bearing := range []float32{87.5, 1, -1} {
 		buses[i].Vehicle.Position.Bearing = &bearing
 	}
 	r.poll(feedOf(buses...))
-	for i, want := range []reading.Heading{89, 1, reading.NoHeading, reading.NoHeading} {
+	for i, want := range []reading.Heading{89, 2, reading.NoHeading, reading.NoHeading} {
 		if got := r.saved[i].Attributes; got != reading.AttributesOf(want, reading.Tram) {
 			t.Errorf("report %d has the heading %d and is a %v", i, got.Heading(), got.Class())
 		}
@@ -251,7 +252,7 @@ func TestUnsettledReadingsAreSentWhileTheFeedIsLeftAloneOrHangs(t *testing.T) {
 func TestTheFeedIsFetchedOnTimeWhileAPollWaitsForStatuses(t *testing.T) {
 	var fetches atomic.Int32
 	again := make(chan struct{})
-	b := Bridge{Wait: time.Millisecond, URL: serve(t, func(w http.ResponseWriter, _ *http.Request) {
+	b := Bridge{MPSPerUnit: 1, Wait: time.Millisecond, URL: serve(t, func(w http.ResponseWriter, _ *http.Request) {
 		if fetches.Add(1) == 2 {
 			close(again)
 		}
@@ -271,45 +272,71 @@ func TestTheFeedIsFetchedOnTimeWhileAPollWaitsForStatuses(t *testing.T) {
 }
 
 func TestStraysDoNotKeepABridgeFromWorkBetweenTheReportsOfTheOthers(t *testing.T) {
-	r, absurd := newHarness(t), new(float32(6553.5))
-	for i := range uint64(2 * unusableInARow) {
-		if r.poll(feedOf(bus("a", noon, 53, ten), bus("b", noon, 53, ten), bus("stray", noon+i, 53, absurd))); !r.AtWork(time.Now()) {
+	r := newHarness(t)
+	for i := range uint64(20) {
+		speed := ten
+		if i > 2 { // It has given readings, and then goes wrong.
+			speed = new(float32(6553.5))
+		}
+		if r.poll(feedOf(bus("a", noon, 53, ten), bus("b", noon, 53, ten), bus("stray", noon+i, 53, speed))); !r.AtWork(time.Now()) {
 			t.Fatalf("it is not at work after %d reports of one stray", i+1)
 		}
 	}
 }
 
-func TestParkedVehiclesDoNotHideThatTheOthersAreSkipped(t *testing.T) {
-	for name, parkedReports := range map[string]uint64{"with old reports": 0, "with new reports": 1} {
-		t.Run(name, func(t *testing.T) {
-			r := newHarness(t)
-			poll := func(i uint64, speed float32) bool {
-				at := noon + i*parkedReports
-				r.poll(feedOf(bus("a", noon+i, 53+float32(i)/10_000, &speed), bus("parked", at, 53, nil), bus("too", at, 53, nil), bus("old", noon, 53, ten), bus("older", noon, 53, ten)))
-				return r.AtWork(time.Now())
+func TestABridgeIsNotAtWorkWhileItSkipsOverATenthOfItsVehicles(t *testing.T) {
+	r := newHarness(t)
+	for poll, faulty := range []int{0, 2, 3, 18, 0} {
+		var buses []*realtime.FeedEntity
+		for id := range 20 {
+			switch at := uint64(noon + poll); {
+			case id < faulty:
+				buses = append(buses, bus(fmt.Sprint(id), at, 53, new(float32(6553.5))))
+			case id == 19: // It is parked, and leaves out its speed.
+				buses = append(buses, bus(fmt.Sprint(id), at, 53, nil))
+			default:
+				buses = append(buses, bus(fmt.Sprint(id), at, 53, ten))
 			}
-			r.TrustSpeeds = true
-			poll(0, 10)
-			for i := uint64(1); i <= unusableInARow; i++ {
-				if atWork := poll(i, 6553.5); atWork != (i < unusableInARow) {
-					t.Errorf("after %d unusable reports, it is at work: %v", i, atWork)
-				}
-			}
-			if !poll(unusableInARow+1, 10) {
-				t.Error("the feed has speeds again")
-			}
-		})
+		}
+		if r.poll(feedOf(buses...)); r.AtWork(time.Now()) != (faulty <= 2) {
+			t.Errorf("with %d of 20 skipped, it is at work: %v", faulty, r.AtWork(time.Now()))
+		}
 	}
 }
 
 func TestABridgeIsNotAtWorkWhileItSkipsAllReports(t *testing.T) {
 	r := newHarness(t)
-	for i := range uint64(unusableInARow) {
-		if r.poll(feedOf(bus("a", noon+i, 53, nil))); r.AtWork(time.Now()) != (i+1 < unusableInARow) {
-			t.Errorf("after %d reports without a speed, it is at work: %v", i+1, r.AtWork(time.Now()))
+	for _, unusable := range []*realtime.FeedEntity{bus("a", 0, 53, ten), bus("a", noon, 53, nil)} {
+		if r.poll(feedOf(unusable)); r.AtWork(time.Now()) {
+			t.Errorf("it is at work with only %v", unusable)
 		}
 	}
-	if r.poll(feedOf(bus("a", noon+unusableInARow, 53, ten))); !r.AtWork(time.Now()) {
+	if r.poll(feedOf(bus("a", noon+1, 53, ten))); !r.AtWork(time.Now()) {
 		t.Error("the feed has speeds again")
+	}
+}
+
+func TestAReportGetsTheFeedsTimeOnlyOnRequest(t *testing.T) {
+	r := newHarness(t)
+	if poll, _ := r.poll(feedOf(bus("a", 0, 53, ten))); len(r.saved) > 0 || poll.Skipped[NoTime] != 1 {
+		t.Errorf("saved %+v, and skipped %v", r.saved, poll.Skipped)
+	}
+}
+
+func TestAnEntityWithAVehiclesIDAndAnotherTimeIsSentOnceAndHidesNothing(t *testing.T) {
+	for _, apart := range []int{-600, -30, 200_000_000} {
+		r := newHarness(t)
+		r.DeriveSpeed = true
+		speeds, _ := r.drive(8, func(feed, id int) *realtime.FeedEntity {
+			if id == 0 {
+				return northbound(0, 5*feed, 50*feed)
+			} else if id > 1 {
+				return nil
+			}
+			return bus("0", uint64(noon+apart), 2, new(float32(0)))
+		})
+		if !maps.Equal(speeds, map[int]int{0: 1, 10: 7}) {
+			t.Errorf("beside a report that is %d s apart, the speeds are %v", apart, speeds)
+		}
 	}
 }

@@ -92,6 +92,7 @@ func (b *Bridge) get(ctx context.Context) (response *http.Response, withheld boo
 		return nil, false, err
 	}
 	maps.Copy(request.Header, b.Header)
+	request.Header.Del("Accept-Encoding") // The client asks for gzip by itself, and unpacks the reply only if it has.
 	maps.Copy(request.Header, b.validators)
 	client := http.Client{CheckRedirect: func(next *http.Request, before []*http.Request) error {
 		if len(before) >= maxRedirects {

@@ -1,6 +1,7 @@
 package gtfs
 
 import (
+	"compress/gzip"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -57,5 +58,21 @@ func TestAFeedThatHasADateIsFetchedOnlyWhenThatChanges(t *testing.T) {
 			t.Errorf("fetch %d: %v, %v", i, feed, err)
 		}
 		modified = modified.Add(time.Duration(i) * time.Second)
+	}
+}
+
+func TestAUsersAcceptEncodingDoesNotKeepTheFeedPacked(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if got := r.Header.Get("Accept-Encoding"); got != "gzip" {
+			t.Errorf("the bridge accepts %q", got)
+		}
+		w.Header().Set("Content-Encoding", "gzip")
+		packed := gzip.NewWriter(w)
+		packed.Write(feedOf())
+		packed.Close()
+	}))
+	defer server.Close()
+	if _, err := (&Bridge{URL: server.URL, Header: http.Header{"Accept-Encoding": {"gzip, br"}}}).fetch(t.Context()); err != nil {
+		t.Error(err)
 	}
 }

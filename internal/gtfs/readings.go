@@ -23,16 +23,18 @@ const (
 	NoPosition = "no_position"
 	BadSpeed   = "bad_speed"
 	NoSpeed    = "no_speed"   // and none is derived, because the feed has none at all
-	WrongUnit  = "wrong_unit" // the feed's speeds are far above those at which its vehicles get on
+	NoUnit     = "no_unit"    // the bridge only measures
+	WrongUnit  = "wrong_unit" // the vehicle's speeds are far above or below its pace
 
 	// Why no speed can be derived.
 	NoSpeedYet = "no_speed_yet" // there are too few earlier reports
+	Jump       = "jump"         // its position or the one before is a stray
 	NoID       = "no_id"
 	NoFixTime  = "no_fix_time" // the report's time is not that of its position
 )
 
-// maxVehicles is how many are remembered, beyond those of the last feed.
-const maxVehicles = 1 << 18
+// maxRemembered is how many reports and vehicles are remembered, beyond those of the last feed.
+const maxRemembered = 1 << 18
 
 // A report is a reading that may still lack its speed and heading.
 type report struct {
@@ -41,8 +43,18 @@ type report struct {
 	named     bool // the vehicle can be followed from one report to the next
 	ownTime   bool // as against the feed's
 
+	id      string // as the feed gives it
+	newest  bool   // of its vehicle
 	step    step
 	vehicle vehicle // as of this report
+	verdict track.Verdict
+}
+
+// An identity is what makes two reports the same reading.
+type identity struct {
+	vehicle  uint64
+	time     int64
+	position grid.Point
 }
 
 func (r *report) statesMotion() bool { return r.statedMPS != nil && *r.statedMPS > 0 }
@@ -52,40 +64,46 @@ func (b *Bridge) newReadings(feed *feed, poll *Poll) (readings []reading.Reading
 	now := time.Now()
 	reports := b.newReports(feed, poll, now)
 	tooSoon := b.pace.note(reports)
-	b.headings.OfMoving = true
-	b.headings.Expire(now.UnixMilli())
+	b.units.Expire(now.UnixMilli())
+	for i := range reports {
+		if b.isPlaceholder(&reports[i]) {
+			reports[i].statedMPS = nil
+		}
+		b.judgeUnit(&reports[i])
+	}
 	for i := range reports {
 		r := &reports[i]
-		if b.isPlaceholder(r) {
-			r.statedMPS = nil
-		}
 		var why string
 		r.Speed, why = b.speed(r, tooSoon)
-		derived := r.named && b.headings.Complete(&r.Reading)
-		if b.unusable.noteNew(r, why, now); why != "" {
+		if v, remembered := b.vehicles[r.Vehicle]; remembered && r.newest {
+			v.unusable = slices.Contains(unusableReasons, why)
+			b.vehicles[r.Vehicle] = v
+		}
+		if why == WrongUnit && r.verdict.IsWrong() {
+			poll.WrongUnit = append(poll.WrongUnit, r.id)
+		}
+		if why != "" {
 			poll.Skipped[why]++
 			continue
-		}
-		if v, remembered := b.vehicles[r.Vehicle]; remembered {
-			v.read = now
-			b.vehicles[r.Vehicle] = v
 		}
 		readings = append(readings, r.Reading)
 		if r.statedMPS == nil {
 			poll.DerivedSpeeds++
 		}
-		if derived {
-			poll.DerivedHeadings++
-		} else if r.Attributes.Heading() == reading.NoHeading {
+	}
+	poll.DerivedHeadings = b.headings.Fill(readings, now.UnixMilli())
+	for _, r := range readings {
+		if r.Attributes.Heading() == reading.NoHeading {
 			poll.WithoutHeading++
 		}
 	}
+	b.lacksVehicles = b.tooManyUnusable(poll, now)
 	return readings
 }
 
 func (b *Bridge) newReports(feed *feed, poll *Poll, now time.Time) (reports []report) {
 	if b.vehicles == nil {
-		b.vehicles = map[uint64]vehicle{}
+		b.vehicles, b.seen = map[uint64]vehicle{}, map[identity]time.Time{}
 	}
 	others := 0
 	for entity, err := range feed.entities {
@@ -105,40 +123,59 @@ func (b *Bridge) newReports(feed *feed, poll *Poll, now time.Time) (reports []re
 			poll.Skipped[why]++
 			continue
 		}
-		if r.vehicle = b.vehicles[r.Vehicle]; r.vehicle.time != r.Time || r.vehicle.position != r.Position {
-			r.step = r.vehicle.advance(&r)
-			b.statesSpeeds = b.statesSpeeds || r.statesMotion()
-			if r.named && r.statesMotion() && b.probation.began.IsZero() {
-				b.probation.began = now
-			}
+		key := identity{r.Vehicle, r.Time, r.Position}
+		_, known := b.seen[key]
+		b.seen[key] = now
+		if !known {
+			b.follow(&r, now)
 			reports = append(reports, r)
-		} else {
-			b.unusable.noteUnchanged(&r.vehicle, now)
 		}
-		r.vehicle.seen = now
-		b.vehicles[r.Vehicle] = r.vehicle
 	}
 	if poll.Vehicles == 0 && others > 0 {
 		poll.Skipped[NoVehicle] = others
 	}
-	// A differential feed has only the vehicles that have just reported.
-	absence := track.MaxStepMS * time.Millisecond
-	if len(b.vehicles) > poll.Vehicles+maxVehicles {
-		absence = 0
-	}
-	maps.DeleteFunc(b.vehicles, func(_ uint64, v vehicle) bool { return now.Sub(v.seen) > absence })
+	b.forget(poll.Vehicles, now)
 	return reports
+}
+
+// follow moves a vehicle on to a new report, unless that is older than its last, or dated far ahead.
+func (b *Bridge) follow(r *report, now time.Time) {
+	b.statesSpeeds = b.statesSpeeds || r.statesMotion()
+	r.vehicle = b.vehicles[r.Vehicle]
+	if r.newest = r.Time > r.vehicle.time && r.Time <= now.UnixMilli()+track.MaxStepMS; r.newest {
+		r.step = r.vehicle.advance(r)
+		r.vehicle.heard, r.vehicle.named = now, r.named
+		b.vehicles[r.Vehicle] = r.vehicle
+	}
+}
+
+// forget keeps what the last feed lacked for a while. A differential one has only the vehicles that have just reported,
+// and a feed's servers may be at different versions.
+func (b *Bridge) forget(inLastFeed int, now time.Time) {
+	const keepReports, keepVehicles = track.MaxStepMS * time.Millisecond, time.Hour
+	crowded := len(b.seen) > inLastFeed+maxRemembered
+	maps.DeleteFunc(b.seen, func(_ identity, seen time.Time) bool {
+		return now.Sub(seen) > keepReports || crowded && seen.Before(now)
+	})
+	crowded = len(b.vehicles) > inLastFeed+maxRemembered
+	maps.DeleteFunc(b.vehicles, func(_ uint64, v vehicle) bool {
+		return now.Sub(v.heard) > keepVehicles || (crowded || !v.named) && v.heard.Before(now)
+	})
 }
 
 // locate returns what a report itself says, or why it is of no use.
 func (b *Bridge) locate(header *realtime.FeedHeader, stated *realtime.VehiclePosition) (r report, why string) {
-	if r.Time = millis(cmp.Or(stated.GetTimestamp(), header.GetTimestamp())); r.Time == 0 {
-		return r, NoTime
+	stamp := stated.GetTimestamp()
+	if r.ownTime = stamp != 0; !r.ownTime && b.FeedTime {
+		stamp = header.GetTimestamp()
 	}
 	// Feeds put a vehicle that has no fix at 0, 0.
 	position, ok := grid.PointAt(float64(stated.Position.GetLongitude()), float64(stated.Position.GetLatitude()))
 	if !ok || position == (grid.Point{}) || stated.Position.Longitude == nil || stated.Position.Latitude == nil {
 		return r, NoPosition
+	}
+	if r.Time = millis(stamp); r.Time == 0 {
+		return r, NoTime
 	}
 	// Some feeds write -1 for no bearing or no speed.
 	heading := reading.NoHeading
@@ -155,7 +192,7 @@ func (b *Bridge) locate(header *realtime.FeedHeader, stated *realtime.VehiclePos
 		id = fmt.Sprintf("%s/%d/%d/%d", stated.Vehicle.GetLabel(), r.Time/1000, position.X, position.Y)
 	}
 	r.Vehicle, r.Position, r.Attributes = reading.VehicleID(b.Fleet+"/"+id), position, reading.AttributesOf(heading, b.Class)
-	r.ownTime = stated.GetTimestamp() != 0
+	r.id = id
 	return r, ""
 }
 

@@ -2,55 +2,10 @@ package gtfs
 
 import (
 	"cmp"
-	"time"
 
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/track"
 )
-
-// A vehicle is what its reports so far say about the next.
-type vehicle struct {
-	time     int64
-	position grid.Point
-	seen     time.Time // when a feed last had it
-	read     time.Time // when it last gave a reading
-
-	repeated    bool // the last had the position of the one before
-	statesSpeed bool // some report had one above 0
-	hasMoved    bool
-	drives      int // how many of its steps were
-}
-
-// lacksSpeeds reports whether it has driven for long without stating one above 0.
-func (v *vehicle) lacksSpeeds() bool { return !v.statesSpeed && v.drives >= vehicleDrives }
-
-// A step is the way from a vehicle's last report to its new one.
-type step struct {
-	metres, seconds float64 // no seconds if there is no report to start from
-	afterRepeat     bool
-}
-
-func (s step) isRepeat() bool { return s.seconds > 0 && s.metres == 0 }
-
-func (s step) isDrive() bool { return track.IsDrive(s.metres, s.seconds) }
-
-// advance moves the vehicle on to a report, unless that is older than its last.
-func (v *vehicle) advance(r *report) (s step) {
-	elapsed := r.Time - v.time
-	if elapsed < 0 && elapsed >= -track.MaxStepMS {
-		return s
-	}
-	if elapsed > 0 && elapsed <= track.MaxStepMS {
-		s = step{track.Metres(v.position, r.Position), float64(elapsed) / 1000, v.repeated}
-	}
-	v.time, v.position, v.repeated = r.Time, r.Position, s.isRepeat()
-	v.statesSpeed, v.hasMoved = v.statesSpeed || r.statesMotion(), v.hasMoved || s.metres > 0
-	if s.isDrive() {
-		v.drives++
-	}
-	return s
-}
 
 // A pace tells whether a feed's times are those at which the positions were measured.
 //
@@ -59,20 +14,14 @@ func (v *vehicle) advance(r *report) (s step) {
 type pace struct {
 	leaps, strides int // quick steps that followed a repeated position, and the other quick steps
 
-	// Of the drives that ended in a stated speed, or in a 0 that was left out: their number, their length, and what it would be at that speed.
-	drives, metres, statedMetres float64
+	legs int // of vehicles, not counting each one's first
 
-	steps   int
 	feeds   int     // that had new reports
 	seconds float64 // about how long those span
 }
 
 const (
 	quickMPS = 4
-	// So many drives of one vehicle show whether its speeds can be believed.
-	vehicleDrives = 4
-	// A straight line cuts corners, but not by this factor. Speeds in mph are 2.2 times too high, and in km/h 3.6 times.
-	mostOverstated = 1.8
 	// A feed is taken to repeat old positions if it has fewer than so many strides for each leap.
 	stridesPerLeap = 3
 	// paceMemory is about how many quick steps a verdict rests on, so that it follows a feed that changes.
@@ -92,21 +41,15 @@ func (p *pace) note(reports []report) (tooSoon bool) {
 		if s.seconds == 0 {
 			continue
 		}
-		p.steps++
 		shortest, tooSoon = min(cmp.Or(shortest, s.seconds), s.seconds), tooSoon || s.isRepeat()
 		if quick := s.metres >= quickMPS*s.seconds; quick && s.afterRepeat {
 			p.leaps++
 		} else if quick {
 			p.strides++
 		}
-		if mps := reports[i].statedMPS; s.isDrive() && (mps != nil || !reports[i].vehicle.lacksSpeeds()) {
-			// Without those that end at a stop, the speeds would seem too high.
-			mps = cmp.Or(mps, new(0.0))
-			p.drives, p.metres, p.statedMetres = p.drives+1, p.metres+s.metres, p.statedMetres+min(*mps*s.seconds, 4*s.metres) // one absurd speed decides nothing
+		if s.furtherLeg {
+			p.legs++
 		}
-	}
-	if p.drives > paceMemory {
-		p.drives, p.metres, p.statedMetres = p.drives/2, p.metres/2, p.statedMetres/2
 	}
 	if p.leaps+p.strides > paceMemory {
 		p.leaps, p.strides = p.leaps/2, p.strides/2
@@ -117,27 +60,52 @@ func (p *pace) note(reports []report) (tooSoon bool) {
 
 func (p *pace) repeatsOldPositions() bool { return p.strides < stridesPerLeap*p.leaps }
 
-func (p *pace) overstatesSpeeds() bool {
-	return p.drives >= track.TellingDrives && p.statedMetres > mostOverstated*p.metres
+// Measures reports whether the bridge sends nothing, because it has not been told the unit of speeds that it would need.
+func (b *Bridge) Measures() bool { return b.MPSPerUnit == 0 && (!b.DeriveSpeed || b.statesSpeeds) }
+
+// judgeUnit holds a report's speed against its vehicle's way. A speed that is left out is taken for the 0 that it mostly is,
+// or only the moments in which the vehicle drives would count.
+func (b *Bridge) judgeUnit(r *report) {
+	if r.named && r.newest && (r.statedMPS != nil || r.vehicle.statesSpeed) {
+		r.verdict = b.units.Judge(&r.Reading, *cmp.Or(r.statedMPS, new(0.0)))
+	}
 }
 
-// doubtsUnit reports whether more reports are needed: too few vehicles have made a step, or the few drives point to a wrong unit.
-func (p *pace) doubtsUnit(vehicles int) bool {
-	return p.drives < track.TellingDrives && (p.steps < vehicles || p.statedMetres > mostOverstated*p.metres)
+func (b *Bridge) hasWrongUnit(r *report) bool {
+	statesSpeeds := r.vehicle.statesSpeed || r.statedMPS != nil
+	return !b.TrustSpeeds && statesSpeeds && cmp.Or(r.verdict, b.units.Verdict()).IsWrong()
 }
 
-func (b *Bridge) refusesUnit() bool { return !b.TrustSpeeds && b.pace.overstatesSpeeds() }
+// A Measurement is what the feed has shown of its speeds so far.
+type Measurement struct {
+	StatesSpeeds bool    `json:"states_speeds"`
+	Steps        int     `json:"steps"`        // in which a vehicle drove
+	Ratio        float64 `json:"ratio"`        // of the stated speeds to the pace in those
+	LacksSpeeds  bool    `json:"lacks_speeds"` // its vehicles drive, and state none
+}
+
+// Measurement returns the present one.
+func (b *Bridge) Measurement() Measurement {
+	return Measurement{b.statesSpeeds, int(b.units.Fleet.Steps), b.units.Ratio(), b.lacksSpeeds()}
+}
+
+// IsTelling reports whether the vehicles have driven enough to suggest a unit, or that there are no speeds.
+func (m Measurement) IsTelling() bool { return m.Steps >= track.TellingDrives || m.LacksSpeeds }
+
+func (b *Bridge) lacksSpeeds() bool { return !b.statesSpeeds && b.pace.legs >= track.TellingDrives }
 
 // isPlaceholder reports whether a report's speed is a 0 that its vehicle, or the whole feed, gives however it drives.
 func (b *Bridge) isPlaceholder(r *report) bool {
-	return r.vehicle.lacksSpeeds() || !b.statesSpeeds && b.pace.drives >= track.TellingDrives
+	return r.vehicle.lacksSpeeds() || b.lacksSpeeds()
 }
 
 // speed returns a report's speed, or why it has none.
 func (b *Bridge) speed(r *report, tooSoon bool) (_ reading.Speed, why string) {
 	var mps float64
 	switch {
-	case b.refusesUnit():
+	case b.Measures():
+		return 0, NoUnit
+	case b.hasWrongUnit(r):
 		return 0, WrongUnit
 	case r.statedMPS != nil:
 		mps = *r.statedMPS
@@ -151,8 +119,10 @@ func (b *Bridge) speed(r *report, tooSoon bool) (_ reading.Speed, why string) {
 		return 0, NoFixTime
 	case r.step.seconds == 0 || tooSoon:
 		return 0, NoSpeedYet
+	case r.step.stray:
+		return 0, Jump
 	default:
-		mps = r.step.metres / r.step.seconds
+		mps = r.step.mps
 	}
 	speed, ok := reading.SpeedOf(mps)
 	if !ok {

@@ -53,7 +53,7 @@ func TestNoSpeedIsMadeUpFromOldPositionsUnderNewTimes(t *testing.T) {
 
 func TestNoSpeedIsDerivedFromTheTimeOfTheFeed(t *testing.T) {
 	r := newHarness(t)
-	r.DeriveSpeed = true
+	r.DeriveSpeed, r.FeedTime = true, true
 	r.poll(feedOf(northbound(0, 0, 0)))
 	if poll, _ := r.poll(feedOf(bus("0", 0, 1.001, nil))); len(r.saved) > 0 || poll.Skipped[NoFixTime] != 1 {
 		t.Errorf("saved %+v, and skipped %v", r.saved, poll.Skipped)
@@ -147,12 +147,12 @@ func stating(feed, id int, speed float32) *realtime.FeedEntity {
 func TestASpeedThatIsAlwaysZeroIsNoStandstill(t *testing.T) {
 	all := func(feed, id int) *realtime.FeedEntity { return stating(feed, id, 0) }
 	// The first reports cannot show it.
-	if speeds, skipped := newHarness(t).drive(10, all); !maps.Equal(speeds, map[int]int{0: 24}) || skipped[NoSpeed] != 96 {
+	if speeds, skipped := newHarness(t).drive(10, all); !maps.Equal(speeds, map[int]int{0: 36}) || skipped[NoSpeed] != 84 {
 		t.Errorf("got %v, and %v were skipped", speeds, skipped)
 	}
 	r := newHarness(t)
 	r.DeriveSpeed = true
-	if speeds, _ := r.drive(10, all); !maps.Equal(speeds, map[int]int{0: 24, 10: 96}) {
+	if speeds, _ := r.drive(10, all); !maps.Equal(speeds, map[int]int{0: 36, 10: 84}) {
 		t.Errorf("derived %v", speeds)
 	}
 	// One bus has no speedometer, and another is at a stop whenever it reports again.
@@ -162,22 +162,64 @@ func TestASpeedThatIsAlwaysZeroIsNoStandstill(t *testing.T) {
 		}
 		return stating(feed, id, 10)
 	})
-	if want := map[int]int{0: vehicleDrives + 9, 10: 111 - vehicleDrives}; !maps.Equal(speeds, want) {
+	if want := map[int]int{0: vehicleLegs + 9, 10: 111 - vehicleLegs}; !maps.Equal(speeds, want) {
 		t.Errorf("got %v, want %v", speeds, want)
 	}
 }
 
-func TestSpeedsInAnotherUnitAreRefusedUntilTheRightOneIsStated(t *testing.T) {
-	for _, c := range []struct {
-		stated     float32
-		mpsPerUnit float64
-		want       map[int]int
-	}{{36, 0, map[int]int{36: 24}}, {22, 0, map[int]int{22: 24}}, {14, 0, map[int]int{14: 120}}, {36, 1 / 3.6, map[int]int{10: 120}}, {36, 1, map[int]int{36: 24}}} {
+func TestAStatedZeroStandsHoweverThePositionWanders(t *testing.T) {
+	for name, off := range map[string]func(feed int) int{
+		"by 12 m all the time":    func(feed int) int { return feed % 2 * 24 },
+		"by 70 m now and then":    func(feed int) int { return []int{0, 70, 0, 0, -70}[feed%5] },
+		"by 500 m, and then more": func(feed int) int { return map[int]int{3: 500, 9: 900}[feed] },
+	} {
 		r := newHarness(t)
-		r.MPSPerUnit = c.mpsPerUnit
-		speeds, skipped := r.drive(10, func(feed, id int) *realtime.FeedEntity { return stating(feed, id, c.stated) })
-		if !maps.Equal(speeds, c.want) || len(r.saved)+skipped[WrongUnit] != 120 {
-			t.Errorf("%+v: got %v, and %v were skipped", c, speeds, skipped)
+		r.DeriveSpeed = true
+		speeds, _ := r.drive(40, func(feed, id int) *realtime.FeedEntity {
+			entity := northbound(id, 2*feed, off(feed))
+			entity.Vehicle.Position.Speed = new(float32(0))
+			return entity
+		})
+		if !maps.Equal(speeds, map[int]int{0: 480}) {
+			t.Errorf("%s: got %v", name, speeds)
+		}
+	}
+}
+
+func TestNoSpeedIsDerivedFromAJump(t *testing.T) {
+	for _, c := range []struct{ every, jump int }{{1, 30}, {2, 40}, {5, 80}, {5, 500}, {5, -180}, {10, 200}, {30, 600}, {30, 5000}} {
+		for _, lasts := range []int{1, 2, 100} { // reports
+			r := newHarness(t)
+			r.DeriveSpeed = true
+			speeds, skipped := r.drive(12, func(feed, id int) *realtime.FeedEntity {
+				if 4 <= feed && feed < 4+lasts {
+					return northbound(id, c.every*feed, 10*c.every*feed+c.jump)
+				}
+				return northbound(id, c.every*feed, 10*c.every*feed)
+			})
+			if len(speeds) != 1 || speeds[10] < 7*12 || skipped[Jump] == 0 {
+				t.Errorf("%+v, for %d reports: buses at 10 m/s got %v, and %v were skipped", c, lasts, speeds, skipped)
+			}
+		}
+	}
+}
+
+func TestADerivedSpeedFollowsATrueAndSuddenChange(t *testing.T) {
+	r := newHarness(t)
+	r.DeriveSpeed = true
+	speeds, _ := r.drive(12, func(feed, id int) *realtime.FeedEntity { return northbound(id, 30*feed, 90*feed+750*max(feed-4, 0)) })
+	if !maps.Equal(speeds, map[int]int{3: 4 * 12, 28: 5 * 12}) {
+		t.Errorf("got %v", speeds)
+	}
+}
+
+func TestABusThatStandsGetsNoSpeedFromItsWanderingPosition(t *testing.T) {
+	r := newHarness(t)
+	r.DeriveSpeed = true
+	r.drive(60, func(feed, id int) *realtime.FeedEntity { return northbound(id, 2*feed, feed%2*8) })
+	for _, saved := range r.saved {
+		if saved.Time > (noon+20)*1000 && saved.Speed.MPS() > 0.5 {
+			t.Fatalf("got %+v", saved)
 		}
 	}
 }

@@ -1,71 +1,85 @@
 package gtfs
 
 import (
+	"bytes"
 	"maps"
+	"math"
 	"testing"
 	"time"
 
 	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
 )
 
-// withLongGrace returns a bridge, and reports of an hour ago that it may hold.
-func withLongGrace(t *testing.T) (*harness, func(feed, id int, speed float32) *realtime.FeedEntity) {
-	r, began := newHarness(t), time.Now().Add(-time.Hour).Unix()
-	r.MayHold = func() time.Duration { return 2 * time.Hour }
-	return r, func(feed, id int, speed float32) *realtime.FeedEntity {
-		entity := stating(feed, id, speed)
-		*entity.Vehicle.Timestamp += uint64(began - noon)
-		return entity
-	}
-}
-
-func TestTheFirstReportsWaitUntilTheirUnitShows(t *testing.T) {
-	for stated, want := range map[float32]map[int]int{36: {}, 22: {}, 10: {10: 36}} {
-		r, report := withLongGrace(t)
-		speeds, skipped := r.drive(3, func(feed, id int) *realtime.FeedEntity { return report(feed, id, stated) })
-		if !maps.Equal(speeds, want) || len(r.saved)+skipped[WrongUnit] != 36 {
-			t.Errorf("buses at 10 m/s that state %v got %v, and %v were skipped", stated, speeds, skipped)
+func TestWithoutAUnitNothingIsSentAndTheSpeedsAreMeasured(t *testing.T) {
+	for _, derive := range []bool{false, true} {
+		r := newHarness(t)
+		r.MPSPerUnit, r.DeriveSpeed = 0, derive
+		r.drive(3, func(feed, id int) *realtime.FeedEntity { return stating(feed, id, 36) })
+		if m := r.Measurement(); len(r.saved) > 0 || r.AtWork(time.Now()) || !m.IsTelling() || math.Abs(m.Ratio-3.6) > 0.01 {
+			t.Errorf("it has saved %d readings, and measured %+v", len(r.saved), m)
 		}
 	}
 }
 
-func TestNoReportWaitsForItsUnitUntilItIsLate(t *testing.T) {
-	r, report := withLongGrace(t)
-	feed := feedOf(report(0, 0, 10))
-	if poll, _ := r.poll(feed); poll.Held != 1 {
-		t.Errorf("at first: %+v", poll)
-	}
-	r.MayHold = func() time.Duration { return time.Minute }
-	if poll, _ := r.poll(feed); poll.Held != 0 || len(r.saved) != 1 {
-		t.Errorf("near the end of its grace: %+v", poll)
-	}
-}
-
-func TestNoReportWaitsForAUnitThatIsStated(t *testing.T) {
-	r, report := withLongGrace(t)
-	r.MPSPerUnit = 1
-	if poll, _ := r.poll(feedOf(report(0, 0, 10))); len(r.saved) != 1 {
+func TestTheFirstReportsOfAStandardFeedAreSentAtOnce(t *testing.T) {
+	r := newHarness(t)
+	if poll, _ := r.poll(feedOf(stating(0, 0, 10))); len(r.saved) != 1 || !r.AtWork(time.Now()) {
 		t.Errorf("%+v", poll)
 	}
 }
 
-func TestABridgeThatStopsSendsWhatItHolds(t *testing.T) {
-	r, report := withLongGrace(t)
-	if poll, _ := r.poll(feedOf(report(0, 0, 10))); poll.Held != 1 {
-		t.Fatalf("at first: %+v", poll)
+// Buses at 10 m/s that state 36 begin with the same bytes as trains at 36 m/s, whose reports have to be saved.
+func TestAFalselyStatedUnitIsBelievedOnlyUntilTheWaysContradictIt(t *testing.T) {
+	fleet := func(mps int) func(feed, id int) *realtime.FeedEntity {
+		return func(feed, id int) *realtime.FeedEntity {
+			entity := northbound(id, 10*feed, 10*mps*feed)
+			entity.Vehicle.Position.Speed = new(float32(36))
+			return entity
+		}
 	}
-	if err := r.Flush(t.Context()); err != nil || len(r.saved) != 1 {
-		t.Errorf("saved %+v, with error %v", r.saved, err)
+	if !bytes.Equal(feedOf(fleet(10)(0, 0)), feedOf(fleet(36)(0, 0))) {
+		t.Fatal("the first feeds differ")
+	}
+	if speeds, skipped := newHarness(t).drive(10, fleet(36)); speeds[36] != 120 {
+		t.Errorf("the trains got %v, and %v were skipped", speeds, skipped)
+	}
+	r := newHarness(t)
+	if speeds, skipped := r.drive(10, fleet(10)); speeds[36] != 24 || skipped[WrongUnit] != 96 || r.AtWork(time.Now()) {
+		t.Errorf("the buses got %v, and %v were skipped", speeds, skipped)
+	}
+	r = newHarness(t)
+	r.TrustSpeeds = true
+	if speeds, _ := r.drive(10, fleet(10)); speeds[36] != 120 || !r.AtWork(time.Now()) {
+		t.Errorf("trusted, the buses got %v", speeds)
 	}
 }
 
-func TestAStatedUnitThatTheWaysContradictIsRefused(t *testing.T) {
-	for _, trusted := range []bool{false, true} {
+func TestSpeedsAreTakenInTheStatedUnit(t *testing.T) {
+	for _, c := range []struct {
+		stated     float32
+		mpsPerUnit float64
+		want       map[int]int
+	}{{36, 1 / 3.6, map[int]int{10: 120}}, {13, 1, map[int]int{13: 120}}, {22, 1, map[int]int{22: 24}}, {10, 1 / 3.6, map[int]int{3: 24}}} {
 		r := newHarness(t)
-		r.MPSPerUnit, r.TrustSpeeds = 1, trusted
-		speeds, skipped := r.drive(10, func(feed, id int) *realtime.FeedEntity { return stating(feed, id, 36) })
-		if skipped[WrongUnit] == 0 != trusted || r.AtWork(time.Now()) != trusted {
-			t.Errorf("trusted: %v; buses at 10 m/s that state 36 got %v, and the bridge is at work: %v", trusted, speeds, r.AtWork(time.Now()))
+		r.MPSPerUnit = c.mpsPerUnit
+		speeds, skipped := r.drive(10, func(feed, id int) *realtime.FeedEntity { return stating(feed, id, c.stated) })
+		if !maps.Equal(speeds, c.want) || len(r.saved)+skipped[WrongUnit] != 120 {
+			t.Errorf("%+v: got %v, and %v were skipped", c, speeds, skipped)
+		}
+	}
+}
+
+func TestAPartOfAFleetInAnotherUnitIsSkippedAndTheRestIsNot(t *testing.T) {
+	for _, wrong := range []int{1, 4, 10} {
+		r := newHarness(t)
+		speeds, skipped := r.drive(20, func(feed, id int) *realtime.FeedEntity {
+			if id < wrong {
+				return stating(feed, id, 36)
+			}
+			return stating(feed, id, 10)
+		})
+		if speeds[10] != 20*(12-wrong) || speeds[36] > 6*wrong {
+			t.Errorf("with %d of 12 in km/h, the speeds are %v, and %v were skipped", wrong, speeds, skipped)
 		}
 	}
 }
@@ -103,15 +117,5 @@ func TestBusesThatStopAndLeaveOutTheirZerosAreNotRefused(t *testing.T) {
 	})
 	if skipped[WrongUnit] > 0 {
 		t.Errorf("%v were skipped", skipped)
-	}
-}
-
-func TestABridgeIsNotAtWorkWhileItHoldsReports(t *testing.T) {
-	r, report := withLongGrace(t)
-	if r.poll(feedOf(report(0, 0, 10))); r.AtWork(time.Now()) {
-		t.Error("no answer has its report")
-	}
-	if r.poll(feedOf(report(1, 0, 10))); !r.AtWork(time.Now()) || len(r.saved) != 2 {
-		t.Errorf("after the next, it has saved %+v", r.saved)
 	}
 }

@@ -69,7 +69,7 @@ func (b *bin) accountsFor(unreadSum uint64, old fingerprints) bool {
 }
 
 // take gives the bin its rows. Of two copies it keeps the one that says more.
-// Without a vehicle, the other may be a copy or another vehicle's, so it is unreadable.
+// Rows without a vehicle are copies only if their speeds are the same too. Even then the other may be another vehicle's, so it is unreadable.
 func (b *bin) take(rows []reading.Reading, seconds int) {
 	type entry struct {
 		fingerprint
@@ -91,10 +91,13 @@ func (b *bin) take(rows []reading.Reading, seconds int) {
 		if order := identity(a, b); order != 0 {
 			return order
 		}
+		if a.row.Vehicle == readfile.NoVehicle && a.row.Speed != b.row.Speed {
+			return cmp.Compare(a.row.Speed, b.row.Speed)
+		}
 		return cmp.Or(cmp.Compare(lacks(a.row), lacks(b.row)), cmp.Compare(a.row.Speed, b.row.Speed), cmp.Compare(a.row.Attributes, b.row.Attributes))
 	})
 	entries = slices.CompactFunc(entries, func(one, other entry) bool {
-		repeated := identity(one, other) == 0
+		repeated := identity(one, other) == 0 && (one.row.Vehicle != readfile.NoVehicle || one.row.Speed == other.row.Speed)
 		if repeated && one.row.Vehicle == readfile.NoVehicle {
 			b.unreadable = append(b.unreadable, *one.row)
 		} else if repeated && one.row.Speed != other.row.Speed {

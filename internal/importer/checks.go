@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
 	"github.com/gridline/gridline/internal/readfile"
 )
 
@@ -60,30 +61,38 @@ func (f *file) End() {
 		f.drives = 0
 	}
 	f.sample = nil
+	f.units.Forget()
 }
 
-// checkRows refuses columns that the vehicles' ways contradict, in any one file or in all together.
+// checkRows refuses columns that the vehicles' ways contradict, in any one file or in all together, and leaves out single vehicles whose speeds they do.
 func (im *Importer) checkRows() error {
 	all, err := im.evidenceOfAll()
 	if err != nil {
 		return err
 	}
-	if all.falseHeadings() {
-		im.hasHeadings = false
+	im.hasHeadings = (im.hasHeadings || all.drives > 0) && !all.inRadians()
+	if !all.writesZeroForNone() { // Unlike a live source, an import has seen what comes later.
+		im.headings.Zeros = track.DoubtStandingZeros
 	}
 	for _, path := range slices.Sorted(maps.Keys(im.files)) {
 		f := im.files[path]
+		if f.writesZeroForNone() {
+			im.headings.Zeros = track.DoubtZeros
+		}
 		if err := im.check(&f.evidence); err != nil {
 			return fmt.Errorf("nothing was imported: %s: %w", path, err)
-		} else if im.hasHeadings && f.falseHeadings() {
-			return fmt.Errorf("nothing was imported: %s: its headings are 0 whichever way the vehicles go, or in radians: "+
+		} else if im.hasHeadings && f.inRadians() {
+			return fmt.Errorf("nothing was imported: %s: its headings seem to be in radians: "+
 				"name the right column with --columns heading=NAME, or import it apart from the other files, so that it counts for no direction", path)
 		}
 	}
-	if err := im.check(&all); err != nil {
+	if err := im.check(all); err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
-	return nil
+	if im.TrustSpeeds {
+		return nil
+	}
+	return im.leaveOutWrongUnits(all.units.Verdict().IsWrong())
 }
 
 func (im *Importer) check(e *evidence) error {
@@ -94,16 +103,17 @@ func (im *Importer) check(e *evidence) error {
 }
 
 // evidenceOfAll shows what files that are too small to tell have in common. It stops early if nothing is in doubt.
-func (im *Importer) evidenceOfAll() (evidence, error) {
-	all := evidence{variety: im.variety}
+func (im *Importer) evidenceOfAll() (*evidence, error) {
+	all := &evidence{variety: im.variety}
 	for _, start := range slices.Sorted(maps.Keys(im.bins)) {
-		if all.rows >= enoughRows && !all.oftenElsewhere() && im.moves && (im.turns || !im.hasHeadings) {
+		if all.rows >= enoughRows && !all.oftenElsewhere() && im.moves && (im.turns || !im.tilts) && (im.hasHeadings || all.drives > 0) {
 			break
 		}
 		rows, err := im.spool.read(&im.bins[start].readings)
 		if err != nil {
 			return all, err
 		}
+		all.units.Expire(start)
 		all.add(rows)
 	}
 	return all, nil

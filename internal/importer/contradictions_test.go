@@ -2,16 +2,53 @@ package importer
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/gridline/gridline/internal/lab/known"
 )
 
-func TestKnotsAreNotTakenForMilesAnHour(t *testing.T) {
-	known.Bug(t, "some-wrong-units-pass")
-	run(t, rowsOf(1, 0, 3600, southward("9.66,180"))).wantRefusal("--speed-unit")
+// Speeds in knots that are stated as mph are 13% too low. So are those of a speedometer that reads low, whose file has to be imported.
+func TestAUnitThatIsOffByLessThanBendsAndStopsExplainIsTakenAsStated(t *testing.T) {
+	const mps, knot, mph = 11.1, 1852.0 / 3600, 0.44704
+	knots, slowSpeedometer := mps/knot, 0.869*mps/mph
+	if fmt.Sprintf("%.1f", knots) != fmt.Sprintf("%.1f", slowSpeedometer) {
+		t.Fatalf("one file has %.1f, and the other %.1f", knots, slowSpeedometer)
+	}
+	if o := run(t, rowsOf(1, 0, 3600, southward(fmt.Sprintf("%.2f,180", knots*mph)))); o.err != nil || o.WrongUnit > 0 {
+		t.Errorf("%+v, %v", o.Result, o.err)
+	}
+}
+
+func TestVehiclesInAnotherUnitAreLeftOutAndTheOthersAreImported(t *testing.T) {
+	for _, wrong := range []int{1, 4, 8} {
+		file := head
+		for vehicle := range 10 {
+			speed := map[bool]string{true: "40,180", false: "11,180"}[vehicle < wrong]
+			file += rowsOf(vehicle, 0, 600, southward(speed))[len(head):]
+		}
+		c := newCluster(t)
+		o := c.run(nil, file)
+		for _, b := range c.bins("all") {
+			if b.Count > 0 && math.Abs(b.Observed-float64(10-wrong)/10) > 0.01 {
+				t.Errorf("with %d of 10 in km/h, a bin has observed %v", wrong, b.Observed)
+			}
+		}
+		if o.err != nil || o.WrongUnit != 60*wrong {
+			t.Errorf("with %d of 10 in km/h, %d rows are left out: %v", wrong, o.WrongUnit, o.err)
+		}
+		if o := c.run(nil, strings.ReplaceAll(file, ",40,", ",11,")); o.err != nil || len(o.Observed) > 0 {
+			t.Errorf("the corrected file gives %+v, %v", o.Result, o.err)
+		}
+	}
+}
+
+func TestSpeedsThatAreTooLowShowEvenIfVehiclesReportEveryFiveMinutes(t *testing.T) {
+	file := head
+	for step := range 30 {
+		file += fmt.Sprintf("1,%d,%s,bus\n", midnight.UnixMilli()+300_000*int64(step), southward("3.09,180")(300*step))
+	}
+	run(t, file).wantRefusal("far below")
 }
 
 func TestAWrongUnitShowsEvenIfVehiclesReportSeldom(t *testing.T) {
@@ -153,6 +190,17 @@ func TestRowsWithoutAVehicleDoNotPassForRepeats(t *testing.T) {
 	run(t, rows+rows[len(head):]).want(t, map[string]string{"all": "30@0.50"})
 }
 
+func TestRowsWithoutAVehicleThatDifferInSpeedAllCountHoweverOftenTheyAreImported(t *testing.T) {
+	anonymous := func(speed string) string {
+		return strings.ReplaceAll(rowsOf(7, 0, 300, always("0.01,0.01,"+speed+",10")), "\n7,", "\n,")
+	}
+	c := newCluster(t)
+	c.run(nil, anonymous("5")).want(t, map[string]string{"all": "30"})
+	for range 2 {
+		c.run(nil, anonymous("5"), anonymous("0"), anonymous("9")).want(t, map[string]string{"all": "90"})
+	}
+}
+
 func TestTrueSpeedsOnStreetsWithCornersAreNotRefused(t *testing.T) {
 	file := head
 	for second := 0; second < 900; second += 30 {
@@ -169,7 +217,6 @@ func TestTrueSpeedsOnStreetsWithCornersAreNotRefused(t *testing.T) {
 }
 
 func TestTrueSpeedsOfBusesThatStopBetweenReportsAreNotRefused(t *testing.T) {
-	known.Bug(t, "some-wrong-units-pass")
 	file := head
 	for minute := range 30 { // They drive at 11 m/s for half of each.
 		file += fmt.Sprintf("1,%d,%s,bus\n", midnight.UnixMilli()+60_000*int64(minute), southward("11.1,180")(30*minute))

@@ -8,17 +8,18 @@ import (
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/track"
+	"github.com/gridline/gridline/internal/readfile"
 )
-
-const creeping = reading.Speed(100)
 
 // variety is what any of some rows has.
 type variety struct {
 	hasHeadings  bool
-	moves, turns bool // a speed other than 0; a heading over 6, which none has in radians
+	moves        bool // a speed other than 0
+	tilts, turns bool // a heading other than 0; one over 6, which none has in radians
 }
 
 func (v *variety) note(r *reading.Reading) {
+	v.tilts = v.tilts || r.Attributes.Heading() > track.North
 	v.hasHeadings = v.hasHeadings || r.Attributes.Heading() != reading.NoHeading
 	v.moves, v.turns = v.moves || r.Speed > 0, v.turns || r.Attributes.Heading() > track.North+6
 }
@@ -32,19 +33,12 @@ type evidence struct {
 	elsewhere, standingRepeats, movingRepeats int
 
 	drives, northward int
-	short, all        paces // Bends and stops hide most wrong units in a long drive, so the short ones are also judged by themselves.
-	jumps             int   // steps that no vehicle makes, which put the positions in doubt rather than the speeds
-}
 
-// paces counts drives, and those of them whose speeds are far above or below their pace.
-type paces struct{ judged, tooFast, tooSlow int }
+	// Steps of moving vehicles with a heading of 0 at both ends, and those of them that do not go north.
+	zeroSteps, zeroAstray int
 
-func (p *paces) add(statedMetres, metres, far float64) {
-	if p.judged++; statedMetres > far*metres {
-		p.tooFast++
-	} else if far*statedMetres < metres {
-		p.tooSlow++
-	}
+	units                    track.Units
+	plausibleRows, wrongRows int // by the verdict on their vehicle
 }
 
 func byVehicleAndTime(a, b reading.Reading) int {
@@ -55,16 +49,22 @@ func byVehicleAndTime(a, b reading.Reading) int {
 func (e *evidence) add(rows []reading.Reading) {
 	slices.SortFunc(rows, byVehicleAndTime)
 	e.rows += len(rows)
+	for i := range rows {
+		if r := &rows[i]; r.Vehicle != readfile.NoVehicle {
+			e.noteVerdict(e.units.Judge(r, r.Speed.MPS()))
+		}
+	}
 	for i, from := 1, 0; i < len(rows); i++ {
 		switch a, b := &rows[i-1], &rows[i]; {
 		case a.Vehicle != b.Vehicle:
-		case a.Time != b.Time && a.Position == b.Position && min(a.Speed, b.Speed) >= creeping:
+		case a.Time != b.Time && a.Position == b.Position && !track.Stands(min(a.Speed, b.Speed)):
 			continue // The position is stale or rounded, so the step goes on until it changes.
+		case a.Time != b.Time && a.Vehicle == readfile.NoVehicle:
 		case a.Time != b.Time:
 			e.addStep(&rows[from], b)
 		case a.Position != b.Position:
 			e.elsewhere++
-		case b.Speed < creeping:
+		case track.Stands(b.Speed):
 			e.standingRepeats++
 		default:
 			e.movingRepeats++
@@ -73,30 +73,27 @@ func (e *evidence) add(rows []reading.Reading) {
 	}
 }
 
+func (e *evidence) noteVerdict(v track.Verdict) {
+	if v == track.Plausible {
+		e.plausibleRows++
+	} else if v.IsWrong() {
+		e.wrongRows++
+	}
+}
+
 func (e *evidence) addStep(from, to *reading.Reading) {
-	const shortSeconds, jumpMPS = 60, 100
-	metres, seconds := track.Metres(from.Position, to.Position), float64(to.Time-from.Time)/1000
-	moving := min(from.Speed, to.Speed) >= creeping
-	if !track.IsDrive(metres, seconds) {
-		if metres > jumpMPS*seconds {
-			e.jumps++
+	const noiseMetres = 5
+	metres, north := track.Metres(from.Position, to.Position), track.GoesNorth(from.Position, to.Position)
+	if from.Attributes.Heading() == track.North && to.Attributes.Heading() == track.North && metres > noiseMetres && !track.Stands(max(from.Speed, to.Speed)) {
+		if e.zeroSteps++; !north {
+			e.zeroAstray++
 		}
-		return
 	}
-	if e.drives++; track.GoesNorth(from.Position, to.Position) {
-		e.northward++
+	if track.IsDrive(metres, float64(to.Time-from.Time)/1000) {
+		if e.drives++; north {
+			e.northward++
+		}
 	}
-	if !moving {
-		return
-	}
-	const far, veryFar = 1.4, 3 // A mile is 1.6 km, and a metre a second is 3.6 km/h.
-	stated := (float64(from.Speed) + float64(to.Speed)) / 2 / 100 * seconds
-	if seconds > shortSeconds {
-		e.all.add(stated, metres, veryFar)
-		return
-	}
-	e.short.add(stated, metres, far)
-	e.all.add(stated, metres, far)
 }
 
 // travel reports whether the vehicles of some sorted rows get anywhere. The position of one that is parked can wander as fast as it would drive, but not far.
@@ -121,10 +118,13 @@ func (e *evidence) checkZeros() error {
 	return errors.New("every speed is 0 although the vehicles drive: name the right column with --columns speed=NAME")
 }
 
-// falseHeadings reports whether they are such zeros, or in radians. Either would leave every road empty that does not run north.
-func (e *evidence) falseHeadings() bool {
-	return e.hasHeadings && !e.turns && e.drives >= track.TellingDrives && 2*e.northward < e.drives
+// inRadians reports whether the headings seem to be, which would leave every road empty that does not run north.
+func (e *evidence) inRadians() bool {
+	return e.tilts && !e.turns && e.drives >= track.TellingDrives && 2*e.northward < e.drives
 }
+
+// writesZeroForNone reports whether some vehicle's heading is 0 whichever way it goes.
+func (e *evidence) writesZeroForNone() bool { return 10*e.zeroAstray > e.zeroSteps }
 
 // checkTimes refuses times that are coarser than their vehicles report, as after a spreadsheet has dropped the seconds.
 // A vehicle that moves is then in several places at once, and the rows of one that stands pass for repeats, so jams would vanish.
@@ -140,19 +140,12 @@ func (e *evidence) checkTimes() error {
 
 func (e *evidence) oftenElsewhere() bool { return 10*e.elsewhere >= e.rows }
 
-// checkUnit refuses speeds that are nearly all too high for the vehicles' ways, or too low.
+// checkUnit refuses rows whose speeds are nearly all too high for the vehicles' ways, or too low. Otherwise each vehicle is judged by itself.
 func (e *evidence) checkUnit() error {
-	return cmp.Or(e.short.checkUnit(e.jumps), e.all.checkUnit(e.jumps))
-}
-
-func (p paces) checkUnit(jumps int) error {
-	wrong, how, steps := p.tooFast, "above", p.judged+jumps
-	if p.tooSlow > wrong {
-		wrong, how = p.tooSlow, "below"
-	}
-	if wrong < track.TellingDrives || 4*wrong < 3*steps {
+	if !e.units.Verdict().IsWrong() || 10*e.plausibleRows > e.wrongRows {
 		return nil
 	}
-	return fmt.Errorf("in %d of %d steps from one position to the next, the speeds are far %s the vehicle's pace, so their unit seems to be wrong: "+
-		"give the right --speed-unit, or --trust-speeds if they are right", wrong, p.judged, how)
+	how := map[track.Verdict]string{track.TooHigh: "above", track.TooLow: "below"}[e.units.Verdict()]
+	return fmt.Errorf("the speeds are far %s the vehicles' pace from one position to the next, at %.2f times that, so their unit seems to be wrong: "+
+		"give the right --speed-unit, or --trust-speeds if they are right", how, e.units.Ratio())
 }

@@ -108,7 +108,7 @@ func TestABrokenFileAmongGoodOnesIsRefusedByName(t *testing.T) {
 	}
 	for cause, broken := range map[string]string{
 		"every speed is 0":   rowsOf(2, 0, 600, southward("0,180")),
-		"headings are 0":     rowsOf(2, 0, 600, southward("11,0")),
+		"in radians":         rowsOf(2, 0, 600, southward("11,3.14")),
 		"far above":          rowsOf(2, 0, 600, southward("40,180")),
 		"far below":          rowsOf(2, 0, 600, southward("6.9,180")),
 		"lost their seconds": coarse,

@@ -67,7 +67,7 @@ type Importer struct {
 	bodyFromMS, bodyLastMS int64 // the first and last bin that do not have only strays
 
 	rowless  int // how many of the bins to import have no row
-	headings track.Headings
+	headings track.Filler
 	result   Result
 }
 
@@ -143,7 +143,7 @@ func (im *Importer) add(rows []readfile.Row) error {
 			}
 			im.usable++
 			im.note(&r.Reading)
-			im.mayLackHeading = im.mayLackHeading || track.MayGetHeading(&r.Reading) || r.Attributes.Heading() == track.North
+			im.mayLackHeading = im.mayLackHeading || track.MayChange(&r.Reading)
 			im.hasClasses = im.hasClasses || r.Attributes.Class() != reading.Other
 			im.first, im.last = min(im.first, r.Second()), max(im.last, r.Second())
 			im.spool.add(&b.readings, readingOf(r))

@@ -37,7 +37,7 @@ const readings = `vehicle,time,lon,lat,speed_mps,heading_deg,class
 bus-1,DAYT10:01:00Z,0.01,0.01,5,0,bus
 bus-1,DAY 11:01:00+01:00,0.01,0.01,5,0,bus
 bus-2,DAYT10:04:59Z,0.01,0.01,5,10,bus
-bus-3,DAYT10:02:00Z,0.01,0.01,0,0,bus
+bus-3,DAYT10:02:00Z,0.01,0.01,0,5,bus
 bus-4,DAYT10:02:00Z,0.01,0.01,7,180,bus
 car-1,DAYT10:02:00Z,0.01,0.01,9,0,car
 car-1,DAYT10:12:00Z,0.09,0.09,9,0,car
@@ -266,16 +266,27 @@ func TestAColumnOfZerosIsNotBelievedOfVehiclesThatDrive(t *testing.T) {
 		}
 		return run(t, file)
 	}
-	if o := driving(11, -1e-4); len(o.LackHeadings) != 2 || !maps.Equal(o.Counted, map[string]int{"all": 30, "buses": 30}) {
+	if o := driving(11, -1e-4); o.Counted["north"] != 0 || o.Counted["all"] != 30 || o.KeptHeadings != 28 {
 		t.Errorf("going south: %+v", o.Result)
 	}
 	if o := driving(0, 1e-4); o.err == nil || !strings.Contains(o.err.Error(), "every speed is 0") || len(o.bins("all")) > 0 {
 		t.Errorf("without speeds: %v, and %+v was stored", o.err, o.bins("all"))
 	}
-	for _, o := range []outcome{driving(11, 1e-4), driving(0, 0)} {
-		if o.Counted["north"] != 30 {
-			t.Errorf("going or facing north: %+v, %v", o.Result, o.err)
-		}
+	if o := driving(11, 1e-4); o.Counted["north"] != 30 {
+		t.Errorf("going north: %+v, %v", o.Result, o.err)
+	}
+	if o := driving(0, 0); o.Counted["north"] != 0 || o.Counted["all"] != 30 {
+		t.Errorf("standing from the start: %+v, %v", o.Result, o.err)
+	}
+}
+
+func TestAFileWithoutHeadingsGetsThoseOfItsVehiclesWays(t *testing.T) {
+	file := "vehicle,time,lon,lat,speed_mps\n"
+	for i := range 30 {
+		file += fmt.Sprintf("bus,DAYT10:00:%02dZ,0.01,%f,11\n,DAYT10:00:%02[1]dZ,0.01001,%[2]f,11\n", i, 0.01+float64(i)*1e-4)
+	}
+	if o := run(t, file); o.Counted["north"] != 28 || o.Counted["all"] != 60 {
+		t.Errorf("rows without a vehicle have no way, and the result is %+v, %v", o.Result, o.err)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // A Result is what has been imported so far.
@@ -20,6 +21,9 @@ type Result struct {
 	ImportedBefore int `json:"imported_before,omitempty"` // readings that an earlier import had too
 	Corrected      int `json:"corrected,omitempty"`       // and those that it had with another speed or position
 	Strays         int `json:"strays,omitempty"`          // rows outside the time that the files cover; they and their bins are not among the above
+
+	WrongUnit      int             `json:"-"` // rows that were left out for it
+	FirstWrongUnit reading.Reading `json:"-"`
 
 	CountedArchived bool `json:"counted_archived,omitempty"` // Counted includes readings of other imports, from the archive
 

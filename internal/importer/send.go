@@ -215,12 +215,7 @@ func (im *Importer) completeHeadings(ctx context.Context, batch *batch, bins []*
 	}
 	defer close(batch.headed)
 	for i, b := range bins {
-		im.headings.Expire(b.start)
-		for _, j := range orders[i] {
-			if im.headings.Complete(&b.readings[j]) {
-				kept++
-			}
-		}
+		kept += im.fillHeadings(b, orders[i])
 	}
 	return kept, nil
 }

@@ -39,6 +39,12 @@ func (s *spool) add(l *list, r reading.Reading) {
 	l.last, l.length, s.inMemory = append(l.last, r), l.length+1, s.inMemory+1
 }
 
+// clear empties a list. What it has in the file stays there, unused.
+func (s *spool) clear(l *list) {
+	s.inMemory -= len(l.last)
+	*l = list{}
+}
+
 func (s *spool) saveIfFull() (err error) {
 	if s.inMemory < s.most {
 		return nil

@@ -1,16 +1,35 @@
 package kafka
 
-import "sync"
+import (
+	"math"
+	"sync"
+	"time"
+)
 
 // assignment is the partitions that the group has given to a source, and how well it keeps up with each. It is safe for concurrent use.
 type assignment struct {
 	mu         sync.Mutex
 	partitions map[topicPartition]*progress
-	bad        map[string]int // of each topic, the messages since the last that had a reading
+	quality    map[string]quality // by topic
 }
 
-// After so many bad messages in a row, a topic cannot be read. Fewer may be strays, which must not mark a quiet one for good.
-const badInARow = 10
+// quality counts a topic's recent readings, and the bad ones among them.
+type quality struct {
+	all, bad float64
+	at       time.Time
+}
+
+// The recent readings are those of about recentFor, and at least the last recentReadings.
+const recentFor, recentReadings = 5 * time.Second, 100
+
+func (q quality) with(good, bad int, now time.Time) quality {
+	added := float64(good + bad)
+	kept := min(1, max(math.Exp(-now.Sub(q.at).Seconds()/recentFor.Seconds()), (recentReadings-added)/max(q.all, 1)))
+	return quality{kept*q.all + added, kept*q.bad + float64(bad), now}
+}
+
+// isPoor reports whether a tenth are bad. Fewer may be strays, which must not mark a quiet topic for good.
+func (q quality) isPoor() bool { return 10*q.bad >= max(q.all, recentReadings) }
 
 // progress is that of the live reader in one partition.
 type progress struct {
@@ -32,7 +51,7 @@ func (a *assignment) set(partitions map[string][]int32, has bool) {
 				a.partitions[of] = &progress{}
 			} else {
 				delete(a.partitions, of)
-				delete(a.bad, topic) // They may have been that partition's.
+				delete(a.quality, topic) // They may have been that partition's.
 			}
 		}
 	}
@@ -53,16 +72,14 @@ func (a *assignment) reach(of topicPartition, offset int64, passedOver bool) {
 	}
 }
 
-// noteMessages takes how many of a fetch's messages had readings, and how many had only errors.
-func (a *assignment) noteMessages(topic string, good, bad int) {
+// noteReadings takes how many readings a fetch had, and how many were bad.
+func (a *assignment) noteReadings(topic string, good, bad int, now time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.bad == nil {
-		a.bad = map[string]int{}
+	if a.quality == nil {
+		a.quality = map[string]quality{}
 	}
-	if a.bad[topic] += bad; good > 0 {
-		a.bad[topic] = 0
-	}
+	a.quality[topic] = a.quality[topic].with(good, bad, now)
 }
 
 // keepsUp takes a partition's present end, and reports whether the live reader has read its way to an earlier one.
@@ -79,7 +96,7 @@ func (a *assignment) keepsUp(of topicPartition, end int64) bool {
 	if p.reached < min(p.owed, end) {
 		return false
 	}
-	read := !p.passedOver && a.bad[of.topic] < badInARow
+	read := !p.passedOver && !a.quality[of.topic].isPoor()
 	p.owed, p.passedOver = end, false
 	return read
 }

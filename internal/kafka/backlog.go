@@ -11,7 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
 )
 
 const (
@@ -31,50 +31,18 @@ type span struct {
 type backlog struct {
 	mu    sync.Mutex
 	spans map[*ledger][]span // in order, and apart
-
-	unread map[*ledger]int64 // the end of what the live reader has jumped over, until that has been read
-}
-
-// addUnread adds a span that nobody has read.
-func (b *backlog) addUnread(s span) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.addLocked(s)
-	b.unread[s.from.ledger] = s.until
-}
-
-func (b *backlog) hasUnread() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return len(b.unread) > 0
-}
-
-// noteRead takes the passes that are under way, and reports whether they have finished with an unread span.
-func (b *backlog) noteRead(passes map[topicPartition]*pass) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	before := len(b.unread)
-	maps.DeleteFunc(b.unread, func(l *ledger, until int64) bool {
-		p := passes[l.topicPartition]
-		return b.spans[l] == nil && (p == nil || p.ledger != l || p.next >= until)
-	})
-	return len(b.unread) < before
 }
 
 // add takes over the holds of some spans.
 func (b *backlog) add(spans ...span) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, s := range spans {
-		b.addLocked(s)
-	}
-}
-
-func (b *backlog) addLocked(s span) {
 	if b.spans == nil {
-		b.spans, b.unread = map[*ledger][]span{}, map[*ledger]int64{}
+		b.spans = map[*ledger][]span{}
 	}
-	b.spans[s.from.ledger] = joined(append(b.spans[s.from.ledger], s))
+	for _, s := range spans {
+		b.spans[s.from.ledger] = joined(append(b.spans[s.from.ledger], s))
+	}
 }
 
 // joined sorts spans, and joins those that touch.
@@ -123,7 +91,7 @@ func (p *pass) extend(spans []span) (back bool) {
 		}
 	}
 	if back = first.Offset < p.next; back {
-		p.next, p.at = first.Offset, lower(p.at, p.ledger.hold(first.EpochOffset))
+		p.next, p.at, p.caughtUp = first.Offset, lower(p.at, p.ledger.hold(first.EpochOffset)), false
 	}
 	p.spans = joined(spans)
 	for _, s := range p.spans {
@@ -140,24 +108,32 @@ func (p *pass) wants(offset int64) bool {
 	return p.spans[0].from.Offset <= offset && offset < p.spans[0].until
 }
 
-func (p *pass) isDone() bool {
-	return p.next >= p.spans[len(p.spans)-1].until && len(p.open) == 0 || p.ledger.isRevoked()
-}
+func (p *pass) hasReadAll() bool { return p.next >= p.spans[len(p.spans)-1].until }
+
+func (p *pass) isDone() bool { return p.hasReadAll() && len(p.open) == 0 || p.ledger.isRevoked() }
+
+// A task is what a replayer reads. Each has one of its own, so that none holds up another.
+type task int
+
+const (
+	readsBacklog task = iota
+	readsStalled
+	readsSkipped
+)
 
 // A replayer reads a backlog, with a consumer that is in no group.
 type replayer struct {
 	*Source
 	reader
-	backlog    *backlog
-	passes     map[topicPartition]*pass
-	forStalled bool // it reads the stalledBacklog
+	task    task
+	backlog *backlog
+	passes  map[topicPartition]*pass
 }
 
-func (s *Source) newReplayer(forStalled bool) (*replayer, error) {
-	r := &replayer{Source: s, backlog: &s.backlog, passes: map[topicPartition]*pass{}, forStalled: forStalled}
-	if r.forget = r.restart; forStalled {
-		r.backlog = &s.stalled.backlog
-	}
+func (s *Source) newReplayer(task task) (*replayer, error) {
+	backlogs := []*backlog{readsBacklog: &s.backlog, readsStalled: &s.stalled.backlog, readsSkipped: new(backlog)}
+	r := &replayer{Source: s, task: task, backlog: backlogs[task], passes: map[topicPartition]*pass{}}
+	r.forget = r.restart
 	return r, s.connect(&r.reader)
 }
 
@@ -172,8 +148,11 @@ func (r *replayer) replay(ctx context.Context, sending context.Context, fail fun
 		for _, p := range r.passes {
 			r.backlog.add(p.takeReread()...)
 		}
-		b.readings = r.withoutTooOld(&r.reader, r.ownShare(b, time.Now()))
-		r.giveHeadings(&r.reader, &b)
+		r.fillHeadings(&r.reader, b)
+		own := part{readings: r.ownShare(b, time.Now())}
+		own.setAside(r.Stations.oldestUseful())
+		r.Tally.add(TooOld, int64(len(own.unsent)))
+		b.readings = own.readings
 		r.settle(sending, &r.reader, b, r.Stations.Schedule().Longest(), fail)
 	}
 }
@@ -186,13 +165,17 @@ func (s *Source) readPasses(ctx context.Context, r *reader, passes map[topicPart
 	if polling.Err() == nil {
 		s.handleErrors(r, fetches, fail)
 	}
-	return r.decode(fetches, func(p kgo.FetchTopicPartition) func() ([]reading.Reading, span) {
+	return r.decode(fetches, func(p kgo.FetchTopicPartition) func() part {
 		pass := passes[topicPartition{p.Topic, p.Partition}]
 		if pass == nil {
 			return nil
 		}
 		pass.passCompacted(p.FetchPartition)
-		return func() ([]reading.Reading, span) { return pass.take(p.Records, pass.wants, s.Decode, tally) }
+		return func() part {
+			readings, read := pass.take(p.Records, pass.wants, s.Decode, tally)
+			pass.caughtUp = pass.next+endSlack >= p.HighWatermark
+			return part{readings: readings, read: read}
+		}
 	})
 }
 
@@ -205,6 +188,12 @@ func (r *replayer) assign() {
 			delete(r.passes, of)
 			ended[of.topic] = append(ended[of.topic], of.number)
 		}
+	}
+	if len(r.passes) == 0 && len(ended) > 0 { // The next may go back in time.
+		r.headings = new(track.Filler)
+	}
+	if r.task == readsSkipped {
+		r.takeSkipped(time.Now())
 	}
 	for _, spans := range r.backlog.take() {
 		l := spans[0].from.ledger
@@ -224,9 +213,15 @@ func (r *replayer) assign() {
 	}
 	r.consumer.RemoveConsumePartitions(ended)
 	r.consumer.AddConsumePartitions(begun)
-	if r.backlog.noteRead(r.passes) {
-		r.run = r.tracks.NewRun()
-	}
+}
+
+// takeSkipped gives the next piece to each partition that has none, or whose pass only waits for a transaction to end.
+func (r *replayer) takeSkipped(now time.Time) {
+	r.Tally.add(TooOld, r.skipped.giveUp(now.Add(-r.Stations.Schedule().Longest()-settleWithin)))
+	r.backlog.add(r.skipped.takePieces(func(of topicPartition) bool {
+		p := r.passes[of]
+		return p == nil || p.hasReadAll() && p.caughtUp
+	})...)
 }
 
 func seek(in map[string]map[int32]kgo.Offset, of topicPartition, offset int64) {

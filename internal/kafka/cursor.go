@@ -63,7 +63,7 @@ func (p *cursor) take(records []*kgo.Record, wanted func(offset int64) bool, dec
 	for _, record := range records {
 		if record.Attrs.IsControl() {
 			readings = append(readings, p.end(record, &read)...)
-		} else if wanted(record.Offset) {
+		} else if wanted(record.Offset) && len(record.Value) > 0 { // A tombstone has no value.
 			decoded, problems := decode(record.Value)
 			for _, err := range problems {
 				tally.addBad(record, err)
@@ -132,14 +132,4 @@ func (p *cursor) moveTo(to kgo.EpochOffset) span {
 	}
 	p.next, p.open, p.at = to.Offset, nil, p.ledger.hold(to)
 	return left
-}
-
-// skipTo gives up the messages before an offset, and returns how many there are, with the readings of open transactions.
-func (p *cursor) skipTo(offset int64) (skipped int64) {
-	skipped = offset - p.next
-	for _, t := range p.open {
-		skipped += int64(len(t.readings))
-	}
-	p.jumpTo(offset).from.release()
-	return skipped
 }

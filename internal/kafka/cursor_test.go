@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -36,7 +37,7 @@ func decodeAs(readings int) Decoder {
 func idleReplayer(t *testing.T, s *Source) *replayer {
 	s.Brokers = []string{"127.0.0.1:1"}
 	s.Connection = []kgo.Opt{kgo.Dialer(func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed })}
-	r, err := s.newReplayer(false)
+	r, err := s.newReplayer(readsBacklog)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -90,7 +91,7 @@ func TestATransactionThatIsTooLargeToKeepIsReadAgainIfItIsCommitted(t *testing.T
 }
 
 func TestATransactionOutlastsMessagesThatWereCompactedAway(t *testing.T) {
-	s, records := newSource(reading.Reading{Time: tomorrow}), partitionOf("tppc")
+	s, records := newSource(reading.Reading{Time: time.Now().Add(time.Hour).UnixMilli()}), partitionOf("tppc")
 	var sent []reading.Reading
 	for _, offset := range []int64{0, 3} {
 		fetches := lastMessage(offset)

@@ -6,79 +6,75 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/load"
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/track"
 )
 
 const (
-	// maxUnsure is how many of a reader's readings may wait for their headings.
-	maxUnsure = 1 << 20
-	// lastMoment is how long before the end of its last grace a reading stops waiting for its heading, or half that grace if that is less.
-	lastMoment = 5 * time.Second
+	// A source that is given a partition looks back for a tenth of the last grace, and at most for longestLookBack.
+	longestLookBack = time.Second
+	// It reads firstLookBack messages, then lookBackFactor times as many, and so on up to lastLookBack.
+	firstLookBack, lookBackFactor, lastLookBack = 1 << 8, 16, 1 << 20
 )
 
-// giveHeadings gives a standing vehicle its last heading. If that may be in messages that are still unread, the reading is set aside.
-func (s *Source) giveHeadings(r *reader, b *batch) {
-	s.tracks.Expire(time.Now().UnixMilli(), s.Stations.Schedule().Longest().Milliseconds())
-	b.sort()
-	if s.lacksPast(r) {
-		b.readings, b.unsure = s.tracks.CompleteSure(b.readings, b.run)
-	} else {
-		b.readings, b.unsure = s.tracks.CompleteUnsought(b.readings, b.run)
+// fillHeadings takes what a reader has read, also the readings that are too old to be sent.
+// Each reader follows the vehicles by itself, since each is at another time. The others share what they find with the live one.
+func (s *Source) fillHeadings(r *reader, b batch) {
+	now := time.Now().UnixMilli()
+	for _, readings := range [][]reading.Reading{b.unsent, b.readings} {
+		if len(b.spans) > 1 && mayBeOutOfOrder(readings) {
+			slices.SortStableFunc(readings, byTime)
+		}
+		r.headings.Fill(readings, now)
+		if r != &s.live {
+			s.live.headings.Share(readings, now)
+		}
 	}
 }
 
-// sort puts the readings of several partitions in order of time, if one needs a heading. A vehicle's may be in any of them.
-func (b *batch) sort() {
-	if len(b.spans) > 1 && slices.ContainsFunc(b.readings, func(r reading.Reading) bool { return track.MayGetHeading(&r) }) {
-		slices.SortStableFunc(b.readings, byTime)
-	}
+// mayBeOutOfOrder reports whether the readings of several partitions need sorting, since a vehicle's may be in any of them.
+// Those of a source that keeps up span too short a time for that to matter.
+func mayBeOutOfOrder(readings []reading.Reading) bool {
+	return slices.ContainsFunc(readings, func(r reading.Reading) bool { return track.MayChange(&r) }) &&
+		slices.MaxFunc(readings, byTime).Time-slices.MinFunc(readings, byTime).Time >= 1000
 }
 
 func byTime(a, b reading.Reading) int { return cmp.Compare(a.Time, b.Time) }
 
-// lacksPast reports whether messages before a reader's place are unread, and may have headings.
-func (s *Source) lacksPast(r *reader) bool {
-	return s.past.isUnread() || r == &s.live && s.backlog.hasUnread() && s.tracks.HasHeadings()
-}
-
-// awaitHeadings waits until enough of the past has been read, or the oldest of the unsure readings can wait no longer.
-// It completes and returns those that are to be sent now, which are none if the source is stopping.
-func (s *Source) awaitHeadings(ctx context.Context, r *reader, unsure []reading.Reading, run track.Run) (ready, rest []reading.Reading) {
-	slices.SortStableFunc(unsure, byTime)
-	for began := time.Now(); ; {
-		if s.lacksPast(r) {
-			s.past.needed.Store(true)
-		} else if ready, unsure = s.tracks.CompleteUnsought(unsure, run); len(ready) > 0 || len(unsure) == 0 {
-			return ready, unsure
+// lookBack learns the headings of standing vehicles from the messages before the offsets at which the live reader is about to begin.
+// It sends nothing, and gives up when its time is over.
+func (s *Source) lookBack(ctx context.Context, begins map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+	ctx, cancel := context.WithTimeout(ctx, min(longestLookBack, s.Stations.Schedule().Longest()/10))
+	defer cancel()
+	r, unreported := &reader{forget: func(string) { cancel() }}, NewTally()
+	if s.connect(r) != nil {
+		return begins, nil
+	}
+	defer r.consumer.Close()
+	for n := int64(firstLookBack); n <= lastLookBack && ctx.Err() == nil; n *= lookBackFactor {
+		passes, from := map[topicPartition]*pass{}, map[string]map[int32]kgo.Offset{}
+		for topic, partitions := range begins {
+			for number, begin := range partitions {
+				if of, until := (topicPartition{topic, number}), begin.EpochOffset().Offset; until > 0 && (n == firstLookBack || until > n/lookBackFactor) {
+					// Its ledger is never committed.
+					passes[of] = newPass([]span{{newLedger(of).hold(kgo.EpochOffset{Offset: max(0, until-n)}), until}})
+					seek(from, of, passes[of].next)
+				}
+			}
 		}
-		times := s.Stations.Schedule()
-		margin := min(lastMoment, times.Longest()/2)
-		canWait := reading.Reading{Time: times.OpenInAny(time.Now().Add(margin).UnixMilli()).Millis()}
-		if due, _ := slices.BinarySearchFunc(unsure, canWait, byTime); due > 0 {
-			unsure, rest = unsure[:due], unsure[due:]
-			break
-		}
-		if !load.SleepUntil(ctx, time.Now().Add(max(linger, min(time.Since(began), margin)/10))) || s.stopping.Load() {
-			return nil, unsure
+		r.consumer.AddConsumePartitions(from)
+		r.headings = new(track.Filler)
+		for len(passes) > 0 && ctx.Err() == nil {
+			s.fillHeadings(r, s.readPasses(ctx, r, passes, unreported, func(error) { cancel() }))
+			for of, p := range passes {
+				if p.hasReadAll() {
+					delete(passes, of)
+					r.consumer.RemoveConsumePartitions(map[string][]int32{of.topic: {of.number}})
+				}
+			}
 		}
 	}
-	s.tracks.Complete(unsure, run)
-	return unsure, rest
-}
-
-// since leaves out the readings before a time, but learns their headings.
-func (s *Source) since(r *reader, readings []reading.Reading, millis int64) []reading.Reading {
-	var old []reading.Reading
-	readings = slices.DeleteFunc(readings, func(r reading.Reading) bool {
-		if r.Time < millis {
-			old = append(old, r)
-		}
-		return r.Time < millis
-	})
-	if len(old) > 0 {
-		s.giveHeadings(r, &batch{readings: old, run: r.run})
-	}
-	return readings
+	return begins, nil
 }

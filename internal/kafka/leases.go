@@ -28,9 +28,6 @@ func (s *Source) keepLeases(ctx context.Context, brokers kmsg.Requestor) {
 }
 
 func (s *Source) renewals(ctx context.Context, brokers kmsg.Requestor) (all []lease.Renewal) {
-	if s.live.unsure.Load() > 0 { // Answers lack the standing vehicles, or their headings, so a queue may look like an empty road.
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
 	topics, err := s.askAboutTopics(ctx, brokers)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -37,10 +38,6 @@ func TestASourceRenewsOnlyThePartitionsThatItReadsInFull(t *testing.T) {
 	s.assigned.set(map[string][]int32{"readings": {1, 2}}, true)
 	if got := s.renewals(t.Context(), threePartitions{}); len(got) != 1 || !slices.Equal(got[0].Parts, []int{1}) || got[0].Of != 3 || got[0].Check() != nil {
 		t.Errorf("it renews %+v", got)
-	}
-	s.live.unsure.Add(1)
-	if got := s.renewals(t.Context(), threePartitions{}); len(got) > 0 {
-		t.Errorf("while a reading waits for its heading, it renews %+v", got)
 	}
 }
 
@@ -85,16 +82,46 @@ func TestASourceRenewsAPartitionOnlyWhileItKeepsUp(t *testing.T) {
 	}
 }
 
-func TestASourceDoesNotRenewATopicWhoseMessagesAreAllBad(t *testing.T) {
-	s := newSource(drives(0, east))
-	s.Topics = []string{"readings"}
+func TestASourceDoesNotRenewATopicOfWhichATenthIsBad(t *testing.T) {
+	for name, c := range map[string]struct {
+		fetches, good, bad int
+		every              time.Duration
+		renews             bool
+	}{
+		"a few strays in a quiet topic": {9, 0, 1, time.Hour, true},
+		"nothing but bad ones":          {10, 0, 1, time.Hour, false},
+		"half of a quiet topic":         {20, 1, 1, time.Minute, false},
+		"a twentieth of a busy one":     {1000, 1900, 100, linger, true},
+		"a fifth of a busy one":         {1000, 1600, 400, linger, false},
+	} {
+		s, now := &Source{Topics: []string{"readings"}}, time.Now()
+		s.assigned.set(map[string][]int32{"readings": {0}}, true)
+		for range c.fetches {
+			now = now.Add(c.every)
+			s.assigned.noteReadings("readings", c.good, c.bad, now)
+		}
+		if got := s.renewals(t.Context(), &growingPartition{}); len(got) > 0 != c.renews {
+			t.Errorf("%s: it renews %+v", name, got)
+		}
+		s.assigned.noteReadings("readings", recentReadings, 0, now.Add(time.Minute))
+		if len(s.renewals(t.Context(), &growingPartition{})) == 0 {
+			t.Errorf("%s: it does not renew once the readings are good", name)
+		}
+	}
+}
+
+func TestTombstonesAreNotBad(t *testing.T) {
+	s := newSource()
+	s.Topics, s.Decode = []string{"readings"}, func([]byte) ([]reading.Reading, []error) { return nil, []error{errors.New("no JSON")} }
 	s.assigned.set(map[string][]int32{"readings": {0}}, true)
-	good, bad := s.Decode, func([]byte) ([]reading.Reading, []error) { return nil, []error{errors.New("no speed")} }
-	for offset, decode := range append(slices.Repeat([]Decoder{bad}, badInARow), good) {
-		s.Decode = decode
-		s.read(t.Context(), lastMessage(int64(offset)))
-		if got := s.renewals(t.Context(), &growingPartition{int64(offset) + 1}); len(got) == 0 != (offset+1 == badInARow) {
-			t.Errorf("after %d messages, it renews %+v", offset+1, got)
+	for offset := range int64(40) {
+		fetch := lastMessage(offset)
+		if offset < 20 {
+			fetch[0].Topics[0].Partitions[0].Records[0].Value = nil
+		}
+		s.read(t.Context(), fetch)
+		if got := s.renewals(t.Context(), &growingPartition{offset + 1}); len(got) > 0 != (offset < 29) {
+			t.Errorf("after 20 tombstones and %d bad messages, it renews %+v", offset-19, got)
 		}
 	}
 }

@@ -14,30 +14,43 @@ import (
 	"github.com/gridline/gridline/internal/model/track"
 )
 
-// A reader is one of a source's consumers: that of the live messages, of the backlog, or of the past.
+// A reader is one of a source's consumers: that of the live messages, or one of a backlog.
 type reader struct {
 	consumer  *kgo.Client
 	unsettled atomic.Int64       // readings
-	unsure    atomic.Int64       // readings that wait for their headings
 	waiting   waiting            // the unsettled ones again
 	forget    func(topic string) // is called when the consumer has forgotten a topic that was deleted
+	headings  *track.Filler
 
-	// Only the goroutine that polls uses these.
-	streaks map[topicPartition]streak
-	run     track.Run
+	streaks map[topicPartition]streak // Only the goroutine that polls uses these.
 }
 
 // A batch is what one poll returned.
 type batch struct {
 	readings []reading.Reading
-	unsure   []reading.Reading // they wait for their headings
+	unsent   []reading.Reading // They only tell of headings.
 	spans    []span
-	run      track.Run
+}
+
+// A part is what one poll returned of one partition.
+type part struct {
+	readings, unsent []reading.Reading
+	read             span
+}
+
+// setAside leaves the readings before a time unsent.
+func (p *part) setAside(millis int64) {
+	p.readings = slices.DeleteFunc(p.readings, func(r reading.Reading) bool {
+		if r.Time < millis {
+			p.unsent = append(p.unsent, r)
+		}
+		return r.Time < millis
+	})
 }
 
 // connect gives a reader its consumer.
 func (s *Source) connect(r *reader, options ...kgo.Opt) (err error) {
-	r.streaks, r.run = map[topicPartition]streak{}, s.tracks.NewRun()
+	r.streaks, r.headings = map[topicPartition]streak{}, new(track.Filler)
 	r.consumer, err = s.seeds.newConsumer(s.Brokers, slices.Concat(s.Connection, options, []kgo.Opt{
 		kgo.MetadataMinAge(lookEvery),
 		// A new group takes the past like any backlog. To start at a time would miss what is produced during that look-up.
@@ -49,7 +62,7 @@ func (s *Source) connect(r *reader, options ...kgo.Opt) (err error) {
 }
 
 // decode decodes the partitions of a poll in parallel. It asks prepare how to do so for each in turn, and skips those for which that is nil.
-func (r *reader) decode(fetches kgo.Fetches, prepare func(kgo.FetchTopicPartition) func() ([]reading.Reading, span)) (b batch) {
+func (r *reader) decode(fetches kgo.Fetches, prepare func(kgo.FetchTopicPartition) func() part) (b batch) {
 	var mu sync.Mutex
 	var decoding sync.WaitGroup
 	fetches.EachPartition(func(p kgo.FetchTopicPartition) {
@@ -59,15 +72,14 @@ func (r *reader) decode(fetches kgo.Fetches, prepare func(kgo.FetchTopicPartitio
 		delete(r.streaks, topicPartition{p.Topic, p.Partition})
 		if decode := prepare(p); decode != nil {
 			decoding.Go(func() {
-				readings, read := decode()
+				p := decode()
 				mu.Lock()
 				defer mu.Unlock()
-				b.readings, b.spans = append(b.readings, readings...), append(b.spans, read)
+				b.readings, b.unsent, b.spans = append(b.readings, p.readings...), append(b.unsent, p.unsent...), append(b.spans, p.read)
 			})
 		}
 	})
 	decoding.Wait()
-	b.run = r.run
 	return b
 }
 
@@ -76,14 +88,11 @@ func (s *Source) settle(ctx context.Context, r *reader, b batch, grace time.Dura
 	if len(b.spans) == 0 {
 		return
 	}
-	if len(b.unsure) > 0 {
-		s.settleUnsure(ctx, r, batch{unsure: b.unsure, spans: heldAgain(b.spans), run: b.run}, grace, fail)
-	}
 	b.readings = s.Stations.withoutOutside(b.readings, s.Tally)
 	r.unsettled.Add(int64(len(b.readings)))
 	s.settling.Go(func() {
 		readings := b.readings
-		b.readings = nil // or a group that is down would keep the others' readings in memory too
+		b.readings, b.unsent = nil, nil // or a group that is down would keep the others' readings in memory too
 		ctx, cancel := context.WithTimeout(ctx, grace+settleWithin)
 		defer cancel()
 		pending := func(home city.StationID, n int) {
@@ -101,26 +110,6 @@ func (s *Source) settle(ctx context.Context, r *reader, b batch, grace time.Dura
 	})
 }
 
-// settleUnsure settles a batch's unsure readings once they have their headings.
-func (s *Source) settleUnsure(ctx context.Context, r *reader, b batch, grace time.Duration, fail func(error)) {
-	if r == &s.live && r.unsure.Load() >= maxUnsure {
-		s.backlog.add(b.spans...)
-		return
-	}
-	r.unsure.Add(int64(len(b.unsure)))
-	s.settling.Go(func() {
-		for len(b.unsure) > 0 {
-			var ready []reading.Reading
-			if ready, b.unsure = s.awaitHeadings(ctx, r, b.unsure, b.run); len(ready) == 0 {
-				return // their offsets are not committed
-			}
-			r.unsure.Add(-int64(len(ready)))
-			s.settle(ctx, r, batch{readings: ready, spans: heldAgain(b.spans)}, grace, fail)
-		}
-		release(b.spans)
-	})
-}
-
 // heldAgain returns the same spans with holds of their own.
 func heldAgain(spans []span) (again []span) {
 	for _, s := range spans {
@@ -133,11 +122,4 @@ func release(spans []span) {
 	for _, s := range spans {
 		s.from.release()
 	}
-}
-
-// withoutTooOld leaves out the readings that can no longer be saved.
-func (s *Source) withoutTooOld(r *reader, readings []reading.Reading) []reading.Reading {
-	useful := s.since(r, readings, s.Stations.oldestUseful())
-	s.Tally.add(TooOld, int64(len(readings)-len(useful)))
-	return useful
 }

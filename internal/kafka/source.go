@@ -2,15 +2,14 @@
 //
 // Delivery is at least once, and a reading counts once however often it is sent. An offset is committed only when every
 // reading before it is settled, so a source that is killed and started again within the city's last grace loses nothing.
-// Readings whose last grace has ended can no longer count, so a backlog of them is not sent, or even fetched. But those that are
+// Readings whose last grace has ended can no longer count, so a backlog of them is not sent. But those that are
 // late when they reach a source which has caught up are sent, or the stations would take a late feed for empty roads.
 //
 // In a partition the backlog lies in front of the live messages. So in a city with later graces a source has two readers. The live one
 // stays at each partition's end. What it jumps over, has no room for, or cannot settle soon, it leaves to the backlog's reader as a span
 // of offsets. An outage of any length therefore takes no more memory than a short one.
 //
-// A vehicle that stands gets its last heading, which may be in messages that were jumped over, or lie before the source's start.
-// Its readings then wait until those have been read: the former by the backlog's reader, and the latter by a third, which sends nothing.
+// The messages' timestamps say only which part of a backlog to read first. No message is given up unread while a reading in it could be saved.
 package kafka
 
 import (
@@ -18,9 +17,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -28,7 +27,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/track"
 )
 
 const (
@@ -44,6 +42,8 @@ const (
 	brokerTimeout = 5 * time.Second
 	// endSlack is how near to a partition's end a fetch must come for the source to have caught up.
 	endSlack = 16
+	// Readings that missed their last grace by farTooOld are not near those of a backlog that can be saved.
+	farTooOld = time.Minute
 	// While so many of the live reader's readings are unsettled, it leaves those that are not live to the backlog.
 	maxUnsettled = 1 << 20
 )
@@ -71,10 +71,8 @@ type Source struct {
 	ledgers  ledgers
 	backlog  backlog
 	stalled  stalledBacklog
-	past     past
-	tracks   track.Tracks
+	skipped  skipped
 	settling sync.WaitGroup
-	stopping atomic.Bool // nothing more is read
 
 	live    reader
 	cursors map[topicPartition]*cursor // the live reader's
@@ -104,8 +102,8 @@ func (s *Source) Run(ctx context.Context) error {
 		return err
 	}
 	var replayers []*replayer
-	for _, forStalled := range []bool{false, true} {
-		r, err := s.newReplayer(forStalled)
+	for _, task := range []task{readsBacklog, readsStalled, readsSkipped} {
+		r, err := s.newReplayer(task)
 		if err != nil {
 			return err
 		}
@@ -127,7 +125,6 @@ func (s *Source) Run(ctx context.Context) error {
 	for _, r := range replayers {
 		s.settling.Go(func() { r.replay(ctx, sending, fail) })
 	}
-	s.settling.Go(func() { s.readPast(ctx, fail) })
 	s.settling.Go(func() { s.keepLeases(ctx, replayers[0].consumer) })
 	s.settling.Go(func() {
 		if err := s.watchBrokers(ctx, replayers[0].consumer); err != nil { // whose connections carry nothing that is live
@@ -142,7 +139,6 @@ func (s *Source) Run(ctx context.Context) error {
 		}
 		s.settle(sending, &s.live, b, s.Stations.Schedule().First(), fail)
 	}
-	s.stopping.Store(true)
 	defer time.AfterFunc(settleWithin, stopSending).Stop()
 	s.settling.Wait()
 	close(settled)
@@ -171,6 +167,7 @@ func (s *Source) join() error {
 		kgo.ConsumeTopics(s.Topics...), kgo.ConsumerGroup(s.Group), kgo.InstanceID(s.Name), kgo.MetadataMaxAge(lookEvery),
 		kgo.Balancers(clusterBalancer{kgo.CooperativeStickyBalancer(), s.Cluster}), kgo.SessionTimeout(s.SessionTimeout), kgo.HeartbeatInterval(time.Second),
 		kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsAssigned(rebalanceOnce), kgo.OnPartitionsRevoked(revoke), kgo.OnPartitionsLost(revoke),
+		kgo.AdjustFetchOffsetsFn(s.lookBack),
 	)
 }
 
@@ -203,20 +200,16 @@ func (s *Source) askAboutTopics(ctx context.Context, brokers kmsg.Requestor) (*k
 // read decodes a poll of the live reader, and moves it past any backlog.
 func (s *Source) read(ctx context.Context, fetches kgo.Fetches) batch {
 	fetchedTo := map[*cursor]int64{}
-	b := s.live.decode(fetches, func(p kgo.FetchTopicPartition) func() ([]reading.Reading, span) {
+	b := s.live.decode(fetches, func(p kgo.FetchTopicPartition) func() part {
 		of := topicPartition{p.Topic, p.Partition}
 		if l := s.ledgers.of(of); s.cursors[of] == nil || s.cursors[of].ledger != l {
 			s.cursors[of] = &cursor{ledger: l}
-			if first := p.Records[0]; first.Offset > max(0, p.LogStartOffset) {
-				s.past.add(l, startAt(first.Offset, first.Timestamp.UnixMilli(), p.Records))
-				s.live.run = s.tracks.NewRun()
-			}
 		}
 		c := s.cursors[of]
 		fetchedTo[c] = p.Records[len(p.Records)-1].Offset + 1
-		return func() ([]reading.Reading, span) { return s.readPartition(ctx, c, p.FetchPartition) }
+		return func() part { return s.readPartition(ctx, c, p.FetchPartition) }
 	})
-	s.giveHeadings(&s.live, &b)
+	s.fillHeadings(&s.live, b)
 	jumps := offsets{}
 	for c, next := range fetchedTo {
 		if c.next != next {
@@ -225,59 +218,61 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) batch {
 	}
 	if len(jumps) > 0 {
 		s.live.consumer.SetOffsets(jumps)
-		s.live.run = s.tracks.NewRun()
 	}
 	return b
 }
 
-// readPartition returns the readings of a fetch that are to be sent now.
-func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPartition) ([]reading.Reading, span) {
+// readPartition decodes a fetch, and decides which of its readings are to be sent now.
+func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPartition) part {
 	c.passCompacted(fetch)
 	readings, read := s.takeLive(c, fetch.Records)
 	s.backlog.add(c.takeReread()...)
-	wasAtEnd, end, decoded := c.caughtUp, fetch.HighWatermark, len(readings)
-	if c.caughtUp = c.next+endSlack >= end; !wasAtEnd || !c.caughtUp {
-		readings = s.withoutTooOld(&s.live, readings)
+	p, wasAtEnd, end := part{readings: readings, read: read}, c.caughtUp, fetch.HighWatermark
+	newest := int64(math.MinInt64)
+	if len(readings) > 0 {
+		newest = slices.MaxFunc(readings, byTime).Time
 	}
-	defer s.noteProgress(c, read.until, end, decoded > 0 && len(readings) == 0)
-	if len(readings) == 0 && c.next < end {
-		if useful := s.firstSince(ctx, c, s.Stations.oldestUseful(), end); useful > c.next {
-			s.Tally.add(TooOld, c.skipTo(useful))
-			s.past.add(c.ledger, startAt(useful, s.Stations.oldestUseful(), fetch.Records))
+	if c.caughtUp = c.next+endSlack >= end; !wasAtEnd || !c.caughtUp {
+		p.setAside(s.Stations.oldestUseful())
+		s.Tally.add(TooOld, int64(len(p.unsent)))
+	}
+	defer s.noteProgress(c, read.until, end, len(readings) > 0 && len(p.readings) == 0)
+	if len(p.readings) == 0 && c.next < end {
+		useful := s.firstSince(ctx, c.ledger.topicPartition, s.Stations.oldestUseful(), end)
+		if useful <= c.next && len(readings) > 0 && !c.caughtUp && newest < s.Stations.oldestUseful()-farTooOld.Milliseconds() {
+			useful = end // The timestamps are far later than the readings, and say nothing of where the useful ones begin.
+		}
+		if useful > c.next {
+			s.skipped.add(c.jumpTo(useful), time.Now())
 		}
 	}
 	times := s.Stations.Schedule()
 	if len(times.Later()) == 0 {
-		return readings, read
+		return p
 	}
 	liveFrom := times.Open(time.Now().UnixMilli()).Millis()
-	isLive := func(r reading.Reading) bool { return r.Time >= liveFrom }
-	if c.next+endSlack < end && !slices.ContainsFunc(readings, isLive) {
-		live := s.firstSince(ctx, c, liveFrom, end)
+	if c.next+endSlack < end && newest < liveFrom {
+		live := s.firstSince(ctx, c.ledger.topicPartition, liveFrom, end)
 		if live <= c.next { // The backlog has new timestamps, as when a supplier sends it again.
 			live = end
 		}
-		s.backlog.addUnread(c.jumpTo(live))
+		s.backlog.add(c.jumpTo(live))
 	}
-	if all := len(readings); s.live.unsettled.Load() >= maxUnsettled {
-		if readings = s.since(&s.live, readings, liveFrom); len(readings) < all {
+	if all := len(p.readings); s.live.unsettled.Load() >= maxUnsettled {
+		if p.setAside(liveFrom); len(p.readings) < all {
 			s.backlog.add(heldAgain([]span{read})...)
 		}
 	}
-	return readings, read
+	return p
 }
 
 // takeLive decodes all the messages of a fetch, and tells the leases whether they could be read.
 func (s *Source) takeLive(c *cursor, records []*kgo.Record) ([]reading.Reading, span) {
 	var good, bad int
-	defer func() { s.assigned.noteMessages(c.ledger.topic, good, bad) }()
+	defer func() { s.assigned.noteReadings(c.ledger.topic, good, bad, time.Now()) }()
 	decode := func(message []byte) ([]reading.Reading, []error) {
 		readings, problems := s.Decode(message)
-		if len(readings) > 0 {
-			good++
-		} else if len(problems) > 0 {
-			bad++
-		}
+		good, bad = good+len(readings), bad+len(problems)
 		return readings, problems
 	}
 	return c.take(records, func(int64) bool { return true }, decode, s.Tally)
@@ -293,14 +288,8 @@ func (s *Source) noteProgress(c *cursor, fetchedTo, end int64, allTooOld bool) {
 }
 
 // firstSince asks the broker for the first message whose timestamp is not before a time, and returns end if there is none.
-// A message is made after the readings in it, so all those before it are older. If the broker does not say, the result is 0.
-func (s *Source) firstSince(ctx context.Context, c *cursor, millis, end int64) int64 {
-	offset, _ := s.lookUp(ctx, c.ledger.topicPartition, millis, end)
-	return offset
-}
-
-// lookUp is firstSince for a caller that must know whether the broker said.
-func (s *Source) lookUp(ctx context.Context, in topicPartition, millis, end int64) (offset int64, said bool) {
+// If the broker does not say, the result is 0.
+func (s *Source) firstSince(ctx context.Context, in topicPartition, millis, end int64) int64 {
 	ctx, cancel := context.WithTimeout(ctx, brokerTimeout)
 	defer cancel()
 	partition := kmsg.NewListOffsetsRequestTopicPartition()
@@ -310,10 +299,10 @@ func (s *Source) lookUp(ctx context.Context, in topicPartition, millis, end int6
 	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: in.topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{partition}}}
 	reply, err := request.RequestWith(ctx, s.live.consumer)
 	if err != nil || len(reply.Topics) != 1 || len(reply.Topics[0].Partitions) != 1 || reply.Topics[0].Partitions[0].ErrorCode != 0 {
-		return 0, false
+		return 0
 	}
 	if found := reply.Topics[0].Partitions[0].Offset; found >= 0 {
-		return found, true
+		return found
 	}
-	return end, true
+	return end
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
 )
 
 func TestAWarningIsNotRepeatedAtEveryAttempt(t *testing.T) {
@@ -32,13 +33,13 @@ func TestAWarningIsNotRepeatedAtEveryAttempt(t *testing.T) {
 // newSource returns one whose messages all hold the same readings.
 func newSource(readings ...reading.Reading) *Source {
 	return &Source{
-		Stations: &Stations{city: new(city.City)}, Tally: NewTally(), cursors: map[topicPartition]*cursor{}, live: reader{streaks: map[topicPartition]streak{}},
+		Stations: &Stations{city: new(city.City)}, Tally: NewTally(), cursors: map[topicPartition]*cursor{}, live: reader{streaks: map[topicPartition]streak{}, headings: new(track.Filler)},
 		Decode: func([]byte) ([]reading.Reading, []error) { return readings, nil },
 	}
 }
 
 func lastMessage(offset int64) kgo.Fetches {
-	partition := kgo.FetchPartition{HighWatermark: offset + 1, Records: []*kgo.Record{{Offset: offset}}}
+	partition := kgo.FetchPartition{HighWatermark: offset + 1, Records: []*kgo.Record{{Offset: offset, Value: []byte("{}")}}}
 	return kgo.Fetches{{Topics: []kgo.FetchTopic{{Topic: "readings", Partitions: []kgo.FetchPartition{partition}}}}}
 }
 
@@ -52,7 +53,7 @@ func TestOldReadingsAreSentOnlyOnceTheSourceHasCaughtUp(t *testing.T) {
 }
 
 func TestAVehicleThatStopsKeepsItsHeading(t *testing.T) {
-	soon, eastwards := time.Now().Add(time.Hour).UnixMilli(), reading.AttributesOf(91, reading.Car)
+	soon, eastwards := time.Now().Add(time.Minute).UnixMilli(), reading.AttributesOf(91, reading.Car)
 	s := newSource(reading.Reading{Time: soon, Speed: 300, Attributes: eastwards}, reading.Reading{Time: soon + 1000, Attributes: reading.AttributesOf(reading.NoHeading, reading.Car)})
 	if got := s.read(t.Context(), lastMessage(0)).readings; len(got) != 2 || got[1].Attributes != eastwards {
 		t.Errorf("got %+v", got)

@@ -27,17 +27,17 @@ type homeIn struct {
 // hasRoom reports whether a replayer may read on.
 func (r *replayer) hasRoom(now time.Time) bool {
 	unsettled := r.unsettled.Load()
-	if !r.forStalled && unsettled < maxStalled {
+	if r.task != readsStalled && unsettled < maxStalled {
 		_, stalled := r.waiting.stalled(now)
 		unsettled -= stalled
 	}
-	return unsettled < maxReplaying && r.unsure.Load() < maxUnsure
+	return unsettled < maxReplaying
 }
 
 // ownShare returns the readings of a batch that this replayer is to send, and leaves the rest to the other.
 func (r *replayer) ownShare(b batch, now time.Time) []reading.Reading {
 	var others map[city.StationID]bool
-	if r.forStalled {
+	if r.task == readsStalled {
 		others = r.stalled.homesDoneWith(b.spans, r.Stations.city)
 	} else if r.unsettled.Load() >= maxReplaying {
 		others, _ = r.waiting.stalled(now)
@@ -48,7 +48,7 @@ func (r *replayer) ownShare(b batch, now time.Time) []reading.Reading {
 	}
 	return slices.DeleteFunc(b.readings, func(each reading.Reading) bool {
 		home, inside := r.Stations.homeOf(each)
-		return inside && others[home] || !inside && r.forStalled
+		return inside && others[home] || !inside && r.task == readsStalled
 	})
 }
 

@@ -47,7 +47,7 @@ func Connect(ctx context.Context, options client.Options) (*Stations, error) {
 	}
 	s := &Stations{city: target.City, senders: map[city.StationID]*client.Sender{}, urls: target.URLs}
 	s.Leases = load.NewLeases(load.Joined(s.urls), options.Token, options.TLS)
-	sending := client.SendOptions{ReportGrace: true, Grace: s.city.Schedule.First(), Token: options.Token, TLS: options.TLS, Silence: time.Duration(s.city.CommitMS+150) * time.Millisecond}
+	sending := client.SendOptions{NoHeadingFill: true, ReportGrace: true, Grace: s.city.Schedule.First(), Token: options.Token, TLS: options.TLS, Silence: time.Duration(s.city.CommitMS+150) * time.Millisecond}
 	for home, urls := range s.routes() {
 		if s.senders[home], err = client.NewSender(urls, sending); err != nil {
 			return nil, err

@@ -136,7 +136,7 @@ func TestAGroupThatStaysDownHoldsUpOnlyItsOwnBacklog(t *testing.T) {
 		readings[1].Position.X = s.Stations.city.Grid.Box.Max.X
 		return batch{readings: readings, spans: []span{{&hold{kgo.EpochOffset{Offset: 5}, l}, 7}}}
 	}
-	first, second := r.ownShare(fetch(), later), (&replayer{Source: s, forStalled: true}).ownShare(fetch(), later)
+	first, second := r.ownShare(fetch(), later), (&replayer{Source: s, task: readsStalled}).ownShare(fetch(), later)
 	if len(first) != 1 || first[0].Vehicle != 0 || len(second) != 1 || second[0].Vehicle != 1 {
 		t.Errorf("%v are sent at once, and %v later", first, second)
 	}

@@ -17,7 +17,7 @@ import (
 // The outcomes of what is not sent. Those of the rest are the statuses that stations give.
 const (
 	Bad     = "bad"     // it could not be read, or lacks a position, a time or a speed
-	TooOld  = "too_old" // its last grace had ended before it was read; a message that was skipped unread counts as one
+	TooOld  = "too_old" // its last grace had ended before it was read; a message that was given up unread counts as one
 	Outside = "outside" // it is not in the city
 )
 

@@ -80,7 +80,7 @@ func NewSender(target *Target, options client.SendOptions) *Sender {
 	options.Timeout = cmp.Or(options.Timeout, 5*time.Second)
 	options.Silence = cmp.Or(options.Silence, time.Duration(target.City.CommitMS)*time.Millisecond+silenceMargin)
 	options.Grace = target.City.Schedule.First()
-	options.ReportGrace = true
+	options.ReportGrace, options.NoHeadingFill = true, true
 	options.MaxHeld = cmp.Or(options.MaxHeld, maxHeld)
 	options.GiveUpAfter = time.Duration(target.City.Schedule.Horizon()) * time.Second
 	s := &Sender{target: target, totals: Totals{Acks: latency.Histogram{}, Lag: latency.Histogram{}, Delayed: map[int]int64{}}}

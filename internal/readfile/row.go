@@ -84,7 +84,7 @@ func (p *parser) parse() {
 	if r.Vehicle, ok = p.cells[vehicleField].vehicle(); !ok {
 		fault(vehicleField, "is a float that has lost its last digits: write the ids as text or as integers")
 	} else if r.Vehicle == NoVehicle {
-		p.note(vehicleField, "is empty: of such rows with the same time and position only one is counted, and in an import the others lower observed")
+		p.note(vehicleField, "is empty: such a row gets no heading, and may not be told from another at the same time and position")
 	}
 	if r.SendMS = r.Time; p.ForReplay {
 		r.Station = number(stationField)

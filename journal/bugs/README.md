@@ -270,8 +270,11 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A query that was made again inherited an alert](a-new-query-inherited-an-alert.md)
 - [A replaced rule resolved its successor's alert](a-replaced-rule-resolved-its-successors-alert.md)
 - [A Kafka source that started did not know the heading of a vehicle that had stood for long](a-restart-forgets-a-long-stand.md)
-- [A vehicle that always gives a heading of 0 counts as northbound](a-constant-zero-passes-for-north.md) **Open.**
-- [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md) **Open.**
+- [A Kafka backlog without timestamps was thrown away](a-backlog-without-timestamps-was-thrown-away.md)
+- [A source that could read only a part of its input kept its lease](a-partly-unreadable-source-kept-its-lease.md)
+- [The GTFS bridge invented speeds, and sent stale reports again](the-bridge-invented-speeds.md)
+- [A vehicle that always gives a heading of 0 counts as northbound](a-constant-zero-passes-for-north.md)
+- [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md)
 - [The GTFS bridge refused a true feed for its unit](a-true-feed-was-refused-for-its-unit.md)
 - [A short window calls imported or adopted time empty](a-short-window-calls-adopted-time-empty.md)
 - [Questions called time empty for which history had adopted readings](adopted-bins-were-empty-to-a-question.md)
@@ -306,7 +309,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Ordinary scatter got the verdict of a change](scatter-got-the-verdict-of-a-change.md)
 - [A second fleet's import turned unreadable hours into an empty road](second-fleet-hid-unreadable-hours.md)
 - [Silence ended a jam](silence-ended-a-jam.md)
-- [An import believes some wrong units](some-wrong-units-pass.md) **Open.**
+- [An import believes some wrong units](some-wrong-units-pass.md)
 - [Stranded senders look like an empty road](stranded-senders-look-like-an-empty-road.md)
 - [The demo's buses had no history](the-demos-buses-had-no-history.md)
 - [The manual's SQL counts some readings twice, and masked ones](the-manuals-sql-counts-readings-twice.md)
@@ -643,9 +646,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [`apply` never finished when two rules changed places](rules-could-not-change-places.md)
 - [On SeaweedFS the first day of each request was missing](seaweedfs-hid-the-first-day.md)
 - [An import for many exact streets stopped at a token's limit of files](small-batches-used-up-a-days-files.md)
-- [A GTFS bridge that starts holds the reports of a feed that follows the standard](a-bridge-that-starts-holds-good-reports.md) **Open.**
+- [A GTFS bridge that starts holds the reports of a feed that follows the standard](a-bridge-that-starts-holds-good-reports.md)
 - [An import ended when a small gateway was busy](an-import-ended-at-a-busy-gateway.md)
-- [Standing vehicles miss the first grace while a Kafka source looks for their headings](standing-vehicles-miss-the-first-grace.md) **Open.**
+- [Standing vehicles miss the first grace while a Kafka source looks for their headings](standing-vehicles-miss-the-first-grace.md)
 - [The audit log left out what changed in a large query](the-audit-left-out-a-large-querys-change.md)
 - [The page's lists did not say what a figure was](the-pages-lists-did-not-say-what-a-figure-was.md)
 - [A station that waited for a hand-over lost its seats for lagging](waiting-for-a-hand-over-counted-as-lagging.md)

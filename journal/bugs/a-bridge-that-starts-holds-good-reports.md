@@ -1,6 +1,6 @@
 # A GTFS bridge that starts holds the reports of a feed that follows the standard
 
-**Open.** Other. Their loss at an orderly stop is fixed.
+Fixed in 0.10.0. What follows first is the state of 0.9.0.
 
 **Found by** an independent test of the fixes to the feeds.
 
@@ -12,4 +12,6 @@
 
 **Rejected.** Holding nothing. A feed in km/h would then put wrong speeds into history at each start. Demanding `--speed-unit` was [built and undone](a-feeds-first-polls-had-the-wrong-unit.md).
 
-**Test.** `TestABridgeThatStopsSendsWhatItHolds`, and `TestTheFirstReportsOfAStandardFeedAreSentAtOnce`, which is expected to fail. Both are in internal/gtfs.
+**The end.** The unit [has to be stated](../speed-units.md), and nothing is held.
+
+**Test.** `TestTheFirstReportsOfAStandardFeedAreSentAtOnce` in internal/gtfs.

@@ -1,6 +1,6 @@
 # A vehicle that always gives a heading of 0 counts as northbound
 
-Fixed in the Kafka source and the import, once it has come 20 m. **Open** until then, and for vehicles that report less often than every 5 s, or send straight to a station. Wrong answer.
+Fixed in 0.10.0. Wrong answer. What follows first is the state of 0.9.0.
 
 **Found by** a reading of the documents, which gave it as a limit.
 
@@ -17,4 +17,8 @@ Stations [follow no vehicle](a-station-carries-no-heading-over.md).
 
 **Cost.** An import with any heading of 0 goes through its bins in turn to complete headings.
 
-**Test.** zero_test.go in internal/model/track, where `TestAVehicleThatAlwaysGivesZeroDoesNotFaceNorthInItsFirstMetres` is expected to fail.
+**The end.** A 0 from a vehicle that stands, or has stated no other heading, is [taken for none](../headings.md) until its way bears it out, however seldom it reports. Answers count such a reading in `without_heading`.
+A vehicle that really sets off due north pays with its first 20 m. An import spares it that, if no vehicle in its sample of the files drives elsewhere with a 0.
+At a station, and in the Go and Python senders, a 0 is the sender's own word.
+
+**Test.** `TestAVehicleThatAlwaysGivesZeroDoesNotFaceNorthInItsFirstMetres` and `TestAVehicleThatAlwaysGivesZeroDoesNotFaceNorthHoweverSeldomItReports` in internal/model/track, and `TestAColumnOfZerosIsNotBelievedOfVehiclesThatDrive` in internal/importer.

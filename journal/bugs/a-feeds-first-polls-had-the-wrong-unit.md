@@ -1,6 +1,6 @@
 # A GTFS feed in km/h had its first polls saved as m/s
 
-**Open.** Wrong answer. It is fixed where the next reports come in time, and show it.
+Fixed in 0.10.0 for a unit that is not stated, with a proof for one that is stated falsely. Wrong answer. What follows first is the state of 0.9.0.
 
 **Found by** a reading of the documents, which gave it as a limit.
 
@@ -23,4 +23,9 @@ Wrong times in a feed that is seldom rewritten go unnoticed, and spoil derived s
 
 **Cost.** [Good reports are held too](a-bridge-that-starts-holds-good-reports.md).
 
-**Test.** unit_test.go in internal/gtfs, and `TestNoReportIsSavedInAWrongUnit`, which is expected to fail.
+**The end.** The bridge assumes no unit. Without one it [only measures](../speed-units.md), which answers the objection above: whoever does not know the unit is told it.
+
+**Proof, for a false statement.** The first feeds of buses at 36 km/h and of trains at 36 m/s are the same bytes, and the operator has said m/s of both. The trains' reports have to be saved, and within a grace that can end before the next feed.
+So the buses' are saved too. Once the ways contradict the unit, the bridge skips those vehicles, says that their earlier reports were saved as stated, and prints the `gridline mask` command for that time.
+
+**Test.** `TestWithoutAUnitNothingIsSentAndTheSpeedsAreMeasured`, and `TestAFalselyStatedUnitIsBelievedOnlyUntilTheWaysContradictIt`, which replaces `TestNoReportIsSavedInAWrongUnit`. Both are in internal/gtfs.

@@ -10,4 +10,6 @@ Wrong answer, left by [the lapse for skipped reports](a-source-that-sent-nothing
 
 **Fix.** The lease also lapses after 10 skipped drives of vehicles that have given readings, and such a 0 does not end that count.
 
-**Test.** `TestParkedVehiclesDoNotHideThatTheOthersAreSkipped`.
+**Replaced in 0.10.0** by [a count of vehicles](a-partly-unreadable-source-kept-its-lease.md).
+
+**Test.** `TestABridgeIsNotAtWorkWhileItSkipsOverATenthOfItsVehicles`.

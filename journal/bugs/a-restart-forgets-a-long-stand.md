@@ -16,4 +16,4 @@ An independent test found that the search at first ended at any reading of 1.5 m
 
 **Rejected.** A file of headings does not move with a partition. A note beside each offset holds 4 KB, and a new group has none.
 
-**Test.** `TestANewKafkaSourceKnowsTheHeadingOfAVehicleThatHasStoodForLong` in cmd/gridline, and stands_test.go in internal/model/track.
+**Removed in 0.10.0,** with its tests. Such a vehicle now [has no heading until it moves](../headings.md#after-a-restart), if a look back of a second does not find one, and answers say so.

@@ -14,4 +14,6 @@ Fixed, and later also for [a vehicle that has stood for long](a-restart-forgets-
 
 **Rejected.** Sharing only the last place fails once the vehicle has driven on. Looking back before reading anything else makes every restart lose live readings in a city with a short grace.
 
+**Replaced in 0.10.0** by [a filler that never waits](../headings.md#after-a-restart).
+
 **Test.** headings_test.go in internal/kafka.

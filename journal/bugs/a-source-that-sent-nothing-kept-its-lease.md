@@ -17,4 +17,6 @@ Reports without a position do not count, since a depot may give those all night.
 
 **Cost.** A topic whose last 10 messages were bad is silent until it has a good one, or the source restarts. A source keeps two streams open even if it has nothing to send.
 
-**Test.** `TestASourceDoesNotRenewATopicWhoseMessagesAreAllBad`, `TestABridgeIsNotAtWorkWhileItSkipsAllReports` and `TestNothingIsRenewedWhileOnlyPlainRequestsPass`.
+**Replaced in 0.10.0** by [a share](a-partly-unreadable-source-kept-its-lease.md).
+
+**Test.** `TestASourceDoesNotRenewATopicOfWhichATenthIsBad`, `TestABridgeIsNotAtWorkWhileItSkipsAllReports` and `TestNothingIsRenewedWhileOnlyPlainRequestsPass`.

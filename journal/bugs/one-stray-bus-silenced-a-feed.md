@@ -10,6 +10,6 @@ Wrong answer, caused by [the lapse for skipped reports](a-source-that-sent-nothi
 
 **Fix.** While the feed lists more unchanged reports of vehicles that gave a reading in the last two minutes than it has skipped ones, only the skipped reports of such vehicles count.
 
-**Cost.** A vehicle that has just gone wrong can still cause marks for two minutes, since a feed that breaks begins in the same way.
+**Cost.** A vehicle that has just gone wrong can still cause marks for two minutes, since a feed that breaks begins in the same way. That ended in 0.10.0, with [a count of vehicles](a-partly-unreadable-source-kept-its-lease.md).
 
 **Test.** `TestStraysDoNotKeepABridgeFromWorkBetweenTheReportsOfTheOthers`.

@@ -8,6 +8,8 @@
 
 **Fix.** The command lists the rows without a vehicle. One that is like another may be a copy or not, so it counts as unreadable, and lowers `observed`.
 
+Since 0.10.0 only one with the same speed is like another, and the others all count. An id made from the speed would have done that for replays too, but would change the fingerprints of earlier imports.
+
 **Rejected.** Leaving out every row without a vehicle. That would lose many good readings for a rare coincidence.
 
 **Test.** `TestRowsWithoutAVehicleDoNotPassForRepeats` in internal/importer.

@@ -1,6 +1,6 @@
 # Standing vehicles miss the first grace while a Kafka source looks for their headings
 
-**Open.** Other, and a wrong answer if the last grace ends first.
+Fixed in 0.10.0. What follows first is the state of 0.9.0.
 
 **Found by** an independent test of the fixes to the commands and clients.
 
@@ -21,5 +21,7 @@ Headings kept on disk or in a topic would spare that. This was not tried.
 
 `TestANewKafkaSourceKnowsTheHeadingOfAVehicleThatHasStoodForLong` once lacked its heading, with `-race` at a load of over 200. It has 100 MB to read within a grace of 20 s, so this is the likely cause. That was not proved.
 
-**Test.** `TestASourceThatStartsHoldsUpNoLiveReading`, which is expected to fail.
-`TestASourceThatStartsHoldsUpOnlyReadingsWhoseHeadingIsInUnreadMessages` and `TestNoReadingWaitsForItsHeadingUntilItIsLate` in internal/kafka show what holds.
+**The end.** No reading waits. Sending one without its heading was rejected because it went missing from its direction in silence, and answers now count it in `without_heading`.
+A source [looks back](../headings.md#after-a-restart) for at most a second before it begins on a partition, and no longer searches.
+
+**Test.** `TestASourceThatStartsHoldsUpNoLiveReading` in internal/kafka.

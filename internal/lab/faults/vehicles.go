@@ -45,7 +45,7 @@ func newVehicles(t *workload) (v *vehicles, err error) {
 		urls = append(urls, t.run.cluster.Node(s.ID.Name()).HTTP)
 	}
 	options := client.SendOptions{Token: t.run.options.Token, TLS: t.run.options.TLS}
-	options.ReportGrace = true
+	options.ReportGrace, options.NoHeadingFill = true, true
 	options.NoRetryBudget = true // the promises must not depend on senders that hold back
 	v = &vehicles{workload: t, sender: load.NewSender(load.NewTarget(t.run.city, urls), options), first: reading.SecondOf(time.Now().UnixMilli()) + 2}
 	if v.resender, err = client.NewSender(urls, options); err != nil {

@@ -197,8 +197,10 @@ func (d *decoder) element() error {
 func (d *decoder) count() int { return len(d.sent.readings) + len(d.sent.invalid) }
 
 func (d *decoder) add(f *fields) {
-	if d.isMessage && (string(f[headingField]) == "-1" || string(f[headingField]) == "-1.0") {
-		f[headingField] = nil
+	if text := f[headingField]; d.isMessage && len(text) > 0 && text[0] == '-' {
+		if degrees, _ := strconv.ParseFloat(string(text), 64); degrees == -1 {
+			f[headingField] = nil
+		}
 	}
 	if r, detail := f.reading(); detail != "" {
 		d.sent.invalid = append(d.sent.invalid, invalidReading{d.count(), detail})

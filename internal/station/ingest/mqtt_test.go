@@ -15,6 +15,7 @@ import (
 	old "github.com/eclipse/paho.mqtt.golang/packets"
 
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -351,4 +352,13 @@ func TestWhatIsWrongWithMessagesThatGetNoReplyIsCountedAndLogged(t *testing.T) {
 			t.Errorf("%d were counted as invalid, and the log has: %s", s.invalid.Load(), &log)
 		}
 	})
+}
+
+func TestAMessagesHeadingOfMinusOneIsNoneHoweverItIsWritten(t *testing.T) {
+	for text, valid := range map[string]bool{"-1": true, "-1.00": true, "-1e0": true, "-10E-1": true, "-2": false, `"-1"`: false} {
+		readings, _ := Decode([]byte(with("13.88", `0, "heading_deg": `+text)))
+		if len(readings) == 1 != valid || valid && readings[0].Attributes.Heading() != reading.NoHeading {
+			t.Errorf("%s gives %+v", text, readings)
+		}
+	}
 }

@@ -333,7 +333,7 @@ class Client:
             to_ms -= (to_ms - from_ms) % (1000 * (step_s or self.request("GET", "/v1/city")["history_bin_s"]))
         return [_given({"from_ms": from_ms, "to_ms": to_ms, "step_s": step_s or None})]
 
-    def sender(self, near: tuple[float, float] | None = None) -> Sender:
+    def sender(self, near: tuple[float, float] | None = None, *, fill_headings: bool = True) -> Sender:
         """Returns a sender of readings. It prefers the stations that are `near` a longitude and latitude."""
         api, token, ca, timeout = self._gateways.urls, self._gateways.token, self._gateways.ca, self._gateways.timeout
 
@@ -350,7 +350,7 @@ class Client:
 
         city = self.request("GET", "/v1/city")
         return Sender(
-            urls_in(city), token=token, ca=ca, find_stations=find_stations,
+            urls_in(city), token=token, ca=ca, find_stations=find_stations, fill_headings=fill_headings,
             grace_s=city["grace_ms"] / 1000, later_graces_s=[ms / 1000 for ms in city.get("later_graces_ms", [])],
             silence_s=city["commit_ms"] / 1000 + 0.15, horizon_s=city["resend_horizon_s"],
         )

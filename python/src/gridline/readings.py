@@ -10,6 +10,8 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from .headings import Filler
+
 VehicleClass = Literal["other", "car", "truck", "bus", "tram", "motorcycle", "bicycle"]
 
 Reading = TypedDict("Reading", {
@@ -18,6 +20,8 @@ Reading = TypedDict("Reading", {
 })
 
 _FIELDS = tuple(Reading.__annotations__)
+_NUMBERS = ("time_ms", "lon", "lat", "speed_mps")
+_NEEDED = {"vehicle", *_NUMBERS}
 _PLAIN = {int, float, str, type(None)}
 _FEW_ROWS = 20  # are quicker one by one
 _to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
@@ -31,23 +35,24 @@ class Encoded:
     ends: list[float] = field(default_factory=list)
 
 
-def encode_readings(readings: Iterable[Reading] | pd.DataFrame) -> Encoded:
+def encode_readings(readings: Iterable[Reading] | pd.DataFrame, filler: Filler | None = None) -> Encoded:
     rows: Iterable[Mapping[Any, Any]]
     if not isinstance(readings, pd.DataFrame):
         rows = readings
-    elif len(readings) > _FEW_ROWS and (by_columns := _encode_columns(readings)):
+    elif len(readings) > _FEW_ROWS and (by_columns := _encode_columns(readings, filler)):
         return by_columns
     else:
         rows = readings.to_dict("records")
     encoded = Encoded([], [])
     for row in rows:
-        _encode_row(row, encoded)
+        _encode_row(row, encoded, filler)
     return encoded
 
 
-def _encode_row(reading: Mapping[Any, Any], encoded: Encoded) -> None:
+def _encode_row(reading: Mapping[Any, Any], encoded: Encoded, filler: Filler | None) -> None:
     """Keeps a reading's own fields. What is missing or not a finite number is left out, and the station names it if it is needed."""
     members, end = [], math.inf
+    known: dict[str, Any] = {}
     for name in _FIELDS:
         value = reading.get(name)
         if type(value) not in _PLAIN:
@@ -56,9 +61,15 @@ def _encode_row(reading: Mapping[Any, Any], encoded: Encoded) -> None:
             value = _name(value)
         if type(value) is int or type(value) is float and math.isfinite(value):
             members.append(f'"{name}":{value}')
+            known[name] = value
             end = value // 1000 + 1 if name == "time_ms" else end
         elif value is not None and type(value) is not float:
             members.append(f'"{name}":{_to_json(value)}')
+            known[name] = value if name == "vehicle" else math.nan
+    if filler and known.keys() >= _NEEDED:
+        heading, = filler.fill([(known["vehicle"], known["time_ms"], known["lon"], known["lat"], known["speed_mps"], known.get("heading_deg"))])
+        if heading is not None and "heading_deg" not in known:
+            members.append(f'"heading_deg":{heading}')
     encoded.texts.append(f"{{{','.join(members)}}}".encode())
     encoded.ends.append(end)
 
@@ -70,10 +81,12 @@ def _name(vehicle: object) -> str | None:
     return None if vehicle is None else str(vehicle)
 
 
-def _encode_columns(frame: pd.DataFrame) -> Encoded | None:
+def _encode_columns(frame: pd.DataFrame, filler: Filler | None) -> Encoded | None:
     """Returns None if there are no times, or a column has values of an unusual kind or of several."""
     try:
         columns = {name: _tidy(name, pa.array(frame[name], from_pandas=True)) for name in _FIELDS if name in frame}
+        if filler and columns.keys() >= _NEEDED:
+            columns["heading_deg"] = _fill_column(columns, filler)
         first, *rest = [piece for name, column in columns.items() for piece in _members(name, column)]
         seconds = pc.floor(pc.divide(columns["time_ms"], 1000.0))
     except (pa.ArrowException, OverflowError, TypeError, KeyError):
@@ -82,6 +95,22 @@ def _encode_columns(frame: pd.DataFrame) -> Encoded | None:
     texts = _join("{", *inside, "}").cast(pa.binary())
     ends = pc.add(seconds, 1).fill_null(math.inf)
     return Encoded(texts.to_numpy(zero_copy_only=False).tolist(), ends.to_numpy(zero_copy_only=False).tolist())
+
+
+def _fill_column(columns: Mapping[str, pa.Array], filler: Filler) -> pa.Array:
+    vehicles = columns["vehicle"]
+    stated = columns.get("heading_deg", pa.nulls(len(vehicles)))
+    if pa.string() in [stated.type, *(columns[name].type for name in _NUMBERS)]:
+        raise TypeError("text in place of numbers")
+    # What is missing becomes NaN, which the filler passes over.
+    numbers = [pc.if_else(vehicles.is_valid(), columns[name].cast(pa.float64()), None) for name in _NUMBERS]
+    headings = [None] * len(stated) if stated.null_count == len(stated) else stated.to_pylist() if stated.null_count else _listed(stated)
+    return pa.array(filler.fill(zip(_listed(vehicles), *map(_listed, numbers), headings, strict=True)), pa.float64())
+
+
+def _listed(column: pa.Array) -> list[Any]:
+    values: list[Any] = column.to_numpy(zero_copy_only=False).tolist()
+    return values
 
 
 def _tidy(name: str, column: pa.Array) -> pa.Array:

@@ -1,0 +1,105 @@
+package gtfs
+
+import (
+	"math"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/track"
+)
+
+// A vehicle is what its reports so far say about the next.
+type vehicle struct {
+	time     int64
+	position grid.Point
+	heard    time.Time // when its newest report was first seen
+	named    bool
+	unusable bool // that report was skipped for its speed
+
+	repeated    bool // it had the position of the one before
+	statesSpeed bool // some report had one above 0
+	hasMoved    bool
+
+	// How far it has got from where it was first seen, and in how many legs.
+	origin   grid.Point
+	farthest float64
+	legs     int
+
+	// Where it has stayed, give or take the wandering of its position, and since when.
+	haunt   grid.Point
+	hauntMS int64
+
+	// Its last speed that was believed, and its pace in the last step. Each is NaN if there is none.
+	believedMPS, stepMPS float64
+	believed             [2]grid.Point // the ends of the last step that was
+	jumped               bool          // in the last step
+}
+
+const (
+	// A leg takes a vehicle so much farther than it has been. The position of one that stands can wander as fast as it would drive, but not far.
+	legMetres = 50
+	// So many legs of one vehicle show that a speed of 0 is all that it ever states.
+	vehicleLegs = 4
+	// A vehicle that stays within hauntMetres for hauntSeconds does not drive, whatever its last step says.
+	hauntMetres, hauntSeconds = 25, 10
+)
+
+// lacksSpeeds reports whether it has come a long way without stating one above 0.
+func (v *vehicle) lacksSpeeds() bool { return !v.statesSpeed && v.legs >= vehicleLegs }
+
+// A step is the way from a vehicle's last report to its new one.
+type step struct {
+	metres, seconds float64 // no seconds if there is no report to start from
+	mps             float64 // the speed that can be derived from it
+	afterRepeat     bool
+	stray           bool // one of its ends may be a stray fix
+	furtherLeg      bool // it ends a leg, and not the vehicle's first
+}
+
+func (s step) isRepeat() bool { return s.seconds > 0 && s.metres == 0 }
+
+// advance moves the vehicle on to a later report.
+func (v *vehicle) advance(r *report) (s step) {
+	if v.time == 0 {
+		v.origin = r.Position
+	}
+	if elapsed := r.Time - v.time; elapsed <= track.MaxStepMS {
+		s = step{metres: track.Metres(v.position, r.Position), seconds: float64(elapsed) / 1000, afterRepeat: v.repeated}
+		s.stray = v.noteStep(s, [2]grid.Point{v.position, r.Position})
+	} else {
+		v.believedMPS, v.stepMPS, v.jumped, v.haunt, v.hauntMS = math.NaN(), math.NaN(), false, r.Position, r.Time
+	}
+	s.mps = v.stepMPS
+	if metres, seconds := track.Metres(v.haunt, r.Position), float64(r.Time-v.hauntMS)/1000; metres > hauntMetres {
+		v.haunt, v.hauntMS = r.Position, r.Time
+	} else if seconds >= hauntSeconds {
+		s.mps = min(s.mps, metres/seconds)
+	}
+	if metres := track.Metres(v.origin, r.Position); metres >= v.farthest+legMetres {
+		if v.farthest = metres; track.IsDrive(s.metres, s.seconds) {
+			s.furtherLeg = v.legs > 0
+			v.legs++
+		}
+	}
+	if r.statesMotion() {
+		v.statesSpeed, v.believedMPS = true, *r.statedMPS
+	}
+	v.time, v.position, v.repeated, v.hasMoved = r.Time, r.Position, s.isRepeat(), v.hasMoved || s.metres > 0
+	return s
+}
+
+// noteStep reports whether a step is a jump, or follows one. A jump is too quick for a road, or for the vehicle's speed just before.
+func (v *vehicle) noteStep(s step, ends [2]grid.Point) (stray bool) {
+	const mps2, mostChangeMPS, noiseMetres = 2, 15, 10
+	mps, change := s.metres/s.seconds, min(mps2*s.seconds, mostChangeMPS)+noiseMetres/s.seconds
+	differs := math.Abs(mps - v.believedMPS)
+	if track.Reverses(v.believed, ends) {
+		differs = mps + v.believedMPS
+	}
+	jump := mps > track.RoadMPS || differs > change && !(math.Abs(mps-v.stepMPS) <= change/4)
+	if stray = jump || v.jumped; !stray {
+		v.believedMPS, v.believed = mps, ends
+	}
+	v.stepMPS, v.jumped = mps, jump && !v.jumped
+	return stray
+}

@@ -1,0 +1,134 @@
+package track
+
+import (
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Verdict says how some speeds compare with the ground that is covered.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Unjudged Verdict = iota
+	Plausible
+	TooHigh
+	TooLow
+)
+
+// IsWrong reports whether the speeds seem to be in another unit.
+func (v Verdict) IsWrong() bool { return v == TooHigh || v == TooLow }
+
+const (
+	// So many steps of one vehicle show whether its speeds can be believed.
+	vehicleSteps = 6
+	// A verdict rests on about so many steps, so that it follows a vehicle or a feed that changes.
+	vehicleMemory, fleetMemory = 64, 2000
+	// maxGapMS is the longest step that is judged. One of over MaxStepMS can show only that speeds are too low.
+	maxGapMS = 900_000
+)
+
+// Evidence counts the steps in which vehicles drove: all, and those whose stated speeds are near the pace, far above it, or far below.
+type Evidence struct {
+	Steps, Near, Above, Below int32
+}
+
+func (e *Evidence) add(v Verdict, memory int32) {
+	if e.Steps >= memory {
+		*e = Evidence{e.Steps / 2, e.Near / 2, e.Above / 2, e.Below / 2}
+	}
+	e.Steps++
+	switch v {
+	case Plausible:
+		e.Near++
+	case TooHigh:
+		e.Above++
+	case TooLow:
+		e.Below++
+	}
+}
+
+// verdict needs two in three of some steps, and at least the fewest.
+func (e Evidence) verdict(steps, fewest int32) Verdict {
+	switch {
+	case e.Above >= fewest && 3*e.Above >= 2*steps:
+		return TooHigh
+	case e.Below >= fewest && 3*e.Below >= 2*steps:
+		return TooLow
+	case 2*e.Near > steps:
+		return Plausible
+	}
+	return Unjudged
+}
+
+// Units checks the unit of stated speeds, for each vehicle and for all together. It is a courtesy, and no proof that a unit is right:
+// see journal/bugs/some-wrong-units-pass.md. The zero value is ready. It is not safe for concurrent use.
+type Units struct {
+	Fleet Evidence
+
+	vehicles             memory[odometer]
+	statedMetres, metres float64
+}
+
+// An odometer is where a vehicle's next step begins, and what its earlier ones have shown.
+type odometer struct {
+	seenMS   int64
+	position grid.Point
+	mps      float32
+	Evidence
+}
+
+// Expire forgets vehicles that have long been silent. Call it now and then with the time, in milliseconds by any one clock.
+func (u *Units) Expire(nowMS int64) { u.vehicles.expire(nowMS, maxGapMS) }
+
+// Forget frees the memory of all vehicles. The verdict on them together stays.
+func (u *Units) Forget() { u.vehicles = memory[odometer]{} }
+
+// Judge takes each vehicle's readings in order of time, with the speed that each states, and returns the verdict on that vehicle so far.
+// The speed comes apart from the reading, since in a wrong unit it may be out of range.
+func (u *Units) Judge(r *reading.Reading, mps float64) Verdict {
+	const movingMPS, shortestMS = 1, 2000 // In a shorter step, the errors of positions and times outweigh the way.
+	o := u.vehicles.of(r.Vehicle)
+	elapsed, slower := r.Time-o.seenMS, min(float64(o.mps), mps)
+	// While the position is stale or rounded, the step goes on.
+	if elapsed < shortestMS || elapsed <= MaxStepMS && r.Position == o.position && slower >= movingMPS {
+		return o.verdict(o.Steps, vehicleSteps)
+	}
+	if elapsed <= maxGapMS && max(float64(o.mps), mps) >= movingMPS {
+		seconds := float64(elapsed) / 1000
+		metres, stated := Metres(o.position, r.Position), (float64(o.mps)+mps)/2*seconds
+		if v, counts := judgeStep(metres, stated, seconds, slower >= movingMPS); counts {
+			o.add(v, vehicleMemory)
+			u.Fleet.add(v, fleetMemory)
+			u.metres, u.statedMetres = u.metres+metres, u.statedMetres+min(stated, 10*metres) // One absurd speed decides nothing.
+		}
+	}
+	o.seenMS, o.position, o.mps = r.Time, r.Position, float32(mps)
+	return o.verdict(o.Steps, vehicleSteps)
+}
+
+// judgeStep compares a step's length with what it would be at the stated speeds. Bends and stops make them differ, the more the longer
+// it lasts. But a mile is 1.6 km, and a metre a second is 2.2 mph or 3.6 km/h.
+func judgeStep(metres, statedMetres, seconds float64, movesAtBothEnds bool) (_ Verdict, counts bool) {
+	const slowestMPS, jumpMPS, near = 4, 100, 1.4
+	farAbove, farBelow := min(max(0.9+seconds/50, near), 3), min(max(0.8+seconds/100, near), 2)
+	switch {
+	case metres < slowestMPS*min(seconds, 30) || metres > jumpMPS*seconds:
+		return Unjudged, false
+	case farBelow*statedMetres < metres:
+		return TooLow, movesAtBothEnds // Some devices report whenever they stop.
+	case statedMetres > farAbove*metres:
+		return TooHigh, seconds <= MaxStepMS/1000 // In a longer step it may have gone there and back.
+	case statedMetres <= near*metres && metres <= near*statedMetres:
+		return Plausible, true
+	}
+	return Unjudged, true
+}
+
+// Verdict returns that on all the vehicles together. It speaks for those that are still Unjudged.
+func (u *Units) Verdict() Verdict {
+	return u.Fleet.verdict(u.Fleet.Near+u.Fleet.Above+u.Fleet.Below, TellingDrives)
+}
+
+// Ratio returns the stated speeds over the pace, in the steps that were judged. For true speeds it is about 1 to 1.3.
+func (u *Units) Ratio() float64 { return u.statedMetres / max(u.metres, 1) }
