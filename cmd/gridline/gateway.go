@@ -5,17 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 
 	"github.com/gridline/gridline/internal/demo"
 	"github.com/gridline/gridline/internal/gateway"
-	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/gateway/alert/webhook"
 	"github.com/gridline/gridline/internal/gateway/httpapi"
 	"github.com/gridline/gridline/internal/gateway/signin"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
-	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/process"
 	"github.com/gridline/gridline/internal/streets"
 	"github.com/gridline/gridline/web"
@@ -47,7 +45,7 @@ func (f signInFlag) provider() (*signin.Provider, error) {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
-	webhooks, err := alert.Allow(c.WebhookAllow)
+	webhooks, err := webhook.Allow(c.WebhookAllow)
 	if err != nil {
 		return fmt.Errorf("--webhook-allow: %w", err)
 	}
@@ -69,15 +67,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	unsaved, err := disk.OS(filepath.Join(c.Dir, "unsaved-alerts"))
-	if err != nil {
-		p.Log.Warn("cannot note the alerts that are posted without the coordinators", "error", err)
-	}
-	owed, err := disk.OS(filepath.Join(c.Dir, "owed-alerts"))
-	if err != nil {
-		p.Log.Warn("the alerts that wait for their webhooks can be kept only in memory", "error", err)
-	}
-	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history, Streets: roads, Unsaved: unsaved, Owed: owed})
+	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history, Streets: roads, Dir: c.Dir})
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gateway.GCPercent)
 	}

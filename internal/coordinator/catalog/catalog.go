@@ -252,11 +252,5 @@ func (c *Catalog) WriteRecord(now node.Now, b *state.Batch, w *control.RecordWri
 		}
 		state.Put(&b.Records, w.Key, w.Value)
 	}
-	if w.Retires != nil && exists {
-		saved, _ := state.LookUp(c.View.Records, &b.Records, w.Retires.State)
-		if record := (control.Retirement{Rule: old, AtMS: c.endTime(now), Saved: saved}).Encode(); record != nil && len(record) <= limit {
-			state.Put(&b.Records, w.Retires.Retirement, record)
-		}
-	}
 	return nil
 }

@@ -1,4 +1,4 @@
-// Package alert evaluates rules against answers, and posts the resulting alerts to a webhook.
+// Package alert evaluates rules against answers, and words the resulting alerts.
 //
 // An answer gives a band, from low to high, that holds the exact percentile, mean or share. A window is a breach only if the entire band is
 // beyond the threshold, and is clear only if none of it is. A band across the threshold raises nothing and resolves nothing.
@@ -15,12 +15,7 @@
 //
 // A road that cannot be told apart from another gets no verdict: each of its windows is missing data.
 //
-// A rule's state is a function of its query's answers, which are the same at every gateway unless data is missing. So no gateway
-// is elected: each evaluates every rule, and gives an alert an id derived from the rule and the window in which the episode
-// began. Alerts then flow with one gateway left and no coordinator. Every gateway posts to Alertmanager, which drops the
-// duplicates. For other receivers, the gateways share [Receipts], and save each alert before they post it (courier.go).
-//
-// A rule with a selector has such a state for each of its [Matches], and its notifications are posted many at a time by a [Batcher].
+// A rule's state is a function of its query's answers. Package ruler keeps the states, and delivers their alerts.
 package alert
 
 import (
@@ -28,7 +23,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
-	"github.com/gridline/gridline/internal/model/labels"
 )
 
 // A Rule is a rule as it is saved. It never changes: one made again under the same id has another CreatedMS.
@@ -113,28 +107,23 @@ type State struct {
 	LimitMPS  float64 `json:"limit_mps,omitempty"`  // the query's, at the newest breach
 	NoVerdict bool    `json:"no_verdict,omitempty"` // the answer is in doubt, or the rule cannot be applied to the query, except perhaps to its standstill
 
-	ForeignSpeed Foreign `json:"foreign_speed,omitzero"`
-	ForeignData  Foreign `json:"foreign_data,omitzero"`
-	Lapse        Lapse   `json:"lapse,omitzero"`
-	Run          Run     `json:"run,omitzero"`
+	Run Run `json:"run,omitzero"`
 
 	FirstKey uint64 `json:"first_key,omitempty"` // the query's, which tells it from another with the same id
 	DueMS    int64  `json:"due_ms,omitempty"`    // the end of its next window
 	UnseenMS int64  `json:"unseen_ms,omitempty"` // how much of the speed's episode does not count towards the hold time
 	EmptyMS  int64  `json:"empty_ms,omitempty"`  // since when no window has had a number, and no late reading has come
 
-	Labels labels.Set `json:"-"` // the query's, which may be too many to save
-
-	clearMS    int64  // the end of the newest window that this gateway has seen to be clear
-	reason     reason // for the resolutions of the step that led here
-	unanswered bool   // this gateway got no answer for the newest window
+	reason Reason // for the resolutions of the step that led here
 }
 
-func (s *State) hasEpisode() bool {
-	return s.Speed.SinceMS != 0 || s.Data.SinceMS != 0 || s.ForeignSpeed.Firing || s.ForeignData.Firing
-}
+// HasEpisode reports whether the state has anything that a later window builds on.
+func (s *State) HasEpisode() bool { return s.Speed.Firing || s.Data.Firing || s.Holds() }
 
-func (s *State) speedFires() bool { return s.Speed.Firing || s.ForeignSpeed.Firing }
+// Holds reports whether an alert may fire after further windows. The state must then be saved as it goes on.
+func (s *State) Holds() bool {
+	return !s.Speed.Firing && (s.Speed.SinceMS != 0 || s.Run != Run{}) || !s.Data.Firing && s.Data.SinceMS != 0
+}
 
 // lacksReadings reports whether a window has too few readings for a value, and nothing explains that.
 func (o Outcome) lacksReadings() bool { return o == NoTraffic || o == Unsettled }
@@ -156,10 +145,9 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	switch s.Mixed, s.reason = mixed, byTraffic; {
 	case mixed:
 		outcome, s.Speed, s.reason = Missing, Episode{}, roadMixed // what fired may have been the other road's
-	case outcome.lacksReadings() && s.Lapse.Ended && below: // Traffic has moved.
-	case outcome.lacksReadings() && s.speedFires() && below:
+	case outcome.lacksReadings() && s.Speed.Firing && below:
 		outcome = Missing
-	case outcome == Unsettled && s.speedFires() && !s.Lapse.Ended && !settled:
+	case outcome == Unsettled && s.Speed.Firing && !settled:
 		outcome = Uncertain // Its feed may have fallen behind.
 	case outcome.lacksReadings():
 		s.reason = noReadings
@@ -178,7 +166,7 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 			r.follow(&s, a.EndMS)
 			s.Speed.Firing = s.Speed.Firing && r.mayFire(&s, a)
 		}
-		s.Value, s.Standstill, s.Lapse = value, below && a.ReadingsStand(), Lapse{}
+		s.Value, s.Standstill = value, below && a.ReadingsStand()
 		s.CutoffMS, s.Final, s.LimitMPS = a.CutoffMS, a.Final, r.limitMPS
 	case outcome == Clear || outcome.lacksReadings() || !s.Speed.Firing:
 		s.Run, s.Speed = r.runAfter(&s, outcome, a.EndMS), Episode{}
@@ -191,17 +179,13 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	default:
 		s.Data.extend(a.EndMS, a.EndMS, max(hold, minMissingMS))
 	}
-	s.EndMS = a.EndMS
-	if s.Last = outcome; outcome == Clear {
-		s.clearMS = a.EndMS
-	}
-	s.endForeign(mixed || outcome == Clear || outcome.lacksReadings(), outcome != Missing)
+	s.EndMS, s.Last = a.EndMS, outcome
 	return s
 }
 
 // settle reports whether windows have lacked readings for so long that the first of them is final, and none has come for any.
 func (s *State) settle(unsettled bool, endMS int64, f answer.Flow) bool {
-	if !unsettled || f.Lagging || !s.speedFires() {
+	if !unsettled || f.Lagging || !s.Speed.Firing {
 		s.EmptyMS = 0
 		return false
 	}
@@ -224,16 +208,16 @@ func (s State) Skip(endMS int64) State {
 	return s
 }
 
-// Without returns the state as if a false alarm for missing data had not been raised.
-func (s State) Without(a Alarm) State {
-	if s.Data.SinceMS == a.SinceMS {
-		s.Data = Episode{}
-	}
-	return s
+// Unwatched returns the state from a time at which the rule no longer watches the query.
+func (s State) Unwatched(atMS int64) State {
+	return State{CreatedMS: s.CreatedMS, EndMS: max(atMS, s.EndMS), FirstKey: s.FirstKey, reason: notWatched}
 }
 
-// Retired returns the state once the rule has been deleted or replaced.
-func (s State) Retired() State { return State{EndMS: s.EndMS, reason: notWatched}.after(s) }
+// ShownAs returns the state with the name of another that has no episode. No later step depends on that.
+func (s State) ShownAs(other *State) State {
+	s.Last, s.NoVerdict = other.Last, other.NoVerdict
+	return s
+}
 
 // Name returns the state as the API names it, and since when it has been so.
 func (s State) Name() (name string, sinceMS int64) {
@@ -250,18 +234,4 @@ func (s State) Name() (name string, sinceMS int64) {
 		return api.NoTraffic, 0
 	}
 	return api.Normal, 0
-}
-
-// saveEveryMS is how often the state is saved during a long hold time. It is well within the five minutes of answers that a new
-// gateway can replay.
-const saveEveryMS = 120_000
-
-// Supersedes reports whether s should take the place of the saved state, so that a gateway that starts later can go on from it.
-func (s Saved) Supersedes(saved Saved) bool {
-	holding := s.Speed.SinceMS != 0 && !s.Speed.Firing || s.Data.SinceMS != 0 && !s.Data.Firing
-	mine, theirs := s.tracks(), saved.tracks()
-	changed := mine[0].firing() != theirs[0].firing() || mine[1].firing() != theirs[1].firing()
-	paid := s.EndMS >= saved.EndMS && len(s.Ended) < len(saved.Ended)
-	changed = changed || len(s.Ended) > 0 && s.Ended[len(s.Ended)-1].EndMS > saved.EndMS
-	return paid || s.EndMS > saved.EndMS && (changed || holding && s.EndMS-saved.EndMS >= saveEveryMS)
 }

@@ -5,133 +5,125 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"net/url"
+	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
+	"github.com/gridline/gridline/api"
 )
 
 // The values of the label alertname.
 const (
-	SpeedAlert  = "GridlineSpeed"
-	NoDataAlert = "GridlineNoData"
+	SpeedAlert    = "GridlineSpeed"
+	NoDataAlert   = "GridlineNoData"
+	MissedAlert   = "GridlineMissed"
+	NoLeaderAlert = "GridlineNoLeader"
 )
+
+// The values of a notification's status.
+const (
+	FiringStatus   = "firing"
+	ResolvedStatus = "resolved"
+	NoticeStatus   = "notice"
+)
+
+// EpisodeLabel has a notification's id. Alertmanager goes by labels, so without it a late resolution could end a later jam.
+const EpisodeLabel = "gridline_episode"
 
 // A Notification says that an alert fires or is resolved. A list of them is what Alertmanager takes at
 // /api/v2/alerts; it ignores ID and Status, which are for other receivers.
 type Notification struct {
-	ID          string            `json:"id"`     // the same for an episode's every notification, from every gateway
-	Status      string            `json:"status"` // firing or resolved
+	ID          string            `json:"id"` // the same for an episode's every notification
+	Status      string            `json:"status"`
 	Labels      map[string]string `json:"labels"`
 	Annotations map[string]string `json:"annotations"`
 	StartsAt    time.Time         `json:"startsAt"`
-	EndsAt      time.Time         `json:"endsAt,omitzero"` // when resolved
-
-	origin *transition
+	EndsAt      time.Time         `json:"endsAt,omitzero"`
 }
 
-const resolved = "resolved"
-
-// Firing returns a notification for each of a state's alerts.
-func (r *Rule) Firing(s State) []Notification { return r.Changes(State{}, s) }
-
-// Changes returns the notifications that take a receiver from one state to a later one.
-func (r *Rule) Changes(from, to State) []Notification {
-	return r.notificationsOf(transitions(from, to))
-}
-
-func (r *Rule) notificationsOf(changes []transition) (notifications []Notification) {
-	for _, t := range changes {
-		notifications = append(notifications, *r.notificationOf(&Event{Query: r.Query, transition: t}))
-	}
-	return notifications
-}
-
-// A transition raises or resolves one alert.
-type transition struct {
-	alert   string
-	episode Episode
-	state   State // in which it fired
-	endMS   int64 // when it was resolved, or 0
-	reason  reason
-}
-
-// A reason is why an alert was resolved. Its number is saved.
-type reason uint8
-
-const (
-	byTraffic reason = iota
-	noReadings
-	notWatched
-	queryReplaced
-	notAnswered
-	limitChanged
-	roadMixed
-)
-
-var reasons = map[reason]string{
-	noReadings:    "no vehicles report from there, or too few: the road is empty, or its feed is down",
-	notWatched:    "the rule no longer watches this query",
-	queryReplaced: "the query was deleted, and another has taken its id",
-	notAnswered:   "the query was changed, and no longer has the percentile or threshold that the rule is on",
-	limitChanged:  "the query's limit was changed or removed",
-	roadMixed:     "the query was changed, and can no longer be told apart from another road",
-}
-
-func transitions(from, to State) (all []transition) {
-	next := to.tracks()
-	for i, t := range from.tracks() {
-		name, was, is := alertNames[i], t.firing(), next[i].firing()
-		for _, e := range was {
-			if e.Firing && e != is[0] && e != is[1] {
-				all = append(all, transition{name, e, from, max(to.EndMS, e.SinceMS), to.reason})
-			}
-		}
-		for _, e := range is {
-			if e.Firing && e != was[0] && e != was[1] {
-				all = append(all, transition{name, e, to, 0, byTraffic})
-			}
+// Size is about the bytes that it takes in a post.
+func (n *Notification) Size() int {
+	size := 150
+	for _, texts := range []map[string]string{n.Labels, n.Annotations} {
+		for name, value := range texts {
+			size += len(name) + len(value) + len(`"":"",`)
 		}
 	}
-	return all
+	return size
 }
 
-// key is the same at every gateway.
-func (e *Event) key() uint64 { return e.keyAs(e.endMS != 0) }
-
-// keyAs returns the key of the episode's resolution, or of its alert.
-func (e *Event) keyAs(resolution bool) uint64 {
-	return xxhash.Sum64(fmt.Appendln(nil, e.Query, e.alert, e.episode.SinceMS, resolution))
+// Format returns the format in which a rule's webhook is called: the one that it names, or else the one that its URL suggests.
+func (r *Rule) Format() string {
+	if r.WebhookFormat != "" {
+		return r.WebhookFormat
+	}
+	u, err := url.Parse(r.Webhook)
+	switch {
+	case err == nil && strings.HasSuffix(u.Path, "/api/v2/alerts"):
+		return api.AlertmanagerFormat
+	case err == nil && u.Host == "hooks.slack.com":
+		return api.SlackFormat
+	}
+	return api.PlainFormat
 }
 
-func (r *Rule) notificationOf(e *Event) *Notification {
-	name, s, place := e.alert, e.state, cmp.Or(e.Name, e.Query)
-	identity := fmt.Appendf(nil, "%q %d %s %d", r.ID, r.CreatedMS, name, e.episode.SinceMS)
-	if r.Selector != "" {
-		identity = fmt.Appendf(identity, " %q", e.Query)
-	}
-	sum := sha256.Sum256(identity)
-	n := &Notification{
-		ID: fmt.Sprintf("%x", sum[:12]), Status: "firing", StartsAt: time.UnixMilli(e.episode.SinceMS).UTC(),
-		Labels: map[string]string{}, Annotations: map[string]string{}, origin: &e.transition,
-	}
-	if e.endMS != 0 {
-		n.Status, n.EndsAt = resolved, time.UnixMilli(e.endMS).UTC()
-	}
-	if e.reason != byTraffic {
-		n.Annotations["reason"] = reasons[e.reason]
-	}
-	maps.Insert(n.Labels, s.Labels.All())
+// newNotification derives the id from the rule, the alert, its start, and whatever else tells it apart.
+func (r *Rule) newNotification(alert, status, query string, sinceMS int64, apart string) *Notification {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %d %s %d%s", r.ID, r.CreatedMS, alert, sinceMS, apart))
+	n := &Notification{ID: fmt.Sprintf("%x", sum[:12]), Status: status, StartsAt: time.UnixMilli(sinceMS).UTC(), Labels: map[string]string{}}
 	maps.Copy(n.Labels, r.Labels)
-	n.Labels["alertname"] = name
-	n.Labels["rule"] = r.ID
-	n.Labels["query"] = e.Query
-	n.Annotations["id"] = n.ID
-	if name == NoDataAlert {
+	n.Labels["alertname"], n.Labels["rule"], n.Labels["query"] = alert, r.ID, query
+	n.Annotations = map[string]string{"id": n.ID}
+	return n
+}
+
+func (r *Rule) labelEpisode(n *Notification) *Notification {
+	if r.Format() == api.AlertmanagerFormat {
+		n.Labels[EpisodeLabel] = n.ID
+	}
+	return n
+}
+
+// Notification returns what the receiver is told of an event.
+func (r *Rule) Notification(e *Event) *Notification {
+	apart := ""
+	if r.Selector != "" {
+		apart = fmt.Sprintf(" %q", e.Query)
+	}
+	if r.Selector != "" && e.Queries > 0 {
+		apart += fmt.Sprint(" ", e.State.EndMS)
+	}
+	n := r.newNotification(e.Alert, FiringStatus, e.Query, e.SinceMS, apart)
+	for name, value := range e.Labels.All() {
+		if _, has := n.Labels[name]; !has {
+			n.Labels[name] = value
+		}
+	}
+	if !e.Unlabelled {
+		r.labelEpisode(n)
+	}
+	if e.EndMS != 0 {
+		n.Status, n.EndsAt = ResolvedStatus, time.UnixMilli(e.EndMS).UTC()
+	}
+	if e.Reason != byTraffic {
+		n.Annotations["reason"] = reasons[e.Reason]
+	}
+	r.describe(n, e)
+	return n
+}
+
+func (r *Rule) describe(n *Notification, e *Event) {
+	s, place := &e.State, cmp.Or(e.Name, e.Query)
+	if e.Alert == NoDataAlert {
 		n.Annotations["summary"] = fmt.Sprintf("%s has no complete answers, or too little of it was observed, so rule %s cannot be evaluated", place, r.ID)
 		if s.Mixed {
 			n.Annotations["summary"] = fmt.Sprintf("%s cannot be told apart from another road, so rule %s cannot be evaluated", place, r.ID)
 		}
-		return n
+		if e.Queries > 1 {
+			n.Annotations["summary"] = fmt.Sprintf("%d queries have no complete answers, or too little of them was observed, so rule %s cannot be evaluated on them. The first was %s", e.Queries, r.ID, place)
+		}
+		n.Annotations["queries"] = fmt.Sprint(max(e.Queries, 1))
+		return
 	}
 	if s.CutoffMS != 0 {
 		n.Annotations["cutoff_ms"], n.Annotations["final"] = fmt.Sprint(s.CutoffMS), fmt.Sprint(s.Final)
@@ -141,7 +133,6 @@ func (r *Rule) notificationOf(e *Event) *Notification {
 	if own.annotate(n.Annotations, place, s.Value); s.Standstill {
 		n.Annotations["summary"] = place + " is at a standstill: all or nearly all of its vehicles stand still"
 	}
-	return n
 }
 
 func formatSpeed(mps float64) string {

@@ -25,26 +25,19 @@ func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow)
 	if a.EndMS <= s.EndMS || q.FirstKey() < s.FirstKey {
 		return s
 	}
-	earlier, replaced := s, s.FirstKey != 0 && s.FirstKey != q.FirstKey()
+	replaced := s.FirstKey != 0 && s.FirstKey != q.FirstKey()
 	if replaced {
-		s = State{CreatedMS: s.CreatedMS, EndMS: s.EndMS, Data: s.Data, ForeignData: s.ForeignData}
+		s = State{CreatedMS: s.CreatedMS, EndMS: s.EndMS, Data: s.Data}
 		if r.Selector != "" { // A rule that names its query lacks data until the new one has some.
-			s.Data, s.ForeignData = Episode{}, Foreign{}
+			s.Data = Episode{}
 		}
 	}
 	if s = r.judge(s, q, a, flow); replaced {
 		s.reason = queryReplaced
 	}
-	if a.Status == api.Gap {
-		s.Lapse.AfterMS = cmp.Or(s.Lapse.AfterMS, earlier.EndMS)
-	}
-	s.unanswered = gateway.Reason(a.Reason) == gateway.Unanswered
 	s.FirstKey, s.DueMS = q.FirstKey(), a.EndMS+1000*int64(q.Refresh)
-	return s.after(earlier)
+	return s
 }
-
-// LeftToOthers is the reason for a gap that raises no alert, since another gateway has the answers.
-const LeftToOthers gateway.Reason = "this gateway is out of touch with the mergers"
 
 // maxPauseMS bounds the gap that a hold time outlasts. A change of a query loses the answers that were on their way.
 const maxPauseMS = 5000
@@ -56,9 +49,6 @@ func (r *Rule) judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow)
 	case gap == gateway.Changed && a.EndMS-a.FirstEndMS < maxPauseMS:
 		s.UnseenMS, s.EndMS = s.UnseenMS+a.EndMS-s.EndMS, a.EndMS
 		return s
-	case gap == LeftToOthers:
-		s.Last = Missing
-		return s.Skip(a.EndMS)
 	case gap == gateway.Changed || gap == gateway.Expired:
 		return s.Skip(a.EndMS)
 	case r.Selector == "":
@@ -72,12 +62,12 @@ func (r *Rule) judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow)
 	own.limitMPS, own.meanByTime = q.LimitMPS, q.MeanByTime(a, flow)
 	own.window = windowFlow{flow, q.Evidence(a, flow), q.Window, min(int(q.Step(view.MaxStep)), q.Window)}
 	s = own.Step(s, a, q.Mixed)
-	s.NoVerdict, s.Labels = a.InDoubt() || q.LimitMPS == 0 && r.shareOfLimit() != nil, q.Labels
+	s.NoVerdict = a.InDoubt() || q.LimitMPS == 0 && r.shareOfLimit() != nil
 	return s
 }
 
 // Absent returns the state at a time when the rule's query does not exist. Data is missing from when its next
-// window was due. Every gateway agrees on that, so the alert's id is the same at each.
+// window was due.
 func (r *Rule) Absent(s State, nowMS int64) State {
 	if s.Last = Missing; nowMS < s.DueMS {
 		return s

@@ -4,31 +4,27 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"log/slog"
 	"maps"
 	"net/http"
 	"reflect"
 	"slices"
-	"strings"
-	"sync/atomic"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/gateway/alert/ruler"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/platform/access"
-	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
 const (
 	maxRules     = 5000
 	maxRuleBytes = 16 << 10
-	// maxRuleMemory bounds what the monitors of large rules take together. A rule of up to smallRuleMemory is never refused for it.
+	// maxRuleMemory bounds what large rules take together. A rule of up to smallRuleMemory is never refused for it.
 	maxRuleMemory   = 32 << 20
 	smallRuleMemory = 4 << 10
 
@@ -37,22 +33,10 @@ const (
 	maxMatches       = 2_000_000
 )
 
-// alertHandlers save, show and delete alert rules, and run a monitor for each, which evaluates it on its query's answers.
+// alertHandlers save, show and delete alert rules.
 type alertHandlers struct {
-	backend  *backend
-	name     string          // the gateway's
-	ctx      context.Context // stops the monitors
-	log      *slog.Logger
-	webhooks alert.Allowlist
-	monitors map[string]*monitor    // by rule id; guarded by the lock of the gateway's state machine, which backend.do holds
-	retiring map[*monitor]time.Time // of rules that are gone, and since when, until they have sent their resolutions; guarded likewise
-	backlog  alert.Backlog
-	relieved atomic.Bool // see watchRelief
-	cuts     *cuts
-	estate   estate
-	shelves  *alert.Shelves
-	folder   disk.Folder         // for the rules' notebooks, or nil
-	pages    map[string]notePage // that an earlier process has left, until the first view
+	backend *backend
+	host    *rulerHost
 }
 
 func (h *alertHandlers) register(rs *routes) {
@@ -83,7 +67,7 @@ func checkSettings(r *api.Rule) error {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Labels)) {
-		if !labels.IsName(name) || slices.Contains([]string{"alertname", "rule", "query"}, name) {
+		if !labels.IsName(name) || slices.Contains([]string{"alertname", "rule", "query", alert.EpisodeLabel}, name) {
 			return invalid("body.labels", "%q is not a name that Prometheus allows, or is one that Gridline sets", name)
 		}
 	}
@@ -102,8 +86,7 @@ func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule
 		first.Query = matches[0].ID
 		return checkAnswered(&first, matches[0])
 	}
-	others, err := h.list()
-	others = slices.DeleteFunc(others, func(a api.Alert) bool { return a.Selector == "" || a.ID == id })
+	others := slices.DeleteFunc(h.list(), func(a api.Alert) bool { return a.Selector == "" || a.ID == id })
 	principal, all, own := access.PrincipalOf(ctx), len(matches), len(matches)
 	principal.RunExpensive(func() {
 		for _, a := range others {
@@ -118,7 +101,7 @@ func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule
 	} else if principal.Limited() && own > principal.Limits.Followed {
 		return principal.Exceeds("followed", principal.Limits.Followed)
 	}
-	return err
+	return nil
 }
 
 // checkQueries refuses a rule that no query answers, unless it may be idle. So may one that is there already.
@@ -126,7 +109,7 @@ func (h *alertHandlers) checkQueries(ctx context.Context, id string, r *api.Rule
 	if err := h.backend.catchUpToWrite(ctx); err != nil { // or the rule might be judged by a query that has been changed
 		return err
 	}
-	if m, _ := h.monitor(id); m != nil && access.PrincipalOf(ctx).Owns(m.rule.Owner) && reflect.DeepEqual(&m.rule.Rule, r) {
+	if a, found := h.find(id); found && access.PrincipalOf(ctx).Owns(a.Owner) && reflect.DeepEqual(&a.Rule, r) {
 		mayBeIdle = true
 	}
 	if r.Selector != "" {
@@ -146,64 +129,37 @@ func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule, m
 	if err := checkSettings(r); err != nil {
 		return err
 	}
-	if err := h.webhooks.Check(r.Webhook); err != nil && r.Webhook != "" {
+	if err := h.host.webhooks.Check(r.Webhook); err != nil && r.Webhook != "" {
 		return invalid("body.webhook", "%v", err)
 	}
 	if err := h.checkQueries(ctx, id, r, mayBeIdle); err != nil {
 		return err
 	}
-	return h.backend.do(func(now node.Now) error {
-		if len(h.monitors) >= maxRules && h.monitors[id] == nil {
-			return huma.Error429TooManyRequests("there are as many rules as gateways can evaluate; delete some first")
-		}
-		if principal := access.PrincipalOf(ctx); principal.Limited() && h.monitors[id] == nil && h.rulesOf(principal.Name) >= principal.Limits.Rules {
-			return principal.Exceeds("rules", principal.Limits.Rules)
-		}
-		if err := h.checkRoom(access.PrincipalOf(ctx), r); err != nil {
-			return err
-		}
-		return h.backend.Ready(now)
+	var all, own ruler.Usage
+	var exists bool
+	h.host.inspect(func(rules *ruler.Ruler) {
+		all, own = rules.Usage(access.PrincipalOf(ctx).Name)
+		_, exists = rules.Alert(id)
 	})
+	if err := checkRoom(access.PrincipalOf(ctx), r, exists, all, own); err != nil {
+		return err
+	}
+	return h.backend.do(h.backend.Ready)
 }
 
-// checkRoom refuses a rule while too many of those that are gone still hold memory, or if large rules would hold too much.
-// It must be called inside backend.do.
-func (h *alertHandlers) checkRoom(principal *access.Principal, r *api.Rule) error {
-	own, memory := 0, memoryOfRule(r)
-	for m := range h.retiring {
-		if memory += m.memory; m.rule.Owner == principal.Name {
-			own++
-		}
-	}
-	if principal.Limited() && own >= principal.Limits.Rules || len(h.retiring) >= maxRules {
-		h.evictRetired(func(m *monitor) bool { return m.rule.Owner == principal.Name || len(h.retiring) >= maxRules })
-		return huma.Error429TooManyRequests("too many deleted or replaced rules have yet to send their resolutions; try again in a minute")
-	}
-	for _, m := range h.monitors {
-		memory += m.memory
-	}
-	if memory > maxRuleMemory && memoryOfRule(r) > smallRuleMemory {
-		h.evictRetired(func(m *monitor) bool { return m.memory > smallRuleMemory })
+// checkRoom refuses a rule while there are too many, counting those that are gone and still owe alerts, or if large rules would hold too much memory.
+func checkRoom(principal *access.Principal, r *api.Rule, exists bool, all, own ruler.Usage) error {
+	switch memory := ruler.MemoryOf(r); {
+	case !exists && all.Standing >= maxRules:
+		return huma.Error429TooManyRequests("there are as many rules as gateways can evaluate; delete some first")
+	case !exists && principal.Limited() && own.Standing >= principal.Limits.Rules:
+		return principal.Exceeds("rules", principal.Limits.Rules)
+	case all.Retired >= maxRules || principal.Limited() && own.Retired >= principal.Limits.Rules:
+		return huma.Error429TooManyRequests("too many deleted or replaced rules still owe alerts; each stays until its webhook takes those, or for a day")
+	case all.Memory+memory > maxRuleMemory && memory > smallRuleMemory:
 		return huma.Error429TooManyRequests("the gateways have no memory for another large rule; use fewer or shorter labels")
 	}
 	return nil
-}
-
-// memoryOfRule is about the bytes that a rule's text takes at a gateway: as it is saved, decoded, and in a notification.
-func memoryOfRule(r *api.Rule) int {
-	const copies, perLabel = 3, 100
-	text, _ := json.Marshal(r)
-	return copies*len(text) + perLabel*len(r.Labels)
-}
-
-// rulesOf counts the rules that one principal has made. It must be called inside backend.do.
-func (h *alertHandlers) rulesOf(owner string) (n int) {
-	for _, m := range h.monitors {
-		if m.rule.Owner == owner {
-			n++
-		}
-	}
-	return n
 }
 
 // redact hides a webhook from all but its owner and administrators: its URL is often a secret.
@@ -245,8 +201,8 @@ func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 	if rule.Selector != "" {
 		shown.State, shown.Matches = api.NoData, &api.Matches{}
 	}
-	if m, _ := h.monitor(in.ID); m != nil && m.rule.CreatedMS == rule.CreatedMS {
-		shown = m.describe()
+	if a, found := h.find(in.ID); found && a.CreatedMS == rule.CreatedMS {
+		shown = a
 	}
 	return &putReply[api.Alert]{putStatus(fresh), shown}, nil
 }
@@ -254,7 +210,7 @@ func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 // save writes a rule in the place of an old record, or of none.
 func (h *alertHandlers) save(ctx context.Context, old []byte, rule alert.Rule, mayBeIdle bool) error {
 	record, _ := json.Marshal(rule)
-	write := &control.RecordWrite{Key: ruleRecord + rule.ID, Value: record, Swap: true, Old: old, NeedsQuery: !mayBeIdle, Retires: keysToRetire(old)}
+	write := &control.RecordWrite{Key: control.RulePrefix + rule.ID, Value: record, Swap: true, Old: old, NeedsQuery: !mayBeIdle}
 	_, err := h.backend.control.Call(ctx, &control.Request{WriteRecord: write})
 	return err
 }
@@ -262,7 +218,7 @@ func (h *alertHandlers) save(ctx context.Context, old []byte, rule alert.Rule, m
 // sameRule returns the rule that is saved under wanted's id, if the caller owns it and its settings are equal. Otherwise it
 // replaces it if asked to, or reports a conflict.
 func (h *alertHandlers) sameRule(ctx context.Context, wanted alert.Rule, replace, mayBeIdle bool) (saved alert.Rule, err error) {
-	record, err := h.backend.control.GetRecord(ctx, ruleRecord+wanted.ID)
+	record, err := h.backend.control.GetRecord(ctx, control.RulePrefix+wanted.ID)
 	if err != nil {
 		return saved, err
 	}
@@ -276,8 +232,9 @@ func (h *alertHandlers) sameRule(ctx context.Context, wanted alert.Rule, replace
 	return saved, refuse(http.StatusConflict, "path.id", "%q is another rule's; replace or delete that, or choose another id", wanted.ID)
 }
 
-func (h *alertHandlers) monitor(id string) (*monitor, error) {
-	return inspect(h.backend, func(node.Now) *monitor { return h.monitors[id] })
+func (h *alertHandlers) find(id string) (a api.Alert, found bool) {
+	h.host.inspect(func(rules *ruler.Ruler) { a, found = rules.Alert(id) })
+	return a, found
 }
 
 func unknownRule(id string) error {
@@ -289,26 +246,26 @@ func (h *alertHandlers) getAlert(ctx context.Context, in *struct {
 	Limit int `query:"limit" minimum:"1" maximum:"100000" default:"1000" doc:"With a selector: list at most so many queries."`
 }) (*reply[api.Alert], error) {
 	stale := h.backend.catchUp(ctx)
-	m, err := h.monitor(in.ID)
+	a, found := h.find(in.ID)
 	switch {
-	case err != nil:
-		return nil, err
-	case m == nil && stale != nil:
+	case !found && stale != nil:
 		return nil, stale
-	case m == nil:
+	case !found:
 		return nil, unknownRule(in.ID)
 	}
-	a := redact(ctx, m.describe())
-	if m.many == nil {
+	a = redact(ctx, a)
+	if a.Selector == "" {
 		return &reply[api.Alert]{a}, nil
 	}
 	const perQuery = 500
-	access.PrincipalOf(ctx).RunExpensive(func() { a.Queries = m.many.troubled(in.Limit) })
+	access.PrincipalOf(ctx).RunExpensive(func() {
+		h.host.inspect(func(rules *ruler.Ruler) { a.Queries = rules.Troubled(in.ID, in.Limit) })
+	})
 	return &reply[api.Alert]{a}, reserve(ctx, perQuery*len(a.Queries))
 }
 
 func (h *alertHandlers) deleteRule(ctx context.Context, in *Named) (*struct{}, error) {
-	record, err := h.backend.control.GetRecord(ctx, ruleRecord+in.ID)
+	record, err := h.backend.control.GetRecord(ctx, control.RulePrefix+in.ID)
 	if errors.Is(err, control.ErrNotFound) {
 		return nil, unknownRule(in.ID)
 	} else if err != nil {
@@ -319,7 +276,7 @@ func (h *alertHandlers) deleteRule(ctx context.Context, in *Named) (*struct{}, e
 		return nil, notOwner(in.ID)
 	}
 	// After a conflict, another has either replaced the rule, or made a new one after a first try had deleted it. Only the user can say.
-	write := &control.RecordWrite{Key: ruleRecord + in.ID, Swap: true, Old: record, Retires: keysToRetire(record)}
+	write := &control.RecordWrite{Key: control.RulePrefix + in.ID, Swap: true, Old: record}
 	if _, err = h.backend.control.Call(ctx, &control.Request{WriteRecord: write}); errors.Is(err, control.ErrConflict) {
 		err = refuse(http.StatusConflict, "path.id", "rule %q was replaced meanwhile, and is still there; delete it again", in.ID)
 	}
@@ -328,19 +285,14 @@ func (h *alertHandlers) deleteRule(ctx context.Context, in *Named) (*struct{}, e
 
 func (h *alertHandlers) listAlerts(ctx context.Context, _ *struct{}) (*reply[api.AlertList], error) {
 	_ = h.backend.catchUp(ctx) // If no coordinator leads, list the rules that this gateway knows, since it still evaluates them.
-	alerts, err := h.list()
+	alerts := h.list()
 	for i, a := range alerts {
 		alerts[i] = redact(ctx, a)
 	}
-	return &reply[api.AlertList]{api.AlertList{Alerts: alerts}}, err
+	return &reply[api.AlertList]{api.AlertList{Alerts: alerts}}, nil
 }
 
-func (h *alertHandlers) list() ([]api.Alert, error) {
-	monitors, err := inspect(h.backend, func(node.Now) []*monitor { return slices.Collect(maps.Values(h.monitors)) })
-	alerts := make([]api.Alert, len(monitors))
-	for i, m := range monitors {
-		alerts[i] = m.describe()
-	}
-	slices.SortFunc(alerts, func(a, b api.Alert) int { return strings.Compare(a.ID, b.ID) })
-	return alerts, err
+func (h *alertHandlers) list() (alerts []api.Alert) {
+	h.host.inspect(func(rules *ruler.Ruler) { alerts = rules.Alerts() })
+	return alerts
 }

@@ -122,10 +122,9 @@ func (h *queryHandlers) rulesByQuery(ctx context.Context) (map[string][]api.Aler
 	if err := h.backend.catchUpToWrite(ctx); err != nil {
 		return nil, err
 	}
-	rules, err := h.alerts.list()
 	byQuery := map[string][]api.Alert{}
-	for _, r := range rules {
+	for _, r := range h.alerts.list() {
 		byQuery[r.Query] = append(byQuery[r.Query], r)
 	}
-	return byQuery, err
+	return byQuery, nil
 }

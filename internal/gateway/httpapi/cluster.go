@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -149,7 +150,7 @@ func (h *clusterHandlers) cells(ctx context.Context, _ *struct{}) (*reply[api.Ce
 	select {
 	case r := <-done:
 		cells := api.Cells{
-			StartMS: (r.End - reading.Second(r.Seconds)).Millis(), EndMS: r.End.Millis(), Missing: ints(r.Silent),
+			StartMS: (r.End - reading.Second(r.Seconds)).Millis(), EndMS: r.End.Millis(), Missing: gateway.Ints(r.Silent),
 			Cell: []uint32{}, Count: []uint32{}, MedianMPS: []float64{},
 		}
 		for i, cell := range r.Cells {

@@ -98,7 +98,7 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 // copyTo writes what is settled of the windows that end by last. Making the table counts as the token's expensive work, and waiting for the reader does not.
 func (f *feed) copyTo(w io.Writer, newTable func(io.Writer) export.Writer, last reading.Second, principal *access.Principal) error {
 	var made bytes.Buffer
-	var converter converter
+	var converter gateway.Converter
 	table := newTable(&made)
 	for more := true; more; {
 		var err error
@@ -107,7 +107,7 @@ func (f *feed) copyTo(w io.Writer, newTable func(io.Writer) export.Writer, last 
 			events, err = f.read()
 			for i := 0; err == nil && i < len(events); i++ {
 				if e := &events[i]; e.Answer.End <= last || e.Gap != "" && e.GapFrom <= last {
-					err = table.Write(converter.answer(e))
+					err = table.Write(converter.Answer(e))
 				}
 			}
 			if more = f.full(events); !more && err == nil {
@@ -141,11 +141,7 @@ func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	alerts, err := h.alerts.list()
-	if err != nil {
-		return nil, err
-	}
-	alerts = slices.DeleteFunc(alerts, func(a api.Alert) bool {
+	alerts := slices.DeleteFunc(h.alerts.list(), func(a api.Alert) bool {
 		_, chosen := slices.BinarySearchFunc(queries, a.Query, func(q *gateway.Query, id string) int { return strings.Compare(q.ID, id) })
 		return !chosen && (len(ids) > 0 || in.narrows() && a.Selector == "")
 	})

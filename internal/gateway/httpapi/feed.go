@@ -7,7 +7,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
-	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -140,57 +139,4 @@ func (f *feed) close() {
 }
 
 // answerOf converts an event to the public type. Streams use the faster Event.AppendJSON instead.
-func answerOf(e *gateway.Event) api.Answer { return *new(converter).answer(e) }
-
-// A converter converts one event after another in the same memory.
-type converter struct {
-	last     api.Answer
-	standing float64
-}
-
-// answer returns an answer that is valid until the next call.
-func (c *converter) answer(e *gateway.Event) *api.Answer {
-	q, from, a := e.Query, &e.Answer, &c.last
-	*a = api.Answer{
-		Values: a.Values[:0], Above: a.Above[:0],
-		Query: q.ID, Status: e.Status(), StartMS: e.Start().Millis(), EndMS: from.End.Millis(),
-		Area: api.Area{Digest: q.Digest, BBox: q.BBox}, Generation: q.Key, Epsilon: q.Epsilon,
-	}
-	if e.Gap == "" && from.Complete() {
-		a.CutoffMS, a.Final, a.Thin = e.CutoffMS(), !from.MayGrow, e.Evidence().Thin
-		e.DescribeLacks(a)
-	}
-	if share, known := e.Standing(); known {
-		c.standing, a.Standing = share, &c.standing
-	}
-	switch {
-	case e.Gap != "":
-		a.FirstEndMS = e.GapFrom.Millis()
-		a.Reason = string(e.Gap)
-	case from.Status == answer.Incomplete:
-		a.Covered = from.Covered
-		a.Missing = ints(from.Missing)
-	case from.Status == answer.OK:
-		a.Count = from.Count
-		a.Error = from.Error
-		for i, v := range from.Values {
-			a.Values = append(a.Values, api.Value{Quantile: q.Quantiles[i], SpeedMPS: v.Speed.MPS(), LowMPS: v.Low.MPS(), HighMPS: v.High.MPS()})
-		}
-		a.MeanMPS = from.Mean.MPS()
-		for i, share := range from.Above {
-			low, high := from.Band(share)
-			a.Above = append(a.Above, api.Share{SpeedMPS: q.Thresholds[i].MPS(), Share: share, Low: low, High: high})
-		}
-	case from.Status == answer.Empty:
-		a.Count = from.Count
-	}
-	return a
-}
-
-func ints[T ~int32](ids []T) []int {
-	list := make([]int, len(ids))
-	for i, id := range ids {
-		list[i] = int(id)
-	}
-	return list
-}
+func answerOf(e *gateway.Event) api.Answer { return *new(gateway.Converter).Answer(e) }

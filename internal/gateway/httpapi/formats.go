@@ -94,7 +94,7 @@ const (
 type columnFormat struct {
 	stream    *stream
 	batches   *columns.Writer
-	converter converter
+	converter gateway.Converter
 	bytes     int            // of the batch that is being gathered
 	offset    gateway.Offset // from before it
 	sent      time.Time      // the last batch with answers
@@ -115,7 +115,7 @@ func (f *columnFormat) send(events []gateway.Event, more bool) error {
 		f.offset = f.stream.offset
 	}
 	for i := range events {
-		f.bytes += f.batches.Add(f.converter.answer(&events[i]))
+		f.bytes += f.batches.Add(f.converter.Answer(&events[i]))
 	}
 	if f.bytes == 0 || more && f.bytes < batchBytes && time.Since(f.sent) < mostBatchGap {
 		return nil

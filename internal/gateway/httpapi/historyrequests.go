@@ -102,7 +102,7 @@ func (events historyEvents) reply(ctx context.Context, format Output, groupBy st
 	switch {
 	case ranked != nil:
 		for i := range events {
-			ranked.add(shownPeriod(&events[i], new(converter)))
+			ranked.add(shownPeriod(&events[i], new(gateway.Converter)))
 		}
 		return ranked.reply(ctx, format)
 	case format.wantsGeoJSON():
@@ -124,7 +124,7 @@ func (events historyEvents) reply(ctx context.Context, format Output, groupBy st
 }
 
 // shownPeriod judges an answer from history.
-func shownPeriod(e *gateway.Event, c *converter) shown {
-	a := c.answer(e)
+func shownPeriod(e *gateway.Event, c *gateway.Converter) shown {
+	a := c.Answer(e)
 	return shown{e.Query, a, judge(e, a)}
 }

@@ -38,12 +38,12 @@ func (r *latestReader) read(queries []*gateway.Query) error {
 }
 
 // shown judges one of the answers that were read.
-func (r *latestReader) shown(i int, c *converter) shown {
+func (r *latestReader) shown(i int, c *gateway.Converter) shown {
 	e := &r.events[i]
 	if e.Query == nil {
 		return shown{query: r.queries[i], verdict: verdict{traffic: api.TrafficNoData}}
 	}
-	a := c.answer(e)
+	a := c.Answer(e)
 	return shown{e.Query, a, judgeLatest(e, a, r.nowMS)}
 }
 
@@ -63,7 +63,7 @@ func (h *findHandlers) listLatest(ctx context.Context, in *latestSearch) (*huma.
 		return nil, err
 	}
 	reader := latestReader{backend: h.backend}
-	var converter converter
+	var converter gateway.Converter
 	if in.wantsGeoJSON() {
 		var features featureWriter
 		return asGeoJSON(streamList(ctx, featureCollection(total), queries, func(out *listWriter, some []*gateway.Query) error {

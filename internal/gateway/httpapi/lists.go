@@ -75,7 +75,7 @@ func (b *backend) latestOf(ctx context.Context, queries []*gateway.Query) ([]sho
 		if err := reader.read(some); err != nil {
 			return nil, err
 		}
-		room := make([]converter, len(some))
+		room := make([]gateway.Converter, len(some))
 		for i := range some {
 			if s := reader.shown(i, &room[i]); s.answer != nil {
 				answers = append(answers, s)

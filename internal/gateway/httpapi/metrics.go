@@ -62,8 +62,7 @@ func (h health) Collect(to chan<- prometheus.Metric) {
 }
 
 func (h health) failingWebhooks() (n int) {
-	alerts, _ := h.alerts.list()
-	for _, a := range alerts {
+	for _, a := range h.alerts.list() {
 		if a.DeliveryError != "" {
 			n++
 		}

@@ -16,13 +16,12 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/gateway/alert/webhook"
 	"github.com/gridline/gridline/internal/gateway/signin"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
-	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/streets"
 )
@@ -38,11 +37,12 @@ type Host interface {
 type Options struct {
 	Name     string
 	Log      *slog.Logger
-	Webhooks alert.Allowlist
+	Webhooks webhook.Allowlist
 	History  store.Store
 	Streets  *streets.Map // may be nil
-	Unsaved  disk.Folder  // for the alerts that are posted without the coordinators; may be nil
-	Owed     disk.Folder  // for those that have long waited for their webhooks; may be nil
+	Dir      string       // the gateway's folder; may be empty
+
+	longOutbox int // see ruler.Config
 
 	EnrolEvery time.Duration // how often new queries are noted in the store; 0 means 2 s
 }
@@ -68,12 +68,9 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		ctx:     ctx,
 		Control: b.control,
 		routes:  newRoutes(&b.Memory),
-		alerts:  &alertHandlers{backend: b, name: o.Name, ctx: ctx, log: o.Log, webhooks: o.Webhooks, monitors: map[string]*monitor{}, retiring: map[*monitor]time.Time{}},
+		alerts:  &alertHandlers{backend: b, host: newRulerHost(ctx, b, o)},
 		tokens:  &tokenHandlers{backend: b},
 	}
-	s.alerts.backlog.Memory, s.alerts.cuts = &b.Memory, newCuts(b, o.Name)
-	s.alerts.folder, s.alerts.pages = o.Unsaved, readNotePages(o.Unsaved, o.Log)
-	s.alerts.shelves, s.alerts.estate = alert.OpenShelves(o.Owed, o.Log), newEstate(b, o.History, o.Name)
 	history := newHistoryHandlers(ctx, b, o)
 	s.history = history
 	questions := newQuestionHandlers(b, history, &s.routes.memory)
@@ -98,8 +95,10 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	}
 	allowNulls(s.routes.huma.OpenAPI())
 	go b.learnTime(ctx)
-	go s.alerts.watchRelief()
-	go s.alerts.keepInheriting()
+	go s.alerts.host.run()
+	if o.Dir != "" {
+		go b.moveOldAlerts(ctx, o)
+	}
 	go questions.keepBackfilling()
 	go questions.keepArchiveTidy()
 	go history.keepCompacting()
@@ -118,11 +117,10 @@ func (s *Server) Mount(mux *access.Router) {
 	s.routes.mount(mux, s.backend)
 }
 
-// ApplyView passes a view update to the gateway, and starts and stops the monitors of alert rules.
+// ApplyView passes a view update to the gateway and to its ruler.
 func (s *Server) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	s.backend.ApplyView(now, v, u)
 	s.history.noteUnsureMasks(u)
-	s.alerts.updateMonitors(v, u)
-	s.alerts.resumeNoted()
+	s.alerts.host.ruler.ApplyView(u)
 	s.noteRenewals(u)
 }

@@ -47,7 +47,7 @@ func (r *ranker) fill(ranked *ranking, in *Search) error {
 		}
 		for i := range some {
 			ranked.counts[0]-- // it is counted again, as it is now
-			ranked.add(reader.shown(i, new(converter)))
+			ranked.add(reader.shown(i, new(gateway.Converter)))
 		}
 	}
 	return nil
@@ -64,7 +64,7 @@ func (r *ranker) survey() ([]surveyed, error) {
 	listing, err := r.backend.listing()
 	all := make([]surveyed, 0, len(r.last)+listChunk)
 	reader := latestReader{backend: r.backend}
-	var converter converter
+	var converter gateway.Converter
 	var rows []*gateway.Listed
 	var queries []*gateway.Query
 	flush := func() {

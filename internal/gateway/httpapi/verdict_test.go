@@ -14,7 +14,7 @@ import (
 func judged(weight reading.Weight, a answer.Answer) shown {
 	q := &gateway.Query{LimitMPS: 10}
 	q.Window, q.Weight, a.Observed = 60, weight, 1
-	return shownPeriod(&gateway.Event{Query: q, Answer: a}, new(converter))
+	return shownPeriod(&gateway.Event{Query: q, Answer: a}, new(gateway.Converter))
 }
 
 func TestACrawlBesideAFreeLaneRanksByItsMeanOverTime(t *testing.T) {

@@ -117,8 +117,6 @@ type RecordWrite struct {
 	Old   []byte // empty for "absent"
 
 	NeedsQuery bool `cbor:",omitempty"` // Value is a rule, whose query must exist and have what it is on
-
-	Retires *RuleKeys `cbor:",omitempty"` // Old is a rule, which leaves a Retirement in the same commit
 }
 
 // A DutyWrite sets records for the holder of a duty. It gets ErrConflict if that term is over, and without records it only asks that.

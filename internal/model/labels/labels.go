@@ -67,6 +67,23 @@ func SetOf(labels map[string]string) Set {
 	return Set{unique.Make(string(text))}
 }
 
+// MarshalText returns the Set as it is saved.
+func (s Set) MarshalText() ([]byte, error) {
+	if s == (Set{}) {
+		return nil, nil
+	}
+	return []byte(s.text.Value()), nil
+}
+
+// UnmarshalText reads what MarshalText returns.
+func (s *Set) UnmarshalText(text []byte) error {
+	*s = Set{}
+	if len(text) > 0 {
+		s.text = unique.Make(string(text))
+	}
+	return nil
+}
+
 // All yields the names and values, in order of name.
 func (s Set) All() iter.Seq2[string, string] {
 	return func(yield func(name, value string) bool) {

@@ -1,0 +1,70 @@
+package alert
+
+import (
+	"cmp"
+
+	"github.com/gridline/gridline/internal/model/labels"
+)
+
+// A Subject is the query that an alert is about.
+type Subject struct {
+	Query  string     `json:"query"`
+	Name   string     `json:"name,omitempty"`
+	Labels labels.Set `json:"labels,omitzero"`
+	// Unlabelled says that Alertmanager knows the alert without the label of its episode.
+	Unlabelled bool `json:"unlabelled,omitempty"`
+}
+
+// An Event is the raising or the resolving of an alert. It becomes a Notification only when it is posted.
+type Event struct {
+	Subject
+	Alert   string `json:"alert"`
+	SinceMS int64  `json:"since_ms"`
+	EndMS   int64  `json:"end_ms,omitempty"` // when it was resolved, or 0
+	Reason  Reason `json:"reason,omitempty"`
+	State   State  `json:"state"`             // in which it fired
+	Queries int    `json:"queries,omitempty"` // how many lack data, of which the Subject was the first
+}
+
+// Raising returns the event for one of a state's alerts.
+func (s *State) Raising(alert string, subject Subject) Event {
+	e := Event{Subject: subject, Alert: alert, SinceMS: s.Speed.SinceMS, State: *s}
+	if alert == NoDataAlert {
+		e.SinceMS = s.Data.SinceMS
+	}
+	return e
+}
+
+// ResolvedBy returns the event for the alert's end, in the step that has led to a state.
+func (e Event) ResolvedBy(s *State) Event {
+	e.EndMS, e.Reason = max(s.EndMS, e.SinceMS), s.reason
+	return e
+}
+
+// TimeMS is when the event happened.
+func (e *Event) TimeMS() int64 { return cmp.Or(e.EndMS, e.State.EndMS) }
+
+// A Reason is why an alert was resolved. Its number is saved.
+type Reason uint8
+
+const (
+	byTraffic Reason = iota
+	noReadings
+	notWatched
+	queryReplaced
+	notAnswered
+	limitChanged
+	roadMixed
+	// Superseded is for an alert whose cause, if it lasts, has another.
+	Superseded
+)
+
+var reasons = map[Reason]string{
+	noReadings:    "no vehicles report from there, or too few: the road is empty, or its feed is down",
+	notWatched:    "the rule no longer watches this query",
+	queryReplaced: "the query was deleted, and another has taken its id",
+	notAnswered:   "the query was changed, and no longer has the percentile or threshold that the rule is on",
+	limitChanged:  "the query's limit was changed or removed",
+	roadMixed:     "the query was changed, and can no longer be told apart from another road",
+	Superseded:    "if the cause lasts, it has an alert with another id",
+}

@@ -1,0 +1,136 @@
+package ruler
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	// eventsPerRead are copied out of the gateway at a time, which holds its lock for some tens of microseconds.
+	eventsPerRead = 256
+	// eventsPerAdvance are judged before the ruler turns to its other work.
+	eventsPerAdvance = 32 * eventsPerRead
+	// queriesPerLookUp are looked up at a time.
+	queriesPerLookUp = 1024
+)
+
+// A reader is the memory in which answers are read.
+type reader struct {
+	events    [eventsPerRead]gateway.Event
+	converter gateway.Converter
+}
+
+func (r *Ruler) markReadable(w *rule) {
+	if !w.readable && w.retiredMS == 0 && r.byKey[w.key] == w {
+		w.readable, r.readable = true, append(r.readable, w)
+	}
+}
+
+// read judges some answers, the rules in turn. It reports whether more wait.
+func (r *Ruler) read(now node.Now) bool {
+	for judged := 0; judged < eventsPerAdvance && len(r.readable) > 0; {
+		w := r.readable[0]
+		r.readable, w.readable = r.readable[1:], false
+		events, through := r.readFrom(w)
+		gateway.Prefetch(events)
+		for i := range events {
+			w.judge(now, &events[i], r.converter.Answer(&events[i]))
+		}
+		w.through = latest(w.through, through)
+		if len(events) == eventsPerRead {
+			r.markReadable(w)
+		}
+		judged += len(events) + 1
+	}
+	return len(r.readable) > 0
+}
+
+// readFrom returns a rule's next events, and how far it has read with them.
+func (r *Ruler) readFrom(w *rule) (events []gateway.Event, through mark) {
+	if w.retiredMS != 0 {
+		return nil, through
+	}
+	r.env.Gateway(func(now node.Now, g *gateway.Gateway) {
+		if w.subscriber == nil {
+			w.subscriber, _ = g.Subscribe(now, r.subscriptionOf(w)) // If the gateway is full, the next tick tries again.
+		}
+		if w.subscriber != nil {
+			events = r.events[:w.subscriber.Read(r.events[:])]
+			offset := w.subscriber.Offset(now)
+			through = mark{offset.After, offset.Key}
+		}
+	})
+	return events, through
+}
+
+func (r *Ruler) subscriptionOf(w *rule) gateway.Subscription {
+	sub := gateway.Subscription{Selector: w.selector, Offset: gateway.Offset{Position: gateway.Position{After: w.through.After, Key: w.through.Key}}}
+	if w.Selector == "" {
+		sub.Queries = []string{w.Query}
+	}
+	sub.Wake = func() {
+		r.news.woken = append(r.news.woken, w)
+		r.env.Wake()
+	}
+	return sub
+}
+
+func (r *Ruler) unsubscribe(w *rule) {
+	if subscriber := w.subscriber; subscriber != nil {
+		r.env.Gateway(func(node.Now, *gateway.Gateway) { subscriber.Close() })
+		w.subscriber = nil
+	}
+}
+
+// standingQuery returns a query, or nil if there is none or it is a one-off question.
+func standingQuery(g *gateway.Gateway, id string) *gateway.Query {
+	if q := g.Query(id); q != nil && !q.Once {
+		return q
+	}
+	return nil
+}
+
+// checkQueries deals with the queries that have left. A rule that names its query lacks data, and a selector drops its match.
+func (r *Ruler) checkQueries(now node.Now, w *rule) {
+	if w.swept == r.seen.queries || w.subscriber == nil {
+		return
+	}
+	w.swept = r.seen.queries
+	for _, s := range w.shards {
+		for _, x := range r.leavers(s) {
+			w.swept = -1 // Its last answers may still come, and a match that is gone must be forgotten later.
+			switch {
+			case w.Selector == "":
+				state := x.State
+				state.EndMS = max(state.EndMS, s.from.After.Millis())
+				w.move(now, s, x, w.Absent(state, r.seen.millis), x.Subject)
+			case !x.gone:
+				w.drop(now, s, x)
+			case x.EndMS <= w.through.After.Millis():
+				delete(s.matches, x.Query)
+			}
+		}
+	}
+}
+
+// leavers returns the matches whose queries are deleted, or no longer fit the selector, in order of id.
+func (r *Ruler) leavers(s *shard) []*match {
+	w, left := s.rule, map[*match]bool{}
+	for some := range slices.Chunk(slices.Collect(maps.Values(s.matches)), queriesPerLookUp) {
+		r.env.Gateway(func(_ node.Now, g *gateway.Gateway) {
+			for _, x := range some {
+				q := standingQuery(g, x.Query)
+				if q == nil || w.Selector != "" && (!w.selector.Matches(q.Labels) || !x.gone && x.FirstKey != 0 && x.FirstKey != q.FirstKey()) {
+					left[x] = true
+				}
+			}
+		})
+	}
+	if len(left) == 0 {
+		return nil
+	}
+	return s.sorted(func(x *match) bool { return left[x] })
+}

@@ -1,0 +1,237 @@
+package ruler
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/model/labels"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// selectorShards is the number of records in which a rule with a selector is saved. It keeps each small enough for etcd.
+const selectorShards = 16
+
+// A rule is an alert rule with the states of its matches. A rule for one query has one match.
+type rule struct {
+	alert.Rule
+	ruler    *Ruler
+	text     []byte // as it is saved
+	key      string // tells it from any other with its id
+	selector labels.Selector
+	memory   int
+
+	shards  []*shard
+	counts  map[string]int // of the matches, by the name of their state
+	outages outages
+	sending
+
+	subscriber *gateway.Subscriber
+	readable   bool
+	through    mark  // every window up to it has been judged
+	swept      int64 // the revision of the queries that the matches are known to agree with
+	retiredMS  int64 // when it was deleted or replaced, or 0
+	removing   bool  // its records are
+}
+
+// A shard is the part of a rule that is saved in one record.
+type shard struct {
+	rule    *rule
+	index   int
+	matches map[string]*match
+	from    mark // the windows up to it were judged before the shard was loaded
+	outbox
+	saving
+}
+
+// A match is a query that a rule watches.
+type match struct {
+	alert.State
+	alert.Subject       // which stays the same while its speed alert fires, since Alertmanager goes by it
+	raisedSeq     int64 // of that alert's entry in the outbox; 0 if it was loaded
+	stirredMS     int64 // the end of the last window before or after which it had an episode
+	outage        *outage
+	gone          bool // the query has left
+}
+
+// A mark is a gateway.Position: the windows that end by After, of the queries up to Key.
+type mark struct {
+	After reading.Second `json:"after"`
+	Key   uint64         `json:"key,omitempty"`
+}
+
+func compareMarks(a, b mark) int {
+	return cmp.Or(cmp.Compare(a.After, b.After), cmp.Compare(a.Key, b.Key))
+}
+
+func earliest(marks ...mark) mark { return slices.MinFunc(marks, compareMarks) }
+func latest(marks ...mark) mark   { return slices.MaxFunc(marks, compareMarks) }
+
+// of returns the time up to which a query's windows are within the mark.
+func (m mark) of(q *gateway.Query) int64 {
+	if m.Key != 0 && q.Key > m.Key {
+		return 0
+	}
+	return m.After.Millis()
+}
+
+const keyLength = 16
+
+func keyOf(text []byte) string { return fmt.Sprintf("%x", sha256.Sum256(text))[:keyLength] }
+
+func (r *Ruler) newRule(text []byte) (w *rule, err error) {
+	w = &rule{ruler: r, text: text, key: keyOf(text), counts: map[string]int{}, swept: -1}
+	if err = json.Unmarshal(text, &w.Rule); err != nil {
+		return nil, err
+	}
+	w.memory, w.through = MemoryOf(&w.Rule.Rule), mark{After: reading.SecondOf(w.CreatedMS)}
+	w.shards = make([]*shard, 1)
+	if w.Selector != "" {
+		w.shards = make([]*shard, selectorShards)
+		w.selector, err = labels.ParseSavedSelector(w.Selector)
+	}
+	for i := range w.shards {
+		w.shards[i] = &shard{rule: w, index: i, matches: map[string]*match{}, from: w.through}
+	}
+	if w.Selector == "" {
+		w.matchOf(w.Query)
+	}
+	w.startSending()
+	return w, err
+}
+
+func (w *rule) shardOf(query string) *shard {
+	return w.shards[xxhash.Sum64String(query)%uint64(len(w.shards))]
+}
+
+// matchOf adds the match if it is new.
+func (w *rule) matchOf(query string) (*shard, *match) {
+	s := w.shardOf(query)
+	x := s.matches[query]
+	if x == nil {
+		x = &match{State: w.Start(), Subject: alert.Subject{Query: query}, gone: true}
+		s.matches[query] = x
+	}
+	if x.gone {
+		x.gone = false
+		w.count(x, 1)
+	}
+	return s, x
+}
+
+func (w *rule) count(x *match, n int) {
+	name, _ := x.State.Name()
+	w.counts[name] += n
+}
+
+// setState keeps the counts right, and raises nothing.
+func (w *rule) setState(x *match, to alert.State) {
+	was, _ := x.State.Name()
+	if is, _ := to.Name(); is != was {
+		w.counts[was]--
+		w.counts[is]++
+	}
+	x.State = to
+}
+
+// sorted returns the shard's matches of which something is true, in order of id.
+func (s *shard) sorted(which func(*match) bool) (found []*match) {
+	for x := range maps.Values(s.matches) {
+		if which(x) {
+			found = append(found, x)
+		}
+	}
+	slices.SortFunc(found, func(a, b *match) int { return cmp.Compare(a.Query, b.Query) })
+	return found
+}
+
+// judge takes one answer or gap.
+func (w *rule) judge(now node.Now, e *gateway.Event, a *api.Answer) {
+	q := e.Query
+	s, x := w.matchOf(q.ID)
+	endMS, judgedMS := a.EndMS+q.Delay.Millis(), s.from.of(q)
+	if endMS <= judgedMS {
+		return
+	}
+	if judgedMS = max(judgedMS, x.EndMS, w.ruler.unmarkedUntilMS); e.Gap == gateway.Expired && endMS > judgedMS {
+		s.miss(now, alert.Missed{FromMS: max(a.FirstEndMS+q.Delay.Millis(), judgedMS), UntilMS: endMS, Windows: true})
+	}
+	w.move(now, s, x, w.Judge(x.State, q, a, e.Answer.Flow), alert.Subject{Query: q.ID, Name: q.Name, Labels: q.Labels})
+}
+
+// move takes a match to its next state, and queues what that raises and resolves.
+func (w *rule) move(now node.Now, s *shard, x *match, to alert.State, subject alert.Subject) {
+	from := x.State
+	w.setState(x, to)
+	if !from.HasEpisode() && !to.HasEpisode() {
+		x.Subject = subject
+		return
+	}
+	x.stirredMS = max(x.stirredMS, to.EndMS)
+	same := from.Speed == to.Speed
+	if from.Speed.Firing && !same {
+		s.enqueue(now, from.Raising(alert.SpeedAlert, x.Subject).ResolvedBy(&to))
+	}
+	if !from.Speed.Firing || !same {
+		x.Subject = subject
+	}
+	if to.Speed.Firing && !same {
+		x.raisedSeq = s.enqueue(now, to.Raising(alert.SpeedAlert, x.Subject)).Seq
+	}
+	if !same || from.Data != to.Data || to.Holds() {
+		s.saveWithin(now, saveHoldsWithin)
+	}
+	w.trackOutage(now, x)
+}
+
+// drop resolves the alerts of a query that the rule no longer watches.
+func (w *rule) drop(now node.Now, s *shard, x *match) {
+	judgedMS := x.EndMS
+	w.move(now, s, x, x.Unwatched(w.ruler.seen.millis), x.Subject)
+	w.count(x, -1)
+	x.EndMS, x.stirredMS, x.gone = judgedMS, min(x.stirredMS, judgedMS), true
+}
+
+// retire ends a rule that has been deleted or replaced. It stays until its outboxes are empty.
+func (r *Ruler) retire(now node.Now, w *rule) {
+	r.unsubscribe(w)
+	if w.retiredMS == 0 {
+		w.retiredMS = max(r.seen.millis, w.CreatedMS, 1)
+		w.progressChanged++
+	}
+	for _, s := range w.shards {
+		for _, x := range s.sorted(func(x *match) bool { return !x.gone && x.HasEpisode() }) {
+			w.drop(now, s, x)
+		}
+		s.matches = map[string]*match{}
+	}
+	clear(w.counts)
+	w.endEmptyOutages(now)
+}
+
+// keepRetired is how long a deleted rule's webhook is tried.
+const keepRetired = 24 * time.Hour
+
+func (r *Ruler) giveUpIfOld(now node.Now, w *rule) {
+	if r.term == 0 || w.failure == "" || w.busy() || r.seen.millis-w.retiredMS < keepRetired.Milliseconds() || !w.owes() {
+		return
+	}
+	r.Log.Error("giving up on the alerts of a rule that was deleted a day ago, since its webhook does not take them", "rule", w.ID)
+	for _, s := range w.shards {
+		s.discard(now)
+	}
+}
+
+// uncommitted is a raisedSeq that no record has yet.
+const uncommitted = math.MaxInt64

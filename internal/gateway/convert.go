@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/answer"
+)
+
+// A Converter converts one event after another to the public type, in the same memory.
+type Converter struct {
+	last     api.Answer
+	standing float64
+}
+
+// Answer returns an answer that is valid until the next call.
+func (c *Converter) Answer(e *Event) *api.Answer {
+	q, from, a := e.Query, &e.Answer, &c.last
+	*a = api.Answer{
+		Values: a.Values[:0], Above: a.Above[:0],
+		Query: q.ID, Status: e.Status(), StartMS: e.Start().Millis(), EndMS: from.End.Millis(),
+		Area: api.Area{Digest: q.Digest, BBox: q.BBox}, Generation: q.Key, Epsilon: q.Epsilon,
+	}
+	if e.Gap == "" && from.Complete() {
+		a.CutoffMS, a.Final, a.Thin = e.CutoffMS(), !from.MayGrow, e.Evidence().Thin
+		e.DescribeLacks(a)
+	}
+	if share, known := e.Standing(); known {
+		c.standing, a.Standing = share, &c.standing
+	}
+	switch {
+	case e.Gap != "":
+		a.FirstEndMS = e.GapFrom.Millis()
+		a.Reason = string(e.Gap)
+	case from.Status == answer.Incomplete:
+		a.Covered = from.Covered
+		a.Missing = Ints(from.Missing)
+	case from.Status == answer.OK:
+		a.Count = from.Count
+		a.Error = from.Error
+		for i, v := range from.Values {
+			a.Values = append(a.Values, api.Value{Quantile: q.Quantiles[i], SpeedMPS: v.Speed.MPS(), LowMPS: v.Low.MPS(), HighMPS: v.High.MPS()})
+		}
+		a.MeanMPS = from.Mean.MPS()
+		for i, share := range from.Above {
+			low, high := from.Band(share)
+			a.Above = append(a.Above, api.Share{SpeedMPS: q.Thresholds[i].MPS(), Share: share, Low: low, High: high})
+		}
+	case from.Status == answer.Empty:
+		a.Count = from.Count
+	}
+	return a
+}
+
+// Ints returns ids as the API has them.
+func Ints[T ~int32](ids []T) []int {
+	list := make([]int, len(ids))
+	for i, id := range ids {
+		list[i] = int(id)
+	}
+	return list
+}

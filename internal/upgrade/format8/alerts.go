@@ -1,0 +1,160 @@
+package format8
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// The kinds of record in which 0.9.0 kept what it knew of alerts.
+const (
+	alertStatePrefix    = "rule-state/"
+	alertReceiptsPrefix = "rule-receipts/"
+	retiredRulePrefix   = "rule-retired/"
+	alertShards         = 16
+)
+
+// The names of alerts.
+const speedAlert, noDataAlert = "GridlineSpeed", "GridlineNoData"
+
+// IsAlertRecord reports whether a record is one of those, or has AlertLeftovers.
+func IsAlertRecord(key string) bool {
+	kind, _, _ := strings.Cut(key, "/")
+	return slices.Contains([]string{alertStatePrefix, alertReceiptsPrefix, retiredRulePrefix, AlertLeftoversPrefix}, kind+"/")
+}
+
+// An AlertEpisode is an alert that a receiver has had, or is owed.
+type AlertEpisode struct {
+	Query   string            `json:"query"`
+	Name    string            `json:"name,omitempty"`
+	Labels  map[string]string `json:"labels,omitempty"`
+	Alert   string            `json:"alert"`
+	SinceMS int64             `json:"since_ms"`
+	EndMS   int64             `json:"end_ms,omitempty"` // 0 while it fires
+	Reason  uint8             `json:"reason,omitempty"`
+	State   json.RawMessage   `json:"state"`
+	// Unraised says that the receiver may not have been told that it fires.
+	Unraised bool `json:"unraised,omitempty"`
+}
+
+// An AlertMatch is what was saved of one of a rule's queries.
+type AlertMatch struct {
+	Query string
+	State json.RawMessage // nil if only Episodes are left
+	// Episodes are those that have ended and are owed, and then those that fire. Gateways could give one jam two.
+	Episodes []AlertEpisode
+}
+
+// An AlertShard is the matches of one record. Each query is in the same shard as in later versions.
+type AlertShard struct {
+	Index     int
+	ThroughMS int64 // the windows up to then had been judged
+	Matches   []AlertMatch
+}
+
+type retirement struct {
+	Rule  json.RawMessage `json:"rule"`
+	Saved json.RawMessage `json:"saved"`
+}
+
+// RetiredRules returns the deleted and replaced rules that still owed alerts.
+func RetiredRules(records map[string][]byte) (rules [][]byte) {
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		var r retirement
+		if strings.HasPrefix(key, retiredRulePrefix) && json.Unmarshal(records[key], &r) == nil {
+			rules = append(rules, r.Rule)
+		}
+	}
+	return rules
+}
+
+type savedAlerts struct {
+	CreatedMS    int64          `json:"created_ms"`
+	EndMS        int64          `json:"end_ms"`
+	Speed        savedEpisode   `json:"speed"`
+	Data         savedEpisode   `json:"data"`
+	ForeignSpeed savedEpisode   `json:"foreign_speed"`
+	ForeignData  savedEpisode   `json:"foreign_data"`
+	Unsent       bool           `json:"unsent"`
+	Ended        []AlertEpisode `json:"ended"`
+}
+
+type savedEpisode struct {
+	SinceMS int64 `json:"since_ms"`
+	Firing  bool  `json:"firing"`
+}
+
+func readMatch(query string, record json.RawMessage) (m AlertMatch, saved savedAlerts, err error) {
+	if err = json.Unmarshal(record, &saved); err != nil {
+		return m, saved, err
+	}
+	m = AlertMatch{Query: query, Episodes: saved.Ended}
+	for i, e := range []savedEpisode{saved.Speed, saved.ForeignSpeed, saved.Data, saved.ForeignData} {
+		if e.Firing {
+			m.Episodes = append(m.Episodes, AlertEpisode{Alert: []string{speedAlert, noDataAlert}[i/2], SinceMS: e.SinceMS, State: record, Unraised: saved.Unsent})
+		}
+	}
+	for i := range m.Episodes {
+		m.Episodes[i].Query = query
+	}
+	if saved.EndMS != 0 {
+		m.State = record
+	}
+	return m, saved, nil
+}
+
+// AlertsOfQueryRule returns what the records have of a rule for one query, which is one shard or none.
+func AlertsOfQueryRule(records map[string][]byte, id string, createdMS int64, query string) ([]AlertShard, error) {
+	var retired retirement
+	_ = json.Unmarshal(records[fmt.Sprint(retiredRulePrefix, createdMS, "-", id)], &retired) // A rule that stands has none.
+	for _, record := range [][]byte{retired.Saved, records[alertStatePrefix+id]} {
+		if len(record) == 0 {
+			continue
+		}
+		m, saved, err := readMatch(query, record)
+		if err != nil {
+			return nil, err
+		}
+		if saved.CreatedMS == createdMS { // and not of an earlier rule with that id
+			return []AlertShard{{ThroughMS: saved.EndMS, Matches: []AlertMatch{m}}}, nil
+		}
+	}
+	return nil, nil
+}
+
+// AlertsOfSelectorRule returns what the records have of a rule with a selector. Each is a line of JSON, and then the compressed states.
+func AlertsOfSelectorRule(records map[string][]byte, id string, createdMS int64) (shards []AlertShard, err error) {
+	for i := range alertShards {
+		record := records[fmt.Sprint(alertStatePrefix, createdMS, "-", id, "\t", i)]
+		if len(record) == 0 {
+			continue
+		}
+		var head struct {
+			ThroughMS int64 `json:"through_ms"`
+		}
+		var states map[string]json.RawMessage
+		line, packed, _ := bytes.Cut(record, []byte("\n"))
+		err = cmp.Or(err, json.Unmarshal(line, &head), unpackJSON(packed, &states))
+		shard := AlertShard{Index: i, ThroughMS: head.ThroughMS}
+		for _, query := range slices.Sorted(maps.Keys(states)) {
+			m, _, unread := readMatch(query, states[query])
+			shard.Matches, err = append(shard.Matches, m), cmp.Or(err, unread)
+		}
+		shards = append(shards, shard)
+	}
+	return shards, err
+}
+
+func unpackJSON(packed []byte, into any) error {
+	text, err := zstd.DecodeTo(nil, packed)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, into)
+}
