@@ -33,6 +33,8 @@ func TestAPlainWebhookIsCalledOnceAndOutlastsTheGatewayThatCallsIt(t *testing.T)
 		if down {
 			refused++
 			w.WriteHeader(http.StatusServiceUnavailable)
+		} else if list[0].Labels["alertname"] == alert.NoLeaderAlert {
+			taken["no leader"]++
 		} else if list[0].Labels["alertname"] == alert.SpeedAlert {
 			taken[list[0].Labels["rule"]+" "+list[0].Status]++
 		}
@@ -55,7 +57,7 @@ func TestAPlainWebhookIsCalledOnceAndOutlastsTheGatewayThatCallsIt(t *testing.T)
 
 	addRule("calm")
 	c.Await("the alert", locked(func() bool { return taken["calm firing"] > 0 }))
-	time.Sleep(alert.RepeatEvery + 5*time.Second)
+	time.Sleep(time.Minute + 5*time.Second)
 	check(t, c.Gateways.DeleteRule(t.Context(), "calm"))
 	c.Await("its resolution", locked(func() bool { return taken["calm resolved"] > 0 }))
 	time.Sleep(20 * time.Second)
@@ -63,16 +65,25 @@ func TestAPlainWebhookIsCalledOnceAndOutlastsTheGatewayThatCallsIt(t *testing.T)
 		t.Errorf("the webhook got %v", taken)
 	}
 
-	// One gateway claims an alert that it cannot deliver. Then it dies, and so do the coordinators.
+	// The owner commits an alert that it cannot deliver. Then it dies, and so do the coordinators.
 	c.Kill("gateway-1")
 	locked(func() bool { down = true; return true })()
 	addRule("troubled")
 	c.Await("a try", locked(func() bool { return refused > 0 }))
 	check(t, c.Restart("gateway-1"))
 	check(t, c.AwaitHealthy(t.Context(), "gateway-1"))
-	for _, name := range []string{"gateway-0", "coordinator-0", "coordinator-1", "coordinator-2"} {
+	coordinators := []string{"coordinator-0", "coordinator-1", "coordinator-2"}
+	for _, name := range append(coordinators, "gateway-0") {
 		c.Kill(name)
 	}
 	locked(func() bool { down = false; return true })()
+	for _, name := range coordinators {
+		check(t, c.Restart(name))
+	}
 	c.Await("the alert from the other gateway", locked(func() bool { return taken["troubled firing"] > 0 }))
+
+	for _, name := range coordinators {
+		c.Kill(name)
+	}
+	c.Await("the notice that alerts wait", locked(func() bool { return taken["no leader"] > 0 }))
 }

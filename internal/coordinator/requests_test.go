@@ -182,18 +182,3 @@ func TestTheLeaderRecordsEachQueryThatLeavesAStream(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
-
-func TestARuleLeavesItsRecordInTheCommitThatDeletesIt(t *testing.T) {
-	w := bootstrappedCluster(t, 6)
-	key, keys := control.RulePrefix+"jam", &control.RuleKeys{State: "state/jam", Retirement: "retired/jam"}
-	w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: key, Value: []byte(`"the rule"`)}})
-	w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: keys.State, Value: []byte(`"firing"`)}})
-	for range 2 { // The second try finds nothing left to do.
-		w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: key, Retires: keys}})
-		var got control.Retirement
-		must(t, json.Unmarshal(w.view().Records[keys.Retirement], &got))
-		if string(got.Rule) != `"the rule"` || string(got.Saved) != `"firing"` || got.AtMS == 0 {
-			t.Errorf("it left %s", w.view().Records[keys.Retirement])
-		}
-	}
-}

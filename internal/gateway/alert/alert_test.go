@@ -1,16 +1,10 @@
 package alert
 
 import (
-	"context"
-	"encoding/json"
+	"cmp"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 	"unicode"
 
 	"github.com/gridline/gridline/api"
@@ -18,6 +12,23 @@ import (
 )
 
 func (r *Rule) step(s State, a *api.Answer) State { return r.Step(s, a, false) }
+
+// Changes returns the notifications that take a receiver from one state to a later one.
+func (r *Rule) Changes(from, to State) (all []*Notification) {
+	subject := Subject{Query: cmp.Or(r.Query, "q")}
+	for alert, e := range [][2]Episode{{from.Speed, to.Speed}, {from.Data, to.Data}} {
+		name := []string{SpeedAlert, NoDataAlert}[alert]
+		if e[0].Firing && e[0] != e[1] {
+			all = append(all, r.Notification(new(from.Raising(name, subject).ResolvedBy(&to))))
+		}
+		if e[1].Firing && e[0] != e[1] {
+			all = append(all, r.Notification(new(to.Raising(name, subject))))
+		}
+	}
+	return all
+}
+
+func (r *Rule) Firing(s State) []*Notification { return r.Changes(State{}, s) }
 
 // window is an answer for a rule of "below 5": Breach, Uncertain, Clear, Empty, a Standstill by distance, Incomplete, or a Gap of one window.
 // N is clear but Nearly all stand, and R and Q are empty with Refused readings or a Quiet station.
@@ -184,51 +195,6 @@ func TestWindowsThatWereNotSeenDoNotCountTowardsAHold(t *testing.T) {
 	}
 }
 
-func TestWebhooksLieUnderAnAllowedPrefix(t *testing.T) {
-	allowed, err := Allow([]string{"http://ops:9093/api/v2", "https://hooks.example.com"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for url, want := range map[string]bool{
-		"http://ops:9093/api/v2/alerts": true, "http://OPS:9093/api/v2": true, "https://hooks.example.com/x?key=1": true,
-		"http://ops:9093/api/v2/..%20/x": false, "http://ops:9093/api/v2/..%00/x": false, "http://ops:9093/api/v2/%EF%BC%8E%EF%BC%8E/x": false,
-		"http://op\u017f:9093/api/v2": false, "http://ops:9093#@evil/api/v2": false, "http://evil?@ops:9093/api/v2": false, "http:ops:9093/api/v2": false,
-		"http://ops:9093/api/v22": false, "http://ops:9094/api/v2": false, "https://ops:9093/api/v2": false,
-		"http://ops:9093/api/v2/../../-/quit": false, "http://ops:9093/api/v2/%2e%2e/x": false, "http://ops:9093/api/v2/..;/x": false,
-		"https://hooks.example.com.evil.test": false, "https://hooks.example.com@evil.test": false, "file:///etc/passwd": false,
-		"http://ops:9093/api/v2/x?a= HTTP/1.0": false, "http://ops:9093/api/v2/..%3Fx": false, "http://ops:9093/api/v2/..%23x": false,
-	} {
-		if err := allowed.Check(url); (err == nil) != want {
-			t.Errorf("%s: %v", url, err)
-		}
-	}
-	if Allowlist(nil).Check("http://ops:9093/") == nil {
-		t.Error("a webhook is allowed by default")
-	}
-}
-
-func TestANotifierRetriesInOrderAndFollowsNoRedirect(t *testing.T) {
-	var tries atomic.Int32
-	taken := make(chan string, 10)
-	hook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var list []Notification
-		json.NewDecoder(r.Body).Decode(&list)
-		if tries.Add(1) == 1 {
-			http.Redirect(w, r, "/elsewhere", http.StatusTemporaryRedirect)
-			return
-		}
-		taken <- r.URL.Path + " " + list[0].Status
-	}))
-	defer hook.Close()
-	allowed, _ := Allow([]string{hook.URL})
-	c := NewNotifier(&Rule{Rule: api.Rule{Webhook: hook.URL + "/alerts"}}, allowed, nil)
-	c.Send([]Notification{{ID: "1", Status: "firing"}, {ID: "1", Status: "firing"}, {ID: "1", Status: "resolved"}})
-	go c.Run(t.Context())
-	if first, second := <-taken, <-taken; first != "/alerts firing" || second != "/alerts resolved" {
-		t.Errorf("got %q and %q", first, second)
-	}
-}
-
 func TestRulesOnTheMeanAndOnSharesGoByTheirBands(t *testing.T) {
 	a := &api.Answer{Status: api.OK, EndMS: 1000, Observed: 1, MeanMPS: 10, Above: []api.Share{{SpeedMPS: 13.89, Share: 0.2, Low: 0.19, High: 0.21}}}
 	for _, c := range []struct {
@@ -254,28 +220,6 @@ func TestRulesOnTheMeanAndOnSharesGoByTheirBands(t *testing.T) {
 			t.Errorf("got %v and %q, want %v and %q", state.Last, summary, c.want, c.summary)
 		}
 	}
-}
-
-// claimedByADeadGateway never gets a receipt.
-type claimedByADeadGateway struct{}
-
-func (claimedByADeadGateway) Claim(context.Context, string) bool { return false }
-func (claimedByADeadGateway) Confirm(context.Context, string)    {}
-func (claimedByADeadGateway) Delivered(string) bool              { return false }
-
-func TestANotificationIsTakenOverFromAGatewayThatDies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		// No URL is allowed, so a post shows as a failure and needs no network.
-		c := NewNotifier(&Rule{Rule: api.Rule{Webhook: "http://ops/"}}, nil, claimedByADeadGateway{})
-		c.Send([]Notification{{ID: "1", Status: "firing"}})
-		go c.Run(t.Context())
-		if time.Sleep(postTimeout); c.Failure() != nil {
-			t.Error("it was posted while the other gateway's post could be under way")
-		}
-		if time.Sleep(takeOverAfter); c.Failure() == nil {
-			t.Error("it was never posted")
-		}
-	})
 }
 
 func TestARoadThatIsMixedWithAnotherGetsNoVerdict(t *testing.T) {

@@ -47,6 +47,11 @@ func (n *Notification) Size() int {
 	for _, texts := range []map[string]string{n.Labels, n.Annotations} {
 		for name, value := range texts {
 			size += len(name) + len(value) + len(`"":"",`)
+			for _, r := range value {
+				if r < ' ' || strings.ContainsRune("<>&\"\\\u2028\u2029", r) {
+					size += len(`u0000`)
+				}
+			}
 		}
 	}
 	return size

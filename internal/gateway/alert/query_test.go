@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,27 +13,34 @@ import (
 
 // A receiver notes what a rule with a selector tells it.
 type receiver struct {
-	rule    Rule
-	matches *Matches
-	heard   []string
+	rule  Rule
+	state State
+	heard []string
 }
 
 func newReceiver(rule Rule, holdS int) *receiver {
 	r := &receiver{rule: rule}
 	r.rule.HoldS = holdS
-	r.matches, _ = NewMatches(&r.rule, [Shards][]byte{}, noQuery)
 	return r
 }
 
 func (r *receiver) step(q *gateway.Query, answers ...*api.Answer) {
 	for _, a := range answers {
-		r.hear(r.matches.Step(nil, q, a, answer.Flow{}))
+		from := r.state
+		r.state = r.rule.Judge(from, q, a, answer.Flow{})
+		r.hear(r.rule.Changes(from, r.state))
 	}
 }
 
-func (r *receiver) hear(events []Event) {
-	for _, e := range events {
-		n := r.rule.notificationOf(&e)
+// counts returns the state as that of a selector's only match.
+func (r *receiver) counts() (counts api.Matches) {
+	name, _ := r.state.Name()
+	_ = json.Unmarshal(fmt.Appendf(nil, `{%q: 1}`, name), &counts)
+	return counts
+}
+
+func (r *receiver) hear(list []*Notification) {
+	for _, n := range list {
 		text := fmt.Sprint(strings.TrimPrefix(n.Labels["alertname"], "Gridline"), " ", n.StartsAt.Unix(), " ", n.Status)
 		if n.Annotations["reason"] != "" {
 			text += " for a reason"
@@ -67,8 +75,8 @@ func TestAnEmptyWindowThatMayGrowIsNoEmptyRoadAndNoOutage(t *testing.T) {
 	for end := int64(1000); end < 20_000; end += 1000 {
 		r.step(q, &api.Answer{Status: api.Empty, Observed: 1, EndMS: end})
 	}
-	if r.expect(t, ""); r.matches.Counts() != (api.Matches{NoVerdict: 1}) {
-		t.Errorf("%+v", r.matches.Counts())
+	if r.expect(t, ""); r.counts() != (api.Matches{NoVerdict: 1}) {
+		t.Errorf("%+v", r.counts())
 	}
 }
 
@@ -81,8 +89,8 @@ func TestSpeedingEndsWithAnEmptyWindowUnlessItMayLackTraffic(t *testing.T) {
 				step := func(a *api.Answer, heard string, want api.Matches) {
 					t.Helper()
 					r.step(q, a)
-					if r.expect(t, heard); r.matches.Counts() != want {
-						t.Errorf("at %d ms: %+v, want %+v", a.EndMS, r.matches.Counts(), want)
+					if r.expect(t, heard); r.counts() != want {
+						t.Errorf("at %d ms: %+v, want %+v", a.EndMS, r.counts(), want)
 					}
 				}
 				step(medianAt(1, 30), "Speed 1 firing", api.Matches{Firing: 1})

@@ -32,14 +32,6 @@ func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
 		r.send(r.ok("q", end, 300))
 	}
 	fired := <-notifications
-	records := func(n int) func() bool {
-		return func() bool {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			return len(r.view.Records) == n
-		}
-	}
-	await(records(2))
 
 	// The old gateway receives no more, and the new one comes too late to see the jam begin.
 	r.mu.Lock()
@@ -47,7 +39,7 @@ func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
 	r.gateways = nil
 	r.batches = nil
 	r.mu.Unlock()
-	old.kill()
+	old.stop()
 	r.start()
 	for end := 200; end <= 1000; end++ {
 		r.send(r.ok("q", end, 300))
@@ -56,11 +48,15 @@ func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
 		t.Fatalf("got %+v, %v", a, err)
 	}
 	r.send(r.ok("q", 1001, 900))
-	if resolved := <-notifications; fired.Status != "firing" || resolved.Status != "resolved" || resolved.ID != fired.ID {
+	resolved := <-notifications
+	for resolved.Status != "resolved" && (resolved.ID == fired.ID || resolved.Status == alert.NoticeStatus) { // Alertmanager gets repeats.
+		resolved = <-notifications
+	}
+	if fired.Status != "firing" || resolved.Status != "resolved" || resolved.ID != fired.ID {
 		t.Errorf("got %+v and then %+v", fired, resolved)
 	}
 	r.must(r.client(0).DeleteRule(t.Context(), "jam"))
-	await(records(0))
+	await(func() bool { return r.savedShards() == 0 })
 }
 
 func TestWindowsThatAQueryDidNotHaveCountTowardsNoHoldTime(t *testing.T) {
@@ -71,10 +67,11 @@ func TestWindowsThatAQueryDidNotHaveCountTowardsNoHoldTime(t *testing.T) {
 	}
 	changed := gateway.Event{Query: q, Gap: gateway.Changed, GapFrom: testStart + 2, Answer: answer.Answer{End: testStart + 19}}
 	for name, events := range map[string][]gateway.Event{"changed": {breach(1), changed, breach(20)}, "made again": {breach(1), breach(20)}} {
-		m := &monitor{rule: rule, notifier: alert.NewNotifier(&rule, nil, nil)}
+		state := rule.Start()
 		for i := range events {
-			if m.evaluate(&events[i]); m.state.Speed.Firing || m.state.Data.Firing {
-				t.Errorf("%s: event %d raised an alert: %+v", name, i, m.state)
+			state = rule.Judge(state, q, new(answerOf(&events[i])), events[i].Answer.Flow)
+			if state.Speed.Firing || state.Data.Firing {
+				t.Errorf("%s: event %d raised an alert: %+v", name, i, state)
 			}
 		}
 	}

@@ -28,7 +28,7 @@ func (h *auditHandlers) keepStoring() {
 		case <-ctx.Done():
 			return
 		}
-		if files, err := h.files(); err == nil && h.backend.records(control.AuditDueKey)[0] != nil {
+		if files, err := h.files(); err == nil && h.backend.record(control.AuditDueKey) != nil {
 			if err = h.store(ctx, files); err != nil && !failing {
 				h.history.log.Warn("cannot copy the audit log to the store of history; the coordinators hold it meanwhile", "error", err)
 			}

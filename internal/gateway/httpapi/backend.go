@@ -167,6 +167,12 @@ func (b *backend) listing() (gateway.Listing, error) {
 	return inspect(b, func(node.Now) gateway.Listing { return b.Listing() })
 }
 
+// record returns a record as the view has it.
+func (b *backend) record(key string) []byte {
+	value, _ := inspect(b, func(node.Now) []byte { return b.View().Records[key] })
+	return value
+}
+
 // standingQuery returns a query from the view, or nil if there is none or it is a one-off question.
 func (b *backend) standingQuery(id string) *gateway.Query {
 	if q := b.Query(id); q != nil && !q.Once {

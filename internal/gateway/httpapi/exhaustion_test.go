@@ -13,6 +13,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/alert/ruler"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -38,22 +39,17 @@ func TestAChangeCountsAsIfTheWholeQueryHadBeenSent(t *testing.T) {
 	}
 }
 
-// retiring counts the monitors of rules that are gone, once the first gateway has seen all changes.
-func (r *harness) retiring() (n int) {
-	h := r.gateways[0]
-	r.must(h.catchUp(r.t.Context()))
-	h.Do(func(node.Now) { n = len(h.alerts.retiring) })
-	return n
-}
-
-func TestADeletedRuleWithNothingToSendIsFreedAtOnce(t *testing.T) {
-	r := newHarness(t, 1)
+func TestADeletedRuleWithNothingToSendIsFreed(t *testing.T) {
+	r := newHarness(t, 2)
 	r.add("q")
 	r.must(errorOf(r.client(0).PutRule(t.Context(), "r", api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(1.0)})))
 	r.must(r.client(0).DeleteRule(t.Context(), "r"))
-	began := time.Now()
-	if await(func() bool { return r.retiring() == 0 }); time.Since(began) > resolveTimeout*9/10 {
-		t.Error("it was kept for as long as resolutions are retried")
+	r.catchUp()
+	for _, h := range r.gateways {
+		await(func() (free bool) {
+			h.alerts.host.inspect(func(rules *ruler.Ruler) { all, _ := rules.Usage(""); free = all == ruler.Usage{} })
+			return free
+		})
 	}
 }
 
@@ -68,15 +64,14 @@ func TestDeletedRulesThatCannotSendTheirResolutionsAreLimited(t *testing.T) {
 	await(func() bool { a, _ := c.Alert(ctx, "r"); return a.State == api.Firing })
 	r.must(c.DeleteRule(ctx, "r"))
 	r.must(r.gateways[0].catchUp(ctx))
-	r.refused(errorOf(c.PutRule(ctx, "r", rule)), http.StatusTooManyRequests, "resolutions")
+	r.refused(errorOf(c.PutRule(ctx, "r", rule)), http.StatusTooManyRequests, "still owe alerts")
 	r.must(errorOf(r.tenant("other", api.Limits{}).PutRule(ctx, "r", rule)))
 }
 
 func TestTheLargeRulesOfAllTokensShareOneLimit(t *testing.T) {
-	h := &alertHandlers{monitors: map[string]*monitor{"a": {memory: maxRuleMemory / 2}}, retiring: map[*monitor]time.Time{{memory: maxRuleMemory / 2}: time.Now()}}
 	root, _ := newHarness(t, 1).gateways[0].tokens.keyring.Find(t.Context(), "")
 	for label, fits := range map[string]bool{"short": true, strings.Repeat("long", 1000): false} {
-		if err := h.checkRoom(root, &api.Rule{Labels: map[string]string{"a": label}}); (err == nil) != fits {
+		if err := checkRoom(root, &api.Rule{Labels: map[string]string{"a": label}}, false, ruler.Usage{Memory: maxRuleMemory}, ruler.Usage{}); (err == nil) != fits {
 			t.Errorf("with a label of %d bytes: %v", len(label), err)
 		}
 	}

@@ -20,8 +20,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/coordinator/auditlog"
-	"github.com/gridline/gridline/internal/gateway/alert"
-	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/gateway/alert/webhook"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -41,11 +40,10 @@ const testStart reading.Second = 1_800_000_000
 // A harness is real gateways around a scripted leader and merger.
 type harness struct {
 	t        testing.TB
-	webhooks alert.Allowlist
+	webhooks webhook.Allowlist
 	root     access.Digest // for the gateways that start from now on; empty for open ones
 	leader   *httptest.Server
 	files    memfiles.Store
-	disk     *memdisk.Disk // has a folder for each gateway's name
 
 	mu        sync.Mutex
 	view      view.View
@@ -83,8 +81,8 @@ func (h *host) Do(f func(node.Now)) {
 }
 
 func newHarness(t testing.TB, gateways int, webhooks ...string) *harness {
-	r := &harness{t: t, disk: memdisk.New(1)}
-	r.webhooks, _ = alert.Allow(webhooks)
+	r := &harness{t: t}
+	r.webhooks, _ = webhook.Allow(webhooks)
 	r.leader = httptest.NewServer(http.HandlerFunc(r.serveLeader))
 	t.Cleanup(r.leader.Close)
 	u := &view.Update{Cluster: &view.Cluster{ID: "test", City: city.File{
@@ -105,11 +103,7 @@ func (r *harness) startAs(name string) *host {
 	h := &host{updates: make(chan *view.Update, 1000)}
 	var ctx context.Context
 	ctx, h.stop = context.WithCancel(r.t.Context())
-	unsaved, err := r.disk.Sub(name)
-	r.must(err)
-	owed, err := unsaved.Sub("owed")
-	r.must(err)
-	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files, Unsaved: unsaved, Owed: owed, EnrolEvery: time.Hour})
+	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files, longOutbox: 64, EnrolEvery: time.Hour})
 	mux := access.NewRouter(access.NewKeyring(r.root))
 	h.Mount(mux)
 	h.web = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
@@ -118,6 +112,9 @@ func (r *harness) startAs(name string) *host {
 	r.t.Cleanup(h.kill)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if len(r.gateways) == 0 {
+		r.giveAlertsTo(name)
+	}
 	h.applyView(r.view.Snapshot())
 	for _, b := range r.batches {
 		h.Do(func(now node.Now) { h.Receive(now, "merger", b) })
@@ -135,6 +132,11 @@ func (r *harness) startAs(name string) *host {
 		}
 	}()
 	return h
+}
+
+// giveAlertsTo must be called with the lock held.
+func (r *harness) giveAlertsTo(gateway string) {
+	r.swap(&control.RecordWrite{Key: view.AlertDuty.Key(), Value: view.Holder{Gateway: gateway, Term: r.view.Revision + 1}.Encode()})
 }
 
 func (h *host) applyView(u *view.Update) {
@@ -182,7 +184,7 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.arriving != nil {
+	if r.arriving != nil && in.DutyWrite == nil {
 		r.arriving(in)
 	}
 	var out control.Reply
@@ -206,6 +208,12 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 		out.Failure = control.ErrNotFound
 	case in.WriteRecord != nil:
 		out.Failure = r.swap(in.WriteRecord)
+	case in.DutyWrite != nil && in.DutyWrite.Term != view.DecodeHolder(r.view.Records[in.DutyWrite.Duty.Key()]).Term:
+		out.Failure = control.ErrConflict
+	case in.DutyWrite != nil:
+		for _, record := range in.DutyWrite.Records {
+			r.swap(&control.RecordWrite{Key: record.Key, Value: record.Value})
+		}
 	case in.RevokePerson != "":
 		for key, left := range access.Revoke(in.RevokePerson, r.view.Records) {
 			r.swap(&control.RecordWrite{Key: key, Value: left})
@@ -273,9 +281,6 @@ func (r *harness) swap(w *control.RecordWrite) *control.Failure {
 		u.Records.Drop = []string{w.Key}
 	default:
 		u.Records.Put[w.Key] = w.Value
-	}
-	if keys := w.Retires; keys != nil {
-		u.Records.Put[keys.Retirement] = control.Retirement{Rule: w.Old, AtMS: testStart.Millis(), Saved: r.view.Records[keys.State]}.Encode()
 	}
 	r.commit(u)
 	return nil

@@ -98,7 +98,7 @@ func (in RankOrder) ranking(limit int, page Page) (*ranking, error) {
 
 // reply gives the answers in their order, or else in a ranking.
 func (events historyEvents) reply(ctx context.Context, format Output, groupBy string, ranked *ranking) (*huma.StreamResponse, error) {
-	var scratch converter
+	var scratch gateway.Converter
 	switch {
 	case ranked != nil:
 		for i := range events {

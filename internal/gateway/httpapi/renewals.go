@@ -32,7 +32,7 @@ type sessionRecords struct{ backend *backend }
 
 func (s sessionRecords) Person(id string) (signin.Person, bool) {
 	var session access.Record
-	err := json.Unmarshal(s.backend.records(access.SessionPrefix + id)[0], &session)
+	err := json.Unmarshal(s.backend.record(access.SessionPrefix+id), &session)
 	person := signin.Person{Name: strings.TrimPrefix(session.Name, access.PersonPrefix), Rights: session.Rights}
 	return person, err == nil && !session.Expired(time.Now().UnixMilli()-hourMS)
 }

@@ -62,7 +62,7 @@ func TestARequestThatRunsLateIsMeantForTheRevisionAtWhichItWasMade(t *testing.T)
 		r.catchUp()
 		r.mu.Lock()
 		r.arriving = func(in *control.Request) {
-			if w := in.WriteRecord; in.Writes() && (w == nil || w.Key == ruleRecord+id || w.Key == access.RecordPrefix+id) {
+			if w := in.WriteRecord; in.Writes() && (w == nil || w.Key == control.RulePrefix+id || w.Key == access.RecordPrefix+id) {
 				seen = in.Origin.Seen
 			}
 		}

@@ -20,7 +20,7 @@ func TestARuleThatIsReplacedDuringItsDeletionIsNotCalledDeleted(t *testing.T) {
 	r.must(err)
 	r.mu.Lock()
 	r.arriving = func(in *control.Request) {
-		if w := in.WriteRecord; w != nil && w.Key == ruleRecord+"jam" {
+		if w := in.WriteRecord; w != nil && w.Key == control.RulePrefix+"jam" {
 			r.swap(&control.RecordWrite{Key: w.Key, Old: w.Old, Value: append([]byte(" "), w.Old...)})
 		}
 	}

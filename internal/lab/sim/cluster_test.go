@@ -59,6 +59,7 @@ type cluster struct {
 	observer
 	eventLog
 	keptHistory
+	*alerting // nil unless the gateways run their rulers
 }
 
 // A machine is a host with its role, and all that outlasts its processes.
@@ -216,6 +217,9 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 	switch m.self.Role {
 	case view.Gateway:
 		m.gateway = gateway.New(env)
+		if c.alerting != nil {
+			return c.withRuler(m, env)
+		}
 		return m.gateway
 	case view.Merger:
 		config := merger.Config{Name: m.Name, Run: run, Workers: 1, HistoryBytes: pick(c, 8<<10, 64<<20), Log: c.logOf(m)}

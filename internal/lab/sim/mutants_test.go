@@ -152,7 +152,7 @@ var replicationBugs = map[string][]mutants.Bug{
 	},
 }
 
-var allBugs = slices.Concat(slices.Concat(slices.Collect(maps.Values(replicationBugs))...), mutantBugs, measureBugs, laterBugs, historyBugs)
+var allBugs = slices.Concat(slices.Concat(slices.Collect(maps.Values(replicationBugs))...), mutantBugs, measureBugs, laterBugs, historyBugs, alertBugs)
 
 var firstViolation = regexp.MustCompile(`seed (\d+): .*`)
 
@@ -175,6 +175,7 @@ func TestTheSimulationCatchesMutants(t *testing.T) {
 		catchAll(t, programs, test, bugs)
 	}
 	catchAll(t, programs, "HistoryHoldsThroughAnyFaults", historyBugs)
+	catchAll(t, programs, "AlertsHoldThroughAnyFaults", alertBugs)
 }
 
 func catchAll(t *testing.T, programs, test string, bugs []mutants.Bug) {

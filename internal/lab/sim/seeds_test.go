@@ -118,7 +118,7 @@ func checkSomeSeeds(t *testing.T, quick, normal uint64, run func(*cluster), must
 func TestASeedReplaysExactly(t *testing.T) {
 	defer func(was bool) { *verbose = was }(*verbose)
 	*verbose = false
-	for _, run := range []func(*cluster){(*cluster).runSeed, (*cluster).runWithHistory} {
+	for _, run := range []func(*cluster){(*cluster).runSeed, (*cluster).runWithHistory, (*cluster).runWithAlerts} {
 		simulateAll(*firstSeed, seeds(1, 12), run, func(seed uint64, c *cluster) bool {
 			again := simulateWith(seed, run)
 			if c.Trace() != again.Trace() || !slices.Equal(c.lines, again.lines) {

@@ -38,11 +38,11 @@ func newJamTest(t *testing.T, gateways int) jamTest {
 	return jamTest{r, posted}
 }
 
-// next returns the next notification with some query and status. Only repeats may come before it.
+// next returns the next notification with some query and status. Only repeats and notices may come before it.
 func (r jamTest) next(seen map[string]bool, want string) alert.Notification {
 	r.t.Helper()
 	for n := range r.posted {
-		if !seen[n.ID+n.Status] {
+		if !seen[n.ID+n.Status] && n.Status != alert.NoticeStatus {
 			if seen[n.ID+n.Status] = true; n.Labels["query"]+" "+n.Status != want {
 				r.t.Fatalf("want %s, got %+v", want, n)
 			}
@@ -83,13 +83,12 @@ func TestOneRuleFollowsEachQuerysLimitAndLabels(t *testing.T) {
 	await(func() bool { return r.savedShards() == 0 })
 }
 
-func (r jamTest) savedShards() int { return r.countRecords(stateRecord) }
-
-func (r jamTest) countRecords(kind string) (n int) {
+// savedShards counts the records that have rules' states.
+func (r *harness) savedShards() (n int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for key := range r.view.Records {
-		if strings.HasPrefix(key, kind) {
+		if strings.HasPrefix(key, "alerts/") && !strings.HasSuffix(key, "/sent") && !strings.HasSuffix(key, "/judged") {
 			n++
 		}
 	}
@@ -107,7 +106,7 @@ func TestAMatchsJamOutlastsItsGatewayAndIsResolvedUnderTheSameID(t *testing.T) {
 	old := r.gateways[0]
 	r.gateways, r.batches = nil, nil
 	r.mu.Unlock()
-	old.kill()
+	old.stop()
 	r.start()
 	for end := 200; end <= 1000; end++ {
 		unobserved := r.ok("q", end, 1900)
@@ -126,7 +125,7 @@ func TestAlertsHaveTheirQuerysLabelsFromAGatewaysStartAndSayWhenAChangeEndsThem(
 	r.change("q", api.Change{Labels: map[string]string{"area": "north", "mixed_with": "", "rule": "its own"}})
 	jam, err := r.client(0).Alert(t.Context(), "jam")
 	r.must(err)
-	jam.WebhookFormat = api.AlertmanagerFormat // to which a new gateway posts without waiting for its turn
+	jam.WebhookFormat = api.AlertmanagerFormat
 	_, err = r.client(0).PutRule(t.Context(), "all", jam.Rule)
 	r.must(err)
 	_, err = r.client(0).PutRule(t.Context(), "one", api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(4.0), Webhook: jam.Webhook, Labels: map[string]string{"area": "south"}})
@@ -138,6 +137,7 @@ func TestAlertsHaveTheirQuerysLabelsFromAGatewaysStartAndSayWhenAChangeEndsThem(
 		}
 		for heard := map[string]bool{}; len(heard) < len(want); {
 			if n := <-r.posted; n.Status == status && n.Labels["rule"] != "jam" {
+				delete(n.Labels, alert.EpisodeLabel)
 				if heard[n.Labels["rule"]] = true; fmt.Sprint(n.Labels) != want[n.Labels["rule"]] || !strings.HasSuffix(n.Annotations["reason"], reason) {
 					t.Errorf("got %+v", n)
 				}
@@ -151,7 +151,7 @@ func TestAlertsHaveTheirQuerysLabelsFromAGatewaysStartAndSayWhenAChangeEndsThem(
 	old := r.gateways[0]
 	r.gateways = nil
 	r.mu.Unlock()
-	old.kill()
+	old.stop()
 	r.start()
 	r.send(answer.Answer{Query: r.ok("q", 2, 0).Query, End: testStart + 2, Status: answer.Empty, Observed: 1})
 	r.change("q", api.Change{MixedWith: new("the bridge")})
