@@ -40,7 +40,7 @@ func TestAChangeCountsAsIfTheWholeQueryHadBeenSent(t *testing.T) {
 }
 
 func TestADeletedRuleWithNothingToSendIsFreed(t *testing.T) {
-	r := newHarness(t, 2)
+	r := newHarness(t, 2, "http://127.0.0.1:9/")
 	r.add("q")
 	r.must(errorOf(r.client(0).PutRule(t.Context(), "r", api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(1.0)})))
 	r.must(r.client(0).DeleteRule(t.Context(), "r"))

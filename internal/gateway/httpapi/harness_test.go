@@ -112,7 +112,7 @@ func (r *harness) startAs(name string) *host {
 	r.t.Cleanup(h.kill)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.gateways) == 0 {
+	if len(r.gateways) == 0 && len(r.webhooks) > 0 { // Other tests count on a view that only they change.
 		r.giveAlertsTo(name)
 	}
 	h.applyView(r.view.Snapshot())
@@ -184,7 +184,7 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.arriving != nil && in.DutyWrite == nil {
+	if r.arriving != nil {
 		r.arriving(in)
 	}
 	var out control.Reply
