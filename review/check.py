@@ -409,7 +409,11 @@ class Check:
         for line in self.of["notice"]:
             notice = line["notice"]
             name, start = (notice["labels"]["rule"], notice["labels"]["query"]), milliseconds(notice["startsAt"])
-            if notice["labels"]["alertname"] == "GridlineNoData":
+            if notice["labels"]["alertname"] == "GridlineNoLeader":  # A gateway that is cut off cannot tell that from a lost leader.
+                self.hold("L2", bool(self.faults_during(start, start + NO_DATA_MS)), notice)
+            elif notice["labels"]["alertname"] == "GridlineMissed":
+                self.hold("L2", any(not fault["single"] for fault in self.faults_during(start, int(notice["annotations"]["until_ms"]))), notice)
+            elif notice["labels"]["alertname"] == "GridlineNoData":
                 is_stormy = any(not fault["single"] for fault in self.faults_during(start, start + NO_DATA_MS))
                 self.hold("L2", is_stormy or self.has_only_refusals(name[1], start), notice)
             elif notice["status"] == "firing":

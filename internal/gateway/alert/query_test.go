@@ -169,8 +169,8 @@ func TestNoKindOfDoubtEndsAnAlertOrStopsOneFromFiring(t *testing.T) {
 		r, q := newReceiver(anyJam, 0), roadWithLimit("q", 20)
 		clear, jam, clearAgain := medianAt(1, 19), medianAt(2, 1), medianAt(3, 19)
 		clear.Doubt, jam.Doubt, clearAgain.Doubt = []string{reason}, []string{reason}, []string{reason}
-		if r.step(q, clear); r.matches.Counts() != (api.Matches{NoVerdict: 1}) {
-			t.Errorf("%s: %+v", reason, r.matches.Counts())
+		if r.step(q, clear); r.counts() != (api.Matches{NoVerdict: 1}) {
+			t.Errorf("%s: %+v", reason, r.counts())
 		}
 		r.step(q, jam, clearAgain)
 		r.expect(t, "Speed 2 firing")

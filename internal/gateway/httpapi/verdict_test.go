@@ -44,7 +44,7 @@ func TestAStreetWithoutALimitIsRankedOnlyInAJamThatNoUsualLimitExplains(t *testi
 	}{{"motorway", 5300, true}, {"motorway", 12_000, false}, {"primary", 5300, false}, {"primary", 2000, true}, {"", 1000, false}} {
 		q := &gateway.Query{Labels: labels.SetOf(map[string]string{"road": c.road})}
 		q.Window = 60
-		s := shownPeriod(&gateway.Event{Query: q, Answer: answer.Answer{Observed: 1, Count: 1000, Mean: c.mean}}, new(converter))
+		s := shownPeriod(&gateway.Event{Query: q, Answer: answer.Answer{Observed: 1, Count: 1000, Mean: c.mean}}, new(gateway.Converter))
 		if s.traffic != api.TrafficMoving || s.jam != c.jam || s.ranked != c.jam || (s.assumedLimit > 0) != c.jam || *s.public().MeanByTimeMPS != c.mean.MPS() {
 			t.Errorf("%+v gives %+v", c, s.verdict)
 		}

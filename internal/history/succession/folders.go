@@ -23,7 +23,7 @@ import (
 )
 
 // ownFolders say what a cluster has done, or are numbered by it. All others are continued.
-var ownFolders = []string{ownerFolder, store.AuditFolder, "_masked", "_backfills", "_alerts", "_unmended", "_idle"}
+var ownFolders = []string{ownerFolder, store.AuditFolder, "_masked", "_backfills", "_alerts", "_outbox", "_unmended", "_idle"}
 
 // overlapFolder has 0.9.0's notes on the archive.
 const overlapFolder = "_overlap"

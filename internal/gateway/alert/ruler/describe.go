@@ -64,7 +64,7 @@ func (r *Ruler) Alerts() []api.Alert {
 func (w *rule) describe() api.Alert {
 	a := api.Alert{ID: w.ID, CreatedMS: w.CreatedMS, Owner: w.Owner, Rule: w.Rule.Rule, DeliveryError: w.failure}
 	for _, s := range w.shards {
-		a.DeliveryError = cmp.Or(a.DeliveryError, s.refusal, s.readFailure())
+		a.DeliveryError = cmp.Or(s.refusal, s.readFailure(), a.DeliveryError)
 	}
 	if w.Selector == "" {
 		_, x := w.matchOf(w.Query)

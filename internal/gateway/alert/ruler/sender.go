@@ -100,6 +100,8 @@ func (r *Ruler) send(now node.Now, w *rule) (wake time.Duration) {
 	case r.mayDeliver(now, w) && (r.postMissed(now, w) || r.postEntries(now, w)):
 	case w.format == api.AlertmanagerFormat:
 		r.repeat(now, w)
+	case w.failure != "" && !w.owes(): // What failed was a notice, which is no longer due.
+		w.setFailure("")
 	}
 	return never
 }
@@ -136,11 +138,15 @@ func (r *Ruler) post(w *rule, list []*alert.Notification, taken func(node.Now), 
 		if w.digests() {
 			w.nextPost = max(w.nextPost, now.Mono+digestEvery)
 		}
-		if r.term != 0 && failure != w.failure {
-			w.failure = failure
-			w.progressChanged++
-		}
+		w.setFailure(failure)
 	})
+}
+
+func (w *rule) setFailure(failure string) {
+	if w.ruler.term != 0 && failure != w.failure {
+		w.failure = failure
+		w.progressChanged++
+	}
 }
 
 // postEntries posts the oldest entries that are committed. It reports whether there are any.
@@ -258,6 +264,9 @@ func (r *Ruler) repeat(now node.Now, w *rule) {
 	}
 	if len(list) == 0 {
 		taken(now)
+		if !w.owes() {
+			w.setFailure("")
+		}
 		return
 	}
 	r.post(w, list, taken, nil)
