@@ -17,3 +17,16 @@ func TestTheStatusListsTheMasksForABackup(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+func TestAClusterContinuesOneHistoryAndThenGivesOutKeysOfItsOwn(t *testing.T) {
+	w, _ := runWithoutArchive(t)
+	w.expect(nil, control.Request{SkipKeys: true})
+	s := view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old", Until: 5}}, Move: view.Span{From: 7, Through: 9}}
+	w.expect(nil, control.Request{Succession: &s})
+	s.Move.Through--
+	w.expect(nil, control.Request{Succession: &s})
+	w.expect(control.ErrConflict, control.Request{Succession: &view.Succession{Earlier: []view.EarlierFolder{{Cluster: "other"}}}})
+	if v := w.view(); v.Cluster.MovedBy() != 9 || v.LastKey < uint64(v.Cluster.First.Millis())*1000 {
+		t.Errorf("it continues %+v, and its last key is %d", v.Cluster.Succession, v.LastKey)
+	}
+}

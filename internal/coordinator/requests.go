@@ -84,7 +84,9 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	case r.Mask != nil:
 		reply.Failure = l.epochs.Mask(b, *r.Mask)
 	case r.Succession != nil:
-		reply.Failure = l.succeed(now, b, r.Succession)
+		reply.Failure = l.succeed(b, r.Succession)
+	case r.SkipKeys:
+		b.SkipKeysUntil(l.clock.Millis(now))
 	case r.MasksAgreed != 0:
 		l.agreeOnMasks(b, r.MasksAgreed)
 	}

@@ -8,21 +8,16 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // succeed records whose history the cluster continues. Only the seconds of the move can be changed afterwards.
-func (l *leader) succeed(now node.Now, b *state.Batch, s *view.Succession) *control.Failure {
+func (l *leader) succeed(b *state.Batch, s *view.Succession) *control.Failure {
 	cluster := *cmp.Or(b.Cluster, &l.state.View.Cluster)
-	b.SkipKeysUntil(l.clock.Millis(now))
-	switch was := cluster.Succession.Earlier; {
-	case len(s.Earlier) == 0:
-	case len(was) > 0 && !slices.Equal(was, s.Earlier):
+	if was := cluster.Succession.Earlier; len(was) > 0 && !slices.Equal(was, s.Earlier) {
 		return control.ErrConflict.WithDetail("this cluster already continues the history of cluster %s", was[len(was)-1].Cluster)
-	default:
-		cluster.Succession = *s
-		b.Cluster = &cluster
 	}
+	cluster.Succession = *s
+	b.Cluster = &cluster
 	return nil
 }
 

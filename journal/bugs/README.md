@@ -129,7 +129,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The Python sender kept going back to a silent station](python-went-back-to-a-silent-station.md)
 - [`restore` misread refusals](restore-misread-refusals.md)
 - [`apply` and `restore` misjudged `backfill_from_ms`](plans-misjudged-a-backfill.md)
-- [A restore takes a cluster's own history for another's, and says that it is left out](a-restore-takes-a-clusters-own-bins-for-lost.md) **Open.**
+- [A restore takes a cluster's own history for another's, and says that it is left out](a-restore-takes-a-clusters-own-bins-for-lost.md)
 - [A restore kept silent about the only good copy](a-restore-kept-silent-about-the-only-good-copy.md)
 - [Changes of queries piled up in the store's roster](changes-piled-up-in-the-roster.md)
 - [Stations that were short of disk dropped frames that were not archived](stations-dropped-frames-that-were-not-archived.md)
@@ -156,7 +156,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A deletion could hide a query that a merger had just heard of](a-deletion-hid-a-late-query.md)
 - [Suspended queries lose bins if one core cannot make them in time](a-long-suspension-loses-bins.md) **Open.**
 - [New mergers waited five minutes for a bucket that was emptied](new-mergers-waited-for-an-emptied-bucket.md)
-- [A gateway and a merger with the same wrong store keep the cluster's mark](a-wrong-machine-keeps-the-stores-mark.md) **Open.**
+- [A gateway and a merger with the same wrong store keep the cluster's mark](a-wrong-machine-keeps-the-stores-mark.md)
 - [A store that is put back forgets a deleted query](a-store-that-is-put-back-forgets-a-deleted-query.md) **Open.**
 
 ## Wrong answer
@@ -175,7 +175,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Alertmanager showed ended jams for minutes while a backlog was replayed](a-slow-replay-showed-ended-jams.md)
 - [An inherited alert fired until the end of a later jam](an-inherited-alert-outlasted-its-jam.md)
 - [After a snapshot of the whole cluster, a new query got the history of another](generations-were-given-out-again.md)
-- [A snapshot of the whole cluster lifted the masks that were set after it](a-snapshot-lifts-later-masks.md) **Open.**
+- [A snapshot of the whole cluster lifted the masks that were set after it](a-snapshot-lifts-later-masks.md)
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **A limit.**
 - [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **A limit.**
@@ -329,13 +329,13 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md)
 - [Queries that were restored ahead of a move had an empty history until it](an-early-restore-emptied-the-overlap.md)
 - [Parts of an overlap of two clusters passed for empty](an-overlap-can-pass-for-empty.md)
-- [A standby's idle time can pass for an empty road](a-standbys-idle-time-can-pass-for-empty.md) **Open.**
+- [A standby's idle time can pass for an empty road](a-standbys-idle-time-can-pass-for-empty.md)
 - [A deleted query's holes may not be mended from the archive](a-deleted-querys-holes-were-not-mended.md) **Open.**
 - [Deleted queries outgrew the memory of mergers and gateways](deleted-queries-outgrew-memory.md) **Open.**
 - [A restore beside a running old cluster cost a bin for good](an-early-restore-cost-a-bin.md)
 - [After a move there and back, an archive hid its own readings](a-move-back-hid-an-archives-own-readings.md)
 - [A store that was put back never got the later masks](a-store-that-was-put-back-lacked-later-masks.md)
-- [The bin in which senders move can lack the old cluster's readings](the-bin-of-a-move-lacks-the-old-readings.md) **Open.**
+- [The bin in which senders move can lack the old cluster's readings](the-bin-of-a-move-lacks-the-old-readings.md)
 
 ## Crash
 
@@ -659,7 +659,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A merger was healthy without hearing its cells' borrowers](a-merger-was-healthy-without-its-borrowers.md)
 - [A backfill was not made again after the store was put back from a backup](a-backfill-was-not-made-again-in-an-older-store.md)
 - [Gateways read a whole grace of frames to see whether the cluster was idle](the-idle-probe-read-a-whole-grace.md)
-- [Idle time that no gateway noted is not adopted](idle-time-that-nobody-noted.md) **Open.**
+- [Idle time that no gateway noted is not adopted](idle-time-that-nobody-noted.md)
 - [A mask costs answers to a home that lent at another time](a-mask-costs-a-former-lender-its-answers.md) **A limit.**
 
 ## Faulty test

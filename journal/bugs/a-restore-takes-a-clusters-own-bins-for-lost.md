@@ -1,6 +1,6 @@
 # A restore takes a cluster's own history for another's, and says that it is left out
 
-**Open,** but only where the marks below are missing. Misleading output. Nothing is lost.
+**Fixed** in 0.10.0, as the last part says. The rest is as it stood in 0.9.0.
 
 **Found by** an independent test of the operator's tools.
 
@@ -18,3 +18,9 @@ In the archive, a small file for each home and day lists the adopted extents wit
 **What is left.** Where the marks are missing the restore still errs towards keeping the folder: for what 0.8.0 adopted, and for a day of the archive whose adoption was killed between the copy and the list. So it does for the files that it has no time to verify.
 
 **Tests:** `TestAClustersOwnBinsAreNotCalledLeftOutWhenTheyComeBack`, `TestABinThatAnotherClusterRecordedIsLeftOutHoweverAlike` and `TestAClustersOwnReadingsAreNotCalledLeftOutWhenTheyComeBack`. `TestAClustersOwnReadingsAreNotCalledLeftOutIfTheirAdoptionWasKilled` is expected to fail.
+
+## The end
+
+[A new cluster now continues the history](../adopting-history.md#copying-failed-and-0100-reads-through), and copies nothing. So nothing comes back, and a restore judges no origin.
+
+**Test:** `TestAMoveBackKeepsBothClustersBinsThoughEachRestoreIsCutShort`.

@@ -1,6 +1,6 @@
 # A snapshot of the whole cluster lifted the masks that were set after it
 
-**Open,** but only for the mergers' answers, until a gateway has reached the store. Wrong answer.
+**Fixed** in 0.10.0, as the last part says. The rest is as it stood in 0.9.0.
 
 **Found by** an independent test of snapshots.
 
@@ -22,3 +22,12 @@ A mask that the store never got, as it was away, is only in backups.
 
 **Tests.** `TestAMaskThatOnlyTheStoreHasOutlastsASnapshotOfTheWholeCluster` and the two after it in internal/gateway/httpapi, `TestOnlyMasksThatWentBackHaveLostAnySeconds`, and `TestItsOwnClusterGetsTheMasksThatItLacksAndIsToldOfTheBans`.
 `TestWhatOnlyTheStoreMasksIsNotCountedByTheMergersWhileTheStoreIsAway` is expected to fail.
+
+## The end
+
+A station whose folder was marked says so when it joins. If the leader has not heard its process before, the coordinators may have gone back too, and the same commit makes the masks unsure.
+Mergers then give no complete window until a gateway has compared the store's masks. That holds for all windows, since a mask may reach into the future. One marked station in a running cluster costs nothing.
+
+**Without the mark no node can do better.** A power cut at some time, and copies taken at that time, give all nodes the same bytes. After the power cut, an absent store must delay no live answer. The manual says so.
+
+**Tests:** `TestWhatOnlyTheStoreMasksIsNotCountedByTheMergersWhileTheStoreIsAway`, now on real processes with marked folders, and `TestNoWindowIsCompleteWhileTheStoreMayHaveOtherMasksNorOneFromBeforeAMove`.

@@ -1,6 +1,6 @@
 # A standby's idle time can pass for an empty road
 
-**Open,** but only for time of which the old cluster left no record. Wrong answers.
+**Fixed** in 0.10.0, as the last part says. The rest is as it stood in 0.9.0.
 
 **Found by** an independent test of moves between clusters.
 
@@ -24,3 +24,10 @@ On real processes, a rename soon after the upgrade made a standby's missing bin 
 Calling all of a standby's time after the old cluster's end `incomplete` would close the first. It was not tried.
 
 **Tests** are in internal/gateway/ask/sharedbins_test.go. `TestADeadClustersLastBinIsIncompleteInAThirdThatAdoptsItsStandbyAfterIt` and `TestBinsThatAnEarlierVersionAdoptedAreNotLeftToTheMergersToFinish` are expected to fail.
+
+## The end
+
+[A new cluster now continues the history](../adopting-history.md#copying-failed-and-0100-reads-through), and copies nothing. All of its time up to the restore is `incomplete`, whatever the old one has stored, and so it is in every later cluster. Mergers finish no other cluster's bins.
+What 0.9.0 has already stored as `empty` stays so until it is masked.
+
+**Tests:** `TestAStandbysTimeIsIncompleteThoughTheOldClusterLeftNoRecordOfIt`, and on real processes `TestAClusterThatStoodByTakesOverOnlyOnceTheOldOneHasStopped`.

@@ -18,3 +18,5 @@ Seconds whose graces the old one has not archived are `incomplete`, until a late
 The archive has no ids, by promise, so the stores are alike, and no count is right for both. The new cluster then answers with its own, and the restore counts the old one's and fails. [Other seconds and places](an-overlap-can-pass-for-empty.md) are `incomplete`.
 
 **Tests:** `TestAMoveKeepsEachReadingOfBothClustersOnce` and `TestAShortWindowInAnAdoptedOverlapHasItsReadings`; of the limit, `TestAnOverlapIsAdoptedUpToTheNewClustersFirstReading`.
+
+**Since 0.10.0** [overlaps are refused](../adopting-history.md#copying-failed-and-0100-reads-through), or are `incomplete` up to the time that the operator states. Those tests went with the copying.

@@ -1,6 +1,6 @@
 # Idle time that no gateway noted is not adopted
 
-**Open,** in part.
+**Fixed** in 0.10.0, as the last part says. The rest is as it stood in 0.9.0.
 
 **Found by** the author of [the fix for clusters that stand by](a-cluster-that-stood-by-adopts-too-few-bins.md).
 
@@ -16,3 +16,9 @@
 Holding the frames of every cluster until a gateway has looked would cover that. It would make the retention of all clusters depend on their gateways, for the sake of a restore that says what it has left out.
 
 **Tests:** `TestIdleTimeIsNotedAfterTheGatewaysWereAwayBeyondTheRetention`, and of the remainder `TestAClusterKnowsThatItStoodByThoughNoGatewayNotedItInTime`.
+
+## The end
+
+[A new cluster now continues the history](../adopting-history.md#copying-failed-and-0100-reads-through), and copies nothing. No cluster notes idle time or holds frames for it. A restore refuses an overlap before it changes anything, and names the two ways on.
+
+**Test:** `TestAnOverlapIsRefusedUntilTheOperatorSaysWhenTheSendersMoved`.

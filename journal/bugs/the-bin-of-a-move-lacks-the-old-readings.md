@@ -1,6 +1,6 @@
 # The bin in which senders move can lack the old cluster's readings
 
-**Open,** but only until a restore is run after that bin is final.
+**Fixed** in 0.10.0, as the last part says. The rest is as it stood in 0.9.0.
 
 **Found by** the author of [the fix for overlaps](an-overlap-can-pass-for-empty.md), and confirmed by a review.
 
@@ -22,3 +22,10 @@ Without archives, a bin in the midst of a gradual move looks just like those onc
 Marking all such bins as `shared` was rejected, since a later restore could not see that one was empty, or right. [Doubts](an-early-restore-cost-a-bin.md) were not tried for them.
 
 **Tests:** `TestTheBinOfAMoveHasBothClustersReadingsOrIsIncomplete`, and sharedbins_test.go in internal/gateway/ask, in which `TestTheBinOfAMoveIsIncompleteThoughItIsStoredAfterTheRestore` is expected to fail.
+
+## The end
+
+[A new cluster now continues the history](../adopting-history.md#copying-failed-and-0100-reads-through), and copies nothing. The seconds of the move are hidden when bins are read, so it does not matter when either cluster stores that bin.
+The first bin in which senders fed both clusters is such a bin too, and is `incomplete` for good.
+
+**Test:** `TestTheBinOfAMoveIsIncompleteThoughItIsStoredAfterTheRestore`, in internal/history/succession.

@@ -223,7 +223,7 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	case in.StoredAudit != nil:
 		r.audit.MarkStored(*in.StoredAudit)
 		out.Audit = r.audit.Batch()
-	case in.Succession != nil && len(in.Succession.Earlier) > 0:
+	case in.Succession != nil:
 		cluster := r.view.Cluster
 		cluster.Succession = *in.Succession
 		r.commit(&view.Update{Cluster: &cluster})

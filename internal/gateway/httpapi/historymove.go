@@ -66,7 +66,7 @@ func (h *historyHandlers) takeoverOf(ctx context.Context, r *api.Continuation) (
 func (h *historyHandlers) takeOver(ctx context.Context, t *succession.Takeover, masks []api.Mask) (none api.Continued, _ error) {
 	isNew := len(t.Cluster.Succession.Earlier) == 0
 	if isNew { // Even if this fails, the queries that are restored next must get keys of their own.
-		if _, err := h.backend.control.Call(ctx, &control.Request{Succession: &view.Succession{}}); err != nil {
+		if _, err := h.backend.control.Call(ctx, &control.Request{SkipKeys: true}); err != nil {
 			return none, err
 		}
 	}

@@ -73,7 +73,8 @@ type Request struct {
 
 	AddGracesMS []int `cbor:",omitempty"`
 
-	Succession  *view.Succession `cbor:",omitempty"` // sets that of the view's cluster, if it names any folder. Later queries get keys that no earlier cluster gave out.
+	Succession  *view.Succession `cbor:",omitempty"` // sets that of the view's cluster
+	SkipKeys    bool             `cbor:",omitempty"` // has later queries get keys that no earlier cluster gave out
 	MasksAgreed reading.Second   `cbor:",omitempty"` // clears the cluster's MasksUnsure, if it is still this
 
 	Audit       *api.AuditEntry `cbor:",omitempty"`
@@ -94,7 +95,7 @@ type Request struct {
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
 	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || r.WriteRecord != nil || r.DutyWrite != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Audit != nil ||
-		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.Succession != nil || r.MasksAgreed != 0
+		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.Succession != nil || r.SkipKeys || r.MasksAgreed != 0
 }
 
 // A QueryRef names a query by the id that its user chose and by a key that it has had since it was registered.
