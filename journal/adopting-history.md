@@ -49,4 +49,4 @@ A row that its restore had hidden behind a doubt is dropped by the next compacti
 Finding a query by its id, for backups of 0.7.0, is in `history/generations.go`. And `backup/history.go` still matches queries by what they count.
 Tests of copying, of idle time and of merging two clusters went with them. Those of what stays now restore without copying.
 
-**Measured,** on four shared cores, once each: SCALE
+**Measured,** on four shared cores, once each: a restore of 20,000 queries with their history took 10 s, against 4.5 s with `--no-history`. The size of the history adds nothing, since only its last day is read. A restore of one query took 0.2 s.

@@ -26,7 +26,8 @@ func TestAClusterContinuesOneHistoryAndThenGivesOutKeysOfItsOwn(t *testing.T) {
 	s.Move.Through--
 	w.expect(nil, control.Request{Succession: &s})
 	w.expect(control.ErrConflict, control.Request{Succession: &view.Succession{Earlier: []view.EarlierFolder{{Cluster: "other"}}}})
-	if v := w.view(); v.Cluster.MovedBy() != 9 || v.LastKey < uint64(v.Cluster.First.Millis())*1000 {
-		t.Errorf("it continues %+v, and its last key is %d", v.Cluster.Succession, v.LastKey)
+	key := w.expect(nil, control.Request{PutQueries: []view.Query{{ID: "q", Spec: view.Spec{Window: 1, Refresh: 1}}}}).Puts[0].Key
+	if v := w.view(); v.Cluster.MovedBy() != 9 || key < uint64(v.Cluster.First.Millis())*1000 {
+		t.Errorf("it continues %+v, and gives out the key %d", v.Cluster.Succession, key)
 	}
 }

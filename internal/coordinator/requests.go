@@ -86,7 +86,7 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	case r.Succession != nil:
 		reply.Failure = l.succeed(b, r.Succession)
 	case r.SkipKeys:
-		b.SkipKeysUntil(l.clock.Millis(now))
+		l.catalog.SkipKeys()
 	case r.MasksAgreed != 0:
 		l.agreeOnMasks(b, r.MasksAgreed)
 	}

@@ -38,7 +38,7 @@ type Catalog struct {
 	rules       ruleIndex
 	ended       endedLog
 	unrecorded  unrecordedLog
-	inherited   bool          // the term has yet to give out a key, and did not found the cluster
+	inherited   bool          // the next key must be above all that others can have given out
 	redateAt    time.Duration // when next to look for queries that were dated ahead
 }
 
@@ -179,6 +179,9 @@ func (c *Catalog) nextKey(b *state.Batch, millis int64) uint64 {
 	}
 	return b.NextKey()
 }
+
+// SkipKeys makes the next key greater than all that an earlier cluster can have given out. Every later leader skips them anyway.
+func (c *Catalog) SkipKeys() { c.inherited = true }
 
 // Repeats reports whether putting q would only make a stored query what it is already.
 func Repeats(stored, q *view.Query) bool {
