@@ -55,10 +55,15 @@ func (c *Client) Worst(ctx context.Context, s Search) (worst api.LatestAnswers, 
 	return worst, err
 }
 
-// WorstInHistory is Worst for the one period of a request, which chooses the queries. Of the Search, it takes the Order and the Limit.
-func (c *Client) WorstInHistory(ctx context.Context, r api.HistoryRequest, s Search) (worst api.History, err error) {
-	path := "/v1/history" + Search{Limit: s.Limit}.parameters() + "&order=" + url.QueryEscape(cmp.Or(s.Order, api.ByDelay))
-	err = c.call(ctx, http.MethodPost, path, r, &worst)
+// WorstIn is Worst for a period of history, which has no steps.
+func (c *Client) WorstIn(ctx context.Context, s Search, p api.Period) (worst api.LatestAnswers, err error) {
+	v := url.Values{"order": {cmp.Or(s.Order, api.ByDelay)}, "from_ms": {fmt.Sprint(p.FromMS)}, "to_ms": {fmt.Sprint(p.ToMS)}, "partial": {fmt.Sprint(p.Partial)}}
+	for name, value := range map[string]string{"days": p.Days, "hours": p.Hours, "tz": p.TZ} {
+		if value != "" {
+			v.Set(name, value)
+		}
+	}
+	err = c.call(ctx, http.MethodGet, "/v1/history"+s.parameters()+"&"+v.Encode(), nil, &worst)
 	return worst, err
 }
 

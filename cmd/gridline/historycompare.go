@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/change"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/wallclock"
 )
 
@@ -44,6 +45,7 @@ var verdictNotes = map[string]string{
 	change.TooClose:   "the bands are too wide to tell the periods apart. A query with a smaller epsilon has narrower ones.",
 	change.OtherHours: "the periods have different times of day. For today, give the dates of today and tomorrow, and one other day.",
 	change.OtherDays:  "the periods have different shares of weekdays, Saturdays and Sundays. Give whole weeks, or --days.",
+	change.TooFew:     "one vehicle may have sent nearly all the readings of a period. Give longer periods or steps.",
 	change.NotFinal:   "a period counts only the readings that were due so far. Ask again when the last grace has ended.",
 	change.Chance:     "the figures differ, but ordinary scatter can explain that. Longer periods or steps show smaller changes.",
 }
@@ -63,7 +65,11 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 	if err != nil {
 		return err
 	}
-	cut := c.cutAlike(time.Now().Add(-unwrittenFor).Truncate(time.Second).In(zone))
+	city, err := apiClient.City(ctx)
+	if err != nil {
+		return err
+	}
+	cut := c.cutAlike(c.newestComparable(&city, time.Now().In(zone)))
 	before, err := c.fetch(ctx, apiClient, queries, c.Before.From, c.Before.To)
 	if err != nil {
 		return fmt.Errorf("--before: %w", err)
@@ -99,6 +105,25 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 	return c.output(t, map[string]any{"comparisons": all})
 }
 
+// newestComparable returns the end of the newest bin to which no late reading can add. If that would leave a period without a step,
+// it is the end of what has been written, and the comparison gets figures but no verdict.
+func (c *historyCompareCommand) newestComparable(city *api.City, now time.Time) time.Time {
+	written := now.Add(-unwrittenFor).Truncate(time.Second)
+	if len(city.LaterGracesMS) == 0 {
+		return written
+	}
+	bin, grace := time.Duration(city.HistoryBinS)*time.Second, time.Duration(city.GraceMS)*time.Millisecond
+	lastDelay := time.Duration(slices.Max(city.LaterGracesMS))*time.Millisecond - grace
+	final := now.Add(-history.WriteTime - grace - time.Second).Truncate(bin).Add(-lastDelay).Truncate(bin)
+	step := max(bin, time.Duration(c.Step)*time.Second)
+	for _, p := range []flags.Period{c.Before, c.After} {
+		if final.Before(p.From.In(now.Location()).Add(step)) {
+			return written
+		}
+	}
+	return final
+}
+
 // cutAlike shortens periods that end after the newest history, and says how. A morning is not like a whole day, so such a period is set
 // against just as much of the other, if that cuts both on the same weekday or on their first. Otherwise it loses its last day.
 func (c *historyCompareCommand) cutAlike(newest time.Time) (words string) {
@@ -121,14 +146,14 @@ func (c *historyCompareCommand) cutAlike(newest time.Time) (words string) {
 		for _, p := range periods {
 			shorten(p, least)
 		}
-		return fmt.Sprintf("A period has not ended, so only the first %v of both are compared.", least.Truncate(time.Second))
+		return fmt.Sprintf("A period has not ended, or may still get late readings, so only the first %v of both are compared.", least.Truncate(time.Second))
 	case slices.ContainsFunc(open, func(p *flags.Period) bool { return elapsed(p) < day }):
 		return ""
 	}
 	for _, p := range open {
 		shorten(p, elapsed(p).Truncate(day))
 	}
-	return "A period has not ended, so only its whole days are compared."
+	return "A period has not ended, or may still get late readings, so only its whole days are compared."
 }
 
 // checkPairs makes sure that the steps at the same place in both periods are alike.
@@ -164,7 +189,7 @@ func (c *calendar) compare(before, after *step, mixed bool) (rows []comparison) 
 		return []comparison{row}
 	}
 	ofPeriods := change.OfPeriods(c.side(&before.Answer, row.Step), c.side(&after.Answer, row.Step), mixed)
-	if row.Verdict = ofPeriods; before.Standstill() || after.Standstill() {
+	if row.Verdict = ofPeriods; before.ReadingsStand() || after.ReadingsStand() {
 		return []comparison{row}
 	}
 	for i, was := range before.Values[:min(len(before.Values), len(after.Values))] {

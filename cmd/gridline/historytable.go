@@ -106,6 +106,10 @@ func (t *historyTable) addStep(s *step) {
 	if s.Status != api.Withheld {
 		t.set("readings", int64(s.Count))
 	}
+	if s.Thin {
+		t.set("evidence", "thin")
+		t.note("Where the evidence is thin, one vehicle may have sent nearly all the readings. The figures are true of them, and say little of the road.")
+	}
 	for _, v := range s.Values {
 		if t.percentiles[v.Quantile] == "" {
 			t.percentiles[v.Quantile] = percentileName(v.Quantile)

@@ -26,6 +26,7 @@ type commands struct {
 	Apply   applyCommand   `cmd:"" group:"Using a cluster" help:"Make the queries and alert rules agree with a folder of files."`
 	Dump    dumpCommand    `cmd:"" group:"Using a cluster" help:"Write the queries and alert rules as a folder for apply."`
 	Watch   watchCommand   `cmd:"" group:"Using a cluster" help:"Print answers as they come."`
+	Worst   worstCommand   `cmd:"" group:"Using a cluster" help:"Rank the worst jams, now or in a period."`
 	History historyCommand `cmd:"" group:"Using a cluster" help:"Print, save, compare, import and remove the history of queries."`
 	Alert   alertCommand   `cmd:"" group:"Using a cluster" help:"Add, list and remove alert rules."`
 	Export  exportCommand  `cmd:"" group:"Using a cluster" help:"Record answers in a CSV or Parquet file."`

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -124,8 +125,11 @@ func (c *watchCommand) noteMixed(ctx context.Context) {
 func (f unitFlag) describe(a *api.Answer) string {
 	switch a.Status {
 	case api.Empty:
+		if a.Thin {
+			return counted(int(a.Count), "standing reading", "standing readings") + evidenceNote(a) + observedNote(a)
+		}
 		if a.Count > 0 {
-			return fmt.Sprintf("standstill: all %d readings are of standing vehicles%s", a.Count, observedNote(a))
+			return fmt.Sprintf("standstill: all %d readings are of standing vehicles%s", a.Count, evidenceNote(a)+observedNote(a))
 		}
 		return "no readings" + observedNote(a)
 	case api.Withheld:
@@ -158,7 +162,18 @@ func (f unitFlag) describe(a *api.Answer) string {
 	if a.Standing != nil && *a.Standing > 0 {
 		fmt.Fprintf(&text, ", %.1f%% standing", math.Floor(1000**a.Standing)/10)
 	}
-	return text.String() + observedNote(a)
+	return text.String() + evidenceNote(a) + observedNote(a)
+}
+
+// evidenceNote says if the figures are of too few readings, or of another road's too.
+func evidenceNote(a *api.Answer) (note string) {
+	if a.Thin {
+		note += ", perhaps of one vehicle"
+	}
+	if slices.Contains(a.Doubt, api.DoubtMixed) {
+		note += ", of two roads"
+	}
+	return note
 }
 
 // observedNote tells an outage or a refused feed apart from a quiet road, and says if late readings can still add. It rounds down, so it never says 100%.

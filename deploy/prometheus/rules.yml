@@ -90,10 +90,10 @@ groups:
       - alert: GridlineStandstill
         expr: |
           (
-            max by (query) (gridline_answer_standing_ratio) >= 0.9
+            max by (query) (gridline_answer_standing_ratio) >= 0.9 unless on (query) gridline_answer_thin
             or (
               max by (query) (ALERTS{alertname="GridlineStandstill", alertstate="firing"})
-              unless on (query) (gridline_answer_readings > 0 unless on (query) gridline_answer_doubt)
+              unless on (query) (gridline_answer_readings > 0 unless on (query) (gridline_answer_doubt or gridline_answer_standing_ratio >= 0.9))
               unless on (query) (ALERTS{alertname="GridlineStandstill"} unless on (query) gridline_query_info and on () up{job="gridline-answers"} == 1)
             )
           ) unless on (query) gridline_query_mixed

@@ -140,12 +140,12 @@ func (p *Period) StepOf(start reading.Second) (step int, selected bool) {
 	return int((start - p.from) / p.step), selected
 }
 
-// writeTime is how long after its end a bin is in the store.
-const writeTime = 30 * time.Second
+// WriteTime is how long after its end a bin is in the store.
+const WriteTime = 30 * time.Second
 
 // CutOff has the answers count all additions that should be in the store at a time.
 func (p *Period) CutOff(times schedule.Schedule, millis int64) {
-	p.times, p.open, p.writtenMS = times, times.Open(millis), millis-writeTime.Milliseconds()
+	p.times, p.open, p.writtenMS = times, times.Open(millis), millis-WriteTime.Milliseconds()
 }
 
 // dueBefore returns the end of the last bin whose due readings a step counts.

@@ -242,6 +242,11 @@ def test_the_worst_roads_are_a_table(city):
     assert list(worst.name) == ["Limit 20", "Limit 10"] and list(worst.limit_kmh) == [72, 36]
     assert list(worst.share_of_limit) == pytest.approx(list(worst.mean_kmh / worst.limit_kmh))
     assert "Limit 10" in set(city.worst(1000).name)
+    assert list(worst.delay) == sorted(worst.delay, reverse=True) and worst.attrs["total"] == 2 and not worst.thin.any()
+    assert list(city.worst(search="ranked", order="share_of_limit").name) == ["Limit 20", "Limit 10"]
+    yesterday = pd.Timestamp.now("UTC").floor("D") - pd.Timedelta("1D")
+    past = city.worst(search="ranked", start=yesterday, end=yesterday + pd.Timedelta("1D"), hours="7-10")
+    assert past.empty and past.attrs["left_out"]["no_data"] == 2
     assert none.empty and set(none.columns) <= set(worst.columns)
 
 

@@ -15,6 +15,7 @@ const (
 	OtherHours       = "not the same hours"
 	OtherDays        = "not the same days"
 	DataMissing      = "data is missing"
+	TooFew           = "too few readings"
 	NotFinal         = "late readings may come"
 	StandstillInBoth = "standstill in both"
 	StandstillAfter  = "slower: standstill after"
@@ -28,8 +29,6 @@ const (
 )
 
 const (
-	// A period has rush hours and nights, so a verdict needs all of it, but for a restart or two.
-	wholePeriod = 0.999
 	// A smaller change, in m/s, is under 0.1 km/h, and does not show in the figures.
 	visibleMPS = 0.03
 	// A change of under 1 km/h is of no consequence, however steady it is.
@@ -52,8 +51,10 @@ func OfPeriods(before, after Side, mixed bool) string {
 		return Mixed
 	case unlike != "":
 		return unlike
-	case min(was.Observed, is.Observed) < wholePeriod:
+	case was.InDoubt() || is.InDoubt():
 		return DataMissing
+	case was.Thin || is.Thin:
+		return TooFew
 	case !was.Final || !is.Final:
 		return NotFinal
 	case was.Standstill() && is.Standstill():

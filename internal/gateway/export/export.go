@@ -78,6 +78,7 @@ type row struct {
 	WithoutHeading *int64   `parquet:"without_heading"`
 	WithoutClass   *int64   `parquet:"without_class"`
 	Doubt          *string  `parquet:"doubt,dict"`
+	Thin           *bool    `parquet:"thin"`
 }
 
 // The places of a row's cells, which are those of its fields.
@@ -119,6 +120,7 @@ const (
 	withoutHeadingAt
 	withoutClassAt
 	doubtAt
+	thinAt
 	width
 )
 
@@ -190,7 +192,7 @@ func (w *answerWriter) Write(a *api.Answer) error {
 	}
 	if a.Status != api.Incomplete && a.Status != api.Gap {
 		r[observedAt], r[refusedAt], r[silentStationsAt] = float(a.Observed), integer(a.Refused), integer(a.SilentStations)
-		r[cutoffAt], r[finalAt] = integer(a.CutoffMS), flag(a.Final)
+		r[cutoffAt], r[finalAt], r[thinAt] = integer(a.CutoffMS), flag(a.Final), flag(a.Thin)
 		r[silentShareAt], r[withoutHeadingAt], r[withoutClassAt] = float(a.SilentShare), integer(a.WithoutHeading), integer(a.WithoutClass)
 		if a.Status != api.Withheld {
 			r[refusedShareAt] = float(a.RefusedShare)

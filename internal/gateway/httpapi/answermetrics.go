@@ -39,12 +39,17 @@ var families = []family{
 			add(reason, 1)
 		}
 	}},
-	{"standing_ratio", "The share of the newest window's readings that stand still. From 0.9 on that is a standstill, whatever the speeds say. Absent unless that answer has it.", "",
+	{"standing_ratio", "The share of the newest window's readings that stand still. From 0.9 on that is a standstill, unless the answer is thin. Absent unless that answer has it.", "",
 		func(a *api.Answer, add func(string, float64)) {
 			if a.Standing != nil {
 				add("", *a.Standing)
 			}
 		}},
+	{"thin", "1 if one vehicle can account for the newest window's readings. Absent if not.", "", func(a *api.Answer, add func(string, float64)) {
+		if a.Thin {
+			add("", 1)
+		}
+	}},
 	single("readings", "Saved readings in the newest window. Absent unless that answer is ok or empty.",
 		func(a *api.Answer) float64 { return float64(a.Count) }, api.OK, api.Empty),
 	single("rank_error", "The rank error proved for the newest answer.", func(a *api.Answer) float64 { return a.Error }, api.OK, api.Empty),
@@ -157,12 +162,24 @@ func writeMetrics(w io.Writer, queries []*gateway.Query, answers []shown, alerts
 
 // writeRankingMetrics writes what a dashboard needs to rank places by name and against their limits.
 func writeRankingMetrics(w io.Writer, queries []*gateway.Query, answers []shown) {
-	writeHeading(w, "gridline_answer_share_of_limit_ratio",
-		"The mean speed, with standing vehicles counted, over the limit; 0 in a standstill. Absent for an answer that is stale, poorly observed or of two roads.")
+	writeHeading(w, "gridline_answer_share_of_limit_ratio", "The mean speed, with standing vehicles counted, over the limit; 0 in a standstill. Absent for an answer that has no rank.")
 	for _, s := range answers {
 		if s.ranked {
 			fmt.Fprintf(w, "gridline_answer_share_of_limit_ratio{query=\"%s\"} %g\n", escapeLabel(s.query.ID), s.shareOfLimit)
 		}
+	}
+	writeHeading(w, "gridline_answer_delay", "Readings a second, times the share of their time that they lose against the limit, with one stop left out. Absent for an answer that has no rank.")
+	var counts omissions
+	counts[hasNoData] = len(queries) - len(answers)
+	for _, s := range answers {
+		counts[s.place().whyNot]++
+		if s.ranked {
+			fmt.Fprintf(w, "gridline_answer_delay{query=\"%s\"} %g\n", escapeLabel(s.query.ID), s.delay)
+		}
+	}
+	writeHeading(w, "gridline_ranking_left_out", "How many of the queries have no rank, by the reason.")
+	for whyNot := isThin; whyNot <= hasNoData; whyNot++ {
+		fmt.Fprintf(w, "gridline_ranking_left_out{reason=\"%s\"} %d\n", omissionNames[whyNot], counts[whyNot])
 	}
 	writeHeading(w, "gridline_query_info", "1 for each query, with its name, or else its id.")
 	for _, q := range queries {

@@ -48,6 +48,12 @@ const (
 	hasNoData
 )
 
+// omissionNames are those of the fields of api.LeftOut.
+var omissionNames = [...]string{isThin: "thin", isDoubtful: "doubtful", isMixed: "mixed", hasNoLimit: "no_limit", hasNoReadings: "no_readings", hasNoData: "no_data"}
+
+// omissions counts answers by their omission.
+type omissions [hasNoData + 1]int
+
 func (s *shown) place() place {
 	switch {
 	case s.ranked && s.answer.Standstill():
@@ -75,7 +81,7 @@ type ranking struct {
 	limit int
 
 	worst  []shown
-	counts [hasNoData + 1]int // by omission
+	counts omissions
 }
 
 func newRanking(order string, limit int, page Page) (*ranking, error) {

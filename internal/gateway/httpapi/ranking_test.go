@@ -90,6 +90,7 @@ func TestTheWorstRoadsComeFirstAndTheOthersAreCounted(t *testing.T) {
 	}
 	metrics := r.text(r.request("GET", "/v1/metrics", ""))
 	if shares := regexp.MustCompile(`share_of_limit_ratio\{.*`).FindAllString(metrics, -1); len(shares) != 7 || !slices.Contains(shares, `share_of_limit_ratio{query="queue"} 0.25`) ||
+		strings.Count(metrics, "gridline_answer_delay{") != 7 || !strings.Contains(metrics, `gridline_ranking_left_out{reason="doubtful"} 2`) || !strings.Contains(metrics, `gridline_answer_thin{query="one-stop"} 1`) ||
 		!strings.Contains(metrics, `gridline_query_info{name="The \"queue\"",query="queue"} 1`) {
 		t.Error(metrics)
 	}

@@ -58,7 +58,7 @@ func (q *State) answerComplete(a *answer.Answer) {
 	})
 	if a.MayGrow = !q.times.Final(q.end, q.Delay); a.Count > 0 {
 		q.describeFlow(&a.Flow)
-		if a.Count < answer.DenseCount && a.Flow.Span(q.Window) > answer.StopS {
+		if a.NeedsStop(q.Window) {
 			a.Flow.Stop = q.findStop()
 		}
 	} else if a.MayGrow && !q.Once {

@@ -1,6 +1,12 @@
 package answer
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
 
 // Readings name no vehicles, and a vehicle that stops goes on reporting. So a claim about a road rests only on what is left once the
 // readings that one vehicle's stop can account for are set aside: at most one a second, within any StopS seconds.
@@ -48,6 +54,38 @@ func (s Sample) StopAmong(part Sample, seconds int) Stop {
 // Or returns the worse of two stops, in each respect.
 func (s Stop) Or(other Stop) Stop {
 	return Stop{max(s.Count, other.Count), max(s.MeanAside, other.MeanAside)}
+}
+
+// NeedsStop reports whether it matters when a window's readings were taken. Its Flow must say when they begin and end.
+func (a *Answer) NeedsStop(window int) bool {
+	return 0 < a.Count && a.Count < DenseCount && a.Flow.Span(window) > StopS
+}
+
+// A StepSample is some readings of the step that begins at a second.
+type StepSample struct {
+	Start reading.Second
+	Sample
+}
+
+// FindStop returns the worst stop among the samples of a window's steps, which it sorts. A step may have several, but none is empty.
+func FindStop(samples []StepSample, step reading.Second) (stop Stop) {
+	slices.SortFunc(samples, func(a, b StepSample) int { return cmp.Compare(a.Start, b.Start) })
+	var all, run Sample
+	for _, s := range samples {
+		all.Add(s.Sample)
+	}
+	// Each run begins with a step, and has every step that a stop which began in that one can reach.
+	end := 0
+	for i, first := range samples {
+		for ; end < len(samples) && samples[end].Start-first.Start < StopS+step-1; end++ {
+			run.Add(samples[end].Sample)
+		}
+		if i == 0 || samples[i-1].Start != first.Start {
+			stop = stop.Or(all.StopAmong(run, int(samples[end-1].Start+step-first.Start)))
+		}
+		run.Subtract(first.Sample)
+	}
+	return stop
 }
 
 // Evidence is what is left of an answer without one stop.

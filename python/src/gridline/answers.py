@@ -84,12 +84,14 @@ class Answer:
     without_class: int | None = None
     """How many readings a query with classes left out because they state no class. It is -1 if that is not known."""
     doubt: tuple[str, ...] = ()
-    """Why these readings may not be those of the road: `unobserved`, `refused`, `silent`, `without_heading` or `without_class`."""
+    """Why these readings may not be those of the road: `unobserved`, `refused`, `silent`, `without_heading`, `without_class` or `mixed`."""
+    thin: bool | None = None
+    """Whether one vehicle can account for nearly all of the readings. The figures are then true of them, but say little of the road."""
 
     @property
     def standstill(self) -> bool:
-        """Whether all or nearly all of the readings stand still. That is the worst jam, whatever the speeds of the others."""
-        return self.status == "empty" and bool(self.count) or (self.standing or 0) >= STANDSTILL_SHARE
+        """Whether all or nearly all of the readings stand still, whatever the speeds of the others, and are more than one vehicle's stop."""
+        return not self.thin and (self.status == "empty" and bool(self.count) or (self.standing or 0) >= STANDSTILL_SHARE)
 
     @classmethod
     def from_json(cls, a: Mapping[str, Any]) -> Self:
@@ -105,6 +107,7 @@ class Answer:
             cutoff=timestamp(a["cutoff_ms"]) if "cutoff_ms" in a else None, final=a.get("final"),
             refused_share=a.get("refused_share", 0 if "count" in a else None), silent_share=a.get("silent_share", if_absent),
             without_heading=a.get("without_heading", if_absent), without_class=a.get("without_class", if_absent), doubt=tuple(a.get("doubt", ())),
+            thin=a.get("thin", False if "final" in a else None),
         )
 
 
@@ -130,7 +133,7 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
     The columns are `query`, `status`, `start`, `end` and `count`; for each percentile such as `p85_kmh`, `p85_low_kmh` and `p85_high_kmh`;
     `mean_kmh`; for each threshold such as `above_50_kmh`, `above_50_kmh_low` and `above_50_kmh_high`; and `error`, `observed`, `covered`,
     `imported`, `reason`, `standing`, `refused`, `silent_stations`, `cutoff`, `final`, `refused_share`, `silent_share`, `without_heading`,
-    `without_class` and `doubt`, whose reasons are separated by spaces.
+    `without_class`, `doubt`, whose reasons are separated by spaces, and `thin`.
     Any `quantiles` get their columns even if no answer has a speed.
     """
     scale = per_mps(unit)
@@ -159,5 +162,5 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
         column("standing", "float"), column("refused", "Int64"), column("silent_stations", "Int64"),
         column("cutoff", "datetime64[ms, UTC]").dt.tz_convert(tz), column("final", "boolean"),
         column("refused_share", "float"), column("silent_share", "float"), column("without_heading", "Int64"), column("without_class", "Int64"),
-        pd.Series([" ".join(a.doubt) or None for a in rows], dtype="string", name="doubt"),
+        pd.Series([" ".join(a.doubt) or None for a in rows], dtype="string", name="doubt"), column("thin", "boolean"),
     ], axis="columns")

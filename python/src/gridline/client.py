@@ -39,7 +39,7 @@ class Measures(TypedDict, total=False):
     """Only vehicles that go the way in which a line is drawn, or the other way."""
     classes: Sequence[VehicleClass]
     weight: Literal["time", "distance"]
-    """By distance, the speeds are comparable with a roadside survey's."""
+    """By distance, the speeds estimate a roadside survey's, if all vehicles report equally often."""
     thresholds_mps: Sequence[float]
     """Answers give the share of the traffic above each."""
     min_speed_mps: float
@@ -201,13 +201,42 @@ class Client:
         """Returns a query's newest answer."""
         return Answer.from_json(self.request("GET", _path(id) + "/latest"))
 
-    def worst(self, count: int = 20, *, search: str = "", selector: str = "", unit: Unit = "kmh", tz: str | None = None) -> pd.DataFrame:
-        """Ranks the worst jams now. The columns are those of `to_frame`, after `name`, `share_of_limit`, `standstill` and such as `limit_kmh`."""
-        reply = self.request("GET", _url("/v1/latest", order="share_of_limit", limit=count, search=search, selector=selector))
-        ranks = pd.DataFrame(reply["ranking"], columns=["name", "share_of_limit", "standstill", "limit_mps"])
-        ranks = ranks.astype({"share_of_limit": float, "standstill": bool, "limit_mps": float})
-        ranks[f"limit_{unit}"] = ranks.pop("limit_mps") * per_mps(unit)
-        return ranks.join(to_frame(map(Answer.from_json, reply["answers"]), unit=unit, tz=self._zone(tz)))
+    def worst(
+        self,
+        count: int = 20,
+        *,
+        search: str = "",
+        selector: str = "",
+        order: Literal["delay", "share_of_limit"] = "delay",
+        start: Time | None = None,
+        end: Time | None = None,
+        days: str | None = None,
+        hours: str | None = None,
+        partial: bool = False,
+        unit: Unit = "kmh",
+        tz: str | None = None,
+    ) -> pd.DataFrame:
+        """Ranks the worst jams now or, from `start`, in a period as `history` takes it.
+
+        The columns are those of `to_frame`, after `name`, `delay`, `share_of_limit`, `jam`, `standstill`, and such as `limit_kmh` and
+        `assumed_limit_kmh`. The table's `attrs` have `total`, how many places have a rank, and `left_out`, how many have none, by the reason.
+        """
+        tz = self._zone(tz)
+        wanted: dict[str, Any] = {"order": order, "limit": count, "search": search, "selector": selector}
+        if start is not None:
+            period = _given({"days": days, "hours": hours, "tz": tz, "partial": "true" if partial else None})
+            reply = self.request("GET", _url("/v1/history", **wanted, **self._spans(start, end, None, tz)[0], **period), timeout_s=120)
+        elif end is not None or days or hours or partial:
+            raise ValueError("end, days, hours and partial are of a period; give start too")
+        else:
+            reply = self.request("GET", _url("/v1/latest", **wanted))
+        types = {"delay": float, "share_of_limit": float, "jam": bool, "standstill": bool, "limit_mps": float, "assumed_limit_mps": float}
+        ranks = pd.DataFrame(reply["ranking"], columns=["name", *types]).astype(types)
+        for name in ("limit", "assumed_limit"):
+            ranks[f"{name}_{unit}"] = ranks.pop(f"{name}_mps") * per_mps(unit)
+        table = ranks.join(to_frame(map(Answer.from_json, reply["answers"]), unit=unit, tz=tz))
+        table.attrs.update(total=reply["total"], left_out=reply["left_out"])
+        return table
 
     def audit(self, start: Time | None = None, *, by: str = "", action: str = "", subject: str = "") -> pd.DataFrame:
         """Lists who changed what, the oldest first. It needs the right to administer."""

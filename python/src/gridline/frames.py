@@ -138,6 +138,7 @@ class FrameSubscription(Stream[pd.DataFrame]):
             "cutoff": times("cutoff_ms"), "final": typed("final", "boolean"),
             "refused_share": floats("refused_share"), "silent_share": 0 * floats("observed"),
             "without_heading": typed("without_heading", "Int64"), "without_class": typed("without_class", "Int64"), "doubt": typed("doubt", "string"),
+            "thin": typed("thin", "boolean"),
             "generation": batch["generation"].to_numpy(), "first_end": times("first_end_ms"),
             "area_digest": batch["area_digest"].to_pandas(), **dict(zip(_EDGES, batch["area_bbox"].flatten().to_numpy().reshape(-1, len(_EDGES)).T)),
         })
