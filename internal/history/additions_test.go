@@ -33,7 +33,7 @@ func TestABinCountsItsAdditionsOnceAndUpToTheCutoff(t *testing.T) {
 		p, err := NewPeriod(&api.HistoryRequest{FromMS: start.UnixMilli(), ToMS: start.Add(bin).UnixMilli()}, binS)
 		f.check(err)
 		cutoff := start.Add(time.Duration(binsLater)*bin).UnixMilli() + 500
-		p.CutOff(times, cutoff+writeTime.Milliseconds())
+		p.CutOff(times, cutoff+WriteTime.Milliseconds())
 		f.check(f.Answer(t.Context(), []*view.Query{q}, p, func(a *Answer) {
 			if a.Status != status || a.Count != count || a.MayGrow != mayGrow || a.Complete() && a.CutoffMS != cutoff {
 				t.Errorf("%d bins after its start it is %+v", binsLater, a)
