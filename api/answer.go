@@ -11,6 +11,9 @@ const (
 	Gap        = "gap"        // no answer can be given for the windows ending from FirstEndMS to EndMS
 )
 
+// SuspendedReason is that of an incomplete step of history, if bins of it were given up while its query was suspended.
+const SuspendedReason = "suspended"
+
 // RelabelledReason is that of the last gap of a query that has stopped matching a stream's selector.
 const RelabelledReason = "the labels of the query no longer match, and these answers were not made yet or are no longer kept"
 
@@ -58,7 +61,7 @@ type Answer struct {
 	Missing []int   `json:"missing,omitempty" doc:"When incomplete: the ids of the stations whose data is out of reach."`
 
 	FirstEndMS int64  `json:"first_end_ms,omitempty" doc:"When a gap: the end of its first window. start_ms and end_ms are those of its last."`
-	Reason     string `json:"reason,omitempty" doc:"When a gap: why."`
+	Reason     string `json:"reason,omitempty" doc:"When a gap: why. When an incomplete step of history: suspended, if bins of it were given up while the query was."`
 }
 
 // StandstillShare is the least Standing at which traffic is at a standstill.

@@ -295,7 +295,7 @@ components:
         query:
           type: string
         reason:
-          description: "When a gap: why."
+          description: "When a gap: why. When an incomplete step of history: suspended, if bins of it were given up while the query was."
           type:
             - string
             - "null"

@@ -172,6 +172,8 @@ func (t *historyTable) setLacks(steps ...*step) {
 func (t *historyTable) noteMissing(s *step) {
 	switch {
 	case s.Status != api.Incomplete:
+	case s.Reason == api.SuspendedReason:
+		t.note("Some bins were given up while the query was suspended. With --partial, the figures are of the others.")
 	case t.ofQuestion():
 		t.note("The archive lacks some of the period. With --partial, the figures are of the part that it has.")
 	case s.Covered == 0:

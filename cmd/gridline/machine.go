@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/demo"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/trust"
 )
 
@@ -50,6 +54,9 @@ func (c *machineCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkStore(config.Part); err != nil {
+		return err
+	}
 	config.Dir = c.Dir
 	config.Tolerant = true
 	config.APIPort = defaultAPIPort
@@ -73,6 +80,19 @@ func (c *machineCommand) Run(ctx context.Context) error {
 	running.Supervise(ctx, slog.Default())
 	announcing.Wait()
 	return nil
+}
+
+// checkStore refuses the default store beyond loopback. That folder would be the only copy of history, and other machines would each have their own.
+func (c *machineCommand) checkStore(part *cluster.Part) error {
+	lacks := func(nodes int, role view.Role) bool {
+		return nodes > 0 && c.HistoryStore == "" && !strings.Contains(c.NodeFlags[string(role)], "--history-store")
+	}
+	remote := func(host string) bool { return host != "localhost" && !net.ParseIP(host).IsLoopback() }
+	if !lacks(c.Mergers, view.Merger) && !lacks(c.Gateways, view.Gateway) || !remote(part.Host) && !slices.ContainsFunc(part.Coordinators, remote) {
+		return nil
+	}
+	return fmt.Errorf("--history-store is needed: give all machines with a merger or a gateway the same bucket, or a folder that all have mounted. "+
+		"To keep the only copy of history on this machine's disk, give --history-store %s", filepath.Join(c.Dir, "history"))
 }
 
 // announceServing has no deadline, because the other machines may be started much later.

@@ -48,7 +48,7 @@ func TestTheArchiveCanBeTurnedOnAndOffAndBeginsWithWhatStationsStillHave(t *test
 	if a := restartWith(7); a.Days != 7 || a.MinCount == 0 || a.Before%5 != 0 || a.Before < first+25 || a.Before > first+40 {
 		t.Errorf("it is turned on as %+v, in a cluster from %d", a, first)
 	}
-	if a := restartWith(0); a.On() || a.MinCount != 0 || w.view().KeptFrom(first+99) != first+99 {
+	if a := restartWith(0); a.On() || a.MinCount != 0 || w.view().Cluster.ArchiveHold(0) != view.NoHold || w.view().KeptFrom(first+99) != w.view().Cluster.HistoryHold() {
 		t.Errorf("it is turned off as %+v", a)
 	}
 }

@@ -72,13 +72,16 @@ func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request)
 	return reply
 }
 
-// auditOwnMasks logs the masks that no request has asked for.
-func (l *leader) auditOwnMasks(now node.Now) {
-	note := note(func(action, detail string, subjects ...string) {
+// ownNote is for what no request has asked for.
+func (l *leader) ownNote(now node.Now) note {
+	return func(action, detail string, subjects ...string) {
 		l.state.Audit.Add(api.AuditEntry{TimeMS: l.clock.Millis(now), By: "(coordinators)", Action: action, Subjects: subjects, Detail: detail})
-	})
+	}
+}
+
+func (l *leader) auditOwnMasks(now node.Now) {
 	for _, mask := range l.epochs.TakeMasks() {
-		note.command(&control.Request{Mask: &mask})
+		l.ownNote(now).command(&control.Request{Mask: &mask})
 	}
 }
 

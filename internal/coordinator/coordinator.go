@@ -38,6 +38,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gridline/gridline/internal/coordinator/catalog"
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/plan"
@@ -113,6 +114,11 @@ func (c *Coordinator) Lead(now node.Now, store Store, stored *state.State) {
 	if stored.Bootstrapped() && digest(stored.View.City) != c.city {
 		store.Resign()
 		c.env.Fail(errors.New(nodes.CityMismatch))
+		return
+	}
+	if err := catalog.CheckFit(stored.Queries, c.config.Memory); err != nil {
+		store.Resign()
+		c.env.Fail(err)
 		return
 	}
 	if holder, listed := stored.View.Nodes[c.config.Self.Name]; listed && !c.applyHolder(now, holder) {

@@ -192,8 +192,14 @@ func (w *simCluster) query(id string) view.Query {
 	return *cmp.Or(w.leader.coordinator.leader.state.Queries.Get(id), new(view.Query))
 }
 
-// queries returns all of them.
+// queries returns all that stand.
 func (w *simCluster) queries() map[string]*view.Query {
+	all := w.queryRows()
+	maps.DeleteFunc(all, func(id string, _ *view.Query) bool { return view.IsDeletedRow(id) })
+	return all
+}
+
+func (w *simCluster) queryRows() map[string]*view.Query {
 	log, newest, all := w.leader.coordinator.leader.state.Queries, w.view().Revision, map[string]*view.Query{}
 	for after := int64(0); after < newest; {
 		var pages []querypack.Page
@@ -205,20 +211,31 @@ func (w *simCluster) queries() map[string]*view.Query {
 			}
 		}
 	}
-	if len(all) != log.Len() {
-		w.Fatalf("found %d of %d queries", len(all), log.Len())
+	if len(all) != log.Usage().Queries {
+		w.Fatalf("found %d of %d rows", len(all), log.Usage().Queries)
 	}
 	return all
 }
 
 // overwrite stores a query as it is, past the catalog.
 func (w *simCluster) overwrite(q view.Query) {
+	w.commitPastTheLeader(func(b *state.Batch) { b.Queries.Put(&q) })
+}
+
+func (w *simCluster) overwriteCluster(change func(*view.Cluster)) {
+	w.commitPastTheLeader(func(b *state.Batch) {
+		b.Cluster = new(w.view().Cluster)
+		change(b.Cluster)
+	})
+}
+
+func (w *simCluster) commitPastTheLeader(change func(*state.Batch)) {
 	l := w.leader.coordinator.leader
 	for l.committing {
 		w.Run(time.Millisecond)
 	}
 	b := l.state.NewBatch()
-	b.Queries.Put(&q)
+	change(b)
 	must(w, errors.Join(w.term.Commit(b.Rows()), l.state.Apply(b)))
 }
 

@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
+
+	"github.com/gridline/gridline/internal/coordinator/catalog"
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -17,7 +20,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		return
 	}
 	l.metAnotherCluster = l.metAnotherCluster || h.Cluster != "" && h.Cluster != l.state.View.Cluster.ID
-	if refusal := l.registry.Refusal(from, h); refusal != "" {
+	if refusal := cmp.Or(l.registry.Refusal(from, h), l.memoryRefusal(from, h)); refusal != "" {
 		if l.state.View.Nodes[from].Banned {
 			l.publisher.Disconnect(from)
 		}
@@ -51,6 +54,14 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	l.registry.Record(now, m, h)
 	l.takeReport(now, m, h)
 	l.publisher.Reply(now, m, h)
+}
+
+// memoryRefusal stops a coordinator at its start if it could not take over. It would otherwise find that out only when it is needed.
+func (l *leader) memoryRefusal(from string, h *wire.Heartbeat) string {
+	if err := catalog.CheckFit(l.state.Queries, h.CoordinatorMemory); err != nil && h.Run != l.state.View.Nodes[from].Run {
+		return err.Error()
+	}
+	return ""
 }
 
 // takeReport passes on the part of a heartbeat that depends on its sender's role.

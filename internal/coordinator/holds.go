@@ -2,12 +2,12 @@ package coordinator
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -20,27 +20,32 @@ const mostGroupsBehind = 512
 // tendHolds commits how far history is written, and how far it and the archive are for the groups that they do not wait for. It follows tendArchive.
 func (l *leader) tendHolds(now node.Now, b *state.Batch) {
 	v := &l.state.View
-	if v.City == nil {
+	if v.City == nil || l.catalog.MigrateDeleted(b, l.clock.Millis(now)) {
 		return
 	}
 	cluster := *cmp.Or(b.Cluster, &v.Cluster)
 	// Nothing is held for a second that is within the retention, so that need not be committed for each bin.
 	step := reading.Second(v.City.RetentionS / 4)
 	recorded, others, reports := l.layouts.recorded(l.state.LastKey())
-	if cluster.Recorded == 0 { // Versions up to 0.8.0 had no hold, and a merger's first does not reach back beyond a long stop.
-		switch stop, known := l.epochs.LastRan(); {
-		case !known:
-			recorded, others = 0, 0
-		case stop != 0 && stop+max(step, epoch.ShortCeilingMS/1000) < reading.SecondOf(l.clock.Millis(now)):
-			recorded, others = v.FirstHold(stop), 0
+	if cluster.Recorded == 0 { // The cluster is new, or a version up to 0.9.0 has left it without a hold.
+		if stop, known := l.epochs.LastRan(); known {
+			cluster.Recorded, b.Cluster = v.FirstHold(cmp.Or(stop, l.clock.Second(now))), &cluster
 		}
+		return
 	}
-	if recorded = max(recorded, l.historyGivenUp(now, cluster.Recorded+step)); recorded > cluster.Recorded+step {
+	unheld := l.historyGivenUp(now, cluster.Recorded+step)
+	if unheld > max(recorded, cluster.Recorded+step) {
+		l.auditGivingUp(now, max(recorded, cluster.Recorded), unheld, "history_hold_s lets their frames be held no longer", nil)
+		recorded = unheld
+	}
+	if recorded > cluster.Recorded+step {
+		l.auditReports(now, reports, cluster.Recorded, recorded)
 		cluster.Recorded, b.Cluster = recorded, &cluster
 	}
-	l.catalog.NoteRecorded(now, b, max(recorded, cluster.Recorded))
 	if lead := &cluster.HistoryLead; others > max(recorded, lead.Before)+step {
+		from := max(lead.Before, cluster.Recorded)
 		if moveLead(v, lead, cluster.Recorded, others, reports, func(p *wire.Written) []city.StationID { return p.Unrecorded }) {
+			l.auditReports(now, reports, from, others)
 			b.Cluster = &cluster
 		}
 	} else if lead.Before != 0 && lead.Before <= cluster.Recorded {
@@ -54,6 +59,25 @@ func (l *leader) tendHolds(now node.Now, b *state.Batch) {
 	} else if lead.Before != 0 && (!cluster.Archive.On() || lead.Before <= cluster.Archive.Before) {
 		*lead, b.Cluster = view.Lead{}, &cluster
 	}
+}
+
+// auditReports logs what mergers have given up of some due seconds, in the commit that releases their frames.
+func (l *leader) auditReports(now node.Now, reports []wire.Written, from, to reading.Second) {
+	for i := range reports {
+		for _, g := range reports[i].GivenUp {
+			why := "their readings could not be had"
+			if g.Suspended {
+				why = "their queries were suspended, and they could not be made in time"
+			}
+			if g.From < to && from < g.To {
+				l.auditGivingUp(now, max(g.From, from), min(g.To, to), why, g.IDs)
+			}
+		}
+	}
+}
+
+func (l *leader) auditGivingUp(now node.Now, from, to reading.Second, why string, ids []string) {
+	l.ownNote(now)("history.abandon", fmt.Sprintf("the missing bins from %s to %s: %s", utc(from.Millis()), utc(to.Millis()), why), ids...)
 }
 
 // A keyCheckpoint says that all queries with later keys were registered after a second.

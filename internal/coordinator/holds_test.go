@@ -1,11 +1,15 @@
 package coordinator
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -13,7 +17,7 @@ import (
 // The harness's mergers never report any history as written.
 func TestHistoryHoldSLimitsForHowLongFramesAreHeld(t *testing.T) {
 	w, _ := runWithoutArchive(t)
-	if w.Run(200 * time.Second); w.view().Cluster.Recorded != 0 {
+	if w.Run(200 * time.Second); w.view().Cluster.Recorded > w.view().Cluster.First {
 		t.Errorf("by default history is given up before %d", w.view().Cluster.Recorded)
 	}
 	file := w.city.File
@@ -36,6 +40,7 @@ func TestHistoryHoldSLimitsForHowLongFramesAreHeld(t *testing.T) {
 // The cluster has no hold when it stops, as under the versions up to 0.8.0.
 func TestTheFirstHoldAfterALongStopCoversTheLastBin(t *testing.T) {
 	w, restart := runWithoutArchive(t)
+	w.overwriteCluster(func(c *view.Cluster) { c.Recorded = 0 })
 	stop := w.Second()
 	for name := range w.hosts {
 		w.kill(name)
@@ -57,8 +62,27 @@ func TestTheFirstHoldAfterALongStopCoversTheLastBin(t *testing.T) {
 }
 
 func TestFramesAreHeldBeforeAnyMergerHasReported(t *testing.T) {
-	known.Bug(t, "no-hold-until-a-merger-has-reported")
 	if w, _ := runWithoutArchive(t); w.view().Cluster.HistoryHold() == view.NoHold {
 		t.Error("frames expire although history has nothing")
+	}
+}
+
+func TestBinsThatAreGivenUpGetAnAuditEntryWithTheCommitThatReleasesTheirFrames(t *testing.T) {
+	w, _ := runWithoutArchive(t)
+	hold := w.view().Cluster.Recorded
+	lost := wire.GivenUp{From: hold + 5, To: hold + 15, IDs: []string{"harbor"}, Suspended: true}
+	entries := func() (found []api.AuditEntry) {
+		w.Run(5 * time.Second)
+		all, err := control.DecodeAudit(w.expect(nil, control.Request{ReadAudit: &control.AuditStart{}}).Audit)
+		must(w, err)
+		return slices.DeleteFunc(all, func(e api.AuditEntry) bool { return e.Action != "history.abandon" })
+	}
+	for _, recorded := range []reading.Second{hold + 5, hold + 20, hold + 30} {
+		w.hosts["merger-0"].role.written = wire.Written{Recorded: recorded, OthersRecorded: recorded, GivenUp: []wire.GivenUp{lost}}
+		found := entries()
+		if released := recorded > lost.From; w.view().Cluster.Recorded != recorded || released != (len(found) == 1) || len(found) > 1 ||
+			released && (found[0].Subjects[0] != "harbor" || !strings.Contains(found[0].Detail, "suspended")) {
+			t.Errorf("with a hold at %d s: %+v", w.view().Cluster.Recorded-hold, found)
+		}
 	}
 }

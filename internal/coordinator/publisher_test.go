@@ -25,7 +25,7 @@ func (w *simCluster) expectViewsInSync() {
 			continue
 		}
 		want, got := *w.view(), h.role.seen
-		want.Queries, want.Records = w.queries(), maps.Clone(want.Records)
+		want.Queries, want.Records = w.queryRows(), maps.Clone(want.Records)
 		switch h.role.self.Role {
 		case view.Station:
 			want.Queries, want.Layouts = map[string]*view.Query{}, map[int64]view.Layout{}
@@ -36,6 +36,9 @@ func (w *simCluster) expectViewsInSync() {
 				want.Queries[id] = q
 			}
 		}
+		var rows view.Update
+		rows.SetRows(view.Changes[string, *view.Query]{Put: want.Queries})
+		want.Deleted = rows.Deleted.Put
 		if got == nil {
 			w.Fatalf("%s has no view", h.Name)
 		}

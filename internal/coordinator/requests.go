@@ -45,7 +45,9 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	case r.GetQuery != nil:
 		reply.Query, reply.Failure = l.catalog.GetQuery(b, *r.GetQuery)
 	case len(r.DeleteQueries) > 0:
-		reply.Failure = l.catalog.DeleteQueries(now, b, r.DeleteQueries)
+		l.catalog.DeleteQueries(now, b, r.DeleteQueries)
+	case len(r.ReleaseDeleted) > 0:
+		l.catalog.ReleaseDeleted(b, r.ReleaseDeleted)
 	case r.GetRecord != nil:
 		reply.Record, _ = state.LookUp(l.state.View.Records, &b.Records, *r.GetRecord)
 		if reply.Record == nil {

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -80,5 +82,37 @@ func TestALeaderGoesByItsOwnMemoryToo(t *testing.T) {
 	w.Run(time.Second)
 	if put := w.put(testQuery("a"))[0]; put.Failure == nil || !strings.Contains(put.Failure.Detail, "coordinators are short") {
 		t.Error(put.Failure)
+	}
+}
+
+func TestQueriesAreAdmittedByTheSmallerMergerOfAPairEvenWhileItIsAway(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.Run(5 * time.Second)
+	w.mergerRoom = &wire.MergerRoom{Memory: 100_000}
+	w.Run(2 * time.Second)
+	w.kill("merger-0")
+	w.mergerRoom = &wire.MergerRoom{Memory: 1 << 30, MemoryUsed: 50_000, Counted: math.MaxUint64}
+	for i := range 3 { // It counts as alive at first.
+		w.Run(2 * time.Second)
+		large, small := testQuery(fmt.Sprint("large", i)), testQuery(fmt.Sprint("small", i))
+		large.Memory, small.Memory = 80_000, 1000
+		if puts := w.put(large, small); puts[0].Failure == nil || puts[1].Failure != nil {
+			t.Errorf("after %d s: %v, %v", 2+2*i, puts[0].Failure, puts[1].Failure)
+		}
+	}
+}
+
+func TestACoordinatorThatCouldNotHoldTheQueriesIsRefusedAtItsStart(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.put(testQueries("q", 100)...)
+	l := w.leader.coordinator.leader
+	for memory, refused := range map[int]bool{0: false, 10_000: true, 1 << 20: false} {
+		starting := &wire.Heartbeat{Run: 12345, CoordinatorMemory: memory}
+		if why := l.memoryRefusal("coordinator-1", starting); strings.Contains(why, "MB of memory") != refused {
+			t.Errorf("with %d bytes: %q", memory, why)
+		}
+	}
+	if why := l.memoryRefusal("coordinator-1", &wire.Heartbeat{Run: w.view().Nodes["coordinator-1"].Run, CoordinatorMemory: 10_000}); why != "" {
+		t.Errorf("one that runs is stopped: %s", why)
 	}
 }

@@ -100,7 +100,7 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 		}
 		// These errors end the process. On restart, an embedded member copies good data from its peers.
 		if ctx.Err() != nil || errors.Is(err, etcd.ErrStopped) || errors.Is(err, etcd.ErrSuperseded) ||
-			errors.Is(err, etcd.ErrDamaged) || errors.Is(err, errUnreadable) {
+			errors.Is(err, etcd.ErrDamaged) || errors.Is(err, etcd.ErrTooLarge) || errors.Is(err, errUnreadable) {
 			return err
 		}
 		p.Log.Warn("not leading", "reason", err)
@@ -129,6 +129,7 @@ func followFounding(ctx context.Context, p *process.Process, c *Coordinator, bac
 var errUnreadable = errors.New("cannot use what etcd holds")
 
 func serveTerm(p *process.Process, c *Coordinator, term *etcd.Term) error {
+	term.Memory = c.config.Memory
 	rows, err := term.Load()
 	if err != nil {
 		return err

@@ -73,3 +73,20 @@ func TestTheLargeRowsOfAllTokensAreLimitedTogetherAndSmallOnesPass(t *testing.T)
 		t.Errorf("a second later: %v", failure)
 	}
 }
+
+func TestOneRequestMakesManyOfTheRootsQueriesCheaper(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	queries := testQueries("q", 40)
+	for i := range queries {
+		queries[i].Cost = 15
+	}
+	for i, put := range w.put(queries...) {
+		queries[i].Cost, queries[i].Request = 13, []byte("a shorter window")
+		queries[i].Changed = &view.Change{Replaces: put.Key, FirstKey: put.Key}
+	}
+	for _, put := range w.put(queries...) {
+		if put.Failure != nil {
+			t.Fatal(put.Failure)
+		}
+	}
+}

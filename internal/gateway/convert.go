@@ -33,6 +33,9 @@ func (c *Converter) Answer(e *Event) *api.Answer {
 	case from.Status == answer.Incomplete:
 		a.Covered = from.Covered
 		a.Missing = Ints(from.Missing)
+		if e.Step != nil && e.Step.Suspended {
+			a.Reason = api.SuspendedReason
+		}
 	case from.Status == answer.OK:
 		a.Count = from.Count
 		a.Error = from.Error

@@ -128,6 +128,7 @@ type Step struct {
 	CutoffMS        int64
 	Imported        float64
 	StandingUnknown bool
+	Suspended       bool
 	UnjudgedUnknown bool
 }
 
@@ -206,6 +207,9 @@ func (e *Event) AppendJSON(b []byte) []byte {
 	case a.Status == answer.Empty:
 		b = strconv.AppendUint(append(b, `,"count":`...), a.Count, 10)
 	case a.Status == answer.Incomplete:
+		if e.Step != nil && e.Step.Suspended {
+			b = append(b, `,"reason":"`+api.SuspendedReason+`"`...)
+		}
 		b = append(appendFloat(append(b, `,"covered":`...), a.Covered), `,"missing":[`...)
 		for i, id := range a.Missing {
 			b = strconv.AppendInt(appendComma(b, i), int64(id), 10)

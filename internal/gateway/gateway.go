@@ -111,6 +111,12 @@ func New(env node.Env) *Gateway {
 
 // ApplyView adds and removes mergers and queries to match the view.
 func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
+	if g.view == nil {
+		if err := g.checkFit(v); err != nil {
+			g.env.Fail(err)
+			return
+		}
+	}
 	g.view = v
 	g.masks.apply(u.Groups.Put)
 	if u.Cluster != nil { // It may have new graces.

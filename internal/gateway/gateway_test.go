@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -384,5 +385,14 @@ func TestABatchThatIsDividedAmongLanesSettlesEveryWindowOnce(t *testing.T) {
 	}
 	if complete := h.g.counts.Complete; complete != 3*uint64(len(queries)) {
 		t.Errorf("%d windows were counted", complete)
+	}
+}
+
+func TestAGatewayRefusesAFirstViewWhoseQueriesDoNotFit(t *testing.T) {
+	v := &view.View{Queries: map[string]*view.Query{"a": {Kept: 600}}, Deleted: map[string]view.Deleted{"row": {Query: &view.Query{Kept: 600}}}}
+	for memory, fits := range map[int]bool{0: true, 1000: false, 1200: true} {
+		if err := (&Gateway{Memory: memory}).checkFit(v); (err == nil) != fits || err != nil && !strings.Contains(err.Error(), "--memory-mb") {
+			t.Errorf("with %d bytes: %v", memory, err)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"fmt"
 	"runtime"
 	"slices"
 
@@ -144,4 +145,19 @@ func (g *Gateway) limitUnread() {
 			s.skip((*windowRing).isRemains)
 		}
 	}
+}
+
+// checkFit refuses a first view whose queries the coordinators would not have admitted with this gateway's memory.
+func (g *Gateway) checkFit(v *view.View) error {
+	needed := 0
+	for _, q := range v.Queries {
+		needed += q.Kept
+	}
+	for _, d := range v.Deleted {
+		needed += d.Kept
+	}
+	if g.Memory > 0 && needed > g.Memory {
+		return fmt.Errorf("the cluster's queries and their answers take %d MB of a gateway, and this one has %d for them, which is half of its memory; raise --memory-mb, or delete queries", needed>>20, g.Memory>>20)
+	}
+	return nil
 }

@@ -39,6 +39,8 @@ type Answer struct {
 	StandingUnknown bool  // some of its bins do not say how many readings stood still
 	UnjudgedUnknown bool  // or how many the query's filter could not judge
 
+	Suspended bool // it is incomplete, and bins of it were given up while its query was suspended
+
 	lackingFrom reading.Second // as in wholeBins, if the step lacks only additions
 }
 

@@ -30,7 +30,15 @@ func (h *History) Compact(ctx context.Context, settled, expired time.Time) error
 	for _, midnight := range slices.Sorted(maps.Keys(days)) {
 		failures = append(failures, h.compactDay(ctx, midnight, days[midnight], settled, expired))
 	}
-	return errors.Join(append(failures, h.expireDeleted(ctx, expired), h.expireTombstones(ctx, settled))...)
+	return errors.Join(append(failures, h.compactDefinitions(ctx, settled), h.expireRest(ctx, expired), h.expireTombstones(ctx, settled))...)
+}
+
+// expireRest removes what is kept beside the bins. That is left to the rounds that tend all days, since a bucket charges for each look.
+func (h *History) expireRest(ctx context.Context, expired time.Time) error {
+	if h.TendFrom != 0 || expired.Unix() < int64(day) {
+		return nil
+	}
+	return errors.Join(h.expireDeleted(ctx, expired), h.expireSuspended(ctx, expired))
 }
 
 // RemoveDay removes a day's bins, and their notes.

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"github.com/parquet-go/parquet-go"
+
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // The columns, in the order of Bin's fields.
@@ -126,6 +128,9 @@ func (c *cursor) groupIsWanted() bool {
 		if c.group+1 < len(groups) {
 			last, _ = bounds(groups[c.group+1], generationColumn)
 		}
+	}
+	if firstMS, lastMS := bounds(groups[c.group], startColumn); c.checksums != nil && (reading.SecondOf(int64(lastMS)) < want.from || reading.SecondOf(int64(firstMS)) >= want.to) {
+		return false
 	}
 	firstImport, lastImport := bounds(groups[c.group], importedColumn)
 	var replaces uint64

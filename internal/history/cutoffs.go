@@ -1,19 +1,34 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
 // Answer calls emit once for each step of each query, in any order and from several goroutines. The queries must all differ.
+func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, emit func(*Answer)) error {
+	var failure error
+	suspended := sync.OnceValue(func() (steps map[place]bool) {
+		steps, failure = h.suspendedSteps(ctx, queries, p)
+		return steps
+	})
+	err := h.answerAtBestCutoffs(ctx, queries, p, func(a *Answer) {
+		a.Suspended = a.Status == answer.Incomplete && suspended()[place{a.Query, a.Step}]
+		emit(a)
+	})
+	return cmp.Or(err, failure)
+}
+
+// answerAtBestCutoffs is Answer without the reasons.
 //
 // A step that lacks only additions from after its end was whole until those fell due. If the period is partial, such a step
 // is read again with that earlier cut-off, so that a lost addition does not hide its whole bin.
-func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, emit func(*Answer)) error {
-	type place struct{ query, step int }
+func (h *History) answerAtBestCutoffs(ctx context.Context, queries []*view.Query, p *Period, emit func(*Answer)) error {
 	var mu sync.Mutex
 	again, putOff := *p, map[place]bool{}
 	again.earlier = map[int]reading.Second{}

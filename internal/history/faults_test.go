@@ -22,7 +22,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history/store"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
@@ -55,7 +54,7 @@ func (f *fixture) write(bins ...Bin) string {
 func (f *fixture) keepDeleted(q *view.Query) *Deleted {
 	d := &Deleted{}
 	d.ID, d.FirstGeneration, d.Generation = q.ID, q.Key, q.Key
-	f.check(f.KeepDeleted(f.t.Context(), d))
+	f.check(f.DefineDeleted(f.t.Context(), []view.Deleted{{Query: q, AtMS: 1}}))
 	return d
 }
 
@@ -411,7 +410,7 @@ func TestATombstoneStaysWhileMergersMayMakeADeletedQuerysBins(t *testing.T) {
 	f.Store = tuesdaysStore{f.Store}
 	f.check(f.Remove(t.Context(), f.keepDeleted(f.queries[0])))
 	for left, unrecorded := range slices.Backward([]reading.Second{0, reading.Second(tuesday.Unix())}) {
-		f.Unrecorded = unrecorded
+		f.FirstUnreleased = unrecorded
 		if f.check(f.Compact(t.Context(), later, saturday)); f.count(tombstoneFolder) != left {
 			t.Errorf("with bins to make up to %d, %d tombstones are left", unrecorded, f.count(tombstoneFolder))
 		}
@@ -499,16 +498,24 @@ func TestCompactionsThatMeetDamageLeaveNoCopies(t *testing.T) {
 	}
 }
 
-func TestTheFilesHoldABinOnceAfterASecondImport(t *testing.T) {
-	known.Bug(t, "raw-files-hold-repeats-and-masked-bins")
+// No writer can keep the files free of repeats and masked bins: a write that has failed may still land, and a mask can be set while
+// the store is away. So the files are internal, and answers are the way out.
+func TestAnAnswerHasABinOnceAndNoMaskedOneWhateverTheFilesHold(t *testing.T) {
 	f, rows := emptyFixture(t, 1), 0
 	for i := range int64(2) {
 		f.write(f.bin(f.queries[0], saturday, later.UnixMilli()+i, []uint16{1}))
 	}
+	next := saturday.Add(time.Hour)
+	f.write(f.bin(f.queries[0], next, 0, []uint16{1}))
 	f.check(f.eachFile(t.Context(), reading.Second(saturday.Unix())/day*day, func(one file) error {
 		return f.scan(t.Context(), one, &everything, func(*Bin) { rows++ })
 	}))
-	if rows != 1 {
-		t.Errorf("a program that reads every file gets the bin %d times", rows)
+	count := func() uint64 {
+		return f.ask(api.HistoryRequest{FromMS: saturday.UnixMilli(), ToMS: next.Add(time.Hour).UnixMilli(), Partial: true})[0][0].Count
+	}
+	unmasked := count()
+	f.Masked = Masked{{From: reading.Second(next.Unix()), Through: reading.Second(next.Unix())}}
+	if rows != 3 || unmasked != 2 || count() != 1 {
+		t.Errorf("the files have %d rows, and answers count %d readings, and %d with a mask", rows, unmasked, count())
 	}
 }

@@ -86,22 +86,27 @@ func (h *History) days(ctx context.Context, from, to reading.Second) (midnights 
 	return midnights, err
 }
 
-// files returns a day's files. A listing is not atomic, and may miss both a compaction's output and its input.
-// So it is repeated until it shows no file that the one before lacked.
+// files returns a day's files.
 func (h *History) files(ctx context.Context, midnight reading.Second) ([]file, error) {
+	entries, err := h.listWhole(ctx, h.folderOf(midnight))
+	return h.parse(midnight, entries), err
+}
+
+// listWhole lists a folder that may be being compacted. A listing is not atomic, and may miss both a compaction's output and its input.
+// So it is repeated until it shows no file that the one before lacked.
+func (h *History) listWhole(ctx context.Context, folder string) ([]store.Entry, error) {
 	seen := map[string]bool{}
 	for first := true; ; first = false {
-		entries, err := h.Store.List(ctx, h.folderOf(midnight))
+		entries, err := h.Store.List(ctx, folder)
 		if err != nil {
 			return nil, err
 		}
-		if first || slices.ContainsFunc(entries, func(e store.Entry) bool { return !seen[e.Name] }) {
-			for _, e := range entries {
-				seen[e.Name] = true
-			}
-			continue
+		if !first && !slices.ContainsFunc(entries, func(e store.Entry) bool { return !seen[e.Name] }) {
+			return entries, nil
 		}
-		return h.parse(midnight, entries), nil
+		for _, e := range entries {
+			seen[e.Name] = true
+		}
 	}
 }
 

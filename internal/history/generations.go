@@ -2,17 +2,13 @@ package history
 
 import (
 	"context"
-	"math"
+	"slices"
 
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // GenerationsAt returns the first generations of the queries that had some ids at a time, as far as they had bins by then.
-func (h *History) GenerationsAt(ctx context.Context, ids []string, ms int64) (map[string]uint64, error) {
-	deleted, err := h.ListDeleted(ctx, "", math.MaxInt, func(uint64, uint64) bool { return true })
-	if err != nil {
-		return nil, err
-	}
+func (h *History) GenerationsAt(ctx context.Context, ids []string, ms int64, deleted []*Deleted) (map[string]uint64, error) {
 	gone, wanted, found := map[uint64]bool{}, map[string]bool{}, map[string]uint64{}
 	for _, d := range deleted {
 		gone[d.FirstGeneration] = d.DeletedMS <= ms
@@ -34,10 +30,14 @@ func (h *History) GenerationsAt(ctx context.Context, ids []string, ms int64) (ma
 	return found, err
 }
 
-// HasAny reports whether there is a bin of any of some generations, which are in order.
+// HasAny reports whether there is a bin or a definition of any of some generations, which are in order.
 func (h *History) HasAny(ctx context.Context, generations []uint64) (found bool, _ error) {
 	if len(generations) == 0 {
 		return false, nil
+	}
+	defined, err := h.Defined(ctx)
+	if err != nil || slices.ContainsFunc(generations, func(first uint64) bool { return defined[first] }) {
+		return err == nil, err
 	}
 	want := selection{to: everything.to, generations: generations, keysOnly: true}
 	midnights, err := h.days(ctx, want.from, want.to)

@@ -41,8 +41,8 @@ type History struct {
 	GrowsFor reading.Second // how long after its end a bin can get additions
 	TendFrom reading.Second // Compact and Sum pass over the days that end by then
 
-	// Unrecorded, unless 0, is the earliest end of the deleted queries whose bins mergers may yet make. No later tombstone expires.
-	Unrecorded reading.Second
+	// FirstUnreleased, unless 0, is the earliest end of the deleted queries that still have a row, from which nodes may yet write. No later tombstone expires.
+	FirstUnreleased reading.Second
 }
 
 // A Bin is one query's readings of some seconds, and a row of a file.

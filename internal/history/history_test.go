@@ -302,7 +302,7 @@ func TestRemovingAQueryLeavesTheOthers(t *testing.T) {
 	want, q := f.ask(hourly), f.queries[1]
 	d := &Deleted{}
 	d.ID, d.FirstGeneration, d.Generation = q.ID, q.Key, q.Key+5
-	f.check(f.KeepDeleted(t.Context(), d))
+	f.check(f.AddDefinitions(t.Context(), []Definition{{Description: d, DeletedMS: 1}}))
 	listed := func(id string) int {
 		found, err := f.ListDeleted(t.Context(), id, 10, func(uint64, uint64) bool { return true })
 		f.check(err)

@@ -268,8 +268,8 @@ func (t *target) sendBatch(ctx context.Context, starts []int64, bins []*bin) err
 	if err := t.writeNotes(ctx, starts[0], parts); err != nil {
 		return err
 	}
-	recorded := map[string][]int64{}
-	if err := t.send(ctx, updates, 0, len(t.names), recorded); err != nil {
+	recorded, err := t.sendInPieces(ctx, updates)
+	if err != nil {
 		return err
 	}
 	if t.other != nil && t.other.rows != nil {
@@ -312,49 +312,4 @@ func (t *target) writeNotes(ctx context.Context, dayMS int64, parts []*part) err
 		p.Fingerprints, p.Rows = next(p.fingerprints), next(p.rows)
 	}
 	return nil
-}
-
-// send imports the updates for the queries from one index up to another. It halves those, and then the updates, until they fit in a request and in the gateway.
-func (t *target) send(ctx context.Context, updates []update, from, to int, recorded map[string][]int64) error {
-	const bytesOfQuery = 50 // besides its id
-	batch, bytes := api.Batch{Queries: t.names[from:to], Replace: t.covers()}, 0
-	for _, q := range batch.Queries {
-		bytes += bytesOfQuery + len(q.ID)
-	}
-	pack := func(p *part) (packed api.NewPart) {
-		for i := from; i < to && p != nil; i++ {
-			packed.Part, packed.Fragment, packed.Counts = p.Part, p.fragment, p.counts[i].Pack(packed.Counts)
-		}
-		bytes += len(packed.Counts)
-		return packed
-	}
-	for _, u := range updates {
-		b := api.BatchBin{StartMS: u.start, NoRows: u.noRows, FromArchive: u.fromArchive, NewPart: pack(u.own)}
-		for _, m := range u.merges {
-			b.Merges = append(b.Merges, api.Merge{Manifest: m.manifest, Keep: m.keep, NewPart: pack(m.added)})
-			b.Merges[len(b.Merges)-1].Fragment = m.fragment
-		}
-		batch.Bins = append(batch.Bins, b)
-	}
-	middle, rows := (from+to)/2, int64((to-from)*len(updates))
-	if middle == from || bytes <= requestBytes && rows <= cmp.Or(t.mostRows.Load(), history.MaxBatchRows) {
-		reply, err := t.cluster.Import(ctx, &batch)
-		for id, starts := range reply.Recorded {
-			recorded[id] = append(recorded[id], starts...)
-		}
-		if client.StatusOf(err) != http.StatusRequestEntityTooLarge || rows == 1 {
-			return err
-		}
-		t.mostRows.Store(rows * 3 / 4)
-	}
-	if half := len(updates) / 2; middle == from {
-		if err := t.send(ctx, updates[:half], from, to, recorded); err != nil {
-			return err
-		}
-		return t.send(ctx, updates[half:], from, to, recorded)
-	}
-	if err := t.send(ctx, updates, from, middle, recorded); err != nil {
-		return err
-	}
-	return t.send(ctx, updates, middle, to, recorded)
 }

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"weak"
 
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -32,8 +33,13 @@ func TestADeletedQueryThatWaitsForTheStoreIsNotKeptCompiled(t *testing.T) {
 	w.wantBins(r.Key, 5, 40)
 }
 
+// admits is the coordinators' rule for a query that takes some bytes.
+func (w *harness) admits(bytes int) bool {
+	room := w.room()
+	return bytes <= limits.RoomFor(bytes, room.Memory)-room.MemoryUsed
+}
+
 func TestDeletedQueriesThatWaitForTheStoreStayWithinAMergersMemory(t *testing.T) {
-	known.Bug(t, "deleted-queries-outgrew-memory")
 	const limit = 10 << 20
 	w := newHistoryHarness(t, options{bin: 5})
 	w.config.MemoryLimit = limit
@@ -41,22 +47,37 @@ func TestDeletedQueriesThatWaitForTheStoreStayWithinAMergersMemory(t *testing.T)
 	w.run(5)
 	w.commitRecorded()
 	w.files.Before = func(string, string) error { return errors.New("the store fails") }
+	var all []*record
+	var firstBins []reading.Second
+	refused := 0
 	for range 80 {
 		var batch []*record
 		for range 15 {
-			batch = append(batch, w.addQuery(view.Query{Spec: view.Spec{Area: w.intricate(2000), Window: 1, Refresh: 3600}}))
+			q := view.Query{Spec: view.Spec{Area: w.intricate(2000), Window: 1, Refresh: 3600}}
+			if !w.admits((1 + len(batch)) * q.Bytes()) {
+				refused++
+				continue
+			}
+			batch, firstBins = append(batch, w.addQuery(q)), append(firstBins, (w.second()-origin)/5*5+5)
 		}
 		w.run(11)
 		for _, r := range batch {
 			w.drop(r.ID)
 		}
+		all = append(all, batch...)
 	}
 	w.run(5)
 	before := heapBytes()
 	w.outage("a", 1)
 	w.run(10)
-	if held := heapBytes() - before; held > limit {
-		t.Errorf("it restarts with no query left, and takes %d MB", held>>20)
+	if held := heapBytes() - before + bytesOfDeleted(&w.view); held > limit || refused == 0 || len(all) == 0 {
+		t.Errorf("it restarts with no query left, and takes %d MB for %d deleted ones; %d were refused", held>>20, len(all), refused)
 	}
-	runtime.KeepAlive(w)
+	w.files.Before = nil
+	w.run(200)
+	for i, r := range all {
+		if got, err := w.historyOf(r, firstBins[i], firstBins[i]+5); err != nil || !got.Complete() {
+			t.Fatalf("%s has %+v (%v)", r.ID, got, err)
+		}
+	}
 }

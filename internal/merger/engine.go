@@ -102,7 +102,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	e.answers.evict = func(q *query.State) { e.empty(q, e.budget.Evict(&q.Account)) }
 	e.restorer = m.newRestorer(e)
 	e.recorder, e.archiver = m.newRecorder(e), m.newArchiver(e)
-	e.recorder.NoteDeleted(m.view.Records)
+	e.recorder.NoteDeleted(m.view.Deleted)
 	e.applyQueries(view.Changes[string, *view.Query]{Put: m.view.Queries}, 0)
 	return e
 }
@@ -406,7 +406,7 @@ func (e *engine) progress() wire.LayoutProgress {
 	p.Recorded, p.Archived = e.recorder.Before(), e.archiver.Before()
 	p.Waiting, p.OthersArchived = e.archiver.Waiting()
 	p.Unrecorded, p.OthersRecorded = e.recorder.Waiting()
-	p.Counted, p.Began = e.recorder.Counted(), e.recorder.Began()
+	p.Counted, p.Began, p.GivenUp = e.recorder.Counted(), e.recorder.Began(), e.recorder.GivenUp()
 	if e.queries.Idle() {
 		p.Newest = newest
 	}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/unrecorded"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -203,13 +202,12 @@ func (w *harness) addQuery(q view.Query) *record {
 	return w.watch(q)
 }
 
-// drop deletes a query, with the record that a coordinator would keep of it.
+// drop deletes a query, with the row that a coordinator would keep of it.
 func (w *harness) drop(id string) {
 	u := &view.Update{Queries: view.Changes[string, *view.Query]{Drop: []string{id}}}
-	bin := reading.Second(w.view.City.HistoryBinS)
-	end := w.view.City.Schedule.Open(origin.Millis()+w.now.Milliseconds()) / bin * bin
-	if q := w.view.Queries[id]; q != nil && q.KeepsHistory() && end > max(w.view.Cluster.Recorded, q.FirstBin(bin)) {
-		u.Records.Put = map[string][]byte{unrecorded.Key(end, w.view.Revision+1, 0): unrecorded.Encode(q)}
+	if q := w.view.Queries[id]; q != nil && q.KeepsHistory() {
+		d := view.Deleted{Query: q, AtMS: origin.Millis() + w.now.Milliseconds()}
+		u.Deleted.Put = map[string]view.Deleted{d.RowID(): d}
 	}
 	w.change(u)
 }

@@ -14,7 +14,7 @@ func (m *Merger) newRecorder(e *engine) *recorder.Recorder {
 	c := recorder.Config{
 		Env: m.env, Name: m.config.Name, Log: m.config.Log,
 		View: m.view, Layout: e.layout.ID, Territory: e.index, Queries: e.queries, Source: m.source, Delivered: m.clock.NewestDelivered, Workers: e.workers,
-		HasRoom: func() bool { return m.historyStatus().WaitingBytes < m.memory.unbuilt }, RemakeBytes: m.config.MemoryLimit / 6,
+		HasRoom: func() bool { return m.historyStatus().WaitingBytes < m.memory.unbuilt }, RemakeBytes: m.config.MemoryLimit / 4,
 	}
 	if m.config.Store != nil {
 		c.History = &history.History{Store: m.config.Store, Cluster: m.view.Cluster.ID, Log: m.config.Log}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/gridline/gridline/internal/merger/outbox"
 	"github.com/gridline/gridline/internal/merger/pending"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // memoryShares divide a merger's memory limit. Together they take under two thirds of it, and the rest is for garbage.
@@ -27,4 +29,12 @@ func (c *Config) checkGrid(cells int) error {
 		return fmt.Errorf("a city of %d cells needs mergers of at least %d MB, and this one has %d; raise --memory-mb, or the city's cell_m", cells, needed>>20+1, c.MemoryLimit>>20)
 	}
 	return nil
+}
+
+// bytesOfDeleted is what the rows of deleted queries take, with a recorder's outline of each.
+func bytesOfDeleted(v *view.View) (bytes int) {
+	for _, d := range v.Deleted {
+		bytes += d.Bytes() + query.EmptySize
+	}
+	return bytes
 }

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/merger/build"
+	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -91,16 +91,19 @@ func TestAMergerThatRestartsWithAFarLowerLimitKeepsWithinItOrStopsAndSaysSo(t *t
 	}
 }
 
-// The coordinators admit a query if either merger of a pair has room for it.
+// The coordinators go by the room that the smaller merger reports: see TestQueriesAreAdmittedByTheSmallerMergerOfAPairEvenWhileItIsAway.
 func TestAMergerWhosePartnerHasFarMoreMemoryKeepsWithinItsOwn(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "small-nodes-can-run-out-of-memory")
-	const small = 10 << 20
+	const small, batch = 10 << 20, 100
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = small })
 	w.run(3)
-	w.addQueries(6000, smallQuery)
-	if w.run(5); w.room().MemoryUsed > small {
-		t.Errorf("its queries take %d bytes", w.room().MemoryUsed)
+	admitted := 0
+	for ; admitted < 6000 && w.admits(batch*query.EmptySize); admitted += batch {
+		w.addQueries(batch, smallQuery)
+		w.run(2)
+	}
+	if w.run(5); w.room().MemoryUsed > small || admitted == 0 {
+		t.Errorf("its %d queries take %d bytes", admitted, w.room().MemoryUsed)
 	}
 }
 

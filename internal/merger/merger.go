@@ -182,8 +182,11 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		sealed = m.clock.Newest(now)
 	}
 	for _, e := range m.engines {
-		e.recorder.NoteDeleted(u.Records.Put)
+		e.recorder.NoteDeleted(u.Deleted.Put)
 		e.applyQueries(u.Queries, sealed)
+	}
+	if len(u.Deleted.Put)+len(u.Deleted.Drop) > 0 {
+		m.budget.SetAside(bytesOfDeleted(v))
 	}
 	regraced := m.applyGraces()
 	layoutsChanged := m.applyMasks(u.Groups.Put) || regraced || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0

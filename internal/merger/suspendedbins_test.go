@@ -1,11 +1,17 @@
 package merger
 
 import (
+	"log/slog"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func TestBinsOutlastASuspensionBeyondTheRetention(t *testing.T) {
@@ -72,14 +78,51 @@ func TestSuspendedQueriesWhoseBinsTakeTooLongHoldUpNoOthersAndFillNoDisk(t *test
 	w.wantBins(plain.Key, 5, 1900)
 }
 
-func TestSuspendedQueriesWhoseBinsTakeTooLongHaveThemInTheEnd(t *testing.T) {
+// Work that comes faster than the cores do it must be dropped or fill the disks. So this demands the announcements, and their order.
+func TestEachBinThatASuspensionCostsIsAnnouncedBeforeItsFramesAreReleased(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "a-long-suspension-loses-bins")
 	w, queries := overrun(t)
-	w.run(800)
-	w.backgroundLag = 0
-	w.run(100)
+	kept := history.History{Store: w.files, Cluster: w.view.Cluster.ID, Log: slog.New(slog.DiscardHandler)}
+	warned, reported := false, map[reading.Second]bool{}
+	for second := range 900 {
+		if second == 800 {
+			w.backgroundLag = 0
+		}
+		w.run(1)
+		var h wire.Heartbeat
+		w.hosts["a"].merger.FillHeartbeat(w.hosts["a"].clock(), &h)
+		for _, g := range h.Merger.Layouts[0].GivenUp {
+			if !warned || !g.Suspended || len(g.IDs) == 0 {
+				t.Fatalf("it has given up %+v, and its warning before that was: %v", g, warned)
+			}
+			for due := g.From; due < g.To; due += 5 {
+				reported[due] = true
+			}
+		}
+		warned = warned || strings.Contains(h.Merger.History, "turn the archive on")
+	}
+	period, err := history.NewPeriod(&api.HistoryRequest{FromMS: (origin + 5).Millis(), ToMS: (origin + 800).Millis(), StepS: 5}, 5)
+	if err != nil {
+		t.Fatal(err)
+	}
+	period.CutOff(w.view.City.Schedule, w.second().Millis())
+	var lost, made atomic.Int64
 	for _, r := range queries {
-		w.wantBins(r.Key, 5, 800)
+		err := kept.Answer(t.Context(), []*view.Query{w.view.Queries[r.ID]}, period, func(a *history.Answer) {
+			switch start, _ := period.Span(a.Step); {
+			case a.Complete() && !a.Suspended:
+				made.Add(1)
+			case !a.Complete() && a.Suspended && reported[start]:
+				lost.Add(1)
+			default:
+				t.Errorf("the bin of %s at %d s has status %d, and the hold is at %d s. Noted in the store: %v; for the audit log: %v", r.ID, start-origin, a.Status, w.view.Cluster.Recorded-origin, a.Suspended, reported[start])
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if t.Logf("%d bins were given up, and %d made", lost.Load(), made.Load()); lost.Load() == 0 || made.Load() == 0 {
+		t.Error("the queries were to lose only some of their bins")
 	}
 }

@@ -37,7 +37,7 @@ type Catalog struct {
 	writes      writeLimit
 	rules       ruleIndex
 	ended       endedLog
-	unrecorded  unrecordedLog
+	migrated    bool          // no deleted query is left in the records of 0.9.0
 	inherited   bool          // the next key must be above all that others can have given out
 	redateAt    time.Duration // when next to look for queries that were dated ahead
 }
@@ -69,12 +69,11 @@ func (c *Catalog) ApplyView(u *view.Update) {
 	c.room.applyView(u)
 	c.rules.applyView(u)
 	c.ended.applyView(u)
-	c.unrecorded.applyView(u)
 }
 
 // GetQuery returns a query as it will be once b is committed.
 func (c *Catalog) GetQuery(b *state.Batch, id string) (*view.Query, *control.Failure) {
-	if q := b.Queries.Get(id); q != nil {
+	if q := b.Queries.Get(id); q != nil && !view.IsDeletedRow(id) {
 		return q, nil
 	}
 	return nil, control.ErrNotFound.WithDetail("there is no query %q", id)
@@ -89,24 +88,15 @@ func (c *Catalog) endTime(now node.Now) int64 {
 }
 
 // DeleteQueries removes those of some queries that are still there.
-func (c *Catalog) DeleteQueries(now node.Now, b *state.Batch, refs []control.QueryRef) *control.Failure {
-	var queries []*view.Query
-	for _, ref := range refs {
-		if ref.Names(b.Queries.Peek(ref.ID)) {
-			queries = append(queries, b.Queries.Get(ref.ID))
-		}
-	}
+func (c *Catalog) DeleteQueries(now node.Now, b *state.Batch, refs []control.QueryRef) {
 	millis := c.endTime(now)
-	if refusal := c.keepUnrecorded(b, millis, queries...); refusal != nil {
-		return refusal
-	}
-	for _, q := range queries {
-		if b.Queries.Peek(q.ID) != nil { // or it is named twice
+	for _, ref := range refs {
+		if ref.Names(b.Queries.Peek(ref.ID)) && !view.IsDeletedRow(ref.ID) {
+			q := b.Queries.Get(ref.ID)
 			c.ended.note(b, q, nil, millis)
-			b.Queries.Drop(q.ID)
+			drop(b, q, millis)
 		}
 	}
-	return nil
 }
 
 var noQuery = new(view.Query)
@@ -130,12 +120,12 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint
 		return control.PutResult{Failure: control.ErrConflict.WithDetail("query %q was changed or deleted meanwhile", q.ID)}
 	case exists && q.Changed == nil && old.Key != ends:
 		return control.PutResult{Failure: control.ErrConflict.WithDetail("a different query has the id %q; delete it first", q.ID)}
-	case q.ID == "" || len(q.ID) > maxIDBytes || q.Refresh < 1 || q.Window < 1:
+	case q.ID == "" || view.IsDeletedRow(q.ID) || len(q.ID) > maxIDBytes || q.Refresh < 1 || q.Window < 1:
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("a query needs an id, a window and a refresh")}
 	case control.Size(&q) > limit:
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("area: the query takes more than the %d bytes that can be stored", limit)}
 	case !exists && b.Queries.Usage.Queries >= maxQueries:
-		return control.PutResult{Failure: control.ErrInvalid.WithDetail("the cluster has %d queries already", maxQueries)}
+		return control.PutResult{Failure: control.ErrInvalid.WithDetail("the cluster has %d queries already%s", maxQueries, withDeleted(b))}
 	case addedCost > quota.limit-quota.spent:
 		return control.PutResult{Failure: control.ErrOverLimit.WithDetail("token %q is at its limit: query_cost is %d, its queries cost %d, and this one costs %d",
 			q.Owner, quota.limit, quota.spent, q.Cost)}
@@ -145,11 +135,6 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint
 	}
 	if q.Owner != "" {
 		if refusal := c.writes.spend(now, control.Size(&q)); refusal != nil {
-			return control.PutResult{Failure: refusal}
-		}
-	}
-	if exists && q.Changed == nil {
-		if refusal := c.keepUnrecorded(b, created, old); refusal != nil {
 			return control.PutResult{Failure: refusal}
 		}
 	}
@@ -164,7 +149,9 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint
 		c.ended.note(b, old, &q, created)
 	}
 	if exists && q.Changed == nil {
-		b.Queries.Drop(q.ID)
+		drop(b, old, created)
+	} else if exists && old.KeepsHistory() && old.HistoryKey() != q.HistoryKey() { // A restore gives it another history, and its own ends.
+		keepRow(b, view.Deleted{Query: old, AtMS: created})
 	}
 	b.Queries.Put(&q)
 	return control.PutResult{IsNew: true, Key: q.Key, Created: q.Created, FirstEnd: q.FirstEnd}
@@ -245,7 +232,7 @@ func (c *Catalog) WriteRecord(now node.Now, b *state.Batch, w *control.RecordWri
 		return control.ErrInvalid.WithDetail("query: it has just been changed or deleted, and no longer has what the rule is on")
 	case len(w.Value) == 0:
 		state.Drop(&b.Records, w.Key)
-	case !exists && len(c.View.Records)-len(c.ended.records)-len(c.unrecorded.records)+len(b.Records.Put) >= maxRecords:
+	case !exists && len(c.View.Records)-len(c.ended.records)+len(b.Records.Put) >= maxRecords:
 		return control.ErrInvalid.WithDetail("the cluster has %d records already", maxRecords)
 	case !c.room.takesRecord(w):
 		return control.ErrOverLimit.WithDetail("the coordinators are short of room: the alert rules take %.0f MB", float64(c.room.recordBytes)/megabyte)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -8,13 +9,13 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/coordinator/querylog"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/ended"
 	"github.com/gridline/gridline/internal/model/grid"
-	"github.com/gridline/gridline/internal/model/unrecorded"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -68,7 +69,7 @@ func (k *roomKeeper) applyView(u *view.Update) {
 		delete(k.recordSizes, key)
 	}
 	for key, value := range u.Records.Put {
-		if ended.IsRecord(key) || unrecorded.IsRecord(key) || strings.HasPrefix(key, access.RenewalPrefix) { // These have a bound of their own.
+		if ended.IsRecord(key) || strings.HasPrefix(key, access.RenewalPrefix) { // These have a bound of their own.
 			continue
 		}
 		k.recordBytes += len(key) + len(value) - k.recordSizes[key]
@@ -98,29 +99,44 @@ func (k *roomKeeper) uncounted(now node.Now, key uint64) int {
 	return k.total - k.recent[i].before
 }
 
-// refusal returns why there is no room for a query, or nil. One merger of a pair is enough, so that a slow one stops nobody.
+// refusal returns why there is no room for a query, or nil.
 func (k *roomKeeper) refusal(now node.Now, b *state.Batch, q *view.Query) *control.Failure {
-	if refusal := k.refusalBySize(now, b, q); refusal != nil {
-		return refusal
-	}
 	var newest int64
 	for id := range k.View.Layouts {
 		newest = max(newest, id)
 	}
+	refusal := k.refusalBySize(b, q)
 	for _, t := range k.territoriesOf(q, newest) {
-		var refusal *control.Failure
-		for _, name := range t.Mergers {
-			if m := k.Registry.ByName[name]; m != nil && m.Alive(now) && m.Room != nil {
-				if refusal = k.refusalBy(now, m.Room, q); refusal == nil {
-					break
-				}
-			}
-		}
-		if refusal != nil {
-			return refusal
+		if refusal == nil {
+			refusal = k.refusalByPair(now, t, q)
 		}
 	}
-	return nil
+	if refusal != nil {
+		refusal.Detail += withDeleted(b)
+	}
+	return refusal
+}
+
+// refusalByPair goes by the memory of the smaller merger, even while that is away, since both must hold the query.
+// For the rest, either merger's word is enough, so that a slow one stops nobody.
+func (k *roomKeeper) refusalByPair(now node.Now, t *view.Territory, q *view.Query) (refusal *control.Failure) {
+	var reports []wire.MergerRoom
+	memory := math.MaxInt
+	for _, name := range t.Mergers {
+		if m := k.Registry.ByName[name]; m != nil && m.Room != nil {
+			memory = min(memory, m.Room.Memory)
+			if m.Alive(now) {
+				reports = append(reports, *m.Room)
+			}
+		}
+	}
+	for _, room := range reports {
+		room.Memory = memory
+		if refusal = k.refusalBy(now, &room, q); refusal == nil {
+			break
+		}
+	}
+	return refusal
 }
 
 // takesRecord reports whether there is room for a record. There always is for a token or a session, since those are few. One
@@ -132,8 +148,16 @@ func (k *roomKeeper) takesRecord(w *control.RecordWrite) bool {
 
 const megabyte = 1e6
 
-// refusalBySize goes by the gateway with least memory, since every gateway keeps every query's answers.
-func (k *roomKeeper) refusalBySize(now node.Now, b *state.Batch, q *view.Query) *control.Failure {
+// CheckFit refuses a coordinator that starts with under half of the memory for which the queries would have been admitted. A memory of 0 is not known.
+func CheckFit(queries *querylog.Log, memory int) error {
+	if needed := queries.Usage().Bytes * storedShare / 2; memory > 0 && needed > memory {
+		return fmt.Errorf("a coordinator needs %d MB of memory for the cluster's queries, and this one's machine, control group or resource limits allow %d", needed>>20, memory>>20)
+	}
+	return nil
+}
+
+// refusalBySize goes by the gateway with least memory, even while that is away, since every gateway keeps every query's answers.
+func (k *roomKeeper) refusalBySize(b *state.Batch, q *view.Query) *control.Failure {
 	if k.batch != b {
 		k.batch = b
 		k.gatewayMemory, k.storedBytes = math.MaxInt, maxStoredBytes
@@ -141,7 +165,7 @@ func (k *roomKeeper) refusalBySize(now node.Now, b *state.Batch, q *view.Query) 
 			if m.Role == view.Coordinator && m.CoordinatorMemory > 0 {
 				k.storedBytes = min(k.storedBytes, m.CoordinatorMemory/storedShare)
 			}
-			if m.GatewayMemory > 0 && m.Alive(now) {
+			if m.GatewayMemory > 0 {
 				k.gatewayMemory = min(k.gatewayMemory, m.GatewayMemory)
 			}
 		}
@@ -203,4 +227,12 @@ func (k *roomKeeper) territoriesOf(q *view.Query, layout int64) (reached []*view
 		}
 	}
 	return reached
+}
+
+// withDeleted ends a refusal, if deleted queries take some of the room.
+func withDeleted(b *state.Batch) string {
+	if b.Queries.Usage.Deleted == 0 {
+		return ""
+	}
+	return fmt.Sprintf(". %d deleted queries count until history has stored their last bins", b.Queries.Usage.Deleted)
 }

@@ -82,6 +82,8 @@ type limits struct{ rows, bytes int }
 
 // A Term is the right to write. Its methods must be called one at a time, except for Done and Resign.
 type Term struct {
+	Memory int // of the process, of which Load takes at most half; 0 for no limit
+
 	client *clientv3.Client
 	prefix string
 	limits limits
@@ -132,6 +134,7 @@ func (t *Term) MaxRowBytes() int { return t.limits.bytes }
 // Load reads every row. It must precede Commit.
 func (t *Term) Load() ([]Row, error) {
 	var rows []Row
+	bytes := 0
 	start := t.prefix + rowsKey
 	page := []clientv3.OpOption{clientv3.WithRange(clientv3.GetPrefixRangeEnd(start)), clientv3.WithLimit(loadPage)}
 	for from, more := start, true; more; {
@@ -144,7 +147,10 @@ func (t *Term) Load() ([]Row, error) {
 			row := Row{strings.TrimPrefix(string(kv.Key), start), kv.Value}
 			t.updateDigest(row)
 			rows = append(rows, row)
-			from = string(kv.Key) + "\x00"
+			from, bytes = string(kv.Key)+"\x00", bytes+len(kv.Value)
+		}
+		if t.Memory > 0 && bytes > t.Memory/2 {
+			return nil, fmt.Errorf("%w: its first rows take %d MB, and its machine, control group or resource limits allow %d in all", ErrTooLarge, bytes>>20, t.Memory>>20)
 		}
 		more = found.More
 	}
@@ -247,3 +253,6 @@ func (r Row) hash() uint64 {
 }
 
 func encodeDigest(d uint64) string { return string(binary.BigEndian.AppendUint64(nil, d)) }
+
+// ErrTooLarge matches the error of a Load that would run out of memory.
+var ErrTooLarge = errors.New("this coordinator has too little memory for the cluster's store")

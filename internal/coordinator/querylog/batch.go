@@ -92,12 +92,20 @@ func (b *Batch) Rows() []etcd.Row {
 		rows = append(rows, b.rewrites[i].rows()...)
 	}
 	var changes []Change
+	for _, id := range slices.Sorted(maps.Keys(b.put)) { // ahead of the tombstones, so that no query ends without its row
+		if view.IsDeletedRow(id) {
+			changes = append(changes, Change{b.revision, b.put[id]})
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(b.dropped)) {
 		if b.put[id] == nil {
 			changes = append(changes, Change{b.revision, view.Tombstone(id)})
 		}
 	}
 	for _, q := range slices.SortedFunc(maps.Values(b.put), func(p, q *view.Query) int { return cmp.Compare(p.Key, q.Key) }) {
+		if view.IsDeletedRow(q.ID) {
+			continue
+		}
 		if b.dropped[q.ID] { // They share a row, so that a commit which is cut short leaves one of the two queries.
 			changes = append(changes, Change{b.revision, view.Tombstone(q.ID)})
 		}

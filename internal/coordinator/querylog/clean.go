@@ -56,7 +56,7 @@ func (b *Batch) Clean() {
 
 // planPurge chooses the next horizon, once there are too many tombstones.
 func (l *Log) planPurge() {
-	kept := max(KeptTombstones, l.Len()/queriesPerTombstone)
+	kept := max(KeptTombstones, l.usage.Queries/queriesPerTombstone)
 	if l.purging > l.horizon || l.tombstones < kept*3/2 {
 		return
 	}

@@ -39,19 +39,26 @@ type Log struct {
 	queries  []*view.Query
 }
 
-// Usage is what some queries take.
+// Usage is what some queries take, with the rows of deleted ones.
 type Usage struct {
 	Queries int
+	Deleted int // how many of the queries are
 	Bytes   int // by control.Size
 	Kept    int // bytes at each gateway
 }
 
 func (u *Usage) add(s summary, times int) {
 	u.Queries, u.Bytes, u.Kept = u.Queries+times, u.Bytes+times*s.size, u.Kept+times*s.kept
+	if s.deleted {
+		u.Deleted += times
+	}
 }
 
-// Len is the number of queries.
-func (l *Log) Len() int { return l.usage.Queries }
+// Len is the number of queries that are not deleted.
+func (l *Log) Len() int { return l.usage.Queries - l.usage.Deleted }
+
+// Usage returns what the queries take.
+func (l *Log) Usage() Usage { return l.usage }
 
 // LastChange returns the revision at which a query was last made or deleted, or 0.
 func (l *Log) LastChange() int64 { return max(l.last, l.horizon) }

@@ -50,13 +50,16 @@ type entry struct {
 
 // A summary is what the index needs of an entry.
 type summary struct {
-	id, owner        string
-	size, kept, cost int
-	once, confirmed  bool
-	dates            Dates
+	id, owner                string
+	size, kept, cost         int
+	once, confirmed, deleted bool
+	dates                    Dates
 }
 
 func summarize(q *view.Query, size int) summary {
+	if view.IsDeletedRow(q.ID) { // Its owner may spend its cost again at once.
+		return summary{id: q.ID, size: size, kept: q.Kept, confirmed: true, deleted: true}
+	}
 	return summary{id: q.ID, owner: q.Owner, size: size, kept: q.Kept, cost: q.Cost, once: q.Once, confirmed: q.Confirmed, dates: Dates{q.Created, q.Patience, q.FirstEnd}}
 }
 

@@ -19,7 +19,6 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ended"
 	"github.com/gridline/gridline/internal/model/epoch"
-	"github.com/gridline/gridline/internal/model/unrecorded"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -242,7 +241,7 @@ func (b *Batch) Rows() []etcd.Row {
 	for _, key := range b.retired {
 		rows = append(rows, etcd.Row{Key: key})
 	}
-	for _, key := range append(ended.KeysOf(b.Records.Put), unrecorded.KeysOf(b.Records.Put)...) { // ahead of the queries, so that none ends without a trace
+	for _, key := range ended.KeysOf(b.Records.Put) { // ahead of the queries, so that none ends without a trace
 		rows = append(rows, encodeRow(rowKey(recordTopic, key), b.Revision, b.Records.Put[key]))
 	}
 	for t := range topics {
@@ -252,7 +251,7 @@ func (b *Batch) Rows() []etcd.Row {
 		tables[t].each(&b.Update, func(id string, value any) {
 			if t == GroupTopic {
 				rows = append(rows, b.groupRows(id, value)...)
-			} else if t != recordTopic || value == nil || !ended.IsRecord(id) && !unrecorded.IsRecord(id) {
+			} else if t != recordTopic || value == nil || !ended.IsRecord(id) {
 				rows = append(rows, encodeRow(rowKey(t, id), b.Revision, value))
 			}
 		})

@@ -24,7 +24,6 @@ func (s *Source) Mend(ctx context.Context, kept *history.History, queries []*vie
 	if notes[0] <= s.Open { // Otherwise the clocks were ahead when it was written.
 		from = max(from, notes[0])
 	}
-	err = kept.DropUnmended(ctx, from)
 	for hour := from; hour < end && ctx.Err() == nil; hour += past.Hour {
 		if err = cmp.Or(err, s.mendHour(ctx, kept, queries, nil, hour), s.mendDeleted(ctx, kept, queries, hour)); err == nil {
 			err = writeNote(ctx, s.Archive, name, progress{0: hour + past.Hour})
@@ -33,19 +32,18 @@ func (s *Source) Mend(ctx context.Context, kept *history.History, queries []*vie
 	return cmp.Or(err, ctx.Err())
 }
 
-// mendDeleted mends an hour of the deleted queries, up to their ends. A deletion may have failed, or been repeated.
+// mendDeleted mends an hour of the deleted queries, up to their ends, from their definitions in the store.
 func (s *Source) mendDeleted(ctx context.Context, kept *history.History, standing []*view.Query, hour reading.Second) error {
 	stands := make(map[uint64]bool, len(standing))
 	for _, q := range standing {
 		stands[q.HistoryKey()] = true
 	}
-	return kept.EachUnmended(ctx, hour, s.room(), func(deleted []history.Unmended) error {
+	return kept.EachDeleted(ctx, hour.Millis(), s.room(), func(deleted []view.Deleted) error {
 		var queries []*view.Query
 		ends := progress{}
-		slices.SortFunc(deleted, func(a, b history.Unmended) int { return cmp.Compare(b.End, a.End) })
 		for _, d := range deleted {
-			if key := d.HistoryKey(); !stands[key] && ends[key] == 0 {
-				queries, ends[key] = append(queries, d.Query), d.End
+			if !stands[d.HistoryKey()] {
+				queries, ends[d.HistoryKey()] = append(queries, d.Query), d.End(s.Archive.City)
 			}
 		}
 		return s.mendHour(ctx, kept, queries, ends, hour)

@@ -35,6 +35,9 @@ func (s *Source) spanFor(queries []*view.Query) reading.Second {
 func (s *Source) writeBins(ctx context.Context, kept *history.History, queries []*view.Query, from, to reading.Second,
 	choose func(some []*view.Query, bins []history.Bin, ends progress) []history.Bin,
 ) (progress, error) {
+	if err := kept.Define(ctx, queries); err != nil {
+		return nil, err
+	}
 	var waiting []history.Bin
 	allEnds, waitingBytes, dueBins := progress{}, 0, int(to-from)/s.Archive.City.HistoryBinS
 	for len(queries) > 0 {

@@ -258,13 +258,16 @@ func (h *questionHandlers) keepArchiveTidy() {
 
 func (h *questionHandlers) mend(ctx context.Context, s *ask.Source) error {
 	kept, _, err := h.history.open()
-	listing, other := h.backend.listing()
-	if err := cmp.Or(err, other); err != nil {
+	if err != nil {
+		return err
+	}
+	standing, err := h.history.noteDeletions(ctx, kept, h.backend.catchUp(ctx) == nil) // or an hour could be passed without a query that was just deleted
+	if err != nil {
 		return err
 	}
 	h.memory.inBackground(func(bytes int) {
 		s.Memory = bytes
-		err = s.Mend(ctx, kept, rowsOf(listing.Where((*gateway.Listed).KeepsHistory)))
+		err = s.Mend(ctx, kept, standing)
 	})
 	return err
 }

@@ -41,7 +41,7 @@ func (h *queryHandlers) changeQuery(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	r, err := registered(&q, area.Digest(q.Area))
+	r, err := control.RegisteredOf(&q, area.Digest(q.Area))
 	return &reply[api.Registered]{r}, err
 }
 
@@ -97,7 +97,7 @@ func (h *queryHandlers) compileChange(ctx context.Context, old *view.Query, gene
 	if err != nil {
 		return q, err
 	}
-	was, err := registered(old, "")
+	was, err := control.RegisteredOf(old, "")
 	if err == nil {
 		setIfGiven(&was.MinCount, was.AskedMinCount)
 		q, err = h.backend.compileWithinLimits(ctx, old.ID, changed(was.Query, change), "body.area", c)

@@ -52,7 +52,7 @@ func (h *queryHandlers) putCollection(ctx context.Context, in *struct{ Body api.
 		if put.Fill(q); !put.IsNew {
 			h.fillOwner(q)
 		}
-		if list.Queries[i], err = registered(q, area.Digest(q.Area)); err != nil {
+		if list.Queries[i], err = control.RegisteredOf(q, area.Digest(q.Area)); err != nil {
 			return nil, err
 		}
 	}

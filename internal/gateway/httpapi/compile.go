@@ -194,14 +194,3 @@ func canonical(q api.Query) (text []byte, err error) {
 	}
 	return json.Marshal(q)
 }
-
-// registered is a saved query as the API shows it.
-func registered(q *view.Query, digest string) (api.Registered, error) {
-	r := api.Registered{ID: q.ID, FirstEndMS: q.FirstEnd.Millis(), CreatedMS: q.FirstCreated(), Generation: q.Key, FirstGeneration: q.HistoryKey(), ContinuesHistory: q.Continues.Key != 0, Digest: digest, Owner: q.Owner, Cost: q.Cost}
-	err := json.Unmarshal(q.Request, &r.Query)
-	r.MayBeFloor = !q.AsAsked && q.Owner != "" && r.MinCount > 1 // no floor binds the root
-	if r.MinCount < q.MinCount {
-		r.AskedMinCount, r.MinCount = new(r.MinCount), q.MinCount
-	}
-	return r, err
-}

@@ -77,17 +77,19 @@ func TestTheLargeRulesOfAllTokensShareOneLimit(t *testing.T) {
 	}
 }
 
-func TestTheRecordOfADeletedQueryIsSmall(t *testing.T) {
+func TestTheDefinitionOfADeletedQueryIsSmallerThanWhatItsTokenWasCharged(t *testing.T) {
 	r, ctx := newHarness(t, 1), t.Context()
 	r.must(errorOf(r.client(0).PutQuery(ctx, "q", largeQuery())))
 	r.must(r.client(0).DeleteQuery(ctx, "q"))
-	await(func() bool {
-		records, _ := r.files.List(ctx, "test/_deleted")
-		if len(records) > 0 && records[0].Size > 2000 {
-			t.Errorf("it has %d bytes", records[0].Size)
-		}
-		return len(records) > 0
-	})
+	r.release()
+	stored := 0
+	for _, data := range r.files.Files() {
+		stored += len(data)
+	}
+	deleted, err := r.client(0).DeletedQueries(ctx, "q")
+	if r.must(err); stored > len(largeQuery().Area.Coordinates)/2 || len(deleted) != 1 || len(deleted[0].Area.Coordinates) > 2 {
+		t.Errorf("the store has %d bytes, and lists %.2000v", stored, deleted)
+	}
 }
 
 type nearlyFullDisk struct{}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/search"
@@ -183,7 +184,7 @@ func (h *findHandlers) listQueries(ctx context.Context, in *querySearch) (*huma.
 		err := h.backend.inChunks(some, func(i int) { usages[i] = usageOf(h.backend.Usage(some[i].ID)) })
 		for i := 0; err == nil && i < len(some); i++ {
 			var q api.Registered
-			if q, err = registered(&some[i].Query, some[i].Digest); err == nil {
+			if q, err = control.RegisteredOf(&some[i].Query, some[i].Digest); err == nil {
 				q.Usage = usages[i]
 				err = out.marshal(&q)
 			}

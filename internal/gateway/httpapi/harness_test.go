@@ -20,6 +20,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/coordinator/auditlog"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/gateway/alert/webhook"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
@@ -103,7 +104,7 @@ func (r *harness) startAs(name string) *host {
 	h := &host{updates: make(chan *view.Update, 1000)}
 	var ctx context.Context
 	ctx, h.stop = context.WithCancel(r.t.Context())
-	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files, longOutbox: 64, EnrolEvery: time.Hour})
+	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files, longOutbox: 64, ReleaseEvery: 5 * time.Millisecond})
 	mux := access.NewRouter(access.NewKeyring(r.root))
 	h.Mount(mux)
 	h.web = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
@@ -200,8 +201,11 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 		for _, ref := range in.DeleteQueries {
 			u.Queries.Drop = append(u.Queries.Drop, ref.ID)
 			r.noteEnd(&u, r.view.Queries[ref.ID])
+			r.keepRow(&u, r.view.Queries[ref.ID])
 		}
 		r.commit(&u)
+	case in.ReleaseDeleted != nil:
+		r.commit(&view.Update{Deleted: view.Changes[string, view.Deleted]{Drop: in.ReleaseDeleted}})
 	case in.GetRecord != nil && r.view.Records[*in.GetRecord] != nil:
 		out.Record = r.view.Records[*in.GetRecord]
 	case in.GetQuery != nil || in.GetRecord != nil:
@@ -237,6 +241,14 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	}
 	out.Revision = r.view.Revision
 	cbor.NewEncoder(w).Encode(out)
+}
+
+// keepRow adds the row that the coordinators keep of a deleted query, if there is one.
+func (r *harness) keepRow(u *view.Update, q *view.Query) {
+	if q != nil && q.KeepsHistory() {
+		d := view.Deleted{Query: q, AtMS: max(testStart, r.newestEnd).Millis()}
+		state.Put(&u.Deleted, d.RowID(), d)
+	}
 }
 
 // noteEnd adds the record that the coordinators write when a query, if there is one, is deleted.

@@ -50,8 +50,6 @@ type historyHandlers struct {
 	store   store.Store
 	users   chan struct{} // a semaphore of the full turns
 	brief   chan struct{} // and one of the brief turn
-	deleted deletedWriter
-	roster  history.Roster
 	times   timeLocks
 	masks   chan chan struct{} // asks for the masks to be stored now; the element is closed after the try
 
@@ -63,8 +61,8 @@ type historyHandlers struct {
 
 func newHistoryHandlers(ctx context.Context, b *backend, o Options) *historyHandlers {
 	return &historyHandlers{
-		backend: b, ctx: ctx, name: o.Name, log: o.Log, store: o.History, roster: history.Roster{RecordOf: recordOf},
-		users: make(chan struct{}, maxStoreUsers), brief: make(chan struct{}, 1), deleted: newDeletedWriter(), masks: make(chan chan struct{}),
+		backend: b, ctx: ctx, name: o.Name, log: o.Log, store: o.History,
+		users: make(chan struct{}, maxStoreUsers), brief: make(chan struct{}, 1), masks: make(chan chan struct{}),
 		compareMasksEvery: 30 * time.Second,
 	}
 }
@@ -265,7 +263,7 @@ func HistoryAnswer(q *gateway.Query, period *history.Period, a *history.Answer) 
 }
 
 func historyEvent(q *gateway.Query, period *history.Period, a *history.Answer) gateway.Event {
-	e := gateway.Event{Query: q, Answer: a.Answer, Step: &gateway.Step{CutoffMS: a.CutoffMS, Imported: a.Imported, StandingUnknown: a.StandingUnknown, UnjudgedUnknown: a.UnjudgedUnknown}}
+	e := gateway.Event{Query: q, Answer: a.Answer, Step: &gateway.Step{CutoffMS: a.CutoffMS, Imported: a.Imported, StandingUnknown: a.StandingUnknown, Suspended: a.Suspended, UnjudgedUnknown: a.UnjudgedUnknown}}
 	e.Step.Start, e.Answer.End = period.Span(a.Step)
 	return e
 }

@@ -206,9 +206,10 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 		return nil, err
 	}
 	return importReplyOf(storeCharged(ctx, h, func(ctx context.Context, kept *history.History) ([]history.Bin, int, error) {
-		stored, bytes, err := kept.Import(ctx, bins, &to.Destination)
-		h.enrolAfter(ctx, kept, to, err)
-		return stored, bytes, err
+		if err := kept.Define(ctx, to.Queries); err != nil {
+			return nil, 0, err
+		}
+		return kept.Import(ctx, bins, &to.Destination)
 	}))
 }
 
@@ -245,9 +246,10 @@ func (h *historyHandlers) importBatch(ctx context.Context, in *struct {
 		if in.Archive {
 			return to.archive.ImportBatch(ctx, in.Body, &to.Destination, max(to.cluster.First, to.cluster.Archive.Before))
 		}
-		stored, bytes, err := kept.ImportBatch(ctx, &in.Body, &to.Destination)
-		h.enrolAfter(ctx, kept, to, err)
-		return stored, bytes, err
+		if err := kept.Define(ctx, to.Queries); err != nil {
+			return nil, 0, err
+		}
+		return kept.ImportBatch(ctx, &in.Body, &to.Destination)
 	}))
 }
 

@@ -120,14 +120,15 @@ func refusalOfTakeover(err error, cluster string) error {
 
 // ownKeys returns those of the standing and the deleted queries, in order.
 func (h *historyHandlers) ownKeys(ctx context.Context, kept *history.History) ([]uint64, error) {
-	keys, err := h.standingKeys()
+	keys, _, err := h.census(ctx)
+	if err == nil {
+		err = h.migrate(ctx, kept)
+	}
 	if err != nil {
 		return nil, err
 	}
-	deleted, err := kept.ListDeleted(ctx, "", math.MaxInt, func(first, _ uint64) bool { return !keys[first] })
-	for _, d := range deleted {
-		keys[d.FirstGeneration] = true
-	}
+	defined, err := kept.Defined(ctx)
+	maps.Copy(keys, defined)
 	return slices.Sorted(maps.Keys(keys)), err
 }
 
@@ -160,6 +161,9 @@ func (h *historyHandlers) carryMasks(ctx context.Context, t *succession.Takeover
 // giveHistories changes each of a request's queries so that its bins are kept under the key that it names.
 func (h *queryHandlers) giveHistories(ctx context.Context, t *succession.Takeover, r *api.Continuation, done *api.Continued) error {
 	earlier, err := useStore(ctx, h.history, func(ctx context.Context, kept *history.History) (map[string]view.Continuation, error) {
+		if _, err := h.history.noteDeletions(ctx, kept, r.Cluster == kept.Cluster); err != nil {
+			return nil, err
+		}
 		return historiesOf(ctx, kept, r)
 	})
 	listing, failure := h.backend.listing()
@@ -236,7 +240,11 @@ func historiesOf(ctx context.Context, kept *history.History, r *api.Continuation
 		}
 	}
 	if len(unknown) > 0 {
-		found, err := (&history.History{Store: kept.Store, Cluster: r.Cluster, Log: kept.Log}).GenerationsAt(ctx, unknown, r.AsOfMS)
+		deleted, err := kept.ListDeleted(ctx, "", math.MaxInt, func(uint64, uint64) bool { return true })
+		if err != nil {
+			return nil, err
+		}
+		found, err := (&history.History{Store: kept.Store, Cluster: r.Cluster, Log: kept.Log}).GenerationsAt(ctx, unknown, r.AsOfMS, deleted)
 		if err != nil {
 			return nil, err
 		}

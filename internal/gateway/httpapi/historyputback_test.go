@@ -5,11 +5,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -18,7 +16,7 @@ import (
 func (r *harness) deleteAndPutBack(id string) []api.DeletedQuery {
 	ctx, backup := r.t.Context(), r.files.Files()
 	r.must(r.client(0).DeleteQuery(ctx, id))
-	await(func() bool { return len(r.files.Files()) > len(backup) })
+	r.release()
 	r.files.Lose()
 	for name, data := range backup {
 		r.must(r.files.Write(ctx, name, data))
@@ -26,6 +24,23 @@ func (r *harness) deleteAndPutBack(id string) []api.DeletedQuery {
 	deleted, err := r.client(0).DeletedQueries(ctx, id)
 	r.must(err)
 	return deleted
+}
+
+// release has mergers report all bins as stored, and waits until no deleted query has a row.
+func (r *harness) release() {
+	r.mu.Lock()
+	cluster := r.view.Cluster
+	cluster.Recorded = testStart + 3600
+	r.commit(&view.Update{Cluster: &cluster})
+	r.mu.Unlock()
+	await(func() bool { return r.rowsOfDeleted() == 0 })
+	r.must(r.gateways[len(r.gateways)-1].catchUp(r.t.Context()))
+}
+
+func (r *harness) rowsOfDeleted() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.view.Deleted)
 }
 
 func TestAQueryThatWasDeletedSinceTheStoresBackupIsListedOnceThatIsPutBack(t *testing.T) {
@@ -45,53 +60,25 @@ func TestAQueryThatWasDeletedSinceTheStoresBackupIsListedOnceThatIsPutBack(t *te
 	}
 }
 
-func TestAQueryIsEnrolledWithoutAnImport(t *testing.T) {
-	r := newHarness(t, 1)
-	r.must(errorOf(r.client(0).PutQuery(t.Context(), "a", someQuery())))
-	go newHistoryHandlers(t.Context(), r.gateways[0].backend, Options{History: &r.files}).keepEnrolling(time.Millisecond)
-	await(func() bool {
-		for name := range r.files.Files() {
-			if strings.Contains(name, "_standing") {
-				return true
-			}
-		}
-		return false
-	})
-	if deleted := r.deleteAndPutBack("a"); len(deleted) != 1 {
-		t.Errorf("it lists %v", deleted)
-	}
-}
-
+// The backup may be taken after any write.
 func TestAQueryThatGotBinsJustBeforeTheStoresBackupIsListedOnceThatIsPutBack(t *testing.T) {
-	known.Bug(t, "a-store-that-is-put-back-forgets-a-deleted-query")
 	r, ctx := newHarness(t, 1), t.Context()
-	q, err := r.client(0).PutQuery(ctx, "a", someQuery())
-	r.must(err)
-	backfilled := history.Bin{Query: "a", Generation: q.FirstGeneration, StartMS: hourAgo, Seconds: 300, Observed: 1}
-	r.must((&history.History{Store: &r.files, Cluster: "test"}).Write(ctx, []history.Bin{backfilled}))
-	if deleted := r.deleteAndPutBack("a"); len(deleted) != 1 {
-		t.Errorf("the store has its bins, and lists %v", deleted)
-	}
-}
-
-func TestChangesOfAQueryDoNotPileUpInTheRoster(t *testing.T) {
-	r, ctx := newHarness(t, 1), t.Context()
-	records := func(id string) (n int) {
-		for name, data := range r.files.Files() {
-			if strings.Contains(name, "_standing") {
-				n += strings.Count(string(data), `"id":"`+id+`"`)
+	var undefined atomic.Int64
+	var written atomic.Bool
+	r.files.SetBefore(func(call, name string) error {
+		if call == "write" && strings.HasSuffix(name, ".parquet") {
+			defined, err := (&history.History{Store: &r.files, Cluster: "test"}).Defined(ctx)
+			if written.Store(true); err != nil || len(defined) == 0 {
+				undefined.Add(1)
 			}
 		}
-		return n
-	}
-	go newHistoryHandlers(ctx, r.gateways[0].backend, Options{History: &r.files}).keepEnrolling(time.Millisecond)
+		return nil
+	})
 	r.must(errorOf(r.client(0).PutQuery(ctx, "a", someQuery())))
-	await(func() bool { return records("a") > 0 })
-	r.must(errorOf(r.client(0).ChangeQuery(ctx, "a", api.Change{Name: new("renamed")})))
-	r.must(errorOf(r.client(0).PutQuery(ctx, "b", someQuery())))
-	await(func() bool { return records("b") > 0 })
-	if n := records("a"); n != 1 {
-		t.Errorf("it has %d records", n)
+	r.must(r.client(0).ImportHistory(ctx, twoBins("a")))
+	r.files.SetBefore(nil)
+	if deleted := r.deleteAndPutBack("a"); len(deleted) != 1 || !written.Load() || undefined.Load() > 0 {
+		t.Errorf("%d files of bins came before the definition, and the store lists %v", undefined.Load(), deleted)
 	}
 }
 
@@ -107,26 +94,44 @@ func (r *harness) putOld(id string) view.Query {
 	return q
 }
 
-func (r *harness) unmended() (all []history.Unmended) {
-	r.must((&history.History{Store: &r.files, Cluster: "test"}).EachUnmended(r.t.Context(), 0, 0, func(some []history.Unmended) error {
+func (r *harness) keptForMending() (all []view.Deleted) {
+	r.must((&history.History{Store: &r.files, Cluster: "test"}).EachDeleted(r.t.Context(), 0, 0, func(some []view.Deleted) error {
 		all = append(all, some...)
 		return nil
 	}))
 	return all
 }
 
-func TestADeletedQueryIsKeptWholeForMendingIfThereIsAnArchive(t *testing.T) {
+func TestADeletedQueryIsKeptWholeForMendingAndKeepsItsRowUntilItsBinsAreStored(t *testing.T) {
 	r := newArchivingHarness(t)
 	q := r.putOld("q")
 	r.must(r.client(0).DeleteQuery(t.Context(), "q"))
-	await(func() bool { return len(r.unmended()) > 0 })
-	if kept := r.unmended(); len(kept) != 1 || len(kept[0].Area) == 0 || kept[0].End <= q.FirstBin(300) {
-		t.Errorf("the store has %+v", kept)
+	await(func() bool { return len(r.keptForMending()) > 0 })
+	if kept := r.keptForMending(); len(kept) != 1 || len(kept[0].Area) == 0 || kept[0].End(r.view.City) <= q.FirstBin(300) || r.rowsOfDeleted() != 1 {
+		t.Errorf("the store has %+v, and %d rows are left", kept, r.rowsOfDeleted())
+	}
+	r.files.Lose()
+	r.release()
+	if len(r.keptForMending()) != 1 || r.rowsOfDeleted() != 0 {
+		t.Errorf("a store that was emptied has %d definitions, and %d rows are left", len(r.keptForMending()), r.rowsOfDeleted())
+	}
+}
+
+func TestAHistoryThatIsRemovedWhileItsQueryHasARowIsNotListedAgain(t *testing.T) {
+	r, ctx := newHarness(t, 1), t.Context()
+	q := r.putOld("q")
+	r.must(r.client(0).DeleteQuery(ctx, "q"))
+	r.send(answer.Answer{End: testStart + 30}) // time passes
+	r.must(r.client(0).RemoveHistory(ctx, "q", q.Key))
+	for range 2 {
+		if deleted, err := r.client(0).DeletedQueries(ctx, ""); len(deleted) > 0 || err != nil {
+			t.Errorf("with %d rows, it lists %v (%v)", r.rowsOfDeleted(), deleted, err)
+		}
+		r.release()
 	}
 }
 
 func TestAQueryThatIsDeletedWhileTheStoreFailsIsKeptForMendingThoughItsGatewayStops(t *testing.T) {
-	known.Bug(t, "a-deleted-querys-holes-were-not-mended")
 	r := newHarness(t, 0)
 	var fails atomic.Bool
 	r.files.SetBefore(func(string, string) error {
@@ -138,14 +143,14 @@ func TestAQueryThatIsDeletedWhileTheStoreFailsIsKeptForMendingThoughItsGatewaySt
 	r.view.Cluster.First, r.view.Cluster.Archive = testStart-10, view.Archive{Days: 2, Before: testStart - 10}
 	old := r.start()
 	r.putOld("q")
-	r.must(r.client(0).ImportHistory(t.Context(), twoBins("q"))) // which enrols it
+	r.must(r.client(0).ImportHistory(t.Context(), twoBins("q")))
 	fails.Store(true)
 	r.must(r.client(0).DeleteQuery(t.Context(), "q"))
 	old.stop()
 	fails.Store(false)
 	r.start()
 	listed, err := r.client(1).DeletedQueries(t.Context(), "q")
-	if r.must(err); len(r.unmended()) != 1 {
-		t.Errorf("%d deleted queries are listed, and %d are kept for mending", len(listed), len(r.unmended()))
+	if r.must(err); len(r.keptForMending()) != 1 {
+		t.Errorf("%d deleted queries are listed, and %d are kept for mending", len(listed), len(r.keptForMending()))
 	}
 }

@@ -12,85 +12,10 @@ import (
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/unrecorded"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
-
-// A deletedWriter stores the records of deleted queries, without holding up a deletion when the store fails.
-type deletedWriter struct{ waiting, writing, bulk chan struct{} } // semaphores
-
-func newDeletedWriter() deletedWriter {
-	const mostWaiting, mostWriting = 10_000, 16
-	return deletedWriter{make(chan struct{}, mostWaiting), make(chan struct{}, mostWriting), make(chan struct{}, 1)}
-}
-
-// keepDeleted stores the records of queries that are about to be deleted. It waits for the first try of each
-// unless the store stalls, and repeats them in the background.
-func (h *historyHandlers) keepDeleted(queries []*view.Query) {
-	const stalledAfter = time.Second
-	kept, c, err := h.open()
-	if err != nil {
-		return
-	}
-	if len(queries) > 1 { // Behind other requests' records, these would take the store for stalled.
-		h.deleted.bulk <- struct{}{}
-		defer func() { <-h.deleted.bulk }()
-	}
-	millis, _ := inspect(h.backend, h.backend.Millis)
-	tried, started := make(chan struct{}, len(queries)+1), 0
-	start := func(write func(context.Context) error) bool {
-		select {
-		case h.deleted.waiting <- struct{}{}:
-			started++
-			go h.deleted.write(h.ctx, write, tried)
-			return true
-		default:
-			return false
-		}
-	}
-	bin := reading.Second(c.HistoryBinS)
-	end := c.Schedule.Open(millis) / bin * bin
-	withBins := slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return !q.KeepsHistory() || q.FirstBin(bin) >= end })
-	if h.backend.archive().On() && len(withBins) > 0 && !start(func(ctx context.Context) error { return kept.KeepUnmended(ctx, end, withBins) }) {
-		h.log.Error("holes in the history of deleted queries will not be mended, because the store is failing", "queries", len(withBins))
-	}
-	for _, q := range queries {
-		if !q.KeepsHistory() {
-			continue
-		}
-		d := recordOf(q)
-		d.DeletedMS = millis
-		if !start(func(ctx context.Context) error { return kept.KeepDeleted(ctx, d) }) {
-			h.log.Error("a deleted query's history can now be read only from its files, because the store is failing", "query", q.ID, "generation", q.HistoryKey())
-		}
-	}
-	for range started {
-		select {
-		case <-tried:
-		case <-time.After(stalledAfter):
-			return
-		}
-	}
-}
-
-// write stores a record that holds a place among those waiting, and reports its first try.
-func (w deletedWriter) write(ctx context.Context, store func(context.Context) error, tried chan<- struct{}) {
-	const retryEvery = 10 * time.Second
-	defer func() { <-w.waiting }()
-	for first := true; ctx.Err() == nil; first = false {
-		w.writing <- struct{}{}
-		err := store(ctx)
-		if <-w.writing; first {
-			tried <- struct{}{}
-		}
-		if err == nil {
-			return
-		}
-		time.Sleep(retryEvery)
-	}
-}
 
 func (h *historyHandlers) findDeleted(ctx context.Context, field, id string, generation uint64) (*history.Deleted, error) {
 	found, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]*history.Deleted, error) {
@@ -98,7 +23,9 @@ func (h *historyHandlers) findDeleted(ctx context.Context, field, id string, gen
 		if found, err := kept.ListDeleted(ctx, id, 1, wanted); len(found) > 0 || err != nil {
 			return found, err
 		}
-		h.recoverDeleted(ctx, kept)
+		if _, err := h.noteDeletions(ctx, kept, h.backend.catchUp(ctx) == nil); err != nil {
+			return nil, err
+		}
 		return kept.ListDeleted(ctx, id, 1, wanted)
 	})
 	if err != nil {
@@ -109,14 +36,10 @@ func (h *historyHandlers) findDeleted(ctx context.Context, field, id string, gen
 	return found[0], nil
 }
 
-// standingKeys returns the first key of each query that exists. Such a query has a record too if an attempt to delete it failed.
+// standingKeys returns the first key of each query that exists. The store may have such a query as deleted, if the coordinators were restored.
 func (h *historyHandlers) standingKeys() (map[uint64]bool, error) {
 	listing, err := h.backend.listing()
-	keys := map[uint64]bool{}
-	for row := range listing.All() {
-		keys[row.Query.HistoryKey()] = true
-	}
-	return keys, err
+	return historyKeysOf(listing), err
 }
 
 func (h *historyHandlers) listDeleted(ctx context.Context, in *struct {
@@ -125,15 +48,13 @@ func (h *historyHandlers) listDeleted(ctx context.Context, in *struct {
 }) (*reply[api.DeletedQueries], error) {
 	const page = 200
 	current := h.backend.catchUp(ctx) == nil // without a leader the list is as old as the view
-	standing, err := h.standingKeys()
-	if err != nil {
-		return nil, err
-	}
 	found, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]*history.Deleted, error) {
-		if current {
-			h.recoverDeleted(ctx, kept)
+		if _, err := h.noteDeletions(ctx, kept, current); err != nil {
+			return nil, err
 		}
-		return kept.ListDeleted(ctx, in.Query, page+1, func(first, last uint64) bool { return !standing[first] && (in.Before == 0 || last < uint64(in.Before)) })
+		return kept.ListDeleted(ctx, in.Query, page+1, func(first, last uint64) bool {
+			return !kept.Standing[first] && (in.Before == 0 || last < uint64(in.Before))
+		})
 	})
 	list := api.DeletedQueries{Queries: []api.DeletedQuery{}, More: len(found) > page}
 	for _, d := range found[:min(len(found), page)] {
@@ -172,7 +93,7 @@ func (h *historyHandlers) removeHistory(ctx context.Context, in *struct {
 	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (*struct{}, error) {
 		defer h.noteChange()
 		kept.Standing = standing
-		if err := h.roster.Recover(ctx, kept, h.census, true); err != nil { // The roster must not keep the query either.
+		if err := h.migrate(ctx, kept); err != nil { // No older copy of its definition may be left.
 			return nil, err
 		}
 		return nil, kept.Remove(ctx, d)
@@ -189,6 +110,7 @@ func (h *historyHandlers) keepCompacting() {
 	const every, settle, stagger = 5 * time.Minute, time.Minute, 20 * time.Minute
 	const allDaysEvery, recent = 6 * time.Hour, 24 * 3600
 	var allDaysDue time.Time
+	var definedAt int64 // the revision of the queries that the store has the descriptions of
 	for ticker := time.NewTicker(every); ; {
 		select {
 		case <-ticker.C:
@@ -197,7 +119,8 @@ func (h *historyHandlers) keepCompacting() {
 		}
 		var gateways []string
 		var now time.Time
-		var firstUnrecorded reading.Second
+		var firstUnreleased reading.Second
+		var revision int64
 		err := h.backend.do(func(at node.Now) error {
 			if err := h.backend.Ready(at); err != nil {
 				return err
@@ -207,10 +130,12 @@ func (h *historyHandlers) keepCompacting() {
 					gateways = append(gateways, name)
 				}
 			}
-			if keys := unrecorded.KeysOf(h.backend.View().Records); len(keys) > 0 {
-				firstUnrecorded = unrecorded.EndOf(keys[0])
+			for _, d := range h.backend.View().Deleted {
+				if end := d.End(h.backend.View().City); firstUnreleased == 0 || end < firstUnreleased {
+					firstUnreleased = end
+				}
 			}
-			now = time.UnixMilli(min(h.backend.Millis(at), at.Wall))
+			now, revision = time.UnixMilli(min(h.backend.Millis(at), at.Wall)), h.backend.QueriesRevision()
 			return nil
 		})
 		kept, c, noStore := h.open()
@@ -223,13 +148,18 @@ func (h *historyHandlers) keepCompacting() {
 		slices.Sort(gateways)
 		rank, _ := slices.BinarySearch(gateways, h.name)
 		began, wait := time.Now(), time.Duration(rank)*stagger
-		kept.GrowsFor, kept.Unrecorded = c.Schedule.Last().Delay, firstUnrecorded
+		kept.GrowsFor, kept.FirstUnreleased = c.Schedule.Last().Delay, firstUnreleased
 		if began.After(allDaysDue) || began.Sub(time.UnixMilli(h.changedMS.Load())) < wait+settle+3*every {
 			allDaysDue = began.Add(allDaysEvery)
 		} else {
 			kept.TendFrom = reading.Second(now.Unix()) - recent
 		}
-		err = errors.Join(h.tendRoster(kept), kept.Compact(h.ctx, now.Add(-settle-wait), now.AddDate(0, 0, -c.HistoryDays)))
+		if revision != definedAt || kept.TendFrom == 0 {
+			if err = h.defineAll(kept); err == nil {
+				definedAt = revision
+			}
+		}
+		err = errors.Join(err, kept.Compact(h.ctx, now.Add(-settle-wait), now.AddDate(0, 0, -c.HistoryDays)))
 		if err = errors.Join(err, kept.Sum(h.ctx, now.Add(time.Since(began)-wait))); err != nil && h.ctx.Err() == nil {
 			h.log.Error("cannot compact history", "error", err)
 		}

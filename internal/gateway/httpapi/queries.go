@@ -115,7 +115,7 @@ func (h *queryHandlers) putQuery(ctx context.Context, in *struct {
 		_ = h.backend.catchUp(ctx) // it is registered either way
 		h.fillOwner(&q)
 	}
-	r, err := registered(&q, area.Digest(q.Area))
+	r, err := control.RegisteredOf(&q, area.Digest(q.Area))
 	return &putReply[api.Registered]{putStatus(fresh), r}, err
 }
 
@@ -161,7 +161,7 @@ func (h *queryHandlers) getQuery(ctx context.Context, in *queryRequest) (*reply[
 	case q == nil:
 		return nil, unknownQuery("path.id", in.ID)
 	}
-	r, err := registered(&q.Query, q.Digest)
+	r, err := control.RegisteredOf(&q.Query, q.Digest)
 	r.Stale = stale != nil
 	if in.Usage {
 		r.Usage = usage
@@ -187,7 +187,6 @@ func (h *queryHandlers) deleteQuery(ctx context.Context, in *struct {
 }
 
 func (h *queryHandlers) deleteAll(ctx context.Context, queries ...*view.Query) error {
-	h.history.keepDeleted(queries)
 	var request control.Request
 	for _, q := range queries {
 		request.DeleteQueries = append(request.DeleteQueries, control.QueryRef{ID: q.ID, Key: q.Key})

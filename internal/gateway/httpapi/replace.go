@@ -59,9 +59,6 @@ func (h *queryHandlers) store(ctx context.Context, queries []view.Query, replace
 	for _, old := range replaced {
 		ends[old.ID] = old.Key
 	}
-	if len(replaced) > 0 {
-		h.history.keepDeleted(replaced)
-	}
 	puts, err := h.backend.control.ReplaceQueries(ctx, queries, ends)
 	if err == nil && len(replaced) > 0 {
 		_ = h.backend.catchUp(ctx) // as after a deletion

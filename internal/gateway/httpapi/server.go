@@ -44,7 +44,7 @@ type Options struct {
 
 	longOutbox int // see ruler.Config
 
-	EnrolEvery time.Duration // how often new queries are noted in the store; 0 means 2 s
+	ReleaseEvery time.Duration // how often the rows of deleted queries are looked at; 0 means every second
 }
 
 // A Server is a gateway together with its API. It is a node.Role.
@@ -102,7 +102,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	go questions.keepBackfilling()
 	go questions.keepArchiveTidy()
 	go history.keepCompacting()
-	go history.keepEnrolling(cmp.Or(o.EnrolEvery, 2*time.Second))
+	go history.keepReleasing(cmp.Or(o.ReleaseEvery, time.Second))
 	go history.keepStoringMasks()
 	go audit.keepStoring()
 	if s, ok := o.History.(storeOnDisk); ok {

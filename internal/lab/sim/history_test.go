@@ -33,6 +33,7 @@ const (
 func TestHistoryHoldsThroughAnyFaults(t *testing.T) {
 	checkSomeSeeds(t, 2, 100, (*cluster).runWithHistory, []string{
 		"steps of history", "steps of history not fully observed", "remakes between territories", "queries changed", "stores failed", "stores lost", "compactions",
+		"bins of deleted queries", "rows released",
 	})
 }
 
@@ -48,6 +49,8 @@ var historyBugs = []mutants.Bug{
 	bug("a-remake-reads-only-its-own-territory", "merger/recorder", "for _, home := range m.binner.Homes() {",
 		"if l := r.View.Layouts[r.Layout]; r.retired || !slices.Contains(l.Territories[r.Territory].Homes, home) { continue }"),
 	bug("a-change-starts-a-new-history", "merger/query", "func (q *State) beginBins(length reading.Second) {", "q.Changed = nil"),
+	bug("a-deleted-query-loses-its-row", "model/view", "func (v *View) AwaitsBins(d Deleted) bool {", "return false"),
+	bug("a-bin-comes-without-its-definition", "history", "func (h *History) Define(ctx context.Context, queries []*view.Query) error {", "return nil"),
 	{Name: "each-copy-of-a-bin-counts", Edits: []mutants.Edit{
 		{Package: "internal/history", After: "c := open[0]", Code: "last = key{}"},
 		{Package: "internal/history", After: "files, want, true, func(b *Bin) error {", Code: "done = key{}"},
@@ -56,9 +59,10 @@ var historyBugs = []mutants.Bug{
 
 // keptHistory is the store of a cluster that has one.
 type keptHistory struct {
-	files      *memfiles.Store
-	failing    bool
-	storeQuiet bool // no more faults strike it
+	files       *memfiles.Store
+	failing     bool
+	storeQuiet  bool           // no more faults strike it
+	storeLostAt reading.Second // when it last lost every file
 }
 
 // runWithHistory is runSeed with short bins, in a store that has faults of its own, while queries are changed.
@@ -76,6 +80,8 @@ func (c *cluster) useStore() {
 		}
 		return nil
 	}}
+	releasers := map[*gateway.Gateway]*history.Releaser{}
+	c.Every(2*s, func() { c.releaseDeleted(releasers) })
 }
 
 func (c *cluster) history() *history.History {
@@ -95,6 +101,10 @@ func (c *cluster) disturbHistory() {
 		c.logf("the store loses every file")
 		c.tally["stores lost"]++
 		c.files.Lose()
+		c.storeLostAt = c.Second()
+	case c.Chance(0.1) && c.mayBeIncomplete == nil:
+		c.deleteAny()
+		c.create(c.drawQuery(), 0)
 	case c.Chance(0.15) && c.mayBeIncomplete == nil && len(c.standing()) > 0:
 		c.change(pick(c, c.standing()...))
 	}
@@ -102,6 +112,7 @@ func (c *cluster) disturbHistory() {
 		name := pick(c, slices.Sorted(maps.Keys(files))...)
 		must(c.files.Write(context.Background(), fmt.Sprintf("%s_%016x.parquet", name[:strings.LastIndex(name, "_")], c.Random.Uint64()), files[name]))
 	}
+	c.checkDefinitions()
 	if c.Chance(0.1) {
 		c.tally["compactions"]++
 		_ = c.history().Compact(context.Background(), time.UnixMilli(c.Millis()).Add(time.Hour), time.Time{})
@@ -147,22 +158,32 @@ func (c *cluster) checkHistory() {
 	}
 	due := (max(c.completeFrom, to+20-reading.Second(c.city.RetentionS)) + binS - 1) / binS * binS
 	var lacking *query
+	recorded := append(c.standing(), c.deletedWithBins()...)
 	lacks := func(q *query) bool {
 		lacking = q
-		from := max(due, q.row.FirstBin(binS))
-		if from >= to || c.historyOf(q, whole(from))[0].Status != api.Incomplete {
+		each := whole(max(due, q.row.FirstBin(binS)))
+		if q.deleted {
+			each.ToMS = min(to, q.lastBinEnd).Millis()
+		}
+		if each.FromMS >= each.ToMS {
 			return false
 		}
-		each := whole(from)
+		if q.deleted {
+			c.tally["bins of deleted queries"]++
+		}
+		if c.historyOf(q, each)[0].Status != api.Incomplete {
+			return false
+		}
 		each.StepS = int64(binS)
 		bins := slices.DeleteFunc(c.historyOf(q, each), func(a api.Answer) bool { return a.Status != api.Incomplete })
 		return len(bins) == 0 || slices.ContainsFunc(bins, func(a api.Answer) bool { return !c.isBinExcused(q, &a) })
 	}
-	for end := c.Elapsed() + binLimit; slices.ContainsFunc(c.standing(), lacks) && c.violated == ""; c.Run(2 * s) {
+	for end := c.Elapsed() + binLimit; slices.ContainsFunc(recorded, lacks) && c.violated == ""; c.Run(2 * s) {
 		if c.Elapsed() > end {
 			c.violation("%s lacks bins between %.0f and %.0f, and the excuses are %v", lacking.row.ID, at(max(due, lacking.row.FirstBin(binS)).Millis()), at(to.Millis()), c.excuses)
 		}
 	}
+	c.checkDefinitions()
 	for _, q := range c.queries {
 		if first := q.row.FirstBin(binS); q.acked != nil && !q.row.Once && first < to {
 			c.auditHistory(q, whole(first))

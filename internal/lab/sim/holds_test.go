@@ -9,7 +9,6 @@ import (
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/unrecorded"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -77,7 +76,7 @@ func TestAQueryThatIsDeletedWithoutMergersGetsItsBinsAndIsThenForgotten(t *testi
 		if first := unseen.row.FirstBin(binS); first+binS <= to {
 			c.demandHistory(unseen, first, to)
 		}
-		if !c.await(60*s, func() bool { return len(unrecorded.KeysOf(c.view.Records)) == 0 }) {
+		if !c.await(60*s, func() bool { return c.rowsOfDeleted() == 0 }) {
 			c.violation("the coordinators still keep the deleted queries")
 		}
 	}, []string{"steps of history"})

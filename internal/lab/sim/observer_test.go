@@ -375,5 +375,6 @@ func (c *cluster) withQueries(m *wire.ViewUpdate, to string) view.Update {
 			u.Queries.Drop = append(u.Queries.Drop, q.ID)
 		}
 	}
+	u.SetRows(u.Queries)
 	return u
 }

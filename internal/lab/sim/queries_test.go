@@ -15,13 +15,14 @@ import (
 
 // A query is what was asked, in both its forms, and what became of it.
 type query struct {
-	row       view.Query
-	asked     api.Query
-	acked     *audit.Query // nil until it is acknowledged
-	ackedAt   int64
-	deleted   bool // or about to be
-	footprint *footprint
-	last      api.Answer // the last that was complete
+	row        view.Query
+	asked      api.Query
+	acked      *audit.Query // nil until it is acknowledged
+	ackedAt    int64
+	deleted    bool           // or about to be
+	lastBinEnd reading.Second // of a deleted one: at least
+	footprint  *footprint
+	last       api.Answer // the last that was complete
 
 	replaces, replacedBy *query // by a change
 }
@@ -132,7 +133,7 @@ func (c *cluster) deleteAny() {
 }
 
 func (c *cluster) delete(q *query, then func()) {
-	q.deleted = true
+	q.deleted, q.lastBinEnd = true, (c.Second()-2)/binS*binS
 	c.call(control.Request{DeleteQueries: []control.QueryRef{{ID: q.row.ID, Key: q.row.Key}}}, func(*control.Reply) {
 		c.logf("%s is deleted", q.row.ID)
 		then()

@@ -45,6 +45,7 @@ type Scheduler struct {
 	promptWork  time.Duration // that all prompt queries may take
 	overflowed  bool          // the queries that were in the view at the start have not all fitted, so some had no place before
 	established []uint64      // the keys of the large queries in that class
+	aside       int           // bytes; see SetAside
 	short       bool          // the last plan left some query without room
 
 	unsettled      reading.Second // when it last admitted queries that are older than itself, or ran two layouts
@@ -97,6 +98,12 @@ func (s *Scheduler) Admit(now reading.Second, queries []Review, redundant bool) 
 func (s *Scheduler) SetRedundant(a *Account, redundant bool) {
 	a.redundant = redundant
 	s.amend(a, a.booked.inherited)
+}
+
+// SetAside says how many bytes the rows of deleted queries take. They count like the fixed bytes of the others.
+func (s *Scheduler) SetAside(bytes int) {
+	s.unreserved.Add(int64(s.aside - bytes))
+	s.fixed, s.aside = s.fixed+bytes-s.aside, bytes
 }
 
 // Close gives back the room of a query that is gone.

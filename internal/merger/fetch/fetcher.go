@@ -9,6 +9,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -157,11 +158,14 @@ func (f *Fetcher) Silent(now node.Now, id city.StationID) bool {
 }
 
 // FrameBytes is the size of a group's last delivery, or a guess if there was none.
-func (f *Fetcher) FrameBytes(id city.StationID) int {
-	if g := f.groups[id]; g != nil && g.size > 0 {
+func (f *Fetcher) FrameBytes(id city.StationID) int { return cmp.Or(f.SeenFrameBytes(id), 32<<10) }
+
+// SeenFrameBytes is FrameBytes without the guess: it is 0 for a group that has sent nothing.
+func (f *Fetcher) SeenFrameBytes(id city.StationID) int {
+	if g := f.groups[id]; g != nil {
 		return g.size
 	}
-	return 32 << 10
+	return 0
 }
 
 // Lost fails the fetches in flight to a station whose connection broke, and subscribes there again soon.

@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -25,7 +26,7 @@ const (
 type Bin struct {
 	history.Row
 	NextDue reading.Second // of the bin's next row, or 0 if this is its last
-	Query   string
+	Query   *view.Query
 	Key     uint64 // the query's first
 	Panes   []sketch.Pane
 	Facts   observation.Facts // in seconds of the whole area
@@ -164,7 +165,7 @@ func (q *State) appendPanes(panes []sketch.Pane, r rowSpan) []sketch.Pane {
 }
 
 func (q *State) bin(r rowSpan, panes []sketch.Pane, facts observation.Facts) Bin {
-	return Bin{Row: r.Row, NextDue: q.times.NextDueBin(r.Start, r.Due, r.length), Query: q.ID, Key: q.HistoryKey(), Panes: panes, Facts: facts, Bound: q.Epsilon}
+	return Bin{Row: r.Row, NextDue: q.times.NextDueBin(r.Start, r.Due, r.length), Query: q.Query, Key: q.HistoryKey(), Panes: panes, Facts: facts, Bound: q.Epsilon}
 }
 
 // TakeBins returns the bins that have become complete. It must be called several times for each bin, with the newest sealed second.

@@ -185,9 +185,13 @@ func (r *Recorder) endOfStop(from reading.Second) reading.Second {
 // It reports whether that is in another part.
 func (r *Recorder) passBacklog(c *check) bool {
 	b := &r.backlog
-	from, awaited := b.firstMissing(c, r.isOverrun)
+	from, awaited := b.firstMissing(c, r.isExcused)
 	hopeless := b.rounds >= backlogRounds && b.seconds >= r.backlogPatience()
-	if b.more && from > b.to || hopeless && from < b.to {
+	r.reviewSuspended(c, hopeless)
+	if hopeless && from < b.to && r.givingUp.toNote == nil {
+		r.giveUpUnreadable(c)
+		from = b.to
+	} else if b.more && from > b.to {
 		from = b.to
 	}
 	if awaited < from && b.waits.from == 0 {
@@ -209,19 +213,16 @@ func (r *Recorder) passBacklog(c *check) bool {
 }
 
 // firstMissing returns the first due of the backlog that lacks a row which does not wait, and the first that lacks one which does. Either may be the check's end.
-func (b *backlog) firstMissing(c *check, excused func(key uint64) bool) (wanted, awaited reading.Second) {
+func (b *backlog) firstMissing(c *check, excused func(*expected, reading.Second) bool) (wanted, awaited reading.Second) {
 	wanted, awaited = c.to, c.to
 	for _, e := range c.lacking {
-		if excused(e.key) {
-			continue
-		}
 		awaitedTo := b.awaitedTo[e.firstKey]
 		for i, absent := range e.absent {
 			switch due := c.dues[e.from+i]; {
 			case absent == 0 || due < b.from:
 			case due < awaitedTo:
 				awaited = min(awaited, due)
-			default:
+			case !excused(&e, due):
 				wanted = min(wanted, due)
 			}
 		}

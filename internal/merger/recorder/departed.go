@@ -9,7 +9,6 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/unrecorded"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/parallel"
@@ -23,10 +22,10 @@ type departed struct {
 	bytes        int            // that it takes once it is compiled
 }
 
-// departedOf leaves the compiling to each remake. No budget covers these queries, and a long road takes a thousand times its record.
-func departedOf(q *query.State, end reading.Second, costly bool) departed {
+// departedOf leaves the compiling to each remake. A long road takes a thousand times its row.
+func departedOf(q *query.State, row *view.Query, end reading.Second, costly bool) departed {
 	d := departed{q.Outline(), end, costly, compiledBytes(q)}
-	d.Compiled = nil
+	d.Query, d.Compiled = row, nil
 	return d
 }
 
@@ -42,34 +41,34 @@ func (r *Recorder) Leave(q *query.State, newest reading.Second) {
 	}
 	verified := min(r.checkFrom, r.Queries.FirstNewBin())
 	if end := (newest + 1) / r.bin * r.bin; end > max(verified, q.FirstBin(r.bin)) {
-		r.keepDeparted(departedOf(q, end, q.Suspended()))
+		r.keepDeparted(departedOf(q, q.Query, end, q.Suspended()))
 	}
 }
 
 func (r *Recorder) keepDeparted(d departed) {
-	d.end = max(d.end, r.departed[d.Key].end)
+	if known, ok := r.departed[d.Key]; ok { // That may share its row with the view.
+		d.Query, d.end = known.Query, max(d.end, known.end)
+	}
 	r.departed[d.Key] = d
 }
 
-// NoteDeleted takes some of the view's records, before the table hears of the deletions that came with them.
-// They have the deleted queries whose bins the coordinators do not know to be stored, which the table may never have had.
-func (r *Recorder) NoteDeleted(records map[string][]byte) {
+// NoteDeleted takes some of the view's deleted queries, before the table hears of their deletions. The table may never have had them.
+func (r *Recorder) NoteDeleted(deleted map[string]view.Deleted) {
 	if r.History == nil {
 		return
 	}
 	var rows []*view.Query
 	var ends []reading.Second
-	for _, key := range unrecorded.KeysOf(records) {
-		end := unrecorded.EndOf(key)
-		for _, row := range unrecorded.Decode(records[key]) {
-			switch q := r.Queries.Find(row.Key); {
-			case q != nil && q.Key <= r.Counted(): // The checks have covered it so far.
-				if isRecorded(q) && end > r.Before() {
-					r.keepDeparted(departedOf(q, end, q.Suspended()))
-				}
-			case r.departed[row.Key].end < end && r.Queries.MayOwn(row):
-				rows, ends = append(rows, row), append(ends, end)
+	for _, id := range slices.Sorted(maps.Keys(deleted)) {
+		d := deleted[id]
+		switch q, end := r.Queries.Find(d.Key), d.End(r.View.City); {
+		case !r.View.AwaitsBins(d):
+		case q != nil && q.Key <= r.Counted(): // The checks have covered it so far.
+			if isRecorded(q) && end > r.Before() {
+				r.keepDeparted(departedOf(q, d.Query, end, q.Suspended()))
 			}
+		case r.departed[d.Key].end < end && r.Queries.MayOwn(d.Query):
+			rows, ends = append(rows, d.Query), append(ends, end)
 		}
 	}
 	if len(rows) > 0 {
@@ -84,7 +83,7 @@ func (r *Recorder) compileDeleted(rows []*view.Query, ends []reading.Second) {
 	r.Env.Background(func() {
 		parallel.For(workers, len(rows), func(i int) {
 			if q := table.OutlineOf(rows[i]); q != nil {
-				owned[i] = departedOf(q, ends[i], q.Compiled.Cover.IndexSize() > 0)
+				owned[i] = departedOf(q, rows[i], ends[i], q.Compiled.Cover.IndexSize() > 0)
 			}
 		})
 	}, func(node.Now) {
@@ -127,7 +126,7 @@ func (r *Recorder) binsOfDeleted(j *job) map[uint64][]reading.Second {
 	}
 	for _, batch := range j.batches {
 		for i := range batch.bins {
-			add(batch.bins[i].Query, batch.bins[i].Key, batch.bins[i].Start)
+			add(batch.bins[i].Query.ID, batch.bins[i].Key, batch.bins[i].Start)
 		}
 	}
 	for i := range j.remade {

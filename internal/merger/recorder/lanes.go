@@ -4,6 +4,7 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // A lane makes one remake at a time. The slow one is for the queries that the merger has had no room for, so that no other bins wait behind theirs.
@@ -13,6 +14,7 @@ type lane struct {
 
 	remake     *remake        // nil unless one is at work
 	remade     []history.Bin  // by the last one, until they are written
+	remadeOf   []*view.Query  // their queries
 	toRemake   *remake        // the queries of its span that it had no room for, or nil
 	remadeTo   reading.Second // the end of its span
 	remakesEnd reading.Second // of the round of remakes; new rows would otherwise keep it from returning to the old ones

@@ -53,7 +53,7 @@ type Config struct {
 	Delivered   func() reading.Second // the newest second of which any group has sent a frame
 	Workers     int
 	HasRoom     func() bool // for more bins to wait for the store
-	RemakeBytes int         // the most that the rows of one remake may take
+	RemakeBytes int         // the most that one remake may take: two thirds for its rows and queries, and a third for the frames that it reads
 }
 
 // roundsPerBin is how often each query is asked during a bin, at least. Very many bins are thus written over that part of the next.
@@ -95,7 +95,8 @@ type Recorder struct {
 	checkedAt reading.Second
 	missing   int // bins, at the last check
 
-	backlog backlog
+	backlog  backlog
+	givingUp givingUp
 
 	retired bool
 	retryAt time.Duration // of a retired recorder's next job
@@ -125,7 +126,8 @@ func (r *Recorder) Tick(newest reading.Second) {
 	all := r.inTurn()
 	taken := make([][]query.Bin, parallel.Chunks(len(all)))
 	parallel.ForChunked(min(r.Workers, 1+len(all)/queriesPerWorker), len(all), func(chunk, i int) { taken[chunk] = append(taken[chunk], all[i].TakeBins(newest)...) })
-	if r.History == nil {
+	if r.History == nil { // No frame need be held for it.
+		r.backlog.from, r.backlog.counted = r.View.FirstHold(newest), r.Queries.Counted()
 		return
 	}
 	r.slow.tick(r.backlogPatience())
@@ -176,13 +178,15 @@ func newBatch(second reading.Second, bins []query.Bin) batch {
 
 // A job writes some batches, and then may check the store.
 type job struct {
-	batches []batch
-	remade  []history.Bin
-	lanes   []*lane                     // that those are from
-	deleted map[uint64][]reading.Second // the starts of those bins whose queries no longer stand, by first key
-	check   *check
-	workers int
-	err     error
+	batches  []batch
+	remade   []history.Bin
+	remadeOf []*view.Query
+	lanes    []*lane                     // that those are from
+	deleted  map[uint64][]reading.Second // the starts of those bins whose queries no longer stand, by first key
+	note     *suspensionNote
+	check    *check
+	workers  int
+	err      error
 }
 
 func (r *Recorder) startJob() {
@@ -193,7 +197,8 @@ func (r *Recorder) startJob() {
 		n++
 	}
 	j := r.newJob(r.queue[:n])
-	if j.check = r.dueCheck(due - r.roundLength - min(r.roundLength, partnerLead)); n+len(j.remade) > 0 || j.check != nil {
+	j.note, j.check = r.givingUp.toNote, r.dueCheck(due-r.roundLength-min(r.roundLength, partnerLead))
+	if n+len(j.remade) > 0 || j.check != nil || j.note != nil {
 		r.start(j)
 	}
 }
@@ -203,7 +208,7 @@ func (r *Recorder) newJob(batches []batch) *job {
 	j := &job{batches: slices.Clone(batches), remade: slices.Concat(r.usual.remade, r.slow.remade)}
 	for _, l := range r.lanes() {
 		if len(l.remade) > 0 {
-			j.lanes = append(j.lanes, l)
+			j.lanes, j.remadeOf = append(j.lanes, l), append(j.remadeOf, l.remadeOf...)
 		}
 	}
 	return j
@@ -240,7 +245,11 @@ func (r *Recorder) start(j *job) {
 func (j *job) run(h *history.History, length reading.Second) {
 	ctx := context.Background()
 	j.err = j.write(ctx, h, length)
-	if j.purgeRemoved(ctx, h); j.err == nil && j.check != nil {
+	j.purgeRemoved(ctx, h)
+	if j.err == nil && j.note != nil {
+		j.err = j.note.write(ctx, h)
+	}
+	if j.err == nil && j.check != nil {
 		j.err = j.check.run(ctx, h)
 	}
 	for i := 0; j.err != nil && i < len(j.batches); i++ { // They stay in memory.
@@ -276,6 +285,9 @@ func (j *job) write(ctx context.Context, h *history.History, length reading.Seco
 			return err
 		}
 	}
+	if err := h.Define(ctx, j.remadeOf); err != nil {
+		return err
+	}
 	return h.Write(ctx, j.remade)
 }
 
@@ -290,7 +302,15 @@ func (j *job) writeNew(ctx context.Context, h *history.History, all []*query.Bin
 	if err := h.RecordedOf(ctx, first, last, from, to, func(b *history.Bin) { delete(unwritten, keyOf(b)) }); err != nil {
 		return err
 	}
-	chunks := slices.Collect(slices.Chunk(slices.DeleteFunc(all, func(b *query.Bin) bool { return unwritten[binKey{b.Key, b.Row}] != b }), mostRows))
+	all = slices.DeleteFunc(all, func(b *query.Bin) bool { return unwritten[binKey{b.Key, b.Row}] != b })
+	queries := make([]*view.Query, len(all))
+	for i, b := range all {
+		queries[i] = b.Query
+	}
+	if err := h.Define(ctx, queries); err != nil {
+		return err
+	}
+	chunks := slices.Collect(slices.Chunk(all, mostRows))
 	failures := make([]error, len(chunks))
 	parallel.For(j.workers, len(chunks), func(i int) {
 		rows := make([]history.Bin, len(chunks[i]))
@@ -303,7 +323,7 @@ func (j *job) writeNew(ctx context.Context, h *history.History, all []*query.Bin
 }
 
 func rowOf(b *query.Bin, length reading.Second) history.Bin {
-	row := b.Bin(b.Query, b.Key, length, b.NextDue)
+	row := b.Bin(b.Query.ID, b.Key, length, b.NextDue)
 	row.Observe(b.Facts)
 	row.Fill(b.Sum())
 	return row
@@ -334,8 +354,11 @@ func (r *Recorder) finishJob(j *job) {
 		r.backlog.moveTo(r.backlog.from)
 	}
 	for _, l := range j.lanes {
-		l.remade = nil
+		l.remade, l.remadeOf = nil, nil
 		r.remakeNextPiece(l)
+	}
+	if j.note != nil {
+		r.givingUp.noted(j.note)
 	}
 	if !r.retired && j.check != nil {
 		anotherPart := r.passBacklog(j.check)
@@ -366,7 +389,7 @@ func (r *Recorder) Status() Status {
 	} else if r.failure != nil {
 		s.Problem = fmt.Sprintf("History cannot be written: %.300v.", r.failure)
 	} else if !r.retired {
-		s.Problem = r.backlog.problem()
+		s.Problem = cmp.Or(r.givingUp.warning, r.backlog.problem())
 	}
 	return s
 }

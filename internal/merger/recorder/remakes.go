@@ -38,6 +38,7 @@ type remake struct {
 	awaited map[city.StationID]string
 
 	// These are made in the background.
+	rows    []*view.Query
 	binner  *history.Binner
 	tally   *pane.Tally[history.Row]
 	book    *orders.Book
@@ -123,7 +124,7 @@ func (r *Recorder) remakeNextPiece(l *lane) {
 		return
 	}
 	m := &remake{lane: l, from: rest.from, to: rest.to, gaps: rest.gaps, awaited: rest.awaited}
-	for bytes := 0; len(rest.queries) > 0 && bytes <= r.RemakeBytes; rest.queries, rest.wanted = rest.queries[1:], rest.wanted[1:] {
+	for bytes := 0; len(rest.queries) > 0 && bytes <= r.RemakeBytes/3*2; rest.queries, rest.wanted = rest.queries[1:], rest.wanted[1:] {
 		if q, own := r.find(rest.queries[0].Key); q != nil && own == l {
 			m.queries, m.wanted = append(m.queries, q), append(m.wanted, rest.wanted[0])
 			size := len(rest.wanted[0]) * history.BytesOfBin(history.MostSpeeds(q.Epsilon))
@@ -210,7 +211,7 @@ func (m *remake) prepare(c *city.City, everywhere *coverage.Territory) {
 			m.touched[home] = append(m.touched[home], touch{i, needsAll})
 		}
 	}
-	m.binner = history.BinnerOf(c, rows, compiled)
+	m.rows, m.binner = rows, history.BinnerOf(c, rows, compiled)
 	m.tally = m.binner.Tally()
 	for _, gap := range m.gaps {
 		m.tally.Add(gap)
@@ -231,7 +232,8 @@ func (r *Recorder) advanceRemake(now node.Now, m *remake) {
 		}
 		m.reading++
 		r.Source.Read(now, source.Request{
-			Extent: m.left[0], Cells: m.binner.Cells(m.left[0].Home), Book: book, MaxRows: blockRows, Priority: fetch.Bulk, Patience: readPatience,
+			Extent: m.left[0], Cells: m.binner.Cells(m.left[0].Home), Book: book, MaxRows: blockRows, MaxBytes: r.RemakeBytes / 3 / homes,
+			Priority: fetch.Bulk, Patience: readPatience,
 		}, func(now node.Now, result source.Result) {
 			m.reading, m.read = m.reading-1, append(m.read, result)
 			r.failedHomes[result.Home] = r.failedHomes[result.Home] || !result.Complete()
@@ -257,7 +259,8 @@ func (r *Recorder) advanceRemake(now node.Now, m *remake) {
 	}, func(now node.Now) {
 		if m.summing = false; last {
 			r.backlog.noteAwaited(m)
-			if m.lane.remake, m.lane.remade = nil, bins; len(bins) == 0 { // Otherwise the next piece follows once they are written.
+			m.lane.remake, m.lane.remade, m.lane.remadeOf = nil, bins, m.rows
+			if len(bins) == 0 { // Otherwise the next piece follows once they are written.
 				r.remakeNextPiece(m.lane)
 			}
 		} else {

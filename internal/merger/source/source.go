@@ -7,6 +7,7 @@ package source
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/fetch"
@@ -45,6 +46,7 @@ type Request struct {
 	Cells    []grid.Cell  // in order; nil for all of the home's
 	Bounds   *past.Bounds // if set, other readings are left out
 	MaxRows  int          // unless 0, the block ends with the second in which it has looked at about so many
+	MaxBytes int          // unless 0, it ends before its frames and rows may take more, or after one second
 	Book     *orders.Book // if set, only these queries will count the block, so a narrow link need not carry every reading
 	Priority fetch.Priority
 	Patience time.Duration // for which nothing may arrive, before the block is made without what is missing
@@ -101,6 +103,9 @@ func (s *Source) Read(now node.Now, r Request, done func(node.Now, Result)) {
 	if r.MaxRows > 0 {
 		r.To = min(r.To, r.From+1+reading.Second(r.MaxRows*frame.ReadingSize/(1+s.everywhere.Bytes(footprint, s.Fetcher.FrameBytes))))
 	}
+	if r.MaxBytes > 0 {
+		r.To = min(r.To, r.From+reading.Second(max(1, r.MaxBytes/(1+s.bytesOfSecond(r.Home)))))
+	}
 	j := &job{Request: r, grid: &c.Grid, later: c.Schedule.Later(), progressAt: now.Mono, done: done}
 	for _, g := range c.Schedule.All() {
 		needs := make([]*need, r.To-r.From)
@@ -114,6 +119,14 @@ func (s *Source) Read(now node.Now, r Request, done func(node.Now, Result)) {
 	}
 	s.jobs = append(s.jobs, j)
 	s.endJobs(func(other *job) bool { return other == j && j.open == 0 })
+}
+
+// bytesOfSecond is about what a job holds for one due second of a home. Any share keeps its whole frame, and an open frame has a share for
+// each cell, even in each later grace. In a sparse city those take far more than the readings.
+// It makes no guess at a group that has sent nothing, since each further job would wait for that again.
+func (s *Source) bytesOfSecond(home city.StationID) int {
+	const copies, perCell = 3, int(unsafe.Sizeof(frame.Share{})) + 16 // the frame, and rows of twice its size
+	return copies*s.Fetcher.SeenFrameBytes(home) + perCell*len(s.everywhere.CellsOf(home))*len(s.View.City.Schedule.All())
 }
 
 // lookFor takes what is at hand of a group, and fetches the rest.

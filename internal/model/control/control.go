@@ -60,6 +60,8 @@ type Request struct {
 	GetQuery      *string           `cbor:",omitempty"`
 	DeleteQueries []QueryRef        `cbor:",omitempty"`
 
+	ReleaseDeleted []string `cbor:",omitempty"` // the ids of rows; see view.Deleted
+
 	GetRecord   *string      `cbor:",omitempty"`
 	WriteRecord *RecordWrite `cbor:",omitempty"`
 	DutyWrite   *DutyWrite   `cbor:",omitempty"`
@@ -94,7 +96,7 @@ type Request struct {
 
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
-	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || r.WriteRecord != nil || r.DutyWrite != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Audit != nil ||
+	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || len(r.ReleaseDeleted) > 0 || r.WriteRecord != nil || r.DutyWrite != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Audit != nil ||
 		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.Succession != nil || r.SkipKeys || r.MasksAgreed != 0
 }
 

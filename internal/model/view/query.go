@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -182,4 +183,15 @@ func (q *Query) FirstCreated() int64 {
 // FirstBin is the start of the query's first bin of history, in a city whose bins have a given length.
 func (q *Query) FirstBin(length reading.Second) reading.Second {
 	return (reading.SecondOf(q.HistorySince())/length + 1) * length
+}
+
+// Bytes is the least memory that the query takes in a view.
+func (q *Query) Bytes() int {
+	size := int(unsafe.Sizeof(*q)) + len(q.ID) + len(q.Name) + len(q.Request)
+	for _, part := range q.Area {
+		for _, ring := range part {
+			size += len(ring) * int(unsafe.Sizeof(ring[0]))
+		}
+	}
+	return size
 }

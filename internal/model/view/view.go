@@ -27,7 +27,8 @@ type View struct {
 	Nodes      map[string]Node
 	Groups     map[city.StationID]Group
 	Layouts    map[int64]Layout
-	Queries    map[string]*Query // empty at the coordinators, which keep them packed
+	Queries    map[string]*Query  // empty at the coordinators, which keep them packed
+	Deleted    map[string]Deleted // by the id of its row; likewise
 	Plan       map[grid.Cell]CellPlan
 	Deliveries map[city.StationID]Delivery // those that differ from UsualDelivery
 	Records    map[string][]byte           // whatever else is durable, such as alert rules, by "kind/id"
@@ -53,7 +54,7 @@ type Cluster struct {
 	ArchiveLead Lead    `cbor:",omitzero"`
 	// ArchivedFrom is the due second with which the archive began, when it was last turned on.
 	ArchivedFrom reading.Second `cbor:",omitempty"`
-	// Recorded is a due second before which history needs no frames. It is 0 until mergers have reported one.
+	// Recorded is a due second before which history needs no frames. It is 0 only until the leader has set the first.
 	Recorded    reading.Second `cbor:",omitempty"`
 	HistoryLead Lead           `cbor:",omitzero"`
 
@@ -127,6 +128,7 @@ type Update struct {
 	Groups     Changes[city.StationID, Group]    `cbor:",omitzero"`
 	Layouts    Changes[int64, Layout]            `cbor:",omitzero"`
 	Queries    Changes[string, *Query]           `cbor:",omitzero"`
+	Deleted    Changes[string, Deleted]          `cbor:"-"` // see SetRows
 	Plan       Changes[grid.Cell, CellPlan]      `cbor:",omitzero"`
 	Deliveries Changes[city.StationID, Delivery] `cbor:",omitzero"`
 	Records    Changes[string, []byte]           `cbor:",omitzero"`
@@ -177,6 +179,7 @@ func (v *View) Apply(u *Update) error {
 	apply(&v.Groups, &u.Groups, snapshot)
 	apply(&v.Layouts, &u.Layouts, snapshot)
 	apply(&v.Queries, &u.Queries, snapshot)
+	apply(&v.Deleted, &u.Deleted, snapshot)
 	apply(&v.Plan, &u.Plan, snapshot)
 	apply(&v.Deliveries, &u.Deliveries, snapshot)
 	apply(&v.Records, &u.Records, snapshot)
@@ -222,6 +225,7 @@ func (v *View) Snapshot() *Update {
 	u.Groups.Put = v.Groups
 	u.Layouts.Put = v.Layouts
 	u.Queries.Put = v.Queries
+	u.Deleted.Put = v.Deleted
 	u.Plan.Put = v.Plan
 	u.Deliveries.Put = v.Deliveries
 	u.Records.Put = v.Records

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"unsafe"
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
@@ -38,9 +37,9 @@ func (s *stagedQueries) add(v *view.View, p *wire.QueryPiece) {
 	s.QueryTransfer, s.asOf = p.QueryTransfer, max(s.asOf, p.AsOf)
 	for _, q := range p.Changes.Queries {
 		if earlier := s.put[q.ID]; earlier != nil {
-			s.bytes -= sizeOf(earlier)
+			s.bytes -= earlier.Bytes()
 		}
-		switch old := v.Queries[q.ID]; {
+		switch old := v.Row(q.ID); {
 		case q.IsTombstone():
 			delete(s.put, q.ID)
 			delete(s.kept, q.ID)
@@ -50,25 +49,14 @@ func (s *stagedQueries) add(v *view.View, p *wire.QueryPiece) {
 		case old != nil && old.Key == q.Key:
 			delete(s.put, q.ID)
 			delete(s.dropped, q.ID)
-			s.kept[old.ID] = true
+			s.kept[q.ID] = true
 		default:
 			delete(s.kept, q.ID)
 			delete(s.dropped, q.ID)
 			s.put[q.ID] = q
-			s.bytes += sizeOf(q)
+			s.bytes += q.Bytes()
 		}
 	}
-}
-
-// sizeOf is the least memory that a query takes in a view.
-func sizeOf(q *view.Query) int {
-	size := int(unsafe.Sizeof(*q)) + len(q.ID) + len(q.Name) + len(q.Request)
-	for _, part := range q.Area {
-		for _, ring := range part {
-			size += len(ring) * int(unsafe.Sizeof(ring[0]))
-		}
-	}
-	return size
 }
 
 // checkFit refuses to take more pieces than a node's memory holds. A memory of 0 is no limit.
@@ -84,6 +72,6 @@ func (s *stagedQueries) complete(u *view.Update, needs wire.QueryTransfer) bool 
 	if s.Since != needs.Since || s.Began < needs.Began || s.Through < needs.Through || s.asOf > u.Revision {
 		return false
 	}
-	u.Queries = view.Changes[string, *view.Query]{Put: s.put, Drop: slices.Sorted(maps.Keys(s.dropped)), Kept: s.kept}
+	u.SetRows(view.Changes[string, *view.Query]{Put: s.put, Drop: slices.Sorted(maps.Keys(s.dropped)), Kept: s.kept})
 	return true
 }

@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/lease"
@@ -194,12 +197,31 @@ type Written struct {
 
 	Unrecorded     []city.StationID `cbor:",omitempty"` // the homes of the queries whose history waits for such readings
 	OthersRecorded reading.Second   `cbor:",omitempty"` // of the other homes
+
+	GivenUp []GivenUp `cbor:",omitempty"` // what Recorded and OthersRecorded have passed, although the store lacks it
+}
+
+// GivenUp says that some queries will never get some of the bins that were due in a span.
+type GivenUp struct {
+	From, To  reading.Second
+	IDs       []string // of the first few queries
+	Suspended bool     `cbor:",omitempty"` // or else the readings could not be had
+}
+
+// Add takes in further bins of a query.
+func (g *GivenUp) Add(id string, from, to reading.Second) {
+	const mostIDs = 20
+	g.From, g.To = min(cmp.Or(g.From, from), from), max(g.To, to)
+	if len(g.IDs) < mostIDs && !slices.Contains(g.IDs, id) {
+		g.IDs = append(slices.Clip(g.IDs), id)
+	}
 }
 
 // Add takes in further territories.
 func (w *Written) Add(other Written) {
 	w.Recorded, w.Archived = min(w.Recorded, other.Recorded), min(w.Archived, other.Archived)
 	w.Waiting, w.OthersArchived = append(w.Waiting, other.Waiting...), min(w.OthersArchived, other.OthersArchived)
+	w.GivenUp = append(w.GivenUp, other.GivenUp...)
 	w.Counted, w.Began = min(w.Counted, other.Counted), max(w.Began, other.Began)
 	w.Unrecorded, w.OthersRecorded = append(w.Unrecorded, other.Unrecorded...), min(w.OthersRecorded, other.OthersRecorded)
 }

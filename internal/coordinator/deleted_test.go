@@ -1,0 +1,68 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+func (w *simCluster) deletedAt(name string) []view.Deleted {
+	w.Run(2 * time.Second)
+	return slices.Collect(maps.Values(w.hosts[name].attached.View().Deleted))
+}
+
+func TestADeletedQueryKeepsAHiddenRowThroughFailoversUntilItIsReleased(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.Run(5 * time.Second)
+	plain := testQuery("plain")
+	plain.NoHistory = true
+	key := w.put(testQuery("a"), plain)[0].Key
+	w.remove("a")
+	w.remove("plain")
+	w.put(testQuery("a"))
+	w.elect("coordinator-1")
+	for _, name := range []string{"merger-0", "gateway-0"} {
+		if deleted := w.deletedAt(name); len(deleted) != 1 || deleted[0].ID != "a" || deleted[0].Key != key || len(deleted[0].Area) == 0 {
+			t.Fatalf("%s has %+v", name, deleted)
+		}
+	}
+	row := w.deletedAt("gateway-0")[0].RowID()
+	w.expect(control.ErrNotFound, control.Request{GetQuery: &row})
+	w.expect(nil, control.Request{DeleteQueries: []control.QueryRef{{ID: row, Key: key}}})
+	if status := w.expect(nil, control.Request{Status: true}).Status; status.Queries != 1 || len(w.deletedAt("gateway-0")) != 1 {
+		t.Errorf("the status has %d queries, or a user has removed the row", status.Queries)
+	}
+	w.expect(nil, control.Request{ReleaseDeleted: []string{row, "a"}})
+	if len(w.deletedAt("merger-0"))+len(w.deletedAt("gateway-0")) > 0 || len(w.queries()) != 1 {
+		t.Errorf("the row is left, or a query was released in its place")
+	}
+}
+
+func TestDeletedQueriesCountAgainstAdmissionAndNoDeletionIsRefused(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.gatewayMemory = 100_000
+	w.Run(5 * time.Second)
+	q := testQuery("q")
+	q.Kept = 10_000
+	made, refusal := 0, (*control.Failure)(nil)
+	for ; refusal == nil && made < 1000; made++ {
+		refusal = w.put(q)[0].Failure
+		w.remove("q")
+	}
+	if refusal == nil || made < 100 || !strings.Contains(refusal.Detail, "deleted queries count") {
+		t.Fatalf("after %d queries have come and gone: %v", made, refusal)
+	}
+	var rows []string
+	for _, d := range w.deletedAt("gateway-0") {
+		rows = append(rows, d.RowID())
+	}
+	w.expect(nil, control.Request{ReleaseDeleted: rows})
+	if refusal := w.put(q)[0].Failure; refusal != nil {
+		t.Error(refusal)
+	}
+}

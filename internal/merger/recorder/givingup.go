@@ -1,0 +1,123 @@
+package recorder
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// givingUp announces the bins whose frames are let go although the store lacks them. The report that releases those frames
+// also names the bins, for the audit log. Those of suspended queries get a warning long before, and a note in the store first.
+type givingUp struct {
+	warning string
+	toNote  *suspensionNote           // nil unless one waits to be written
+	notedTo map[uint64]reading.Second // by first key: the due second before which the store has such a note
+
+	suspended, unreadable wire.GivenUp // since the coordinators' hold
+}
+
+// A suspensionNote is the rows of suspended queries that one check has found to be beyond saving.
+type suspensionNote struct {
+	wire.GivenUp
+	firstKeys        map[uint64]bool
+	firstBin, binEnd reading.Second
+}
+
+func (n *suspensionNote) write(ctx context.Context, h *history.History) error {
+	return h.NoteSuspended(ctx, slices.Sorted(maps.Keys(n.firstKeys)), n.firstBin, n.binEnd)
+}
+
+// GivenUp returns what Before and Waiting have passed without its bins, as far as the coordinators still hold its frames.
+func (r *Recorder) GivenUp() (all []wire.GivenUp) {
+	for _, g := range []*wire.GivenUp{&r.givingUp.suspended, &r.givingUp.unreadable} {
+		if g.To <= r.View.Cluster.Recorded {
+			*g = wire.GivenUp{}
+		} else {
+			all = append(all, *g)
+		}
+	}
+	return all
+}
+
+// isExcused reports whether the backlog may pass a missing row. What the archive has, gateways make from that.
+func (r *Recorder) isExcused(e *expected, due reading.Second) bool {
+	return due < r.givingUp.notedTo[e.firstKey] || r.View.Cluster.Archives(due) && r.isOverrun(e.key)
+}
+
+// reviewSuspended warns of the suspended queries whose missing rows are half way to the end of the retention.
+// It prepares the note for those that have reached it, if the slow lane is overrun or the backlog hopeless.
+func (r *Recorder) reviewSuspended(c *check, hopeless bool) {
+	g, retention := &r.givingUp, reading.Second(r.View.City.RetentionS)
+	note := &suspensionNote{GivenUp: wire.GivenUp{Suspended: true}, firstKeys: map[uint64]bool{}, firstBin: query.LastSecond}
+	late, example, notedTo := 0, "", map[uint64]reading.Second{}
+	for i := range c.lacking {
+		e := &c.lacking[i]
+		if noted, ok := g.notedTo[e.firstKey]; ok {
+			notedTo[e.firstKey] = noted
+		}
+		q, l := r.find(e.key)
+		if q == nil || !l.isSlow {
+			continue
+		}
+		lost := reading.Second(0)
+		if r.isOverrun(e.key) {
+			lost = c.times.Retained(r.newest) + 1
+		} else if hopeless {
+			lost = r.backlog.to
+		}
+		warned := false
+		for row := range c.absentRows(e) {
+			if r.View.Cluster.Archives(row.Due) || row.Due < r.backlog.from || r.isExcused(e, row.Due) {
+				continue
+			}
+			warned = warned || row.Due < lost || row.Due+r.bin <= r.newest-retention/2
+			if row.Due < lost && row.Due >= r.backlog.awaitedTo[e.firstKey] {
+				note.Add(q.ID, row.Due, row.Due+r.bin)
+				note.firstKeys[e.firstKey], note.firstBin, note.binEnd = true, min(note.firstBin, row.Start), max(note.binEnd, row.Start+r.bin)
+			}
+		}
+		if warned {
+			late, example = late+1, q.ID
+		}
+	}
+	g.notedTo, g.toNote, g.warning = notedTo, nil, ""
+	if len(note.firstKeys) > 0 {
+		g.toNote = note
+	}
+	if late > 0 {
+		g.warning = fmt.Sprintf("The history of %d suspended queries, such as %.100q, falls behind. If that goes on, their bins are given up when they are %v old. "+
+			"To save them, turn the archive on, or make room for the queries.", late, example, time.Duration(retention)*time.Second)
+	}
+}
+
+// noted takes a note that has been stored.
+func (g *givingUp) noted(n *suspensionNote) {
+	for key := range n.firstKeys {
+		g.notedTo[key] = max(g.notedTo[key], n.To)
+	}
+	g.suspended.Suspended, g.toNote = true, nil
+	for _, id := range n.IDs {
+		g.suspended.Add(id, n.From, n.To)
+	}
+}
+
+// giveUpUnreadable takes the rows of the backlog's part that no station has the readings for.
+func (r *Recorder) giveUpUnreadable(c *check) {
+	for i := range c.lacking {
+		e := &c.lacking[i]
+		q, _ := r.find(e.key)
+		for row := range c.absentRows(e) {
+			wanted := row.Due >= max(r.backlog.from, r.backlog.awaitedTo[e.firstKey]) && row.Due < r.backlog.to
+			if q != nil && wanted && !r.isExcused(e, row.Due) && !r.View.Cluster.Archives(row.Due) {
+				r.givingUp.unreadable.Add(q.ID, row.Due, row.Due+r.bin)
+			}
+		}
+	}
+}
