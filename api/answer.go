@@ -48,7 +48,7 @@ type Answer struct {
 
 	Standing *float64 `json:"standing,omitempty" doc:"When ok or empty: the exact share of the readings whose speed is 0, whatever the query's weight. From 0.9 on the traffic is at a standstill. Absent if the query has min_speed_mps, which leaves those readings out, and for history that was recorded without it."`
 
-	Thin bool `json:"thin,omitempty" doc:"When ok or empty: one vehicle can account for the readings, but for at most four. The figures are true of them, but show no standstill, and get no rank or verdict. Absent if not."`
+	Thin bool `json:"thin,omitempty" doc:"When ok or empty: one vehicle can account for the readings, but for at most two. The figures are true of them, but show no standstill, and get no rank or verdict. Absent if not."`
 
 	Verdict *Verdict `json:"verdict,omitempty" doc:"Only in a list that was asked for with verdicts=true."`
 

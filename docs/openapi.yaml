@@ -342,7 +342,7 @@ components:
             - gap
           type: string
         thin:
-          description: "When ok or empty: one vehicle can account for the readings, but for at most four. The figures are true of them, but show no standstill, and get no rank or verdict. Absent if not."
+          description: "When ok or empty: one vehicle can account for the readings, but for at most two. The figures are true of them, but show no standstill, and get no rank or verdict. Absent if not."
           type:
             - boolean
             - "null"
@@ -1175,7 +1175,7 @@ components:
             - array
             - "null"
         weight:
-          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees.
+          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees, if all vehicles report equally often.
           enum:
             - time
             - distance
@@ -1517,7 +1517,7 @@ components:
           $ref: "#/components/schemas/Usage"
           description: What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration.
         weight:
-          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees.
+          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees, if all vehicles report equally often.
           enum:
             - time
             - distance
@@ -3111,7 +3111,7 @@ components:
             - array
             - "null"
         weight:
-          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees.
+          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees, if all vehicles report equally often.
           enum:
             - time
             - distance
@@ -3315,7 +3315,7 @@ components:
             - array
             - "null"
         weight:
-          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees.
+          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees, if all vehicles report equally often.
           enum:
             - time
             - distance
@@ -3487,7 +3487,7 @@ components:
             - string
             - "null"
         weight:
-          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees.
+          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees, if all vehicles report equally often.
           enum:
             - time
             - distance
@@ -3805,7 +3805,7 @@ components:
           $ref: "#/components/schemas/Usage"
           description: What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration.
         weight:
-          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees.
+          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees, if all vehicles report equally often.
           enum:
             - time
             - distance

@@ -20,7 +20,7 @@ type queryAddRoutesCommand struct {
 	Schedule string   `arg:"" type:"path" help:"A GTFS schedule: a zip file, or a folder."`
 	Route    []string `help:"Only these routes, by route_short_name or route_id. By default all bus and tram routes."`
 	Class    []string `enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"Count these classes of vehicle. By default bus on a bus route, and tram on a tram route."`
-	Weight   string   `default:"time" enum:"time,distance" help:"By time, the mean includes the time spent standing. By distance, percentiles compare with a roadside survey's."`
+	Weight   string   `default:"time" enum:"time,distance" help:"By time, the mean includes the time spent standing. By distance, percentiles estimate a roadside survey's, if all vehicles report equally often."`
 	stretchFlags
 }
 

@@ -22,7 +22,7 @@ type queryAddStreetsCommand struct {
 	Box     *box     `placeholder:"W,S,E,N" help:"Only the streets that reach into this rectangle."`
 	Kind    []string `enum:"motorway,trunk,primary,secondary,tertiary,minor" help:"Only these kinds of road: ${enum}."`
 	Class   []string `enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"Count only these classes of vehicle, such as car,truck."`
-	Weight  string   `default:"distance" enum:"time,distance" help:"By distance, percentiles compare with a roadside survey's. By time, each reading counts once."`
+	Weight  string   `default:"distance" enum:"time,distance" help:"By distance, percentiles estimate a roadside survey's, if all vehicles report equally often. By time, each reading counts once."`
 	Replace bool     `help:"Make again the queries whose corridors take in another road. Their history so far is kept as that of deleted queries."`
 	Limits  bool     `help:"Give earlier queries the limits that the streets now have. They keep their history."`
 	Relabel bool     `help:"Give earlier queries the labels that new ones get. They keep their history."`

@@ -13,7 +13,7 @@ type measureFlags struct {
 	Heading   headings  `placeholder:"FROM,TO" help:"Count only vehicles that head from one degree clockwise to another, such as 315,45, or within 45 degrees of north, northeast and so on."`
 	Direction string    `placeholder:"along|against" help:"Count only vehicles that travel along a corridor's line, or against it."`
 	Class     []string  `enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"Count only these classes: car, truck, bus, tram, motorcycle, bicycle, other."`
-	Weight    string    `enum:"time,distance" default:"time" help:"Weigh readings by time, or by distance to compare them with a roadside survey."`
+	Weight    string    `enum:"time,distance" default:"time" help:"Weigh readings by time, or by distance to estimate a roadside survey, if all vehicles report equally often."`
 	Above     []float64 `placeholder:"SPEED" help:"Give the share above each of these speeds too."`
 }
 

@@ -127,6 +127,7 @@ type Step struct {
 	Start           reading.Second
 	CutoffMS        int64
 	Imported        float64
+	MostInStop      int // as in history.Answer, or 0 if it is not known
 	StandingUnknown bool
 	Suspended       bool
 	UnjudgedUnknown bool
@@ -167,7 +168,11 @@ func (e *Event) Standing() (share float64, known bool) {
 
 // Evidence returns what is left of an answer without one vehicle's stop.
 func (e *Event) Evidence() answer.Evidence {
-	return e.Answer.Evidence(int(e.Answer.End - e.Start()))
+	most := int(e.Answer.End - e.Start())
+	if e.Step != nil && e.Step.MostInStop > 0 {
+		most = min(most, e.Step.MostInStop)
+	}
+	return e.Answer.Evidence(most)
 }
 
 // AppendJSON adds the event in the form of the public API. Every query's answer is written within

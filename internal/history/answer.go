@@ -39,7 +39,8 @@ type Answer struct {
 	StandingUnknown bool  // some of its bins do not say how many readings stood still
 	UnjudgedUnknown bool  // or how many the query's filter could not judge
 
-	Suspended bool // it is incomplete, and bins of it were given up while its query was suspended
+	Suspended  bool // it is incomplete, and bins of it were given up while its query was suspended
+	MostInStop int  // how many readings the bins that one vehicle's stop can reach have, at most
 
 	lackingFrom reading.Second // as in wholeBins, if the step lacks only additions
 }
@@ -278,6 +279,8 @@ func (c *chunk) answer(query, step int, s *total) {
 	} else {
 		a.Imported, a.StandingUnknown = share(float64(s.imported)), s.standingUnknown
 		a.UnjudgedUnknown, a.SilentShare = s.unjudgedUnknown, answer.CeilShare(float64(s.silent), float64(selected))
+		binsOfStop := 1 + (answer.StopS-1+int(c.period.bin)-1)/int(c.period.bin)
+		a.MostInStop = binsOfStop * int(min(s.fullest, answer.StopS))
 		s.window.Answer(&c.queries[a.Query].Spec, &a.Answer)
 		a.CutoffMS = c.period.times.Cutoff(c.period.dueBefore(step), 0)
 		a.MayGrow = s.mayGrow || s.bins < selected && len(c.period.times.Later()) > 0

@@ -36,6 +36,7 @@ type wholeBins struct {
 	bins, imported, silent                    int
 	mayGrow, standingUnknown, unjudgedUnknown bool
 	facts                                     observation.Facts
+	fullest                                   uint64 // the most readings in any one
 
 	unfinished  int            // further bins, which lack an addition
 	lackingFrom reading.Second // when the first of those was due, or 0
@@ -46,6 +47,7 @@ func (w *wholeBins) add(other *wholeBins) {
 	w.mayGrow, w.standingUnknown = w.mayGrow || other.mayGrow, w.standingUnknown || other.standingUnknown
 	w.silent, w.unjudgedUnknown = w.silent+other.silent, w.unjudgedUnknown || other.unjudgedUnknown
 	w.facts.Add(other.facts)
+	w.fullest = max(w.fullest, other.fullest)
 	w.unfinished, w.lackingFrom = w.unfinished+other.unfinished, earlierOf(w.lackingFrom, other.lackingFrom)
 }
 
@@ -81,7 +83,9 @@ func (c *chain) next(b *Bin, dueBeforeMS int64, visit func(*term)) {
 		c.hold(*t)
 		return
 	}
+	t.fullest = b.Count
 	for i := range c.held {
+		t.fullest += c.held[i].totals.Count
 		visit(&c.held[i])
 	}
 	c.held = c.held[:0]

@@ -86,7 +86,7 @@ func (r *Rule) mayFire(s *State, a *api.Answer) bool {
 	}
 	reports := 1
 	if r.ReportS == 0 { // Nothing says that two reports are of one vehicle, so they may be any two stops.
-		reports = max(2, min(r.window.seconds/60, answer.LeastOthers))
+		reports = 2
 	}
 	return s.Run.Reports >= reports || r.outweighsOneStop(s, a)
 }

@@ -14,7 +14,7 @@ const (
 	// StopS outlasts the red of nearly every signal, and a bus's halt.
 	StopS = 90
 	// LeastOthers is how many readings must be left. Fewer are often a second car at the same signal.
-	LeastOthers = 5
+	LeastOthers = 3
 	// DenseCount is the count from which one stop matters too little for its time to be looked for.
 	DenseCount = 5 * StopS
 )
@@ -104,8 +104,8 @@ func (e Evidence) StaysBelow(mps float64) bool {
 // standstillTenths is api.StandstillShare.
 const standstillTenths = 9
 
-// Evidence weighs an answer whose window or period lasts some seconds. If the merger has not said when the readings were taken, the stop
-// may be among any of them.
+// Evidence weighs an answer in which one vehicle had so many seconds to report, such as those of its window.
+// If the merger has not said when the readings were taken, the stop may be among any of them.
 func (a *Answer) Evidence(seconds int) Evidence {
 	mean := a.Mean
 	if a.Flow.MeanByTime != 0 {
