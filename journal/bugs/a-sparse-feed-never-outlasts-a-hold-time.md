@@ -1,6 +1,6 @@
 # A jam in a sparse feed never outlasts a hold time
 
-Fixed for vehicles that report one by one. **Open** for the three cases under "What is left".
+Fixed in 0.10.0, as [the end](#the-end) says. What comes before it is the state of 0.9.0.
 
 **Found by** an independent test of [the fix for one car's stop](one-stop-passes-for-a-jam.md), which caused it.
 
@@ -24,4 +24,9 @@ The buses then fired, but so did a stop of 5 s every 90 s, as at a traffic light
 
 **Rejected.** Firing on one report, which is the bug that was mended. Adding up the breaches' times, which breaks that promise.
 
-**Test.** `TestABusThatReportsLessOftenThanTheWindowOutlastsAHoldTime` and `TestStopsThatAreFarApartAreNoSightingsOfOneJam`. `TestBusesThatSeldomReportAndWithinSecondsOfEachOtherOutlastAHoldTime` is expected to fail.
+## The end
+
+A rule states `report_s`, and is refused if its query's window is shorter. Buses then fire at their second report, alone or together, every 120 or 400 s, and with a hold as long as the window.
+A rule without it takes the window, and fires at the third report of vehicles that report at least every two windows. Nothing in the frames tells a longer silence from an empty road ([why](one-stop-passes-for-a-jam.md#the-end)).
+
+**Test.** `TestBusesFireAtTheirSecondReportIfTheRuleStatesTheirInterval`, `TestBusesThatSeldomReportAndWithinSecondsOfEachOtherOutlastAHoldTime`, `TestABusThatReportsLessOftenThanTheWindowOutlastsAHoldTime` and `TestStopsThatAreFarApartAreNoSightingsOfOneJam`.

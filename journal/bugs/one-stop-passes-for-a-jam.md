@@ -1,6 +1,6 @@
 # One car's stop passes for a jam
 
-Fixed for an alert's hold time. **Open** for the ranking, and for three stops in a row.
+Fixed in 0.10.0, as [the end](#the-end) says. What comes before it is the state of 0.9.0.
 
 **Found by** an independent test of the page.
 
@@ -27,4 +27,11 @@ That marks the car's stop. But it also marks one bus, or eight within 10 s, that
 **Cost.** Four to six bytes in each answer that is kept, on 14 for a street's. A jam fires with the first report after its hold time, so later by up to the feed's interval, or by two if its reports come in bursts.
 A feed that reports less often than the window is long [can be missed](a-sparse-feed-never-outlasts-a-hold-time.md).
 
-**Test.** `TestOneShortStopDoesNotOutlastAHoldTime`, `TestTwoShortStopsDoNotOutlastAHoldTime`, `TestASilenceCountsTowardsAHoldTimeOnlyInTheRhythmOfItsFeed`, `TestAJamIsRankedHoweverSeldomItsVehiclesReport`. `TestOneShortStopDoesNotRankBeforeAQueue` and `TestThreeShortStopsDoNotOutlastAHoldTime` are expected to fail.
+## The end
+
+The promise that standstills rank first is withdrawn. [One stop is set aside](../thin-evidence.md) before any claim, and the ranking is by delay. A rule states `report_s`, and no longer works out a rhythm.
+
+**What no node can do.** Three cars that each stop for 5 s, 40 s apart, give the same frames as five standing buses that report every 40 s. So a rule without `report_s` must err on one side, and takes the side of firing, once such stops have gone on for over 90 s.
+Likewise a car that reports ten times a second gives the frames of ten that report once, and a parked car those of one in gridlock. The manual says all three.
+
+**Test.** `TestOneShortStopDoesNotRankBeforeAQueue`, `TestOneStopAmongPassingCarsIsNoJamAndNoDelay`, `TestOneStopRaisesNoAlertWhateverTheRule`, `TestThreeShortStopsDoNotOutlastAHoldTime`, `TestASilenceCountsTowardsAHoldTimeOnlyWithinTheStatedInterval`, `TestTheCommandsClaimAQueueButNothingFromOneStop`.
