@@ -53,6 +53,7 @@ type ClusterStatus struct {
 	Masks        []Mask         `json:"masks,omitempty"`
 	MasksUnsure  bool           `json:"masks_unsure,omitempty" doc:"The cluster may have been put back from a snapshot, so all windows are incomplete until a gateway has read the masks in the store of history."`
 	Nodes        []NodeStatus   `json:"nodes"`
+	Coordinators []Coordinator  `json:"coordinators,omitempty" doc:"Absent while none leads, and with a lone coordinator or an outside etcd."`
 	Groups       []GroupStatus  `json:"groups"`
 	Layouts      []LayoutStatus `json:"layouts"`
 	Sources      []SourceStatus `json:"sources,omitempty"`

@@ -953,6 +953,13 @@ components:
             - "null"
         cluster:
           type: string
+        coordinators:
+          description: Absent while none leads, and with a lone coordinator or an outside etcd.
+          items:
+            $ref: "#/components/schemas/Coordinator"
+          type:
+            - array
+            - "null"
         first_ms:
           format: int64
           type: integer
@@ -1294,6 +1301,69 @@ components:
           type: string
       required:
         - query
+      type: object
+    Coordinator:
+      additionalProperties: false
+      properties:
+        address:
+          description: Its host and port for nodes, as in --coordinators.
+          maxLength: 300
+          type: string
+        etcd_address:
+          description: Its host and port for the other coordinators, as in --etcd-peers.
+          maxLength: 300
+          type: string
+        name:
+          pattern: ^coordinator-[A-Za-z0-9._-]{1,100}$
+          patternDescription: a name such as coordinator-3
+          type: string
+        votes:
+          description: It is in the set that commits writes. The leader leaves silent ones out, down to three, and admits them again.
+          type: boolean
+      required:
+        - votes
+        - name
+        - address
+        - etcd_address
+      type: object
+    CoordinatorChange:
+      additionalProperties: false
+      properties:
+        add:
+          description: New ones, or new places of ones that are down.
+          items:
+            $ref: "#/components/schemas/CoordinatorPlace"
+          maxItems: 5
+          type:
+            - array
+            - "null"
+        remove:
+          items:
+            type: string
+          maxItems: 5
+          type:
+            - array
+            - "null"
+      type: object
+    CoordinatorPlace:
+      additionalProperties: false
+      properties:
+        address:
+          description: Its host and port for nodes, as in --coordinators.
+          maxLength: 300
+          type: string
+        etcd_address:
+          description: Its host and port for the other coordinators, as in --etcd-peers.
+          maxLength: 300
+          type: string
+        name:
+          pattern: ^coordinator-[A-Za-z0-9._-]{1,100}$
+          patternDescription: a name such as coordinator-3
+          type: string
+      required:
+        - name
+        - address
+        - etcd_address
       type: object
     DeletedQueries:
       additionalProperties: false
@@ -5475,6 +5545,89 @@ paths:
         - token:
             - read
       summary: Show the city's box, stations, grid and settings
+  /v1/coordinators:
+    patch:
+      description: The change takes some seconds, in which none leads. It is made once coordinators in /v1/status shows it. A leader that is replaced before then forgets it, so send it again if that takes over 10 s. The same request again is harmless.
+      operationId: change-coordinators
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/CoordinatorChange"
+        required: true
+      responses:
+        "202":
+          description: Accepted
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Add, move and remove coordinators
   /v1/export:
     get:
       description: By default the last five minutes. A row for each percentile and each share of an ok answer, and one for each other answer.

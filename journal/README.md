@@ -107,6 +107,8 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Two coordinators of three](two-coordinators.md) | Writes waited for an in-sync set that the stations recorded, so that any two could usually resume. It has been replaced. |
 | [Coordinators that wedged](coordinator-recovery.md) | A simulation of their recovery found two wedges. One vote now begins a generation, whether two members are up or three. |
 | [Views on disk](saved-views.md) | After 8 s without a leader a node started from its saved view. It has been replaced. |
+| [Changing the set of voters](changing-the-voters.md) | Five coordinators shrink to three beside a dark zone, and grow again. The set belongs to a generation, which a majority that has not restarted can begin alone. |
+| [Coordinators whose connections stall](stalled-paths.md) | Raft's streams time out, and a leader that loses large packets falls silent. |
 | [Three coordinators or five](three-or-five.md) | A start hears a majority and one more, the store never goes back, and no node starts without it. A new cluster's past is unknown until an operator says otherwise. |
 | [A million queries at the coordinators](query-log.md) | They are stored as a log of packed segments, and sent in pieces. Mergers pass on the city file. |
 | [The control plane](control-plane.md) | A station is sent only its neighbourhood and looks up the rest, and a merger only the queries near it. |

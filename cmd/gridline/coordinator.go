@@ -31,7 +31,7 @@ type coordinatorCommand struct {
 	Name            string `required:"" help:"This coordinator's name, as in --coordinators."`
 	City            string `required:"" type:"path" placeholder:"FILE" help:"The city file. It is fixed when the cluster is bootstrapped."`
 
-	EtcdPeers  map[string]string `mapsep:"," placeholder:"NAME=URL,..." help:"Embed etcd: the URL at which each coordinator (one, three or five) listens for its peers."`
+	EtcdPeers  map[string]string `mapsep:"," placeholder:"NAME=URL,..." help:"Embed etcd: the URL at which each coordinator (one, or three to five) listens for its peers."`
 	EtcdListen string            `placeholder:"HOST:PORT" help:"Address on which to listen for etcd's peers, if not that of this coordinator's URL."`
 	EtcdClient string            `placeholder:"URL" help:"Also serve the embedded etcd to clients such as etcdctl."`
 	Etcd       []string          `placeholder:"URL" help:"Use an outside etcd in place of an embedded one."`
@@ -107,7 +107,7 @@ func (c *coordinatorCommand) backend(p *process.Process) (etcd.Backend, error) {
 	}
 	return etcd.Embed(etcd.Config{
 		Name: c.Name, Dir: filepath.Join(c.Dir, "etcd"), Log: p.Log, Identity: p.Identity,
-		Peers: c.EtcdPeers, Listen: c.EtcdListen, ClientURL: c.EtcdClient,
+		Peers: c.EtcdPeers, Addresses: c.Coordinators, Listen: c.EtcdListen, ClientURL: c.EtcdClient,
 		ClusterKey: state.ClusterKey, ClusterOf: state.ClusterOf,
 	})
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -92,6 +93,60 @@ func TestADeadCoordinatorIsReplacedAtOtherAddressesWhileNoWindowIsMissed(t *test
 	}
 	tc.AddQuery("after", wholeCity(tc))
 	tc.CheckAnswers()
+}
+
+func TestADeadCoordinatorIsMovedByOneCommandWhileNoWindowIsMissed(t *testing.T) {
+	t.Parallel()
+	const dead = "coordinator-0"
+	tc := harness.StartUnderLoad(t)
+	tc.Kill(dead)
+	listen, etcd := harness.FreeAddress(t), harness.FreeAddress(t)
+	argv := tc.Node(dead).Argv
+	flag := func(name string) string { return argv[slices.Index(argv, name)+1] }
+	moved, err := tc.Duplicate(dead, map[string]string{
+		"--coordinators": strings.Replace(flag("--coordinators"), flag("--listen"), listen, 1),
+		"--etcd-peers":   strings.Replace(flag("--etcd-peers"), flag("--etcd-listen"), etcd, 1),
+		"--dir":          t.TempDir(), "--listen": listen, "--etcd-listen": etcd, "--http": harness.FreeAddress(t),
+	})
+	check(t, err)
+	t.Cleanup(func() { moved.Kill(dead) })
+	host, port, _ := net.SplitHostPort(listen)
+	_, etcdPort, _ := net.SplitHostPort(etcd)
+	said := tc.Command("coordinators add " + dead + "=" + host + " --port " + port + " --etcd-port " + etcdPort).MustSucceed(t)
+	if !strings.Contains(string(said), listen) {
+		t.Errorf("it says %s", said)
+	}
+	check(t, moved.AwaitHealthy(t.Context(), dead))
+
+	// All other nodes have its old address in their flags, and must find it when it leads.
+	for leader := ""; leader != dead; {
+		leader = tc.AwaitStatus("every node to find the leader", func(s api.Status) bool {
+			return !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return !n.Alive })
+		}).Leader
+		if leader != dead {
+			tc.Terminate(leader)
+			check(t, tc.Restart(leader))
+			check(t, tc.AwaitHealthy(t.Context(), leader))
+		}
+	}
+	tc.AddQuery("after", wholeCity(tc))
+	tc.CheckAnswers()
+
+	at := func(name, address string) []api.CoordinatorPlace {
+		return []api.CoordinatorPlace{{Name: name, Address: address, EtcdAddress: harness.FreeAddress(t)}}
+	}
+	for words, change := range map[string]api.CoordinatorChange{
+		"would make 2":        {Remove: []string{"coordinator-1"}},
+		"is running":          {Add: at("coordinator-1", harness.FreeAddress(t))},
+		"at the same place":   {Add: at("coordinator-3", listen)},
+		"a host and a port":   {Add: at("coordinator-3", "a/b:1")},
+		"such as coordinator": {Add: at("station-3", harness.FreeAddress(t))},
+		"nothing":             {},
+	} {
+		if _, err := tc.Gateways.ChangeCoordinators(t.Context(), change); err == nil || !strings.Contains(err.Error(), words) {
+			t.Errorf("%+v: %v", change, err)
+		}
+	}
 }
 
 func wholeCity(tc *harness.Cluster) api.Query {

@@ -23,7 +23,7 @@ import (
 // partFlags say which nodes a machine runs.
 type partFlags struct {
 	City         string           `required:"" type:"path" help:"The city file, the same on every machine."`
-	Coordinators []string         `required:"" placeholder:"HOST" help:"The coordinators' hosts (one, three or five), in the same order on every machine. A machine that is listed runs one."`
+	Coordinators []string         `required:"" placeholder:"HOST" help:"The coordinators' hosts (one, or three to five), in the same order on every machine. A machine that is listed runs one."`
 	Host         string           `help:"The name or address by which others reach this machine. By default its host name."`
 	MachineID    string           `placeholder:"ID" help:"An id that no other machine has, and that is not copied with the disk. By default the firmware's UUID, or a network card's address."`
 	Zone         string           `help:"This machine's zone. Copies are kept in different zones where that is possible."`

@@ -34,19 +34,20 @@ type commands struct {
 	Plan    planCommand    `cmd:"" group:"Using a cluster" help:"Show the cells that are split and the forms of delivery, and why."`
 
 	// Administering a cluster.
-	Token    tokenCommand    `cmd:"" group:"Administering a cluster" help:"Make, list and revoke tokens."`
-	Audit    auditCommand    `cmd:"" group:"Administering a cluster" help:"List who changed what."`
-	Certs    certsCommand    `cmd:"" group:"Administering a cluster" help:"Make the certificates and the root token of a cluster on several machines."`
-	Graces   gracesCommand   `cmd:"" group:"Administering a cluster" help:"List how late readings may be, or allow later ones."`
-	TimeZone timeZoneCommand `cmd:"" group:"Administering a cluster" help:"Show the city's time zone, or set it."`
-	Drain    drainCommand    `cmd:"" group:"Administering a cluster" help:"Move a node's work to others, so that it can be stopped."`
-	Forget   forgetCommand   `cmd:"" group:"Administering a cluster" help:"Remove a node that is drained and stopped, or a source that has ended."`
-	Ban      banCommand      `cmd:"" group:"Administering a cluster" help:"Refuse a station that may have been stolen."`
-	Mask     maskCommand     `cmd:"" group:"Administering a cluster" help:"Make some seconds of groups incomplete, or undo that."`
-	Backup   backupCommand   `cmd:"" group:"Administering a cluster" help:"Save the queries and alert rules in a file."`
-	Restore  restoreCommand  `cmd:"" group:"Administering a cluster" help:"Register the queries and alert rules of a backup."`
-	GTFS     gtfsCommand     `cmd:"" name:"gtfs" group:"Using a cluster" help:"Poll a GTFS-realtime feed of vehicle positions, and send them as readings."`
-	Kafka    kafkaCommand    `cmd:"" group:"Using a cluster" help:"Send the readings in Kafka topics: JSON, or J2735 safety messages from an ODE."`
+	Token        tokenCommand        `cmd:"" group:"Administering a cluster" help:"Make, list and revoke tokens."`
+	Audit        auditCommand        `cmd:"" group:"Administering a cluster" help:"List who changed what."`
+	Certs        certsCommand        `cmd:"" group:"Administering a cluster" help:"Make the certificates and the root token of a cluster on several machines."`
+	Graces       gracesCommand       `cmd:"" group:"Administering a cluster" help:"List how late readings may be, or allow later ones."`
+	TimeZone     timeZoneCommand     `cmd:"" group:"Administering a cluster" help:"Show the city's time zone, or set it."`
+	Drain        drainCommand        `cmd:"" group:"Administering a cluster" help:"Move a node's work to others, so that it can be stopped."`
+	Forget       forgetCommand       `cmd:"" group:"Administering a cluster" help:"Remove a node that is drained and stopped, or a source that has ended."`
+	Coordinators coordinatorsCommand `cmd:"" group:"Administering a cluster" help:"List the coordinators, or add, move and remove some."`
+	Ban          banCommand          `cmd:"" group:"Administering a cluster" help:"Refuse a station that may have been stolen."`
+	Mask         maskCommand         `cmd:"" group:"Administering a cluster" help:"Make some seconds of groups incomplete, or undo that."`
+	Backup       backupCommand       `cmd:"" group:"Administering a cluster" help:"Save the queries and alert rules in a file."`
+	Restore      restoreCommand      `cmd:"" group:"Administering a cluster" help:"Register the queries and alert rules of a backup."`
+	GTFS         gtfsCommand         `cmd:"" name:"gtfs" group:"Using a cluster" help:"Poll a GTFS-realtime feed of vehicle positions, and send them as readings."`
+	Kafka        kafkaCommand        `cmd:"" group:"Using a cluster" help:"Send the readings in Kafka topics: JSON, or J2735 safety messages from an ODE."`
 
 	// Testing.
 	Load loadCommand `cmd:"" group:"Testing" help:"Send made-up vehicles, or replay a file, to a running cluster."`

@@ -42,6 +42,7 @@ func (c *statusCommand) Run(ctx context.Context, apiClient *client.Client) error
 			return
 		}
 		summarise(w, &s)
+		sayWhoVotes(w, s.Coordinators)
 		listRefusals(w, &s)
 		listNotes(w, repairNotes(&s))
 		listOffenders(w, s.Gateway)

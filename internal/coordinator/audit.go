@@ -175,6 +175,13 @@ func (note note) command(r *control.Request) {
 		note("node.undrain", "", *r.Undrain)
 	case r.Forget != nil:
 		note("node.forget", "", *r.Forget)
+	case r.ChangeCoordinators != nil:
+		for _, place := range r.ChangeCoordinators.Add {
+			note("coordinator.add", "at "+place.Address+" and "+place.EtcdAddress, place.Name)
+		}
+		for _, name := range r.ChangeCoordinators.Remove {
+			note("coordinator.remove", "", name)
+		}
 	case r.Ban != nil:
 		note("node."+un[r.Ban.Undo]+"ban", "", r.Ban.Node)
 	case len(r.AddGracesMS) > 0:

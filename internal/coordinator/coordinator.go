@@ -17,6 +17,7 @@
 //   - queue.go: requests that wait for a commit;
 //   - alarm.go: what happens if the store has gone back;
 //   - strays.go: nodes and calls that do not reach the leader;
+//   - roster.go: who the coordinators are;
 //   - sources.go: the leases of sources;
 //   - duties.go: which gateway has each duty;
 //   - package catalog: queries, records and quotas;
@@ -68,7 +69,8 @@ type Config struct {
 	City      *city.City
 	ClusterID string // used if this coordinator bootstraps the cluster; must never be reused
 	Log       *slog.Logger
-	Addresses map[string]string // of all coordinators, for nodes that were started before one moved
+	Addresses map[string]string // of all coordinators, by the flags
+	Roster    etcd.Roster       // may be nil
 
 	FirstCluster bool   // an operator has said that the city has had no other
 	Dir          string // where Run looks for that

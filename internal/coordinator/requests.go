@@ -70,7 +70,9 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = l.registry.Drain(now, b, *r.Drain, true)
 	case r.Undrain != nil:
 		reply.Failure = l.registry.Drain(now, b, *r.Undrain, false)
-	case r.Forget != nil && l.config.Addresses[*r.Forget] != "":
+	case r.ChangeCoordinators != nil: // controlHandler gives the order, once the audit log has it
+		reply.Failure = refusalOf(l.config.Roster.CheckOrder(orderOf(r.ChangeCoordinators)))
+	case r.Forget != nil && l.config.addresses()[*r.Forget] != "":
 		reply.Failure = nodes.CoordinatorIsNeeded(*r.Forget)
 	case r.Forget != nil && view.FindSource(l.state.View.Cluster.Sources, *r.Forget) >= 0:
 		reply.Failure = l.forgetSource(now, b, *r.Forget)

@@ -21,6 +21,7 @@ import (
 
 // Run runs a coordinator in a process until ctx ends or it fails. It closes the backend.
 func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Backend) error {
+	config.Roster = backend
 	c := New(config, p)
 	p.Ready(func(now node.Now) error {
 		if obstacle := backend.Obstacle(); obstacle != "" {
@@ -84,7 +85,10 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 		if leader != "" && leader != p.Self.Name {
 			reach.anotherLeads()
 		}
-		p.Do(func(now node.Now) { c.Follow(now, leader) })
+		p.Do(func(now node.Now) {
+			p.UseCoordinators(c.config.addresses())
+			c.Follow(now, leader)
+		})
 	}
 	cutOff := func() (is bool) {
 		p.Do(func(now node.Now) { is = c.CutOff(now) })
@@ -156,7 +160,8 @@ func (a controlHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	replies := make(chan *control.Reply, 1)
-	if request, err := control.Decode[control.Request](body); err != nil {
+	request, err := control.Decode[control.Request](body)
+	if err != nil {
 		replies <- &control.Reply{Failure: control.ErrInvalid.WithDetail("unreadable request: %v", err)}
 	} else {
 		if p := access.PrincipalOf(r.Context()); p.Limited() { // an administrator, who cannot act in another's name
@@ -171,6 +176,9 @@ func (a controlHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if reply == nil {
 			http.Error(w, a.process.Self.Name+" does not lead", http.StatusServiceUnavailable)
 			return
+		}
+		if reply.Failure == nil && !reply.Stale && request.ChangeCoordinators != nil {
+			reply.Failure = refusalOf(a.coordinator.config.Roster.Order(orderOf(request.ChangeCoordinators)))
 		}
 		w.Header().Set("Content-Type", "application/cbor")
 		cbor.NewEncoder(w).Encode(reply)

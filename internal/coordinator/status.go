@@ -31,6 +31,7 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 	for _, id := range slices.Sorted(maps.Keys(v.Groups)) {
 		s.Groups = append(s.Groups, l.groupStatus(now, id))
 	}
+	s.Coordinators = l.config.coordinators()
 	s.Masks, s.MasksUnsure = control.MasksOf(v), v.Cluster.MasksUnsure != 0
 	s.Refusals = l.refusals(now)
 	for _, source := range v.Cluster.Sources {
@@ -59,11 +60,10 @@ func (l *leader) refusals(now node.Now) api.Refusals {
 	return api.Refusals(sum)
 }
 
-// whileDown tells an operator what is being done about a node other than a station.
+// whileDown tells an operator what is being done about a merger or a gateway.
 var whileDown = map[view.Role]string{
-	view.Merger:      "It is down. The other merger of its pair answers alone, and if it stays away its work goes to the mergers that are up.",
-	view.Gateway:     "It is down. Its clients must use another gateway until it is started again.",
-	view.Coordinator: "It is down. The others go on without it. Start it again, with an empty folder if its own is lost: while it is away, of three none can restart, and of five no second can be away.",
+	view.Merger:  "It is down. The other merger of its pair answers alone, and if it stays away its work goes to the mergers that are up.",
+	view.Gateway: "It is down. Its clients must use another gateway until it is started again.",
 }
 
 // hasLivePartner reports whether some layout pairs a merger with one that is up.
@@ -90,6 +90,8 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	} else if !s.Alive && now.Mono-m.LastSeen > limits.NodeTimeout {
 		if s.Repair = whileDown[m.Role]; m.Role == view.Merger && !l.hasLivePartner(now, m) {
 			s.Repair = "It is down, and no other merger of its pair is up. No speeds are worked out for any area that they had, until one is back or their work has gone to others."
+		} else if m.Role == view.Coordinator {
+			s.Repair = l.config.describeSilentCoordinator(m.Name)
 		}
 		if m.Role != view.Coordinator && !m.Reported() {
 			s.Repair += " This leader has not heard it yet. If folders of other nodes have been put back from old copies, it may be the only node that can show that."

@@ -39,7 +39,8 @@ func checkDatabase(path string, log *raftLog, peers map[string]string) error {
 		if err := checkTree(tx); err != nil || applied == 0 {
 			return err
 		}
-		return errors.Join(checkMembers(tx, applied, peers), checkSettings(tx), checkRows(tx))
+		_, err := readMembership(tx, applied, peers)
+		return errors.Join(err, checkSettings(tx), checkRows(tx))
 	})
 }
 
@@ -159,30 +160,6 @@ func recoverAsError(err *error) {
 	}
 }
 
-// checkMembers checks the list of members, which the log's first entries make.
-func checkMembers(tx *bbolt.Tx, applied uint64, peers map[string]string) error {
-	found := 0
-	want := len(peers)
-	err := tx.Bucket(schema.Members.Name()).ForEach(func(id, text []byte) error {
-		var m membership.Member
-		if json.Unmarshal(text, &m) != nil || m.ID.String() != string(id) {
-			return fmt.Errorf("member %q is unreadable", id)
-		}
-		if peers[m.Name] == "" || m.IsLearner {
-			return fmt.Errorf("its member %q is not one of --etcd-peers, whose names cannot be changed", m.Name)
-		}
-		found++
-		return nil
-	})
-	var voters raftpb.ConfState
-	json.Unmarshal(tx.Bucket(schema.Meta.Name()).Get(schema.MetaConfStateName), &voters)
-	growing := found == 3 && want == 5 && len(voters.Voters) == found
-	if err == nil && found != want && applied >= uint64(want) && !growing {
-		return fmt.Errorf("it has %d members, and --etcd-peers names %d", found, want)
-	}
-	return err
-}
-
 // checkRows replays the revisions that the database holds, and compares the rows with their digest.
 func checkRows(tx *bbolt.Tx) error {
 	hashes := map[string]uint64{}
@@ -217,15 +194,20 @@ func checkRows(tx *bbolt.Tx) error {
 	return err
 }
 
-// readdress gives the members in a database their present URLs, and returns the id of one. etcd derives an id from the URL
+// readdress gives the members in a database their present URLs, and returns the id of this one. etcd derives an id from the URL
 // that a member first had, so a member that has moved keeps its id.
-func readdress(path string, peers map[string]string, name string) (id types.ID, _ error) {
-	urls, _ := types.NewURLsMapFromStringMap(peers, ",")
+func readdress(path string, c *Config) (id types.ID, _ error) {
+	stored, err := membershipOf(path, c.Peers)
+	if err != nil {
+		return 0, err
+	}
+	places := stored.PlacesWith(c.flags())
+	urls, _ := types.NewURLsMapFromStringMap(c.Peers, ",")
 	founders, err := membership.NewClusterFromURLsMap(zap.NewNop(), token, urls)
 	if err != nil {
 		return 0, err
 	}
-	id = founders.MemberByName(name).ID // for a database so new that it lists no members
+	id = founders.MemberByName(c.Name).ID // for a database so new that it lists no members, or one in which the member has no vote
 	err = updateDatabase(path, func(tx *bbolt.Tx) error {
 		bucket := tx.Bucket(schema.Members.Name())
 		if bucket == nil {
@@ -233,10 +215,10 @@ func readdress(path string, peers map[string]string, name string) (id types.ID, 
 		}
 		members, err := readMembers(bucket)
 		for _, m := range members {
-			if m.Name == name {
+			if m.Name == c.Name {
 				id = m.ID
 			}
-			m.PeerURLs = urls[m.Name].StringSlice()
+			m.PeerURLs = []string{places[m.Name].URL}
 			err = errors.Join(err, putMember(bucket, m))
 		}
 		return err
@@ -253,9 +235,13 @@ func updateDatabase(path string, update func(*bbolt.Tx) error) error {
 }
 
 func readMembers(bucket *bbolt.Bucket) (members []membership.Member, err error) {
-	err = bucket.ForEach(func(_, text []byte) error {
-		members = append(members, membership.Member{})
-		return json.Unmarshal(text, &members[len(members)-1])
+	err = bucket.ForEach(func(id, text []byte) error {
+		var m membership.Member
+		if json.Unmarshal(text, &m) != nil || m.ID.String() != string(id) || m.IsLearner {
+			return fmt.Errorf("member %q is unreadable", id)
+		}
+		members = append(members, m)
+		return nil
 	})
 	return members, err
 }

@@ -55,7 +55,8 @@ func init() { wal.SegmentSizeBytes = 8 << 20 }
 type Config struct {
 	Name      string
 	Dir       string
-	Peers     map[string]string // every member's URL, by name: one, three or five
+	Peers     map[string]string // every member's URL, by name: one, or three to five
+	Addresses map[string]string // where nodes reach each, for the Roster
 	Listen    string            // host:port for peers, if not that of the member's own URL
 	ClientURL string            // for etcdctl; none if empty
 	Election  time.Duration     // silence after which a member stands for election; 0 for the default
@@ -111,8 +112,8 @@ func (r *running) stopped() bool {
 
 // Embed opens the member's port, where it tells its peers the status of its log. It takes no part in Raft before Start.
 func Embed(c Config) (*Embedded, error) {
-	if n := len(c.Peers); n != 1 && n != 3 && n != 5 {
-		return nil, fmt.Errorf("--etcd-peers: %d given; an embedded etcd has one member, three or five", n)
+	if n := len(c.Peers); n != 1 && (n < quorum.MinVoters || n > quorum.MaxVoters) {
+		return nil, fmt.Errorf("--etcd-peers: %d given; an embedded etcd has one member, or three to five", n)
 	}
 	if c.Peers[c.Name] == "" {
 		return nil, fmt.Errorf("--etcd-peers: there is no URL for %s", c.Name)
@@ -130,7 +131,7 @@ func Embed(c Config) (*Embedded, error) {
 		config: c,
 		http:   &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}},
 		began:  time.Now(),
-		member: quorum.NewMember(c.Name, slices.Collect(maps.Keys(c.Peers)), c.Election),
+		member: quorum.NewMember(c.Name, c.flags(), c.Election),
 		conns:  map[net.Conn]string{},
 	}
 	e.life, e.end = context.WithCancelCause(context.Background())
@@ -158,11 +159,17 @@ func Embed(c Config) (*Embedded, error) {
 	return e, nil
 }
 
+func (c *Config) scheme() string {
+	if c.Identity != nil {
+		return "https://"
+	}
+	return "http://"
+}
+
 // security returns the TLS settings among members, if they have any, and checks that every URL agrees.
 func (c *Config) security() (security *tls.Config, _ error) {
-	scheme, why := "http://", "without"
+	scheme, why := c.scheme(), "without"
 	if c.Identity != nil {
-		scheme = "https://"
 		why = "with"
 		security = c.Identity.PeerConfig(view.Coordinator)
 	}
@@ -184,9 +191,7 @@ func (e *Embedded) Start(ctx context.Context) error {
 	if len(e.config.Peers) == 1 {
 		return e.startAlone(ctx)
 	}
-	for _, peer := range e.otherNames() {
-		e.tasks.Go(func() { e.watchPeer(e.life, peer) })
-	}
+	e.tasks.Go(func() { e.watchPeers(e.life) })
 	e.tasks.Go(func() {
 		e.end(e.takeSteps(e.life))
 		if member := e.running.Load(); member != nil && errors.Is(context.Cause(e.life), ErrSuperseded) {
@@ -231,21 +236,26 @@ func (e *Embedded) enterRaft(own quorum.Status) error {
 		member.Close()
 		return err
 	}
-	e.running.Store(&running{
+	started := &running{
 		Etcd: member, client: v3client.New(member.Server), raft: etcdhttp.NewPeerHandler(member.GetLogger(), member.Server),
 		run: own.Run, generation: own.Generation,
-	})
+	}
+	started.hangUpWhenStopping(config.AdvertisePeerUrls[0].Scheme)
+	e.running.Store(started)
 	return nil
 }
 
-func (e *Embedded) leaveRaft() {
+// leaveRaft returns where the log ended.
+func (e *Embedded) leaveRaft() quorum.Position {
 	e.config.Log.Warn("leaving etcd's Raft group, to compare logs again")
 	e.disk.Lock()
 	defer e.disk.Unlock()
 	member := e.running.Swap(nil)
+	e.closeStreams()
 	member.Server.HardStop()
 	member.client.Close()
 	member.Close()
+	return member.lastInMemory()
 }
 
 // bootstrap makes etcd write the first entries of a new log, which list the members, and returns its end. This needs a separate short
@@ -290,7 +300,7 @@ func (e *Embedded) settings() (*embed.Config, error) {
 	}
 	if id := e.config.Identity; id != nil {
 		c.PeerTLSInfo = transport.TLSInfo{
-			CertFile: id.Cert, KeyFile: id.Key, TrustedCAFile: id.CA, ClientCertAuth: true, AllowedCNs: slices.Collect(maps.Keys(e.config.Peers)),
+			CertFile: id.Cert, KeyFile: id.Key, TrustedCAFile: id.CA, ClientCertAuth: true, AllowedCNs: slices.Collect(maps.Keys(e.status().PlacesWith(e.config.flags()))),
 		}
 		c.ClientTLSInfo = c.PeerTLSInfo
 	}

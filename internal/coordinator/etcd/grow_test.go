@@ -1,7 +1,6 @@
 package etcd
 
 import (
-	"errors"
 	"maps"
 	"testing"
 	"time"
@@ -39,13 +38,11 @@ func TestThreeGrowToFiveOnlyWithAllThreeAndLoseNoWrite(t *testing.T) {
 	restore() // so only member 2 has the last writes
 
 	setSize(5, 0, 1)
-	c.start(c.all()...)
-	c.awaitObstacle(0, "member-2 has 3")
+	c.start(0, 1, 3, 4)
+	c.awaitObstacle(0, "member-2 is down")
 	c.expectNoLeader()
 
-	c.stop(2)
-	setSize(5, 2)
-	c.start(2)
+	c.start(2) // its flags name only three
 	c.awaitAll()
 	c.stop(1, 2) // the new two count
 	c.write(5)
@@ -70,21 +67,21 @@ func TestGrowthThatIsInterruptedGoesOn(t *testing.T) {
 	c.write(5)
 }
 
-func TestAFolderOfFiveIsNotStartedAsOneOfThree(t *testing.T) {
+func TestAFolderOfFiveThatIsStartedAsOneOfThreeIsStillOneOfFive(t *testing.T) {
 	c, setSize := threeOfFive(t)
 	c.stop(c.all()...)
+	restore := []func(){c.backUp(1), c.backUp(2)}
 	setSize(5, 0, 1, 2)
 	c.start(c.all()...)
 	c.awaitAll()
+	c.write(5)
 	c.stop(c.all()...)
-	setSize(3, 0)
-	c.start(0)
-	select {
-	case err := <-c.failed:
-		if !errors.Is(err, errShrinking) {
-			t.Fatal(err)
-		}
-	case <-time.After(waitLimit):
-		t.Fatal("it runs, and would take its folder for a damaged one")
-	}
+	setSize(3, 0, 1, 2)
+	restore[0]()
+	restore[1]()
+	c.start(0, 1, 2)
+	c.awaitObstacle(1, "4 of the 5")
+	c.expectNoLeader()
+	c.start(3, 4)
+	c.write(5)
 }

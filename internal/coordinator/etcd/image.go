@@ -106,11 +106,11 @@ func (e *Embedded) stage(image io.Reader, step quorum.Step) error {
 		return err
 	}
 	if step.Action == quorum.Begin {
-		if err := grow(staged.path("snap", "db"), log, e.config.Peers); err != nil {
+		if err := writeMembership(staged.path("snap", "db"), log, step.Membership); err != nil {
 			return err
 		}
 	}
-	id, err := readdress(staged.path("snap", "db"), e.config.Peers, e.config.Name)
+	id, err := readdress(staged.path("snap", "db"), &e.config)
 	if err != nil {
 		return err
 	}
@@ -198,6 +198,15 @@ func (f folder) readLog(running bool) (log *raftLog, err error) {
 		}
 	}
 	return log, f.readAfter(log, log.snapshot)
+}
+
+// copyBytes is the room that staging an image of these files takes: the database as received and as rebuilt, and a new log.
+func (f folder) copyBytes() int64 {
+	bytes := f.logBytes() + 2*wal.SegmentSizeBytes
+	if info, err := os.Stat(f.path("snap", "db")); err == nil {
+		bytes += 2 * info.Size()
+	}
+	return bytes
 }
 
 // maxLogBytes is more than the files of a log take when its transactions have been padded.

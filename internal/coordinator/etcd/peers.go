@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
@@ -47,10 +48,10 @@ func (e *Embedded) serveStatus(w http.ResponseWriter, r *http.Request) {
 	}
 	number, _ := strconv.ParseUint(r.FormValue("number"), 10, 64)
 	run, _ := strconv.ParseUint(r.FormValue(runParameter), 10, 64)
-	if name := r.FormValue("name"); name != e.config.Name && e.config.Peers[name] != "" {
+	if name := r.FormValue("name"); name != e.config.Name && e.urlOf(name) != "" {
 		// A replaced machine that boots again can still call, but nobody would call it back.
 		if there, err := e.fetchStatus(r.Context(), name, nil); err != nil || there.Run != run {
-			http.Error(w, fmt.Sprintf("it has %s at %s, and does not find this process there", name, e.config.Peers[name]), http.StatusConflict)
+			http.Error(w, fmt.Sprintf("it has %s at %s, and does not find this process there", name, e.urlOf(name)), http.StatusConflict)
 			return
 		}
 		e.admit(name, quorum.Incarnation{Number: number, Run: run})
@@ -70,13 +71,33 @@ func (e *Embedded) fetchStatus(ctx context.Context, peer string, registration ur
 	return s, err
 }
 
+// watchPeers watches each peer that the member comes to have.
+func (e *Embedded) watchPeers(ctx context.Context) {
+	var watched sync.Map
+	for ctx.Err() == nil {
+		for _, peer := range e.peers() {
+			if _, is := watched.LoadOrStore(peer, true); !is {
+				e.tasks.Go(func() {
+					defer watched.Delete(peer)
+					e.watchPeer(ctx, peer)
+				})
+			}
+		}
+		select {
+		case <-time.After(e.config.Election / 3):
+		case <-ctx.Done():
+		}
+	}
+}
+
 // watchPeer keeps the member's knowledge of a peer fresh, the more often while the member has no leader.
 func (e *Embedded) watchPeer(ctx context.Context, peer string) {
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && slices.Contains(e.peers(), peer) {
+		url := e.urlOf(peer)
 		status, err := e.fetchStatus(ctx, peer, nil)
 		e.decide(func(m *quorum.Member, _ time.Duration) {
 			if err == nil {
-				m.Hear(status)
+				m.Hear(url, status)
 			} else {
 				m.Miss(peer)
 			}
@@ -92,11 +113,11 @@ func (e *Embedded) watchPeer(ctx context.Context, peer string) {
 	}
 }
 
-// register has all peers admit this member in place of any earlier process, and then commit a write, one after the other. It returns the last.
+// register has all other voters admit this member in place of any earlier process, and then commit a write, one after the other. It returns the last.
 func (e *Embedded) register(ctx context.Context, step quorum.Step) (source string, err error) {
 	self := step.Holders[e.config.Name]
 	registration := url.Values{"name": {e.config.Name}, "number": {fmt.Sprint(self.Number)}, runParameter: {fmt.Sprint(self.Run)}}
-	for _, peer := range e.otherNames() {
+	for _, peer := range step.Peers(e.config.Name) {
 		status, err := e.fetchStatus(ctx, peer, registration)
 		if err != nil {
 			return "", err
@@ -107,7 +128,7 @@ func (e *Embedded) register(ctx context.Context, step quorum.Step) (source strin
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*commitTimeout)
 	defer cancel()
-	for _, source = range e.otherNames() {
+	for _, source = range step.Peers(e.config.Name) {
 		if err := e.call(ctx, source, commitPath, &struct{}{}); err != nil {
 			return "", fmt.Errorf("%s cannot commit a write: %w", source, err)
 		}
@@ -199,7 +220,7 @@ func (e *Embedded) get(ctx context.Context, peer, path string) (io.ReadCloser, e
 }
 
 func (e *Embedded) request(ctx context.Context, method, peer, path string, body io.Reader) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, e.config.Peers[peer]+path, body)
+	request, err := http.NewRequestWithContext(ctx, method, e.urlOf(peer)+path, body)
 	if err != nil {
 		return nil, err
 	}
@@ -215,12 +236,12 @@ func (e *Embedded) request(ctx context.Context, method, peer, path string, body 
 	return response.Body, nil
 }
 
-// otherNames are the names of the peers.
-func (e *Embedded) otherNames() (names []string) {
-	for name := range e.config.Peers {
-		if name != e.config.Name {
-			names = append(names, name)
-		}
-	}
+func (e *Embedded) peers() (names []string) {
+	e.decide(func(m *quorum.Member, _ time.Duration) { names = m.Peers() })
 	return names
+}
+
+func (e *Embedded) urlOf(peer string) (url string) {
+	e.decide(func(m *quorum.Member, _ time.Duration) { url = m.Places()[peer].URL })
+	return url
 }

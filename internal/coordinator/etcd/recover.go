@@ -15,7 +15,7 @@ import (
 
 // A member may enter Raft only with a log that has everything which it ever acknowledged, and its disk may have lost some of that.
 // Package quorum decides whose log it takes, and this file takes the steps. It fetches an image, which is a copy of a member's log and
-// database, stages that in a temporary folder, and installs it in place of its own. It keeps its identity, so etcd's membership changes only to grow (grow.go).
+// database, stages that in a temporary folder, and installs it in place of its own. It keeps its identity for as long as it is a voter (voters.go).
 
 const warnInterval = 30 * time.Second
 
@@ -56,17 +56,18 @@ func (e *Embedded) takeSteps(ctx context.Context) error {
 		return err
 	}
 	for {
-		led := false
+		led, leads := false, false
 		member := e.running.Load()
 		if member != nil {
 			if member.stopped() {
 				return ErrStopped
 			}
-			led = member.Server.Leader() != 0
+			leader := member.Server.Leader()
+			led, leads = leader != 0, leader == member.Server.MemberID()
 			e.learnCluster(ctx)
 		}
 		var step quorum.Step
-		e.decide(func(m *quorum.Member, now time.Duration) { step = m.Next(now, led) })
+		e.decide(func(m *quorum.Member, now time.Duration) { step = m.Next(now, led, leads) })
 
 		var failure, err error
 		switch step.Action {
@@ -77,7 +78,8 @@ func (e *Embedded) takeSteps(ctx context.Context) error {
 				e.config.Log.Error(e.Obstacle())
 			}
 		case quorum.Leave:
-			e.leaveRaft()
+			last := e.leaveRaft()
+			e.decide(func(m *quorum.Member, _ time.Duration) { m.Left(last) })
 			err = e.open()
 		case quorum.Start:
 			if err = e.enterRaft(e.status()); err == nil {
@@ -118,7 +120,7 @@ func (e *Embedded) done(step quorum.Step, log quorum.Log, err error) {
 		e.warned = time.Now()
 		e.config.Log.Warn("cannot recover etcd's log yet", "error", err)
 	case err == nil && step.Action == quorum.Begin:
-		e.config.Log.Info("beginning a generation of etcd's log", "generation", step.Generation, "members", len(step.Holders), "from", step.From)
+		e.config.Log.Info("beginning a generation of etcd's log", "generation", step.Generation, "members", len(step.Holders), "voters", step.Membership.Voters, "from", step.From)
 	}
 }
 
@@ -127,8 +129,8 @@ func (e *Embedded) open() error {
 	if err := e.install(); err != nil {
 		return err
 	}
-	if len(e.config.Peers) == 3 && voterCount(memberFolder(e.config.Dir).path("snap", "db")) == 5 {
-		return errShrinking
+	if _, err := membershipOf(memberFolder(e.config.Dir).path("snap", "db"), e.config.Peers); errors.Is(err, errTooFewPeers) {
+		return errTooFewPeers // or the folder would pass for a damaged one, and two from before it could outvote it
 	}
 	log, generation := e.inspect()
 	if log.Damage != "" {
@@ -152,6 +154,9 @@ func (e *Embedded) inspect() (_ quorum.Log, generation uint64) {
 	}
 	if err == nil {
 		err = eachWrite(folder.database(log), log, func(row Row, committed bool) { e.noteWrite(&found, row, committed) })
+	}
+	if err == nil {
+		found.Membership, err = membershipOf(folder.database(log), e.config.Peers)
 	}
 	if err != nil {
 		return quorum.Log{Damage: err.Error()}, 0

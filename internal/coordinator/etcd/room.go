@@ -9,6 +9,9 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
+	"github.com/gridline/gridline/internal/platform/disk"
 )
 
 // etcd keeps every old value until it is compacted. Once its file has reached the quota, it raises an alarm and refuses every write,
@@ -20,7 +23,7 @@ const (
 	roomTimeout = 5 * time.Minute
 )
 
-// keepRoom shrinks the member's database whenever that or a peer's is full.
+// keepRoom shrinks the member's database whenever that or a peer's is full. It also tells the member whether its disk has room for a copy.
 func (e *Embedded) keepRoom(ctx context.Context) {
 	for {
 		select {
@@ -28,6 +31,8 @@ func (e *Embedded) keepRoom(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		cramped := disk.LacksRoomAt(e.config.Dir, memberFolder(e.config.Dir).copyBytes())
+		e.decide(func(m *quorum.Member, _ time.Duration) { m.Cramped(cramped) })
 		member := e.running.Load()
 		if member == nil || !slices.ContainsFunc(member.Server.Alarms(), isFull) && member.Server.Backend().Size() < quotaBytes {
 			continue

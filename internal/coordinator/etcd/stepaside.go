@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -53,7 +54,7 @@ func (e *Embedded) watchPaths(term *Term) {
 }
 
 func (e *Embedded) echoesFromMajority(ctx context.Context) bool {
-	peers := e.otherNames()
+	peers := slices.DeleteFunc(slices.Clone(e.status().Voters), func(name string) bool { return name == e.config.Name })
 	echoed := make(chan bool, len(peers))
 	for _, peer := range peers {
 		go func() { echoed <- e.echoes(ctx, peer) }()

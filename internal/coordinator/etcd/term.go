@@ -51,6 +51,7 @@ type Row struct {
 
 // A Backend is an etcd in which coordinators elect a leader.
 type Backend interface {
+	Roster
 	// Start returns when the backend can be used.
 	Start(ctx context.Context) error
 	// Campaign returns when this coordinator has begun a term. Meanwhile it calls follow with each leader that it learns of.

@@ -43,7 +43,7 @@ func (r *Registry) Drain(now node.Now, b *state.Batch, name string, draining boo
 
 // CoordinatorIsNeeded refuses to let a coordinator go. The others may wait for it after their next restart.
 func CoordinatorIsNeeded(name string) *control.Failure {
-	return control.ErrConflict.WithDetail(`%s is needed for as long as --coordinators names it: see "Replacing a coordinator" in docs/operations.md`, name)
+	return control.ErrConflict.WithDetail("%s is needed for as long as it is one of the coordinators: gridline coordinators remove %[1]s", name)
 }
 
 // NoteDrained records which stations have handed off everything. It takes their own word, since one that is silent may hold the last copy of some frames.

@@ -48,6 +48,7 @@ func (h *clusterHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "DELETE /v1/nodes/{name}", right: Administer, changes: true, id: "forget", summary: "Remove a node that is drained and stopped", refusals: refusals(),
 	}, onNode(h.backend.control.Forget))
+	h.registerCoordinators(rs)
 }
 
 type nodeRequest struct {

@@ -149,6 +149,12 @@ func (c *Client) Undrain(ctx context.Context, node string) error {
 	return err
 }
 
+// ChangeCoordinators has the leader start a change, which it may not finish.
+func (c *Client) ChangeCoordinators(ctx context.Context, change api.CoordinatorChange) error {
+	_, err := c.Call(ctx, &Request{ChangeCoordinators: &change})
+	return err
+}
+
 // Forget removes a node from the directory. It returns ErrConflict while the node runs or has work.
 func (c *Client) Forget(ctx context.Context, node string) error {
 	_, err := c.Call(ctx, &Request{Forget: &node})

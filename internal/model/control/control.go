@@ -92,12 +92,14 @@ type Request struct {
 	Drain   *string `cbor:",omitempty"`
 	Undrain *string `cbor:",omitempty"`
 	Forget  *string `cbor:",omitempty"`
+
+	ChangeCoordinators *api.CoordinatorChange `cbor:",omitempty"`
 }
 
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
 	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || len(r.ReleaseDeleted) > 0 || r.WriteRecord != nil || r.DutyWrite != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Audit != nil ||
-		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.Succession != nil || r.SkipKeys || r.MasksAgreed != 0
+		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.ChangeCoordinators != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.Succession != nil || r.SkipKeys || r.MasksAgreed != 0
 }
 
 // A QueryRef names a query by the id that its user chose and by a key that it has had since it was registered.

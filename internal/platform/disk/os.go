@@ -54,6 +54,12 @@ func NearlyFull(d Folder) bool {
 
 func (d osFolder) NearlyFull() bool { return NearlyFullAt(string(d)) }
 
+// LacksRoomAt reports whether the disk of a path is known to have less than some bytes left.
+func LacksRoomAt(path string, bytes int64) bool {
+	var s syscall.Statfs_t
+	return syscall.Statfs(path, &s) == nil && s.Blocks > 0 && s.Bavail*uint64(s.Bsize) < uint64(bytes)
+}
+
 // NearlyFullAt reports whether the disk of a path has less than a tenth of its space left, and less than a gigabyte.
 func NearlyFullAt(path string) bool {
 	var s syscall.Statfs_t

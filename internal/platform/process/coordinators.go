@@ -26,6 +26,15 @@ func (c *coordinatorAddresses) add(name, address string) {
 	c.learn(name, address)
 }
 
+// UseCoordinators gives a coordinator the addresses of its peers, which outrank its flags. It must be called within Do.
+func (p *Process) UseCoordinators(addresses map[string]string) {
+	for name, address := range addresses {
+		if address != "" && address != p.coordinators.configured[name] {
+			p.coordinators.configured[name], p.coordinators.inUse[name] = address, address
+		}
+	}
+}
+
 // lost switches to a peer's other address, if it is a coordinator and has one.
 func (c *coordinatorAddresses) lost(peer string) {
 	switch other := c.learnt[peer]; {

@@ -18,7 +18,7 @@ type Founding struct {
 func (m *Member) Founded(cluster string) { m.own.Founding = Founding{cluster, true} }
 
 // disowns reports whether the other's log cannot be of the same cluster as s. One that merely lacks the row may be from before it.
-func (s Status) disowns(other Status) bool {
+func (s *Status) disowns(other *Status) bool {
 	switch {
 	case !s.Committed || other.Cluster == s.Cluster:
 		return false
@@ -30,24 +30,28 @@ func (s Status) disowns(other Status) bool {
 	return other.Last.Compare(s.Last) > 0
 }
 
-func unrelated(a, b Status) bool { return a.disowns(b) || b.disowns(a) }
+func unrelated(a, b *Status) bool { return a.disowns(b) || b.disowns(a) }
 
-// isStranger reports whether the member must take no notice of a peer, as of one that counts other majorities. If it knows no cluster itself, it does not choose between two.
-func (m *Member) isStranger(peer Status) bool {
-	disputes := func(name string) bool { return unrelated(peer, m.peers[name]) }
-	return peer.Members != len(m.names) || unrelated(m.own, peer) || !m.own.Committed && slices.ContainsFunc(m.names, disputes)
+// isStranger reports whether the member must take no notice of a peer, as of one that would found another cluster. If it knows no cluster itself, it does not choose between two.
+func (m *Member) isStranger(peer *Status) bool {
+	disputes := func(name string) bool { return m.peers[name] != nil && unrelated(peer, m.peers[name]) }
+	return m.foundsAnother(peer) || unrelated(&m.own, peer) || !m.own.Committed && slices.ContainsFunc(m.names, disputes)
+}
+
+func (m *Member) foundsAnother(peer *Status) bool {
+	return m.own.lacksLog() && peer.lacksLog() && !slices.Equal(peer.Founders, m.own.Founders)
 }
 
 // describeStranger tells the operator whose folder a peer has.
-func (m *Member) describeStranger(peer Status) string {
-	if peer.Members != len(m.names) {
-		return fmt.Sprintf("%s has %d coordinators in its flags, and this one has %d", peer.Name, peer.Members, len(m.names))
+func (m *Member) describeStranger(peer *Status) string {
+	if m.foundsAnother(peer) {
+		return fmt.Sprintf("%s has the coordinators %v in its flags, and this one has %v", peer.Name, peer.Founders, m.own.Founders)
 	}
-	of := func(s Status) string {
+	of := func(s *Status) string {
 		if s.Cluster == "" {
 			return "no cluster"
 		}
 		return "cluster " + s.Cluster
 	}
-	return peer.Name + " has the folder of " + of(peer) + ", while this one has that of " + of(m.own) + " (stop whichever is wrong, and put its folder back or empty it)"
+	return peer.Name + " has the folder of " + of(peer) + ", while this one has that of " + of(&m.own) + " (stop whichever is wrong, and put its folder back or empty it)"
 }

@@ -18,7 +18,7 @@ func TestWhichLogsAreOfAnotherCluster(t *testing.T) {
 		"another cluster, however far behind":   {at(5, Founding{"other", true}), true},
 		"a log that went on without a founding": {at(12, Founding{}), true},
 	} {
-		if unrelated(own, c.other) != c.want || unrelated(c.other, own) != c.want {
+		if unrelated(&own, &c.other) != c.want || unrelated(&c.other, &own) != c.want {
 			t.Errorf("%s: want %v", name, c.want)
 		}
 	}
@@ -26,12 +26,12 @@ func TestWhichLogsAreOfAnotherCluster(t *testing.T) {
 
 func TestAnEmptyMemberDoesNotChooseBetweenTwoClusters(t *testing.T) {
 	names := threeAndFive[0]
-	m := NewMember("a", names, election)
+	m := NewMember("a", flagsOf(names), election)
 	m.Opened(0, 1, Log{}, 0)
 	for _, name := range names[1:] {
-		m.Hear(Status{Name: name, Run: 2, Waiting: true, Log: Log{Last: Position{1, 1}, Founding: Founding{name, true}}})
+		m.Hear(name, Status{Name: name, Run: 2, Waiting: true, Log: Log{Last: Position{1, 1}, Founding: Founding{name, true}}})
 	}
-	if step := m.Next(election, false); step.Action != Wait {
+	if step := m.Next(election, false, false); step.Action != Wait {
 		t.Errorf("it takes the step %+v", step)
 	}
 }

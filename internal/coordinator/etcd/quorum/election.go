@@ -5,75 +5,99 @@ import (
 	"time"
 )
 
-// majority is how many members commit a write.
-func (m *Member) majority() int { return len(m.names)/2 + 1 }
-
-// needed is how many members begin a generation: all three, or four of five. That many include two of every majority, and so a good disk with each write.
-func (m *Member) needed() int { return m.majority() + 1 }
-
 // elect counts the member's votes if it is a candidate. It stands only if the peers that would vote are enough to win.
 func (m *Member) elect(now time.Duration) Step {
-	var voters []Status
+	answering := append(m.answering(), m.own)
+	sets := m.electorates(answering)
+	m.obstacle = obstacle{awaits: sets}
+	var voters, willing []Status
 	if m.own.stands() && m.own.Holders == nil {
-		voters = m.peersThat(func(peer Status) bool { return peer.Generation == m.own.Generation && peer.Vote == m.own.Run })
+		voters = append([]Status{m.own}, m.peersThat(func(peer Status) bool {
+			return peer.Generation == m.own.Generation && peer.Vote == m.own.Run && m.own.Ballot.counts(peer)
+		})...)
 	}
-	var willing []Status
-	if m.Status(now).Waiting {
-		willing = m.willingPeers(now)
+	if m.isWaiting(now) && inAny(sets, m.own.Name) && !m.displaced() {
+		willing = append(m.willingPeers(now, sets), m.own)
 	}
-	if !m.suffice(willing) {
+	couldWin := m.suffice(willing)
+	if !couldWin {
 		m.alone = now
 	}
-	m.obstacle = obstacle{awaitsPeers: true}
-	late := now-m.since >= m.election/2 // until then, the last of five may be a moment behind
 	switch {
-	case m.suffice(voters) && (late || len(voters) == len(m.answering())):
+	case m.suffice(voters) && (len(voters) == len(answering) || now-m.since >= m.waitForVotes(voters, answering)):
 		return m.begin(voters)
-	case m.suffice(willing) && !(m.failed && now-m.alone < holdBack*m.election):
-		return m.stand()
-	case 1+len(willing) >= m.needed() && !m.suffice(willing):
+	case couldWin && !(m.failed && now-m.alone < holdBack*m.election):
+		return m.stand(answering, sets)
+	case !couldWin && m.areEnough(willing):
 		m.obstacle = obstacle{text: m.describeBadDisks(willing)}
 		return Step{Action: Alarm}
 	}
 	return Step{}
 }
 
-// willingPeers returns those that would vote for the member. Those in Raft would have to leave it, and nobody would lead meanwhile.
-// That is worth it only if too few are there to begin a generation, so that the member adds to them. A peer that is still copying a log gets far longer to arrive.
-func (m *Member) willingPeers(now time.Duration) []Status {
-	leaves := func(peer Status) bool { return peer.led() && 1+peer.Company < m.needed() }
+// waitForVotes is how long a candidate that has won waits for the rest, who may be a moment behind. It is longer if the set depends on them.
+func (m *Member) waitForVotes(voters, answering []Status) time.Duration {
+	if slices.Equal(m.nextMembership(voters).Voters, m.nextMembership(answering).Voters) {
+		return m.election / 2
+	}
+	return m.patience * 2 / 3
+}
+
+// willingPeers returns those that would vote for the member. Those in Raft would have to leave it, and nobody would lead meanwhile. That is worth it for a change
+// of the membership, or if too few are there to begin a generation, so that the member adds to them. A peer that is still copying a log gets far longer to arrive.
+func (m *Member) willingPeers(now time.Duration, sets [][]string) []Status {
+	if m.change.started {
+		return m.peersThat(func(peer Status) bool { return peer.Waiting || peer.Running })
+	}
+	leaves := func(peer Status) bool { return peer.led() && 1+peer.Company < needed(peer.Voters) }
 	holdsUp := func(peer Status) bool {
-		return peer.Running && !leaves(peer) || !peer.Running && !peer.Waiting && now-m.since < maxPatience*m.election
+		return inAny(sets, peer.Name) && (peer.Running && !leaves(peer) || !peer.Running && !peer.Waiting && now-m.since < maxPatience*m.election)
 	}
 	calls := m.impatient(now) && !slices.ContainsFunc(m.answering(), holdsUp)
 	return m.peersThat(func(peer Status) bool { return peer.Waiting || calls && leaves(peer) })
 }
 
-// suffice reports whether the member and some peers may begin a generation. Disks that are known to be bad must leave a majority, which
-// shares a disk with every other. Before a cluster has been created there is nothing to lose, and an empty disk is not bad.
-func (m *Member) suffice(peers []Status) bool {
-	all := append([]Status{m.own}, peers...)
-	used := slices.ContainsFunc(all, func(s Status) bool { return s.Cluster != "" || s.Damage != "" })
-	return len(all) >= m.needed() && (!used || len(slices.DeleteFunc(all, Status.lacksLog)) >= m.majority())
+// areEnough reports whether some members could begin a generation, if none of their disks were known to be bad.
+func (m *Member) areEnough(members []Status) bool {
+	return m.eachElectorate(members, func(set []string) bool { return countIn(set, members) >= needed(set) })
+}
+
+// suffice reports whether some members may begin a generation. The disks that are not known to be bad must share one with every majority.
+// Before a cluster has been created there is nothing to lose, and an empty disk is not bad.
+func (m *Member) suffice(members []Status) bool {
+	used := slices.ContainsFunc(members, func(s Status) bool { return s.Cluster != "" || s.Damage != "" })
+	withLogs := slices.DeleteFunc(slices.Clone(members), Status.lacksLog)
+	return m.eachElectorate(members, func(set []string) bool {
+		return countIn(set, members) >= needed(set) && (!used || countIn(set, withLogs) >= needed(set)-1)
+	})
+}
+
+// eachElectorate reports whether each of some members' electorates passes a test, or has a majority among them that is sure of its logs.
+func (m *Member) eachElectorate(members []Status, passes func(set []string) bool) bool {
+	if len(members) == 0 {
+		return false
+	}
+	group := sure(members)
+	return !slices.ContainsFunc(m.electorates(members), func(set []string) bool { return countIn(set, group) < majority(set) && !passes(set) })
 }
 
 // stand picks a generation that no other member can pick, so of two that stand at once, one gets the other's vote.
-func (m *Member) stand() Step {
-	highest := m.own.Generation
-	for _, peer := range m.answering() {
-		highest = max(highest, peer.Generation)
+func (m *Member) stand(answering []Status, sets [][]string) Step {
+	var highest uint64
+	for _, s := range answering {
+		highest = max(highest, s.Generation)
 	}
-	count, rank := uint64(len(m.names)), uint64(slices.Index(m.names, m.own.Name))
-	return Step{Action: SaveVote, Generation: count*(highest/count+1) + rank, vote: m.own.Run}
+	electors := slices.Compact(slices.Sorted(slices.Values(slices.Concat(sets...))))
+	count, rank := uint64(len(electors)), uint64(slices.Index(electors, m.own.Name))
+	return Step{Action: SaveVote, Generation: count*(highest/count+1) + rank, vote: m.own.Run, ballot: ballotOf(answering)}
 }
 
 // begin starts the generation that the member has won. If all disks are empty, Last is zero.
 func (m *Member) begin(voters []Status) Step {
-	all := append([]Status{m.own}, voters...)
-	best := slices.MaxFunc(all, func(a, b Status) int { return a.Last.Compare(b.Last) })
+	best := bestLog(voters)
 	holders := map[string]Incarnation{}
-	for _, s := range all {
+	for _, s := range voters {
 		holders[s.Name] = Incarnation{FirstTerm(m.own.Generation), s.Run}
 	}
-	return Step{Action: Begin, Generation: m.own.Generation, From: best.Name, Last: best.Last, Holders: holders}
+	return Step{Action: Begin, Generation: m.own.Generation, From: best.Name, Last: best.Last, Holders: holders, Membership: m.nextMembership(voters)}
 }

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func tell(t *testing.T, story func(w *world)) {
@@ -107,20 +105,20 @@ func TestOneOfFiveThatCannotGetInDisturbsTheOthersOnlyOnce(t *testing.T) {
 
 // Or one whose disk is full would stand with the rest each time, and win if its name is the last.
 func TestOneOfFiveWhoseCopyFailedLetsTheOthersStandFirst(t *testing.T) {
-	log := Log{Last: Position{Term: 1, Index: 1}}
-	m := NewMember("e", []string{"a", "b", "c", "d", "e"}, time.Second)
+	log := Log{Last: Position{Term: 1, Index: 1}, Membership: Membership{Voters: threeAndFive[1]}}
+	m := NewMember("e", flagsOf(log.Voters), time.Second)
 	m.Opened(0, 1, log, 0)
 	m.Done(0, Step{Action: Begin}, log, errors.New("the disk is full"))
-	waits := func(name string) { m.Hear(Status{Name: name, Members: 5, Log: log, Waiting: true}) }
+	waits := func(name string) { m.Hear(name, Status{Name: name, Log: log, Waiting: true}) }
 
 	waits("a")
-	m.Next(time.Minute, false)
+	m.Next(time.Minute, false, false)
 	waits("b")
 	waits("c")
-	if m.Next(time.Minute, false).Action != Wait {
+	if m.Next(time.Minute, false, false).Action != Wait {
 		t.Fatal("it stands as soon as enough are willing")
 	}
-	if m.Next(time.Minute+holdBack*time.Second, false).Action != SaveVote {
+	if m.Next(time.Minute+holdBack*time.Second, false, false).Action != SaveVote {
 		t.Fatal("it does not stand when no other has")
 	}
 }
@@ -166,7 +164,6 @@ func TestTwoOfThreeThatCanElectALeaderAreNotCalledOutOfRaft(t *testing.T) {
 }
 
 func TestAMajorityGoesOnIfTheOneThatCalledItOutOfRaftDiesBeforeItsVote(t *testing.T) {
-	known.Bug(t, "a-coordinator-that-dies-again-strands-the-others")
 	tell(t, func(w *world) {
 		paused, returned := returnBesideAPause(w)
 		wake(w, paused)
@@ -177,7 +174,6 @@ func TestAMajorityGoesOnIfTheOneThatCalledItOutOfRaftDiesBeforeItsVote(t *testin
 }
 
 func TestAMajorityThatWasCutApartGoesOnIfTheOneThatCalledItOutOfRaftDies(t *testing.T) {
-	known.Bug(t, "a-coordinator-that-dies-again-strands-the-others")
 	tell(t, func(w *world) {
 		for _, name := range w.names[w.majority():] {
 			w.kill(name)

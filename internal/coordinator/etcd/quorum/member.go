@@ -15,16 +15,25 @@ const (
 	maxPatience   = 48 // so that a member that stalls is never waited for without end
 )
 
+// readsInACopy is how many times longer it takes to copy a log than to leave Raft and read one.
+const readsInACopy = 4
+
 // A Member makes one coordinator's decisions. Its methods must be called one at a time.
 type Member struct {
-	names    []string // of all, sorted
+	flags    map[string]Place // what it was started with
 	election time.Duration
 
+	newest Membership       // that it has seen
+	places map[string]Place // by that, its flags and any order
+	names  []string         // of the peers that it asks, sorted
+	change change
+
 	own      Status
-	peers    map[string]Status // those that answer
-	held     uint64            // its incarnation's number when it last entered Raft
-	busy     bool              // a step is being taken
-	since    time.Duration     // when it last inspected its disk, voted or took a log
+	peers    map[string]*Status // those that answer
+	held     uint64             // its incarnation's number when it last entered Raft
+	reached  Position           // where its log last ended
+	busy     bool               // a step is being taken
+	since    time.Duration      // when it last inspected its disk, voted or took a log
 	patience time.Duration
 	failed   bool          // its last attempt to take a log
 	alone    time.Duration // when it last had too few peers to stand with
@@ -35,59 +44,82 @@ type Member struct {
 	obstacle obstacle
 }
 
-// NewMember returns one of three or five members. It does nothing before Opened.
-func NewMember(name string, names []string, election time.Duration) *Member {
-	return &Member{
-		names: slices.Sorted(slices.Values(names)), election: election,
-		own: Status{Name: name}, peers: map[string]Status{}, busy: true, obstacle: obstacle{text: busyWithDisk},
+// NewMember returns a member, given the places in its flags. It does nothing before Opened.
+func NewMember(name string, flags map[string]Place, election time.Duration) *Member {
+	m := &Member{
+		flags: flags, election: election, own: Status{Name: name, Founders: slices.Sorted(maps.Keys(flags))},
+		peers: map[string]*Status{}, busy: true, obstacle: obstacle{text: busyWithDisk},
 	}
+	m.locate()
+	return m
 }
 
 // Opened gives a member that is out of Raft a new run, and what its disk holds: a log, and the generation of its term or vote.
 func (m *Member) Opened(now time.Duration, run uint64, log Log, generation uint64) {
-	m.own.Run, m.own.Log = run, log
+	m.own.Run = run
+	m.noteLog(log)
 	m.own.Generation = max(m.own.Generation, generation)
 	m.busy, m.since, m.patience = false, now, minPatience*m.election
+	if len(m.own.EarlierRuns) > 0 { // or a large store would outlast the first votes
+		m.patience = min(m.patience+readsInACopy*(now-m.ranAt), maxPatience*m.election/2)
+	}
 }
 
 // Status is what the member tells its peers. They must not change it.
 func (m *Member) Status(now time.Duration) Status {
 	s := m.own
-	s.Members = len(m.names)
-	s.Waiting = !m.busy && !s.Running && (s.Vote == 0 || m.impatient(now))
-	s.HearsEnough = s.Waiting && m.hearsEnough()
+	s.Waiting = m.isWaiting(now)
+	s.HearsEnough = s.Waiting && m.areEnough(append(m.answering(), m.own))
 	return s
 }
 
-func (m *Member) hearsEnough() bool { return 1+len(m.answering()) >= m.needed() }
+func (m *Member) isWaiting(now time.Duration) bool {
+	return !m.busy && !m.own.Running && (m.own.Vote == 0 || m.impatient(now))
+}
 
 func (m *Member) impatient(now time.Duration) bool { return now-m.since >= m.patience }
 
-// Hear notes a peer's status.
-func (m *Member) Hear(peer Status) { m.peers[peer.Name] = peer }
+// Hear notes the status that a peer gave at a URL.
+func (m *Member) Hear(url string, peer Status) {
+	if url != m.places[peer.Name].URL || !slices.Contains(m.names, peer.Name) {
+		return
+	}
+	if m.peers[peer.Name] = &peer; !m.own.hears(peer) {
+		m.own.Hears = slices.Sorted(maps.Keys(m.peers))
+	}
+	if peer.Membership.Generation > m.newest.Generation && !m.isStranger(&peer) {
+		m.learn(peer.Membership)
+	}
+}
 
 // Miss notes that a peer did not answer.
-func (m *Member) Miss(name string) { delete(m.peers, name) }
+func (m *Member) Miss(name string) {
+	if _, answered := m.peers[name]; answered {
+		delete(m.peers, name)
+		m.own.Hears = slices.Sorted(maps.Keys(m.peers))
+	}
+}
 
 // Register gives a name to a peer that is joining, if its number is higher than the holder's.
 func (m *Member) Register(name string, joining Incarnation) (replaced bool) {
-	if !m.own.Running || joining.Number <= max(m.own.Holders[name].Number, FirstTerm(m.own.Generation)) {
+	if !m.own.Running || !slices.Contains(m.own.Voters, name) || joining.Number <= max(m.own.Holders[name].Number, FirstTerm(m.own.Generation)) {
 		return false
 	}
 	m.own.Holders = maps.Clone(m.own.Holders)
 	m.own.Holders[name] = joining
+	m.enter()
 	return true
 }
 
-// Next returns the member's next step. It is told whether etcd knows of a leader.
-func (m *Member) Next(now time.Duration, led bool) (step Step) {
+// Next returns the member's next step. It is told whether etcd knows of a leader, and whether that is the member.
+func (m *Member) Next(now time.Duration, led, leads bool) (step Step) {
 	switch {
 	case m.busy:
 		return Step{}
-	case slices.ContainsFunc(m.answering(), m.supersededAt):
+	case m.peersThat(m.supersededAt) != nil:
 		step.Action = Superseded
 	case m.own.Running:
-		step = m.whileRunning(now, led)
+		step = m.whileRunning(now, led, leads)
 	default:
 		step = m.whileOut(now)
 	}
@@ -101,7 +133,8 @@ func (m *Member) Next(now time.Duration, led bool) (step Step) {
 func (m *Member) Done(now time.Duration, step Step, log Log, err error) {
 	m.busy = false
 	if step.Action == Begin || step.Action == Copy || step.Action == Join {
-		m.own.Log, m.own.Holders, m.failed, m.alone = log, nil, err != nil, now
+		m.noteLog(log)
+		m.own.Holders, m.failed, m.alone = nil, err != nil, now
 		m.own.Generation = max(m.own.Generation, GenerationOf(log.Last.Term))
 	}
 	if err != nil {
@@ -115,27 +148,33 @@ func (m *Member) Done(now time.Duration, step Step, log Log, err error) {
 			m.patience = min(2*m.patience, maxPatience*m.election)
 		}
 		m.own.Generation, m.own.Vote, m.own.Holders, m.since = step.Generation, step.vote, nil, now
+		m.own.Ballot, m.own.Stay, m.change.started = step.ballot, m.own.Stay.after(step.ballot), false
 	case Begin, Copy, Join:
 		m.own.Holders, m.since = step.Holders, now
 	case Start:
 		m.own.Running, m.own.Leaderless, m.own.Vote = true, true, 0
 		m.held, m.ledUntil = m.own.Holders[m.own.Name].Number, now+(firstElection-1)*m.election
-		m.obstacle = obstacle{}
+		m.obstacle, m.newest, m.own.Ordered, m.change.voters = obstacle{}, m.own.Membership, nil, nil
+		m.enter()
+		m.locate()
 	}
 }
 
 // answering returns the statuses of the peers that answer and are no strangers, by name.
-func (m *Member) answering() (peers []Status) {
+func (m *Member) answering() []Status { return m.peersThat(func(Status) bool { return true }) }
+
+func (m *Member) peersThat(test func(Status) bool) (peers []Status) {
 	for _, name := range m.names {
-		if peer, ok := m.peers[name]; ok && !m.isStranger(peer) {
-			peers = append(peers, peer)
+		peer := m.peers[name]
+		if peer == nil || !test(*peer) || m.isStranger(peer) {
+			continue
 		}
+		if peers == nil {
+			peers = make([]Status, 0, len(m.peers)+1) // callers add the member itself
+		}
+		peers = append(peers, *peer)
 	}
 	return peers
-}
-
-func (m *Member) peersThat(test func(Status) bool) []Status {
-	return slices.DeleteFunc(m.answering(), func(peer Status) bool { return !test(peer) })
 }
 
 // supersededAt reports whether a peer has given this member's name to another process since this one entered Raft.
@@ -144,34 +183,42 @@ func (m *Member) supersededAt(peer Status) bool {
 	return m.held != 0 && peer.Running && holder.Number > m.held && holder.Run != m.own.Run && !slices.Contains(m.own.EarlierRuns, holder.Run)
 }
 
-// whileRunning takes the member out of Raft when its generation is over, or when it can elect no leader and a peer could vote with it.
-// There is no way back, so it stays while too few answer for a generation to begin.
-// If a majority may still be in Raft, they get time for an election first: the peer may die again, and they could not begin without it.
-func (m *Member) whileRunning(now time.Duration, led bool) Step {
+// whileRunning takes the member out of Raft when its generation is over, for a change, or when it can elect no leader and a peer could vote with it.
+// It stays while too few answer for a generation to begin. If a majority may still be in Raft, they get time for an election first, which is quicker.
+func (m *Member) whileRunning(now time.Duration, led, leads bool) Step {
 	if m.own.Leaderless = !led; led {
 		m.ledUntil = now
 	}
 	stuck := now-m.ledUntil >= m.election
-	calls := func(peer Status) bool { return peer.Waiting && (peer.HearsEnough || m.hearsEnough()) }
-	called := slices.ContainsFunc(m.answering(), calls)
-	if paused := now-m.ranAt >= m.election; led || paused || !called {
+	calls := func(peer Status) bool {
+		return peer.Waiting && slices.Contains(m.own.Voters, peer.Name) && (peer.HearsEnough || m.areEnough(append(m.answering(), m.own)))
+	}
+	called := !led && m.peersThat(calls) != nil
+	paused := now-m.ranAt >= m.election
+	if paused || !called {
 		m.calledAt = now
 	}
 	m.ranAt = now
-	out := m.peersThat(func(peer Status) bool { return !peer.Running })
-	hopeless := len(m.names)-len(out) < m.majority() || now-m.calledAt >= lastChance*m.election
-	if called && stuck && hopeless || slices.ContainsFunc(m.answering(), func(peer Status) bool { return peer.Generation > m.own.Generation }) {
-		m.own = Status{
-			Name: m.own.Name, EarlierRuns: append(m.own.EarlierRuns, m.own.Run), Generation: m.own.Generation,
-			Log: Log{Founding: m.own.Founding},
-		}
-		return Step{Action: Leave}
+	out := countIn(m.own.Voters, m.peersThat(func(peer Status) bool { return !peer.Running }))
+	hopeless := len(m.own.Voters)-out < majority(m.own.Voters) || now-m.calledAt >= lastChance*m.election
+	isOver := m.peersThat(func(peer Status) bool { return peer.Generation > m.own.Generation }) != nil
+	if m.change.started = !isOver && m.changeIsDue(now, leads && !paused); m.change.started || isOver || called && stuck && hopeless {
+		return m.leave()
 	}
 	if m.obstacle = (obstacle{}); stuck {
-		m.obstacle = obstacle{awaitsPeers: true}
+		m.obstacle = obstacle{awaits: [][]string{m.own.Voters}}
 	}
 	m.own.Company = len(m.peersThat(m.runsWith))
 	return Step{}
+}
+
+func (m *Member) leave() Step {
+	own := m.own
+	m.own = Status{
+		Name: own.Name, Founders: own.Founders, EarlierRuns: append(own.EarlierRuns, own.Run), Generation: own.Generation,
+		Log: Log{Founding: own.Founding}, Stay: own.Stay, Cramped: own.Cramped, Hears: own.Hears, Ordered: own.Ordered,
+	}
+	return Step{Action: Leave}
 }
 
 func (m *Member) runsWith(peer Status) bool { return peer.Running && peer.admits(m.own) }
@@ -181,19 +228,25 @@ func (m *Member) whileOut(now time.Duration) Step {
 	own := m.own
 	for _, peer := range m.answering() {
 		if peer.stands() && peer.Generation > own.Generation {
-			return Step{Action: SaveVote, Generation: peer.Generation, vote: peer.Run}
+			if peer.Ordered != nil {
+				m.order(peer.Ordered) // in case the member has to stand in its place
+			}
+			return Step{Action: SaveVote, Generation: peer.Generation, vote: peer.Run, ballot: peer.Ballot}
 		}
 	}
 	for _, peer := range m.peersThat(func(peer Status) bool { return peer.admits(own) }) {
-		if own.admits(peer) {
+		counted := peer.Holders[own.Name].Number == FirstTerm(own.Generation)
+		switch {
+		case own.admits(peer) && m.mayEnter():
 			return Step{Action: Start, Generation: own.Generation}
-		}
-		if counted := peer.Holders[own.Name].Number == FirstTerm(own.Generation); counted && (own.Vote != 0 || peer.led()) {
+		case !own.admits(peer) && counted && (own.Vote != 0 || peer.led()):
 			return Step{Action: Copy, Generation: own.Generation, From: peer.Name, Holders: peer.Holders}
 		}
 	}
+	m.change.started = m.change.started && !m.impatient(now)
 	led := m.peersThat(func(peer Status) bool { return peer.led() && peer.Generation >= own.Generation })
-	if len(led) == len(m.names)-1 && !slices.ContainsFunc(led, func(peer Status) bool { return peer.Generation != led[0].Generation }) {
+	if len(led) > 0 && !m.change.started && !m.displaced() && slices.Contains(led[0].Voters, own.Name) && len(led) == len(led[0].Voters)-1 &&
+		!slices.ContainsFunc(led, func(peer Status) bool { return peer.Generation != led[0].Generation }) {
 		return m.join(led)
 	}
 	return m.elect(now)

@@ -11,32 +11,44 @@ const (
 	busyWithDisk   = "It is reading or copying etcd's data. If that lasts, check its disk."
 	lastStepFailed = "It could not recover etcd's data, and will try again: "
 	awaitingPeers  = "It is waiting until it hears %d of the %d coordinators: %s. Start any that is down, with an empty folder if its own is lost, and check the way to its etcd port."
+	awaitingSeat   = "It has no vote. The leader gives it one once they all hear each other, and have room on their disks for a copy of their data: %s."
+	removed        = "It has been removed from the coordinators. Stop it, or bring it back with: gridline coordinators add"
+	displaced      = "Its name has been moved to %s. Stop it, or move the name back with: gridline coordinators add"
 	badDisks       = "The coordinators have stopped, because the folders of %s are empty or damaged, and the rest may lack acknowledged changes. " +
 		"Start any that is down, or put their own folders back. If those are lost, found a new cluster and restore a backup."
 )
 
 type obstacle struct {
-	text        string
-	awaitsPeers bool
+	text   string
+	awaits [][]string // the sets of which it must hear enough
 }
 
 // Obstacle says, for the operator, why the member neither leads nor follows. It is empty while it does, and during etcd's elections.
 func (m *Member) Obstacle() string {
-	if !m.obstacle.awaitsPeers {
+	switch own := m.places[m.own.Name]; {
+	case m.obstacle.awaits == nil:
 		return m.obstacle.text
+	case m.displaced():
+		return fmt.Sprintf(displaced, own.Address)
+	case own.Removed && !inAny(m.obstacle.awaits, m.own.Name):
+		return removed
 	}
+	set := slices.MaxFunc(m.obstacle.awaits, func(a, b []string) int { return len(a) - len(b) })
 	var peers []string
-	for _, name := range m.names {
+	for _, name := range set {
 		if name != m.own.Name {
 			peers = append(peers, m.describe(name))
 		}
 	}
-	return fmt.Sprintf(awaitingPeers, m.needed(), len(m.names), strings.Join(peers, ", and "))
+	if !inAny(m.obstacle.awaits, m.own.Name) && slices.ContainsFunc(m.answering(), Status.led) {
+		return fmt.Sprintf(awaitingSeat, strings.Join(peers, ", and "))
+	}
+	return fmt.Sprintf(awaitingPeers, needed(set), len(set), strings.Join(peers, ", and "))
 }
 
-func (m *Member) describeBadDisks(peers []Status) string {
+func (m *Member) describeBadDisks(members []Status) string {
 	var names []string
-	for _, s := range append([]Status{m.own}, peers...) {
+	for _, s := range members {
 		if s.lacksLog() {
 			names = append(names, s.Name)
 		}

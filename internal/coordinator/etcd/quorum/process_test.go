@@ -15,6 +15,7 @@ var errStep = errors.New("the step failed")
 type process struct {
 	*world
 	name         string
+	host         *host
 	disk         *modelDisk
 	dead, paused bool
 
@@ -26,7 +27,7 @@ type process struct {
 }
 
 func (p *process) boot() {
-	p.member, p.polling = NewMember(p.name, p.names, election), map[string]bool{}
+	p.member, p.polling = NewMember(p.name, p.host.flags, election), map[string]bool{}
 	p.inspect()
 }
 
@@ -35,6 +36,8 @@ func (p *process) inspect() {
 		p.member.Opened(p.now, p.newID(), p.describeLog(), max(p.disk.generation, GenerationOf(p.disk.term)))
 	})
 }
+
+func (p *process) leads() bool { return p.raft != nil && p.raft.leader == p.raft }
 
 func (p *process) status() Status { return p.member.Status(p.now) }
 
@@ -50,20 +53,21 @@ func (p *process) poll(name string) {
 		}})
 		return
 	}
-	status := q.status()
+	url, status := q.host.url, q.status()
 	p.later(func() {
-		p.member.Hear(status)
+		p.member.Hear(url, status)
 		p.polling[name] = false
 	})
 }
 
 func (p *process) takeStep() {
-	for _, name := range p.others() {
+	for _, name := range p.member.Peers() {
 		if !p.polling[name] {
 			p.poll(name)
 		}
 	}
-	step := p.member.Next(p.now, p.raft != nil && p.raft.leader != nil)
+	p.member.Cramped(p.disk.full)
+	step := p.member.Next(p.now, p.raft != nil && p.raft.leader != nil, p.leads())
 	switch step.Action {
 	case SaveVote:
 		p.onDisk(func() {
@@ -74,7 +78,7 @@ func (p *process) takeStep() {
 	case Begin, Copy:
 		p.adopt(step, step.From)
 	case Join:
-		p.join(step, p.others())
+		p.join(step, step.Peers(p.name))
 	case Start:
 		p.onDisk(func() {
 			p.startRaft(p.status().Run)
@@ -83,6 +87,8 @@ func (p *process) takeStep() {
 	case Leave:
 		p.say("%s leaves Raft", p.name)
 		p.raft = nil
+		p.member.Left(p.disk.last())
+		p.onLeave(p)
 		p.inspect()
 	case Superseded:
 		p.say("%s is superseded", p.name)
@@ -103,11 +109,11 @@ func (p *process) done(step Step, err error) {
 // join registers with the peers that are left, one after the other.
 func (p *process) join(step Step, left []string) {
 	if len(left) == 0 {
-		p.awaitCommits(step, p.others())
+		p.awaitCommits(step, step.Peers(p.name))
 		return
 	}
 	p.later(func() {
-		if q := p.reach(left[0]); q != nil {
+		if q := p.reach(left[0]); q != nil && q.member.places[p.name].URL == p.host.url {
 			if q.member.Register(p.name, step.Holders[p.name]); step.Registered(q.status()) {
 				p.join(step, left[1:])
 				return
@@ -162,8 +168,9 @@ func (p *process) adopt(step Step, from string) {
 		p.events = append(p.events, event{p.now + p.upTo(p.longestCopy), func() bool {
 			p.onDisk(func() {
 				p.disk.log, p.disk.term, p.disk.voted, p.disk.bad = image.log, image.term, true, false
-				if step.Action == Begin {
-					p.disk.term = FirstTerm(step.Generation)
+				if p.disk.membership = image.membership; step.Action == Begin {
+					p.disk.term, p.disk.membership = FirstTerm(step.Generation), step.Membership
+					p.say("%s begins with %v after %v", p.name, step.Membership.Voters, step.Membership.Former)
 					p.appendEntry(false)
 				}
 				p.say("%s takes the log of %s, and has %x", p.name, from, p.disk.last())

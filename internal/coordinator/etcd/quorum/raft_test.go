@@ -8,6 +8,7 @@ import (
 // A raftNode stands for etcd. It has pre-votes, and a leader that needs a quorum. Votes and entries reach one peer at a time.
 type raftNode struct {
 	run, generation uint64
+	voters          []string
 	leader          *raftNode
 	timeout         time.Duration // when it gives up its leader, or stands
 	heard           time.Duration
@@ -26,7 +27,7 @@ func (d *modelDisk) last() Position {
 }
 
 func (p *process) describeLog() Log {
-	log := Log{Last: p.disk.last()}
+	log := Log{Last: p.disk.last(), Membership: p.disk.membership}
 	if p.disk.written() {
 		log.Founding = Founding{Cluster: "the cluster"}
 	}
@@ -40,13 +41,13 @@ func (p *process) appendEntry(write bool) {
 }
 
 func (p *process) startRaft(run uint64) {
-	p.raft = &raftNode{run: run, generation: GenerationOf(p.disk.term), timeout: p.now + election + p.upTo(election)}
+	p.raft = &raftNode{run: run, voters: p.disk.membership.Voters, generation: GenerationOf(p.disk.term), timeout: p.now + election + p.upTo(election)}
 	p.say("%s enters Raft in generation %d", p.name, p.raft.generation)
 }
 
 // talksTo reports whether Raft's messages pass both ways between two processes.
 func (p *process) talksTo(q *process) bool {
-	return q.name != p.name && q.working() && q.raft != nil && q.raft.generation == p.raft.generation &&
+	return q.name != p.name && q.working() && q.raft != nil && q.raft.generation == p.raft.generation && slices.Contains(p.raft.voters, q.name) &&
 		p.connects(q) && q.connects(p) &&
 		p.member.own.Holders[q.name].Run == q.raft.run && q.member.own.Holders[p.name].Run == p.raft.run
 }
@@ -78,7 +79,7 @@ func (p *process) stand() {
 			preVotes, term = preVotes+1, max(term, q.disk.term)
 		}
 	}
-	if preVotes >= p.majority() {
+	if preVotes >= majority(p.raft.voters) {
 		p.disk.term, p.disk.voted, p.raft.votes = term+1, true, map[string]bool{p.name: true}
 	}
 }
@@ -98,7 +99,7 @@ func (p *process) askForVotes() {
 			}
 		}
 	}
-	if len(r.votes) < p.majority() {
+	if len(r.votes) < majority(p.raft.voters) {
 		return
 	}
 	if p.leaders[p.disk.term] != 0 {
@@ -137,7 +138,7 @@ func (p *process) replicate() {
 			reached++
 		}
 	}
-	if reached >= p.majority() {
+	if reached >= majority(p.raft.voters) {
 		r.heard, r.timeout = p.now, p.now+election+p.upTo(election)
 	}
 	have := 1
@@ -146,7 +147,7 @@ func (p *process) replicate() {
 			have++
 		}
 	}
-	if have >= p.majority() && len(r.applied) < len(p.disk.log) {
+	if have >= majority(p.raft.voters) && len(r.applied) < len(p.disk.log) {
 		r.applied = p.disk.log
 		p.acknowledge(r.applied)
 	}

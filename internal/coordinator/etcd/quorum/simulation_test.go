@@ -25,9 +25,13 @@ const recoveryLimit = time.Minute
 
 // simulate runs each seed's random faults among three coordinators and among five, heals them, and then tells the rest of the story.
 func simulate(t *testing.T, story func(w *world)) {
+	simulateWith(t, faults, long.Choose[uint64](10, 3000), story)
+}
+
+func simulateWith(t *testing.T, faults []func(*world, string), usualSeeds uint64, story func(w *world)) {
 	t.Parallel()
 	for _, names := range threeAndFive {
-		count, failed := cmp.Or(*seeds, long.Choose[uint64](10, 3000)), 0
+		count, failed := cmp.Or(*seeds, usualSeeds), 0
 		for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 			w := newWorld(seed, names)
 			w.settle()
@@ -120,7 +124,7 @@ var halfDeaths = []func(*world, string){hangDisk, fillDisk, cutLink, deafen, pau
 
 var faults = append([]func(*world, string){
 	(*world).kill, (*world).start, (*world).start, restart, spoilDisk, spoilDisk, interrupt, interrupt, replaceWhilePaused, replaceWhileCutOff, loseTheCopies,
-	restartAfterItsVote, wake, func(w *world, _ string) { w.heal() },
+	darken, restartAfterItsVote, wake, func(w *world, _ string) { w.heal() },
 }, halfDeaths...)
 
 func restart(w *world, name string) {
@@ -183,7 +187,7 @@ func spoilDisk(w *world, name string) {
 
 func spoilWith(w *world, name string, old modelDisk) {
 	w.kill(name)
-	w.hosts[name].disk = &modelDisk{log: old.log, term: old.term, voted: old.voted, generation: old.generation, bad: true}
+	w.hosts[name].disk = &modelDisk{log: old.log, membership: old.membership, term: old.term, voted: old.voted, generation: old.generation, bad: true}
 	w.say("%s's disk goes back to %x", name, old.last())
 	w.start(name)
 }

@@ -1,11 +1,11 @@
-// Package quorum decides when one of three or five coordinators may take part in etcd's Raft group.
+// Package quorum decides when one of three to five coordinators may take part in etcd's Raft group.
 // It does no I/O and reads no clock: package etcd takes the steps, and a simulation tests the same decisions.
 //
 // Raft is safe only if no disk forgets. Here one may have been emptied or put back from a copy, and a member that starts cannot tell.
-// So there is one rule: a member that starts hears all three, or four of five, itself included. Every commit is on a majority,
+// So there is one rule: a member that starts hears three voters of three or four, or four of five, itself included. Every commit is on a majority,
 // so those include two of its disks, and one is good. There are two ways to get that disk's log.
 //
-// It joins if all its peers are in Raft. It registers with them, which fences any earlier process with its name, and has each commit a write.
+// It joins if all other voters are in Raft. It registers with them, which fences any earlier process with its name, and has each commit a write.
 // The last one's log then holds every committed entry, and all that this member ever acknowledged to the present leader.
 // No peer has stood for a later term, so this member has voted in none. It copies that log. One peer fewer would not do, since it may have voted for that one.
 //
@@ -13,15 +13,19 @@
 //
 //  1. One stands for a generation above all that it knows of, and the others vote for it. Each saves its vote first, and from then
 //     on takes no part in an earlier generation. A member that is still in Raft leaves when it sees that a peer has voted.
-//  2. With three votes of three, or four of five, the most advanced of their logs holds every committed entry.
+//  2. With that many votes, the most advanced of their logs holds every committed entry.
 //  3. The candidate takes that log, and ends it with an entry of the new generation, so that it outranks all older
 //     logs. The voters copy it. They admit only each other to Raft, so a member that missed the vote has to join.
 //
 // If so many disks are empty or damaged that the rest are no majority, nothing begins, and the members raise an alarm.
+//
+// A majority that has not restarted needs nobody else to begin a generation (stay.go). That lets the leader change the set of voters (change.go),
+// so that those who run can bear a restart. A set that has been replaced can never begin one (membership.go).
 package quorum
 
 import (
 	"cmp"
+	"slices"
 )
 
 // generationShift places the generation in the upper half of Raft's term, and of an incarnation's number.
@@ -46,6 +50,7 @@ type Log struct {
 	Last   Position
 	Damage string // why its files cannot be used
 	Founding
+	Membership `json:"Membership"`
 }
 
 // An Incarnation is a member from when it enters the Raft group until it leaves. Run is a random id. Of two with the same name, the higher Number holds it.
@@ -54,25 +59,32 @@ type Incarnation struct{ Number, Run uint64 }
 // A Status is what a member tells its peers.
 type Status struct {
 	Name        string
-	Members     int      // how many it was started with, itself included
+	Founders    []string // those that it was started with, itself included
 	Run         uint64   // of its present or next stay in Raft
 	EarlierRuns []uint64 // of this process
 
 	Generation uint64 // the highest that it has voted in, or has a log of
 	Vote       uint64 // the run that it has voted for in that generation, if any
+	Ballot     ballot // of a candidate
 	Log
+	Stay    Stay
+	Ordered map[string]Place // by an operator, until a generation has begun
 
 	// Holders are the incarnations that it admits to Raft. It has none until its log is safe to start from.
 	Holders map[string]Incarnation
 
-	Running     bool // it is in Raft
-	Leaderless  bool // and knows of no leader
-	Waiting     bool // it is out of Raft, and has nothing to do
-	HearsEnough bool // and as many answer it as must vote for a generation
-	Company     int  // of one in Raft: the peers that it hears to be there with it
+	Running     bool     // it is in Raft
+	Leaderless  bool     // and knows of no leader
+	Waiting     bool     // it is out of Raft, and has nothing to do
+	HearsEnough bool     // and as many answer it as must vote for a generation
+	Company     int      // of one in Raft: the peers that it hears to be there with it
+	Cramped     bool     // its disk may lack the room for a copy of the log
+	Hears       []string // the peers that answer it
 }
 
 func (s Status) lacksLog() bool { return s.Last == Position{} }
+
+func (s Status) hears(other Status) bool { return slices.Contains(s.Hears, other.Name) }
 
 func (s Status) led() bool { return s.Running && !s.Leaderless }
 

@@ -2,19 +2,20 @@ package quorum
 
 import (
 	"maps"
+	"slices"
 )
 
 // An Action is a kind of step.
 type Action int
 
-// The actions. Those from SaveVote to Start must be followed by Member.Done, and Leave by Member.Opened.
+// The actions. Those from SaveVote to Start must be followed by Member.Done, and Leave by Member.Left and Member.Opened.
 const (
 	Wait       Action = iota
 	Alarm             // wait too, and tell the operator: too many disks are bad
 	SaveVote          // save Generation on the disk
 	Begin             // take the log of From, which ends at Last, and append the first entry of Generation
 	Copy              // take the log of From, which is of Generation
-	Join              // register with all peers, check their replies with Registered, have each commit a write, and take the log of the last
+	Join              // register with all other Holders, check their replies with Registered, have each commit a write, and take the log of the last
 	Start             // enter Raft
 	Leave             // leave Raft, and inspect the disk
 	Superseded        // stop, for another process has the member's name
@@ -27,8 +28,15 @@ type Step struct {
 	From       string // a peer, or the member itself
 	Last       Position
 	Holders    map[string]Incarnation // whom it admits afterwards
+	Membership Membership             // of a Begin
 
-	vote uint64
+	vote   uint64
+	ballot ballot
+}
+
+// Peers returns the Holders but one, sorted.
+func (s Step) Peers(own string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Holders)), func(name string) bool { return name == own })
 }
 
 // Registered reports whether a peer's reply to the registration of a Join shows that it admits the same incarnations.

@@ -22,8 +22,9 @@ type world struct {
 	now    time.Duration
 	story  []string
 
-	names       []string
+	names       []string // of those that have been started
 	hosts       map[string]*host
+	former      []*host // that an operator has replaced by one at another URL
 	processes   []*process
 	cut         map[[2]string]bool // the first cannot open a connection to the second
 	events      []event
@@ -35,12 +36,15 @@ type world struct {
 	lastWrite    time.Duration     // when one was last acknowledged
 	replaced     bool              // two processes have had one name
 	onChange     func()            // called when a coordinator has saved a decision
+	onLeave      func(*process)    // called when one has left Raft, before it reads its disk
 	leaders      map[uint64]uint64 // the run that has won each term
 	failure      string
 }
 
 // A host is the machine at a coordinator's address.
 type host struct {
+	url     string
+	flags   map[string]Place
 	disk    *modelDisk
 	backups []modelDisk
 	process *process
@@ -48,6 +52,7 @@ type host struct {
 
 type modelDisk struct {
 	log        []entry
+	membership Membership
 	term       uint64
 	voted      bool   // in that term
 	generation uint64 // the last that the member has voted in
@@ -67,14 +72,22 @@ type event struct {
 }
 
 func newWorld(seed uint64, names []string) *world {
-	w := &world{names: names, leaders: map[uint64]uint64{}, random: rand.New(rand.NewPCG(seed, 0)), hosts: map[string]*host{}, cut: map[[2]string]bool{}, onChange: func() {}}
+	w := &world{names: names, leaders: map[uint64]uint64{}, random: rand.New(rand.NewPCG(seed, 0)), hosts: map[string]*host{}, cut: map[[2]string]bool{}, onChange: func() {}, onLeave: func(*process) {}}
 	w.slowest = time.Duration(1+w.random.IntN(5)) * tick
 	w.longestCopy = w.upTo(w.upTo(w.upTo(10 * time.Second)))
 	for _, name := range names {
-		w.hosts[name] = &host{disk: &modelDisk{}}
+		w.hosts[name] = &host{url: name, flags: flagsOf(names), disk: &modelDisk{}}
 		w.start(name)
 	}
 	return w
+}
+
+func flagsOf(names []string) map[string]Place {
+	flags := map[string]Place{}
+	for _, name := range names {
+		flags[name] = Place{URL: name, Address: name}
+	}
+	return flags
 }
 
 func (w *world) say(format string, args ...any) {
@@ -126,10 +139,12 @@ func (w *world) soon(try func() (done bool)) {
 	w.events = append(w.events, event{w.now + w.upTo(w.slowest), try})
 }
 
-func (w *world) start(name string) {
-	if h := w.hosts[name]; h.process == nil || h.process.dead {
-		w.say("%s starts", name)
-		h.process = &process{world: w, name: name, disk: h.disk}
+func (w *world) start(name string) { w.startOn(w.hosts[name], name) }
+
+func (w *world) startOn(h *host, name string) {
+	if h.process == nil || h.process.dead {
+		w.say("%s starts at %s", name, h.url)
+		h.process = &process{world: w, name: name, host: h, disk: h.disk}
 		w.processes = append(slices.DeleteFunc(slices.Clone(w.processes), func(p *process) bool { return p.dead }), h.process)
 		h.process.boot()
 	}
@@ -148,13 +163,19 @@ func (p *process) working() bool { return p.awake() && !p.disk.hung }
 
 // reach returns the process that answers at a peer's address, if any.
 func (p *process) reach(name string) *process {
-	q := p.hosts[name].process
+	url := p.member.places[name].URL
+	var q *process
+	for _, h := range append(slices.Clip(p.former), p.hosts[name]) {
+		if h != nil && h.url == url {
+			q = h.process
+		}
+	}
 	for _, beside := range p.processes {
-		if p.side != 0 && beside.side == p.side && beside.name == name && !beside.dead {
+		if p.side != 0 && beside.side == p.side && beside.host.url == url && !beside.dead {
 			q = beside
 		}
 	}
-	if !q.awake() || !p.connects(q) {
+	if q == nil || !q.awake() || !p.connects(q) {
 		return nil
 	}
 	return q

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
+)
+
+// changeLimit allows for every coordinator to copy a large store.
+const changeLimit = 5 * time.Minute
+
+type coordinatorsCommand struct {
+	List   coordinatorsListCommand   `cmd:"" default:"withargs" help:"List the coordinators, and say which of them vote."`
+	Add    coordinatorsAddCommand    `cmd:"" help:"Add coordinators, or move ones that are down to other hosts."`
+	Remove coordinatorsRemoveCommand `cmd:"" help:"Remove coordinators for good."`
+}
+
+type coordinatorsListCommand struct {
+	jsonFlag
+	flags.Cluster
+}
+
+func (c *coordinatorsListCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	return printCoordinators(ctx, apiClient, c.jsonFlag)
+}
+
+type coordinatorsAddCommand struct {
+	Places   []string `arg:"" name:"name=host" help:"A coordinator's name and its host, such as coordinator-3=host-d."`
+	Port     uint16   `default:"8400" help:"The port at which they listen for nodes."`
+	EtcdPort uint16   `default:"8401" help:"The port at which they listen for each other."`
+	jsonFlag
+	flags.Cluster
+}
+
+func (*coordinatorsAddCommand) Help() string {
+	return `Start each with an empty folder, before or after this, and with itself and the others in its flags. No other node needs a restart.
+"gridline machine" numbers them by their places in --coordinators, from 0. To replace the first and the fourth:
+
+  gridline coordinators add coordinator-0=host-x coordinator-3=host-y`
+}
+
+func (c *coordinatorsAddCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	var change api.CoordinatorChange
+	for _, place := range c.Places {
+		name, host, _ := strings.Cut(place, "=")
+		if _, _, err := net.SplitHostPort(host); host == "" || err == nil {
+			return fmt.Errorf("%q is not a name and a host, such as coordinator-3=host-d; ports go in --port and --etcd-port", place)
+		}
+		host = strings.Trim(host, "[]")
+		change.Add = append(change.Add, api.CoordinatorPlace{
+			Name: name, Address: net.JoinHostPort(host, fmt.Sprint(c.Port)), EtcdAddress: net.JoinHostPort(host, fmt.Sprint(c.EtcdPort)),
+		})
+	}
+	if err := changeCoordinators(ctx, apiClient, change); err != nil {
+		return err
+	}
+	return printCoordinators(ctx, apiClient, c.jsonFlag)
+}
+
+type coordinatorsRemoveCommand struct {
+	Names []string `arg:"" name:"name" help:"A coordinator's name. It may be running. At least three must remain."`
+	jsonFlag
+	flags.Cluster
+}
+
+func (c *coordinatorsRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if err := changeCoordinators(ctx, apiClient, api.CoordinatorChange{Remove: c.Names}); err != nil {
+		return err
+	}
+	for _, name := range c.Names {
+		(&forgetCommand{Node: name}).awaitSilence(ctx, apiClient)
+		if err := apiClient.Forget(ctx, name); err != nil {
+			return fmt.Errorf("%s is removed, but is still listed among the nodes: %w", name, err)
+		}
+	}
+	return printCoordinators(ctx, apiClient, c.jsonFlag)
+}
+
+func changeCoordinators(ctx context.Context, apiClient *client.Client, change api.CoordinatorChange) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, changeLimit, errors.New("the change has not been made yet: see gridline status, and give it again"))
+	defer cancel()
+	_, err := apiClient.ChangeCoordinators(ctx, change)
+	return err
+}
+
+func printCoordinators(ctx context.Context, apiClient *client.Client, output jsonFlag) error {
+	s, err := apiClient.Status(ctx)
+	switch {
+	case err != nil:
+		return err
+	case s.Leader == "":
+		return errors.New("no coordinator leads: gridline status says why")
+	case s.Coordinators == nil:
+		return errors.New("this cluster has a lone coordinator or an outside etcd, so its coordinators are those that --coordinators names")
+	}
+	return output.print(map[string]any{"coordinators": s.Coordinators}, func(w *tabwriter.Writer) {
+		fmt.Fprintln(w, "NAME\tADDRESS\tETCD\tZONE\tVOTES\tSTATE")
+		for _, c := range s.Coordinators {
+			zone, state := "", "not heard yet"
+			if i := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == c.Name }); i >= 0 {
+				zone, state = s.Nodes[i].Zone, problemOf(s.Nodes[i])
+			}
+			if c.Name == s.Leader {
+				state = "leads"
+			} else if state == "" {
+				state = "up"
+			}
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", c.Name, c.Address, c.EtcdAddress, zone, map[bool]string{true: "yes", false: "no"}[c.Votes], state)
+		}
+	})
+}
+
+// sayWhoVotes names the voters, unless all coordinators are.
+func sayWhoVotes(w io.Writer, coordinators []api.Coordinator) {
+	var voters []string
+	for _, c := range coordinators {
+		if c.Votes {
+			voters = append(voters, c.Name)
+		}
+	}
+	if len(voters) < len(coordinators) {
+		fmt.Fprintf(w, "\nOf %d coordinators, %d vote: %s. The others are admitted when they run.\n", len(coordinators), len(voters), strings.Join(voters, ", "))
+	}
+}
