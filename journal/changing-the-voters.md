@@ -39,7 +39,7 @@ The wait of 12 s is a choice, and was not tuned. A restart takes less. A longer 
 
 ## What it costs
 
-- **A restart in the first 15 s or so of the dark still leaves no leader,** until one of the dark two is started, even empty. No rule can help: the two that run cannot tell that from a run in which the other three have committed a write, and the restarted one's disk is old.
+- **A restart in the first 20 s or so of the dark still leaves no leader,** until one of the dark two is started, even empty. No rule can help: the two that run cannot tell that from a run in which the other three have committed a write, and the restarted one's disk is old.
 - **While shrunk, they are three.** If all three stop, all three must start, though the other two are back. If the two were only cut off, and two of the three die as the cut heals, five would have gone on. Growth takes 3 s of waiting and one change, which bounds both.
 - Each change leaves no leader for 3 to 5 s, plus a reading and two copies of the store. See the figures.
 - Two fields of etcd's server are read by reflection (`unexported.go`).
