@@ -67,5 +67,5 @@ The six machines, with TLS and 600 readings a second, one run each on a busy hos
 |---|--:|--:|--:|--:|
 | A zone is dark, and a machine restarts after a minute: before | 14,014 | 4,153 | 292 | 0 |
 | The same, after | 15,444 | 0 | 39, all due in one second | 0 |
-
-LOSTROW
+| A zone is lost, and replaced under new hosts: before | 7,540 | 0 | 117 | 15, of which 6 start the machines and 2 forget nodes |
+| The same with `coordinators add`, a restart of each survivor on its old flags, and then a second dark zone | 4,134 | 0 | 74 | the same 6 and 2, and 1 |
