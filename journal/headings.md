@@ -54,6 +54,7 @@ An import has seen its files, so it keeps a moving vehicle's 0 if they show no f
 A Kafka source's memory is empty when it starts. With memory alone, a queue would have no headings until it moved, which would be a true answer, but a poorer one than 0.9.0 gave.
 So before it begins on a partition it reads the 256 messages before its place, then 4,096, and so on, for a tenth of the last grace and at most a second. That needs no timestamps, and no reading waits.
 A backlog's reader is at another time than the live one, so each has a filler, and they exchange the headings of vehicles that stand.
+At first the live one lent a heading only for times that it had passed. After a pause of the source the backlog can be read first, and two seconds of a queue then had none.
 
 Given up on purpose: the search back through a whole topic for a vehicle that has stood for hours, and the list of each vehicle's past stops. So a reading that is read again after its vehicle has driven on may lack the heading that it had.
 It is still the same reading, and the first copy that was saved stands.

@@ -19,7 +19,7 @@ One check, `track.Units`, serves both. Each step of a vehicle votes, by the mean
 | Votes with one allowance, from 1.5 at 15 s to 3 at 120 s. | It missed km/h stated as mph: 20% of those readings were caught at 1 s, and 38% at 10 s. And a vehicle whose long steps were within the allowance passed for good in a fleet that was wrong. |
 | **Votes with an allowance for each side, from 1.4.** | Chosen. Bends and stops only make speeds look high, so the low side can be tighter. Only a step within 1.4 speaks for a vehicle. |
 
-The bridge goes on with the good vehicles, and does not exit. Its lease lapses if it skips over a tenth. An import judges all its rows first, by vehicle and day, so the first rows of a wrong vehicle are left out too. They count as unreadable, and a corrected file repairs them.
+The bridge goes on with the good vehicles, and does not exit. Its lease lapses if it skips over a tenth. An import judges all its rows first, by vehicle, day and hour, so the first rows of a wrong vehicle are left out too. That lets it wait for twelve steps, since six are now and then far off by chance. They count as unreadable, and a corrected file repairs them.
 
 ## Measured
 
@@ -35,3 +35,5 @@ On the tracks of [the filler's trial](headings.md#measured), with errors of 8 m 
 | 120 s | 0.00 | 66.4 * | 9.8 * | 0.4 | 0.0 | 3.0 * |
 
 What passes is [the user's word](bugs/some-wrong-units-pass.md).
+
+The import's extra pass raised its CPU time for four million rows from 4.3 to 4.8 s, and from 4.9 to 6.0 s for a file without headings, which now gets them. Those are single runs on a busy machine.

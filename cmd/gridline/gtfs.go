@@ -83,19 +83,20 @@ func (c *gtfsCommand) send(ctx context.Context, bridge *gtfs.Bridge) error {
 		defer sayLeasesLapse(leases)
 		go keepLease(ctx, bridge, c.sourceName(), leases)
 	}
-	if c.Class == "" {
-		fmt.Fprintln(os.Stderr, "These vehicles have no class, so the queries of routes do not count them: give --class, such as bus or tram.")
-	}
-	began, warned := time.Now(), false
+	began := time.Now()
 	return c.poll(ctx, bridge, func(poll gtfs.Poll) (done bool, _ error) {
 		if bridge.Measures() {
 			return true, nil
 		}
-		if poll.Skipped[gtfs.WrongUnit] > 0 && !warned {
-			warned = true
-			fmt.Fprintln(os.Stderr, wrongUnitWarning(began, time.Now(), slices.Max(sender.Graces())))
+		if poll.WrongSinceMS > 0 {
+			oldestSaved := began.Add(-slices.Max(sender.Graces()) - time.Second)
+			fmt.Fprintln(os.Stderr, wrongUnitWarning(time.UnixMilli(max(poll.WrongSinceMS, oldestSaved.UnixMilli())), time.Now()))
 		}
-		return false, c.say(poll, "%s  %s", time.Now().Format(time.TimeOnly), describePoll(poll, slices.Max(sender.Graces())))
+		line := describePoll(poll, slices.Max(sender.Graces()))
+		if c.Class == "" && len(poll.Statuses) > 0 {
+			line += "; without --class, the queries of routes count none of them"
+		}
+		return false, c.say(poll, "%s  %s", time.Now().Format(time.TimeOnly), line)
 	})
 }
 
@@ -217,6 +218,7 @@ var pollAdvice = map[string]string{
 	gtfs.NoSpeed:            "the feed has no speeds, or only 0: see --derive-speed",
 	gtfs.WrongUnit:          "their speeds are far too high or low for the way that they cover: give the right --speed-unit, or --trust-speeds if they are right",
 	gtfs.NoTime:             "a report needs a time of its own: see --feed-time",
+	gtfs.TooSeldom:          "no speed is derived from reports that are over two minutes apart",
 	gtfs.Jump:               "no speed is derived from a position that no vehicle could have reached",
 	gtfs.NoID:               "no speed can be derived for a vehicle without an id or a licence plate",
 	gtfs.NoFixTime:          "no speed can be derived, since the feed gives its own time for positions that are older",

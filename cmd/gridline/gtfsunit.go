@@ -20,7 +20,8 @@ const longestMeasuring = 3 * time.Minute
 // measure sends nothing. It polls until the vehicles' ways suggest a unit, prints the command to run, and fails, so that no script takes it for a bridge.
 func (c *gtfsCommand) measure(ctx context.Context, bridge *gtfs.Bridge) error {
 	fmt.Fprintln(os.Stderr, "Nothing is sent without --speed-unit. Measuring the feed's speeds against its positions.")
-	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, longestMeasuring)
+	defer cancel()
 	err := c.poll(ctx, bridge, func(poll gtfs.Poll) (done bool, _ error) {
 		delete(poll.Skipped, gtfs.NoUnit)
 		m := bridge.Measurement()
@@ -28,7 +29,7 @@ func (c *gtfsCommand) measure(ctx context.Context, bridge *gtfs.Bridge) error {
 		if len(poll.Skipped) > 0 {
 			line += "; " + describePoll(poll, 0)
 		}
-		return m.IsTelling() || time.Since(began) > longestMeasuring, c.say(m, "%s  %s", time.Now().Format(time.TimeOnly), line)
+		return m.IsTelling(), c.say(m, "%s  %s", time.Now().Format(time.TimeOnly), line)
 	})
 	if err != nil {
 		return err
@@ -78,10 +79,10 @@ func shellWords(words []string) string {
 	return strings.Join(words, " ")
 }
 
-// wrongUnitWarning is for a bridge that has sent between two times, and has now found speeds that the ways contradict.
-func wrongUnitWarning(began, now time.Time, lastGrace time.Duration) string {
+// wrongUnitWarning is for speeds that were saved since some time, and that the ways now contradict.
+func wrongUnitWarning(since, now time.Time) string {
 	const layout = time.RFC3339
 	return fmt.Sprintf("Some vehicles' speeds contradict --speed-unit, and are skipped from now on. Their earlier reports were saved as stated. "+
 		"To hide that time from answers and history, with all other readings of it, run this with the groups that \"gridline status\" lists:\n\n  gridline mask GROUP... --from %s --to %s\n",
-		began.Add(-lastGrace-time.Second).UTC().Format(layout), now.Add(time.Second).UTC().Format(layout))
+		since.UTC().Format(layout), now.Add(time.Second).UTC().Format(layout))
 }

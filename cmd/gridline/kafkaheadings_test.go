@@ -60,6 +60,9 @@ func TestAKafkaBacklogIsSavedWhateverItsTimestampsAre(t *testing.T) {
 	report(400_000, 10*time.Minute)
 	report(400, 0)
 	report(80_000, 9*time.Minute)
+	source := f.source("")
+	f.awaitCommitted(t, 1)
+	crash(source) // It has jumped, and has probably not read all that it jumped over.
 	f.source("")
 	f.awaitCommitted(t, messages)
 	if saved := f.count(t, api.Measures{}); saved != 400 {

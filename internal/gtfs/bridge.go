@@ -79,6 +79,8 @@ type Poll struct {
 	Statuses  map[string]int `json:"statuses"`             // the new reports, counted by status
 	Skipped   map[string]int `json:"skipped"`              // new reports that could not become readings, by reason
 	WrongUnit []string       `json:"wrong_unit,omitempty"` // the ids of the vehicles whose speeds are contradicted
+	// The earliest report of the vehicles that are skipped for their unit from this poll on, if any of theirs was sent.
+	WrongSinceMS int64 `json:"wrong_since_ms,omitempty"`
 
 	// Of the new readings.
 	DerivedSpeeds   int `json:"derived_speeds,omitempty"`

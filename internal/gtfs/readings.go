@@ -28,6 +28,7 @@ const (
 
 	// Why no speed can be derived.
 	NoSpeedYet = "no_speed_yet" // there are too few earlier reports
+	TooSeldom  = "too_seldom"   // the vehicle has driven on since a report that is too old to start from
 	Jump       = "jump"         // its position or the one before is a stray
 	NoID       = "no_id"
 	NoFixTime  = "no_fix_time" // the report's time is not that of its position
@@ -78,6 +79,9 @@ func (b *Bridge) newReadings(feed *feed, poll *Poll) (readings []reading.Reading
 		if v, remembered := b.vehicles[r.Vehicle]; remembered && r.newest {
 			v.unusable = slices.Contains(unusableReasons, why)
 			b.vehicles[r.Vehicle] = v
+		}
+		if why == WrongUnit && !r.vehicle.unusable && r.vehicle.firstMS < r.Time {
+			poll.WrongSinceMS = min(cmp.Or(poll.WrongSinceMS, r.vehicle.firstMS), r.vehicle.firstMS)
 		}
 		if why == WrongUnit && r.verdict.IsWrong() {
 			poll.WrongUnit = append(poll.WrongUnit, r.id)
@@ -142,7 +146,8 @@ func (b *Bridge) newReports(feed *feed, poll *Poll, now time.Time) (reports []re
 func (b *Bridge) follow(r *report, now time.Time) {
 	b.statesSpeeds = b.statesSpeeds || r.statesMotion()
 	r.vehicle = b.vehicles[r.Vehicle]
-	if r.newest = r.Time > r.vehicle.time && r.Time <= now.UnixMilli()+track.MaxStepMS; r.newest {
+	r.newest = r.Time > r.vehicle.time && r.Time <= now.UnixMilli()+track.MaxStepMS
+	if r.newest {
 		r.step = r.vehicle.advance(r)
 		r.vehicle.heard, r.vehicle.named = now, r.named
 		b.vehicles[r.Vehicle] = r.vehicle
@@ -152,7 +157,7 @@ func (b *Bridge) follow(r *report, now time.Time) {
 // forget keeps what the last feed lacked for a while. A differential one has only the vehicles that have just reported,
 // and a feed's servers may be at different versions.
 func (b *Bridge) forget(inLastFeed int, now time.Time) {
-	const keepReports, keepVehicles = track.MaxStepMS * time.Millisecond, time.Hour
+	const keepReports, keepVehicles = track.MaxStepMS * time.Millisecond, 72 * time.Hour
 	crowded := len(b.seen) > inLastFeed+maxRemembered
 	maps.DeleteFunc(b.seen, func(_ identity, seen time.Time) bool {
 		return now.Sub(seen) > keepReports || crowded && seen.Before(now)
@@ -166,7 +171,8 @@ func (b *Bridge) forget(inLastFeed int, now time.Time) {
 // locate returns what a report itself says, or why it is of no use.
 func (b *Bridge) locate(header *realtime.FeedHeader, stated *realtime.VehiclePosition) (r report, why string) {
 	stamp := stated.GetTimestamp()
-	if r.ownTime = stamp != 0; !r.ownTime && b.FeedTime {
+	r.ownTime = stamp != 0
+	if !r.ownTime && b.FeedTime {
 		stamp = header.GetTimestamp()
 	}
 	// Feeds put a vehicle that has no fix at 0, 0.

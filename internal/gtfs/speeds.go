@@ -66,7 +66,7 @@ func (b *Bridge) Measures() bool { return b.MPSPerUnit == 0 && (!b.DeriveSpeed |
 // judgeUnit holds a report's speed against its vehicle's way. A speed that is left out is taken for the 0 that it mostly is,
 // or only the moments in which the vehicle drives would count.
 func (b *Bridge) judgeUnit(r *report) {
-	if r.named && r.newest && (r.statedMPS != nil || r.vehicle.statesSpeed) {
+	if r.named && r.Time <= r.vehicle.time && (r.statedMPS != nil || r.vehicle.statesSpeed) {
 		r.verdict = b.units.Judge(&r.Reading, *cmp.Or(r.statedMPS, new(0.0)))
 	}
 }
@@ -117,6 +117,8 @@ func (b *Bridge) speed(r *report, tooSoon bool) (_ reading.Speed, why string) {
 		// The feed leaves out a speed of 0.
 	case !r.ownTime || b.pace.repeatsOldPositions():
 		return 0, NoFixTime
+	case r.step.tooLong:
+		return 0, TooSeldom
 	case r.step.seconds == 0 || tooSoon:
 		return 0, NoSpeedYet
 	case r.step.stray:

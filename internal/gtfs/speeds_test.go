@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"testing"
+	"time"
 
 	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
 
@@ -171,12 +172,13 @@ func TestAStatedZeroStandsHoweverThePositionWanders(t *testing.T) {
 	for name, off := range map[string]func(feed int) int{
 		"by 12 m all the time":    func(feed int) int { return feed % 2 * 24 },
 		"by 70 m now and then":    func(feed int) int { return []int{0, 70, 0, 0, -70}[feed%5] },
+		"by more each time":       func(feed int) int { return feed % 2 * 30 * feed },
 		"by 500 m, and then more": func(feed int) int { return map[int]int{3: 500, 9: 900}[feed] },
 	} {
 		r := newHarness(t)
 		r.DeriveSpeed = true
 		speeds, _ := r.drive(40, func(feed, id int) *realtime.FeedEntity {
-			entity := northbound(id, 2*feed, off(feed))
+			entity := northbound(id, (2+id%2*28)*feed, off(feed))
 			entity.Vehicle.Position.Speed = new(float32(0))
 			return entity
 		})
@@ -221,5 +223,27 @@ func TestABusThatStandsGetsNoSpeedFromItsWanderingPosition(t *testing.T) {
 		if saved.Time > (noon+20)*1000 && saved.Speed.MPS() > 0.5 {
 			t.Fatalf("got %+v", saved)
 		}
+	}
+}
+
+func TestAStrayFirstFixDoesNotHideThatASpeedIsAlwaysZero(t *testing.T) {
+	speeds, _ := newHarness(t).drive(12, func(feed, id int) *realtime.FeedEntity {
+		if id > 0 {
+			return stating(feed, id, 10)
+		} else if feed == 0 {
+			return bus("0", noon, 2, new(float32(0)))
+		}
+		return stating(feed, id, 0)
+	})
+	if speeds[0] != 1+vehicleLegs {
+		t.Errorf("got %v", speeds)
+	}
+}
+
+func TestABridgeIsNotAtWorkIfItsVehiclesReportTooSeldomForASpeed(t *testing.T) {
+	r := newHarness(t)
+	r.DeriveSpeed = true
+	if _, skipped := r.drive(3, func(feed, id int) *realtime.FeedEntity { return northbound(id, 180*feed, 1800*feed) }); skipped[TooSeldom] != 24 || r.AtWork(time.Now()) {
+		t.Errorf("%v were skipped, and it is at work: %v", skipped, r.AtWork(time.Now()))
 	}
 }

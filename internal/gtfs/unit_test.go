@@ -54,6 +54,22 @@ func TestAFalselyStatedUnitIsBelievedOnlyUntilTheWaysContradictIt(t *testing.T) 
 	}
 }
 
+func TestAPollSaysOnceSinceWhenAWrongUnitWasSaved(t *testing.T) {
+	r, since := newHarness(t), []int64{}
+	for feed := range 20 {
+		buses := []*realtime.FeedEntity{stating(feed, 0, 10)}
+		if feed >= 5 {
+			buses = append(buses, stating(feed, 1, 36))
+		}
+		if poll, _ := r.poll(feedOf(buses...)); poll.WrongSinceMS > 0 {
+			since = append(since, poll.WrongSinceMS)
+		}
+	}
+	if len(since) != 1 || since[0] != (noon+50)*1000 {
+		t.Errorf("the polls say %v", since)
+	}
+}
+
 func TestSpeedsAreTakenInTheStatedUnit(t *testing.T) {
 	for _, c := range []struct {
 		stated     float32

@@ -7,7 +7,7 @@ import (
 )
 
 // These reasons show a fault of a vehicle or its feed. Having no position does not, since a vehicle may stand in a depot all night.
-var unusableReasons = []string{NoUnit, WrongUnit, NoSpeed, BadSpeed, NoID, NoFixTime}
+var unusableReasons = []string{NoUnit, WrongUnit, NoSpeed, BadSpeed, NoID, NoFixTime, TooSeldom, Jump}
 
 // tooManyUnusable reports whether answers lack so many of the feed's vehicles that they must say so: over a tenth, and more than a lone stray.
 // Each vehicle that has reported lately counts once, by its newest report. It is given the version that was fetched at some time.
@@ -15,7 +15,8 @@ func (b *Bridge) tooManyUnusable(poll *Poll, fetched time.Time) bool {
 	all, unusable := poll.Skipped[NoTime]+poll.Skipped[BadEntity], poll.Skipped[NoTime]+poll.Skipped[BadEntity]
 	for _, v := range b.vehicles {
 		if fetched.Sub(v.heard) <= track.MaxStepMS*time.Millisecond {
-			if all++; v.unusable {
+			all++
+			if v.unusable {
 				unusable++
 			}
 		}

@@ -1,6 +1,7 @@
 package gtfs
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 // A vehicle is what its reports so far say about the next.
 type vehicle struct {
+	firstMS  int64 // the time of its first report
 	time     int64
 	position grid.Point
 	heard    time.Time // when its newest report was first seen
@@ -20,10 +22,11 @@ type vehicle struct {
 	statesSpeed bool // some report had one above 0
 	hasMoved    bool
 
-	// How far it has got from where it was first seen, and in how many legs.
+	// How far it has got from where it set out, and in how many legs.
 	origin   grid.Point
 	farthest float64
 	legs     int
+	travels  bool // it has once made vehicleLegs
 
 	// Where it has stayed, give or take the wandering of its position, and since when.
 	haunt   grid.Point
@@ -40,12 +43,14 @@ const (
 	legMetres = 50
 	// So many legs of one vehicle show that a speed of 0 is all that it ever states.
 	vehicleLegs = 4
+	// A silence of over breakMS is a break, and not the interval at which a vehicle reports.
+	breakMS = 900_000
 	// A vehicle that stays within hauntMetres for hauntSeconds does not drive, whatever its last step says.
 	hauntMetres, hauntSeconds = 25, 10
 )
 
 // lacksSpeeds reports whether it has come a long way without stating one above 0.
-func (v *vehicle) lacksSpeeds() bool { return !v.statesSpeed && v.legs >= vehicleLegs }
+func (v *vehicle) lacksSpeeds() bool { return !v.statesSpeed && v.travels }
 
 // A step is the way from a vehicle's last report to its new one.
 type step struct {
@@ -53,6 +58,7 @@ type step struct {
 	mps             float64 // the speed that can be derived from it
 	afterRepeat     bool
 	stray           bool // one of its ends may be a stray fix
+	tooLong         bool // it has no seconds, though the vehicle is under way
 	furtherLeg      bool // it ends a leg, and not the vehicle's first
 }
 
@@ -60,13 +66,11 @@ func (s step) isRepeat() bool { return s.seconds > 0 && s.metres == 0 }
 
 // advance moves the vehicle on to a later report.
 func (v *vehicle) advance(r *report) (s step) {
-	if v.time == 0 {
-		v.origin = r.Position
-	}
 	if elapsed := r.Time - v.time; elapsed <= track.MaxStepMS {
 		s = step{metres: track.Metres(v.position, r.Position), seconds: float64(elapsed) / 1000, afterRepeat: v.repeated}
 		s.stray = v.noteStep(s, [2]grid.Point{v.position, r.Position})
 	} else {
+		s.tooLong = elapsed <= breakMS && track.Metres(v.position, r.Position) >= legMetres
 		v.believedMPS, v.stepMPS, v.jumped, v.haunt, v.hauntMS = math.NaN(), math.NaN(), false, r.Position, r.Time
 	}
 	s.mps = v.stepMPS
@@ -75,17 +79,29 @@ func (v *vehicle) advance(r *report) (s step) {
 	} else if seconds >= hauntSeconds {
 		s.mps = min(s.mps, metres/seconds)
 	}
-	if metres := track.Metres(v.origin, r.Position); metres >= v.farthest+legMetres {
-		if v.farthest = metres; track.IsDrive(s.metres, s.seconds) {
-			s.furtherLeg = v.legs > 0
-			v.legs++
-		}
-	}
+	s.furtherLeg = v.noteLeg(s, r.Position) && v.legs > 1
 	if r.statesMotion() {
 		v.statesSpeed, v.believedMPS = true, *r.statedMPS
 	}
+	v.firstMS = cmp.Or(v.firstMS, r.Time)
 	v.time, v.position, v.repeated, v.hasMoved = r.Time, r.Position, s.isRepeat(), v.hasMoved || s.metres > 0
 	return s
+}
+
+// noteLeg reports whether a step ends a leg. The count begins again if the vehicle's position comes back, or cannot be followed.
+func (v *vehicle) noteLeg(s step, to grid.Point) bool {
+	switch metres := track.Metres(v.origin, to); {
+	case s.seconds == 0 || s.metres > track.RoadMPS*s.seconds || metres < v.farthest-legMetres/2:
+		v.origin, v.farthest, v.legs = to, 0, 0
+	case metres >= v.farthest+legMetres:
+		v.farthest = metres
+		if track.IsDrive(s.metres, s.seconds) {
+			v.legs++
+			v.travels = v.travels || v.legs >= vehicleLegs
+			return true
+		}
+	}
+	return false
 }
 
 // noteStep reports whether a step is a jump, or follows one. A jump is too quick for a road, or for the vehicle's speed just before.
@@ -97,7 +113,8 @@ func (v *vehicle) noteStep(s step, ends [2]grid.Point) (stray bool) {
 		differs = mps + v.believedMPS
 	}
 	jump := mps > track.RoadMPS || differs > change && !(math.Abs(mps-v.stepMPS) <= change/4)
-	if stray = jump || v.jumped; !stray {
+	stray = jump || v.jumped
+	if !stray {
 		v.believedMPS, v.believed = mps, ends
 	}
 	v.stepMPS, v.jumped = mps, jump && !v.jumped

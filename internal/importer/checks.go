@@ -60,6 +60,10 @@ func (f *file) End() {
 	if f.add(f.sample); !travel(f.sample) {
 		f.drives = 0
 	}
+	const enoughVehicles = 20
+	if vehicles := slices.CompactFunc(f.sample, func(a, b reading.Reading) bool { return a.Vehicle == b.Vehicle }); f.last != nil && len(vehicles) < enoughVehicles {
+		f.units.Fleet = track.Evidence{} // So few do not speak for the file's others.
+	}
 	f.sample = nil
 	f.units.Forget()
 }

@@ -43,6 +43,26 @@ func TestVehiclesInAnotherUnitAreLeftOutAndTheOthersAreImported(t *testing.T) {
 	}
 }
 
+func TestAVehicleThatChangesItsUnitLosesOnlyTheHoursInWhichItIsWrong(t *testing.T) {
+	file := rowsOf(1, 0, 3000, southward("40,180")) + rowsOf(1, 3000, 3*3600, southward("11,180"))[len(head):]
+	if o := run(t, file); o.err != nil || o.WrongUnit != 360 {
+		t.Errorf("%d rows are left out: %v", o.WrongUnit, o.err)
+	}
+}
+
+func TestTheFirstVehicleOfALargeFileDoesNotSpeakForTheOthers(t *testing.T) {
+	var file strings.Builder
+	file.WriteString(head)
+	for second := range enoughRows + 1000 {
+		for vehicle, speed := range []string{"40,180", "11,180"} {
+			fmt.Fprintf(&file, "%d,%d,%s,bus\n", vehicle, midnight.UnixMilli()+1000*int64(second), southward(speed)(second))
+		}
+	}
+	if o := run(t, file.String()); o.err != nil || o.WrongUnit != enoughRows+1000 {
+		t.Errorf("%d rows are left out: %v", o.WrongUnit, o.err)
+	}
+}
+
 func TestSpeedsThatAreTooLowShowEvenIfVehiclesReportEveryFiveMinutes(t *testing.T) {
 	file := head
 	for step := range 30 {

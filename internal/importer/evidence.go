@@ -85,12 +85,14 @@ func (e *evidence) addStep(from, to *reading.Reading) {
 	const noiseMetres = 5
 	metres, north := track.Metres(from.Position, to.Position), track.GoesNorth(from.Position, to.Position)
 	if from.Attributes.Heading() == track.North && to.Attributes.Heading() == track.North && metres > noiseMetres && !track.Stands(max(from.Speed, to.Speed)) {
-		if e.zeroSteps++; !north {
+		e.zeroSteps++
+		if !north {
 			e.zeroAstray++
 		}
 	}
 	if track.IsDrive(metres, float64(to.Time-from.Time)/1000) {
-		if e.drives++; north {
+		e.drives++
+		if north {
 			e.northward++
 		}
 	}

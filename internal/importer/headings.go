@@ -15,7 +15,8 @@ func (im *Importer) fillHeadings(b *bin, order []int32) (filled int) {
 		}
 	}
 	im.headings.Find(ordered, b.start+im.binMS, func(i int, heading reading.Heading) {
-		if track.SetHeading(&b.readings[indexes[i]], heading); heading != reading.NoHeading {
+		track.SetHeading(&b.readings[indexes[i]], heading)
+		if heading != reading.NoHeading {
 			filled++
 		}
 	})

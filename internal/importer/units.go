@@ -5,6 +5,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,21 +17,24 @@ import (
 // WrongUnit is why the rows of some vehicles are left out.
 const WrongUnit = "of a vehicle whose speeds are far above or below its pace, as in another unit"
 
-// Vehicles are judged by the day, since a device may be replaced or set up anew.
-type vehicleDay struct {
-	vehicle uint64
-	day     int64
+// A vehicleSpan is one vehicle's day or hour. Vehicles are judged by those, since a device may be replaced or set up anew.
+type vehicleSpan struct {
+	vehicle          uint64
+	number, lengthMS int64
 }
 
-func vehicleDayOf(vehicle uint64, ms int64) vehicleDay {
-	const dayMS = 24 * 3600_000
-	return vehicleDay{vehicle, ms / dayMS}
+func dayOf(r *reading.Reading) vehicleSpan  { return spanOf(r, 24*time.Hour) }
+func hourOf(r *reading.Reading) vehicleSpan { return spanOf(r, time.Hour) }
+
+func spanOf(r *reading.Reading, length time.Duration) vehicleSpan {
+	return vehicleSpan{r.Vehicle, r.Time / length.Milliseconds(), length.Milliseconds()}
 }
 
 // A unitJudge judges a share of the vehicles.
 type unitJudge struct {
-	units      track.Units
-	exceptions map[vehicleDay]bool // whose last verdict differs from that on all together
+	units track.Units
+	// The days whose last verdict differs from that on all vehicles together, and the hours with any verdict of a wrong unit.
+	exceptions map[vehicleSpan]bool
 }
 
 // leaveOutWrongUnits makes the rows of each vehicle with a wrong unit unreadable. One that cannot be judged goes with the rest.
@@ -46,7 +50,7 @@ func (im *Importer) leaveOutWrongUnits(mostAreWrong bool) error {
 		if err != nil {
 			return err
 		}
-		isWrong := func(r reading.Reading) bool { return exceptions[vehicleDayOf(r.Vehicle, r.Time)] != mostAreWrong }
+		isWrong := func(r reading.Reading) bool { return exceptions[dayOf(&r)] != mostAreWrong || exceptions[hourOf(&r)] }
 		if !slices.ContainsFunc(rows, isWrong) {
 			continue
 		}
@@ -69,9 +73,12 @@ func (im *Importer) leaveOutWrongUnits(mostAreWrong bool) error {
 }
 
 // judgeVehicles goes through all the rows in order of time.
-func (im *Importer) judgeVehicles(starts []int64, mostAreWrong bool) (exceptions map[vehicleDay]bool, _ error) {
+func (im *Importer) judgeVehicles(starts []int64, mostAreWrong bool) (exceptions map[vehicleSpan]bool, _ error) {
 	const mostRows = 1 << 20 // that are in memory, unless one bin has more
 	judges := make([]unitJudge, runtime.GOMAXPROCS(0))
+	for i := range judges {
+		judges[i] = unitJudge{track.Units{Patient: true}, map[vehicleSpan]bool{}}
+	}
 	for len(starts) > 0 {
 		n := 0
 		for rows := 0; n < len(starts) && rows < mostRows; n++ {
@@ -100,7 +107,7 @@ func (im *Importer) judgeVehicles(starts []int64, mostAreWrong bool) (exceptions
 		_ = work.Wait() // none fails
 		starts = starts[n:]
 	}
-	exceptions = map[vehicleDay]bool{}
+	exceptions = map[vehicleSpan]bool{}
 	for i := range judges {
 		maps.Copy(exceptions, judges[i].exceptions)
 	}
@@ -120,21 +127,22 @@ func byTime(a, b reading.Reading) int { return cmp.Compare(a.Time, b.Time) }
 // take judges those rows of a bin whose vehicles fall to one of some shares.
 func (j *unitJudge) take(start int64, rows []reading.Reading, share, shares uint64, mostAreWrong bool) {
 	const golden = 0x9e3779b97f4a7c15
-	if j.exceptions == nil {
-		j.exceptions = map[vehicleDay]bool{}
-	}
 	j.units.Expire(start)
 	for i := range rows {
 		r := &rows[i]
 		if r.Vehicle*golden>>32*shares>>32 != share || r.Vehicle == readfile.NoVehicle {
 			continue
 		}
-		switch verdict := j.units.Judge(r, r.Speed.MPS()); {
+		verdict := j.units.Judge(r, r.Speed.MPS())
+		if verdict.IsWrong() {
+			j.exceptions[hourOf(r)] = true
+		}
+		switch {
 		case verdict == track.Unjudged:
 		case verdict.IsWrong() == mostAreWrong:
-			delete(j.exceptions, vehicleDayOf(r.Vehicle, r.Time))
+			delete(j.exceptions, dayOf(r))
 		default:
-			j.exceptions[vehicleDayOf(r.Vehicle, r.Time)] = true
+			j.exceptions[dayOf(r)] = true
 		}
 	}
 }

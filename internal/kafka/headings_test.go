@@ -55,6 +55,14 @@ func TestAReadingFromAnotherTimeDoesNotTurnAStandingVehicle(t *testing.T) {
 	}
 }
 
+func TestTheBacklogGetsAStandingVehiclesHeadingEvenIfItIsReadBeforeTheLiveMessages(t *testing.T) {
+	s := newSource()
+	s.lastOf(&s.live, drives(0, east), stands(1))
+	if got := s.lastOf(backlogReader(), stands(2), stands(3)); got != east {
+		t.Errorf("it gets %v", got)
+	}
+}
+
 func TestTheLiveReaderLearnsTheHeadingOfAStandingVehicleFromTheBacklog(t *testing.T) {
 	s := newSource()
 	s.lastOf(&s.live, stands(20))

@@ -232,7 +232,8 @@ func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPa
 	if len(readings) > 0 {
 		newest = slices.MaxFunc(readings, byTime).Time
 	}
-	if c.caughtUp = c.next+endSlack >= end; !wasAtEnd || !c.caughtUp {
+	c.caughtUp = c.next+endSlack >= end
+	if !wasAtEnd || !c.caughtUp {
 		p.setAside(s.Stations.oldestUseful())
 		s.Tally.add(TooOld, int64(len(p.unsent)))
 	}
@@ -259,7 +260,8 @@ func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPa
 		s.backlog.add(c.jumpTo(live))
 	}
 	if all := len(p.readings); s.live.unsettled.Load() >= maxUnsettled {
-		if p.setAside(liveFrom); len(p.readings) < all {
+		p.setAside(liveFrom)
+		if len(p.readings) < all {
 			s.backlog.add(heldAgain([]span{read})...)
 		}
 	}

@@ -106,7 +106,7 @@ func (f *Filler) Share(readings []reading.Reading, nowMS int64) {
 		switch t, heading := f.tracks.of(r.Vehicle), r.Attributes.Heading(); {
 		case r.Time > nowMS+MaxStepMS:
 		case heading == reading.NoHeading:
-			SetHeading(r, t.recall(r))
+			SetHeading(r, t.follow(r))
 		case r.Time > t.seenMS:
 			t.restart(r, heading)
 		case t.heading == reading.NoHeading && Stands(t.speed) && Stands(r.Speed) && r.Time >= t.sinceMS-MaxStepMS && Metres(t.position, r.Position) < wanderMetres:

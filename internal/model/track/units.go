@@ -22,6 +22,8 @@ func (v Verdict) IsWrong() bool { return v == TooHigh || v == TooLow }
 const (
 	// So many steps of one vehicle show whether its speeds can be believed.
 	vehicleSteps = 6
+	// A verdict outlasts a night or a weekend in the depot.
+	keepVerdictMS = 72 * 3600_000
 	// A verdict rests on about so many steps, so that it follows a vehicle or a feed that changes.
 	vehicleMemory, fleetMemory = 64, 2000
 	// maxGapMS is the longest step that is judged. One of over MaxStepMS can show only that speeds are too low.
@@ -64,7 +66,9 @@ func (e Evidence) verdict(steps, fewest int32) Verdict {
 // Units checks the unit of stated speeds, for each vehicle and for all together. It is a courtesy, and no proof that a unit is right:
 // see journal/bugs/some-wrong-units-pass.md. The zero value is ready. It is not safe for concurrent use.
 type Units struct {
-	Fleet Evidence
+	// Patient takes twice the steps to call a vehicle wrong. It is for a caller that can still leave out the earlier readings.
+	Patient bool
+	Fleet   Evidence
 
 	vehicles             memory[odometer]
 	statedMetres, metres float64
@@ -79,7 +83,7 @@ type odometer struct {
 }
 
 // Expire forgets vehicles that have long been silent. Call it now and then with the time, in milliseconds by any one clock.
-func (u *Units) Expire(nowMS int64) { u.vehicles.expire(nowMS, maxGapMS) }
+func (u *Units) Expire(nowMS int64) { u.vehicles.expire(nowMS, keepVerdictMS) }
 
 // Forget frees the memory of all vehicles. The verdict on them together stays.
 func (u *Units) Forget() { u.vehicles = memory[odometer]{} }
@@ -92,7 +96,7 @@ func (u *Units) Judge(r *reading.Reading, mps float64) Verdict {
 	elapsed, slower := r.Time-o.seenMS, min(float64(o.mps), mps)
 	// While the position is stale or rounded, the step goes on.
 	if elapsed < shortestMS || elapsed <= MaxStepMS && r.Position == o.position && slower >= movingMPS {
-		return o.verdict(o.Steps, vehicleSteps)
+		return u.verdictOn(o)
 	}
 	if elapsed <= maxGapMS && max(float64(o.mps), mps) >= movingMPS {
 		seconds := float64(elapsed) / 1000
@@ -104,6 +108,13 @@ func (u *Units) Judge(r *reading.Reading, mps float64) Verdict {
 		}
 	}
 	o.seenMS, o.position, o.mps = r.Time, r.Position, float32(mps)
+	return u.verdictOn(o)
+}
+
+func (u *Units) verdictOn(o *odometer) Verdict {
+	if u.Patient {
+		return o.verdict(o.Steps, 2*vehicleSteps)
+	}
 	return o.verdict(o.Steps, vehicleSteps)
 }
 
