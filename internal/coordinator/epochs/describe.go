@@ -38,6 +38,8 @@ func (m *Manager) DescribeStation(now node.Now, member *nodes.Member) string {
 		action = "Other stations have taken its seats."
 	} else if m.Registry.Health(now, member) == plan.Dead {
 		action = "Each of its seats goes to another station as soon as one is free, and that group can go on."
+	} else if !m.Registry.Informed {
+		action = "It keeps its seats, since too few stations are heard to take them."
 	}
 	if inDoubt && !member.Alive(now) {
 		action += " Some seconds are incomplete until it returns with its disk."

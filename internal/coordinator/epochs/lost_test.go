@@ -1,6 +1,8 @@
 package epochs_test
 
 import (
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -20,6 +22,7 @@ func TestAnEpochIsLostOnlyOnceAllTheEvidenceIsIn(t *testing.T) {
 	}
 	start(c.stations[2])
 	c.await(10*s, "the loss", func() bool { return stopped().Lost })
+	c.wantRepair(0, "have lost readings")
 }
 
 func TestAnEpochThatWaitsForAMergerIsNotLost(t *testing.T) {
@@ -30,5 +33,26 @@ func TestAnEpochThatWaitsForAMergerIsNotLost(t *testing.T) {
 	c.Run(10 * s)
 	if e := c.row(0).Epochs[1]; !c.row(0).AwaitsEpoch(e.First, e.End-1) || c.row(0).AwaitsEpoch(e.End, e.End+100) {
 		t.Errorf("the epochs are %+v", c.row(0).Epochs)
+	}
+}
+
+func TestStationsThatAreAllAwayAreNotSaidToLoseTheirSeatsOrTheirReadings(t *testing.T) {
+	c := newCluster(t, 3)
+	powerOff(c.stations...)
+	c.Run(10 * s)
+	for _, n := range c.status().Nodes {
+		if n.Role == "station" && !strings.Contains(n.Repair, "keeps its seats") {
+			t.Errorf("%s: %s", n.Name, n.Repair)
+		}
+	}
+	start(c.stations...)
+	wrong := regexp.MustCompile(`have lost|(of|with|because|Start) ?[,.]|  `)
+	for range 500 {
+		c.Run(s / 50)
+		for _, g := range c.status().Groups {
+			if wrong.MatchString(g.Repair) {
+				t.Fatalf("group %d: %s", g.Group, g.Repair)
+			}
+		}
 	}
 }
