@@ -107,8 +107,9 @@ func (c *demoCommand) drive(ctx context.Context, town demo.Town, stadium *load.S
 	var importing sync.WaitGroup
 	defer importing.Wait()
 	importing.Go(func() {
-		ready := func() { fmt.Fprintf(os.Stderr, historyNote, demo.HistoryDays, demo.CalmedStreet) }
-		if err := unlessInterrupted(ctx, town.MakeUpHistory(ctx, apiClient, ready)); err != nil {
+		hasBins := func() { fmt.Fprintf(os.Stderr, historyNote, demo.HistoryDays, demo.CalmedStreet) }
+		hasArchive := func() { fmt.Fprintln(os.Stderr, archiveNote) }
+		if err := unlessInterrupted(ctx, town.MakeUpHistory(ctx, apiClient, hasBins, hasArchive)); err != nil {
 			fmt.Fprintln(os.Stderr, err)
 		}
 	})
@@ -135,6 +136,8 @@ docs/tutorial.md goes on from here. Ctrl-C stops the demo and deletes its data.`
 const historyNote = `
 The last %d days now have history. It is made up, and is marked as imported. In it, %s became slower a week ago.
 `
+
+const archiveNote = "The archive now has a made-up sample of those days, so a place that you draw from now on gets its past."
 
 func (c *demoCommand) welcome(running *cluster.Cluster) error {
 	serving := describeServing(running)

@@ -31,9 +31,9 @@ const (
 // A histogram is the seconds spent at each multiple of speedStep.
 type histogram [100]float64
 
-// MakeUpHistory imports bins for the town's queries, the newest day first, and calls ready. It then
+// MakeUpHistory imports bins for the town's queries, the newest day first, and then fills the archive, calling a function after each. It then
 // waits to add the bin in which the demo began, since the cluster records only those that begin later.
-func (t Town) MakeUpHistory(ctx context.Context, apiClient *client.Client, ready func()) error {
+func (t Town) MakeUpHistory(ctx context.Context, apiClient *client.Client, hasBins, hasArchive func()) error {
 	bin, now := time.Duration(t.City.HistoryBinS)*time.Second, time.Now().In(t.City.Zone())
 	current := now.Truncate(bin)
 	p := past{Town: t, random: rand.New(rand.NewPCG(seed, 0)), calmed: wallclock.StartOfDay(now, -7)}
@@ -44,7 +44,11 @@ func (t Town) MakeUpHistory(ctx context.Context, apiClient *client.Client, ready
 		}
 		to = from
 	}
-	ready()
+	hasBins()
+	if err := p.archive(ctx, apiClient, wallclock.StartOfDay(now, -HistoryDays-1), current); err != nil {
+		return err
+	}
+	hasArchive()
 	const margin = 10 * time.Second // the cluster's time trails the clock
 	if !load.SleepUntil(ctx, current.Add(bin+margin)) {
 		return nil
@@ -56,6 +60,14 @@ type past struct {
 	Town
 	random *rand.Rand
 	calmed time.Time
+}
+
+// factor is how much faster a stretch was at some time than it is now.
+func (p past) factor(name string, at time.Time) float64 {
+	if at.Before(p.calmed) && strings.HasPrefix(name, CalmedStreet) {
+		return uncalmed
+	}
+	return 1
 }
 
 // bins makes up the bins between two times, by query.
@@ -112,10 +124,7 @@ func (p past) sample(roads *driving.Roads, stretches []streets.Stretch, class re
 	histograms := make([]histogram, len(stretches))
 	total := 0.0
 	for i, s := range stretches {
-		factor := 1.0
-		if start.Before(p.calmed) && strings.HasPrefix(s.Name, CalmedStreet) {
-			factor = uncalmed
-		}
+		factor := p.factor(s.Name, start)
 		roads.Sample(s.ID, class, start, sampledTrips, p.random, func(mps, seconds float64) {
 			histograms[i][min(int(mps*factor*100/speedStep+0.5), len(histogram{})-1)] += seconds
 			total += seconds

@@ -86,6 +86,7 @@ func NewTown(ctx context.Context) (t Town, err error) {
 	file.TimeZone = TimeZone
 	file.CellM = 25 // so that the map shows single streets
 	file.LaterGracesMS = []int{5500, busGraceMS}
+	file.ArchiveDays = HistoryDays + 1
 	file.HistoryBinS = 15 * 60
 	file.RetentionS = 2 * file.HistoryBinS // a bin that an outage has spoilt is made again from the stations, after it has ended
 	t.City, err = city.New(file)

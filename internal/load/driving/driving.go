@@ -62,11 +62,17 @@ func New(c *city.City, seed uint64) *Traffic {
 // AddCars puts cars, with some trucks and motorcycles among them, on the roads.
 func (t *Traffic) AddCars(roads *Roads, count int) {
 	f := t.add(roads, count, reading.Car)
-	others := map[int]reading.Class{7: reading.Truck, 14: reading.Truck, 19: reading.Motorcycle} // by place in each twenty
 	for i := range f.vehicles {
-		f.vehicles[i].class = cmp.Or(others[i%20], reading.Car)
+		f.vehicles[i].class = carClasses[i%len(carClasses)]
 	}
 }
+
+// carClasses are those of each twenty vehicles that AddCars adds.
+var carClasses = func() []reading.Class {
+	classes := slices.Repeat([]reading.Class{reading.Car}, 20)
+	classes[7], classes[14], classes[19] = reading.Truck, reading.Truck, reading.Motorcycle
+	return classes
+}()
 
 // AddBuses puts buses on a route, or on any roads. They stop at the end of each stretch.
 func (t *Traffic) AddBuses(route *Roads, count int) { t.add(route, count, reading.Bus) }

@@ -32,6 +32,7 @@ type segment struct {
 }
 
 type stretch struct {
+	name    string
 	weight  float64 // how busy it is, beside a minor road
 	free    float64 // the mean speed when it is empty, in m/s
 	morning float64 // the share of that which is lost in the morning rush hour
@@ -55,7 +56,7 @@ func NewRoads(stretches []streets.Stretch) *Roads {
 	for _, s := range stretches {
 		// A road has the same character in every run.
 		random := rand.New(rand.NewPCG(xxhash.Sum64String(s.ID), 0))
-		of := &stretch{weight: cmp.Or(weights[s.Kind], 3), free: cmp.Or(s.LimitMPS, usualLimit[s.Kind], 8.3) * between(random, 0.8, 1.15)}
+		of := &stretch{name: s.Name, weight: cmp.Or(weights[s.Kind], 3), free: cmp.Or(s.LimitMPS, usualLimit[s.Kind], 8.3) * between(random, 0.8, 1.15)}
 		worst := min(0.4+0.1*of.weight, 0.85)
 		of.morning, of.evening = between(random, 0.1, worst), between(random, 0.1, worst)
 		first := len(r.segments)
@@ -138,6 +139,19 @@ func (r *Roads) Sample(id string, class reading.Class, when time.Time, vehicles 
 				report(0, segments[i].weight*wait)
 			}
 		}
+	}
+}
+
+// Probe makes up the readings that a thin feed has of some ten metres of road, at a time. The slower the road, the more there are.
+// Each is of another vehicle, and is reported with the name of its stretch.
+func (r *Roads) Probe(when time.Time, random *rand.Rand, report func(name string, _ reading.Reading)) {
+	const metres = 10
+	v := vehicle{class: carClasses[random.IntN(len(carClasses))], on: r.anywhere(random)}
+	mps, wait := v.on.cross(v.class, rushAt(when), random)
+	driven := v.on.metres / mps
+	for range int((driven+wait)*metres/v.on.metres + random.Float64()) {
+		v.id, v.mps, v.along = random.Uint64(), mps, v.on.metres*min(1, random.Float64()*(driven+wait)/driven)
+		report(v.on.name, v.report(reading.Second(when.Unix())))
 	}
 }
 
