@@ -96,6 +96,8 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Alerts](alerts.md) | An alert fires only on a sure breach and resolves only on a window that was observed. Every gateway judges, and one posts. |
 | [An export that outlives a kill](export.md) | Every answer goes at once to a log in CSV, from which the Parquet file is made. |
 | [The page and the demo](page.md) | The map draws on canvases, loads only what is in view, and never overstates a difference. |
+| [What the page may claim](what-the-page-claims.md) | Colours and ranks come from the gateway's verdicts, and the proved range is called rounding. |
+| [A city's time zone](time-zone.md) | `init` finds it from the roads, and the view holds it, so a running cluster can be given one. |
 | [Real streets](streets.md) | Ways are joined and cut again into stretches, kept in a file beside the gateways, and found by a scan. |
 | [Security](security.md) | Each node checks tokens by itself, and has a certificate of its own. |
 

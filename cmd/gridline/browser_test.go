@@ -94,8 +94,13 @@ func (b browser) fill(selector, value string) {
 // download clicks a button, and returns the rows of the CSV file that it saves.
 func (b browser) download(selector string) [][]string {
 	b.t.Helper()
+	return b.savedBy(func() { b.click(selector) })
+}
+
+func (b browser) savedBy(act func()) [][]string {
+	b.t.Helper()
 	b.run(`(window.saved = null, URL.createObjectURL = (blob) => ((window.saved = blob), "data:,"))`)
-	b.click(selector)
+	act()
 	harness.Await(b.t, "a file is saved", func() bool { return b.run("Boolean(saved)") == "true" })
 	rows, err := csv.NewReader(strings.NewReader(b.run("saved.text()"))).ReadAll()
 	check(b.t, err)

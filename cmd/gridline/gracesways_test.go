@@ -198,13 +198,13 @@ func TestThePageLetsAQueryWaitAndSaysWhatCanStillGrow(t *testing.T) {
 	long.Only(t, "it needs a browser")
 	t.Parallel()
 	v := startPlaceTest(t, harness.City(3), "UTC")
-	v.sees("#readout", `^No traffic\s+At`)
+	v.sees("#readout", `^No readings\s+At`)
 	v.click("#draw-area")
 	v.sees("#query-form", `^(?!.*Wait for late readings)New area`)
 	v.click("#query-form [name=cancel]")
 	_, err := v.cluster.Gateways.AddGraces(t.Context(), 4000)
 	check(t, err)
-	v.sees("#readout", `No traffic so far.*due by \d\d:.*Late readings can still add`)
+	v.sees("#readout", `No readings so far.*Late readings can still add to what was due by \d\d:`)
 	if rows := v.download("#download"); rows[len(rows)-1][slices.Index(rows[0], "final")] != "false" {
 		t.Errorf("the file has %q", rows)
 	}
@@ -214,5 +214,5 @@ func TestThePageLetsAQueryWaitAndSaysWhatCanStillGrow(t *testing.T) {
 	v.sees("#query-form", `Wait for late readings\s+No\s+4 s`)
 	v.fill("#query-form [name=grace]", "4500")
 	v.click("#query-form .primary")
-	v.sees("#chosen", `^patient.*waits 4 s for late readings.*No traffic\s+At(?!.*can still add)`)
+	v.sees("#chosen", `^patient.*waits 4 s for late readings.*No readings\s+At(?!.*can still add)`)
 }

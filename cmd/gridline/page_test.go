@@ -37,6 +37,7 @@ func TestATrafficEngineerCanUseThePage(t *testing.T) {
 	v.studyAStreet()
 	v.studyABusRoute()
 	v.useAPhone()
+	v.drawAPlaceWithAPast()
 	v.drawAnArea()
 	v.drawARoadInMPH()
 	v.drawARoadForTrucksByKeyboard()
@@ -84,6 +85,21 @@ func (v pageTest) query(id string) api.Registered {
 	return q
 }
 
+func (v pageTest) drawAPlaceWithAPast() {
+	harness.Await(v.t, "the demo has filled its archive", func() bool { return v.demo.HasSaid("gets its past") })
+	v.run(`location.hash = "query=stadium&map=60.17,24.945,15"`)
+	v.sees("#chosen-name", "stadium")
+	v.draw("#draw-area", [2]float64{800, 250}, [2]float64{1000, 250}, [2]float64{900, 450})
+	v.fill("#query-form [name=name]", "drawn")
+	v.click("#query-form .primary")
+	v.sees("#chosen-past", `^Last 15 days: Median [\d.]+ km/h.*\d,\d{3} readings`)
+	v.run(`location.hash = "view=history&show=week&query=drawn"`)
+	v.sees("#results .heat", `Mon(\s+\d+\*?){24}\s+Tue`)
+	v.click("#show-traffic")
+	v.click("#remove-query")
+	v.sees("#nothing-chosen", "")
+}
+
 func (v pageTest) drawAnArea() {
 	const name = "<img src=x> a/b?" // which must be neither markup nor part of a URL
 	v.draw("#draw-area", [2]float64{700, 200}, [2]float64{900, 220}, [2]float64{720, 400}, [2]float64{880, 420})
@@ -128,7 +144,7 @@ func (v pageTest) drawARoadForTrucksByKeyboard() {
 		v.fill("#query-form [name="+name+"]", value)
 	}
 	v.click("#query-form .primary")
-	v.sees("#chosen", "Trucks only · limit 20 mph.*like a roadside survey")
+	v.sees("#chosen", "Trucks only · limit 20 mph.*by distance driven")
 	if q := v.query("trucks"); math.Abs(q.LimitMPS-8.94) > 0.01 || fmt.Sprint(q.Direction, " ", q.Classes, " ", q.Weight) != "along [truck] distance" {
 		v.t.Errorf("registered %+v", q)
 	}
@@ -242,6 +258,8 @@ func (v pageTest) emptyTheStadium() {
 	v.click("#surge")
 	v.sees("#demo", `handed \d+ map squares`)
 	v.sees("#alert-list li", "stadium-jam.*Triggered")
+	v.sees("#worst-list li:first-child", `(Jam|Standstill).*\d readings`)
+	v.paints(".leaflet-places-pane", red)
 	v.click("#show-cluster")
 	v.sees("#plan-table", `of station \d+.*\d+%`)
 	v.click("#surge")

@@ -1,6 +1,11 @@
 package main
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/harness"
@@ -35,4 +40,39 @@ func TestThePageOffersTheMeanByTimeForSlowTrafficOnAPlaceThatIsWeighedByDistance
 		v.click("#alert-dialog .primary")
 		v.sees("#alert-list", want)
 	}
+}
+
+func TestAnAlertFromThePageCallsItsWebhookAndItsFormMisleadsNobody(t *testing.T) {
+	t.Parallel()
+	var called atomic.Bool
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); strings.Contains(string(body), "place-slow") && strings.Contains(string(body), `"firing"`) && !strings.Contains(string(body), "NoData") {
+			called.Store(true)
+		}
+	}))
+	t.Cleanup(hook.Close)
+	v := startPlaceTest(t, harness.City(3), "UTC", "--webhook-allow", hook.URL)
+	v.sendAJam()
+	v.click("#add-alert")
+	for name, value := range map[string]string{"speed": "60", "hold": "2", "report": "30", "webhook": hook.URL} {
+		v.fill("#alert-dialog [name="+name+"]", value)
+	}
+	v.click("#alert-dialog .primary")
+	v.sees("#alert-dialog .problem", "covers only the last 2 s.*Edit")
+	v.fill("#alert-dialog [name=report]", "1")
+	v.click("#alert-dialog .primary")
+	v.sees("#alert-list", `place-slow\s+Triggered`)
+	harness.Await(t, "the webhook is called", called.Load)
+	if rule := must(v.cluster.Gateways.Alerts(t.Context()))[0]; rule.ReportS != 1 {
+		t.Errorf("the rule is %+v", rule)
+	}
+
+	v.click("#units button:last-child")
+	v.click("#add-alert")
+	if mph := v.run(`document.querySelector("#alert-dialog [name=speed]").value`); mph != "37.282" {
+		t.Errorf("60 km/h has become %s mph", mph)
+	}
+	check(t, v.cluster.Gateways.DeleteQuery(t.Context(), "place"))
+	v.click("#alert-dialog .primary")
+	v.sees("#alert-dialog .problem", "^“place” has been removed meanwhile")
 }

@@ -30,5 +30,5 @@ func TestACityWithFewLimitsAndAnUnnamedRoadGetsAColouredMap(t *testing.T) {
 	harness.Launch(t, "query add-streets --refresh 1s --dir "+r.Dir).MustSucceed(t)
 	harness.Launch(t, "load --rate 200 --dir "+r.Dir)
 	b.sees("#query-list", `Road B \w+\s+[\d.]+ km/h`)
-	b.sees("#key", "In km/h")
+	b.paints(".leaflet-places-pane", blue)
 }

@@ -12,8 +12,10 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // These tests hold the page's figures, verdicts and colours to what the answers allow.
@@ -29,11 +31,11 @@ const (
 	oneDay   = 24 * time.Hour
 
 	// The map's colours.
-	grey, red, green = "#aab4bf", "#c22f2a", "#3fae97"
+	grey, red, green, blue = "#aab4bf", "#c22f2a", "#3fae97", "#7fa8d1"
 )
 
-func startPlaceTest(t *testing.T, file city.File, zone string) placeTest {
-	v := placeTest{openBrowser(t), harness.Start(t, file, nil)}
+func startPlaceTest(t *testing.T, file city.File, zone string, gatewayFlags ...string) placeTest {
+	v := placeTest{openBrowser(t), harness.Start(t, file, func(n cluster.Node) []string { return map[view.Role][]string{view.Gateway: gatewayFlags}[n.Role] })}
 	v.addPlace()
 	options := v.cluster.ClientOptions()
 	v.do(chromedp.Navigate(options.API[0] + "/#query=place&token=" + options.Token))
@@ -80,7 +82,11 @@ func (v placeTest) readChart(key, pattern string) {
 
 func (v placeTest) driveAtTheLimit() {
 	home := v.cluster.Target.City.Stations[0]
-	keepSending(v.t, v.cluster.Node("station-0").HTTP, v.cluster.ClientOptions().Token, func(report reportFunc) { report("car", 0, home.Lon, home.Lat, limitMPS) })
+	keepSending(v.t, v.cluster.Node("station-0").HTTP, v.cluster.ClientOptions().Token, func(report reportFunc) {
+		for i := range 10 {
+			report(fmt.Sprint("car-", i), 0, home.Lon, home.Lat, limitMPS)
+		}
+	})
 }
 
 // A reportFunc adds the reading of a vehicle that heads east, from some time ago.
@@ -117,11 +123,11 @@ func TestThePageSaysWhereHistoryIsMissingAndGivesNoVerdictOnIt(t *testing.T) {
 	v.showHistory("time&step=86400", day, day)
 	v.sees("aside", "place")
 	v.sees("#results", "data is missing, a ring")
-	v.readChart(kb.ArrowRight, `18\.0 km/h\s*1% recorded`)
+	v.readChart(kb.ArrowRight, `18\.0 km/h\s*few readings, 1% recorded`)
 
 	v.showHistory("week", day, day)
 	v.sees("#results .heat", `18\*`)
-	if cell := v.run(`[...document.querySelectorAll(".heat [title]")].map((e) => e.title + e.style.background)`); cell != day.Weekday().String()+" 8:00: 18.0, 25% recorded" {
+	if cell := v.run(`[...document.querySelectorAll(".heat [title]")].map((e) => e.title + e.style.background)`); cell != day.Weekday().String()+" 8:00: 18.0, few readings, 25% recorded" {
 		t.Errorf("the heat map has %q", cell)
 	}
 
@@ -131,7 +137,7 @@ func TestThePageSaysWhereHistoryIsMissingAndGivesNoVerdictOnIt(t *testing.T) {
 	v.paints(".leaflet-places-pane", grey)
 
 	v.showHistory("change", day, day)
-	const change = `45\.0\s+exact\s+18\.0\s+1% recorded\s+−27\.0\s+1% recorded\s+Data is missing`
+	const change = `45\.0\s+18\.0\s+few readings, 1% recorded\s+−27\.0\s+few readings, 1% recorded\s+Data is missing`
 	v.sees("#results .changes", change)
 	rows := v.download("#results .download")
 	column := func(name string) string { return rows[1][slices.Index(rows[0], name)] }
@@ -182,6 +188,7 @@ func TestTheLiveTabKeepsUpWithALongGraceAndOverstatesNothing(t *testing.T) {
 	v.sees("#health", "^Live")
 
 	// Traffic at exactly the limit is not above it.
+	v.fill("#colouring", "limit")
 	v.sees("#key", "Of the posted limit")
 	v.paints(".leaflet-places-pane", green)
 

@@ -107,7 +107,7 @@ func TestThePageSaysWhatItsFiguresAreAndWhenTheyStop(t *testing.T) {
 	})
 	v.part("a place shows the speed that it is ranked by", func(v placeTest) {
 		v.choose("waiting")
-		v.sees("#readout", `Mean 50\.0.*goes by 25 km/h, 50% of the limit`)
+		v.sees("#readout", `Mean 50\.0.*Mean by time 25\.0 km/h, 50% of 50 km/h`)
 	})
 	v.choose("place")
 	v.sees("#chosen", `^place.*85th percentile`)
@@ -125,12 +125,6 @@ func TestThePageSaysWhatItsFiguresAreAndWhenTheyStop(t *testing.T) {
 		words := v.run(`Promise.all([import("./page/health.js"), import("./page/state.js")]).then(([{health}, {status}]) => (status.set({...status.value, leader: ""}), health().words))`)
 		if strings.Contains(words, "live") {
 			v.t.Error(words)
-		}
-	})
-	v.part("a list drops an answer that was overdue when it came", func(v placeTest) {
-		if kept := v.run(`Promise.all([import("./page/finder.js"), import("./page/state.js")]).then(([{newestOf}, {now}]) =>
-			[0, 3000].map((ago) => Boolean(newestOf({id: "a", refresh_s: 1}, {answers: new Map([["a", {end_ms: now() - 5000}]]), askedAt: now() - ago}))))`); kept != "false,true" {
-			v.t.Error(kept)
 		}
 	})
 }

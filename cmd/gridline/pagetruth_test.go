@@ -40,14 +40,14 @@ func TestAPeriodThatHasNotEndedIsComparedWithTheSameHours(t *testing.T) {
 	v.holdHistoryAt(today.Add(11 * time.Hour))
 
 	v.showHistory("change&measure=mean", today, today)
-	v.sees("#results", `both up to 11:00.*54\.0\s+exact\s+54\.0\s+exact\s+0\.0\s+exact\s+No change`)
+	v.sees("#results", `both up to 11:00.*54\.0\s+54\.0\s+0\.0\s+No change`)
 	rows := v.download("#results .download")
 	column := func(name string) string { return rows[1][slices.Index(rows[0], name)] }
 	if column("verdict") != "no change" || column("readings_before") != column("readings_after") || !strings.Contains(column("before_end"), " 11:00:00") {
 		t.Errorf("the file has %q", rows)
 	}
 	v.showHistory("ranking&measure=mean", today.AddDate(0, 0, -2), today.AddDate(0, 0, 4))
-	v.sees("#results", `both up to 11:00 on day 3.*Nothing has surely changed`)
+	v.sees("#results", `both up to 11:00 on day 3.*Left out: 1 “no change”.*No place shows a change`)
 	before := against(today.AddDate(0, 0, -14), today.AddDate(0, 0, -8))
 	v.showHistory("change&measure=mean"+before, today.AddDate(0, 0, -7), today)
 	v.sees("#results", `without today.*No change`)
@@ -59,7 +59,7 @@ func TestAPeriodThatHasNotEndedIsComparedWithTheSameHours(t *testing.T) {
 	bin := api.ImportedBin{StartMS: day.UnixMilli(), SpeedsCMPS: []uint16{1600}, Counts: []uint32{10}}
 	check(t, v.cluster.Gateways.ImportHistory(t.Context(), api.Import{Queries: []api.ImportedQuery{{Query: "place", Bins: []api.ImportedBin{bin}}}}))
 	v.showHistory("change&measure=mean", day, day)
-	v.sees("#results", `40\.5\s+exact\s+40\.5\s+exact\s+0\.0\s+exact\s+No change`)
+	v.sees("#results", `40\.5\s+40\.5\s+0\.0\s+No change`)
 }
 
 func TestTheFiguresAreLiveAgainWhenAFingerLeavesTheChart(t *testing.T) {
@@ -136,13 +136,13 @@ func TestARoadIsNotCalledEmptyWhenItsVehiclesMayBeHidden(t *testing.T) {
 	place.MinSpeedMPS = 2
 	_, err = v.cluster.Gateways.PutQuery(t.Context(), "moving", place.Query)
 	check(t, err)
-	v.sees("#readout", `No traffic.*No vehicle reported`)
+	v.sees("#readout", `No readings.*No vehicle reported`)
 	v.choose("moving")
 	v.sees("#readout", `Nothing moving.*either empty or jammed`)
 	v.choose("place")
 	check(t, syscall.Kill(v.cluster.Node("station-0").PID, syscall.SIGKILL))
 	v.sees("#readout", `Out of touch.*1 station or feed here could not be reached`)
-	v.sees("#query-list", `^(?!.*No traffic).*place\s+Out of touch`)
+	v.sees("#query-list", `^(?!.*No readings).*place\s+Out of touch`)
 }
 
 func TestABookmarkAndTheBackButtonBringTheSameViewBack(t *testing.T) {
@@ -166,7 +166,7 @@ func TestABookmarkAndTheBackButtonBringTheSameViewBack(t *testing.T) {
 		act  func()
 		view string
 	}{
-		{func() {}, "traffic,time,limit,0.85,"},
+		{func() {}, "traffic,time,jams,0.85,"},
 		{func() { v.fill("#colouring", "usual") }, "traffic,time,usual,0.85,"},
 		{func() { v.fill("#measure", "mean") }, "traffic,time,usual,mean,"},
 		{func() { v.click("#show-history") }, "history,time,usual,mean,"},
@@ -215,7 +215,7 @@ func openTown(t *testing.T) town {
 func TestAStandstillIsTheWorstJamAndAMixedRoadGetsNoVerdict(t *testing.T) {
 	t.Parallel()
 	v := openTown(t)
-	const school, roof, jam = 52.09986, 52.10203, 52.104
+	const school, roof, jam = 52.09967, 52.10203, 52.104
 	keepSending(t, nodesOf(v.Launcher, "station")[0].HTTP, v.Token, func(report reportFunc) {
 		for i := range 30 {
 			report(fmt.Sprint("queue-", i), 0, 5.101+float64(i)*1e-4, school, 0)
@@ -223,11 +223,11 @@ func TestAStandstillIsTheWorstJamAndAMixedRoadGetsNoVerdict(t *testing.T) {
 		report("in-the-tunnel", 0, 5.102, roof, 28)
 		report("late", 20*time.Second, 5.102, jam, 10)
 	})
-	v.sees("#query-list", `^School Street eastbound\s+Standstill.*Jam Road eastbound\s+Readings refused.*Roof Street eastbound\s+100\.8 km/h\s+Mixed with Tunnel[^\n]*\s+of two roads`)
+	v.sees("#query-list", `^School Street eastbound\s+Standstill.*Jam Road eastbound\s+Readings refused.*Roof Street eastbound\s+100\.8 km/h\s+Mixed with Tunnel.*Of two roads`)
 	v.choose("Jam Road")
 	v.sees("#readout", `Readings refused.*too late`)
 	v.choose("Roof Street")
-	v.sees("#readout", `^This road cannot be told apart from Tunnel(?!.*(exact|Above the limit))`)
+	v.sees("#readout", `^This road cannot be told apart from Tunnel(?!.*Above the limit)`)
 	queries, err := v.Connect(t).Queries(t.Context())
 	check(t, err)
 	mixed := queries[slices.IndexFunc(queries, func(q api.Registered) bool { return q.MixedWith == "Tunnel" })]
@@ -268,7 +268,7 @@ func TestAStandstillIsTheWorstJamAndAMixedRoadGetsNoVerdict(t *testing.T) {
 		v.run(`location.hash = "view=history&period=dates&from=%[1]s&to=%[1]s&show=%s"`, day.Format(time.DateOnly), view)
 	}
 	show("ranking")
-	v.sees("#results", `^(?!.*Roof).*mixed with another road: 2.*Jam Road eastbound\s+Standstill.*School Street eastbound\s+Standstill.*Motorway eastbound\s+1\.8.*`+
+	v.sees("#results", `^(?!.*Roof).*2 mixed with another road.*Jam Road eastbound\s+Standstill.*School Street eastbound\s+Standstill.*Motorway eastbound\s+2%.*`+
 		`Most changed.*Jam Road eastbound[^A-Z]+Standstill[^A-Z]+Slower.*Motorway`)
 	if rows := v.download("#results .download"); rows[1][slices.Index(rows[0], "status")] != "standstill" || rows[1][slices.Index(rows[0], "standing_percent")] != "95.0" {
 		t.Errorf("the file has %q", rows)
@@ -293,11 +293,11 @@ func TestARoadThatIsAddedOnThePageKeepsTheMotorwayOut(t *testing.T) {
 	// Enter draws a point in the middle of the map.
 	v.click("#draw-road")
 	for _, lon := range []string{"5.101", "5.104"} {
-		v.run(`(location.hash = "map=52.09984,%s,17", new Promise((done) => setTimeout(done, 300)))`, lon)
+		v.run(`(location.hash = "map=52.09965,%s,17", new Promise((done) => setTimeout(done, 300)))`, lon)
 		v.do(chromedp.KeyEvent(kb.Enter))
 	}
 	v.click("#query-form .primary")
-	if q := registered("road-1"); q.WidthM != 15 || !strings.Contains(string(q.Area.Coordinates), ",52.09986]") {
+	if q := registered("road-1"); q.WidthM != 13 || !strings.Contains(string(q.Area.Coordinates), ",52.09967]") {
 		t.Errorf("registered %v m along %s", q.WidthM, q.Area.Coordinates)
 	}
 

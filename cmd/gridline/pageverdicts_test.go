@@ -28,11 +28,11 @@ func TestThePageGivesVerdictsOnlyOnLikePeriodsThatHaveCome(t *testing.T) {
 	}{
 		{"weeks from different weekdays", "change&days=mon-fri" + against(day(-14), day(-8)), -6, 0, `without today.*No change`},
 		{"a Sunday and a Tuesday", "change" + against(day(-6), day(-6)), -4, -4, `Not the same days.*Sunday lies under Tuesday`},
-		{"two Fridays that differ a little", "change" + against(day(-15), day(-15)), -1, -1, `−3\.0\s+exact\s+May be chance`},
+		{"two Fridays that differ a little", "change" + against(day(-15), day(-15)), -1, -1, `−3\.0\s+May be chance`},
 		{"hours that have not come", "table&start=16&end=18", 0, 0, `^Those hours have not come`},
 		{"weekdays of a weekend", "change&days=mon-fri", -7, -6, `^None of the chosen days`},
-		{"a ranking has today", "ranking" + against(day(-14), day(-8)), -1, 0, `^Slowest.*place\s+44\.7`},
-		{"and needs no period before", "ranking" + against(day(-14), day(-8)), 0, 0, `^Slowest.*place\s+54\.0.*Today has not ended`},
+		{"a ranking has today", "ranking" + against(day(-14), day(-8)), -1, 0, `^Most delay.*place\s+89%`},
+		{"and needs no period before", "ranking" + against(day(-14), day(-8)), 0, 0, `^Most delay.*place\s+108%.*Today has not ended`},
 		{"a table needs no chart", "change" + against(day(-147), day(-8)), -7, -1, `Data is missing.*too many points`},
 		{"days that are not drawn", "change" + against(day(-14), day(-1)), -7, -1, `Only 7 of the 14 days before`},
 	} {

@@ -12,19 +12,20 @@ import (
 func TestThePageRanksPlacesByNameAndAgainstTheLimit(t *testing.T) {
 	t.Parallel()
 	v := startPlaceTest(t, harness.City(3), "UTC")
-	v.sees("#worst-list", "^No place has")
+	v.sees("#worst-coverage", `^0 of 1 place ranked\. Left out: 1 with no readings\.$`)
 	v.click("#edit-query")
 	v.fill("#edit-dialog [name=name]", "<b>Ring</b> Road")
 	v.fill("#edit-dialog [name=limit]", "100")
 	v.click("#edit-dialog .primary")
 	v.driveAtTheLimit()
-	v.sees("#worst-list", `^<b>Ring</b> Road\s+50% of 100 km/h\s+Of 1 place `)
+	v.sees("#worst-list", `^<b>Ring</b> Road\s+50% of 100 km/h · \d+ readings$`)
+	v.sees("#worst-coverage", `^1 of 1 place ranked\.$`)
 	v.run(`import("./page/state.js").then(({choose}) => choose())`)
 	v.sees("#nothing-chosen", "")
 	v.click("#worst-list .item")
 	v.sees("#chosen-name", "Ring")
 	v.fill("#search", "elsewhere")
-	v.sees("#worst-list", "^No place has")
+	v.sees("#worst-coverage", "^0 of 0 places")
 
 	// A chart whose limit and alerts are at its top, over a stretch that was partly recorded.
 	if covered := v.run(`Promise.all([import("./page/chart.js"), import("./page/state.js")]).then(async ([{Chart}, {now}]) => {
@@ -36,7 +37,7 @@ func TestThePageRanksPlacesByNameAndAgainstTheLimit(t *testing.T) {
 			const [size, at] = [ctx.measureText(words), ctx.getTransform().transformPoint({x, y})];
 			if (/^(Partly|Limit|Alert)/.test(words)) boxes.set(words, [at.x - size.actualBoundingBoxLeft, at.y - size.actualBoundingBoxAscent, at.x + size.actualBoundingBoxRight, at.y + size.actualBoundingBoxDescent]);
 		};
-		const answers = Array.from({length: 60}, (_, i) => ({status: "ok", end_ms: now() - 1000 * (60 - i), observed: i < 15 ? 0.5 : 1, values: [{speed_mps: 5, low_mps: 5, high_mps: 5}]}));
+		const answers = Array.from({length: 60}, (_, i) => ({status: "ok", end_ms: now() - 1000 * (60 - i), observed: 0.95, doubt: i < 15 ? ["refused"] : [], values: [{speed_mps: 5, low_mps: 5, high_mps: 5}]}));
 		chart.show(answers, [{quantile: 0.5, above_mps: 19.5}, {quantile: 0.5, above_mps: 19}]);
 		await new Promise(requestAnimationFrame);
 		const all = [...boxes.values()];

@@ -1,9 +1,9 @@
 // The list of alerts, and the dialog that adds one.
 
-import { change, get, pathOf } from "./api.js";
+import { change, get, nullIfGone, pathOf } from "./api.js";
 import { $, attempt, h, onSubmit, show } from "./dom.js";
 import { alerts, chosen, chosenID, chosenQuery, loadAlerts, reachable, unit, watch } from "./state.js";
-import { capital, percentile, hundredths, nameOf, span, threshold, typedID, typedSpeed, formatInt } from "./format.js";
+import { capital, followUnit, percentile, hundredths, nameOf, span, threshold, typedID, typedSpeed, formatInt } from "./format.js";
 import { timeOfDay } from "./time.js";
 
 const MAX_LISTED = 50;
@@ -17,7 +17,7 @@ const STATES = {
   pending: { title: "About to trigger", tone: "warn" },
   no_data: { title: "No data", tone: "warn" },
   no_verdict: { title: "No verdict", tone: "" },
-  no_traffic: { title: "No traffic", tone: "" },
+  no_traffic: { title: "No readings", tone: "" },
   normal: { title: "Normal", tone: "good" },
 };
 
@@ -96,9 +96,16 @@ function item(alert) {
     placesOf(alert).map((id) => h("button.item.place", { onclick: () => chosenID.set(id) }, h("small.clipped", placeName(id)))));
 }
 
+// checkStands refuses a place that has been removed, even if another has its id now.
+async function checkStands(query) {
+  const current = await get(pathOf("queries", query.id)).catch(nullIfGone);
+  if (current?.first_generation !== query.first_generation) throw new Error(`“${nameOf(query)}” has been removed meanwhile, so it can have no alert.`);
+}
+
 function startDialog() {
   const dialog = $("alert-dialog");
   const form = dialog.querySelector("form");
+  followUnit(form.elements.speed);
   let query, suggested;
   const suggestName = () => {
     const name = `${nameOf(query)}-${form.elements.side.value === "above" ? "fast" : "slow"}`;
@@ -112,10 +119,17 @@ function startDialog() {
     const byTime = form.elements.side.value === "below" && query.weight === "distance";
     if (!measureChosen) form.elements.quantile.value = byTime ? BY_TIME : query.quantiles[0];
   };
+  // A hold time for slow traffic goes on between two reports, so it needs to know how far apart they are.
+  const offerReport = () => {
+    const { side, hold, report } = form.elements;
+    report.disabled = $("report-field").hidden = side.value !== "below" || Number(hold.value) === 0;
+  };
+  form.elements.hold.oninput = offerReport;
   form.elements.quantile.onchange = () => (measureChosen = true);
   form.elements.side.onchange = () => {
     if (form.elements.name.value === suggested) suggestName();
     suggestMeasure();
+    offerReport();
   };
   $("add-alert").onclick = () => {
     query = chosen();
@@ -123,17 +137,23 @@ function startDialog() {
     form.elements.quantile.replaceChildren(...query.quantiles.map((value) => h("option", { value }, percentile(value))), h("option", { value: BY_TIME }, "mean by time"));
     measureChosen = false;
     suggestMeasure();
+    offerReport();
     form.querySelector(".problem").textContent = "";
     dialog.showModal();
   };
   form.elements.cancel.onclick = () => dialog.close();
-  onSubmit(form, async ({ name, quantile, side, speed, hold, webhook }, closed) => {
+  onSubmit(form, async ({ name, quantile, side, speed, hold, report, webhook }, closed) => {
     if (side.value === "below" && typedSpeed(speed) === 0) throw new Error("No speed is below 0, so it would never trigger.");
     if (isTaken(typedID(name))) throw new Error("Another alert has that name.");
+    const report_s = (!report.disabled && Number(report.value)) || undefined;
+    if (report_s > query.window_s) {
+      throw new Error(`This place covers only the last ${span(query.window_s)}, so it would often have no reading. Use “Edit” to make that ${span(report_s)} or more.`);
+    }
+    await checkStands(query);
     await change("PUT", pathOf("alerts", typedID(name)), {
       query: query.id, ...(quantile.value === BY_TIME ? { mean: true, by_time: true } : { quantile: Number(quantile.value) }),
       [`${side.value}_mps`]: typedSpeed(speed),
-      hold_s: Number(hold.value), webhook: webhook.value,
+      hold_s: Number(hold.value), report_s, webhook: webhook.value,
     }, closed);
     await loadAlerts();
     dialog.close();

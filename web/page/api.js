@@ -91,6 +91,8 @@ function explain({ status, detail, errors }) {
 
 export const get = async (path, ms = 10_000) => (await send("GET", path, undefined, AbortSignal.timeout(ms))).json();
 
+export const nullIfGone = (error) => (error.status === 404 ? null : Promise.reject(error));
+
 export const pathOf = (kind, id) => `v1/${kind}/${encodeURIComponent(id)}`;
 
 // pathOfShown names the query that the user is looking at, and no newer one that has its id.

@@ -1,10 +1,10 @@
 // The chart of one query: a line and a guaranteed band for each percentile.
-// A window with no number breaks the lines, and is hatched and named. So is one of which much was not recorded, but it keeps its lines.
+// A window with no number breaks the lines, and is hatched and named. So is one that is in doubt, but it keeps its lines.
 
 import { condition } from "./alerts.js";
 import { h } from "./dom.js";
 import { now, unit } from "./state.js";
-import { fromMPS, numberless, poorlyObserved } from "./format.js";
+import { fromMPS, isWhole, numberless } from "./format.js";
 import { timeOfDay } from "./time.js";
 
 export const LINE_COLOURS = ["#0f8f83", "#1f66b3", "#b0409b", "#9a6a12", "#5a8a1f", "#55606d", "#d1521b", "#6a4fc9"];
@@ -14,7 +14,7 @@ const FIELDS = ["speed_mps", "high_mps", "low_mps"];
 const FONT = "11px Inter, system-ui, sans-serif";
 const LINE_HEIGHT = 13;
 const ALERT = "#c8321f";
-const PARTIAL = { title: "Partly recorded", colour: "#a08a5f" };
+const PARTIAL = { title: "Partly missing", colour: "#a08a5f" };
 
 export const AXIS = { font: FONT, stroke: "#5d6b7a", ticks: { show: false }, grid: { stroke: "#edf0f4", width: 1 } };
 
@@ -98,7 +98,7 @@ export class Chart {
   // hatchedRanges joins the neighbouring answers that have the same caveat.
   hatchedRanges() {
     const ranges = [];
-    const caveatOf = (answer) => numberless(this.query, answer) ?? (poorlyObserved(answer) && PARTIAL);
+    const caveatOf = (answer) => numberless(this.query, answer) ?? (!isWhole(answer) && PARTIAL);
     for (const answer of this.answers.filter(caveatOf)) {
       const [[from, to], last] = [this.timeRange(answer), ranges.at(-1)];
       if (last?.kind === caveatOf(answer) && last.to >= from) last.to = to;

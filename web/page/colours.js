@@ -3,9 +3,9 @@
 import { every } from "./api.js";
 import { $, h, show } from "./dom.js";
 import { found, inView, narrowed, newestOf, showsMap } from "./finder.js";
-import { STANDSTILL, asSaved, capital, classesOf, figureOf, formatInt, fromMPS, isStandstill, isWhole, measureName, poorlyObserved, vehicleNames } from "./format.js";
+import { STANDSTILL, asSaved, capital, classesOf, figureOf, formatInt, fromMPS, isStandstill, measureName, supportsClaim, vehicleNames } from "./format.js";
 import { askHistory } from "./history/request.js";
-import { INK } from "./map.js";
+import { INK, isRoad } from "./map.js";
 import { chosen, chosenQuery, colouring, measure, now, pickedColouring, search, signal, status, study, unit, vehicles, vehiclesOfAddress, view, watch, zone } from "./state.js";
 import { WEEKDAYS, addDays, codeOf, hourOf, startOf, today, weekdayOf } from "./time.js";
 
@@ -13,9 +13,12 @@ import { WEEKDAYS, addDays, codeOf, hourOf, startOf, today, weekdayOf } from "./
 export const SPEED_COLOURS = ["#c22f2a", "#ec7143", "#f2b43c", "#a9c75a", "#3fae97", "#3a88c4", "#3a4ba3"];
 export const SPEED_BREAKS = { "km/h": [10, 20, 30, 40, 60, 80], mph: [5, 10, 20, 25, 35, 50] };
 const RATIO_COLOURS = ["#c22f2a", "#ec7143", "#f2b43c", "#3fae97", "#3a78c9", "#6a35ad"];
+const NO_LIMIT = "#7fa8d1";
 export const NO_FIGURE = "#aab4bf";
 export const MAP_MEASURES = ["0.85", "0.5", "mean"];
 export const PAST_MEASURES = ["0.15", "0.5", "0.85", "0.95", "0.99", "mean"];
+
+const GREY = "few or no readings, data missing, or another road mixed in";
 
 const RETRY_MS = 10_000; // for a query without history, which may be being imported
 
@@ -48,15 +51,10 @@ export function referenceOf(query) {
   return { value, low: Math.min(value, saved), high: Math.max(value, saved), observed: 1 };
 }
 
-// supportsColour reports whether enough of an answer's time was recorded. No data is missing from before the cluster began.
-function supportsColour(answer) {
-  if (looksBack()) return isWhole(answer);
-  const { start_ms, end_ms, observed } = answer;
-  return !poorlyObserved({ observed: (observed * (end_ms - start_ms)) / (end_ms - Math.max(start_ms, status.value.first_ms ?? 0)) });
-}
-
-// What is usual needs as much as one of its weeks.
-const supportsComparison = (reference) => isWhole(looksBack() ? reference : { observed: USUAL_WEEKS * reference.observed });
+// What is usual needs as much as one of its weeks, so there a lack of recording is no doubt.
+const hasAWeek = ({ observed }) => USUAL_WEEKS * observed >= 0.999;
+const supportsComparison = (reference) => (looksBack() ? supportsClaim(reference)
+  : hasAWeek(reference) && supportsClaim({ ...reference, doubt: reference.doubt?.filter((reason) => reason !== "unobserved") }));
 
 // sureRatio is a percentage of the reference: the one nearest to 100 that the two ranges allow. So a colour never overstates a difference.
 function sureRatio(query, answer) {
@@ -68,50 +66,65 @@ function sureRatio(query, answer) {
 function scales() {
   const speeds = { colours: SPEED_COLOURS, breaks: SPEED_BREAKS[unit.value], valueOf: (query, answer) => figureOf(query, answer, measure.value)?.value };
   const ratio = { colours: RATIO_COLOURS, sign: "%", valueOf: sureRatio };
-  const noLimit = "no known limit, no figure, data missing, or another road mixed in";
+  const noLimit = `no known limit, ${GREY}`;
   const hour = `${WEEKDAYS[weekdayOf(today())]}s at ${hourOf(now())}:00`;
   return {
+    jams: {
+      title: "Jams", colours: [STANDSTILL.colour, "#f2b43c", "#3fae97"], breaks: [40, 60], sign: "%",
+      hint: "The mean speed by time, of the limit. Red is a jam, dashed if readings may be missing. Blue moves, and has no known limit.",
+    },
     limit: {
-      ...ratio, title: "Against the limit", breaks: [40, 60, 80, 100, 120], grey: noLimit, hint: "Of the posted limit. Blue and purple are surely above it.",
+      ...ratio, title: "Against the limit", breaks: [40, 60, 80, 100, 120], grey: noLimit, hint: "Of the posted limit. In blue and purple the readings are above it.",
     },
     usual: {
-      ...ratio, breaks: [50, 70, 90, 110, 130], title: looksBack() ? "Against the period before" : "Against usual for this hour", grey: "no figure, no such history, data missing, or another road mixed in",
+      ...ratio, breaks: [50, 70, 90, 110, 130], title: looksBack() ? "Against the period before" : "Against usual for this hour", grey: `no such history, ${GREY}`,
       hint: looksBack() ? "Of the speed before, if both periods have like days and hours." : `Of the speed on the last four ${hour}, as far as they were recorded.`,
     },
     over: {
       title: "Share above the limit", colours: ["#3fae97", "#a9c75a", "#f2b43c", "#ec7143", "#c22f2a"], breaks: [15, 30, 50, 70], sign: "%", grey: noLimit,
-      valueOf: (query, answer) => figureOf(query, answer, "over")?.low, hint: "At least this share of the traffic is speeding. Black is a standstill.",
+      valueOf: (query, answer) => figureOf(query, answer, "over")?.low, hint: "At least this share of the readings is above the limit. Black is a standstill.",
       standstill: INK, // since red is the fastest here
     },
     speed: { ...speeds, title: "Speed", hint: `In ${unit.value}.` },
-    cells: { ...speeds, title: "Rough speed everywhere", hint: `Typical speed in ${unit.value}, with no guarantee.` },
+    cells: { ...speeds, title: "Rough speed everywhere", hint: `Typical speed in ${unit.value}, with no guarantee. Pale grey has few readings.` },
   };
 }
 
 // palette returns a function that gives a query's colour.
 export function palette() {
   const { colours, breaks, valueOf, standstill = STANDSTILL.colour } = scales()[colouring.value ?? "speed"];
+  const colourOf = (value) => (value === undefined ? NO_FIGURE : colours[breaks.findLastIndex((limit) => value > limit) + 1]);
   return (query) => {
     const answer = answerOf(query);
-    if (query.mixed_with) return NO_FIGURE;
-    if (isStandstill(answer)) return standstill;
-    const value = answer && supportsColour(answer) ? valueOf(query, answer) : undefined;
-    return value === undefined ? NO_FIGURE : colours[breaks.findLastIndex((limit) => value > limit) + 1];
+    const { traffic, jam, share_of_limit } = answer?.verdict ?? {};
+    if (jam && (colouring.value === "jams" || isStandstill(answer))) return standstill;
+    if (traffic !== "moving") return NO_FIGURE;
+    if (colouring.value !== "jams") return colourOf(valueOf(query, answer));
+    return share_of_limit === undefined ? NO_LIMIT : colourOf(Math.max(100 * share_of_limit, breaks[0] + 1)); // only the verdict makes it red
   };
 }
 
-const mayYetBeImported = (answer) => answer && !supportsComparison({ observed: answer.observed ?? 0 });
+// isDoubtful reports whether a query is shown as a jam although readings may be missing.
+export function isDoubtful(query) {
+  const { jam, traffic } = answerOf(query)?.verdict ?? {};
+  return Boolean(jam) && traffic === "unobserved";
+}
+
+const mayYetBeImported = (answer) => answer && !hasAWeek(answer);
 
 export function startColours({ demo }) {
   $("colouring").onchange = ({ target }) => pickedColouring.set(target.value);
   watch([view, study], () => mapMeasures().includes(measure.value) || measure.set(MAP_MEASURES[0]));
   $("measure").onchange = ({ target }) => measure.set(target.value);
-  // Until the user picks, the map shows the most that its queries allow. Many cities have few known limits, and bus routes none.
+  // Until the user picks, the map shows jams. Without limits, as on bus routes, a period has none, and a few areas leave the map blank.
   const haveLimits = new Set(); // searches and vehicles; they are remembered, so that moving the map does not switch back and forth
-  watch([inView, found, search, vehicles, pickedColouring], () => {
+  let hasRoads = false;
+  watch([inView, found, search, vehicles, pickedColouring, view, study], () => {
     const [shown, which] = [narrowed(inView), search.value ? found.value.words : vehicles.value];
     if (2 * shown.filter(({ limit_mps }) => limit_mps).length > shown.length) haveLimits.add(which);
-    const best = haveLimits.has(which) ? "limit" : status.value.queries >= 20 ? "speed" : "cells";
+    hasRoads ||= shown.some(isRoad);
+    const showsAFigure = looksBack() && study.value.measure; // that the user has chosen in the form
+    const best = haveLimits.has(which) ? (showsAFigure ? "limit" : "jams") : status.value.queries < 20 && !hasRoads ? "cells" : looksBack() ? "speed" : "jams";
     const wanted = Object.hasOwn(scales(), pickedColouring.value) ? pickedColouring.value : best;
     if (colouring.value !== wanted) colouring.set(wanted);
     if (showsMap() && !vehiclesOfAddress.value && narrowed(inView).length === 0 && inView.value.queries.length > 0 && !search.value) vehicles.set(classesOf(inView.value.queries[0]));
@@ -137,12 +150,12 @@ export function startColours({ demo }) {
 
 function showLegend(demo) {
   const all = scales();
-  const { colours, breaks, sign = "", hint, grey = "no figure, data missing, or another road mixed in" } = all[colouring.value ?? "speed"];
+  const { colours, breaks, sign = "", hint, grey = GREY } = all[colouring.value ?? "speed"];
   const classes = [...new Set(["", vehicles.value, ...[inView, found].flatMap(({ value }) => value.queries.map(classesOf))])].sort();
   show($("colouring"), Object.entries(all).map(([value, { title }]) => h("option", { value, disabled: value === "cells" && looksBack() }, title)));
   $("colouring").value = colouring.value === "cells" && looksBack() ? "speed" : colouring.value;
   show($("measure"), mapMeasures().map((value) => h("option", { value }, capital(measureName(value)))));
-  Object.assign($("measure"), { value: measure.value, hidden: showsCells() || colouring.value === "over" });
+  Object.assign($("measure"), { value: measure.value, hidden: showsCells() || ["over", "jams"].includes(colouring.value) });
   const [sole, ...others] = new Set(narrowed(inView).map(classesOf));
   const shown = search.value ? (others.length === 0 && sole) || "" : vehicles.value;
   for (const select of [$("vehicles"), $("ranked-vehicles")]) {

@@ -4,12 +4,11 @@ import { change, get, subscribe, pathOf, pathOfShown } from "./api.js";
 import { Chart, lineColour } from "./chart.js";
 import { download, rowOf } from "./csv.js";
 import { $, attempt, h, show } from "./dom.js";
-import { overdue, reload } from "./finder.js";
-import { band, capital, counted, describeUsage, feeders, figureOf, graceSpan, measureName, nameOf, numberless, observedShare, percent, span, standingShare, terms, threshold, unitOf, wayOf } from "./format.js";
+import { found, inView, newestOf, overdue, reload } from "./finder.js";
+import { ROUNDING, THIN, band, capital, counted, describePace, describeUsage, doubtsOf, figureOf, graceSpan, isThin, measureName, nameOf, numberless, span, standingShare, terms, unitOf, wayOf } from "./format.js";
 import { askHistory } from "./history/request.js";
 import { alerts, choose, chosen, chosenID, chosenQuery, signal, now, reachable, status, unit, usage, view, watch, zone } from "./state.js";
 import { timeOfDay } from "./time.js";
-import { worst } from "./worst.js";
 
 // Gateways keep five minutes of answers. Asking for a little less avoids a gap at the start.
 const KEPT_MS = 285_000;
@@ -43,7 +42,7 @@ export function startDetail(city) {
     earlier(query, after, city).then((older) => asked === query && answers.set([...older, ...answers.value]));
   });
   watch([answers, unit, zone, alerts, status, reachable], () => chart?.show(answers.value, alerts.value.filter((alert) => alert.query === query.id)));
-  watch([answers, unit, zone, pointedAt, reachable, usage, view, worst], () => query && showFigures(query, pointedAt.value, answers.value.at(-1)));
+  watch([answers, unit, zone, pointedAt, reachable, usage, view, inView, found], () => query && showFigures(query, pointedAt.value, answers.value.at(-1)));
 
   $("look-back").onclick = () => (choose(query), view.set("history"));
   $("download").onclick = () => attempt(() => download(nameOf(query), answers.value.map((answer) => rowOf(query, answer, measuresOf(query)))));
@@ -80,27 +79,26 @@ function showFigures(query, pointedAt, newest) {
   if (!pointedAt && overdue(query, answer)) {
     return show($("readout"), h("p.state.warn", "Waiting for data"), h("p.hint", `The last figures were for ${timeOfDay(answer.end_ms)}.`));
   }
-  const kind = numberless(query, answer);
-  const rank = !pointedAt && worst.value?.ranking.find((one) => one.query === query.id && !one.standstill);
+  const verdict = pointedAt ? undefined : (newestOf(query, inView.value) ?? newestOf(query, found.value))?.verdict; // a stream has none
+  const judged = { ...answer, verdict };
+  const kind = numberless(query, judged);
   const past = (answer !== newest || overdue(query, answer)) && h("p.state.warn", `Not now, but at ${timeOfDay(answer.end_ms)}`);
-  const notes = [
-    query.mixed_with && h("p.hint.warn", `This road cannot be told apart from ${query.mixed_with}, so the figures are of both.`),
-    rank && query.weight === "distance" && h("p.hint",
-      `“Worst now” goes by ${threshold(rank.share_of_limit * rank.limit_mps)}, ${percent(rank.share_of_limit)} of the limit, since it counts the time in queues.`),
-    answer.observed < 1 && h("p.hint", `This period was only ${observedShare(answer)}.`),
-    answer.status === "ok" && answer.refused > 0 && h("p.hint", `${counted(answer.refused, "reading")} from around here came too late or too early to be saved.`),
-    answer.status === "ok" && answer.silent_stations > 0 && h("p.hint", `${feeders(answer.silent_stations)} here could not be reached.`),
-    answer.final === false && h("p.hint", `It counts what was due by ${timeOfDay(answer.cutoff_ms)}. Late readings can still add to this period.`),
+  const warnings = [
+    query.mixed_with && `This road cannot be told apart from ${query.mixed_with}, so the figures are of both.`,
+    ...(answer.count > 0 ? doubtsOf(answer) : []),
   ];
-  show($("readout"), past, notes.shift(),
+  show($("readout"), past, warnings.filter(Boolean).map((words) => h("p.hint.warn", words)),
+    verdict?.jam && !kind && h("p.hint.bad", `A jam. ${describePace(query, verdict)}.`),
     kind && [h(`h3.${kind.tone}`, kind.title), h("p.hint", `At ${timeOfDay(answer.end_ms)}. ${kind.why(answer)}`)],
     answer.status === "ok" && [
       query.quantiles.map((quantile, i) => figure(query, answer, quantile, lineColour(i))).reverse(),
       figure(query, answer, "over"),
       h("p.hint", `Mean ${figureOf(query, answer, "mean").value.toFixed(1)} ${unit.value}`, !kind && answer.standing >= 0.01 && ` · ${standingShare(answer)} standing`,
-        h("br"), `${counted(answer.count, "reading")} to ${timeOfDay(answer.end_ms)}`),
+        ` · ${counted(answer.count, "reading")} to ${timeOfDay(answer.end_ms)}`),
     ],
-    notes);
+    query.weight === "distance" && verdict?.traffic === "moving" && !verdict.jam && h("p.hint", `${describePace(query, verdict)}.`),
+    isThin(judged) && !kind && h("p.hint", THIN),
+    answer.final === false && h("p.hint", `Late readings can still add to what was due by ${timeOfDay(answer.cutoff_ms)}.`));
 }
 
 function figure(query, answer, measure, borderColor = "transparent") {
@@ -108,7 +106,7 @@ function figure(query, answer, measure, borderColor = "transparent") {
   return shown && h("div.value", { style: { borderColor } },
     h("p", measure === "over" ? "Above the limit" : capital(measureName(measure))),
     h("span", h("b", shown.value.toFixed(1)), ` ${unitOf(measure)}`),
-    h("small", { title: "The exact figure is always in this range, which is the band on the chart." }, band(shown)));
+    h("small", { title: ROUNDING }, band({ low: shown.low, high: shown.high })));
 }
 
 async function remove(query) {

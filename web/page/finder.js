@@ -4,7 +4,7 @@
 import { every, get } from "./api.js";
 import { classesOf, nameOf } from "./format.js";
 import { bboxOf } from "./map.js";
-import { extraGraceMS, now, search, signal, status, study, vehicles, view, watch } from "./state.js";
+import { extraGraceMS, now, reachable, search, signal, status, study, vehicles, view, watch } from "./state.js";
 
 const MAX_LOADED = 3000;
 const RELOAD_MS = 10_000;
@@ -53,7 +53,7 @@ function follow(result, wanted) {
     // The more answers there are, the less often they are loaded: a millisecond for each.
     if (!asked || (!afresh && now() - loaded.answeredAt < result.value.queries.length)) return;
     const askedAt = now();
-    const [latest, list] = await Promise.all([get(`v1/latest?${asked}`), afresh && get(`v1/queries?${asked}`)]);
+    const [latest, list] = await Promise.all([get(`v1/latest?${asked}&verdicts=true`), afresh && get(`v1/queries?${asked}`)]);
     if (asked !== parameters()) return;
     if (list) loaded = { asked, revision, at: now() };
     loaded.answeredAt = now();
@@ -87,16 +87,23 @@ export const matchesByID = (query) => plain(search.value).split(" ").some((word)
 // The stretches of a road or a route have the same name up to a comma, and are registered one after another.
 const alongTheRoute = (a, b) => collate(nameOf(a).split(",")[0], nameOf(b).split(",")[0]) || a.first_generation - b.first_generation;
 
+// An answer stands for so long after the next was due, as it does in the gateway's verdicts. So all parts of the page grow old together.
+const STALE_MS = 10_000;
+
+// isCurrent reports whether a reply to a request of some time may still be shown.
+export const isCurrent = (askedAt) => reachable.value && now() - askedAt < STALE_MS + MAX_LOADED; // the longest list is loaded least often
+
 // overdue reports whether an answer should by now have been followed by another, or by a gap.
 // While data is missing, each window comes only when its patience has run out.
-export function overdue(query, answer, slackMS = 2000) {
+export function overdue(query, answer) {
   const patience = query.patience_s ?? 5;
-  const wait = { incomplete: patience, gap: patience + 8 }[answer.status] ?? 0;
-  return now() - answer.end_ms > 1000 * (query.refresh_s + wait) + Math.max(extraGraceMS.value, query.grace_ms ?? 0) + slackMS;
+  const wait = { incomplete: patience, gap: patience }[answer.status] ?? 0;
+  const dueAt = answer.cutoff_ms ?? answer.end_ms + Math.max(extraGraceMS.value, query.grace_ms ?? 0);
+  return !reachable.value || now() - dueAt > 1000 * (query.refresh_s + wait) + STALE_MS;
 }
 
-// newestOf returns a query's newest answer among those loaded, unless that was overdue when it was asked for, or that is long ago.
+// newestOf returns a query's newest answer among those loaded, unless it is out of date.
 export function newestOf(query, { answers, askedAt }) {
   const answer = answers.get(query.id);
-  return answer && !overdue(query, answer, 2500 + Math.min(now() - askedAt, 5500)) ? answer : undefined;
+  return answer && isCurrent(askedAt) && answer.verdict.traffic !== "stale" ? answer : undefined;
 }

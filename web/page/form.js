@@ -5,8 +5,8 @@ import { $, attempt, h, onSubmit } from "./dom.js";
 import { Districts, Drawing, isLine } from "./drawing.js";
 import { found, inView, reload } from "./finder.js";
 import { backfillFrom } from "./history/backfill.js";
-import { chosenID, status, unit, watch } from "./state.js";
-import { HEADINGS, SPANS, asSaved, capital, counted, fromMPS, graceSpan, hundredths, ordinal, span, toMPS, typedID, typedSpeed } from "./format.js";
+import { chosenID, status } from "./state.js";
+import { HEADINGS, SPANS, asSaved, capital, counted, followUnit, graceSpan, hundredths, ordinal, span, typedID, typedSpeed } from "./format.js";
 
 const FITTED_AT_ONCE = 100;
 
@@ -34,11 +34,7 @@ export function startForm(map, city) {
   document.addEventListener("keydown", ({ key }) => key === "Escape" && !document.querySelector("dialog[open]") && close());
   onSubmit(form, (_, closed) => register(city, closed));
   explainPrecision();
-  let typedIn = unit.value;
-  watch([unit], () => {
-    for (const field of [fields.limit, fields.least_speed]) field.value &&= Number(fromMPS(toMPS(Number(field.value), typedIn)).toFixed(3));
-    typedIn = unit.value;
-  });
+  followUnit(fields.limit, fields.least_speed);
 }
 
 function open(place, title, hint) {
@@ -83,8 +79,8 @@ function explainPrecision() {
   const epsilon = Number(fields.epsilon.value);
   const [low, high] = [0.85 - epsilon, 0.85 + epsilon].map((quantile) => ordinal(hundredths(quantile)));
   $("precision-hint").textContent = epsilon === 0
-    ? "Every percentile will be exact."
-    : `The 85th percentile shown will always lie between the true ${low} and ${high}.`;
+    ? "Percentiles will not be rounded."
+    : `The 85th percentile shown will always lie between the ${low} and the ${high} of the readings.`;
 }
 
 function quantiles() {

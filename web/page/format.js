@@ -1,6 +1,6 @@
 // Formats numbers and answers for people to read.
 
-import { unit } from "./state.js";
+import { unit, watch } from "./state.js";
 
 const PER_MPS = { "km/h": 3.6, mph: 3600 / 1609.344 };
 
@@ -20,6 +20,15 @@ export function typedSpeed(field) {
   return mps;
 }
 
+// followUnit keeps the speeds in some fields the same when the unit changes.
+export function followUnit(...fields) {
+  let typedIn = unit.value;
+  watch([unit], () => {
+    for (const field of fields) field.value &&= Number(fromMPS(toMPS(Number(field.value), typedIn)).toFixed(3));
+    typedIn = unit.value;
+  });
+}
+
 // typedID is the name in a form's field. It becomes part of a URL, in which dots or a slash alone mean something else.
 export function typedID(field) {
   const id = field.value.trim();
@@ -32,12 +41,16 @@ export function typedID(field) {
 export const measureName = (measure) => ({ mean: "mean", over: "share above the limit" })[measure] ?? percentile(Number(measure));
 export const unitOf = (measure) => (measure === "over" ? "%" : unit.value);
 
-// figureOf returns an answer's value for a measure, in the unit shown, and the range that surely holds the exact one. It may have none.
-// The range says nothing of the time that was not recorded, or of whose traffic it is, so the figure carries `observed` and `mixed` too.
+// evidenceOf is what a figure carries besides its value, so that no view can show the one without the other.
+export const evidenceOf = (query, answer) => ({ observed: answer.observed, doubt: answer.doubt ?? [], thin: isThin(answer), mixed: Boolean(query.mixed_with) });
+
+// isThin reports whether one vehicle can account for an answer's readings, or for what is slow in them.
+export const isThin = ({ thin, verdict }) => Boolean(thin) || verdict?.traffic === "thin";
+
+// figureOf returns an answer's value for a measure, in the unit shown, and the range that holds the value of its readings. It may have none.
 export function figureOf(query, answer, measure) {
   if (answer?.status !== "ok") return undefined;
-  const figure = (scale, value, low = value, high = value) => (
-    { value: scale * value, low: scale * low, high: scale * high, observed: answer.observed, mixed: Boolean(query.mixed_with) });
+  const figure = (scale, value, low = value, high = value) => ({ value: scale * value, low: scale * low, high: scale * high, ...evidenceOf(query, answer) });
   if (measure === "mean") return figure(fromMPS(1), answer.mean_mps ?? 0);
   if (measure === "over") {
     const above = !query.mixed_with && answer.above?.find(({ speed_mps }) => Math.abs(speed_mps - query.limit_mps) < 0.01);
@@ -48,18 +61,84 @@ export function figureOf(query, answer, measure) {
 }
 
 // By distance a standing vehicle weighs nothing, so a jam has no speed at all, or that of the few who get past it.
-export const isStandstill = (answer) => (answer?.status === "empty" && answer.count > 0) || answer?.standing >= 0.9;
+const readingsStand = (answer) => (answer?.status === "empty" && answer.count > 0) || answer?.standing >= 0.9;
+
+export const isStandstill = (answer) => readingsStand(answer) && !isThin(answer);
+
+// jamOf names the jam that a verdict or a rank finds in an answer, if it finds one.
+export const jamOf = (verdict, answer) => verdict?.jam && (isStandstill(answer) ? "Standstill" : "Jam");
+
+// ofLimit says what the share_of_limit of a verdict or a rank is a share of.
+export const ofLimit = ({ limit_mps }, { assumed_limit_mps }) => (assumed_limit_mps ? `of an assumed ${Math.round(fromMPS(assumed_limit_mps))} ${unit.value}` : `of ${threshold(limit_mps)}`);
+
+// describePace gives the speed that a verdict goes by.
+export function describePace(query, verdict) {
+  const share = verdict.share_of_limit > 0 ? `, ${percent(verdict.share_of_limit)} ${ofLimit(query, verdict)}` : "";
+  return `Mean by time ${speed(verdict.mean_by_time_mps)} ${unit.value}${share}`;
+}
 
 // The ends of a range are rounded outwards, so that what is shown still holds the exact value.
 export const outwards = ({ low, high }, digits) =>
   [Math.floor(low * 10 ** digits + 1e-9), Math.ceil(high * 10 ** digits - 1e-9)].map((end) => (end / 10 ** digits).toFixed(digits));
 
-// band says how sure a figure is. One that is of only part of its time, or of two roads, says so, and is never called exact or sure.
+// The gateway's reasons for doubt: in a word or two, and in a sentence.
+const DOUBTS = {
+  unobserved: { mark: (answer) => observedShare(answer), title: "Not recorded", why: (answer) => `This period was only ${observedShare(answer)}` },
+  refused: {
+    mark: () => "some refused", title: "Readings refused",
+    why: ({ refused }) => `${counted(refused, "reading")} from around here came too late or too early to be saved`,
+  },
+  silent: { mark: () => "a feed was silent", title: "Out of touch", why: ({ silent_stations }) => `${feeders(silent_stations)} here could not be reached` },
+  without_heading: {
+    mark: () => "headings missing", title: "Headings missing",
+    why: ({ without_heading }) => `${unjudged(without_heading)} no heading, which a place for one direction needs`,
+  },
+  without_class: {
+    mark: () => "classes missing", title: "Classes missing",
+    why: ({ without_class }) => `${unjudged(without_class)} no class, which a place for some vehicles needs`,
+  },
+};
+
+const unjudged = (count) => (count > 0 ? `${counted(count, "reading")} here had` : "Readings here may have had");
+
+// lacksOf leaves out another road's traffic, which is a reason for doubt, but no lack.
+const lacksOf = ({ doubt = [] }) => doubt.filter((reason) => reason !== "mixed");
+
+// reasonsOf also has a small lack of recording, which is no doubt, but which the user is told of.
+const reasonsOf = (answer) => [...new Set([...lacksOf(answer), ...(answer.observed < 1 ? ["unobserved"] : [])])];
+
+// marksOf says in a few words what a figure lacks, or whose traffic is in it.
+export const marksOf = (evidence) => [evidence.mixed && "of two roads", evidence.thin && "few readings", ...reasonsOf(evidence).map((reason) => DOUBTS[reason].mark(evidence))].filter(Boolean);
+
+// doubtsOf says the same of an answer in sentences.
+export const doubtsOf = (answer) => reasonsOf(answer).map((reason) => `${DOUBTS[reason].why(answer)}.`);
+
+export const THIN = "One vehicle could account for these figures, so they say little about the road.";
+export const ROUNDING = "The figure of these readings lies within the rounding. That is no confidence interval: vehicles that did not report may have driven otherwise.";
+
+// band goes under a figure. The range is called rounding, since any other word would be read as a margin of error for all the traffic.
 export function band(figure, write = String) {
-  const range = figure.low !== figure.high && outwards(figure, 1).map(write).join(" to ");
-  const doubts = [figure.observed < 1 && observedShare(figure), figure.mixed && "of two roads"].filter(Boolean);
-  if (doubts.length > 0) return [range, ...doubts].filter(Boolean).join(", ");
-  return range ? `surely ${range}` : figure.standstill ? "" : "exact";
+  const range = figure.low !== figure.high && `rounding ${outwards(figure, 1).map(write).join(" to ")}`;
+  return [range, ...marksOf(figure)].filter(Boolean).join(", ");
+}
+
+// namesakes returns a function that reports whether several of some names are the same as one.
+export function namesakes(names) {
+  const groups = Map.groupBy(names, String);
+  return (name) => groups.get(name).length > 1;
+}
+
+const LEFT_OUT = {
+  doubtful: "whose readings may be missing", thin: "with too few readings", mixed: "mixed with another road",
+  no_limit: "without a limit", no_readings: "with no readings", no_data: "without an answer",
+};
+
+// coverage says how many places a ranking has, and how many it leaves out.
+export function coverage({ total = 0, left_out }) {
+  const reasons = Object.entries(LEFT_OUT).filter(([reason]) => left_out[reason] > 0);
+  const all = reasons.reduce((sum, [reason]) => sum + left_out[reason], total);
+  const omitted = reasons.map(([reason, words]) => `${formatInt(left_out[reason])} ${words}`).join(", ");
+  return `${formatInt(total)} of ${counted(all, "place")} ranked.${omitted && ` Left out: ${omitted}.`}`;
 }
 
 export const nameOf = (query) => query.name || query.id;
@@ -122,7 +201,7 @@ export function terms(query) {
     query.heading_deg && headingName(query.heading_deg),
     query.limit_mps && `limit ${threshold(query.limit_mps)}`,
     query.min_speed_mps && `over ${threshold(query.min_speed_mps)}`,
-    query.weight === "distance" ? "like a roadside survey" : "by time spent",
+    query.weight === "distance" ? "by distance driven" : "by time spent",
   ].filter(Boolean).join(" · ");
 }
 
@@ -132,27 +211,30 @@ export function describeUsage({ cores, memory_bytes, service, reason }) {
   return `${figure(100 * cores)}% of a core, ${figure(memory_bytes / 1e6)} MB` + (reason ? ` · ${service}: ${reason}` : "");
 }
 
-// As for alerts, a lack of readings says something about the road only if this much of the window was observed.
-const WELL_OBSERVED = 0.9;
+// isWhole reports whether an answer or a figure has a result, in which the gateway finds no lack of readings.
+export const isWhole = (answer) => answer.observed !== undefined && lacksOf(answer).length === 0;
 
-// A period of history has rush hours and nights, so a verdict or a colour needs all of it, but for a restart or two.
-const WHOLE = 0.999;
+// supportsClaim reports whether a figure may have a colour.
+export const supportsClaim = (figure) => isWhole(figure) && !figure.thin && !figure.mixed;
 
-export const isWhole = ({ observed }) => observed >= WHOLE;
-export const poorlyObserved = ({ observed }) => observed < WELL_OBSERVED;
 export const observedShare = ({ observed }) => `${observed > 0 && observed < 0.01 ? "under 1" : Math.floor(100 * observed)}% recorded`;
 
 // numberless returns the kind of an answer that has no number to speak for it, and nothing for one that has.
-// A lack of readings is put down to the road only if nothing else can explain it.
 export function numberless(query, answer) {
-  if (isStandstill(answer)) return STANDSTILL;
+  if (readingsStand(answer)) return isThin(answer) ? STOP : STANDSTILL;
   if (answer.status !== "empty" && answer.status !== "withheld") return NUMBERLESS[answer.status];
-  if (answer.refused > 0) return NUMBERLESS.refused;
-  if (poorlyObserved(answer)) return NUMBERLESS.unobserved;
-  if (answer.silent_stations > 0) return NUMBERLESS.silent;
+  if (!isWhole(answer)) return UNCOUNTED[answer.doubt.includes("refused") ? "refused" : lacksOf(answer)[0]];
   if (answer.status === "empty" && answer.final === false && !query.min_speed_mps) return NUMBERLESS.emptySoFar;
   return NUMBERLESS[answer.status === "empty" && query.min_speed_mps ? "motionless" : answer.status];
 }
+
+const UNCOUNTED = Object.fromEntries(Object.entries(DOUBTS).map(([reason, { title, why }]) => (
+  [reason, { title, tone: "warn", colour: "#8a6d3b", why: (answer) => `${why(answer)}, so there may have been traffic.` }])));
+
+const STOP = {
+  title: "Perhaps one stop", tone: "", colour: "#8795a5",
+  why: ({ count }) => `One vehicle at a signal or a kerb could account for the ${counted(count, "reading")}.`,
+};
 
 export const STANDSTILL = {
   title: "Standstill", tone: "bad", colour: "#c22f2a",
@@ -162,18 +244,9 @@ export const STANDSTILL = {
 export const standingShare = ({ standing }) => `${Math.floor(100 * standing + 1e-9)}%`;
 
 const NUMBERLESS = {
-  empty: { title: "No traffic", tone: "", colour: "#8795a5", why: () => "No vehicle reported from here." },
-  emptySoFar: { title: "No traffic so far", tone: "", colour: "#8795a5", why: () => "No vehicle has reported from here yet." },
+  empty: { title: "No readings", tone: "", colour: "#8795a5", why: () => "No vehicle reported from here. Others may have passed." },
+  emptySoFar: { title: "No readings so far", tone: "", colour: "#8795a5", why: () => "No vehicle has reported from here yet." },
   motionless: { title: "Nothing moving", tone: "", colour: "#8795a5", why: () => "Slow vehicles are left out here, so the road is either empty or jammed." },
-  unobserved: { title: "Not recorded", tone: "warn", colour: "#8a6d3b", why: () => "Readings could not be saved, so there may have been traffic." },
-  refused: {
-    title: "Readings refused", tone: "warn", colour: "#8a6d3b",
-    why: ({ refused }) => `${counted(refused, "reading")} from around here came too late or too early to be saved, so there may have been traffic.`,
-  },
-  silent: {
-    title: "Out of touch", tone: "warn", colour: "#8a6d3b",
-    why: ({ silent_stations }) => `${feeders(silent_stations)} here could not be reached, so there may have been traffic.`,
-  },
   withheld: { title: "Too few readings", tone: "", colour: "#7a5cc2", why: () => "So few are not shown, to protect privacy." },
   incomplete: {
     title: "Incomplete", tone: "warn", colour: "#d98200",

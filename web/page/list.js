@@ -2,7 +2,7 @@
 
 import { $, h, narrow, show } from "./dom.js";
 import { found, inView, listed, matchesByID, newestOf, showsMap } from "./finder.js";
-import { capital, counted, figureOf, formatInt, isStandstill, lateness, measureName, nameOf, numberless, observedShare, terms } from "./format.js";
+import { capital, counted, evidenceOf, figureOf, formatInt, isThin, jamOf, lateness, marksOf, measureName, nameOf, namesakes, numberless, terms } from "./format.js";
 import { extentOf, reveal } from "./map.js";
 import { choose, chosenID, chosenQuery, measure, reachable, search, status, studied, study, ticked, unit, view, watch } from "./state.js";
 
@@ -55,8 +55,9 @@ function showList(map) {
     show($("list-head"), h("h2", "Unknown"));
     return show($("query-list"), h("li.hint", "Nothing can be found until Gridline answers again."));
   }
-  const stands = (query) => view.value !== "history" && !query.mixed_with && isStandstill(newestOf(query, source));
-  const queries = search.value ? source.queries : source.queries.toSorted((a, b) => stands(b) - stands(a));
+  const jammed = (query) => Boolean(view.value !== "history" && newestOf(query, source)?.verdict.jam);
+  const queries = search.value ? source.queries : source.queries.toSorted((a, b) => jammed(b) - jammed(a));
+  const isShared = namesakes(queries.map(nameOf));
   const [looksBack, others] = [view.value === "history", new Set(queries).difference(new Set(best))];
   const [first, rest] = best.length > 0 ? [best, [...others]] : [queries, []];
   // The best matches are loaded first, so there may be more of them only if nothing else was loaded.
@@ -69,7 +70,7 @@ function showList(map) {
     h("h2", !reachable.value ? "Out of date" : !current ? "Searching…" : search.value ? `${count} found` : `${counted(total, "place")}${looksBack ? "" : " in view"}`),
     looksBack && search.value && first.length > 1 && first.length <= MAX_TICKED && h("button.quiet", { id: "tick-all", onclick: showAll }, `Select all ${first.length}`),
     !looksBack && search.value && first.length > 0 && h("button.quiet", { onclick: () => map.fitBounds(extentOf(...first).pad(0.1), { maxZoom: 17 }) }, "Zoom to these"));
-  const rows = (some, offset) => some.slice(0, Math.max(0, MAX_LISTED - offset)).map((query, i) => row(map, query, newestOf(query, source), i + offset > 0 ? -1 : 0));
+  const rows = (some, offset) => some.slice(0, Math.max(0, MAX_LISTED - offset)).map((query, i) => row(map, query, newestOf(query, source), i + offset > 0 ? -1 : 0, isShared(nameOf(query))));
   const nothing = status.value.queries === 0 ? `Nothing is watched yet. Draw an area or a road${looksBack ? " in the Live tab" : ""}, or watch every street with the command “gridline query add-streets”.`
     : search.value ? current && "Nothing has that name." : !looksBack && "Nothing is watched in this part of the map.";
   show($("query-list"),
@@ -79,7 +80,7 @@ function showList(map) {
     total === 0 && h("li.hint", nothing || "Loading…"));
 }
 
-function row(map, query, answer, tabIndex) {
+function row(map, query, answer, tabIndex, nameIsShared) {
   const looksBack = view.value === "history";
   const selected = looksBack ? studied().some(({ id }) => id === query.id) : query.id === chosenID.value;
   const tick = () => ticked.set(selected ? studied().filter(({ id }) => id !== query.id) : [...studied(), query]);
@@ -89,19 +90,25 @@ function row(map, query, answer, tabIndex) {
     if (looksBack && study.value.show === "ranking") study.set({ ...study.value, show: "time" });
     if (narrow.matches) $(looksBack ? "history" : "stage").scrollIntoView({ behavior: "smooth" });
   };
-  const [figure, caption] = looksBack ? [h("span")] : headline(query, answer);
+  const [figure, caption, marks] = looksBack ? [h("span")] : headline(query, answer);
   return h("li",
     looksBack && h("button.tick", { role: "checkbox", ariaChecked: selected, ariaLabel: `Add ${nameOf(query)}`, tabIndex: -1, onclick: tick }),
     h("button.item", { ariaPressed: selected, tabIndex, onclick }, h("b", nameOf(query)), figure,
-      h("small.clipped", matchesByID(query) && `${query.id} · `, capital(terms(query))), h("small.number", caption)));
+      h("small.clipped", (nameIsShared || matchesByID(query)) && `${query.id} · `, capital(terms(query))), h("small.number", caption),
+      marks?.length > 0 && h("small.wide.warn", capital(marks.join(", ")))));
 }
 
-// The headline is the map's figure, if the query has it.
+// The headline is a jam, or else the map's figure if the query has it. A caption and marks go under it.
 function headline(query, answer) {
   if (!answer) return [h("span.state", "Waiting")];
-  const kind = numberless(query, answer);
-  if (kind) return [h(`span.state.${kind.tone}`, kind.title)];
+  const [kind, jam] = [numberless(query, answer), jamOf(answer.verdict, answer)];
+  const marks = marksOf({ ...evidenceOf(query, answer), thin: false });
+  const captionOf = (words) => [words, ...lateness(answer)].join(", ");
+  if (jam) return [h("span.state.bad", jam), captionOf(counted(answer.count, "reading")), marks];
+  if (kind) return [h(`span.state.${query.mixed_with ? kind.tone && "warn" : kind.tone}`, kind.title), undefined, answer.count > 0 && marks];
   const shown = figureOf(query, answer, measure.value) ? measure.value : answer.values[0].quantile;
-  const caption = query.mixed_with ? "of two roads" : answer.observed < 1 ? observedShare(answer) : measureName(shown).replace(" percentile", "");
-  return [h("span.number", h("b", figureOf(query, answer, shown).value.toFixed(1)), h("small", ` ${unit.value}`)), [caption, ...lateness(answer)].join(", ")];
+  return [
+    h("span.number", h(isThin(answer) ? "span.faint" : "b", figureOf(query, answer, shown).value.toFixed(1)), h("small", ` ${unit.value}`)),
+    captionOf(isThin(answer) ? `only ${counted(answer.count, "reading")}` : measureName(shown).replace(" percentile", "")), marks,
+  ];
 }

@@ -1,9 +1,9 @@
 // The queries on the map: each street and area in its colour, and what a click or the pointer finds there.
 
-import { NO_FIGURE, answerOf, palette, past, referenceOf, showsCells, usual } from "./colours.js";
+import { NO_FIGURE, answerOf, isDoubtful, palette, past, referenceOf, showsCells, usual } from "./colours.js";
 import { $, h } from "./dom.js";
 import { found, inView, narrowed } from "./finder.js";
-import { capital, figureOf, measureName, nameOf, numberless, observedShare, unitOf } from "./format.js";
+import { capital, counted, describePace, evidenceOf, figureOf, jamOf, marksOf, measureName, nameOf, numberless, observedShare, unitOf } from "./format.js";
 import { INK, isRoad, partsOf } from "./map.js";
 import { Sheet } from "./sheet.js";
 import { choose, chosen, chosenQuery, colouring, measure, reachable, search, side, study, unit, vehicles, view, watch } from "./state.js";
@@ -16,7 +16,9 @@ export function startPlaces(map) {
   const paint = (context, pixelsOf, scale) => {
     const width = Math.min(9, Math.max(scale > 12 ? 1.5 : 2.5, LANE_M / scale));
     const colourOf = showsCells() ? (query) => (query.direction ? NO_FIGURE : INK) : palette();
-    const shapeOf = (query) => ({ query, colour: colourOf(query), parts: partsOf(query.area).map((part) => inLane(pixelsOf(part), query.direction, width)) });
+    const shapeOf = (query) => ({
+      query, colour: colourOf(query), dashed: !showsCells() && isDoubtful(query), parts: partsOf(query.area).map((part) => inLane(pixelsOf(part), query.direction, width)),
+    });
     shapes = view.value === "cluster" ? [] : narrowed(inView).map(shapeOf);
     paintAreas(context, shapes.filter(({ query }) => !isRoad(query)), shapes.some(({ query }) => isRoad(query)));
     paintRoads(context, shapes.filter(({ query }) => isRoad(query)), showsCells() ? 1.5 : width);
@@ -60,18 +62,28 @@ function trace(parts, path = new Path2D()) {
 
 // Areas are paler under streets, whose colours they would hide.
 function paintAreas(context, areas, underRoads) {
-  for (const { parts, colour } of areas) {
+  for (const { parts, colour, dashed } of areas) {
     const path = trace(parts);
+    context.setLineDash(dashed ? [6, 5] : []);
     Object.assign(context, { fillStyle: colour + (showsCells() ? "00" : underRoads ? "12" : "55"), strokeStyle: `${colour}aa`, lineWidth: 1.5 });
     context.fill(path, "evenodd");
     context.stroke(path);
   }
+  context.setLineDash([]);
 }
 
 function paintRoads(context, roads, width) {
-  const paths = new Map([[NO_FIGURE, new Path2D()]]);
-  for (const { parts, colour } of roads) paths.set(colour, trace(parts, paths.get(colour)));
-  for (const [strokeStyle, path] of paths) Object.assign(context, { strokeStyle, lineWidth: width }).stroke(path);
+  const [paths, dashes] = [new Map([[NO_FIGURE, new Path2D()]]), new Map()];
+  for (const { parts, colour, dashed } of roads) {
+    const under = dashed ? NO_FIGURE : colour;
+    paths.set(under, trace(parts, paths.get(under)));
+    if (dashed) dashes.set(colour, trace(parts, dashes.get(colour)));
+  }
+  const stroke = (some) => some.forEach((path, strokeStyle) => Object.assign(context, { strokeStyle, lineWidth: width }).stroke(path));
+  stroke(paths);
+  context.setLineDash([width, 2 * width]);
+  stroke(dashes);
+  context.setLineDash([]);
   if (width > 5) paintArrows(context, roads, width);
 }
 
@@ -116,11 +128,23 @@ const scratch = h("canvas").getContext("2d");
 const holds = (rings, { x, y }) => scratch.isPointInPath(trace(rings), x, y, "evenodd");
 
 function describe(query) {
-  const share = (figure) => (figure.observed < 1 ? ` (${observedShare(figure)})` : "");
-  const [answer, shown, reference] = [answerOf(query), colouring.value === "over" ? "over" : measure.value, referenceOf(query)];
-  const figure = figureOf(query, answer, shown);
-  const against = reference && ` · ${colouring.value === "limit" ? "limit" : view.value === "history" ? "before" : "usually"} ${Number(reference.value.toFixed(1))}${share(reference)}`;
+  const answer = answerOf(query);
   const kind = answer && numberless(query, answer);
-  const words = figure && !kind ? [`${capital(measureName(shown))} ${figure.value.toFixed(1)} ${unitOf(shown)}`, share(figure), !figure.mixed && against] : kind?.title ?? "No figure";
-  return h("div", h("b", nameOf(query)), h("br"), words, query.mixed_with && [h("br"), `Mixed with ${query.mixed_with}`]);
+  const evidence = answer?.count > 0 && [counted(answer.count, "reading"), ...marksOf(evidenceOf(query, answer))].join(", ");
+  const lines = [kind?.title ?? describeFigure(query, answer), evidence, query.mixed_with && `Mixed with ${query.mixed_with}`];
+  return h("div", h("b", nameOf(query)), lines.filter(Boolean).map((line) => [h("br"), line]));
+}
+
+function describeFigure(query, answer) {
+  if (colouring.value === "jams" && answer?.verdict.mean_by_time_mps !== undefined) {
+    return [jamOf(answer.verdict, answer), describePace(query, answer.verdict)].filter(Boolean).join(" · ");
+  }
+  const [shown, reference] = [colouring.value === "over" ? "over" : measure.value, referenceOf(query)];
+  const figure = figureOf(query, answer, shown);
+  if (!figure) return "No figure";
+  const against = reference && !figure.mixed && [
+    ` · ${colouring.value === "limit" ? "limit" : view.value === "history" ? "before" : "usually"} ${Number(reference.value.toFixed(1))}`,
+    reference.observed < 1 && ` (${observedShare(reference)})`,
+  ];
+  return [`${capital(measureName(shown))} ${figure.value.toFixed(1)} ${unitOf(shown)}`, against];
 }

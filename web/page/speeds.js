@@ -19,7 +19,7 @@ export function startSpeeds(map, city) {
   const cellSpeeds = signal({ missing: [], end_ms: now() });
   const picture = new Picture(city);
   const layer = new Tiles({ picture, city, className: "speeds", maxZoom: 20, zIndex: 1 }).addTo(map);
-  const stale = () => now() - cellSpeeds.value.end_ms > STALE_MS + extraGraceMS.value;
+  const stale = () => !reachable.value || now() - cellSpeeds.value.end_ms > STALE_MS + extraGraceMS.value;
   every(1000, async () => {
     if (!showsCells()) return;
     const told = await get("v1/cells");
@@ -67,6 +67,11 @@ class Picture {
     return this.weights[cell] > 0.3;
   }
 
+  // isThin reports whether one vehicle that reports each second could have sent a cell's recent readings.
+  isThin(cell) {
+    return this.weights[cell] < 1 + 1 / (1 - DECAY);
+  }
+
   paint(missing) {
     const [pixels, breaks, palette] = [this.image.data, SPEED_BREAKS[unit.value], SPEED_COLOURS.map(channels)];
     const [silent, grey] = [new Set(missing), [...channels(UNKNOWN), 170]];
@@ -77,7 +82,7 @@ class Picture {
         pixels.set(grey, 4 * cell);
       } else if (this.has(cell)) {
         const shown = fromMPS(this.speeds[cell]);
-        pixels.set(palette[breaks.findLastIndex((limit) => shown >= limit) + 1], 4 * cell);
+        pixels.set(this.isThin(cell) ? grey : palette[breaks.findLastIndex((limit) => shown >= limit) + 1], 4 * cell);
         pixels[4 * cell + 3] = 60 + 195 * Math.sqrt(this.weights[cell] / 90); // few readings make a faint colour
       }
     }
@@ -147,7 +152,7 @@ function explainOnHover(map, { bbox: [west, south], grid }, cellSpeeds, picture)
     const [col, row] = at ? [Math.floor((at.lng - west) / grid.width_deg), Math.floor((at.lat - south) / grid.height_deg)] : [-1, -1];
     const cell = row * grid.cols + col;
     if (col < 0 || col >= grid.cols || !picture.has(cell)) return tooltip.remove();
-    const words = h("span", `About ${formatInt(fromMPS(picture.speeds[cell]))} ${unit.value}`);
+    const words = h("span", `About ${formatInt(fromMPS(picture.speeds[cell]))} ${unit.value}`, picture.isThin(cell) && ", from few readings");
     tooltip.setLatLng(at).setContent(words).addTo(map);
   });
 }

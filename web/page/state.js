@@ -1,6 +1,6 @@
 // What the page knows. Each part of the page watches the signals that it shows.
 
-import { every, get, knowGateways, orMoveOn, pathOf } from "./api.js";
+import { every, get, knowGateways, nullIfGone, orMoveOn, pathOf } from "./api.js";
 
 // A Signal is a value that tells its watchers when it is set.
 class Signal {
@@ -84,8 +84,6 @@ export async function loadStatus() {
     throw error;
   }
 }
-
-const nullIfGone = (error) => (error.status === 404 ? null : Promise.reject(error));
 
 // loadChosen follows the chosen id, also when its query is changed, or deleted and made again. While there is none, the query is null.
 async function loadChosen() {

@@ -2,9 +2,10 @@
 
 import { every, get, pathOf } from "./api.js";
 import { $, attempt, h, narrow, show } from "./dom.js";
-import { STANDSTILL, counted, lateness, percent, threshold } from "./format.js";
+import { isCurrent } from "./finder.js";
+import { counted, coverage, jamOf, lateness, marksOf, namesakes, ofLimit, percent } from "./format.js";
 import { extentOf, reveal } from "./map.js";
-import { choose, reachable, search, signal, unit, view, watch } from "./state.js";
+import { choose, now, reachable, search, signal, status, unit, view, watch } from "./state.js";
 
 const LISTED = 20;
 
@@ -18,30 +19,34 @@ export function startWorst(map) {
     worst.set(undefined);
   };
   every(1000, async () => {
-    const words = search.value;
+    const [words, askedAt] = [search.value, now()];
     if (!section.open || view.value !== "traffic") return worst.set(undefined);
-    const asked = new URLSearchParams({ order: "share_of_limit", limit: LISTED, ...(words && { search: words }) });
-    worst.set(await get(`v1/latest?${asked}`).then((reply) => ({ ...reply, words }), () => null));
+    const asked = new URLSearchParams({ order: "delay", limit: LISTED, ...(words && { search: words }) });
+    worst.set(await get(`v1/latest?${asked}`).then((reply) => ({ ...reply, words, askedAt }), () => null));
   });
-  watch([worst, search, unit, reachable], () => {
-    const hint = (words) => h("li.hint", words);
-    if (!reachable.value || worst.value === null) return show($("worst-list"), hint("Unknown until Gridline answers again."));
-    if (worst.value?.words !== search.value) return show($("worst-list"), hint("Loading…"));
-    const { ranking, answers, total } = worst.value;
-    show($("worst-list"), ranking.map((rank, i) => row(map, rank, answers[i])),
-      hint(total > 0 ? `Of ${counted(total, "place")} with a figure.` : "No place has a sure figure against a limit, or a sure standstill."));
+  watch([worst, search, unit, reachable, status], () => {
+    const told = worst.value;
+    const lost = !reachable.value || told === null;
+    const known = !lost && told?.words === search.value && isCurrent(told.askedAt);
+    show($("worst-coverage"), known ? coverage(told) : lost ? "Unknown until Gridline answers again." : "Loading…");
+    const ranking = known ? told.ranking : [];
+    const isShared = namesakes(ranking.map(({ name }) => name));
+    show($("worst-list"), ranking.map((rank, i) => row(map, rank, told.answers[i], isShared(rank.name))));
   });
 }
 
-function row(map, { query: id, name, limit_mps, share_of_limit, standstill }, answer) {
+function row(map, rank, answer, nameIsShared) {
+  const { query: id, name, share_of_limit, standstill } = rank;
   const onclick = () => attempt(async () => {
     const query = await get(pathOf("queries", id));
     choose(query);
     reveal(map, extentOf(query));
     if (narrow.matches) $("stage").scrollIntoView({ behavior: "smooth" });
   });
-  const marks = lateness(answer).map((words) => `, ${words}`);
-  const figure = standstill ? h(`span.state.${STANDSTILL.tone}`, STANDSTILL.title, marks)
-    : h("span.number", h("b", percent(share_of_limit)), h("small", ` of ${threshold(limit_mps)}`, marks));
-  return h("li", h("button.item", { onclick, title: name }, h("b.clipped", name), figure));
+  const state = jamOf(rank, answer);
+  const facts = [
+    nameIsShared && id, !standstill && `${percent(share_of_limit)} ${ofLimit(rank, rank)}`,
+    [counted(answer.count, "reading"), ...marksOf(answer), ...lateness(answer)].join(", "),
+  ];
+  return h("li", h("button.item", { onclick }, h("b", name), h(`span.${state ? "state.bad" : ""}`, state), h("small.wide", facts.filter(Boolean).join(" · "))));
 }

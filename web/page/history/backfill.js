@@ -1,7 +1,7 @@
 // Where there is an archive, a new place gets its past, and the panel under the map sums up its last month.
 
 import { $ } from "../dom.js";
-import { capital, counted, figureOf, isWhole, measureName, numberless, observedShare, unitOf } from "../format.js";
+import { capital, counted, evidenceOf, figureOf, marksOf, measureName, numberless, unitOf } from "../format.js";
 import { chosen, chosenID, chosenQuery, now, signal, status, unit, watch } from "../state.js";
 import { DAY_MS, addDays, startOf, today } from "../time.js";
 import { askHistory } from "./request.js";
@@ -44,6 +44,6 @@ function describe({ query, answer }) {
     const figure = figureOf(query, answer, measure);
     return figure && `${measureName(measure)} ${figure.value.toFixed(1)} ${unitOf(measure)}`;
   });
-  const lack = !isWhole(answer) && `${observedShare(answer)}${mayFill(query, answer) ? " so far" : ""}`;
+  const lack = marksOf(evidenceOf(query, answer)).join(", ") + (mayFill(query, answer) ? " so far" : "");
   return [...(kind ? [kind.title] : figures), answer.count > 0 && counted(answer.count, "reading"), lack].filter(Boolean).map(capital).join(" · ");
 }

@@ -1,8 +1,8 @@
 // Sets a Study's period against the one before.
 
-import { toMPS } from "../format.js";
+import { isThin, toMPS } from "../format.js";
 import { DAY_MS } from "../time.js";
-import { CHANCE, SHARE, SPEED, byDays, ofFigures, ofParts, unlike } from "./verdict.js";
+import { CHANCE, SHARE, SPEED, THIN, byDays, ofFigures, ofParts, unlike } from "./verdict.js";
 
 const QUARTER_MS = 900_000;
 const ANSWERS_AT_ONCE = 16_000;
@@ -51,10 +51,12 @@ function judged(study, query, answer) {
 // changeOf compares two answers. `least` is the smallest size that the change can have.
 function changeOf(study, { query, before, answer }, whyNot) {
   const [a, b] = [study.figureOf(query, before), study.figureOf(query, answer)];
-  if (!a || !b) return undefined;
+  if (!(before?.count > 0 && answer?.count > 0)) return undefined;
+  if (!a || !b) return isThin(before) || isThin(answer) ? { verdict: THIN, numberless: true } : undefined;
   const [low, high] = [b.low - a.high, b.high - a.low];
   return {
-    value: b.value - a.value, low, high, least: Math.max(0, low, -high), observed: Math.min(a.observed, b.observed), mixed: a.mixed, standstill: a.standstill || b.standstill,
+    value: b.value - a.value, low, high, least: Math.max(0, low, -high), numberless: a.standstill || b.standstill,
+    observed: Math.min(a.observed, b.observed), doubt: [...a.doubt, ...b.doubt], thin: a.thin || b.thin, mixed: a.mixed,
     verdict: a.mixed ? "mixed with another road" : whyNot ?? ofFigures(scaleOf(study), judged(study, query, before), judged(study, query, answer)),
   };
 }

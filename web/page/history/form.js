@@ -7,7 +7,7 @@ import { found, inView, narrowed } from "../finder.js";
 import { capital, measureName } from "../format.js";
 import { chosenID, chosenQuery, measure, now, reachable, search, studied, study, ticked, unit, vehicles, view, watch, zone } from "../state.js";
 import { addDays, dateOf, daysBetween, minuteOf, today, weekdayOf } from "../time.js";
-import { DAYS, Study, historyEnd } from "./study.js";
+import { DAYS, Study, historyEnd, settledEnd } from "./study.js";
 import { VIEWS } from "./views.js";
 
 const RETRY_MS = 5000; // after a view has failed, or found no history
@@ -50,7 +50,7 @@ export function startHistory(city, { demo }) {
   watch([study, view, ticked, chosenID, chosenQuery, unit, zone, search, vehicles, found, inView, reachable], () => {
     const choices = withDefaults();
     const queries = choices.show === "ranking" ? narrowed(found) : choices.show === "map" ? narrowed(inView) : studied();
-    const newestBin = (choices.show === "today" ? [choices.day] : [choices.to, choices.before_to]).some((last) => last >= dateOf(historyEnd(city) - 1)) && historyEnd(city);
+    const newestBin = (choices.show === "today" ? [choices.day] : [choices.to, choices.before_to]).some((last) => last >= dateOf(settledEnd(city) - 1)) && [historyEnd(city), settledEnd(city)];
     const wanted = view.value === "history" && JSON.stringify([choices, newestBin, unit.value, zone.value, reachable.value, queries.map(({ generation }) => generation)]);
     if (wanted === shown && !(wanted && now() > retryAt)) return;
     retryAt = Infinity;
@@ -75,8 +75,11 @@ function withDefaults() {
   const choices = { period: "7-days", day: today(), days: "all", start: "0", end: "24", step: "900", measure: "0.85", ...chosen };
   const [, first, last] = periods()[choices.period];
   if (first !== undefined || !choices.from || !choices.to) Object.assign(choices, { from: addDays(today(), first ?? -7), to: addDays(today(), last ?? -1) });
-  const back = -7 * Math.ceil((Math.abs(daysBetween(choices.from, choices.to)) + 1) / 7);
-  return { before_from: addDays(choices.from, back), before_to: addDays(choices.to, back), ...choices, show: Object.hasOwn(VIEWS, choices.show) ? choices.show : "time" };
+  // A day that has not ended does not count, or a week and today would be set against the week before last.
+  const ended = Math.abs(daysBetween(choices.from, choices.to)) + (choices.to === today() ? 0 : 1);
+  const back = -7 * Math.ceil(Math.max(1, ended) / 7);
+  const before = { before_from: addDays(choices.from, back), before_to: [addDays(choices.to, back), addDays(choices.from, -1)].sort()[0] };
+  return { ...before, ...choices, show: Object.hasOwn(VIEWS, choices.show) ? choices.show : "time" };
 }
 
 function showForm() {

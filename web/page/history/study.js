@@ -1,21 +1,30 @@
 // A Study is what the History tab's form asks for. It has the form's fields, and turns them into requests and captions.
 
 import { rowOf } from "../csv.js";
-import { capital, figureOf, isStandstill, isWhole, measureName, unitOf } from "../format.js";
-import { extraGraceMS, now } from "../state.js";
+import { capital, evidenceOf, figureOf, isStandstill, measureName, unitOf } from "../format.js";
+import { extraGraceMS, now, status } from "../state.js";
 import { DAY_MS, WEEKDAYS, addDays, codeOf, dateOf, dayName, daysBetween, hourOf, minuteOf, momentOf, startOf, timeOfDay, weekdayOf } from "../time.js";
-import { askHistory } from "./request.js";
+import { askHistory, rankHistory } from "./request.js";
 import { hoursOf } from "./verdict.js";
 
 const MAX_STEPS = 10_000;
 const BIN_DELAY_MS = 10_000; // by when a bin is normally written
-const BACKFILL_MS = 600_000; // and a backfill has ended
+const WRITTEN_MS = 35_000; // by when the gateway counts on it
+const BACKFILL_MS = 600_000; // by when a backfill has ended
 
 // historyEnd is the end of the newest bin that has been written.
 export const historyEnd = ({ history_bin_s }) => 1000 * history_bin_s * Math.floor((now() - extraGraceMS.value - BIN_DELAY_MS) / (1000 * history_bin_s));
 
+// settledEnd is the end of the newest bin to which no late reading can add. Those are written with the bin in which they are due.
+export function settledEnd({ history_bin_s, grace_ms }) {
+  const wholeBins = (ms) => 1000 * history_bin_s * Math.floor(ms / (1000 * history_bin_s));
+  const lateMS = (status.value.graces?.at(-1).grace_ms ?? grace_ms) - grace_ms;
+  return wholeBins(wholeBins(now() - extraGraceMS.value - WRITTEN_MS) - lateMS);
+}
+
 // mayFill reports whether an answer lacks bins that a backfill may still be making. The API does not say when one has ended.
-export const mayFill = (query, answer) => now() - query.created_ms < BACKFILL_MS && answer.end_ms > query.backfill_from_ms && answer.start_ms < query.created_ms && !isWhole(answer);
+export const mayFill = (query, answer) => now() - query.created_ms < BACKFILL_MS && answer.end_ms > query.backfill_from_ms && answer.start_ms < query.created_ms &&
+  (answer.status === "incomplete" || Boolean(answer.doubt?.includes("unobserved")));
 
 export const DAYS = {
   all: { title: "every day", has: () => true },
@@ -31,6 +40,7 @@ export class Study {
 
   constructor(choices, queries, city, demo, signal) {
     Object.assign(this, choices, { queries, demo, signal, binMS: 1000 * city.history_bin_s, stepMS: 1000 * choices.step, endMS: historyEnd(city) });
+    this.settledMS = Math.min(this.endMS, settledEnd(city));
     if (["today", "week"].includes(this.show)) Object.assign(this, { days: "all", start: 0, end: 24 });
     if (this.show === "today") this.stepMS = Math.min(this.stepMS, DAY_MS / 24);
     [this.start, this.end] = [Number(this.start), Number(this.end)];
@@ -44,6 +54,14 @@ export class Study {
   async totals(period, end = this.endOf(period)) {
     this.checkHasTime(period, end);
     return (await this.ask(period, this.queries, { to_ms: end })).map(([answer]) => answer);
+  }
+
+  // rank gives the gateway's ranking of the queries over the period.
+  async rank() {
+    this.checkHasTime(this.period);
+    const reply = await rankHistory(this.queries, this.request(this.period), this.signal);
+    this.note(reply.answers);
+    return reply;
   }
 
   // endOf is how far a period has history.
@@ -78,20 +96,22 @@ export class Study {
   alike() {
     const cut = this.cut();
     const whyNoTime = (ends) => this.whyNoTime(this.period, ends[1]) ?? this.whyNoTime(this.before, ends[0]);
-    return { ...cut, problem: whyNoTime([this.endOf(this.before), this.endOf(this.period)]) ?? cut.problem ?? whyNoTime(cut.ends) };
+    const isUnsettled = (period) => this.whyNoTime(period, Math.min(this.endOf(period), this.settledMS));
+    const unsettled = [this.before, this.period].some(isUnsettled) ? "Late readings can still add to all of that time, so it cannot be compared yet." : undefined;
+    return { ...cut, problem: whyNoTime([this.endOf(this.before), this.endOf(this.period)]) ?? unsettled ?? cut.problem ?? whyNoTime(cut.ends) };
   }
 
   // A morning is not like a whole day, so a period that has not ended is set against just as much of the other,
-  // if that cuts both on the same weekday or on their first. Otherwise it loses its last day.
+  // if that cuts both on the same weekday or on their first. Otherwise it loses its last day. Both end where late readings can add no more.
   cut() {
-    const [periods, day] = [[this.before, this.period], dateOf(this.endMS)];
+    const [periods, day] = [[this.before, this.period], dateOf(this.settledMS)];
     const whole = periods.map(([, last]) => startOf(addDays(last, 1)));
-    const open = periods.filter((_, i) => whole[i] > this.endMS);
+    const open = periods.filter((_, i) => whole[i] > this.settledMS);
     if (open.length === 0) return { ends: whole };
     const days = Math.min(...open.map(([first]) => daysBetween(first, day)));
     if (daysBetween(...this.before) === daysBetween(...this.period) && (days === 0 || weekdayOf(this.before[0]) === weekdayOf(this.period[0]))) {
-      const ends = periods.map(([first]) => momentOf(addDays(first, days), timeOfDay(this.endMS)));
-      return { ends, words: `both up to ${minuteOf(this.endMS)}${daysBetween(...this.period) > 0 ? ` on day ${days + 1}` : ""}` };
+      const ends = periods.map(([first]) => momentOf(addDays(first, days), timeOfDay(this.settledMS)));
+      return { ends, words: `both up to ${minuteOf(this.settledMS)}${daysBetween(...this.period) > 0 ? ` on day ${days + 1}` : ""}` };
     }
     if (days === 0) return { problem: "Today has not ended, so it can be compared only with the same hours of one other day." };
     return { ends: whole.map((end) => Math.min(end, startOf(day))), words: "without today" };
@@ -118,18 +138,26 @@ export class Study {
     return { answers: queries.map((_, i) => replies.flatMap((reply) => reply[i])), times };
   }
 
-  async ask([first, last], queries, parameters) {
+  request([first, last], parameters = {}) {
     if (first > last) throw new Error("The last day is before the first.");
     const [from_ms, to_ms] = [startOf(first), Math.min(startOf(addDays(last, 1)), this.endMS)];
     if (Math.min(to_ms, parameters.to_ms ?? to_ms) <= from_ms) throw new Error("There is no history for that time yet.");
-    const answers = await askHistory(queries, {
+    return {
       from_ms, to_ms, quantiles: this.measures.map(Number).filter(Number.isFinite),
       days: this.days === "all" ? undefined : this.days, hours: this.allDay ? undefined : `${this.start}-${this.end}`, ...parameters,
-    }, this.signal);
-    this.imported ||= answers.some((list) => list.some(({ imported }) => imported > 0));
-    for (const { final, cutoff_ms } of answers.flat()) if (final === false) this.growsAfter = Math.min(this.growsAfter, cutoff_ms);
+    };
+  }
+
+  async ask(period, queries, parameters) {
+    const answers = await askHistory(queries, this.request(period, parameters), this.signal);
+    this.note(answers.flat());
     this.filling ||= queries.some((query, i) => answers[i].some((answer) => mayFill(query, answer)));
     return answers;
+  }
+
+  note(answers) {
+    this.imported ||= answers.some(({ imported }) => imported > 0);
+    for (const { final, cutoff_ms } of answers) if (final === false) this.growsAfter = Math.min(this.growsAfter, cutoff_ms);
   }
 
   // selects reports whether a step is on the chosen days, and in the chosen hours.
@@ -141,7 +169,7 @@ export class Study {
   // figureOf takes a standstill for a speed of 0, whatever the few who move are doing, so that it is the slowest in every view.
   figureOf(query, answer) {
     if (this.measure === "over" || !isStandstill(answer)) return figureOf(query, answer, this.measure);
-    return { value: 0, low: 0, high: 0, observed: answer.observed, standstill: true, mixed: Boolean(query.mixed_with) };
+    return { value: 0, low: 0, high: 0, standstill: true, ...evidenceOf(query, answer) };
   }
 
   // rowOf adds to an answer's row what is needed to read it later.
@@ -155,8 +183,7 @@ export class Study {
   }
 
   // caption says what is shown, such as "Median in km/h · Mon 1 Mar to Sun 7 Mar 2027 · weekdays · 7:00 to 10:00".
-  caption(when = datesOf(this.period)) {
-    const what = `${capital(measureName(this.measure))} in ${unitOf(this.measure)}`;
+  caption(when = datesOf(this.period), what = `${capital(measureName(this.measure))} in ${unitOf(this.measure)}`) {
     return [what, when, this.days !== "all" && DAYS[this.days].title, !this.allDay && `${this.start}:00 to ${this.end}:00`].filter(Boolean).join(" · ");
   }
 }

@@ -12,6 +12,7 @@ export const SPEED = { visible: 0.03, notable: 1 / 3.6, betweenDays: (level) => 
 export const SHARE = { visible: 0.1, notable: 3, betweenDays: () => 20, down: "less speeding", up: "more speeding" };
 
 export const CHANCE = "may be chance";
+export const THIN = "too few readings";
 
 const rounded = (x) => Math.round(1e6 * x) / 1e6;
 const sum = (values) => values.reduce((total, value) => total + value, 0);
@@ -45,6 +46,7 @@ export const byDays = (...periods) => periods.every((hours) => new Set(hours.map
 export function ofFigures(scale, was, is) {
   if (!isWhole(was) || !isWhole(is)) return "data is missing";
   if (!was.final || !is.final) return "late readings may come";
+  if (was.thin || is.thin) return THIN;
   if (was.standstill || is.standstill) return !was.standstill ? scale.down : is.standstill ? "standstill in both" : scale.up;
   const [low, high] = [rounded(is.low - was.high), rounded(is.high - was.low)];
   if (Math.max(-low, high) < scale.visible) return "no change";

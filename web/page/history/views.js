@@ -4,12 +4,12 @@ import { LINE_COLOURS } from "../chart.js";
 import { past } from "../colours.js";
 import { h, narrow } from "../dom.js";
 import { found } from "../finder.js";
-import { formatInt, fromMPS, isStandstill, isWhole, nameOf, observedShare, span, terms, unitOf } from "../format.js";
+import { ROUNDING, coverage, formatInt, fromMPS, isStandstill, isWhole, marksOf, nameOf, span, supportsClaim, terms, unitOf } from "../format.js";
 import { DAY_MS, WEEKDAYS, addDays, dateOf, daysBetween, minuteOf, today, weekdayOf } from "../time.js";
 import { compare, isChange, sideBySide } from "./compare.js";
 import { plot } from "./plot.js";
 import { datesOf } from "./study.js";
-import { changeTable, speedTable } from "./tables.js";
+import { changeTable, delayTable, speedTable } from "./tables.js";
 
 const MAX_HEAT_MAPS = 4;
 const RANKED = 8;
@@ -45,7 +45,7 @@ function noFigures(study, answers) {
   return new Error(["There are no figures for this time.", growth, advice, earlier].filter(Boolean).join(" "));
 }
 
-const isPartial = (figure) => figure && !isWhole(figure);
+const isWeak = (figure) => figure && !supportsClaim(figure);
 
 // matchingSteps finds for each of a period's times the step of another period that lies under it: at the same time on the clocks,
 // and on the same weekday if the other has a whole week. Otherwise their first days go together.
@@ -91,8 +91,9 @@ async function chart(study, period, earlier) {
     caption: captionOf(study, queries, periods.map(datesOf).reverse().join(", against ")) + onlySome(study, queries),
     ...plot(replies.at(-1).times, lines, unitOf(study.measure), limit),
     note: [
-      "The exact figure is always within the shading.",
-      lines.some(({ figures }) => figures.some(isPartial)) && "Where data is missing, a ring shows the figure of the part that was recorded.",
+      lines.some(({ figures }) => figures.some((figure) => figure?.low < figure?.high)) && `The shading is rounding. ${ROUNDING}`,
+      lines.some(({ figures }) => figures.some((figure) => figure && !isWhole(figure))) && "Where data is missing, a ring shows the figure of the part that was recorded.",
+      lines.some(({ figures }) => figures.some((figure) => figure?.thin)) && "Some points have few readings, which the key says. A longer time under “For each” has more.",
       ...(earlier ? overlayNote(replies[1].times, replies[0].times, steps[0]) : []),
       limit && "The dashed line is the limit.",
       queries.length < study.queries.length && "The download has all the places.",
@@ -122,30 +123,52 @@ async function beforeAndAfter(study) {
   return [{ title: "Before and after", caption: study.caption(againstBefore(study)), ...changeTable(study, items) }, lines];
 }
 
-// Changes are ranked by their least size that the ranges allow.
 async function ranking(study) {
-  const { problem } = study.alike();
-  const compared = problem ? [] : await compare(study);
-  const answers = await wholeAnswers(study, compared);
-  const items = study.queries.map((query, i) => ({ query, answer: answers[i] })).filter(({ query, answer }) => !query.mixed_with && study.figureOf(query, answer));
-  if (items.length === 0) throw noFigures(study, answers);
-  const valueOf = ({ query, answer }) => study.figureOf(query, answer).value * (study.measure === "over" ? -1 : 1);
-  const stands = ({ answer }) => study.measure !== "over" && isStandstill(answer);
-  const changed = compared.filter(({ change }) => isChange(study, change)).sort((a, b) => stands(b) - stands(a) || b.change.least - a.change.least);
-  const mixed = study.queries.filter(({ mixed_with }) => mixed_with).length;
+  const blocks = await Promise.all([study.measure === "over" ? mostSpeeding(study) : mostDelay(study), mostChanged(study)]);
   const { queries, total } = found.value;
-  const among = `Among ${formatInt(study.queries.length)} places` + (total > queries.length ? `, the largest of ${formatInt(total)}. Search to rank others.` : ".") +
-    (mixed > 0 ? ` Left out, since they are mixed with another road: ${formatInt(mixed)}.` : "");
-  return [
-    {
-      title: study.measure === "over" ? "Most speeding" : "Slowest", caption: `${study.caption()}. ${among}`,
-      ...speedTable(study, items.sort((a, b) => stands(b) - stands(a) || valueOf(a) - valueOf(b)), RANKED),
-    },
-    {
-      title: "Most changed", caption: study.caption(againstBefore(study)),
-      ...(changed.length > 0 ? changeTable(study, changed, RANKED) : { body: h("p.empty", problem ?? "Nothing has surely changed. “Before and after” gives the reason for each place.") }),
-    },
-  ];
+  if (total > queries.length) blocks[0].caption += ` These are the largest of ${formatInt(total)}. Search to rank others.`;
+  return blocks;
+}
+
+const noRanks = () => ({ body: h("p.empty", "No place can be ranked.") });
+
+async function mostDelay(study) {
+  const reply = await study.rank();
+  if (reply.left_out.no_data === study.queries.length) throw noFigures(study, []);
+  const byID = new Map(study.queries.map((query) => [query.id, query]));
+  const items = reply.ranking.map((rank, i) => ({ query: byID.get(rank.query), answer: reply.answers[i], rank }));
+  return { title: "Most delay", caption: `${study.caption(undefined, "")}. ${coverage(reply)}`, ...(items.length > 0 ? delayTable(study, items, RANKED) : noRanks()) };
+}
+
+// omissionOf says why an answer has no place in the ranking of speeding, as the gateway's own rankings do.
+function omissionOf(study, { query, answer }) {
+  if (answer?.verdict.traffic === "moving" || answer?.verdict.traffic === "standstill") return study.figureOf(query, answer) ? "none" : "no_limit";
+  return { thin: "thin", mixed: "mixed", unobserved: "doubtful" }[answer?.verdict.traffic] ?? (answer?.status === "empty" ? "no_readings" : "no_data");
+}
+
+async function mostSpeeding(study) {
+  const answers = await study.totals(study.period);
+  const { none: items = [], ...others } = Object.groupBy(study.queries.map((query, i) => ({ query, answer: answers[i] })), (item) => omissionOf(study, item));
+  if (!study.queries.some((query, i) => study.figureOf(query, answers[i]))) throw noFigures(study, answers);
+  const left_out = Object.fromEntries(Object.entries(others).map(([reason, { length }]) => [reason, length]));
+  const valueOf = ({ query, answer }) => study.figureOf(query, answer).value;
+  items.sort((a, b) => valueOf(b) - valueOf(a));
+  return { title: "Most speeding", caption: `${study.caption()}. ${coverage({ total: items.length, left_out })}`, ...(items.length > 0 ? speedTable(study, items, RANKED) : noRanks()) };
+}
+
+// Changes are ranked by their least size that the ranges allow.
+async function mostChanged(study) {
+  const { problem } = study.alike();
+  if (problem) return { title: "Most changed", body: h("p.empty", problem) };
+  const stands = ({ answer }) => study.measure !== "over" && isStandstill(answer);
+  const compared = await compare(study);
+  const changed = compared.filter(({ change }) => isChange(study, change)).sort((a, b) => stands(b) - stands(a) || b.change.least - a.change.least);
+  const others = Map.groupBy(compared.filter(({ change }) => !isChange(study, change)), ({ change }) => change?.verdict ?? "no figure");
+  const omitted = [...others].sort(([, a], [, b]) => b.length - a.length).map(([verdict, { length }]) => `${formatInt(length)} “${verdict}”`).join(", ");
+  return {
+    title: "Most changed", caption: `${study.caption(againstBefore(study))}.${omitted && ` Left out: ${omitted}.`}`,
+    ...(changed.length > 0 ? changeTable(study, changed, RANKED) : { body: h("p.empty", "No place shows a change.") }),
+  };
 }
 
 // wholeAnswers are those of all of the period, as in Table. A comparison has them too, unless it was cut short.
@@ -174,7 +197,7 @@ async function heatMaps(study) {
   const answers = await study.ask(study.period, queries, { group_by: "weekday_hour" });
   const figures = queries.map((query, i) => answers[i].map((answer) => study.figureOf(query, answer)));
   if (!figures.flat().some(Boolean)) throw noFigures(study, answers.flat());
-  const values = figures.flat().filter((figure) => figure && isWhole(figure) && !figure.mixed && !figure.standstill).map(({ value }) => value);
+  const values = figures.flat().filter((figure) => figure && supportsClaim(figure) && !figure.standstill).map(({ value }) => value);
   // All share one scale, which is never so narrow that small differences look large.
   const high = Math.max(...values);
   const low = Math.min(...values, 0.75 * high);
@@ -183,7 +206,7 @@ async function heatMaps(study) {
     title: nameOf(query), caption: captionOf(study, [query]) + onlySome(study, queries), body: heatMap(figures[i], heatOf),
     note: `Darker is ${study.measure === "over" ? "more speeding" : "slower"}. Each square sums up that hour of all such days in the period.` +
       (figures[i].some((figure) => figure?.standstill) ? " ■ is a standstill." : "") +
-      (figures[i].some(isPartial) ? " Where data is missing it has a star and no colour, and is of the part that was recorded." : ""),
+      (figures[i].some(isWeak) ? " One with few readings, missing data or another road's traffic has a star and no colour." : ""),
     rows: () => answers[i].map((answer, n) => ({ weekday: WEEKDAYS[Math.floor(n / 24)], hour: n % 24, ...study.rowOf(query, answer) })).filter((_, n) => come.has(n)),
   }));
 }
@@ -195,11 +218,10 @@ function heatMap(figures, heatOf) {
   const [rows, columns] = narrow.matches ? [hours, days] : [days, hours];
   const cell = (n) => {
     if (!figures[n]) return h("td", "–");
-    const { value, observed, standstill, mixed } = figures[n];
+    const { value, standstill } = figures[n];
     const text = standstill ? "■" : Math.round(value);
-    const title = `${WEEKDAYS[Math.floor(n / 24)]} ${n % 24}:00: ${standstill ? "Standstill" : value.toFixed(1)}${observed < 1 ? `, ${observedShare(figures[n])}` : ""}`;
-    if (isPartial(figures[n])) return h("td", { title }, `${text}*`);
-    if (mixed) return h("td", { title }, text);
+    const title = [`${WEEKDAYS[Math.floor(n / 24)]} ${n % 24}:00: ${standstill ? "Standstill" : value.toFixed(1)}`, ...marksOf(figures[n])].join(", ");
+    if (isWeak(figures[n])) return h("td", { title }, `${text}*`);
     const heat = standstill ? 1.2 : heatOf(value);
     const style = { background: `oklch(${0.97 - 0.47 * heat} ${0.03 + 0.15 * heat} ${100 - 78 * heat})`, color: heat > 0.75 ? "white" : "" };
     return h("td", { style, title }, text);
