@@ -26,3 +26,12 @@ func TestMergersThatANewLeaderHasYetToHearAreNotSaidToHaveStopped(t *testing.T) 
 		t.Error(words)
 	}
 }
+
+func TestAFeedThatIsAllRefusedIsNotCalledLive(t *testing.T) {
+	t.Parallel()
+	v := startPlaceTest(t, harness.City(3), "UTC")
+	home := v.cluster.Target.City.Stations[0]
+	keepSending(t, v.cluster.Node("station-0").HTTP, v.cluster.ClientOptions().Token, func(report reportFunc) { report("car", 20*time.Second, home.Lon, home.Lat, 10) })
+	v.sees("#health", `^\d+% of readings are refused\. “gridline status”`)
+	v.sees("#query-list", "Readings refused")
+}

@@ -2,9 +2,10 @@
 
 import { needsToken } from "./api.js";
 import { extraGraceMS, reachable, status } from "./state.js";
-import { capital, stations, formatInt } from "./format.js";
+import { capital, counted, percent, stations } from "./format.js";
 
 const BUSY = 0.8; // of a limit; above it the coordinator moves load away
+const MOST_REFUSED = 0.5; // of the readings; a restart makes some late, but more is a fault of the feed or the graces
 const LATE_MS = 3000;
 
 const isLate = (group) => group?.lag_ms > LATE_MS + extraGraceMS.value;
@@ -30,14 +31,18 @@ export function stationStates() {
 export function health() {
   if (needsToken()) return { tone: "bad", words: "Not live: an access token is needed" };
   if (!reachable.value) return { tone: "bad", words: "Gridline cannot be reached. Trying again…" };
-  const { nodes, groups, leader } = status.value;
+  const { nodes, groups, leader, refusals } = status.value;
   if (!leader) return { tone: "warn", words: "No coordinator leads, so nothing can be added or removed just now" };
   const mergers = nodes.filter(({ role }) => role === "merger");
   // A new leader calls no node alive until it has reported, but names no repair for it yet.
   if (mergers.every(({ alive, repair }) => !alive && repair)) return { tone: "bad", words: "No speeds are being worked out" };
   const late = groups.filter(isLate).map(({ group }) => group);
   if (late.length > 0) return { tone: "bad", words: `Data from ${stations(late)} is held up` };
-  const rate = `${formatInt(groups.reduce((sum, group) => sum + group.readings_per_s, 0))} readings a second`;
+  const refused = refusals ? refusals.late + refusals.misdated + refusals.invalid : 0;
+  if (refused > 0 && refused > MOST_REFUSED * refusals.received) {
+    return { tone: "warn", words: `${percent(refused / Math.max(refused, refusals.received))} of readings are refused. “gridline status” says what to do` };
+  }
+  const rate = `${counted(Math.round(groups.reduce((sum, group) => sum + group.readings_per_s, 0)), "reading")} a second`;
   const down = nodes.filter(({ alive }) => !alive);
   if (down.length === 0) return { tone: "good", words: `Live · ${rate}` };
   const who = down.length > 1 ? `${down.length} servers are` : down[0].role === "station" ? `${capital(down[0].name.replace("-", " "))} is` : "A server is";
