@@ -101,7 +101,9 @@ func TestOneReadingInEachWeekIsNoStandstillRankColourOrVerdict(t *testing.T) {
 	v.showHistory("week", day, day)
 	v.sees("#results .heat", `0\*`)
 	v.showHistory("map", day, day)
-	harness.Await(t, "the map has its answer", func() bool { return v.run(`import("./page/colours.js").then(({past}) => past.value.answers.size)`) == "1" })
+	harness.Await(t, "the map has its answer", func() bool {
+		return v.run(`import("./page/colours.js").then(({past}) => past.value.answers.size)`) == "1"
+	})
 	if v.paints(".leaflet-places-pane", grey); v.painted(".leaflet-places-pane", red) {
 		t.Error("the map is red")
 	}

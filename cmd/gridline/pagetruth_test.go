@@ -253,6 +253,8 @@ func TestAStandstillIsTheWorstJamAndAMixedRoadGetsNoVerdict(t *testing.T) {
 			if !at.Before(day) {
 				if bin.SpeedsCMPS[0] = uint16(now[1]); now[0] > 0 && now[1] > 0 {
 					bin.SpeedsCMPS, bin.Counts = []uint16{0, uint16(now[1])}, []uint32{now[0], 5}
+				} else {
+					bin.Counts[0] += now[0]
 				}
 			}
 			imported.Bins = append(imported.Bins, bin)
@@ -268,9 +270,9 @@ func TestAStandstillIsTheWorstJamAndAMixedRoadGetsNoVerdict(t *testing.T) {
 		v.run(`location.hash = "view=history&period=dates&from=%[1]s&to=%[1]s&show=%s"`, day.Format(time.DateOnly), view)
 	}
 	show("ranking")
-	v.sees("#results", `^(?!.*Roof).*2 mixed with another road.*Jam Road eastbound\s+Standstill.*School Street eastbound\s+Standstill.*Motorway eastbound\s+2%.*`+
+	v.sees("#results", `^(?!.*Roof).*2 mixed with another road.*School Street eastbound\s+Standstill.*Jam Road eastbound\s+Standstill.*Motorway eastbound\s+2%.*`+
 		`Most changed.*Jam Road eastbound[^A-Z]+Standstill[^A-Z]+Slower.*Motorway`)
-	if rows := v.download("#results .download"); rows[1][slices.Index(rows[0], "status")] != "standstill" || rows[1][slices.Index(rows[0], "standing_percent")] != "95.0" {
+	if rows := v.download("#results .download"); rows[2][slices.Index(rows[0], "status")] != "standstill" || rows[2][slices.Index(rows[0], "standing_percent")] != "95.0" {
 		t.Errorf("the file has %q", rows)
 	}
 	show("week")

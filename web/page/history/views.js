@@ -35,7 +35,7 @@ function noFigures(study, answers) {
     return new Error("The share above the limit is not kept here. It needs the limit among the place's thresholds, and no other road mixed in.");
   }
   const begins = study.binMS * Math.ceil(Math.min(...study.queries.map(({ created_ms }) => created_ms)) / study.binMS);
-  if (answers.some((answer) => answer?.count > 0)) return new Error("There are readings of this time, but they give no such figure: the traffic stood still, or another road is mixed in.");
+  if (answers.some((answer) => answer?.count > 0)) return new Error("There are readings of this time, but they give no such figure: the vehicles stood still, or another road is mixed in.");
   const hasHistory = answers.some((answer) => answer?.observed > 0);
   if (hasHistory) return new Error("There are no figures for this time. What was recorded of it has no readings, or too few to show.");
   const advice = begins >= study.endMS ? `The first are due at ${minuteOf(begins + study.binMS)}.`
