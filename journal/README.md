@@ -34,6 +34,8 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [The archive of readings](archive.md) | Mergers write one file for each station and span of due time, under a name that makes a repeat harmless. One committed second tells the stations what to keep. |
 | [Months of history](bins.md) | A query sums its own panes into bins, and mergers compare the store with what it should hold. An eighth of the bound is kept for rounding bins. |
 | [Imports that overlap](overlapping-imports.md) | An imported bin consists of parts, and the store keeps a fingerprint of each reading. What cannot be decided is refused. |
+| [History's inputs](inputs-of-history.md) | A deleted query keeps its row until its bins are stored, and its definition is stored before any of them. What must be given up is announced. |
+| [Adding a few rows to large bins](adding-to-large-bins.md) | An import is cut into square pieces, since thin ones made a gateway decode the same files again and again. |
 | [History in a new cluster](adopting-history.md) | A new cluster reads through to the old one's folder, up to the second of the move. Copying it had 27 bugs. |
 | [A year of every street](history-sums.md) | Sums of hours, days and months are a cache that is named after the files of its bins. Tables are spooled, and answers use the streams' text. |
 | [Importing 100 million readings](import-speed.md) | Rows wait in a file, and batches are made side by side. |

@@ -143,6 +143,19 @@ func describe(q *view.Query) *Deleted {
 	if q.Weight == reading.ByDistance {
 		d.Weight = api.ByDistance
 	}
+	for class := reading.Other; q.Classes != 0 && class <= reading.Bicycle; class++ {
+		if q.Classes.Has(class) {
+			d.Classes = append(d.Classes, class.String())
+		}
+	}
+	if first, filters := q.Headings.First.Degrees(); q.Against {
+		d.Direction = api.Against
+	} else if q.Course != nil {
+		d.Direction = api.Along
+	} else if filters {
+		last, _ := q.Headings.Last.Degrees()
+		d.HeadingDeg = []int{first, last}
+	}
 	return d
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -34,6 +35,7 @@ func nothingStands(context.Context) (map[uint64]bool, int64, error) { return nil
 func TestAQueryThatOnlyAMergerHasDefinedIsListedWithWhatDecidesItsAnswers(t *testing.T) {
 	f, q := emptyFixture(t, 0), definedQuery(1)
 	q.Request, q.Owner, q.Epsilon = nil, "app", 0.05
+	q.Classes, q.Headings = q.Classes.With(reading.Bus), reading.HeadingsOf(315, 45)
 	for range 2 {
 		f.check(f.Define(t.Context(), []*view.Query{q, q}))
 	}
@@ -41,7 +43,8 @@ func TestAQueryThatOnlyAMergerHasDefinedIsListedWithWhatDecidesItsAnswers(t *tes
 		t.Errorf("a standing query has %d files, and %d are listed as deleted", f.count(definitionsFolder), len(f.listed()))
 	}
 	f.check(f.NoteGone(t.Context(), nothingStands))
-	if d := f.listed()[1]; d == nil || d.ID != "q1" || d.MinCount != 7 || d.Owner != "app" || d.Epsilon != 0.05 || d.DeletedMS != 99 {
+	if d := f.listed()[1]; d == nil || d.ID != "q1" || d.MinCount != 7 || d.Owner != "app" || d.Epsilon != 0.05 || d.DeletedMS != 99 ||
+		fmt.Sprint(d.Classes, d.HeadingDeg) != "[bus] [315 45]" {
 		t.Errorf("it is listed as %+v", d)
 	}
 }

@@ -23,7 +23,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A stand-in was seated on the machine of another member, and one lost disk lost readings](a-stand-in-shared-a-machine.md)
 - [An upgrade from before 0.8.0 whose stop outlasted the retention lost the last bin](a-long-upgrade-lost-the-last-bin.md)
 - [After a long upgrade, no hold covered the last bin](the-first-hold-misses-a-long-upgrades-last-bin.md)
-- [No frames are held for history until a merger has reported](no-hold-until-a-merger-has-reported.md) **Open.**
+- [No frames are held for history until a merger has reported](no-hold-until-a-merger-has-reported.md)
 - [A reboot during the upgrade from 0.8.0 lost readings, and stopped every group for an hour](a-reboot-during-the-upgrade-lost-readings.md)
 - [A clone with a `--machine-id` of its own passed for its original's reboot](a-clone-with-its-own-id-passed-for-a-reboot.md)
 - [With stations on only two machines, one lost disk lost saved readings](on-two-machines-one-lost-disk-loses-readings.md)
@@ -154,10 +154,10 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A bucket of the same name on another server passed for the store](a-namesake-bucket-passes-for-the-store.md)
 - [A gateway with the wrong store kept the cluster's mark](a-wrong-gateway-kept-the-stores-mark.md)
 - [A deletion could hide a query that a merger had just heard of](a-deletion-hid-a-late-query.md)
-- [Suspended queries lose bins if one core cannot make them in time](a-long-suspension-loses-bins.md) **Open.**
+- [Suspended queries lose bins if one core cannot make them in time](a-long-suspension-loses-bins.md) **A limit.**
 - [New mergers waited five minutes for a bucket that was emptied](new-mergers-waited-for-an-emptied-bucket.md)
 - [A gateway and a merger with the same wrong store keep the cluster's mark](a-wrong-machine-keeps-the-stores-mark.md)
-- [A store that is put back forgets a deleted query](a-store-that-is-put-back-forgets-a-deleted-query.md) **Open.**
+- [A store that is put back forgets a deleted query](a-store-that-is-put-back-forgets-a-deleted-query.md)
 
 ## Wrong answer
 
@@ -330,8 +330,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Queries that were restored ahead of a move had an empty history until it](an-early-restore-emptied-the-overlap.md)
 - [Parts of an overlap of two clusters passed for empty](an-overlap-can-pass-for-empty.md)
 - [A standby's idle time can pass for an empty road](a-standbys-idle-time-can-pass-for-empty.md)
-- [A deleted query's holes may not be mended from the archive](a-deleted-querys-holes-were-not-mended.md) **Open.**
-- [Deleted queries outgrew the memory of mergers and gateways](deleted-queries-outgrew-memory.md) **Open.**
+- [A deleted query's holes may not be mended from the archive](a-deleted-querys-holes-were-not-mended.md)
+- [Deleted queries outgrew the memory of mergers and gateways](deleted-queries-outgrew-memory.md)
 - [A restore beside a running old cluster cost a bin for good](an-early-restore-cost-a-bin.md)
 - [After a move there and back, an archive hid its own readings](a-move-back-hid-an-archives-own-readings.md)
 - [A store that was put back never got the later masks](a-store-that-was-put-back-lacked-later-masks.md)
@@ -362,7 +362,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A merger died while it made the bins of an outage again](remaking-bins-killed-a-merger.md)
 - [Eight short selectors killed a gateway](short-selector-killed-a-gateway.md)
 - [Adding a file of 288 rows killed a gateway](small-import-killed-a-gateway.md)
-- [Small nodes can run out of memory](small-nodes-can-run-out-of-memory.md) **Open.**
+- [Small nodes can run out of memory](small-nodes-can-run-out-of-memory.md)
 - [The root's requests were outside a gateway's budget of memory](some-requests-are-outside-the-budget.md)
 - [One paused client with the root token kept the others out](a-paused-root-client-kept-the-others-out.md)
 - [A collection's shared settings killed a gateway](a-collections-shared-settings-killed-a-gateway.md)
@@ -641,7 +641,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [An ack's code may not count a grace that is being added](an-ack-may-not-count-an-added-grace.md)
 - [`add-streets` with other flags marked good streets as mixed](other-flags-marked-streets-as-mixed.md)
 - [Pages in order of size lost and repeated queries](pages-by-size-lost-queries.md)
-- [History's files hold repeated and masked bins](raw-files-hold-repeats-and-masked-bins.md) **Open.**
+- [History's files hold repeated and masked bins](raw-files-hold-repeats-and-masked-bins.md) **A limit.**
 - [`restore` added a grace, and refused the queries that use it](restore-refused-the-grace-that-it-had-added.md)
 - [`apply` never finished when two rules changed places](rules-could-not-change-places.md)
 - [On SeaweedFS the first day of each request was missing](seaweedfs-hid-the-first-day.md)

@@ -1,6 +1,6 @@
 # Suspended queries lose bins if one core cannot make them in time
 
-**Open,** but only for queries that are both suspended and too costly for one core.
+**A limit,** which is announced. The last paragraphs have the proof.
 
 **Found by** a review of [the hold for history](history-gives-up-bins-that-stations-had.md).
 
@@ -10,12 +10,22 @@
 
 **Tried first:** making its bins like any other. But a remake builds the query's index outside the budget, which is just what the merger had no room for, and other queries' bins wait behind it.
 
-**The fix so far.** Those bins are made in a lane of their own (internal/merger/recorder/lanes.go), once they are a quarter of the retention old. It uses one core, reads one home at a time, and keeps one cell's index of each query.
+**The first fix.** Those bins are made in a lane of their own (internal/merger/recorder/lanes.go), once they are a quarter of the retention old. It uses one core, reads one home at a time, and keeps one cell's index of each query.
 
 **It costs** a merger with suspended queries up to one more core, an eighth more memory for remakes, and the link for their areas' readings.
 
-**What is left.** If the lane falls behind by a quarter of the retention, frames are no longer held for it, and the bins that it does not reach in time are lost.
+**What that left.** If the lane falls behind by a quarter of the retention, frames are no longer held for it, and the bins that it does not reach in time are lost.
 Holding them was tried: the hold then grows without end (`TestSuspendedQueriesWhoseBinsTakeTooLongHoldUpNoOthersAndFillNoDisk` fails), so one costly query would fill every disk in its area, and stop the saving there.
 More cores for the lane would only move the line. Work that comes faster than the cores do it must be dropped or queued, and the queue is the stations' disks.
 
-**Tests:** `TestBinsOutlastASuspensionBeyondTheRetention` and `TestAQueryThatIsNeverResumedHasItsBinsUpToItsDeletion`. `TestSuspendedQueriesWhoseBinsTakeTooLongHaveThemInTheEnd` is expected to fail.
+**Tests:** `TestBinsOutlastASuspensionBeyondTheRetention` and `TestAQueryThatIsNeverResumedHasItsBinsUpToItsDeletion`. `TestSuspendedQueriesWhoseBinsTakeTooLongHaveThemInTheEnd` was expected to fail.
+
+**How it ended.** No node could do better. Let the suspended queries' bins need w > 1 seconds of the cores that are free for them, for each second that passes, for a time T.
+A bin can be made only from its frames, since nothing smaller answers an exact area that the merger has no room to index. So after T, the frames of at least T(1 - 1/w) seconds are either still on the stations' disks or gone without their bins.
+T has no bound and the disks have one. A full disk refuses new readings, which cannot be replaced and serve every query. Taking more cores raises the line and does not remove it, since w has no bound either, and those cores belong to the live answers of others.
+The archive is no exception: it is more disk, which the operator may give.
+
+So the loss is announced, in this order. The status warns once a missing bin is half the retention old, while turning the archive on still saves it. A bin that reaches the end of the retention is noted in the store, from which answers get the reason `suspended`.
+Only then does the merger's report pass it. That report names it, and the commit that releases its frames has the audit entry. Before, an overrun lane's bins were passed at once, even those that the stations still kept.
+
+`TestEachBinThatASuspensionCostsIsAnnouncedBeforeItsFramesAreReleased` replaces the test that demanded every bin, with the same queries and times. It demands that each bin is either there or announced. `TestBinsThatAreGivenUpGetAnAuditEntryWithTheCommitThatReleasesTheirFrames` has the coordinators' part.

@@ -1,6 +1,6 @@
 # Deleted queries outgrew the memory of mergers and gateways
 
-**Open,** though narrowed. A crash.
+A crash.
 
 **Found by** an independent test of two fixes: [the coordinators' records of deleted queries](a-query-deleted-without-mergers-loses-bins.md), and [their mending from the archive](a-deleted-querys-holes-were-not-mended.md).
 
@@ -14,8 +14,12 @@ A gateway read all of `_unmended` at once.
 
 **Cost.** A deleted query is compiled for each remake. A merger that starts still compiles each once before it makes any missing bin, which took minutes for those roads on a busy core. A gateway reads the keys of an hour's bins once for each lot. The rows are still outside a merger's budget: up to 64 MB of records, unpacked.
 
-**What is left.** In the same run, mergers of 400 MB now took 294 MB while the store was away. But they took 566 MB with 3,900 deleted roads, and 877 MB with 5,700, once it was back. Half of the heap was frames that remakes had opened.
+**What that left.** In the same run, mergers of 400 MB now took 294 MB while the store was away. But they took 566 MB with 3,900 deleted roads, and 877 MB with 5,700, once it was back. Half of the heap was frames that remakes had opened.
 With 5,700, bins were still missing 120 s later. No fix was tried for that, or for the rows. The records were kept, since the loss that they end is worse.
-`TestDeletedQueriesThatWaitForTheStoreStayWithinAMergersMemory` is expected to fail. It shows a restart while the store is away, and not the store's return.
+`TestDeletedQueriesThatWaitForTheStoreStayWithinAMergersMemory` was expected to fail. It shows a restart while the store is away, and not the store's return.
 
 **Tests.** `TestADeletedQueryThatWaitsForTheStoreIsNotKeptCompiled` in internal/merger, and `TestDeletedQueriesAreMendedAsManyAtATimeAsThereIsRoomFor` in internal/gateway/ask.
+
+**How it ended.** By [one rule](../inputs-of-history.md). A deleted query's row counts in the merger's budget, and so against admission: new queries are refused before the rows outgrow anything.
+A remake reads only as many seconds at a time as its room holds, counting a share for each cell of each frame that it opens. CHURN
+The test added queries past the coordinators, which would now have refused them. It is replaced by one that admits by their rule, counts the rows that the merger shares with the test, and also demands every query's bin once the store is back.

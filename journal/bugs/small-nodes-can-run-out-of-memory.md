@@ -1,6 +1,6 @@
 # Small nodes can run out of memory
 
-**Open,** for the cases under "What is left".
+A crash.
 
 **Found by** an independent review of the documented limits.
 
@@ -24,10 +24,14 @@ Each territory is counted by itself, since two layouts at once would otherwise s
 
 **Cost.** Such a node no longer starts, even where its machine has memory to spare beyond the limit.
 
-**What is left.**
+**What that left.**
 
 - A node that runs is never stopped. One merger of a pair is enough to admit a query, so a far smaller partner can outgrow its limit. To stop it would let a new layout or a burst of queries stop both.
 - What is counted is the least that the queries take. A gateway just under the mark, or a merger with several territories, can still go over.
 - A coordinator above its floor of 1 GB reads its store without such a check.
 
 **Test.** `TestANodeWithTooLittleMemoryIsRefused`, `TestOneBodyFitsBesideTheSmallestStationsConnections`, `TestQueriesFitTheCoordinatorWithLeastMemory`, `TestALeaderGoesByItsOwnMemoryToo`, `TestASmallNodeTakesNoMoreConnectionsThanItsMemoryHolds`, `TestASmallStationHoldsFewerBodies`, `TestANodeStopsAsSoonAsThePiecesOfItsFirstViewOutgrowItsMemory` and `TestAMergerThatRestartsWithAFarLowerLimitKeepsWithinItOrStopsAndSaysSo` pass. `TestAMergerWhosePartnerHasFarMoreMemoryKeepsWithinItsOwn` shows what is left.
+
+**How it ended.** Queries are admitted by the smaller merger's memory, with either one's count, so a slow merger still stops nobody. A merger or gateway that is away still limits them, until it is forgotten or another coordinator leads. One that has missed that stops at its next start, as follows.
+A gateway stops at its start if the queries and their answers need more than the coordinators would have admitted. The leader refuses a coordinator that starts with under half of the memory that admission asks for. One that takes over stops likewise, and does not load more rows than half of its memory.
+The test added queries past the coordinators, and now admits them by their rule. `TestQueriesAreAdmittedByTheSmallerMergerOfAPairEvenWhileItIsAway`, `TestACoordinatorThatCouldNotHoldTheQueriesIsRefusedAtItsStart` and `TestAGatewayRefusesAFirstViewWhoseQueriesDoNotFit` are new.

@@ -20,7 +20,7 @@ type query struct {
 	acked      *audit.Query // nil until it is acknowledged
 	ackedAt    int64
 	deleted    bool           // or about to be
-	lastBinEnd reading.Second // of a deleted one: at least
+	lastBinEnd reading.Second // of a deleted one: that of the last which was sealed a second before
 	footprint  *footprint
 	last       api.Answer // the last that was complete
 
@@ -133,7 +133,7 @@ func (c *cluster) deleteAny() {
 }
 
 func (c *cluster) delete(q *query, then func()) {
-	q.deleted, q.lastBinEnd = true, (c.Second()-2)/binS*binS
+	q.deleted, q.lastBinEnd = true, c.city.Schedule.Open(c.Millis()-1000)/binS*binS
 	c.call(control.Request{DeleteQueries: []control.QueryRef{{ID: q.row.ID, Key: q.row.Key}}}, func(*control.Reply) {
 		c.logf("%s is deleted", q.row.ID)
 		then()

@@ -1,0 +1,30 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/gridline/gridline/internal/cluster"
+)
+
+func TestAMachineWithAMergerOrAGatewayNeedsANamedStoreBeyondLoopback(t *testing.T) {
+	for _, test := range []struct {
+		host, coordinator, store, mergerFlags string
+		mergers, gateways                     int
+		refused                               bool
+	}{
+		{host: "a", coordinator: "a", mergers: 1, refused: true},
+		{host: "10.0.0.2", coordinator: "10.0.0.1", gateways: 1, refused: true},
+		{host: "127.0.0.1", coordinator: "a", gateways: 1, refused: true},
+		{host: "a", coordinator: "a", mergers: 1, gateways: 1, mergerFlags: "--history-store /mnt", refused: true},
+		{host: "a", coordinator: "a", mergers: 1, mergerFlags: "--history-store /mnt"},
+		{host: "a", coordinator: "a", mergers: 1, store: "s3://traffic"},
+		{host: "a", coordinator: "a"},
+		{host: "localhost", coordinator: "127.0.0.2", mergers: 1},
+	} {
+		c := machineCommand{NodeFlags: map[string]string{"merger": test.mergerFlags}}
+		c.Mergers, c.Gateways, c.HistoryStore = test.mergers, test.gateways, test.store
+		if err := c.checkStore(&cluster.Part{Host: test.host, Coordinators: []string{test.coordinator}}); (err != nil) != test.refused {
+			t.Errorf("%+v: %v", test, err)
+		}
+	}
+}
