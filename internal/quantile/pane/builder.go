@@ -89,14 +89,15 @@ func (b *Builder) Build(tasks []*Task, shares []frame.Share) {
 		col, row := p.grid.ColRow(p.shares[i].Cell)
 		call.extent = call.extent.around(tile{col: col, row: row, cols: 1, rows: 1})
 	}
-	reads, needed := 0, omissions(0)
+	reads := 0
 	for _, t := range tasks {
-		reads, needed = reads+int(t.sectored), needed|t.needs
+		reads += int(t.sectored)
 	}
-	call.noteOmissions(needed)
-	if b.sectored.shares = b.sectored.shares[:0]; reads >= leastReadsOfCopy*p.cells {
+	bySector := reads >= leastReadsOfCopy*p.cells
+	if b.sectored.shares = b.sectored.shares[:0]; bySector {
 		b.sectored.fill(p, call.workers)
 	}
+	call.noteOmissions(tasks, bySector)
 	rest, byFilter := byLayer(b.subjects.of(tasks), p.grid.Cells())
 	call.buildLayer(rest, noFilter)
 	call.makeAll(rest)

@@ -107,8 +107,14 @@ func (c *unjudgedCounter) count(s *area.Selection) (n uint64) {
 	return n
 }
 
-// noteOmissions looks at each of a call's shares once, if any of its queries needs that.
-func (c *call) noteOmissions(needed omissions) {
+// noteOmissions looks at each of a call's shares once, if any of its queries needs that. A sectored copy has its headless readings apart already.
+func (c *call) noteOmissions(tasks []*Task, bySector bool) {
+	var needed omissions
+	for _, t := range tasks {
+		if !bySector || t.sectored == 0 || t.hasTiles || t.needs != noHeading {
+			needed |= t.needs
+		}
+	}
 	c.omitted = extended(c.omitted[:0], len(c.shares))
 	if clear(c.omitted); needed == 0 {
 		return
