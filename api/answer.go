@@ -76,9 +76,6 @@ func (a *Answer) ReadingsStand() bool {
 	return a.Status == Empty && a.Count > 0 || a.Standing != nil && *a.Standing >= StandstillShare
 }
 
-// MayLackTraffic reports whether readings were refused or a station was silent. Few readings, or none, then do not show a quiet road.
-func (a *Answer) MayLackTraffic() bool { return a.Refused > 0 || a.SilentStations > 0 }
-
 // MarshalJSON writes the fields that the answer's status has, also where they are zero.
 func (a Answer) MarshalJSON() ([]byte, error) {
 	type plain Answer

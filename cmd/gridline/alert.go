@@ -164,7 +164,7 @@ func (c *alertListCommand) Run(ctx context.Context, apiClient *client.Client) er
 func (f unitFlag) alertTable(w *tabwriter.Writer, alerts ...api.Alert) {
 	fmt.Fprintln(w, "ID\tSTATE\tFIRES WHEN\tWEBHOOK")
 	for _, a := range alerts {
-		if a.Matches != nil {
+		if a.State = stateInWords(a.State); a.Matches != nil {
 			a.State = describeMatches(a.Matches)
 		} else if a.SinceMS != 0 {
 			a.State += " since " + timeOfDay(a.SinceMS)
@@ -176,11 +176,19 @@ func (f unitFlag) alertTable(w *tabwriter.Writer, alerts ...api.Alert) {
 	}
 }
 
+// stateInWords keeps a person from taking a lack of readings for an empty road.
+func stateInWords(state string) string {
+	if state == api.NoTraffic {
+		return "no readings"
+	}
+	return state
+}
+
 func describeMatches(m *api.Matches) string {
 	var counts []string
 	for state, n := range m.ByState() {
 		if n > 0 {
-			counts = append(counts, fmt.Sprint(n, " ", state))
+			counts = append(counts, fmt.Sprint(n, " ", stateInWords(state)))
 		}
 	}
 	return cmp.Or(strings.Join(counts, ", "), "no match has an answer")
@@ -207,7 +215,7 @@ func (c *alertShowCommand) Run(ctx context.Context, apiClient *client.Client) er
 			fmt.Fprintln(w, "\nQUERY\tSTATE")
 		}
 		for _, q := range a.Queries {
-			if q.SinceMS != 0 {
+			if q.State = stateInWords(q.State); q.SinceMS != 0 {
 				q.State += " since " + timeOfDay(q.SinceMS)
 			}
 			fmt.Fprintf(w, "%s\t%s\n", q.Query, q.State)

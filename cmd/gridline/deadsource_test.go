@@ -32,13 +32,13 @@ func TestTheRoadsOfADeadBridgeAreNotCalledEmpty(t *testing.T) {
 	const noticeMS, watchMS = 10_000, 15_000 // so many windows that a stall of the machine cannot mark them all
 	from := time.Now().UnixMilli() + noticeMS
 	await("the bridge has been dead for a while", func(a api.Answer) bool {
-		if a.StartMS > from && a.Status == api.Empty && a.Observed == 1 && !a.MayLackTraffic() {
+		if a.StartMS > from && a.Status == api.Empty && a.Observed == 1 && !a.InDoubt() {
 			t.Errorf("the buses still drive, and the answer is %+v", a)
 		}
 		return t.Failed() || a.StartMS > from+watchMS
 	})
 	check(t, g.Gateways.Forget(t.Context(), source))
-	await("the roads are empty", func(a api.Answer) bool { return a.Status == api.Empty && !a.MayLackTraffic() })
+	await("the roads are empty", func(a api.Answer) bool { return a.Status == api.Empty && !a.InDoubt() })
 }
 
 // awaitSource returns the name of the cluster's only source, once it is silent or is not.

@@ -121,7 +121,7 @@ func (s *street) awaitState(id string, states ...string) {
 // awaitEndOfJam checks that a road without readings counts as empty only after traffic has moved on it.
 func (s *street) awaitEndOfJam(id string) {
 	s.t.Helper()
-	s.awaitLatest(id, "is empty and lacks nothing", func(a *api.Answer) bool { return a.Status == api.Empty && a.Observed == 1 && !a.MayLackTraffic() })
+	s.awaitLatest(id, "is empty and lacks nothing", func(a *api.Answer) bool { return a.Status == api.Empty && a.Observed == 1 && !a.InDoubt() })
 	s.awaitState(id, api.NoData)
 	s.set(fleet{"bus", 30, 14, 0})
 	s.awaitState(id, api.Normal)

@@ -80,7 +80,7 @@ type Gateway struct {
 // Counts are a gateway's running totals.
 type Counts struct {
 	Complete, Incomplete, Gaps uint64 // windows settled
-	PoorlyObserved             uint64 // complete windows in which less than answer.WellObserved was observed
+	PoorlyObserved             uint64 // complete windows in which less than api.WholeWindow was observed
 	Replayed                   uint64 // batches
 	Malformed                  uint64 // batches
 	Overruns                   uint64 // times that a subscriber's next window had been overwritten

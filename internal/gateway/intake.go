@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -120,7 +121,7 @@ func (g *Gateway) applyAnswer(now node.Now, from mergerID, l *lane, in *incoming
 		r.settle(&in.Packed)
 		g.scheduleCheck(r)
 		l.counts.Complete++
-		if a.Observed < answer.WellObserved {
+		if a.Observed < api.WholeWindow {
 			l.counts.PoorlyObserved++
 		}
 		l.counts.Delays.observe(now, a.End+r.delay, r.created)

@@ -10,4 +10,4 @@
 
 **Cost.** [So did a feed that fell behind](a-feed-that-falls-behind-ends-an-alert-for-speeding.md), until the end was made to wait for the last grace.
 
-**Test.** `TestSpeedingEndsWithAnEmptyWindowUnlessItMayLackTraffic`.
+**Test.** `TestSpeedingEndsWithAnEmptyWindowUnlessItIsInDoubt`.

@@ -80,7 +80,7 @@ func TestAnEmptyWindowThatMayGrowIsNoEmptyRoadAndNoOutage(t *testing.T) {
 	}
 }
 
-func TestSpeedingEndsWithAnEmptyWindowUnlessItMayLackTraffic(t *testing.T) {
+func TestSpeedingEndsWithAnEmptyWindowUnlessItIsInDoubt(t *testing.T) {
 	for _, status := range []string{api.Empty, api.Withheld} {
 		// With later graces, no window at the first is ever final.
 		for final, ended := range map[bool]api.Matches{true: {NoTraffic: 1}, false: {NoVerdict: 1}} {

@@ -208,7 +208,7 @@ func TestStationsThatStartWithSlowClocksHideNoOutage(t *testing.T) {
 				}
 				r.Run(10 * s)
 				for _, q := range questions {
-					if a := &q.last; a.Status == "" || a.Observed == 1 && !a.MayLackTraffic() && lost[reading.SecondOf(a.StartMS)] > 0 {
+					if a := &q.last; a.Status == "" || a.Observed == 1 && a.Refused == 0 && a.SilentStations == 0 && lost[reading.SecondOf(a.StartMS)] > 0 {
 						r.violation("%d readings were not saved, and the answer is %+v", lost[reading.SecondOf(a.StartMS)], *a)
 					}
 				}

@@ -95,10 +95,6 @@ func (a *Answer) Reset(query uint64, end reading.Second) {
 	*a = Answer{Query: query, End: end, Values: a.Values[:0], Above: a.Above[:0], Missing: a.Missing[:0]}
 }
 
-// WellObserved is the least Observed at which an answer is trusted to describe the road. Below it, an absence of
-// readings or of a jam may only reflect an outage.
-const WellObserved = 0.9
-
 const million = 1_000_000
 
 // Unobserved converts Observed to the form in which it is sent and stored: 1 - observed, in millionths. Only exactly 1

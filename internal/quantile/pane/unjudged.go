@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/parallel"
+	"github.com/gridline/gridline/internal/quantile/prefetch"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -119,7 +120,11 @@ func (c *call) noteOmissions(tasks []*Task, bySector bool) {
 	if clear(c.omitted); needed == 0 {
 		return
 	}
-	parallel.ForChunked(c.workers, len(c.shares), func(_, i int) { c.omitted[i] = needed & omissionsIn(&c.shares[i], 0, len(c.shares[i].Speeds)) })
+	parallel.ForChunked(c.workers, len(c.shares), func(_, i int) {
+		const ahead = 8
+		prefetch.Start(c.shares[min(i+ahead, len(c.shares)-1)].Attributes)
+		c.omitted[i] = needed & omissionsIn(&c.shares[i], 0, len(c.shares[i].Speeds))
+	})
 }
 
 // sumUnjudged makes running totals over the shares for the subjects of the layer, so that a tile takes one subtraction.
