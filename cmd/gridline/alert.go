@@ -125,8 +125,12 @@ func (f unitFlag) condition(r api.Rule) string {
 	if r.BelowMPS != nil || r.BelowShare != nil || r.BelowShareOfLimit != nil {
 		side = "below"
 	}
+	lasting := fmt.Sprintf("for %d s", r.HoldS)
+	if r.ReportS > 0 {
+		lasting += fmt.Sprintf(", with reports every %d s", r.ReportS)
+	}
 	if r.ThresholdMPS != nil {
-		return fmt.Sprintf("the share of %s over %s is %s %.10g%% for %d s", r.Query, f.speed(*r.ThresholdMPS), side, 100**cmp.Or(r.BelowShare, r.AboveShare), r.HoldS)
+		return fmt.Sprintf("the share of %s over %s is %s %.10g%% %s", r.Query, f.speed(*r.ThresholdMPS), side, 100**cmp.Or(r.BelowShare, r.AboveShare), lasting)
 	}
 	what := percentileName(r.Quantile)
 	if r.ByTime {
@@ -135,9 +139,9 @@ func (f unitFlag) condition(r api.Rule) string {
 		what = "the mean"
 	}
 	if share := cmp.Or(r.BelowShareOfLimit, r.AboveShareOfLimit); share != nil {
-		return fmt.Sprintf("%s of %s is %s %.10g%% of its limit for %d s", what, r.Query, side, 100**share, r.HoldS)
+		return fmt.Sprintf("%s of %s is %s %.10g%% of its limit %s", what, r.Query, side, 100**share, lasting)
 	}
-	return fmt.Sprintf("%s of %s is %s %s for %d s", what, r.Query, side, f.speed(*cmp.Or(r.BelowMPS, r.AboveMPS)), r.HoldS)
+	return fmt.Sprintf("%s of %s is %s %s %s", what, r.Query, side, f.speed(*cmp.Or(r.BelowMPS, r.AboveMPS)), lasting)
 }
 
 type alertListCommand struct {

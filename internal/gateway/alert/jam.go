@@ -88,11 +88,13 @@ func (r *Rule) mayFire(s *State, a *api.Answer) bool {
 	if r.ReportS == 0 { // Nothing says that two reports are of one vehicle, so they may be any two stops.
 		reports = 2
 	}
-	return s.Run.Reports >= reports || r.outweighsOneStop(s, a)
+	// A breach that outlasts every window with one stop in it is also more than that, though some of its reports were not beyond.
+	outlastsStop := a.Count > answer.LeastOthers && a.EndMS-s.Speed.SinceMS > 1000*int64(r.window.seconds+answer.StopS)
+	return s.Run.Reports >= reports || outlastsStop || r.outweighsOneStop(a)
 }
 
 // outweighsOneStop reports whether a window's breach would be one without any single stop.
-func (r *Rule) outweighsOneStop(s *State, a *api.Answer) bool {
+func (r *Rule) outweighsOneStop(a *api.Answer) bool {
 	w := &r.window
 	speed, below := r.speed()
 	switch {
@@ -103,11 +105,10 @@ func (r *Rule) outweighsOneStop(s *State, a *api.Answer) bool {
 	case r.Mean:
 		return false
 	}
-	// A low percentile can be slow while the mean is not. Its slow readings must then be too many for a stop, or outlast one.
+	// A low percentile can be slow while the mean is not. Its slow readings must then be too many for a stop.
 	slowShare := r.Quantile
 	if r.BelowShare != nil {
 		slowShare = 1 - *r.BelowShare
 	}
-	tooMany := slowShare*float64(a.Count) >= float64(a.Count-w.Others+answer.LeastOthers)
-	return tooMany || a.EndMS-s.Speed.SinceMS > 1000*int64(w.seconds+answer.StopS)
+	return slowShare*float64(a.Count) >= float64(a.Count-w.Others+answer.LeastOthers)
 }

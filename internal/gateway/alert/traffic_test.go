@@ -185,6 +185,18 @@ func TestWhatOutlastsAStopRaisesAnAlert(t *testing.T) {
 	}
 }
 
+func TestAThinBreachFiresOnceItHasLastedThoughSomeReportsAreNotBeyond(t *testing.T) {
+	everyFive := func(usual, sometimes reading.Speed) traffic {
+		return while(func(s int) bool { return s%5 == 0 && s%30 != 25 }, usual).and(while(func(s int) bool { return s%30 == 25 }, sometimes))
+	}
+	if got := everyFive(crawl, free).firesAt(Rule{Rule: api.Rule{Mean: true, ByTime: true, BelowShareOfLimit: new(0.4)}}, 50); got != 152 {
+		t.Errorf("stop and go fires at %d s", got)
+	}
+	if got := everyFive(free, crawl).firesAt(Rule{Rule: api.Rule{Quantile: 0.5, AboveMPS: new(8.5)}}, 60); got != 152 {
+		t.Errorf("speeding fires at %d s", got)
+	}
+}
+
 func TestALowPercentileFiresThoughTheMeanIsHigh(t *testing.T) {
 	rule, q := Rule{Rule: api.Rule{Quantile: 0.15, BelowMPS: new(3.0)}}, street(60)
 	q.Weight, q.Quantiles = reading.ByTime, []float64{0.15}

@@ -81,7 +81,7 @@ func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule
 		return h.backend.matching(selector)
 	}
 	matches := matching(r)
-	if !mayBeIdle && len(matches) > 0 && !slices.ContainsFunc(matches, func(q *gateway.Query) bool { return alert.Answered(r, q) }) {
+	if !mayBeIdle && len(matches) > 0 && !slices.ContainsFunc(matches, func(q *gateway.Query) bool { return suits(q, r) }) {
 		first := *r
 		first.Query = matches[0].ID
 		return checkAnswered(&first, matches[0])

@@ -123,3 +123,25 @@ func TestABadRuleIsRefusedByField(t *testing.T) {
 		}
 	}
 }
+
+func TestARuleIsRefusedIfVehiclesReportLessOftenThanItsWindowIsLong(t *testing.T) {
+	r := newHarness(t, 1)
+	q := someQuery()
+	q.Labels = map[string]string{"kind": "route"}
+	_, err := r.client(0).PutQuery(t.Context(), "q", q)
+	r.must(err)
+	r.must(r.gateways[0].catchUp(t.Context()))
+	for id, rule := range map[string]api.Rule{"named": {Query: "q"}, "selected": {Selector: "kind=route"}} {
+		rule.Quantile, rule.BelowMPS, rule.ReportS = 0.5, new(4.0), q.WindowS+1
+		if _, err := r.client(0).PutRule(t.Context(), id, rule); err == nil || !strings.Contains(err.Error(), "report_s") {
+			t.Errorf("%s: %v", id, err)
+		}
+		if Answers(&q, &rule) {
+			t.Errorf("%s: a backup would not know that it needs leave to restore it", id)
+		}
+		rule.ReportS--
+		if made, err := r.client(0).PutRule(t.Context(), id, rule); err != nil || made.ReportS != q.WindowS {
+			t.Errorf("%s: %+v, %v", id, made, err)
+		}
+	}
+}

@@ -99,12 +99,15 @@ func checkCondition(r *api.Rule) error {
 	return nil
 }
 
-// checkAnswered checks that a query's answers have what a rule is on, and a reading of each vehicle, if the query is there.
+// suits reports whether a query's answers have what a rule is on, and a reading of each vehicle.
+func suits(q *gateway.Query, r *api.Rule) bool { return r.ReportS <= q.Window && alert.Answered(r, q) }
+
+// checkAnswered checks that, if the query is there.
 func checkAnswered(r *api.Rule, q *gateway.Query) error {
 	switch {
-	case q != nil && r.ReportS > q.Window:
+	case q == nil || suits(q, r):
+	case r.ReportS > q.Window:
 		return invalid("body.report_s", "the window of query %q is %d s, and would often be empty between reports; give it one of at least %d s", r.Query, q.Window, r.ReportS)
-	case q == nil || alert.Answered(r, q):
 	case r.ThresholdMPS != nil:
 		speed, _ := reading.SpeedOf(*r.ThresholdMPS)
 		return invalid("body.threshold_mps", "%v is not among the thresholds_mps of query %q", speed.MPS(), r.Query)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
-	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -58,8 +57,8 @@ func CheckAnswered(q *api.Query, r *api.Rule) error {
 	return inWords(checkAnswered(r, figuresOf(q)))
 }
 
-// Answers reports whether there is a query, and its answers have what a rule is on.
-func Answers(q *api.Query, r *api.Rule) bool { return q != nil && alert.Answered(r, figuresOf(q)) }
+// Answers reports whether there is a query, and a new rule like this one would suit it.
+func Answers(q *api.Query, r *api.Rule) bool { return q != nil && suits(figuresOf(q), r) }
 
 // figuresOf returns as much of a query as says which figures its answers have.
 func figuresOf(q *api.Query) *gateway.Query {
