@@ -124,7 +124,7 @@ func TestEachReadingOfEachGraceIsArchivedOnceThroughRestartsAndAFailingStore(t *
 		w.run(90 - w.now.Seconds())
 		w.wantArchived(50)
 		for _, h := range w.hosts {
-			if before := h.merger.engines[0].progress().Archived; before < origin+50 {
+			if before := h.merger.engines[0].progress(h.clock()).Archived; before < origin+50 {
 				t.Errorf("seed %d: a merger reports only %d s as archived", seed, before-origin)
 			}
 		}

@@ -100,13 +100,13 @@ func BenchmarkCity(b *testing.B) {
 		c.partner = c.merger
 		c.start("b")
 		c.measure(b, func() {})
-		b.ReportMetric(float64(c.merger.engines[0].progress().Backfilling), "still-backfilling")
+		b.ReportMetric(float64(c.merger.engines[0].progress(node.Now{}).Backfilling), "still-backfilling")
 		c.partner = nil
 	})
 	b.Run("restart", func(b *testing.B) {
 		c.start("a")
 		c.measure(b, func() {})
-		b.ReportMetric(float64(c.merger.engines[0].progress().Backfilling), "still-backfilling")
+		b.ReportMetric(float64(c.merger.engines[0].progress(node.Now{}).Backfilling), "still-backfilling")
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/backfill"
@@ -400,7 +401,7 @@ func (e *engine) overduePanes(now node.Now) reading.Second {
 }
 
 // progress says how far this engine is from being able to replace those of older layouts.
-func (e *engine) progress() wire.LayoutProgress {
+func (e *engine) progress(now node.Now) wire.LayoutProgress {
 	newest := e.pending.Newest()
 	p := wire.LayoutProgress{Layout: e.layout.ID, Newest: e.pending.NewestBuilt()}
 	p.Recorded, p.Archived = e.recorder.Before(), e.archiver.Before()
@@ -410,7 +411,8 @@ func (e *engine) progress() wire.LayoutProgress {
 	if e.queries.Idle() {
 		p.Newest = newest
 	}
-	p.Queries, p.Backfilling = e.queries.Progress(oldestRetained(e.view, newest), newest-pending.LiveSeconds)
+	filling := sync.OnceValue(func() bool { return e.pending.Filling(now, newest-pending.LiveSeconds) })
+	p.Queries, p.Backfilling = e.queries.Progress(oldestRetained(e.view, newest), newest-pending.LiveSeconds, filling)
 	if p.Backfilling > 0 {
 		p.ForOthers = e.queries.WaitingForOthers(oldestRetained(e.view, newest), newest-pending.LiveSeconds)
 	}

@@ -144,7 +144,7 @@ func New(env node.Env, c Config) *Merger {
 
 // Ready returns nil once the merger could answer without the other merger of its pair. A newer layout that is
 // still filling does not count: the coordinators keep the older one until it has caught up.
-func (m *Merger) Ready(node.Now) error {
+func (m *Merger) Ready(now node.Now) error {
 	switch {
 	case m.view == nil || len(m.view.Layouts) == 0:
 		return errors.New("waiting for the coordinators to lay out the territories")
@@ -152,7 +152,7 @@ func (m *Merger) Ready(node.Now) error {
 		return errors.New("waiting for the first frame from a station")
 	}
 	for _, e := range m.engines {
-		if p := e.progress(); p.Layout == m.engines[0].layout.ID && (p.Backfilling > 0 || p.Newest == 0) {
+		if p := e.progress(now); p.Layout == m.engines[0].layout.ID && (p.Backfilling > 0 || p.Newest == 0) {
 			return fmt.Errorf("catching up: %d of %d queries wait for their history", p.Backfilling, p.Queries)
 		}
 		if homes := e.unheard(0); e.layout.ID == m.engines[0].layout.ID && len(homes) > 0 {
@@ -364,7 +364,7 @@ func oldestRetained(v *view.View, newest reading.Second) reading.Second {
 func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	var layouts []wire.LayoutProgress
 	for _, e := range m.engines {
-		p := e.progress()
+		p := e.progress(now)
 		if n := len(layouts); n > 0 && layouts[n-1].Layout == p.Layout {
 			sum := &layouts[n-1]
 			sum.Queries += p.Queries

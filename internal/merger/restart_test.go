@@ -135,3 +135,33 @@ func TestSecondsThatAreMaskedAreNoLongerCounted(t *testing.T) {
 	}
 	w.wantComplete(standing, 37, 43, forever)
 }
+
+func TestARestartedMergerIsNotReadyWhileARunningGroupStillOwesItsWindows(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(w *harness){
+		"the frames come": func(w *harness) { w.slowFetches[0] = false },
+		"the group lacks them": func(w *harness) {
+			w.slowFetches[0] = false
+			clear(w.archives[0])
+		},
+		"the group falls silent": func(w *harness) { w.silent[0] = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newHarness(t, options{history: 100_000})
+			w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Window: 120, Refresh: 1}})
+			w.run(20)
+			w.slowFetches[0] = true
+			w.outage("a", 5)
+			ready := func() error { return w.hosts["a"].merger.Ready(w.hosts["a"].clock()) }
+			w.run(20)
+			if ready() == nil {
+				t.Error("it is ready, and its window lacks a group's frames")
+			}
+			end(w)
+			w.run(20)
+			if err := ready(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

@@ -38,6 +38,7 @@ type stations struct {
 	// unsaved, if set, may make a frame unobserved. It returns the cells whose empty shares are left out, or false to leave out the frame.
 	unsaved func(*frame.Frame) (without []grid.Cell, sent bool)
 
+	slowFetches    [stationCount]bool          // groups that deliver, but answer no fetch
 	silent         [stationCount]bool          // groups that neither deliver nor answer
 	lag            [stationCount]time.Duration // of groups' deliveries
 	sealLag        [stationCount]time.Duration // of groups' seals, which no fetch can overtake
@@ -261,7 +262,7 @@ func (w *harness) stationReceives(from, to string, m wire.Message) {
 				w.t.Fatal(err)
 			}
 		case *wire.FetchRequest:
-			if !w.silent[m.Group] {
+			if !w.silent[m.Group] && !w.slowFetches[m.Group] {
 				w.send(to, from, w.fetch(m))
 			}
 		}

@@ -95,10 +95,15 @@ func (s *Station) Schedule() schedule.Schedule {
 	return s.view.City.Schedule
 }
 
+// isOutOfRoom reports whether the disk's state has the station shed every reading.
+func (s *Station) isOutOfRoom() bool {
+	return s.frames != nil && (s.frames.Full() || s.toldToShed && s.frames.ShortOfRoom())
+}
+
 // shedding returns which readings the station has no room for.
 func (s *Station) shedding(now node.Now) wire.Shedding {
 	wait := s.meter.UplinkWait(now, s.unsent)
-	if wait > admission.MaxUplinkWait || s.frames != nil && s.frames.Full() {
+	if wait > admission.MaxUplinkWait || s.isOutOfRoom() {
 		return shedAll
 	}
 	punctual, delayed := s.admission.Split(s.admission.Shedding(now))

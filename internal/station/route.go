@@ -33,6 +33,9 @@ func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 			s.passOn(now, &wire.Lookup{Router: sender, Batch: b, Untried: g.takers(now, b.Batch)})
 		}
 	}
+	if s.isOutOfRoom() { // A router that sheds everything sends only counts. Without a reply it would soon try again.
+		s.replies.Empty(sender)
+	}
 	s.noteCounts(now, sender, f.Counts)
 	s.noteSupplier(now, sender, f)
 	for _, id := range f.Seeking {

@@ -104,14 +104,15 @@ type Station struct {
 	admission admission.Controller
 	meter     admission.Meter
 
-	groups    []*group // in order of id
-	replies   acks.Replies
-	suppliers suppliers
-	naps      naps
-	sources   sources
-	load      load
-	refusals  refusals
-	seatsDue  int // as in the last grant
+	groups     []*group // in order of id
+	replies    acks.Replies
+	suppliers  suppliers
+	naps       naps
+	sources    sources
+	load       load
+	refusals   refusals
+	seatsDue   int  // as in the last grant
+	toldToShed bool // likewise
 
 	syncAt   time.Duration // when the store is next synced
 	retryAt  time.Duration // when the digests are, after a failure
@@ -241,7 +242,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		if _, isStation := city.StationNamed(from); !isStation {
 			s.host.Grant(now, &m.Grant)
 			s.router.NoteGrant(m)
-			s.seatsDue = m.SeatsDue
+			s.seatsDue, s.toldToShed = m.SeatsDue, m.Shed
 			s.noteLeader(now)
 		}
 	case *wire.Forward:

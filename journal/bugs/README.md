@@ -420,6 +420,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Hang
 
+- [A group whose disks had all filled never saved again](full-disks-stopped-a-group-for-good.md)
 - [A subscription that was left deadlocked a later call in Python](a-subscription-that-was-left-deadlocked-python.md)
 - [A leader that failed to hand over waited twice as long to try again](a-failed-hand-over-was-forgotten.md)
 - [A coordinator that returns and dies again can leave the other two without a leader](a-coordinator-that-dies-again-strands-the-others.md)
@@ -544,6 +545,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Misleading output
 
+- [A restarted merger was healthy before it had caught up](a-merger-was-healthy-before-it-had-caught-up.md)
 - [The page's list of alerts kept a place's old name](the-alerts-kept-a-places-old-name.md)
 - [A deposed leader named honest stations as ones to ban](a-deposed-leader-blamed-honest-stations.md)
 - [A member that never stopped was unhealthy beside seconds in doubt](a-steady-member-was-unhealthy-beside-seconds-in-doubt.md)

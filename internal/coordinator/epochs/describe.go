@@ -22,6 +22,9 @@ func (m *Manager) DescribeStation(now node.Now, member *nodes.Member) string {
 		return "It is banned. Other stations take its seats."
 	}
 	problem, left := m.Registry.Trouble(now, member)
+	if problem == "" && m.mustShed(member.Station) {
+		return "Its disk is nearly full, and so is another member's. It sheds new readings until old ones have expired. Give the stations larger disks, or lower retention_s."
+	}
 	if problem == "" {
 		return ""
 	}

@@ -88,7 +88,20 @@ func (m *Manager) Grant(now node.Now, id city.StationID) *wire.Grant {
 			grant.Epochs = append(grant.Epochs, r.ID)
 		}
 	}
-	return &wire.Grant{Grant: grant, LaterGraces: len(m.View.City.Schedule.Later()), SeatsDue: m.seatsDueTo(now, id)}
+	return &wire.Grant{Grant: grant, LaterGraces: len(m.View.City.Schedule.Later()), SeatsDue: m.seatsDueTo(now, id), Shed: m.mustShed(id)}
+}
+
+// mustShed reports whether a station's disk is about to fill together with that of another member of one of its groups.
+// One full disk costs no reading, since the other two members go on. Two would stop the group for good.
+func (m *Manager) mustShed(id city.StationID) bool {
+	isShort := func(id city.StationID) bool {
+		member := m.Registry.ByID[id]
+		return member != nil && member.Load != nil && member.Load.ShortOfRoom
+	}
+	return isShort(id) && slices.ContainsFunc(m.seatsOf[id], func(group city.StationID) bool {
+		members := m.View.Groups[group].Members
+		return slices.Contains(members, id) && slices.ContainsFunc(members, func(other city.StationID) bool { return other != id && isShort(other) })
+	})
 }
 
 func (m *Manager) committedEpoch(id epoch.ID) *epoch.Epoch {

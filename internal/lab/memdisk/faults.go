@@ -3,6 +3,7 @@ package memdisk
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -69,7 +70,33 @@ func (d *Disk) SetNearlyFull(is bool) {
 func (f folder) NearlyFull() bool {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
-	return f.disk.nearlyFull
+	return f.disk.nearlyFull || f.disk.free() < f.disk.capacity/10
+}
+
+// SetCapacity limits the bytes of all files together.
+func (d *Disk) SetCapacity(bytes int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.capacity = bytes
+}
+
+func (f folder) Space() (free, total int64) {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	return min(f.disk.free(), f.disk.capacity), f.disk.capacity
+}
+
+func (d *Disk) free() int64 {
+	if d.capacity == 0 {
+		return math.MaxInt64
+	}
+	free := d.capacity
+	for _, dir := range d.dirs {
+		for _, n := range dir.names {
+			free -= int64(len(n.data))
+		}
+	}
+	return max(free, 0)
 }
 
 // SetFull sets whether files can be made and grow.

@@ -80,7 +80,8 @@ func (f *file) WriteAt(b []byte, at int64) (written int, err error) {
 		if err := f.disk.countChange(); err != nil {
 			return err
 		}
-		if written = len(b); f.disk.full {
+		written = len(b)
+		if f.disk.full || at+int64(len(b)-len(n.data)) > f.disk.free() {
 			written = min(written, max(0, len(n.data)-int(at)))
 		}
 		if written > 0 {

@@ -30,6 +30,7 @@ type Disk struct {
 	boot         int                   // files that were opened in an earlier boot are unusable
 	full         bool
 	nearlyFull   bool
+	capacity     int64 // 0 for no limit
 	failingSyncs int
 	changesLeft  int // until the power is cut; negative for no limit
 	stats        Stats

@@ -25,6 +25,8 @@ type Request interface {
 	Book() (_ Book, pushdown bool)
 	// Denied says that a station has replied without any of a group's frames. NotYet is as in the reply.
 	Denied(group city.StationID, station string, notYet bool)
+	// Unmet says that a station has replied with the frames of the second, and that something is still missing from the group.
+	Unmet(group city.StationID)
 }
 
 // A Book is some queries.
@@ -378,6 +380,7 @@ func (f *Fetcher) Fetched(now node.Now, m *wire.FetchReply) {
 	unmet := slices.DeleteFunc(flight.requests, func(r *pending) bool { return r.Second()-q.delay > m.Through || len(r.MissingFrom(q.group.id)) == 0 })
 	for _, r := range unmet {
 		r.answered = true
+		r.Unmet(q.group.id)
 	}
 	q.postpone(now, unmet, flight.member)
 	q.failures = 0

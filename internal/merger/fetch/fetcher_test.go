@@ -43,6 +43,8 @@ func (n *need) MissingFrom(city.StationID) []grid.Cell {
 
 func (n *need) Denied(city.StationID, string, bool) {}
 
+func (n *need) Unmet(city.StationID) {}
+
 func (n *need) Book() (Book, bool) { return nil, false }
 
 func newMembers(seconds reading.Second, has func(string, reading.Second) bool) *members {

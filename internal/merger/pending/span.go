@@ -111,7 +111,8 @@ type Second struct {
 
 	span     *Span
 	second   reading.Second
-	fetching bool // the fetcher has been asked for what is missing
+	fetching bool             // the fetcher has been asked for what is missing
+	lackedBy []city.StationID // the groups of which a member has replied without what is missing
 }
 
 // Book implements fetch.Request.
@@ -132,4 +133,11 @@ func (s *Second) MissingFrom(group city.StationID) []grid.Cell {
 }
 
 // Denied implements fetch.Request. A second is waited for as long as a query needs it.
-func (s *Second) Denied(city.StationID, string, bool) {}
+func (s *Second) Denied(group city.StationID, _ string, _ bool) { s.Unmet(group) }
+
+// Unmet implements fetch.Request.
+func (s *Second) Unmet(group city.StationID) {
+	if !slices.Contains(s.lackedBy, group) {
+		s.lackedBy = append(s.lackedBy, group)
+	}
+}

@@ -152,6 +152,19 @@ func (t *Table) awaits(now node.Now, p *Span) bool {
 	return false
 }
 
+// Filling reports whether more is about to be counted for the seconds before some other: data that waits to be built,
+// or that a group which is heard has not replied about yet. What a group lacks, or a silent one has, may never come.
+func (t *Table) Filling(now node.Now, before reading.Second) bool {
+	mayCome := func(s *Second) bool {
+		return !s.Coverage.Complete() && slices.ContainsFunc(s.Coverage.Sources(), func(group city.StationID) bool {
+			return !slices.Contains(s.lackedBy, group) && !t.config.Fetcher.Silent(now, group) && len(s.MissingFrom(group)) > 0
+		})
+	}
+	return slices.ContainsFunc(t.open, func(p *Span) bool {
+		return p.To() <= before && !p.growing && len(p.Queries) > 0 && (p.Building || p.dirty && p.Data.Bytes > 0 || slices.ContainsFunc(p.Seconds, mayCome))
+	})
+}
+
 // Expects reports whether a live second is missing data that is likely to come soon.
 func (t *Table) Expects(now node.Now, p *Span) bool {
 	return now.Mono < p.opened+MaxHold && t.awaits(now, p)

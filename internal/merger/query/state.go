@@ -307,20 +307,33 @@ func (q *State) lacksOwnPart(from, to reading.Second) bool {
 	return q.hasUnknownIn(q.Parts[:len(q.times.All())], from, to)
 }
 
+// missesOwnPart is lacksOwnPart that also counts the seconds of which it is known what is missing.
+func (q *State) missesOwnPart(from, to reading.Second) bool {
+	return q.hasRunIn(q.Parts[:len(q.times.All())], from, to, func(r timeline.Run) bool { return !r.Complete() })
+}
+
 func (q *State) hasUnknownIn(parts []Part, from, to reading.Second) bool {
+	return q.hasRunIn(parts, from, to, isUnknown)
+}
+
+func (q *State) hasRunIn(parts []Part, from, to reading.Second, test func(timeline.Run) bool) bool {
 	q.CopyAllQuiet()
 	for i := range parts {
 		p := &parts[i]
-		if first, end := q.Needed(p.Grace, to); p.hasUnknown(max(first, p.Due(from)), end) {
+		if first, end := q.Needed(p.Grace, to); p.hasRun(max(first, p.Due(from)), end, test) {
 			return true
 		}
 	}
 	return false
 }
 
-func (p *Part) hasUnknown(from, to reading.Second) bool {
+func isUnknown(r timeline.Run) bool { return r.Unknown }
+
+func (p *Part) hasUnknown(from, to reading.Second) bool { return p.hasRun(from, to, isUnknown) }
+
+func (p *Part) hasRun(from, to reading.Second, test func(timeline.Run) bool) bool {
 	for r := range p.Coverage.Runs(from, to) {
-		if r.Unknown {
+		if test(r) {
 			return true
 		}
 	}

@@ -266,8 +266,9 @@ func (t *Table) Idle() bool { return t.loaded && len(t.admitted) == 0 }
 
 // Progress counts the queries that this territory owns, and those of them that may still wait for history in a range of seconds.
 // Queries that are newer than the table are not counted as waiting, since no other merger has their history either.
+// A query that is known to lack some seconds waits while filling says that more are about to be counted.
 // Each call looks at only so many, so the second figure may lag.
-func (t *Table) Progress(from, to reading.Second) (owned, backfilling int) {
+func (t *Table) Progress(from, to reading.Second, filling func() bool) (owned, backfilling int) {
 	if !t.loaded {
 		unadmitted := len(t.uncompiled) + t.compiling + len(t.compiled)
 		return t.owned + unadmitted, len(t.initial) + unadmitted
@@ -275,7 +276,9 @@ func (t *Table) Progress(from, to reading.Second) (owned, backfilling int) {
 	var waiting []*State
 	n := len(t.initial)
 	for ; n > max(0, len(t.initial)-mostSeen) && len(waiting) < mostWaiting; n-- {
-		if q := t.initial[n-1]; !q.done && !q.Suspended() && q.hasUnknown(from, floorTo(to, q.step)) {
+		q := t.initial[n-1]
+		end := floorTo(to, q.step)
+		if !q.done && !q.Suspended() && (q.hasUnknown(from, end) || q.missesOwnPart(from, end) && filling()) {
 			waiting = append(waiting, q)
 		}
 	}
@@ -288,7 +291,7 @@ func (t *Table) Progress(from, to reading.Second) (owned, backfilling int) {
 // WaitingForOthers returns how many of the queries that Progress found waiting lack only other territories' panes.
 func (t *Table) WaitingForOthers(from, to reading.Second) (n int) {
 	for _, q := range t.initial[max(0, len(t.initial)-mostWaiting):] {
-		if !q.done && !q.lacksOwnPart(from, floorTo(to, q.step)) {
+		if end := floorTo(to, q.step); !q.done && q.hasUnknown(from, end) && !q.lacksOwnPart(from, end) {
 			n++
 		}
 	}

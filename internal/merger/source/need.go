@@ -63,6 +63,8 @@ type noOrders struct{}
 
 func (noOrders) Orders([]grid.Span) []byte { return nil }
 
+func (n *need) Unmet(city.StationID) {}
+
 func (n *need) Denied(group city.StationID, station string, notYet bool) {
 	n.job.denied, n.notYet = true, n.notYet || notYet
 	if d := (denial{group, station}); !slices.Contains(n.denials, d) {

@@ -66,6 +66,22 @@ func NearlyFullAt(path string) bool {
 	return syscall.Statfs(path, &s) == nil && s.Bavail < s.Blocks/10 && s.Bavail*uint64(s.Bsize) < 1<<30
 }
 
+// Space returns how many bytes a folder's disk has left, and in all. Both are 0 if the folder does not know.
+func Space(d Folder) (free, total int64) {
+	if measured, ok := d.(interface{ Space() (int64, int64) }); ok {
+		return measured.Space()
+	}
+	return 0, 0
+}
+
+func (d osFolder) Space() (free, total int64) {
+	var s syscall.Statfs_t
+	if syscall.Statfs(string(d), &s) != nil {
+		return 0, 0
+	}
+	return int64(s.Bavail) * int64(s.Bsize), int64(s.Blocks) * int64(s.Bsize)
+}
+
 // SyncFolder makes the list of names in a folder of the operating system durable.
 func SyncFolder(path string) error {
 	f, err := os.Open(path)

@@ -16,8 +16,9 @@ type Pair struct {
 // Grant goes from the leading coordinator to a station.
 type Grant struct {
 	epoch.Grant `cbor:"-"`
-	LaterGraces int `cbor:",omitempty"` // how many the city has
-	SeatsDue    int `cbor:",omitempty"` // how many groups wait for this station, to have their members on different machines again
+	LaterGraces int  `cbor:",omitempty"` // how many the city has
+	SeatsDue    int  `cbor:",omitempty"` // how many groups wait for this station, to have their members on different machines again
+	Shed        bool `cbor:",omitempty"` // the station is short of room, and so is another member of one of its groups
 }
 
 // IsUrgent reports whether acknowledgements and answers wait for a message.

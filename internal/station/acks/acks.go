@@ -58,6 +58,9 @@ func (r *Replies) Announce(router string, leader wire.Leader) {
 	reply.Leaders = append(reply.Leaders, leader)
 }
 
+// Empty has a message sent to a router even if there is nothing to acknowledge.
+func (r *Replies) Empty(router string) { r.out.For(router) }
+
 // Take returns the messages but for those that may wait, and forgets them.
 func (r *Replies) Take(mayWait func(router string, m *wire.Acks) bool) []outbox.Item[wire.Acks] {
 	return r.out.Take(mayWait)

@@ -11,7 +11,7 @@ import (
 )
 
 // An age is the second by which one group's frames expire. A seal is the word of two clocks, which may share a machine, and
-// says nothing about other groups. So an age moves on with the station's monotonic clock, but never beyond the newest seal.
+// says nothing about other groups. So an age moves on with the station's monotonic clock, but never beyond the present.
 // When the group's own seals leap ahead, it follows them only once the frames from before the leap have had their time.
 type age struct {
 	second reading.Second // 0 until the group has a frame
@@ -78,7 +78,7 @@ func (st *Store) moveAgeOn(now node.Now, idx *seriesIndex) {
 	passed := (now.Mono - age.at) / time.Second
 	age.at += passed * time.Second
 	if age.second += reading.Second(passed); st.Needed == nil {
-		age.second = min(age.second, st.newest)
+		age.second = min(age.second, st.present())
 	}
 	if age.behind == 0 {
 		age.leapTo = idx.newest
@@ -93,6 +93,8 @@ func (st *Store) moveAgeOn(now node.Now, idx *seriesIndex) {
 }
 
 func (st *Store) expire(now node.Now) {
+	st.measureRoom()
+	st.noteStarvation(now)
 	st.checkRoom()
 	st.indexes = slices.DeleteFunc(st.indexes, func(idx *seriesIndex) bool {
 		st.moveAgeOn(now, idx)
@@ -107,7 +109,7 @@ func (st *Store) expire(now node.Now) {
 	var expired []string
 	oldest := st.segments[0]
 	st.segments = slices.DeleteFunc(st.segments, func(s segment) bool {
-		gone := (s.newest < st.newest-st.kept() || st.Needed != nil && s == oldest) && !st.isInUse(s)
+		gone := (s.newest < st.present()-st.kept() || st.Needed != nil && s == oldest) && !st.isInUse(s)
 		if gone {
 			expired = append(expired, segmentName(s.number))
 		}

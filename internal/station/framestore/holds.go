@@ -27,7 +27,7 @@ func (st *Store) HeldFrom(group city.StationID) reading.Second {
 
 func (st *Store) checkRoom() {
 	st.full = false
-	expired := st.newest - st.kept()
+	expired := st.present() - st.kept()
 	if st.kind != Frames || st.view.KeptFrom(view.NoHold) >= expired || !disk.NearlyFull(st.folder) {
 		return
 	}

@@ -2,6 +2,7 @@ package framestore
 
 import (
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
@@ -35,6 +36,25 @@ func TestFramesAreKeptUntilTheyAreArchivedEvenIfTheDiskIsFull(t *testing.T) {
 	c.view.Cluster.Archive.Before += 3 * kept
 	if c.seal(5, 1); s.Full() || !s.Expired(0, first+2*kept) {
 		t.Errorf("once they are archived it keeps frames from %d; full: %v", s.Oldest(Series{})-first, s.Full())
+	}
+}
+
+func TestFramesExpireWithoutSealsOnlyOnANearlyFullDiskAndNeverPastAHold(t *testing.T) {
+	c, s := singleStation(t, 1)
+	c.view.City.Schedule, c.view.Cluster.Archive = schedule.New(500, 60, 10), view.Archive{Days: 1, Before: first + 5}
+	c.seal(10, 1)
+	c.run(5 * time.Minute)
+	s.mustHold(c.made)
+
+	s.folder = fullDisk{s.folder}
+	c.run(5 * time.Minute)
+	if oldest := s.Oldest(Series{}); oldest != first+5 {
+		t.Errorf("it keeps frames from %d", oldest-first)
+	}
+	c.view.Cluster.Archive.Before += 5
+	c.run(5 * time.Second)
+	if len(s.segments) > 0 {
+		t.Errorf("%d segments are left", len(s.segments))
 	}
 }
 

@@ -70,6 +70,8 @@ type Store struct {
 	indexes       []*seriesIndex // in order of series
 	segments      []segment      // those that are no longer written to, oldest first
 	newest        reading.Second
+	shortOfRoom   bool // as Store.ShortOfRoom
+	starvation    starvation
 	full          bool           // as Store.Full
 	noRoomBefore  reading.Second // earlier frames are not held for history
 	maintenanceAt time.Duration
