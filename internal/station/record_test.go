@@ -29,7 +29,8 @@ type record struct {
 	stopped  bool
 
 	trafficTick, slowestAck time.Duration
-	lateRepeats             int // how often drive has repeated readings that could not wait for a round
+	lateRepeats             int              // how often drive has repeated readings that could not wait for a round
+	repeatedAtTheClose      []reading.Second // those of which a repeat was sent between the sweep and the end of the grace
 
 	frames      map[groupSecond]frame.Frame
 	digests     map[groupSecond]epoch.Hash
@@ -123,6 +124,11 @@ func (c *cluster) drive(receivers ...*testNode) {
 			c.After(c.Between(0, 2*sec), func() {
 				if slices.ContainsFunc(readings, func(r reading.Reading) bool { return c.isClosing(r.Second()) }) {
 					c.lateRepeats++
+				}
+				for _, r := range readings {
+					if c.isClosing(r.Second()) && c.Millis() < (r.Second()+1).Millis()+int64(c.city.GraceMS) {
+						c.repeatedAtTheClose = append(c.repeatedAtTheClose, r.Second())
+					}
 				}
 				send(readings)
 			})

@@ -23,7 +23,8 @@ func TestReadingsReceivedAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *te
 		c.Delay = delay
 		c.drive(c.nodes...)
 		c.Run(10 * sec)
-		c.finish(525*ms + hops*delay)
+		c.finish(525*ms + (hops+1)*delay)
+		c.mustBePromptUnlessRepeatedAtTheClose(525*ms+hops*delay, delay)
 		if c.slowestAck > 500*ms+rounds.ForwardMargin+30*ms+4*delay { // 500 ms is a round, and 30 ms the wait for other groups
 			t.Errorf("a batch was answered after %v", c.slowestAck)
 		}
@@ -33,6 +34,31 @@ func TestReadingsReceivedAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *te
 				t.Errorf("station %d holds %d readings; health: %v", s.id, held, err)
 			}
 		}
+	}
+}
+
+// A repeat that comes after the sweep needs a commit of its own, for which the seal waits.
+func (c *cluster) mustBePromptUnlessRepeatedAtTheClose(within, extra time.Duration) {
+	c.Helper()
+	for at, when := range c.deliveredAt {
+		end, limit := c.Elapsed()-time.Duration(c.Millis()-(at.second+1).Millis())*ms, within
+		if slices.Contains(c.repeatedAtTheClose, at.second) {
+			limit += extra
+		}
+		if at.second >= c.first && when-end > limit {
+			c.Errorf("%+v was delivered after %v, want %v", at, when-end, limit)
+		}
+	}
+}
+
+func TestOnlyARepeatAtTheCloseDelaysAFrameOverSlowLinks(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		c := newRing(t, seed)
+		c.Delay = 20 * ms
+		c.drive(c.nodes...)
+		c.Run(10 * sec)
+		c.mustBePromptUnlessRepeatedAtTheClose(525*ms+3*c.Delay, c.Delay)
 	}
 }
 
@@ -160,11 +186,11 @@ func TestARoundCostsOneMessageEachWayForEachPeer(t *testing.T) {
 	}
 }
 
-// A resend into a sealed second is answered at once, so each Forward that carries one may cost one more message.
+// A resend into a sealed second is answered as soon as that second has been read, so each such second in a Forward may cost one more message.
 // How many Forwards there are between the rounds depends on when the resends come, since each that comes after the close takes one.
-func TestResendsCostAtMostOneMoreAcksMessageForEachForward(t *testing.T) {
+func TestResendsCostAtMostOneMoreAcksMessageForEachSealedSecondOfAForward(t *testing.T) {
 	t.Parallel()
-	const seeds, inRounds, mostOnAverage = 20, 2 * (citySize - 1), 4 * (citySize - 1)
+	const seeds, inRounds, mostOnAverage = 100, 2 * (citySize - 1), 4 * (citySize - 1)
 	total := 0
 	for seed := range uint64(seeds) {
 		c := newRing(t, seed)
@@ -174,8 +200,8 @@ func TestResendsCostAtMostOneMoreAcksMessageForEachForward(t *testing.T) {
 		withResends, withFresh := 0, 0
 		c.Tap = func(from, to string, m wire.Message) {
 			f, is := m.(*wire.Forward)
-			if is && slices.ContainsFunc(f.Batches, c.isPastItsGrace) {
-				withResends++
+			if is {
+				withResends += c.sealedSecondsIn(f)
 			}
 			if is && (len(f.Batches) == 0 || slices.ContainsFunc(f.Batches, c.canWaitForARound)) {
 				withFresh++
@@ -203,6 +229,16 @@ func (c *cluster) canWaitForARound(p wire.ForwardedBatch) bool {
 // isClosing reports whether a second has been swept.
 func (c *cluster) isClosing(second reading.Second) bool {
 	return (second+1).Millis()+int64(c.city.GraceMS)-rounds.SweepMargin.Milliseconds() <= c.Millis()
+}
+
+func (c *cluster) sealedSecondsIn(f *wire.Forward) int {
+	seconds := map[reading.Second]bool{}
+	for _, b := range f.Batches {
+		if c.isPastItsGrace(b) {
+			seconds[b.Batch.Second()] = true
+		}
+	}
+	return len(seconds)
 }
 
 // isPastItsGrace reports whether a batch that is sent now is too late for its second.

@@ -15,3 +15,10 @@ and in each seed at most one for the close and one for each resend that came aft
 **Cost.** None.
 
 **Test.** Those two, in internal/station.
+
+**Two more.** A change to the coordinator's first commits moved the draws, and two tests failed. At 17eafa39 the first fails with nearly every other seed, and the second with 9 of 300.
+
+- Over links of 20 ms, every frame was to be delivered within 585 ms. One in eighteen takes up to 602 ms: its second had a repeat that was sent after the sweep, and the seal waits for that commit.
+  The test now allows one more hop to those seconds alone, and `TestOnlyARepeatAtTheCloseDelaysAFrameOverSlowLinks` holds that for 20 seeds.
+- A Forward with resends was allowed one more message of acknowledgements. One with resends of two sealed seconds gets two, since the older is read from disk.
+  The test now allows one for each such second, and runs 100 seeds in place of 20.
