@@ -40,7 +40,7 @@ None of the rejected ones was built, except where a figure is given.
 | Only gateways write definitions, and mergers wait for them | History would stop with the gateways, and the bins that refill an emptied store would come first. |
 | Send mergers the requests, so that they write whole definitions | A request has the area as text, and every merger would hold a second copy of each. |
 | The definition in each file of bins | It would be written 288 times a day. |
-| Keep `_deleted`, a file for each query | Standing queries need the same record, and a million files are too many. Deleting 100,000 took over a minute. PRUNE |
+| Keep `_deleted`, a file for each query | Standing queries need the same record, and a million files are too many. Deleting 100,000 took over a minute. It now takes 15 s, on four busy cores. |
 | Count deleted queries against their token | "Delete one, and make another" would be refused at the limit for a quarter of an hour. |
 | A row of bins that says "suspended" | It would enter users' SQL, and pass for a recorded bin in every check. |
 
@@ -48,7 +48,7 @@ None of the rejected ones was built, except where a figure is given.
 
 - A deleted query's area stays in the store with its history, packed. Its token was already charged for its whole request.
 - A merger lists `_queries` twice and reads the indexes that meet its keys, each time that it writes. A gateway no longer lists anything while the queries do not change.
-- A remake may take a quarter of a merger's limit, frames included. It had a sixth for its rows, and no bound for frames. CHURN
+- A remake may take a quarter of a merger's limit, frames included. It had a sixth for its rows, and no bound for frames. With 4,200 long roads that came and went while the store was away, a restarted merger of 400 MB peaked at 383 MB under 0.9.0, and now at 250 MB. Their bins were back after 41 s and 24 s. That is one run each, on real processes.
 
 ## Wrong guesses
 

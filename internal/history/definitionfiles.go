@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"iter"
+	"maps"
 	"math"
 	"path"
 	"slices"
@@ -74,6 +75,7 @@ func compareEntries(a, b entry) int {
 
 // An index is the entries of some files, by query and then the newest first.
 type index struct {
+	keeps   func(first uint64) bool // chooses the entries, unless it is nil
 	files   []*definitionsFile
 	entries []entry
 }
@@ -116,16 +118,20 @@ func (h *History) listDefinitions(ctx context.Context) (files []*definitionsFile
 	return files, err
 }
 
-// withIndex calls use with the entries of the queries that have had a generation in some range, and perhaps others.
-// It starts again whenever a compaction has removed a file meanwhile.
-func (h *History) withIndex(ctx context.Context, from, through uint64, use func(*index) error) error {
+// withIndex calls use with the entries of the files that may have any of some first generations, which are in order. With nil it reads all files.
+// If it is to keep only those, the rest take no memory. It starts again whenever a compaction has removed a file meanwhile.
+func (h *History) withIndex(ctx context.Context, generations []uint64, only bool, use func(*index) error) error {
+	want := selection{generations: generations}
 	const mostTries = 20
 	err := fs.ErrNotExist
 	for tries := 0; errors.Is(err, fs.ErrNotExist) && tries < mostTries; tries++ {
 		x := &index{}
+		if only {
+			x.keeps = func(first uint64) bool { return want.hasAny(first, first) }
+		}
 		x.files, err = h.listDefinitions(ctx)
 		for _, f := range x.files {
-			if err == nil && f.first <= through && from <= f.last {
+			if err == nil && want.hasAny(f.first, f.last) {
 				err = h.readIndex(ctx, f, x)
 			}
 		}
@@ -138,7 +144,7 @@ func (h *History) withIndex(ctx context.Context, from, through uint64, use func(
 }
 
 func (h *History) withWholeIndex(ctx context.Context, use func(*index) error) error {
-	return h.withIndex(ctx, 0, math.MaxUint64, use)
+	return h.withIndex(ctx, nil, false, use)
 }
 
 // readIndex passes over a damaged file, so its standing queries are defined again.
@@ -159,7 +165,9 @@ func (h *History) readIndex(ctx context.Context, f *definitionsFile, x *index) e
 		if at > f.Size { // The file was cut short.
 			e.Row, e.Description = part{}, part{}
 		}
-		x.entries = append(x.entries, e)
+		if x.keeps == nil || x.keeps(e.First) {
+			x.entries = append(x.entries, e)
+		}
 	}
 	f.entries = len(entries)
 	return nil
@@ -282,7 +290,7 @@ func (h *History) forget(ctx context.Context, generations []uint64) (err error) 
 		forgotten[first] = true
 	}
 	for found := len(generations) > 0; found && err == nil; {
-		err = h.withIndex(ctx, slices.Min(generations), slices.Max(generations), func(x *index) error {
+		err = h.withIndex(ctx, slices.Sorted(maps.Keys(forgotten)), false, func(x *index) error {
 			files := map[*definitionsFile]bool{}
 			for _, e := range x.entries {
 				if forgotten[e.First] {

@@ -32,9 +32,11 @@ type Definition struct {
 	Query       *view.Query
 	Description *Deleted
 	DeletedMS   int64 // 0 while it stands
+
+	entry entry
 }
 
-func (d *Definition) entry() entry {
+func (d *Definition) newEntry() entry {
 	if d.Query == nil {
 		return entry{First: d.Description.FirstGeneration, Last: d.Description.Generation, IDHash: hashOfID(d.Description.ID), DeletedMS: d.DeletedMS}
 	}
@@ -85,12 +87,19 @@ func (h *History) AddDefinitions(ctx context.Context, all []Definition) error {
 	if len(all) == 0 {
 		return nil
 	}
-	slices.SortFunc(all, func(a, b Definition) int { return compareEntries(a.entry(), b.entry()) })
-	all = slices.CompactFunc(all, func(a, b Definition) bool { return a.entry().First == b.entry().First })
-	return h.withIndex(ctx, all[0].entry().First, all[len(all)-1].entry().First, func(x *index) error {
+	for i := range all {
+		all[i].entry = all[i].newEntry()
+	}
+	slices.SortFunc(all, func(a, b Definition) int { return compareEntries(a.entry, b.entry) })
+	all = slices.CompactFunc(all, func(a, b Definition) bool { return a.entry.First == b.entry.First })
+	generations := make([]uint64, len(all))
+	for i := range all {
+		generations[i] = all[i].entry.First
+	}
+	return h.withIndex(ctx, generations, true, func(x *index) error {
 		w := definitionsWriter{History: h}
 		for _, d := range all {
-			e := d.entry()
+			e := d.entry
 			stored := x.of(e.First)
 			var row, description []byte
 			if d.Query != nil && (stored.row == nil || d.takesOverFrom(stored.row)) {
@@ -183,7 +192,7 @@ func (h *History) NoteGone(ctx context.Context, census Census) error {
 	if err != nil || len(gone) == 0 {
 		return err
 	}
-	return h.withIndex(ctx, gone[0], gone[len(gone)-1], func(x *index) error { // A row may have been released since the first look.
+	return h.withIndex(ctx, gone, true, func(x *index) error { // A row may have been released since the first look.
 		w := definitionsWriter{History: h}
 		for _, first := range gone {
 			if e := x.of(first).newest; e != nil && e.DeletedMS == 0 {

@@ -5,13 +5,20 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
 // A Releaser finds the deleted queries whose rows the coordinators no longer need to keep. Every gateway runs one, and they agree on nothing.
 type Releaser struct {
 	defined map[string]bool // by row, so that one which waits for its bins is not stored again and again
-	idleAt  int64           // the revision at which there was last nothing to do
+	idle    progress        // of the last view in which there was nothing to do
+}
+
+// While both of these stay, no row has come or been finished. So a node with a million rows need not look at each every second.
+type progress struct {
+	rows     int
+	recorded reading.Second
 }
 
 // A Release is one round of a Releaser's work.
@@ -26,7 +33,8 @@ func (r Release) Empty() bool { return len(r.deleted) == 0 }
 // Next chooses a round's work. It does not use the store.
 func (r *Releaser) Next(v *view.View) (round Release) {
 	const mostRows = 10_000 // in one request
-	if v.Revision == r.idleAt {
+	at := progress{len(v.Deleted), v.Cluster.Recorded}
+	if at == r.idle {
 		return round
 	}
 	maps.DeleteFunc(r.defined, func(id string, _ bool) bool { return v.Deleted[id].Query == nil })
@@ -42,8 +50,9 @@ func (r *Releaser) Next(v *view.View) (round Release) {
 			round.deleted = append(round.deleted, d)
 		}
 	}
+	r.idle = progress{}
 	if round.Empty() {
-		r.idleAt = v.Revision
+		r.idle = at
 	}
 	slices.Sort(round.finished)
 	return round

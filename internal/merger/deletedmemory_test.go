@@ -2,7 +2,9 @@ package merger
 
 import (
 	"errors"
+	"maps"
 	"runtime"
+	"slices"
 	"testing"
 	"weak"
 
@@ -70,11 +72,15 @@ func TestDeletedQueriesThatWaitForTheStoreStayWithinAMergersMemory(t *testing.T)
 	before := heapBytes()
 	w.outage("a", 1)
 	w.run(10)
-	if held := heapBytes() - before + bytesOfDeleted(&w.view); held > limit || refused == 0 || len(all) == 0 {
+	if held := heapBytes() - before + w.hosts["a"].merger.deleted.bytes; held > limit || refused == 0 || len(all) == 0 {
 		t.Errorf("it restarts with no query left, and takes %d MB for %d deleted ones; %d were refused", held>>20, len(all), refused)
 	}
 	w.files.Before = nil
 	w.run(200)
+	w.change(&view.Update{Deleted: view.Changes[string, view.Deleted]{Drop: slices.Collect(maps.Keys(w.view.Deleted))}})
+	if w.run(1); w.room().MemoryUsed != 0 {
+		t.Errorf("%d bytes are taken once the rows are released", w.room().MemoryUsed)
+	}
 	for i, r := range all {
 		if got, err := w.historyOf(r, firstBins[i], firstBins[i]+5); err != nil || !got.Complete() {
 			t.Fatalf("%s has %+v (%v)", r.ID, got, err)

@@ -31,10 +31,22 @@ func (c *Config) checkGrid(cells int) error {
 	return nil
 }
 
-// bytesOfDeleted is what the rows of deleted queries take, with a recorder's outline of each.
-func bytesOfDeleted(v *view.View) (bytes int) {
-	for _, d := range v.Deleted {
-		bytes += d.Bytes() + query.EmptySize
+// deletedRows is the bytes that the rows of deleted queries take, with a recorder's outline of each.
+type deletedRows struct {
+	byID  map[string]int
+	bytes int
+}
+
+func (r *deletedRows) apply(changes view.Changes[string, view.Deleted]) {
+	if r.byID == nil {
+		r.byID = map[string]int{}
 	}
-	return bytes
+	for _, id := range changes.Drop {
+		r.bytes -= r.byID[id]
+		delete(r.byID, id)
+	}
+	for id, d := range changes.Put {
+		bytes := d.Bytes() + query.EmptySize
+		r.bytes, r.byID[id] = r.bytes+bytes-r.byID[id], bytes
+	}
 }

@@ -114,6 +114,7 @@ type Merger struct {
 	unknownPast bool                   // as the engines take it
 
 	budget  *budget.Scheduler
+	deleted deletedRows
 	planned reading.Second // after whose seal the queries were last placed
 }
 
@@ -185,9 +186,8 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		e.recorder.NoteDeleted(u.Deleted.Put)
 		e.applyQueries(u.Queries, sealed)
 	}
-	if len(u.Deleted.Put)+len(u.Deleted.Drop) > 0 {
-		m.budget.SetAside(bytesOfDeleted(v))
-	}
+	m.deleted.apply(u.Deleted)
+	m.budget.SetAside(m.deleted.bytes)
 	regraced := m.applyGraces()
 	layoutsChanged := m.applyMasks(u.Groups.Put) || regraced || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
 	m.outbox.SetMaskChanges(now, m.allMaskChanges(), v)

@@ -21,5 +21,5 @@ With 5,700, bins were still missing 120 s later. No fix was tried for that, or f
 **Tests.** `TestADeletedQueryThatWaitsForTheStoreIsNotKeptCompiled` in internal/merger, and `TestDeletedQueriesAreMendedAsManyAtATimeAsThereIsRoomFor` in internal/gateway/ask.
 
 **How it ended.** By [one rule](../inputs-of-history.md). A deleted query's row counts in the merger's budget, and so against admission: new queries are refused before the rows outgrow anything.
-A remake reads only as many seconds at a time as its room holds, counting a share for each cell of each frame that it opens. CHURN
+A remake reads only as many seconds at a time as its room holds, counting a share for each cell of each frame that it opens. [The journal](../inputs-of-history.md#costs) has a run.
 The test added queries past the coordinators, which would now have refused them. It is replaced by one that admits by their rule, counts the rows that the merger shares with the test, and also demands every query's bin once the store is back.
