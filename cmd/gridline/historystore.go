@@ -125,8 +125,11 @@ func (w *storeWatcher) keepOwning(ctx context.Context, isGateway bool) {
 			w.marked.Shut(succession.ErrHandedOver(successor))
 		default:
 			w.marked.Shut(nil)
-			if isGateway && succession.Renew(ctx, w.store, cluster.ID) == nil && time.Since(describedAt) > describeEvery && succession.Describe(ctx, w.store, cluster) == nil {
+			if isGateway && time.Since(describedAt) > describeEvery && succession.Describe(ctx, w.store, cluster) == nil {
 				describedAt = time.Now()
+			}
+			if !describedAt.IsZero() { // The next cluster takes a renewal to mean that the description is there.
+				_ = succession.Renew(ctx, w.store, cluster.ID)
 			}
 		}
 		if !load.SleepUntil(ctx, time.Now().Add(succession.RenewEvery(w.store))) {

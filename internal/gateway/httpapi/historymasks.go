@@ -73,6 +73,9 @@ func (b *backend) lostMasks(stored []history.StoredMask) ([]control.Mask, error)
 func (h *historyHandlers) storeMasks(kept *history.History) ([]history.StoredMask, error) {
 	unsure := h.backend.masksUnsure()
 	stored, err := kept.StoredMasks(h.ctx)
+	if err == nil && (unsure != 0 || !h.masksCompared.Load()) {
+		err = h.continueAgain(kept)
+	}
 	if err == nil {
 		err = h.backend.catchUp(h.ctx) // after the listing, or a new mask would pass for a lost one
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/history/succession"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -176,5 +177,24 @@ func TestAWindowIsIncompleteWhereOnlyAdoptedBinsHaveItsReadings(t *testing.T) {
 		if r.must(err); a.Status != api.Incomplete || math.Abs(a.Covered-10/float64(window)) > 1e-9 {
 			t.Errorf("%+v", a)
 		}
+	}
+}
+
+func TestAMoveThatOnlyTheStoreKnowsOutlastsASnapshotOfTheWholeCluster(t *testing.T) {
+	r := newHarness(t, 0)
+	r.view.Cluster.MasksUnsure = testStart
+	later := r.view.Cluster
+	later.Succession = view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old", Until: 5}}, Move: view.Span{From: 7, Through: 9}}
+	r.must(succession.Describe(t.Context(), &r.files, &later))
+	r.start()
+	for deadline := time.Now().Add(20 * time.Second); r.gateways[0].masksUnsure() != 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the masks stay unsure")
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if got := r.view.Cluster.MovedBy(); got != 10 {
+		t.Errorf("the senders have moved by %d", got)
 	}
 }

@@ -105,6 +105,20 @@ func (h *historyHandlers) takeOver(ctx context.Context, t *succession.Takeover, 
 	return done, h.backend.catchUp(ctx)
 }
 
+// continueAgain tells the coordinators of a move that only the store knows, as after a snapshot from before it. Its seconds are hidden like a mask's.
+func (h *historyHandlers) continueAgain(kept *history.History) error {
+	known, err := inspect(h.backend, func(node.Now) bool { return h.backend.View().Cluster.MovedBy() != 0 })
+	if known || err != nil {
+		return err
+	}
+	stored, err := succession.Described(h.ctx, h.store, kept.Cluster)
+	if len(stored.Earlier) == 0 || err != nil {
+		return err
+	}
+	_, err = h.backend.control.Call(h.ctx, &control.Request{Succession: &stored})
+	return err
+}
+
 func refusalOfTakeover(err error, cluster string) error {
 	refusal, isRefusal := errors.AsType[succession.Refusal](err)
 	switch {

@@ -20,7 +20,7 @@ type Meant struct {
 func checkMeant(ctx context.Context, q *view.Query, generation uint64) error {
 	if !access.PrincipalOf(ctx).Owns(q.Owner) {
 		return notOwner(q.ID)
-	} else if generation != 0 && !(control.QueryRef{Key: generation}).Names(q) {
+	} else if generation != 0 && generation != q.HistoryKey() && !(control.QueryRef{Key: generation}).Names(q) {
 		return refuse(http.StatusConflict, "query.generation", "%q is now another query's, so that was left as it is", q.ID)
 	}
 	return nil

@@ -81,6 +81,15 @@ func Describe(ctx context.Context, s store.Store, c *view.Cluster) error {
 	return err
 }
 
+// Described returns what Describe has stored of a cluster.
+func Described(ctx context.Context, s store.Store, cluster string) (of view.Succession, _ error) {
+	owner, err := listOwner(ctx, s, cluster)
+	if err == nil {
+		err = owner.decode(ctx, earlierFile, &of)
+	}
+	return of, err
+}
+
 func write(ctx context.Context, s store.Store, name string, of *view.Succession) error {
 	text, err := json.Marshal(of)
 	if err != nil {
