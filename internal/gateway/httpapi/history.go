@@ -305,11 +305,14 @@ func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, field
 		return nil, 0, err
 	}
 	found, err = h.standing(ctx, fields.queries, r.Queries, selector)
-	if r.Generation == 0 || err == nil && hasHad(&found[0].Query, r.Generation) {
+	stands := r.Generation != 0 && err == nil && hasHad(&found[0].Query, r.Generation)
+	if r.Generation == 0 || stands && found[0].Continues.Key == 0 {
 		return found, untilMS, err
 	}
 	d, err := h.findDeleted(ctx, fields.prefix+"generation", r.Queries[0], r.Generation)
-	if err != nil {
+	if stands && !hasLeft(&found[0].Query, d) {
+		return found, untilMS, nil
+	} else if err != nil {
 		return nil, 0, err
 	}
 	q := gateway.Query{Digest: d.Digest, BBox: d.BBox, Query: view.Query{
@@ -334,10 +337,12 @@ func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, field
 
 // hasHad reports whether a generation of a query's id is this query's, before or after some change.
 func hasHad(q *view.Query, generation uint64) bool {
-	if q.Continues.Key != 0 && generation == q.FirstKey() && generation != q.Key { // That is of the bins which it had before its restore.
-		return generation == q.Continues.Key
-	}
 	return generation == q.HistoryKey() || q.FirstKey() <= generation && generation <= q.Key
+}
+
+// hasLeft reports whether a deleted history is the one that a query had of its own, before a restore gave it another.
+func hasLeft(q *view.Query, d *history.Deleted) bool {
+	return d != nil && d.FirstGeneration >= q.FirstKey() && d.FirstGeneration != q.HistoryKey()
 }
 
 // standing returns copies of the queries with some ids, which must all keep history. Without ids it returns all that do and that match.

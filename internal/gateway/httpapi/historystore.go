@@ -73,7 +73,7 @@ func (h *historyHandlers) removeHistory(ctx context.Context, in *struct {
 	d, err := h.findDeleted(ctx, "query.generation", in.ID, in.Generation)
 	q, _ := inspect(h.backend, func(node.Now) *gateway.Query { return h.backend.standingQuery(in.ID) })
 	switch {
-	case q != nil && hasHad(&q.Query, in.Generation):
+	case q != nil && hasHad(&q.Query, in.Generation) && !hasLeft(&q.Query, d):
 		return nil, refuse(http.StatusConflict, "query.generation", "query %q still exists; delete it first", in.ID)
 	case err != nil:
 		return nil, err
