@@ -49,4 +49,6 @@ A row that its restore had hidden behind a doubt is dropped by the next compacti
 Finding a query by its id, for backups of 0.7.0, is in `history/generations.go`. And `backup/history.go` still matches queries by what they count.
 Tests of copying, of idle time and of merging two clusters went with them. Those of what stays now restore without copying.
 
+**A stop beyond the retention** still leaves its middle without bins: after 60 s with a retention of 20 s, five bins of 5 s. Mergers skip those on purpose, since a leap of the clocks looks the same. No reading is lost, and the manual now says so.
+
 **Measured,** on four shared cores, once each: a restore of 20,000 queries with their history took 10 s, against 4.5 s with `--no-history`. The size of the history adds nothing, since only its last day is read. A restore of one query took 0.2 s.

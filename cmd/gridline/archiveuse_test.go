@@ -88,6 +88,7 @@ func TestImportedReadingsCountOnceInQuestionsAndOutliveTheirCluster(t *testing.T
 	edit(`"all":{`, `"town":{`)
 	for range 2 {
 		next.says("restore "+backup, "1 queries have their history.*is read from the store's folder")
+		next.says("history list", "No history of a deleted query")
 		next.says("history town"+hours, once)
 		next.says("query ask"+hours, once)
 	}

@@ -150,11 +150,17 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint
 	}
 	if exists && q.Changed == nil {
 		drop(b, old, created)
-	} else if exists && old.KeepsHistory() && old.HistoryKey() != q.HistoryKey() { // A restore gives it another history, and its own ends.
+	} else if exists && old.HistoryKey() != q.HistoryKey() && c.hasBins(old, created) { // A restore gives it another history, and its own ends.
 		keepRow(b, view.Deleted{Query: old, AtMS: created})
 	}
 	b.Queries.Put(&q)
 	return control.PutResult{IsNew: true, Key: q.Key, Created: q.Created, FirstEnd: q.FirstEnd}
+}
+
+// hasBins reports whether a query's first bin has ended by some time. A restore registers each query just before it gives it a history.
+func (c *Catalog) hasBins(q *view.Query, millis int64) bool {
+	bin := reading.Second(c.City.HistoryBinS)
+	return q.KeepsHistory() && q.FirstBin(bin)+bin <= reading.SecondOf(millis)
 }
 
 // nextKey gives out a key at some time. A leader cannot tell whether its store is a snapshot, after which others gave out keys
