@@ -73,11 +73,13 @@ func (t *Takeover) Plan(ctx context.Context) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	asked := time.Now()
 	if runs, err := owner.stillRuns(ctx); err != nil {
 		return nil, err
 	} else if runs {
 		return nil, refusef("cluster %s still runs, and owns that history: stop it first, or restore with --no-history", owner.cluster)
 	}
+	t.Now += reading.Second(time.Since(asked) / time.Second) // Nobody owned the history during that wait either.
 	if err := t.addFolder(ctx, p, owner.cluster); err != nil {
 		return nil, err
 	}
