@@ -72,8 +72,8 @@ func TestImportedReadingsCountOnceInQuestionsAndOutliveTheirCluster(t *testing.T
 	const once = `ok +3601 +10\.0 .*ok +3600 +10\.0 `
 	o.says("history all"+hours, once)
 	o.says("query ask"+hours, once)
-	o.says("query ask --heading north"+hours, `OBSERVED %\n[^\n]*empty +0 +0\n`)
-	o.says("query ask --class bus"+hours, `OBSERVED %\n[^\n]*empty +0 +0\n`)
+	o.says("query ask --heading north"+hours, `OBSERVED % +WITHOUT HEADING [^\n]*\n[^\n]*empty +0 +0 +3601 `)
+	o.says("query ask --class bus"+hours, `OBSERVED % +WITHOUT CLASS [^\n]*\n[^\n]*empty +0 +0 +3601 `)
 	o.says("backup "+backup, "1 queries")
 	edit := func(old, new string) {
 		check(t, os.WriteFile(backup, bytes.Replace(must(os.ReadFile(backup)), []byte(old), []byte(new), 1), 0o600))
