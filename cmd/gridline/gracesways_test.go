@@ -50,7 +50,7 @@ func startAgency(g *graceTest, behind time.Duration) *agency {
 		w.Write(text)
 	}))
 	g.t.Cleanup(server.Close)
-	a.bridge = g.Command("gtfs --every 1s " + server.URL)
+	a.bridge = g.Command("gtfs --speed-unit mps --every 1s " + server.URL)
 	return a
 }
 
