@@ -60,7 +60,8 @@ type process struct {
 // A lack is a gateway's gap or incomplete answer.
 type lack struct {
 	process
-	at time.Duration
+	at           time.Duration
+	patientUntil *time.Duration
 }
 
 type episode struct {
@@ -122,11 +123,20 @@ func (g *rulingGateway) noteGaps(now node.Now) {
 		g.witness, err = g.gateway.Subscribe(now, gateway.Subscription{})
 		must(err)
 	}
+	switch elapsed := g.cluster.Elapsed(); {
+	case !g.gateway.Isolated():
+		*g.patientUntil = min(*g.patientUntil, elapsed)
+	case now.Mono-g.isolatedAt > 3*s:
+		g.patientUntil = new(elapsed + 9*s)
+		fallthrough
+	default:
+		g.isolatedAt = now.Mono
+	}
 	var events [1]gateway.Event
 	for e := &events[0]; g.witness.Read(events[:]) > 0; {
 		for end := e.GapFrom; e.Gap != "" && e.Gap != gateway.Expired && end <= e.Answer.End; end += reading.Second(e.Query.Refresh) {
 			w := window{e.Query.Key, end}
-			g.cluster.lacks[w] = append(g.cluster.lacks[w], lack{process{g.machine.Name, g.run}, g.cluster.Elapsed()})
+			g.cluster.lacks[w] = append(g.cluster.lacks[w], lack{process{g.machine.Name, g.run}, g.cluster.Elapsed(), g.patientUntil})
 		}
 	}
 }
@@ -257,7 +267,7 @@ func (c *cluster) checkWindows(rule *alert.Rule, q *query) {
 	for end := q.row.FirstEnd; end <= c.dueThrough; end += reading.Second(q.row.Refresh) {
 		w, endMS := window{q.row.Key, end}, end.Millis()
 		told := slices.ContainsFunc(c.missed[rule.ID], func(span [2]int64) bool { return span[0] <= endMS && endMS <= span[1] })
-		lacked := slices.ContainsFunc(c.lacks[w], func(l lack) bool { return c.heldUntil[l.process] >= l.at })
+		lacked := slices.ContainsFunc(c.lacks[w], func(l lack) bool { return c.heldUntil[l.process] >= max(l.at, *l.patientUntil) })
 		if c.answers[w] == nil || c.doubted[w] || told || lacked || len(c.heldFrom) == 0 || c.arrived[w] < c.heldFrom[0] {
 			state = rule.Start()
 			continue

@@ -42,7 +42,7 @@ var alertBugs = []mutants.Bug{
 		"for _, rule := range r.rules { if rule.retiredMS == 0 { rule.progressSaved = rule.progressChanged } }"),
 	bug("the-tail-overtakes-the-pages", "gateway/alert/ruler", "func (s *shard) first() []*entry {", "if len(s.tail) > 0 { return s.tail }"),
 	bug("a-failed-post-counts-as-taken", "gateway/alert/ruler", "\t\tfailure := \"\"", "err = nil"),
-	bug("an-owner-judges-its-own-gaps", "coordinator", "m := l.registry.ByName[holder.Gateway]", "if m != nil && m.Run == holder.Run && m.Alive(now) { return true }"),
+	bug("an-owner-judges-its-own-gaps", "gateway/alert/ruler", "func (r *Ruler) holdsGaps(now node.Now) bool {", "return false"),
 }
 
 // alerting is the part of a cluster that has rules.
@@ -94,7 +94,7 @@ func (c *cluster) ownersInTurmoil() {
 		switch {
 		case over || c.holderOfAlerts.Term == 0:
 		case c.Chance(0.5):
-			c.inject(pick[fault](c, crash, powerLoss, pause, cutOff, cutFrom(view.Merger), cutFrom(view.Coordinator)), c.machine(c.holderOfAlerts.Gateway), c.Between(s, 25*s))
+			c.inject(pick[fault](c, crash, powerLoss, pause, cutOff, cutFrom(view.Merger), cutFrom(view.Merger), cutFrom(view.Coordinator)), c.machine(c.holderOfAlerts.Gateway), c.Between(s, 25*s))
 		case c.Chance(0.2):
 			c.inject(killRole, c.leader(), c.Between(s, 30*s))
 		case c.Chance(0.3) && c.term.Holds():
@@ -155,10 +155,13 @@ type rulingGateway struct {
 	ruler   *ruler.Ruler
 	now     node.Now
 	witness *gateway.Subscriber
+
+	isolatedAt   time.Duration  // when it last was
+	patientUntil *time.Duration // for so long after it lost the mergers, it must leave its gaps to a later owner
 }
 
 func (c *cluster) withRuler(m *machine, env node.Env) node.Role {
-	g := &rulingGateway{Role: m.gateway, Env: env, cluster: c, machine: m, run: m.self.Run, gateway: m.gateway}
+	g := &rulingGateway{Role: m.gateway, Env: env, cluster: c, machine: m, run: m.self.Run, gateway: m.gateway, patientUntil: new(time.Duration)}
 	g.ruler = ruler.New(ruler.Config{Gateway: m.Name, Log: c.logOf(m), Store: c.outboxes, LongOutbox: 8}, g)
 	return g
 }

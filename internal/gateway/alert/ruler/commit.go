@@ -24,7 +24,7 @@ const (
 	// A new owner judges the windows after the checkpoint again, and gateways keep five minutes of them.
 	// A hold time keeps the checkpoint back until its state is saved.
 	checkpointEvery = 5 * time.Second
-	saveHoldsWithin = 30 * time.Second
+	longestUnsaved  = 30 * time.Second
 
 	afterRefusal = 2 * time.Second
 	// confirmedFor is how long the leader's word that the term goes on is good for a post.
@@ -90,6 +90,11 @@ func (s *shard) saveWithin(now node.Now, d time.Duration) int64 {
 		s.await(now.Mono+d, s.rule.through)
 	}
 	return s.version
+}
+
+// saveSoon is saveWithin for a change that a new owner could make again from the answers.
+func (s *shard) saveSoon(now node.Now) int64 {
+	return s.saveWithin(now, min(longestUnsaved, s.rule.ruler.seen.retention/5))
 }
 
 func (s *shard) await(due time.Duration, safe mark) {

@@ -123,7 +123,7 @@ func after(entries []*entry, seq int64) []*entry {
 func (s *shard) forgetSent(now node.Now) {
 	sent := s.rule.sent[s.index]
 	s.tail = after(s.tail, sent)
-	version := s.saveWithin(now, saveHoldsWithin)
+	version := s.saveSoon(now)
 	if s.head != nil {
 		s.head = after(s.head, sent)
 		if len(s.head) == 0 {

@@ -190,7 +190,7 @@ func (w *rule) move(now node.Now, s *shard, x *match, to alert.State, subject al
 		x.raisedSeq = s.enqueue(now, to.Raising(alert.SpeedAlert, x.Subject)).Seq
 	}
 	if !same || from.Data != to.Data || to.Holds() {
-		s.saveWithin(now, saveHoldsWithin)
+		s.saveSoon(now)
 	}
 	w.trackOutage(now, x)
 }

@@ -95,11 +95,12 @@ type news struct {
 
 // gatewayState is what the ruler last saw of the gateway.
 type gatewayState struct {
-	cluster  string
-	millis   int64 // the cluster's time
-	queries  int64 // their revision
-	memory   int
-	isolated bool
+	cluster   string
+	millis    int64 // the cluster's time
+	queries   int64 // their revision
+	memory    int
+	isolated  bool
+	retention time.Duration // of readings; no answer is kept for longer
 }
 
 // New returns a ruler that knows no rules yet.
@@ -134,7 +135,7 @@ func (r *Ruler) CatchUp(now node.Now) {
 		if v == nil {
 			return
 		}
-		r.seen = gatewayState{v.Cluster.ID, g.Millis(at), g.QueriesRevision(), g.Memory, g.Isolated()}
+		r.seen = gatewayState{v.Cluster.ID, g.Millis(at), g.QueriesRevision(), g.Memory, g.Isolated(), time.Duration(v.City.RetentionS) * time.Second}
 		term := v.TermOf(view.AlertDuty, r.Config.Gateway)
 		if term == r.ended {
 			term = 0
