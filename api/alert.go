@@ -31,7 +31,7 @@ type Rule struct {
 // The formats of a webhook.
 const (
 	PlainFormat        = "plain"        // Alertmanager's JSON, once in normal running
-	AlertmanagerFormat = "alertmanager" // from every gateway, and again each minute while it fires
+	AlertmanagerFormat = "alertmanager" // also again each minute while it fires
 	SlackFormat        = "slack"        // a message for Slack's incoming webhooks, once in normal running
 )
 

@@ -95,7 +95,8 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Many subscribers](many-subscribers.md) | One subscriber takes everything as Arrow columns. Thousands get keep-alives only while an answer is due. |
 | [Streams after an outage or a deletion](resumed-streams.md) | A merger answers every window that a gateway may still wait for, and a gateway that is behind repeats rather than skips. |
 | [Clocks behind a narrow link](narrow-link-clocks.md) | A seal that waited in a queue no longer sets the time back, unless the wall clock agrees. |
-| [Alerts](alerts.md) | An alert fires only on a sure breach and resolves only on a window that was observed. Every gateway judges, and one posts. |
+| [Alerts](alerts.md) | An alert fires only on a sure breach and resolves only on a window that was observed. |
+| [One owner for alerts](one-owner-for-alerts.md) | One gateway commits each transition with its entry in an outbox, and then posts it. |
 | [An export that outlives a kill](export.md) | Every answer goes at once to a log in CSV, from which the Parquet file is made. |
 | [The page and the demo](page.md) | The map draws on canvases, loads only what is in view, and never overstates a difference. |
 | [What the page may claim](what-the-page-claims.md) | Colours and ranks come from the gateway's verdicts, and the proved range is called rounding. |

@@ -31,6 +31,8 @@ jam is likeliest. The price is that a rule can fire on a part of its area. And a
 
 ## Who judges
 
+This section and the next are the design up to 0.9.0. [One owner](one-owner-for-alerts.md) has replaced it.
+
 | | for | against |
 |---|---|---|
 | the leading coordinator | one sender | it would need the answers, and alerts would stop with the coordinators |

@@ -77,11 +77,11 @@ groups:
           runbook: docs/runbook.md#gridlinehistorynotwritten
 
       - alert: GridlineWebhookFailing
-        expr: gridline_gateway_failing_webhooks > 0
+        expr: max(gridline_gateway_failing_webhooks) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot deliver the alerts of {{ $value }} rules."
+          summary: "The alerts of {{ $value }} rules are not being delivered."
           runbook: docs/runbook.md#gridlinewebhookfailing
 
   - name: Traffic

@@ -17,7 +17,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A deleted rule's alert was never resolved](a-deleted-rules-alert-was-never-resolved.md)
 - [A former member's frame for slots that had come back was refused, and the hand-off acknowledged](a-former-members-frames-contradicted-each-other.md) **A limit.**
 - [A change without a revision that lay at a gateway for under a second could undo a later one](a-short-pause-lets-a-late-request-through.md)
-- [A webhook that is down for long misses whole episodes](a-full-queue-drops-alerts.md) **Open.**
+- [A webhook that is down for long misses whole episodes](a-full-queue-drops-alerts.md)
 - [`replace-group` gives up a log's last saved readings, even if its members return with their disks](replace-group-gives-up-the-last-seconds.md)
 - [Saved readings are lost with two of a group's three disks](two-lost-disks-lose-readings.md) **A limit.**
 - [A stand-in was seated on the machine of another member, and one lost disk lost readings](a-stand-in-shared-a-machine.md)
@@ -169,7 +169,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A new log claimed slots that a destination still had, if the coordinators had lost the transfer](a-forgotten-transfer-is-not-waited-for.md)
 - [A new log began inside the old one's seconds, because the clocks were behind](a-new-log-began-by-clocks-that-were-behind.md)
 - [Clocks that were behind went unnoticed if the mergers had restarted](clocks-behind-beside-restarted-mergers.md)
-- [An alert that was posted without the coordinators stays firing if its gateway then dies](an-unsaved-alert-dies-with-its-gateway.md) **Open.**
+- [An alert that was posted without the coordinators stays firing if its gateway then dies](an-unsaved-alert-dies-with-its-gateway.md)
 - [A gateway that returned ended a jam at Alertmanager with the backlog of a replaced rule](old-pages-of-a-replaced-rule-ended-a-jam.md)
 - [A gateway that returned left an old jam firing at Alertmanager](half-a-shelved-episode-was-withdrawn.md)
 - [Alertmanager showed ended jams for minutes while a backlog was replayed](a-slow-replay-showed-ended-jams.md)
@@ -325,7 +325,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A gateway that had been unplugged posted a false alarm on its return](an-unplugged-gateway-posted-a-false-alarm.md)
 - [A gateway that was paused resolved a later jam at Alertmanager](a-paused-gateway-replays-a-resolution.md)
 - [A gateway that restarted resolved an alarm that had never fired](an-alarm-was-resolved-without-having-fired.md)
-- [A resolution that is held up after it was posted ends a later jam at Alertmanager](a-resolution-in-flight-ends-a-later-jam.md) **Open.**
+- [A resolution that is held up after it was posted ends a later jam at Alertmanager](a-resolution-in-flight-ends-a-later-jam.md)
 - [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md)
 - [Queries that were restored ahead of a move had an empty history until it](an-early-restore-emptied-the-overlap.md)
 - [Parts of an overlap of two clusters passed for empty](an-overlap-can-pass-for-empty.md)

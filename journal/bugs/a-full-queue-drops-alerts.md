@@ -1,6 +1,6 @@
 # A webhook that is down for long misses whole episodes
 
-Fixed while the gateways that have shelved them keep their folders. **Open** for the cases under "What is left". Lost data.
+Fixed, as far as any node can. Lost data.
 
 **Found by** a review of the manual, which promised delivery at least once on one page and admitted the loss on another.
 
@@ -8,7 +8,7 @@ Fixed while the gateways that have shelved them keep their folders. **Open** for
 
 **Cause.** What waits was kept only in the gateways' memory, and in one record at the coordinators that is written whole at each change. Both need a bound.
 
-**Fix.** What was dropped now goes on a shelf: compressed pages in the gateway's folder. Every gateway evaluates every rule, so each has a copy. A page is synced before the record that no longer has its episodes is saved.
+**The fix of 0.9.0.** What was dropped now goes on a shelf: compressed pages in the gateway's folder. Every gateway evaluates every rule, so each has a copy. A page is synced before the record that no longer has its episodes is saved.
 Only episodes that have ended go there, so a page that is read much later leaves nothing firing. Pages are posted before what is newer, and after the earlier episodes of the same alert.
 Alerts that fire and awaited resolutions are no longer dropped beyond 500,000 either. The number of matches bounds them.
 
@@ -21,11 +21,17 @@ Alerts that fire and awaited resolutions are no longer dropped beyond 500,000 ei
 
 **Cost.** Receipts cover the newest 64 notifications, so after a long outage each gateway may repeat the backlog. A rule's new alerts wait behind its pages. A page of a rule for one query takes a block of the disk for 16 episodes.
 
-**What is left.**
+**What that left.**
 
 - Every gateway that has shelved an episode loses its folder before the webhook is back. That may be only one: a gateway that restarts goes on from the saved record, which lacks what another has shelved.
   The store of history would outlast that where it is shared, but needs a way to hand a lost gateway's pages to another.
 - The disk is nearly full, and 32 MB of pages wait in memory, or the gateway restarts meanwhile. Further episodes are dropped, with an error in the log.
 - What a deleted rule owes is still given up after a day, or sooner if its room is needed.
 
-**Test.** `TestEveryEpisodeWaitsForAWebhookThatIsDown` and `TestEveryEpisodeOfEveryMatchWaitsForAWebhookThatIsDown` in internal/gateway/alert. `TestWhatOverflowsAQueueOutlastsItsGateway` in internal/gateway/httpapi, where `TestWhatOverflowsAQueueOutlastsItsGatewaysDisk` and `TestWhatADeletedRuleOwesOutlastsTheNeedForItsRoom` are expected to fail. So is `TestEveryEpisodeOutlastsARestartWithAFullDisk`.
+**Fix.** With [one owner](../one-owner-for-alerts.md), the pages are in the store of history, and the rule's record names them. No gateway's folder has any. A deleted rule keeps its pages, and is never given up for its room: the new rule is refused.
+
+**What no node can do.** Alerts keep coming, and every room is finite. So if the webhook and the store are both away without end, something must be dropped. Not judging would lose the same alerts, since answers are kept for five minutes, and would not even count them.
+Only whole episodes go, of which the receiver has heard nothing. Their count and span are committed in the same record, and one notice gives them. For the same reason a rule that its owner has deleted is tried for a day and no longer, as the manual says.
+
+**Test.** In internal/gateway/httpapi, `TestALongOutboxOutlastsItsGatewayAndItsRule` replaces the tests of a lost disk and of a deleted rule, and `TestDeletedRulesThatCannotSendTheirResolutionsAreLimited` shows the refusal.
+In internal/gateway/alert/ruler, `TestWithoutWebhookAndStoreOneNoticeCountsWhatIsDropped` shows that each episode is delivered or counted, and `TestADeletedRuleIsTriedForADay` the other limit.

@@ -42,6 +42,7 @@ type committer struct {
 
 	nextWrite, nextShards, nextCheckpoint time.Duration
 
+	nextProgress    int // the rules take turns
 	checkpoints     int
 	checkpointAt    time.Duration // when the view last had a new one
 	confirmedUntil  time.Duration
@@ -204,9 +205,10 @@ func (r *Ruler) addCheckpoint(now node.Now, w *write) {
 
 // addProgress also removes the retired rules that owe nothing.
 func (r *Ruler) addProgress(w *write) {
-	for _, rule := range r.rules {
+	for i := 0; i < len(r.rules) && w.bytes < bytesPerWrite/2; i++ {
+		r.nextProgress = (r.nextProgress + 1) % len(r.rules)
+		rule := r.rules[r.nextProgress]
 		switch changed := rule.progressChanged; {
-		case w.bytes >= bytesPerWrite/2:
 		case changed > rule.progressSaved:
 			w.put(rule.progressKey(), encode(progress{rule.sent, rule.failure, rule.retiredMS}))
 			w.done = append(w.done, func() { rule.progressSaved = changed })

@@ -42,6 +42,9 @@ func (r *Ruler) read(now node.Now) bool {
 		w.through = latest(w.through, through)
 		if len(events) == eventsPerRead {
 			r.markReadable(w)
+		} else if w.checkDue {
+			w.checkDue = false
+			r.checkQueries(now, w)
 		}
 		judged += len(events) + 1
 	}
@@ -95,7 +98,7 @@ func standingQuery(g *gateway.Gateway, id string) *gateway.Query {
 
 // checkQueries deals with the queries that have left. A rule that names its query lacks data, and a selector drops its match.
 func (r *Ruler) checkQueries(now node.Now, w *rule) {
-	if w.swept == r.seen.queries || w.subscriber == nil {
+	if w.swept == r.seen.queries || w.subscriber == nil || r.seen.millis == 0 {
 		return
 	}
 	w.swept = r.seen.queries

@@ -122,7 +122,7 @@ func (r *Ruler) load(now node.Now, records map[string][]byte) {
 			r.retire(now, w)
 		}
 	}
-	r.nextTick = now.Mono
+	r.loadedAt, r.nextTick = now.Mono, now.Mono
 	if r.term != 0 {
 		r.Log.Info("owning the alerts", "term", r.term, "rules", len(r.rules))
 	}

@@ -39,6 +39,7 @@ type rule struct {
 
 	subscriber *gateway.Subscriber
 	readable   bool
+	checkDue   bool  // its queries are looked up once it has read their last answers
 	through    mark  // every window up to it has been judged
 	swept      int64 // the revision of the queries that the matches are known to agree with
 	retiredMS  int64 // when it was deleted or replaced, or 0
@@ -220,11 +221,12 @@ func (r *Ruler) retire(now node.Now, w *rule) {
 	w.endEmptyOutages(now)
 }
 
-// keepRetired is how long a deleted rule's webhook is tried.
-const keepRetired = 24 * time.Hour
+// A deleted rule's webhook is tried for keepRetired. The cluster may have been down for that time, so each owner tries for a while.
+const keepRetired, ownerTries = 24 * time.Hour, 5 * time.Minute
 
 func (r *Ruler) giveUpIfOld(now node.Now, w *rule) {
-	if r.term == 0 || w.failure == "" || w.busy() || r.seen.millis-w.retiredMS < keepRetired.Milliseconds() || !w.owes() {
+	old := r.seen.millis-w.retiredMS >= keepRetired.Milliseconds() && now.Mono-max(r.loadedAt, r.awakeSince) >= ownerTries
+	if !old || r.term == 0 || w.failure == "" || w.busy() || !w.owes() {
 		return
 	}
 	r.Log.Error("giving up on the alerts of a rule that was deleted a day ago, since its webhook does not take them", "rule", w.ID)

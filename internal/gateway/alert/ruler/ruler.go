@@ -65,10 +65,11 @@ type Ruler struct {
 	env  Env
 	news news // guarded by the gateway's lock
 
-	seen   gatewayState
-	loaded bool
-	term   int64 // 0 unless this gateway is the owner
-	ended  int64 // a term that the leader has said is over
+	seen     gatewayState
+	loaded   bool
+	loadedAt time.Duration
+	term     int64 // 0 unless this gateway is the owner
+	ended    int64 // a term that the leader has said is over
 
 	rules    []*rule
 	byKey    map[string]*rule
@@ -137,7 +138,7 @@ func (r *Ruler) CatchUp(now node.Now) {
 		}
 		r.seen = gatewayState{v.Cluster.ID, g.Millis(at), g.QueriesRevision(), g.Memory, g.Isolated(), time.Duration(v.City.RetentionS) * time.Second}
 		term := v.TermOf(view.AlertDuty, r.Config.Gateway)
-		if term == r.ended {
+		if term == r.ended || r.seen.millis == 0 { // It cannot date anything until it knows the time.
 			term = 0
 		}
 		reload, r.term, r.loaded = term != r.term || !r.loaded, term, true
@@ -218,9 +219,7 @@ func (r *Ruler) tick(now node.Now) {
 			r.giveUpIfOld(now, w)
 			continue
 		}
-		if !w.readable { // or it would miss a query's last answers
-			r.checkQueries(now, w)
-		}
+		w.checkDue = true
 		w.endEmptyOutages(now)
 		r.markReadable(w) // It may have no answers for long, and must still note how far it has come.
 	}

@@ -119,7 +119,8 @@ func (r *Ruler) post(w *rule, list []*alert.Notification, taken func(node.Now), 
 	for _, s := range shards {
 		s.posting = true
 	}
-	r.env.Post(w.Webhook, webhook.Encode(w.format, list, time.UnixMilli(r.seen.millis).Add(lastsFor)), func(now node.Now, err error) {
+	expires := time.UnixMilli(max(r.seen.millis, r.lastRun.Wall)).Add(lastsFor)
+	r.env.Post(w.Webhook, webhook.Encode(w.format, list, expires), func(now node.Now, err error) {
 		if r.byKey[w.key] != w {
 			return // of an earlier term
 		}
