@@ -125,7 +125,7 @@ func (r *Rule) describe(n *Notification, e *Event) {
 			n.Annotations["summary"] = fmt.Sprintf("%s cannot be told apart from another road, so rule %s cannot be evaluated", place, r.ID)
 		}
 		if e.Queries > 1 {
-			n.Annotations["summary"] = fmt.Sprintf("%d queries have no complete answers, or too little of them was observed, so rule %s cannot be evaluated on them. The first was %s", e.Queries, r.ID, place)
+			n.Annotations["summary"] = fmt.Sprintf("at least %d queries have no complete answers, or too little of them was observed, so rule %s cannot be evaluated on them. The first was %s", e.Queries, r.ID, place)
 		}
 		n.Annotations["queries"] = fmt.Sprint(max(e.Queries, 1))
 		return

@@ -10,10 +10,13 @@ import (
 	"time"
 )
 
-// client follows no redirect, which could lead anywhere.
-var client = &http.Client{
-	Transport: http.DefaultTransport.(*http.Transport).Clone(), Timeout: 10 * time.Second,
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+var client = newClient()
+
+// newClient returns a client that follows no redirect, which could lead anywhere. Thousands of rules may post to one host.
+func newClient() *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
+	return &http.Client{Transport: transport, Timeout: 10 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
 // Post calls a webhook once. Its rule was checked when it was made, but perhaps by another gateway, or under an older list.
