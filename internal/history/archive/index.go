@@ -85,13 +85,6 @@ func placesOf(c *city.City) uint64 {
 	return xxhash.Sum64(encoded)
 }
 
-func (x *index) longestDelay() (longest reading.Second) {
-	for _, g := range x.Later {
-		longest = max(longest, g.Delay)
-	}
-	return longest
-}
-
 func (x *index) setNotes(notes []past.Note) error {
 	byCell := map[grid.Cell][]past.Note{}
 	for _, n := range notes {
