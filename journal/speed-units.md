@@ -19,6 +19,9 @@ One check, `track.Units`, serves both. Each step of a vehicle votes, by the mean
 | Votes with one allowance, from 1.5 at 15 s to 3 at 120 s. | It missed km/h stated as mph: 20% of those readings were caught at 1 s, and 38% at 10 s. And a vehicle whose long steps were within the allowance passed for good in a fleet that was wrong. |
 | **Votes with an allowance for each side, from 1.4.** | Chosen. Bends and stops only make speeds look high, so the low side can be tighter. Only a step within 1.4 speaks for a vehicle. |
 
+**Wrong guess:** that positions always trace a way. The tutorial's are drawn at random, and 25,750 of its 295,680 rows were left out, since some vehicle's run of steps is always far off by chance.
+A step that jumps or turns back now casts no vote, and with over a third of those nothing is judged.
+
 The bridge goes on with the good vehicles, and does not exit. Its lease lapses if it skips over a tenth. An import judges all its rows first, by vehicle, day and hour, so the first rows of a wrong vehicle are left out too. That lets it wait for twelve steps, since six are now and then far off by chance. They count as unreadable, and a corrected file repairs them.
 
 ## Measured
@@ -27,12 +30,12 @@ On the tracks of [the filler's trial](headings.md#measured), with errors of 8 m 
 
 | interval | true | 3.6 times (km/h as m/s) | 2.2 (mph as m/s) | 1.6 (km/h as mph) | 1 / 1.6 | 1 / 3.6 |
 |--:|--:|--:|--:|--:|--:|--:|
-| 1 s | 0.00 | 99.6 * | 99.6 * | 98.1 * | 99.5 * | 99.6 * |
-| 1 s, white noise | 0.04 | 99.6 * | 94.7 * | 0.0 | 98.8 * | 99.5 * |
-| 10 s | 0.00 | 97.5 * | 97.5 * | 95.8 * | 96.9 * | 96.9 * |
-| 30 s | 0.00 | 92.0 * | 88.9 * | 10.3 | 50.2 * | 85.3 * |
-| 60 s | 0.03 | 85.9 * | 40.9 * | 0.9 | 0.3 | 61.0 * |
-| 120 s | 0.00 | 66.4 * | 9.8 * | 0.4 | 0.0 | 3.0 * |
+| 1 s | 0.00 | 99.6 * | 99.6 * | 97.4 * | 99.4 * | 99.6 * |
+| 1 s, white noise | 0.01 | 99.5 * | 82.6 * | 0.0 | 89.6 * | 99.5 * |
+| 10 s | 0.00 | 97.5 * | 97.5 * | 95.4 * | 96.9 * | 96.8 * |
+| 30 s | 0.00 | 91.7 * | 87.1 * | 6.8 | 34.4 * | 83.8 * |
+| 60 s | 0.03 | 83.3 * | 24.5 * | 0.5 | 0.3 | 46.8 * |
+| 120 s | 0.00 | 47.4 * | 4.4 * | 0.2 | 0.0 | 1.5 * |
 
 What passes is [the user's word](bugs/some-wrong-units-pass.md).
 

@@ -86,7 +86,7 @@ type Measurement struct {
 
 // Measurement returns the present one.
 func (b *Bridge) Measurement() Measurement {
-	return Measurement{b.statesSpeeds, int(b.units.Fleet.Steps), b.units.Ratio(), b.lacksSpeeds()}
+	return Measurement{b.statesSpeeds, int(b.units.Fleet.Steps - b.units.Fleet.Erratic), b.units.Ratio(), b.lacksSpeeds()}
 }
 
 // IsTelling reports whether the vehicles have driven enough to suggest a unit, or that there are no speeds.

@@ -75,12 +75,12 @@ func (im *Importer) checkRows() error {
 		return err
 	}
 	im.hasHeadings = (im.hasHeadings || all.drives > 0) && !all.inRadians()
-	if !all.writesZeroForNone() { // Unlike a live source, an import has seen what comes later.
-		im.headings.Zeros = track.DoubtStandingZeros
+	if !all.writesZeroAtRest() { // Unlike a live source, an import has seen what comes later.
+		im.headings.Zeros = track.DoubtConstantZeros
 	}
 	for _, path := range slices.Sorted(maps.Keys(im.files)) {
 		f := im.files[path]
-		if f.writesZeroForNone() {
+		if f.writesZeroAtRest() {
 			im.headings.Zeros = track.DoubtZeros
 		}
 		if err := im.check(&f.evidence); err != nil {
@@ -93,10 +93,15 @@ func (im *Importer) checkRows() error {
 	if err := im.check(all); err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
-	if im.TrustSpeeds {
-		return nil
+	mostAreWrong := all.units.Verdict().IsWrong()
+	found, err := im.judgeVehicles(mostAreWrong)
+	if found.constantZero {
+		im.headings.Zeros = track.DoubtZeros
 	}
-	return im.leaveOutWrongUnits(all.units.Verdict().IsWrong())
+	if err != nil || im.TrustSpeeds {
+		return err
+	}
+	return im.leaveOutWrongUnits(found.exceptions, mostAreWrong)
 }
 
 func (im *Importer) check(e *evidence) error {

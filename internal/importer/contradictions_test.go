@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +51,50 @@ func TestAVehicleThatChangesItsUnitLosesOnlyTheHoursInWhichItIsWrong(t *testing.
 	}
 }
 
+func TestReadingsWhosePositionsTraceNoWayAreTakenAsStated(t *testing.T) {
+	for _, c := range []struct {
+		everyS  int64
+		degrees float64
+	}{{60, 0.03}, {10, 0.08}, {10, 0.002}, {120, 0.08}} {
+		random, file, north := rand.New(rand.NewPCG(1, 2)), []byte(head), 0
+		for step := range int64(300) {
+			for vehicle := range 20 {
+				lon, lat, heading := 0.01+c.degrees*random.Float64(), 0.01+c.degrees*random.Float64(), 180*random.IntN(2)
+				if step == 0 {
+					heading = 180
+				} else if vehicle == 0 {
+					lon, lat, north = 0.01, 0.01, north+1-heading/180
+				} else if lon < 0.0105 {
+					lon = 0.0105 // beside the street
+				}
+				file = fmt.Appendf(file, "%d,%d,%f,%f,%d,%d,bus\n", vehicle, midnight.UnixMilli()+1000*c.everyS*step, lon, lat, random.IntN(20), heading)
+			}
+		}
+		if o := run(t, string(file)); o.err != nil || o.WrongUnit > 0 || o.KeptHeadings > 0 || o.Counted["north"] != north {
+			t.Errorf("%+v: want %d northbound, and got %+v, %v", c, north, o.Result, o.err)
+		}
+	}
+}
+
+func TestOneVehicleThatAlwaysGivesZeroIsNeverNorthboundAmongOthersThatDoNot(t *testing.T) {
+	file := rowsOf(1, 0, 600, southward("11,180")) + rowsOf(2, 800, 900, func(second int) string { return fmt.Sprintf("0.01,%f,11,0", 0.09-float64(second)*1e-4) })[len(head):]
+	if o := run(t, file); o.err != nil || o.Counted["north"] != 0 || o.Counted["all"] == 0 {
+		t.Errorf("%+v, %v", o.Result, o.err)
+	}
+}
+
+func TestAQueueThatWritesZeroAtRestIsNotNorthbound(t *testing.T) {
+	file := rowsOf(1, 0, 300, func(second int) string {
+		if second < 100 {
+			return fmt.Sprintf("0.01,%f,11,180", 0.019-float64(second)*1e-4)
+		}
+		return "0.01,0.01,0,0"
+	})
+	if o := run(t, file); o.Counted["north"] != 0 || o.KeptHeadings != 20 {
+		t.Errorf("%+v, %v", o.Result, o.err)
+	}
+}
+
 func TestTheFirstVehicleOfALargeFileDoesNotSpeakForTheOthers(t *testing.T) {
 	var file strings.Builder
 	file.WriteString(head)
@@ -66,7 +111,7 @@ func TestTheFirstVehicleOfALargeFileDoesNotSpeakForTheOthers(t *testing.T) {
 func TestSpeedsThatAreTooLowShowEvenIfVehiclesReportEveryFiveMinutes(t *testing.T) {
 	file := head
 	for step := range 30 {
-		file += fmt.Sprintf("1,%d,%s,bus\n", midnight.UnixMilli()+300_000*int64(step), southward("3.09,180")(300*step))
+		file += fmt.Sprintf("%d,%d,0.01,%f,1.39,180,bus\n", step/6, midnight.UnixMilli()+300_000*int64(step), 0.09-float64(step%6)*0.0135) // 5 m/s
 	}
 	run(t, file).wantRefusal("far below")
 }

@@ -13,12 +13,31 @@ import (
 
 // variety is what any of some rows has.
 type variety struct {
-	hasHeadings  bool
-	moves        bool // a speed other than 0
-	tilts, turns bool // a heading other than 0; one over 6, which none has in radians
+	hasHeadings      bool
+	moves            bool // a speed other than 0
+	standing, moving headingCounts
+	tilts, turns     bool // a heading other than 0; one over 6, which none has in radians
+}
+
+// headingCounts counts the rows that have a heading, and those whose heading is 0.
+type headingCounts struct{ all, zero float64 }
+
+// writesZeroAtRest reports whether a heading of 0 is far commoner in standing rows than in moving ones.
+func (v *variety) writesZeroAtRest() bool {
+	return v.standing.zero*v.moving.all > 1.5*v.moving.zero*v.standing.all
 }
 
 func (v *variety) note(r *reading.Reading) {
+	if heading := r.Attributes.Heading(); heading != reading.NoHeading {
+		counts := &v.moving
+		if track.Stands(r.Speed) {
+			counts = &v.standing
+		}
+		counts.all++
+		if heading == track.North {
+			counts.zero++
+		}
+	}
 	v.tilts = v.tilts || r.Attributes.Heading() > track.North
 	v.hasHeadings = v.hasHeadings || r.Attributes.Heading() != reading.NoHeading
 	v.moves, v.turns = v.moves || r.Speed > 0, v.turns || r.Attributes.Heading() > track.North+6
@@ -33,9 +52,6 @@ type evidence struct {
 	elsewhere, standingRepeats, movingRepeats int
 
 	drives, northward int
-
-	// Steps of moving vehicles with a heading of 0 at both ends, and those of them that do not go north.
-	zeroSteps, zeroAstray int
 
 	units                    track.Units
 	plausibleRows, wrongRows int // by the verdict on their vehicle
@@ -82,17 +98,10 @@ func (e *evidence) noteVerdict(v track.Verdict) {
 }
 
 func (e *evidence) addStep(from, to *reading.Reading) {
-	const noiseMetres = 5
-	metres, north := track.Metres(from.Position, to.Position), track.GoesNorth(from.Position, to.Position)
-	if from.Attributes.Heading() == track.North && to.Attributes.Heading() == track.North && metres > noiseMetres && !track.Stands(max(from.Speed, to.Speed)) {
-		e.zeroSteps++
-		if !north {
-			e.zeroAstray++
-		}
-	}
+	metres := track.Metres(from.Position, to.Position)
 	if track.IsDrive(metres, float64(to.Time-from.Time)/1000) {
 		e.drives++
-		if north {
+		if track.GoesNorth(from.Position, to.Position) {
 			e.northward++
 		}
 	}
@@ -124,9 +133,6 @@ func (e *evidence) checkZeros() error {
 func (e *evidence) inRadians() bool {
 	return e.tilts && !e.turns && e.drives >= track.TellingDrives && 2*e.northward < e.drives
 }
-
-// writesZeroForNone reports whether some vehicle's heading is 0 whichever way it goes.
-func (e *evidence) writesZeroForNone() bool { return 10*e.zeroAstray > e.zeroSteps }
 
 // checkTimes refuses times that are coarser than their vehicles report, as after a spreadsheet has dropped the seconds.
 // A vehicle that moves is then in several places at once, and the rows of one that stands pass for repeats, so jams would vanish.

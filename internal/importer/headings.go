@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/track"
 	"github.com/gridline/gridline/internal/readfile"
@@ -21,4 +22,48 @@ func (im *Importer) fillHeadings(b *bin, order []int32) (filled int) {
 		}
 	})
 	return filled
+}
+
+// A zeroWatch follows each vehicle for a day from its first heading of 0, to find one that writes nothing else.
+type zeroWatch struct {
+	day      int64
+	vehicles map[uint64]zeroRun
+	found    bool // on an earlier day
+}
+
+type zeroRun struct {
+	position      grid.Point
+	steps, astray int32 // with a heading of 0; and those that do not go north
+	ended         bool  // it has stated another heading
+}
+
+// note takes rows in order of time.
+func (w *zeroWatch) note(r *reading.Reading) {
+	const noiseMetres = 5
+	if day := dayOf(r).number; day != w.day || w.vehicles == nil {
+		*w = zeroWatch{day, map[uint64]zeroRun{}, w.hasConstantZero()}
+	}
+	heading := r.Attributes.Heading()
+	run, watched := w.vehicles[r.Vehicle]
+	if run.ended || heading == reading.NoHeading || heading != track.North && !watched {
+		return
+	}
+	if watched && !track.Stands(r.Speed) && track.Metres(run.position, r.Position) < noiseMetres && heading == track.North {
+		return // The step goes on.
+	}
+	if watched && !track.Stands(r.Speed) {
+		run.steps++
+		if !track.GoesNorth(run.position, r.Position) {
+			run.astray++
+		}
+	}
+	run.position, run.ended = r.Position, heading != track.North
+	w.vehicles[r.Vehicle] = run
+}
+
+func (w *zeroWatch) hasConstantZero() bool {
+	for _, run := range w.vehicles {
+		w.found = w.found || !run.ended && 4*run.astray > run.steps
+	}
+	return w.found
 }

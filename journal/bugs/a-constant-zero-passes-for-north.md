@@ -18,7 +18,7 @@ Stations [follow no vehicle](a-station-carries-no-heading-over.md).
 **Cost.** An import with any heading of 0 goes through its bins in turn to complete headings.
 
 **The end.** A 0 from a vehicle that stands, or has stated no other heading, is [taken for none](../headings.md) until its way bears it out, however seldom it reports. Answers count such a reading in `without_heading`.
-A vehicle that really sets off due north pays with its first 20 m. An import spares it that, if no vehicle in its sample of the files drives elsewhere with a 0.
+A vehicle that really sets off due north pays with its first 20 m. An import spares it that, if no vehicle of its files drives elsewhere with nothing but 0.
 At a station, and in the Go and Python senders, a 0 is the sender's own word.
 
 **Test.** `TestAVehicleThatAlwaysGivesZeroDoesNotFaceNorthInItsFirstMetres` and `TestAVehicleThatAlwaysGivesZeroDoesNotFaceNorthHoweverSeldomItReports` in internal/model/track, and `TestAColumnOfZerosIsNotBelievedOfVehiclesThatDrive` in internal/importer.

@@ -32,15 +32,16 @@ type Filler struct {
 	tracks memory[track]
 }
 
-// Zeros says what becomes of a stated heading of 0, which many devices write for none. From a vehicle that moves,
-// and has stated other headings, it always stands. So does one that the vehicle's way bears out.
+// Zeros says what becomes of a stated heading of 0, which many devices write for none. It always stands if the vehicle's way bears it out,
+// or if the vehicle has stated other headings and moves, or has stated them at rest too.
 type Zeros uint8
 
 const (
 	// DoubtZeros takes any other 0 for none.
 	DoubtZeros Zeros = iota
-	// DoubtStandingZeros also believes a moving vehicle's, until its way contradicts it. It is for readings that are known to have no false one.
-	DoubtStandingZeros
+	// DoubtConstantZeros doubts only a vehicle that has stated no other heading, and while that moves only if its way contradicts it.
+	// It is for readings that show no sign of a false 0.
+	DoubtConstantZeros
 	// BelieveZeros changes no stated heading.
 	BelieveZeros
 )
@@ -58,6 +59,7 @@ type track struct {
 	speed        reading.Speed
 	heading      reading.Heading
 	statesOthers bool // it has stated a heading other than 0
+	statesAtRest bool // and one at a speed of 0
 	writesZero   bool // it has stated 0 when it cannot have faced north
 }
 
@@ -130,19 +132,28 @@ func (f *Filler) headingOf(r *reading.Reading) reading.Heading {
 	switch {
 	case stated == reading.NoHeading:
 		return t.follow(r)
-	case stated == North && f.Zeros != BelieveZeros && (Stands(r.Speed) || !t.statesOthers):
+	case stated == North && t.doubtsZero(r, f.Zeros):
 		return t.followZero(r, f.Zeros)
 	}
-	t.statesOthers = t.statesOthers || stated != North
+	if stated != North {
+		t.statesOthers, t.statesAtRest = true, t.statesAtRest || r.Speed == 0
+	}
 	if r.Time >= t.seenMS {
 		t.restart(r, stated)
 	}
 	return stated
 }
 
+func (t *track) doubtsZero(r *reading.Reading, zeros Zeros) bool {
+	if !t.statesOthers {
+		return zeros != BelieveZeros
+	}
+	return zeros == DoubtZeros && Stands(r.Speed) && (t.writesZero || !t.statesAtRest)
+}
+
 func (t *track) followZero(r *reading.Reading, zeros Zeros) reading.Heading {
 	switch heading := t.follow(r); {
-	case heading == reading.NoHeading && zeros == DoubtStandingZeros && !Stands(r.Speed) && !t.writesZero:
+	case heading == reading.NoHeading && zeros == DoubtConstantZeros && !Stands(r.Speed) && !t.writesZero:
 		if r.Time == t.seenMS {
 			t.heading, t.sinceMS = North, r.Time
 		}

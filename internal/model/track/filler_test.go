@@ -61,11 +61,15 @@ func TestAVehicleThatAlwaysGivesZeroDoesNotFaceNorthHoweverSeldomItReports(t *te
 func TestAZeroStandsIfTheWayBearsItOut(t *testing.T) {
 	follow(t, DoubtZeros, step{0, 0, 0, 10, 0, none}, step{3, 5, 30, 10, 0, 0}, step{6, 5, 40, 0, 0, 0}, step{60, 0, 45, 0, 0, 0})
 	follow(t, DoubtZeros, step{0, 0, 0, 9, 350, 350}, step{1, 0, 4, 0, 0, 0})
-	follow(t, DoubtStandingZeros, step{0, 0, 0, 10, 0, 0}, step{1, 0, 5, 0, 0, 0})
+	follow(t, DoubtConstantZeros, step{0, 0, 0, 10, 0, 0}, step{1, 0, 5, 0, 0, 0})
 }
 
 func TestTheZeroOfAMovingVehicleThatStatesOtherHeadingsIsNeverReplaced(t *testing.T) {
 	follow(t, DoubtZeros, step{0, 0, 0, 10, 90, 90}, step{30, 300, 0, 10, 0, 0}, step{31, 300, 5, 0, 0, 0})
+}
+
+func TestTheZeroOfAVehicleThatStatesHeadingsAtRestIsNeverReplaced(t *testing.T) {
+	follow(t, DoubtZeros, step{0, 0, 0, 0, 90, 90}, step{30, 200, 0, 0, 0, 0}, step{60, 200, 0, 0, 0, 0})
 }
 
 func TestAStandingZeroIsReplacedOnlyIfTheVehicleIsKnownToWriteItForNone(t *testing.T) {

@@ -14,6 +14,7 @@ const (
 	Plausible
 	TooHigh
 	TooLow
+	erratic // only of a step
 )
 
 // IsWrong reports whether the speeds seem to be in another unit.
@@ -31,13 +32,14 @@ const (
 )
 
 // Evidence counts the steps in which vehicles drove: all, and those whose stated speeds are near the pace, far above it, or far below.
+// Those that jump or turn back are erratic, and put the positions in doubt rather than the speeds.
 type Evidence struct {
-	Steps, Near, Above, Below int32
+	Steps, Near, Above, Below, Erratic int32
 }
 
 func (e *Evidence) add(v Verdict, memory int32) {
 	if e.Steps >= memory {
-		*e = Evidence{e.Steps / 2, e.Near / 2, e.Above / 2, e.Below / 2}
+		*e = Evidence{e.Steps / 2, e.Near / 2, e.Above / 2, e.Below / 2, e.Erratic / 2}
 	}
 	e.Steps++
 	switch v {
@@ -47,6 +49,8 @@ func (e *Evidence) add(v Verdict, memory int32) {
 		e.Above++
 	case TooLow:
 		e.Below++
+	case erratic:
+		e.Erratic++
 	}
 }
 
@@ -78,6 +82,7 @@ type Units struct {
 type odometer struct {
 	seenMS   int64
 	position grid.Point
+	lastStep [2]grid.Point // that was judged, and no jump
 	mps      float32
 	Evidence
 }
@@ -102,17 +107,34 @@ func (u *Units) Judge(r *reading.Reading, mps float64) Verdict {
 		seconds := float64(elapsed) / 1000
 		metres, stated := Metres(o.position, r.Position), (float64(o.mps)+mps)/2*seconds
 		if v, counts := judgeStep(metres, stated, seconds, slower >= movingMPS); counts {
-			o.add(v, vehicleMemory)
-			u.Fleet.add(v, fleetMemory)
-			u.metres, u.statedMetres = u.metres+metres, u.statedMetres+min(stated, 10*metres) // One absurd speed decides nothing.
+			if step := [2]grid.Point{o.position, r.Position}; v != erratic {
+				if Reverses(o.lastStep, step) {
+					v = erratic
+				}
+				o.lastStep = step
+			}
+			u.count(o, v, metres, stated)
 		}
 	}
 	o.seenMS, o.position, o.mps = r.Time, r.Position, float32(mps)
 	return u.verdictOn(o)
 }
 
+func (u *Units) count(o *odometer, step Verdict, metres, statedMetres float64) {
+	o.add(step, vehicleMemory)
+	u.Fleet.add(step, fleetMemory)
+	if step != erratic {
+		u.metres, u.statedMetres = u.metres+metres, u.statedMetres+min(statedMetres, 10*metres) // One absurd speed decides nothing.
+	}
+}
+
+// HasWays reports whether the positions trace ways against which speeds can be held. Those of made-up or blurred readings do not.
+func (u *Units) HasWays() bool { return 3*u.Fleet.Erratic <= u.Fleet.Steps }
+
 func (u *Units) verdictOn(o *odometer) Verdict {
-	if u.Patient {
+	if !u.HasWays() {
+		return Unjudged
+	} else if u.Patient {
 		return o.verdict(o.Steps, 2*vehicleSteps)
 	}
 	return o.verdict(o.Steps, vehicleSteps)
@@ -121,11 +143,13 @@ func (u *Units) verdictOn(o *odometer) Verdict {
 // judgeStep compares a step's length with what it would be at the stated speeds. Bends and stops make them differ, the more the longer
 // it lasts. But a mile is 1.6 km, and a metre a second is 2.2 mph or 3.6 km/h.
 func judgeStep(metres, statedMetres, seconds float64, movesAtBothEnds bool) (_ Verdict, counts bool) {
-	const slowestMPS, jumpMPS, near = 4, 100, 1.4
+	const slowestMPS, near = 4, 1.4
 	farAbove, farBelow := min(max(0.9+seconds/50, near), 3), min(max(0.8+seconds/100, near), 2)
 	switch {
-	case metres < slowestMPS*min(seconds, 30) || metres > jumpMPS*seconds:
+	case metres < slowestMPS*min(seconds, 30):
 		return Unjudged, false
+	case metres > RoadMPS*seconds:
+		return erratic, true
 	case farBelow*statedMetres < metres:
 		return TooLow, movesAtBothEnds // Some devices report whenever they stop.
 	case statedMetres > farAbove*metres:
@@ -138,6 +162,9 @@ func judgeStep(metres, statedMetres, seconds float64, movesAtBothEnds bool) (_ V
 
 // Verdict returns that on all the vehicles together. It speaks for those that are still Unjudged.
 func (u *Units) Verdict() Verdict {
+	if !u.HasWays() {
+		return Unjudged
+	}
 	return u.Fleet.verdict(u.Fleet.Near+u.Fleet.Above+u.Fleet.Below, TellingDrives)
 }
 

@@ -30,21 +30,26 @@ func spanOf(r *reading.Reading, length time.Duration) vehicleSpan {
 	return vehicleSpan{r.Vehicle, r.Time / length.Milliseconds(), length.Milliseconds()}
 }
 
-// A unitJudge judges a share of the vehicles.
-type unitJudge struct {
-	units track.Units
-	// The days whose last verdict differs from that on all vehicles together, and the hours with any verdict of a wrong unit.
+// findings are what the vehicles' ways show of each of them.
+type findings struct {
+	// The days whose last verdict on the unit differs from that on all vehicles together, and the hours with any verdict of a wrong one.
+	exceptions   map[vehicleSpan]bool
+	constantZero bool // some vehicle's heading is 0 whichever way it goes
+}
+
+// A judge follows a share of the vehicles.
+type judge struct {
+	units      track.Units
+	zeros      zeroWatch
 	exceptions map[vehicleSpan]bool
 }
 
 // leaveOutWrongUnits makes the rows of each vehicle with a wrong unit unreadable. One that cannot be judged goes with the rest.
-func (im *Importer) leaveOutWrongUnits(mostAreWrong bool) error {
-	starts := slices.Sorted(maps.Keys(im.bins))
-	exceptions, err := im.judgeVehicles(starts, mostAreWrong)
-	if err != nil || len(exceptions) == 0 && !mostAreWrong {
-		return err
+func (im *Importer) leaveOutWrongUnits(exceptions map[vehicleSpan]bool, mostAreWrong bool) error {
+	if len(exceptions) == 0 && !mostAreWrong {
+		return nil
 	}
-	for _, start := range starts {
+	for _, start := range slices.Sorted(maps.Keys(im.bins)) {
 		b := im.bins[start]
 		rows, err := im.spool.read(&b.readings)
 		if err != nil {
@@ -73,11 +78,11 @@ func (im *Importer) leaveOutWrongUnits(mostAreWrong bool) error {
 }
 
 // judgeVehicles goes through all the rows in order of time.
-func (im *Importer) judgeVehicles(starts []int64, mostAreWrong bool) (exceptions map[vehicleSpan]bool, _ error) {
+func (im *Importer) judgeVehicles(mostAreWrong bool) (found findings, _ error) {
 	const mostRows = 1 << 20 // that are in memory, unless one bin has more
-	judges := make([]unitJudge, runtime.GOMAXPROCS(0))
+	starts, judges := slices.Sorted(maps.Keys(im.bins)), make([]judge, runtime.GOMAXPROCS(0))
 	for i := range judges {
-		judges[i] = unitJudge{track.Units{Patient: true}, map[vehicleSpan]bool{}}
+		judges[i] = judge{track.Units{Patient: true}, zeroWatch{}, map[vehicleSpan]bool{}}
 	}
 	for len(starts) > 0 {
 		n := 0
@@ -94,7 +99,7 @@ func (im *Importer) judgeVehicles(starts []int64, mostAreWrong bool) (exceptions
 			})
 		}
 		if err := work.Wait(); err != nil {
-			return nil, err
+			return found, err
 		}
 		for share := range judges {
 			work.Go(func() error {
@@ -107,11 +112,12 @@ func (im *Importer) judgeVehicles(starts []int64, mostAreWrong bool) (exceptions
 		_ = work.Wait() // none fails
 		starts = starts[n:]
 	}
-	exceptions = map[vehicleSpan]bool{}
+	found.exceptions = map[vehicleSpan]bool{}
 	for i := range judges {
-		maps.Copy(exceptions, judges[i].exceptions)
+		maps.Copy(found.exceptions, judges[i].exceptions)
+		found.constantZero = found.constantZero || judges[i].zeros.hasConstantZero()
 	}
-	return exceptions, nil
+	return found, nil
 }
 
 func (im *Importer) rowsInOrderOfTime(start int64) ([]reading.Reading, error) {
@@ -125,7 +131,7 @@ func (im *Importer) rowsInOrderOfTime(start int64) ([]reading.Reading, error) {
 func byTime(a, b reading.Reading) int { return cmp.Compare(a.Time, b.Time) }
 
 // take judges those rows of a bin whose vehicles fall to one of some shares.
-func (j *unitJudge) take(start int64, rows []reading.Reading, share, shares uint64, mostAreWrong bool) {
+func (j *judge) take(start int64, rows []reading.Reading, share, shares uint64, mostAreWrong bool) {
 	const golden = 0x9e3779b97f4a7c15
 	j.units.Expire(start)
 	for i := range rows {
@@ -133,6 +139,7 @@ func (j *unitJudge) take(start int64, rows []reading.Reading, share, shares uint
 		if r.Vehicle*golden>>32*shares>>32 != share || r.Vehicle == readfile.NoVehicle {
 			continue
 		}
+		j.zeros.note(r)
 		verdict := j.units.Judge(r, r.Speed.MPS())
 		if verdict.IsWrong() {
 			j.exceptions[hourOf(r)] = true
