@@ -65,7 +65,7 @@ func NewSender(stations []string, o SendOptions) (*Sender, error) {
 	o.Silence = cmp.Or(o.Silence, 650*time.Millisecond)
 	o.Grace = cmp.Or(o.Grace, 500*time.Millisecond)
 	o.MaxHeld = cmp.Or(o.MaxHeld, 1<<23)
-	s := &Sender{options: o, headings: track.Filler{Zeros: track.BelieveZeros}, times: schedule.New(int(o.Grace.Milliseconds()), 0, 0)}
+	s := &Sender{options: o, headings: track.Filler{ZeroIsNorth: true}, times: schedule.New(int(o.Grace.Milliseconds()), 0, 0)}
 	if err := s.SetStations(stations); err != nil {
 		return nil, err
 	}

@@ -47,8 +47,8 @@ At 30 s the two are wrong alike: the vehicle has turned a corner since its last 
 | Judge by the whole source's share of zeros. | Fleets are mixed, and it is more state. Not built. |
 | **Take it for none until the vehicle or its way bears it out.** | Chosen. A true 0 loses its first 20 m, and answers say so. |
 
-A vehicle that states other headings at rest is believed. An import has seen its files, so it believes more if they show no false 0: none of a vehicle that states nothing else and drives elsewhere, and no excess among standing rows.
-At first it doubted every standing 0. That changed true headings in the tutorial's file, where half of all vehicles face north, and was a guess. The senders keep every 0: the program that calls them can leave it out.
+A vehicle that states other headings at rest is believed. An import has seen its files, so it believes every 0 if they show no false 0: none of a vehicle that states nothing else and drives elsewhere, and no excess among standing rows.
+At first it doubted every standing 0. That changed true headings in the tutorial's file, where half of all vehicles face north, and was a guess. So did a half-way mode that doubted only vehicles with no other heading, since one that pauses for some minutes is forgotten. The senders keep every 0: the program that calls them can leave it out.
 
 ## After a restart
 

@@ -75,14 +75,10 @@ func (im *Importer) checkRows() error {
 		return err
 	}
 	im.hasHeadings = (im.hasHeadings || all.drives > 0) && !all.inRadians()
-	if !all.writesZeroAtRest() { // Unlike a live source, an import has seen what comes later.
-		im.headings.Zeros = track.DoubtConstantZeros
-	}
+	falseZeros := all.writesZeroAtRest()
 	for _, path := range slices.Sorted(maps.Keys(im.files)) {
 		f := im.files[path]
-		if f.writesZeroAtRest() {
-			im.headings.Zeros = track.DoubtZeros
-		}
+		falseZeros = falseZeros || f.writesZeroAtRest()
 		if err := im.check(&f.evidence); err != nil {
 			return fmt.Errorf("nothing was imported: %s: %w", path, err)
 		} else if im.hasHeadings && f.inRadians() {
@@ -95,9 +91,7 @@ func (im *Importer) checkRows() error {
 	}
 	mostAreWrong := all.units.Verdict().IsWrong()
 	found, err := im.judgeVehicles(mostAreWrong)
-	if found.constantZero {
-		im.headings.Zeros = track.DoubtZeros
-	}
+	im.headings.ZeroIsNorth = !falseZeros && !found.constantZero // Unlike a live source, an import has seen what comes later.
 	if err != nil || im.TrustSpeeds {
 		return err
 	}

@@ -24,7 +24,7 @@ type headingCounts struct{ all, zero float64 }
 
 // writesZeroAtRest reports whether a heading of 0 is far commoner in standing rows than in moving ones.
 func (v *variety) writesZeroAtRest() bool {
-	return v.standing.zero*v.moving.all > 1.5*v.moving.zero*v.standing.all
+	return v.standing.zero/max(v.standing.all, 1) > 1.5*v.moving.zero/max(v.moving.all, 1)
 }
 
 func (v *variety) note(r *reading.Reading) {

@@ -11,8 +11,10 @@ import (
 func (im *Importer) fillHeadings(b *bin, order []int32) (filled int) {
 	ordered, indexes := make([]reading.Reading, 0, len(order)), make([]int32, 0, len(order))
 	for _, i := range order {
-		if b.readings[i].Vehicle != readfile.NoVehicle {
-			ordered, indexes = append(ordered, b.readings[i]), append(indexes, i)
+		if r := &b.readings[i]; r.Vehicle != readfile.NoVehicle {
+			ordered, indexes = append(ordered, *r), append(indexes, i)
+		} else if !im.headings.ZeroIsNorth && r.Attributes.Heading() == track.North { // It has no way that could bear that out.
+			track.SetHeading(r, reading.NoHeading)
 		}
 	}
 	im.headings.Find(ordered, b.start+im.binMS, func(i int, heading reading.Heading) {

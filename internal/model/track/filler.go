@@ -26,25 +26,13 @@ const (
 //
 // It works from what it remembers of the last few minutes, and never waits. The zero value is ready, and safe for concurrent use.
 type Filler struct {
-	Zeros Zeros
+	// ZeroIsNorth takes every stated 0 at its word. Otherwise it may be a device's "none", and stays only if the vehicle's way bears it out,
+	// or if the vehicle has stated other headings and moves, or has stated them at rest too.
+	ZeroIsNorth bool
 
 	mu     sync.Mutex
 	tracks memory[track]
 }
-
-// Zeros says what becomes of a stated heading of 0, which many devices write for none. It always stands if the vehicle's way bears it out,
-// or if the vehicle has stated other headings and moves, or has stated them at rest too.
-type Zeros uint8
-
-const (
-	// DoubtZeros takes any other 0 for none.
-	DoubtZeros Zeros = iota
-	// DoubtConstantZeros doubts only a vehicle that has stated no other heading, and while that moves only if its way contradicts it.
-	// It is for readings that show no sign of a false 0.
-	DoubtConstantZeros
-	// BelieveZeros changes no stated heading.
-	BelieveZeros
-)
 
 // A track is what a vehicle's readings so far say about its next.
 type track struct {
@@ -132,8 +120,8 @@ func (f *Filler) headingOf(r *reading.Reading) reading.Heading {
 	switch {
 	case stated == reading.NoHeading:
 		return t.follow(r)
-	case stated == North && t.doubtsZero(r, f.Zeros):
-		return t.followZero(r, f.Zeros)
+	case stated == North && !f.ZeroIsNorth && t.doubtsZero(r):
+		return t.followZero(r)
 	}
 	if stated != North {
 		t.statesOthers, t.statesAtRest = true, t.statesAtRest || r.Speed == 0
@@ -144,20 +132,12 @@ func (f *Filler) headingOf(r *reading.Reading) reading.Heading {
 	return stated
 }
 
-func (t *track) doubtsZero(r *reading.Reading, zeros Zeros) bool {
-	if !t.statesOthers {
-		return zeros != BelieveZeros
-	}
-	return zeros == DoubtZeros && Stands(r.Speed) && (t.writesZero || !t.statesAtRest)
+func (t *track) doubtsZero(r *reading.Reading) bool {
+	return !t.statesOthers || Stands(r.Speed) && (t.writesZero || !t.statesAtRest)
 }
 
-func (t *track) followZero(r *reading.Reading, zeros Zeros) reading.Heading {
+func (t *track) followZero(r *reading.Reading) reading.Heading {
 	switch heading := t.follow(r); {
-	case heading == reading.NoHeading && zeros == DoubtConstantZeros && !Stands(r.Speed) && !t.writesZero:
-		if r.Time == t.seenMS {
-			t.heading, t.sinceMS = North, r.Time
-		}
-		return North
 	case heading == reading.NoHeading:
 		return heading
 	case turn(heading, North) <= 45:

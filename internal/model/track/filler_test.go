@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	none   = -1
-	noonMS = 1767268800_000
+	none                     = -1
+	believeZeros, doubtZeros = true, false
+	noonMS                   = 1767268800_000
 )
 
 // A step is a reading near the equator, as second, metres east and north, speed, stated heading, and the heading that it should end up with.
@@ -26,9 +27,9 @@ func (s step) reading() reading.Reading {
 	return reading.Reading{Vehicle: 7, Time: noonMS + int64(1000*s[0]), Position: position, Speed: speed, Attributes: reading.AttributesOf(stated, reading.Bus)}
 }
 
-func follow(t *testing.T, zeros Zeros, steps ...step) {
+func follow(t *testing.T, zeroIsNorth bool, steps ...step) {
 	t.Helper()
-	f := Filler{Zeros: zeros}
+	f := Filler{ZeroIsNorth: zeroIsNorth}
 	for i, s := range steps {
 		want, _ := reading.HeadingOf(s[5])
 		one := []reading.Reading{s.reading()}
@@ -46,34 +47,33 @@ func TestHeadingsAreThoseOfTheVectors(t *testing.T) {
 		t.Fatal("the vectors cannot be read: ", err)
 	}
 	for name, steps := range vectors {
-		t.Run(name, func(t *testing.T) { follow(t, BelieveZeros, steps...) })
+		t.Run(name, func(t *testing.T) { follow(t, believeZeros, steps...) })
 	}
 }
 
 func TestAVehicleThatAlwaysGivesZeroDoesNotFaceNorthInItsFirstMetres(t *testing.T) {
-	follow(t, DoubtZeros, step{0, 0, 0, 0, 0, none}, step{1, 0, 0, 0, 0, none}, step{2, 10, 0, 10, 0, none}, step{3, 21, 0, 10, 0, 90}, step{4, 25, 0, 0, 0, 90})
+	follow(t, doubtZeros, step{0, 0, 0, 0, 0, none}, step{1, 0, 0, 0, 0, none}, step{2, 10, 0, 10, 0, none}, step{3, 21, 0, 10, 0, 90}, step{4, 25, 0, 0, 0, 90})
 }
 
 func TestAVehicleThatAlwaysGivesZeroDoesNotFaceNorthHoweverSeldomItReports(t *testing.T) {
-	follow(t, DoubtZeros, step{0, 0, 0, 10, 0, none}, step{60, 600, 0, 10, 0, 90}, step{360, 3000, 0, 10, 0, none})
+	follow(t, doubtZeros, step{0, 0, 0, 10, 0, none}, step{60, 600, 0, 10, 0, 90}, step{360, 3000, 0, 10, 0, none})
 }
 
 func TestAZeroStandsIfTheWayBearsItOut(t *testing.T) {
-	follow(t, DoubtZeros, step{0, 0, 0, 10, 0, none}, step{3, 5, 30, 10, 0, 0}, step{6, 5, 40, 0, 0, 0}, step{60, 0, 45, 0, 0, 0})
-	follow(t, DoubtZeros, step{0, 0, 0, 9, 350, 350}, step{1, 0, 4, 0, 0, 0})
-	follow(t, DoubtConstantZeros, step{0, 0, 0, 10, 0, 0}, step{1, 0, 5, 0, 0, 0})
+	follow(t, doubtZeros, step{0, 0, 0, 10, 0, none}, step{3, 5, 30, 10, 0, 0}, step{6, 5, 40, 0, 0, 0}, step{60, 0, 45, 0, 0, 0})
+	follow(t, doubtZeros, step{0, 0, 0, 9, 350, 350}, step{1, 0, 4, 0, 0, 0})
 }
 
 func TestTheZeroOfAMovingVehicleThatStatesOtherHeadingsIsNeverReplaced(t *testing.T) {
-	follow(t, DoubtZeros, step{0, 0, 0, 10, 90, 90}, step{30, 300, 0, 10, 0, 0}, step{31, 300, 5, 0, 0, 0})
+	follow(t, doubtZeros, step{0, 0, 0, 10, 90, 90}, step{30, 300, 0, 10, 0, 0}, step{31, 300, 5, 0, 0, 0})
 }
 
 func TestTheZeroOfAVehicleThatStatesHeadingsAtRestIsNeverReplaced(t *testing.T) {
-	follow(t, DoubtZeros, step{0, 0, 0, 0, 90, 90}, step{30, 200, 0, 0, 0, 0}, step{60, 200, 0, 0, 0, 0})
+	follow(t, doubtZeros, step{0, 0, 0, 0, 90, 90}, step{30, 200, 0, 0, 0, 0}, step{60, 200, 0, 0, 0, 0})
 }
 
 func TestAStandingZeroIsReplacedOnlyIfTheVehicleIsKnownToWriteItForNone(t *testing.T) {
-	follow(t, DoubtZeros,
+	follow(t, doubtZeros,
 		step{0, 0, 0, 10, 90, 90}, step{30, 200, 0, 0, 0, none}, step{60, 200, 0, 0, 0, none}, // It may have turned north as it stopped.
 		step{90, 400, 0, 5, 80, 80}, step{120, 410, 0, 0, 0, 80}, // Here it cannot have.
 		step{150, 600, 0, 10, 80, 80}, step{180, 800, 0, 0, 0, 90})
