@@ -35,11 +35,14 @@ The price is silence: of 15,435 windows with readings in Adlershof, 934 have a r
 
 A rule for under 40% of the limit, with a hold of two minutes, fired 119 times in Adlershof without `report_s`, twice falsely, and 53 times with `report_s` 30, never falsely. It was firing in 98 and in 93 of the 101 large queues.
 
+**Cost.** A merger looks for the stop only in a window of under 450 readings that span over 90 s. The search takes 0.08 µs for 5 steps with readings, 0.5 µs for a street's 30, and 4.7 µs for 300, on a busy machine. Reading the panes' totals comes on top, and no whole benchmark was run.
+
 ## Wrong guesses
 
 - **Five readings must be left.** That was chosen before measuring, and lost 8 more of the 101 queues to avoid one false jam.
 - **The stop's readings can be taken at their part's mean speed** when the part has other cars' too. A car that stood at 0.01 m/s, with five readings of a passing one, then fired an alert. They are now taken as standing, which can only understate a jam.
 - **History can go by the count alone.** It set 90 readings aside from any period, so a queue that gave 80 in an hour was thin. Sums now keep their fullest bin.
+- **A thin window's breach shows itself by slow reports in a row.** In stop and go, a fast report every half minute then kept a rule pending for good. A breach that outlasts its window by 90 s now fires too, which changed none of the figures above.
 - **Every street has a limit.** Much of a German motorway has none, and its queue had no rank. It now goes by the lowest limit that its kind of road usually has, and only in a jam.
 
 ## Rules
