@@ -107,7 +107,7 @@ func TestThePageSaysWhatItsFiguresAreAndWhenTheyStop(t *testing.T) {
 	})
 	v.part("a place shows the speed that it is ranked by", func(v placeTest) {
 		v.choose("waiting")
-		v.sees("#readout", `Mean 50\.0.*Mean by time 25\.0 km/h, 50% of 50 km/h`)
+		v.sees("#readout", `Mean by distance 50\.0.*Mean by time 25\.0 km/h, 50% of 50 km/h`)
 	})
 	v.choose("place")
 	v.sees("#chosen", `^place.*85th percentile`)

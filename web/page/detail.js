@@ -30,6 +30,7 @@ export function startDetail(city) {
     const kept = seriesOf(query) === seriesOf(chosen()) ? answers.value : [];
     [query, chart] = [chosen()];
     [$("chosen").hidden, $("nothing-chosen").hidden] = [!query, Boolean(query)];
+    $("readout").style.minHeight = "";
     answers.set(kept);
     pointedAt.set(undefined);
     if (!query) return;
@@ -42,7 +43,11 @@ export function startDetail(city) {
     earlier(query, after, city).then((older) => asked === query && answers.set([...older, ...answers.value]));
   });
   watch([answers, unit, zone, alerts, status, reachable], () => chart?.show(answers.value, alerts.value.filter((alert) => alert.query === query.id)));
-  watch([answers, unit, zone, pointedAt, reachable, usage, view, inView, found], () => query && showFigures(query, pointedAt.value, answers.value.at(-1)));
+  watch([answers, unit, zone, pointedAt, reachable, usage, view, inView, found], () => {
+    if (!query) return;
+    showFigures(query, pointedAt.value, answers.value.at(-1));
+    $("readout").style.minHeight = `${$("readout").clientHeight}px`; // It grows for its sentences, but the map must not jump as they come and go.
+  });
 
   $("look-back").onclick = () => (choose(query), view.set("history"));
   $("download").onclick = () => attempt(() => download(nameOf(query), answers.value.map((answer) => rowOf(query, answer, measuresOf(query)))));
@@ -93,7 +98,7 @@ function showFigures(query, pointedAt, newest) {
     answer.status === "ok" && [
       query.quantiles.map((quantile, i) => figure(query, answer, quantile, lineColour(i))).reverse(),
       figure(query, answer, "over"),
-      h("p.hint", `Mean ${figureOf(query, answer, "mean").value.toFixed(1)} ${unit.value}`, !kind && answer.standing >= 0.01 && ` · ${standingShare(answer)} standing`,
+      h("p.hint", `Mean${query.weight === "distance" ? " by distance" : ""} ${figureOf(query, answer, "mean").value.toFixed(1)} ${unit.value}`, !kind && answer.standing >= 0.01 && ` · ${standingShare(answer)} standing`,
         ` · ${counted(answer.count, "reading")} to ${timeOfDay(answer.end_ms)}`),
     ],
     query.weight === "distance" && verdict?.traffic === "moving" && !verdict.jam && h("p.hint", `${describePace(query, verdict)}.`),

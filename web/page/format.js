@@ -114,7 +114,7 @@ export const marksOf = (evidence) => [evidence.mixed && "of two roads", evidence
 export const doubtsOf = (answer) => reasonsOf(answer).map((reason) => `${DOUBTS[reason].why(answer)}.`);
 
 export const THIN = "One vehicle could account for these figures, so they say little about the road.";
-export const ROUNDING = "The figure of these readings lies within the rounding. That is no confidence interval: vehicles that did not report may have driven otherwise.";
+export const ROUNDING = "The figure of these readings lies within that range. It is no confidence interval: vehicles that did not report may have driven otherwise.";
 
 // band goes under a figure. The range is called rounding, since any other word would be read as a margin of error for all the traffic.
 export function band(figure, write = String) {
