@@ -142,7 +142,7 @@ class Client:
 
     def time_zone(self) -> str | None:
         """Returns the IANA name of the city's time zone, if it has one. It is the default of every `tz`, which is otherwise UTC."""
-        return self.request("GET", "/v1/time-zone")["time_zone"] or None
+        return self.request("GET", "/v1/city").get("time_zone") or None
 
     def _zone(self, tz: str | None) -> str:
         return tz or self.time_zone() or "UTC"
