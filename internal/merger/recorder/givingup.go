@@ -92,7 +92,7 @@ func (r *Recorder) reviewSuspended(c *check, hopeless bool) {
 		g.toNote = note
 	}
 	if late > 0 {
-		g.warning = fmt.Sprintf("The history of %d suspended queries, such as %.100q, falls behind. If that goes on, their bins are given up when they are %v old. "+
+		g.warning = fmt.Sprintf("The history of %d suspended queries, such as %.100q, falls behind. Unless it can be made as fast as time passes, bins that are over %v old will be given up. "+
 			"To save them, turn the archive on, or make room for the queries.", late, example, time.Duration(retention)*time.Second)
 	}
 }
