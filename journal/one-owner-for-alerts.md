@@ -51,6 +51,8 @@ The simulation runs the same ruler under all its faults, with more aimed at the 
 - The first check excused every window for which an owner had had a gap. So it could not see an owner that reads its gaps too soon, and a planted bug lived for over 100 seeds. It now excuses a gap only after the owner's wait.
 - Hold times were saved every 30 s. With `retention_s` of 30, each change of owner then brought a notice of missed windows. It is now a fifth of the retention, if that is less.
 - A gateway that did not yet know the time took a deleted rule for as old as its creation, and would have given up on it at the first failure. It now owns nothing until it knows the time.
+- Entries were dropped at twice the room even if the store was only slow. With 25 rules on 2,000 queries that all changed each second, and the webhook down, the first rules took every turn at the store for their short pages, and 15 notices followed.
+  Now the longer outboxes spill first, answers wait while the store catches up, and nothing is dropped unless the store fails.
 
 ## What it costs
 

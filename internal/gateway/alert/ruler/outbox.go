@@ -27,7 +27,7 @@ const (
 	// maxQueued bounds the entries in a gateway's memory. They may also take only a tenth of what it has for queries.
 	maxQueued, entryBytes = 500_000, 500
 
-	maxPageCalls      = 8
+	maxPageCalls      = 32
 	storeTimeout      = 5 * time.Second
 	afterStoreFailure = 5 * time.Second
 )
@@ -73,6 +73,7 @@ type deliveredPage struct {
 // A pager is the state of the owner's use of the store.
 type pager struct {
 	queued      int // entries in memory, at the last tick and since
+	meanTail    int // of the outboxes that had one then
 	pageCalls   int
 	storeAwayAt time.Duration // until when it is left alone
 	storeAway   bool
@@ -207,27 +208,31 @@ func (r *Ruler) room() int {
 
 func (r *Ruler) countQueued() {
 	r.queued = 0
+	inTails, tails := 0, 0
 	for _, w := range r.rules {
 		for _, s := range w.shards {
 			r.queued += len(s.head) + len(s.tail)
+			inTails, tails = inTails+len(s.tail), tails+min(len(s.tail), 1)
 		}
 	}
+	r.meanTail = inTails / max(tails, 1)
 }
+
+// awaitsStore reports whether answers should wait until more has been spilled. They are kept for minutes, so that loses nothing.
+func (r *Ruler) awaitsStore() bool { return r.queued > r.room()/2 && r.pageCalls > 0 && !r.storeAway }
 
 // shorten spills or drops entries where an outbox is too long.
 func (r *Ruler) shorten(now node.Now, w *rule) {
 	spillAt, dropAt := r.LongOutbox, 8*r.LongOutbox
 	short := max(r.LongOutbox/32, 2)
 	if w.failure != "" || r.queued > r.room()/2 {
-		spillAt = short
+		spillAt = min(max(short, r.meanTail), spillAt) // The store takes only so many pages, so the longer tails come first.
 	}
-	if r.storeAway && r.queued > r.room() || r.queued > 2*r.room() {
+	if r.queued > r.room() {
 		dropAt = short
-	} else if !r.storeAway {
-		dropAt = 64 * r.LongOutbox
 	}
 	for _, s := range w.shards {
-		if len(s.tail) >= max(dropAt, s.dropAt) && !s.paging && !s.posting {
+		if r.storeAway && len(s.tail) >= max(dropAt, s.dropAt) && !s.paging && !s.posting {
 			s.dropEpisodes(now)
 		}
 		if len(s.tail) >= spillAt && r.mayCallStore(now, s) && now.Mono >= r.settlesAt {

@@ -143,6 +143,20 @@ func TestALongOutboxSpillsToTheStoreAndOutlastsItsOwners(t *testing.T) {
 	}
 }
 
+func TestNothingIsDroppedWhileTheStoreIsOnlySlow(t *testing.T) {
+	w := newWorld(t, numbered(200)...)
+	owner := w.startOwner()
+	owner.gateway.Memory, owner.WorkTime = 1000*10*entryBytes, 4*s
+	w.addRule("jam", api.Rule{})
+	w.hookDown = true
+	w.flap(30)
+	w.hookDown, owner.WorkTime = false, time.Millisecond
+	w.Run(2 * time.Minute)
+	if n := w.episodes(); n != 200*30 || len(w.notices()) > 0 {
+		t.Errorf("%d episodes came, and %v", n, w.notices())
+	}
+}
+
 // No room outlasts an endless outage of both.
 func TestWithoutWebhookAndStoreOneNoticeCountsWhatIsDropped(t *testing.T) {
 	w := newWorld(t, numbered(3)...)
