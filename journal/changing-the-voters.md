@@ -41,14 +41,14 @@ The wait of 12 s is a choice, and was not tuned. A restart takes less. A longer 
 
 - **A restart in the first 20 s or so of the dark still leaves no leader,** until one of the dark two is started, even empty. No rule can help: the two that run cannot tell that from a run in which the other three have committed a write, and the restarted one's disk is old.
 - **While shrunk, they are three.** If all three stop, all three must start, though the other two are back. If the two were only cut off, and two of the three die as the cut heals, five would have gone on. Growth takes 3 s of waiting and one change, which bounds both.
-- Each change leaves no leader for 3 to 5 s, plus a reading and two copies of the store. See the figures.
+- Each change leaves no leader for 4 to 8 s, plus a reading and two copies of the store. With 600 MB of rows, and five members on four busy cores and one disk, shrinking took 29 s and growing 77 s. A dark zone used to cost no such pause.
 - Two fields of etcd's server are read by reflection (`unexported.go`).
 
 ## What went wrong
 
 - **A leader took 4.5 to 11 s to leave Raft beside dark peers.** etcd's leader keeps asking each member for its version, and a stop waits for those calls. They are now given up, and the streams closed. It then took under a second. The simulation could not show it.
 - **With four clusters on four cores, `gridline coordinators remove` did not end in 90 s.** Reading and copying the store outlasted the voters' patience of 4.5 s, so another stood, won, and knew nothing of the order.
-  Voters now take the order from their candidate, and a member's patience starts from how long it took to read its own disk.
+  Voters now take the order from their candidate, and a member's patience starts from how long it took to read its own disk. Beside 16 busy loops on those cores, six changes then took one or two generations each, and 14 to 28 s. One took 85 s beside a whole test suite.
 - We had thought that a majority could keep its trust through any vote. A voter that then never copies the log, beside a replaced process that does, breaks that. It is one of the planted bugs.
 
 ## How it was checked
