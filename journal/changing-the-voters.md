@@ -49,6 +49,7 @@ The wait of 12 s is a choice, and was not tuned. A restart takes less. A longer 
 - **A leader took 4.5 to 11 s to leave Raft beside dark peers.** etcd's leader keeps asking each member for its version, and a stop waits for those calls. They are now given up, and the streams closed. It then took under a second. The simulation could not show it.
 - **With four clusters on four cores, `gridline coordinators remove` did not end in 90 s.** Reading and copying the store outlasted the voters' patience of 4.5 s, so another stood, won, and knew nothing of the order.
   Voters now take the order from their candidate, and a member's patience starts from how long it took to read its own disk. Beside 16 busy loops on those cores, six changes then took one or two generations each, and 14 to 28 s. One took 85 s beside a whole test suite.
+- A test had a leader whose flags named three beside two whose flags named five, and expected five. Only the leader admits, so all need the new flags, or `add` is used.
 - We had thought that a majority could keep its trust through any vote. A voter that then never copies the log, beside a replaced process that does, breaks that. It is one of the planted bugs.
 
 ## How it was checked
@@ -61,11 +62,11 @@ None was planted in the rule on addresses, which has one directed story.
 
 ## Figures
 
-The six machines, with TLS and 600 readings a second, one run each on a busy host.
+The six machines, with TLS and 600 readings a second, on a busy host.
 
 | | windows | incomplete | over 2 s late | commands |
 |---|--:|--:|--:|--:|
 | A zone is dark, and a machine restarts after a minute: before | 14,014 | 4,153 | 292 | 0 |
-| The same, after | 15,444 | 0 | 39, all due in one second | 0 |
+| The same, after, two runs | 15,444; 15,652 | 0 | 39, all due in one second; 0 | 0 |
 | A zone is lost, and replaced under new hosts: before | 7,540 | 0 | 117 | 15, of which 6 start the machines and 2 forget nodes |
 | The same with `coordinators add`, a restart of each survivor on its old flags, and then a second dark zone | 4,134 | 0 | 74 | the same 6 and 2, and 1 |

@@ -1,9 +1,13 @@
 package etcd
 
 import (
+	"errors"
 	"maps"
 	"testing"
 	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
 // threeOfFive runs three members that know nothing of the other two. setSize changes that for their next start.
@@ -42,7 +46,8 @@ func TestThreeGrowToFiveOnlyWithAllThreeAndLoseNoWrite(t *testing.T) {
 	c.awaitObstacle(0, "member-2 is down")
 	c.expectNoLeader()
 
-	c.start(2) // its flags name only three
+	setSize(5, 2)
+	c.start(2)
 	c.awaitAll()
 	c.stop(1, 2) // the new two count
 	c.write(5)
@@ -84,4 +89,27 @@ func TestAFolderOfFiveThatIsStartedAsOneOfThreeIsStillOneOfFive(t *testing.T) {
 	c.expectNoLeader()
 	c.start(3, 4)
 	c.write(5)
+}
+
+// Before 0.10.0 a folder had only etcd's own list of members.
+func TestAnEarlierFolderOfFiveIsNotStartedAsOneOfThree(t *testing.T) {
+	c, setSize := threeOfFive(t)
+	c.stop(c.all()...)
+	setSize(5, 0, 1, 2)
+	c.start(c.all()...)
+	c.awaitAll()
+	c.stop(c.all()...)
+	must(t, updateDatabase(memberFolder(c.configs[0].Dir).path("snap", "db"), func(tx *bbolt.Tx) error {
+		return tx.Bucket(schema.Meta.Name()).Delete(membershipKey)
+	}))
+	setSize(3, 0)
+	c.start(0)
+	select {
+	case err := <-c.failed:
+		if !errors.Is(err, errTooFewPeers) {
+			t.Fatal(err)
+		}
+	case <-time.After(waitLimit):
+		t.Fatal("it runs, and would take its folder for a damaged one")
+	}
 }

@@ -128,10 +128,10 @@ func TestAMemberWhoseDiskWentBackWhileItRanIsNotSureOfItsLog(t *testing.T) {
 	restore := c.backUp(2)
 	c.start(2)
 	c.awaitVoters(c.all()...)
-	c.stop(0, 1)
 	c.write(5)
 	must(t, os.Rename(c.configs[2].Dir, c.configs[2].Dir+"-in-use"))
 	restore()
+	c.stop(0, 1)
 	c.awaitObstacle(2, "member-0 is down") // they have left Raft to shrink
 	c.expectNoLeader()
 	c.start(0)
