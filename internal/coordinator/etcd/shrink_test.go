@@ -132,7 +132,10 @@ func TestAMemberWhoseDiskWentBackWhileItRanIsNotSureOfItsLog(t *testing.T) {
 	must(t, os.Rename(c.configs[2].Dir, c.configs[2].Dir+"-in-use"))
 	restore()
 	c.stop(0, 1)
-	c.awaitObstacle(2, "member-0 is down") // they have left Raft to shrink
+	c.await("it to leave Raft, for the others to shrink", func() bool { return c.members[2].status().Waiting })
+	if s := c.members[2].status(); s.Stay.Runs != nil {
+		t.Fatalf("it vouches for its log: %+v", s)
+	}
 	c.expectNoLeader()
 	c.start(0)
 	c.write(5)
