@@ -51,7 +51,7 @@ func (c *cluster) checkDefinitions() {
 	must(err)
 	must(c.history().Recorded(ctx, c.view.Cluster.First/binS*binS, max(c.view.Cluster.First, min(c.Second(), c.view.Cluster.First+3600)), func(b *history.Bin) {
 		if !defined[b.Generation] {
-			c.violation("%s has a bin in the store, and no definition", b.Query)
+			c.violation("generation %d has a bin in the store, and no definition", b.Generation)
 		}
 	}))
 }
