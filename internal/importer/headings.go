@@ -41,13 +41,13 @@ type zeroRun struct {
 
 // note takes rows in order of time.
 func (w *zeroWatch) note(r *reading.Reading) {
-	const noiseMetres = 5
+	const noiseMetres, mostVehicles = 5, 1 << 18
 	if day := dayOf(r).number; day != w.day || w.vehicles == nil {
 		*w = zeroWatch{day, map[uint64]zeroRun{}, w.hasConstantZero()}
 	}
 	heading := r.Attributes.Heading()
 	run, watched := w.vehicles[r.Vehicle]
-	if run.ended || heading == reading.NoHeading || heading != track.North && !watched {
+	if run.ended || heading == reading.NoHeading || !watched && (heading != track.North || len(w.vehicles) >= mostVehicles) {
 		return
 	}
 	if watched && !track.Stands(r.Speed) && track.Metres(run.position, r.Position) < noiseMetres && heading == track.North {

@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"maps"
-	"runtime"
 	"slices"
 	"time"
 
@@ -36,6 +35,9 @@ type findings struct {
 	exceptions   map[vehicleSpan]bool
 	constantZero bool // some vehicle's heading is 0 whichever way it goes
 }
+
+// judgesAtOnce bounds the memory of a file whose every row has a new id. It is fixed, so that every machine finds the same.
+const judgesAtOnce = 4
 
 // A judge follows a share of the vehicles.
 type judge struct {
@@ -80,7 +82,7 @@ func (im *Importer) leaveOutWrongUnits(exceptions map[vehicleSpan]bool, mostAreW
 // judgeVehicles goes through all the rows in order of time.
 func (im *Importer) judgeVehicles(mostAreWrong bool) (found findings, _ error) {
 	const mostRows = 1 << 20 // that are in memory, unless one bin has more
-	starts, judges := slices.Sorted(maps.Keys(im.bins)), make([]judge, runtime.GOMAXPROCS(0))
+	starts, judges := slices.Sorted(maps.Keys(im.bins)), make([]judge, judgesAtOnce)
 	for i := range judges {
 		judges[i] = judge{track.Units{Patient: true}, zeroWatch{}, map[vehicleSpan]bool{}}
 	}

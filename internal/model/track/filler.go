@@ -93,7 +93,7 @@ func (f *Filler) Share(readings []reading.Reading, nowMS int64) {
 			f.tracks.prefetch(readings[i:])
 		}
 		r := &readings[i]
-		switch t, heading := f.tracks.of(r.Vehicle), r.Attributes.Heading(); {
+		switch t, heading := f.tracks.of(r.Vehicle, maxVehicles), r.Attributes.Heading(); {
 		case r.Time > nowMS+MaxStepMS:
 		case heading == reading.NoHeading:
 			SetHeading(r, t.follow(r))
@@ -116,7 +116,7 @@ func SetHeading(r *reading.Reading, heading reading.Heading) {
 }
 
 func (f *Filler) headingOf(r *reading.Reading) reading.Heading {
-	t, stated := f.tracks.of(r.Vehicle), r.Attributes.Heading()
+	t, stated := f.tracks.of(r.Vehicle, maxVehicles), r.Attributes.Heading()
 	switch {
 	case stated == reading.NoHeading:
 		return t.follow(r)

@@ -80,11 +80,12 @@ func TestAStandingZeroIsReplacedOnlyIfTheVehicleIsKnownToWriteItForNone(t *testi
 }
 
 func TestEverNewIDsTakeBoundedMemory(t *testing.T) {
+	const most = 10_000
 	var m memory[byte]
-	for id := range uint64(2*maxVehicles + 1) {
-		*m.of(id) = 1
+	for id := range uint64(2*most + 1) {
+		*m.of(id, most) = 1
 	}
-	if held := len(m.recent.entries) + len(m.older.entries); held != maxVehicles+1 || *m.of(2*maxVehicles - 1) != 1 || *m.of(0) != 0 {
+	if held := len(m.recent.entries) + len(m.older.entries); held != most+1 || *m.of(2*most-1, most) != 1 || *m.of(0, most) != 0 {
 		t.Errorf("%d vehicles are held", held)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// maxVehicles is how many one generation of a memory holds, also for a feed whose every reading has a new id.
+// maxVehicles is the most that one generation of a memory holds, also for a feed whose every reading has a new id.
 const maxVehicles = 1 << 21
 
 // A memory keeps something about each vehicle that was seen lately, in two generations. The zero value is empty.
@@ -99,7 +99,8 @@ func (m *memory[T]) rotate() {
 }
 
 // of returns what is kept of a vehicle, which is the zero value for a new one. The pointer holds until the next call.
-func (m *memory[T]) of(vehicle uint64) *T {
+// A generation takes so many vehicles, up to maxVehicles.
+func (m *memory[T]) of(vehicle uint64, most int) *T {
 	if recent := m.recent.find(vehicle); recent != nil {
 		return recent
 	}
@@ -107,7 +108,7 @@ func (m *memory[T]) of(vehicle uint64) *T {
 	if older := m.older.find(vehicle); older != nil {
 		value = *older
 	}
-	if len(m.recent.entries) >= maxVehicles {
+	if len(m.recent.entries) >= most {
 		m.rotate()
 	}
 	return m.recent.add(vehicle, value)

@@ -23,6 +23,8 @@ func (v Verdict) IsWrong() bool { return v == TooHigh || v == TooLow }
 const (
 	// So many steps of one vehicle show whether its speeds can be believed.
 	vehicleSteps = 6
+	// maxJudged is how many vehicles are remembered at least.
+	maxJudged = 1 << 18
 	// A verdict outlasts a night or a weekend in the depot.
 	keepVerdictMS = 72 * 3600_000
 	// A verdict rests on about so many steps, so that it follows a vehicle or a feed that changes.
@@ -97,7 +99,7 @@ func (u *Units) Forget() { u.vehicles = memory[odometer]{} }
 // The speed comes apart from the reading, since in a wrong unit it may be out of range.
 func (u *Units) Judge(r *reading.Reading, mps float64) Verdict {
 	const movingMPS, shortestMS = 1, 2000 // In a shorter step, the errors of positions and times outweigh the way.
-	o := u.vehicles.of(r.Vehicle)
+	o := u.vehicles.of(r.Vehicle, maxJudged)
 	elapsed, slower := r.Time-o.seenMS, min(float64(o.mps), mps)
 	// While the position is stale or rounded, the step goes on.
 	if elapsed < shortestMS || elapsed <= MaxStepMS && r.Position == o.position && slower >= movingMPS {
