@@ -44,11 +44,11 @@ The faults are drawn at random, and were not the same in the two runs.
 With one selector on 30,000 queries that jam at once, all alerts were posted within 3.7 s, and all resolutions within 2.6 s. The leader took 0.04 cores, against 0.03 when idle. Killing both mergers gave one alert for missing data.
 When 5,000 rules for one query each fire at once, the last is posted after 10.7 s, since the owner writes at most 1,000 records a second. Each of those has its own alert for missing data.
 
-The simulation runs the same ruler under all its faults, with more aimed at the owner, and checks what the receiver hears against audited answers. It catches nine planted bugs.
+The simulation runs the same ruler under all its faults, with more aimed at the owner, and checks what the receiver hears against audited answers. It catches eight planted bugs.
 
 ## What went wrong on the way
 
-- The first check excused every window for which an owner had had a gap. So it could not see an owner that reads its gaps too soon, and a planted bug lived for over 100 seeds. It now excuses a gap only after the owner's wait.
+- The first check excused every window for which an owner had had a gap. So it could not see an owner that reads its gaps too soon, and a planted bug lived for over 100 seeds. It now excuses a gap only after the owner's wait, and still did not show that bug in a minute of seeds: the duty mostly moves before a gap is saved. A test of the ruler alone shows it.
 - Hold times were saved every 30 s. With `retention_s` of 30, each change of owner then brought a notice of missed windows. It is now a fifth of the retention, if that is less.
 - A gateway that did not yet know the time took a deleted rule for as old as its creation, and would have given up on it at the first failure. It now owns nothing until it knows the time.
 - Entries were dropped at twice the room even if the store was only slow. With 25 rules on 2,000 queries that all changed each second, and the webhook down, the first rules took every turn at the store for their short pages, and 15 notices followed.

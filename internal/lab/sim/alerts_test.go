@@ -42,7 +42,6 @@ var alertBugs = []mutants.Bug{
 		"for _, rule := range r.rules { if rule.retiredMS == 0 { rule.progressSaved = rule.progressChanged } }"),
 	bug("the-tail-overtakes-the-pages", "gateway/alert/ruler", "func (s *shard) first() []*entry {", "if len(s.tail) > 0 { return s.tail }"),
 	bug("a-failed-post-counts-as-taken", "gateway/alert/ruler", "\t\tfailure := \"\"", "err = nil"),
-	bug("an-owner-judges-its-own-gaps", "gateway/alert/ruler", "func (r *Ruler) holdsGaps(now node.Now) bool {", "return false"),
 }
 
 // alerting is the part of a cluster that has rules.

@@ -60,6 +60,7 @@ type host struct {
 	gateway *gateway.Gateway
 	ruler   *Ruler
 	now     node.Now
+	cut     bool // off from the merger
 }
 
 func newWorld(t testing.TB, queries ...string) *world {
@@ -139,7 +140,9 @@ func (w *world) answer() {
 	}
 	w.batches = append(w.batches, b)
 	for _, h := range w.hosts {
-		h.Do(func(now node.Now) { h.gateway.Receive(now, "merger", b) })
+		if !h.cut {
+			h.Do(func(now node.Now) { h.gateway.Receive(now, "merger", b) })
+		}
 	}
 }
 

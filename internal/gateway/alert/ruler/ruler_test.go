@@ -75,6 +75,23 @@ func TestANewOwnerNamesTheWindowsThatItComesTooLateFor(t *testing.T) {
 	})
 }
 
+func TestAnOwnerThatLosesTheMergersLeavesItsGapsToTheNext(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, w *world, rule api.Rule) {
+		first, second := w.startOwner(), w.start()
+		w.addRule("jam", rule)
+		w.Run(10 * s)
+		w.flap(1)
+		w.Run(longestUnsaved - 8*s) // so that its state is saved during the cut
+		first.cut = true
+		w.flap(5)
+		w.giveAlertsTo(second)
+		w.Run(10 * s)
+		if n := w.episodes(); n != 6 {
+			t.Errorf("%d episodes came", n)
+		}
+	})
+}
+
 func TestALongHoldTimeOutlastsItsOwners(t *testing.T) {
 	forBothKindsOfRule(t, func(t *testing.T, w *world, rule api.Rule) {
 		owner := w.startOwner()
