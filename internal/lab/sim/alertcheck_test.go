@@ -27,6 +27,7 @@ import (
 
 type alertRecord struct {
 	answers   map[window]*gateway.Event // the first complete one that any gateway got
+	queryOf   map[uint64]*gateway.Query // by key; an answer may reach a gateway before its query does
 	arrived   map[window]time.Duration
 	doubted   map[window]bool // mergers have differed on it
 	lacks     map[window][]lack
@@ -41,7 +42,7 @@ type alertRecord struct {
 
 func newAlertRecord() alertRecord {
 	return alertRecord{
-		answers: map[window]*gateway.Event{}, arrived: map[window]time.Duration{}, doubted: map[window]bool{}, lacks: map[window][]lack{},
+		answers: map[window]*gateway.Event{}, queryOf: map[uint64]*gateway.Query{}, arrived: map[window]time.Duration{}, doubted: map[window]bool{}, lacks: map[window][]lack{},
 		heldUntil: map[process]time.Duration{}, episodes: map[string]*episode{}, newest: map[[2]string]*episode{},
 		byQuery: map[[2]string][]*episode{}, missed: map[string][][2]int64{},
 	}
@@ -96,22 +97,17 @@ func (g *rulingGateway) noteAnswers(m wire.Message) {
 			must(err)
 			e := &gateway.Event{}
 			must(packed.Unpack(&e.Answer))
-			g.cluster.noteAnswer(g.gateway, e)
+			g.cluster.noteAnswer(e)
 		}
 	}
 }
 
-func (c *cluster) noteAnswer(g *gateway.Gateway, e *gateway.Event) {
+func (c *cluster) noteAnswer(e *gateway.Event) {
 	w := window{e.Answer.Query, e.Answer.End}
-	for _, q := range c.queries {
-		if known := g.Query(q.row.ID); known != nil && known.Key == w.key {
-			e.Query = known
-		}
-	}
 	switch first := c.answers[w]; {
 	case !e.Answer.Complete() || first != nil && (first.Answer.Observed != e.Answer.Observed || first.Answer.Status != e.Answer.Status):
 		c.doubted[w] = true
-	case first == nil && e.Query != nil:
+	case first == nil:
 		c.answers[w], c.arrived[w] = e, c.Elapsed()
 	}
 }
@@ -134,6 +130,9 @@ func (g *rulingGateway) noteGaps(now node.Now) {
 	}
 	var events [1]gateway.Event
 	for e := &events[0]; g.witness.Read(events[:]) > 0; {
+		if e.Gap == "" {
+			g.cluster.queryOf[e.Query.Key] = e.Query
+		}
 		for end := e.GapFrom; e.Gap != "" && e.Gap != gateway.Expired && end <= e.Answer.End; end += reading.Second(e.Query.Refresh) {
 			w := window{e.Query.Key, end}
 			g.cluster.lacks[w] = append(g.cluster.lacks[w], lack{process{g.machine.Name, g.run}, g.cluster.Elapsed(), g.patientUntil})
@@ -228,7 +227,8 @@ func (c *cluster) checkAlerts() {
 }
 
 func (c *cluster) answerOf(q *query, endMS int64) *api.Answer {
-	if e := c.answers[window{q.row.Key, reading.SecondOf(endMS)}]; e != nil {
+	if e := c.answers[window{q.row.Key, reading.SecondOf(endMS)}]; e != nil && c.queryOf[q.row.Key] != nil {
+		e.Query = c.queryOf[q.row.Key]
 		return new(gateway.Converter).Answer(e)
 	}
 	return nil
@@ -268,7 +268,7 @@ func (c *cluster) checkWindows(rule *alert.Rule, q *query) {
 		w, endMS := window{q.row.Key, end}, end.Millis()
 		told := slices.ContainsFunc(c.missed[rule.ID], func(span [2]int64) bool { return span[0] <= endMS && endMS <= span[1] })
 		lacked := slices.ContainsFunc(c.lacks[w], func(l lack) bool { return c.heldUntil[l.process] >= max(l.at, *l.patientUntil) })
-		if c.answers[w] == nil || c.doubted[w] || told || lacked || len(c.heldFrom) == 0 || c.arrived[w] < c.heldFrom[0] {
+		if c.answerOf(q, endMS) == nil || c.doubted[w] || told || lacked || len(c.heldFrom) == 0 || c.arrived[w] < c.heldFrom[0] {
 			state = rule.Start()
 			continue
 		}
