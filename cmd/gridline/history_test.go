@@ -24,7 +24,11 @@ func TestHistoryOutlastsAFailingStoreACrashAChangeAndADeletion(t *testing.T) {
 	file.HistoryBinS = binMS / 1000
 	c := harness.Start(t, file, nil)
 	store := filepath.Join(c.Dir(), "history")
-	harness.Check(t, os.WriteFile(store, nil, 0o600)) // a file is in the folder's way
+	for tries := 0; os.WriteFile(store, nil, 0o600) != nil; tries++ { // A file is put in the folder's way. Gateways keep making that, for their owner's note.
+		if err := os.RemoveAll(store); tries == 100 {
+			t.Fatal("the folder cannot be replaced: ", err)
+		}
+	}
 
 	model := traffic.New(c.Target.City, 600, 1)
 	asked := model.Query(0, traffic.Mix{Window: 2, Cells: 100}).Request()
