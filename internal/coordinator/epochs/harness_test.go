@@ -371,7 +371,7 @@ func (st *station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	}
 }
 
-// A merger has seen no frames.
+// A merger has seen no frames, and needs none for history.
 type merger struct{ view *view.View }
 
 func (c *cluster) startMerger(name string) {
@@ -386,8 +386,12 @@ func (*merger) Receive(node.Now, string, wire.Message)               {}
 func (*merger) Lost(node.Now, string)                                {}
 func (*merger) Advance(node.Now) time.Duration                       { return time.Hour }
 
-func (m *merger) FillHeartbeat(_ node.Now, h *wire.Heartbeat) {
+func (m *merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	h.Merger = &wire.MergerLoad{}
+	for _, id := range slices.Sorted(maps.Keys(m.view.Layouts)) {
+		written := wire.Written{Recorded: m.view.FirstHold(reading.SecondOf(now.Wall)), Counted: m.view.LastKey}
+		h.Merger.Layouts = append(h.Merger.Layouts, wire.LayoutProgress{Layout: id, Written: written})
+	}
 	for _, id := range slices.Sorted(maps.Keys(m.view.Groups)) {
 		for e := range m.view.Groups[id].Closing {
 			h.Merger.Seals = append(h.Merger.Seals, wire.SeenSeal{Group: id, Stamp: epoch.Stamp{Number: e.Number}})
