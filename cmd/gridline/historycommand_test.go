@@ -36,7 +36,9 @@ func verdictOn(before, after *step) string {
 
 func TestAPeriodThatLacksDataGetsNoVerdict(t *testing.T) {
 	at := func(mps, observed float64, final bool) *step {
-		return &step{Answer: api.Answer{Status: api.OK, Count: 1, Observed: observed, Final: final, Values: []api.Value{{SpeedMPS: mps, LowMPS: mps, HighMPS: mps}}}}
+		a := api.Answer{Status: api.OK, Count: 1, Observed: observed, Final: final, Values: []api.Value{{SpeedMPS: mps, LowMPS: mps, HighMPS: mps}}}
+		a.Doubt = a.FindDoubt(api.WholePeriod)
+		return &step{Answer: a}
 	}
 	const dayLessABin = 287.0 / 288
 	for periods, want := range map[[2]*step]string{
@@ -261,8 +263,8 @@ func TestTheHistoryCommandWorksOnABucket(t *testing.T) {
 	for _, object := range left.Contents {
 		keys = append(keys, object.Key)
 	}
-	if len(keys) != 3 || !strings.Contains(keys[0], "/.nodes/") || !strings.Contains(keys[1], "/.nodes/") || !strings.Contains(keys[2], "/_removed/") {
-		t.Errorf("the bucket has %v, and not just each gateway's mark and a tombstone", keys)
+	if !slices.EqualFunc(keys, []string{"/.nodes/", "/.nodes/", "/_owner/running", "/_removed/"}, strings.Contains) {
+		t.Errorf("the bucket has %v, and not just each gateway's mark, the cluster's sign of life and a tombstone", keys)
 	}
 }
 
