@@ -73,7 +73,7 @@ def least_observed(answer):
 
 
 def may_end_an_alert(answer: dict) -> bool:
-    return answer["status"] in ("ok", "empty") and answer["observed"] >= 0.9
+    return answer["status"] in ("ok", "empty") and answer["observed"] >= 0.9 and not answer.get("doubt")
 
 
 def is_no_data(answer: dict) -> bool:
