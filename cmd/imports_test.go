@@ -16,7 +16,7 @@ var layers = [][]string{
 	{"api", "internal/model", "internal/limits"},
 	{"internal/model/control", "internal/model/resume", "internal/model/columns"},
 	{"client", "internal/quantile", "internal/platform", "internal/streets"},
-	{"internal/history", "internal/readfile"},
+	{"internal/history", "internal/readfile", "internal/roads"},
 	{"internal/upgrade"},
 	{"internal/station", "internal/merger", "internal/gateway", "internal/coordinator", "web"},
 	{"internal/cluster", "internal/load", "internal/importer", "internal/gtfs"},

@@ -58,7 +58,7 @@ func Load(path string) (*Map, error) {
 	}
 	file, err := parse(text)
 	if err == nil {
-		err = check(file.Features)
+		err = Check(file.Features)
 	}
 	if err != nil {
 		return nil, fmt.Errorf(`streets file %s: %w; "gridline init" makes a new one`, path, err)
@@ -117,19 +117,20 @@ func parse(text []byte) (api.Streets, error) {
 	return file.Streets, nil
 }
 
-func check(streets []api.Street) error {
+// Check refuses a list of streets unless each has a line on the globe, a known kind and an id of its own.
+func Check(streets []api.Street) error {
 	if len(streets) == 0 {
 		return errors.New("it has no features")
 	}
 	offTheGlobe := func(p Point) bool { _, ok := grid.PointAt(p[0], p[1]); return !ok }
-	ids := map[string]bool{"": true}
+	ids := make(map[string]bool, len(streets))
 	for i, s := range streets {
 		switch line := Line(s.Geometry.Coordinates); {
 		case len(line) < 2 || line[0] == line.End() || slices.ContainsFunc(line, offTheGlobe):
 			return fmt.Errorf("features[%d] is not a line from one longitude and latitude to another", i)
 		case !slices.Contains(Kinds, s.Properties.Kind):
 			return fmt.Errorf("features[%d] has the kind %q, which is none of %s", i, s.Properties.Kind, strings.Join(Kinds, ", "))
-		case ids[s.ID]:
+		case s.ID == "" || ids[s.ID]:
 			return fmt.Errorf("features[%d] has no id of its own", i)
 		}
 		ids[s.ID] = true
