@@ -22,6 +22,8 @@ One check, `track.Units`, serves both. Each step of a vehicle votes, by the mean
 **Wrong guess:** that positions always trace a way. The tutorial's are drawn at random, and 25,750 of its 295,680 rows were left out, since some vehicle's run of steps is always far off by chance.
 A step that jumps or turns back now casts no vote, and with over a third of those nothing is judged.
 
+**Wrong guess:** that nothing makes true speeds look low. [A queue does](bugs/a-queue-passed-for-another-unit.md), if its slow steps cast no vote.
+
 The bridge goes on with the good vehicles, and does not exit. Its lease lapses if it skips over a tenth. An import judges all its rows first, by vehicle, day and hour, so the first rows of a wrong vehicle are left out too. That lets it wait for twelve steps, since six are now and then far off by chance. They count as unreadable, and a corrected file repairs them.
 
 ## Measured
@@ -30,11 +32,11 @@ On the tracks of [the filler's trial](headings.md#measured), with errors of 8 m 
 
 | interval | true | 3.6 times (km/h as m/s) | 2.2 (mph as m/s) | 1.6 (km/h as mph) | 1 / 1.6 | 1 / 3.6 |
 |--:|--:|--:|--:|--:|--:|--:|
-| 1 s | 0.00 | 99.6 * | 99.6 * | 97.4 * | 99.4 * | 99.6 * |
-| 1 s, white noise | 0.01 | 99.5 * | 82.6 * | 0.0 | 89.6 * | 99.5 * |
+| 1 s | 0.00 | 99.6 * | 99.6 * | 97.4 * | 99.1 * | 99.6 * |
+| 1 s, white noise | 0.01 | 99.5 * | 82.6 * | 0.0 | 80.7 * | 99.5 * |
 | 10 s | 0.00 | 97.5 * | 97.5 * | 95.4 * | 96.9 * | 96.8 * |
-| 30 s | 0.00 | 91.7 * | 87.1 * | 6.8 | 34.4 * | 83.8 * |
-| 60 s | 0.03 | 83.3 * | 24.5 * | 0.5 | 0.3 | 46.8 * |
+| 30 s | 0.00 | 91.7 * | 87.1 * | 6.8 | 28.4 * | 83.1 * |
+| 60 s | 0.03 | 83.3 * | 24.5 * | 0.5 | 0.1 | 44.5 * |
 | 120 s | 0.00 | 47.4 * | 4.4 * | 0.2 | 0.0 | 1.5 * |
 
 What passes is [the user's word](bugs/some-wrong-units-pass.md).

@@ -14,7 +14,8 @@ const (
 	Plausible
 	TooHigh
 	TooLow
-	erratic // only of a step
+	erratic // only of a step, like the next
+	short
 )
 
 // IsWrong reports whether the speeds seem to be in another unit.
@@ -31,17 +32,28 @@ const (
 	vehicleMemory, fleetMemory = 64, 2000
 	// maxGapMS is the longest step that is judged. One of over MaxStepMS can show only that speeds are too low.
 	maxGapMS = 900_000
+	// Speeds within this factor of the pace are near it.
+	near = 1.4
 )
 
 // Evidence counts the steps in which vehicles drove: all, and those whose stated speeds are near the pace, far above it, or far below.
 // Those that jump or turn back are erratic, and put the positions in doubt rather than the speeds.
 type Evidence struct {
 	Steps, Near, Above, Below, Erratic int32
+	// Slow counts steps that cover little ground, most of them too little to be among Steps. They speak against speeds that seem
+	// too low: in a queue, the steps that are long enough are those with an error of position, or with a dash between the readings.
+	Slow int32
 }
 
-func (e *Evidence) add(v Verdict, memory int32) {
+func (e *Evidence) add(v Verdict, isSlow bool, memory int32) {
+	if isSlow {
+		e.Slow = min(e.Slow+1, memory)
+	}
+	if v == short {
+		return
+	}
 	if e.Steps >= memory {
-		*e = Evidence{e.Steps / 2, e.Near / 2, e.Above / 2, e.Below / 2, e.Erratic / 2}
+		*e = Evidence{e.Steps / 2, e.Near / 2, e.Above / 2, e.Below / 2, e.Erratic / 2, e.Slow / 2}
 	}
 	e.Steps++
 	switch v {
@@ -61,7 +73,7 @@ func (e Evidence) verdict(steps, fewest int32) Verdict {
 	switch {
 	case e.Above >= fewest && 3*e.Above >= 2*steps:
 		return TooHigh
-	case e.Below >= fewest && 3*e.Below >= 2*steps:
+	case e.Below >= fewest && 3*e.Below >= 2*(steps+e.Slow):
 		return TooLow
 	case 2*e.Near > steps:
 		return Plausible
@@ -109,7 +121,7 @@ func (u *Units) Judge(r *reading.Reading, mps float64) Verdict {
 		seconds := float64(elapsed) / 1000
 		metres, stated := Metres(o.position, r.Position), (float64(o.mps)+mps)/2*seconds
 		if v, counts := judgeStep(metres, stated, seconds, slower >= movingMPS); counts {
-			if step := [2]grid.Point{o.position, r.Position}; v != erratic {
+			if step := [2]grid.Point{o.position, r.Position}; v != erratic && v != short {
 				if Reverses(o.lastStep, step) {
 					v = erratic
 				}
@@ -123,9 +135,10 @@ func (u *Units) Judge(r *reading.Reading, mps float64) Verdict {
 }
 
 func (u *Units) count(o *odometer, step Verdict, metres, statedMetres float64) {
-	o.add(step, vehicleMemory)
-	u.Fleet.add(step, fleetMemory)
-	if step != erratic {
+	// One vehicle's few readings may by chance all fall between its dashes. Those of a fleet do not.
+	o.add(step, step == short || statedMetres > near*metres, vehicleMemory)
+	u.Fleet.add(step, step == short, fleetMemory)
+	if step != erratic && step != short {
 		u.metres, u.statedMetres = u.metres+metres, u.statedMetres+min(statedMetres, 10*metres) // One absurd speed decides nothing.
 	}
 }
@@ -145,11 +158,12 @@ func (u *Units) verdictOn(o *odometer) Verdict {
 // judgeStep compares a step's length with what it would be at the stated speeds. Bends and stops make them differ, the more the longer
 // it lasts. But a mile is 1.6 km, and a metre a second is 2.2 mph or 3.6 km/h.
 func judgeStep(metres, statedMetres, seconds float64, movesAtBothEnds bool) (_ Verdict, counts bool) {
-	const slowestMPS, near = 4, 1.4
+	const slowestMPS = 4
+	shortest := slowestMPS * min(seconds, 30)
 	farAbove, farBelow := min(max(0.9+seconds/50, near), 3), min(max(0.8+seconds/100, near), 2)
 	switch {
-	case metres < slowestMPS*min(seconds, 30):
-		return Unjudged, false
+	case metres < shortest:
+		return short, movesAtBothEnds && statedMetres < shortest || metres == 0 // a crawl by both accounts, or a stale or rounded position
 	case metres > RoadMPS*seconds:
 		return erratic, true
 	case farBelow*statedMetres < metres:
