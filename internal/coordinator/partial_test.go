@@ -154,6 +154,37 @@ func TestAPlanReachesTheGroupsThatItConcernsAtOnceAndFewOthers(t *testing.T) {
 	}
 }
 
+// Any station can forward readings to any group, so its ban concerns all.
+func TestEveryPartialViewHasABanUntilItIsLifted(t *testing.T) {
+	w := partialCluster(t)
+	const thief = "station-40"
+	expectBan := func(want bool) {
+		t.Helper()
+		w.Run(5 * time.Second)
+		var wrong []city.StationID
+		for _, s := range w.city.Stations {
+			if name := s.ID.Name(); name != thief && w.hosts[name].role.seen.Bans(thief) != want {
+				wrong = append(wrong, s.ID)
+			}
+		}
+		if len(wrong) > 0 {
+			t.Fatalf("the ban should be %v, and is not at %d stations: %v", want, len(wrong), wrong)
+		}
+	}
+	w.expect(nil, control.Request{Ban: &control.Ban{Node: thief}})
+	expectBan(true)
+
+	w.elect("coordinator-1")
+	w.startStation(89)
+	expectBan(true)
+
+	heal := w.cut(sim.To("station-0"))
+	w.expect(nil, control.Request{Ban: &control.Ban{Node: thief, Undo: true}})
+	w.elect("coordinator-2")
+	heal()
+	expectBan(false)
+}
+
 func TestAMergerHasTheQueriesOfItsTerritoriesAndFewOthers(t *testing.T) {
 	w := partialCluster(t)
 	box := w.city.Grid.Box

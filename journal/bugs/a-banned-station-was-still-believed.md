@@ -8,4 +8,7 @@
 
 **Fix.** Stations and mergers drop every message of a banned name, where they receive it. To them it is a cut, which the protocol bears.
 
-**Test.** `TestABannedFormerMemberThatRunsOnCannotForgeAFrame` in internal/station, which fails without the fix.
+**In a large city** that fix reached only the banned station's neighbours, since a ban is in its row, and [partial views](../../docs/glossary.md) have few rows. In a test, 75 of 89 stations went on listening to it, so it could still make up readings for their groups.
+Each update of a partial view now names all banned stations. Sending their rows to all would not do: after a ban is lifted, a new leader could not tell who had still to hear of that.
+
+**Tests.** `TestABannedFormerMemberThatRunsOnCannotForgeAFrame` in internal/station, and `TestEveryPartialViewHasABanUntilItIsLifted` in internal/coordinator. Each fails without its fix.

@@ -18,6 +18,8 @@ import (
 //   - the destinations of its own and its neighbours' groups;
 //   - the nodes that all those groups name, the coordinators, and the tokens.
 //
+// Every update also names the banned stations, since any station can send to any other.
+//
 // The set follows from the view alone, and no group or station ever leaves it. A row enters it only through a change of another
 // row. So the stored revisions tell any leader what a station at a given revision lacks, and a new leader sends no full views.
 
@@ -30,6 +32,7 @@ type interests struct {
 
 	vertices            map[city.StationID]*vertex
 	coordinators        []string
+	banned              []string
 	centreChanged       int64             // the last revision of any node but a station
 	scopes              [scopeKinds]scope // reused for each station
 	groupRows, nodeRows []byte            // likewise
@@ -140,6 +143,7 @@ func (x *interests) catchUp(note func(*recipient)) (all bool) {
 		case isStation && (role == view.Station || c.Removed):
 			station := x.vertex(state.ParseKey[city.StationID](number))
 			station.node, station.nodeRow = c.Revision, nil
+			x.noteBan(c.Id)
 			noteStation(station)
 			noteFollowers(station)
 			for _, e := range station.namedBy {
@@ -154,6 +158,14 @@ func (x *interests) catchUp(note func(*recipient)) (all bool) {
 	all = all || max(s.LastChange(state.TokenTopic), s.LastChange(state.ClusterTopic)) > x.indexed
 	x.indexed = v.Revision
 	return all
+}
+
+// noteBan brings the list of banned stations up to date with one station's row.
+func (x *interests) noteBan(name string) {
+	x.banned = slices.DeleteFunc(x.banned, func(other string) bool { return other == name })
+	if x.state.View.Nodes[name].Banned {
+		x.banned = append(x.banned, name)
+	}
 }
 
 // addGroup takes a group's row.

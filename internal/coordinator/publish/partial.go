@@ -94,7 +94,7 @@ func (p *Publisher) sendPartial(now node.Now, m *recipient) {
 	} else if d.stale {
 		u = p.partial.interests.update(m, d.sent)
 	}
-	d.stale = false
+	d.stale, u.Banned = false, p.partial.interests.banned
 	if u.Revision > d.sent && p.transmit(now, m, wire.EncodeOnce(&wire.ViewUpdate{Leading: true, Update: u})) {
 		d.sent = u.Revision
 	}

@@ -72,7 +72,9 @@ func (v *View) HasPartIn(name string, group city.StationID) bool {
 }
 
 // Bans reports whether an operator has refused a name. A stolen station does not stop when it is told to, so no node may listen to it.
-func (v *View) Bans(name string) bool { return v.Nodes[name].Banned }
+func (v *View) Bans(name string) bool {
+	return v.Nodes[name].Banned || slices.Contains(v.Banned, name)
+}
 
 // MayLead reports whether a station is known to be one of StationsOf.
 func (v *View) MayLead(name string, group city.StationID) bool {

@@ -34,6 +34,7 @@ type View struct {
 	Records    map[string][]byte           // whatever else is durable, such as alert rules, by "kind/id"
 
 	Distant Directory // of the groups that a station has looked up
+	Banned  []string  // in a partial view, which may lack their rows: all stations that are banned
 }
 
 // Cluster is fixed at bootstrap, but for UnknownPast, Replaces, AddedGraces, Sources, the time zone and what it says of the store.
@@ -123,6 +124,7 @@ type Update struct {
 	Author   uint32   `cbor:",omitempty"` // the leader's term that committed Revision, if that is remembered
 	LastKey  uint64   `cbor:",omitempty"`
 	Cluster  *Cluster `cbor:",omitempty"`
+	Banned   []string `cbor:",omitempty"` // as in View: each update of a partial view has them all
 
 	Nodes      Changes[string, Node]             `cbor:",omitzero"`
 	Groups     Changes[city.StationID, Group]    `cbor:",omitzero"`
@@ -183,7 +185,7 @@ func (v *View) Apply(u *Update) error {
 	apply(&v.Plan, &u.Plan, snapshot)
 	apply(&v.Deliveries, &u.Deliveries, snapshot)
 	apply(&v.Records, &u.Records, snapshot)
-	v.Revision = u.Revision
+	v.Revision, v.Banned = u.Revision, u.Banned
 	v.LastKey = max(v.LastKey, u.LastKey)
 	return nil
 }
@@ -217,7 +219,7 @@ func (v *View) TakenUp(graceMS int) (from reading.Second, lacking []city.Station
 
 // Snapshot returns the update that makes any view equal to this one. It shares the view's tables.
 func (v *View) Snapshot() *Update {
-	u := &Update{Revision: v.Revision, LastKey: v.LastKey}
+	u := &Update{Revision: v.Revision, LastKey: v.LastKey, Banned: v.Banned}
 	if v.City != nil {
 		u.Cluster = new(v.Cluster)
 	}
