@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -163,5 +164,26 @@ func TestARestartedMergerIsNotReadyWhileARunningGroupStillOwesItsWindows(t *test
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// A merger subscribes only to its homes and to those that borrow from them now, so a former borrower is never silent.
+func TestARestartedMergerGetsReadyWithOrWithoutAFormerBorrower(t *testing.T) {
+	t.Parallel()
+	const borrower = 8
+	for _, isGone := range []bool{false, true} {
+		w := threeTerritories(t, options{history: 100_000})
+		w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Window: 600, Refresh: 1}})
+		w.run(20)
+		w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xff, To: borrower}
+		w.run(10)
+		clear(w.transfers)
+		w.run(40)
+		w.silent[borrower] = isGone
+		w.outage("a", 5)
+		w.run(40)
+		if err := w.hosts["a"].merger.Ready(w.hosts["a"].clock()); err != nil {
+			t.Errorf("the borrower is gone: %v; %v", isGone, err)
+		}
 	}
 }

@@ -8,5 +8,6 @@
 
 **Fix.** A query that lacks some of its own territory's seconds also counts as waiting, for as long as any past second has data that waits to be built, or a group that is heard has not replied about it.
 To wait for every missing second would keep a merger unhealthy, and a new layout from taking over, for a whole window after any loss. A group that is silent, or has replied without the frames, is therefore not waited for.
+At first only a group that the merger subscribes to could be silent. One that had borrowed slots within a window, and was down, kept the merger unhealthy until the window had passed. Such a group is now given up after three fetches without a reply.
 
-**Test.** `TestARestartedMergerIsNotReadyWhileARunningGroupStillOwesItsWindows` in internal/merger, which fails without the fix.
+**Tests.** `TestARestartedMergerIsNotReadyWhileARunningGroupStillOwesItsWindows` and `TestARestartedMergerGetsReadyWithOrWithoutAFormerBorrower` in internal/merger. Each fails without its fix.

@@ -249,6 +249,7 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 			return true
 		}
 	}
+	q.group.unanswered++
 	q.postpone(now, requests, next)
 	q.backOff(now)
 	return false
@@ -369,6 +370,7 @@ func (f *Fetcher) Fetched(now node.Now, m *wire.FetchReply) {
 	if q == nil {
 		return
 	}
+	q.group.unanswered = 0
 	if len(m.Frames) == 0 {
 		for _, r := range q.flight.requests {
 			r.Denied(q.group.id, q.flight.peer, m.NotYet)
@@ -408,6 +410,7 @@ func (f *Fetcher) finishFlight(q *queue) *flight {
 
 // abandon gives up on a fetch that will have no reply.
 func (f *Fetcher) abandon(now node.Now, q *queue) {
+	q.group.unanswered++
 	if q.flight.member >= len(q.group.members) {
 		f.skipped[q.flight.peer] = now.Mono + skipFor
 	}

@@ -61,6 +61,7 @@ type group struct {
 	replaced        string           // the one before it
 	linkBytes       int              // the size of its last frame on the link
 	newest          reading.Second   // the newest second that it has delivered
+	unanswered      int              // fetches in a row that got no reply
 	hasDelivered    bool
 	subscribed      bool
 	needed          bool                   // it is a home of the territory, or the plan transfers slots to it
@@ -155,6 +156,14 @@ func (f *Fetcher) Newest(id city.StationID) reading.Second { return f.group(id).
 func (f *Fetcher) Silent(now node.Now, id city.StationID) bool {
 	g := f.groups[id]
 	return g != nil && g.subscribed && now.Mono-g.lastDelivery > silence
+}
+
+// MayReply reports whether a fetch from a group is worth waiting for. One that is not subscribed to, such as a former borrower, shows its silence only by its fetches.
+func (f *Fetcher) MayReply(now node.Now, id city.StationID) bool {
+	if g := f.groups[id]; g != nil && !g.subscribed {
+		return g.unanswered < city.GroupSize
+	}
+	return !f.Silent(now, id)
 }
 
 // FrameBytes is the size of a group's last delivery, or a guess if there was none.

@@ -157,7 +157,7 @@ func (t *Table) awaits(now node.Now, p *Span) bool {
 func (t *Table) Filling(now node.Now, before reading.Second) bool {
 	mayCome := func(s *Second) bool {
 		return !s.Coverage.Complete() && slices.ContainsFunc(s.Coverage.Sources(), func(group city.StationID) bool {
-			return !slices.Contains(s.lackedBy, group) && !t.config.Fetcher.Silent(now, group) && len(s.MissingFrom(group)) > 0
+			return !slices.Contains(s.lackedBy, group) && t.config.Fetcher.MayReply(now, group) && len(s.MissingFrom(group)) > 0
 		})
 	}
 	return slices.ContainsFunc(t.open, func(p *Span) bool {
