@@ -38,6 +38,12 @@ func (c *Config) addresses() map[string]string {
 	return addresses
 }
 
+// isReplaced reports whether an operator has moved this coordinator's name to another address.
+func (c *Config) isReplaced() bool {
+	address, listed := c.addresses()[c.Self.Name]
+	return listed && address != c.Addresses[c.Self.Name]
+}
+
 // describeSilentCoordinator tells an operator what follows from a coordinator's absence.
 func (c *Config) describeSilentCoordinator(name string) string {
 	all := c.coordinators()

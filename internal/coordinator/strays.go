@@ -69,7 +69,7 @@ func (c *Coordinator) CutOff(now node.Now) bool {
 
 // turnAway tells a node who leads.
 func (c *Coordinator) turnAway(name string) {
-	c.env.Send(name, &wire.ViewUpdate{Leader: c.following, Coordinators: c.config.addresses()})
+	c.env.Send(name, &wire.ViewUpdate{Leader: c.following, Coordinators: c.config.addresses(), Replaced: c.config.isReplaced()})
 	if c.following != "" && !slices.Contains(c.turnedAway.Nodes, name) {
 		c.turnedAway.Nodes = append(c.turnedAway.Nodes, name)
 	}

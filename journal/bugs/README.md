@@ -422,6 +422,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 ## Hang
 
 - [A group whose disks had all filled never saved again](full-disks-stopped-a-group-for-good.md)
+- [A replaced coordinator that ran again kept nodes from the leader](a-replaced-coordinator-kept-the-nodes.md)
 - [A subscription that was left deadlocked a later call in Python](a-subscription-that-was-left-deadlocked-python.md)
 - [A leader that failed to hand over waited twice as long to try again](a-failed-hand-over-was-forgotten.md)
 - [A coordinator that returns and dies again can leave the other two without a leader](a-coordinator-that-dies-again-strands-the-others.md)

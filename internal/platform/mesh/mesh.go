@@ -176,6 +176,16 @@ func (m *Mesh) SetIncarnation(name string, incarnation int64) {
 	}
 }
 
+// Disconnect closes the connections with a peer.
+func (m *Mesh) Disconnect(name string) {
+	p := m.peer(name)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.conns {
+		c.Close() // its reader tells the handler
+	}
+}
+
 // SetCluster says which cluster this node belongs to. It closes the connections that may be with another.
 func (m *Mesh) SetCluster(id string) {
 	m.cluster.Store(id)

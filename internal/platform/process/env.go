@@ -142,7 +142,7 @@ func (a *meshHandler) Receive(arrivals []mesh.Arrival) {
 		a.readAt = now.Mono
 		for _, in := range arrivals {
 			if !a.mesh.Foreign(in.Cluster) && !a.failed.Load() {
-				a.learnAddresses(in.Message)
+				a.learnAddresses(in.From, in.Message)
 				a.logic.Receive(now, in.From, in.Message)
 			}
 		}
@@ -152,10 +152,13 @@ func (a *meshHandler) Receive(arrivals []mesh.Arrival) {
 	}
 }
 
-func (a *meshHandler) learnAddresses(m wire.Message) {
+func (a *meshHandler) learnAddresses(from string, m wire.Message) {
 	if update, ok := m.(*wire.ViewUpdate); ok {
 		for name, address := range update.Coordinators {
 			a.coordinators.add(name, address)
+		}
+		if update.Replaced { // Only the end of a connection makes a node try another address.
+			a.mesh.Disconnect(from)
 		}
 	}
 }

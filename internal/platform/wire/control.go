@@ -100,6 +100,7 @@ type ViewUpdate struct {
 	Needs *QueryTransfer `cbor:",omitempty"` // the Update's queries; its Began and Through are the least that will do
 
 	Coordinators map[string]string `cbor:",omitempty"` // from a coordinator that does not lead: the addresses of all, by name
+	Replaced     bool              `cbor:",omitempty"` // its own name has been moved to another address
 }
 
 // A CityRequest is from a station that is starting, to a merger.
