@@ -70,6 +70,6 @@
 // # What follows for speeders
 //
 // Kind and speed only choose among candidates, so they never leave a reading unmatched. Whenever they overrule position and heading, the match is a close call.
-// And they count for at most 6144: a reading on a street's line stays there at any speed, unless another road is within 3.5 spreads.
+// And they count for at most 6144: a reading that lies on a street's line and heads along it stays there at any speed, unless another road is within 3.5 spreads.
 // That is 14 m at an accuracy of 3 m, and 30 m at 8 m. Nearer than that, a speeder cannot be told from the faster road's stray readings, and may be counted with them.
 package roads

@@ -36,7 +36,7 @@ func New(features []api.Street, o Options) (*Network, error) {
 		return nil, err
 	}
 	byID := sortedByID(features)
-	n := &Network{rule: newRule(o.accuracyCM()), index: index{columnBits: columnBitsFor(size.widestScale)}, names: newNames(byID), version: digest(byID, o)}
+	n := &Network{rule: newRule(o.accuracyCM()), index: index{columnBits: columnBitsFor(size.widestScale)}, names: newNames(byID)}
 	blocks, err := n.addPieces(byID, size.pieces, o.LeftHand)
 	if err == nil {
 		err = n.fill(n.pieces, blocks, &n.rule)
@@ -44,6 +44,7 @@ func New(features []api.Street, o Options) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.version = digest(byID, o)
 	return n, nil
 }
 

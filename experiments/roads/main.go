@@ -1,0 +1,69 @@
+// Roads measures the matcher of internal/roads, and the rules that lost to it, on the tracks that truth.py makes.
+//
+//	roads right FOLDER FEEDS                      the matcher, with a reading each second
+//	roads left FOLDER FEEDS                       the same in a mirror, where traffic keeps left
+//	roads lawful FOLDER FEEDS                     the same without the side streets' speeders
+//	roads variants FOLDER FEEDS BASE CHANGES...   rules in floating point, with a reading every 5 s
+//
+// FEEDS is like 3/frozen,8/none: the error of positions in metres, and the headings. BASE and CHANGES are like cap=4,kind=0, as variant.go has them.
+package main
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/gridline/gridline/internal/roads"
+)
+
+func main() {
+	command, s := os.Args[1], loadScene(os.Args[2])
+	if command == "left" {
+		s.mirror()
+	}
+	if command == "lawful" {
+		s.rows = slices.DeleteFunc(s.rows, func(r row) bool { return r.speeder != 0 })
+	}
+	for name := range strings.SplitSeq(os.Args[3], ",") {
+		sigma, headings, _ := strings.Cut(name, "/")
+		accuracy := must(strconv.ParseFloat(sigma, 64))
+		if command != "variants" {
+			j := newJudge(s, feed{accuracy, 1, headings})
+			fmt.Println(s.name, command, name, j.verdict(j.match(roads.Options{AccuracyM: accuracy, LeftHand: command == "left"})))
+			continue
+		}
+		j := newJudge(s, feed{accuracy, 5, headings})
+		candidates := j.candidates(max(40, 3.5*accuracy))
+		for _, changes := range os.Args[5:] {
+			fmt.Printf("%s %s %-24s %s\n", s.name, name, changes, j.verdict(prototype.with(os.Args[4]).with(changes).match(j.reports, candidates, accuracy)))
+		}
+	}
+}
+
+// match runs the real matcher.
+func (j *judge) match(o roads.Options) []outcome {
+	features := j.scene.streets.Features
+	n, places := must(roads.New(features, o)), map[string]int32{}
+	for i, f := range features {
+		places[f.ID] = int32(i)
+	}
+	numbers := make([]int32, n.Segments())
+	for s := range numbers {
+		id, backward := n.Street(roads.Segment(s))
+		numbers[s] = 2 * places[id]
+		if backward {
+			numbers[s]++
+		}
+	}
+	outcomes := make([]outcome, len(j.reports))
+	for i, r := range j.reports {
+		m := n.Match(r.at, r.speed, r.heading)
+		outcomes[i] = outcome{-1, m.CloseCall()}
+		if s, ok := m.Segment(); ok {
+			outcomes[i].segment = numbers[s]
+		}
+	}
+	return outcomes
+}
