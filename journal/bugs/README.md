@@ -411,6 +411,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [An answer's status shows a lone vehicle under the floor](a-status-shows-a-lone-vehicle.md)
 - [A vehicle's id went into a station's log](a-topic-put-an-id-in-the-log.md)
 - [Access outlasts its removal](access-outlasts-its-removal.md)
+- [Gateways that restarted never asked about a session](restarts-put-off-the-check-of-a-session.md)
 - [A provider's restart ended every session](a-providers-restart-ended-every-session.md)
 - [A person's tokens outran their revocation](a-persons-tokens-outran-their-revocation.md)
 - [After three coordinators became five, nodes that were not restarted were cut off](added-coordinators-were-strangers.md)

@@ -94,6 +94,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		handlers.register(s.routes)
 	}
 	allowNulls(s.routes.huma.OpenAPI())
+	s.checks.Start(nil, sessionRecords{b}, nil, "", o.Log) // until MountSignIn names a provider
 	go b.learnTime(ctx)
 	go s.alerts.host.run()
 	if o.Dir != "" {

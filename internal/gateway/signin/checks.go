@@ -1,6 +1,7 @@
 package signin
 
 import (
+	"bytes"
 	"context"
 	"crypto/cipher"
 	"crypto/rand"
@@ -31,11 +32,16 @@ type Sessions interface {
 // and any other failure ends it within LongestUnconfirmed.
 //
 // A provider may take each refresh token only once. So every gateway waits until a renewal has been unchanged for a while, and
-// the one that then changes it first has the turn.
+// the one that then changes it first has the turn. Only its first wait for a session goes by another gateway's clock.
 type Checks struct {
 	mu      sync.Mutex
-	timers  map[string]*time.Timer
+	timers  map[string]*timer
 	checker *checker
+}
+
+type timer struct {
+	*time.Timer
+	record []byte
 }
 
 type checker struct {
@@ -48,11 +54,15 @@ type checker struct {
 }
 
 // Start makes the checks that fall due from now on. All gateways must have the same secret.
+// A gateway without a provider has nil, and still ends the sessions that no other confirms.
 func (c *Checks) Start(p *Provider, sessions Sessions, web *http.Client, secret string, log *slog.Logger) {
 	const atOnce = 32
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.checker = &checker{p, sessions, web, sealer(secret, p.ClientSecret), log, make(chan struct{}, atOnce)}
+	c.checker = &checker{p, sessions, web, nil, log, make(chan struct{}, atOnce)}
+	if p != nil {
+		c.checker.seal = sealer(secret, p.ClientSecret)
+	}
 }
 
 // Add has a new session checked from now on. It must come after Start.
@@ -64,8 +74,12 @@ func (c *Checks) Add(ctx context.Context, id string, r Renewal) error {
 func (c *Checks) Changed(ctx context.Context, id string, record []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if timer := c.timers[id]; timer != nil {
-		timer.Stop()
+	old := c.timers[id]
+	if old != nil {
+		if bytes.Equal(old.record, record) {
+			return
+		}
+		old.Stop()
 		delete(c.timers, id)
 	}
 	var r Renewal
@@ -73,18 +87,26 @@ func (c *Checks) Changed(ctx context.Context, id string, record []byte) {
 		return
 	}
 	if c.timers == nil {
-		c.timers = map[string]*time.Timer{}
+		c.timers = map[string]*timer{}
 	}
 	every := r.interval()
 	wait := every/2 + mathrand.N(every/2)
 	if r.Turn != "" {
 		wait = max(wait, Timeout)
 	}
-	var timer *time.Timer
+	first := wait
+	if old == nil { // A restart must not begin the wait again.
+		due := wait
+		if r.Turn != "" { // It may be in use.
+			due = LongestUnconfirmed - longestCheck
+		}
+		first = min(wait, due-r.unconfirmed())
+	}
+	timer := &timer{record: record}
 	current := func() (*checker, bool) {
 		return c.checker, c.timers[id] == timer && ctx.Err() == nil
 	}
-	timer = time.AfterFunc(wait, func() {
+	timer.Timer = time.AfterFunc(first, func() {
 		c.mu.Lock()
 		checker, due := current()
 		c.mu.Unlock()
@@ -108,14 +130,22 @@ func (c *checker) recordOf(id string, r Renewal) []byte {
 
 // check asks about one session. A record that it fails to write is either another gateway's by then, or is tried again later.
 func (c *checker) check(ctx context.Context, id string, r Renewal, record []byte) {
-	c.running <- struct{}{}
-	defer func() { <-c.running }()
+	var crowded error
+	select {
+	case c.running <- struct{}{}:
+		defer func() { <-c.running }()
+	case <-time.After(Timeout):
+		crowded = errors.New("the provider is too slow for so many sessions")
+	}
 	person, lasts := c.sessions.Person(id)
 	if !lasts {
 		_ = c.sessions.SwapRenewal(ctx, id, record, nil)
 		return
 	}
-	held, next, err := c.ask(ctx, id, r, record, person)
+	held, next, err := record, record, crowded
+	if err == nil {
+		held, next, err = c.ask(ctx, id, r, record, person)
+	}
 	switch {
 	case errors.Is(err, errNoTurn):
 		return
@@ -123,16 +153,21 @@ func (c *checker) check(ctx context.Context, id string, r Renewal, record []byte
 		c.log.Info("ending a session", "person", person.Name, "reason", err)
 		c.persist(ctx, func() error { return c.sessions.End(ctx, id) })
 		next = nil
-	case err != nil:
+	case err != nil && c.provider != nil:
 		c.log.Warn("cannot ask the provider about a session, which ends unless that works soon", "person", person.Name, "error", err)
 	}
-	c.persist(ctx, func() error { return c.sessions.SwapRenewal(ctx, id, held, next) })
+	if !bytes.Equal(held, next) {
+		c.persist(ctx, func() error { return c.sessions.SwapRenewal(ctx, id, held, next) })
+	}
 }
 
 var errNoTurn = errors.New("another gateway has the turn, or no coordinator leads")
 
 // ask takes the turn and uses the refresh token. It returns the record as it now stands, and the one that should follow it.
 func (c *checker) ask(ctx context.Context, id string, r Renewal, record []byte, person Person) (held, next []byte, _ error) {
+	if c.provider == nil {
+		return record, record, errors.New("no gateway with --sign-in has confirmed it")
+	}
 	token, err := c.seal.Open(nil, nil, r.Token, []byte(id))
 	if err != nil {
 		return record, record, errors.New("it was opened under another client_secret or root token")

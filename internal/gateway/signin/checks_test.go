@@ -27,6 +27,8 @@ var signingKey = sync.OnceValue(func() *rsa.PrivateKey { key, _ := rsa.GenerateK
 
 const idleAtProvider = 30 * time.Minute
 
+var officeProvider = &Provider{Issuer: "https://id", ClientID: "gridline", Read: []string{"staff"}, Manage: []string{"roads"}, GroupsClaim: "groups"}
+
 // An office has a provider that takes each refresh token once, three gateways, and the records of one session.
 type office struct {
 	t        *testing.T
@@ -35,7 +37,7 @@ type office struct {
 	mu                                sync.Mutex
 	group, reason                     string // the second is given with a refusal
 	removed, down, losesReply, noLead bool
-	noIDToken, noUserInfo             bool
+	noIDToken, noUserInfo, noKeys     bool
 	status                            int // of a refusal
 	code                              string
 	token, reads, refusals            int // the first is the refresh token that is valid
@@ -48,9 +50,8 @@ func inOffice(t *testing.T, name string, f func(*office)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			o := &office{t: t, group: "roads", status: http.StatusBadRequest, code: "invalid_grant", renewed: time.Now()}
-			p := &Provider{Issuer: "https://id", ClientID: "gridline", Read: []string{"staff"}, Manage: []string{"roads"}, GroupsClaim: "groups"}
 			for i := range o.gateways {
-				o.gateways[i].Start(p, o, NewClient(o), "secret", slog.New(slog.DiscardHandler))
+				o.gateways[i].Start(officeProvider, o, NewClient(o), "secret", slog.New(slog.DiscardHandler))
 			}
 			if err := o.gateways[0].Add(t.Context(), "id", Renewal{Token: []byte("refresh-0"), Every: longestUnchecked, ConfirmedMS: time.Now().UnixMilli()}); err != nil {
 				t.Fatal(err)
@@ -84,7 +85,9 @@ func (o *office) RoundTrip(r *http.Request) (*http.Response, error) {
 	case o.down:
 		return nil, errors.New("connection refused")
 	case r.URL.Path == "/userinfo" && o.noUserInfo:
-		w.WriteHeader(http.StatusUnauthorized)
+		w.WriteHeader(o.status)
+	case r.URL.Path == "/keys" && o.noKeys:
+		w.WriteHeader(http.StatusServiceUnavailable)
 	case r.URL.Path == "/userinfo":
 		fmt.Fprint(w, strings.Replace(fmt.Sprintf(`{"groups": %q, "sub": "ann"}`, o.group), `"groups": "", `, "", 1))
 	case r.URL.Path == "/.well-known/openid-configuration":
@@ -155,6 +158,8 @@ func TestASessionEndsWithinFiveMinutesOfTheProvidersWord(t *testing.T) {
 		"disabled":                       func(o *office) { o.removed, o.reason = true, "User disabled" },
 		"disabled in other words":        func(o *office) { o.removed, o.reason = true, "AADSTS50057: The user account is disabled." },
 		"refused with another code":      func(o *office) { o.removed, o.status, o.code = true, http.StatusForbidden, "access_denied" },
+		"refused without a code":         func(o *office) { o.removed, o.status, o.code = true, http.StatusForbidden, "" },
+		"refused at UserInfo":            func(o *office) { o.noIDToken, o.noUserInfo, o.status = true, true, http.StatusUnauthorized },
 		"signed out there":               func(o *office) { o.token, o.reason = -1, "Session not active" },
 		"in no group":                    func(o *office) { o.group = "" },
 		"in no listed group":             func(o *office) { o.group = "canteen" },
@@ -180,9 +185,9 @@ func TestASessionThatTheProviderDoesNotConfirmEndsWithinAQuarterOfAnHour(t *test
 		"failing": func(o *office) {
 			o.removed, o.status, o.code = true, http.StatusServiceUnavailable, "temporarily_unavailable"
 		},
-		"refusing without a code":         func(o *office) { o.removed, o.code = true, "" },
-		"renewing, but refusing UserInfo": func(o *office) { o.noIDToken, o.noUserInfo = true, true },
-		"losing its replies":              func(o *office) { o.losesReply = true },
+		"renewing, but failing at UserInfo": func(o *office) { o.noIDToken, o.noUserInfo, o.status = true, true, http.StatusBadGateway },
+		"without its keys":                  func(o *office) { o.noKeys = true },
+		"losing its replies":                func(o *office) { o.losesReply = true },
 	} {
 		inOffice(t, name, func(o *office) { o.after(15*time.Minute, func() { change(o) }, true) })
 	}
@@ -201,6 +206,13 @@ func TestASessionLastsWhileTheProviderConfirmsIt(t *testing.T) {
 	inOffice(t, "through a short outage", func(o *office) {
 		o.after(4*time.Minute, func() { o.down = true }, false)
 		o.after(time.Hour, func() { o.down = false }, false)
+	})
+	inOffice(t, "through a short outage of the keys", func(o *office) {
+		o.after(5*time.Minute, func() { o.noKeys = true }, false)
+		o.after(time.Hour, func() { o.noKeys = false }, false)
+	})
+	inOffice(t, "beside a gateway without the provider's file", func(o *office) {
+		o.after(24*time.Hour, func() { o.gateways[0].Start(nil, o, nil, "secret", slog.New(slog.DiscardHandler)) }, false)
 	})
 	inOffice(t, "through a short overload", func(o *office) {
 		o.after(4*time.Minute, func() { o.removed, o.status, o.code = true, http.StatusTooManyRequests, "slow_down" }, false)
@@ -231,6 +243,59 @@ func TestAFloodOfBeginningsAndFalseVouchersCostsTheProviderLittle(t *testing.T) 
 		}
 		if o.reads > 6 {
 			t.Errorf("the provider had %d requests in 3 s", o.reads)
+		}
+	})
+}
+
+// restart stops the gateways, and starts others on the same record.
+func (o *office) restart(p *Provider) {
+	for i := range o.gateways {
+		o.gateways[i].Changed(o.t.Context(), "id", nil)
+		o.gateways[i].Start(p, o, NewClient(o), "secret", slog.New(slog.DiscardHandler))
+		o.gateways[i].Changed(o.t.Context(), "id", o.record)
+	}
+}
+
+// often does something every 10 s for a while, and then expects the session to have ended or not.
+func (o *office) often(during time.Duration, act func(), ended bool) {
+	o.t.Helper()
+	for range during / (10 * time.Second) {
+		o.mu.Lock()
+		act()
+		o.mu.Unlock()
+		time.Sleep(10 * time.Second)
+	}
+	o.after(0, func() {}, ended)
+}
+
+func TestNothingThatHappensToTheGatewaysPutsOffTheEndOfASession(t *testing.T) {
+	for name, act := range map[string]func(*office){
+		"restarts": func(o *office) { o.restart(officeProvider) },
+		"whole views": func(o *office) {
+			for i := range o.gateways {
+				o.gateways[i].Changed(o.t.Context(), "id", o.record)
+			}
+		},
+	} {
+		inOffice(t, name+" and a removal", func(o *office) {
+			o.often(time.Hour, func() { act(o) }, false)
+			o.often(5*time.Minute, func() { o.removed = true; act(o) }, true)
+		})
+		inOffice(t, name+" and an outage", func(o *office) {
+			o.often(15*time.Minute, func() { o.removed, o.status = true, http.StatusBadGateway; act(o) }, true)
+		})
+	}
+	inOffice(t, "a restart without the provider's file", func(o *office) { o.after(15*time.Minute, func() { o.restart(nil) }, true) })
+	inOffice(t, "checks of other sessions that hang", func(o *office) {
+		o.after(15*time.Minute, func() {
+			for i := range o.gateways {
+				for running := o.gateways[i].checker.running; len(running) < cap(running); {
+					running <- struct{}{}
+				}
+			}
+		}, true)
+		for i := range o.gateways {
+			<-o.gateways[i].checker.running
 		}
 	})
 }

@@ -18,6 +18,7 @@ import (
 
 const (
 	longestUnchecked = 5 * time.Minute
+	longestCheck     = 2 * Timeout // to wait for other checks, and to ask
 
 	// LongestUnconfirmed is how long a session lasts after the provider last confirmed its rights. It outlasts a provider's restart.
 	LongestUnconfirmed = 15 * time.Minute
@@ -53,8 +54,10 @@ func renewalOf(token *oauth2.Token) *Renewal {
 
 // isLastCheck reports whether a session that is not confirmed now would go unconfirmed for too long before its next check.
 func (r *Renewal) isLastCheck() bool {
-	return time.Since(time.UnixMilli(r.ConfirmedMS))+r.interval() >= LongestUnconfirmed
+	return r.unconfirmed()+max(r.interval(), Timeout)+longestCheck >= LongestUnconfirmed
 }
+
+func (r *Renewal) unconfirmed() time.Duration { return time.Since(time.UnixMilli(r.ConfirmedMS)) }
 
 // interval is the longest time between two checks.
 func (r *Renewal) interval() time.Duration { return min(max(r.Every, time.Second), longestUnchecked) }
@@ -93,8 +96,8 @@ func (p *Provider) renew(ctx context.Context, provider *oidc.Provider, flow *oau
 func (p *Provider) renewedClaims(ctx context.Context, provider *oidc.Provider, token *oauth2.Token) (claimSet, error) {
 	if signed := idTokenOf(token); signed != "" {
 		id, err := p.verify(ctx, provider, signed)
-		if err != nil {
-			return nil, err
+		if err != nil { // That is no refusal: the provider's keys may be out of reach.
+			return nil, fmt.Errorf("the renewed ID token cannot be checked: %v", err)
 		}
 		return p.claimsOf(ctx, provider, id, token)
 	}

@@ -174,7 +174,7 @@ func redeem(flow *oauth2.Config, styles []oauth2.AuthStyle, exchange func() (*oa
 		flow.Endpoint.AuthStyle = style
 		token, err := exchange()
 		refusal, ok := errors.AsType[*oauth2.RetrieveError](err)
-		if !ok || isOutage(refusal.Response.StatusCode) || refusal.ErrorCode == "" && style == styles[len(styles)-1] {
+		if !ok || isOutage(refusal.Response.StatusCode) {
 			return token, err
 		}
 		said = append(said, fmt.Sprintf("%s (%s)", cmp.Or(refusal.ErrorCode, refusal.Response.Status), refusal.ErrorDescription))
@@ -186,7 +186,7 @@ func redeem(flow *oauth2.Config, styles []oauth2.AuthStyle, exchange func() (*oa
 }
 
 func isOutage(status int) bool {
-	return status >= http.StatusInternalServerError || status == http.StatusTooManyRequests
+	return status >= http.StatusInternalServerError || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout
 }
 
 // A claimSet is what the provider says of a person.

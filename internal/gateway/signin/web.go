@@ -34,8 +34,10 @@ type sharedRead struct {
 }
 
 func (s *sharedReads) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.Method != http.MethodGet || r.Header.Get("Authorization") != "" {
+	if r.Method != http.MethodGet {
 		return s.next.RoundTrip(r)
+	} else if r.Header.Get("Authorization") != "" {
+		return s.askUserInfo(r)
 	}
 	s.mu.Lock()
 	maps.DeleteFunc(s.byURL, func(_ string, read *sharedRead) bool { return !read.until.IsZero() && time.Now().After(read.until) })
@@ -57,6 +59,16 @@ func (s *sharedReads) RoundTrip(r *http.Request) (*http.Response, error) {
 	own := *read.response
 	own.Header, own.Body, own.Request = own.Header.Clone(), io.NopCloser(bytes.NewReader(read.body)), r
 	return &own, nil
+}
+
+// askUserInfo tells a refusal from an outage, which the library's errors do not.
+func (s *sharedReads) askUserInfo(r *http.Request) (*http.Response, error) {
+	response, err := s.next.RoundTrip(r)
+	if err == nil && response.StatusCode >= http.StatusBadRequest && !isOutage(response.StatusCode) {
+		response.Body.Close()
+		return nil, refused("the provider's UserInfo endpoint says %s", response.Status)
+	}
+	return response, err
 }
 
 // fetch goes on if its first caller hangs up, or anybody could make it fail for all.
