@@ -38,12 +38,13 @@ func (c *banCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	if err != nil {
 		return fmt.Errorf("%s is banned, but its groups cannot be listed; repeat the command: %w", c.Node, err)
 	}
-	groups, advice := groupsEverSeating(c.Node, status.Groups), "It has had no seat in any group."
+	groups, advice := groupsEverSeating(c.Node, status.Groups), "It has had no seat in any group within retention_s."
 	if len(groups) > 0 {
 		advice = fmt.Sprintf("It could falsify any second whose frames these groups still kept when it was stolen. To hide those seconds:\n\n    gridline mask %s --from TIME\n\n"+
 			"TIME is the theft less retention_s.", strings.Trim(fmt.Sprint(groups), "[]"))
 	}
-	return c.say(map[string]any{"node": c.Node, "state": "banned", "groups": groups}, "%s is banned. %s", c.Node, advice)
+	const older = "Seats that it left over retention_s ago are not recorded. If it was stolen before then, mask the groups that it may have stood in for too."
+	return c.say(map[string]any{"node": c.Node, "state": "banned", "groups": groups}, "%s is banned. %s\n%s", c.Node, advice, older)
 }
 
 // groupsEverSeating lists the groups that take frames from a station: those of which it is a member or a former member.

@@ -12,3 +12,5 @@
 Each update of a partial view now names all banned stations. Sending their rows to all would not do: after a ban is lifted, a new leader could not tell who had still to hear of that.
 
 **Tests.** `TestABannedFormerMemberThatRunsOnCannotForgeAFrame` in internal/station, and `TestEveryPartialViewHasABanUntilItIsLifted` in internal/coordinator. Each fails without its fix.
+
+`ban` also said that a station had had no seat in any group when its seats had only left the rows, after the retention. It now says how far back it knows.

@@ -7,7 +7,7 @@
 | what happened | cause | now |
 |---|---|---|
 | With the gateways restarted every minute, a removed administrator kept their session, and the provider was never asked. | Each process began its wait of 2.5 to 5 minutes anew, and so did each whole view. | The first wait counts from the last confirmation, and an unchanged record keeps its timer. |
-| Gateways that were started again without `--sign-in` accepted a session until it expired. | Only gateways with a provider made checks. | All do. One without a provider ends what no other confirms. |
+| Gateways that were started again without `--sign-in` accepted a session until it expired. | Only gateways with a provider made checks. This was found by reading. | All do. One without a provider ends what no other confirms. |
 | A status of 400 to 404 without an OAuth code, or any from UserInfo, took 15 minutes. The manual said five. | Those counted as outages. | Every status under 500 but 408 and 429 is a refusal. |
 | A good session ended at once when the provider's keys gave 503 for some seconds. | An ID token that could not be checked counted as a refusal. | At a renewal it counts as an outage. |
 | Checks that wait behind 32 hanging ones could pass the 15 minutes. This was found by reading. | That wait had no limit. | After 20 s it counts as a failure, and the last check is early enough to end in time. |
