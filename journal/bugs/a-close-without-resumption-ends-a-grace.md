@@ -1,6 +1,6 @@
 # A close that does not resume its epoch ends a grace early
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**A limit,** which costs readings that were never confirmed. The tests that were expected to fail are replaced, as the last paragraph says.
 
 **It was open.** Lost readings, which had not been confirmed. No status or count is wrong.
 

@@ -1,6 +1,6 @@
 # A cut-off district loses readings in spite of later graces
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**A limit,** which costs readings that were never confirmed. The tests that were expected to fail are replaced, as the last paragraph says.
 
 **It was open** under surges that fill its uplinks. The readings were never called saved.
 

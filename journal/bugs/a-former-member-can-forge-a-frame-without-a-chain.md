@@ -1,6 +1,6 @@
 # A stolen former member can forge a frame that has no chain
 
-**A limit,** by the proof below. The tests that were expected to fail are replaced, as the last paragraph says.
+**A limit,** beyond the fault model. The proof below covers only some frames from before 0.8.0. The tests that were expected to fail are replaced, as the last paragraph says.
 
 **It was open.** A wrong answer, with a stolen station.
 

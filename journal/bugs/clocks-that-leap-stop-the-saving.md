@@ -1,6 +1,6 @@
 # Clocks that leap and come back stop the saving for as long as the leap
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**A limit,** which costs time, and the readings of that time. The tests that were expected to fail are replaced, as the last paragraph says.
 
 **It was open** if most of the centre's clocks leap too, or most stations restart together with the leader while theirs are ahead. Fixed otherwise.
 

@@ -1,6 +1,6 @@
 # A resend is unknown while both logs of its second are away
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**A limit,** which can leave a sender without a status. The tests that were expected to fail are replaced, as the last paragraph says.
 
 **It was open** where the spare lacks its copy. Senders may never learn a status. No count is wrong.
 

@@ -1,6 +1,6 @@
 # Only the machine that saved a second alone can settle its resends
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**A limit,** which can leave a sender without a status. The tests that were expected to fail are replaced, as the last paragraph says.
 
 **It was open.** Senders may never learn a status. No status or count is wrong, and no saved reading is lost.
 

@@ -1,6 +1,6 @@
 # Stations whose slow clocks are put right stay slow until the centre's are
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**A limit,** which costs time, and the readings of that time. The tests that were expected to fail are replaced, as the last paragraph says.
 
 **It was open.** It costs time, and readings that their senders give up meanwhile.
 
