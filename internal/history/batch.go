@@ -138,13 +138,15 @@ type merging struct {
 	bins     []Bin               // until the new manifests are written, they name the old
 }
 
-// load reads the stored bins that the batch may add to. A small batch can meet large ones.
+// load reads the stored bins that the batch may add to. A small batch can meet large ones, and many files.
+// The files are closed before the bins are copied, so each of the two may take all of MaxBytes.
 func (m *merging) load(ctx context.Context, midnight reading.Second, files []file, want *selection) error {
 	const copies = 4 // the stored bin, the new one, its parts, and their file
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	bytes := 0
-	err := m.read(ctx, midnight, files, want, func(b *Bin) {
+	bytes, limited := 0, *want
+	limited.memory = &allowance{most: int64(m.MaxBytes), cancel: func() { stop(ErrTooLarge) }}
+	err := m.read(ctx, midnight, files, &limited, func(b *Bin) {
 		if bytes += copies * b.Bytes(); m.MaxBytes > 0 && bytes > m.MaxBytes {
 			stop(ErrTooLarge)
 		} else {

@@ -359,8 +359,23 @@ func TestManyImportsToOneDayTakeLittleMemory(t *testing.T) {
 			}
 		}
 	}
+	addTo := func(queries []*view.Query, want error) func() {
+		var batch api.Batch
+		for i := range bins[:binsOfDay] {
+			counts := bytes.Repeat(bins[i].Pack(nil), len(queries))
+			batch.Bins = append(batch.Bins, api.BatchBin{StartMS: bins[i].StartMS, NoRows: true, NewPart: api.NewPart{Counts: counts}})
+		}
+		to := Destination{Queries: queries, Bin: binS, Retained: reading.Second(later.Unix()), ImportedMS: later.UnixMilli()}
+		return func() {
+			if _, _, err := f.ImportBatch(t.Context(), &batch, &to); !errors.Is(err, want) {
+				t.Errorf("a batch for %d queries gives %v", len(queries), err)
+			}
+		}
+	}
 	compact := func() { f.check(f.Compact(t.Context(), later, saturday)) }
-	for i, work := range []func(){func() { f.recorded() }, answerFor(all[:1], nil), answerFor(all, ErrTooLarge), compact, compact, answerFor(all, nil)} {
+	for i, work := range []func(){
+		func() { f.recorded() }, answerFor(all[:1], nil), answerFor(all, ErrTooLarge), addTo(all, ErrTooLarge), addTo(all[:1], nil), compact, compact, answerFor(all, nil),
+	} {
 		if peak := f.peakHeap(work); peak > 80<<20 {
 			t.Errorf("step %d holds %d MB", i, peak>>20)
 		}

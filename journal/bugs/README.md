@@ -363,6 +363,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A merger died while it made the bins of an outage again](remaking-bins-killed-a-merger.md)
 - [Eight short selectors killed a gateway](short-selector-killed-a-gateway.md)
 - [Adding a file of 288 rows killed a gateway](small-import-killed-a-gateway.md)
+- [An import's open files outgrew a small gateway](an-imports-open-files-outgrew-a-gateway.md)
 - [Small nodes can run out of memory](small-nodes-can-run-out-of-memory.md)
 - [The root's requests were outside a gateway's budget of memory](some-requests-are-outside-the-budget.md)
 - [One paused client with the root token kept the others out](a-paused-root-client-kept-the-others-out.md)
