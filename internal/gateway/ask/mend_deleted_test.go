@@ -59,3 +59,23 @@ func TestDeletedQueriesAreMendedAsManyAtATimeAsThereIsRoomFor(t *testing.T) {
 		t.Errorf("%d bins were made, in %d lots", bins, writes)
 	}
 }
+
+// The store may be backed up after any write. Backfills write their bins in the same way.
+func TestBinsFromTheArchiveComeAfterTheirQuerysDefinition(t *testing.T) {
+	w := newEmptyWorld(t, &memfiles.Store{}, "c", monday, monday+2*past.Hour)
+	w.saveSome(rand.New(rand.NewPCG(1, 0)), monday, monday+past.Hour)
+	w.archiveUpTo(w.Open)
+	files := 0
+	w.files.Before = func(call, name string) error {
+		if call == "write" && strings.HasSuffix(name, ".parquet") {
+			files++
+			if defined, err := w.kept().Defined(t.Context()); !defined[western.Key] {
+				t.Errorf("%s comes before the definition (%v)", name, err)
+			}
+		}
+		return nil
+	}
+	if w.must(w.Mend(t.Context(), w.kept(), []*view.Query{western})); files == 0 {
+		t.Error("no bins were made")
+	}
+}
