@@ -20,10 +20,13 @@ More cores for the lane would only move the line. Work that comes faster than th
 
 **Tests:** `TestBinsOutlastASuspensionBeyondTheRetention` and `TestAQueryThatIsNeverResumedHasItsBinsUpToItsDeletion`. `TestSuspendedQueriesWhoseBinsTakeTooLongHaveThemInTheEnd` was expected to fail.
 
-**How it ended.** No node could do better. Let the suspended queries' bins need w > 1 seconds of the cores that are free for them, for each second that passes, for a time T.
+**How it ended.** No node could keep every bin. Let the suspended queries' bins need w > 1 seconds of the cores that are free for them, for each second that passes, for a time T.
 A bin can be made only from its frames, since nothing smaller answers an exact area that the merger has no room to index. So after T, the frames of at least T(1 - 1/w) seconds are either still on the stations' disks or gone without their bins.
 T has no bound and the disks have one. A full disk refuses new readings, which cannot be replaced and serve every query. Taking more cores raises the line and does not remove it, since w has no bound either, and those cores belong to the live answers of others.
 The archive is no exception: it is more disk, which the operator may give.
+
+**What that does not prove,** as an independent check found: that each bin which is given up had to be. The line is drawn at the retention, and not where the disks fill, and both mergers of a pair work on the same bins.
+So a suspension that ends can cost bins which the disks had room to wait for, as the one of 800 s in the test does. Holding frames until a station is short of room would save those. It has not been built.
 
 So the loss is announced, in this order. The status warns once a missing bin is half the retention old, while turning the archive on still saves it. A bin that reaches the end of the retention is noted in the store, from which answers get the reason `suspended`.
 Only then does the merger's report pass it. That report names it, and the commit that releases its frames has the audit entry. Before, an overrun lane's bins were passed at once, even those that the stations still kept.
