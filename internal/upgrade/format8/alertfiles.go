@@ -80,7 +80,11 @@ func (m *AlertMover) put(ctx context.Context, l AlertLeftovers) error {
 	if err != nil || len(l.Episodes) == 0 {
 		return err
 	}
-	return m.Put(ctx, AlertLeftoversPrefix+digestOf(text), zstd.EncodeTo(nil, text))
+	kind := "ended-" // Keys are taken in order, and an episode that has ended may still be noted as open.
+	if l.Episodes[0].EndMS == 0 {
+		kind = "open-"
+	}
+	return m.Put(ctx, AlertLeftoversPrefix+kind+digestOf(text), zstd.EncodeTo(nil, text))
 }
 
 // moveFolder puts a rule's files together, which follow each other by name, oldest first.

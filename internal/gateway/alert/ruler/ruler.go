@@ -175,7 +175,7 @@ func (r *Ruler) Advance(now node.Now) time.Duration {
 		r.nextTick = now.Mono + tickEvery
 		r.tick(now)
 	}
-	more := !r.holdsGaps(now) && !r.awaitsStore() && r.read(now)
+	more := !r.holdsGaps(now) && !r.awaitsStore() && now.Mono >= r.settlesAt && r.read(now)
 	wake := r.nextTick
 	for _, w := range r.rules {
 		r.shorten(now, w)

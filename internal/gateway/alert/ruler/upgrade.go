@@ -19,14 +19,14 @@ import (
 
 // This file takes in what package format8 has read. Those records are removed once the shards that took them in are committed.
 
-// leftoversCome is how long the first posts wait for the older episodes that other gateways have in their folders.
+// leftoversCome is how long the first windows and posts wait for the older episodes that other gateways have in their folders.
 const leftoversCome = 5 * time.Second
 
 // An upgrader is what an owner remembers of that.
 type upgrader struct {
 	leftovers map[string][]byte // records that it has yet to take in
 	taken     map[episodeID]bool
-	settlesAt time.Duration // nothing is posted or spilled before then
+	settlesAt time.Duration // nothing is judged, posted or spilled before then
 	// Without a checkpoint, nothing says which of the windows before the term have been judged. So none of those counts as missed.
 	unmarked        bool
 	unmarkedUntilMS int64
@@ -94,13 +94,14 @@ func (s *shard) upgrade(now node.Now, old format8.AlertShard) {
 		for _, e := range m.Episodes {
 			// Alertmanager takes the resolution of an earlier episode for the end of this one, and must then hear of it again.
 			e.Unraised = e.Unraised || e.EndMS == 0 && w.format == api.AlertmanagerFormat
-			w.takeEpisode(now, e, subject)
+			w.takeEpisode(now, e, subject, 0)
 		}
 	}
 }
 
-// takeEpisode queues what is owed of an episode. One that fires goes on as its query's, unless that has another.
-func (w *rule) takeEpisode(now node.Now, old format8.AlertEpisode, subject alert.Subject) {
+// takeEpisode queues what is owed of an episode. One that fires goes on as its query's, unless that has another,
+// or has been judged without it up to a later window. It may have ended in those, and would take the next jam for its own.
+func (w *rule) takeEpisode(now node.Now, old format8.AlertEpisode, subject alert.Subject, judgedMS int64) {
 	id := episodeID{w.key, old.Query, old.Alert, old.SinceMS}
 	e := alert.Event{Subject: subject, Alert: old.Alert, SinceMS: old.SinceMS}
 	if w.ruler.taken[id] || json.Unmarshal(old.State, &e.State) != nil {
@@ -108,7 +109,7 @@ func (w *rule) takeEpisode(now node.Now, old format8.AlertEpisode, subject alert
 	}
 	w.ruler.taken[id] = true
 	s := w.shardOf(old.Query)
-	if old.EndMS == 0 && !w.goOnWith(e) {
+	if old.EndMS == 0 && !w.goOnWith(e, judgedMS) {
 		if w.format == api.AlertmanagerFormat && e.Alert == alert.SpeedAlert {
 			return // It knows the two as one alert.
 		}
@@ -124,7 +125,7 @@ func (w *rule) takeEpisode(now node.Now, old format8.AlertEpisode, subject alert
 }
 
 // goOnWith makes an alert that fires its match's own, and reports whether it could. A selector's matches share theirs for missing data.
-func (w *rule) goOnWith(e alert.Event) bool {
+func (w *rule) goOnWith(e alert.Event, judgedMS int64) bool {
 	_, x := w.matchOf(e.Query)
 	episode := alert.Episode{SinceMS: e.SinceMS, Firing: true}
 	if e.Alert == alert.NoDataAlert {
@@ -133,7 +134,7 @@ func (w *rule) goOnWith(e alert.Event) bool {
 		}
 		return w.Selector == "" && x.Data == episode
 	}
-	if !x.Speed.Firing {
+	if !x.Speed.Firing && judgedMS <= e.State.EndMS {
 		state := e.State
 		state.Speed, state.Data, state.EndMS = episode, x.Data, max(state.EndMS, x.EndMS)
 		w.setState(x, state)
@@ -167,9 +168,15 @@ func (r *Ruler) takeLeftovers(now node.Now) {
 
 // takeAll puts episodes among those that wait, in the order of their starts. It returns the versions of the shards that have them.
 func (w *rule) takeAll(now node.Now, episodes []format8.AlertEpisode) map[*shard]int64 {
+	slices.SortStableFunc(episodes, func(a, b format8.AlertEpisode) int { return cmp.Compare(b.SinceMS, a.SinceMS) }) // Only the newest can go on.
 	for _, e := range episodes {
 		e.Unraised = true
-		w.takeEpisode(now, e, alert.Subject{Query: e.Query, Name: e.Name, Labels: labels.SetOf(e.Labels)})
+		s := w.shardOf(e.Query)
+		judgedMS := s.from.After.Millis()
+		if x := s.matches[e.Query]; x != nil {
+			judgedMS = max(judgedMS, x.EndMS)
+		}
+		w.takeEpisode(now, e, alert.Subject{Query: e.Query, Name: e.Name, Labels: labels.SetOf(e.Labels)}, judgedMS)
 	}
 	if w.retiredMS != 0 {
 		w.ruler.retire(now, w)

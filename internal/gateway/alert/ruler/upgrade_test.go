@@ -13,7 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/upgrade/format8"
@@ -111,5 +113,56 @@ func TestWhatFormat8StoredOfAlertsOpensWholeHoweverOftenItIsCutShort(t *testing.
 	records := upgradeWith(t, 0)
 	for killAfter := 1; killAfter < records && !t.Failed(); killAfter += 1 + killAfter/20 {
 		upgradeWith(t, killAfter)
+	}
+}
+
+// moveNote has a gateway hand over its note that an alert fires, and then some episodes that have ended.
+func (w *world) moveNote(since int64, ended ...format8.AlertEpisode) {
+	rule, dir := w.view.Records[control.RulePrefix+"jam"], w.TempDir()
+	state, _ := json.Marshal(alert.State{EndMS: since, Last: alert.Breach, Speed: alert.Episode{SinceMS: since, Firing: true}})
+	for i := range ended {
+		ended[i].State = state
+	}
+	notes, _ := json.Marshal(map[string]any{"rule": json.RawMessage(rule), "notes": []format8.AlertEpisode{{Query: "q", Alert: alert.SpeedAlert, SinceMS: since, State: state}}})
+	for folder, file := range map[string][]byte{"unsaved-alerts": notes, "owed-alerts": slices.Concat(rule, []byte("\n"), encode(ended))} {
+		w.must(errors.Join(os.Mkdir(filepath.Join(dir, folder), 0o700), os.WriteFile(filepath.Join(dir, folder, "file"), file, 0o600)))
+	}
+	mover := format8.AlertMover{Dir: dir, Store: &w.files, Cluster: "test", Log: slog.Default()}
+	mover.Put = func(_ context.Context, key string, value []byte) error {
+		w.put(key, value)
+		return nil
+	}
+	w.must(mover.Move(w.Context()))
+}
+
+func TestTheNoteOfAGatewayThatReturnsLateTakesNoLaterJamForItsOwn(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, w *world, rule api.Rule) {
+		w.startOwner()
+		rule.HoldS = 20
+		w.addRule("jam", rule)
+		w.drive(jam, 30*s)
+		w.drive(free, time.Minute)
+		old := w.expect("Speed firing", "Speed resolved")[0]
+		w.drive(jam, 5*s)
+		w.moveNote(old.StartsAt.UnixMilli())
+		w.Run(time.Minute)
+		if heard := w.expect("Speed firing", "Speed resolved", "Speed firing"); heard[1].ID != old.ID || heard[2].ID == old.ID {
+			t.Errorf("got %+v", heard)
+		}
+	})
+}
+
+func TestANoteDoesNotOutlastTheEndThatItsGatewayHasKept(t *testing.T) {
+	for wait := range 8 { // which changes the records' digests
+		w := newWorld(t, "q")
+		w.startOwner()
+		w.addRule("jam", api.Rule{Query: "q"})
+		w.Run(time.Duration(10+wait) * s)
+		since := w.Millis() - 5000
+		w.moveNote(since, format8.AlertEpisode{Query: "q", Alert: alert.SpeedAlert, SinceMS: since, EndMS: since + 1000})
+		w.Run(time.Minute)
+		if n := w.expect("Speed firing", "Speed resolved")[1]; n.EndsAt.UnixMilli() != since+1000 {
+			t.Errorf("got %+v", n)
+		}
 	}
 }
