@@ -44,6 +44,7 @@ PROMISES = {
     "L2": "a lasting breach is announced; one lost node is no alarm",
     "L3": "an acknowledged rule stays",
     "L4": "once apply has succeeded, the cluster agrees with the files",
+    "L5": "alerts come in order, each with one id",
     "U1": "the audit log has no gap, and no entry changes",
     "U2": "every acknowledged change is in the audit log",
     "K1": "a token keeps just its rights, and a revoked one none",
@@ -52,6 +53,7 @@ PROMISES = {
 RECOVERY_MS = 8000  # after a fault has been undone, until times are normal again
 HISTORY_MS = 30_000
 NO_DATA_MS = 10_000  # until missing data is an alert
+NO_LEADER_MS = 15_000  # until the want of a leader is a notice
 
 
 def first_end(answer):
@@ -73,7 +75,13 @@ def least_observed(answer):
 
 
 def may_end_an_alert(answer: dict) -> bool:
-    return answer["status"] in ("ok", "empty") and answer["observed"] >= 0.9 and not answer.get("doubt")
+    """It goes by the figures and not by `doubt`, with which an answer could excuse itself."""
+    if answer["status"] not in ("ok", "empty") or answer["observed"] < 0.9 or answer.get("silent_stations"):
+        return False
+    count, unjudged = answer["count"], [answer.get(field, 0) for field in ("without_heading", "without_class")]
+    if count == 0:
+        return not answer.get("refused") and not any(unjudged)
+    return answer.get("refused_share", 0) <= 0.1 and 9 * sum(max(n, 0) for n in unjudged) <= count
 
 
 def is_no_data(answer: dict) -> bool:
@@ -102,7 +110,7 @@ class Check:
     def run(self):
         self.hold("X1", self.of["end"] and not self.of["crash"], self.of["crash"][:1])
         for step in (self.readings, self.answers, self.histories, self.streams, self.registrations, self.timeliness, self.losses,
-                     self.alerts, self.files, self.audit, self.tokens):
+                     self.alerts, self.deliveries, self.files, self.audit, self.tokens):
             step()
         for line in self.of["unbroken"]:
             self.unbroken(line["what"], *line["span"])
@@ -410,7 +418,7 @@ class Check:
             notice = line["notice"]
             name, start = (notice["labels"]["rule"], notice["labels"]["query"]), milliseconds(notice["startsAt"])
             if notice["labels"]["alertname"] == "GridlineNoLeader":  # A gateway that is cut off cannot tell that from a lost leader.
-                self.hold("L2", bool(self.faults_during(start, start + NO_DATA_MS)), notice)
+                self.hold("L2", all(self.faults_during(at, at + 2000) for at in range(start, start + NO_LEADER_MS, 1000)), notice)
             elif notice["labels"]["alertname"] == "GridlineMissed":
                 self.hold("L2", any(not fault["single"] for fault in self.faults_during(start, int(notice["annotations"]["until_ms"]))), notice)
             elif notice["labels"]["alertname"] == "GridlineNoData":
@@ -426,6 +434,21 @@ class Check:
         for line in self.of["rule"]:
             name = line["rule"], line["body"]["query"]
             self.breaches(line["body"], line["at"] // 1000 * 1000 + 3000, {start: resolved[name].get(start, math.inf) for start in announced[name]})
+
+    def deliveries(self) -> None:
+        """A repeat of an id and status is dropped, as the manual tells a receiver to."""
+        heard, last = set(), {}
+        for notice in (line["notice"] for line in self.of["notice"] if line["notice"]["labels"]["alertname"] == "GridlineSpeed"):
+            if (notice["id"], notice["status"]) in heard:
+                continue
+            heard.add((notice["id"], notice["status"]))
+            name = notice["labels"]["rule"], notice["labels"]["query"]
+            before, last[name] = last.get(name), notice
+            if notice["status"] == "firing":
+                in_order = not before or before["status"] == "resolved" and milliseconds(before["endsAt"]) <= milliseconds(notice["startsAt"])
+            else:
+                in_order = bool(before) and all(before[field] == notice[field] for field in ("id", "labels", "startsAt"))
+            self.hold("L5", in_order, notice, "comes after", before)
 
     @cached_property
     def watched(self) -> dict[tuple[str, int], list[dict]]:

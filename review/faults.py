@@ -170,13 +170,11 @@ class Faults:
 
     def groups_kept_by(self, *names: str) -> list[int]:
         """The groups whose only two logs these stations may have. The status names the writer, but not its backup."""
-        status, _ = self.local.cluster.insist(Random(), "GET", "/v1/status")
-        return [group["group"] for group in status.body["groups"]
+        return [group["group"] for group in self.local.cluster.groups(Random())
                 if group.get("leader", names[0]) in names and {f"station-{member}" for member in group["members"]} >= set(names)]
 
     def group(self):
-        status, _ = self.local.cluster.insist(self.random, "GET", "/v1/status")
-        members = [f"station-{member}" for member in self.random.choice(status.body["groups"])["members"]]
+        members = [f"station-{member}" for member in self.random.choice(self.local.cluster.groups(self.random))["members"]]
         return self.random.sample(members, len(members))
 
     def dead_and_restart(self):

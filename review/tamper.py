@@ -93,6 +93,7 @@ def spoilings(lines):
         line | {"answer": line["answer"] | {"status": "incomplete"}} if line["kind"] == "answer" else line for line in lines]
     yield "L1", "an alert fires without cause", edit(lines, firing, lambda line: line["notice"]["labels"].update(rule="never"))
     yield "L2", "no alert is sent", [line for line in lines if line["kind"] != "notice"]
+    yield "L5", "an alert has two ids", edit(lines, firing, lambda line: [line, line | {"notice": line["notice"] | {"id": "another"}}])
     yield "L3", "a rule is lost", edit(lines, kind("rules"), lambda line: line["rules"].remove("never"))
     yield "L2", "a selector misses a later query", [line for line in lines if not of_query("watched-2")(line)]
     yield "L4", "apply leaves a query out", edit(lines, kind("applied"), lambda line: line["after"]["queries"].popitem() and None)

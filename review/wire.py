@@ -85,6 +85,15 @@ class Cluster:
             time.sleep(0.4)
         return reply, attempt
 
+    def groups(self, random: Random) -> list[dict]:
+        """Only the leader knows them, and a gateway that has no reply from it gives a status without."""
+        for _ in range(20):
+            status, _ = self.insist(random, "GET", "/v1/status")
+            if status.body["leader"]:
+                return status.body["groups"]
+            time.sleep(0.4)
+        raise TimeoutError("no status names a leader")
+
     def edit(self, random: Random, delete: list[str], put: dict[str, dict]) -> Reply:
         """Deletes and registers queries in bulk, and repeats that until there is a definite reply for each."""
         body = {"delete": delete, "put": [{"id": name, **query} for name, query in put.items()]}
