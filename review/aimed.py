@@ -157,8 +157,7 @@ class Aimed(Faults):
 
     def groups_with_two_of(self, names: list[str]) -> set[int]:
         """Only these can lose both copies of a second with those stations' disks."""
-        status, _ = self.local.cluster.insist(self.random, "GET", "/v1/status")
-        return {group["group"] for group in status.body["groups"] if sum(f"station-{member}" in names for member in group["members"]) >= 2}
+        return {group["group"] for group in self.local.cluster.groups(self.random) if sum(f"station-{member}" in names for member in group["members"]) >= 2}
 
     def cut_off_half(self):
         """Two members are cut off, and more are killed, up to half of the city. A spare is started."""
@@ -263,8 +262,7 @@ class Aimed(Faults):
     def forgetful_members(self):
         """Routers have asked the other members to say when they lead. Those restart and forget it, and then the leader freezes."""
         for _ in range(3):
-            status, _ = self.local.cluster.insist(self.random, "GET", "/v1/status")
-            leader, *others = (f"station-{member}" for member in self.random.choice(status.body["groups"])["members"])
+            leader, *others = (f"station-{member}" for member in self.random.choice(self.local.cluster.groups(self.random))["members"])
             self.local.send([leader], signal.SIGSTOP)
             time.sleep(0.4)
             self.local.send([leader], signal.SIGCONT)

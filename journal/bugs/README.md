@@ -5,6 +5,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Lost data
 
+- [After an upgrade, a stale note takes a later jam for its own](a-stale-note-takes-a-later-jam.md)
 - [A queue's true speeds passed for another unit](a-queue-passed-for-another-unit.md)
 - [A merger that had not heard of an added grace left its readings out of history](an-old-view-left-an-added-grace-out-of-history.md)
 - [A close rested on a log that its holders had replaced](a-close-rested-on-a-replaced-log.md)

@@ -31,7 +31,10 @@ Alerts that fire and awaited resolutions are no longer dropped beyond 500,000 ei
 **Fix.** With [one owner](../one-owner-for-alerts.md), the pages are in the store of history, and the rule's record names them. No gateway's folder has any. A deleted rule keeps its pages, and is never given up for its room: the new rule is refused.
 
 **What no node can do.** Alerts keep coming, and every room is finite. So if the webhook and the store are both away without end, something must be dropped. Not judging would lose the same alerts, since answers are kept for five minutes, and would not even count them.
-Only whole episodes go, of which the receiver has heard nothing. Their count and span are committed in the same record, and one notice gives them. For the same reason a rule that its owner has deleted is tried for a day and no longer, as the manual says.
+The same happens with a webhook that works, if the store is away while nothing may be posted: no coordinator leads, or older pages lie in the store. A node could then post without a commit, or out of order, but each would break another promise.
+Only whole episodes go, of which the receiver has heard nothing. Their count and span are committed in the same record, and one notice gives them.
+
+That a deleted rule is tried for a day and no longer is a choice, which the manual states: its user has withdrawn it, and a webhook that is gone for good would otherwise hold its room for ever.
 
 **Test.** In internal/gateway/httpapi, `TestALongOutboxOutlastsItsGatewayAndItsRule` replaces the tests of a lost disk and of a deleted rule, and `TestDeletedRulesThatCannotSendTheirResolutionsAreLimited` shows the refusal.
 In internal/gateway/alert/ruler, `TestWithoutWebhookAndStoreOneNoticeCountsWhatIsDropped` shows that each episode is delivered or counted, and `TestADeletedRuleIsTriedForADay` the other limit.

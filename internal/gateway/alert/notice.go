@@ -49,7 +49,7 @@ func (r *Rule) MissedNotice(m Missed) *Notification {
 		causes = append(causes, "some windows were no longer kept when a gateway could judge them")
 	}
 	if m.Episodes > 0 {
-		causes = append(causes, fmt.Sprintf("%d alerts that began and ended were dropped, since neither the webhook nor the store of history took them", m.Episodes))
+		causes = append(causes, fmt.Sprintf("%d alerts that began and ended were dropped, since they had to wait, and the store of history did not take them", m.Episodes))
 	}
 	if m.Files > 0 {
 		causes = append(causes, fmt.Sprintf("the store of history has lost %d files of notifications that waited", m.Files))
