@@ -113,6 +113,8 @@ func (b *Bridge) speed(r *report, tooSoon bool) (_ reading.Speed, why string) {
 		return 0, NoID
 	case !b.statesSpeeds && !b.DeriveSpeed:
 		return 0, NoSpeed
+	case r.step.frozen:
+		return 0, NoFixTime
 	case b.statesSpeeds && r.step.isRepeat() && (r.vehicle.statesSpeed || !r.vehicle.hasMoved):
 		// The feed leaves out a speed of 0.
 	case !r.ownTime || b.pace.repeatsOldPositions():

@@ -247,3 +247,19 @@ func TestABridgeIsNotAtWorkIfItsVehiclesReportTooSeldomForASpeed(t *testing.T) {
 		t.Errorf("%v were skipped, and it is at work: %v", skipped, r.AtWork(time.Now()))
 	}
 }
+
+func TestABusWhosePositionFreezesAtSpeedGetsNoStandstill(t *testing.T) {
+	for name, unknown := range map[string]*float32{"left out": nil, "-1": new(float32(-1))} {
+		speeds, skipped := newHarness(t).drive(10, func(feed, id int) *realtime.FeedEntity {
+			if id > 0 || feed <= 3 || feed > 7 {
+				return stating(feed, id, 10)
+			}
+			inTunnel := northbound(id, 10*feed, 300)
+			inTunnel.Vehicle.Position.Speed = unknown
+			return inTunnel
+		})
+		if !maps.Equal(speeds, map[int]int{10: 116}) || skipped[NoFixTime] != 4 {
+			t.Errorf("with a speed that is %s: got %v, and %v were skipped", name, speeds, skipped)
+		}
+	}
+}

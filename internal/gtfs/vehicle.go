@@ -21,6 +21,7 @@ type vehicle struct {
 	repeated    bool // it had the position of the one before
 	statesSpeed bool // some report had one above 0
 	hasMoved    bool
+	wasFast     bool // the last speed that it stated at this position was at least fastMPS
 
 	// How far it has got from where it set out, and in how many legs.
 	origin   grid.Point
@@ -47,6 +48,8 @@ const (
 	breakMS = 900_000
 	// A vehicle that stays within hauntMetres for hauntSeconds does not drive, whatever its last step says.
 	hauntMetres, hauntSeconds = 25, 10
+	// From this speed a vehicle needs over ten metres to stop.
+	fastMPS = 8
 )
 
 // lacksSpeeds reports whether it has come a long way without stating one above 0.
@@ -58,6 +61,7 @@ type step struct {
 	mps             float64 // the speed that can be derived from it
 	afterRepeat     bool
 	stray           bool // one of its ends may be a stray fix
+	frozen          bool // the position repeats one at which the vehicle cannot have stopped, as in a tunnel
 	tooLong         bool // it has no seconds, though the vehicle is under way
 	furtherLeg      bool // it ends a leg, and not the vehicle's first
 }
@@ -80,6 +84,8 @@ func (v *vehicle) advance(r *report) (s step) {
 		s.mps = min(s.mps, metres/seconds)
 	}
 	s.furtherLeg = v.noteLeg(s, r.Position) && v.legs > 1
+	s.frozen = v.wasFast && r.Position == v.position
+	v.wasFast = s.frozen && r.statedMPS == nil || r.statedMPS != nil && *r.statedMPS >= fastMPS
 	if r.statesMotion() {
 		v.statesSpeed, v.believedMPS = true, *r.statedMPS
 	}
