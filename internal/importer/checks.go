@@ -91,7 +91,7 @@ func (im *Importer) checkRows() error {
 	}
 	mostAreWrong := all.units.Verdict().IsWrong()
 	found, err := im.judgeVehicles(mostAreWrong)
-	im.headings.ZeroIsNorth = !falseZeros && !found.constantZero // Unlike a live source, an import has seen what comes later.
+	im.headings.ZeroIsNorth = !falseZeros && !found.falseZero // Unlike a live source, an import has seen what comes later.
 	if err != nil || im.TrustSpeeds {
 		return err
 	}

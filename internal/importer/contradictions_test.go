@@ -290,3 +290,24 @@ func TestTrueSpeedsOfBusesThatStopBetweenReportsAreNotRefused(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestOneVehicleThatWritesZeroAtRestIsNotNorthboundAmongManyThatAre(t *testing.T) {
+	// Each drives for 40 s, and stands for 20.
+	trip := func(vehicle int, northwards float64, moving, standing int) string {
+		return rowsOf(vehicle, 0, 300, func(second int) string {
+			lat := 0.01 + northwards*1e-4*float64(second/60*40+min(second%60, 40)-100)/2
+			if second%60 < 40 {
+				return fmt.Sprintf("0.01,%f,5.5,%d", lat, moving)
+			}
+			return fmt.Sprintf("0.01,%f,0,%d", lat, standing)
+		})[len(head):]
+	}
+	file := head + trip(0, -1, 180, 0)
+	for vehicle := range 9 {
+		file += trip(1+vehicle, 1, 0, 0)
+	}
+	// The first reading of each has no way yet that could bear its 0 out.
+	if o := run(t, file); o.err != nil || o.Counted["all"] != 300 || o.Counted["north"] != 9*29 {
+		t.Errorf("%+v, %v", o.Result, o.err)
+	}
+}

@@ -26,7 +26,7 @@ func (im *Importer) fillHeadings(b *bin, order []int32) (filled int) {
 	return filled
 }
 
-// A zeroWatch follows each vehicle for a day from its first heading of 0, to find one that writes nothing else.
+// A zeroWatch follows each vehicle for a day from its first heading of 0, to find one that writes nothing else, or nothing else at rest.
 type zeroWatch struct {
 	day      int64
 	vehicles map[uint64]zeroRun
@@ -37,35 +37,45 @@ type zeroRun struct {
 	position      grid.Point
 	steps, astray int32 // with a heading of 0; and those that do not go north
 	ended         bool  // it has stated another heading
+
+	stops        int32 // at which another heading became 0
+	facesOther   bool  // in its last row
+	statesAtRest bool  // a heading other than 0
 }
 
 // note takes rows in order of time.
-func (w *zeroWatch) note(r *reading.Reading) {
+func (w *zeroWatch) note(r *reading.Reading, hasWays bool) {
 	const noiseMetres, mostVehicles = 5, 1 << 18
 	if day := dayOf(r).number; day != w.day || w.vehicles == nil {
-		*w = zeroWatch{day, map[uint64]zeroRun{}, w.hasConstantZero()}
+		*w = zeroWatch{day, map[uint64]zeroRun{}, w.hasFalseZero()}
 	}
 	heading := r.Attributes.Heading()
 	run, watched := w.vehicles[r.Vehicle]
-	if run.ended || heading == reading.NoHeading || !watched && (heading != track.North || len(w.vehicles) >= mostVehicles) {
+	if run.statesAtRest || heading == reading.NoHeading || !watched && (heading != track.North || len(w.vehicles) >= mostVehicles) {
 		return
 	}
-	if watched && !track.Stands(r.Speed) && track.Metres(run.position, r.Position) < noiseMetres && heading == track.North {
+	if hasWays && run.facesOther && heading == track.North && track.Stands(r.Speed) {
+		run.stops++
+	}
+	follows := watched && !run.ended && !track.Stands(r.Speed)
+	if follows && track.Metres(run.position, r.Position) < noiseMetres && heading == track.North {
 		return // The step goes on.
 	}
-	if watched && !track.Stands(r.Speed) {
+	if follows {
 		run.steps++
 		if !track.GoesNorth(run.position, r.Position) {
 			run.astray++
 		}
 	}
-	run.position, run.ended = r.Position, heading != track.North
+	run.position, run.facesOther = r.Position, heading != track.North
+	run.ended, run.statesAtRest = run.ended || run.facesOther, run.facesOther && r.Speed == 0
 	w.vehicles[r.Vehicle] = run
 }
 
-func (w *zeroWatch) hasConstantZero() bool {
+func (w *zeroWatch) hasFalseZero() bool {
+	const tellingStops = 3
 	for _, run := range w.vehicles {
-		w.found = w.found || !run.ended && 4*run.astray > run.steps
+		w.found = w.found || !run.ended && 4*run.astray > run.steps || !run.statesAtRest && run.stops >= tellingStops
 	}
 	return w.found
 }

@@ -32,8 +32,8 @@ func spanOf(r *reading.Reading, length time.Duration) vehicleSpan {
 // findings are what the vehicles' ways show of each of them.
 type findings struct {
 	// The days whose last verdict on the unit differs from that on all vehicles together, and the hours with any verdict of a wrong one.
-	exceptions   map[vehicleSpan]bool
-	constantZero bool // some vehicle's heading is 0 whichever way it goes
+	exceptions map[vehicleSpan]bool
+	falseZero  bool // some vehicle's heading is 0 whichever way it goes, or whenever it stands
 }
 
 // judgesAtOnce bounds the memory of a file whose every row has a new id. It is fixed, so that every machine finds the same.
@@ -117,7 +117,7 @@ func (im *Importer) judgeVehicles(mostAreWrong bool) (found findings, _ error) {
 	found.exceptions = map[vehicleSpan]bool{}
 	for i := range judges {
 		maps.Copy(found.exceptions, judges[i].exceptions)
-		found.constantZero = found.constantZero || judges[i].zeros.hasConstantZero()
+		found.falseZero = found.falseZero || judges[i].zeros.hasFalseZero()
 	}
 	return found, nil
 }
@@ -141,7 +141,7 @@ func (j *judge) take(start int64, rows []reading.Reading, share, shares uint64, 
 		if r.Vehicle*golden>>32*shares>>32 != share || r.Vehicle == readfile.NoVehicle {
 			continue
 		}
-		j.zeros.note(r)
+		j.zeros.note(r, j.units.HasWays())
 		verdict := j.units.Judge(r, r.Speed.MPS())
 		if verdict.IsWrong() {
 			j.exceptions[hourOf(r)] = true
