@@ -21,12 +21,12 @@ The simple rule carries the last heading, or takes the bearing of the last 15 m,
 | headings missing | interval | error | the filler | the simple rule |
 |---|--:|---|---|---|
 | while standing | 1 s | 8 m | 100.0 / 0.0 / 0.0 | 100.0 / 0.0 / 0.0 |
-| | 1 s | 8 m, strays | 98.2 / 1.8 / 0.0 | 89.7 / 0.0 / 10.3 |
+| | 1 s | 8 m, strays | 98.1 / 1.9 / 0.0 | 89.7 / 0.0 / 10.3 |
 | | 1 s | 8 m, white | 82.4 / 17.6 / 0.0 | 99.5 / 0.0 / 0.5 |
 | | 1 s | 20 m | 88.4 / 11.6 / 0.0 | 97.1 / 0.0 / 2.9 |
 | | 30 s | 8 m | 96.6 / 2.8 / 0.6 | 99.1 / 0.3 / 0.6 |
-| | 30 s | 8 m, strays | 95.9 / 3.2 / 0.9 | 98.6 / 0.3 / 1.2 |
-| | 30 s | 20 m | 89.9 / 7.8 / 2.3 | 98.0 / 0.3 / 1.8 |
+| | 30 s | 8 m, strays | 95.9 / 3.3 / 0.9 | 98.6 / 0.3 / 1.2 |
+| | 30 s | 20 m | 89.8 / 7.9 / 2.3 | 98.0 / 0.3 / 1.8 |
 | always | 1 s | 3 m | 97.4 / 0.2 / 2.4 | 98.1 / 0.1 / 1.8 |
 | | 1 s | 8 m | 97.5 / 0.2 / 2.3 | 97.7 / 0.1 / 2.2 |
 | | 1 s | 8 m, strays | 96.5 / 1.3 / 2.2 | 91.6 / 0.1 / 8.3 |
@@ -34,7 +34,7 @@ The simple rule carries the last heading, or takes the bearing of the last 15 m,
 | | 1 s | 20 m | 82.4 / 11.7 / 6.0 | 87.5 / 0.1 / 12.4 |
 | | 30 s | 8 m | 87.4 / 4.5 / 8.0 | 90.8 / 0.9 / 8.3 |
 | | 30 s | 8 m, strays | 86.9 / 4.9 / 8.3 | 90.3 / 0.9 / 8.7 |
-| | 30 s | 20 m | 83.6 / 7.1 / 9.3 | 89.1 / 0.9 / 10.0 |
+| | 30 s | 20 m | 83.5 / 7.1 / 9.3 | 89.1 / 0.9 / 10.0 |
 
 The simple rule is as good on clean tracks, and fills more. With strays or heavy noise at 1 s it is wrong two to four times as often, and it turns standing queues. That decided it.
 At 30 s the two are wrong alike: the vehicle has turned a corner since its last reading, which no rule without a map can know.
@@ -47,7 +47,7 @@ At 30 s the two are wrong alike: the vehicle has turned a corner since its last 
 | Judge by the whole source's share of zeros. | Fleets are mixed, and it is more state. Not built. |
 | **Take it for none until the vehicle or its way bears it out.** | Chosen. A true 0 loses its first 20 m, and answers say so. |
 
-A vehicle that states other headings at rest is believed. An import has seen its files, so it believes every 0 if they show no false 0: none of a vehicle that states nothing else and drives elsewhere, and no excess among standing rows.
+A vehicle that states other headings at rest is believed. An import has seen its files, so it believes every 0 if they show no false 0: none of a vehicle that states nothing else and drives elsewhere, none of [one that writes it at every stop](bugs/a-few-false-zeros-hid-among-true-ones.md), and no excess among standing rows.
 At first it doubted every standing 0. That changed true headings in the tutorial's file, where half of all vehicles face north, and was a guess. So did a half-way mode that doubted only vehicles with no other heading, since one that pauses for some minutes is forgotten. The senders keep every 0: the program that calls them can leave it out.
 
 ## After a restart

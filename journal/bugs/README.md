@@ -278,6 +278,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A vehicle that always gives a heading of 0 counts as northbound](a-constant-zero-passes-for-north.md)
 - [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md)
 - [The GTFS bridge refused a true feed for its unit](a-true-feed-was-refused-for-its-unit.md)
+- [The GTFS bridge took a frozen position for a standstill](a-frozen-position-became-a-standstill.md)
+- [An import counted a few vehicles' queues as northbound](a-few-false-zeros-hid-among-true-ones.md)
+- [A filled heading held at any distance ahead](a-heading-held-at-any-distance-ahead.md)
 - [A short window calls imported or adopted time empty](a-short-window-calls-adopted-time-empty.md)
 - [Questions called time empty for which history had adopted readings](adopted-bins-were-empty-to-a-question.md)
 - [After a restart or a fault, the Kafka source saved a standing queue without its heading](a-source-forgot-headings.md)

@@ -154,16 +154,28 @@ func (t *track) followZero(r *reading.Reading) reading.Heading {
 
 // follow returns the heading of a reading that states none.
 func (t *track) follow(r *reading.Reading) reading.Heading {
+	isOld, stands := r.Time <= max(t.seenMS, t.strayMS), Stands(t.speed) && Stands(r.Speed)
 	switch {
-	case r.Time <= max(t.seenMS, t.strayMS):
-		return t.recall(r)
 	case r.Time-t.seenMS > MaxStepMS:
 		return t.restart(r, reading.NoHeading)
-	case Stands(t.speed) && Stands(r.Speed): // Its positions may wander, but it does not turn.
+	case (isOld || stands) && t.isOutOfReach(r): // It is a stray, or of another vehicle with the same id.
+		return reading.NoHeading
+	case isOld:
+		return t.recall(r)
+	case stands: // Its positions may wander, but it does not turn.
+		if t.comesBack(r.Position) {
+			return t.stray(r)
+		}
 		t.advance(r)
 		return t.recall(r)
 	}
 	return t.drive(r)
+}
+
+// isOutOfReach reports whether neither the speeds nor the wandering of positions can explain where a reading is.
+func (t *track) isOutOfReach(r *reading.Reading) bool {
+	seconds := float64(max(r.Time-t.seenMS, t.seenMS-r.Time)) / 1000
+	return Metres(t.position, r.Position) > max(2*wanderMetres, reach(max(t.speed, r.Speed).MPS(), seconds))
 }
 
 // recall returns the heading that the vehicle had at some reading, if that is the one that it still has.
@@ -178,6 +190,13 @@ func (t *track) recall(r *reading.Reading) reading.Heading {
 func (t *track) holdsAt(position grid.Point) bool {
 	way := offset(t.place, position)
 	return way.length() < wanderMetres || turn(way.bearing(), t.heading) <= 30
+}
+
+// comesBack reports whether a position is ahead of the vehicle's place, but well behind where it had got to since.
+func (t *track) comesBack(position grid.Point) bool {
+	step := offset(t.position, position)
+	return t.heading != reading.NoHeading && step.length() >= wanderMetres && turn(step.bearing(), t.heading) > reversalDegrees &&
+		Metres(t.place, position) >= wanderMetres && t.holdsAt(position)
 }
 
 // drive takes a step with a speed at either end.

@@ -26,6 +26,11 @@ def _offset(start: Fix, end: Fix) -> tuple[float, float]:
     return (end[2] - start[2]) * math.cos((start[3] + end[3]) * (math.pi / 360)) * _METRES_PER_DEGREE, (end[3] - start[3]) * _METRES_PER_DEGREE
 
 
+def _reach(a: Fix, b: Fix) -> float:
+    seconds = abs(b[1] - a[1]) / 1000
+    return _NOISE_METRES + (max(a[4], b[4]) + min(seconds / 2, 15)) * seconds
+
+
 def _bearing(east: float, north: float) -> int:
     return math.floor(math.degrees(math.atan2(east, north)) + 0.5) % 360
 
@@ -51,14 +56,20 @@ class _Track:
     def follow(self, fix: Fix) -> int | None:
         """Returns the heading of a reading that states none."""
         time_ms, last = fix[1], self.last
-        if time_ms <= last[1] or time_ms <= self.stray_ms:
-            return self._recall(fix)
         if time_ms - last[1] > _MAX_STEP_MS:
             return self.restart(fix, None)
-        if last[4] < _STANDING_MPS and fix[4] < _STANDING_MPS:
+        is_old = time_ms <= last[1] or time_ms <= self.stray_ms
+        if not is_old and (last[4] >= _STANDING_MPS or fix[4] >= _STANDING_MPS):
+            return self._drive(fix)
+        step = _offset(last, fix)
+        metres = math.hypot(*step)
+        if metres > 2 * _WANDER_METRES and metres > _reach(last, fix):
+            return None
+        if not is_old:
+            if metres >= _WANDER_METRES and self._comes_back(fix, _bearing(*step)):
+                return self._stray(fix)
             self.last, self.stray_ms = fix, 0
-            return self._recall(fix)
-        return self._drive(fix)
+        return self._recall(fix)
 
     def _recall(self, fix: Fix) -> int | None:
         return self.heading if self.since_ms <= fix[1] <= self.last[1] and self._holds_at(fix) else None
@@ -69,11 +80,16 @@ class _Track:
         east, north = _offset(self.place, fix)
         return math.hypot(east, north) < _WANDER_METRES or _turn(_bearing(east, north), self.heading) <= 30
 
+    def _comes_back(self, fix: Fix, bearing: int) -> bool:
+        if self.heading is None or _turn(bearing, self.heading) <= _REVERSAL_DEGREES:
+            return False
+        return math.hypot(*_offset(self.place, fix)) >= _WANDER_METRES and self._holds_at(fix)
+
     def _drive(self, fix: Fix) -> int | None:
         last, mps = self.last, fix[4]
         seconds = (fix[1] - last[1]) / 1000
         east, north = _offset(last, fix)
-        if math.hypot(east, north) > _NOISE_METRES + (max(last[4], mps) + min(seconds / 2, 15)) * seconds:
+        if math.hypot(east, north) > _reach(last, fix):
             return self._stray(fix)
         if not self._holds_at(last):
             self.heading, self.since_ms = None, fix[1]
