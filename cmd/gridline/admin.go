@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -79,21 +80,26 @@ type forgetCommand struct {
 }
 
 func (c *forgetCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	c.awaitSilence(ctx, apiClient)
-	if err := apiClient.Forget(ctx, c.Node); err != nil {
+	if err := forget(ctx, apiClient, c.Node); err != nil {
 		return err
 	}
 	return c.say(map[string]string{"node": c.Node, "state": "forgotten"}, "%s is forgotten.", c.Node)
 }
 
-// awaitSilence waits the few seconds that the leader needs to notice that a node has stopped.
-func (c *forgetCommand) awaitSilence(ctx context.Context, apiClient *client.Client) {
-	for range 32 {
+// forget waits the few seconds that the leader needs to be sure that a node has stopped. A new leader needs them again.
+func forget(ctx context.Context, apiClient *client.Client, name string) error {
+	mayRun := func() bool {
 		s, _ := apiClient.Status(ctx)
-		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == c.Node && n.Alive }) &&
-			!slices.ContainsFunc(s.Sources, func(s api.SourceStatus) bool { return s.Name == c.Node && !s.Silent }) {
-			return
+		return slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == name && n.SilentMS <= limits.NodeTimeout.Milliseconds() }) ||
+			slices.ContainsFunc(s.Sources, func(s api.SourceStatus) bool { return s.Name == name && !s.Silent })
+	}
+	for range 32 {
+		if !mayRun() {
+			if err := apiClient.Forget(ctx, name); err == nil || !mayRun() {
+				return err
+			}
 		}
 		time.Sleep(250 * time.Millisecond)
 	}
+	return apiClient.Forget(ctx, name)
 }

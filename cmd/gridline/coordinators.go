@@ -78,8 +78,7 @@ func (c *coordinatorsRemoveCommand) Run(ctx context.Context, apiClient *client.C
 		return err
 	}
 	for _, name := range c.Names {
-		(&forgetCommand{Node: name}).awaitSilence(ctx, apiClient)
-		if err := apiClient.Forget(ctx, name); err != nil {
+		if err := forget(ctx, apiClient, name); err != nil {
 			return fmt.Errorf("%s is removed, but is still listed among the nodes: %w", name, err)
 		}
 	}

@@ -554,6 +554,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 ## Misleading output
 
 - [A restarted merger was healthy before it had caught up](a-merger-was-healthy-before-it-had-caught-up.md)
+- [A node that was long dead could not be forgotten just after a change of leader](a-dead-node-could-not-be-forgotten-under-a-new-leader.md)
 - [The page's list of alerts kept a place's old name](the-alerts-kept-a-places-old-name.md)
 - [A deposed leader named honest stations as ones to ban](a-deposed-leader-blamed-honest-stations.md)
 - [A member that never stopped was unhealthy beside seconds in doubt](a-steady-member-was-unhealthy-beside-seconds-in-doubt.md)

@@ -78,6 +78,8 @@ func (r *Registry) Forget(now node.Now, b *state.Batch, name string) *control.Fa
 		return control.ErrConflict.WithDetail("%s is banned, and would be accepted again if it were forgotten", name)
 	case now.Mono-m.LastSeen <= limits.NodeTimeout:
 		return control.ErrConflict.WithDetail("%s may still be running: stop it, and wait a few seconds", name)
+	case r.HasWork(now, m) && m.Role == view.Merger:
+		return control.ErrConflict.WithDetail("%s still has work: try again once a spare merger has caught up in its place, or drain it if there is none", name)
 	case r.HasWork(now, m):
 		return control.ErrConflict.WithDetail("%s still has work: drain it first", name)
 	case m.Draining && !r.Drained(now, m):
