@@ -340,3 +340,20 @@ func TestAnEntityWithAVehiclesIDAndAnotherTimeIsSentOnceAndHidesNothing(t *testi
 		}
 	}
 }
+
+func TestParkedVehiclesDoNotHideThatTheOthersAreSkipped(t *testing.T) {
+	r := newHarness(t)
+	for poll, speed := range []float32{10, 6553.5, 10} {
+		var buses []*realtime.FeedEntity
+		for id := range 100 {
+			if at := uint64(noon + poll); id < 5 {
+				buses = append(buses, bus(fmt.Sprint(id), at, 53+float32(poll)/10_000, &speed))
+			} else {
+				buses = append(buses, bus(fmt.Sprint(id), at, 53, new(float32(0))))
+			}
+		}
+		if r.poll(feedOf(buses...)); r.AtWork(time.Now()) != (speed == 10) {
+			t.Errorf("while those that drive state %v, it is at work: %v", speed, r.AtWork(time.Now()))
+		}
+	}
+}

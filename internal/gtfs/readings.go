@@ -77,7 +77,7 @@ func (b *Bridge) newReadings(feed *feed, poll *Poll) (readings []reading.Reading
 		var why string
 		r.Speed, why = b.speed(r, tooSoon)
 		if v, remembered := b.vehicles[r.Vehicle]; remembered && r.newest {
-			v.unusable = slices.Contains(unusableReasons, why)
+			v.unusable, v.stands = slices.Contains(unusableReasons, why), why == "" && track.Stands(r.Speed)
 			b.vehicles[r.Vehicle] = v
 		}
 		if why == WrongUnit && !r.vehicle.unusable && r.vehicle.firstMS < r.Time {

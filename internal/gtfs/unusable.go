@@ -10,16 +10,20 @@ import (
 var unusableReasons = []string{NoUnit, WrongUnit, NoSpeed, BadSpeed, NoID, NoFixTime, TooSeldom, Jump}
 
 // tooManyUnusable reports whether answers lack so many of the feed's vehicles that they must say so: over a tenth, and more than a lone stray.
+// Over half of those that do not stand are too many as well, or a full depot would hide them.
 // Each vehicle that has reported lately counts once, by its newest report. It is given the version that was fetched at some time.
 func (b *Bridge) tooManyUnusable(poll *Poll, fetched time.Time) bool {
 	all, unusable := poll.Skipped[NoTime]+poll.Skipped[BadEntity], poll.Skipped[NoTime]+poll.Skipped[BadEntity]
+	standing := 0
 	for _, v := range b.vehicles {
 		if fetched.Sub(v.heard) <= track.MaxStepMS*time.Millisecond {
 			all++
 			if v.unusable {
 				unusable++
+			} else if v.stands {
+				standing++
 			}
 		}
 	}
-	return 10*unusable > all && (unusable > 1 || all == 1)
+	return (10*unusable > all || 2*unusable > all-standing) && (unusable > 1 || all == 1)
 }

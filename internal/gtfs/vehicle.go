@@ -17,6 +17,7 @@ type vehicle struct {
 	heard    time.Time // when its newest report was first seen
 	named    bool
 	unusable bool // that report was skipped for its speed
+	stands   bool // or gave a standstill
 
 	repeated    bool // it had the position of the one before
 	statesSpeed bool // some report had one above 0

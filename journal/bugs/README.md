@@ -278,6 +278,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A vehicle that always gives a heading of 0 counts as northbound](a-constant-zero-passes-for-north.md)
 - [A GTFS feed in km/h had its first polls saved as m/s](a-feeds-first-polls-had-the-wrong-unit.md)
 - [The GTFS bridge refused a true feed for its unit](a-true-feed-was-refused-for-its-unit.md)
+- [Buses in a depot hid that all the others were skipped](a-depot-hid-the-skipped-buses.md)
 - [The GTFS bridge took a frozen position for a standstill](a-frozen-position-became-a-standstill.md)
 - [An import counted a few vehicles' queues as northbound](a-few-false-zeros-hid-among-true-ones.md)
 - [A filled heading held at any distance ahead](a-heading-held-at-any-distance-ahead.md)
