@@ -263,8 +263,8 @@ func TestTheHistoryCommandWorksOnABucket(t *testing.T) {
 	for _, object := range left.Contents {
 		keys = append(keys, object.Key)
 	}
-	if !slices.EqualFunc(keys, []string{"/.nodes/", "/.nodes/", "/_owner/running", "/_removed/"}, strings.Contains) {
-		t.Errorf("the bucket has %v, and not just each gateway's mark, the cluster's sign of life and a tombstone", keys)
+	if !slices.EqualFunc(keys, []string{"/.nodes/", "/.nodes/", "/_owner/compared", "/_owner/running", "/_removed/"}, strings.Contains) {
+		t.Errorf("the bucket has %v, and not just each gateway's mark, the cluster's two notes and a tombstone", keys)
 	}
 }
 

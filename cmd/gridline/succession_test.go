@@ -60,14 +60,15 @@ func TestAClusterThatStoodByTakesOverOnlyOnceTheOldOneHasStopped(t *testing.T) {
 	})
 }
 
-func TestWhatOnlyTheStoreMasksIsNotCountedByTheMergersWhileTheStoreIsAway(t *testing.T) {
+// newSnapshotOffice returns a stopped cluster that was put back to before its mask of one second, which only the store has. That is away until bringBack.
+func newSnapshotOffice(t *testing.T) (o office, masked, other time.Time, bringBack func()) {
 	long.Waits(t, "it starts a cluster three times")
 	t.Parallel()
 	store, snapshot := filepath.Join(t.TempDir(), "store"), t.TempDir()
-	o := office{Launcher: harness.Up(t, "--history-store "+store), t: t}
+	o = office{Launcher: harness.Up(t, "--history-store "+store), t: t}
 	o.says("query add all", "Registered")
-	masked := time.Now().Truncate(time.Second).Add(2 * time.Second)
-	other := masked.Add(time.Second)
+	masked = time.Now().Truncate(time.Second).Add(2 * time.Second)
+	other = masked.Add(time.Second)
 	time.Sleep(time.Until(other.Add(2 * time.Second)))
 	o.stop()
 	check(t, os.CopyFS(snapshot, os.DirFS(o.Dir)))
@@ -76,6 +77,11 @@ func TestWhatOnlyTheStoreMasksIsNotCountedByTheMergersWhileTheStoreIsAway(t *tes
 	o.stop()
 
 	check(t, errors.Join(os.RemoveAll(o.Dir), os.CopyFS(o.Dir, os.DirFS(snapshot)), os.Rename(store, store+".away")))
+	return o, masked, other, func() { check(t, os.Rename(store+".away", store)) }
+}
+
+func TestWhatOnlyTheStoreMasksIsNotCountedByTheMergersWhileTheStoreIsAway(t *testing.T) {
+	o, masked, other, bringBack := newSnapshotOffice(t)
 	for _, logs := range must(filepath.Glob(filepath.Join(o.Dir, "station-*", "logs"))) {
 		check(t, os.WriteFile(filepath.Join(logs, "restored"), nil, 0o600))
 	}
@@ -84,9 +90,20 @@ func TestWhatOnlyTheStoreMasksIsNotCountedByTheMergersWhileTheStoreIsAway(t *tes
 		t.Errorf("while the store is away, the masked second is %s", got)
 	}
 	o.says("status", "put back from a snapshot")
-	check(t, os.Rename(store+".away", store))
+	bringBack()
 	harness.Await(t, "complete answers", func() bool { return o.statusOf(other) == api.Empty })
 	if got := o.statusOf(masked); got != api.Incomplete {
 		t.Errorf("the masked second is %s", got)
+	}
+}
+
+func TestAnUnmarkedSnapshotAnswersLikeAPowerCutUntilTheStoreGivesItTheLaterMasks(t *testing.T) {
+	o, masked, other, bringBack := newSnapshotOffice(t)
+	o.Up(t)
+	harness.Await(t, "an answer without the store", func() bool { return o.statusOf(masked) == api.Empty })
+	bringBack()
+	harness.Await(t, "the mask", func() bool { return o.statusOf(masked) == api.Incomplete })
+	if got := o.statusOf(other); got != api.Empty {
+		t.Errorf("the next second is %s", got)
 	}
 }

@@ -86,6 +86,11 @@ func (h *History) days(ctx context.Context, from, to reading.Second) (midnights 
 	return midnights, err
 }
 
+// Days returns the start of each day that has a folder, in order.
+func (h *History) Days(ctx context.Context) ([]reading.Second, error) {
+	return h.days(ctx, everything.from, everything.to)
+}
+
 // files returns a day's files.
 func (h *History) files(ctx context.Context, midnight reading.Second) ([]file, error) {
 	entries, err := h.listWhole(ctx, h.folderOf(midnight))

@@ -70,6 +70,19 @@ func (h *History) RecordedOf(ctx context.Context, first, last uint64, from, to r
 	return nil
 }
 
+// RecordedOnce calls visit for each row of a day that answers are made of, and that was not imported.
+func (h *History) RecordedOnce(ctx context.Context, midnight reading.Second, visit func(*Bin)) error {
+	files, err := h.files(ctx, midnight)
+	if err != nil {
+		return err
+	}
+	return h.read(ctx, midnight, files, &selection{to: everything.to, recorded: true}, func(b *Bin) {
+		if b.ImportedMS == 0 {
+			visit(b)
+		}
+	})
+}
+
 // eachFile visits a day's files one at a time, so that their number costs no memory. It starts again if one has been compacted meanwhile.
 func (h *History) eachFile(ctx context.Context, midnight reading.Second, visit func(file) error) error {
 	for listings := 1; ; listings++ {

@@ -114,6 +114,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [While the stations were down, the GTFS bridge missed versions of a slow feed](an-outage-slowed-the-bridges-polls.md)
 - [`apply` deleted a rule that was in the way](apply-deleted-a-rule-that-was-in-the-way.md)
 - [Files of the archive were overwritten, or removed before their successors were written](archive-files-were-overwritten-and-removed-too-soon.md)
+- [The upgrade kept the bins that lacked an overlapping cluster's readings](the-upgrade-kept-an-overlaps-wrong-bins.md)
 - [Clusters that overlap keep two archives](clusters-that-overlap-keep-two-archives.md)
 - [In a compacted topic, the Kafka source could drop a committed transaction](compaction-dropped-a-transaction.md)
 - [Connectors never learnt a station's new address](connectors-kept-old-addresses.md)

@@ -28,6 +28,6 @@ Calling all of a standby's time after the old cluster's end `incomplete` would c
 ## The end
 
 [A new cluster now continues the history](../adopting-history.md#copying-failed-and-0100-reads-through), and copies nothing. All of its time up to the restore is `incomplete`, whatever the old one has stored, and so it is in every later cluster. Mergers finish no other cluster's bins.
-What 0.9.0 has already stored as `empty` stays so until it is masked.
+What 0.9.0 has already stored as `empty` is [masked by the upgrade](the-upgrade-kept-an-overlaps-wrong-bins.md), as far as the old folder shows it.
 
 **Tests:** `TestAStandbysTimeIsIncompleteThoughTheOldClusterLeftNoRecordOfIt`, and on real processes `TestAClusterThatStoodByTakesOverOnlyOnceTheOldOneHasStopped`.

@@ -243,7 +243,7 @@ func (w *week) auditBin(b auditedBin, a *answer.Answer, mayHaveExpired bool) {
 	}
 }
 
-// heal lets all changes land, and has all work done once more. Only the bins of the move may then be missing, and those whose last grace ended during it.
+// heal lets all changes land, and has all work done once more. Only the bins of the move may then be missing from history.
 func (w *week) heal() {
 	w.healed = true
 	w.Masks[0] = w.masksOfTheMove()
@@ -261,10 +261,13 @@ func (w *week) heal() {
 	w.audit()
 	for i := 0; i < daysOfWeek*busyBins && !w.t.Failed(); i++ {
 		d, n := i/busyBins, i%busyBins
-		if startOfBin(d, n+1)+w.old.Archive.City.Schedule.Last().Delay > w.Cluster.First && startOfBin(d, n) <= w.moved || startOfBin(d, n) < w.Cluster.First && w.mayHaveExpired(d) {
-			continue // Nobody writes the older cluster's days again.
+		start, end, first := startOfBin(d, n), startOfBin(d, n+1), w.Cluster.First
+		if end > first && start <= w.moved {
+			continue
 		}
-		if archived, recorded := w.complete[auditedBin{"the archive", d, n}], w.complete[auditedBin{"history", d, n}]; !archived || !recorded {
+		// Nobody writes the older cluster's days again.
+		beyondArchive := start < first && (end+w.old.Archive.City.Schedule.Last().Delay > first || w.mayHaveExpired(d))
+		if archived, recorded := w.complete[auditedBin{"the archive", d, n}], w.complete[auditedBin{"history", d, n}]; !archived && !beyondArchive || !recorded {
 			w.t.Errorf("bin %d of day %d is archived: %v, and in history: %v", n, d, archived, recorded)
 		}
 	}

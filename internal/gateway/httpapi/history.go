@@ -56,6 +56,7 @@ type historyHandlers struct {
 	compareMasksEvery time.Duration // since the store may be put back to a backup
 
 	masksCompared atomic.Bool  // the view has had all of the store's masks
+	sharedMasked  atomic.Bool  // and those of format8.SharedBins
 	changedMS     atomic.Int64 // when a request last changed some old days
 }
 

@@ -104,10 +104,11 @@ func (h *historyHandlers) storeMasks(kept *history.History) ([]history.StoredMas
 	return masks, kept.ReplaceMasks(h.ctx, stored, masks)
 }
 
-// unconfirmedMasks returns the seconds that only the store masks, until the coordinators are known to have all its masks. It must be called before the view's are read.
-func (h *historyHandlers) unconfirmedMasks(ctx context.Context) (spans []view.Span, _ error) {
-	if h.masksCompared.Load() {
-		return nil, nil
+// unconfirmedMasks returns the seconds that only the store says are to be masked, until the coordinators are known to have those masks. It must be called before the view's are read.
+func (h *historyHandlers) unconfirmedMasks(ctx context.Context) ([]view.Span, error) {
+	spans, err := h.unmaskedSharedBins(ctx)
+	if h.masksCompared.Load() || err != nil {
+		return spans, err
 	}
 	kept, _, err := h.open()
 	if err != nil {

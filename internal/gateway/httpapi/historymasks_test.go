@@ -24,6 +24,11 @@ import (
 // newMaskingHarness has a leader that takes masks.
 func newMaskingHarness(t *testing.T) *harness {
 	r := newArchivingHarness(t)
+	r.takeMasks()
+	return r
+}
+
+func (r *harness) takeMasks() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.arriving = func(in *control.Request) {
@@ -32,7 +37,6 @@ func newMaskingHarness(t *testing.T) *harness {
 			r.commit(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{m.Group: g}}})
 		}
 	}
-	return r
 }
 
 func (r *harness) mask(method string, m api.Mask) {
@@ -115,7 +119,7 @@ func TestAStoreThatIsPutBackGetsTheLaterMasksAgain(t *testing.T) {
 	go h.keepStoringMasks()
 	h.storeMasksNow(t.Context())
 	r.files.Lose()
-	for deadline := time.Now().Add(20 * time.Second); len(r.files.Files()) == 0; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(20 * time.Second); !r.storesMasks(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the store stays without the mask")
 		}

@@ -83,8 +83,12 @@ func (h *historyHandlers) takeOver(ctx context.Context, t *succession.Takeover, 
 			more, err = format8.BinsAlone(ctx, &archive.Archive{Store: t.Store, Cluster: last, City: t.City, Log: t.Log})
 			plan.BinsAlone = append(plan.BinsAlone, more...)
 		}
+		var shared []view.Span
 		if err == nil && isNew {
-			err = h.carryMasks(ctx, t, plan, masks)
+			shared, _, err = format8.SharedBins(ctx, h.folderOf(plan.Earlier[len(plan.Earlier)-1].Cluster))
+		}
+		if err == nil && isNew {
+			err = h.carryMasks(ctx, t, plan, append(masks, masksOfAllGroups(t.City, shared)...))
 		}
 		if err == nil {
 			err = t.Claim(ctx, plan)

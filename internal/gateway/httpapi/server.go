@@ -105,6 +105,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	go history.keepCompacting()
 	go history.keepReleasing(cmp.Or(o.ReleaseEvery, time.Second))
 	go history.keepStoringMasks()
+	go history.maskSharedBins()
 	go audit.keepStoring()
 	if s, ok := o.History.(storeOnDisk); ok {
 		go b.watchDisk(ctx, s)

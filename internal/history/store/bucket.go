@@ -62,8 +62,10 @@ func (b *bucket) List(ctx context.Context, folder string) ([]Entry, error) {
 func (b *bucket) list(ctx context.Context, folder string) (entries []Entry, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, folder) + "/"}) {
-		if object.Err != nil {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(b.prefix, folder)+"/", "/")}) {
+		if minio.ToErrorResponse(object.Err).Code == minio.AccessDenied {
+			return nil, fmt.Errorf("%w: %w", fs.ErrPermission, object.Err)
+		} else if object.Err != nil {
 			return nil, object.Err
 		}
 		entries = append(entries, Entry{Name: path.Base(object.Key), Size: object.Size, Modified: object.LastModified})

@@ -72,7 +72,7 @@ func (s *Store) List(ctx context.Context, folder string) (entries []store.Entry,
 	}
 	err = s.do("list", folder, func() error {
 		for name, data := range s.files {
-			if rest, within := strings.CutPrefix(name, folder+"/"); within {
+			if rest, within := strings.CutPrefix(name, strings.TrimPrefix(folder+"/", "/")); within {
 				first, _, _ := strings.Cut(rest, "/")
 				entries = append(entries, store.Entry{Name: first, Size: int64(len(data))})
 			}

@@ -24,10 +24,11 @@ const (
 	originsFile = "_origins.json"
 )
 
+const day = 24 * past.Hour
+
 // BinsAlone returns the seconds of which 0.9.0 copied bins with readings, but no archive. It had stood by then, so its own archive calls them empty.
 // Only its coordinators kept those spans, so a cluster that continues its folder must find them again. They are in its archive's first days.
 func BinsAlone(ctx context.Context, a *archive.Archive) (spans []view.Span, _ error) {
-	const day = 24 * past.Hour
 	midnights, err := a.Days(ctx)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,203 @@
+package format8
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// Where two clusters of 0.9.0 had readings at once, the new one kept its own bins and archive, and called them complete.
+// Only the old one's folder shows which those are. They are masked once, so that an operator who knows better can lift that.
+const (
+	// comparedFolder has the comparedFile of a cluster that has its masks for those bins.
+	comparedFolder, comparedFile = "_owner", "compared"
+	// mostSharedSpans leaves a group room for other masks.
+	mostSharedSpans = 8
+)
+
+// SharedBins returns the seconds of the bins that may lack readings of a cluster from which 0.9.0 copied history, unless NoteCompared has been called.
+// The history's store must be as it is, without earlier folders.
+func SharedBins(ctx context.Context, h *history.History) (spans []view.Span, compared bool, _ error) {
+	notes, err := h.Store.List(ctx, path.Join(h.Cluster, comparedFolder))
+	if compared = slices.ContainsFunc(notes, func(e store.Entry) bool { return e.Name == comparedFile }); compared || err != nil {
+		return nil, compared, err
+	}
+	folders, err := h.Store.List(ctx, "")
+	if isFailure(err) {
+		return nil, false, err
+	}
+	var bins []view.Span
+	for _, folder := range slices.DeleteFunc(folders, func(e store.Entry) bool { return e.Name == h.Cluster }) {
+		more, err := sharedWith(ctx, h, &history.History{Store: h.Store, Cluster: folder.Name, Log: h.Log})
+		if isFailure(err) {
+			return nil, false, err
+		}
+		bins = append(bins, more...)
+	}
+	return joined(bins), false, nil
+}
+
+// isFailure spares what is not this cluster's to read, such as lost+found or another city's folder.
+func isFailure(err error) bool { return err != nil && !errors.Is(err, fs.ErrPermission) }
+
+// NoteCompared says that the masks of SharedBins are in the store.
+func NoteCompared(ctx context.Context, h *history.History) error {
+	return h.Store.Write(ctx, path.Join(h.Cluster, comparedFolder, comparedFile), nil)
+}
+
+// joined closes the gaps of under an hour, and then the shortest, until few enough spans are left.
+func joined(bins []view.Span) (spans []view.Span) {
+	slices.SortFunc(bins, func(a, b view.Span) int { return int(a.From - b.From) })
+	for gap := reading.Second(3600); spans == nil && len(bins) > 0 || len(spans) > mostSharedSpans; gap *= 2 {
+		spans = []view.Span{bins[0]}
+		for _, b := range bins[1:] {
+			if last := &spans[len(spans)-1]; b.From-last.Through < gap {
+				last.Through = max(last.Through, b.Through)
+			} else {
+				spans = append(spans, b)
+			}
+		}
+	}
+	return spans
+}
+
+// originOf returns the cluster that recorded one of a history's rows.
+func originOf(h *history.History, b *history.Bin) string {
+	if cluster, copied := strings.CutPrefix(b.Manifest, adoptedFrom); copied {
+		return cluster
+	}
+	return h.Cluster
+}
+
+func originsOn(ctx context.Context, h *history.History, midnight reading.Second) (map[string]bool, error) {
+	origins := map[string]bool{}
+	return origins, h.Recorded(ctx, midnight, midnight+day, func(b *history.Bin) {
+		if origin := originOf(h, b); !origins[origin] {
+			origins[strings.Clone(origin)] = true
+		}
+	})
+}
+
+// sharedWith reads the days that two folders have, from the last back to where the first was only a copy of the other.
+func sharedWith(ctx context.Context, h, other *history.History) ([]view.Span, error) {
+	days, err := other.Days(ctx)
+	if len(days) == 0 || err != nil {
+		return nil, err
+	}
+	own, err := h.Days(ctx)
+	if days = slices.DeleteFunc(days, func(d reading.Second) bool { return !slices.Contains(own, d) }); len(days) == 0 || err != nil {
+		return nil, err
+	}
+	ours, err := originsOn(ctx, h, days[0])
+	if err != nil {
+		return nil, err
+	}
+	theirs, err := originsOn(ctx, other, days[0])
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(ours)), func(origin string) bool { return theirs[origin] }) || err != nil {
+		return nil, err
+	}
+	c := comparison{own: h, other: other, bins: map[reading.Second]*comparedBin{}}
+	for _, midnight := range slices.Backward(days) {
+		otherRan, err := c.readTheirs(ctx, midnight)
+		if err != nil {
+			return nil, err
+		} else if !otherRan && c.end != 0 {
+			break
+		}
+		onlyCopies, err := c.readOurs(ctx, midnight)
+		if err != nil {
+			return nil, err
+		} else if onlyCopies && !ours[h.Cluster] { // Otherwise this cluster is the older, and the senders have moved twice.
+			break
+		}
+	}
+	if c.end%day == 0 && c.end != 0 {
+		if _, err := c.readOurs(ctx, c.end); err != nil {
+			return nil, err
+		}
+	}
+	return c.shared(), nil
+}
+
+// A comparison is of all queries' rows together, since a restore may have changed their ids.
+type comparison struct {
+	own, other  *history.History
+	bins        map[reading.Second]*comparedBin // by start
+	length      reading.Second
+	end         reading.Second // of the last bin that the other has recorded
+	firstCopied reading.Second // 0 if none was
+}
+
+type totals struct{ count, sum uint64 }
+
+type comparedBin struct {
+	theirs, ours totals
+	copied       bool // this cluster has some of the other's rows
+	recorded     bool // and some that are not
+	hasReadings  bool // in the latter
+}
+
+func (c *comparison) at(start reading.Second) *comparedBin {
+	if c.bins[start] == nil {
+		c.bins[start] = &comparedBin{}
+	}
+	return c.bins[start]
+}
+
+func (c *comparison) readTheirs(ctx context.Context, midnight reading.Second) (ran bool, _ error) {
+	err := c.other.RecordedOnce(ctx, midnight, func(b *history.Bin) {
+		if originOf(c.other, b) == c.other.Cluster {
+			t := &c.at(b.Start()).theirs
+			t.count, t.sum = t.count+b.Count, t.sum+b.Sum
+			ran, c.length = true, reading.Second(b.Seconds)
+			c.end = max(c.end, b.Start()+c.length)
+		}
+	})
+	return ran, err
+}
+
+func (c *comparison) readOurs(ctx context.Context, midnight reading.Second) (onlyCopies bool, _ error) {
+	var anyCopied, anyRecorded bool
+	err := c.own.RecordedOnce(ctx, midnight, func(b *history.Bin) {
+		bin := c.at(b.Start())
+		bin.ours.count, bin.ours.sum = bin.ours.count+b.Count, bin.ours.sum+b.Sum
+		if originOf(c.own, b) != c.other.Cluster {
+			anyRecorded, bin.recorded, bin.hasReadings = true, true, bin.hasReadings || b.Count > 0
+			return
+		}
+		anyCopied, bin.copied = true, true
+		if c.firstCopied == 0 || b.Start() < c.firstCopied {
+			c.firstCopied = b.Start()
+		}
+	})
+	return anyCopied && !anyRecorded, err
+}
+
+// shared returns nothing for a cluster that only began with the same history, such as one for trials.
+func (c *comparison) shared() (spans []view.Span) {
+	if c.firstCopied == 0 {
+		return nil
+	}
+	add := func(start reading.Second) {
+		spans = append(spans, view.Span{From: start, Through: start + c.length - 1})
+	}
+	for start, b := range c.bins {
+		if b.theirs.count > 0 && b.ours != b.theirs && (b.hasReadings || !b.copied && (b.recorded || start > c.firstCopied)) {
+			add(start)
+		}
+	}
+	// The other may have stopped with readings in a bin that it never stored, unless the senders fed both alike.
+	if last := c.at(c.end - c.length); last.theirs.count > 0 && (last.ours != last.theirs || last.copied) && c.at(c.end).recorded {
+		add(c.end)
+	}
+	return spans
+}

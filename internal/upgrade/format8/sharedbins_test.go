@@ -1,0 +1,65 @@
+package format8_test
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/upgrade/format8"
+)
+
+func TestOnlyTheBinsThatLackAnotherClustersReadingsAreShared(t *testing.T) {
+	const midnight, length = reading.Second(20_000 * 86400), 300
+	// A folder has a character for each bin: a digit for its own count, a letter from a for a count from 1 that it has copied from "old", or a space for none.
+	for _, c := range []struct{ name, old, next, want string }{
+		{"a clean move", "333", "ccc  44", ""},
+		{"a standby, and an old cluster that ran on idle", "333000", "ccc444", ""},
+		{"both fed alike", "334444", "cc444444", ""},
+		{"a gradual move", "332210", "cc3344", "  xxx"},
+		{"an old cluster that was killed with readings", "3322", "cc3344", "  xxx"},
+		{"a restore that was not repeated", "33330", "cc0044", "  xx"},
+		{"a query that came only with the restore", "33220", "cc   44", "  xx"},
+		{"another city", "3333", "4444", ""},
+	} {
+		for before := range 7 { // Midnight comes at each bin in turn.
+			files, first := store.Folder(t.TempDir()), midnight-reading.Second(before*length)
+			open := func(cluster, bins string) *history.History {
+				h := &history.History{Store: files, Cluster: cluster, Log: slog.Default()}
+				for i, char := range bins {
+					start := first + reading.Second(i*length)
+					b := history.Row{Start: start, Due: start}.Bin("q", 1, length, 0)
+					b.Count = uint64(char - '0')
+					if char >= 'a' {
+						b.Manifest, b.Count = "adopted from old", uint64(char-'a'+1)
+					}
+					if char != ' ' {
+						harness.Check(t, h.Write(t.Context(), []history.Bin{b}))
+					}
+				}
+				return h
+			}
+			old, next := open("old", c.old), open("next", c.next)
+			open("trial", "cc99999")
+			var want []view.Span
+			for i, char := range c.want {
+				if start := first + reading.Second(i*length); char == 'x' {
+					want = view.Masks{Spans: want}.With(view.Span{From: start, Through: start + length - 1}, true).Spans
+				}
+			}
+			if got, _, err := format8.SharedBins(t.Context(), next); !slices.Equal(got, want) || err != nil {
+				t.Errorf("%s, %d bins before midnight: %v, and not %v (%v)", c.name, before, got, want, err)
+			}
+			harness.Check(t, format8.NoteCompared(t.Context(), next))
+			for _, h := range []*history.History{old, next} {
+				if got, _, err := format8.SharedBins(t.Context(), h); got != nil || err != nil {
+					t.Errorf("%s: %s has %v (%v)", c.name, h.Cluster, got, err)
+				}
+			}
+		}
+	}
+}
