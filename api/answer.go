@@ -1,6 +1,9 @@
 package api
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"slices"
+)
 
 // The statuses of an answer.
 const (
@@ -67,8 +70,10 @@ type Answer struct {
 // StandstillShare is the least Standing at which traffic is at a standstill.
 const StandstillShare = 0.9
 
-// Standstill reports whether the traffic stands: nearly all of the readings do, and they are more than one vehicle's stop.
-func (a *Answer) Standstill() bool { return a.ReadingsStand() && !a.Thin }
+// Standstill reports whether the traffic stands: nearly all of the readings do, they are more than one vehicle's stop, and of one road.
+func (a *Answer) Standstill() bool {
+	return a.ReadingsStand() && !a.Thin && !slices.Contains(a.Doubt, DoubtMixed)
+}
 
 // ReadingsStand reports whether all or nearly all of the readings are of standing vehicles, however few. The values then say little:
 // weighed by distance, those vehicles count for nothing, and the values are of the few that move.

@@ -53,7 +53,7 @@ The test of stored sums found the one place that had been missed: the summing of
 | **Refused over refused plus `count`** | Chosen. It is a ceiling wherever in the cell they lay. The cost: a quiet street in a busy cell loses its verdict to that cell's stragglers, until a later grace saves them. |
 | Stop lowering `observed` for refusals | It was the plan. But a program that follows 0.9.0's manual would then trust a feed that is wholly late, and no verdict would be gained, since such an answer is in doubt anyway. |
 
-For the same reason an import still lowers `observed` for rows without a heading or class. The frames that went on telling what a cell saved after a burst are gone, since no verdict depended on them any more.
+For the same reason an import still lowers `observed` for rows without a heading or class, though [that is no doubt in itself](bugs/a-few-headless-rows-cost-every-verdict.md). The frames that went on telling what a cell saved after a burst are gone, since no verdict depended on them any more.
 
 ## Silence
 

@@ -284,6 +284,25 @@ func TestAStandstillIsTheWorstJamAndAMixedRoadGetsNoVerdict(t *testing.T) {
 	v.sees("#results .changes", `of two roads\s+Mixed with another road`)
 }
 
+func TestAQueueInTheTunnelIsNoStandstillOfTheStreetAboveIt(t *testing.T) {
+	t.Parallel()
+	v := openTown(t)
+	const school, roof = 52.09967, 52.10203
+	keepSending(t, nodesOf(v.Launcher, "station")[0].HTTP, v.Token, func(report reportFunc) {
+		for i := range 30 {
+			report(fmt.Sprint("in-the-tunnel-", i), 0, 5.101+float64(i)*1e-4, roof, 0)
+		}
+		for i := range 3 {
+			report(fmt.Sprint("parked-", i), 0, 5.102, school, 0)
+		}
+	})
+	v.choose("Roof Street")
+	v.sees("#readout", `Standing on either road.*100% of \d{3,} readings`)
+	v.sees("#query-list", `Roof Street eastbound\s+Standing on either road`)
+	v.choose("School Street")
+	v.sees("#readout", `Standstill.*One vehicle that is parked`)
+}
+
 func TestARoadThatIsAddedOnThePageKeepsTheMotorwayOut(t *testing.T) {
 	t.Parallel()
 	v := openTown(t)

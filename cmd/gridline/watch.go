@@ -125,11 +125,11 @@ func (c *watchCommand) noteMixed(ctx context.Context) {
 func (f unitFlag) describe(a *api.Answer) string {
 	switch a.Status {
 	case api.Empty:
-		if a.Thin {
-			return counted(int(a.Count), "standing reading", "standing readings") + evidenceNote(a) + observedNote(a)
+		if a.Standstill() {
+			return fmt.Sprintf("standstill: all %d readings are of standing vehicles%s", a.Count, observedNote(a))
 		}
 		if a.Count > 0 {
-			return fmt.Sprintf("standstill: all %d readings are of standing vehicles%s", a.Count, evidenceNote(a)+observedNote(a))
+			return counted(int(a.Count), "standing reading", "standing readings") + evidenceNote(a) + observedNote(a)
 		}
 		return "no readings" + observedNote(a)
 	case api.Withheld:

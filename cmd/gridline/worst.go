@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -94,6 +95,9 @@ func (c *worstCommand) printRanking(w *tabwriter.Writer, worst *api.LatestAnswer
 	for i, rank := range worst.Ranking {
 		a := &worst.Answers[i]
 		fmt.Fprintf(w, "%s\t%.3g\t%s\t%d\t%s\t%s\n", rank.Name, rank.Delay, c.againstLimit(rank), a.Count, verdictOf(rank, a), rank.Query)
+	}
+	if slices.ContainsFunc(worst.Ranking, func(rank api.Rank) bool { return rank.Jam }) {
+		fmt.Fprintln(w, "\nOne vehicle that is parked, crawls, or reports several times a second can look like a jam.")
 	}
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/gridline/gridline/cmd/internal/change"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func TestTheCommandsClaimAQueueButNothingFromOneStop(t *testing.T) {
@@ -47,12 +49,15 @@ func TestTheCommandsClaimAQueueButNothingFromOneStop(t *testing.T) {
 	run("history import " + file + " --covers " + at(0) + ".." + at(week+3600))
 
 	period := " --from " + at(week) + " --to " + at(week+3600)
-	const ranking = `^1 place has a rank. 4 are left out: 1 with too few readings, 2 mixed with another road, 1 with no readings.\s+PLACE.*\nJam Road eastbound +0.0\d+ +11% of 50.0 km/h +80 +jam `
+	const ranking = `^1 place has a rank. 4 are left out: 1 with too few readings, 2 mixed with another road, 1 with no readings.\s+PLACE.*\nJam Road eastbound +0.0\d+ +11% of 50.0 km/h +80 +jam (?s:.*)One vehicle that is parked`
 	if got := run("worst" + period); !regexp.MustCompile(ranking).MatchString(got) {
 		t.Errorf("the ranking is\n%s", got)
 	}
 	if got := run("history --search school" + period); !strings.Contains(got, "thin") || strings.Contains(got, "standstill") {
 		t.Errorf("one stop gives\n%s", got)
+	}
+	if got := run("history --search roof" + period); !strings.Contains(got, "mixed") || strings.Contains(got, "standstill") {
+		t.Errorf("a queue that may be on another road gives\n%s", got)
 	}
 	compare := " --before " + at(0) + ".." + at(3600) + " --after " + at(week) + ".." + at(week+3600)
 	if got := run("history compare --search school" + compare); !strings.Contains(got, change.TooFew) {
@@ -80,5 +85,65 @@ func TestAComparisonEndsWhereNoLateReadingCanAdd(t *testing.T) {
 		if got := c.newestComparable(&city, now).Format(time.TimeOnly); got != want {
 			t.Errorf("a period that began %v ago is compared up to %s", began, got)
 		}
+	}
+}
+
+// importedWeeks imports eight days of Jam Road, each of whose rows is a vehicle, a time since the first midnight, a speed and a heading.
+// It returns a function that runs a command, and one that writes a time for it.
+func importedWeeks(t *testing.T, write func(row func(vehicle string, at time.Duration, speed, heading string))) (run func(string) string, at func(time.Duration) string) {
+	r := upFromExtract(t, besideAMotorway)
+	run = func(command string) string {
+		return string(harness.Launch(t, command+" --dir "+r.Dir).MustSucceed(t))
+	}
+	day := time.Now().UTC().Truncate(oneDay).AddDate(0, 0, -9)
+	at = func(since time.Duration) string { return day.Add(since).Format(time.RFC3339) }
+	rows := []byte("vehicle,t_ms,lon,lat,speed_mps,heading_deg\n")
+	write(func(vehicle string, at time.Duration, speed, heading string) {
+		rows = fmt.Appendf(rows, "%s,%d,5.102,52.10400,%s,%s\n", vehicle, day.Add(at).UnixMilli(), speed, heading)
+	})
+	file := filepath.Join(t.TempDir(), "readings.csv")
+	check(t, os.WriteFile(file, rows, 0o600))
+	run("query add-streets --search jam")
+	run("history import " + file + " --covers " + at(0) + ".." + at(8*oneDay))
+	return run, at
+}
+
+func TestAFewImportedRowsWithoutAHeadingCostNoVerdictButUnreadableOnesDo(t *testing.T) {
+	t.Parallel()
+	run, at := importedWeeks(t, func(row func(string, time.Duration, string, string)) {
+		for i := range 8 * 1440 {
+			speed, heading := "13", "90"
+			switch day := i / 1440; {
+			case i%1440%30 == 0 && day != 2, i%4 == 0 && day == 1:
+				heading = ""
+			case i%30 == 0:
+				speed = "x"
+			}
+			row(fmt.Sprint(i), time.Duration(i)*time.Minute, speed, heading)
+		}
+	})
+	for day, want := range []string{"[]", "[without_heading]", "[unobserved]"} {
+		from := time.Duration(day) * oneDay
+		var got api.History
+		check(t, json.Unmarshal([]byte(run("history jam*eastbound --json --from "+at(from)+" --to "+at(from+oneDay))), &got))
+		if a := got.Answers[0]; fmt.Sprint(a.Doubt) != want || a.Observed > 0.99 {
+			t.Errorf("day %d has observed %v and the doubt %v, want %s", day, a.Observed, a.Doubt, want)
+		}
+	}
+	if got := run("history compare jam*eastbound --before " + at(0) + ".." + at(oneDay) + " --after " + at(7*oneDay) + ".." + at(8*oneDay)); !strings.Contains(got, change.Same) {
+		t.Errorf("the comparison is\n%s", got)
+	}
+}
+
+func TestOneStopOfACarThatReportsTenTimesASecondIsNoJam(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "one-stop-passes-for-a-jam")
+	run, at := importedWeeks(t, func(row func(string, time.Duration, string, string)) {
+		for i := range 300 {
+			row("stops", time.Hour+time.Duration(i)*100*time.Millisecond, "0", "90")
+		}
+	})
+	if got := run("worst --from " + at(0) + " --to " + at(oneDay)); strings.Contains(got, "Jam Road") {
+		t.Errorf("a stop of 30 s gives\n%s", got)
 	}
 }

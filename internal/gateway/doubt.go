@@ -40,8 +40,8 @@ func (e *Event) stated(readings uint64, filtered bool) int64 {
 func (e *Event) lacksUnjudged() bool { return e.Step != nil && e.Step.UnjudgedUnknown }
 
 func (e *Event) leastObserved() float64 {
-	if e.Step != nil {
-		return api.WholePeriod
+	if e.Step != nil { // Rows without a heading or class are a reason of their own, from the same share as in recorded time.
+		return api.WholePeriod - e.Step.LoweredForUnjudged
 	}
 	start, end := e.Start(), e.Answer.End
 	if first := e.Query.clusterFirst; e.Answer.Count > 0 && start < first { // The readings are of the time since, and only that can lack any.

@@ -131,6 +131,8 @@ type Step struct {
 	StandingUnknown bool
 	Suspended       bool
 	UnjudgedUnknown bool
+
+	LoweredForUnjudged float64 // as in history.Answer
 }
 
 var statusNames = [...]string{answer.OK: "ok", answer.Empty: "empty", answer.Withheld: "withheld", answer.Incomplete: "incomplete"}

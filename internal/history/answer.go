@@ -35,6 +35,8 @@ type Answer struct {
 	Query, Step int     // indexes into the request's queries and steps
 	Imported    float64 // the fraction of the step's bins that were imported
 
+	LoweredForUnjudged float64 // how much imports have taken off Observed for the rows that Unjudged counts
+
 	CutoffMS        int64 // when it is complete
 	StandingUnknown bool  // some of its bins do not say how many readings stood still
 	UnjudgedUnknown bool  // or how many the query's filter could not judge
@@ -279,6 +281,7 @@ func (c *chunk) answer(query, step int, s *total) {
 	} else {
 		a.Imported, a.StandingUnknown = share(float64(s.imported)), s.standingUnknown
 		a.UnjudgedUnknown, a.SilentShare = s.unjudgedUnknown, answer.CeilShare(float64(s.silent), float64(selected))
+		a.LoweredForUnjudged = share(s.unjudgedBins)
 		binsOfStop := 1 + (answer.StopS-1+int(c.period.bin)-1)/int(c.period.bin)
 		a.MostInStop = binsOfStop * int(min(s.fullest, answer.StopS))
 		s.window.Answer(&c.queries[a.Query].Spec, &a.Answer)

@@ -125,6 +125,17 @@ func (b *Bin) unjudged() (_ reading.Unjudged, known bool) {
 	return reading.Unjudged{Heading: uint64(b.WithoutHeading), Class: uint64(b.WithoutClass)}, true
 }
 
+// loweredForUnjudged returns how much of Observed an import has taken off for the rows that it also counts as unjudged.
+// A backfill's bin is left out, since its lack may be an earlier cluster's outage.
+func (b *Bin) loweredForUnjudged() float64 {
+	u, _ := b.unjudged()
+	rows := float64(u.Heading + u.Class)
+	if rows == 0 || b.ImportedMS == 0 || b.ImportedMS == Backfilled {
+		return 0
+	}
+	return min(1-b.Observed, rows/(rows+float64(b.Count)))
+}
+
 func (b *Bin) forgetUnjudged() { b.WithoutHeading, b.WithoutClass = api.NotKnown, api.NotKnown }
 
 // Start is the bin's first second.

@@ -96,7 +96,7 @@ func (t *term) encode(to []byte) []byte {
 	for _, n := range [...]uint64{
 		t.generation, uint64(t.start), uint64(t.binLength), t.slack, t.totals.Count, t.totals.Standing, t.totals.Weight, t.totals.Sum, t.totals.SumHigh,
 		uint64(t.bins), uint64(t.imported), bit(t.standingUnknown), uint64(t.unfinished), uint64(t.lackingFrom),
-		uint64(t.silent), bit(t.unjudgedUnknown), t.unjudged.Heading, t.unjudged.Class, t.fullest,
+		uint64(t.silent), bit(t.unjudgedUnknown), t.unjudged.Heading, t.unjudged.Class, t.fullest, math.Float64bits(t.unjudgedBins),
 		math.Float64bits(t.facts.Unobserved), t.facts.Refused, t.facts.Saved, uint64(len(t.facts.Silent)),
 	} {
 		to = binary.AppendUvarint(to, n)
@@ -139,7 +139,7 @@ func (t *term) decode(v varints) {
 	t.totals.Count, t.totals.Standing, t.totals.Weight, t.totals.Sum, t.totals.SumHigh = v.next(), v.next(), v.next(), v.next(), v.next()
 	t.wholeBins = wholeBins{bins: int(v.next()), imported: int(v.next()), standingUnknown: v.next() != 0, unfinished: int(v.next()), lackingFrom: reading.Second(v.next())}
 	t.silent, t.unjudgedUnknown, t.unjudged = int(v.next()), v.next() != 0, reading.Unjudged{Heading: v.next(), Class: v.next()}
-	t.fullest = v.next()
+	t.fullest, t.unjudgedBins = v.next(), math.Float64frombits(v.next())
 	t.facts.Unobserved, t.facts.Refused, t.facts.Saved = math.Float64frombits(v.next()), v.next(), v.next()
 	for range v.next() {
 		t.facts.Silent = append(t.facts.Silent, city.StationID(v.next()))

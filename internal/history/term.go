@@ -36,7 +36,8 @@ type wholeBins struct {
 	bins, imported, silent                    int
 	mayGrow, standingUnknown, unjudgedUnknown bool
 	facts                                     observation.Facts
-	fullest                                   uint64 // the most readings in any one
+	fullest                                   uint64  // the most readings in any one
+	unjudgedBins                              float64 // how much of facts.Unobserved is for imported rows that are counted as unjudged
 
 	unfinished  int            // further bins, which lack an addition
 	lackingFrom reading.Second // when the first of those was due, or 0
@@ -47,7 +48,7 @@ func (w *wholeBins) add(other *wholeBins) {
 	w.mayGrow, w.standingUnknown = w.mayGrow || other.mayGrow, w.standingUnknown || other.standingUnknown
 	w.silent, w.unjudgedUnknown = w.silent+other.silent, w.unjudgedUnknown || other.unjudgedUnknown
 	w.facts.Add(other.facts)
-	w.fullest = max(w.fullest, other.fullest)
+	w.fullest, w.unjudgedBins = max(w.fullest, other.fullest), w.unjudgedBins+other.unjudgedBins
 	w.unfinished, w.lackingFrom = w.unfinished+other.unfinished, earlierOf(w.lackingFrom, other.lackingFrom)
 }
 
@@ -92,7 +93,7 @@ func (c *chain) next(b *Bin, dueBeforeMS int64, visit func(*term)) {
 	if t.bins, t.mayGrow, t.facts = 1, b.NextDueMS != 0, c.facts; b.ImportedMS != 0 {
 		t.imported = 1
 	}
-	t.silent = min(len(c.facts.Silent), 1)
+	t.silent, t.unjudgedBins = min(len(c.facts.Silent), 1), b.loweredForUnjudged()
 	visit(t)
 }
 

@@ -306,7 +306,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [`observed` can be far too low](observed-can-be-far-too-low.md) **A limit.**
 - [One dead station counts as many](one-dead-station-counts-as-many.md)
 - [One fast car raised an alarm for missing data](one-fast-car-raised-an-alarm-for-missing-data.md)
-- [One car's stop passes for a jam](one-stop-passes-for-a-jam.md)
+- [One car's stop passes for a jam](one-stop-passes-for-a-jam.md) **Open.**
+- [A mixed street had a standstill](a-mixed-street-had-a-standstill.md)
+- [A few imported rows without a heading cost every verdict](a-few-headless-rows-cost-every-verdict.md)
 - [A stop across the turn of a minute outlasted a hold time](a-stop-across-a-step-outlasted-a-hold-time.md)
 - [A jam in a sparse feed never outlasts a hold time](a-sparse-feed-never-outlasts-a-hold-time.md)
 - [A part of a Delta table was imported with its deleted rows](part-of-a-delta-table.md)

@@ -14,6 +14,7 @@ def test_a_standstill_is_told_from_an_empty_road() -> None:
     assert answer("ok", observed=1, count=20, standing=0.9).standstill
     assert not answer("ok", observed=1, count=20, standing=0.85).standstill
     assert not answer("empty", observed=1, count=0, standing=0).standstill
+    assert not answer("empty", observed=1, count=30, standing=1, doubt=["mixed"]).standstill
 
 
 def test_counts_that_are_left_out_are_zero_only_in_a_complete_answer() -> None:

@@ -5,7 +5,7 @@ import { Chart, lineColour } from "./chart.js";
 import { download, rowOf } from "./csv.js";
 import { $, attempt, h, show } from "./dom.js";
 import { found, inView, newestOf, overdue, reload } from "./finder.js";
-import { ROUNDING, THIN, band, capital, counted, describePace, describeUsage, doubtsOf, figureOf, graceSpan, isThin, measureName, nameOf, numberless, span, standingShare, terms, unitOf, wayOf } from "./format.js";
+import { ONE_VEHICLE, ROUNDING, THIN, band, capital, counted, describePace, describeUsage, doubtsOf, figureOf, fitsOneVehicle, graceSpan, isStandstill, isThin, measureName, nameOf, numberless, span, standingShare, terms, unitOf, wayOf } from "./format.js";
 import { askHistory } from "./history/request.js";
 import { alerts, choose, chosen, chosenID, chosenQuery, signal, now, reachable, status, unit, usage, view, watch, zone } from "./state.js";
 import { timeOfDay } from "./time.js";
@@ -103,6 +103,7 @@ function showFigures(query, pointedAt, newest) {
     ],
     query.weight === "distance" && verdict?.traffic === "moving" && !verdict.jam && h("p.hint", `${describePace(query, verdict)}.`),
     isThin(judged) && !kind && h("p.hint", THIN),
+    (verdict?.jam || isStandstill(judged)) && fitsOneVehicle(answer) && h("p.hint", ONE_VEHICLE),
     answer.final === false && h("p.hint", `Late readings can still add to what was due by ${timeOfDay(answer.cutoff_ms)}.`));
 }
 

@@ -63,7 +63,9 @@ export function figureOf(query, answer, measure) {
 // By distance a standing vehicle weighs nothing, so a jam has no speed at all, or that of the few who get past it.
 const readingsStand = (answer) => (answer?.status === "empty" && answer.count > 0) || answer?.standing >= 0.9;
 
-export const isStandstill = (answer) => readingsStand(answer) && !isThin(answer);
+const isMixed = ({ doubt = [] }) => doubt.includes("mixed");
+
+export const isStandstill = (answer) => readingsStand(answer) && !isThin(answer) && !isMixed(answer);
 
 // jamOf names the jam that a verdict or a rank finds in an answer, if it finds one.
 export const jamOf = (verdict, answer) => verdict?.jam && (isStandstill(answer) ? "Standstill" : "Jam");
@@ -114,6 +116,11 @@ export const marksOf = (evidence) => [evidence.mixed && "of two roads", evidence
 export const doubtsOf = (answer) => reasonsOf(answer).map((reason) => `${DOUBTS[reason].why(answer)}.`);
 
 export const THIN = "One vehicle could account for these figures, so they say little about the road.";
+export const ONE_VEHICLE = "One vehicle that is parked, crawls, or reports several times a second can look the same.";
+
+// fitsOneVehicle reports whether one vehicle that reports ten times a second, as J2735 has it, could have sent an answer's readings.
+export const fitsOneVehicle = ({ count, start_ms, end_ms }) => count <= (end_ms - start_ms) / 100;
+
 export const ROUNDING = "The figure of these readings lies within that range. It is no confidence interval: vehicles that did not report may have driven otherwise.";
 
 // band goes under a figure. The range is called rounding, since any other word would be read as a margin of error for all the traffic.
@@ -221,7 +228,7 @@ export const observedShare = ({ observed }) => `${observed > 0 && observed < 0.0
 
 // numberless returns the kind of an answer that has no number to speak for it, and nothing for one that has.
 export function numberless(query, answer) {
-  if (readingsStand(answer)) return isThin(answer) ? STOP : STANDSTILL;
+  if (readingsStand(answer)) return isThin(answer) ? STOP : isMixed(answer) ? EITHER_ROAD : STANDSTILL;
   if (answer.status !== "empty" && answer.status !== "withheld") return NUMBERLESS[answer.status];
   if (!isWhole(answer)) return UNCOUNTED[answer.doubt.includes("refused") ? "refused" : lacksOf(answer)[0]];
   if (answer.status === "empty" && answer.final === false && !query.min_speed_mps) return NUMBERLESS.emptySoFar;
@@ -240,6 +247,8 @@ export const STANDSTILL = {
   title: "Standstill", tone: "bad", colour: "#c22f2a",
   why: ({ count, standing = 1 }) => `${standingShare({ standing: standing || 1 })} of ${counted(count, "reading")} are of standing vehicles.`,
 };
+
+const EITHER_ROAD = { ...STANDSTILL, title: "Standing on either road", tone: "", colour: STOP.colour };
 
 export const standingShare = ({ standing }) => `${Math.floor(100 * standing + 1e-9)}%`;
 

@@ -105,7 +105,7 @@ function headline(query, answer) {
   const marks = marksOf({ ...evidenceOf(query, answer), thin: false });
   const captionOf = (words) => [words, ...lateness(answer)].join(", ");
   if (jam) return [h("span.state.bad", jam), captionOf(counted(answer.count, "reading")), marks];
-  if (kind) return [h(`span.state.${query.mixed_with ? kind.tone && "warn" : kind.tone}`, kind.title), undefined, answer.count > 0 && marks];
+  if (kind) return [h(`span.state.${kind.tone}`, kind.title), undefined, answer.count > 0 && marks];
   const shown = figureOf(query, answer, measure.value) ? measure.value : answer.values[0].quantile;
   return [
     h("span.number", h(isThin(answer) ? "span.faint" : "b", figureOf(query, answer, shown).value.toFixed(1)), h("small", ` ${unit.value}`)),

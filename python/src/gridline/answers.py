@@ -90,8 +90,9 @@ class Answer:
 
     @property
     def standstill(self) -> bool:
-        """Whether all or nearly all of the readings stand still, whatever the speeds of the others, and are more than one vehicle's stop."""
-        return not self.thin and (self.status == "empty" and bool(self.count) or (self.standing or 0) >= STANDSTILL_SHARE)
+        """Whether all or nearly all of the readings stand still, whatever the speeds of the others, are more than one vehicle's stop, and of one road."""
+        readings_stand = self.status == "empty" and bool(self.count) or (self.standing or 0) >= STANDSTILL_SHARE
+        return readings_stand and not self.thin and "mixed" not in self.doubt
 
     @classmethod
     def from_json(cls, a: Mapping[str, Any]) -> Self:

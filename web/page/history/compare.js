@@ -4,6 +4,7 @@ import { isThin, toMPS } from "../format.js";
 import { DAY_MS } from "../time.js";
 import { CHANCE, SHARE, SPEED, THIN, byDays, ofFigures, ofParts, unlike } from "./verdict.js";
 
+const MIXED = "mixed with another road";
 const QUARTER_MS = 900_000;
 const ANSWERS_AT_ONCE = 16_000;
 
@@ -52,11 +53,12 @@ function judged(study, query, answer) {
 function changeOf(study, { query, before, answer }, whyNot) {
   const [a, b] = [study.figureOf(query, before), study.figureOf(query, answer)];
   if (!(before?.count > 0 && answer?.count > 0)) return undefined;
+  if ((!a || !b) && query.mixed_with) return { verdict: MIXED, numberless: true };
   if (!a || !b) return isThin(before) || isThin(answer) ? { verdict: THIN, numberless: true } : undefined;
   const [low, high] = [b.low - a.high, b.high - a.low];
   return {
     value: b.value - a.value, low, high, least: Math.max(0, low, -high), numberless: a.standstill || b.standstill,
     observed: Math.min(a.observed, b.observed), doubt: [...a.doubt, ...b.doubt], thin: a.thin || b.thin, mixed: a.mixed,
-    verdict: a.mixed ? "mixed with another road" : whyNot ?? ofFigures(scaleOf(study), judged(study, query, before), judged(study, query, answer)),
+    verdict: a.mixed ? MIXED : whyNot ?? ofFigures(scaleOf(study), judged(study, query, before), judged(study, query, answer)),
   };
 }

@@ -26,7 +26,7 @@ function figureCell(study, query, answer) {
   const [figure, kind] = [study.figureOf(query, answer), numberless(query, answer)];
   if (figure && !kind) return h("td.number", h(figure.thin ? "span.faint" : "b", figure.value.toFixed(1)), bandOf(figure));
   const marks = answer.count > 0 ? marksOf(evidenceOf(query, answer)) : [];
-  return h("td.number", { title: kind?.why(answer) ?? "" }, h(kind === STANDSTILL && !query.mixed_with ? "b.bad" : "small", kind?.title ?? "–"), h("small", marks.join(", ")));
+  return h("td.number", { title: kind?.why(answer) ?? "" }, h(kind === STANDSTILL ? "b.bad" : "small", kind?.title ?? "–"), h("small", marks.join(", ")));
 }
 
 const rest = (items, most) => items.length > most && `These are the first ${most}. The download has all ${formatInt(items.length)}.`;

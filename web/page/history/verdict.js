@@ -45,8 +45,8 @@ export const byDays = (...periods) => periods.every((hours) => new Set(hours.map
 // ofFigures judges two figures of periods that are alike. But for a standstill they never show more than CHANCE: ofParts goes on from there.
 export function ofFigures(scale, was, is) {
   if (!isWhole(was) || !isWhole(is)) return "data is missing";
-  if (!was.final || !is.final) return "late readings may come";
   if (was.thin || is.thin) return THIN;
+  if (!was.final || !is.final) return "late readings may come";
   if (was.standstill || is.standstill) return !was.standstill ? scale.down : is.standstill ? "standstill in both" : scale.up;
   const [low, high] = [rounded(is.low - was.high), rounded(is.high - was.low)];
   if (Math.max(-low, high) < scale.visible) return "no change";
