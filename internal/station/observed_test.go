@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -235,6 +236,23 @@ func TestASenderIsToldHowManyReadingsOfABatchStillWait(t *testing.T) {
 	})
 	if c.Run(2 * sec); waiting != 1 {
 		t.Errorf("%d wait, where one is stamped ahead", waiting)
+	}
+}
+
+func TestAFrameShowsThatAllOfOneCellWasShedThoughItsGroupIsBusy(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "one-shed-feed-hides-among-the-others")
+	c := newRing(t, 1)
+	router, quiet := c.nodes[3], c.city.CellsOf(0)[1]
+	c.Every(100*ms, func() {
+		router.offer(c.lot(30, c.Millis())...)
+		router.Do(func(now node.Now) { router.Shed(now, []reading.Reading{c.newVehicle(quiet, c.Millis())}) })
+	})
+	c.Run(5 * sec)
+	second := c.Second()
+	c.Run(3 * sec)
+	if missed := c.missedBy(0, second); missed <= 0.1 && len(c.frames[groupSecond{0, second}].Refused) == 0 {
+		t.Errorf("a cell lost every reading, and its frame says only that %.2f of the second is unobserved", missed)
 	}
 }
 

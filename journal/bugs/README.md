@@ -304,6 +304,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A missing daily file was an empty road if the clocks went forward that day](missing-short-day-was-an-empty-road.md)
 - [The status called slow disks lost, and showed no late readings](the-status-called-slow-disks-lost.md)
 - [`observed` can be far too low](observed-can-be-far-too-low.md) **A limit.**
+- [One feed that is shed hides among the others](one-shed-feed-hides-among-the-others.md) **Open.**
 - [One dead station counts as many](one-dead-station-counts-as-many.md)
 - [One fast car raised an alarm for missing data](one-fast-car-raised-an-alarm-for-missing-data.md)
 - [One car's stop passes for a jam](one-stop-passes-for-a-jam.md) **Open.**

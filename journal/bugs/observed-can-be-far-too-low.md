@@ -1,6 +1,6 @@
 # `observed` can be far too low
 
-A limit: `observed` is promised as a floor. No count is wrong.
+A limit: `observed` is promised as a floor for the area's groups. For one street it [can be too high](one-shed-feed-hides-among-the-others.md). No count is wrong.
 
 **Found by** [an independent check](../independent-check.md).
 
