@@ -187,6 +187,10 @@ func TestAllPartsOfThePageGoOutOfDateTogether(t *testing.T) {
 		}
 	}
 	isLive()
+	if late := v.run(`Promise.all([import("./page/finder.js"), import("./page/state.js")]).then(([{overdue, isCurrent}, {now}]) =>
+		[overdue({refresh_s: 1}, {cutoff_ms: now() - 9000}), overdue({refresh_s: 1}, {cutoff_ms: now() - 11_001}), !isCurrent(now() - 13_001)])`); late != "false,true,true" {
+		t.Errorf("answers that are 8 s and 10 s overdue, and a list that is 13 s old, are out of date: %s", late)
+	}
 	resume := v.pause("merger-0", "merger-1")
 	harness.Await(t, "some part is out of date", func() bool {
 		return v.run(`["worst-list", "query-list", "readout"].some((id) => !/Jam|85th/.test(document.getElementById(id).innerText))`) == "true"

@@ -17,6 +17,16 @@ func judged(weight reading.Weight, a answer.Answer) shown {
 	return shownPeriod(&gateway.Event{Query: q, Answer: a}, new(gateway.Converter))
 }
 
+func TestAnAnswerIsStaleTenSecondsAfterTheNextWasDue(t *testing.T) {
+	e := &gateway.Event{Query: new(gateway.Query)}
+	e.Query.Refresh = 5
+	for nowMS, want := range map[int64]bool{16_000: false, 16_001: true} {
+		if v := judgeLatest(e, &api.Answer{Status: api.Empty, CutoffMS: 1000}, nowMS); (v.traffic == api.TrafficStale) != want {
+			t.Errorf("at %d ms it is %s", nowMS, v.traffic)
+		}
+	}
+}
+
 func TestACrawlBesideAFreeLaneRanksByItsMeanOverTime(t *testing.T) {
 	s := judged(reading.ByDistance, answer.Answer{Count: 1200, Mean: 6167, Flow: answer.Flow{MeanByTime: 1350}})
 	if s.traffic != api.TrafficMoving || !s.jam || !s.ranked || s.shareOfLimit != 0.135 {
