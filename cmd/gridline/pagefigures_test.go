@@ -123,11 +123,11 @@ func TestThePageSaysWhereHistoryIsMissingAndGivesNoVerdictOnIt(t *testing.T) {
 	v.showHistory("time&step=86400", day, day)
 	v.sees("aside", "place")
 	v.sees("#results", "data is missing, a ring")
-	v.readChart(kb.ArrowRight, `18\.0 km/h\s*few readings, 1% recorded`)
+	v.readChart(kb.ArrowRight, `18\.0 km/h\s*1% recorded`)
 
 	v.showHistory("week", day, day)
 	v.sees("#results .heat", `18\*`)
-	if cell := v.run(`[...document.querySelectorAll(".heat [title]")].map((e) => e.title + e.style.background)`); cell != day.Weekday().String()+" 8:00: 18.0, few readings, 25% recorded" {
+	if cell := v.run(`[...document.querySelectorAll(".heat [title]")].map((e) => e.title + e.style.background)`); cell != day.Weekday().String()+" 8:00: 18.0, 25% recorded" {
 		t.Errorf("the heat map has %q", cell)
 	}
 
@@ -137,7 +137,7 @@ func TestThePageSaysWhereHistoryIsMissingAndGivesNoVerdictOnIt(t *testing.T) {
 	v.paints(".leaflet-places-pane", grey)
 
 	v.showHistory("change", day, day)
-	const change = `45\.0\s+18\.0\s+few readings, 1% recorded\s+−27\.0\s+few readings, 1% recorded\s+Data is missing`
+	const change = `45\.0\s+18\.0\s+1% recorded\s+−27\.0\s+1% recorded\s+Data is missing`
 	v.sees("#results .changes", change)
 	rows := v.download("#results .download")
 	column := func(name string) string { return rows[1][slices.Index(rows[0], name)] }
