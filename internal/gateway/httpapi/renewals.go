@@ -17,6 +17,8 @@ func (s *Server) noteRenewals(u *view.Update) {
 	note := func(key string, record []byte) {
 		if id, found := strings.CutPrefix(key, access.RenewalPrefix); found {
 			s.checks.Changed(s.ctx, id, record)
+		} else if id, found := strings.CutPrefix(key, access.SessionPrefix); found {
+			s.requireRenewal(id, record)
 		}
 	}
 	for _, key := range u.Records.Drop {
@@ -25,6 +27,26 @@ func (s *Server) noteRenewals(u *view.Update) {
 	for key, record := range u.Records.Put {
 		note(key, record)
 	}
+}
+
+// requireRenewal ends a session that would outlast signin.LongestUnconfirmed with no renewal, since no check would ever end it.
+func (s *Server) requireRenewal(id string, record []byte) {
+	var session access.Record
+	err := json.Unmarshal(record, &session)
+	due := time.UnixMilli(session.CreatedMS).Add(signin.LongestUnconfirmed)
+	if err != nil || session.ExpiresMS <= due.UnixMilli() {
+		return
+	}
+	unchecked := func() bool {
+		return s.ctx.Err() == nil && s.record(access.RenewalPrefix+id) == nil && s.record(access.SessionPrefix+id) != nil
+	}
+	time.AfterFunc(time.Until(due), func() {
+		for ; unchecked(); time.Sleep(time.Second) {
+			if s.catchUp(s.ctx) == nil && unchecked() {
+				_ = sessionRecords{s.backend}.End(s.ctx, id) // it is tried again
+			}
+		}
+	})
 }
 
 // sessionRecords implements signin.Sessions.

@@ -169,3 +169,37 @@ func TestAFloodThroughAListedProxyKeepsNobodyElseOut(t *testing.T) {
 		}
 	})
 }
+
+// 0.9.0 left such sessions when the provider gave no refresh token, or refused it without a reason.
+func TestALongSessionWithoutARenewalEndsAQuarterOfAnHourAfterItBegan(t *testing.T) {
+	r := newHarness(t, 0)
+	r.root = access.DigestOf("root")
+	gateway := r.start()
+	open := func(age time.Duration, renewal []byte) string {
+		secret, began := access.NewSecret(), time.Now().Add(-age)
+		digest := access.DigestOf(secret)
+		grant := api.Grant{Rights: []string{api.RightRead}, ExpiresMS: began.Add(10 * time.Hour).UnixMilli(), Limits: access.WithDefaults(api.Token{}.Limits)}
+		record, _ := json.Marshal(access.Record{Token: api.Token{Name: "user:ann", CreatedMS: began.UnixMilli(), Grant: grant}, Digest: digest})
+		if renewal != nil {
+			r.must(gateway.control.SwapRecord(t.Context(), access.RenewalPrefix+string(digest), nil, renewal))
+		}
+		r.must(gateway.control.SwapRecord(t.Context(), access.SessionPrefix+string(digest), nil, record))
+		r.must(gateway.catchUp(t.Context()))
+		return secret
+	}
+	status := func(secret string) int {
+		response := r.request("GET", "/v1/me", "", "Authorization", "Bearer "+secret)
+		r.text(response)
+		return response.StatusCode
+	}
+	confirmed, _ := json.Marshal(signin.Renewal{Every: time.Hour, ConfirmedMS: time.Now().UnixMilli()})
+	checked, young, old := open(time.Hour, confirmed), open(time.Minute, nil), open(time.Hour, nil)
+	for deadline := time.Now().Add(20 * time.Second); status(old) == http.StatusOK; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the old session goes on")
+		}
+	}
+	if status(checked) != http.StatusOK || status(young) != http.StatusOK {
+		t.Error("a good session has ended")
+	}
+}
