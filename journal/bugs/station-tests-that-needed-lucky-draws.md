@@ -22,3 +22,6 @@ and in each seed at most one for the close and one for each resend that came aft
   The test now allows one more hop to those seconds alone, and `TestOnlyARepeatAtTheCloseDelaysAFrameOverSlowLinks` holds that for 20 seeds.
 - A Forward with resends was allowed one more message of acknowledgements. One with resends of two sealed seconds gets two, since the older is read from disk.
   The test now allows one for each such second, and runs 100 seeds in place of 20.
+
+**An independent check of those two.** One frame that was made 21 ms late failed the new test of delivery. Up to 7 of a run's ten seconds with traffic, and usually 2 to 5, get the extra hop.
+One station that doubled its acknowledgements broke the new limit in 64 seeds of 100, and the old one in 70, of which one breaks it without that.

@@ -8,3 +8,6 @@
 0.849 is that city without exactly one group. Draining a station, undoing that, delaying the coordinators' packets to another by a second, and cutting at once gave the same 0.849. The figure 0.789 itself was not repeated.
 
 **Fix.** The fault waits until every group has been settled in one epoch for 5 s, and picks its victims from that status. The limits of the check are unchanged.
+
+**An independent check.** With a merger that reports 0.01 too little, the mended check failed, and with the true one it passed. With 0.01 too much it failed in one run of two, and without the wait in one of one.
+The check has always allowed a cell with lent slots to be either covered or not. As a run's first fault, the wait moves the cut into the first surge: the whole city's range was then 0.39 to 0.53, and without the wait one figure. Only queries away from the loans are then held exactly.
