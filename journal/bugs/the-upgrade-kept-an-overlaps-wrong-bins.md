@@ -16,12 +16,15 @@ On real processes, an overlap across midnight that 0.9.0 had compacted gave ten 
 
 - Hiding all the time in which both ran. An old cluster may run on idle for months, and the copies of a standby's time are right.
 - Hiding it like a move, for good. If the senders fed both and the old cluster missed a reading, the bin is right, and only the operator knows that. An ordinary mask can be lifted.
-- Going by `_overlap`, `_idle` and `_origins.json`. The first names only cells and seconds in which the new cluster had nothing, and those were `incomplete` already. The others say when it had no readings at all. None exists for a busy time without archives.
+- Going by `_overlap`, `_idle` and `_origins.json`. The first names only cells and seconds in which the new cluster had nothing, so it misses the busy ones and the other's last bin. The others say when it had no readings at all. None exists for a busy time without archives.
 
 **It costs** one reading of both folders' days since the move, and the right bins within an hour between two wrong ones.
 
 **What no node can know.** Take two runs in which the new cluster saves the same readings. In one the old cluster is idle from some bin on. In the other it saves a few more, and has no archive.
 0.9.0 wrote the same to the new folder in both. Only the old folder differs, of which its restore said: "Keep the folder, which has the only copy." If that was removed, or the old cluster never stored those bins, the stores are alike.
 Hiding the bin in both runs would hide every bin after any move, since nothing bounds how long the old cluster ran. The changelog says so.
+
+That proof is for an old cluster without an archive. If both had one and the old folder is gone, `_overlap` still hints at some of the bins, and is not used for that.
+In one run, the archive was `incomplete` for two of the three bins that history had wrong. With the folder, all three were masked.
 
 **Tests:** `TestOnlyTheBinsThatLackAnotherClustersReadingsAreShared`, and `TestBinsThatLackAnEarlierClustersReadingsAreMaskedOnce` in internal/gateway/httpapi.
