@@ -47,6 +47,7 @@ type world struct {
 	written  int // bytes
 	writes   int
 	maxBytes int // of a record, or 0
+	largest  int // post, in bytes
 
 	leaderAway, hookDown, storeAway bool
 	afterRecord                     func() // is called after each that an owner has written
@@ -249,6 +250,7 @@ func (h *host) Post(_ string, body []byte, then func(node.Now, error)) {
 			err = errors.New("the receiver is down")
 			return
 		}
+		h.largest = max(h.largest, len(body))
 		var list []alert.Notification
 		h.must(json.Unmarshal(body, &list))
 		h.heard, h.heardAt = append(h.heard, list...), append(h.heardAt, slices.Repeat([]time.Duration{h.Elapsed()}, len(list))...)

@@ -393,3 +393,13 @@ func TestAlertsOfVeryManyQueriesCostTheCoordinatorsABoundedAmount(t *testing.T) 
 	}
 	t.Logf("%d writes of %d bytes", w.writes, w.written)
 }
+
+func TestLongLabelsMakeShortLists(t *testing.T) {
+	w := newWorld(t, numbered(60)...)
+	w.startOwner()
+	w.addRule("jam", api.Rule{Labels: map[string]string{"note": strings.Repeat("<", 15_000)}, WebhookFormat: api.AlertmanagerFormat})
+	w.drive(jam, repeatEvery+20*s)
+	if len(w.heard) < 2*60 || w.largest > maxListBytes*11/10 {
+		t.Errorf("%d notifications came, in posts of up to %d bytes", len(w.heard), w.largest)
+	}
+}
