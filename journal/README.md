@@ -9,6 +9,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | entry | decision |
 |---|---|
 | [The earlier prototype](earlier-prototype.md) | Its real fault was work in proportion to cells times queries, so nothing here may do that. |
+| [Where the time goes](where-the-time-goes.md) | `city` is near its limit. `feeds` loses 120 ms after the grace, and its tail is short, so each node must be given less to do. |
 | [The baseline](baseline.md) | Speed is measured against the first commit that ran end to end. |
 | [Measurements of earlier versions](measurements.md) | Single runs at many commits could not be compared, so the documents now keep one table from one commit. |
 

@@ -132,7 +132,7 @@ func TestNothingListensBeyondLoopbackUnprotectedUnlessToldTo(t *testing.T) {
 		coordinator + "--etcd-peers coordinator-0=http://127.0.0.1:1 --etcd-listen 0.0.0.0:0",
 		coordinator + "--etcd-peers coordinator-0=http://127.0.0.1:1 --etcd-client http://0.0.0.0:0",
 		coordinator + "--etcd http://192.0.2.1:2379",
-		"machine --coordinators 192.0.2.1 --mergers 1 --city " + city + " --dir " + t.TempDir(),
+		"machine --coordinators 192.0.2.1 --mergers 1 --city " + city + " --dir " + t.TempDir() + " --history-store " + t.TempDir(),
 	} {
 		p := harness.Launch(t, commandLine)
 		select {

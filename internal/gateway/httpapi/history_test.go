@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // hourAgo is a multiple of the default bin.
@@ -69,7 +70,7 @@ func TestTheHistoryRouteAnswersAsALiveQueryWould(t *testing.T) {
 
 func TestARequestForHistoryIsRefusedIfTheGatewayLacksTheMemory(t *testing.T) {
 	r := newHarness(t, 1)
-	r.gateways[0].Memory = 4 << 20
+	r.gateways[0].Do(func(node.Now) { r.gateways[0].Memory = 4 << 20 })
 	r.add("a")
 	request := api.HistoryRequest{FromMS: hourAgo - 100*300_000, ToMS: hourAgo, StepS: 300}
 	r.must(errorOf(r.client(0).History(t.Context(), request)))
