@@ -42,6 +42,8 @@ The wait of 12 s is a choice, and was not tuned. A restart takes less. A longer 
 - **A restart in the first 20 s or so of the dark still leaves no leader,** until one of the dark two is started, even empty. No rule can help: the two that run cannot tell that from a run in which the other three have committed a write, and the restarted one's disk is old.
 - **While shrunk, they are three.** If all three stop, all three must start, though the other two are back. If the two were only cut off, and two of the three die as the cut heals, five would have gone on. Growth takes 3 s of waiting and one change, which bounds both.
 - Each change leaves no leader for 4 to 8 s, plus a reading and two copies of the store. With 600 MB of rows, and five members on four busy cores and one disk, shrinking took 29 s and growing 77 s. A dark zone used to cost no such pause.
+- **A member learns addresses only from those that it asks.** Two of five were moved, the next two went dark, and the three that were left all restarted, the unmoved one with its old flags and a disk from before the move.
+  It asked at the old addresses, so none led for the 40 s until the dark two returned. No write was lost. The moved two could have told it, since they asked it all the time; that is not built.
 - Two fields of etcd's server are read by reflection (`unexported.go`).
 
 ## What went wrong
