@@ -705,3 +705,4 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Three tests assumed what the system does not promise](three-tests-assumed-too-much.md)
 - [The HTTP tests' stand-in leader recorded no deletion](a-stand-in-leader-recorded-no-deletion.md)
 - [The check of coverage took a hand-over for finished](the-check-of-coverage-raced-a-hand-over.md)
+- [The simulation asked a deleted query for additions that were due after its deletion](the-simulation-asked-a-deleted-query-for-later-additions.md)

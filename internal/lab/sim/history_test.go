@@ -135,9 +135,21 @@ func (c *cluster) change(old *query) {
 
 // historyOf answers as a gateway would.
 func (c *cluster) historyOf(q *query, r api.HistoryRequest) []api.Answer {
+	return c.historyAt(q, r, c.Millis())
+}
+
+// owedHistoryOf counts all that must be stored. A deleted query gets no addition that is due after its last bin.
+func (c *cluster) owedHistoryOf(q *query, r api.HistoryRequest) []api.Answer {
+	if !q.deleted {
+		return c.historyOf(q, r)
+	}
+	return c.historyAt(q, r, c.view.City.Schedule.SealTime(q.lastBinEnd-1)+history.WriteTime.Milliseconds())
+}
+
+func (c *cluster) historyAt(q *query, r api.HistoryRequest, millis int64) []api.Answer {
 	period, err := history.NewPeriod(&r, int(binS))
 	must(err)
-	period.CutOff(c.view.City.Schedule, c.Millis())
+	period.CutOff(c.view.City.Schedule, millis)
 	answers := make([]api.Answer, period.Steps())
 	shown := &gateway.Query{Query: q.row, BBox: area.Bounds(q.row.Area).Degrees()}
 	must(c.history().Answer(context.Background(), []*view.Query{&q.row}, period, func(a *history.Answer) {
@@ -171,11 +183,11 @@ func (c *cluster) checkHistory() {
 		if q.deleted {
 			c.tally["bins of deleted queries"]++
 		}
-		if c.historyOf(q, each)[0].Status != api.Incomplete {
+		if c.owedHistoryOf(q, each)[0].Status != api.Incomplete {
 			return false
 		}
 		each.StepS = int64(binS)
-		bins := slices.DeleteFunc(c.historyOf(q, each), func(a api.Answer) bool { return a.Status != api.Incomplete })
+		bins := slices.DeleteFunc(c.owedHistoryOf(q, each), func(a api.Answer) bool { return a.Status != api.Incomplete })
 		return len(bins) == 0 || slices.ContainsFunc(bins, func(a api.Answer) bool { return !c.isBinExcused(q, &a) })
 	}
 	for end := c.Elapsed() + binLimit; slices.ContainsFunc(recorded, lacks) && c.violated == ""; c.Run(2 * s) {
