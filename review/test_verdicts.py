@@ -112,6 +112,7 @@ def broken_alerts(windows: str, *notices: dict, stop: int | None = None) -> set[
         end = END + 1000 * second
         answer = {"query": "a", "end_ms": end, "status": "empty" if kind in "ER" else "ok", "observed": 0.89 if kind == "L" else 0.9, "refused": kind == "R"}
         readings = [] if kind in "ER" else [[1, end - 500, 50, 50, 2000 if kind == "B" else 500]]
+        answer["count"] = len(readings)
         lines += [{"kind": "answer", "answer": answer}, {"kind": "readings", "readings": readings, "verdicts": ["saved"]}]
     check = Check(lines)
     check.alerts()

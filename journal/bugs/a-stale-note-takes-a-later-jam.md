@@ -13,3 +13,5 @@ Fixed. Lost an alert, and gave a wrong end.
 **What stays.** Nothing says which of a late gateway's episodes were delivered, so all are posted, after newer ones. They have their old ids.
 
 **Test.** `TestTheNoteOfAGatewayThatReturnsLateTakesNoLaterJamForItsOwn` and `TestANoteDoesNotOutlastTheEndThatItsGatewayHasKept` in internal/gateway/alert/ruler.
+
+**A review of that fix** found that it dropped such a note for Alertmanager even when no jam of its query fired, so an alert that was never delivered could be lost. It is now dropped only beside one that fires (`TestAlertmanagerHearsOfTheNoteOfALateGatewayIfNoJamOfItsQueryFires`).

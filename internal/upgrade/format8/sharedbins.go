@@ -40,6 +40,8 @@ func SharedBins(ctx context.Context, h *history.History) (spans []view.Span, com
 		more, err := sharedWith(ctx, h, &history.History{Store: h.Store, Cluster: folder.Name, Log: h.Log})
 		if isFailure(err) {
 			return nil, false, err
+		} else if err != nil {
+			h.Log.Warn("cannot read a folder of the store: if 0.9.0 copied history from it, mask the time in which both clusters had readings", "folder", folder.Name, "error", err)
 		}
 		bins = append(bins, more...)
 	}

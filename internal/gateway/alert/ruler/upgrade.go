@@ -110,7 +110,8 @@ func (w *rule) takeEpisode(now node.Now, old format8.AlertEpisode, subject alert
 	w.ruler.taken[id] = true
 	s := w.shardOf(old.Query)
 	if old.EndMS == 0 && !w.goOnWith(e, judgedMS) {
-		if w.format == api.AlertmanagerFormat && e.Alert == alert.SpeedAlert {
+		_, x := w.matchOf(e.Query)
+		if w.format == api.AlertmanagerFormat && e.Alert == alert.SpeedAlert && x.Speed.Firing {
 			return // It knows the two as one alert.
 		}
 		old.EndMS, old.Reason = max(w.ruler.seen.millis, e.State.EndMS), uint8(alert.Superseded)

@@ -152,6 +152,22 @@ func TestTheNoteOfAGatewayThatReturnsLateTakesNoLaterJamForItsOwn(t *testing.T) 
 	})
 }
 
+func TestAlertmanagerHearsOfTheNoteOfALateGatewayIfNoJamOfItsQueryFires(t *testing.T) {
+	forBothKindsOfRule(t, func(t *testing.T, w *world, rule api.Rule) {
+		w.startOwner()
+		rule.WebhookFormat = api.AlertmanagerFormat
+		w.addRule("jam", rule)
+		w.drive(free, 5*s)
+		since := w.Millis() / 1000 * 1000
+		w.drive(free, time.Minute)
+		w.moveNote(since)
+		w.Run(30 * s)
+		if heard := w.expect("Speed firing", "Speed resolved"); heard[0].StartsAt.UnixMilli() != since {
+			t.Errorf("got %+v", heard)
+		}
+	})
+}
+
 func TestANoteDoesNotOutlastTheEndThatItsGatewayHasKept(t *testing.T) {
 	for wait := range 8 { // which changes the records' digests
 		w := newWorld(t, "q")
