@@ -88,8 +88,14 @@ func (c *coordinatorsRemoveCommand) Run(ctx context.Context, apiClient *client.C
 func changeCoordinators(ctx context.Context, apiClient *client.Client, change api.CoordinatorChange) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, changeLimit, errors.New("the change has not been made yet: see gridline status, and give it again"))
 	defer cancel()
-	_, err := apiClient.ChangeCoordinators(ctx, change)
-	return err
+	// A coordinator that has just stopped passes for running until the leader has missed it.
+	const noticedWithin = 15 * time.Second
+	for began := time.Now(); ; time.Sleep(time.Second) {
+		_, err := apiClient.ChangeCoordinators(ctx, change)
+		if err == nil || !strings.Contains(err.Error(), "stop it first") || time.Since(began) > noticedWithin {
+			return err
+		}
+	}
 }
 
 func printCoordinators(ctx context.Context, apiClient *client.Client, output jsonFlag) error {

@@ -558,6 +558,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Misleading output
 
+- [A coordinator that had just stopped could not be moved](a-coordinator-that-had-just-stopped-could-not-be-moved.md)
 - [A restarted merger was healthy before it had caught up](a-merger-was-healthy-before-it-had-caught-up.md)
 - [A node that was long dead could not be forgotten just after a change of leader](a-dead-node-could-not-be-forgotten-under-a-new-leader.md)
 - [The page's list of alerts kept a place's old name](the-alerts-kept-a-places-old-name.md)

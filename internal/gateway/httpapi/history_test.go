@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,9 +94,16 @@ func TestAMalformedImportIsRefusedWhole(t *testing.T) {
 		bins.Queries[0].Bins = append(bins.Queries[0].Bins, b)
 		r.refused(r.client(0).ImportHistory(t.Context(), bins), http.StatusUnprocessableEntity, "bins[2]")
 	}
-	if files := r.files.Files(); len(files) > 0 {
+	if files := r.filesOfHistory(); len(files) > 0 {
 		t.Errorf("%d files were written", len(files))
 	}
+}
+
+// filesOfHistory leaves out the notes on the folder's owner, which a gateway writes by itself some time after its start.
+func (r *harness) filesOfHistory() map[string][]byte {
+	files := maps.Clone(r.files.Files())
+	maps.DeleteFunc(files, func(name string, _ []byte) bool { return strings.HasPrefix(name, "test/_owner/") })
+	return files
 }
 
 func TestOnlyItsOwnerChangesAQueryOrItsHistory(t *testing.T) {
@@ -113,8 +122,8 @@ func TestOnlyItsOwnerChangesAQueryOrItsHistory(t *testing.T) {
 	r.refused(other.RemoveHistory(ctx, "a", changed.Generation), http.StatusForbidden, "another token")
 	r.send(answer.Answer{End: testStart + 10}) // time passes
 	r.must(owner.RemoveHistory(ctx, "a", changed.Generation))
-	if files := r.files.Files(); len(files) != 1 || files[fmt.Sprint("test/_removed/g", changed.FirstGeneration)] == nil {
-		t.Errorf("%d files are left, and not just a tombstone", len(files))
+	if files := r.filesOfHistory(); len(files) != 1 || files[fmt.Sprint("test/_removed/g", changed.FirstGeneration)] == nil {
+		t.Errorf("%v are left, and not just a tombstone", slices.Sorted(maps.Keys(files)))
 	}
 }
 

@@ -55,8 +55,8 @@ func TestAQueryThatWasDeletedSinceTheStoresBackupIsListedOnceThatIsPutBack(t *te
 	}
 	r.send(answer.Answer{End: testStart + 10}) // time passes
 	r.must(r.client(0).RemoveHistory(ctx, "a", deleted[0].Generation))
-	if deleted, err := r.client(0).DeletedQueries(ctx, "a"); len(deleted) > 0 || err != nil || len(r.files.Files()) != 1 {
-		t.Errorf("after its removal there are %d files, and it lists %v (%v)", len(r.files.Files()), deleted, err)
+	if deleted, err := r.client(0).DeletedQueries(ctx, "a"); len(deleted) > 0 || err != nil || len(r.filesOfHistory()) != 1 {
+		t.Errorf("after its removal there are %d files, and it lists %v (%v)", len(r.filesOfHistory()), deleted, err)
 	}
 }
 
