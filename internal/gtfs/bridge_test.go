@@ -251,7 +251,7 @@ func TestUnsettledReadingsAreSentWhileTheFeedIsLeftAloneOrHangs(t *testing.T) {
 
 func TestTheFeedIsFetchedOnTimeWhileAPollWaitsForStatuses(t *testing.T) {
 	var fetches atomic.Int32
-	again := make(chan struct{})
+	again, answered := make(chan struct{}), make(chan struct{})
 	b := Bridge{MPSPerUnit: 1, Wait: time.Millisecond, URL: serve(t, func(w http.ResponseWriter, _ *http.Request) {
 		if fetches.Add(1) == 2 {
 			close(again)
@@ -259,6 +259,7 @@ func TestTheFeedIsFetchedOnTimeWhileAPollWaitsForStatuses(t *testing.T) {
 		w.Write(feedOf(bus("a", noon, 53.5, ten)))
 	})}
 	b.Send = func(context.Context, []reading.Reading) ([]reading.Status, error) {
+		defer close(answered)
 		select {
 		case <-again:
 		case <-time.After(fetchTimeout):
@@ -267,8 +268,9 @@ func TestTheFeedIsFetchedOnTimeWhileAPollWaitsForStatuses(t *testing.T) {
 		return []reading.Status{reading.Saved}, nil
 	}
 	if _, err := b.Poll(t.Context()); err != nil || b.next == nil {
-		t.Errorf("the fetch is not kept for the next poll, and the error is %v", err)
+		t.Fatalf("the fetch is not kept for the next poll, and the error is %v", err)
 	}
+	<-answered // The end of the test would cancel a fetch that is on its way.
 }
 
 func TestStraysDoNotKeepABridgeFromWorkBetweenTheReportsOfTheOthers(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,7 +72,7 @@ type cluster struct {
 	once  bool          // a batch that meets another is not made again
 
 	retention time.Duration
-	tooLarge  int // batches that were refused for that
+	tooLarge  int32 // batches that were refused for that
 }
 
 func registered(id string) api.Registered {
@@ -111,7 +112,7 @@ func (c *cluster) Import(ctx context.Context, b *api.Batch) (api.ImportResult, e
 	if errors.Is(err, history.ErrChanged) && !c.once {
 		err = &api.Problem{Status: http.StatusPreconditionFailed}
 	} else if errors.Is(err, history.ErrTooLarge) {
-		c.tooLarge++
+		atomic.AddInt32(&c.tooLarge, 1)
 		err = &api.Problem{Status: http.StatusRequestEntityTooLarge}
 	}
 	return history.ImportResult(recorded), err
