@@ -14,7 +14,7 @@ import (
 //
 //	the frame's head; for each share its row; the transfers' rows as they are; for each share its columns; and any trailer
 //	row:     varints of the cell less the previous row's, the shape, and the slots that are absent
-//	columns: the gaps between speeds, in chunks of bitpack.MaxLen; and the others as bitpack.AppendEven makes them
+//	columns: the gaps between speeds, and the ages, in chunks of bitpack.MaxLen; and the others as bitpack.AppendEven makes them
 
 // Compress appends to dst the compressed form of an encoded frame. Peek can read that too.
 func Compress(dst, encoded []byte) ([]byte, error) {
@@ -27,21 +27,20 @@ func Compress(dst, encoded []byte) ([]byte, error) {
 	h, rows, _ := split(encoded)
 	dst = append(dst, h.bytes...)
 	var previous grid.Cell
-	for i := range f.Shares {
-		s := &f.Shares[i]
+	for s := range f.AllShares {
 		dst = binary.AppendUvarint(dst, uint64(s.Cell-previous))
 		dst = binary.AppendUvarint(dst, uint64(s.shape()))
 		dst = binary.AppendUvarint(dst, uint64(^s.Slots))
 		previous = s.Cell
 	}
-	dst = append(dst, rows[rowSize*len(f.Shares):][:rowSize*len(f.Transfers)]...)
+	dst = append(dst, rows[rowSize*h.shares:][:rowSize*len(f.Transfers)]...)
 	var values bitpack.Column
-	for i := range f.Shares {
-		s := &f.Shares[i]
+	for s := range f.AllShares {
 		dst = appendGaps(dst, s.Speeds, &values)
 		dst = bitpack.AppendEven(dst, bytesOf(s.X))
 		dst = bitpack.AppendEven(dst, bytesOf(s.Y))
 		dst = bitpack.AppendEven(dst, bytesOf(s.Attributes))
+		dst = appendAges(dst, s.Ages, &values)
 	}
 	return append(dst, trailer...), nil
 }
@@ -58,8 +57,18 @@ func appendGaps(dst []byte, speeds []reading.Speed, values *bitpack.Column) []by
 	return dst
 }
 
-// maxExpansion follows from the least that a compressed reading takes, which is two bits for each offset.
-const maxExpansion = 2 * ReadingSize
+func appendAges(dst []byte, ages []uint16, values *bitpack.Column) []byte {
+	for chunk := range slices.Chunk(ages, bitpack.MaxLen) {
+		for i, age := range chunk {
+			values[i] = uint32(age)
+		}
+		dst = bitpack.Append(dst, values[:len(chunk)])
+	}
+	return dst
+}
+
+// maxExpansion follows from the least that a compressed reading takes, which is two bits for each offset and one for an age.
+const maxExpansion = 2 * (ReadingSize + 1)
 
 // Decompress appends to dst the encoded frame that Compress was given. Damage may give another frame, and no error.
 func Decompress(dst, compressed []byte) ([]byte, error) {
@@ -90,12 +99,12 @@ func Decompress(dst, compressed []byte) ([]byte, error) {
 		return dst, err
 	}
 	var values bitpack.Column
-	for i := range f.Shares {
-		s := &f.Shares[i]
+	for s := range f.AllShares {
 		readGaps(&r, s.Speeds, &values)
 		r.Even(bytesOf(s.X))
 		r.Even(bytesOf(s.Y))
 		r.Even(bytesOf(s.Attributes))
+		readAges(&r, s.Ages, &values)
 	}
 	if r.Err != nil || !f.mayEndWith(r.Rest) {
 		return dst, bitpack.ErrMalformed
@@ -110,6 +119,15 @@ func readGaps(r *bitpack.Reader, speeds []reading.Speed, values *bitpack.Column)
 		for i := range chunk {
 			speed += reading.Speed(values[i])
 			chunk[i] = speed
+		}
+	}
+}
+
+func readAges(r *bitpack.Reader, ages []uint16, values *bitpack.Column) {
+	for chunk := range slices.Chunk(ages, bitpack.MaxLen) {
+		r.Column(values[:len(chunk)])
+		for i := range chunk {
+			chunk[i] = uint16(values[i])
 		}
 	}
 }

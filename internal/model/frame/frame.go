@@ -12,11 +12,12 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Frame is the readings that one group saved for one second, in one grace.
+// A Frame is the readings that one group saved in one second.
 type Frame struct {
 	Group     city.StationID
 	Second    reading.Second
-	Shares    []Share    // in order of cell
+	Shares    []Share    // the second's own readings, in order of cell
+	Delayed   []Share    // those of earlier seconds that arrived in it, in order of cell. None of these shares is empty.
 	Transfers []Transfer // in order of cell
 	Observation
 	Graces
@@ -34,6 +35,8 @@ type Observation struct {
 	HomeSilent bool
 	Feeders    Feeders
 	Refused    []Refusal // in order of cell and class
+	// ShedDelayed is what the delayed readings that were shed in this second add to Shed of their own seconds. It is in order of age.
+	ShedDelayed []AgedShare
 }
 
 // Missed returns the part of the traffic, from 0 to 1, that the frame may not show.
@@ -60,6 +63,7 @@ type Transfer struct {
 }
 
 // The encoding is a header, the optional parts that its flags name, a row for each share, a row for each transfer, and then each share's columns.
+// The shares of delayed readings follow the others, and are known by their ages.
 const (
 	version    = 2
 	headerSize = 24
@@ -70,9 +74,10 @@ const (
 const (
 	unobservedFlag = 1 << iota
 	homeSilentFlag
-	refusedFlag // the head ends with the number of refusals, and a row for each
-	gracesFlag  // the header is followed by the Graces
-	feedersFlag // and then by the Feeders
+	refusedFlag     // the head ends with the number of refusals, and a row for each
+	gracesFlag      // the header is followed by the Graces
+	feedersFlag     // and then by the Feeders
+	shedDelayedFlag // and then by ShedDelayed
 
 	knownFlags = 1<<iota - 1
 )
@@ -81,9 +86,9 @@ var le = binary.LittleEndian
 
 // Encode returns the frame's bytes.
 func (f *Frame) Encode() []byte {
-	size := headerSize + rowSize*(len(f.Shares)+len(f.Transfers)+len(f.Refused)+1+min(len(f.Later), 2)) + feedersHeaderSize + 4*(len(f.Feeders.Silent)+len(f.Feeders.Watched))
-	for i := range f.Shares {
-		size += f.Shares[i].Size()
+	size := headerSize + agedShareSize*(1+len(f.ShedDelayed)) + rowSize*(len(f.Shares)+len(f.Delayed)+len(f.Transfers)+len(f.Refused)+1+min(len(f.Later), 2)) + feedersHeaderSize + 4*(len(f.Feeders.Silent)+len(f.Feeders.Watched))
+	for s := range f.AllShares {
+		size += s.Size()
 	}
 	b := make([]byte, 0, size)
 	flags := uint16(f.Shed) << 8
@@ -102,14 +107,20 @@ func (f *Frame) Encode() []byte {
 	if !f.Feeders.None() {
 		flags |= feedersFlag
 	}
+	if len(f.ShedDelayed) > 0 {
+		flags |= shedDelayedFlag
+	}
 	b = le.AppendUint32(le.AppendUint16(le.AppendUint16(b, version), flags), uint32(f.Group))
 	b = le.AppendUint64(b, uint64(f.Second))
-	b = le.AppendUint32(le.AppendUint32(b, uint32(len(f.Shares))), uint32(len(f.Transfers)))
+	b = le.AppendUint32(le.AppendUint32(b, uint32(len(f.Shares)+len(f.Delayed))), uint32(len(f.Transfers)))
 	if !f.Graces.none() {
 		b = f.Graces.append(b)
 	}
 	if !f.Feeders.None() {
 		b = f.Feeders.append(b)
+	}
+	if len(f.ShedDelayed) > 0 {
+		b = appendAgedShares(b, f.ShedDelayed)
 	}
 	if len(f.Refused) > 0 {
 		b = le.AppendUint32(b, uint32(len(f.Refused)))
@@ -117,33 +128,36 @@ func (f *Frame) Encode() []byte {
 	for _, r := range f.Refused {
 		b = r.appendRow(b)
 	}
-	for _, s := range f.Shares {
+	for s := range f.AllShares {
 		b = appendRow(b, s.Cell, uint32(s.shape()), s.Slots)
 	}
 	for _, t := range f.Transfers {
 		b = appendRow(b, t.Cell, uint32(t.To), t.Slots)
 	}
-	for i := range f.Shares {
-		b = f.Shares[i].appendColumns(b)
+	for s := range f.AllShares {
+		b = s.appendColumns(b)
 	}
 	return b
 }
 
 // Decode reads a frame whose columns alias b. It checks the structure and that each share's speeds are in
-// order, and they and the attributes in range; whether the cells exist is for the caller, who knows the grid.
+// order, and they, the attributes and the ages in range; whether the cells exist is for the caller, who knows the grid.
 func Decode(b []byte) (Frame, error) { return DecodeIn(nil, b) }
 
 // DecodeIn is Decode, and uses the memory of some shares if that is enough.
 func DecodeIn(shares []Share, b []byte) (Frame, error) {
 	f, _, err := openWithTrailer(b, (*shareBuffer)(&shares))
-	for i := range f.Shares {
-		if !ascending(f.Shares[i].Speeds) {
-			return Frame{}, fmt.Errorf("frame has speeds out of order or range in cell %d", f.Shares[i].Cell)
+	for s := range f.AllShares {
+		if !ascending(s.Speeds) {
+			return Frame{}, fmt.Errorf("frame has speeds out of order or range in cell %d", s.Cell)
 		}
-		for _, a := range f.Shares[i].Attributes {
+		for _, a := range s.Attributes {
 			if !a.Valid() {
-				return Frame{}, fmt.Errorf("frame has a heading or class out of range in cell %d", f.Shares[i].Cell)
+				return Frame{}, fmt.Errorf("frame has a heading or class out of range in cell %d", s.Cell)
 			}
+		}
+		if slices.ContainsFunc(s.Ages, badAge) {
+			return Frame{}, fmt.Errorf("frame has an age out of range in cell %d", s.Cell)
 		}
 	}
 	return f, err
@@ -161,6 +175,7 @@ type head struct {
 	flags             byte
 	shares, transfers int
 	graces, feeders   []byte
+	shedDelayed       []byte
 	refusalRows       []byte // the end of bytes
 }
 
@@ -189,6 +204,13 @@ func split(b []byte) (h head, rest []byte, err error) {
 			return h, nil, errTruncated
 		}
 		h.feeders, rest = rest[:size], rest[size:]
+	}
+	if h.flags&shedDelayedFlag != 0 {
+		size := agedSharesSize(rest)
+		if len(rest) < size || size == agedShareSize {
+			return h, nil, errTruncated
+		}
+		h.shedDelayed, rest = rest[agedShareSize:size], rest[size:]
 	}
 	if h.flags&refusedFlag != 0 {
 		if len(rest) < 4 || le.Uint32(rest) == 0 || (len(rest)-4)/rowSize < int(le.Uint32(rest)) {
@@ -233,6 +255,9 @@ func openWithTrailer(b []byte, buffer *shareBuffer) (_ Frame, trailer []byte, _ 
 	if h.flags&feedersFlag != 0 {
 		f.Feeders = readFeeders(h.feeders)
 	}
+	if f.ShedDelayed, err = readAgedShares(h.shedDelayed); err != nil {
+		return Frame{}, nil, err
+	}
 	for row := range slices.Chunk(h.refusalRows, rowSize) {
 		if le.Uint32(row[4:]) > uint32(reading.Bicycle) {
 			return Frame{}, nil, errors.New("frame has a refusal of an unknown class")
@@ -248,16 +273,26 @@ func openWithTrailer(b []byte, buffer *shareBuffer) (_ Frame, trailer []byte, _ 
 		*buffer = make(shareBuffer, shares)
 	}
 	*buffer = (*buffer)[:shares]
-	f.Shares = *buffer
-	for i := range f.Shares {
+	all, punctual := *buffer, 0
+	for i := range all {
 		cell, word, slots := readRow(rows[rowSize*i:])
 		sh := shape(word)
-		if len(columns) < sh.size() || sh == hasAttributes {
+		if len(columns) < sh.size() || sh != 0 && sh.readings() == 0 {
 			return Frame{}, nil, errTruncated
 		}
-		f.Shares[i] = Share{Cell: cell, Slots: slots}
-		f.Shares[i].aliasColumns(columns, sh)
+		if sh&hasAges == 0 {
+			if punctual < i {
+				return Frame{}, nil, errors.New("frame has punctual readings after delayed ones")
+			}
+			punctual++
+		}
+		all[i] = Share{Cell: cell, Slots: slots}
+		all[i].aliasColumns(columns, sh)
 		columns = columns[sh.size():]
+	}
+	f.Shares = all
+	if punctual < shares {
+		f.Shares, f.Delayed = all[:punctual:punctual], all[punctual:]
 	}
 	for i := range transfers {
 		cell, to, slots := readRow(rows[rowSize*(shares+i):])

@@ -20,9 +20,13 @@ var example = Frame{
 		{Cell: 4, Slots: 0xff, Speeds: []reading.Speed{0, 0, 1388}, X: []uint16{1, 2, 3}, Y: []uint16{4, 5, 6}},
 		{Cell: 5, Slots: 1, Speeds: []reading.Speed{7, 9}, X: []uint16{1, 2}, Y: []uint16{3, 4}, Attributes: []reading.Attributes{0, reading.AttributesOf(360, reading.Bus)}},
 	},
+	Delayed: []Share{
+		{Cell: 3, Slots: reading.AllSlots, Speeds: []reading.Speed{0, 5}, X: []uint16{1, 2}, Y: []uint16{3, 4}, Ages: []uint16{21_600, 1}},
+		{Cell: 5, Slots: reading.AllSlots, Speeds: []reading.Speed{8}, X: []uint16{1}, Y: []uint16{3}, Attributes: []reading.Attributes{9}, Ages: []uint16{31}},
+	},
 	Transfers:   []Transfer{{Cell: 4, Slots: ^reading.Slots(0xff), To: 9}},
 	Graces:      Graces{Delay: 30, Later: []reading.Second{5, 30, 21_600}},
-	Observation: Observation{Shed: 3, HomeSilent: true, Feeders: Feeders{Silent: []city.StationID{-2, 5}, Watched: []city.StationID{5, 6}}, Refused: []Refusal{{Cell: 3, Readings: 70000}, {Cell: 5, Class: reading.Bus, Readings: 2, Saved: 1}}},
+	Observation: Observation{Shed: 3, ShedDelayed: []AgedShare{{Age: 2, Share: 9}, {Age: 300, Share: 1}}, HomeSilent: true, Feeders: Feeders{Silent: []city.StationID{-2, 5}, Watched: []city.StationID{5, 6}}, Refused: []Refusal{{Cell: 3, Readings: 70000}, {Cell: 5, Class: reading.Bus, Readings: 2, Saved: 1}}},
 }
 
 func TestAFrameSurvivesEncoding(t *testing.T) {
@@ -50,6 +54,18 @@ func TestPartOfAFrameIsNeverTakenForAWholeOne(t *testing.T) {
 	for n := range b {
 		if _, err := Decode(b[:n]); err == nil {
 			t.Fatalf("%d of %d bytes were accepted", n, len(b))
+		}
+	}
+}
+
+func TestAnAgeOutOfRangeIsRefused(t *testing.T) {
+	for _, age := range []uint16{0, 21_601} {
+		delayed := Frame{Delayed: []Share{{Speeds: []reading.Speed{8}, X: []uint16{1}, Y: []uint16{3}, Ages: []uint16{age}}}}
+		shed := Frame{Observation: Observation{ShedDelayed: []AgedShare{{Age: age, Share: 1}}}}
+		for _, f := range []Frame{delayed, shed} {
+			if _, err := Decode(f.Encode()); err == nil {
+				t.Errorf("%+v was accepted", f)
+			}
 		}
 	}
 }

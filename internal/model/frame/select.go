@@ -1,6 +1,8 @@
 package frame
 
 import (
+	"sort"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -44,21 +46,26 @@ func Select(dst, b []byte, cells []grid.Span) []byte {
 			dst, dst[start+2] = dst[:countAt], h.flags&^refusedFlag
 		}
 	}
-	dst, keptShares := selectRows(dst, shareRows, cells)
+	punctual := sort.Search(shares, func(i int) bool { return shape(le.Uint32(rows[rowSize*i+4:]))&hasAges != 0 })
+	sections := [...][]byte{shareRows[:rowSize*punctual], shareRows[rowSize*punctual:]}
+	dst, keptPunctual := selectRows(dst, sections[0], cells)
+	dst, keptDelayed := selectRows(dst, sections[1], cells)
 	dst, keptTransfers := selectRows(dst, transferRows, cells)
-	le.PutUint32(dst[start+16:], keptShares)
+	le.PutUint32(dst[start+16:], keptPunctual+keptDelayed)
 	le.PutUint32(dst[start+20:], keptTransfers)
 
-	for wanted := spans(cells); len(shareRows) > 0; shareRows = shareRows[rowSize:] {
-		cell, word, _ := readRow(shareRows)
-		size := shape(word).size()
-		if len(columns) < size {
-			return dst[:start]
+	for _, section := range sections {
+		for wanted := spans(cells); len(section) > 0; section = section[rowSize:] {
+			cell, word, _ := readRow(section)
+			size := shape(word).size()
+			if len(columns) < size {
+				return dst[:start]
+			}
+			if wanted.advanceTo(cell) {
+				dst = append(dst, columns[:size]...)
+			}
+			columns = columns[size:]
 		}
-		if wanted.advanceTo(cell) {
-			dst = append(dst, columns[:size]...)
-		}
-		columns = columns[size:]
 	}
 	return dst
 }

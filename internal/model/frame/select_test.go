@@ -14,7 +14,12 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 	seed.Refused = []Refusal{{Cell: 0, Readings: 1}, {Cell: 3, Readings: 2}, {Cell: 3, Class: reading.Bus, Readings: 3, Saved: 1}, {Cell: 8, Readings: 4}}
 	for cell := range grid.Cell(9) {
 		n := int(cell) % 4
-		seed.Shares = append(seed.Shares, Share{cell, 4, make([]reading.Speed, n), slices.Repeat([]uint16{uint16(cell)}, n), make([]uint16, n), make([]reading.Attributes, n%2*n)})
+		seed.Shares = append(seed.Shares, Share{cell, 4, make([]reading.Speed, n), slices.Repeat([]uint16{uint16(cell)}, n), make([]uint16, n), make([]reading.Attributes, n%2*n), nil})
+		if n > 0 {
+			delayed := seed.Shares[cell]
+			delayed.Ages = slices.Repeat([]uint16{uint16(cell)}, n)
+			seed.Delayed = append(seed.Delayed, delayed)
+		}
 	}
 	f.Add(seed.Encode(), uint8(1), uint8(2), uint8(2))
 	f.Add(seed.Encode(), uint8(20), uint8(0), uint8(0))
@@ -23,13 +28,15 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 		next := a.Last + 1 + grid.Cell(gap)
 		got := Select(nil, b, []grid.Span{a, {First: next, Last: next}})
 		want, err := Decode(b)
-		inOrder := slices.IsSortedFunc(want.Refused, Refusal.Compare) && slices.IsSortedFunc(want.Shares, func(s, t Share) int { return int(s.Cell) - int(t.Cell) }) &&
+		byCell := func(s, t Share) int { return int(s.Cell) - int(t.Cell) }
+		inOrder := slices.IsSortedFunc(want.Refused, Refusal.Compare) && slices.IsSortedFunc(want.Shares, byCell) && slices.IsSortedFunc(want.Delayed, byCell) &&
 			slices.IsSortedFunc(want.Transfers, func(l, m Transfer) int { return int(l.Cell) - int(m.Cell) })
 		if err != nil || !inOrder {
 			return
 		}
 		unwanted := func(c grid.Cell) bool { return (c < a.First || c > a.Last) && c != next }
 		want.Shares = slices.DeleteFunc(want.Shares, func(s Share) bool { return unwanted(s.Cell) })
+		want.Delayed = slices.DeleteFunc(want.Delayed, func(s Share) bool { return unwanted(s.Cell) })
 		want.Transfers = slices.DeleteFunc(want.Transfers, func(l Transfer) bool { return unwanted(l.Cell) })
 		want.Refused = slices.DeleteFunc(want.Refused, func(r Refusal) bool { return unwanted(r.Cell) })
 		if !bytes.Equal(got, want.Encode()) {

@@ -1,6 +1,8 @@
 package frame
 
 import (
+	"math/bits"
+	"slices"
 	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/grid"
@@ -17,30 +19,39 @@ type Share struct {
 
 	// Attributes is nil if no reading of the share has any, and then takes no bytes.
 	Attributes []reading.Attributes
+
+	// Ages says by how many seconds each reading is older than its frame. Only a share of delayed readings has that column.
+	Ages []uint16
 }
 
-// ReadingSize is the bytes that one reading takes in a frame, over all columns but the attributes.
+// ReadingSize is the bytes that one reading takes in a frame, over the columns that every share has.
 const ReadingSize = 2 + 2 + 2
 
-// A shape is what a share's row says of its columns: their length, and in the top bit whether there are attributes.
+// A shape is what a share's row says of its columns: their length, and in the top bits which of the optional ones there are.
 type shape uint32
 
-const hasAttributes shape = 1 << 31
+const (
+	hasAttributes shape = 1 << 31
+	hasAges       shape = 1 << 30
+
+	optionalColumns = hasAttributes | hasAges
+)
 
 func (s *Share) shape() shape {
+	sh := shape(len(s.Speeds))
 	if len(s.Attributes) > 0 {
-		return shape(len(s.Speeds)) | hasAttributes
+		sh |= hasAttributes
 	}
-	return shape(len(s.Speeds))
+	if len(s.Ages) > 0 {
+		sh |= hasAges
+	}
+	return sh
 }
 
-func (sh shape) readings() int { return int(sh &^ hasAttributes) }
+func (sh shape) readings() int { return int(sh &^ optionalColumns) }
 
 func (sh shape) size() int {
-	if sh&hasAttributes != 0 {
-		return (ReadingSize + 2) * sh.readings()
-	}
-	return ReadingSize * sh.readings()
+	return (ReadingSize + 2*bits.OnesCount32(uint32(sh&optionalColumns))) * sh.readings()
 }
 
 // AttributesAt returns the attributes of one reading, whether or not the share has that column.
@@ -57,7 +68,7 @@ func (s *Share) Size() int { return s.shape().size() }
 // appendColumns appends the share's columns to b, one after the other.
 func (s *Share) appendColumns(b []byte) []byte {
 	b = append(append(append(b, bytesOf(s.Speeds)...), bytesOf(s.X)...), bytesOf(s.Y)...)
-	return append(b, bytesOf(s.Attributes)...)
+	return append(append(b, bytesOf(s.Attributes)...), bytesOf(s.Ages)...)
 }
 
 // aliasColumns points the share's columns at the readings that appendColumns wrote to b.
@@ -69,9 +80,18 @@ func (s *Share) aliasColumns(b []byte, sh shape) {
 	if sh&hasAttributes != 0 {
 		s.Attributes = column[reading.Attributes](b[6*n:], n)
 	}
+	if sh&hasAges != 0 {
+		s.Ages = column[uint16](b[sh.size()-2*n:], n)
+	}
 }
 
-// Without returns the readings that were added to the share since an earlier state of it.
+// Equal reports whether two shares have the same slots and readings, in the same order.
+func (s Share) Equal(other Share) bool {
+	return s.Cell == other.Cell && s.Slots == other.Slots && s.shape() == other.shape() &&
+		s.alike(0, &other, 0) == len(s.Speeds) && slices.Equal(s.Ages, other.Ages)
+}
+
+// Without returns the readings that were added to the share since an earlier state of it. Like With, it is for punctual readings.
 // It reports false unless the share has all of the earlier readings, in the same order.
 func (s *Share) Without(earlier *Share) (rest Share, ok bool) {
 	rest = Share{Cell: s.Cell, Slots: s.Slots}

@@ -7,11 +7,12 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// Difference returns a plain frame of the readings that were added between two states of
+// Difference returns a plain frame of the punctual readings that were added between two states of
 // a plain frame. It reports false if anything else has changed but what was observed.
 func Difference(earlier, later []byte) ([]byte, bool) {
 	old, f := frame.Reopen(earlier), frame.Reopen(later)
-	if len(f.Shares) == 0 || old.Second != f.Second || !slices.Equal(old.Later, f.Later) || !slices.EqualFunc(old.Shares, f.Shares, sameRow) || !slices.Equal(old.Transfers, f.Transfers) {
+	if len(f.Shares) == 0 || old.Second != f.Second || !slices.Equal(old.Later, f.Later) || !slices.EqualFunc(old.Delayed, f.Delayed, frame.Share.Equal) ||
+		!slices.EqualFunc(old.Shares, f.Shares, sameRow) || !slices.Equal(old.Transfers, f.Transfers) {
 		return nil, false
 	}
 	more := frame.Frame{Group: f.Group, Second: f.Second, Observation: f.Observation}

@@ -68,7 +68,9 @@ type models struct {
 }
 
 // IsPacked reports whether a frame takes work to unpack.
-func IsPacked(b []byte) bool { return len(b) > 0 && (b[0] == packedMark || b[0] == compressedMark) }
+func IsPacked(b []byte) bool {
+	return len(b) > 0 && (b[0] == packedMark || b[0] == compressedMark || b[0] == delayedMark)
+}
 
 type encoder struct {
 	*rangecode.Encoder
@@ -94,7 +96,7 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	}
 	batches := p.byHome(&f)
 
-	e := &encoder{Encoder: rangecode.NewEncoder([]byte{packedMark})}
+	e := &encoder{Encoder: rangecode.NewEncoder(append(packDelayed(&f), packedMark))}
 	group := uint64(f.Group)
 	if !f.Feeders.None() {
 		group |= hasFeeders

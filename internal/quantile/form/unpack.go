@@ -33,8 +33,12 @@ func Unpack(c *city.City, b []byte) (*Frame, error) {
 		f, err := frame.Decode(b)
 		return &Frame{Frame: f, Encoded: b}, err
 	}
-	d := &decoder{Decoder: rangecode.NewDecoder(b[1:]), city: c, budget: 2 * maxReadings}
 	f := &Frame{}
+	b, err := unpackDelayed(b, &f.Frame)
+	if err != nil {
+		return nil, err
+	}
+	d := &decoder{Decoder: rangecode.NewDecoder(b[1:]), city: c, budget: 2 * maxReadings}
 	first := d.Number(&d.header)
 	f.Group, f.Shed, f.Delay = city.StationID(first&^hasFeeders), reading.Share(first>>shedShift), reading.Second(uint16(first>>delayShift))
 	f.Second = reading.Second(d.Number(&d.header))
