@@ -80,7 +80,7 @@ func SlotOf(vehicle uint64) Slots {
 func (s Slots) Fraction() float64 { return float64(bits.OnesCount64(uint64(s))) / 64 }
 
 // A Status is what happened to a reading, as acknowledged to its sender.
-type Status uint8
+type Status uint16
 
 const (
 	Saved   Status = iota // on disk at two or more stations, and counted exactly once
@@ -91,6 +91,21 @@ const (
 	Expired               // older than the resend horizon
 	Shed                  // there was no room for it, and nothing was done with it
 )
+
+// A status above savedAfter is that of a delayed reading, and holds its age.
+const savedAfter Status = 256
+
+// SavedAfter is the status of a reading that was saved, given its age: its second of arrival less its own second.
+// For a repeat that is the age of the first copy. A punctual reading has the age 0, and so the status Saved.
+func SavedAfter(age Second) Status {
+	if age <= 0 {
+		return Saved
+	}
+	return savedAfter + Status(age)
+}
+
+// Age returns the argument of SavedAfter, or 0 for any other status.
+func (s Status) Age() Second { return Second(max(s, savedAfter) - savedAfter) }
 
 // The statuses from savedLater on say in which later grace a reading was saved. They are also the codes of the binary stream.
 const savedLater, savedLaterCodes Status = 16, 16
@@ -104,9 +119,9 @@ func (s Status) LaterGrace() (grace int, ok bool) {
 	return int(s - savedLater), s-savedLater < savedLaterCodes
 }
 
-// Plain returns Saved for a reading that was saved in any grace, and otherwise the status itself.
+// Plain returns Saved for a reading that was saved at any age, and otherwise the status itself.
 func (s Status) Plain() Status {
-	if _, later := s.LaterGrace(); later {
+	if _, later := s.LaterGrace(); later || s > savedAfter {
 		return Saved
 	}
 	return s

@@ -71,7 +71,7 @@ func (c *coder) bool(p *bool) {
 	}
 }
 
-func number[T ~uint8 | ~int32 | ~int64 | ~uint32 | ~uint64](c *coder, p *T) {
+func number[T ~uint8 | ~uint16 | ~int32 | ~int64 | ~uint32 | ~uint64](c *coder, p *T) {
 	if v := c.uvarint(uint64(*p)); c.out == nil {
 		if *p = T(v); uint64(*p) != v {
 			c.fail()
@@ -99,23 +99,6 @@ func (c *coder) array(b []byte) {
 		c.out.Write(b)
 	} else if copy(b, c.take(min(len(b), len(c.in)))) < len(b) {
 		c.fail()
-	}
-}
-
-func octets[T ~uint8](c *coder, p *[]T) {
-	if n := c.length(len(*p)); c.out != nil {
-		c.out.Grow(n)
-		b := c.out.AvailableBuffer()[:n]
-		for i, item := range *p {
-			b[i] = byte(item)
-		}
-		c.out.Write(b)
-	} else if n > 0 {
-		items := make([]T, n)
-		for i, b := range c.take(n) {
-			items[i] = T(b)
-		}
-		*p = items
 	}
 }
 

@@ -35,7 +35,7 @@ func (m *Acks) code(c *coder) {
 	list(c, &m.Saved, number)
 	list(c, &m.Others, func(c *coder, a *Ack) {
 		number(c, &a.ID)
-		octets(c, &a.Statuses)
+		list(c, &a.Statuses, number)
 		c.seldom(&a.Transfers, len(a.Transfers) > 0)
 		list(c, &a.Delays, number)
 	})
