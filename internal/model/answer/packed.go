@@ -112,7 +112,7 @@ func (a *Answer) appendFigures(b []byte) []byte {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, a.Unjudged.Heading), a.Unjudged.Class)
 	}
 	if flags&hasFlow != 0 {
-		b = a.Flow.append(b)
+		b = a.Flow.Append(b)
 	}
 	switch a.Status {
 	case OK:
@@ -131,8 +131,8 @@ func (a *Answer) appendFigures(b []byte) []byte {
 	return b
 }
 
-// A flow has the fields of one of two kinds of window. The low bit of its first number says which.
-func (f *Flow) append(b []byte) []byte {
+// Append encodes a flow, which has the fields of one of two kinds of window. The low bit of its first number says which.
+func (f *Flow) Append(b []byte) []byte {
 	if f.Settling > 0 {
 		n := uint64(f.Settling)<<2 | 1
 		if f.Lagging {
@@ -147,6 +147,16 @@ func (f *Flow) append(b []byte) []byte {
 		b = binary.AppendUvarint(b, uint64(f.Stop.MeanAside))
 	}
 	return b
+}
+
+// Read undoes Append, and returns the bytes after the flow.
+func (f *Flow) Read(b []byte) ([]byte, error) {
+	r := reader{rest: b}
+	*f = r.flow()
+	if r.bad {
+		return nil, errMalformed
+	}
+	return r.rest, nil
 }
 
 func (r *reader) flow() Flow {
