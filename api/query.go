@@ -56,7 +56,9 @@ type Query struct {
 
 	Labels map[string]string `json:"labels,omitempty" maxProperties:"16" doc:"What selectors choose it by. A name is up to 63 of a-z, A-Z, 0-9 and _, and begins with no digit. A value is up to 100 characters, and an empty one is no label."`
 
-	Area      Geometry  `json:"area"`
+	Network string `json:"network,omitempty" maxLength:"200" doc:"In place of area: the name of a road network. The query then has an answer for each of its segments."`
+
+	Area      Geometry  `json:"area,omitzero" required:"false"`
 	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0" doc:"The corridor's whole width, when the area is a LineString or a MultiLineString."`
 	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128" doc:"Each from 0 to 1: 0.85 is the 85th percentile."`
 	WindowS   int       `json:"window_s" minimum:"1" maximum:"3600"`

@@ -11,7 +11,7 @@ type Streets struct {
 // A Street is a stretch of road, usually from one junction to another.
 type Street struct {
 	Type       string           `json:"type" enum:"Feature"`
-	ID         string           `json:"id" doc:"The ids of the queries that \"gridline query add-streets\" makes for it begin with this."`
+	ID         string           `json:"id" doc:"The ids of its segments in a network begin with this."`
 	Geometry   StreetLine       `json:"geometry"`
 	Properties StreetProperties `json:"properties"`
 }
@@ -34,6 +34,8 @@ type StreetProperties struct {
 
 	LimitTruckMPS float64 `json:"limit_truck_mps,omitempty" doc:"The limit for trucks, if they have their own."`
 	LimitBusMPS   float64 `json:"limit_bus_mps,omitempty" doc:"The limit for buses, if they have their own."`
+
+	OSMWayIDs []int64 `json:"osm_way_ids,omitempty" doc:"The ways of OpenStreetMap that it is part of, in the order of its line."`
 }
 
 // A FitRequest asks for corridors that keep the city's other streets out.

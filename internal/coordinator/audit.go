@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -25,9 +26,12 @@ func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request)
 	if !r.Writes() {
 		return l.serve(now, b, r)
 	}
+	network := cmp.Or(r.PutNetwork, r.DeleteNetwork)
 	var before []byte // the record, or the request of a query that is changed alone
 	if w := r.WriteRecord; w != nil {
 		before, _ = state.LookUp(l.state.View.Records, &b.Records, w.Key)
+	} else if network != nil {
+		before, _ = state.LookUp(l.state.View.Records, &b.Records, view.NetworkPrefix+network.Name)
 	} else if len(r.PutQueries) == 1 {
 		if old := b.Queries.Get(r.PutQueries[0].ID); old != nil {
 			before = old.Request
@@ -60,6 +64,9 @@ func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request)
 		}
 	case r.WriteRecord != nil:
 		note.record(r.WriteRecord, before, millis)
+	case network != nil:
+		after, _ := state.LookUp(l.state.View.Records, &b.Records, view.NetworkPrefix+network.Name)
+		note.network(network, before, after, reply.NetworkIsNew)
 	case r.RevokePerson != "":
 		for _, w := range revocation {
 			note.record(&w, w.Old, millis)
@@ -107,6 +114,19 @@ func (note note) queries(r *control.Request, reply *control.Reply, before []byte
 	}
 	if len(changed) > 0 {
 		note("query.change", differences(before, r.PutQueries[0].Request), changed...)
+	}
+}
+
+func (note note) network(put *control.NetworkPut, before, after []byte, isNew bool) {
+	detail := fmt.Sprintf("version %s, with %d segments", put.Version.Version, put.Version.Segments)
+	switch {
+	case bytes.Equal(before, after):
+	case isNew:
+		note("network.create", detail, put.Name)
+	case put.Version.Version != "":
+		note("network.change", detail, put.Name)
+	default:
+		note("network.delete", "", put.Name)
 	}
 }
 

@@ -48,6 +48,10 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		l.catalog.DeleteQueries(now, b, r.DeleteQueries)
 	case len(r.ReleaseDeleted) > 0:
 		l.catalog.ReleaseDeleted(b, r.ReleaseDeleted)
+	case r.PutNetwork != nil:
+		reply.Network, reply.NetworkIsNew, reply.Failure = l.catalog.PutNetwork(now, b, r.PutNetwork)
+	case r.DeleteNetwork != nil:
+		reply.Failure = l.catalog.DeleteNetwork(b, r.DeleteNetwork)
 	case r.GetRecord != nil:
 		reply.Record, _ = state.LookUp(l.state.View.Records, &b.Records, *r.GetRecord)
 		if reply.Record == nil {
@@ -139,6 +143,17 @@ func (l *leader) stale(b *state.Batch, r *control.Request) bool {
 		present, _ := state.LookUp(l.state.View.Records, &b.Records, w.Key)
 		takesEffect := !w.Swap || bytes.Equal(present, w.Old)
 		return takesEffect && (len(w.Old) == 0 || isUsersRecord(w.Key)) && l.recordChanged(b, w.Key, seen)
+	case r.PutNetwork != nil:
+		key := view.NetworkPrefix + r.PutNetwork.Name
+		record, _ := state.LookUp(l.state.View.Records, &b.Records, key)
+		n, known := view.DecodeNetwork(record)
+		repeats := known && !n.Deleted && n.Newest().Version == r.PutNetwork.Version.Version
+		return !repeats && l.recordChanged(b, key, seen)
+	case r.DeleteNetwork != nil:
+		key := view.NetworkPrefix + r.DeleteNetwork.Name
+		record, _ := state.LookUp(l.state.View.Records, &b.Records, key)
+		n, known := view.DecodeNetwork(record)
+		return known && !n.Deleted && l.recordChanged(b, key, seen)
 	case r.DutyWrite != nil:
 		return slices.ContainsFunc(r.DutyWrite.Records, func(record control.Record) bool { return l.recordChanged(b, record.Key, seen) })
 	case r.RevokePerson != "":

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -86,7 +87,7 @@ func (g *Gateway) putQueries(now node.Now, arrivals []arrival) {
 
 // reserve returns how many of a new query's windows will be kept, and counts their memory.
 func (g *Gateway) reserve(q *view.Query) (capacity int) {
-	capacity = capacityFor(q, g.view.City.Schedule)
+	capacity = q.WindowsKept(limits.GatewayRetentionSeconds, g.view.City.Schedule)
 	// This gateway has less memory than those that were up when the query was accepted. Keeping fewer answers is better than dying.
 	if g.Memory > 0 && g.ringBytes+capacity*entrySize(q) > g.Memory {
 		const fewest = 16

@@ -54,18 +54,10 @@ type missingList struct {
 	lastUse  reading.Second
 }
 
-// capacityFor returns how many windows of a query are kept.
-func capacityFor(q *view.Query, times schedule.Schedule) int {
-	if q.Once {
-		return 1
-	}
-	return (limits.GatewayRetentionSeconds+int(times.Wait(q.Patience)/1000))/q.Refresh + 2
-}
-
 // MemoryFor returns the bytes that a query takes at a gateway, with all the answers that are kept.
 func MemoryFor(q *view.Query, times schedule.Schedule) int {
 	const fixed, perValue = 1200, 64 // of the ring, the indexes and the text of its answers
-	return fixed + len(q.Request) + area.Size(q.Area) + perValue*(len(q.Quantiles)+len(q.Thresholds)) + capacityFor(q, times)*entrySize(q)
+	return fixed + len(q.Request) + area.Size(q.Area) + perValue*(len(q.Quantiles)+len(q.Thresholds)) + q.WindowsKept(limits.GatewayRetentionSeconds, times)*entrySize(q)
 }
 
 func newWindowRing(q Query, times schedule.Schedule, capacity int) *windowRing {

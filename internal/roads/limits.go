@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -19,6 +22,7 @@ const (
 	MaxPieces    = 8_000_000 // a line has one for each vertex after its first, and more where those are over 365 m apart
 	MaxLatitude  = 89        // degrees. Nearer to a pole, the scale of longitude changes within a piece.
 	MaxIDBytes   = 200
+	MaxNameBytes = 300
 
 	maxSquares = 1 << 27 // around all pieces together
 	maxTiles   = 1 << 19
@@ -62,7 +66,15 @@ func (e *extent) add(s *api.Street) error {
 	if len(s.ID) > MaxIDBytes {
 		return fmt.Errorf("has an id of %d bytes, and at most %d are allowed", len(s.ID), MaxIDBytes)
 	}
-	for _, limit := range []float64{s.Properties.LimitMPS, s.Properties.LimitBackMPS} {
+	if p := &s.Properties; max(len(p.Name), len(p.From), len(p.To)) > MaxNameBytes {
+		return fmt.Errorf("has a name, from or to of over %d bytes", MaxNameBytes)
+	}
+	for _, text := range [...]string{s.ID, s.Properties.Name, s.Properties.From, s.Properties.To} {
+		if !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
+			return fmt.Errorf("has the text %q, which is not UTF-8 without control characters", text)
+		}
+	}
+	for _, limit := range []float64{s.Properties.LimitMPS, s.Properties.LimitBackMPS, s.Properties.LimitTruckMPS, s.Properties.LimitBusMPS} {
 		if _, ok := reading.SpeedOf(limit); !ok {
 			return fmt.Errorf("has a limit of %v, which is not from 0 to %v metres a second", limit, reading.MaxSpeed.MPS())
 		}

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"slices"
+	"unsafe"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -18,6 +19,7 @@ import (
 type Options struct {
 	AccuracyM float64 // the standard deviation of the readings' positions, on each axis
 	LeftHand  bool    // traffic keeps left
+	Credit    string  // whom a map of the streets must credit
 }
 
 // A Network is immutable, safe for concurrent use, and shares no memory with the streets that it was made from.
@@ -66,8 +68,13 @@ func sortedByID(features []api.Street) []*api.Street {
 	return byID
 }
 
-// Version is a digest of all that decides a match or a segment's id: the streets' ids, lines, kinds, directions and general limits, the options and the rule.
+// Version is a digest of the streets, the options and the rule. So it names the map's file, and decides every match and every segment's id and name.
 func (n *Network) Version() string { return n.version }
+
+// Bytes is about the memory that the network takes.
+func (n *Network) Bytes() int {
+	return len(n.pieces)*int(unsafe.Sizeof(piece{})) + 4*(len(n.near)+len(n.starts)) + 32*len(n.tiles) + len(n.text) + 9*n.Segments()
+}
 
 // ReachM is a distance from a segment beyond which no reading matches it.
 func (n *Network) ReachM() float64 {
@@ -132,10 +139,19 @@ func digest(byID []*api.Street, o Options) string {
 	}
 	text(ruleName)
 	text(side)
+	text(o.Credit)
 	number(int(o.accuracyCM()))
 	for _, s := range byID {
 		text(s.ID)
-		text(s.Properties.Kind)
+		for _, word := range [...]string{s.Properties.Kind, s.Properties.Name, s.Properties.From, s.Properties.To} {
+			text(word)
+		}
+		number(int(speedOf(s.Properties.LimitTruckMPS)))
+		number(int(speedOf(s.Properties.LimitBusMPS)))
+		number(len(s.Properties.OSMWayIDs))
+		for _, way := range s.Properties.OSMWayIDs {
+			b = binary.LittleEndian.AppendUint64(b, uint64(way))
+		}
 		limits, ways := limitsOf(s)
 		number(ways)
 		for _, limit := range limits[:ways] {

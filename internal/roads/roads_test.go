@@ -272,7 +272,7 @@ func TestSegmentsHaveTheIdsOfStretches(t *testing.T) {
 	}
 }
 
-func TestTheVersionFollowsWhatDecidesAMatch(t *testing.T) {
+func TestTheVersionFollowsWhatIsSavedOfAMap(t *testing.T) {
 	type change func(*api.Street, *Options)
 	version := func(f change) string {
 		features, o := []api.Street{northward("a", "minor", 13.89, 0), northward("b", "motorway", 0, 100)}, Options{AccuracyM: 8}
@@ -284,8 +284,8 @@ func TestTheVersionFollowsWhatDecidesAMatch(t *testing.T) {
 		return n.Version()
 	}
 	first := version(func(*api.Street, *Options) {})
-	if same := version(func(s *api.Street, _ *Options) { s.Properties.Name = "Renamed"; s.Geometry.Coordinates[0][0] += 1e-9 }); same != first {
-		t.Errorf("a name, or a digit that is not saved, changes the version")
+	if same := version(func(s *api.Street, _ *Options) { s.Geometry.Coordinates[0][0] += 1e-9 }); same != first {
+		t.Errorf("a digit that is not saved changes the version")
 	}
 	seen := map[string]bool{first: true}
 	for i, f := range []change{
@@ -297,6 +297,11 @@ func TestTheVersionFollowsWhatDecidesAMatch(t *testing.T) {
 		func(s *api.Street, _ *Options) { s.Properties.OneWay = true },
 		func(s *api.Street, _ *Options) { s.Properties.LimitMPS = 13.9 },
 		func(s *api.Street, _ *Options) { s.Properties.LimitBackMPS = 13.9 },
+		func(s *api.Street, _ *Options) { s.Properties.Name = "Renamed" },
+		func(s *api.Street, _ *Options) { s.Properties.From = "Renamed" },
+		func(s *api.Street, _ *Options) { s.Properties.LimitBusMPS = 13.9 },
+		func(s *api.Street, _ *Options) { s.Properties.OSMWayIDs = []int64{7} },
+		func(_ *api.Street, o *Options) { o.Credit = "the city" },
 		func(_ *api.Street, o *Options) { o.AccuracyM = 8.01 },
 		func(_ *api.Street, o *Options) { o.LeftHand = true },
 	} {
@@ -329,7 +334,7 @@ func TestAVersionKeepsItsMatches(t *testing.T) {
 	for range 100_000 {
 		sum = sum*1_000_003 + uint64(n.Match(point(), reading.Speed(below(5000)), reading.Heading(below(361))))
 	}
-	if got, want := fmt.Sprintf("%s %x", n.Version(), sum), "f30292abfe627ed887c32e15b16a5ba9 16c4e25b1becd354"; got != want {
+	if got, want := fmt.Sprintf("%s %x", n.Version(), sum), "3b72dbb5a524c00b1a0712a824c7a07b 16c4e25b1becd354"; got != want {
 		t.Errorf("the version and its matches are %s, and were %s", got, want)
 	}
 }

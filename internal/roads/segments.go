@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/streets"
 )
 
@@ -23,22 +24,24 @@ type names struct {
 }
 
 func newNames(byID []*api.Street) names {
-	var text strings.Builder
-	n := names{offsets: make([]uint32, 1, len(byID)+1), firsts: make([]Segment, 0, len(byID))}
+	ids := textsOf(len(byID), func(i int) string { return byID[i].ID })
+	n := names{text: ids.Text, offsets: ids.Offsets, firsts: make([]Segment, 0, len(byID))}
 	for _, s := range byID {
-		text.WriteString(s.ID)
-		n.offsets, n.firsts = append(n.offsets, uint32(text.Len())), append(n.firsts, Segment(len(n.compass)))
-		var ends [2]streets.Point
-		ends[0][0], ends[0][1] = pointOf(s.Geometry.Coordinates[0]).Degrees()
-		ends[1][0], ends[1][1] = pointOf(streets.Line(s.Geometry.Coordinates).End()).Degrees()
-		ahead := uint8(slices.Index(compassPoints, streets.Line(ends[:]).Compass()))
-		n.compass = append(n.compass, ahead)
-		if !s.Properties.OneWay {
-			n.compass = append(n.compass, (ahead+2)%4)
-		}
+		n.addStreet(pointOf(s.Geometry.Coordinates[0]), pointOf(streets.Line(s.Geometry.Coordinates).End()), s.Properties.OneWay)
 	}
-	n.text = strings.Clone(text.String()) // without the builder's spare room
 	return n
+}
+
+// addStreet numbers the segments of the next street.
+func (n *names) addStreet(start, end grid.Point, oneWay bool) {
+	var ends [2]streets.Point
+	ends[0][0], ends[0][1] = start.Degrees()
+	ends[1][0], ends[1][1] = end.Degrees()
+	ahead := uint8(slices.Index(compassPoints, streets.Line(ends[:]).Compass()))
+	n.firsts, n.compass = append(n.firsts, Segment(len(n.compass))), append(n.compass, ahead)
+	if !oneWay {
+		n.compass = append(n.compass, (ahead+2)%4)
+	}
 }
 
 func (n *names) streetID(street int) string { return n.text[n.offsets[street]:n.offsets[street+1]] }

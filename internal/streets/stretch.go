@@ -29,17 +29,7 @@ func Stretches(streets []api.Street, classes ...string) (all []Stretch) {
 	for _, s := range streets {
 		p := s.Properties
 		add := func(line Line, from, to string, limit float64) {
-			name := cmp.Or(p.Name, "Unnamed road") + " " + line.Compass()
-			switch {
-			case from != "" && from == to:
-				name += ", at " + from
-			case from != "" && to != "":
-				name += fmt.Sprintf(", %s to %s", from, to)
-			case from != "":
-				name += ", from " + from
-			case to != "":
-				name += ", to " + to
-			}
+			name := string(AppendName(nil, cmp.Or(p.Name, Unnamed), line.Compass(), from, to))
 			all = append(all, Stretch{
 				ID: s.ID + "-" + line.Compass(), Name: name, Line: line, Kind: p.Kind, LimitMPS: limitFor(classes, p, limit),
 				Corridor: Corridor{Parts: []Line{line}, WidthM: widths[rank(p.Kind)]}, street: s.ID,
@@ -51,6 +41,25 @@ func Stretches(streets []api.Street, classes ...string) (all []Stretch) {
 		}
 	}
 	return all
+}
+
+// Unnamed stands for the name of a street that has none.
+const Unnamed = "Unnamed road"
+
+// AppendName adds what people call one direction of a street, which runs from one crossing street to another. Those may be unknown.
+func AppendName(b []byte, street, compass, from, to string) []byte {
+	b = append(append(append(b, street...), ' '), compass...)
+	switch {
+	case from != "" && from == to:
+		return append(append(b, ", at "...), from...)
+	case from != "" && to != "":
+		return append(append(append(append(b, ", "...), from...), " to "...), to...)
+	case from != "":
+		return append(append(b, ", from "...), from...)
+	case to != "":
+		return append(append(b, ", to "...), to...)
+	}
+	return b
 }
 
 // limitFor returns the speed above which vehicles of any of some classes are speeding, given the general limit. It is 0 if that is not known.

@@ -130,6 +130,10 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint
 		return control.PutResult{Failure: control.ErrOverLimit.WithDetail("token %q is at its limit: query_cost is %d, its queries cost %d, and this one costs %d",
 			q.Owner, quota.limit, quota.spent, q.Cost)}
 	}
+	created, refusal := c.admitOnNetwork(b, &q, created)
+	if refusal != nil {
+		return control.PutResult{Failure: refusal}
+	}
 	if refusal := cmp.Or(c.rules.checkKept(b, old, &q), c.room.refusal(now, b, &q)); refusal != nil {
 		return control.PutResult{Failure: refusal}
 	}

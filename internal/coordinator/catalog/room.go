@@ -48,6 +48,7 @@ type roomKeeper struct {
 
 	batch         *state.Batch // the newest that a query was offered to
 	gatewayMemory int          // the least that any gateway had when it began
+	tables        int          // what the queries on networks then took there, besides their Kept
 	storedBytes   int          // what the coordinator with least memory could then hold, since any may lead
 
 	layout int64
@@ -101,20 +102,27 @@ func (k *roomKeeper) uncounted(now node.Now, key uint64) int {
 
 // refusal returns why there is no room for a query, or nil.
 func (k *roomKeeper) refusal(now node.Now, b *state.Batch, q *view.Query) *control.Failure {
-	var newest int64
-	for id := range k.View.Layouts {
-		newest = max(newest, id)
-	}
-	refusal := k.refusalBySize(b, q)
-	for _, t := range k.territoriesOf(q, newest) {
-		if refusal == nil {
-			refusal = k.refusalByPair(now, t, q)
-		}
+	refusal := k.refusalBySize(now, b, q)
+	if refusal == nil {
+		refusal = k.refusalByMergers(now, q)
 	}
 	if refusal != nil {
 		refusal.Detail += withDeleted(b)
 	}
 	return refusal
+}
+
+func (k *roomKeeper) refusalByMergers(now node.Now, q *view.Query) *control.Failure {
+	var newest int64
+	for id := range k.View.Layouts {
+		newest = max(newest, id)
+	}
+	for _, t := range k.territoriesOf(q, newest) {
+		if refusal := k.refusalByPair(now, t, q); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
 }
 
 // refusalByPair goes by the memory of the smaller merger, even while that is away, since both must hold the query.
@@ -156,27 +164,46 @@ func CheckFit(queries *querylog.Log, memory int) error {
 	return nil
 }
 
-// refusalBySize goes by the gateway with least memory, even while that is away, since every gateway keeps every query's answers.
-func (k *roomKeeper) refusalBySize(b *state.Batch, q *view.Query) *control.Failure {
-	if k.batch != b {
-		k.batch = b
-		k.gatewayMemory, k.storedBytes = math.MaxInt, maxStoredBytes
-		for _, m := range k.Registry.Central {
-			if m.Role == view.Coordinator && m.CoordinatorMemory > 0 {
-				k.storedBytes = min(k.storedBytes, m.CoordinatorMemory/storedShare)
-			}
-			if m.GatewayMemory > 0 {
-				k.gatewayMemory = min(k.gatewayMemory, m.GatewayMemory)
-			}
+// measure finds out, once for each batch, what the gateways and coordinators have room for. Either may be away, since each holds every query.
+func (k *roomKeeper) measure(now node.Now, b *state.Batch) {
+	if k.batch == b {
+		return
+	}
+	k.batch = b
+	k.gatewayMemory, k.storedBytes = math.MaxInt, maxStoredBytes
+	for _, m := range k.Registry.Central {
+		if m.Role == view.Coordinator && m.CoordinatorMemory > 0 {
+			k.storedBytes = min(k.storedBytes, m.CoordinatorMemory/storedShare)
+		}
+		if m.GatewayMemory > 0 {
+			k.gatewayMemory = min(k.gatewayMemory, m.GatewayMemory)
 		}
 	}
+	k.tables = 0
+	if queries := b.Queries.OnNetworks(); len(queries) > 0 {
+		k.tables = k.tableBytes(now, k.networksAfter(b), queries)
+	}
+}
+
+// refusalBySize goes by the gateway and the coordinator with least memory.
+func (k *roomKeeper) refusalBySize(now node.Now, b *state.Batch, q *view.Query) *control.Failure {
+	k.measure(now, b)
 	used := b.Queries.Usage
 	if used.Bytes+control.Size(q) > limits.RoomFor(control.Size(q), k.storedBytes) {
 		return control.ErrOverLimit.WithDetail("the coordinators are short of room: the queries take %.0f MB. An area with fewer vertices needs less", float64(used.Bytes)/megabyte)
 	}
-	if free := limits.RoomFor(q.Kept, k.gatewayMemory) - used.Kept; q.Kept > free {
+	kept, tables := q.Kept, k.tables
+	if q.Network != "" {
+		networks, others := k.networksAfter(b), slices.DeleteFunc(b.Queries.OnNetworks(), func(other *view.Query) bool { return other.ID == q.ID })
+		asMade := *q
+		asMade.Created = networks[q.Network].Newest().CreatedMS
+		tables = k.tableBytes(now, networks, others)
+		kept += k.tableBytes(now, networks, append(others, &asMade)) - tables
+		k.batch = nil // Its tables count for the next query, if it is accepted.
+	}
+	if free := limits.RoomFor(kept, k.gatewayMemory) - used.Kept - tables; kept > free {
 		return control.ErrOverLimit.WithDetail("the gateways are short of memory: this query and its answers need %.2f MB, and %.2f MB are left for one of its size. "+
-			"Fewer quantiles, a shorter patience_s or a longer refresh_s need less", float64(q.Kept)/megabyte, float64(max(0, free))/megabyte)
+			"Fewer quantiles, a shorter patience_s or a longer refresh_s need less", float64(kept)/megabyte, float64(max(0, free))/megabyte)
 	}
 	return nil
 }
@@ -201,8 +228,11 @@ func (k *roomKeeper) refusalBy(now node.Now, room *wire.MergerRoom, q *view.Quer
 // territoriesOf returns the territories of a layout that hold vertices of a query's area.
 func (k *roomKeeper) territoriesOf(q *view.Query, layout int64) (reached []*view.Territory) {
 	const samples = 16 // of each outline
-	if all := k.View.Layouts[layout].Territories; len(all) == 1 {
-		return []*view.Territory{&all[0]}
+	if all := k.View.Layouts[layout].Territories; len(all) == 1 || q.Network != "" {
+		for i := range all {
+			reached = append(reached, &all[i])
+		}
+		return reached
 	}
 	if k.byHome == nil || k.layout != layout {
 		k.layout = layout

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 func TestNoMoreIsAcceptedThanFitsInTheMessageWithAWholeView(t *testing.T) {
@@ -43,7 +44,7 @@ func TestQueriesThatDoNotCompressFitInEtcdsQuotaThreeTimes(t *testing.T) {
 	stored, _ := state.Load(nil)
 	b, body := stored.NewBatch(), make([]byte, 1<<20)
 	for i := range quota / len(body) {
-		if q := (&view.Query{ID: fmt.Sprint(i), Request: body}); k.refusalBySize(b, q) == nil {
+		if q := (&view.Query{ID: fmt.Sprint(i), Request: body}); k.refusalBySize(node.Now{}, b, q) == nil {
 			b.Queries.Put(q)
 		}
 	}
@@ -60,7 +61,7 @@ func TestQueriesFitTheCoordinatorWithLeastMemory(t *testing.T) {
 	stored, _ := state.Load(nil)
 	b, body := stored.NewBatch(), make([]byte, 1<<20)
 	for i := range memory / len(body) {
-		if q := (&view.Query{ID: fmt.Sprint(i), Request: body}); k.refusalBySize(b, q) == nil {
+		if q := (&view.Query{ID: fmt.Sprint(i), Request: body}); k.refusalBySize(node.Now{}, b, q) == nil {
 			b.Queries.Put(q)
 		}
 	}

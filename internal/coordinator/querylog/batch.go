@@ -22,6 +22,8 @@ type Batch struct {
 	dropped  map[string]bool // before those are put
 	costs    map[string]int  // how each owner's total changes
 
+	onNetworks []string // the ids of such queries that have been put
+
 	rewrites []rewrite
 	appended []*segment
 }
@@ -50,6 +52,18 @@ func (b *Batch) Peek(id string) *view.Query {
 	return b.log.Peek(id)
 }
 
+// OnNetworks returns the queries that have a Network, with the rows of deleted ones, in order of id. They may lack their text.
+func (b *Batch) OnNetworks() (queries []*view.Query) {
+	ids := slices.Concat(b.log.onNetworks, b.onNetworks)
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if q := b.Peek(id); q != nil && q.Network != "" {
+			queries = append(queries, q)
+		}
+	}
+	return queries
+}
+
 // CostOf returns the total cost of a token's queries.
 func (b *Batch) CostOf(owner string) int { return b.log.costs[owner] + b.costs[owner] }
 
@@ -58,6 +72,9 @@ func (b *Batch) Put(q *view.Query) {
 	b.discount(q.ID)
 	b.count(summarize(q, control.Size(q)), 1)
 	b.put[q.ID] = q
+	if q.Network != "" {
+		b.onNetworks = append(b.onNetworks, q.ID)
+	}
 }
 
 // Drop removes a query.

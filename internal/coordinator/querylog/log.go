@@ -11,6 +11,7 @@ package querylog
 import (
 	"iter"
 	"maps"
+	"slices"
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -26,6 +27,7 @@ type Log struct {
 	costs       map[string]int // by owner
 	once        map[string]Dates
 	unconfirmed map[string]Dates
+	onNetworks  []string // the ids of those queries, and of their deleted rows
 
 	horizon    int64 // the tombstones up to this revision are dead
 	tombstones int   // how many are not
@@ -133,6 +135,11 @@ func (l *Log) count(q summary, times int) {
 	l.usage.add(q, times)
 	if l.costs[q.owner] += times * q.cost; l.costs[q.owner] == 0 {
 		delete(l.costs, q.owner)
+	}
+	if q.onNetwork && times < 0 {
+		l.onNetworks = slices.DeleteFunc(l.onNetworks, func(id string) bool { return id == q.id })
+	} else if q.onNetwork {
+		l.onNetworks = append(l.onNetworks, q.id)
 	}
 	if times < 0 {
 		delete(l.once, q.id)

@@ -53,14 +53,15 @@ type summary struct {
 	id, owner                string
 	size, kept, cost         int
 	once, confirmed, deleted bool
+	onNetwork                bool
 	dates                    Dates
 }
 
 func summarize(q *view.Query, size int) summary {
 	if view.IsDeletedRow(q.ID) { // Its owner may spend its cost again at once.
-		return summary{id: q.ID, size: size, kept: q.Kept, confirmed: true, deleted: true}
+		return summary{id: q.ID, size: size, kept: q.Kept, confirmed: true, deleted: true, onNetwork: q.Network != ""}
 	}
-	return summary{id: q.ID, owner: q.Owner, size: size, kept: q.Kept, cost: q.Cost, once: q.Once, confirmed: q.Confirmed, dates: Dates{q.Created, q.Patience, q.FirstEnd}}
+	return summary{id: q.ID, owner: q.Owner, size: size, kept: q.Kept, cost: q.Cost, once: q.Once, confirmed: q.Confirmed, onNetwork: q.Network != "", dates: Dates{q.Created, q.Patience, q.FirstEnd}}
 }
 
 // A place is where an entry is.

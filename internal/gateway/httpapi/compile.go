@@ -61,10 +61,15 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	if err != nil {
 		return view.Query{}, err
 	}
-	if q.Area, err = joined(q.Area, areaField); err != nil {
-		return view.Query{}, err
+	var shape area.Area
+	var lines area.Lines
+	if q.Network != "" {
+		shape, err = cityArea(q, c)
+	} else if q.Area.Type == "" {
+		err = invalid(areaField, "give an area, or a network")
+	} else if q.Area, err = joined(q.Area, areaField); err == nil {
+		shape, lines, err = areaOf(q, areaField)
 	}
-	shape, lines, err := areaOf(q, areaField)
 	if err != nil {
 		return view.Query{}, err
 	}
@@ -98,7 +103,7 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	compiled := view.Query{
 		ID: id, Name: q.Name, Request: request,
 		Spec: view.Spec{
-			Area: shape, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon, Delay: delay, NoHistory: q.History != nil,
+			Area: shape, Network: q.Network, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon, Delay: delay, NoHistory: q.History != nil,
 			Patience: int64(math.Round(*q.PatienceS * 1000)), Filter: reading.Filter{MinSpeed: minSpeedOf(q.MinSpeedMPS)}, MinCount: q.MinCount,
 		},
 	}
@@ -163,6 +168,24 @@ func minSpeedOf(mps float64) reading.Speed {
 	return speed
 }
 
+// cityArea returns the area of a query on a network. It refuses the fields that each segment has for itself.
+func cityArea(q api.Query, c *city.City) (area.Area, error) {
+	for _, field := range []struct {
+		name  string
+		given bool
+	}{
+		{"area", q.Area.Type != ""}, {"width_m", q.WidthM != 0}, {"limit_mps", q.LimitMPS != 0},
+		{"direction", q.Direction != ""}, {"heading_deg", q.HeadingDeg != nil}, {"mixed_with", q.MixedWith != ""},
+	} {
+		if field.given {
+			return nil, invalid("body."+field.name, "a query on a network has none, since each segment has its own line, direction and limit")
+		}
+	}
+	box := c.Grid.Box.Degrees()
+	whole := api.Box(box[0], box[1], box[2], box[3])
+	return area.FromGeoJSON(whole.Type, whole.Coordinates)
+}
+
 // areaOf returns a query's area and, if that is a corridor, its centre lines.
 func areaOf(q api.Query, field string) (shape area.Area, lines area.Lines, err error) {
 	switch corridor := q.Area.IsLine(); {
@@ -185,6 +208,9 @@ func areaOf(q api.Query, field string) (shape area.Area, lines area.Lines, err e
 
 // canonical writes a query so that two bodies that mean the same, however they are spaced or their numbers spelt, are equal.
 func canonical(q api.Query) (text []byte, err error) {
+	if q.Network != "" {
+		return json.Marshal(q)
+	}
 	var coordinates any
 	if err = json.Unmarshal(q.Area.Coordinates, &coordinates); err != nil {
 		return nil, err

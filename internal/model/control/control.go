@@ -62,6 +62,9 @@ type Request struct {
 
 	ReleaseDeleted []string `cbor:",omitempty"` // the ids of rows; see view.Deleted
 
+	PutNetwork    *NetworkPut `cbor:",omitempty"`
+	DeleteNetwork *NetworkPut `cbor:",omitempty"` // without a version
+
 	GetRecord   *string      `cbor:",omitempty"`
 	WriteRecord *RecordWrite `cbor:",omitempty"`
 	DutyWrite   *DutyWrite   `cbor:",omitempty"`
@@ -98,7 +101,8 @@ type Request struct {
 
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
-	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || len(r.ReleaseDeleted) > 0 || r.WriteRecord != nil || r.DutyWrite != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Audit != nil ||
+	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || len(r.ReleaseDeleted) > 0 || r.PutNetwork != nil || r.DeleteNetwork != nil ||
+		r.WriteRecord != nil || r.DutyWrite != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Audit != nil ||
 		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.ChangeCoordinators != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.Succession != nil || r.SkipKeys || r.MasksAgreed != 0
 }
 
@@ -112,6 +116,13 @@ type QueryRef struct {
 // Names reports whether the query that now has the id, if any, is the one that is meant.
 func (r QueryRef) Names(q *view.Query) bool {
 	return q != nil && q.FirstKey() <= r.Key && r.Key <= q.Key
+}
+
+// A NetworkPut names a network, who changes it, and its new version, which the leader dates.
+type NetworkPut struct {
+	Name, Owner string
+	Administers bool // the owner may change other tokens' networks
+	Version     view.NetworkVersion
 }
 
 // A RecordWrite sets a record, or deletes it if Value is empty.
@@ -152,6 +163,9 @@ type Reply struct {
 	Status  *api.ClusterStatus `cbor:",omitempty"`
 	Plan    *api.Plan          `cbor:",omitempty"`
 
+	Network      *view.Network `cbor:",omitempty"` // with PutNetwork
+	NetworkIsNew bool          `cbor:",omitempty"`
+
 	AuditDropped  int64 `cbor:",omitempty"` // see ReadAudit
 	StationTimeMS int64 `cbor:",omitempty"` // with Status: the cluster's time, if the stations' clocks back it or the store shows that they did
 	PassedTimeMS  int64 `cbor:",omitempty"` // or else a time that has surely passed, perhaps long ago
@@ -167,6 +181,7 @@ type Failure struct {
 var (
 	ErrInvalid     = &Failure{http.StatusUnprocessableEntity, "invalid"}
 	ErrRevoked     = &Failure{http.StatusUnauthorized, "the token has been revoked"}
+	ErrForbidden   = &Failure{http.StatusForbidden, "forbidden"}
 	ErrNotFound    = &Failure{http.StatusNotFound, "not found"}
 	ErrConflict    = &Failure{http.StatusConflict, "conflict"}
 	ErrOverLimit   = &Failure{http.StatusTooManyRequests, "over a limit"}

@@ -45,9 +45,12 @@ func (c *coder) query(q *view.Query) {
 	if changed {
 		c.change(q.Changed)
 	}
-	if c.reading && len(c.data) > 0 || q.Continues.Key != 0 {
+	if c.reading && len(c.data) > 0 || q.Continues.Key != 0 || q.Network != "" {
 		number(c, &q.Continues.Key)
 		number(c, &q.Continues.Since)
+	}
+	if c.reading && len(c.data) > 0 || q.Network != "" {
+		c.string(&q.Network)
 	}
 }
 

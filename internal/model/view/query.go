@@ -7,13 +7,18 @@ import (
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // A Spec is what a query means: which readings it counts, in which windows, and what its answers say of them. It is immutable.
 type Spec struct {
 	// Parts, then rings (the outline first, holes after), then vertices, without the closing one.
 	// A point is in the area when it is in any part.
-	Area      [][][]grid.Point
+	Area [][][]grid.Point
+	// Network names the road network for whose every segment the query has an answer. Area is then the city's box.
+	// Without Thresholds, each segment has its own limit as one, if that is known (roads.Map.Limit).
+	Network string `cbor:",omitempty"`
+
 	Quantiles []float64
 	Window    int            // seconds
 	Refresh   int            // seconds
@@ -48,6 +53,14 @@ func (s *Spec) NeedsHeading() bool { return s.Filter.NeedsHeading() || len(s.Cou
 
 // KeepsHistory reports whether the query's readings are summed in bins.
 func (s *Spec) KeepsHistory() bool { return !s.Once && !s.NoHistory }
+
+// WindowsKept returns how many of the query's windows a gateway keeps, so that it has each for some seconds after its patience has ended.
+func (s *Spec) WindowsKept(seconds int, times schedule.Schedule) int {
+	if s.Once {
+		return 1
+	}
+	return (seconds+int(times.Wait(s.Patience)/1000))/s.Refresh + 2
+}
 
 // Steps are the numbers of seconds, besides one, that a merger can count together. Shorter ones would save too little.
 var Steps = [...]reading.Second{MaxStep, 30, 20, 15, 10, 5}

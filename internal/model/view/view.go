@@ -33,6 +33,8 @@ type View struct {
 	Deliveries map[city.StationID]Delivery // those that differ from UsualDelivery
 	Records    map[string][]byte           // whatever else is durable, such as alert rules, by "kind/id"
 
+	Networks map[string]Network // by name, as the records have them; it is replaced, and never changed
+
 	Distant Directory // of the groups that a station has looked up
 	Banned  []string  // in a partial view, which may lack their rows: all stations that are banned
 }
@@ -185,6 +187,7 @@ func (v *View) Apply(u *Update) error {
 	apply(&v.Plan, &u.Plan, snapshot)
 	apply(&v.Deliveries, &u.Deliveries, snapshot)
 	apply(&v.Records, &u.Records, snapshot)
+	v.applyNetworks(&u.Records)
 	v.Revision, v.Banned = u.Revision, u.Banned
 	v.LastKey = max(v.LastKey, u.LastKey)
 	return nil

@@ -1,0 +1,180 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	maxNetworks       = 64 // with the deleted ones, of which the oldest gives way
+	maxNetworkQueries = 64
+	// A row has so many versions. An older one is forgotten only once no window or bin can need it.
+	maxVersions = 64
+
+	// A new version comes into force after this long, and a second more for so many segments. By then the nodes have loaded it.
+	leastNotice       = 3
+	segmentsPerSecond = 50_000
+)
+
+// networksAfter returns the networks as they will be once b is committed.
+func (k *roomKeeper) networksAfter(b *state.Batch) map[string]view.Network {
+	networks := map[string]view.Network{}
+	maps.Copy(networks, k.View.Networks)
+	for key, record := range b.Records.Put {
+		if name, isNetwork := view.NetworkOfKey(key); isNetwork {
+			networks[name], _ = view.DecodeNetwork(record)
+		}
+	}
+	for _, key := range b.Records.Drop {
+		if name, isNetwork := view.NetworkOfKey(key); isNetwork && b.Records.Put[key] == nil {
+			delete(networks, name)
+		}
+	}
+	return networks
+}
+
+// PutNetwork makes a network, or gives it a new version, whose map is in the store already. Repeating that changes nothing.
+func (c *Catalog) PutNetwork(now node.Now, b *state.Batch, put *control.NetworkPut) (_ *view.Network, isNew bool, _ *control.Failure) {
+	networks := c.room.networksAfter(b)
+	n, known := networks[put.Name]
+	isNew = !known || n.Deleted
+	switch {
+	case !isNew && n.Newest().Version == put.Version.Version:
+		return &n, false, nil
+	case !isNew && n.Owner != put.Owner && !put.Administers:
+		return nil, false, notOwner(n)
+	case isNew:
+		n.Name, n.Owner, n.Deleted = put.Name, put.Owner, false
+	}
+	millis, timeKnown := c.StationTime(now)
+	if !timeKnown {
+		return nil, false, control.ErrUnavailable.WithDetail("no station has confirmed the time yet, and a network's version is dated by it")
+	}
+	v, users := put.Version, queriesOn(b, put.Name)
+	v.CreatedMS = millis
+	for _, q := range b.Queries.OnNetworks() { // No query that exists may seem to be newer than this version.
+		v.CreatedMS = max(v.CreatedMS, q.FirstCreated()+1)
+	}
+	v.Since = reading.SecondOf(v.CreatedMS) + leastNotice + reading.Second(v.Segments/segmentsPerSecond)
+	if known {
+		v.Since = max(v.Since, n.Newest().Since)
+	}
+	if len(n.Versions) == maxVersions {
+		if len(users) > 0 && n.Versions[1].Since >= c.City.Schedule.Retained(reading.SecondOf(millis)) {
+			return nil, false, control.ErrOverLimit.WithDetail("network %q has had %d versions within the cluster's retention; try again later", n.Name, maxVersions)
+		}
+		n.Versions = n.Versions[1:]
+	}
+	n.Versions = append(slices.Clip(n.Versions), v)
+	networks[n.Name] = n
+	if refusal := cmp.Or(c.room.refusalOfVersion(now, b, networks, n), makeRoomForNetwork(b, networks)); refusal != nil {
+		return nil, false, refusal
+	}
+	state.Put(&b.Records, view.NetworkPrefix+n.Name, n.Encode())
+	return &n, isNew, nil
+}
+
+func notOwner(n view.Network) *control.Failure {
+	return control.ErrForbidden.WithDetail("network %q was made with another token, so this needs the right to administer", n.Name)
+}
+
+// makeRoomForNetwork drops the row of a deleted network, if there are too many with the new one.
+func makeRoomForNetwork(b *state.Batch, networks map[string]view.Network) *control.Failure {
+	if len(networks) <= maxNetworks {
+		return nil
+	}
+	unneeded := slices.DeleteFunc(slices.Sorted(maps.Keys(networks)), func(name string) bool {
+		return !networks[name].Deleted || slices.ContainsFunc(b.Queries.OnNetworks(), func(q *view.Query) bool { return q.Network == name })
+	})
+	if len(unneeded) == 0 {
+		return control.ErrOverLimit.WithDetail("the cluster has %d networks already", maxNetworks)
+	}
+	state.Drop(&b.Records, view.NetworkPrefix+unneeded[0])
+	return nil
+}
+
+// DeleteNetwork deletes a network that no query is on.
+func (c *Catalog) DeleteNetwork(b *state.Batch, put *control.NetworkPut) *control.Failure {
+	n, known := c.room.networksAfter(b)[put.Name]
+	switch users := queriesOn(b, put.Name); {
+	case !known || n.Deleted:
+		return nil
+	case n.Owner != put.Owner && !put.Administers:
+		return notOwner(n)
+	case len(users) > 0:
+		return control.ErrConflict.WithDetail("query %q is on network %q; delete that first", users[0].ID, n.Name)
+	}
+	n.Deleted = true
+	state.Put(&b.Records, view.NetworkPrefix+n.Name, n.Encode())
+	return nil
+}
+
+// queriesOn returns the queries on a network that are not deleted, in order of id.
+func queriesOn(b *state.Batch, network string) []*view.Query {
+	return slices.DeleteFunc(b.Queries.OnNetworks(), func(q *view.Query) bool { return q.Network != network || view.IsDeletedRow(q.ID) })
+}
+
+// admitOnNetwork refuses a query whose network does not exist, and otherwise gives it that network's estimate of memory.
+// It returns the time at which the query counts as made, which is not before the version that it gets.
+func (c *Catalog) admitOnNetwork(b *state.Batch, q *view.Query, created int64) (int64, *control.Failure) {
+	if q.Network == "" {
+		return created, nil
+	}
+	n, known := c.room.networksAfter(b)[q.Network]
+	if !known || n.Deleted {
+		return 0, control.ErrInvalid.WithDetail("network: there is no network %q", q.Network)
+	}
+	if others := b.Queries.OnNetworks(); q.Changed == nil && len(others) >= maxNetworkQueries {
+		return 0, control.ErrOverLimit.WithDetail("the cluster has %d queries on networks already%s", maxNetworkQueries, withDeleted(b))
+	}
+	q.Memory = n.Newest().MergerBytes(&q.Spec)
+	return max(created, n.Newest().CreatedMS), nil
+}
+
+// tableBytes returns what some queries' tables and maps take at each gateway. It is not in their Kept, since it changes with their networks.
+func (k *roomKeeper) tableBytes(now node.Now, networks map[string]view.Network, queries []*view.Query) (bytes int) {
+	mapBytes := map[string]int{}
+	for _, q := range queries {
+		if view.IsDeletedRow(q.ID) {
+			continue
+		}
+		table, kept := 0, reading.SecondOf(k.Clock.Millis(now))-limits.GatewayRetentionSeconds
+		for _, v := range networks[q.Network].From(q, kept-reading.Second(q.Window)-q.Delay) {
+			table, mapBytes[v.Version] = max(table, v.TableBytes(&q.Spec)), v.MapBytes
+		}
+		bytes += table * q.WindowsKept(limits.GatewayRetentionSeconds, k.City.Schedule)
+	}
+	for _, b := range mapBytes {
+		bytes += b
+	}
+	return bytes
+}
+
+// refusalOfVersion returns why there is no room for a network's newest version beside the others, or nil.
+func (k *roomKeeper) refusalOfVersion(now node.Now, b *state.Batch, networks map[string]view.Network, n view.Network) *control.Failure {
+	users := queriesOn(b, n.Name)
+	if len(users) == 0 {
+		return nil
+	}
+	k.measure(now, b)
+	if needed, free := k.tableBytes(now, networks, b.Queries.OnNetworks()), k.gatewayMemory-b.Queries.Usage.Kept; needed > free {
+		return control.ErrOverLimit.WithDetail("the gateways are short of memory: with this map the networks' answers need %.0f MB, and %.0f MB are left. "+
+			"A smaller map, or a longer refresh_s in its queries, needs less", float64(needed)/megabyte, float64(max(0, free))/megabyte)
+	}
+	beside := view.Query{Spec: view.Spec{Network: n.Name}}
+	for _, q := range users {
+		beside.Memory += n.Newest().MergerBytes(&q.Spec)
+	}
+	if refusal := k.refusalByMergers(now, &beside); refusal != nil {
+		return refusal.WithDetail("the new map must fill beside the running one, as one more query, and %s", refusal.Detail)
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+package roads
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/search"
+	"github.com/gridline/gridline/internal/streets"
+)
+
+// A Map is one version of a network's streets: their lines, names and limits. It has them in columns, with no pointer for each.
+// It is immutable, and safe for concurrent use.
+type Map struct {
+	names
+	file     mapFile
+	streetOf []int32    // by segment
+	bounds   []grid.Box // by street
+
+	folded func() foldedTexts // for searches
+}
+
+type foldedTexts struct{ ids, words texts }
+
+func newMap(f mapFile) *Map {
+	m := &Map{file: f, bounds: make([]grid.Box, len(f.Kinds))}
+	m.text, m.offsets = f.IDs.Text, f.IDs.Offsets
+	for street := range f.Kinds {
+		first, end := f.Lines[street], f.Lines[street+1]
+		m.addStreet(f.point(first), f.point(end-1), f.OneWay[street])
+		for len(m.streetOf) < m.Segments() {
+			m.streetOf = append(m.streetOf, int32(street))
+		}
+		box := grid.Box{Min: f.point(first), Max: f.point(first)}
+		for i := first + 1; i < end; i++ {
+			box = box.Union(grid.Box{Min: f.point(i), Max: f.point(i)})
+		}
+		m.bounds[street] = box
+	}
+	m.folded = sync.OnceValue(func() foldedTexts { return foldedTexts{f.IDs.mapped(search.Fold), f.Words.mapped(search.Fold)} })
+	return m
+}
+
+// Version is that of the network.
+func (m *Map) Version() string { return m.file.Version }
+
+// Options are those of the network.
+func (m *Map) Options() Options { return m.file.Options }
+
+// Matcher makes the network, which takes about 5 s for a million segments.
+func (m *Map) Matcher() (*Network, error) { return New(m.Streets(), m.file.Options) }
+
+// Bytes is about the memory that the map takes, once it has been searched.
+func (m *Map) Bytes() int {
+	const perStreet, perSegment = 64, 5
+	f := &m.file
+	return 2*(len(f.IDs.Text)+len(f.Words.Text)+4*len(f.Words.Offsets)) + perStreet*len(f.Kinds) + perSegment*m.Segments() + 8*(len(f.X)+len(f.Ways))
+}
+
+// Streets returns the streets in order of id, with their numbers as the rule rounds them.
+func (m *Map) Streets() []api.Street {
+	all, points := make([]api.Street, len(m.file.Kinds)), make([]streets.Point, 0, len(m.file.X))
+	for i := range all {
+		all[i] = m.street(i, points[len(points):])
+		points = points[:len(points)+len(all[i].Geometry.Coordinates)]
+	}
+	return all
+}
+
+// StreetOf returns a segment's street.
+func (m *Map) StreetOf(s Segment) api.Street { return m.street(int(m.streetOf[s]), nil) }
+
+// street appends the street's line to some points.
+func (m *Map) street(i int, line []streets.Point) api.Street {
+	f := &m.file
+	for v := f.Lines[i]; v < f.Lines[i+1]; v++ {
+		lon, lat := f.point(v).Degrees()
+		line = append(line, streets.Point{lon, lat})
+	}
+	s := api.Street{Type: "Feature", ID: f.IDs.at(uint32(i)), Geometry: api.StreetLine{Type: "LineString", Coordinates: slices.Clip(line)}}
+	s.Properties = api.StreetProperties{
+		Name: f.Words.at(f.Name[i]), From: f.Words.at(f.From[i]), To: f.Words.at(f.To[i]), Kind: streets.Kinds[f.Kinds[i]], OneWay: f.OneWay[i],
+		LimitMPS: f.Limit[i].MPS(), LimitBackMPS: f.LimitBack[i].MPS(), LimitTruckMPS: f.LimitTruck[i].MPS(), LimitBusMPS: f.LimitBus[i].MPS(),
+	}
+	if first, end := f.WayOffsets[i], f.WayOffsets[i+1]; first < end {
+		s.Properties.OSMWayIDs = f.Ways[first:end:end]
+	}
+	return s
+}
+
+// Backward reports whether a segment runs against its street's line.
+func (m *Map) Backward(s Segment) bool { return s > 0 && m.streetOf[s-1] == m.streetOf[s] }
+
+// Line returns a segment's line, as its traffic goes.
+func (m *Map) Line(s Segment) streets.Line {
+	line := streets.Line(m.StreetOf(s).Geometry.Coordinates)
+	if m.Backward(s) {
+		slices.Reverse(line)
+	}
+	return line
+}
+
+// Bounds returns the box around a segment's line.
+func (m *Map) Bounds(s Segment) grid.Box { return m.bounds[m.streetOf[s]] }
+
+// Kind returns the place of a segment's kind in streets.Kinds.
+func (m *Map) Kind(s Segment) int { return int(m.file.Kinds[m.streetOf[s]]) }
+
+// Limit returns the speed above which vehicles of any of some classes are speeding on a segment, or 0 if that is not known.
+// A query on the network that has no thresholds of its own has this one.
+func (m *Map) Limit(s Segment, classes reading.Classes) reading.Speed {
+	f, street := &m.file, m.streetOf[s]
+	general := f.Limit[street]
+	if m.Backward(s) {
+		general = f.LimitBack[street]
+	}
+	truck, bus := f.LimitTruck[street], f.LimitBus[street]
+	switch classes {
+	case onlyTrucks:
+		bus = truck
+	case onlyBuses:
+		truck = bus
+	case onlyTrucks | onlyBuses:
+	default:
+		return general
+	}
+	if truck == 0 || bus == 0 {
+		return general
+	}
+	return max(truck, bus)
+}
+
+var onlyTrucks, onlyBuses = reading.Classes(0).With(reading.Truck), reading.Classes(0).With(reading.Bus)
+
+// AppendID is ID without an allocation.
+func (m *Map) AppendID(b []byte, s Segment) []byte { return m.appendID(b, s, &m.file.IDs) }
+
+func (m *Map) appendID(b []byte, s Segment, ids *texts) []byte {
+	return append(append(append(b, ids.at(uint32(m.streetOf[s]))...), '-'), compassPoints[m.compass[s]]...)
+}
+
+// AppendName adds what people call a segment, such as "Main Street northbound, Quay to Station Road".
+func (m *Map) AppendName(b []byte, s Segment) []byte { return m.appendName(b, s, &m.file.Words) }
+
+func (m *Map) appendName(b []byte, s Segment, words *texts) []byte {
+	f, street := &m.file, m.streetOf[s]
+	from, to := words.at(f.From[street]), words.at(f.To[street])
+	if m.Backward(s) {
+		from, to = to, from
+	}
+	name := f.Name[street]
+	if name == noWord {
+		name = unnamedWord
+	}
+	return streets.AppendName(b, words.at(name), compassPoints[m.compass[s]], from, to)
+}
+
+// AppendFolded adds a segment's id, a space and its name, as search.Fold gives them. It also returns where the name begins.
+func (m *Map) AppendFolded(b []byte, s Segment) (_ []byte, nameAt int) {
+	folded := m.folded()
+	b = append(m.appendID(b, s, &folded.ids), ' ')
+	return m.appendName(b, s, &folded.words), len(b)
+}
