@@ -84,7 +84,7 @@ func synthetic(newModel func(*city.City, int, uint64) *traffic.Model, change fun
 				continue
 			}
 			cell, block, record := packed.Pack(&c.Grid, &r.Reading, r.Second())
-			k := key{round, c.Home(cell), r.Second(), block}
+			k := key{round, c.Shard(cell), r.Second(), block}
 			if batches[k] == nil {
 				batches[k] = packed.NewBatch(nil, k.second, block)
 			}

@@ -130,8 +130,11 @@ func (l *leader) historyGivenUp(now node.Now, after reading.Second) reading.Seco
 func moveLead(v *view.View, lead *view.Lead, all, to reading.Second, reports []wire.Written, homes func(*wire.Written) []city.StationID) bool {
 	var groups []city.StationID
 	for i := range reports {
-		for _, home := range homes(&reports[i]) {
-			groups = append(append(groups, home), v.Groups[home].Destinations...)
+		for _, shard := range homes(&reports[i]) {
+			groups = append(groups, shard) // The lead also says how far each shard is written.
+			for _, home := range v.Homes.Since(shard, all) {
+				groups = append(append(groups, home), v.Groups[home].Destinations...)
+			}
 		}
 	}
 	slices.Sort(groups)

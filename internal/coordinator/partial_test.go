@@ -69,7 +69,7 @@ func (w *simCluster) expectPartialViewsInSync() {
 			}
 			needed = append(needed, id)
 			for cell, row := range all.Plan {
-				if w.city.Home(cell) == id && !reflect.DeepEqual(seen.Plan[cell], row) {
+				if w.city.Shard(cell) == id && !reflect.DeepEqual(seen.Plan[cell], row) {
 					w.Fatalf("%s has the plan %v for group %d, and not %v", h.Name, seen.Plan[cell], id, row)
 				}
 			}
@@ -201,7 +201,7 @@ func TestAMergerHasTheQueriesOfItsTerritoriesAndFewOthers(t *testing.T) {
 			seen, homes := h.role.seen, publish.HomesOf(w.view(), h.Name)
 			for id, q := range w.queries() {
 				cell, _, _ := w.city.Grid.Locate(box.Clamp(q.Area[0][0][0]))
-				if got, has := seen.Queries[id]; has && got.Key != q.Key || !has && slices.Contains(homes, w.city.Home(cell)) {
+				if got, has := seen.Queries[id]; has && got.Key != q.Key || !has && slices.Contains(homes, w.city.Shard(cell)) {
 					t.Fatalf("%s has query %s as %+v, and not with key %d", h.Name, id, got, q.Key)
 				}
 			}

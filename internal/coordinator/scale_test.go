@@ -120,7 +120,7 @@ func newLargeCity(b *testing.B, stations int) *largeCity {
 	for i, s := range f.Stations {
 		p, _ := grid.PointAt(s.Lon, s.Lat)
 		cell, _, _ := w.city.Grid.Locate(p)
-		if w.city.Home(cell) == s.ID {
+		if w.city.Shard(cell) == s.ID {
 			w.nodes[i].cells = []grid.Cell{cell}
 		}
 	}

@@ -158,7 +158,7 @@ func (l *leader) plan(now node.Now) *api.Plan {
 	for _, cell := range slices.Sorted(maps.Keys(v.Plan)) {
 		row := v.Plan[cell]
 		c := api.CellPlan{
-			Cell: uint32(cell), BBox: v.City.Grid.Bounds(cell).Degrees(), Home: int32(v.City.Home(cell)),
+			Cell: uint32(cell), BBox: v.City.Grid.Bounds(cell).Degrees(), Home: int32(v.City.Shard(cell)),
 			Reason: row.Reason,
 		}
 		add := func(station city.StationID, slots reading.Slots) {
@@ -170,7 +170,7 @@ func (l *leader) plan(now node.Now) *api.Plan {
 		for _, transfer := range row.Transfers {
 			atHome &^= transfer.Slots
 		}
-		add(v.City.Home(cell), atHome)
+		add(v.City.Shard(cell), atHome)
 		for _, transfer := range row.Transfers {
 			add(transfer.To, transfer.Slots)
 		}

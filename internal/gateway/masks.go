@@ -23,7 +23,7 @@ type masks struct {
 	heardChanges int
 }
 
-// A reach is where a group may have saved readings: in its home's cells, and in those of each home that has ever lent it slots.
+// A reach is where a group may have saved readings: in the shards that it has ever had, and in those of each home that has ever lent it slots.
 type reach struct {
 	homes   map[city.StationID]bool
 	box     grid.Box
@@ -67,7 +67,7 @@ func (m *masks) reachOf(v *view.View, group city.StationID) *reach {
 	whole := v.City.Grid.Box
 	r := &reach{homes: map[city.StationID]bool{}, box: grid.Box{Min: whole.Max, Max: whole.Min}, touches: map[uint64]bool{}}
 	for _, s := range v.City.Stations {
-		if s.ID == group || slices.Contains(v.Groups[s.ID].Destinations, group) {
+		if v.MayHaveSaved(group, s.ID) {
 			r.homes[s.ID] = true
 			for _, cell := range v.City.CellsOf(s.ID) {
 				r.box = r.box.Union(v.City.Grid.Bounds(cell))
@@ -89,7 +89,7 @@ func (r *reach) has(c *city.City, q *view.Query) bool {
 	}
 	for _, span := range area.NewCover(&c.Grid, q.Area).Spans() {
 		for cell := span.First; cell <= span.Last && !touches; cell++ {
-			touches = r.homes[c.Home(cell)]
+			touches = r.homes[c.Shard(cell)]
 		}
 	}
 	r.touches[q.Key] = touches

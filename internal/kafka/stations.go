@@ -118,7 +118,7 @@ func (s *Stations) homeOf(r reading.Reading) (home city.StationID, inside bool) 
 		return 0, false
 	}
 	cell, _, _ := s.city.Grid.Locate(r.Position)
-	return s.city.Home(cell), true
+	return s.city.Shard(cell), true
 }
 
 func (s *Stations) withoutOutside(readings []reading.Reading, tally *Tally) []reading.Reading {

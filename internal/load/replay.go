@@ -77,7 +77,7 @@ func (r *Recording) add(rows []readfile.Row) error {
 func (r *Recording) stationFor(id float64, at grid.Point) (int, error) {
 	if math.IsNaN(id) {
 		cell, _, _ := r.city.Grid.Locate(r.city.Grid.Box.Clamp(at))
-		id = float64(r.city.Home(cell))
+		id = float64(r.city.Shard(cell))
 	}
 	station, known := r.city.Index(city.StationID(id))
 	if !known || float64(city.StationID(id)) != id {

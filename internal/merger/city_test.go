@@ -218,7 +218,7 @@ func framesOf(c *city.City, readings []reading.Reading, delay reading.Second) (e
 	for cell, s := range shares {
 		s.Cell = grid.Cell(cell)
 		s.Slots = reading.AllSlots
-		frames[c.Home(s.Cell)].Shares = append(frames[c.Home(s.Cell)].Shares, s)
+		frames[c.Shard(s.Cell)].Shares = append(frames[c.Shard(s.Cell)].Shares, s)
 	}
 	for group, f := range frames {
 		if f.Group, f.Delay = city.StationID(group), delay; len(readings) == 0 {

@@ -83,7 +83,8 @@ func (m *Merger) applyEpochs(now node.Now, groups map[city.StationID]view.Group)
 // A merger that has lost a group's territory may still be the only one that knows.
 func (m *Merger) reportSeals() (seen []wire.SeenSeal) {
 	for _, id := range slices.Sorted(maps.Keys(m.seals.closing)) {
-		if len(m.seals.stamps[id]) == 0 && !slices.ContainsFunc(m.engines, func(e *engine) bool { return e.territory.IsHome(id) }) {
+		wasHome := func(shard city.ShardID) bool { return slices.Contains(m.view.Homes.Ever(shard), id) }
+		if len(m.seals.stamps[id]) == 0 && !slices.ContainsFunc(m.engines, func(e *engine) bool { return slices.ContainsFunc(e.territory.Homes(), wasHome) }) {
 			continue
 		}
 		for e := range m.view.Groups[id].Closing {

@@ -39,7 +39,7 @@ func withOutage(t *testing.T) (*harness, epoch.Epoch, epoch.Epoch) {
 	w.stamp = func(second reading.Second) epoch.Stamp {
 		return epoch.Stamp{Number: 1 + uint32(min(1, (second-origin)/15)), Index: uint64(second - origin)}
 	}
-	w.deserted = func(cell grid.Cell) bool { return cell == lent || w.view.City.Home(cell) == 0 }
+	w.deserted = func(cell grid.Cell) bool { return cell == lent || w.view.City.Shard(cell) == 0 }
 	w.unsaved = func(f *frame.Frame) ([]grid.Cell, bool) {
 		down := f.Group == 0 && f.Second >= origin+10 && f.Second < origin+15
 		if down {

@@ -144,7 +144,7 @@ func (w *harness) randomFault() {
 		w.lag[station] = w.upTo(2 * time.Second)
 	case 4, 5:
 		w.transfers[cell] = frame.Transfer{Cell: cell, Slots: oneOf(w, 0, reading.AllSlots, reading.Slots(w.rand.Uint64())), To: station}
-		if station == w.view.City.Home(cell) {
+		if station == w.view.City.Shard(cell) {
 			delete(w.transfers, cell)
 		}
 	case 6:

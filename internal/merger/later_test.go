@@ -96,7 +96,7 @@ func (w *harness) ownerOf(r reading.Reading) city.StationID {
 	if t := w.transfers[cell]; t.Slots&reading.SlotOf(r.Vehicle) != 0 {
 		return t.To
 	}
-	return w.view.City.Home(cell)
+	return w.view.City.Shard(cell)
 }
 
 // sealLater draws the readings of a second that are yet to come, and sends the later frames that are due with its seal.
@@ -141,12 +141,12 @@ func (w *harness) laterFramesOf(s reading.Second, g laterGrace) []frame.Frame {
 		}
 	}
 	loans := maps.Clone(w.pastLoans[s])
-	maps.DeleteFunc(loans, func(cell grid.Cell, t frame.Transfer) bool { return t.To == w.view.City.Home(cell) })
+	maps.DeleteFunc(loans, func(cell grid.Cell, t frame.Transfer) bool { return t.To == w.view.City.Shard(cell) })
 	frames := w.frames(s, readings, loans)
 	for i := range frames {
 		f := &frames[i]
 		f.Delay, f.Later = w.delayOf(g), nil
-		needed := func(share frame.Share) bool { return len(share.Speeds) > 0 || w.view.City.Home(share.Cell) != f.Group }
+		needed := func(share frame.Share) bool { return len(share.Speeds) > 0 || w.view.City.Shard(share.Cell) != f.Group }
 		if (int(s-origin)+3*int(f.Group)+int(f.Delay))%97 == 5 {
 			f.Shed = reading.ShareOf(1, 4)
 			w.shedLater[s] = append(w.shedLater[s], *f)

@@ -37,8 +37,10 @@ func (m *Merger) receiveBlocked(now node.Now, station string, b *wire.Blocked) {
 
 // renewSubscriptions first sends orders to the stations that are to begin packing, so that even their first frames are small.
 func (m *Merger) renewSubscriptions(now node.Now) {
-	for home, leader := range m.fetcher.Narrowed {
-		m.orders.Delivered(now, leader, []form.Part{{Home: home}})
+	for group, leader := range m.fetcher.Narrowed {
+		for _, shard := range m.view.Groups[group].Homes() {
+			m.orders.Delivered(now, leader, []form.Part{{Home: shard}})
+		}
 	}
 	m.fetcher.SetPartner(m.partner.alive(now))
 	m.fetcher.RenewSubscriptions(now)
@@ -53,9 +55,15 @@ func (m *Merger) noteWait(now node.Now) {
 
 func (m *Merger) linkLoad(now node.Now) wire.LinkLoad {
 	load := m.fetcher.Load(now)
-	for _, home := range slices.Sorted(maps.Keys(m.view.Deliveries)) {
-		if book := m.bookOf(home); book != nil && m.view.Deliveries[home].Form != view.Plain {
-			load.Entries = append(load.Entries, wire.HomeEntries{Home: home, Entries: book.Entries(home)})
+	for _, group := range slices.Sorted(maps.Keys(m.view.Deliveries)) {
+		sum, known := wire.HomeEntries{Home: group}, false
+		for _, shard := range m.view.Groups[group].Homes() {
+			if book := m.bookOf(shard); book != nil && m.view.Deliveries[group].Form != view.Plain {
+				sum.Entries, known = sum.Entries+book.Entries(shard), true
+			}
+		}
+		if known {
+			load.Entries = append(load.Entries, sum)
 		}
 	}
 	return load

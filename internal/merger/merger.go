@@ -195,13 +195,19 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.applyLayouts()
 		m.fetcher.Need(m.neededGroups())
 		m.nextTick = now.Mono
-	} else if len(u.Plan.Put)+len(u.Plan.Drop) > 0 {
+	} else if len(u.Plan.Put)+len(u.Plan.Drop)+len(u.Homes.Put) > 0 {
 		m.fetcher.FollowPlan(now, m.neededGroups())
 		m.nextTick = now.Mono
 	}
 	if first { // One that runs is not stopped: it suspends what it has no room for.
 		for _, e := range m.engines {
 			e.queries.MemoryAtStart = m.config.MemoryLimit
+		}
+	}
+	if len(u.Homes.Put) > 0 { // before any epoch is taken for empty
+		m.source.FollowHomes(now)
+		for _, e := range m.engines {
+			e.pending.FollowHomes(now)
 		}
 	}
 	m.applyEpochs(now, u.Groups.Put)

@@ -130,7 +130,7 @@ func TestAShareThatOverlapsWhatWasTakenIsReportedAndIsNotCounted(t *testing.T) {
 	w := newHarness(t, options{})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xffff, To: 7}
-	home := w.view.City.Home(hotCell)
+	home := w.view.City.Shard(hotCell)
 	row := w.view.Groups[home]
 	row.Destinations = []city.StationID{3, 7}
 	w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{home: row}}})
@@ -283,7 +283,7 @@ func TestADestinationCannotReplaceSlotsThatItWasNotGiven(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newHarness(t, options{})
 			r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
-			home := w.view.City.Home(hotCell)
+			home := w.view.City.Shard(hotCell)
 			row := w.view.Groups[home]
 			row.Destinations = []city.StationID{7}
 			w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{home: row}}})
@@ -591,7 +591,7 @@ func TestCellSpeedsHaveEachCellsCountAndMedian(t *testing.T) {
 	want := map[grid.Cell][]reading.Speed{}
 	for s := got.End - reading.Second(got.Seconds); s < got.End; s++ {
 		for _, r := range w.saved[s] {
-			if cell, _, _ := w.view.City.Grid.Locate(r.Position); w.view.City.Home(cell) != 8 {
+			if cell, _, _ := w.view.City.Grid.Locate(r.Position); w.view.City.Shard(cell) != 8 {
 				want[cell] = append(want[cell], r.Speed)
 			}
 		}

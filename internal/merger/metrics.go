@@ -87,7 +87,7 @@ func (m *Merger) setGauges(now node.Now, layouts []wire.LayoutProgress) {
 		backfilling += most
 		pending += e.pending.Len()
 		unbuilt += e.pending.Unbuilt()
-		for _, home := range e.territory.Homes() {
+		for _, home := range e.homes() {
 			if m.fetcher.Silent(now, home) {
 				silent++
 			}

@@ -44,7 +44,7 @@ func (w *harness) observed(r *record, start, end reading.Second, cutoffMS int64,
 		for cell := range grid.Cell(g.Cells()) {
 			if cover.Touches(cell) {
 				r.weights[cell] = cover.Weight(cell)
-				r.homes[w.view.City.Home(cell)] = true
+				r.homes[w.view.City.Shard(cell)] = true
 			}
 		}
 	}

@@ -23,7 +23,7 @@ func (e *engine) expectQuiet(now node.Now, i int, due reading.Second) {
 		run.To++ // That second does not have the grace.
 		return
 	}
-	run.Next = e.territory.Open(e.territory.Everything())
+	run.Next = e.territory.Open(e.territory.Everything(), e.view.Homes, due-run.Delay)
 	for _, home := range e.territory.Homes() {
 		for _, f := range e.cache.Frames(due, run.Delay, home) {
 			e.offerQuiet(now, f.Frame)

@@ -14,9 +14,12 @@ import (
 // unheardAfter is how many seconds a running group's deliveries may lag.
 const unheardAfter = 5
 
+// homes returns the groups that have the territory's shards.
+func (e *engine) homes() []city.GroupID { return e.view.Homes.Current(e.territory.Homes()) }
+
 // unheard returns the homes and their borrowers whose groups run, and have delivered no second after a given one.
 func (e *engine) unheard(since reading.Second) (groups []city.StationID) {
-	recent, needed := e.pending.Newest()-unheardAfter, slices.Clone(e.territory.Homes())
+	recent, needed := e.pending.Newest()-unheardAfter, e.homes()
 	for _, group := range slices.Sorted(maps.Keys(e.borrowers)) {
 		if e.borrowers[group] <= recent { // A new one has had time to deliver.
 			needed = append(needed, group)
@@ -29,10 +32,10 @@ func (e *engine) unheard(since reading.Second) (groups []city.StationID) {
 
 // followPlan notes to which groups of other territories the plan lends slots, and returns all that the engine needs.
 func (e *engine) followPlan() []city.StationID {
-	borrowers := map[city.StationID]reading.Second{}
+	homes, borrowers := e.homes(), map[city.StationID]reading.Second{}
 	for cell, plan := range e.view.Plan {
 		for _, transfer := range plan.Transfers {
-			if !e.territory.Has(cell) || e.territory.IsHome(transfer.To) {
+			if !e.territory.Has(cell) || slices.Contains(homes, transfer.To) {
 				continue
 			}
 			since, known := e.borrowers[transfer.To]
@@ -43,5 +46,5 @@ func (e *engine) followPlan() []city.StationID {
 		}
 	}
 	e.borrowers = borrowers
-	return slices.Concat(e.territory.Homes(), slices.Sorted(maps.Keys(borrowers)))
+	return slices.Concat(homes, slices.Sorted(maps.Keys(borrowers)))
 }

@@ -165,7 +165,7 @@ func (w *harness) frames(s reading.Second, readings []reading.Reading, transfers
 		frames[group] = frame.Frame{Group: city.StationID(group), Second: s, Observation: frame.Observation{Unobserved: isUnobserved(city.StationID(group), s), HomeSilent: isSilent(city.StationID(group), s)}}
 	}
 	for cell := range grid.Cell(c.Grid.Cells()) {
-		home := c.Home(cell)
+		home := c.Shard(cell)
 		transfer := transfers[cell]
 		if transfer.Slots != reading.AllSlots {
 			frames[home].Shares = append(frames[home].Shares, share(cell, ^transfer.Slots))

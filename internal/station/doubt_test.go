@@ -39,7 +39,7 @@ func (c *cluster) auditSaved(group city.StationID, last reading.Second) {
 	for at := c.first; at <= last; at++ {
 		saved, counted := 0, 0
 		for r, status := range c.statuses {
-			if cell, _, _ := c.city.Grid.Locate(r.Position); status == reading.Saved && r.Second() == at && c.city.Home(cell) == group {
+			if cell, _, _ := c.city.Grid.Locate(r.Position); status == reading.Saved && r.Second() == at && c.city.Shard(cell) == group {
 				saved++
 			}
 		}

@@ -38,7 +38,7 @@ func (w *writer) followPlan(now node.Now) {
 	v := w.station.view
 	w.planned = nil
 	for _, cell := range slices.Sorted(maps.Keys(v.Plan)) {
-		if v.City.Home(cell) == w.group.id {
+		if v.City.Shard(cell) == w.group.id {
 			for _, t := range v.Plan[cell].Transfers {
 				w.planned = append(w.planned, frame.Transfer{Cell: cell, Slots: t.Slots, To: t.To})
 			}
@@ -127,7 +127,7 @@ func (w *writer) offerLoans(now node.Now) {
 // receiveLoans keeps a home's offer. Every member does, so that a new writer need not wait for the next.
 func (s *Station) receiveLoans(now node.Now, from string, m *wire.Loans) {
 	c, g := s.view.City, s.findGroup(m.To)
-	foreign := func(t ownership.Transfer) bool { return int(t.Cell) >= c.Grid.Cells() || c.Home(t.Cell) != m.Home }
+	foreign := func(t ownership.Transfer) bool { return int(t.Cell) >= c.Grid.Cells() || c.Shard(t.Cell) != m.Home }
 	if g == nil || m.Home == m.To || len(m.Loans) > maxOffered || slices.ContainsFunc(m.Loans, foreign) {
 		return
 	}

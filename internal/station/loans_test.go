@@ -97,7 +97,7 @@ func TestRandomFaultsNeverGiveAWrongStatusOrFrame(t *testing.T) {
 			healAll := c.Impair(sim.Everywhere, sim.Conditions{Jitter: 20 * ms, Loses: 0.01, Repeats: 0.01, Reorders: 0.01})
 			for range 8 {
 				cell := grid.Cell(c.Random.IntN(c.city.Grid.Cells()))
-				to := (c.city.Home(cell) + 1 + city.StationID(c.Random.IntN(citySize-1))) % citySize
+				to := (c.city.Shard(cell) + 1 + city.StationID(c.Random.IntN(citySize-1))) % citySize
 				c.lend(cell, view.Transfer{To: to, Slots: reading.Slots(c.Random.Uint64())})
 				c.Run(c.Between(0, 2*sec))
 				n := c.nodes[c.Random.IntN(citySize)]

@@ -393,7 +393,7 @@ func (c *cluster) mustHaveObservedOnlyWhatItSaved() {
 	c.Helper()
 	for r, status := range c.statuses {
 		cell, _, _ := c.city.Grid.Locate(r.Position)
-		if status != reading.Saved && c.missedBy(c.city.Home(cell), r.Second()) == 0 {
+		if status != reading.Saved && c.missedBy(c.city.Shard(cell), r.Second()) == 0 {
 			c.Fatalf("a reading of cell %d in second %d is %v, but that second was observed", cell, r.Second()-c.first, status)
 		}
 	}

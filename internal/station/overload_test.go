@@ -55,7 +55,7 @@ func newSharedLoad(t *testing.T, seed uint64, adjust ...func(*city.File)) *share
 
 func (l *sharedLoad) placeOf(r reading.Reading) groupSecond {
 	cell, _, _ := l.city.Grid.Locate(r.Position)
-	return groupSecond{l.city.Home(cell), r.Second()}
+	return groupSecond{l.city.Shard(cell), r.Second()}
 }
 
 // mustTellOfShedding demands that a second had readings shed, and that just the groups that lack some say so. A mild overload may spare a group.

@@ -322,7 +322,7 @@ func (c *cluster) audit(last reading.Second) {
 
 // slotsFor returns the slots of a cell that its home's frame leaves to a group.
 func (c *cluster) slotsFor(at groupSecond, cell grid.Cell) reading.Slots {
-	home := c.city.Home(cell)
+	home := c.city.Shard(cell)
 	var lent, own reading.Slots
 	for _, t := range c.frames[groupSecond{home, at.second}].Transfers {
 		if t.Cell == cell {

@@ -151,7 +151,7 @@ func (w *writer) computeRates(now node.Now, rate func(int) int) {
 	var shared, others []wire.CellLoad
 	for _, cell := range second.Cells() {
 		load := wire.CellLoad{Cell: cell, Slots: second.Owned(cell), Readings: rate(counts[cell])}
-		if load.Slots != reading.AllSlots || w.station.view.City.Home(cell) != w.group.id {
+		if load.Slots != reading.AllSlots || w.station.view.City.Shard(cell) != w.group.id {
 			shared = append(shared, load)
 		} else if load.Readings > 0 {
 			others = append(others, load)

@@ -251,7 +251,7 @@ func (k *roomKeeper) territoriesOf(q *view.Query, layout int64) (reached []*view
 				continue
 			}
 			last = cell
-			if t := k.byHome[k.City.Home(cell)]; t != nil && !slices.Contains(reached, t) {
+			if t := k.byHome[k.City.Shard(cell)]; t != nil && !slices.Contains(reached, t) {
 				reached = append(reached, t)
 			}
 		}

@@ -44,11 +44,12 @@ func (g *group) forgetOld() {
 // noteBorrowers adds to each home's row the groups that the plan asks it to lend to, so that partial views have those.
 func (m *Manager) noteBorrowers(b *state.Batch) {
 	for _, cell := range slices.Sorted(maps.Keys(b.Plan.Put)) {
-		home := m.View.City.Home(cell)
-		for _, t := range b.Plan.Put[cell].Transfers {
-			if g, exists := state.LookUp(m.View.Groups, &b.Groups, home); exists && t.To != home && !slices.Contains(g.Destinations, t.To) {
-				g.Destinations = append(slices.Clone(g.Destinations), t.To)
-				state.Put(&b.Groups, home, g)
+		for _, home := range m.View.Homes.Current([]city.ShardID{m.View.City.Shard(cell)}) {
+			for _, t := range b.Plan.Put[cell].Transfers {
+				if g, exists := state.LookUp(m.View.Groups, &b.Groups, home); exists && t.To != home && !slices.Contains(g.Destinations, t.To) {
+					g.Destinations = append(slices.Clone(g.Destinations), t.To)
+					state.Put(&b.Groups, home, g)
+				}
 			}
 		}
 	}

@@ -74,7 +74,7 @@ func newSimCluster(t testing.TB, stations int, mode Mode, cores, uplink float64)
 		random: rand.New(rand.NewPCG(3, 3)), hot: map[grid.Cell]float64{}, dead: map[city.StationID]bool{},
 	}
 	for cell := range grid.Cell(c.Grid.Cells()) {
-		f.cells[c.Home(cell)] = append(f.cells[c.Home(cell)], cell)
+		f.cells[c.Shard(cell)] = append(f.cells[c.Shard(cell)], cell)
 	}
 	for range ids {
 		f.cpuLimit = append(f.cpuLimit, cores)
@@ -106,7 +106,7 @@ func (f *simCluster) inForce() map[grid.Cell]view.CellPlan {
 }
 
 func (f *simCluster) owners(cell grid.Cell) map[city.StationID]reading.Slots {
-	home := f.view.City.Home(cell)
+	home := f.view.City.Shard(cell)
 	owners := map[city.StationID]reading.Slots{home: reading.AllSlots}
 	for _, transfer := range f.inForce()[cell].Transfers {
 		if owners[home]&transfer.Slots != transfer.Slots || owners[transfer.To] != 0 {
@@ -128,7 +128,7 @@ func (f *simCluster) demand() demand {
 		special[cell] = max(special[cell], baseRate)
 	}
 	for cell, rate := range special {
-		home := &d.work[f.view.City.Home(cell)]
+		home := &d.work[f.view.City.Shard(cell)]
 		home.received = home.received + rate - baseRate
 		home.owned -= baseRate
 		for id, slots := range f.owners(cell) {

@@ -90,7 +90,7 @@ func (pr *proposal) applyPlanned(cell grid.Cell) {
 	}
 }
 
-func (pr *proposal) home(cell grid.Cell) *group { return pr.planner.group(pr.planner.city.Home(cell)) }
+func (pr *proposal) home(cell grid.Cell) *group { return pr.planner.group(pr.planner.city.Shard(cell)) }
 
 // growth is the expected growth of a group's load. It is ignored while the group's station is nearly idle.
 func (pr *proposal) growth(g *group) float64 {

@@ -95,7 +95,7 @@ func (a *mergerAreas) index() {
 func homeBoxes(c *city.City) map[city.StationID]grid.Box {
 	homes := make(map[city.StationID]grid.Box, len(c.Stations))
 	for cell := range grid.Cell(c.Grid.Cells()) {
-		home, box := c.Home(cell), c.Grid.Bounds(cell)
+		home, box := c.Shard(cell), c.Grid.Bounds(cell)
 		if others, has := homes[home]; has {
 			box = box.Union(others)
 		}

@@ -118,7 +118,7 @@ func (x *interests) catchUp(note func(*recipient)) (all bool) {
 	}
 	for c := range s.ChangedAfter(state.PlanTopic, x.indexed) {
 		cell := state.ParseKey[grid.Cell](c.Id)
-		home := x.vertex(v.City.Home(cell))
+		home := x.vertex(v.City.Shard(cell))
 		if home.planned == nil {
 			home.planned = map[grid.Cell]int64{}
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/upgrade"
@@ -33,14 +34,18 @@ const (
 	PlanTopic
 	TokenTopic
 	LayoutTopic
-	ClusterTopic // after the rows above, so that a bootstrap takes effect only when all of it is written
+	ClusterTopic // written after the rows above, so that a bootstrap takes effect only when all of it is written
 	QueryTopic
 	recordTopic
 	deliveryTopic
+	HomeTopic
 	topics
 )
 
-var topicNames = [topics]string{"node", "group", "plan", "token", "layout", "cluster", "query", "record", "delivery"}
+var topicNames = [topics]string{"node", "group", "plan", "token", "layout", "cluster", "query", "record", "delivery", "home"}
+
+// writeOrder has the homes before the cluster too. A topic's number is stored, so it cannot say that.
+var writeOrder = [topics]Topic{NodeTopic, GroupTopic, HomeTopic, PlanTopic, TokenTopic, LayoutTopic, ClusterTopic, QueryTopic, recordTopic, deliveryTopic}
 
 // A table moves one topic's rows between updates, views and the store.
 type table interface {
@@ -59,6 +64,9 @@ var tables = [topics]table{
 	GroupTopic: keyed[city.StationID, view.Group]{
 		func(u *view.Update) *view.Changes[city.StationID, view.Group] { return &u.Groups },
 		func(v *view.View) map[city.StationID]view.Group { return v.Groups }, nil},
+	HomeTopic: keyed[city.ShardID, ownership.Home]{
+		func(u *view.Update) *view.Changes[city.ShardID, ownership.Home] { return &u.Homes },
+		func(v *view.View) map[city.ShardID]ownership.Home { return v.Homes }, nil},
 	PlanTopic: keyed[grid.Cell, view.CellPlan]{
 		func(u *view.Update) *view.Changes[grid.Cell, view.CellPlan] { return &u.Plan },
 		func(v *view.View) map[grid.Cell]view.CellPlan { return v.Plan }, nil},

@@ -226,7 +226,7 @@ func (s *State) ExpireTombstones(b *Batch) {
 
 // Changes reports whether a batch has anything to write.
 func (s *State) Changes(b *Batch) bool {
-	return b.head.Alarm != s.head.Alarm || b.Cluster != nil || Touched(b.Nodes) || Touched(b.Groups) || Touched(b.Layouts) ||
+	return b.head.Alarm != s.head.Alarm || b.Cluster != nil || Touched(b.Nodes) || Touched(b.Groups) || Touched(b.Homes) || Touched(b.Layouts) ||
 		!b.Queries.Empty() || Touched(b.Plan) || Touched(b.Deliveries) || Touched(b.Records)
 }
 
@@ -244,7 +244,7 @@ func (b *Batch) Rows() []etcd.Row {
 	for _, key := range ended.KeysOf(b.Records.Put) { // ahead of the queries, so that none ends without a trace
 		rows = append(rows, encodeRow(rowKey(recordTopic, key), b.Revision, b.Records.Put[key]))
 	}
-	for t := range topics {
+	for _, t := range writeOrder {
 		for _, id := range b.expired[t] {
 			rows = append(rows, etcd.Row{Key: rowKey(t, id)})
 		}

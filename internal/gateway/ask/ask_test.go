@@ -89,7 +89,7 @@ func (w *world) block(e past.Extent) *past.Block {
 	c, rows := w.Archive.City, map[grid.Cell]past.Rows{}
 	for _, r := range w.saved {
 		if e.From <= r.due && r.due < e.To {
-			if cell, x, y := c.Grid.Locate(r.Position); c.Home(cell) == e.Home {
+			if cell, x, y := c.Grid.Locate(r.Position); c.Shard(cell) == e.Home {
 				rows[cell] = append(rows[cell], past.Row{X: x, Y: y, Speed: r.Speed, Attributes: r.Attributes, Due: uint16(r.due % past.Hour), Delay: uint16(r.due - r.Second())})
 			}
 		}

@@ -33,7 +33,7 @@ func TestTheCentreHasTheCitysLoadAndEachStationGetsSomeOfEveryHomes(t *testing.T
 		homes := map[city.StationID]bool{}
 		for _, r := range m.Received(nil, station, 1000, 0) {
 			cell, _, _ := m.City.Grid.Locate(r.Position)
-			homes[m.City.Home(cell)] = true
+			homes[m.City.Shard(cell)] = true
 		}
 		if len(homes) != 12 {
 			t.Errorf("station %d gets readings of %d homes", station, len(homes))

@@ -61,7 +61,7 @@ func sendingOrder(c *city.City, batch *load.StationSecond) []int32 {
 		home := city.StationID(0)
 		if c.Grid.Box.Contains(r.Position) {
 			cell, _, _ := c.Grid.Locate(r.Position)
-			home = c.Home(cell)
+			home = c.Shard(cell)
 		}
 		sent := min(uint64(batch.ReceivedMS[i]), 1<<timeBits-1)
 		keys[i] = (uint64(home)<<timeBits|sent)<<indexBits | uint64(i)

@@ -58,7 +58,7 @@ func newBackhaul(t *testing.T) *backhaul {
 	b.subscribe()
 	homes := map[int]bool{}
 	for cell := range grid.Cell(b.city.Grid.Cells()) {
-		if home := int(b.city.Home(cell)); !homes[home] {
+		if home := int(b.city.Shard(cell)); !homes[home] {
 			homes[home] = true
 			b.surges = append(b.surges, &surge{cell, 100})
 			box := b.city.Grid.Bounds(cell).Degrees()

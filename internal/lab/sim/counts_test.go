@@ -112,7 +112,7 @@ func (c *cluster) demandSaving(at *machine) {
 }
 
 // firstMembers returns the members of the first cell's home.
-func (c *cluster) firstMembers() []*machine { return c.membersOf(c.city.Home(0)) }
+func (c *cluster) firstMembers() []*machine { return c.membersOf(c.city.Shard(0)) }
 
 // without returns some machines but for others.
 func without(machines []*machine, others ...*machine) []*machine {

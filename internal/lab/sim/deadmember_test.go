@@ -54,7 +54,7 @@ func (c *cluster) deadMemberBesideFloodedUplink() {
 	c.Run(2 * s)
 	c.steady()
 	hot := &surge{grid.Cell(c.Random.IntN(c.city.Grid.Cells())), 60}
-	id := c.city.Home(hot.cell)
+	id := c.city.Shard(hot.cell)
 	c.machine(id.Name()).SetUplink(hot.narrowUplink() / 4)
 	c.surges = append(c.surges, hot, hot)
 	c.Run(3 * s)
@@ -71,7 +71,7 @@ func (c *cluster) deadMemberBesideFullUplink(surges int) {
 	c.Run(2 * s)
 	c.steady()
 	hot := &surge{grid.Cell(c.Random.IntN(c.city.Grid.Cells())), pick(c, 60, 120)}
-	id := c.city.Home(hot.cell)
+	id := c.city.Shard(hot.cell)
 	home := c.machine(id.Name())
 	home.SetUplink(hot.narrowUplink())
 	for range surges {
@@ -128,7 +128,7 @@ func (c *cluster) newEpochStoppedAtOnce() {
 func (c *cluster) someMembers() (members []*machine) {
 	groups := []city.StationID{pick(c, c.city.Stations...).ID}
 	for _, cell := range slices.Sorted(maps.Keys(c.destinations)) {
-		groups = append(append(groups, c.city.Home(cell)), c.destinations[cell]...)
+		groups = append(append(groups, c.city.Shard(cell)), c.destinations[cell]...)
 	}
 	ids := c.view.Groups[pick(c, groups...)].Members
 	for _, i := range c.Random.Perm(len(ids)) {

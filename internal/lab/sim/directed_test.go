@@ -123,7 +123,7 @@ func (c *cluster) destinationIsNotTold() {
 		return
 	}
 	c.Run(c.Between(s, 3*s))
-	members := c.view.Groups[c.city.Home(slices.Min(slices.Collect(maps.Keys(c.destinations))))].Members
+	members := c.view.Groups[c.city.Shard(slices.Min(slices.Collect(maps.Keys(c.destinations))))].Members
 	others := names(slices.DeleteFunc(c.all(view.Station), func(m *machine) bool { return slices.Contains(members, m.self.Station) })...)
 	c.announce("%v are cut off from the coordinators", others)
 	reconnect := c.Impair(c.linksToCoordinators(others), sim.Conditions{Cut: true})

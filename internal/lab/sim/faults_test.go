@@ -276,7 +276,7 @@ func overload(c *cluster, _ *machine) func() {
 		return nil
 	}
 	hot := &surge{grid.Cell(c.Random.IntN(c.city.Grid.Cells())), pick(c, 60, 120)}
-	home := c.all(view.Station)[c.city.Home(hot.cell)]
+	home := c.all(view.Station)[c.city.Shard(hot.cell)]
 	if c.Chance(0.6) {
 		home.SetUplink(hot.narrowUplink())
 	}

@@ -34,7 +34,7 @@ func TestTheLastCopiesAreAnsweredFromAfterSlotsCameBackLate(t *testing.T) {
 		if !c.await(10*s, func() bool { return len(c.destinations) > 0 }) {
 			return
 		}
-		home := c.city.Home(slices.Min(slices.Collect(maps.Keys(c.destinations))))
+		home := c.city.Shard(slices.Min(slices.Collect(maps.Keys(c.destinations))))
 		if !c.await(3*time.Minute, func() bool { return len(c.view.Plan) == 0 }) {
 			return
 		}

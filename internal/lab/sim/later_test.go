@@ -203,7 +203,7 @@ func (c *cluster) followUp(batch []reading.Reading) {
 		if len(batch) == 0 || c.Second() > due+reading.Second(c.city.ResendHorizonS) {
 			return
 		}
-		if c.After(max(s, time.Duration(due-c.Second())*s), try); isOpen(c.city.Home(cell)) || slices.ContainsFunc(c.destinations[cell], isOpen) {
+		if c.After(max(s, time.Duration(due-c.Second())*s), try); isOpen(c.city.Shard(cell)) || slices.ContainsFunc(c.destinations[cell], isOpen) {
 			return
 		}
 		asked := batch

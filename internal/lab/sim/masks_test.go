@@ -23,14 +23,14 @@ func TestAMaskHoldsWhileAMergerIsCutOffFromTheCoordinators(t *testing.T) {
 			return c.create(api.Query{Area: area, Quantiles: []float64{0.5}, WindowS: 20, RefreshS: 1, PatienceS: new(2.0)}, c.Second()+15)
 		}
 		elsewhere := grid.Cell(0)
-		for c.city.Home(elsewhere) == c.city.Home(0) {
+		for c.city.Shard(elsewhere) == c.city.Shard(0) {
 			elsewhere++
 		}
 		far := c.city.Grid.Bounds(elsewhere).Degrees()
 		masked, unaffected := about(everywhere), about(api.Box(far[0]+1e-4, far[1]+1e-4, far[0]+2e-4, far[1]+2e-4))
 		c.Run(2 * s)
 		c.Impair(c.linksToCoordinators([]string{"merger-0"}), sim.Conditions{Cut: true})
-		mask := control.Mask{Group: c.city.Home(0), Seconds: view.Span{From: c.Second() - 2, Through: c.Second()}}
+		mask := control.Mask{Group: c.city.Shard(0), Seconds: view.Span{From: c.Second() - 2, Through: c.Second()}}
 		c.leader().Do(func(node.Now) { c.leader().coordinator.Handle(&control.Request{Mask: &mask}, func(*control.Reply) {}) })
 		c.Run(30 * s)
 		seen := 0

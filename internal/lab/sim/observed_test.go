@@ -46,7 +46,7 @@ func (c *cluster) checkObserved(q *query, a *api.Answer) string {
 	var inCity, offline float64
 	for _, cell := range g.near {
 		inCity += g.parts[cell]
-		if slices.Contains(c.offline, c.city.Home(cell)) && c.destinations[cell] == nil {
+		if slices.Contains(c.offline, c.city.Shard(cell)) && c.destinations[cell] == nil {
 			offline += g.parts[cell]
 		}
 	}

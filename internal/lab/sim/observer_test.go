@@ -122,7 +122,7 @@ func (c *cluster) observe(from, to string, m wire.Message) {
 	case *wire.Panes:
 		c.tally["panes between territories"]++
 	case *wire.FetchRequest:
-		if len(m.Cells) > 0 && !c.answersFor(from, c.view.City.Home(m.Cells[0].First)) {
+		if len(m.Cells) > 0 && !c.answersFor(from, c.view.City.Shard(m.Cells[0].First)) {
 			c.tally["remakes between territories"]++
 		}
 	case *wire.RepairReply:
@@ -159,7 +159,7 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 // beforeATakeover reports whether a reading may be of a second for which no running log knows the statuses.
 func (c *cluster) beforeATakeover(r reading.Reading) bool {
 	cell, _, _ := c.city.Grid.Locate(r.Position)
-	home := c.city.Home(cell)
+	home := c.city.Shard(cell)
 	before := func(group city.StationID) bool { return r.Second() < c.first[group] }
 	return before(home) || slices.ContainsFunc(c.destinations[cell], before)
 }
@@ -288,7 +288,7 @@ func (c *cluster) footprintOf(q *query) *footprint {
 func (c *cluster) fractionOf(g *footprint, groups ...city.StationID) (part float64, any bool) {
 	for _, cell := range g.near {
 		if slices.ContainsFunc(groups, func(id city.StationID) bool {
-			return id == c.city.Home(cell) || slices.Contains(c.destinations[cell], id)
+			return id == c.city.Shard(cell) || slices.Contains(c.destinations[cell], id)
 		}) {
 			part = part + g.parts[cell]
 			any = true

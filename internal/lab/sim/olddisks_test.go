@@ -132,7 +132,7 @@ func TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre(t *testing.
 func TestAWriterThatWasCutOffAndOutlastsTwoOldCopiesContradictsNothing(t *testing.T) {
 	t.Parallel()
 	checkLoss(t, 3, func(c *cluster) {
-		third := c.machine(c.city.Home(0).Name())
+		third := c.machine(c.city.Shard(0).Name())
 		startCoordinators := c.stopCoordinators()
 		reconnect := c.Impair(sim.Around(third.Name), sim.Conditions{Cut: true})
 		others := slices.DeleteFunc(c.all(view.Station), func(m *machine) bool { return m == third })
@@ -622,7 +622,7 @@ func TestWhatWasAnsweredStaysSoAfterAGroupsDisksAreEmptied(t *testing.T) {
 			if !c.noticedLoss() {
 				c.violation("the loss of a log is not reported")
 			}
-			if !c.completeAfter(c.Millis()-10_000, []*query{q}) || len(c.view.Groups[c.city.Home(0)].Masks.Spans) > 0 {
+			if !c.completeAfter(c.Millis()-10_000, []*query{q}) || len(c.view.Groups[c.city.Shard(0)].Masks.Spans) > 0 {
 				c.violation("answers are still incomplete, or seconds are masked")
 			}
 		}
@@ -676,7 +676,7 @@ func TestOneOldDiskLosesNothingWhileItsPartnerIsAway(t *testing.T) {
 			c.settle()
 			members, from := c.firstMembers(), c.Second()
 			putBack, rejoin := c.copyDisks(members[1]), leave(c, members[behind])
-			c.feed(members[1], []city.StationID{c.city.Home(0)})
+			c.feed(members[1], []city.StationID{c.city.Shard(0)})
 			c.Run(3 * s)
 			comeBack, start := vanish(c, members[away]), c.powerOff(members[1])
 			putBack()

@@ -34,7 +34,7 @@ func (c *cluster) roadOfASmallCity() *road {
 	c.addSpares()
 	box := c.city.Grid.Bounds(0)
 	middle := grid.Box{Min: grid.Point{X: box.Min.X + 10, Y: box.Min.Y + 10}, Max: grid.Point{X: box.Max.X - 10, Y: box.Max.Y - 10}}.Degrees()
-	r := &road{cluster: c, home: c.machine(c.city.Home(0).Name())}
+	r := &road{cluster: c, home: c.machine(c.city.Shard(0).Name())}
 	r.area = api.Query{Area: api.Box(middle[0], middle[1], middle[2], middle[3]), Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(5.0)}
 	c.subscribe()
 	r.query = c.create(r.area, 0)
@@ -248,7 +248,7 @@ func TestARoadThatAFarStationFeedsIsSilentWhileThatIsDown(t *testing.T) {
 	for _, begin := range []func(*cluster) *road{(*cluster).roadOfALargeCity, (*cluster).roadOfASmallCity} {
 		checkOneSeed(t, func(c *cluster) {
 			r := begin(c)
-			far, sending := c.machine(c.city.Home(grid.Cell(c.city.Grid.Cells()-1)).Name()), true
+			far, sending := c.machine(c.city.Shard(grid.Cell(c.city.Grid.Cells()-1)).Name()), true
 			r.Every(100*ms, func() {
 				if sending {
 					r.feed(far, 1, 0, nil)
@@ -272,7 +272,7 @@ func TestOneDeadStationCountsOnceHoweverManyGroupsItFed(t *testing.T) {
 		all := c.city.Grid.Box.Degrees()
 		r.area.Area = api.Box(all[0], all[1], all[2], all[3])
 		r.query = c.create(r.area, 0)
-		far := c.machine(c.city.Home(grid.Cell(c.city.Grid.Cells() - 1)).Name())
+		far := c.machine(c.city.Shard(grid.Cell(c.city.Grid.Cells() - 1)).Name())
 		r.expectSilent(0, 10*s, s)
 		r.feed(far, 1, 0, nil)
 		r.Run(s)

@@ -237,5 +237,5 @@ func TestWithLaterGracesADistrictLosesNoReadingThatAStationHeard(t *testing.T) {
 
 func (c *cluster) placeOf(r reading.Reading) string {
 	cell, _, _ := c.city.Grid.Locate(r.Position)
-	return fmt.Sprintf("%.3f in group %d", at(r.Time), c.city.Home(cell))
+	return fmt.Sprintf("%.3f in group %d", at(r.Time), c.city.Shard(cell))
 }

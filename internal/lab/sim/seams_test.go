@@ -46,7 +46,7 @@ func checkAimed(t *testing.T, change func(*city.File), scenario func(*cluster)) 
 func asItIs(*city.File) {}
 
 // newestEpoch is that of the first cell's home.
-func (c *cluster) newestEpoch() epoch.Epoch { return c.newestEpochOf(c.city.Home(0)) }
+func (c *cluster) newestEpoch() epoch.Epoch { return c.newestEpochOf(c.city.Shard(0)) }
 
 func (c *cluster) newestEpochOf(group city.StationID) epoch.Epoch {
 	epochs := c.view.Groups[group].Epochs
@@ -101,7 +101,7 @@ func (c *cluster) demandCounted(r reading.Reading) {
 
 func TestAGroupGoesOnAfterItsAutonomyIfAllItsMembersVanishDuringAHandOver(t *testing.T) {
 	checkAimed(t, func(f *city.File) { f.AutonomyS = 30 }, func(c *cluster) {
-		id, old := c.city.Home(0), c.machinesOf(c.newestEpoch())
+		id, old := c.city.Shard(0), c.machinesOf(c.newestEpoch())
 		c.triggers = append(c.triggers, func(_, _ string, m wire.Message) bool {
 			pending := changesAnEpoch(func(e *epoch.Epoch) bool { return e.Group == id && e.First == 0 })(m)
 			if pending {
@@ -168,7 +168,7 @@ func TestGroupsMakeNoFramesForTheHoursThatAllClocksSkip(t *testing.T) {
 		if r.Time += leap.Milliseconds(); c.statusOf(r) != reading.Saved {
 			c.violation("30 s after the clocks were set, nothing is saved")
 		}
-		if !c.view.Groups[c.city.Home(0)].IsEmpty(skipped) {
+		if !c.view.Groups[c.city.Shard(0)].IsEmpty(skipped) {
 			c.violation("the group has sealed the skipped seconds one by one")
 		}
 	})
@@ -234,7 +234,7 @@ func TestAStationWithANewDiskIsHealthyOnlyOnceItHasTheFrames(t *testing.T) {
 // A parked vehicle's readings differ only in their times, which a frame lacks. So a dropped writer's log can lead to the right frame with the wrong readings.
 func TestADroppedWriterDoesNotTakeOneReadingForAnotherThatLooksAlike(t *testing.T) {
 	checkAimed(t, func(f *city.File) { f.GraceMS, f.CommitMS, f.ResendHorizonS = 1200, 250, 60 }, func(c *cluster) {
-		home := c.city.Home(0).Name()
+		home := c.city.Shard(0).Name()
 		c.call(control.Request{Drain: &home}, func(*control.Reply) {})
 		c.Run(90*s - c.Elapsed()%s + 950*ms)
 		members := c.machinesOf(c.newestEpoch())

@@ -60,7 +60,7 @@ func (c *cluster) emit(cell grid.Cell, n int) {
 		c.record.Ack(batch[i], reading.Unknown)
 	}
 	stations := c.all(view.Station)
-	first := stations[c.city.Home(cell)]
+	first := stations[c.city.Shard(cell)]
 	if !first.Running() || c.Chance(0.2) {
 		first = pick(c, stations...)
 	}

@@ -88,7 +88,7 @@ func checkThefts(t *testing.T, seeds uint64, seat int, after time.Duration, scen
 				c.record.Ack(recorded, reading.Saved)
 				c.Run(s)
 				members := c.firstMembers()
-				stolen := &theft{c, c.city.Home(0), members[seat], without(members, members[seat])}
+				stolen := &theft{c, c.city.Shard(0), members[seat], without(members, members[seat])}
 				c.Every(100*ms, func() {
 					c.offerOnce(stolen.honest[0].Do, stolen.honest[0].station, pick(c, c.freshReading, c.anyReading)())
 				})

@@ -164,7 +164,7 @@ func TestEveryGroupGoesOnAfterItsAutonomyWhoeverVanishes(t *testing.T) {
 		for cell := range grid.Cell(c.city.Grid.Cells()) {
 			r := c.freshReading()
 			if r.Position = c.pointIn(cell); c.statusOf(r) != reading.Saved {
-				c.violation("group %d saves nothing", c.city.Home(cell))
+				c.violation("group %d saves nothing", c.city.Shard(cell))
 			}
 		}
 	})

@@ -142,7 +142,7 @@ func (t *Traffic) move(second reading.Second) {
 
 func (t *Traffic) home(p grid.Point) city.StationID {
 	cell, _, _ := t.city.Grid.Locate(t.city.Grid.Box.Clamp(p))
-	return t.city.Home(cell)
+	return t.city.Shard(cell)
 }
 
 func pointOf(p streets.Point) grid.Point {

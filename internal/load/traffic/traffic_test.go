@@ -56,7 +56,7 @@ func TestTrafficLooksLikeTraffic(t *testing.T) {
 				all++
 				stopped += count(r.Speed == 0)
 				twice += count(r.Duplicate)
-				away += count(m.City.Home(cell) != city.StationID(station))
+				away += count(m.City.Shard(cell) != city.StationID(station))
 			}
 		}
 	}

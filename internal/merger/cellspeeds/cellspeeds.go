@@ -12,8 +12,8 @@ import (
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -74,7 +74,7 @@ func (s *Server) start(now node.Now, territories []*coverage.Territory, end read
 	reply := wire.CellSpeedsReply{End: end, Seconds: windowSeconds}
 	for _, t := range territories {
 		for _, home := range t.Homes() {
-			if s.fetcher.Silent(now, home) {
+			if s.fetcher.Silent(now, s.view.Homes.Of(home).Newest()) {
 				reply.Silent = append(reply.Silent, home)
 			}
 		}
@@ -86,44 +86,22 @@ func (s *Server) start(now node.Now, territories []*coverage.Territory, end read
 			frames[i] = append(frames[i], s.cache.Frames(second, 0, group)...)
 		}
 	}
-	place := s.view.City
-	s.env.Background(func() { compute(&reply, territories, place, frames[:]) }, func(node.Now) {
+	homes := s.view.Homes
+	s.env.Background(func() { compute(&reply, territories, homes, frames[:]) }, func(node.Now) {
 		s.last = reply
 		s.reply()
 	})
 }
 
-// owners say which group has a cell's slots in one second.
-// A stolen station could otherwise paint any cell with its own group's frames.
-type owners struct {
-	city        *city.City
-	transferred map[cellAt]reading.Slots
-}
-
-type cellAt struct {
-	cell  grid.Cell
-	group city.StationID
-}
-
-// ownersIn takes only each home's word for the transfers of its cells.
-func ownersIn(place *city.City, frames []*framecache.Frame) owners {
-	o := owners{place, map[cellAt]reading.Slots{}}
+// recordTransfers takes only each home's word for the transfers of its cells. A stolen station could otherwise paint any cell.
+func recordTransfers(covered *coverage.Coverage, frames []*framecache.Frame) {
 	for _, f := range frames {
 		for _, t := range f.Transfers {
-			if o.isHome(f.Group, t.Cell) {
-				o.transferred[cellAt{t.Cell, t.To}] |= t.Slots
+			if covered.IsHome(&f.Frame.Frame, t.Cell) {
+				covered.RecordTransfer(t)
 			}
 		}
 	}
-	return o
-}
-
-func (o owners) isHome(group city.StationID, cell grid.Cell) bool {
-	return int(cell) < o.city.Grid.Cells() && o.city.Home(cell) == group
-}
-
-func (o owners) include(group city.StationID, cell grid.Cell, slots reading.Slots) bool {
-	return o.isHome(group, cell) || slots&^o.transferred[cellAt{cell, group}] == 0
 }
 
 // A sample is one cell's readings over the window.
@@ -133,14 +111,14 @@ type sample struct {
 	largest form.Summary      // of the shares that came as panes
 }
 
-func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, place *city.City, seconds [][]*framecache.Frame) {
+func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, homes ownership.Homes, seconds [][]*framecache.Frame) {
 	samples := map[grid.Cell]sample{}
-	for _, frames := range seconds {
-		owners := ownersIn(place, frames)
+	for i, frames := range seconds {
 		for _, t := range territories {
-			covered := t.Open(t.Everything())
+			covered := t.Open(t.Everything(), homes, reply.End-1-reading.Second(i))
+			recordTransfers(covered, frames)
 			for _, f := range frames {
-				collect(samples, covered, owners, f)
+				collect(samples, covered, f)
 			}
 		}
 	}
@@ -152,10 +130,10 @@ func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, pla
 	}
 }
 
-func collect(samples map[grid.Cell]sample, covered *coverage.Coverage, owners owners, f *framecache.Frame) {
+func collect(samples map[grid.Cell]sample, covered *coverage.Coverage, f *framecache.Frame) {
 	for share, summary := range f.Summaries {
 		count := uint64(len(share.Speeds)) + uint64(summary.Count)
-		if !owners.include(f.Group, share.Cell, share.Slots) || covered.Take(share.Cell, share.Slots) != coverage.Taken || count == 0 {
+		if !covered.Owns(f.Group, share.Cell, share.Slots) || covered.Take(share.Cell, share.Slots) != coverage.Taken || count == 0 {
 			continue
 		}
 		s := samples[share.Cell]

@@ -15,12 +15,17 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // A Coverage tracks which slots of one second are still missing.
 type Coverage struct {
 	territory *Territory
+	second    reading.Second
+	homes     ownership.Homes
+	byGroup   map[city.GroupID][]int // the shards of which each group may be the home, by index; nil until it is needed
+	disowned  map[disowning]bool
 	pending   []*pendingHome   // by the home's index in the territory; nil when nothing of that home is missing
 	open      int              // how many of pending are not nil
 	transfers []frame.Transfer // in order of cell
@@ -34,11 +39,12 @@ type pendingHome struct {
 	slots       []reading.Slots // missing in each cell; nil while that is all of them
 	open        int             // cells in which something is missing
 	transferred bool            // some slots of its cells were transferred to another group
+	matched     int             // used only within TakeHomes
 }
 
-// Open returns a Coverage in which every slot of a footprint is missing.
-func (t *Territory) Open(f Footprint) *Coverage {
-	c := &Coverage{territory: t, pending: make([]*pendingHome, len(t.homes)), open: len(f.parts)}
+// Open returns a Coverage in which every slot of a footprint is missing in a second.
+func (t *Territory) Open(f Footprint, homes ownership.Homes, second reading.Second) *Coverage {
+	c := &Coverage{territory: t, second: second, homes: homes, pending: make([]*pendingHome, len(t.homes)), open: len(f.parts)}
 	pending := make([]pendingHome, len(f.parts))
 	for i, part := range f.parts {
 		pending[i] = pendingHome{cells: part.cells, open: len(part.cells)}
@@ -49,7 +55,7 @@ func (t *Territory) Open(f Footprint) *Coverage {
 
 // Snapshot returns a copy of what is missing, which other goroutines may read while this Coverage goes on.
 func (c *Coverage) Snapshot() *Coverage {
-	copied := &Coverage{territory: c.territory, pending: slices.Clone(c.pending), open: c.open, transfers: slices.Clone(c.transfers)}
+	copied := &Coverage{territory: c.territory, second: c.second, homes: c.homes, pending: slices.Clone(c.pending), open: c.open, transfers: slices.Clone(c.transfers)}
 	for home, p := range c.pending {
 		if p != nil {
 			copied.pending[home] = new(*p)
@@ -123,18 +129,33 @@ func (c *Coverage) TakeAll(group city.StationID, shares []frame.Share) bool {
 	return true
 }
 
-// TakeHome is a quick TakeAll for the usual frame: one that has every slot of its home's cells, all of which are missing. It refuses any other.
-func (c *Coverage) TakeHome(id city.StationID, shares []frame.Share) bool {
-	home, ok := c.territory.index[id]
-	if !ok || c.pending[home] == nil || c.pending[home].slots != nil || len(c.pending[home].cells) != len(shares) {
-		return false
-	}
-	for i, cell := range c.pending[home].cells {
-		if shares[i].Cell != cell || shares[i].Slots != reading.AllSlots {
-			return false
+// TakeHomes is a quick TakeAll for the usual frame: one that has every slot of some shards' cells, all of which are missing. It refuses any other.
+func (c *Coverage) TakeHomes(group city.GroupID, shares []frame.Share) bool {
+	touched, n := make([]int, 0, 64), 0
+	for ; n < len(shares) && shares[n].Slots == reading.AllSlots; n++ {
+		home, ok := c.territory.homeOf(shares[n].Cell)
+		p := c.pending[home]
+		if !ok || p == nil || p.slots != nil || p.matched == len(p.cells) || p.cells[p.matched] != shares[n].Cell {
+			break
+		}
+		if p.matched++; p.matched == 1 {
+			touched = append(touched, home)
 		}
 	}
-	return c.TakeQuiet(id)
+	fits := n == len(shares) && n > 0
+	for _, home := range touched {
+		p := c.pending[home]
+		fits = fits && p.matched == len(p.cells) && c.candidates(home).Has(group)
+		p.matched = 0
+	}
+	if !fits {
+		return false
+	}
+	for _, home := range touched {
+		c.pending[home] = nil
+	}
+	c.open -= len(touched)
+	return true
 }
 
 // TakeQuiet takes all that is missing of a home's cells, which have no readings. It reports whether there was any.
@@ -227,7 +248,8 @@ func (p *pendingHome) missing(i int) reading.Slots {
 func (c *Coverage) Sources() (groups []city.StationID) {
 	for home, p := range c.pending {
 		if p != nil {
-			groups = append(groups, c.territory.homes[home])
+			candidates := c.candidates(home)
+			groups = append(groups, candidates.Likely, candidates.Other)
 		}
 	}
 	for _, t := range c.transfers {
@@ -241,8 +263,14 @@ func (c *Coverage) Sources() (groups []city.StationID) {
 
 // MissingFrom returns the cells for which a group is one of the Sources. The caller must not change them.
 func (c *Coverage) MissingFrom(group city.StationID) (cells []grid.Cell) {
-	if home, ok := c.territory.index[group]; ok && c.pending[home] != nil {
-		cells = c.pending[home].openCells()
+	for _, home := range c.shardsAt(group) {
+		switch p := c.pending[home]; {
+		case p == nil:
+		case cells == nil:
+			cells = p.openCells()
+		default:
+			cells = append(cells, p.openCells()...)
+		}
 	}
 	for _, t := range c.transfers {
 		if t.To != group {
@@ -274,8 +302,9 @@ func (c *Coverage) Awaits(test func(city.StationID) bool) bool {
 		if p == nil {
 			continue
 		}
+		candidates := c.candidates(home)
 		for i, cell := range p.cells {
-			responsible = c.appendResponsible(responsible[:0], home, cell, p.missing(i))
+			responsible = c.appendResponsible(responsible[:0], cell, p.missing(i), candidates.Likely, candidates.Other)
 			if slices.ContainsFunc(responsible, test) {
 				return true
 			}
@@ -289,7 +318,7 @@ func (c *Coverage) Awaits(test func(city.StationID) bool) bool {
 
 // appendResponsible appends the groups that should have sent some slots of a cell: those to which they were
 // transferred, and otherwise the home.
-func (c *Coverage) appendResponsible(groups []city.StationID, home int, cell grid.Cell, missing reading.Slots) []city.StationID {
+func (c *Coverage) appendResponsible(groups []city.StationID, cell grid.Cell, missing reading.Slots, homes ...city.StationID) []city.StationID {
 	atHome := missing
 	for _, t := range c.transfersOf(cell) {
 		if missing&t.Slots != 0 {
@@ -298,7 +327,7 @@ func (c *Coverage) appendResponsible(groups []city.StationID, home int, cell gri
 		}
 	}
 	if atHome != 0 {
-		groups = append(groups, c.territory.homes[home])
+		groups = append(groups, homes...)
 	}
 	return groups
 }
@@ -328,7 +357,7 @@ func (c *Coverage) Missing(f Footprint) (m timeline.Missing) {
 			for i, cell := range p.cells {
 				if missing := p.missing(i); missing != 0 && f.cover.Touches(cell) {
 					m.Weight += f.cover.Weight(cell) * missing.Fraction()
-					m.Stations = c.appendResponsible(m.Stations, part.home, cell, missing)
+					m.Stations = c.appendResponsible(m.Stations, cell, missing, c.territory.homes[part.home])
 				}
 			}
 		}

@@ -19,7 +19,7 @@ func oneCell(t *testing.T) (*Coverage, Footprint) {
 	}
 	territory := NewTerritory(c, []city.StationID{5, 6})
 	footprint := territory.Footprint(area.NewCover(&c.Grid, area.Area{{{{X: 10, Y: 10}, {X: 900, Y: 10}, {X: 10, Y: 900}}}}))
-	return territory.Open(footprint), footprint
+	return territory.Open(footprint, nil, 0), footprint
 }
 
 func TestACellIsCompleteOnlyWithDisjointSlots(t *testing.T) {

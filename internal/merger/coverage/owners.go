@@ -7,38 +7,108 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// IsHomeOf reports whether a cell is in the territory, and has a group as its home.
-func (t *Territory) IsHomeOf(group city.StationID, cell grid.Cell) bool {
-	home, ok := t.homeOf(cell)
-	return ok && t.homes[home] == group
+// Follow takes the view's new homes. There may then be other Sources.
+func (c *Coverage) Follow(homes ownership.Homes) { c.homes, c.byGroup = homes, nil }
+
+func (c *Coverage) candidates(home int) ownership.Candidates {
+	return c.homes.At(c.territory.homes[home], c.second)
 }
 
-// Owns reports whether a group is a cell's home, or the home's frame says that the group has the slots.
-// A stolen station could otherwise replace another group's readings with its own group's frames.
-func (c *Coverage) Owns(group city.StationID, cell grid.Cell, slots reading.Slots) bool {
-	return c.territory.IsHomeOf(group, cell) || slots&^c.Transferred(cell, group) == 0
-}
-
-// Frameless returns empty shares for what is missing from a group whose second was closed without a frame.
-func (c *Coverage) Frameless(group city.StationID) []frame.Share {
-	return c.emptyShares(group, func(cell grid.Cell) reading.Slots {
-		if c.territory.IsHomeOf(group, cell) {
-			return reading.AllSlots
+// shardsAt returns the indexes of the shards of which a group may be the home. It may leave out those of which nothing is missing.
+func (c *Coverage) shardsAt(group city.GroupID) []int {
+	if len(c.homes) == 0 {
+		if home, ok := c.territory.index[group]; ok {
+			return []int{home}
 		}
-		return c.Transferred(cell, group)
-	})
+		return nil
+	}
+	if c.byGroup == nil {
+		c.byGroup = map[city.GroupID][]int{}
+		for home, p := range c.pending {
+			if p == nil {
+				continue
+			}
+			for _, id := range c.candidates(home).AppendTo(nil) {
+				c.byGroup[id] = append(c.byGroup[id], home)
+			}
+		}
+	}
+	return c.byGroup[group]
 }
 
-// Untaken returns empty shares for the lent slots that a borrower's frame lacks. The frame must have all its shares of the given cells.
-func (c *Coverage) Untaken(f *frame.Frame, cells []grid.Span) []frame.Share {
-	return c.emptyShares(f.Group, func(cell grid.Cell) reading.Slots {
-		if c.territory.IsHomeOf(f.Group, cell) || !slices.ContainsFunc(cells, func(s grid.Span) bool { return s.First <= cell && cell <= s.Last }) {
+// MayBeHome reports whether a cell is in the territory, and the view allows that a group is its home.
+func (c *Coverage) MayBeHome(group city.GroupID, cell grid.Cell) bool {
+	home, ok := c.territory.homeOf(cell)
+	return ok && c.candidates(home).Has(group)
+}
+
+// IsHome reports whether a frame is that of a cell's home, and is to be believed about the cell's transfers and delayed readings.
+func (c *Coverage) IsHome(f *frame.Frame, cell grid.Cell) bool {
+	home, ok := c.territory.homeOf(cell)
+	return ok && f.IsHomeOf(c.territory.homes[home]) && c.candidates(home).Has(f.Group)
+}
+
+// Owns reports whether a group may be a cell's home, or the home's frame says that the group has the slots.
+// A stolen station could otherwise replace another group's readings with its own group's frames.
+func (c *Coverage) Owns(group city.GroupID, cell grid.Cell, slots reading.Slots) bool {
+	return c.MayBeHome(group, cell) || slots&^c.Transferred(cell, group) == 0
+}
+
+// A disowning is a group's word that it is not the home of a shard, which is given by its index.
+type disowning struct {
+	group city.GroupID
+	home  int
+}
+
+// disown notes such a word about a shard that is moving, and reports whether the second is now known to have no home for it.
+func (c *Coverage) disown(group city.GroupID, home int) (homeless bool) {
+	candidates := c.candidates(home)
+	if !candidates.Moving {
+		return false
+	}
+	if c.disowned == nil {
+		c.disowned = map[disowning]bool{}
+	}
+	c.disowned[disowning{group, home}] = true
+	return candidates.Bounded && c.disowned[disowning{candidates.Likely, home}] && c.disowned[disowning{candidates.Other, home}]
+}
+
+// Frameless returns a frame of empty shares, for what is missing from a group whose second was closed without a frame.
+func (c *Coverage) Frameless(group city.GroupID) frame.Frame {
+	var empty []city.ShardID
+	for _, home := range c.shardsAt(group) {
+		if c.candidates(home).IsOnly(group) || c.disown(group, home) {
+			empty = append(empty, c.territory.homes[home])
+		}
+	}
+	return c.emptyFrame(group, empty, func(cell grid.Cell) reading.Slots { return c.Transferred(cell, group) })
+}
+
+// Homeless notes which moving shards a frame does not have. It returns a frame of empty shares for those that no other group can have either.
+func (c *Coverage) Homeless(f *frame.Frame) frame.Frame {
+	var empty []city.ShardID
+	for _, home := range c.shardsAt(f.Group) {
+		if shard := c.territory.homes[home]; !f.IsHomeOf(shard) && c.disown(f.Group, home) {
+			empty = append(empty, shard)
+		}
+	}
+	if len(empty) == 0 {
+		return frame.Frame{}
+	}
+	return c.emptyFrame(f.Group, empty, func(grid.Cell) reading.Slots { return 0 })
+}
+
+// Untaken returns a frame of empty shares for the lent slots that a borrower's frame lacks. That must have all its shares of the given cells.
+func (c *Coverage) Untaken(f *frame.Frame, cells []grid.Span) frame.Frame {
+	return c.emptyFrame(f.Group, nil, func(cell grid.Cell) reading.Slots {
+		lacking := c.Transferred(cell, f.Group)
+		if lacking == 0 || !slices.ContainsFunc(cells, func(s grid.Span) bool { return s.First <= cell && cell <= s.Last }) {
 			return 0
 		}
-		lacking := c.Transferred(cell, f.Group)
 		for i := range f.Shares {
 			if f.Shares[i].Cell == cell {
 				lacking &^= f.Shares[i].Slots
@@ -48,14 +118,21 @@ func (c *Coverage) Untaken(f *frame.Frame, cells []grid.Span) []frame.Share {
 	})
 }
 
-func (c *Coverage) emptyShares(group city.StationID, slotsOf func(grid.Cell) reading.Slots) (shares []frame.Share) {
+// emptyFrame returns an unobserved frame that stands in for the home of some shards, which are in order, and has some slots of other cells.
+func (c *Coverage) emptyFrame(group city.GroupID, shards []city.ShardID, slotsOf func(grid.Cell) reading.Slots) frame.Frame {
+	f := frame.Frame{Group: group, Second: c.second, Shards: city.ListShards(shards, group), Observation: frame.Observation{Unobserved: true}}
 	for _, cell := range c.MissingFrom(group) {
-		if slots := slotsOf(cell); slots != 0 {
-			shares = append(shares, frame.Share{Cell: cell, Slots: slots})
+		slots := reading.AllSlots
+		if !c.IsHome(&f, cell) {
+			slots = slotsOf(cell)
+		}
+		if slots != 0 {
+			f.Shares = append(f.Shares, frame.Share{Cell: cell, Slots: slots})
 		}
 	}
-	slices.SortFunc(shares, func(a, b frame.Share) int { return cmp.Compare(a.Cell, b.Cell) })
-	return shares
+	slices.SortFunc(f.Shares, func(a, b frame.Share) int { return cmp.Compare(a.Cell, b.Cell) })
+	f.Shares = slices.CompactFunc(f.Shares, func(a, b frame.Share) bool { return a.Cell == b.Cell })
+	return f
 }
 
 // Gaps yields the slots that are missing, each as a transfer to the group that should have sent it.
@@ -63,7 +140,7 @@ func (c *Coverage) Gaps(yield func(frame.Transfer) bool) {
 	for home, p := range c.pending {
 		for i := 0; p != nil && i < len(p.cells); i++ {
 			missing := p.missing(i)
-			atHome := frame.Transfer{Cell: p.cells[i], Slots: reading.AllSlots, To: c.territory.homes[home]}
+			atHome := frame.Transfer{Cell: p.cells[i], Slots: reading.AllSlots, To: c.candidates(home).Likely}
 			for _, t := range append(slices.Clip(c.transfersOf(p.cells[i])), atHome) {
 				if t.Slots &= missing; t.Slots != 0 && !yield(t) {
 					return

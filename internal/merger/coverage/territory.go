@@ -28,7 +28,7 @@ func NewTerritory(c *city.City, homes []city.StationID) *Territory {
 	a.cells = make([][]grid.Cell, len(a.homes))
 	a.homeIndex = slices.Repeat([]int32{-1}, c.Grid.Cells())
 	for cell := range grid.Cell(c.Grid.Cells()) {
-		if i, ok := a.index[c.Home(cell)]; ok {
+		if i, ok := a.index[c.Shard(cell)]; ok {
 			a.cells[i] = append(a.cells[i], cell)
 			a.homeIndex[cell] = int32(i)
 		}
@@ -67,6 +67,12 @@ func (t *Territory) CellsOf(home city.StationID) []grid.Cell { return t.cells[t.
 func (t *Territory) Has(cell grid.Cell) bool {
 	_, ok := t.homeOf(cell)
 	return ok
+}
+
+// IsIn reports whether a cell is in the territory, and in a shard.
+func (t *Territory) IsIn(shard city.ShardID, cell grid.Cell) bool {
+	home, ok := t.homeOf(cell)
+	return ok && t.homes[home] == shard
 }
 
 func (t *Territory) homeOf(cell grid.Cell) (int, bool) {
@@ -127,7 +133,7 @@ func (t *Territory) Everything() Footprint { return t.homesWhere(func(int) bool 
 func (t *Territory) Some(home city.StationID, cells []grid.Cell) (f Footprint) {
 	own := t.CellsOf(home)
 	if cells != nil {
-		own = slices.DeleteFunc(slices.Clone(cells), func(cell grid.Cell) bool { return !t.IsHomeOf(home, cell) })
+		own = slices.DeleteFunc(slices.Clone(cells), func(cell grid.Cell) bool { return !t.IsIn(home, cell) })
 	}
 	if len(own) > 0 {
 		f.parts = []homePart{{home: t.index[home], cells: own}}

@@ -25,15 +25,17 @@ func (c *Coverage) unobservedAt(home int) *unobserved {
 	return &c.unobserved[home]
 }
 
-// ObserveHome notes whom a frame calls silent. That holds for all of its own station's cells, whoever has their slots.
+// ObserveHome notes whom a frame calls silent. That holds for all of the cells of its shards, whoever has their slots.
 func (c *Coverage) ObserveHome(f *frame.Frame) {
 	silent := f.SilentOnes()
 	if len(silent) == 0 {
 		return
 	}
-	if home, ok := c.territory.index[f.Group]; ok {
-		u := c.unobservedAt(home)
-		u.silent = city.Union(u.silent, silent)
+	for _, shard := range f.Homes() {
+		if home, ok := c.territory.index[shard]; ok && c.candidates(home).Has(f.Group) {
+			u := c.unobservedAt(home)
+			u.silent = city.Union(u.silent, silent)
+		}
 	}
 }
 

@@ -55,7 +55,7 @@ type group struct {
 	members         []city.StationID
 	leaving         []city.StationID // former members that may still lead
 	lastDelivery    time.Duration    // when it last delivered, or was first subscribed to
-	size            int              // of its last delivery
+	size            int              // of its last delivery, for each shard
 	waitsUntil      time.Duration    // until then its frames are assumed to be waiting for room in its send window
 	leader          string           // the station that last sent this merger one of its frames
 	replaced        string           // the one before it
@@ -166,12 +166,12 @@ func (f *Fetcher) MayReply(now node.Now, id city.StationID) bool {
 	return !f.Silent(now, id)
 }
 
-// FrameBytes is the size of a group's last delivery, or a guess if there was none.
+// FrameBytes is a shard's part of its home's last delivery, or a guess if there was none.
 func (f *Fetcher) FrameBytes(id city.StationID) int { return cmp.Or(f.SeenFrameBytes(id), 32<<10) }
 
 // SeenFrameBytes is FrameBytes without the guess: it is 0 for a group that has sent nothing.
 func (f *Fetcher) SeenFrameBytes(id city.StationID) int {
-	if g := f.groups[id]; g != nil {
+	if g := f.groups[f.view.Homes.Of(id).Newest()]; g != nil {
 		return g.size
 	}
 	return 0

@@ -40,7 +40,7 @@ func New(c *city.City, id int64, row view.Layout, workers int) (*Layout, error) 
 	}
 	parallel.For(workers, c.Grid.Rows, func(y int) { // fills the city's cache of each cell's home
 		for x := range c.Grid.Cols {
-			c.Home(c.Grid.At(x, y))
+			c.Shard(c.Grid.At(x, y))
 		}
 	})
 	parallel.For(workers, len(row.Territories), func(i int) { l.Territories[i] = coverage.NewTerritory(c, row.Territories[i].Homes) })
@@ -62,7 +62,7 @@ func (l *Layout) Assign(q *view.Query, cover *area.Cover) (touched []int, owner 
 	cells := make([]int, len(l.Territories))
 	for _, span := range cover.Spans() {
 		for cell := span.First; cell <= span.Last; cell++ {
-			cells[l.territoryOf[l.City.Home(cell)]]++
+			cells[l.territoryOf[l.City.Shard(cell)]]++
 		}
 	}
 	var candidates []int
@@ -77,7 +77,7 @@ func (l *Layout) Assign(q *view.Query, cover *area.Cover) (touched []int, owner 
 	}
 	if most == 0 { // A query outside the city is always empty, but still needs an owner to say so.
 		cell, _, _ := l.City.Grid.Locate(l.Bounds(q).Min)
-		return nil, l.territoryOf[l.City.Home(cell)]
+		return nil, l.territoryOf[l.City.Shard(cell)]
 	}
 	const fibonacciHash = 0x9e3779b97f4a7c15
 	return touched, candidates[q.Key*fibonacciHash>>32%uint64(len(candidates))]

@@ -154,7 +154,7 @@ func (b *Book) Orders(cells []grid.Span) []byte {
 	var orders []form.Order
 	for _, span := range cells {
 		for cell := span.First; cell <= span.Last; cell++ {
-			home := b.city.Home(cell)
+			home := b.city.Shard(cell)
 			if !slices.ContainsFunc(orders, func(o form.Order) bool { return o.Home == home }) {
 				orders = append(orders, b.order(home, func(uint64) bool { return true }))
 			}

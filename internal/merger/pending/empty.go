@@ -1,6 +1,8 @@
 package pending
 
 import (
+	"slices"
+
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -12,7 +14,27 @@ import (
 // Some slots are in no frame, and are known to hold no saved reading. They count as empty and unobserved:
 //
 //   - all of a group's, in a second that the coordinators have closed without a frame, but only in its first grace;
-//   - those that a home has lent, if the borrower's one frame of that second lacks them.
+//   - those that a home has lent, if the borrower's one frame of that second lacks them;
+//   - those of a moving shard, if neither its old home nor its new one has it.
+
+// FollowHomes asks the groups that the view now names for what is missing.
+func (t *Table) FollowHomes(now node.Now) {
+	for _, p := range t.open {
+		for _, s := range p.Seconds {
+			if s.Coverage.Complete() {
+				continue
+			}
+			asked := s.Coverage.Sources()
+			s.Coverage.Follow(t.config.View.Homes)
+			t.offerCached(now, s, s.Coverage.Sources())
+			for _, group := range s.Coverage.Sources() {
+				if s.fetching && !slices.Contains(asked, group) {
+					t.config.Fetcher.Ask(now, group, p.Priority, s)
+				}
+			}
+		}
+	}
+}
 
 // OfferClosed gives the pending seconds what a group's row says is empty.
 func (t *Table) OfferClosed(now node.Now, group city.StationID) {
@@ -29,22 +51,22 @@ func (t *Table) offerIfClosed(now node.Now, p *Second, group city.StationID) {
 	if row := t.config.View.Groups[group]; p.Delay() > 0 || !row.IsEmpty(p.second) || row.Masks.Has(p.second) {
 		return
 	}
-	t.offerEmpty(now, p, group, p.Coverage.Frameless(group))
+	t.offerEmpty(now, p, p.Coverage.Frameless(group))
 }
 
 // OfferUntaken gives the pending seconds the lent slots that a borrower's frame lacks. The frame must have all its shares of the given cells.
 func (t *Table) OfferUntaken(now node.Now, f *form.Frame, cells []grid.Span) {
 	for _, p := range t.bySecond[f.Due()] {
 		if p.Delay() == f.Delay {
-			t.offerEmpty(now, p, f.Group, p.Coverage.Untaken(&f.Frame, cells))
+			t.offerEmpty(now, p, p.Coverage.Untaken(&f.Frame, cells))
 		}
 	}
 }
 
 // offerEmpty offers a frame of shares without readings.
-func (t *Table) offerEmpty(now node.Now, p *Second, group city.StationID, shares []frame.Share) {
-	if len(shares) > 0 {
-		f := frame.Frame{Group: group, Second: p.second - p.Delay(), Shares: shares, Graces: frame.Graces{Delay: p.Delay()}, Observation: frame.Observation{Unobserved: true}}
-		t.offer(now, p, &framecache.Frame{Frame: &form.Frame{Frame: f}})
+func (t *Table) offerEmpty(now node.Now, p *Second, empty frame.Frame) {
+	if len(empty.Shares) > 0 {
+		empty.Delay = p.Delay()
+		t.offer(now, p, &framecache.Frame{Frame: &form.Frame{Frame: empty}})
 	}
 }

@@ -52,8 +52,9 @@ func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
 	}
 	t.finishOffer(now, p, f, took)
 	if f.Delivered && f.Delay > 0 { // Or each loan that a fault kept from its borrower would delay answers again at the end of every grace.
-		t.offerEmpty(now, p, f.Group, p.Coverage.Untaken(&f.Frame.Frame, allCells))
+		t.offerEmpty(now, p, p.Coverage.Untaken(&f.Frame.Frame, allCells))
 	}
+	t.offerEmpty(now, p, p.Coverage.Homeless(&f.Frame.Frame))
 }
 
 // takePart takes a reduced part only if all the queries can use it. The exception is a live delivery,
@@ -103,7 +104,7 @@ func (s *Second) keep(f *framecache.Frame, shares []frame.Share) {
 func (t *Table) finishOffer(now node.Now, p *Second, f *framecache.Frame, took bool) {
 	var destinations []city.StationID
 	for _, transfer := range f.Transfers {
-		if t.config.Territory.IsHomeOf(f.Group, transfer.Cell) && p.Coverage.RecordTransfer(transfer) && !slices.Contains(destinations, transfer.To) {
+		if p.Coverage.IsHome(&f.Frame.Frame, transfer.Cell) && p.Coverage.RecordTransfer(transfer) && !slices.Contains(destinations, transfer.To) {
 			destinations = append(destinations, transfer.To)
 		}
 	}
@@ -120,7 +121,7 @@ func (t *Table) finishOffer(now node.Now, p *Second, f *framecache.Frame, took b
 
 // takeShares copies nothing: it keeps subslices of some of a frame's shares, and usually just one, of them all.
 func (t *Table) takeShares(now node.Now, p *Second, f *framecache.Frame, shares []frame.Share) (took bool) {
-	if p.Coverage.TakeHome(f.Group, shares) {
+	if p.Coverage.TakeHomes(f.Group, shares) {
 		p.keep(f, shares)
 		return true
 	}

@@ -72,7 +72,7 @@ func (t *Table) add(now node.Now, p *Span, f coverage.Footprint) *Second {
 	if len(p.Seconds) == 0 {
 		t.open = append(t.open, p)
 	}
-	s := &Second{Coverage: t.config.Territory.Open(f), span: p, second: p.To()}
+	s := &Second{Coverage: t.config.Territory.Open(f, t.config.View.Homes, p.To()-p.Delay()), span: p, second: p.To()}
 	p.Seconds, p.opened = append(p.Seconds, s), now.Mono
 	t.bySecond[s.second] = append(t.bySecond[s.second], s)
 	return s

@@ -110,10 +110,12 @@ func (s *Source) Read(now node.Now, r Request, done func(node.Now, Result)) {
 	for _, g := range c.Schedule.All() {
 		needs := make([]*need, r.To-r.From)
 		for due := max(r.From, g.Due(g.From)); due < r.To && !footprint.Empty(); due++ {
-			n := &need{job: j, due: due, delay: g.Delay, coverage: s.everywhere.Open(footprint)}
+			n := &need{job: j, due: due, delay: g.Delay, coverage: s.everywhere.Open(footprint, s.View.Homes, due-g.Delay)}
 			needs[due-r.From] = n
 			j.open++
-			s.lookFor(now, n, r.Home)
+			for _, group := range n.coverage.Sources() {
+				s.lookFor(now, n, group)
+			}
 		}
 		j.graces = append(j.graces, needs)
 	}
@@ -141,7 +143,8 @@ func (s *Source) lookFor(now node.Now, n *need, group city.StationID) {
 }
 
 func (s *Source) offer(now node.Now, n *need, f *form.Frame) {
-	if f.Group == n.job.Home {
+	isHome := f.IsHomeOf(n.job.Home) && s.View.Homes.At(n.job.Home, f.Second).Has(f.Group)
+	if isHome {
 		n.silent = city.Union(n.silent, f.SilentOnes())
 	}
 	if f.Quiet && n.coverage.TakeQuiet(f.Group) {
@@ -155,19 +158,35 @@ func (s *Source) offer(now node.Now, n *need, f *form.Frame) {
 	}
 	var borrowers []city.StationID
 	for _, t := range f.Transfers {
-		if f.Group == n.job.Home && n.coverage.RecordTransfer(t) && !slices.Contains(borrowers, t.To) {
+		if isHome && n.coverage.RecordTransfer(t) && !slices.Contains(borrowers, t.To) {
 			borrowers = append(borrowers, t.To)
 		}
 	}
 	for _, group := range borrowers {
 		s.lookFor(now, n, group)
 	}
+	n.take(now, f.Group, &unobserved, n.coverage.Homeless(&f.Frame).Shares)
+}
+
+// FollowHomes asks the groups that the view now names for what is missing.
+func (s *Source) FollowHomes(now node.Now) {
+	for _, j := range s.jobs {
+		for n := range j.unmet {
+			asked := n.coverage.Sources()
+			n.coverage.Follow(s.View.Homes)
+			for _, group := range n.coverage.Sources() {
+				if !slices.Contains(asked, group) {
+					s.lookFor(now, n, group)
+				}
+			}
+		}
+	}
 }
 
 // offerIfClosed takes a grace as empty if the group had no epoch in which a reading could have come. Stations make no later frames for most of a long outage.
 func (s *Source) offerIfClosed(now node.Now, n *need, group city.StationID) {
 	if !n.coverage.Complete() && s.View.Groups[group].IsEmptyThroughout(n.due-n.delay, n.due) {
-		n.take(now, group, &unobserved, n.coverage.Frameless(group))
+		n.take(now, group, &unobserved, n.coverage.Frameless(group).Shares)
 	}
 }
 
@@ -180,7 +199,7 @@ func (s *Source) Offer(now node.Now, f *form.Frame, whole []grid.Span) {
 			}
 			if n := needs[f.Due()-j.From]; n != nil && n.delay == f.Delay && !n.coverage.Complete() {
 				s.offer(now, n, f)
-				n.take(now, f.Group, &unobserved, n.coverage.Untaken(&f.Frame, whole))
+				n.take(now, f.Group, &unobserved, n.coverage.Untaken(&f.Frame, whole).Shares)
 			}
 		}
 	}

@@ -38,7 +38,7 @@ type Precomputer struct {
 // precompute is the wait for one second's speculative frames.
 type precompute struct {
 	second   reading.Second
-	received int           // speculative frames from the territory's homes
+	received int           // the territory's shards that speculative frames have had
 	due      time.Duration // when to build; 0 if not at all
 }
 
@@ -75,14 +75,14 @@ func NewPrecomputer(frames Frames, territory *coverage.Territory, live *build.Li
 
 // Received notes a speculative frame of the next second to be built, and decides when to build.
 func (p *Precomputer) Received(now node.Now, f *form.Frame, untilSeal time.Duration) {
-	next := &p.next
-	if !p.territory.IsHome(f.Group) || f.Second < next.second {
+	next, shards := &p.next, p.countShards(&f.Frame)
+	if shards == 0 || f.Second < next.second {
 		return
 	}
 	if next.second != f.Second {
 		*next = precompute{second: f.Second}
 	}
-	next.received++
+	next.received += shards
 	switch homes := len(p.territory.Homes()); {
 	case p.built[f.Second] != nil:
 	case next.received >= homes:
@@ -92,6 +92,16 @@ func (p *Precomputer) Received(now node.Now, f *form.Frame, untilSeal time.Durat
 	case 2*next.received > homes: // with fewer, it would cost more than it saves
 		next.due = now.Mono + max(quietWait, untilSeal-sealLead)
 	}
+}
+
+// countShards returns of how many of the territory's shards a frame's group is the home.
+func (p *Precomputer) countShards(f *frame.Frame) (n int) {
+	for _, shard := range f.Homes() {
+		if p.territory.IsHome(shard) {
+			n++
+		}
+	}
+	return n
 }
 
 // Due returns when Build should be called, given the newest second of which anything has been built.
@@ -110,9 +120,9 @@ func (p *Precomputer) Build(queries []*query.State) *build.Increment {
 	maps.DeleteFunc(p.built, func(s reading.Second, _ *precomputed) bool { return s < second-pending.LiveSeconds })
 	c := cmp.Or(p.spare, new(precomputed))
 	p.spare = nil
-	for _, home := range p.territory.Homes() {
-		f, held := p.frames[home]
-		if !held || f.Second != second {
+	for _, group := range slices.Sorted(maps.Keys(p.frames)) {
+		f := p.frames[group]
+		if f.Second != second || p.countShards(&f.Frame.Frame) == 0 {
 			continue
 		}
 		for i := range f.Shares {

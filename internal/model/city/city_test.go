@@ -55,8 +55,8 @@ func TestEveryCellHasExactlyOneHome(t *testing.T) {
 	claimed := 0
 	for _, s := range c.Stations {
 		for _, cell := range c.CellsOf(s.ID) {
-			if claimed++; c.Home(cell) != s.ID {
-				t.Fatalf("station %d claims cell %d, whose home is %d", s.ID, cell, c.Home(cell))
+			if claimed++; c.Shard(cell) != s.ID {
+				t.Fatalf("station %d claims cell %d, whose home is %d", s.ID, cell, c.Shard(cell))
 			}
 		}
 	}
@@ -71,7 +71,7 @@ func FuzzParse(f *testing.F) {
 		if c, err := Parse([]byte(text)); err == nil {
 			for _, corner := range []grid.Point{c.Grid.Box.Min, c.Grid.Box.Max} {
 				cell, _, _ := c.Grid.Locate(corner)
-				c.Home(cell)
+				c.Shard(cell)
 			}
 		}
 	})

@@ -30,8 +30,8 @@ func TestTheSearchFindsWhatComparingEveryStationDoes(t *testing.T) {
 			all = append(all, candidate{c.homes.distance(i, c.Grid.Bounds(cell)), int32(i)})
 		}
 		slices.SortFunc(all, candidate.compare)
-		if got := c.homes.closest(c.Grid.Bounds(cell), make([]candidate, 0, 5)); !slices.Equal(got, all[:5]) || c.Home(cell) != StationID(all[0].index) {
-			t.Fatalf("cell %d: home %d and %v, want %v", cell, c.Home(cell), got, all[:5])
+		if got := c.homes.closest(c.Grid.Bounds(cell), make([]candidate, 0, 5)); !slices.Equal(got, all[:5]) || c.Shard(cell) != StationID(all[0].index) {
+			t.Fatalf("cell %d: home %d and %v, want %v", cell, c.Shard(cell), got, all[:5])
 		}
 	}
 }

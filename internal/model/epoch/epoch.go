@@ -80,6 +80,9 @@ type Epoch struct {
 	// Together are two seats that share a machine, and so perhaps a disk, while the third does not. They never form a pair.
 	Together []int `cbor:",omitempty"`
 
+	// Shards are those of which the group is the home in every second of the epoch, as city.ListShards lists them.
+	Shards []city.ShardID `cbor:",omitzero"`
+
 	// First is 0 while a hand-over to this epoch is pending. The epoch may have begun before the row says so.
 	First reading.Second `cbor:",omitempty"`
 	// End is a second from which on the epoch has none. It is 0 while that is open.
@@ -119,6 +122,9 @@ type Epoch struct {
 	// Lost tells the archive not to wait for the close, since all the evidence is in and does not allow one. New evidence undoes it.
 	Lost bool `cbor:",omitempty"`
 }
+
+// Homes returns, in order, the shards of which the group is the home in every second of the epoch.
+func (e *Epoch) Homes() []city.ShardID { return city.ShardsOr(e.Shards, e.Group) }
 
 // Seat returns a station's place in Members, or -1.
 func (e *Epoch) Seat(station city.StationID) int {

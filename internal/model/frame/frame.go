@@ -19,8 +19,19 @@ type Frame struct {
 	Shares    []Share    // the second's own readings, in order of cell
 	Delayed   []Share    // those of earlier seconds that arrived in it, in order of cell. None of these shares is empty.
 	Transfers []Transfer // in order of cell
+	// Shards are those of which the group is the home in this second, as city.ListShards lists them.
+	Shards []city.ShardID
 	Observation
 	Graces
+}
+
+// Homes returns, in order, the shards of which the group is the home in the frame's second. No other group's frame has their delayed readings.
+func (f *Frame) Homes() []city.ShardID { return city.ShardsOr(f.Shards, f.Group) }
+
+// IsHomeOf reports whether a shard is one of the Homes.
+func (f *Frame) IsHomeOf(shard city.ShardID) bool {
+	_, listed := slices.BinarySearch(f.Shards, shard)
+	return listed || f.Shards == nil && shard == f.Group
 }
 
 // An Observation is what a group has measured of the traffic that its frame does not show.
@@ -78,6 +89,7 @@ const (
 	gracesFlag      // the header is followed by the Graces
 	feedersFlag     // and then by the Feeders
 	shedDelayedFlag // and then by ShedDelayed
+	shardsFlag      // and then by the number of Shards, and their ids
 
 	knownFlags = 1<<iota - 1
 )
@@ -90,7 +102,7 @@ func (f *Frame) Encode() []byte {
 	for s := range f.AllShares {
 		size += s.Size()
 	}
-	b := make([]byte, 0, size)
+	b := make([]byte, 0, size+4*(1+len(f.Shards)))
 	flags := uint16(f.Shed) << 8
 	if f.Unobserved {
 		flags |= unobservedFlag
@@ -110,6 +122,9 @@ func (f *Frame) Encode() []byte {
 	if len(f.ShedDelayed) > 0 {
 		flags |= shedDelayedFlag
 	}
+	if f.Shards != nil {
+		flags |= shardsFlag
+	}
 	b = le.AppendUint32(le.AppendUint16(le.AppendUint16(b, version), flags), uint32(f.Group))
 	b = le.AppendUint64(b, uint64(f.Second))
 	b = le.AppendUint32(le.AppendUint32(b, uint32(len(f.Shares)+len(f.Delayed))), uint32(len(f.Transfers)))
@@ -121,6 +136,9 @@ func (f *Frame) Encode() []byte {
 	}
 	if len(f.ShedDelayed) > 0 {
 		b = appendAgedShares(b, f.ShedDelayed)
+	}
+	if f.Shards != nil {
+		b = appendShards(b, f.Shards)
 	}
 	if len(f.Refused) > 0 {
 		b = le.AppendUint32(b, uint32(len(f.Refused)))
@@ -176,6 +194,7 @@ type head struct {
 	shares, transfers int
 	graces, feeders   []byte
 	shedDelayed       []byte
+	shards            []byte
 	refusalRows       []byte // the end of bytes
 }
 
@@ -211,6 +230,13 @@ func split(b []byte) (h head, rest []byte, err error) {
 			return h, nil, errTruncated
 		}
 		h.shedDelayed, rest = rest[agedShareSize:size], rest[size:]
+	}
+	if h.flags&shardsFlag != 0 {
+		if len(rest) < 4 || len(rest)/4-1 < int(le.Uint32(rest)) {
+			return h, nil, errTruncated
+		}
+		h.shards = rest[4:][:4*int(le.Uint32(rest))]
+		rest = rest[4+len(h.shards):]
 	}
 	if h.flags&refusedFlag != 0 {
 		if len(rest) < 4 || le.Uint32(rest) == 0 || (len(rest)-4)/rowSize < int(le.Uint32(rest)) {
@@ -257,6 +283,9 @@ func openWithTrailer(b []byte, buffer *shareBuffer) (_ Frame, trailer []byte, _ 
 	}
 	if f.ShedDelayed, err = readAgedShares(h.shedDelayed); err != nil {
 		return Frame{}, nil, err
+	}
+	if h.flags&shardsFlag != 0 {
+		f.Shards = readShards(h.shards)
 	}
 	for row := range slices.Chunk(h.refusalRows, rowSize) {
 		if le.Uint32(row[4:]) > uint32(reading.Bicycle) {
@@ -308,6 +337,22 @@ var errTruncated = errors.New("frame is cut short")
 
 func appendRow(b []byte, cell grid.Cell, n uint32, slots reading.Slots) []byte {
 	return le.AppendUint64(le.AppendUint32(le.AppendUint32(b, uint32(cell)), n), uint64(slots))
+}
+
+func appendShards(b []byte, shards []city.ShardID) []byte {
+	b = le.AppendUint32(b, uint32(len(shards)))
+	for _, id := range shards {
+		b = le.AppendUint32(b, uint32(id))
+	}
+	return b
+}
+
+func readShards(ids []byte) []city.ShardID {
+	shards := make([]city.ShardID, len(ids)/4)
+	for i := range shards {
+		shards[i] = city.ShardID(le.Uint32(ids[4*i:]))
+	}
+	return shards
 }
 
 func readRow(b []byte) (grid.Cell, uint32, reading.Slots) {

@@ -1,6 +1,6 @@
 // Package ownership holds the types with which groups tell each other who owns a cell's slots in a second.
 //
-// A cell's slots belong to its home unless a slot transfer gives them to another group for some time.
+// A cell's home is the group that has its shard in that second (homes.go). Its slots belong to its home unless a slot transfer gives them to another group for some time.
 // The source of a transfer is the group that releases the slots, and the destination is the group that
 // adopts them. Package ledger has the protocol, and the reasons why a slot never has two owners.
 package ownership

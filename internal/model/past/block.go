@@ -110,7 +110,7 @@ func Blocks(c *city.City, from, to reading.Second, readings []reading.Reading) [
 		blocks[i] = &Block{Extent: Extent{s.ID, from, to}}
 	}
 	for _, cell := range slices.Sorted(maps.Keys(byCell)) {
-		i, _ := c.Index(c.Home(cell))
+		i, _ := c.Index(c.Shard(cell))
 		blocks[i].Cells = append(blocks[i].Cells, Cell{Cell: cell, Rows: *byCell[cell]})
 	}
 	return blocks

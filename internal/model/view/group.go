@@ -8,7 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Group is the stations that keep the readings of one station's cells.
+// A Group is the stations that keep the readings of some shards.
 type Group struct {
 	Members        []city.StationID // those that have its seats, and so keep its frames; its own station comes first
 	InitialMembers []city.StationID // those that usually do
@@ -47,3 +47,11 @@ func (g Group) Stations() []city.StationID {
 
 // Recipients returns the stations that must be sent the row. Some are repeated.
 func (g Group) Recipients() []city.StationID { return append(g.Stations(), g.Watchers...) }
+
+// Homes returns, in order, the shards that the group's newest epoch lists.
+func (g Group) Homes() []city.ShardID {
+	if len(g.Epochs) == 0 {
+		return nil
+	}
+	return g.Epochs[len(g.Epochs)-1].Homes()
+}

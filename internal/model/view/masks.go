@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -95,4 +96,11 @@ func (v *View) Masked() (joined []Span) {
 	}
 	slices.Reverse(joined)
 	return joined
+}
+
+// MayHaveSaved reports whether a group has ever been a shard's home, or been lent slots by one.
+func (v *View) MayHaveSaved(group city.GroupID, shard city.ShardID) bool {
+	return slices.ContainsFunc(v.Homes.Ever(shard), func(home city.GroupID) bool {
+		return home == group || slices.Contains(v.Groups[home].Destinations, group)
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/lease"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -26,6 +27,7 @@ type View struct {
 
 	Nodes      map[string]Node
 	Groups     map[city.StationID]Group
+	Homes      ownership.Homes
 	Layouts    map[int64]Layout
 	Queries    map[string]*Query  // empty at the coordinators, which keep them packed
 	Deleted    map[string]Deleted // by the id of its row; likewise
@@ -128,14 +130,15 @@ type Update struct {
 	Cluster  *Cluster `cbor:",omitempty"`
 	Banned   []string `cbor:",omitempty"` // as in View: each update of a partial view has them all
 
-	Nodes      Changes[string, Node]             `cbor:",omitzero"`
-	Groups     Changes[city.StationID, Group]    `cbor:",omitzero"`
-	Layouts    Changes[int64, Layout]            `cbor:",omitzero"`
-	Queries    Changes[string, *Query]           `cbor:",omitzero"`
-	Deleted    Changes[string, Deleted]          `cbor:"-"` // see SetRows
-	Plan       Changes[grid.Cell, CellPlan]      `cbor:",omitzero"`
-	Deliveries Changes[city.StationID, Delivery] `cbor:",omitzero"`
-	Records    Changes[string, []byte]           `cbor:",omitzero"`
+	Nodes      Changes[string, Node]                 `cbor:",omitzero"`
+	Groups     Changes[city.StationID, Group]        `cbor:",omitzero"`
+	Homes      Changes[city.ShardID, ownership.Home] `cbor:",omitzero"`
+	Layouts    Changes[int64, Layout]                `cbor:",omitzero"`
+	Queries    Changes[string, *Query]               `cbor:",omitzero"`
+	Deleted    Changes[string, Deleted]              `cbor:"-"` // see SetRows
+	Plan       Changes[grid.Cell, CellPlan]          `cbor:",omitzero"`
+	Deliveries Changes[city.StationID, Delivery]     `cbor:",omitzero"`
+	Records    Changes[string, []byte]               `cbor:",omitzero"`
 }
 
 // Changes are the rows of one table that were written or removed. A row in Put may be unchanged.
@@ -181,6 +184,11 @@ func (v *View) Apply(u *Update) error {
 	snapshot := u.Since == 0
 	apply(&v.Nodes, &u.Nodes, snapshot)
 	apply(&v.Groups, &u.Groups, snapshot)
+	if snapshot || len(u.Homes.Put)+len(u.Homes.Drop) > 0 {
+		homes := maps.Clone((map[city.ShardID]ownership.Home)(v.Homes)) // Other goroutines may be reading the old one.
+		apply(&homes, &u.Homes, snapshot)
+		v.Homes = homes
+	}
 	apply(&v.Layouts, &u.Layouts, snapshot)
 	apply(&v.Queries, &u.Queries, snapshot)
 	apply(&v.Deleted, &u.Deleted, snapshot)
@@ -228,6 +236,7 @@ func (v *View) Snapshot() *Update {
 	}
 	u.Nodes.Put = v.Nodes
 	u.Groups.Put = v.Groups
+	u.Homes.Put = v.Homes
 	u.Layouts.Put = v.Layouts
 	u.Queries.Put = v.Queries
 	u.Deleted.Put = v.Deleted

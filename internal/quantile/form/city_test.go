@@ -91,7 +91,7 @@ func (t *town) frames(readings []reading.Reading) (encoded [][]byte) {
 	for cell, s := range shares {
 		s.Cell = grid.Cell(cell)
 		s.Slots = reading.AllSlots
-		f := &frames[t.City.Home(s.Cell)]
+		f := &frames[t.City.Shard(s.Cell)]
 		f.Shares = append(f.Shares, s)
 	}
 	for home, f := range frames {

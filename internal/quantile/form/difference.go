@@ -11,7 +11,7 @@ import (
 // a plain frame. It reports false if anything else has changed but what was observed.
 func Difference(earlier, later []byte) ([]byte, bool) {
 	old, f := frame.Reopen(earlier), frame.Reopen(later)
-	if len(f.Shares) == 0 || old.Second != f.Second || !slices.Equal(old.Later, f.Later) || !slices.EqualFunc(old.Delayed, f.Delayed, frame.Share.Equal) ||
+	if len(f.Shares) == 0 || old.Second != f.Second || !slices.Equal(old.Homes(), f.Homes()) || !slices.Equal(old.Later, f.Later) || !slices.EqualFunc(old.Delayed, f.Delayed, frame.Share.Equal) ||
 		!slices.EqualFunc(old.Shares, f.Shares, sameRow) || !slices.Equal(old.Transfers, f.Transfers) {
 		return nil, false
 	}

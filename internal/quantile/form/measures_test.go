@@ -160,7 +160,7 @@ func TestFiltersAndWeightsAreExactInEveryForm(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			own := frame.Frame{Shares: slices.DeleteFunc(slices.Clone(shares), func(share frame.Share) bool { return c.Home(share.Cell) != s.ID })}
+			own := frame.Frame{Shares: slices.DeleteFunc(slices.Clone(shares), func(share frame.Share) bool { return c.Shard(share.Cell) != s.ID })}
 			f, err := Unpack(c, packer.Pack(own.Encode(), form, 0.5))
 			if err != nil || f.Parts[0].Kind != kind {
 				t.Fatalf("%v: station %d packs in another form, or %v", form, s.ID, err)

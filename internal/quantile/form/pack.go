@@ -112,6 +112,9 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 		e.stations(f.Feeders.Silent)
 		e.stations(f.Feeders.Watched)
 	}
+	if e.Bit(&e.flag, f.Shards != nil) {
+		e.stations(f.Shards)
+	}
 	e.refusals(f.Refused)
 	e.Number(&e.header, uint64(len(f.Transfers)))
 	var last grid.Cell

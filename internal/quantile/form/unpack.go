@@ -50,6 +50,9 @@ func Unpack(c *city.City, b []byte) (*Frame, error) {
 	if first&hasFeeders != 0 {
 		f.Feeders = frame.Feeders{Silent: d.stations(), Watched: d.stations()}
 	}
+	if d.Bit(&d.flag) {
+		f.Shards = append([]city.ShardID{}, d.stations()...)
+	}
 	f.Refused = d.refusals()
 	var last grid.Cell
 	for n := d.length(&d.header); n > 0 && d.ok(); n-- {
@@ -123,7 +126,7 @@ func (d *decoder) part(f *Frame) {
 	var last grid.Cell
 	for n := d.length(&d.header); n >= 0 && d.ok(); n-- {
 		cell, slots := d.row(last)
-		home := d.city.Home(cell)
+		home := d.city.Shard(cell)
 		d.failed = d.failed || len(f.Shares) > p.First && home != p.Home
 		f.Shares = append(f.Shares, frame.Share{Cell: cell, Slots: slots})
 		p.Home = home

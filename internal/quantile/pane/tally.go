@@ -39,10 +39,10 @@ func NewSurvey(c *city.City, queries []*Query) *Survey {
 		s.spans = append(s.spans, q.Cover.Spans())
 		for _, span := range s.spans[i] {
 			for cell := span.First; cell <= span.Last; cell++ {
-				h := s.homes[c.Home(cell)]
+				h := s.homes[c.Shard(cell)]
 				if h == nil {
 					h = &surveyedHome{bounds: past.Bounds{Box: q.Cover.Bounds()}}
-					s.homes[c.Home(cell)] = h
+					s.homes[c.Shard(cell)] = h
 				}
 				if n := len(h.queries); n == 0 || h.queries[n-1] != i {
 					h.queries, h.areas, h.bounds.Box = append(h.queries, i), append(h.areas, 0), h.bounds.Box.Union(q.Cover.Bounds())

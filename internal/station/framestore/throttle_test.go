@@ -18,7 +18,7 @@ func pushdownOf(c *city.City, slivers int32) *wire.FetchRequest {
 	for i := range slivers {
 		q.Area = append(q.Area, [][]grid.Point{{{X: i, Y: 1}, {X: i + 1, Y: 1}, {X: 8000 - i, Y: 8000}}})
 	}
-	order := form.Order{Home: c.Home(0), Demand: form.Demand{Keys: []uint64{q.Key}, Strictest: form.NoBound}}
+	order := form.Order{Home: c.Shard(0), Demand: form.Demand{Keys: []uint64{q.Key}, Strictest: form.NoBound}}
 	order.Define(&c.Grid, q)
 	return &wire.FetchRequest{From: first, To: first + 59, Cells: []grid.Span{{}}, Form: view.Panes, ErrorBudget: 0.5, Orders: form.EncodeOrders(order)}
 }

@@ -43,7 +43,7 @@ func commitsOf(m *traffic.Model, id func(*traffic.Reception, int) uint64) (commi
 					r.Vehicle = id(&r, station<<20|i)
 				}
 				cell, block, record := packed.Pack(&m.City.Grid, &r.Reading, at)
-				k := key{int(r.Time-at.Millis()+int64(r.Delay)+50) / 500, m.City.Home(cell), block}
+				k := key{int(r.Time-at.Millis()+int64(r.Delay)+50) / 500, m.City.Shard(cell), block}
 				if filling[k] == nil {
 					filling[k] = packed.NewBatch(nil, at, block)
 				}

@@ -99,7 +99,7 @@ func (g *Group) mayBorrow(block packed.Block, place uint8) bool {
 		return false
 	}
 	trueBlock, truePlace := packed.PlaceOf(&g.city.Grid, cell)
-	return trueBlock == block && truePlace == place && g.city.Home(cell) != g.id
+	return trueBlock == block && truePlace == place && g.city.Shard(cell) != g.id
 }
 
 // A Past is what a group has saved for one second, up to the end of some grace or later. Its methods can run in the background.

@@ -49,7 +49,7 @@ func (s *Second) available(loan frame.Transfer) reading.Slots {
 	if int(loan.Cell) >= c.Grid.Cells() {
 		return 0
 	}
-	if lends := c.Home(loan.Cell) == s.group.id; lends == (loan.To == s.group.id) || lends && s.Len() > 0 {
+	if lends := c.Shard(loan.Cell) == s.group.id; lends == (loan.To == s.group.id) || lends && s.Len() > 0 {
 		return 0
 	}
 	free := reading.AllSlots

@@ -61,14 +61,14 @@ func (p *peer) leaseEnd() reading.Second {
 
 func (l *ledger) inCity(cell grid.Cell) bool { return int(cell) < l.city.Grid.Cells() }
 func (l *ledger) isHome(cell grid.Cell) bool {
-	return l.inCity(cell) && l.city.Home(cell) == l.self.Group
+	return l.inCity(cell) && l.city.Shard(cell) == l.self.Group
 }
 
 // owned returns the slots of a cell that are the group's in a second.
 func (l *ledger) owned(cell grid.Cell, second reading.Second) (slots reading.Slots) {
 	home := l.isHome(cell)
 	for _, t := range l.transfers[cell] {
-		if t.covers(second) && (home || second < l.end && (!t.open() || second < l.newestOf(l.city.Home(cell)).leaseEnd())) {
+		if t.covers(second) && (home || second < l.end && (!t.open() || second < l.newestOf(l.city.Shard(cell)).leaseEnd())) {
 			slots |= t.Slots
 		}
 	}
@@ -169,7 +169,7 @@ func (l *ledger) giveBack(cell grid.Cell, slots reading.Slots, home *peer, from 
 
 func (l *ledger) returnAll(home *peer, from reading.Second) {
 	for cell := range l.transfers {
-		if l.city.Home(cell) == home.ID.Group {
+		if l.city.Shard(cell) == home.ID.Group {
 			l.giveBack(cell, reading.AllSlots, home, from)
 		}
 	}
@@ -182,7 +182,7 @@ func (l *ledger) returnAtEnd(home *peer) {
 }
 
 func (l *ledger) endBorrowed(cell grid.Cell, at reading.Second) {
-	l.cut(cell, reading.AllSlots, l.newestOf(l.city.Home(cell)).leaseEnd(), transfer.open)
+	l.cut(cell, reading.AllSlots, l.newestOf(l.city.Shard(cell)).leaseEnd(), transfer.open)
 	l.cut(cell, reading.AllSlots, at, func(transfer) bool { return true })
 }
 
@@ -210,7 +210,7 @@ func (l *ledger) release(r releasing) {
 		case !l.inCity(part.Cell) || p.released-p.Confirmed >= maxUnconfirmed:
 		case l.isHome(part.Cell):
 			l.lend(part.Cell, part.Slots, p, max(from, l.begun, p.ID.First))
-		case l.city.Home(part.Cell) == p.ID.Group && l.sealed < p.leaseEnd():
+		case l.city.Shard(part.Cell) == p.ID.Group && l.sealed < p.leaseEnd():
 			l.giveBack(part.Cell, part.Slots, p, from)
 		}
 	}
@@ -261,7 +261,7 @@ func (l *ledger) adopt(o offer) {
 			gained = append(gained, l.cut(r.Cell, r.Slots, r.From, func(t transfer) bool {
 				return t.To == p.ID.Group && (p.Former && t.Until == p.End || !p.Former && t.open())
 			})...)
-		case !l.inCity(r.Cell) || l.city.Home(r.Cell) != p.ID.Group:
+		case !l.inCity(r.Cell) || l.city.Shard(r.Cell) != p.ID.Group:
 		case p.Former || l.closed:
 			p.released++ // The slots went straight back.
 		default:
@@ -305,7 +305,7 @@ func (l *ledger) extendLease(p *peer, through reading.Second) {
 	var open []transfer
 	for cell, transfers := range l.transfers {
 		for _, t := range transfers {
-			if t.open() && l.city.Home(cell) == p.ID.Group {
+			if t.open() && l.city.Shard(cell) == p.ID.Group {
 				open = append(open, t)
 			}
 		}

@@ -99,7 +99,7 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 	}
 	c := r.View.City
 	for _, cell := range b.contents.CellsWith(&c.Grid, ack.Statuses, ownership.NotOwner) {
-		if c.Home(cell) == b.queue.group {
+		if c.Shard(cell) == b.queue.group {
 			r.LearnTransfers(cell, ack.Transfers)
 		} else {
 			r.routes.end(cell, b.queue.group, b.second)
@@ -115,7 +115,7 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 // isAtHome reports false if a batch has an i'th reading, of another group's cell.
 func (r *Router) isAtHome(b *batch, i int) bool {
 	c := r.View.City
-	return i >= len(b.origins) || c.Home(b.contents.At(i).Cell(&c.Grid, b.block)) == b.queue.group
+	return i >= len(b.origins) || c.Shard(b.contents.At(i).Cell(&c.Grid, b.block)) == b.queue.group
 }
 
 // WritersDelays returns the longest list of later graces that a writer has stated. The view may lack some of them.

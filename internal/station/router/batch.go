@@ -247,7 +247,7 @@ func (r *Router) redirect(now node.Now, b *batch, i int, req *request, ack *wire
 	key := batchKey{lane: b.lane, second: second, lent: b.lent}
 	if ack.Statuses[i] == ownership.NotOwner {
 		cell := record.Cell(&r.View.City.Grid, b.block)
-		home := r.View.City.Home(cell)
+		home := r.View.City.Shard(cell)
 		group := home
 		if ack.Delays == nil {
 			group = r.routes.owner(cell, record.Vehicle, second)

@@ -101,7 +101,7 @@ func (r *Router) locate(all *[locatedAtOnce]located, readings []reading.Reading,
 func (r *Router) findLane(cell grid.Cell, block packed.Block, vehicle uint64, second reading.Second, delayed bool) *lane {
 	switch {
 	case !r.routes.homeLanes.lent[cell]:
-		l := r.laneOf(r.View.City.Home(cell), block)
+		l := r.laneOf(r.View.City.Shard(cell), block)
 		r.routes.homeLanes.set(cell, l)
 		return l
 	case delayed:

@@ -31,7 +31,7 @@ type pastLoans struct {
 }
 
 func (p pastRoutes) owner(c *city.City, cell grid.Cell, vehicle uint64, second reading.Second) city.StationID {
-	return ownerBy(p[keyOf(cell, second)].transfers, c.Home(cell), vehicle, second)
+	return ownerBy(p[keyOf(cell, second)].transfers, c.Shard(cell), vehicle, second)
 }
 
 // note takes the guess about a second that has just been sealed, which its live readings have corrected.
@@ -51,7 +51,7 @@ func (p pastRoutes) learn(c *city.City, home city.StationID, transfers []ownersh
 		for n < len(transfers) && transfers[n].Cell == cell && transfers[n].From == second {
 			n++
 		}
-		if int(cell) < c.Grid.Cells() && c.Home(cell) == home {
+		if int(cell) < c.Grid.Cells() && c.Shard(cell) == home {
 			p[keyOf(cell, second)] = pastLoans{transfers[:n], now}
 		}
 		transfers = transfers[n:]

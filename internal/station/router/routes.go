@@ -32,7 +32,7 @@ func newRoutes(v *view.View) routes {
 }
 
 func (r *routes) owner(cell grid.Cell, vehicle uint64, second reading.Second) city.StationID {
-	return ownerBy(r.transfers[cell], r.view.City.Home(cell), vehicle, second)
+	return ownerBy(r.transfers[cell], r.view.City.Shard(cell), vehicle, second)
 }
 
 // ownerBy returns the group to which a cell's transfers give a vehicle's slot, or else its home.

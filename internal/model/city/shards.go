@@ -9,9 +9,30 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 )
 
-// Home returns the station nearest to a cell's middle. That station's group owns every
-// slot of the cell that it has not transferred to another group.
-func (c *City) Home(cell grid.Cell) StationID {
+// A ShardID names a shard: the cells that are nearest to one station of the city file, whose id it has. Shards never change.
+type ShardID = StationID
+
+// A GroupID names a group, which is the home of some shards. A group that is the home of the shard with its own id, and of no other, need not list them.
+type GroupID = StationID
+
+// ShardsOr returns the shards in a group's list, for which nil stands for the shard with the group's own id.
+func ShardsOr(listed []ShardID, group GroupID) []ShardID {
+	if listed == nil {
+		return []ShardID{group}
+	}
+	return listed
+}
+
+// ListShards is the inverse of ShardsOr. The shards must be in order.
+func ListShards(shards []ShardID, group GroupID) []ShardID {
+	if len(shards) == 1 && shards[0] == group {
+		return nil
+	}
+	return append([]ShardID{}, shards...)
+}
+
+// Shard returns the shard that has a cell.
+func (c *City) Shard(cell grid.Cell) ShardID {
 	known := &c.homes.known[cell]
 	index := known.Load()
 	if index == 0 {
@@ -21,8 +42,8 @@ func (c *City) Home(cell grid.Cell) StationID {
 	return c.Stations[index-1].ID
 }
 
-// CellsOf returns, in order, the cells whose home is the given station.
-func (c *City) CellsOf(id StationID) []grid.Cell {
+// CellsOf returns, in order, the cells of a shard.
+func (c *City) CellsOf(id ShardID) []grid.Cell {
 	own, listed := c.Index(id)
 	if !listed {
 		return nil
