@@ -28,7 +28,7 @@ func TestTheManualsSQLCountsEachReadingOfHistoryOnce(t *testing.T) {
 		row := history.Bin{Query: "high-street", Generation: 1, StartMS: 1000 * (first + n*bin), Seconds: bin, ImportedMS: importedMS}
 		row.Count, row.Weight, row.Speeds, row.Weights = count, count, []int32{1000}, []int64{int64(count)}
 		if due != n {
-			row.DueMS = 1000 * (first + due*bin)
+			row.ArrivalMS = 1000 * (first + due*bin)
 		}
 		check(t, kept.Write(t.Context(), []history.Bin{row}))
 	}

@@ -21,10 +21,10 @@ func TestABinCountsItsAdditionsOnceAndUpToTheCutoff(t *testing.T) {
 	write := func(due, next int, speeds ...uint16) {
 		b := f.bin(q, start, 0, speeds)
 		if due > 0 {
-			b.DueMS = start.Add(time.Duration(due) * bin).UnixMilli()
+			b.ArrivalMS = start.Add(time.Duration(due) * bin).UnixMilli()
 		}
 		if next > 0 {
-			b.NextDueMS = start.Add(time.Duration(next) * bin).UnixMilli()
+			b.NextArrivalMS = start.Add(time.Duration(next) * bin).UnixMilli()
 		}
 		f.check(f.Write(t.Context(), []Bin{b}))
 	}
@@ -68,14 +68,14 @@ func binOfWednesday(n int) time.Time {
 }
 
 // newGracedDay writes the rows that were due before some bin.
-func newGracedDay(t *testing.T, dueBefore int) gracedDay {
+func newGracedDay(t *testing.T, arrivedBefore int) gracedDay {
 	f := newFixture(t)
 	times, err := schedule.New(500, 60, 3600).With([]int{2*binS*1000 + 500}, 0)
 	f.check(err)
-	for n := range min(4, dueBefore) {
+	for n := range min(4, arrivedBefore) {
 		own, addition := f.bin(f.queries[0], binOfWednesday(n), 0, []uint16{1}), f.bin(f.queries[0], binOfWednesday(n), 0, []uint16{2, 3})
-		own.NextDueMS, addition.DueMS = binOfWednesday(n+2).UnixMilli(), binOfWednesday(n+2).UnixMilli()
-		if f.check(f.Write(t.Context(), []Bin{own})); n+2 < dueBefore {
+		own.NextArrivalMS, addition.ArrivalMS = binOfWednesday(n+2).UnixMilli(), binOfWednesday(n+2).UnixMilli()
+		if f.check(f.Write(t.Context(), []Bin{own})); n+2 < arrivedBefore {
 			f.check(f.Write(t.Context(), []Bin{addition}))
 		}
 	}
@@ -139,14 +139,14 @@ func TestAPartialStepKeepsTheNumbersThatItHadBeforeAnAdditionWasLost(t *testing.
 func TestAShortStepInTheMiddleOfAQuarterHourGetsItsEarlierCutoffToo(t *testing.T) {
 	d, start := newGracedDay(t, 0), binOfWednesday(0)
 	b := d.bin(d.queries[0], start.Add(5*time.Minute), 0, []uint16{1})
-	b.Seconds, b.NextDueMS = 300, binOfWednesday(2).UnixMilli()
+	b.Seconds, b.NextArrivalMS = 300, binOfWednesday(2).UnixMilli()
 	d.check(d.Write(t.Context(), []Bin{b}))
 	p, err := NewPeriod(&api.HistoryRequest{FromMS: start.UnixMilli(), ToMS: binOfWednesday(1).UnixMilli(), StepS: 300, Partial: true}, 300)
 	d.check(err)
 	p.CutOff(d.times, binOfWednesday(9).UnixMilli())
 	var got [3]Answer
 	d.check(d.Answer(t.Context(), d.queries[:1], p, func(a *Answer) { got[a.Step] = *a }))
-	if got[0].Complete() || got[1].Count != 1 || got[1].CutoffMS != b.NextDueMS+500 || got[2].Complete() {
+	if got[0].Complete() || got[1].Count != 1 || got[1].CutoffMS != b.NextArrivalMS+500 || got[2].Complete() {
 		t.Errorf("%+v", got)
 	}
 }

@@ -200,7 +200,7 @@ func (p *pass) run(ctx context.Context, s source, readingBins chan struct{}) (er
 	defer func() { <-readingBins }()
 	var rows chain
 	addRow := p.Masked.leaveOut(func(b *Bin) {
-		if step, selected := p.period.StepOf(b.Start()); selected && b.Start() < p.period.dueBefore(step) {
+		if step, selected := p.period.StepOf(b.Start()); selected && b.Start() < p.period.arrivedBefore(step) {
 			rows.next(b, p.period.additionsBeforeMS(step, b.Start()+p.period.bin), p.add)
 		}
 	})
@@ -285,8 +285,8 @@ func (c *chunk) answer(query, step int, s *total) {
 		binsOfStop := 1 + (answer.StopS-1+int(c.period.bin)-1)/int(c.period.bin)
 		a.MostInStop = binsOfStop * int(min(s.fullest, answer.StopS))
 		s.window.Answer(&c.queries[a.Query].Spec, &a.Answer)
-		a.CutoffMS = c.period.times.Cutoff(c.period.dueBefore(step), 0)
-		a.MayGrow = s.mayGrow || s.bins < selected && len(c.period.times.Later()) > 0
+		a.CutoffMS = c.period.times.Cutoff(c.period.arrivedBefore(step), 0)
+		a.MayGrow = s.mayGrow || s.bins < selected && c.period.times.Late() > 0
 		s.facts.Unobserved += float64(selected - s.bins)
 		s.facts.Describe(&a.Answer, float64(selected), s.window.Totals().Count)
 		a.Observed = answer.Observed(answer.Unobserved(a.Observed))

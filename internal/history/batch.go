@@ -20,7 +20,7 @@ const MaxBatchRows = 100_000
 const FromArchive = "archive"
 
 // A fragment is an imported bin that is known to lack readings. It awaits an addition that cannot come, so readers take it as missing.
-func (b *Bin) fragment() bool { return b.NextDueMS == b.StartMS }
+func (b *Bin) fragment() bool { return b.NextArrivalMS == b.StartMS }
 
 // ErrChanged is the refusal of a batch that was made for other manifests than its bins have now.
 var ErrChanged = errors.New("another import has changed these bins meanwhile")
@@ -166,9 +166,9 @@ func (m *merging) add(ctx context.Context, in *api.BatchBin, replace bool) error
 			old := m.stored[own[i].key()]
 			if old != nil && old.fragment() && slices.ContainsFunc(in.Merges, func(m api.Merge) bool { return m.Manifest == old.Manifest && !m.Fragment }) {
 				own[i] = *old
-				own[i].ImportedMS, own[i].NextDueMS = m.to.ImportedMS, 0
+				own[i].ImportedMS, own[i].NextArrivalMS = m.to.ImportedMS, 0
 			} else if own[i].ImportedMS = BeforeAllImports; in.Fragment {
-				own[i].NextDueMS = in.StartMS
+				own[i].NextArrivalMS = in.StartMS
 			}
 		}
 		m.bins = append(m.bins, slices.DeleteFunc(own, func(b Bin) bool { return b.fragment() })...)
@@ -203,7 +203,7 @@ func (m *merging) add(ctx context.Context, in *api.BatchBin, replace bool) error
 
 func (m *merging) markFragment(b *Bin, part *api.NewPart) {
 	if old := m.stored[b.key()]; part.Fragment && (old == nil || old.fragment()) {
-		b.NextDueMS = b.StartMS
+		b.NextArrivalMS = b.StartMS
 	}
 }
 

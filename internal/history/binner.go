@@ -14,8 +14,8 @@ import (
 // smallPane is the size in bytes below which rounding a pane again takes time, and saves next to nothing.
 const smallPane = 160
 
-// A Row names the readings of one bin that were due in another, or in the same. Both are given by their starts.
-type Row struct{ Start, Due reading.Second }
+// A Row names the readings of one bin that arrived in another, or in the same. Both are given by their starts.
+type Row struct{ Start, Arrival reading.Second }
 
 // A Binner makes bins that no live query has summed: lost ones, those from before a query existed, and imported ones.
 // It is immutable, so several goroutines can use it, each with a tally of its own.
@@ -44,12 +44,12 @@ func BinnerOf(c *city.City, queries []*view.Query, compiled []*pane.Query) *Binn
 // Tally returns an empty tally, which is to be given the blocks of all the Homes.
 func (b *Binner) Tally() *pane.Tally[Row] { return pane.NewTally(b.Survey, b.RowOf) }
 
-// RowOf returns the row of the readings of one second that were due in another. It selects them all.
-func (b *Binner) RowOf(second, due reading.Second) (_ Row, selected bool) {
-	return Row{second / b.length * b.length, due / b.length * b.length}, true
+// RowOf returns the row of the readings of one second that arrived in another. It selects them all.
+func (b *Binner) RowOf(second, arrival reading.Second) (_ Row, selected bool) {
+	return Row{second / b.length * b.length, arrival / b.length * b.length}, true
 }
 
-// Bins returns the complete rows that were due in some whole bins, of which the tally has had all blocks.
+// Bins returns the complete rows that arrived in some whole bins, of which the tally has had all blocks.
 func (b *Binner) Bins(t *pane.Tally[Row], from, to reading.Second) (bins []Bin) {
 	rows := b.Rows(from, to)
 	for i := range b.queries {
@@ -66,7 +66,7 @@ func (b *Binner) AppendBins(bins []Bin, t *pane.Tally[Row], query int, rows []Ro
 		if !sum.Complete() {
 			continue
 		}
-		bin := row.Bin(q.ID, q.HistoryKey(), b.length, b.times.NextDueBin(row.Start, row.Due, b.length))
+		bin := row.Bin(q.ID, q.HistoryKey(), b.length, b.times.NextArrivalBin(row.Start, row.Arrival, b.length))
 		bin.Observe(sum.Facts)
 		if len(sum.Panes) == 1 && sum.Panes[0].Size() < smallPane {
 			bin.Fill(sum.Panes[0])
@@ -78,26 +78,27 @@ func (b *Binner) AppendBins(bins []Bin, t *pane.Tally[Row], query int, rows []Ro
 	return bins
 }
 
-// Rows returns the rows that are due in some whole bins.
+// Rows returns the rows that arrive in some whole bins.
 func (b *Binner) Rows(from, to reading.Second) (rows []Row) {
-	for _, offset := range b.times.BinOffsets(b.length) {
-		for due := from; due < to; due += b.length {
-			if b.times.AnyDueIn(due-offset, due, b.length) {
-				rows = append(rows, Row{due - offset, due})
-			}
+	for arrival := from; arrival < to; arrival += b.length {
+		for start := b.times.OldestBinTaken(arrival, b.length); start <= arrival; start += b.length {
+			rows = append(rows, Row{start, arrival})
 		}
 	}
 	return rows
 }
 
 // Bin returns the row of a query, without readings or facts.
-func (r Row) Bin(query string, generation uint64, length, nextDue reading.Second) Bin {
-	b := Bin{Query: query, Generation: generation, StartMS: r.Start.Millis(), Seconds: int64(length), NextDueMS: nextDue.Millis()}
-	if r.Due != r.Start {
-		b.DueMS = r.Due.Millis()
+func (r Row) Bin(query string, generation uint64, length, nextArrival reading.Second) Bin {
+	b := Bin{Query: query, Generation: generation, StartMS: r.Start.Millis(), Seconds: int64(length), NextArrivalMS: nextArrival.Millis()}
+	if r.Arrival != r.Start {
+		b.ArrivalMS = r.Arrival.Millis()
 	}
 	return b
 }
+
+// RowsOfBin returns the most rows that arrive in one of a city's bins.
+func RowsOfBin(c *city.City) int { return 1 + (int(c.Schedule.Late())+c.HistoryBinS-1)/c.HistoryBinS }
 
 // MostSpeeds returns about how many speeds a bin can have, whatever its readings.
 func MostSpeeds(epsilon float64) int { return int(min(1/epsilon, float64(reading.MaxSpeed))) + 1 }

@@ -78,7 +78,7 @@ func (h *History) catalog(ctx context.Context, from, to reading.Second) (*catalo
 	for midnight, entries := range sums {
 		for _, e := range entries {
 			f := sumFile{Entry: e, path: path.Join(h.sumsOf(midnight), e.Name)}
-			if _, malformed := fmt.Sscanf(e.Name+"\n", sumName+"\n", &f.unit, &f.digest, &f.first, &f.last, &f.lastDueMS, &f.blocks); malformed != nil {
+			if _, malformed := fmt.Sscanf(e.Name+"\n", sumName+"\n", &f.unit, &f.digest, &f.first, &f.last, &f.lastArrivalMS, &f.blocks); malformed != nil {
 				f.unit = 0
 			}
 			c.sums[midnight] = append(c.sums[midnight], f)
@@ -127,9 +127,9 @@ func (c *catalog) current(u unit, days span) (files []sumFile) {
 	return nil
 }
 
-func lastDueOf(files []sumFile) (ms int64) {
+func lastArrivalOf(files []sumFile) (ms int64) {
 	for i := range files {
-		ms = max(ms, files[i].lastDueMS)
+		ms = max(ms, files[i].lastArrivalMS)
 	}
 	return ms
 }

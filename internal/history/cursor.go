@@ -32,8 +32,8 @@ const (
 	refusedColumn
 	savedInCellsColumn
 	silentColumn
-	dueColumn
-	nextDueColumn
+	arrivalColumn
+	nextArrivalColumn
 	manifestColumn
 	partsColumn
 	replacesColumn
@@ -44,7 +44,7 @@ const (
 )
 
 // keyColumns are enough to tell which bins there are.
-var keyColumns = []int{generationColumn, startColumn, importedColumn, secondsColumn, countColumn, dueColumn, nextDueColumn, manifestColumn, replacesColumn}
+var keyColumns = []int{generationColumn, startColumn, importedColumn, secondsColumn, countColumn, arrivalColumn, nextArrivalColumn, manifestColumn, replacesColumn}
 
 // errDamaged matches the error of a file that was read, but does not hold bins.
 var errDamaged = errors.New("damaged")
@@ -132,6 +132,14 @@ func (c *cursor) groupIsWanted() bool {
 	if firstMS, lastMS := bounds(groups[c.group], startColumn); c.checksums != nil && (reading.SecondOf(int64(lastMS)) < want.from || reading.SecondOf(int64(firstMS)) >= want.to) {
 		return false
 	}
+	if c.checksums != nil && want.arrivingFrom != 0 && len(groups[c.group].ColumnChunks()) > nextArrivalColumn {
+		_, lastStart := bounds(groups[c.group], startColumn)
+		_, lastArrival := bounds(groups[c.group], arrivalColumn)
+		_, lastNext := bounds(groups[c.group], nextArrivalColumn)
+		if from := uint64(want.arrivingFrom.Millis()); max(lastStart, lastArrival) < from && lastNext <= from {
+			return false
+		}
+	}
 	firstImport, lastImport := bounds(groups[c.group], importedColumn)
 	var replaces uint64
 	if len(groups[c.group].ColumnChunks()) > replacesColumn {
@@ -163,6 +171,9 @@ func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
 	c.bins = slices.DeleteFunc(c.rows, func(b Bin) bool { return !c.want.has(&b) || c.file.endsBefore(&b) })
 	c.bins = slices.CompactFunc(c.bins, func(a, b Bin) bool { return a.key() == b.key() })
 	for i := range c.bins {
+		if c.history.Upgrade != nil {
+			c.history.Upgrade(&c.bins[i])
+		}
 		if !c.want.keysOnly && !c.bins[i].consistent() {
 			return errors.New("a bin's entries do not match its totals")
 		}
@@ -279,10 +290,10 @@ func (b *Bin) set(column int, v int64) {
 		b.Slack = uint64(v)
 	case standingColumn:
 		b.Standing = v
-	case dueColumn:
-		b.DueMS = v
-	case nextDueColumn:
-		b.NextDueMS = v
+	case arrivalColumn:
+		b.ArrivalMS = v
+	case nextArrivalColumn:
+		b.NextArrivalMS = v
 	case replacesColumn:
 		b.Replaces = v
 	case withoutHeadingColumn:

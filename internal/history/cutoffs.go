@@ -26,7 +26,7 @@ func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, 
 
 // answerAtBestCutoffs is Answer without the reasons.
 //
-// A step that lacks only additions from after its end was whole until those fell due. If the period is partial, such a step
+// A step that lacks only additions from after its end was whole until their bin of arrival. If the period is partial, such a step
 // is read again with that earlier cut-off, so that a lost addition does not hide its whole bin.
 func (h *History) answerAtBestCutoffs(ctx context.Context, queries []*view.Query, p *Period, emit func(*Answer)) error {
 	var mu sync.Mutex

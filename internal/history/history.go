@@ -7,7 +7,7 @@
 //   - A reader takes each bin of each query once, however many files have it.
 //   - A file never changes, and is removed only after all its bins have been written to a newer one.
 //
-// With later graces, a bin has additions: further rows, by the bin in which their readings were due. Each row names the next, and one
+// With late_s, a bin has additions: a further row for each later bin in which its readings can arrive. Each row names the next, and one
 // without readings is written too. So the rules hold for every row, and a reader can tell from the rows alone whether a bin is whole up to a cut-off.
 //
 // Answers for long steps come from sums of hours, days and months, which are a cache of the bins (see Sum).
@@ -37,6 +37,9 @@ type History struct {
 	MaxBytes int             // that one call of Answer or ImportBatch may take; 0 for no limit
 	Standing map[uint64]bool // the first generations of the queries that exist, whose bins go only when they expire
 	Masked   Masked          // their bins are not answered with, but stay where they are, since a mask can be undone
+
+	// Upgrade, if set, brings each row that is read up to date. It may change no key.
+	Upgrade func(*Bin)
 
 	GrowsFor reading.Second // how long after its end a bin can get additions
 	TendFrom reading.Second // Compact and Sum pass over the days that end by then
@@ -68,8 +71,8 @@ type Bin struct {
 	SavedInCells   uint64  `parquet:"saved_in_cells,delta"` // as observation.Refusals.Saved
 	SilentStations []int32 `parquet:"silent_stations,list"`
 
-	DueMS     int64 `parquet:"due_ms,delta"`      // of an addition: the start of the later bin in which its readings were due; otherwise 0
-	NextDueMS int64 `parquet:"next_due_ms,delta"` // that of the bin's next addition, or 0 if it can have no more
+	ArrivalMS     int64 `parquet:"due_ms,delta"`      // of an addition: the start of the later bin in which its readings arrived; otherwise 0
+	NextArrivalMS int64 `parquet:"next_due_ms,delta"` // that of the bin's next addition, or 0 if it can have no more
 
 	Manifest string `parquet:"manifest,dict"` // of an imported bin: the note that lists its parts, if there is one
 	Parts    []byte `parquet:"parts"`         // each of them, packed, if there are several or the only one lacks several readings
@@ -141,8 +144,11 @@ func (b *Bin) forgetUnjudged() { b.WithoutHeading, b.WithoutClass = api.NotKnown
 // Start is the bin's first second.
 func (b *Bin) Start() reading.Second { return reading.SecondOf(b.StartMS) }
 
-// Due is the first second of the bin in which the row's readings were due.
-func (b *Bin) Due() reading.Second { return reading.SecondOf(cmp.Or(b.DueMS, b.StartMS)) }
+// Arrival is the first second of the bin in which the row's readings arrived.
+func (b *Bin) Arrival() reading.Second { return reading.SecondOf(cmp.Or(b.ArrivalMS, b.StartMS)) }
+
+// Row names the row within its query.
+func (b *Bin) Row() Row { return Row{b.Start(), b.Arrival()} }
 
 // Fill gives the bin the readings of a pane.
 func (b *Bin) Fill(p sketch.Pane) {
@@ -173,16 +179,16 @@ func (b *Bin) consistent() bool {
 type key struct {
 	generation uint64
 	startMS    int64
-	dueMS      int64
+	arrivalMS  int64
 }
 
-func (b *Bin) key() key { return key{b.Generation, b.StartMS, b.DueMS} }
+func (b *Bin) key() key { return key{b.Generation, b.StartMS, b.ArrivalMS} }
 
 func (k key) compare(other key) int {
 	if k.generation != other.generation {
 		return cmp.Compare(k.generation, other.generation)
 	}
-	return cmp.Or(cmp.Compare(k.startMS, other.startMS), cmp.Compare(k.dueMS, other.dueMS))
+	return cmp.Or(cmp.Compare(k.startMS, other.startMS), cmp.Compare(k.arrivalMS, other.arrivalMS))
 }
 
 // compareBins orders bins by key, and puts the best copy first: the latest import that replaces a recorded one, or else that, or else the latest import.
@@ -190,12 +196,21 @@ func compareBins(a, b *Bin) int {
 	if order := a.key().compare(b.key()); order != 0 {
 		return order
 	}
-	return cmp.Or(cmp.Compare(b.Replaces, a.Replaces), cmp.Compare(uint64(-a.ImportedMS), uint64(-b.ImportedMS)), cmp.Compare(b.fullness(), a.fullness()), cmp.Compare(a.Manifest, b.Manifest))
+	return cmp.Or(cmp.Compare(b.Replaces, a.Replaces), cmp.Compare(uint64(-a.ImportedMS), uint64(-b.ImportedMS)), cmp.Compare(b.fullness(), a.fullness()),
+		cmp.Compare(a.Manifest, b.Manifest), cmp.Compare(b.reach(), a.reach()))
 }
 
-// fullness decides between recorded rows that differ, which 0.9.0 could store. A row whose next addition is due a second after its start is never whole.
+// reach decides for the recorded copy that leads past the most rows, since a Checklist does not miss those.
+func (b *Bin) reach() int64 {
+	if b.ImportedMS != 0 {
+		return 0
+	}
+	return b.NextArrivalMS
+}
+
+// fullness decides between recorded rows that differ, which 0.9.0 could store. A row whose next addition arrives a second after its start is never whole.
 func (b *Bin) fullness() uint64 {
-	if b.ImportedMS != 0 || b.NextDueMS == (b.Start()+1).Millis() {
+	if b.ImportedMS != 0 || b.NextArrivalMS == (b.Start()+1).Millis() {
 		return 0
 	}
 	return 1 + b.Count

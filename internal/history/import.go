@@ -127,22 +127,22 @@ type recordedBin struct {
 }
 
 type recordedRow struct {
-	dueMS, nextDueMS int64
-	count            uint64
+	arrivalMS, nextArrivalMS int64
+	count                    uint64
 }
 
 func (r *recordedBin) with(b *Bin) *recordedBin {
 	if r == nil {
 		r = &recordedBin{}
 	}
-	if r.replaced = r.replaced || b.Replaces != 0 && b.ImportedMS != 0; !r.has(b.DueMS) {
-		r.rows = append(r.rows, recordedRow{b.DueMS, b.NextDueMS, b.Count})
+	if r.replaced = r.replaced || b.Replaces != 0 && b.ImportedMS != 0; !r.has(b.ArrivalMS) {
+		r.rows = append(r.rows, recordedRow{b.ArrivalMS, b.NextArrivalMS, b.Count})
 	}
 	return r
 }
 
-func (r *recordedBin) has(dueMS int64) bool {
-	return slices.ContainsFunc(r.rows, func(row recordedRow) bool { return row.dueMS == dueMS })
+func (r *recordedBin) has(arrivalMS int64) bool {
+	return slices.ContainsFunc(r.rows, func(row recordedRow) bool { return row.arrivalMS == arrivalMS })
 }
 
 // yieldsTo reports whether an imported bin may take its place. It must lack an addition that the cluster can no longer make,
@@ -152,7 +152,7 @@ func (r *recordedBin) yieldsTo(imported *Bin, retained reading.Second) bool {
 	lost := false
 	for _, row := range r.rows {
 		count += row.count
-		lost = lost || row.nextDueMS != 0 && row.nextDueMS < retained.Millis() && !r.has(row.nextDueMS)
+		lost = lost || row.nextArrivalMS != 0 && row.nextArrivalMS < retained.Millis() && !r.has(row.nextArrivalMS)
 	}
 	return lost && imported.Count >= count && imported.ImportedMS != BeforeAllImports && !imported.fragment()
 }

@@ -29,9 +29,9 @@ type Period struct {
 
 	times     schedule.Schedule
 	open      reading.Second // the oldest that is not sealed
-	writtenMS int64          // the rows that were due by then should be in the store
+	writtenMS int64          // the rows that had arrived by then should be in the store
 
-	earlier map[int]reading.Second // if set, only these steps are read, and this is their dueBefore
+	earlier map[int]reading.Second // if set, only these steps are read, and this is their arrivedBefore
 }
 
 // A FieldError says what is wrong with one field of a request.
@@ -148,26 +148,26 @@ func (p *Period) CutOff(times schedule.Schedule, millis int64) {
 	p.times, p.open, p.writtenMS = times, times.Open(millis), millis-WriteTime.Milliseconds()
 }
 
-// dueBefore returns the end of the last bin whose due readings a step counts.
-// One that has not ended is cut off at what should be written, or its newest bins would await additions that are not due yet.
-func (p *Period) dueBefore(step int) reading.Second {
+// arrivedBefore returns the end of the last bin of arrival that a step counts.
+// One that has not ended is cut off at what should be written, or its newest bins would await additions that have yet to arrive.
+func (p *Period) arrivedBefore(step int) reading.Second {
 	if p.earlier != nil {
 		return p.earlier[step]
 	}
 	start, end := p.Span(step)
-	if end > p.open && len(p.times.Later()) > 0 {
+	if end > p.open && p.times.Late() > 0 {
 		end = start + p.bin
 	}
 	return p.times.RecentEnd(end, p.writtenMS) / p.bin * p.bin
 }
 
 // additionsBeforeMS returns the time before which a step counts the additions of the bins up to an end.
-// Bins that have no later grace in this city may have those of an earlier cluster. They grow no more, so they need them all.
+// Bins that take no late readings in this cluster may have an earlier cluster's. They grow no more, so they need them all.
 func (p *Period) additionsBeforeMS(step int, end reading.Second) int64 {
 	if p.times.Final(end, 0) && p.earlier == nil {
 		return math.MaxInt64
 	}
-	return p.dueBefore(step).Millis()
+	return p.arrivedBefore(step).Millis()
 }
 
 // Steps is the number of answers for each query.

@@ -21,6 +21,8 @@ type selection struct {
 	recorded      bool     // only the bins that were not imported, or replace one that was not
 	since         int64    // only the bins whose ImportedMS is at least this
 
+	arrivingFrom reading.Second // rows that arrived earlier, and lead to no row after this, may be left out
+
 	memory *allowance // is charged for the open files; nil for no limit
 }
 
@@ -53,15 +55,14 @@ const mostListings = 10
 // Recorded calls visit at least once for each row that the cluster has recorded, or that replaces one, of the bins that start in a span.
 // It reads only their keys.
 func (h *History) Recorded(ctx context.Context, from, to reading.Second, visit func(*Bin)) error {
-	return h.RecordedOf(ctx, 0, math.MaxUint64, from, to, visit)
+	return h.scanDays(ctx, &selection{from: from, to: to, keysOnly: true, recorded: true}, visit)
 }
 
-// RecordedOf is Recorded for the generations from first to last.
-func (h *History) RecordedOf(ctx context.Context, first, last uint64, from, to reading.Second, visit func(*Bin)) error {
-	want := selection{from: from, to: to, least: first, beyond: last + 1, keysOnly: true, recorded: true}
-	for midnight := from / day * day; midnight < to; midnight += day {
+// scanDays visits each selected row at least once, in any order.
+func (h *History) scanDays(ctx context.Context, want *selection, visit func(*Bin)) error {
+	for midnight := want.from / day * day; midnight < want.to; midnight += day {
 		err := h.eachFile(ctx, midnight, func(f file) error {
-			return h.scan(ctx, f, &want, visit)
+			return h.scan(ctx, f, want, visit)
 		})
 		if err != nil {
 			return err

@@ -31,12 +31,12 @@ const (
 
 type sumFile struct {
 	store.Entry
-	path        string
-	unit        unit
-	digest      uint64
-	first, last uint64 // generations
-	lastDueMS   int64
-	blocks      int
+	path          string
+	unit          unit
+	digest        uint64
+	first, last   uint64 // generations
+	lastArrivalMS int64
+	blocks        int
 }
 
 // A sumBlock is an entry of the index.
@@ -53,7 +53,7 @@ type sumWriter struct {
 	blocks []sumBlock
 }
 
-func (w *sumWriter) add(ctx context.Context, t *term, lastDueMS int64) error {
+func (w *sumWriter) add(ctx context.Context, t *term, lastArrivalMS int64) error {
 	n := len(w.blocks)
 	if n == 0 || w.blocks[n-1].Last != t.generation && w.blocks[n-1].Size >= sumBlockBytes {
 		if len(w.data) >= sumFileBytes {
@@ -64,7 +64,7 @@ func (w *sumWriter) add(ctx context.Context, t *term, lastDueMS int64) error {
 		w.blocks = append(w.blocks, sumBlock{First: t.generation, Offset: uint64(len(w.data))})
 	}
 	b := &w.blocks[len(w.blocks)-1]
-	w.data, w.open.lastDueMS = t.encode(w.data), max(w.open.lastDueMS, lastDueMS)
+	w.data, w.open.lastArrivalMS = t.encode(w.data), max(w.open.lastArrivalMS, lastArrivalMS)
 	b.Last, b.Size = t.generation, uint64(len(w.data))-b.Offset
 	return nil
 }
@@ -78,8 +78,8 @@ func (w *sumWriter) finish(ctx context.Context, last uint64) error {
 	index, _ := binary.Append(nil, binary.LittleEndian, w.blocks)
 	w.data = binary.LittleEndian.AppendUint64(append(w.data, index...), xxhash.Sum64(index))
 	f := &w.open
-	err := w.store.Write(ctx, path.Join(w.folder, fmt.Sprintf(sumName, f.unit, f.digest, f.first, last, f.lastDueMS, len(w.blocks))), w.data)
-	f.first, f.lastDueMS, w.data, w.blocks = last+1, 0, w.data[:0], w.blocks[:0]
+	err := w.store.Write(ctx, path.Join(w.folder, fmt.Sprintf(sumName, f.unit, f.digest, f.first, last, f.lastArrivalMS, len(w.blocks))), w.data)
+	f.first, f.lastArrivalMS, w.data, w.blocks = last+1, 0, w.data[:0], w.blocks[:0]
 	return err
 }
 

@@ -81,8 +81,8 @@ func (h *History) sumDay(ctx context.Context, c *catalog, midnight reading.Secon
 	hours, whole := h.newSummer(ctx, c, ofHour, dayAt(midnight)), h.newSummer(ctx, c, ofDay, dayAt(midnight))
 	var rows chain
 	add := func(t *term) {
-		hours.add(t, t.start/hour*hour, rows.awaited.dueMS)
-		whole.add(t, midnight, rows.awaited.dueMS)
+		hours.add(t, t.start/hour*hour, rows.awaited.arrivalMS)
+		whole.add(t, midnight, rows.awaited.arrivalMS)
 	}
 	err := h.merge(ctx, c.bins[midnight], &selection{to: everything.to, forAnswers: true}, false, func(b *Bin) error {
 		rows.next(b, math.MaxInt64, add)
@@ -114,7 +114,7 @@ func (h *History) sumMonth(ctx context.Context, c *catalog, month span) error {
 			}
 		}
 	}
-	whole, lastDueMS := h.newSummer(ctx, c, ofMonth, month), lastDueOf(slices.Concat(days...))
+	whole, lastArrivalMS := h.newSummer(ctx, c, ofMonth, month), lastArrivalOf(slices.Concat(days...))
 	var first, bytes uint64
 	for _, last := range slices.Sorted(maps.Keys(bytesUpTo)) {
 		if bytes += bytesUpTo[last]; bytes < sumReadBytes {
@@ -132,7 +132,7 @@ func (h *History) sumMonth(ctx context.Context, c *catalog, month span) error {
 		}
 		for _, generation := range slices.Sorted(maps.Keys(terms)) {
 			for i := range terms[generation] {
-				whole.add(&terms[generation][i], month.from, lastDueMS)
+				whole.add(&terms[generation][i], month.from, lastArrivalMS)
 			}
 		}
 		first, bytes = last+1, 0
@@ -158,20 +158,20 @@ type summer struct {
 	writer sumWriter
 	err    error
 
-	sum       term
-	begun     bool
-	lastDueMS int64
-	weights   [reading.MaxSpeed + 1]int64
-	used      [reading.MaxSpeed/64 + 1]uint64 // a bit for each speed
+	sum           term
+	begun         bool
+	lastArrivalMS int64
+	weights       [reading.MaxSpeed + 1]int64
+	used          [reading.MaxSpeed/64 + 1]uint64 // a bit for each speed
 }
 
-// add counts a term in the sum that begins at a second. Any rows that it has or awaits are due by a time.
-func (s *summer) add(t *term, start reading.Second, lastDueMS int64) {
+// add counts a term in the sum that begins at a second. Any rows that it has or awaits arrive by a time.
+func (s *summer) add(t *term, start reading.Second, lastArrivalMS int64) {
 	of := t.origin
 	if of.start = start; of != s.sum.origin {
 		s.flush()
 	}
-	if s.begun, s.sum.origin, s.lastDueMS = true, of, max(s.lastDueMS, lastDueMS); t.totals.Weight > maxWeight-s.sum.totals.Weight {
+	if s.begun, s.sum.origin, s.lastArrivalMS = true, of, max(s.lastArrivalMS, lastArrivalMS); t.totals.Weight > maxWeight-s.sum.totals.Weight {
 		return
 	}
 	for i, speed := range t.speeds {
@@ -193,9 +193,9 @@ func (s *summer) flush() {
 		}
 	}
 	if s.begun && s.err == nil {
-		s.err = s.writer.add(s.ctx, &s.sum, s.lastDueMS)
+		s.err = s.writer.add(s.ctx, &s.sum, s.lastArrivalMS)
 	}
-	s.sum, s.begun, s.lastDueMS = term{speeds: s.sum.speeds[:0], weights: s.sum.weights[:0]}, false, 0
+	s.sum, s.begun, s.lastArrivalMS = term{speeds: s.sum.speeds[:0], weights: s.sum.weights[:0]}, false, 0
 }
 
 func (s *summer) finish() error {

@@ -43,8 +43,8 @@ func summedFixture(t *testing.T) *fixture {
 				b.Observed, b.Refused, b.SavedInCells, b.SilentStations = 0.5, 9, 1, []int32{random.Int32N(300)}
 			case 2:
 				addition := f.bin(q, at, 0, []uint16{77})
-				b.NextDueMS = at.Add(time.Hour).UnixMilli()
-				if addition.DueMS = b.NextDueMS; i == 0 || random.IntN(50) > 0 {
+				b.NextArrivalMS = at.Add(time.Hour).UnixMilli()
+				if addition.ArrivalMS = b.NextArrivalMS; i == 0 || random.IntN(50) > 0 {
 					bins = append(bins, addition)
 				}
 			case 3:
@@ -141,7 +141,7 @@ func TestSumsAreNotUsedWhereTheBinsWouldSayOtherwise(t *testing.T) {
 	third := emptyFixture(t, 3).queries[2]
 	f.queries = append(f.queries, third)
 	growing, addition := f.bin(third, last, 0, []uint16{5}), f.bin(third, last, 0, []uint16{6})
-	growing.NextDueMS, addition.DueMS = last.Add(time.Hour).UnixMilli(), last.Add(time.Hour).UnixMilli()
+	growing.NextArrivalMS, addition.ArrivalMS = last.Add(time.Hour).UnixMilli(), last.Add(time.Hour).UnixMilli()
 	for _, b := range []Bin{f.bin(third, last, 9, []uint16{1, 2, 3}), growing, addition} {
 		f.write(b)
 		f.sameAsBins(allFebruary, later, "ds")

@@ -40,7 +40,7 @@ type wholeBins struct {
 	unjudgedBins                              float64 // how much of facts.Unobserved is for imported rows that are counted as unjudged
 
 	unfinished  int            // further bins, which lack an addition
-	lackingFrom reading.Second // when the first of those was due, or 0
+	lackingFrom reading.Second // the first bin of arrival that those lack, or 0
 }
 
 func (w *wholeBins) add(other *wholeBins) {
@@ -63,13 +63,13 @@ type chain struct {
 	term    term
 }
 
-// next takes a row, and counts the additions that were due before a time. If that makes a bin whole, it visits the terms of all its rows.
+// next takes a row, and counts the additions that arrived before a time. If that makes a bin whole, it visits the terms of all its rows.
 // A term is valid only during its visit.
-func (c *chain) next(b *Bin, dueBeforeMS int64, visit func(*term)) {
-	if b.DueMS == 0 {
+func (c *chain) next(b *Bin, arrivedBeforeMS int64, visit func(*term)) {
+	if b.ArrivalMS == 0 {
 		c.endBin(visit)
 		c.facts = observation.Facts{}
-	} else if b.key() != c.awaited {
+	} else if !c.awaits(b) {
 		return
 	}
 	c.facts.Add(b.facts())
@@ -79,8 +79,8 @@ func (c *chain) next(b *Bin, dueBeforeMS int64, visit func(*term)) {
 	t.totals, t.wholeBins = sketch.Totals{Count: b.Count, Standing: standing, Weight: b.Weight, Sum: b.Sum}, wholeBins{standingUnknown: !known}
 	t.unjudged, known = b.unjudged()
 	t.unjudgedUnknown = !known
-	if b.NextDueMS != 0 && b.NextDueMS < dueBeforeMS {
-		c.awaited = key{b.Generation, b.StartMS, b.NextDueMS}
+	if b.NextArrivalMS != 0 && b.NextArrivalMS < arrivedBeforeMS {
+		c.awaited = key{b.Generation, b.StartMS, b.NextArrivalMS}
 		c.hold(*t)
 		return
 	}
@@ -90,17 +90,23 @@ func (c *chain) next(b *Bin, dueBeforeMS int64, visit func(*term)) {
 		visit(&c.held[i])
 	}
 	c.held = c.held[:0]
-	if t.bins, t.mayGrow, t.facts = 1, b.NextDueMS != 0, c.facts; b.ImportedMS != 0 {
+	if t.bins, t.mayGrow, t.facts = 1, b.NextArrivalMS != 0, c.facts; b.ImportedMS != 0 {
 		t.imported = 1
 	}
 	t.silent, t.unjudgedBins = min(len(c.facts.Silent), 1), b.loweredForUnjudged()
 	visit(t)
 }
 
+// awaits reports whether an addition is the next row of the open bin. It may come before the one that the last row names,
+// if a cluster wrote that row with 0.9.0 and the addition after its upgrade.
+func (c *chain) awaits(b *Bin) bool {
+	return len(c.held) > 0 && b.Generation == c.awaited.generation && b.StartMS == c.awaited.startMS && b.ArrivalMS <= c.awaited.arrivalMS
+}
+
 // endBin must be called after the last row too. A bin that still awaits an addition adds no readings, but only says so.
 func (c *chain) endBin(visit func(*term)) {
 	if len(c.held) > 0 {
-		visit(&term{origin: c.held[0].origin, wholeBins: wholeBins{unfinished: 1, lackingFrom: reading.SecondOf(c.awaited.dueMS)}})
+		visit(&term{origin: c.held[0].origin, wholeBins: wholeBins{unfinished: 1, lackingFrom: reading.SecondOf(c.awaited.arrivalMS)}})
 	}
 	c.held, c.awaited = c.held[:0], key{}
 }

@@ -107,5 +107,5 @@ func (c *counter) bins(binner *history.Binner, startMS int64, rows []reading.Rea
 	for _, block := range past.Blocks(c.city, from, to, readings) {
 		tally.Add(block)
 	}
-	return slices.DeleteFunc(binner.Bins(tally, from, to), func(b history.Bin) bool { return b.DueMS != 0 })
+	return slices.DeleteFunc(binner.Bins(tally, from, to), func(b history.Bin) bool { return b.ArrivalMS != 0 })
 }

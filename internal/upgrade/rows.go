@@ -65,3 +65,12 @@ func Group(g *view.Group, stored []byte) error {
 func union(lists ...[]city.StationID) []city.StationID {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
+
+// Cluster completes the cluster's row. The result is the same at each start, until the row is stored again with it.
+//
+// History had all its rows before Recorded, and no reading can arrive in those seconds any more.
+func Cluster(c *view.Cluster) {
+	if c.RowsForEachBinFrom == 0 {
+		c.RowsForEachBinFrom = max(c.Recorded, c.First)
+	}
+}

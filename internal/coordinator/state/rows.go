@@ -176,7 +176,11 @@ func (clusterTable) each(u *view.Update, f func(string, any)) {
 }
 
 func (clusterTable) decode(u *view.Update, _ string, value []byte) error {
-	return decoding.Unmarshal(value, &u.Cluster)
+	if err := decoding.Unmarshal(value, &u.Cluster); err != nil {
+		return err
+	}
+	upgrade.Cluster(u.Cluster)
+	return nil
 }
 
 func (clusterTable) copy(u *view.Update, v *view.View, _ string) { u.Cluster = new(v.Cluster) }

@@ -81,7 +81,7 @@ func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.Histo
 	}
 	ends, err := s.writeBins(ctx, kept, due, from, to, func(some []*view.Query, bins []history.Bin, ends progress) []history.Bin {
 		madeBefore := func(row history.Bin) bool {
-			return ends[row.Generation] <= row.Due() && row.Due() < b.passed[row.Generation]
+			return ends[row.Generation] <= row.Arrival() && row.Arrival() < b.passed[row.Generation]
 		}
 		return s.oldOnes(some, slices.DeleteFunc(bins, madeBefore))
 	})
@@ -186,8 +186,8 @@ func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to readi
 	for i, q := range queries {
 		end := to
 		for _, row := range all.Bins() {
-			if sum := all.Sum(i, row); row.Due+length > s.Cluster.Archive.Before && !sum.Complete() {
-				end = min(end, row.Due)
+			if sum := all.Sum(i, row); row.Arrival+length > s.Cluster.Archive.Before && !sum.Complete() {
+				end = min(end, row.Arrival)
 			}
 		}
 		ends[q.HistoryKey()] = end

@@ -42,10 +42,10 @@ func (b *importedBins) add(seconds importedSeconds) {
 func (b *importedBins) withoutAdditions(rows []history.Bin) []history.Bin {
 	kept := rows[:0]
 	for _, row := range rows {
-		if _, imported := b.starts.Load(row.Start()); imported && row.DueMS != 0 {
+		if _, imported := b.starts.Load(row.Start()); imported && row.ArrivalMS != 0 {
 			continue
 		} else if imported {
-			row.NextDueMS = 0
+			row.NextArrivalMS = 0
 		}
 		kept = append(kept, row)
 	}

@@ -52,37 +52,22 @@ func (s *Source) mendDeleted(ctx context.Context, kept *history.History, standin
 
 func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []*view.Query, ends progress, hour reading.Second) error {
 	c := s.Archive.City
-	length, rows := reading.Second(c.HistoryBinS), history.NewBinner(c, nil).Rows(hour, hour+past.Hour)
-	place := make(map[history.Row]int, len(rows))
-	for i, row := range rows {
-		place[row] = i
+	length := reading.Second(c.HistoryBinS)
+	var arrivals []reading.Second
+	for arrival := hour; arrival < hour+past.Hour; arrival += length {
+		arrivals = append(arrivals, arrival)
 	}
-	absent := make(map[uint64][]bool, len(queries)) // by a query's first key, and a row's place
-	firstBin := make(map[uint64]reading.Second, len(queries))
+	list := history.NewChecklist(c, arrivals)
 	for _, q := range queries {
-		absent[q.HistoryKey()], firstBin[q.HistoryKey()] = slices.Repeat([]bool{true}, len(rows)), q.FirstBin(length)
+		list.Expect(q.HistoryKey(), q.FirstBin(length), cmp.Or(ends[q.HistoryKey()], hour+past.Hour))
 	}
-	flagOf := func(b *history.Bin) *bool {
-		if i, due := place[history.Row{Start: b.Start(), Due: b.Due()}]; due && absent[b.Generation] != nil {
-			return &absent[b.Generation][i]
-		}
-		return new(false)
+	if err := kept.TickOff(ctx, list); err != nil {
+		return err
 	}
-	found := func(b *history.Bin) { *flagOf(b) = false }
-	for _, offset := range c.Schedule.BinOffsets(length) {
-		if err := kept.Recorded(ctx, hour-offset, hour+past.Hour-offset, found); err != nil {
-			return err
-		}
-	}
-	for key, flags := range absent {
-		for i, row := range rows {
-			flags[i] = flags[i] && row.Start >= firstBin[key] && (ends[key] == 0 || row.Due < ends[key])
-		}
-	}
-	lacking := slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return !slices.Contains(absent[q.HistoryKey()], true) })
-	for some := range slices.Chunk(lacking, max(1, rowsAtOnce/len(rows))) {
+	lacking := slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return list.Of(q.HistoryKey()).Count() == 0 })
+	for some := range slices.Chunk(lacking, max(1, rowsAtOnce/len(arrivals)/history.RowsOfBin(c))) {
 		_, err := s.writeBins(ctx, kept, some, hour, hour+past.Hour, func(_ []*view.Query, bins []history.Bin, _ progress) []history.Bin {
-			return slices.DeleteFunc(bins, func(b history.Bin) bool { return !*flagOf(&b) })
+			return slices.DeleteFunc(bins, func(b history.Bin) bool { return !list.Of(b.Generation).Take(b.Row()) })
 		})
 		if err != nil {
 			return err
@@ -91,7 +76,7 @@ func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []
 	written := map[uint64][]reading.Second{}
 	for _, q := range lacking {
 		if ends[q.HistoryKey()] != 0 {
-			written[q.HistoryKey()] = []reading.Second{hour - c.Schedule.Last().Delay - length, hour}
+			written[q.HistoryKey()] = []reading.Second{hour - c.Schedule.Late() - length, hour}
 		}
 	}
 	if len(written) == 0 {

@@ -25,7 +25,11 @@ func TestADeletedQuerysHolesAreMendedUpToItsEndUnlessItsHistoryWasRemoved(t *tes
 		w.must(w.Mend(t.Context(), w.kept(), nil))
 	}
 	w.wantCounts(int(w.savedIn(monday, monday+shortBin)), int(w.savedIn(monday+shortBin, monday+2*shortBin)), incomplete)
-	w.must(w.kept().RecordedOf(t.Context(), removed.Key, removed.Key, monday, w.Open, func(*history.Bin) { t.Error("a removed history is back") }))
+	w.must(w.kept().Recorded(t.Context(), monday, w.Open, func(b *history.Bin) {
+		if b.Generation == removed.Key {
+			t.Error("a removed history is back")
+		}
+	}))
 }
 
 func TestDeletedQueriesAreMendedAsManyAtATimeAsThereIsRoomFor(t *testing.T) {

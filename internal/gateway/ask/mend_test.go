@@ -88,10 +88,10 @@ func TestAnImportedBinHasOneRowWhichAwaitsNoOther(t *testing.T) {
 	imported := importedBins{length: bin}
 	imported.add(importedSeconds{{From: monday, To: monday + bin}})
 	row := func(start, due, next reading.Second) history.Bin {
-		return history.Row{Start: start, Due: due}.Bin("q", 1, bin, next)
+		return history.Row{Start: start, Arrival: due}.Bin("q", 1, bin, next)
 	}
 	rows := imported.withoutAdditions([]history.Bin{row(monday, monday, monday+bin), row(monday, monday+bin, 0), row(monday+bin, monday+2*bin, 0)})
-	if len(rows) != 2 || rows[0].NextDueMS != 0 || rows[1].Start() != monday+bin {
+	if len(rows) != 2 || rows[0].NextArrivalMS != 0 || rows[1].Start() != monday+bin {
 		t.Errorf("the rows are %+v", rows)
 	}
 }
@@ -99,9 +99,9 @@ func TestAnImportedBinHasOneRowWhichAwaitsNoOther(t *testing.T) {
 func TestABinInWhichAnAdoptedOverlapEndsKeepsItsAdditions(t *testing.T) {
 	imported := importedBins{length: bin}
 	imported.add(importedSeconds{{From: monday, To: monday + bin/2}})
-	own := history.Row{Start: monday, Due: monday}.Bin("q", 1, bin, monday+bin)
-	addition := history.Row{Start: monday, Due: monday + bin}.Bin("q", 1, bin, 0)
-	if rows := imported.withoutAdditions([]history.Bin{own, addition}); len(rows) != 2 || rows[0].NextDueMS != addition.DueMS {
+	own := history.Row{Start: monday, Arrival: monday}.Bin("q", 1, bin, monday+bin)
+	addition := history.Row{Start: monday, Arrival: monday + bin}.Bin("q", 1, bin, 0)
+	if rows := imported.withoutAdditions([]history.Bin{own, addition}); len(rows) != 2 || rows[0].NextArrivalMS != addition.ArrivalMS {
 		t.Errorf("the rows are %+v", rows)
 	}
 }

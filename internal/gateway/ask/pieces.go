@@ -15,11 +15,10 @@ import (
 // room is the bytes for the rows that are being counted. Those that wait to be written have as many.
 func (s *Source) room() int { return cmp.Or(s.Memory, math.MaxInt) / 2 }
 
-// bytesToCount returns the most that a query's rows of one due bin take while they are counted.
+// bytesToCount returns the most that a query's rows of one bin of arrival take while they are counted.
 func (s *Source) bytesToCount(q *view.Query) int {
 	const copies = 3 // the row, and its panes in the tallies of a home and of all
-	c := s.Archive.City
-	return copies * history.BytesOfBin(history.MostSpeeds(q.Epsilon)) * len(c.Schedule.BinOffsets(reading.Second(c.HistoryBinS)))
+	return copies * history.BytesOfBin(history.MostSpeeds(q.Epsilon)) * history.RowsOfBin(s.Archive.City)
 }
 
 // spanFor returns how long a span some queries have room for. Under an hour would save no reading, so it is better to divide the queries.
@@ -39,11 +38,11 @@ func (s *Source) writeBins(ctx context.Context, kept *history.History, queries [
 		return nil, err
 	}
 	var waiting []history.Bin
-	allEnds, waitingBytes, dueBins := progress{}, 0, int(to-from)/s.Archive.City.HistoryBinS
+	allEnds, waitingBytes, arrivalBins := progress{}, 0, int(to-from)/s.Archive.City.HistoryBinS
 	for len(queries) > 0 {
 		n := 0
 		for bytes := 0; n < len(queries); n++ {
-			if bytes += dueBins * s.bytesToCount(queries[n]); n > 0 && bytes > s.room() {
+			if bytes += arrivalBins * s.bytesToCount(queries[n]); n > 0 && bytes > s.room() {
 				break
 			}
 		}

@@ -169,7 +169,7 @@ func (w *week) runOldCluster(d int) {
 	for n := range dueBins {
 		if piece := pieceOfBin(d, n); piece.From >= w.Cluster.First {
 			w.must(w.old.Archive.Write(ctx, w.old.block(piece)))
-			empty := history.Row{Start: piece.From, Due: piece.From}.Bin(western.ID, western.Key, shortBin, 0)
+			empty := history.Row{Start: piece.From, Arrival: piece.From}.Bin(western.ID, western.Key, shortBin, 0)
 			w.must(w.historyOf("old", w.files).Write(ctx, []history.Bin{empty}))
 		}
 	}

@@ -66,7 +66,7 @@ func countOf(a *history.Answer) int {
 func (w *world) record(counts ...int) {
 	for i, count := range counts {
 		start := monday + reading.Second(i)*shortBin
-		b := history.Row{Start: start, Due: start}.Bin(western.ID, western.Key, shortBin, 0)
+		b := history.Row{Start: start, Arrival: start}.Bin(western.ID, western.Key, shortBin, 0)
 		b.Count = uint64(count)
 		w.must(w.kept().Write(w.t.Context(), []history.Bin{b}))
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 const (
@@ -101,6 +102,7 @@ func (h *historyHandlers) open() (kept *history.History, c *city.City, err error
 			return errors.New("this gateway has no store of history")
 		}
 		kept, c = &history.History{Store: succession.Through(h.store, &v.Cluster), Cluster: v.Cluster.ID, Log: h.log, Masked: append(history.MaskedIn(v), h.backend.HeardMasks()...)}, v.City
+		kept.Upgrade = format8.Relink(v)
 		return nil
 	})
 	return kept, c, err

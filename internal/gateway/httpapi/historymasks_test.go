@@ -138,7 +138,7 @@ func TestWhatOnlyTheStoreMasksIsHiddenFromTheStart(t *testing.T) {
 	r.start()
 	r.archiveOneReading("test", start, start+2*bin)
 	key := r.registerAtTheStart()
-	r.must(kept.Write(t.Context(), []history.Bin{history.Row{Start: start, Due: start}.Bin("q", key, bin, 0), history.Row{Start: start + bin, Due: start + bin}.Bin("q", key, bin, 0)}))
+	r.must(kept.Write(t.Context(), []history.Bin{history.Row{Start: start, Arrival: start}.Bin("q", key, bin, 0), history.Row{Start: start + bin, Arrival: start + bin}.Bin("q", key, bin, 0)}))
 	var past api.History
 	r.must(json.Unmarshal([]byte(r.text(r.request("GET", fmt.Sprintf("/v1/queries/q/history?from_ms=%d&to_ms=%d&step_s=%d", start.Millis(), testStart.Millis(), bin), ""))), &past))
 	if len(past.Answers) != 2 || past.Answers[0].Status != api.Incomplete || past.Answers[1].Status == api.Incomplete {

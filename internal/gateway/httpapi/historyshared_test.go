@@ -22,7 +22,7 @@ func TestBinsThatLackAnEarlierClustersReadingsAreMaskedOnce(t *testing.T) {
 		bin := reading.Second(r.view.City.HistoryBinS)
 		shared := testStart - 3*bin
 		record := func(cluster string, start reading.Second, count uint64, manifest string) {
-			b := history.Row{Start: start, Due: start}.Bin("q", 1, bin, 0)
+			b := history.Row{Start: start, Arrival: start}.Bin("q", 1, bin, 0)
 			b.Count, b.Manifest = count, manifest
 			r.must((&history.History{Store: &r.files, Cluster: cluster}).Write(t.Context(), []history.Bin{b}))
 		}

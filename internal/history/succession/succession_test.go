@@ -58,7 +58,7 @@ func (c *cluster) record(first int, counts ...int) {
 	id, place := c.view.Cluster.ID, c.view.City
 	for i, count := range counts {
 		start := startOf(first + i)
-		row := history.Row{Start: start, Due: start}.Bin(id, 7, bin, 0)
+		row := history.Row{Start: start, Arrival: start}.Bin(id, 7, bin, 0)
 		row.Count = uint64(count)
 		harness.Check(c.t, (&history.History{Store: c.files, Cluster: id}).Write(c.t.Context(), []history.Bin{row}))
 		readings := make([]reading.Reading, count)

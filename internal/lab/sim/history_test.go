@@ -38,14 +38,14 @@ func TestHistoryHoldsThroughAnyFaults(t *testing.T) {
 }
 
 var historyBugs = []mutants.Bug{
-	bug("a-bin-lacks-a-second", "merger/query", "func (q *State) takePanesFor(b *binSum, end, giveUp reading.Second) {",
+	bug("a-bin-lacks-a-second", "merger/query", "func (q *State) takePanesFor(b *binning, end, giveUp reading.Second) {",
 		"if b.next < end && giveUp == LastSecond && q.Lacks(b.next) && (b.next+1)%q.bins.length != 0 { b.next++ }"),
 	bug("a-remake-takes-an-incomplete-bin", "history", "sum := t.Sum(query, row)", "sum.Stations = nil"),
-	bug("a-bin-spends-its-bound-twice", "merger/query", "func (q *State) bin(r rowSpan, panes []sketch.Pane, facts observation.Facts) Bin {",
+	bug("a-bin-spends-its-bound-twice", "merger/query", "func (q *State) bin(start reading.Second, parts []BinPart) Bin {",
 		"defer func(was float64) { q.Epsilon = was }(q.Epsilon); q.Epsilon += q.PaneEpsilon"),
-	bug("a-bin-is-called-observed", "merger/query", "func (q *State) bin(r rowSpan, panes []sketch.Pane, facts observation.Facts) Bin {", "facts.Unobserved = 0"),
+	bug("a-bin-is-called-observed", "merger/query", "func (q *State) bin(start reading.Second, parts []BinPart) Bin {", "for i := range parts { parts[i].Facts.Unobserved = 0 }"),
 	bug("a-missed-bin-is-not-remade", "merger/recorder", "func (r *Recorder) isLive(q *query.State) bool {", "return false"),
-	bug("a-lost-store-is-not-noticed", "merger/recorder", "times: r.View.City.Schedule}", "c.from = max(c.from, r.checkFrom)"),
+	bug("a-lost-store-is-not-noticed", "merger/recorder", "to: to, city: r.View.City}", "c.from = max(c.from, r.checkFrom)"),
 	bug("a-remake-reads-only-its-own-territory", "merger/recorder", "for _, home := range m.binner.Homes() {",
 		"if l := r.View.Layouts[r.Layout]; r.retired || !slices.Contains(l.Territories[r.Territory].Homes, home) { continue }"),
 	bug("a-change-starts-a-new-history", "merger/query", "func (q *State) beginBins(length reading.Second) {", "q.Changed = nil"),

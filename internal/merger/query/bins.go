@@ -3,7 +3,6 @@ package query
 import (
 	"slices"
 
-	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -22,63 +21,51 @@ const (
 	BinPatience = 5
 )
 
-// A Bin is the panes of one query for one Row, all complete.
+// A Bin is all of one query's readings that arrived in one bin of history.
 type Bin struct {
-	history.Row
-	NextDue reading.Second // of the bin's next row, or 0 if this is its last
-	Query   *view.Query
-	Key     uint64 // the query's first
-	Panes   []sketch.Pane
-	Facts   observation.Facts // in seconds of the whole area
-	Bound   float64           // to which the sum of the panes may be rounded
+	Start reading.Second
+	Query *view.Query
+	Key   uint64    // the query's first
+	Bound float64   // to which the sum of a part's panes may be rounded
+	Parts []BinPart // in any order; one without readings or facts may be left out
 }
 
-// Sum returns one pane for the bin, as small as its bound allows.
-func (b *Bin) Sum() sketch.Pane {
-	if len(b.Panes) == 1 && b.Panes[0].Slack() == sketch.Budget(b.Panes[0].Totals().Weight, b.Bound) {
-		return b.Panes[0]
+// A BinPart is those of the readings whose own seconds lie in one bin, which is the bin of arrival or an earlier one.
+type BinPart struct {
+	Start reading.Second
+	Panes []sketch.Pane
+	Facts observation.Facts // in seconds of the whole area
+}
+
+// Sum returns one pane for the part, as small as a bound allows.
+func (p *BinPart) Sum(bound float64) sketch.Pane {
+	if len(p.Panes) == 1 && p.Panes[0].Slack() == sketch.Budget(p.Panes[0].Totals().Weight, bound) {
+		return p.Panes[0]
 	}
-	return sketch.Merge(b.Bound, b.Panes...)
+	return sketch.Merge(bound, p.Panes...)
 }
 
 // Size is about the memory that the bin takes.
 func (b *Bin) Size() int {
-	const fixed, perPane = 100, 16
+	const fixed, perPart, perPane = 60, 80, 16
 	size := fixed
-	for _, p := range b.Panes {
-		size += perPane + p.Size()
+	for i := range b.Parts {
+		size += perPart
+		for _, p := range b.Parts[i].Panes {
+			size += perPane + p.Size()
+		}
 	}
 	return size
 }
 
 // binning sums a standing query's panes into bins, before they leave its window.
 type binning struct {
-	length    reading.Second // of a bin; 0 if the query's own panes make none
-	own       binSum
-	additions []binSum
-	finished  []Bin
-	turn      reading.Second // the last in which panes were added up
-}
-
-// A binSum makes, one after another, the rows that are due a fixed time after their bins. Each waits only for the graces that it has.
-type binSum struct {
-	offset   reading.Second
-	next     reading.Second // the first due second that has not been taken
-	panes    []sketch.Pane  // of the row's due seconds before next
-	sumBytes int            // of the first of those, if it is a sum; the few after it are mostly in the window too
-	facts    observation.Facts
-}
-
-func (b *binning) all(yield func(*binSum) bool) {
-	more := b.length > 0 && yield(&b.own)
-	for i := 0; more && i < len(b.additions); i++ {
-		more = yield(&b.additions[i])
-	}
-}
-
-// hasRow reports whether the query's history has a row, in a city whose bins have a given length.
-func (q *State) hasRow(r history.Row, length reading.Second) bool {
-	return r.Start >= q.firstBin && q.times.AnyDueIn(r.Start, r.Due, length)
+	length   reading.Second // of a bin; 0 if the query's own panes make none
+	next     reading.Second // the first second of arrival that has not been taken
+	parts    []BinPart      // of the bin's seconds before next
+	sumBytes int            // of the first pane of each part, if that is a sum; the few after it are mostly in the window too
+	finished []Bin
+	turn     reading.Second // the last in which panes were added up
 }
 
 // beginBins starts with the first bin of which no due second has been skipped.
@@ -92,57 +79,56 @@ func (q *State) beginBins(length reading.Second) {
 			next = max(next, (q.Oldest(g)+length-1)/length*length)
 		}
 	}
-	q.bins = binning{length: length, own: binSum{next: next}}
-	for _, offset := range q.times.BinOffsets(length)[1:] {
-		q.bins.additions = append(q.bins.additions, binSum{offset: offset, next: max(next, q.firstBin+offset)})
-	}
+	q.bins = binning{length: length, next: next}
 }
 
 // takePanes adds the panes that were due before end to their rows. It stops at an incomplete second, whose data may yet come.
 // But if the bin in which that was due had ended by giveUp, it skips the whole row, which the recorder remakes later.
 func (q *State) takePanes(end, giveUp reading.Second) {
-	for b := range q.bins.all {
-		if b.next < end {
-			q.takePanesFor(b, end, giveUp)
-			q.takePanesFor(b, q.end-q.step, 0) // as many as there are, so that a short window need not do this each time that it moves
-		}
+	if b := &q.bins; b.length > 0 && b.next < end {
+		q.takePanesFor(b, end, giveUp)
+		q.takePanesFor(b, q.end-q.step, 0) // as many as there are, so that a short window need not do this each time that it moves
 	}
 }
 
-func (q *State) takePanesFor(b *binSum, end, giveUp reading.Second) {
-	for length := q.bins.length; b.next < end; {
-		due := b.next / length * length
-		span := rowSpan{history.Row{Start: due - b.offset, Due: due}, length, b.next, min(end, due+length)}
+func (q *State) takePanesFor(b *binning, end, giveUp reading.Second) {
+	for b.next < end {
+		start := b.next / b.length * b.length
+		to := min(end, start+b.length)
+		var spans []rowSpan
+		for own := max(q.firstBin, q.times.OldestBinTaken(start, b.length)); own <= start; own += b.length {
+			spans = append(spans, rowSpan{own, b.length, b.next, to})
+		}
 		switch {
-		case q.hasAll(span):
-			if q.loose < span.to {
+		case !slices.ContainsFunc(spans, func(r rowSpan) bool { return !q.hasAll(r) }):
+			if q.loose < to {
 				q.tidy()
 			}
-			b.panes = q.appendPanes(b.panes, span)
-			b.facts.Add(q.observation(span.in))
-			if b.next = span.to; span.to < due+length {
+			for i, span := range spans {
+				if i == len(b.parts) {
+					b.parts = append(b.parts, BinPart{Start: span.start})
+				}
+				b.parts[i].Panes = q.appendPanes(b.parts[i].Panes, span)
+				b.parts[i].Facts.Add(q.observation(span.in))
+			}
+			b.next = to
+			if to < start+b.length {
 				return
 			}
-			if q.hasRow(span.Row, length) {
-				q.bins.finished = append(q.bins.finished, q.bin(span, b.panes, b.facts))
-			}
-		case due+length > giveUp:
+			b.finished = append(b.finished, q.bin(start, b.parts))
+		case start+b.length > giveUp:
 			return
 		}
-		*b = binSum{offset: b.offset, next: due + length}
+		b.next, b.parts, b.sumBytes = start+b.length, nil, 0
 	}
 }
 
-// A rowSpan is the part of a row that was due in a range of seconds.
-type rowSpan struct {
-	history.Row
-	length, from, to reading.Second
-}
+// A rowSpan is the readings of one bin that arrived in a range of seconds.
+type rowSpan struct{ start, length, from, to reading.Second }
 
 // in returns the span's due seconds in one grace. The range may be empty.
 func (r rowSpan) in(g schedule.Grace) (from, to reading.Second) {
-	from, to = g.DueIn(r.Start, r.Due, r.length)
-	return max(from, r.from), min(to, r.to)
+	return max(r.from, g.Due(max(r.start, g.From))), min(r.to, g.Due(r.start+r.length))
 }
 
 func (q *State) hasAll(r rowSpan) bool {
@@ -155,7 +141,6 @@ func (q *State) hasAll(r rowSpan) bool {
 }
 
 func (q *State) appendPanes(panes []sketch.Pane, r rowSpan) []sketch.Pane {
-	panes = slices.Grow(panes, min(int((r.to-r.from)/q.step), q.Parts[0].panes.Len()))
 	for part := range q.busyParts {
 		for _, p := range part.panes.Between(r.in(part.Grace)) {
 			panes = append(panes, p)
@@ -164,25 +149,29 @@ func (q *State) appendPanes(panes []sketch.Pane, r rowSpan) []sketch.Pane {
 	return panes
 }
 
-func (q *State) bin(r rowSpan, panes []sketch.Pane, facts observation.Facts) Bin {
-	return Bin{Row: r.Row, NextDue: q.times.NextDueBin(r.Start, r.Due, r.length), Query: q.Query, Key: q.HistoryKey(), Panes: panes, Facts: facts, Bound: q.Epsilon}
+func (q *State) bin(start reading.Second, parts []BinPart) Bin {
+	return Bin{Start: start, Query: q.Query, Key: q.HistoryKey(), Bound: q.Epsilon, Parts: parts}
 }
 
 // TakeBins returns the bins that have become complete. It must be called several times for each bin, with the newest sealed second.
 func (q *State) TakeBins(newest reading.Second) []Bin {
-	if q.done {
+	if q.done || q.bins.length == 0 {
 		return nil
 	}
 	last, end := q.bins.turn, floorTo(newest+1, q.step)
 	q.bins.turn = (reading.Second(q.Key%sumEvery) + newest) / sumEvery
 	turn := q.bins.turn != last
-	for b := range q.bins.all {
-		if turn || end/q.bins.length > b.next/q.bins.length {
-			q.takePanesFor(b, end, min(newest+1-BinPatience, q.end+q.Delay-reading.Second(q.Refresh)))
-		}
-		if turn && len(b.panes) > sumEvery/2 {
-			b.panes = []sketch.Pane{sketch.Join(0, b.panes...)}
-			b.sumBytes = b.panes[0].Size()
+	b := &q.bins
+	if turn || end/b.length > b.next/b.length {
+		q.takePanesFor(b, end, min(newest+1-BinPatience, q.end+q.Delay-reading.Second(q.Refresh)))
+	}
+	if turn {
+		b.sumBytes = 0
+		for i := range b.parts {
+			if part := &b.parts[i]; len(part.Panes) > sumEvery/2 {
+				part.Panes = []sketch.Pane{sketch.Join(0, part.Panes...)}
+				b.sumBytes += part.Panes[0].Size()
+			}
 		}
 	}
 	finished := q.bins.finished

@@ -35,10 +35,7 @@ func (q *State) openAccount(newest reading.Second, initial bool) {
 
 // Weigh brings the account's Held and Needed up to date. Mergers keep within their limit by these, so it must leave out nothing large.
 func (q *State) Weigh() {
-	rest, panes, steps := q.sum.Size(), 0, 0
-	for b := range q.bins.all {
-		rest += b.sumBytes
-	}
+	rest, panes, steps := q.sum.Size()+q.bins.sumBytes, 0, 0
 	for p := range q.busyParts {
 		list, bytes := p.panes.Size()
 		spare := p.panes.Spare()

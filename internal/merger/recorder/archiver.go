@@ -19,7 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// An Archiver writes the readings of one territory to the archive, a piece for each home and span of due seconds.
+// An Archiver writes the readings of one territory to the archive, a piece for each home and span of seconds of arrival.
 //
 // It keeps nothing on disk. The view says before which second all is archived, and the stations keep every later frame.
 // So it starts there, and reports how far it has got, from which the coordinators move that second on.
@@ -91,10 +91,10 @@ func NewArchiver(c ArchiverConfig) *Archiver {
 // Stop lets the work that is under way end, and starts no more.
 func (a *Archiver) Stop() { a.stopped = true }
 
-// Before returns the due second before which all of the territory is archived.
+// Before returns the second of arrival before which all of the territory is archived.
 func (a *Archiver) Before() reading.Second { return a.beforeWithout(nil) }
 
-// Waiting returns the homes that have long lacked some readings, and the due second before which the others are archived.
+// Waiting returns the homes that have long lacked some readings, and the second of arrival before which the others are archived.
 func (a *Archiver) Waiting() ([]city.StationID, reading.Second) {
 	homes := map[city.StationID]bool{}
 	for _, p := range a.pieces {

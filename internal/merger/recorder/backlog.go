@@ -19,7 +19,7 @@ import (
 // come waits for the next sweep, and only the homes of its query hold their frames for it. Others can never be made, such as those of a
 // lost group. So the rest of a part is given up once the store has worked for a while, and several tries have added nothing to it.
 type backlog struct {
-	from reading.Second // each bin that was due earlier is stored, given up, or waits
+	from reading.Second // each row that arrived earlier is stored, given up, or waits
 	to   reading.Second // the end of the part that is being worked on
 	more bool           // another part follows
 
@@ -38,7 +38,7 @@ type backlog struct {
 
 // waits are the rows that a sweep has passed because their readings are out of reach.
 type waits struct {
-	from  reading.Second // the first that was due; 0 if there is none
+	from  reading.Second // the first bin of arrival; 0 if there is none
 	homes map[city.StationID]bool
 	cause string
 }
@@ -50,7 +50,7 @@ const (
 
 func (r *Recorder) backlogPatience() int { return max(leastBacklogPatience, r.View.City.RetentionS/4) }
 
-// Before returns the due second before which the territory's history needs no frames, or 0 if the recorder cannot tell.
+// Before returns the second of arrival before which the territory's history needs no frames, or 0 if the recorder cannot tell.
 func (r *Recorder) Before() reading.Second {
 	if b := &r.backlog; b.waits.from != 0 {
 		return b.waits.from
@@ -58,7 +58,7 @@ func (r *Recorder) Before() reading.Second {
 	return r.backlog.from
 }
 
-// Waiting returns the homes of the queries whose bins wait for readings, and the due second before which the others' frames are not needed.
+// Waiting returns the homes of the queries whose bins wait for readings, and the second of arrival before which the others' frames are not needed.
 func (r *Recorder) Waiting() ([]city.StationID, reading.Second) {
 	b := &r.backlog
 	switch {
@@ -73,7 +73,7 @@ func (r *Recorder) Waiting() ([]city.StationID, reading.Second) {
 // Counted returns the key of the newest query for which Before and Waiting hold.
 func (r *Recorder) Counted() uint64 { return r.backlog.counted }
 
-// Began returns the due second before which Before and Waiting say nothing, or 0.
+// Began returns the second of arrival before which Before and Waiting say nothing, or 0.
 func (r *Recorder) Began() reading.Second { return r.backlog.first }
 
 // reopenBacklog goes back to the first bin of the queries that have been admitted since the last call. No job may be running.
@@ -154,7 +154,7 @@ func (r *Recorder) listBacklog(end reading.Second) (bins []reading.Second) {
 	last := min(times.Retained(r.newest), end-r.bin)
 	most := max(reading.Second(r.View.City.RetentionS), remakeSpan, r.bin) / r.bin
 	for b.to = b.from; b.to <= last && len(bins) < int(most); {
-		if resumed := r.endOfStop(b.to-times.Last().Delay) / r.bin * r.bin; resumed > b.to {
+		if resumed := r.endOfStop(b.to-times.Late()) / r.bin * r.bin; resumed > b.to {
 			b.to = min(resumed, (last/r.bin+1)*r.bin)
 		} else {
 			bins, b.to = append(bins, b.to), b.to+r.bin
@@ -212,18 +212,18 @@ func (r *Recorder) passBacklog(c *check) bool {
 	return true
 }
 
-// firstMissing returns the first due of the backlog that lacks a row which does not wait, and the first that lacks one which does. Either may be the check's end.
+// firstMissing returns the backlog's first bin of arrival that lacks a row which does not wait, and the first that lacks one which does. Either may be the check's end.
 func (b *backlog) firstMissing(c *check, excused func(*expected, reading.Second) bool) (wanted, awaited reading.Second) {
 	wanted, awaited = c.to, c.to
 	for _, e := range c.lacking {
 		awaitedTo := b.awaitedTo[e.firstKey]
-		for i, absent := range e.absent {
-			switch due := c.dues[e.from+i]; {
-			case absent == 0 || due < b.from:
-			case due < awaitedTo:
-				awaited = min(awaited, due)
-			case !excused(&e, due):
-				wanted = min(wanted, due)
+		for row := range e.absent.Rows() {
+			switch {
+			case row.Arrival < b.from:
+			case row.Arrival < awaitedTo:
+				awaited = min(awaited, row.Arrival)
+			case !excused(&e, row.Arrival):
+				wanted = min(wanted, row.Arrival)
 			}
 		}
 	}

@@ -104,14 +104,15 @@ func (r *Recorder) listDeparted() []departed {
 
 // spareRemoved expects nothing of a departed query whose history a user has removed.
 // It must follow the look at the bins, since their tombstone is written before they go.
-func (c *check) spareRemoved(ctx context.Context, h *history.History, byFirstKey map[uint64]*expected) error {
-	if len(c.departed) == 0 {
+func spareRemoved(ctx context.Context, h *history.History, departed []expected) error {
+	if len(departed) == 0 {
 		return nil
 	}
 	removed, err := h.Tombstones(ctx)
-	for _, key := range removed {
-		if e := byFirstKey[key]; e != nil && e.end != query.LastSecond {
-			clear(e.absent)
+	slices.Sort(removed)
+	for _, e := range departed {
+		if _, gone := slices.BinarySearch(removed, e.firstKey); gone {
+			e.absent.Clear()
 		}
 	}
 	return err
@@ -124,10 +125,9 @@ func (r *Recorder) binsOfDeleted(j *job) map[uint64][]reading.Second {
 			starts[firstKey] = append(starts[firstKey], start)
 		}
 	}
-	for _, batch := range j.batches {
-		for i := range batch.bins {
-			add(batch.bins[i].Query.ID, batch.bins[i].Key, batch.bins[i].Start)
-		}
+	for b := range j.bins {
+		add(b.Query.ID, b.Key, r.View.City.Schedule.OldestBinTaken(b.Start, r.bin))
+		add(b.Query.ID, b.Key, b.Start)
 	}
 	for i := range j.remade {
 		add(j.remade[i].Query, j.remade[i].Generation, j.remade[i].Start())

@@ -18,7 +18,7 @@ import (
 type givingUp struct {
 	warning string
 	toNote  *suspensionNote           // nil unless one waits to be written
-	notedTo map[uint64]reading.Second // by first key: the due second before which the store has such a note
+	notedTo map[uint64]reading.Second // by first key: the second of arrival before which the store has such a note
 
 	suspended, unreadable wire.GivenUp // since the coordinators' hold
 }
@@ -47,8 +47,8 @@ func (r *Recorder) GivenUp() (all []wire.GivenUp) {
 }
 
 // isExcused reports whether the backlog may pass a missing row. What the archive has, gateways make from that.
-func (r *Recorder) isExcused(e *expected, due reading.Second) bool {
-	return due < r.givingUp.notedTo[e.firstKey] || r.View.Cluster.Archives(due) && r.isOverrun(e.key)
+func (r *Recorder) isExcused(e *expected, arrival reading.Second) bool {
+	return arrival < r.givingUp.notedTo[e.firstKey] || r.View.Cluster.Archives(arrival) && r.isOverrun(e.key)
 }
 
 // reviewSuspended warns of the suspended queries whose missing rows are half way to the end of the retention.
@@ -68,18 +68,18 @@ func (r *Recorder) reviewSuspended(c *check, hopeless bool) {
 		}
 		lost := reading.Second(0)
 		if r.isOverrun(e.key) {
-			lost = c.times.Retained(r.newest) + 1
+			lost = c.city.Schedule.Retained(r.newest) + 1
 		} else if hopeless {
 			lost = r.backlog.to
 		}
 		warned := false
-		for row := range c.absentRows(e) {
-			if r.View.Cluster.Archives(row.Due) || row.Due < r.backlog.from || r.isExcused(e, row.Due) {
+		for row := range e.absent.Rows() {
+			if r.View.Cluster.Archives(row.Arrival) || row.Arrival < r.backlog.from || r.isExcused(e, row.Arrival) {
 				continue
 			}
-			warned = warned || row.Due < lost || row.Due+r.bin <= r.newest-retention/2
-			if row.Due < lost && row.Due >= r.backlog.awaitedTo[e.firstKey] {
-				note.Add(q.ID, row.Due, row.Due+r.bin)
+			warned = warned || row.Arrival < lost || row.Arrival+r.bin <= r.newest-retention/2
+			if row.Arrival < lost && row.Arrival >= r.backlog.awaitedTo[e.firstKey] {
+				note.Add(q.ID, row.Arrival, row.Arrival+r.bin)
 				note.firstKeys[e.firstKey], note.firstBin, note.binEnd = true, min(note.firstBin, row.Start), max(note.binEnd, row.Start+r.bin)
 			}
 		}
@@ -113,10 +113,10 @@ func (r *Recorder) giveUpUnreadable(c *check) {
 	for i := range c.lacking {
 		e := &c.lacking[i]
 		q, _ := r.find(e.key)
-		for row := range c.absentRows(e) {
-			wanted := row.Due >= max(r.backlog.from, r.backlog.awaitedTo[e.firstKey]) && row.Due < r.backlog.to
-			if q != nil && wanted && !r.isExcused(e, row.Due) && !r.View.Cluster.Archives(row.Due) {
-				r.givingUp.unreadable.Add(q.ID, row.Due, row.Due+r.bin)
+		for row := range e.absent.Rows() {
+			wanted := row.Arrival >= max(r.backlog.from, r.backlog.awaitedTo[e.firstKey]) && row.Arrival < r.backlog.to
+			if q != nil && wanted && !r.isExcused(e, row.Arrival) && !r.View.Cluster.Archives(row.Arrival) {
+				r.givingUp.unreadable.Add(q.ID, row.Arrival, row.Arrival+r.bin)
 			}
 		}
 	}

@@ -4,7 +4,7 @@
 // what the first has not. The recorder keeps no list of what it has missed or failed to write: after each bin it compares the
 // store with what should be there. That one rule covers restarts, outages of stations, changed queries and a lost store.
 //
-// With later graces a bin is several rows, by the bin in which their readings were due. Checks and remakes go by that one.
+// With late_s a bin is several rows, by the bin in which their readings arrived. Checks and remakes go by that one.
 //
 // The store is used only in the background, by one job at a time, so no answer waits for it.
 package recorder
@@ -14,7 +14,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -65,9 +64,8 @@ const queriesPerWorker = 1000
 // A Recorder is the history of one territory of one layout.
 type Recorder struct {
 	Config
-	bin     reading.Second
-	offsets []reading.Second // as schedule.Schedule.BinOffsets
-	newest  reading.Second
+	bin    reading.Second
+	newest reading.Second
 
 	// The queries are asked for their bins in turn.
 	rota        query.Rota
@@ -108,13 +106,13 @@ type batch struct {
 	bins   []query.Bin
 	bytes  int
 
-	rounded bool // each bin has one pane, as small as its bound allows
+	rounded bool // each part of a bin has one pane, as small as its bound allows
 }
 
 // New returns a recorder that has yet to look at the store.
 func New(c Config) *Recorder {
 	bin := reading.Second(c.View.City.HistoryBinS)
-	return &Recorder{Config: c, bin: bin, offsets: c.View.City.Schedule.BinOffsets(bin), departed: map[uint64]departed{}, firstDeleted: query.LastSecond, slow: lane{isSlow: true}, failedHomes: map[city.StationID]bool{}}
+	return &Recorder{Config: c, bin: bin, departed: map[uint64]departed{}, firstDeleted: query.LastSecond, slow: lane{isSlow: true}, failedHomes: map[city.StationID]bool{}}
 }
 
 // Tick is called with the newest sealed second, once that second's answers have left.
@@ -238,13 +236,13 @@ func (r *Recorder) Drain(now node.Now) (empty bool) {
 func (r *Recorder) start(j *job) {
 	r.running, r.began = true, r.newest
 	j.workers, j.deleted = max(1, r.Workers/4), r.binsOfDeleted(j)
-	h, bin := r.History, r.bin
-	r.Env.Background(func() { j.run(h, bin) }, func(node.Now) { r.finishJob(j) })
+	h, c := r.History, r.View.City
+	r.Env.Background(func() { j.run(h, c) }, func(node.Now) { r.finishJob(j) })
 }
 
-func (j *job) run(h *history.History, length reading.Second) {
+func (j *job) run(h *history.History, c *city.City) {
 	ctx := context.Background()
-	j.err = j.write(ctx, h, length)
+	j.err = j.write(ctx, h, c)
 	j.purgeRemoved(ctx, h)
 	if j.err == nil && j.note != nil {
 		j.err = j.note.write(ctx, h)
@@ -262,80 +260,16 @@ func (b batch) round() batch {
 	if !b.rounded {
 		bins := slices.Clone(b.bins)
 		for i := range bins {
-			bins[i].Panes = []sketch.Pane{bins[i].Sum()}
+			parts := slices.Clone(bins[i].Parts)
+			for n := range parts {
+				parts[n].Panes = []sketch.Pane{parts[n].Sum(bins[i].Bound)}
+			}
+			bins[i].Parts = parts
 		}
 		b = newBatch(b.second, bins)
 		b.rounded = true
 	}
 	return b
-}
-
-// write writes those of the bins that the store lacks. Additions go to other files than the bins that they are due in,
-// since a file is read and compacted by the time that its bins span.
-func (j *job) write(ctx context.Context, h *history.History, length reading.Second) error {
-	byOffset := map[reading.Second][]*query.Bin{}
-	for _, batch := range j.batches {
-		for i := range batch.bins {
-			b := &batch.bins[i]
-			byOffset[b.Due-b.Start] = append(byOffset[b.Due-b.Start], b)
-		}
-	}
-	for _, offset := range slices.Sorted(maps.Keys(byOffset)) {
-		if err := j.writeNew(ctx, h, byOffset[offset], length); err != nil {
-			return err
-		}
-	}
-	if err := h.Define(ctx, j.remadeOf); err != nil {
-		return err
-	}
-	return h.Write(ctx, j.remade)
-}
-
-func (j *job) writeNew(ctx context.Context, h *history.History, all []*query.Bin, length reading.Second) error {
-	const mostRows = 1 << 14 // at a time on each goroutine, since a row takes several times the memory of its pane
-	unwritten := make(map[binKey]*query.Bin, len(all))
-	from, to, first, last := query.LastSecond, reading.Second(0), all[0].Key, all[0].Key
-	for _, b := range all {
-		unwritten[binKey{b.Key, b.Row}] = b
-		from, to, first, last = min(from, b.Start), max(to, b.Start+length), min(first, b.Key), max(last, b.Key)
-	}
-	if err := h.RecordedOf(ctx, first, last, from, to, func(b *history.Bin) { delete(unwritten, keyOf(b)) }); err != nil {
-		return err
-	}
-	all = slices.DeleteFunc(all, func(b *query.Bin) bool { return unwritten[binKey{b.Key, b.Row}] != b })
-	queries := make([]*view.Query, len(all))
-	for i, b := range all {
-		queries[i] = b.Query
-	}
-	if err := h.Define(ctx, queries); err != nil {
-		return err
-	}
-	chunks := slices.Collect(slices.Chunk(all, mostRows))
-	failures := make([]error, len(chunks))
-	parallel.For(j.workers, len(chunks), func(i int) {
-		rows := make([]history.Bin, len(chunks[i]))
-		for n, b := range chunks[i] {
-			rows[n] = rowOf(b, length)
-		}
-		failures[i] = h.Write(ctx, rows)
-	})
-	return cmp.Or(failures...)
-}
-
-func rowOf(b *query.Bin, length reading.Second) history.Bin {
-	row := b.Bin(b.Query.ID, b.Key, length, b.NextDue)
-	row.Observe(b.Facts)
-	row.Fill(b.Sum())
-	return row
-}
-
-type binKey struct {
-	query uint64
-	history.Row
-}
-
-func keyOf(b *history.Bin) binKey {
-	return binKey{b.Generation, history.Row{Start: b.Start(), Due: b.Due()}}
 }
 
 func (r *Recorder) finishJob(j *job) {
@@ -350,7 +284,7 @@ func (r *Recorder) finishJob(j *job) {
 		return
 	}
 	r.queue = slices.Delete(r.queue, 0, len(j.batches))
-	if slices.ContainsFunc(j.remade, func(b history.Bin) bool { return b.Due() < r.backlog.to }) {
+	if slices.ContainsFunc(j.remade, func(b history.Bin) bool { return b.Arrival() < r.backlog.to }) {
 		r.backlog.moveTo(r.backlog.from)
 	}
 	for _, l := range j.lanes {

@@ -28,7 +28,7 @@ import (
 // The homes that have failed go first then, so that no other is read for a query that cannot be completed.
 type remake struct {
 	lane     *lane
-	from, to reading.Second // due seconds
+	from, to reading.Second // seconds of arrival
 	queries  []*query.State
 	wanted   [][]history.Row // for each query
 
@@ -72,7 +72,8 @@ func (r *Recorder) remakeMissing(c *check) {
 		return
 	}
 	for i := range c.lacking {
-		if r.checkFrom = min(r.checkFrom, c.dues[c.lacking[i].from]); r.checkFrom < verified {
+		r.checkFrom = min(r.checkFrom, c.lacking[i].firstAbsent())
+		if r.checkFrom < verified {
 			r.checkFrom = 0
 		}
 	}
@@ -90,11 +91,15 @@ func (r *Recorder) remakeMissing(c *check) {
 // for longer than the stations retain them. So that ends after a quarter of the retention.
 // A suspended query is put off likewise, since it may soon be resumed. It is left to the archive, if that has the time.
 func (r *Recorder) wantedRows(l *lane, c *check) iter.Seq2[*query.State, history.Row] {
+	type binKey struct {
+		firstKey uint64
+		arrival  reading.Second
+	}
 	queued := sync.OnceValue(func() map[binKey]bool {
 		all := map[binKey]bool{}
 		for _, batch := range r.queue {
 			for _, b := range batch.bins {
-				all[binKey{b.Key, b.Row}] = true
+				all[binKey{b.Key, b.Start}] = true
 			}
 		}
 		return all
@@ -107,9 +112,9 @@ func (r *Recorder) wantedRows(l *lane, c *check) iter.Seq2[*query.State, history
 			}
 			suspended := l.isSlow && e.end == query.LastSecond
 			live := !suspended && r.isLive(q)
-			for row := range c.absentRows(&e) {
-				putOff := !live && row.Due+r.bin > r.newest-reading.Second(r.View.City.RetentionS/4) || suspended && r.View.Cluster.Archives(row.Due)
-				if !putOff && !queued()[binKey{e.firstKey, row}] && !yield(q, row) {
+			for row := range e.absent.Rows() {
+				putOff := !live && row.Arrival+r.bin > r.newest-reading.Second(r.View.City.RetentionS/4) || suspended && r.View.Cluster.Archives(row.Arrival)
+				if !putOff && !queued()[binKey{e.firstKey, row.Arrival}] && !yield(q, row) {
 					return
 				}
 			}
@@ -156,8 +161,8 @@ func (r *Recorder) isLive(q *query.State) bool {
 func (r *Recorder) nextRemake(l *lane, wanted iter.Seq2[*query.State, history.Row]) *remake {
 	oldest, next := query.LastSecond, query.LastSecond
 	for _, row := range wanted {
-		if oldest = min(oldest, row.Due); l.remadeTo <= row.Due && row.Due < l.remakesEnd {
-			next = min(next, row.Due)
+		if oldest = min(oldest, row.Arrival); l.remadeTo <= row.Arrival && row.Arrival < l.remakesEnd {
+			next = min(next, row.Arrival)
 		}
 	}
 	m := &remake{from: next, gaps: map[past.Extent]*past.Block{}, awaited: map[city.StationID]string{}}
@@ -168,14 +173,14 @@ func (r *Recorder) nextRemake(l *lane, wanted iter.Seq2[*query.State, history.Ro
 	}
 	end := min(m.from+max(1, remakeSpan/r.bin)*r.bin, past.HourOf(m.from)+past.Hour)
 	for q, row := range wanted {
-		if row.Due < m.from || row.Due >= end {
+		if row.Arrival < m.from || row.Arrival >= end {
 			continue
 		}
 		if len(m.queries) == 0 || m.queries[len(m.queries)-1] != q {
 			m.queries, m.wanted = append(m.queries, q), append(m.wanted, nil)
 		}
 		last := len(m.queries) - 1
-		m.wanted[last], m.to = append(m.wanted[last], row), max(m.to, row.Due+r.bin)
+		m.wanted[last], m.to = append(m.wanted[last], row), max(m.to, row.Arrival+r.bin)
 	}
 	return m
 }

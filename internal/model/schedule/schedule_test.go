@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -80,28 +79,6 @@ func TestALongGraceDoesNotUseUpThePatience(t *testing.T) {
 		}
 		if got := with(t, s, 0, 60_000).Wait(c.patience); got != c.grace+c.patience {
 			t.Errorf("%+v: with a later grace it waits %d ms", c, got)
-		}
-	}
-}
-
-func TestABinsAdditionsAreInJustTheBinsInWhichItsGracesEnd(t *testing.T) {
-	const start, length = reading.Second(1000), reading.Second(10)
-	for from := start - 1; from <= start+length; from++ {
-		s := with(t, with(t, New(500, 60, 3600), 0, 3500, 50_500), from, 27_500, 73_500)
-		want := map[reading.Second]bool{}
-		for _, g := range s.All() {
-			for second := max(start, g.From); second < start+length; second++ {
-				want[(second+g.Delay)/length*length] = true
-			}
-		}
-		var chain []reading.Second
-		for due := start; due != 0; due = s.NextDueBin(start, due, length) {
-			if chain = append(chain, due); !slices.Contains(s.BinOffsets(length), due-start) {
-				t.Errorf("%d is not among the offsets", due-start)
-			}
-		}
-		if !slices.Equal(chain, slices.Sorted(maps.Keys(want))) {
-			t.Errorf("with graces from %d on they are %v, and should be %v", from, chain, want)
 		}
 	}
 }

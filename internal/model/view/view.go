@@ -62,6 +62,8 @@ type Cluster struct {
 	// Recorded is a due second before which history needs no frames. It is 0 only until the leader has set the first.
 	Recorded    reading.Second `cbor:",omitempty"`
 	HistoryLead Lead           `cbor:",omitzero"`
+	// RowsForEachBinFrom, unless 0, is a second from which history has a row for each bin of arrival. 0.9.0 wrote fewer.
+	RowsForEachBinFrom reading.Second `cbor:",omitempty"`
 
 	Succession Succession `cbor:",omitzero"`
 	// MasksUnsure, unless 0, is when a station last came back from a snapshot that may be of the coordinators too.

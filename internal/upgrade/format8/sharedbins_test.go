@@ -32,7 +32,7 @@ func TestOnlyTheBinsThatLackAnotherClustersReadingsAreShared(t *testing.T) {
 				h := &history.History{Store: files, Cluster: cluster, Log: slog.Default()}
 				for i, char := range bins {
 					start := first + reading.Second(i*length)
-					b := history.Row{Start: start, Due: start}.Bin("q", 1, length, 0)
+					b := history.Row{Start: start, Arrival: start}.Bin("q", 1, length, 0)
 					b.Count = uint64(char - '0')
 					if char >= 'a' {
 						b.Manifest, b.Count = "adopted from old", uint64(char-'a'+1)
