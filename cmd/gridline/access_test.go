@@ -30,7 +30,7 @@ import (
 
 // openRoutes are the only ones that may be served without a token.
 var openRoutes = []string{
-	"GET /healthz", "GET /metrics", "GET /openapi.json", "GET /openapi.yaml", "GET /{$}", "GET /page/", "GET /page/settings.json",
+	"GET /healthz", "GET /livez", "GET /metrics", "GET /openapi.json", "GET /openapi.yaml", "GET /{$}", "GET /page/", "GET /page/settings.json",
 }
 
 var allRights = []string{api.RightSend, api.RightRead, api.RightManage, api.RightAdminister, api.RightMonitor}
@@ -248,7 +248,7 @@ func (v *accessTest) searchForSecrets(t *testing.T) {
 
 func (v *accessTest) tryPlainHTTP(t *testing.T) {
 	for _, n := range v.Nodes {
-		for path, want := range map[string]int{"/healthz": 200, "/metrics": 200, access.RoutesPath: 400} {
+		for path, want := range map[string]int{"/healthz": 200, "/livez": 200, "/metrics": 200, access.RoutesPath: 400} {
 			harness.Await(t, n.Name+" answers "+path+" as it should", func() bool {
 				status, _ := request(t, v.web, "GET", strings.Replace(n.HTTP, "https", "http", 1)+path, v.Options.Token, "")
 				return status == want

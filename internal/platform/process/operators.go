@@ -36,12 +36,12 @@ func (p *Process) addOperatorRoutes() {
 		counter("gridline_refused_forbidden_total", "Requests whose token lacks a right.", &p.Mux.Refused.Forbidden),
 		counter("gridline_refused_limited_total", "Requests over their token's limit on connections, rate or size.", &p.Mux.Refused.Limited))
 	if p.Identity != nil {
-		expiry := prometheus.NewGauge(prometheus.GaugeOpts{Name: "gridline_certificate_expiry_seconds", Help: "Unix time at which this node's certificate expires."})
-		expiry.Set(float64(p.Identity.Expiry().Unix()))
-		p.Metrics.MustRegister(expiry)
+		expiry := prometheus.GaugeOpts{Name: "gridline_certificate_expiry_seconds", Help: "Unix time at which this node's certificate expires."}
+		p.Metrics.MustRegister(prometheus.NewGaugeFunc(expiry, func() float64 { return float64(p.Identity.Expiry().Unix()) }))
 	}
 	p.Mux.Handle("GET /metrics", access.Local|access.Monitor, promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	p.Mux.HandleFunc("GET /healthz", access.Public, p.serveHealth)
+	p.Mux.HandleFunc("GET /livez", access.Public, p.serveLiveness)
 	p.Mux.HandleFunc("GET /debug/pprof/", access.Administer, pprof.Index, access.AnyParameter)
 	p.Mux.HandleFunc("GET /debug/pprof/profile", access.Administer, pprof.Profile, access.AnyParameter)
 	p.Mux.HandleFunc("GET /debug/pprof/trace", access.Administer, pprof.Trace, access.AnyParameter)
@@ -62,6 +62,12 @@ func (p *Process) serveHealth(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	fmt.Fprintln(w, "ok")
+}
+
+// serveLiveness fails only by not replying, when the logic is stuck. A node that waits for others is alive: a restart would not help it, and it might not start again.
+func (p *Process) serveLiveness(w http.ResponseWriter, _ *http.Request) {
+	p.Do(func(node.Now) {})
 	fmt.Fprintln(w, "ok")
 }
 

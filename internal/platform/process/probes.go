@@ -88,7 +88,7 @@ func (t *optionalTLSListener) detectTLS(conn *net.TCPConn) net.Conn {
 // requireTLSExceptProbes refuses all other plain HTTP, so that a client that uses http:// by mistake fails at once.
 func requireTLSExceptProbes(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.TLS == nil && r.URL.Path != "/healthz" && r.URL.Path != "/metrics" {
+		if r.TLS == nil && r.URL.Path != "/healthz" && r.URL.Path != "/livez" && r.URL.Path != "/metrics" {
 			(&access.Refusal{Status: http.StatusBadRequest, Detail: "this node speaks https"}).Write(w)
 			return
 		}

@@ -39,6 +39,7 @@ func (p *Process) loadSecrets() (err error) {
 	case err != nil:
 		return fmt.Errorf("--tls-cert: %w", err)
 	case p.Identity != nil:
+		p.Identity.Own.Log = p.Log
 		return p.configureClientTLS()
 	case o.PublicCert != "":
 		return errors.New("--public-cert: it needs --tls-cert as well")
@@ -60,10 +61,11 @@ func (p *Process) configureClientTLS() error {
 	case o.PublicCert == "":
 		p.clientTLS = p.Identity.ServerConfig()
 	default:
-		public, err := tls.LoadX509KeyPair(o.PublicCert, o.PublicKey)
+		public, err := trust.LoadCertificate(o.PublicCert, o.PublicKey)
 		if err != nil {
 			return fmt.Errorf("--public-cert: %w", err)
 		}
+		public.Log = p.Log
 		p.clientTLS = p.Identity.ServerConfig(public)
 	}
 	return nil

@@ -31,8 +31,8 @@ type Files struct {
 type Identity struct {
 	Files
 	Name string
+	Own  *Certificate
 
-	own   tls.Certificate
 	roots *x509.CertPool
 }
 
@@ -46,23 +46,29 @@ func Load(f Files) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	own, err := tls.LoadX509KeyPair(f.Cert, f.Key)
+	id := &Identity{Files: f, roots: roots}
+	id.Own, err = loadCertificate(f.Cert, f.Key, id.checkOwn)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", f.Cert, err)
+		return nil, err
 	}
-	id := &Identity{Files: f, Name: own.Leaf.Subject.CommonName, own: own, roots: roots}
-	chain, err := x509.ParseCertificates(slices.Concat(own.Certificate...))
-	if err == nil {
-		err = id.verify(chain, nil)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", f.Cert, err)
-	}
+	id.Name = id.Own.current.Leaf.Subject.CommonName
 	return id, nil
 }
 
+// checkOwn refuses a certificate that other nodes would, and one that would give a running node another name.
+func (id *Identity) checkOwn(own *tls.Certificate) error {
+	if name := own.Leaf.Subject.CommonName; id.Name != "" && name != id.Name {
+		return fmt.Errorf("it is %s's, and this is %s", name, id.Name)
+	}
+	chain, err := x509.ParseCertificates(slices.Concat(own.Certificate...))
+	if err != nil {
+		return err
+	}
+	return id.verify(chain, nil)
+}
+
 // Expiry is when the certificate expires.
-func (id *Identity) Expiry() time.Time { return id.own.Leaf.NotAfter }
+func (id *Identity) Expiry() time.Time { return id.Own.Current().Leaf.NotAfter }
 
 // addRoots reads a file of authorities' certificates.
 func addRoots(roots *x509.CertPool, path string) error {
@@ -130,9 +136,10 @@ func (id *Identity) verify(chain []*x509.Certificate, roles []view.Role) error {
 // PeerConfig returns the settings for either end of a connection with a node that has one of some roles, or with any node.
 func (id *Identity) PeerConfig(roles ...view.Role) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{id.own},
-		ClientAuth:   tls.RequireAnyClientCert,
+		MinVersion:           tls.VersionTLS13,
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.Own.Current(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.Own.Current(), nil },
+		ClientAuth:           tls.RequireAnyClientCert,
 		// The default check is of the host name. VerifyConnection replaces it, at both ends.
 		InsecureSkipVerify: true,
 		VerifyConnection:   func(s tls.ConnectionState) error { return id.verify(s.PeerCertificates, roles) },
@@ -143,16 +150,16 @@ func (id *Identity) PeerConfig(roles ...view.Role) *tls.Config {
 
 // ServerConfig returns the settings of a port for clients. One that asks for a host that an
 // extra certificate lists is shown that, and any other is shown the node's own.
-func (id *Identity) ServerConfig(extra ...tls.Certificate) *tls.Config {
+func (id *Identity) ServerConfig(extra ...*Certificate) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS12,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			for i := range extra {
-				if hello.ServerName != "" && hello.SupportsCertificate(&extra[i]) == nil {
-					return &extra[i], nil
+			for _, c := range extra {
+				if current := c.Current(); hello.ServerName != "" && hello.SupportsCertificate(current) == nil {
+					return current, nil
 				}
 			}
-			return &id.own, nil
+			return id.Own.Current(), nil
 		},
 		DynamicRecordSizingDisabled: true,
 	}

@@ -64,7 +64,7 @@ func TestANodeThatCallsACoordinatorAcceptsOnlyACoordinatorsCertificate(t *testin
 }
 
 func TestAPublicCertificateIsShownOnlyToThoseWhoAskForItsHost(t *testing.T) {
-	server := identity(t, newSecrets(t), "gateway-0", "127.0.0.1").ServerConfig(identity(t, newSecrets(t), "gateway-public", "traffic.example").own)
+	server := identity(t, newSecrets(t), "gateway-0", "127.0.0.1").ServerConfig(identity(t, newSecrets(t), "gateway-public", "traffic.example").Own)
 	for host, want := range map[string]string{"traffic.example": "gateway-public", "other.example": "gateway-0", "127.0.0.1": "gateway-0"} {
 		if got, err := dial(t, &tls.Config{ServerName: host, InsecureSkipVerify: true}, server); got != want {
 			t.Errorf("%s was shown %q: %v", host, got, err)
@@ -80,6 +80,34 @@ func TestANodeDoesNotStartWithACertificateThatOthersWouldRefuse(t *testing.T) {
 	for _, files := range []Files{s.Of("station-0"), foreign} {
 		if _, err := Load(files); err == nil {
 			t.Errorf("%s was loaded", files.Cert)
+		}
+	}
+}
+
+func TestARunningNodeTakesUpARenewedCertificateButNoOtherNodes(t *testing.T) {
+	s := newSecrets(t)
+	id, caller := identity(t, s, "station-0"), identity(t, s, "merger-0")
+	server := id.PeerConfig()
+	shown := func() (expiry time.Time) {
+		id.Own.mu.Lock()
+		id.Own.readAt = time.Time{}
+		id.Own.mu.Unlock()
+		config := caller.PeerConfig()
+		config.VerifyConnection = func(s tls.ConnectionState) error { expiry = s.PeerCertificates[0].NotAfter; return nil }
+		if name, err := dial(t, config, server); name != "station-0" {
+			t.Fatalf("it shows %q: %v", name, err)
+		}
+		return expiry
+	}
+	first := shown()
+	must(t, s.Issue(s, []string{"station-0"}, nil, 48*time.Hour))
+	renewed := shown()
+	if !renewed.After(first) || !id.Expiry().Equal(renewed) {
+		t.Errorf("after a renewal it shows the expiry %v, and states %v; before it was %v", renewed, id.Expiry(), first)
+	}
+	for _, files := range [][2]string{{caller.Key, id.Key}, {caller.Cert, id.Cert}} { // half written, and then another node's
+		if must(t, copyFile(files[0], files[1])); !shown().Equal(renewed) {
+			t.Errorf("with %s it no longer shows its last good certificate", files[0])
 		}
 	}
 }
