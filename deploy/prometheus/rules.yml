@@ -163,6 +163,14 @@ groups:
           summary: "A group cannot save readings."
           runbook: docs/runbook.md#gridlinelogstopped
 
+      - alert: GridlineSecondsInDoubt
+        expr: max(gridline_coordinator_epochs_in_doubt) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The last seconds of {{ $value }} epochs are in doubt, and their windows are incomplete."
+          runbook: docs/runbook.md#gridlinesecondsindoubt
+
       - alert: GridlineDataLost
         expr: max(gridline_coordinator_lost_logs) > 0 or max(gridline_station_archive_missing_seconds) > 0
         for: 2m
@@ -178,6 +186,14 @@ groups:
         annotations:
           summary: "{{ $value }} groups lack one of their three members."
           runbook: docs/runbook.md#gridlinelogshortofcopies
+
+      - alert: GridlineGroupShortOfZones
+        expr: max(gridline_coordinator_groups_short_of_zones) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups have two members in one zone."
+          runbook: docs/runbook.md#gridlinegroupshortofzones
 
       - alert: GridlineNoCapacity
         expr: max(gridline_coordinator_overloaded_stations) > 0

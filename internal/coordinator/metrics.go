@@ -44,6 +44,7 @@ var gauges = []struct {
 		}
 		return n
 	}},
+	{gauge("groups_short_of_zones", "Groups with two members in one zone, and none in another."), func(_ node.Now, l *leader) int { return groupsShortOfZones(&l.state.View) }},
 	{gauge("lost_logs", "Groups whose disks have lost readings within the retention."), func(now node.Now, l *leader) int { return l.epochs.Lost(now) }},
 	{gauge("epochs_in_doubt", "Epochs whose last seconds are incomplete until a member returns."), func(_ node.Now, l *leader) int { return l.epochs.InDoubt() }},
 	{gauge("leaderless_groups", "Groups that no member says it leads."), func(now node.Now, l *leader) (n int) {
