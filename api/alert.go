@@ -56,7 +56,7 @@ type Alert struct {
 	Rule
 
 	State         string `json:"state" enum:"normal,pending,firing,no_traffic,no_data,no_verdict" doc:"With a selector: the first in matches that any query has, or no_data if none has any."`
-	SinceMS       int64  `json:"since_ms,omitempty" doc:"When pending, firing or without data: the end of the first window that was so, plus any wait for a later grace."`
+	SinceMS       int64  `json:"since_ms,omitempty" doc:"When pending, firing or without data: the end of the first window that was so, plus its query's wait for late readings."`
 	CutoffMS      int64  `json:"cutoff_ms,omitempty" doc:"When pending or firing: the cut-off of the newest window that was beyond the threshold."`
 	DeliveryError string `json:"delivery_error,omitempty" doc:"Why the last call of the webhook failed, if it did."`
 

@@ -42,8 +42,8 @@ type Answer struct {
 
 	Doubt []string `json:"doubt,omitempty" enum:"unobserved,refused,silent,without_heading,without_class,mixed" doc:"When ok, empty or withheld: why these readings may not be those of the road. The figures are true of the saved readings, but no verdict, rank or end of an alert rests on them. Absent if there is no doubt."`
 
-	CutoffMS int64 `json:"cutoff_ms,omitempty" doc:"When ok, empty or withheld: it counts each saved reading of its area and window whose grace had ended by this time, and no other."`
-	Final    bool  `json:"final,omitempty" doc:"When ok, empty or withheld: no later grace can add to it. That is always so in a city with one grace."`
+	CutoffMS int64 `json:"cutoff_ms,omitempty" doc:"When ok, empty or withheld: it counts each saved reading of its area and window whose counted_from_ms is at most this, and no other."`
+	Final    bool  `json:"final,omitempty" doc:"When ok, empty or withheld: no late reading can add to it, since its cut-off is late_s past its seal."`
 
 	Error  float64 `json:"error,omitempty" doc:"When ok: the rank error proved for every value, at most epsilon."`
 	Count  uint64  `json:"count,omitempty" doc:"When ok or empty: the exact number of saved readings."`

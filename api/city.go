@@ -11,7 +11,8 @@ type City struct {
 
 	CellM          float64 `json:"cell_m"`
 	GraceMS        int     `json:"grace_ms"`
-	LaterGracesMS  []int   `json:"later_graces_ms,omitempty" doc:"Further graces, for readings that miss the first. Absent if there are none."`
+	LateS          int     `json:"late_s" doc:"How many seconds late a reading may be."`
+	LaterGracesMS  []int   `json:"later_graces_ms,omitempty" doc:"One value: grace_ms and late_s together. Absent if late_s is 0."`
 	CommitMS       int     `json:"commit_ms"`
 	RetentionS     int     `json:"retention_s"`
 	ResendHorizonS int     `json:"resend_horizon_s"`

@@ -65,7 +65,7 @@ type Query struct {
 	RefreshS  int       `json:"refresh_s" minimum:"1" maximum:"3600" doc:"Windows end at multiples of this."`
 	Epsilon   float64   `json:"epsilon" minimum:"0" maximum:"0.5" doc:"The rank error allowed. 0 is exact."`
 
-	GraceMS     int      `json:"grace_ms,omitempty" minimum:"1" doc:"One of the city's graces, by default the first. Each window is answered so long after its end, which is its cut-off."`
+	GraceMS     int      `json:"grace_ms,omitempty" minimum:"1" doc:"The city's grace_ms, which is the default, plus any whole seconds up to its late_s. Each window is answered so long after its end, which is its cut-off."`
 	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"3600" doc:"How long after a window's end missing data is waited for. By default 5."`
 	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Slower readings are left out."`
 	MinCount    uint64   `json:"min_count,omitempty" exclusiveMaximum:"9223372036854775808" doc:"An answer over fewer readings is withheld."`

@@ -49,7 +49,7 @@ type ClusterStatus struct {
 	FirstMS      int64          `json:"first_ms"`
 	Queries      int            `json:"queries"`
 	Graces       []Grace        `json:"graces,omitempty"`
-	AddingGraces []Grace        `json:"adding_graces,omitempty" doc:"As adding in /v1/graces."`
+	LateS        int            `json:"late_s"`
 	Masks        []Mask         `json:"masks,omitempty"`
 	MasksUnsure  bool           `json:"masks_unsure,omitempty" doc:"The cluster may have been put back from a snapshot, so all windows are incomplete until a gateway has read the masks in the store of history."`
 	Nodes        []NodeStatus   `json:"nodes"`
@@ -63,8 +63,8 @@ type ClusterStatus struct {
 // Refusals count the readings that the running stations have turned away in the last one to two minutes, other than for lack of room.
 type Refusals struct {
 	Received  int   `json:"received" doc:"All readings of that time."`
-	Late      int   `json:"late" doc:"Those that a grace could have saved."`
-	Misdated  int   `json:"misdated" doc:"Those that were early, or older than any grace can be."`
+	Late      int   `json:"late" doc:"Those that a longer late_s could have saved."`
+	Misdated  int   `json:"misdated" doc:"Those that were early, or older than any late_s can be."`
 	Invalid   int   `json:"invalid"`
 	LateAgeMS int64 `json:"late_age_ms" doc:"Of the oldest that was late."`
 }

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/batch"
-	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // A sender's backlog is its readings that are not live. They go behind the live ones, as fast as the cluster takes them.
@@ -19,7 +17,7 @@ const (
 	smallestWindow, largestWindow = 2 * MaxBatch, 16 * MaxBatch
 	// An ack is prompt if it comes within so many periods of SendOptions.Silence.
 	promptSilences = 2
-	// askEvery is how often, at most, a sender asks whether the city has gained a grace.
+	// askEvery is how often, at most, a sender asks whether late_s has been raised.
 	askEvery = 30 * time.Second
 )
 
@@ -57,67 +55,53 @@ func (s *Sender) hasRoom(now time.Time, a *attempt, link *stationLink) bool {
 	return !now.Before(w.closedUntil)
 }
 
-// savableFrom returns the start of the oldest second whose last grace has not ended.
-func (s *Sender) savableFrom(now time.Time) int64 { return s.times.OpenInAny(now.UnixMilli()).Millis() }
+// savableFrom returns the start of the oldest second whose readings can still be saved.
+func (s *Sender) savableFrom(now time.Time) int64 { return s.liveFrom(now) - s.times.Late().Millis() }
 
-// priority puts live readings first, then the others by the end of their present grace, and last those that only ask for their status.
+// priority puts live readings first, then the others by how near they are to either end of late_s, and last those that only ask for their status.
 // So a feed that is always a little late does not wait behind an hour's backlog, and neither do readings that are about to be lost.
 func (s *Sender) priority(now time.Time, a *attempt) int64 {
-	if a.newest >= s.liveFrom(now) {
+	live, savable := s.liveFrom(now), s.savableFrom(now)
+	switch {
+	case a.newest >= live:
 		return 0
+	case a.newest < savable:
+		return math.MaxInt64
 	}
-	first := int64(math.MaxInt64)
-	for _, at := range [...]int64{a.oldest, a.newest} {
-		if deadline, ok := s.times.Deadline(reading.SecondOf(at), now.UnixMilli()); ok {
-			first = min(first, deadline)
-		}
-	}
-	return first
+	return 1 + min(live-a.newest, max(0, a.oldest-savable))
 }
 
-// Graces returns the lengths of the city's graces, from the first to the last, as far as stations have told the sender.
+// Graces returns the city's grace and, if it has a late_s, the two together, as far as stations have told the sender.
 func (s *Sender) Graces() []time.Duration {
 	s.lock()
 	defer s.unlock()
-	return lengthsOf(s.times)
+	return s.times.Lengths()
 }
 
-func lengthsOf(times schedule.Schedule) (lengths []time.Duration) {
-	for _, g := range times.All() {
-		lengths = append(lengths, time.Duration(times.GraceMS(g.Delay))*time.Millisecond)
-	}
-	return lengths
+// CountedFrom returns the first cut-off that counts a saved reading, given its status under SendOptions.ReportGrace.
+func (s *Sender) CountedFrom(r Reading, saved ReadingStatus) time.Time {
+	s.lock()
+	defer s.unlock()
+	return time.UnixMilli(s.times.CountedFrom(r.Second() + saved.Age()))
 }
 
-// renumber makes statuses that count in a shorter list of later graces count in the sender's.
-func (s *Sender) renumber(statuses []ReadingStatus, from []schedule.Grace) {
-	known := s.times.Later()
-	for i := 0; len(from) < len(known) && i < len(statuses); i++ {
-		if grace, later := statuses[i].LaterGrace(); later && grace < len(from) {
-			statuses[i] = reading.SavedLater(max(grace, slices.IndexFunc(known, func(g schedule.Grace) bool { return g.Delay == from[grace].Delay })))
-		}
-	}
-}
-
-// updateGraces renumbers a submission's statuses, if the sender has learnt of a grace since the last.
-func (s *Sender) updateGraces(sub *submission) {
-	if len(sub.graces) > 0 {
-		s.renumber(sub.statuses, sub.graces)
-	}
-	sub.graces = s.times.Later()
-}
-
-// learnGraces takes a station's word for the graces. None is ever removed, so a shorter list is out of date.
+// learnGraces takes a station's word for the city's times. A late_s is never lowered, so a shorter one is out of date.
 func (s *Sender) learnGraces(header http.Header) {
-	if times, ok := batch.Graces(header); ok && len(times.Later()) >= len(s.times.Later()) {
+	if times, ok := batch.Graces(header); ok && times.Late() >= s.times.Late() {
 		s.times = times
 	}
 	s.askedAt = time.Now()
 }
 
-// checkGraces asks a station for the graces again, if an ack shows that it would matter if some had been added. Only a new stream is told them.
+// checkGraces asks a station for late_s again, if an ack shows that it has been raised, or that it would matter. Only a new stream is told it.
 func (s *Sender) checkGraces(now time.Time, link *stationLink, statuses []ReadingStatus) {
-	if now.Sub(s.askedAt) < askEvery || !slices.Contains(statuses, Shed) && !slices.Contains(statuses, Unknown) {
+	raised := false
+	for _, status := range statuses {
+		if age := status.Age(); age > s.times.Late() {
+			s.times, raised = s.times.Raised(age, 0), true
+		}
+	}
+	if !raised && (now.Sub(s.askedAt) < askEvery || !slices.Contains(statuses, Shed) && !slices.Contains(statuses, Unknown)) {
 		return
 	}
 	s.askedAt = now

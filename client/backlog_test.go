@@ -11,12 +11,12 @@ import (
 	"github.com/gridline/gridline/internal/model/schedule"
 )
 
-// startStationWithGraces has later graces of ten minutes and an hour.
-func startStationWithGraces(t *testing.T, status func(client.Reading) client.ReadingStatus) *scriptedStation {
+// startLateStation has a late_s of an hour.
+func startLateStation(t *testing.T, status func(client.Reading) client.ReadingStatus) *scriptedStation {
 	s := startStation(t, status)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.times, _ = schedule.New(500, 60, 3600).With([]int{600_500, 3600_500}, 0)
+	s.times = schedule.New(500, 60, 3600).Raised(3600, 0)
 	return s
 }
 
@@ -24,53 +24,34 @@ func readingsAged(n int, age time.Duration) []client.Reading {
 	return slices.Repeat([]client.Reading{{Vehicle: uint64(age), Time: time.Now().Add(-age).UnixMilli()}}, n)
 }
 
-func TestASenderReportsGracesOnlyIfAsked(t *testing.T) {
-	station := startStationWithGraces(t, always(reading.SavedLater(1)))
-	for report, want := range map[bool]client.ReadingStatus{false: client.Saved, true: reading.SavedLater(1)} {
-		sender := connectedSender(t, client.SendOptions{ReportGrace: report}, station)
-		statuses, err := sender.Send(t.Context(), readingsAged(1, time.Hour/2))
-		if graces := sender.Graces(); err != nil || statuses[0] != want || len(graces) != 3 || graces[2] != time.Hour+500*time.Millisecond {
+func TestASenderReportsAgesOnlyIfAsked(t *testing.T) {
+	station := startLateStation(t, always(reading.SavedAfter(1800)))
+	for report, want := range map[bool]client.ReadingStatus{false: client.Saved, true: reading.SavedAfter(1800)} {
+		sender, readings := connectedSender(t, client.SendOptions{ReportGrace: report}, station), readingsAged(1, time.Hour/2)
+		statuses, err := sender.Send(t.Context(), readings)
+		if graces := sender.Graces(); err != nil || statuses[0] != want || len(graces) != 2 || graces[1] != time.Hour+500*time.Millisecond {
 			t.Errorf("got %d, %v, with the graces %v", statuses, err, graces)
+		}
+		if from := sender.CountedFrom(readings[0], statuses[0]); report && from.UnixMilli() != readings[0].Second().Millis()+1_801_500 {
+			t.Errorf("a reading of %d counts from %d", readings[0].Time, from.UnixMilli())
 		}
 	}
 }
 
-func TestAGraceIsNamedRightlyByAStationThatHasNotHeardOfAShorterOne(t *testing.T) {
-	stale := startStation(t, always(reading.SavedLater(0)))
-	stale.mu.Lock()
-	stale.times, _ = schedule.New(500, 60, 3600).With([]int{3600_500}, 0)
-	stale.mu.Unlock()
-	sender := connectedSender(t, client.SendOptions{ReportGrace: true}, stale, startStationWithGraces(t, nil))
-	if statuses, err := sender.Send(t.Context(), readingsAged(1, time.Hour/2)); err != nil || statuses[0] != reading.SavedLater(1) {
-		t.Errorf("got %d, %v, with the graces %v", statuses, err, sender.Graces())
-	}
-}
-
-func TestAGraceHasTheCitysNumberAtAStationThatKnowsOnlyFromWritersOfAShorterOne(t *testing.T) {
-	stale := startStationWithGraces(t, always(reading.SavedLater(0)))
-	stale.mu.Lock()
-	stale.writersDelays = []reading.Second{5, 600, 3600}
-	stale.mu.Unlock()
-	sender := connectedSender(t, client.SendOptions{ReportGrace: true}, stale)
-	if statuses, err := sender.Send(t.Context(), readingsAged(1, time.Minute)); err != nil || statuses[0] != reading.SavedLater(1) {
-		t.Errorf("got %d, %v", statuses, err)
-	}
-}
-
-func TestAGraceIsNamedRightlyOnAStreamThatIsOlderThanIt(t *testing.T) {
-	station := startStationWithGraces(t, always(reading.SavedLater(0)))
+func TestAnAgeIsExactOnAStreamThatIsOlderThanARaise(t *testing.T) {
+	station := startLateStation(t, always(reading.SavedAfter(5000)))
 	sender := connectedSender(t, client.SendOptions{ReportGrace: true}, station)
 	station.mu.Lock()
-	station.times, _ = schedule.New(500, 60, 3600).With([]int{60_500, 600_500, 3600_500}, 0)
+	station.times = station.times.Raised(7200, 0)
 	station.mu.Unlock()
-	if statuses, err := sender.Send(t.Context(), readingsAged(1, time.Second)); err != nil || statuses[0] != reading.SavedLater(0) || len(sender.Graces()) != 4 {
+	if statuses, err := sender.Send(t.Context(), readingsAged(1, 5000*time.Second)); err != nil || statuses[0].Age() != 5000 || sender.Graces()[1] < 5000*time.Second {
 		t.Errorf("got %d, %v, with the graces %v", statuses, err, sender.Graces())
 	}
 }
 
 func TestShedReadingsAreResentOnlyWhileTheyCanBeSaved(t *testing.T) {
 	sends := map[uint64]int{}
-	station := startStationWithGraces(t, func(r client.Reading) client.ReadingStatus {
+	station := startLateStation(t, func(r client.Reading) client.ReadingStatus {
 		if sends[r.Vehicle]++; sends[r.Vehicle] <= 2 {
 			return client.Shed
 		}
@@ -83,14 +64,14 @@ func TestShedReadingsAreResentOnlyWhileTheyCanBeSaved(t *testing.T) {
 	}
 }
 
-func TestABacklogGoesByTheEndOfEachReadingsGrace(t *testing.T) {
+func TestABacklogGoesByHowNearEachReadingIsToEitherEndOfLateS(t *testing.T) {
 	var ages []time.Duration
-	station := startStationWithGraces(t, func(r client.Reading) client.ReadingStatus {
+	station := startLateStation(t, func(r client.Reading) client.ReadingStatus {
 		ages = append(ages, time.Duration(r.Vehicle))
 		return client.Saved
 	})
 	sender := connectedSender(t, client.SendOptions{}, station)
-	want := []time.Duration{20 * time.Minute, -time.Hour, 55 * time.Minute, time.Minute, 30 * time.Minute, 2 * time.Hour}
+	want := []time.Duration{25 * time.Minute, -time.Hour, time.Minute, 55 * time.Minute, 20 * time.Minute, 2 * time.Hour}
 	settled := make(chan struct{}, len(want))
 	done := func([]client.ReadingStatus) { settled <- struct{}{} }
 	station.mu.Lock()

@@ -20,16 +20,15 @@ type (
 	Speed = reading.Speed
 	// Attributes are a reading's heading and class. The zero value has neither. NewAttributes makes others.
 	Attributes = reading.Attributes
-	// A ReadingStatus is what became of a reading. With SendOptions.ReportGrace, a reading that was saved in a later grace has none of the
-	// statuses below: its Plain method gives Saved, and its LaterGrace method gives the grace's index in the city's later_graces_ms.
-	// [Sender.Graces] and [Stream.Graces] may lack an added one. The index is an upper bound among their later ones too, and one beyond them stands for their last.
+	// A ReadingStatus is what became of a reading. With SendOptions.ReportGrace, a reading that was saved after its second's seal has none of the
+	// statuses below: its Plain method gives Saved, and its Age method by how many seconds it was delayed. See also [Sender.CountedFrom].
 	ReadingStatus = reading.Status
 )
 
 // The statuses of a reading.
 const (
 	Saved   = reading.Saved   // on disk at two or more stations, and counted exactly once
-	Late    = reading.Late    // its last grace ended without it; never counted
+	Late    = reading.Late    // it came after the city's late_s; never counted
 	Early   = reading.Early   // stamped more than 5 s ahead; not counted by this request
 	Invalid = reading.Invalid // out of range, or outside the city; never counted
 	Unknown = reading.Unknown // perhaps counted: send it again, to any station

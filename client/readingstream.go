@@ -36,9 +36,9 @@ type SendOptions struct {
 	Timeout time.Duration
 	// Backlog is how many readings may wait for an ack on one connection. The default is 2^20.
 	Backlog int
-	// ReportGrace makes each status say in which grace its reading was saved. Without it, all that are saved have the status Saved.
+	// ReportGrace makes each status say at which age its reading was saved. Without it, all that are saved have the status Saved.
 	// It is off by default, since programs that compare a status with Saved would take the others for failures. Turn it on to
-	// learn which answers count a reading (journal/later-graces.md).
+	// learn which answers count a reading (journal/one-setting.md).
 	ReportGrace bool
 
 	// The rest are for a Sender only.
@@ -46,7 +46,7 @@ type SendOptions struct {
 	// Silence is how long a station may acknowledge nothing while batches wait, before their readings go to another station as well.
 	// It should be a little over the city's commit_ms. The default is 650 ms. A station that has lately been slow gets up to 1.8 times as long.
 	Silence time.Duration
-	// Grace is what the sender takes for the city's grace_ms until a station has told it the city's graces. The default is 500 ms.
+	// Grace is what the sender takes for the city's grace_ms until a station has stated it. The default is 500 ms.
 	Grace time.Duration
 	// MaxHeld is how many readings from Submit may be unsettled. Beyond it, the oldest calls are settled as they stand.
 	// The default is 2^23, which is about 300 MB with the caller's own readings. Send has no such limit, since its caller waits.
@@ -66,7 +66,8 @@ type SendOptions struct {
 type Stream struct {
 	conn      net.Conn
 	header    http.Header       // of the station's reply to the upgrade
-	times     schedule.Schedule // as that lists the graces
+	times     schedule.Schedule // as that states them
+	ackForm   batch.AckForm
 	timeout   time.Duration
 	backlog   int
 	silence   time.Duration
@@ -114,6 +115,10 @@ func dialStream(ctx context.Context, station string, o SendOptions, onSilence fu
 	var err error
 	if s.conn, s.header, s.handshake, err = openStream(ctx, station, o); err != nil {
 		return nil, fmt.Errorf("station %s: %w", station, err)
+	}
+	s.ackForm = batch.Plain
+	if o.ReportGrace {
+		s.ackForm = batch.WithAges
 	}
 	s.times, _ = batch.Graces(s.header)
 	go s.write()
@@ -170,8 +175,8 @@ func (s *Stream) queue(readings []Reading, p pendingBatch) {
 	}
 }
 
-// Graces returns the lengths of the graces, from the first to the last, as the station listed them when the stream began.
-func (s *Stream) Graces() []time.Duration { return lengthsOf(s.times) }
+// Graces returns the city's grace and, if it has a late_s, the two together, as the station stated them when the stream began.
+func (s *Stream) Graces() []time.Duration { return s.times.Lengths() }
 
 // Err returns why the stream has ended, or nil while it works.
 func (s *Stream) Err() error {
@@ -268,7 +273,7 @@ func (s *Stream) readAcks() error {
 		rest := in[:len(in)+n]
 		heard := false // anything but the ack of a ping
 		for {
-			m, complete, err := batch.NextAck(rest)
+			m, complete, err := s.ackForm.Next(rest)
 			if err != nil {
 				return err
 			}

@@ -12,7 +12,7 @@ import (
 const (
 	// The pause before a reading that is not live is sent again doubles each time.
 	firstPause, longestPause = 250 * time.Millisecond, 8 * time.Second
-	// A reading that is live, or near the end of its last grace, waits no longer than this.
+	// A reading that is live, or about to be too late, waits no longer than this.
 	longestLivePause = time.Second
 	// A reading that is this far ahead, or still early after this long, cannot have been saved by an earlier attempt.
 	surelyEarly = time.Minute
@@ -205,7 +205,6 @@ func (s *Sender) write(now time.Time, a *attempt, link *stationLink) bool {
 		if old == 0 && stream.Err() == nil {
 			s.noteLive(uplink, liveAhead, time.Since(now))
 		}
-		s.renumber(statuses, stream.times.Later())
 		s.acknowledged(a, link, statuses, charged, stream.Err() != nil)
 		s.hangUpIfDismissed(link)
 		if s.noteArrival(uplink, sent); reopened {
@@ -239,7 +238,6 @@ func (s *Sender) acknowledged(a *attempt, link *stationLink, statuses []ReadingS
 	if a.ended || a.settled == nil {
 		return
 	}
-	s.updateGraces(a.submission)
 	learnt, open := a.record(statuses)
 	s.budget.earn(now, learnt, charged)
 	if open > 0 && a.copies > 0 {
@@ -277,7 +275,7 @@ func (s *Sender) retry(now time.Time, a *attempt, link *stationLink, broken bool
 			return
 		}
 	}
-	if len(s.times.Later()) == 0 {
+	if s.times.Late() == 0 {
 		return
 	}
 	if next := with(Shed, s.savableFrom(now)); len(next.indexes) > 0 {
@@ -329,7 +327,7 @@ func (s *Sender) hedge(silent *stationLink) {
 	if silent.silences < mostSilences || other == nil || other == silent {
 		return
 	}
-	for _, a := range delayed { // Their grace could end before the connection times out.
+	for _, a := range delayed { // They could be too late before the connection times out.
 		if s.hasRoom(now, a, other) && s.afford(now, len(a.indexes), len(a.indexes) <= smallHedge) {
 			a.hedged = true
 			s.write(now, a, other)

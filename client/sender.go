@@ -21,7 +21,7 @@ import (
 // however often and wherever it is sent. A Sender is safe for concurrent use.
 //
 // It uses the first of its stations that works. It is also careful not to add to an overload: all resends draw on one
-// retry budget, and only live readings, whose first grace has not ended, are sent in haste. In a city with later graces it
+// retry budget, and only live readings, whose seconds are not sealed, are sent in haste. In a city with a late_s it
 // also resends what was shed, behind the live readings, for as long as that can still be saved. docs/ingest.md has the rules.
 type Sender struct {
 	options  SendOptions
@@ -34,7 +34,7 @@ type Sender struct {
 	scout        scout
 	budget       retryBudget
 	uplinkLimit  int               // that of the uplink which was last fitted
-	times        schedule.Schedule // the city's graces, as far as stations have told of them
+	times        schedule.Schedule // the city's, as far as stations have told of them
 	askedAt      time.Time         // for those
 	waiting      []*attempt        // for a station, for their pause to end, for room in a window, or for the budget
 	polledAt     time.Time         // when those were last looked at
@@ -52,7 +52,6 @@ type Sender struct {
 type submission struct {
 	readings []Reading
 	statuses []ReadingStatus
-	graces   []schedule.Grace      // the later ones in which those count
 	settled  func([]ReadingStatus) // nil once it has been called
 	began    time.Time
 	attempts int // that are waiting or under way
@@ -107,8 +106,8 @@ func (s *Sender) SetStations(stations []string) error {
 	return nil
 }
 
-// Send returns a status for each of any number of readings. Shed means that the cluster had no room for a reading in any of
-// its graces, and it is not counted. None is Unknown unless there is an error: ctx or GiveUpAfter has ended, the sender is closed, or the stations
+// Send returns a status for each of any number of readings. Shed means that the cluster had no room for a reading until it
+// was too late, and it is not counted. None is Unknown unless there is an error: ctx or GiveUpAfter has ended, the sender is closed, or the stations
 // have refused the token. The statuses hold even then, with Shed for a reading that no station was sent.
 func (s *Sender) Send(ctx context.Context, readings []Reading) ([]ReadingStatus, error) {
 	result := make(chan []ReadingStatus, 1)
@@ -215,7 +214,6 @@ func (s *Sender) finish(sub *submission) {
 func (s *Sender) settle(sub *submission) {
 	if settled := sub.settled; settled != nil {
 		sub.settled = nil
-		s.updateGraces(sub)
 		if sub.held != nil {
 			s.held.Remove(sub.held)
 			s.heldReadings -= len(sub.readings)

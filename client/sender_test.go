@@ -26,8 +26,6 @@ type scriptedStation struct {
 	mu       sync.Mutex
 	received int
 	times    schedule.Schedule
-
-	writersDelays []reading.Second
 }
 
 const stationToken = "secret"
@@ -56,8 +54,6 @@ func (*scriptedStation) Refused(node.Now, int)                                  
 func (*scriptedStation) LiveFrom(node.Now) int64                                { return 0 }
 
 func (s *scriptedStation) Schedule() schedule.Schedule { return s.times }
-
-func (s *scriptedStation) WritersDelays() []reading.Second { return s.writersDelays }
 
 func (s *scriptedStation) OfferWithProgress(_ node.Now, readings []client.Reading, _ func(int), settled func([]client.ReadingStatus)) {
 	if s.received += len(readings); s.status == nil {

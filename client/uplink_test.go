@@ -45,7 +45,7 @@ func narrowUplink(t *testing.T, station *scriptedStation) string {
 
 func TestABacklogGetsThroughAnUplinkThatCarriesNoFullBatchWithinTheTimeout(t *testing.T) {
 	t.Parallel()
-	url := narrowUplink(t, startStationWithGraces(t, always(client.Saved)))
+	url := narrowUplink(t, startLateStation(t, always(client.Saved)))
 	sender := startSender(t, client.SendOptions{Token: stationToken, Timeout: 2 * time.Second}, url)
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
@@ -57,7 +57,7 @@ func TestABacklogGetsThroughAnUplinkThatCarriesNoFullBatchWithinTheTimeout(t *te
 
 func TestLittleOfABacklogGoesAheadOfALiveReadingWhileTheStationHasReadNone(t *testing.T) {
 	ahead, live := 0, make(chan int, 1)
-	station := startStationWithGraces(t, func(r client.Reading) client.ReadingStatus {
+	station := startLateStation(t, func(r client.Reading) client.ReadingStatus {
 		if r.Vehicle == 0 {
 			live <- ahead
 		}
@@ -75,7 +75,7 @@ func TestLittleOfABacklogGoesAheadOfALiveReadingWhileTheStationHasReadNone(t *te
 }
 
 func TestSlowAcksAreNotTakenForANarrowUplink(t *testing.T) {
-	station := startStationWithGraces(t, nil)
+	station := startLateStation(t, nil)
 	connectedSender(t, client.SendOptions{}, station).Submit(readingsAged(2*client.MaxBatch, time.Minute), func([]client.ReadingStatus) {})
 	harness.Await(t, "a whole window at the station", func() bool { return station.count() == 2*client.MaxBatch })
 }

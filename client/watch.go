@@ -34,7 +34,7 @@ type WatchOptions struct {
 	Queries []string // none means all of them, later ones too
 	AfterMS int64    // start with the windows that end after this time; 0 starts with the next to be answered
 
-	// DueAfterMS is like AfterMS, but a query that waits for a later grace starts earlier by that wait. So it gives what a subscription since then would have had.
+	// DueAfterMS is like AfterMS, but a query that waits for late readings starts earlier by that wait. So it gives what a subscription since then would have had.
 	DueAfterMS int64
 
 	// Selector, in place of Queries, follows each query for as long as its labels match.

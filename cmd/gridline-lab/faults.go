@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"slices"
 )
 
 type faultsCommand struct {
@@ -15,13 +14,13 @@ type faultsCommand struct {
 	Calm     bool     `help:"Hold the surges off while a district's links fail, so that the uplinks have room for the backlog."`
 	JSON     bool     `help:"Print the report as one line of JSON, and the progress to standard error."`
 
-	Stations      int   `group:"Changing the cluster" default:"9" help:"Number of stations."`
-	Mergers       int   `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
-	Coordinators  int   `group:"Changing the cluster" default:"3" enum:"3,5" help:"Number of coordinators."`
-	Rate          int   `group:"Changing the cluster" default:"1800" help:"Readings a second. A surge multiplies those of three stations by 50."`
-	TLS           bool  `name:"tls" group:"Changing the cluster" help:"Use TLS between nodes and with clients."`
-	Archive       bool  `group:"Changing the cluster" help:"Turn the archive of readings on, and check its answers too."`
-	LaterGracesMS []int `group:"Changing the cluster" placeholder:"MS" help:"The city's later graces. The faults of a district's links then last for the longest less 45 s, and may lose no reading."`
+	Stations     int  `group:"Changing the cluster" default:"9" help:"Number of stations."`
+	Mergers      int  `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
+	Coordinators int  `group:"Changing the cluster" default:"3" enum:"3,5" help:"Number of coordinators."`
+	Rate         int  `group:"Changing the cluster" default:"1800" help:"Readings a second. A surge multiplies those of three stations by 50."`
+	TLS          bool `name:"tls" group:"Changing the cluster" help:"Use TLS between nodes and with clients."`
+	Archive      bool `group:"Changing the cluster" help:"Turn the archive of readings on, and check its answers too."`
+	LateS        int  `group:"Changing the cluster" placeholder:"S" help:"The city's late_s. Some readings then come late, and the faults of a district's links last for that less 45 s, and may lose no reading."`
 	nodeBinaryFlag
 	Dir  string `group:"Changing the cluster" type:"existingdir" help:"Where to make the folder for the nodes' logs. By default among temporary files."`
 	Keep bool   `group:"Changing the cluster" help:"Keep the logs even if no promise is broken."`
@@ -39,8 +38,8 @@ func (c *faultsCommand) Validate() error {
 		return errors.New("--faults cannot be negative, and --together is from 1 to 5")
 	case c.Stations < 5 || c.Mergers < 2:
 		return errors.New("at least 5 --stations and 2 --mergers are needed, so that some can be lost")
-	case len(c.LaterGracesMS) > 0 && slices.Max(c.LaterGracesMS) < 60_000:
-		return errors.New("--later-graces-ms: the last must be at least 60000")
+	case c.LateS != 0 && c.LateS < 60:
+		return errors.New("--late-s: must be at least 60")
 	case c.Rate < 100*c.Stations:
 		return errors.New("--rate must be at least 100 for each station")
 	}

@@ -27,7 +27,7 @@ func (c *faultsCommand) Run(ctx context.Context) error {
 	}
 	o := faults.Options{
 		Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1e6)), Faults: c.Faults, Together: c.Together, Only: c.Only, Timed: c.Timed, Calm: c.Calm,
-		Stations: c.Stations, Mergers: c.Mergers, Coordinators: c.Coordinators, Rate: c.Rate, LaterGracesMS: c.LaterGracesMS, TLS: c.TLS, Archive: c.Archive, Binary: c.NodeBinary, Dir: c.Dir, Keep: c.Keep, Progress: os.Stdout,
+		Stations: c.Stations, Mergers: c.Mergers, Coordinators: c.Coordinators, Rate: c.Rate, LateS: c.LateS, TLS: c.TLS, Archive: c.Archive, Binary: c.NodeBinary, Dir: c.Dir, Keep: c.Keep, Progress: os.Stdout,
 	}
 	if c.Timed {
 		o.Together = 1

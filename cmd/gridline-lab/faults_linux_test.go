@@ -60,20 +60,20 @@ func TestTheArchiveIsKeptThroughFaults(t *testing.T) {
 	}
 }
 
-func TestADistrictThatIsCutOffLosesNoReadingWithLaterGraces(t *testing.T) {
-	long.Only(t, "it waits for a grace of a minute")
+func TestADistrictThatIsCutOffLosesNoReadingWithLateS(t *testing.T) {
+	long.Only(t, "it waits for a late_s of a minute")
 	t.Parallel()
-	report, succeeded := injectFaults(t, "--faults 1 --only cut-backhaul --later-graces-ms 5500,60500 --calm")
+	report, succeeded := injectFaults(t, "--faults 1 --only cut-backhaul --late-s 60 --calm")
 	if !succeeded || report.HandedOn == 0 {
 		t.Errorf("%d readings were handed on: %v", report.HandedOn, report.Err())
 	}
 }
 
-// The surges are more than the uplinks can carry, so a backlog may outlast the last grace.
+// The surges are more than the uplinks can carry, so a backlog may outlast late_s.
 func TestADistrictThatIsCutOffUnderSurgesLosesOnlyReadingsThatItCalledUnknown(t *testing.T) {
-	long.Only(t, "it waits for a grace of a minute")
+	long.Only(t, "it waits for a late_s of a minute")
 	t.Parallel()
-	report, _ := injectFaults(t, "--faults 1 --only cut-backhaul --later-graces-ms 5500,60500")
+	report, _ := injectFaults(t, "--faults 1 --only cut-backhaul --late-s 60")
 	if report.Wrong > report.Kinds[faults.DroppedReading] || report.HandedOn <= report.Wrong || report.Checked == 0 {
 		t.Errorf("%d readings were handed on, and %d answers checked: %v", report.HandedOn, report.Checked, report.Err())
 	}

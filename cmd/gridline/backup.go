@@ -21,7 +21,7 @@ type backupCommand struct {
 }
 
 func (*backupCommand) Help() string {
-	return "A backup holds every standing query, alert rule, later grace, ban and mask, and the audit log, as JSON. It holds no readings and no tokens."
+	return "A backup holds every standing query, alert rule, ban and mask, late_s and the audit log, as JSON. It holds no readings and no tokens."
 }
 
 func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error {
@@ -76,7 +76,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr, "Restoring %d queries and %d rules ...\n", len(b.Queries), len(b.Rules))
 	}
 	result, err := b.Restore(ctx, apiClient, backup.Options{Replace: c.Replace, NoHistory: c.NoHistory, Unedited: c.Unedited, MovedMS: c.Moved.Millis(localZone())})
-	said := c.say(result, "%d queries and %d rules are in place.%s%s", result.Queries, result.Rules, describeAdded(result.AddedGracesMS), describeHistory(result.History))
+	said := c.say(result, "%d queries and %d rules are in place.%s%s", result.Queries, result.Rules, describeRaise(result.RaisedLateS), describeHistory(result.History))
 	for _, line := range slices.Concat(result.Notes, result.Refused) {
 		fmt.Fprintln(os.Stderr, line)
 	}
@@ -86,11 +86,11 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	return errors.Join(err, said)
 }
 
-func describeAdded(gracesMS []int) (text string) {
-	for _, ms := range gracesMS {
-		text += fmt.Sprintf("\nAdded the grace of %v.", graceSpan(ms))
+func describeRaise(lateS int) string {
+	if lateS == 0 {
+		return ""
 	}
-	return text
+	return fmt.Sprintf("\nRaised late_s to %d.", lateS)
 }
 
 func describeHistory(a backup.Continued) (text string) {

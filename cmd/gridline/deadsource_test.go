@@ -18,7 +18,7 @@ func TestTheRoadsOfADeadBridgeAreNotCalledEmpty(t *testing.T) {
 	t.Parallel()
 	file := harness.SmallCity()
 	file.GraceMS = 2500
-	g := &graceTest{Cluster: harness.StartWith(t, file, cluster.Config{}), t: t}
+	g := &lateTest{Cluster: harness.StartWith(t, file, cluster.Config{}), t: t}
 	await := func(what string, holds func(api.Answer) bool) {
 		g.Await(what, func() bool {
 			a, err := g.Gateways.Ask(t.Context(), api.Question{Area: g.wholeCity(), Quantiles: []float64{0.5}, WindowS: 2})

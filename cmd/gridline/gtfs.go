@@ -176,7 +176,7 @@ func twoSenders(stations []string, options client.SendOptions) (first, second *c
 	return first, second, leases, err
 }
 
-func describePoll(p gtfs.Poll, lastGrace time.Duration) string {
+func describePoll(p gtfs.Poll, longest time.Duration) string {
 	if len(p.Statuses)+len(p.Skipped) == 0 {
 		return "nothing new"
 	}
@@ -189,7 +189,7 @@ func describePoll(p gtfs.Poll, lastGrace time.Duration) string {
 	line := strings.Join(parts, ", ")
 	if p.MaxAgeMS > 0 {
 		line += fmt.Sprintf("; %.1f s old, %.1f s at most", float64(p.MedianAgeMS)/1000, float64(p.MaxAgeMS)/1000)
-		line += lateAdvice(p.Lateness, lastGrace)
+		line += lateAdvice(p.Lateness, longest)
 	}
 	if len(p.WrongUnit) > 0 {
 		const mostNamed = 3

@@ -46,7 +46,7 @@ var verdictNotes = map[string]string{
 	change.OtherHours: "the periods have different times of day. For today, give the dates of today and tomorrow, and one other day.",
 	change.OtherDays:  "the periods have different shares of weekdays, Saturdays and Sundays. Give whole weeks, or --days.",
 	change.TooFew:     "one vehicle may have sent nearly all the readings of a period. Give longer periods or steps.",
-	change.NotFinal:   "a period counts only the readings that were due so far. Ask again when the last grace has ended.",
+	change.NotFinal:   "a period counts only the readings that have arrived so far. Ask again when late_s has passed.",
 	change.Chance:     "the figures differ, but ordinary scatter can explain that. Longer periods or steps show smaller changes.",
 }
 
@@ -109,11 +109,11 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 // it is the end of what has been written, and the comparison gets figures but no verdict.
 func (c *historyCompareCommand) newestComparable(city *api.City, now time.Time) time.Time {
 	written := now.Add(-unwrittenFor).Truncate(time.Second)
-	if len(city.LaterGracesMS) == 0 {
+	if city.LateS == 0 {
 		return written
 	}
 	bin, grace := time.Duration(city.HistoryBinS)*time.Second, time.Duration(city.GraceMS)*time.Millisecond
-	lastDelay := time.Duration(slices.Max(city.LaterGracesMS))*time.Millisecond - grace
+	lastDelay := time.Duration(city.LateS) * time.Second
 	final := now.Add(-history.WriteTime - grace - time.Second).Truncate(bin).Add(-lastDelay).Truncate(bin)
 	step := max(bin, time.Duration(c.Step)*time.Second)
 	for _, p := range []flags.Period{c.Before, c.After} {

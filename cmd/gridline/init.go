@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/streets"
@@ -20,7 +22,8 @@ type initCommand struct {
 	Box         *box        `placeholder:"W,S,E,N" help:"Take only this part of the extract."`
 	Stations    int         `xor:"stations" placeholder:"N" help:"Propose so many stations. By default one for each 100 km of road, from 3 to 24."`
 	StationsCSV string      `xor:"stations" type:"existingfile" placeholder:"FILE" help:"Take the stations from a file with the columns lon, lat and perhaps id."`
-	Graces      []graceSpan `placeholder:"5s,30s,2m,1h" help:"Later graces, for readings that are over half a second late. They can also be added afterwards."`
+	Late        *flags.Span `xor:"late" placeholder:"2m" help:"How late a reading may be: the city's late_s. It can be raised afterwards, but not lowered."`
+	Graces      []graceSpan `xor:"late" hidden:"" help:"Set late_s to the largest of these."`
 	TZ          string      `name:"tz" placeholder:"ZONE" help:"The city's time zone, such as Europe/London. By default the one in which its roads lie."`
 	Overwrite   bool        `help:"Replace the files if they exist."`
 	jsonFlag
@@ -49,11 +52,15 @@ and, in another terminal:
     gridline query add-streets
     gridline load               # made-up vehicles, until you have a feed of your own`
 
-const initWithoutGraces = `
-
-This city refuses readings that are over half a second late. For a slower feed, such as a transit agency's:
-
-    gridline graces add 5s 30s 2m`
+func (c *initCommand) lateS() int {
+	switch {
+	case c.Late != nil:
+		return int(*c.Late)
+	case len(c.Graces) > 0:
+		return max(0, slices.Max(c.Graces)-city.DefaultGraceMS).seconds()
+	}
+	return city.UsualLateS
+}
 
 func (c *initCommand) Run(ctx context.Context) error {
 	told := initSummary{City: c.Out, Streets: streets.FileOf(c.Out)}
@@ -73,7 +80,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 		}
 	}
 	file := streets.City(roads.Features)
-	file.LaterGracesMS = millisOf(c.Graces)
+	file.LateS = c.lateS()
 	file.TimeZone = c.TZ
 	otherZone := ""
 	if c.TZ == "" {
@@ -96,11 +103,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 		return err
 	}
 	told.BBox, told.Stations, told.Stretches = file.BBox, len(file.Stations), roads.Total
-	banner := initBanner
-	if len(c.Graces) == 0 {
-		banner += initWithoutGraces
-	}
-	return c.say(told, banner, told.RoadKM, told.Stretches, 100*told.PostedKM/told.RoadKM, told.City, told.Stations, told.Streets, told.TimeZone, otherZone)
+	return c.say(told, initBanner, told.RoadKM, told.Stretches, 100*told.PostedKM/told.RoadKM, told.City, told.Stations, told.Streets, told.TimeZone, otherZone)
 }
 
 func (c *initCommand) readExtract(ctx context.Context) (api.Streets, error) {

@@ -127,7 +127,7 @@ func (c *kafkaCommand) report(r kafka.Report, to *kafka.Stations) error {
 	if advice := lateAdvice(r.Lateness, to.Schedule().Longest()); advice != "" {
 		line += advice
 	} else if r.Outcomes[kafka.TooOld] > 0 {
-		line += ` (a backlog is saved only as far back as the last grace: see "gridline graces")`
+		line += ` (a backlog is saved only as far back as late_s: see "gridline late")`
 	}
 	if r.FirstBad != "" {
 		line += "; the first bad one is in " + r.FirstBad

@@ -168,7 +168,7 @@ func TestEveryKafkaReadingCountsOnceThroughCrashesWithinALongFirstGrace(t *testi
 }
 
 func TestEveryKafkaReadingCountsOnceThroughCrashesWithinALaterGrace(t *testing.T) {
-	g := startGraceTest(t, 89_500)
+	g := startLateTest(t, 88)
 	b := startBroker(t)
 	b.createTopic("crashes", 4)
 	b.feedOf(t, g.Cluster, "crashes").tryCrashes(t)

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAKafkaBacklogIsSavedInALaterGrace(t *testing.T) {
-	g := startGraceTest(t, 5500, 100_500)
+	g := startLateTest(t, 99)
 	b := startBroker(t)
 	b.createTopic("late", 4)
 	f := b.feedOf(t, g.Cluster, "late")

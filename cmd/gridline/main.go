@@ -37,7 +37,8 @@ type commands struct {
 	Token        tokenCommand        `cmd:"" group:"Administering a cluster" help:"Make, list and revoke tokens."`
 	Audit        auditCommand        `cmd:"" group:"Administering a cluster" help:"List who changed what."`
 	Certs        certsCommand        `cmd:"" group:"Administering a cluster" help:"Make the certificates and the root token of a cluster on several machines."`
-	Graces       gracesCommand       `cmd:"" group:"Administering a cluster" help:"List how late readings may be, or allow later ones."`
+	Late         lateCommand         `cmd:"" group:"Administering a cluster" help:"Say how late readings may be, or allow later ones."`
+	Graces       gracesCommand       `cmd:"" hidden:"" help:"The same as late, with lengths from a second's end."`
 	TimeZone     timeZoneCommand     `cmd:"" group:"Administering a cluster" help:"Show the city's time zone, or set it."`
 	Drain        drainCommand        `cmd:"" group:"Administering a cluster" help:"Move a node's work to others, so that it can be stopped."`
 	Forget       forgetCommand       `cmd:"" group:"Administering a cluster" help:"Remove a node that is drained and stopped, or a source that has ended."`

@@ -107,13 +107,13 @@ func TestABackupRestoresQueriesAndRulesIntoAnotherCluster(t *testing.T) {
 
 	var saved, restored struct {
 		Queries, Rules map[string]any
-		Graces         []int `json:"later_graces_ms"`
+		LateS          int `json:"late_s"`
 	}
 	text, err := os.ReadFile(file)
 	check(t, err)
 	check(t, json.Unmarshal(text, &saved))
 	harness.Launch(t, "backup - --dir "+to.Dir).LastLine(t, &restored)
-	if len(saved.Queries) != 2 || len(saved.Rules) != 1 || len(saved.Graces) != 2 || !reflect.DeepEqual(saved, restored) {
+	if len(saved.Queries) != 2 || len(saved.Rules) != 1 || saved.LateS == 0 || !reflect.DeepEqual(saved, restored) {
 		t.Errorf("saved %v\nrestored %v", saved, restored)
 	}
 }

@@ -56,15 +56,7 @@ func summarise(w io.Writer, s *api.Status) {
 		readings += g.Readings
 	}
 	fmt.Fprintf(w, "%d readings/s, %s. The leader is %s.\n", readings, counted(s.Queries, "query", "queries"), s.Leader)
-	graces := api.Graces{Graces: s.Graces, Adding: s.AddingGraces}.All()
-	fmt.Fprintf(w, "Graces: %s.", listGraces(graces))
-	for _, g := range graces {
-		if g.FromMS == 0 {
-			fmt.Fprintf(w, " That of %v waits until every group runs and has heard of it.", graceSpan(g.GraceMS))
-		} else if g.FromMS > s.TimeMS {
-			fmt.Fprintf(w, " That of %v begins in %d s.", graceSpan(g.GraceMS), (g.FromMS-s.TimeMS+999)/1000)
-		}
-	}
+	printLate(w, s)
 	if s.MasksUnsure {
 		fmt.Fprint(w, "\nThe cluster may have been put back from a snapshot. All windows are incomplete until a gateway has read the masks in the store of history.")
 	}

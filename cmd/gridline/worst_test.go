@@ -78,7 +78,7 @@ func TestTheCommandsClaimAQueueButNothingFromOneStop(t *testing.T) {
 
 func TestAComparisonEndsWhereNoLateReadingCanAdd(t *testing.T) {
 	now := time.Date(2027, 3, 8, 10, 6, 0, 0, time.UTC)
-	city := api.City{HistoryBinS: 300, GraceMS: 500, LaterGracesMS: []int{5500, 120_500}}
+	city := api.City{HistoryBinS: 300, GraceMS: 500, LateS: 120}
 	for began, want := range map[time.Duration]string{24 * time.Hour: "10:00:00", 11 * time.Minute: "10:00:00", 6 * time.Minute: "10:05:50"} {
 		var c historyCompareCommand
 		c.Before.From, c.After.From = flags.At(now.Add(-48*time.Hour)), flags.At(now.Add(-began))

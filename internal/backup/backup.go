@@ -1,4 +1,4 @@
-// Package backup copies a cluster's standing queries, alert rules and later graces to a file, and back.
+// Package backup copies a cluster's standing queries, alert rules and late_s to a file, and back.
 //
 // They are the only data in a cluster that users wrote and that cannot be recomputed. A backup goes through the public API
 // and holds the API's own JSON. So it can be read and edited, and restored into any cluster, even one of a later version or
@@ -42,7 +42,8 @@ type Backup struct {
 
 	Histories []History `json:"histories,omitempty"` // in order of generation; none in a backup of 0.7.0
 
-	LaterGracesMS []int `json:"later_graces_ms,omitempty"` // the city file lacks those that were added to the running cluster
+	LateS         int   `json:"late_s,omitempty"`          // the city file lacks a raise in the running cluster
+	LaterGracesMS []int `json:"later_graces_ms,omitempty"` // in its place, in backups before 0.10.0
 
 	TimeZone string `json:"time_zone,omitempty"` // likewise
 
@@ -72,13 +73,9 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	graces, err := apiClient.AllGraces(ctx)
-	if err != nil {
-		return nil, err
-	}
 	b := &Backup{
 		Format: format, Cluster: status.Cluster, Taken: time.UnixMilli(status.TimeMS).UTC(),
-		Queries: map[string]api.Query{}, Rules: map[string]api.Rule{}, Histories: historiesOf(list.Queries), Masks: status.Masks,
+		Queries: map[string]api.Query{}, Rules: map[string]api.Rule{}, Histories: historiesOf(list.Queries), Masks: status.Masks, LateS: status.LateS,
 	}
 	if b.TimeZone, err = apiClient.TimeZone(ctx); err != nil {
 		return nil, err
@@ -87,9 +84,6 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 		if n.Banned {
 			b.Banned = append(b.Banned, n.Name)
 		}
-	}
-	for _, g := range graces[1:] {
-		b.LaterGracesMS = append(b.LaterGracesMS, g.GraceMS)
 	}
 	for _, q := range list.Queries {
 		b.Queries[q.ID] = q.Query
@@ -180,8 +174,8 @@ type Result struct {
 	Refused []string `json:"refused,omitempty"`
 	Notes   []string `json:"notes,omitempty"`
 
-	AddedGracesMS []int     `json:"added_graces_ms,omitempty"`
-	History       Continued `json:"history"`
+	RaisedLateS int       `json:"raised_late_s,omitempty"`
+	History     Continued `json:"history"`
 }
 
 // Options are the choices of a restore.
@@ -192,7 +186,7 @@ type Options struct {
 	MovedMS   int64 // as in api.Continuation
 }
 
-// Restore takes over the history, sets the bans, adds the graces, registers the queries and then the rules, which become the caller's, and gives the queries their bins.
+// Restore takes over the history, sets the bans, raises late_s, registers the queries and then the rules, which become the caller's, and gives the queries their bins.
 // One that is refused does not stop the others; any other failure does.
 func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Options) (r Result, err error) {
 	a := restorer{Backup: b, Options: o, client: apiClient, result: &r}
@@ -204,7 +198,7 @@ func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Option
 		err = a.restoreMasks(ctx)
 	}
 	if err == nil {
-		err = b.restoreGraces(ctx, apiClient, &r)
+		err = b.restoreLate(ctx, apiClient, &r)
 	}
 	if err == nil {
 		err = b.restoreTimeZone(ctx, apiClient, &r)
@@ -235,11 +229,11 @@ func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.C
 		return err
 	}
 	wanted.findIdle()
-	graces, err := apiClient.AllGraces(ctx)
+	graces, err := apiClient.Graces(ctx)
 	if err != nil {
 		return err
-	} else if n := wanted.roundGraces(graces); n > 0 {
-		r.Notes = append(r.Notes, fmt.Sprintf("%d queries get this cluster's next longer grace.", n))
+	} else if n := wanted.roundGraces(graces[0].GraceMS); n > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("%d queries wait a little longer, since this cluster has another grace_ms.", n))
 	}
 	p, err := planAround(ctx, apiClient, wanted, false, nil)
 	if err != nil {
@@ -274,20 +268,13 @@ func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.C
 	return err
 }
 
-// graceFor returns the grace that a cluster has in place of one, or 0. Its later graces are its first plus whole seconds.
-func graceFor(ms int, graces []api.Grace) int {
-	for i, g := range graces {
-		if ms <= g.GraceMS && (i == 0 || g.GraceMS < ms+1000) {
-			return g.GraceMS
-		}
-	}
-	return 0
-}
+// secondsAfter returns by how many seconds, rounded up, a length exceeds a cluster's grace_ms.
+func secondsAfter(ms, firstMS int) int { return max(0, ms-firstMS+999) / 1000 }
 
-// roundGraces gives each query the grace that a cluster has in place of its own.
-func (f *Folder) roundGraces(graces []api.Grace) (rounded int) {
+// roundGraces makes each query's wait a cluster's grace_ms plus whole seconds.
+func (f *Folder) roundGraces(firstMS int) (rounded int) {
 	for _, q := range f.Queries {
-		if ms := graceFor(q.GraceMS, graces); q.GraceMS != 0 && ms > q.GraceMS {
+		if ms := firstMS + 1000*secondsAfter(q.GraceMS, firstMS); q.GraceMS != 0 && ms > q.GraceMS {
 			q.GraceMS = ms
 			rounded++
 		}
@@ -295,21 +282,29 @@ func (f *Folder) roundGraces(graces []api.Grace) (rounded int) {
 	return rounded
 }
 
-// restoreGraces adds only those that the cluster lacks, since that takes the right to administer.
-func (b *Backup) restoreGraces(ctx context.Context, apiClient *client.Client, r *Result) error {
-	graces, err := apiClient.AllGraces(ctx)
+// restoreLate asks for a raise only if the cluster needs one, since that takes the right to administer.
+func (b *Backup) restoreLate(ctx context.Context, apiClient *client.Client, r *Result) error {
+	city, err := apiClient.City(ctx)
 	if err != nil {
 		return err
 	}
-	lacking := slices.DeleteFunc(slices.Clone(b.LaterGracesMS), func(ms int) bool { return graceFor(ms, graces) != 0 })
-	if len(lacking) == 0 {
+	late := b.LateS
+	for _, ms := range b.LaterGracesMS {
+		late = max(late, secondsAfter(ms, city.GraceMS))
+	}
+	for _, q := range b.Queries { // A wait that is rounded up may need a second more.
+		if wait := secondsAfter(q.GraceMS, city.GraceMS); b.LateS > 0 && wait == b.LateS+1 {
+			late = max(late, wait)
+		}
+	}
+	if late <= city.LateS {
 		return nil
 	}
-	switch _, err := apiClient.AddGraces(ctx, lacking...); {
+	switch _, err := apiClient.RaiseLate(ctx, late); {
 	case err == nil:
-		r.AddedGracesMS = lacking
+		r.RaisedLateS = late
 	case client.StatusOf(err)/100 == 4:
-		r.Refused = append(r.Refused, fmt.Sprintf("later_graces_ms %v: %v", lacking, err))
+		r.Refused = append(r.Refused, fmt.Sprintf("late_s %d: %v", late, err))
 	default:
 		return err
 	}

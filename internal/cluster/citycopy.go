@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -24,8 +23,8 @@ func (c *Cluster) saveCity(wanted *city.City) error {
 	case errors.Is(err, fs.ErrNotExist) || replacesDamaged(err): // The coordinators also refuse another city.
 	case err != nil:
 		return err
-	case !slices.Equal(kept.LaterGracesMS, wanted.LaterGracesMS):
-		return fmt.Errorf(`%s holds a cluster that began with later_graces_ms %v: leave that in the city file, and add others with "gridline graces add"`, c.dir, kept.LaterGracesMS)
+	case wanted.LateS < kept.LateS:
+		return fmt.Errorf("%s holds a cluster whose late_s is %d, which can be raised but not lowered", c.dir, kept.LateS)
 	case !reflect.DeepEqual(kept.Fixed(), wanted.Fixed()):
 		return fmt.Errorf("%s holds a cluster for another city, or with other settings: see %s", c.dir, path)
 	case reflect.DeepEqual(kept.File, wanted.File):

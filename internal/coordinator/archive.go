@@ -19,7 +19,7 @@ func (l *leader) tendArchive(now node.Now, b *state.Batch) {
 	was := cluster.Archive
 	is := l.archiveSettings(now, was)
 	millis, known := l.catalog.StationTime(now)
-	times := cmp.Or(l.state.View.City, c).Schedule // The file lacks the graces that were added.
+	times := cmp.Or(l.state.View.City, c).Schedule // The file lacks any raise of late_s.
 	switch retained, piece := times.Retained(reading.SecondOf(millis)), c.ArchivePiece(); {
 	case !is.On():
 	case was.On():

@@ -204,8 +204,8 @@ func (note note) command(r *control.Request) {
 		}
 	case r.Ban != nil:
 		note("node."+un[r.Ban.Undo]+"ban", "", r.Ban.Node)
-	case len(r.AddGracesMS) > 0:
-		note("graces.add", fmt.Sprint(r.AddGracesMS, " ms"))
+	case r.RaiseLate > 0:
+		note("late.raise", fmt.Sprintf("to %d s", r.RaiseLate))
 	case r.SetTimeZone != "":
 		note("time-zone.set", r.SetTimeZone)
 	case r.Mask != nil:

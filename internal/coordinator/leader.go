@@ -209,7 +209,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 		l.tendArchive(now, b)
 		l.tendHolds(now, b)
 		l.tendTimeZone(now, b)
-		l.confirmGraces(b)
+		l.tendLate(now, b)
 		l.tendAudit(b)
 		l.tendSources(now, b)
 		l.tendDuties(now, b)

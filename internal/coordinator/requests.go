@@ -84,8 +84,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = l.registry.Forget(now, b, *r.Forget)
 	case r.Ban != nil:
 		reply.Failure = l.epochs.Ban(now, b, *r.Ban)
-	case len(r.AddGracesMS) > 0:
-		reply.Failure = l.addGraces(now, b, r.AddGracesMS)
+	case r.RaiseLate > 0:
+		reply.Failure = l.raiseLate(now, b, r.RaiseLate)
 	case r.SetTimeZone != "":
 		b.Cluster = new(*cmp.Or(b.Cluster, &l.state.View.Cluster))
 		b.Cluster.TimeZone = r.SetTimeZone

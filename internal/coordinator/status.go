@@ -18,10 +18,9 @@ import (
 
 func (l *leader) status(now node.Now) *api.ClusterStatus {
 	v := &l.state.View
-	graces := control.GracesOf(v)
 	s := &api.ClusterStatus{
 		Cluster: v.Cluster.ID, Leader: l.config.Self.Name, Revision: v.Revision,
-		TimeMS: l.clock.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: l.state.Queries.Len(), Graces: graces.Graces, AddingGraces: graces.Adding,
+		TimeMS: l.clock.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: l.state.Queries.Len(), Graces: control.GracesOf(v).Graces, LateS: control.LateOf(v).LateS,
 	}
 	for _, m := range slices.SortedFunc(slices.Values(l.registry.All), func(m, n *nodes.Member) int {
 		return cmp.Or(cmp.Compare(m.Role, n.Role), cmp.Compare(len(m.Name), len(n.Name)), cmp.Compare(m.Name, n.Name))

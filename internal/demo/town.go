@@ -85,7 +85,7 @@ func NewTown(ctx context.Context) (t Town, err error) {
 	file.Stations = streets.ProposeStations(t.Streets.Features, stations)
 	file.TimeZone = TimeZone
 	file.CellM = 25 // so that the map shows single streets
-	file.LaterGracesMS = []int{5500, busGraceMS}
+	file.LateS = city.UsualLateS
 	file.ArchiveDays = HistoryDays + 1
 	file.HistoryBinS = 15 * 60
 	file.RetentionS = 2 * file.HistoryBinS // a bin that an outage has spoilt is made again from the stations, after it has ended

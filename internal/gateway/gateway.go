@@ -119,7 +119,7 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	g.view = v
 	g.masks.apply(u.Groups.Put)
-	if u.Cluster != nil { // It may have new graces.
+	if u.Cluster != nil { // It may have a longer late_s.
 		clear(g.checkAt)
 		for _, r := range g.rings {
 			r.wait = v.City.Schedule.Wait(r.Patience)

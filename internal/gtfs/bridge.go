@@ -4,7 +4,7 @@
 // rewrites every so often and which has to be polled. So the same report is seen many times,
 // and a new one is already old: by the vehicle's own delay, the agency's period and ours.
 // A report keeps the time that the feed gives it, since any other would put it in the wrong
-// window and would make it a new reading each time that it is seen. The cluster's last grace must
+// window and would make it a new reading each time that it is seen. The cluster's late_s must
 // therefore cover the reports' age, and the bridge measures that age in order to say so.
 //
 // A reading counts once however often it is sent. So a bridge keeps nothing on disk, and can
@@ -87,7 +87,7 @@ type Poll struct {
 	DerivedHeadings int `json:"derived_headings,omitempty"`
 	WithoutHeading  int `json:"without_heading,omitempty"`
 
-	// The age of the new reports when they were sent: a grace above it would have saved them all. The
+	// The age of the new reports when they were sent: a late_s above it would have saved them all. The
 	// first poll has none, because a feed also holds the last reports of vehicles that stopped long ago.
 	MedianAgeMS int64 `json:"median_age_ms,omitempty"`
 	MaxAgeMS    int64 `json:"max_age_ms,omitempty"`

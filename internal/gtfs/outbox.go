@@ -45,7 +45,7 @@ type delivery struct {
 	err     error // of Send, once that has returned
 }
 
-// deliver sends readings in the background, until they are settled or ctx ends. If they are fresh, their age says which grace the feed needs.
+// deliver sends readings in the background, until they are settled or ctx ends. If they are fresh, their age says which late_s the feed needs.
 func (b *Bridge) deliver(ctx context.Context, readings []reading.Reading, fresh bool) *delivery {
 	ctx, giveUp := context.WithCancel(ctx)
 	d := &delivery{giveUp: giveUp, tried: make(chan struct{})}

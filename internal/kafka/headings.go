@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A source that is given a partition looks back for a tenth of the last grace, and at most for longestLookBack.
+	// A source that is given a partition looks back for a tenth of late_s, and at most for longestLookBack.
 	longestLookBack = time.Second
 	// It reads firstLookBack messages, then lookBackFactor times as many, and so on up to lastLookBack.
 	firstLookBack, lookBackFactor, lastLookBack = 1 << 8, 16, 1 << 20

@@ -1,11 +1,11 @@
 // Package kafka consumes readings from Kafka topics, and sends each to the station nearest to it.
 //
 // Delivery is at least once, and a reading counts once however often it is sent. An offset is committed only when every
-// reading before it is settled, so a source that is killed and started again within the city's last grace loses nothing.
-// Readings whose last grace has ended can no longer count, so a backlog of them is not sent. But those that are
+// reading before it is settled, so a source that is killed and started again within the city's late_s loses nothing.
+// Readings older than that can no longer count, so a backlog of them is not sent. But those that are
 // late when they reach a source which has caught up are sent, or the stations would take a late feed for empty roads.
 //
-// In a partition the backlog lies in front of the live messages. So in a city with later graces a source has two readers. The live one
+// In a partition the backlog lies in front of the live messages. So in a city with a late_s a source has two readers. The live one
 // stays at each partition's end. What it jumps over, has no room for, or cannot settle soon, it leaves to the backlog's reader as a span
 // of offsets. An outage of any length therefore takes no more memory than a short one.
 //
@@ -42,7 +42,7 @@ const (
 	brokerTimeout = 5 * time.Second
 	// endSlack is how near to a partition's end a fetch must come for the source to have caught up.
 	endSlack = 16
-	// Readings that missed their last grace by farTooOld are not near those of a backlog that can be saved.
+	// Readings that missed late_s by farTooOld are not near those of a backlog that can be saved.
 	farTooOld = time.Minute
 	// While so many of the live reader's readings are unsettled, it leaves those that are not live to the backlog.
 	maxUnsettled = 1 << 20
@@ -248,7 +248,7 @@ func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPa
 		}
 	}
 	times := s.Stations.Schedule()
-	if len(times.Later()) == 0 {
+	if times.Late() == 0 {
 		return p
 	}
 	liveFrom := times.Open(time.Now().UnixMilli()).Millis()

@@ -13,7 +13,7 @@ import (
 const maxStalled = 4 * maxReplaying
 
 // A stalledBacklog is what the backlog's reader has passed over since some homes did not answer. Another reader sends those homes'
-// readings, so that a group which stays down does not use up the grace of everybody else's.
+// readings, so that a group which stays down does not make everybody else's too late.
 type stalledBacklog struct {
 	backlog
 	until sync.Map // by homeIn, the end of the last span that was passed over

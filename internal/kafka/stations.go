@@ -35,7 +35,7 @@ type Stations struct {
 	senders map[city.StationID]*client.Sender
 
 	urls         []string                          // as the senders have them
-	added        atomic.Pointer[schedule.Schedule] // the city's graces, once some have been added
+	raised       atomic.Pointer[schedule.Schedule] // the city's times, once late_s has been raised
 	stopWatching func()
 }
 
@@ -81,7 +81,7 @@ func (s *Stations) routes() map[city.StationID][]string {
 	return routes
 }
 
-// follow takes up the city's new addresses and graces.
+// follow takes up the city's new addresses and late_s.
 func (s *Stations) follow(c api.City) {
 	if urls := load.URLsOf(c); len(urls) == len(s.city.Stations) && !slices.Equal(urls, s.urls) {
 		s.urls = urls
@@ -90,19 +90,22 @@ func (s *Stations) follow(c api.City) {
 			_ = s.senders[home].SetStations(urls) // with none, it keeps the old ones
 		}
 	}
-	if len(c.LaterGracesMS) > len(s.Schedule().Later()) {
-		if times, err := schedule.New(c.GraceMS, c.ResendHorizonS, c.RetentionS).With(c.LaterGracesMS, 0); err == nil {
-			s.added.Store(&times)
-		}
+	if times := s.Schedule(); reading.Second(c.LateS) > times.Late() {
+		s.raised.Store(new(times.Raised(reading.Second(c.LateS), 0)))
 	}
 }
 
-// Schedule returns the city's graces.
-func (s *Stations) Schedule() schedule.Schedule { return *cmp.Or(s.added.Load(), &s.city.Schedule) }
+// Schedule returns the city's times.
+func (s *Stations) Schedule() schedule.Schedule { return *cmp.Or(s.raised.Load(), &s.city.Schedule) }
 
-// oldestUseful is the time, in Unix milliseconds, before which every second's last grace has surely ended.
+// oldestUseful is the time, in Unix milliseconds, before which every reading is surely too late.
 func (s *Stations) oldestUseful() int64 {
-	return s.Schedule().OpenInAny(time.Now().Add(-clockMargin).UnixMilli()).Millis()
+	return s.savableAt(time.Now().Add(-clockMargin))
+}
+
+func (s *Stations) savableAt(t time.Time) int64 {
+	times := s.Schedule()
+	return (times.Open(t.UnixMilli()) - times.Late()).Millis()
 }
 
 // Close ends the connections.
@@ -162,7 +165,7 @@ func (s *Stations) settle(ctx context.Context, sender *client.Sender, readings [
 		sent := time.Now()
 		statuses, err := sender.Send(ctx, readings)
 		pause := longest/2 + rand.N(longest/2)
-		worthSending := s.Schedule().OpenInAny(time.Now().Add(pause).UnixMilli()).Millis()
+		worthSending := s.savableAt(time.Now().Add(pause))
 		if err != nil {
 			worthSending = s.oldestUseful()
 		}
@@ -173,7 +176,7 @@ func (s *Stations) settle(ctx context.Context, sender *client.Sender, readings [
 			if (status == reading.Shed || status == reading.Unknown) && readings[i].Time >= worthSending {
 				again = append(again, readings[i])
 			} else {
-				counts[status]++
+				counts.add(status)
 				lateness.Note(status, sent.UnixMilli()-readings[i].Time)
 			}
 		}

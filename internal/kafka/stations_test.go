@@ -37,7 +37,6 @@ func (*busyStation) Decoded(int)                                       {}
 func (*busyStation) Refused(node.Now, int)                             {}
 func (*busyStation) Invalid(int)                                       {}
 func (*busyStation) Schedule() schedule.Schedule                       { return schedule.Schedule{} }
-func (*busyStation) WritersDelays() []reading.Second                   { return nil }
 func (*busyStation) LiveFrom(node.Now) int64                           { return 0 }
 
 func (s *busyStation) OfferWithProgress(_ node.Now, readings []reading.Reading, _ func(int), done func([]reading.Status)) {

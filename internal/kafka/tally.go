@@ -17,7 +17,7 @@ import (
 // The outcomes of what is not sent. Those of the rest are the statuses that stations give.
 const (
 	Bad     = "bad"     // it could not be read, or lacks a position, a time or a speed
-	TooOld  = "too_old" // its last grace had ended before it was read; a message that was given up unread counts as one
+	TooOld  = "too_old" // it was beyond late_s when it was read; a message that was given up unread counts as one
 	Outside = "outside" // it is not in the city
 )
 
@@ -26,7 +26,7 @@ type Report struct {
 	Outcomes map[string]int64 `json:"outcomes"`
 	FirstBad string           `json:"first_bad,omitempty"` // where the first bad message is, and what is wrong with it
 
-	Delayed map[int]int64 `json:"delayed,omitempty"` // those of the saved that missed the first grace, by their grace_ms
+	Delayed map[int]int64 `json:"delayed,omitempty"` // those of the saved that missed their seal, under the grace_ms that bounds them
 	schedule.Lateness
 }
 
@@ -41,7 +41,7 @@ type Tally struct {
 // NewTally returns an empty tally.
 func NewTally() *Tally {
 	options := prometheus.CounterOpts{Name: "gridline_kafka_readings_total", Help: "Readings from Kafka, by what became of them."}
-	delayed := prometheus.CounterOpts{Name: "gridline_kafka_delayed_readings_total", Help: "Readings from Kafka that were saved in a later grace."}
+	delayed := prometheus.CounterOpts{Name: "gridline_kafka_delayed_readings_total", Help: "Readings from Kafka that were saved after their second's seal."}
 	return &Tally{totals: prometheus.NewCounterVec(options, []string{"outcome"}), delayed: prometheus.NewCounterVec(delayed, []string{"grace_ms"}), report: newReport()}
 }
 
@@ -73,11 +73,19 @@ func (t *Tally) add(outcome string, n int64) {
 	t.report.Outcomes[outcome] += n
 }
 
-// statusCounts are numbers of readings, by status.
-type statusCounts [256]int64
+// statusCounts are numbers of readings.
+type statusCounts struct {
+	plain   [reading.Shed + 1]int64
+	delayed int64
+}
+
+func (c *statusCounts) add(status reading.Status) {
+	c.plain[status.Plain()]++
+	c.delayed += int64(min(status.Age(), 1))
+}
 
 func (t *Tally) addStatuses(counts *statusCounts, lateness schedule.Lateness, times schedule.Schedule) {
-	for status, n := range counts {
+	for status, n := range counts.plain {
 		if n > 0 {
 			t.add(reading.Status(status).String(), n)
 		}
@@ -85,11 +93,9 @@ func (t *Tally) addStatuses(counts *statusCounts, lateness schedule.Lateness, ti
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.report.Lateness.Merge(lateness)
-	for i, graceMS := range times.LaterMS() {
-		if n := counts[reading.SavedLater(i)]; n > 0 {
-			t.report.Delayed[graceMS] += n
-			t.delayed.WithLabelValues(strconv.Itoa(graceMS)).Add(float64(n))
-		}
+	if graceMS := int(times.Longest().Milliseconds()); counts.delayed > 0 {
+		t.report.Delayed[graceMS] += counts.delayed
+		t.delayed.WithLabelValues(strconv.Itoa(graceMS)).Add(float64(counts.delayed))
 	}
 }
 

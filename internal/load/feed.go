@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/load/acks"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 )
 
@@ -29,7 +30,6 @@ type request struct {
 	indexes   []int32
 	due       time.Time
 	duplicate bool // it holds further copies, whose latency is not counted
-	confirms  bool // it is sent after the last grace
 	sheds     int  // how often its readings have been shed since their seal
 }
 
@@ -112,23 +112,28 @@ func (r request) settle(f *feed, statuses []client.ReadingStatus) {
 	var shed []int32
 	unknown, unsettled := 0, 0
 	var late schedule.Lateness
+	var greatestAge reading.Second // of those that are saved for the first time
 	r.second.mu.Lock()
 	for i, index := range r.indexes {
-		if r.second.note(index, statuses[i]); statuses[i] == client.Unknown {
+		if r.second.note(index, statuses[i]) {
+			greatestAge = max(greatestAge, statuses[i].Age())
+		}
+		if statuses[i] == client.Unknown {
 			unknown++
 		}
-		if r.confirms {
-			r.second.Unanswered[index] = statuses[i].Plain() != client.Saved
-		} else if statuses[i] != client.Saved {
+		if statuses[i] != client.Saved {
 			late.Note(statuses[i], r.due.UnixMilli()-r.second.Readings[index].Time)
 		}
 		if statuses[i] == client.Shed && resends {
 			shed = append(shed, index)
-		} else if !acks.Set(0).With(statuses[i].Plain()).Settled() {
+		} else if !acks.Set(0).With(statuses[i]).Settled() {
 			unsettled++
 		}
 	}
 	r.second.mu.Unlock()
+	if greatestAge > 0 {
+		sender.noteCountedFrom(r.second.Second + greatestAge)
+	}
 	if !r.duplicate {
 		sender.noteAck(r, unknown, late)
 	}

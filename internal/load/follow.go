@@ -9,7 +9,7 @@ import (
 	"github.com/gridline/gridline/client"
 )
 
-// followEvery is how often the cluster is asked whether a station has moved, or the city has gained a grace.
+// followEvery is how often the cluster is asked whether a station has moved, or late_s has been raised.
 const followEvery = 2 * time.Second
 
 // FollowCity calls f with the city as the cluster describes it, again and again until ctx ends. The options are ones that Discover has taken.

@@ -46,18 +46,18 @@ type Load struct {
 	First, End reading.Second // the seconds [First, End)
 	Ahead      reading.Second // how long before a second's start its first readings may be sent
 
-	// ResendShedFor is how long readings that were shed are sent again, which a client.Sender does only while a later grace can save them.
+	// ResendShedFor is how long readings that were shed are sent again, which a client.Sender does only in a city with a late_s.
 	ResendShedFor time.Duration
 
-	// AskAgain, if set, picks saved readings to send once more after their last grace. That tells in which grace each was first saved.
-	AskAgain func(s *StationSecond, index int32) bool
+	// Parts is in how many parts the Source gives a station's second, by default one. Each is held in memory until its last reading is settled.
+	Parts int
 
 	// Done, if set, is given each StationSecond once no more acks will come for it. Calls may be concurrent, and must not
 	// keep their argument.
 	Done func(*StationSecond)
 }
 
-// A Source fills in an empty StationSecond, whose Station and Second are set. It is called concurrently.
+// A Source fills in an empty StationSecond, whose Station, Second and Part are set. It is called concurrently.
 type Source func(*StationSecond)
 
 // A Sender sends loads to one cluster.
@@ -68,8 +68,6 @@ type Sender struct {
 	pending sync.WaitGroup // counts the StationSeconds that are not done
 
 	resendShedFor time.Duration
-	askAgain      func(*StationSecond, int32) bool
-	stopped       <-chan struct{}
 
 	mu     sync.Mutex
 	totals Totals
@@ -163,7 +161,7 @@ func (s *Sender) orAll(stations []int) []int {
 // ends first it sends nothing new, and waits a moment for outstanding acks.
 func (s *Sender) Run(ctx context.Context, load Load) {
 	s.done = load.Done
-	s.resendShedFor, s.askAgain, s.stopped = load.ResendShedFor, load.AskAgain, ctx.Done()
+	s.resendShedFor, load.Parts = load.ResendShedFor, max(1, load.Parts)
 	stations := s.orAll(load.Stations)
 	pacers := make([]pacer, min(len(stations), maxPacers))
 	for i, station := range stations {
@@ -200,7 +198,7 @@ type pacer struct {
 	phase    time.Duration
 	stations []int
 
-	coming []*StationSecond // for each of those
+	coming []*StationSecond // for each part of each of those
 	making sync.WaitGroup
 }
 
@@ -213,7 +211,7 @@ func (p *pacer) takeComing() {
 			f.seconds = append(f.seconds, s)
 		}
 	}
-	p.coming = make([]*StationSecond, len(p.stations))
+	p.coming = make([]*StationSecond, len(p.stations)*p.load.Parts)
 }
 
 func (p *pacer) run(ctx context.Context) {
@@ -240,7 +238,11 @@ func (p *pacer) run(ctx context.Context) {
 			return
 		}
 		for i := (n + ticksPerSecond) % ticksPerSecond; i < len(p.stations) && next < p.load.End; i += ticksPerSecond {
-			p.making.Go(func() { p.coming[i] = p.sender.newSecond(p.load, p.stations[i], next, p.phase) })
+			p.making.Go(func() {
+				for part := range p.load.Parts {
+					p.coming[i*p.load.Parts+part] = p.sender.newSecond(p.load, p.stations[i], part, next, p.phase)
+				}
+			})
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (f *fake) station(t *testing.T, station int) *httptest.Server {
 		conn.Write([]byte("HTTP/1.1 101 Switching Protocols\r\n\r\n"))
 		for in, more := []byte(nil), make([]byte, 1<<16); ; {
 			if m, whole, _ := batch.NextBatch(in); whole {
-				conn.Write(batch.AppendAck(nil, m.Number, f.statusesFor(station, m.Readings(nil))))
+				conn.Write(batch.WithAges.Append(nil, m.Number, f.statusesFor(station, m.Readings(nil))))
 				in = in[m.Size():]
 			} else if n, err := conn.Read(more); err == nil {
 				in = append(in, more[:n]...)

@@ -14,14 +14,14 @@ import (
 type StationSecond struct {
 	Station int
 	Second  reading.Second
+	Part    int // see Load.Parts
 
 	Readings   []client.Reading
 	ReceivedMS []uint32    // when the station receives each, from the second's start less the load's Ahead
 	Duplicates []int32     // indexes of those that its nearest neighbour receives too
 	Repeats    [2][]Repeat // that the station receives, and that its nearest neighbour does
 	Statuses   []acks.Set
-	Graces     []uint8 // for each that was saved, the earliest grace that an ack named: 0 is the first
-	Unanswered []bool  // Load.AskAgain picked it, and its grace was not learnt; empty without that
+	Ages       []uint16 // for each that was saved, as its acks stated it
 
 	sender     *Sender
 	own        timetable
@@ -47,19 +47,21 @@ func (ss *StationSecond) Reset(station int, second reading.Second) {
 	ss.Repeats[0], ss.Repeats[1] = ss.Repeats[0][:0], ss.Repeats[1][:0]
 }
 
-// secondPool reuses memory, since allocating millions of readings a second would keep the garbage collector busy.
-var secondPool = sync.Pool{New: func() any { return new(StationSecond) }}
+// secondPools reuse memory, since allocating millions of readings a second would keep the garbage collector busy.
+// Further parts have their own, or they would hold on to the large buffers of first ones.
+var secondPools = [...]sync.Pool{{New: newStationSecond}, {New: newStationSecond}}
 
-func (s *Sender) newSecond(load Load, station int, second reading.Second, phase time.Duration) *StationSecond {
-	ss := secondPool.Get().(*StationSecond)
+func newStationSecond() any { return new(StationSecond) }
+
+func (s *Sender) newSecond(load Load, station, part int, second reading.Second, phase time.Duration) *StationSecond {
+	ss := secondPools[min(part, 1)].Get().(*StationSecond)
 	ss.Reset(station, second)
-	ss.sender = s
+	ss.Part, ss.sender = part, s
 	ss.refs = 1
 	load.Source(ss)
 	ss.Statuses = slices.Grow(ss.Statuses[:0], len(ss.Readings))[:len(ss.Readings)]
 	clear(ss.Statuses)
-	ss.Graces = append(ss.Graces[:0], make([]uint8, len(ss.Readings))...)
-	ss.Unanswered = ss.Unanswered[:0]
+	ss.Ages = append(ss.Ages[:0], make([]uint16, len(ss.Readings))...)
 
 	ss.first = time.UnixMilli((second - load.Ahead).Millis()).Add(phase)
 	const tickMS = int(tick / time.Millisecond)
@@ -105,16 +107,18 @@ func (ss *StationSecond) enqueue(to *feed, r request) {
 	}
 }
 
-// note records a reading's status. The caller holds the lock.
-func (ss *StationSecond) note(index int32, status client.ReadingStatus) {
-	var grace uint8
-	if later, ok := status.LaterGrace(); ok {
-		grace, status = uint8(later+1), client.Saved
-	}
-	if status == client.Saved && (!ss.Statuses[index].Saved() || grace < ss.Graces[index]) {
-		ss.Graces[index] = grace
+// note records a reading's status, and reports whether it is the first to call it saved. The caller holds the lock.
+func (ss *StationSecond) note(index int32, status client.ReadingStatus) (firstSaved bool) {
+	if age := uint16(status.Age()); status.Plain() == client.Saved {
+		firstSaved = !ss.Statuses[index].Saved()
+		if firstSaved {
+			ss.Ages[index] = age
+		} else if age != ss.Ages[index] {
+			ss.Statuses[index] |= acks.TwoAges
+		}
 	}
 	ss.Statuses[index] = ss.Statuses[index].With(status)
+	return firstSaved
 }
 
 // unref drops one reference. The last one adds the second to the totals and returns it to the pool.
@@ -126,48 +130,11 @@ func (ss *StationSecond) unref() {
 	if last { // otherwise another may already have reused ss
 		s := ss.sender
 		go func() { // the caller has other readings to send or acks to read
-			if ss.askAgain() {
-				return
-			}
 			s.addToTotals(ss)
-			secondPool.Put(ss)
+			secondPools[min(ss.Part, 1)].Put(ss)
 			s.pending.Done()
 		}()
 	}
-}
-
-// askAgain waits until the second's last grace has been sealed everywhere, and then sends the readings that the load picks.
-// It reports false if there is nothing more to ask.
-func (ss *StationSecond) askAgain() bool {
-	const sealedWithin, atOnce = 5 * time.Second, 1000
-	s := ss.sender
-	if s.askAgain == nil || len(ss.Unanswered) > 0 {
-		return false
-	}
-	ss.Unanswered = append(ss.Unanswered, make([]bool, len(ss.Readings))...)
-	var picked []int32
-	for i := range int32(len(ss.Readings)) {
-		if ss.Statuses[i].Saved() && s.askAgain(ss, i) {
-			picked, ss.Unanswered[i] = append(picked, i), true
-		}
-	}
-	if len(picked) == 0 {
-		return false
-	}
-	ss.refs = 1
-	defer ss.unref()
-	at := time.UnixMilli((ss.Second + 1).Millis()).Add(s.target.City.Schedule.Longest() + sealedWithin)
-	for indexes := range slices.Chunk(picked, atOnce) {
-		select {
-		case <-time.After(time.Until(at)):
-		case <-s.stopped:
-			return true
-		}
-		ss.enqueue(s.feeds[ss.Station], request{indexes: indexes, due: time.Now(), duplicate: true, confirms: true})
-		s.feeds[ss.Station].flush()
-		at = time.Now().Add(time.Second * atOnce / time.Duration(len(picked)))
-	}
-	return true
 }
 
 // A timetable is indexes of readings, sorted by the tick at which they are due. It lists only the ticks

@@ -38,7 +38,7 @@ func Discover(ctx context.Context, options client.Options) (*Target, error) {
 
 // CityOf returns the city that a gateway has described.
 func CityOf(info api.City) (*city.City, error) {
-	file := city.File{BBox: info.BBox[:], TimeZone: info.TimeZone, CellM: info.CellM, GraceMS: info.GraceMS, LaterGracesMS: info.LaterGracesMS, CommitMS: info.CommitMS,
+	file := city.File{BBox: info.BBox[:], TimeZone: info.TimeZone, CellM: info.CellM, GraceMS: info.GraceMS, LateS: info.LateS, CommitMS: info.CommitMS,
 		RetentionS: info.RetentionS, ResendHorizonS: info.ResendHorizonS, HistoryBinS: info.HistoryBinS, HistoryDays: info.HistoryDays}
 	for _, s := range info.Stations {
 		file.Stations = append(file.Stations, city.Station{ID: city.StationID(s.ID), Lon: s.Lon, Lat: s.Lat})

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/load/acks"
 	"github.com/gridline/gridline/internal/load/latency"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 )
 
@@ -59,8 +60,10 @@ type Totals struct {
 	Acks      latency.Histogram // from when each reading was due to be sent, until its last ack
 	Lag       latency.Histogram // by how much the sender itself was behind at each tick
 
-	Delayed  map[int]int64 // of the saved, those that missed the first grace, by their grace_ms
+	Delayed  map[int]int64 // of the saved, those that missed their seal, under the grace_ms that bounds them
 	Lateness schedule.Lateness
+	// LongestHiddenMS is the longest time from the first ack of a delayed reading to the first cut-off that counts it.
+	LongestHiddenMS int64
 
 	Contradictions []acks.Contradiction
 }
@@ -104,6 +107,13 @@ func (s *Sender) noteAck(r request, unknown int, late schedule.Lateness) {
 	s.totals.Lateness.Merge(late)
 }
 
+func (s *Sender) noteCountedFrom(arrival reading.Second) {
+	hidden := s.target.City.Schedule.CountedFrom(arrival) - time.Now().UnixMilli()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.totals.LongestHiddenMS = max(s.totals.LongestHiddenMS, hidden)
+}
+
 func (s *Sender) noteUnsettled(resent, givenUp int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -114,16 +124,15 @@ func (s *Sender) noteUnsettled(resent, givenUp int) {
 func (s *Sender) addToTotals(ss *StationSecond) {
 	var counts [1 << 8]uint64
 	var contradictions []acks.Contradiction
-	var byGrace [1 << 8]int64
+	var delayed, graceMS int64
 	for i, statuses := range ss.Statuses {
-		byGrace[ss.Graces[i]]++
+		delayed += int64(min(ss.Ages[i], 1))
 		if counts[statuses]++; statuses.Contradictory() {
 			contradictions = append(contradictions, acks.Contradiction{Reading: ss.Readings[i], Statuses: statuses})
 		}
 	}
-	var graces []time.Duration
-	if byGrace[0] < int64(len(ss.Statuses)) && s.feeds[ss.Station].sender != nil {
-		graces = s.feeds[ss.Station].sender.Graces()[1:]
+	if sender := s.feeds[ss.Station].sender; delayed > 0 && sender != nil {
+		graceMS = slices.Max(sender.Graces()).Milliseconds()
 	}
 	if s.done != nil {
 		s.done(ss)
@@ -135,10 +144,8 @@ func (s *Sender) addToTotals(ss *StationSecond) {
 			s.totals.Outcomes.add(acks.Set(statuses), n)
 		}
 	}
-	for i, grace := range graces {
-		if n := byGrace[i+1]; n > 0 {
-			s.totals.Delayed[int(grace.Milliseconds())] += n
-		}
+	if delayed > 0 {
+		s.totals.Delayed[int(graceMS)] += delayed
 	}
 	s.totals.Contradictions = append(s.totals.Contradictions, contradictions...)
 }

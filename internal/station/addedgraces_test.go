@@ -32,7 +32,7 @@ func TestAnAddedGraceIsStatedOnlyFromASecondThatEveryGroupHasIt(t *testing.T) {
 				fault.begin(n)
 			}
 			c.Run(5 * sec)
-			c.ask(control.Request{AddGracesMS: []int{120_500}})
+			c.ask(control.Request{RaiseLate: 120})
 			if c.Run(25 * sec); c.statedFrom() != 0 {
 				t.Error("the grace is stated while a group lacks it")
 			}
@@ -53,7 +53,7 @@ func TestAStationThatHasNotHeardOfAGraceCallsNoReadingWithinItExpired(t *testing
 	c := newCluster(t, 1)
 	unaware, before := c.others(c.members(0)...)[0], c.someReadings(1)
 	unaware.cutFromCoordinator()
-	c.ask(control.Request{AddGracesMS: []int{300_500}})
+	c.ask(control.Request{RaiseLate: 300})
 	c.await(2*time.Minute, "the grace", func() bool { return c.statedFrom() != 0 && c.Millis() > c.statedFrom()+1000 })
 	within := c.someReadings(1)
 	c.Run(70 * sec)
@@ -66,7 +66,7 @@ func TestAStationThatIsCutFromTheCoordinatorLearnsOfAGraceFromAWriter(t *testing
 	c := newCluster(t, 1)
 	unaware := c.others(c.members(0)...)[0]
 	unaware.cutFromCoordinator()
-	c.ask(control.Request{AddGracesMS: []int{300_500}})
+	c.ask(control.Request{RaiseLate: 300})
 	c.await(2*time.Minute, "the grace", func() bool { return c.statedFrom() != 0 && c.Millis() > c.statedFrom()+1000 })
 	within := c.someReadings(1)
 	c.Run(5 * sec)
@@ -82,7 +82,7 @@ func TestAnAckNamesNoGraceOfTheCitysThatEndsBeforeItsReadingIsDue(t *testing.T) 
 	for _, n := range c.members(0) {
 		n.cutFromCoordinator()
 	}
-	c.ask(control.Request{AddGracesMS: []int{5500}})
+	c.ask(control.Request{RaiseLate: 5})
 	c.Run(8 * sec)
 	got := writer.offer(readings...)
 	c.await(3*sec, "an ack", func() bool { return *got != nil })

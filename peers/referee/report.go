@@ -90,8 +90,8 @@ func (r *Report) judge(ctx context.Context, a *audience) {
 
 	truth := audit.Truth{
 		First: int64(a.start()), End: int64(a.start()) + int64(a.Seconds), SouthWest: a.grid.Box.Min, NorthEast: a.grid.Box.Max, Rate: a.rate,
-		Second: func(second int64, take func([]client.Reading, audit.Due)) {
-			take(a.model.Readings(make([]reading.Reading, 0, a.rate+a.rate/8), a.played(reading.Second(second)), 0), audit.Due{})
+		Second: func(second int64, take func([]client.Reading, audit.CountedFrom)) {
+			take(a.model.Readings(make([]reading.Reading, 0, a.rate+a.rate/8), a.played(reading.Second(second)), 0), audit.CountedFrom{})
 		},
 	}
 	for _, m := range audit.Measure(ctx, a.sample(), truth) {

@@ -26,7 +26,7 @@ var families = []family{
 	single("window_end_seconds", "Unix time of the end of the newest window.", func(a *api.Answer) float64 { return float64(a.EndMS / 1000) }),
 	single("cutoff_seconds", "Unix time by which the readings that the newest window counts were due. Absent when incomplete or in a gap.",
 		func(a *api.Answer) float64 { return float64(a.CutoffMS) / 1000 }, api.OK, api.Empty, api.Withheld),
-	single("final", "1 if no later grace can add to the newest window. Absent when incomplete or in a gap.", final, api.OK, api.Empty, api.Withheld),
+	single("final", "1 if no late reading can add to the newest window. Absent when incomplete or in a gap.", final, api.OK, api.Empty, api.Withheld),
 	single("covered_ratio", "The fraction of the newest window that is covered. Absent in a gap.", covered, api.OK, api.Empty, api.Withheld, api.Incomplete),
 	single("observed_ratio", "The fraction of the newest window that was observed. Absent when incomplete or in a gap.",
 		func(a *api.Answer) float64 { return a.Observed }, api.OK, api.Empty, api.Withheld),

@@ -116,7 +116,7 @@ func (h *clusterHandlers) describeCity(context.Context, *struct{}) (*reply[api.C
 		described := api.City{
 			BBox: g.Box.Degrees(), FirstMS: v.Cluster.First.Millis(), TimeZone: v.Cluster.TimeZone,
 			Grid:  api.Grid{Cols: g.Cols, Rows: g.Rows, WidthDeg: float64(g.Width) / grid.UnitsPerDegree, HeightDeg: float64(g.Height) / grid.UnitsPerDegree},
-			CellM: c.CellM, GraceMS: c.GraceMS, LaterGracesMS: c.Schedule.LaterMS(), CommitMS: c.CommitMS, RetentionS: c.RetentionS, ResendHorizonS: c.ResendHorizonS,
+			CellM: c.CellM, GraceMS: c.GraceMS, LateS: int(c.Schedule.Late()), LaterGracesMS: laterGracesMS(c.Schedule), CommitMS: c.CommitMS, RetentionS: c.RetentionS, ResendHorizonS: c.ResendHorizonS,
 			HistoryBinS: c.HistoryBinS, HistoryDays: c.HistoryDays,
 		}
 		if a := v.Cluster.Archive; a.On() {

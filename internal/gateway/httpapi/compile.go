@@ -117,16 +117,13 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	return compiled, nil
 }
 
-// delayOf returns the delay of the grace that a query names, if it names any.
+// delayOf returns how long a query waits for late readings.
 func delayOf(graceMS int, times schedule.Schedule) (reading.Second, error) {
-	var lengths []int64
-	for _, g := range times.All() {
-		if graceMS == 0 || int64(graceMS) == times.GraceMS(g.Delay) {
-			return g.Delay, nil
-		}
-		lengths = append(lengths, times.GraceMS(g.Delay))
+	wait, err := times.WaitOf(int64(graceMS))
+	if err != nil {
+		return 0, invalid("body.grace_ms", "%v", err)
 	}
-	return 0, invalid("body.grace_ms", "%d is not one of this city's graces, which are %v", graceMS, lengths)
+	return wait, nil
 }
 
 func checkQuantiles(field string, quantiles []float64) error {

@@ -100,7 +100,7 @@ func (b *backend) compileWithinLimits(ctx context.Context, id string, q api.Quer
 	if err := b.checkBackfill(id, &q); err != nil {
 		return compiled, err
 	}
-	if _, unknown := delayOf(q.GraceMS, c.Schedule); unknown != nil { // It may just have been added, through another gateway.
+	if _, unknown := delayOf(q.GraceMS, c.Schedule); unknown != nil { // late_s may just have been raised, through another gateway.
 		if err := b.catchUpToWrite(ctx); err != nil {
 			return compiled, err
 		}

@@ -85,7 +85,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		s.alerts,
 		&clusterHandlers{backend: b, name: o.Name},
 		&distrustHandlers{backend: b, history: history},
-		&graceHandlers{backend: b},
+		&lateHandlers{backend: b},
 		&zoneHandlers{backend: b},
 		s.tokens,
 		&revisionHandlers{backend: b},

@@ -8,7 +8,7 @@
 //   - An acks.Set gathers the statuses of one reading, and says whether it counts.
 //   - A StreamChecker takes a query's answers as a subscriber got them, and checks all that needs no
 //     readings: order, presence, and that each answer is well formed and about what was asked.
-//   - Verify counts the saved readings in the window and area of each answer that were due by its cut-off, and checks its
+//   - Verify counts the saved readings in the window and area of each answer that count from its cut-off or sooner, and checks its
 //     count, its rank errors, its bands, its mean, its shares, and its counts of the readings that its filter cannot judge.
 //
 // A Record does all three for a run that is small enough to be written down reading by reading.
@@ -24,7 +24,8 @@ type Kind string
 
 // The kinds of violation.
 const (
-	Contradiction Kind = "contradiction" // one reading was called both saved and never counted
+	Contradiction Kind = "contradiction" // one reading was called both saved and never counted, or saved at two ages
+	Hidden        Kind = "hidden"        // a reading counts too long after its acknowledgement, or after late_s
 	Missing       Kind = "missing"       // a window had neither an answer nor a gap
 	Disorder      Kind = "disorder"      // a window came twice, out of order, or is not one of the query's
 	Malformed     Kind = "malformed"     // an answer misstates its query, or has what its status forbids
@@ -56,7 +57,7 @@ const examples = 5
 // A Result is the outcome of some checks. The zero Result is that of none.
 type Result struct {
 	Checked   int `json:"checked"`   // answers compared with the exact readings
-	Undecided int `json:"undecided"` // answers that could be checked only loosely, because they count readings that were not known to be saved and due
+	Undecided int `json:"undecided"` // answers that could be checked only loosely, because they count readings that were not known to be saved in time for them
 
 	// WorstErrorOverBound is the greatest true rank error, as a part of its query's epsilon.
 	WorstErrorOverBound float64 `json:"worst_error_over_bound"`

@@ -85,8 +85,8 @@ func TestTheIndexFindsWhatTestingEveryReadingFinds(t *testing.T) {
 		l := newBucketGrid(pointOf(readings[0].Position), pointOf(readings[len(want)-1].Position), rapid.IntRange(1, 3000).Draw(t, "buckets"))
 		x := index{bucketGrid: &l}
 		got := make([]uint32, len(want))
-		x.fill(readings)
-		if x.count(l.footprint(a), nil, got); !slices.Equal(got, want) {
+		x.fill(readings, make([]uint32, len(readings)))
+		if x.count(l.footprint(a), nil, []int{0}, got); !slices.Equal(got, want) {
 			t.Fatal("the index lost, doubled or added a reading")
 		}
 	})

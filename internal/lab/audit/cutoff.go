@@ -6,63 +6,72 @@ import (
 	"github.com/gridline/gridline/api"
 )
 
-// Graces are a city's graces in ascending order, with the first.
-type Graces []Grace
-
-// A Grace ends MS after the end of each second that starts at or after FromMS.
-type Grace struct{ MS, FromMS int64 }
-
-// GracesOf returns the graces of a city that has had them all from its start.
-func GracesOf(firstMS int, laterMS []int) Graces {
-	graces := Graces{{MS: int64(firstMS)}}
-	for _, ms := range laterMS {
-		graces = append(graces, Grace{MS: int64(ms)})
-	}
-	return graces
+// Times are a city's first grace and its late_s. The zero Times is not known, and checks nothing.
+type Times struct {
+	GraceMS int64
+	Raises  []Raise // in ascending order
 }
 
-// A Due is what senders know of a reading's due time. An answer may count the reading if its cut-off is
-// at least EarliestMS, and must if it is at least LatestMS. The zero Due is that of the first grace, which every answer counts.
-type Due struct{ EarliestMS, LatestMS int64 }
+// A Raise gives a late_s to each second that starts at or after FromMS.
+type Raise struct{ LateS, FromMS int64 }
 
-// Never is the grace of a reading that may have been saved, but was not acknowledged.
+// TimesOf returns the times of a city whose late_s has never changed.
+func TimesOf(graceMS, lateS int) Times {
+	return Times{GraceMS: int64(graceMS), Raises: []Raise{{LateS: int64(lateS)}}}
+}
+
+// lateMS returns the late_s, in milliseconds, of the second that ends at endMS.
+func (t Times) lateMS(endMS int64) (ms int64) {
+	for _, r := range t.Raises {
+		if r.FromMS < endMS {
+			ms = max(ms, 1000*r.LateS)
+		}
+	}
+	return ms
+}
+
+// CountedFrom is what senders know of a reading's counted_from_ms. An answer may count the reading if its cut-off is
+// at least EarliestMS, and must if it is at least LatestMS. The zero value is that of a punctual reading, which every answer counts.
+type CountedFrom struct{ EarliestMS, LatestMS int64 }
+
+// Never is the LatestMS of a reading that may have been saved, but was not acknowledged.
 const Never = math.MaxInt64 / 2
 
-// DueOf bounds the due time of a reading of the second that ends at endMS. An acknowledgement's grace is only an upper bound,
-// since another copy may have been saved sooner. But none was saved in a grace that ended before the first was sent.
-func (g Graces) DueOf(endMS, firstSentMS, ackedGraceMS int64) Due {
-	if ackedGraceMS == 0 || len(g) > 0 && ackedGraceMS == g[0].MS {
-		return Due{}
+// CountedWithinMS is how long after its first acknowledgement a reading counts at the latest.
+const CountedWithinMS = 2000
+
+// After returns when a reading counts that was acknowledged with an age, given the end of its second.
+func (t Times) After(endMS int64, age int64) CountedFrom {
+	if age == 0 {
+		return CountedFrom{}
 	}
-	due := Due{LatestMS: endMS + ackedGraceMS}
-	if open := g.OpenAfter(firstSentMS - endMS); open > 0 {
-		due.EarliestMS = min(endMS+g[open].MS, due.LatestMS)
-	}
-	return due
+	return CountedFrom{endMS + t.GraceMS + 1000*age, endMS + t.GraceMS + 1000*age}
 }
 
-// OpenAfter returns the index of the first grace that has not ended some time after its second's end, or else of the last.
-func (g Graces) OpenAfter(ms int64) (index int) {
-	for index < len(g)-1 && g[index].MS < ms {
-		index++
+// Between bounds when a reading counts whose acknowledgement, if it had one, stated no age.
+// No cut-off before the first copy was sent counts it. Both bounds are rounded to cut-offs, so that many readings share them.
+func (t Times) Between(endMS, firstSentMS, firstAckedMS int64) (from CountedFrom) {
+	seal := endMS + t.GraceMS
+	from = t.After(endMS, max(0, firstSentMS-seal+999)/1000)
+	if from.LatestMS = Never; firstAckedMS != Never {
+		age := min(max(0, firstAckedMS+CountedWithinMS-seal), t.lateMS(endMS)) / 1000
+		from.LatestMS = t.After(endMS, age).LatestMS
 	}
-	return index
+	from.EarliestMS = min(from.EarliestMS, from.LatestMS)
+	return from
 }
 
-// CheckCutoff checks the cut-off that an answer states, and whether it is final. Without graces it checks nothing.
-func (g Graces) CheckCutoff(q *Query, a *api.Answer) *Violation {
-	if len(g) == 0 || a.Status == api.Incomplete || a.Status == api.Gap {
+// CheckCutoff checks the cut-off that an answer states, and whether it is final.
+func (t Times) CheckCutoff(q *Query, a *api.Answer) *Violation {
+	if t.GraceMS == 0 || a.Status == api.Incomplete || a.Status == api.Gap {
 		return nil
 	}
 	waited := a.CutoffMS - a.EndMS
-	if asked := g[g.OpenAfter(int64(q.Asked.GraceMS))].MS; waited < g[0].MS || waited != asked && !q.past {
+	asked := t.GraceMS + max(0, int64(q.Asked.GraceMS)-t.GraceMS+999)/1000*1000
+	if waited < t.GraceMS || waited != asked && !q.past {
 		return q.violation(Malformed, a.EndMS, "is cut off %d ms after its end, and the query's grace is %d ms", waited, asked)
 	}
-	final := true
-	for _, grace := range g {
-		final = final && (grace.MS <= waited || grace.FromMS >= a.EndMS)
-	}
-	if a.Final != final {
+	if a.Final != (waited >= t.GraceMS+t.lateMS(a.EndMS)) {
 		return q.violation(Malformed, a.EndMS, "has final %v, with a cut-off %d ms after its end", a.Final, waited)
 	}
 	return nil

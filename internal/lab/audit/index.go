@@ -33,6 +33,7 @@ type index struct {
 	positions  []client.Position
 	speeds     []client.Speed
 	attributes []client.Attributes
+	classes    []uint32 // readings of one class count from the same cut-off
 	fastest    client.Speed
 	low, high  point // round the readings
 }
@@ -42,12 +43,13 @@ func (x *index) bucket(p client.Position) int64 {
 }
 
 // fill replaces the index's readings by some that are in the lattice's box.
-func (x *index) fill(readings []client.Reading) {
+func (x *index) fill(readings []client.Reading, classes []uint32) {
 	buckets := int(x.columns * x.rows)
 	x.starts = slices.Grow(x.starts[:0], buckets+2)[:buckets+2]
 	x.positions = slices.Grow(x.positions[:0], len(readings))[:len(readings)]
 	x.speeds = slices.Grow(x.speeds[:0], len(readings))[:len(readings)]
 	x.attributes = slices.Grow(x.attributes[:0], len(readings))[:len(readings)]
+	x.classes = slices.Grow(x.classes[:0], len(readings))[:len(readings)]
 	clear(x.starts)
 	x.fastest = 0
 	x.low = point{1 << 32, 1 << 32}
@@ -67,6 +69,7 @@ func (x *index) fill(readings []client.Reading) {
 		x.positions[*next] = readings[i].Position
 		x.speeds[*next] = readings[i].Speed
 		x.attributes[*next] = readings[i].Attributes
+		x.classes[*next] = classes[i]
 		*next++
 	}
 }
@@ -76,19 +79,19 @@ func (x *index) mayHold(a *Area) bool {
 	return a.min.x <= x.high.x && x.low.x <= a.max.x && a.min.y <= x.high.y && x.low.y <= a.max.y
 }
 
-// count adds the readings in a footprint to counts, by speed, if they pass the filter or that is nil.
-func (x *index) count(f footprint, filter func(client.Position, client.Attributes) bool, counts []uint32) {
+// count adds the readings in a footprint to counts, by speed from their class's offset on, if they pass the filter or that is nil.
+func (x *index) count(f footprint, filter func(client.Position, client.Attributes) bool, offsets []int, counts []uint32) {
 	for _, r := range f {
 		from, to := x.starts[r.first], x.starts[r.last+1]
 		if r.edges == nil && filter == nil {
-			for _, speed := range x.speeds[from:to] {
-				counts[speed]++
+			for i, class := range x.classes[from:to] {
+				counts[offsets[class]+int(x.speeds[int(from)+i])]++
 			}
 			continue
 		}
 		for i := from; i < to; i++ {
 			if (r.edges == nil || encloses(r.edges, pointOf(x.positions[i]))) && (filter == nil || filter(x.positions[i], x.attributes[i])) {
-				counts[x.speeds[i]]++
+				counts[offsets[x.classes[i]]+int(x.speeds[i])]++
 			}
 		}
 	}

@@ -16,7 +16,7 @@ const roundOff = 1e-12
 // A tally holds the exact counts of readings that are needed to check one answer.
 type tally struct {
 	answer     *api.Answer
-	count      uint64         // readings that were certainly saved, and due by the cut-off
+	count      uint64         // readings that were certainly saved, and count from the cut-off or sooner
 	weight     uint64         // theirs
 	weighted   uint64         // the sum of their weights times their speeds
 	standing   uint64         // how many of them have speed 0
@@ -74,9 +74,9 @@ type sums struct {
 }
 
 // add counts some readings of the window.
-func (t *tally) add(s *sums, due Due) {
-	if cutoff := t.answer.CutoffMS; cutoff < due.LatestMS {
-		if cutoff >= due.EarliestMS {
+func (t *tally) add(s *sums, from CountedFrom) {
+	if cutoff := t.answer.CutoffMS; cutoff < from.LatestMS {
+		if cutoff >= from.EarliestMS {
 			t.doubtful += s.count
 			t.perhapsUnjudged[withoutHeading] += s.unjudged[withoutHeading]
 			t.perhapsUnjudged[withoutClass] += s.unjudged[withoutClass]

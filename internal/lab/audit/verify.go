@@ -22,7 +22,7 @@ type Truth struct {
 	// Second hands the readings of one second to take, in as many batches as it likes, each reading once.
 	// Take does not keep the slice.
 	// Second is called for several seconds at once, and only for those that some answer depends on.
-	Second func(second int64, take func(batch []client.Reading, due Due))
+	Second func(second int64, take func(batch []client.Reading, from CountedFrom))
 }
 
 // A Claim is an answer to be checked against the truth.
@@ -82,7 +82,7 @@ func countAll(ctx context.Context, claims []Claim, truth Truth) []*queryCase {
 		return func(i int64) { cases[i].footprint = grid.footprint(cases[i].query.Area) }
 	})
 	inParallel(ctx, truth.End-truth.First, func() func(int64) {
-		c := &counter{index: index{bucketGrid: &grid}}
+		c := &counter{index: index{bucketGrid: &grid}, classOf: map[CountedFrom]uint32{}}
 		return func(i int64) { c.countSecond(cases, truth, truth.First+i) }
 	})
 	return cases
@@ -144,64 +144,132 @@ func (c *queryCase) including(second int64) []tally {
 // A counter is one worker's memory.
 type counter struct {
 	index
-	counts []uint32
-	sums   sums
+	held        []client.Reading // that are not indexed yet
+	heldClasses []uint32
+	classOf     map[CountedFrom]uint32
+	from        []CountedFrom // by class
+
+	// For one query, the classes that none of its claims tells apart form a group. Each group has a row of counts.
+	groups   []group
+	offsets  []int // by class, of its group's row
+	counts   []uint32
+	unjudged [][unjudgedKinds]uint64
+	upto     []uint64
 }
+
+type group struct {
+	from             CountedFrom // that of any of its classes
+	without, perhaps int         // how many claims cannot count it, and how many need not
+}
+
+// indexedAtOnce limits a counter's memory.
+const indexedAtOnce = 1 << 21
 
 func (c *counter) countSecond(cases []*queryCase, truth Truth, second int64) {
 	cases = slices.DeleteFunc(slices.Clone(cases), func(qc *queryCase) bool { return len(qc.including(second)) == 0 })
 	if len(cases) == 0 {
 		return
 	}
-	truth.Second(second, func(batch []client.Reading, due Due) {
-		c.fill(batch)
-		for _, qc := range cases {
-			if !c.mayHold(qc.query.Area) {
-				continue
-			}
-			c.sum(qc)
-			qc.mu.Lock()
-			for tallies, i := qc.including(second), 0; i < len(tallies); i++ {
-				tallies[i].add(&c.sums, due)
-			}
-			qc.mu.Unlock()
+	truth.Second(second, func(batch []client.Reading, from CountedFrom) {
+		class, known := c.classOf[from]
+		if !known {
+			class = uint32(len(c.from))
+			c.classOf[from], c.from = class, append(c.from, from)
+		}
+		for _, r := range batch {
+			c.held, c.heldClasses = append(c.held, r), append(c.heldClasses, class)
+		}
+		if len(c.held) >= indexedAtOnce {
+			c.countHeld(cases, second)
 		}
 	})
+	c.countHeld(cases, second)
 }
 
-// countBySpeed counts the readings of a query's area that pass a test and its least speed. The result is valid until the next call.
-func (c *counter) countBySpeed(qc *queryCase, test func(client.Position, client.Attributes) bool) []uint32 {
-	speeds := int(c.fastest) + 1
-	c.counts = slices.Grow(c.counts[:0], speeds)[:speeds]
+func (c *counter) countHeld(cases []*queryCase, second int64) {
+	c.fill(c.held, c.heldClasses)
+	for _, qc := range cases {
+		if c.mayHold(qc.query.Area) {
+			c.countQuery(qc, qc.including(second))
+		}
+	}
+	c.held, c.heldClasses, c.from = c.held[:0], c.heldClasses[:0], c.from[:0]
+	clear(c.classOf)
+}
+
+func (c *counter) speedsInRow() int { return int(c.fastest) + 1 }
+
+func (c *counter) groupClasses(tallies []tally) {
+	c.groups, c.offsets = c.groups[:0], c.offsets[:0]
+	for _, from := range c.from {
+		g := group{from: from}
+		for i := range tallies {
+			if tallies[i].answer.CutoffMS < from.EarliestMS {
+				g.without++
+			}
+			if tallies[i].answer.CutoffMS < from.LatestMS {
+				g.perhaps++
+			}
+		}
+		row := slices.IndexFunc(c.groups, func(other group) bool { return other.without == g.without && other.perhaps == g.perhaps })
+		if row < 0 {
+			row, c.groups = len(c.groups), append(c.groups, g)
+		}
+		c.offsets = append(c.offsets, row*c.speedsInRow())
+	}
+}
+
+// countBySpeed counts, for each group, the readings of a query's area that pass a test and its least speed. The rows are valid until the next call.
+func (c *counter) countBySpeed(qc *queryCase, test func(client.Position, client.Attributes) bool) [][]uint32 {
+	size := len(c.groups) * c.speedsInRow()
+	c.counts = slices.Grow(c.counts[:0], size)[:size]
 	clear(c.counts)
-	c.count(qc.footprint, test, c.counts)
-	clear(c.counts[:min(speeds, nearestSpeed(qc.query.Asked.MinSpeedMPS))])
-	return c.counts
+	c.count(qc.footprint, test, c.offsets, c.counts)
+	rows := slices.Collect(slices.Chunk(c.counts, c.speedsInRow()))
+	for _, row := range rows {
+		clear(row[:min(len(row), nearestSpeed(qc.query.Asked.MinSpeedMPS))])
+	}
+	return rows
 }
 
-// sum sets the counter's sums to those of the query's readings.
-func (c *counter) sum(qc *queryCase) {
-	speeds := int(c.fastest) + 1
-	s := sums{upto: slices.Grow(c.sums.upto[:0], speeds)[:speeds]}
+// countQuery adds the indexed readings to some of a query's tallies.
+func (c *counter) countQuery(qc *queryCase, tallies []tally) {
+	c.groupClasses(tallies)
+	c.unjudged = append(c.unjudged[:0], make([][unjudgedKinds]uint64, len(c.groups))...)
 	for kind, test := range qc.query.unjudged() {
-		if test != nil {
-			for _, n := range c.countBySpeed(qc, test) {
-				s.unjudged[kind] += uint64(n)
+		if test == nil {
+			continue
+		}
+		for g, row := range c.countBySpeed(qc, test) {
+			for _, n := range row {
+				c.unjudged[g][kind] += uint64(n)
 			}
 		}
 	}
-	total, byDistance := uint64(0), qc.query.Asked.Weight == api.ByDistance
-	for speed, n := range c.countBySpeed(qc, qc.query.Filter()) {
+	for g, row := range c.countBySpeed(qc, qc.query.Filter()) {
+		s := c.sum(row, qc.query.Asked.Weight == api.ByDistance)
+		s.unjudged = c.unjudged[g]
+		qc.mu.Lock()
+		for i := range tallies {
+			tallies[i].add(&s, c.groups[g].from)
+		}
+		qc.mu.Unlock()
+	}
+}
+
+// sum returns the sums of a row of counts. They are valid until the next call.
+func (c *counter) sum(counts []uint32, byDistance bool) sums {
+	c.upto = slices.Grow(c.upto[:0], len(counts))[:len(counts)]
+	s, total := sums{upto: c.upto, standing: uint64(counts[0])}, uint64(0)
+	for speed, n := range counts {
 		weight := uint64(n)
 		if byDistance {
 			weight *= uint64(speed)
 		}
 		total += weight
-		if s.count += uint64(n); speed == 0 {
-			s.standing = uint64(n)
-		}
+		s.count += uint64(n)
 		s.weighted += weight * uint64(speed)
 		s.upto[speed] = total
 	}
-	c.sums = s
+	return s
 }

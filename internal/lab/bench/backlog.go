@@ -112,6 +112,7 @@ func (s *Sent) noteCopies(c *city.City, source load.Source, start reading.Second
 			continue
 		}
 		batch.Reset(e.Station, second)
+		batch.Part = e.Part
 		source(&batch)
 		order := sendingOrder(c, &batch)
 		statuses := slices.Repeat([]acks.Set{acks.Set(0).With(client.Saved)}, len(order))
@@ -122,6 +123,6 @@ func (s *Sent) noteCopies(c *city.City, source load.Source, start reading.Second
 			statuses[order[place]] = statuses[order[place]].With(client.Unknown)
 		}
 		s.Exceptions[i] = exceptionOf(e.Station, e.Second, order, statuses)
-		s.Exceptions[i].Moved = e.Moved
+		s.Exceptions[i].Part, s.Exceptions[i].Ages = e.Part, e.Ages
 	}
 }

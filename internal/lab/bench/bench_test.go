@@ -128,8 +128,8 @@ func TestARecordOfExceptionsGivesBackExactlyTheSavedReadings(t *testing.T) {
 	got := map[bool][]client.Reading{}
 	truth := r.truth(m)
 	for second := truth.First; second < truth.End; second++ {
-		truth.Second(second, func(batch []client.Reading, due audit.Due) {
-			got[due.LatestMS > 0] = append(got[due.LatestMS > 0], batch...)
+		truth.Second(second, func(batch []client.Reading, from audit.CountedFrom) {
+			got[from.LatestMS > 0] = append(got[from.LatestMS > 0], batch...)
 		})
 	}
 	if !slices.Equal(got[false], saved) || !slices.Equal(got[true], doubtful) {
@@ -149,7 +149,7 @@ func TestOnlyAFeedsOwnCopiesChangeWhatIsSavedOrInDoubt(t *testing.T) {
 	got := map[bool]int{}
 	truth := r.truth(m)
 	for second := truth.First; second < truth.End; second++ {
-		truth.Second(second, func(batch []client.Reading, due audit.Due) { got[due.LatestMS > 0] += len(batch) })
+		truth.Second(second, func(batch []client.Reading, from audit.CountedFrom) { got[from.LatestMS > 0] += len(batch) })
 	}
 	if got[false] != len(saved)+1 || got[true] != len(doubtful)+1 {
 		t.Errorf("%d saved and %d doubtful, where the vehicles alone had %d and %d", got[false], got[true], len(saved), len(doubtful))
@@ -160,7 +160,7 @@ func TestReadingsAreInDoubtIfTheirPartsRecordIsMissingOrHasNoRoomForThem(t *test
 	r, m, _, _ := sentWithLosses(t)
 	count := func(r *Record) map[bool]int {
 		got := map[bool]int{}
-		r.truth(m).Second(int64(start), func(batch []client.Reading, due audit.Due) { got[due.LatestMS > 0] += len(batch) })
+		r.truth(m).Second(int64(start), func(batch []client.Reading, from audit.CountedFrom) { got[from.LatestMS > 0] += len(batch) })
 		return got
 	}
 	r.Part = Part{0, 2}

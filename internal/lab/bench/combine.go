@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -38,6 +39,9 @@ func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, err
 	checked := audit.Verify(ctx, claims, combined.truth(model))
 	for _, c := range combined.Sent.Contradictions {
 		checked.Add(audit.Contradicted(c.Reading, c.Statuses))
+	}
+	if hidden := combined.Sent.LongestHiddenMS; hidden > audit.CountedWithinMS {
+		checked.Add(&audit.Violation{Kind: audit.Hidden, Detail: fmt.Sprintf("a reading counted only from %d ms after its acknowledgement", hidden)})
 	}
 	checked.Merge(combined.Answers.Audit)
 	if combined.Outage != nil {
@@ -100,6 +104,7 @@ func (s *Sent) merge(other *Sent) {
 	s.Outcomes.Merge(other.Outcomes)
 	s.Resent += other.Resent
 	s.Unsettled += other.Unsettled
+	s.LongestHiddenMS = max(s.LongestHiddenMS, other.LongestHiddenMS)
 	s.Acks.Merge(other.Acks)
 	s.Lag.Merge(other.Lag)
 	s.Contradictions = append(s.Contradictions, other.Contradictions...)
@@ -129,33 +134,30 @@ func (r *Record) claims(m *traffic.Model) ([]audit.Claim, error) {
 
 // truth regenerates the readings that were sent, and leaves out those that were recorded as not saved.
 func (r *Record) truth(m *traffic.Model) audit.Truth {
-	const batchSize = 1 << 21
-	exceptions := map[[2]int]Exception{}
+	exceptions := map[[3]int]Exception{}
 	for _, e := range r.Sent.Exceptions {
-		exceptions[[2]int{e.Station, e.Second}] = e
+		exceptions[[3]int{e.Station, e.Second, e.Part}] = e
 	}
 	missing := make([]bool, max(1, r.Part.Count))
 	for _, part := range r.Missing {
 		missing[part] = true
 	}
 	source := r.Profile.source(m, r.Start)
-	sorters := sync.Pool{New: func() any { return &readingSorter{slackMS: r.Profile.sealSlackMS()} }}
+	batches := sync.Pool{New: func() any { return new(load.StationSecond) }}
 	box := m.City.Grid.Box
 	return audit.Truth{
 		First: int64(r.Start), End: int64(r.Start) + int64(r.Profile.Seconds),
 		SouthWest: box.Min, NorthEast: box.Max, Rate: max(r.Profile.Rate, r.Profile.PeakRate),
-		Second: func(unix int64, take func([]client.Reading, audit.Due)) {
-			s := sorters.Get().(*readingSorter)
-			second := reading.Second(unix)
-			defer sorters.Put(s)
+		Second: func(unix int64, take func([]client.Reading, audit.CountedFrom)) {
+			batch, second := batches.Get().(*load.StationSecond), reading.Second(unix)
+			defer batches.Put(batch)
 			for station := range m.City.Stations {
-				s.batch.Reset(station, second)
-				source(&s.batch)
-				e := exceptions[[2]int{station, int(second - r.Start)}]
-				e.Unlisted = e.Unlisted || missing[station%len(missing)]
-				s.sortBatch(m.City, e)
-				if s.held > batchSize || station == len(m.City.Stations)-1 {
-					s.empty(m.City, take)
+				for batch.Part = range r.Profile.parts() {
+					batch.Reset(station, second)
+					source(batch)
+					e := exceptions[[3]int{station, int(second - r.Start), batch.Part}]
+					e.Unlisted = e.Unlisted || missing[station%len(missing)]
+					e.handOver(m.City, batch, r.Profile.sealSlackMS(), take)
 				}
 			}
 		},

@@ -13,21 +13,18 @@ import (
 	"github.com/gridline/gridline/internal/load/acks"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // exceptionBytes is how much the lists of unsaved readings may take in the records of all parts together.
 const exceptionBytes = 32 << 20
 
-// An Exception lists the readings of one station and second that were not saved, or not in the grace in which they were sent, by their places in sendingOrder.
+// An Exception lists the readings of one station and second that were not saved, by their places in sendingOrder, and the ages of the others.
 type Exception struct {
-	_                 struct{} `cbor:",toarray"`
-	Station, Second   int      // the second is counted from the run's start
-	Unsaved, Doubtful placeList
-	Moved             []placeList // by the grace in which they were saved
-	Asked             bool        // after the last grace, about each reading of which a copy may have been saved sooner
-	Unanswered        placeList   // of those
-	Unlisted          bool        // there are no lists, so all the readings are in doubt
+	_                     struct{} `cbor:",toarray"`
+	Station, Second, Part int      // the second is counted from the run's start
+	Unsaved, Doubtful     placeList
+	Ages                  ageList
+	Unlisted              bool // there are no lists, so all the readings are in doubt
 }
 
 func exceptionOf(station, second int, order []int32, statuses []acks.Set) Exception {
@@ -39,17 +36,7 @@ func exceptionOf(station, second int, order []int32, statuses []acks.Set) Except
 }
 
 func (e Exception) size() int {
-	return len(e.Unsaved) + len(e.Doubtful) + len(e.Unanswered) + len(slices.Concat(e.Moved...))
-}
-
-// plannedGrace returns the index of the grace in which a reading is first sent.
-func plannedGrace(graces audit.Graces, batch *load.StationSecond, i int32) uint8 {
-	return earliestGrace(graces, batch, i, 0)
-}
-
-// earliestGrace returns that of the first in which it may have been saved, if seals can be so late.
-func earliestGrace(graces audit.Graces, batch *load.StationSecond, i int32, slackMS int64) uint8 {
-	return uint8(graces.OpenAfter(int64(batch.ReceivedMS[i]) - 1000 - slackMS))
+	return len(e.Unsaved) + len(e.Doubtful) + len(e.Ages)
 }
 
 // sendingOrder sorts the indexes of a station's readings of one second by their home, and then by when they were sent. A group
@@ -123,16 +110,12 @@ func (p placeList) below(limit int) iter.Seq[int] {
 // note records what became of one station's second. The sort takes long, so it holds the lock only afterwards.
 func (s *Sent) note(lock *sync.Mutex, c *city.City, batch *load.StationSecond, start reading.Second) {
 	second := int(batch.Second - start)
-	graces := gracesOf(c)
-	moved := func(i int32) bool {
-		return len(graces) > 1 && batch.Statuses[i].Saved() && batch.Graces[i] != plannedGrace(graces, batch, i)
-	}
-	// A reading that is sent in a later grace counts for the second of the run in which it is sent, as its cost does.
+	// A delayed reading counts for the second of the run in which it is sent, as its cost does.
 	var counts []struct{ offered, saved uint64 }
-	asPlanned := len(batch.Unanswered) == 0
+	allSaved := true
 	for i, replies := range batch.Statuses {
 		after := 0
-		if plannedGrace(graces, batch, int32(i)) > 0 {
+		if plannedAge(c, batch, i) > 0 {
 			after = min(int(batch.ReceivedMS[i]/1000), len(s.Offered)-1-second)
 		}
 		for len(counts) <= after {
@@ -141,20 +124,13 @@ func (s *Sent) note(lock *sync.Mutex, c *city.City, batch *load.StationSecond, s
 		if counts[after].offered++; replies.Saved() {
 			counts[after].saved++
 		}
-		asPlanned = asPlanned && replies.Saved() && !moved(int32(i))
+		allSaved = allSaved && replies.Saved()
 	}
-	var exceptions []Exception
-	if !asPlanned {
-		order := sendingOrder(c, batch)
-		e := exceptionOf(batch.Station, second, order, batch.Statuses)
-		for grace := 0; len(graces) > 1 && grace < len(graces); grace++ {
-			e.Moved = append(e.Moved, placesOf(order, func(i int32) bool { return int(batch.Graces[i]) == grace && moved(i) }))
-		}
-		if e.Asked = len(batch.Unanswered) > 0; e.Asked {
-			e.Unanswered = placesOf(order, func(i int32) bool { return batch.Unanswered[i] })
-		}
-		exceptions = append(exceptions, e)
+	e := Exception{Station: batch.Station, Second: second}
+	if !allSaved {
+		e = exceptionOf(batch.Station, second, sendingOrder(c, batch), batch.Statuses)
 	}
+	e.Part, e.Ages = batch.Part, agesOf(c, batch)
 	lock.Lock()
 	defer lock.Unlock()
 	for after, n := range counts {
@@ -162,7 +138,9 @@ func (s *Sent) note(lock *sync.Mutex, c *city.City, batch *load.StationSecond, s
 		s.Saved[second+after] += n.saved
 		s.ByStation[batch.Station] = s.ByStation[batch.Station].plus(Heard{n.offered, n.saved})
 	}
-	s.Exceptions = append(s.Exceptions, exceptions...)
+	if e.size() > 0 {
+		s.Exceptions = append(s.Exceptions, e)
+	}
 }
 
 // shrink drops the longest lists until the rest fit in a number of bytes, and returns how many it dropped.
@@ -174,81 +152,41 @@ func (s *Sent) shrink(bytes int) (dropped int) {
 	slices.SortStableFunc(bySize, func(a, b *Exception) int { return cmp.Compare(a.size(), b.size()) })
 	for _, e := range bySize {
 		if bytes -= e.size(); bytes < 0 {
-			*e = Exception{Station: e.Station, Second: e.Second, Unlisted: true}
+			*e = Exception{Station: e.Station, Second: e.Second, Part: e.Part, Unlisted: true}
 			dropped++
 		}
 	}
 	return dropped
 }
 
-// A readingSorter sorts the readings of one second by their due times.
-type readingSorter struct {
-	batch   load.StationSecond
-	slackMS int64 // see Profile.sealSlackMS
-	held    int
-
-	// The readings, by the first grace in which they may have been saved, and the last, which is unacknowledged if they are in doubt.
-	sorted [unacknowledged][unacknowledged + 1][]client.Reading
-}
-
-// These stand in for the index of a grace.
-const (
-	unacknowledged = 1 + schedule.MaxLater + iota
-	notSaved
-)
-
-// sortBatch sorts the readings in s.batch.
-func (s *readingSorter) sortBatch(c *city.City, e Exception) {
-	readings, graces := s.batch.Readings, gracesOf(c)
-	if s.held += len(readings); len(graces) == 1 && e.size() == 0 && !e.Unlisted {
-		s.sorted[0][0] = append(s.sorted[0][0], readings...)
+// handOver gives the checker the readings of a batch that has been made again, as far as they may have been saved.
+// A copy that got no reply may have been saved in a second whose seal was up to slackMS late.
+func (e Exception) handOver(c *city.City, batch *load.StationSecond, slackMS int64, take func([]client.Reading, audit.CountedFrom)) {
+	if c.LateS == 0 && e.size() == 0 && !e.Unlisted {
+		take(batch.Readings, audit.CountedFrom{})
 		return
 	}
-	savedIn := slices.Repeat([]uint8{unacknowledged}, len(readings))
-	for i := 0; i < len(readings) && !e.Unlisted; i++ {
-		savedIn[i] = plannedGrace(graces, &s.batch, int32(i))
-	}
-	maybeSooner := slices.Repeat([]bool{!e.Asked}, len(readings))
-	if e.size() > 0 {
-		order := sendingOrder(c, &s.batch)
-		mark := func(places placeList, grace uint8) {
-			for place := range places.below(len(order)) {
-				savedIn[order[place]] = grace
-			}
+	const saved, unsaved, doubtful = 0, 1, 2
+	fates := make([]uint8, len(batch.Readings))
+	if len(e.Unsaved) > 0 {
+		order := sendingOrder(c, batch)
+		for place := range e.Unsaved.below(len(order)) {
+			fates[order[place]] = unsaved
 		}
-		mark(e.Unsaved, notSaved)
-		mark(e.Doubtful, unacknowledged)
-		for grace, places := range e.Moved {
-			mark(places, uint8(grace))
-		}
-		for place := range e.Unanswered.below(len(order)) {
-			maybeSooner[order[place]] = true
+		for place := range e.Doubtful.below(len(order)) {
+			fates[order[place]] = doubtful
 		}
 	}
-	for i, r := range readings {
-		if last := savedIn[i]; last != notSaved {
-			first := last
-			if maybeSooner[i] {
-				first = min(last, earliestGrace(graces, &s.batch, int32(i), s.slackMS))
-			}
-			s.sorted[first][last] = append(s.sorted[first][last], r)
+	unlisted := e.Unlisted || e.Ages.fill(c, batch) != nil
+	times, endMS := timesOf(c), (batch.Second + 1).Millis()
+	for i, fate := range fates {
+		if unlisted || fate == doubtful {
+			sentMS := endMS + int64(c.GraceMS) + 1000*plannedAge(c, batch, i)
+			take(batch.Readings[i:i+1], times.Between(endMS, sentMS-slackMS, audit.Never))
+		} else if fate == saved {
+			take(batch.Readings[i:i+1], times.After(endMS, int64(batch.Ages[i])))
 		}
 	}
 }
 
-func (s *readingSorter) empty(c *city.City, take func([]client.Reading, audit.Due)) {
-	graces, endMS := gracesOf(c), (s.batch.Second + 1).Millis()
-	for first := range graces {
-		for last, readings := range s.sorted[first] {
-			graceMS := int64(audit.Never)
-			if last < len(graces) {
-				graceMS = graces[last].MS
-			}
-			if len(readings) > 0 {
-				take(readings, graces.DueOf(endMS, endMS+graces[first].MS, graceMS))
-			}
-			s.sorted[first][last] = readings[:0]
-		}
-	}
-	s.held = 0
-}
+func timesOf(c *city.City) audit.Times { return audit.TimesOf(c.GraceMS, c.LateS) }

@@ -3,6 +3,7 @@ package bench
 import (
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 
@@ -18,17 +19,17 @@ import (
 func firstSecondOfFeeds(t *testing.T) (Profile, *traffic.Model, []load.StationSecond) {
 	p, _ := Named("feeds")
 	p.Stations, p.Rate, p.Seconds = 64, 100_000, 3700
-	c, err := city.New(traffic.NewCity(p.Stations, 1))
-	if err == nil {
-		c.Schedule, err = c.Schedule.With(p.LaterGracesMS, 0)
-	}
+	file := traffic.NewCity(p.Stations, 1)
+	file.LateS = p.LateS
+	c, err := city.New(file)
 	if err != nil {
 		t.Fatal(err)
 	}
 	m := p.model(c)
-	source, batches := p.source(m, start), make([]load.StationSecond, p.Stations)
+	source, batches := p.source(m, start), make([]load.StationSecond, p.parts()*p.Stations)
 	for i := range batches {
-		batches[i].Reset(i, start)
+		batches[i].Reset(i/p.parts(), start)
+		batches[i].Part = i % p.parts()
 		source(&batches[i])
 	}
 	return p, m, batches
@@ -36,7 +37,8 @@ func firstSecondOfFeeds(t *testing.T) (Profile, *traffic.Model, []load.StationSe
 
 func TestFeedsAreAsLateAsTheManualSays(t *testing.T) {
 	p, m, batches := firstSecondOfFeeds(t)
-	graces, got := gracesOf(m.City), map[string]int{}
+	got := map[string]int{}
+	bandOf := func(ms uint32) int { band, _ := slices.BinarySearch(bandsOf(m.City), int64(ms)-1000); return band }
 	for station := range batches {
 		b := &batches[station]
 		for i, r := range b.Readings {
@@ -48,42 +50,42 @@ func TestFeedsAreAsLateAsTheManualSays(t *testing.T) {
 			}
 		}
 		for _, r := range b.Repeats[0] {
-			if graces.OpenAfter(int64(r.ReceivedMS)-1000) != graces.OpenAfter(int64(b.ReceivedMS[r.Index])-1000) {
-				got["repeated in another grace"]++
+			if bandOf(r.ReceivedMS) != bandOf(b.ReceivedMS[r.Index]) {
+				got["repeated in another band"]++
 			}
 		}
 	}
-	for name, want := range map[string]float64{"sent": 1, "over 0.5 s": 2. / 3, "over 5 s": 0.5, "over a minute": 0.04, "repeated in another grace": 0.05} {
+	for name, want := range map[string]float64{"sent": 1, "over 0.5 s": 2. / 3, "over 5 s": 0.5, "over a minute": 0.04, "repeated in another band": 0.05} {
 		if share := float64(got[name]) / float64(p.Rate); math.Abs(share-want) > 0.005 {
 			t.Errorf("%v of the readings are %s, want %v", share, name, want)
 		}
 	}
 }
 
-func TestARecordGivesBackEachReadingsDueTime(t *testing.T) {
+func TestARecordGivesBackFromWhenEachReadingCounts(t *testing.T) {
 	p, m, batches := firstSecondOfFeeds(t)
 	r := &Record{Profile: p, Start: start, Part: Part{0, 1}, Sent: newSent(p.Seconds)}
-	graces, want, got := gracesOf(m.City), map[client.Reading]int64{}, map[client.Reading]int64{}
+	want, got := map[client.Reading]int64{}, map[client.Reading]int64{}
 	for station := range batches {
 		b := &batches[station]
 		for i, sent := range b.Readings {
-			grace := graces.OpenAfter(int64(b.ReceivedMS[i]) - 1000)
+			age := plannedAge(m.City, b, i)
 			if i%9 == 0 {
-				grace = i % len(graces)
+				age = int64(i % 3601)
 			}
-			b.Statuses, b.Graces = append(b.Statuses, acks.Set(0).With(client.Saved)), append(b.Graces, uint8(grace))
-			if want[sent] = 0; grace > 0 {
-				want[sent] = (start + 1).Millis() + graces[grace].MS
+			b.Statuses, b.Ages = append(b.Statuses, acks.Set(0).With(client.Saved)), append(b.Ages, uint16(age))
+			if want[sent] = 0; age > 0 {
+				want[sent] = (start + 1).Millis() + 500 + 1000*age
 			}
 		}
 		r.Sent.note(new(sync.Mutex), m.City, b, start)
 	}
-	r.truth(m).Second(int64(start), func(batch []client.Reading, due audit.Due) {
+	r.truth(m).Second(int64(start), func(batch []client.Reading, from audit.CountedFrom) {
 		for _, sent := range batch {
-			got[sent] = due.LatestMS
+			got[sent] = from.LatestMS
 		}
 	})
 	if !maps.Equal(got, want) {
-		t.Errorf("the due times of %d readings differ from those of the %d that were acknowledged", len(got), len(want))
+		t.Errorf("the cut-offs of %d readings differ from those of the %d that were acknowledged", len(got), len(want))
 	}
 }

@@ -111,17 +111,15 @@ func (p *Runner) send(ctx context.Context, r *Record) {
 		Done:     func(batch *load.StationSecond) { r.Sent.note(&noting, p.Target.City, batch, r.Start) },
 	}
 	if p.Profile.Feeds {
-		// The senders would otherwise go on for as long as the last grace.
+		// The senders would otherwise go on for as long as late_s.
 		deadline := time.UnixMilli(l.End.Millis()).Add(time.Minute)
-		if c := p.Target.City; p.Profile.Resends && c.Schedule.Longest() <= longestAwaitedGrace {
-			graces, slackMS := gracesOf(c), p.Profile.sealSlackMS()
-			deadline = deadline.Add(c.Schedule.Longest())
-			l.AskAgain = func(s *load.StationSecond, i int32) bool { return earliestGrace(graces, s, i, slackMS) < s.Graces[i] }
+		if p.Profile.Resends {
+			deadline = deadline.Add(min(p.Target.City.Schedule.Longest(), LateUnderFaults*time.Second))
 		}
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()
-		l.ResendShedFor = resendShedFor
+		l.ResendShedFor, l.Parts = resendShedFor, p.Profile.parts()
 	} else if p.Profile.Resends {
 		l.Ahead, l.ResendShedFor = clocksAhead, resendShedFor
 	}

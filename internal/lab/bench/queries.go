@@ -69,10 +69,10 @@ func newQueryLoad(p Profile, part Part, m *traffic.Model, options client.Options
 	if p.Roadside {
 		a.troubled = append(a.troubled, districtBox(m.City))
 	}
-	graces := gracesOf(m.City)
+	times := timesOf(m.City)
 	for i, s := range p.lifetimes() {
 		if i%part.Count == part.Index {
-			a.queries = append(a.queries, &trackedQuery{lifetime: s, graces: graces, score: a.scores.of(len(a.queries)), answered: make(chan struct{}), finished: make(chan struct{})})
+			a.queries = append(a.queries, &trackedQuery{lifetime: s, times: times, score: a.scores.of(len(a.queries)), answered: make(chan struct{}), finished: make(chan struct{})})
 		}
 	}
 	return a, nil

@@ -62,7 +62,7 @@ func newSent(seconds int) Sent {
 // Answers is the subscribers' record.
 type Answers struct {
 	Latency, Far, Whole       latency.Histogram
-	Waiting                   latency.Histogram   // from the cut-off, for the queries that wait for a later grace; they are in no other
+	Waiting                   latency.Histogram   // from the cut-off, for the queries that wait for late readings; they are in no other
 	Roads, FirstOfRoads       latency.Histogram   // for the roads of country, which are in no other
 	BySecond                  []latency.Histogram // of the windows that end with each second of the run
 	First, FirstOfEverySecond latency.Histogram   // until a new query's first complete answer; of all, and of those that refresh each second

@@ -22,13 +22,13 @@ type Report struct {
 	Attack       *AttackResult `json:"attack,omitempty"`
 	Outage       *Outage       `json:"outage,omitempty"`
 
-	Profile       Profile `json:"profile"`
-	Cells         int     `json:"cells"`
-	CommitMS      int     `json:"commit_ms"`
-	GraceMS       int     `json:"grace_ms"`
-	LaterGracesMS []int   `json:"later_graces_ms,omitempty"`
-	Parts         int     `json:"parts"`
-	StartMS       int64   `json:"start_ms"`
+	Profile  Profile `json:"profile"`
+	Cells    int     `json:"cells"`
+	CommitMS int     `json:"commit_ms"`
+	GraceMS  int     `json:"grace_ms"`
+	LateS    int     `json:"late_s,omitempty"`
+	Parts    int     `json:"parts"`
+	StartMS  int64   `json:"start_ms"`
 
 	Outcomes                 load.Outcomes   `json:"outcomes"`
 	Resent                   uint64          `json:"resent"`
@@ -43,10 +43,11 @@ type Report struct {
 	FarLatency       latency.Summary  `json:"far_latency_ms"`
 	WholeLatency     latency.Summary  `json:"whole_city_latency_ms"`
 	AdaptedLatency   *latency.Summary `json:"adapted_latency_ms,omitempty"` // from adaptSeconds after the link was other than stated
-	WaitingLatency   *latency.Summary `json:"waiting_latency_ms,omitempty"` // from the cut-off, for queries that wait for a later grace
+	WaitingLatency   *latency.Summary `json:"waiting_latency_ms,omitempty"` // from the cut-off, for queries that wait for late readings
 	RoadLatency      *latency.Summary `json:"road_latency_ms,omitempty"`    // for the roads of country
 	RoadFirstAnswer  *latency.Summary `json:"road_first_answer_ms,omitempty"`
 	Ack              latency.Summary  `json:"ack_ms"`
+	LongestHiddenMS  int64            `json:"longest_ack_to_counted_ms"` // of delayed readings
 	FirstAnswer      latency.Summary  `json:"first_answer_ms"`
 	SavedPerS        float64          `json:"saved_per_s"`
 	UnsavedFraction  float64          `json:"unsaved_fraction"`
@@ -92,7 +93,7 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked audit
 		UnsavedFraction: ratio(sent.Outcomes.Readings-sent.Outcomes.Saved, sent.Outcomes.Readings),
 		Result:          checked, MissingParts: combined.Missing, Notes: combined.Notes, VoidBecause: combined.Void,
 	}
-	r.LaterGracesMS = c.Schedule.LaterMS()
+	r.LateS, r.LongestHiddenMS = c.LateS, sent.LongestHiddenMS
 	waiting := seen.Waiting.Summary()
 	if waiting.Count > 0 {
 		r.WaitingLatency = &waiting
@@ -247,6 +248,9 @@ func (r *Report) Print(w io.Writer) {
 	costs("cores", 2, r.Cores)
 	costs("memory, MB", 0, r.MemoryMB)
 	t.Flush()
+	if r.LateS > 0 {
+		fmt.Fprintf(w, "\nA delayed reading counted at most %d ms after its acknowledgement.\n", r.LongestHiddenMS)
+	}
 
 	fmt.Fprintf(w, "\nReadings:  %.0f saved a second, %.4g%% unsaved, %d resent, %d never settled\n", r.SavedPerS, 100*r.UnsavedFraction, r.Resent, r.Unsettled)
 	fmt.Fprintf(w, "Bytes:     %.1f written, %.1f stored and %.1f sent between nodes, for each reading\n",

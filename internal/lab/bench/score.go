@@ -21,7 +21,7 @@ const mostNotes = 10
 type trackedQuery struct {
 	lifetime
 	score                *score
-	graces               audit.Graces
+	times                audit.Times
 	*audit.StreamChecker // nil until the query is acknowledged
 
 	askedAt  time.Time
@@ -40,7 +40,7 @@ func (f *trackedQuery) waitMS() int64 {
 	if f.Asked.GraceMS == 0 {
 		return 0
 	}
-	return int64(f.Asked.GraceMS) - f.graces[0].MS
+	return int64(f.Asked.GraceMS) - f.times.GraceMS
 }
 
 // A score turns answers into a subscribers' record. Every window that is due enters it exactly
@@ -112,7 +112,7 @@ func (s *score) take(f *trackedQuery, a *api.Answer, at time.Time) {
 	if f.closed {
 		return
 	}
-	s.seen.Audit.Add(cmp.Or(f.Take(a), f.graces.CheckCutoff(f.Query, a)))
+	s.seen.Audit.Add(cmp.Or(f.Take(a), f.times.CheckCutoff(f.Query, a)))
 	defer s.finishIfDone(f)
 	if a.Status == api.Incomplete || a.Status == api.Gap {
 		if missed := s.miss(f, a.EndMS); a.Status == api.Gap {

@@ -18,7 +18,7 @@ func (p *Runner) connectFleet(ctx context.Context) (err error) {
 		return nil
 	}
 	if p.Profile.Streets > 0 || len(p.Target.City.Schedule.Later()) > 0 {
-		return errors.New("--way and --vehicles send no headings or classes, and learn no graces: use them without streets and later graces")
+		return errors.New("--way and --vehicles send no headings or classes, and learn no ages: use them without streets and late_s")
 	}
 	for _, url := range p.Target.URLs {
 		i := slices.IndexFunc(p.Nodes, func(n cluster.Node) bool { return n.HTTP == url })

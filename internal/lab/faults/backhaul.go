@@ -70,16 +70,16 @@ func (s *injection) imposeBothWays(rule network.Rule) (restore func()) {
 
 func (s *injection) troubleDistrict(how string, trouble func(ctx context.Context, district []string)) {
 	defer s.imposeBothWays(network.Rule{From: s.named(view.Station), To: without(s.names, s.named(view.Station)...), Delay: backhaulDelay})()
-	lastGrace := time.Duration(slices.Max(append([]int{0}, s.city.LaterGracesMS...))) * time.Millisecond
-	district, span := s.westernmost(3), max(leastTrouble, lastGrace-handOnWithin)
+	longest := s.city.Schedule.Longest()
+	district, span := s.westernmost(3), max(leastTrouble, longest-handOnWithin)
 	ctx, cancel := context.WithTimeout(s.ctx, span)
 	defer cancel()
 	var hearing sync.WaitGroup
-	if lastGrace > 0 {
+	if s.city.LateS > 0 {
 		s.vehicles.calm.Store(s.Calm)
 		defer s.vehicles.calm.Store(false)
 		for _, station := range s.city.Stations {
-			hearing.Go(func() { s.hearOnce(ctx, station.ID, lastGrace) })
+			hearing.Go(func() { s.hearOnce(ctx, station.ID, longest) })
 		}
 	}
 	s.say("%s %s, for %v", list(district), how, span)
@@ -88,8 +88,8 @@ func (s *injection) troubleDistrict(how string, trouble func(ctx context.Context
 	hearing.Wait()
 }
 
-// hearOnce sends a station a few readings from all over the city each second, and none of them again until its last grace has ended.
-func (s *injection) hearOnce(ctx context.Context, station city.StationID, lastGrace time.Duration) {
+// hearOnce sends a station a few readings from all over the city each second, and none of them again until late_s has passed.
+func (s *injection) hearOnce(ctx context.Context, station city.StationID, longest time.Duration) {
 	url, options := s.cluster.Node(station.Name()).HTTP, client.SendOptions{Token: s.options.Token, TLS: s.options.TLS, ReportGrace: true, NoRetryBudget: true}
 	stream, err := client.DialStream(s.ctx, url, options)
 	if err != nil {
@@ -105,7 +105,7 @@ func (s *injection) hearOnce(ctx context.Context, station city.StationID, lastGr
 		batch := s.strayReadings(station)
 		batches.Go(func() {
 			taken := s.sendOnce(stream, batch)
-			if sleep(s.ctx, time.Until(time.UnixMilli(batch[0].Time).Add(lastGrace+3*time.Second))) {
+			if sleep(s.ctx, time.Until(time.UnixMilli(batch[0].Time).Add(longest+3*time.Second))) {
 				s.demandSaved(asker, station, taken)
 			}
 		})
@@ -150,7 +150,7 @@ func (s *injection) demandSaved(asker *client.Sender, station city.StationID, ta
 			case statuses[i] == client.Late && taken[r] == client.Unknown:
 				s.violation(DroppedReading, "%s called the reading at %d from %d, %d %v, and never saved it", station.Name(), r.Time, r.Position.X, r.Position.Y, taken[r])
 			case statuses[i].Plain() != client.Saved:
-				s.violation(Stuck, "%s called the reading at %d %v, and after its last grace %v", station.Name(), r.Time, taken[r], statuses[i])
+				s.violation(Stuck, "%s called the reading at %d %v, and after late_s %v", station.Name(), r.Time, taken[r], statuses[i])
 			case taken[r] == client.Unknown:
 				s.run.mu.Lock()
 				s.report.HandedOn++

@@ -40,7 +40,7 @@ type testCluster struct {
 func newTestCluster(ctx context.Context, o Options) (r *testCluster, err error) {
 	r = &testCluster{drives: map[string]*drive.Drive{}}
 	file := traffic.NewCity(o.Stations, o.Seed)
-	file.HistoryBinS, file.LaterGracesMS = binS, o.LaterGracesMS
+	file.HistoryBinS, file.LateS = binS, o.LateS
 	if o.Archive {
 		file.ArchiveDays = 1
 	}

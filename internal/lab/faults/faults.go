@@ -24,6 +24,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/audit"
@@ -43,7 +44,7 @@ type Options struct {
 	Stations, Mergers int
 	Coordinators      int // 3 or 5; 0 for 3
 	Rate              int // readings a second, without the surge
-	LaterGracesMS     []int
+	LateS             int
 	TLS               bool
 	Archive           bool
 	Binary            string
@@ -59,6 +60,8 @@ type run struct {
 	*workload
 	random *rand.Rand
 	began  time.Time
+
+	movedAClock atomic.Bool
 
 	mu     sync.Mutex
 	report Report

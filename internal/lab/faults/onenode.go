@@ -89,6 +89,7 @@ func lossyLink(s *injection) {
 
 // skewClock makes a clock jump under a running node, or has a node start with it wrong. Later it jumps back.
 func skewClock(s *injection) {
+	s.movedAClock.Store(true)
 	by := pick(s.random, []time.Duration{time.Hour, -time.Hour})
 	if s.random.IntN(2) == 0 {
 		s.kill(s.victim)

@@ -18,7 +18,7 @@ import (
 // The ways to break a promise that only a run with faults can show.
 const (
 	LostReadings    audit.Kind = "lost readings"    // the stations no longer have the data of some past second
-	DroppedReading  audit.Kind = "dropped reading"  // a running station heard one in time for a later grace and called it unknown, and it was not saved
+	DroppedReading  audit.Kind = "dropped reading"  // a running station heard one well within late_s and called it unknown, and it was not saved
 	ForgottenStatus audit.Kind = "forgotten status" // a reading was called expired within the resend horizon
 	LostQuery       audit.Kind = "lost query"       // an acknowledged creation or deletion was undone, or a good one refused
 	Coverage        audit.Kind = "coverage"         // an answer is incomplete without need, or misstates how much it covers
@@ -84,7 +84,7 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(table, "\nSeed %d: %d faults in %d episodes and %d s, %d of the episodes with slot transfers.\n", r.Seed, r.Faults, len(r.Episodes), r.Seconds, withTransfers)
 	fmt.Fprintf(table, "%d readings: %d saved, %d late. %d queries. The median answer took %d ms.\n", r.Outcomes.Readings, r.Outcomes.Saved, r.Outcomes.Late, r.Queries, r.MedianMS)
 	if r.HandedOn > 0 {
-		fmt.Fprintf(table, "Stations kept %d readings that were sent only once, and saved them in a later grace.\n", r.HandedOn)
+		fmt.Fprintf(table, "Stations kept %d readings that were sent only once, and saved them later.\n", r.HandedOn)
 	}
 	fmt.Fprintf(table, "%d answers were checked exactly, %d only loosely, and %d for their coverage. %d s of readings and %d bins of history were read back.\n\n",
 		r.Checked, r.Undecided, r.CoverageChecked, r.HistorySeconds, r.Bins)

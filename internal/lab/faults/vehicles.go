@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/acks"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -21,6 +23,8 @@ const (
 	surgeEvery, surgeSeconds = 50, 14
 	// One reading in stragglerOneIn is delayed until about the time of its seal.
 	stragglerOneIn = 50
+	// In a city with a late_s, one in lateOneIn is up to latestMS late.
+	lateOneIn, latestMS = 5, 10_000
 	// resendPoolSize readings that were already sent are kept. Each second, resentEachSecond of them are sent again,
 	// to check that their status does not change.
 	resendPoolSize, resentEachSecond = 4000, 200
@@ -57,6 +61,10 @@ func newVehicles(t *workload) (v *vehicles, err error) {
 func (v *vehicles) drive() {
 	defer v.sender.Close()
 	v.sender.Run(v.clientContext, load.Load{Source: v.fill, First: v.first, End: load.Forever, Done: v.recordStatuses})
+	// A writer whose clock is ahead states cut-offs that are yet to come.
+	if hidden := v.sender.Totals().LongestHiddenMS; hidden > audit.CountedWithinMS && !v.run.movedAClock.Load() {
+		v.run.violation(audit.Hidden, "a reading counted only from %d ms after its acknowledgement", hidden)
+	}
 }
 
 func (v *vehicles) fill(batch *load.StationSecond) {
@@ -75,13 +83,19 @@ func (v *vehicles) fill(batch *load.StationSecond) {
 	for i := 0; i < len(batch.Readings); i += stragglerOneIn {
 		batch.ReceivedMS[i] = uint32(seal - 300 + int((batch.Readings[i].Vehicle+uint64(batch.Second))*37%600))
 	}
+	for i := 1; v.run.city.LateS > 0 && i < len(batch.Readings); i += lateOneIn {
+		batch.ReceivedMS[i] += uint32((batch.Readings[i].Vehicle + uint64(batch.Second)) * 7919 % latestMS)
+	}
 }
 
 func (v *vehicles) recordStatuses(batch *load.StationSecond) {
 	for i, replies := range batch.Statuses {
-		for outcome := range client.ReadingStatus(8) {
-			if grace := int(batch.Graces[i]); outcome == client.Saved && grace > 0 {
-				v.recordAck(batch.Readings[i], reading.SavedLater(grace-1))
+		if replies&acks.TwoAges != 0 {
+			v.run.violation(audit.Contradiction, "the reading at %d was called %v", batch.Readings[i].Time, replies)
+		}
+		for outcome := range client.Shed + 1 {
+			if outcome == client.Saved && replies.Saved() {
+				v.recordAck(batch.Readings[i], reading.SavedAfter(reading.Second(batch.Ages[i])))
 			} else if replies.Has(outcome) {
 				v.recordAck(batch.Readings[i], outcome)
 			}
@@ -98,10 +112,6 @@ func (v *vehicles) recordStatuses(batch *load.StationSecond) {
 // recordAck records a reading's status. The cluster must remember it for ResendHorizonS seconds,
 // unless the log that held it was lost or abandoned.
 func (v *vehicles) recordAck(r client.Reading, outcome client.ReadingStatus) {
-	if grace, later := outcome.LaterGrace(); later {
-		v.record.SavedIn(r, v.record.Graces[1+grace].MS)
-		return
-	}
 	if v.record.Ack(r, outcome); outcome != client.Expired || r.Time < v.lostBeforeMS.Load() {
 		return
 	}

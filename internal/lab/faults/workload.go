@@ -44,7 +44,7 @@ func newWorkload(r *run) *workload {
 	gateways := r.options.API
 	t := &workload{run: r, model: traffic.New(r.city, r.Rate, r.Seed), transferred: map[grid.Cell]time.Time{}}
 	t.model.Attributes = true
-	t.record.Graces = audit.GracesOf(r.city.GraceMS, r.city.Schedule.LaterMS())
+	t.record.Times = audit.TimesOf(r.city.GraceMS, r.city.LateS)
 	for i, url := range gateways {
 		t.clients = append(t.clients, t.connect(slices.Concat(gateways[i:], gateways[:i])...))
 		t.single = append(t.single, t.connect(url))

@@ -93,8 +93,9 @@ func TestBatchesAndAcks(t *testing.T) {
 	sent[0].Attributes = reading.AttributesOf(89, reading.Bus)
 	for name, today := range map[string][]byte{
 		"batch.2":   batch.Append(nil, 7, sent),
-		"verdict.1": batch.AppendAck(nil, 7, []reading.Status{reading.Saved, reading.Saved, reading.Late, reading.Early, reading.Invalid, reading.Unknown, reading.Expired}),
-		"shed.1":    batch.AppendAck(nil, 7, []reading.Status{reading.Shed, reading.Shed}),
+		"verdict.1": batch.WithDelayed.Append(nil, 7, []reading.Status{reading.Saved, reading.Saved, reading.Late, reading.Early, reading.Invalid, reading.Unknown, reading.Expired}),
+		"ages.1":    batch.WithAges.Append(nil, 7, []reading.Status{reading.Saved, reading.Saved, reading.SavedAfter(31), reading.Late, reading.Saved}),
+		"shed.1":    batch.WithDelayed.Append(nil, 7, []reading.Status{reading.Shed, reading.Shed}),
 	} {
 		if !bytes.Equal(golden(t, name, today), today) {
 			t.Errorf("%s has changed, and other people's senders have not", name)

@@ -22,7 +22,7 @@ import (
 )
 
 func TestTheArchiveHoldsThroughAnyFaults(t *testing.T) {
-	checkSeeds(t, 60, (*cluster).runWithArchive, []string{"steps of the archive", "steps of the archive not fully observed", "stores failed", "slot transfers", "acks in a later grace"})
+	checkSeeds(t, 60, (*cluster).runWithArchive, []string{"steps of the archive", "steps of the archive not fully observed", "stores failed", "slot transfers", "delayed readings saved"})
 }
 
 // runWithArchive is runSeed with the archive on, in a store that fails for much of the time.
@@ -30,7 +30,7 @@ func (c *cluster) runWithArchive() {
 	c.city.ArchiveDays = 1
 	c.useStore()
 	if c.seed%2 == 1 {
-		c.addGraces(c.drawLaterGraces(), 3*s)
+		c.raiseLate(c.drawLate(), 3*s)
 	}
 	c.Every(3*s, func() {
 		if c.failing = !c.healed && !c.storeQuiet && c.failing != c.Chance(0.15); c.failing {
@@ -45,7 +45,7 @@ func (c *cluster) archiveUntilTwoMembersDie() (dead []*machine) {
 	c.changeCity(func(f *city.File) { f.ArchiveDays, f.RetentionS, f.ResendHorizonS = 1, 30, 15 })
 	c.useStore()
 	if c.seed%2 == 0 {
-		c.addGraces(c.drawLaterGraces(), 3*s)
+		c.raiseLate(c.drawLate(), 3*s)
 	}
 	c.Run(40 * s)
 	for _, id := range c.view.Groups[0].Members[:2] {

@@ -18,7 +18,7 @@ func TestHealthyStationsSurviveAPowerCutWithALostDiskInEachGroup(t *testing.T) {
 	checkSeeds(t, 24, func(c *cluster) {
 		c.changeCity(keepAnHour)
 		if c.seed%4 == 3 {
-			c.addGraces(c.drawLaterGraces(), 3*s)
+			c.raiseLate(c.drawLate(), 3*s)
 		}
 		c.runScenario((*cluster).strikeWhenHealthy)
 	}, nil)
@@ -49,7 +49,7 @@ func TestHealthyStationsKeepSecondsInDoubtThroughNewDisks(t *testing.T) {
 		}
 		c.changeCity(keepAnHour)
 		if c.seed%4 == 3 {
-			c.addGraces(c.drawLaterGraces(), 3*s)
+			c.raiseLate(c.drawLate(), 3*s)
 		}
 		c.runScenario((*cluster).changeDisksBesideADeadMember)
 	}, nil)

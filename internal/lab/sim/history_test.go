@@ -234,7 +234,7 @@ func TestHistoryOutlastsItsMergersWhileTheStoreIsAwayBeyondTheRetention(t *testi
 		c.changeCity(func(f *city.File) { f.RetentionS, f.ResendHorizonS = 30, 15 })
 		c.useStore()
 		if c.seed%2 == 0 {
-			c.addGraces(c.drawLaterGraces(), 3*s)
+			c.raiseLate(c.drawLate(), 3*s)
 		}
 		c.settle()
 		c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 5, RefreshS: 5, PatienceS: new(2.0)}, 0)

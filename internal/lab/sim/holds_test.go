@@ -17,7 +17,7 @@ func (c *cluster) recordWithoutArchive() (*query, reading.Second) {
 	c.changeCity(func(f *city.File) { f.RetentionS, f.ResendHorizonS = 30, 15 })
 	c.useStore()
 	if c.seed%2 == 0 {
-		c.addGraces(c.drawLaterGraces(), 3*s)
+		c.raiseLate(c.drawLate(), 3*s)
 	}
 	c.settle()
 	c.Every(trafficTick, c.drive)

@@ -152,6 +152,16 @@ var replicationBugs = map[string][]mutants.Bug{
 	},
 }
 
+var laterBugs = []mutants.Bug{
+	bug("a-repeat-counts-in-two-graces", "station/ledger", "take func(packed.Record)) {", "lag = 0"),
+	bug("a-later-frame-without-readings-has-no-loans", "station/ledger", "owned, untaken := p.savedIn(delay, memory)", "if owned == nil { s = s.group.Open(s.At) }"),
+	bug("a-later-frame-does-not-wait-for-a-second-in-doubt", "station/spool", "func (s *Seconds) Covers(from, through reading.Second) bool {", "from = through"),
+	bug("a-second-in-doubt-is-taken-for-empty", "station", "graces, known := g.gracesOf(at)",
+		"if e := g.epochAt(at); e != nil && e.Fenced && at > e.Record.Second { g.addToPast(g.ledger.NoLoans(), &ledger.Arrivals{Second: at}) }"),
+	bug("a-lookup-forgets-the-later-graces", "station/ledger", "statuses := f.Second.Lookup(b)", "return statuses"),
+	bug("arrivals-go-before-their-frames-are-made", "station", "func (s *Station) neededArrivals(id city.StationID) reading.Second {", "return ownership.Forever"),
+}
+
 var allBugs = slices.Concat(slices.Concat(slices.Collect(maps.Values(replicationBugs))...), mutantBugs, measureBugs, laterBugs, historyBugs, alertBugs)
 
 var firstViolation = regexp.MustCompile(`seed (\d+): .*`)
@@ -170,7 +180,7 @@ func TestTheSimulationCatchesMutants(t *testing.T) {
 		t.Fatal(err)
 	}
 	catchAll(t, programs, "PromisesHoldThroughAnyFaults", slices.Concat(mutantBugs, measureBugs))
-	catchAll(t, programs, "LaterGracesHoldThroughAnyFaults", laterBugs)
+	catchAll(t, programs, "LateReadingsCountOnceThroughAnyFaults", laterBugs)
 	for test, bugs := range replicationBugs {
 		catchAll(t, programs, test, bugs)
 	}

@@ -51,8 +51,8 @@ type observer struct {
 }
 
 type cellSecond struct {
-	cell          grid.Cell
-	second, delay reading.Second
+	cell   grid.Cell
+	second reading.Second
 }
 
 type shareSecond struct {
@@ -100,10 +100,6 @@ func (c *cluster) observe(from, to string, m wire.Message) {
 			}
 			c.observeFrames(from, speculative)
 			c.tally["confirmed speculative frames"]++
-		}
-	case *wire.LaterFrames:
-		for _, encoded := range m.Frames {
-			c.observeFrames(from, c.unpack(from, "later", encoded))
 		}
 	case *wire.FetchReply:
 		for _, encoded := range m.Frames {
@@ -223,11 +219,9 @@ func (c *cluster) observeFrames(from string, f *form.Frame) {
 	if early := (f.Second + 1).Millis() + int64(c.city.GraceMS) - c.Millis(); early > 10 {
 		c.violation("%s has sealed second %.0f of group %d, %d ms early", from, at(f.Second.Millis()), f.Group, early)
 	}
-	if c.longestDelay > 0 {
-		c.observeLater(f)
-	}
+	c.observeDelayed(from, f)
 	for n, share := range f.Shares {
-		where := cellSecond{share.Cell, f.Second, f.Delay}
+		where := cellSecond{share.Cell, f.Second}
 		which := shareSecond{where, share.Slots}
 		if was, known := c.unobserved[which]; known && was != f.Unobserved {
 			c.violation("%s disagrees on whether cell %d was observed in second %.0f", from, share.Cell, at(f.Second.Millis()))

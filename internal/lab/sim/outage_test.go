@@ -14,7 +14,7 @@ import (
 func TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 1, func(c *cluster) {
-		c.changeCity(func(f *city.File) { f.LaterGracesMS = []int{20_000 + f.GraceMS} })
+		c.changeCity(func(f *city.File) { f.LateS = 20 })
 		c.settle()
 		c.observeOnlyViews()
 		only, start := c.freshReading(), c.powerOff(c.all(view.Station)...)
@@ -22,7 +22,7 @@ func TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved(t *testing.T)
 		start()
 		c.Run(10 * s)
 		status := c.statusAt(c.firstMembers()[0], only)
-		q := c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(5.0), GraceMS: c.city.LaterGracesMS[0]}, only.Second()+1)
+		q := c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(5.0), GraceMS: c.city.GraceMS + 20_000}, only.Second()+1)
 		c.Run(20 * s)
 		for _, sub := range c.subscribers {
 			for _, a := range sub.got[q] {

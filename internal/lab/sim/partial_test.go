@@ -33,13 +33,13 @@ func TestThePromisesHoldWithPartialViews(t *testing.T) {
 	}, []string{"slot transfers", "coordinator: changing a group"})
 }
 
-func TestAddedGracesReachStationsWithPartialViews(t *testing.T) {
+func TestRaisesOfLateSReachStationsWithPartialViews(t *testing.T) {
 	long.Only(t, "its cities are large")
 	t.Parallel()
 	checkSeeds(t, 8, func(c *cluster) {
 		c.usePartialViews()
-		c.useLaterGraces(12)
-		c.addGraces([]int{2, 5}, 3*s)
+		c.useLate(2)
+		c.raiseLate([]int{5, 12}, 3*s)
 		c.runSeed()
-	}, []string{"graces added"})
+	}, []string{"raises of late_s"})
 }

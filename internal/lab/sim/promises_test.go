@@ -181,7 +181,7 @@ func (c *cluster) rereadHistory() {
 	for end := c.newestSealed() - c.longestDelay; end-span >= kept; end -= span {
 		questions = append(questions, c.create(api.Query{
 			Area: everywhere, Quantiles: []float64{0.1, 0.5, 0.9}, WindowS: int(span), RefreshS: 1, PatienceS: new(15.0),
-			GraceMS: int(c.times().GraceMS(c.times().Last().Delay)),
+			GraceMS: int(c.times().GraceMS(c.times().Late())),
 		}, end))
 	}
 	answerTo := func(q *query) []api.Answer {
@@ -203,7 +203,7 @@ func (c *cluster) rereadHistory() {
 
 // audit checks all acks and answers against each other.
 func (c *cluster) audit() {
-	c.auditGraces()
+	c.auditLate()
 	for _, q := range c.queries {
 		if q.acked == nil {
 			continue

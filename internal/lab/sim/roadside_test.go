@@ -165,7 +165,7 @@ func (c *cluster) hearOnce(until time.Duration) {
 	}
 }
 
-// demandSaved asks about a reading whose last grace has ended.
+// demandSaved asks about a reading that is too late to be saved now.
 func (c *cluster) demandSaved(m *machine, r reading.Reading) {
 	m.Do(func(now node.Now) {
 		m.station.Offer(now, []reading.Reading{r}, func(statuses []reading.Status) {
@@ -210,7 +210,7 @@ var troublesOfADistrict = map[string]func(*cluster){
 	},
 }
 
-func TestWithLaterGracesADistrictLosesNoReadingThatAStationHeard(t *testing.T) {
+func TestWithLateSADistrictLosesNoReadingThatAStationHeard(t *testing.T) {
 	long.Only(t, "its faults last for minutes")
 	t.Parallel()
 	for name, trouble := range troublesOfADistrict {
@@ -218,7 +218,7 @@ func TestWithLaterGracesADistrictLosesNoReadingThatAStationHeard(t *testing.T) {
 			t.Parallel()
 			checkSeeds(t, 1, func(c *cluster) {
 				c.useCabinets(24)
-				c.useLaterGraces(5, 30, 360)
+				c.useLate(360)
 				c.runScenario(func(c *cluster) {
 					c.Run(2 * s)
 					c.steady()

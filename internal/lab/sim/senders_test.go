@@ -21,7 +21,7 @@ type senders struct {
 	sendingStopped bool // no more readings are made
 	noAttributes   bool // readings have no headings or classes
 	onSaved        func()
-	laterSenders
+	lateSenders
 }
 
 // A surge is many readings in one cell.

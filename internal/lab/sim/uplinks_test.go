@@ -9,10 +9,10 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// cutPowerOnNarrowUplinks has a city with later graces and uplinks of 2 Mbit/s save 4,000 readings a second for a time, and lose power for 25 s.
+// cutPowerOnNarrowUplinks has a city with a late_s and uplinks of 2 Mbit/s save 4,000 readings a second for a time, and lose power for 25 s.
 func (c *cluster) cutPowerOnNarrowUplinks(after, healthyWithin time.Duration, meanwhile func()) {
 	c.changeCity(keepAnHour)
-	c.useLaterGraces(2, 7, 20)
+	c.useLate(20)
 	for _, m := range c.all(view.Station) {
 		m.capacity = 1e9
 		m.SetUplink(250_000)

@@ -16,10 +16,13 @@ const (
 	saved     Set = 1 << client.Saved
 	rejected  Set = 1<<client.Late | 1<<client.Invalid
 	uncertain Set = 1<<client.Unknown | 1<<client.Expired
+
+	// TwoAges is in the Set of a reading that was called saved at different ages.
+	TwoAges Set = 1 << 7
 )
 
 // With adds a status. A request that gets no reply has the status Unknown.
-func (s Set) With(status client.ReadingStatus) Set { return s | 1<<status }
+func (s Set) With(status client.ReadingStatus) Set { return s | 1<<status.Plain() }
 
 // Has reports whether the reading ever got that status.
 func (s Set) Has(status client.ReadingStatus) bool { return s&(1<<status) != 0 }
@@ -33,15 +36,18 @@ func (s Set) Settled() bool { return s&(saved|rejected) != 0 }
 // Doubtful reports whether the reading may or may not have been counted.
 func (s Set) Doubtful() bool { return !s.Settled() && s&uncertain != 0 }
 
-// Contradictory reports whether the reading was called both saved and never counted.
-func (s Set) Contradictory() bool { return s&saved != 0 && s&rejected != 0 }
+// Contradictory reports whether the reading was called both saved and never counted, or saved at two ages.
+func (s Set) Contradictory() bool { return s&saved != 0 && s&(rejected|TwoAges) != 0 }
 
 func (s Set) String() string {
 	var names []string
-	for status := range client.ReadingStatus(8) {
+	for status := range client.Shed + 1 {
 		if s.Has(status) {
 			names = append(names, status.String())
 		}
+	}
+	if s&TwoAges != 0 {
+		names = append(names, "saved at another age")
 	}
 	return strings.Join(names, " and ")
 }

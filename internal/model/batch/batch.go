@@ -20,8 +20,10 @@ const (
 	// Path is where a client opens a stream, with a GET that upgrades to Protocol.
 	Path = "/v1/readings/stream"
 	// Protocol names this format and its version.
-	Protocol = "gridline-readings/3"
-	// SecondProtocol names the version whose acks do not say in which grace a reading was saved.
+	Protocol = "gridline-readings/4"
+	// ThirdProtocol names the version whose acks say that a reading was delayed, but not its age.
+	ThirdProtocol = "gridline-readings/3"
+	// SecondProtocol names the version whose acks say only that a delayed reading was saved.
 	SecondProtocol = "gridline-readings/2"
 	// FirstProtocol names the version whose readings also have no heading or class.
 	FirstProtocol = "gridline-readings/1"
@@ -31,7 +33,6 @@ const (
 	headerSize       = 8
 	firstReadingSize = 26
 	readingSize      = firstReadingSize + 3
-	runSize          = 5
 )
 
 var le = binary.LittleEndian
@@ -52,14 +53,11 @@ func NextBatch(b []byte) (Message, bool, error) { return next(b, readingSize) }
 // NextFirstBatch is NextBatch for a stream of the FirstProtocol.
 func NextFirstBatch(b []byte) (Message, bool, error) { return next(b, firstReadingSize) }
 
-// NextAck returns the ack at the start of b. It reports false if b holds only part of one.
-func NextAck(b []byte) (Message, bool, error) { return next(b, runSize) }
-
 func next(b []byte, rowSize int) (Message, bool, error) {
 	if len(b) < headerSize {
 		return Message{}, false, nil
 	}
-	number, rows := le.Uint32(b), le.Uint32(b[4:])
+	number, rows := le.Uint32(b), le.Uint32(b[4:]) // The upper two bytes are kept for flags that announce optional columns.
 	if rows > MaxReadings {
 		return Message{}, false, fmt.Errorf("batch %d has %d rows, and at most %d are allowed", number, rows, MaxReadings)
 	}
@@ -123,47 +121,4 @@ func attributesOf(degrees uint16, class reading.Class) reading.Attributes {
 		heading = 1
 	}
 	return reading.AttributesOf(heading, class)
-}
-
-// AppendAck appends a batch's ack: a row for each run of readings that share a status other than saved.
-func AppendAck(b []byte, number uint32, statuses []reading.Status) []byte {
-	return appendAck(b, number, statuses, true)
-}
-
-// AppendAckWithoutGraces is AppendAck for the first two versions, in which a reading of a later grace is simply saved.
-func AppendAckWithoutGraces(b []byte, number uint32, statuses []reading.Status) []byte {
-	return appendAck(b, number, statuses, false)
-}
-
-func appendAck(b []byte, number uint32, statuses []reading.Status, withGraces bool) []byte {
-	start := len(b)
-	b = le.AppendUint32(le.AppendUint32(b, number), 0)
-	for i := 0; i < len(statuses); {
-		first, status := i, statuses[i]
-		for i < len(statuses) && statuses[i] == status {
-			i++
-		}
-		if status != reading.Saved && (withGraces || status.Plain() != reading.Saved) {
-			b = append(le.AppendUint16(le.AppendUint16(b, uint16(first)), uint16(i-first)), byte(status))
-		}
-	}
-	le.PutUint32(b[start+4:], uint32((len(b)-start-headerSize)/runSize))
-	return b
-}
-
-// Statuses decodes the ack on a batch of n readings, in buffer's memory if that is large enough.
-func (m Message) Statuses(buffer []reading.Status, n int) ([]reading.Status, error) {
-	statuses := slices.Grow(buffer[:0], n)[:n]
-	clear(statuses)
-	done := 0
-	for row := range slices.Chunk(m.rows, runSize) {
-		first, length, status := int(le.Uint16(row)), int(le.Uint16(row[2:])), reading.Status(row[4])
-		if first < done || first+length > n || status.Plain() > reading.Shed {
-			return nil, fmt.Errorf("ack %d does not fit its batch of %d readings", m.Number, n)
-		}
-		for done = first; done < first+length; done++ {
-			statuses[done] = status
-		}
-	}
-	return statuses, nil
 }

@@ -19,8 +19,12 @@ func TestTheBytesAreThoseOfTheDocument(t *testing.T) {
 		t.Errorf("batch is % x, want % x", got, want)
 	}
 	want = []byte("\x07\x00\x00\x00\x01\x00\x00\x00\x01\x00\x02\x00\x01")
-	if got := AppendAck(nil, 7, []reading.Status{reading.Saved, reading.Late, reading.Late, reading.Saved}); !bytes.Equal(got, want) {
+	if got := WithDelayed.Append(nil, 7, []reading.Status{reading.Saved, reading.Late, reading.Late, reading.Saved}); !bytes.Equal(got, want) {
 		t.Errorf("ack is % x, want % x", got, want)
+	}
+	want = []byte("\x07\x00\x00\x00\x04\x00\x00\x00" + "\x00\x00" + "\x1f\x01" + "\x01\x00\x02\x80")
+	if got := WithAges.Append(nil, 7, []reading.Status{reading.Saved, reading.SavedAfter(31), reading.Late, reading.Late, reading.Late, reading.Saved}); !bytes.Equal(got, want) {
+		t.Errorf("ack with ages is % x, want % x", got, want)
 	}
 }
 
@@ -67,14 +71,16 @@ func FuzzABatchEncodesAsItWasRead(f *testing.F) {
 }
 
 func FuzzAnAckKeepsItsStatuses(f *testing.F) {
-	f.Add(AppendAck(nil, 1, []reading.Status{0, 1, 1, 4, 0, 5}), uint8(6))
-	f.Fuzz(func(t *testing.T, b []byte, n uint8) {
-		m, whole, _ := NextAck(b)
+	f.Add(Plain.Append(nil, 1, []reading.Status{0, 1, 1, 4, 0, 5}), uint8(6), uint8(Plain))
+	f.Add(WithAges.Append(nil, 1, []reading.Status{0, 0, 300, 300, 300, 5}), uint8(7), uint8(WithAges))
+	f.Fuzz(func(t *testing.T, b []byte, n, version uint8) {
+		form := AckForm(version % 3)
+		m, whole, _ := form.Next(b)
 		statuses, err := m.Statuses(nil, int(n))
 		if !whole || err != nil {
 			return
 		}
-		m, _, _ = NextAck(AppendAck(nil, m.Number, statuses))
+		m, _, _ = form.Next(form.Append(nil, m.Number, statuses))
 		if again, err := m.Statuses(nil, int(n)); err != nil || !slices.Equal(again, statuses) {
 			t.Fatalf("%v became %v, %v", statuses, again, err)
 		}

@@ -8,22 +8,22 @@ import (
 	"github.com/gridline/gridline/internal/model/schedule"
 )
 
-// GracesHeader is where a station's reply lists the city's graces in milliseconds, as in "500, 5500, 30500".
+// GracesHeader is where a station's reply states the city's grace_ms and, if it has a late_s, the two together, as in "500, 120500".
 // A sender learns from it for how long a reading is worth resending, and needs no right to read the city.
 const GracesHeader = "Gridline-Graces-Ms"
 
 // SetGraces sets the GracesHeader, unless the schedule is the zero one of a station that does not know its city yet.
 func SetGraces(h http.Header, times schedule.Schedule) {
 	var lengths []string
-	for _, g := range times.All() {
-		lengths = append(lengths, strconv.FormatInt(times.GraceMS(g.Delay), 10))
+	for _, length := range times.Lengths() {
+		lengths = append(lengths, strconv.FormatInt(length.Milliseconds(), 10))
 	}
 	if times.First() > 0 {
 		h.Set(GracesHeader, strings.Join(lengths, ", "))
 	}
 }
 
-// Graces returns a schedule with the graces of a GracesHeader, if there is a valid one.
+// Graces returns a schedule with the times of a GracesHeader, if there is a valid one.
 func Graces(h http.Header) (schedule.Schedule, bool) {
 	var lengths []int
 	for text := range strings.SplitSeq(h.Get(GracesHeader), ",") {

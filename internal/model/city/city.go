@@ -57,8 +57,12 @@ type File struct {
 	CellM   float64 `json:"cell_m,omitempty"`   // side of a cell; by default about 50 cells a station
 	GraceMS int     `json:"grace_ms,omitempty"` // from a second's end to its seal
 
-	// LaterGracesMS are further graces, which save readings that miss the first. There are none by default, since they cost cores
-	// and bytes, and an answer's figures can then still grow. Add them when a feed is refused as late (journal/delayed-readings.md).
+	// LateS is for how many seconds after its seal a second's readings are still saved. It can be raised, but not lowered.
+	//
+	// It is 0 in a file without it, as suits roadside radios: answers are then final, and vehicles' ids go sooner.
+	// Set it for any other feed, as "gridline init" does (journal/one-setting.md).
+	LateS int `json:"late_s,omitempty"`
+	// LaterGracesMS sets LateS to its largest value, less the first grace and rounded up.
 	LaterGracesMS []int `json:"later_graces_ms,omitempty"`
 
 	CommitMS       int `json:"commit_ms,omitempty"`        // between a station's commits
@@ -91,7 +95,7 @@ type File struct {
 // Fixed returns the file without the settings that may be changed later.
 func (f File) Fixed() File {
 	f.CentreMbit, f.HistoryHoldS, f.ArchiveDays, f.ArchiveMinCount = 0, 0, 0, 0
-	f.TimeZone = ""
+	f.TimeZone, f.LateS, f.LaterGracesMS = "", 0, nil
 	if f.CommitMS == min(250, f.GraceMS/2) { // Folders of format 1 have this for a file that leaves it out.
 		f.CommitMS = min(500, f.GraceMS)
 	}
@@ -112,6 +116,11 @@ func (f *File) Autonomy() reading.Second { return reading.Second(cmp.Or(f.Autono
 const (
 	// GroupSize is the number of stations that keep each log.
 	GroupSize = 3
+
+	// DefaultGraceMS is the default of grace_ms.
+	DefaultGraceMS = 500
+	// UsualLateS is the late_s that new cities are given. It suits phones, trackers and transit feeds.
+	UsualLateS = 120
 
 	// The defaults of the settings for history.
 	DefaultHistoryBinS, DefaultHistoryDays = 300, 400
@@ -155,6 +164,8 @@ func New(f File) (*City, error) {
 		return nil, fmt.Errorf("later_graces_ms: %w", err)
 	}
 	f.LaterGracesMS = times.LaterMS()
+	times = times.Raised(reading.Second(f.LateS), 0)
+	f.LateS = int(times.Late())
 	c := &City{File: f, Grid: g, Schedule: times, homes: newHomes(&g, f.Stations), index: index}
 	c.rankStations()
 	return c, nil
@@ -208,10 +219,9 @@ func (f *File) applyDefaults(box grid.Box) error {
 		return fmt.Errorf("autonomy_s: %d is not between %d and %d", f.AutonomyS, least, most)
 	}
 	// By default the grace holds two commits, which gives a reading that went to the wrong owner time to reach the right
-	// one. A later grace gives it that time anyway.
-	const defaultGraceMS = 500
-	commitMS := min(500, cmp.Or(f.GraceMS, defaultGraceMS))
-	if len(f.LaterGracesMS) > 0 {
+	// one. A late_s gives it that time anyway.
+	commitMS := min(500, cmp.Or(f.GraceMS, DefaultGraceMS))
+	if f.LateS > 0 || len(f.LaterGracesMS) > 0 {
 		commitMS = 500
 	}
 	for _, s := range []struct {
@@ -219,7 +229,8 @@ func (f *File) applyDefaults(box grid.Box) error {
 		value                 *int
 		fallback, least, most int
 	}{
-		{"grace_ms", &f.GraceMS, defaultGraceMS, 50, schedule.MaxFirstMS},
+		{"grace_ms", &f.GraceMS, DefaultGraceMS, 50, schedule.MaxFirstMS},
+		{"late_s", &f.LateS, 0, 0, int(schedule.MaxDelay)},
 		{"commit_ms", &f.CommitMS, commitMS, 10, 1000},
 		{"retention_s", &f.RetentionS, 3600, 1, 7 * 86400},
 		{"resend_horizon_s", &f.ResendHorizonS, 60 + f.GraceMS/1000, 2 + f.GraceMS/1000, 3600},
@@ -242,7 +253,7 @@ func (f *File) applyDefaults(box grid.Box) error {
 	return nil
 }
 
-// ArchivePiece is how many due seconds a merger writes to one file of the archive. They should fit in its cache of frames.
+// ArchivePiece is how many seconds of arrival a merger writes to one file of the archive. They should fit in its cache of frames.
 func (c *City) ArchivePiece() reading.Second {
 	const manyStations, shortPiece = 64, 60
 	if len(c.Stations) > manyStations {

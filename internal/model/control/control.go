@@ -76,7 +76,7 @@ type Request struct {
 
 	SetTimeZone string `cbor:",omitempty"`
 
-	AddGracesMS []int `cbor:",omitempty"`
+	RaiseLate reading.Second `cbor:",omitempty"`
 
 	Succession  *view.Succession `cbor:",omitempty"` // sets that of the view's cluster
 	SkipKeys    bool             `cbor:",omitempty"` // has later queries get keys that no earlier cluster gave out
@@ -103,7 +103,7 @@ type Request struct {
 func (r *Request) Writes() bool {
 	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || len(r.ReleaseDeleted) > 0 || r.PutNetwork != nil || r.DeleteNetwork != nil ||
 		r.WriteRecord != nil || r.DutyWrite != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Audit != nil ||
-		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.ChangeCoordinators != nil || r.Ban != nil || r.Mask != nil || len(r.AddGracesMS) > 0 || r.Succession != nil || r.SkipKeys || r.MasksAgreed != 0
+		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.ChangeCoordinators != nil || r.Ban != nil || r.Mask != nil || r.RaiseLate > 0 || r.Succession != nil || r.SkipKeys || r.MasksAgreed != 0
 }
 
 // A QueryRef names a query by the id that its user chose and by a key that it has had since it was registered.

@@ -1,14 +1,21 @@
 package schedule
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // Late returns the city's late_s, which is the longest that any second has.
 func (s Schedule) Late() reading.Second { return s.Last().Delay }
+
+// Lengths returns the first grace and, if the city has a late_s, the two together.
+func (s Schedule) Lengths() []time.Duration {
+	return slices.Compact([]time.Duration{s.First(), s.Longest()})
+}
 
 // LateOf returns the greatest age at which a reading of a second is taken. It never falls from one second to the next.
 func (s Schedule) LateOf(second reading.Second) reading.Second {
@@ -45,10 +52,11 @@ func (s Schedule) Raised(late, from reading.Second) Schedule {
 	return s
 }
 
-// WaitOf returns for how many seconds after its seal a window waits, given a query's grace_ms. That is rounded up to the first grace plus whole seconds.
+// WaitOf returns for how many seconds after its seal a window waits, given a query's grace_ms, which is 0 for no wait.
 func (s Schedule) WaitOf(graceMS int64) (reading.Second, error) {
-	if graceMS < s.firstMS || graceMS > s.GraceMS(s.Late()) {
-		return 0, fmt.Errorf("must be from %d to %d, since the city's late_s is %d", s.firstMS, s.GraceMS(s.Late()), s.Late())
+	wait := reading.SecondOf(cmp.Or(graceMS, s.firstMS) - s.firstMS)
+	if graceMS != 0 && (wait < 0 || wait > s.Late() || s.GraceMS(wait) != graceMS) {
+		return 0, fmt.Errorf("%d is not the city's grace_ms of %d plus whole seconds, up to its late_s of %d", graceMS, s.firstMS, s.Late())
 	}
-	return reading.SecondOf(graceMS - s.firstMS + 999), nil
+	return wait, nil
 }

@@ -24,7 +24,7 @@ func TestARaiseHoldsFromItsSecondOn(t *testing.T) {
 
 func TestAQueryWaitsForAnyWholeSecondsUpToLate(t *testing.T) {
 	s := New(500, 60, 3600).Raised(120, 0)
-	for graceMS, want := range map[int64]reading.Second{499: -1, 500: 0, 501: 1, 17_000: 17, 17_500: 17, 120_500: 120, 120_501: -1} {
+	for graceMS, want := range map[int64]reading.Second{0: 0, 499: -1, 500: 0, 17_000: -1, 17_500: 17, 120_500: 120, 121_500: -1} {
 		if got, err := s.WaitOf(graceMS); (err != nil) != (want < 0) || err == nil && got != want {
 			t.Errorf("%d ms: %d s, %v", graceMS, got, err)
 		}

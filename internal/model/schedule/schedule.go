@@ -63,9 +63,6 @@ func (s Schedule) With(gracesMS []int, from reading.Second) (Schedule, error) {
 		}
 		later, previous = append(later, Grace{delay, from}), delay
 	}
-	if len(later) > MaxLater {
-		return s, fmt.Errorf("that makes %d later graces, and the most is %d", len(later), MaxLater)
-	}
 	slices.SortFunc(later, func(a, b Grace) int { return cmp.Compare(a.Delay, b.Delay) })
 	s.later, s.delays = later, nil
 	for _, g := range later {

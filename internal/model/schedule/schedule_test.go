@@ -33,7 +33,6 @@ func TestBadLaterGracesAreRefused(t *testing.T) {
 		"not above grace_ms": {{500}, {0}, {-1}, {21_600_501}},
 		"must ascend":        {{5500, 2500}, {5000, 5500}},
 		"already has":        {{60_000}},
-		"the most is 6":      {{1500, 2500, 3500, 4500, 5500, 6500}},
 	} {
 		for _, list := range lists {
 			if _, err := s.With(list, 0); err == nil || !strings.Contains(err.Error(), problem) {

@@ -22,7 +22,7 @@ type Spec struct {
 	Quantiles []float64
 	Window    int            // seconds
 	Refresh   int            // seconds
-	Delay     reading.Second `cbor:",omitempty"` // how long after their seal its windows wait for later graces
+	Delay     reading.Second `cbor:",omitempty"` // how long after their seal its windows wait for late readings
 	Once      bool           // the first window is the only one, and may lie in the past
 	Epsilon   float64
 	Patience  int64  // milliseconds; see schedule.Schedule.Wait

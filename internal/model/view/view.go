@@ -52,7 +52,7 @@ type Cluster struct {
 	// Replaces says that a node of such a cluster has called. The past then stays unknown, whatever an operator says.
 	Replaces bool `cbor:",omitempty"`
 
-	// AddedGraces are the later graces that the city file does not list, in the order of their addition. None is ever removed.
+	// AddedGraces are the raises of late_s, in order. None is ever removed.
 	AddedGraces []AddedGraces `cbor:",omitempty"`
 
 	Archive     Archive `cbor:",omitzero"`
@@ -112,15 +112,15 @@ func AdmitsSource(all []Source, name, token string) bool {
 	return lease.HasRoom(token, own, len(all))
 }
 
-// AddedGraces are later graces that are added in two commits. After the first, each group takes them up with its next epoch.
+// AddedGraces is a raise of late_s, to the largest of GracesMS. It takes two commits. After the first, each group takes it up with its next epoch.
 // The second sets Everywhere, and only that is promised to users.
 type AddedGraces struct {
 	GracesMS   []int
-	From       reading.Second // no earlier second has them
-	Everywhere reading.Second `cbor:",omitempty"` // every group has them from this second on; 0 while some group lacks them
+	From       reading.Second // no earlier second has it
+	Everywhere reading.Second `cbor:",omitempty"` // every group has it from this second on; 0 while some group lacks it
 }
 
-// GraceNotice is how long after its commit an added grace begins at the soonest. By then every group that is in touch has it.
+// GraceNotice is how long after its commit a raise begins at the soonest. By then every group that is in touch has it.
 const GraceNotice reading.Second = 10
 
 // An Update takes a view from one revision to a later one.

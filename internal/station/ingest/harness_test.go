@@ -57,7 +57,7 @@ func (s *fakeStation) listen(t testing.TB) string {
 }
 
 func statusOf(r reading.Reading) reading.Status {
-	if r.Vehicle <= uint64(reading.Shed) || r.Vehicle == uint64(reading.SavedLater(1)) {
+	if r.Vehicle <= uint64(reading.Shed) || r.Vehicle == uint64(reading.SavedAfter(17)) {
 		return reading.Status(r.Vehicle)
 	}
 	return reading.Saved
@@ -79,8 +79,6 @@ func (s *fakeStation) Refused(_ node.Now, readings int) { s.refused += readings 
 func (s *fakeStation) LiveFrom(node.Now) int64 { return s.liveFrom }
 
 func (s *fakeStation) Schedule() schedule.Schedule { return s.times }
-
-func (s *fakeStation) WritersDelays() []reading.Second { return nil }
 
 func (s *fakeStation) OfferWithProgress(now node.Now, readings []reading.Reading, progress func(int), done func([]reading.Status)) {
 	s.offeredAt = now

@@ -11,7 +11,7 @@ import (
 
 const (
 	// An offer weighs as much as its readings that still wait, and batchWeight more. A reading that has its status
-	// takes only a byte, so settledPerWeight of those count as one.
+	// takes only two bytes, so settledPerWeight of those count as one.
 	batchWeight, settledPerWeight = 16, 16
 	// Offers are shed while all that wait weigh this much.
 	maxWaiting = 1 << 21
@@ -39,8 +39,6 @@ type offer struct {
 	// These are methods, bound once.
 	progress func(int)
 	done     func([]reading.Status)
-
-	writersDelays []reading.Second // when it was completed
 }
 
 var offerPool sync.Pool
@@ -65,7 +63,7 @@ func (o *offer) free() {
 	if o.memory != nil {
 		o.memory.release()
 	}
-	*o = offer{outcome: outcome{statuses: o.statuses[:0]}, progress: o.progress, done: o.done}
+	*o = offer{outcome: outcome{statuses: o.statuses[:0], seconds: o.seconds[:0]}, progress: o.progress, done: o.done}
 	offerPool.Put(o)
 }
 
@@ -73,7 +71,7 @@ func (o *offer) free() {
 func (o *offer) start(now node.Now, readings []reading.Reading, bytes int) {
 	s := o.server
 	if o.conn != nil && o.stream == nil {
-		o.times = s.schedule()
+		o.seconds = appendSeconds(o.seconds, readings)
 	}
 	switch weight := len(readings) + batchWeight; {
 	case len(readings) == 0:
@@ -132,6 +130,7 @@ func (o *offer) complete(statuses []reading.Status) {
 		o.free()
 		return
 	}
-	o.statuses, o.latest, o.writersDelays = append(o.statuses, statuses...), s.schedule(), s.station.WritersDelays()
+	s.noteAges(statuses)
+	o.statuses, o.times = append(o.statuses, statuses...), s.schedule()
 	s.settle(o)
 }

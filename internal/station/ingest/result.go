@@ -24,8 +24,9 @@ type result struct {
 
 // A delayedReading is one of the saved readings that missed its first grace.
 type delayedReading struct {
-	Index   int   `json:"index"`
-	GraceMS int64 `json:"grace_ms"`
+	Index         int   `json:"index"`
+	CountedFromMS int64 `json:"counted_from_ms"`
+	GraceMS       int64 `json:"grace_ms"` // an upper bound on that, from the end of its second
 }
 
 // An unsavedReading is a reading that was not saved.
@@ -40,17 +41,35 @@ type outcome struct {
 	invalid  []invalidReading
 	hints    map[int]string // by index among those offered, for readings whose time seems to be in another unit
 	statuses []reading.Status
-
-	// times is the schedule when the readings were offered, and latest that when the last got its status.
-	times, latest *schedule.Schedule
+	seconds  []reading.Second   // of the readings that were offered
+	times    *schedule.Schedule // when the last got its status
 }
 
-// schedule returns the station's, in a copy that is shared until a grace is added. Only the logic may call it.
+func appendSeconds(seconds []reading.Second, readings []reading.Reading) []reading.Second {
+	for i := range readings {
+		seconds = append(seconds, readings[i].Second())
+	}
+	return seconds
+}
+
+// schedule returns the times that senders are told, in a copy that is shared until they change. Only the logic may call it.
+//
+// A writer may have saved a reading under a late_s of which this station has yet to hear. The longest possible one is then stated, since it is promised as an upper bound.
 func (s *Server) schedule() *schedule.Schedule {
-	if times := s.station.Schedule(); s.times == nil || times.First() != s.times.First() || !slices.Equal(times.Later(), s.times.Later()) {
+	times := s.station.Schedule()
+	if s.greatestAge > times.Late() {
+		times = times.Raised(schedule.MaxDelay, 0)
+	}
+	if s.times == nil || times.First() != s.times.First() || times.Late() != s.times.Late() {
 		s.times = new(times)
 	}
 	return s.times
+}
+
+func (s *Server) noteAges(statuses []reading.Status) {
+	if len(statuses) > 0 {
+		s.greatestAge = max(s.greatestAge, slices.Max(statuses).Age())
+	}
 }
 
 // submit offers readings in batches of the largest size, and waits for their statuses.
@@ -58,14 +77,17 @@ func (s *Server) submit(sent submission) *outcome {
 	readings := sent.readings
 	left, offered, done := len(readings), false, make(chan struct{})
 	unknown := func() []reading.Status { return slices.Repeat([]reading.Status{reading.Unknown}, len(readings)) }
-	p := &outcome{invalid: sent.invalid, hints: timeUnitHints(readings), statuses: unknown(), times: new(schedule.Schedule)}
+	p := &outcome{invalid: sent.invalid, hints: timeUnitHints(readings), statuses: unknown(), seconds: appendSeconds(nil, readings), times: new(schedule.Schedule)}
+	before := p.times
 	s.do(func(now node.Now) {
-		p.times = s.schedule()
+		before = s.schedule()
+		p.times = before
 		for first := 0; first < len(readings); first += batch.MaxReadings {
 			offered = true
 			s.station.OfferWithProgress(now, readings[first:min(first+batch.MaxReadings, len(readings))], nil, func(statuses []reading.Status) {
+				s.noteAges(statuses)
 				if left -= copy(p.statuses[first:], statuses); left == 0 {
-					p.latest = s.schedule()
+					p.times = s.schedule()
 					close(done)
 				}
 			})
@@ -75,7 +97,7 @@ func (s *Server) submit(sent submission) *outcome {
 		select {
 		case <-done:
 		case <-time.After(limits.AckTimeout):
-			return &outcome{invalid: p.invalid, hints: p.hints, statuses: unknown(), times: p.times}
+			return &outcome{invalid: p.invalid, hints: p.hints, statuses: unknown(), times: before}
 		}
 	}
 	return p
@@ -104,8 +126,9 @@ func (p *outcome) result() result {
 		switch status := statuses[0]; status.Plain() {
 		case reading.Saved:
 			out.Saved++
-			if i, delayed := status.LaterGrace(); delayed {
-				out.Delayed = append(out.Delayed, delayedReading{index, p.graceMS(i)})
+			if age := status.Age(); age > 0 {
+				arrival := p.seconds[len(p.statuses)-len(statuses)] + age
+				out.Delayed = append(out.Delayed, delayedReading{index, p.times.CountedFrom(arrival), p.times.Longest().Milliseconds()})
 			}
 		case reading.Invalid:
 			out.Others = append(out.Others, unsavedReading{index, status.String(), outsideDetail})
@@ -115,14 +138,4 @@ func (p *outcome) result() result {
 		statuses = statuses[1:]
 	}
 	return out
-}
-
-// graceMS returns the length of a later grace, given its place in the list. Graces may have been added while the request waited.
-// That can only shorten the grace at any place, so the earlier list gives an upper bound, which is what a sender is promised.
-func (p *outcome) graceMS(i int) int64 {
-	grace := p.latest.Last()
-	if later := p.times.Later(); i < len(later) {
-		grace = later[i]
-	}
-	return p.latest.GraceMS(grace.Delay)
 }

@@ -44,12 +44,10 @@ type Station interface {
 	MayDecode(readings int) bool
 	// Decoded says by how many readings the number that MayDecode was given proved too high. Any goroutine may call it.
 	Decoded(fewer int)
-	// LiveFrom returns the oldest time, in Unix milliseconds, of a reading that can still be saved, in any grace.
+	// LiveFrom returns the oldest time, in Unix milliseconds, of a reading that can still be saved.
 	LiveFrom(now node.Now) int64
-	// Schedule returns the city's graces, or the zero Schedule while they are not known.
+	// Schedule returns the city's times, or the zero Schedule while they are not known.
 	Schedule() schedule.Schedule
-	// WritersDelays returns the delays of the later graces as the groups' writers have stated them. They may know of more.
-	WritersDelays() []reading.Second
 }
 
 // A Server takes readings from senders and offers them to a station.
@@ -75,7 +73,8 @@ type Server struct {
 
 	// Only the station's logic uses these.
 	times       *schedule.Schedule
-	staleFreeAt time.Duration // when freeStaleBytes a second will have paid for all that was shed at no charge
+	greatestAge reading.Second // of the readings that were acknowledged
+	staleFreeAt time.Duration  // when freeStaleBytes a second will have paid for all that was shed at no charge
 }
 
 // New returns a server that reaches the station's logic through do.

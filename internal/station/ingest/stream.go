@@ -10,7 +10,6 @@ import (
 
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -25,22 +24,21 @@ const (
 type stream struct {
 	conn
 	nextBatch func([]byte) (batch.Message, bool, error)
-	appendAck func([]byte, uint32, []reading.Status) []byte
+	ackForm   batch.AckForm
 	window    atomic.Int64 // the weight of its offers, which the logic lessens
 
-	namesGraces bool
-	graces      []schedule.Grace // the later ones that its header listed
-	outdated    bool             // it has ended because those are too few
+	late     reading.Second // as its header stated it
+	outdated bool           // it has ended because that is too short
 }
 
-var protocols = []string{batch.Protocol, batch.SecondProtocol, batch.FirstProtocol}
+var protocols = []string{batch.Protocol, batch.ThirdProtocol, batch.SecondProtocol, batch.FirstProtocol}
 
 // switchingProtocols returns the reply with which a stream begins.
 func (st *stream) switchingProtocols(protocol string) []byte {
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}}
 	st.server.do(func(node.Now) {
 		times := st.server.schedule()
-		st.graces = times.Later()
+		st.late = times.Late()
 		batch.SetGraces(header, *times)
 	})
 	reply := bytes.NewBufferString("HTTP/1.1 101 Switching Protocols\r\n")
@@ -59,13 +57,15 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusServiceUnavailable, "the station has as many streams as it allows: use another station")
 		return
 	}
-	st := &stream{nextBatch: batch.NextBatch, appendAck: batch.AppendAck}
+	st := &stream{nextBatch: batch.NextBatch, ackForm: batch.Plain}
 	st.server, st.protocol, st.principal = s, st, access.PrincipalOf(r.Context())
-	if protocol == batch.FirstProtocol {
+	switch protocol {
+	case batch.FirstProtocol:
 		st.nextBatch = batch.NextFirstBatch
-	}
-	if st.namesGraces = protocol == batch.Protocol; !st.namesGraces {
-		st.appendAck = batch.AppendAckWithoutGraces
+	case batch.ThirdProtocol:
+		st.ackForm = batch.WithDelayed
+	case batch.Protocol:
+		st.ackForm = batch.WithAges
 	}
 	if st.takeOver(w, r, protocol) != nil {
 		s.open.Add(-1)
@@ -119,36 +119,18 @@ func (st *stream) take(b []byte, h *harvest) []byte {
 func (st *stream) settle(o *offer) {
 	if !st.closed {
 		st.endIfOutdated(o)
-		st.countAsWriters(o.statuses, o.writersDelays)
-		st.replies = st.appendAck(st.replies, o.number, o.statuses)
+		st.replies = st.ackForm.Append(st.replies, o.number, o.statuses)
 	}
 	st.window.Add(-int64(o.inWindow))
 	o.free()
 }
 
-// endIfOutdated ends the stream rather than give a code that its header's list of graces does not explain, because the city has gained one.
-// Those readings are unknown, and get their codes on the sender's next stream.
+// endIfOutdated ends a stream of the third version rather than call a reading delayed that is later than its header allows, because late_s has been raised.
+// Such readings are unknown, and get their codes on the sender's next stream.
 func (st *stream) endIfOutdated(o *offer) {
-	if !st.namesGraces || o.latest == nil || len(o.latest.Later()) == len(st.graces) {
-		return
-	}
-	present := o.latest.Later()
-	for i, status := range o.statuses {
-		if grace, later := status.LaterGrace(); later && (grace >= len(st.graces) || st.graces[grace].Delay != present[grace].Delay) {
+	for i := 0; st.ackForm == batch.WithDelayed && i < len(o.statuses); i++ {
+		if o.statuses[i].Age() > st.late {
 			o.statuses[i], st.ended, st.outdated = reading.Unknown, true, true
-		}
-	}
-}
-
-// countAsWriters makes codes count the graces too that have been added while the station was out of touch with the coordinators.
-// A code only grows by that, so it is an upper bound in the header's list as well as in the city's.
-func (st *stream) countAsWriters(statuses []reading.Status, known []reading.Second) {
-	if len(known) <= len(st.graces) {
-		return
-	}
-	for i, status := range statuses {
-		if grace, later := status.LaterGrace(); later && grace < len(st.graces) {
-			statuses[i] = reading.SavedLater(max(grace, slices.Index(known, st.graces[grace].Delay)))
 		}
 	}
 }

@@ -247,7 +247,7 @@ func TestCompleteBatchesAreAcknowledgedHoweverAStreamEnds(t *testing.T) {
 	first := batch.Append(nil, 7, slices.Repeat([]reading.Reading{good}, 300))
 	for name, tail := range map[string][]byte{"cleanly": nil, "cut short": first[:20], "malformed": bytes.Repeat([]byte{0xff}, 8)} {
 		s := newStation()
-		if got := exchange(t, s.listen(t), batch.Protocol, slices.Concat(first, tail)); !bytes.Equal(got, batch.AppendAck(nil, 7, nil)) {
+		if got := exchange(t, s.listen(t), batch.Protocol, slices.Concat(first, tail)); !bytes.Equal(got, batch.WithAges.Append(nil, 7, nil)) {
 			t.Errorf("%s: got % x", name, got)
 		}
 	}
@@ -256,7 +256,7 @@ func TestCompleteBatchesAreAcknowledgedHoweverAStreamEnds(t *testing.T) {
 func TestTheFirstVersionOfTheStreamIsStillTaken(t *testing.T) {
 	b := batch.Append(nil, 7, []reading.Reading{good})
 	b = b[:len(b)-3]
-	want := slices.Repeat(batch.AppendAck(nil, 7, nil), 2)
+	want := slices.Repeat(batch.WithAges.Append(nil, 7, nil), 2)
 	if got := exchange(t, newStation().listen(t), "gridline-readings/1", slices.Repeat(b, 2)); !bytes.Equal(got, want) {
 		t.Errorf("got % x", got)
 	}

@@ -20,8 +20,8 @@ import (
 	"github.com/gridline/gridline/internal/model/schedule"
 )
 
-// A graceTest sends late readings to a cluster, and checks its answers against their acks.
-type graceTest struct {
+// A lateTest sends late readings to a cluster, and checks its answers against their acks.
+type lateTest struct {
 	*harness.Cluster
 	t        *testing.T
 	sender   *client.Sender
@@ -30,12 +30,13 @@ type graceTest struct {
 	unsaved  atomic.Int64
 }
 
-func startGraceTest(t *testing.T, laterGracesMS ...int) *graceTest {
-	long.Only(t, "it waits for later graces to end")
+func startLateTest(t *testing.T, lateS int) *lateTest {
+	long.Only(t, "it waits for late_s to pass")
 	t.Parallel()
 	file := harness.SmallCity()
-	file.LaterGracesMS, file.HistoryBinS = laterGracesMS, 5
-	g := &graceTest{Cluster: harness.StartWith(t, file, cluster.Config{MQTT: true}), t: t}
+	file.LateS, file.HistoryBinS = lateS, 5
+	g := &lateTest{Cluster: harness.StartWith(t, file, cluster.Config{MQTT: true}), t: t}
+	g.Times = audit.TimesOf(file.GraceMS, lateS)
 	var err error
 	g.sender, err = client.NewSender(g.Target.URLs, client.SendOptions{Token: g.ClientOptions().Token, ReportGrace: true})
 	check(t, err)
@@ -44,21 +45,21 @@ func startGraceTest(t *testing.T, laterGracesMS ...int) *graceTest {
 	return g
 }
 
-func (g *graceTest) wholeCity() api.Geometry {
+func (g *lateTest) wholeCity() api.Geometry {
 	box := g.Target.City.BBox
 	return api.Box(box[0], box[1], box[2], box[3])
 }
 
-func (g *graceTest) watchCity(id string, graceMS int) {
+func (g *lateTest) watchCity(id string, graceMS int) {
 	g.Register(g.t, g.Gateways, id, api.Query{
 		Area: g.wholeCity(), Quantiles: []float64{0.5, 0.85}, WindowS: 30, RefreshS: 1, Epsilon: 0.01, GraceMS: graceMS, PatienceS: new(harness.Timeout.Seconds()),
 	})
 }
 
-func (g *graceTest) run(command string) string { return string(g.Command(command).MustSucceed(g.t)) }
+func (g *lateTest) run(command string) string { return string(g.Command(command).MustSucceed(g.t)) }
 
 // newReadings makes readings of new vehicles, with each of some ages, and records that they are about to be sent.
-func (g *graceTest) newReadings(each int, ages ...time.Duration) (readings []client.Reading) {
+func (g *lateTest) newReadings(each int, ages ...time.Duration) (readings []client.Reading) {
 	box, now := g.Target.City.BBox, time.Now()
 	for _, age := range slices.Repeat(ages, each) {
 		r, _ := client.NewReading(fmt.Sprint(g.vehicles.Add(1)), now.Add(-age), box[0]+(box[2]-box[0])*rand.Float64(), box[1]+(box[3]-box[1])*rand.Float64(), 4*rand.Float64())
@@ -69,19 +70,12 @@ func (g *graceTest) newReadings(each int, ages ...time.Duration) (readings []cli
 }
 
 // submit sends readings with the Go client.
-func (g *graceTest) submit(readings []client.Reading) {
+func (g *lateTest) submit(readings []client.Reading) {
 	g.sending.Add(1)
 	g.sender.Submit(readings, func(statuses []client.ReadingStatus) {
 		defer g.sending.Done()
-		graces := g.sender.Graces()
 		for i, status := range statuses {
-			if later, ok := status.LaterGrace(); !ok {
-				g.Ack(readings[i], status)
-			} else if later+1 < len(graces) {
-				g.SavedIn(readings[i], graces[later+1].Milliseconds())
-			} else { // The sender has yet to hear of that grace.
-				g.SavedIn(readings[i], audit.Never)
-			}
+			g.AckAt(readings[i], status, time.Now().UnixMilli())
 			if status.Plain() != client.Saved {
 				g.unsaved.Add(1)
 			}
@@ -90,7 +84,7 @@ func (g *graceTest) submit(readings []client.Reading) {
 }
 
 // drive submits readings ten times a second until stop is called, which waits for their acks.
-func (g *graceTest) drive(each int, ages ...time.Duration) (stop func()) {
+func (g *lateTest) drive(each int, ages ...time.Duration) (stop func()) {
 	var stopped atomic.Bool
 	g.sending.Go(func() {
 		for tick := time.Tick(100 * time.Millisecond); !stopped.Load() && g.t.Context().Err() == nil; <-tick {
@@ -101,12 +95,7 @@ func (g *graceTest) drive(each int, ages ...time.Duration) (stop func()) {
 }
 
 // checkAnswers checks every query's answers up to the first that is enough.
-func (g *graceTest) checkAnswers(afterMS int64, enough func(api.Answer) bool) {
-	graces, err := g.Gateways.AllGraces(g.t.Context())
-	check(g.t, err)
-	for _, grace := range graces {
-		g.Graces = append(g.Graces, audit.Grace{MS: int64(grace.GraceMS), FromMS: cmp.Or(grace.PartlyFromMS, grace.FromMS)})
-	}
+func (g *lateTest) checkAnswers(afterMS int64, enough func(api.Answer) bool) {
 	g.Listen(g.t, g.Gateways, afterMS, func(a api.Answer) bool { g.MustBeComplete(a); return enough(a) })
 	result := g.Check(g.t.Context())
 	g.t.Logf("%d readings, %d resent; %d answers checked, %d undecided", g.vehicles.Load(), g.sender.Resent(), result.Checked, result.Undecided)
@@ -116,7 +105,7 @@ func (g *graceTest) checkAnswers(afterMS int64, enough func(api.Answer) bool) {
 }
 
 // awaitCount waits until a question about the last ten minutes counts so many readings. It must never count more.
-func (g *graceTest) awaitCount(want uint64) {
+func (g *lateTest) awaitCount(want uint64) {
 	g.t.Helper()
 	var last api.Answer
 	defer func() { g.t.Logf("of %d readings, the last question was %s with %d", want, last.Status, last.Count) }()
@@ -130,14 +119,14 @@ func (g *graceTest) awaitCount(want uint64) {
 }
 
 // awaitAge waits until the cluster is so old, since no reading from before it can be saved.
-func (g *graceTest) awaitAge(age time.Duration) {
+func (g *lateTest) awaitAge(age time.Duration) {
 	place, err := g.Gateways.City(g.t.Context())
 	check(g.t, err)
 	time.Sleep(time.Until(time.UnixMilli(place.FirstMS).Add(age)))
 }
 
 func TestStoppingEverythingForAMinuteLosesNoReadingOfASenderThatResends(t *testing.T) {
-	g := startGraceTest(t, 5500, 120_500)
+	g := startLateTest(t, 119)
 	g.awaitAge(4 * time.Second)
 	stop := g.drive(100, 0, 3*time.Second)
 	buses := startAgency(g, 3*time.Second)
@@ -166,7 +155,7 @@ func TestStoppingEverythingForAMinuteLosesNoReadingOfASenderThatResends(t *testi
 }
 
 func TestABacklogDrainsAtFourTimesThePaceBesideLiveReadings(t *testing.T) {
-	g := startGraceTest(t, 5500, 45_500)
+	g := startLateTest(t, 44)
 	g.watchCity("patient", 5500)
 	stop := g.drive(200, 0)
 	g.awaitAge(25 * time.Second)
@@ -186,35 +175,38 @@ func TestABacklogDrainsAtFourTimesThePaceBesideLiveReadings(t *testing.T) {
 	g.checkAnswers(1, func(a api.Answer) bool { return a.CutoffMS >= now })
 }
 
-func TestGracesAreAddedUnderLoad(t *testing.T) {
-	g := startGraceTest(t)
+func TestLateSIsRaisedUnderLoad(t *testing.T) {
+	g := startLateTest(t, 0)
 	g.awaitAge(9 * time.Second)
 	stop := g.drive(50, 0, 4*time.Second, 8*time.Second)
-	mustRefuse(t, "query add patient --grace 15s --dir "+g.Dir(), "gridline graces add 15s")
+	mustRefuse(t, "query add patient --grace 15s --dir "+g.Dir(), "gridline late raise 14s")
 	var added api.Graces
-	for _, graces := range []string{"15s", "15.5s", "5s 15s"} { // The last goes between two others.
-		time.Sleep(2 * time.Second)
+	var raised api.Late
+	g.Command("late raise --json 5s").LastLine(t, &raised)
+	for _, graces := range []string{"15s", "15.5s", "5s 15s", "3s"} { // Only the first changes anything.
+		time.Sleep(time.Second)
 		g.Command("graces add --json "+graces).LastLine(t, &added)
 	}
-	if status := g.run("status"); len(added.Graces) != 3 || !strings.Contains(status, "Graces: 1.5s, 5.5s, 15.5s.") {
-		t.Fatalf("the graces are %+v, and the status says:\n%s", added, status)
+	if status := g.run("status"); raised.LateS != 5 || len(added.Graces) != 2 || !strings.Contains(status, "Readings may be 14s late.") {
+		t.Fatalf("it was raised to %+v and %+v, and the status says:\n%s", raised, added, status)
 	}
+	g.Times.Raises = []audit.Raise{{LateS: 5, FromMS: cmp.Or(raised.PartlyFromMS, raised.FromMS)}, {LateS: 14, FromMS: cmp.Or(added.Graces[1].PartlyFromMS, added.Graces[1].FromMS)}}
 	g.watchCity("patient", 15_500)
 	from := time.UnixMilli(added.Graces[1].FromMS)
 	time.Sleep(time.Until(from.Add(9 * time.Second)))
 	stop()
 	g.unsaved.Store(0)
 	g.submit(g.newReadings(100, time.Since(from), 4*time.Second))
-	if g.sending.Wait(); g.unsaved.Load() > 0 || len(g.sender.Graces()) != 3 {
+	if g.sending.Wait(); g.unsaved.Load() > 0 || g.sender.Graces()[1] != 15_500*time.Millisecond {
 		t.Errorf("%d readings were not saved, and the sender knows the graces %v", g.unsaved.Load(), g.sender.Graces())
 	}
 	now := time.Now().UnixMilli()
 	g.checkAnswers(1, func(a api.Answer) bool { return a.EndMS >= now })
 }
 
-func TestALateSourceIsToldAGraceThatFits(t *testing.T) {
+func TestALateSourceIsToldALateSThatFits(t *testing.T) {
 	for age, want := range map[time.Duration]string{
-		400 * time.Millisecond: "", 2 * time.Second: "add 5s)", 28 * time.Second: "add 2m)", 31 * time.Minute: "add 1h)", 5 * time.Hour: "add 6h)", 68 * time.Hour: "",
+		400 * time.Millisecond: "", 2 * time.Second: "raise 2m)", 100 * time.Second: "raise 10m)", 31 * time.Minute: "raise 1h)", 5 * time.Hour: "raise 6h)", 68 * time.Hour: "",
 	} {
 		var l schedule.Lateness
 		l.Note(client.Saved, time.Hour.Milliseconds())

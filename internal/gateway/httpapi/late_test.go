@@ -29,11 +29,11 @@ func waitingQuery(graceMS int) api.Query {
 	return api.Query{Area: api.Box(0, 0, 1, 1), Quantiles: []float64{0.5}, WindowS: 60, RefreshS: 1, GraceMS: graceMS}
 }
 
-func TestAQuerysGraceIsOneOfTheCitys(t *testing.T) {
+func TestAQueryWaitsForWholeSecondsUpToLateS(t *testing.T) {
 	r := newHarness(t, 1)
 	r.addGrace(30_500)
-	for _, ms := range []int{100, 5500, 30_000} {
-		if _, err := r.client(0).PutQuery(t.Context(), "q", waitingQuery(ms)); err == nil || !strings.Contains(err.Error(), "grace_ms") || !strings.Contains(err.Error(), "[500 30500]") {
+	for _, ms := range []int{100, 31_500, 30_000} {
+		if _, err := r.client(0).PutQuery(t.Context(), "q", waitingQuery(ms)); err == nil || !strings.Contains(err.Error(), "grace_ms") || !strings.Contains(err.Error(), "late_s of 30") {
 			t.Errorf("%d: %v", ms, err)
 		}
 	}
@@ -42,7 +42,7 @@ func TestAQuerysGraceIsOneOfTheCitys(t *testing.T) {
 			t.Errorf("%d: %v", ms, err)
 		}
 	}
-	if _, err := r.client(0).PutQuery(t.Context(), "q", waitingQuery(30_500)); client.StatusOf(err) != http.StatusConflict {
+	if _, err := r.client(0).PutQuery(t.Context(), "q", waitingQuery(17_500)); client.StatusOf(err) != http.StatusConflict {
 		t.Errorf("the same query with another grace: %v", err)
 	}
 }
@@ -74,14 +74,14 @@ func TestAQuestionTakesARecentCutoff(t *testing.T) {
 		await(func() bool { return r.asked().Once })
 		r.send(r.ok(r.asked().ID, -900, 1234))
 	}()
-	// The window is older than retention_s, which counts from the last grace.
+	// The window is older than retention_s, which counts from the end of late_s.
 	a, err := r.client(0).Ask(t.Context(), api.Question{Area: api.Box(0, 0, 1, 1), Quantiles: []float64{0.5}, WindowS: 60, EndMS: (testStart - 900).Millis()})
 	if err != nil || a.CutoffMS != testStart.Millis()+500 {
 		t.Errorf("got %+v, %v", a, err)
 	}
 }
 
-func TestAGatewayThatIsBehindTakesAGraceThatWasJustAdded(t *testing.T) {
+func TestAGatewayThatIsBehindTakesAWaitThatWasJustAllowed(t *testing.T) {
 	r := newHarness(t, 1)
 	r.mu.Lock()
 	cluster, gateways := r.view.Cluster, r.gateways

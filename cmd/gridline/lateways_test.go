@@ -22,6 +22,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // An agency serves a GTFS-realtime feed, in which each poll finds ten new reports, to a bridge.
@@ -30,7 +31,7 @@ type agency struct {
 	bridge *harness.Program
 }
 
-func startAgency(g *graceTest, behind time.Duration) *agency {
+func startAgency(g *lateTest, behind time.Duration) *agency {
 	a, at := new(agency), g.Target.City.Stations[1]
 	lon, lat := float32(at.Lon), float32(at.Lat)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -40,7 +41,7 @@ func startAgency(g *graceTest, behind time.Duration) *agency {
 			id := fmt.Sprint(g.vehicles.Add(1))
 			r, _ := client.NewReading(id, taken, float64(lon), float64(lat), 3)
 			g.Sending(r, now.UnixMilli())
-			g.SavedIn(r, g.Target.City.Schedule.Longest().Milliseconds())
+			g.SavedBy(r, now.Add(g.Target.City.Schedule.Longest()).UnixMilli()) // Only the bridge knows when.
 			feed.Entity = append(feed.Entity, &realtime.FeedEntity{Vehicle: &realtime.VehiclePosition{
 				Vehicle: &realtime.VehicleDescriptor{Id: &id}, Timestamp: new(uint64(taken.Unix())),
 				Position: &realtime.Position{Longitude: &lon, Latitude: &lat, Speed: new(float32(3))},
@@ -68,21 +69,27 @@ func jsonOf(readings []client.Reading) string {
 	return `{"readings":[` + strings.Join(objects, ",") + `]}`
 }
 
-// post sends readings as JSON, and returns their numbers by status or later grace.
-func (g *graceTest) post(station int, readings []client.Reading) map[string]int {
+// post sends readings as JSON, and returns their numbers by status, with the delayed ones apart.
+func (g *lateTest) post(station int, readings []client.Reading) map[string]int {
 	var reply struct {
 		Others, Delayed []struct {
-			Index   int
-			Status  string
-			GraceMS int64 `json:"grace_ms"`
+			Index         int
+			Status        string
+			GraceMS       int64 `json:"grace_ms"`
+			CountedFromMS int64 `json:"counted_from_ms"`
 		}
 	}
 	_, text := request(g.t, http.DefaultClient, "POST", g.Target.URLs[station]+"/v1/readings", g.ClientOptions().Token, jsonOf(readings))
 	check(g.t, json.Unmarshal(text, &reply))
 	counts, named := map[string]int{}, map[int]bool{}
 	for _, r := range reply.Delayed {
-		g.SavedIn(readings[r.Index], r.GraceMS)
-		counts[fmt.Sprint(r.GraceMS)]++
+		sent := readings[r.Index]
+		afterSeal := r.CountedFromMS - g.Target.City.Schedule.SealTime(sent.Second())
+		if afterSeal%1000 != 0 || r.CountedFromMS > (sent.Second()+1).Millis()+r.GraceMS {
+			g.t.Errorf("a reading of %d is acknowledged as %+v", sent.Time, r)
+		}
+		g.AckAt(sent, reading.SavedAfter(reading.SecondOf(afterSeal)), time.Now().UnixMilli())
+		counts["delayed"]++
 		named[r.Index] = true
 	}
 	for _, r := range reply.Others {
@@ -100,19 +107,19 @@ func (g *graceTest) post(station int, readings []client.Reading) map[string]int 
 	return counts
 }
 
-func (g *graceTest) publish(readings []client.Reading) {
+func (g *lateTest) publish(readings []client.Reading) {
 	host, port, _ := net.SplitHostPort(g.Node("station-2").MQTT)
 	said, err := exec.Command("mosquitto_pub", "-h", host, "-p", port, "-u", "fleet", "-P", g.ClientOptions().Token, "-V", "5", "-q", "1", "-t", "gridline/readings", "-m", jsonOf(readings)).CombinedOutput()
 	if err != nil || len(said) > 0 {
 		g.t.Fatalf("mosquitto_pub: %v, %s", err, said)
 	}
 	for _, r := range readings {
-		g.SavedIn(r, g.Target.City.Schedule.Longest().Milliseconds())
+		g.SavedBy(r, time.Now().UnixMilli())
 	}
 }
 
 func TestLateReadingsCountOnceThroughEveryWayInAndOut(t *testing.T) {
-	g := startGraceTest(t, 6500, 25_500)
+	g := startLateTest(t, 24)
 	g.watchCity("patient", 25_500)
 	g.run("query add slow --window 10m --grace 25s")
 	g.run("alert add jam --query slow -p 50 --below 20 --hold 1s")
@@ -121,14 +128,14 @@ func TestLateReadingsCountOnceThroughEveryWayInAndOut(t *testing.T) {
 
 	ages := []time.Duration{0, 3 * time.Second, 9 * time.Second}
 	posted := g.newReadings(20, ages...)
-	if counts := g.post(0, append(posted, g.newReadings(5, 28*time.Second)...)); counts["late"] != 5 || counts["25500"] < 20 || counts["6500"]+counts["25500"] < 40 {
+	if counts := g.post(0, append(posted, g.newReadings(5, 28*time.Second)...)); counts["late"] != 5 || counts["delayed"] < 40 {
 		t.Errorf("the statuses are %v", counts)
 	}
 	buses := startAgency(g, 10*time.Second)
 	g.submit(g.newReadings(20, ages...))
-	g.publish(g.newReadings(60, ages[2])) // Its ack names no grace, so these can be in only one.
+	g.publish(g.newReadings(60, ages[2]))
 	time.Sleep(4 * time.Second)
-	g.post(3, posted) // Copies come in other graces, and by other ways.
+	g.post(3, posted) // Copies come at other ages, and by other ways.
 	g.publish(posted)
 	g.submit(posted)
 	g.sending.Wait()
@@ -176,19 +183,19 @@ func TestLateReadingsCountOnceThroughEveryWayInAndOut(t *testing.T) {
 }
 
 func TestALateLoadIsToldTheCommandThatSavesIt(t *testing.T) {
-	g := startGraceTest(t)
+	g := startLateTest(t, 0)
 	const command = "load --rate 500 --seconds 4 --late 8s"
-	advised := matches(`gridline (graces add \w+)`, g.run(command))
-	if !slices.Equal(advised, []string{"graces add 30s"}) {
+	advised := matches(`gridline (late raise \w+)`, g.run(command))
+	if !slices.Equal(advised, []string{"late raise 2m"}) {
 		t.Fatalf("it advises %q", advised)
 	}
-	var added api.Graces
+	var added api.Late
 	g.Command(advised[0]+" --json").LastLine(t, &added)
-	time.Sleep(time.Until(time.UnixMilli(added.Graces[1].FromMS)))
+	time.Sleep(time.Until(time.UnixMilli(added.FromMS)))
 	before, err := g.Gateways.Ask(t.Context(), api.Question{Area: g.wholeCity(), Quantiles: []float64{0.5}, WindowS: 600, PatienceS: new(harness.Timeout.Seconds())})
 	check(t, err)
 	var sent loadSummary
-	if g.Command(command+" --json").LastLine(t, &sent); sent.Saved != sent.Readings || sent.Delayed[30_500] == 0 {
+	if g.Command(command+" --json").LastLine(t, &sent); sent.Saved != sent.Readings || sent.Delayed[121_500] == 0 {
 		t.Errorf("the load says %+v", sent)
 	}
 	g.awaitCount(before.Count + sent.Saved)

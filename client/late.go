@@ -1,0 +1,35 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/gridline/gridline/api"
+)
+
+// Late returns how late a reading may be.
+func (c *Client) Late(ctx context.Context) (late api.Late, err error) {
+	err = c.call(ctx, http.MethodGet, "/v1/late", nil, &late)
+	return late, err
+}
+
+// RaiseLate gives a running cluster a late_s, unless it has one that is as long, and returns what it then has. It can never be lowered.
+// If some group is slow to take it up, FromMS is 0 until [Client.Late] states it.
+func (c *Client) RaiseLate(ctx context.Context, seconds int) (late api.Late, err error) {
+	err = c.call(ctx, http.MethodPost, "/v1/late", api.NewLate{LateS: seconds}, &late)
+	return late, err
+}
+
+// Graces returns the city's grace and, if it has a late_s, the two together.
+func (c *Client) Graces(ctx context.Context) ([]api.Grace, error) {
+	var all api.Graces
+	err := c.call(ctx, http.MethodGet, "/v1/graces", nil, &all)
+	return all.Graces, err
+}
+
+// AddGraces is [Client.RaiseLate] for the largest of some lengths, which count from a second's end.
+func (c *Client) AddGraces(ctx context.Context, gracesMS ...int) ([]api.Grace, error) {
+	var all api.Graces
+	err := c.call(ctx, http.MethodPost, "/v1/graces", api.NewGraces{GracesMS: gracesMS}, &all)
+	return all.Graces, err
+}
