@@ -265,7 +265,7 @@ func TestTheFirstVersionOfTheStreamIsStillTaken(t *testing.T) {
 func TestAPlainGetIsToldHowToAskForAStream(t *testing.T) {
 	w := httptest.NewRecorder()
 	newStation().mux.ServeHTTP(w, httptest.NewRequest(http.MethodGet, batch.Path, nil))
-	if w.Code != http.StatusUpgradeRequired || w.Header().Get("Upgrade") != "gridline-readings/3, gridline-readings/2, gridline-readings/1" {
+	if w.Code != http.StatusUpgradeRequired || w.Header().Get("Upgrade") != "gridline-readings/4, gridline-readings/3, gridline-readings/2, gridline-readings/1" {
 		t.Errorf("%d %v", w.Code, w.Header())
 	}
 }
