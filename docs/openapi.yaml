@@ -138,7 +138,7 @@ components:
             - string
             - "null"
         since_ms:
-          description: "When pending, firing or without data: the end of the first window that was so, plus any wait for a later grace."
+          description: "When pending, firing or without data: the end of the first window that was so, plus its query's wait for late readings."
           format: int64
           type:
             - integer
@@ -219,7 +219,7 @@ components:
             - number
             - "null"
         cutoff_ms:
-          description: "When ok, empty or withheld: it counts each saved reading of its area and window whose grace had ended by this time, and no other."
+          description: "When ok, empty or withheld: it counts each saved reading of its area and window whose counted_from_ms is at most this, and no other."
           format: int64
           type:
             - integer
@@ -251,7 +251,7 @@ components:
             - number
             - "null"
         final:
-          description: "When ok, empty or withheld: no later grace can add to it. That is always so in a city with one grace."
+          description: "When ok, empty or withheld: no late reading can add to it, since its cut-off is late_s past its seal."
           type:
             - boolean
             - "null"
@@ -882,8 +882,12 @@ components:
         history_days:
           format: int64
           type: integer
+        late_s:
+          description: How many seconds late a reading may be.
+          format: int64
+          type: integer
         later_graces_ms:
-          description: Further graces, for readings that miss the first. Absent if there are none.
+          description: "One value: grace_ms and late_s together. Absent if late_s is 0."
           items:
             format: int64
             type: integer
@@ -914,6 +918,7 @@ components:
         - first_ms
         - cell_m
         - grace_ms
+        - late_s
         - commit_ms
         - retention_s
         - resend_horizon_s
@@ -944,13 +949,6 @@ components:
     ClusterReport:
       additionalProperties: false
       properties:
-        adding_graces:
-          description: As adding in /v1/graces.
-          items:
-            $ref: "#/components/schemas/Grace"
-          type:
-            - array
-            - "null"
         cluster:
           type: string
         coordinators:
@@ -977,6 +975,9 @@ components:
           type:
             - array
             - "null"
+        late_s:
+          format: int64
+          type: integer
         layouts:
           items:
             $ref: "#/components/schemas/LayoutStatus"
@@ -1028,6 +1029,7 @@ components:
         - time_ms
         - first_ms
         - queries
+        - late_s
         - nodes
         - groups
         - layouts
@@ -1466,7 +1468,7 @@ components:
           minimum: 0
           type: integer
         grace_ms:
-          description: One of the city's graces, by default the first. Each window is answered so long after its end, which is its cut-off.
+          description: The city's grace_ms, which is the default, plus any whole seconds up to its late_s. Each window is answered so long after its end, which is its cut-off.
           format: int64
           minimum: 1
           type:
@@ -1539,6 +1541,12 @@ components:
           maxLength: 300
           pattern: ^[^\x00-\x1f\x7f-\x9f]*$
           patternDescription: free of control characters
+          type:
+            - string
+            - "null"
+        network:
+          description: "In place of area: the name of a road network. The query then has an answer for each of its segments."
+          maxLength: 200
           type:
             - string
             - "null"
@@ -1615,7 +1623,6 @@ components:
         - first_generation
         - digest
         - cost
-        - area
         - quantiles
         - window_s
         - refresh_s
@@ -1945,7 +1952,7 @@ components:
       additionalProperties: false
       properties:
         from_ms:
-          description: The start of the second from which every reading has it. Absent while some group has yet to take up an added grace.
+          description: As in /v1/late.
           format: int64
           type:
             - integer
@@ -1954,7 +1961,7 @@ components:
           format: int64
           type: integer
         partly_from_ms:
-          description: Present if a fault has held up some groups. The others have it from this second on.
+          description: As in /v1/late.
           format: int64
           type:
             - integer
@@ -1965,15 +1972,8 @@ components:
     Graces:
       additionalProperties: false
       properties:
-        adding:
-          description: Those that some group has yet to take up, but for the city's last.
-          items:
-            $ref: "#/components/schemas/Grace"
-          type:
-            - array
-            - "null"
         graces:
-          description: The list in which an acknowledgement's code counts.
+          description: The city's grace_ms and, if it has a late_s, the two together.
           items:
             $ref: "#/components/schemas/Grace"
           type:
@@ -2329,6 +2329,28 @@ components:
       required:
         - id
         - progress
+      type: object
+    Late:
+      additionalProperties: false
+      properties:
+        from_ms:
+          description: The start of the second from which every reading has it. Absent while some group has yet to take up a raise.
+          format: int64
+          type:
+            - integer
+            - "null"
+        late_s:
+          description: For how many seconds after its seal a second's readings are still saved.
+          format: int64
+          type: integer
+        partly_from_ms:
+          description: Present if a fault has held up some groups. The others have it from this second on.
+          format: int64
+          type:
+            - integer
+            - "null"
+      required:
+        - late_s
       type: object
     LatestAnswers:
       additionalProperties: false
@@ -2829,7 +2851,7 @@ components:
       additionalProperties: false
       properties:
         graces_ms:
-          description: Each is rounded up to the city's grace_ms plus whole seconds. One that the city has is left as it is.
+          description: The largest, less the city's grace_ms and rounded up to whole seconds, is the new late_s.
           items:
             format: int64
             type: integer
@@ -2838,6 +2860,18 @@ components:
           type: array
       required:
         - graces_ms
+      type: object
+    NewLate:
+      additionalProperties: false
+      properties:
+        late_s:
+          description: One that is no longer than the city's changes nothing.
+          format: int64
+          maximum: 21600
+          minimum: 0
+          type: integer
+      required:
+        - late_s
       type: object
     NodeStatus:
       additionalProperties: false
@@ -3080,7 +3114,7 @@ components:
           minimum: 0
           type: number
         grace_ms:
-          description: One of the city's graces, by default the first. Each window is answered so long after its end, which is its cut-off.
+          description: The city's grace_ms, which is the default, plus any whole seconds up to its late_s. Each window is answered so long after its end, which is its cut-off.
           format: int64
           minimum: 1
           type:
@@ -3149,6 +3183,12 @@ components:
           type:
             - string
             - "null"
+        network:
+          description: "In place of area: the name of a road network. The query then has an answer for each of its segments."
+          maxLength: 200
+          type:
+            - string
+            - "null"
         patience_s:
           description: How long after a window's end missing data is waited for. By default 5.
           format: double
@@ -3201,7 +3241,6 @@ components:
           minimum: 1
           type: integer
       required:
-        - area
         - quantiles
         - window_s
         - refresh_s
@@ -3282,7 +3321,7 @@ components:
           minimum: 0
           type: number
         grace_ms:
-          description: One of the city's graces, by default the first. Each window is answered so long after its end, which is its cut-off.
+          description: The city's grace_ms, which is the default, plus any whole seconds up to its late_s. Each window is answered so long after its end, which is its cut-off.
           format: int64
           minimum: 1
           type:
@@ -3353,6 +3392,12 @@ components:
           type:
             - string
             - "null"
+        network:
+          description: "In place of area: the name of a road network. The query then has an answer for each of its segments."
+          maxLength: 200
+          type:
+            - string
+            - "null"
         patience_s:
           description: How long after a window's end missing data is waited for. By default 5.
           format: double
@@ -3406,7 +3451,6 @@ components:
           type: integer
       required:
         - id
-        - area
         - quantiles
         - window_s
         - refresh_s
@@ -3651,7 +3695,7 @@ components:
           format: int64
           type: integer
         late:
-          description: Those that a grace could have saved.
+          description: Those that a longer late_s could have saved.
           format: int64
           type: integer
         late_age_ms:
@@ -3659,7 +3703,7 @@ components:
           format: int64
           type: integer
         misdated:
-          description: Those that were early, or older than any grace can be.
+          description: Those that were early, or older than any late_s can be.
           format: int64
           type: integer
         received:
@@ -3754,7 +3798,7 @@ components:
           minimum: 0
           type: integer
         grace_ms:
-          description: One of the city's graces, by default the first. Each window is answered so long after its end, which is its cut-off.
+          description: The city's grace_ms, which is the default, plus any whole seconds up to its late_s. Each window is answered so long after its end, which is its cut-off.
           format: int64
           minimum: 1
           type:
@@ -3830,6 +3874,12 @@ components:
           type:
             - string
             - "null"
+        network:
+          description: "In place of area: the name of a road network. The query then has an answer for each of its segments."
+          maxLength: 200
+          type:
+            - string
+            - "null"
         owner:
           description: The name of the token that made it, unless that is the root token.
           type:
@@ -3902,7 +3952,6 @@ components:
         - first_generation
         - digest
         - cost
-        - area
         - quantiles
         - window_s
         - refresh_s
@@ -4145,7 +4194,7 @@ components:
         geometry:
           $ref: "#/components/schemas/StreetLine"
         id:
-          description: The ids of the queries that "gridline query add-streets" makes for it begin with this.
+          description: The ids of its segments in a network begin with this.
           type: string
         properties:
           $ref: "#/components/schemas/StreetProperties"
@@ -4229,6 +4278,14 @@ components:
         one_way:
           type:
             - boolean
+            - "null"
+        osm_way_ids:
+          description: The ways of OpenStreetMap that it is part of, in the order of its line.
+          items:
+            format: int64
+            type: integer
+          type:
+            - array
             - "null"
         to:
           description: The name of the street that it meets at or near its end.
@@ -5768,9 +5825,8 @@ paths:
       security:
         - token:
             - read
-      summary: List the city's graces
+      summary: Get grace_ms and late_s as lengths
     post:
-      description: They hold from a second shortly after the reply, which states it as from_ms, and can never be removed. If some group takes over 6 s to take them up, the reply comes without from_ms, and the list has it later. The same request again is harmless.
       operationId: add-graces
       requestBody:
         content:
@@ -5809,12 +5865,6 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Request Timeout
-        "409":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Conflict
         "413":
           content:
             application/problem+json:
@@ -5854,7 +5904,7 @@ paths:
       security:
         - token:
             - administer
-      summary: Add later graces to the running cluster
+      summary: Raise late_s to the largest of some lengths
   /v1/groups/{group}/mask:
     delete:
       operationId: unmask
@@ -7147,6 +7197,130 @@ paths:
         - token:
             - manage
       summary: Read fingerprints of imported readings
+  /v1/late:
+    get:
+      operationId: get-late
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Late"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Get how late a reading may be
+    post:
+      description: It holds from a second shortly after the reply, which states it as from_ms, and can never be lowered. If some group takes over 6 s to take it up, the reply comes without from_ms, and GET has it later. The same request again is harmless.
+      operationId: raise-late
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewLate"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Late"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Raise late_s in the running cluster
   /v1/latest:
     get:
       description: The queries are those that GET /v1/queries lists for the same parameters. One that has no answer yet is left out, except from GeoJSON.
