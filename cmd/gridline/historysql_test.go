@@ -61,7 +61,7 @@ func TestTheManualsSQLCountsEachReadingOfTheArchiveOnce(t *testing.T) {
 	dir := t.TempDir()
 	a := archive.Archive{Store: store.Folder(filepath.Join(dir, "gridline-data/history")), Cluster: "CLUSTER", City: must(city.New(traffic.NewCity(4, 1)))}
 	write := func(from reading.Second, suffix string, delay uint16, count int) {
-		rows := slices.Repeat(past.Rows{{Due: uint16(from), Delay: delay}}, count)
+		rows := slices.Repeat(past.Rows{{Arrival: uint16(from), Age: delay}}, count)
 		check(t, a.Write(t.Context(), &past.Block{Extent: past.Extent{From: from, To: from + 300}, Cells: []past.Cell{{Rows: rows}}}))
 		name := fmt.Sprintf("s%d-%d_h0", from, from+300)
 		check(t, store.Copy(t.Context(), a.Store, "CLUSTER/_archive/recent/"+name+".parquet", "CLUSTER/_archive/day=1970-01-01/station-0/"+name+suffix+".parquet", 0))

@@ -42,7 +42,12 @@ func BinnerOf(c *city.City, queries []*view.Query, compiled []*pane.Query) *Binn
 }
 
 // Tally returns an empty tally, which is to be given the blocks of all the Homes.
-func (b *Binner) Tally() *pane.Tally[Row] { return pane.NewTally(b.Survey, b.RowOf) }
+func (b *Binner) Tally() *pane.Tally[Row] { return pane.NewTally(b.Survey, b.Binning()) }
+
+// Binning gives each reading its row.
+func (b *Binner) Binning() pane.Binning[Row] {
+	return pane.Binning[Row]{Of: b.RowOf, SameUntil: func(arrival reading.Second) reading.Second { return arrival/b.length*b.length + b.length }}
+}
 
 // RowOf returns the row of the readings of one second that arrived in another. It selects them all.
 func (b *Binner) RowOf(second, arrival reading.Second) (_ Row, selected bool) {

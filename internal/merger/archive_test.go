@@ -56,7 +56,7 @@ func (w historyHarness) archived(to reading.Second) (counts []int, lacking []rea
 		gaps, err = l.Read(w.t.Context(), archive.Want{Extent: past.Extent{Home: home, From: origin, To: origin + to}}, func(b *past.Block) {
 			for _, c := range b.Cells {
 				for _, r := range c.Rows {
-					counts[r.Due]++
+					counts[r.Arrival]++
 				}
 			}
 			for _, n := range b.Notes {

@@ -36,7 +36,7 @@ const (
 // A saved reading is one of a world's.
 type saved struct {
 	reading.Reading
-	due reading.Second
+	arrival reading.Second
 }
 
 // A world is a cluster's past. The archive has the first six hours of it, and the mergers the rest.
@@ -44,7 +44,7 @@ type world struct {
 	*Source
 	t       *testing.T
 	files   *memfiles.Store
-	saved   []saved // in order of due second
+	saved   []saved // in order of second of arrival
 	notes   []past.Note
 	offline bool // no merger replies
 }
@@ -57,12 +57,12 @@ func newWorld(t *testing.T, laterMS ...int) *world {
 	var v view.View
 	w.must(v.Apply(&view.Update{Cluster: &view.Cluster{ID: "c", City: file, First: monday, Archive: view.Archive{Days: 30, Before: monday + 6*past.Hour}}}))
 	w.Source = SourceOf(&v, w.files, slog.New(slog.DiscardHandler), (v.Cluster.Archive.Before + 2*bin + 5).Millis(), w)
-	random, graces := rand.New(rand.NewPCG(1, 2)), v.City.Schedule.All()
-	for due := monday; due < w.Open; due += reading.Second(random.IntN(3)) {
-		if second := due - graces[random.IntN(len(graces))].Delay; second >= monday {
+	random := rand.New(rand.NewPCG(1, 2))
+	for arrival := monday; arrival < w.Open; arrival += reading.Second(random.IntN(3)) {
+		if second := arrival - w.drawAge(random); second >= monday {
 			x := random.Int32N(200_001) >> random.IntN(3) // The west is the busier.
 			attributes := reading.AttributesOf(reading.Heading(random.IntN(361)), reading.Class(random.IntN(3)))
-			w.saved = append(w.saved, saved{reading.Reading{Time: second.Millis(), Position: grid.Point{X: x, Y: random.Int32N(100_001)}, Speed: reading.Speed(random.IntN(3000)), Attributes: attributes}, due})
+			w.saved = append(w.saved, saved{reading.Reading{Time: second.Millis(), Position: grid.Point{X: x, Y: random.Int32N(100_001)}, Speed: reading.Speed(random.IntN(3000)), Attributes: attributes}, arrival})
 		}
 	}
 	for from := monday; from < v.Cluster.Archive.Before; from += bin {
@@ -72,6 +72,13 @@ func newWorld(t *testing.T, laterMS ...int) *world {
 	}
 	w.must(w.Archive.Compact(t.Context(), monday+4*past.Hour))
 	return w
+}
+
+// drawAge returns 0, the greatest age, a small one or any.
+func (w *world) drawAge(random *rand.Rand) reading.Second {
+	late := w.Archive.City.Schedule.Late()
+	drawn := reading.Second(random.Int64N(int64(late) + 1))
+	return [...]reading.Second{0, late, drawn % 8, drawn}[random.IntN(4)]
 }
 
 func (w *world) must(err error) {
@@ -88,9 +95,9 @@ func (w *world) write(home city.StationID, from reading.Second) {
 func (w *world) block(e past.Extent) *past.Block {
 	c, rows := w.Archive.City, map[grid.Cell]past.Rows{}
 	for _, r := range w.saved {
-		if e.From <= r.due && r.due < e.To {
+		if e.From <= r.arrival && r.arrival < e.To {
 			if cell, x, y := c.Grid.Locate(r.Position); c.Shard(cell) == e.Home {
-				rows[cell] = append(rows[cell], past.Row{X: x, Y: y, Speed: r.Speed, Attributes: r.Attributes, Due: uint16(r.due % past.Hour), Delay: uint16(r.due - r.Second())})
+				rows[cell] = append(rows[cell], past.Row{X: x, Y: y, Speed: r.Speed, Attributes: r.Attributes, Arrival: uint16(r.arrival % past.Hour), Age: uint16(r.arrival - r.Second())})
 			}
 		}
 	}
@@ -153,7 +160,7 @@ func (w *world) check(q *view.Query, p Period, step int, a *answer.Answer, cutof
 		if own, selected := p.StepOf(r.Second()); !selected || own != step {
 			continue
 		}
-		if w.Archive.City.Schedule.SealTime(r.due) <= cutoffMS || r.Second() < w.Cluster.First {
+		if w.Archive.City.Schedule.SealTime(r.arrival) <= cutoffMS || r.Second() < w.Cluster.First {
 			switch {
 			case !q.Classes.Has(class):
 				unjudged.Class++
@@ -163,7 +170,7 @@ func (w *world) check(q *view.Query, p Period, step int, a *answer.Answer, cutof
 				speeds = append(speeds, r.Speed)
 			}
 		} else if !a.MayGrow {
-			w.t.Fatalf("step %d is final before all its readings are due", step)
+			w.t.Fatalf("step %d is final before all its readings have arrived", step)
 		}
 	}
 	slices.Sort(speeds)
@@ -283,11 +290,11 @@ func TestACompactionDuringAQuestionChangesNothing(t *testing.T) {
 	}
 }
 
-func TestAnAdoptedArchiveCountsTheGracesOfItsOwnCluster(t *testing.T) {
+func TestAnAdoptedArchiveCountsTheDelayedReadingsOfItsOwnCluster(t *testing.T) {
 	w := newWorld(t, 3_700_500)
 	w.Cluster.First, w.Archive.City.Schedule = w.Cluster.Archive.Before, schedule.New(500, 60, 3600)
 	w.checkAll(wide, w.period(0, 4*past.Hour, api.HistoryRequest{Hours: "1-2"}))
-	end := w.Cluster.First - 3700 // The later grace of the seconds from here on was never archived.
+	end := w.Cluster.First - 3700 // The last readings of the seconds from here on were never archived.
 	w.checkAll(wide, Window{end - 3600, end})
 	if a := w.ask(Question{Query: wide, Period: Window{end - 9, end + 1}}); a[0].Complete() || a[0].Covered != 0.95 {
 		t.Errorf("%+v", a)
@@ -433,9 +440,9 @@ func TestABusyCellInsideAnAreaCountsTheSameFromItsSpeedsAlone(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	const from = 4 * past.Hour
 	for range 40_000 {
-		due := monday + from + reading.Second(random.Int64N(int64(4*bin)))
-		r := reading.Reading{Time: (due - reading.Second(5*random.IntN(2))).Millis(), Position: grid.Point{X: 1000, Y: 1000}, Speed: reading.Speed(random.IntN(4) * random.IntN(300))}
-		w.saved = append(w.saved, saved{r, due})
+		arrival := monday + from + reading.Second(random.Int64N(int64(4*bin)))
+		r := reading.Reading{Time: (arrival - reading.Second(5*random.IntN(2))).Millis(), Position: grid.Point{X: 1000, Y: 1000}, Speed: reading.Speed(random.IntN(4) * random.IntN(300))}
+		w.saved = append(w.saved, saved{r, arrival})
 	}
 	for i := range reading.Second(4) {
 		w.write(0, monday+from+i*bin)

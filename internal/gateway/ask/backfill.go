@@ -127,7 +127,7 @@ func (b *Backfiller) moveOn(q *view.Query, from, end, to reading.Second) (moved 
 	return b.passed.merge(progress{q.HistoryKey(): to}) || moved
 }
 
-// done returns the due second before which a query needs nothing more.
+// done returns the second of arrival before which a query needs nothing more.
 func (b *Backfiller) done(q *view.Query) reading.Second {
 	return max(q.BackfillFrom, b.oldest, b.progress[q.HistoryKey()])
 }
@@ -139,12 +139,12 @@ func (b *Backfiller) next(s *Source, q *view.Query) reading.Second {
 	return b.done(q)
 }
 
-// ready returns the end of the due seconds in which a query has rows that can be made now.
-// Its old bins get additions until the longest grace has passed.
+// ready returns the end of the seconds of arrival in which a query has rows that can be made now.
+// Its old bins get additions until late_s has passed.
 func (s *Source) ready(q *view.Query) reading.Second {
 	c := s.Archive.City
 	bin := reading.Second(c.HistoryBinS)
-	return min(q.FirstBin(bin)+c.Schedule.Last().Delay+bin-1, s.Open-1) / bin * bin
+	return min(q.FirstBin(bin)+c.Schedule.Late()+bin-1, s.Open-1) / bin * bin
 }
 
 func (b *Backfiller) due(s *Source, queries []*view.Query) []*view.Query {
@@ -163,7 +163,7 @@ func (b *Backfiller) nextRound(s *Source, due []*view.Query) (queries []*view.Qu
 	return slices.DeleteFunc(due, func(q *view.Query) bool { return b.next(s, q) < from || b.next(s, q) >= to }), from, to
 }
 
-// bins returns the queries' complete rows that were due in some whole bins. A query ends with the first of those bins in which it lacks something which may yet come.
+// bins returns the queries' complete rows that arrived in some whole bins. A query ends with the first of those bins in which it lacks something which may yet come.
 func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to reading.Second) (bins []history.Bin, ends progress, err error) {
 	s.Masks = nil // History applies them when it is read.
 	binner, length := history.NewBinner(s.Archive.City, queries), reading.Second(s.Archive.City.HistoryBinS)
@@ -172,7 +172,7 @@ func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to readi
 	err = s.again(func() error {
 		all = binner.Tally()
 		return scan(ctx, s, &selection[history.Row]{
-			survey: binner.Survey, from: from, to: to, batch: to - from, binOf: binner.RowOf,
+			survey: binner.Survey, from: from, to: to, batch: to - from, binning: binner.Binning(),
 			selectsAny: func(_, _ reading.Second) bool { return true },
 			take:       func(_ city.StationID, t *pane.Tally[history.Row]) { all.Merge(t) },
 			passed:     func(reading.Second) {},

@@ -46,7 +46,7 @@ func TestBusyCellsAreCountedExactlyForAnyAreaFilterAndPeriod(t *testing.T) {
 			for _, c := range b.Cells {
 				for i := range c.Rows {
 					if isLate(c.Rows[i].Speed) {
-						c.Rows[i].Delay = uint16(delay)
+						c.Rows[i].Age = uint16(delay)
 					}
 				}
 			}

@@ -10,16 +10,16 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// importedSeconds have all their readings in their first grace, so their later graces do not count.
+// importedSeconds have all their readings as punctual ones, so their delayed readings do not count.
 type importedSeconds []past.Extent
 
 func (seconds importedSeconds) has(s reading.Second) bool {
 	return past.Has(seconds, s)
 }
 
-// importedAround returns those that may have a grace which counts in an extent.
+// importedAround returns those whose delayed readings may arrive in an extent.
 func (s *Source) importedAround(ctx context.Context, l *archive.Listing, e past.Extent) (importedSeconds, error) {
-	return l.Imported(ctx, e.Home, max(0, e.From-s.Archive.City.Schedule.Last().Delay), e.To)
+	return l.Imported(ctx, e.Home, max(0, e.From-s.Archive.City.Schedule.Late()), e.To)
 }
 
 // importedBins collects the bins of imported seconds. It is safe for concurrent use.
@@ -28,7 +28,7 @@ type importedBins struct {
 	starts sync.Map
 }
 
-// add leaves out a bin in which an overlap that 0.9.0 copied begins or ends, since the rest of that has its later graces.
+// add leaves out a bin in which an overlap that 0.9.0 copied begins or ends, since the rest of that has its delayed readings.
 func (b *importedBins) add(seconds importedSeconds) {
 	for _, e := range seconds {
 		for start := (e.From + b.length - 1) / b.length * b.length; start+b.length <= e.To; start += b.length {

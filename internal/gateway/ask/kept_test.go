@@ -16,8 +16,8 @@ func TestMergersAreAskedForAllThatTheStationsKeep(t *testing.T) {
 	w.checkAll(wide, Window{w.Open - 2*past.Hour, w.Open - past.Hour})
 }
 
-func TestAPartialAnswerLeavesOutABinOnceAndWhollyThoughItWasDueInTwoHours(t *testing.T) {
-	const from = 5*past.Hour - 2*bin // The grace of the second bin from here ends in the next two hours, and the last of those is not archived.
+func TestAPartialAnswerLeavesOutABinOnceAndWhollyThoughItArrivedInTwoHours(t *testing.T) {
+	const from = 5*past.Hour - 2*bin // The second bin from here gets readings in the next two hours, and the last of those is not archived.
 	for name, spoil := range map[string]func(*world){
 		"all its hours lack something": func(w *world) {
 			for home := range city.StationID(3) {

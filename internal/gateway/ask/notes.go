@@ -11,7 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// progress says before which due second work is done: the backfill of a query by its first key, and Mend by 0.
+// progress says before which second of arrival work is done: the backfill of a query by its first key, and Mend by 0.
 // Notes of it in the store only save work that would do no harm if it were repeated.
 type progress map[uint64]reading.Second
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
@@ -58,16 +59,16 @@ func (s *Source) Answer(ctx context.Context, q Question, progress func(float64))
 	a := &answering{Source: s, Question: q, times: c.Schedule, bin: reading.Second(c.HistoryBinS), survey: pane.NewSurvey(c, []*pane.Query{compiled})}
 	a.from, _ = q.Period.Span(0)
 	_, a.to = q.Period.Span(q.Period.Steps() - 1)
-	a.dueEnd = max(min(a.to, s.Open), s.Open-1) // The later frames of the newest seal may still be on their way.
+	a.arrivalEnd = max(min(a.to, s.Open), s.Open-1) // The frames of the newest seal may still be on their way.
 	sel := &selection[part]{
-		survey: a.survey, from: a.from, to: a.lastDue(a.to), binOf: a.partOf, selectsAny: a.selectsAny, take: a.take,
+		survey: a.survey, from: a.from, to: a.lastArrival(a.to), binning: pane.Binning[part]{Of: a.partOf, SameUntil: a.sameUntil}, selectsAny: a.selectsAny, take: a.take,
 		batch: openSteps * (a.to - a.from) / reading.Second(q.Period.Steps()),
 	}
 	done := 0.0
-	sel.passed = func(due reading.Second) {
-		a.answerBefore(due)
-		maps.DeleteFunc(a.counted, func(b stationBin, _ bool) bool { return a.lastDue(b.start+a.bin) <= due })
-		done = max(done, min(1, float64(due-sel.from)/float64(sel.to-sel.from)))
+	sel.passed = func(arrival reading.Second) {
+		a.answerBefore(arrival)
+		maps.DeleteFunc(a.counted, func(b stationBin, _ bool) bool { return a.lastArrival(b.start+a.bin) <= arrival })
+		done = max(done, min(1, float64(arrival-sel.from)/float64(sel.to-sel.from)))
 		progress(done)
 	}
 	for a.spoilt = (map[stationBin][]city.StationID{}); ; {
@@ -94,12 +95,12 @@ type answering struct {
 	times         schedule.Schedule
 	survey        *pane.Survey
 	from, to, bin reading.Second
-	dueEnd        reading.Second // the readings that count were due before it
+	arrivalEnd    reading.Second // the delayed readings that count arrived before it
 
 	sums    []pane.Sum // by step
 	answers []Answer   // of the first steps
 
-	// With later graces, a partial question gets a bin in several parts, by the hours in which they were due. Keeping those apart
+	// With late_s, a partial question gets a bin in several parts, by the hours in which they arrived. Keeping those apart
 	// would take much memory. So it begins again if it has counted a part of a bin, and another turns out to lack something.
 	counted map[stationBin]bool             // of the bins that may get more parts; false if one has been left out
 	spoilt  map[stationBin][]city.StationID // which stations those bins lack
@@ -116,19 +117,26 @@ type part struct {
 	bin  reading.Second
 }
 
-// lastDue returns the end of the due seconds that are needed for the seconds before some end.
-func (a *answering) lastDue(end reading.Second) reading.Second {
-	return max(end, min(end+a.times.Last().Delay, a.dueEnd))
+// lastArrival returns the end of the seconds of arrival that are needed for the seconds before some end.
+func (a *answering) lastArrival(end reading.Second) reading.Second {
+	return max(end, min(end+a.times.Late(), a.arrivalEnd))
 }
 
-func (a *answering) partOf(second, due reading.Second) (p part, selected bool) {
-	if second < a.from || second >= a.to || due >= a.dueEnd && due != second {
+func (a *answering) partOf(second, arrival reading.Second) (p part, selected bool) {
+	if second < a.from || second >= a.to || arrival >= a.arrivalEnd && arrival != second {
 		return p, false
 	}
 	if p.step, selected = a.Period.StepOf(second); a.Partial {
 		p.bin = second / a.bin * a.bin
 	}
 	return p, selected
+}
+
+func (a *answering) sameUntil(arrival reading.Second) reading.Second {
+	if arrival < a.arrivalEnd {
+		return a.arrivalEnd
+	}
+	return past.HourOf(arrival) + past.Hour
 }
 
 func (a *answering) selectsAny(from, to reading.Second) bool {
@@ -168,10 +176,10 @@ func (a *answering) wholeOrNothing(b stationBin, sum pane.Sum) pane.Sum {
 	return pane.Sum{Missing: float64(a.bin) * a.survey.Share(0, b.home), Stations: lacking}
 }
 
-// answerBefore answers the steps to which nothing is added from a due second on.
-func (a *answering) answerBefore(due reading.Second) {
+// answerBefore answers the steps to which nothing is added from a second of arrival on.
+func (a *answering) answerBefore(arrival reading.Second) {
 	for step := len(a.answers); step < len(a.sums); step++ {
-		if _, end := a.Period.Span(step); a.lastDue(end) > due {
+		if _, end := a.Period.Span(step); a.lastArrival(end) > arrival {
 			return
 		}
 		a.answers, a.sums[step] = append(a.answers, a.answer(step, a.sums[step])), pane.Sum{}
@@ -182,7 +190,7 @@ func (a *answering) answer(step int, sum pane.Sum) (r Answer) {
 	_, r.End = a.Period.Span(step)
 	whole := float64(a.Period.Seconds(step))
 	if !sum.Complete() {
-		if covered := 1 - sum.Missing/whole; !a.Partial || covered < rounding {
+		if covered := 1 - sum.Lacking()/whole; !a.Partial || covered < rounding {
 			r.Status, r.Covered, r.Missing = answer.Incomplete, min(max(0, math.Round(covered/rounding)/(1/rounding)), 1-rounding), sum.Stations
 			return r
 		}
@@ -196,7 +204,7 @@ func (a *answering) answer(step int, sum pane.Sum) (r Answer) {
 	sum.Facts.Describe(&r.Answer, whole, window.Totals().Count)
 	r.SilentShare = answer.CeilShare(sum.SilentTime, whole)
 	r.Observed = answer.Observed(answer.Unobserved(r.Observed))
-	dueEnd := a.times.RecentEnd(r.End, a.times.Cutoff(a.dueEnd, 0))
-	r.CutoffMS, r.MayGrow = a.times.Cutoff(dueEnd, 0), !a.times.Final(r.End, dueEnd-r.End)
+	arrivalEnd := a.times.RecentEnd(r.End, a.times.Cutoff(a.arrivalEnd, 0))
+	r.CutoffMS, r.MayGrow = a.times.Cutoff(arrivalEnd, 0), !a.times.Final(r.End, arrivalEnd-r.End)
 	return r
 }

@@ -1,6 +1,6 @@
 // Package ask answers questions about any past period, and makes the history of queries from before they existed, or where it has holes.
 //
-// All read one Source. It has each due second from the archive or, if that is too new, from a merger, which has it from
+// All read one Source. It has each second of arrival from the archive or, if that is too new, from a merger, which has it from
 // its cache or the stations. What none of them has is missing, and makes an answer incomplete.
 // All of the work is done at the gateway, on a part of its cores, so no live answer waits for it.
 package ask
@@ -11,7 +11,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -35,15 +34,15 @@ type Source struct {
 	Archive *archive.Archive
 	Cluster view.Cluster
 	Masks   map[city.StationID]view.Masks
-	Open    reading.Second // the oldest due second that is not sealed
+	Open    reading.Second // the oldest second of arrival that is not sealed
 	Mergers Mergers
 	// Patience is for how long readings that are out of the mergers' reach are asked for again.
 	Patience time.Duration
 	// Memory is the bytes that making bins may take, or 0 for no limit.
 	Memory int
 
-	// An earlier cluster's archive may have graces that this cluster does not know. Its readings count as if they had come on time.
-	earlierGraces bool
+	// An earlier cluster's archive may have delayed readings that this cluster's late_s does not allow for. They count as if they had come on time.
+	earlierLate bool
 	// A window across the cluster's start takes all time before that as empty, like a live one, unless the archive has some of it.
 	// Otherwise that goes only for the rest of the cluster's first bin.
 	emptyBefore bool
@@ -90,29 +89,29 @@ func (s *Source) SealsSoon(end reading.Second) bool {
 // A selection is what a scan counts.
 type selection[B comparable] struct {
 	survey   *pane.Survey
-	from, to reading.Second // due seconds
-	binOf    func(second, due reading.Second) (B, bool)
-	// selectsAny reports whether binOf may select any second from one up to another.
+	from, to reading.Second // seconds of arrival
+	binning  pane.Binning[B]
+	// selectsAny reports whether the binning may select any second from one up to another.
 	selectsAny func(from, to reading.Second) bool
-	batch      reading.Second // so many due seconds at most are counted between two calls of passed
+	batch      reading.Second // so many seconds of arrival at most are counted between two calls of passed
 
 	take   func(city.StationID, *pane.Tally[B]) // is given each home's part of each hour, one at a time
-	passed func(due reading.Second)             // all before it has been taken
+	passed func(arrival reading.Second)         // all before it has been taken
 
 	imported func(importedSeconds) // if set, is told of them, by several goroutines at once
 }
 
 var (
-	errEarlierGraces = errors.New("the archive has readings of an earlier cluster's later graces")
-	errEarlierPast   = errors.New("the archive has readings from before the cluster")
+	errEarlierLate = errors.New("the archive has an earlier cluster's delayed readings")
+	errEarlierPast = errors.New("the archive has readings from before the cluster")
 )
 
 // again calls f, which scans, once more whenever it has shown that the time before the cluster must be read in another way.
 func (s *Source) again(f func() error) error {
 	for {
 		switch err := f(); {
-		case errors.Is(err, errEarlierGraces):
-			s.earlierGraces = true
+		case errors.Is(err, errEarlierLate):
+			s.earlierLate = true
 		case errors.Is(err, errEarlierPast):
 			s.emptyBefore = false
 		default:
@@ -132,7 +131,7 @@ func scan[B comparable](ctx context.Context, s *Source, sel *selection[B]) error
 		reads.SetLimit(readsOfScan)
 		listing := sync.OnceValues(func() (*archive.Listing, error) { return s.list(ctx) })
 		for hour := from; hour < from+batch; hour += past.Hour {
-			first, end := sel.duesIn(s, hour)
+			first, end := sel.arrivalsIn(s, hour)
 			for i := 0; i < len(homes) && first < end; i++ {
 				want := archive.Want{Extent: past.Extent{Home: homes[i], From: first, To: end}, Cells: sel.survey.Cells(homes[i])}
 				reads.Go(func() error {
@@ -156,13 +155,11 @@ func scan[B comparable](ctx context.Context, s *Source, sel *selection[B]) error
 	return nil
 }
 
-// duesIn returns the span of an hour in which anything that is selected was due. It is empty if nothing was.
-func (sel *selection[B]) duesIn(s *Source, hour reading.Second) (from, to reading.Second) {
+// arrivalsIn returns the span of an hour in which anything that is selected may have arrived. It is empty if nothing can have.
+func (sel *selection[B]) arrivalsIn(s *Source, hour reading.Second) (from, to reading.Second) {
 	from, to = max(hour, sel.from), min(hour+past.Hour, sel.to)
-	for _, g := range s.Archive.City.Schedule.All() {
-		if from < to && sel.selectsAny(from-g.Delay, to-g.Delay) {
-			return from, to
-		}
+	if from < to && sel.selectsAny(s.Archive.City.Schedule.OldestTaken(from), to) {
+		return from, to
 	}
 	return 0, 0
 }
@@ -172,20 +169,21 @@ func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*
 	const mostTries = 4
 	own := want.Extent
 	var imported importedSeconds
-	binOf := func(second, due reading.Second) (none B, _ bool) {
-		if due != second && imported.has(second) {
+	binning := sel.binning
+	binning.Of = func(second, arrival reading.Second) (none B, _ bool) {
+		if arrival != second && imported.has(second) {
 			return none, false
 		}
 		if second < s.Cluster.First {
-			due = second
+			arrival = second
 		}
-		if due < own.From || due >= own.To {
+		if arrival < own.From || arrival >= own.To {
 			return none, false
 		}
-		return sel.binOf(second, due)
+		return sel.binning.Of(second, arrival)
 	}
 	end := own.To
-	if s.earlierGraces {
+	if s.earlierLate {
 		end = max(end, min(end+schedule.MaxDelay, s.Cluster.First))
 	}
 	l, err := listing()
@@ -195,9 +193,9 @@ func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*
 		} else if sel.imported != nil {
 			sel.imported(imported)
 		}
-		tally := pane.NewTally(sel.survey, binOf)
+		tally := pane.NewTally(sel.survey, binning)
 		if tally.TakesColumns(want.Home) {
-			want.Needs, want.AllTimes = tally.Needs, s.earlierGraces
+			want.Needs, want.AllTimes = tally.Needs, s.earlierLate
 		}
 		var earlier earlierFiles
 		for want.From = own.From; want.From < end && err == nil; want.From = want.To {
@@ -238,9 +236,7 @@ func (s *Source) onlyInBins(e past.Extent) *past.Block {
 	b := &past.Block{Extent: e}
 	for _, span := range s.Cluster.BinsAlone() {
 		for _, n := range past.Throughout(e, s.Archive.City.Schedule, past.Missing) {
-			if n.From, n.To = max(n.From, span.From+n.Delay), min(n.To, span.Through+1+n.Delay); n.From < n.To {
-				b.Notes = append(b.Notes, n)
-			}
+			b.Notes = n.AppendAbout(b.Notes, span)
 		}
 	}
 	return b
@@ -249,13 +245,13 @@ func (s *Source) onlyInBins(e past.Extent) *past.Block {
 // read gives add each second of a want once, and what the masks take from it.
 func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want, bounds past.Bounds, add func(*past.Block)) error {
 	times := s.Archive.City.Schedule
-	var unknownGraces error
+	var unknownLate error
 	take := func(b *past.Block) {
 		for _, g := range b.Later {
-			if earlier := g.From < s.Cluster.First; earlier && b.From < s.Cluster.First && !s.earlierGraces {
-				unknownGraces = errEarlierGraces
-			} else if !earlier && b.From >= s.Cluster.First && !slices.Contains(times.Later(), g) {
-				unknownGraces = errors.New("the city has just been given a further grace")
+			if earlier := g.From < s.Cluster.First; earlier && b.From < s.Cluster.First && !s.earlierLate {
+				unknownLate = errEarlierLate
+			} else if !earlier && b.From >= s.Cluster.First && times.LateOf(g.From) < g.Delay {
+				unknownLate = errors.New("the city's late_s has just been raised")
 			}
 		}
 		add(b)
@@ -263,7 +259,9 @@ func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want
 			add(past.Masked(b.Extent, b.Notes, s.Masks))
 		}
 	}
-	add(past.Masked(want.Extent, past.Throughout(want.Extent, times, past.Lent), s.Masks))
+	if len(s.Masks) > 0 {
+		add(past.Masked(want.Extent, past.Throughout(want.Extent, times, past.Lent), s.Masks))
+	}
 	earlier := false
 	gaps, err := l.Read(ctx, want, func(b *past.Block) { earlier = earlier || b.From < s.Cluster.First; take(b) })
 	if earlier && s.emptyBefore {
@@ -272,7 +270,7 @@ func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want
 	for _, gap := range gaps {
 		s.fill(ctx, gap, want.Cells, bounds, take)
 	}
-	return cmp.Or(err, ctx.Err(), unknownGraces)
+	return cmp.Or(err, ctx.Err(), unknownLate)
 }
 
 // fill accounts for an extent that the archive lacks.

@@ -266,7 +266,7 @@ func (w *week) heal() {
 			continue
 		}
 		// Nobody writes the older cluster's days again.
-		beyondArchive := start < first && (end+w.old.Archive.City.Schedule.Last().Delay > first || w.mayHaveExpired(d))
+		beyondArchive := start < first && (end+w.old.Archive.City.Schedule.Late() > first || w.mayHaveExpired(d))
 		if archived, recorded := w.complete[auditedBin{"the archive", d, n}], w.complete[auditedBin{"history", d, n}]; !archived && !beyondArchive || !recorded {
 			w.t.Errorf("bin %d of day %d is archived: %v, and in history: %v", n, d, archived, recorded)
 		}

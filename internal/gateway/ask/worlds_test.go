@@ -25,13 +25,12 @@ func newEmptyWorld(t *testing.T, files *memfiles.Store, id string, first, open r
 	return w
 }
 
-// saveSome saves a reading every few seconds of a span, in any grace.
+// saveSome saves a reading every few seconds of a span, at any age.
 func (w *world) saveSome(random *rand.Rand, from, to reading.Second) {
-	graces := w.Archive.City.Schedule.All()
 	for second := from; second < to; second += 1 + reading.Second(random.IntN(30)) {
 		r := westernCar
 		r.Time = second.Millis()
-		w.saved = append(w.saved, saved{r, graces[random.IntN(len(graces))].Due(second)})
+		w.saved = append(w.saved, saved{r, second + w.drawAge(random)})
 	}
 }
 
@@ -52,7 +51,6 @@ func (w *world) savedIn(from, to reading.Second) (count uint64) {
 	return count
 }
 
-// The new cluster stands by around a midnight, and gets a trial reading and later the senders. Either cluster may have later graces.
 const incomplete = -1
 
 func countOf(a *history.Answer) int {

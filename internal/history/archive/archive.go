@@ -1,6 +1,6 @@
 // Package archive keeps sealed readings for months in the store of history, as Parquet files, and reads them back by place and time.
 //
-// A file holds one past.Block: all readings of one station's cells that were due in some seconds, with notes on what is missing of them.
+// A file holds one past.Block: all readings of one station's cells that arrived in some seconds, with notes on what is missing of them.
 // Mergers write files, gateways read and compact them, and they agree on nothing else, because of three rules:
 //
 //   - A file's name is its extent and its rank, and files of one rank have the same readings. So it does not matter who writes one, how often, or how late.

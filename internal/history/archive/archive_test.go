@@ -60,7 +60,7 @@ func (f *fixture) block(from, to reading.Second, busy int) *past.Block {
 			rows[j] = past.Row{
 				X: uint16(f.random.Int32N(bounds.Max.X - bounds.Min.X + 1)), Y: uint16(f.random.Int32N(bounds.Max.Y - bounds.Min.Y + 1)),
 				Speed: reading.Speed(f.random.IntN(16381)), Attributes: reading.AttributesOf(reading.Heading(f.random.IntN(361)), reading.Class(f.random.IntN(7))),
-				Due: uint16(int(from%past.Hour) + j*int(to-from)/len(rows)), Delay: uint16(f.random.IntN(2) * 21600),
+				Arrival: uint16(int(from%past.Hour) + j*int(to-from)/len(rows)), Age: uint16(f.random.IntN(2) * 21600),
 			}
 		}
 		b.Cells = append(b.Cells, past.Cell{Cell: cell, Rows: rows})
@@ -74,7 +74,7 @@ func (f *fixture) records(records []record, b *past.Block) []record {
 		b.Columns(func(c *past.Columns) {
 			rows := make(past.Rows, len(c.Speeds))
 			for i := range rows {
-				rows[i] = past.Row{X: c.X[i], Y: c.Y[i], Speed: c.Speeds[i], Attributes: c.Attributes[i], Due: c.Due[i], Delay: c.Delay[i]}
+				rows[i] = past.Row{X: c.X[i], Y: c.Y[i], Speed: c.Speeds[i], Attributes: c.Attributes[i], Arrival: c.Arrival[i], Age: c.Age[i]}
 			}
 			b.Cells = append(b.Cells, past.Cell{Cell: c.Cell, Rows: rows})
 		})
@@ -86,8 +86,8 @@ func (f *fixture) records(records []record, b *past.Block) []record {
 			if degrees, has := r.Attributes.Heading().Degrees(); has {
 				heading = degrees
 			}
-			if due := past.HourOf(b.From) + reading.Second(r.Due); b.From <= due && due < b.To {
-				records = append(records, record{int64(due) - int64(r.Delay), corner.X + int32(r.X), corner.Y + int32(r.Y), int32(r.Speed), int32(heading), int32(r.Attributes.Class()), int32(r.Delay)})
+			if arrival := past.HourOf(b.From) + reading.Second(r.Arrival); b.From <= arrival && arrival < b.To {
+				records = append(records, record{int64(arrival) - int64(r.Age), corner.X + int32(r.X), corner.Y + int32(r.Y), int32(r.Speed), int32(heading), int32(r.Attributes.Class()), int32(r.Age)})
 			}
 		}
 	}
@@ -197,7 +197,7 @@ func TestASmallAreaReadsFewOfABusyCellsRows(t *testing.T) {
 
 func TestCompactionKeepsNotesAndGapsAndWaitsForTheHoursEnd(t *testing.T) {
 	f := newFixture(t)
-	note := past.Note{From: midnight + 5, To: midnight + 9, Fact: past.Fact{Kind: past.Missing, Cell: past.AllCells, Delay: 30, Part: 1}}
+	note := past.Note{From: midnight + 5, To: midnight + 9, Fact: past.Fact{Kind: past.Missing, Cell: past.AllCells, Age: 30, Part: 1}}
 	f.must(f.Write(t.Context(), &past.Block{Extent: past.Extent{From: midnight, To: midnight + 900}, Notes: []past.Note{note}}))
 	f.writePieces(midnight+1800, midnight+past.Hour+900, 10)
 	f.must(f.Compact(t.Context(), midnight+past.Hour+900))
@@ -254,7 +254,10 @@ func TestAnImportReplacesOnlyItsOwnSeconds(t *testing.T) {
 	f := newFixture(t)
 	for i, span := range [][2]reading.Second{{0, 3600}, {600, 1200}, {900, 2400}, {900, 2400}} {
 		from, to := midnight+span[0], midnight+span[1]
-		f.given = slices.DeleteFunc(f.given, func(r record) bool { due := reading.Second(r.Second + int64(r.Delay)); return from <= due && due < to })
+		f.given = slices.DeleteFunc(f.given, func(r record) bool {
+			arrival := reading.Second(r.Second + int64(r.Age))
+			return from <= arrival && arrival < to
+		})
 		f.must(f.importBlock(t.Context(), f.block(from, to, 100), rank(1+i)))
 		if got, _, gaps := f.readAll(firstHour); !same(got, f.given) || !same(f.inDays(), f.given) || len(gaps) > 0 {
 			t.Fatalf("after %v it has %d of %d readings, and lacks %v", span, len(got), len(f.given), gaps)
@@ -280,7 +283,7 @@ func TestDaysExpireByTheClockAndTheStoreTogether(t *testing.T) {
 func TestAFileOfTheFirstFormatCanBeRead(t *testing.T) {
 	f := newFixture(t)
 	b := f.block(midnight, midnight+900, 50)
-	b.Notes = []past.Note{{From: midnight, To: midnight + 2, Fact: past.Fact{Kind: past.Refused, Cell: 1, Delay: 2, Part: 0.25, Group: 7, Class: reading.Bus, Readings: 4, Saved: 5}}}
+	b.Notes = []past.Note{{From: midnight, To: midnight + 2, Fact: past.Fact{Kind: past.Refused, Cell: 1, Age: 2, Part: 0.25, Group: 7, Class: reading.Bus, Readings: 4, Saved: 5}}}
 	b.Later = []schedule.Grace{{Delay: 21600, From: midnight - day}}
 	f.Store = store.Folder("testdata")
 	if got, notes, _ := f.readAll(firstHour); !same(got, f.given) || !slices.Equal(notes, b.Notes) {

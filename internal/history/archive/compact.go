@@ -17,7 +17,7 @@ import (
 // fileBytes is the size at which an hour goes on in another file. It bounds the memory of a compaction.
 const fileBytes = 32 << 20
 
-// Compact merges the pieces of the hours that end by a due second, before which no piece is still to come but of the homes that are behind.
+// Compact merges the pieces of the hours that end by a second of arrival, before which no piece is still to come but of the homes that are behind.
 // Any gateway that does so, at the same time or after a crash, makes the same files. One hour that fails holds up no other.
 func (a *Archive) Compact(ctx context.Context, complete reading.Second, behind ...view.GroupBehind) error {
 	pieces, err := a.listAndSweep(ctx, a.recentFolder())

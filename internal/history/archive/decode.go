@@ -44,18 +44,18 @@ func (d *decoder) decodeColumns(g *grid.Grid, hour reading.Second, group *rowGro
 	}
 	pages, corner := pagesOf(group, data), g.Bounds(group.First).Min
 	c.Cell, c.Reach = group.First, group.reach()
-	c.Due = narrowColumn(pages, c.Due, fields&past.Times, int64(hour), 0)
+	c.Arrival = narrowColumn(pages, c.Arrival, fields&past.Times, int64(hour), 0)
 	c.X = narrowColumn(pages, c.X, fields&past.Places, int64(corner.X), 0)
 	c.Y = narrowColumn(pages, c.Y, fields&past.Places, int64(corner.Y), 0)
 	c.Speeds = narrowColumn(pages, c.Speeds, past.Speeds, 0, 0)
 	c.Attributes = narrowColumn(pages, c.Attributes, fields&past.Headings, -1, reading.ClassBits)
 	d.classes = narrowColumn(pages, d.classes, fields&past.Classes, 0, 0)
-	c.Delay = narrowColumn(pages, c.Delay, fields&past.Times, 0, 0)
+	c.Age = narrowColumn(pages, c.Age, fields&past.Times, 0, 0)
 	if pages.err != nil {
 		return damaged("%v", pages.err)
 	}
-	for i, delay := range c.Delay {
-		c.Due[i] += delay
+	for i, age := range c.Age {
+		c.Arrival[i] += age
 	}
 	if len(c.Attributes) == 0 {
 		c.Attributes, d.classes = d.classes, c.Attributes
@@ -89,7 +89,7 @@ func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, dat
 	if pages.err != nil {
 		return nil, damaged("%v", pages.err)
 	}
-	lons, lats, speeds, headings, classes, delays := d.columns[0], d.columns[1], d.columns[2], d.columns[3], d.columns[4], d.columns[5]
+	lons, lats, speeds, headings, classes, ages := d.columns[0], d.columns[1], d.columns[2], d.columns[3], d.columns[4], d.columns[5]
 	d.rows, d.cells = slices.Grow(d.rows[:0], group.Rows)[:group.Rows], d.cells[:0]
 	for i := 0; i < len(d.rows); {
 		cell, _, _ := g.Locate(grid.Point{X: lons[i], Y: lats[i]})
@@ -98,7 +98,7 @@ func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, dat
 			r := &d.rows[i] // Field by field, since copying a row that was just put together stalls the processor.
 			r.X, r.Y, r.Speed = uint16(lons[i]-bounds.Min.X), uint16(lats[i]-bounds.Min.Y), reading.Speed(speeds[i])
 			r.Attributes = reading.AttributesOf(reading.Heading(headings[i]+1), reading.Class(classes[i]))
-			r.Due, r.Delay = uint16(d.seconds[i]+int64(delays[i])-int64(hour)), uint16(delays[i])
+			r.Arrival, r.Age = uint16(d.seconds[i]+int64(ages[i])-int64(hour)), uint16(ages[i])
 		}
 		if i == first {
 			return nil, damaged("a reading lies outside the city")

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/parquet-go/parquet-go"
@@ -23,7 +24,7 @@ type record struct {
 	Speed   int32 `parquet:"speed_cmps,delta"`
 	Heading int32 `parquet:"heading_deg,delta"` // or -1
 	Class   int32 `parquet:"class,delta"`
-	Delay   int32 `parquet:"delay_s,delta"`
+	Age     int32 `parquet:"delay_s,delta"`
 }
 
 const (
@@ -34,7 +35,7 @@ const (
 	maxTileBits, tileRows = 4, 512
 )
 
-// An encoder makes a file. Its rows are in order of cell, then in a busy cell of quarter, their heading's sector and tile, and then as they were given, which is by time.
+// An encoder makes a file. Its rows are in order of cell, then in a busy cell of quarter, their heading's sector and tile, and then of their own second.
 // So one direction of a street is in few row groups, and neighbouring rows differ little in place, heading and time.
 type encoder struct {
 	city    *city.City
@@ -46,8 +47,8 @@ type encoder struct {
 	group   rowGroup
 	records []record // of that group
 
-	keys             []uint8
-	sectored, sorted past.Rows
+	keys                    []uint8
+	timed, sectored, sorted past.Rows
 }
 
 func newEncoder(c *city.City, extent past.Extent) *encoder {
@@ -58,6 +59,7 @@ func newEncoder(c *city.City, extent past.Extent) *encoder {
 
 // add takes the cells in order.
 func (e *encoder) add(c past.Cell) {
+	c.Rows = e.bySecond(c.Rows)
 	if len(c.Rows) < 2*leastGroupRows {
 		e.addRows(c, len(c.Rows))
 		return
@@ -79,6 +81,23 @@ func (e *encoder) add(c past.Cell) {
 	}
 }
 
+// bySecond takes rows in order of arrival, and returns them in order of their own seconds. That column then takes next to no room,
+// and a reader finds long runs of one bin.
+func (e *encoder) bySecond(rows past.Rows) past.Rows {
+	if !slices.ContainsFunc(rows, func(r past.Row) bool { return r.Age != 0 }) {
+		return rows
+	}
+	e.keys = past.Resized(e.keys, len(rows))
+	for digit, into := range [...]*past.Rows{&e.sorted, &e.timed} {
+		for i := range rows {
+			e.keys[i] = uint8(rows[i].Second(schedule.MaxDelay) >> (8 * digit))
+		}
+		sortByKeys(into, rows, e.keys)
+		rows = *into
+	}
+	return rows
+}
+
 // tileScales returns what turns offsets into the column and row of their tile, times 2^32.
 func (e *encoder) tileScales(tileBits int) (perX, perY uint64) {
 	return uint64(1) << (32 + tileBits) / uint64(e.city.Grid.Width), uint64(1) << (32 + tileBits) / uint64(e.city.Grid.Height)
@@ -92,8 +111,8 @@ func (e *encoder) addRows(c past.Cell, density int) {
 	extent, corner := e.index.Extent, e.city.Grid.Bounds(c.Cell).Min
 	hour := past.HourOf(extent.From)
 	for _, r := range e.byTile(c.Rows, density) {
-		due := hour + reading.Second(r.Due)
-		if due < extent.From || due >= extent.To {
+		arrival := hour + reading.Second(r.Arrival)
+		if arrival < extent.From || arrival >= extent.To {
 			continue
 		}
 		if len(e.records) == 0 {
@@ -101,8 +120,8 @@ func (e *encoder) addRows(c past.Cell, density int) {
 		}
 		e.group.Last = c.Cell
 		e.records = append(e.records, record{
-			Second: int64(due) - int64(r.Delay), Lon: corner.X + int32(r.X), Lat: corner.Y + int32(r.Y), Speed: int32(r.Speed),
-			Heading: int32(r.Attributes.Heading()) - 1, Class: int32(r.Attributes.Class()), Delay: int32(r.Delay),
+			Second: int64(arrival) - int64(r.Age), Lon: corner.X + int32(r.X), Lat: corner.Y + int32(r.Y), Speed: int32(r.Speed),
+			Heading: int32(r.Attributes.Heading()) - 1, Class: int32(r.Attributes.Class()), Age: int32(r.Age),
 		})
 		if len(e.records) == mostGroupRows {
 			e.endGroup()

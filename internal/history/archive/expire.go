@@ -36,8 +36,8 @@ func (a *Archive) Days(ctx context.Context) (midnights []reading.Second, _ error
 func (a *Archive) Expire(ctx context.Context, now reading.Second, days int) error {
 	midnights, err := a.Days(ctx)
 	slices.Sort(midnights)
-	due := func(midnight reading.Second) bool { return midnight+reading.Second(days+1)*day <= now }
-	if err != nil || len(midnights) == 0 || !due(midnights[0]) {
+	arrival := func(midnight reading.Second) bool { return midnight+reading.Second(days+1)*day <= now }
+	if err != nil || len(midnights) == 0 || !arrival(midnights[0]) {
 		return err
 	}
 	later := 0
@@ -47,7 +47,7 @@ func (a *Archive) Expire(ctx context.Context, now reading.Second, days int) erro
 			if err = cmp.Or(err, failure); observed {
 				later++
 			}
-		} else if due(midnight) {
+		} else if arrival(midnight) {
 			err = cmp.Or(err, a.removeDay(ctx, midnight))
 		}
 	}
@@ -86,7 +86,7 @@ func (a *Archive) observedIn(ctx context.Context, f file) (bool, error) {
 		if n.Cell == past.AllCells {
 			n.Part *= cells
 		}
-		if n.Delay == 0 && (n.Kind == past.Unobserved || n.Kind == past.Missing) {
+		if n.Age == 0 && (n.Kind == past.Unobserved || n.Kind == past.Missing) {
 			observed -= n.Part * float64(n.To-n.From)
 		}
 	}

@@ -40,7 +40,7 @@ type rank int64
 const (
 	lacking  rank = -1 // a merger had given up some frames
 	recorded rank = 0  // also every file of 0.8.0
-	overIdle rank = 2  // 0.9.0 gave this and 1 to an overlapping cluster's readings. Unlike an import, such a file keeps what was due in it of other seconds.
+	overIdle rank = 2  // 0.9.0 gave this and 1 to an overlapping cluster's readings. Unlike an import, such a file keeps what arrived in it of other seconds.
 )
 
 // A stage is how far readings have got on their way to where other programs look for them.
@@ -69,8 +69,8 @@ func (f file) name() string {
 
 func (a *Archive) recentFolder() string { return path.Join(a.Cluster, Folder, "recent") }
 
-func (a *Archive) dayFolder(home city.StationID, due reading.Second) string {
-	return path.Join(a.Cluster, Folder, time.Unix(int64(due), 0).UTC().Format(dayLayout), home.Name())
+func (a *Archive) dayFolder(home city.StationID, arrival reading.Second) string {
+	return path.Join(a.Cluster, Folder, time.Unix(int64(arrival), 0).UTC().Format(dayLayout), home.Name())
 }
 
 // fileOf returns a file that is yet to be written.
@@ -119,7 +119,7 @@ func (a *Archive) filesAmong(folder string, entries []store.Entry) (files []file
 // whole returns the extent that the file holds.
 func (f file) whole() past.Extent { return cmp.Or(f.named, f.Extent) }
 
-// SecondsOfFile returns the due seconds of the archive's file that has a path, or two zeros if it is no such file.
+// SecondsOfFile returns the seconds of arrival of the archive's file that has a path, or two zeros if it is no such file.
 func SecondsOfFile(name string) (from, to reading.Second) {
 	files := new(Archive).filesAmong("", []store.Entry{{Name: path.Base(name)}})
 	if len(files) == 0 {

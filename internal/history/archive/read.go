@@ -97,7 +97,7 @@ func (l *Listing) NotesIn(ctx context.Context, folder string, want Want) (notes 
 
 // Imported returns, in order, those of a home's seconds in a span that are taken from imports.
 //
-// An import has all readings of its seconds, whenever they came. So what any other file has of them in a later grace must not be counted, nor missed.
+// An import has all readings of its seconds, whenever they came. So what any other file has of them as delayed readings must not be counted, nor missed.
 func (l *Listing) Imported(ctx context.Context, home city.StationID, from, to reading.Second) ([]past.Extent, error) {
 	chosen, _, err := l.chooseOverDays(ctx, home, from, to)
 	return extentsOf(chosen, file.imported), err
@@ -174,8 +174,8 @@ func (a *Archive) read(ctx context.Context, f file, want *Want, take func(*past.
 	if err != nil {
 		return err
 	}
-	if f.rank > overIdle { // An import has nothing of earlier seconds, though their later graces were due in it.
-		notes = append(notes, slices.DeleteFunc(past.Throughout(want.Extent, a.City.Schedule, past.Missing), func(n past.Note) bool { return n.Delay == 0 })...)
+	if f.rank > overIdle { // An import has nothing of earlier seconds, though their delayed readings arrived in it.
+		notes = append(notes, slices.DeleteFunc(past.Throughout(want.Extent, a.City.Schedule, past.Missing), func(n past.Note) bool { return n.Age == 0 })...)
 	}
 	take(&past.Block{Extent: want.Extent, Notes: notes, Later: x.Later})
 	groups := slices.DeleteFunc(x.Groups, func(g rowGroup) bool { return want.fieldsOf(f, &g) == 0 })

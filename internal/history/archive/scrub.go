@@ -27,7 +27,7 @@ type scrubbed struct {
 	expiring       bool
 }
 
-// Rewritable are the due seconds that have been archived, and that the stations still keep.
+// Rewritable are the seconds of arrival that have been archived, and that the stations still keep.
 type Rewritable struct {
 	From     reading.Second
 	To       func(home city.StationID) reading.Second

@@ -290,7 +290,7 @@ func (m *remake) sum(results []source.Result, workers int) {
 		tallies[i] = m.binner.Tally()
 		tallies[i].Add(results[i].Block)
 		for _, s := range results[i].Sketched {
-			row, _ := m.binner.RowOf(s.Second, s.Due)
+			row, _ := m.binner.RowOf(s.Second, s.Second)
 			for _, t := range m.touched[s.Home] {
 				p, _ := s.Use(m.queries[t.query].Key, m.queries[t.query].PaneEpsilon, t.needsAll)
 				tallies[i].AddPane(t.query, row, p)

@@ -10,9 +10,9 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// block copies what a job has taken. It goes grace by grace, so that each cell's rows are mostly in order of time.
+// block copies what a job has taken. Each cell's rows are in order of arrival.
 func (j *job) block() *past.Block {
-	b := &past.Block{Extent: j.Extent, Later: j.later}
+	b := &past.Block{Extent: j.Extent, Later: j.city.Schedule.Later()}
 	var counts map[grid.Cell]int
 	b.To, counts = j.countRows()
 	rows := make(map[grid.Cell]*past.Rows, len(counts))
@@ -22,15 +22,13 @@ func (j *job) block() *past.Block {
 		rows[cell] = &b.Cells[i].Rows
 	}
 	var notes past.Notebook
-	for _, needs := range j.graces {
-		for _, n := range needs[:b.To-b.From] {
-			if n == nil {
-				continue
-			}
-			n.describe(&notes)
-			for s := range n.shares {
-				*rows[s.Cell] = n.appendRows(*rows[s.Cell], s)
-			}
+	for _, n := range j.needs {
+		if n.arrival >= b.To {
+			break
+		}
+		n.describe(&notes)
+		for s := range n.shares {
+			*rows[s.Cell] = n.appendRows(*rows[s.Cell], s)
 		}
 	}
 	b.Notes = notes.Notes
@@ -40,70 +38,111 @@ func (j *job) block() *past.Block {
 // countRows returns where the block ends, and how many rows each cell has until then.
 func (j *job) countRows() (end reading.Second, counts map[grid.Cell]int) {
 	counts, total := map[grid.Cell]int{}, 0
-	for end = j.From; end < j.To && (j.MaxRows == 0 || total < j.MaxRows); end++ {
-		for _, needs := range j.graces {
-			for s := range needs[end-j.From].shares {
-				counts[s.Cell] += len(s.Speeds)
-				total += len(s.Speeds)
-			}
+	for _, n := range j.needs {
+		if j.MaxRows > 0 && total >= j.MaxRows {
+			return n.arrival, counts
+		}
+		for s := range n.shares {
+			counts[s.Cell] += len(s.Speeds)
+			total += len(s.Speeds)
 		}
 	}
-	return end, counts
+	return j.To, counts
 }
 
-// shares yields those that were taken, if they have readings. The need may be nil.
+// shares yields those that were taken, if they have readings.
 func (n *need) shares(yield func(*frame.Share) bool) {
-	for i := 0; n != nil && i < len(n.taken); i++ {
-		for _, s := range n.taken[i].shares {
+	for _, t := range n.taken {
+		for _, s := range t.shares {
 			if len(s.Speeds) > 0 && !yield(s) {
 				return
 			}
 		}
 	}
+	for _, s := range n.delayed {
+		if !yield(s) {
+			return
+		}
+	}
 }
 
 func (n *need) appendRows(rows past.Rows, s *frame.Share) past.Rows {
-	due, delay := uint16(n.due%past.Hour), uint16(n.delay)
+	arrival := uint16(n.arrival % past.Hour)
 	first := len(rows)
 	rows = rows[:first+len(s.Speeds)] // countRows has made room
 	for i, speed := range s.Speeds {
 		r := &rows[first+i]
-		r.X, r.Y, r.Speed, r.Attributes, r.Due, r.Delay = s.X[i], s.Y[i], speed, s.AttributesAt(i), due, delay
+		r.X, r.Y, r.Speed, r.Attributes, r.Arrival, r.Age = s.X[i], s.Y[i], speed, s.AttributesAt(i), arrival, 0
+	}
+	for i, age := range s.Ages {
+		rows[first+i].Age = age
 	}
 	if b := n.job.Bounds; b != nil {
-		rows = rows[:first+len(b.Keep(rows[first:], n.job.grid.Bounds(s.Cell).Min))]
+		rows = rows[:first+len(b.Keep(rows[first:], n.job.city.Grid.Bounds(s.Cell).Min))]
 	}
 	return rows
 }
 
-// describe notes all that was not normal. Of what was observed, later frames say only how much was shed, and which sources were silent.
+// describe notes all that was not normal.
 func (n *need) describe(notes *past.Notebook) {
-	note := func(f past.Fact) {
-		if f.Delay = n.delay; n.delay == 0 || f.Kind == past.Missing || f.Kind == past.Lent || f.Kind == past.Unobserved || f.Kind == past.FeederSilent {
-			notes.Add(n.due, f)
+	note := func(f past.Fact) { notes.Add(n.arrival, f) }
+	if n.home != nil {
+		n.describeHome(note)
+	}
+	n.describeGaps(note)
+	for _, t := range n.taken {
+		borrowed, missed := !t.frame.IsHomeOf(n.job.Home), t.frame.Missed()
+		for _, s := range t.shares {
+			if borrowed {
+				note(past.Fact{Kind: past.Lent, Cell: s.Cell, Part: s.Slots.Fraction(), Group: t.frame.Group})
+			}
+			if missed > 0 {
+				note(past.Fact{Kind: past.Unobserved, Cell: s.Cell, Part: missed * s.Slots.Fraction()})
+			}
+			for _, r := range t.frame.RefusedIn(s.Cell) {
+				note(past.Fact{Kind: past.Refused, Cell: s.Cell, Class: r.Class, Readings: r.Readings, Saved: r.Saved})
+			}
 		}
 	}
-	for _, id := range n.silent {
+}
+
+// describeHome notes what the home's frame says about all cells.
+func (n *need) describeHome(note func(past.Fact)) {
+	for _, id := range n.home.SilentOnes() {
 		if id == n.job.Home {
 			note(past.Fact{Kind: past.Silent, Cell: past.AllCells})
 		} else {
 			note(past.Fact{Kind: past.FeederSilent, Cell: past.AllCells, Group: id})
 		}
 	}
+	if n.home.Group != n.job.Home {
+		saved := past.Fact{Kind: past.Lent, Cell: past.AllCells, Part: 1, Group: n.home.Group}
+		note(saved)
+		n.noteDelayed(note, saved)
+	}
+	for _, shed := range n.home.ShedDelayed {
+		note(past.Fact{Kind: past.Unobserved, Cell: past.AllCells, Age: reading.Second(shed.Age), Part: shed.Share.Fraction()})
+	}
+}
+
+// describeGaps notes the slots that are missing. A cell that lacks its home's frame also lacks its delayed readings.
+func (n *need) describeGaps(note func(past.Fact)) {
 	for gap := range n.coverage.Gaps {
 		note(past.Fact{Kind: past.Missing, Cell: gap.Cell, Part: gap.Slots.Fraction(), Group: gap.To})
-	}
-	for _, t := range n.taken {
-		for _, s := range t.shares {
-			if t.group != n.job.Home {
-				note(past.Fact{Kind: past.Lent, Cell: s.Cell, Part: s.Slots.Fraction(), Group: t.group})
-			}
-			if missed := t.observation.MissedIn(n.delay); missed > 0 {
-				note(past.Fact{Kind: past.Unobserved, Cell: s.Cell, Part: missed * s.Slots.Fraction()})
-			}
-			for _, r := range t.observation.RefusedIn(s.Cell) {
-				note(past.Fact{Kind: past.Refused, Cell: s.Cell, Class: r.Class, Readings: r.Readings, Saved: r.Saved})
-			}
+		if n.home != nil && n.coverage.MayBeHome(gap.To, gap.Cell) {
+			n.noteDelayed(note, past.Fact{Kind: past.Missing, Cell: gap.Cell, Part: 1, Group: gap.To})
 		}
+	}
+	if n.home == nil {
+		for gap := range n.coverage.Gaps {
+			n.noteDelayed(note, past.Fact{Kind: past.Missing, Cell: past.AllCells, Part: 1, Group: gap.To})
+			break
+		}
+	}
+}
+
+func (n *need) noteDelayed(note func(past.Fact), f past.Fact) {
+	if delayed, taken := f.OfDelayed(&n.job.city.Schedule, n.arrival); taken {
+		note(delayed)
 	}
 }

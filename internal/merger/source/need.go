@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/internal/merger/coverage"
@@ -13,23 +14,23 @@ import (
 	"github.com/gridline/gridline/internal/quantile/form"
 )
 
-// A need is one due second of a job, in one grace. It is a fetch.Request.
+// A need is one second of arrival of a job. It is a fetch.Request.
 type need struct {
-	job        *job
-	due, delay reading.Second
-	coverage   *coverage.Coverage
+	job      *job
+	arrival  reading.Second
+	coverage *coverage.Coverage
 
 	taken   []takenShares
-	silent  []city.StationID
+	home    *frame.Frame   // nil until a frame of the home has come
+	delayed []*frame.Share // from that frame, or from others with further cells
 	denials []denial
 	notYet  bool // a station is going to make a frame of it
 }
 
 // takenShares are from one frame.
 type takenShares struct {
-	group       city.StationID
-	observation *frame.Observation
-	shares      []*frame.Share
+	frame  *frame.Frame
+	shares []*frame.Share
 }
 
 // A denial is a station's word that it does not have a group's frame.
@@ -38,11 +39,9 @@ type denial struct {
 	station string
 }
 
-var unobserved = frame.Observation{Unobserved: true}
+func (n *need) Second() reading.Second { return n.arrival }
 
-func (n *need) Second() reading.Second { return n.due }
-
-func (n *need) Delay() reading.Second { return n.delay }
+func (n *need) Delay() reading.Second { return 0 }
 
 func (n *need) MissingFrom(group city.StationID) []grid.Cell {
 	if n.job.ended {
@@ -72,11 +71,34 @@ func (n *need) Denied(group city.StationID, station string, notYet bool) {
 	}
 }
 
-// take keeps those of a group's shares that are missing.
-func (n *need) take(now node.Now, group city.StationID, o *frame.Observation, shares []frame.Share) {
-	t := takenShares{group: group, observation: o}
+// takeFromHome keeps the delayed readings of a home's frame. It must come before take, since it goes by the cells that still lack slots.
+// No cell is complete without a frame of its home, and a frame that has a cell has all of its delayed readings.
+func (n *need) takeFromHome(f *frame.Frame) {
+	n.home = f
+	had := n.delayed // in order of cell
+	for i := range f.Delayed {
+		s := &f.Delayed[i]
+		if _, taken := slices.BinarySearchFunc(had, s, byCell); !taken && n.coverage.Needs(s.Cell) {
+			n.delayed = append(n.delayed, s)
+		}
+	}
+	if len(had) > 0 {
+		slices.SortFunc(n.delayed, byCell)
+	}
+}
+
+func byCell(a, b *frame.Share) int { return cmp.Compare(a.Cell, b.Cell) }
+
+// believes reports whether a share is from its cell's home, or that home has lent its slots to the frame's group.
+func (n *need) believes(f *frame.Frame, s *frame.Share) bool {
+	return n.coverage.IsHome(f, s.Cell) || s.Slots&^n.coverage.Transferred(s.Cell, f.Group) == 0
+}
+
+// take keeps those of a frame's shares that are missing.
+func (n *need) take(now node.Now, f *frame.Frame, shares []frame.Share) {
+	t := takenShares{frame: f}
 	for i := range shares {
-		if s := &shares[i]; n.coverage.Owns(group, s.Cell, s.Slots) && n.coverage.Take(s.Cell, s.Slots) == coverage.Taken {
+		if s := &shares[i]; n.believes(f, s) && n.coverage.Take(s.Cell, s.Slots) == coverage.Taken {
 			t.shares = append(t.shares, s)
 		}
 	}
@@ -86,19 +108,27 @@ func (n *need) take(now node.Now, group city.StationID, o *frame.Observation, sh
 	}
 }
 
+// takeEmpty takes a frame that stands in for slots in which nothing can have been saved.
+func (n *need) takeEmpty(now node.Now, f frame.Frame) {
+	if len(f.Shares) > 0 {
+		n.take(now, new(f), f.Shares)
+	}
+}
+
 // takePart takes all the shares of a sketched part or none, because a pane cannot be split.
 func (n *need) takePart(now node.Now, f *form.Frame, part *form.Part) {
 	shares := f.Shares[part.First:part.End]
 	switch {
 	case part.Reduced() && (n.job.Book == nil || !n.job.Book.Accepts(part)):
 	case part.Kind != form.Sketched:
-		n.take(now, f.Group, &f.Observation, shares)
+		n.take(now, &f.Frame, shares)
+	case slices.ContainsFunc(shares, func(s frame.Share) bool { return n.coverage.Needs(s.Cell) && !n.believes(&f.Frame, &s) }):
 	case len(shares) > 0 && n.coverage.TakeAll(f.Group, shares):
-		t := takenShares{group: f.Group, observation: &f.Observation}
+		t := takenShares{frame: &f.Frame}
 		for i := range shares {
 			t.shares = append(t.shares, &shares[i])
 		}
-		n.taken, n.job.sketched = append(n.taken, t), append(n.job.sketched, Sketched{f.Second, n.due, part})
+		n.taken, n.job.sketched = append(n.taken, t), append(n.job.sketched, Sketched{f.Second, part})
 		n.progress(now)
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/form"
@@ -63,18 +62,17 @@ type Result struct {
 	Sketched []Sketched
 }
 
-// Sketched is the panes that a station has made of one second in one grace. Every query of the book can use them.
+// Sketched is the panes that a station has made of one second's punctual readings. Every query of the book can use them.
 type Sketched struct {
-	Second, Due reading.Second
+	Second reading.Second
 	*form.Part
 }
 
 type job struct {
 	Request
-	grid       *grid.Grid
-	later      []schedule.Grace
-	graces     [][]*need // for each grace, by due second; nil for a second that does not have the grace
-	open       int       // needs that are not complete
+	city       *city.City
+	needs      []*need // by second of arrival; empty if no cell is wanted
+	open       int     // needs that are not complete
 	sketched   []Sketched
 	progressAt time.Duration
 	denied     bool // some station has said that it lacks a frame
@@ -106,34 +104,30 @@ func (s *Source) Read(now node.Now, r Request, done func(node.Now, Result)) {
 	if r.MaxBytes > 0 {
 		r.To = min(r.To, r.From+reading.Second(max(1, r.MaxBytes/(1+s.bytesOfSecond(r.Home)))))
 	}
-	j := &job{Request: r, grid: &c.Grid, later: c.Schedule.Later(), progressAt: now.Mono, done: done}
-	for _, g := range c.Schedule.All() {
-		needs := make([]*need, r.To-r.From)
-		for due := max(r.From, g.Due(g.From)); due < r.To && !footprint.Empty(); due++ {
-			n := &need{job: j, due: due, delay: g.Delay, coverage: s.everywhere.Open(footprint, s.View.Homes, due-g.Delay)}
-			needs[due-r.From] = n
-			j.open++
-			for _, group := range n.coverage.Sources() {
-				s.lookFor(now, n, group)
-			}
+	j := &job{Request: r, city: c, progressAt: now.Mono, done: done}
+	for arrival := r.From; arrival < r.To && !footprint.Empty(); arrival++ {
+		n := &need{job: j, arrival: arrival, coverage: s.everywhere.Open(footprint, s.View.Homes, arrival)}
+		j.needs = append(j.needs, n)
+		j.open++
+		for _, group := range n.coverage.Sources() {
+			s.lookFor(now, n, group)
 		}
-		j.graces = append(j.graces, needs)
 	}
 	s.jobs = append(s.jobs, j)
 	s.endJobs(func(other *job) bool { return other == j && j.open == 0 })
 }
 
-// bytesOfSecond is about what a job holds for one due second of a home. Any share keeps its whole frame, and an open frame has a share for
-// each cell, even in each later grace. In a sparse city those take far more than the readings.
+// bytesOfSecond is about what a job holds for one second of arrival of a home. Any share keeps its whole frame, and an open frame has a share for
+// each cell. In a sparse city those take far more than the readings.
 // It makes no guess at a group that has sent nothing, since each further job would wait for that again.
 func (s *Source) bytesOfSecond(home city.StationID) int {
 	const copies, perCell = 3, int(unsafe.Sizeof(frame.Share{})) + 16 // the frame, and rows of twice its size
-	return copies*s.Fetcher.SeenFrameBytes(home) + perCell*len(s.everywhere.CellsOf(home))*len(s.View.City.Schedule.All())
+	return copies*s.Fetcher.SeenFrameBytes(home) + perCell*len(s.everywhere.CellsOf(home))
 }
 
 // lookFor takes what is at hand of a group, and fetches the rest.
 func (s *Source) lookFor(now node.Now, n *need, group city.StationID) {
-	for _, f := range s.Cache.Frames(n.due, n.delay, group) {
+	for _, f := range s.Cache.Frames(n.arrival, 0, group) {
 		s.offer(now, n, f.Frame)
 	}
 	s.offerIfClosed(now, n, group)
@@ -145,13 +139,10 @@ func (s *Source) lookFor(now node.Now, n *need, group city.StationID) {
 func (s *Source) offer(now node.Now, n *need, f *form.Frame) {
 	isHome := f.IsHomeOf(n.job.Home) && s.View.Homes.At(n.job.Home, f.Second).Has(f.Group)
 	if isHome {
-		n.silent = city.Union(n.silent, f.SilentOnes())
-	}
-	if f.Quiet && n.coverage.TakeQuiet(f.Group) {
-		n.progress(now)
+		n.takeFromHome(&f.Frame)
 	}
 	if len(f.Parts) == 0 {
-		n.take(now, f.Group, &f.Observation, f.Shares)
+		n.take(now, &f.Frame, f.Shares)
 	}
 	for i := range f.Parts {
 		n.takePart(now, f, &f.Parts[i])
@@ -165,7 +156,7 @@ func (s *Source) offer(now node.Now, n *need, f *form.Frame) {
 	for _, group := range borrowers {
 		s.lookFor(now, n, group)
 	}
-	n.take(now, f.Group, &unobserved, n.coverage.Homeless(&f.Frame).Shares)
+	n.takeEmpty(now, n.coverage.Homeless(&f.Frame))
 }
 
 // FollowHomes asks the groups that the view now names for what is missing.
@@ -183,24 +174,19 @@ func (s *Source) FollowHomes(now node.Now) {
 	}
 }
 
-// offerIfClosed takes a grace as empty if the group had no epoch in which a reading could have come. Stations make no later frames for most of a long outage.
+// offerIfClosed takes a second as empty if the group had no epoch in which a reading could have come.
 func (s *Source) offerIfClosed(now node.Now, n *need, group city.StationID) {
-	if !n.coverage.Complete() && s.View.Groups[group].IsEmptyThroughout(n.due-n.delay, n.due) {
-		n.take(now, group, &unobserved, n.coverage.Frameless(group).Shares)
+	if !n.coverage.Complete() && s.View.Groups[group].IsEmpty(n.arrival) {
+		n.takeEmpty(now, n.coverage.Frameless(group))
 	}
 }
 
 // Offer gives the jobs a frame that has arrived. If it is known to have all its shares of some cells, those are given too.
 func (s *Source) Offer(now node.Now, f *form.Frame, whole []grid.Span) {
 	for _, j := range s.jobs {
-		for _, needs := range j.graces {
-			if f.Due() < j.From || f.Due() >= j.To {
-				break
-			}
-			if n := needs[f.Due()-j.From]; n != nil && n.delay == f.Delay && !n.coverage.Complete() {
-				s.offer(now, n, f)
-				n.take(now, f.Group, &unobserved, n.coverage.Untaken(&f.Frame, whole).Shares)
-			}
+		if i := int(f.Second - j.From); f.Delay == 0 && 0 <= i && i < len(j.needs) && !j.needs[i].coverage.Complete() {
+			s.offer(now, j.needs[i], f)
+			j.needs[i].takeEmpty(now, j.needs[i].coverage.Untaken(&f.Frame, whole))
 		}
 	}
 }
@@ -225,7 +211,7 @@ func (s *Source) Advance(now node.Now) {
 	})
 }
 
-// EndAll ends the jobs with what they have. It must be called when the city gets a new grace, before any frame that lists it is offered.
+// EndAll ends the jobs with what they have. It must be called when late_s is raised, before any frame that has the new value is offered.
 func (s *Source) EndAll() { s.endJobs(func(*job) bool { return true }) }
 
 func (s *Source) endJobs(over func(*job) bool) {
@@ -234,7 +220,7 @@ func (s *Source) endJobs(over func(*job) bool) {
 			r := Result{Unheard: s.unheard(j), MayCome: s.mayCome(j)}
 			s.Env.Background(func() {
 				r.Block = j.block()
-				r.Sketched = slices.DeleteFunc(j.sketched, func(s Sketched) bool { return s.Due >= r.To })
+				r.Sketched = slices.DeleteFunc(j.sketched, func(s Sketched) bool { return s.Second >= r.To })
 			}, func(now node.Now) { j.done(now, r) })
 		}
 		return j.ended
@@ -261,7 +247,7 @@ func (s *Source) unheard(j *job) (stations []city.StationID) {
 func (s *Source) mayCome(j *job) bool {
 	for n := range j.unmet {
 		for gap := range n.coverage.Gaps {
-			if n.notYet || s.View.Groups[gap.To].AwaitsEpoch(n.due-n.delay, n.due) {
+			if n.notYet || s.View.Groups[gap.To].AwaitsEpoch(n.arrival, n.arrival) {
 				return true
 			}
 		}
@@ -270,8 +256,8 @@ func (s *Source) mayCome(j *job) bool {
 }
 
 func (j *job) unmet(yield func(*need) bool) {
-	for _, n := range slices.Concat(j.graces...) {
-		if n != nil && !n.coverage.Complete() && !yield(n) {
+	for _, n := range j.needs {
+		if !n.coverage.Complete() && !yield(n) {
 			return
 		}
 	}

@@ -5,7 +5,7 @@
 // each reading once, with notes on whatever was not normal. Mergers make blocks from frames, imports make them from files,
 // the archive stores them, and a pane.Tally sums them into bins.
 //
-// A block's span is of due seconds (see package schedule). So it never grows, and a cut-off is just the end of a span.
+// A block's span is of seconds of arrival (see package schedule). So it never grows, and a cut-off is just the end of a span.
 package past
 
 import (
@@ -26,7 +26,7 @@ const Hour reading.Second = 3600
 // HourOf returns the start of a second's hour.
 func HourOf(s reading.Second) reading.Second { return s / Hour * Hour }
 
-// An Extent is one home's cells in the due seconds from From up to To, which lie in one hour.
+// An Extent is one home's cells in the seconds of arrival from From up to To, which lie in one hour.
 type Extent struct {
 	Home     city.StationID
 	From, To reading.Second
@@ -41,10 +41,20 @@ type Block struct {
 	Extent
 	Cells []Cell // in order; one without readings may be left out
 	Notes []Note
-	Later []schedule.Grace // the later graces that its maker knew of
+	Later []schedule.Grace // each raise of late_s that its maker knew of
 
 	// Columns, if set, gives further readings to a reader that has said which fields it needs. That must call it once, and keep nothing.
 	Columns func(take func(*Columns)) `cbor:"-"`
+}
+
+// LateOf returns the late_s of a second, as the block's maker knew it.
+func (b *Block) LateOf(second reading.Second) (late reading.Second) {
+	for _, raise := range b.Later {
+		if raise.From <= second {
+			late = max(late, raise.Delay)
+		}
+	}
+	return late
 }
 
 // A Cell is the readings of one cell, in any order.
@@ -58,8 +68,8 @@ type Row struct {
 	X, Y       uint16 // offsets from the cell's south-west corner
 	Speed      reading.Speed
 	Attributes reading.Attributes
-	Due        uint16 // as a second of the block's hour
-	Delay      uint16 // of its grace; its own second is so long before Due
+	Arrival    uint16 // as a second of the block's hour
+	Age        uint16 // its own second is so long before Arrival
 }
 
 // Rows are sent as bytes, since there are millions.
@@ -68,12 +78,17 @@ type Rows []Row
 // RowBytes is the size of a row, in memory and in a message.
 const RowBytes = 12
 
+// Second returns the reading's own second, given the start of its block's hour.
+func (r *Row) Second(hour reading.Second) reading.Second {
+	return hour + reading.Second(r.Arrival) - reading.Second(r.Age)
+}
+
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (rows Rows) MarshalBinary() ([]byte, error) {
 	b := make([]byte, 0, RowBytes*len(rows))
 	for _, r := range rows {
 		b = binary.LittleEndian.AppendUint64(b, uint64(r.X)|uint64(r.Y)<<16|uint64(r.Speed)<<32|uint64(r.Attributes)<<48)
-		b = binary.LittleEndian.AppendUint32(b, uint32(r.Due)|uint32(r.Delay)<<16)
+		b = binary.LittleEndian.AppendUint32(b, uint32(r.Arrival)|uint32(r.Age)<<16)
 	}
 	return b, nil
 }
@@ -103,7 +118,7 @@ func Blocks(c *city.City, from, to reading.Second, readings []reading.Reading) [
 			rows = new(Rows)
 			byCell[cell] = rows
 		}
-		*rows = append(*rows, Row{X: x, Y: y, Speed: r.Speed, Attributes: r.Attributes, Due: uint16(r.Second() % Hour)})
+		*rows = append(*rows, Row{X: x, Y: y, Speed: r.Speed, Attributes: r.Attributes, Arrival: uint16(r.Second() % Hour)})
 	}
 	blocks := make([]*Block, len(c.Stations))
 	for i, s := range c.Stations {

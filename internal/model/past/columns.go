@@ -54,19 +54,19 @@ func WholeCell(g *grid.Grid, cell grid.Cell) Reach {
 // Columns are some readings of one cell, in any order. A column that is not needed may be empty, and half of an attribute 0.
 type Columns struct {
 	frame.Share
-	Due, Delay []uint16 // as in a Row
-	Reach      Reach
+	Arrival, Age []uint16 // as in a Row
+	Reach        Reach
 }
 
 // SetRows fills all the columns from a cell, and reuses their memory.
 func (c *Columns) SetRows(g *grid.Grid, cell Cell) {
 	n := len(cell.Rows)
-	x, y, speeds, attributes, due, delay := Resized(c.X, n), Resized(c.Y, n), Resized(c.Speeds, n), Resized(c.Attributes, n), Resized(c.Due, n), Resized(c.Delay, n)
+	x, y, speeds, attributes, arrival, age := Resized(c.X, n), Resized(c.Y, n), Resized(c.Speeds, n), Resized(c.Attributes, n), Resized(c.Arrival, n), Resized(c.Age, n)
 	for i := range cell.Rows {
 		r := &cell.Rows[i]
-		x[i], y[i], speeds[i], attributes[i], due[i], delay[i] = r.X, r.Y, r.Speed, r.Attributes, r.Due, r.Delay
+		x[i], y[i], speeds[i], attributes[i], arrival[i], age[i] = r.X, r.Y, r.Speed, r.Attributes, r.Arrival, r.Age
 	}
-	*c = Columns{frame.Share{Cell: cell.Cell, Speeds: speeds, X: x, Y: y, Attributes: attributes}, due, delay, WholeCell(g, cell.Cell)}
+	*c = Columns{frame.Share{Cell: cell.Cell, Speeds: speeds, X: x, Y: y, Attributes: attributes}, arrival, age, WholeCell(g, cell.Cell)}
 }
 
 // Resized returns a column of some length, with any contents, in the memory of another if that is enough.

@@ -38,12 +38,12 @@ func Common(extents, others []Extent) (parts []Extent) {
 	return parts
 }
 
-// Seconds yields those of a cell's rows that were due in an extent, each with its own second.
+// Seconds yields those of a cell's rows that arrived in an extent, each with its own second.
 func (e Extent) Seconds(c Cell) iter.Seq2[reading.Second, Row] {
 	return func(yield func(reading.Second, Row) bool) {
 		hour := HourOf(e.From)
 		for _, r := range c.Rows {
-			if due := hour + reading.Second(r.Due); e.From <= due && due < e.To && !yield(due-reading.Second(r.Delay), r) {
+			if arrival := hour + reading.Second(r.Arrival); e.From <= arrival && arrival < e.To && !yield(r.Second(hour), r) {
 				return
 			}
 		}

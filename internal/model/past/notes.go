@@ -11,18 +11,18 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// A Note states a fact about each due second from From up to To.
+// A Note states a fact about each second of arrival from From up to To.
 type Note struct {
 	From reading.Second `cbor:"1,keyasint"`
 	To   reading.Second `cbor:"2,keyasint"`
 	Fact
 }
 
-// A Fact is what a block's rows do not tell about one cell in one grace.
+// A Fact is what a block's rows do not tell about one cell's readings of one age, or of a range of ages.
 type Fact struct {
 	Kind  Kind           `cbor:"3,keyasint"`
 	Cell  grid.Cell      `cbor:"4,keyasint"` // or AllCells
-	Delay reading.Second `cbor:"5,keyasint,omitempty"`
+	Age   reading.Second `cbor:"5,keyasint,omitempty"`
 	Part  float64        `cbor:"6,keyasint,omitempty"` // of the cell's traffic, from 0 to 1
 	Group city.StationID `cbor:"7,keyasint,omitempty"`
 
@@ -30,6 +30,17 @@ type Fact struct {
 	Class    reading.Class `cbor:"8,keyasint,omitempty"`
 	Readings uint32        `cbor:"9,keyasint,omitempty"`
 	Saved    uint32        `cbor:"10,keyasint,omitempty"`
+
+	MaxAge reading.Second `cbor:"11,keyasint,omitempty"` // unless 0, the fact holds for each age from Age, which is not 0, through this
+}
+
+// Ages returns the least and the greatest age for which the fact holds.
+func (f *Fact) Ages() (least, greatest reading.Second) { return f.Age, max(f.Age, f.MaxAge) }
+
+// OfDelayed returns the fact for all delayed readings of a second of arrival. It reports false if that second takes none.
+func (f Fact) OfDelayed(times *schedule.Schedule, arrival reading.Second) (Fact, bool) {
+	f.Age, f.MaxAge = 1, arrival-times.OldestTaken(arrival)
+	return f, f.MaxAge > 0
 }
 
 // AllCells stands for each cell of a block's home.
@@ -43,7 +54,7 @@ const (
 	Unobserved Kind = 2 // Part had no writer, or was shed
 	Silent     Kind = 3 // the home station was out of touch
 	Refused    Kind = 4 // so many Readings of a Class were turned away for their time
-	Lent       Kind = 5 // Part was saved by Group. That goes without saying of the home.
+	Lent       Kind = 5 // Part was saved by Group. That goes without saying of the group that is named after the home.
 	Headless   Kind = 6 // Part was imported without a heading
 	Unclassed  Kind = 7 // Part was imported without a class
 
@@ -61,9 +72,9 @@ type Notebook struct {
 	last  map[Fact]int // into Notes
 }
 
-// Add states a fact about one due second.
-func (n *Notebook) Add(due reading.Second, f Fact) {
-	if i, ok := n.last[f]; ok && n.Notes[i].To == due {
+// Add states a fact about one second of arrival.
+func (n *Notebook) Add(arrival reading.Second, f Fact) {
+	if i, ok := n.last[f]; ok && n.Notes[i].To == arrival {
 		n.Notes[i].To++
 		return
 	}
@@ -71,7 +82,7 @@ func (n *Notebook) Add(due reading.Second, f Fact) {
 		n.last = map[Fact]int{}
 	}
 	n.last[f] = len(n.Notes)
-	n.Notes = append(n.Notes, Note{due, due + 1, f})
+	n.Notes = append(n.Notes, Note{arrival, arrival + 1, f})
 }
 
 // OutOfReach returns a block of which everything is missing.
@@ -79,12 +90,40 @@ func OutOfReach(e Extent, times schedule.Schedule) *Block {
 	return &Block{Extent: e, Notes: Throughout(e, times, Missing)}
 }
 
-// Throughout returns notes of one kind about the home's own group, in all cells and graces of an extent.
+// Throughout returns notes of one kind about the home's own group, in all cells and ages of an extent.
 func Throughout(e Extent, times schedule.Schedule, kind Kind) (notes []Note) {
-	for _, g := range times.All() {
-		if from := max(e.From, g.Due(g.From)); from < e.To {
-			notes = append(notes, Note{from, e.To, Fact{Kind: kind, Cell: AllCells, Delay: g.Delay, Part: 1, Group: e.Home}})
+	if e.From >= e.To {
+		return nil
+	}
+	punctual := Fact{Kind: kind, Cell: AllCells, Part: 1, Group: e.Home}
+	notes = append(notes, Note{e.From, e.To, punctual})
+	for arrival := e.From; arrival < e.To && times.Late() > 0; arrival++ {
+		if delayed, taken := punctual.OfDelayed(&times, arrival); taken {
+			notes = extend(notes, arrival, delayed)
 		}
+	}
+	return notes
+}
+
+// extend states a fact about one second of arrival, in the last note if that can have it.
+func extend(notes []Note, arrival reading.Second, f Fact) []Note {
+	if n := len(notes); n > 0 && notes[n-1].To == arrival && notes[n-1].Fact == f {
+		notes[n-1].To++
+		return notes
+	}
+	return append(notes, Note{arrival, arrival + 1, f})
+}
+
+// AppendAbout appends notes that say what this one says about the readings whose own seconds lie in a span.
+func (n Note) AppendAbout(notes []Note, seconds view.Span) []Note {
+	least, greatest := n.Ages()
+	from, to := max(n.From, seconds.From+least), min(n.To, seconds.Through+1+greatest)
+	if least == greatest && from < to {
+		return append(notes, Note{from, to, n.Fact})
+	}
+	for arrival := from; arrival < to; arrival++ {
+		n.Age, n.MaxAge = max(least, arrival-seconds.Through), min(greatest, arrival-seconds.From)
+		notes = extend(notes, arrival, n.Fact)
 	}
 	return notes
 }
@@ -104,9 +143,7 @@ func Masked(e Extent, notes []Note, masks map[city.StationID]view.Masks) *Block 
 		}
 		n.Kind = Missing
 		for _, span := range masks[n.Group].Spans {
-			if from, to := max(n.From, span.From+n.Delay), min(n.To, span.Through+1+n.Delay); from < to {
-				b.Notes = append(b.Notes, Note{from, to, n.Fact})
-			}
+			b.Notes = n.AppendAbout(b.Notes, span)
 		}
 	}
 	return b

@@ -138,7 +138,7 @@ func TestFiltersAndWeightsAreExactInEveryForm(t *testing.T) {
 		var tally *pane.Tally[int]
 		check(fmt.Sprint("in tallies of ", together), func(n int) []sketch.Pane {
 			if n%together == 0 {
-				tally = pane.NewTally(pane.NewSurvey(c, compiled[n:n+together]), func(_, _ reading.Second) (int, bool) { return 0, true })
+				tally = pane.NewTally(pane.NewSurvey(c, compiled[n:n+together]), pane.Binning[int]{Of: func(_, _ reading.Second) (int, bool) { return 0, true }})
 				for _, b := range past.Blocks(c, 0, 1, slices.Clone(readings)) {
 					tally.Add(b)
 				}

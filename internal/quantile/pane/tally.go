@@ -8,7 +8,6 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/past"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/sketch"
@@ -88,12 +87,16 @@ type Sum struct {
 
 	SilentTime float64 // added up over the stations and sources that were silent
 
-	Missing  float64          // each of a second's graces counts alike
-	Stations []city.StationID // from which that is missing, in order
+	Missing        float64          // of the punctual readings
+	MissingDelayed float64          // each age counts alike
+	Stations       []city.StationID // from which that is missing, in order
 }
 
 // Complete reports whether nothing is missing.
 func (s *Sum) Complete() bool { return len(s.Stations) == 0 }
+
+// Lacking returns how much is missing. Nothing tells which part of the readings is delayed, so it takes the worse case.
+func (s *Sum) Lacking() float64 { return max(s.Missing, s.MissingDelayed) }
 
 // Add includes the sum of another place or time.
 func (s *Sum) Add(other Sum) {
@@ -103,6 +106,7 @@ func (s *Sum) Add(other Sum) {
 	}
 	s.Facts.Add(other.Facts)
 	s.Missing += other.Missing
+	s.MissingDelayed += other.MissingDelayed
 	s.SilentTime += other.SilentTime
 	for _, id := range other.Stations {
 		if i, listed := slices.BinarySearch(s.Stations, id); !listed {
@@ -114,17 +118,11 @@ func (s *Sum) Add(other Sum) {
 // A Tally sums blocks into the bins of a survey's queries. Its caller says what a bin is, and names each by a B.
 // All that is counted after the event is counted this way: questions about a period, lost bins, backfills and imports.
 //
-// It must be given each due second of each home once, if only as a block that is out of reach. It is not safe for concurrent use.
+// It must be given each second of arrival of each home once, if only as a block that is out of reach. It is not safe for concurrent use.
 type Tally[B comparable] struct {
 	survey *Survey
-	binOf  func(second, due reading.Second) (bin B, selected bool)
-	bins   []B
-	number map[B]int32     // a bin's index in bins
-	sums   map[sumKey]*Sum // those that are not zero
-
-	// The number of the bin of each due second of an hour, by the grace's delay.
-	hour    reading.Second
-	numbers map[uint16]*[past.Hour]int32
+	binFinder[B]
+	sums map[sumKey]*Sum // those that are not zero
 
 	checked past.Extent // the last that inOneBin was asked about
 	oneBin  bool
@@ -133,15 +131,9 @@ type Tally[B comparable] struct {
 
 type sumKey struct{ query, bin int32 }
 
-// In place of a bin's number.
-const (
-	unselected = -1
-	unknownBin = -2
-)
-
-// NewTally returns an empty tally. BinOf gives the bin of the readings of one second that were due in another.
-func NewTally[B comparable](s *Survey, binOf func(second, due reading.Second) (bin B, selected bool)) *Tally[B] {
-	return &Tally[B]{survey: s, binOf: binOf, number: map[B]int32{}, sums: map[sumKey]*Sum{}, numbers: map[uint16]*[past.Hour]int32{}}
+// NewTally returns an empty tally.
+func NewTally[B comparable](s *Survey, b Binning[B]) *Tally[B] {
+	return &Tally[B]{survey: s, binFinder: binFinder[B]{Binning: b, number: map[B]int32{}}, sums: map[sumKey]*Sum{}}
 }
 
 // Add counts a block. It keeps no part of it.
@@ -180,64 +172,21 @@ func (t *Tally[B]) addSorted(b *past.Block, home *surveyedHome) {
 	}
 }
 
-func (t *Tally[B]) goTo(hour reading.Second) {
-	if hour != t.hour {
-		t.hour = hour
-		clear(t.numbers)
-	}
-}
-
 // choose appends those of a cell's rows that lie in the block's extent, in a selected bin and in a box.
 func (t *Tally[B]) choose(chosen []binnedRow, b *past.Block, c past.Cell, box grid.Box) []binnedRow {
 	corner := t.survey.grid.Bounds(c.Cell).Min
 	from, to := uint16(b.From-t.hour), uint16(b.To-t.hour)
-	delay, numbers := uint16(0), t.numbersOf(0)
 	for i := range c.Rows {
 		r := &c.Rows[i]
-		if r.Due < from || r.Due >= to || !box.Contains(grid.Point{X: corner.X + int32(r.X), Y: corner.Y + int32(r.Y)}) {
+		if r.Arrival < from || r.Arrival >= to || !box.Contains(grid.Point{X: corner.X + int32(r.X), Y: corner.Y + int32(r.Y)}) {
 			continue
 		}
-		if r.Delay != delay {
-			delay, numbers = r.Delay, t.numbersOf(r.Delay)
-		}
-		bin := numbers[r.Due]
-		if bin == unknownBin {
-			bin = t.binAt(t.hour+reading.Second(r.Due), reading.Second(delay))
-		}
+		bin := t.binAt(r.Arrival, r.Age)
 		if bin != unselected {
 			chosen = append(chosen, binnedRow{uint32(r.X) | uint32(r.Y)<<16, r.Speed, r.Attributes, bin})
 		}
 	}
 	return chosen
-}
-
-func (t *Tally[B]) numbersOf(delay uint16) *[past.Hour]int32 {
-	if t.numbers[delay] == nil {
-		t.numbers[delay] = (*[past.Hour]int32)(slices.Repeat([]int32{unknownBin}, int(past.Hour)))
-	}
-	return t.numbers[delay]
-}
-
-// binAt returns the number of the bin of one grace's due second, or unselected.
-func (t *Tally[B]) binAt(due, delay reading.Second) int32 {
-	known := &t.numbersOf(uint16(delay))[due-t.hour]
-	if *known != unknownBin {
-		return *known
-	}
-	*known = unselected
-	if bin, selected := t.binOf(due-delay, due); selected {
-		*known = t.numberOf(bin)
-	}
-	return *known
-}
-
-func (t *Tally[B]) numberOf(bin B) int32 {
-	number, seen := t.number[bin]
-	if !seen {
-		number = int32(len(t.bins))
-		t.number[bin], t.bins = number, append(t.bins, bin)
-	}
-	return number
 }
 
 // AddPane counts readings that have been summed elsewhere.
@@ -252,30 +201,55 @@ func (t *Tally[B]) Merge(other *Tally[B]) {
 	}
 }
 
+// addNote goes through the own seconds of the readings that a note is about, a run of one bin at a time.
 func (t *Tally[B]) addNote(b *past.Block, home *surveyedHome, n *past.Note) {
-	for due, end := max(n.From, b.From), min(n.To, b.To); due < end; {
-		first, bin := due, t.binAt(due, n.Delay)
-		for due < end && t.binAt(due, n.Delay) == bin {
-			due++
+	if n.Kind == past.Lent {
+		return
+	}
+	least, greatest := n.Ages()
+	for from, end := max(n.From, b.From), min(n.To, b.To); from < end; {
+		to := min(end, t.Binning.SameUntil(from))
+		run, seconds := int32(unselected), 0.0
+		for second := from - greatest; second < to-least; second++ {
+			first, beyond := max(from, second+least), min(to, second+greatest+1)
+			if bin := t.binAt(uint16(first-t.hour), uint16(first-second)); bin != run {
+				t.addFact(b.Home, home, &n.Fact, run, seconds)
+				run, seconds = bin, 0
+			}
+			if n.Kind == past.Missing && least > 0 {
+				seconds += float64(beyond-first) / float64(max(greatest, t.survey.times.LateOf(second)))
+			} else {
+				seconds++
+			}
 		}
-		for i := 0; i < len(home.queries) && bin != unselected; i++ {
-			query, cells := home.queries[i], home.areas[i]
-			q := t.survey.queries[query]
-			if n.Cell != past.AllCells {
-				cells = q.Cover.Weight(n.Cell)
-			}
-			if cells > 0 {
-				t.sum(query, bin).Add(t.survey.sumOfFact(&n.Fact, b.Home, q, first-n.Delay, float64(due-first), cells/t.survey.areas[query]))
-			}
+		t.addFact(b.Home, home, &n.Fact, run, seconds)
+		from = to
+	}
+}
+
+func (t *Tally[B]) addFact(id city.StationID, home *surveyedHome, f *past.Fact, bin int32, seconds float64) {
+	for i := 0; i < len(home.queries) && bin != unselected; i++ {
+		query, cells := home.queries[i], home.areas[i]
+		q := t.survey.queries[query]
+		if f.Cell != past.AllCells {
+			cells = q.Cover.Weight(f.Cell)
+		}
+		if cells > 0 {
+			t.sum(query, bin).Add(sumOfFact(f, id, q, seconds, cells/t.survey.areas[query]))
 		}
 	}
 }
 
 // sumOfFact returns what a fact means for a query, if it holds for some seconds in a share of the query's area.
-func (s *Survey) sumOfFact(f *past.Fact, home city.StationID, q *Query, second reading.Second, seconds, share float64) (sum Sum) {
+func sumOfFact(f *past.Fact, home city.StationID, q *Query, seconds, share float64) (sum Sum) {
 	switch f.Kind {
 	case past.Missing:
-		sum.Missing, sum.Stations = f.Part*seconds*share/s.gracesOf(second), []city.StationID{f.Group}
+		sum.Stations = []city.StationID{f.Group}
+		if f.Age == 0 {
+			sum.Missing = f.Part * seconds * share
+		} else {
+			sum.MissingDelayed = f.Part * seconds * share
+		}
 	case past.Unobserved:
 		sum.Facts.Unobserved = f.Part * seconds * share
 	case past.Headless, past.Unclassed:
@@ -292,16 +266,6 @@ func (s *Survey) sumOfFact(f *past.Fact, home city.StationID, q *Query, second r
 		}
 	}
 	return sum
-}
-
-func (s *Survey) gracesOf(second reading.Second) float64 {
-	graces := 1.0
-	for _, g := range s.times.Later() {
-		if g.From <= second {
-			graces++
-		}
-	}
-	return graces
 }
 
 func (t *Tally[B]) sum(query int, bin int32) *Sum {

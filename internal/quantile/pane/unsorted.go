@@ -20,7 +20,7 @@ func (h *surveyedHome) fewQueries() bool { return len(h.queries) <= 8 }
 func (t *Tally[B]) TakesColumns(home city.StationID) bool { return t.survey.homes[home].fewQueries() }
 
 // Needs returns what the tally must know of some readings of an extent. It is nothing if none of them can count.
-// Their file must have no other seconds, and no graces but the city's.
+// Their file must have no other seconds, and no ages but those that the city takes.
 func (t *Tally[B]) Needs(e past.Extent, r past.Reach) (needs past.Fields) {
 	for _, i := range t.survey.homes[e.Home].queries {
 		q := t.survey.queries[i]
@@ -72,14 +72,26 @@ func (q *Query) takesAll(inside bool) bool {
 func (t *Tally[B]) inOneBin(e past.Extent) bool {
 	if e != t.checked {
 		t.goTo(past.HourOf(e.From))
-		t.checked, t.oneBin = e, true
-		for _, g := range t.survey.times.All() {
-			for due, first := e.From, t.binAt(e.From, 0); due < e.To && t.oneBin; due++ {
-				t.oneBin = t.binAt(due, g.Delay) == first
+		t.checked, t.oneBin = e, t.allInOneBin(e)
+	}
+	return t.oneBin
+}
+
+func (t *Tally[B]) allInOneBin(e past.Extent) bool {
+	first := t.binAt(uint16(e.From-t.hour), 0)
+	for from, to := e.From, e.From; from < e.To; from = to {
+		to = min(e.To, t.SameUntil(from))
+		for second := t.survey.times.OldestTaken(from); second < to; second++ {
+			if second >= from && t.binAt(uint16(second-t.hour), 0) != first {
+				return false
+			}
+			arrival := max(from, second+1)
+			if arrival < to && t.survey.times.Takes(second, arrival) && t.binAt(uint16(arrival-t.hour), uint16(arrival-second)) != first {
+				return false
 			}
 		}
 	}
-	return t.oneBin
+	return true
 }
 
 // A sieve keeps the speeds that count until there are enough to be worth a pane.
@@ -154,27 +166,29 @@ func (t *Tally[B]) sift(s *sieve, e past.Extent, c *past.Columns) {
 
 // appendRuns appends those that lie in an extent and in a selected bin.
 func (t *Tally[B]) appendRuns(runs []binRun, e past.Extent, c *past.Columns) []binRun {
-	if len(c.Due) == 0 {
-		if bin := t.binAt(e.From, 0); bin != unselected {
+	if len(c.Arrival) == 0 {
+		if bin := t.binAt(uint16(e.From-t.hour), 0); bin != unselected {
 			runs = append(runs, binRun{0, len(c.Speeds), bin})
 		}
 		return runs
 	}
-	from, to, delays := uint16(e.From-t.hour), uint16(e.To-t.hour), c.Delay[:len(c.Due)]
-	for first, end := 0, 0; first < len(c.Due); first = end {
-		due, delay := c.Due[first], delays[first]
-		if end++; due < from || due >= to {
+	from, to, ages := uint16(e.From-t.hour), uint16(e.To-t.hour), c.Age[:len(c.Arrival)]
+	run := binRun{bin: unselected}
+	for i, arrival := range c.Arrival {
+		bin := int32(unselected)
+		if from <= arrival && arrival < to {
+			bin = t.binAt(arrival, ages[i])
+		}
+		if bin == run.bin {
 			continue
 		}
-		bin, numbers := t.binAt(t.hour+reading.Second(due), reading.Second(delay)), t.numbersOf(delay)[from:to]
-		for ; end < len(c.Due) && delays[end] == delay && int(c.Due[end]-from) < len(numbers); end++ {
-			if next := numbers[c.Due[end]-from]; next != bin && (next != unknownBin || t.binAt(t.hour+reading.Second(c.Due[end]), reading.Second(delay)) != bin) {
-				break
-			}
+		if run.bin != unselected {
+			runs = append(runs, binRun{run.first, i, run.bin})
 		}
-		if bin != unselected {
-			runs = append(runs, binRun{first, end, bin})
-		}
+		run = binRun{first: i, bin: bin}
+	}
+	if run.bin != unselected {
+		runs = append(runs, binRun{run.first, len(ages), run.bin})
 	}
 	return runs
 }

@@ -1,0 +1,96 @@
+package pane
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Binning says what the bins of a Tally are.
+type Binning[B comparable] struct {
+	// Of returns the bin of the readings of one second that arrived in another, or in the same.
+	Of func(second, arrival reading.Second) (bin B, selected bool)
+	// SameUntil returns the end of the seconds of arrival, from a given one on, that Of does not tell apart for delayed readings.
+	SameUntil func(arrival reading.Second) reading.Second
+}
+
+// A binFinder numbers bins, and remembers for one hour of arrival which second is in which. Asking for each reading would take longer than counting it.
+type binFinder[B comparable] struct {
+	Binning[B]
+	bins   []B
+	number map[B]int32 // a bin's index in bins
+
+	hour     reading.Second
+	punctual []int32                  // the number of the bin, by the second of the hour
+	spans    *[past.Hour]*arrivalSpan // by the second of the hour; nil until a delayed reading is looked up
+}
+
+// An arrivalSpan is seconds of arrival that a Binning does not tell apart.
+type arrivalSpan struct {
+	end     int     // as a second of the hour
+	numbers []int32 // of the bins, by how long before the end a reading's own second is
+}
+
+// In place of a bin's number.
+const (
+	unselected = -1
+	unknownBin = -2
+)
+
+func (f *binFinder[B]) goTo(hour reading.Second) {
+	if hour != f.hour || f.punctual == nil {
+		f.hour, f.punctual, f.spans = hour, slices.Repeat([]int32{unknownBin}, int(past.Hour)), nil
+	}
+}
+
+// binAt returns the number of the bin of a reading that arrived in a second of the hour, or unselected.
+func (f *binFinder[B]) binAt(arrival, age uint16) int32 {
+	if bin := f.punctual[arrival]; age == 0 && bin != unknownBin {
+		return bin
+	}
+	return f.findBin(arrival, age)
+}
+
+func (f *binFinder[B]) findBin(arrival, age uint16) int32 {
+	known := &f.punctual[arrival]
+	if age > 0 {
+		if f.spans == nil {
+			f.divideHour()
+		}
+		s := f.spans[arrival]
+		back := s.end - int(arrival) + int(age)
+		for len(s.numbers) <= back {
+			s.numbers = append(s.numbers, unknownBin)
+		}
+		known = &s.numbers[back]
+	}
+	if *known == unknownBin {
+		*known = unselected
+		at := f.hour + reading.Second(arrival)
+		if bin, selected := f.Of(at-reading.Second(age), at); selected {
+			*known = f.numberOf(bin)
+		}
+	}
+	return *known
+}
+
+func (f *binFinder[B]) divideHour() {
+	f.spans = new([past.Hour]*arrivalSpan)
+	s := &arrivalSpan{}
+	for i := range f.spans {
+		if i == s.end {
+			s = &arrivalSpan{end: int(min(past.Hour, f.SameUntil(f.hour+reading.Second(i))-f.hour))}
+		}
+		f.spans[i] = s
+	}
+}
+
+func (f *binFinder[B]) numberOf(bin B) int32 {
+	number, seen := f.number[bin]
+	if !seen {
+		number = int32(len(f.bins))
+		f.number[bin], f.bins = number, append(f.bins, bin)
+	}
+	return number
+}
