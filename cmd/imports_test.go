@@ -19,6 +19,8 @@ var layers = [][]string{
 	{"internal/roads"},
 	{"internal/history", "internal/readfile"},
 	{"internal/upgrade"},
+	{"internal/history/ask"},
+	{"internal/history/compactor"},
 	{"internal/station", "internal/merger", "internal/gateway", "internal/coordinator", "web"},
 	{"internal/cluster", "internal/load", "internal/importer", "internal/gtfs"},
 	{"internal/demo", "internal/backup", "internal/kafka"},

@@ -8,6 +8,6 @@
 
 **Fix.** It compares its progress with the store's notes every 30 s and before it writes one, and goes back to what they say.
 
-**Test.** `TestABackfillIsMadeAgainInAStoreThatHasGoneBack` in internal/gateway/ask.
+**Test.** `TestABackfillIsMadeAgainInAStoreThatHasGoneBack` in internal/history/ask.
 
 **Cost.** One reading of the notes for each round, and every 30 s while any query has a backfill.

@@ -18,7 +18,7 @@ Lost data.
 The archive still has those readings, so a new query can be backfilled.
 The roster has no areas to mend from. The coordinators' record is there only if a bin has ended since the store failed. Refusing the deletion would close the first case, but a full store is freed by deleting queries and removing their history. None of these was tried in code.
 
-**Tests.** `TestADeletedQuerysHolesAreMendedUpToItsEndUnlessItsHistoryWasRemoved` in internal/gateway/ask, and `TestADeletedQueryIsKeptWholeForMendingIfThereIsAnArchive` in internal/gateway/httpapi. `TestAQueryThatIsDeletedWhileTheStoreFailsIsKeptForMendingThoughItsGatewayStops` was expected to fail.
+**Tests.** `TestADeletedQuerysHolesAreMendedUpToItsEndUnlessItsHistoryWasRemoved` in internal/history/ask, and `TestADeletedQueryIsKeptWholeForMendingIfThereIsAnArchive` in internal/gateway/httpapi. `TestAQueryThatIsDeletedWhileTheStoreFailsIsKeptForMendingThoughItsGatewayStops` was expected to fail.
 
 **How it ended.** By [one rule](../inputs-of-history.md). The query keeps its row at the coordinators until the store has its definition, so no gateway's memory matters. The definition has the area, and stays as long as any bin, so a store that is put back can be mended too. `_unmended` is gone.
 The test passes, and so does `TestADeletedQueryIsKeptWholeForMendingAndKeepsItsRowUntilItsBinsAreStored`.

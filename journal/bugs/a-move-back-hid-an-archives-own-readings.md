@@ -11,4 +11,4 @@ Its archive then answered `incomplete`, for good, for all the time in which it h
 
 **Fix.** It leaves out the records about itself.
 
-**Test.** `TestAMoveThereAndBackLeavesEachArchiveItsOwnReadings` in internal/gateway/ask.
+**Test.** `TestAMoveThereAndBackLeavesEachArchiveItsOwnReadings` in internal/history/ask.

@@ -23,7 +23,7 @@ its last bin in a third cluster that adopts it before its standby; and what a qu
 On real processes, a rename soon after the upgrade made a standby's missing bin `empty`, in which the old cluster had saved 311 readings.
 Calling all of a standby's time after the old cluster's end `incomplete` would close the first. It was not tried.
 
-**Tests** are in internal/gateway/ask/sharedbins_test.go. `TestADeadClustersLastBinIsIncompleteInAThirdThatAdoptsItsStandbyAfterIt` and `TestBinsThatAnEarlierVersionAdoptedAreNotLeftToTheMergersToFinish` are expected to fail.
+**Tests** are in internal/history/ask/sharedbins_test.go. `TestADeadClustersLastBinIsIncompleteInAThirdThatAdoptsItsStandbyAfterIt` and `TestBinsThatAnEarlierVersionAdoptedAreNotLeftToTheMergersToFinish` are expected to fail.
 
 ## The end
 

@@ -17,4 +17,4 @@ If the old cluster has since recorded the bin as empty, the doubt is removed fro
 **Cost.** A file can have two copies of a row. A doubt stays for good in the history of a query that is renamed, or adopted by a third cluster, before it is removed.
 So does one of a day's first bin, if the restore is repeated before the old cluster has a bin of that day.
 
-**Test.** `TestABinThatWasOpenAtARestoreIsIncompleteOnlyUntilBothClustersHaveRecordedIt` in internal/gateway/ask.
+**Test.** `TestABinThatWasOpenAtARestoreIsIncompleteOnlyUntilBothClustersHaveRecordedIt` in internal/history/ask.

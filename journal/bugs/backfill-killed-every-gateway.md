@@ -12,4 +12,4 @@ Fixed. Crash.
 
 **Rejected.** Measuring a round while it runs, and halving it: by then the memory has been taken. Waiting for the budget: slow readers could then stop all backfills.
 
-**Test.** `TestOldBinsAreMadeInPiecesThatFitTheMemory` in internal/gateway/ask.
+**Test.** `TestOldBinsAreMadeInPiecesThatFitTheMemory` in internal/history/ask.

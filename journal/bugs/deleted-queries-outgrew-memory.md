@@ -18,7 +18,7 @@ A gateway read all of `_unmended` at once.
 With 5,700, bins were still missing 120 s later. No fix was tried for that, or for the rows. The records were kept, since the loss that they end is worse.
 `TestDeletedQueriesThatWaitForTheStoreStayWithinAMergersMemory` was expected to fail. It shows a restart while the store is away, and not the store's return.
 
-**Tests.** `TestADeletedQueryThatWaitsForTheStoreIsNotKeptCompiled` in internal/merger, and `TestDeletedQueriesAreMendedAsManyAtATimeAsThereIsRoomFor` in internal/gateway/ask.
+**Tests.** `TestADeletedQueryThatWaitsForTheStoreIsNotKeptCompiled` in internal/merger, and `TestDeletedQueriesAreMendedAsManyAtATimeAsThereIsRoomFor` in internal/history/ask.
 
 **How it ended.** By [one rule](../inputs-of-history.md). A deleted query's row counts in the merger's budget, and so against admission: new queries are refused before the rows outgrow anything.
 A remake reads only as many seconds at a time as its room holds, counting a share for each cell of each frame that it opens. [The journal](../inputs-of-history.md#costs) has a run.

@@ -21,7 +21,7 @@ Without archives, a bin in the midst of a gradual move looks just like those onc
 **What is left.** If the old cluster has stored the bin and the new one has not, or awaits its later graces, the restore may not be able to tell. It counts the old readings as left out, and exits with 1. The new bin then stands until the restore is repeated.
 Marking all such bins as `shared` was rejected, since a later restore could not see that one was empty, or right. [Doubts](an-early-restore-cost-a-bin.md) were not tried for them.
 
-**Tests:** `TestTheBinOfAMoveHasBothClustersReadingsOrIsIncomplete`, and sharedbins_test.go in internal/gateway/ask, in which `TestTheBinOfAMoveIsIncompleteThoughItIsStoredAfterTheRestore` is expected to fail.
+**Tests:** `TestTheBinOfAMoveHasBothClustersReadingsOrIsIncomplete`, and sharedbins_test.go in internal/history/ask, in which `TestTheBinOfAMoveIsIncompleteThoughItIsStoredAfterTheRestore` is expected to fail.
 
 ## The end
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
-	"github.com/gridline/gridline/internal/gateway/ask"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/ask"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"

@@ -11,7 +11,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
-	"github.com/gridline/gridline/internal/gateway/ask"
+	"github.com/gridline/gridline/internal/history/ask"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"

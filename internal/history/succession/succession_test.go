@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/gateway/ask"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/history/ask"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/history/succession"
 	"github.com/gridline/gridline/internal/lab/harness"

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/gateway/ask"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/ask"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/model/answer"

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
-	"github.com/gridline/gridline/internal/gateway/ask"
 	"github.com/gridline/gridline/internal/gateway/httpapi"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/ask"
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memfiles"
