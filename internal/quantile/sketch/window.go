@@ -26,6 +26,7 @@ type Window struct {
 	small  table[uint16]
 	medium table[uint32]
 	large  table[uint64]
+	ranked *Ranked // in place of all those
 
 	fullest    uint64 // no block of the table has more weight
 	unlisted   int32  // how many of the panes are not listings
@@ -212,6 +213,8 @@ func (w *Window) at(rank uint64) reading.Speed {
 		return w.medium.at(rank)
 	case w.large != nil:
 		return w.large.at(rank)
+	case w.ranked != nil:
+		return w.ranked.at(rank)
 	case w.byDistance:
 		return w.list.atDistance(rank)
 	case rank <= w.totals.Standing:
@@ -229,6 +232,8 @@ func (w *Window) upTo(speed reading.Speed) uint64 {
 		return w.medium.upTo(speed)
 	case w.large != nil:
 		return w.large.upTo(speed)
+	case w.ranked != nil:
+		return w.ranked.upTo(speed)
 	case w.byDistance:
 		return SumOf(w.list[:Below(w.list, speed+1)])
 	}

@@ -1,0 +1,254 @@
+package keyed
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/table"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// A Block is a pane for each segment that has readings, by piece.
+//
+// A piece is a record for each such segment, in order. All numbers are varints. A record is the segments that are passed over before it,
+// its length, its flags, the totals, what the flags name, and its entries. An entry is twice the step from the speed before, plus 1 if a multiple
+// less 2 follows. Otherwise the multiple is 1. Unless the record is rounded, the multiple is the number of readings at that speed.
+type Block [][]byte
+
+const (
+	// The slack, the unit and the least and greatest speed follow the totals. Those two speeds weigh 1 each, and an entry weighs its multiple of the unit.
+	// The entries' weight is cut off at the total, and what they leave of it lies at the greatest speed.
+	isRounded = 1 << iota
+	hasCloseCalls
+	hasUnjudged
+	hasHighSum
+	hasTimes // the first and last step, and the sample of the last
+)
+
+// Size is about the memory that it takes.
+func (b Block) Size() int {
+	size := 24 * len(b)
+	for _, piece := range b {
+		size += len(piece)
+	}
+	return size
+}
+
+func (b Block) piece(i int) []byte {
+	if i >= len(b) {
+		return nil
+	}
+	return b[i]
+}
+
+// A Rounding says how sums become a block.
+type Rounding struct {
+	Weight  reading.Weight
+	Epsilon float64        // the bound of each pane, unless its sources have more slack than that
+	Step    reading.Second // as in the block's Source; no source's is earlier
+}
+
+// Round sums one piece of some sources, and returns it as a piece of a block.
+func (s *Summer) Round(sources []Source, piece int, r Rounding) []byte {
+	out, next := s.piece[:0], 0
+	s.Each(sources, piece, r.Weight, func(offset int, sum *Sum) {
+		s.record = sum.appendRecord(s.record[:0], r)
+		out = append(put(out, uint64(offset-next), uint64(len(s.record))), s.record...)
+		next = offset + 1
+	})
+	s.piece = out
+	return slices.Clone(out)
+}
+
+func put(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func (s *Sum) appendRecord(b []byte, r Rounding) []byte {
+	spare := max(sketch.Budget(s.Weight, r.Epsilon), s.Slack) - s.Slack
+	unit := 2*spare + 1
+	var flags byte
+	// An exact pane stays so unless rounding would leave clearly fewer entries.
+	if s.Slack > 0 || spare > 0 && s.Weight/unit+8 < uint64(len(s.Speeds)) {
+		flags |= isRounded
+	}
+	b = put(append(b, 0), s.Count, s.Standing, s.Sum)
+	if r.Weight == reading.ByDistance {
+		b = put(b, s.Weight)
+	}
+	if s.CloseCalls > 0 {
+		flags, b = flags|hasCloseCalls, put(b, s.CloseCalls)
+	}
+	if s.Unjudged.Class > 0 {
+		flags, b = flags|hasUnjudged, put(b, s.Unjudged.Class)
+	}
+	if s.SumHigh > 0 {
+		flags, b = flags|hasHighSum, put(b, s.SumHigh)
+	}
+	if s.Count > 0 && s.Last != r.Step {
+		flags, b = flags|hasTimes, put(b, uint64(s.First-r.Step), uint64(s.Last-r.Step), s.Newest.Count, s.Newest.Sum)
+	}
+	b[0] = flags
+	if flags&isRounded == 0 {
+		return s.appendExact(b)
+	}
+	return s.appendRounded(put(b, s.Slack+spare, unit, uint64(s.Speeds[0]), uint64(s.Speeds[len(s.Speeds)-1])), unit)
+}
+
+func appendEntry(b []byte, step reading.Speed, multiple uint64) []byte {
+	switch {
+	case multiple > 1:
+		return put(b, uint64(step)<<1|1, multiple-2)
+	case step < 64:
+		return append(b, byte(step<<1))
+	}
+	return put(b, uint64(step)<<1)
+}
+
+func (s *Sum) appendExact(b []byte) []byte {
+	var last reading.Speed
+	var before uint64
+	for i, speed := range s.Speeds {
+		readings := s.Running[i] - before
+		if s.weight == reading.ByDistance && readings == uint64(speed) {
+			readings = 1
+		} else if s.weight == reading.ByDistance {
+			readings /= uint64(speed)
+		}
+		b, last, before = appendEntry(b, speed-last, readings), speed, s.Running[i]
+	}
+	return b
+}
+
+// appendRounded rounds the running weight, without the slowest reading, to the nearest multiple of an odd unit.
+func (s *Sum) appendRounded(b []byte, unit uint64) []byte {
+	last, next := s.Speeds[0], unit/2+2 // the running weight at which the rounded one next rises
+	for i, speed := range s.Speeds[:len(s.Speeds)-1] {
+		if s.Running[i] < next {
+			continue
+		}
+		units := uint64(1)
+		if over := s.Running[i] - next; over >= unit {
+			units += over / unit
+		}
+		b, last, next = appendEntry(b, speed-last, units), speed, next+units*unit
+	}
+	return b
+}
+
+// A record is where one lies in its piece.
+type record struct{ offset, source, start, end uint32 }
+
+// appendRecords lists those of a piece, as far as they are well formed.
+func appendRecords(records []record, piece []byte, source uint32) (_ []record, ok bool) {
+	var offset uint64
+	for r := (numbers{bytes: piece}); r.more(); offset++ {
+		passed, length := r.next(), r.next()
+		if r.at > len(piece) || passed >= table.PieceSegments-offset || length > uint64(len(piece)-r.at) {
+			return records, false
+		}
+		offset += passed
+		records = append(records, record{uint32(offset), source, uint32(r.at), uint32(r.at) + uint32(length)})
+		r.at += int(length)
+	}
+	return records, true
+}
+
+// numbers reads varints. After the last it gives zeros, and is past its end.
+type numbers struct {
+	bytes []byte
+	at    int
+}
+
+func (r *numbers) more() bool { return r.at < len(r.bytes) }
+
+func (r *numbers) next() (v uint64) {
+	for shift := uint(0); r.at < len(r.bytes); shift += 7 {
+		b := r.bytes[r.at]
+		r.at++
+		v |= uint64(b&0x7f) << (shift % 64)
+		if b < 0x80 {
+			return v
+		}
+	}
+	r.at = len(r.bytes) + 1
+	return 0
+}
+
+func (s *Summer) addRecord(record []byte, step reading.Second) {
+	r, sum := numbers{bytes: record}, &s.sum
+	flags := r.next()
+	t := sketch.Totals{Count: r.next(), Standing: r.next(), Sum: r.next()}
+	t.Weight = t.Count
+	if sum.weight == reading.ByDistance {
+		t.Weight = r.next()
+	}
+	if flags&hasCloseCalls != 0 {
+		sum.CloseCalls += r.next()
+	}
+	if flags&hasUnjudged != 0 {
+		sum.Unjudged.Class += r.next()
+	}
+	if flags&hasHighSum != 0 {
+		t.SumHigh = r.next()
+	}
+	sum.Add(t)
+	if flags&hasTimes != 0 {
+		sum.note(step+reading.Second(r.next()), step+reading.Second(r.next()), answer.Sample{Count: r.next(), Sum: r.next()})
+	} else if t.Count > 0 {
+		sum.note(step, step, t.Sample(sum.weight))
+	}
+	if flags&isRounded != 0 {
+		s.addRounded(r, t.Weight)
+	} else if r.more() {
+		s.addExact(r)
+	}
+}
+
+func (r *numbers) entry() (step uint32, multiple uint64) {
+	first := r.next()
+	if first&1 == 0 {
+		return uint32(first >> 1), 1
+	}
+	return uint32(first >> 1), r.next() + 2
+}
+
+func (s *Summer) addExact(r numbers) {
+	first := r
+	least, _ := first.entry()
+	var speed uint32
+	for byDistance := s.sum.weight == reading.ByDistance; r.more(); {
+		step, weight := r.entry()
+		speed += step
+		if byDistance {
+			weight *= uint64(speed)
+		}
+		s.add(speed, weight)
+	}
+	s.include(least, speed)
+}
+
+func (s *Summer) addRounded(r numbers, weight uint64) {
+	slack, unit, least, greatest := r.next(), r.next(), uint32(r.next()), uint32(r.next())
+	s.sum.Slack += slack
+	s.include(least, greatest)
+	s.add(least, 1)
+	left := weight - 2
+	for speed := least; r.more() && left > 0; {
+		step, units := r.entry()
+		speed += step
+		part := min(units*unit, left)
+		s.add(speed, part)
+		left -= part
+	}
+	s.add(greatest, left+1)
+}
+
+func (s *Summer) include(least, greatest uint32) {
+	s.least, s.greatest = min(s.least, least%speeds), max(s.greatest, greatest%speeds)
+}

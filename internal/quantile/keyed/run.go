@@ -1,0 +1,95 @@
+// Package keyed sketches the speeds of up to millions of segments at once, and allocates nothing for any one of them.
+//
+// Readings are first staged in a Run, at four bytes each. A Summer adds up runs and blocks, one piece of table.PieceSegments segments at a time,
+// and its sums either become rows or are rounded into a Block. Runs and blocks are immutable, so any goroutine may sum any piece.
+// The sketches are those of package sketch in another encoding, and docs/error.md proves their bound.
+package keyed
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/table"
+)
+
+// A Mark says how a staged reading counts.
+type Mark uint32
+
+const (
+	Counted   Mark = iota
+	CloseCall      // it is counted, and fits another segment nearly as well
+	Classless      // it is left out only because it states no class
+)
+
+// A staged reading is its segment's offset in its piece, its speed and its mark, from the high bits to the low.
+type staged uint32
+
+const (
+	speedBits   = 14
+	speeds      = 1 << speedBits
+	markShift   = 4
+	speedShift  = markShift + 2
+	offsetShift = speedShift + speedBits
+)
+
+// These fail to compile if a field does not fit.
+var (
+	_ [speeds - 1 - reading.MaxSpeed]struct{}
+	_ [32 - offsetShift - table.PieceBits]struct{}
+)
+
+func (s staged) offset() uint32 { return uint32(s >> offsetShift) }
+func (s staged) speed() uint32  { return uint32(s>>speedShift) % speeds }
+func (s staged) mark() Mark     { return Mark(s>>markShift) % 4 }
+
+// A Run is readings in order of piece.
+type Run struct {
+	starts   []uint32 // where each piece begins, and then the end
+	readings []staged
+}
+
+// Len is the number of its readings.
+func (r *Run) Len() int { return len(r.readings) }
+
+// Size is about the memory that it takes.
+func (r *Run) Size() int { return 4 * (len(r.starts) + len(r.readings)) }
+
+func (r *Run) piece(i int) []staged {
+	if i+1 >= len(r.starts) {
+		return nil
+	}
+	return r.readings[r.starts[i]:r.starts[i+1]]
+}
+
+// A Stager collects the readings of a run. The zero Stager is empty.
+type Stager struct {
+	pieces   []uint16
+	readings []staged
+}
+
+// Add stages one reading of a segment.
+func (s *Stager) Add(segment uint32, speed reading.Speed, mark Mark) {
+	s.pieces = append(s.pieces, uint16(segment>>table.PieceBits))
+	s.readings = append(s.readings, staged(segment<<offsetShift|uint32(speed)<<speedShift|uint32(mark)<<markShift))
+}
+
+// Run returns the readings, and empties the stager.
+func (s *Stager) Run() *Run {
+	if len(s.readings) == 0 {
+		return new(Run)
+	}
+	// Each start first counts its piece's readings, is then moved to the piece's end, and comes back as the piece is filled.
+	r := &Run{starts: make([]uint32, int(slices.Max(s.pieces))+2), readings: make([]staged, len(s.readings))}
+	for _, piece := range s.pieces {
+		r.starts[piece]++
+	}
+	for i := 1; i < len(r.starts); i++ {
+		r.starts[i] += r.starts[i-1]
+	}
+	for i, piece := range s.pieces {
+		r.starts[piece]--
+		r.readings[r.starts[piece]] = s.readings[i]
+	}
+	s.pieces, s.readings = s.pieces[:0], s.readings[:0]
+	return r
+}

@@ -1,0 +1,225 @@
+package keyed
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/table"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// A Source is a run or a block, and when its readings were taken.
+type Source struct {
+	Step  reading.Second // where their step begins. A block of several steps has times of its own, which count from this.
+	Run   *Run           // or else
+	Block Block
+}
+
+// Size is about the memory that it takes.
+func (s *Source) Size() int {
+	if s.Run != nil {
+		return s.Run.Size()
+	}
+	return s.Block.Size()
+}
+
+// PieceSize is the bytes of one of its pieces.
+func (s *Source) PieceSize(piece int) int {
+	if s.Run != nil {
+		return 4 * len(s.Run.piece(piece))
+	}
+	return len(s.Block.piece(piece))
+}
+
+// A Sum is all that some sources have of one segment.
+type Sum struct {
+	sketch.Ranked
+	CloseCalls uint64
+
+	// If it has readings: the first and the last step that have some, and those of the last.
+	First, Last reading.Second
+	Newest      answer.Sample
+
+	weight reading.Weight
+}
+
+// note says that a step has some of the readings.
+func (s *Sum) note(first, last reading.Second, newest answer.Sample) {
+	s.First = min(s.First, first)
+	if last > s.Last {
+		s.Last, s.Newest = last, newest
+	} else if last == s.Last {
+		s.Newest.Add(newest)
+	}
+}
+
+// A Summer is the memory in which one goroutine sums pieces.
+type Summer struct {
+	sum Sum
+
+	// The weight at each speed, which speeds have any, and the range of those. All are clear between two segments.
+	weights         [speeds]uint64
+	used            [speeds / 64]uint64
+	least, greatest uint32
+
+	// A piece's readings and records in order of segment, each with its source, and where those of each segment end.
+	readings             []sourcedReading
+	records, unsorted    []record
+	readingEnd, recorded [table.PieceSegments]uint32
+
+	piece, record []byte // that are being written
+}
+
+type sourcedReading struct {
+	staged
+	source uint32
+}
+
+var summers = sync.Pool{New: func() any { return new(Summer) }}
+
+// NewSummer returns a summer, which Release gives back.
+func NewSummer() *Summer { return summers.Get().(*Summer) }
+
+// Release keeps the summer's memory for another caller.
+func (s *Summer) Release() { summers.Put(s) }
+
+// Each visits, in order, those segments of a piece of which the sources have anything. A sum holds only during its visit.
+// The sources' readings must differ from each other, and their blocks have the given weight.
+func (s *Summer) Each(sources []Source, piece int, weight reading.Weight, visit func(offset int, sum *Sum)) {
+	if !slices.ContainsFunc(sources, func(source Source) bool { return source.PieceSize(piece) > 0 }) {
+		return
+	}
+	s.sortReadings(sources, piece)
+	s.sortRecords(sources, piece)
+	var readings, records uint32
+	for offset := range table.PieceSegments {
+		if readings == s.readingEnd[offset] && records == s.recorded[offset] {
+			continue
+		}
+		s.sum = Sum{Ranked: sketch.Ranked{Speeds: s.sum.Speeds, Running: s.sum.Running}, First: math.MaxInt64, Last: math.MinInt64, weight: weight}
+		s.least, s.greatest = speeds-1, 0
+		for ; records < s.recorded[offset]; records++ {
+			r := &s.records[records]
+			source := &sources[r.source]
+			s.addRecord(source.Block[piece][r.start:r.end], source.Step)
+		}
+		s.addReadings(s.readings[readings:s.readingEnd[offset]], sources)
+		readings = s.readingEnd[offset]
+		s.rank()
+		visit(offset, &s.sum)
+	}
+}
+
+// toStarts turns the counts by segment into where each segment begins, and returns their total. Placing its items moves each on to the segment's end.
+func toStarts(counts *[table.PieceSegments]uint32) (total uint32) {
+	for i, n := range counts {
+		counts[i], total = total, total+n
+	}
+	return total
+}
+
+func (s *Summer) sortReadings(sources []Source, piece int) {
+	next := &s.readingEnd
+	clear(next[:])
+	for i := range sources {
+		if run := sources[i].Run; run != nil {
+			for _, r := range run.piece(piece) {
+				next[r.offset()]++
+			}
+		}
+	}
+	total := int(toStarts(next))
+	sorted := slices.Grow(s.readings[:0], total)[:total]
+	for i := range sources {
+		if run := sources[i].Run; run != nil {
+			for _, r := range run.piece(piece) {
+				sorted[next[r.offset()]] = sourcedReading{r, uint32(i)}
+				next[r.offset()]++
+			}
+		}
+	}
+	s.readings = sorted
+}
+
+func (s *Summer) sortRecords(sources []Source, piece int) {
+	next := &s.recorded
+	clear(next[:])
+	s.unsorted = s.unsorted[:0]
+	for i := range sources {
+		s.unsorted, _ = appendRecords(s.unsorted, sources[i].Block.piece(piece), uint32(i))
+	}
+	for i := range s.unsorted {
+		next[s.unsorted[i].offset]++
+	}
+	total := int(toStarts(next))
+	s.records = slices.Grow(s.records[:0], total)[:total]
+	for _, r := range s.unsorted {
+		s.records[next[r.offset]] = r
+		next[r.offset]++
+	}
+}
+
+func (s *Summer) add(speed uint32, weight uint64) {
+	s.weights[speed%speeds] += weight
+	s.used[speed%speeds/64] |= 1 << (speed % 64)
+}
+
+// addReadings takes those of one segment. The readings of a source lie together.
+func (s *Summer) addReadings(readings []sourcedReading, sources []Source) {
+	sum, byDistance := &s.sum, s.sum.weight == reading.ByDistance
+	for len(readings) > 0 {
+		step := sources[readings[0].source].Step
+		var count, standing, closeCalls, total, squares uint64
+		least, greatest, taken := s.least, s.greatest, 0
+		for _, r := range readings {
+			if sources[r.source].Step != step {
+				break
+			}
+			taken++
+			if r.mark() == Classless {
+				sum.Unjudged.Class++
+				continue
+			}
+			speed, weight := r.speed(), uint64(1)
+			if byDistance {
+				weight = uint64(speed)
+			}
+			s.add(speed, weight)
+			least, greatest = min(least, speed), max(greatest, speed)
+			count, standing, closeCalls = count+1, standing+uint64((speed-1)>>31), closeCalls+uint64(r.mark())
+			total, squares = total+uint64(speed), squares+uint64(speed*speed)
+		}
+		s.least, s.greatest, readings = least, greatest, readings[taken:]
+		totals := sketch.Totals{Count: count, Standing: standing, Weight: count, Sum: total}
+		if byDistance {
+			totals.Weight, totals.Sum = total, squares
+		}
+		if count > 0 {
+			sum.Add(totals)
+			sum.CloseCalls += closeCalls
+			sum.note(step, step, totals.Sample(sum.weight))
+		}
+	}
+}
+
+// rank lists the weights in the sum, and clears them.
+func (s *Summer) rank() {
+	if s.sum.weight == reading.ByDistance {
+		s.used[0] &^= 1 // a standing vehicle weighs nothing
+	}
+	list, running, total := s.sum.Speeds[:0], s.sum.Running[:0], uint64(0)
+	for word := s.least / 64; word <= s.greatest/64; word++ {
+		for set := s.used[word]; set != 0; set &= set - 1 {
+			speed := (64*word + uint32(bits.TrailingZeros64(set))) % speeds
+			total += s.weights[speed]
+			s.weights[speed] = 0
+			list, running = append(list, reading.Speed(speed)), append(running, total)
+		}
+		s.used[word] = 0
+	}
+	s.sum.Speeds, s.sum.Running = list, running
+}
