@@ -49,6 +49,10 @@ func (w *harness) watch(q view.Query) *record {
 }
 
 func (w *harness) gatewayReceives(from *host, m wire.Message) {
+	if piece, ok := m.(*wire.TablePiece); ok {
+		w.tables.receive(from, piece)
+		return
+	}
 	if u, ok := m.(*wire.QueryUsages); ok {
 		for _, usage := range u.Queries {
 			w.records[usage.Key].usage = usage

@@ -48,6 +48,7 @@ func (m *Merger) historyStatus() (all recorder.Status) {
 // reportHistory sets the gauges of history, and returns any problem with its store.
 func (m *Merger) reportHistory() string {
 	all := m.historyStatus()
+	all.Problem = cmp.Or(all.Problem, m.maps.Problem())
 	for _, e := range m.engines {
 		all.Problem = cmp.Or(all.Problem, e.archiver.Problem())
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/layout"
+	"github.com/gridline/gridline/internal/merger/network"
 	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/outbox"
 	"github.com/gridline/gridline/internal/merger/recorder"
@@ -102,6 +103,8 @@ type Merger struct {
 	recent      framecache.Recent
 	speculative speculative.Frames
 	outbox      *outbox.Outbox
+	tables      *network.Outbox
+	maps        *network.Maps
 	inbox       []*arrival
 	partner     partner
 	orders      *orders.Sender
@@ -138,6 +141,8 @@ func New(env node.Env, c Config) *Merger {
 		cache:       framecache.NewStore(memory.frames),
 		speculative: speculative.Frames{},
 		outbox:      answers,
+		tables:      network.NewOutbox(env, c.Run, memory.answers/2),
+		maps:        &network.Maps{Env: env, Store: c.Store, Log: c.Log},
 		maskChanges: map[city.StationID]int{},
 		budget:      scheduler,
 	}
@@ -191,6 +196,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	regraced := m.applyGraces()
 	layoutsChanged := m.applyMasks(u.Groups.Put) || regraced || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
 	m.outbox.SetMaskChanges(now, m.allMaskChanges(), v)
+	m.tables.SetMaskChanges(m.allMaskChanges(), v)
 	if layoutsChanged {
 		m.applyLayouts()
 		m.fetcher.Need(m.neededGroups())
@@ -315,7 +321,7 @@ func (m *Merger) neededGroups() (groups []city.StationID) {
 	for _, e := range m.engines {
 		groups = append(groups, e.followPlan()...)
 	}
-	return groups
+	return append(groups, m.networkGroups()...)
 }
 
 // Lost implements node.Logic.
@@ -348,6 +354,7 @@ func (m *Merger) Advance(now node.Now) time.Duration {
 	}
 	m.outbox.Flush(now)
 	m.keepStamps(now)
+	wake = min(wake, m.advanceNetworks(now, ticked))
 	m.source.Advance(now)
 	if additions != m.ordered {
 		m.ordered = additions

@@ -111,6 +111,6 @@ func (m *Merger) setGauges(now node.Now, layouts []wire.LayoutProgress) {
 		m.metrics.history.Set(float64(m.clock.Newest(now) + 1 - oldest))
 	}
 	m.metrics.memory.WithLabelValues("frames").Set(float64(m.cache.Size()))
-	m.metrics.memory.WithLabelValues("answers").Set(float64(m.outbox.Size()))
+	m.metrics.memory.WithLabelValues("answers").Set(float64(m.outbox.Size() + m.tables.Size()))
 	m.metrics.memory.WithLabelValues("unbuilt").Set(float64(unbuilt))
 }

@@ -67,7 +67,7 @@ func (m *Merger) plan(now node.Now) bool {
 	for i := range m.engines {
 		all = appendReviews(all, reviewed[i], m.planned)
 	}
-	decisions := m.budget.Plan(m.planned, all)
+	decisions := m.budget.Plan(m.planned, m.reviewNetworks(all))
 	for i, e := range m.engines {
 		changed := e.carryOut(now, decisions)
 		var suspended []*query.State

@@ -134,6 +134,9 @@ func (w *harness) randomReadings() (readings []reading.Reading) {
 		}
 		r := reading.Reading{Vehicle: w.rand.Uint64(), Speed: reading.Speed(max(0, w.rand.IntN(3000)-500))}
 		r.Position = grid.Point{X: box.Min.X + w.rand.Int32N(box.Max.X-box.Min.X+1), Y: box.Min.Y + w.rand.Int32N(box.Max.Y-box.Min.Y+1)}
+		if w.vary != nil {
+			w.vary(&r)
+		}
 		if cell, _, _ := g.Locate(r.Position); w.deserted == nil || !w.deserted(cell) {
 			readings = append(readings, r)
 		}
@@ -156,6 +159,9 @@ func (w *harness) frames(s reading.Second, readings []reading.Reading, transfers
 		for _, r := range byCell[cell] {
 			if _, x, y := c.Grid.Locate(r.Position); reading.SlotOf(r.Vehicle)&slots != 0 {
 				sh.Speeds, sh.X, sh.Y = append(sh.Speeds, r.Speed), append(sh.X, x), append(sh.Y, y)
+				if w.vary != nil {
+					sh.Attributes = append(sh.Attributes, r.Attributes)
+				}
 			}
 		}
 		return sh

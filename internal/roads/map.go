@@ -134,6 +134,11 @@ func (m *Map) Limit(s Segment, classes reading.Classes) reading.Speed {
 
 var onlyTrucks, onlyBuses = reading.Classes(0).With(reading.Truck), reading.Classes(0).With(reading.Bus)
 
+// ClassesWithLimits returns the sets of classes whose Limit may differ from the general one.
+func ClassesWithLimits() []reading.Classes {
+	return []reading.Classes{onlyTrucks, onlyBuses, onlyTrucks | onlyBuses}
+}
+
 // AppendID is ID without an allocation.
 func (m *Map) AppendID(b []byte, s Segment) []byte { return m.appendID(b, s, &m.file.IDs) }
 

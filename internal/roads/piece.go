@@ -64,17 +64,26 @@ func span(a, b grid.Point) (dx, dy, pieces int64) {
 // cut yields the ends of a line's pieces.
 func cut(line [][2]float64) iter.Seq2[grid.Point, grid.Point] {
 	return func(yield func(from, to grid.Point) bool) {
-		from := pointOf(line[0])
-		for _, vertex := range line[1:] {
-			a := from
-			dx, dy, n := span(a, pointOf(vertex))
-			for i := int64(1); i <= n; i++ {
-				to := grid.Point{X: a.X + int32(dx*i/n), Y: a.Y + int32(dy*i/n)}
+		for i, vertex := range line[1:] {
+			for from, to := range cutEdge(pointOf(line[i]), pointOf(vertex)) {
 				if !yield(from, to) {
 					return
 				}
-				from = to
 			}
+		}
+	}
+}
+
+// cutEdge yields those of the pieces between two consecutive vertices.
+func cutEdge(a, b grid.Point) iter.Seq2[grid.Point, grid.Point] {
+	return func(yield func(from, to grid.Point) bool) {
+		dx, dy, n := span(a, b)
+		for i, from := int64(1), a; i <= n; i++ {
+			to := grid.Point{X: a.X + int32(dx*i/n), Y: a.Y + int32(dy*i/n)}
+			if !yield(from, to) {
+				return
+			}
+			from = to
 		}
 	}
 }

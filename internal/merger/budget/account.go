@@ -63,6 +63,17 @@ const (
 	inheritedSeconds = 300
 )
 
+// OriginOf returns that of a query which has some age when it is admitted. An initial one was in the view at the merger's start.
+func OriginOf(initial bool, ageMS int64) Origin {
+	switch {
+	case !initial:
+		return Added
+	case ageMS > NewcomerSeconds*1000:
+		return Old
+	}
+	return Inherited
+}
+
 // An Application is what is known of a query before it is served.
 type Application struct {
 	Key      uint64

@@ -28,6 +28,7 @@ const (
 // forms is the state of those choices that belongs to no one group.
 type forms struct {
 	busyUntil time.Duration
+	positions bool     // see NeedPositions
 	narrowed  []*group // those that have left the plain form since Narrowed was called
 }
 
@@ -100,6 +101,14 @@ func (f *Fetcher) reviewForms(now node.Now) {
 	}
 }
 
+// NeedPositions says whether some query needs each reading's position, which only plain frames have.
+func (f *Fetcher) NeedPositions(needed bool) {
+	if needed != f.forms.positions {
+		f.forms.positions = needed
+		f.applyForms()
+	}
+}
+
 func (f *Fetcher) applyForms() {
 	for _, id := range slices.Sorted(maps.Keys(f.groups)) {
 		g := f.groups[id]
@@ -116,6 +125,8 @@ func (f *Fetcher) applyForms() {
 func (f *Fetcher) formOf(g *group) wire.GroupSubscription {
 	d := f.view.DeliveryOf(g.id)
 	switch own := min(g.form.Form, d.Smallest); {
+	case f.forms.positions:
+		return wire.GroupSubscription{Group: g.id}
 	case own == view.Panes:
 		return wire.GroupSubscription{Group: g.id, Form: own, ErrorBudget: d.MaxErrorBudget}
 	case own > d.Form:

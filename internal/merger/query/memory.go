@@ -22,13 +22,9 @@ func (q *State) fixedSize() int {
 func (q *State) openAccount(newest reading.Second, initial bool) {
 	a := budget.Application{Key: q.Key, Question: q.Once, Indexes: q.Compiled.Cover.IndexSize()}
 	a.Fixed = q.fixedSize()
-	switch {
-	case !initial: // Until it has been measured, it is taken to need what the coordinators allowed for.
+	a.Origin = budget.OriginOf(initial, q.Admitted-q.Created)
+	if !initial { // Until it has been measured, it is taken to need what the coordinators allowed for.
 		a.Estimate = q.Memory
-	case q.Admitted-q.Created > budget.NewcomerSeconds*1000:
-		a.Origin = budget.Old
-	default:
-		a.Origin = budget.Inherited
 	}
 	q.Account = budget.Open(a, newest)
 }

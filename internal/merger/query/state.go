@@ -349,8 +349,11 @@ const lookback = 60
 // A merger that starts, or resumes after a pause, cannot know which of the windows that it missed were answered
 // by its replica or by its earlier run. A gateway waits for each window until the query's patience ends, and delivers
 // nothing later meanwhile. So the merger answers every window that a gateway may still be waiting for.
-func (q *State) SkipOld(newest reading.Second) {
-	q.SkipTo(newest - q.Delay - reading.Second(q.Patience/1000) - lookback)
+func (q *State) SkipOld(newest reading.Second) { q.SkipTo(OldestEnd(&q.Spec, newest)) }
+
+// OldestEnd is the earliest end of a window that SkipOld leaves.
+func OldestEnd(q *view.Spec, newest reading.Second) reading.Second {
+	return newest - q.Delay - reading.Second(q.Patience/1000) - lookback
 }
 
 // SkipTo moves on to the first window that ends at or after a second. Slide frees the panes before it.

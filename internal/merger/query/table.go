@@ -188,8 +188,10 @@ func (t *Table) Compile(env node.Env, workers int) {
 	})
 }
 
-// MayOwn reports whether a query's bounding box overlaps the territory.
-func (t *Table) MayOwn(row *view.Query) bool { return t.tiles.Overlaps(t.layout.Bounds(row)) }
+// MayOwn reports whether a query's bounding box overlaps the territory. Package network has the queries of a network.
+func (t *Table) MayOwn(row *view.Query) bool {
+	return row.Network == "" && t.tiles.Overlaps(t.layout.Bounds(row))
+}
 
 // OutlineOf compiles a query that is not in the table. It returns nil unless the territory owns it. Any goroutine may call it.
 func (t *Table) OutlineOf(row *view.Query) *State {

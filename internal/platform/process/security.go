@@ -146,9 +146,9 @@ func maySend(from view.Role, m wire.Message) bool {
 		return from == view.Coordinator
 	case *wire.DirectoryReply, *wire.CityReply:
 		return from == view.Merger || from == view.Coordinator
-	case *wire.SubscribeAnswers, *wire.ReplayRequest, *wire.CellSpeedsRequest, *wire.BlockRequest:
+	case *wire.SubscribeAnswers, *wire.ReplayRequest, *wire.CellSpeedsRequest, *wire.BlockRequest, *wire.SubscribeTables, *wire.TableAck:
 		return from == view.Gateway
-	case *wire.Answers, *wire.ReplayReply, *wire.CellSpeedsReply, *wire.BlockReply, *wire.QueryUsages, *wire.Panes, *wire.PanesRequest, *wire.WindowsRequest, *wire.WindowsReply, *wire.SubscribeFrames, *wire.Orders, *wire.FetchRequest, *wire.PartnerAlive, *wire.FrameAck:
+	case *wire.Answers, *wire.ReplayReply, *wire.CellSpeedsReply, *wire.BlockReply, *wire.QueryUsages, *wire.TablePiece, *wire.Panes, *wire.PanesRequest, *wire.WindowsRequest, *wire.WindowsReply, *wire.SubscribeFrames, *wire.Orders, *wire.FetchRequest, *wire.PartnerAlive, *wire.FrameAck:
 		return from == view.Merger
 	case *wire.Delivery, *wire.SpeculativeFrame, *wire.ConfirmFrame, *wire.LaterFrames, *wire.FetchReply:
 		return from == view.Station || from == view.Merger

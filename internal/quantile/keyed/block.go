@@ -24,6 +24,7 @@ const (
 	hasCloseCalls
 	hasUnjudged
 	hasHighSum
+	isLagging
 	hasTimes // the first and last step, and the sample of the last
 )
 
@@ -92,6 +93,9 @@ func (s *Sum) appendRecord(b []byte, r Rounding) []byte {
 	}
 	if s.Count > 0 && s.Last != r.Step {
 		flags, b = flags|hasTimes, put(b, uint64(s.First-r.Step), uint64(s.Last-r.Step), s.Newest.Count, s.Newest.Sum)
+	}
+	if s.Lagging {
+		flags |= isLagging
 	}
 	b[0] = flags
 	if flags&isRounded == 0 {
@@ -198,6 +202,7 @@ func (s *Summer) addRecord(record []byte, step reading.Second) {
 		t.SumHigh = r.next()
 	}
 	sum.Add(t)
+	sum.Lagging = sum.Lagging || flags&isLagging != 0
 	if flags&hasTimes != 0 {
 		sum.note(step+reading.Second(r.next()), step+reading.Second(r.next()), answer.Sample{Count: r.next(), Sum: r.next()})
 	} else if t.Count > 0 {

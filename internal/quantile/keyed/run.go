@@ -19,6 +19,7 @@ const (
 	Counted   Mark = iota
 	CloseCall      // it is counted, and fits another segment nearly as well
 	Classless      // it is left out only because it states no class
+	TooLate        // it is not counted, and only shows that the segment's readings lag
 )
 
 // A staged reading is its segment's offset in its piece, its speed and its mark, from the high bits to the low.

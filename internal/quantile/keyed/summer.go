@@ -39,6 +39,7 @@ func (s *Source) PieceSize(piece int) int {
 type Sum struct {
 	sketch.Ranked
 	CloseCalls uint64
+	Lagging    bool // some reading was marked TooLate
 
 	// If it has readings: the first and the last step that have some, and those of the last.
 	First, Last reading.Second
@@ -180,8 +181,9 @@ func (s *Summer) addReadings(readings []sourcedReading, sources []Source) {
 				break
 			}
 			taken++
-			if r.mark() == Classless {
-				sum.Unjudged.Class++
+			if r.mark() >= Classless {
+				sum.Unjudged.Class += uint64(TooLate - r.mark())
+				sum.Lagging = sum.Lagging || r.mark() == TooLate
 				continue
 			}
 			speed, weight := r.speed(), uint64(1)

@@ -1,0 +1,156 @@
+package network
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/table"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/keyed"
+	"github.com/gridline/gridline/internal/roads/tally"
+)
+
+// A hole is what one read holds of a window.
+type hole struct {
+	read
+	shard   city.ShardID
+	seconds reading.Second
+}
+
+// holes yields what a series has not counted of its query's next window.
+func (t *Territory) holes(one *series) func(yield func(hole) bool) {
+	q := one.query
+	return func(yield func(hole) bool) {
+		for _, s := range t.shards {
+			for r := range s.reads {
+				until := q.end
+				if r.kinds&delayed != 0 {
+					until = q.cutoff()
+				}
+				seconds := min(r.to, until) - max(r.from, q.start())
+				if seconds > 0 && slices.Contains(r.series, one) && !yield(hole{*r, s.id, seconds}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// answerIfDue begins to answer a query's next window, if that has all its readings or has waited for them long enough.
+func (t *Territory) answerIfDue(now node.Now, q *query) {
+	if q.awaited = false; q.answering != nil || q.cutoff() > t.newest+1 {
+		return
+	}
+	version := t.View.Networks[q.Network].At(q.Query, q.start())
+	if q.suspended() {
+		t.skip(now, q, version)
+		return
+	}
+	s := q.seriesOf(version.Version)
+	if s == nil {
+		return
+	}
+	lacks, untried := t.View.Cluster.MasksUnsure != 0, false
+	for h := range t.holes(s) {
+		if lacks, untried = true, h.groups == nil; untried {
+			break
+		}
+	}
+	// Patience is for missing data, so a merger that is only behind takes longer.
+	if q.awaited = untried; lacks && t.Clock.Millis(now) < t.Deadline(&q.Spec, q.cutoff(), s.beganAt, untried && t.uncountedBytes > 0) {
+		return
+	}
+	t.answer(q, s)
+}
+
+func (t *Territory) header(q *query, version string, segments int) table.Header {
+	return table.Header{
+		Window:  table.Window{Query: q.Key, End: q.end, Version: version, Segments: segments},
+		Epsilon: q.Epsilon, MayGrow: !t.View.City.Schedule.Final(q.end, q.Delay),
+	}
+}
+
+func (t *Territory) answer(q *query, s *series) {
+	lots, holes := s.lotsOf(q.end), slices.Collect(t.holes(s))
+	s.sum, s.summing = nil, nil
+	w := &tally.Window{
+		Header: t.header(q, s.region.Version, s.region.Segments), Region: s.region, Spec: &q.Spec,
+		Start: q.start(), Step: q.step, Seconds: float64(q.Window), Sources: sourcesOf(lots), Conditions: t.conditionsEverywhere(q, s),
+	}
+	if w.MayGrow {
+		w.Settling = int(t.View.City.Schedule.Late() - q.Delay)
+	}
+	c, homes, waited := t.View.City, t.View.Homes, float64(q.Window)/float64(q.cutoff()-q.start())
+	var unmatched *uint64
+	describe := sync.OnceFunc(func() {
+		facts, count := tally.SumFacts(lots)
+		for i := range facts {
+			w.Conditions.Add(&c.Grid, &facts[i])
+		}
+		for _, h := range holes {
+			missing := tally.CellFacts{Missing: float64(h.seconds) * waited, Stations: h.groups}
+			if h.groups == nil {
+				missing.Stations = []city.StationID{homes.At(h.shard, max(h.from, w.Start)).Likely}
+			}
+			for _, missing.Cell = range h.cellsIn(c, h.shard) {
+				w.Conditions.Add(&c.Grid, &missing)
+			}
+		}
+		if !s.region.Lacks(w.Conditions) {
+			unmatched = &count
+		}
+	})
+	pieces := make([]*table.Packed, s.pieces())
+	q.answering = &task{
+		series: s, sources: w.Sources, pieces: len(pieces),
+		work: func(summer *keyed.Summer, piece int) {
+			describe()
+			pieces[piece] = w.Piece(summer, piece)
+		},
+		worked: func(now node.Now, piece int) {
+			part := table.Part{Source: t.Place, Packed: pieces[piece]}
+			if piece == 0 {
+				part.Unmatched = unmatched
+			}
+			t.Outbox.add(now, part)
+		},
+		done: func(node.Now) {
+			if q.answering = nil; len(holes) == 0 {
+				q.account.CaughtUp()
+			}
+			q.skipTo(w.End + 1)
+		},
+	}
+}
+
+// conditionsEverywhere returns what is known of the next window without any read: nothing was observed before the cluster began,
+// and the stations may lack what an earlier cluster saved.
+func (t *Territory) conditionsEverywhere(q *query, s *series) *tally.Conditions {
+	cluster, c := &t.View.Cluster, new(tally.Conditions)
+	before := func(second reading.Second) float64 { return float64(max(0, min(second, q.end)-q.start())) }
+	c.Everywhere.Unobserved = before(cluster.First)
+	sureFrom := t.SureFrom()
+	if cluster.UnknownPast {
+		sureFrom = max(sureFrom, cluster.First)
+	}
+	if c.Everywhere.Missing = before(sureFrom); c.Everywhere.Missing > 0 {
+		c.Everywhere.Stations = t.View.Homes.Current(s.region.Shards)
+	}
+	return c
+}
+
+// skip says of each segment that there is no room for the query. That needs no map.
+func (t *Territory) skip(now node.Now, q *query, version view.NetworkVersion) {
+	var p table.Piece
+	header := t.header(q, version.Version, version.Segments)
+	for header.Index = range table.Pieces(version.Segments) {
+		p.Reset(header, nil, len(q.Quantiles), max(len(q.Thresholds), 1))
+		p.Finish(&table.Row{Answer: answer.Answer{Status: answer.Skipped, Shortage: q.account.Shortage()}})
+		t.Outbox.add(now, table.Part{Source: t.Place, Packed: p.Pack()})
+	}
+	q.skipTo(q.end + 1)
+}

@@ -1,0 +1,14 @@
+// Package network answers the queries that have a row for each segment of a road network.
+//
+// Readings pass through these parts, beside those of the other queries and after them:
+//
+//   - Maps loads and indexes each version of a network in the background.
+//   - The intake (intake.go) has package source make a block of each shard's new seconds, and of the past ones that a query lacks.
+//     Each second of each cell is either counted for a query, or in exactly one of its reads. So what is missing from a window is what its reads hold.
+//   - Package tally matches a block once for all the queries, and gives each a lot: readings of one step, four bytes each.
+//   - A series (series.go) keeps a query's lots, rounds them into blocks, and sums a window shortly before it is due.
+//   - A window is answered when it has no read left, or when its patience ends (answer.go). Only the segments near a missing cell are then incomplete.
+//   - Outbox sends the table's pieces to the gateways.
+//
+// Lots are immutable, and all work on them is in short background jobs (jobs.go). None starts while a second is being sealed.
+package network

@@ -1,0 +1,150 @@
+package network
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/keyed"
+	"github.com/gridline/gridline/internal/roads/tally"
+)
+
+// A job takes about 10 ms of one core, so that a second which is being sealed soon has all the cores.
+const (
+	jobRowBytes   = 600 << 10 // of blocks that it matches
+	jobPieceBytes = 1 << 20   // of sources that it sums
+	bytesPerPiece = 4 << 10   // what a piece costs by itself, in those
+)
+
+// A task sums some sources, a few pieces in each job.
+type task struct {
+	series  *series
+	sources []keyed.Source
+	pieces  int
+	work    func(summer *keyed.Summer, piece int) // in the background
+	worked  func(now node.Now, piece int)         // may be nil
+	done    func(now node.Now)
+
+	next, finished int // pieces
+}
+
+func (k *task) waits() bool { return k != nil && k.next < k.pieces }
+
+// startJobs gives the free cores to the most pressing work.
+func (t *Territory) startJobs() {
+	most := (t.Workers + 1) / 2
+	if slices.ContainsFunc(t.queries, func(q *query) bool { return q.answering != nil || q.awaited }) {
+		most = max(most, t.Workers-1)
+	}
+	for t.jobs < most && (t.startTask(func(q *query, _ *series) *task { return q.answering }) ||
+		t.startCount(&t.uncounted[liveLane]) ||
+		t.startTask(func(_ *query, s *series) *task { return s.summing }) ||
+		t.startTask(func(_ *query, s *series) *task { return s.rounding }) ||
+		t.startCount(&t.uncounted[pastLane])) {
+		t.jobs++
+	}
+}
+
+// startTask starts a job of the smallest task of a kind, so that a large query does not hold up the others.
+func (t *Territory) startTask(of func(*query, *series) *task) bool {
+	var k *task
+	for _, q := range t.queries {
+		for _, s := range q.series {
+			if other := of(q, s); other.waits() && (k == nil || other.pieces-other.next < k.pieces-k.next) {
+				k = other
+			}
+		}
+	}
+	if k == nil {
+		return false
+	}
+	first := k.next
+	for bytes := 0; k.next < k.pieces && bytes < jobPieceBytes; k.next++ {
+		bytes += bytesPerPiece
+		for i := range k.sources {
+			bytes += k.sources[i].PieceSize(k.next)
+		}
+	}
+	end, clocks := k.next, t.Clocks
+	var took time.Duration
+	t.Env.Background(func() {
+		clock, summer := clocks.Stopwatch(), keyed.NewSummer()
+		defer summer.Release()
+		began := clock.Now()
+		for piece := first; piece < end; piece++ {
+			k.work(summer, piece)
+		}
+		took = clock.Now() - began
+	}, func(now node.Now) {
+		t.jobs--
+		if k.series.ended {
+			return
+		}
+		k.series.query.charge(took)
+		for piece := first; piece < end && k.worked != nil; piece++ {
+			k.worked(now, piece)
+		}
+		if k.finished += end - first; k.finished == k.pieces {
+			k.done(now)
+		}
+	})
+	return true
+}
+
+// startCount starts a job that matches some blocks, once for all the series of a region.
+func (t *Territory) startCount(queue *[]*arrival) bool {
+	n := 0
+	for bytes := 0; n < len(*queue) && bytes < jobRowBytes; n++ {
+		bytes += (*queue)[n].bytes + bytesPerPiece
+	}
+	if n == 0 {
+		return false
+	}
+	arrivals := slices.Clone((*queue)[:n])
+	*queue = slices.Delete(*queue, 0, n)
+	var all []*series
+	counters := map[*series]*tally.Counter{}
+	for _, a := range arrivals {
+		for _, s := range a.read.series {
+			if counters[s] == nil && !s.ended {
+				all, counters[s] = append(all, s), s.counter()
+			}
+		}
+	}
+	c, masks := t.View.City, t.masks
+	lacking, lots := make([][]*read, n), make([][]*tally.Lot, len(all))
+	t.Env.Background(func() {
+		for i, a := range arrivals {
+			lacking[i] = a.count(c, masks, counters)
+		}
+		for i, s := range all {
+			lots[i] = counters[s].Lots()
+		}
+	}, func(now node.Now) {
+		t.jobs--
+		for i, a := range arrivals {
+			t.counted(now, a, lacking[i])
+		}
+		for i, s := range all {
+			s.add(lots[i])
+		}
+	})
+	return true
+}
+
+// count returns the reads of what the block lacks.
+func (a *arrival) count(c *city.City, masks map[city.StationID]view.Masks, counters map[*series]*tally.Counter) []*read {
+	gaps := gapsOf(c, a.read, a.block, masks)
+	byRegion := map[*tally.Region][]*tally.Counter{}
+	for _, s := range a.read.series {
+		if counters[s] != nil {
+			byRegion[s.region] = append(byRegion[s.region], counters[s])
+		}
+	}
+	for region, counters := range byRegion {
+		region.Count(a.block, a.read.takes(gaps), counters)
+	}
+	return a.read.again(gaps)
+}

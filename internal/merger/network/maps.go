@@ -1,0 +1,92 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"time"
+
+	"github.com/gridline/gridline/internal/history/networkfiles"
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/roads/tally"
+)
+
+const (
+	loadTimeout = 2 * time.Minute
+	reloadAfter = 2 * time.Second
+	// A map that nobody has asked for is kept this long, since a query that is changed or a new layout soon will.
+	keepUnused = 10 * time.Second
+)
+
+// Maps are the versions of networks that a merger has loaded, for all its territories.
+type Maps struct {
+	Env   node.Env
+	Store store.Store
+	Log   *slog.Logger
+
+	versions map[string]*version
+	loading  bool // one at a time, since indexing takes several times the memory of the result
+}
+
+type version struct {
+	atlas            *tally.Atlas
+	err              error
+	askedAt, triedAt time.Duration
+}
+
+// Atlas returns a version, or nil until it is loaded. A version is kept only while it is asked for.
+func (m *Maps) Atlas(now node.Now, c *city.City, name string) *tally.Atlas {
+	if m.versions == nil {
+		m.versions = map[string]*version{}
+	}
+	v := m.versions[name]
+	if v == nil {
+		v = new(version)
+		m.versions[name] = v
+	}
+	v.askedAt = now.Mono
+	if v.atlas != nil || m.loading || v.err != nil && now.Mono < v.triedAt+reloadAfter {
+		return v.atlas
+	}
+	var atlas *tally.Atlas
+	var err error
+	m.loading = true
+	m.Env.Background(func() { atlas, err = load(m.Store, c, name) }, func(now node.Now) {
+		if err != nil && v.err == nil {
+			m.Log.Error("cannot load a network, so its queries get gaps", "version", name, "error", err)
+		}
+		m.loading, v.atlas, v.err, v.triedAt = false, atlas, err, now.Mono
+	})
+	return nil
+}
+
+func load(s store.Store, c *city.City, version string) (*tally.Atlas, error) {
+	if s == nil {
+		return nil, errors.New("this merger has no store of history, in which the networks' maps are")
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), loadTimeout)
+	defer cancel()
+	m, err := networkfiles.Read(ctx, s, version)
+	if err != nil {
+		return nil, err
+	}
+	return tally.NewAtlas(m, c)
+}
+
+// Forget drops the versions that are no longer asked for.
+func (m *Maps) Forget(now node.Now) {
+	maps.DeleteFunc(m.versions, func(_ string, v *version) bool { return now.Mono > v.askedAt+keepUnused })
+}
+
+// Problem says why a version that is needed cannot be loaded, or is empty.
+func (m *Maps) Problem() (problem string) {
+	for _, v := range m.versions {
+		if v.err != nil {
+			problem = max(problem, v.err.Error())
+		}
+	}
+	return problem
+}

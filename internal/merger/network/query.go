@@ -1,0 +1,93 @@
+package network
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/merger/budget"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/roads/tally"
+)
+
+// A query is a network query in one territory.
+type query struct {
+	*view.Query
+	step    reading.Second
+	account budget.Account
+
+	end       reading.Second // of the next window
+	series    []*series      // one for each version that a window from that on needs, once it is loaded; none while it is suspended
+	answering *task
+	awaited   bool // the next window is due, and has readings that are yet to be counted
+	filling   bool // some series is being given its past
+
+	chargedFrom reading.Second
+}
+
+func (q *query) start() reading.Second { return q.end - reading.Second(q.Window) }
+
+// cutoff is the first second of arrival that the next window does not count.
+func (q *query) cutoff() reading.Second { return q.end + q.Delay }
+
+// counts reports whether the window that has some end counts a lot.
+func (q *query) counts(end reading.Second, l *tally.Lot) bool {
+	return end-reading.Second(q.Window) <= l.Step && l.Step < end && l.Cutoff <= end+q.Delay
+}
+
+func (q *query) suspended() bool { return q.account.Service() == answer.Suspended }
+
+func (q *query) seriesOf(version string) *series {
+	if i := slices.IndexFunc(q.series, func(s *series) bool { return s.region.Version == version }); i >= 0 {
+		return q.series[i]
+	}
+	return nil
+}
+
+// skipTo moves on to the first window that ends at or after a second.
+func (q *query) skipTo(end reading.Second) {
+	q.end = max(q.end, ceilTo(end, reading.Second(q.Refresh)))
+	for _, s := range q.series {
+		s.forget(q.start())
+	}
+}
+
+// endSeries frees those series that a test chooses, and reports whether there were any.
+func (q *query) endSeries(test func(*series) bool) (ended bool) {
+	q.series = slices.DeleteFunc(q.series, func(s *series) bool {
+		if s.ended = test(s); s.ended {
+			s.steps, s.sum, s.summing, s.rounding, ended = nil, nil, nil, nil, true
+		}
+		return s.ended
+	})
+	if q.answering != nil && q.answering.series.ended {
+		q.answering = nil
+	}
+	return ended
+}
+
+func everySeries(*series) bool { return true }
+
+// charge books a job's time. Work on the past gets only what is left, so it says nothing of what the query needs.
+func (q *query) charge(d time.Duration) {
+	if !q.filling {
+		q.account.Charge(d)
+	}
+}
+
+// settle tells the account what the query takes, and reports false if there is no room for it.
+// Its work comes in bursts, so that is measured over whole periods of its refresh.
+func (q *query) settle(newest reading.Second) bool {
+	if period := reading.Second(min(max(q.Refresh, batchSeconds), view.MaxStep)); newest >= q.chargedFrom+period {
+		q.account.Built(q.chargedFrom, newest)
+		q.chargedFrom = newest
+	}
+	var held, whenFull int
+	for _, s := range q.series {
+		now, full := s.weigh()
+		held, whenFull = held+now, max(whenFull, full)
+	}
+	q.account.Weighed(held, whenFull)
+	return q.account.Reserve(0)
+}

@@ -1,0 +1,122 @@
+// Package tally counts readings by the segment that they match, and makes a table's rows from the counts.
+//
+// Its input is blocks of package past, wherever they come from. So live windows, remade bins, backfills and imports cannot disagree.
+package tally
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/table"
+	"github.com/gridline/gridline/internal/roads"
+)
+
+// An Atlas is what counting needs of one version of a network, in one city. It is immutable.
+type Atlas struct {
+	Version  string
+	Segments int
+
+	city    *city.City
+	matcher *roads.Network
+	reach   *roads.Reach
+	limits  map[reading.Classes][]reading.Speed // by segment; under 0 for the classes that have none of their own
+}
+
+// NewAtlas indexes a map, which takes seconds for a large one. It keeps no part of the map.
+func NewAtlas(m *roads.Map, c *city.City) (*Atlas, error) {
+	matcher, err := m.Matcher()
+	if err != nil {
+		return nil, err
+	}
+	a := &Atlas{Version: m.Version(), Segments: m.Segments(), city: c, matcher: matcher, reach: m.Reach(&c.Grid), limits: map[reading.Classes][]reading.Speed{}}
+	for _, classes := range append(roads.ClassesWithLimits(), 0) {
+		limits := make([]reading.Speed, a.Segments)
+		for s := range limits {
+			limits[s] = m.Limit(roads.Segment(s), classes)
+		}
+		a.limits[classes] = limits
+	}
+	return a, nil
+}
+
+func (a *Atlas) limitsOf(classes reading.Classes) []reading.Speed {
+	if limits, own := a.limits[classes]; own {
+		return limits
+	}
+	return a.limits[0]
+}
+
+// A Region is the segments for which one territory answers. It is immutable.
+//
+// A segment belongs to the territory of the first cell within its reach. That territory reads all the cells within its reach, also other
+// territories', so a border costs some frames twice and no exchange. Unmatched readings are counted by the territory of their own cell.
+type Region struct {
+	*Atlas
+	Shards []city.ShardID // whose cells it needs, in order
+
+	own    []city.ShardID
+	covers []table.Bitmap // by piece; nil if it has every segment
+	needs  []bool         // by cell: within reach of one of its segments; likewise
+}
+
+// Region returns that of the territory with some shards, which are in order. The first territory also gets the segments outside the city.
+func (a *Atlas) Region(shards []city.ShardID, first bool) *Region {
+	r := &Region{Atlas: a, Shards: shards, own: shards}
+	if len(shards) == len(a.city.Stations) && first {
+		return r
+	}
+	r.covers, r.needs = make([]table.Bitmap, table.Pieces(a.Segments)), make([]bool, a.city.Grid.Cells())
+	for piece := range r.covers {
+		r.covers[piece] = table.NoSegments()
+	}
+	for s := range a.Segments {
+		cells := a.reach.Cells(roads.Segment(s))
+		if len(cells) == 0 && first || len(cells) > 0 && r.owns(a.city.Shard(cells[0])) {
+			r.covers[s/table.PieceSegments].Add(s % table.PieceSegments)
+			for _, cell := range cells {
+				r.needs[cell] = true
+			}
+		}
+	}
+	for cell, needed := range r.needs {
+		if shard := a.city.Shard(grid.Cell(cell)); needed && !r.Reads(shard) {
+			r.Shards = city.Union(r.Shards, []city.ShardID{shard})
+		}
+	}
+	return r
+}
+
+// Everywhere returns the region that has every segment.
+func (a *Atlas) Everywhere() *Region {
+	shards := make([]city.ShardID, len(a.city.Stations))
+	for i, s := range a.city.Stations {
+		shards[i] = s.ID
+	}
+	slices.Sort(shards)
+	return a.Region(shards, true)
+}
+
+func (r *Region) owns(shard city.ShardID) bool {
+	_, found := slices.BinarySearch(r.own, shard)
+	return found
+}
+
+// Reads reports whether a shard is among the Shards.
+func (r *Region) Reads(shard city.ShardID) bool {
+	_, found := slices.BinarySearch(r.Shards, shard)
+	return found
+}
+
+// Covers returns the region's segments in a piece.
+func (r *Region) Covers(piece int) table.Bitmap {
+	if r.covers == nil {
+		return nil
+	}
+	return r.covers[piece]
+}
+
+func (r *Region) has(s roads.Segment) bool {
+	return r.covers == nil || r.covers[s/table.PieceSegments].Has(int(s%table.PieceSegments))
+}
