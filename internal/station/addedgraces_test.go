@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/sim"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -44,7 +43,7 @@ func TestAnAddedGraceIsStatedOnlyFromASecondThatEveryGroupHasIt(t *testing.T) {
 			c.awaitHealth(time.Minute)
 			readings := c.someReadings(1)
 			readings[0].Time = c.statedFrom()
-			c.nodes[0].want(readings, reading.SavedLater(0))
+			c.nodes[0].want(readings, savedDelayed)
 		})
 	}
 }
@@ -58,11 +57,11 @@ func TestAStationThatHasNotHeardOfAGraceCallsNoReadingWithinItExpired(t *testing
 	within := c.someReadings(1)
 	c.Run(70 * sec)
 	unaware.want(before, reading.Expired)
-	unaware.want(within, reading.Unknown) // It has no name for the grace in which the reading is saved.
-	c.members(0)[0].want(within, reading.SavedLater(0))
+	unaware.want(within, savedDelayed)
+	c.members(0)[0].want(within, savedDelayed)
 }
 
-func TestAStationThatIsCutFromTheCoordinatorLearnsOfAGraceFromAWriter(t *testing.T) {
+func TestAStationThatIsCutFromTheCoordinatorHasAReadingSavedWithinALateSThatItHasNotHeardOf(t *testing.T) {
 	c := newCluster(t, 1)
 	unaware := c.others(c.members(0)...)[0]
 	unaware.cutFromCoordinator()
@@ -70,23 +69,5 @@ func TestAStationThatIsCutFromTheCoordinatorLearnsOfAGraceFromAWriter(t *testing
 	c.await(2*time.Minute, "the grace", func() bool { return c.statedFrom() != 0 && c.Millis() > c.statedFrom()+1000 })
 	within := c.someReadings(1)
 	c.Run(5 * sec)
-	unaware.want(within, reading.Unknown)
-	if got := unaware.WritersDelays(); len(got) != 1 || got[0] != 300 {
-		t.Errorf("it knows of the delays %v", got)
-	}
-}
-
-func TestAnAckNamesNoGraceOfTheCitysThatEndsBeforeItsReadingIsDue(t *testing.T) {
-	c := newCluster(t, 1, func(f *city.File) { f.LaterGracesMS = []int{20_500} })
-	readings, writer := c.someReadings(1), c.members(0)[0]
-	for _, n := range c.members(0) {
-		n.cutFromCoordinator()
-	}
-	c.ask(control.Request{RaiseLate: 5})
-	c.Run(8 * sec)
-	got := writer.offer(readings...)
-	c.await(3*sec, "an ack", func() bool { return *got != nil })
-	if i, later := (*got)[0].LaterGrace(); later && control.GracesOf(&c.state.View).Graces[1+i].GraceMS < 8000 {
-		t.Errorf("a reading that is 8 s late is said to be in later grace %d, of %v", i, control.GracesOf(&c.state.View))
-	}
+	unaware.want(within, savedDelayed)
 }

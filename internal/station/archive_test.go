@@ -5,49 +5,8 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
-
-func TestAStationSaysNotYetOnlyOfALaterFrameThatItCanMake(t *testing.T) {
-	t.Parallel()
-	for _, wiped := range []bool{false, true} {
-		c := newCluster(t, 1, withLaterGraces, func(f *city.File) { f.ArchiveDays = 1 })
-		at, readings := c.Second(), c.someReadings(1)
-		c.Run(10 * sec)
-		c.nodes[0].want(readings, reading.SavedLater(1))
-		for _, n := range c.nodes {
-			if n.powerOff(); wiped {
-				n.disk.Wipe()
-			}
-		}
-		c.Run(60 * sec)
-		for _, n := range c.nodes {
-			n.start()
-		}
-		notYet, made := false, false
-		c.Tap = func(_, _ string, m wire.Message) {
-			if reply, ok := m.(*wire.FetchReply); ok {
-				notYet = notYet || reply.NotYet
-			}
-		}
-		for range 5000 {
-			for _, n := range c.members(0) {
-				if n.frames == nil { // It has no view yet.
-					continue
-				} else if _, has := n.laterSpeeds(at, 40); has {
-					made = true
-				} else {
-					n.Do(func(now node.Now) { n.Receive(now, mergerName, &wire.FetchRequest{From: at, To: at, Delay: 40}) })
-				}
-			}
-			c.Run(ms)
-		}
-		if notYet == wiped || made == wiped {
-			t.Errorf("disks emptied: %v; not yet: %v; made: %v", wiped, notYet, made)
-		}
-	}
-}
 
 func TestStationsThatAreShortOfDiskShedNewReadingsAndKeepThoseThatAreNotArchived(t *testing.T) {
 	t.Parallel()

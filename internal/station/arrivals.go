@@ -2,7 +2,6 @@ package station
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
@@ -14,9 +13,8 @@ import (
 	"github.com/gridline/gridline/internal/station/ledger"
 )
 
-// An epoch with later graces keeps each second's arrivals (package ledger) beside its frame, in a store of their own. They
-// are pushed, proved and repaired as frames are. They name vehicles, so they go after the resend horizon: but only once two stations have
-// synced every later frame that could need them.
+// An epoch with a late_s keeps each second's arrivals (package ledger) beside its frame, in a store of their own. They
+// are pushed, proved and repaired as frames are. They name vehicles, so they go after the resend horizon.
 
 // arrivalsMargin is how many seconds they outlive the horizon. A second needs those before it in its period, and repair covers half of the margin.
 const arrivalsMargin = 2 * (ledger.MaxPeriod + 2)
@@ -34,7 +32,7 @@ func (arrivalsKind) Digest(encoded []byte) ([sha256.Size]byte, bool) {
 	return a.Digest(), err == nil
 }
 
-// Compress changes nothing: punctual readings are compressed already, and delayed ones are nearly random.
+// Compress changes nothing, since the readings are compressed already.
 func (arrivalsKind) Compress(dst, encoded []byte) ([]byte, error) {
 	return append(dst, encoded...), nil
 }
@@ -42,7 +40,7 @@ func (arrivalsKind) Compress(dst, encoded []byte) ([]byte, error) {
 func (k arrivalsKind) Decompress(dst, kept []byte) ([]byte, error) { return k.Compress(dst, kept) }
 
 func (arrivalsKind) Delays(s schedule.Schedule) []reading.Second {
-	if len(s.Later()) == 0 {
+	if s.Late() == 0 {
 		return nil
 	}
 	return []reading.Second{wire.ArrivalsDelay}
@@ -52,12 +50,10 @@ func (arrivalsKind) Kept(s schedule.Schedule) (needed, margin reading.Second) {
 	return s.Horizon(), arrivalsMargin
 }
 
-func (s *Station) hasLaterGraces() bool { return len(s.view.City.Schedule.Later()) > 0 }
-
 // lacksArrivals reports whether the store should have the arrivals of one of an epoch's seconds, and does not.
 func (g *group) lacksArrivals(e *epoch.Epoch, at reading.Second) bool {
 	store, series := g.station.arrivals, g.series(wire.ArrivalsDelay)
-	return len(e.GracesMS) > 1 && at >= store.Oldest(series) && !store.Has(series, at)
+	return e.Late() > 0 && at >= store.Oldest(series) && !store.Has(series, at)
 }
 
 // belongTogether reports whether some arrivals, if there are any, are those of a frame.
@@ -66,29 +62,28 @@ func belongTogether(f *frame.Frame, digest epoch.Hash, arrivals []byte) bool {
 	return len(arrivals) == 0 || err == nil && a.Group == f.Group && a.Second == f.Second && a.Digest() == digest
 }
 
-// gracesOf returns the delays of the later graces that a second has in the group. They are those of its epoch, or if it has
-// none, of the epoch before. It reports false if the station cannot tell which epoch that is.
-func (g *group) gracesOf(at reading.Second) (delays []reading.Second, known bool) {
+// lateOf returns the late_s that a second has in the group. That of its epoch bounds it, or if it has none, that of the epoch before.
+// So every writer gives a second the same, and a reading that was late stays so. It reports false if the station cannot tell which epoch that is.
+func (g *group) lateOf(at reading.Second) (late reading.Second, known bool) {
 	times := g.station.view.City.Schedule
-	graces := times.Later()
-	if !slices.ContainsFunc(graces, func(grace schedule.Grace) bool { return grace.From <= at }) || g.predates(at) {
-		return nil, true
+	if times.LateOf(at) == 0 || g.predates(at) {
+		return 0, true
 	}
 	own := g.epochAt(at)
 	if own == nil {
-		return nil, false
+		return 0, false
 	}
-	for _, grace := range graces {
-		// A group's first epoch has no members, and lists no graces.
-		if grace.From <= at && (slices.Contains(own.GracesMS, int(times.GraceMS(grace.Delay))) || own.Members == nil && grace.From <= own.First) {
-			delays = append(delays, grace.Delay)
+	for _, grace := range times.Later() {
+		// A group's first epoch has no members, and no late_s.
+		if grace.From <= at && (grace.Delay <= own.Late() || own.Members == nil && grace.From <= own.First) {
+			late = max(late, grace.Delay)
 		}
 	}
-	return delays, true
+	return late, true
 }
 
 // epochAt returns the newest epoch that began with a second or before it. It returns nil if that depends on a hand-over of which the
-// station has not heard, and the graces change with it.
+// station has not heard, and the late_s changes with it.
 func (g *group) epochAt(at reading.Second) (own *epoch.Epoch) {
 	epochs, inside := g.row().Epochs, false
 	for i := range epochs {
@@ -99,7 +94,7 @@ func (g *group) epochAt(at reading.Second) (own *epoch.Epoch) {
 		}
 		if first != 0 && first <= at {
 			own, inside = e, at <= sealed || at < e.End
-		} else if first == 0 && !e.Closed && own != nil && !inside && len(e.GracesMS) != len(own.GracesMS) {
+		} else if first == 0 && !e.Closed && own != nil && !inside && e.Late() != own.Late() {
 			own = nil
 		}
 	}
@@ -113,17 +108,4 @@ func (g *group) predates(at reading.Second) bool {
 }
 
 // neededArrivals is the store's Needed.
-func (s *Station) neededArrivals(id city.StationID) reading.Second {
-	needed := ownership.Forever
-	if g := s.findGroup(id); g != nil {
-		for _, grace := range g.graces {
-			needed = min(needed, g.unsafeFrom(grace)-grace.Delay-arrivalsMargin)
-		}
-	}
-	return needed
-}
-
-// unsafeFrom returns the first due second whose frame is still of use, and is not known to be on two disks.
-func (g *group) unsafeFrom(grace *laterGrace) reading.Second {
-	return max(grace.firstDue, g.station.onTwoDisks(grace.synced)+1)
-}
+func (s *Station) neededArrivals(city.StationID) reading.Second { return ownership.Forever }

@@ -45,6 +45,7 @@ type cluster struct {
 	first       reading.Second // from which traffic is sent
 	plan        map[grid.Cell]view.CellPlan
 	log         strings.Builder
+	indexMemory int
 	record
 }
 
@@ -235,7 +236,7 @@ func (n *testNode) start() {
 		var err error
 		n.Station, err = Open(Config{
 			ID: n.id, Env: env, Disk: n.disk, Run: run, Secret: n.cluster.Random.Uint64(), Machine: machine.ID{Hardware: 1 + uint64(n.id), Boot: run},
-			Log: n.cluster.logger(n.Name), HeartbeatNow: attached.HeartbeatNow, Nap: sim.NapOf(env),
+			Log: n.cluster.logger(n.Name), HeartbeatNow: attached.HeartbeatNow, Nap: sim.NapOf(env), IndexMemory: n.cluster.indexMemory,
 		})
 		if err != nil {
 			n.cluster.Fatal(err)

@@ -80,7 +80,6 @@ func (s *Station) storesSynced(now node.Now, err error) {
 	}
 	s.metrics.Archived(stats)
 	for _, g := range s.groups {
-		g.forgetPast()
 		for m, synced := range g.awaitedOnDisk {
 			if m.From > m.Through {
 				continue
@@ -93,19 +92,14 @@ func (s *Station) storesSynced(now node.Now, err error) {
 	}
 }
 
-// awaitedOnDisk yields the seconds that must be on two disks before a log is cut, or arrivals are removed, and how far they are known to be.
+// awaitedOnDisk yields the seconds that must be on two disks before a log is cut, and how far they are known to be.
 func (g *group) awaitedOnDisk(yield func(wire.SyncedRequest, syncedThrough) bool) {
 	for _, seat := range g.seats {
 		m := wire.SyncedRequest{Series: g.series(0), From: seat.Oldest(), Through: min(seat.Mark(), seat.newestSeal())}
-		if len(seat.Epoch().GracesMS) > 1 {
+		if seat.Epoch().Late() > 0 {
 			m.Delay = wire.ArrivalsDelay
 		}
 		if !yield(m, seat.synced) {
-			return
-		}
-	}
-	for _, grace := range g.graces {
-		if !yield(wire.SyncedRequest{Series: g.series(grace.Delay), From: g.unsafeFrom(grace), Through: g.station.schedule.Sealing()}, grace.synced) {
 			return
 		}
 	}

@@ -1,11 +1,10 @@
 package station
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
@@ -13,232 +12,331 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/acks"
-	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/repeats"
+	"github.com/gridline/gridline/internal/station/rounds"
 )
 
-// A reading that has missed its first grace is logged in the oldest second that is open, its second of arrival. That decides
-// its grace. Nothing is looked up: a repeat is acknowledged too, and dropped when the grace's frame is made.
-// Only after its last grace is a reading looked up, among all that arrived from its own second to that grace's end.
-//
-// Both are the work of the station that writes the second of arrival. A batch waits there, in a queue, while live readings need the log
-// or the group's past lacks what it needs.
+// A reading that has missed its own second's seal is logged in a later second, its second of arrival, by the writer of its cell's home.
+// Its batch waits for a commit. Meanwhile the station gets what it needs to tell repeats: it refills its index, searches the part that is
+// on disk, and asks other groups (others.go). At the commit each reading is judged (judge.go), and only new ones are logged.
 
 const (
-	// Delayed readings are appended only while fewer bytes than this are not yet durable, and a narrow uplink needs less time for those.
-	maxDelayedInflight, maxDelayedUplink = maxInflight / 2, 100 * time.Millisecond
-	// Routers are asked to shed them while so many bytes wait.
-	maxDelayedWaiting = 2 << 20
-	// finalKept is how long a second stays in memory after its last lookup.
-	finalKept = 2 * time.Second
+	// A commit takes delayed readings only while fewer bytes than this are not yet durable, and a narrow uplink needs less time for those.
+	maxDelayedInflight, maxDelayedUplink = 4 << 20, 100 * time.Millisecond
+	// Routers are asked to shed them while more than shedWaiting bytes wait, and no more than maxWaiting do.
+	shedWaiting, maxWaiting = 6 << 20, 16 << 20
+	// maxArriving bounds the delayed readings of one frame, since live answers wait for it.
+	maxArriving = 1 << 19
+	// A batch waits so long for what some of its readings lack. Those are then unknown.
+	delayedPatience = 1200 * time.Millisecond
+	// countedWithin is the longest time from logging a delayed reading to the seal of its second of arrival.
+	countedWithin = 2 * time.Second
+	// No work on delayed readings begins this long before a seal.
+	sealQuiet = 100 * time.Millisecond
 )
 
-// A finalSecond is one whose last grace is over, and that has been read for lookups.
-type finalSecond struct {
-	*ledger.Final
-	usedAt time.Duration
+// A delayedBatch is one that waits, of seconds that are over and have a late_s.
+type delayedBatch struct {
+	packed.Batch
+	from  acks.Origin
+	since time.Duration
+	// answer, if set, makes the batch a question: its readings are only looked up. It gets their statuses.
+	answer func(node.Now, []reading.Status)
+
+	prepared bool // since the past last gained something
+	passed   bool // a commit has found that it lacks something
+	busy     int  // searches and questions that are under way
+
+	searched repeats.Version
+	onDisk   []repeats.Age // nil if it has not been searched for
+	asking
 }
 
-// openSecond returns the oldest second whose first grace is not about to end, by the clock.
-func (s *Station) openSecond(now node.Now) reading.Second {
-	return s.view.City.Schedule.Open(s.schedule.Clock(now) + onTime.Milliseconds())
+// delayedQueue is a group's part in that.
+type delayedQueue struct {
+	waiting      []*delayedBatch // oldest first
+	waitingBytes int
+	recheck      bool // the past has gained something
+	unprepared   bool // some batch is
 }
 
-// arrivalWriter returns nil unless the station writes the group's oldest open second.
-func (g *group) arrivalWriter(now node.Now) *writer {
-	open := g.station.openSecond(now)
+// awaitsSeal reports whether one of the station's writers has sent a frame ahead, and is about to seal it.
+func (s *Station) awaitsSeal(now node.Now) bool {
+	for w := range s.writers {
+		if w.awaitsSeal(now) && s.schedule.UntilSeal(w.speculated, s.schedule.Clock(now)) > -sealQuiet {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *writer) awaitsSeal(now node.Now) bool {
+	times := w.station.schedule
+	return w.speculated > w.finished && times.UntilSeal(w.speculated, times.Clock(now)) < sealQuiet
+}
+
+// arrival returns the second in which delayed readings would be logged. No seal is to wait for them, so that is one whose
+// last round is this commit or a later one. Its speculative frame then has them all.
+func (w *writer) arrival(inRound bool) reading.Second {
+	times := w.station.schedule
+	at := max(w.closed+1, w.speculated+1, times.Sealing())
+	if !inRound && times.HadLastRound(at) {
+		at++
+	}
+	return at
+}
+
+// arrivalWriter returns nil unless the station writes the group's next second of arrival.
+func (g *group) arrivalWriter(inRound bool) *writer {
 	for _, seat := range g.seats {
 		w := seat.writer
-		if w == nil || seat.End() != 0 && w.closed+1 >= seat.End() {
+		if w == nil || seat.Epoch().LateS == 0 || seat.End() != 0 && w.arrival(inRound) >= seat.End() {
 			continue
 		}
 		precedes := func(e epoch.Epoch) bool { return e.Number < seat.id.Number && !e.Fenced && !e.Closed }
-		if seat.First() <= open || !slices.ContainsFunc(g.row().Epochs, precedes) {
+		if seat.First() <= g.station.schedule.Sealing()+1 || !slices.ContainsFunc(g.row().Epochs, precedes) {
 			return w
 		}
 	}
 	return nil
 }
 
-// takeDelayed is take for a batch of seconds that have later graces, and have missed the first.
+// takeDelayed is take for a batch of seconds that are over and have a late_s.
 func (g *group) takeDelayed(now node.Now, from acks.Origin, b packed.Batch) bool {
-	if g.arrivalWriter(now) == nil {
+	replies := &g.station.replies
+	if g.past == nil || !from.Lent && g.arrivalWriter(false) == nil {
 		return false
 	}
-	g.delayed.Add(now, from, b)
+	q := &delayedBatch{Batch: b, from: from}
+	if from.Lent {
+		q.answer = func(_ node.Now, statuses []reading.Status) {
+			replies.Others(from, wire.Ack{Statuses: statuses, Late: true})
+		}
+	}
+	if !g.enqueueDelayed(now, q) {
+		replies.Unknown(from)
+	}
 	return true
 }
 
-// answerDelayed saves or looks up such a batch, or reports false if it must wait.
-func (g *group) answerDelayed(now node.Now, from acks.Origin, b packed.Batch) bool {
-	w, at := g.arrivalWriter(now), b.Second()
-	if w == nil {
-		g.station.replies.Return(from)
+// enqueueDelayed copies the readings, or reports false if there is no room.
+func (g *group) enqueueDelayed(now node.Now, q *delayedBatch) bool {
+	if g.waitingBytes+len(q.Batch) > maxWaiting {
+		return false
+	}
+	q.Batch, q.since = slices.Clone(q.Batch), now.Mono
+	g.waiting, g.waitingBytes, g.unprepared = append(g.waiting, q), g.waitingBytes+len(q.Batch), true
+	return true
+}
+
+// finishDelayed removes the batches for which a function, which may add more, reports true.
+func (g *group) finishDelayed(done func(*delayedBatch) bool) {
+	waiting := g.waiting
+	g.waiting = nil
+	waiting = slices.DeleteFunc(waiting, func(q *delayedBatch) bool {
+		if !done(q) {
+			return false
+		}
+		g.waitingBytes -= len(q.Batch)
 		return true
-	}
-	arrival, contested := w.closed+1, w.contestedThrough()
-	switch second := g.past.seconds[at]; {
-	case b.Delayed():
-	case second == nil || at >= arrival:
-		return g.refuseIfLacking(from, at, at)
-	case arrival > lastDue(at, second.graces):
-		return g.lookUpFinal(now, from, b) || g.refuseIfLacking(from, at, lastDue(at, second.graces))
-	case at <= contested:
-		g.station.replies.Unknown(from)
+	})
+	g.waiting = append(waiting, g.waiting...)
+}
+
+// returnDelayed sends every batch back to its router.
+func (g *group) returnDelayed() {
+	g.finishDelayed(func(q *delayedBatch) bool {
+		if q.from.Router != "" {
+			g.station.replies.Return(q.from)
+		}
 		return true
-	}
-	if !w.hasRoomForDelayed() || arrival > w.seat.Mark() || !w.keepsOrder(arrival) {
-		return false
-	}
-	accepted, reply := g.screen(b, contested, arrival, from.Lent)
-	if accepted.Len() == 0 {
-		g.station.replies.Others(from, reply)
-	} else {
-		w.offered.Add(accepted)
-		w.enqueue(now, queued{from: from, reply: reply}, accepted)
-	}
-	return true
-}
-
-// Of two copies, the one with the earlier second of arrival stands. So a reading is acknowledged only once no copy of it can be logged
-// in an earlier second. Clocks cannot show that: a fenced writer may run on beyond a cut, and be any time behind.
-
-// mayTakeMore reports whether an epoch is before the writer's, and is not known to have sealed its last second.
-func (w *writer) mayTakeMore(e *epoch.Epoch) bool {
-	return e.Number < w.seat.id.Number && !e.Closed && w.station.anchor(e, ownership.Forever).Second+1 < cmp.Or(e.End, w.seat.First())
-}
-
-// keepsOrder reports false while delayed readings must wait for the seals that a switch or a hand-over has left to be made.
-func (w *writer) keepsOrder(arrival reading.Second) bool {
-	handsOver := func(e epoch.Epoch) bool { return !e.Fenced && w.mayTakeMore(&e) }
-	return arrival >= w.leastArrival && !slices.ContainsFunc(w.group.row().Epochs, handsOver)
-}
-
-// contestedThrough returns the newest second whose delayed readings a fenced epoch may still take. Those are unknown until its close,
-// like the readings of its seconds in doubt, which hold up their frames anyway.
-func (w *writer) contestedThrough() (through reading.Second) {
-	for _, e := range w.group.row().Epochs {
-		if e.Fenced && w.mayTakeMore(&e) {
-			through = cmp.Or(e.End, w.seat.First()) - 1
-		}
-	}
-	return through
-}
-
-// refuseIfLacking says unknown, and reports true, if the past lacks one of some seconds and is not about to get it. One that is
-// in doubt may take hours, and a queue that is always behind has the lookups of other seconds shed.
-func (g *group) refuseIfLacking(from acks.Origin, first, last reading.Second) bool {
-	p := g.past
-	if last = min(last, g.station.schedule.Sealing()-pushedWithin-1); first > last || p.known.Covers(first, last) || p.loading || g.laterDue {
-		return false
-	}
-	g.station.replies.Unknown(from)
-	return true
-}
-
-func (w *writer) hasRoomForDelayed() bool {
-	waiting, width := len(w.queue)+w.pendingBytes, w.station.meter.UplinkLimit()
-	return waiting < maxDelayedInflight && (width == 0 || float64(waiting) < width*maxDelayedUplink.Seconds())
-}
-
-// lastDue returns the due second of a second's last grace.
-func lastDue(at reading.Second, graces []reading.Second) reading.Second {
-	if len(graces) == 0 {
-		return at
-	}
-	return at + graces[len(graces)-1]
-}
-
-// screen returns those of a batch's readings that can be saved in a second of arrival, and the reply that holds once they are durable.
-// The result is valid until the next call.
-func (g *group) screen(b packed.Batch, contested, arrival reading.Second, lent bool) (packed.Batch, wire.Ack) {
-	s, p, block := g.station, g.past, b.Block()
-	accepted := packed.NewDelayedBatch(s.buffer, arrival, block).Fill()
-	reply := wire.Ack{Statuses: make([]reading.Status, b.Len()), Delays: s.view.City.Schedule.Delays()}
-	explained := map[reading.Second]bool{} // by second and place
-	var screen ledger.Screen
-	var screened *pastSecond
-	newest := p.seconds[p.newest]
-	for i := range reply.Statuses {
-		at, r, second := b.SecondOf(i), b.At(i), newest
-		if at < p.alikeFrom || at > p.newest {
-			second = p.seconds[at]
-		}
-		if second == nil || at <= contested || at >= arrival || arrival > lastDue(at, second.graces) {
-			reply.Statuses[i] = ownership.BySecond
-			continue
-		}
-		if second != screened {
-			screen, screened = second.owner.In(block), second
-		}
-		switch reply.Statuses[i] = screen.Status(r, lent); reply.Statuses[i] {
-		case reading.Saved:
-			reply.Statuses[i] = second.savedAfter(arrival-at, reply.Delays)
-			accepted.Add(r, arrival-at)
-		case ownership.NotOwner:
-			if key := at<<8 | reading.Second(r.Place()); !explained[key] {
-				explained[key] = true
-				reply.Transfers = second.owner.AppendLent(reply.Transfers, r.Cell(&s.view.City.Grid, block), at)
-			}
-		}
-	}
-	s.buffer = accepted.Batch()
-	return s.buffer, reply
-}
-
-// savedAfter returns the status of a reading that is saved so many seconds after this one, given the delays of all the city's graces.
-func (second *pastSecond) savedAfter(lag reading.Second, all []reading.Second) reading.Status {
-	missed := 0
-	for _, delay := range second.graces {
-		if delay < lag {
-			missed++
-		}
-	}
-	if len(second.graces) < len(all) {
-		missed = slices.Index(all, second.graces[missed])
-	}
-	return reading.SavedLater(missed)
-}
-
-func (g *group) lookUpFinal(now node.Now, from acks.Origin, b packed.Batch) bool {
-	s, final := g.station, g.finals[b.Second()]
-	// A close may have settled the last grace early, and the sender is not late yet.
-	if final == nil || lastDue(final.At, final.Graces) > s.schedule.Sealable(s.schedule.Clock(now)) {
-		return false
-	}
-	final.usedAt = now.Mono
-	reply := wire.Ack{Statuses: final.Lookup(b), Delays: final.Graces}
-	for _, cell := range b.CellsWith(&s.view.City.Grid, reply.Statuses, ownership.NotOwner) {
-		reply.Transfers = final.Owner.AppendLent(reply.Transfers, cell, final.At)
-	}
-	s.replies.Others(from, reply)
-	return true
-}
-
-// isFinalOnDisk reports whether a second can be read for lookups, and has not been.
-func (g *group) isFinalOnDisk(at reading.Second) bool {
-	second := g.past.seconds[at]
-	return second != nil && g.finals[at] == nil && g.canRead(at, lastDue(at, second.graces))
-}
-
-func (g *group) loadFinal(at reading.Second, done func(node.Now, [][]byte)) {
-	var final *ledger.Final
-	p, read := g.past, g.readPast(at, g.ledger.NewReader(nil))
-	g.station.Env.Background(func() { read.run(func(second *ledger.Past) { final = second.Final() }) }, func(now node.Now) {
-		if g.finishRead(now, p, read); final == nil {
-			done(now, nil)
-			return
-		}
-		g.finals[at] = &finalSecond{final, now.Mono}
-		done(now, [][]byte{read.Delayed})
 	})
 }
 
-// evictFinals drops the seconds that are no longer asked about, and those for which there is no room.
-func (g *group) evictFinals(now node.Now) {
-	readings := 0
-	for _, at := range slices.Backward(slices.Sorted(maps.Keys(g.finals))) {
-		if readings += g.finals[at].Len(); readings > maxCached || now.Mono-g.finals[at].usedAt > finalKept {
-			delete(g.finals, at)
+// isBehindWithDelayed reports whether a further batch would probably time out.
+func (g *group) isBehindWithDelayed(now node.Now) bool {
+	return len(g.waiting) > 0 && now.Mono-g.waiting[0].since > limits.RoutingTimeout*3/4
+}
+
+// advanceDelayed does what can be done between commits, and returns when more can.
+func (g *group) advanceDelayed(now node.Now) time.Duration {
+	if g.past == nil {
+		return rounds.Never
+	}
+	more := g.indexRead(now)
+	if (g.recheck || g.unprepared) && !g.station.awaitsSeal(now) {
+		g.prepareDelayed(now, false)
+	}
+	if more {
+		return now.Mono
+	}
+	return rounds.Never
+}
+
+// prepareDelayed sets about getting what the batches lack, answers the questions that lack nothing, and has a commit made if that cannot wait for a round.
+func (g *group) prepareDelayed(now node.Now, inRound bool) {
+	s, w, recheck := g.station, g.arrivalWriter(inRound), g.recheck
+	g.recheck, g.unprepared = false, false
+	saving, looking := g.newJudge(now, w, inRound), g.newJudge(now, nil, false)
+	var searches []*delayedBatch
+	readyBytes, overdue := 0, false
+	g.finishDelayed(func(q *delayedBatch) bool {
+		j := saving
+		if q.answer != nil {
+			j = looking
+		} else if w == nil { // The epoch has no further second of arrival.
+			s.passOn(now, &wire.Lookup{Router: q.from.Router, Batch: wire.ForwardedBatch{ID: q.from.ID, Group: g.id, Batch: q.Batch}, Untried: g.takers(now, q.Batch)})
+			return true
+		}
+		if q.busy == 0 && (!q.prepared || recheck) {
+			needs := j.prepare(q)
+			if q.prepared = true; needs.search {
+				searches, q.busy = append(searches, q), q.busy+1
+			}
+			if needs.nothing {
+				s.replies.Others(q.from, wire.Ack{Statuses: j.judge(q, nil), Late: true})
+				return true
+			}
+			overdue = overdue || q.passed && !needs.past && q.busy == 0
+		}
+		switch patient := now.Mono-q.since < delayedPatience; {
+		case now.Mono-q.since > limits.RoutingTimeout && q.answer == nil:
+			s.load.refused += q.Len()
+			s.replies.Unknown(q.from)
+			return true
+		case q.busy > 0 && patient:
+		case q.answer == nil && !q.passed:
+			readyBytes += len(q.Batch)
+		case q.answer != nil:
+			if statuses := j.judge(q, nil); settle(statuses, patient) {
+				q.answer(now, statuses)
+				return true
+			}
+		}
+		return false
+	})
+	if saving.lacking || looking.lacking {
+		g.refill()
+	}
+	g.search(searches)
+	switch {
+	case w == nil:
+	case readyBytes >= w.fullCommit:
+		w.delayedAt = min(w.delayedAt, now.Mono)
+	case overdue:
+		w.delayedAt = min(w.delayedAt, now.Mono+rounds.ExtraCommitWait)
+	case readyBytes > 0 && !recheck:
+		w.delayedAt = min(w.delayedAt, s.schedule.ExtraCommitAt(now, 0, false))
+	}
+}
+
+// search looks for the readings of some batches in the part of the index that is on disk.
+func (g *group) search(batches []*delayedBatch) {
+	if len(batches) == 0 {
+		return
+	}
+	p, version, found := g.past, g.past.index.Version(), make([][]repeats.Age, len(batches))
+	var search repeats.Search
+	for i, q := range batches {
+		found[i] = slices.Repeat([]repeats.Age{repeats.Absent}, q.Len())
+		p.index.Seek(&search, q.Batch, found[i])
+	}
+	var err error
+	g.station.Env.Background(func() { err = p.index.Run(&search) }, func(node.Now) {
+		switch {
+		case g.past != p:
+		case err != nil:
+			g.failPast(err)
+		default:
+			for i, q := range batches {
+				q.searched, q.onDisk = version, found[i]
+				g.noteAnswered(q)
+			}
+		}
+	})
+}
+
+// noteAnswered is called when a search or a question for a batch has ended.
+func (g *group) noteAnswered(q *delayedBatch) {
+	q.busy--
+	q.prepared, g.unprepared = q.prepared && !q.passed, true
+}
+
+// roomForDelayed returns how many more bytes a commit may take. A batch of any size may go last.
+func (w *writer) roomForDelayed(inRound bool) int {
+	room := w.fullCommit
+	if inRound && w.slowCommits < 2 {
+		room = min(4*w.fullCommit, maxDelayedInflight)
+	}
+	if width := w.station.meter.UplinkLimit(); width > 0 {
+		room = min(room, int(width*maxDelayedUplink.Seconds()))
+	}
+	return min(room-w.pendingBytes-len(w.queue), w.seat.Room()/2)
+}
+
+// commitDelayed judges the batches that wait, and logs their new readings as one entry.
+func (w *writer) commitDelayed(now node.Now, inRound bool) {
+	s, g := w.station, w.group
+	if w.delayedAt = rounds.Never; len(g.waiting) == 0 || g.arrivalWriter(inRound) != w || w.awaitsSeal(now) {
+		return
+	}
+	j, room := g.newJudge(now, w, inRound), w.roomForDelayed(inRound)
+	if j.arrival == nil || s.schedule.UntilSeal(j.arrival.At, s.schedule.Clock(now)) > countedWithin || g.indexIsFull() {
+		return
+	}
+	room = min(room, (maxArriving-j.arrival.Delayed().Len())*packed.DelayedRecordSize, w.roomToSpellOut(j.arrival.At)/2)
+	var accepted []packed.Batch
+	var replies []pending
+	memory, bytes := s.buffer[:0], 0
+	g.finishDelayed(func(q *delayedBatch) bool {
+		patient := now.Mono-q.since < delayedPatience
+		if q.answer != nil || bytes >= room {
+			return false
+		}
+		if q.busy > 0 && patient {
+			q.passed = true
+			return false
+		}
+		memory = slices.Grow(memory[len(memory):], packed.HeaderSize+(q.Len()+1)*packed.DelayedRecordSize)
+		fresh := packed.NewDelayedBatch(memory, j.arrival.At, q.Block()).Fill()
+		statuses := j.judge(q, &fresh)
+		if memory = fresh.Batch(); fresh.Batch().Len() > 0 {
+			accepted, bytes = append(accepted, memory), bytes+len(memory)
+		}
+		if q.passed = !settle(statuses, patient); q.passed { // Those that are logged now will be found as repeats.
+			q.prepared, g.unprepared = false, true
+			return false
+		}
+		replies = append(replies, pending{to: q.from, reply: wire.Ack{Statuses: statuses, Late: true}, sentAt: now.Mono})
+		return true
+	})
+	if len(accepted) > 0 && !w.coder.AddDelayed(j.arrival, accepted, w.append) {
+		for _, p := range replies {
+			s.replies.Unknown(p.to)
+		}
+		g.restartPast() // The index has readings that the log lacks.
+		return
+	}
+	if w.arrived += bytes / packed.DelayedRecordSize; len(replies) == 0 && bytes > 0 {
+		replies = []pending{{sentAt: now.Mono}}
+	}
+	for _, p := range replies {
+		p.index, p.bytes, bytes = w.appended, bytes, 0
+		w.pending, w.pendingBytes = append(w.pending, p), w.pendingBytes+p.bytes
+	}
+}
+
+// undecided is the status of a reading for which something that is on its way is still lacking.
+const undecided = ownership.BySecond + 1
+
+// settle reports whether some statuses can be given. Without patience they can, and the undecided ones become unknown.
+func settle(statuses []reading.Status, patient bool) bool {
+	for i, status := range statuses {
+		if status == undecided && patient {
+			return false
+		} else if status == undecided {
+			statuses[i] = reading.Unknown
 		}
 	}
+	return true
 }

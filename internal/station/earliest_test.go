@@ -27,7 +27,7 @@ func (c *cluster) sendCopiesAfterAcks() map[reading.Second][]reading.Speed {
 		r.Speed = speed
 		n.Do(func(now node.Now) {
 			n.Offer(now, []reading.Reading{r}, func(statuses []reading.Status) {
-				if statuses[0] == reading.SavedLater(0) {
+				if statuses[0].Age() > 0 {
 					saved[r.Second()], r.Speed = append(saved[r.Second()], r.Speed), 0
 					for _, n := range c.nodes {
 						c.After(c.Between(0, 300*ms), func() { n.offer(r) })
@@ -59,15 +59,15 @@ func TestACopyThatIsSentAfterTheAckNeverReplacesADelayedReading(t *testing.T) {
 		for seed := range long.Choose[uint64](3, 20) {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
 				t.Parallel()
-				c := newCluster(t, seed, func(f *city.File) { f.LaterGracesMS, f.CommitMS = []int{10_500}, 50 })
+				c := newCluster(t, seed, func(f *city.File) { f.LateS, f.CommitMS = 10, 50 })
 				c.Run(5 * sec)
 				saved := c.sendCopiesAfterAcks()
 				fault(c)
 				c.Run(5 * sec)
 				c.stop()
 				for at, speeds := range saved {
-					got, _ := c.members(0)[0].laterSpeeds(at, 10)
-					if slices.ContainsFunc(speeds, func(s reading.Speed) bool { return !slices.Contains(got, s) }) {
+					got := c.members(0)[0].delayedSpeeds(at)
+					if slices.Contains(got, 0) || slices.ContainsFunc(speeds, func(s reading.Speed) bool { return !slices.Contains(got, s) }) {
 						t.Errorf("in second %d, %v were saved first, and the frame has %v", at-c.first, speeds, got)
 					}
 				}
@@ -79,7 +79,7 @@ func TestACopyThatIsSentAfterTheAckNeverReplacesADelayedReading(t *testing.T) {
 // A cut has a group's pair on one side, with slow clocks and late seals. The coordinator is on the other, and opens the next epoch.
 func TestAWriterThatRunsOnBeyondACutNeverReplacesADelayedReading(t *testing.T) {
 	t.Parallel()
-	c := newRing(t, 1, func(f *city.File) { f.LaterGracesMS = []int{90_500} })
+	c := newRing(t, 1, func(f *city.File) { f.LateS = 90 })
 	c.Run(2 * sec)
 	first := c.newVehicle(0, c.Millis())
 	second := first
@@ -106,7 +106,7 @@ func TestAWriterThatRunsOnBeyondACutNeverReplacesADelayedReading(t *testing.T) {
 	if send(c.nodes[0], second); !slices.Contains(saved, second.Speed) {
 		t.Fatal("the old writer has stopped")
 	}
-	c.nodes[3].want([]reading.Reading{c.newVehicle(0, opened.Millis())}, reading.SavedLater(0)) // The old writer cannot take this one.
+	c.nodes[3].want([]reading.Reading{c.newVehicle(0, opened.Millis())}, savedDelayed) // The old writer cannot take this one.
 	heal()
 	c.nodes[0].Skew, c.nodes[1].Skew = 0, 0
 	c.Run(20 * sec)
@@ -114,5 +114,5 @@ func TestAWriterThatRunsOnBeyondACutNeverReplacesADelayedReading(t *testing.T) {
 		t.Error("after the close, the reading is still not saved")
 	}
 	c.Run(time.Duration(first.Second()+95-c.Second()) * sec)
-	c.wantLater(first.Second(), 90, saved[0])
+	c.wantDelayed(first.Second(), saved[0])
 }

@@ -13,7 +13,7 @@ import (
 func TestVehiclesLeaveTheDiskOfADrainedStation(t *testing.T) {
 	long.Only(t, "it simulates over ten minutes")
 	t.Parallel()
-	c := newCluster(t, 1, withLaterGraces)
+	c := newCluster(t, 1, withLate)
 	readings := c.someReadings(1)
 	readings[0].Vehicle = 0x1122334455667788
 	c.nodes[0].want(readings, reading.Saved)
@@ -28,7 +28,7 @@ func TestVehiclesLeaveTheDiskOfADrainedStation(t *testing.T) {
 func TestVehiclesLeaveTheDiskOfAGuestInAClusterThatIsOlderThanItsRetention(t *testing.T) {
 	long.Only(t, "it simulates over ten minutes")
 	t.Parallel()
-	c := newCluster(t, 1, withLaterGraces, func(f *city.File) { f.RetentionS = 400 })
+	c := newCluster(t, 1, withLate, func(f *city.File) { f.RetentionS = 400 })
 	c.Run(11 * time.Minute)
 	away := c.members(0)[2]
 	number := c.row(0).Epochs[len(c.row(0).Epochs)-1].Number
@@ -52,7 +52,7 @@ func TestSavedReadingsGetTheirFrameWhenADrainedPairReturnsAfterTheHorizon(t *tes
 		c := newCluster(t, seed, func(f *city.File) { f.LaterGracesMS, f.ResendHorizonS = []int{5500}, 30 })
 		at, readings := c.Second(), c.someReadings(1)
 		c.Run(2 * sec)
-		c.nodes[0].want(readings, reading.SavedLater(0))
+		c.nodes[0].want(readings, savedDelayed)
 		pair := c.members(0)[:2]
 		for _, n := range pair {
 			n.Pause()
@@ -66,19 +66,19 @@ func TestSavedReadingsGetTheirFrameWhenADrainedPairReturnsAfterTheHorizon(t *tes
 			n.Resume()
 		}
 		c.Run(3 * time.Minute)
-		c.wantLater(at, 5, 0)
+		c.wantDelayed(at, 0)
 	}
 }
 
 func TestSavedReadingsGetTheirFrameThoughAllClocksLeapAheadForAWhile(t *testing.T) {
 	long.Only(t, "it simulates over ten minutes")
 	t.Parallel()
-	c := newCluster(t, 1, withLaterGraces, func(f *city.File) { f.RetentionS = 400 })
+	c := newCluster(t, 1, withLate, func(f *city.File) { f.RetentionS = 400 })
 	c.Run(10 * time.Minute)
 	at, readings := c.Second(), c.someReadings(2)
 	c.nodes[0].want(readings[:1], reading.Saved)
 	c.Run(10 * sec)
-	c.nodes[0].want(readings, reading.SavedLater(1), reading.SavedLater(1))
+	c.nodes[0].want(readings, reading.Saved, savedDelayed)
 	for _, skew := range []time.Duration{2 * time.Hour, 0} {
 		c.Host(coordinatorName).Skew = skew
 		for _, n := range c.nodes {
@@ -93,16 +93,16 @@ func TestSavedReadingsGetTheirFrameThoughAllClocksLeapAheadForAWhile(t *testing.
 			t.Errorf("%s has lost the first frame", n.Name)
 		}
 	}
-	c.wantLater(at, 40, 1)
+	c.wantDelayed(at, 1)
 }
 
 func TestSavedReadingsGetTheirFrameAfterAStopThatOutlastsTheRetention(t *testing.T) {
-	c := newCluster(t, 1, withLaterGraces, func(f *city.File) { f.RetentionS = 120 })
+	c := newCluster(t, 1, withLate, func(f *city.File) { f.RetentionS = 120 })
 	c.Run(time.Minute)
 	at, readings := c.Second(), c.someReadings(2)
 	c.nodes[0].want(readings[:1], reading.Saved)
 	c.Run(10 * sec)
-	c.nodes[0].want(readings, reading.SavedLater(1), reading.SavedLater(1))
+	c.nodes[0].want(readings, reading.Saved, savedDelayed)
 	for _, n := range c.nodes {
 		n.powerOff()
 	}
@@ -112,5 +112,5 @@ func TestSavedReadingsGetTheirFrameAfterAStopThatOutlastsTheRetention(t *testing
 	}
 	c.awaitHealth(time.Minute)
 	c.Run(60 * sec)
-	c.wantLater(at, 40, 1)
+	c.wantDelayed(at, 1)
 }

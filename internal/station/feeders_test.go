@@ -7,11 +7,9 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/lease"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func (c *cluster) silentIn(group city.StationID, second reading.Second) []city.StationID {
@@ -137,26 +135,6 @@ func TestASourceIsSilentWhileAPartIsNotRenewedAndUntilItIsForgotten(t *testing.T
 	expect(false)
 }
 
-func TestALaterFrameNamesTheSourcesThatWereSilentAtTheEndOfItsGrace(t *testing.T) {
-	t.Parallel()
-	const delay = 40
-	c, running := newRing(t, 1, withLaterGraces), true
-	c.renew(c.nodes[4], &running, 0, 1)
-	c.Run(60 * sec)
-	died := c.Second()
-	running = false
-	c.Run(70 * sec)
-	for due, want := range map[reading.Second][]city.StationID{died - 5: nil, died + 10: {-1}} {
-		for _, member := range c.members(0) {
-			read := member.frames.Read(wire.Series{Delay: delay}, due, due)
-			if f := frame.Reopen(read.Run()[0]); !slices.Equal(f.Feeders.Silent, want) {
-				t.Errorf("%d s after the death, %s names %v", due-died, member.Name, f.Feeders.Silent)
-			}
-			read.Finish()
-		}
-	}
-}
-
 // Until its lease has lapsed, a dead source has sent just what one does whose producer has stopped, or whose roads are empty.
 func TestADeadSourceIsNamedWithinFiveSecondsAndOneThatOnlyHasNoReadingsNever(t *testing.T) {
 	t.Parallel()
@@ -175,7 +153,7 @@ func TestADeadSourceIsNamedWithinFiveSecondsAndOneThatOnlyHasNoReadingsNever(t *
 // A feed may drop its late reports while the bridge is down, as it may at any other time. The outage's own seconds are named.
 func TestASourceThatIsBackWithinAGraceIsNamedInTheSecondsOfItsOutage(t *testing.T) {
 	t.Parallel()
-	c, running := newRing(t, 1, withLaterGraces), true
+	c, running := newRing(t, 1, withLate), true
 	c.renew(c.nodes[4], &running, 0, 1)
 	c.Run(60 * sec)
 	died := c.Second()

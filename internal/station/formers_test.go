@@ -16,7 +16,7 @@ import (
 // A poll counts the members of group 0 by what they say of a frame, and of themselves.
 type poll struct{ have, deny, copies int }
 
-func (c *cluster) pollMembers(at, delay reading.Second) (p poll) {
+func (c *cluster) pollMembers(at reading.Second) (p poll) {
 	const id = 1 << 40
 	c.Tap = func(_, _ string, m wire.Message) {
 		if reply, ok := m.(*wire.FetchReply); ok && reply.ID == id && !reply.NotYet {
@@ -25,10 +25,10 @@ func (c *cluster) pollMembers(at, delay reading.Second) (p poll) {
 	}
 	for _, n := range c.members(0) {
 		n.Do(func(now node.Now) {
-			if n.frames.Has(wire.Series{Delay: delay}, at+delay) {
+			if n.frames.Has(wire.Series{}, at) {
 				p.have++
 			} else {
-				n.Receive(now, mergerName, &wire.FetchRequest{ID: id, From: at, To: at, Delay: delay})
+				n.Receive(now, mergerName, &wire.FetchRequest{ID: id, From: at, To: at})
 			}
 			if !n.findGroup(0).report(now).Copying {
 				p.copies++
@@ -52,7 +52,7 @@ func TestFramesAreNotGivenUpWhileMembersThatDiedInTurnMayHaveThem(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newRing(t, 1, withLaterGraces, func(f *city.File) { f.ArchiveDays = 1 })
+			c := newRing(t, 1, withLate, func(f *city.File) { f.ArchiveDays = 1 })
 			at, old := c.Second(), c.members(0)
 			c.nodes[0].want(c.someReadings(1), reading.Saved)
 			c.Run(5 * sec)
@@ -61,9 +61,9 @@ func TestFramesAreNotGivenUpWhileMembersThatDiedInTurnMayHaveThem(t *testing.T) 
 				c.Run(8 * sec)
 			}
 			c.Run(90 * sec)
-			for _, delay := range []reading.Second{0, 40, 0, 40} {
-				if p := c.pollMembers(at, delay); p != (poll{}) {
-					t.Fatalf("while they are away, the members say %+v of delay %d", p, delay)
+			for range 4 {
+				if p := c.pollMembers(at); p != (poll{}) {
+					t.Fatalf("while they are away, the members say %+v", p)
 				}
 			}
 			if awaited := c.members(0)[0].frames.AwaitedFormers(0); !slices.Contains(awaited, old[2].ID) {
@@ -72,23 +72,23 @@ func TestFramesAreNotGivenUpWhileMembersThatDiedInTurnMayHaveThem(t *testing.T) 
 			for _, n := range old {
 				fate.befall(c, n)
 			}
-			var first, later poll
-			for range 90 {
-				if first, later = c.pollMembers(at, 0), c.pollMembers(at, 40); fate.want.deny == 0 && max(first.deny, later.deny) == 3 {
-					t.Fatalf("all members deny a frame that is on its way: %+v, %+v", first, later)
+			var p poll
+			for range 180 {
+				if p = c.pollMembers(at); fate.want.deny == 0 && p.deny == 3 {
+					t.Fatalf("all members deny a frame that is on its way: %+v", p)
 				}
 			}
-			if first != fate.want || later != fate.want {
-				t.Errorf("in the end they say %+v of the first frame, and %+v of the later", first, later)
+			if p != fate.want {
+				t.Errorf("in the end they say %+v", p)
 			}
 			c.awaitHealth(30 * sec)
 		})
 	}
 }
 
-func TestLaterFramesAreMadeOfSecondsThatWereInDoubtBeyondTheRetention(t *testing.T) {
+func TestFramesAreMadeOfSecondsThatWereInDoubtBeyondTheRetention(t *testing.T) {
 	t.Parallel()
-	c := newRing(t, 1, withLaterGraces, func(f *city.File) { f.ArchiveDays, f.RetentionS = 1, 20 })
+	c := newRing(t, 1, withLate, func(f *city.File) { f.ArchiveDays, f.RetentionS = 1, 20 })
 	from, pair := c.Second(), c.stations(0, 1)
 	c.Run(5 * sec)
 	c.nodes[0].want(c.someReadings(1), reading.Saved)
@@ -103,8 +103,8 @@ func TestLaterFramesAreMadeOfSecondsThatWereInDoubtBeyondTheRetention(t *testing
 	c.Run(60 * sec)
 	for _, n := range c.members(0) {
 		for at := from; at < to; at++ {
-			if !c.row(0).IsEmptyThroughout(at, at+40) && !n.frames.Has(wire.Series{Delay: 40}, at+40) {
-				t.Fatalf("%s lacks the later frame of second %d", n.Name, at-from)
+			if !c.row(0).IsEmpty(at) && !n.frames.Has(wire.Series{}, at) {
+				t.Fatalf("%s lacks the frame of second %d", n.Name, at-from)
 			}
 		}
 	}
@@ -112,7 +112,7 @@ func TestLaterFramesAreMadeOfSecondsThatWereInDoubtBeyondTheRetention(t *testing
 
 func TestNoFormerMemberIsAwaitedForTheSecondsOfAStop(t *testing.T) {
 	t.Parallel()
-	c := newRing(t, 1, withLaterGraces, func(f *city.File) { f.ArchiveDays = 1 })
+	c := newRing(t, 1, withLate, func(f *city.File) { f.ArchiveDays = 1 })
 	for _, n := range c.nodes {
 		n.kill()
 	}
@@ -131,8 +131,7 @@ func TestNoFormerMemberIsAwaitedForTheSecondsOfAStop(t *testing.T) {
 	}
 }
 
-// membersWithAForgedLaterFrame has a former member offer a frame whose other holders are gone. It keeps back the arrivals,
-// from which the members could make the true frame.
+// membersWithAForgedLaterFrame has a former member offer a frame of a ladder's later grace, which no other station has.
 func (c *cluster) membersWithAForgedLaterFrame(justBefore func(thief *testNode)) (deceived int) {
 	at, old := c.Second(), c.members(0)
 	c.nodes[0].want(c.someReadings(1), reading.Saved)
@@ -156,7 +155,7 @@ func (c *cluster) membersWithAForgedLaterFrame(justBefore func(thief *testNode))
 	}
 	c.Run(2 * time.Minute)
 	for _, n := range c.members(0) {
-		if speeds, _ := n.laterSpeeds(at, 40); slices.Contains(speeds, 777) {
+		if n.frames.Has(wire.Series{Delay: 40}, at+40) {
 			deceived++
 		}
 	}
@@ -166,7 +165,7 @@ func (c *cluster) membersWithAForgedLaterFrame(justBefore func(thief *testNode))
 // An honest station's last copy has the same bytes, so the frame is taken. A ban then advises a mask for each group that lists the thief.
 func TestTheStatusListsAFormerMemberThatHasForgedAFrameThatNoMemberHad(t *testing.T) {
 	t.Parallel()
-	c := newRing(t, 1, withLaterGraces)
+	c := newRing(t, 1, withLate)
 	var thief *testNode
 	deceived := c.membersWithAForgedLaterFrame(func(n *testNode) { thief = n })
 	if former := c.status().Groups[0].Former; deceived == 0 || !slices.Contains(former, int32(thief.id)) {
@@ -176,7 +175,7 @@ func TestTheStatusListsAFormerMemberThatHasForgedAFrameThatNoMemberHad(t *testin
 
 func TestABannedFormerMemberThatRunsOnCannotForgeAFrame(t *testing.T) {
 	t.Parallel()
-	c := newRing(t, 1, withLaterGraces)
+	c := newRing(t, 1, withLate)
 	deceived := c.membersWithAForgedLaterFrame(func(thief *testNode) {
 		thief.cutFromCoordinator() // or it would stop when it is told to
 		c.ask(control.Request{Ban: &control.Ban{Node: thief.Name}})

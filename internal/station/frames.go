@@ -27,7 +27,7 @@ const (
 // sealed is what stations keep of a sealed second.
 type sealed struct {
 	frame      []byte
-	arrivals   []byte // nil without later graces
+	arrivals   []byte // nil without a late_s
 	compressed []byte // the frame; nil if that is yet to be done
 }
 
@@ -42,9 +42,9 @@ func (w *writer) finish(now node.Now) {
 	delete(w.open, at)
 	if w.finished = at; second != nil {
 		kept := sealedOf(second)
-		if w.station.hasLaterGraces() { // Quiet frames go before the first.
-			w.group.addSealed(kept)
-			w.group.advanceLater(now)
+		if g := w.group; g.past != nil {
+			g.past.addSealed(second)
+			g.recheck = len(g.waiting) > 0
 		}
 		w.deliver(now, second)
 		if sent := w.station.delivery.TakeCompressed(w.group.id, second.Frame()); sent != nil {
@@ -70,9 +70,9 @@ func (w *writer) stamp() {
 	}
 }
 
-// isRecent reports whether frames that are due with a second are still delivered.
-func (s *Station) isRecent(now node.Now, due reading.Second) bool {
-	return due > s.schedule.Sealable(s.schedule.Clock(now))-deliveredBack
+// isRecent reports whether a second's frame is still delivered.
+func (s *Station) isRecent(now node.Now, at reading.Second) bool {
+	return at > s.schedule.Sealable(s.schedule.Clock(now))-deliveredBack
 }
 
 // pushFrames keeps the frames that it has delivered. That waits for a round, since all answers are being made just after a seal.
@@ -112,7 +112,7 @@ func (seat *seat) keep(now node.Now, second sealed) {
 }
 
 // receivers returns the stations that a writer sends its sealed seconds to. The next epoch's members could otherwise check the frames that they copy only
-// once this one is closed. And with later graces its writer needs the last ones at once.
+// once this one is closed. And with a late_s its writer needs the last ones at once.
 func (seat *seat) receivers() (stations []city.StationID) {
 	for _, e := range seat.group.row().Epochs {
 		for _, member := range e.Members {
@@ -129,7 +129,9 @@ func (g *group) store(now node.Now, second sealed) {
 	if g.station.frames.AddCompressed(now, second.frame, second.compressed); len(second.arrivals) > 0 {
 		g.station.arrivals.AddCompressed(now, second.arrivals, second.arrivals)
 	}
-	g.laterDue = true
+	if _, at, _ := frame.Peek(second.frame); g.past != nil && g.past.wantedFrom <= at && !g.past.delayed.has.Has(at) {
+		g.refill()
+	}
 }
 
 // lacks reports whether the stores lack anything of one of an epoch's seconds.

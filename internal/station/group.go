@@ -43,9 +43,8 @@ type group struct {
 
 	logCopies
 	thirdCopies map[reading.Second]thirdCopy
-	laterFrames
-	delayed *lookups.Queue // the batches of seconds that have later graces, and have missed the first
-	finals  map[reading.Second]*finalSecond
+	past        *past // nil unless the station writes an epoch with a late_s
+	delayedQueue
 }
 
 // A seat is the station's part in one epoch. The epoch may name an earlier process, of which only the log is left.
@@ -100,8 +99,6 @@ func (s *Station) followGroups(now node.Now, changes view.Changes[city.StationID
 		g.follow(now, row.Epochs)
 		if !concerned {
 			g.lookups.ReturnAll()
-			g.delayed.ReturnAll()
-			g.dropPast()
 			s.groups = slices.DeleteFunc(s.groups, func(other *group) bool { return other == g })
 		}
 	}
@@ -112,8 +109,6 @@ func (s *Station) addGroup(now node.Now, id city.StationID) *group {
 	g := &group{station: s, id: id, watchers: map[string]time.Duration{}, offers: map[city.StationID][]ownership.Transfer{}}
 	g.ledger, g.sealed = ledger.NewGroup(s.view.City, id, s.salt()), map[reading.Second]*sealedSecond{}
 	g.lookups = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.lookUp, Evicted: g.isOnlyInLog, AtOnce: g.readsAtOnce, Load: g.load})
-	g.delayed = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.answerDelayed, Evicted: g.isFinalOnDisk, Load: g.loadFinal})
-	g.past, g.joinedAt, g.finals = s.newPast(), now.Mono, map[reading.Second]*finalSecond{}
 	g.finished, g.thirdCopies = map[uint32]extent{}, map[reading.Second]thirdCopy{}
 	g.logCopies = logCopies{map[epoch.ID]*logCopy{}, map[heldAsker]bool{}}
 	s.groups = append(s.groups, g)
@@ -160,6 +155,9 @@ func (seat *seat) stopWriting(now node.Now) {
 		w.stop(now)
 		seat.writer = nil
 		w.passOnNotes(now)
+		if g := seat.group; w.hasOpenDelayed() || g.newestWriter() == nil {
+			g.restartPast()
+		}
 	}
 }
 

@@ -126,8 +126,8 @@ func (s *Station) sendAcks(now node.Now) {
 		return
 	}
 	shedding := s.shedding(now)
-	shedding.Old = shedding.Old || slices.ContainsFunc(s.groups, func(g *group) bool { return g.lookups.Behind(now) || g.delayed.Behind(now) })
-	if slices.ContainsFunc(s.groups, func(g *group) bool { return g.delayed.Bytes() > maxDelayedWaiting }) {
+	shedding.Old = shedding.Old || slices.ContainsFunc(s.groups, func(g *group) bool { return g.lookups.Behind(now) || g.isBehindWithDelayed(now) })
+	if slices.ContainsFunc(s.groups, func(g *group) bool { return g.waitingBytes > shedWaiting }) {
 		shedding.Delayed = reading.Whole
 	}
 	for _, item := range replies {
@@ -140,12 +140,4 @@ func (s *Station) sendAcks(now node.Now) {
 			s.Env.Send(item.To, item.Message)
 		}
 	}
-}
-
-// WritersDelays implements ingest.Station.
-func (s *Station) WritersDelays() []reading.Second {
-	if s.router == nil {
-		return nil
-	}
-	return s.router.WritersDelays()
 }

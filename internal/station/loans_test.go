@@ -94,34 +94,39 @@ func TestRandomFaultsNeverGiveAWrongStatusOrFrame(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, seed, func(f *city.File) { f.ResendHorizonS = 120 })
 			c.drive(c.nodes...)
-			healAll := c.Impair(sim.Everywhere, sim.Conditions{Jitter: 20 * ms, Loses: 0.01, Repeats: 0.01, Reorders: 0.01})
-			for range 8 {
-				cell := grid.Cell(c.Random.IntN(c.city.Grid.Cells()))
-				to := (c.city.Shard(cell) + 1 + city.StationID(c.Random.IntN(citySize-1))) % citySize
-				c.lend(cell, view.Transfer{To: to, Slots: reading.Slots(c.Random.Uint64())})
-				c.Run(c.Between(0, 2*sec))
-				n := c.nodes[c.Random.IntN(citySize)]
-				undo := n.start
-				switch c.Random.IntN(4) {
-				case 0:
-					n.kill()
-				case 1:
-					n.powerOff()
-				case 2:
-					n.Pause()
-					undo = n.Resume
-				case 3:
-					undo = c.Impair(sim.Around(n.Name), sim.Conditions{Cut: true})
-				}
-				c.Run(c.Between(0, 5*sec))
-				undo()
-			}
-			healAll()
-			c.Run(20 * sec)
+			c.lendAndFailAtRandom(8)
 			c.awaitHealth(30 * sec)
 			last := c.stop()
 			c.Run(30 * sec) // for the slowest repair
 			c.audit(last)
 		})
 	}
+}
+
+// lendAndFailAtRandom changes a loan and then has a station fail, so many times, on a network that loses and repeats messages.
+func (c *cluster) lendAndFailAtRandom(times int) {
+	healAll := c.Impair(sim.Everywhere, sim.Conditions{Jitter: 20 * ms, Loses: 0.01, Repeats: 0.01, Reorders: 0.01})
+	for range times {
+		cell := grid.Cell(c.Random.IntN(c.city.Grid.Cells()))
+		to := (c.city.Shard(cell) + 1 + city.StationID(c.Random.IntN(citySize-1))) % citySize
+		c.lend(cell, view.Transfer{To: to, Slots: reading.Slots(c.Random.Uint64())})
+		c.Run(c.Between(0, 2*sec))
+		n := c.nodes[c.Random.IntN(citySize)]
+		undo := n.start
+		switch c.Random.IntN(4) {
+		case 0:
+			n.kill()
+		case 1:
+			n.powerOff()
+		case 2:
+			n.Pause()
+			undo = n.Resume
+		case 3:
+			undo = c.Impair(sim.Around(n.Name), sim.Conditions{Cut: true})
+		}
+		c.Run(c.Between(0, 5*sec))
+		undo()
+	}
+	healAll()
+	c.Run(20 * sec)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/station/ledger"
 )
 
-// Without later graces, only the two logs of a second can tell which readings were saved in it. A station that starts cannot tell whether
+// Without a late_s, only the two logs of a second can tell which readings were saved in it. A station that starts cannot tell whether
 // its disk is old, and so whether those are still two. So it goes through the seconds within the resend horizon of each epoch at rest that named an earlier
 // process of it. If its own disk lacks one, it asks the other members whether theirs have it (logholders.go), and copies it if only one machine has.
 // After a plain restart that is next to nothing.
@@ -60,7 +60,7 @@ func (g *group) unfinishedCopies(now node.Now) func(func(*epoch.Epoch, *logCopy)
 			e := &epochs[i]
 			oldest := max(e.First, s.horizon(now))
 			of := g.extentToCopy(e)
-			if of == (extent{}) || of.last() < oldest || len(e.GracesMS) > 1 {
+			if of == (extent{}) || of.last() < oldest || e.Late() > 0 {
 				delete(g.copies, e.ID)
 				continue
 			}

@@ -125,9 +125,9 @@ func (s *Station) takeCounts(now node.Now, router string, counts wire.Counts) (t
 		}
 	}
 	for _, shed := range counts.DelayedSheds {
-		if g := s.findGroup(shed.Group); g != nil && g.arrivalWriter(now) != nil {
+		if g := s.findGroup(shed.Group); g != nil && g.arrivalWriter(false) != nil {
 			g.noteFed(now, router)
-			g.arrivalWriter(now).noteDelayedShed(now, shed)
+			g.arrivalWriter(false).noteDelayedShed(now, shed)
 			taken = true
 		}
 	}
@@ -196,7 +196,6 @@ func (w *writer) observe(now node.Now, through reading.Second) bool {
 		w.notes = append(w.notes, heldNote{Note: n})
 		return true
 	})
-	w.logDelayedSheds()
 	withinMark := func(n heldNote) bool { return n.From <= w.seat.Mark() }
 	for i := slices.IndexFunc(w.notes, withinMark); i >= 0; i = slices.IndexFunc(w.notes, withinMark) {
 		n := &w.notes[i]

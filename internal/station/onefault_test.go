@@ -61,7 +61,7 @@ func TestAWriterThatIsCutOffFromOnlyTheCoordinatorsCostsNoReading(t *testing.T) 
 
 func TestKeptReadingsDoNotWaitBehindThoseOfSecondsInDoubt(t *testing.T) {
 	t.Parallel()
-	c := newRing(t, 1, func(f *city.File) { f.LaterGracesMS = []int{300_500} })
+	c := newRing(t, 1, func(f *city.File) { f.LateS = 300 })
 	sender, doubtful := c.nodes[5], c.someReadings(300)
 	c.nodes[0].powerOff()
 	c.nodes[1].powerOff()
@@ -80,7 +80,7 @@ func TestAHomeThatReturnsLeadsOnlyOnceItHasTheArrivals(t *testing.T) {
 	t.Parallel()
 	for _, away := range []time.Duration{sec, 40 * sec} {
 		t.Run(fmt.Sprint(away), func(t *testing.T) {
-			c := newRing(t, 1, func(f *city.File) { f.LaterGracesMS = []int{300_500} })
+			c := newRing(t, 1, func(f *city.File) { f.LateS = 300 })
 			home, sender, delayed := c.nodes[0], c.nodes[3], c.someReadings(1)
 			c.Run(70 * sec)
 			home.kill()
@@ -93,7 +93,7 @@ func TestAHomeThatReturnsLeadsOnlyOnceItHasTheArrivals(t *testing.T) {
 			}
 			home.start()
 			c.Run(40 * sec)
-			sender.want(delayed, reading.SavedLater(0))
+			sender.want(delayed, savedDelayed)
 			c.Tap = nil
 			c.await(time.Minute, "its lead", func() bool { return home.writes(0) })
 		})

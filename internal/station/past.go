@@ -2,179 +2,238 @@ package station
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/station/framestore"
 	"github.com/gridline/gridline/internal/station/ledger"
-	"github.com/gridline/gridline/internal/station/spool"
+	"github.com/gridline/gridline/internal/station/repeats"
 )
 
-// Arrivals are in the order in which they came, and the later graces need them by the readings' own seconds. So a group's past has them
-// sorted again, in a spool. The writer adds each second as it seals it. All the rest is read from the store, newest first: by a
-// new writer, so that the short graces go on at once, and by another member only if it has to make a later frame itself.
+// A station that writes a group with a late_s has its past: an index of the readings that the group has saved, and which seconds that covers.
+// The writers put in each delayed reading as they log it. All the rest is read from the arrivals, when a delayed reading needs it (refill.go).
+// So a group whose readings are all punctual has an empty index.
 
 const (
-	// spoolMemory is about ten seconds of a usual group's delayed readings.
-	spoolMemory = 1 << 20
-	// loadSeconds is the most that are read at once.
-	loadSeconds = 16
-	// spoolRetry is how long after a failure of the spool's disk the past is read again.
-	spoolRetry = 2 * time.Second
+	// indexMemory is the default for the indexes of all a station's groups. It holds two minutes of 170,000 readings a second.
+	indexMemory = 512 << 20
+	// With a horizon beyond shortHorizon, an index keeps in memory only twice what its newest recentSeconds take, and leastMemory more.
+	shortHorizon, recentSeconds, leastMemory = 200, 64, 1 << 20
+	// Punctual readings stay in the index while they are up to twice as old as any that was lately asked about, and reachMargin more.
+	// An age counts as lately asked about for as long as itself, and for at least reachLasts.
+	reachMargin, reachLasts = 4, time.Minute
 )
 
-// A past is the seconds of a group that are over, as far as the station has taken them in.
+// A past is what a station knows of the seconds of a group that are over.
 type past struct {
-	seconds map[reading.Second]*pastSecond
-	known   spool.Seconds                       // the same
-	delayed *spool.Spool                        // the ledger.Rows that came in them, by their own seconds
-	lags    map[reading.Second]reading.Second   // by second: how long after it the last of those came
-	silent  map[reading.Second][]city.StationID // by second: the sources that were
+	index *repeats.Index
+	// The index has the delayed readings that arrived in some sealed seconds, and the punctual ones of some. It also has the delayed readings of the writers' open seconds.
+	delayed, punctual coverage
+	lent              map[reading.Second][]frame.Transfer // of the seconds that delayed has
 
-	// The newest seconds that are alike. Most delayed readings are of those.
-	alikeFrom, newest reading.Second
+	reach, lastReach reading.Second // the greatest age that was asked about since reachAt, and in the time before
+	reachAt          time.Duration
+	droppedBefore    reading.Second
 
-	oldest  reading.Second // the rows of earlier seconds have been dropped
-	loading bool
-	loadAt  time.Duration
+	refilling
 }
 
-// A pastSecond is immutable, and shared by neighbours that are alike.
-type pastSecond struct {
-	owner  ledger.Owner
-	graces []reading.Second // the delays of its later graces
+// A coverage is the seconds of which an index has something.
+type coverage struct {
+	has   repeats.Seconds
+	tried repeats.Seconds // those, and the ones that the station has lately found that it cannot read
 }
 
-func (s *Station) newPast() *past {
-	return &past{seconds: map[reading.Second]*pastSecond{}, delayed: s.spools.New(), lags: map[reading.Second]reading.Second{}, silent: map[reading.Second][]city.StationID{}}
+func (c *coverage) add(at reading.Second) {
+	c.has.Add(at)
+	c.tried.Add(at)
 }
 
-// addToPast takes in a second, unless its graces are not known yet.
-func (g *group) addToPast(owner ledger.Owner, a *ledger.Arrivals) {
-	p := g.past
-	graces, known := g.gracesOf(a.Second)
-	if !known || p.seconds[a.Second] != nil || a.Second < p.oldest {
+// restartPast begins the past anew, from the open seconds of the writers. Without one that has a late_s there is none.
+func (g *group) restartPast() {
+	if g.past != nil {
+		g.past.index.Close()
+	}
+	g.past = nil
+	g.returnDelayed() // What was found for them may be of entries that no log has.
+	for _, seat := range g.seats {
+		if seat.writer != nil {
+			seat.writer.indexOpenSeconds()
+		}
+	}
+}
+
+func (w *writer) indexOpenSeconds() {
+	g := w.group
+	if w.seat.Epoch().Late() == 0 {
 		return
 	}
-	second := &pastSecond{owner, graces}
-	if next := cmp.Or(p.seconds[a.Second-1], p.seconds[a.Second+1]); next != nil && next.owner.Equal(owner) && slices.Equal(next.graces, graces) {
-		second = next
+	if g.past == nil {
+		g.past = &past{index: w.station.indexes.New(w.grid()), lent: map[reading.Second][]frame.Transfer{}}
+		g.past.wantedFrom = ownership.Forever
 	}
-	p.seconds[a.Second], g.laterDue = second, true
-	p.known.Add(a.Second)
-	if a.Second > p.newest {
-		if p.newest = a.Second; p.seconds[a.Second-1] != second {
-			p.alikeFrom = a.Second
-		}
-	}
-	add := func(at reading.Second, rows ledger.Rows) bool {
-		p.delayed.Append(at, rows)
-		p.lags[at] = max(p.lags[at], a.Second-at)
-		return true
-	}
-	a.Delayed(add)
-	a.Shed(add)
-	if silent := a.SilentSources(); len(silent) > 0 {
-		p.silent[a.Second] = silent
-	}
-}
-
-// addSealed takes in a second that the station has just sealed.
-func (g *group) addSealed(second sealed) {
-	if second.arrivals != nil {
-		g.addArrivals(second.arrivals)
-	} else {
-		g.addFrame(second.frame)
-	}
-}
-
-// addArrivals takes in a second, given its encoded arrivals.
-func (g *group) addArrivals(encoded []byte) {
-	if a, err := ledger.ReadArrivals(encoded); err == nil {
-		if owner, err := g.ledger.OwnerIn(&a); err == nil {
-			g.addToPast(owner, &a)
-		}
-	}
-}
-
-// addFrame takes in a second of an epoch without later graces, whose borrowers may have had some.
-func (g *group) addFrame(encoded []byte) {
-	f := frame.Reopen(encoded)
-	if owner, err := g.ledger.OwnerInFrame(&f); err == nil && len(f.Later) == 0 {
-		g.addToPast(owner, &ledger.Arrivals{Second: f.Second})
-	}
-}
-
-// loadPast starts to read the newest of some seconds that the past lacks and the stores have.
-func (g *group) loadPast(now node.Now, from, through reading.Second) {
-	s, p, advertised, steps := g.station, g.past, false, 0
-	for at := range p.known.Missing(max(from, p.oldest), through) {
-		graces, known := g.gracesOf(at)
-		switch {
-		case !known:
-		case g.predates(at) || g.hasNoEpoch(at):
-			g.addToPast(g.ledger.NoLoans(), &ledger.Arrivals{Second: at})
-			if steps++; steps == stepsAtOnce {
-				return
-			}
-		case p.loading || p.delayed.Full() || now.Mono < p.loadAt:
-			g.spill()
-			return
-		case s.arrivals.Has(g.series(wire.ArrivalsDelay), at):
-			g.loadFrom(s.arrivals, g.series(wire.ArrivalsDelay), from, at, g.addArrivals)
-		case len(graces) == 0 && s.frames.Has(g.series(0), at):
-			g.loadFrom(s.frames, g.series(0), from, at, g.addFrame)
-		case at < s.schedule.Sealing()-pushedWithin && !advertised:
-			s.arrivals.Advertise(g.id)
-			advertised = true
-		}
-	}
-}
-
-func (g *group) spill() { g.past.delayed.Spill(func() { g.laterDue = true }) }
-
-// loadFrom reads a second, and some of the missing ones between it and an earlier one.
-func (g *group) loadFrom(store *framestore.Store, series wire.Series, earliest, last reading.Second, add func([]byte)) {
-	p, first := g.past, last
-	for first > max(earliest, last+1-loadSeconds) && p.seconds[first-1] == nil {
-		first--
-	}
-	var all [][]byte
-	read := store.Read(series, first, last)
-	p.loading = true
-	g.station.Env.Background(func() { all = read.Run() }, func(now node.Now) {
-		defer read.Finish()
-		if p.loading = false; g.past == p {
-			for _, encoded := range all {
-				add(encoded)
+	for _, at := range slices.Sorted(maps.Keys(w.open)) {
+		if second := w.open[at]; second != nil {
+			for b := range second.Delayed().All {
+				g.past.index.Add(b)
 			}
 		}
-	})
+	}
 }
 
-func (g *group) restartPast(now node.Now, cause error) {
-	g.station.Log.Warn("delayed readings must be sorted again", "group", g.id, "error", cause)
-	g.dropPast()
-	g.past.loadAt = now.Mono + spoolRetry
+// hasOpenDelayed reports whether the index has readings from the writer that no successor may have.
+func (w *writer) hasOpenDelayed() bool {
+	for _, second := range w.open {
+		if second != nil && second.Delayed().Len() > 0 {
+			return true
+		}
+	}
+	return false
 }
 
-func (g *group) dropPast() {
-	g.past.delayed.Close()
-	g.past = g.station.newPast()
+// addSealed takes in a second that one of the station's writers has just sealed.
+func (p *past) addSealed(second *ledger.Second) {
+	p.noteArrived(second.At, second.Lent())
+	if second.Len() == 0 {
+		p.punctual.add(second.At)
+	}
+}
+
+func (p *past) noteArrived(at reading.Second, lent []frame.Transfer) {
+	if p.delayed.add(at); len(lent) == 0 {
+		return
+	}
+	for _, neighbour := range [...]reading.Second{at - 1, at + 1} {
+		if slices.Equal(p.lent[neighbour], lent) {
+			lent = p.lent[neighbour]
+		}
+	}
+	p.lent[at] = lent
+}
+
+// indexPunctual adds the punctual readings of a sealed second that is in memory, and reports whether the index has them.
+func (g *group) indexPunctual(at reading.Second) bool {
+	p, kept := g.past, g.sealed[at]
+	if !p.punctual.has.Has(at) && kept != nil && kept.Second != nil && !g.indexIsFull() {
+		p.index.Reserve(at, kept.Len())
+		for b := range kept.Punctual().All {
+			p.index.Add(b)
+		}
+		p.punctual.add(at)
+	}
+	return p.punctual.has.Has(at)
+}
+
+// indexBudget returns the group's part of the memory for indexes.
+func (g *group) indexBudget() int {
+	s, others := g.station, 0
+	budget := cmp.Or(s.IndexMemory, indexMemory)
+	for _, other := range s.groups {
+		if other != g && other.past != nil {
+			others += min(other.past.index.Bytes(), budget/len(s.groups))
+		}
+	}
+	return budget - others
+}
+
+// indexIsFull reports whether nothing may be added until the disk has taken some of the index.
+func (g *group) indexIsFull() bool { return g.past.index.Bytes() > g.indexBudget()*5/4 }
+
+// tendPast is a round's work on the past. It follows the round's commit, so that few searches of the disk are outdated by it.
+func (g *group) tendPast(now node.Now) {
+	s, p := g.station, g.past
+	times, newest := s.view.City.Schedule, min(g.newestOver(), s.schedule.Sealing())
+	p.forget(newest - times.Horizon() - 2)
+	if now.Mono-p.reachAt > max(reachLasts, time.Duration(max(p.reach, p.lastReach))*time.Second) {
+		p.reach, p.lastReach, p.reachAt = 0, p.reach, now.Mono
+	}
+	reach := max(p.reach, p.lastReach)
+	for at := newest; at > newest-pushedWithin && reach > 0; at-- {
+		g.indexPunctual(at)
+	}
+	p.dropPunctual(newest - 2*reach - reachMargin)
+
+	limit := g.indexBudget()
+	if times.Horizon() > shortHorizon {
+		limit = min(limit, leastMemory+2*p.index.BytesOf(newest-recentSeconds, newest))
+	}
+	if err := p.index.Spill(limit, newest); errors.Is(err, repeats.ErrDamaged) {
+		g.failPast(err)
+		return
+	}
+	p.delayed.tried, p.punctual.tried = p.delayed.has.Clone(), p.punctual.has.Clone()
+	g.refill()
+	g.recheck = g.recheck || len(g.waiting) > 0
+}
+
+func (g *group) failPast(cause error) {
+	g.station.Log.Warn("the index of repeats must be made again", "group", g.id, "error", cause)
+	g.restartPast()
+}
+
+// dropPunctual frees the punctual readings of the seconds before one. The arrivals have them, should they be needed after all.
+func (p *past) dropPunctual(before reading.Second) {
+	for at := max(p.droppedBefore, p.index.Oldest()); at < before; at++ {
+		if p.punctual.has.Has(at) && p.index.Len(at) > 0 && p.index.DropPunctual(at) {
+			p.punctual.has.Remove(at)
+		}
+	}
+	p.droppedBefore = before
 }
 
 // forget drops the seconds before one.
 func (p *past) forget(before reading.Second) {
-	maps.DeleteFunc(p.seconds, func(at reading.Second, _ *pastSecond) bool { return at < before })
-	maps.DeleteFunc(p.lags, func(at, _ reading.Second) bool { return at < before })
-	maps.DeleteFunc(p.silent, func(at reading.Second, _ []city.StationID) bool { return at < before })
-	p.known.Forget(before)
-	p.delayed.Forget(before)
-	p.oldest, p.alikeFrom = max(p.oldest, before), max(p.alikeFrom, before)
+	if before < p.index.Oldest()+5 { // It takes time for each second that is left.
+		return
+	}
+	p.index.Forget(before)
+	maps.DeleteFunc(p.lent, func(at reading.Second, _ []frame.Transfer) bool { return at < before })
+	for _, set := range [...]*repeats.Seconds{&p.delayed.has, &p.punctual.has, &p.wantedPunctual} {
+		set.Forget(before)
+	}
+}
+
+// newestOver returns the newest second that is known to be sealed or without an epoch. Earlier ones may be in doubt.
+func (g *group) newestOver() (newest reading.Second) {
+	epochs := g.row().Epochs
+	for i := range epochs {
+		newest = max(newest, epochs[i].First-1, epochs[i].Record.Second)
+	}
+	for _, seat := range g.seats {
+		newest = max(newest, seat.newestSeal())
+	}
+	return newest
+}
+
+// ladderEnd returns the second after the last in which a ladder epoch of the group may have saved delayed readings, or 0 if it has none.
+// Borrowers saved them too then, and repeats were logged.
+func (g *group) ladderEnd() (end reading.Second) {
+	for _, e := range g.row().Epochs {
+		if e.IsLadder() {
+			end = ownership.Forever
+		} else if e.First != 0 {
+			end = min(end, e.First)
+		}
+	}
+	return end
+}
+
+// indexLadder adds a delayed batch of a ladder epoch. A reading counts from the end of its grace, or from the end of the ladder if that is sooner.
+func (g *group) indexLadder(b packed.Batch) {
+	end, graces := g.ladderEnd(), g.station.view.City.Schedule.Later()
+	for _, k := range g.past.index.Keys(b) {
+		due := end
+		for _, grace := range graces {
+			if grace.From <= k.Second && b.Second() <= k.Second+grace.Delay {
+				due = min(due, k.Second+grace.Delay)
+			}
+		}
+		g.past.index.Put(k, repeats.Age(min(due-k.Second, g.station.view.City.Schedule.Late())))
+	}
 }

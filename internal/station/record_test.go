@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -82,12 +83,28 @@ func (n *testNode) offer(readings ...reading.Reading) *[]reading.Status {
 	return result
 }
 
+// savedDelayed stands for the status of a delayed reading of any age. The record holds each reading to one age, and to that of its frame.
+var savedDelayed = reading.SavedAfter(schedule.MaxDelay + 1)
+
+func asTold(status reading.Status) reading.Status {
+	if status.Age() > 0 {
+		return savedDelayed
+	}
+	return status
+}
+
+func (n *testNode) isSkewed() bool { return n.Skew != 0 }
+
 func (c *cluster) note(r reading.Reading, status reading.Status) {
-	if c.told[status]++; status != reading.Saved && status != reading.Late {
+	if c.told[asTold(status)]++; status.Plain() != reading.Saved && status != reading.Late {
 		return
 	}
-	if before := c.statuses[r]; before != reading.Unknown && before != status {
-		c.Fatalf("%+v was called %v, and then %v", r, before, status)
+	before := c.statuses[r]
+	if before != reading.Unknown && before != status {
+		c.Fatalf("%+v was called %v after %d s, and then %v after %d s", r, before, before.Age(), status, status.Age())
+	}
+	if wait := c.city.Schedule.CountedFrom(r.Second()+status.Age()) - c.Millis(); status.Age() > 0 && wait > 2000 && !slices.ContainsFunc(c.nodes, (*testNode).isSkewed) {
+		c.Fatalf("%+v counts only %d ms after its ack", r, wait)
 	}
 	c.statuses[r] = status
 }
@@ -96,7 +113,8 @@ func (c *cluster) note(r reading.Reading, status reading.Status) {
 func (n *testNode) want(readings []reading.Reading, want ...reading.Status) {
 	n.cluster.Helper()
 	got := n.offer(readings...)
-	if n.cluster.await(9*sec, "an ack", func() bool { return *got != nil }); !slices.Equal(*got, want) {
+	n.cluster.await(9*sec, "an ack", func() bool { return *got != nil })
+	if !slices.EqualFunc(*got, want, func(got, want reading.Status) bool { return got == want || asTold(got) == want }) {
 		n.cluster.Fatalf("%s says %v, want %v", n.Name, *got, want)
 	}
 }
@@ -278,7 +296,7 @@ func (c *cluster) fetch() {
 func (c *cluster) audit(last reading.Second) {
 	c.Helper()
 	c.fetch()
-	counted := map[reading.Reading]int{} // without vehicle and millisecond
+	counted := map[reading.Reading]int{} // without vehicle and millisecond, and with the age in place of the vehicle
 	for second := c.first; second <= last; second++ {
 		owned := map[grid.Cell]reading.Slots{}
 		for _, n := range c.nodes {
@@ -297,16 +315,21 @@ func (c *cluster) audit(last reading.Second) {
 					c.Fatalf("group %d in second %d has slots of cell %d that are not its own", n.id, second-c.first, share.Cell)
 				}
 				owned[share.Cell] |= share.Slots
-				for i, speed := range share.Speeds {
-					corner := c.city.Grid.Bounds(share.Cell).Min
-					counted[reading.Reading{Time: second.Millis(), Speed: speed, Position: grid.Point{X: corner.X + int32(share.X[i]), Y: corner.Y + int32(share.Y[i])}}]++
+			}
+		}
+	}
+	for at, f := range c.frames {
+		for share := range f.AllShares {
+			for i := range share.Speeds {
+				if r := c.readingIn(at.second, share, i); c.first <= r.Second() && r.Second() <= last {
+					counted[r]++
 				}
 			}
 		}
 	}
 	for r, status := range c.statuses {
-		key, want := reading.Reading{Time: r.Second().Millis(), Speed: r.Speed, Position: r.Position}, 0
-		if status == reading.Saved {
+		key, want := asCounted(r, status), 0
+		if status.Plain() == reading.Saved {
 			want = 1
 		}
 		if inRange := c.first <= r.Second() && r.Second() <= last; inRange && (status == reading.Unknown || counted[key] != want) {
@@ -318,6 +341,22 @@ func (c *cluster) audit(last reading.Second) {
 	if len(counted) > 0 {
 		c.Fatalf("%d readings are counted that nobody sent", len(counted))
 	}
+}
+
+// readingIn returns what a frame has of a reading: no millisecond, and its age in place of its vehicle.
+func (c *cluster) readingIn(second reading.Second, share *frame.Share, i int) (r reading.Reading) {
+	if len(share.Ages) > 0 {
+		r.Vehicle = uint64(share.Ages[i])
+	}
+	corner := c.city.Grid.Bounds(share.Cell).Min
+	r.Time, r.Speed = (second - reading.Second(r.Vehicle)).Millis(), share.Speeds[i]
+	r.Position = grid.Point{X: corner.X + int32(share.X[i]), Y: corner.Y + int32(share.Y[i])}
+	return r
+}
+
+// asCounted returns what readingIn should of a reading with a status.
+func asCounted(r reading.Reading, status reading.Status) reading.Reading {
+	return reading.Reading{Vehicle: uint64(status.Age()), Time: r.Second().Millis(), Speed: r.Speed, Position: r.Position}
 }
 
 // slotsFor returns the slots of a cell that its home's frame leaves to a group.
@@ -366,7 +405,7 @@ func expect(t *testing.T, got *[]reading.Status, want ...reading.Status) {
 func (c *cluster) mustHaveSavedAll() {
 	c.Helper()
 	for r, status := range c.statuses {
-		if status != reading.Saved {
+		if status.Plain() != reading.Saved {
 			cell, _, _ := c.city.Grid.Locate(r.Position)
 			c.Fatalf("a reading of cell %d at %d ms is %v; senders were told %v", cell, r.Time-c.first.Millis(), status, c.told)
 		}

@@ -137,13 +137,13 @@ func (s *Station) computeRates(now node.Now, rate func(int) int) {
 }
 
 func (w *writer) computeRates(now node.Now, rate func(int) int) {
-	counts, total := map[grid.Cell]int{}, 0
+	counts, total := map[grid.Cell]int{}, w.arrived // No loan can move delayed readings, so they are in no cell's count.
 	for cell, count := range w.offered.All(w.grid()) {
 		counts[cell] = count
 		total += count
 	}
 	clear(w.offered)
-	w.rates = wire.GroupLoad{Readings: rate(total)}
+	w.rates, w.arrived = wire.GroupLoad{Readings: rate(total)}, 0
 	second := w.second(max(w.closed+1, min(w.station.schedule.Second(now)+2, w.seat.Mark())))
 	if second == nil {
 		return

@@ -145,12 +145,12 @@ func TestAReadingWhoseLongFirstGraceABanHasEndedIsCalledLate(t *testing.T) {
 
 func TestAQuickRestartShortensALaterGraceByThreeSecondsAtMost(t *testing.T) {
 	t.Parallel()
-	c := newRing(t, 1, func(f *city.File) { f.LaterGracesMS = []int{10_500} })
+	c := newRing(t, 1, func(f *city.File) { f.LateS = 10 })
 	c.Run(15 * sec)
 	c.powerCut()
 	c.awaitEpoch(0, 2)
 	fourSecondsLeft := c.newVehicle(0, c.Millis()-6500)
-	c.nodes[0].want([]reading.Reading{fourSecondsLeft}, reading.SavedLater(0))
+	c.nodes[0].want([]reading.Reading{fourSecondsLeft}, savedDelayed)
 }
 
 func (n *testNode) wantSaved(readings []reading.Reading) {

@@ -106,8 +106,15 @@ func (s *Station) commitRound(now node.Now) {
 	}
 	s.host.Round(now, s.schedule.CommitAt)
 	s.host.ExpectClosing(s.schedule.ClosingCommit())
+	for _, g := range s.groups {
+		if g.past != nil && g.unprepared {
+			g.prepareDelayed(now, true)
+		}
+	}
 	for w := range s.writers {
 		w.commit(now)
+		w.commitDelayed(now, true)
+		w.logDelayedSheds()
 		w.lendAndTake(now)
 		w.observeRound(now)
 	}
@@ -123,8 +130,8 @@ func (s *Station) commitRound(now node.Now) {
 		g.fetchChains(now)
 		g.finishEpochs()
 		g.copyLogs(now)
-		if s.hasLaterGraces() {
-			g.laterRound(now)
+		if g.past != nil {
+			g.tendPast(now)
 		}
 	}
 	s.cutLogs(now)

@@ -288,7 +288,7 @@ func TestAShortFirstGraceBeforeALaterOneCostsNoMoreRounds(t *testing.T) {
 			t.Errorf("%d of %s in three seconds to %d peers", n, kind, citySize-1)
 		}
 	}
-	if len(c.told) != 2 || c.told[reading.Saved] < 10*c.told[reading.SavedLater(0)] || c.told[reading.SavedLater(0)] == 0 {
+	if len(c.told) != 2 || c.told[reading.Saved] < 10*c.told[savedDelayed] || c.told[savedDelayed] == 0 {
 		t.Errorf("the statuses were %v", c.told)
 	}
 	c.mustHaveBeenPrompt(175 * ms)

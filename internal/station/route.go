@@ -23,7 +23,7 @@ import (
 // receiveForward takes a router's batches, or sends back those whose group the station does not write.
 func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 	for _, b := range f.Batches {
-		from := acks.Origin{Router: sender, ID: b.ID, Lent: b.Lent}
+		from := acks.Origin{Router: sender, ID: b.ID, Lent: b.Lent, Through: b.Through}
 		switch g := s.findGroup(b.Group); {
 		case g.newestWriter() == nil:
 			s.replies.Return(from)
@@ -54,7 +54,7 @@ func (s *Station) route(now node.Now, m *wire.Lookup) {
 			s.passOn(now, m)
 		}
 	case b.Check() != nil:
-	case g == nil || !g.take(now, acks.Origin{Router: m.Router, ID: m.Batch.ID, Lent: m.Batch.Lent}, b):
+	case g == nil || !g.take(now, acks.Origin{Router: m.Router, ID: m.Batch.ID, Lent: m.Batch.Lent, Through: m.Batch.Through}, b):
 		s.passOn(now, m)
 	case g.writerOf(b.Second()) != nil && g.writerOf(s.schedule.Second(now)) != nil:
 		g.announce(m.Router)
@@ -79,7 +79,9 @@ func (s *Station) passOn(now node.Now, m *wire.Lookup) {
 func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 	s, second := g.station, b.Second()
 	w := g.writerOf(second)
-	g.noteFed(now, from.Router)
+	if !from.Lent || !b.Delayed() {
+		g.noteFed(now, from.Router)
+	}
 	if from.Router != s.name {
 		s.noteForwarded(now, b)
 	}
@@ -89,14 +91,15 @@ func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 	if w != nil && w.admit(now, from, b) {
 		return true
 	}
-	switch graces, known := g.gracesOf(second); {
+	late, known := g.lateOf(second)
+	switch {
 	case !known:
 		return false
-	case lastDue(second, graces) < s.horizon(now) && s.knowsTime(now) && (s.router.KnowsGraces(second) || second <= g.newestOver()):
+	case second+late < s.horizon(now) && s.knowsTime(now) && (s.router.KnowsGraces(second) || second <= g.newestOver()):
 		s.replies.Statuses(from, slices.Repeat([]reading.Status{reading.Expired}, b.Len()), nil)
 	case g.row().Inherits(second) && second >= s.view.Cluster.First:
 		return g.lookUpInherited(now, from, b)
-	case len(graces) > 0:
+	case late > 0:
 		isOver := w != nil || second <= s.schedule.Sealable(s.schedule.Clock(now)) || g.hasNoEpoch(second)
 		return isOver && g.takeDelayed(now, from, b)
 	case w != nil && second > w.finished:
@@ -127,7 +130,7 @@ func (g *group) lookUpInherited(now node.Now, from acks.Origin, b packed.Batch) 
 	return true
 }
 
-// horizon returns the oldest second whose readings can be looked up, unless it has later graces. It is a little older
+// horizon returns the oldest second whose readings can be looked up, unless it has a late_s. It is a little older
 // than senders are promised, so that a resend does not expire on its way.
 func (s *Station) horizon(now node.Now) reading.Second {
 	return s.schedule.Sealable(s.schedule.Clock(now)) - reading.Second(s.view.City.ResendHorizonS) - 1
@@ -155,7 +158,7 @@ func (g *group) hasNoEpoch(second reading.Second) bool {
 // takers returns the other stations that may take a batch, the likeliest first.
 func (g *group) takers(now node.Now, b packed.Batch) []city.StationID {
 	open := g.station.view.City.Schedule.Open(g.station.schedule.Clock(now))
-	if graces, _ := g.gracesOf(b.Second()); !b.Delayed() && (len(graces) == 0 || b.Second() >= open) {
+	if late, _ := g.lateOf(b.Second()); !b.Delayed() && (late == 0 || b.Second() >= open) {
 		return g.holders(now, b.Second())
 	}
 	return append(g.holders(now, open), g.holders(now, open+1)...) // The first may be closed meanwhile.

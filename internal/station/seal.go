@@ -61,7 +61,7 @@ func (w *writer) seal(now node.Now) time.Duration {
 		if until, hold := w.home.Hold(now, w.closed+1); hold {
 			return until
 		}
-		s.router.FlushThrough(now, due, s.hasLaterGraces())
+		s.router.FlushThrough(now, due, s.view.City.Schedule.Late() > 0)
 		w.closed = due
 		if w.hasQueued(due) {
 			w.commit(now)

@@ -1,8 +1,7 @@
 package station
 
 import (
-	"slices"
-
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -11,27 +10,33 @@ import (
 // maxHeldSheds bounds those that wait for room in the log, and maxLots is more than a router makes of one second.
 const maxHeldSheds, maxLots = 1 << 14, 32
 
-// A heldShed is yet to be logged, in the second of arrival that its readings would have had.
-type heldShed struct {
-	wire.DelayedShed
-	arrival reading.Second
-}
+// A heldShed is yet to be logged.
+type heldShed struct{ wire.DelayedShed }
 
 // noteDelayedShed takes a router's lots.
 func (w *writer) noteDelayedShed(now node.Now, shed wire.DelayedShed) {
 	if n := len(shed.Lots); 0 < n && n <= maxLots && len(w.sheds) < maxHeldSheds && shed.Second <= w.station.schedule.Second(now) {
-		w.sheds = append(w.sheds, heldShed{shed, max(w.closed, shed.Second) + 1})
+		w.sheds = append(w.sheds, heldShed{shed})
 	}
 }
 
-// logDelayedSheds logs those for which there is room, and drops those whose last grace is over.
+// logDelayedSheds logs those whose seconds can still take readings.
 func (w *writer) logDelayedSheds() {
-	w.sheds = slices.DeleteFunc(w.sheds, func(shed heldShed) bool {
-		arrival := max(shed.arrival, w.seat.Closed()+1)
-		if shed.Second < arrival-w.station.view.City.Schedule.Last().Delay {
-			return true
+	second := w.second(w.arrival(true))
+	if len(w.sheds) == 0 || second == nil || w.group.past == nil {
+		return
+	}
+	var shares []frame.AgedShare
+	for _, shed := range w.sheds {
+		lost := 0
+		for _, lot := range shed.Lots {
+			lost += int(lot.Readings)
 		}
-		second := w.second(arrival)
-		return second != nil && second.NoteShed(shed.Second, shed.Lots, w.append)
-	})
+		if age := second.At - shed.Second; age > 0 && age <= w.seat.Epoch().LateS {
+			shares = append(shares, frame.AgedShare{Age: uint16(age), Share: reading.ShareOf(lost, max(1, lost+w.group.past.index.Len(shed.Second)))})
+		}
+	}
+	if len(shares) == 0 || second.NoteShed(shares, w.append) {
+		w.sheds = nil
+	}
 }

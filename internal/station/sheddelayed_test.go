@@ -4,28 +4,34 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// wantShedLater requires a share of every member's later frame of group 0.
-func (c *cluster) wantShedLater(at, delay reading.Second, want reading.Share) {
+// shedOf returns what a station's frames of group 0 say was shed of a second's delayed readings.
+func (n *testNode) shedOf(at reading.Second) (shed reading.Share) {
+	for f := range n.storedFrames(at+1, n.cluster.Second()) {
+		for _, aged := range f.ShedDelayed {
+			if f.Second-reading.Second(aged.Age) == at {
+				shed += aged.Share
+			}
+		}
+	}
+	return shed
+}
+
+// wantShedDelayed requires that of every member.
+func (c *cluster) wantShedDelayed(at reading.Second, want reading.Share) {
 	c.Helper()
 	for _, n := range c.members(0) {
-		read := n.frames.Read(wire.Series{Delay: delay}, at+delay, at+delay)
-		if frames := read.Run(); len(frames) != 1 {
-			c.Errorf("%s has no frame of the grace of %d s", n.Name, delay)
-		} else if got := frame.Reopen(frames[0]).Shed; got != want {
-			c.Errorf("%s says that %.3f was shed in the grace of %d s, want %.3f", n.Name, got.Fraction(), delay, want.Fraction())
+		if got := n.shedOf(at); got != want {
+			c.Errorf("%s says that %.3f was shed, want %.3f", n.Name, got.Fraction(), want.Fraction())
 		}
-		read.Finish()
 	}
 }
 
-func TestALaterFrameSaysWhatWasShedAndNotSavedAfterAll(t *testing.T) {
+func TestAFrameSaysWhichDelayedReadingsWereShedAndNotSavedAfterAll(t *testing.T) {
 	t.Parallel()
 	shed := func(n *testNode, readings []reading.Reading) { n.Do(func(now node.Now) { n.Shed(now, readings) }) }
 	for name, test := range map[string]struct {
@@ -34,7 +40,7 @@ func TestALaterFrameSaysWhatWasShedAndNotSavedAfterAll(t *testing.T) {
 	}{
 		"dropped":                {func(*cluster, []reading.Reading) {}, reading.ShareOf(1, 4)},
 		"saved by another route": {func(c *cluster, readings []reading.Reading) { c.members(0)[1].offer(readings...) }, 0},
-		"shed again in the next grace": {func(c *cluster, readings []reading.Reading) {
+		"shed again": {func(c *cluster, readings []reading.Reading) {
 			c.Run(10 * sec)
 			shed(c.members(0)[0], readings)
 		}, reading.ShareOf(1, 4)},
@@ -45,7 +51,7 @@ func TestALaterFrameSaysWhatWasShedAndNotSavedAfterAll(t *testing.T) {
 		}, reading.ShareOf(1, 4)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, withLaterGraces)
+			c := newCluster(t, 1, withLate)
 			c.Run(3 * sec)
 			c.runTo(100 * ms)
 			at, readings, sender := c.Second(), c.someReadings(400), c.others(c.members(0)...)[0]
@@ -56,38 +62,37 @@ func TestALaterFrameSaysWhatWasShedAndNotSavedAfterAll(t *testing.T) {
 			c.Run(sec)
 			test.then(c, readings[300:])
 			c.Run(100 * sec)
-			c.wantShedLater(at, 3, test.want)
-			c.wantShedLater(at, 40, 0)
+			c.wantShedDelayed(at, test.want)
 			for second := at; second < at+20 && name == "dropped"; second++ {
 				if second != at+1 && c.missedBy(0, second) > 0 { // Readings that have just missed their seal count against the next second too.
-					t.Errorf("the first frame of second %d is not fully observed", second-at)
+					t.Errorf("the frame of second %d is not fully observed", second-at)
 				}
 			}
 		})
 	}
 }
 
-// The first later frame is made before the readings come again, and is true of the answers whose cut-off is its own.
-func TestWhatIsShedInOneGraceAndSavedInTheNextCountsAgainstTheFirstAlone(t *testing.T) {
+// The frame that says so is sealed before the readings come again, and is true of the answers whose cut-off is its own.
+func TestWhatIsShedAndSavedMuchLaterStaysShed(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, withLaterGraces)
+	c := newCluster(t, 1, withLate)
 	c.Run(3 * sec)
 	c.runTo(100 * ms)
 	at, readings, sender := c.Second(), c.someReadings(100), c.members(0)[0]
 	c.Run(2 * sec)
 	sender.Do(func(now node.Now) { sender.Shed(now, readings) })
 	c.Run(10 * sec)
+	c.wantShedDelayed(at, reading.Whole)
 	sender.offer(readings...)
 	c.Run(100 * sec)
-	c.wantShedLater(at, 3, reading.ShareOf(1, 1))
-	c.wantShedLater(at, 40, 0)
+	c.wantShedDelayed(at, reading.Whole)
 }
 
-// The home cannot see what a borrower has saved. So what it calls shed is at least what was lost, and observed is a floor.
+// The home does not count what a borrower has saved. So what it calls shed is at least what was lost, and observed is a floor.
 func TestWhatIsShedInALentCellIsNeverUnderstated(t *testing.T) {
 	t.Parallel()
 	for _, resent := range []bool{false, true} {
-		c := newRing(t, 1, withLaterGraces)
+		c := newRing(t, 1, withLate)
 		c.lend(c.city.CellsOf(0)[0], view.Transfer{To: 3, Slots: 0xffff})
 		c.Run(8 * sec)
 		at, readings, sender := c.Second(), c.lot(200, c.Millis()), c.nodes[4]
@@ -97,10 +102,8 @@ func TestWhatIsShedInALentCellIsNeverUnderstated(t *testing.T) {
 			sender.offer(readings...)
 		}
 		c.Run(100 * sec)
-		read := c.members(0)[0].frames.Read(wire.Series{Delay: 40}, at+40, at+40)
-		if shed := frame.Reopen(read.Run()[0]).Shed; (shed == reading.Whole) == resent {
+		if shed := c.members(0)[0].shedOf(at); (shed == reading.Whole) == resent {
 			t.Errorf("resent: %v, and the home says that %.3f was shed", resent, shed.Fraction())
 		}
-		read.Finish()
 	}
 }

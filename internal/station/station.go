@@ -9,8 +9,8 @@
 //   - It keeps the frames of its groups (frames.go), with the digests that prove them (chains.go), and its log answers
 //     resends of sealed seconds (lookups.go, logcopy.go) until it is cut (cut.go). It counts as a copy only for what it has synced (durable.go).
 //
-// Where there are later graces, a writer also logs readings that have missed their first (delayed.go). Members keep all that arrived in
-// each second (arrivals.go). That is sorted by the readings' own seconds (past.go), and made into the later graces' frames (later.go).
+// With a late_s, a writer also logs readings that have missed their own second's seal (delayed.go). Members keep all that arrived in
+// each second (arrivals.go), and the writer has an index of that (past.go), by which it drops repeats (judge.go).
 //
 // Package pair decides who the writer is, and what is durable. Only the writer reads the entries, unless a frame is missing.
 // All this work is done in rounds, a few each second (round.go).
@@ -45,9 +45,9 @@ import (
 	"github.com/gridline/gridline/internal/station/metrics"
 	"github.com/gridline/gridline/internal/station/oldlog"
 	"github.com/gridline/gridline/internal/station/pair"
+	"github.com/gridline/gridline/internal/station/repeats"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/router"
-	"github.com/gridline/gridline/internal/station/spool"
 )
 
 // Config is what a Station needs.
@@ -63,8 +63,8 @@ type Config struct {
 	Log     *slog.Logger          // optional
 	Metrics prometheus.Registerer // optional
 
-	// SpoolMemory, if set, replaces the bytes of delayed readings that each group keeps in memory.
-	SpoolMemory int
+	// IndexMemory, if set, replaces the bytes that the indexes of saved readings may take in memory.
+	IndexMemory int
 
 	// Collect, if set, is called at the start of each round and just before each seal, and may call Offer.
 	Collect func(node.Now)
@@ -93,7 +93,7 @@ type Station struct {
 	old      *oldlog.Logs
 	frames   *framestore.Store
 	arrivals *framestore.Store
-	spools   *spool.Folder
+	indexes  *repeats.Folder
 	chains   *chain.Store
 	copied   *copied.Store
 	delivery *delivery.Sender
@@ -153,7 +153,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	frames, err := s.Disk.Sub("frames")
 	digests, other := s.Disk.Sub("digests")
 	arrivals, third := s.Disk.Sub("arrivals")
-	spools, fourth := s.Disk.Sub("spool")
+	indexes, fourth := s.Disk.Sub("spool")
 	copies, fifth := s.Disk.Sub("copies")
 	unknown, sixth := s.Disk.Sub("kept")
 	if err := errors.Join(err, other, third, fourth, fifth, sixth); err != nil {
@@ -165,7 +165,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	if s.arrivals, err = framestore.Open(arrivalsKind{}, arrivals, s.Env, s.ID, v); err != nil {
 		return err
 	}
-	if s.spools, err = spool.Open(spools, s.Env, cmp.Or(s.SpoolMemory, spoolMemory)); err != nil {
+	if s.indexes, err = repeats.Open(indexes, s.Env, s.Secret); err != nil {
 		return err
 	}
 	if s.chains, err = chain.Open(digests, s.Env); err != nil {
@@ -211,7 +211,6 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		s.old.FollowView(v)
 		s.arrivals.FollowView()
 		for _, g := range s.groups {
-			g.followGraces()
 			if _, changed := u.Groups.Put[g.id]; changed { // A new member can copy an epoch's last frames once they are recorded.
 				g.advertise()
 			}
@@ -272,15 +271,12 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.receiveLoans(now, from, m)
 	case *wire.SealedFrame:
 		s.receiveFrame(now, from, m)
-	case *wire.LaterCopies:
-		s.receiveLater(now, from, m)
 	case *wire.FetchRequest:
 		for w := range s.writers { // It may be for a frame that has just been delivered.
-			if w.group.id == m.Group && m.To+m.Delay > w.pushed() {
+			if w.group.id == m.Group && m.To > w.pushed() {
 				w.pushFrames(now)
 			}
 		}
-		s.noteFetch(now, m)
 		s.frames.Receive(now, from, m)
 	case *wire.ChainRequest:
 		s.sendChain(from, m)
@@ -329,7 +325,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.advanceRound(now)
 	s.router.Advance(now)
 	for _, g := range s.groups {
-		g.advanceLater(now)
+		wake = min(wake, g.advanceDelayed(now))
 	}
 	for w := range s.writers {
 		wake = min(wake, w.advance(now))
@@ -337,11 +333,13 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	wake = min(wake, s.host.Advance(now))
 	for _, g := range s.groups {
 		g.lookups.Search(now, s.admission.Idle())
-		g.delayed.Search(now, s.admission.Idle())
-		wake = min(wake, g.lookups.Wake(now), g.delayed.Wake(now))
+		wake = min(wake, g.lookups.Wake(now))
 	}
 	if s.sendAcks(now); s.replies.Waiting() {
 		wake = min(wake, s.suppliers.acksAt)
+	}
+	if slices.ContainsFunc(s.groups, func(g *group) bool { return g.unprepared && g.past != nil }) && !s.awaitsSeal(now) {
+		wake = now.Mono // An answer from this station's own router has come.
 	}
 	wake = min(wake, now.Mono+s.frames.Advance(now), now.Mono+s.arrivals.Advance(now))
 	s.chains.Advance(now, s.frames.Expired)

@@ -39,7 +39,7 @@ func TestALaterGraceBesideALongFirstOneOutlastsAShortStop(t *testing.T) {
 	c.Run(25 * sec)
 	c.stopAll(2 * sec)
 	c.Run(3 * sec)
-	c.nodes[0].want(waiting, reading.SavedLater(0))
+	c.nodes[0].want(waiting, savedDelayed)
 }
 
 // No other station has heard of the reading, so to close the epoch without the pair would drop it.
@@ -111,7 +111,7 @@ func TestAResendIsSettledByTheBackupBesideADeadMemberAndAnEmptiedOne(t *testing.
 
 func TestACutOffStationKeepsMoreThanItsMemoryHolds(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, withLaterGraces)
+	c := newCluster(t, 1, withLate)
 	home, at, readings := c.nodes[0], c.Second(), c.newVehicles(3*kept.LotSize)
 	home.router.KeptInMemory = kept.LotSize + 10
 	heal := c.Impair(sim.Around(home.Name), sim.Conditions{Cut: true})
@@ -119,7 +119,7 @@ func TestACutOffStationKeepsMoreThanItsMemoryHolds(t *testing.T) {
 	c.Run(3 * sec)
 	heal()
 	c.Run(50 * sec)
-	if speeds, _ := home.laterSpeeds(at, 40); len(speeds) != len(readings) || home.router.Kept() > 0 {
+	if speeds := home.delayedSpeeds(at); len(speeds) != len(readings) || home.router.Kept() > 0 {
 		t.Errorf("%d readings are saved, and %d still kept", len(speeds), home.router.Kept())
 	}
 	folder, _ := home.disk.Sub("kept")
@@ -130,21 +130,21 @@ func TestACutOffStationKeepsMoreThanItsMemoryHolds(t *testing.T) {
 
 func TestAKeptReadingIsDroppedOnceItsSenderHasSavedIt(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, withLaterGraces)
+	c := newCluster(t, 1, withLate)
 	sender, readings := c.others(c.members(0)...)[0], c.someReadings(2)
 	sender.router.Strained = func() bool { return true }
 	sender.isolate()
 	sender.want(readings, reading.Unknown, reading.Unknown)
 	sender.rejoin()
 	c.Run(5 * sec)
-	if sender.want(readings[:1], reading.SavedLater(1)); sender.router.Kept() != 1 {
+	if sender.want(readings[:1], savedDelayed); sender.router.Kept() != 1 {
 		t.Errorf("it keeps %d readings", sender.router.Kept())
 	}
 }
 
 func TestWhatACutOffStationHasKeptOutlivesItsRestart(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, withLaterGraces)
+	c := newCluster(t, 1, withLate)
 	home, at := c.nodes[0], c.Second()
 	heal := c.Impair(sim.Around(home.Name), sim.Conditions{Loses: 1})
 	home.want(c.someReadings(1), reading.Unknown)
@@ -152,6 +152,7 @@ func TestWhatACutOffStationHasKeptOutlivesItsRestart(t *testing.T) {
 	heal()
 	home.start()
 	c.Run(50 * sec)
-	c.wantLater(at, 3, 0) // It is handed on before that grace has ended.
-	c.wantLater(at, 40)
+	if c.wantDelayed(at, 0); len(home.delayedOf(at)) == 1 && home.delayedOf(at)[0].Vehicle > 3 {
+		t.Errorf("it was handed on only after %d s", home.delayedOf(at)[0].Vehicle)
+	}
 }

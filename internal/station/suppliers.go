@@ -42,7 +42,9 @@ func (u *suppliers) prune(now node.Now) {
 	maps.DeleteFunc(u.until, func(_ string, until time.Duration) bool { return now.Mono >= until })
 }
 
-func isDelayed(b wire.ForwardedBatch) bool { return b.Batch.Check() == nil && b.Batch.Delayed() }
+func isDelayed(b wire.ForwardedBatch) bool {
+	return b.Batch.Check() == nil && b.Batch.Delayed() && !b.Lent
+}
 
 func (s *Station) expectsMoreFrom(now node.Now, name string) bool {
 	id, _ := city.StationNamed(name)

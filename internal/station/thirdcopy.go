@@ -10,7 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/station/ledger"
 )
 
-// Without later graces, only a second's entries tell which readings were saved in it. So that resends can be answered while both of the pair
+// Without a late_s, only a second's entries tell which readings were saved in it. So that resends can be answered while both of the pair
 // are away, the writer sends the spare each sealed second's entries with its frame. The spare keeps them in memory until the resend horizon.
 
 // maxThirdCopyBytes bounds those of one group. The oldest go first.

@@ -47,12 +47,12 @@ type writer struct {
 	finished reading.Second                    // the frames up to here are final, and have been delivered
 
 	closedBeforeTerm reading.Second // the backup has the entries of all later seconds
-	leastArrival     reading.Second // the newest second in which an earlier writer has logged delayed readings
 
 	queue         []byte   // the batches for the next commit, end to end
 	queued        []queued // one for each
 	queueUse      highwater.Mark
 	extraCommitAt time.Duration // when they are committed, if that is before the next round
+	delayedAt     time.Duration // likewise for the group's delayed batches
 
 	blockedAt   time.Duration // when they first found too much in flight, or 0
 	slowCommits int           // in a row
@@ -69,20 +69,20 @@ type writer struct {
 	unpushed []sealed // the seconds that it has delivered since the last round
 
 	offered packed.CellCounts // readings in each cell, since the rates were last computed
+	arrived int               // delayed ones, likewise
 	rates   wire.GroupLoad    // only its Readings and Cells
 }
 
 type queued struct {
-	from  acks.Origin
-	at    time.Duration
-	reply wire.Ack // of a delayed batch, which has been screened already
+	from acks.Origin
+	at   time.Duration
 }
 
 // A pending ack waits for both disks to have the log up to an index.
 type pending struct {
 	index uint64
-	to    acks.Origin
-	reply wire.Ack // without statuses if all were saved in their first grace
+	to    acks.Origin // zero if nobody waits
+	reply wire.Ack    // without statuses if all were saved as punctual readings
 
 	bytes  int
 	sentAt time.Duration
@@ -93,7 +93,7 @@ func newWriter(now node.Now, seat *seat) *writer {
 	w := &writer{
 		station: s, group: seat.group, seat: seat, term: seat.Term(),
 		open: map[reading.Second]*ledger.Second{}, closed: seat.Closed(), closedBeforeTerm: seat.Closed(), finished: seat.Sealed(),
-		extraCommitAt: rounds.Never, fullCommit: minFullCommit, offered: packed.CellCounts{},
+		extraCommitAt: rounds.Never, delayedAt: rounds.Never, fullCommit: minFullCommit, offered: packed.CellCounts{},
 	}
 	w.stragglers = stragglers.New(s.schedule, s.view.City.Schedule.First())
 	w.takeover, w.home = newTakeover(now, seat), seat.watchHome(now)
@@ -107,7 +107,7 @@ func newWriter(now node.Now, seat *seat) *writer {
 		}
 	}
 	s.admission.NoteLead(usual)
-	w.group.laterDue = true
+	w.indexOpenSeconds()
 	w.resetCoder()
 	w.followPlan(now)
 	if seat.First() <= s.schedule.Second(now) || w.term > 0 { // Otherwise the routers are told when it gets their first batches.
@@ -129,9 +129,7 @@ func (w *writer) takeUpLog() {
 			w.open[at] = nil
 			continue
 		}
-		if w.open[at] = second; second.HasDelayed() {
-			w.leastArrival = at
-		}
+		w.open[at] = second
 		w.takeUpNotes(second.Carried())
 	}
 }
@@ -140,7 +138,7 @@ func (w *writer) takeUpLog() {
 func (w *writer) resetCoder() {
 	first := w.closed + 1
 	for at, second := range w.open {
-		if second == nil || second.Len() > 0 {
+		if second == nil || second.Len()+second.Delayed().Len() > 0 {
 			first = max(first, at+1)
 		}
 	}
@@ -192,7 +190,7 @@ func (w *writer) admit(now node.Now, from acks.Origin, b packed.Batch) bool {
 		w.refuse(now, from, b)
 		return true
 	}
-	w.enqueue(now, queued{from: from}, b)
+	w.enqueue(now, from, b)
 	// A router that has guessed the owner wrongly needs the rest of the grace for up to two more tries.
 	if second := w.open[at]; at <= w.speculated && second != nil && !second.Owns(b) {
 		w.extraCommitAt = now.Mono
@@ -200,9 +198,8 @@ func (w *writer) admit(now node.Now, from acks.Origin, b packed.Batch) bool {
 	return true
 }
 
-func (w *writer) enqueue(now node.Now, q queued, b packed.Batch) {
-	q.at = now.Mono
-	w.queue, w.queued = append(w.queue, b...), append(w.queued, q)
+func (w *writer) enqueue(now node.Now, from acks.Origin, b packed.Batch) {
+	w.queue, w.queued = append(w.queue, b...), append(w.queued, queued{from, now.Mono})
 	if len(w.queue) >= w.fullCommit {
 		w.extraCommitAt = now.Mono
 	} else if now.Mono < w.firstSealAt {
@@ -214,9 +211,8 @@ func (w *writer) enqueue(now node.Now, q queued, b packed.Batch) {
 
 // refuse gives up on a batch for which there was no room. The reply is unknown rather than shed, since an earlier copy may have been saved.
 func (w *writer) refuse(now node.Now, from acks.Origin, b packed.Batch) {
-	if w.station.load.refused += b.Len(); !b.Delayed() {
-		w.tracker.NoteShed(now, b.Second(), uint32(b.Len()))
-	}
+	w.station.load.refused += b.Len()
+	w.tracker.NoteShed(now, b.Second(), uint32(b.Len()))
 	w.station.replies.Unknown(from)
 }
 
@@ -248,8 +244,7 @@ func (w *writer) commit(now node.Now) {
 	blocked := w.pendingBytes >= maxInflight || w.seat.Room() == 0
 	for _, at := range secondsOf(batches) {
 		if !blocked || at <= w.closed {
-			w.accept(now, at, false, batches)
-			w.accept(now, at, true, batches)
+			w.accept(now, at, batches)
 		}
 	}
 	queue, queued := w.queue[:0], w.queued[:0]
@@ -291,24 +286,22 @@ func secondsOf(batches []packed.Batch) (seconds []reading.Second) {
 	return seconds
 }
 
-// accept appends or refuses the queued batches of one second that are delayed, or those that are not, and sets them to nil.
+// accept appends or refuses the queued batches of one second, and sets them to nil.
 // Those beyond the mark are left to wait for it.
-func (w *writer) accept(now node.Now, at reading.Second, delayed bool, batches []packed.Batch) {
+func (w *writer) accept(now node.Now, at reading.Second, batches []packed.Batch) {
 	second := w.second(at)
 	if second == nil && at > w.closed && w.seat.End() == 0 {
 		return
 	}
 	own, places := make([]packed.Batch, 0, 32), make([]int, 0, 32)
 	for i, b := range batches {
-		if b != nil && b.Second() == at && b.Delayed() == delayed {
+		if b != nil && b.Second() == at {
 			own, places, batches[i] = append(own, b), append(places, i), nil
 		}
 	}
 	var statuses [][]reading.Status
-	ok := second != nil && len(own) > 0 && w.canSpellOut(at, own) && second.NoteTerm(w.seat.Term(), w.append)
-	if ok && delayed {
-		ok = second.AddPlain(own, w.append)
-	} else if ok {
+	ok := second != nil && len(own) > 0 && packed.DecodedSize(own) <= w.roomToSpellOut(at) && second.NoteTerm(w.seat.Term(), w.append)
+	if ok {
 		statuses, ok = w.coder.Accept(second, own, w.station.schedule.Second(now), w.append)
 	}
 	for i, b := range own {
@@ -317,24 +310,25 @@ func (w *writer) accept(now node.Now, at reading.Second, delayed bool, batches [
 			w.refuse(now, q.from, b)
 			continue
 		}
-		reply := q.reply
-		if !delayed {
-			reply = wire.Ack{Statuses: statuses[i], Transfers: w.group.loansOf(second, b.CellsWith(w.grid(), statuses[i], ownership.NotOwner))}
+		reply := wire.Ack{Statuses: statuses[i], Transfers: w.group.loansOf(second, b.CellsWith(w.grid(), statuses[i], ownership.NotOwner))}
+		if reply.Statuses != nil {
+			late, _ := w.group.lateOf(at)
+			reply.Late = late > 0
 		}
 		w.pending = append(w.pending, pending{w.appended, q.from, reply, len(b), now.Mono})
 		w.pendingBytes += len(b)
 	}
 }
 
-// canSpellOut reports whether the open seconds of a period could still be sent to the spare uncompressed, with some more batches.
-func (w *writer) canSpellOut(at reading.Second, batches []packed.Batch) bool {
-	bytes := packed.DecodedSize(batches)
+// roomToSpellOut returns with how many more bytes of batches the open seconds of a period could still be sent to the spare uncompressed.
+func (w *writer) roomToSpellOut(at reading.Second) int {
+	room := pair.MaxStandaloneGrowth
 	for each, last := w.seat.ledger.Period(at); each <= last; each++ {
 		if second := w.open[each]; second != nil {
-			bytes += second.Bytes()
+			room -= second.Bytes()
 		}
 	}
-	return bytes <= pair.MaxStandaloneGrowth
+	return room
 }
 
 // advance does what is due, and returns when more is.
@@ -347,7 +341,13 @@ func (w *writer) advance(now node.Now) time.Duration {
 		}
 		w.commit(now)
 	}
+	if now.Mono >= w.delayedAt && len(w.pending) == 0 {
+		w.commitDelayed(now, false)
+	}
 	wake := w.seal(now)
+	if len(w.pending) == 0 {
+		wake = min(wake, w.delayedAt)
+	}
 	if mayCommit() {
 		wake = min(wake, w.extraCommitAt)
 	}
@@ -376,9 +376,11 @@ func (w *writer) follow(now node.Now) bool {
 	done := 0
 	for ; done < len(w.pending) && w.isDurable(w.pending[done].index); done++ {
 		ack := &w.pending[done]
-		if ack.reply.Statuses == nil {
+		switch {
+		case ack.to.Router == "":
+		case ack.reply.Statuses == nil:
 			s.replies.Saved(ack.to)
-		} else {
+		default:
 			s.replies.Others(ack.to, ack.reply)
 		}
 		if done == 0 {
@@ -387,8 +389,8 @@ func (w *writer) follow(now node.Now) bool {
 		w.pendingBytes -= ack.bytes
 		s.suppliers.noteDurable(ack.sentAt)
 	}
-	if w.pending = slices.Delete(w.pending, 0, done); done > 0 && w.group.delayed.Bytes() > 0 {
-		w.group.laterDue = true
+	if w.pending = slices.Delete(w.pending, 0, done); done > 0 && w.group.waitingBytes >= w.fullCommit {
+		w.group.unprepared = true
 	}
 	w.offerLoans(now)
 	if w.finished < seat.Sealed() {
@@ -419,7 +421,9 @@ func (w *writer) noteCommit(took time.Duration) {
 // stop sends every unacknowledged batch back to its router. Some may yet be saved, and are then repeats when they come again.
 func (w *writer) stop(now node.Now) {
 	for _, ack := range w.pending {
-		w.station.replies.Return(ack.to)
+		if ack.to.Router != "" {
+			w.station.replies.Return(ack.to)
+		}
 	}
 	for _, q := range w.queued {
 		w.station.replies.Return(q.from)

@@ -44,9 +44,7 @@ func (g *group) maskIfDisproved(e *epoch.Epoch, durable epoch.Position) {
 		if from == 0 { // It was pending.
 			from = g.lastBefore(e) + 1
 		}
-		if delays := e.LaterDelays(); len(delays) > 0 { // The lost entries may have been delayed readings.
-			from -= slices.Max(delays)
-		}
+		from -= e.Late() // The lost entries may have been delayed readings.
 		span := view.Span{From: min(from, through), Through: through}
 		g.Log.Error("masking seconds that were settled from old copies of disks", "group", g.id, "epoch", e.Number, "from", span.From, "through", span.Through)
 		g.row.Masks, g.changed = g.row.Masks.With(span, true), true

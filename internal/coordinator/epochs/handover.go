@@ -59,8 +59,8 @@ func (g *group) reasonToHandOver(e *epoch.Epoch, members []epoch.Process) string
 			return p.Station.Name() + " leaves"
 		}
 	}
-	if len(e.LaterDelays()) < len(g.View.City.Schedule.Later()) {
-		return "the city has a new grace"
+	if e.Late() < g.View.City.Schedule.Late() {
+		return "the city has a longer late_s"
 	}
 	if term, _ := g.pairOf(e); term > g.watch(e.ID).term { // The member that this term has left out is yet to be benched, and may be dead.
 		return ""

@@ -240,7 +240,7 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 		return node.Usage{Uplink: m.Sending - before, UplinkLimit: float64(m.Uplink())}
 	}
 	m.station, err = station.Open(station.Config{
-		ID: m.self.Station, Env: env, Disk: m.disk, Run: m.self.Run, Log: c.logOf(m), Usage: usage, SpoolMemory: 2 << 10,
+		ID: m.self.Station, Env: env, Disk: m.disk, Run: m.self.Run, Log: c.logOf(m), Usage: usage, IndexMemory: 64 << 10,
 		Machine:      hardware.ID{Hardware: c.hardwareOf(m), Boot: m.self.Run}, // Each start is a boot.
 		HeartbeatNow: func() { attached().HeartbeatNow() }, Nap: sim.NapOf(env),
 	})

@@ -153,13 +153,14 @@ var replicationBugs = map[string][]mutants.Bug{
 }
 
 var laterBugs = []mutants.Bug{
-	bug("a-repeat-counts-in-two-graces", "station/ledger", "take func(packed.Record)) {", "lag = 0"),
-	bug("a-later-frame-without-readings-has-no-loans", "station/ledger", "owned, untaken := p.savedIn(delay, memory)", "if owned == nil { s = s.group.Open(s.At) }"),
-	bug("a-later-frame-does-not-wait-for-a-second-in-doubt", "station/spool", "func (s *Seconds) Covers(from, through reading.Second) bool {", "from = through"),
-	bug("a-second-in-doubt-is-taken-for-empty", "station", "graces, known := g.gracesOf(at)",
-		"if e := g.epochAt(at); e != nil && e.Fenced && at > e.Record.Second { g.addToPast(g.ledger.NoLoans(), &ledger.Arrivals{Second: at}) }"),
-	bug("a-lookup-forgets-the-later-graces", "station/ledger", "statuses := f.Second.Lookup(b)", "return statuses"),
-	bug("arrivals-go-before-their-frames-are-made", "station", "func (s *Station) neededArrivals(id city.StationID) reading.Second {", "return ownership.Forever"),
+	bug("the-index-forgets-punctual-readings", "station/repeats", "func (x *Index) Put(k Key, age Age) {", "if age == 0 { return }"),
+	bug("the-index-forgets-what-is-on-disk", "station/repeats", "func (x *Index) Run(search *Search) error {", "return nil"),
+	bug("the-borrower-is-not-asked", "station", "func (qs *questions) mayNeed(own *ownSecond) bool {", "return false;"),
+	bug("a-new-writer-does-not-index-its-open-seconds", "station", "g.past.wantedFrom = ownership.Forever", "return"),
+	bug("a-second-in-doubt-is-taken-for-empty", "station", "look := func(c *coverage, at reading.Second) {",
+		"if e := g.epochAt(at); e != nil && e.Fenced && at > e.Record.Second { p.delayed.add(at); p.punctual.add(at) }"),
+	bug("a-repeat-is-told-the-present-age", "station", "elsewhere := ownership.NotTaken",
+		"if age != repeats.Absent && age > 0 && j.arrival != nil && j.arrival.At-own.at <= own.late { age = repeats.Age(j.arrival.At - own.at) }"),
 }
 
 var allBugs = slices.Concat(slices.Concat(slices.Collect(maps.Values(replicationBugs))...), mutantBugs, measureBugs, laterBugs, historyBugs, alertBugs)

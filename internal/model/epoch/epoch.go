@@ -76,7 +76,9 @@ type Ceilings struct {
 type Epoch struct {
 	ID
 	Members  []Process // the first term's writer, backup and spare. It lacks the spare if only two stations run.
-	GracesMS []int     // the first grace, and then any later ones. The protocol uses only the first.
+	GracesMS []int     // the first grace. A ladder epoch lists its later ones too.
+	// LateS is the city's late_s when the epoch was made.
+	LateS reading.Second `cbor:",omitempty"`
 	// Together are two seats that share a machine, and so perhaps a disk, while the third does not. They never form a pair.
 	Together []int `cbor:",omitempty"`
 
@@ -151,12 +153,26 @@ func (e *Epoch) HasPair(test func(seat int) bool) bool {
 // SealTime is when a second's first grace ends, in Unix milliseconds.
 func (e *Epoch) SealTime(s reading.Second) int64 { return (s + 1).Millis() + int64(e.GracesMS[0]) }
 
-// LaterDelays returns by how many seconds each later grace ends after the first.
+// IsLadder reports whether the epoch is from before 0.10.0, and had later graces.
+func (e *Epoch) IsLadder() bool { return len(e.GracesMS) > 1 }
+
+// LaterDelays returns what the epoch's frames list: its late_s, or by how many seconds each later grace of a ladder ends after the first.
 func (e *Epoch) LaterDelays() (delays []reading.Second) {
 	for i := 1; i < len(e.GracesMS); i++ {
 		delays = append(delays, reading.SecondOf(int64(e.GracesMS[i]-e.GracesMS[0])))
 	}
+	if e.LateS > 0 {
+		delays = append(delays, e.LateS)
+	}
 	return delays
+}
+
+// Late returns the greatest age at which the group saves a reading of the epoch's seconds.
+func (e *Epoch) Late() reading.Second {
+	if e.IsLadder() {
+		return reading.SecondOf(int64(slices.Max(e.GracesMS) - e.GracesMS[0]))
+	}
+	return e.LateS
 }
 
 // A Grant raises the ceilings of the epochs that it names.

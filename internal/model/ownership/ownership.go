@@ -20,8 +20,8 @@ const Forever reading.Second = math.MaxInt64
 // reading's second. It is for the station that forwarded it, and never for a sender.
 const NotOwner reading.Status = 0x80
 
-// NotTaken is NotOwner for a sealed second, from a group that is not the cell's home. If the home has lent it the slot,
-// then nobody has saved the reading, and it is late.
+// NotTaken is NotOwner for a sealed second, from a group that is not the cell's home. The group has not saved the reading, and never will.
+// If the home has lent it the slot and has no late_s, the reading is late.
 const NotTaken reading.Status = 0x81
 
 // BySecond is the status of a reading in a delayed batch that must wait, or be looked up. Its router sends it again, in a batch of its own second.

@@ -39,12 +39,16 @@ func (d *Decoder) Append(dst, compressed []byte, second reading.Second, limit in
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	dst = slices.Grow(dst, min(limit, 4*len(compressed)))
-	for previous := int64(-1); len(r.Rest) > 0 && len(dst) <= end; {
+	for previous := int64(-1); len(r.Rest) > 0 && len(dst) <= end; { // twice the last block's number, and one more after its last pass
 		block, size := Block(r.Uvarint()), RecordSize+int(r.Byte())
-		if size != sizeOf[narrowRow]() && size != sizeOf[wideRow]() || int64(block) <= previous {
+		pass := 2 * int64(block)
+		if size != sizeOf[agedRow]() || pass == previous {
+			pass++
+		}
+		if size != sizeOf[narrowRow]() && size != sizeOf[wideRow]() && size != sizeOf[agedRow]() || pass <= previous {
 			return nil, bitpack.ErrMalformed
 		}
-		previous = int64(block)
+		previous = pass
 		kept, start, known, place := d.of(block), len(dst), 0, uint64(0)
 		dst = append(dst, make([]byte, HeaderSize)...)
 		for length := r.Uvarint(); length > 0 && len(dst) <= end; length = r.Uvarint() {
@@ -59,7 +63,7 @@ func (d *Decoder) Append(dst, compressed []byte, second reading.Second, limit in
 			if known += n; length > chunkLen || known > countMask || place >= uint64(len(kept.latest)) {
 				return nil, bitpack.ErrMalformed
 			}
-			dst = d.appendRows(dst, &s.chunk, n, size, kept)
+			dst = d.appendRows(dst, &s.chunk, n, size, kept, uint32(second))
 		}
 		AppendHeader(dst[:start], second, block, known, size)
 		added := r.Uvarint()
@@ -67,10 +71,14 @@ func (d *Decoder) Append(dst, compressed []byte, second reading.Second, limit in
 		if added > countMask || r.Err != nil {
 			return nil, bitpack.ErrMalformed
 		}
-		if dst = append(AppendHeader(dst, second, block, int(added), size), rows...); size > RecordSize {
-			insert(kept, rowsIn[wideRow](rows), d.cellSize, 0, 0)
-		} else {
-			insert(kept, rowsIn[narrowRow](rows), d.cellSize, 0, 0)
+		dst = append(AppendHeader(dst, second, block, int(added), size), rows...)
+		switch size {
+		case sizeOf[agedRow]():
+			insert(kept, rowsIn[agedRow](rows), d.cellSize, uint32(second), 0, 0)
+		case sizeOf[wideRow]():
+			insert(kept, rowsIn[wideRow](rows), d.cellSize, 0, 0, 0)
+		default:
+			insert(kept, rowsIn[narrowRow](rows), d.cellSize, 0, 0, 0)
 		}
 	}
 	if len(dst) > end {
@@ -80,27 +88,32 @@ func (d *Decoder) Append(dst, compressed []byte, second reading.Second, limit in
 }
 
 // appendRows appends the records of a chunk whose gaps have been made places, and remembers them.
-func (d *Decoder) appendRows(dst []byte, c *chunk, n, size int, kept *dictionary) []byte {
-	dst = slices.Grow(dst, n*size+attributesSize)
+func (d *Decoder) appendRows(dst []byte, c *chunk, n, size int, kept *dictionary, second uint32) []byte {
+	dst = slices.Grow(dst, n*size+attributesSize+ageSize)
 	rows := dst[len(dst):cap(dst)]
 	for i, at := range c[gapColumn][:n] {
 		l := &kept.latest[at]
 		east := (l.east + bitpack.Unzigzag(c[eastColumn][i])) & positionMask
 		north := (l.north + bitpack.Unzigzag(c[northColumn][i])) & positionMask
 		millisecond := (l.east>>positionBits + bitpack.Unzigzag(c[millisecondColumn][i])) & millisecondMask
-		moves := uint32(-int32(c[speedColumn][i]) >> 31)
+		moves, lastAge := uint32(-int32(c[speedColumn][i])>>31), l.ageIn(second)
 		l.east, l.north = east|millisecond<<positionBits, north
 		l.speed += uint16(bitpack.Unzigzag(c[speedColumn][i] + moves))
 
 		col, line := d.perWidth.divide(east), d.perHeight.divide(north)
 		x, y := east-col*d.width, north-line*d.height
-		row := (*wideRow)(rows[i*size:])
+		row := (*agedRow)(rows[i*size:])
 		le.PutUint64(row[:], kept.vehicles[at])
 		le.PutUint64(row[8:], uint64(line*blockSide+col)<<PlaceShift|uint64(x)<<XShift|uint64(y)<<YShift|uint64(millisecond<<SpeedBits|uint32(l.speed)&speedMask&moves))
 		if size > RecordSize {
 			heading := l.attributes.Heading() + reading.Heading(bitpack.Unzigzag(c[headingColumn][i]))
 			l.attributes = reading.AttributesOf(heading, l.attributes.Class()^reading.Class(c[classColumn][i]))
 			le.PutUint16(row[RecordSize:], uint16(l.attributes))
+		}
+		if size == sizeOf[agedRow]() {
+			age := uint16(lastAge + bitpack.Unzigzag(c[ageColumn][i]))
+			le.PutUint16(row[RecordSize+attributesSize:], age)
+			l.north |= (second - uint32(age)) << positionBits
 		}
 	}
 	return dst[:len(dst)+n*size]

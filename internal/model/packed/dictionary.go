@@ -21,7 +21,10 @@ import (
 //
 // Columns are bitpack's ranked ones. Every other number outside a record is a varint.
 
-// The columns of a chunk. The last two are only in a block with attributes.
+// Delayed batches have dictionaries of their own, and no repeats. A vehicle's readings often come many at once. So only its first is written in full,
+// and the others follow in a second pass over the block.
+
+// The columns of a chunk. Those after the speed are only in a block with attributes, and the last only in a delayed one.
 const (
 	gapColumn = iota
 	eastColumn
@@ -30,6 +33,7 @@ const (
 	speedColumn // 0 for a vehicle that stands, and otherwise one more than the difference from its last speed above 0
 	headingColumn
 	classColumn
+	ageColumn // its difference from the age that the vehicle's latest record would have now
 	columnCount
 )
 
@@ -38,8 +42,11 @@ const chunkLen = 1024
 type chunk [columnCount][chunkLen]uint32
 
 func (c *chunk) columns(rowSize int) [][chunkLen]uint32 {
-	if rowSize > RecordSize {
+	switch rowSize {
+	case sizeOf[agedRow]():
 		return c[:]
+	case sizeOf[wideRow]():
+		return c[:ageColumn]
 	}
 	return c[:headingColumn]
 }
@@ -54,7 +61,7 @@ type dictionary struct {
 // so that the difference stays small when the vehicle crosses into the next cell.
 type latest struct {
 	east       uint32 // and above that the millisecond
-	north      uint32 // and above that the encoder's tally
+	north      uint32 // and above that the encoder's tally, or the low bits of a delayed record's second
 	speed      uint16
 	attributes reading.Attributes
 }
@@ -65,6 +72,11 @@ const (
 	millisecondMask = 1<<(YShift-SpeedBits) - 1
 	speedMask       = 1<<SpeedBits - 1
 )
+
+// ageIn returns the age that a delayed record has in a second, as far as the bits of its own second tell.
+func (l *latest) ageIn(second uint32) uint32 {
+	return (second - l.north>>positionBits) % (1 << (32 - positionBits))
+}
 
 // dictionaries are the same in an Encoder and a Decoder that have seen the same batches.
 type dictionaries struct {
@@ -114,7 +126,7 @@ func (c cellSize) holds(fields uint64) bool {
 }
 
 // insert merges in the last row of each vehicle, of some that are sorted. Tallies are given to those with one row, and with more.
-func insert[R row](d *dictionary, rows []R, c cellSize, one, more uint32) {
+func insert[R row](d *dictionary, rows []R, c cellSize, second, one, more uint32) {
 	added := 0
 	for i := range rows {
 		if i == 0 || vehicleOf(&rows[i]) != vehicleOf(&rows[i-1]) {
@@ -128,6 +140,9 @@ func insert[R row](d *dictionary, rows []R, c cellSize, one, more uint32) {
 		vehicle, fields := vehicleOf(r), fieldsOf(r)
 		for ; i > 0 && vehicleOf(&rows[i-1]) == vehicle; i-- {
 			tally = more
+		}
+		if isAged[R]() {
+			tally = second - ageOf(r)
 		}
 		if end > 0 {
 			at := end

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/bitpack"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -60,11 +61,11 @@ func DecodedSize(batches []Batch) int {
 	for _, b := range batches {
 		rows, rowSize = rows+b.Len(), max(rowSize, b.RowSize())
 	}
-	return rows*rowSize + 2*HeaderSize*len(batches)
+	return rows*rowSize + 4*HeaderSize*len(batches)
 }
 
 // Append returns a copy of dst and then the compressed form of checked batches, which it reorders. They are of one second, which is none
-// before the last call's, and are not delayed. It fills room, of DecodedSize, as a Decoder would.
+// before the last call's, and an encoder gets only delayed ones or none. It fills room, of DecodedSize, as a Decoder would.
 // Encoded must be true of the records of this second that it has returned before.
 func (e *Encoder) Append(dst, room []byte, batches []Batch, encoded func(Block, Record) bool) (_ []byte, decoded []Decoded) {
 	second := batches[0].Second()
@@ -108,7 +109,8 @@ const codedSlack = 2 << 10
 // A scratch is memory that all of a station's groups share, and so the likeliest to be in a cache.
 type scratch struct {
 	sorter
-	chunk chunk
+	chunk   chunk
+	further Batch // the delayed rows for a second pass
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -118,10 +120,11 @@ type job struct {
 	*scratch
 	cellSize
 	*dictionary
-	batches  []Batch
-	encoded  func(Block, Record) bool
-	tally    uint32 // of a vehicle without records in this second
-	searches int    // how many more calls of encoded cost less than a hash table would
+	batches    []Batch
+	encoded    func(Block, Record) bool
+	tally      uint32 // of a vehicle without records in this second
+	searches   int    // how many more calls of encoded cost less than a hash table would
+	secondPass bool
 
 	coded []byte
 	Decoded
@@ -130,11 +133,28 @@ type job struct {
 func (j *job) run() {
 	j.scratch = scratches.Get().(*scratch)
 	defer scratches.Put(j.scratch)
-	if slices.ContainsFunc(j.batches, Batch.HasAttributes) {
+	switch {
+	case j.batches[0].Delayed():
+		encodeDelayed(j)
+	case slices.ContainsFunc(j.batches, Batch.HasAttributes):
 		encodeBlock[wideRow](j)
-	} else {
+	default:
 		encodeBlock[narrowRow](j)
 	}
+}
+
+func encodeDelayed(j *job) {
+	room := j.Batches
+	j.further = NewDelayedBatch(j.further, j.batches[0].Second(), j.batches[0].Block())
+	encodeBlock[agedRow](j)
+	if len(j.further) == HeaderSize {
+		return
+	}
+	first := len(j.Batches)
+	AppendHeader(j.further[:0], j.further.Second(), j.further.Block(), (len(j.further)-HeaderSize)/sizeOf[agedRow](), sizeOf[agedRow]())
+	j.batches, j.Batches, j.secondPass = []Batch{j.further}, room[first:], true
+	encodeBlock[agedRow](j)
+	j.Batches = room[:first+len(j.Batches)]
 }
 
 func encodeBlock[R row](j *job) {
@@ -155,7 +175,7 @@ func encodeBlock[R row](j *job) {
 	out := AppendHeader(j.Batches[:0], second, block, known, size)[:HeaderSize+known*size]
 	added := Batch(AppendHeader(out[len(out):], second, block, len(news), size)[:HeaderSize+len(news)*size])
 	copy(rowsIn[R](added[HeaderSize:]), news)
-	insert(j.dictionary, news, j.cellSize, j.tally+1, j.tally+manyRecords-1)
+	insert(j.dictionary, news, j.cellSize, uint32(second), j.tally+1, j.tally+manyRecords-1)
 	j.coded = append(binary.AppendUvarint(append(j.coded, 0), uint64(len(news))), added[HeaderSize:]...)
 	j.Batches = out[:len(out)+len(added)]
 }
@@ -177,15 +197,23 @@ func encodeKnown[R row](j *job, rows []R) (known int, news []R) {
 		for i, at := range places {
 			r := &part[i]
 			if int(at) >= len(j.vehicles) || j.vehicles[at] != vehicleOf(r) || !j.holds(fieldsOf(r)) {
-				if j.Distinct = j.Distinct && j.holds(fieldsOf(r)); len(news) == 0 || vehicleOf(&news[len(news)-1]) != vehicleOf(r) || !endsWith(j, news, r) {
+				j.Distinct = j.Distinct && j.holds(fieldsOf(r))
+				switch {
+				case len(news) == 0 || vehicleOf(&news[len(news)-1]) != vehicleOf(r) || j.secondPass:
+					news = append(news, *r)
+				case isAged[R]():
+					j.further = append(j.further, unsafe.Slice((*byte)(unsafe.Pointer(r)), sizeOf[R]())...)
+				case !endsWith(j, news, r):
 					news = append(news, *r)
 				}
 				continue
 			}
 			l := &j.latest[at]
-			if l.north>>positionBits <= j.tally {
+			switch {
+			case isAged[R]():
+			case l.north>>positionBits <= j.tally:
 				l.north = l.north&positionMask | (j.tally+1)<<positionBits
-			} else if repeats(j, l, rows[:known+n], r) {
+			case repeats(j, l, rows[:known+n], r):
 				continue
 			}
 			rows[known+n], places[n] = *r, at
@@ -194,7 +222,7 @@ func encodeKnown[R row](j *job, rows []R) (known int, news []R) {
 		if n == 0 {
 			continue
 		}
-		previous = takeDifferences(&j.chunk, j.latest, rows[known:][:n], j.cellSize, previous)
+		previous = takeDifferences(&j.chunk, j.latest, rows[known:][:n], j.cellSize, uint32(j.batches[0].Second()), previous)
 		j.coded = binary.AppendUvarint(j.coded, uint64(n))
 		for i := range j.chunk.columns(sizeOf[R]()) {
 			j.coded = bitpack.AppendRanked(j.coded, j.chunk[i][:n])
@@ -257,7 +285,7 @@ func endsWith[R row](j *job, rows []R, r *R) bool {
 }
 
 // takeDifferences fills a chunk that has the rows' places, and makes the rows their vehicles' latest. It returns the last place.
-func takeDifferences[R row](c *chunk, kept []latest, rows []R, size cellSize, previous uint32) uint32 {
+func takeDifferences[R row](c *chunk, kept []latest, rows []R, size cellSize, second, previous uint32) uint32 {
 	rows = rows[:min(len(rows), chunkLen)]
 	for i := range rows {
 		fields, at := fieldsOf(&rows[i]), c[gapColumn][i]
@@ -278,6 +306,10 @@ func takeDifferences[R row](c *chunk, kept []latest, rows []R, size cellSize, pr
 			is := attributesOf(&rows[i])
 			c[headingColumn][i] = bitpack.Zigzag(uint32(is.Heading()) - uint32(l.attributes.Heading()))
 			c[classColumn][i], l.attributes = uint32(is.Class()^l.attributes.Class()), is
+		}
+		if isAged[R]() {
+			c[ageColumn][i] = bitpack.Zigzag(ageOf(&rows[i]) - l.ageIn(second))
+			l.north = north | (second-ageOf(&rows[i]))<<positionBits
 		}
 	}
 	return previous

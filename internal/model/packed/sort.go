@@ -10,9 +10,10 @@ import (
 
 // A row is a record as it lies in a batch. Like a frame's columns, it needs a little-endian machine that allows unaligned loads.
 type (
-	row       interface{ narrowRow | wideRow }
+	row       interface{ narrowRow | wideRow | agedRow }
 	narrowRow [RecordSize]byte
 	wideRow   [RecordSize + attributesSize]byte
+	agedRow   [RecordSize + attributesSize + ageSize]byte
 )
 
 func sizeOf[R row]() int { return len(*new(R)) }
@@ -27,7 +28,14 @@ func rowsIn[R row](b []byte) []R {
 func vehicleOf[R row](r *R) uint64 { return *(*uint64)(unsafe.Pointer(r)) }
 func fieldsOf[R row](r *R) uint64  { return (*[2]uint64)(unsafe.Pointer(r))[1] }
 
-// attributesOf needs a wide row.
+func isAged[R row]() bool { return sizeOf[R]() == len(agedRow{}) }
+
+// ageOf needs an aged row.
+func ageOf[R row](r *R) uint32 {
+	return uint32(*(*uint16)(unsafe.Add(unsafe.Pointer(r), RecordSize+attributesSize)))
+}
+
+// attributesOf needs a wide or an aged row.
 func attributesOf[R row](r *R) reading.Attributes {
 	return *(*reading.Attributes)(unsafe.Add(unsafe.Pointer(r), RecordSize))
 }

@@ -220,7 +220,7 @@ func (v *View) addGraces(all []AddedGraces) (err error) {
 // An epoch that is pending does not count, since it is not known where it will begin.
 func (v *View) TakenUp(graceMS int) (from reading.Second, lacking []city.StationID) {
 	for id, g := range v.Groups {
-		if i := slices.IndexFunc(g.Epochs, func(e epoch.Epoch) bool { return e.First != 0 && slices.Contains(e.GracesMS, graceMS) }); i >= 0 {
+		if i := slices.IndexFunc(g.Epochs, func(e epoch.Epoch) bool { return e.First != 0 && v.City.Schedule.GraceMS(e.Late()) >= int64(graceMS) }); i >= 0 {
 			from = max(from, g.Epochs[i].First)
 		} else {
 			lacking = append(lacking, id)

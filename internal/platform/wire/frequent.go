@@ -18,6 +18,7 @@ func (m *Forward) code(c *coder) {
 		number(c, &b.Group)
 		c.blob((*[]byte)(&b.Batch))
 		c.bool(&b.Lent)
+		number(c, &b.Through)
 	})
 	if c.has(len(m.ShedCounts)+len(m.RefusedCounts)+len(m.DelayedSheds)+len(m.LeftNotes) > 0) {
 		list(c, &m.ShedCounts, func(c *coder, s *ShedCount) {
@@ -37,7 +38,7 @@ func (m *Acks) code(c *coder) {
 		number(c, &a.ID)
 		list(c, &a.Statuses, number)
 		c.seldom(&a.Transfers, len(a.Transfers) > 0)
-		list(c, &a.Delays, number)
+		c.bool(&a.Late)
 	})
 	if c.has(m.Shedding != nil) {
 		if c.out == nil {
@@ -57,8 +58,6 @@ func (m *SealedFrame) code(c *coder) {
 	c.blob(&m.Arrivals)
 	list(c, &m.Entries, (*coder).blob)
 }
-
-func (m *LaterCopies) code(c *coder) { list(c, &m.Compressed, (*coder).blob) }
 
 func (m *Delivery) code(c *coder) {
 	number(c, &m.Group)

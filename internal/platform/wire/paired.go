@@ -15,7 +15,6 @@ func init() {
 	register[ChainReply](126)
 	register[SyncedRequest](127)
 	register[SyncedReply](128)
-	register[LaterCopies](139)
 	register[LogRequest](150)
 	register[LogReply](151)
 	register[HeldRequest](154)
@@ -35,13 +34,8 @@ type SealedFrame struct {
 	Epoch      epoch.ID   `cbor:"-"`
 	Previous   epoch.Link `cbor:"-"` // of the second before
 	Compressed []byte     `cbor:"-"`
-	Arrivals   []byte     `cbor:"-"` // if the epoch has later graces, and the receiver's log lacks them
+	Arrivals   []byte     `cbor:"-"` // if the epoch has a late_s, and the receiver's log lacks them
 	Entries    [][]byte   `cbor:"-"` // likewise, if it has none
-}
-
-// LaterCopies go from a station that has made frames of later graces to the members of their group.
-type LaterCopies struct {
-	Compressed [][]byte `cbor:"-"`
 }
 
 // A ChainRequest asks for the digests that lead to a link.

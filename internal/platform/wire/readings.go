@@ -89,7 +89,10 @@ type ForwardedBatch struct {
 	ID    uint64   // never used for another batch, even after a restart
 	Group city.StationID
 	Batch packed.Batch
-	Lent  bool // the cells' home has said that the group had these slots in the readings' seconds
+	// Lent says that the readings' home will not save them unless this group lacks them, or not at all. Once their seconds are over, they are only looked up.
+	Lent bool
+	// Through is then the last second in which the group may have been their home, or 0.
+	Through reading.Second
 }
 
 // Acks answers any number of Forwards.
@@ -102,14 +105,13 @@ type Acks struct {
 	Shedding *Shedding        `cbor:"-"`          // what routers are to shed for the groups that the sender leads
 }
 
-// An Ack answers a batch in which not every reading was saved in its first grace.
+// An Ack answers a batch in which not every reading was saved as a punctual one.
 type Ack struct {
 	ID        uint64
 	Statuses  []reading.Status     `cbor:",omitempty"` // one for each reading, perhaps ownership.NotOwner; none means all are unknown
 	Transfers []ownership.Transfer `cbor:",omitempty"` // all that the group has made in the cells where it says NotOwner
-	// Delays names the graces that the statuses count. It is set for seconds that have later graces and have missed the first.
-	// Transfers then has only those of the readings' own seconds.
-	Delays []reading.Second `cbor:",omitempty"`
+	// Late says that the readings' seconds have a late_s in the group.
+	Late bool `cbor:",omitempty"`
 }
 
 // Leader says which station is believed to lead a group.

@@ -13,7 +13,9 @@ import (
 type Origin struct {
 	Router string
 	ID     uint64
-	Lent   bool // as in wire.ForwardedBatch
+	// These are as in wire.ForwardedBatch.
+	Lent    bool
+	Through reading.Second
 }
 
 // Replies are the acks that have not been sent yet.

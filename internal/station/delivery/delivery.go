@@ -67,7 +67,6 @@ type group struct {
 
 	stamp  epoch.Stamp // for the next frame
 	finals []*final    // oldest first: those that may yet have to be sent, and the newest
-	later  []*laterFrames
 }
 
 // A final is a frame that can no longer change.
@@ -242,7 +241,6 @@ func (s *Sender) flush(now node.Now, g *group) {
 	for len(g.finals) > 1 && len(g.finals[0].owed) == 0 && !slices.ContainsFunc(g.finals[0].sent, g.unacknowledged) {
 		g.finals = slices.Delete(g.finals, 0, 1)
 	}
-	s.flushLater(now, g)
 }
 
 func (s *Sender) sendFinal(now node.Now, g *group, f *final) {

@@ -102,7 +102,7 @@ func (st *Store) write(now node.Now) {
 		st.writes.lastSegment++
 		w.next = st.writes.lastSegment
 		needed, _ := st.kind.Kept(st.view.City.Schedule)
-		st.writes.activeUntil = now.Mono + max(minSegmentAge, time.Duration(needed-st.view.City.Schedule.Last().Delay)*time.Second/60)
+		st.writes.activeUntil = now.Mono + max(minSegmentAge, time.Duration(needed-st.view.City.Schedule.Late())*time.Second/60)
 	}
 	st.writes.busy = true
 	st.writes.active = nil

@@ -8,15 +8,13 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
-	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/station/observed"
 )
 
-// Arrivals are a sealed second's entries, kept beyond the log for the later graces. Those need its loans, its own readings with their
-// vehicles, and the readings of earlier seconds that came in it. Arrivals have the same digest as the second's frame.
+// Arrivals are a sealed second's entries, kept beyond the log in an epoch with a late_s. They show which readings the group has saved, with
+// their vehicles, and which slots it had lent. Arrivals have the same digest as the second's frame.
 //
-// Like any entries, those of its own readings can be read only with the earlier seconds of their period.
+// Like any entries, those of readings can be read only with the earlier seconds of their period.
 type Arrivals struct {
 	Group   city.StationID
 	Second  reading.Second
@@ -35,7 +33,7 @@ const (
 	lengthSize         = 4
 )
 
-// Arrivals returns their encoding, or nil in an epoch without later graces.
+// Arrivals returns their encoding, or nil in an epoch without a late_s.
 func (s *Second) Arrivals() []byte {
 	if len(s.group.later) == 0 {
 		return nil
@@ -83,7 +81,7 @@ func (s *Second) noteArrived(entry []byte) {
 
 func (s *Second) hasTrailer() bool { return len(s.group.later) > 0 || s.term != 0 }
 
-// trailer returns the hash with which the frame is kept: that of the arrivals, or without later graces that of the term.
+// trailer returns the hash with which the frame is kept: that of the arrivals, or without a late_s that of the term.
 func (s *Second) trailer() epoch.Hash {
 	if len(s.group.later) == 0 {
 		return sha256.Sum256(le.AppendUint32(nil, s.term))
@@ -135,25 +133,16 @@ func (a *Arrivals) Digest() epoch.Hash {
 	return frame.JoinDigests(a.frameDigest, sha256.Sum256(a.hashed))
 }
 
-// SilentSources returns those that the second's frame calls silent.
-func (a *Arrivals) SilentSources() (ids []city.StationID) {
+// LentIn returns the loans that the group had made in a second, given its arrivals.
+func (g *Group) LentIn(a *Arrivals) ([]frame.Transfer, error) {
+	s := g.Open(a.Second)
 	for _, entry := range a.Entries {
-		if entry[0] != noteEntry {
+		if entry[0] != loansEntry {
 			continue
 		}
-		if n, err := observed.ReadNote(entry[1:]); err == nil && n.From <= a.Second && a.Second <= n.Through {
-			ids = city.Union(ids, n.Feeders.Silent)
+		if err := s.replayLoans(entry[1:]); err != nil {
+			return nil, err
 		}
 	}
-	return slices.DeleteFunc(ids, func(id city.StationID) bool { return id >= 0 })
-}
-
-// PunctualEntries returns copies of the entries that have the second's own readings. A writer puts no delayed ones in those.
-func (a *Arrivals) PunctualEntries() (entries [][]byte) {
-	for _, entry := range a.Entries {
-		if b, _, err := packed.CutBatch(entry[1:]); entry[0] == codedEntry || entry[0] == plainEntry && err == nil && !b.Delayed() {
-			entries = append(entries, slices.Clone(entry))
-		}
-	}
-	return entries
+	return s.Lent(), nil
 }

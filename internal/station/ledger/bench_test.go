@@ -94,7 +94,7 @@ func BenchmarkAReading(b *testing.B) {
 			}
 			period := func() {
 				for _, w := range writers {
-					w.entries, w.coder.at, w.coder.begun = map[reading.Second][][]byte{}, start, false
+					w.entries, w.coder.streams[punctual].at, w.coder.streams[punctual].begun = map[reading.Second][][]byte{}, start, false
 				}
 				for round, commit := range commits {
 					for id, w := range writers {
@@ -115,7 +115,7 @@ func BenchmarkAReading(b *testing.B) {
 				}
 				for _, w := range writers {
 					for r, at := w.reader(), start; at < start+MaxPeriod; at++ {
-						timed("decode", func() { _ = r.each(at, func(byte, []byte) error { return nil }) })
+						timed("decode", func() { _ = r.each(at, streams, func(byte, []byte) error { return nil }) })
 					}
 				}
 			}

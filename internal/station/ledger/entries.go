@@ -13,15 +13,32 @@ import (
 
 // The first byte of an entry is its kind.
 const (
-	plainEntry    = 1 + iota // batches, end to end, which may be delayed
-	codedEntry               // how many seconds back its dictionary comes from, and what a packed.Encoder makes of batches
-	loansEntry               // a row for each loan
-	noteEntry                // an observed.Note
-	attendedEntry            // a zero
-	spelledEntry             // a coded entry's length u32, that entry, and the batches that it stands for
-	shedEntry                // a row for each lot of delayed readings that were shed
-	termEntry                // a writer's term u32
+	plainEntry        = 1 + iota // batches, end to end. A ladder epoch's may be delayed, and are then not in the frame.
+	codedEntry                   // how many seconds back its dictionary comes from, and what a packed.Encoder makes of batches
+	loansEntry                   // a row for each loan
+	noteEntry                    // an observed.Note
+	attendedEntry                // a zero
+	spelledEntry                 // a coded entry's length u32, that entry, and the batches that it stands for
+	ladderShedEntry              // lots of delayed readings that were shed in a ladder epoch
+	termEntry                    // a writer's term u32
+	delayedEntry                 // like a plainEntry, of delayed batches
+	codedDelayedEntry            // like a codedEntry, of delayed batches
+	shedEntry                    // frame.AgedShares, in CBOR
 )
+
+// A stream is the punctual or the delayed readings. Each has its own dictionary, and so can be read without the other.
+type stream int
+
+const (
+	punctual stream = iota
+	delayed
+	streams
+)
+
+var plainKinds, codedKinds = [streams]byte{plainEntry, delayedEntry}, [streams]byte{codedEntry, codedDelayedEntry}
+
+// codedStream returns that of a coded entry, or else -1.
+func codedStream(entry []byte) stream { return stream(slices.Index(codedKinds[:], entry[0])) }
 
 const minEntrySize = 2
 
@@ -72,16 +89,20 @@ func (s *Second) log(log Log, entry []byte) bool {
 // A Coder makes a writer's entries of readings.
 type Coder struct {
 	group   *Group
-	encoder *packed.Encoder
-	at      reading.Second // it codes no earlier second
-	begun   bool           // that second has an entry of this dictionary
-
+	streams [streams]struct {
+		encoder *packed.Encoder
+		at      reading.Second // it codes no earlier second
+		begun   bool           // that second has an entry of this dictionary
+	}
 }
 
-// NewCoder returns a coder with an empty dictionary. No second from first on may have a coded entry yet.
+// NewCoder returns a coder with empty dictionaries. No second from first on may have a coded entry yet.
 func (g *Group) NewCoder(first reading.Second) *Coder {
-	c := &Coder{group: g, encoder: packed.NewEncoder(&g.city.Grid), at: first}
-	c.encoder.EachBlock = saved.EachBlock
+	c := &Coder{group: g}
+	for i := range c.streams {
+		c.streams[i].encoder, c.streams[i].at = packed.NewEncoder(&g.city.Grid), first
+		c.streams[i].encoder.EachBlock = saved.EachBlock
+	}
 	return c
 }
 
@@ -98,45 +119,45 @@ func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second
 			accepted = append(accepted, b)
 		}
 	}
-	if len(accepted) == 0 {
-		return statuses, true
+	return statuses, len(accepted) == 0 || c.log(s, punctual, accepted, s.At <= present, log)
+}
+
+// log logs batches that have been screened, as one entry.
+func (c *Coder) log(s *Second, of stream, batches []packed.Batch, mayCode bool, log Log) bool {
+	d, size, add := &c.streams[of], packed.DecodedSize(batches), s.add
+	if of == delayed {
+		add = s.addDelayed
 	}
-	if s.At < c.at || s.At > present || s.codedEntries == maxCodedEntries {
-		return statuses, s.AddPlain(accepted, log)
-	}
-	size := packed.DecodedSize(accepted)
 	if s.bytes+size > maxSecondBytes {
-		return nil, false
+		return false
+	}
+	if s.At < d.at || !mayCode || s.codedEntries[of] == maxCodedEntries {
+		entry := slices.Concat(append([]packed.Batch{{plainKinds[of]}}, batches...)...)
+		return s.log(log, entry) && add(entry[1:], screened) == nil
 	}
 	var back reading.Second
-	if first, _ := c.group.Period(s.At); c.at < first || !c.begun {
-		c.encoder.Reset()
+	if first, _ := c.group.Period(s.At); d.at < first || !d.begun {
+		d.encoder.Reset()
 	} else {
-		back = s.At - c.at
+		back = s.At - d.at
 	}
-	entry, blocks := c.encoder.Append([]byte{codedEntry, byte(back)}, s.buffer(size), accepted, s.readings.HasSorted)
-	if c.at, c.begun = s.At, s.log(log, entry); !c.begun {
-		c.at++ // It has seen batches that the log lacks.
-		return nil, false
+	entry, blocks := d.encoder.Append([]byte{codedKinds[of], byte(back)}, s.buffer(size), batches, s.readings.HasSorted)
+	if d.at, d.begun = s.At, s.log(log, entry); !d.begun {
+		d.at++ // It has seen batches that the log lacks.
+		return false
 	}
-	s.codedEntries++
+	s.codedEntries[of]++
 	// The frame depends on the order of the readings, which must be the one in which they are decoded.
 	for _, block := range blocks {
 		known := screened
 		if block.Distinct {
 			known = distinct
 		}
-		if s.add(block.Batches, known) != nil {
-			return nil, false
+		if add(block.Batches, known) != nil {
+			return false
 		}
 	}
-	return statuses, true
-}
-
-// AddPlain logs batches that have been screened, as they are. It keeps none, and reports false if there is no room.
-func (s *Second) AddPlain(batches []packed.Batch, log Log) bool {
-	entry := slices.Concat(append([]packed.Batch{{plainEntry}}, batches...)...)
-	return s.bytes+len(entry) <= maxSecondBytes && s.log(log, entry) && s.add(entry[1:], screened) == nil
+	return true
 }
 
 // savedOf returns a batch without the readings that were refused.
@@ -167,7 +188,6 @@ func (s *Second) add(batches []byte, known knowledge) error {
 		if err != nil || known == unchecked && !s.couldAccept(b) {
 			return errors.New("it has readings that the group could not have accepted")
 		}
-		s.hasDelayed = s.hasDelayed || b.Delayed()
 		if batches = rest; known == distinct {
 			s.readings.AddSorted(b)
 			s.frame = nil
@@ -179,7 +199,7 @@ func (s *Second) add(batches []byte, known knowledge) error {
 	return nil
 }
 
-// couldAccept cannot tell who owned the slots of delayed readings. They are screened again when their frames are made.
+// couldAccept cannot tell who owned the slots of a ladder epoch's delayed readings.
 func (s *Second) couldAccept(b packed.Batch) bool {
 	return b.Second() == s.At && (b.Delayed() && len(s.group.later) > 0 || !b.Delayed() && s.screen(b) == nil)
 }
@@ -190,14 +210,19 @@ type Reader struct {
 	group   *Group
 	entries func(reading.Second) [][]byte
 
-	decoder *packed.Decoder
-	decoded *[]byte        // if set, the memory for all that it decodes
-	at      reading.Second // the decoder has read the coded entries of this second, and of no later one
+	streams [streams]struct {
+		decoder *packed.Decoder
+		at      reading.Second // it has read the coded entries of this second, and of no later one
+	}
 }
 
 // NewReader returns a reader of a log. Entries must have those of the earlier seconds of the same period too.
 func (g *Group) NewReader(entries func(reading.Second) [][]byte) *Reader {
-	return &Reader{group: g, entries: entries, decoder: packed.NewDecoder(&g.city.Grid)}
+	r := &Reader{group: g, entries: entries}
+	for i := range r.streams {
+		r.streams[i].decoder = packed.NewDecoder(&g.city.Grid)
+	}
+	return r
 }
 
 // Replay returns the second that the log has, and keeps its entries.
@@ -207,17 +232,21 @@ func (r *Reader) Replay(at reading.Second) (*Second, error) {
 		original, _ := cutSpelled(entry)
 		s.noteArrived(original)
 	}
-	return s, r.each(at, func(kind byte, body []byte) (err error) {
+	return s, r.each(at, streams, func(kind byte, body []byte) (err error) {
 		switch kind {
 		case plainEntry:
 			return s.add(body, unchecked)
+		case delayedEntry:
+			return s.addDelayed(body, unchecked)
+		case shedEntry:
+			return s.replayShed(body)
 		case loansEntry:
 			return s.replayLoans(body)
 		case noteEntry:
 			n, err := observed.ReadNote(body)
 			s.notes = append(s.notes, n)
 			return err
-		case shedEntry: // Only the arrivals have a use for it.
+		case ladderShedEntry:
 			return nil
 		case termEntry:
 			return s.replayTerm(body)
@@ -229,14 +258,16 @@ func (r *Reader) Replay(at reading.Second) (*Second, error) {
 	})
 }
 
-// Punctual returns the batches of a second's own readings, in the entries or the buffer.
-// They replace the reader's own. It asks for no earlier second's if it has just read the one before.
-func (r *Reader) Punctual(at reading.Second, entries func(reading.Second) [][]byte, buffer *[]byte) (batches []packed.Batch, err error) {
-	r.entries, r.decoded, *buffer = entries, buffer, (*buffer)[:0]
-	defer func() { r.entries, r.decoded = nil, nil }()
-	err = r.each(at, func(kind byte, body []byte) error {
-		for b, rest, err := packed.CutBatch(body); kind == plainEntry && err == nil; b, rest, err = packed.CutBatch(rest) {
-			if !b.Delayed() {
+// Punctual returns the batches of a second's own readings, repeats included.
+func (r *Reader) Punctual(at reading.Second) ([]packed.Batch, error) { return r.batches(at, punctual) }
+
+// Delayed returns the batches of the readings of earlier seconds that arrived in one. Only a ladder epoch's have repeats.
+func (r *Reader) Delayed(at reading.Second) ([]packed.Batch, error) { return r.batches(at, delayed) }
+
+func (r *Reader) batches(at reading.Second, of stream) (batches []packed.Batch, err error) {
+	err = r.each(at, of, func(kind byte, body []byte) error {
+		for b, rest, err := packed.CutBatch(body); slices.Contains(plainKinds[:], kind) && err == nil; b, rest, err = packed.CutBatch(rest) {
+			if b.Delayed() == (of == delayed) && b.Second() == at {
 				batches = append(batches, b)
 			}
 		}
@@ -247,9 +278,9 @@ func (r *Reader) Punctual(at reading.Second, entries func(reading.Second) [][]by
 
 // Standalone returns entries that lead to the same second, and need no other's.
 func (r *Reader) Standalone(at reading.Second) (entries [][]byte, err error) {
-	err = r.each(at, func(kind byte, body []byte) error {
+	err = r.each(at, streams, func(kind byte, body []byte) error {
 		head := []byte{kind}
-		if original, _ := cutSpelled(r.entries(at)[len(entries)]); original[0] == codedEntry && len(r.group.later) > 0 {
+		if original, _ := cutSpelled(r.entries(at)[len(entries)]); codedStream(original) >= 0 && len(r.group.later) > 0 {
 			head = append(le.AppendUint32([]byte{spelledEntry}, uint32(len(original))), original...)
 		}
 		entries = append(entries, append(head, body...))
@@ -263,54 +294,50 @@ func (g *Group) ReplayAlone(at reading.Second, entries [][]byte) (*Second, error
 	return g.NewReader(func(reading.Second) [][]byte { return entries }).Replay(at)
 }
 
-// each passes on a second's entries, with the coded ones made plain.
-func (r *Reader) each(at reading.Second, take func(kind byte, body []byte) error) error {
-	room, coded := maxSecondBytes, 0
+// each passes on a second's entries, with the coded ones made plain. Unless only is streams, it leaves out the other stream's coded ones.
+func (r *Reader) each(at reading.Second, only stream, take func(kind byte, body []byte) error) error {
+	room, coded := maxSecondBytes, [streams]int{}
 	for i, entry := range r.entries(at) {
-		var err error
-		switch original, batches := cutSpelled(entry); {
+		original, batches := cutSpelled(entry)
+		of, err := stream(-1), error(nil)
+		if len(original) >= minEntrySize {
+			of = codedStream(original)
+		}
+		switch {
 		case len(original) < minEntrySize:
 			err = errors.New("it is cut short")
 		case entry[0] == spelledEntry:
-			err = take(plainEntry, batches)
-		case entry[0] == codedEntry && coded == maxCodedEntries:
-			err = errors.New("too many are coded")
-		case entry[0] == codedEntry:
-			if batches, err = r.decode(at, entry, coded == 0, room); err == nil {
-				room, coded, err = room-len(batches), coded+1, take(plainEntry, batches)
-			}
-		default:
+			err = take(plainKinds[max(of, punctual)], batches)
+		case of < 0:
 			err = take(entry[0], entry[1:])
+		case only != streams && only != of:
+		case coded[of] == maxCodedEntries:
+			err = errors.New("too many are coded")
+		default:
+			if batches, err = r.decode(at, of, entry, coded[of] == 0, room); err == nil {
+				room, coded[of], err = room-len(batches), coded[of]+1, take(plainKinds[of], batches)
+			}
 		}
 		if err != nil {
-			r.at = 0
+			r.streams[punctual].at, r.streams[delayed].at = 0, 0
 			return fmt.Errorf("group %d, second %d, entry %d: %w", r.group.id, at, i, err)
 		}
 	}
 	return nil
 }
 
-func (r *Reader) decode(at reading.Second, entry []byte, first bool, room int) ([]byte, error) {
-	from, coded := at-reading.Second(entry[1]), entry[2:]
+func (r *Reader) decode(at reading.Second, of stream, entry []byte, first bool, room int) ([]byte, error) {
+	d, from, coded := &r.streams[of], at-reading.Second(entry[1]), entry[2:]
 	if start, _ := r.group.Period(at); first && !packed.StandsAlone(coded) {
 		if from == at || from < start {
 			return nil, errors.New("its dictionary is of no earlier second of its period")
 		}
-		if r.at != from {
-			if err := r.each(from, func(byte, []byte) error { return nil }); err != nil || r.at != from {
+		if d.at != from {
+			if err := r.each(from, of, func(byte, []byte) error { return nil }); err != nil || d.at != from {
 				return nil, fmt.Errorf("the log lacks its dictionary, of second %d", from)
 			}
 		}
 	}
-	r.at = at
-	if r.decoded == nil {
-		return r.decoder.Append(nil, coded, at, room)
-	}
-	start := len(*r.decoded)
-	all, err := r.decoder.Append(*r.decoded, coded, at, room)
-	if err != nil {
-		return nil, err
-	}
-	*r.decoded = all
-	return all[start:], nil
+	d.at = at
+	return d.decoder.Append(nil, coded, at, room)
 }

@@ -9,8 +9,7 @@
 //
 // A group owns the slots of its home cells, but for those that it lends, and the slots that it takes from other homes (loans.go).
 //
-// Where there are later graces, a second also takes readings of earlier ones. They are in its arrivals (arrivals.go) and not in its
-// frame. The frames of the later graces are made from those (later.go).
+// With a late_s, a second also takes readings of earlier ones (delayed.go), and its entries are kept beyond the log, as its arrivals (arrivals.go).
 package ledger
 
 import (
@@ -33,7 +32,7 @@ type Group struct {
 	id    city.StationID
 	city  *city.City
 	salt  uint64
-	later []reading.Second // the delays of the later graces
+	later []reading.Second // what its frames list; none without a late_s
 
 	home  []grid.Cell // in order
 	slots slotTable   // of a second without loans
@@ -73,27 +72,25 @@ type Second struct {
 	loans    []frame.Transfer // lent and taken, in order of cell and borrower
 	changed  slotTable        // the blocks that have loans
 	readings saved.Readings
-	bytes    int      // of the readings
-	buffers  [][]byte // that hold them, and can be used again
+	delayed  delayedSection
+	shed     []frame.AgedShare // in order of age
+	bytes    int               // of the readings
+	buffers  [][]byte          // that hold them, and can be used again
 	notes    observed.Notes
 	attended bool
 	term     uint32 // of the last writer that added readings
 
-	arrived     [][]byte // all batches, if there are later graces
+	arrived     [][]byte // all entries, if there is a late_s
 	arrivedHash hash.Hash
 
 	frame  []byte     // until the next change
 	digest epoch.Hash // of that
 
-	hasDelayed   bool
-	codedEntries int // that a Coder has made
+	codedEntries [streams]int // that a Coder has made
 }
 
 // Owns reports whether the group has the slots of all of a batch's readings.
 func (s *Second) Owns(b packed.Batch) bool { return b.Owned(s.slotsIn(b.Block())) == b.Len() }
-
-// HasDelayed reports whether readings of earlier seconds have arrived in this one.
-func (s *Second) HasDelayed() bool { return s.hasDelayed }
 
 // Open returns a second that has no entries.
 func (g *Group) Open(at reading.Second) *Second { return &Second{At: at, group: g} }
@@ -118,16 +115,13 @@ func (s *Second) slotsIn(block packed.Block) *[packed.BlockCells]reading.Slots {
 	if slots := s.changed[block]; slots != nil {
 		return slots
 	}
-	if slots := s.group.slots[block]; slots != nil {
-		return slots
-	}
-	return &noSlots
+	return s.homeSlotsIn(block)
 }
 
-// Len returns the number of readings, repeats included.
+// Len returns the number of punctual readings, repeats included.
 func (s *Second) Len() int { return s.readings.Len() }
 
-// Bytes returns what they take uncompressed.
+// Bytes returns what all readings take uncompressed.
 func (s *Second) Bytes() int { return s.bytes }
 
 // Note adds a writer's note about the second, and reports false if the log has no room.
@@ -173,14 +167,13 @@ func (s *Second) Frame() []byte {
 	f.Unobserved, f.Later = !s.attended, s.group.later
 	builder.Fill(f.Shares, s.readings, &s.group.city.Grid, s.group.salt)
 	s.notes.Fill(&f)
+	f.Delayed, f.ShedDelayed = s.delayedShares(), s.shed
 	s.frame = f.Encode()
 	s.digest, _ = frame.Digest(s.frame)
 	return s.frame
 }
 
-// shares returns one without readings for each cell in which the group has slots.
-func (s *Second) shares() []frame.Share { return s.appendShares(nil) }
-
+// appendShares appends one without readings for each cell in which the group has slots.
 func (s *Second) appendShares(shares []frame.Share) []frame.Share {
 	shares = slices.Grow(shares, len(s.group.home)+len(s.loans))
 	for _, cell := range s.Cells() {
@@ -200,7 +193,10 @@ func (s *Second) Digest() epoch.Hash {
 }
 
 // Seal says that the second will not change, and that its frame is no longer needed.
-func (s *Second) Seal() { s.frame = nil }
+func (s *Second) Seal() {
+	s.frame = nil
+	s.delayed.forgetShares()
+}
 
 // Lookup returns the status of each reading in a checked batch, once the second is sealed. The frame cannot be made after that.
 func (s *Second) Lookup(b packed.Batch) []reading.Status {
@@ -208,7 +204,7 @@ func (s *Second) Lookup(b packed.Batch) []reading.Status {
 	if statuses == nil {
 		statuses = make([]reading.Status, b.Len())
 	}
-	isSaved, home := s.readings.In(b.Block(), s.group.salt), s.group.Open(s.At).slotsIn(b.Block())
+	isSaved, home := s.readings.In(b.Block(), s.group.salt), s.homeSlotsIn(b.Block())
 	for i, status := range statuses {
 		if r := b.At(i); status == reading.Saved && !isSaved(r) {
 			statuses[i] = reading.Late
@@ -220,7 +216,7 @@ func (s *Second) Lookup(b packed.Batch) []reading.Status {
 }
 
 // maxSpares is about two seconds' buffers.
-const maxSpares = 4
+const maxSpares = 8
 
 // buffer returns so many bytes, of any content.
 func (s *Second) buffer(size int) (b []byte) {

@@ -1,105 +1,39 @@
 package ledger
 
 import (
-	"math"
+	"cmp"
+	"errors"
 	"slices"
 
-	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
-// Delayed readings that were shed are logged as lots, in the second in which the writer hears of them. They go the way of the
-// readings that arrive in it, as rows of their own second, so every member makes the same later frames of them.
-
-// In an entry, a lot is a whole row: its fingerprints in place of a record, attributes that no reading has, its lag, and its count in place of a block.
-const lotAttributes = math.MaxUint16
-
-func (r Rows) isLot() bool { return le.Uint16(r[16:]) == lotAttributes }
-
-func (r Rows) lot() packed.ShedLot {
-	lot := packed.ShedLot{Readings: uint32(r.block())}
-	for i := range lot.Least {
-		lot.Least[i] = le.Uint32(r[4*i:])
-	}
-	return lot
+// NoteShed logs what delayed readings that were shed add to the shed fractions of their own seconds. It reports false if the log has no room.
+func (s *Second) NoteShed(shares []frame.AgedShare, log Log) bool {
+	body, _ := cbor.Marshal(shares) // They are only numbers.
+	return s.log(log, append([]byte{shedEntry}, body...)) && s.replayShed(body) == nil
 }
 
-// NoteShed logs at least one lot of an earlier second, and reports false if the log has no room.
-func (s *Second) NoteShed(of reading.Second, lots []packed.ShedLot, log Log) bool {
-	entry := []byte{shedEntry}
-	for _, lot := range lots {
-		for _, fingerprint := range lot.Least {
-			entry = le.AppendUint32(entry, fingerprint)
-		}
-		entry = le.AppendUint32(le.AppendUint16(le.AppendUint16(entry, lotAttributes), uint16(s.At-of)), lot.Readings)
+func (s *Second) replayShed(body []byte) error {
+	var shares []frame.AgedShare
+	if err := cbor.Unmarshal(body, &shares); err != nil {
+		return err
 	}
-	return s.log(log, entry)
-}
-
-// Shed yields the lots of earlier seconds, a row at a time.
-func (a *Arrivals) Shed(yield func(reading.Second, Rows) bool) {
-	for _, entry := range a.Entries {
-		if entry[0] != shedEntry {
-			continue
+	for _, share := range shares {
+		if share.Age == 0 || reading.Second(share.Age) > schedule.MaxDelay {
+			return errors.New("it has shed readings of an age out of range")
 		}
-		for row := range slices.Chunk(Rows(entry[1:]), rowSize) {
-			if len(row) == rowSize && row.isLot() && !yield(a.Second-row.lag(), row) {
-				return
-			}
+		at, found := slices.BinarySearchFunc(s.shed, share.Age, func(a frame.AgedShare, age uint16) int { return cmp.Compare(a.Age, age) })
+		if found {
+			s.shed[at].Share += min(share.Share, reading.Whole-s.shed[at].Share)
+		} else {
+			s.shed = slices.Insert(s.shed, at, share)
 		}
 	}
-}
-
-// shedIn returns by how much a grace has raised the share of the second's readings that were shed as delayed ones, and not saved after all.
-func (p *Past) shedIn(delay reading.Second) reading.Share {
-	var lots []Rows
-	for row := range slices.Chunk(p.Delayed, rowSize) {
-		if row.isLot() && row.lag() <= delay {
-			lots = append(lots, row)
-		}
-	}
-	if !slices.ContainsFunc(lots, func(row Rows) bool { return row.lag() > p.before(delay) }) {
-		return 0
-	}
-	lags := p.leastLags()
-	var stated reading.Share
-	for _, earlier := range p.Graces[:slices.Index(p.Graces, delay)] {
-		stated = max(stated, shedThrough(earlier, lots, lags))
-	}
-	return max(shedThrough(delay, lots, lags), stated) - stated
-}
-
-// leastLags returns how late the first copy of each reading came, by its fingerprint.
-func (p *Past) leastLags() map[uint32]reading.Second {
-	lags := map[uint32]reading.Second{}
-	for _, b := range p.Punctual {
-		for r := range b.All() {
-			lags[r.Fingerprint()] = 0
-		}
-	}
-	for row := range slices.Chunk(p.Delayed, rowSize) {
-		fingerprint := row.record().Fingerprint()
-		if lag, known := lags[fingerprint]; !row.isLot() && (!known || row.lag() < lag) {
-			lags[fingerprint] = row.lag()
-		}
-	}
-	return lags
-}
-
-// shedThrough returns the share that had been shed and not saved by the end of a grace.
-func shedThrough(delay reading.Second, lots []Rows, lags map[uint32]reading.Second) reading.Share {
-	var saved, lost int
-	for _, lag := range lags {
-		if lag <= delay {
-			saved++
-		}
-	}
-	isLost := func(fingerprint uint32) bool { lag, known := lags[fingerprint]; return !known || lag > delay }
-	counted := map[packed.ShedLot]bool{} // A request that is shed again gives the same lots.
-	for _, row := range lots {
-		if lot := row.lot(); row.lag() <= delay && !counted[lot] && slices.ContainsFunc(lot.Named(), isLost) {
-			lost, counted[lot] = lost+int(lot.Readings), true
-		}
-	}
-	return reading.ShareOf(lost, max(saved+lost, 1))
+	s.frame = nil
+	return nil
 }

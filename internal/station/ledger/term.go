@@ -7,7 +7,7 @@ import "errors"
 // before it adds readings to a second, and the digest covers the newest such term. Two logs with one digest then have their last readings
 // from one writer, so the readings of one are the beginning of the other's. Since they count alike, the rest are repeats.
 //
-// Where there are later graces, the digest covers all entries anyway.
+// With a late_s, the digest covers all entries anyway.
 
 // NoteTerm must succeed before a writer adds readings to the second. It reports false if the log has no room.
 func (s *Second) NoteTerm(term uint32, log Log) bool {

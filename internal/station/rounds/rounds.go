@@ -132,7 +132,7 @@ func (s *Schedule) ClosingCommit() time.Duration { return s.SealAt - s.closeMarg
 
 // closeIsRound reports whether the last round of a second is between its close and its seal.
 func (s *Schedule) closeIsRound() bool {
-	return s.grace < fullGrace && len(s.view.City.Schedule.Later()) > 0
+	return s.grace < fullGrace && s.view.City.Schedule.Late() > 0
 }
 
 func (s *Schedule) forwardMargin() time.Duration {
@@ -169,7 +169,7 @@ func (s *Schedule) NextSeal(now node.Now) {
 		s.CloseAt = s.SealAt - s.closeMargin()
 	}
 	// A later grace saves what a slow link brings too late.
-	if s.swept != s.sealing && s.grace > SweepMargin.Milliseconds() && len(s.view.City.Schedule.Later()) == 0 {
+	if s.swept != s.sealing && s.grace > SweepMargin.Milliseconds() && s.view.City.Schedule.Late() == 0 {
 		s.SweepAt = s.SealAt - SweepMargin
 	}
 }

@@ -66,20 +66,13 @@ func (r *Router) mayAnswer(from string, b *batch) bool {
 
 // receiveStatuses takes the ack of a batch in which not every reading was saved, and corrects the routes by it.
 func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
-	ownStatuses := r.laterStatuses(ack.Delays)
-	if n := len(ack.Delays); len(r.writersDelays) < n && n <= schedule.MaxLater {
-		r.writersDelays = slices.Clone(ack.Delays)
-	}
 	defined := len(ack.Statuses) > 0 && len(ack.Statuses) == len(b.origins)
 	for i, status := range ack.Statuses {
-		switch grace, later := status.LaterGrace(); {
-		case later:
-			ack.Statuses[i] = ownStatuses[min(grace, schedule.MaxLater)]
-		case status == ownership.NotTaken && b.lent:
-			ack.Statuses[i] = reading.Late
+		switch {
+		case status.Age() > 0 && status.Age() <= schedule.MaxDelay, status == ownership.NotTaken && (b.lent || ack.Late):
 		case status == ownership.NotTaken:
 			ack.Statuses[i] = ownership.NotOwner
-		case status == reading.Expired && !b.lent && !r.isAtHome(b, i): // The second may have had longer graces at its owner.
+		case status == reading.Expired && !b.lent && !r.isAtHome(b, i): // The second may have had a longer late_s at its owner.
 			ack.Statuses[i] = ownership.NotOwner
 		case status > reading.Expired && status != ownership.NotOwner && (status != ownership.BySecond || !b.delayed):
 			defined = false
@@ -87,14 +80,6 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 	}
 	if !defined {
 		r.finish(now, b, reading.Unknown, nil)
-		return
-	}
-	if ack.Delays != nil { // Loans of the past say nothing of the present.
-		for _, t := range ack.Transfers {
-			r.routes.homeLanes.noteLent(t.Cell)
-		}
-		r.pastRoutes.learn(r.View.City, b.queue.group, ack.Transfers, r.oldBefore(now))
-		r.finish(now, b, reading.Unknown, ack)
 		return
 	}
 	c := r.View.City
@@ -116,22 +101,6 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 func (r *Router) isAtHome(b *batch, i int) bool {
 	c := r.View.City
 	return i >= len(b.origins) || c.Shard(b.contents.At(i).Cell(&c.Grid, b.block)) == b.queue.group
-}
-
-// WritersDelays returns the longest list of later graces that a writer has stated. The view may lack some of them.
-func (r *Router) WritersDelays() []reading.Second { return r.writersDelays }
-
-// laterStatuses returns this station's status for each of a writer's graces. That of one which its view still lacks is unknown.
-func (r *Router) laterStatuses(delays []reading.Second) (statuses [schedule.MaxLater + 1]reading.Status) {
-	for i := range statuses {
-		statuses[i] = reading.Unknown
-		if i < len(delays) {
-			if own := slices.Index(r.View.City.Schedule.Delays(), delays[i]); own >= 0 {
-				statuses[i] = reading.SavedLater(own)
-			}
-		}
-	}
-	return statuses
 }
 
 // hurry sends redirected readings on at once. If they waited for the seal, there would be no time to find their group's leader.

@@ -1,28 +1,22 @@
 package router
 
 import (
-	"slices"
-
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// ages tells three kinds of readings apart, at one time. A live one can be saved in its first grace, and a delayed one in a later grace.
+// ages tells three kinds of readings apart, at one time. A live one can be saved in its own second, and a delayed one in a later second.
 // An old one can only be looked up. That is a guess from the clock, for batching and shedding: a group's writer decides.
 type ages struct {
 	live    reading.Second // the newest whose first grace is over. A writer that is behind may still save readings of that one.
-	delayed reading.Second // likewise for the last grace
+	delayed reading.Second // likewise for late_s
 }
 
 func (r *Router) ages(now node.Now) ages {
 	live := r.oldBefore(now)
-	delayed := live
-	for _, grace := range r.View.City.Schedule.Later() {
-		delayed = min(delayed, max(live-grace.Delay, grace.From))
-	}
-	return ages{live, delayed}
+	return ages{live, r.View.City.Schedule.OldestTaken(live)}
 }
 
 func (a ages) isDelayed(second reading.Second) bool { return second < a.live && second >= a.delayed }
@@ -49,12 +43,4 @@ func (r *Router) KnowsGraces(second reading.Second) bool { return second < r.gra
 type Offered struct {
 	Delayed, Old int
 	ShedAgain    int // live ones that were shed before, and now are again
-}
-
-// noteAge has a delayed batch sent before the coming seal, if that ends the grace of a reading in it. Otherwise it waits for a round.
-func (r *Router) noteAge(now node.Now, b *batch, second reading.Second) {
-	if slices.Contains(r.View.City.Schedule.Delays(), b.second+1-second) {
-		b.neededBy = b.second + 1
-		r.Schedule.CloseAgain(now, second+r.View.City.Schedule.Last().Delay)
-	}
 }

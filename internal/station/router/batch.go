@@ -21,8 +21,9 @@ const fullBatch = 1 << 12
 type batchKey struct {
 	*lane
 	second  reading.Second
-	lent    bool // the cells' home has said that the group has these slots in the readings' seconds
-	delayed bool // they are of earlier seconds
+	lent    bool           // as in wire.ForwardedBatch
+	through reading.Second // likewise
+	delayed bool           // they are of earlier seconds
 }
 
 // A batch is packed readings on their way to a group, and the request that each of them came in.
@@ -78,7 +79,7 @@ const (
 // add puts a reading in the batch for its key, or reports false if there is no room.
 func (r *Router) add(now node.Now, key batchKey, second reading.Second, record packed.Record, req *request, position int32) bool {
 	b, q := *key.slot(), key.queue
-	if b == nil || b.second != key.second || b.lent != key.lent {
+	if b == nil || b.batchKey != key {
 		b = r.batchFor(now, key)
 	}
 	if b == nil || q.held >= MaxHeldPerGroup || r.held >= maxHeld {
@@ -93,9 +94,6 @@ func (r *Router) add(now node.Now, key batchKey, second reading.Second, record p
 	q.held++
 	if q.added++; q.added == burstShare {
 		r.crowded = append(r.crowded, q)
-	}
-	if key.delayed {
-		r.noteAge(now, b, second)
 	}
 	if len(b.origins) == fullBatch {
 		r.close(b)
@@ -160,13 +158,15 @@ func (r *Router) newBatch(now node.Now, key batchKey) *batch {
 	}
 	if key.delayed {
 		b.contents, b.neededBy = packed.NewDelayedBatch(b.contents, key.second, key.block), key.second+2
-		q.suppliesUntil, r.lastDelayed = now.Mono+recentSpan, key.second
+		q.suppliesUntil = now.Mono + recentSpan
 	}
 	b.filler = b.contents.Fill()
 	r.batches[b.id] = b
 	q.batches = append(q.batches, b)
 	q.usedAt = now.Mono
-	r.Schedule.CloseAgain(now, key.second+r.View.City.Schedule.Last().Delay)
+	if r.View.City.Schedule.Late() == 0 {
+		r.Schedule.CloseAgain(now, key.second)
+	}
 	return b
 }
 
@@ -204,25 +204,22 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 	b.queue.held -= len(b.origins)
 	r.held -= len(b.origins)
 	r.heldOf[b.kind] -= len(b.origins)
-	if statuses == nil && all == reading.Unknown {
-		for i := range b.origins {
-			r.keep(now, b.queue, keptReading{b.contents.SecondOf(i), b.block, b.contents.At(i)})
-		}
-	}
-
-	graces := r.View.City.Schedule.Later()
 	for i, from := range b.origins {
 		req, status := r.requests.all[from.request], all
 		if statuses != nil {
 			status = statuses[i]
 		}
-		if len(req.graces) != len(graces) {
-			req.countGracesAs(graces)
+		switch {
+		case req.asks:
+		case status == ownership.NotTaken && b.lent:
+			status = reading.Late
+		case status == reading.Unknown:
+			r.keep(now, b.queue, keptReading{b.contents.SecondOf(i), b.block, b.contents.At(i)})
 		}
 		if len(r.kept) > 0 && !req.own && status.Plain() == reading.Saved {
 			r.noteResent(keptReading{b.contents.SecondOf(i), b.block, b.contents.At(i)})
 		}
-		if req.statuses[from.position] = status; status == ownership.NotOwner || status == ownership.BySecond {
+		if req.statuses[from.position] = status; status == ownership.NotOwner || status == ownership.BySecond || status == ownership.NotTaken && !b.lent {
 			r.redirect(now, b, i, req, ack)
 		} else if isMistimed(status) && !req.own {
 			record := b.contents.At(i)
@@ -239,25 +236,24 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 func (r *Router) redirect(now node.Now, b *batch, i int, req *request, ack *wire.Ack) {
 	second, record := b.contents.SecondOf(i), b.contents.At(i)
 	if now.Mono-req.offered > limits.RoutingTimeout && r.Schedule.Clock(now)-second.Millis() > limits.RoutingTimeout.Milliseconds() {
-		req.statuses[b.origins[i].position] = reading.Unknown
-		r.keep(now, b.queue, keptReading{second, b.block, record})
+		if req.statuses[b.origins[i].position] = reading.Unknown; !req.asks {
+			r.keep(now, b.queue, keptReading{second, b.block, record})
+		}
 		return
 	}
 	r.Counts.Redirected++
-	key := batchKey{lane: b.lane, second: second, lent: b.lent}
-	if ack.Statuses[i] == ownership.NotOwner {
-		cell := record.Cell(&r.View.City.Grid, b.block)
-		home := r.View.City.Shard(cell)
-		group := home
-		if ack.Delays == nil {
-			group = r.routes.owner(cell, record.Vehicle, second)
-		} else if b.queue.group == home {
-			group = r.pastRoutes.owner(r.View.City, cell, record.Vehicle, second)
-		}
-		key = batchKey{r.laneOf(group, b.block), b.second, group != home && b.queue.group == home, b.delayed}
+	key, cell := b.batchKey, record.Cell(&r.View.City.Grid, b.block)
+	switch home := r.homeOf(cell); ack.Statuses[i] {
+	case ownership.BySecond:
+		key.second, key.delayed = second, false
+	case ownership.NotTaken:
+		key.lane = r.laneOf(home, b.block)
+	default:
+		group := r.routes.owner(cell, record.Vehicle, second)
+		key.lane, key.lent = r.laneOf(group, b.block), req.asks || group != home && b.queue.group == home && !ack.Late
 	}
 	if !r.add(now, key, second, record, req, b.origins[i].position) {
-		if req.statuses[b.origins[i].position] = reading.Unknown; ack.Delays == nil {
+		if req.statuses[b.origins[i].position] = reading.Unknown; !ack.Late && !req.asks {
 			r.queueFor(key.queue.group).countShed(second, 1)
 		}
 	}

@@ -18,7 +18,6 @@ import (
 // savingWriters prepare an ack for each batch that is sent.
 type savingWriters struct {
 	node.Env
-	delays     []reading.Second
 	savedLater []reading.Status
 	acks       map[string]*wire.Acks
 }
@@ -29,7 +28,7 @@ func (w *savingWriters) Send(to string, m wire.Message) bool {
 	acks := w.acks[to]
 	for _, b := range m.(*wire.Forward).Batches {
 		if b.Batch.Delayed() {
-			acks.Others = append(acks.Others, wire.Ack{ID: b.ID, Statuses: w.savedLater[:b.Batch.Len()], Delays: w.delays})
+			acks.Others = append(acks.Others, wire.Ack{ID: b.ID, Statuses: w.savedLater[:b.Batch.Len()], Late: true})
 		} else {
 			acks.Saved = append(acks.Saved, b.ID)
 		}
@@ -52,7 +51,7 @@ func benchmarkForwarding(b *testing.B, stations, homes, perRound int, delayed fl
 		b.Fatal(err)
 	}
 	now, v := node.Now{Wall: 1_800_000_000_215}, &view.View{City: c}
-	writers := &savingWriters{delays: c.Schedule.Delays(), savedLater: slices.Repeat([]reading.Status{reading.SavedLater(0)}, fullBatch), acks: map[string]*wire.Acks{}}
+	writers := &savingWriters{savedLater: slices.Repeat([]reading.Status{reading.SavedAfter(5)}, fullBatch), acks: map[string]*wire.Acks{}}
 	r := New(Config{
 		Self: "router", Env: writers, View: v, Schedule: rounds.New(now, v, 0),
 		QueueLimit: func() int { return 1 << 30 }, Uplink: func() float64 { return 0 }, Strained: func() bool { return false }, Answered: func([]reading.Status, time.Duration) {},

@@ -293,7 +293,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			r.wake = min(r.wake, now.Mono+rounds.ForwardMargin/5)
 		default:
 			f := out.For(q.leader)
-			f.Batches = append(f.Batches, wire.ForwardedBatch{ID: b.id, Group: q.group, Batch: b.contents, Lent: b.lent})
+			f.Batches = append(f.Batches, wire.ForwardedBatch{ID: b.id, Group: q.group, Batch: b.contents, Lent: b.lent, Through: b.through})
 			room -= len(b.contents)
 			r.setStage(b, sent)
 			b.sentAt = now.Mono

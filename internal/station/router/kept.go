@@ -11,7 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/station/kept"
 )
 
-// Where a later grace can still save them, a router keeps the readings that it had to call unknown, and hands them on once their group
+// Where a late_s can still save them, a router keeps the readings that it had to call unknown, and hands them on once their group
 // can be reached. That is for senders that do not resend. They are also on its disk, though nobody has been told that they are saved.
 
 const (
@@ -101,7 +101,7 @@ func (r *Router) keep(now node.Now, q *sendQueue, k keptReading) {
 
 func (r *Router) mayStillBeSaved(now node.Now, second reading.Second) bool {
 	times := r.View.City.Schedule
-	return len(times.Later()) > 0 && second >= times.OpenInAny(r.Schedule.Clock(now))
+	return times.Late() > 0 && second >= times.Open(r.Schedule.Clock(now))-times.Late()
 }
 
 func (r *Router) hold(q *sendQueue, k keptReading, lot *kept.Lot) {
@@ -153,7 +153,7 @@ func (r *Router) Kept() int { return len(r.kept) - r.keptResent + r.Queue.OnlyOn
 
 // handOn puts some of a group's kept readings in batches, if there is room behind what senders have sent.
 func (r *Router) handOn(now node.Now, q *sendQueue) {
-	oldest := r.View.City.Schedule.OpenInAny(r.Schedule.Clock(now))
+	oldest := r.View.City.Schedule.Open(r.Schedule.Clock(now)) - r.View.City.Schedule.Late()
 	for ; len(q.kept) > 0 && q.kept[0][0].second < oldest && r.KnowsTime(now); q.kept = slices.Delete(q.kept, 0, 1) {
 		for _, k := range q.kept[0] {
 			if r.release(k) {

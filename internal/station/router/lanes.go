@@ -105,10 +105,13 @@ func (r *Router) findLane(cell grid.Cell, block packed.Block, vehicle uint64, se
 		r.routes.homeLanes.set(cell, l)
 		return l
 	case delayed:
-		return r.laneOf(r.pastRoutes.owner(r.View.City, cell, vehicle, second), block)
+		return r.laneOf(r.homeOf(cell), block)
 	}
 	return r.laneOf(r.routes.owner(cell, vehicle, second), block)
 }
+
+// homeOf returns the group that is thought to be a cell's home now. Only that saves its delayed readings.
+func (r *Router) homeOf(cell grid.Cell) city.GroupID { return r.View.City.Shard(cell) }
 
 // homeLanes remembers the lanes of the cells that are not known ever to have been lent.
 type homeLanes struct {

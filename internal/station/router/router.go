@@ -102,10 +102,6 @@ type Router struct {
 	keptResent int                  // how many those are
 
 	gracesKnownBefore reading.Second // a grace that the view lacks holds for no earlier second
-	writersDelays     []reading.Second
-
-	pastRoutes              pastRoutes
-	remembered, lastDelayed reading.Second // the newest that it has been given; and that of the last delayed batch
 
 	sheddingUntil time.Duration // the latest of any queue whose leader has asked for something to be shed
 	shedLive      shedSet
@@ -117,15 +113,14 @@ func New(c Config) *Router {
 	c.Quota, c.KeptInMemory = cmp.Or(c.Quota, new(admission.Quota)), cmp.Or(c.KeptInMemory, MaxKept)
 	c.Queue = cmp.Or(c.Queue, new(kept.Store))
 	return &Router{
-		Config:     c,
-		routes:     newRoutes(c.View),
-		wake:       rounds.Never,
-		overdueAt:  rounds.Never,
-		batches:    map[uint64]*batch{},
-		displaced:  map[batchKey]*batch{},
-		shedLive:   shedSet{hashes: map[reading.Second]map[uint64]struct{}{}},
-		pastRoutes: pastRoutes{},
-		ids:        newIDs(c.Run, c.Secret),
+		Config:    c,
+		routes:    newRoutes(c.View),
+		wake:      rounds.Never,
+		overdueAt: rounds.Never,
+		batches:   map[uint64]*batch{},
+		displaced: map[batchKey]*batch{},
+		shedLive:  shedSet{hashes: map[reading.Second]map[uint64]struct{}{}},
+		ids:       newIDs(c.Run, c.Secret),
 	}
 }
 

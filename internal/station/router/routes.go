@@ -95,7 +95,6 @@ func (r *Router) LearnTransfers(cell grid.Cell, transfers []ownership.Transfer) 
 // PruneTransfers drops, every few seconds, the transfers that ended before the resend horizon.
 func (r *Router) PruneTransfers(now node.Now) {
 	const every = 10
-	r.rememberLoans(now)
 	second := r.Schedule.Second(now)
 	if second/every == r.routes.pruned/every {
 		return

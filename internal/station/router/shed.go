@@ -88,7 +88,7 @@ func (r *Router) Shed(now node.Now, readings []reading.Reading) []reading.Status
 		}
 		if in.Second() < oldest {
 			cell, _, record := packed.Pack(&r.View.City.Grid, in, in.Second())
-			r.queueFor(r.pastRoutes.owner(r.View.City, cell, in.Vehicle, in.Second())).countShedDelayed(ages, in.Second(), record)
+			r.queueFor(r.homeOf(cell)).countShedDelayed(ages, in.Second(), record)
 		}
 		if !ages.isDelayed(in.Second()) {
 			second := max(in.Second(), oldest)

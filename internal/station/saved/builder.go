@@ -1,6 +1,7 @@
 package saved
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sort"
@@ -29,6 +30,7 @@ type sorter struct {
 	rest              packed.Batch // the distinct readings of the unsorted batches
 	bySpeed           []uint64
 	attributesBySpeed []reading.Attributes
+	agesBySpeed       []uint16
 	starts            [1 << packed.SpeedBits]uint32 // by speed; all 0 between uses
 }
 
@@ -62,6 +64,27 @@ func (b *Builder) Release() {
 // Fill gives shares their columns, and returns the number of distinct readings. Of a reading's copies the first counts.
 // The shares are in order of cell, and include every cell that has a reading. The salt changes no result.
 func (b *Builder) Fill(shares []frame.Share, r Readings, g *grid.Grid, salt uint64) int {
+	b.columns.Ages = b.columns.Ages[:0]
+	return b.fill(r, g, salt, func(_ int, cell grid.Cell) *frame.Share {
+		return &shares[sort.Search(len(shares), func(i int) bool { return shares[i].Cell >= cell })]
+	})
+}
+
+// Delayed returns a share for each cell that has some delayed readings, in order.
+func (b *Builder) Delayed(r Readings, g *grid.Grid) []frame.Share {
+	b.columns.Ages = resize(b.columns.Ages, r.Len())
+	byBlock := make([][]frame.Share, len(r.blocks))
+	b.fill(r, g, 0, func(block int, cell grid.Cell) *frame.Share {
+		byBlock[block] = append(byBlock[block], frame.Share{Cell: cell, Slots: reading.AllSlots})
+		return &byBlock[block][len(byBlock[block])-1]
+	})
+	shares := slices.Concat(byBlock...)
+	slices.SortFunc(shares, func(a, b frame.Share) int { return cmp.Compare(a.Cell, b.Cell) })
+	return shares
+}
+
+// fill calls shareOf for each cell that has readings, and never at once for two cells of one block.
+func (b *Builder) fill(r Readings, g *grid.Grid, salt uint64, shareOf func(block int, cell grid.Cell) *frame.Share) int {
 	all, total := &b.columns, r.Len()
 	all.Speeds, all.X, all.Y = resize(all.Speeds, total), resize(all.X, total), resize(all.Y, total)
 	if slices.ContainsFunc(r.blocks, func(s *block) bool { return s.hasAttributes }) {
@@ -71,22 +94,18 @@ func (b *Builder) Fill(shares []frame.Share, r Readings, g *grid.Grid, salt uint
 	for i := 1; i < len(starts); i++ {
 		starts[i] = starts[i-1] + r.blocks[i-1].count
 	}
-	if r.Earlier != nil { // It need not be safe for concurrent use.
-		total = 0
-	}
 	var distinct atomic.Int64
 	EachBlock(total, len(r.blocks), func(i int) {
 		s, sorter := r.blocks[i], sorters.Get().(*sorter)
 		defer sorters.Put(sorter)
-		cells := sorter.sortBySpeed(sorter.distinctOf(s, r.Earlier, salt), s.hasAttributes)
+		cells := sorter.sortBySpeed(sorter.distinctOf(s, salt), s.hasAttributes, len(all.Ages) > 0)
 		distinct.Add(int64(len(sorter.bySpeed)))
 		start := uint32(starts[i])
 		prefixSums(cells[:], start)
 		sorter.sortByCell(all, &cells)
 		for place, end := range &cells {
 			if end > start {
-				cell := s.block.Cell(g, place)
-				giveColumns(&shares[sort.Search(len(shares), func(i int) bool { return shares[i].Cell >= cell })], all, start, end, s.hasAttributes)
+				giveColumns(shareOf(i, s.block.Cell(g, place)), all, start, end, s.hasAttributes)
 			}
 			start = end
 		}
@@ -99,24 +118,24 @@ func giveColumns(share, all *frame.Share, start, end uint32, hasAttributes bool)
 	if hasAttributes && slices.ContainsFunc(all.Attributes[start:end], func(a reading.Attributes) bool { return a != 0 }) {
 		share.Attributes = all.Attributes[start:end]
 	}
+	if len(all.Ages) > 0 {
+		share.Ages = all.Ages[start:end]
+	}
 }
 
 // distinctOf returns batches with the first copy of each of a block's readings, in the order of the log.
-func (b *sorter) distinctOf(s *block, earlier func(packed.Block, func(packed.Record)), salt uint64) []packed.Batch {
+func (b *sorter) distinctOf(s *block, salt uint64) []packed.Batch {
 	if len(s.batches) == 0 {
 		return s.sorted
 	}
 	b.distinct.fill(s, salt)
 	b.distinct.dropAll(s.sorted)
-	if earlier != nil {
-		earlier(s.block, b.distinct.drop)
-	}
 	b.rest = b.distinct.appendTo(packed.NewBatch(b.rest, 0, s.block))
 	return append(slices.Clip(s.sorted), b.rest)
 }
 
 // sortBySpeed orders the fields and attributes of some readings, with a stable counting sort. It returns how many each cell has.
-func (b *sorter) sortBySpeed(batches []packed.Batch, hasAttributes bool) (cells [packed.BlockCells]uint32) {
+func (b *sorter) sortBySpeed(batches []packed.Batch, hasAttributes, hasAges bool) (cells [packed.BlockCells]uint32) {
 	var fastest reading.Speed
 	n := 0
 	for _, batch := range batches {
@@ -127,8 +146,11 @@ func (b *sorter) sortBySpeed(batches []packed.Batch, hasAttributes bool) (cells 
 	if hasAttributes {
 		b.attributesBySpeed = append(b.attributesBySpeed, make([]reading.Attributes, n)...)
 	}
+	if b.agesBySpeed = b.agesBySpeed[:0]; hasAges {
+		b.agesBySpeed = resize(b.agesBySpeed, n)
+	}
 	for _, batch := range batches {
-		scatter(batch, &b.starts, b.bySpeed, b.attributesBySpeed)
+		scatter(batch, &b.starts, b.bySpeed, b.attributesBySpeed, b.agesBySpeed)
 	}
 	clear(b.starts[:fastest+1])
 	return cells
@@ -144,10 +166,13 @@ func count(batch packed.Batch, speeds *[1 << packed.SpeedBits]uint32, cells *[pa
 	return fastest
 }
 
-func scatter(batch packed.Batch, starts *[1 << packed.SpeedBits]uint32, fields []uint64, attributes []reading.Attributes) {
+func scatter(batch packed.Batch, starts *[1 << packed.SpeedBits]uint32, fields []uint64, attributes []reading.Attributes, ages []uint16) {
 	hasAttributes := batch.HasAttributes()
-	for r := range batch.All() {
+	for r, age := range batch.Aged() {
 		at := starts[r.Speed()]
+		if int(at) < len(ages) {
+			ages[at] = age
+		}
 		if starts[r.Speed()], fields[at] = at+1, r.Fields; hasAttributes {
 			attributes[at] = r.Attributes
 		}
@@ -164,6 +189,9 @@ func (b *sorter) sortByCell(to *frame.Share, cells *[packed.BlockCells]uint32) {
 		speeds[at] = reading.Speed(word % (1 << packed.SpeedBits))
 		if x[at], y[at] = uint16(word>>packed.XShift), uint16(word>>packed.YShift); i < len(b.attributesBySpeed) {
 			to.Attributes[at] = b.attributesBySpeed[i]
+		}
+		if i < len(b.agesBySpeed) {
+			to.Ages[at] = b.agesBySpeed[i]
 		}
 	}
 }

@@ -12,13 +12,12 @@ import (
 // Readings are batches of one second, repeats included. The zero value has none.
 type Readings struct {
 	blocks []*block
-	// Earlier, if set, passes on those of a block that an earlier frame has. A Builder leaves them out. It is not for use with AddSorted.
-	Earlier func(block packed.Block, drop func(packed.Record))
 }
 
 // A block is the readings of one packed.Block.
 type block struct {
 	block         packed.Block
+	second        reading.Second
 	count         int
 	hasAttributes bool
 	sorted        []packed.Batch // the first batches, which have no repeats
@@ -48,7 +47,7 @@ func (r *Readings) Add(b packed.Batch, statuses []reading.Status) int {
 }
 
 // AddSorted is Add for a batch that is in order of vehicle, and has no reading twice, and none of which HasSorted is true.
-// While a block has only such batches, it needs no hash table.
+// While a block has only such batches, it needs no hash table. Delayed batches need not be in order.
 func (r *Readings) AddSorted(b packed.Batch) {
 	if b.Len() == 0 {
 		return
@@ -63,7 +62,7 @@ func (r *Readings) AddSorted(b packed.Batch) {
 func (r *Readings) count(b packed.Batch, readings int) *block {
 	to := r.find(b.Block())
 	if to == nil {
-		to = &block{block: b.Block()}
+		to = &block{block: b.Block(), second: b.Second()}
 		r.blocks = append(r.blocks, to)
 	}
 	to.count += readings
@@ -79,6 +78,24 @@ func (r Readings) HasSorted(id packed.Block, record packed.Record) bool {
 
 func (b *block) hasSorted(r packed.Record) bool {
 	return slices.ContainsFunc(b.sorted, func(sorted packed.Batch) bool { return sorted.HasSorted(r) })
+}
+
+// All yields batches that have every reading. It must not be used with statuses.
+func (r Readings) All(yield func(packed.Batch) bool) {
+	for _, b := range r.blocks {
+		all := slices.Clone(b.sorted)
+		for _, other := range b.batches {
+			all = append(all, other.batch)
+		}
+		if b.index != nil {
+			all = append(all, b.index.appendTo(packed.NewBatch(nil, b.second, b.block)))
+		}
+		for _, each := range all {
+			if !yield(each) {
+				return
+			}
+		}
+	}
 }
 
 // Len returns the number of readings, repeats included.

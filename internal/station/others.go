@@ -1,0 +1,142 @@
+package station
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/router"
+)
+
+// Another group may have a delayed reading already: the borrower of its slot in its own second, or a former home of its cell.
+// The home asks each of those through its router. A former home in turn asks its own borrower. A group answers from sealed seconds,
+// of which it will get no more that could take the reading, so the answer never changes.
+
+// asking is what other groups have said about a batch.
+type asking struct {
+	elsewhere []reading.Status // by reading: undecided until all have answered, and ownership.NotTaken if none has it; nil if none was asked
+	askedFor  reading.Second   // the second of arrival when they were first asked
+}
+
+// An other is a group that may have a reading, and the last second in which it may have saved that as a delayed one, or 0.
+type other struct {
+	group   city.GroupID
+	through reading.Second
+	since   reading.Second // it was not the last home before this second
+}
+
+// questions are those for one batch.
+type questions struct {
+	*judge
+	batch   *delayedBatch
+	moved   bool // some shard has had another home
+	byOther map[other]*question
+	scratch []other
+}
+
+// A question is some of a batch's readings, and their positions in it.
+type question struct {
+	readings  []router.Asked
+	positions []int
+}
+
+func (j *judge) newQuestions(q *delayedBatch) questions {
+	return questions{judge: j, batch: q, moved: j.writer != nil && len(j.station.view.Homes) > 0}
+}
+
+// mayNeed reports false if no other group can have a reading of a second.
+func (qs *questions) mayNeed(own *ownSecond) bool { return qs.moved || len(own.lent) > 0 }
+
+// othersWith returns the groups that may have a reading. They are valid until the next call.
+func (qs *questions) othersWith(r packed.Record, own *ownSecond) []other {
+	v, others := qs.station.view, qs.scratch[:0]
+	cell := r.Cell(&v.City.Grid, qs.batch.Block())
+	i, _ := slices.BinarySearchFunc(own.lent, cell, func(t frame.Transfer, cell grid.Cell) int { return cmp.Compare(t.Cell, cell) })
+	for ; i < len(own.lent) && own.lent[i].Cell == cell; i++ {
+		if own.lent[i].Slots&reading.SlotOf(r.Vehicle) != 0 {
+			others = append(others, other{group: own.lent[i].To})
+		}
+	}
+	if qs.moved {
+		for _, m := range v.Homes[v.City.Shard(cell)].Moves {
+			// The group is the home in the second of arrival, so any other had given the shard up by then.
+			if end := min(cmp.Or(m.Released, ownership.Forever), qs.arrival.At); m.From != qs.id && own.at < end {
+				others = append(others, other{m.From, end - 1, m.Earliest})
+			}
+		}
+	}
+	qs.scratch = others
+	return others
+}
+
+// add has the others asked about a batch's i'th reading, unless they have been.
+func (qs *questions) add(i int, r packed.Record, own *ownSecond) {
+	if q := qs.batch; q.elsewhere != nil && q.elsewhere[i] != undecided {
+		return
+	}
+	for _, o := range qs.othersWith(r, own) {
+		if qs.byOther[o] == nil {
+			if qs.byOther == nil {
+				qs.byOther = map[other]*question{}
+			}
+			qs.byOther[o] = new(question)
+		}
+		to := qs.byOther[o]
+		to.readings, to.positions = append(to.readings, router.Asked{Second: own.at, Record: r}), append(to.positions, i)
+	}
+}
+
+func (qs *questions) send() {
+	if len(qs.byOther) == 0 {
+		return
+	}
+	g, q, awaited := qs.group, qs.batch, len(qs.byOther)
+	if q.busy++; q.elsewhere == nil {
+		q.elsewhere = slices.Repeat([]reading.Status{undecided}, q.Len())
+		if qs.arrival != nil {
+			q.askedFor = qs.arrival.At
+		}
+	}
+	answers := slices.Clone(q.elsewhere)
+	for _, o := range slices.SortedFunc(maps.Keys(qs.byOther), func(a, b other) int {
+		return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.through, b.through), cmp.Compare(a.since, b.since))
+	}) {
+		asked := qs.byOther[o]
+		g.station.router.Ask(qs.now, o.group, o.through, q.Block(), asked.readings, func(statuses []reading.Status) {
+			for k, i := range asked.positions {
+				if weight(statuses[k]) > weight(answers[i]) {
+					answers[i] = statuses[k]
+				}
+			}
+			if awaited--; awaited == 0 {
+				q.elsewhere = answers
+				g.noteAnswered(q)
+			}
+		})
+	}
+}
+
+// weight orders the answers of several groups about one reading, of which the weightiest holds.
+func weight(s reading.Status) int {
+	return slices.Index([]reading.Status{ownership.NotTaken, reading.Expired, reading.Late, reading.Invalid, reading.Unknown, reading.Saved}, s.Plain())
+}
+
+// answer returns what the others have said about a batch's i'th reading, which is ownership.NotTaken if there are none.
+func (qs *questions) answer(i int, r packed.Record, own *ownSecond) reading.Status {
+	q, others := qs.batch, qs.othersWith(r, own)
+	switch {
+	case len(others) == 0:
+		return ownership.NotTaken
+	case q.elsewhere == nil:
+		return undecided
+	case slices.ContainsFunc(others, func(o other) bool { return o.since > q.askedFor }): // The shard has been away since.
+		return reading.Unknown
+	}
+	return q.elsewhere[i]
+}

@@ -1,0 +1,202 @@
+// Package repeats is a writer's exact index of the readings that its group has saved, by their own seconds.
+//
+// It tells a repeat from a new reading, and knows the age at which the first copy was saved. Each second has a hash table of whole
+// identities (table.go). When those take too much memory, the old and large ones are written to files (spill.go), which are searched
+// in the background (search.go).
+//
+// An index holds only copies of what the group's arrivals have. Nothing is synced, and its files are removed when the station starts.
+package repeats
+
+import (
+	"maps"
+	"math"
+	"math/bits"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// An Age is a reading's second of arrival less its own second.
+type Age uint16
+
+// Absent stands for the age of a reading that the index lacks. It is above every other.
+const Absent Age = math.MaxUint16
+
+// A Key is the identity of a reading. Its hash and its place together lose nothing of the vehicle, the millisecond and the position.
+type Key struct {
+	Second      reading.Second
+	hash, place uint64
+}
+
+// An Index is part of a station's node.Logic.
+type Index struct {
+	folder *Folder
+	grid   *grid.Grid
+
+	seconds map[reading.Second]*second
+	cached  [256]*second   // by the low byte of the second
+	oldest  reading.Second // earlier seconds have been forgotten
+	bytes   int            // of the tables
+	keys    []Key
+	warmth  byte // keeps the loads of Warm from being left out as useless
+
+	spilling
+}
+
+// A second is the readings of one. Any of its parts may have a reading, and the lowest age holds.
+type second struct {
+	at reading.Second
+	table
+	frozen  table // is being written
+	runs    []run
+	version Version // of the index when the runs last changed
+}
+
+func (x *Index) find(at reading.Second) *second {
+	cached := &x.cached[uint8(at)]
+	if *cached == nil || (*cached).at != at {
+		*cached = x.seconds[at]
+	}
+	return *cached
+}
+
+// Keys returns those of a checked batch. They are valid until the next call.
+func (x *Index) Keys(b packed.Batch) []Key {
+	const odd, fieldBits = 0x9e3779b97f4a7c15, packed.PlaceShift - packed.SpeedBits
+	const _ uint64 = (grid.MaxCells - 1) << fieldBits
+	keys, arrival, block, salt := x.keys[:0], b.Second(), b.Block(), x.folder.salt
+	for r, age := range b.Aged() {
+		place := uint64(r.Cell(x.grid, block))<<fieldBits | r.Fields>>packed.SpeedBits%(1<<fieldBits)
+		high, low := bits.Mul64(place^salt, odd)
+		hash := (r.Vehicle ^ high ^ low) * odd // Each step with the vehicle can be undone.
+		keys = append(keys, Key{arrival - reading.Second(age), (hash ^ hash>>32) * odd, place})
+	}
+	x.keys = keys
+	return keys
+}
+
+// WarmedAtOnce is how many keys to give Warm.
+const WarmedAtOnce = 256
+
+// Warm loads the rows of some keys into the processor's cache. Each is a miss, and in a loop of their own many are under way at once.
+func (x *Index) Warm(keys []Key) {
+	for _, k := range keys {
+		if s := x.find(k.Second); s != nil && s.homes > 0 {
+			at := spread(k.hash, s.homes)
+			x.warmth += s.rows[at][0] + s.rows[min(at+3, s.homes)][rowSize-1]
+		}
+	}
+}
+
+// Get returns the age of a reading that is in memory.
+func (x *Index) Get(k Key) Age {
+	s := x.find(k.Second)
+	if s == nil {
+		return Absent
+	}
+	return min(s.get(k), s.frozen.get(k))
+}
+
+// Put notes that a reading was saved at an age. Of several copies the earliest stands.
+func (x *Index) Put(k Key, age Age) {
+	if s := x.make(k.Second); s != nil {
+		x.bytes -= s.bytes()
+		s.put(k, age)
+		x.bytes += s.bytes()
+	}
+}
+
+// make returns nil for a second that has been forgotten.
+func (x *Index) make(at reading.Second) *second {
+	s := x.find(at)
+	if s == nil && at >= x.oldest {
+		s = &second{at: at}
+		x.seconds[at] = s
+	}
+	return s
+}
+
+// Reserve makes room for so many more readings of a second.
+func (x *Index) Reserve(at reading.Second, readings int) {
+	if s := x.make(at); s != nil {
+		x.bytes -= s.bytes()
+		s.reserve(readings)
+		x.bytes += s.bytes()
+	}
+}
+
+// Add puts the readings of a logged batch.
+func (x *Index) Add(b packed.Batch) {
+	keys := x.Keys(b)
+	for i, k := range keys {
+		if i%WarmedAtOnce == 0 {
+			x.Warm(keys[i:min(i+WarmedAtOnce, len(keys))])
+		}
+		x.Put(k, Age(b.Second()-k.Second))
+	}
+}
+
+// Len returns about how many readings a second has.
+func (x *Index) Len(at reading.Second) (n int) {
+	if s := x.find(at); s != nil {
+		n = s.count + s.frozen.count
+		for _, r := range s.runs {
+			n += r.len()
+		}
+	}
+	return n
+}
+
+// DropPunctual frees the memory of a second's punctual readings, and reports whether it has. It leaves those of a second that is on disk.
+func (x *Index) DropPunctual(at reading.Second) bool {
+	s := x.find(at)
+	if s == nil || len(s.runs) > 0 || s.frozen.count > 0 {
+		return s == nil
+	}
+	delayed := 0
+	for i := range s.rows {
+		if r := &s.rows[i]; !r.isFree() && r.age() > 0 {
+			delayed++
+		}
+	}
+	x.bytes -= s.bytes()
+	s.rebuild(delayed*5/4+1, 1)
+	x.bytes += s.bytes()
+	return true
+}
+
+// Bytes returns the memory that the tables take.
+func (x *Index) Bytes() int { return x.bytes }
+
+// BytesOf returns the memory that the tables of some seconds take.
+func (x *Index) BytesOf(from, through reading.Second) (bytes int) {
+	for at := from; at <= through; at++ {
+		if s := x.find(at); s != nil {
+			bytes += s.bytes()
+		}
+	}
+	return bytes
+}
+
+// Oldest returns the first second that has not been forgotten.
+func (x *Index) Oldest() reading.Second { return x.oldest }
+
+// Forget drops the seconds before one, and takes no more readings of them.
+func (x *Index) Forget(before reading.Second) {
+	if before <= x.oldest {
+		return
+	}
+	maps.DeleteFunc(x.seconds, func(at reading.Second, s *second) bool {
+		if at < before {
+			x.bytes -= s.bytes() + s.frozen.bytes()
+		}
+		return at < before
+	})
+	x.oldest = before
+	clear(x.cached[:])
+	x.removeFiles(before - searchedWithin)
+}
+
+// Close ends the use of the index, and removes its files.
+func (x *Index) Close() { x.Forget(math.MaxInt64) }
