@@ -40,9 +40,9 @@ const (
 	Normal    = "normal"     // not surely beyond the threshold
 	Pending   = "pending"    // surely beyond it, but not yet for the hold time, or by no more than one stop
 	Firing    = "firing"     // it was, and has not surely come back
-	NoTraffic = "no_traffic" // the newest window was empty or withheld, final and in no doubt
+	NoTraffic = "no_traffic" // the newest window was empty or withheld, and in no doubt; it is final, or no late reading has come for late_s
 	NoData    = "no_data"    // the newest window was incomplete, a gap or too little observed, or the query is gone, or readings have stopped during a jam
-	NoVerdict = "no_verdict" // the answer is in doubt, or the query has no limit to go by, or no readings yet in a window that may grow; or it matches a selector, but is mixed or lacks what the rule is on
+	NoVerdict = "no_verdict" // the answer is in doubt, or the query has no limit to go by, or no readings yet while late ones may come; or it matches a selector, but is mixed or lacks what the rule is on
 )
 
 // Hidden stands for a webhook, or for its error, where the caller may not see it.

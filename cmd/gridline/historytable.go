@@ -137,7 +137,7 @@ func (t *historyTable) addStep(s *step) {
 	}
 	if !s.Final {
 		t.set("cutoff", time.UnixMilli(s.CutoffMS))
-		t.note("A row with a cutoff counts the readings that were due by then. Later ones can still add to it.")
+		t.note("A row with a cutoff counts the readings that had arrived by then. Later ones can still add to it.")
 	}
 }
 

@@ -165,8 +165,10 @@ func TestLateReadingsCountOnceThroughEveryWayInAndOut(t *testing.T) {
 		t.Errorf("the alert is %+v, %v", jam, err)
 	}
 	after := " -n 1 --after " + time.UnixMilli(end-1000).Format(time.RFC3339)
-	if quick, patient := g.run("watch quick"+after), g.run("watch patient"+after); !strings.Contains(quick, timeOfDay(end+1500)+": more may come") || strings.Contains(patient, "more may come") {
-		t.Errorf("watch prints %q and %q", quick, patient)
+	before := " -n 1 --after " + time.UnixMilli(g.Queries["patient"].FirstEndMS).Format(time.RFC3339)
+	const mayGrow = "late ones may come"
+	if empty, final, full := g.run("watch quick"+before), g.run("watch patient"+before), g.run("watch quick"+after); !strings.Contains(empty, mayGrow) || strings.Contains(final+full, mayGrow) {
+		t.Errorf("watch prints %q, %q and %q", empty, final, full)
 	}
 	g.run("export patient -o " + export + after)
 	rows, err := csv.NewReader(strings.NewReader(readText(t, export))).ReadAll()
@@ -211,7 +213,7 @@ func TestThePageLetsAQueryWaitAndSaysWhatCanStillGrow(t *testing.T) {
 	v.click("#query-form [name=cancel]")
 	_, err := v.cluster.Gateways.AddGraces(t.Context(), 4000)
 	check(t, err)
-	v.sees("#readout", `No readings so far.*Late readings can still add to what was due by \d\d:`)
+	v.sees("#readout", `No readings so far.*Late readings can still add to what had arrived by \d\d:`)
 	if rows := v.download("#download"); rows[len(rows)-1][slices.Index(rows[0], "final")] != "false" {
 		t.Errorf("the file has %q", rows)
 	}

@@ -89,7 +89,7 @@ func TestThePagesFormsSaveWhatWasMeant(t *testing.T) {
 func TestThePageSaysWhatItsFiguresAreAndWhenTheyStop(t *testing.T) {
 	t.Parallel()
 	file := harness.City(3)
-	file.LaterGracesMS = append(file.LaterGracesMS, 3500)
+	file.LateS = 2
 	v := startPlaceTest(t, file, "UTC")
 	q := must(v.cluster.Gateways.Query(t.Context(), "place")).Query
 	q.GraceMS, q.Weight = 3500, api.ByDistance
@@ -101,9 +101,9 @@ func TestThePageSaysWhatItsFiguresAreAndWhenTheyStop(t *testing.T) {
 			report("standing-"+n, 0, home.Lon, home.Lat, 0)
 		}
 	})
-	v.part("lists mark what can grow and what has waited", func(v placeTest) {
-		v.sees("#query-list", `place.*so far.*waiting.*3 s ago`)
-		v.sees("#worst-list", `^(?=.*so far)(?=.*3 s ago)`)
+	v.part("lists mark what has waited, and nothing else", func(v placeTest) {
+		v.sees("#query-list", `^(?!.*so far).*place.*waiting.*3 s ago`)
+		v.sees("#worst-list", `^(?!.*so far)(?=.*3 s ago)`)
 	})
 	v.part("a place shows the speed that it is ranked by", func(v placeTest) {
 		v.choose("waiting")

@@ -191,8 +191,8 @@ func observedNote(a *api.Answer) (note string) {
 	if a.InDoubt() {
 		note += ", so in doubt"
 	}
-	if a.CutoffMS != 0 && !a.Final {
-		note += ", as due by " + timeOfDay(a.CutoffMS) + ": more may come"
+	if a.CutoffMS != 0 && !a.Final && a.Count == 0 { // Few live windows are final, so that is worth saying only where it changes the meaning.
+		note += "; late ones may come"
 	}
 	return note
 }

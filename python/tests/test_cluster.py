@@ -167,14 +167,15 @@ def test_what_a_sender_calls_saved_is_counted_once_when_its_station_fails(city, 
     assert count_all(city) == statuses.count("saved")
 
 
-def test_a_sender_learns_of_an_added_grace_and_a_query_waits_for_it(city):
+def test_a_sender_learns_of_a_raise_of_late_s_and_a_query_waits_for_it(city):
     with city.sender() as sender:
-        wait_until(lambda: "from_ms" in city.request("POST", "/v1/graces", {"graces_ms": [20_000]})["graces"][1])
-        grace = city.request("GET", "/v1/graces")["graces"][1]
+        wait_until(lambda: "from_ms" in city.request("POST", "/v1/late", {"late_s": 12}))
+        grace = city.request("GET", "/v1/late")
         city.add_query("patient", BOX, window_s=60, refresh_s=1, patience_s=120, grace_ms=20_000)
         wait_until(lambda: time.time() > grace["from_ms"] / 1000 + 10)
         outcome = sender.send(vehicles(1, time_ms=grace.get("partly_from_ms", grace["from_ms"]) - 1) + vehicles(1, time_ms=grace["from_ms"]))
     assert (outcome.statuses, outcome.delayed) == (["late", "saved"], {1: 20_000})
+    assert grace["from_ms"] + 10_000 <= outcome.counted_from_ms[1] <= 1000 * time.time() + 2000
     with city.watch("patient") as answers:
         first = next(a for a in answers if a.count)
     assert (first.count, first.final, first.cutoff.timestamp()) == (1, True, grace["from_ms"] / 1000 + 21)

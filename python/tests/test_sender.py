@@ -16,7 +16,7 @@ import gridline
 
 @pytest.fixture
 def station():
-    """Starts a station that gives each reading the status, or the later grace, that a function returns. Its `got` lists the batches."""
+    """Starts a station that gives each reading the status, or the grace_ms, that a function returns. Its `got` lists the batches."""
     servers = []
 
     def start(status_of, code=200, graces=None, most=None):
@@ -30,7 +30,7 @@ def station():
                 if graces:
                     self.send_header("Gridline-Graces-Ms", graces)
                 self.end_headers()
-                delayed = [{"index": o["index"], "grace_ms": o["status"]} for o in others if isinstance(o["status"], int)]
+                delayed = [{"index": o["index"], "grace_ms": o["status"], "counted_from_ms": o["status"] + 7} for o in others if isinstance(o["status"], int)]
                 others = [o for o in others if isinstance(o["status"], str)]
                 self.wfile.write(json.dumps({"saved": len(readings) - len(others), "others": others} | ({"delayed": delayed} if delayed else {})).encode())
 
@@ -78,7 +78,7 @@ def test_a_shed_reading_gets_one_more_chance_only_while_it_is_live(station):
 @pytest.mark.parametrize("age_s", [0, 200])
 def test_requests_that_are_too_large_for_the_token_are_made_smaller(station, age_s):
     only = station(lambda r: int(r["vehicle"]) + 1, most=50)
-    with sender(only, later_graces_s=[600]) as s:
+    with sender(only, late_s=500) as s:
         outcomes = [s.submit([reading(n, age_s) for n in range(first, first + 10)]) for first in range(0, 400, 10)]
     assert [grace for outcome in outcomes for _, grace in sorted(outcome.result().delayed.items())] == list(range(1, 401))
 
@@ -94,7 +94,7 @@ def test_a_backlog_whose_requests_time_out_is_sent_in_smaller_ones(station, monk
         return await post(self, body, settings)
 
     monkeypatch.setattr(gridline.sender._Station, "post", over_a_narrow_link)
-    with sender(only, later_graces_s=[600], give_up_s=60) as s:
+    with sender(only, late_s=500, give_up_s=60) as s:
         assert s.send([reading(n, age_s=200) for n in range(2000)]).counts == {"saved": 2000}
 
 
@@ -104,7 +104,7 @@ def test_a_backlog_whose_replies_are_only_slow_stays_in_large_requests(station):
         return "saved"
 
     only = station(slowly)
-    with sender(only, later_graces_s=[600], silence_s=0.01, give_up_s=60) as s:
+    with sender(only, late_s=500, silence_s=0.01, give_up_s=60) as s:
         assert s.send([reading(n, age_s=200) for n in range(6 * 4096)]).counts == {"saved": 6 * 4096}
     assert {len(batch) for batch in only.got if batch} == {4096}
 
@@ -160,7 +160,7 @@ def test_delayed_readings_pass_over_silent_stations_until_those_answer_again(sta
     first, second, well = (station(lambda r: "saved") for _ in range(3))
     first.awake.clear()
     second.awake.clear()
-    with sender(first, second, well, silence_s=0.1, later_graces_s=[600], give_up_s=30) as s:
+    with sender(first, second, well, silence_s=0.1, late_s=500, give_up_s=30) as s:
         try:
             assert s.send([reading(age_s=200)]).statuses == ["saved"]
             s._silence_s = 600  # On busy cores the third would pass for silent too. Now nothing that goes to another is saved.
@@ -200,18 +200,25 @@ def test_more_of_a_backlog_is_under_way_while_it_is_saved_promptly(station, monk
     monkeypatch.setattr(gridline.sender, "_ACK_TIMEOUT_S", 600)  # or resends would make up the eight
     last_eight = threading.Barrier(8, timeout=20)
     only = station(lambda r: "saved" if int(r["vehicle"]) < 20 or last_eight.wait() >= 0 else None)
-    with sender(only, later_graces_s=[600], give_up_s=30) as s:
+    with sender(only, late_s=500, give_up_s=30) as s:
         assert s.send([reading(n, age_s=200) for n in range(28)]).counts == {"saved": 28}
 
 
-def test_readings_whose_grace_ends_while_they_wait_go_behind_those_that_can_be_saved(station, monkeypatch):
+def test_readings_that_become_too_late_while_they_wait_go_behind_those_that_can_be_saved(station, monkeypatch):
     for name in "_BATCH", "_OLD_BATCHES", "_MOST_OLD_BATCHES":
         monkeypatch.setattr(gridline.sender, name, 1)
     only = station(lambda r: "saved")
     monkeypatch.setattr(gridline.sender, "time", SimpleNamespace(monotonic=time.monotonic, time=lambda: time.time() + 300 * bool(only.got)))
-    with sender(only, later_graces_s=[1000]) as s:
+    with sender(only, late_s=900) as s:
         s.send([reading("first", age_s=800), reading("lost", age_s=800), reading("in time", age_s=200)])
     assert [batch[0]["vehicle"] for batch in only.got] == ["first", "in time", "lost"]
+
+
+def test_a_sender_says_once_how_its_late_readings_could_be_saved(station, caplog):
+    with sender(station(lambda r: "late", graces="500, 120500")) as s:
+        for age_s in 30, 300, 310, 100_000:
+            s.send([reading(age_s=age_s)])
+    assert [record.getMessage().split(": ")[-1] for record in caplog.records] == ["gridline late raise 10m"]
 
 
 def test_early_settles_a_reading_with_a_wrong_date_that_was_unknown(station):
@@ -284,9 +291,9 @@ def test_a_gateway_that_does_not_know_the_token_is_passed_over(station):
     assert gateways.open("POST", "/", {"readings": []})[0] == current.url
 
 
-def test_a_shed_reading_is_resent_while_a_later_grace_can_save_it(station):
+def test_a_shed_reading_is_resent_while_it_can_be_saved(station):
     only = station(lambda r: 3600_500 if len(only.got) > 2 else "shed", graces="500, 3600500")
-    with sender(only, horizon_s=0.2, later_graces_s=[110]) as s:
+    with sender(only, horizon_s=0.2, late_s=10) as s:
         outcome = s.send([reading("bus", age_s=200), reading("lost", age_s=4000)])
     assert (outcome.statuses, outcome.delayed) == (["saved", "shed"], {0: 3600_500})
 
@@ -294,11 +301,12 @@ def test_a_shed_reading_is_resent_while_a_later_grace_can_save_it(station):
 def test_the_small_batches_of_a_backlog_share_requests_and_keep_their_own_statuses(station):
     released = threading.Event()
     only = station(lambda r: "saved" if r["vehicle"] == "live" else released.wait(60) and int(r["vehicle"]))
-    with sender(only, later_graces_s=[600]) as s:
+    with sender(only, late_s=500) as s:
         outcomes = [s.submit([reading(n, age_s=200), reading(-n, age_s=200)]) for n in range(1, 100)]
         s.send([reading("live")])
         released.set()
     assert [o.result().delayed for o in outcomes] == [{0: n, 1: -n} for n in range(1, 100)]
+    assert [o.result().counted_from_ms for o in outcomes] == [{0: n + 7, 1: 7 - n} for n in range(1, 100)]
     assert len(only.got) <= 6
 
 
@@ -323,14 +331,14 @@ def test_a_sender_that_starts_in_an_outage_keeps_its_readings_beyond_the_horizon
     assert outcome.result().statuses == ["saved"]
 
 
-def test_a_sender_gives_up_after_the_horizon_once_it_knows_the_graces(station):
+def test_a_sender_gives_up_after_the_horizon_once_it_knows_late_s(station):
     with gridline.Sender([station(lambda r: "unknown", graces="500").url], horizon_s=0) as s:
         assert s.submit([reading()]).result(60).statuses == ["unknown"]
 
 
 def test_a_sender_gives_nothing_up_within_a_long_first_grace(station):
     replies = iter(["unknown"] * 3)
-    with gridline.Sender([station(lambda r: next(replies, "saved"), graces="300000").url], later_graces_s=[], grace_s=300, horizon_s=0) as s:
+    with gridline.Sender([station(lambda r: next(replies, "saved"), graces="300000").url], late_s=0, grace_s=300, horizon_s=0) as s:
         assert s.send([reading()]).statuses == ["saved"]
 
 

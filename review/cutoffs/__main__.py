@@ -44,8 +44,8 @@ def audit(mishaps: Mishaps, readers: Readers, whole_history: bool) -> None:
     def archived() -> int:
         return now_ms() - 2 * BIN_MS if record.lossy else mishaps.call("GET", "/v1/city").get("archived_ms", 0)
 
-    last_due = end + BIN_MS + max(grace["grace_ms"] for grace in record.graces)
-    mishaps.demand("V3", (last_due - end) // 1000 + 60, lambda: archived() < last_due and f"archived until {archived()}, not {last_due}")
+    last_arrival = end + BIN_MS + max(grace["grace_ms"] for grace in record.graces)
+    mishaps.demand("V3", (last_arrival - end) // 1000 + 60, lambda: archived() < last_arrival and f"archived until {archived()}, not {last_arrival}")
     began = time.monotonic()
     for name in readers.with_history():  # All share the 30 s, so one that is first asked after that must be final at once.
         mishaps.demand("H2", began + 30 - time.monotonic(), lambda name=name: [step for step in unfinished(history(name)) if whole_history])
@@ -62,14 +62,14 @@ def run(options: argparse.Namespace) -> Record:
     random, record = Random(options.seed), Record(options.first_grace)
     graces, to_add = random.choice([([2500, 7500, 20_500], [30_500, 4500]), ([1500, 30_500], [12_500]), ([5500], [2500, 25_500]), ([], [3500, 20_500])])
     graces, to_add = ([grace - 500 + record.first_ms for grace in some] for some in (graces, to_add))
-    graces = options.graces or graces
+    graces = [record.first_ms + 1000 * options.late_s] if options.late_s else graces
     sites = [(WEST + 100_000 + i % 3 * 200_000, SOUTH + 70_000 + i // 3 * 130_000) for i in range(random.choice([4, 6, 7]))]
     retention, form = random.choice([60, 3600]), random.choice(["auto", "auto", "compact", "panes"])
     city = {"bbox": [value / 1e7 for value in CITY], "stations": [{"id": i, "lon": x / 1e7, "lat": y / 1e7} for i, (x, y) in enumerate(sites)],
-            "grace_ms": record.first_ms, "later_graces_ms": graces,
+            "grace_ms": record.first_ms, "late_s": (max(graces, default=record.first_ms) - record.first_ms) // 1000,
             "history_bin_s": BIN_MS // 1000, "resend_horizon_s": HORIZON_MS // 1000, "retention_s": retention, "archive_days": 2}
     flags = {"station": ["--uplink-mbit", str(options.uplink_mbit)], "coordinator": ["--replace-after", "15s", "--form", form]}
-    print(f"seed {options.seed}: {len(sites)} stations, graces {graces} and then {to_add}, retention {retention} s, form {form}", flush=True)
+    print(f"seed {options.seed}: {len(sites)} stations, waits of {graces} ms and then {to_add}, retention {retention} s, form {form}", flush=True)
     machines = Machines(options.programs.resolve(), options.folder.resolve(), options.seed, city, random.choice([2, 2, 4]), flags)
     while machines.unhealthy():
         time.sleep(0.3)
@@ -77,6 +77,7 @@ def run(options: argparse.Namespace) -> Record:
     senders = Senders(machines.api, record, options.seed, options.rate, sorted([record.first_ms, *graces, *to_add]), sites[0])
     readers = Readers(machines.api, record, options.seed, sites[0], retention)
     mishaps = Mishaps(machines, senders, readers, options.seed, to_add)
+    mishaps.note_graces()
     for grace in [record.first_ms, *graces]:
         readers.register(grace, box=CITY, window_s=1, refresh_s=1)
         for _ in range(5):
@@ -84,7 +85,7 @@ def run(options: argparse.Namespace) -> Record:
     spawn(readers.keep_changing, Random(f"streets {options.seed}"))
     time.sleep(12)
     plan = [name + random.choice(["", "", "+surge"]) for name in random.sample(sorted(FAULTS.keys() - {"lost_disks", "long_stop", *ALWAYS}), options.faults)]
-    plan.insert(random.randrange(3) if graces else 0, "grace_added")
+    plan.insert(random.randrange(3) if graces else 0, "late_raised")
     for name in options.only.split(",") if options.only else plan + ALWAYS:
         since = now_ms()
         print(since, name, flush=True)
@@ -99,7 +100,8 @@ def run(options: argparse.Namespace) -> Record:
         if not recovered:
             break
     time.sleep(12)
-    senders.rate, record.ended, record.graces = 0, now_ms(), mishaps.call("GET", "/v1/graces")["graces"]
+    senders.rate, record.ended = 0, now_ms()
+    mishaps.note_graces()
     audit(mishaps, readers, whole_history=retention > 60)
     machines.kill(*machines.named())
     time.sleep(1)
@@ -118,7 +120,7 @@ def main() -> int:
     parser.add_argument("--faults", type=int, default=6)
     parser.add_argument("--only", help="these faults, each perhaps with +no_store and +surge: " + ", ".join(FAULTS))
     parser.add_argument("--first-grace", type=int, default=500, help="in milliseconds")
-    parser.add_argument("--graces", type=int, nargs="+", help="the later graces with which the city begins, in milliseconds")
+    parser.add_argument("--late-s", type=int, help="with which the city begins")
     parser.add_argument("--rate", type=int, default=1000, help="new readings a second")
     parser.add_argument("--uplink-mbit", type=float, default=2, help="narrow, so that a surge causes loans")
     options = parser.parse_args()

@@ -27,7 +27,7 @@ class Record:
     batches: list = field(default_factory=list)  # station, when sent, when acknowledged, readings, verdicts
     answers: list = field(default_factory=list)  # source, when received, query, answer
     faults: list = field(default_factory=list)  # name, from, until all were healthy
-    graces: list = field(default_factory=list)  # as /v1/graces lists them in the end
+    graces: list = field(default_factory=list)  # the first grace, and that plus each late_s, as /v1/graces last stated them
     demands: list = field(default_factory=list)  # promise, whether it was kept, when, what
 
 
@@ -79,7 +79,7 @@ class Senders:
     def send(self, readings: list[tuple]) -> None:
         random, sent = self.random, now_ms()
         station, way = random.choice(self.api.stations), self.api.post_readings if random.random() < 0.15 else self.api.stream_readings
-        verdicts = way(station, readings, 8, graces=True)
+        verdicts = way(station, readings, 8, ages=True)
         self.record.batches.append((station, sent, now_ms(), readings, verdicts))
         reach = self.graces[-1] + HORIZON_MS
         unsettled = [r for r, verdict in zip(readings, verdicts) if verdict in ("unknown", "shed") and r[1] > sent - reach]

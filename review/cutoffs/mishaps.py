@@ -1,4 +1,4 @@
-"""Faults that are aimed at what later graces and the archive keep. All of them heal."""
+"""Faults that are aimed at what late_s and the archive keep. All of them heal."""
 
 import time
 from collections.abc import Callable, Iterator
@@ -183,7 +183,7 @@ class Mishaps:
 
     @fault
     def long_stop(self) -> None:
-        """It outlasts the graces, the resend horizon and the shorter retention."""
+        """It outlasts late_s, the resend horizon and the shorter retention."""
         with self.random.choice([self.machines.down, self.machines.paused])(*self.machines.named(self.random.choice(["station", ""]))):
             self.linger(130, 170)
 
@@ -229,17 +229,24 @@ class Mishaps:
         self.call("DELETE", f"/v1/nodes/{node.name}/drain")
 
     @fault
-    def grace_added(self) -> None:
+    def late_raised(self) -> None:
         if not self.to_add:
             return
         grace, group = self.to_add.pop(), self.group()
         with self.away(*self.random.choice([group[:1], group[:2], group, self.machines.named("merger")[:1] + self.machines.named("gateway")[:1]])):
             self.linger(0, 2)
-            self.machines.note("graces", self.call("POST", "/v1/graces", {"graces_ms": [grace]}))
+            self.machines.note("late", self.call("POST", "/v1/late", {"late_s": (grace - self.readers.record.first_ms) // 1000}))
             self.readers.register(grace)
             with self.away(*self.machines.named("coordinator")[:self.random.choice([1, 3])]):
                 self.linger(2, 18)
         self.readers.register(grace)
+        self.demand("F1", 90, self.note_graces)
+
+    def note_graces(self) -> str:
+        """Records from when the present late_s holds, before another raise hides that."""
+        graces, record = self.call("GET", "/v1/graces")["graces"], self.readers.record
+        record.graces = list({grace["grace_ms"]: grace for grace in record.graces + graces}.values())
+        return "" if "from_ms" in graces[-1] else f"not taken up: {graces}"
 
     @fault
     def no_mergers(self) -> None:

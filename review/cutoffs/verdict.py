@@ -1,7 +1,7 @@
 """Holds a record against the promises about cut-offs and the archive.
 
-An acknowledgement gives only an upper bound on a reading's grace. So the archive's files are first held against the acknowledgements,
-and then say when each reading was due. That leaves no doubt, and every answer must be exact.
+An acknowledgement states from which cut-off its reading counts, and the archive's files must agree. They also settle the readings
+that were never acknowledged. That leaves no doubt, and every answer must be exact.
 """
 
 import re
@@ -15,6 +15,7 @@ from wire import CLASSES, attributes, closed_windows
 
 NEVER = 1 << 62
 SETTLING_MS = 8000
+COUNTED_WITHIN_MS = 2000
 
 
 def archived_rows(store: Path) -> dict[tuple, list[tuple]]:
@@ -64,7 +65,7 @@ class Verdict:
         return not any(since < end and start < until + SETTLING_MS and word in name for name, since, until in self.record.faults)
 
     def check_readings(self, archive: dict[tuple, list[tuple]]) -> list[tuple]:
-        """Returns the readings that may count, each with the soonest and the latest time at which it can have been due."""
+        """Returns the readings that may count, each with the soonest and the latest time from which it can count."""
         tries, counted = defaultdict(list), []
         for station, sent, acked, readings, verdicts in self.record.batches:
             for reading, verdict in zip(readings, verdicts):
@@ -78,15 +79,15 @@ class Verdict:
             heading, kind = attributes(reading)
             fields, rows = (speed, -1 if heading is None else heading, CLASSES.index(kind)), archive.pop((second, x, y), [])
             doubtful = not saved and "late" not in said and "unknown" in said
-            self.figures[f"saved in {saved}" if saved else "in doubt" if doubtful else "refused"] += 1
-            self.figures["saved in two graces"] += sum(isinstance(verdict, int) for verdict in said) > 1
+            self.figures["saved late" if saved > self.record.first_ms else "saved" if saved else "in doubt" if doubtful else "refused"] += 1
+            self.figures["saved again"] += sum(isinstance(one[0], int) for one in told) > 1
             self.test("V1", len(rows) == bool(saved) or doubtful and len(rows) == 1 or self.record.lossy and not rows, at, reading, "archived as", rows, told)
             if rows:
                 grace = self.record.first_ms + rows[0][3] * 1000
-                self.test("V2", rows[0][:3] == fields and grace in graces and grace <= (saved or NEVER), at, reading, fields, "archived as", rows, told)
+                self.test("V2", rows[0][:3] == fields and grace <= graces[-1] and grace == (saved or grace), at, reading, fields, "archived as", rows, told)
                 counted.append((second, x, y, *fields, end + grace, end + grace))
             elif saved or doubtful and self.record.lossy:
-                counted.append((second, x, y, *fields, end + self.record.first_ms, end + (saved or NEVER)))
+                counted.append((second, x, y, *fields, end + (saved or self.record.first_ms), end + (saved or NEVER)))
         for place, rows in archive.items():
             self.test("V1", False, place[0] * 1000, "never sent", place, rows)
         return counted
@@ -100,8 +101,10 @@ class Verdict:
             elif verdict == "expired":
                 self.test("R3", acked >= reading[1] + last + HORIZON_MS or not self.calm(sent - 12_000, acked, "clocks"), acked, "expired too soon", reading, told)
             elif isinstance(verdict, int):
-                ended = max((grace for grace in graces if grace < verdict), default=-NEVER)
-                self.test("G2", verdict in graces and (acked >= end + ended - 60 or not self.calm(sent, acked)), acked, "the wrong grace", reading, graces, told)
+                self.test("G1", verdict == saved, acked, "two ages", reading, told)
+                self.test("G2", verdict <= graces[-1] and (verdict - self.record.first_ms) % 1000 == 0, acked, "no cut-off of its second", reading, graces, told)
+                prompt = verdict == self.record.first_ms or end + verdict <= acked + COUNTED_WITHIN_MS
+                self.test("G8", prompt or not self.calm(sent - 12_000, acked, "clocks"), acked, "hidden for", end + verdict - acked, reading, told)
             else:
                 self.test("G2", verdict in ("unknown", "shed") or not self.calm(sent, acked, "clocks"), acked, reading, told)
 

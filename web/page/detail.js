@@ -104,7 +104,7 @@ function showFigures(query, pointedAt, newest) {
     query.weight === "distance" && verdict?.traffic === "moving" && !verdict.jam && h("p.hint", `${describePace(query, verdict)}.`),
     isThin(judged) && !kind && h("p.hint", THIN),
     (verdict?.jam || isStandstill(judged)) && fitsOneVehicle(answer) && h("p.hint", ONE_VEHICLE),
-    answer.final === false && h("p.hint", `Late readings can still add to what was due by ${timeOfDay(answer.cutoff_ms)}.`));
+    answer.final === false && h("p.hint", `Late readings can still add to what had arrived by ${timeOfDay(answer.cutoff_ms)}.`));
 }
 
 function figure(query, answer, measure, borderColor = "transparent") {

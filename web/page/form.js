@@ -47,17 +47,20 @@ function open(place, title, hint) {
   let n = 1;
   while ([...inView.value.queries, ...found.value.queries].some(({ id }) => id === `${drawnArea.kind}-${n}`)) n++;
   fields.name.value = `${drawnArea.kind}-${n}`;
-  offerGraces();
+  offerWaits();
   fields.direction.value = fields.limit.value = fields.classes.value = fields.least_speed.value = fields.least_count.value = "";
   form.hidden = false;
   (drawnArea.kind === "districts" ? fields.property : $("map")).focus();
 }
 
-// offerGraces goes by the status, since graces can be added while the page is open.
-function offerGraces() {
-  const later = status.value?.graces?.slice(1) ?? [];
-  fields.grace.replaceChildren(h("option", { value: "" }, "No"), ...later.map(({ grace_ms }) => h("option", { value: grace_ms }, graceSpan(grace_ms))));
-  fields.grace.closest("label").hidden = later.length === 0;
+const USUAL_WAITS_S = [5, 15, 30, 60, 120, 600, 3600];
+
+// offerWaits goes by the status, since late_s can be raised while the page is open.
+function offerWaits() {
+  const { late_s = 0, graces } = status.value ?? {};
+  const waits = late_s > 0 ? [...USUAL_WAITS_S.filter((s) => s < late_s), late_s] : [];
+  fields.grace.replaceChildren(h("option", { value: "" }, "No"), ...waits.map((s) => graces[0].grace_ms + 1000 * s).map((ms) => h("option", { value: ms }, graceSpan(ms))));
+  fields.grace.closest("label").hidden = waits.length === 0;
 }
 
 function openDistricts(districts) {

@@ -181,9 +181,9 @@ export function stations(ids) {
 
 export const graceSpan = (ms) => span(Math.floor(ms / 1000));
 
-// lateness marks a figure in a list as one that is old because it waited for late readings, or one to which those can still add.
-export function lateness({ final, cutoff_ms, end_ms }) {
-  return [cutoff_ms - end_ms >= 2000 && `${graceSpan(cutoff_ms - end_ms)} ago`, final === false && "so far"].filter(Boolean);
+// lateness marks a figure in a list as one that is old because it waited for late readings.
+export function lateness({ cutoff_ms, end_ms }) {
+  return cutoff_ms - end_ms >= 2000 ? [`${graceSpan(cutoff_ms - end_ms)} ago`] : [];
 }
 
 export const HEADINGS = { northbound: [315, 45], eastbound: [45, 135], southbound: [135, 225], westbound: [225, 315] };

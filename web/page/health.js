@@ -5,7 +5,7 @@ import { extraGraceMS, reachable, status } from "./state.js";
 import { capital, counted, percent, stations } from "./format.js";
 
 const BUSY = 0.8; // of a limit; above it the coordinator moves load away
-const MOST_REFUSED = 0.5; // of the readings; a restart makes some late, but more is a fault of the feed or the graces
+const MOST_REFUSED = 0.5; // of the readings; a restart makes some late, but more is a fault of the feed or of late_s
 const LATE_MS = 3000;
 
 const isLate = (group) => group?.lag_ms > LATE_MS + extraGraceMS.value;

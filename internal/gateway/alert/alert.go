@@ -46,7 +46,7 @@ const (
 	Breach                   // it is beyond the threshold
 	NoTraffic                // there are too few readings to give a value
 	Missing                  // nothing is known, or too little
-	Unsettled                // there are too few readings so far, but a later grace may bring more
+	Unsettled                // there are too few readings so far, but late ones may come
 )
 
 // minObserved is the observed fraction below which a window without a breach counts as missing data, even if it has a value.
@@ -100,7 +100,7 @@ type State struct {
 	Value     api.Value `json:"value"` // of the newest breach
 
 	CutoffMS   int64 `json:"cutoff_ms,omitempty"`  // of that breach
-	Final      bool  `json:"final,omitempty"`      // no later grace could add to it
+	Final      bool  `json:"final,omitempty"`      // no late reading could add to it
 	Standstill bool  `json:"standstill,omitempty"` // it was one
 	Mixed      bool  `json:"mixed,omitempty"`      // data is missing because the query takes in another road
 
@@ -149,6 +149,8 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 		outcome = Missing
 	case outcome == Unsettled && s.Speed.Firing && !settled:
 		outcome = Uncertain // Its feed may have fallen behind.
+	case outcome == Unsettled && settled && r.window.Flow.Settling > 0:
+		outcome, s.reason = NoTraffic, noReadings
 	case outcome.lacksReadings():
 		s.reason = noReadings
 	case outcome == Clear && s.Speed.Firing && r.shareOfLimit() != nil && r.limitMPS != s.LimitMPS:
@@ -185,7 +187,7 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 
 // settle reports whether windows have lacked readings for so long that the first of them is final, and none has come for any.
 func (s *State) settle(unsettled bool, endMS int64, f answer.Flow) bool {
-	if !unsettled || f.Lagging || !s.Speed.Firing {
+	if !unsettled || f.Lagging {
 		s.EmptyMS = 0
 		return false
 	}

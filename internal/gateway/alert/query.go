@@ -18,7 +18,7 @@ func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow)
 	if gap := gateway.Reason(a.Reason); gap == gateway.Deleted || gap == gateway.Relabelled {
 		return s // These windows may not be due yet. Absent and Drop deal with a query that has left.
 	}
-	// A rule's times are on the cluster's clock, so a window that waits for a later grace counts as ending that much later.
+	// A rule's times are on the cluster's clock, so a window that waits for late readings counts as ending that much later.
 	if a.EndMS += q.Delay.Millis(); a.Status == api.Gap {
 		a.FirstEndMS += q.Delay.Millis()
 	}

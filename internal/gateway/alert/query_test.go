@@ -80,9 +80,24 @@ func TestAnEmptyWindowThatMayGrowIsNoEmptyRoadAndNoOutage(t *testing.T) {
 	}
 }
 
+func TestARoadHasNoTrafficOnceNoLateReadingHasComeForItsEmptyWindows(t *testing.T) {
+	const settling, lateAt = 20, 30
+	rule, q, s := anyJam, roadWithLimit("q", 20), State{}
+	for end := int64(1); end < 80; end++ {
+		s = rule.Judge(s, q, &api.Answer{Status: api.Empty, Observed: 1, EndMS: 1000 * end}, answer.Flow{Settling: settling, Lagging: end == lateAt})
+		want := api.NoVerdict
+		if settling < end && end < lateAt || end > lateAt+settling {
+			want = api.NoTraffic
+		}
+		if name, _ := s.Name(); name != want || s.HasEpisode() {
+			t.Fatalf("at %d s it has %s: %+v", end, name, s)
+		}
+	}
+}
+
 func TestSpeedingEndsWithAnEmptyWindowUnlessItIsInDoubt(t *testing.T) {
 	for _, status := range []string{api.Empty, api.Withheld} {
-		// With later graces, no window at the first is ever final.
+		// With a late_s, only windows that wait for all of it are final.
 		for final, ended := range map[bool]api.Matches{true: {NoTraffic: 1}, false: {NoVerdict: 1}} {
 			t.Run(fmt.Sprint(status, ", final ", final), func(t *testing.T) {
 				r, q := newReceiver(Rule{Rule: api.Rule{Selector: "a=b", Quantile: 0.5, AboveMPS: new(20.0)}}, 0), roadWithLimit("q", 20)

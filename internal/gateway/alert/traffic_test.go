@@ -319,7 +319,7 @@ func TestAJamInAFeedThatIsAlwaysLateFiresAfterItsHoldTime(t *testing.T) {
 	}
 }
 
-func TestSpeedingEndsOnlyOnceNoLaterGraceHasFilledItsEmptyWindows(t *testing.T) {
+func TestSpeedingEndsOnlyOnceNoLateReadingHasFilledItsEmptyWindows(t *testing.T) {
 	const settling = 20
 	for lagUntil, want := range map[int64]int64{0: 2 + settling, 100: 101 + settling} {
 		rule, q := Rule{Rule: api.Rule{Quantile: 0.5, AboveMPS: new(20.0)}}, roadWithLimit("q", 20)

@@ -72,9 +72,9 @@ class Answer:
     silent_stations: int | None = None
     """How many of the area's stations and sources were out of touch during the window."""
     cutoff: pd.Timestamp | None = None
-    """It counts each saved reading of its area and window whose grace had ended by this time, and no other."""
+    """It counts each saved reading of its area and window that had arrived by this time, and no other."""
     final: bool | None = None
-    """Whether no later grace can add to it. That is always so in a city with one grace."""
+    """Whether no late reading can add to it. That is always so in a city without `late_s`."""
     refused_share: float | None = None
     """At most this share of the area's readings was refused."""
     silent_share: float | None = None

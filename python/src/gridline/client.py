@@ -60,7 +60,7 @@ class Settings(Question, total=False):
     refresh_s: int
     """By default 1."""
     grace_ms: int
-    """One of the city's graces, by default the first. Each window is answered so long after its end."""
+    """The city's `grace_ms`, which is the default, plus any whole seconds up to its `late_s`. Each window is answered so long after its end."""
     history: bool
     """Whether it keeps history, as it does by default."""
     name: str
@@ -380,7 +380,7 @@ class Client:
         city = self.request("GET", "/v1/city")
         return Sender(
             urls_in(city), token=token, ca=ca, find_stations=find_stations, fill_headings=fill_headings,
-            grace_s=city["grace_ms"] / 1000, later_graces_s=[ms / 1000 for ms in city.get("later_graces_ms", [])],
+            grace_s=city["grace_ms"] / 1000, late_s=city["late_s"],
             silence_s=city["commit_ms"] / 1000 + 0.15, horizon_s=city["resend_horizon_s"],
         )
 

@@ -41,7 +41,8 @@ _MOST_REFUSALS = 5  # so many stations that refuse a token speak for all
 _OLD_BATCHES = 4  # requests with readings that are not live, under way at once
 _MOST_OLD_BATCHES = 64  # That number grows while they are saved promptly.
 _SMALLEST_OLD_BATCH = 128  # While even the fewest time out, they shrink to this size.
-_LONGEST_GRACE_S = 6 * 3600  # that any city can have
+_LONGEST_LATE_S = 6 * 3600  # that any city can have
+_USUAL_LATE_S = {"2m": 120, "10m": 600, "1h": 3600, "6h": _LONGEST_LATE_S}  # the values that are proposed
 _SURELY_EARLY_S = 60  # a reading that is so far ahead is not live, and no earlier request can have saved it
 
 # "shed" and "early" speak only of one request, so they do not undo an "unknown" from another. Every other status is final.
@@ -54,12 +55,14 @@ _SAVED, _UNKNOWN = {"status": "saved"}, {"status": "unknown"}
 class Outcome:
     """What became of some readings, in their order. Only "saved" ones surely count. `details` explains some of the others, by index.
 
-    `delayed` has the `grace_ms` of each that was saved in a later grace, by index.
+    For each that was saved after its second's seal, `counted_from_ms` has the first cut-off that counts it, by index.
+    `delayed` has an upper bound on that, in milliseconds from the end of its second.
     """
 
     statuses: list[Status]
     details: dict[int, str] = field(default_factory=dict)
     delayed: dict[int, int] = field(default_factory=dict)
+    counted_from_ms: dict[int, int] = field(default_factory=dict)
 
     @property
     def counts(self) -> Counter[Status]:
@@ -77,7 +80,7 @@ class Outcome:
             if "detail" in reply:
                 self.details[index] = reply["detail"]
             if "grace_ms" in reply:
-                self.delayed[index] = reply["grace_ms"]
+                self.delayed[index], self.counted_from_ms[index] = reply["grace_ms"], reply["counted_from_ms"]
         return was < now == _FINAL
 
 
@@ -156,6 +159,7 @@ class _Submission:
             if whole.details or whole.delayed:
                 part.details = {i - own.start: whole.details[i] for i in own if i in whole.details}
                 part.delayed = {i - own.start: whole.delayed[i] for i in own if i in whole.delayed}
+                part.counted_from_ms = {i: whole.counted_from_ms[i + own.start] for i in part.delayed}
             if result.set_running_or_notify_cancel():
                 result.set_result(part)
 
@@ -197,10 +201,11 @@ class Sender:
     """Sends readings to the first of some stations that works, and resends those whose fate is unknown. A reading counts once however often it is sent.
 
     `Client.sender` makes one with the cluster's own settings. Make one directly if your token may only send.
-    `silence_s` is a little over the city's time between commits. `grace_s` and `later_graces_s` hold until a station has stated the city's graces.
+    `silence_s` is a little over the city's time between commits. `grace_s` and `late_s` hold until a station has stated the city's.
+    `later_graces_s` sets `late_s` to its largest value, less `grace_s`.
 
-    It gives readings up after `give_up_s`: by default the city's last grace plus its resend horizon, `horizon_s`.
-    Until `later_graces_s` or a station has stated the graces, it takes the last to be six hours.
+    It gives readings up after `give_up_s`: by default the city's `late_s` plus its resend horizon, `horizon_s`.
+    Until `late_s` is given or stated, it takes that to be six hours. It logs a warning if readings are refused that a longer one would save.
     While over `max_held` readings from `submit` are unsettled, it gives up the oldest. Threads can share a sender.
     While a station fails, it calls `find_stations` now and then for their present URLs.
 
@@ -209,7 +214,8 @@ class Sender:
     """
 
     def __init__(
-        self, stations: Sequence[str], *, token: str | None = None, ca: str | None = None, grace_s: float = 0.5, later_graces_s: Sequence[float] | None = None,
+        self, stations: Sequence[str], *, token: str | None = None, ca: str | None = None, grace_s: float = 0.5, late_s: float | None = None,
+        later_graces_s: Sequence[float] | None = None,
         silence_s: float = 0.65, horizon_s: float = 60, give_up_s: float | None = None, max_held: int = 1_000_000,
         find_stations: Callable[[], Sequence[str]] | None = None, fill_headings: bool = True,
     ) -> None:
@@ -218,8 +224,10 @@ class Sender:
         self._every_station: dict[str, _Station] = {}  # by URL, with those that have moved
         self._use(stations)
         self._find_stations, self._find_after = find_stations, -math.inf
-        self._graces_s = [grace_s, *(later_graces_s or ())]
-        self._knows_graces, self._warned = later_graces_s is not None, False
+        if later_graces_s is not None:
+            late_s = max(later_graces_s, default=grace_s) - grace_s
+        self._grace_s, self._late_s = grace_s, late_s or 0
+        self._knows_late, self._warned, self._advised_s = late_s is not None, False, 0
         self._silence_s, self._horizon_s, self._give_up_s = silence_s, horizon_s, give_up_s
         self._held: dict[asyncio.Future[None], int] = {}  # the size of each submission, oldest first, by what gives it up
         self._room = max_held
@@ -310,10 +318,10 @@ class Sender:
         if bounded:
             self._hold(crowded_out, len(ends))
         try:
-            # The limit changes if a station tells of the graces meanwhile.
+            # The limit changes if a station tells of late_s meanwhile.
             while not settled.done() and not crowded_out.done() and (left := began + self._patience_s() - time.monotonic()) > 0:
                 await asyncio.wait([settled, crowded_out], timeout=min(left, max(self._horizon_s, 1)), return_when=asyncio.FIRST_COMPLETED)
-                if not self._knows_graces and not self._warned and time.monotonic() - began >= self._horizon_s:
+                if not self._knows_late and not self._warned and time.monotonic() - began >= self._horizon_s:
                     self._warned = True
                     log.warning("no station has taken a request yet, such as %s; the readings are kept", self._stations[0].url)
             if settled.done():
@@ -326,6 +334,9 @@ class Sender:
         finally:
             self._room += self._held.pop(crowded_out, 0)
             await _cancel([*tasks, settled])
+        if old:
+            too_late = [ends[i] for i in old if submission.outcome.statuses[i] in ("late", "expired")]
+            self._advise(sealed + self._grace_s - min(too_late, default=math.inf))
         submission.report(unsettled_too=True)
 
     def _hold(self, crowded_out: asyncio.Future[None], readings: int) -> None:
@@ -337,16 +348,23 @@ class Sender:
         self._room -= readings
 
     def _patience_s(self) -> float:
-        last_grace_s = self._graces_s[-1] if self._knows_graces else _LONGEST_GRACE_S
-        return last_grace_s + self._horizon_s if self._give_up_s is None else self._give_up_s
+        late_s = self._late_s if self._knows_late else _LONGEST_LATE_S
+        return self._grace_s + late_s + self._horizon_s if self._give_up_s is None else self._give_up_s
 
-    def _deadline(self, end: float, now: float) -> float:
-        """Returns when the grace ends in which a reading whose second has this end would now be saved, or infinity if its last has ended."""
-        return next((end + grace for grace in self._graces_s if end + grace > now), math.inf)
+    def _deadline(self, end: float) -> float:
+        """Returns when a reading whose second has this end becomes too late."""
+        return end + self._grace_s + self._late_s
+
+    def _advise(self, age_s: float) -> None:
+        """Says once how late readings of some age could be saved."""
+        name, late_s = next((usual for usual in _USUAL_LATE_S.items() if usual[1] >= 1.25 * age_s), ("6h", _LONGEST_LATE_S))
+        if self._grace_s + self._late_s < age_s <= _LONGEST_LATE_S and late_s > self._advised_s:
+            self._advised_s = late_s
+            log.warning("readings that are %.0f s old are refused as late; to save such readings: gridline late raise %s", math.ceil(age_s), name)
 
     def _sealed(self) -> float:
         """A reading is live if its second ends after this."""
-        return time.time() - self._graces_s[0]
+        return time.time() - self._grace_s
 
     def _is_live(self, batch: _Batch) -> bool:
         return self._sealed() < max(batch.ends()) < time.time() + _SURELY_EARLY_S
@@ -435,7 +453,7 @@ class Sender:
                 await asyncio.sleep(0.05)
 
     async def _queue(self, batch: _Batch) -> bool:
-        """Sends a batch behind the live ones, by the end of its present grace. Returns whether a station may have taken it."""
+        """Sends a batch behind the live ones, by how near it is to either end of late_s. Returns whether a station may have taken it."""
         taken = self._loop.create_future()
         self._take_place(batch, taken)
         self._send_backlog()
@@ -447,9 +465,10 @@ class Sender:
                 batch.given_up = True
 
     def _take_place(self, batch: _Batch, taken: asyncio.Future[bool]) -> None:
-        now = time.time()
-        deadline = min(self._deadline(end, now) for end in batch.ends())
-        heapq.heappush(self._backlog, ((deadline, not batch.resend, next(self._arrivals)), batch, taken))
+        now, ends = time.time(), batch.ends()
+        deadline = min((at for at in map(self._deadline, ends) if at > now), default=math.inf)
+        turn = min(deadline, now + max(0, self._sealed() - max(ends))) if deadline < math.inf else deadline
+        heapq.heappush(self._backlog, ((turn, not batch.resend, next(self._arrivals), deadline), batch, taken))
 
     def _send_backlog(self) -> None:
         """Puts small batches together. An outage leaves thousands, and a request costs far more than its readings."""
@@ -457,8 +476,8 @@ class Sender:
             turns: dict[_Batch, asyncio.Future[bool]] = {}
             room = size = self._request_size(live=False)
             while self._backlog and (not turns or len(self._backlog[0][1].indexes) <= room):
-                (deadline, *_), batch, taken = heapq.heappop(self._backlog)
-                if deadline <= time.time():  # That grace has ended while it waited.
+                (*_, deadline), batch, taken = heapq.heappop(self._backlog)
+                if deadline <= time.time():  # Some have become too late while it waited.
                     self._take_place(batch, taken)
                 elif taken.cancelled():
                     continue
@@ -501,13 +520,13 @@ class Sender:
             self._old_window = min(self._old_window + 1, _MOST_OLD_BATCHES)
 
     def _is_worth_resending(self, batch: _Batch, index: int) -> bool:
-        """A reading that was shed is so while a later grace can save it."""
+        """A reading that was shed is so while it can still be saved."""
         status, end = batch.outcome.statuses[index], batch.submission.readings.ends[index]
-        return status == "unknown" or status == "shed" and len(self._graces_s) > 1 and self._deadline(end, time.time()) < math.inf
+        return status == "unknown" or status == "shed" and self._late_s > 0 and self._deadline(end) > time.time()
 
     def _is_nearly_late(self, batch: _Batch) -> bool:
         now = time.time()
-        return any(self._deadline(end, now) < self._deadline(end, now + 2 * _LONGEST_PAUSE_S) == math.inf for end in batch.ends())
+        return any(now < self._deadline(end) <= now + 2 * _LONGEST_PAUSE_S for end in batch.ends())
 
     async def _attempt(self, batches: Sequence[_Batch], station: _Station, silence_s: float) -> bool:
         """Sends batches, and to another station too whenever all that have them are silent. Returns whether any may have taken them."""
@@ -527,7 +546,7 @@ class Sender:
                     each.silent, each.failed = True, now
                 if taken:
                     if not any(map(self._is_live, batches)):
-                        return True  # They are resent, since their grace could end before the request times out.
+                        return True  # They are resent, since they could be too late before the request times out.
                 elif (other := self._pick()) not in tried and self._budget.spend(sum(len(batch.indexes) for batch in batches)):
                     posts[asyncio.create_task(self._post(batches, other, hedge=True))] = other
                     tried.add(other)
@@ -547,8 +566,9 @@ class Sender:
             if (stated := _others_in(response)) is not None:
                 others = stated
                 graces_s = [int(ms) / 1000 for ms in response.headers.get_list("Gridline-Graces-Ms", split_commas=True)]
-                self._graces_s = max(graces_s, self._graces_s, key=len)  # None is ever removed, so a shorter list is out of date.
-                station.heard, self._knows_graces = time.monotonic(), True
+                if graces_s:  # A late_s is never lowered, so a shorter one is out of date.
+                    self._grace_s, self._late_s = graces_s[0], max(self._late_s, graces_s[-1] - graces_s[0])
+                station.heard, self._knows_late = time.monotonic(), True
                 for each in self._stations:  # They may have heard of the token by now.
                     each.refuses_token = False
             elif station.refuses_token and not self._token_is_refused():

@@ -16,9 +16,9 @@ const BACKFILL_MS = 600_000; // by when a backfill has ended
 export const historyEnd = ({ history_bin_s }) => 1000 * history_bin_s * Math.floor((now() - extraGraceMS.value - BIN_DELAY_MS) / (1000 * history_bin_s));
 
 // settledEnd is the end of the newest bin to which no late reading can add. Those are written with the bin in which they are due.
-export function settledEnd({ history_bin_s, grace_ms }) {
+export function settledEnd({ history_bin_s }) {
   const wholeBins = (ms) => 1000 * history_bin_s * Math.floor(ms / (1000 * history_bin_s));
-  const lateMS = (status.value.graces?.at(-1).grace_ms ?? grace_ms) - grace_ms;
+  const lateMS = 1000 * (status.value.late_s ?? 0);
   return wholeBins(wholeBins(now() - extraGraceMS.value - WRITTEN_MS) - lateMS);
 }
 
