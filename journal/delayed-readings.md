@@ -141,7 +141,7 @@ Apart from that, 13 and 15 seconds had an answer that took over 1 s.
 
 ## What the simulation found
 
-[Its runs](../internal/lab/sim/later_test.go) have late senders, repeats in other graces and added graces, through every kind of fault. Each reading is asked about after its last grace, so that answers can be checked exactly.
+[Its runs](../internal/lab/sim/late_test.go) have late senders, repeats in other graces and added graces, through every kind of fault. Each reading is asked about after its last grace, so that answers can be checked exactly.
 It finds all six planted bugs, five of them within two seeds. It found no wrong count, and these:
 
 - A request with several batches named the wrong grace, if a shorter one was added while it waited.

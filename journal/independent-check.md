@@ -11,7 +11,7 @@ It was repeated after the work on speed, and [on the last code](#the-last-check-
 | | how it showed | what was done |
 |---|---|---|
 | **Around a hand-over, the later of two differing copies could stand.** The new epoch took late readings while the old one was stalled. The old one then resumed, and logged later copies in earlier seconds of arrival. | Seed 9118: 9 of 407,305 readings had their second copy's class, so 15 answers for a class were one off. A fault aimed at it, `lagging_hand_overs`, then gave 127 and 80 readings. | A writer takes late readings only once the epochs before its own can take no more. |
-| An added grace did not hold from the time that the reply stated, if a fault held up a group's hand-over. | Six runs. For up to 15 s, readings were `late` and `expired` as if it had not been added. No count was wrong. | It is a [published limit](../docs/graces.md#limits). The check now counts such readings, and does not fail for them. |
+| An added grace did not hold from the time that the reply stated, if a fault held up a group's hand-over. | Six runs. For up to 15 s, readings were `late` and `expired` as if it had not been added. No count was wrong. | It is a [published limit](../docs/late.md#raising-it). The check now counts such readings, and does not fail for them. |
 | `expired` came up to half a second before the documented horizon. | Every run, until it was mended. | Mended. |
 | In a city of four stations, an emptied one was not healthy within 90 s of a fault. | Seeds 9113 and 9115, with a surge on uplinks of 2 Mbit/s. | The surge overloaded the uplinks, which left little for the copy. In a repeat it ended within 22 s of the surge. Seed 9113 held at 16 Mbit/s. |
 
@@ -44,7 +44,7 @@ A city of 36 stations, at 215456f0, lost power in a district for two minutes. No
 
 ## With later graces and the archive
 
-[review/cutoffs](../review/README.md#later-graces-and-the-archive) is new. It sends 1,000 new readings a second, or 5,000 in a surge, of which about half are late. Every kill also drops what was not synced.
+[review/cutoffs](../review/README.md#late-readings-and-the-archive) is new. It sends 1,000 new readings a second, or 5,000 in a surge, of which about half are late. Every kill also drops what was not synced.
 
 An acknowledgement gives only an upper bound on a reading's grace, and an `unknown` reading may or may not count. Allowing for both would give each count a range, in which a double could hide.
 So the archive's files are held against the acknowledgements, and then say when each reading was due. Every answer must be exact for that. The check caught each of 25 spoilings of a record.

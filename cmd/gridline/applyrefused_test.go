@@ -193,7 +193,7 @@ func TestAFilesOnlyLineKeepsItsOwnProperties(t *testing.T) {
 	}
 }
 
-func TestABackupOfAnotherClusterIsSetAsideAndRestoredWithThisOnesGraces(t *testing.T) {
+func TestABackupOfAnotherClusterIsSetAsideAndRestoredWithThisOnesGrace(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, 0)
 	graces, err := d.Connect(t).Graces(t.Context())
@@ -212,6 +212,16 @@ func TestABackupOfAnotherClusterIsSetAsideAndRestoredWithThisOnesGraces(t *testi
 		if d.run("restore --no-history " + kept[0]); d.query("q").GraceMS != wanted+300 {
 			t.Errorf("a grace of %d ms became %d", wanted, d.query("q").GraceMS)
 		}
+	}
+	dumped := t.TempDir()
+	if d.run("dump " + dumped); !strings.Contains(readText(t, filepath.Join(dumped, "queries.json")), `"late_s": 5}`) {
+		t.Error("the dump does not say which late_s its query needs")
+	}
+	patient := graces[0].GraceMS + 60_000
+	queries, err = os.ReadFile(d.files(0.5, fmt.Sprintf(`"epsilon": 0, "grace_ms": %d`, patient)))
+	check(t, err)
+	if d.run("apply --yes -f " + d.write(`{"late_s": 60, `+string(queries[1:]))); d.query("q").GraceMS != patient {
+		t.Error("apply has not raised late_s for its query")
 	}
 }
 

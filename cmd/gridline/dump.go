@@ -20,7 +20,12 @@ func (c *dumpCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	if err != nil {
 		return err
 	}
+	city, err := apiClient.City(ctx)
+	if err != nil {
+		return err
+	}
 	f = f.Where(c.Selector.parsed())
+	f.LateS = f.LongestWaitS(city.GraceMS)
 	if err := f.Write(c.Folder); err != nil {
 		return err
 	}

@@ -40,6 +40,12 @@ func newApplier(p *Plan, apiClient *client.Client) *applier {
 }
 
 func (a *applier) run(ctx context.Context) error {
+	if len(a.Steps) > 0 && a.Steps[0].Kind == settingKind {
+		if _, err := a.client.RaiseLate(ctx, a.wanted.LateS); err != nil {
+			return fmt.Errorf("late_s: %w", err)
+		}
+		a.record(a.Steps[0], nil)
+	}
 	moves := a.moves()
 	tied := func(s Step) bool {
 		if s.Kind == queryKind {

@@ -30,6 +30,7 @@ import (
 type Folder struct {
 	Queries map[string]*api.Query
 	Rules   map[string]*api.Rule
+	LateS   int // the least late_s that the cluster must have
 
 	idle map[string]bool // the rules that no query answers, and that are kept all the same
 
@@ -43,10 +44,10 @@ type Folder struct {
 
 type item struct{ kind, id string }
 
-const queryKind, ruleKind = "query", "rule"
+const queryKind, ruleKind, settingKind = "query", "rule", "setting"
 
 func newFolder() *Folder {
-	return &Folder{map[string]*api.Query{}, map[string]*api.Rule{}, map[string]bool{}, map[item]string{}, map[item]error{}, map[string]*api.Registered{}, false, false}
+	return &Folder{map[string]*api.Query{}, map[string]*api.Rule{}, 0, map[string]bool{}, map[item]string{}, map[item]error{}, map[string]*api.Registered{}, false, false}
 }
 
 // note keeps the first mistake in a query or a rule, unless err is nil.
@@ -121,6 +122,14 @@ func (f *Folder) Where(s labels.Selector) *Folder {
 	return some
 }
 
+// LongestWaitS returns the late_s that the queries need, in a city with some grace_ms.
+func (f *Folder) LongestWaitS(graceMS int) (seconds int) {
+	for _, q := range f.Queries {
+		seconds = max(seconds, secondsAfter(q.GraceMS, graceMS))
+	}
+	return seconds
+}
+
 // ReadFolder reads one file, or the .json files in and below a folder that are not hidden.
 func ReadFolder(root string) (*Folder, error) {
 	paths, err := jsonFiles(root, true)
@@ -166,6 +175,7 @@ func (f *Folder) read(path string, schemas *huma.ModelValidator) error {
 	var file struct {
 		bodies
 		IdleRules []string `json:"idle_rules"`
+		LateS     uint16   `json:"late_s"`
 	}
 	err = jsonv2.Unmarshal(text, &file, jsonv2.RejectUnknownMembers(true))
 	if misfit, ok := errors.AsType[*jsonv2.SemanticError](err); ok {
@@ -173,6 +183,7 @@ func (f *Folder) read(path string, schemas *huma.ModelValidator) error {
 	} else if malformed, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		return fmt.Errorf("%.300q: %w", malformed.JSONPointer, malformed.Err)
 	}
+	f.LateS = max(f.LateS, int(file.LateS))
 	for _, id := range file.IdleRules {
 		f.idle[id] = true
 	}
@@ -226,12 +237,16 @@ func (f *Folder) Write(folder string) error {
 	if err := os.MkdirAll(folder, 0o777); err != nil {
 		return err
 	}
+	ofQueries := linesOf("queries", f.Queries)
+	if f.LateS > 0 {
+		ofQueries = fmt.Appendf(ofQueries, `, "late_s": %d`, f.LateS)
+	}
 	ofRules := linesOf("rules", f.Rules)
 	if idle := f.idleRules(); len(idle) > 0 {
 		ids, _ := json.Marshal(idle)
 		ofRules = fmt.Appendf(ofRules, `, "idle_rules": %s`, ids)
 	}
-	return cmp.Or(disk.ReplacePrivate(queries, fmt.Appendf(nil, "{%s}\n", linesOf("queries", f.Queries))), disk.ReplacePrivate(rules, fmt.Appendf(nil, "{%s}\n", ofRules)))
+	return cmp.Or(disk.ReplacePrivate(queries, fmt.Appendf(nil, "{%s}\n", ofQueries)), disk.ReplacePrivate(rules, fmt.Appendf(nil, "{%s}\n", ofRules)))
 }
 
 func linesOf[T any](member string, all map[string]*T) []byte {

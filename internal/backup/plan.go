@@ -35,7 +35,7 @@ const (
 // A Step is one line of a plan.
 type Step struct {
 	Action      Action   `json:"action"`
-	Kind        string   `json:"kind"` // query or rule
+	Kind        string   `json:"kind"` // query, rule or setting
 	ID          string   `json:"id"`
 	Fields      []string `json:"fields,omitempty"` // that differ
 	EndsHistory bool     `json:"ends_history,omitempty"`
@@ -81,6 +81,8 @@ func planAround(ctx context.Context, apiClient *client.Client, wanted *Folder, p
 	if err != nil {
 		return nil, err
 	}
+	raises := wanted.LateS > place.LateS
+	place.LateS = max(place.LateS, wanted.LateS)
 	c, err := load.CityOf(place)
 	if err != nil {
 		return nil, err
@@ -114,6 +116,10 @@ func planAround(ctx context.Context, apiClient *client.Client, wanted *Folder, p
 	slices.SortFunc(p.Steps, func(a, b Step) int {
 		return cmp.Or(cmp.Compare(a.Action, b.Action), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.ID, b.ID))
 	})
+	if raises {
+		p.Steps = slices.Insert(p.Steps, 0, Step{Action: Change, Kind: settingKind, ID: "late_s"})
+		p.Notes = append(p.Notes, fmt.Sprintf("late_s is raised to %d, and cannot be lowered again.", wanted.LateS))
+	}
 	return p, nil
 }
 
