@@ -154,11 +154,8 @@ func (j *judge) cellsFor(q *delayedBatch) func(place uint8) bool {
 // judge returns the statuses of a batch's readings, which hold once the writer's log is durable. It adds the new ones to the index and to fresh.
 func (j *judge) judge(q *delayedBatch, fresh *packed.Filler) []reading.Status {
 	index, isOurs, others := j.past.index, j.cellsFor(q), j.newQuestions(q)
-	statuses, keys := slices.Repeat([]reading.Status{undecided}, q.Len()), index.Keys(q.Batch)
-	for i, k := range keys {
-		if i%repeats.WarmedAtOnce == 0 {
-			index.Warm(keys[i:min(i+repeats.WarmedAtOnce, len(keys))])
-		}
+	statuses := slices.Repeat([]reading.Status{undecided}, q.Len())
+	for i, k := range index.Keys(q.Batch) {
 		r := q.At(i)
 		if !r.Valid() {
 			statuses[i] = reading.Invalid

@@ -8,6 +8,7 @@
 package repeats
 
 import (
+	"iter"
 	"maps"
 	"math"
 	"math/bits"
@@ -38,8 +39,7 @@ type Index struct {
 	cached  [256]*second   // by the low byte of the second
 	oldest  reading.Second // earlier seconds have been forgotten
 	bytes   int            // of the tables
-	keys    []Key
-	warmth  byte // keeps the loads of Warm from being left out as useless
+	warmth  byte           // keeps the loads of warm from being left out as useless
 
 	spilling
 }
@@ -61,26 +61,40 @@ func (x *Index) find(at reading.Second) *second {
 	return *cached
 }
 
-// Keys returns those of a checked batch. They are valid until the next call.
-func (x *Index) Keys(b packed.Batch) []Key {
+// Keys yields those of a checked batch, with their positions. The index may be used and changed meanwhile.
+func (x *Index) Keys(b packed.Batch) iter.Seq2[int, Key] {
+	return func(yield func(int, Key) bool) {
+		var keys [warmedAtOnce]Key
+		for first := 0; first < b.Len(); first += len(keys) {
+			some := x.fillKeys(keys[:min(len(keys), b.Len()-first)], b, first)
+			x.warm(some)
+			for i, k := range some {
+				if !yield(first+i, k) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (x *Index) fillKeys(keys []Key, b packed.Batch, first int) []Key {
 	const odd, fieldBits = 0x9e3779b97f4a7c15, packed.PlaceShift - packed.SpeedBits
 	const _ uint64 = (grid.MaxCells - 1) << fieldBits
-	keys, arrival, block, salt := x.keys[:0], b.Second(), b.Block(), x.folder.salt
-	for r, age := range b.Aged() {
+	block, salt := b.Block(), x.folder.salt
+	for i := range keys {
+		r := b.At(first + i)
 		place := uint64(r.Cell(x.grid, block))<<fieldBits | r.Fields>>packed.SpeedBits%(1<<fieldBits)
 		high, low := bits.Mul64(place^salt, odd)
 		hash := (r.Vehicle ^ high ^ low) * odd // Each step with the vehicle can be undone.
-		keys = append(keys, Key{arrival - reading.Second(age), (hash ^ hash>>32) * odd, place})
+		keys[i] = Key{b.SecondOf(first + i), (hash ^ hash>>32) * odd, place}
 	}
-	x.keys = keys
 	return keys
 }
 
-// WarmedAtOnce is how many keys to give Warm.
-const WarmedAtOnce = 256
+const warmedAtOnce = 128
 
-// Warm loads the rows of some keys into the processor's cache. Each is a miss, and in a loop of their own many are under way at once.
-func (x *Index) Warm(keys []Key) {
+// warm loads the rows of some keys into the processor's cache. Each is a miss, and in a loop of their own many are under way at once.
+func (x *Index) warm(keys []Key) {
 	for _, k := range keys {
 		if s := x.find(k.Second); s != nil && s.homes > 0 {
 			at := spread(k.hash, s.homes)
@@ -128,11 +142,7 @@ func (x *Index) Reserve(at reading.Second, readings int) {
 
 // Add puts the readings of a logged batch.
 func (x *Index) Add(b packed.Batch) {
-	keys := x.Keys(b)
-	for i, k := range keys {
-		if i%WarmedAtOnce == 0 {
-			x.Warm(keys[i:min(i+WarmedAtOnce, len(keys))])
-		}
+	for _, k := range x.Keys(b) {
 		x.Put(k, Age(b.Second()-k.Second))
 	}
 }
