@@ -5,8 +5,9 @@ import "iter"
 // A Rule raises an alert when one of a query's percentiles, its mean or one of its shares is beyond a threshold for a time.
 // It is evaluated on the band that holds the exact value, so a sketch's error can never raise it.
 type Rule struct {
-	Query    string   `json:"query,omitempty" minLength:"1" maxLength:"200" doc:"Give this or selector."`
-	Selector string   `json:"selector,omitempty" maxLength:"1000" doc:"Watch every query whose labels match, later ones too. Each has its own state and alerts."`
+	Query    string   `json:"query,omitempty" minLength:"1" maxLength:"200" doc:"Give this or selector. For a query on a network, each segment has its own state and alerts, and a selector may choose among them."`
+	Selector string   `json:"selector,omitempty" maxLength:"1000" doc:"Watch every query and segment whose labels match, later ones too. Each has its own state and alerts."`
+	Segments []string `json:"segments,omitempty" maxItems:"1000" doc:"With a query on a network: watch only the segments with these ids. By default all that the selector matches, or all."`
 	Quantile float64  `json:"quantile" required:"false" minimum:"0" maximum:"1" doc:"One of the query's quantiles, unless the rule is on the mean or on a share."`
 	BelowMPS *float64 `json:"below_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Fire when the percentile or the mean is surely below this. Give this or above_mps."`
 	AboveMPS *float64 `json:"above_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Fire when the percentile or the mean is surely above this."`
@@ -60,8 +61,8 @@ type Alert struct {
 	CutoffMS      int64  `json:"cutoff_ms,omitempty" doc:"When pending or firing: the cut-off of the newest window that was beyond the threshold."`
 	DeliveryError string `json:"delivery_error,omitempty" doc:"Why the last call of the webhook failed, if it did."`
 
-	Matches *Matches `json:"matches,omitempty" doc:"With a selector: how many queries are in each state. One counts from its first window."`
-	Queries []Match  `json:"queries,omitempty" doc:"With a selector, when one rule is asked for: those that fire, are pending, or have no data or verdict, in that order."`
+	Matches *Matches `json:"matches,omitempty" doc:"With a selector or a network: how many queries and segments are in each state. One counts from its first window."`
+	Queries []Match  `json:"queries,omitempty" doc:"With a selector or a network, when one rule is asked for: those that fire, are pending, or have no data or verdict, in that order."`
 }
 
 // Matches counts the queries of a rule with a selector.
@@ -85,6 +86,7 @@ func (m *Matches) ByState() iter.Seq2[string, int] {
 // A Match is the state of one of those queries.
 type Match struct {
 	Query   string `json:"query"`
+	Segment string `json:"segment,omitempty"`
 	State   string `json:"state" enum:"firing,pending,no_data,no_verdict"`
 	SinceMS int64  `json:"since_ms,omitempty"`
 }

@@ -111,11 +111,13 @@ type Change struct {
 
 // A Registered query is one that the cluster has durably accepted.
 type Registered struct {
-	ID              string `json:"id"`
-	FirstEndMS      int64  `json:"first_end_ms" doc:"The end of the query's first window."`
-	CreatedMS       int64  `json:"created_ms"`
-	Generation      uint64 `json:"generation" doc:"As in each answer."`
-	FirstGeneration uint64 `json:"first_generation" doc:"The generation before any change, or that of the query whose history it continues. Files of history have this one."`
+	ID              string  `json:"id"`
+	Segment         string  `json:"segment,omitempty" doc:"Only in a list with segments=true. The name, limit_mps, labels, area and thresholds_mps are then the segment's."`
+	OSMWayIDs       []int64 `json:"osm_way_ids,omitempty" doc:"With segment: the ways of OpenStreetMap that its street is part of."`
+	FirstEndMS      int64   `json:"first_end_ms" doc:"The end of the query's first window."`
+	CreatedMS       int64   `json:"created_ms"`
+	Generation      uint64  `json:"generation" doc:"As in each answer."`
+	FirstGeneration uint64  `json:"first_generation" doc:"The generation before any change, or that of the query whose history it continues. Files of history have this one."`
 
 	ContinuesHistory bool `json:"continues_history,omitempty" doc:"A restore has given it the history of another query."`
 

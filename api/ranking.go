@@ -37,7 +37,8 @@ type Verdict struct {
 // A Rank is one query's place among the worst jams.
 type Rank struct {
 	Query           string  `json:"query"`
-	Name            string  `json:"name" doc:"The query's name, or else its id."`
+	Segment         string  `json:"segment,omitempty" doc:"For a query on a network."`
+	Name            string  `json:"name" doc:"The segment's or the query's name, or else its id."`
 	LimitMPS        float64 `json:"limit_mps,omitempty"`
 	AssumedLimitMPS float64 `json:"assumed_limit_mps,omitempty" doc:"For a jam on a street without a limit: the lowest that its kind of road usually has, which the other figures go by."`
 	Delay           float64 `json:"delay" doc:"Readings a second, times the share of their time that they lose against the limit, with one stop left out. If every vehicle reports each second, it is the vehicle-hours lost in an hour."`

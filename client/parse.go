@@ -30,6 +30,8 @@ type seenQuery struct {
 	area       api.Area
 	generation uint64
 	epsilon    float64
+
+	version string // of its network, in the last answer of a segment
 }
 
 func (p *parser) parse(data []byte, a *api.Answer) (*seenQuery, error) {
@@ -45,7 +47,9 @@ func (p *parser) parse(data []byte, a *api.Answer) (*seenQuery, error) {
 	if q == nil {
 		q = p.add(a)
 	}
-	if from, to := bytes.Index(data, []byte(`,"area":`)), bytes.Index(data, []byte(`,"observed":`)); 0 < from && from < to && !bytes.Equal(data[from:to], q.constant) {
+	if a.Segment != "" {
+		q.version = a.NetworkVersion
+	} else if from, to := bytes.Index(data, []byte(`,"area":`)), bytes.Index(data, []byte(`,"observed":`)); 0 < from && from < to && !bytes.Equal(data[from:to], q.constant) {
 		q.learn(data[from:to])
 	}
 	return q, nil
@@ -95,7 +99,7 @@ func (p *parser) add(a *api.Answer) *seenQuery {
 func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 	s := scanner{rest: data}
 	q := p.queries[string(s.skip(`{"query":"`).name())]
-	if q == nil || q.constant == nil {
+	if q == nil || q.constant == nil && q.version == "" {
 		return nil
 	}
 	*a = api.Answer{Query: q.id, Status: api.OK, Area: q.area, Generation: q.generation, Epsilon: q.epsilon}
@@ -107,8 +111,9 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 	}
 	a.StartMS = int64(s.skip(`","start_ms":`).integer())
 	a.EndMS = int64(s.skip(`,"end_ms":`).integer())
-	var same bool
-	if s.rest, same = bytes.CutPrefix(s.rest, q.constant); !same {
+	if q.constant != nil && bytes.HasPrefix(s.rest, q.constant) {
+		s.rest = s.rest[len(q.constant):]
+	} else if q.version == "" || !s.readSegment(q.version, a) {
 		return nil
 	}
 	a.Observed = s.skip(`,"observed":`).number()
@@ -146,6 +151,47 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 		return nil
 	}
 	return q
+}
+
+// readSegment reads what a segment's answer has in the place of a query's constant part. It expects a version of the network.
+func (s *scanner) readSegment(version string, a *api.Answer) (ok bool) {
+	digest := s.skip(`,"area":{"digest":"`).name()
+	if s.bad || len(digest) > len(version) || version[:len(digest)] != string(digest) {
+		return false
+	}
+	a.Area.Digest, a.NetworkVersion = version[:len(digest)], version
+	for i, before := range [...]string{`","bbox":[`, ",", ",", ","} {
+		sign := 1.0
+		if s.skip(before).has("-") {
+			sign = -1
+		}
+		degrees := s.integer()
+		fraction, places := s.skip(".").digits()
+		a.Area.BBox[i], s.bad = sign*float64(degrees*1e7+fraction)/1e7, s.bad || places != 7
+	}
+	a.Generation = s.skip(`]},"generation":`).longInteger()
+	a.Epsilon = s.skip(`,"epsilon":`).number()
+	a.Segment = string(s.skip(`,"segment":"`).name())
+	s.skip(`","network_version":"`).skip(version).skip(`"`)
+	if s.has(`,"rows_left":`) {
+		a.RowsLeft = new(int(s.integer()))
+	}
+	if s.has(`,"unmatched":`) {
+		a.Unmatched = new(s.integer())
+	}
+	if s.has(`,"close_calls":`) {
+		a.CloseCalls = s.integer()
+	}
+	return !s.bad
+}
+
+// longInteger reads up to 16 digits, which a generation may have.
+func (s *scanner) longInteger() uint64 {
+	value := s.integer()
+	if len(s.rest) > 0 && s.rest[0]-'0' <= 9 {
+		value, s.rest = 10*value+uint64(s.rest[0]-'0'), s.rest[1:]
+	}
+	return value
 }
 
 // readLacks reads the fields that say what the readings may not show. A count that is not known is left to the slow path.

@@ -16,12 +16,15 @@ type Search struct {
 	BBox  *[4]float64 // west, south, east, north
 	Limit int
 
+	Queries  []string // only these
+	Segments []string // only these, of the queries that are on a network
+
 	Selector string // that a query's labels must match, such as road=~primary|trunk
 	Order    string // of a ranking: api.ByDelay, the default, or api.ByShareOfLimit
 }
 
 func (s Search) parameters() string {
-	v := url.Values{}
+	v := url.Values{"query": s.Queries, "segment": s.Segments}
 	if s.Text != "" {
 		v.Set("search", s.Text)
 	}
@@ -43,7 +46,13 @@ func (c *Client) FindQueries(ctx context.Context, s Search) (list api.QueryList,
 	return list, err
 }
 
-// FindLatest returns the newest answers of the queries that match.
+// FindPlaces is FindQueries, but lists the segments that match in the place of a query that is on a network.
+func (c *Client) FindPlaces(ctx context.Context, s Search) (list api.QueryList, err error) {
+	err = c.call(ctx, http.MethodGet, "/v1/queries"+s.parameters()+"&segments=true", nil, &list)
+	return list, err
+}
+
+// FindLatest returns the newest answers of the queries and segments that match.
 func (c *Client) FindLatest(ctx context.Context, s Search) (latest api.LatestAnswers, err error) {
 	err = c.call(ctx, http.MethodGet, "/v1/latest"+s.parameters(), nil, &latest)
 	return latest, err

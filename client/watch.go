@@ -40,6 +40,11 @@ type WatchOptions struct {
 	// Selector, in place of Queries, follows each query for as long as its labels match.
 	Selector string
 
+	// These, and Selector, choose among the segments of the queries that are on a network. Without Queries, they leave out all others.
+	Segments []string
+	BBox     *[4]float64 // west, south, east, north
+	Search   string      // words that a segment's name or id must contain
+
 	// AfterMSOf has the end of the last window that an earlier subscription received of each query, so that none is repeated.
 	AfterMSOf map[string]int64
 
@@ -253,6 +258,8 @@ func (s *Subscription) request(unlessIsolated bool) ([]byte, error) {
 	r := api.WatchRequest{
 		Queries:        s.options.Queries,
 		Selector:       s.options.Selector,
+		Segments:       s.options.Segments,
+		Search:         s.options.Search,
 		LastEventID:    string(s.lastID),
 		KeepAliveMS:    int(min(max(s.silence.Milliseconds()/4, 20), 60000)),
 		Pauses:         len(s.client.options.API) > 1,
@@ -260,6 +267,9 @@ func (s *Subscription) request(unlessIsolated bool) ([]byte, error) {
 	}
 	if s.options.Columns {
 		r.Format = api.ArrowFormat
+	}
+	if s.options.BBox != nil {
+		r.BBox = s.options.BBox[:]
 	}
 	if s.options.AfterMS != 0 {
 		r.AfterMS = &s.options.AfterMS

@@ -90,7 +90,7 @@ components:
             - "null"
         matches:
           $ref: "#/components/schemas/Matches"
-          description: "With a selector: how many queries are in each state. One counts from its first window."
+          description: "With a selector or a network: how many queries and segments are in each state. One counts from its first window."
         mean:
           description: Evaluate the mean in place of a percentile.
           type:
@@ -110,14 +110,14 @@ components:
             - number
             - "null"
         queries:
-          description: "With a selector, when one rule is asked for: those that fire, are pending, or have no data or verdict, in that order."
+          description: "With a selector or a network, when one rule is asked for: those that fire, are pending, or have no data or verdict, in that order."
           items:
             $ref: "#/components/schemas/Match"
           type:
             - array
             - "null"
         query:
-          description: Give this or selector.
+          description: Give this or selector. For a query on a network, each segment has its own state and alerts, and a selector may choose among them.
           maxLength: 200
           minLength: 1
           type:
@@ -131,8 +131,16 @@ components:
           type:
             - integer
             - "null"
+        segments:
+          description: "With a query on a network: watch only the segments with these ids. By default all that the selector matches, or all."
+          items:
+            type: string
+          maxItems: 1000
+          type:
+            - array
+            - "null"
         selector:
-          description: Watch every query whose labels match, later ones too. Each has its own state and alerts.
+          description: Watch every query and segment whose labels match, later ones too. Each has its own state and alerts.
           maxLength: 1000
           type:
             - string
@@ -205,6 +213,13 @@ components:
             - "null"
         area:
           $ref: "#/components/schemas/Area"
+        close_calls:
+          description: "With segment, when ok or empty: how many of the readings fit another segment nearly as well. Absent if none."
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
         count:
           description: "When ok or empty: the exact number of saved readings."
           format: int64
@@ -286,6 +301,11 @@ components:
           type:
             - array
             - "null"
+        network_version:
+          description: "With segment: the version of the map to which the readings were matched."
+          type:
+            - string
+            - "null"
         observed:
           description: "When ok, empty or withheld: at least this share of the area's cell-seconds had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running."
           format: double
@@ -311,6 +331,17 @@ components:
           format: double
           type:
             - number
+            - "null"
+        rows_left:
+          description: "With segment, in a stream: how many more segments' answers to this window follow. It is 0 in the last."
+          format: int64
+          type:
+            - integer
+            - "null"
+        segment:
+          description: "For a query on a network: the id of the segment that this is about. A gap without one is of all segments."
+          type:
+            - string
             - "null"
         silent_share:
           description: "In history: the share of the selected bins in which a station or source was silent. In the archive: at most this share of the cell-seconds had one. Absent if none."
@@ -345,6 +376,13 @@ components:
           description: "When ok or empty: one vehicle can account for the readings, but for at most two. The figures are true of them, but show no standstill, and get no rank or verdict. Absent if not."
           type:
             - boolean
+            - "null"
+        unmatched:
+          description: "With segment: how many of the window's readings, in the whole city, pass the query's filters and fit no segment. Absent if that is not known, or is below min_count."
+          format: int64
+          minimum: 0
+          type:
+            - integer
             - "null"
         values:
           description: "When ok: one for each of the query's quantiles."
@@ -1550,6 +1588,14 @@ components:
           type:
             - string
             - "null"
+        osm_way_ids:
+          description: "With segment: the ways of OpenStreetMap that its street is part of."
+          items:
+            format: int64
+            type: integer
+          type:
+            - array
+            - "null"
         owner:
           description: The name of the token that made it, unless that is the root token.
           type:
@@ -1577,6 +1623,11 @@ components:
           maximum: 3600
           minimum: 1
           type: integer
+        segment:
+          description: Only in a list with segments=true. The name, limit_mps, labels, area and thresholds_mps are then the segment's.
+          type:
+            - string
+            - "null"
         stale:
           description: The gateway could reach no leading coordinator, so the query may have been deleted since.
           type:
@@ -2708,6 +2759,10 @@ components:
       properties:
         query:
           type: string
+        segment:
+          type:
+            - string
+            - "null"
         since_ms:
           format: int64
           type:
@@ -2846,6 +2901,83 @@ components:
             - "null"
       required:
         - manifest
+      type: object
+    Network:
+      additionalProperties: false
+      properties:
+        accuracy_m:
+          format: double
+          type: number
+        created_ms:
+          description: When it got this version.
+          format: int64
+          type: integer
+        left_hand:
+          type:
+            - boolean
+            - "null"
+        name:
+          type: string
+        owner:
+          description: The name of the token that made it, unless that is the root token.
+          type:
+            - string
+            - "null"
+        segments:
+          description: A street has one for each direction in which it may be driven.
+          format: int64
+          type: integer
+        since_ms:
+          description: Queries that are older than this version use it for the windows and bins that start from this time on.
+          format: int64
+          type: integer
+        stale:
+          description: The gateway could reach no leading coordinator, so it may have changed since.
+          type:
+            - boolean
+            - "null"
+        version:
+          description: A digest of the map and its settings, as in each answer's network_version.
+          type: string
+      required:
+        - name
+        - version
+        - segments
+        - accuracy_m
+        - created_ms
+        - since_ms
+      type: object
+    NetworkMap:
+      additionalProperties: false
+      properties:
+        accuracy_m:
+          description: The standard deviation of the readings' positions, on each axis. By default 8.
+          format: double
+          maximum: 50
+          minimum: 1
+          type:
+            - number
+            - "null"
+        left_hand:
+          description: Traffic keeps left.
+          type:
+            - boolean
+            - "null"
+        streets:
+          $ref: "#/components/schemas/Streets"
+          description: As GET /v1/streets gives them.
+      required:
+        - streets
+      type: object
+    Networks:
+      additionalProperties: false
+      properties:
+        networks:
+          items:
+            $ref: "#/components/schemas/Network"
+          type: array
+      required:
+        - networks
       type: object
     NewGraces:
       additionalProperties: false
@@ -3654,10 +3786,15 @@ components:
             - number
             - "null"
         name:
-          description: The query's name, or else its id.
+          description: The segment's or the query's name, or else its id.
           type: string
         query:
           type: string
+        segment:
+          description: For a query on a network.
+          type:
+            - string
+            - "null"
         share_of_limit:
           description: The mean speed, with standing vehicles counted, over the limit. It is 0 in a standstill.
           format: double
@@ -3880,6 +4017,14 @@ components:
           type:
             - string
             - "null"
+        osm_way_ids:
+          description: "With segment: the ways of OpenStreetMap that its street is part of."
+          items:
+            format: int64
+            type: integer
+          type:
+            - array
+            - "null"
         owner:
           description: The name of the token that made it, unless that is the root token.
           type:
@@ -3907,6 +4052,11 @@ components:
           maximum: 3600
           minimum: 1
           type: integer
+        segment:
+          description: Only in a list with segments=true. The name, limit_mps, labels, area and thresholds_mps are then the segment's.
+          type:
+            - string
+            - "null"
         stale:
           description: The gateway could reach no leading coordinator, so the query may have been deleted since.
           type:
@@ -4067,7 +4217,7 @@ components:
             - number
             - "null"
         query:
-          description: Give this or selector.
+          description: Give this or selector. For a query on a network, each segment has its own state and alerts, and a selector may choose among them.
           maxLength: 200
           minLength: 1
           type:
@@ -4081,8 +4231,16 @@ components:
           type:
             - integer
             - "null"
+        segments:
+          description: "With a query on a network: watch only the segments with these ids. By default all that the selector matches, or all."
+          items:
+            type: string
+          maxItems: 1000
+          type:
+            - array
+            - "null"
         selector:
-          description: Watch every query whose labels match, later ones too. Each has its own state and alerts.
+          description: Watch every query and segment whose labels match, later ones too. Each has its own state and alerts.
           maxLength: 1000
           type:
             - string
@@ -4536,6 +4694,16 @@ components:
           type:
             - object
             - "null"
+        bbox:
+          description: "Likewise, only the segments whose own box touches this one: west, south, east, north."
+          items:
+            format: double
+            type: number
+          maxItems: 4
+          minItems: 4
+          type:
+            - array
+            - "null"
         format:
           description: Server-sent events, which is the default, or an Apache Arrow stream.
           enum:
@@ -4562,7 +4730,7 @@ components:
             - integer
             - "null"
         last_event_id:
-          pattern: ^[0-9]{1,18}(-[0-9]{1,19}){0,6}$
+          pattern: ^[0-9]{1,18}(-[0-9]{1,19}){0,9}$
           type:
             - string
             - "null"
@@ -4579,8 +4747,22 @@ components:
           type:
             - array
             - "null"
+        search:
+          description: Likewise, only the segments whose name or id contains each of these words.
+          maxLength: 200
+          type:
+            - string
+            - "null"
+        segments:
+          description: Of queries on a network, only the segments with these ids. If no queries are named, this, bbox and search leave out those that are on none.
+          items:
+            type: string
+          maxItems: 100000
+          type:
+            - array
+            - "null"
         selector:
-          description: "In place of queries: each query for as long as its labels match, later ones too."
+          description: "In place of queries: each query for as long as its labels match, later ones too. With queries on a network, it chooses among their segments."
           maxLength: 1000
           type:
             - string
@@ -4986,13 +5168,47 @@ paths:
             type:
               - array
               - "null"
-        - description: "In place of ids: each query for as long as its labels match."
+        - description: "In place of ids: each query for as long as its labels match. With queries on a network, it chooses among their segments."
           explode: false
           in: query
           name: selector
           schema:
-            description: "In place of ids: each query for as long as its labels match."
+            description: "In place of ids: each query for as long as its labels match. With queries on a network, it chooses among their segments."
             maxLength: 1000
+            type: string
+        - description: Only the segments with these ids, of the queries that are on a network.
+          explode: true
+          in: query
+          name: segment
+          schema:
+            description: Only the segments with these ids, of the queries that are on a network.
+            items:
+              type: string
+            maxItems: 10000
+            type:
+              - array
+              - "null"
+        - description: "Of queries on a network, only the segments whose own box touches this one: west, south, east, north."
+          explode: false
+          in: query
+          name: bbox
+          schema:
+            description: "Of queries on a network, only the segments whose own box touches this one: west, south, east, north."
+            items:
+              format: double
+              type: number
+            maxItems: 4
+            minItems: 4
+            type:
+              - array
+              - "null"
+        - description: Of queries on a network, only the segments whose name or id contains each of these words.
+          explode: false
+          in: query
+          name: search
+          schema:
+            description: Of queries on a network, only the segments whose name or id contains each of these words.
+            maxLength: 200
             type: string
         - description: Start with the windows that end after this time.
           explode: false
@@ -5027,7 +5243,7 @@ paths:
           name: Last-Event-ID
           schema:
             description: Resumes exactly for one query. For several it may repeat answers.
-            pattern: ^[0-9]{1,18}(-[0-9]{1,19}){0,6}$
+            pattern: ^[0-9]{1,18}(-[0-9]{1,19}){0,9}$
             type: string
       responses:
         "200":
@@ -5701,13 +5917,47 @@ paths:
             type:
               - array
               - "null"
-        - description: "In place of ids: each query for as long as its labels match."
+        - description: "In place of ids: each query for as long as its labels match. With queries on a network, it chooses among their segments."
           explode: false
           in: query
           name: selector
           schema:
-            description: "In place of ids: each query for as long as its labels match."
+            description: "In place of ids: each query for as long as its labels match. With queries on a network, it chooses among their segments."
             maxLength: 1000
+            type: string
+        - description: Only the segments with these ids, of the queries that are on a network.
+          explode: true
+          in: query
+          name: segment
+          schema:
+            description: Only the segments with these ids, of the queries that are on a network.
+            items:
+              type: string
+            maxItems: 10000
+            type:
+              - array
+              - "null"
+        - description: "Of queries on a network, only the segments whose own box touches this one: west, south, east, north."
+          explode: false
+          in: query
+          name: bbox
+          schema:
+            description: "Of queries on a network, only the segments whose own box touches this one: west, south, east, north."
+            items:
+              format: double
+              type: number
+            maxItems: 4
+            minItems: 4
+            type:
+              - array
+              - "null"
+        - description: Of queries on a network, only the segments whose name or id contains each of these words.
+          explode: false
+          in: query
+          name: search
+          schema:
+            description: Of queries on a network, only the segments whose name or id contains each of these words.
+            maxLength: 200
             type: string
         - description: Start with the windows that end after this time.
           explode: false
@@ -6106,6 +6356,29 @@ paths:
       description: Queries that keep no history are left out. It gives at most 250,000 answers.
       operationId: find-history
       parameters:
+        - description: Ids of queries. None means all of them.
+          explode: true
+          in: query
+          name: query
+          schema:
+            description: Ids of queries. None means all of them.
+            items:
+              type: string
+            type:
+              - array
+              - "null"
+        - description: Only the segments with these ids, of the queries that are on a network.
+          explode: true
+          in: query
+          name: segment
+          schema:
+            description: Only the segments with these ids, of the queries that are on a network.
+            items:
+              type: string
+            maxItems: 10000
+            type:
+              - array
+              - "null"
         - description: "West, south, east, north: only those whose own box touches this one."
           explode: false
           in: query
@@ -6152,6 +6425,14 @@ paths:
           schema:
             description: Only those whose id comes later. Give the last id of one page to get the next.
             maxLength: 200
+            type: string
+        - description: "With after: the last segment of that page, if it had one."
+          explode: false
+          in: query
+          name: after_segment
+          schema:
+            description: "With after: the last segment of that page, if it had one."
+            maxLength: 220
             type: string
         - explode: false
           in: query
@@ -7323,9 +7604,32 @@ paths:
       summary: Raise late_s in the running cluster
   /v1/latest:
     get:
-      description: The queries are those that GET /v1/queries lists for the same parameters. One that has no answer yet is left out, except from GeoJSON.
+      description: The places are those that GET /v1/queries lists for the same parameters, with segments=true. One that has no answer yet is left out, except from GeoJSON.
       operationId: list-latest
       parameters:
+        - description: Ids of queries. None means all of them.
+          explode: true
+          in: query
+          name: query
+          schema:
+            description: Ids of queries. None means all of them.
+            items:
+              type: string
+            type:
+              - array
+              - "null"
+        - description: Only the segments with these ids, of the queries that are on a network.
+          explode: true
+          in: query
+          name: segment
+          schema:
+            description: Only the segments with these ids, of the queries that are on a network.
+            items:
+              type: string
+            maxItems: 10000
+            type:
+              - array
+              - "null"
         - description: "West, south, east, north: only those whose own box touches this one."
           explode: false
           in: query
@@ -7372,6 +7676,14 @@ paths:
           schema:
             description: Only those whose id comes later. Give the last id of one page to get the next.
             maxLength: 200
+            type: string
+        - description: "With after: the last segment of that page, if it had one."
+          explode: false
+          in: query
+          name: after_segment
+          schema:
+            description: "With after: the last segment of that page, if it had one."
+            maxLength: 220
             type: string
         - description: "As for GET /v1/queries. Or a ranking, by default of 100 and at most of 10,000: the greatest delay first, or standstills and then the least share of the limit."
           explode: false
@@ -7557,6 +7869,18 @@ paths:
             type:
               - array
               - "null"
+        - description: Only the segments with these ids, of the queries that are on a network.
+          explode: true
+          in: query
+          name: segment
+          schema:
+            description: Only the segments with these ids, of the queries that are on a network.
+            items:
+              type: string
+            maxItems: 10000
+            type:
+              - array
+              - "null"
         - description: "West, south, east, north: only those whose own box touches this one."
           explode: false
           in: query
@@ -7649,6 +7973,366 @@ paths:
         - token:
             - read
       summary: Show the newest answers and the alerts' states as Prometheus metrics
+  /v1/networks:
+    get:
+      operationId: list-networks
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Networks"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: List the road networks
+  /v1/networks/{id}:
+    delete:
+      operationId: delete-network
+      parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
+        - in: path
+          name: id
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+      responses:
+        "204":
+          description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - manage
+      summary: Delete a road network that no query is on
+    get:
+      operationId: get-network
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Network"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Show a road network
+    put:
+      description: The reply comes once the map is durable. The same body again is harmless. Queries on the network take up a new version without missing a window.
+      operationId: put-network
+      parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
+        - in: path
+          name: id
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NetworkMap"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Network"
+          description: OK
+        "201":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Network"
+          description: The network is new.
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - manage
+      summary: Make a road network, or give it a new version
+  /v1/networks/{id}/map:
+    get:
+      description: Putting it again gives the same version.
+      operationId: get-network-map
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/NetworkMap"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Download a road network's map
   /v1/nodes/{name}:
     delete:
       operationId: forget
@@ -8071,6 +8755,29 @@ paths:
     get:
       operationId: list-queries
       parameters:
+        - description: Ids of queries. None means all of them.
+          explode: true
+          in: query
+          name: query
+          schema:
+            description: Ids of queries. None means all of them.
+            items:
+              type: string
+            type:
+              - array
+              - "null"
+        - description: Only the segments with these ids, of the queries that are on a network.
+          explode: true
+          in: query
+          name: segment
+          schema:
+            description: Only the segments with these ids, of the queries that are on a network.
+            items:
+              type: string
+            maxItems: 10000
+            type:
+              - array
+              - "null"
         - description: "West, south, east, north: only those whose own box touches this one."
           explode: false
           in: query
@@ -8118,6 +8825,14 @@ paths:
             description: Only those whose id comes later. Give the last id of one page to get the next.
             maxLength: 200
             type: string
+        - description: "With after: the last segment of that page, if it had one."
+          explode: false
+          in: query
+          name: after_segment
+          schema:
+            description: "With after: the last segment of that page, if it had one."
+            maxLength: 220
+            type: string
         - description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all. Names that begin with the search then come before the other matches.
           explode: false
           in: query
@@ -8128,6 +8843,13 @@ paths:
               - id
               - size
             type: string
+        - description: List a query on a network as one entry for each of its segments, which the other parameters then choose among.
+          explode: false
+          in: query
+          name: segments
+          schema:
+            description: List a query on a network as one entry for each of its segments, which the other parameters then choose among.
+            type: boolean
       responses:
         "200":
           content:
@@ -9014,6 +9736,7 @@ paths:
       summary: Answer for any choice of a query's bins
   /v1/queries/{id}/latest:
     get:
+      description: For a query on a network, name one segment. Otherwise the reply is that of GET /v1/latest, for its segments.
       operationId: latest
       parameters:
         - in: path
@@ -9024,6 +9747,57 @@ paths:
             minLength: 1
             pattern: ^[^\x00-\x1f\x7f-\x9f]+$
             patternDescription: free of control characters
+            type: string
+        - description: Only the segments with these ids, of the queries that are on a network.
+          explode: true
+          in: query
+          name: segment
+          schema:
+            description: Only the segments with these ids, of the queries that are on a network.
+            items:
+              type: string
+            maxItems: 10000
+            type:
+              - array
+              - "null"
+        - description: "West, south, east, north: only those whose own box touches this one."
+          explode: false
+          in: query
+          name: bbox
+          schema:
+            description: "West, south, east, north: only those whose own box touches this one."
+            items:
+              format: double
+              type: number
+            maxItems: 4
+            minItems: 4
+            type:
+              - array
+              - "null"
+        - description: Only those whose name (or id, for a query) contains each of these words, whatever the case and accents.
+          explode: false
+          in: query
+          name: search
+          schema:
+            description: Only those whose name (or id, for a query) contains each of these words, whatever the case and accents.
+            maxLength: 200
+            type: string
+        - description: At most so many. By default all.
+          explode: false
+          in: query
+          name: limit
+          schema:
+            description: At most so many. By default all.
+            format: int64
+            minimum: 1
+            type: integer
+        - description: Only the queries whose labels match, such as road=~primary|trunk,district!=Mitte.
+          explode: false
+          in: query
+          name: selector
+          schema:
+            description: Only the queries whose labels match, such as road=~primary|trunk,district!=Mitte.
+            maxLength: 1000
             type: string
       responses:
         "200":

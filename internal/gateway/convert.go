@@ -3,12 +3,14 @@ package gateway
 import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // A Converter converts one event after another to the public type, in the same memory.
 type Converter struct {
 	last     api.Answer
 	standing float64
+	left     int
 }
 
 // Answer returns an answer that is valid until the next call.
@@ -18,6 +20,16 @@ func (c *Converter) Answer(e *Event) *api.Answer {
 		Values: a.Values[:0], Above: a.Above[:0],
 		Query: q.ID, Status: e.Status(), StartMS: e.Start().Millis(), EndMS: from.End.Millis(),
 		Area: api.Area{Digest: q.Digest, BBox: q.BBox}, Generation: q.Key, Epsilon: q.Epsilon,
+	}
+	if row := &e.Row; row.Map != nil {
+		a.Segment, a.NetworkVersion = row.Map.ID(row.Segment), row.Map.Version()
+		a.Area = api.Area{Digest: a.NetworkVersion[:digestLength], BBox: row.Map.Bounds(row.Segment).Degrees()}
+		if row.Left != NotInStream {
+			c.left, a.RowsLeft = int(row.Left), &c.left
+		}
+		if e.Gap == "" {
+			a.Unmatched, a.CloseCalls = row.Unmatched, row.CloseCalls
+		}
 	}
 	if e.Gap == "" && from.Complete() {
 		a.CutoffMS, a.Final, a.Thin = e.CutoffMS(), !from.MayGrow, e.Evidence().Thin
@@ -43,9 +55,11 @@ func (c *Converter) Answer(e *Event) *api.Answer {
 			a.Values = append(a.Values, api.Value{Quantile: q.Quantiles[i], SpeedMPS: v.Speed.MPS(), LowMPS: v.Low.MPS(), HighMPS: v.High.MPS()})
 		}
 		a.MeanMPS = from.Mean.MPS()
+		var room [1]reading.Speed
+		thresholds := e.Place().Thresholds(&room)
 		for i, share := range from.Above {
 			low, high := from.Band(share)
-			a.Above = append(a.Above, api.Share{SpeedMPS: q.Thresholds[i].MPS(), Share: share, Low: low, High: high})
+			a.Above = append(a.Above, api.Share{SpeedMPS: thresholds[i].MPS(), Share: share, Low: low, High: high})
 		}
 	case from.Status == answer.Empty:
 		a.Count = from.Count

@@ -6,8 +6,11 @@ import (
 	"strconv"
 	"unsafe"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -26,6 +29,7 @@ type Query struct {
 
 	LimitMPS float64 // 0 if it has none
 
+	roadLabels   []labels.Set   // on a network: those of its segments, by their kind
 	clusterFirst reading.Second // the cluster has no earlier readings
 	graceMS      int64          // from a window's end to its cut-off
 	text         []byte         // length-prefixed JSON fragments: up to the status; the area, generation and epsilon; the start of each value
@@ -34,10 +38,19 @@ type Query struct {
 func newQuery(of view.Query, times schedule.Schedule) Query {
 	q := Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees()}
 	d := of.Description()
-	q.LimitMPS, q.Mixed, q.Labels = d.LimitMPS, d.MixedWith != "", labels.SetOf(d.Labels)
+	q.LimitMPS, q.Mixed = d.LimitMPS, d.MixedWith != ""
+	q.SetLabels(d.Labels)
 	q.graceMS = times.GraceMS(of.Delay)
 	q.prepareText()
 	return q
+}
+
+// SetLabels gives a query that is being made its labels, and its segments theirs.
+func (q *Query) SetLabels(own map[string]string) {
+	q.Labels = labels.SetOf(own)
+	if q.Network != "" {
+		q.roadLabels = roadLabelsOf(own)
+	}
 }
 
 // as returns the query as it was in an earlier generation, as far as a gap shows that.
@@ -105,6 +118,9 @@ type Event struct {
 	Gap     Reason
 	GapFrom reading.Second
 	Step    *Step // nil unless the answer is about a step of a period, and not a window
+
+	Table *Table // of a query on a network: the event stands for one of each segment (rows.go)
+	Row   Row
 }
 
 // Prefetch loads what it takes to write events, which is quicker for many at once than for each in its turn.
@@ -186,7 +202,12 @@ func (e *Event) AppendJSON(b []byte) []byte {
 	b = append(b, e.Status()...)
 	b = strconv.AppendInt(append(b, `","start_ms":`...), e.Start().Millis(), 10)
 	b = strconv.AppendInt(append(b, `,"end_ms":`...), a.End.Millis(), 10)
-	b, fragments = nextFragment(b, fragments)
+	if e.Row.Map == nil {
+		b, fragments = nextFragment(b, fragments)
+	} else {
+		_, fragments = nextFragment(b, fragments)
+		b = e.appendSegment(b)
+	}
 	if e.Gap == "" && a.Status != answer.Incomplete {
 		b = e.appendLacks(b)
 		if share, known := e.Standing(); known {
@@ -226,6 +247,45 @@ func (e *Event) AppendJSON(b []byte) []byte {
 	return append(b, '}')
 }
 
+// appendSegment adds the fields that say which segment a row is of, in the place of its query's area, generation and epsilon.
+func (e *Event) appendSegment(b []byte) []byte {
+	row := &e.Row
+	box := row.Map.Bounds(row.Segment)
+	b = append(append(append(b, `,"area":{"digest":"`...), row.Map.Version()[:digestLength]...), `","bbox":[`...)
+	for i, units := range [...]int32{box.Min.X, box.Min.Y, box.Max.X, box.Max.Y} {
+		b = appendDegrees(appendComma(b, i), units)
+	}
+	b = strconv.AppendUint(append(b, `]},"generation":`...), e.Query.Key, 10)
+	b = appendFloat(append(b, `,"epsilon":`...), e.Query.Epsilon)
+	b, _ = jsontext.AppendQuote(append(b, `,"segment":`...), row.Map.ID(row.Segment)) // a map's ids are UTF-8
+	b = append(append(append(b, `,"network_version":"`...), row.Map.Version()...), '"')
+	if row.Left != NotInStream {
+		b = strconv.AppendInt(append(b, `,"rows_left":`...), int64(row.Left), 10)
+	}
+	if row.Unmatched != nil && e.Gap == "" {
+		b = strconv.AppendUint(append(b, `,"unmatched":`...), *row.Unmatched, 10)
+	}
+	if row.CloseCalls > 0 && e.Gap == "" {
+		b = strconv.AppendUint(append(b, `,"close_calls":`...), row.CloseCalls, 10)
+	}
+	return b
+}
+
+// digestLength is that of an area's digest. A segment's is the start of its network's version.
+const digestLength = 16
+
+func appendDegrees(b []byte, units int32) []byte {
+	n := int64(units)
+	if n < 0 {
+		b, n = append(b, '-'), -n
+	}
+	b = strconv.AppendInt(b, n/grid.UnitsPerDegree, 10)
+	point := len(b)
+	b = strconv.AppendInt(b, grid.UnitsPerDegree+n%grid.UnitsPerDegree, 10)
+	b[point] = '.'
+	return b
+}
+
 func (e *Event) appendValues(b, fragments []byte) []byte {
 	for i, v := range e.Answer.Values {
 		b, fragments = nextFragment(appendComma(b, i), fragments)
@@ -242,9 +302,11 @@ func (e *Event) appendShares(b []byte) []byte {
 		return b
 	}
 	b = append(b, `,"above":[`...)
+	var room [1]reading.Speed
+	thresholds := e.Place().Thresholds(&room)
 	for i, share := range e.Answer.Above {
 		low, high := e.Answer.Band(share)
-		b = appendSpeed(append(appendComma(b, i), `{"speed_mps":`...), e.Query.Thresholds[i])
+		b = appendSpeed(append(appendComma(b, i), `{"speed_mps":`...), thresholds[i])
 		b = appendFloat(append(b, `,"share":`...), share)
 		b = appendFloat(append(b, `,"low":`...), low)
 		b = append(appendFloat(append(b, `,"high":`...), high), '}')

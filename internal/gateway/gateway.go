@@ -14,6 +14,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -25,6 +26,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/roads"
 )
 
 // GCPercent suits a gateway's process. Its heap is mostly queries and answers that it keeps, and little garbage.
@@ -39,6 +41,8 @@ type Gateway struct {
 	Memory int
 	// OnBlock, if set, is given the mergers' replies to requests for blocks.
 	OnBlock func(*wire.BlockReply)
+	// LoadMap reads a version of a network from the store of history. It is called in the background.
+	LoadMap func(version string) (*roads.Map, error)
 
 	env   node.Env
 	view  *view.View
@@ -58,6 +62,10 @@ type Gateway struct {
 	unread    int // bytes of the deleted queries that some subscriber has yet to read to the end
 	// The view's revision when its queries last changed. An older view may show some that have been deleted.
 	queriesRevision int64
+
+	networkRings []*windowRing         // those that have tables
+	maps         map[string]*loadedMap // by version
+	run          uint64                // tells this process from an earlier one with its name
 
 	sources     []*source // in order of name
 	subscribers []*Subscriber
@@ -104,7 +112,7 @@ func (c *Counts) add(more *Counts) {
 // New returns a gateway that knows nothing yet.
 func New(env node.Env) *Gateway {
 	return &Gateway{
-		env: env, byID: map[string]*windowRing{}, byKey: keyIndex{}, warmUpUntil: warmUp,
+		env: env, byID: map[string]*windowRing{}, byKey: keyIndex{}, maps: map[string]*loadedMap{}, warmUpUntil: warmUp,
 		ended: endedQueries{map[string][]*windowRing{}, map[string][]*windowRing{}},
 	}
 }
@@ -133,6 +141,7 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		g.limitUnread()
 	}
 	g.updateQueries(now, u)
+	g.tendMaps(now)
 }
 
 // QueriesRevision changes whenever the queries do.
@@ -159,6 +168,8 @@ func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {
 			s.markReplayed(now, b.Run, b.Number)
 			g.counts.Replayed++
 		}
+	case *wire.TablePiece:
+		g.receivePiece(now, s, m)
 	case *wire.QueryUsages:
 		g.recordUsages(m)
 	case *wire.CellSpeedsReply:
@@ -188,13 +199,17 @@ func (g *Gateway) Advance(now node.Now) time.Duration {
 		g.pause.revision = g.view.Revision
 	}
 	g.nextTick = now.Mono + tick
+	g.run = cmp.Or(g.run, uint64(now.Wall))
 	for _, s := range g.sources {
-		s.subscribe(now, g.env)
+		if s.subscribe(now, g.env) && len(g.networkRings) > 0 {
+			g.env.Send(s.name, &wire.SubscribeTables{Run: g.run})
+		}
 		s.requestReplay(now, g.env)
 	}
 	if g.isolated.Store(!g.reachesEveryTerritory(now)); g.Isolated() {
 		g.isolatedAt = now.Mono
 	}
+	g.tendMaps(now)
 	g.settleOverdue(now)
 	g.orphans.expire(now)
 	g.speeds.expire(now)
@@ -223,7 +238,8 @@ func (g *Gateway) Healthy(now node.Now) error {
 	if err := g.Ready(now); err != nil {
 		return err
 	}
-	if g.caughtUp = g.caughtUp || !slices.ContainsFunc(g.sources, func(s *source) bool { return s.replayPendingUntil(now) != 0 }); !g.caughtUp {
+	g.caughtUp = g.caughtUp || !g.catchingUpOnTables(now) && !slices.ContainsFunc(g.sources, func(s *source) bool { return s.replayPendingUntil(now) != 0 })
+	if !g.caughtUp {
 		return errors.New("catching up: replaying the mergers' recent answers")
 	}
 	return nil
@@ -265,6 +281,7 @@ func (g *Gateway) ReadLatest(id string, e *Event) bool {
 		return r.readFormer(e)
 	}
 	r.read(r.newest, e)
+	g.spreadGap(e)
 	return true
 }
 
@@ -281,6 +298,7 @@ type State struct {
 // State describes the gateway.
 func (g *Gateway) State(now node.Now) State {
 	state := State{Counts: g.counts, Queries: len(g.rings), Subscribers: len(g.subscribers), Newest: g.clock.Newest(), Mergers: []string{}}
+	state.Replaying = g.catchingUpOnTables(now)
 	for _, s := range g.sources {
 		if s.alive(now) {
 			state.Mergers = append(state.Mergers, s.name)

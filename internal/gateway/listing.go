@@ -19,6 +19,7 @@ type Listed struct {
 
 	Labels    labels.Set
 	Backfills bool
+	OnNetwork bool
 	nameAt    int32
 }
 
@@ -27,7 +28,7 @@ func listed(q *Query) Listed {
 		return Listed{}
 	}
 	id := search.Fold(q.ID) + " "
-	l := Listed{Query: q, ID: q.ID, Box: area.Bounds(q.Area), Text: id + search.Fold(q.Name), Labels: q.Labels, Backfills: q.BackfillFrom != 0}
+	l := Listed{Query: q, ID: q.ID, Box: area.Bounds(q.Area), Text: id + search.Fold(q.Name), Labels: q.Labels, Backfills: q.BackfillFrom != 0, OnNetwork: q.Network != ""}
 	if q.Name != "" {
 		l.nameAt = int32(len(id))
 	}

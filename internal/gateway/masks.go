@@ -96,12 +96,17 @@ func (r *reach) has(c *city.City, q *view.Query) bool {
 	return touches
 }
 
+// hear takes what a merger knew of the masks, and reports whether that is all that the gateway does.
+func (m *masks) hear(changes int, masked []view.Span) bool {
+	if changes > m.heardChanges {
+		m.heard, m.heardChanges = masked, changes
+	}
+	return changes >= max(m.changes, m.heardChanges)
+}
+
 // unmasked returns a batch's answers, without the complete ones that may count a masked second.
 func (g *Gateway) unmasked(b *wire.Answers) (kept []byte) {
-	if b.MaskChanges > g.masks.heardChanges {
-		g.masks.heard, g.masks.heardChanges = b.Masked, b.MaskChanges
-	}
-	if b.MaskChanges >= max(g.masks.changes, g.masks.heardChanges) {
+	if g.masks.hear(b.MaskChanges, b.Masked) {
 		return b.Answers
 	}
 	var p answer.Packed

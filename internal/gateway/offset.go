@@ -50,11 +50,13 @@ type Offset struct {
 	// Position holds for views from this revision on, and Origin for older ones. With 0, Position holds for all.
 	Revision int64
 	Origin   Position
+
+	Within Within // only in a stream of one query, on a network
 }
 
 // OfOneQuery reports whether the offset is only an event's Position, so that its key is that event's generation.
 func (o Offset) OfOneQuery() bool {
-	return o.Key != 0 && o == Offset{Position: o.Position}
+	return o.Key != 0 && o == Offset{Position: o.Position, Within: o.Within}
 }
 
 // positionFor returns where a gateway resumes if its view is at the given revision.
@@ -71,7 +73,10 @@ func (o Offset) origin() Position { return o.positionFor(0) }
 // Append adds the offset as text, which is an event's id: its numbers with dashes between them, without trailing zeros.
 func (o Offset) Append(b []byte) []byte {
 	b = strconv.AppendInt(b, o.After.Millis(), 10)
-	rest := []uint64{o.Key, uint64(o.Revision), uint64(o.Origin.After.Millis()), o.Origin.Key, uint64(o.Made), uint64(o.Origin.Made)}
+	rest := []uint64{
+		o.Key, uint64(o.Revision), uint64(o.Origin.After.Millis()), o.Origin.Key, uint64(o.Made), uint64(o.Origin.Made),
+		uint64(o.Within.Left), uint64(o.Within.Through), uint64(o.Within.Version),
+	}
 	for len(rest) > 0 && rest[len(rest)-1] == 0 {
 		rest = rest[:len(rest)-1]
 	}
@@ -83,7 +88,7 @@ func (o Offset) Append(b []byte) []byte {
 
 // ParseOffset reads the text that Append writes.
 func ParseOffset(text string) (Offset, error) {
-	var n [7]uint64
+	var n [10]uint64
 	for i, field := range strings.SplitN(text, "-", len(n)) {
 		var err error
 		if n[i], err = strconv.ParseUint(field, 10, 62); err != nil {
@@ -94,5 +99,6 @@ func ParseOffset(text string) (Offset, error) {
 		Position: Position{After: reading.SecondOf(int64(n[0])), Key: n[1], Made: reading.Second(n[5])},
 		Revision: int64(n[2]),
 		Origin:   Position{After: reading.SecondOf(int64(n[3])), Key: n[4], Made: reading.Second(n[6])},
+		Within:   Within{int32(n[7]), reading.Second(n[8]), uint32(n[9])},
 	}, nil
 }

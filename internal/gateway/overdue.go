@@ -81,6 +81,7 @@ func (g *Gateway) reachesEveryTerritory(now node.Now) bool {
 // An overdueCheck holds what one tick needs to decide which windows have been waited for long enough.
 type overdueCheck struct {
 	mono        time.Duration
+	warmedUp    time.Duration // when the last warm-up ended
 	millis      int64
 	replayUntil reading.Second // windows that were due by then may still be replayed
 	lostBefore  reading.Second // no merger has kept a window that was due earlier, or no station its readings
@@ -93,7 +94,7 @@ func (g *Gateway) settleOverdue(now node.Now) {
 	if !g.clock.Known() || now.Mono < g.warmUpUntil {
 		return
 	}
-	check := overdueCheck{mono: now.Mono, millis: g.clock.Millis(now), gapAfter: gapAfterSilence.Milliseconds(), pair: len(g.view.Layouts) <= 1}
+	check := overdueCheck{mono: now.Mono, warmedUp: g.warmUpUntil, millis: g.clock.Millis(now), gapAfter: gapAfterSilence.Milliseconds(), pair: len(g.view.Layouts) <= 1}
 	check.lostBefore = reading.SecondOf(check.millis) - g.retention()
 	for _, s := range g.sources {
 		check.replayUntil = max(check.replayUntil, reading.SecondOf(s.replayPendingUntil(now)))
@@ -150,6 +151,7 @@ func (r *windowRing) settleOverdue(check *overdueCheck, counts *Counts) {
 	}
 	for ; end <= r.last && r.deadline(end) <= check.millis; end += r.step() {
 		switch w := r.entry(end); {
+		case check.awaitsRows(r, end):
 		case w.state() == held && check.isFinal(w):
 			if w.outcome() == incomplete {
 				counts.Incomplete++
@@ -158,6 +160,9 @@ func (r *windowRing) settleOverdue(check *overdueCheck, counts *Counts) {
 			}
 			r.close(end, w.outcome())
 		case w.state() != unanswered || !check.isGap(r, end):
+		case r.hasRows(end): // The segments that no merger has answered get gaps.
+			counts.Incomplete++
+			r.close(end, incomplete)
 		case r.deadline(end)-r.wait < check.millis-check.mono.Milliseconds(): // it was due before this gateway started
 			r.close(end, expired)
 		default:

@@ -101,6 +101,12 @@ func (g *Gateway) addRing(now node.Now, r *windowRing, listed Listed) {
 	r.index = int32(len(g.rings))
 	g.rings, g.checkAt = append(g.rings, r), append(g.checkAt, 0)
 	*g.listing.row(r.index) = listed
+	if r.tables != nil {
+		g.networkRings, g.nextTick = append(g.networkRings, r), 0
+		for _, s := range g.sources {
+			s.nextSubscribe = 0
+		}
+	}
 	g.byID[r.ID] = r
 	g.byKey.set(r.key, r)
 	g.noteKnown(r)
@@ -123,6 +129,9 @@ func (g *Gateway) dropRing(now node.Now, r *windowRing, next *view.Query) {
 	g.rings[len(g.rings)-1].index = r.index
 	g.rings, g.checkAt = swapOut(g.rings, r.index), swapOut(g.checkAt, r.index)
 	g.listing.swapOut(r.index, int32(len(g.rings)))
+	if r.tables != nil {
+		g.networkRings = slices.DeleteFunc(g.networkRings, func(other *windowRing) bool { return other == r })
+	}
 	delete(g.byID, r.ID)
 	g.byKey.set(r.Key, nil)
 	g.ringBytes -= r.reservedBytes()

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/ended"
-	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -20,7 +19,8 @@ func (q Query) remains(end ending) *windowRing {
 }
 
 func remainsOf(e *ended.Query) *windowRing {
-	q := Query{Query: e.Row(), Digest: e.Digest, BBox: e.Bounds.Degrees(), Labels: labels.SetOf(e.Labels)}
+	q := Query{Query: e.Row(), Digest: e.Digest, BBox: e.Bounds.Degrees()}
+	q.SetLabels(e.Labels)
 	if q.prepareText(); e.Relabelled {
 		return q.remains(ending{e.Until, Relabelled})
 	}

@@ -34,6 +34,7 @@ type windowRing struct {
 	quantiles, thresholds    int32
 
 	entries  pages
+	tables   *tables // nil unless the query is on a network
 	capacity int
 	cursors  []*cursor  // the offsets of the query's subscribers
 	inline   [1]*cursor // holds those while there is only one
@@ -64,6 +65,9 @@ func newWindowRing(q Query, times schedule.Schedule, capacity int) *windowRing {
 	r := newBareRing(q)
 	r.wait = times.Wait(q.Patience) // No answer can come before the seal, however little patience the query has.
 	r.capacity, r.entries = capacity, newPages(capacity)
+	if q.Network != "" {
+		r.tables = &tables{byEnd: map[reading.Second]*collected{}}
+	}
 	return r
 }
 
@@ -90,6 +94,9 @@ func (r *windowRing) unreadBytes() int {
 	}
 	if r.isRemains() {
 		return remainsBytes + perCursor*len(r.cursors)
+	}
+	if r.tables != nil {
+		return r.Kept + r.tables.bytes + perCursor*len(r.cursors)
 	}
 	return max(r.Kept, r.reservedBytes()) + perCursor*len(r.cursors)
 }
@@ -171,6 +178,9 @@ func (r *windowRing) keeps(end reading.Second) bool {
 
 // fits reports whether an answer has the query's shape.
 func (r *windowRing) fits(a *answer.Answer) bool {
+	if r.tables != nil {
+		return a.Status == answer.Skipped
+	}
 	return a.Status != answer.OK || len(a.Values) == int(r.quantiles) && len(a.Above) == int(r.thresholds)
 }
 
@@ -289,6 +299,10 @@ func (r *windowRing) read(end reading.Second, e *Event) {
 	*e = Event{Query: &r.Query, Answer: answer.Answer{Query: r.key, End: end, Values: e.Answer.Values[:0], Above: e.Answer.Above[:0]}}
 	a := &e.Answer
 	w := r.entry(end)
+	if r.tables != nil && w.state() >= incomplete {
+		r.readTable(e)
+		return
+	}
 	switch w.state() {
 	case complete:
 		p := answer.Packed{Query: r.key, End: end, Figures: w.figures()}

@@ -51,10 +51,13 @@ func newSource(name string) *source {
 
 func (s *source) alive(now node.Now) bool { return s.seen && now.Mono-s.seenAt < limits.MergerTimeout }
 
-func (s *source) subscribe(now node.Now, env node.Env) {
-	if now.Mono >= s.nextSubscribe && env.Send(s.name, &wire.SubscribeAnswers{}) && s.alive(now) {
+// subscribe renews the subscription if that is due, and reports whether it has.
+func (s *source) subscribe(now node.Now, env node.Env) (sent bool) {
+	sent = now.Mono >= s.nextSubscribe && env.Send(s.name, &wire.SubscribeAnswers{})
+	if sent && s.alive(now) {
 		s.nextSubscribe = now.Mono + limits.AnswerLeaseRenewal
 	}
+	return sent
 }
 
 // recordBatch records a live batch. If its number skips some, those are added to missed.

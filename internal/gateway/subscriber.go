@@ -32,6 +32,8 @@ var ErrFull = errors.New("this gateway has as many subscribers as it can serve")
 type Subscription struct {
 	Queries  []string // ids, whether or not they exist yet; none means all the standing queries that match Selector
 	Selector labels.Selector
+	// OnlyNetworks leaves out the queries that are on none, unless they are named.
+	OnlyNetworks bool
 
 	Live    bool // skip the windows that already have their answers, unless AfterOf says where; the gateway must be Ready
 	After   reading.Second
@@ -174,7 +176,10 @@ func (s *Subscriber) subscribes(r *windowRing) bool {
 	if r.isRemains() && !s.sub.LastGaps {
 		return false
 	}
-	return s.named == nil && !r.once() && (s.sub.Selector == nil || s.sub.Selector.Matches(r.Labels)) || s.named[r.ID]
+	if s.named != nil {
+		return s.named[r.ID]
+	}
+	return !r.once() && (s.sub.Selector == nil || r.MayMatch(s.sub.Selector)) && (!s.sub.OnlyNetworks || r.Network != "")
 }
 
 func (s *Subscriber) start(r *windowRing) reading.Second {
@@ -321,6 +326,9 @@ func (s *Subscriber) Read(events []Event) (n int) {
 		c := s.ready[s.head]
 		if c.readable() {
 			s.read(c, &events[n])
+			if c.ring.tables != nil || c.ring.deleted {
+				s.gateway.spreadGap(&events[n])
+			}
 			s.dues[c.inSubscriber] = c.due()
 			n++
 		}
@@ -377,7 +385,7 @@ func (s *Subscriber) read(c *cursor, e *Event) {
 	}
 	r.read(c.next, e)
 	c.next += r.step()
-	for e.Gap != "" && c.next <= r.newest && r.entry(c.next).state() == r.entry(e.GapFrom).state() {
+	for e.Gap != "" && c.next <= r.newest && r.entry(c.next).state() == r.entry(e.GapFrom).state() && (r.entry(c.next).state() < incomplete || !r.hasRows(c.next)) {
 		e.Answer.End = c.next
 		c.next += r.step()
 	}

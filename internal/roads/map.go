@@ -1,8 +1,10 @@
 package roads
 
 import (
+	"iter"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -52,11 +54,11 @@ func (m *Map) Options() Options { return m.file.Options }
 // Matcher makes the network, which takes about 5 s for a million segments.
 func (m *Map) Matcher() (*Network, error) { return New(m.Streets(), m.file.Options) }
 
-// Bytes is about the memory that the map takes, once it has been searched.
+// Bytes is about the memory that the map takes, once it has been searched and a gateway has spelt out the segments' ids.
 func (m *Map) Bytes() int {
-	const perStreet, perSegment = 64, 5
+	const perStreet, perSegment = 64, 24
 	f := &m.file
-	return 2*(len(f.IDs.Text)+len(f.Words.Text)+4*len(f.Words.Offsets)) + perStreet*len(f.Kinds) + perSegment*m.Segments() + 8*(len(f.X)+len(f.Ways))
+	return 2*(2*len(f.IDs.Text)+len(f.Words.Text)+4*len(f.Words.Offsets)) + perStreet*len(f.Kinds) + perSegment*m.Segments() + 8*(len(f.X)+len(f.Ways))
 }
 
 // Streets returns the streets in order of id, with their numbers as the rule rounds them.
@@ -69,8 +71,11 @@ func (m *Map) Streets() []api.Street {
 	return all
 }
 
-// StreetOf returns a segment's street.
-func (m *Map) StreetOf(s Segment) api.Street { return m.street(int(m.streetOf[s]), nil) }
+// StreetCount is how many streets there are.
+func (m *Map) StreetCount() int { return len(m.file.Kinds) }
+
+// StreetAt returns one of Streets.
+func (m *Map) StreetAt(i int) api.Street { return m.street(i, nil) }
 
 // street appends the street's line to some points.
 func (m *Map) street(i int, line []streets.Point) api.Street {
@@ -93,13 +98,25 @@ func (m *Map) street(i int, line []streets.Point) api.Street {
 // Backward reports whether a segment runs against its street's line.
 func (m *Map) Backward(s Segment) bool { return s > 0 && m.streetOf[s-1] == m.streetOf[s] }
 
-// Line returns a segment's line, as its traffic goes.
-func (m *Map) Line(s Segment) streets.Line {
-	line := streets.Line(m.StreetOf(s).Geometry.Coordinates)
-	if m.Backward(s) {
-		slices.Reverse(line)
+// Line yields the vertices of a segment's line, as its traffic goes.
+func (m *Map) Line(s Segment) iter.Seq[grid.Point] {
+	first, end := m.file.Lines[m.streetOf[s]], m.file.Lines[m.streetOf[s]+1]
+	return func(yield func(grid.Point) bool) {
+		for i := range end - first {
+			vertex := first + i
+			if m.Backward(s) {
+				vertex = end - 1 - i
+			}
+			if !yield(m.file.point(vertex)) {
+				return
+			}
+		}
 	}
-	return line
+}
+
+// Ways returns the ids of the ways of OpenStreetMap that a segment's street is part of.
+func (m *Map) Ways(s Segment) []int64 {
+	return slices.Clip(m.file.Ways[m.file.WayOffsets[m.streetOf[s]]:m.file.WayOffsets[m.streetOf[s]+1]])
 }
 
 // Bounds returns the box around a segment's line.
@@ -167,4 +184,16 @@ func (m *Map) AppendFolded(b []byte, s Segment) (_ []byte, nameAt int) {
 	folded := m.folded()
 	b = append(m.appendID(b, s, &folded.ids), ' ')
 	return m.appendName(b, s, &folded.words), len(b)
+}
+
+// Searcher returns a function that reports whether a segment's id and name contain some terms. It is for one goroutine.
+func (m *Map) Searcher(terms search.Terms) func(Segment) bool {
+	var text []byte
+	return func(s Segment) bool {
+		if len(terms) == 0 {
+			return true
+		}
+		text, _ = m.AppendFolded(text[:0], s)
+		return terms.Match(unsafe.String(unsafe.SliceData(text), len(text))) // which keeps none of it
+	}
 }

@@ -2,6 +2,7 @@ package roads
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -52,7 +53,7 @@ func TestAMapsFileGivesTheSameNetworkAndTheSameSegments(t *testing.T) {
 				t.Errorf("%s is searched as %q", want.ID, folded)
 			case m.Limit(s, set).MPS() != want.LimitMPS || streets.Kinds[m.Kind(s)] != want.Kind || m.Bounds(s) != want.Line.Bounds():
 				t.Errorf("%s has another limit (%v for %v), kind or box", want.ID, m.Limit(s, set), classes)
-			case streets.Distance(m.Line(s)[0], want.Line[0]) > 0.02:
+			case slices.Collect(m.Line(s))[0] != pointOf(want.Line[0]):
 				t.Errorf("%s runs the other way", want.ID)
 			}
 		}

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/jsonfile"
@@ -74,47 +76,19 @@ func Load(path string) (*Map, error) {
 	return m, nil
 }
 
-// parse also takes a file as a GIS saves it: with each id among the properties, and a number for true.
-func parse(text []byte) (api.Streets, error) {
-	var file struct {
-		api.Streets
-		Features []struct {
-			api.Street
-			ID         any `json:"id"`
-			Properties struct {
-				api.StreetProperties
-				ID     any `json:"id"`
-				OneWay any `json:"one_way"`
-			} `json:"properties"`
-		} `json:"features"`
+func parse(text []byte) (file api.Streets, err error) {
+	if text, err = jsonfile.Text(text); err != nil {
+		return file, err
 	}
-	text, err := jsonfile.Text(text)
-	if err == nil {
-		err = json.Unmarshal(text, &file)
-	}
-	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		line, field := 1+bytes.Count(text[:wrong.Offset], []byte("\n")), wrong.Field[strings.LastIndex(wrong.Field, ".")+1:]
-		err = fmt.Errorf("line %d: %q cannot be this %s: each street is one LineString, with limits that are numbers and names that are text", line, field, wrong.Value)
-	}
+	in := jsontext.NewDecoder(bytes.NewBuffer(text))
+	file.Credit, err = Decode(in, func(s api.Street) error {
+		file.Features = append(file.Features, s)
+		return nil
+	})
 	if err != nil {
-		return api.Streets{}, err
+		return file, fmt.Errorf("line %d: %w", 1+bytes.Count(text[:in.InputOffset()], []byte("\n")), err)
 	}
-	for i, f := range file.Features {
-		s := f.Street
-		s.Properties = f.Properties.StreetProperties
-		if s.ID, _ = f.Properties.ID.(string); s.ID == "" {
-			s.ID, _ = f.ID.(string)
-		}
-		switch f.Properties.OneWay {
-		case true, 1.0:
-			s.Properties.OneWay = true
-		case false, 0.0, nil:
-		default:
-			return api.Streets{}, fmt.Errorf("features[%d] has a one_way that is neither true nor false", i)
-		}
-		file.Streets.Features = append(file.Streets.Features, s)
-	}
-	return file.Streets, nil
+	return file, nil
 }
 
 // Check refuses a list of streets unless each has a line on the globe, a known kind and an id of its own.

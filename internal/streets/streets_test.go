@@ -87,7 +87,7 @@ func TestAStreetsFileThatAGISHasSavedIsRead(t *testing.T) {
 	if a, b := m.streets[0], m.streets[1]; a.ID != "a" || !a.Properties.OneWay || a.Properties.LimitMPS != 8.3 || b.ID != "b" || b.Properties.OneWay {
 		t.Errorf("read %+v", m.streets)
 	}
-	for want, change := range map[string][2]string{`line 2: "limit_mps"`: {"8.3", `"8.3"`}, `line 2: "coordinates"`: {"[[0, 0], [1, 1]]", "[[[0, 0], [1, 1]]]"}} {
+	for want, change := range map[string][2]string{`line 2: features[0]: "limit_mps"`: {"8.3", `"8.3"`}, `line 2: features[0]: "coordinates"`: {"[[0, 0], [1, 1]]", "[[[0, 0], [1, 1]]]"}} {
 		if _, err := parse([]byte(strings.Replace(text, change[0], change[1], 1))); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}

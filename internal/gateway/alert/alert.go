@@ -31,11 +31,15 @@ type Rule struct {
 	CreatedMS int64  `json:"created_ms"`
 	Owner     string `json:"owner,omitempty"` // the name of the token that made it
 	api.Rule
+	OnNetwork bool `json:"on_network,omitempty"` // its query was on one when it was made
 
 	limitMPS   float64    // in a copy that is made for one query: its posted limit
 	window     windowFlow // and the window that is being judged
 	meanByTime float64    // of that window, in m/s
 }
+
+// WatchesMany reports whether the rule has a state for each of many queries or segments.
+func (r *Rule) WatchesMany() bool { return r.Selector != "" || r.OnNetwork }
 
 // An Outcome is what one window says about a rule.
 type Outcome uint8

@@ -2,17 +2,44 @@ package alert
 
 import (
 	"cmp"
+	"strings"
 
+	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/labels"
 )
 
-// A Subject is the query that an alert is about.
+// A Subject is the query or the segment that an alert is about.
 type Subject struct {
-	Query  string     `json:"query"`
-	Name   string     `json:"name,omitempty"`
-	Labels labels.Set `json:"labels,omitzero"`
+	Query   string     `json:"query"`
+	Segment string     `json:"segment,omitempty"`
+	Name    string     `json:"name,omitempty"`
+	Labels  labels.Set `json:"labels,omitzero"`
 	// Unlabelled says that Alertmanager knows the alert without the label of its episode.
 	Unlabelled bool `json:"unlabelled,omitempty"`
+}
+
+// SubjectOf describes a place.
+func SubjectOf(p gateway.Place) Subject {
+	return Subject{Query: p.Query.ID, Segment: p.SegmentID(), Name: p.Name(), Labels: p.Labels()}
+}
+
+// Key tells the subjects of one rule apart. That of a query is its id.
+func (s *Subject) Key() string {
+	if s.Segment == "" {
+		return s.Query
+	}
+	return string(AppendKey(nil, s.Query, s.Segment))
+}
+
+// AppendKey adds a segment's Key. No id has a control character.
+func AppendKey(b []byte, query, segment string) []byte {
+	return append(append(append(b, query...), 0), segment...)
+}
+
+// SubjectOfKey is the inverse of Key.
+func SubjectOfKey(key string) (s Subject) {
+	s.Query, s.Segment, _ = strings.Cut(key, "\x00")
+	return s
 }
 
 // An Event is the raising or the resolving of an alert. It becomes a Notification only when it is posted.

@@ -92,13 +92,16 @@ func (r *Rule) labelEpisode(n *Notification) *Notification {
 // Notification returns what the receiver is told of an event.
 func (r *Rule) Notification(e *Event) *Notification {
 	apart := ""
-	if r.Selector != "" {
-		apart = fmt.Sprintf(" %q", e.Query)
+	if r.WatchesMany() {
+		apart = fmt.Sprintf(" %q", e.Key())
 	}
-	if r.Selector != "" && e.Queries > 0 {
+	if r.WatchesMany() && e.Queries > 0 {
 		apart += fmt.Sprint(" ", e.State.EndMS)
 	}
 	n := r.newNotification(e.Alert, FiringStatus, e.Query, e.SinceMS, apart)
+	if e.Segment != "" {
+		n.Labels["segment"] = e.Segment
+	}
 	for name, value := range e.Labels.All() {
 		if _, has := n.Labels[name]; !has {
 			n.Labels[name] = value
@@ -118,14 +121,18 @@ func (r *Rule) Notification(e *Event) *Notification {
 }
 
 func (r *Rule) describe(n *Notification, e *Event) {
-	s, place := &e.State, cmp.Or(e.Name, e.Query)
+	s, place := &e.State, cmp.Or(e.Name, e.Segment, e.Query)
 	if e.Alert == NoDataAlert {
 		n.Annotations["summary"] = fmt.Sprintf("%s has no complete answers, or too little of it was observed, so rule %s cannot be evaluated", place, r.ID)
 		if s.Mixed {
 			n.Annotations["summary"] = fmt.Sprintf("%s cannot be told apart from another road, so rule %s cannot be evaluated", place, r.ID)
 		}
+		places := "queries"
+		if r.OnNetwork {
+			places = "segments"
+		}
 		if e.Queries > 1 {
-			n.Annotations["summary"] = fmt.Sprintf("at least %d queries have no complete answers, or too little of them was observed, so rule %s cannot be evaluated on them. The first was %s", e.Queries, r.ID, place)
+			n.Annotations["summary"] = fmt.Sprintf("at least %d %s have no complete answers, or too little of them was observed, so rule %s cannot be evaluated on them. The first was %s", e.Queries, places, r.ID, place)
 		}
 		n.Annotations["queries"] = fmt.Sprint(max(e.Queries, 1))
 		return

@@ -2,19 +2,29 @@ package alert
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Answered reports whether a query's answers have what a rule is on.
-func Answered(r *api.Rule, q *gateway.Query) bool { return control.Answers(&q.Spec, r) }
+// Answered reports whether a place's answers have what a rule is on.
+func Answered(r *api.Rule, p gateway.Place) bool {
+	if p.Map == nil || r.ThresholdMPS == nil {
+		return control.Answers(&p.Query.Spec, r)
+	}
+	var room [1]reading.Speed
+	speed, _ := reading.SpeedOf(*r.ThresholdMPS)
+	return slices.Contains(p.Thresholds(&room), speed)
+}
 
-// Judge returns a query's state after one more of its answers, whose times it changes.
-func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow) State {
+// Judge returns a place's state after one more of its answers, whose times it changes.
+func (r *Rule) Judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) State {
+	q := p.Query
 	if gap := gateway.Reason(a.Reason); gap == gateway.Deleted || gap == gateway.Relabelled {
 		return s // These windows may not be due yet. Absent and Drop deal with a query that has left.
 	}
@@ -28,11 +38,11 @@ func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow)
 	replaced := s.FirstKey != 0 && s.FirstKey != q.FirstKey()
 	if replaced {
 		s = State{CreatedMS: s.CreatedMS, EndMS: s.EndMS, Data: s.Data}
-		if r.Selector != "" { // A rule that names its query lacks data until the new one has some.
+		if r.Selector != "" || p.Map != nil { // A rule that names its query lacks data until the new one has some.
 			s.Data = Episode{}
 		}
 	}
-	if s = r.judge(s, q, a, flow); replaced {
+	if s = r.judge(s, p, a, flow); replaced {
 		s.reason = queryReplaced
 	}
 	s.FirstKey, s.DueMS = q.FirstKey(), a.EndMS+1000*int64(q.Refresh)
@@ -42,7 +52,8 @@ func (r *Rule) Judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow)
 // maxPauseMS bounds the gap that a hold time outlasts. A change of a query loses the answers that were on their way.
 const maxPauseMS = 5000
 
-func (r *Rule) judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow) State {
+func (r *Rule) judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) State {
+	q := p.Query
 	// Windows that have not even a gap must not count towards a hold time.
 	s = s.Skip(cmp.Or(a.FirstEndMS, a.EndMS) - 1000*int64(q.Refresh))
 	switch gap := gateway.Reason(a.Reason); {
@@ -51,19 +62,27 @@ func (r *Rule) judge(s State, q *gateway.Query, a *api.Answer, flow answer.Flow)
 		return s
 	case gap == gateway.Changed || gap == gateway.Expired:
 		return s.Skip(a.EndMS)
-	case r.Selector == "":
+	case r.Selector == "" && p.Map == nil:
 	// A selector may match thousands of these two kinds for good. Alerts for their missing data would hide a real outage.
 	case q.Mixed:
 		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true, reason: roadMixed}
-	case !Answered(&r.Rule, q):
+	case !Answered(&r.Rule, p):
 		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true, reason: notAnswered}
 	}
 	own := *r
-	own.limitMPS, own.meanByTime = q.LimitMPS, q.MeanByTime(a, flow)
+	own.limitMPS, own.meanByTime = p.LimitMPS(), q.MeanByTime(a, flow)
 	own.window = windowFlow{flow, q.Evidence(a, flow), q.Window, min(int(q.Step(view.MaxStep)), q.Window)}
 	s = own.Step(s, a, q.Mixed)
-	s.NoVerdict = a.InDoubt() || q.LimitMPS == 0 && r.shareOfLimit() != nil
+	s.NoVerdict = a.InDoubt() || own.limitMPS == 0 && r.shareOfLimit() != nil
 	return s
+}
+
+// WithData returns the state of a whole network after a window in which none of the segments that it stands for lacks data.
+func (s State) WithData(q *gateway.Query, endMS int64) State {
+	if endMS <= s.EndMS {
+		return s
+	}
+	return State{CreatedMS: s.CreatedMS, EndMS: endMS, FirstKey: q.FirstKey(), DueMS: endMS + 1000*int64(q.Refresh)}
 }
 
 // Absent returns the state at a time when the rule's query does not exist. Data is missing from when its next

@@ -27,7 +27,7 @@ func newReceiver(rule Rule, holdS int) *receiver {
 func (r *receiver) step(q *gateway.Query, answers ...*api.Answer) {
 	for _, a := range answers {
 		from := r.state
-		r.state = r.rule.Judge(from, q, a, answer.Flow{})
+		r.state = r.rule.Judge(from, gateway.Place{Query: q}, a, answer.Flow{})
 		r.hear(r.rule.Changes(from, r.state))
 	}
 }
@@ -84,7 +84,7 @@ func TestARoadHasNoTrafficOnceNoLateReadingHasComeForItsEmptyWindows(t *testing.
 	const settling, lateAt = 20, 30
 	rule, q, s := anyJam, roadWithLimit("q", 20), State{}
 	for end := int64(1); end < 80; end++ {
-		s = rule.Judge(s, q, &api.Answer{Status: api.Empty, Observed: 1, EndMS: 1000 * end}, answer.Flow{Settling: settling, Lagging: end == lateAt})
+		s = rule.Judge(s, gateway.Place{Query: q}, &api.Answer{Status: api.Empty, Observed: 1, EndMS: 1000 * end}, answer.Flow{Settling: settling, Lagging: end == lateAt})
 		want := api.NoVerdict
 		if settling < end && end < lateAt || end > lateAt+settling {
 			want = api.NoTraffic
@@ -170,7 +170,7 @@ func TestAnEmptyRoadWasNearlyAllObservedAndLacksNoTraffic(t *testing.T) {
 func TestAnAbsentQueryLacksDataFromWhenItsNextWindowWasDue(t *testing.T) {
 	rule, q := Rule{Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(4.0), HoldS: 20}}, roadWithLimit("q", 20)
 	q.Refresh = 30
-	s := rule.Judge(rule.Start(), q, medianAt(30, 9), answer.Flow{})
+	s := rule.Judge(rule.Start(), gateway.Place{Query: q}, medianAt(30, 9), answer.Flow{})
 	for _, second := range []int64{52, 62, 79, 80} {
 		s = rule.Absent(s, 1000*second)
 		if name, _ := s.Name(); name != api.NoData || s.Data.Firing != (second == 80) {

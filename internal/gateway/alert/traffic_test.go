@@ -72,7 +72,7 @@ func (at traffic) firesOn(q *gateway.Query, rule Rule, holdS, seconds int) int {
 	rule.HoldS = holdS
 	for end := 1; end <= seconds; end++ {
 		a, flow := at.answer(q, end)
-		if s = rule.Judge(s, q, a, flow); s.Speed.Firing {
+		if s = rule.Judge(s, gateway.Place{Query: q}, a, flow); s.Speed.Firing {
 			return end
 		}
 	}
@@ -272,7 +272,7 @@ func TestAStopAcrossTheEndOfAStepDoesNotOutlastAHoldTime(t *testing.T) {
 	rule, q, s := anyJam, roadWithLimit("q", 8.33), State{}
 	q.Window, q.Refresh, rule.HoldS = 300, 60, 60
 	for minute := 1; minute <= 3; minute++ { // With readings in two, they may be a second apart.
-		s = rule.Judge(s, q, dense(medianAt(int64(60*minute), 0)), answer.Flow{Before: 300 - 60*minute})
+		s = rule.Judge(s, gateway.Place{Query: q}, dense(medianAt(int64(60*minute), 0)), answer.Flow{Before: 300 - 60*minute})
 		if s.Speed.Firing != (minute == 3) {
 			t.Errorf("with readings in %d minutes: %+v", minute, s.Speed)
 		}
@@ -313,7 +313,7 @@ func TestAJamInAFeedThatIsAlwaysLateFiresAfterItsHoldTime(t *testing.T) {
 	rule, q, s := anyJam, roadWithLimit("q", 8.33), State{}
 	q.Window, rule.HoldS = 60, 30
 	for end := int64(1); end <= 31; end++ {
-		if s = rule.Judge(s, q, dense(medianAt(end, 1)), answer.Flow{After: 20}); s.Speed.Firing != (end == 31) {
+		if s = rule.Judge(s, gateway.Place{Query: q}, dense(medianAt(end, 1)), answer.Flow{After: 20}); s.Speed.Firing != (end == 31) {
 			t.Errorf("at %d s: %+v", end, s.Speed)
 		}
 	}
@@ -323,10 +323,10 @@ func TestSpeedingEndsOnlyOnceNoLateReadingHasFilledItsEmptyWindows(t *testing.T)
 	const settling = 20
 	for lagUntil, want := range map[int64]int64{0: 2 + settling, 100: 101 + settling} {
 		rule, q := Rule{Rule: api.Rule{Quantile: 0.5, AboveMPS: new(20.0)}}, roadWithLimit("q", 20)
-		s := rule.Judge(State{}, q, medianAt(1, 30), answer.Flow{})
+		s := rule.Judge(State{}, gateway.Place{Query: q}, medianAt(1, 30), answer.Flow{})
 		for end := int64(2); end < 200; end++ {
 			flow := answer.Flow{Settling: settling, Lagging: 15 < end && end <= lagUntil}
-			s = rule.Judge(s, q, &api.Answer{Status: api.Empty, Observed: 1, EndMS: 1000 * end}, flow)
+			s = rule.Judge(s, gateway.Place{Query: q}, &api.Answer{Status: api.Empty, Observed: 1, EndMS: 1000 * end}, flow)
 			if s.Speed.Firing != (end < want) || s.Data.Firing {
 				t.Fatalf("with late readings until %d s, the state at %d s is %+v", lagUntil, end, s)
 			}

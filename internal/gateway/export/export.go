@@ -79,6 +79,12 @@ type row struct {
 	WithoutClass   *int64   `parquet:"without_class"`
 	Doubt          *string  `parquet:"doubt,dict"`
 	Thin           *bool    `parquet:"thin"`
+
+	Segment        *string `parquet:"segment"`
+	NetworkVersion *string `parquet:"network_version,dict"`
+	RowsLeft       *int64  `parquet:"rows_left"`
+	Unmatched      *int64  `parquet:"unmatched"`
+	CloseCalls     *int64  `parquet:"close_calls"`
 }
 
 // The places of a row's cells, which are those of its fields.
@@ -121,6 +127,11 @@ const (
 	withoutClassAt
 	doubtAt
 	thinAt
+	segmentAt
+	networkVersionAt
+	rowsLeftAt
+	unmatchedAt
+	closeCallsAt
 	width
 )
 
@@ -189,6 +200,18 @@ func (w *answerWriter) Write(a *api.Answer) error {
 	}
 	if box := a.Area.BBox; a.Area.Digest != "" {
 		r[areaDigestAt], r[westAt], r[southAt], r[eastAt], r[northAt] = text(a.Area.Digest), float(box[0]), float(box[1]), float(box[2]), float(box[3])
+	}
+	if a.Segment != "" {
+		r[segmentAt], r[networkVersionAt] = text(a.Segment), text(a.NetworkVersion)
+	}
+	if a.Segment != "" && (a.Status == api.OK || a.Status == api.Empty) {
+		r[closeCallsAt] = integer(a.CloseCalls)
+	}
+	if a.RowsLeft != nil {
+		r[rowsLeftAt] = integer(*a.RowsLeft)
+	}
+	if a.Unmatched != nil {
+		r[unmatchedAt] = integer(*a.Unmatched)
 	}
 	if a.Status != api.Incomplete && a.Status != api.Gap {
 		r[observedAt], r[refusedAt], r[silentStationsAt] = float(a.Observed), integer(a.Refused), integer(a.SilentStations)

@@ -2,9 +2,9 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,42 +18,60 @@ type Progress struct {
 	LastEndMS  map[string]int64 // by query
 	EmptyAt    time.Time        // when a file with no window was last written
 
-	doubtful      doubtful
+	doubtful      doubts
 	completeBytes int64 // of the log, up to the end of its last complete row
 }
 
-// A doubtful answer is one of which the log may have only the first rows.
+// A doubtful answer is one of which the log may have only the first rows. On a network, the window's later segments may be missing too.
 type doubtful struct {
-	query string
 	endMS int64
 	rows  int
+
+	version  string // of the network
+	rowsLeft int
 }
 
-// rest cuts from some answers what the log has of the doubtful one, which is the first of its query to come.
-func (d *doubtful) rest(answers []api.Answer) []api.Answer {
-	if d.rows == 0 {
+// doubts has the doubtful answers by query. Their windows are fetched again.
+type doubts map[string]doubtful
+
+// rest cuts from some answers what the log has.
+func (all doubts) rest(answers []api.Answer) []api.Answer {
+	if len(all) == 0 {
 		return answers
 	}
-	i := slices.IndexFunc(answers, func(a api.Answer) bool { return a.Query == d.query })
-	if i < 0 {
-		return answers
+	kept := make([]api.Answer, 0, len(answers))
+	for _, a := range answers {
+		if all.cut(&a) {
+			kept = append(kept, a)
+		}
 	}
-	answers = slices.Clone(answers)
-	a, had := &answers[i], *d
-	*d = doubtful{}
-	if a.EndMS == had.endMS && len(a.Values)+len(a.Above) > had.rows {
+	return kept
+}
+
+// cut reports whether anything is left of an answer.
+func (all doubts) cut(a *api.Answer) bool {
+	had, isDoubtful := all[a.Query]
+	left := *cmp.Or(a.RowsLeft, new(int))
+	sameRows := a.NetworkVersion == had.version
+	if isDoubtful && sameRows && left > had.rowsLeft {
+		return resume.Trim(a, had.endMS)
+	}
+	delete(all, a.Query)
+	switch {
+	case !isDoubtful || !sameRows && had.rowsLeft > 0 || left < had.rowsLeft:
+		return true
+	case a.EndMS == had.endMS && len(a.Values)+len(a.Above) > had.rows && had.rows > 0:
 		values := min(had.rows, len(a.Values))
 		a.Values, a.Above = a.Values[values:], a.Above[had.rows-values:]
-	} else if !resume.Trim(a, had.endMS) {
-		return slices.Delete(answers, i, i+1)
+		return true
 	}
-	return answers
+	return resume.Trim(a, had.endMS)
 }
 
 // readProgress scans a log. A power cut may have left its last answer without some rows, or with a partial row. But its query
 // may also have been changed to fewer percentiles. So its whole rows stay, and it is fetched again.
 func readProgress(log *os.File) (Progress, error) {
-	p := Progress{LastEndMS: map[string]int64{}}
+	p := Progress{LastEndMS: map[string]int64{}, doubtful: doubts{}}
 	size, err := log.Seek(0, io.SeekEnd)
 	if err == nil {
 		p.completeBytes, err = endOfLastLine(log, size)
@@ -62,9 +80,11 @@ func readProgress(log *os.File) (Progress, error) {
 		return p, err
 	}
 	type tail struct {
-		doubtful // the query's last answer
-		ok       bool
-		expected int // rows, as in its ok answer before that
+		doubtful   // the query's last answer
+		query      string
+		firstEndMS int64 // of a gap
+		ok         bool
+		expected   int // rows, as in its ok answer before that
 	}
 	tails, last := map[string]*tail{}, new(tail)
 	err = readCSV(io.NewSectionReader(log, 0, p.completeBytes), func(r *cells) error {
@@ -73,10 +93,11 @@ func readProgress(log *os.File) (Progress, error) {
 			p.FirstEndMS = end
 		}
 		if last = tails[query]; last == nil {
-			last = &tail{doubtful: doubtful{query: strings.Clone(query)}}
+			last = &tail{query: strings.Clone(query)}
 			tails[last.query] = last
 		}
-		if end != last.endMS {
+		if left := int(r[rowsLeftAt].number); end != last.endMS || left != last.rowsLeft {
+			last.rowsLeft, last.version, last.firstEndMS = left, r[networkVersionAt].text, int64(r[gapFromAt].number)
 			if last.ok {
 				last.expected = last.rows
 			}
@@ -87,9 +108,10 @@ func readProgress(log *os.File) (Progress, error) {
 		}
 		return nil
 	})
-	if last.ok && (last.rows < last.expected || p.completeBytes < size) {
-		p.doubtful = last.doubtful
-		p.LastEndMS[last.query] -= 1000
+	for _, t := range tails {
+		if t.rowsLeft > 0 || t == last && t.ok && (t.rows < t.expected || p.completeBytes < size || t.version != "") {
+			p.doubtful[t.query], p.LastEndMS[t.query] = t.doubtful, cmp.Or(t.firstEndMS, t.endMS)-1000
+		}
 	}
 	return p, err
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -69,9 +70,9 @@ q,empty,1970-01-01T0`
 	path := filepath.Join(t.TempDir(), "a.csv")
 	check(t, os.WriteFile(path, []byte(old), 0o666))
 	check(t, record(t, path, Resume, []api.Answer{{Query: "q", Status: api.Empty, EndMS: 1000}, {Query: "q", Status: api.Empty, EndMS: 2000, CutoffMS: 2500, Final: true, Refused: 7}}).Close())
-	const want = `,share_high,standing,refused,silent_stations,cutoff,final,generation,area_digest,area_west,area_south,area_east,area_north,refused_share,silent_share,without_heading,without_class,doubt,thin
-q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,,,,,0,,0,,,,,1,,,,,,,,,,,,,,,,,,,,,,
-q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0,,,,,,,7,0,1970-01-01T00:00:02.5Z,true,,,,,,,0,0,0,0,,false
+	const want = `,share_high,standing,refused,silent_stations,cutoff,final,generation,area_digest,area_west,area_south,area_east,area_north,refused_share,silent_share,without_heading,without_class,doubt,thin,segment,network_version,rows_left,unmatched,close_calls
+q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,,,,,0,,0,,,,,1,,,,,,,,,,,,,,,,,,,,,,,,,,,
+q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0,,,,,,,7,0,1970-01-01T00:00:02.5Z,true,,,,,,,0,0,0,0,,false,,,,,
 `
 	if got := contents(t, path); !bytes.HasSuffix(got, []byte(want)) {
 		t.Errorf("it has\n%s", got)
@@ -197,5 +198,32 @@ func BenchmarkRecording(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.N*rounds*len(answers))/b.Elapsed().Seconds(), "answers/s")
 		})
+	}
+}
+
+func TestARecordingOfSegmentsThatIsCutAnywhereIsResumedWithEachRowOnce(t *testing.T) {
+	var all []api.Answer
+	for end := int64(1000); end <= 2000; end += 1000 {
+		for left := 2; left >= 0; left-- {
+			all = append(all, api.Answer{
+				Query: "roads", Status: api.OK, EndMS: end, Segment: fmt.Sprint("s", left), NetworkVersion: "v", RowsLeft: new(left), Count: 1,
+				Values: []api.Value{{Quantile: 0.5}, {Quantile: 0.85}}, Above: make([]api.Share, left%2),
+			})
+		}
+	}
+	path := filepath.Join(t.TempDir(), "a.csv")
+	check(t, record(t, path, Refuse, all).Close())
+	whole := contents(t, path)
+	for cut := len(header); cut <= len(whole); cut++ {
+		if whole[cut-1] != '\n' && cut%40 != 0 {
+			continue
+		}
+		check(t, os.WriteFile(path, whole[:cut], 0o666))
+		r, err := Record(path, Resume)
+		check(t, err)
+		check(t, r.Write(slices.DeleteFunc(slices.Clone(all), func(a api.Answer) bool { return a.EndMS <= r.LastEndMS["roads"] })...))
+		if check(t, r.Close()); !bytes.Equal(contents(t, path), whole) {
+			t.Fatalf("cut at %d, it has\n%s", cut, contents(t, path))
+		}
 	}
 }

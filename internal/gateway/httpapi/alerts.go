@@ -56,10 +56,12 @@ func (h *alertHandlers) register(rs *routes) {
 	register(rs, operation{route: "GET /v1/alerts", right: Read, id: "list-alerts", summary: "List the rules and their states"}, h.listAlerts)
 }
 
-// checkSettings checks what needs no knowledge of the cluster.
-func checkSettings(r *api.Rule) error {
-	if (r.Query == "") == (r.Selector == "") {
+// checkSettings checks what needs no more knowledge of the cluster than whether the rule's query is on a network.
+func checkSettings(r *api.Rule, onNetwork bool) error {
+	if r.Query == "" && r.Selector == "" || r.Query != "" && r.Selector != "" && !onNetwork {
 		return invalid("body.query", "give either a query or a selector")
+	} else if len(r.Segments) > 0 && !onNetwork {
+		return invalid("body.segments", "they go with a query that is on a network")
 	} else if _, err := selectorOf("body.selector", r.Selector, nil); err != nil {
 		return err
 	}
@@ -76,28 +78,32 @@ func checkSettings(r *api.Rule) error {
 
 // checkMatches refuses a selector for which there is no room, or none of whose matches has what the rule is on.
 func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule, mayBeIdle bool) error {
-	matching := func(r *api.Rule) []*gateway.Query {
-		selector, _ := labels.ParseSavedSelector(r.Selector) // checkSettings has read it
-		return h.backend.matching(selector)
+	now, err := h.backend.catalogue()
+	if err != nil {
+		return err
 	}
-	matches := matching(r)
+	matching := func(r *api.Rule) (queries []*gateway.Query, places int) {
+		selector, _ := labels.ParseSavedSelector(r.Selector) // checkSettings has read it
+		return now.matching(r.Query, gateway.Choice{IDs: r.Segments, Selector: selector})
+	}
+	matches, places := matching(r)
 	if !mayBeIdle && len(matches) > 0 && !slices.ContainsFunc(matches, func(q *gateway.Query) bool { return suits(q, r) }) {
 		first := *r
 		first.Query = matches[0].ID
 		return checkAnswered(&first, matches[0])
 	}
-	others := slices.DeleteFunc(h.list(), func(a api.Alert) bool { return a.Selector == "" || a.ID == id })
-	principal, all, own := access.PrincipalOf(ctx), len(matches), len(matches)
+	others := slices.DeleteFunc(h.list(), func(a api.Alert) bool { return a.Matches == nil || a.ID == id })
+	principal, all, own := access.PrincipalOf(ctx), places, places
 	principal.RunExpensive(func() {
 		for _, a := range others {
-			n := len(matching(&a.Rule))
+			_, n := matching(&a.Rule)
 			if all += n; a.Owner == principal.Name {
 				own += n
 			}
 		}
 	})
 	if len(others) >= maxSelectorRules || all > maxMatches {
-		return refuse(http.StatusTooManyRequests, "body.selector", "there may be %d rules with selectors, which match %d queries in all", maxSelectorRules, maxMatches)
+		return refuse(http.StatusTooManyRequests, "body.selector", "there may be %d rules with selectors or on networks, which match %d queries and segments in all", maxSelectorRules, maxMatches)
 	} else if principal.Limited() && own > principal.Limits.Followed {
 		return principal.Exceeds("followed", principal.Limits.Followed)
 	}
@@ -105,14 +111,16 @@ func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule
 }
 
 // checkQueries refuses a rule that no query answers, unless it may be idle. So may one that is there already.
-func (h *alertHandlers) checkQueries(ctx context.Context, id string, r *api.Rule, mayBeIdle bool) error {
-	if err := h.backend.catchUpToWrite(ctx); err != nil { // or the rule might be judged by a query that has been changed
-		return err
-	}
+func (h *alertHandlers) checkQueries(ctx context.Context, id string, r *api.Rule, mayBeIdle, onNetwork bool) error {
 	if a, found := h.find(id); found && access.PrincipalOf(ctx).Owns(a.Owner) && reflect.DeepEqual(&a.Rule, r) {
 		mayBeIdle = true
 	}
-	if r.Selector != "" {
+	if onNetwork && !mayBeIdle {
+		if err := h.backend.requireSegments(ctx, "body.segments", []string{r.Query}, r.Segments); err != nil {
+			return err
+		}
+	}
+	if r.Selector != "" || onNetwork {
 		return h.checkMatches(ctx, id, r, mayBeIdle)
 	} else if mayBeIdle {
 		return nil
@@ -125,14 +133,24 @@ func (h *alertHandlers) checkQueries(ctx context.Context, id string, r *api.Rule
 	})
 }
 
-func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule, mayBeIdle bool) error {
-	if err := checkSettings(r); err != nil {
+// checkRule also sets the rule's OnNetwork.
+func (h *alertHandlers) checkRule(ctx context.Context, rule *alert.Rule, mayBeIdle bool) error {
+	id, r := rule.ID, &rule.Rule
+	narrows := r.Query != "" && (r.Selector != "" || len(r.Segments) > 0)
+	if err := checkSettings(r, narrows); err != nil {
 		return err
 	}
 	if err := h.host.webhooks.Check(r.Webhook); err != nil && r.Webhook != "" {
 		return invalid("body.webhook", "%v", err)
 	}
-	if err := h.checkQueries(ctx, id, r, mayBeIdle); err != nil {
+	if err := h.backend.catchUpToWrite(ctx); err != nil { // or the rule might be judged by a query that has been changed
+		return err
+	}
+	rule.OnNetwork = r.Query != "" && h.backend.namesNetwork([]string{r.Query}, narrows && mayBeIdle)
+	if err := checkSettings(r, rule.OnNetwork); err != nil {
+		return err
+	}
+	if err := h.checkQueries(ctx, id, r, mayBeIdle, rule.OnNetwork); err != nil {
 		return err
 	}
 	var all, own ruler.Usage
@@ -181,14 +199,17 @@ func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 	if len(in.Body.Labels) == 0 {
 		in.Body.Labels = nil
 	}
-	if err := h.checkRule(ctx, in.ID, &in.Body, in.Idle); err != nil {
-		return nil, err
+	if len(in.Body.Segments) == 0 {
+		in.Body.Segments = nil
 	}
-	created, err := inspect(h.backend, h.backend.Millis)
+	rule := alert.Rule{ID: in.ID, Owner: access.PrincipalOf(ctx).Name, Rule: in.Body}
+	err := h.checkRule(ctx, &rule, in.Idle)
+	if err == nil {
+		rule.CreatedMS, err = inspect(h.backend, h.backend.Millis)
+	}
 	if err != nil {
 		return nil, err
 	}
-	rule := alert.Rule{ID: in.ID, CreatedMS: created, Owner: access.PrincipalOf(ctx).Name, Rule: in.Body}
 	err = h.save(ctx, nil, rule, in.Idle)
 	fresh := err == nil
 	if errors.Is(err, control.ErrConflict) {
@@ -198,7 +219,7 @@ func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 		return nil, err
 	}
 	shown := api.Alert{ID: rule.ID, CreatedMS: rule.CreatedMS, Owner: rule.Owner, Rule: rule.Rule, State: api.Normal}
-	if rule.Selector != "" {
+	if rule.WatchesMany() {
 		shown.State, shown.Matches = api.NoData, &api.Matches{}
 	}
 	if a, found := h.find(in.ID); found && a.CreatedMS == rule.CreatedMS {
@@ -223,7 +244,7 @@ func (h *alertHandlers) sameRule(ctx context.Context, wanted alert.Rule, replace
 		return saved, err
 	}
 	switch owned := json.Unmarshal(record, &saved) == nil && access.PrincipalOf(ctx).Owns(saved.Owner); {
-	case owned && reflect.DeepEqual(saved.Rule, wanted.Rule):
+	case owned && reflect.DeepEqual(saved.Rule, wanted.Rule) && (saved.OnNetwork || !wanted.OnNetwork):
 		return saved, nil
 	case owned && replace:
 		wanted.Owner, wanted.CreatedMS = saved.Owner, max(wanted.CreatedMS, saved.CreatedMS+1) // which tells their states apart
@@ -254,7 +275,7 @@ func (h *alertHandlers) getAlert(ctx context.Context, in *struct {
 		return nil, unknownRule(in.ID)
 	}
 	a = redact(ctx, a)
-	if a.Selector == "" {
+	if a.Matches == nil {
 		return &reply[api.Alert]{a}, nil
 	}
 	const perQuery = 500

@@ -69,7 +69,7 @@ func TestWindowsThatAQueryDidNotHaveCountTowardsNoHoldTime(t *testing.T) {
 	for name, events := range map[string][]gateway.Event{"changed": {breach(1), changed, breach(20)}, "made again": {breach(1), breach(20)}} {
 		state := rule.Start()
 		for i := range events {
-			state = rule.Judge(state, q, new(answerOf(&events[i])), events[i].Answer.Flow)
+			state = rule.Judge(state, gateway.Place{Query: q}, new(answerOf(&events[i])), events[i].Answer.Flow)
 			if state.Speed.Firing || state.Data.Firing {
 				t.Errorf("%s: event %d raised an alert: %+v", name, i, state)
 			}

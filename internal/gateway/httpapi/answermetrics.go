@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -105,17 +104,26 @@ func byThreshold(name, help string, value func(api.Share) float64) family {
 
 var escapeLabel = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`).Replace
 
+// labelsOf returns the labels that name a place.
+func labelsOf(p gateway.Place) string {
+	text := `query="` + escapeLabel(p.Query.ID) + `"`
+	if p.Map != nil {
+		text += `,segment="` + escapeLabel(p.SegmentID()) + `"`
+	}
+	return text
+}
+
 func writeHeading(w io.Writer, name, help string) {
 	fmt.Fprintf(w, "# HELP %s %s\n# TYPE %[1]s gauge\n", name, help)
 }
 
 // writeMetrics writes answers and the alerts' states in Prometheus's text format. It stops at the first error.
-func writeMetrics(w io.Writer, queries []*gateway.Query, answers []shown, alerts []api.Alert) error {
+func writeMetrics(w io.Writer, places []found, answers []shown, alerts []api.Alert) error {
 	var text []byte
 	var labels []string
 	ofQuery := make([]string, len(answers))
 	for i := range answers {
-		ofQuery[i] = `query="` + escapeLabel(answers[i].query.ID) + `"} `
+		ofQuery[i] = labelsOf(answers[i].Place) + "} "
 	}
 	for _, f := range families {
 		name := "gridline_answer_" + f.name
@@ -139,8 +147,8 @@ func writeMetrics(w io.Writer, queries []*gateway.Query, answers []shown, alerts
 			}
 		}
 	}
-	writeRankingMetrics(w, queries, answers)
-	writeLabels(w, queries)
+	writeRankingMetrics(w, places, answers)
+	writeLabels(w, places)
 	writeHeading(w, "gridline_alert_state", "1 for the state of an alert rule.")
 	for _, a := range alerts {
 		fmt.Fprintf(w, "gridline_alert_state{query=\"%s\",rule=\"%s\",state=\"%s\"} 1\n", escapeLabel(a.Query), escapeLabel(a.ID), a.State)
@@ -161,20 +169,20 @@ func writeMetrics(w io.Writer, queries []*gateway.Query, answers []shown, alerts
 }
 
 // writeRankingMetrics writes what a dashboard needs to rank places by name and against their limits.
-func writeRankingMetrics(w io.Writer, queries []*gateway.Query, answers []shown) {
+func writeRankingMetrics(w io.Writer, places []found, answers []shown) {
 	writeHeading(w, "gridline_answer_share_of_limit_ratio", "The mean speed, with standing vehicles counted, over the limit; 0 in a standstill. Absent for an answer that has no rank.")
 	for _, s := range answers {
 		if s.ranked {
-			fmt.Fprintf(w, "gridline_answer_share_of_limit_ratio{query=\"%s\"} %g\n", escapeLabel(s.query.ID), s.shareOfLimit)
+			fmt.Fprintf(w, "gridline_answer_share_of_limit_ratio{%s} %g\n", labelsOf(s.Place), s.shareOfLimit)
 		}
 	}
 	writeHeading(w, "gridline_answer_delay", "Readings a second, times the share of their time that they lose against the limit, with one stop left out. Absent for an answer that has no rank.")
 	var counts omissions
-	counts[hasNoData] = len(queries) - len(answers)
+	counts[hasNoData] = len(places) - len(answers)
 	for _, s := range answers {
 		counts[s.place().whyNot]++
 		if s.ranked {
-			fmt.Fprintf(w, "gridline_answer_delay{query=\"%s\"} %g\n", escapeLabel(s.query.ID), s.delay)
+			fmt.Fprintf(w, "gridline_answer_delay{%s} %g\n", labelsOf(s.Place), s.delay)
 		}
 	}
 	writeHeading(w, "gridline_ranking_left_out", "How many of the queries have no rank, by the reason.")
@@ -182,34 +190,34 @@ func writeRankingMetrics(w io.Writer, queries []*gateway.Query, answers []shown)
 		fmt.Fprintf(w, "gridline_ranking_left_out{reason=\"%s\"} %d\n", omissionNames[whyNot], counts[whyNot])
 	}
 	writeHeading(w, "gridline_query_info", "1 for each query, with its name, or else its id.")
-	for _, q := range queries {
-		fmt.Fprintf(w, "gridline_query_info{name=\"%s\",query=\"%s\"} 1\n", escapeLabel(cmp.Or(q.Name, q.ID)), escapeLabel(q.ID))
+	for _, p := range places {
+		fmt.Fprintf(w, "gridline_query_info{name=\"%s\",%s} 1\n", escapeLabel(p.Title()), labelsOf(p.Place))
 	}
 	writeHeading(w, "gridline_query_limit_meters_per_second", "The posted limit of a query that has one.")
-	for _, q := range queries {
-		if q.LimitMPS > 0 {
-			fmt.Fprintf(w, "gridline_query_limit_meters_per_second{query=\"%s\"} %g\n", escapeLabel(q.ID), q.LimitMPS)
+	for _, p := range places {
+		if p.LimitMPS() > 0 {
+			fmt.Fprintf(w, "gridline_query_limit_meters_per_second{%s} %g\n", labelsOf(p.Place), p.LimitMPS())
 		}
 	}
 	writeHeading(w, "gridline_query_mixed", "1 for a query whose road cannot be told apart from another, and which should be in no ranking.")
-	for _, q := range queries {
-		if q.Mixed {
-			fmt.Fprintf(w, "gridline_query_mixed{query=\"%s\"} 1\n", escapeLabel(q.ID))
+	for _, p := range places {
+		if p.Query.Mixed {
+			fmt.Fprintf(w, "gridline_query_mixed{%s} 1\n", labelsOf(p.Place))
 		}
 	}
 }
 
 // writeLabels gives labels a series of their own, so that changing one breaks no series of answers.
-func writeLabels(w io.Writer, queries []*gateway.Query) {
+func writeLabels(w io.Writer, places []found) {
 	writeHeading(w, "gridline_query_labels", "1 for a query that has labels. Each is here with label_ before its name.")
-	for _, q := range queries {
-		if q.Labels == (labels.Set{}) {
+	for _, p := range places {
+		if p.Labels() == (labels.Set{}) {
 			continue
 		}
 		fmt.Fprint(w, "gridline_query_labels{")
-		for name, value := range q.Labels.All() {
+		for name, value := range p.Labels().All() {
 			fmt.Fprintf(w, `label_%s="%s",`, name, escapeLabel(value))
 		}
-		fmt.Fprintf(w, "query=\"%s\"} 1\n", escapeLabel(q.ID))
+		fmt.Fprintf(w, "%s} 1\n", labelsOf(p.Place))
 	}
 }

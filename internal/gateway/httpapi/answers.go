@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -12,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/mistake"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/search"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -21,7 +23,7 @@ const (
 	maxWatchBytes      = 32 << 20
 )
 
-// answerHandlers stream answers, and show the newest.
+// answerHandlers stream answers.
 type answerHandlers struct{ backend *backend }
 
 func (h *answerHandlers) register(rs *routes) {
@@ -40,11 +42,8 @@ func (h *answerHandlers) register(rs *routes) {
 		if err := checkStarts(in.Body); err != nil {
 			return nil, err
 		}
-		return h.watch(ctx, in.Body, "body.queries", "body.selector", "body.last_event_id")
+		return h.watch(ctx, in.Body, watchFields{"body.", "body.queries", "body.segments", "body.last_event_id"})
 	})
-	register(rs, operation{
-		route: "GET /v1/queries/{id}/latest", right: Read, id: "latest", summary: "Show a query's newest answer", refusals: []int{http.StatusNotFound},
-	}, h.latest)
 }
 
 // QueryIDs is the part of a URL that chooses queries.
@@ -55,8 +54,11 @@ type QueryIDs struct {
 // Selection is the part of a URL that chooses queries and where to start.
 type Selection struct {
 	QueryIDs
-	Selector string `query:"selector" maxLength:"1000" doc:"In place of ids: each query for as long as its labels match."`
-	AfterMS  int64  `query:"after_ms" doc:"Start with the windows that end after this time."`
+	Selector string `query:"selector" maxLength:"1000" doc:"In place of ids: each query for as long as its labels match. With queries on a network, it chooses among their segments."`
+	SegmentIDs
+	BBox    []float64 `query:"bbox" minItems:"4" maxItems:"4" doc:"Of queries on a network, only the segments whose own box touches this one: west, south, east, north."`
+	Search  string    `query:"search" maxLength:"200" doc:"Of queries on a network, only the segments whose name or id contains each of these words."`
+	AfterMS int64     `query:"after_ms" doc:"Start with the windows that end after this time."`
 
 	after *int64
 }
@@ -70,6 +72,57 @@ func (in *Selection) Resolve(ctx huma.Context) []error {
 		return []error{&huma.ErrorDetail{Location: "query.after_ms", Message: advice}}
 	}
 	return nil
+}
+
+func (in *Selection) request() api.WatchRequest {
+	return api.WatchRequest{Queries: in.Queries, Selector: in.Selector, Segments: in.Segments, BBox: in.BBox, Search: in.Search, AfterMS: in.after}
+}
+
+// watchFields are what the two forms of a request call their fields.
+type watchFields struct{ prefix, queries, segments, eventID string }
+
+var urlFields = watchFields{"query.", "query.query", "query.segment", "header.Last-Event-ID"}
+
+// choose gives a subscription the request's selector, and returns its choice of segments.
+func (b *backend) choose(ctx context.Context, sub *gateway.Subscription, r *api.WatchRequest, fields watchFields) (choice gateway.Choice, err error) {
+	choice = gateway.Choice{IDs: r.Segments, Terms: search.Parse(r.Search)}
+	if len(r.BBox) > 0 {
+		box, ok := boxOf(r.BBox)
+		if !ok {
+			return choice, invalid(fields.prefix+"bbox", boxOrder)
+		}
+		choice.Box = &box
+	}
+	// The queries and segments of a subscriber that resumes may have gone.
+	resumes, ordinary := r.LastEventID != "", r.Queries
+	if narrows := r.Selector != "" || len(r.Segments) > 0 || choice.Box != nil || r.Search != ""; narrows && b.namesNetwork(r.Queries, resumes) {
+		ordinary = nil
+	}
+	if choice.Selector, err = selectorOf(fields.prefix+"selector", r.Selector, ordinary); err != nil {
+		return choice, err
+	}
+	if len(r.Queries) == 0 {
+		sub.Selector = choice.Selector
+	}
+	sub.OnlyNetworks = len(r.Segments) > 0 || choice.Box != nil || r.Search != ""
+	if sub.OnlyNetworks && len(ordinary) > 0 {
+		return choice, invalid(fields.queries, "segment, bbox and search choose among the segments of a query on a network, and none of these queries is on one")
+	}
+	if resumes {
+		return choice, nil
+	}
+	return choice, b.requireSegments(ctx, fields.segments, r.Queries, r.Segments)
+}
+
+// namesNetwork reports whether one of some queries is on a network or, if that counts, is gone.
+func (b *backend) namesNetwork(ids []string, orIsGone bool) bool {
+	found, _ := inspect(b, func(node.Now) bool {
+		return slices.ContainsFunc(ids, func(id string) bool {
+			q := b.Query(id)
+			return q == nil && orIsGone || q != nil && q.Network != ""
+		})
+	})
+	return found
 }
 
 func checkStarts(r api.WatchRequest) error {
@@ -88,30 +141,32 @@ func (h *answerHandlers) watchByURL(ctx context.Context, in *struct {
 	Selection
 	KeepAliveMS int    `query:"keep_alive_ms" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`
 	Format      string `query:"format" enum:"events,arrow" doc:"Server-sent events, which is the default, or an Apache Arrow stream."`
-	LastEventID string `header:"Last-Event-ID" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,6}$" doc:"Resumes exactly for one query. For several it may repeat answers."`
+	LastEventID string `header:"Last-Event-ID" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,9}$" doc:"Resumes exactly for one query. For several it may repeat answers."`
 }) (*huma.StreamResponse, error) {
-	request := api.WatchRequest{Queries: in.Queries, Selector: in.Selector, AfterMS: in.after, LastEventID: in.LastEventID, KeepAliveMS: in.KeepAliveMS, Format: in.Format}
-	return h.watch(ctx, request, "query.query", "query.selector", "header.Last-Event-ID")
+	request := in.request()
+	request.LastEventID, request.KeepAliveMS, request.Format = in.LastEventID, in.KeepAliveMS, in.Format
+	return h.watch(ctx, request, urlFields)
 }
 
-func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesField, selectorField, idField string) (*huma.StreamResponse, error) {
+func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, fields watchFields) (*huma.StreamResponse, error) {
 	sub, err := subscriptionOf(r)
 	if err != nil {
-		return nil, invalid(idField, "%v", err)
-	}
-	if sub.Selector, err = selectorOf(selectorField, r.Selector, r.Queries); err != nil {
-		return nil, err
+		return nil, invalid(fields.eventID, "%v", err)
 	}
 	if r.UnlessIsolated && h.backend.Isolated() {
 		return nil, huma.Error503ServiceUnavailable("this gateway is out of touch with the mergers")
 	}
 	// A subscriber that resumes is not refused because some of its queries have been deleted meanwhile.
 	if r.LastEventID == "" {
-		err = h.backend.requireQueries(ctx, queriesField, r.Queries...)
+		err = h.backend.requireQueries(ctx, fields.queries, r.Queries...)
 	} else if len(r.Queries) > 0 && !h.backend.hasAnyQuery(r.Queries) {
 		if err = h.backend.catchUp(ctx); err == nil && !h.backend.hasAnyQuery(r.Queries) && !h.owesGap(sub) {
-			err = unknownQuery(queriesField, r.Queries[0])
+			err = unknownQuery(fields.queries, r.Queries[0])
 		}
+	}
+	var choice gateway.Choice
+	if err == nil {
+		choice, err = h.backend.choose(ctx, &sub, &r, fields)
 	}
 	if err == nil && r.Format == api.ArrowFormat {
 		err = reserveStream(ctx, columnStreamBytes)
@@ -123,6 +178,10 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesF
 	f, err := h.backend.subscribeWithinLimits(ctx, sub)
 	if err != nil {
 		return nil, err
+	}
+	f.rows.Choice = choice
+	if len(r.Queries) == 1 && len(r.AfterMSOf) == 0 {
+		f.rows.From = sub.Offset
 	}
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		defer f.close()
@@ -164,19 +223,4 @@ func subscriptionOf(r api.WatchRequest) (sub gateway.Subscription, err error) {
 		sub.AfterOf[r.Queries[0]] = sub.Offset.Position
 	}
 	return sub, err
-}
-
-func (h *answerHandlers) latest(ctx context.Context, in *Named) (*reply[api.Answer], error) {
-	if err := h.backend.requireQueries(ctx, "path.id", in.ID); err != nil {
-		return nil, err
-	}
-	var out reply[api.Answer]
-	return &out, h.backend.do(func(node.Now) error {
-		e, ok := h.backend.Latest(in.ID)
-		if !ok {
-			return refuse(http.StatusNotFound, "path.id", "query %q has no answer yet", in.ID)
-		}
-		out.Body = answerOf(&e)
-		return nil
-	})
 }

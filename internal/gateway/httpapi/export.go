@@ -64,7 +64,8 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 		return nil, err
 	}
 	sub := gateway.Subscription{Queries: in.Queries, After: reading.SecondOf(in.AfterMS)}
-	if sub.Selector, err = selectorOf("query.selector", in.Selector, in.Queries); err != nil {
+	choice, err := h.backend.choose(ctx, &sub, new(in.request()), urlFields)
+	if err != nil {
 		return nil, err
 	}
 	if in.after == nil {
@@ -82,6 +83,7 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 		principal.Release(access.Exports, 1)
 		return nil, err
 	}
+	f.rows.Choice = choice
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		defer principal.Release(access.Exports, 1)
 		defer f.close()
@@ -110,7 +112,7 @@ func (f *feed) copyTo(w io.Writer, newTable func(io.Writer) export.Writer, last 
 					err = table.Write(converter.Answer(e))
 				}
 			}
-			if more = f.full(events); !more && err == nil {
+			if more = f.more; !more && err == nil {
 				err = table.Close()
 			}
 		})
@@ -125,54 +127,48 @@ func (f *feed) copyTo(w io.Writer, newTable func(io.Writer) export.Writer, last 
 }
 
 // answerMetrics is separate from /metrics, which is about the node, because it has several series for each query.
-func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct {
-	QueryIDs
-	Search
-}) (*huma.StreamResponse, error) {
-	if err := h.backend.requireQueries(ctx, "query.query", in.Queries...); err != nil {
-		return nil, err
-	}
-	ids := slices.Compact(slices.Sorted(slices.Values(in.Queries)))
-	queries, err := h.backend.scraped(ids, in.Search)
+func (h *exportHandlers) answerMetrics(ctx context.Context, in *Places) (*huma.StreamResponse, error) {
+	places, err := h.backend.scraped(ctx, in)
 	if err != nil {
 		return nil, err
 	}
-	answers, err := h.backend.latestOf(ctx, queries)
+	answers, err := h.backend.latestOf(ctx, places)
 	if err != nil {
 		return nil, err
 	}
 	alerts := slices.DeleteFunc(h.alerts.list(), func(a api.Alert) bool {
-		_, chosen := slices.BinarySearchFunc(queries, a.Query, func(q *gateway.Query, id string) int { return strings.Compare(q.ID, id) })
-		return !chosen && (len(ids) > 0 || in.narrows() && a.Selector == "")
+		_, chosen := slices.BinarySearchFunc(places, a.Query, func(p found, id string) int { return strings.Compare(p.Query.ID, id) })
+		return !chosen && (len(in.Queries) > 0 || (in.narrows() || len(in.Segments) > 0) && a.Selector == "")
 	})
 	principal := access.PrincipalOf(ctx)
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		ctx.SetHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 		text := bufio.NewWriterSize(throttled{ctx.BodyWriter(), principal, access.ConnOf(ctx.Context())}, 64<<10)
-		if writeMetrics(text, queries, answers, alerts) == nil {
+		if writeMetrics(text, places, answers, alerts) == nil {
 			_ = text.Flush()
 		}
 	}}, nil
 }
 
-// scraped returns the queries that are named or, if none is, those that a search finds. They are in order of id.
-func (b *backend) scraped(sortedIDs []string, s Search) (queries []*gateway.Query, err error) {
-	if len(sortedIDs) == 0 {
-		queries, _, err = b.find(&querySearch{Search: s})
-		return queries, err
-	}
-	if s.narrows() {
+// maxScrapedSegments make about two million series, which is as much as one Prometheus takes.
+const maxScrapedSegments = 100_000
+
+// scraped returns the places that a scrape chooses, in order of id.
+func (b *backend) scraped(ctx context.Context, in *Places) ([]found, error) {
+	places, _, err := b.find(ctx, &QuerySearch{Places: *in}, false)
+	if err == nil && len(in.Queries) > 0 && in.narrows() && !b.namesNetwork(in.Queries, false) {
 		return nil, invalid("query.query", "give either ids or a search")
 	}
-	err = b.do(func(node.Now) error {
-		for _, id := range sortedIDs {
-			if q := b.Query(id); q != nil {
-				queries = append(queries, q)
-			}
+	segments := 0
+	for _, p := range places {
+		if p.Map != nil {
+			segments++
 		}
-		return nil
-	})
-	return queries, err
+	}
+	if segments > maxScrapedSegments {
+		return nil, invalid("query.selector", "%d segments match, and a scrape has at most %d; narrow it, as with selector=road=~motorway|trunk", segments, maxScrapedSegments)
+	}
+	return places, err
 }
 
 // throttled counts text against a token's rate before it is compressed, since it is no less work to make.

@@ -25,8 +25,10 @@ type feed struct {
 	fillFunc   func(node.Now)  // made once, so that thousands of streams leave no garbage
 	handoff    handoff
 	prefilled  bool
+	rows       gateway.Expander
+	more       bool // there is more to read at once
 
-	offset gateway.Offset // from before the events last read
+	offset gateway.Offset // from before the events last read, and those that wait in rows
 	ended  bool
 	stuck  atomic.Bool // it holds a query back, and has failed to catch up
 
@@ -66,7 +68,9 @@ func (b *backend) subscribeWithinLimits(ctx context.Context, sub gateway.Subscri
 	principal := access.PrincipalOf(ctx)
 	followed := len(sub.Queries)
 	if sub.Selector != nil {
-		followed = len(b.matching(sub.Selector))
+		now, _ := b.catalogue() // a gateway that is stopping has none
+		queries, _ := now.matching("", gateway.Choice{Selector: sub.Selector})
+		followed = len(queries)
 	} else if followed == 0 {
 		followed, _ = inspect(b, func(node.Now) int { return len(b.View().Queries) })
 	}
@@ -107,7 +111,7 @@ func (f *feed) confirm(ctx context.Context) {
 	f.backend.host.Do(func(node.Now) { f.subscriber.Confirm() })
 }
 
-// read returns events that are valid until the next call. Unless they fill the feed, there are no more until it wakes.
+// read returns events that are valid until the next call. Unless f.more is then set, there are no more until it wakes.
 func (f *feed) read() ([]gateway.Event, error) {
 	if !f.prefilled {
 		f.filled = nil
@@ -117,19 +121,32 @@ func (f *feed) read() ([]gateway.Event, error) {
 		return nil, errStopping
 	}
 	gateway.Prefetch(f.filled)
-	return f.filled, nil
+	events := f.events[:f.rows.Expand(f.events, len(f.filled))]
+	if f.rows.Waiting() > 0 {
+		f.more = true
+		f.events = append(f.events, make([]gateway.Event, maxRead-len(f.events))...)
+	}
+	return events, nil
 }
 
+// mostWaiting tables of a subscriber that is behind are held for it. Further ones stay in their rings, which may drop them.
+const mostWaiting = 4
+
 func (f *feed) fill(now node.Now) {
-	f.offset = f.subscriber.Offset(now)
+	switch waiting := f.rows.Waiting(); {
+	case waiting >= mostWaiting:
+		f.filled, f.more = f.events[:0], true
+		return
+	case waiting == 0:
+		f.offset = f.subscriber.Offset(now)
+	}
 	f.filled = f.events[:f.subscriber.Read(f.events)]
+	f.more = len(f.filled) == len(f.events)
 	if f.pacer != nil {
 		f.pacer.observe(time.Now(), len(f.filled) > 0, f.subscriber.UntilDue(now))
 	}
 	f.ended = f.subscriber.Ended()
 }
-
-func (f *feed) full(events []gateway.Event) bool { return len(events) == len(f.events) }
 
 func (f *feed) close() {
 	f.backend.host.Do(func(node.Now) { f.subscriber.Close() })

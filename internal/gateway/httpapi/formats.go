@@ -64,7 +64,7 @@ func (f *eventFormat) send(events []gateway.Event, _ bool) error {
 			}
 		}
 		if f.single {
-			id = gateway.Offset{Position: events[i].Position()}.Append(room[:0])
+			id = events[i].Offset().Append(room[:0])
 		}
 		f.text = append(append(append(f.text, "id: "...), id...), "\ndata: "...)
 		f.text = append(events[i].AppendJSON(f.text), "\n\n"...)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"io"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
@@ -68,7 +70,7 @@ func (c geoJSONContext) BodyWriter() io.Writer {
 // A featureWriter writes answers as features. A GIS infers a layer's columns and their types from the features that it is given.
 // So a query's properties are all there whatever the answer, if only as null, and a real number always has a point.
 type featureWriter struct {
-	query *gateway.Query
+	gateway.Place
 	text  []byte
 	fixed int // the length of the part of the text that is the same for each of the query's answers
 	names []string
@@ -78,8 +80,8 @@ type featureWriter struct {
 }
 
 func (w *featureWriter) write(out *listWriter, s shown) error {
-	if s.query != w.query {
-		if err := w.begin(s.query); err != nil {
+	if s.Place != w.Place {
+		if err := w.begin(s.Place); err != nil {
 			return err
 		}
 	}
@@ -98,6 +100,9 @@ func (w *featureWriter) write(out *listWriter, s shown) error {
 	w.time("end_time", a.EndMS, s.answer != nil)
 	w.hour()
 	w.whole("count", a.Count, counted)
+	if w.Map != nil {
+		w.whole("close_calls", a.CloseCalls, counted)
+	}
 	w.real("standing", "", *cmp.Or(a.Standing, new(float64)), a.Standing != nil)
 	w.real("mean", "_mps", a.MeanMPS, ok)
 	w.percentiles(a)
@@ -118,19 +123,36 @@ func (w *featureWriter) write(out *listWriter, s shown) error {
 	return out.add(w.text)
 }
 
-func (w *featureWriter) begin(q *gateway.Query) error {
+func (w *featureWriter) begin(p gateway.Place) (err error) {
 	var request struct {
 		Area json.RawMessage `json:"area"`
 	}
-	err := jsonv2.Unmarshal(q.Request, &request)
-	w.text = append(append(w.text[:0], "\n"+`{"type":"Feature","geometry":`...), request.Area...)
-	w.text, _ = jsontext.AppendQuote(append(w.text, `,"properties":{"query":`...), q.ID)
-	w.word("name", cmp.Or(q.Name, q.ID))
-	w.real("limit", "_mps", q.LimitMPS, q.LimitMPS > 0)
-	for key, value := range q.Labels.All() {
+	w.text = append(w.text[:0], "\n"+`{"type":"Feature","geometry":`...)
+	switch {
+	case p.Map != nil:
+		w.text = append(p.AppendVertices(append(w.text, `{"type":"LineString","coordinates":`...)), '}')
+	case p.Query.Network != "":
+		w.text = append(w.text, "null"...)
+	default:
+		err = jsonv2.Unmarshal(p.Query.Request, &request)
+		w.text = append(w.text, request.Area...)
+	}
+	w.text, _ = jsontext.AppendQuote(append(w.text, `,"properties":{"query":`...), p.Query.ID)
+	if p.Map != nil {
+		w.word("segment", p.SegmentID())
+		w.word("network_version", p.Map.Version())
+		w.text = append(w.text, `,"osm_way_ids":[`...)
+		for _, way := range p.Map.Ways(p.Segment) {
+			w.text = append(strconv.AppendInt(w.text, way, 10), ',')
+		}
+		w.text = append(bytes.TrimSuffix(w.text, []byte(",")), ']')
+	}
+	w.word("name", p.Title())
+	w.real("limit", "_mps", p.LimitMPS(), p.LimitMPS() > 0)
+	for key, value := range p.Labels().All() {
 		w.word("label_"+key, value)
 	}
-	w.query, w.fixed = q, len(w.text)
+	w.Place, w.fixed = p, len(w.text)
 	return err
 }
 
@@ -146,7 +168,7 @@ func (w *featureWriter) hour() {
 }
 
 func (w *featureWriter) percentiles(a *api.Answer) {
-	for i, quantile := range w.query.Quantiles {
+	for i, quantile := range w.Query.Quantiles {
 		var v api.Value
 		known := i < len(a.Values)
 		if known {
@@ -158,15 +180,16 @@ func (w *featureWriter) percentiles(a *api.Answer) {
 
 // shares gives the share above each query's own limit one name, so that it is one column.
 func (w *featureWriter) shares(a *api.Answer) {
-	for i, threshold := range w.query.Thresholds {
+	var room [1]reading.Speed
+	for i, threshold := range w.Thresholds(&room) {
 		var s api.Share
 		name, known := "above_limit", i < len(a.Above)
 		if known {
 			s = a.Above[i]
 		}
-		if w.query.LimitMPS == 0 || math.Abs(threshold.MPS()-w.query.LimitMPS) >= 0.01 {
+		if w.LimitMPS() == 0 || math.Abs(threshold.MPS()-w.LimitMPS()) >= 0.01 {
 			name = "above_" + inName(threshold.MPS()) + "_mps"
-		} else if w.query.Mixed { // the other road may have another limit
+		} else if w.Query.Mixed { // the other road may have another limit
 			known = false
 		}
 		w.band(name, [3]string{"", "_low", "_high"}, [3]float64{s.Share, s.Low, s.High}, known)

@@ -210,6 +210,8 @@ func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 		out.Record = r.view.Records[*in.GetRecord]
 	case in.GetQuery != nil || in.GetRecord != nil:
 		out.Failure = control.ErrNotFound
+	case in.PutNetwork != nil:
+		out.Network, out.NetworkIsNew = r.putNetwork(in.PutNetwork)
 	case in.WriteRecord != nil:
 		out.Failure = r.swap(in.WriteRecord)
 	case in.DutyWrite != nil && in.DutyWrite.Term != view.DecodeHolder(r.view.Records[in.DutyWrite.Duty.Key()]).Term:

@@ -361,7 +361,9 @@ func (h *historyHandlers) standing(ctx context.Context, field string, ids []stri
 	if len(ids) == 0 {
 		var listing gateway.Listing
 		listing, err = h.backend.listing()
-		queries = listing.Where(func(row *gateway.Listed) bool { return selector.Matches(row.Labels) && row.KeepsHistory() })
+		queries = listing.Where(func(row *gateway.Listed) bool {
+			return selector.Matches(row.Labels) && row.KeepsHistory() && !row.OnNetwork
+		})
 		slices.SortFunc(queries, func(a, b *gateway.Query) int { return strings.Compare(a.ID, b.ID) })
 	}
 	named := make(map[*gateway.Query]bool, len(queries))
@@ -371,7 +373,7 @@ func (h *historyHandlers) standing(ctx context.Context, field string, ids []stri
 			return nil, huma.Error503ServiceUnavailable(stale.Error())
 		case q == nil:
 			return nil, unknownQuery(field, ids[i])
-		case q.NoHistory:
+		case q.NoHistory || q.Network != "":
 			return nil, refuse(http.StatusNotFound, field, "query %q keeps no history", q.ID)
 		case named[q]:
 			return nil, invalid(field, "query %q is named twice", q.ID)

@@ -283,7 +283,7 @@ func historiesOf(ctx context.Context, kept *history.History, r *api.Continuation
 // countsTheSame reports whether two queries have the same bins.
 func countsTheSame(a, b *view.Query) bool {
 	subject := func(q *view.Query) view.Spec {
-		return view.Spec{Area: q.Area, Epsilon: q.Epsilon, Filter: q.Filter, Course: q.Course, Against: q.Against}
+		return view.Spec{Area: q.Area, Network: q.Network, Epsilon: q.Epsilon, Filter: q.Filter, Course: q.Course, Against: q.Against}
 	}
 	return reflect.DeepEqual(subject(a), subject(b))
 }

@@ -42,7 +42,7 @@ func (h *historyHandlers) getHistory(ctx context.Context, in *struct {
 }
 
 func (h *historyHandlers) findHistory(ctx context.Context, in *struct {
-	Search
+	Places
 	Page
 	Bins
 	RankOrder
@@ -57,7 +57,7 @@ func (h *historyHandlers) findHistory(ctx context.Context, in *struct {
 	}
 	_ = h.backend.catchUp(ctx) // without a leader, those that this gateway knows are found
 	in.keepsHistory = true
-	queries, _, err := h.backend.find(&querySearch{Search: in.Search, Page: in.Page})
+	queries, _, err := h.backend.find(ctx, &QuerySearch{Places: in.Places, Page: in.Page}, true)
 	if err != nil {
 		return nil, err
 	} else if len(queries) == 0 { // in a request, that would mean all
@@ -65,7 +65,7 @@ func (h *historyHandlers) findHistory(ctx context.Context, in *struct {
 	}
 	ids := make([]string, len(queries))
 	for i, q := range queries {
-		ids[i] = q.ID
+		ids[i] = q.Query.ID
 	}
 	return h.answer(ctx, in.of(ids, 0), fieldNames{"query.", "query.search", "query.quantile", "query.threshold_mps"}, in.Output, ranked)
 }
@@ -126,5 +126,5 @@ func (events historyEvents) reply(ctx context.Context, format Output, groupBy st
 // shownPeriod judges an answer from history.
 func shownPeriod(e *gateway.Event, c *gateway.Converter) shown {
 	a := c.Answer(e)
-	return shown{e.Query, a, judge(e, a)}
+	return shown{e.Place(), a, judge(e, a)}
 }

@@ -11,16 +11,24 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/gridline/gridline/internal/gateway"
-	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// streamList replies with a JSON object whose first list, which is empty in frame, is written a chunk of queries at a time.
-func streamList(ctx context.Context, frame any, queries []*gateway.Query, write func(*listWriter, []*gateway.Query) error) (*huma.StreamResponse, error) {
-	// A reader that stalls keeps the queries in memory, even once they are deleted.
-	if err := reserveList(ctx, queries, func(q *gateway.Query) int { return len(q.Request) }); err != nil {
+// streamList replies with a JSON object whose first list, which is empty in frame, is written a chunk of places at a time.
+func streamList(ctx context.Context, frame any, places []found, write func(*listWriter, []found) error) (*huma.StreamResponse, error) {
+	// A reader that stalls keeps the queries in memory, even once they are deleted. A segment takes only its place in the list.
+	const perSegment = 80
+	bytes := 0
+	for _, p := range places {
+		if p.Map == nil {
+			bytes += itemBytes(len(p.Query.Request))
+		} else {
+			bytes += perSegment
+		}
+	}
+	if err := reserve(ctx, bytes); err != nil {
 		return nil, err
 	}
-	return streamItems(frame, slices.Collect(slices.Chunk(queries, listChunk)), write)
+	return streamItems(frame, slices.Collect(slices.Chunk(places, listChunk)), write)
 }
 
 // streamItems replies with a JSON object whose first list, which is empty in frame, is written from some items.
@@ -64,14 +72,18 @@ func (w *listWriter) marshal(item any) error {
 // figureBytes is the memory of the values and shares of one of a query's answers.
 func figureBytes(q *gateway.Query) int { return 80 * (len(q.Quantiles) + len(q.Thresholds)) }
 
-// latestOf returns the newest answers of those of some queries that have one.
-func (b *backend) latestOf(ctx context.Context, queries []*gateway.Query) ([]shown, error) {
-	if err := reserveList(ctx, queries, figureBytes); err != nil {
+// latestOf returns the newest answers of those of some places that have one.
+func (b *backend) latestOf(ctx context.Context, places []found) ([]shown, error) {
+	bytes := 0
+	for _, p := range places {
+		bytes += itemBytes(figureBytes(p.Query))
+	}
+	if err := reserve(ctx, bytes); err != nil {
 		return nil, err
 	}
-	answers := make([]shown, 0, len(queries))
+	answers := make([]shown, 0, len(places))
 	reader := latestReader{backend: b}
-	for some := range slices.Chunk(queries, listChunk) {
+	for some := range slices.Chunk(places, listChunk) {
 		if err := reader.read(some); err != nil {
 			return nil, err
 		}
@@ -85,27 +97,11 @@ func (b *backend) latestOf(ctx context.Context, queries []*gateway.Query) ([]sho
 	return answers, nil
 }
 
-// reserveList reserves the memory for a reply with an item for each query, given the part of its text that varies.
-func reserveList(ctx context.Context, queries []*gateway.Query, varying func(*gateway.Query) int) error {
+// itemBytes is the memory of one item of a reply, given the part of its text that varies.
+func itemBytes(varying int) int {
 	const fixed, copies = 400, 3 // the item, and its text in a buffer that has grown by doubling
-	bytes := 0
-	for _, q := range queries {
-		bytes += fixed + varying(q)
-	}
-	return reserve(ctx, copies*bytes)
+	return copies * (fixed + varying)
 }
 
+// listChunk places are read while the node's lock is held once, so that a long list delays no answers.
 const listChunk = 500
-
-// inChunks calls f for each query with the node's lock held. It lets go of the lock often, so that a long list delays no answers.
-func (b *backend) inChunks(queries []*gateway.Query, f func(i int)) (err error) {
-	for first := 0; first < len(queries) && err == nil; first += listChunk {
-		err = b.do(func(node.Now) error {
-			for i := first; i < min(first+listChunk, len(queries)); i++ {
-				f(i)
-			}
-			return nil
-		})
-	}
-	return err
-}

@@ -100,7 +100,9 @@ func checkCondition(r *api.Rule) error {
 }
 
 // suits reports whether a query's answers have what a rule is on, and a reading of each vehicle.
-func suits(q *gateway.Query, r *api.Rule) bool { return r.ReportS <= q.Window && alert.Answered(r, q) }
+func suits(q *gateway.Query, r *api.Rule) bool {
+	return r.ReportS <= q.Window && alert.Answered(r, gateway.Place{Query: q})
+}
 
 // checkAnswered checks that, if the query is there.
 func checkAnswered(r *api.Rule, q *gateway.Query) error {

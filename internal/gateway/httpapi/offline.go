@@ -47,14 +47,14 @@ func CheckNewLimit(old, q *api.Query) error {
 }
 
 // CheckRule checks what needs no query, in a rule that fits the schema.
-func CheckRule(r *api.Rule) error { return inWords(checkSettings(r)) }
+func CheckRule(r *api.Rule) error { return inWords(checkSettings(r, r.Query != "")) }
 
 // CheckAnswered holds a rule against a query, which is nil if there is none.
 func CheckAnswered(q *api.Query, r *api.Rule) error {
 	if q == nil {
 		return inWords(unknownQuery("body.query", r.Query))
 	}
-	return inWords(checkAnswered(r, figuresOf(q)))
+	return inWords(cmp.Or(checkSettings(r, q.Network != ""), checkAnswered(r, figuresOf(q))))
 }
 
 // Answers reports whether there is a query, and a new rule like this one would suit it.
@@ -63,7 +63,7 @@ func Answers(q *api.Query, r *api.Rule) bool { return q != nil && suits(figuresO
 // figuresOf returns as much of a query as says which figures its answers have.
 func figuresOf(q *api.Query) *gateway.Query {
 	var answered gateway.Query
-	answered.Quantiles, answered.Window = q.Quantiles, q.WindowS
+	answered.Quantiles, answered.Window, answered.Network = q.Quantiles, q.WindowS, q.Network
 	for _, mps := range q.ThresholdsMPS {
 		speed, _ := reading.SpeedOf(mps)
 		answered.Thresholds = append(answered.Thresholds, speed)

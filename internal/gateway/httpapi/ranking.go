@@ -5,7 +5,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -15,17 +14,16 @@ import (
 
 const defaultRanked, maxRanked = 100, 10_000
 
-// A shown is a query with an answer, if it has one.
+// A shown is a place with an answer, if it has one.
 type shown struct {
-	query  *gateway.Query
+	gateway.Place
 	answer *api.Answer
 	verdict
 }
 
 func (s *shown) rank() api.Rank {
-	q := s.query
 	return api.Rank{
-		Query: q.ID, Name: cmp.Or(q.Name, q.ID), LimitMPS: q.LimitMPS, AssumedLimitMPS: s.assumedLimit, Delay: s.delay, ShareOfLimit: s.shareOfLimit,
+		Query: s.Query.ID, Segment: s.SegmentID(), Name: s.Title(), LimitMPS: s.LimitMPS(), AssumedLimitMPS: s.assumedLimit, Delay: s.delay, ShareOfLimit: s.shareOfLimit,
 		Jam: s.jam, Standstill: s.answer.Standstill(), Doubtful: s.traffic == api.TrafficUnobserved,
 	}
 }
@@ -121,18 +119,19 @@ func (r *ranking) add(s shown) {
 // cut sorts the answers, and keeps the worst.
 func (r *ranking) cut() {
 	slices.SortFunc(r.worst, func(a, b shown) int {
-		return cmp.Or(cmp.Compare(r.severity(a.place()), r.severity(b.place())), strings.Compare(a.query.ID, b.query.ID))
+		return cmp.Or(cmp.Compare(r.severity(a.place()), r.severity(b.place())), a.Compare(b.Place))
 	})
 	r.worst = r.worst[:min(len(r.worst), r.limit)]
 }
 
 func (r *ranking) reply(ctx context.Context, format Output) (*huma.StreamResponse, error) {
 	r.cut()
-	queries, ranks := make([]*gateway.Query, len(r.worst)), make([]api.Rank, len(r.worst))
+	bytes, ranks := 0, make([]api.Rank, len(r.worst))
 	for i := range r.worst {
-		queries[i], ranks[i] = r.worst[i].query, r.worst[i].rank()
+		q := r.worst[i].Query
+		bytes, ranks[i] = bytes+itemBytes(len(q.Request)+figureBytes(q)), r.worst[i].rank()
 	}
-	if err := reserveList(ctx, queries, func(q *gateway.Query) int { return len(q.Request) + figureBytes(q) }); err != nil {
+	if err := reserve(ctx, bytes); err != nil {
 		return nil, err
 	}
 	total, leftOut := r.counts[0], &api.LeftOut{

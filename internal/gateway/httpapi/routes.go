@@ -122,6 +122,7 @@ type operation struct {
 	refusals    []int // besides those that any operation can give
 	maxBody     int64
 	unchecked   bool                      // its body is too large to check against the schema, so the handler must check it
+	streamed    *huma.Response            // describes the body of a PUT, if the handler reads that by itself
 	replies     map[string]*huma.Response // those that the handler's type does not show
 
 	parameters []string // of its URL, which register finds in the handler's type
@@ -153,6 +154,10 @@ func register[I, O any](rs *routes, o operation, handler func(context.Context, *
 		out, err := handler(ctx, in)
 		return out, asProblem(explainStale(ctx, err))
 	})
+	if item := rs.huma.OpenAPI().Paths[path]; o.streamed != nil { // in a copy, or huma would read the body
+		item.Put = new(*item.Put)
+		item.Put.RequestBody = &huma.RequestBody{Required: true, Content: o.streamed.Content}
+	}
 	rs.operations = append(rs.operations, o)
 }
 

@@ -16,8 +16,21 @@ func selectorOf(field, text string, ids []string) (labels.Selector, error) {
 	return s, nil
 }
 
-// matching returns the standing queries that a selector matches, in no order.
-func (b *backend) matching(s labels.Selector) []*gateway.Query {
-	listing, _ := b.listing() // a gateway that is stopping has none
-	return listing.Where(func(row *gateway.Listed) bool { return s.Matches(row.Labels) })
+// matching returns the standing queries that have some places which a choice takes, in no order, and counts those places.
+// Unless it is empty, only the query with some id is looked at.
+func (c *catalogue) matching(id string, choice gateway.Choice) (queries []*gateway.Query, places int) {
+	queries = c.listing.Where(func(row *gateway.Listed) bool {
+		if id != "" && row.ID != id {
+			return false
+		}
+		n := 0
+		if network := c.networkOf(row); network != nil {
+			n = len(choice.Among(network.Query, network.Map))
+		} else if row.OnNetwork && row.Query.MayMatch(choice.Selector) || choice.Selector.Matches(row.Labels) {
+			n = 1
+		}
+		places += n
+		return n > 0
+	})
+	return queries, places
 }

@@ -18,11 +18,13 @@ import (
 
 	"github.com/gridline/gridline/internal/gateway/alert/webhook"
 	"github.com/gridline/gridline/internal/gateway/signin"
+	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/roads"
 	"github.com/gridline/gridline/internal/streets"
 )
 
@@ -63,6 +65,15 @@ type Server struct {
 // New makes a gateway and its API. What they do in the background ends with ctx.
 func New(ctx context.Context, host Host, o Options) *Server {
 	b := newBackend(host)
+	if o.History != nil {
+		b.LoadMap = func(version string) (*roads.Map, error) {
+			m, err := networkfiles.Read(ctx, o.History, version)
+			if err != nil && ctx.Err() == nil {
+				o.Log.Error("cannot load a network's map, so its windows are gaps here", "error", err)
+			}
+			return m, err
+		}
+	}
 	s := &Server{
 		backend: b,
 		ctx:     ctx,
@@ -78,6 +89,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	for _, handlers := range []interface{ register(*routes) }{
 		&queryHandlers{backend: b, alerts: s.alerts, history: history},
 		history,
+		&networkHandlers{backend: b, history: history, store: o.History},
 		&findHandlers{backend: b, streets: cmp.Or(o.Streets, &streets.Map{}), ranker: &ranker{backend: b}},
 		questions,
 		&answerHandlers{backend: b},

@@ -63,7 +63,7 @@ func (s *stream) run(ctx context.Context) {
 	defer idleTimer.Stop()
 	for checked := false; ; {
 		events, err := s.read()
-		if err != nil || s.format.send(events, s.full(events)) != nil {
+		if err != nil || s.format.send(events, s.more) != nil {
 			return
 		}
 		if len(events) > 0 {
@@ -71,7 +71,7 @@ func (s *stream) run(ctx context.Context) {
 			checked = false
 		}
 		switch {
-		case s.full(events):
+		case s.more:
 			continue
 		case s.control.Flush() != nil:
 			return

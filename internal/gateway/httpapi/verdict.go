@@ -24,9 +24,13 @@ type verdict struct {
 // staleAfterMS is how long an answer stands after the next was due.
 const staleAfterMS = 10_000
 
+func isStale(q *gateway.Query, cutoffMS, nowMS int64) bool {
+	return nowMS > cutoffMS+1000*int64(q.Refresh)+staleAfterMS
+}
+
 // judgeLatest gives the verdict on a query's newest answer.
 func judgeLatest(e *gateway.Event, a *api.Answer, nowMS int64) verdict {
-	if a.CutoffMS != 0 && nowMS > a.CutoffMS+1000*int64(e.Query.Refresh)+staleAfterMS {
+	if a.CutoffMS != 0 && isStale(e.Query, a.CutoffMS, nowMS) {
 		return verdict{traffic: api.TrafficStale}
 	}
 	return judge(e, a)
@@ -64,9 +68,9 @@ func judgeReadings(e *gateway.Event, a *api.Answer) verdict {
 		return verdict{traffic: api.TrafficThin}
 	}
 	v := verdict{traffic: api.TrafficMoving, shown: true, meanMPS: q.MeanByTime(a, e.Answer.Flow)}
-	limit := q.LimitMPS
+	limit := e.Place().LimitMPS()
 	if limit < 0.01 { // which is saved as 0
-		limit = lowestLimits[q.Labels.Get("road")]
+		limit = lowestLimits[e.Place().Labels().Get("road")]
 		v.assumedLimit = limit
 	}
 	if a.Standstill() {

@@ -276,7 +276,7 @@ func (c *cluster) checkWindows(rule *alert.Rule, q *query) {
 		if slices.ContainsFunc(c.heldFrom[1:], func(from time.Duration) bool { return from-3*s < c.arrived[w] && c.arrived[w] < from }) {
 			c.tally["windows judged by a later owner"]++
 		}
-		state = rule.Judge(state, c.answers[w].Query, c.answerOf(q, endMS), c.answers[w].Answer.Flow)
+		state = rule.Judge(state, gateway.Place{Query: c.answers[w].Query}, c.answerOf(q, endMS), c.answers[w].Answer.Flow)
 		fires := slices.ContainsFunc(c.episodesOf(rule, q), func(e *episode) bool { return e.sinceMS <= endMS && endMS < e.endMS })
 		if state.Speed.Firing && state.Last == alert.Breach && !fires || state.Last == alert.Clear && fires {
 			c.violation("%s should be firing for %s at %.0f: %v; by the receiver it is: %v", rule.ID, q.row.ID, at(endMS), state.Speed.Firing, fires)

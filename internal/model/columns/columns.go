@@ -49,6 +49,10 @@ type table struct {
 	digest  texts
 	bbox    lists
 	degrees numbers[float64]
+
+	segment, version      texts
+	rowsLeft              numbers[int32]
+	unmatched, closeCalls numbers[int64]
 }
 
 // layout is the stream's schema. New columns go last.
@@ -65,6 +69,7 @@ func (t *table) layout() structs {
 		{"area_digest", &t.digest}, {"area_bbox", &t.bbox},
 		{"refused_share", &t.refusedShare}, {"without_heading", &t.withoutHeading}, {"without_class", &t.withoutClass}, {"doubt", &t.doubt},
 		{"thin", &t.thin},
+		{"segment", &t.segment}, {"network_version", &t.version}, {"rows_left", &t.rowsLeft}, {"unmatched", &t.unmatched}, {"close_calls", &t.closeCalls},
 	}
 }
 
@@ -122,13 +127,31 @@ func (t *table) add(a *api.Answer) {
 		t.degrees.add(edge, true)
 	}
 	t.bbox.add(len(a.Area.BBox))
+	ofSegment := a.Segment != ""
+	t.segment.add(a.Segment, ofSegment)
+	t.version.add(a.NetworkVersion, ofSegment)
+	t.rowsLeft.add(int32(orZero(a.RowsLeft)), a.RowsLeft != nil)
+	t.unmatched.add(int64(orZero(a.Unmatched)), a.Unmatched != nil)
+	t.closeCalls.add(int64(a.CloseCalls), ofSegment && (ok || a.Status == api.Empty))
+}
+
+func orZero[T any](p *T) (value T) {
+	if p != nil {
+		return *p
+	}
+	return value
 }
 
 // blocks are the memory from which answers' lists are cut, so that each needs no allocation of its own.
 type blocks struct {
-	values   []api.Value
-	shares   []api.Share
-	standing []float64
+	values    []api.Value
+	shares    []api.Share
+	standing  []float64
+	left      []int
+	unmatched []uint64
+
+	segments        string // the batch's ids
+	digest, version string // the last that were read
 }
 
 func cut[T any](block *[]T, n int) (part []T) {
@@ -152,7 +175,9 @@ func (t *table) read(i int, a *api.Answer, memory *blocks) {
 		CutoffMS: t.cutoff.values[i], Final: t.final.at(i), Thin: t.thin.at(i),
 		Covered: t.covered.values[i], FirstEndMS: t.firstEnd.values[i], Reason: string(t.reason.at(i)),
 	}
-	if status := t.status.at(i); string(status) != api.OK {
+	if status := t.status.at(i); string(status) == api.Empty {
+		a.Status = api.Empty
+	} else if string(status) != api.OK {
 		a.Status = string(status)
 	}
 	if doubt := t.doubt.at(i); len(doubt) > 0 {
@@ -163,7 +188,10 @@ func (t *table) read(i int, a *api.Answer, memory *blocks) {
 		*a.Standing = float64(t.standing.values[i]) / float64(max(a.Count, 1))
 	}
 	first, n := t.bbox.span(i)
-	a.Area.Digest = string(t.digest.at(i))
+	a.Area.Digest = sameOrNew(&memory.digest, t.digest.at(i))
+	if len(t.segment.at(i)) > 0 {
+		t.readSegment(i, a, memory)
+	}
 	copy(a.Area.BBox[:], t.degrees.values[first:][:n])
 	first, n = t.values.span(i)
 	a.Values = cut(&memory.values, n)
@@ -182,4 +210,28 @@ func (t *table) read(i int, a *api.Answer, memory *blocks) {
 	for _, id := range t.station.values[first:][:n] {
 		a.Missing = append(a.Missing, int(id))
 	}
+}
+
+func (t *table) readSegment(i int, a *api.Answer, memory *blocks) {
+	if memory.segments == "" {
+		memory.segments = string(t.segment.text)
+	}
+	first, n := t.segment.span(i)
+	a.Segment, a.NetworkVersion, a.CloseCalls = memory.segments[first:][:n], sameOrNew(&memory.version, t.version.at(i)), uint64(t.closeCalls.values[i])
+	if t.rowsLeft.has(i) {
+		a.RowsLeft = &cut(&memory.left, 1)[0]
+		*a.RowsLeft = int(t.rowsLeft.values[i])
+	}
+	if t.unmatched.has(i) {
+		a.Unmatched = &cut(&memory.unmatched, 1)[0]
+		*a.Unmatched = uint64(t.unmatched.values[i])
+	}
+}
+
+// sameOrNew makes a string only of a text that differs from the last.
+func sameOrNew(last *string, text []byte) string {
+	if *last != string(text) {
+		*last = string(text)
+	}
+	return *last
 }

@@ -58,7 +58,7 @@ func NewWriter(to io.Writer) *Writer {
 func (w *Writer) Add(a *api.Answer) (bytes int) {
 	const row, item = 224, 14
 	w.add(a)
-	return row + len(a.Query) + len(a.Reason) + item*(len(a.Values)+len(a.Above)+len(a.Missing)+len(a.Doubt))
+	return row + len(a.Query) + len(a.Segment) + len(a.NetworkVersion) + len(a.Reason) + item*(len(a.Values)+len(a.Above)+len(a.Missing)+len(a.Doubt))
 }
 
 // Flush writes a batch, even if it has no answers. Those are keep-alives, mostly the same as the last, which is then not encoded again.
@@ -110,7 +110,7 @@ func (r *Reader) NextBatch() (m Mark, err error) {
 	for i, c := range r.columns {
 		c.load(batch.Column(i).Data())
 	}
-	r.next, r.rows = 0, int(batch.NumRows())
+	r.next, r.rows, r.memory.segments = 0, int(batch.NumRows()), ""
 	metadata := batch.(arrow.RecordBatchWithMetadata).Metadata().ToMap()
 	return Mark{EventID: metadata[eventIDKey], Isolated: metadata[isolatedKey] == "true"}, nil
 }

@@ -12,7 +12,7 @@ import (
 func Answers(q *view.Spec, r *api.Rule) bool {
 	if r.ThresholdMPS != nil {
 		speed, _ := reading.SpeedOf(*r.ThresholdMPS)
-		return slices.Contains(q.Thresholds, speed)
+		return slices.Contains(q.Thresholds, speed) || q.Network != "" && len(q.Thresholds) == 0 // some segments may have it as their limit
 	}
 	return r.Mean || slices.Contains(q.Quantiles, r.Quantile)
 }

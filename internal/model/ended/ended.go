@@ -3,6 +3,7 @@
 package ended
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -51,11 +52,19 @@ type Query struct {
 	Relabelled bool           // it goes on, under other labels
 }
 
+// networkLabel has the name of a query's network, since stored records have a fixed number of fields. No selector can name it.
+const networkLabel = "(network)"
+
 // Of describes a query that ends at some time, and whose area has that digest and those bounds. Next takes its id, or is nil.
 func Of(q, next *view.Query, until reading.Second, digest string, bounds grid.Box) Query {
+	labels := q.Description().Labels
+	if q.Network != "" {
+		labels = map[string]string{networkLabel: q.Network}
+		maps.Copy(labels, q.Description().Labels)
+	}
 	return Query{
 		ID: q.ID, Key: q.Key, Created: q.Created, FirstEnd: q.FirstEnd, Delay: q.Delay, Window: q.Window, Refresh: q.Refresh,
-		Epsilon: q.Epsilon, Changed: q.Changed, Labels: q.Description().Labels, Digest: digest, Bounds: bounds,
+		Epsilon: q.Epsilon, Changed: q.Changed, Labels: labels, Digest: digest, Bounds: bounds,
 		Until: until, Relabelled: next != nil && next.FirstKey() == q.FirstKey(),
 	}
 }
@@ -64,7 +73,7 @@ func Of(q, next *view.Query, until reading.Second, digest string, bounds grid.Bo
 func (e *Query) Row() view.Query {
 	return view.Query{
 		ID: e.ID, Key: e.Key, Created: e.Created, FirstEnd: e.FirstEnd, Changed: e.Changed,
-		Spec: view.Spec{Window: e.Window, Refresh: e.Refresh, Delay: e.Delay, Epsilon: e.Epsilon},
+		Spec: view.Spec{Window: e.Window, Refresh: e.Refresh, Delay: e.Delay, Epsilon: e.Epsilon, Network: e.Labels[networkLabel]},
 	}
 }
 

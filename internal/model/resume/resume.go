@@ -2,6 +2,7 @@
 package resume
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/api"
@@ -13,7 +14,10 @@ const keptGenerations = 16
 // A Position is how far the answers under one id have been read.
 type Position struct {
 	Generation uint64 // of the last answer
-	EndMS      int64
+	EndMS      int64  // on a network: up to where every segment's answers have been read
+
+	version string  // of the network of the last answer
+	rowsMS  []int64 // by RowsLeft: up to where each segment's answers on that version have been read
 
 	greatest   uint64   // of all generations
 	earlier    []uint64 // the others that have been read
@@ -56,7 +60,7 @@ func (p *Position) advance(a *api.Answer, stated bool) bool {
 	} else if !stated && !Trim(a, p.leftMS) {
 		return false
 	}
-	if a.Status == api.Gap && a.Reason == api.RelabelledReason {
+	if a.Status == api.Gap && a.Reason == api.RelabelledReason && (a.RowsLeft == nil || *a.RowsLeft == 0) {
 		p.leftMS = a.EndMS
 	}
 	if p.firstMS == 0 {
@@ -64,7 +68,25 @@ func (p *Position) advance(a *api.Answer, stated bool) bool {
 	} else if a.Generation != p.Generation {
 		p.earlier = append(p.earlier[max(0, len(p.earlier)+1-keptGenerations):], p.Generation)
 	}
+	if a.Generation != p.Generation || a.NetworkVersion != p.version {
+		p.version, p.rowsMS = a.NetworkVersion, nil
+	}
 	p.Generation, p.EndMS = a.Generation, a.EndMS
 	p.greatest, p.furthestMS = max(p.greatest, a.Generation), max(p.furthestMS, a.EndMS)
+	return a.RowsLeft == nil || p.advanceRow(a, *a.RowsLeft)
+}
+
+// advanceRow is for one segment's answer. A window that was cut short is sent again from its first row, in the same order.
+func (p *Position) advanceRow(a *api.Answer, left int) bool {
+	if left > 0 {
+		p.EndMS = cmp.Or(a.FirstEndMS, a.EndMS) - 1000
+	}
+	if left >= len(p.rowsMS) {
+		p.rowsMS = append(p.rowsMS, make([]int64, left+1-len(p.rowsMS))...)
+	}
+	if !Trim(a, p.rowsMS[left]) {
+		return false
+	}
+	p.rowsMS[left] = a.EndMS
 	return true
 }

@@ -66,7 +66,7 @@ func (w *rule) describe() api.Alert {
 	for _, s := range w.shards {
 		a.DeliveryError = cmp.Or(s.refusal, s.readFailure(), a.DeliveryError)
 	}
-	if w.Selector == "" {
+	if !w.WatchesMany() {
 		_, x := w.matchOf(w.Query)
 		a.State, a.SinceMS = x.State.Name()
 		if a.State == api.Pending || a.State == api.Firing {
@@ -74,7 +74,7 @@ func (w *rule) describe() api.Alert {
 		}
 		return a
 	}
-	c := w.counts
+	c := w.countsByState()
 	a.State = api.NoData
 	a.Matches = &api.Matches{Firing: c[api.Firing], Pending: c[api.Pending], NoData: c[api.NoData], Normal: c[api.Normal], NoTraffic: c[api.NoTraffic], NoVerdict: c[api.NoVerdict]}
 	for state, n := range a.Matches.ByState() {
@@ -103,12 +103,12 @@ func (r *Ruler) Troubled(id string, limit int) (found []api.Match) {
 	for _, s := range w.shards {
 		for _, x := range s.matches {
 			if name, since := x.State.Name(); !x.gone && slices.Contains(order, name) {
-				found = append(found, api.Match{Query: x.Query, State: name, SinceMS: since})
+				found = append(found, api.Match{Query: x.Query, Segment: x.Segment, State: name, SinceMS: since})
 			}
 		}
 	}
 	slices.SortFunc(found, func(a, b api.Match) int {
-		return cmp.Or(slices.Index(order, a.State)-slices.Index(order, b.State), cmp.Compare(a.Query, b.Query))
+		return cmp.Or(slices.Index(order, a.State)-slices.Index(order, b.State), cmp.Compare(a.Query, b.Query), cmp.Compare(a.Segment, b.Segment))
 	})
 	return slices.Clone(found[:min(len(found), limit)])
 }

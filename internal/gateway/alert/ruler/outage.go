@@ -69,7 +69,7 @@ func (w *rule) join(x *match) {
 
 func (w *rule) beginOutage(now node.Now, x *match) {
 	o := &outage{Event: x.Raising(alert.NoDataAlert, x.Subject)}
-	if w.Selector != "" {
+	if w.WatchesMany() {
 		o.Subject = alert.Subject{Query: x.Query, Name: x.Subject.Name} // One query's labels would misroute the others' alert.
 	}
 	o.Unlabelled = false

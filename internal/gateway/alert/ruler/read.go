@@ -21,6 +21,10 @@ const (
 type reader struct {
 	events    [eventsPerRead]gateway.Event
 	converter gateway.Converter
+
+	rows gateway.RowReader
+	row  gateway.Event
+	key  []byte
 }
 
 func (r *Ruler) markReadable(w *rule) {
@@ -37,7 +41,12 @@ func (r *Ruler) read(now node.Now) bool {
 		events, through := r.readFrom(w)
 		gateway.Prefetch(events)
 		for i := range events {
-			w.judge(now, &events[i], r.converter.Answer(&events[i]))
+			if e := &events[i]; e.Table != nil {
+				judged += w.judgeTable(now, e)
+				e.Table = nil // so that it can be freed
+			} else {
+				w.judge(now, e, r.converter.Answer(e))
+			}
 		}
 		w.through = latest(w.through, through)
 		if len(events) == eventsPerRead {
@@ -71,8 +80,8 @@ func (r *Ruler) readFrom(w *rule) (events []gateway.Event, through mark) {
 
 func (r *Ruler) subscriptionOf(w *rule) gateway.Subscription {
 	sub := gateway.Subscription{Selector: w.selector, Offset: gateway.Offset{Position: gateway.Position{After: w.through.After, Key: w.through.Key}}}
-	if w.Selector == "" {
-		sub.Queries = []string{w.Query}
+	if w.Query != "" {
+		sub.Queries, sub.Selector = []string{w.Query}, nil
 	}
 	sub.Wake = func() {
 		r.news.woken = append(r.news.woken, w)
@@ -105,15 +114,18 @@ func (r *Ruler) checkQueries(now node.Now, w *rule) {
 	for _, s := range w.shards {
 		for _, x := range r.leavers(s) {
 			w.swept = -1 // Its last answers may still come, and a match that is gone must be forgotten later.
+			if x.Segment == "" {
+				delete(w.networks, x.Query)
+			}
 			switch {
-			case w.Selector == "":
+			case w.Query != "" && x.Segment == "":
 				state := x.State
 				state.EndMS = max(state.EndMS, s.from.After.Millis())
 				w.move(now, s, x, w.Absent(state, r.seen.millis), x.Subject)
 			case !x.gone:
 				w.drop(now, s, x)
 			case x.EndMS <= w.through.After.Millis():
-				delete(s.matches, x.Query)
+				delete(s.matches, x.Key())
 			}
 		}
 	}
@@ -126,7 +138,8 @@ func (r *Ruler) leavers(s *shard) []*match {
 		r.env.Gateway(func(_ node.Now, g *gateway.Gateway) {
 			for _, x := range some {
 				q := standingQuery(g, x.Query)
-				if q == nil || w.Selector != "" && (!w.selector.Matches(q.Labels) || !x.gone && x.FirstKey != 0 && x.FirstKey != q.FirstKey()) {
+				isOneOfMany := w.Query == "" || x.Segment != ""
+				if q == nil || isOneOfMany && (!q.MayMatch(w.selector) || !x.gone && x.FirstKey != 0 && x.FirstKey != q.FirstKey()) {
 					left[x] = true
 				}
 			}

@@ -85,7 +85,7 @@ func (s *shard) encode() []byte {
 	for _, x := range s.sorted(func(x *match) bool { return x.HasEpisode() || x.stirredMS > record.Through.After.Millis() }) {
 		saved := savedMatch{x.Subject, &x.State}
 		if !x.Speed.Firing {
-			saved.Subject = alert.Subject{Query: x.Query}
+			saved.Subject = alert.Subject{Query: x.Query, Segment: x.Segment}
 		}
 		record.Matches = append(record.Matches, saved)
 	}
@@ -266,7 +266,7 @@ func (s *shard) load(record *shardRecord) {
 }
 
 func (s *shard) loadMatch(saved savedMatch) *match {
-	_, x := s.rule.matchOf(saved.Query)
+	_, x := s.rule.matchOf(saved.Key())
 	s.rule.setState(x, *saved.State)
 	x.Subject, x.stirredMS, x.raisedSeq = saved.Subject, x.EndMS, 0
 	return x
@@ -279,7 +279,7 @@ func (s *shard) follow(record *shardRecord) {
 		if !saved.State.Speed.Firing {
 			continue
 		}
-		x := s.matches[saved.Query]
+		x := s.matches[saved.Key()]
 		if x == nil || x.Speed != saved.State.Speed {
 			x = s.loadMatch(saved)
 			s.rule.swept = -1

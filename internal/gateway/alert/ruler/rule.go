@@ -32,9 +32,10 @@ type rule struct {
 	selector labels.Selector
 	memory   int
 
-	shards  []*shard
-	counts  map[string]int // of the matches, by the name of their state
-	outages outages
+	shards   []*shard
+	counts   map[string]int             // of the matches, by the name of their state
+	networks map[string]*watchedNetwork // by query
+	outages  outages
 	sending
 
 	subscriber *gateway.Subscriber
@@ -56,7 +57,7 @@ type shard struct {
 	saving
 }
 
-// A match is a query that a rule watches.
+// A match is a query or a segment that a rule watches.
 type match struct {
 	alert.State
 	alert.Subject       // which stays the same while its speed alert fires, since Alertmanager goes by it
@@ -64,6 +65,7 @@ type match struct {
 	stirredMS     int64 // the end of the last window before or after which it had an episode
 	outage        *outage
 	gone          bool // the query has left
+	table         int  // of a segment: the last of its network's that had it
 }
 
 // A mark is a gateway.Position: the windows that end by After, of the queries up to Key.
@@ -92,37 +94,41 @@ const keyLength = 16
 func keyOf(text []byte) string { return fmt.Sprintf("%x", sha256.Sum256(text))[:keyLength] }
 
 func (r *Ruler) newRule(text []byte) (w *rule, err error) {
-	w = &rule{ruler: r, text: text, key: keyOf(text), counts: map[string]int{}, swept: -1}
+	w = &rule{ruler: r, text: text, key: keyOf(text), counts: map[string]int{}, networks: map[string]*watchedNetwork{}, swept: -1}
 	if err = json.Unmarshal(text, &w.Rule); err != nil {
 		return nil, err
 	}
 	w.memory, w.through = MemoryOf(&w.Rule.Rule), mark{After: reading.SecondOf(w.CreatedMS)}
 	w.shards = make([]*shard, 1)
-	if w.Selector != "" {
+	if w.WatchesMany() {
 		w.shards = make([]*shard, selectorShards)
 		w.selector, err = labels.ParseSavedSelector(w.Selector)
 	}
 	for i := range w.shards {
 		w.shards[i] = &shard{rule: w, index: i, matches: map[string]*match{}, from: w.through}
 	}
-	if w.Selector == "" {
+	if w.Query != "" {
 		w.matchOf(w.Query)
 	}
 	w.startSending()
 	return w, err
 }
 
-func (w *rule) shardOf(query string) *shard {
-	return w.shards[xxhash.Sum64String(query)%uint64(len(w.shards))]
+func (w *rule) shardOf(key string) *shard {
+	return w.shards[xxhash.Sum64String(key)%uint64(len(w.shards))]
 }
 
-// matchOf adds the match if it is new.
-func (w *rule) matchOf(query string) (*shard, *match) {
-	s := w.shardOf(query)
-	x := s.matches[query]
+func (w *rule) shardOfBytes(key []byte) *shard {
+	return w.shards[xxhash.Sum64(key)%uint64(len(w.shards))]
+}
+
+// matchOf finds a match by the Key of its subject, and adds it if it is new.
+func (w *rule) matchOf(key string) (*shard, *match) {
+	s := w.shardOf(key)
+	x := s.matches[key]
 	if x == nil {
-		x = &match{State: w.Start(), Subject: alert.Subject{Query: query}, gone: true}
-		s.matches[query] = x
+		x = &match{State: w.Start(), Subject: alert.SubjectOfKey(key), gone: true}
+		s.matches[key] = x
 	}
 	if x.gone {
 		x.gone = false
@@ -153,7 +159,9 @@ func (s *shard) sorted(which func(*match) bool) (found []*match) {
 			found = append(found, x)
 		}
 	}
-	slices.SortFunc(found, func(a, b *match) int { return cmp.Compare(a.Query, b.Query) })
+	slices.SortFunc(found, func(a, b *match) int {
+		return cmp.Or(cmp.Compare(a.Query, b.Query), cmp.Compare(a.Segment, b.Segment))
+	})
 	return found
 }
 
@@ -168,7 +176,7 @@ func (w *rule) judge(now node.Now, e *gateway.Event, a *api.Answer) {
 	if judgedMS = max(judgedMS, x.EndMS, w.ruler.unmarkedUntilMS); e.Gap == gateway.Expired && endMS > judgedMS {
 		s.miss(now, alert.Missed{FromMS: max(a.FirstEndMS+q.Delay.Millis(), judgedMS), UntilMS: endMS, Windows: true})
 	}
-	w.move(now, s, x, w.Judge(x.State, q, a, e.Answer.Flow), alert.Subject{Query: q.ID, Name: q.Name, Labels: q.Labels})
+	w.move(now, s, x, w.Judge(x.State, e.Place(), a, e.Answer.Flow), alert.SubjectOf(e.Place()))
 }
 
 // move takes a match to its next state, and queues what that raises and resolves.
@@ -218,6 +226,7 @@ func (r *Ruler) retire(now node.Now, w *rule) {
 		s.matches = map[string]*match{}
 	}
 	clear(w.counts)
+	clear(w.networks)
 	w.endEmptyOutages(now)
 }
 

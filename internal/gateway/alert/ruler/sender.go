@@ -61,7 +61,7 @@ func (w *rule) nameOf(e *entry) alertName {
 	if e.Queries > 0 {
 		return alertName{alert: e.Alert}
 	}
-	return alertName{e.Alert, e.Query}
+	return alertName{e.Alert, e.Key()}
 }
 
 func (w *rule) startSending() {
@@ -86,7 +86,7 @@ func (w *rule) busy() bool {
 }
 
 // digests reports whether each post is one message for people, of which the receiver takes one a second.
-func (w *rule) digests() bool { return w.format == api.SlackFormat && w.Selector != "" }
+func (w *rule) digests() bool { return w.format == api.SlackFormat && w.WatchesMany() }
 
 // send starts a rule's next post, if it has one. It returns when to try again, unless a tick or a reply will do.
 func (r *Ruler) send(now node.Now, w *rule) (wake time.Duration) {
@@ -253,7 +253,7 @@ func (r *Ruler) repeat(now node.Now, w *rule) {
 	}
 	n := 0
 	for bytes := 0; n < len(w.repeats) && len(list) < maxList && bytes < maxListBytes; n++ {
-		if x := w.repeats[n]; x.Speed.Firing && x.raisedSeq <= w.shardOf(x.Query).savedSeq {
+		if x := w.repeats[n]; x.Speed.Firing && x.raisedSeq <= w.shardOf(x.Key()).savedSeq {
 			list = append(list, w.Notification(new(x.Raising(alert.SpeedAlert, x.Subject))))
 			bytes += list[len(list)-1].Size()
 		}

@@ -1,0 +1,148 @@
+package ruler
+
+import (
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/roads"
+)
+
+// A rule judges each chosen segment of a network as it does a query. But a state without an episode has nothing that a later window
+// builds on, so only a segment with an episode has a match. The others are counted afresh in each window.
+
+// maxLacking segments of one query have their own episodes of missing data. An outage may take the data
+// of a million, so the rest share one, which is that of a match for the whole query.
+const maxLacking = 10_000
+
+// A watchedNetwork is what a rule keeps of a query on a network, besides its matches.
+type watchedNetwork struct {
+	of       *gateway.Map
+	query    *gateway.Query
+	segments []roads.Segment // those that the rule chooses of that map
+
+	quiet   map[string]int // the segments that have no match, by the name of their state
+	lacking int            // those that have an episode of missing data
+	tables  int            // judged so far
+}
+
+// judgeTable takes one window of a query on a network, or a gap of all its segments. It returns how many it has judged.
+func (w *rule) judgeTable(now node.Now, whole *gateway.Event) int {
+	q, r := whole.Query, w.ruler
+	if !w.WatchesMany() { // The rule was made for another query with this id.
+		w.judgeAsGap(now, whole)
+		return 1
+	}
+	n := w.networks[q.ID]
+	if n == nil {
+		n = &watchedNetwork{quiet: map[string]int{}}
+		w.networks[q.ID] = n
+	}
+	if n.of != whole.Table.Map || n.query != q {
+		choice := gateway.Choice{IDs: w.Segments, Selector: w.selector}
+		n.of, n.query, n.segments = whole.Table.Map, q, choice.Among(q, whole.Table.Map)
+	}
+	clear(n.quiet)
+	n.tables++
+	room, othersLack := maxLacking-n.lacking, false
+	n.lacking = 0
+	for _, segment := range n.segments {
+		r.rows.Read(whole, segment, &r.row)
+		othersLack = w.judgeRow(now, n, &r.row, &room) || othersLack
+	}
+	w.forgetSegments(now, n, whole.Gap == "")
+
+	switch whole.Gap {
+	case gateway.Changed, gateway.Expired, gateway.Deleted, gateway.Relabelled: // which are no missing data
+		othersLack = true
+	}
+	s, x := w.matchOf(q.ID)
+	if endMS := (whole.Answer.End + q.Delay).Millis(); othersLack {
+		w.judgeAsGap(now, whole)
+	} else if endMS > s.from.of(q) {
+		w.move(now, s, x, x.WithData(q, endMS), alert.SubjectOf(whole.Place()))
+	}
+	return len(n.segments)
+}
+
+func (w *rule) judgeAsGap(now node.Now, whole *gateway.Event) {
+	gap := *whole
+	if gap.Table = nil; gap.Gap == "" {
+		gap.Gap, gap.GapFrom = gateway.Unanswered, gap.Answer.End
+	}
+	w.judge(now, &gap, w.ruler.converter.Answer(&gap))
+}
+
+// judgeRow reports whether the segment lacks data, and there is no room for its own episode of that.
+func (w *rule) judgeRow(now node.Now, n *watchedNetwork, e *gateway.Event, room *int) (lacks bool) {
+	r, q, place := w.ruler, e.Query, e.Place()
+	r.key = alert.AppendKey(r.key[:0], q.ID, place.SegmentID())
+	s := w.shardOfBytes(r.key)
+	x, from := s.matches[string(r.key)], w.Start()
+	if x != nil {
+		from, x.table = x.State, n.tables
+	}
+	to := from
+	if (e.Answer.End + q.Delay).Millis() > s.from.of(q) {
+		to = w.Judge(from, place, r.converter.Answer(e), e.Answer.Flow)
+	}
+	if to.Data.SinceMS != 0 && from.Data.SinceMS == 0 {
+		if *room--; *room < 0 {
+			to.Data, lacks = alert.Episode{}, true
+		}
+	}
+	if to.Data.SinceMS != 0 {
+		n.lacking++
+	}
+	if (x == nil || x.gone) && !to.HasEpisode() {
+		name, _ := to.Name()
+		n.quiet[name]++
+		return lacks
+	}
+	_, x = w.matchOf(string(r.key))
+	if x.table = n.tables; to != from {
+		w.move(now, s, x, to, alert.SubjectOf(place))
+	}
+	return lacks
+}
+
+// forgetSegments drops the matches of the segments that a window has shown to be gone, and removes those that no record needs.
+func (w *rule) forgetSegments(now node.Now, n *watchedNetwork, isWindow bool) {
+	for _, s := range w.shards {
+		ends := func(x *match) bool {
+			return x.Segment != "" && x.Query == n.query.ID && (isWindow && x.table != n.tables || !x.HasEpisode())
+		}
+		for _, x := range s.sorted(ends) {
+			if isWindow && x.table != n.tables && !x.gone {
+				w.drop(now, s, x)
+			}
+			if x.stirredMS > w.through.After.Millis() {
+				continue
+			}
+			if name, _ := x.State.Name(); !x.gone {
+				w.count(x, -1)
+				n.quiet[name]++
+			}
+			delete(s.matches, x.Key())
+		}
+	}
+}
+
+// countsByState counts the queries and segments that the rule watches.
+func (w *rule) countsByState() map[string]int {
+	counts := map[string]int{}
+	for name, n := range w.counts {
+		counts[name] = n
+	}
+	for id, n := range w.networks {
+		whole := w.shardOf(id).matches[id]
+		if whole == nil || whole.gone {
+			continue
+		}
+		name, _ := whole.State.Name()
+		counts[name]--
+		for name, segments := range n.quiet {
+			counts[name] += segments
+		}
+	}
+	return counts
+}

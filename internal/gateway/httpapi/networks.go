@@ -1,0 +1,301 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/networkfiles"
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/mistake"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/roads"
+	"github.com/gridline/gridline/internal/streets"
+)
+
+const (
+	maxMapBytes    = 2 << 30
+	maxStreetBytes = 4 << 20 // of the text of one feature, or of anything between two
+	mapReadTimeout = 10 * time.Minute
+	mapPoll        = 10 * time.Millisecond // how often a request looks whether a map has been loaded
+
+	// A map takes about so much memory for each street and vertex while it is checked.
+	checkedStreetBytes, checkedVertexBytes = 600, 120
+)
+
+// networkHandlers put, show and delete road networks.
+type networkHandlers struct {
+	backend *backend
+	history *historyHandlers
+	store   store.Store
+}
+
+func (h *networkHandlers) register(rs *routes) {
+	notFound := []int{http.StatusNotFound}
+	register(rs, operation{
+		route: "PUT /v1/networks/{id}", right: Manage, changes: true, id: "put-network", summary: "Make a road network, or give it a new version",
+		details: "The reply comes once the map is durable. The same body again is harmless. Queries on the network take up a new version without missing a window.",
+		maxBody: maxMapBytes, unchecked: true, streamed: content[api.NetworkMap](rs, "", "application/json"),
+		replies: map[string]*huma.Response{"201": content[api.Network](rs, "The network is new.", "application/json")},
+	}, h.put)
+	register(rs, operation{route: "GET /v1/networks", right: Read, id: "list-networks", summary: "List the road networks"}, h.list)
+	register(rs, operation{route: "GET /v1/networks/{id}", right: Read, id: "get-network", summary: "Show a road network", refusals: notFound}, h.get)
+	register(rs, operation{
+		route: "GET /v1/networks/{id}/map", right: Read, compress: true, id: "get-network-map", summary: "Download a road network's map",
+		details: "Putting it again gives the same version.", refusals: notFound,
+		replies: map[string]*huma.Response{"200": content[api.NetworkMap](rs, "OK", "application/json")},
+	}, h.getMap)
+	register(rs, operation{
+		route: "DELETE /v1/networks/{id}", right: Manage, changes: true, id: "delete-network", summary: "Delete a road network that no query is on", refusals: notFound,
+	}, h.delete)
+}
+
+// A mapRequest has a body that is too large to be read whole before it is checked.
+type mapRequest struct {
+	Named
+	body io.Reader
+	size int64 // 0 if it is not announced
+}
+
+// Resolve takes the body unread.
+func (in *mapRequest) Resolve(ctx huma.Context) []error {
+	_ = ctx.SetReadDeadline(time.Now().Add(mapReadTimeout)) // a connection without deadlines just has none
+	in.body = ctx.BodyReader()
+	_, _ = fmt.Sscan(ctx.Header("Content-Length"), &in.size)
+	return in.Named.Resolve(ctx)
+}
+
+func (h *networkHandlers) put(ctx context.Context, in *mapRequest) (*putReply[api.Network], error) {
+	principal := access.PrincipalOf(ctx)
+	c, err := h.backend.city()
+	if err == nil {
+		err = h.backend.do(func(node.Now) error { return h.backend.mayStore(principal) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	body, err := readMap(ctx, in)
+	if endTurn(ctx); err != nil {
+		return nil, err
+	}
+	if err := streets.Check(body.Streets.Features); err != nil {
+		return nil, invalid("body.streets", "the map is not usable: %v", err)
+	}
+	if err := checkInCity(cornersOf(body.Streets.Features), "body.streets", c.Grid.Box); err != nil {
+		return nil, err
+	}
+	var m *roads.Map
+	var matcher *roads.Network
+	options := roads.Options{AccuracyM: body.AccuracyM, LeftHand: body.LeftHand, Credit: body.Streets.Credit}
+	principal.RunExpensive(func() { m, matcher, err = roads.NewMap(body.Streets.Features, options) })
+	if err != nil {
+		return nil, invalid("body.streets", "%v", err)
+	}
+	put := networkPut(ctx, in.ID)
+	put.Version = view.NetworkVersion{
+		Version: m.Version(), Segments: m.Segments(), AccuracyM: m.Options().AccuracyM, LeftHand: body.LeftHand, MapBytes: m.Bytes(), MatcherBytes: matcher.Bytes(),
+	}
+	principal.ChargeStore(m.Bytes())
+	// The file comes first, so that no row names a map which the store lacks. Writing it again mends a store that has lost it.
+	_, err = useStore(ctx, h.history, func(ctx context.Context, _ *history.History) (*struct{}, error) {
+		return nil, networkfiles.Write(ctx, h.store, m)
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply, err := h.backend.control.Call(ctx, &control.Request{PutNetwork: put})
+	if err != nil {
+		return nil, err
+	}
+	return &putReply[api.Network]{putStatus(reply.NetworkIsNew), shownNetwork(*reply.Network, false)}, nil
+}
+
+func networkPut(ctx context.Context, name string) *control.NetworkPut {
+	principal := access.PrincipalOf(ctx)
+	return &control.NetworkPut{Name: name, Owner: principal.Name, Administers: principal.Has(Administer)}
+}
+
+// cornersOf returns an area whose one part has the box of all the streets.
+func cornersOf(features []api.Street) area.Area {
+	box := streets.Line(features[0].Geometry.Coordinates).Bounds()
+	for i := range features {
+		box = box.Union(streets.Line(features[i].Geometry.Coordinates).Bounds())
+	}
+	return area.Area{{{box.Min, box.Max}}}
+}
+
+// readMap refuses a body at its first fault, or as soon as it is too large.
+func readMap(ctx context.Context, in *mapRequest) (body api.NetworkMap, _ error) {
+	if in.size > maxMapBytes {
+		return body, mapTooLarge("it has over %d bytes", maxMapBytes)
+	}
+	text := &io.LimitedReader{R: in.body, N: maxStreetBytes}
+	decoder := jsontext.NewDecoder(text)
+	vertices, memory := 0, 0
+	add := func(s api.Street) error {
+		more := checkedStreetBytes + checkedVertexBytes*len(s.Geometry.Coordinates) + len(s.ID) + len(s.Properties.Name) + 8*len(s.Properties.OSMWayIDs)
+		body.Streets.Features = append(body.Streets.Features, s)
+		text.N, vertices, memory = maxStreetBytes, vertices+len(s.Geometry.Coordinates)-1, memory+more
+		switch n := len(body.Streets.Features); {
+		case n > roads.MaxStreets || vertices > roads.MaxPieces || decoder.InputOffset() > maxMapBytes:
+			return mapTooLarge("it may have %d streets, %d straight pieces and %d bytes", roads.MaxStreets, roads.MaxPieces, maxMapBytes)
+		case neverFits(ctx, memory):
+			return mapTooLarge("checking its first %d streets would take %d MB, which is more than this gateway has for one request", n, memory>>20)
+		}
+		return reserve(ctx, more)
+	}
+	body.AccuracyM = api.DefaultAccuracyM
+	field := "body"
+	err := streets.DecodeObject(decoder, func(key string) (err error) {
+		switch field = "body." + key; key {
+		case "streets":
+			body.Streets.Credit, err = streets.Decode(decoder, add)
+			return err
+		case "accuracy_m":
+			var given *float64
+			if jsonv2.UnmarshalDecode(decoder, &given) != nil || given != nil && !(roads.MinAccuracyM <= *given && *given <= roads.MaxAccuracyM) {
+				return fmt.Errorf("want a number of metres from %d to %d", roads.MinAccuracyM, roads.MaxAccuracyM)
+			}
+			body.AccuracyM = *cmp.Or(given, &body.AccuracyM)
+			return nil
+		case "left_hand":
+			if jsonv2.UnmarshalDecode(decoder, &body.LeftHand) != nil {
+				return errors.New("want true or false")
+			}
+			return nil
+		}
+		return errors.New("unknown key; " + mistake.Name(key, []string{"accuracy_m", "left_hand", "streets"}))
+	})
+	if err == nil {
+		if _, after := decoder.ReadToken(); after != io.EOF {
+			return body, refuse(http.StatusBadRequest, "body", "something follows the map")
+		}
+		return body, nil
+	}
+	_, isProblem := errors.AsType[huma.StatusError](err)
+	_, isOverLimit := errors.AsType[*http.MaxBytesError](err)
+	_, isSyntax := errors.AsType[*jsontext.SyntacticError](err)
+	switch {
+	case isProblem:
+		return body, err
+	case isOverLimit:
+		return body, mapTooLarge("this token may not send so much")
+	case text.N == 0:
+		return body, mapTooLarge("one of its features, or a member beside them, has over %d bytes", maxStreetBytes)
+	case isSyntax || errors.Is(err, io.EOF):
+		return body, refuse(http.StatusBadRequest, field, "%v", err)
+	}
+	return body, invalid(field, "%v", err)
+}
+
+func mapTooLarge(format string, args ...any) error {
+	return refuse(http.StatusRequestEntityTooLarge, "body.streets", "the map is too large: %s. Divide it, or simplify its lines", fmt.Sprintf(format, args...))
+}
+
+func shownNetwork(n view.Network, stale bool) api.Network {
+	v := n.Newest()
+	return api.Network{
+		Name: n.Name, Version: v.Version, Segments: v.Segments, AccuracyM: v.AccuracyM, LeftHand: v.LeftHand,
+		CreatedMS: v.CreatedMS, SinceMS: v.Since.Millis(), Owner: n.Owner, Stale: stale,
+	}
+}
+
+func (b *backend) networks() (map[string]view.Network, error) {
+	return inspect(b, func(node.Now) map[string]view.Network { return b.View().Networks })
+}
+
+func (h *networkHandlers) list(ctx context.Context, _ *struct{}) (*reply[api.Networks], error) {
+	stale := h.backend.catchUp(ctx)
+	networks, err := h.backend.networks()
+	list := api.Networks{Networks: []api.Network{}}
+	for _, name := range slices.Sorted(maps.Keys(networks)) {
+		if n := networks[name]; !n.Deleted {
+			list.Networks = append(list.Networks, shownNetwork(n, stale != nil))
+		}
+	}
+	return &reply[api.Networks]{list}, err
+}
+
+func (h *networkHandlers) get(ctx context.Context, in *Named) (*reply[api.Network], error) {
+	stale := h.backend.catchUp(ctx)
+	networks, err := h.backend.networks()
+	if n, known := networks[in.ID]; known && !n.Deleted {
+		return &reply[api.Network]{shownNetwork(n, stale != nil)}, nil
+	}
+	return nil, cmp.Or(err, stale, refuse(http.StatusNotFound, "path.id", "there is no network %q", in.ID))
+}
+
+func (h *networkHandlers) getMap(ctx context.Context, in *Named) (*huma.StreamResponse, error) {
+	n, err := h.get(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	m, err := h.history.mapOf(ctx, n.Body.Version)
+	if err != nil {
+		return nil, err
+	}
+	o := m.Options()
+	var frame struct { // an api.NetworkMap whose list comes before any text
+		Streets struct {
+			Type     string       `json:"type"`
+			Features []api.Street `json:"features"`
+			Total    int          `json:"total"`
+			Credit   string       `json:"credit,omitempty"`
+		} `json:"streets"`
+		AccuracyM float64 `json:"accuracy_m"`
+		LeftHand  bool    `json:"left_hand,omitempty"`
+	}
+	frame.Streets.Type, frame.Streets.Features, frame.Streets.Total, frame.Streets.Credit = "FeatureCollection", []api.Street{}, m.StreetCount(), o.Credit
+	frame.AccuracyM, frame.LeftHand = o.AccuracyM, o.LeftHand
+	return streamItems(frame, []*roads.Map{m.Map}, func(out *listWriter, m *roads.Map) (err error) {
+		var text []byte
+		for i := 0; err == nil && i < m.StreetCount(); i++ {
+			if text, err = jsonv2.Marshal(m.StreetAt(i), jsonv2.OmitZeroStructFields(true)); err == nil {
+				err = out.add(append(text, '\n'))
+			}
+		}
+		return err
+	})
+}
+
+func (h *networkHandlers) delete(ctx context.Context, in *Named) (*struct{}, error) {
+	if err := h.backend.catchUpToWrite(ctx); err != nil {
+		return nil, err
+	}
+	if _, err := h.get(ctx, in); err != nil {
+		return nil, err
+	}
+	_, err := h.backend.control.Call(ctx, &control.Request{DeleteNetwork: networkPut(ctx, in.ID)})
+	return nil, err
+}
+
+// mapOf returns a version's map. It reads the store unless some query's answers are on that version.
+func (h *historyHandlers) mapOf(ctx context.Context, version string) (*gateway.Map, error) {
+	if m, _ := inspect(h.backend, func(node.Now) *gateway.Map { return h.backend.Map(version) }); m != nil {
+		return m, nil
+	}
+	m, err := readStore(ctx, h, func(ctx context.Context, _ *history.History) (*roads.Map, error) {
+		return networkfiles.Read(ctx, h.store, version)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return gateway.NewMap(m), reserve(ctx, m.Bytes())
+}

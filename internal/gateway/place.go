@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/labels"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/search"
+	"github.com/gridline/gridline/internal/roads"
+	"github.com/gridline/gridline/internal/streets"
+)
+
+// A Map is a version of a network, with each segment's id ready. It is immutable.
+type Map struct {
+	*roads.Map
+	ids    string
+	idEnds []uint32
+	all    []roads.Segment
+}
+
+// NewMap takes about a tenth of a second for a million segments.
+func NewMap(of *roads.Map) *Map {
+	m := &Map{Map: of, idEnds: make([]uint32, 1, of.Segments()+1), all: make([]roads.Segment, of.Segments())}
+	var ids []byte
+	for i := range m.all {
+		m.all[i] = roads.Segment(i)
+		ids = of.AppendID(ids, m.all[i])
+		m.idEnds = append(m.idEnds, uint32(len(ids)))
+	}
+	m.ids = string(ids)
+	return m
+}
+
+// ID returns a segment's id without an allocation.
+func (m *Map) ID(s roads.Segment) string { return m.ids[m.idEnds[s]:m.idEnds[s+1]] }
+
+// A Place is what an answer is about: a query's own area, or one segment of its network.
+// Whatever shows, ranks or judges answers asks the place, and so treats both alike.
+type Place struct {
+	Query   *Query
+	Map     *Map // nil unless it is a segment
+	Segment roads.Segment
+}
+
+// SegmentID is empty for a query's own area.
+func (p Place) SegmentID() string {
+	if p.Map == nil {
+		return ""
+	}
+	return p.Map.ID(p.Segment)
+}
+
+// Name is what people call the place. It is empty for a query that has none.
+func (p Place) Name() string {
+	if p.Map == nil {
+		return p.Query.Name
+	}
+	return string(p.Map.AppendName(nil, p.Segment))
+}
+
+// Title is the place's name, or else its query's id.
+func (p Place) Title() string { return cmp.Or(p.Name(), p.Query.ID) }
+
+// LimitMPS is the posted limit, or 0.
+func (p Place) LimitMPS() float64 {
+	if p.Map == nil {
+		return p.Query.LimitMPS
+	}
+	return p.Map.Limit(p.Segment, p.Query.Classes).MPS()
+}
+
+// Labels are those of the query. A segment also has kind=street and its kind of road.
+func (p Place) Labels() labels.Set {
+	if p.Map == nil {
+		return p.Query.Labels
+	}
+	return p.Query.roadLabels[p.Map.Kind(p.Segment)]
+}
+
+// Thresholds returns the speeds above which the place's answers give shares. It uses room for a segment that has its limit as the only one.
+func (p Place) Thresholds(room *[1]reading.Speed) []reading.Speed {
+	if p.Map == nil || len(p.Query.Thresholds) > 0 {
+		return p.Query.Thresholds
+	}
+	if room[0] = p.Map.Limit(p.Segment, p.Query.Classes); room[0] == 0 {
+		return nil
+	}
+	return room[:]
+}
+
+// AppendVertices adds a segment's line, as the coordinates of a LineString in JSON.
+func (p Place) AppendVertices(b []byte) []byte {
+	b = append(b, '[')
+	for vertex := range p.Map.Line(p.Segment) {
+		b = append(appendDegrees(append(appendDegrees(append(b, '['), vertex.X), ','), vertex.Y), "],"...)
+	}
+	b[len(b)-1] = ']'
+	return b
+}
+
+// Compare orders places by their queries' ids, and then as their network does.
+func (p Place) Compare(other Place) int {
+	if p.Query == other.Query {
+		return cmp.Compare(p.Segment, other.Segment)
+	}
+	return cmp.Or(strings.Compare(p.Query.ID, other.Query.ID), cmp.Compare(p.Segment, other.Segment))
+}
+
+// roadLabelsOf returns the labels of a query's segments, by their kind of road. The query's own come first.
+func roadLabelsOf(own map[string]string) (byKind []labels.Set) {
+	for _, kind := range streets.Kinds {
+		byKind = append(byKind, labels.SetOf(labels.Merge(labels.Merge(map[string]string{"kind": "street"}, own), map[string]string{"road": kind})))
+	}
+	return byKind
+}
+
+// MayMatch reports whether a selector matches the query or, on a network, its segments of some kind.
+func (q *Query) MayMatch(s labels.Selector) bool {
+	if q.roadLabels != nil {
+		return slices.ContainsFunc(q.roadLabels, s.Matches)
+	}
+	return s.Matches(q.Labels)
+}
+
+// A Choice narrows a network's segments. The zero Choice has all.
+type Choice struct {
+	IDs      []string // of segments; those that a map lacks are passed over
+	Box      *grid.Box
+	Terms    search.Terms
+	Selector labels.Selector
+}
+
+// Among returns the segments that are chosen of a query's map, in order. The caller must not change them.
+func (c *Choice) Among(q *Query, m *Map) (chosen []roads.Segment) {
+	candidates := m.all
+	if len(c.IDs) > 0 {
+		candidates = nil
+		for _, id := range c.IDs {
+			if s, found := m.Find(id); found {
+				candidates = append(candidates, s)
+			}
+		}
+		slices.Sort(candidates)
+		candidates = slices.Compact(candidates)
+	}
+	kinds := make([]bool, len(q.roadLabels))
+	for kind, set := range q.roadLabels {
+		kinds[kind] = c.Selector.Matches(set)
+	}
+	if c.Box == nil && len(c.Terms) == 0 && !slices.Contains(kinds, false) {
+		return candidates
+	}
+	matches := m.Searcher(c.Terms)
+	for _, s := range candidates {
+		if (c.Box == nil || m.Bounds(s).Overlaps(*c.Box)) && kinds[m.Kind(s)] && matches(s) {
+			chosen = append(chosen, s)
+		}
+	}
+	return chosen
+}

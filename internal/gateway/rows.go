@@ -1,0 +1,219 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/table"
+	"github.com/gridline/gridline/internal/roads"
+)
+
+// A subscriber reads a window of a network as one event, which points to the whole Table. That is all that is done under the
+// node's lock. The reader then makes an event for each segment by itself, a piece at a time and in the same memory.
+
+// A Table is the answers of all segments for one window, as they stood when it was read. It is immutable.
+type Table struct {
+	Map       *Map
+	pieces    []*table.Packed // nil for a gap
+	unmatched *uint64         // nil if it is not known, or is withheld
+}
+
+// A Row is what an event of one segment says besides. It is zero in any other event.
+type Row struct {
+	Map        *Map
+	Segment    roads.Segment
+	Left       int32 // in a stream: how many more rows the window has for this subscriber. Elsewhere it is NotInStream.
+	CloseCalls uint64
+	Unmatched  *uint64 // of the whole window
+}
+
+// NotInStream is the Left of a row that is shown by itself.
+const NotInStream = -1
+
+// Place returns what the event is about.
+func (e *Event) Place() Place { return Place{e.Query, e.Row.Map, e.Row.Segment} }
+
+// A RowReader reads single rows of tables. Rows that lie close together are read fastest.
+type RowReader struct {
+	packed *table.Packed
+	piece  table.Piece
+	sound  bool
+	next   int // in the piece's columns: the likeliest row to be read next
+	row    table.Row
+}
+
+// Read sets e to one segment's part of an event that has a Table. It reuses e's memory.
+func (r *RowReader) Read(whole *Event, s roads.Segment, e *Event) {
+	t, a := whole.Table, &e.Answer
+	e.Query, e.Table, e.Step, e.Gap, e.GapFrom = whole.Query, nil, nil, whole.Gap, whole.GapFrom
+	e.Row = Row{Map: t.Map, Segment: s, Left: NotInStream}
+	if whole.Gap == "" {
+		e.Gap, e.GapFrom = r.read(whole, s, e), whole.Answer.End
+	}
+	if e.Gap != "" {
+		a.Reset(whole.Query.Key, whole.Answer.End)
+	}
+}
+
+// read returns why the segment has no answer, or else gives e that.
+func (r *RowReader) read(whole *Event, s roads.Segment, e *Event) Reason {
+	i, found := r.find(whole.Table.pieces[s>>table.PieceBits], int(s%table.PieceSegments))
+	if !found {
+		return Unanswered
+	}
+	r.row.Answer = e.Answer
+	r.piece.Row(i, &r.row)
+	e.Answer, e.Row.CloseCalls, e.Row.Unmatched = r.row.Answer, r.row.CloseCalls, whole.Table.unmatched
+	switch a := &e.Answer; a.Status {
+	case answer.Skipped:
+		return ReasonFor(a.Shortage)
+	case answer.OK:
+		var room [1]reading.Speed
+		thresholds := len(e.Place().Thresholds(&room))
+		if len(a.Values) != len(e.Query.Quantiles) || len(a.Above) < thresholds {
+			return Unanswered
+		}
+		a.Above = a.Above[:thresholds]
+	}
+	return ""
+}
+
+func (r *RowReader) find(packed *table.Packed, offset int) (i int, found bool) {
+	if packed != r.packed {
+		r.packed, r.sound, r.next = packed, packed != nil && packed.Unpack(&r.piece) == nil, 0
+	}
+	listed := r.piece.Listed
+	switch {
+	case !r.sound:
+		return 0, false
+	case r.next < len(listed) && int(listed[r.next]) == offset:
+		r.next++
+		return r.next - 1, true
+	case (r.next == len(listed) || offset < int(listed[r.next])) && (r.next == 0 || int(listed[r.next-1]) < offset):
+		return len(listed), r.piece.Covers.Has(offset)
+	}
+	r.next, _ = slices.BinarySearch(listed, uint16(offset))
+	return r.find(packed, offset)
+}
+
+// A Within says how far a subscriber has come within the rows of a window, or of a gap over several.
+type Within struct {
+	Left    int32          // the rows with at least so many after them have been read; 0 for none
+	Through reading.Second // up to this window
+	Version uint32         // a hash of that of the map
+}
+
+func versionHash(m *Map) uint32 { return uint32(xxhash.Sum64String(m.Version())) }
+
+// An Expander turns a subscriber's events into those that a client is sent, with one for each chosen segment of a table.
+// Other queries' events pass the rows that wait, so a large table delays them by no more than one read.
+type Expander struct {
+	Choice Choice
+	From   Offset // its Within says which rows the subscriber has had already
+
+	waiting []Event // in order
+	chosen  map[*Query]chosenSegments
+	done    int // rows of the first that waits
+	reader  RowReader
+}
+
+type chosenSegments struct {
+	of       *Map
+	segments []roads.Segment
+}
+
+// Waiting returns how many events have yet to be given out, in whole or in part.
+func (x *Expander) Waiting() int { return len(x.waiting) }
+
+// Expand takes the first n of some events, which a subscriber has just read, and returns how many of them are now to be sent.
+// It must be called again, with or without new events, while any are Waiting.
+func (x *Expander) Expand(events []Event, n int) (ready int) {
+	for i := range events[:n] {
+		e := &events[i]
+		if e.Table != nil || len(x.waiting) > 0 && slices.ContainsFunc(x.waiting, func(w Event) bool { return w.Query.ID == e.Query.ID }) {
+			x.waiting = append(x.waiting, *e)
+			*e = Event{}
+			continue
+		}
+		if ready < i {
+			events[ready], *e = *e, events[ready]
+		}
+		ready++
+	}
+	for ready < len(events) && len(x.waiting) > 0 {
+		whole := &x.waiting[0]
+		if whole.Table == nil {
+			events[ready], ready = *whole, ready+1
+		} else if segments := x.segmentsOf(whole); x.done < len(segments) {
+			for ; ready < len(events) && x.done < len(segments); x.done++ {
+				e := &events[ready]
+				x.reader.Read(whole, segments[x.done], e)
+				if e.Row.Left = int32(len(segments) - 1 - x.done); x.isNew(e) {
+					ready++
+				}
+			}
+			if x.done < len(segments) {
+				break
+			}
+		}
+		x.waiting, x.done = slices.Delete(x.waiting, 0, 1), 0
+	}
+	return ready
+}
+
+// Take removes the rest of the table that is next, if it has at least so many rows left, for a caller that reads them faster by itself.
+// The last of the segments is the window's last row.
+func (x *Expander) Take(least int) (whole Event, segments []roads.Segment) {
+	if len(x.waiting) == 0 || x.waiting[0].Table == nil || x.From.Within.Left > 0 && x.waiting[0].firstEnd() <= x.From.Within.Through {
+		return whole, nil
+	}
+	if segments = x.segmentsOf(&x.waiting[0])[x.done:]; len(segments) < least {
+		return whole, nil
+	}
+	whole = x.waiting[0]
+	x.waiting, x.done = slices.Delete(x.waiting, 0, 1), 0
+	return whole, segments
+}
+
+func (x *Expander) segmentsOf(whole *Event) []roads.Segment {
+	const mostRemembered = 256 // queries; there are fewer at any time
+	c := x.chosen[whole.Query]
+	if c.of != whole.Table.Map {
+		if x.chosen == nil || len(x.chosen) >= mostRemembered {
+			x.chosen = map[*Query]chosenSegments{}
+		}
+		c = chosenSegments{whole.Table.Map, x.Choice.Among(whole.Query, whole.Table.Map)}
+		x.chosen[whole.Query] = c
+	}
+	return c.segments
+}
+
+// isNew reports whether a row has a window that the subscriber has not had, and cuts the others from a gap.
+func (x *Expander) isNew(e *Event) bool {
+	read := x.From.Within
+	if read.Left == 0 || e.Row.Left < read.Left || e.Query.Key != x.From.Key || e.firstEnd() > read.Through || versionHash(e.Row.Map) != read.Version {
+		return true
+	}
+	e.GapFrom = endAfter(read.Through, e.firstEnd(), e.Query.Refresh)
+	return e.GapFrom <= e.Answer.End
+}
+
+// firstEnd is the end of the first window that the event is about.
+func (e *Event) firstEnd() reading.Second {
+	if e.Gap != "" {
+		return e.GapFrom
+	}
+	return e.Answer.End
+}
+
+// Offset returns the point just after the event, in a stream of its query alone.
+func (e *Event) Offset() Offset {
+	o := Offset{Position: e.Position()}
+	if e.Row.Left > 0 {
+		o.After, o.Within = e.firstEnd()-1, Within{e.Row.Left, e.Answer.End, versionHash(e.Row.Map)}
+	}
+	return o
+}

@@ -1,0 +1,301 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/table"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/roads"
+)
+
+// A query on a network has a ring like any other, whose entries say only which windows are settled. The answers are in a table for
+// each window, which the mergers send in pieces. A window is complete once each segment has a complete row, and is held once each has any.
+
+const (
+	// Windows are not given up while overdue pieces keep coming with no longer a pause than this, or while their map is being loaded.
+	piecePause = 2 * time.Second
+	// That delays a gap by at most this long.
+	longestCatchUp = 30 * time.Second
+
+	mapRetry = 2 * time.Second
+)
+
+// tables are a ring's.
+type tables struct {
+	byEnd     map[reading.Second]*collected
+	bytes     int
+	busyUntil time.Duration // overdue windows may be filled until then
+	awaitsMap bool
+}
+
+func (t *tables) busy(mono time.Duration) bool { return t.awaitsMap || mono < t.busyUntil }
+
+// collected is what has come of one window.
+type collected struct {
+	// One for each version of the network. There are two only if a merger has not heard of the newer.
+	versions []*table.Table
+	best     *table.Table // that with most complete rows, of those whose map is loaded
+	on       *Map
+	shown    *Table // of the best, once it has been read
+}
+
+// A loadedMap is a version's map, or the state of loading it.
+type loadedMap struct {
+	*Map
+	loading bool
+	retryAt time.Duration
+	failure error
+}
+
+// receivePiece stores a piece of a table, and acknowledges it unless its query has yet to reach this gateway.
+func (g *Gateway) receivePiece(now node.Now, s *source, m *wire.TablePiece) {
+	p := &m.Part
+	if p.Packed != nil && p.Query > g.maxKey {
+		return
+	}
+	g.env.Send(s.name, &wire.TableAck{Run: m.Run, Number: m.Number})
+	if p.Packed == nil || p.Segments < 0 || p.Segments > 2*roads.MaxStreets {
+		g.counts.Malformed++
+		return
+	}
+	r := *g.byKey.place(p.Query)
+	knowsMasks := g.masks.hear(m.MaskChanges, m.Masked)
+	if r == nil || r.tables == nil || !r.keeps(p.End) || !knowsMasks && g.mayBeMasked(&r.Query.Query, p.End) {
+		return
+	}
+	r.makeRoom(p.End)
+	c := r.tables.byEnd[p.End]
+	if c == nil && r.isComplete(p.End) { // It has been dropped for lack of memory.
+		return
+	} else if c == nil {
+		c = new(collected)
+		r.tables.byEnd[p.End] = c
+	}
+	i := slices.IndexFunc(c.versions, func(t *table.Table) bool { return t.Window == p.Window })
+	if i < 0 {
+		i, c.versions = len(c.versions), append(c.versions, table.New(p.Window))
+		r.tables.bytes += c.versions[i].Size()
+	}
+	t := c.versions[i]
+	size, worth := t.Size(), worthOf(t)
+	if t.Add(p) != nil {
+		g.counts.Malformed++
+	}
+	r.tables.bytes, c.shown = r.tables.bytes+t.Size()-size, nil
+	if worthOf(t) != worth && g.clock.Millis(now) >= r.deadline(p.End)+gapAfterSilence.Milliseconds() {
+		r.tables.busyUntil = now.Mono + piecePause
+	}
+	g.settleTable(now, r, p.End)
+	g.dropOldTables(r)
+}
+
+// worthOf is greater for a table with more complete rows, and then for one with more rows.
+func worthOf(t *table.Table) int64 {
+	rows, lacking := t.Rows()
+	return int64(rows-lacking)<<32 | int64(rows)
+}
+
+// settleTable brings a window's entry up to its tables.
+func (g *Gateway) settleTable(now node.Now, r *windowRing, end reading.Second) {
+	c := r.tables.byEnd[end]
+	for _, t := range c.versions {
+		m := g.needMap(now, t.Version)
+		if m != nil && m.Segments() == t.Segments && (c.best == nil || !c.best.Complete() && (t.Complete() || worthOf(t) > worthOf(c.best))) {
+			c.best, c.on, c.shown = t, m, nil
+		}
+	}
+	switch was := r.entry(end).state(); {
+	case c.best == nil || was == complete:
+		return
+	case c.best.Complete():
+		r.settle(&answer.Packed{End: end})
+		g.scheduleCheck(r)
+		g.counts.Complete++
+		g.counts.Delays.observe(now, end+r.delay, r.created)
+	case c.best.Whole():
+		// Parts of it may be any merger's, so none confirms it.
+		r.hold(now, 0, &answer.Answer{End: end})
+		g.clock.WindowEnded(now, end+r.delay)
+	}
+	r.wakeCursors()
+}
+
+// hasRows reports whether some segments of a window can be shown.
+func (r *windowRing) hasRows(end reading.Second) bool {
+	return r.tables != nil && r.tables.byEnd[end] != nil && r.tables.byEnd[end].best != nil
+}
+
+// readTable gives an event the table of its window, which is settled with some rows.
+func (r *windowRing) readTable(e *Event) {
+	end := e.Answer.End
+	if !r.hasRows(end) {
+		e.Gap, e.GapFrom = Expired, end
+		return
+	}
+	c := r.tables.byEnd[end]
+	if c.shown == nil {
+		c.shown = &Table{Map: c.on, pieces: slices.Clone(c.best.Pieces())}
+		if n, known := c.best.Unmatched(); known && (n >= r.MinCount || n == 0 && !r.Floored) {
+			c.shown.unmatched = &n
+		}
+	}
+	e.Table = c.shown
+}
+
+// spreadGap makes a gap of a query on a network one of each segment. Without a map, it stays one gap of the whole query.
+func (g *Gateway) spreadGap(e *Event) {
+	if e.Table != nil || e.Query == nil || e.Query.Network == "" {
+		return
+	}
+	if m := g.mapAt(e.Query, e.Start()); m != nil {
+		e.Table = &Table{Map: m}
+	}
+}
+
+// mapAt returns the map of a query's window that starts at some second, or else a later one that is loaded, or nil.
+func (g *Gateway) mapAt(q *Query, start reading.Second) *Map {
+	for _, v := range g.view.Networks[q.Network].From(&q.Query, start) {
+		if m := g.Map(v.Version); m != nil {
+			return m
+		}
+	}
+	return nil
+}
+
+// Map returns a version's map, if that is loaded.
+func (g *Gateway) Map(version string) *Map {
+	if m := g.maps[version]; m != nil {
+		return m.Map
+	}
+	return nil
+}
+
+// dropOldTables frees the tables that have left a ring. While the gateway is short of memory, which the coordinators
+// should have prevented, it frees more of the oldest. Their windows are then gaps.
+func (g *Gateway) dropOldTables(r *windowRing) {
+	const fewest = 2
+	used := g.ringBytes
+	for _, other := range g.networkRings {
+		used += other.tables.bytes
+	}
+	for len(r.tables.byEnd) > 0 {
+		oldest := r.firstUnallocated()
+		for end := range r.tables.byEnd {
+			oldest = min(oldest, end)
+		}
+		if oldest >= r.oldest && (g.Memory == 0 || used <= g.Memory || len(r.tables.byEnd) <= fewest) {
+			return
+		}
+		for _, t := range r.tables.byEnd[oldest].versions {
+			r.tables.bytes, used = r.tables.bytes-t.Size(), used-t.Size()
+		}
+		delete(r.tables.byEnd, oldest)
+	}
+}
+
+// needMap returns a version's map, or starts to load it.
+func (g *Gateway) needMap(now node.Now, version string) *Map {
+	m := g.maps[version]
+	if m == nil {
+		m = new(loadedMap)
+		g.maps[version] = m
+	}
+	if m.Map != nil || m.loading || now.Mono < m.retryAt || g.LoadMap == nil {
+		return m.Map
+	}
+	var loaded *Map
+	var failure error
+	m.loading = true
+	g.env.Background(func() {
+		var read *roads.Map
+		if read, failure = g.LoadMap(version); failure == nil {
+			loaded = NewMap(read)
+		}
+	}, func(now node.Now) {
+		*m = loadedMap{Map: loaded, retryAt: now.Mono + mapRetry, failure: failure}
+		for _, r := range g.networkRings {
+			for _, end := range slices.Sorted(maps.Keys(r.tables.byEnd)) {
+				if r.keeps(end) {
+					g.settleTable(now, r, end)
+				}
+			}
+		}
+		g.tendMaps(now)
+	})
+	return nil
+}
+
+// tendMaps loads the maps that the rings' windows are on or will be, and frees the others.
+func (g *Gateway) tendMaps(now node.Now) {
+	needed := map[string]bool{}
+	for _, r := range g.networkRings {
+		g.dropOldTables(r)
+		var versions []string
+		kept := max(r.oldest, reading.SecondOf(g.clock.Millis(now))-r.delay-r.step()*reading.Second(r.capacity))
+		for _, v := range g.view.Networks[r.Network].From(&r.Query.Query, kept-reading.Second(r.Window)) {
+			versions = append(versions, v.Version)
+		}
+		for _, c := range r.tables.byEnd {
+			for _, t := range c.versions {
+				versions = append(versions, t.Version)
+			}
+		}
+		slices.Sort(versions)
+		r.tables.awaitsMap = false
+		for _, version := range slices.Compact(versions) {
+			needed[version] = true
+			if g.needMap(now, version) == nil && g.maps[version].loading && g.maps[version].failure == nil {
+				r.tables.awaitsMap = true
+			}
+		}
+	}
+	// A subscriber may have yet to read the last gap of a deleted query, which names its segments.
+	if g.unread == 0 {
+		maps.DeleteFunc(g.maps, func(version string, m *loadedMap) bool { return !needed[version] && !m.loading })
+	}
+}
+
+// awaitsRows reports whether an overdue window of a query on a network is likely to be filled soon.
+func (check *overdueCheck) awaitsRows(r *windowRing, end reading.Second) bool {
+	return r.tables != nil && r.tables.busy(check.mono) &&
+		(check.millis < r.deadline(end)+longestCatchUp.Milliseconds() || check.mono < check.warmedUp+longestCatchUp)
+}
+
+// catchingUpOnTables reports whether maps are being loaded, or old tables are coming.
+func (g *Gateway) catchingUpOnTables(now node.Now) bool {
+	return now.Mono < g.warmUpUntil+longestCatchUp && slices.ContainsFunc(g.networkRings, func(r *windowRing) bool { return r.tables.busy(now.Mono) })
+}
+
+// A Network is a query on a network as it stands: its newest window, and the map that this is on. It is immutable.
+type Network struct {
+	Query   *Query
+	Map     *Map  // nil until it is loaded
+	NextMap *Map  // of its network's newest version, likewise
+	Failure error // why either is not, if a try has failed
+	Newest  Event // which has a Table on that map; or its Query is nil
+}
+
+// Networks returns the standing queries that are on networks, in the order in which they came.
+func (g *Gateway) Networks() (networks []*Network) {
+	for _, r := range g.networkRings {
+		n := &Network{Query: &r.Query}
+		if g.ReadLatest(r.ID, &n.Newest) && n.Newest.Table != nil {
+			n.Map = n.Newest.Table.Map
+		} else {
+			n.Newest.Query, n.Map = nil, g.mapAt(n.Query, r.firstEnd-reading.Second(r.Window))
+		}
+		for _, v := range g.view.Networks[r.Network].Versions {
+			n.NextMap = g.Map(v.Version)
+			if m := g.maps[v.Version]; m != nil && m.failure != nil {
+				n.Failure = m.failure
+			}
+		}
+		networks = append(networks, n)
+	}
+	return networks
+}

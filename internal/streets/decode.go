@@ -1,0 +1,141 @@
+package streets
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/gridline/gridline/api"
+)
+
+// Decode reads a FeatureCollection a street at a time, so that a bad or huge one is refused at its first fault. It returns the credit.
+// It also takes streets as a GIS saves them: with each id among the properties, and a number for true.
+func Decode(in *jsontext.Decoder, add func(api.Street) error) (credit string, _ error) {
+	err := DecodeObject(in, func(key string) error {
+		switch key {
+		case "credit":
+			return jsonv2.UnmarshalDecode(in, &credit)
+		case "features":
+			return decodeFeatures(in, add)
+		}
+		return in.SkipValue() // GeoJSON allows foreign members.
+	})
+	return credit, err
+}
+
+// DecodeObject reads a JSON object. The function reads each member's value.
+func DecodeObject(in *jsontext.Decoder, member func(key string) error) error {
+	if err := expect(in, '{', "an object"); err != nil {
+		return err
+	}
+	for {
+		key, err := in.ReadToken()
+		if err != nil || key.Kind() == '}' {
+			return err
+		}
+		if err := member(key.String()); err != nil {
+			return err
+		}
+	}
+}
+
+func expect(in *jsontext.Decoder, kind jsontext.Kind, what string) error {
+	token, err := in.ReadToken()
+	if err == nil && token.Kind() != kind {
+		return fmt.Errorf("want %s, and not %.40s", what, token)
+	}
+	return err
+}
+
+func decodeFeatures(in *jsontext.Decoder, add func(api.Street) error) error {
+	if in.PeekKind() == 'n' {
+		return in.SkipValue()
+	}
+	if err := expect(in, '[', "a list of features"); err != nil {
+		return err
+	}
+	for i := 0; in.PeekKind() != ']'; i++ {
+		s, err := decodeStreet(in)
+		if err != nil {
+			return fmt.Errorf("features[%d]: %w", i, err)
+		}
+		if err := add(s); err != nil {
+			return err
+		}
+	}
+	_, err := in.ReadToken()
+	return err
+}
+
+func decodeStreet(in *jsontext.Decoder) (s api.Street, _ error) {
+	var f struct {
+		ID       any `json:"id"`
+		Geometry struct {
+			Coordinates vertices `json:"coordinates"`
+		} `json:"geometry"`
+		Properties struct {
+			api.StreetProperties
+			ID     any `json:"id"`
+			OneWay any `json:"one_way"`
+		} `json:"properties"`
+	}
+	err := jsonv2.UnmarshalDecode(in, &f)
+	if wrong, ok := errors.AsType[*jsonv2.SemanticError](err); ok {
+		field := wrong.JSONPointer
+		for !isName(field.LastToken()) && field != "" {
+			field = field.Parent()
+		}
+		err = fmt.Errorf("%q is not what a street has there: each is one LineString, with limits that are numbers and names that are text", field.LastToken())
+	}
+	if err != nil {
+		return s, err
+	}
+	s = api.Street{Type: "Feature", Geometry: api.StreetLine{Type: "LineString", Coordinates: f.Geometry.Coordinates}, Properties: f.Properties.StreetProperties}
+	for _, id := range []any{f.ID, f.Properties.ID} {
+		if text, ok := id.(string); ok && text != "" {
+			s.ID = text
+		} else if n, ok := id.(float64); ok && s.ID == "" {
+			s.ID = strconv.FormatFloat(n, 'f', -1, 64)
+		}
+	}
+	switch f.Properties.OneWay {
+	case true, 1.0:
+		s.Properties.OneWay = true
+	case false, 0.0, nil:
+	default:
+		return s, errors.New("its one_way is neither true nor false")
+	}
+	return s, nil
+}
+
+func isName(token string) bool {
+	_, err := strconv.Atoi(token)
+	return err != nil
+}
+
+// vertices are the positions of a LineString, without their heights.
+type vertices []Point
+
+var errNoLine = errors.New("not a list of positions")
+
+// UnmarshalJSONFrom implements jsonv2.UnmarshalerFrom.
+func (v *vertices) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	if err := expect(in, '[', "a list"); err != nil {
+		return err
+	}
+	position := make([]float64, 0, 4)
+	for in.PeekKind() != ']' {
+		if err := jsonv2.UnmarshalDecode(in, &position); err != nil {
+			return err
+		}
+		if len(position) < 2 {
+			return errNoLine
+		}
+		*v = append(*v, Point(position[:2]))
+	}
+	_, err := in.ReadToken()
+	return err
+}
