@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"unicode"
@@ -22,9 +23,11 @@ type alertCommand struct {
 }
 
 type alertAddCommand struct {
-	ID                string            `arg:"" help:"The rule's id."`
-	Query             string            `short:"q" required:"" xor:"queries" placeholder:"ID" help:"The query whose answers the rule is evaluated on."`
-	Selector          selector          `short:"l" required:"" xor:"queries" placeholder:"NAME=VALUE" help:"In place of --query: every query whose labels match, later ones too."`
+	ID       string   `arg:"" help:"The rule's id."`
+	Query    string   `short:"q" placeholder:"ID" help:"The query whose answers the rule is evaluated on. On a network, each segment has its own state."`
+	Selector selector `short:"l" placeholder:"NAME=VALUE" help:"Every query and segment whose labels match, later ones too. With --query, only its segments."`
+	Search   string   `placeholder:"NAME" help:"The segments of a network whose name or id now contains these words."`
+	segmentFlag
 	Percentile        *percentile       `short:"p" xor:"measure" placeholder:"50" help:"One of the query's percentiles. By default the 50th, but see --mean-by-time."`
 	Mean              bool              `xor:"measure" help:"Evaluate the mean in place of a percentile."`
 	MeanByTime        bool              `xor:"measure" help:"Evaluate the mean with each reading counted once, as the ranking does. It is the default for slow traffic: by distance, a few fast vehicles hide a queue."`
@@ -49,6 +52,7 @@ func (*alertAddCommand) Help() string {
 
   gridline alert add jam -q harbor --below 15 --hold 2m --webhook http://localhost:9093/api/v2/alerts
   gridline alert add speeding -q school --share-over 30 --above 15
+  gridline alert add quay --search "quay street northbound" --below 10
   gridline alert add main-roads -l 'road=~trunk|primary' --below-share-of-limit 40 --hold 2m --report-every 30s`
 }
 
@@ -58,6 +62,9 @@ func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	}
 	rule := api.Rule{Query: c.Query, Selector: string(c.Selector), Quantile: cmp.Or(c.Percentile, new(percentile(50))).quantile(), HoldS: c.holdS(), ReportS: int(c.ReportEvery), Webhook: c.Webhook, WebhookFormat: c.WebhookFormat, Labels: c.Label}
 	c.setCondition(&rule)
+	if err := c.setSegments(ctx, apiClient, &rule); err != nil {
+		return err
+	}
 	put := apiClient.PutRule
 	if c.Replace {
 		put = apiClient.ReplaceRule
@@ -66,12 +73,16 @@ func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	if err != nil {
 		return err
 	}
-	if c.Selector != "" {
-		list, err := apiClient.FindQueries(ctx, client.Search{Selector: rule.Selector, Limit: 1})
+	if a.Matches != nil {
+		list, err := apiClient.FindPlaces(ctx, client.Search{Queries: idsOf(rule.Query), Segments: rule.Segments, Selector: rule.Selector, Limit: 1})
 		if err != nil {
 			return err
 		}
-		return c.say(a, "Rule %s fires when %s. %s now.", a.ID, c.condition(a.Rule), counted(list.Total, "query matches", "queries match"))
+		matches := counted(list.Total, "query matches", "queries match")
+		if list.Total > 0 && list.Queries[0].Segment != "" {
+			matches = counted(list.Total, "segment matches", "segments match")
+		}
+		return c.say(a, "Rule %s fires when %s. %s now.", a.ID, c.condition(a.Rule), matches)
 	}
 	if q, _ := apiClient.Query(ctx, c.Query); q.MixedWith != "" {
 		return c.say(a, "Rule %s has no data for as long as %s is marked as mixed with %s.", a.ID, q.ID, q.MixedWith)
@@ -79,6 +90,42 @@ func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 		return c.say(a, "Rule %s gives no verdict until %s has a limit: gridline query change %[2]q --limit SPEED", a.ID, q.ID)
 	}
 	return c.say(a, "Rule %s fires when %s.", a.ID, c.condition(a.Rule))
+}
+
+func idsOf(id string) []string {
+	if id == "" {
+		return nil
+	}
+	return []string{id}
+}
+
+// setSegments gives a rule the segments that the flags name or find, and their query.
+func (c *alertAddCommand) setSegments(ctx context.Context, apiClient *client.Client, r *api.Rule) error {
+	const most = 250 // so that their ids fit in a rule
+	if c.Search == "" && len(c.Segment) == 0 {
+		if r.Query == "" && r.Selector == "" {
+			return errors.New("give --query, --selector, --search or --segment")
+		}
+		return nil
+	}
+	list, err := apiClient.FindPlaces(ctx, client.Search{Queries: idsOf(c.Query), Segments: c.Segment, Text: c.Search, Selector: r.Selector, Limit: most + 1})
+	if err != nil {
+		return err
+	}
+	if list.Total > most {
+		return fmt.Errorf("%d segments match, and a rule may name %d: search for more words, or give only --selector", list.Total, most)
+	}
+	r.Query, r.Selector = "", ""
+	for _, place := range slices.DeleteFunc(list.Queries, func(q api.Registered) bool { return q.Segment == "" }) {
+		if r.Query != "" && r.Query != place.ID {
+			return fmt.Errorf("those segments have the queries %q and %q: choose one with --query", r.Query, place.ID)
+		}
+		r.Query, r.Segments = place.ID, append(r.Segments, place.Segment)
+	}
+	if r.Query == "" {
+		return errors.New("no segment matches; to list them: gridline query list --search NAME")
+	}
+	return nil
 }
 
 func (c *alertAddCommand) isBelow() bool { return c.Below != nil || c.BelowShareOfLimit != nil }
@@ -118,7 +165,14 @@ func (f unitFlag) condition(r api.Rule) string {
 	if strings.ContainsFunc(r.Selector, unicode.IsControl) { // a saved rule may have them
 		r.Selector = fmt.Sprintf("%q", r.Selector)
 	}
-	if r.Selector != "" {
+	switch {
+	case len(r.Segments) == 1:
+		r.Query = placeID(r.Query, r.Segments[0])
+	case len(r.Segments) > 0:
+		r.Query = fmt.Sprintf("any of %d segments of %s", len(r.Segments), r.Query)
+	case r.Selector != "" && r.Query != "":
+		r.Query = "any segment of " + r.Query + " with " + r.Selector
+	case r.Selector != "":
 		r.Query = "any query with " + r.Selector
 	}
 	side := "above"
@@ -222,7 +276,7 @@ func (c *alertShowCommand) Run(ctx context.Context, apiClient *client.Client) er
 			if q.State = stateInWords(q.State); q.SinceMS != 0 {
 				q.State += " since " + timeOfDay(q.SinceMS)
 			}
-			fmt.Fprintf(w, "%s\t%s\n", q.Query, q.State)
+			fmt.Fprintf(w, "%s\t%s\n", placeID(q.Query, q.Segment), q.State)
 		}
 		if m := a.Matches; m != nil && m.Firing+m.Pending+m.NoData+m.NoVerdict > len(a.Queries) {
 			fmt.Fprintf(w, "These are the first %d.\n", len(a.Queries))

@@ -23,7 +23,7 @@ type applyCommand struct {
 }
 
 func (*applyCommand) Help() string {
-	return `A file is {"queries": {"ID": {...}}, "rules": {"ID": {...}}}, with the API's own JSON. "gridline dump DIR" writes the present ones so.`
+	return `A file is {"queries": {"ID": {...}}, "rules": {"ID": {...}}, "networks": {"NAME": {...}}}, with the API's own JSON. "gridline dump DIR" writes the present ones so.`
 }
 
 // applied is what apply prints for programs.

@@ -76,7 +76,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr, "Restoring %d queries and %d rules ...\n", len(b.Queries), len(b.Rules))
 	}
 	result, err := b.Restore(ctx, apiClient, backup.Options{Replace: c.Replace, NoHistory: c.NoHistory, Unedited: c.Unedited, MovedMS: c.Moved.Millis(localZone())})
-	said := c.say(result, "%d queries and %d rules are in place.%s%s", result.Queries, result.Rules, describeRaise(result.RaisedLateS), describeHistory(result.History))
+	said := c.say(result, "%d queries and %d rules are in place.%s%s%s", result.Queries, result.Rules, describeNetworks(result.Networks), describeRaise(result.RaisedLateS), describeHistory(result.History))
 	for _, line := range slices.Concat(result.Notes, result.Refused) {
 		fmt.Fprintln(os.Stderr, line)
 	}
@@ -84,6 +84,13 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		err = fmt.Errorf("%d were refused", len(result.Refused))
 	}
 	return errors.Join(err, said)
+}
+
+func describeNetworks(n int) string {
+	if n == 0 {
+		return ""
+	}
+	return fmt.Sprintf("\n%s in place too.", counted(n, "network is", "networks are"))
 }
 
 func describeRaise(lateS int) string {

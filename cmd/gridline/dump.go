@@ -9,7 +9,7 @@ import (
 )
 
 type dumpCommand struct {
-	Folder string `arg:"" help:"Where to write queries.json and rules.json. It must have neither."`
+	Folder string `arg:"" help:"Where to write queries.json, rules.json and networks.json. It must have none of them."`
 	selectorFlag
 	jsonFlag
 	flags.Cluster
@@ -26,6 +26,9 @@ func (c *dumpCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	}
 	f = f.Where(c.Selector.parsed())
 	f.LateS = f.LongestWaitS(city.GraceMS)
+	if err := f.FetchMaps(ctx, apiClient); err != nil {
+		return err
+	}
 	if err := f.Write(c.Folder); err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ type commands struct {
 
 	// Using a cluster.
 	Query   queryCommand   `cmd:"" group:"Using a cluster" help:"Add, list, show, change and remove standing queries, or ask once."`
+	Network networkCommand `cmd:"" group:"Using a cluster" help:"Put, list, save and remove road networks."`
 	Apply   applyCommand   `cmd:"" group:"Using a cluster" help:"Make the queries and alert rules agree with a folder of files."`
 	Dump    dumpCommand    `cmd:"" group:"Using a cluster" help:"Write the queries and alert rules as a folder for apply."`
 	Watch   watchCommand   `cmd:"" group:"Using a cluster" help:"Print answers as they come."`

@@ -125,6 +125,7 @@ func readArea(path string) (api.Feature, []api.Feature, error) {
 type queryAddCommand struct {
 	ID string `arg:"" optional:"" help:"The query's id. For a collection of several features, what goes before each one's name."`
 	questionFlags
+	Network string     `xor:"area" placeholder:"NAME" help:"In place of an area: a road network, for each of whose segments there is an answer."`
 	Refresh flags.Span `short:"r" default:"1s" help:"Time between answers."`
 	graceFlag
 	History  *bool            `negatable:"" help:"Whether to keep its history. By default it is kept."`
@@ -144,6 +145,7 @@ func (*queryAddCommand) Help() string {
   gridline query add ring-road --area road.geojson --width 30 -p 85 --min-speed 5
   gridline query add northbound --area road.geojson --width 30 -p 85 --heading north --weight distance --above 50
   gridline query add bus/ --area stretches.geojson --width 20 --direction along --class bus --grace 2m
+  gridline query add roads --network city --window 5m --refresh 10s --weight distance
   gridline query add district/ --area districts.geojson --name-by NAME`
 }
 
@@ -159,6 +161,9 @@ func (c *queryAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 		return err
 	}
 	q.RefreshS, q.History, q.Labels = int(c.Refresh), c.History, c.Label
+	if c.Network != "" {
+		q.Network, q.Area = c.Network, api.Geometry{}
+	}
 	if c.Backfill != nil {
 		zone, err := c.zone()
 		if err != nil {
@@ -220,6 +225,11 @@ func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 			if q.WidthM > 0 {
 				shape = fmt.Sprintf("corridor of %g m", q.WidthM)
 			}
+			if q.Segment != "" {
+				shape = "segment " + q.Segment
+			} else if q.Network != "" {
+				shape = "network " + q.Network
+			}
 			if q.MixedWith != "" {
 				shape += ", mixed with " + q.MixedWith
 			}
@@ -241,15 +251,20 @@ func usageColumns(u *api.Usage) string {
 }
 
 type queryListCommand struct {
-	Search string `placeholder:"NAME" help:"Only the queries whose name or id contains these words."`
-	Box    *box   `placeholder:"W,S,E,N" help:"Only the queries that reach into this rectangle."`
+	Search   string `placeholder:"NAME" help:"Only the queries and segments whose name or id contains these words."`
+	Box      *box   `placeholder:"W,S,E,N" help:"Only the queries and segments that reach into this rectangle."`
+	Segments *bool  `negatable:"" help:"Whether to list a network's segments in the place of its query. By default they are with --search or --box."`
 	selectorFlag
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *queryListCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	list, err := apiClient.FindQueries(ctx, client.Search{Text: c.Search, BBox: c.Box.degrees(), Selector: string(c.Selector)})
+	find := apiClient.FindQueries
+	if *cmp.Or(c.Segments, new(c.Search != "" || c.Box != nil)) {
+		find = apiClient.FindPlaces
+	}
+	list, err := find(ctx, client.Search{Text: c.Search, BBox: c.Box.degrees(), Selector: string(c.Selector)})
 	switch {
 	case err != nil:
 		return err
@@ -281,8 +296,10 @@ func (c *queryShowCommand) Run(ctx context.Context, apiClient *client.Client) er
 	if shown.Registered, err = apiClient.Query(ctx, c.ID); err != nil {
 		return err
 	}
-	if a, err := apiClient.Latest(ctx, c.ID); err == nil {
-		shown.Latest = &a
+	if shown.Network == "" {
+		if a, err := apiClient.Latest(ctx, c.ID); err == nil {
+			shown.Latest = &a
+		}
 	}
 	return c.print(shown, func(w *tabwriter.Writer) {
 		queryTable(shown.Registered)(w)
@@ -298,7 +315,9 @@ func (c *queryShowCommand) Run(ctx context.Context, apiClient *client.Client) er
 		if shown.MinCount > 0 {
 			fmt.Fprintf(w, "Answers over fewer than %d readings are withheld.\n", shown.MinCount)
 		}
-		if shown.Latest == nil {
+		if shown.Network != "" {
+			fmt.Fprintf(w, "\nIt has an answer for each segment. To see some: gridline watch %q --search NAME, or gridline worst\n", shown.ID)
+		} else if shown.Latest == nil {
 			fmt.Fprintf(w, "\nNo answer yet. Its first window ends at %s.\n", timeOfDay(shown.FirstEndMS))
 		} else {
 			fmt.Fprintf(w, "\n%s  %s\n", timeOfDay(shown.Latest.EndMS), c.describe(shown.Latest))

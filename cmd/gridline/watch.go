@@ -19,13 +19,20 @@ import (
 	"github.com/gridline/gridline/cmd/internal/flags"
 )
 
+type segmentFlag struct {
+	Segment []string `placeholder:"ID" sep:"none" help:"Only this segment of a network. It may be given again."`
+}
+
 // streamFlags choose a stream of answers, and when to stop reading it.
 type streamFlags struct {
 	IDs []string `arg:"" name:"id" optional:"" help:"The queries' ids. By default all of them, later ones too."`
 	selectorFlag
-	After flags.Moment `placeholder:"TIME" help:"Start with the windows that end after this: how long ago (2m), a time today, or RFC 3339. Five minutes are kept."`
-	For   flags.Span   `placeholder:"10m" help:"Stop after so long."`
-	Count int          `short:"n" help:"Stop after so many answers."`
+	segmentFlag
+	Search string       `placeholder:"NAME" help:"Only a network's segments whose name or id contains these words."`
+	Box    *box         `placeholder:"W,S,E,N" help:"Only a network's segments that reach into this rectangle."`
+	After  flags.Moment `placeholder:"TIME" help:"Start with the windows that end after this: how long ago (2m), a time today, or RFC 3339. Five minutes are kept."`
+	For    flags.Span   `placeholder:"10m" help:"Stop after so long."`
+	Count  int          `short:"n" help:"Stop after so many answers."`
 	zoneFlag
 	flags.Cluster
 
@@ -40,12 +47,13 @@ func (s *streamFlags) subscribe(ctx context.Context, lastEndMS map[string]int64)
 		return nil, err
 	}
 	var toldAt time.Time
-	return apiClient.Watch(ctx, client.WatchOptions{Queries: s.IDs, Selector: string(s.Selector), AfterMS: s.After.Millis(localZone()), DueAfterMS: s.dueAfterMS, AfterMSOf: lastEndMS, Columns: s.columns, Moved: func(from string, why error) {
-		if time.Since(toldAt) > 10*time.Second {
-			toldAt = time.Now()
-			fmt.Fprintf(os.Stderr, "Lost %s (%v). Trying again; no window will be skipped.\n", from, why)
-		}
-	}})
+	return apiClient.Watch(ctx, client.WatchOptions{Queries: s.IDs, Selector: string(s.Selector), Segments: s.Segment, Search: s.Search, BBox: s.Box.degrees(),
+		AfterMS: s.After.Millis(localZone()), DueAfterMS: s.dueAfterMS, AfterMSOf: lastEndMS, Columns: s.columns, Moved: func(from string, why error) {
+			if time.Since(toldAt) > 10*time.Second {
+				toldAt = time.Now()
+				fmt.Fprintf(os.Stderr, "Lost %s (%v). Trying again; no window will be skipped.\n", from, why)
+			}
+		}})
 }
 
 // each calls f with the answers as they come, until the flags, the user or the deletion of the queries end the stream.
@@ -100,11 +108,20 @@ func (c *watchCommand) Run(ctx context.Context) error {
 	width := 0
 	return c.each(ctx, nil, func(answers []api.Answer) (err error) {
 		for _, a := range answers {
-			width = max(width, len(a.Query))
-			err = cmp.Or(err, c.say(a, "%s  %-*s  %s", timeOfDay(a.EndMS), width, a.Query, c.describe(&a)))
+			place := placeID(a.Query, a.Segment)
+			width = max(width, len(place))
+			err = cmp.Or(err, c.say(a, "%s  %-*s  %s", timeOfDay(a.EndMS), width, place, c.describe(&a)))
 		}
 		return err
 	})
+}
+
+// placeID names a query, or one of its segments.
+func placeID(query, segment string) string {
+	if segment == "" {
+		return query
+	}
+	return query + " " + segment
 }
 
 // noteMixed names the queries whose figures are not of one road. If they cannot be looked up, the stream says why.

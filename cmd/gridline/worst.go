@@ -16,7 +16,8 @@ import (
 )
 
 type worstCommand struct {
-	Search string `placeholder:"NAME" help:"Only the queries whose name or id contains these words."`
+	Search string `placeholder:"NAME" help:"Only the queries and segments whose name or id contains these words."`
+	Box    *box   `placeholder:"W,S,E,N" help:"Only those that reach into this rectangle."`
 	selectorFlag
 	Limit int    `short:"n" default:"20" help:"How many to list."`
 	Order string `default:"delay" enum:"delay,share_of_limit" help:"By delay, or by share_of_limit, with standstills first."`
@@ -54,7 +55,7 @@ func (c *worstCommand) Run(ctx context.Context, apiClient *client.Client) error 
 }
 
 func (c *worstCommand) fetch(ctx context.Context, apiClient *client.Client) (worst api.LatestAnswers, err error) {
-	search := client.Search{Text: c.Search, Selector: string(c.Selector), Limit: c.Limit, Order: c.Order}
+	search := client.Search{Text: c.Search, BBox: c.Box.degrees(), Selector: string(c.Selector), Limit: c.Limit, Order: c.Order}
 	if c.From == nil {
 		return apiClient.Worst(ctx, search)
 	}
@@ -94,7 +95,7 @@ func (c *worstCommand) printRanking(w *tabwriter.Writer, worst *api.LatestAnswer
 	fmt.Fprintln(w, "\nPLACE\tDELAY\tSPEED\tREADINGS\tVERDICT\tID")
 	for i, rank := range worst.Ranking {
 		a := &worst.Answers[i]
-		fmt.Fprintf(w, "%s\t%.3g\t%s\t%d\t%s\t%s\n", rank.Name, rank.Delay, c.againstLimit(rank), a.Count, verdictOf(rank, a), rank.Query)
+		fmt.Fprintf(w, "%s\t%.3g\t%s\t%d\t%s\t%s\n", rank.Name, rank.Delay, c.againstLimit(rank), a.Count, verdictOf(rank, a), placeID(rank.Query, rank.Segment))
 	}
 	if slices.ContainsFunc(worst.Ranking, func(rank api.Rank) bool { return rank.Jam }) {
 		fmt.Fprintln(w, "\nOne vehicle that is parked, crawls, or reports several times a second can look like a jam.")

@@ -52,12 +52,12 @@ func (a *applier) run(ctx context.Context) error {
 			return moves[s.ID] != nil
 		}
 		old := a.present.Rules[s.ID]
-		return old != nil && slices.ContainsFunc(moves[old.Query], func(rule Step) bool { return rule.ID == s.ID })
+		return s.Kind == ruleKind && old != nil && slices.ContainsFunc(moves[old.Query], func(rule Step) bool { return rule.ID == s.ID })
 	}
 	where := func(kind string, deleted, isTied bool) []Step {
 		return slices.DeleteFunc(slices.Clone(a.Steps), func(s Step) bool { return s.Kind != kind || (s.Action == Delete) != deleted || tied(s) != isTied })
 	}
-	for _, steps := range [][]Step{where(ruleKind, true, false), where(queryKind, true, false), where(queryKind, false, false)} {
+	for _, steps := range [][]Step{where(ruleKind, true, false), where(queryKind, true, false), where(networkKind, false, false), where(queryKind, false, false)} {
 		if err := a.take(ctx, steps); err != nil {
 			return err
 		}
@@ -65,7 +65,10 @@ func (a *applier) run(ctx context.Context) error {
 	if err := a.moveTogether(ctx, where(queryKind, false, true), moves); err != nil {
 		return err
 	}
-	return a.take(ctx, where(ruleKind, false, false))
+	if err := a.take(ctx, where(ruleKind, false, false)); err != nil {
+		return err
+	}
+	return a.take(ctx, where(networkKind, true, false))
 }
 
 func (a *applier) record(s Step, refusal error) {
@@ -106,7 +109,7 @@ func (a *applier) take(ctx context.Context, steps []Step) error {
 
 // requestLength is how many of some steps go in one request.
 func (p *Plan) requestLength(steps []Step) (n int) {
-	if steps[0].Kind == ruleKind {
+	if steps[0].Kind != queryKind {
 		return 1
 	}
 	for bytes := 0; n < min(len(steps), api.MaxEdits) && bytes < 256<<10; n++ {
@@ -154,8 +157,11 @@ func (a *applier) takeBatch(ctx context.Context, steps []Step) error {
 
 // send makes one request. It returns the refusals of single queries, by id.
 func (a *applier) send(ctx context.Context, steps []Step) (map[string]error, error) {
-	if steps[0].Kind == ruleKind {
+	switch steps[0].Kind {
+	case ruleKind:
 		return nil, a.sendRule(ctx, steps[0])
+	case networkKind:
+		return nil, a.sendNetwork(ctx, steps[0])
 	}
 	edited, err := a.client.EditQueries(ctx, a.editOf(steps))
 	refused := map[string]error{}

@@ -1,4 +1,4 @@
-// Package backup copies a cluster's standing queries, alert rules and late_s to a file, and back.
+// Package backup copies a cluster's standing queries, alert rules, road networks and late_s to a file, and back.
 //
 // They are the only data in a cluster that users wrote and that cannot be recomputed. A backup goes through the public API
 // and holds the API's own JSON. So it can be read and edited, and restored into any cluster, even one of a later version or
@@ -40,6 +40,8 @@ type Backup struct {
 	Queries map[string]api.Query `json:"queries"`
 	Rules   map[string]api.Rule  `json:"rules"`
 
+	Networks map[string]*api.NetworkMap `json:"networks,omitempty"`
+
 	Histories []History `json:"histories,omitempty"` // in order of generation; none in a backup of 0.7.0
 
 	LateS         int   `json:"late_s,omitempty"`          // the city file lacks a raise in the running cluster
@@ -79,6 +81,13 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	}
 	if b.TimeZone, err = apiClient.TimeZone(ctx); err != nil {
 		return nil, err
+	}
+	networks := newFolder()
+	if err := cmp.Or(networks.listNetworks(ctx, apiClient), networks.FetchMaps(ctx, apiClient)); err != nil {
+		return nil, err
+	}
+	if len(networks.Networks) > 0 {
+		b.Networks = networks.Networks
 	}
 	for _, n := range status.Nodes {
 		if n.Banned {
@@ -169,10 +178,11 @@ func Parse(text []byte) (*Backup, error) {
 
 // A Result counts what is now in place, and lists what the cluster would not take.
 type Result struct {
-	Queries int      `json:"queries"`
-	Rules   int      `json:"rules"`
-	Refused []string `json:"refused,omitempty"`
-	Notes   []string `json:"notes,omitempty"`
+	Queries  int      `json:"queries"`
+	Rules    int      `json:"rules"`
+	Networks int      `json:"networks,omitempty"`
+	Refused  []string `json:"refused,omitempty"`
+	Notes    []string `json:"notes,omitempty"`
 
 	RaisedLateS int       `json:"raised_late_s,omitempty"`
 	History     Continued `json:"history"`
@@ -215,9 +225,9 @@ func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Option
 
 // restoreQueriesAndRules applies the backup as if it were a folder, except that a mistake stops only what it is in.
 func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.Client, replace bool, r *Result) error {
-	if len(b.Queries)+len(b.Rules) == 0 {
+	if len(b.Queries)+len(b.Rules)+len(b.Networks) == 0 {
 		return nil
-	} else if len(b.read.Queries)+len(b.read.Rules) == 0 { // it has not been in a file
+	} else if len(b.read.Queries)+len(b.read.Rules)+len(b.read.Networks) == 0 { // it has not been in a file
 		text, _ := json.Marshal(b)
 		if err := jsonv2.Unmarshal(text, &b.read); err != nil {
 			return err
@@ -243,6 +253,9 @@ func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.C
 		if s.Action == Replace && !replace {
 			wanted.note(s.Kind, s.ID, fmt.Errorf("that id is another %s's, which differs in %s; --replace ends that one", s.Kind, strings.Join(s.Fields, ", ")))
 		}
+		if s.Kind == networkKind && s.Action == Change && !replace {
+			wanted.note(s.Kind, s.ID, errors.New("the cluster has another map under that name; --replace gives it the backup's"))
+		}
 		return wanted.mistakes[s.item()] != nil
 	})
 	place := map[item]int{}
@@ -254,13 +267,14 @@ func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.C
 	a := newApplier(p, apiClient)
 	maps.Copy(a.outcomes, wanted.mistakes)
 	err = a.run(ctx)
-	inPlace := map[string]int{queryKind: len(b.Queries), ruleKind: len(b.Rules)}
+	inPlace := map[string]int{queryKind: len(b.Queries), ruleKind: len(b.Rules), networkKind: len(b.Networks)}
 	for of := range wanted.mistakes {
 		inPlace[of.kind]--
 	}
 	for _, s := range slices.DeleteFunc(p.Steps, a.taken) {
 		inPlace[s.Kind]--
 	}
+	r.Networks = inPlace[networkKind]
 	r.Queries, r.Rules, r.Refused, r.Notes = inPlace[queryKind], inPlace[ruleKind], append(r.Refused, a.refusals()...), append(r.Notes, p.Notes...)
 	if idle := wanted.idleRules(); len(idle) > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("%d rules, such as %q, are on something that none of the backup's queries answers.", len(idle), idle[0]))

@@ -26,11 +26,14 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-// A Folder is queries and rules, by id.
+// A Folder is queries, rules and networks, by id.
 type Folder struct {
 	Queries map[string]*api.Query
 	Rules   map[string]*api.Rule
 	LateS   int // the least late_s that the cluster must have
+
+	Networks map[string]*api.NetworkMap // none of a cluster's, until FetchMaps
+	versions map[string]string          // of the networks
 
 	idle map[string]bool // the rules that no query answers, and that are kept all the same
 
@@ -44,10 +47,13 @@ type Folder struct {
 
 type item struct{ kind, id string }
 
-const queryKind, ruleKind, settingKind = "query", "rule", "setting"
+const queryKind, ruleKind, networkKind, settingKind = "query", "rule", "network", "setting"
 
 func newFolder() *Folder {
-	return &Folder{map[string]*api.Query{}, map[string]*api.Rule{}, 0, map[string]bool{}, map[item]string{}, map[item]error{}, map[string]*api.Registered{}, false, false}
+	return &Folder{
+		Queries: map[string]*api.Query{}, Rules: map[string]*api.Rule{}, Networks: map[string]*api.NetworkMap{}, versions: map[string]string{},
+		idle: map[string]bool{}, files: map[item]string{}, mistakes: map[item]error{}, registered: map[string]*api.Registered{},
+	}
 }
 
 // note keeps the first mistake in a query or a rule, unless err is nil.
@@ -80,14 +86,14 @@ func Present(ctx context.Context, apiClient *client.Client) (*Folder, error) {
 		f.Rules[a.ID] = &a.Rule
 	}
 	f.findIdle()
-	return f, err
+	return f, cmp.Or(err, f.listNetworks(ctx, apiClient))
 }
 
 // findIdle finds the rules that a gateway would not accept anew, because their queries have been deleted or changed.
 func (f *Folder) findIdle() {
 	sets := map[*api.Query]labels.Set{}
 	for id, r := range f.Rules {
-		if r.Selector == "" {
+		if r.Query != "" {
 			f.idle[id] = !httpapi.Answers(f.Queries[r.Query], r)
 			continue
 		}
@@ -111,13 +117,15 @@ func (f *Folder) idleRules() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.Rules)), func(id string) bool { return !f.idle[id] })
 }
 
-// Where returns the queries and rules whose own labels match.
+// Where returns the queries and rules whose own labels match, and the networks of those queries.
 func (f *Folder) Where(s labels.Selector) *Folder {
 	some := new(*f)
 	some.Queries, some.Rules = maps.Clone(f.Queries), maps.Clone(f.Rules)
 	if s != nil {
 		maps.DeleteFunc(some.Queries, func(_ string, q *api.Query) bool { return !s.Matches(labels.SetOf(q.Labels)) })
 		maps.DeleteFunc(some.Rules, func(_ string, r *api.Rule) bool { return !s.Matches(labels.SetOf(r.Labels)) })
+		some.versions = maps.Clone(f.versions)
+		maps.DeleteFunc(some.versions, func(name, _ string) bool { return !some.uses(name) })
 	}
 	return some
 }
@@ -179,7 +187,7 @@ func (f *Folder) read(path string, schemas *huma.ModelValidator) error {
 	}
 	err = jsonv2.Unmarshal(text, &file, jsonv2.RejectUnknownMembers(true))
 	if misfit, ok := errors.AsType[*jsonv2.SemanticError](err); ok {
-		return fmt.Errorf(`want {"queries": {"ID": {...}}, "rules": {"ID": {...}}}, which %.80q does not fit`, cmp.Or(misfit.JSONPointer, "/"))
+		return fmt.Errorf(`want {"queries": {"ID": {...}}, "rules": {"ID": {...}}, "networks": {"NAME": {...}}}, which %.80q does not fit`, cmp.Or(misfit.JSONPointer, "/"))
 	} else if malformed, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		return fmt.Errorf("%.300q: %w", malformed.JSONPointer, malformed.Err)
 	}
@@ -192,12 +200,13 @@ func (f *Folder) read(path string, schemas *huma.ModelValidator) error {
 
 // bodies are queries and rules that have yet to be checked.
 type bodies struct {
-	Queries map[string]jsontext.Value `json:"queries"`
-	Rules   map[string]jsontext.Value `json:"rules"`
+	Queries  map[string]jsontext.Value `json:"queries"`
+	Rules    map[string]jsontext.Value `json:"rules"`
+	Networks map[string]jsontext.Value `json:"networks"`
 }
 
 func (f *Folder) add(path string, b bodies, schemas *huma.ModelValidator) error {
-	return cmp.Or(readEach(f, queryKind, path, b.Queries, f.Queries, schemas), readEach(f, ruleKind, path, b.Rules, f.Rules, schemas))
+	return cmp.Or(readEach(f, queryKind, path, b.Queries, f.Queries, schemas), readEach(f, ruleKind, path, b.Rules, f.Rules, schemas), f.readNetworks(path, b.Networks))
 }
 
 // readEach holds each body to the API's schema, so that a misspelt field is not taken for one that was left out.
@@ -221,15 +230,16 @@ func readEach[T any](f *Folder, kind, path string, bodies map[string]jsontext.Va
 	return nil
 }
 
-// Write makes queries.json and rules.json, with a line for each in order of id. Only their owner can read them, for a webhook's URL may hold a secret.
+// Write makes queries.json and rules.json, with a line for each in order of id, and networks.json if there are any.
+// Only their owner can read them, for a webhook's URL may hold a secret.
 func (f *Folder) Write(folder string) error {
 	for id, r := range f.Rules {
 		if r.Webhook == api.Hidden {
 			return hiddenWebhook(id)
 		}
 	}
-	queries, rules := filepath.Join(folder, "queries.json"), filepath.Join(folder, "rules.json")
-	for _, path := range []string{queries, rules} {
+	queries, rules, networks := filepath.Join(folder, "queries.json"), filepath.Join(folder, "rules.json"), filepath.Join(folder, "networks.json")
+	for _, path := range []string{queries, rules, networks} {
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 			return cmp.Or(err, fmt.Errorf("%s exists already; remove it, or choose another folder", path))
 		}
@@ -240,6 +250,11 @@ func (f *Folder) Write(folder string) error {
 	ofQueries := linesOf("queries", f.Queries)
 	if f.LateS > 0 {
 		ofQueries = fmt.Appendf(ofQueries, `, "late_s": %d`, f.LateS)
+	}
+	if len(f.Networks) > 0 {
+		if err := disk.ReplacePrivate(networks, networksFile(f.Networks)); err != nil {
+			return err
+		}
 	}
 	ofRules := linesOf("rules", f.Rules)
 	if idle := f.idleRules(); len(idle) > 0 {

@@ -31,7 +31,7 @@ func subjectOf(q *api.Query) string {
 	text, _ := json.Marshal([]any{
 		q.Area.Type, coordinates, q.WidthM, q.Epsilon, q.MinSpeedMPS, q.HeadingDeg, q.Direction, slices.Sorted(slices.Values(q.Classes)), cmp.Or(q.Weight, api.ByTime),
 	})
-	sum := sha256.Sum256(text)
+	sum := sha256.Sum256(append(text, q.Network...))
 	return fmt.Sprintf("%x", sum[:12])
 }
 

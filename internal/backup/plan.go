@@ -35,7 +35,7 @@ const (
 // A Step is one line of a plan.
 type Step struct {
 	Action      Action   `json:"action"`
-	Kind        string   `json:"kind"` // query, rule or setting
+	Kind        string   `json:"kind"` // query, rule, network or setting
 	ID          string   `json:"id"`
 	Fields      []string `json:"fields,omitempty"` // that differ
 	EndsHistory bool     `json:"ends_history,omitempty"`
@@ -111,6 +111,13 @@ func planAround(ctx context.Context, apiClient *client.Client, wanted *Folder, p
 	for _, s := range slices.Concat(compare(queryKind, p.present.Queries, wanted.Queries, prunable.Queries), compare(ruleKind, p.present.Rules, wanted.Rules, prunable.Rules)) {
 		p.add(s, prune)
 	}
+	if within != nil { // Networks have no labels, and may be other teams' too.
+		prunable.versions = nil
+	}
+	for _, s := range p.networkSteps(prunable) {
+		p.add(s, prune)
+	}
+	p.checkNetworks()
 	p.checkRules(prune, prunable)
 	p.Steps = slices.DeleteFunc(p.Steps, func(s Step) bool { return wanted.mistakes[s.item()] != nil })
 	slices.SortFunc(p.Steps, func(a, b Step) int {
@@ -242,7 +249,7 @@ func (p *Plan) checkRules(prune bool, prunable *Folder) {
 		if !unchanged {
 			p.wanted.note(ruleKind, id, httpapi.CheckRule(r))
 		}
-		if r.Selector == "" && !p.wanted.idle[id] && !(unchanged && p.present.idle[id]) {
+		if r.Query != "" && !p.wanted.idle[id] && !(unchanged && p.present.idle[id]) {
 			p.wanted.note(ruleKind, id, httpapi.CheckAnswered(q, r))
 		}
 	}

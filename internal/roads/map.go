@@ -3,6 +3,7 @@ package roads
 import (
 	"iter"
 	"slices"
+	"strconv"
 	"sync"
 	"unsafe"
 
@@ -56,7 +57,7 @@ func (m *Map) Matcher() (*Network, error) { return New(m.Streets(), m.file.Optio
 
 // Bytes is about the memory that the map takes, once it has been searched and a gateway has spelt out the segments' ids.
 func (m *Map) Bytes() int {
-	const perStreet, perSegment = 64, 24
+	const perStreet, perSegment = 64, 32
 	f := &m.file
 	return 2*(2*len(f.IDs.Text)+len(f.Words.Text)+4*len(f.Words.Offsets)) + perStreet*len(f.Kinds) + perSegment*m.Segments() + 8*(len(f.X)+len(f.Ways))
 }
@@ -163,7 +164,7 @@ func (m *Map) appendID(b []byte, s Segment, ids *texts) []byte {
 	return append(append(append(b, ids.at(uint32(m.streetOf[s]))...), '-'), compassPoints[m.compass[s]]...)
 }
 
-// AppendName adds what people call a segment, such as "Main Street northbound, Quay to Station Road".
+// AppendName adds what people call a segment, such as "Main Street northbound, Quay to Station Road" or "A 4 eastbound (3 of 25)".
 func (m *Map) AppendName(b []byte, s Segment) []byte { return m.appendName(b, s, &m.file.Words) }
 
 func (m *Map) appendName(b []byte, s Segment, words *texts) []byte {
@@ -176,7 +177,12 @@ func (m *Map) appendName(b []byte, s Segment, words *texts) []byte {
 	if name == noWord {
 		name = unnamedWord
 	}
-	return streets.AppendName(b, words.at(name), compassPoints[m.compass[s]], from, to)
+	b = streets.AppendName(b, words.at(name), compassPoints[m.compass[s]], from, to)
+	if f.Alike[s] > 1 {
+		b = strconv.AppendUint(append(b, " ("...), uint64(f.Nth[s]), 10)
+		b = append(strconv.AppendUint(append(b, " of "...), uint64(f.Alike[s]), 10), ')')
+	}
+	return b
 }
 
 // AppendFolded adds a segment's id, a space and its name, as search.Fold gives them. It also returns where the name begins.

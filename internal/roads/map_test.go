@@ -16,6 +16,7 @@ func namedStreets() []api.Street {
 	a, b, c := northward("quay", "minor", 8.33, 0), northward("Åsa", "motorway", 27.78, 100), northward("b", "primary", 0, 200)
 	a.Properties.Name, a.Properties.From, a.Properties.To, a.Properties.LimitBackMPS = "Töölö Quay", "First", "Second", 13.89
 	a.Properties.OSMWayIDs = []int64{4, 1 << 40}
+	b.Properties.Name = "A 4"
 	b.Properties.OneWay, b.Properties.LimitTruckMPS, b.Properties.LimitBusMPS = true, 22.22, 25
 	return []api.Street{a, b, c}
 }
@@ -71,6 +72,19 @@ func TestADamagedMapIsRefused(t *testing.T) {
 			if err == nil && !reflect.DeepEqual(got.file, m.file) || err != nil && !strings.Contains(err.Error(), "damaged") {
 				t.Fatalf("byte %d: %v", i, err)
 			}
+		}
+	}
+}
+
+func TestSegmentsWithTheSameNameAreNumberedAsTheirTrafficGoes(t *testing.T) {
+	north, south := northward("a", "minor", 0, 0), northward("b", "minor", 0, 0)
+	for i := range north.Geometry.Coordinates {
+		north.Geometry.Coordinates[i][1] += 0.1
+	}
+	m, _, _ := NewMap([]api.Street{north, south}, Options{AccuracyM: 8})
+	for s, want := range []string{"northbound (2 of 2)", "southbound (1 of 2)", "northbound (1 of 2)", "southbound (2 of 2)"} {
+		if got := string(m.AppendName(nil, Segment(s))); got != "Unnamed road "+want {
+			t.Errorf("segment %d is %s", s, got)
 		}
 	}
 }

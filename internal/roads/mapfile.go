@@ -1,6 +1,7 @@
 package roads
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -36,6 +37,9 @@ type mapFile struct {
 	OneWay                                 []bool
 	Limit, LimitBack, LimitTruck, LimitBus []reading.Speed
 	Lines, WayOffsets                      []uint32 // where its vertices and ways begin, and then the end
+
+	// By segment: its place from 1 among those that would have the same name, as its traffic goes, and how many those are.
+	Nth, Alike []uint32
 
 	X, Y []int32
 	Ways []int64
@@ -103,7 +107,43 @@ func NewMap(features []api.Street, o Options) (*Map, *Network, error) {
 		f.Lines, f.WayOffsets = append(f.Lines, uint32(len(f.X))), append(f.WayOffsets, uint32(len(f.Ways)))
 	}
 	f.Words = textsOf(len(words), func(i int) string { return words[i] })
-	return newMap(f), n, nil
+	m := newMap(f)
+	m.numberNamesakes()
+	return m, n, nil
+}
+
+// numberNamesakes tells apart the segments that have the same name, such as those of a motorway between two junctions.
+func (m *Map) numberNamesakes() {
+	type named struct {
+		name    [4]uint32
+		along   int64
+		segment Segment
+	}
+	f, all := &m.file, make([]named, m.Segments())
+	for i := range all {
+		s, street := Segment(i), m.streetOf[i]
+		from, to, box := f.From[street], f.To[street], m.bounds[street]
+		if m.Backward(s) {
+			from, to = to, from
+		}
+		x, y := int64(box.Min.X)+int64(box.Max.X), int64(box.Min.Y)+int64(box.Max.Y)
+		all[i] = named{[4]uint32{f.Name[street], from, to, uint32(m.compass[s])}, [...]int64{y, x, -y, -x}[m.compass[s]], s}
+	}
+	slices.SortFunc(all, func(a, b named) int {
+		if a.name != b.name {
+			return slices.Compare(a.name[:], b.name[:])
+		}
+		return cmp.Or(cmp.Compare(a.along, b.along), cmp.Compare(a.segment, b.segment))
+	})
+	f.Nth, f.Alike = make([]uint32, len(all)), make([]uint32, len(all))
+	for first, end := 0, 0; first < len(all); first = end {
+		for end < len(all) && all[end].name == all[first].name {
+			end++
+		}
+		for i, n := range all[first:end] {
+			f.Nth[n.segment], f.Alike[n.segment] = uint32(i+1), uint32(end-first)
+		}
+	}
 }
 
 // speedOf is for a limit that has been checked.

@@ -50,6 +50,14 @@ func New(features []api.Street, o Options) (*Network, error) {
 	return n, nil
 }
 
+// VersionOf returns the version that New would give, after those of its checks that need no index.
+func VersionOf(features []api.Street, o Options) (string, error) {
+	if _, err := measure(features, o); err != nil {
+		return "", err
+	}
+	return digest(sortedByID(features), o), nil
+}
+
 // sortedByID sorts copies of the ids that lie together in memory, since most of the time would otherwise go to cache misses.
 func sortedByID(features []api.Street) []*api.Street {
 	type entry struct{ start, end, place int32 }

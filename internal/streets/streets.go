@@ -52,18 +52,27 @@ type Map struct {
 	network *Network
 }
 
-// Load reads and checks a streets file.
-func Load(path string) (*Map, error) {
+// ReadFile reads and checks a streets file.
+func ReadFile(path string) (file api.Streets, _ error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("streets file: %w", err)
+		return file, fmt.Errorf("streets file: %w", err)
 	}
-	file, err := parse(text)
-	if err == nil {
+	if file, err = parse(text); err == nil {
 		err = Check(file.Features)
 	}
 	if err != nil {
-		return nil, fmt.Errorf(`streets file %s: %w; "gridline init" makes a new one`, path, err)
+		return file, fmt.Errorf(`streets file %s: %w; "gridline init" makes a new one`, path, err)
+	}
+	file.Type, file.Total = "FeatureCollection", len(file.Features)
+	return file, nil
+}
+
+// Load is ReadFile, for searching.
+func Load(path string) (*Map, error) {
+	file, err := ReadFile(path)
+	if err != nil {
+		return nil, err
 	}
 	m := &Map{credit: file.Credit, streets: file.Features}
 	slices.SortStableFunc(m.streets, func(a, b api.Street) int {

@@ -103,8 +103,7 @@ func (h *networkHandlers) put(ctx context.Context, in *mapRequest) (*putReply[ap
 	}
 	var m *roads.Map
 	var matcher *roads.Network
-	options := roads.Options{AccuracyM: body.AccuracyM, LeftHand: body.LeftHand, Credit: body.Streets.Credit}
-	principal.RunExpensive(func() { m, matcher, err = roads.NewMap(body.Streets.Features, options) })
+	principal.RunExpensive(func() { m, matcher, err = roads.NewMap(body.Streets.Features, optionsOf(&body)) })
 	if err != nil {
 		return nil, invalid("body.streets", "%v", err)
 	}
@@ -125,6 +124,10 @@ func (h *networkHandlers) put(ctx context.Context, in *mapRequest) (*putReply[ap
 		return nil, err
 	}
 	return &putReply[api.Network]{putStatus(reply.NetworkIsNew), shownNetwork(*reply.Network, false)}, nil
+}
+
+func optionsOf(m *api.NetworkMap) roads.Options {
+	return roads.Options{AccuracyM: m.AccuracyM, LeftHand: m.LeftHand, Credit: m.Streets.Credit}
 }
 
 func networkPut(ctx context.Context, name string) *control.NetworkPut {
@@ -161,7 +164,7 @@ func readMap(ctx context.Context, in *mapRequest) (body api.NetworkMap, _ error)
 		}
 		return reserve(ctx, more)
 	}
-	body.AccuracyM = api.DefaultAccuracyM
+	body.Streets.Type, body.AccuracyM = "FeatureCollection", api.DefaultAccuracyM
 	field := "body"
 	err := streets.DecodeObject(decoder, func(key string) (err error) {
 		switch field = "body." + key; key {

@@ -2,15 +2,18 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/roads"
 )
 
 // These are a gateway's checks, for a program that must find every mistake before it sends anything.
@@ -26,6 +29,15 @@ func Normalize(q *api.Query, c *city.City) error {
 	}
 	*q = api.Query{}
 	return json.Unmarshal(compiled.Request, q)
+}
+
+// ReadMap reads and checks a network's map, and returns the version that it would get.
+func ReadMap(text io.Reader) (m api.NetworkMap, version string, err error) {
+	if m, err = readMap(context.Background(), &mapRequest{body: text}); err != nil {
+		return m, "", inWords(err)
+	}
+	version, err = roads.VersionOf(m.Streets.Features, optionsOf(&m))
+	return m, version, err
 }
 
 // SetArea gives a query a feature's area, with its width_m and mixed_with, as in a collection.

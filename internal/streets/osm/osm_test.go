@@ -100,6 +100,17 @@ func TestWaysBecomeStretchesInEachDirection(t *testing.T) {
 	}
 }
 
+func TestAStretchHasTheWaysThatItIsPartOf(t *testing.T) {
+	found, err := Read(t.Context(), extract("highway=motorway: 0/0 2/0", "highway=motorway: 7/0 9/0", "highway=motorway: 2/0 7/0"), nil)
+	var got [][]int64
+	for _, s := range found.Features {
+		got = append(got, s.Properties.OSMWayIDs)
+	}
+	if err != nil || !reflect.DeepEqual(got, [][]int64{{1, 3}, {3, 2}}) {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
+
 func helsinki(t *testing.T) []byte {
 	text, err := os.ReadFile("../../demo/helsinki/helsinki.osm.pbf")
 	if err != nil {

@@ -122,7 +122,7 @@ func (w way) pieces(box *grid.Box) (pieces []edge) {
 		}
 		if !inside || i == len(w.nodes)-1 {
 			if len(line) > 1 {
-				pieces = append(pieces, edge{w.road, line})
+				pieces = append(pieces, edge{w.road, line, w.id})
 			}
 			line = nil
 		}

@@ -2,6 +2,7 @@ package osm
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -24,9 +25,10 @@ const (
 type edge struct {
 	road road
 	line streets.Line
+	way  int64
 }
 
-func (e edge) reversed() edge { return edge{e.road.reversed(), e.line.Reversed()} }
+func (e edge) reversed() edge { return edge{e.road.reversed(), e.line.Reversed(), e.way} }
 
 // A network is edges that meet only at their ends.
 type network struct {
@@ -48,10 +50,10 @@ func stretches(ways []edge) (found []api.Street) {
 			whole = reversed(whole)
 		}
 		for _, part := range byLimit(whole) {
-			for _, line := range n.cut(part.edges) {
+			for line, ways := range n.cut(part.edges) {
 				// A road that is mapped twice is kept once.
 				if s := n.street(part.road, line); line[0] != line.End() && !ids[s.ID] {
-					ids[s.ID] = true
+					ids[s.ID], s.Properties.OSMWayIDs = true, ways
 					found = append(found, s)
 				}
 			}
@@ -75,7 +77,7 @@ func newNetwork(ways []edge) *network {
 				for _, end := range []streets.Point{w.line[start], w.line[i]} {
 					n.at[end] = append(n.at[end], len(n.edges))
 				}
-				n.edges = append(n.edges, edge{w.road, w.line[start : i+1]})
+				n.edges = append(n.edges, edge{w.road, w.line[start : i+1], w.way})
 				start = i
 			}
 		}
@@ -154,28 +156,53 @@ func byLimit(edges []edge) (parts []part) {
 }
 
 // cut divides a part of a road at junctions, and between them where they are far apart. Every junction stays a vertex.
-func (n *network) cut(edges []edge) (lines []streets.Line) {
-	left := 0.0
+// It yields each line with the ids of its ways.
+func (n *network) cut(edges []edge) iter.Seq2[streets.Line, []int64] {
+	return func(yield func(streets.Line, []int64) bool) {
+		left, first := lengthOf(edges), 0
+		line := streets.Line{edges[0].line[0]}
+		block := slices.Clone(line) // since the last junction
+		for i, e := range edges {
+			block = append(block, e.line[1:]...)
+			left -= e.line.Length()
+			last := i == len(edges)-1
+			if !last && !n.junction(block.End()) {
+				continue
+			}
+			line = append(line, block.Simplified()[1:]...)
+			block = streets.Line{line.End()}
+			if !last && (line.Length() < shortest || left < shortest) {
+				continue
+			}
+			parts := divide(line)
+			for j, part := range parts {
+				if !yield(part, waysOf(edges[first:i+1], j, len(parts))) {
+					return
+				}
+			}
+			line, first = slices.Clone(block), i+1
+		}
+	}
+}
+
+func lengthOf(edges []edge) (metres float64) {
 	for _, e := range edges {
-		left += e.line.Length()
+		metres += e.line.Length()
 	}
-	line := streets.Line{edges[0].line[0]}
-	block := slices.Clone(line) // since the last junction
-	for i, e := range edges {
-		block = append(block, e.line[1:]...)
-		left -= e.line.Length()
-		last := i == len(edges)-1
-		if !last && !n.junction(block.End()) {
-			continue
+	return metres
+}
+
+// waysOf returns the ways of one of some equal parts of a run of edges, in order.
+func waysOf(edges []edge, part, parts int) (ways []int64) {
+	each, start := lengthOf(edges)/float64(parts), 0.0
+	for _, e := range edges {
+		end := start + e.line.Length()
+		if start < each*float64(part+1) && end > each*float64(part) && !slices.Contains(ways, e.way) {
+			ways = append(ways, e.way)
 		}
-		line = append(line, block.Simplified()[1:]...)
-		block = streets.Line{line.End()}
-		if last || line.Length() >= shortest && left >= shortest {
-			lines = append(lines, divide(line)...)
-			line = slices.Clone(block)
-		}
+		start = end
 	}
-	return lines
+	return ways
 }
 
 // divide cuts a long line into equal parts. A ring is cut too, since it has no direction.
