@@ -23,11 +23,13 @@ type Builder struct {
 	sectored sectored
 	leaves   []uint32
 	chosen   []frame.Share
+	batches  [2]batch
 }
 
 // A Task is one query in a call of Build, and what comes of it.
 type Task struct {
 	Pane    sketch.Pane
+	Delayed sketch.Aged // from File
 	Took    time.Duration
 	GivenUp bool // it exceeded the builder's limits, and has no pane
 

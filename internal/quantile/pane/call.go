@@ -145,7 +145,7 @@ func (c *call) makePanes(w *worker, s subject) {
 	}
 	c.collectInner(w.Collector, q)
 	c.collectBorder(w.Collector, q)
-	if first.Pane = w.quickPane(c.share*q.Epsilon, q.Filter.Weight); !c.end(w, first) {
+	if first.Pane = w.quickPane(c.share*q.Epsilon, q.Filter.Weight); !c.end(w, first, first.Pane.Size()) {
 		giveUp(s)
 		for _, t := range s[1:] {
 			t.Took = first.Took // since any of them would have taken as long
@@ -157,7 +157,7 @@ func (c *call) makePanes(w *worker, s subject) {
 		case t.query.Epsilon == before.query.Epsilon:
 			t.Pane = before.Pane
 		case c.begin(w, t):
-			if t.Pane = sketch.Join(c.share*t.query.Epsilon, first.Pane); c.end(w, t) {
+			if t.Pane = sketch.Join(c.share*t.query.Epsilon, first.Pane); c.end(w, t, t.Pane.Size()) {
 				continue
 			}
 			fallthrough

@@ -99,10 +99,7 @@ func (c *Collector) Pane(epsilon float64, weight reading.Weight) sketch.Pane {
 // quickPane is Pane, but lists few readings. Such a pane is quicker to make and to use, and may be larger.
 func (c *Collector) quickPane(epsilon float64, weight reading.Weight) sketch.Pane {
 	c.selectReadings()
-	if p, listed := c.builder.List(sketch.MostListed(epsilon), weight); listed {
-		return p.With(c.unjudged.take())
-	}
-	return c.round(epsilon, weight)
+	return c.builder.ListOrRound(epsilon, weight).With(c.unjudged.take())
 }
 
 func (c *Collector) selectReadings() {

@@ -61,15 +61,14 @@ func (a *allowance) begin(w *worker, t *Task) bool {
 	return true
 }
 
-// end notes how long the query took, and reports whether its pane may be used.
-func (a *allowance) end(w *worker, t *Task) bool {
+// end notes how long the query took, and reports whether the panes that it has made, of so many bytes, may be used.
+func (a *allowance) end(w *worker, t *Task, size int) bool {
 	began := w.now
 	w.now = w.clock.Now()
 	t.Took += w.now - began
 	if beyond := w.now - began - t.allowed(); beyond > 0 {
 		a.slack.Add(-int64(beyond))
 	}
-	size := t.Pane.Size()
 	fits := a.Bytes == 0 || size <= smallBytes || a.bytes.Add(int64(size)) <= int64(a.Bytes)
 	return fits && !w.box.Expired()
 }

@@ -15,8 +15,8 @@ import (
 
 // A pyramid holds the readings of every tile for one call of Build: first all of them, and then those of each shared filter in turn.
 type pyramid struct {
-	grid       *grid.Grid
-	leaves     []uint32            // by cell: the number of its tile
+	grid *grid.Grid
+	*Tiling
 	filter     reading.Filter      // on attributes, which the readings in the tiles pass
 	uses       []use               // by tile
 	tiles      []sketch.Run        // by tile; set only for those that are used
@@ -58,10 +58,9 @@ type interval struct{ first, last int32 }
 
 func newPyramid(g *grid.Grid) *pyramid {
 	tiles := 2*g.Cells() - 1
-	p := &pyramid{grid: g, leaves: make([]uint32, g.Cells()), tiles: make([]sketch.Run, tiles), tileShares: make([]interval, tiles)}
+	p := &pyramid{grid: g, Tiling: NewTiling(g), tiles: make([]sketch.Run, tiles), tileShares: make([]interval, tiles)}
 	p.uses = make([]use, tiles)
 	p.histograms = make([]*sketch.Histogram, tiles)
-	p.numberLeaves(wholeGrid(g))
 	return p
 }
 
@@ -79,16 +78,6 @@ func (p *pyramid) use(q *Query) {
 	for _, t := range q.tiles {
 		p.uses[t] = max(p.uses[t], how)
 	}
-}
-
-func (p *pyramid) numberLeaves(t tile) {
-	if t.cells() == 1 {
-		p.leaves[p.grid.At(t.col, t.row)] = t.number
-		return
-	}
-	first, second := t.halves()
-	p.numberLeaves(first)
-	p.numberLeaves(second)
 }
 
 // A subtree is a tile with the indexes [first, last) of its shares.

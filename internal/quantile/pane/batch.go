@@ -1,0 +1,169 @@
+package pane
+
+import (
+	"math"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+// A Tiling is the numbers of a grid's tiles. It is immutable.
+type Tiling struct {
+	leaves []uint32 // by cell: the number of its tile
+	ends   []uint32 // by tile: the number after those of the tiles within it
+}
+
+// NewTiling numbers the tiles of a grid.
+func NewTiling(g *grid.Grid) *Tiling {
+	tiling := &Tiling{make([]uint32, g.Cells()), make([]uint32, 2*g.Cells()-1)}
+	var number func(tile)
+	number = func(t tile) {
+		tiling.ends[t.number] = t.number + uint32(2*t.cells()-1)
+		if t.cells() == 1 {
+			tiling.leaves[g.At(t.col, t.row)] = t.number
+			return
+		}
+		first, second := t.halves()
+		number(first)
+		number(second)
+	}
+	number(wholeGrid(g))
+	return tiling
+}
+
+// Delayed is shares of the delayed readings that arrived in one second.
+type Delayed struct {
+	Arrival reading.Second
+	Shares  []frame.Share
+}
+
+// A batch is readings in order of tile, and in no order of speed. The readings of any tile are then one range of its columns.
+type batch struct {
+	*Tiling
+	frame.Share                // its Ages count from last
+	last        reading.Second // the newest second of arrival
+	firstTile   uint32
+	starts      []uint32 // for each tile from firstTile to the last that has readings, where they start; and then their number
+
+	attributes []reading.Attributes // the memory of that column, which is empty if no reading has any
+}
+
+// reset prepares to count the readings of a range of tiles in starts[2:].
+func (b *batch) reset(t *Tiling, firstTile, lastTile uint32) {
+	b.Tiling, b.firstTile = t, min(firstTile, lastTile)
+	b.starts = extended(b.starts[:0], int(lastTile-b.firstTile)+3)
+	clear(b.starts)
+}
+
+// makeRoom follows the counting. Each tile's readings must then be placed from starts[1:] on, moving that along.
+func (b *batch) makeRoom(hasAttributes bool) (next []uint32) {
+	total := uint32(0)
+	for i, n := range b.starts {
+		total += n
+		b.starts[i] = total
+	}
+	n := int(total)
+	b.Speeds, b.X, b.Y, b.Attributes = extended(b.Speeds[:0], n), extended(b.X[:0], n), extended(b.Y[:0], n), nil
+	if hasAttributes {
+		b.attributes = extended(b.attributes[:0], n)
+		b.Attributes = b.attributes
+	}
+	return b.starts[1:]
+}
+
+// load takes the readings of some shares whose ages, counted from the newest second of arrival, lie in a range.
+func (b *batch) load(t *Tiling, delayed []Delayed, youngest, oldest reading.Second) {
+	firstTile, lastTile, hasAttributes := uint32(math.MaxUint32), uint32(0), false
+	b.last = 0
+	for _, d := range delayed {
+		b.last = max(b.last, d.Arrival)
+		for i := range d.Shares {
+			leaf := t.leaves[d.Shares[i].Cell]
+			firstTile, lastTile, hasAttributes = min(firstTile, leaf), max(lastTile, leaf), hasAttributes || len(d.Shares[i].Attributes) > 0
+		}
+	}
+	b.reset(t, firstTile, lastTile)
+	takesAll := youngest <= 1 && oldest >= anyAge
+	least, span := uint32(youngest), uint32(min(oldest, anyAge)-youngest)
+	for _, d := range delayed {
+		older := uint32(b.last - d.Arrival)
+		for i := range d.Shares {
+			s, n := &d.Shares[i], uint32(0)
+			if takesAll {
+				n = uint32(len(s.Ages))
+			} else {
+				for _, age := range s.Ages {
+					if uint32(age)+older-least <= span {
+						n++
+					}
+				}
+			}
+			b.starts[t.leaves[s.Cell]-b.firstTile+2] += n
+		}
+	}
+	next := b.makeRoom(hasAttributes)
+	b.Ages = extended(b.Ages[:0], len(b.Speeds))
+	for _, d := range delayed {
+		older := uint32(b.last - d.Arrival)
+		for i := range d.Shares {
+			s := &d.Shares[i]
+			at := &next[t.leaves[s.Cell]-b.firstTile]
+			if takesAll {
+				*at += b.copyAll(*at, s, uint16(older))
+				continue
+			}
+			for j, age := range s.Ages {
+				if uint32(age)+older-least <= span {
+					b.Speeds[*at], b.X[*at], b.Y[*at], b.Ages[*at] = s.Speeds[j], s.X[j], s.Y[j], age+uint16(older)
+					if hasAttributes {
+						b.Attributes[*at] = s.AttributesAt(j)
+					}
+					*at++
+				}
+			}
+		}
+	}
+}
+
+// anyAge is more than any age in a batch.
+const anyAge = math.MaxUint16
+
+func (b *batch) copyAll(at uint32, s *frame.Share, older uint16) uint32 {
+	n := copy(b.Speeds[at:], s.Speeds)
+	copy(b.X[at:], s.X)
+	copy(b.Y[at:], s.Y)
+	ages := b.Ages[at:][:len(s.Ages)]
+	for i, age := range s.Ages {
+		ages[i] = age + older
+	}
+	if b.Attributes != nil {
+		clear(b.Attributes[at:][copy(b.Attributes[at:], s.Attributes):n])
+	}
+	return uint32(n)
+}
+
+// startOf returns how many readings lie in the tiles before a number.
+func (b *batch) startOf(tile uint32) int {
+	return int(b.starts[min(max(int(tile)-int(b.firstTile), 0), len(b.starts)-2)])
+}
+
+// rangeOf returns where a tile's readings lie.
+func (b *batch) rangeOf(tile uint32) (first, end int) {
+	return b.startOf(tile), b.startOf(b.ends[tile])
+}
+
+// borderRanges yields the readings of each of a query's border cells that has any, with the test that they must pass.
+func (b *batch) borderRanges(q *Query, yield func(first, end int, clip area.Clip, bend *area.Bend)) {
+	for _, cell := range q.border {
+		switch first, end := b.startOf(cell.tile), b.startOf(cell.tile+1); {
+		case first == end:
+		case q.course == nil:
+			yield(first, end, q.Cover.Clip(int(cell.clip)), nil)
+		default:
+			bend := &q.course.Bends()[cell.clip]
+			yield(first, end, q.course.Clip(bend), bend)
+		}
+	}
+}

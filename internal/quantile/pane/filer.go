@@ -1,0 +1,307 @@
+package pane
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/parallel"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+	"github.com/gridline/gridline/internal/quantile/timebox"
+)
+
+// Delayed readings leave a window by their own seconds, and not together. So a query gets a pane for each second or step that they are of.
+
+// SettleAge is the greatest age of a young reading. A second's young readings are made into one pane once they have all arrived.
+const SettleAge reading.Second = 120
+
+// A Filing says into which panes a query's delayed readings go. Each pane is named by the first second of its step or bin.
+type Filing struct {
+	Base     reading.Second // a pane's age is by how much its name is before this second, which lies in the step of the arrivals
+	Step     reading.Second
+	Windowed reading.Second // the readings of the seconds from this one on, which begins a step, are filed by step
+	Bin      reading.Second // the length of the bins by which the earlier ones are filed; 0 to leave those out
+	// Unless OpenFrom is 0, the young readings of the seconds from it on are left out. All must have arrived in one second.
+	OpenFrom reading.Second
+}
+
+// ages returns the range of those that it takes of a second of arrival. It may be empty.
+func (f *Filing) ages(arrival reading.Second) (youngest, oldest reading.Second) {
+	youngest, oldest = 1, anyAge
+	if f.OpenFrom != 0 {
+		youngest = max(1, min(arrival-f.OpenFrom, SettleAge)+1)
+	}
+	if f.Bin == 0 {
+		oldest = min(oldest, arrival-f.Windowed)
+	}
+	return youngest, oldest
+}
+
+// filedShare is the part of a query's bound that such a pane may spend. The rest is for rounding the sum of a second's.
+const filedShare = 0.5
+
+// A filer files the readings of a batch for one query at a time.
+type filer struct {
+	builder                     *sketch.Builder
+	judged, headless, classless picker
+
+	picked  []filedReading
+	slots   []slot
+	moving  []reading.Speed
+	encoded sketch.Aged
+}
+
+// A filedReading is in the slot of its pane.
+type filedReading struct {
+	slot  uint16
+	speed reading.Speed
+}
+
+// A slot is what is known of one pane. It is zero between two queries.
+type slot struct {
+	moving, stopped     uint32 // the former becomes where its speeds end
+	headless, classless uint32
+}
+
+var (
+	filers  = sync.Pool{New: func() any { return &filer{builder: sketch.NewBuilder()} }}
+	batches = sync.Pool{New: func() any { return new(batch) }}
+)
+
+// A picker is a Selection that tells which readings of a batch it takes.
+type picker struct {
+	area.Selection
+	firsts []int // of each list
+}
+
+// next notes that a list of the batch is about to be added, and returns it with ordinals in place of speeds.
+func (p *picker) next(b *batch, first, end int, list *frame.Share) *frame.Share {
+	p.firsts = append(p.firsts, first)
+	list.Speeds, list.X, list.Y = area.Ordinals[:end-first], b.X[first:end], b.Y[first:end]
+	if b.Attributes != nil {
+		list.Attributes = b.Attributes[first:end]
+	}
+	return list
+}
+
+// each calls take for each list, with the index before its first reading and the ordinals of those that were taken.
+func (p *picker) each(take func(before int, ordinals []reading.Speed)) {
+	firsts := p.firsts
+	p.Select(func(ordinals []reading.Speed) {
+		take(firsts[0]-1, ordinals)
+		firsts = firsts[1:]
+	})
+	p.firsts = p.firsts[:0]
+}
+
+// add is like Collector.addCounting.
+func (f *filer) add(b *batch, q *Query, first, end int, clip area.Clip, bend *area.Bend) {
+	var list frame.Share
+	for ; first < end; first += len(area.Ordinals) {
+		to := min(end, first+len(area.Ordinals))
+		f.judged.AddMatching(clip, f.judged.next(b, first, to, &list), 0, to-first, &q.Filter, q.course, bend)
+		if q.needs == 0 {
+			continue
+		}
+		o := q.needs & omissionsIn(&b.Share, first, to)
+		others := reading.Filter{Headings: q.Filter.Headings, Classes: reading.Classes(0).With(reading.Other)}
+		if o&noHeading != 0 {
+			f.headless.AddHeadless(clip, f.headless.next(b, first, to, &list), 0, to-first, q.Filter.Classes)
+		}
+		if o&noClass != 0 {
+			f.classless.AddMatching(clip, f.classless.next(b, first, to, &list), 0, to-first, &others, q.course, bend)
+		}
+		if o == noHeading|noClass {
+			f.classless.AddHeadless(clip, f.classless.next(b, first, to, &list), 0, to-first, others.Classes)
+		}
+	}
+}
+
+// A slotting gives each age the number of its pane. The steps come first, from the newest on, and then the bins.
+type slotting struct {
+	youngest, oldest, windowed uint32 // ages
+	step, inStep               uint32 // the length of a step, and the seconds of the newest that come after the last arrival
+	bin, inBin                 uint32
+	steps                      uint32
+}
+
+func slottingOf(f *Filing, last reading.Second) slotting {
+	youngest, oldest := f.ages(last)
+	s := slotting{youngest: uint32(youngest), oldest: uint32(max(oldest, 0)), windowed: uint32(min(max(last-f.Windowed, 0), anyAge/2))}
+	s.step, s.inStep = uint32(f.Step), uint32(f.Step-1-last%f.Step)
+	s.steps = (s.windowed+s.inStep)/s.step + 1
+	if f.Bin > 0 {
+		s.bin, s.inBin = uint32(f.Bin), uint32(f.Bin-1-last%f.Bin)
+	}
+	return s
+}
+
+func (s *slotting) of(age uint32) uint32 {
+	switch {
+	case age > s.windowed:
+		return s.steps + (age+s.inBin)/s.bin
+	case s.step == 1:
+		return age
+	}
+	return (age + s.inStep) / s.step
+}
+
+// age returns that of the first second of a slot's pane.
+func (s *slotting) age(slot uint32) reading.Second {
+	if slot >= s.steps {
+		return reading.Second((slot-s.steps+1)*s.bin - 1 - s.inBin)
+	}
+	return reading.Second((slot+1)*s.step - 1 - s.inStep)
+}
+
+// file returns a query's panes of a batch. They are useless if the box has expired.
+func (f *filer) file(b *batch, q *Query, filing *Filing, box *timebox.Box) sketch.Aged {
+	f.judged.Box, f.headless.Box, f.classless.Box = box, box, box
+	s, used := slottingOf(filing, b.last), uint32(0)
+	slotAt := func(i int) (_ uint32, taken bool) {
+		age := uint32(b.Ages[i])
+		if age < s.youngest || age > s.oldest || b.Speeds[i] < q.Filter.MinSpeed {
+			return 0, false
+		}
+		n := s.of(age)
+		if n >= used {
+			used = n + 1
+			f.slots = append(f.slots, make([]slot, max(0, int(used)-len(f.slots)))...)
+		}
+		return n, true
+	}
+	pick := func(i int) {
+		switch n, taken := slotAt(i); {
+		case !taken:
+		case b.Speeds[i] == 0:
+			f.slots[n].stopped++
+		default:
+			f.slots[n].moving++
+			f.picked = append(f.picked, filedReading{uint16(n), b.Speeds[i]})
+		}
+	}
+	for _, tile := range q.tiles {
+		first, end := b.rangeOf(tile)
+		if q.Filter.ReadsAttributes() {
+			f.add(b, q, first, end, area.Everywhere, nil)
+		} else if box.Spend(end - first) {
+			for i := first; i < end; i++ {
+				pick(i)
+			}
+		}
+	}
+	b.borderRanges(q, func(first, end int, clip area.Clip, bend *area.Bend) { f.add(b, q, first, end, clip, bend) })
+	f.judged.each(func(before int, ordinals []reading.Speed) {
+		for _, ordinal := range ordinals {
+			pick(before + int(ordinal))
+		}
+	})
+	f.headless.each(func(before int, ordinals []reading.Speed) {
+		for _, ordinal := range ordinals {
+			if n, taken := slotAt(before + int(ordinal)); taken {
+				f.slots[n].headless++
+			}
+		}
+	})
+	f.classless.each(func(before int, ordinals []reading.Speed) {
+		for _, ordinal := range ordinals {
+			if n, taken := slotAt(before + int(ordinal)); taken {
+				f.slots[n].classless++
+			}
+		}
+	})
+	return f.encode(q, f.slots[:used], func(slot uint32) reading.Second { return s.age(slot) - (b.last - filing.Base) })
+}
+
+// encode makes the panes of what was picked, and empties the slots.
+func (f *filer) encode(q *Query, slots []slot, ageOf func(slot uint32) reading.Second) sketch.Aged {
+	start := uint32(0)
+	for i := range slots {
+		slots[i].moving, start = start, start+slots[i].moving
+	}
+	f.moving = extended(f.moving[:0], len(f.picked))
+	for _, r := range f.picked {
+		f.moving[slots[r.slot].moving] = r.speed
+		slots[r.slot].moving++
+	}
+	start, f.picked, f.encoded = 0, f.picked[:0], f.encoded[:0]
+	for i, s := range slots {
+		if s.moving > start || s.stopped > 0 {
+			f.encoded = f.encoded.AppendSpeeds(ageOf(uint32(i)), f.builder, f.moving[start:s.moving], int(s.stopped), filedShare*q.Epsilon, q.Filter.Weight)
+		}
+		if s.headless+s.classless > 0 {
+			f.encoded = f.encoded.Append(ageOf(uint32(i)), sketch.Pane{}.With(reading.Unjudged{Heading: uint64(s.headless), Class: uint64(s.classless)}))
+		}
+		start = s.moving
+	}
+	if clear(slots); len(f.encoded) == 0 {
+		return nil
+	}
+	return slices.Clip(slices.Clone(f.encoded))
+}
+
+// File returns this query's panes of some delayed readings. Like Pane, its cost grows with the shares given.
+func (q *Query) File(box *timebox.Box, t *Tiling, delayed []Delayed, filing Filing) sketch.Aged {
+	var touched []Delayed
+	for _, d := range delayed {
+		start := 0
+		for i := 0; i <= len(d.Shares); i++ {
+			if i < len(d.Shares) && q.Cover.Touches(d.Shares[i].Cell) {
+				continue
+			}
+			if start < i {
+				touched = append(touched, Delayed{d.Arrival, d.Shares[start:i]})
+			}
+			start = i + 1
+		}
+	}
+	if len(touched) == 0 {
+		return nil
+	}
+	b, f := batches.Get().(*batch), filers.Get().(*filer)
+	defer batches.Put(b)
+	defer filers.Put(f)
+	b.load(t, touched, 1, anyAge)
+	return f.file(b, q, &filing, box)
+}
+
+// File gives each task that has not been given up its panes of some delayed readings.
+func (b *Builder) File(tasks []*Task, delayed []Delayed, filingOf func(i int) Filing) {
+	if len(delayed) == 0 {
+		return
+	}
+	// Queries that leave out the young readings get a batch of the others, which are few.
+	arrival, all, old := delayed[0].Arrival, &b.batches[0], &b.batches[1]
+	loadAll := sync.OnceFunc(func() { all.load(b.pyramid.Tiling, delayed, 1, anyAge) })
+	loadOld := sync.OnceFunc(func() { old.load(b.pyramid.Tiling, delayed, SettleAge+1, anyAge) })
+	var limits allowance
+	const queriesPerWorker = 100
+	workers := min(b.workers, 1+len(tasks)/queriesPerWorker)
+	limits.open(b.Limits, workers)
+	const neighbours = 16
+	parallel.For(workers, (len(tasks)+neighbours-1)/neighbours, func(chunk int) {
+		w, f := &worker{clock: limits.Clocks.Stopwatch()}, filers.Get().(*filer)
+		defer filers.Put(f)
+		var previous *batch
+		for i := chunk * neighbours; i < min((chunk+1)*neighbours, len(tasks)); i++ {
+			t, filing, from, load := tasks[i], filingOf(i), all, loadAll
+			youngest, oldest := filing.ages(arrival)
+			if t.GivenUp || filing.OpenFrom != 0 && youngest > oldest {
+				continue
+			}
+			if youngest > SettleAge {
+				from, load = old, loadOld
+			}
+			if load(); from != previous {
+				previous, w.now = from, 0 // No query is charged for the loading.
+			}
+			t.GivenUp = !limits.begin(w, t)
+			if !t.GivenUp {
+				t.Delayed = f.file(from, t.query, &filing, &w.box)
+				t.GivenUp = !limits.end(w, t, len(t.Delayed))
+			}
+		}
+	})
+}
