@@ -44,7 +44,6 @@ type answerer struct {
 	resumed      node.Now          // when the merger last started or resumed after a pause
 	blocks       map[uint64]*block // by key, divided by blockKeys
 	nextDeadline int64             // the earliest of them all
-	nextCheck    int64             // see checkWithin
 	behind       []*query.State    // those that have used up their turn with further windows due
 	buffers      []*answerBuffer   // one for each chunk of queries
 }
@@ -169,7 +168,7 @@ func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second
 			return
 		}
 		complete := q.Complete()
-		if !complete && millis < a.lastChance(q) && q.Awaits(q.End()) && a.waits(q, millis) {
+		if !complete && millis < a.lastChance(q) && q.Awaits(query.LastSecond) && a.waits(q, millis) {
 			return
 		}
 		if complete && a.cluster.MasksUnsure != 0 && millis < a.lastChance(q) {
@@ -239,7 +238,7 @@ func (a *answerer) lastChance(q *query.State) int64 {
 	return a.deadline(q)
 }
 
-// patienceEnd returns until when a query waits for the data that is due before end, at a merger that has been running.
+// patienceEnd returns until when a query waits for the frames of the seconds before end, at a merger that has been running.
 func (a *answerer) patienceEnd(q *query.State, end reading.Second) int64 {
 	times := &a.clock.Schedule
 	return max(end.Millis()+times.Wait(q.Patience), times.Cutoff(end, 0)+minWait)
@@ -257,7 +256,7 @@ func (a *answerer) skipExpired(q *query.State, oldestRetained reading.Second) (s
 	if q.Once || !q.Owned {
 		return false
 	}
-	for q.Start() < oldestRetained && (q.End()+q.Delay).Millis() < a.fetchingSince(q) && q.Awaits(min(oldestRetained, q.End())) {
+	for q.Start() < oldestRetained && (q.End()+q.Delay).Millis() < a.fetchingSince(q) && q.Awaits(oldestRetained) {
 		q.SkipTo(q.End() + 1)
 		skipped = true
 	}

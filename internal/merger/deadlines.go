@@ -29,12 +29,8 @@ const (
 )
 
 // enforceDeadlines answers the windows that have waited long enough, and returns when it must next be called.
-func (a *answerer) enforceDeadlines(now node.Now, all *query.Table, everySecond *query.Roster, newest reading.Second) time.Duration {
+func (a *answerer) enforceDeadlines(now node.Now, all *query.Table, newest reading.Second) time.Duration {
 	millis := a.clock.Millis(now)
-	if millis >= a.nextCheck {
-		a.nextCheck = never
-		a.answerDue(now, everySecond.All(), newest)
-	}
 	if millis >= a.nextDeadline {
 		queries := a.takeOverdue(all, millis)
 		a.answerDue(now, queries, newest)
@@ -44,7 +40,7 @@ func (a *answerer) enforceDeadlines(now node.Now, all *query.Table, everySecond 
 			}
 		}
 	}
-	return now.Mono + time.Duration(min(max(min(a.nextDeadline, a.nextCheck), millis)-millis, 1000))*time.Millisecond
+	return now.Mono + time.Duration(min(max(a.nextDeadline, millis)-millis, 1000))*time.Millisecond
 }
 
 // takeOverdue returns queries whose times have come, and clears those.
@@ -74,11 +70,6 @@ func (a *answerer) takeOverdue(all *query.Table, millis int64) (queries []*query
 		}
 	}
 	return queries
-}
-
-// checkWithin has the queries that are built every second looked at within some milliseconds, since some may have become complete.
-func (a *answerer) checkWithin(now node.Now, millis int64) {
-	a.nextCheck = min(a.nextCheck, a.clock.Millis(now)+millis)
 }
 
 // watchDeadlines makes sure that some queries are looked at by their deadlines.

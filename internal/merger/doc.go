@@ -19,8 +19,7 @@
 //   - recorder writes the bins into which each query sums its panes, and remakes those that were missed.
 //   - outbox sends the answers to the gateways.
 //
-// In a city with later graces, each seal ends one grace of each of several seconds. Every grace passes through these parts by itself,
-// keyed by that due second, and a query keeps its panes apart until it adds them to a window or a bin (graces.go).
+// A second's frames also have the delayed readings that arrived in it. Those pass through the same parts, and a query files them under their own seconds.
 //
 // There may be a million queries, so no call visits all of them, except at a start or after a pause.
 //

@@ -30,7 +30,7 @@ func (m *Merger) handOver(reviewed [][]*query.State) {
 func (m *Merger) newerCopy(key uint64) (_ *budget.Account, answers bool) {
 	for _, e := range m.engines {
 		if q := e.queries.Find(key); e.redundant && q != nil && q.Answers() {
-			return &q.Account, len(q.Parts) == len(e.graces) && !q.Suspended() && q.KeepsUp(e.pending.Newest())
+			return &q.Account, len(q.Parts) == 1 && !q.Suspended() && q.KeepsUp(e.pending.Newest())
 		}
 	}
 	return nil, false

@@ -96,7 +96,6 @@ type Merger struct {
 
 	clock       clustertime.Merger
 	seals       seenSeals
-	knownGraces knownGraces
 	fetcher     *fetch.Fetcher
 	cache       *framecache.Store
 	source      *source.Source
@@ -193,8 +192,8 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	m.deleted.apply(u.Deleted)
 	m.budget.SetAside(m.deleted.bytes)
-	regraced := m.applyGraces()
-	layoutsChanged := m.applyMasks(u.Groups.Put) || regraced || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
+	raised := m.applyLate()
+	layoutsChanged := m.applyMasks(u.Groups.Put) || raised || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
 	m.outbox.SetMaskChanges(now, m.allMaskChanges(), v)
 	m.tables.SetMaskChanges(m.allMaskChanges(), v)
 	if layoutsChanged {
@@ -245,6 +244,22 @@ func (m *Merger) applyMasks(groups map[city.StationID]view.Group) (stopped bool)
 		m.engines, m.recent = nil, framecache.Recent{}
 	}
 	return stopped
+}
+
+// applyLate starts the engines afresh if late_s has been raised, and reports whether it has stopped them.
+// They fill their windows again as after a restart, but the frames that are cached stay valid.
+func (m *Merger) applyLate() (stopped bool) {
+	times := m.view.City.Schedule
+	if slices.Equal(times.Later(), m.clock.Schedule.Later()) {
+		return false
+	}
+	m.clock.Schedule = times
+	m.source.EndAll()
+	for _, e := range m.engines {
+		m.retire(e)
+	}
+	m.engines = nil
+	return true
 }
 
 // applyLayouts runs an engine for each territory that names this merger, and stops all others.

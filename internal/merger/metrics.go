@@ -80,11 +80,7 @@ func (m *Merger) setGauges(now node.Now, layouts []wire.LayoutProgress) {
 		m.metrics.newest.Set(float64(p.Newest))
 	}
 	for _, e := range m.engines {
-		most := 0
-		for _, g := range e.graces {
-			most = max(most, g.backfill.Queries())
-		}
-		backfilling += most
+		backfilling += e.backfill.Queries()
 		pending += e.pending.Len()
 		unbuilt += e.pending.Unbuilt()
 		for _, home := range e.homes() {

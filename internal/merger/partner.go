@@ -4,9 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/restore"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -64,10 +62,10 @@ func (p *partner) send(env node.Env, m wire.Message) {
 }
 
 func (m *Merger) newRestorer(e *engine) *restore.Restorer {
-	basis := wire.WindowsBasis{Layout: e.layout.ID, Territory: e.index, Graces: len(e.graces), UnknownPast: m.unknownPast, MaskChanges: m.allMaskChanges()}
+	basis := wire.WindowsBasis{Layout: e.layout.ID, Territory: e.index, Late: m.clock.Schedule.Late(), UnknownPast: m.unknownPast, MaskChanges: m.allMaskChanges()}
 	return &restore.Restorer{Config: restore.Config{
-		Env: m.env, Log: m.config.Log, Basis: basis, Graces: e.layout.City.Schedule.All(), Queries: e.queries, Workers: e.workers,
-		Backfill: func(grace int, q *query.State, from, to reading.Second) { e.graces[grace].backfill.Add(q, from, to) },
+		Env: m.env, Log: m.config.Log, Basis: basis, Queries: e.queries, Workers: e.workers,
+		Backfill: e.backfill.Add,
 	}}
 }
 

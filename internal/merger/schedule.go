@@ -132,14 +132,10 @@ func (e *engine) carryOut(now node.Now, decisions []budget.Decision) (changed []
 // resume starts a query that was suspended. Its window is empty, and is backfilled.
 func (e *engine) resume(now node.Now, q *query.State) {
 	newest := e.pending.Newest()
-	until := make([]reading.Second, len(e.graces))
-	for i, g := range e.graces {
-		if until[i] = q.BeforeQuiet(g.Grace, g.growingFrom(q, newest+1)); !e.restoring {
-			g.backfill.Add(q, 0, until[i])
-		}
-	}
-	if e.restoring {
+	if until := e.growingFrom(q, newest+1); e.restoring {
 		e.restorer.Add(now, q, until)
+	} else {
+		e.backfill.Add(q, 0, until)
 	}
 	e.served[q.Cadence].Add(q)
 	q.Admitted = e.clock.Millis(now)

@@ -15,7 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// The queries of each cadence above a second share one growing span in each grace. It collects the frames of
+// The queries of each cadence above a second share one growing span. It collects the frames of
 // new seconds without looking at any query, and is built for those that are served when it ends.
 
 const (
@@ -37,27 +37,25 @@ func (e *engine) inRush(s reading.Second) bool {
 	})
 }
 
-// extendSpans adds a new due second to the growing spans, and ends those that are long enough.
-func (e *engine) extendSpans(now node.Now, due reading.Second) {
-	for _, g := range e.graces {
-		for _, cadence := range view.Steps {
-			p, served := g.growing[cadence], &e.served[cadence]
-			if p == nil && (served.Len() == 0 || due < g.Due(g.From)) {
-				continue
-			}
-			if p == nil {
-				p = e.pending.Begin(g.Grace, due, cadence)
-				g.growing[cadence] = p
-			}
-			_, end := query.StepAround(&e.layout.City.Schedule, g.Grace, cadence, due)
-			left := end - due - 1
-			prepares := left == build.FinalSeconds || left == leadSeconds && e.isCrowded(cadence)
-			if left == 0 || left >= build.FinalSeconds && p.Data.Bytes > e.maxHeld || prepares && p.Data.Bytes > e.maxHeld/8 {
-				delete(g.growing, cadence)
-				e.pending.Finish(now, p, served.All())
-			} else {
-				e.pending.Extend(now, p)
-			}
+// extendSpans adds a new second to the growing spans, and ends those that are long enough.
+func (e *engine) extendSpans(now node.Now, s reading.Second) {
+	for _, cadence := range view.Steps {
+		p, served := e.growing[cadence], &e.served[cadence]
+		if p == nil && served.Len() == 0 {
+			continue
+		}
+		if p == nil {
+			p = e.pending.Begin(s, cadence)
+			e.growing[cadence] = p
+		}
+		_, end := query.StepAround(cadence, s)
+		left := end - s - 1
+		prepares := left == build.FinalSeconds || left == leadSeconds && e.isCrowded(cadence)
+		if left == 0 || left >= build.FinalSeconds && p.Data.Bytes > e.maxHeld || prepares && p.Data.Bytes > e.maxHeld/8 {
+			delete(e.growing, cadence)
+			e.pending.Finish(now, p, served.All())
+		} else {
+			e.pending.Extend(now, p)
 		}
 	}
 }
@@ -72,17 +70,15 @@ func (e *engine) logCrowded(now node.Now, p *pending.Span, lacking int) {
 
 // abandonSpans ends the growing spans, once their seconds have been left to backfill.
 func (e *engine) abandonSpans() {
-	for _, g := range e.graces {
-		for _, p := range g.growing {
-			p.Abandon()
-		}
-		clear(g.growing)
+	for _, p := range e.growing {
+		p.Abandon()
 	}
+	clear(e.growing)
 }
 
-// growingFrom returns the first due second that a served query is still to get from a growing span, or else the given one.
-func (g *grace) growingFrom(q *query.State, otherwise reading.Second) reading.Second {
-	if p := g.growing[q.Cadence]; p != nil {
+// growingFrom returns the first second that a served query is still to get from a growing span, or else the given one.
+func (e *engine) growingFrom(q *query.State, otherwise reading.Second) reading.Second {
+	if p := e.growing[q.Cadence]; p != nil {
 		return p.From
 	}
 	return otherwise
@@ -94,11 +90,9 @@ func (e *engine) quicken(q *query.State) {
 		return
 	}
 	next := e.pending.Newest() + 1
-	for _, g := range e.graces {
-		g.backfill.Add(q, g.growingFrom(q, next), next)
-	}
+	e.backfill.Add(q, e.growingFrom(q, next), next)
 	e.served[q.Cadence].Remove(q)
-	q.Cadence, e.quickened = 1, true
+	q.Cadence = 1
 	e.served[1].Add(q)
 }
 

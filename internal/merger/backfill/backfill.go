@@ -21,7 +21,6 @@ import (
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/timeline"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -54,7 +53,6 @@ var maxRanges = [kinds]int{cached: 4, remote: 3, shared: 2, heavy: 1}
 // Config is what a Scheduler depends on.
 type Config struct {
 	View       *view.View
-	Grace      schedule.Grace
 	Territory  *coverage.Territory
 	Pending    *pending.Table
 	Fetcher    *fetch.Fetcher
@@ -63,7 +61,7 @@ type Config struct {
 	Rebuilding func() bool // few answers wait for the cores, so more of the past may be built at once
 }
 
-// A Scheduler backfills the queries of one territory, in one grace. Its seconds are due seconds.
+// A Scheduler backfills the queries of one territory.
 type Scheduler struct {
 	config Config
 
@@ -135,7 +133,7 @@ func (b *Scheduler) Advance(now node.Now, tick, wait bool, oldestRetained readin
 	if b.changed = wait; wait {
 		return false
 	}
-	b.oldestRetained = b.config.Grace.Due(oldestRetained)
+	b.oldestRetained = oldestRetained
 	b.shareScan(cached)
 	b.shareScan(remote)
 	for k := range kinds {
@@ -197,7 +195,7 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	if oldest, _ := b.config.Cache.Oldest(); k == cached {
 		from = max(from, oldest)
 	}
-	if first, end := b.stepAround(lead.cadence, from); first < from && end < to {
+	if first, end := query.StepAround(lead.cadence, from); first < from && end < to {
 		from = end
 	}
 	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool { return t.end() <= from })
@@ -206,7 +204,7 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	for i, t := range tasks {
 		lists[i], byCadence[t.cadence] = t.queries, append(byCadence[t.cadence], t)
 	}
-	past := pending.Past{Grace: b.config.Grace, Priority: priority, Cells: footprint, Pushdown: k == cached || k == remote}
+	past := pending.Past{Priority: priority, Cells: footprint, Pushdown: k == cached || k == remote}
 	past.Book = orders.BookOf(b.config.View.City, b.config.Territory, lists)
 	r := &openRange{kind: k}
 	for _, past.Cadence = range slices.Sorted(maps.Keys(byCadence)) {
@@ -227,7 +225,7 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 // openSpans opens a range for the tasks of one cadence, newest first. Each span is as long as their step and what they need allow.
 func (b *Scheduler) openSpans(now node.Now, r *openRange, past pending.Past, tasks []*task, from, to reading.Second) {
 	for to > from {
-		start, _ := b.stepAround(past.Cadence, to-1)
+		start, _ := query.StepAround(past.Cadence, to-1)
 		start = max(start, from)
 		var lists [][]*query.State
 		for _, t := range tasks {
@@ -244,10 +242,6 @@ func (b *Scheduler) openSpans(now node.Now, r *openRange, past pending.Past, tas
 		}
 		to = start
 	}
-}
-
-func (b *Scheduler) stepAround(cadence, due reading.Second) (from, to reading.Second) {
-	return query.StepAround(&b.config.View.City.Schedule, b.config.Grace, cadence, due)
 }
 
 // rangeLimit is how many ranges of a kind may be open.

@@ -58,9 +58,9 @@ func byKey(x, y *task) int { return query.ByKey(x.query(), y.query()) }
 
 // Add schedules some seconds for a query, which must be in no span for any of them.
 func (b *Scheduler) Add(q *query.State, from, to reading.Second) {
-	from = max(from, q.Oldest(b.config.Grace), b.config.View.Cluster.First)
-	if to = q.BeforeQuiet(b.config.Grace, to); q.Once {
-		_, to = q.Needed(b.config.Grace, to)
+	from = max(from, q.Oldest(), b.config.View.Cluster.First)
+	if q.Once {
+		_, to = q.Needed(to)
 	}
 	if from < to && !q.Done() && !q.Footprint.Empty() {
 		b.requests = append(b.requests, request{q, from, to})
@@ -116,13 +116,13 @@ func (b *Scheduler) prune(tasks []*task) []*task {
 	return slices.DeleteFunc(tasks, func(t *task) bool {
 		first := t.query()
 		if t.todo.Forget(b.oldestRetained); !t.crowd {
-			t.todo.Forget(first.Oldest(b.config.Grace))
+			t.todo.Forget(first.Oldest())
 		}
 		for _, q := range slices.Backward(t.queries) {
 			if t.end() == 0 {
 				break
 			}
-			if !q.Done() && q.Oldest(b.config.Grace) < t.end() {
+			if !q.Done() && q.Oldest() < t.end() {
 				return false
 			}
 			t.queries = slices.Clip(t.queries[:len(t.queries)-1])

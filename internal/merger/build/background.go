@@ -9,9 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
 const (
@@ -49,7 +47,7 @@ type Background struct {
 
 	env    node.Env
 	config Config
-	stock  func([][]frame.Share) *pane.Stock
+	stock  func(*pending.Data) *stock
 
 	rebuilding bool
 	queue      []piece
@@ -93,7 +91,7 @@ type workbench struct {
 
 // NewBackground returns an idle builder.
 func NewBackground(env node.Env, c Config, live *Live) *Background {
-	return &Background{env: env, config: c, stock: live.builder.Stock}
+	return &Background{env: env, config: c, stock: live.builder.stockOf}
 }
 
 // SetRebuilding says whether few answers wait for the cores, so that the past may have them all.
@@ -253,9 +251,9 @@ func (b *Background) builderFor(j *job) func(*Increment) {
 	c := b.config
 	switch j.method {
 	case separately:
-		return func(in *Increment) { in.buildEach(c.Clocks, maxShared) }
+		return func(in *Increment) { in.buildEach(c, maxShared) }
 	case alone, pastAlone:
-		return func(in *Increment) { in.buildEach(c.Clocks, limits.MaxWork) }
+		return func(in *Increment) { in.buildEach(c, limits.MaxWork) }
 	case together:
 		c.Workers /= 4
 	case deferred:

@@ -33,6 +33,7 @@ const maxShared = 2 * limits.HeavyWork
 // Config is what builders depend on.
 type Config struct {
 	Grid     *grid.Grid
+	Tiling   *pane.Tiling
 	Workers  int
 	Clocks   timebox.Clocks
 	MaxBytes int // of the panes of one build
@@ -52,9 +53,10 @@ type Increment struct {
 	Timed   bool           // its time counts as the queries' work, unlike that of backfill
 
 	lacking []lackingSecond
-	stock   *pane.Stock // the shares, if it has been arranged to be built a neighbourhood at a time
-	atOnce  int         // how many of its queries one job then builds
-	whole   *progress   // shared with the increments that have its other queries
+	first   reading.Second
+	stock   *stock    // set if it has been arranged to be built a neighbourhood at a time
+	atOnce  int       // how many of its queries one job then builds
+	whole   *progress // shared with the increments that have its other queries
 }
 
 // A lackingSecond is one from which something was missing when the increment was taken.
@@ -74,6 +76,7 @@ type Result struct {
 	pane.Task
 	Prebuilt sketch.Pane       // of other readings, which were precomputed
 	Sketched sketch.Pane       // of others again, which the stations sent as panes
+	Prefiled sketch.Aged       // of delayed readings that were precomputed
 	Missing  timeline.Timeline // set for the seconds from which something is still missing after this increment
 	Unusable bool              // the panes lack some readings, so the query must start the second again
 }
@@ -85,7 +88,7 @@ func (r *Result) Lacks() bool {
 }
 
 func newIncrement(p *pending.Span, data pending.Data, queries []*query.State, results []Result) *Increment {
-	return &Increment{Pending: p, Data: data, Queries: queries, Results: results, whole: &progress{uncounted: len(queries)}}
+	return &Increment{Pending: p, first: p.From, Data: data, Queries: queries, Results: results, whole: &progress{uncounted: len(queries)}}
 }
 
 // take moves a span's data into a new increment.
@@ -185,20 +188,21 @@ func (in *Increment) Apply(i int) {
 	if !p.NeededBy(q) || q.Footprint.Empty() { // an area outside the city is complete from the start, and is never filled again
 		return
 	}
-	local := q.Local(p.Grace)
+	local := q.Local()
 	if r.Unusable {
 		q.Discard(local, p.From, p.To())
 		return
 	}
 	if in.Timed {
-		if q.Account.Charge(r.Took); local.Delay == 0 {
-			q.Account.Built(p.From, p.To())
-		}
+		q.Account.Charge(r.Took)
+		q.Account.Built(p.From, p.To())
 	}
 	if q.SlidesLate() {
 		q.Slide()
 	}
 	q.Add(local, p.From, r.Prebuilt, r.Pane, r.Sketched)
+	q.AddArrived(local, query.Arrived{Second: p.From, Panes: r.Prefiled})
+	q.AddArrived(local, query.Arrived{Second: p.From, Panes: r.Delayed})
 	if r.Lacks() {
 		for run := range r.Missing.Runs(p.From, p.To()) {
 			local.Coverage.Set(run.From, run.To, run.Missing)
@@ -206,14 +210,17 @@ func (in *Increment) Apply(i int) {
 		return
 	}
 	var refused observation.Facts
+	var shed []observation.Shed
 	for _, s := range p.Seconds {
 		if !s.Coverage.AllObserved() {
 			facts := s.Coverage.Observation(q.Footprint, q.Classes)
+			shed = s.Coverage.AppendShed(shed, q.Footprint, q.Classes)
 			refused.Refusals.Add(facts.Refusals)
 			local.Observe(s.Second(), observation.Facts{Unobserved: facts.Unobserved, Silent: facts.Silent})
 		}
 	}
 	local.Observe(p.From, refused)
+	q.AddArrived(local, query.Arrived{Second: p.From, Shed: shed})
 	q.MarkComplete(local, p.From, p.To())
 }
 
@@ -259,7 +266,8 @@ func (in *Increment) useReduced(clocks timebox.Clocks, workers int) {
 }
 
 // buildEach builds each query's pane separately, within a limit.
-func (in *Increment) buildEach(clocks timebox.Clocks, limit time.Duration) {
+func (in *Increment) buildEach(c Config, limit time.Duration) {
+	clocks := c.Clocks
 	in.findMissing(1)
 	in.useReduced(clocks, 1)
 	clock := clocks.Stopwatch()
@@ -268,6 +276,7 @@ func (in *Increment) buildEach(clocks timebox.Clocks, limit time.Duration) {
 			began := clock.Now()
 			box := new(timebox.New(clock, began, limit, false))
 			r.Pane = q.Compiled.Pane(box, in.Shares...)
+			r.Delayed = q.Compiled.File(box, c.Tiling, in.Delayed, q.Filing(in.first))
 			r.Took += clock.Now() - began
 			r.Unusable, r.GivenUp = box.Expired(), box.Expired()
 		}
@@ -280,6 +289,7 @@ type sharedBuilder struct {
 	workers int
 	shares  []frame.Share
 	tasks   []*pane.Task
+	queries []*query.State // theirs
 }
 
 func newSharedBuilder(c Config) *sharedBuilder {
@@ -291,18 +301,26 @@ func (b *sharedBuilder) build(in *Increment) {
 	in.useReduced(b.Limits.Clocks, b.workers)
 	for i := range in.Results {
 		if r := &in.Results[i]; !r.Unusable {
-			b.tasks = append(b.tasks, &r.Task)
+			b.tasks, b.queries = append(b.tasks, &r.Task), append(b.queries, in.Queries[i])
 		}
 	}
 	switch {
 	case len(b.tasks) == 0 || len(in.Shares) == 0:
 	case in.stock != nil:
-		b.BuildFrom(b.tasks, in.stock)
+		b.BuildFrom(b.tasks, in.stock.punctual)
 	default:
 		for _, shares := range in.Shares {
 			b.shares = append(b.shares, shares...)
 		}
 		b.Build(b.tasks, b.shares)
+	}
+	filingOf := func(i int) pane.Filing { return b.queries[i].Filing(in.first) }
+	switch {
+	case len(b.tasks) == 0 || len(in.Delayed) == 0:
+	case in.stock != nil:
+		b.FileFrom(b.tasks, in.stock.delayed, filingOf)
+	default:
+		b.File(b.tasks, in.Delayed, filingOf)
 	}
 	for i := range in.Results {
 		r := &in.Results[i]
@@ -310,5 +328,6 @@ func (b *sharedBuilder) build(in *Increment) {
 	}
 	clear(b.shares)
 	clear(b.tasks)
-	b.shares, b.tasks = b.shares[:0], b.tasks[:0]
+	clear(b.queries)
+	b.shares, b.tasks, b.queries = b.shares[:0], b.tasks[:0], b.queries[:0]
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
@@ -56,7 +56,7 @@ func (l *Live) TakeComplete(p *pending.Span) (complete *Increment, waiting []*qu
 			queries = append(queries, p.Queries[i])
 		}
 	}
-	return newIncrement(p, pending.Data{Shares: p.Data.Shares, Reduced: p.Data.Reduced}, queries, l.results(len(queries))), waiting
+	return newIncrement(p, pending.Data{Shares: p.Data.Shares, Delayed: p.Data.Delayed, Reduced: p.Data.Reduced}, queries, l.results(len(queries))), waiting
 }
 
 func (l *Live) results(n int) (results []Result) {
@@ -76,7 +76,7 @@ func (l *Live) Recycle(in *Increment) {
 // Build builds an increment's panes as quickly as it can.
 func (l *Live) Build(in *Increment) {
 	in.Timed = true
-	if len(in.Shares) > 0 || len(in.Reduced) > 0 {
+	if len(in.Shares)+len(in.Delayed)+len(in.Reduced) > 0 {
 		in.prepare(l.config.Workers, func(q *query.State) bool { return q.Account.Service() != answer.Prompt || !in.Pending.NeededBy(q) })
 		l.builder.Limits = l.config.limits(slack, true)
 		l.builder.build(in)
@@ -87,10 +87,13 @@ func (l *Live) Build(in *Increment) {
 
 // BuildEarly builds panes that no answer waits for yet, for those of the queries that are prompt and need the second.
 // The increment that it returns belongs to no span.
-func (l *Live) BuildEarly(s reading.Second, shares []frame.Share, queries []*query.State) *Increment {
-	in := &Increment{Data: pending.Data{Shares: [][]frame.Share{shares}}, Queries: queries, Results: l.results(len(queries))}
+func (l *Live) BuildEarly(s reading.Second, shares, delayed []frame.Share, queries []*query.State) *Increment {
+	in := &Increment{first: s, Data: pending.Data{Shares: [][]frame.Share{shares}}, Queries: queries, Results: l.results(len(queries))}
+	if len(delayed) > 0 {
+		in.Delayed = []pane.Delayed{{Arrival: s, Shares: delayed}}
+	}
 	in.prepare(l.config.Workers, func(q *query.State) bool {
-		return q.Account.Service() != answer.Prompt || !q.Needs(schedule.Grace{}, s)
+		return q.Account.Service() != answer.Prompt || !q.Needs(s)
 	})
 	l.builder.Limits = l.config.limits(earlySlack, false)
 	l.builder.build(in)

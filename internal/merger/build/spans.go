@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
 // A span of many seconds may have a million queries and half a gigabyte of readings. It is divided by place, so that many jobs share the work, and each copies little.
@@ -25,6 +27,18 @@ const (
 	gatheredPerWorker = 1536
 )
 
+// A stock is the shares of a span, in order of place.
+type stock struct{ punctual, delayed *pane.Stock }
+
+// stockOf may be called on any goroutine.
+func (b *sharedBuilder) stockOf(data *pending.Data) *stock {
+	s := &stock{punctual: b.Stock(data.Shares)}
+	if len(data.Delayed) > 0 {
+		s.delayed = b.StockDelayed(data.Delayed)
+	}
+	return s
+}
+
 // arrange queues the increment of a span once its shares and its queries are in order of place.
 func (b *Background) arrange(now node.Now, in *Increment) {
 	m := pastStepped
@@ -36,7 +50,7 @@ func (b *Background) arrange(now node.Now, in *Increment) {
 		return
 	}
 	b.env.Background(func() {
-		if in.stock = b.stock(in.Shares); m == pastStepped {
+		if in.stock = b.stock(&in.Data); m == pastStepped {
 			in.Queries = query.ByNeighbourhood(in.Queries)
 		}
 	}, func(now node.Now) { b.insert(piece{in, m, 0, now.Mono}) })
@@ -44,7 +58,7 @@ func (b *Background) arrange(now node.Now, in *Increment) {
 
 func (b *sharedBuilder) prepareSpan(in *Increment) {
 	if in.stock == nil {
-		in.stock = b.Stock(in.Shares)
+		in.stock = b.stockOf(&in.Data)
 	}
 	if b.Share = 1; !in.Pending.Whole() {
 		b.Share = partShare

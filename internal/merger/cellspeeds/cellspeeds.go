@@ -83,7 +83,7 @@ func (s *Server) start(now node.Now, territories []*coverage.Territory, end read
 	for i := range frames {
 		second := end - 1 - reading.Second(i)
 		for _, group := range s.cache.Groups(second) {
-			frames[i] = append(frames[i], s.cache.Frames(second, 0, group)...)
+			frames[i] = append(frames[i], s.cache.Frames(second, group)...)
 		}
 	}
 	homes := s.view.Homes

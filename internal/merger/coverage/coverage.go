@@ -30,6 +30,7 @@ type Coverage struct {
 	open      int              // how many of pending are not nil
 	transfers []frame.Transfer // in order of cell
 
+	hasDelayed []uint64     // a bit for each cell whose delayed readings have been taken; nil until there is any
 	unobserved []unobserved // by the home's index; nil until there is any
 }
 

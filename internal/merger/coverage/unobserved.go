@@ -16,6 +16,7 @@ type unobserved struct {
 
 	refused []frame.Refusal
 	silent  []city.StationID
+	shed    []shedDelayed
 }
 
 func (c *Coverage) unobservedAt(home int) *unobserved {
@@ -41,7 +42,7 @@ func (c *Coverage) ObserveHome(f *frame.Frame) {
 
 // ObserveShare notes what a share that was taken from a frame may have missed. A share is taken only once, and so are its cell's refusals.
 func (c *Coverage) ObserveShare(f *frame.Frame, cell grid.Cell, slots reading.Slots) {
-	missed := f.MissedIn(f.Delay)
+	missed := f.Missed()
 	if missed == 0 && len(f.Refused) == 0 {
 		return
 	}

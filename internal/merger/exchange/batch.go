@@ -33,14 +33,20 @@ func (b *batch) add(q *query.State, p *query.Part, r timeline.Run) bool {
 func (b *batch) addUniform(q *query.State, p *query.Part, r timeline.Run, facts observation.Facts) bool {
 	out := wire.PaneRange{Seconds: wire.QueryRange{Query: q.Key, First: r.From}, MissingArea: r.Missing.Weight, Missing: r.Missing.Stations}
 	out.Unobserved, out.Refused, out.Saved, out.Silent = facts.Unobserved, facts.Refused, facts.Saved, facts.Silent
-	end := r.To
+	end, delayed := r.To, 0
 	if r.Complete() {
-		for end = r.From; end < r.To && (end == r.From || b.bytes+len(out.Panes) < batchBytes); end++ {
+		for end = r.From; end < r.To && (end == r.From || b.bytes+len(out.Panes)+delayed < batchBytes); end++ {
 			out.Panes = q.Pane(p, end).Append(out.Panes)
+			for _, a := range p.ArrivedIn(end, end+1) {
+				out.Arrived, delayed = append(out.Arrived, a), delayed+arrivedBytes(a)
+			}
 		}
 	}
 	out.Seconds.Count = int(end - r.From)
 	b.ranges = append(b.ranges, out)
-	b.bytes += len(out.Panes)
+	b.bytes += len(out.Panes) + delayed
 	return end == r.To
 }
+
+// arrivedBytes is roughly the size of the encoding.
+func arrivedBytes(a query.Arrived) int { return len(a.Panes) + rangeOverhead*(1+len(a.Shed)) }

@@ -11,7 +11,6 @@ import (
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -26,14 +25,13 @@ const (
 	maxAhead = 5
 )
 
-// An Exchange is one territory's end of the exchange with all the others of its layout, for one grace. Its seconds are due seconds.
+// An Exchange is one territory's end of the exchange with all the others of its layout.
 type Exchange struct {
 	env       node.Env
 	view      *view.View
 	layout    int64
 	territory int
 	queries   *query.Table
-	grace     schedule.Grace
 
 	masked      []view.Group // the groups that have had masks
 	maskChanges int          // of all groups
@@ -44,9 +42,9 @@ type Exchange struct {
 }
 
 // New returns the exchange of a territory. One merger may serve two territories, so env must be able to send to itself.
-// It must be made anew, with its queries, when a mask changes or the city has more graces.
-func New(env node.Env, v *view.View, l *layout.Layout, territory int, queries *query.Table, g schedule.Grace) *Exchange {
-	x := &Exchange{env: env, view: v, layout: l.ID, territory: territory, queries: queries, grace: g, outgoing: make([]batch, len(l.Territories))}
+// It must be made anew, with its queries, when a mask changes or late_s is raised.
+func New(env node.Env, v *view.View, l *layout.Layout, territory int, queries *query.Table) *Exchange {
+	x := &Exchange{env: env, view: v, layout: l.ID, territory: territory, queries: queries, outgoing: make([]batch, len(l.Territories))}
 	for _, row := range v.Groups {
 		if n := row.Masks.Changes; n > 0 {
 			x.masked, x.maskChanges = append(x.masked, row), x.maskChanges+n
@@ -61,10 +59,10 @@ func (x *Exchange) mergersOf(territory int) []string {
 
 // Publish queues a second for the query's owner, if that is another territory: its pane, or else what is missing.
 func (x *Exchange) Publish(q *query.State, s reading.Second) {
-	if len(x.outgoing) == 1 || q.Owned || !q.Needs(x.grace, s) {
+	if len(x.outgoing) == 1 || q.Owned || !q.Needs(s) {
 		return
 	}
-	local := q.Local(x.grace)
+	local := q.Local()
 	if r := local.Coverage.At(s); !r.Unknown {
 		x.outgoing[q.Owner].add(q, local, r)
 	}
@@ -79,6 +77,9 @@ func (x *Exchange) Flush() {
 			n := 0
 			for bytes := 0; n < len(ranges) && bytes < batchBytes; n++ {
 				bytes += rangeOverhead + len(ranges[n].Panes)
+				for _, a := range ranges[n].Arrived {
+					bytes += arrivedBytes(a)
+				}
 			}
 			for _, peer := range x.mergersOf(to) {
 				x.env.Send(peer, x.panes(to, ranges[:n], false))
@@ -89,10 +90,8 @@ func (x *Exchange) Flush() {
 }
 
 func (x *Exchange) panes(to int, ranges []wire.PaneRange, more bool) *wire.Panes {
-	return &wire.Panes{Layout: x.layout, From: x.territory, To: to, Parts: ranges, More: more, MaskChanges: x.maskChanges, Delay: x.grace.Delay, Graces: x.laterGraces()}
+	return &wire.Panes{Layout: x.layout, From: x.territory, To: to, Parts: ranges, More: more, MaskChanges: x.maskChanges, Late: x.view.City.Schedule.Late()}
 }
-
-func (x *Exchange) laterGraces() int { return len(x.view.City.Schedule.Later()) }
 
 // Resend replies with what is known here of the seconds, up to the newest, that an owner asks for.
 func (x *Exchange) Resend(from string, m *wire.PanesRequest, newest reading.Second) {
@@ -114,8 +113,8 @@ func (x *Exchange) addWanted(b *batch, m *wire.PanesRequest, newest reading.Seco
 		if q == nil || q.Done() || q.Owner != m.From || w.First < 0 || w.First > newest {
 			continue
 		}
-		local := q.Local(x.grace)
-		for r := range local.Coverage.Runs(max(w.First, q.Oldest(x.grace)), endOf(w, newest)) {
+		local := q.Local()
+		for r := range local.Coverage.Runs(max(w.First, q.Oldest()), endOf(w, newest)) {
 			if !r.Unknown && (!b.add(q, local, r) || b.bytes >= batchBytes) {
 				return false
 			}

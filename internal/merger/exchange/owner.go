@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"slices"
@@ -16,7 +17,7 @@ import (
 )
 
 // A query that spans several territories is answered by one of them, its owner. The owner keeps a query.Part
-// for each territory and grace, which has the panes from there and records which seconds they complete.
+// for each territory, which has the panes from there and records which seconds they complete.
 
 // An Incoming is a message of panes, grouped by query.
 type Incoming struct {
@@ -25,19 +26,18 @@ type Incoming struct {
 	ranges [][]wire.PaneRange // for each query
 	errors []error            // for each query
 	from   int
-	delay  reading.Second
 	newest reading.Second // the last second that is accepted
 
 	masked []view.Group // set if the sender has yet to hear of some of their masks, and so may have counted those seconds
 }
 
 // Receive groups a message's panes by query, given this territory's newest second.
-// It returns nil if the message is not from another territory of the layout, or if its sender knows of graces that the windows here would leave out.
+// It returns nil if the message is not from another territory of the layout, or if its sender knows of a longer late_s, by which the windows here would not be final.
 func (x *Exchange) Receive(m *wire.Panes, newest reading.Second) *Incoming {
-	if m.From == x.territory || m.From < 0 || m.From >= len(x.outgoing) || m.Graces > x.laterGraces() {
+	if m.From == x.territory || m.From < 0 || m.From >= len(x.outgoing) || m.Late > x.view.City.Schedule.Late() {
 		return nil
 	}
-	in := &Incoming{from: m.From, delay: x.grace.Delay, newest: newest + maxAhead}
+	in := &Incoming{from: m.From, newest: newest + maxAhead}
 	if m.MaskChanges < x.maskChanges {
 		in.masked = x.masked
 	}
@@ -70,7 +70,7 @@ func (in *Incoming) Err() error { return errors.Join(in.errors...) }
 
 // applyRange never changes a second that is already complete, so a repeated message is not counted twice.
 func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
-	part := q.Part(in.from, in.delay)
+	part := q.Part(in.from)
 	if part == nil || r.Seconds.First < 0 || r.Seconds.First > in.newest {
 		return nil
 	}
@@ -79,14 +79,17 @@ func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
 		if !(r.MissingArea >= 0 && r.MissingArea < math.MaxFloat32) {
 			return errors.New("the missing area is out of range")
 		}
-		recordMissing(part, max(first, q.Oldest(part.Grace)), end, timeline.Missing{Weight: r.MissingArea, Stations: r.Missing})
+		recordMissing(part, max(first, q.Oldest()), end, timeline.Missing{Weight: r.MissingArea, Stations: r.Missing})
 		return nil
 	}
 	if !(r.Unobserved >= 0 && r.Unobserved < math.MaxFloat32) {
 		return errors.New("the unobserved area is out of range")
 	}
 	facts := observation.Facts{Unobserved: r.Unobserved, Refusals: observation.Refusals{Refused: r.Refused, Saved: r.Saved}, Silent: r.Silent}
-	encoded := r.Panes
+	if err := q.CheckArrived(r.Arrived); err != nil {
+		return err
+	}
+	encoded, arrived := r.Panes, r.Arrived
 	for s := first; s < end; s++ {
 		pane, rest, err := sketch.ReadPane(encoded)
 		if err != nil {
@@ -96,8 +99,14 @@ func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
 		if !pane.Within(q.PaneEpsilon) {
 			return errors.New("a pane exceeds its query's error bound")
 		}
-		if q.Needs(part.Grace, s) && !part.Coverage.At(s).Complete() && !in.isMasked(s-part.Delay) {
+		var delayed query.Arrived
+		if len(arrived) > 0 && arrived[0].Second == s {
+			delayed, arrived = arrived[0], arrived[1:]
+			delayed.Panes = bytes.Clone(delayed.Panes) // or it would keep the whole message
+		}
+		if q.Needs(s) && !part.Coverage.At(s).Complete() && !in.isMasked(s) {
 			q.Add(part, s, pane)
+			q.AddArrived(part, delayed)
 			part.Observe(s, facts)
 			q.MarkComplete(part, s, s+1)
 		}
@@ -142,7 +151,7 @@ func (x *Exchange) RequestMore(now node.Now, peer string, territory int, overdue
 // request asks the first of the peers that can be reached.
 func (x *Exchange) request(territory int, wanted []wire.QueryRange, peers []string) {
 	for _, peer := range peers {
-		if len(wanted) == 0 || x.env.Send(peer, &wire.PanesRequest{Layout: x.layout, From: x.territory, To: territory, Wanted: wanted, Delay: x.grace.Delay}) {
+		if len(wanted) == 0 || x.env.Send(peer, &wire.PanesRequest{Layout: x.layout, From: x.territory, To: territory, Wanted: wanted}) {
 			return
 		}
 	}
@@ -154,10 +163,7 @@ func (x *Exchange) incomplete(overdue reading.Second) [][]wire.QueryRange {
 	for _, q := range x.queries.Spanning() {
 		for i := 1; i < len(q.Parts) && !q.Suspended() && !q.Done(); i++ {
 			p := &q.Parts[i]
-			if p.Territory == x.territory || p.Delay != x.grace.Delay {
-				continue
-			}
-			for r := range p.Coverage.Runs(q.Needed(p.Grace, overdue+1)) {
+			for r := range p.Coverage.Runs(q.Needed(overdue + 1)) {
 				if !r.Complete() {
 					wanted[p.Territory] = append(wanted[p.Territory], wire.QueryRange{Query: q.Key, First: r.From, Count: int(r.To - r.From)})
 				}

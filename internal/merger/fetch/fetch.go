@@ -16,9 +16,7 @@ import (
 
 // A Request is a caller's need for part of one second.
 type Request interface {
-	// Second returns the due second, and Delay names the grace.
 	Second() reading.Second
-	Delay() reading.Second
 	// MissingFrom returns the cells that are still wanted from a group. If there are none, the request is done.
 	MissingFrom(group city.StationID) []grid.Cell
 	// Book returns the queries that the frames must serve. With pushdown there is one, whose panes are better than readings.
@@ -68,14 +66,13 @@ type scheduler struct {
 	dirty         bool // something has changed since the queues were last served
 }
 
-// A queueKey tells a group's queues apart. One grace's frames may be in doubt for long, which must not hold up another's.
+// A queueKey tells a group's queues apart.
 type queueKey struct {
 	priority Priority
-	delay    reading.Second
 	lane     int
 }
 
-// A queue is the requests of one priority, grace and lane to one group. It has at most one fetch in flight.
+// A queue is the requests of one priority and lane to one group. It has at most one fetch in flight.
 type queue struct {
 	queueKey
 	group       *group
@@ -91,11 +88,11 @@ type queue struct {
 
 // queue returns the one for a request. Fetches of history spare the uplink of the first member, which usually leads.
 // Where the link is wide, a long scan asks the other two side by side, by stripes of seconds, since it waits for its round trips.
-func (g *group) queue(p Priority, due, delay reading.Second) *queue {
+func (g *group) queue(p Priority, s reading.Second) *queue {
 	const lanes, stripe = city.GroupSize - 1, maxSeconds / 2
-	key := queueKey{priority: p, delay: delay}
-	if p == Bulk && !g.narrow() && due < g.newest-2*maxSeconds {
-		key.lane = int(due / stripe % lanes)
+	key := queueKey{priority: p}
+	if p == Bulk && !g.narrow() && s < g.newest-2*maxSeconds {
+		key.lane = int(s / stripe % lanes)
 	}
 	if g.queues[key] == nil {
 		g.queues[key] = &queue{queueKey: key, group: g, preferred: min(int(p), 1) + key.lane}
@@ -155,7 +152,7 @@ func (f *Fetcher) Ask(now node.Now, id city.StationID, p Priority, r Request) {
 		if wait := f.partnersTurn(g, p); wait > 0 {
 			waiting.due = now.Mono + wait
 		}
-		f.enqueue(g.queue(p, r.Second(), r.Delay()), waiting)
+		f.enqueue(g.queue(p, r.Second()), waiting)
 	}
 }
 
@@ -219,8 +216,8 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 		return false
 	}
 	f.lastID++
-	m := &wire.FetchRequest{ID: f.lastID, Group: q.group.id, Delay: q.delay, Cells: missingSpans(requests, q.group.id)}
-	m.From, m.To = requests[0].Second()-q.delay, requests[len(requests)-1].Second()-q.delay
+	m := &wire.FetchRequest{ID: f.lastID, Group: q.group.id, Cells: missingSpans(requests, q.group.id)}
+	m.From, m.To = requests[0].Second(), requests[len(requests)-1].Second()
 	m.MaxBytes = f.replyBytes(q.group)
 	if p := q.packingOf(requests[0]); p.form != view.Plain {
 		m.Form = p.form
@@ -268,7 +265,7 @@ func (f *Fetcher) prune(now node.Now, q *queue) {
 		}
 		demoted := q.priority != Bulk && r.tries > 0 && now.Mono-r.since > demoteAfter
 		if demoted {
-			f.enqueue(q.group.queue(Bulk, r.Second(), r.Delay()), r)
+			f.enqueue(q.group.queue(Bulk, r.Second()), r)
 		}
 		return demoted
 	})
@@ -379,7 +376,7 @@ func (f *Fetcher) Fetched(now node.Now, m *wire.FetchReply) {
 		return
 	}
 	flight := f.finishFlight(q)
-	unmet := slices.DeleteFunc(flight.requests, func(r *pending) bool { return r.Second()-q.delay > m.Through || len(r.MissingFrom(q.group.id)) == 0 })
+	unmet := slices.DeleteFunc(flight.requests, func(r *pending) bool { return r.Second() > m.Through || len(r.MissingFrom(q.group.id)) == 0 })
 	for _, r := range unmet {
 		r.answered = true
 		r.Unmet(q.group.id)

@@ -11,7 +11,7 @@ import (
 // are only so many under way, each for only so many bytes. Their rate is then whatever the link has left.
 
 const (
-	// Of history, a priority has at most this many fetches under way. A group has at most one of each priority and grace, or two in bulk.
+	// Of history, a priority has at most this many fetches under way. A group has at most one of each priority, or two in bulk.
 	maxFlights = 64
 	// WideReplyBytes is the size at which a reply is cut short.
 	WideReplyBytes = 128 << 10

@@ -31,16 +31,15 @@ type Frame struct {
 type entry struct {
 	encoded   []byte
 	parts     []form.Part
-	delay     reading.Second
 	delivered bool
 	sparse    bool // encoded is compressed
 }
 
 func newEntry(f *Frame) entry {
-	k := entry{encoded: f.Encoded, parts: f.Parts, delay: f.Delay, delivered: f.Delivered}
+	k := entry{encoded: f.Encoded, parts: f.Parts, delivered: f.Delivered}
 	columns := 0
-	for i := range f.Shares {
-		columns += f.Shares[i].Size()
+	for share := range f.AllShares {
+		columns += share.Size()
 	}
 	if 2*columns < len(f.Encoded) {
 		if compressed, err := frame.Compress(make([]byte, 0, len(f.Encoded)), f.Encoded); err == nil {
@@ -77,7 +76,7 @@ const (
 )
 
 // A Store holds the newest seconds that fit in its budget, but beyond keptUnread only as far back as reads have lately gone.
-// So a city whose queries stand does not pay for a past that none of them needs. A frame of a later grace is kept with its due second.
+// So a city whose queries stand does not pay for a past that none of them needs.
 type Store struct {
 	budget, size int
 	seconds      map[reading.Second]map[city.StationID][]entry
@@ -95,25 +94,25 @@ func NewStore(budget int) *Store {
 
 // Add keeps a frame, unless it is too old or is kept already.
 func (s *Store) Add(f *Frame) {
-	due := f.Due()
-	if due < s.floor {
+	second := f.Second
+	if second < s.floor {
 		return
 	}
 	k := newEntry(f)
-	if slices.ContainsFunc(s.seconds[due][f.Group], func(kept entry) bool { return bytes.Equal(kept.encoded, k.encoded) }) {
+	if slices.ContainsFunc(s.seconds[second][f.Group], func(kept entry) bool { return bytes.Equal(kept.encoded, k.encoded) }) {
 		return
 	}
-	groups := s.seconds[due]
+	groups := s.seconds[second]
 	if groups == nil {
 		groups = map[city.StationID][]entry{}
-		s.seconds[due] = groups
-		i, _ := slices.BinarySearch(s.order, due)
-		s.order = slices.Insert(s.order, i, due)
+		s.seconds[second] = groups
+		i, _ := slices.BinarySearch(s.order, second)
+		s.order = slices.Insert(s.order, i, second)
 	}
 	groups[f.Group] = append(groups[f.Group], k)
 	s.size += k.size()
-	if due >= s.reachSince+reachLasts {
-		s.reach, s.reachSince = [2]reading.Second{0, s.reach[0]}, due
+	if second >= s.reachSince+reachLasts {
+		s.reach, s.reachSince = [2]reading.Second{0, s.reach[0]}, second
 	}
 	// The newest second stays, since a borrower's live frame waits here for its home's.
 	for len(s.order) > 1 && (s.size > s.budget || s.size > keptUnread && s.age(s.order[0]) > max(leastReach, s.reach[0], s.reach[1])) {
@@ -122,11 +121,11 @@ func (s *Store) Add(f *Frame) {
 }
 
 // age returns how much older a second is than the newest that is kept.
-func (s *Store) age(due reading.Second) reading.Second {
+func (s *Store) age(second reading.Second) reading.Second {
 	if len(s.order) == 0 {
 		return 0
 	}
-	return s.order[len(s.order)-1] - due
+	return s.order[len(s.order)-1] - second
 }
 
 // Forget evicts the seconds before the given one.
@@ -142,11 +141,11 @@ func (s *Store) Forget(before reading.Second) {
 	}
 }
 
-// Discard evicts a group's frames of some seconds, in all graces.
+// Discard evicts a group's frames of some seconds.
 func (s *Store) Discard(group city.StationID, unwanted func(reading.Second) bool) {
-	for due, groups := range s.seconds {
+	for second, groups := range s.seconds {
 		groups[group] = slices.DeleteFunc(groups[group], func(k entry) bool {
-			gone := unwanted(due - k.delay)
+			gone := unwanted(second)
 			if gone {
 				s.size -= k.size()
 			}
@@ -158,13 +157,11 @@ func (s *Store) Discard(group city.StationID, unwanted func(reading.Second) bool
 	}
 }
 
-// Frames returns what is kept of one group's due second, in the grace with a delay.
-func (s *Store) Frames(due, delay reading.Second, group city.StationID) (frames []*Frame) {
-	s.reach[0] = max(s.reach[0], s.age(due))
-	for _, k := range s.seconds[due][group] {
-		if k.delay == delay {
-			frames = append(frames, k.open())
-		}
+// Frames returns what is kept of one group's second.
+func (s *Store) Frames(second reading.Second, group city.StationID) (frames []*Frame) {
+	s.reach[0] = max(s.reach[0], s.age(second))
+	for _, k := range s.seconds[second][group] {
+		frames = append(frames, k.open())
 	}
 	return frames
 }

@@ -36,7 +36,7 @@ func (r *Recent) Add(f *Frame) {
 	if r.newer == nil {
 		r.newer = map[groupSecond][]*Frame{}
 	}
-	key := groupSecond{f.Group, f.Due()}
+	key := groupSecond{f.Group, f.Second}
 	r.newer[key] = append(r.newer[key], f)
 	r.bytes += (&entry{encoded: f.Encoded, parts: f.Parts}).size()
 }
@@ -48,7 +48,7 @@ func (r *Recent) Expire(now time.Duration) {
 	}
 }
 
-// Frames returns what is kept of one group's due second, in all graces.
+// Frames returns what is kept of one group's second.
 func (r *Recent) Frames(second reading.Second, group city.StationID) []*Frame {
 	key := groupSecond{group, second}
 	return slices.Concat(r.older[key], r.newer[key])

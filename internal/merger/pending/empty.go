@@ -13,7 +13,7 @@ import (
 
 // Some slots are in no frame, and are known to hold no saved reading. They count as empty and unobserved:
 //
-//   - all of a group's, in a second that the coordinators have closed without a frame, but only in its first grace;
+//   - all of a group's, in a second that the coordinators have closed without a frame;
 //   - those that a home has lent, if the borrower's one frame of that second lacks them;
 //   - those of a moving shard, if neither its old home nor its new one has it.
 
@@ -48,7 +48,7 @@ func (t *Table) OfferClosed(now node.Now, group city.StationID) {
 }
 
 func (t *Table) offerIfClosed(now node.Now, p *Second, group city.StationID) {
-	if row := t.config.View.Groups[group]; p.Delay() > 0 || !row.IsEmpty(p.second) || row.Masks.Has(p.second) {
+	if row := t.config.View.Groups[group]; !row.IsEmpty(p.second) || row.Masks.Has(p.second) {
 		return
 	}
 	t.offerEmpty(now, p, p.Coverage.Frameless(group))
@@ -56,17 +56,14 @@ func (t *Table) offerIfClosed(now node.Now, p *Second, group city.StationID) {
 
 // OfferUntaken gives the pending seconds the lent slots that a borrower's frame lacks. The frame must have all its shares of the given cells.
 func (t *Table) OfferUntaken(now node.Now, f *form.Frame, cells []grid.Span) {
-	for _, p := range t.bySecond[f.Due()] {
-		if p.Delay() == f.Delay {
-			t.offerEmpty(now, p, p.Coverage.Untaken(&f.Frame, cells))
-		}
+	for _, p := range t.bySecond[f.Second] {
+		t.offerEmpty(now, p, p.Coverage.Untaken(&f.Frame, cells))
 	}
 }
 
 // offerEmpty offers a frame of shares without readings.
 func (t *Table) offerEmpty(now node.Now, p *Second, empty frame.Frame) {
 	if len(empty.Shares) > 0 {
-		empty.Delay = p.Delay()
 		t.offer(now, p, &framecache.Frame{Frame: &form.Frame{Frame: empty}})
 	}
 }

@@ -1,7 +1,6 @@
 package pending
 
 import (
-	"math"
 	"slices"
 
 	"github.com/gridline/gridline/internal/merger/coverage"
@@ -14,20 +13,19 @@ import (
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/form"
+	"github.com/gridline/gridline/internal/quantile/pane"
 )
-
-var allCells = []grid.Span{{Last: math.MaxUint32}}
 
 // Offer lets each pending second take what it is missing from a frame.
 func (t *Table) Offer(now node.Now, f *framecache.Frame) {
-	for _, p := range t.bySecond[f.Due()] {
+	for _, p := range t.bySecond[f.Second] {
 		t.offer(now, p, f)
 	}
 }
 
 func (t *Table) offerCached(now node.Now, p *Second, groups []city.StationID) {
 	for _, group := range groups {
-		for _, f := range append(t.config.Cache.Frames(p.second, p.Delay(), group), t.config.Recent.Frames(p.second, group)...) {
+		for _, f := range append(t.config.Cache.Frames(p.second, group), t.config.Recent.Frames(p.second, group)...) {
 			t.offer(now, p, f)
 		}
 		t.offerIfClosed(now, p, group)
@@ -35,12 +33,13 @@ func (t *Table) offerCached(now node.Now, p *Second, groups []city.StationID) {
 }
 
 func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
-	if f.Delay != p.Delay() || !p.span.wanted() || p.Coverage.Complete() {
+	if !p.span.wanted() || p.Coverage.Complete() {
 		return
 	}
 	p.Coverage.ObserveHome(&f.Frame.Frame)
 	before := p.span.Data.Bytes
-	took := f.Quiet && p.Coverage.TakeQuiet(f.Group) || len(f.Parts) == 0 && t.takeShares(now, p, f, f.Shares)
+	p.takeDelayed(f)
+	took := len(f.Parts) == 0 && t.takeShares(now, p, f, f.Shares)
 	for i := range f.Parts {
 		took = t.takePart(now, p, f, &f.Parts[i]) || took
 	}
@@ -51,9 +50,6 @@ func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
 		t.unbuilt += p.span.Data.Bytes - before
 	}
 	t.finishOffer(now, p, f, took)
-	if f.Delivered && f.Delay > 0 { // Or each loan that a fault kept from its borrower would delay answers again at the end of every grace.
-		t.offerEmpty(now, p, p.Coverage.Untaken(&f.Frame.Frame, allCells))
-	}
 	t.offerEmpty(now, p, p.Coverage.Homeless(&f.Frame.Frame))
 }
 
@@ -156,4 +152,15 @@ func (t *Table) take(now node.Now, p *Second, f *framecache.Frame, cell grid.Cel
 		p.Coverage.ObserveShare(&f.Frame.Frame, cell, slots)
 	}
 	return result == coverage.Taken
+}
+
+// takeDelayed does not make the span dirty. The shares or the transfers of the same cells do, once they can be used.
+func (s *Second) takeDelayed(f *framecache.Frame) {
+	shares, data := s.Coverage.TakeDelayed(&f.Frame.Frame), &s.span.Data
+	if len(shares) > 0 {
+		data.Delayed = append(data.Delayed, pane.Delayed{Arrival: s.second, Shares: shares})
+	}
+	for i := range shares {
+		data.Bytes += shares[i].Size()
+	}
 }

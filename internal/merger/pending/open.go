@@ -8,32 +8,31 @@ import (
 	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// OpenLive opens a second that is newer than any before in its grace, for queries that are built every second.
+// OpenLive opens a second that is newer than any before, for queries that are built every second.
 // The deferred queries get a span of their own, so that the prompt ones never wait for them.
-func (t *Table) OpenLive(now node.Now, g schedule.Grace, s reading.Second, prompt, deferred []*query.State) {
+func (t *Table) OpenLive(now node.Now, s reading.Second, prompt, deferred []*query.State) {
 	t.newest = max(t.newest, s)
-	if p := t.liveSpan(g, s, 1); slices.ContainsFunc(prompt, p.NeededBy) {
+	if p := t.liveSpan(s, 1); slices.ContainsFunc(prompt, p.NeededBy) {
 		t.finish(now, p, prompt, t.everything)
-	} else if g.Delay == 0 {
+	} else {
 		t.newestBuilt = max(t.newestBuilt, s)
 	}
-	if p := t.liveSpan(g, s, 1); slices.ContainsFunc(deferred, p.NeededBy) {
+	if p := t.liveSpan(s, 1); slices.ContainsFunc(deferred, p.NeededBy) {
 		p.Deferred = true
 		t.finish(now, p, deferred, t.around(deferred))
 	}
 }
 
-func (t *Table) liveSpan(g schedule.Grace, from, cadence reading.Second) *Span {
-	return &Span{Grace: g, From: from, Cadence: cadence, Priority: fetch.Live, book: t.config.Standing}
+func (t *Table) liveSpan(from, cadence reading.Second) *Span {
+	return &Span{From: from, Cadence: cadence, Priority: fetch.Live, book: t.config.Standing}
 }
 
 // Begin returns a span for the new seconds from one on. It has none yet, and is told its queries only with the last.
-func (t *Table) Begin(g schedule.Grace, from, cadence reading.Second) *Span {
-	p := t.liveSpan(g, from, cadence)
+func (t *Table) Begin(from, cadence reading.Second) *Span {
+	p := t.liveSpan(from, cadence)
 	p.growing = true
 	return p
 }
@@ -58,7 +57,7 @@ func (t *Table) finish(now node.Now, p *Span, queries []*query.State, f coverage
 func (p *Span) Abandon() { p.growing = false }
 
 func (t *Table) compareWithStep(p *Span, to reading.Second) {
-	first, end := query.StepAround(&t.times, p.Grace, p.Cadence, p.From)
+	first, end := query.StepAround(p.Cadence, p.From)
 	p.whole, p.Left = first == p.From && end == to, end-to
 }
 
@@ -72,7 +71,7 @@ func (t *Table) add(now node.Now, p *Span, f coverage.Footprint) *Second {
 	if len(p.Seconds) == 0 {
 		t.open = append(t.open, p)
 	}
-	s := &Second{Coverage: t.config.Territory.Open(f, t.config.View.Homes, p.To()-p.Delay()), span: p, second: p.To()}
+	s := &Second{Coverage: t.config.Territory.Open(f, t.config.View.Homes, p.To()), span: p, second: p.To()}
 	p.Seconds, p.opened = append(p.Seconds, s), now.Mono
 	t.bySecond[s.second] = append(t.bySecond[s.second], s)
 	return s
@@ -92,7 +91,6 @@ func (t *Table) around(queries []*query.State) coverage.Footprint {
 
 // A Past is what the spans of one range of past seconds have in common.
 type Past struct {
-	Grace    schedule.Grace
 	Priority fetch.Priority
 	Cadence  reading.Second
 	Book     *orders.Book // lists the queries for the stations' orders
@@ -102,7 +100,7 @@ type Past struct {
 
 // OpenPast opens a span for some queries of one cadence, or returns nil if none needs it. They must not be waiting for its seconds already.
 func (t *Table) OpenPast(now node.Now, past Past, from, to reading.Second, queries []*query.State) *Span {
-	p := &Span{Grace: past.Grace, From: from, Priority: past.Priority, Queries: queries, book: past.Book, pushdown: past.Pushdown}
+	p := &Span{From: from, Priority: past.Priority, Queries: queries, book: past.Book, pushdown: past.Pushdown}
 	if !slices.ContainsFunc(queries, p.NeededBy) {
 		return nil
 	}

@@ -4,7 +4,7 @@
 // second of each query belongs to at most one span at a time. Exactly-once counting in a merger rests on those two rules alone,
 // so frames may come from anywhere, in any order, any number of times.
 //
-// Each grace has spans of its own, which go by due second.
+// A second's data is all that its frames have: its punctual readings, and the delayed ones of earlier seconds.
 //
 // A span that has new data is dirty. It is due to be built at once if nothing is missing, and otherwise after a
 // short wait. So a query waits only for the stations that it needs.
@@ -26,15 +26,14 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/form"
+	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
-// A Span is consecutive due seconds of one grace, of which some queries are still missing data. No window or bin of theirs divides it.
+// A Span is consecutive seconds, of which some queries are still missing data. No window or bin of theirs divides it.
 type Span struct {
-	Grace    schedule.Grace
 	From     reading.Second
 	Seconds  []*Second
 	Cadence  reading.Second // its queries'
@@ -72,15 +71,13 @@ type Span struct {
 // Data is what a span has taken.
 type Data struct {
 	Shares  [][]frame.Share
+	Delayed []pane.Delayed
 	Reduced []*form.Part // of which shares or panes were taken, and that not every query can use
 	Bytes   int
 }
 
 // To is the end of the span.
 func (p *Span) To() reading.Second { return p.From + reading.Second(len(p.Seconds)) }
-
-// Delay names the grace.
-func (p *Span) Delay() reading.Second { return p.Grace.Delay }
 
 // Whole reports whether the span is all of its queries' step. If not, its panes will be merged with others.
 func (p *Span) Whole() bool { return p.whole }
@@ -89,7 +86,7 @@ func (p *Span) Whole() bool { return p.whole }
 func (p *Span) Coverage() *coverage.Coverage { return p.Seconds[0].Coverage }
 
 // NeededBy reports whether a query needs the span.
-func (p *Span) NeededBy(q *query.State) bool { return q.Needs(p.Grace, p.From) }
+func (p *Span) NeededBy(q *query.State) bool { return q.Needs(p.From) }
 
 func (p *Span) wanted() bool { return p.growing || len(p.Queries) > 0 }
 
@@ -120,9 +117,6 @@ func (s *Second) Book() (_ fetch.Book, pushdown bool) { return s.span.book, s.sp
 
 // Second implements fetch.Request.
 func (s *Second) Second() reading.Second { return s.second }
-
-// Delay implements fetch.Request.
-func (s *Second) Delay() reading.Second { return s.span.Delay() }
 
 // MissingFrom implements fetch.Request.
 func (s *Second) MissingFrom(group city.StationID) []grid.Cell {

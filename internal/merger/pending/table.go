@@ -14,7 +14,6 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -55,7 +54,6 @@ type Config struct {
 // A Table is the spans of one territory.
 type Table struct {
 	config     Config
-	times      schedule.Schedule // as it was at the start, which is how the queries know it
 	everything coverage.Footprint
 
 	bySecond   map[reading.Second][]*Second
@@ -72,13 +70,13 @@ type Table struct {
 
 // NewTable returns an empty table.
 func NewTable(c Config) *Table {
-	return &Table{config: c, times: c.View.City.Schedule, everything: c.Territory.Everything(), bySecond: map[reading.Second][]*Second{}}
+	return &Table{config: c, everything: c.Territory.Everything(), bySecond: map[reading.Second][]*Second{}}
 }
 
 // Newest is the newest second that OpenLive has opened, or 0.
 func (t *Table) Newest() reading.Second { return t.newest }
 
-// NewestBuilt is the newest second of whose first grace anything has been built, or that no query needed.
+// NewestBuilt is the newest second of which anything has been built, or that no query needed.
 func (t *Table) NewestBuilt() reading.Second { return t.newestBuilt }
 
 // Unbuilt is the number of bytes that are taken for single seconds, and not yet built. Longer spans share their frames, and are limited when they are opened.
@@ -194,9 +192,8 @@ func (t *Table) Built(p *Span, bytes int, remaining []*query.State) {
 	if p.Cadence > 1 {
 		return
 	}
-	if t.unbuilt -= bytes; p.Delay() == 0 {
-		t.newestBuilt = max(t.newestBuilt, p.From)
-	}
+	t.unbuilt -= bytes
+	t.newestBuilt = max(t.newestBuilt, p.From)
 }
 
 // Sweep closes the spans that no query needs any more, and those before the oldest that the stations retain.
@@ -206,7 +203,7 @@ func (t *Table) Sweep(oldestRetained reading.Second) {
 		if p.dirty || p.Building || p.growing || p.unsearched > 0 {
 			return false
 		}
-		for n := len(p.Queries); n > 0 && (p.To() <= p.Grace.Due(oldestRetained) || !p.NeededBy(p.Queries[n-1])); n-- {
+		for n := len(p.Queries); n > 0 && (p.To() <= oldestRetained || !p.NeededBy(p.Queries[n-1])); n-- {
 			p.Queries = p.Queries[:n-1]
 		}
 		if len(p.Queries) > 0 {

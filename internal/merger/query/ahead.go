@@ -2,7 +2,6 @@ package query
 
 import (
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -10,7 +9,7 @@ import (
 // It stays there if the second's pane turns out to be the same. Otherwise it is taken out before the sum is read.
 func (q *State) CountAhead(s reading.Second, p sketch.Pane) {
 	q.dropAhead()
-	if p.Size() > 0 && q.Answers() && q.Slide() && q.isSummed(schedule.Grace{}, s) && q.Account.Reserve(q.sum.Growth(p)) {
+	if p.Size() > 0 && q.Answers() && q.Slide() && q.isSummed(s) && q.Account.Reserve(q.sum.Growth(p)) {
 		q.sum.Add(p)
 		q.ahead = p
 		q.Weigh()

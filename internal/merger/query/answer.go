@@ -64,12 +64,11 @@ func (q *State) answerComplete(a *answer.Answer) {
 	} else if a.MayGrow && !q.Once {
 		q.describeLag(&a.Flow)
 	}
-	facts := q.observation(q.window)
+	facts := q.windowFacts()
 	facts.Describe(a, float64(q.Window), count)
 }
 
 func (q *State) answerLacking(a *answer.Answer) {
-	q.CopyAllQuiet()
 	if a.Shortage = q.shortage(); a.Shortage != answer.NoShortage {
 		a.Status = answer.Skipped
 	} else {
@@ -78,12 +77,12 @@ func (q *State) answerLacking(a *answer.Answer) {
 }
 
 // answerIncomplete says what fraction of the next window is covered, and from which stations the rest is missing.
-// A second counts once for each of its graces that was due.
+// The seconds for which it waits count like its own.
 func (q *State) answerIncomplete(a *answer.Answer) {
 	var covered, total float64
 	for i := range q.Parts {
 		p := &q.Parts[i]
-		for r := range p.Coverage.Runs(q.window(p.Grace)) {
+		for r := range p.Coverage.Runs(q.Start(), q.cutoff()) {
 			total += p.all.Weight * float64(r.To-r.From)
 			if r.Unknown {
 				r.Missing = p.all

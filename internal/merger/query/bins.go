@@ -2,10 +2,11 @@ package query
 
 import (
 	"slices"
+	"sort"
+	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -61,120 +62,176 @@ func (b *Bin) Size() int {
 // binning sums a standing query's panes into bins, before they leave its window.
 type binning struct {
 	length   reading.Second // of a bin; 0 if the query's own panes make none
-	next     reading.Second // the first second of arrival that has not been taken
-	parts    []BinPart      // of the bin's seconds before next
-	sumBytes int            // of the first pane of each part, if that is a sum; the few after it are mostly in the window too
-	finished []Bin
+	next     reading.Second // the first second whose punctual readings have not been taken
+	own      BinPart        // those of the bin's seconds before next
+	sumBytes int            // of the first of those panes, if it is a sum; the few after it are mostly in the window too
+	delayed  []delayedPart  // in order of arrival, and then from the newest bin to the oldest
+	finished []Bin          // without their delayed readings
 	turn     reading.Second // the last in which panes were added up
 }
 
-// beginBins starts with the first bin of which no due second has been skipped.
-func (q *State) beginBins(length reading.Second) {
-	if !q.Owned || !q.KeepsHistory() {
+// A delayedPart is the delayed readings of one bin that have arrived in one bin.
+type delayedPart struct {
+	arrival, start reading.Second
+	panes          sketch.Aged // whose ages mean nothing
+	joinedBytes    int         // their size when they were last made into one
+	shed           observation.Facts
+}
+
+func (b *binning) size() int {
+	size := b.sumBytes + cap(b.delayed)*int(unsafe.Sizeof(delayedPart{}))
+	for i := range b.delayed {
+		size += cap(b.delayed[i].panes)
+	}
+	return size
+}
+
+// beginBins starts with the first bin of which no second has been skipped.
+func (q *State) beginBins() {
+	if q.Owned && q.KeepsHistory() {
+		q.bins = binning{length: q.binLength, next: q.firstBin}
+		q.bins.skipTo(q.Oldest())
+	}
+}
+
+// skipTo gives up the unfinished bins that begin before a second. The recorder remakes them.
+func (b *binning) skipTo(s reading.Second) {
+	if b.length == 0 || s <= floorTo(b.next, b.length) {
 		return
 	}
-	next := q.firstBin
-	for i := range q.Parts {
-		if g := q.Parts[i].Grace; q.Oldest(g) > g.Due(max(q.firstBin, g.From)) {
-			next = max(next, (q.Oldest(g)+length-1)/length*length)
-		}
-	}
-	q.bins = binning{length: length, next: next}
+	first, end := floorTo(b.next, b.length), floorTo(s+b.length-1, b.length)
+	b.delayed = slices.DeleteFunc(b.delayed, func(d delayedPart) bool { return first <= d.arrival && d.arrival < end })
+	b.next, b.own, b.sumBytes = end, BinPart{}, 0
 }
 
-// takePanes adds the panes that were due before end to their rows. It stops at an incomplete second, whose data may yet come.
-// But if the bin in which that was due had ended by giveUp, it skips the whole row, which the recorder remakes later.
-func (q *State) takePanes(end, giveUp reading.Second) {
-	if b := &q.bins; b.length > 0 && b.next < end {
-		q.takePanesFor(b, end, giveUp)
-		q.takePanesFor(b, q.end-q.step, 0) // as many as there are, so that a short window need not do this each time that it moves
-	}
-}
-
-func (q *State) takePanesFor(b *binning, end, giveUp reading.Second) {
-	for b.next < end {
-		start := b.next / b.length * b.length
-		to := min(end, start+b.length)
-		var spans []rowSpan
-		for own := max(q.firstBin, q.times.OldestBinTaken(start, b.length)); own <= start; own += b.length {
-			spans = append(spans, rowSpan{own, b.length, b.next, to})
+// binArrived adds the delayed readings of some seconds that have just become complete to their bins.
+func (q *State) binArrived(all []Arrived) {
+	b := &q.bins
+	for _, a := range all {
+		if b.length == 0 || a.Second < floorTo(b.next, b.length) {
+			continue
 		}
-		switch {
-		case !slices.ContainsFunc(spans, func(r rowSpan) bool { return !q.hasAll(r) }):
-			if q.loose < to {
-				q.tidy()
+		var part *delayedPart
+		partOf := func(own reading.Second) bool {
+			if own >= q.firstBin && (part == nil || own < part.start || own >= part.start+b.length) {
+				part = b.delayedPart(floorTo(a.Second, b.length), floorTo(own, b.length))
 			}
-			for i, span := range spans {
-				if i == len(b.parts) {
-					b.parts = append(b.parts, BinPart{Start: span.start})
-				}
-				b.parts[i].Panes = q.appendPanes(b.parts[i].Panes, span)
-				b.parts[i].Facts.Add(q.observation(span.in))
-			}
-			b.next = to
-			if to < start+b.length {
-				return
-			}
-			b.finished = append(b.finished, q.bin(start, b.parts))
-		case start+b.length > giveUp:
-			return
+			return own >= q.firstBin
 		}
-		b.next, b.parts, b.sumBytes = start+b.length, nil, 0
+		for age, p := range sketch.Aged(a.Panes).All {
+			if partOf(a.Second - age) {
+				part.add(p, q.PaneEpsilon)
+			}
+		}
+		for _, shed := range a.Shed {
+			if partOf(shed.Second) {
+				part.shed.Add(shed.Facts())
+			}
+		}
 	}
 }
 
-// A rowSpan is the readings of one bin that arrived in a range of seconds.
-type rowSpan struct{ start, length, from, to reading.Second }
-
-// in returns the span's due seconds in one grace. The range may be empty.
-func (r rowSpan) in(g schedule.Grace) (from, to reading.Second) {
-	return max(r.from, g.Due(max(r.start, g.From))), min(r.to, g.Due(r.start+r.length))
-}
-
-func (q *State) hasAll(r rowSpan) bool {
-	for i := range q.Parts {
-		if from, to := r.in(q.graceOf(i)); !q.has(i, from, to) {
-			return false
-		}
+// delayedPart returns one that stays valid until the next call.
+func (b *binning) delayedPart(arrival, start reading.Second) *delayedPart {
+	i := sort.Search(len(b.delayed), func(i int) bool {
+		return b.delayed[i].arrival > arrival || b.delayed[i].arrival == arrival && b.delayed[i].start <= start
+	})
+	if i == len(b.delayed) || b.delayed[i].arrival != arrival || b.delayed[i].start != start {
+		b.delayed = slices.Insert(b.delayed, i, delayedPart{arrival: arrival, start: start})
 	}
-	return true
+	return &b.delayed[i]
 }
 
-func (q *State) appendPanes(panes []sketch.Pane, r rowSpan) []sketch.Pane {
-	for part := range q.busyParts {
-		for _, p := range part.panes.Between(r.in(part.Grace)) {
-			panes = append(panes, p)
-		}
+// add joins the part's panes whenever they have grown by enough to be worth the time.
+func (d *delayedPart) add(p sketch.Pane, epsilon float64) {
+	const leastGrowth = 2 << 10
+	d.panes = d.panes.Append(0, p)
+	if len(d.panes) > 2*d.joinedBytes+leastGrowth {
+		joined := sketch.Join(epsilon, d.appendTo(make([]sketch.Pane, 0, 256))...)
+		d.panes = make(sketch.Aged, 0, cap(d.panes)).Append(0, joined)
+		d.joinedBytes = len(d.panes)
+	}
+}
+
+func (d *delayedPart) appendTo(panes []sketch.Pane) []sketch.Pane {
+	for _, p := range d.panes.All {
+		panes = append(panes, p)
 	}
 	return panes
 }
 
-func (q *State) bin(start reading.Second, parts []BinPart) Bin {
-	return Bin{Start: start, Query: q.Query, Key: q.HistoryKey(), Bound: q.Epsilon, Parts: parts}
+// takePanes adds the panes of the seconds before end to their bins. It stops at an incomplete second, whose data may yet come.
+// But if its bin had ended by giveUp, it skips the whole bin.
+func (q *State) takePanes(end, giveUp reading.Second) {
+	if b := &q.bins; b.length > 0 && b.next < end {
+		q.takePanesUpTo(end, giveUp)
+		q.takePanesUpTo(q.end-q.step, 0) // as many as there are, so that a short window need not do this each time that it moves
+	}
+}
+
+func (q *State) takePanesUpTo(end, giveUp reading.Second) {
+	for b := &q.bins; b.next < end; {
+		start := floorTo(b.next, b.length)
+		to := min(end, start+b.length)
+		if !q.has(b.next, to) {
+			if start+b.length > giveUp {
+				return
+			}
+			b.skipTo(to)
+			continue
+		}
+		if q.loose < to {
+			q.tidy()
+		}
+		for i := range q.Parts {
+			for _, p := range q.Parts[i].panes.Between(b.next, to) {
+				b.own.Panes = append(b.own.Panes, p)
+			}
+		}
+		b.own.Facts.Add(q.ofWholeArea(q.observation(b.next, to)))
+		b.own.Start, b.next = start, to
+		if to == start+b.length {
+			b.finished = append(b.finished, Bin{Start: start, Query: q.Query, Key: q.HistoryKey(), Bound: q.Epsilon, Parts: []BinPart{b.own}})
+			b.own, b.sumBytes = BinPart{}, 0
+		}
+	}
 }
 
 // TakeBins returns the bins that have become complete. It must be called several times for each bin, with the newest sealed second.
 func (q *State) TakeBins(newest reading.Second) []Bin {
-	if q.done || q.bins.length == 0 {
+	b := &q.bins
+	if q.done || b.length == 0 {
 		return nil
 	}
-	last, end := q.bins.turn, floorTo(newest+1, q.step)
-	q.bins.turn = (reading.Second(q.Key%sumEvery) + newest) / sumEvery
-	turn := q.bins.turn != last
-	b := &q.bins
+	last, end := b.turn, floorTo(newest+1, q.step)
+	b.turn = (reading.Second(q.Key%sumEvery) + newest) / sumEvery
+	turn := b.turn != last
 	if turn || end/b.length > b.next/b.length {
-		q.takePanesFor(b, end, min(newest+1-BinPatience, q.end+q.Delay-reading.Second(q.Refresh)))
+		q.takePanesUpTo(end, min(newest+1-BinPatience, q.cutoff()-reading.Second(q.Refresh)))
 	}
-	if turn {
-		b.sumBytes = 0
-		for i := range b.parts {
-			if part := &b.parts[i]; len(part.Panes) > sumEvery/2 {
-				part.Panes = []sketch.Pane{sketch.Join(0, part.Panes...)}
-				b.sumBytes += part.Panes[0].Size()
-			}
-		}
+	if turn && len(b.own.Panes) > sumEvery/2 {
+		b.own.Panes = []sketch.Pane{sketch.Join(0, b.own.Panes...)}
+		b.sumBytes = b.own.Panes[0].Size()
 	}
-	finished := q.bins.finished
-	q.bins.finished = nil
+	finished := b.finished
+	b.finished = nil
+	for i := range finished {
+		q.addDelayed(&finished[i])
+	}
 	return finished
+}
+
+// addDelayed moves into a finished bin the delayed readings that arrived in it. It must be the oldest that has any.
+func (q *State) addDelayed(bin *Bin) {
+	b, n := &q.bins, 0
+	for ; n < len(b.delayed) && b.delayed[n].arrival == bin.Start; n++ {
+		d, part := &b.delayed[n], &bin.Parts[0]
+		if d.start != bin.Start {
+			bin.Parts = append(bin.Parts, BinPart{Start: d.start})
+			part = &bin.Parts[len(bin.Parts)-1]
+		}
+		part.Panes = d.appendTo(part.Panes)
+		part.Facts.Add(q.ofWholeArea(d.shed))
+	}
+	b.delayed = slices.Delete(b.delayed, 0, n)
 }

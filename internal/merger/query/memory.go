@@ -31,16 +31,17 @@ func (q *State) openAccount(newest reading.Second, initial bool) {
 
 // Weigh brings the account's Held and Needed up to date. Mergers keep within their limit by these, so it must leave out nothing large.
 func (q *State) Weigh() {
-	rest, panes, steps := q.sum.Size()+q.bins.sumBytes, 0, 0
-	for p := range q.busyParts {
+	rest, panes, steps := q.sum.Size()+q.bins.size(), 0, 0
+	for i := range q.Parts {
+		p := &q.Parts[i]
 		list, bytes := p.panes.Size()
 		spare := p.panes.Spare()
-		rest += list + spare + p.observed.size()
+		rest += list + spare + p.observed.size() + p.delayed.size()
 		panes += q.pool.shareOf(bytes - spare)
 		steps = max(steps, p.panes.Len())
 	}
 	rest += (len(q.Parts) - 1) * int(unsafe.Sizeof(Part{}))
-	q.Account.Weighed(rest+panes, rest+panes*(q.Window+int(q.Delay))/max(steps*int(q.step), 1))
+	q.Account.Weighed(rest+panes, rest+panes*int(q.width())/max(steps*int(q.step), 1))
 }
 
 // Backlog is the bytes that a standing query takes in the lists of the spans while it waits for a window that has ended.

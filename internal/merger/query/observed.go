@@ -9,7 +9,6 @@ import (
 	"github.com/gridline/gridline/internal/merger/timeline"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // observations are the facts about a part's complete seconds. Those of normal running take no room.
@@ -26,9 +25,6 @@ type refusalsIn struct {
 // Observe notes the facts about a complete second. The refusals of a whole span may be given with its first.
 func (p *Part) Observe(s reading.Second, facts observation.Facts) {
 	o := &p.observed
-	if p.Delay > 0 { // A later grace tells only what was shed, and who was silent at its end.
-		facts = observation.Facts{Unobserved: facts.Unobserved, Silent: facts.Silent}
-	}
 	if facts.Unobserved > 0 || len(facts.Silent) > 0 {
 		o.missed.Set(s, s+1, timeline.Missing{Weight: facts.Unobserved, Stations: facts.Silent})
 	}
@@ -79,18 +75,10 @@ func (p *Part) Observed(from, to reading.Second) iter.Seq[ObservedRun] {
 	}
 }
 
-// observation adds up the facts about some complete due seconds of each grace. Their unit is one second of the whole area.
-func (q *State) observation(due func(schedule.Grace) (from, to reading.Second)) (sum observation.Facts) {
-	var area float64
-	for p := range q.busyParts {
-		if p.Delay == 0 {
-			area += p.all.Weight
-		}
-		o := &p.observed
-		from, to := due(p.Grace)
-		if from >= to {
-			continue
-		}
+// observation adds up what the frames of some complete seconds say of their punctual readings.
+func (q *State) observation(from, to reading.Second) (sum observation.Facts) {
+	for i := range q.Parts {
+		o := &q.Parts[i].observed
 		for r := range o.missed.Runs(from, to) {
 			if !r.Unknown {
 				sum.Add(observation.Facts{Unobserved: r.Missing.Weight * float64(r.To-r.From), Silent: r.Missing.Stations})
@@ -100,8 +88,37 @@ func (q *State) observation(due func(schedule.Grace) (from, to reading.Second)) 
 			sum.Refusals.Add(r.Refusals)
 		}
 	}
-	if sum.Unobserved > 0 {
-		sum.Unobserved /= area
-	}
 	return sum
+}
+
+// windowFacts returns the facts about the next window, which is complete. Their unit is one second of the whole area.
+func (q *State) windowFacts() observation.Facts {
+	sum := q.observation(q.Start(), q.end)
+	if q.wait > 0 { // Whoever is silent at the cut-off may still hold some of its readings.
+		sum.Add(observation.Facts{Silent: q.observation(q.cutoff()-1, q.cutoff()).Silent})
+	}
+	for i := range q.Parts {
+		p := &q.Parts[i]
+		if p.delayed == nil {
+			continue
+		}
+		for _, f := range p.filedIn(q.Start(), min(q.end, p.delayed.shedTo)) {
+			if f.shed != nil {
+				sum.Add(*f.shed)
+			}
+		}
+	}
+	return q.ofWholeArea(sum)
+}
+
+// ofWholeArea changes the unit of some facts from the cell to the query's area.
+func (q *State) ofWholeArea(facts observation.Facts) observation.Facts {
+	if facts.Unobserved > 0 {
+		var area float64
+		for i := range q.Parts {
+			area += q.Parts[i].all.Weight
+		}
+		facts.Unobserved /= area
+	}
+	return facts
 }

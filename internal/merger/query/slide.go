@@ -27,13 +27,11 @@ func (q *State) withSum(use func(*sketch.Window)) {
 		return
 	}
 	sum := sums.Get().(*sketch.Window)
-	for p := range q.busyParts {
-		for _, pane := range p.panes.Between(q.window(p.Grace)) {
-			pane.Prefetch()
-		}
-		for _, pane := range p.panes.Between(q.window(p.Grace)) {
-			sum.Add(pane)
-		}
+	for _, pane := range q.Local().panes.Between(q.Start(), q.end) {
+		pane.Prefetch()
+	}
+	for _, pane := range q.counted(q.Start(), q.end) {
+		sum.Add(pane)
 	}
 	use(sum)
 	const usualSize = 32 << 10 // a larger one would be slow to clear for everyone after
@@ -58,9 +56,13 @@ func (q *State) Slide() bool {
 		return true
 	}
 	var end reading.Second // from here on, neither kept nor summed meets a pane
-	for p := range q.busyParts {
+	for i := range q.Parts {
+		p := &q.Parts[i]
 		if p.panes.Len() > 0 {
-			end = max(end, p.panes.End()-min(q.heldFrom(p.Grace), q.Delay))
+			end = max(end, p.panes.End()+q.heldBefore)
+		}
+		if p.delayed != nil && len(p.delayed.filed) > 0 {
+			end = max(end, p.delayed.filed[len(p.delayed.filed)-1].second+1)
 		}
 	}
 	if q.summed <= start && q.summed-q.kept > slideSteps { // no second stays
@@ -89,19 +91,18 @@ func (q *State) Slide() bool {
 
 // leave takes the step at kept out of the sum. It returns the work that this took.
 func (q *State) leave() (steps int) {
-	for p := range q.busyParts {
-		for _, pane := range p.panes.Between(p.Due(q.kept), min(p.Due(q.kept+q.step), q.summed+min(p.Delay, q.Delay))) {
-			q.sum.Subtract(pane)
-			steps = freeSteps
-		}
+	for _, pane := range q.counted(q.kept, min(q.kept+q.step, q.summed)) {
+		q.sum.Subtract(pane)
+		steps = freeSteps
 	}
 	return max(steps, min(q.keepFrom(q.kept+q.step), 1))
 }
 
 // keepFrom moves kept on, and lets go of the panes that are held no longer. It returns their number.
 func (q *State) keepFrom(kept reading.Second) (freed int) {
-	for p := range q.busyParts {
-		freed += q.forget(p, kept+q.heldFrom(p.Grace))
+	for i := range q.Parts {
+		freed += q.forget(&q.Parts[i], kept-q.heldBefore)
+		q.Parts[i].delayed.dropFiled(kept)
 	}
 	q.kept = kept
 	return freed
@@ -115,18 +116,15 @@ func (q *State) forget(p *Part, before reading.Second) (freed int) {
 	}
 	had := p.panes.Len()
 	p.panes.Forget(before)
-	p.panes.Trim((q.Window+int(q.Delay))/int(q.step) + 1)
+	p.panes.Trim(int(q.width()/q.step) + 1)
 	return had - p.panes.Len()
 }
 
 // enter adds to the sum what a window gains when its end moves a step on from summed. It returns the work that this took.
 func (q *State) enter() (steps int) {
-	for p := range q.busyParts {
-		due := q.summed + min(p.Delay, q.Delay)
-		for _, pane := range p.panes.Between(max(due, p.Due(q.kept)), due+q.step) {
-			q.sum.Add(pane)
-			steps = freeSteps
-		}
+	for _, pane := range q.counted(max(q.summed, q.kept), q.summed+q.step) {
+		q.sum.Add(pane)
+		steps = freeSteps
 	}
 	return steps
 }
@@ -141,6 +139,6 @@ func (q *State) Fill(p *Part, from, to reading.Second, panes iter.Seq2[reading.S
 		p.panes.Set(s, q.pool.hold(pane), packing)
 	}
 	if q.keepsSum() {
-		q.sum.AddAll(p.panes.Between(max(from, p.Due(q.kept)), min(to, q.summed+min(p.Delay, q.Delay))))
+		q.sum.AddAll(p.panes.Between(max(from, q.kept), min(to, q.summed)))
 	}
 }

@@ -40,17 +40,17 @@ type State struct {
 
 	wasComplete bool // its last answer
 
-	firstBin  reading.Second
-	firstHeld reading.Second // the first second of which all graces are needed
-	binLead   reading.Second // by how much the oldest due second that its bins may need is after Start
-	step      reading.Second // see steps.go
-	Admitted  int64          // when it was last resumed, or entered the Table, in milliseconds of cluster time
-	Compiled  *pane.Query
-	Parts     []Part // this territory's first, and each territory's in order of grace
-	Account   budget.Account
+	firstBin   reading.Second
+	firstHeld  reading.Second // the first second that is needed though it is in no window
+	heldBefore reading.Second // by how much the oldest such second may be before Start
+	wait       reading.Second // for how many seconds after a window's end its delayed readings count
+	step       reading.Second // see steps.go
+	Admitted   int64          // when it was last resumed, or entered the Table, in milliseconds of cluster time
+	Compiled   *pane.Query
+	Parts      []Part // this territory's first
+	Account    budget.Account
 
 	times    *schedule.Schedule
-	quiet    []Quiet    // the table's, unless the query has steps or spans territories
 	measures *view.Spec // what its answers state, shared with the queries that ask the same
 	Deadline *int64     // where whoever answers it notes the next
 	pool     *panePool  // nil unless another query has had the same subject
@@ -69,8 +69,11 @@ type State struct {
 	Footprint   coverage.Footprint // in this territory
 	Owner       int                // the territory that answers
 	place       uint64
-	loose       reading.Second // if not 0, a second of the first grace whose step is yet to be condensed
+	loose       reading.Second // if not 0, a second whose step is yet to be condensed
 	lostEnd     reading.Second // the seconds before it are missing for good
+	binLength   reading.Second // the city's
+	laggedAt    reading.Second // the newest filed step of arrival that has had, or may have had, readings which the query does not wait for
+	copiedTo    reading.Second // the seconds before it may be from a partner that has had delayed readings
 }
 
 func newState(row *view.Query) *State {
@@ -80,14 +83,14 @@ func newState(row *view.Query) *State {
 	}
 }
 
-// A Part is what one territory contributes to a query, in one grace. Its seconds are due seconds.
+// A Part is what one territory contributes to a query.
 type Part struct {
-	schedule.Grace
 	Territory int
-	Coverage  timeline.Timeline // what is missing from each second
+	Coverage  timeline.Timeline // what is missing from each second's frames
 
 	all      timeline.Missing // what is missing from a second of which nothing has arrived
-	panes    sketch.Series
+	panes    sketch.Series    // of punctual readings
+	delayed  *delayed         // nil until there are any
 	observed observations
 }
 
@@ -107,28 +110,19 @@ func (t *Table) compile(row *view.Query) *State {
 	}
 	q.Footprint = l.Territories[territory].Footprint(q.Compiled.Cover)
 	q.place, q.Small = q.Compiled.Place(), q.Compiled.Cover.Small()
-	q.chooseStep(&l.City.Schedule, t.binLength(), len(touched))
-	q.useGraces(&l.City.Schedule, t.binLength())
-	q.addParts(territory, l.Territories[territory].AllMissing(q.Footprint))
+	q.binLength = t.binLength()
+	q.chooseStep(len(touched))
+	q.useSchedule(&l.City.Schedule)
+	q.Parts = []Part{{Territory: territory, all: l.Territories[territory].AllMissing(q.Footprint)}}
 	if !q.Owned {
 		return q
 	}
 	for _, other := range touched {
 		if theirs := l.Territories[other]; other != territory {
-			q.addParts(other, theirs.AllMissing(theirs.Footprint(q.Compiled.Cover)))
+			q.Parts = append(q.Parts, Part{Territory: other, all: theirs.AllMissing(theirs.Footprint(q.Compiled.Cover))})
 		}
 	}
-	if len(q.Parts) == 1+len(t.quiet) && q.step == 1 {
-		q.quiet = t.quiet
-	}
 	return q
-}
-
-// addParts adds a territory's part in each grace.
-func (q *State) addParts(territory int, all timeline.Missing) {
-	for _, g := range q.times.All() {
-		q.Parts = append(q.Parts, Part{Grace: g, Territory: territory, all: all})
-	}
 }
 
 // ForPanes returns the query as those who build its panes need it, with their part of the bound.
@@ -155,8 +149,7 @@ func (q *State) begin(cluster *view.Cluster, newest reading.Second) {
 	for i := range q.Parts {
 		switch p := &q.Parts[i]; {
 		case q.Footprint.Empty(): // an area outside the city never waits for data
-			p.Coverage.Set(q.Oldest(p.Grace), LastSecond, timeline.Missing{})
-		case p.Delay > 0: // those seconds do not have this grace
+			p.Coverage.Set(q.Oldest(), LastSecond, timeline.Missing{})
 		case cluster.UnknownPast:
 			q.lostEnd = cluster.First
 			p.Coverage.Set(q.Start(), cluster.First, p.all)
@@ -182,13 +175,13 @@ func (q *State) Done() bool { return q.done }
 // Answers reports whether this territory has windows of the query left to answer.
 func (q *State) Answers() bool { return !q.done && q.Owned }
 
-// Local returns this territory's part in a grace. The query must not be done.
-func (q *State) Local(g schedule.Grace) *Part { return q.Part(q.Parts[0].Territory, g.Delay) }
+// Local returns this territory's part.
+func (q *State) Local() *Part { return &q.Parts[0] }
 
-// Part returns a territory's part in the grace with a delay, or nil if there is none.
-func (q *State) Part(territory int, delay reading.Second) *Part {
+// Part returns a territory's part, or nil if there is none.
+func (q *State) Part(territory int) *Part {
 	for i := range q.Parts {
-		if p := &q.Parts[i]; p.Territory == territory && p.Delay == delay {
+		if p := &q.Parts[i]; p.Territory == territory {
 			return p
 		}
 	}
@@ -217,7 +210,7 @@ func (p *Part) Panes(from, to reading.Second) iter.Seq2[reading.Second, sketch.P
 // Bytes is about the size of all its panes and facts.
 func (p *Part) Bytes() int {
 	_, bytes := p.panes.Size()
-	return bytes + p.observed.size()
+	return bytes + p.observed.size() + p.delayed.size()
 }
 
 // Add counts more readings of a needed second. They are merged into the second's
@@ -238,15 +231,17 @@ func (q *State) Add(p *Part, s reading.Second, more ...sketch.Pane) {
 	}
 }
 
-// MarkComplete records that all of some seconds has been added. What was observed of them must be noted too.
+// MarkComplete records that all of some seconds' frames has been added, which it had not been before. What was observed of them must be noted too.
 func (q *State) MarkComplete(p *Part, from, to reading.Second) {
-	switch p.Coverage.Set(from, to, timeline.Missing{}); {
-	case q.step == 1:
-	case p.Delay > 0:
-		q.condense(p, from)
-	default:
+	p.Coverage.Set(from, to, timeline.Missing{})
+	if p.delayed != nil {
+		q.binArrived(p.ArrivedIn(from, to))
+		q.fileArrived(p, from, to)
+	}
+	if q.step > 1 {
 		q.tidy()
-		if q.loose = from; to != q.end || q.keepsSum() { // or else very many answers may be waiting
+		q.loose = from
+		if to != q.cutoff() || q.keepsSum() { // or else very many answers may be waiting
 			q.tidy()
 		}
 	}
@@ -257,11 +252,12 @@ func (q *State) Discard(p *Part, from, to reading.Second) {
 	for s := from; s < min(to, p.panes.End()); s++ {
 		q.replace(p, s, sketch.Pane{})
 	}
+	p.delayed.dropArrived(from, to)
 	p.Coverage.Clear(from, to)
 }
 
 func (q *State) replace(p *Part, s reading.Second, with sketch.Pane) {
-	summed := q.isSummed(p.Grace, s)
+	summed := q.isSummed(s)
 	if q.done || summed && with != q.ahead && !q.Reserve(q.sum.Growth(with)) {
 		return
 	}
@@ -278,38 +274,37 @@ func (q *State) replace(p *Part, s reading.Second, with sketch.Pane) {
 func (q *State) packs() bool { return q.pool == nil && q.step == 1 }
 
 // Complete reports whether nothing is missing from the next window.
-func (q *State) Complete() bool { return q.completeWithin(q.Start(), q.end) }
+func (q *State) Complete() bool { return q.has(q.Start(), q.cutoff()) }
 
-// Awaits reports whether anything that may yet come is missing from the next window's seconds before end.
-func (q *State) Awaits(end reading.Second) bool { return !q.completeWithin(q.lostEnd, end) }
+// Awaits reports whether anything that may yet come is missing from the frames that the next window needs, of the seconds before end.
+func (q *State) Awaits(end reading.Second) bool {
+	return !q.has(max(q.Start(), q.lostEnd), min(end, q.cutoff()))
+}
 
-// completeWithin reports whether nothing is missing from those of the next window's seconds that lie in a range.
-func (q *State) completeWithin(from, to reading.Second) bool {
-	for i := range q.Parts {
-		g := q.graceOf(i)
-		if first, end := q.window(g); !q.has(i, max(first, g.Due(from)), min(end, g.Due(to))) {
+// has reports whether nothing is missing from the frames of a range of seconds.
+func (q *State) has(from, to reading.Second) bool {
+	for i := 0; i < len(q.Parts) && from < to; i++ {
+		if !q.Parts[i].Coverage.Complete(from, to) {
 			return false
 		}
 	}
 	return true
 }
 
-// Lacks reports whether a second's first grace is needed, and not complete.
-func (q *State) Lacks(s reading.Second) bool {
-	return q.Needs(schedule.Grace{}, s) && slices.ContainsFunc(q.Parts, func(p Part) bool { return p.Delay == 0 && !p.Coverage.Complete(s, s+1) })
-}
+// Lacks reports whether a second is needed, and not complete.
+func (q *State) Lacks(s reading.Second) bool { return q.Needs(s) && !q.has(s, s+1) }
 
-// hasUnknown reports whether nothing is known of some needed second, not even what is missing, among those from one on that are due before another.
+// hasUnknown reports whether nothing is known of some needed second, not even what is missing, in a range.
 func (q *State) hasUnknown(from, to reading.Second) bool { return q.hasUnknownIn(q.Parts, from, to) }
 
 // lacksOwnPart is hasUnknown for this territory alone.
 func (q *State) lacksOwnPart(from, to reading.Second) bool {
-	return q.hasUnknownIn(q.Parts[:len(q.times.All())], from, to)
+	return q.hasUnknownIn(q.Parts[:1], from, to)
 }
 
 // missesOwnPart is lacksOwnPart that also counts the seconds of which it is known what is missing.
 func (q *State) missesOwnPart(from, to reading.Second) bool {
-	return q.hasRunIn(q.Parts[:len(q.times.All())], from, to, func(r timeline.Run) bool { return !r.Complete() })
+	return q.hasRunIn(q.Parts[:1], from, to, func(r timeline.Run) bool { return !r.Complete() })
 }
 
 func (q *State) hasUnknownIn(parts []Part, from, to reading.Second) bool {
@@ -317,10 +312,9 @@ func (q *State) hasUnknownIn(parts []Part, from, to reading.Second) bool {
 }
 
 func (q *State) hasRunIn(parts []Part, from, to reading.Second, test func(timeline.Run) bool) bool {
-	q.CopyAllQuiet()
+	first, end := q.Needed(to)
 	for i := range parts {
-		p := &parts[i]
-		if first, end := q.Needed(p.Grace, to); p.hasRun(max(first, p.Due(from)), end, test) {
+		if parts[i].hasRun(max(first, from), end, test) {
 			return true
 		}
 	}
@@ -365,17 +359,23 @@ func (q *State) SkipTo(end reading.Second) {
 }
 
 func (q *State) moveEnd(end reading.Second) {
-	refresh := reading.Second(q.Refresh)
+	refresh, filedTo := reading.Second(q.Refresh), q.cutoff()
 	step := (end - q.end + refresh - 1) / refresh * refresh
-	q.takePanes(floorTo(q.Start()+step+q.heldFrom(q.times.Last())+q.step-1, q.step), LastSecond)
+	oldest := q.Start() + step - q.heldBefore
+	q.takePanes(floorTo(oldest+q.step-1, q.step), LastSecond)
 	q.end += step
-	for p := range q.busyParts {
-		p.Coverage.Forget(q.Start() + q.heldFrom(p.Grace))
-		p.observed.forget(q.Start() + q.heldFrom(p.Grace))
+	for i := range q.Parts {
+		p := &q.Parts[i]
+		p.Coverage.Forget(oldest)
+		p.observed.forget(oldest)
+		if p.delayed != nil {
+			p.delayed.dropArrived(0, oldest)
+			q.fileArrived(p, filedTo, q.cutoff())
+		}
 	}
 }
 
-func (p *Part) blank() Part { return Part{Grace: p.Grace, Territory: p.Territory, all: p.all} }
+func (p *Part) blank() Part { return Part{Territory: p.Territory, all: p.all} }
 
 // Finish ends the query and frees its memory at once, since spans may point to it for a while yet.
 func (q *State) Finish() {

@@ -2,41 +2,31 @@ package query
 
 import (
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A query that is refreshed seldom has no use for single seconds. Its windows and bins all begin and end at multiples of its step, so
+// A query that is refreshed seldom has no use for single seconds. Its windows, cut-offs and bins all begin and end at multiples of its step, so
 // it is built for many seconds at a time, and keeps one pane for each step. Nothing touches it in between.
 //
 // The pane of several seconds is kept as that of the first. This is right for any range that no window or bin divides.
 
-// chooseStep is called once, before useGraces. Large areas share tiles that are made for each second, and territories exchange single seconds.
-func (q *State) chooseStep(times *schedule.Schedule, binLength reading.Second, territories int) {
-	if _, waitsForAGrace := times.Find(q.Delay); waitsForAGrace && territories == 1 && q.Small && q.FirstEnd%reading.Second(q.Refresh) == 0 {
-		q.step = q.Step(binLength)
+// chooseStep is called once. Large areas share tiles that are made for each second, and territories exchange single seconds.
+func (q *State) chooseStep(territories int) {
+	if territories == 1 && q.Small && q.FirstEnd%reading.Second(q.Refresh) == 0 {
+		q.step = q.Step(q.binLength)
 	}
 	q.Cadence = q.step
 }
 
-// StepAround returns the longest range of a grace's due seconds around one that no window or bin of any query with a step divides.
-// In a later grace it may be shorter than the step: windows begin there at its delay, and end at that or at an earlier grace's.
-func StepAround(times *schedule.Schedule, g schedule.Grace, step, due reading.Second) (from, to reading.Second) {
-	from = floorTo(due, step)
-	to = from + step
-	for _, delay := range times.Delays() {
-		if cut := floorTo(due-delay, step) + delay; delay <= g.Delay {
-			from, to = max(from, cut), min(to, cut+step)
-		}
-	}
-	return from, to
+// StepAround returns the step of some length in which a second lies.
+func StepAround(step, s reading.Second) (from, to reading.Second) {
+	from = floorTo(s, step)
+	return from, from + step
 }
 
-// WholeSteps returns the largest part of a range of a grace's due seconds that divides no step.
-func (q *State) WholeSteps(g schedule.Grace, from, to reading.Second) (first, end reading.Second) {
-	_, first = StepAround(q.times, g, q.step, from-1)
-	end, _ = StepAround(q.times, g, q.step, to)
-	return first, end
+// WholeSteps returns the largest part of a range of seconds that divides no step.
+func (q *State) WholeSteps(from, to reading.Second) (first, end reading.Second) {
+	return floorTo(from+q.step-1, q.step), floorTo(to, q.step)
 }
 
 func floorTo(s, step reading.Second) reading.Second {
@@ -55,8 +45,8 @@ func (q *State) tidy() {
 }
 
 // condense makes one pane of those of the step around a second, if that is complete.
-func (q *State) condense(p *Part, due reading.Second) {
-	from, to := StepAround(q.times, p.Grace, q.step, due)
+func (q *State) condense(p *Part, s reading.Second) {
+	from, to := StepAround(q.step, s)
 	if !p.Coverage.Complete(from, to) {
 		return
 	}
@@ -75,12 +65,7 @@ func (q *State) condense(p *Part, due reading.Second) {
 
 // AwaitsItsStep reports whether the query is built a step at a time, and some of the next window's last step has not been built at all.
 func (q *State) AwaitsItsStep() bool {
-	for i := 0; q.Cadence > 1 && i < len(q.Parts); i++ {
-		if first, end := q.window(q.Parts[i].Grace); q.Parts[i].hasUnknown(max(first, end-q.step), end) {
-			return true
-		}
-	}
-	return false
+	return q.Cadence > 1 && q.Local().hasUnknown(q.cutoff()-q.step, q.cutoff())
 }
 
 // StepLength is how many seconds the query counts together.

@@ -5,12 +5,9 @@ import "github.com/gridline/gridline/internal/model/answer"
 // findStop returns the most that one vehicle's stop can account for in the next window. Like describeFlow, it goes by whole steps.
 func (q *State) findStop() answer.Stop {
 	steps := make([]answer.StepSample, 0, 64)
-	for p := range q.busyParts {
-		for second, pane := range p.panes.Between(q.window(p.Grace)) {
-			totals := pane.Totals()
-			if totals.Count > 0 {
-				steps = append(steps, answer.StepSample{Start: floorTo(second-p.Delay, q.step), Sample: totals.Sample(q.measures.Weight)})
-			}
+	for second, pane := range q.counted(q.Start(), q.end) {
+		if totals := pane.Totals(); totals.Count > 0 {
+			steps = append(steps, answer.StepSample{Start: floorTo(second, q.step), Sample: totals.Sample(q.measures.Weight)})
 		}
 	}
 	return answer.FindStop(steps, q.step)

@@ -17,7 +17,7 @@ func (q *State) shortage() answer.Shortage {
 	switch {
 	case q.Suspended():
 		return a.Shortage()
-	case a.Shortage() == answer.NoShortage && !a.Heavy() || !slices.ContainsFunc(q.Parts, func(p Part) bool { return p.hasUnknown(q.window(p.Grace)) }):
+	case a.Shortage() == answer.NoShortage && !a.Heavy() || !slices.ContainsFunc(q.Parts, func(p Part) bool { return p.hasUnknown(q.Start(), q.cutoff()) }):
 		return answer.NoShortage
 	}
 	return max(a.Shortage(), answer.ShortOfCPU)
@@ -31,7 +31,7 @@ func (t *Table) Reset(q *State, cluster *view.Cluster, newest reading.Second) *S
 	fresh := q.blank()
 	fresh.begin(cluster, newest)
 	fresh.SkipTo(q.end)
-	fresh.beginBins(t.binLength())
+	fresh.beginBins()
 	fresh.Weigh()
 	t.subjects.remove(q)
 	t.subjects.add(fresh)

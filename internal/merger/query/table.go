@@ -24,7 +24,6 @@ type Table struct {
 	layout    *layout.Layout
 	territory int
 	tiles     *pane.Territory
-	quiet     []Quiet // of each later grace
 
 	keys       map[string]uint64 // by id, of every query whose bounding box overlaps the territory
 	uncompiled []*view.Query
@@ -59,9 +58,6 @@ func NewTable(l *layout.Layout, territory int) *Table {
 	tiles := pane.NewTerritory(&l.City.Grid, l.Territories[territory].Cells())
 	t := &Table{layout: l, territory: territory, tiles: tiles, keys: map[string]uint64{}, subjects: subjects{}, measures: measures{}}
 	t.inView.firstBin, t.inCompiled.firstBin = LastSecond, LastSecond
-	for _, g := range l.City.Schedule.Later() {
-		t.quiet = append(t.quiet, Quiet{Grace: g})
-	}
 	return t
 }
 
@@ -215,7 +211,7 @@ func (t *Table) Admit(cluster *view.Cluster, newest reading.Second, millis int64
 	})
 	for _, q := range batch {
 		q.begin(cluster, newest)
-		q.beginBins(t.binLength())
+		q.beginBins()
 		t.subjects.add(q)
 		q.Admitted, q.measures = millis, t.measures.like(&q.Spec)
 		q.openAccount(newest, !t.loaded)
@@ -224,7 +220,7 @@ func (t *Table) Admit(cluster *view.Cluster, newest reading.Second, millis int64
 		if q.Owned {
 			t.owned++
 		}
-		if len(q.Parts) > 1+len(t.quiet) {
+		if len(q.Parts) > 1 {
 			t.spanning = append(t.spanning, q.Key)
 		}
 		if q.Owned && !t.loaded {

@@ -2,7 +2,8 @@
 //
 // That is far quicker than counting the frames again. The partner sends only seconds that are complete, and
 // a query takes only those that are in none of its spans. Whatever it does not get this way is left to backfill.
-// That includes the first seconds of the windows that the partner has just answered. They are answered again, in case it restarts next.
+// That includes the first seconds of the windows that the partner has just answered. They are answered again, in case it restarts next,
+// unless the query has had delayed readings.
 package restore
 
 import (
@@ -13,7 +14,6 @@ import (
 
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/parallel"
@@ -32,10 +32,9 @@ type Config struct {
 	Env      node.Env
 	Log      *slog.Logger
 	Basis    wire.WindowsBasis
-	Graces   []schedule.Grace
 	Queries  *query.Table
 	Workers  int
-	Backfill func(grace int, q *query.State, from, to reading.Second)
+	Backfill func(q *query.State, from, to reading.Second)
 }
 
 // A Restorer is one territory's end of both sides.
@@ -48,10 +47,10 @@ type Restorer struct {
 	givenUp  bool
 }
 
-// A need is a query, and for each grace the due second from which on it gets its data in other ways.
+// A need is a query, and the second from which on it gets its data in other ways.
 type need struct {
 	query *query.State
-	until []reading.Second
+	until reading.Second
 }
 
 type request struct {
@@ -62,8 +61,8 @@ type request struct {
 // Busy reports whether any query waits for the partner.
 func (r *Restorer) Busy() bool { return len(r.waiting)+len(r.requests) > 0 }
 
-// Add has a query filled up to a due second of each grace. It must be in no span for any earlier one.
-func (r *Restorer) Add(now node.Now, q *query.State, until []reading.Second) {
+// Add has a query filled up to a second. It must be in no span for any earlier one.
+func (r *Restorer) Add(now node.Now, q *query.State, until reading.Second) {
 	if !r.Busy() {
 		r.heard = now.Mono
 	}
@@ -116,11 +115,9 @@ func (r *Restorer) leaveToBackfill(n need) {
 	if n.query.Done() {
 		return
 	}
-	for i, g := range r.Graces {
-		for run := range n.query.Local(g).Coverage.Runs(n.query.Oldest(g), n.until[i]) {
-			if run.Unknown {
-				r.Backfill(i, n.query, run.From, run.To)
-			}
+	for run := range n.query.Local().Coverage.Runs(n.query.Oldest(), n.until) {
+		if run.Unknown {
+			r.Backfill(n.query, run.From, run.To)
 		}
 	}
 }
@@ -149,7 +146,7 @@ func (r *Restorer) Receive(now node.Now, m *wire.WindowsReply) (changed []*query
 		r.Log.Info("copied the partner's windows", "queries", r.copied)
 	}
 	failures := make([]error, len(needs))
-	parallel.For(r.Workers, len(needs), func(i int) { failures[i] = r.count(needs[i], &m.Queries[i]) })
+	parallel.For(r.Workers, len(needs), func(i int) { failures[i] = count(needs[i], &m.Queries[i]) })
 	for _, n := range needs {
 		r.leaveToBackfill(n)
 		changed = append(changed, n.query)
@@ -164,16 +161,16 @@ func (r *Restorer) Serve(partner string, m *wire.WindowsRequest) {
 	var served []*query.State // nil for those that it cannot send
 	for i, bytes := 0, 0; usable && i < len(m.Keys) && bytes < replyBytes && (i == 0 || m.Keys[i-1] < m.Keys[i]); i++ {
 		q := r.Queries.Find(m.Keys[i])
-		if q == nil || q.Done() || q.Suspended() || r.bytesOf(q) > mostQueryBytes {
+		if q == nil || q.Done() || q.Suspended() || q.Local().Bytes() > mostQueryBytes {
 			q = nil
 		} else {
-			bytes += r.bytesOf(q)
+			bytes += q.Local().Bytes()
 		}
 		reply.Queries, served = append(reply.Queries, wire.CountedQuery{Key: m.Keys[i]}), append(served, q)
 	}
 	parallel.For((r.Workers+3)/4, len(served), func(i int) {
 		if served[i] != nil {
-			reply.Queries[i] = r.counted(served[i])
+			reply.Queries[i] = counted(served[i])
 		}
 	})
 	r.Env.Send(partner, reply)

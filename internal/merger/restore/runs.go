@@ -9,7 +9,6 @@ import (
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -18,15 +17,15 @@ import (
 const mostQueryBytes = replyBytes
 
 // counted returns the whole steps that are complete of a query.
-func (r *Restorer) counted(q *query.State) wire.CountedQuery {
-	c := wire.CountedQuery{Key: q.Key}
-	q.CopyAllQuiet()
-	for _, g := range r.Graces {
-		part := q.Local(g)
-		for run := range part.Coverage.Runs(q.Oldest(g), query.LastSecond) {
-			if from, to := q.WholeSteps(g, run.From, run.To); run.Complete() && from < to {
-				c.Runs = append(c.Runs, runOf(part, from, to))
-			}
+func counted(q *query.State) wire.CountedQuery {
+	delayed, ok := q.CopyDelayed()
+	if !ok {
+		return wire.CountedQuery{Key: q.Key}
+	}
+	c := wire.CountedQuery{Key: q.Key, Delayed: delayed}
+	for run := range q.Local().Coverage.Runs(q.Oldest(), query.LastSecond) {
+		if from, to := q.WholeSteps(run.From, run.To); run.Complete() && from < to {
+			c.Runs = append(c.Runs, runOf(q.Local(), from, to))
 		}
 	}
 	return c
@@ -34,7 +33,7 @@ func (r *Restorer) counted(q *query.State) wire.CountedQuery {
 
 func runOf(p *query.Part, from, to reading.Second) wire.CountedRun {
 	const usualPane = 256
-	run := wire.CountedRun{Delay: p.Delay, From: from, To: to, Panes: make([]byte, 0, min(p.Bytes(), usualPane*int(to-from)))}
+	run := wire.CountedRun{From: from, To: to, Panes: make([]byte, 0, min(p.Bytes(), usualPane*int(to-from)))}
 	for s, pane := range p.Panes(from, to) {
 		run.Panes = pane.Append(binary.AppendUvarint(run.Panes, uint64(s-from)))
 	}
@@ -47,21 +46,26 @@ func runOf(p *query.Part, from, to reading.Second) wire.CountedRun {
 }
 
 // count adds to a query what it needs of the partner's.
-func (r *Restorer) count(n need, c *wire.CountedQuery) error {
+func count(n need, c *wire.CountedQuery) error {
 	q := n.query
-	for i := range c.Runs {
+	if q.Done() || len(c.Runs) == 0 {
+		return nil
+	}
+	if ok, err := q.BeginCopy(c.Delayed, n.until); !ok {
+		return err
+	}
+	var arrived []query.Arrived
+	if c.Delayed != nil {
+		arrived = c.Delayed.Arrived
+	}
+	for i := 0; i < len(c.Runs) && !q.Done(); i++ {
 		run := &c.Runs[i]
-		at := slices.IndexFunc(r.Graces, func(g schedule.Grace) bool { return g.Delay == run.Delay })
-		if at < 0 || q.Done() {
-			break
-		}
-		g := r.Graces[at]
-		from, to := q.WholeSteps(g, max(run.From, q.Oldest(g)), min(run.To, n.until[at]))
-		for _, own := range slices.Collect(q.Local(g).Coverage.Runs(from, to)) {
+		from, to := q.WholeSteps(max(run.From, q.Oldest()), min(run.To, n.until))
+		for _, own := range slices.Collect(q.Local().Coverage.Runs(from, to)) {
 			if !own.Unknown { // those before the cluster's first second
 				continue
 			}
-			if err := countRun(q, q.Local(g), run, own.From, own.To); err != nil {
+			if err := countRun(q, q.Local(), run, arrived, own.From, own.To); err != nil {
 				return err
 			}
 		}
@@ -70,7 +74,7 @@ func (r *Restorer) count(n need, c *wire.CountedQuery) error {
 }
 
 // countRun counts a range of a run, or nothing if the run is malformed.
-func countRun(q *query.State, p *query.Part, run *wire.CountedRun, from, to reading.Second) error {
+func countRun(q *query.State, p *query.Part, run *wire.CountedRun, arrived []query.Arrived, from, to reading.Second) error {
 	if slices.ContainsFunc(run.Facts, func(o wire.ObservedRun) bool { return !(o.Unobserved >= 0 && o.Unobserved < math.MaxFloat32) }) {
 		return errors.New("the unobserved area is out of range")
 	}
@@ -95,14 +99,11 @@ func countRun(q *query.State, p *query.Part, run *wire.CountedRun, from, to read
 			p.Observe(s, facts)
 		}
 	}
+	for _, a := range arrived {
+		if from <= a.Second && a.Second < to {
+			q.AddArrived(p, a)
+		}
+	}
 	q.MarkComplete(p, from, to)
 	return nil
-}
-
-// bytesOf is about the size of what counted returns.
-func (r *Restorer) bytesOf(q *query.State) (bytes int) {
-	for _, g := range r.Graces {
-		bytes += q.Local(g).Bytes()
-	}
-	return bytes
 }

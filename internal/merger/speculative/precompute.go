@@ -16,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/form"
+	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
@@ -45,13 +46,18 @@ type precompute struct {
 // precomputed is the panes of one second.
 type precomputed struct {
 	*build.Increment
-	shares []frame.Share // what they were built from
+	punctual, delayed shareSet // what they were built from
+}
+
+// A shareSet finds shares by their cells and slots.
+type shareSet struct {
+	shares []frame.Share
 	// For each cell, and each share, one more than the index of the share of that cell that was added before; 0 if there is none.
 	last, before []int32
 }
 
 // find returns the index of the share with the same cell and slots, or -1.
-func (c *precomputed) find(s *frame.Share) int {
+func (c *shareSet) find(s *frame.Share) int {
 	if int(s.Cell) >= len(c.last) {
 		return -1
 	}
@@ -62,7 +68,23 @@ func (c *precomputed) find(s *frame.Share) int {
 	return i
 }
 
-func (c *precomputed) add(s *frame.Share) {
+// add adds those of some shares that have readings in a territory, unless it has them already.
+func (c *shareSet) add(shares []frame.Share, t *coverage.Territory) {
+	for i := range shares {
+		if s := &shares[i]; len(s.Speeds) > 0 && t.Has(s.Cell) && c.find(s) < 0 {
+			c.addOne(s)
+		}
+	}
+}
+
+// emptied returns an empty set with the same memory.
+func (c *shareSet) emptied() shareSet {
+	clear(c.shares)
+	clear(c.last)
+	return shareSet{shares: c.shares[:0], last: c.last, before: c.before[:0]}
+}
+
+func (c *shareSet) addOne(s *frame.Share) {
 	c.last = append(c.last, make([]int32, max(0, int(s.Cell)+1-len(c.last)))...)
 	c.shares, c.before = append(c.shares, *s), append(c.before, c.last[s.Cell])
 	c.last[s.Cell] = int32(len(c.shares))
@@ -125,13 +147,10 @@ func (p *Precomputer) Build(queries []*query.State) *build.Increment {
 		if f.Second != second || p.countShards(&f.Frame.Frame) == 0 {
 			continue
 		}
-		for i := range f.Shares {
-			if s := &f.Shares[i]; len(s.Speeds) > 0 && p.territory.Has(s.Cell) && c.find(s) < 0 {
-				c.add(s)
-			}
-		}
+		c.punctual.add(f.Shares, p.territory)
+		c.delayed.add(f.Delayed, p.territory)
 	}
-	c.Increment = p.live.BuildEarly(second, c.shares, queries)
+	c.Increment = p.live.BuildEarly(second, c.punctual.shares, c.delayed.shares, queries)
 	p.built[second] = c
 	return c.Increment
 }
@@ -141,9 +160,7 @@ func (p *Precomputer) Drop(s reading.Second) {
 	if c := p.built[s]; c != nil {
 		p.live.Recycle(c.Increment)
 		delete(p.built, s)
-		clear(c.shares)
-		clear(c.last)
-		p.spare = &precomputed{shares: c.shares[:0], last: c.last, before: c.before[:0]}
+		p.spare = &precomputed{punctual: c.punctual.emptied(), delayed: c.delayed.emptied()}
 	}
 }
 
@@ -154,15 +171,17 @@ func (p *Precomputer) Drop(s reading.Second) {
 // If none of the queries is missing anything, the cells from which something is missing do not matter, since none of them touches one.
 func (p *Precomputer) Use(in *build.Increment, noneMissing bool) (wasted bool) {
 	c := p.built[in.Pending.From]
-	if c == nil || len(in.Queries) == 0 || in.Pending.Delay() > 0 {
+	if c == nil || len(in.Queries) == 0 {
 		return false
 	}
-	rest, ok := c.subtractFrom(in.Shares, p.live.Workers(), func(cell grid.Cell) bool { return noneMissing && in.Pending.Coverage().Needs(cell) })
-	if !ok {
+	ignored := func(cell grid.Cell) bool { return noneMissing && in.Pending.Coverage().Needs(cell) }
+	rest, ok := c.punctual.subtractFrom(in.Shares, p.live.Workers(), ignored)
+	restDelayed, okDelayed := c.delayed.dropFrom(in.Delayed, ignored)
+	if !ok || !okDelayed {
 		p.Drop(in.Pending.From)
 		return true
 	}
-	in.Shares = rest
+	in.Shares, in.Delayed = rest, restDelayed
 	at := 0
 	for i, q := range in.Queries {
 		for at < len(c.Queries) && c.Queries[at] != q && query.ByPlace(c.Queries[at], q) < 0 { // comparing pointers first avoids cache misses
@@ -170,6 +189,7 @@ func (p *Precomputer) Use(in *build.Increment, noneMissing bool) (wasted bool) {
 		}
 		if r := &in.Results[i]; at < len(c.Queries) && c.Queries[at] == q {
 			r.Prebuilt, r.Took, r.Unusable = c.Results[at].Pane, c.Results[at].Took, c.Results[at].Unusable
+			r.Prefiled = c.Results[at].Delayed
 			at++
 		} else {
 			r.Unusable = true // it is new, and is backfilled so that no other query waits for it
@@ -180,7 +200,7 @@ func (p *Precomputer) Use(in *build.Increment, noneMissing bool) (wasted bool) {
 
 // subtractFrom returns the final readings that were not precomputed, and
 // whether every precomputed reading, outside the ignored cells, is among the final ones.
-func (c *precomputed) subtractFrom(final [][]frame.Share, workers int, ignored func(grid.Cell) bool) (rest [][]frame.Share, ok bool) {
+func (c *shareSet) subtractFrom(final [][]frame.Share, workers int, ignored func(grid.Cell) bool) (rest [][]frame.Share, ok bool) {
 	found := make([]bool, len(c.shares))
 	rest = make([][]frame.Share, len(final))
 	const framesPerWorker = 50
@@ -194,10 +214,34 @@ func (c *precomputed) subtractFrom(final [][]frame.Share, workers int, ignored f
 			}
 		}
 	})
-	for i := range found {
-		if !found[i] && !ignored(c.shares[i].Cell) {
-			return nil, false
+	return slices.DeleteFunc(rest, func(shares []frame.Share) bool { return len(shares) == 0 }), c.allFound(found, ignored)
+}
+
+// dropFrom is subtractFrom for delayed readings, to which no confirmation adds.
+func (c *shareSet) dropFrom(final []pane.Delayed, ignored func(grid.Cell) bool) (rest []pane.Delayed, ok bool) {
+	found := make([]bool, len(c.shares))
+	for _, d := range final {
+		var others []frame.Share
+		for j := range d.Shares {
+			s := &d.Shares[j]
+			if i := c.find(s); i >= 0 && s.Same(&c.shares[i]) {
+				found[i] = true
+			} else {
+				others = append(others, *s)
+			}
+		}
+		if len(others) > 0 {
+			rest = append(rest, pane.Delayed{Arrival: d.Arrival, Shares: others})
 		}
 	}
-	return slices.DeleteFunc(rest, func(shares []frame.Share) bool { return len(shares) == 0 }), true
+	return rest, c.allFound(found, ignored)
+}
+
+func (c *shareSet) allFound(found []bool, ignored func(grid.Cell) bool) bool {
+	for i := range found {
+		if !found[i] && !ignored(c.shares[i].Cell) {
+			return false
+		}
+	}
+	return true
 }

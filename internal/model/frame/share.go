@@ -91,6 +91,11 @@ func (s Share) Equal(other Share) bool {
 		s.alike(0, &other, 0) == len(s.Speeds) && slices.Equal(s.Ages, other.Ages)
 }
 
+// Same is Equal, but quick for a copy of the share that points to the same columns.
+func (s *Share) Same(other *Share) bool {
+	return len(s.Speeds) == len(other.Speeds) && len(s.Speeds) > 0 && &s.Speeds[0] == &other.Speeds[0] || s.Equal(*other)
+}
+
 // Without returns the readings that were added to the share since an earlier state of it. Like With, it is for punctual readings.
 // It reports false unless the share has all of the earlier readings, in the same order.
 func (s *Share) Without(earlier *Share) (rest Share, ok bool) {

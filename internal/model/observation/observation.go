@@ -8,6 +8,7 @@ package observation
 import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // Facts are about an area and some time. The zero value is normal running.
@@ -60,3 +61,14 @@ func (f *Facts) Describe(a *answer.Answer, whole float64, count uint64) {
 		a.Observed = min(a.Observed, answer.FloorObserved(float64(saved)/float64(saved+f.Refused)))
 	}
 }
+
+// Shed is what was turned away, for lack of room, of an area's delayed readings of one second.
+type Shed struct {
+	_          struct{} `cbor:",toarray"`
+	Second     reading.Second
+	Unobserved float64 // in cells
+	Refusals   Refusals
+}
+
+// Facts returns what that adds to the facts about its second.
+func (s Shed) Facts() Facts { return Facts{Unobserved: s.Unobserved, Refusals: s.Refusals} }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -19,8 +20,7 @@ type Panes struct {
 	Parts    []PaneRange
 	More     bool `cbor:",omitempty"` // a reply to a PanesRequest was truncated: ask again
 
-	Delay  reading.Second `cbor:",omitempty"` // of the grace that the parts are of; their seconds are its due seconds
-	Graces int            `cbor:",omitempty"` // how many later graces the sender knows
+	Late reading.Second `cbor:",omitempty"` // the late_s that the sender knows
 
 	MaskChanges int `cbor:",omitempty"` // how many the sender knows of, in all groups
 }
@@ -31,8 +31,9 @@ type Panes struct {
 type PaneRange struct {
 	_           struct{} `cbor:",toarray"`
 	Seconds     QueryRange
-	Panes       []byte  // concatenated, in the encoding of package sketch
-	MissingArea float64 // how much of the area, in cells
+	Panes       []byte    // concatenated, in the encoding of package sketch
+	Arrived     []Arrived // of those seconds that have any, in order
+	MissingArea float64   // how much of the area, in cells
 	Missing     []city.StationID
 
 	// Of each complete second, as in observation.Facts.
@@ -54,5 +55,12 @@ type PanesRequest struct {
 	Layout   int64
 	From, To int
 	Wanted   []QueryRange
-	Delay    reading.Second `cbor:",omitempty"` // as in Panes
+}
+
+// Arrived is what the frames of one second, or of a few from that one on, add to earlier seconds of one query.
+type Arrived struct {
+	_      struct{} `cbor:",toarray"`
+	Second reading.Second
+	Panes  []byte // a sketch.Aged, whose ages count from that second
+	Shed   []observation.Shed
 }

@@ -16,7 +16,7 @@ type WindowsBasis struct {
 	Layout      int64
 	Territory   int
 	MaskChanges int // of all groups
-	Graces      int
+	Late        reading.Second
 	UnknownPast bool
 }
 
@@ -34,15 +34,30 @@ type WindowsReply struct {
 
 // A CountedQuery is the complete seconds that a merger has of one query.
 type CountedQuery struct {
-	_    struct{} `cbor:",toarray"`
-	Key  uint64
-	Runs []CountedRun
+	_       struct{} `cbor:",toarray"`
+	Key     uint64
+	Runs    []CountedRun
+	Delayed *CountedDelayed // nil if it has never had any delayed readings
 }
 
-// A CountedRun is consecutive due seconds of one grace.
+// CountedDelayed is the delayed readings that a merger has of one query.
+type CountedDelayed struct {
+	_       struct{}       `cbor:",toarray"`
+	End     reading.Second // of the first window for which they are whole; 0 if they are for all
+	Arrived []Arrived      // in any order
+	Settled []Settled
+}
+
+// Settled is a pane of all the young readings of one second or step. None of those is among the arrived ones.
+type Settled struct {
+	_      struct{} `cbor:",toarray"`
+	Second reading.Second
+	Pane   []byte
+}
+
+// A CountedRun is consecutive seconds.
 type CountedRun struct {
 	_        struct{} `cbor:",toarray"`
-	Delay    reading.Second
 	From, To reading.Second
 	Panes    []byte // those that are not empty, each after a varint of its second less From
 	Facts    []ObservedRun

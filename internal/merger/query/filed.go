@@ -1,0 +1,285 @@
+package query
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"github.com/gridline/gridline/internal/model/observation"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// Delayed readings come with the frames of their second of arrival, but enter and leave windows with their own. They pass three stages.
+//
+//  1. They wait by second of arrival, until that is complete and before the next window's cut-off. Only so long can it be counted
+//     again, so nothing ever has to be taken back. In a territory that does not own the query they stay here, for the owner to ask for.
+//  2. They are filed under their own second or step, as they are. A window adds and subtracts all that is filed under a second.
+//  3. Once all of a second's young readings are filed, they are settled: one pane takes their place.
+//
+// So the cut-off decides what is filed, and nothing that reads the filed seconds has to look at an age.
+
+// Arrived is what the frames of one second, or of one span, have added to earlier seconds.
+type Arrived = wire.Arrived
+
+// A filedSecond is the delayed readings of one second or step.
+type filedSecond struct {
+	second  reading.Second
+	settled sketch.Pane // unless it is empty, it has all the young ones
+	panes   sketch.Aged // the others, with their ages rounded down to steps
+	shed    *observation.Facts
+}
+
+// delayed is a part's delayed readings.
+type delayed struct {
+	arrived []Arrived      // in order
+	filed   []filedSecond  // in order, and none before the sum's first second
+	bytes   int            // of all their panes
+	shedTo  reading.Second // no second from this one on has had readings shed
+}
+
+func (d *delayed) findArrived(s reading.Second) int {
+	return sort.Search(len(d.arrived), func(i int) bool { return d.arrived[i].Second >= s })
+}
+
+func (d *delayed) findFiled(s reading.Second) int {
+	if len(d.filed) == 0 || d.filed[0].second >= s {
+		return 0
+	}
+	return sort.Search(len(d.filed), func(i int) bool { return d.filed[i].second >= s })
+}
+
+// ArrivedIn returns what waits of a range of seconds of arrival. The caller must not change it.
+func (p *Part) ArrivedIn(from, to reading.Second) []Arrived {
+	if p.delayed == nil || from >= to {
+		return nil
+	}
+	return p.delayed.arrived[p.delayed.findArrived(from):p.delayed.findArrived(to)]
+}
+
+// filedIn returns the seconds of a range under which anything is filed.
+func (p *Part) filedIn(from, to reading.Second) []filedSecond {
+	if p.delayed == nil || from >= to {
+		return nil
+	}
+	return p.delayed.filed[p.delayed.findFiled(from):p.delayed.findFiled(to)]
+}
+
+// all yields the second's panes.
+func (f *filedSecond) all(yield func(sketch.Pane) bool) {
+	if f.settled.Size() > 0 && !yield(f.settled) {
+		return
+	}
+	for _, p := range f.panes.All {
+		if !yield(p) {
+			return
+		}
+	}
+}
+
+func (f *filedSecond) size() int { return f.settled.Size() + cap(f.panes) }
+
+func sizeOf(a *Arrived) int { return cap(a.Panes) + cap(a.Shed)*int(unsafe.Sizeof(observation.Shed{})) }
+
+// size is about the memory that the readings take.
+func (d *delayed) size() int {
+	if d == nil {
+		return 0
+	}
+	return d.bytes + cap(d.arrived)*int(unsafe.Sizeof(Arrived{})) + cap(d.filed)*int(unsafe.Sizeof(filedSecond{}))
+}
+
+// Filing says how the delayed readings are to be filed that arrive in a span which begins with a second. Any goroutine may call it.
+func (q *State) Filing(first reading.Second) pane.Filing {
+	return pane.Filing{Base: first, Step: q.step, Windowed: floorTo(first+1-q.width(), q.step), Bin: q.binLength}
+}
+
+// AddArrived takes more delayed readings of a needed second that is not complete yet.
+func (q *State) AddArrived(p *Part, more Arrived) {
+	if q.done || len(more.Panes)+len(more.Shed) == 0 {
+		return
+	}
+	if p.delayed == nil {
+		p.delayed = new(delayed)
+	}
+	d := p.delayed
+	i := d.findArrived(more.Second)
+	if i < len(d.arrived) && d.arrived[i].Second == more.Second {
+		d.bytes -= sizeOf(&d.arrived[i])
+		d.arrived[i].Panes, d.arrived[i].Shed = append(slices.Clip(d.arrived[i].Panes), more.Panes...), append(slices.Clip(d.arrived[i].Shed), more.Shed...)
+	} else {
+		d.arrived = slices.Insert(d.arrived, i, more)
+	}
+	d.bytes += sizeOf(&d.arrived[i])
+}
+
+// dropArrived forgets what waits of a range of seconds of arrival.
+func (d *delayed) dropArrived(from, to reading.Second) {
+	if d == nil || len(d.arrived) == 0 || d.arrived[0].Second >= to {
+		return
+	}
+	first, end := d.findArrived(from), d.findArrived(to)
+	for i := first; i < end; i++ {
+		d.bytes -= sizeOf(&d.arrived[i])
+	}
+	if first > 0 || end == len(d.arrived) {
+		d.arrived = slices.Delete(d.arrived, first, end)
+		return
+	}
+	clear(d.arrived[:end])
+	d.arrived = d.arrived[end:]
+}
+
+// dropFiled forgets the seconds before one.
+func (d *delayed) dropFiled(before reading.Second) {
+	for ; d != nil && len(d.filed) > 0 && d.filed[0].second < before; d.filed = d.filed[1:] {
+		d.bytes -= d.filed[0].size()
+		d.filed[0] = filedSecond{}
+	}
+}
+
+// fileArrived files the seconds of arrival in a range that are complete, and that the next window counts.
+func (q *State) fileArrived(p *Part, from, to reading.Second) {
+	to = min(to, q.cutoff())
+	if !q.Answers() || p.delayed == nil || from >= to {
+		return
+	}
+	for run := range p.Coverage.Runs(from, to) {
+		if !run.Complete() {
+			continue
+		}
+		for _, a := range p.ArrivedIn(run.From, run.To) {
+			q.file(p, &a)
+		}
+		p.delayed.dropArrived(run.From, run.To)
+	}
+	q.settleAround(p, from, to)
+}
+
+func (q *State) file(p *Part, a *Arrived) {
+	d, arrival := p.delayed, floorTo(a.Second, q.step)
+	at := len(d.filed)
+	for age, more := range sketch.Aged(a.Panes).All {
+		own := a.Second - age
+		if arrival-own > q.wait {
+			q.laggedAt = max(q.laggedAt, arrival)
+		}
+		if own < q.Start() {
+			continue
+		}
+		at = d.place(own, at)
+		f := &d.filed[at]
+		if arrival-own <= pane.SettleAge && f.settled.Size() > 0 { // The partner had settled it.
+			continue
+		}
+		d.bytes -= cap(f.panes)
+		f.panes = f.panes.Append(arrival-own, more)
+		d.bytes += cap(f.panes)
+		if q.isSummed(own) {
+			q.sum.Add(more)
+		}
+	}
+	for _, shed := range a.Shed {
+		if own := floorTo(shed.Second, q.step); own >= q.Start() {
+			at = d.place(own, at)
+			f := &d.filed[at]
+			if f.shed == nil {
+				f.shed = new(observation.Facts)
+			}
+			f.shed.Add(shed.Facts())
+			d.shedTo = max(d.shedTo, own+1)
+		}
+	}
+}
+
+// place returns the index of a filed second, which it adds if need be. It is quick for one that lies just before an index.
+func (d *delayed) place(s reading.Second, near int) int {
+	i := near
+	switch {
+	case i > 0 && d.filed[i-1].second == s:
+		return i - 1
+	case i > 0 && d.filed[i-1].second > s, i < len(d.filed) && d.filed[i].second < s:
+		i = d.findFiled(s)
+	}
+	if i == len(d.filed) || d.filed[i].second != s {
+		d.filed = slices.Insert(d.filed, i, filedSecond{second: s})
+	}
+	return i
+}
+
+// settleAround settles the seconds whose last young readings may have been among those of some seconds of arrival, which were just filed.
+func (q *State) settleAround(p *Part, from, to reading.Second) {
+	reach := pane.SettleAge + q.step
+	if q.width() <= reach || len(p.delayed.filed) == 0 { // They leave first.
+		return
+	}
+	for run := range p.Coverage.Runs(from-reach, min(to+reach, q.cutoff())) {
+		if !run.Complete() {
+			continue
+		}
+		whole := p.filedIn(run.From, min(to, run.To-reach+1))
+		for i := range whole {
+			q.settle(p.delayed, &whole[i])
+		}
+	}
+}
+
+// settle replaces the panes of a second's young readings by one, if there are several.
+func (q *State) settle(d *delayed, f *filedSecond) {
+	if f.settled.Size() > 0 {
+		return
+	}
+	young := make([]sketch.Pane, 0, 2*pane.SettleAge)
+	for age, p := range f.panes.All {
+		if age <= pane.SettleAge {
+			young = append(young, p)
+		}
+	}
+	if len(young) > 1 {
+		q.putSettled(d, f, sketch.Join(q.PaneEpsilon, young...))
+	}
+}
+
+// putSettled gives a second that has none its settled pane, in place of any young readings that are filed under it.
+func (q *State) putSettled(d *delayed, f *filedSecond, settled sketch.Pane) {
+	summed := q.isSummed(f.second)
+	if summed {
+		q.sum.Add(settled)
+	}
+	var old sketch.Aged
+	for age, p := range f.panes.All {
+		if age > pane.SettleAge {
+			old = old.Append(age, p)
+		} else if summed {
+			q.sum.Subtract(p)
+		}
+	}
+	d.bytes -= f.size()
+	f.settled, f.panes = settled, old
+	d.bytes += f.size()
+}
+
+// counted yields all that a window counts of a range of its seconds: each part's punctual readings, and its delayed ones.
+func (q *State) counted(from, to reading.Second) iter.Seq2[reading.Second, sketch.Pane] {
+	return func(yield func(reading.Second, sketch.Pane) bool) {
+		for i := range q.Parts {
+			p := &q.Parts[i]
+			for s, pane := range p.panes.Between(from, to) {
+				if !yield(s, pane) {
+					return
+				}
+			}
+			filed := p.filedIn(from, to)
+			for j := range filed {
+				for pane := range filed[j].all {
+					if !yield(filed[j].second, pane) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
