@@ -102,7 +102,7 @@ func (w historyHarness) wantArchived(to reading.Second, but ...reading.Second) {
 func TestEachReadingOfEachGraceIsArchivedOnceThroughRestartsAndAFailingStore(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(long.Choose(3, 40)) {
-		w := newArchiveHarness(t, options{seed: seed, later: []int{2500, 7500}})
+		w := newArchiveHarness(t, options{seed: seed, late: 7})
 		w.start("b")
 		w.putLayout(2, []string{"a", "b"})
 		w.dropLayout(1)
@@ -151,13 +151,10 @@ func TestTheArchiveWaitsForAnAbsentStationButNotForAFrameThatAllLack(t *testing.
 // Stations make no later frames for most of an outage that outlasts the retention.
 func TestTheArchiveNeedsNoLaterFrameOfAGraceThatEndedWithinAnOutage(t *testing.T) {
 	t.Parallel()
-	const from, to, delay = origin + 10, origin + 23, 2
-	w := newArchiveHarness(t, options{retention: 10, later: []int{2500}})
+	const from, to = origin + 10, origin + 23
+	w := newArchiveHarness(t, options{retention: 10, late: 2})
 	w.unsaved = func(f *frame.Frame) ([]grid.Cell, bool) {
 		return nil, f.Group != 4 || f.Second < from || f.Second >= to
-	}
-	for at := from; at < to; at++ {
-		w.doubts[laterKey{4, at, delay}] = true
 	}
 	w.changeGroup(4, func(g *view.Group) {
 		g.Epochs = []epoch.Epoch{{First: origin, End: to, Record: epoch.Link{Second: from - 1}, Closed: true}, {ID: epoch.ID{Number: 1}, First: to}}
@@ -169,8 +166,8 @@ func TestTheArchiveNeedsNoLaterFrameOfAGraceThatEndedWithinAnOutage(t *testing.T
 func TestTheArchiveWaitsForAnEpochUntilItIsClosedOrLost(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []bool{false, true} {
-		w := newArchiveHarness(t, options{retention: 10, later: []int{2500}})
-		key := laterKey{4, origin + 7, 2}
+		w := newArchiveHarness(t, options{retention: 10, late: 2})
+		key := groupSecond{4, origin + 9}
 		w.doubts[key] = true
 		setEpoch := func(e epoch.Epoch) {
 			w.changeGroup(4, func(g *view.Group) { g.Epochs = []epoch.Epoch{e, {ID: epoch.ID{Number: 1}, First: e.End}} })
@@ -196,8 +193,8 @@ func TestTheArchiveWaitsForAnEpochUntilItIsClosedOrLost(t *testing.T) {
 
 func TestTheArchiveWaitsForAFrameThatAStationIsGoingToMake(t *testing.T) {
 	t.Parallel()
-	w := newArchiveHarness(t, options{retention: 10, later: []int{2500}})
-	w.doubts[laterKey{4, origin + 7, 2}], w.notYet = true, true
+	w := newArchiveHarness(t, options{retention: 10, late: 2})
+	w.doubts[groupSecond{4, origin + 9}], w.notYet = true, true
 	w.run(120)
 	clear(w.doubts)
 	w.run(70)
@@ -221,7 +218,7 @@ func TestAFileThatTheStoreDamagesIsWrittenAgainWhileStationsHaveItsFrames(t *tes
 }
 
 func wantArchivedAgainAfter(t *testing.T, fault func(*memfiles.Store)) {
-	w := newArchiveHarness(t, options{retention: 120, later: []int{2500}})
+	w := newArchiveHarness(t, options{retention: 120, late: 2})
 	w.run(40)
 	cluster := w.view.Cluster
 	cluster.Archive.Before = origin + 30

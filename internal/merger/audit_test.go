@@ -29,7 +29,8 @@ type record struct {
 	usage      wire.QueryUsage // the newest
 	inside     map[reading.Second][]reading.Speed
 	insideLate map[reading.Second][]lateReading
-	weights    map[grid.Cell]float64 // of the cells that it touches
+	sifted     map[reading.Second]int // how many of a second's delayed readings have been looked at
+	weights    map[grid.Cell]float64  // of the cells that it touches
 	homes      map[city.StationID]bool
 }
 
@@ -44,7 +45,7 @@ func (w *harness) watch(q view.Query) *record {
 	if w.records == nil {
 		w.records = map[uint64]*record{}
 	}
-	w.records[q.Key] = &record{Query: q, inside: map[reading.Second][]reading.Speed{}, insideLate: map[reading.Second][]lateReading{}}
+	w.records[q.Key] = &record{Query: q, inside: map[reading.Second][]reading.Speed{}, insideLate: map[reading.Second][]lateReading{}, sifted: map[reading.Second]int{}}
 	return w.records[q.Key]
 }
 
@@ -109,7 +110,7 @@ func (w *harness) check(r *record, h received) {
 		return
 	}
 	speeds := w.exactSpeeds(r, h.End-reading.Second(r.Window), h.End, w.cutoffMS(r, h.End))
-	// A merger that has yet to hear of a grace may call a window final, if the groups that it needs did not have that grace either.
+	// A merger that has yet to hear of a raise of late_s may call a window final, if the groups that it needs had not taken that up either.
 	if w.mayGrow(h.End, w.cutoffMS(r, h.End)) != h.MayGrow &&
 		(h.MayGrow || len(h.from.updates) == 0 || len(w.exactSpeeds(r, h.End-reading.Second(r.Window), h.End, math.MaxInt64)) > len(speeds)) {
 		fail("it is wrong about being final")
@@ -159,7 +160,7 @@ func (r *record) counts(saved reading.Reading) bool {
 	return saved.Speed >= r.MinSpeed && inConvex(r.Area[0][0], saved.Position)
 }
 
-// exactSpeeds returns, in order, the speeds of some seconds that were due by a cut-off.
+// exactSpeeds returns, in order, the speeds of some seconds that count at a cut-off.
 func (w *harness) exactSpeeds(r *record, start, end reading.Second, cutoffMS int64) (speeds []reading.Speed) {
 	for s := max(origin, start); s < end; s++ {
 		inside, known := r.inside[s]
@@ -170,11 +171,15 @@ func (w *harness) exactSpeeds(r *record, start, end reading.Second, cutoffMS int
 				}
 			}
 			r.inside[s] = inside
-			r.insideLate[s] = slices.DeleteFunc(slices.Clone(w.late[s]), func(l lateReading) bool { return !r.counts(l.Reading) })
+		}
+		for ; r.sifted[s] < len(w.late[s]); r.sifted[s]++ {
+			if l := w.late[s][r.sifted[s]]; r.counts(l.Reading) {
+				r.insideLate[s] = append(r.insideLate[s], l)
+			}
 		}
 		speeds = append(speeds, inside...)
 		for _, l := range r.insideLate[s] {
-			if l.dueMS <= cutoffMS {
+			if l.countedFromMS <= cutoffMS {
 				speeds = append(speeds, l.Speed)
 			}
 		}

@@ -5,12 +5,12 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -48,7 +48,7 @@ var (
 	cityCells   = flag.Float64("city.cells", 0, "give every query an area of this many cells")
 	cityWindow  = flag.Int("city.window", 0, "give every query this window")
 	cityEpsilon = flag.Float64("city.epsilon", -1, "give every query this bound")
-	cityLater   = flag.String("city.later", "", "later graces, as delay:percent of the readings, such as 5:20,30:45,120:0")
+	cityLate    = flag.String("city.late", "", "how late the readings are: feeds (as in that profile), minute (all 5 to 60 s), backlog (as feeds, and as many again of up to an hour) or none")
 )
 
 var profiled *benchCity // so that -memprofile sees it
@@ -115,7 +115,6 @@ type benchCity struct {
 	b        *testing.B
 	model    *traffic.Model
 	frames   [][][]byte // by second and group
-	later    []benchGrace
 	store    store.Store
 	view     view.View
 	merger   *Merger
@@ -138,12 +137,6 @@ type benchCity struct {
 	waits    map[int][]time.Duration // from registration to the first complete answer, by window
 }
 
-type benchGrace struct {
-	delay   reading.Second
-	percent int
-	frames  [][][]byte
-}
-
 var timedWindows = []int{60, 300, 900}
 
 // A newQuery is registered just before a seal, which gives its backfill the least head start.
@@ -163,13 +156,8 @@ func newBenchCity(b *testing.B) *benchCity {
 	c := &benchCity{b: b, next: origin, store: &memfiles.Store{}}
 	u := &view.Update{Revision: 1, Cluster: &view.Cluster{City: traffic.NewCity(400, 1), First: origin}}
 	u.Cluster.City.HistoryBinS = *cityBin
-	for text := range strings.FieldsFuncSeq(*cityLater, func(r rune) bool { return r == ',' }) {
-		var g benchGrace
-		if _, err := fmt.Sscanf(text, "%d:%d", &g.delay, &g.percent); err != nil {
-			b.Fatal(err)
-		}
-		c.later = append(c.later, g)
-		u.Cluster.City.LaterGracesMS = append(u.Cluster.City.LaterGracesMS, 500+int(g.delay.Millis()))
+	if *cityLate != "" {
+		u.Cluster.City.LateS = 3600
 	}
 	u.Groups.Put = map[city.StationID]view.Group{}
 	territory := view.Territory{Mergers: []string{"a", "b"}}
@@ -184,16 +172,7 @@ func newBenchCity(b *testing.B) *benchCity {
 	c.model = traffic.New(c.view.City, *cityRate, 1)
 	c.model.Attributes = *cityStreets+*cityRoads > 0
 	for s := range reading.Second(3) {
-		readings := c.model.Readings(nil, origin+s, 0)
-		if len(c.later) > 0 {
-			rand.New(rand.NewPCG(1, 1)).Shuffle(len(readings), func(i, j int) { readings[i], readings[j] = readings[j], readings[i] })
-		}
-		all := len(readings)
-		for i := range c.later {
-			g, n := &c.later[i], all*c.later[i].percent/100
-			g.frames, readings = append(g.frames, framesOf(c.view.City, readings[:n], g.delay)), readings[n:]
-		}
-		c.frames = append(c.frames, framesOf(c.view.City, readings, 0))
+		c.frames = append(c.frames, framesOf(c.view.City, c.model.Readings(nil, origin+s, 0), rand.New(rand.NewPCG(uint64(s), 1))))
 	}
 	c.start("a")
 	c.replaceQueries(*cityQueries)
@@ -203,27 +182,60 @@ func newBenchCity(b *testing.B) *benchCity {
 	return c
 }
 
-func framesOf(c *city.City, readings []reading.Reading, delay reading.Second) (encoded [][]byte) {
+// drawAges returns by how many seconds a reading, and any copy of it in a backlog, is late.
+func drawAges(random *rand.Rand) []int {
+	switch *cityLate {
+	case "", "none":
+		return []int{0}
+	case "minute":
+		return []int{5 + random.IntN(56)}
+	}
+	ages := []int{0}
+	if *cityLate == "backlog" {
+		ages = append(ages, 121+random.IntN(3400))
+	}
+	if random.Float64() < 0.25 {
+		return ages
+	}
+	points := [][2]float64{{0, .001}, {1. / 9, .5}, {1. / 3, 5}, {1 - .04/.75, 60}, {1 - .01/.75, 120}, {1, 2700}}
+	u, i := random.Float64(), 1
+	for u > points[i][0] {
+		i++
+	}
+	a, b := points[i-1], points[i]
+	ages[0] = max(0, int(math.Floor(random.Float64()+a[1]*math.Pow(b[1]/a[1], (u-a[0])/(b[0]-a[0]))-0.5)))
+	return ages
+}
+
+func framesOf(c *city.City, readings []reading.Reading, random *rand.Rand) (encoded [][]byte) {
 	slices.SortFunc(readings, func(a, b reading.Reading) int { return int(a.Speed) - int(b.Speed) })
-	shares := make([]frame.Share, c.Grid.Cells())
+	punctual, delayed := make([]frame.Share, c.Grid.Cells()), make([]frame.Share, c.Grid.Cells())
 	for _, r := range readings {
 		cell, x, y := c.Grid.Locate(r.Position)
-		s := &shares[cell]
-		s.Speeds, s.X, s.Y = append(s.Speeds, r.Speed), append(s.X, x), append(s.Y, y)
-		if *cityStreets+*cityRoads > 0 {
-			s.Attributes = append(s.Attributes, r.Attributes)
+		for _, age := range drawAges(random) {
+			s := &punctual[cell]
+			if age > 0 {
+				s = &delayed[cell]
+				s.Ages = append(s.Ages, uint16(age))
+			}
+			s.Speeds, s.X, s.Y = append(s.Speeds, r.Speed), append(s.X, x), append(s.Y, y)
+			if *cityStreets+*cityRoads > 0 {
+				s.Attributes = append(s.Attributes, r.Attributes)
+			}
 		}
 	}
 	frames := make([]frame.Frame, len(c.Stations))
-	for cell, s := range shares {
-		s.Cell = grid.Cell(cell)
-		s.Slots = reading.AllSlots
-		frames[c.Shard(s.Cell)].Shares = append(frames[c.Shard(s.Cell)].Shares, s)
+	for cell := range grid.Cell(c.Grid.Cells()) {
+		f := &frames[c.Shard(cell)]
+		punctual[cell].Cell, punctual[cell].Slots = cell, reading.AllSlots
+		delayed[cell].Cell, delayed[cell].Slots = cell, reading.AllSlots
+		f.Shares = append(f.Shares, punctual[cell])
+		if len(delayed[cell].Speeds) > 0 {
+			f.Delayed = append(f.Delayed, delayed[cell])
+		}
 	}
 	for group, f := range frames {
-		if f.Group, f.Delay = city.StationID(group), delay; len(readings) == 0 {
-			f.Shares, f.Quiet = nil, true
-		}
+		f.Group = city.StationID(group)
 		encoded = append(encoded, f.Encode())
 	}
 	return encoded
@@ -330,7 +342,7 @@ func (c *benchCity) second() {
 	groups := len(c.frames[0])
 	frames := make([]wire.Message, groups)
 	for group := range city.StationID(groups) {
-		encoded := c.frame(group, c.next-1, 0)
+		encoded := c.frame(group, c.next-1)
 		if frames[group] = (&wire.Delivery{Group: group, Frame: encoded}); !*cityPlain && c.late+c.bursts == 0 {
 			c.receive(group, &wire.SpeculativeFrame{Group: group, Frame: encoded})
 			frames[group] = &wire.ConfirmFrame{Group: group, Second: c.next - 1, Sum: xxhash.Sum64(encoded)}
@@ -352,9 +364,7 @@ func (c *benchCity) second() {
 		}
 		const scatter = 173 // shares no factor with the number of groups
 		group := city.StationID(i * scatter % groups)
-		c.receiveLater(group, true)
 		c.receive(group, frames[group])
-		c.receiveLater(group, false)
 	}
 	c.latency = append(c.latency, time.Since(began))
 	for c.now%time.Second < time.Second-tick {
@@ -367,25 +377,9 @@ func (c *benchCity) second() {
 	}
 }
 
-func (c *benchCity) receiveLater(group city.StationID, quiet bool) {
-	m := &wire.LaterFrames{Group: group}
-	for _, g := range c.later {
-		if s := c.next - 1 - g.delay; s >= origin && quiet == (g.percent == 0) {
-			m.Frames = append(m.Frames, c.frame(group, s, g.delay))
-		}
-	}
-	if len(m.Frames) > 0 {
-		c.receive(group, m)
-	}
-}
-
-// frame is good until the next call for the same group and grace.
-func (c *benchCity) frame(group city.StationID, s, delay reading.Second) []byte {
-	frames := c.frames
-	if i := slices.IndexFunc(c.later, func(g benchGrace) bool { return g.delay == delay }); i >= 0 {
-		frames = c.later[i].frames
-	}
-	encoded := frames[int(s)%len(frames)][group]
+// frame is good until the next call for the same group.
+func (c *benchCity) frame(group city.StationID, s reading.Second) []byte {
+	encoded := c.frames[int(s)%len(c.frames)][group]
 	binary.LittleEndian.PutUint64(encoded[8:], uint64(s))
 	return encoded
 }
@@ -448,11 +442,11 @@ func (c *benchCity) Send(_ string, m wire.Message) bool {
 func (c *benchCity) serve(m *wire.FetchRequest) {
 	runtime.LockOSThread()
 	began := cpu(unix.CLOCK_THREAD_CPUTIME_ID)
-	reply := &wire.FetchReply{ID: m.ID, Through: min(m.To, c.next-1-m.Delay)}
+	reply := &wire.FetchReply{ID: m.ID, Through: min(m.To, c.next-1)}
 	c.selected = c.selected[:0]
 	for s := m.From; s <= reply.Through; s++ {
 		start := len(c.selected)
-		c.selected = frame.Select(c.selected, c.frame(m.Group, s, m.Delay), m.Cells)
+		c.selected = frame.Select(c.selected, c.frame(m.Group, s), m.Cells)
 		reply.Frames = append(reply.Frames, c.selected[start:])
 	}
 	if m.Form != view.Plain && !*cityPlain {

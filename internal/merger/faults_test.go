@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/long"
-	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -106,10 +105,10 @@ func (w *harness) randomQuery() {
 		q.Once = true
 		q.FirstEnd = w.second() + 3 - reading.Second(w.rand.IntN(40))
 	}
-	if delays := w.delaysOf(0, query.LastSecond); q.Once && len(delays) > 0 {
+	if late := int(w.longestLate()); q.Once && late > 0 {
 		q.Delay = max(0, w.second()-1-q.FirstEnd)
-	} else if len(delays) > 0 {
-		q.Delay, q.NoHistory = oneOf(w, 0, oneOf(w, delays...)), w.rand.IntN(4) == 0
+	} else if late > 0 {
+		q.Delay, q.NoHistory = reading.Second(oneOf(w, 0, 0, w.rand.IntN(late+1), late/5*5, late)), w.rand.IntN(4) == 0
 	}
 	if w.varyQuery != nil {
 		w.varyQuery(&q)
@@ -187,11 +186,7 @@ func (w *harness) wantNothingLeftOver() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(w.hosts)) {
 		for _, e := range w.hosts[name].merger.engines {
-			queries, ranges := 0, 0
-			for _, g := range e.graces {
-				queries, ranges = queries+g.backfill.Queries(), ranges+g.backfill.Ranges()
-			}
-			first, later := 0, map[[2]reading.Second]int{}
+			queries, ranges, seconds := e.backfill.Queries(), e.backfill.Ranges(), 0
 			for p := range e.pending.All() {
 				if p.Cadence > 1 {
 					if p.To() < e.pending.Newest() {
@@ -199,19 +194,11 @@ func (w *harness) wantNothingLeftOver() {
 					}
 					continue
 				}
-				if p.Delay() == 0 {
-					first++
-					continue
-				}
-				// A later grace opens a second for the queries that span territories and for the rest, each prompt and deferred.
-				key := [2]reading.Second{p.Delay(), p.From}
-				if later[key]++; later[key] > 4 || p.From < e.pending.Newest()-1 {
-					w.t.Errorf("%s has %d pending seconds of grace %d that are %d s old", name, later[key], p.Delay(), e.pending.Newest()-p.From)
-				}
+				seconds++
 			}
-			if unbuilt := e.pending.Unbuilt(); first > open || queries > 0 || ranges != 0 || unbuilt < 0 || unbuilt > 10_000 {
+			if unbuilt := e.pending.Unbuilt(); seconds > open || queries > 0 || ranges != 0 || unbuilt < 0 || unbuilt > 10_000 {
 				w.t.Errorf("%s has %d pending seconds, %d queries to backfill, %d open ranges and %d bytes to build",
-					name, first, queries, ranges, unbuilt)
+					name, seconds, queries, ranges, unbuilt)
 			}
 		}
 	}

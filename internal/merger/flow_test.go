@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -65,14 +66,13 @@ func worstStop(steps [][]reading.Speed, step int) (stop answer.Stop) {
 	return stop
 }
 
-// lags reports whether readings that a query does not wait for were due in the seconds that an answer's Lagging is about.
+// lags reports whether readings that a query does not wait for have arrived since the cut-off of the answer before.
 func (w *harness) lags(r *record, h *answer.Answer) bool {
-	last := w.delayOf(w.graces[len(w.graces)-1])
-	to := h.End + last - reading.Second(h.Flow.Settling)
-	from := to - reading.Second(r.Refresh)
-	for s := max(from-last, r.FirstEnd-reading.Second(r.Window)); s < to; s++ {
+	to := h.End + r.Delay
+	from := max(to-reading.Second(r.Refresh), r.FirstEnd-reading.Second(r.Window))
+	for s := from - w.longestLate(); s < to; s++ {
 		for _, l := range w.late[s] {
-			if due := reading.SecondOf(l.dueMS-int64(w.view.City.GraceMS)) - 1; from <= due && due < to && due-s > r.Delay && r.counts(l.Reading) {
+			if max(w.sealMS(from), w.sealMS(s+r.Delay+1)) <= l.countedFromMS && l.countedFromMS < w.sealMS(to) && r.counts(l.Reading) {
 				return true
 			}
 		}
@@ -82,11 +82,13 @@ func (w *harness) lags(r *record, h *answer.Answer) bool {
 
 func TestAWindowWithoutANumberSaysWhetherLateReadingsStillCome(t *testing.T) {
 	t.Parallel()
-	w := newHarness(t, options{later: []int{3500, 20_500}})
+	w := newHarness(t, options{late: 20})
 	var queries []*record
 	for _, spec := range []view.Spec{{Window: 2}, {Window: 2, NoHistory: true}, {Window: 10, Refresh: 5}, {Window: 1, Refresh: 7, Delay: 3}} {
-		spec.Area, spec.MinCount = southWest, 1e9
-		queries = append(queries, w.addQuery(view.Query{Spec: spec}))
+		for _, spec.Area = range []area.Area{southWest, rectangle(0.3, 0.3, 9.3, 9.3)} {
+			spec.MinCount = 1e9
+			queries = append(queries, w.addQuery(view.Query{Spec: spec}))
+		}
 	}
 	w.run(60)
 	w.noneLate = true

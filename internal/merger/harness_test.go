@@ -55,7 +55,7 @@ type harness struct {
 	hadStaleViews bool
 
 	stations
-	later
+	lateSide
 	audit
 }
 
@@ -67,7 +67,7 @@ type event struct {
 type options struct {
 	seed      uint64
 	grace     int
-	later     []int // graces, in milliseconds
+	late      int // late_s
 	retention int
 	history   int
 	bin       int
@@ -83,7 +83,7 @@ func newHarness(t testing.TB, o options) *harness {
 	if o.configure != nil {
 		o.configure(w)
 	}
-	file := city.File{BBox: []float64{0, 0, 0.012, 0.012}, CellM: 112, GraceMS: o.grace, LaterGracesMS: o.later, RetentionS: o.retention, HistoryBinS: o.bin}
+	file := city.File{BBox: []float64{0, 0, 0.012, 0.012}, CellM: 112, GraceMS: o.grace, LateS: o.late, RetentionS: o.retention, HistoryBinS: o.bin}
 	u := &view.Update{Revision: 1, Cluster: &view.Cluster{ID: "test", First: origin}}
 	u.Groups.Put = map[city.StationID]view.Group{}
 	for id := range city.StationID(stationCount) {
@@ -96,7 +96,7 @@ func newHarness(t testing.TB, o options) *harness {
 		t.Fatal(err)
 	}
 	w.startStations()
-	w.startLater(o.later)
+	w.startLate(o.late)
 	w.putLayout(1, []string{"a"})
 	w.start("a")
 	return w

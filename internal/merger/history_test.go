@@ -273,7 +273,7 @@ func (w historyHarness) historyOf(r *record, from, to reading.Second) (history.A
 
 func TestBinsAreMadeAgainForAsLongAsALaterGraceKeepsTheirFrames(t *testing.T) {
 	t.Parallel()
-	w := newHistoryHarness(t, options{bin: 5, retention: 20, later: []int{60_500}})
+	w := newHistoryHarness(t, options{bin: 5, retention: 20, late: 60})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(62)
 	w.files.Lose()
@@ -284,7 +284,7 @@ func TestBinsAreMadeAgainForAsLongAsALaterGraceKeepsTheirFrames(t *testing.T) {
 func TestBinsFromBeforeAStopThatOutlastsTheRetentionGetTheirAdditions(t *testing.T) {
 	t.Parallel()
 	const stop, restart = 22, 100
-	w := newHistoryHarness(t, options{bin: 5, retention: 20, later: []int{10_500}})
+	w := newHistoryHarness(t, options{bin: 5, retention: 20, late: 10})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.run(stop)
 	w.kill("a")
@@ -309,8 +309,8 @@ func TestBinsFromBeforeAStopThatOutlastsTheRetentionGetTheirAdditions(t *testing
 
 func TestAQueryThatTakesOverAnothersHistoryGetsTheRestOfItsOpenBins(t *testing.T) {
 	t.Parallel()
-	for _, later := range [][]int{nil, {30_500}} {
-		w := newHistoryHarness(t, options{bin: 5, later: later})
+	for _, late := range []int{0, 30} {
+		w := newHistoryHarness(t, options{bin: 5, late: late})
 		old := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 		w.run(52)
 		heir := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}, Continues: view.Continuation{Key: old.Key, Since: old.Created}})

@@ -58,9 +58,11 @@ func (w *harness) observed(r *record, start, end reading.Second, cutoffMS int64,
 		if s < origin {
 			unobserved += area
 		}
-		for _, f := range w.shedLater[s] {
-			for i := 0; i < len(f.Shares) && (f.Due()+1).Millis()+int64(w.view.City.GraceMS) <= cutoffMS; i++ {
-				unobserved += r.weights[f.Shares[i].Cell] * f.Shares[i].Slots.Fraction() * f.Shed.Fraction()
+		for _, shed := range w.shedLate[s] {
+			for cell, weight := range r.weights {
+				if shed.countedFromMS <= cutoffMS && w.view.City.Shard(cell) == shed.home {
+					unobserved += weight * shed.fraction
+				}
 			}
 		}
 		for _, f := range w.sealed[s] {
@@ -75,6 +77,11 @@ func (w *harness) observed(r *record, start, end reading.Second, cutoffMS int64,
 					refused, saved = refused+uint64(refusal.Readings), saved+uint64(refusal.Saved)
 				}
 			}
+		}
+	}
+	for _, f := range w.sealed[end+min(r.Delay, w.longestLate())-1] { // Whoever is silent at the cut-off counts too.
+		if f.HomeSilent && r.homes[f.Group] && w.cutoffMS(r, end) == cutoffMS {
+			silent[f.Group] = true
 		}
 	}
 	if observed = 1; unobserved > 0 {

@@ -81,12 +81,14 @@ func (w *harness) startStations() {
 func (w *harness) seal(s reading.Second) {
 	w.after(time.Second, func() { w.seal(s + 1) })
 	if w.saved[s] = w.speculativeReadings[s]; w.saved[s] == nil {
-		w.saved[s] = w.randomReadings()
+		w.saved[s] = w.randomPunctual()
 	}
 	if w.speculating {
 		w.after(770*time.Millisecond, func() { w.speculate(s + 1) })
 	}
-	for _, f := range w.frames(s, w.saved[s], w.transfers) {
+	frames := w.frames(s, w.saved[s], w.transfers)
+	w.sealDelayed(s, frames)
+	for _, f := range frames {
 		var without []grid.Cell
 		sent := true
 		if w.unsaved != nil {
@@ -98,9 +100,10 @@ func (w *harness) seal(s reading.Second) {
 		f.Shares = slices.DeleteFunc(slices.Clone(f.Shares), func(s frame.Share) bool { return slices.Contains(without, s.Cell) })
 		encoded := f.Encode()
 		w.archives[f.Group][s] = append(w.archives[f.Group][s], encoded)
-		w.after(w.lag[f.Group]+w.sealLag[f.Group], func() { w.deliver(f.Group, encoded) })
+		if !w.doubts[groupSecond{f.Group, s}] {
+			w.after(w.lag[f.Group]+w.sealLag[f.Group], func() { w.deliver(f.Group, encoded) })
+		}
 	}
-	w.sealLater(s)
 	for _, archive := range w.archives {
 		delete(archive, w.view.KeptFrom(s+1-w.view.City.Schedule.Retention())-1)
 	}
@@ -108,14 +111,16 @@ func (w *harness) seal(s reading.Second) {
 
 // speculate sends the speculative frames of a second. They may leave out some of its readings, or have one that will not be in it.
 func (w *harness) speculate(s reading.Second) {
-	readings := w.randomReadings()
+	readings := w.randomPunctual()
 	w.speculativeReadings = map[reading.Second][]reading.Reading{s: slices.Clone(readings)}
 	readings = slices.DeleteFunc(readings, func(reading.Reading) bool { return w.rand.Float64() < w.misspeculation/10 })
-	if w.rand.Float64() < w.misspeculation {
+	if w.rand.Float64() < w.misspeculation && len(readings) > 0 {
 		readings[0].Speed = 0
 		readings[0].Position = w.view.City.Grid.Box.Min
 	}
-	for _, f := range w.frames(s, readings, w.transfers)[:stationCount] {
+	frames := w.frames(s, readings, w.transfers)[:stationCount]
+	w.speculateDelayed(s, frames)
+	for _, f := range frames {
 		w.speculativeFrames[f.Group] = f.Encode()
 		w.route(f.Group, func(leader city.StationID, g wire.GroupSubscription, relay bool) wire.Message {
 			m := &wire.SpeculativeFrame{Group: f.Group, Frame: w.pack(leader, g, w.speculativeFrames[f.Group]), Relay: relay}
@@ -123,6 +128,13 @@ func (w *harness) speculate(s reading.Second) {
 			return m
 		})
 	}
+}
+
+func (w *harness) randomPunctual() []reading.Reading {
+	if w.allLate {
+		return []reading.Reading{}
+	}
+	return w.randomReadings()
 }
 
 func (w *harness) randomReadings() (readings []reading.Reading) {
@@ -189,9 +201,6 @@ func (w *harness) frames(s reading.Second, readings []reading.Reading, transfers
 	}
 	for i := range stationCount {
 		addRefusals(&frames[i])
-	}
-	for i := range frames {
-		frames[i].Later = w.delaysOf(frames[i].Group, s)
 	}
 	return frames
 }
@@ -278,11 +287,11 @@ func (w *harness) stationReceives(from, to string, m wire.Message) {
 // fetch cuts its replies short after a few seconds, as a real station does after a megabyte.
 func (w *harness) fetch(m *wire.FetchRequest) *wire.FetchReply {
 	reply := &wire.FetchReply{ID: m.ID, Through: m.From - 1, NotYet: w.notYet}
-	for s := m.From; s <= m.To && w.saved[s+m.Delay] != nil && !w.inDoubt(m.Group, s, m.Delay) && len(reply.Frames) < 12; s++ {
+	for s := m.From; s <= m.To && w.saved[s] != nil && !w.doubts[groupSecond{m.Group, s}] && len(reply.Frames) < 12; s++ {
 		if lag := w.sealLag[m.Group]; lag > 0 && s+2+reading.Second(lag/time.Second) > w.second() {
 			break
 		}
-		for _, encoded := range w.archived(m.Group, s, m.Delay) {
+		for _, encoded := range w.archives[m.Group][s] {
 			reply.Frames = append(reply.Frames, filter(encoded, m.Cells))
 		}
 		reply.Through = s
@@ -315,6 +324,7 @@ func filter(encoded []byte, cells []grid.Span) []byte {
 	}
 	f, _ := frame.Decode(encoded)
 	f.Shares = slices.DeleteFunc(f.Shares, func(s frame.Share) bool { return unwanted(s.Cell) })
+	f.Delayed = slices.DeleteFunc(f.Delayed, func(s frame.Share) bool { return unwanted(s.Cell) })
 	f.Transfers = slices.DeleteFunc(f.Transfers, func(l frame.Transfer) bool { return unwanted(l.Cell) })
 	return f.Encode()
 }

@@ -14,13 +14,13 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// The same promises as in TestRandomFaultsWithLaterGraces, for small areas that are refreshed seldom.
+// The same promises as in TestRandomFaultsWithLateReadings, for small areas that are refreshed seldom.
 func TestRandomFaultsWithLongRefreshes(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(cmp.Or(*seeds, long.Choose(1, 40))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runFaultsWithLaterGraces(t, seed, []int{10, 20, 30}[seed%3], func(w *harness) {
+			runFaultsWithLateReadings(t, seed, []int{10, 20, 30}[seed%3], func(w *harness) {
 				if w.varyQuery = w.makeRoad; seed/2%2 == 0 {
 					w.holdLittle()
 				}
@@ -60,7 +60,7 @@ func (w *harness) makeRoad(q *view.Query) {
 
 func TestARestartedMergerTakesItsWindowsFromItsPartner(t *testing.T) {
 	t.Parallel()
-	w := newHarness(t, options{later: []int{3500}})
+	w := newHarness(t, options{late: 3})
 	w.hot = 200
 	w.putLayout(1, []string{"a", "b"})
 	w.start("b")

@@ -159,17 +159,6 @@ func (c *Coverage) TakeHomes(group city.GroupID, shares []frame.Share) bool {
 	return true
 }
 
-// TakeQuiet takes all that is missing of a home's cells, which have no readings. It reports whether there was any.
-func (c *Coverage) TakeQuiet(id city.StationID) bool {
-	home, ok := c.territory.index[id]
-	if !ok || c.pending[home] == nil {
-		return false
-	}
-	c.pending[home] = nil
-	c.open--
-	return true
-}
-
 func (c *Coverage) markReceived(home, i int, slots reading.Slots) {
 	p := c.pending[home]
 	if p.slots == nil {

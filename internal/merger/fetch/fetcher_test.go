@@ -32,8 +32,6 @@ type need struct {
 
 func (n *need) Second() reading.Second { return n.second }
 
-func (n *need) Delay() reading.Second { return 0 }
-
 func (n *need) MissingFrom(city.StationID) []grid.Cell {
 	if n.met {
 		return nil

@@ -23,7 +23,7 @@ func TestASparseFrameIsKeptSmallAndOnceAndComesBackWhole(t *testing.T) {
 	if s.Size() > len(given.Encoded)/4 {
 		t.Errorf("a frame of %d bytes takes %d", len(given.Encoded), s.Size())
 	}
-	kept := s.Frames(100, 0, 3)
+	kept := s.Frames(100, 3)
 	if len(kept) != 1 || !kept[0].Delivered || !bytes.Equal(kept[0].Encode(), given.Encoded) {
 		t.Errorf("%d frames are kept, or the frame has changed", len(kept))
 	}
@@ -49,9 +49,9 @@ func TestALargeCityIsKeptOnlyAsFarBackAsItIsRead(t *testing.T) {
 		}
 	}
 	expectAfter(100, leastReach)
-	s.Frames(f.Second-30, 0, 0)
+	s.Frames(f.Second-30, 0)
 	expectAfter(reachLasts, 30)
-	s.Frames(f.Second-900, 0, 0)
+	s.Frames(f.Second-900, 0)
 	expectAfter(100, 59) // the budget
 	expectAfter(2*reachLasts, leastReach)
 }

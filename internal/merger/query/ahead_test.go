@@ -26,7 +26,8 @@ func TestCountingAheadChangesNoAnswerWhateverTheSecondTurnsOutToHold(t *testing.
 		for i := range twins {
 			q := newState(&view.Query{FirstEnd: 1000, Spec: view.Spec{Window: 6, Refresh: refresh, Quantiles: []float64{0.1, 0.5, 0.9}}})
 			q.Owned, q.Parts = true, make([]Part, 1)
-			q.useGraces(&schedule.Schedule{}, 300)
+			q.binLength = 300
+			q.useSchedule(&schedule.Schedule{})
 			q.begin(&view.Cluster{}, 0)
 			twins[i] = q
 		}
@@ -40,7 +41,7 @@ func TestCountingAheadChangesNoAnswerWhateverTheSecondTurnsOutToHold(t *testing.
 			var answers [2][]answer.Answer
 			answering := random.IntN(5) > 0 // Otherwise the next second is speculated before this one is answered.
 			for i, q := range twins {
-				if ahead := q.ahead; q.Needs(schedule.Grace{}, s) {
+				if ahead := q.ahead; q.Needs(s) {
 					q.Add(&q.Parts[0], s, final...)
 					if q.MarkComplete(&q.Parts[0], s, s+1); ahead != q.ahead {
 						kept++

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -12,8 +13,12 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A merger that has just started copies its partner's windows. The partner's delayed readings are filed and settled for its
-// next window, so they are of no use for an earlier one. The copy therefore begins with that window, unless there never were any.
+// A merger that has just started copies its partner's windows. The partner has filed and settled its delayed readings for its next
+// window, and has dropped those of earlier seconds. So the earlier windows can be answered again only if the frames that may have had such
+// readings are counted again. If those are many, the copy begins with the partner's next window instead.
+
+// mostRecounted is how many seconds' frames are worth that.
+const mostRecounted = 30
 
 // CopyDelayed returns the local part's delayed readings by their seconds of arrival, and the settled ones.
 // It reports false if they cannot be told apart in that way.
@@ -22,13 +27,8 @@ func (q *State) CopyDelayed() (c *wire.CountedDelayed, ok bool) {
 	if p.delayed == nil && q.copiedTo == 0 {
 		return nil, true
 	}
-	c = new(wire.CountedDelayed)
-	if q.Owned {
-		c.End = q.end
-	}
-	if p.delayed == nil {
-		return c, true
-	}
+	d := cmp.Or(p.delayed, new(delayed))
+	c = &wire.CountedDelayed{End: q.end}
 	byArrival := map[reading.Second]sketch.Aged{}
 	for _, f := range p.filedIn(q.Start(), LastSecond) {
 		if f.settled.Size() > 0 {
@@ -41,28 +41,33 @@ func (q *State) CopyDelayed() (c *wire.CountedDelayed, ok bool) {
 	for _, s := range slices.Sorted(maps.Keys(byArrival)) {
 		c.Arrived = append(c.Arrived, Arrived{Second: s, Panes: byArrival[s]})
 	}
-	c.Arrived = append(c.Arrived, p.delayed.arrived...)
-	return c, p.delayed.shedTo <= q.Start()
+	c.Arrived = append(c.Arrived, d.arrived...)
+	switch {
+	case !q.Owned:
+		c.WholeFrom = q.Oldest()
+	case len(c.Settled) == 0 && d.oldestAge <= mostRecounted:
+		c.WholeFrom = max(q.Start()+d.oldestAge, q.copiedTo)
+	}
+	return c, d.shedTo <= q.Start()
 }
 
-// BeginCopy prepares the query for the partner's seconds, which end with one, and takes the settled panes. It reports false if it cannot use them.
-func (q *State) BeginCopy(c *wire.CountedDelayed, end reading.Second) (ok bool, _ error) {
+// BeginCopy prepares the query for the partner's seconds before one, and takes the settled panes. It returns the first that may be copied.
+func (q *State) BeginCopy(c *wire.CountedDelayed, end reading.Second) (first reading.Second, _ error) {
 	if c == nil {
-		return true, nil
+		return q.Oldest(), nil
 	}
 	settled := make([]sketch.Pane, len(c.Settled))
 	for i, s := range c.Settled {
 		p, rest, err := sketch.ReadPane(s.Pane)
 		if err != nil || len(rest) > 0 || !p.Within(q.PaneEpsilon) {
-			return false, errMalformed
+			return 0, errMalformed
 		}
 		settled[i] = p
 	}
-	if err := q.CheckArrived(c.Arrived); err != nil || c.End == 0 || !q.Answers() {
-		return err == nil, err
+	if err := q.CheckArrived(c.Arrived); err != nil || c.WholeFrom > 0 {
+		return max(q.Oldest(), c.WholeFrom), err
 	}
 	q.SkipTo(c.End)
-	// The partner has kept no readings that were too old for its windows.
 	q.copiedTo, q.laggedAt = end, max(q.laggedAt, end-1)
 	q.bins.skipTo(end)
 	p := q.Local()
@@ -70,15 +75,13 @@ func (q *State) BeginCopy(c *wire.CountedDelayed, end reading.Second) (ok bool, 
 		if s.Second < q.Start() {
 			continue
 		}
-		if p.delayed == nil {
-			p.delayed = new(delayed)
-		}
+		p.delayed = cmp.Or(p.delayed, new(delayed))
 		at := p.delayed.place(s.Second, len(p.delayed.filed))
 		if f := &p.delayed.filed[at]; f.settled.Size() == 0 {
 			q.putSettled(p.delayed, f, settled[i])
 		}
 	}
-	return true, nil
+	return q.Oldest(), nil
 }
 
 var errMalformed = errors.New("a pane of delayed readings is malformed, or exceeds its query's error bound")

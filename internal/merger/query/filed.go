@@ -35,10 +35,11 @@ type filedSecond struct {
 
 // delayed is a part's delayed readings.
 type delayed struct {
-	arrived []Arrived      // in order
-	filed   []filedSecond  // in order, and none before the sum's first second
-	bytes   int            // of all their panes
-	shedTo  reading.Second // no second from this one on has had readings shed
+	arrived   []Arrived      // in order
+	filed     []filedSecond  // in order, and none before the sum's first second
+	bytes     int            // of all their panes
+	oldestAge reading.Second // the greatest that it has had, in whole steps
+	shedTo    reading.Second // no second from this one on has had readings shed
 }
 
 func (d *delayed) findArrived(s reading.Second) int {
@@ -167,6 +168,7 @@ func (q *State) file(p *Part, a *Arrived) {
 		if arrival-own > q.wait {
 			q.laggedAt = max(q.laggedAt, arrival)
 		}
+		d.oldestAge = max(d.oldestAge, arrival-own)
 		if own < q.Start() {
 			continue
 		}
@@ -183,7 +185,9 @@ func (q *State) file(p *Part, a *Arrived) {
 		}
 	}
 	for _, shed := range a.Shed {
-		if own := floorTo(shed.Second, q.step); own >= q.Start() {
+		own := floorTo(shed.Second, q.step)
+		d.oldestAge = max(d.oldestAge, arrival-own)
+		if own >= q.Start() {
 			at = d.place(own, at)
 			f := &d.filed[at]
 			if f.shed == nil {
@@ -216,11 +220,11 @@ func (q *State) settleAround(p *Part, from, to reading.Second) {
 	if q.width() <= reach || len(p.delayed.filed) == 0 { // They leave first.
 		return
 	}
-	for run := range p.Coverage.Runs(from-reach, min(to+reach, q.cutoff())) {
+	for run := range p.Coverage.Runs(from-reach-q.step, min(to+reach, q.cutoff())) {
 		if !run.Complete() {
 			continue
 		}
-		whole := p.filedIn(run.From, min(to, run.To-reach+1))
+		whole := p.filedIn(run.From, min(to, run.To-reach+1, q.cutoff()-reach))
 		for i := range whole {
 			q.settle(p.delayed, &whole[i])
 		}

@@ -26,7 +26,8 @@ func TestQueriesWithOneSubjectKeepEachPaneOnce(t *testing.T) {
 	for n := range queries {
 		q := newState(&view.Query{Spec: view.Spec{Window: seconds + n, Refresh: 1}})
 		q.Compiled, q.Parts, q.end = &pane.Query{Cover: &area.Cover{}}, make([]Part, 1), seconds
-		q.useGraces(&schedule.Schedule{}, 300)
+		q.binLength = 300
+		q.useSchedule(&schedule.Schedule{})
 		q.kept, q.summed = q.Start(), q.Start()
 		all.add(q)
 		for s := range reading.Second(seconds) {

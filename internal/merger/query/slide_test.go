@@ -13,12 +13,13 @@ func TestAWindowThatMovesFarAtATimeIsSummedAFewSecondsAtATime(t *testing.T) {
 	for _, refresh := range []int{1, 30, 200, 500} {
 		q := newState(&view.Query{FirstEnd: 1000, Spec: view.Spec{Window: 200, Refresh: refresh}})
 		q.Owned, q.Parts, q.pool = true, make([]Part, 1), &panePool{panes: map[sketch.Pane]pooled{}}
-		q.useGraces(&schedule.Schedule{}, 300)
+		q.binLength = 300
+		q.useSchedule(&schedule.Schedule{})
 		q.begin(&view.Cluster{}, 0)
 		for s := q.Start(); s < 2000; s++ {
 			before, held := q.sum.Totals().Count, q.pool.held
 			mayEmpty := refresh >= q.Window && s+1 == q.End() // The window ends, and none of its seconds stays.
-			if q.Needs(schedule.Grace{}, s) {
+			if q.Needs(s) {
 				q.Add(&q.Parts[0], s, one)
 			}
 			if summed := q.Slide(); s+1 == q.End() {

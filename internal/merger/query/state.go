@@ -73,7 +73,7 @@ type State struct {
 	lostEnd     reading.Second // the seconds before it are missing for good
 	binLength   reading.Second // the city's
 	laggedAt    reading.Second // the newest filed step of arrival that has had, or may have had, readings which the query does not wait for
-	copiedTo    reading.Second // the seconds before it may be from a partner that has had delayed readings
+	copiedTo    reading.Second // the seconds before it may have been copied without their readings that were too old for a window
 }
 
 func newState(row *view.Query) *State {

@@ -3,7 +3,7 @@
 // That is far quicker than counting the frames again. The partner sends only seconds that are complete, and
 // a query takes only those that are in none of its spans. Whatever it does not get this way is left to backfill.
 // That includes the first seconds of the windows that the partner has just answered. They are answered again, in case it restarts next,
-// unless the query has had delayed readings.
+// unless the query has very late readings.
 package restore
 
 import (

@@ -51,7 +51,8 @@ func count(n need, c *wire.CountedQuery) error {
 	if q.Done() || len(c.Runs) == 0 {
 		return nil
 	}
-	if ok, err := q.BeginCopy(c.Delayed, n.until); !ok {
+	first, err := q.BeginCopy(c.Delayed, n.until)
+	if err != nil {
 		return err
 	}
 	var arrived []query.Arrived
@@ -60,7 +61,7 @@ func count(n need, c *wire.CountedQuery) error {
 	}
 	for i := 0; i < len(c.Runs) && !q.Done(); i++ {
 		run := &c.Runs[i]
-		from, to := q.WholeSteps(max(run.From, q.Oldest()), min(run.To, n.until))
+		from, to := q.WholeSteps(max(run.From, first), min(run.To, n.until))
 		for _, own := range slices.Collect(q.Local().Coverage.Runs(from, to)) {
 			if !own.Unknown { // those before the cluster's first second
 				continue

@@ -41,8 +41,6 @@ type denial struct {
 
 func (n *need) Second() reading.Second { return n.arrival }
 
-func (n *need) Delay() reading.Second { return 0 }
-
 func (n *need) MissingFrom(group city.StationID) []grid.Cell {
 	if n.job.ended {
 		return nil

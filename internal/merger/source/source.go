@@ -127,7 +127,7 @@ func (s *Source) bytesOfSecond(home city.StationID) int {
 
 // lookFor takes what is at hand of a group, and fetches the rest.
 func (s *Source) lookFor(now node.Now, n *need, group city.StationID) {
-	for _, f := range s.Cache.Frames(n.arrival, 0, group) {
+	for _, f := range s.Cache.Frames(n.arrival, group) {
 		s.offer(now, n, f.Frame)
 	}
 	s.offerIfClosed(now, n, group)
@@ -184,7 +184,7 @@ func (s *Source) offerIfClosed(now node.Now, n *need, group city.StationID) {
 // Offer gives the jobs a frame that has arrived. If it is known to have all its shares of some cells, those are given too.
 func (s *Source) Offer(now node.Now, f *form.Frame, whole []grid.Span) {
 	for _, j := range s.jobs {
-		if i := int(f.Second - j.From); f.Delay == 0 && 0 <= i && i < len(j.needs) && !j.needs[i].coverage.Complete() {
+		if i := int(f.Second - j.From); 0 <= i && i < len(j.needs) && !j.needs[i].coverage.Complete() {
 			s.offer(now, j.needs[i], f)
 			j.needs[i].takeEmpty(now, j.needs[i].coverage.Untaken(&f.Frame, whole))
 		}

@@ -42,10 +42,11 @@ type CountedQuery struct {
 
 // CountedDelayed is the delayed readings that a merger has of one query.
 type CountedDelayed struct {
-	_       struct{}       `cbor:",toarray"`
-	End     reading.Second // of the first window for which they are whole; 0 if they are for all
-	Arrived []Arrived      // in any order
-	Settled []Settled
+	_         struct{}       `cbor:",toarray"`
+	End       reading.Second // of its next window
+	WholeFrom reading.Second // unless 0, it has all that arrived from this second on, and not just what that window and later ones count
+	Arrived   []Arrived      // in any order
+	Settled   []Settled
 }
 
 // Settled is a pane of all the young readings of one second or step. None of those is among the arrived ones.

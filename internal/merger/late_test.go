@@ -18,26 +18,24 @@ import (
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
 // Under any faults every answer is exact for its cut-off, at the mergers, through a gateway and in history.
 // Soon after the faults end, every query is complete and on time again, and history has everything.
-func TestRandomFaultsWithLaterGraces(t *testing.T) {
+func TestRandomFaultsWithLateReadings(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(cmp.Or(*seeds, long.Choose(1, 40))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runFaultsWithLaterGraces(t, seed, []int{5, 10, 15}[seed%3], nil)
+			runFaultsWithLateReadings(t, seed, []int{5, 10, 15}[seed%3], nil)
 		})
 	}
 }
 
-func runFaultsWithLaterGraces(t *testing.T, seed uint64, bin int, configure func(*harness)) {
-	graces := [][]int{{2500, 9500, 33_500}, {1500, 5500, 6500, 20_500}, nil, {30_500}}[seed%4]
-	w := newHistoryHarness(t, options{seed: seed, history: 50_000 << (seed % 5), later: graces, bin: bin, configure: configure})
+func runFaultsWithLateReadings(t *testing.T, seed uint64, bin int, configure func(*harness)) {
+	w := newHistoryHarness(t, options{seed: seed, history: 50_000 << (seed % 5), late: []int{33, 20, 0, 30}[seed%4], bin: bin, configure: configure})
 	w.hot, w.speculating, w.misspeculation = 150, seed%8 < 5, 0.1
 	for _, name := range allMergers[1:] {
 		w.start(name)
@@ -48,8 +46,8 @@ func runFaultsWithLaterGraces(t *testing.T, seed uint64, bin int, configure func
 		w.randomQuery()
 	}
 	if seed%4 >= 2 {
-		w.after(w.upTo(20*time.Second), func() { w.addGrace(12_500) })
-		w.after(20*time.Second+w.upTo(20*time.Second), func() { w.addGrace(3500) })
+		w.after(w.upTo(20*time.Second), func() { w.raiseLate(int(w.longestLate()) + 3) })
+		w.after(20*time.Second+w.upTo(20*time.Second), func() { w.raiseLate(int(w.longestLate()) + 9) })
 	}
 	for layout := int64(1); w.now < time.Minute; w.run(w.upTo(1500 * time.Millisecond).Seconds()) {
 		switch w.rand.IntN(30) {
@@ -60,9 +58,7 @@ func runFaultsWithLaterGraces(t *testing.T, seed uint64, bin int, configure func
 		case 1:
 			w.restartGateway(l)
 		case 2, 3:
-			w.doubt(city.StationID(w.rand.IntN(stationCount)), w.second(), w.upTo(15*time.Second))
-		case 6:
-			clear(w.transfers) // or no second would be quiet
+			w.doubt(city.StationID(w.rand.IntN(stationCount)), w.second()+1, w.upTo(15*time.Second))
 		case 4, 5:
 			w.checkHistory(false)
 		default:
@@ -84,20 +80,8 @@ func runFaultsWithLaterGraces(t *testing.T, seed uint64, bin int, configure func
 	}
 	w.checkHistory(true)
 	w.wantNothingLeftOver()
-	if w.quietFrames == 0 || w.quietFrames == w.laterFrames {
-		t.Errorf("%d of %d later frames were quiet", w.quietFrames, w.laterFrames)
-	}
-}
-
-// doubt holds back, for a time, every later frame of a group that may have readings of one second of arrival.
-func (w *harness) doubt(group city.StationID, arrival reading.Second, d time.Duration) {
-	var previous reading.Second
-	for _, delay := range w.delaysOf(group, arrival) {
-		for s := arrival - delay; s < arrival-previous; s++ {
-			w.doubts[laterKey{group, s, delay}] = true
-			w.after(d, func() { delete(w.doubts, laterKey{group, s, delay}) })
-		}
-		previous = delay
+	if len(w.late) == 0 {
+		t.Error("no reading was late")
 	}
 }
 
@@ -141,7 +125,7 @@ func (w historyHarness) checkHistory(whole bool) {
 				case !a.Complete() && whole:
 					fail("it should be whole")
 				case !a.Complete():
-				case len(w.graces) > 0 && a.CutoffMS < (w.second()-31-bin).Millis(), a.CutoffMS < end.Millis(), a.CutoffMS > origin.Millis()+w.now.Milliseconds(), a.CutoffMS%bin.Millis() != 500:
+				case len(w.raises) > 0 && a.CutoffMS < (w.second()-31-bin).Millis(), a.CutoffMS < end.Millis(), a.CutoffMS > origin.Millis()+w.now.Milliseconds(), a.CutoffMS%bin.Millis() != 500:
 					fail("that is no recent cut-off at the end of a bin")
 				case a.MayGrow != w.mayGrow(end, a.CutoffMS):
 					fail("it is wrong about being final")
@@ -159,7 +143,8 @@ func (w historyHarness) checkHistory(whole bool) {
 
 func TestAWindowThatDoesNotWaitGainsTheLateReadingsOfItsOlderSeconds(t *testing.T) {
 	t.Parallel()
-	w := newHarness(t, options{later: []int{2500, 6500, 3_600_500}})
+	w := newHarness(t, options{late: 3600})
+	w.drawAges = func(reading.Second) []int { return []int{2, 2, 6, 6, 12} }
 	quick := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 10, Epsilon: 0.05}})
 	waiting := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 10, Delay: 6}})
 	w.run(40)
@@ -174,20 +159,19 @@ func TestAWindowThatDoesNotWaitGainsTheLateReadingsOfItsOlderSeconds(t *testing.
 	}
 }
 
-func TestAMissingLaterFrameMakesIncompleteOnlyTheWindowsThatCountIt(t *testing.T) {
+func TestAMissingFrameMakesIncompleteOnlyTheWindowsThatItCanAddTo(t *testing.T) {
 	t.Parallel()
-	w := newHarness(t, options{later: []int{3500, 20_500}})
+	w := newHarness(t, options{late: 20})
 	add := func(spec view.Spec) *record {
 		spec.Patience = 1000
 		return w.addQuery(view.Query{Spec: spec})
 	}
-	needy, waiting := add(view.Spec{Area: everywhere, Window: 6}), add(view.Spec{Area: everywhere, Window: 2, Delay: 3})
-	short, elsewhere := add(view.Spec{Area: everywhere, Window: 3}), add(view.Spec{Area: northEast, Window: 6})
-	w.doubts[laterKey{0, origin + 10, 3}], w.doubts[laterKey{8, origin + 2, 20}] = true, true
+	needy, waiting := add(view.Spec{Area: everywhere, Window: 3}), add(view.Spec{Area: everywhere, Window: 2, Delay: 3})
+	small, elsewhere := add(view.Spec{Area: southWest, Window: 2, Delay: 1}), add(view.Spec{Area: northEast, Window: 6})
+	w.doubts[groupSecond{0, origin + 13}] = true
 	w.run(30)
-	w.wantComplete(short, 2, 28, prompt)
 	w.wantComplete(elsewhere, 2, 28, prompt)
-	for r, want := range map[*record][]reading.Second{needy: {14, 15, 16}, waiting: {11, 12}} {
+	for r, want := range map[*record][]reading.Second{needy: {14, 15, 16}, waiting: {11, 12, 13, 14, 15}, small: {13, 14, 15}} {
 		var got []reading.Second
 		for _, h := range r.received {
 			if h.Status == answer.Incomplete && slices.Equal(h.Missing, []city.StationID{0}) && h.late >= 1500*time.Millisecond {
@@ -202,7 +186,7 @@ func TestAMissingLaterFrameMakesIncompleteOnlyTheWindowsThatCountIt(t *testing.T
 	}
 }
 
-func TestAMergerWhoseViewLacksANewGraceLeavesNoReadingOut(t *testing.T) {
+func TestAMergerWhoseViewLacksARaiseOfLateCallsNoWindowFinalTooSoon(t *testing.T) {
 	t.Parallel()
 	for name, layout := range map[string][][]string{"alone": {{"a"}}, "among territories": {{"b"}, {"b"}, {"a"}}} {
 		t.Run(name, func(t *testing.T) {
@@ -215,7 +199,7 @@ func TestAMergerWhoseViewLacksANewGraceLeavesNoReadingOut(t *testing.T) {
 			}
 			w.run(5)
 			w.hosts["a"].stale = true
-			w.addGrace(1500)
+			w.raiseLate(1)
 			w.run(15)
 			w.hosts["a"].stale = false
 			w.hosts["a"].call(w.hosts["a"].applyUpdates)
@@ -227,20 +211,18 @@ func TestAMergerWhoseViewLacksANewGraceLeavesNoReadingOut(t *testing.T) {
 	}
 }
 
-func TestAMergerWhoseViewLacksANewGraceWritesNoAdditionWithoutIt(t *testing.T) {
+func TestAMergerWhoseViewLacksARaiseOfLateWritesNoBinWithoutIt(t *testing.T) {
 	t.Parallel()
-	for _, speculating := range []bool{false, true} { // The confirmations of speculative frames list no graces.
-		w := newHistoryHarness(t, options{bin: 5, later: []int{2500, 7500}})
+	for _, speculating := range []bool{false, true} { // The confirmations of speculative frames state no late_s.
+		w := newHistoryHarness(t, options{bin: 5, late: 7})
 		w.speculating, w.misspeculation = speculating, 0.3
 		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 		w.run(12)
 		w.hosts["a"].stale = true
-		w.addGrace(4500)
-		w.run(25)
-		known := &w.hosts["a"].merger.knownGraces
-		sure := maps.Clone(known.byGroup)
-		if w.run(15); !maps.Equal(known.byGroup, sure) {
-			t.Errorf("it lacks a grace, but is sure of them up to %v, and was up to %v", known.byGroup, sure)
+		w.raiseLate(14)
+		w.run(40)
+		if h := r.received[len(r.received)-1]; h.Complete() {
+			t.Errorf("it lacks the raise, but has answered %+v", h.Answer)
 		}
 		w.hosts["a"].stale = false
 		w.hosts["a"].call(w.hosts["a"].applyUpdates)
@@ -250,13 +232,13 @@ func TestAMergerWhoseViewLacksANewGraceWritesNoAdditionWithoutIt(t *testing.T) {
 	}
 }
 
-func TestAGraceIsAddedToARunningClusterWithoutLosingAWindow(t *testing.T) {
+func TestLateIsRaisedInARunningClusterWithoutLosingAWindow(t *testing.T) {
 	t.Parallel()
 	w := newHistoryHarness(t, options{bin: 5})
 	l := w.newListener()
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20}})
 	w.run(22)
-	w.addGrace(8500)
+	w.raiseLate(8)
 	w.run(60)
 	w.wantComplete(r, 2, 80, time.Second)
 	w.checkHistory(true)
@@ -267,14 +249,15 @@ func TestAGraceIsAddedToARunningClusterWithoutLosingAWindow(t *testing.T) {
 
 func TestHistoryGrowsUntilItIsFinalAndAMissingAdditionIsMadeAgain(t *testing.T) {
 	t.Parallel()
-	w := newHistoryHarness(t, options{bin: 10, later: []int{4500, 60_500}})
+	w := newHistoryHarness(t, options{bin: 10, late: 60})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	firstBin := func() history.Answer {
 		w.checkHistory(false)
 		_, answers := w.askHistory(r, origin+20, 0)
 		return answers[0]
 	}
-	w.doubts[laterKey{4, origin + 15, 60}] = true
+	w.doubts[groupSecond{4, origin + 75}] = true
+	w.drawAges = func(reading.Second) []int { return []int{4, 30, 60, 60} }
 	w.run(25)
 	early := firstBin()
 	w.run(40)
@@ -293,7 +276,7 @@ func TestHistoryGrowsUntilItIsFinalAndAMissingAdditionIsMadeAgain(t *testing.T) 
 
 func TestAQueryThatWaitsTakesNoOtherBackWhenItsSubscriberResumes(t *testing.T) {
 	t.Parallel()
-	w := newHarness(t, options{later: []int{400_500}})
+	w := newHarness(t, options{late: 400})
 	l := w.newListener()
 	w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	waiting := w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Delay: 400}})
@@ -305,12 +288,12 @@ func TestAQueryThatWaitsTakesNoOtherBackWhenItsSubscriberResumes(t *testing.T) {
 	}
 }
 
-func TestAQuerysMemoryDoesNotGrowWithTheLongestGrace(t *testing.T) {
+func TestAQuerysMemoryDoesNotGrowWithLate(t *testing.T) {
 	t.Parallel()
-	held := func(longestMS int) int {
-		w := newHistoryHarness(t, options{later: []int{longestMS}, bin: 60})
+	held := func(late int) int {
+		w := newHistoryHarness(t, options{late: late, bin: 60})
 		w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 10}})
-		w.run(float64(longestMS / 1000))
+		w.run(float64(late))
 		e, most := w.hosts["a"].merger.engines[0], 0
 		for range 100 {
 			w.run(1)
@@ -319,15 +302,15 @@ func TestAQuerysMemoryDoesNotGrowWithTheLongestGrace(t *testing.T) {
 		w.wantNothingLeftOver()
 		return most
 	}
-	if short, long := held(30_500), held(400_500); long > short*3/2 {
-		t.Errorf("it holds %d bytes with a grace of 30 s, and %d with one of 400 s", short, long)
+	if short, long := held(30), held(400); long > short*3/2 {
+		t.Errorf("it holds %d bytes with a late_s of 30, and %d with one of 400", short, long)
 	}
 }
 
-func TestQuietGracesAreNotOpenedForAnyQuery(t *testing.T) {
+func TestALateThatNoReadingUsesTakesNoBuild(t *testing.T) {
 	t.Parallel()
-	builds := func(later ...int) float64 {
-		w := newHistoryHarness(t, options{later: later, bin: 5})
+	builds := func(late int) float64 {
+		w := newHistoryHarness(t, options{late: late, bin: 5})
 		w.noneLate = true
 		r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 10}})
 		w.run(60)
@@ -336,15 +319,15 @@ func TestQuietGracesAreNotOpenedForAnyQuery(t *testing.T) {
 		counted := w.hosts["a"].merger.metrics.builds
 		return testutil.ToFloat64(counted.WithLabelValues("live")) + testutil.ToFloat64(counted.WithLabelValues("background"))
 	}
-	if plain, quiet := builds(), builds(1500, 2500, 5500, 9500, 20_500, 30_500); quiet > plain+6 {
-		t.Errorf("%v builds without later graces, and %v with six quiet ones", plain, quiet)
+	if plain, quiet := builds(0), builds(30); quiet > plain+6 {
+		t.Errorf("%v builds without late_s, and %v with it", plain, quiet)
 	}
 }
 
-func TestAQueryThatBeginsWhileLaterFramesAreOnTheirWayCountsThemOnce(t *testing.T) {
+func TestAQueryThatBeginsWhileFramesAreOnTheirWayCountsThemOnce(t *testing.T) {
 	t.Parallel()
-	w := newHarness(t, options{later: []int{2500}})
-	w.laterLag = 200 * time.Millisecond
+	w := newHarness(t, options{late: 2})
+	w.lag[4] = 200 * time.Millisecond
 	w.run(3.55)
 	var records []*record
 	for range 20 {
@@ -355,19 +338,4 @@ func TestAQueryThatBeginsWhileLaterFramesAreOnTheirWayCountsThemOnce(t *testing.
 	for _, r := range records {
 		w.wantComplete(r, 0, 25, time.Second)
 	}
-}
-
-func TestALaterFrameWithoutBorrowedSlotsEmptiesThemOnlyInItsOwnGrace(t *testing.T) {
-	t.Parallel()
-	w := newHarness(t, options{later: []int{2500}, history: 1})
-	w.hot, w.noneLate, w.transfers[hotCell] = 100, true, frame.Transfer{Cell: hotCell, Slots: 0xff, To: 4}
-	w.run(15)
-	w.laterArchive[laterKey{4, origin + 10, 2}] = (&frame.Frame{Group: 4, Second: origin + 10, Graces: frame.Graces{Delay: 2, Quiet: true}}).Encode()
-	first := w.archives[4][origin+10]
-	w.archives[4][origin+10] = [][]byte{}
-	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30}})
-	w.run(2)
-	w.archives[4][origin+10] = first
-	w.run(5)
-	w.wantComplete(r, 0, 20, 5*time.Second)
 }
