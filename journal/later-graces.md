@@ -92,5 +92,5 @@ Ids, deadlines and alerts now count a window as ending later by its query's dela
 
 ## How it is checked
 
-[Seeded tests](../internal/merger/graces_test.go) run mergers, a gateway and a store among simulated stations, with lost, repeated and reordered messages, restarts, loans, packed frames, doubts and added graces.
+[Seeded tests](../internal/merger/late_test.go) run mergers, a gateway and a store among simulated stations, with lost, repeated and reordered messages, restarts, loans, packed frames, doubts and added graces.
 Every answer is compared with the readings that were due by its cut-off. Of nine planted bugs, eight were found at once. The other counted a second twice for a query that began while its later frames were on their way, and now has a test of its own.

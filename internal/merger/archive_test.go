@@ -84,12 +84,10 @@ func (w historyHarness) wantArchived(to reading.Second, but ...reading.Second) {
 	}
 	for due := range to {
 		want := 0
-		for _, g := range w.view.City.Schedule.All() {
-			for group := city.StationID(0); group < stationCount && origin+due >= g.Due(g.From); group++ {
-				for _, encoded := range w.harness.archived(group, origin+due-g.Delay, g.Delay) {
-					for _, s := range frame.Reopen(encoded).Shares {
-						want += len(s.Speeds)
-					}
+		for _, frames := range w.archives {
+			for _, encoded := range frames[origin+due] {
+				for s := range new(frame.Reopen(encoded)).AllShares {
+					want += len(s.Speeds)
 				}
 			}
 		}
@@ -148,8 +146,7 @@ func TestTheArchiveWaitsForAnAbsentStationButNotForAFrameThatAllLack(t *testing.
 	}
 }
 
-// Stations make no later frames for most of an outage that outlasts the retention.
-func TestTheArchiveNeedsNoLaterFrameOfAGraceThatEndedWithinAnOutage(t *testing.T) {
+func TestTheArchiveNeedsNoFrameOfAnOutage(t *testing.T) {
 	t.Parallel()
 	const from, to = origin + 10, origin + 23
 	w := newArchiveHarness(t, options{retention: 10, late: 2})
@@ -160,7 +157,7 @@ func TestTheArchiveNeedsNoLaterFrameOfAGraceThatEndedWithinAnOutage(t *testing.T
 		g.Epochs = []epoch.Epoch{{First: origin, End: to, Record: epoch.Link{Second: from - 1}, Closed: true}, {ID: epoch.ID{Number: 1}, First: to}}
 	})
 	w.run(120)
-	w.wantArchived(50, 23, 24) // The next epoch could save readings in these.
+	w.wantArchived(50)
 }
 
 func TestTheArchiveWaitsForAnEpochUntilItIsClosedOrLost(t *testing.T) {

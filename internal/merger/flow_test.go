@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -70,9 +71,13 @@ func worstStop(steps [][]reading.Speed, step int) (stop answer.Stop) {
 func (w *harness) lags(r *record, h *answer.Answer) bool {
 	to := h.End + r.Delay
 	from := max(to-reading.Second(r.Refresh), r.FirstEnd-reading.Second(r.Window))
+	step := reading.Second(1)
+	if pane.Compile(&w.view.City.Grid, &r.Query, nil).Cover.Small() { // A window waits for all that arrive in the step of their own second.
+		step = r.Step(reading.Second(w.view.City.HistoryBinS))
+	}
 	for s := from - w.longestLate(); s < to; s++ {
 		for _, l := range w.late[s] {
-			if max(w.sealMS(from), w.sealMS(s+r.Delay+1)) <= l.countedFromMS && l.countedFromMS < w.sealMS(to) && r.counts(l.Reading) {
+			if max(w.sealMS(from), w.sealMS(s-s%step+step+r.Delay)) <= l.countedFromMS && l.countedFromMS < w.sealMS(to) && r.counts(l.Reading) {
 				return true
 			}
 		}

@@ -324,7 +324,7 @@ func (a *tableAudit) wantComplete(r *record, from, to int, within time.Duration)
 func (w *harness) savedBy(s reading.Second, cutoffMS int64) []reading.Reading {
 	readings := slices.Clip(w.saved[s])
 	for _, l := range w.late[s] {
-		if l.dueMS <= cutoffMS {
+		if l.countedFromMS <= cutoffMS {
 			readings = append(readings, l.Reading)
 		}
 	}

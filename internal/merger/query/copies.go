@@ -13,12 +13,20 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A merger that has just started copies its partner's windows. The partner has filed and settled its delayed readings for its next
-// window, and has dropped those of earlier seconds. So the earlier windows can be answered again only if the frames that may have had such
-// readings are counted again. If those are many, the copy begins with the partner's next window instead.
+// A merger that has just started copies its partner's windows, and answers the last minute again. For that it needs all that arrived in
+// the seconds which it copies. But a partner with very late readings has dropped or settled some, in a way that suits only its next
+// window and later ones. The copy then begins with that window.
 
-// mostRecounted is how many seconds' frames are worth that.
-const mostRecounted = 30
+// slightlyLate is the greatest age of readings that are not very late.
+const slightlyLate = 30
+
+// heldBefore is for how many seconds before a window the filed readings are held, so that all that arrived within it can be copied.
+func (d *delayed) heldBefore() reading.Second {
+	if d.oldestAge > slightlyLate {
+		return 0
+	}
+	return d.oldestAge
+}
 
 // CopyDelayed returns the local part's delayed readings by their seconds of arrival, and the settled ones.
 // It reports false if they cannot be told apart in that way.
@@ -30,7 +38,7 @@ func (q *State) CopyDelayed() (c *wire.CountedDelayed, ok bool) {
 	d := cmp.Or(p.delayed, new(delayed))
 	c = &wire.CountedDelayed{End: q.end}
 	byArrival := map[reading.Second]sketch.Aged{}
-	for _, f := range p.filedIn(q.Start(), LastSecond) {
+	for _, f := range d.filed {
 		if f.settled.Size() > 0 {
 			c.Settled = append(c.Settled, wire.Settled{Second: f.second, Pane: f.settled.Append(nil)})
 		}
@@ -45,8 +53,8 @@ func (q *State) CopyDelayed() (c *wire.CountedDelayed, ok bool) {
 	switch {
 	case !q.Owned:
 		c.WholeFrom = q.Oldest()
-	case len(c.Settled) == 0 && d.oldestAge <= mostRecounted:
-		c.WholeFrom = max(q.Start()+d.oldestAge, q.copiedTo)
+	case len(c.Settled) == 0 && max(d.wholeFrom, q.copiedTo) <= q.Start()+slightlyLate:
+		c.WholeFrom = max(q.Oldest(), d.wholeFrom, q.copiedTo)
 	}
 	return c, d.shedTo <= q.Start()
 }

@@ -36,9 +36,10 @@ type filedSecond struct {
 // delayed is a part's delayed readings.
 type delayed struct {
 	arrived   []Arrived      // in order
-	filed     []filedSecond  // in order, and none before the sum's first second
+	filed     []filedSecond  // in order
 	bytes     int            // of all their panes
 	oldestAge reading.Second // the greatest that it has had, in whole steps
+	wholeFrom reading.Second // nothing that has arrived from this second on has been dropped
 	shedTo    reading.Second // no second from this one on has had readings shed
 }
 
@@ -93,9 +94,14 @@ func (d *delayed) size() int {
 	return d.bytes + cap(d.arrived)*int(unsafe.Sizeof(Arrived{})) + cap(d.filed)*int(unsafe.Sizeof(filedSecond{}))
 }
 
+// windowed returns the oldest step of which a window can count readings that arrive in a second.
+func (q *State) windowed(arrival reading.Second) reading.Second {
+	return floorTo(arrival+1-q.width(), q.step)
+}
+
 // Filing says how the delayed readings are to be filed that arrive in a span which begins with a second. Any goroutine may call it.
 func (q *State) Filing(first reading.Second) pane.Filing {
-	return pane.Filing{Base: first, Step: q.step, Windowed: floorTo(first+1-q.width(), q.step), Bin: q.binLength}
+	return pane.Filing{Base: first, Step: q.step, Windowed: q.windowed(first), Bin: q.binLength}
 }
 
 // AddArrived takes more delayed readings of a needed second that is not complete yet.
@@ -134,9 +140,10 @@ func (d *delayed) dropArrived(from, to reading.Second) {
 	d.arrived = d.arrived[end:]
 }
 
-// dropFiled forgets the seconds before one.
-func (d *delayed) dropFiled(before reading.Second) {
-	for ; d != nil && len(d.filed) > 0 && d.filed[0].second < before; d.filed = d.filed[1:] {
+// dropFiled forgets the steps that are held no longer once a window begins with a second.
+func (d *delayed) dropFiled(start, step reading.Second) {
+	for ; d != nil && len(d.filed) > 0 && d.filed[0].second < start-d.heldBefore(); d.filed = d.filed[1:] {
+		d.wholeFrom = max(d.wholeFrom, d.filed[0].second+d.oldestAge+step)
 		d.bytes -= d.filed[0].size()
 		d.filed[0] = filedSecond{}
 	}
@@ -162,14 +169,15 @@ func (q *State) fileArrived(p *Part, from, to reading.Second) {
 
 func (q *State) file(p *Part, a *Arrived) {
 	d, arrival := p.delayed, floorTo(a.Second, q.step)
-	at := len(d.filed)
+	at, windowed := len(d.filed), q.windowed(a.Second)
 	for age, more := range sketch.Aged(a.Panes).All {
 		own := a.Second - age
 		if arrival-own > q.wait {
 			q.laggedAt = max(q.laggedAt, arrival)
 		}
 		d.oldestAge = max(d.oldestAge, arrival-own)
-		if own < q.Start() {
+		if own < max(q.Start()-d.heldBefore(), windowed) {
+			d.wholeFrom = max(d.wholeFrom, arrival+q.step)
 			continue
 		}
 		at = d.place(own, at)
@@ -186,7 +194,7 @@ func (q *State) file(p *Part, a *Arrived) {
 	}
 	for _, shed := range a.Shed {
 		own := floorTo(shed.Second, q.step)
-		d.oldestAge = max(d.oldestAge, arrival-own)
+		d.wholeFrom = max(d.wholeFrom, arrival+q.step)
 		if own >= q.Start() {
 			at = d.place(own, at)
 			f := &d.filed[at]

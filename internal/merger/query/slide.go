@@ -62,7 +62,7 @@ func (q *State) Slide() bool {
 			end = max(end, p.panes.End()+q.heldBefore)
 		}
 		if p.delayed != nil && len(p.delayed.filed) > 0 {
-			end = max(end, p.delayed.filed[len(p.delayed.filed)-1].second+1)
+			end = max(end, p.delayed.filed[len(p.delayed.filed)-1].second+p.delayed.heldBefore()+1)
 		}
 	}
 	if q.summed <= start && q.summed-q.kept > slideSteps { // no second stays
@@ -102,7 +102,7 @@ func (q *State) leave() (steps int) {
 func (q *State) keepFrom(kept reading.Second) (freed int) {
 	for i := range q.Parts {
 		freed += q.forget(&q.Parts[i], kept-q.heldBefore)
-		q.Parts[i].delayed.dropFiled(kept)
+		q.Parts[i].delayed.dropFiled(kept, q.step)
 	}
 	q.kept = kept
 	return freed
