@@ -149,9 +149,9 @@ func (d *delayed) dropFiled(start, step reading.Second) {
 	}
 }
 
-// fileArrived files the seconds of arrival in a range that are complete, and that the next window counts.
+// fileArrived files the steps of arrival around a range that are complete, and that the next window counts.
 func (q *State) fileArrived(p *Part, from, to reading.Second) {
-	to = min(to, q.cutoff())
+	from, to = floorTo(from, q.step), min(floorTo(to+q.step-1, q.step), q.cutoff())
 	if !q.Answers() || p.delayed == nil || from >= to {
 		return
 	}
@@ -159,10 +159,11 @@ func (q *State) fileArrived(p *Part, from, to reading.Second) {
 		if !run.Complete() {
 			continue
 		}
-		for _, a := range p.ArrivedIn(run.From, run.To) {
+		first, end := q.WholeSteps(run.From, run.To) // One second of a span may be complete while the span is not.
+		for _, a := range p.ArrivedIn(first, end) {
 			q.file(p, &a)
 		}
-		p.delayed.dropArrived(run.From, run.To)
+		p.delayed.dropArrived(first, max(first, end))
 	}
 	q.settleAround(p, from, to)
 }
