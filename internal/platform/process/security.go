@@ -150,7 +150,7 @@ func maySend(from view.Role, m wire.Message) bool {
 		return from == view.Gateway
 	case *wire.Answers, *wire.ReplayReply, *wire.CellSpeedsReply, *wire.BlockReply, *wire.QueryUsages, *wire.TablePiece, *wire.Panes, *wire.PanesRequest, *wire.WindowsRequest, *wire.WindowsReply, *wire.SubscribeFrames, *wire.Orders, *wire.FetchRequest, *wire.PartnerAlive, *wire.FrameAck:
 		return from == view.Merger
-	case *wire.Delivery, *wire.SpeculativeFrame, *wire.ConfirmFrame, *wire.LaterFrames, *wire.FetchReply:
+	case *wire.Delivery, *wire.SpeculativeFrame, *wire.ConfirmFrame, *wire.FetchReply:
 		return from == view.Station || from == view.Merger
 	}
 	return from == view.Station

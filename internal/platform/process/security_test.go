@@ -16,8 +16,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-func TestAMergerMayRelayLaterFrames(t *testing.T) {
-	if !maySend(view.Merger, &wire.LaterFrames{}) {
+func TestAMergerMayRelayFrames(t *testing.T) {
+	if !maySend(view.Merger, &wire.Delivery{}) {
 		t.Error("with TLS, its partner never gets them")
 	}
 }

@@ -23,7 +23,6 @@ func init() {
 	register[ConfirmFrame](70)
 	register[FrameAck](71)
 	register[Blocked](72)
-	register[LaterFrames](79)
 }
 
 // FrameLeaseSeconds is how long a SubscribeFrames lasts unless it is renewed.
@@ -67,14 +66,6 @@ type Delivery struct {
 	Relay  bool           `cbor:"-"` // the receiver is to pass the message on to its partner
 	Holdup *trace.Holdup  `cbor:",omitempty"`
 	Stamp  epoch.Stamp    `cbor:"-"`
-}
-
-// LaterFrames are live frames of later graces, in any of the forms of package form. Package frame says when they are sent.
-type LaterFrames struct {
-	Group  city.StationID `cbor:"-"`
-	Frames [][]byte       `cbor:"-"`
-	Number uint64         `cbor:"-"` // as in a Delivery; 0 if it needs no FrameAck
-	Relay  bool           `cbor:"-"`
 }
 
 // Blocked says that a group's frames are waiting for room in its send window. The merger acknowledges it like a frame.

@@ -78,13 +78,6 @@ func (m *ConfirmFrame) code(c *coder) {
 	codeStamp(c, &m.Stamp)
 }
 
-func (m *LaterFrames) code(c *coder) {
-	number(c, &m.Group)
-	list(c, &m.Frames, (*coder).blob)
-	number(c, &m.Number)
-	c.bool(&m.Relay)
-}
-
 func (m *FrameAck) code(c *coder) {
 	number(c, &m.Group)
 	number(c, &m.Number)
