@@ -166,3 +166,60 @@ func TestPackAgreesWithTheGrid(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryDelayedRecordIsDecodedWithItsAge(t *testing.T) {
+	type aged struct {
+		Block
+		Record
+		second reading.Second
+	}
+	count := func(counts map[aged]int, batches []byte, by int) {
+		for b, rest, err := CutBatch(batches); err == nil; b, rest, err = CutBatch(rest) {
+			for r, age := range b.Aged() {
+				key := aged{b.Block(), r, b.Second() - reading.Second(age)}
+				if counts[key] += by; counts[key] == 0 {
+					delete(counts, key)
+				}
+			}
+		}
+	}
+	random, g := rand.New(rand.NewPCG(1, 2)), &grid.Grid{Width: 8984, Height: 15031}
+	e, d, second := NewEncoder(g), NewDecoder(g), reading.Second(100_000)
+	for range 600 {
+		if second += reading.Second(random.IntN(2)); random.IntN(20) == 0 {
+			second++
+			e.Reset()
+		}
+		var given []Batch
+		for _, punctual := range anyBatches(g, random, second) {
+			b := NewDelayedBatch(nil, second, punctual.Block())
+			for r := range punctual.All() {
+				b = b.AppendOf(second-reading.Second(1+random.IntN(1<<random.IntN(15))), r)
+			}
+			given = append(given, b)
+		}
+		difference := map[aged]int{}
+		count(difference, slices.Concat(given...), 1)
+		compressed, blocks := encode(e, nil, given...)
+		var promised []byte
+		for _, block := range blocks {
+			promised = append(promised, block.Batches...)
+		}
+		decoded, err := d.Append(nil, compressed, second, len(promised))
+		if count(difference, decoded, -1); err != nil || !bytes.Equal(decoded, promised) || len(difference) > 0 {
+			t.Fatalf("%d records differ, in %d bytes for %d: %v", len(difference), len(decoded), len(promised), err)
+		}
+	}
+}
+
+func TestAVehicleThatSendsHalfAMinuteAtOnceIsNamedOnce(t *testing.T) {
+	b := NewDelayedBatch(nil, 1000, 0)
+	for vehicle := range uint64(100) {
+		for i := range uint64(30) {
+			b = b.AppendOf(reading.Second(960+i), Record{Vehicle: vehicle * 0x9e3779b97f4a7c15, Fields: (vehicle+200*i)<<XShift | 1000 + i%7})
+		}
+	}
+	if compressed, _ := encode(NewEncoder(&grid.Grid{Width: 8984, Height: 8984}), nil, b); len(compressed) > 5*b.Len() {
+		t.Errorf("%d readings take %d bytes", b.Len(), len(compressed))
+	}
+}

@@ -1,0 +1,99 @@
+package repeatmodel
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/internal/lab/long"
+)
+
+var switches = flag.Int("switches", 1, "the most switches in a world")
+
+// worlds returns every history of homes and loans, with each epoch that a home can have more.
+func worlds(switches int8, bug Bug) (all []World) {
+	for n := range 27 {
+		for _, borrower := range []int{Nobody, 1, 2} {
+			homes := [Seconds]int{0, n%3 - 1, n/3%3 - 1, n/9 - 1}
+			for split := range 2 {
+				for at := 1; at < Seconds && slices.Contains(homes[at:], split); at++ {
+					all = append(all, World{homes, borrower, split, at, switches, bug})
+				}
+			}
+		}
+	}
+	return all
+}
+
+// explore visits every state of a world, the nearest first. It returns how many there are, or the steps to one that breaks a promise.
+func explore(w World, visit func(*State)) (states int, err error) {
+	type way struct {
+		from State
+		step string
+	}
+	start := w.Start()
+	seen := map[State]way{start: {}}
+	for queue := []State{start}; len(queue) > 0; queue = queue[1:] {
+		if err := queue[0].Check(); err != nil {
+			var steps []string
+			for s := queue[0]; s != start; s = seen[s].from {
+				steps = append(steps, seen[s].step)
+			}
+			slices.Reverse(steps)
+			return len(seen), fmt.Errorf("%+v: %w, after: %s", w, err, strings.Join(steps, "; "))
+		}
+		visit(&queue[0])
+		for step, next := range w.Next(queue[0]) {
+			if _, known := seen[next]; !known {
+				seen[next], queue = way{queue[0], step}, append(queue, next)
+			}
+		}
+	}
+	return len(seen), nil
+}
+
+func TestAReadingIsSavedOnceAndEverySenderIsToldTheSame(t *testing.T) {
+	t.Parallel()
+	all, total := worlds(int8(*switches), None), 0
+	for i := 0; i < len(all); i += long.Choose(7, 1) {
+		w := all[i]
+		var ages [Seconds]bool
+		toldLate := false
+		states, err := explore(w, func(s *State) {
+			age, late := s.Told()
+			if toldLate = toldLate || late; age >= 0 {
+				ages[age] = true
+			}
+		})
+		if total += states; err != nil {
+			t.Fatal(err)
+		}
+		for age, told := range ages {
+			if told != (age <= Late && w.Homes[age] != Nobody) {
+				t.Errorf("%+v: whether a sender can be told the age %d is %v", w, age, told)
+			}
+		}
+		if toldLate != (w.Homes[Late+1] != Nobody) {
+			t.Errorf("%+v: whether a sender can be told late is %v", w, toldLate)
+		}
+	}
+	t.Logf("%d states", total)
+}
+
+func TestEveryPlantedBugIsFound(t *testing.T) {
+	t.Parallel()
+	for bug := None + 1; bug < Bugs; bug++ {
+		isFound := func(w World) bool {
+			_, err := explore(w, func(*State) {})
+			if err != nil {
+				t.Log(err)
+			}
+			return err != nil
+		}
+		if !slices.ContainsFunc(worlds(1, bug), isFound) {
+			t.Errorf("bug %d is not found", bug)
+		}
+	}
+}
