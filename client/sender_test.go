@@ -50,7 +50,7 @@ func (*scriptedStation) Shed(node.Now, []client.Reading) []client.ReadingStatus 
 func (*scriptedStation) Invalid(int)                                            {}
 func (*scriptedStation) MayDecode(int) bool                                     { return true }
 func (*scriptedStation) Decoded(int)                                            {}
-func (*scriptedStation) Refused(node.Now, int)                                  { panic("refused") }
+func (*scriptedStation) Refused(node.Now, int, []reading.Reading)               { panic("refused") }
 func (*scriptedStation) LiveFrom(node.Now) int64                                { return 0 }
 
 func (s *scriptedStation) Schedule() schedule.Schedule { return s.times }

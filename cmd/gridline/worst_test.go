@@ -15,7 +15,6 @@ import (
 	"github.com/gridline/gridline/cmd/internal/change"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/lab/harness"
-	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func TestTheCommandsClaimAQueueButNothingFromOneStop(t *testing.T) {
@@ -137,7 +136,6 @@ func TestAFewImportedRowsWithoutAHeadingCostNoVerdictButUnreadableOnesDo(t *test
 
 func TestOneStopOfACarThatReportsTenTimesASecondIsNoJam(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "one-stop-passes-for-a-jam")
 	run, at := importedWeeks(t, func(row func(string, time.Duration, string, string)) {
 		for i := range 300 {
 			row("stops", time.Hour+time.Duration(i)*100*time.Millisecond, "0", "90")

@@ -144,7 +144,7 @@ type total struct {
 
 func (s *total) add(t *term) {
 	if t.totals.Weight <= maxWeight-s.window.Totals().Weight {
-		s.window.AddEntries(t.speeds, t.weights, t.slack, t.totals, t.unjudged)
+		s.window.AddEntries(t.speeds, t.weights, t.slack, t.totals, t.unjudged, t.cohorts)
 		s.wholeBins.add(&t.wholeBins)
 	}
 }

@@ -39,6 +39,8 @@ const (
 	replacesColumn
 	withoutHeadingColumn
 	withoutClassColumn
+	shedColumn
+	cohortsColumn
 
 	leastColumns = weightsColumn + 1 // of the oldest files
 )
@@ -56,7 +58,8 @@ type cursor struct {
 	file    file
 	want    *selection
 
-	bins      []Bin // what is left of the current row group
+	bins      []Bin  // what is left of the current row group
+	cohorts   []byte // of the rows
 	opened    bool
 	parquet   *parquet.File // nil once the last row group has been read
 	checksums []byte        // of the row groups; nil if the file has none
@@ -155,7 +158,7 @@ func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
 	}
 	rows := int(chunks[generationColumn].NumValues())
 	c.rows = slices.Grow(c.rows[:0], rows)[:rows]
-	c.speeds, c.weights, c.silent = c.speeds[:0], c.weights[:0], c.silent[:0]
+	c.speeds, c.weights, c.silent, c.cohorts = c.speeds[:0], c.weights[:0], c.silent[:0], c.cohorts[:0]
 	for i := 0; i < rows && len(chunks) < len(leaves); i++ {
 		c.rows[i] = Bin{Standing: unknownStanding}
 		c.rows[i].forgetUnjudged()
@@ -239,6 +242,16 @@ func (c *cursor) decodePage(column int, page parquet.Page, rows []Bin) error {
 		for i, v := range data.Double() {
 			rows[i].Observed = v
 		}
+	case cohortsColumn:
+		bytes, offsets := data.ByteArray()
+		start := len(c.cohorts)
+		c.cohorts = append(c.cohorts, bytes[offsets[0]:offsets[len(rows)]]...)
+		for i := range rows {
+			rows[i].Cohorts = nil
+			if size := int(offsets[i+1] - offsets[i]); size > 0 {
+				rows[i].Cohorts = c.cohorts[start+int(offsets[i]-offsets[0]):][:size:size]
+			}
+		}
 	case queryColumn, manifestColumn, partsColumn:
 		values := make([]parquet.Value, len(rows))
 		if _, err := page.Values().ReadValues(values); err != nil && err != io.EOF {
@@ -302,6 +315,8 @@ func (b *Bin) set(column int, v int64) {
 		b.WithoutClass = v
 	case refusedColumn:
 		b.Refused = uint64(v)
+	case shedColumn:
+		b.Shed = uint64(v)
 	case savedInCellsColumn:
 		b.SavedInCells = uint64(v)
 	}

@@ -82,6 +82,9 @@ type Bin struct {
 	WithoutHeading int64 `parquet:"without_heading,delta"` // as reading.Unjudged; or both are api.NotKnown
 	WithoutClass   int64 `parquet:"without_class,delta"`
 
+	Shed    uint64 `parquet:"shed,delta"` // as observation.Refusals.Shed
+	Cohorts []byte `parquet:"cohorts"`    // as reading.Cohorts encodes them
+
 	lacking uint64 // see Lack
 }
 
@@ -89,6 +92,7 @@ type Bin struct {
 func (b *Bin) clone() *Bin {
 	c := *b
 	c.Speeds, c.Weights, c.SilentStations = slices.Clone(b.Speeds), slices.Clone(b.Weights), slices.Clone(b.SilentStations)
+	c.Cohorts = slices.Clone(b.Cohorts)
 	return &c
 }
 
@@ -97,7 +101,7 @@ const unknownStanding = -1
 
 // Observe gives the bin, which has its length, the facts about its seconds. Their unit is one second of the whole area.
 func (b *Bin) Observe(f observation.Facts) {
-	b.Observed, b.Refused, b.SavedInCells = f.Observed(float64(b.Seconds)), f.Refused, f.Saved
+	b.Observed, b.Refused, b.SavedInCells, b.Shed = f.Observed(float64(b.Seconds)), f.Refused, f.Saved, f.Shed
 	for _, id := range f.Silent {
 		b.SilentStations = append(b.SilentStations, int32(id))
 	}
@@ -105,7 +109,7 @@ func (b *Bin) Observe(f observation.Facts) {
 
 // facts is the inverse of Observe, but its unit is the bin.
 func (b *Bin) facts() observation.Facts {
-	f := observation.Facts{Unobserved: 1 - b.Observed, Refusals: observation.Refusals{Refused: b.Refused, Saved: b.SavedInCells}}
+	f := observation.Facts{Unobserved: 1 - b.Observed, Refusals: observation.Refusals{Refused: b.Refused, Saved: b.SavedInCells, Shed: b.Shed}}
 	for _, id := range b.SilentStations {
 		f.Silent = append(f.Silent, city.StationID(id))
 	}
@@ -155,6 +159,7 @@ func (b *Bin) Fill(p sketch.Pane) {
 	totals, entries := p.Totals(), p.Entries()
 	b.Count, b.Standing, b.Weight, b.Sum, b.Slack = totals.Count, int64(totals.Standing), totals.Weight, totals.Sum, p.Slack()
 	b.WithoutHeading, b.WithoutClass = int64(p.Unjudged().Heading), int64(p.Unjudged().Class)
+	b.Cohorts = append([]byte(nil), p.Cohorts()...)
 	b.Speeds, b.Weights = make([]int32, len(entries)), make([]int64, len(entries))
 	for i, e := range entries {
 		b.Speeds[i], b.Weights[i] = int32(e.Speed), int64(e.Weight)

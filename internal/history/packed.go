@@ -4,13 +4,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // hasUnjudged is a bit of a packed bin's number of entries, which says that the counts of unjudged readings follow.
-const hasUnjudged = 1 << 15
+// hasCohorts says the same of the cohorts, which have their length before them.
+const hasUnjudged, hasCohorts = 1 << 15, 1 << 16
 
 // Pack appends what an import knows of a bin's readings, as varints. Files hold such bytes, so every form must stay readable.
 func (b *Bin) Pack(to []byte) []byte {
@@ -23,11 +25,17 @@ func (b *Bin) Pack(to []byte) []byte {
 	if known {
 		entries |= hasUnjudged
 	}
+	if len(b.Cohorts) > 0 {
+		entries |= hasCohorts
+	}
 	for _, n := range [...]uint64{math.Float64bits(observed) ^ math.Float64bits(1), b.Count, uint64(b.Standing), b.Sum, b.Slack, entries} {
 		to = binary.AppendUvarint(to, n)
 	}
 	if known {
 		to = binary.AppendUvarint(binary.AppendUvarint(to, unjudged.Heading), unjudged.Class)
+	}
+	if len(b.Cohorts) > 0 {
+		to = append(binary.AppendUvarint(to, uint64(len(b.Cohorts))), b.Cohorts...)
 	}
 	previous := int32(0)
 	for i, speed := range b.Speeds {
@@ -63,7 +71,16 @@ func (b *Bin) unpack(from []byte) (rest []byte, err error) {
 	if entries&hasUnjudged != 0 {
 		b.WithoutHeading, b.WithoutClass = int64(min(next(), math.MaxUint32)), int64(min(next(), math.MaxUint32))
 	}
-	entries = min(entries&^hasUnjudged, uint64(len(from)), uint64(reading.MaxSpeed)+2)
+	b.Cohorts = nil
+	if entries&hasCohorts != 0 {
+		size := next()
+		size = min(size, uint64(len(from)))
+		b.Cohorts, from = slices.Clone(from[:size]), from[size:]
+	}
+	if _, ok := b.cohorts(); !ok {
+		err = ErrMalformed
+	}
+	entries = min(entries&^(hasUnjudged|hasCohorts), uint64(len(from)), uint64(reading.MaxSpeed)+2)
 	b.Speeds, b.Weights, b.Weight = make([]int32, entries), make([]int64, entries), 0
 	const mostWeight = math.MaxUint32 * uint64(reading.MaxSpeed)
 	speed := int32(0)
@@ -86,7 +103,14 @@ func (b *Bin) pane() (sketch.Pane, error) {
 	}
 	unjudged, _ := b.unjudged()
 	p, err := sketch.PaneOf(entries, b.Slack, sketch.Totals{Count: b.Count, Standing: uint64(b.Standing), Weight: b.Weight, Sum: b.Sum})
-	return p.With(unjudged), err
+	cohorts, _ := b.cohorts()
+	return p.With(unjudged, &cohorts), err
+}
+
+// cohorts decodes the bin's, and reports whether they can be of its readings.
+func (b *Bin) cohorts() (c reading.Cohorts, ok bool) {
+	ok = c.AddEncoded(b.Cohorts) && !slices.ContainsFunc(c[:], func(m reading.Moments) bool { return m.Count > b.Count })
+	return c, ok && c.Total().Count <= b.Count
 }
 
 // parts returns what each import gave to the bin.

@@ -97,13 +97,14 @@ func (t *term) encode(to []byte) []byte {
 		t.generation, uint64(t.start), uint64(t.binLength), t.slack, t.totals.Count, t.totals.Standing, t.totals.Weight, t.totals.Sum, t.totals.SumHigh,
 		uint64(t.bins), uint64(t.imported), bit(t.standingUnknown), uint64(t.unfinished), uint64(t.lackingFrom),
 		uint64(t.silent), bit(t.unjudgedUnknown), t.unjudged.Heading, t.unjudged.Class, t.fullest, math.Float64bits(t.unjudgedBins),
-		math.Float64bits(t.facts.Unobserved), t.facts.Refused, t.facts.Saved, uint64(len(t.facts.Silent)),
+		math.Float64bits(t.facts.Unobserved), t.facts.Refused, t.facts.Saved, t.facts.Shed, uint64(len(t.facts.Silent)),
 	} {
 		to = binary.AppendUvarint(to, n)
 	}
 	for _, id := range t.facts.Silent {
 		to = binary.AppendUvarint(to, uint64(id))
 	}
+	to = append(binary.AppendUvarint(to, uint64(len(t.cohorts))), t.cohorts...)
 	to = append(binary.AppendUvarint(to, uint64(len(t.query))), t.query...)
 	to = binary.AppendUvarint(to, uint64(len(t.speeds)))
 	previous := int32(0)
@@ -140,11 +141,13 @@ func (t *term) decode(v varints) {
 	t.wholeBins = wholeBins{bins: int(v.next()), imported: int(v.next()), standingUnknown: v.next() != 0, unfinished: int(v.next()), lackingFrom: reading.Second(v.next())}
 	t.silent, t.unjudgedUnknown, t.unjudged = int(v.next()), v.next() != 0, reading.Unjudged{Heading: v.next(), Class: v.next()}
 	t.fullest, t.unjudgedBins = v.next(), math.Float64frombits(v.next())
-	t.facts.Unobserved, t.facts.Refused, t.facts.Saved = math.Float64frombits(v.next()), v.next(), v.next()
+	t.facts.Unobserved, t.facts.Refused, t.facts.Saved, t.facts.Shed = math.Float64frombits(v.next()), v.next(), v.next(), v.next()
 	for range v.next() {
 		t.facts.Silent = append(t.facts.Silent, city.StationID(v.next()))
 	}
 	length := v.next()
+	t.cohorts, v = v[:length], v[length:]
+	length = v.next()
 	if string(v[:length]) != t.query {
 		t.query = string(v[:length])
 	}

@@ -161,6 +161,7 @@ type summer struct {
 	sum           term
 	begun         bool
 	lastArrivalMS int64
+	cohorts       reading.Cohorts
 	weights       [reading.MaxSpeed + 1]int64
 	used          [reading.MaxSpeed/64 + 1]uint64 // a bit for each speed
 }
@@ -181,6 +182,7 @@ func (s *summer) add(t *term, start reading.Second, lastArrivalMS int64) {
 	s.sum.slack += t.slack
 	s.sum.totals.Add(t.totals)
 	s.sum.unjudged.Add(t.unjudged)
+	s.cohorts.AddEncoded(t.cohorts)
 	s.sum.wholeBins.add(&t.wholeBins)
 }
 
@@ -192,6 +194,7 @@ func (s *summer) flush() {
 			s.weights[speed], s.used[word] = 0, 0
 		}
 	}
+	s.sum.cohorts, s.cohorts = s.cohorts.Append(nil), reading.Cohorts{}
 	if s.begun && s.err == nil {
 		s.err = s.writer.add(s.ctx, &s.sum, s.lastArrivalMS)
 	}

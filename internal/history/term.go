@@ -20,6 +20,7 @@ type term struct {
 	slack    uint64
 	totals   sketch.Totals
 	unjudged reading.Unjudged
+	cohorts  []byte // encoded
 	wholeBins
 }
 
@@ -78,7 +79,7 @@ func (c *chain) next(b *Bin, arrivedBeforeMS int64, visit func(*term)) {
 	t.origin, t.speeds, t.weights, t.slack = origin{b.Generation, b.Query, b.Start(), reading.Second(b.Seconds)}, b.Speeds, b.Weights, b.Slack
 	t.totals, t.wholeBins = sketch.Totals{Count: b.Count, Standing: standing, Weight: b.Weight, Sum: b.Sum}, wholeBins{standingUnknown: !known}
 	t.unjudged, known = b.unjudged()
-	t.unjudgedUnknown = !known
+	t.unjudgedUnknown, t.cohorts = !known, b.Cohorts
 	if b.NextArrivalMS != 0 && b.NextArrivalMS < arrivedBeforeMS {
 		c.awaited = key{b.Generation, b.StartMS, b.NextArrivalMS}
 		c.hold(*t)
@@ -116,5 +117,6 @@ func (c *chain) hold(t term) {
 	c.held = slices.Grow(c.held, 1)[:len(c.held)+1]
 	earlier := &c.held[len(c.held)-1]
 	t.speeds, t.weights = append(earlier.speeds[:0], t.speeds...), append(earlier.weights[:0], t.weights...)
+	t.cohorts = append(earlier.cohorts[:0], t.cohorts...)
 	*earlier = t
 }

@@ -64,7 +64,7 @@ func (im *Importer) rowsOf(b *bin) []byte {
 		if !im.hasClasses {
 			class = unknownClass
 		}
-		readings[i].Attributes = reading.AttributesOf(heading, class)
+		readings[i].Attributes = reading.AttributesOf(heading, class).With(readings[i].Attributes.Cohort())
 	}
 	return archive.AppendRows(make([]byte, 0, archive.ImportedRowBytes*len(readings)), readings, reading.SecondOf(b.start))
 }

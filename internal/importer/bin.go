@@ -109,6 +109,9 @@ func (b *bin) take(rows []reading.Reading, seconds int) {
 	b.readings, b.fingerprints, b.repeats = make([]reading.Reading, len(entries)), make(fingerprints, len(entries)), len(rows)-len(entries)-b.conflicts
 	for i, e := range entries {
 		b.readings[i], b.fingerprints[i] = *e.row, e.fingerprint
+		if e.row.Vehicle != readfile.NoVehicle {
+			b.readings[i].Attributes = e.row.Attributes.With(reading.CohortOf(e.row.Vehicle))
+		}
 	}
 }
 

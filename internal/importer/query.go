@@ -99,7 +99,7 @@ func (c *counter) bins(binner *history.Binner, startMS int64, rows []reading.Rea
 	for i := range readings {
 		r := &readings[i]
 		if r.Time = startMS; r.Attributes.Class() == unknownClass {
-			r.Attributes = reading.AttributesOf(r.Attributes.Heading(), reading.Other)
+			r.Attributes = reading.AttributesOf(r.Attributes.Heading(), reading.Other).With(r.Attributes.Cohort())
 		}
 	}
 	from, tally := reading.SecondOf(startMS), binner.Tally()

@@ -34,7 +34,7 @@ type busyStation struct {
 func (*busyStation) Shed(node.Now, []reading.Reading) []reading.Status { panic("shed") }
 func (*busyStation) MayDecode(int) bool                                { return true }
 func (*busyStation) Decoded(int)                                       {}
-func (*busyStation) Refused(node.Now, int)                             {}
+func (*busyStation) Refused(node.Now, int, []reading.Reading)          {}
 func (*busyStation) Invalid(int)                                       {}
 func (*busyStation) Schedule() schedule.Schedule                       { return schedule.Schedule{} }
 func (*busyStation) LiveFrom(node.Now) int64                           { return 0 }

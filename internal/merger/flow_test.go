@@ -62,7 +62,7 @@ func worstStop(steps [][]reading.Speed, step int) (stop answer.Stop) {
 		for len(steps[last]) == 0 {
 			last--
 		}
-		stop = stop.Or(sampleOf(steps).StopAmong(sampleOf(steps[first:last+1]), (last+1-first)*step))
+		stop = stop.Or(sampleOf(steps).StopAmong(sampleOf(steps[first:last+1]), (last+1-first)*step, 0))
 	}
 	return stop
 }

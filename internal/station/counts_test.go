@@ -89,18 +89,20 @@ func TestAChangeOfWriterLosesOnlyTheRefusalsThatDieWithOne(t *testing.T) {
 	})
 }
 
-func TestAChangeOfWriterChangesNoShareThatWasShed(t *testing.T) {
+func TestAChangeOfWriterChangesNoCountOfShedReadings(t *testing.T) {
 	throughChangesOfWriter(t, func(t *testing.T, c *cluster, router *testNode) (func(), func(reading.Second)) {
 		feed := func() {
 			router.Do(func(now node.Now) { router.Shed(now, []reading.Reading{c.reading(0, c.Millis())}) })
 		}
 		return feed, func(second reading.Second) {
-			f, saved := c.frames[groupSecond{0, second}], 0
-			for _, share := range f.Shares {
-				saved += len(share.Speeds)
+			f, shed := c.frames[groupSecond{0, second}], uint32(0)
+			for _, r := range f.Refused {
+				if r.IsShed() {
+					shed += r.Readings
+				}
 			}
-			if want := reading.ShareOf(10, 10+saved); f.Shed != want {
-				t.Errorf("in second %d, %v of %v was shed, and the frame says %v", second-c.first, want, reading.Whole, f.Shed)
+			if shed != 10 || f.Shed != 0 {
+				t.Errorf("in second %d, 10 readings were shed, and the frame counts %d, and a share of %v", second-c.first, shed, f.Shed)
 			}
 		}
 	})

@@ -41,9 +41,9 @@ func (s *jsonSender) OfferWithProgress(now node.Now, readings []reading.Reading,
 	s.Station.OfferWithProgress(now, readings, progress, func(statuses []reading.Status) { s.waiting = false; done(statuses) })
 }
 
-func (s *jsonSender) Refused(now node.Now, readings int) {
+func (s *jsonSender) Refused(now node.Now, readings int, like []reading.Reading) {
 	s.waiting = false
-	s.Station.Refused(now, readings)
+	s.Station.Refused(now, readings, like)
 }
 
 func (s *jsonSender) post(count int, perByte time.Duration) {

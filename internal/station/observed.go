@@ -113,7 +113,7 @@ func (s *Station) takeCounts(now node.Now, router string, counts wire.Counts) (t
 	for _, count := range counts.ShedCounts {
 		if w := s.findGroup(count.Group).writerOf(count.Second); w != nil {
 			w.tracker.NoteFed(now, router)
-			w.tracker.NoteShedTotal(now, router, count.Second, count.Readings)
+			w.tracker.NoteShedTotal(now, router, count)
 			taken = true
 		}
 	}
@@ -152,7 +152,7 @@ func (w *writer) passOnNotes(now node.Now) {
 			counts.RefusedCounts = append(counts.RefusedCounts, wire.RefusedCount{Group: w.group.id, Second: n.From, Cells: n.Refused})
 		} else if w.seat.isOver() && !n.Unobserved { // After a switch, the next writer has the log.
 			for at := max(n.From, w.seat.End()); at <= min(n.Through, w.seat.End()+observed.MaxAhead); at++ {
-				counts.LeftNotes = append(counts.LeftNotes, wire.LeftNote{Group: w.group.id, Second: at, Shed: n.Shed, Silent: n.HomeSilent, Feeders: n.Feeders})
+				counts.LeftNotes = append(counts.LeftNotes, wire.LeftNote{Group: w.group.id, Second: at, Shed: n.Shed, ShedIn: n.ShedIn, Silent: n.HomeSilent, Feeders: n.Feeders})
 			}
 		}
 	}

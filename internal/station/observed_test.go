@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -241,18 +241,31 @@ func TestASenderIsToldHowManyReadingsOfABatchStillWait(t *testing.T) {
 
 func TestAFrameShowsThatAllOfOneCellWasShedThoughItsGroupIsBusy(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "one-shed-feed-hides-among-the-others")
-	c := newRing(t, 1)
-	router, quiet := c.nodes[3], c.city.CellsOf(0)[1]
-	c.Every(100*ms, func() {
-		router.offer(c.lot(30, c.Millis())...)
-		router.Do(func(now node.Now) { router.Shed(now, []reading.Reading{c.newVehicle(quiet, c.Millis())}) })
-	})
-	c.Run(5 * sec)
-	second := c.Second()
-	c.Run(3 * sec)
-	if missed := c.missedBy(0, second); missed <= 0.1 && len(c.frames[groupSecond{0, second}].Refused) == 0 {
-		t.Errorf("a cell lost every reading, and its frame says only that %.2f of the second is unobserved", missed)
+	for name, shed := range map[string]func(c *cluster, r reading.Reading){
+		"by its token's rate": func(c *cluster, r reading.Reading) {
+			c.nodes[3].Do(func(now node.Now) { c.nodes[3].Shed(now, []reading.Reading{r}) })
+		},
+		"undecoded": func(c *cluster, r reading.Reading) {
+			c.nodes[3].Do(func(now node.Now) { c.nodes[3].Refused(now, 1, []reading.Reading{r}) })
+		},
+		"by a receiver that is short of room": func(c *cluster, r reading.Reading) {
+			c.nodes[4].meter.Usage = func(now node.Now) node.Usage { return node.Usage{Uplink: 2 * now.Mono, UplinkLimit: 1} }
+			c.nodes[4].offer(r)
+		},
+	} {
+		c := newRing(t, 1)
+		quiet := c.city.CellsOf(0)[1]
+		c.Every(100*ms, func() {
+			c.nodes[3].offer(c.lot(30, c.Millis())...)
+			shed(c, c.newVehicle(quiet, c.Millis()))
+		})
+		c.Run(5 * sec)
+		second := c.Second()
+		c.Run(3 * sec)
+		want := []frame.Refusal{{Cell: quiet, Class: frame.ShedMark, Readings: 10}}
+		if f := c.frames[groupSecond{0, second}]; f.Missed() != 0 || !slices.Equal(f.Refused, want) {
+			t.Errorf("a cell lost all 10 readings %s, and its frame has missed %.2f of every cell, and %v", name, f.Missed(), f.Refused)
+		}
 	}
 }
 
@@ -331,8 +344,8 @@ func TestReadingsThatAreRefusedUnreadCountForTheGroupsThatHadTheLastOnes(t *test
 	began := c.Second()
 	c.Every(100*ms, func() {
 		c.nodes[0].offer(c.lot(10, c.Millis())...)
-		router.Do(func(now node.Now) { router.Refused(now, 30) })
-		idle.Do(func(now node.Now) { idle.Refused(now, 1) })
+		router.Do(func(now node.Now) { router.Refused(now, 30, nil) })
+		idle.Do(func(now node.Now) { idle.Refused(now, 1, nil) })
 	})
 	c.Run(20 * sec)
 	if got := c.missedBy(0, began+15); got < 0.74 || got > 0.76 || c.unobservedOf(3) != nil {
@@ -365,8 +378,21 @@ func (c *cluster) missedBy(group city.StationID, second reading.Second) float64 
 	if c.row(group).IsEmpty(second) {
 		return 1
 	}
-	f := c.frames[groupSecond{group, second}]
-	return f.Missed()
+	return missedOf(c.frames[groupSecond{group, second}])
+}
+
+// missedOf returns the part of its group's traffic that a frame may not show, whether that is counted by cell or not.
+func missedOf(f frame.Frame) float64 {
+	saved, shed := 0, 0
+	for _, s := range f.Shares {
+		saved += len(s.Speeds)
+	}
+	for _, r := range f.Refused {
+		if r.IsShed() {
+			shed += int(r.Readings)
+		}
+	}
+	return f.Missed() + (1-f.Missed())*float64(shed)/float64(max(saved+shed, 1))
 }
 
 // unobservedOf returns the seconds that a group did not observe in full.

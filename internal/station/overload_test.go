@@ -65,7 +65,7 @@ func (l *sharedLoad) mustTellOfShedding(second reading.Second) {
 	}
 	for _, n := range l.nodes {
 		at := groupSecond{n.id, second}
-		if missed := new(l.frames[at]).Missed(); (missed > 0) != (l.unsaved[at] > 0) {
+		if missed := missedOf(l.frames[at]); (missed > 0) != (l.unsaved[at] > 0) {
 			l.Fatalf("%+v lacks %d readings, and says that it missed %v", at, l.unsaved[at], missed)
 		}
 	}
@@ -134,7 +134,7 @@ func TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes(t *testing.T) {
 		l := newSharedLoad(t, seed)
 		l.Run(6 * sec)
 		for at, f := range l.frames {
-			if at.second >= l.first && f.Missed() > 0 {
+			if at.second >= l.first && missedOf(f) > 0 {
 				t.Fatalf("%+v is not fully observed before the peak", at)
 			}
 		}

@@ -34,6 +34,9 @@ func TestAReplacedWriterDoesNotTakeItsOwnReadingForTheOneThatWasSaved(t *testing
 	lost := c.newVehicle(0, c.Millis()-500)
 	saved := lost
 	saved.Vehicle += 1 << 40
+	for reading.CohortOf(saved.Vehicle) != reading.CohortOf(lost.Vehicle) {
+		saved.Vehicle += 1 << 40
+	}
 	sender.offer(lost)
 	c.Run(50 * ms)
 	heal := c.Impair(func(from, to string) bool { return from == old.Name && to == backup.Name }, sim.Conditions{Loses: 1})

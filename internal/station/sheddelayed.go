@@ -2,7 +2,6 @@ package station
 
 import (
 	"github.com/gridline/gridline/internal/model/frame"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -28,12 +27,12 @@ func (w *writer) logDelayedSheds() {
 	}
 	var shares []frame.AgedShare
 	for _, shed := range w.sheds {
-		lost := 0
+		var cells []frame.Refusal
 		for _, lot := range shed.Lots {
-			lost += int(lot.Readings)
+			cells = append(cells, lot.Cells...)
 		}
 		if age := second.At - shed.Second; age > 0 && age <= w.seat.Epoch().LateS {
-			shares = append(shares, frame.AgedShare{Age: uint16(age), Share: reading.ShareOf(lost, max(1, lost+w.group.past.index.Len(shed.Second)))})
+			shares = append(shares, frame.AgedShare{Age: uint16(age), Refused: frame.AddUp(cells)})
 		}
 	}
 	if len(shares) == 0 || second.NoteShed(shares, w.append) {

@@ -23,8 +23,8 @@ func TestEveryReadingIsSavedOnceAndEveryFrameIsPrompt(t *testing.T) {
 			c.Run(15 * sec)
 			c.finish(time.Duration(grace+25) * ms)
 			for at, f := range c.frames {
-				if at.second >= c.first && f.Missed() > 0 {
-					t.Fatalf("%+v misses %v of its traffic", at, f.Missed())
+				if at.second >= c.first && missedOf(f) > 0 {
+					t.Fatalf("%+v misses %v of its traffic", at, missedOf(f))
 				}
 			}
 		})

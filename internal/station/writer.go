@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
@@ -212,7 +213,11 @@ func (w *writer) enqueue(now node.Now, from acks.Origin, b packed.Batch) {
 // refuse gives up on a batch for which there was no room. The reply is unknown rather than shed, since an earlier copy may have been saved.
 func (w *writer) refuse(now node.Now, from acks.Origin, b packed.Batch) {
 	w.station.load.refused += b.Len()
-	w.tracker.NoteShed(now, b.Second(), uint32(b.Len()))
+	var cells frame.ShedCells
+	for r := range b.All() {
+		cells.Add(r.Cell(w.grid(), b.Block()), r.Attributes, 1)
+	}
+	w.tracker.NoteShed(now, b.Second(), uint32(b.Len()), cells.Rows())
 	w.station.replies.Unknown(from)
 }
 

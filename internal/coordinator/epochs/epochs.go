@@ -274,7 +274,7 @@ func (g *group) newest() *epoch.Epoch { return &g.row.Epochs[len(g.row.Epochs)-1
 func (g *group) add(members []epoch.Process, first reading.Second) {
 	g.row.Epochs = append(g.row.Epochs, epoch.Epoch{
 		ID: epoch.ID{Group: g.id, Number: g.newest().Number + 1}, Members: members, Together: g.seatsTogether(members), First: first,
-		GracesMS: []int{g.View.City.GraceMS}, LateS: g.View.City.Schedule.Late(), Ceilings: g.ceilings(g.b),
+		GracesMS: []int{g.View.City.GraceMS}, LateS: g.View.City.Schedule.Late(), Cohorts: true, Ceilings: g.ceilings(g.b),
 	})
 	g.changed = true
 }

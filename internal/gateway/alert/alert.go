@@ -149,6 +149,8 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	switch s.Mixed, s.reason = mixed, byTraffic; {
 	case mixed:
 		outcome, s.Speed, s.reason = Missing, Episode{}, roadMixed // what fired may have been the other road's
+	case outcome == Breach && s.Speed.Firing && !a.InDoubt() && r.window.Passing >= answer.LeastOthers && r.isOneVehicles(a):
+		outcome = Clear // The jam has gone, and has left a vehicle behind.
 	case outcome.lacksReadings() && s.Speed.Firing && below:
 		outcome = Missing
 	case outcome == Unsettled && s.Speed.Firing && !settled:

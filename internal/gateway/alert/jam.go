@@ -84,6 +84,9 @@ func (r *Rule) mayFire(s *State, a *api.Answer) bool {
 	if below && r.HoldS > 0 && s.Run.NewestMS-s.Run.FirstMS < 1000*int64(r.HoldS)+s.UnseenMS+r.window.vagueMS() {
 		return false
 	}
+	if r.isOneVehicles(a) {
+		return false
+	}
 	reports := 1
 	if r.ReportS == 0 { // Nothing says that two reports are of one vehicle, so they may be any two stops.
 		reports = 2
@@ -106,9 +109,26 @@ func (r *Rule) outweighsOneStop(a *api.Answer) bool {
 		return false
 	}
 	// A low percentile can be slow while the mean is not. Its slow readings must then be too many for a stop.
+	return r.outnumbers(a, a.Count-w.Others)
+}
+
+// outnumbers reports whether a breach of a percentile or a share needs more slow readings than some.
+func (r *Rule) outnumbers(a *api.Answer, readings uint64) bool {
 	slowShare := r.Quantile
 	if r.BelowShare != nil {
 		slowShare = 1 - *r.BelowShare
 	}
-	return slowShare*float64(a.Count) >= float64(a.Count-w.Others+answer.LeastOthers)
+	return slowShare*float64(a.Count) >= float64(readings+answer.LeastOthers)
+}
+
+// isOneVehicles reports whether a breach of a rule for slow traffic can be that of one slow vehicle, such as a parked one, which others pass.
+func (r *Rule) isOneVehicles(a *api.Answer) bool {
+	w := &r.window
+	speed, below := r.speed()
+	if !below || !w.RestsOnOneVehicle(speed) {
+		return false
+	}
+	own := a.Count - w.Passing
+	isSlow := r.meanByTime*float64(a.Count)-w.PassingMPS*float64(w.Passing) <= speed*float64(own)
+	return isSlow && (r.Mean || !r.outnumbers(a, own))
 }

@@ -31,6 +31,7 @@ type road struct {
 type report struct {
 	second, arrives int
 	speed           reading.Speed
+	cohort          reading.Cohort
 }
 
 // drive returns what one car in twenty reports, each every 3 to 30 s, and 5 to 60 s late.
@@ -57,7 +58,7 @@ func (r road) drive(random *rand.Rand, seconds int) (reports []report) {
 				}
 				c.at += c.speed
 				if c.every > 0 && (second+c.phase)%c.every == 0 {
-					reports = append(reports, report{second, second + 5 + random.IntN(56), reading.Speed(100 * c.speed)})
+					reports = append(reports, report{second, second + 5 + random.IntN(56), reading.Speed(100 * c.speed), reading.CohortOf(math.Float64bits(c.wish))})
 				}
 			}
 			cars = slices.DeleteFunc(cars, func(c *car) bool { return c.at > r.metres })
@@ -85,7 +86,9 @@ func streetWindow(reports []report, end int) (a answer.Answer) {
 			continue
 		}
 		builder.AddUnsorted([]reading.Speed{r.speed})
-		pane := builder.Pane(0)
+		var cohorts reading.Cohorts
+		cohorts.Note(r.cohort, r.speed)
+		pane := builder.Pane(0).With(reading.Unjudged{}, &cohorts)
 		sum.Add(pane)
 		start := r.second / step * step
 		steps = append(steps, answer.StepSample{Start: reading.Second(start), Sample: pane.Totals().Sample(reading.ByTime)})
@@ -93,10 +96,10 @@ func streetWindow(reports []report, end int) (a answer.Answer) {
 	}
 	a.Observed, a.MayGrow = 1, true
 	if sum.Answer(&view.Spec{Quantiles: []float64{0.5}}, &a); a.Count > 0 {
-		a.Flow = answer.Flow{Before: first - (end - window), After: end - last - step}
+		a.Flow.Before, a.Flow.After = first-(end-window), end-last-step
 	}
 	if a.NeedsStop(window) {
-		a.Flow.Stop = answer.FindStop(steps, step)
+		a.Flow.Stop = answer.FindStop(steps, step, a.Flow.Fleet.Excess)
 	}
 	return a
 }

@@ -78,6 +78,9 @@ func judgeReadings(e *gateway.Event, a *api.Answer) verdict {
 	} else if limit > 0 {
 		v.shareOfLimit, v.jam = v.meanMPS/limit, v.meanMPS/limit < api.JamShare
 	}
+	if v.jam && limit > 0 && evidence.Passing == 0 && evidence.RestsOnOneVehicle(api.JamShare*limit) {
+		return verdict{traffic: api.TrafficThin}
+	}
 	if v.jam && limit > 0 && !evidence.StaysBelow(api.JamShare*limit) {
 		if a.Standstill() || 2*evidence.Others < a.Count {
 			return verdict{traffic: api.TrafficThin}

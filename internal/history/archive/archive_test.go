@@ -87,7 +87,7 @@ func (f *fixture) records(records []record, b *past.Block) []record {
 				heading = degrees
 			}
 			if arrival := past.HourOf(b.From) + reading.Second(r.Arrival); b.From <= arrival && arrival < b.To {
-				records = append(records, record{int64(arrival) - int64(r.Age), corner.X + int32(r.X), corner.Y + int32(r.Y), int32(r.Speed), int32(heading), int32(r.Attributes.Class()), int32(r.Age)})
+				records = append(records, record{int64(arrival) - int64(r.Age), corner.X + int32(r.X), corner.Y + int32(r.Y), int32(r.Speed), int32(heading), int32(r.Attributes.Class()), int32(r.Age), int32(r.Attributes.Cohort())})
 			}
 		}
 	}

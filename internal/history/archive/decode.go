@@ -19,17 +19,17 @@ import (
 type decoder struct {
 	buffer  []byte // for its user to read row groups into
 	seconds []int64
-	columns [6][]int32 // the other fields of a record
+	columns [7][]int32 // the other fields of a record
 	rows    past.Rows
 	cells   []past.Cell
 
-	narrow  past.Columns
-	classes []reading.Attributes
+	narrow           past.Columns
+	classes, cohorts []reading.Attributes
 }
 
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
 
-const allFields = past.Speeds | past.Places | past.Headings | past.Classes | past.Times
+const allFields = past.Speeds | past.Places | past.Headings | past.Classes | past.Times | past.Cohorts
 
 // decodeColumns gives take at least some fields of each cell of a row group.
 func (d *decoder) decodeColumns(g *grid.Grid, hour reading.Second, group *rowGroup, data []byte, fields past.Fields, take func(*past.Columns)) error {
@@ -51,17 +51,23 @@ func (d *decoder) decodeColumns(g *grid.Grid, hour reading.Second, group *rowGro
 	c.Attributes = narrowColumn(pages, c.Attributes, fields&past.Headings, -1, reading.ClassBits)
 	d.classes = narrowColumn(pages, d.classes, fields&past.Classes, 0, 0)
 	c.Age = narrowColumn(pages, c.Age, fields&past.Times, 0, 0)
+	d.cohorts = d.cohorts[:0]
+	if pages.hasCohorts() {
+		d.cohorts = narrowColumn(pages, d.cohorts, fields&past.Cohorts, 0, reading.CohortShift)
+	}
 	if pages.err != nil {
 		return damaged("%v", pages.err)
 	}
 	for i, age := range c.Age {
 		c.Arrival[i] += age
 	}
-	if len(c.Attributes) == 0 {
-		c.Attributes, d.classes = d.classes, c.Attributes
-	}
-	for i, class := range d.classes {
-		c.Attributes[i] |= class
+	for _, part := range [...]*[]reading.Attributes{&d.classes, &d.cohorts} {
+		if len(c.Attributes) == 0 {
+			c.Attributes, *part = *part, c.Attributes
+		}
+		for i, bits := range *part {
+			c.Attributes[i] |= bits
+		}
 	}
 	take(c)
 	return nil
@@ -83,8 +89,13 @@ func wideColumn[T any](p *pages, values []T, decode func([]T, []byte) ([]T, erro
 func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, data []byte) ([]past.Cell, error) {
 	pages := pagesOf(group, data)
 	d.seconds = wideColumn(pages, d.seconds, parquet.DeltaBinaryPacked.DecodeInt64)
+	const cohortColumn = 6
 	for i := range d.columns {
-		d.columns[i] = wideColumn(pages, d.columns[i], parquet.DeltaBinaryPacked.DecodeInt32)
+		if i == cohortColumn && !pages.hasCohorts() {
+			d.columns[i] = append(d.columns[i][:0], make([]int32, group.Rows)...)
+		} else {
+			d.columns[i] = wideColumn(pages, d.columns[i], parquet.DeltaBinaryPacked.DecodeInt32)
+		}
 	}
 	if pages.err != nil {
 		return nil, damaged("%v", pages.err)
@@ -97,7 +108,7 @@ func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, dat
 		for ; i < len(d.rows) && bounds.Contains(grid.Point{X: lons[i], Y: lats[i]}); i++ {
 			r := &d.rows[i] // Field by field, since copying a row that was just put together stalls the processor.
 			r.X, r.Y, r.Speed = uint16(lons[i]-bounds.Min.X), uint16(lats[i]-bounds.Min.Y), reading.Speed(speeds[i])
-			r.Attributes = reading.AttributesOf(reading.Heading(headings[i]+1), reading.Class(classes[i]))
+			r.Attributes = reading.AttributesOf(reading.Heading(headings[i]+1), reading.Class(classes[i])).With(reading.Cohort(d.columns[cohortColumn][i]))
 			r.Arrival, r.Age = uint16(d.seconds[i]+int64(ages[i])-int64(hour)), uint16(ages[i])
 		}
 		if i == first {
@@ -122,6 +133,9 @@ func pagesOf(group *rowGroup, data []byte) *pages {
 	}
 	return p
 }
+
+// hasCohorts reports whether the last column is left, once the others have been read. Files of 0.9.0 and earlier lack it.
+func (p *pages) hasCohorts() bool { return len(p.data) > 0 }
 
 // nextColumn decodes a column into the memory of another, or skips it.
 func nextColumn[T any](p *pages, values []T, wanted bool, appendPage func([]T, []byte) ([]T, error)) []T {

@@ -25,6 +25,7 @@ type record struct {
 	Heading int32 `parquet:"heading_deg,delta"` // or -1
 	Class   int32 `parquet:"class,delta"`
 	Age     int32 `parquet:"delay_s,delta"`
+	Cohort  int32 `parquet:"cohort,delta"`
 }
 
 const (
@@ -121,7 +122,7 @@ func (e *encoder) addRows(c past.Cell, density int) {
 		e.group.Last = c.Cell
 		e.records = append(e.records, record{
 			Second: int64(arrival) - int64(r.Age), Lon: corner.X + int32(r.X), Lat: corner.Y + int32(r.Y), Speed: int32(r.Speed),
-			Heading: int32(r.Attributes.Heading()) - 1, Class: int32(r.Attributes.Class()), Age: int32(r.Age),
+			Heading: int32(r.Attributes.Heading()) - 1, Class: int32(r.Attributes.Class()), Age: int32(r.Age), Cohort: int32(r.Attributes.Cohort()),
 		})
 		if len(e.records) == mostGroupRows {
 			e.endGroup()

@@ -43,7 +43,7 @@ const (
 	UnknownClass = reading.Class(1<<reading.ClassBits - 1)
 )
 
-// AppendRows adds the readings of a bin to a part's rows, without their vehicles. The store holds those, so their form must not change.
+// AppendRows adds the readings of a bin to a part's rows, with cohorts in place of their vehicles. The store holds those, so their form must not change.
 func AppendRows(to []byte, readings []reading.Reading, start reading.Second) []byte {
 	le := binary.LittleEndian
 	for i := range readings {
@@ -83,7 +83,7 @@ func ReadRows(ctx context.Context, notes Notes, c *city.City, readings []reading
 			Position: grid.Point{X: int32(le.Uint32(rows)), Y: int32(le.Uint32(rows[4:]))}, Speed: reading.Speed(le.Uint16(rows[8:])),
 			Attributes: reading.Attributes(le.Uint16(rows[10:])), Time: (start + reading.Second(second)).Millis(),
 		}
-		if !c.Grid.Box.Contains(r.Position) || r.Speed > reading.MaxSpeed || int(second) >= c.HistoryBinS || !withKnownClass(r.Attributes).Valid() {
+		if !c.Grid.Box.Contains(r.Position) || r.Speed > reading.MaxSpeed || int(second) >= c.HistoryBinS || !withKnownClass(r.Attributes).ValidSaved() {
 			return nil, history.ErrMalformed
 		}
 		readings = append(readings, r)
@@ -93,7 +93,7 @@ func ReadRows(ctx context.Context, notes Notes, c *city.City, readings []reading
 
 func withKnownClass(a reading.Attributes) reading.Attributes {
 	if a.Class() == UnknownClass {
-		return reading.AttributesOf(a.Heading(), reading.Other)
+		return reading.AttributesOf(a.Heading(), reading.Other).With(a.Cohort())
 	}
 	return a
 }

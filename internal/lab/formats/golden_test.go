@@ -143,7 +143,7 @@ func TestOrdersAndPackedFrames(t *testing.T) {
 	}
 	orders := form.EncodeOrders(order)
 	readsAlike(t, "orders.2", orders, func(b []byte) ([]byte, error) { return pack(b, view.Panes) })
-	for name, f := range map[string]view.Form{"compact.3": view.Compact, "panes.5": view.Panes} {
+	for name, f := range map[string]view.Form{"compact.4": view.Compact, "panes.6": view.Panes} {
 		readsAlike(t, name, must(pack(orders, f)), func(b []byte) (*form.Frame, error) { return form.Unpack(sampleCity, b) })
 	}
 }
@@ -153,8 +153,8 @@ func TestPanes(t *testing.T) {
 	c := pane.GetCollector()
 	defer c.Release()
 	c.Add(&frame.Reopen(sampleFrame(400)).Shares[0], reading.Filter{})
-	plain := c.Pane(0.05, reading.ByTime)
-	for name, today := range map[string]sketch.Pane{"pane.4": plain, "unjudged.1": plain.With(reading.Unjudged{Heading: 7, Class: 300})} {
+	plain := c.Pane(0.05, reading.ByTime, 1)
+	for name, today := range map[string]sketch.Pane{"pane.4": plain, "prefix.1": plain.With(reading.Unjudged{Heading: 7, Class: 300}, &reading.Cohorts{3: {Count: 2, Sum: 30, Squares: 500}})} {
 		readsAlike(t, name, today.Append(nil), func(b []byte) (sketch.Pane, error) {
 			p, _, err := sketch.ReadPane(b)
 			return p, err

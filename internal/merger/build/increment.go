@@ -304,6 +304,10 @@ func (b *sharedBuilder) build(in *Increment) {
 			b.tasks, b.queries = append(b.tasks, &r.Task), append(b.queries, in.Queries[i])
 		}
 	}
+	b.Seconds = 1
+	if in.Pending != nil {
+		b.Seconds = len(in.Pending.Seconds)
+	}
 	switch {
 	case len(b.tasks) == 0 || len(in.Shares) == 0:
 	case in.stock != nil:

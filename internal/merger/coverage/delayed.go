@@ -93,7 +93,11 @@ func (c *Coverage) AppendShed(list []observation.Shed, f Footprint, classes read
 			}
 			for _, aged := range shed.ages {
 				more := observation.Shed{Second: c.second - reading.Second(aged.Age), Unobserved: weight * aged.Share.Fraction()}
-				//REFUSED
+				for _, r := range aged.Refused {
+					if _, taken := slices.BinarySearch(shed.cells, r.Cell); taken && f.cover.Touches(r.Cell) {
+						more.Refusals.Count(r, classes, 1)
+					}
+				}
 				if more.Unobserved == 0 && more.Refusals == (observation.Refusals{}) {
 					continue
 				}

@@ -74,8 +74,8 @@ func (c *Coverage) Observation(f Footprint, classes reading.Classes) (facts obse
 		}
 		first, last := part.cells[0], part.cells[len(part.cells)-1]
 		for _, r := range u.refused {
-			if first <= r.Cell && r.Cell <= last && classes.Has(r.Class) && (part.whole || f.cover.Touches(r.Cell)) {
-				facts.Refusals.Add(observation.Refusals{Refused: uint64(r.Readings), Saved: uint64(r.Saved)})
+			if first <= r.Cell && r.Cell <= last && (part.whole || f.cover.Touches(r.Cell)) {
+				facts.Count(r, classes, 1)
 			}
 		}
 		if u.alike > 0 && u.alike == len(c.territory.cells[part.home]) {

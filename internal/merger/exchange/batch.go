@@ -32,7 +32,7 @@ func (b *batch) add(q *query.State, p *query.Part, r timeline.Run) bool {
 // addUniform is add for seconds of which the same was observed.
 func (b *batch) addUniform(q *query.State, p *query.Part, r timeline.Run, facts observation.Facts) bool {
 	out := wire.PaneRange{Seconds: wire.QueryRange{Query: q.Key, First: r.From}, MissingArea: r.Missing.Weight, Missing: r.Missing.Stations}
-	out.Unobserved, out.Refused, out.Saved, out.Silent = facts.Unobserved, facts.Refused, facts.Saved, facts.Silent
+	out.Unobserved, out.Refusals, out.Silent = facts.Unobserved, facts.Refusals, facts.Silent
 	end, delayed := r.To, 0
 	if r.Complete() {
 		for end = r.From; end < r.To && (end == r.From || b.bytes+len(out.Panes)+delayed < batchBytes); end++ {

@@ -85,7 +85,7 @@ func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
 	if !(r.Unobserved >= 0 && r.Unobserved < math.MaxFloat32) {
 		return errors.New("the unobserved area is out of range")
 	}
-	facts := observation.Facts{Unobserved: r.Unobserved, Refusals: observation.Refusals{Refused: r.Refused, Saved: r.Saved}, Silent: r.Silent}
+	facts := observation.Facts{Unobserved: r.Unobserved, Refusals: r.Refusals, Silent: r.Silent}
 	if err := q.CheckArrived(r.Arrived); err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func (q *State) answerComplete(a *answer.Answer) {
 	if a.MayGrow = !q.times.Final(q.end, q.Delay); a.Count > 0 {
 		q.describeFlow(&a.Flow)
 		if a.NeedsStop(q.Window) {
-			a.Flow.Stop = q.findStop()
+			a.Flow.Stop = q.findStop(a.Flow.Fleet.Excess)
 		}
 	} else if a.MayGrow && !q.Once {
 		q.describeLag(&a.Flow)

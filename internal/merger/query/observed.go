@@ -28,7 +28,7 @@ func (p *Part) Observe(s reading.Second, facts observation.Facts) {
 	if facts.Unobserved > 0 || len(facts.Silent) > 0 {
 		o.missed.Set(s, s+1, timeline.Missing{Weight: facts.Unobserved, Stations: facts.Silent})
 	}
-	if facts.Refused+facts.Saved > 0 {
+	if facts.Refusals != (observation.Refusals{}) {
 		o.refusals = slices.Replace(o.refusals, o.find(s), o.find(s+1), refusalsIn{s, facts.Refusals})
 	}
 }

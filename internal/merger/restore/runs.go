@@ -38,8 +38,8 @@ func runOf(p *query.Part, from, to reading.Second) wire.CountedRun {
 		run.Panes = pane.Append(binary.AppendUvarint(run.Panes, uint64(s-from)))
 	}
 	for o := range p.Observed(from, to) {
-		if o.Unobserved > 0 || o.Refused+o.Saved > 0 || len(o.Silent) > 0 {
-			run.Facts = append(run.Facts, wire.ObservedRun{From: o.From, To: o.To, Unobserved: o.Unobserved, Refused: o.Refused, Saved: o.Saved, Silent: o.Silent})
+		if o.Unobserved > 0 || o.Refusals != (observation.Refusals{}) || len(o.Silent) > 0 {
+			run.Facts = append(run.Facts, wire.ObservedRun{From: o.From, To: o.To, Unobserved: o.Unobserved, Refusals: o.Refusals, Silent: o.Silent})
 		}
 	}
 	return run
@@ -95,7 +95,7 @@ func countRun(q *query.State, p *query.Part, run *wire.CountedRun, arrived []que
 		return errors.New("a pane is malformed, or exceeds its query's error bound")
 	}
 	for _, o := range run.Facts {
-		facts := observation.Facts{Unobserved: o.Unobserved, Refusals: observation.Refusals{Refused: o.Refused, Saved: o.Saved}, Silent: o.Silent}
+		facts := observation.Facts{Unobserved: o.Unobserved, Refusals: o.Refusals, Silent: o.Silent}
 		for s := max(o.From, from); s < min(o.To, to); s++ {
 			p.Observe(s, facts)
 		}

@@ -121,7 +121,15 @@ func (n *need) describeHome(note func(past.Fact)) {
 		n.noteDelayed(note, saved)
 	}
 	for _, shed := range n.home.ShedDelayed {
-		note(past.Fact{Kind: past.Unobserved, Cell: past.AllCells, Age: reading.Second(shed.Age), Part: shed.Share.Fraction()})
+		age := reading.Second(shed.Age)
+		if shed.Share > 0 {
+			note(past.Fact{Kind: past.Unobserved, Cell: past.AllCells, Age: age, Part: shed.Share.Fraction()})
+		}
+		for _, r := range shed.Refused {
+			if int(r.Cell) < n.job.city.Grid.Cells() && n.job.city.Shard(r.Cell) == n.job.Home {
+				note(past.Fact{Kind: past.Refused, Cell: r.Cell, Age: age, Class: r.Class, Readings: r.Readings})
+			}
+		}
 	}
 }
 

@@ -9,7 +9,8 @@ import (
 )
 
 // Readings name no vehicles, and a vehicle that stops goes on reporting. So a claim about a road rests only on what is left once the
-// readings that one vehicle's stop can account for are set aside: at most one a second, within any StopS seconds.
+// readings that one vehicle's stop can account for are set aside: within any StopS seconds, one a second or else the Excess of its Fleet.
+// A vehicle that stands for longer may be in gridlock, or parked. Others that pass it tell which, so the claim must hold for them too.
 const (
 	// StopS outlasts the red of nearly every signal, and a bus's halt.
 	StopS = 90
@@ -39,9 +40,9 @@ type Stop struct {
 	MeanAside Mean   // the highest that the mean by time can be without them
 }
 
-// StopAmong returns what one stop accounts for, if it is among a part of the readings that spans some seconds.
-func (s Sample) StopAmong(part Sample, seconds int) Stop {
-	stop := Stop{Count: min(part.Count, uint64(max(min(seconds, StopS), 0)))}
+// StopAmong returns what one stop accounts for, if it is among a part of the readings that spans some seconds. Excess is that of the Fleet.
+func (s Sample) StopAmong(part Sample, seconds int, excess uint64) Stop {
+	stop := Stop{Count: min(part.Count, max(uint64(max(min(seconds, StopS), 0)), excess))}
 	if stop.Count == part.Count { // Otherwise the speeds may all be the other vehicles'.
 		s.Sum -= part.Sum
 	}
@@ -58,7 +59,7 @@ func (s Stop) Or(other Stop) Stop {
 
 // NeedsStop reports whether it matters when a window's readings were taken. Its Flow must say when they begin and end.
 func (a *Answer) NeedsStop(window int) bool {
-	return 0 < a.Count && a.Count < DenseCount && a.Flow.Span(window) > StopS
+	return 0 < a.Count && a.Count < max(DenseCount, 5*a.Flow.Fleet.Excess) && a.Flow.Span(window) > StopS
 }
 
 // A StepSample is some readings of the step that begins at a second.
@@ -68,7 +69,7 @@ type StepSample struct {
 }
 
 // FindStop returns the worst stop among the samples of a window's steps, which it sorts. A step may have several, but none is empty.
-func FindStop(samples []StepSample, step reading.Second) (stop Stop) {
+func FindStop(samples []StepSample, step reading.Second, excess uint64) (stop Stop) {
 	slices.SortFunc(samples, func(a, b StepSample) int { return cmp.Compare(a.Start, b.Start) })
 	var all, run Sample
 	for _, s := range samples {
@@ -81,7 +82,7 @@ func FindStop(samples []StepSample, step reading.Second) (stop Stop) {
 			run.Add(samples[end].Sample)
 		}
 		if i == 0 || samples[i-1].Start != first.Start {
-			stop = stop.Or(all.StopAmong(run, int(samples[end-1].Start+step-first.Start)))
+			stop = stop.Or(all.StopAmong(run, int(samples[end-1].Start+step-first.Start), excess))
 		}
 		run.Subtract(first.Sample)
 	}
@@ -93,6 +94,11 @@ type Evidence struct {
 	Others  uint64  // readings
 	MeanMPS float64 // by time, at most
 	Thin    bool    // too little is left for a standstill, a rank or a verdict
+
+	// Passing is how many readings there are of other vehicles than the slowest, and PassingMPS their mean by time.
+	// Where no others can be told from it, that is the mean by distance of all.
+	Passing    uint64
+	PassingMPS float64
 }
 
 // StaysBelow reports whether traffic whose mean is below a speed is still about that slow without the stop.
@@ -101,27 +107,42 @@ func (e Evidence) StaysBelow(mps float64) bool {
 	return e.MeanMPS <= mps*DenseCount/(DenseCount-StopS)
 }
 
+// RestsOnOneVehicle reports whether traffic has a mean below a speed only for one vehicle that others pass, however long that has stood.
+// One vehicle in 15 has the same cohort. So readings of a single cohort fail too, if their distance was covered at twice that speed.
+func (e Evidence) RestsOnOneVehicle(mps float64) bool {
+	if e.Passing == 0 {
+		return e.PassingMPS >= 2*mps
+	}
+	return !Evidence{MeanMPS: e.PassingMPS}.StaysBelow(mps)
+}
+
+// In a standstill other vehicles have at most the first of these means, and the readings of a single cohort at most the second by distance.
+const mostCreepMPS, mostDrivenMPS = 2, 5
+
 // standstillTenths is api.StandstillShare.
 const standstillTenths = 9
 
 // Evidence weighs an answer in which one vehicle had so many seconds to report, such as those of its window.
 // If the merger has not said when the readings were taken, the stop may be among any of them.
 func (a *Answer) Evidence(seconds int) Evidence {
-	mean := a.Mean
+	mean, fleet := a.Mean, &a.Flow.Fleet
 	if a.Flow.MeanByTime != 0 {
 		mean = a.Flow.MeanByTime
 	}
 	stop := a.Flow.Stop
 	if stop.Count == 0 {
 		all := Sample{a.Count, a.Count * uint64(mean)}
-		stop = all.StopAmong(all, a.Flow.Span(seconds))
+		stop = all.StopAmong(all, a.Flow.Span(seconds), fleet.Excess)
 	}
-	claiming := a.Count
-	if 10*a.Standing >= standstillTenths*a.Count {
-		claiming = a.Standing
+	e := Evidence{
+		Others: a.Count - min(stop.Count, a.Count), MeanMPS: max(mean, stop.MeanAside).MPS(), Thin: a.Count > 0 && a.Count < stop.Count+LeastOthers,
+		Passing: fleet.Others, PassingMPS: fleet.MeanAside.MPS(),
 	}
-	return Evidence{
-		Others: a.Count - min(stop.Count, a.Count), MeanMPS: max(mean, stop.MeanAside).MPS(),
-		Thin: a.Count > 0 && claiming < stop.Count+LeastOthers,
+	if fleet.Others > 0 {
+		e.Others, e.MeanMPS = min(e.Others, a.Count-min(fleet.Excess, a.Count)), max(e.MeanMPS, e.PassingMPS)
 	}
+	if a.Count > 0 && 10*a.Standing >= standstillTenths*a.Count {
+		e.Thin = a.Standing < stop.Count+LeastOthers || e.PassingMPS > mostDrivenMPS || e.Passing > 0 && e.PassingMPS > mostCreepMPS
+	}
+	return e
 }

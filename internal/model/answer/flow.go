@@ -1,10 +1,11 @@
 package answer
 
-// A Flow is what rules and rankings need to know of a window besides its figures. The API does not state it.
+// A Flow is what rules and rankings need to know of a window besides its figures. The API states only its Sampling.
 // The zero value is a window that is weighed by time, and has readings from end to end.
 type Flow struct {
 	// MeanByTime is 0 unless the window is OK and weighed by distance, by which a few fast vehicles outweigh a jam.
 	MeanByTime Mean
+	Fleet      Fleet
 
 	// Only a live window with readings has these. A query that counts several seconds together has them to that step.
 	Before, After int  // how many seconds at its start, and at its end, have no readings

@@ -140,11 +140,18 @@ func (f *Flow) Append(b []byte) []byte {
 		}
 		return binary.AppendUvarint(b, n)
 	}
-	for _, n := range [...]uint64{uint64(f.After) << 1, uint64(f.Before), uint64(f.Newest), uint64(f.MeanByTime), f.Stop.Count} {
+	var hasFleet uint64
+	if f.Fleet != (Fleet{}) {
+		hasFleet = 1
+	}
+	for _, n := range [...]uint64{uint64(f.After) << 1, uint64(f.Before), uint64(f.Newest), uint64(f.MeanByTime), f.Stop.Count<<1 | hasFleet} {
 		b = binary.AppendUvarint(b, n)
 	}
 	if f.Stop.Count > 0 {
 		b = binary.AppendUvarint(b, uint64(f.Stop.MeanAside))
+	}
+	if hasFleet != 0 {
+		b = f.Fleet.append(b)
 	}
 	return b
 }
@@ -164,9 +171,14 @@ func (r *reader) flow() Flow {
 	if n&1 != 0 {
 		return Flow{Settling: int(n >> 2), Lagging: n&2 != 0 && n>>2 > 0}
 	}
-	f := Flow{After: int(n >> 1), Before: int(uint32(r.number())), Newest: Mean(r.number()), MeanByTime: Mean(r.number()), Stop: Stop{Count: r.number()}}
+	f := Flow{After: int(n >> 1), Before: int(uint32(r.number())), Newest: Mean(r.number()), MeanByTime: Mean(r.number())}
+	stopAndFleet := r.number()
+	f.Stop.Count = stopAndFleet >> 1
 	if f.Stop.Count > 0 {
 		f.Stop.MeanAside = Mean(r.number())
+	}
+	if stopAndFleet&1 != 0 {
+		f.Fleet = r.fleet()
 	}
 	return f
 }

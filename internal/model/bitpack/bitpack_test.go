@@ -31,8 +31,9 @@ func TestAnyColumnIsReadAsItWasWrittenAndNeverFromPartOfIt(t *testing.T) {
 func TestAnyEvenColumnIsReadAsItWasWritten(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var values []byte
+		shift := rapid.SampledFrom([]int{0, topShift}).Draw(t, "shift")
 		for _, v := range rapid.SliceOf(rapid.Uint16Max(1<<rapid.IntRange(0, 16).Draw(t, "width")-1)).Draw(t, "values") {
-			values = le.AppendUint16(values, v)
+			values = le.AppendUint16(values, v<<shift)
 		}
 		got := make([]byte, len(values))
 		r := Reader{Rest: AppendEven(nil, values)}

@@ -7,10 +7,13 @@ import (
 
 // Values that are spread evenly have no exceptions worth looking for, and those of 16 bits can be moved four at a time.
 // Such a column is a byte with its width, which is even so that four values fill whole bytes, and then each four.
+// If the values have only their top four bits, that byte has onlyTop too, and they are shifted down.
 
 const (
 	lowOfEachPair = 0x0000ffff_0000ffff
 	lowPair       = 0xffffffff
+
+	onlyTop, topShift = 0x80, 12
 )
 
 // AppendEven appends a column of any length, given as little-endian values of 16 bits.
@@ -26,15 +29,20 @@ func AppendEven(b, values []byte) []byte {
 		all |= le.Uint64(rest)
 	}
 	all |= all >> 32
-	width := uint(max(2, bits.Len16(uint16(all|all>>16))+1)) &^ 1
-	b = slices.Grow(append(b, byte(width)), len(values)+16)
+	used := uint16(all | all>>16)
+	var mark, shift uint
+	if used != 0 && bits.TrailingZeros16(used) >= topShift {
+		mark, shift = onlyTop, topShift
+	}
+	width := uint(max(2, bits.Len16(used>>shift)+1)) &^ 1
+	b = slices.Grow(append(b, byte(mark|width)), len(values)+16)
 	at, out := len(b), b[:cap(b)]
 	for rest := values; len(rest) >= 8; rest = rest[8:] {
-		le.PutUint64(out[at:], squeeze(le.Uint64(rest), width))
+		le.PutUint64(out[at:], squeeze(le.Uint64(rest)>>shift, width))
 		at += int(width / 2)
 	}
 	if whole < len(values) {
-		le.PutUint64(out[at:], squeeze(le.Uint64(last[:]), width))
+		le.PutUint64(out[at:], squeeze(le.Uint64(last[:])>>shift, width))
 		at += int(width / 2)
 	}
 	return out[:at]
@@ -45,19 +53,20 @@ func (r *Reader) Even(values []byte) {
 	if len(values) == 0 {
 		return
 	}
-	width := uint(r.Byte())
-	if width == 0 || width > 16 || width%2 != 0 {
+	first := uint(r.Byte())
+	width, shift := first&^onlyTop, first/onlyTop*topShift
+	if width == 0 || width+shift > 16 || width%2 != 0 {
 		r.Fail()
 		return
 	}
 	in := r.Bytes((len(values) + 7) / 8 * int(width/2))
 	for ; len(in) >= 8 && len(values) >= 8; in, values = in[width/2:], values[8:] {
-		le.PutUint64(values, spread(le.Uint64(in), width))
+		le.PutUint64(values, spread(le.Uint64(in), width)<<shift)
 	}
 	for ; len(in) > 0; in = in[width/2:] {
 		var four [8]byte
 		copy(four[:], in)
-		le.PutUint64(four[:], spread(le.Uint64(four[:]), width))
+		le.PutUint64(four[:], spread(le.Uint64(four[:]), width)<<shift)
 		values = values[copy(values, four[:]):]
 	}
 }

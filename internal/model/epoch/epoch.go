@@ -79,6 +79,8 @@ type Epoch struct {
 	GracesMS []int     // the first grace. A ladder epoch lists its later ones too.
 	// LateS is the city's late_s when the epoch was made.
 	LateS reading.Second `cbor:",omitempty"`
+	// Cohorts says that its frames have them. Those of an epoch that 0.9.0 began must be made again without, to fit their digests.
+	Cohorts bool `cbor:",omitempty"`
 	// Together are two seats that share a machine, and so perhaps a disk, while the third does not. They never form a pair.
 	Together []int `cbor:",omitempty"`
 

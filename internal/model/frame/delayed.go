@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 )
@@ -29,21 +30,31 @@ func (f *Frame) AllShares(yield func(*Share) bool) {
 
 func badAge(age uint16) bool { return age == 0 || reading.Second(age) > schedule.MaxDelay }
 
-// An AgedShare is a fraction of the readings of the second that is so much older than the frame.
+// An AgedShare is what was shed of the readings of the second that is so much older than the frame.
 type AgedShare struct {
-	_     struct{} `cbor:",toarray"`
-	Age   uint16
-	Share reading.Share
+	_       struct{} `cbor:",toarray"`
+	Age     uint16
+	Share   reading.Share // of all of the group's, as Observation.Shed
+	Refused []Refusal     // further ones, in order of cell and class. Each has the ShedMark.
 }
 
-// A list of AgedShares is encoded as its length and then each one. All those take four bytes.
+// RefusedIn returns the refusals of one cell.
+func (a *AgedShare) RefusedIn(cell grid.Cell) []Refusal { return refusedIn(a.Refused, cell) }
+
+// A list of AgedShares is encoded as the number of words that follow, and for each one two words, and then the rows of its refusals.
+// The first word has its age and its share, and the second the number of its rows.
 const agedShareSize = 4
 
 func appendAgedShares(b []byte, list []AgedShare) []byte {
-	b = le.AppendUint32(b, uint32(len(list)))
+	start := len(b)
+	b = le.AppendUint32(b, 0)
 	for _, a := range list {
-		b = le.AppendUint16(le.AppendUint16(b, a.Age), uint16(a.Share))
+		b = le.AppendUint32(le.AppendUint16(le.AppendUint16(b, a.Age), uint16(a.Share)), uint32(len(a.Refused)))
+		for _, r := range a.Refused {
+			b = r.appendRow(b)
+		}
 	}
+	le.PutUint32(b[start:], uint32((len(b)-start)/agedShareSize-1))
 	return b
 }
 
@@ -55,12 +66,20 @@ func agedSharesSize(b []byte) int {
 	return agedShareSize * (1 + int(le.Uint32(b)))
 }
 
-func readAgedShares(rows []byte) (list []AgedShare, _ error) {
-	for row := range slices.Chunk(rows, agedShareSize) {
-		if badAge(le.Uint16(row)) || row[3] != 0 {
+func readAgedShares(b []byte) (list []AgedShare, _ error) {
+	for len(b) > 0 {
+		if len(b) < 2*agedShareSize || (len(b)-2*agedShareSize)/rowSize < int(le.Uint32(b[agedShareSize:])) {
+			return nil, errTruncated
+		}
+		if badAge(le.Uint16(b)) || b[3] != 0 {
 			return nil, errors.New("frame has shed readings of an age out of range")
 		}
-		list = append(list, AgedShare{Age: le.Uint16(row), Share: reading.Share(row[2])})
+		end := 2*agedShareSize + rowSize*int(le.Uint32(b[agedShareSize:]))
+		refused, err := readRefusals(b[2*agedShareSize : end])
+		if err != nil {
+			return nil, err
+		}
+		list, b = append(list, AgedShare{Age: le.Uint16(b), Share: reading.Share(b[2]), Refused: refused}), b[end:]
 	}
 	return list, nil
 }

@@ -39,7 +39,7 @@ type Observation struct {
 	// Unobserved says that a reading which came on time may not have been saved: the
 	// group was down, or did not own the slots yet. What was saved is all here.
 	Unobserved bool
-	// Shed is the fraction of the group's readings that were turned away for lack of room.
+	// Shed is the fraction of the group's readings that were turned away for lack of room, apart from those that Refused counts by cell.
 	// In a later frame it is what that grace adds to the fraction of all the second's readings.
 	Shed reading.Share
 	// HomeSilent says that the group's own station was out of touch, so that its senders may have reached nobody.
@@ -170,7 +170,7 @@ func DecodeIn(shares []Share, b []byte) (Frame, error) {
 			return Frame{}, fmt.Errorf("frame has speeds out of order or range in cell %d", s.Cell)
 		}
 		for _, a := range s.Attributes {
-			if !a.Valid() {
+			if !a.ValidSaved() {
 				return Frame{}, fmt.Errorf("frame has a heading or class out of range in cell %d", s.Cell)
 			}
 		}
@@ -287,11 +287,8 @@ func openWithTrailer(b []byte, buffer *shareBuffer) (_ Frame, trailer []byte, _ 
 	if h.flags&shardsFlag != 0 {
 		f.Shards = readShards(h.shards)
 	}
-	for row := range slices.Chunk(h.refusalRows, rowSize) {
-		if le.Uint32(row[4:]) > uint32(reading.Bicycle) {
-			return Frame{}, nil, errors.New("frame has a refusal of an unknown class")
-		}
-		f.Refused = append(f.Refused, readRefusal(row))
+	if f.Refused, err = readRefusals(h.refusalRows); err != nil {
+		return Frame{}, nil, err
 	}
 	shares, transfers := h.shares, h.transfers
 	if len(rows)/rowSize < shares+transfers {

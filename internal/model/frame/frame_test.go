@@ -26,7 +26,7 @@ var example = Frame{
 	},
 	Transfers:   []Transfer{{Cell: 4, Slots: ^reading.Slots(0xff), To: 9}},
 	Graces:      Graces{Delay: 30, Later: []reading.Second{5, 30, 21_600}},
-	Observation: Observation{Shed: 3, ShedDelayed: []AgedShare{{Age: 2, Share: 9}, {Age: 300, Share: 1}}, HomeSilent: true, Feeders: Feeders{Silent: []city.StationID{-2, 5}, Watched: []city.StationID{5, 6}}, Refused: []Refusal{{Cell: 3, Readings: 70000}, {Cell: 5, Class: reading.Bus, Readings: 2, Saved: 1}}},
+	Observation: Observation{Shed: 3, ShedDelayed: []AgedShare{{Age: 2, Share: 9, Refused: []Refusal{{Cell: 7, Class: ShedMark | reading.Bus, Readings: 4}}}, {Age: 300, Share: 1}}, HomeSilent: true, Feeders: Feeders{Silent: []city.StationID{-2, 5}, Watched: []city.StationID{5, 6}}, Refused: []Refusal{{Cell: 3, Readings: 70000}, {Cell: 5, Class: reading.Bus, Readings: 2, Saved: 1}}},
 }
 
 func TestAFrameSurvivesEncoding(t *testing.T) {

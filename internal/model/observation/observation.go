@@ -8,6 +8,7 @@ package observation
 import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -19,16 +20,30 @@ type Facts struct {
 	Silent []city.StationID // the area's stations and feeders that were out of touch, in order
 }
 
-// Refusals counts the readings that were turned away for their time.
+// Refusals counts the readings that were turned away, and of which only the cell and the class are known.
 type Refusals struct {
-	Refused uint64
-	Saved   uint64 // in the same cell and class as one of those, and in its second
+	_       struct{} `cbor:",toarray"`
+	Refused uint64   // for their time
+	Saved   uint64   // in the same cell and class as one of those, and in its second
+	Shed    uint64   // for lack of room, apart from those that Unobserved stands for
+}
+
+// Count adds so many of a frame's refusal, if it is of one of some classes.
+func (r *Refusals) Count(one frame.Refusal, classes reading.Classes, times uint64) {
+	switch {
+	case !classes.Has(one.Class &^ frame.ShedMark):
+	case one.IsShed():
+		r.Shed += times * uint64(one.Readings)
+	default:
+		r.Add(Refusals{Refused: times * uint64(one.Readings), Saved: times * uint64(one.Saved)})
+	}
 }
 
 // Add counts other refusals too.
 func (r *Refusals) Add(other Refusals) {
 	r.Refused += other.Refused
 	r.Saved += other.Saved
+	r.Shed += other.Shed
 }
 
 // Add includes the facts of another area, or of another time. It changes no list of stations, so those may be shared.
@@ -48,16 +63,21 @@ func (f *Facts) Observed(whole float64) float64 {
 
 // Describe gives Observed, Refused and SilentStations to a complete answer that has its status, and is over count readings.
 //
+// Readings that were shed are all taken to have lain in the area, so Observed is a floor wherever in their cells they lay.
+//
 // Refused readings lower Observed only where they outnumber the saved ones. Any feed has some stragglers, and a sender may
 // send a late reading many times. The answer's count and Saved each leave out some of what was saved in the area's cells,
 // so the greater is nearer the truth.
 func (f *Facts) Describe(a *answer.Answer, whole float64, count uint64) {
 	a.Observed, a.Refused, a.SilentStations = f.Observed(whole), f.Refused, len(f.Silent)
-	switch saved := max(f.Saved, count); {
-	case f.Refused <= saved:
-	case a.Status == answer.Withheld: // The share would give away the count.
+	saved := max(f.Saved, count)
+	if a.Status == answer.Withheld && (f.Shed > 0 || f.Refused > saved) { // A share would give away the count.
 		a.Observed = 0
-	default:
+	}
+	if f.Shed > 0 {
+		a.Observed = answer.FloorObserved(a.Observed * float64(count) / float64(count+f.Shed))
+	}
+	if f.Refused > saved {
 		a.Observed = min(a.Observed, answer.FloorObserved(float64(saved)/float64(saved+f.Refused)))
 	}
 }

@@ -22,6 +22,9 @@ func TestRefusedReadingsBoundObservedOnlyWhereTheyOutnumberTheSaved(t *testing.T
 		"all refused":                  {Facts{Refusals: Refusals{Refused: 1}}, answer.Empty, 0, 0},
 		"an empty street, a busy cell": {Facts{Refusals: Refusals{Refused: 30, Saved: 900}}, answer.Empty, 0, 1},
 		"a worse outage beside them":   {Facts{Unobserved: 45, Refusals: Refusals{Refused: 60}}, answer.OK, 30, 0.25},
+		"a street's feed is shed":      {Facts{Refusals: Refusals{Shed: 10, Saved: 900}}, answer.OK, 30, 0.75},
+		"and the group too":            {Facts{Unobserved: 30, Refusals: Refusals{Shed: 10}}, answer.OK, 30, 0.375},
+		"shed, and withheld":           {Facts{Refusals: Refusals{Shed: 1}}, answer.Withheld, 3, 0},
 		"a count that is withheld":     {Facts{Refusals: Refusals{Refused: 60}}, answer.Withheld, 3, 0},
 	} {
 		a := answer.Answer{Status: c.status}

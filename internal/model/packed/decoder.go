@@ -106,7 +106,7 @@ func (d *Decoder) appendRows(dst []byte, c *chunk, n, size int, kept *dictionary
 		le.PutUint64(row[:], kept.vehicles[at])
 		le.PutUint64(row[8:], uint64(line*blockSide+col)<<PlaceShift|uint64(x)<<XShift|uint64(y)<<YShift|uint64(millisecond<<SpeedBits|uint32(l.speed)&speedMask&moves))
 		if size > RecordSize {
-			heading := l.attributes.Heading() + reading.Heading(bitpack.Unzigzag(c[headingColumn][i]))
+			heading := reading.Heading(l.attributes>>reading.ClassBits) + reading.Heading(bitpack.Unzigzag(c[headingColumn][i]))
 			l.attributes = reading.AttributesOf(heading, l.attributes.Class()^reading.Class(c[classColumn][i]))
 			le.PutUint16(row[RecordSize:], uint16(l.attributes))
 		}

@@ -304,7 +304,7 @@ func takeDifferences[R row](c *chunk, kept []latest, rows []R, size cellSize, se
 		c[speedColumn][i] = bitpack.Zigzag(change) - moves
 		if l.speed += uint16(change); sizeOf[R]() > RecordSize {
 			is := attributesOf(&rows[i])
-			c[headingColumn][i] = bitpack.Zigzag(uint32(is.Heading()) - uint32(l.attributes.Heading()))
+			c[headingColumn][i] = bitpack.Zigzag(uint32(is>>reading.ClassBits) - uint32(l.attributes>>reading.ClassBits))
 			c[classColumn][i], l.attributes = uint32(is.Class()^l.attributes.Class()), is
 		}
 		if isAged[R]() {

@@ -1,6 +1,10 @@
 package packed
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/frame"
+)
 
 // Witnesses is how many of its readings a ShedLot names.
 const Witnesses = 4
@@ -12,6 +16,7 @@ const Witnesses = 4
 type ShedLot struct {
 	_        struct{} `cbor:",toarray"`
 	Readings uint32
+	Cells    []frame.Refusal   // where they lay, in order
 	Least    [Witnesses]uint32 // of their fingerprints, in order, so that neither the order nor the sender chooses them
 }
 

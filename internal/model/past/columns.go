@@ -11,13 +11,14 @@ import (
 // Fields are a set of a reading's fields.
 type Fields uint8
 
-// The fields. Headings and Classes are the two parts of its attributes.
+// The fields. Headings, Classes and Cohorts are the parts of its attributes.
 const (
 	Speeds Fields = 1 << iota
 	Places
 	Headings
 	Classes
 	Times
+	Cohorts
 )
 
 // Bounds say where some readings may be, and where they may head.

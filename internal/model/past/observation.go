@@ -2,6 +2,7 @@ package past
 
 import (
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -15,8 +16,8 @@ func (f *Fact) Observation(shard city.ShardID, classes reading.Classes, needsHea
 		facts.Silent = []city.StationID{shard}
 	case f.Kind == FeederSilent:
 		facts.Silent = []city.StationID{f.Group}
-	case f.Kind == Refused && classes.Has(f.Class):
-		facts.Refusals = observation.Refusals{Refused: uint64(f.Readings), Saved: uint64(f.Saved)}
+	case f.Kind == Refused:
+		facts.Count(frame.Refusal{Class: f.Class, Readings: f.Readings, Saved: f.Saved}, classes, 1)
 	}
 	return facts
 }

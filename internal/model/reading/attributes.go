@@ -53,20 +53,33 @@ func (c Class) String() string {
 }
 
 // Attributes are the optional fields of a reading, its heading and its class, as they are stored.
+// Once a reading has lost its vehicle's id, as in a frame, they also have that vehicle's cohort.
 // The zero value is no heading and the class Other, which batches and frames spend no bytes on.
 type Attributes uint16
 
-// ClassBits is how many of the low bits of Attributes are the class.
-const ClassBits = 3
+// ClassBits is how many of the low bits of Attributes are the class, and CohortBits how many of the high ones are the cohort.
+const ClassBits, CohortBits = 3, 4
+
+// CohortShift is the number of the bits below the cohort.
+const CohortShift = 16 - CohortBits
 
 // AttributesOf combines a heading and a class.
 func AttributesOf(h Heading, c Class) Attributes { return Attributes(h)<<ClassBits | Attributes(c) }
 
 // Heading returns the heading, which may be NoHeading.
-func (a Attributes) Heading() Heading { return Heading(a >> ClassBits) }
+func (a Attributes) Heading() Heading { return Heading(a << CohortBits >> (CohortBits + ClassBits)) }
 
 // Class returns the class.
 func (a Attributes) Class() Class { return Class(a % (1 << ClassBits)) }
 
-// Valid reports whether both fields are in range. Only such readings are saved.
-func (a Attributes) Valid() bool { return a.Heading() <= 360 && a.Class() <= Bicycle }
+// Cohort returns the cohort, which may be NoCohort.
+func (a Attributes) Cohort() Cohort { return Cohort(a >> CohortShift) }
+
+// With returns the attributes with another cohort.
+func (a Attributes) With(c Cohort) Attributes { return a%(1<<CohortShift) | Attributes(c)<<CohortShift }
+
+// Valid reports whether a sender may state these attributes: both fields are in range, and there is no cohort. Only such readings are saved.
+func (a Attributes) Valid() bool { return a>>ClassBits <= 360 && a.Class() <= Bicycle }
+
+// ValidSaved is Valid, but allows any cohort.
+func (a Attributes) ValidSaved() bool { return a.With(NoCohort).Valid() }

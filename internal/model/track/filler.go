@@ -112,7 +112,7 @@ func MayChange(r *reading.Reading) bool {
 
 // SetHeading leaves the reading's class as it is.
 func SetHeading(r *reading.Reading, heading reading.Heading) {
-	r.Attributes = reading.AttributesOf(heading, r.Attributes.Class())
+	r.Attributes = reading.AttributesOf(heading, r.Attributes.Class()).With(r.Attributes.Cohort())
 }
 
 func (f *Filler) headingOf(r *reading.Reading) reading.Heading {

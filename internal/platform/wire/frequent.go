@@ -25,6 +25,7 @@ func (m *Forward) code(c *coder) {
 			number(c, &s.Group)
 			number(c, &s.Second)
 			number(c, &s.Readings)
+			c.seldom(&s.Cells, len(s.Cells) > 0)
 		})
 		c.seldom(&m.RefusedCounts, len(m.RefusedCounts) > 0)
 		c.seldom(&m.DelayedSheds, len(m.DelayedSheds) > 0)

@@ -37,9 +37,9 @@ type PaneRange struct {
 	Missing     []city.StationID
 
 	// Of each complete second, as in observation.Facts.
-	Unobserved     float64 // how much of the area, in cells
-	Refused, Saved uint64
-	Silent         []city.StationID
+	Unobserved float64 // how much of the area, in cells
+	Refusals   observation.Refusals
+	Silent     []city.StationID
 }
 
 // QueryRange is consecutive seconds of one query.

@@ -47,6 +47,7 @@ type LeftNote struct {
 	Group  city.StationID
 	Second reading.Second
 	Shed   uint32
+	ShedIn []frame.Refusal
 	Silent bool
 
 	Feeders frame.Feeders
@@ -74,6 +75,7 @@ type ShedCount struct {
 	Group    city.StationID
 	Second   reading.Second
 	Readings uint32
+	Cells    []frame.Refusal // of those that the leader has not asked to be shed, in order
 }
 
 // Shedding says which readings a station has no room for.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -66,9 +67,9 @@ type CountedRun struct {
 
 // An ObservedRun is seconds of which the same is known to have gone unobserved, as in observation.Facts.
 type ObservedRun struct {
-	_              struct{} `cbor:",toarray"`
-	From, To       reading.Second
-	Unobserved     float64
-	Refused, Saved uint64
-	Silent         []city.StationID
+	_          struct{} `cbor:",toarray"`
+	From, To   reading.Second
+	Unobserved float64
+	Refusals   observation.Refusals
+	Silent     []city.StationID
 }

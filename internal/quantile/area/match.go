@@ -21,10 +21,10 @@ type Match struct {
 	bend                *Bend
 }
 
-// classBits is how many of the low bits of reading.Attributes are the class.
+// classBits is how many of the low bits of reading.Attributes are the class, and cohortBits how many of the high ones are the cohort.
 //
-//lint:ignore U1000 only the assembly reads it
-const classBits = reading.ClassBits
+//lint:ignore U1000 only the assembly reads them
+const classBits, cohortBits = reading.ClassBits, reading.CohortBits
 
 // Set makes m the match for a filter's classes, and for its headings or, unless bend is nil, those of a course in that bend.
 // It works in place, since copying a match that was just written stalls the processor.

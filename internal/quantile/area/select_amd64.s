@@ -134,7 +134,8 @@ batch:
 
 	MOVQ         job_attributes(R9), AX
 	VMOVDQU16.Z  (AX)(CX*2), K1, Z22
-	VPSRLW       $const_classBits, Z22, Z23 // the heading
+	VPSLLW       $const_cohortBits, Z22, Z23
+	VPSRLW       $(const_cohortBits+const_classBits), Z23, Z23 // the heading
 	VPANDD       Z29, Z22, Z22              // the class
 	VPBROADCASTW MATCH(Match_classes), Z24
 	VPSRLVW      Z22, Z24, Z24
@@ -255,7 +256,8 @@ flip:
 // MATCH_HALF tests the attributes of 16 readings at SI. It takes zeros in Y9, the bit of each class in Y10, and a mask for the class in Y11.
 #define MATCH_HALF(offset, maybe, sure) \
 	VMOVDQU      offset(SI)(CX*2), Y4          \
-	VPSRLW       $const_classBits, Y4, Y5      \
+	VPSLLW       $const_cohortBits, Y4, Y5     \
+	VPSRLW       $(const_cohortBits+const_classBits), Y5, Y5 \
 	VPAND        Y11, Y4, Y4                   \
 	VPSHUFB      Y4, Y10, Y4                   \
 	VPBROADCASTW MATCH(Match_classes), Y15     \

@@ -45,11 +45,7 @@ func (e *encoder) compact(b *batch, divisions []division) {
 				u.remove(label)
 			}
 		}
-		if withAttributes {
-			e.attributes(stoppedByFace(s.Attributes, d.labels[:stopped]))
-		} else {
-			e.attributes(nil)
-		}
+		e.attributes(stoppedByFace(s.Attributes, d.labels[:stopped]), withAttributes)
 	}
 }
 

@@ -57,6 +57,7 @@ func Compressed(packed []byte) []byte {
 // models is what the two sides have learnt of one packed frame so far.
 type models struct {
 	header, cellGap, keyGap rangecode.Number
+	hasCohorts              rangecode.Bit
 	flag, allSlots          rangecode.Bit
 
 	speedGap [speedContexts]rangecode.Number
@@ -255,7 +256,7 @@ func (e *encoder) exact(b *batch) {
 		for j := range s.Speeds {
 			e.Raw(uint64(s.X[j])<<16|uint64(s.Y[j]), 32)
 		}
-		e.attributes(s.Attributes)
+		e.attributes(s.Attributes, true)
 	}
 }
 
@@ -273,11 +274,19 @@ func (e *encoder) speeds(ascending []reading.Speed) (stopped int) {
 	return stopped
 }
 
-func (e *encoder) attributes(column []reading.Attributes) {
-	e.Bit(&e.flag, len(column) > 0)
-	for _, a := range column {
-		e.Number(&e.class, uint64(a.Class()))
-		e.Number(&e.heading, uint64(a.Heading()))
+// attributes encodes a share's cohorts, and if they are needed its headings and classes.
+func (e *encoder) attributes(column []reading.Attributes, stated bool) {
+	stated = stated && slices.ContainsFunc(column, func(a reading.Attributes) bool { return a.With(reading.NoCohort) != 0 })
+	if e.Bit(&e.flag, stated) {
+		for _, a := range column {
+			e.Number(&e.class, uint64(a.Class()))
+			e.Number(&e.heading, uint64(a.Heading()))
+		}
+	}
+	if e.Bit(&e.hasCohorts, slices.ContainsFunc(column, func(a reading.Attributes) bool { return a.Cohort() != reading.NoCohort })) {
+		for _, a := range column {
+			e.Raw(uint64(a.Cohort()), reading.CohortBits)
+		}
 	}
 }
 

@@ -15,6 +15,8 @@ type paneModels struct {
 	count, standing, sumOff rangecode.Number
 	weighed, sumBelow       rangecode.Bit
 	hasUnjudged             rangecode.Bit
+	hasCohorts              rangecode.Bit
+	moments                 [3]rangecode.Number
 	headless, classless     rangecode.Number
 	units                   [4]rangecode.Number // by whether the pane is exact, and whether the entry is its first
 	uneven                  [2]rangecode.Bit    // by whether the entry is at an end
@@ -28,7 +30,7 @@ func (b *batch) panes(errorBudget float64) (panes []sketch.Pane) {
 	readings := b.readings()
 	// A collector would spend half of the budget on saving time. Rounding its exact pane spends it all on saving bytes.
 	finish := func(epsilon float64, weight reading.Weight) {
-		panes = append(panes, sketch.Merge(min(errorBudget, 1)*epsilon, c.Pane(0, weight)))
+		panes = append(panes, sketch.Merge(min(errorBudget, 1)*epsilon, c.Pane(0, weight, 1)))
 	}
 	for _, q := range b.order.queries {
 		for i, cell := range b.cells {
@@ -122,6 +124,11 @@ func (e *encoder) pane(p sketch.Pane) {
 		e.Number(&m.headless, u.Heading)
 		e.Number(&m.classless, u.Class)
 	}
+	if encoded := p.Cohorts(); e.Bit(&m.hasCohorts, len(encoded) > 0) {
+		var cohorts reading.Cohorts
+		cohorts.AddEncoded(encoded)
+		e.cohorts(&cohorts)
+	}
 	if slack > 0 {
 		guess := totalsOf(entries).Sum
 		e.Bit(&m.sumBelow, totals.Sum < guess)
@@ -142,6 +149,10 @@ func (d *decoder) pane() sketch.Pane {
 		unjudged.Heading = d.upTo(&m.headless, maxReadings)
 		unjudged.Class = d.upTo(&m.classless, maxReadings)
 	}
+	var cohorts reading.Cohorts
+	if d.Bit(&m.hasCohorts) {
+		d.cohorts(&cohorts)
+	}
 	if slack > 0 && d.Bit(&m.sumBelow) {
 		totals.Sum -= d.Number(&m.sumOff)
 	} else if slack > 0 {
@@ -149,7 +160,28 @@ func (d *decoder) pane() sketch.Pane {
 	}
 	p, err := sketch.PaneOf(entries, slack, totals)
 	d.failed = d.failed || err != nil || totals.Count > maxReadings || totals.Weight > maxWeight
-	return p.With(unjudged)
+	return p.With(unjudged, &cohorts)
+}
+
+func (e *encoder) cohorts(all *reading.Cohorts) {
+	models := &e.panes.moments
+	for _, m := range all {
+		if e.Number(&models[0], m.Count); m.Count > 0 {
+			e.Number(&models[1], m.Sum)
+			e.Number(&models[2], m.Squares-m.LeastSquares())
+		}
+	}
+}
+
+func (d *decoder) cohorts(all *reading.Cohorts) {
+	models := &d.panes.moments
+	for i := range all {
+		m := &all[i]
+		if m.Count = d.upTo(&models[0], maxReadings); m.Count > 0 {
+			m.Sum = d.upTo(&models[1], m.Count*uint64(reading.MaxSpeed))
+			m.Squares = m.LeastSquares() + d.upTo(&models[2], m.Sum*uint64(reading.MaxSpeed))
+		}
+	}
 }
 
 // entries encodes each entry's gap and weight. Rounding has left all weights but the first and the last a whole number of units.

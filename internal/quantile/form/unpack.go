@@ -105,7 +105,8 @@ func (d *decoder) refusals() (all []frame.Refusal) {
 	var r frame.Refusal
 	for n := d.length(&d.header); n > 0 && d.ok(); n-- {
 		r.Cell = d.cellFrom(r.Cell)
-		r.Class = reading.Class(d.upTo(&d.class, uint64(reading.Bicycle)))
+		r.Class = reading.Class(d.upTo(&d.class, uint64(frame.ShedMark|reading.Bicycle)))
+		d.failed = d.failed || !r.Valid()
 		r.Readings = uint32(d.upTo(&d.count, math.MaxUint32))
 		r.Saved = uint32(d.upTo(&d.count, math.MaxUint32))
 		all = append(all, r)
@@ -192,12 +193,20 @@ func (d *decoder) speeds(s *frame.Share, n int) (stopped int) {
 }
 
 func (d *decoder) attributes(s *frame.Share) {
-	if !d.Bit(&d.flag) {
+	if d.Bit(&d.flag) {
+		s.Attributes = make([]reading.Attributes, len(s.Speeds))
+		for i := range s.Attributes {
+			class := reading.Class(d.upTo(&d.class, uint64(reading.Bicycle)))
+			s.Attributes[i] = reading.AttributesOf(reading.Heading(d.upTo(&d.heading, 360)), class)
+		}
+	}
+	if !d.Bit(&d.hasCohorts) {
 		return
 	}
-	s.Attributes = make([]reading.Attributes, len(s.Speeds))
-	for i := range s.Attributes {
-		class := reading.Class(d.upTo(&d.class, uint64(reading.Bicycle)))
-		s.Attributes[i] = reading.AttributesOf(reading.Heading(d.upTo(&d.heading, 360)), class)
+	if s.Attributes == nil {
+		s.Attributes = make([]reading.Attributes, len(s.Speeds))
+	}
+	for i, a := range s.Attributes {
+		s.Attributes[i] = a.With(reading.Cohort(d.Raw(reading.CohortBits)))
 	}
 }

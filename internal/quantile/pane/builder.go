@@ -16,6 +16,8 @@ type Builder struct {
 	Share float64
 	// Untiled is for small areas, which gain less from tiles than those cost.
 	Untiled bool
+	// Seconds is how many the shares are of, if that is more than one.
+	Seconds int
 
 	workers  int
 	pyramid  *pyramid
@@ -85,7 +87,7 @@ func (b *Builder) Build(tasks []*Task, shares []frame.Share) {
 	// Waking a goroutine costs about as much as this many readings do, or this many queries.
 	const readingsPerWorker, queriesPerWorker = 10_000, 200
 	readings := p.starts[len(p.shares)]
-	call := &call{pyramid: p, share: b.Share, untiled: b.Untiled, sectored: &b.sectored, roots: roots, workers: min(b.workers, 1+readings/readingsPerWorker+len(tasks)/queriesPerWorker)}
+	call := &call{pyramid: p, seconds: b.Seconds, share: b.Share, untiled: b.Untiled, sectored: &b.sectored, roots: roots, workers: min(b.workers, 1+readings/readingsPerWorker+len(tasks)/queriesPerWorker)}
 	call.open(b.Limits, call.workers)
 	for i := range p.shares {
 		col, row := p.grid.ColRow(p.shares[i].Cell)

@@ -7,7 +7,6 @@ import (
 	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/prefetch"
 	"github.com/gridline/gridline/internal/quantile/sketch"
@@ -20,6 +19,7 @@ type call struct {
 	sectored *sectored
 	roots    []subtree
 	workers  int
+	seconds  int     // that the shares are of
 	share    float64 // of each query's bound
 	untiled  bool    // inner cells are read one by one
 	extent   tile    // around the shares
@@ -145,7 +145,8 @@ func (c *call) makePanes(w *worker, s subject) {
 	}
 	c.collectInner(w.Collector, q)
 	c.collectBorder(w.Collector, q)
-	if first.Pane = w.quickPane(c.share*q.Epsilon, q.Filter.Weight); !c.end(w, first, first.Pane.Size()) {
+	first.Pane = c.finish(w.Collector, q, w.quickPane(c.share*q.Epsilon, q.Filter.Weight))
+	if !c.end(w, first, first.Pane.Size()) {
 		giveUp(s)
 		for _, t := range s[1:] {
 			t.Took = first.Took // since any of them would have taken as long
@@ -212,15 +213,7 @@ func (c *call) collectBorder(g *Collector, q *Query) {
 		if shares.first == shares.last {
 			continue
 		}
-		var clip area.Clip
-		var bend *area.Bend
-		headings := q.Filter.Headings
-		if q.course == nil {
-			clip = q.Cover.Clip(int(b.clip))
-		} else {
-			bend = &q.course.Bends()[b.clip]
-			clip, headings = q.course.Clip(bend), bend.Maybe
-		}
+		clip, bend, headings := q.clipOf(b)
 		if !bySector {
 			for i := shares.first; i < shares.last; i++ {
 				g.addMatching(&c.shares[i], clip, &q.Filter, q.course, bend)

@@ -19,6 +19,8 @@ type Collector struct {
 	clipped   area.Selection
 	unsorted  area.Selection // from sectored shares
 	unjudged  unjudgedCounter
+	cohorts   cohortCounter
+	added     []added
 }
 
 // unclipped is a list of speeds from cells that are wholly in the area.
@@ -41,11 +43,13 @@ func (c *Collector) Release() {
 // Within limits the collector's time. A pane that it makes after the box has expired lacks readings.
 func (c *Collector) Within(box *timebox.Box) {
 	c.clipped.Box, c.unsorted.Box, c.unjudged.headless.Box, c.unjudged.classless.Box = box, box, box, box
+	c.cohorts.selection.Box = box
 }
 
 // Add adds the readings of a share that pass a filter.
 func (c *Collector) Add(s *frame.Share, f reading.Filter) {
 	c.addWhole(s, &f)
+	c.added = append(c.added, added{share: s, whole: true, filter: f})
 	c.unjudged.addAny(area.Everywhere, s, 0, len(s.Speeds), &f, nil, nil)
 }
 
@@ -65,6 +69,7 @@ func (c *Collector) AddClipped(s *frame.Share, clip area.Clip, f reading.Filter)
 // addCounting is addMatching, and also counts the readings that the filter cannot judge.
 func (c *Collector) addCounting(s *frame.Share, clip area.Clip, f *reading.Filter, course *area.Course, bend *area.Bend) {
 	c.addMatching(s, clip, f, course, bend)
+	c.added = append(c.added, added{share: s, clip: clip, filter: *f, course: course, bend: bend})
 	c.unjudged.addAny(clip, s, 0, len(s.Speeds), f, course, bend)
 }
 
@@ -90,16 +95,16 @@ func (c *Collector) AddCovered(s *frame.Share, cell grid.Cell, cover *area.Cover
 	}
 }
 
-// Pane returns the pane of what was added, and empties the collector. The added readings must not change until then.
-func (c *Collector) Pane(epsilon float64, weight reading.Weight) sketch.Pane {
+// Pane returns the pane of what was added, which is of so many seconds, and empties the collector. The added readings must not change until then.
+func (c *Collector) Pane(epsilon float64, weight reading.Weight, seconds int) sketch.Pane {
 	c.selectReadings()
-	return c.round(epsilon, weight)
+	return c.finishAdded(c.round(epsilon, weight), seconds)
 }
 
-// quickPane is Pane, but lists few readings. Such a pane is quicker to make and to use, and may be larger.
+// quickPane is Pane without a prefix, and lists few readings. Such a pane is quicker to make and to use, and may be larger.
 func (c *Collector) quickPane(epsilon float64, weight reading.Weight) sketch.Pane {
 	c.selectReadings()
-	return c.builder.ListOrRound(epsilon, weight).With(c.unjudged.take())
+	return c.builder.ListOrRound(epsilon, weight)
 }
 
 func (c *Collector) selectReadings() {
@@ -121,7 +126,7 @@ func (c *Collector) selectReadings() {
 
 func (c *Collector) round(epsilon float64, weight reading.Weight) sketch.Pane {
 	if weight == reading.ByDistance {
-		return c.builder.PaneByDistance(epsilon).With(c.unjudged.take())
+		return c.builder.PaneByDistance(epsilon)
 	}
-	return c.builder.Pane(epsilon).With(c.unjudged.take())
+	return c.builder.Pane(epsilon)
 }

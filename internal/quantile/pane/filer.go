@@ -49,6 +49,7 @@ type filer struct {
 
 	picked  []filedReading
 	slots   []slot
+	cohorts []reading.Cohorts // by slot, and as zero between two queries
 	moving  []reading.Speed
 	encoded sketch.Aged
 }
@@ -148,6 +149,14 @@ func (s *slotting) of(age uint32) uint32 {
 	return (age + s.inStep) / s.step
 }
 
+// seconds returns how many a slot's pane is of.
+func (s *slotting) seconds(slot uint32) uint32 {
+	if slot >= s.steps {
+		return s.bin
+	}
+	return s.step
+}
+
 // age returns that of the first second of a slot's pane.
 func (s *slotting) age(slot uint32) reading.Second {
 	if slot >= s.steps {
@@ -169,15 +178,19 @@ func (f *filer) file(b *batch, q *Query, filing *Filing, box *timebox.Box) sketc
 		if n >= used {
 			used = n + 1
 			f.slots = append(f.slots, make([]slot, max(0, int(used)-len(f.slots)))...)
+			f.cohorts = append(f.cohorts, make([]reading.Cohorts, len(f.slots)-len(f.cohorts))...)
 		}
 		return n, true
 	}
 	pick := func(i int) {
-		switch n, taken := slotAt(i); {
-		case !taken:
-		case b.Speeds[i] == 0:
+		n, taken := slotAt(i)
+		if !taken {
+			return
+		}
+		f.cohorts[n].Note(b.AttributesAt(i).Cohort(), b.Speeds[i])
+		if b.Speeds[i] == 0 {
 			f.slots[n].stopped++
-		default:
+		} else {
 			f.slots[n].moving++
 			f.picked = append(f.picked, filedReading{uint16(n), b.Speeds[i]})
 		}
@@ -212,11 +225,11 @@ func (f *filer) file(b *batch, q *Query, filing *Filing, box *timebox.Box) sketc
 			}
 		}
 	})
-	return f.encode(q, f.slots[:used], func(slot uint32) reading.Second { return s.age(slot) - (b.last - filing.Base) })
+	return f.encode(q, f.slots[:used], s.seconds, func(slot uint32) reading.Second { return s.age(slot) - (b.last - filing.Base) })
 }
 
 // encode makes the panes of what was picked, and empties the slots.
-func (f *filer) encode(q *Query, slots []slot, ageOf func(slot uint32) reading.Second) sketch.Aged {
+func (f *filer) encode(q *Query, slots []slot, secondsOf func(slot uint32) uint32, ageOf func(slot uint32) reading.Second) sketch.Aged {
 	start := uint32(0)
 	for i := range slots {
 		slots[i].moving, start = start, start+slots[i].moving
@@ -228,11 +241,20 @@ func (f *filer) encode(q *Query, slots []slot, ageOf func(slot uint32) reading.S
 	}
 	start, f.picked, f.encoded = 0, f.picked[:0], f.encoded[:0]
 	for i, s := range slots {
-		if s.moving > start || s.stopped > 0 {
+		var cohorts *reading.Cohorts
+		count := s.moving - start + s.stopped
+		if count > 0 && uint64(count) <= MostCohortedPerSecond*uint64(secondsOf(uint32(i))) {
+			cohorts = &f.cohorts[i]
+		}
+		if count > 0 {
 			f.encoded = f.encoded.AppendSpeeds(ageOf(uint32(i)), f.builder, f.moving[start:s.moving], int(s.stopped), filedShare*q.Epsilon, q.Filter.Weight)
 		}
-		if s.headless+s.classless > 0 {
-			f.encoded = f.encoded.Append(ageOf(uint32(i)), sketch.Pane{}.With(reading.Unjudged{Heading: uint64(s.headless), Class: uint64(s.classless)}))
+		unjudged := reading.Unjudged{Heading: uint64(s.headless), Class: uint64(s.classless)}
+		if prefix := (sketch.Pane{}).With(unjudged, cohorts); prefix.Size() > 0 {
+			f.encoded = f.encoded.Append(ageOf(uint32(i)), prefix)
+		}
+		if count > 0 {
+			f.cohorts[i] = reading.Cohorts{}
 		}
 		start = s.moving
 	}

@@ -70,6 +70,15 @@ func Compile(g *grid.Grid, q *view.Query, t *Territory) *Query {
 	return c
 }
 
+// clipOf returns a border cell's clip, its bend if the query has a course, and the headings that may count in it.
+func (q *Query) clipOf(b borderCell) (area.Clip, *area.Bend, reading.Headings) {
+	if q.course == nil {
+		return q.Cover.Clip(int(b.clip)), nil, q.Filter.Headings
+	}
+	bend := &q.course.Bends()[b.clip]
+	return q.course.Clip(bend), bend, bend.Maybe
+}
+
 // readsSectors reports whether the query asks for a direction, and has no use for the order of a share's speeds.
 func (q *Query) readsSectors() bool {
 	return (q.course != nil || q.Filter.Headings.First != reading.NoHeading) && q.Filter.MinSpeed == 0
@@ -123,7 +132,7 @@ func innerCells(g *grid.Grid, spans []grid.Span, t tile) (some, all bool) {
 }
 
 // paneOfCells is Pane for shares that are in order of cell, and the spans of the query's cover. It looks only at the shares in those.
-func (q *Query) paneOfCells(spans []grid.Span, shares []frame.Share) sketch.Pane {
+func (q *Query) paneOfCells(spans []grid.Span, shares []frame.Share, seconds int) sketch.Pane {
 	g := GetCollector()
 	defer g.Release()
 	for _, span := range spans {
@@ -131,7 +140,7 @@ func (q *Query) paneOfCells(spans []grid.Span, shares []frame.Share) sketch.Pane
 			g.AddCovered(&shares[i], shares[i].Cell, q.Cover, q.course, q.Filter)
 		}
 	}
-	return g.Pane(q.Epsilon, q.Filter.Weight)
+	return g.Pane(q.Epsilon, q.Filter.Weight, seconds)
 }
 
 // Pane returns this query's pane of some lists of shares, such as those of several frames, in any order.
@@ -146,5 +155,5 @@ func (q *Query) Pane(box *timebox.Box, shares ...[]frame.Share) sketch.Pane {
 			g.AddCovered(&list[i], list[i].Cell, q.Cover, q.course, q.Filter)
 		}
 	}
-	return g.quickPane(q.Epsilon, q.Filter.Weight)
+	return g.finishAdded(g.quickPane(q.Epsilon, q.Filter.Weight), len(shares)) // No list has more than one second.
 }

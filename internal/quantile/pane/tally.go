@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/past"
@@ -165,7 +166,7 @@ func (t *Tally[B]) addSorted(b *past.Block, home *surveyedHome) {
 	}
 	for bin, shares := range sorter.shares {
 		for i := 0; i < len(home.queries) && len(shares) > 0; i++ {
-			if p := t.survey.queries[home.queries[i]].paneOfCells(t.survey.spans[home.queries[i]], shares); p.Size() > 0 {
+			if p := t.survey.queries[home.queries[i]].paneOfCells(t.survey.spans[home.queries[i]], shares, int(b.To-b.From)); p.Size() > 0 {
 				t.sum(home.queries[i], int32(bin)).Add(Sum{Panes: []sketch.Pane{p}})
 			}
 		}
@@ -261,9 +262,7 @@ func sumOfFact(f *past.Fact, home city.StationID, q *Query, seconds, share float
 	case past.FeederSilent:
 		sum.Facts.Silent, sum.SilentTime = []city.StationID{f.Group}, seconds*share
 	case past.Refused:
-		if q.Filter.Classes.Has(f.Class) {
-			sum.Facts.Refusals = observation.Refusals{Refused: uint64(f.Readings) * uint64(seconds), Saved: uint64(f.Saved) * uint64(seconds)}
-		}
+		sum.Facts.Count(frame.Refusal{Class: f.Class, Readings: f.Readings, Saved: f.Saved}, q.Filter.Classes, uint64(seconds))
 	}
 	return sum
 }

@@ -39,12 +39,13 @@ func omissionsIn(s *frame.Share, first, end int) (o omissions) {
 	}
 	const ones, tops = 0x0001_0001_0001_0001, 0x8000_8000_8000_8000
 	const classes = (1<<reading.ClassBits - 1) * ones
-	// No attribute has its top bit, so a subtraction sets that only in a word with a field of 0.
+	const headingBits = (1<<reading.CohortShift-1)*ones - classes
+	// Neither field has the top bit, so a subtraction sets that only in a word with a field of 0.
 	var headings, others uint64
 	rest := s.Attributes[first:end]
 	for ; len(rest) >= 4; rest = rest[4:] {
 		four := *(*uint64)(unsafe.Pointer(&rest[0]))
-		headings, others = headings|(four&^classes-ones), others|(four&classes-ones)
+		headings, others = headings|(four&headingBits-ones), others|(four&classes-ones)
 	}
 	for _, a := range rest {
 		headings, others = headings|(uint64(a.Heading())-1), others|(uint64(a.Class())-1)

@@ -31,7 +31,7 @@ func (t *Tally[B]) Needs(e past.Extent, r past.Reach) (needs past.Fields) {
 		if !some {
 			continue
 		}
-		if needs |= past.Speeds; !q.takesAll(all) {
+		if needs |= past.Speeds | past.Cohorts; !q.takesAll(all) {
 			needs |= past.Places
 		}
 		if q.needs&noHeading != 0 {
@@ -100,6 +100,7 @@ type sieve struct {
 	runs      []binRun
 	selection area.Selection
 	unjudged  unjudgedCounter
+	cohorts   cohortCounter
 	kept      map[sumKey]*keptSpeeds
 	spare     []*keptSpeeds
 	size      int
@@ -115,6 +116,7 @@ type keptSpeeds struct {
 	speeds   []reading.Speed
 	stopped  int // besides those
 	unjudged reading.Unjudged
+	cohorts  reading.Cohorts
 }
 
 var sieves = sync.Pool{New: func() any { return &sieve{kept: map[sumKey]*keptSpeeds{}} }}
@@ -151,7 +153,10 @@ func (t *Tally[B]) sift(s *sieve, e past.Extent, c *past.Columns) {
 		}
 		for _, run := range s.runs {
 			speeds, stopped := c.Speeds[run.first:run.end], 0
-			if !q.takesAll(all) {
+			if q.takesAll(all) {
+				s.cohorts.addWhole(&c.Share, run.first, run.end, &q.Filter)
+			} else {
+				s.cohorts.add(clip, &c.Share, run.first, run.end, &q.Filter, q.course, bend)
 				s.selection.AddMatching(clip, &c.Share, run.first, run.end, &q.Filter, q.course, bend)
 				speeds, stopped = s.selection.SelectAll()
 				s.unjudged.addAny(clip, &c.Share, run.first, run.end, &q.Filter, q.course, bend)
@@ -203,6 +208,8 @@ func (s *sieve) keep(key sumKey, speeds []reading.Speed, stopped int, unjudged r
 	}
 	k.speeds, k.stopped, s.size = append(k.speeds, speeds...), k.stopped+stopped, s.size+len(speeds)
 	k.unjudged.Add(unjudged)
+	k.cohorts.Add(&s.cohorts.cohorts)
+	s.cohorts.cohorts = reading.Cohorts{}
 }
 
 // empty moves what a sieve has kept into the sums.
@@ -217,7 +224,7 @@ func (t *Tally[B]) empty(s *sieve) {
 		}
 		g.builder.AddUnsorted(k.speeds)
 		g.builder.AddStopped(k.stopped)
-		if p := g.round(q.Epsilon, q.Filter.Weight).With(k.unjudged); p.Size() > 0 {
+		if p := g.round(q.Epsilon, q.Filter.Weight).With(k.unjudged, &k.cohorts); p.Size() > 0 {
 			t.sum(int(key.query), key.bin).Add(Sum{Panes: []sketch.Pane{p}})
 		}
 		if *k = (keptSpeeds{speeds: k.speeds[:0]}); len(s.spare) < mostSpare {

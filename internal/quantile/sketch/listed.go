@@ -132,10 +132,9 @@ func Join(epsilon float64, panes ...Pane) Pane {
 	b := builders.Get().(*Builder)
 	defer builders.Put(b)
 	all, most := listing{moving: b.listed[:0]}, MostListed(epsilon)
-	var unjudged reading.Unjudged
 	for _, p := range panes {
-		more, judged := p.split()
-		if unjudged.Add(more); judged.Size() == 0 {
+		judged := p.withoutPrefix()
+		if judged.Size() == 0 {
 			continue
 		}
 		l, size := parseListing(judged.bytes())
@@ -146,7 +145,7 @@ func Join(epsilon float64, panes ...Pane) Pane {
 		b.listed = all.moving
 	}
 	if all.count == 0 {
-		return Pane{}.With(unjudged)
+		return Pane{}.withPrefixesOf(panes)
 	}
-	return all.encode().With(unjudged)
+	return all.encode().withPrefixesOf(panes)
 }

@@ -80,7 +80,7 @@ func (e huge) weight() uint64  { return uint64(e & maxHuge) }
 
 // Count is the exact number of readings.
 func (p Pane) Count() uint64 {
-	count, _ := binary.Uvarint(p.judged().bytes())
+	count, _ := binary.Uvarint(p.withoutPrefix().bytes())
 	return count
 }
 
@@ -92,7 +92,7 @@ func (p Pane) Size() int { return len(p.data) }
 
 // Within reports whether the pane's error is small enough for a query with this bound.
 func (p Pane) Within(epsilon float64) bool {
-	if _, size := parseListing(p.judged().bytes()); size > 0 {
+	if _, size := parseListing(p.withoutPrefix().bytes()); size > 0 {
 		return true
 	}
 	c := p.decode()
@@ -119,8 +119,8 @@ func BorrowPane(b []byte) (p Pane, rest []byte, err error) {
 		return Pane{}, b[1:], nil
 	}
 	prefix := 0
-	if paneAt(b).hasUnjudged() {
-		_, prefix = parseUnjudged(b)
+	if paneAt(b).hasPrefix() {
+		prefix = checkedPrefixSize(b)
 	}
 	size := checkedSize(b[prefix:])
 	if size == 0 {
@@ -153,7 +153,7 @@ func (p Pane) Clone() Pane { return Pane{strings.Clone(p.data)} }
 func (p Pane) bytes() []byte { return unsafe.Slice(unsafe.StringData(p.data), len(p.data)) }
 
 func (p Pane) decode() contents {
-	c, _ := parse(p.judged().bytes())
+	c, _ := parse(p.withoutPrefix().bytes())
 	return c
 }
 

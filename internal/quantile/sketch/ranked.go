@@ -9,8 +9,8 @@ import (
 // Ranked is a sketch as a list of its speeds, for callers that sum very many small sketches in memory of their own.
 type Ranked struct {
 	Totals
-	Slack    uint64
-	Unjudged reading.Unjudged
+	Slack uint64
+	Prefixes
 
 	Speeds  []reading.Speed // those that have weight, ascending
 	Running []uint64        // the weight at or below each
@@ -18,7 +18,7 @@ type Ranked struct {
 
 // Window returns a window that answers for the sketch. Nothing can be added to it.
 func (r *Ranked) Window() Window {
-	return Window{totals: r.Totals, slack: r.Slack, unjudged: r.Unjudged, ranked: r}
+	return Window{totals: r.Totals, slack: r.Slack, prefixes: &r.Prefixes, ranked: r}
 }
 
 func (r *Ranked) at(rank uint64) reading.Speed {

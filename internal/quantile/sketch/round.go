@@ -3,8 +3,6 @@ package sketch
 import (
 	"math"
 	"sync"
-
-	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // roundedCounts is counts by speed whose running total is rounded to whole units. It lists only the speeds at which the
@@ -95,17 +93,15 @@ func (b *Builder) merge(epsilon float64, panes []Pane) Pane {
 	for _, p := range panes {
 		p.Prefetch()
 	}
-	var unjudged reading.Unjudged
 	for _, p := range panes {
 		b.AddPane(p)
-		unjudged.Add(p.Unjudged())
 	}
 	if b.sum.Weight <= mostNarrow {
-		return b.Pane(epsilon).With(unjudged)
+		return b.Pane(epsilon).withPrefixesOf(panes)
 	}
 	clear(b.counts[:b.sum.greatest+1])
 	b.sum.summary = summary{}
-	return mergeWide(epsilon, panes).With(unjudged)
+	return mergeWide(epsilon, panes).withPrefixesOf(panes)
 }
 
 var builders = sync.Pool{New: func() any { return NewBuilder() }}

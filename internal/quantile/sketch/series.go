@@ -178,7 +178,7 @@ func (r *Series) Extent(from, to reading.Second) (first, last reading.Second, fo
 
 // Set replaces the pane of a second. Unless packing is allowed, the series shares the pane's memory.
 func (r *Series) Set(s reading.Second, p Pane, packing bool) {
-	r.hadBlank = r.hadBlank || p.hasUnjudged() && p.Count() == 0
+	r.hadBlank = r.hadBlank || p.hasPrefix() && p.Count() == 0
 	i := r.find(s)
 	if i < len(r.chunks) && r.chunks[i].first <= s {
 		r.rewrite(i, s, p, packing)

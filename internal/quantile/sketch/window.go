@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -20,7 +21,7 @@ type Window struct {
 	totals Totals
 	slack  uint64 // the most by which any rank is wrong: the sum over the panes
 
-	unjudged reading.Unjudged
+	prefixes *Prefixes // nil unless a pane has had one
 
 	list   list
 	small  table[uint16]
@@ -35,8 +36,8 @@ type Window struct {
 
 // Add counts a pane's readings.
 func (w *Window) Add(p Pane) {
-	if p.hasUnjudged() {
-		p = w.takeUnjudged(p)
+	if p.hasPrefix() {
+		p = w.ownPrefixes().take(p)
 	}
 	if l, size := parseListing(p.bytes()); size > 0 {
 		totals := l.totals()
@@ -53,18 +54,18 @@ func (w *Window) Add(p Pane) {
 	}
 }
 
-// takeUnjudged adds a pane's counts of unjudged readings, and returns the rest of it.
-func (w *Window) takeUnjudged(p Pane) Pane {
-	unjudged, judged := p.split()
-	w.unjudged.Add(unjudged)
-	return judged
+func (w *Window) ownPrefixes() *Prefixes {
+	if w.prefixes == nil {
+		w.prefixes = new(Prefixes)
+	}
+	return w.prefixes
 }
 
 // AddAll is Add for many panes. It sorts a list only once.
 func (w *Window) AddAll(panes iter.Seq2[reading.Second, Pane]) {
 	for _, p := range panes {
-		if p.hasUnjudged() {
-			p = w.takeUnjudged(p)
+		if p.hasPrefix() {
+			p = w.ownPrefixes().take(p)
 		}
 		l, size := parseListing(p.bytes())
 		if size > 0 && !w.isTable() && w.list.takes(len(l.moving)) {
@@ -78,9 +79,12 @@ func (w *Window) AddAll(panes iter.Seq2[reading.Second, Pane]) {
 }
 
 // AddEntries is Add for a sketch that is given as its parts. The speeds must ascend, and the weights add up to the total.
-func (w *Window) AddEntries(speeds []int32, weights []int64, slack uint64, totals Totals, unjudged reading.Unjudged) {
+func (w *Window) AddEntries(speeds []int32, weights []int64, slack uint64, totals Totals, unjudged reading.Unjudged, cohorts []byte) {
 	w.widen(totals.Weight)
-	w.unjudged.Add(unjudged)
+	if unjudged != (reading.Unjudged{}) || len(cohorts) > 0 {
+		w.ownPrefixes().Unjudged.Add(unjudged)
+		w.prefixes.Cohorts.AddEncoded(cohorts)
+	}
 	w.totals.Add(totals)
 	w.slack += slack
 	switch w.unlisted++; {
@@ -96,14 +100,16 @@ func (w *Window) AddEntries(speeds []int32, weights []int64, slack uint64, total
 
 // Subtract takes away a pane that was added.
 func (w *Window) Subtract(p Pane) {
-	if p.hasUnjudged() {
-		w.unjudged, p = w.unjudged.Less(p.Unjudged()), p.judged()
+	if p.hasPrefix() {
+		x, rest := p.split()
+		w.prefixes.Unjudged, p = w.prefixes.Unjudged.Less(x.unjudged), rest
+		w.prefixes.Cohorts.SubtractEncoded(x.cohorts)
 	}
 	if l, size := parseListing(p.bytes()); size > 0 {
 		wasQuiet := w.totals.Count <= shortList/2
 		w.totals.subtract(l.totals())
 		if w.applyListed(&l, math.MaxUint64); wasQuiet && w.unlisted == 0 && w.isTable() {
-			*w = Window{totals: w.totals, unjudged: w.unjudged, byDistance: l.byDistance, list: slices.Concat(w.small.list(l), w.medium.list(l), w.large.list(l))}
+			*w = Window{totals: w.totals, prefixes: w.prefixes, byDistance: l.byDistance, list: slices.Concat(w.small.list(l), w.medium.list(l), w.large.list(l))}
 		}
 	} else if p.Size() > 0 {
 		c := p.decode()
@@ -123,11 +129,19 @@ func (w *Window) Clear() {
 	clear(w.medium)
 	clear(w.large)
 	w.totals, w.slack, w.list, w.fullest, w.unlisted = Totals{}, 0, w.list[:0], 0, 0
-	w.unjudged = reading.Unjudged{}
+	if w.prefixes != nil {
+		*w.prefixes = Prefixes{}
+	}
 }
 
 // Size is about the memory that the window takes.
-func (w *Window) Size() int { return 2*cap(w.list) + 2*cap(w.small) + 4*cap(w.medium) + 8*cap(w.large) }
+func (w *Window) Size() int {
+	size := 2*cap(w.list) + 2*cap(w.small) + 4*cap(w.medium) + 8*cap(w.large)
+	if w.prefixes != nil {
+		size += int(unsafe.Sizeof(Prefixes{}))
+	}
+	return size
+}
 
 // Totals returns the window's exact sums.
 func (w *Window) Totals() Totals { return w.totals }
@@ -135,7 +149,9 @@ func (w *Window) Totals() Totals { return w.totals }
 // Answer gives a the status, counts, error, values, mean and shares with which this window, taken as complete, answers a
 // query. It appends to a's slices.
 func (w *Window) Answer(q *view.Spec, a *answer.Answer) {
-	a.Unjudged = w.unjudged
+	if w.prefixes != nil {
+		a.Unjudged = w.prefixes.Unjudged
+	}
 	switch t := w.totals; {
 	case (t.Count > 0 || q.Floored) && t.Count < q.MinCount:
 		a.Status = answer.Withheld
@@ -152,6 +168,9 @@ func (w *Window) Answer(q *view.Spec, a *answer.Answer) {
 		for _, speed := range q.Thresholds {
 			a.Above = append(a.Above, float64(t.Weight-w.upTo(speed))/float64(t.Weight))
 		}
+	}
+	if w.prefixes != nil && a.Count > 0 {
+		a.Flow.Fleet = answer.FleetOf(&w.prefixes.Cohorts, a.Count, w.totals.MeanByTime(q.Weight), q.Weight)
 	}
 }
 
@@ -242,7 +261,7 @@ func (w *Window) upTo(speed reading.Speed) uint64 {
 
 // Growth is about how much Size would grow if a pane were added. For a listing it leaves out the small steps by which a list or a table gets longer.
 func (w *Window) Growth(p Pane) int {
-	p = p.judged()
+	p = p.withoutPrefix()
 	if l, size := parseListing(p.bytes()); size > 0 {
 		most := l.count * l.weight(reading.MaxSpeed)
 		if !w.isTable() && w.list.takes(len(l.moving)) || w.isTable() && bytesFor(w.fullest+most) <= w.width() {

@@ -115,7 +115,8 @@ func (s *Server) noteDecoded(guessed, readings int) {
 // noteUnread tells the station of a body that there was no room to read, so that it is not mistaken for little traffic. Its size may be unknown.
 func (a *reservation) noteUnread(err error, size int64) {
 	if errors.Is(err, errOverloaded) {
-		a.server.do(func(now node.Now) { a.server.station.Refused(now, mostReadings(int(max(size, a.used)))) })
+		s, token, readings := a.server, a.principal.Digest(), mostReadings(int(max(size, a.used)))
+		s.do(func(now node.Now) { s.station.Refused(now, readings, s.samples.like(token, readings)) })
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/poll"
 	"github.com/gridline/gridline/internal/quantile/parallel"
@@ -51,7 +52,7 @@ type harvest struct {
 	buffer   []byte
 	readings []reading.Reading // of the offers, end to end
 	offers   []*offer
-	refused  int // about so many more were not decoded
+	refused  map[access.Digest]int // about so many more were not decoded
 }
 
 // serve makes a pass whenever a connection has something, until there are no connections.
@@ -165,7 +166,7 @@ func (s *Server) readAll(conns []*conn) (done int) {
 		}
 	})
 	s.harvested = slices.DeleteFunc(s.harvested, func(h *harvest) bool {
-		empty := len(h.offers)+h.refused == 0
+		empty := len(h.offers)+len(h.refused) == 0
 		if empty {
 			s.idle = append(s.idle, h)
 		}
@@ -200,11 +201,11 @@ func (s *Server) offerHarvests(now node.Now) {
 			rest = rest[o.size:]
 			o.start(now, readings, o.bytes)
 		}
-		if h.refused > 0 {
-			s.station.Refused(now, h.refused)
+		for token, readings := range h.refused {
+			s.station.Refused(now, readings, s.samples.like(token, readings))
 		}
 		clear(h.offers)
-		h.readings, h.offers, h.refused = h.readings[:0], h.offers[:0], 0
+		h.readings, h.offers, h.refused = h.readings[:0], h.offers[:0], nil
 	}
 	s.serving.Lock()
 	s.idle = append(s.idle, s.offering...)

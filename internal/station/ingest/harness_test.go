@@ -22,16 +22,17 @@ type fakeStation struct {
 	mux     *access.Router
 	invalid atomic.Int64
 
-	mu        sync.Mutex
-	holding   bool
-	held      []func()
-	offered   []reading.Reading
-	offeredAt node.Now
-	progress  []func(int) // of the batches that are held
-	shed      int
-	refused   int
-	liveFrom  int64
-	times     schedule.Schedule
+	mu          sync.Mutex
+	holding     bool
+	held        []func()
+	offered     []reading.Reading
+	offeredAt   node.Now
+	progress    []func(int) // of the batches that are held
+	shed        int
+	refused     int
+	refusedLike []reading.Reading
+	liveFrom    int64
+	times       schedule.Schedule
 }
 
 func newStation() *fakeStation { return newStationWith(access.NewKeyring("")) }
@@ -74,7 +75,9 @@ func (s *fakeStation) MayDecode(int) bool { return !s.noTime.Load() }
 
 func (s *fakeStation) Decoded(int) {}
 
-func (s *fakeStation) Refused(_ node.Now, readings int) { s.refused += readings }
+func (s *fakeStation) Refused(_ node.Now, readings int, like []reading.Reading) {
+	s.refused, s.refusedLike = s.refused+readings, append(s.refusedLike, like...)
+}
 
 func (s *fakeStation) LiveFrom(node.Now) int64 { return s.liveFrom }
 

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -233,6 +234,23 @@ func TestJSONThatTheStationHasNoTimeForIsRefusedAndCounted(t *testing.T) {
 		if s.mux.ServeHTTP(response, request); response.Code != http.StatusServiceUnavailable || s.refused != 2 {
 			t.Errorf("with a length of %d it got %d, and the station was told of %d readings", length, response.Code, s.refused)
 		}
+	}
+}
+
+func TestJSONThatIsRefusedUndecodedIsPlacedLikeItsTokensLastReadings(t *testing.T) {
+	s := limitedStation(api.Limits{})
+	post := func(token string, speed int) {
+		body := fmt.Sprintf(`{"readings":[{"vehicle":"a","time_ms":1800000000000,"lon":24.941234,"lat":60.171234,"speed_mps":%d}]}`, speed)
+		request := httptest.NewRequest(http.MethodPost, "/v1/readings", strings.NewReader(body))
+		request.Header.Set("Authorization", "Bearer "+token)
+		s.mux.ServeHTTP(httptest.NewRecorder(), request)
+	}
+	post("limited", 1)
+	post("root", 2)
+	s.noTime.Store(true)
+	post("limited", 3)
+	if len(s.refusedLike) != 1 || s.refusedLike[0].Speed != 100 {
+		t.Errorf("the station was told that they lie like %v", s.refusedLike)
 	}
 }
 

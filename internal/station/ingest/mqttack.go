@@ -11,6 +11,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/access"
 )
 
 // A message is the part of an offer that only a PUBLISH has.
@@ -75,7 +76,10 @@ func (c *mqttClient) decode(p publish, o *offer, h *harvest) error {
 		station.Invalid(1)
 		return errOversized
 	case !station.MayDecode(guessed):
-		h.refused += guessed
+		if h.refused == nil {
+			h.refused = map[access.Digest]int{}
+		}
+		h.refused[o.principal.Digest()] += guessed
 		return errOverloaded
 	}
 	h.readings = slices.Grow(h.readings, guessed)

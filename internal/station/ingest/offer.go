@@ -73,6 +73,9 @@ func (o *offer) start(now node.Now, readings []reading.Reading, bytes int) {
 	if o.conn != nil && o.stream == nil {
 		o.seconds = appendSeconds(o.seconds, readings)
 	}
+	if o.stream == nil {
+		s.samples.add(o.principal, readings)
+	}
 	switch weight := len(readings) + batchWeight; {
 	case len(readings) == 0:
 		o.complete(nil)

@@ -56,7 +56,7 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusBadRequest, err.Error())
 	default:
 		_ = control.SetReadDeadline(time.Time{})
-		outcome := s.submit(sent)
+		outcome := s.submit(memory.principal, sent)
 		reply := outcome.result()
 		batch.SetGraces(w.Header(), *outcome.times)
 		_ = control.SetWriteDeadline(time.Now().Add(senderTimeout))

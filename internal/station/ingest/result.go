@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/mistake"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -73,7 +74,7 @@ func (s *Server) noteAges(statuses []reading.Status) {
 }
 
 // submit offers readings in batches of the largest size, and waits for their statuses.
-func (s *Server) submit(sent submission) *outcome {
+func (s *Server) submit(sender *access.Principal, sent submission) *outcome {
 	readings := sent.readings
 	left, offered, done := len(readings), false, make(chan struct{})
 	unknown := func() []reading.Status { return slices.Repeat([]reading.Status{reading.Unknown}, len(readings)) }
@@ -82,6 +83,7 @@ func (s *Server) submit(sent submission) *outcome {
 	s.do(func(now node.Now) {
 		before = s.schedule()
 		p.times = before
+		s.samples.add(sender, readings)
 		for first := 0; first < len(readings); first += batch.MaxReadings {
 			offered = true
 			s.station.OfferWithProgress(now, readings[first:min(first+batch.MaxReadings, len(readings))], nil, func(statuses []reading.Status) {

@@ -36,8 +36,8 @@ type Station interface {
 	OfferWithProgress(now node.Now, readings []reading.Reading, progress func(waiting int), done func([]reading.Status))
 	// Shed is for a batch that the server has no room for, so that it is not mistaken for little traffic. It returns the statuses.
 	Shed(now node.Now, readings []reading.Reading) []reading.Status
-	// Refused is the same for about so many readings that the server has had no room to decode.
-	Refused(now node.Now, readings int)
+	// Refused is the same for about so many readings that the server has had no room to decode. They may lie like some others.
+	Refused(now node.Now, readings int, like []reading.Reading)
 	// Invalid counts readings that could not be decoded, and so were never offered. Any goroutine may call it.
 	Invalid(readings int)
 	// MayDecode reports whether the station's cores have time for about so many readings of JSON. Any goroutine may call it.
@@ -73,6 +73,7 @@ type Server struct {
 
 	// Only the station's logic uses these.
 	times       *schedule.Schedule
+	samples     samples
 	greatestAge reading.Second // of the readings that were acknowledged
 	staleFreeAt time.Duration  // when freeStaleBytes a second will have paid for all that was shed at no charge
 }
@@ -83,6 +84,7 @@ func New(do func(func(node.Now)), station Station) *Server {
 		Log:         slog.Default(),
 		do:          do,
 		station:     station,
+		samples:     samples{},
 		maxHoldUp:   maxHoldUp,
 		acceptLog:   rate.Sometimes{Interval: time.Minute},
 		bridgeLog:   rate.Sometimes{Interval: time.Minute},

@@ -29,10 +29,11 @@ import (
 
 // A Group is what all of a group's seconds have in common.
 type Group struct {
-	id    city.StationID
-	city  *city.City
-	salt  uint64
-	later []reading.Second // what its frames list; none without a late_s
+	id      city.StationID
+	city    *city.City
+	salt    uint64
+	cohorts bool             // as the epoch says
+	later   []reading.Second // what its frames list; none without a late_s
 
 	home  []grid.Cell // in order
 	slots slotTable   // of a second without loans
@@ -61,7 +62,7 @@ func NewGroup(c *city.City, id city.StationID, salt uint64) *Group {
 
 // In returns the group as it is in one of its epochs.
 func (g *Group) In(e *epoch.Epoch) *Group {
-	return &Group{id: g.id, city: g.city, salt: g.salt, later: e.LaterDelays(), home: g.home, slots: g.slots}
+	return &Group{id: g.id, city: g.city, salt: g.salt, cohorts: e.Cohorts, later: e.LaterDelays(), home: g.home, slots: g.slots}
 }
 
 // A Second holds the readings that arrived in one second. It is not safe for concurrent use.
@@ -162,6 +163,7 @@ func (s *Second) Frame() []byte {
 	}
 	builder := saved.NewBuilder()
 	defer builder.Release()
+	builder.Cohorts = s.group.cohorts
 	builder.Shares = s.appendShares(builder.Shares[:0])
 	f := frame.Frame{Group: s.group.id, Second: s.At, Shares: builder.Shares, Transfers: s.Lent()}
 	f.Unobserved, f.Later = !s.attended, s.group.later

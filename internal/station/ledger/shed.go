@@ -27,9 +27,11 @@ func (s *Second) replayShed(body []byte) error {
 		if share.Age == 0 || reading.Second(share.Age) > schedule.MaxDelay {
 			return errors.New("it has shed readings of an age out of range")
 		}
+		share.Refused = slices.DeleteFunc(share.Refused, func(r frame.Refusal) bool { return !r.Valid() })
 		at, found := slices.BinarySearchFunc(s.shed, share.Age, func(a frame.AgedShare, age uint16) int { return cmp.Compare(a.Age, age) })
 		if found {
 			s.shed[at].Share += min(share.Share, reading.Whole-s.shed[at].Share)
+			s.shed[at].Refused = frame.AddUp(append(s.shed[at].Refused, share.Refused...))
 		} else {
 			s.shed = slices.Insert(s.shed, at, share)
 		}

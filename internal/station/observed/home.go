@@ -76,7 +76,7 @@ func (t *Tracker) NoteLost(now node.Now, peer string) {
 	if c := &t.home; peer == c.name && !c.lost {
 		c.lost, c.ahead = true, t.newestStamp(now)
 	}
-	maps.DeleteFunc(t.totals, func(key routerSecond, _ uint32) bool { return key.router == peer }) // After a restart it counts from 0.
+	maps.DeleteFunc(t.totals, func(key routerSecond, _ wire.ShedCount) bool { return key.router == peer }) // After a restart it counts from 0.
 }
 
 func (t *Tracker) watchHome(now node.Now) {

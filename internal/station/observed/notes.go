@@ -20,6 +20,7 @@ type Note struct {
 	Shed       uint32          `cbor:"5,keyasint,omitempty"` // readings
 	Refused    []frame.Refusal `cbor:"6,keyasint,omitempty"` // without their Saved
 	Feeders    frame.Feeders   `cbor:"7,keyasint,omitzero"`
+	ShedIn     []frame.Refusal `cbor:"8,keyasint,omitempty"` // those of Shed that are no fair sample of the group's
 }
 
 // Append adds the note's encoding to b.
@@ -47,19 +48,25 @@ func (notes Notes) Fill(f *frame.Frame) {
 			f.HomeSilent = f.HomeSilent || n.HomeSilent
 			f.Feeders.Add(n.Feeders)
 			shed += int(n.Shed)
-			refused = append(refused, n.Refused...)
+			refused = append(append(refused, n.Refused...), n.ShedIn...)
 		}
 	}
-	refused = addUp(refused)
+	refused = frame.AddUp(refused)
 	for i := range f.Shares {
 		share := &f.Shares[i]
 		saved += len(share.Speeds)
 		// A merger takes a cell's refusals with its share. So those of a cell whose slots have all just moved are left out.
 		for ; len(refused) > 0 && refused[0].Cell <= share.Cell; refused = refused[1:] {
-			if r := refused[0]; r.Cell == share.Cell && r.Class <= reading.Bicycle {
-				r.Saved = countClass(share, r.Class)
-				f.Refused = append(f.Refused, r)
+			r := refused[0]
+			if r.Cell != share.Cell || !r.Valid() {
+				continue
 			}
+			if r.IsShed() {
+				shed = max(0, shed-int(r.Readings))
+			} else {
+				r.Saved = countClass(share, r.Class)
+			}
+			f.Refused = append(f.Refused, r)
 		}
 	}
 	f.Shed = reading.ShareOf(shed, max(saved+shed, 1))
@@ -68,20 +75,6 @@ func (notes Notes) Fill(f *frame.Frame) {
 // Forget drops the notes whose seconds are all sealed.
 func (notes *Notes) Forget(sealed reading.Second) {
 	*notes = slices.DeleteFunc(*notes, func(n Note) bool { return n.Through <= sealed })
-}
-
-// addUp sorts refusals in place, and leaves one for each cell and class.
-func addUp(all []frame.Refusal) []frame.Refusal {
-	slices.SortFunc(all, frame.Refusal.Compare)
-	sums := all[:0]
-	for _, r := range all {
-		if n := len(sums); n > 0 && sums[n-1].Compare(r) == 0 {
-			sums[n-1].Readings = saturatedSum(sums[n-1].Readings, r.Readings)
-		} else {
-			sums = append(sums, r)
-		}
-	}
-	return sums
 }
 
 func saturatedSum(a, b uint32) uint32 { return a + min(b, math.MaxUint32-a) }

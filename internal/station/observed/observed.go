@@ -3,7 +3,7 @@
 // There are four measurements, and nothing is estimated from them:
 //
 //   - the seconds in which the group had no writer (outage.go);
-//   - how many readings of each second were shed;
+//   - how many readings of each second were shed, and in which cells unless they are a fair sample of the group's;
 //   - how many readings were refused for their time in each second, by cell and class;
 //   - the seconds in which the group's own station was out of touch (home.go), or another station or a source that feeds it (feeder.go).
 //
@@ -48,7 +48,7 @@ type Tracker struct {
 	service service
 	home    contact
 	feeders feeders
-	totals  map[routerSecond]uint32 // of what was shed, as last told
+	totals  map[routerSecond]wire.ShedCount // of what was shed, as last told
 
 	leftSilent reading.Second // the last epoch's writer has called the seconds up to here silent
 
@@ -65,7 +65,7 @@ type routerSecond struct {
 
 // New returns the tracker of a station that has just become a group's writer.
 func New(now node.Now, c Config) *Tracker {
-	t := &Tracker{Config: c, service: service{lastRound: now.Mono, resumed: now.Mono}, home: c.newHome(now), totals: map[routerSecond]uint32{}}
+	t := &Tracker{Config: c, service: service{lastRound: now.Mono, resumed: now.Mono}, home: c.newHome(now), totals: map[routerSecond]wire.ShedCount{}}
 	t.feeders = feeders{byName: map[string]*feeder{}, noted: map[city.StationID]reading.Second{}}
 	t.watchHome(now)
 	return t
@@ -80,30 +80,44 @@ func (t *Tracker) NoteRound(now node.Now, writing bool) {
 }
 
 // NoteShed is called when readings of a second were turned away for lack of room.
-// They count even if there is time to send them again, since their sender may drop them.
-func (t *Tracker) NoteShed(now node.Now, second reading.Second, readings uint32) {
+// They count even if there is time to send them again, since their sender may drop them. The cells count those that are no fair sample.
+func (t *Tracker) NoteShed(now node.Now, second reading.Second, readings uint32, cells []frame.Refusal) {
 	if second > t.Schedule.Second(now)+MaxAhead {
 		return
 	}
-	if i := slices.IndexFunc(t.notes, func(n Note) bool { return n.From == second && n.Shed > 0 }); i >= 0 {
-		t.notes[i].Shed = saturatedSum(t.notes[i].Shed, readings)
-	} else {
-		t.notes = append(t.notes, Note{From: second, Through: second, Shed: readings})
+	i := slices.IndexFunc(t.notes, func(n Note) bool { return n.From == second && n.Shed > 0 })
+	if i < 0 {
+		i, t.notes = len(t.notes), append(t.notes, Note{From: second, Through: second})
 	}
+	n := &t.notes[i]
+	n.Shed, n.ShedIn = saturatedSum(n.Shed, readings), frame.AddUp(append(n.ShedIn, cells...))
 }
 
 // NoteShedTotal takes a router's count of all that it has shed of a second.
-func (t *Tracker) NoteShedTotal(now node.Now, router string, second reading.Second, total uint32) {
-	if key := (routerSecond{router, second}); total > t.totals[key] && second <= t.Schedule.Second(now)+MaxAhead {
-		t.NoteShed(now, second, total-t.totals[key])
-		t.totals[key] = total
+func (t *Tracker) NoteShedTotal(now node.Now, router string, total wire.ShedCount) {
+	key := routerSecond{router, total.Second}
+	told := t.totals[key]
+	if total.Readings <= told.Readings || total.Second > t.Schedule.Second(now)+MaxAhead {
+		return
 	}
+	var more []frame.Refusal
+	for _, r := range total.Cells {
+		if i, known := slices.BinarySearchFunc(told.Cells, r, frame.Refusal.Compare); known {
+			r.Readings -= min(r.Readings, told.Cells[i].Readings)
+		}
+		if r.Readings > 0 {
+			more = append(more, r)
+		}
+	}
+	t.NoteShed(now, total.Second, total.Readings-told.Readings, more)
+	total.Cells = slices.Clone(total.Cells)
+	t.totals[key] = total
 }
 
 // NoteLeft takes what the last epoch's writer knew of a second.
 func (t *Tracker) NoteLeft(now node.Now, n wire.LeftNote) {
 	if n.Shed > 0 {
-		t.NoteShed(now, n.Second, n.Shed)
+		t.NoteShed(now, n.Second, n.Shed, n.ShedIn)
 	}
 	if n.Second <= t.Schedule.Second(now)+MaxAhead {
 		t.Recall(now, n.Feeders)
@@ -136,7 +150,7 @@ func (t *Tracker) NoteRefused(now node.Now, second reading.Second, counts []fram
 			t.refusals[i].Refused = append(t.refusals[i].Refused, r)
 		}
 	}
-	t.refusals[i].Refused = addUp(t.refusals[i].Refused)
+	t.refusals[i].Refused = frame.AddUp(t.refusals[i].Refused)
 }
 
 // Progress is how far a writer has got with a group's seconds.
@@ -153,7 +167,7 @@ type Progress struct {
 // No frame waits for refusals. Those that come too late for their second's frame count in the next.
 func (t *Tracker) Offer(p Progress, through reading.Second, take func(Note) bool) bool {
 	t.notes.Forget(p.Closed)
-	maps.DeleteFunc(t.totals, func(key routerSecond, _ uint32) bool { return key.second <= p.Closed })
+	maps.DeleteFunc(t.totals, func(key routerSecond, _ wire.ShedCount) bool { return key.second <= p.Closed })
 	t.notes = slices.DeleteFunc(t.notes, func(n Note) bool {
 		n.From = max(n.From, p.Closed+1)
 		return (n.From <= through || t.due) && take(n)

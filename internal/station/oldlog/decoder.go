@@ -147,7 +147,7 @@ func (d *decoder) applyChunk(rows []byte, rowSize int, numbers []uint32, changes
 		binary.LittleEndian.PutUint64(row, v.vehicle)
 		if rowSize > packed.RecordSize {
 			kept := d.attributesOf(number)
-			heading := kept.Heading() + reading.Heading(bitpack.Unzigzag(changes[headingField][at]))
+			heading := reading.Heading(*kept>>reading.ClassBits) + reading.Heading(bitpack.Unzigzag(changes[headingField][at]))
 			*kept = reading.AttributesOf(heading, kept.Class()^reading.Class(changes[classField][at]))
 			binary.LittleEndian.PutUint16(row[packed.RecordSize:], uint16(*kept))
 		}

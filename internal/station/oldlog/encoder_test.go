@@ -89,7 +89,7 @@ func (e *encoder) appendRecords(dst []byte, b packed.Batch) []byte {
 			e.vehicles[number] = is
 			if b.HasAttributes() {
 				kept := e.attributesOf(number)
-				changes[headingField][changed] = bitpack.Zigzag(uint32(r.Attributes.Heading()) - uint32(kept.Heading()))
+				changes[headingField][changed] = bitpack.Zigzag(uint32(r.Attributes>>reading.ClassBits) - uint32(*kept>>reading.ClassBits))
 				changes[classField][changed] = uint32(r.Attributes.Class() ^ kept.Class())
 				*kept = r.Attributes
 			}

@@ -254,7 +254,7 @@ func (r *Router) redirect(now node.Now, b *batch, i int, req *request, ack *wire
 	}
 	if !r.add(now, key, second, record, req, b.origins[i].position) {
 		if req.statuses[b.origins[i].position] = reading.Unknown; !ack.Late && !req.asks {
-			r.queueFor(key.queue.group).countShed(second, 1)
+			r.queueFor(key.queue.group).countShed(second, 1).Add(cell, record.Attributes, 1)
 		}
 	}
 }

@@ -41,11 +41,11 @@ type sendQueue struct {
 	usedAt        time.Duration // when its newest batch was begun
 	suppliesUntil time.Duration // it has had delayed batches so lately that its writer may put off an ack
 
-	refused       map[refusalKey]uint32               // of which the leader is yet to be told
-	shed          []shedTotal                         // of the seconds that may be open
-	shedLots      map[reading.Second][]packed.ShedLot // of delayed readings, of which it is yet to be told
-	shedDue       bool                                // they do not wait for a round: one is new or its second is closing, or the leader has changed
-	shedding      wire.Shedding                       // what the leader has asked for
+	refused       map[refusalKey]uint32        // of which the leader is yet to be told
+	shed          []shedTotal                  // of the seconds that may be open
+	shedLots      map[reading.Second][]shedLot // of delayed readings, of which it is yet to be told
+	shedDue       bool                         // they do not wait for a round: one is new or its second is closing, or the leader has changed
+	shedding      wire.Shedding                // what the leader has asked for
 	sheddingUntil time.Duration
 
 	leader       string // empty if unknown

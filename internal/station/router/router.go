@@ -179,9 +179,9 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		case in.Time >= liveFrom && !r.Quota.TakeLive(r.ebb.ease(shedding.Vehicles, at.second), in.Vehicle):
 			req.statuses[i] = reading.Shed
 			r.Counts.NotAdmitted++
-			at.lane.queue.countShedDelayed(ages, at.second, at.record)
+			at.lane.queue.countShedDelayed(ages, at.second, at.record.Cell(&r.View.City.Grid, at.lane.block), at.record)
 			if r.shedLive.add(at.second, in) {
-				at.lane.queue.countShed(at.second, 1)
+				r.countShedOffered(now, at.lane.queue, in, at.second)
 			} else {
 				offered.ShedAgain++
 			}
@@ -198,12 +198,12 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 				continue
 			}
 			req.statuses[i] = reading.Shed
-			key.queue.countShedDelayed(ages, second, at.record)
+			key.queue.countShedDelayed(ages, second, at.record.Cell(&r.View.City.Grid, at.lane.block), at.record)
 			if key.delayed || second < oldBefore-countedSeconds {
 				continue
 			}
 			if old || r.shedLive.add(second, in) {
-				key.queue.countShed(max(second, oldBefore-1), 1)
+				r.countShedOffered(now, key.queue, in, max(second, oldBefore-1))
 			} else {
 				offered.ShedAgain++
 			}

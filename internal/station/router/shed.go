@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -88,11 +89,11 @@ func (r *Router) Shed(now node.Now, readings []reading.Reading) []reading.Status
 		}
 		if in.Second() < oldest {
 			cell, _, record := packed.Pack(&r.View.City.Grid, in, in.Second())
-			r.queueFor(r.homeOf(cell)).countShedDelayed(ages, in.Second(), record)
+			r.queueFor(r.homeOf(cell)).countShedDelayed(ages, in.Second(), cell, record)
 		}
 		if !ages.isDelayed(in.Second()) {
 			second := max(in.Second(), oldest)
-			r.queueFor(r.ownerOf(in, second)).countShed(second, 1)
+			r.countShedAt(in, second, 1)
 		}
 	}
 	r.wakeForShedCounts(now)
@@ -101,9 +102,17 @@ func (r *Router) Shed(now node.Now, readings []reading.Reading) []reading.Status
 	return statuses
 }
 
-// Refused counts readings of which nothing is known as shed in the present second. It divides them among the groups
-// as the last that it took were divided, and gives them all to the station's own group if it has taken none.
-func (r *Router) Refused(now node.Now, own city.StationID, readings int) {
+// Refused counts readings that were never decoded as shed in the present second. It places them like some that their sender has lately sent.
+// Without those it divides them among the groups as the last that it took were divided, or else gives them all to the station's own group.
+func (r *Router) Refused(now node.Now, own city.StationID, readings int, like []reading.Reading) {
+	for i := range like {
+		if r.View.City.Grid.Box.Contains(like[i].Position) {
+			r.countShedAt(&like[i], r.Schedule.Second(now), (readings+len(like)-1)/len(like))
+		}
+	}
+	if len(like) > 0 {
+		return
+	}
 	total := 0.0
 	for _, q := range r.queues {
 		total += q.lately + float64(q.added)
@@ -122,28 +131,41 @@ func (r *Router) Refused(now node.Now, own city.StationID, readings int) {
 // LiveFrom returns the start of the oldest second whose last grace is not over, in Unix milliseconds.
 func (r *Router) LiveFrom(now node.Now) int64 { return (r.ages(now).delayed + 1).Millis() }
 
-// ownerOf returns the group that is thought to own a reading's slot in a second.
-func (r *Router) ownerOf(in *reading.Reading, second reading.Second) city.StationID {
+// countShedAt counts so many readings like one by their cell, for the group that is thought to own its slot in a second.
+func (r *Router) countShedAt(in *reading.Reading, second reading.Second, readings int) {
 	cell, _, _ := r.View.City.Grid.Locate(in.Position)
-	return r.routes.owner(cell, in.Vehicle, second)
+	r.queueFor(r.routes.owner(cell, in.Vehicle, second)).countShed(second, readings).Add(cell, in.Attributes, uint32(readings))
+}
+
+// countShedOffered counts a reading that Offer has shed. The vehicles that a leader asks all its routers to shed are a fair sample
+// of every place. Any other is shed by this router alone, whose senders may all be in one street, so it is counted by its cell.
+func (r *Router) countShedOffered(now node.Now, q *sendQueue, in *reading.Reading, second reading.Second) {
+	cells := q.countShed(second, 1)
+	if now.Mono >= q.sheddingUntil || q.shedding.Vehicles == reading.Whole || !q.shedding.Vehicles.Includes(in.Vehicle) {
+		cell, _, _ := r.View.City.Grid.Locate(in.Position)
+		cells.Add(cell, in.Attributes, 1)
+	}
 }
 
 // A shedTotal is how many of a group's readings of a second have been shed.
 type shedTotal struct {
 	wire.ShedCount
-	told bool // to the present leader
+	cells frame.ShedCells
+	told  bool // to the present leader
 }
 
 // countShed remembers to tell a group's leader of a reading that was shed, so that its second is not mistaken for one with little traffic.
-func (q *sendQueue) countShed(second reading.Second, readings int) {
+// The caller adds to the second's cells any readings that are no fair sample.
+func (q *sendQueue) countShed(second reading.Second, readings int) *frame.ShedCells {
 	for i := range slices.Backward(q.shed) {
 		if total := &q.shed[i]; total.Second == second {
 			total.Readings, total.told = total.Readings+uint32(readings), false
-			return
+			return &total.cells
 		}
 	}
 	q.shed = append(q.shed, shedTotal{ShedCount: wire.ShedCount{Group: q.group, Second: second, Readings: uint32(readings)}})
 	q.shedDue = true
+	return &q.shed[len(q.shed)-1].cells
 }
 
 // wakeForShedCounts has the first count of each second sent at once, so that the second is marked even if the station dies before its round.
@@ -165,6 +187,7 @@ func (r *Router) sendShedCounts(now node.Now, q *sendQueue, out *outbox.Outbox[w
 	for i := range q.shed {
 		if total := &q.shed[i]; !total.told && q.leader != "" {
 			f := out.For(q.leader)
+			total.Cells = total.cells.Rows()
 			f.ShedCounts, total.told = append(f.ShedCounts, total.ShedCount), total.Second <= r.Schedule.Second(now) // A later one may be another epoch's.
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -20,20 +22,27 @@ const (
 	lotSecondsPerRound = 32
 )
 
+// A shedLot is one that may still grow.
+type shedLot struct {
+	packed.ShedLot
+	cells frame.ShedCells
+}
+
 // countShedDelayed ignores a reading that is in its first grace, or beyond its last.
-func (q *sendQueue) countShedDelayed(ages ages, second reading.Second, record packed.Record) {
+func (q *sendQueue) countShedDelayed(ages ages, second reading.Second, cell grid.Cell, record packed.Record) {
 	if second > ages.live || second <= ages.delayed {
 		return
 	}
 	lots := q.shedLots[second]
 	if n := len(lots); n == 0 || uint64(lots[n-1].Readings) >= firstLot<<(n-1) {
 		if q.shedLots == nil {
-			q.shedLots = map[reading.Second][]packed.ShedLot{}
+			q.shedLots = map[reading.Second][]shedLot{}
 		}
-		lots = append(lots, packed.ShedLot{})
+		lots = append(lots, shedLot{})
 		q.shedLots[second] = lots
 	}
 	lots[len(lots)-1].Add(record)
+	lots[len(lots)-1].cells.Add(cell, record.Attributes, 1)
 }
 
 // sendShedLots puts some in the leader's message. They are sent once. Without a leader they are kept until their last grace is over.
@@ -45,14 +54,19 @@ func (r *Router) sendShedLots(now node.Now, q *sendQueue, out *outbox.Outbox[wir
 		r.askForLeader(now, q, out)
 	}
 	over := r.ages(now).delayed
-	maps.DeleteFunc(q.shedLots, func(second reading.Second, _ []packed.ShedLot) bool { return second < over })
+	maps.DeleteFunc(q.shedLots, func(second reading.Second, _ []shedLot) bool { return second < over })
 	if q.leader == "" {
 		return
 	}
 	seconds := slices.Sorted(maps.Keys(q.shedLots))
 	for _, second := range seconds[max(0, len(seconds)-lotSecondsPerRound):] {
 		f := out.For(q.leader)
-		f.DelayedSheds = append(f.DelayedSheds, wire.DelayedShed{Group: q.group, Second: second, Lots: q.shedLots[second]})
+		shed := wire.DelayedShed{Group: q.group, Second: second}
+		for _, lot := range q.shedLots[second] {
+			lot.Cells = lot.cells.Rows()
+			shed.Lots = append(shed.Lots, lot.ShedLot)
+		}
+		f.DelayedSheds = append(f.DelayedSheds, shed)
 		delete(q.shedLots, second)
 	}
 }

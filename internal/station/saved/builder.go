@@ -18,7 +18,8 @@ import (
 
 // A Builder turns saved readings into a frame's columns. It keeps its memory from one second to the next.
 type Builder struct {
-	Shares []frame.Share // memory that the caller may use for those which it has filled
+	Shares  []frame.Share // memory that the caller may use for those which it has filled
+	Cohorts bool          // each reading gets its vehicle's
 
 	columns frame.Share // of all blocks, end to end
 	use     highwater.Mark
@@ -56,6 +57,7 @@ func NewBuilder() *Builder { return builders.Get().(*Builder) }
 
 // Release ends the use of the builder, and of the columns that it has filled.
 func (b *Builder) Release() {
+	b.Cohorts = false
 	if !b.use.Oversized(len(b.columns.Speeds)*packed.RecordSize, cap(b.columns.Speeds)*packed.RecordSize, 32) {
 		builders.Put(b)
 	}
@@ -87,7 +89,7 @@ func (b *Builder) Delayed(r Readings, g *grid.Grid) []frame.Share {
 func (b *Builder) fill(r Readings, g *grid.Grid, salt uint64, shareOf func(block int, cell grid.Cell) *frame.Share) int {
 	all, total := &b.columns, r.Len()
 	all.Speeds, all.X, all.Y = resize(all.Speeds, total), resize(all.X, total), resize(all.Y, total)
-	if slices.ContainsFunc(r.blocks, func(s *block) bool { return s.hasAttributes }) {
+	if b.Cohorts || slices.ContainsFunc(r.blocks, func(s *block) bool { return s.hasAttributes }) {
 		all.Attributes = resize(all.Attributes, total)
 	}
 	starts := make([]int, len(r.blocks))
@@ -98,14 +100,15 @@ func (b *Builder) fill(r Readings, g *grid.Grid, salt uint64, shareOf func(block
 	EachBlock(total, len(r.blocks), func(i int) {
 		s, sorter := r.blocks[i], sorters.Get().(*sorter)
 		defer sorters.Put(sorter)
-		cells := sorter.sortBySpeed(sorter.distinctOf(s, salt), s.hasAttributes, len(all.Ages) > 0)
+		hasAttributes := s.hasAttributes || b.Cohorts
+		cells := sorter.sortBySpeed(sorter.distinctOf(s, salt), hasAttributes, b.Cohorts, len(all.Ages) > 0)
 		distinct.Add(int64(len(sorter.bySpeed)))
 		start := uint32(starts[i])
 		prefixSums(cells[:], start)
 		sorter.sortByCell(all, &cells)
 		for place, end := range &cells {
 			if end > start {
-				giveColumns(shareOf(i, s.block.Cell(g, place)), all, start, end, s.hasAttributes)
+				giveColumns(shareOf(i, s.block.Cell(g, place)), all, start, end, hasAttributes)
 			}
 			start = end
 		}
@@ -135,7 +138,7 @@ func (b *sorter) distinctOf(s *block, salt uint64) []packed.Batch {
 }
 
 // sortBySpeed orders the fields and attributes of some readings, with a stable counting sort. It returns how many each cell has.
-func (b *sorter) sortBySpeed(batches []packed.Batch, hasAttributes, hasAges bool) (cells [packed.BlockCells]uint32) {
+func (b *sorter) sortBySpeed(batches []packed.Batch, hasAttributes, withCohorts, hasAges bool) (cells [packed.BlockCells]uint32) {
 	var fastest reading.Speed
 	n := 0
 	for _, batch := range batches {
@@ -150,7 +153,7 @@ func (b *sorter) sortBySpeed(batches []packed.Batch, hasAttributes, hasAges bool
 		b.agesBySpeed = resize(b.agesBySpeed, n)
 	}
 	for _, batch := range batches {
-		scatter(batch, &b.starts, b.bySpeed, b.attributesBySpeed, b.agesBySpeed)
+		scatter(batch, &b.starts, b.bySpeed, b.attributesBySpeed, b.agesBySpeed, withCohorts)
 	}
 	clear(b.starts[:fastest+1])
 	return cells
@@ -166,14 +169,17 @@ func count(batch packed.Batch, speeds *[1 << packed.SpeedBits]uint32, cells *[pa
 	return fastest
 }
 
-func scatter(batch packed.Batch, starts *[1 << packed.SpeedBits]uint32, fields []uint64, attributes []reading.Attributes, ages []uint16) {
+func scatter(batch packed.Batch, starts *[1 << packed.SpeedBits]uint32, fields []uint64, attributes []reading.Attributes, ages []uint16, withCohorts bool) {
 	hasAttributes := batch.HasAttributes()
 	for r, age := range batch.Aged() {
 		at := starts[r.Speed()]
 		if int(at) < len(ages) {
 			ages[at] = age
 		}
-		if starts[r.Speed()], fields[at] = at+1, r.Fields; hasAttributes {
+		starts[r.Speed()], fields[at] = at+1, r.Fields
+		if withCohorts {
+			attributes[at] = r.Attributes.With(reading.CohortOf(r.Vehicle))
+		} else if hasAttributes {
 			attributes[at] = r.Attributes
 		}
 	}
