@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -208,6 +209,10 @@ func (c *oldCluster) sendUntilKilled(r *oldRun) {
 
 	// Most vehicles report on time. Some are ahead, some race the seal, and some are late.
 	delaysMS := []int{100, 300, 500, 700, 900, 200, 600, -1500, 1450, 2500}
+	hasLadder := strings.Contains(*oldSettings, "later_graces_ms")
+	if hasLadder {
+		delaysMS = append(delaysMS, 4200, 9000, 14_700, 19_000, 31_000)
+	}
 	var sending sync.WaitGroup
 	for second := range seconds + 3 {
 		statuses := make([]string, r.Vehicles)
@@ -222,6 +227,14 @@ func (c *oldCluster) sendUntilKilled(r *oldRun) {
 				station := c.node(fmt.Sprint("station-", 1+(second+part)%(*oldStations-1)))
 				for i, status := range r.send(station.HTTP, c.Token, r.First+int64(second), vehicles) {
 					statuses[vehicles[i]] = status
+				}
+				if hasLadder && second%3 == 0 { // Repeats fall in later graces than the copies that count.
+					at(second, delay+17_000)
+					for i, status := range r.send(station.HTTP, c.Token, r.First+int64(second), vehicles) {
+						if status == "saved" || statuses[vehicles[i]] != "saved" && status == "unknown" {
+							statuses[vehicles[i]] = status
+						}
+					}
 				}
 			})
 		}

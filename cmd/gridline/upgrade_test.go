@@ -105,7 +105,7 @@ var upgradeTroubles = map[string]func(u *upgraded, victim string){
 }
 
 func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
-	long.Waits(t, "it starts sixteen clusters")
+	long.Waits(t, "it starts twenty clusters")
 	if !clock.Available {
 		t.Skip("the nodes' clocks cannot be set to the time of the stored folders")
 	}
@@ -113,6 +113,7 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 		"format-1/none", "format-2/none", "format-3/none", "format-4/none", "format-5/none", "format-6/none",
 		"format-1/crashes", "format-2/a-long-stop", "format-3/an-empty-disk", "format-4/a-log-without-its-end", "format-5/a-station-away", "format-6/new-disks-and-a-drain",
 		"format-7/none", "format-7/crashes", "format-8/none", "format-8/crashes",
+		"format-8-graces/none", "format-8-graces/crashes", "format-8-graces/a-long-stop", "format-8-graces/an-empty-disk",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -232,7 +233,11 @@ func checkUpgrade(t *testing.T, dir, trouble string, victim int) {
 		t.Errorf("the time in which the cluster was stopped reads as %+v", a)
 	}
 	u.checkWhatWasRegistered()
-	u.checkLastBin()
+	if u.place.Schedule.Late() > 0 {
+		u.checkAllBins()
+	} else {
+		u.checkLastBin()
+	}
 }
 
 func (u *upgraded) launch() { u.launchAfter(func() error { return nil }) }
@@ -409,7 +414,8 @@ func (u *upgraded) checkWhatWasRegistered() {
 	bins, err := u.completeBins(gateway, u.Token)
 	for _, old := range u.History {
 		if !slices.ContainsFunc(bins, func(a api.Answer) bool {
-			return a.EndMS == old.EndMS && a.Count == old.Count && reflect.DeepEqual(a.Values, old.Values)
+			hasGrown := !old.Final && a.Count > old.Count // checkAllBins says by how much
+			return a.EndMS == old.EndMS && (hasGrown || a.Count == old.Count && reflect.DeepEqual(a.Values, old.Values))
 		}) {
 			t.Errorf("history lacks %+v: %v", old, err)
 		}
@@ -424,6 +430,32 @@ func (u *upgraded) checkLastBin() {
 	from, bin := u.awaitLastBin()
 	if want := u.ask(from, 5, 30).Count; bin.Count != want {
 		u.t.Errorf("the bin that was open at the stop has %d readings, and not %d", bin.Count, want)
+	}
+}
+
+// checkAllBins waits until history and the archive have the readings whose later graces were open at the stop, each once.
+func (u *upgraded) checkAllBins() {
+	from, to := (u.First+4)/5*5, u.Killed/5*5
+	var want []uint64
+	for start := from; start < to; start += 5 {
+		want = append(want, u.ask(start, 5, 30).Count)
+	}
+	period := fmt.Sprintf(`"step_s": 5, "from_ms": %d, "to_ms": %d`, from*1000, to*1000)
+	for path, request := range map[string]string{"/v1/history": "{" + period + "}", "/v1/ask": "{" + period + ", " + wholeOldCity + "}"} {
+		var got []uint64
+		for began := time.Now(); !slices.Equal(got, want) && time.Since(began) < harness.Timeout; time.Sleep(500 * time.Millisecond) {
+			var reply struct{ Answers []api.Answer }
+			if callJSON("POST", u.Manifest().API[0]+path, u.Manifest().Token, request, &reply) != nil {
+				continue
+			}
+			got = nil
+			for _, a := range reply.Answers {
+				got = append(got, a.Count)
+			}
+		}
+		if !slices.Equal(got, want) {
+			u.t.Errorf("the bins of %s have %v readings, and not %v", path, got, want)
+		}
 	}
 }
 

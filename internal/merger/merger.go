@@ -31,6 +31,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/timebox"
+	"github.com/gridline/gridline/internal/upgrade/ladder"
 )
 
 // Config is a merger's settings. Only Name and Run are required.
@@ -97,6 +98,7 @@ type Merger struct {
 	clock       clustertime.Merger
 	seals       seenSeals
 	fetcher     *fetch.Fetcher
+	ladder      *ladder.Proxy
 	cache       *framecache.Store
 	source      *source.Source
 	recent      framecache.Recent
@@ -173,12 +175,17 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if first {
 		m.view = v
 		m.clock.Schedule = v.City.Schedule
-		m.fetcher = fetch.New(m.env, v)
+		m.ladder = ladder.NewProxy(m.env, m.config.Run, m.receiveReply)
+		m.fetcher = fetch.New(m.ladder, v)
+		m.fetcher.MayHaveOldReadings = m.ladder.Covers
 		m.fetcher.NumberFor(m.config.Run)
 		m.source = source.New(source.Config{Env: m.env, View: v, Fetcher: m.fetcher, Cache: m.cache})
 		m.orders = orders.NewSender(m.env, m.bookOf)
 		m.cellSpeeds = cellspeeds.NewServer(m.env, v, m.fetcher, m.cache)
 		m.loadStamps()
+	}
+	if first || len(u.Groups.Put)+len(u.Groups.Drop) > 0 {
+		m.ladder.ApplyView(v)
 	}
 	m.fetcher.ApplyView(u)
 	m.judgeSuspects(now)
@@ -356,6 +363,7 @@ func (m *Merger) Advance(now node.Now) time.Duration {
 			alive.Established = m.budget.Established()
 		}
 		m.recent.Expire(now.Mono)
+		m.ladder.Advance(now)
 		m.partner.send(m.env, alive)
 		m.renewSubscriptions(now)
 		m.draining = slices.DeleteFunc(m.draining, func(r *recorder.Recorder) bool { return r.Drain(now) })

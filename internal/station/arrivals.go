@@ -3,14 +3,13 @@ package station
 import (
 	"crypto/sha256"
 
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
-	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/upgrade/ladder"
 )
 
 // An epoch with a late_s keeps each second's arrivals (package ledger) beside its frame, in a store of their own. They
@@ -39,7 +38,7 @@ func (arrivalsKind) Compress(dst, encoded []byte) ([]byte, error) {
 
 func (k arrivalsKind) Decompress(dst, kept []byte) ([]byte, error) { return k.Compress(dst, kept) }
 
-func (arrivalsKind) Delays(s schedule.Schedule) []reading.Second {
+func (arrivalsKind) Delays(s schedule.Schedule, _ ladder.Group) []reading.Second {
 	if s.Late() == 0 {
 		return nil
 	}
@@ -106,6 +105,3 @@ func (g *group) predates(at reading.Second) bool {
 	row := g.row()
 	return at < row.First || row.Inherits(at)
 }
-
-// neededArrivals is the store's Needed.
-func (s *Station) neededArrivals(city.StationID) reading.Second { return ownership.Forever }

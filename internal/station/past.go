@@ -9,7 +9,6 @@ import (
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/ownership"
-	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/ledger"
@@ -209,31 +208,4 @@ func (g *group) newestOver() (newest reading.Second) {
 		newest = max(newest, seat.newestSeal())
 	}
 	return newest
-}
-
-// ladderEnd returns the second after the last in which a ladder epoch of the group may have saved delayed readings, or 0 if it has none.
-// Borrowers saved them too then, and repeats were logged.
-func (g *group) ladderEnd() (end reading.Second) {
-	for _, e := range g.row().Epochs {
-		if e.IsLadder() {
-			end = ownership.Forever
-		} else if e.First != 0 {
-			end = min(end, e.First)
-		}
-	}
-	return end
-}
-
-// indexLadder adds a delayed batch of a ladder epoch. A reading counts from the end of its grace, or from the end of the ladder if that is sooner.
-func (g *group) indexLadder(b packed.Batch) {
-	end, graces := g.ladderEnd(), g.station.view.City.Schedule.Later()
-	for _, k := range g.past.index.Keys(b) {
-		due := end
-		for _, grace := range graces {
-			if grace.From <= k.Second && b.Second() <= k.Second+grace.Delay {
-				due = min(due, k.Second+grace.Delay)
-			}
-		}
-		g.past.index.Put(k, repeats.Age(min(due-k.Second, g.station.view.City.Schedule.Late())))
-	}
 }

@@ -48,6 +48,7 @@ import (
 	"github.com/gridline/gridline/internal/station/repeats"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/router"
+	"github.com/gridline/gridline/internal/upgrade/ladder"
 )
 
 // Config is what a Station needs.
@@ -92,6 +93,7 @@ type Station struct {
 	host     *pair.Host
 	old      *oldlog.Logs
 	frames   *framestore.Store
+	ladder   *ladder.Maker
 	arrivals *framestore.Store
 	indexes  *repeats.Folder
 	chains   *chain.Store
@@ -179,9 +181,11 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		return err
 	}
 	s.view, s.frames.WillMake = v, s.willMake
+	s.ladder = ladder.NewMaker(s.ID, ladderStores{s.frames, s})
+	s.ladder.ApplyView(v)
 	s.old.FollowView(v)
 	s.frames.CPUTime, s.frames.Chain, s.frames.Votes = s.CPUTime, (*recordedChains)(s), s.votes
-	s.arrivals.Needed, s.arrivals.Chain, s.arrivals.Votes = s.neededArrivals, (*recordedChains)(s), s.votes
+	s.arrivals.Needed, s.arrivals.Chain, s.arrivals.Votes = s.ladder.Needed, (*recordedChains)(s), s.votes
 	s.frames.Finished, s.arrivals.Finished = s.hasFinished, s.hasFinished
 	s.delivery = delivery.New(delivery.Config{
 		Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.Delivered, Undelivered: s.metrics.Undelivered,
@@ -205,6 +209,7 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	s.router.ApplyPlan(now, u.Plan)
 	s.router.ApplyGroups(now, u.Groups.Put)
 	if len(u.Groups.Put)+len(u.Groups.Drop) > 0 || u.Cluster != nil {
+		s.ladder.ApplyView(v)
 		s.followGroups(now, u.Groups)
 		s.suppliers.forget()
 		s.frames.FollowView()
@@ -341,6 +346,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	if slices.ContainsFunc(s.groups, func(g *group) bool { return g.unprepared && g.past != nil }) && !s.awaitsSeal(now) {
 		wake = now.Mono // An answer from this station's own router has come.
 	}
+	s.ladder.Advance(now)
 	wake = min(wake, now.Mono+s.frames.Advance(now), now.Mono+s.arrivals.Advance(now))
 	s.chains.Advance(now, s.frames.Expired)
 	wake = min(wake, s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.SweepAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())

@@ -12,5 +12,8 @@ import (
 func (s *Station) willMake(series wire.Series, from, through reading.Second) bool {
 	g := s.findGroup(series.Group)
 	rebuilds := func(seat *seat) bool { return seat.rebuilding && seat.framed < through && from <= seat.Mark() }
+	if series.Delay > 0 && s.ladder.WillMake(series.Group) {
+		return true
+	}
 	return g != nil && (s.frames.Seek(series, from, through) || series.Delay == 0 && slices.ContainsFunc(g.seats, rebuilds))
 }

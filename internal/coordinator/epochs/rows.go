@@ -31,6 +31,9 @@ func (m *Manager) age(now node.Now, elapsed time.Duration) {
 func (g *group) forgetOld() {
 	schedule := g.View.City.Schedule
 	oldest := g.View.KeptFrom(schedule.Sealed(g.aged)-max(schedule.Retention(), schedule.Horizon())) - forgetMargin
+	if len(g.row.Epochs) > 0 && g.row.Epochs[0].LateS == 0 {
+		oldest -= schedule.Late() // The readings that 0.9.0 saved in later graces arrive up to so long after their epoch.
+	}
 	for len(g.row.Epochs) > 1 && g.row.Epochs[0].End != 0 && g.row.Epochs[0].End < oldest {
 		e := g.row.Epochs[0]
 		if !e.Closed {

@@ -30,6 +30,9 @@ const (
 
 // A Fetcher handles all of a merger's subscriptions to stations and fetches from them.
 type Fetcher struct {
+	// MayHaveOldReadings, if set, reports whether readings that 0.9.0 saved in later graces may arrive in a second.
+	MayHaveOldReadings func(city.StationID, reading.Second) bool
+
 	env    node.Env
 	view   *view.View
 	forms  forms
@@ -147,6 +150,11 @@ func (q *queue) firstToAsk() int {
 		return max(0, index(g.leader))
 	}
 	return q.preferred
+}
+
+// IsEmpty reports whether a group is known to have no frame of a second, and nothing to fetch for it.
+func (f *Fetcher) IsEmpty(id city.StationID, second reading.Second) bool {
+	return f.view.Groups[id].IsEmpty(second) && (f.MayHaveOldReadings == nil || !f.MayHaveOldReadings(id, second))
 }
 
 // Newest returns the last second that a group has delivered, or 0.

@@ -48,7 +48,7 @@ func (t *Table) OfferClosed(now node.Now, group city.StationID) {
 }
 
 func (t *Table) offerIfClosed(now node.Now, p *Second, group city.StationID) {
-	if row := t.config.View.Groups[group]; !row.IsEmpty(p.second) || row.Masks.Has(p.second) {
+	if !t.config.Fetcher.IsEmpty(group, p.second) || t.config.View.Groups[group].Masks.Has(p.second) {
 		return
 	}
 	t.offerEmpty(now, p, p.Coverage.Frameless(group))

@@ -176,7 +176,7 @@ func (s *Source) FollowHomes(now node.Now) {
 
 // offerIfClosed takes a second as empty if the group had no epoch in which a reading could have come.
 func (s *Source) offerIfClosed(now node.Now, n *need, group city.StationID) {
-	if !n.coverage.Complete() && s.View.Groups[group].IsEmpty(n.arrival) {
+	if !n.coverage.Complete() && s.Fetcher.IsEmpty(group, n.arrival) {
 		n.takeEmpty(now, n.coverage.Frameless(group))
 	}
 }

@@ -48,7 +48,7 @@ type offer struct {
 func (st *Store) wants(task *repairTask, second reading.Second) (digest [sha256.Size]byte, proof Proof, ok bool) {
 	has := st.Has(task.series, second)
 	if task.series.Delay > 0 {
-		return digest, Unchained, !has && st.Believes(task.peer, task.series.Group, second)
+		return digest, Unchained, !has && st.Believes(task.peer, task.series.Group, second-task.series.Delay)
 	}
 	switch digest, proof = st.Chain.Digest(task.series.Group, second); {
 	case proof == Unchained:

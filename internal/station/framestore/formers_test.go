@@ -188,6 +188,7 @@ func TestAFormerMembersLaterFrameIsTakenOnlyIfNoMemberHasOne(t *testing.T) {
 	file := c.view.City.File
 	file.LaterGracesMS = []int{file.GraceMS + 1000*delay}
 	c.view.City, _ = city.New(file)
+	c.view.Groups[0].Epochs[0].GracesMS = []int{file.GraceMS, file.LaterGracesMS[0]} // as 0.9.0 left it
 	c.restart(c.stations...)
 	genuine, lastCopy := laterFrame(first, 5), laterFrame(first+1, 5)
 	c.stations[0].Add(c.now, laterFrame(first, 1))

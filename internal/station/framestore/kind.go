@@ -8,9 +8,10 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/upgrade/ladder"
 )
 
-// A Series is what one group yields for each second in one grace. A store goes by due seconds,
+// A Series is a group's frames, its arrivals, or the later frames that 0.9.0 made for one grace. Those are kept under their due seconds,
 // so all series of a group grow and expire together. Each is repaired and handed off by itself.
 type Series = wire.Series
 
@@ -27,8 +28,8 @@ type Kind interface {
 	// Compress appends to dst the form in which the bytes are kept, and Decompress undoes that.
 	Compress(dst, encoded []byte) ([]byte, error)
 	Decompress(dst, compressed []byte) ([]byte, error)
-	// Delays names the series that each group has.
-	Delays(schedule.Schedule) []reading.Second
+	// Delays names the series that a group has, given its seconds with the later graces of 0.9.0.
+	Delays(schedule.Schedule, ladder.Group) []reading.Second
 	// Kept returns for how many seconds they are needed, and for how many more they are kept.
 	Kept(schedule.Schedule) (needed, margin reading.Second)
 }
@@ -37,7 +38,7 @@ type Kind interface {
 // as long as the retention is still there when it has been backfilled.
 const Margin = 120
 
-// Frames are those of all graces.
+// Frames are the first frames and the later ones.
 var Frames Kind = frames{}
 
 type frames struct{}
@@ -60,8 +61,8 @@ func (frames) Decompress(dst, compressed []byte) ([]byte, error) {
 	return frame.Decompress(dst, compressed)
 }
 
-func (frames) Delays(s schedule.Schedule) []reading.Second {
-	return append([]reading.Second{0}, s.Delays()...)
+func (frames) Delays(_ schedule.Schedule, old ladder.Group) []reading.Second {
+	return append([]reading.Second{0}, old.Delays()...)
 }
 
 func (frames) Kept(s schedule.Schedule) (needed, margin reading.Second) { return s.Retention(), Margin }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/upgrade/ladder"
 )
 
 // A station that starts cannot tell what its disk has lost, and the log brings back only the last minute. An
@@ -87,6 +88,8 @@ func (st *Store) beginStartupRepair() {
 
 // FollowView must be called when the view's groups or graces have changed.
 func (st *Store) FollowView() {
+	st.graces = ladder.Graces(st.view)
+	st.indexes = slices.DeleteFunc(st.indexes, func(idx *seriesIndex) bool { return idx.series.Delay > 0 && !st.keeps(idx.series) })
 	for group := range st.view.Groups {
 		if st.isMember(group) {
 			st.indexesFor(group)
@@ -101,7 +104,7 @@ func (st *Store) FollowView() {
 
 // indexesFor returns the index of each series that a group has.
 func (st *Store) indexesFor(group city.StationID) (indexes []*seriesIndex) {
-	for _, delay := range st.kind.Delays(st.view.City.Schedule) {
+	for _, delay := range st.delays(group) {
 		indexes = append(indexes, st.indexFor(Series{Group: group, Delay: delay}))
 	}
 	return indexes

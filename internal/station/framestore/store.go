@@ -33,10 +33,12 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/upgrade/ladder"
 )
 
 const (
@@ -66,6 +68,7 @@ type Store struct {
 	env    node.Env
 	self   city.StationID
 	view   *view.View
+	graces []schedule.Grace // of 0.9.0, while the view has its epochs
 
 	indexes       []*seriesIndex // in order of series
 	segments      []segment      // those that are no longer written to, oldest first
@@ -87,7 +90,7 @@ type Store struct {
 // Open reads the store in a folder of its own. The view is the station's, of a bootstrapped cluster.
 // What cannot be read is left out, to be repaired.
 func Open(kind Kind, folder disk.Folder, env node.Env, self city.StationID, v *view.View) (*Store, error) {
-	st := &Store{kind: kind, folder: folder, env: env, self: self, view: v}
+	st := &Store{kind: kind, folder: folder, env: env, self: self, view: v, graces: ladder.Graces(v)}
 	st.writes.unwritten = map[key][]byte{}
 	names, err := folder.List()
 	if err != nil {
@@ -149,7 +152,7 @@ func (st *Store) Compress(b []byte) []byte {
 
 // Receive handles m, and reports true, if it is a wire.FetchRequest or a message between stores about one of its series.
 func (st *Store) Receive(now node.Now, from string, m wire.Message) bool {
-	if m, ok := m.(interface{ About() Series }); ok && !slices.Contains(st.kind.Delays(st.view.City.Schedule), m.About().Delay) {
+	if m, ok := m.(interface{ About() Series }); ok && !st.keeps(m.About()) {
 		return false
 	}
 	switch m := m.(type) {
@@ -214,6 +217,16 @@ func (st *Store) Stats() Stats {
 	return stats
 }
 
+// delays names a group's series.
+func (st *Store) delays(group city.StationID) []reading.Second {
+	old, _ := ladder.Of(st.view, st.graces, group)
+	return st.kind.Delays(st.view.City.Schedule, old)
+}
+
+func (st *Store) keeps(series Series) bool {
+	return slices.Contains(st.delays(series.Group), series.Delay)
+}
+
 func (st *Store) isMember(group city.StationID) bool {
 	return slices.Contains(st.view.Groups[group].Members, st.self)
 }
@@ -221,7 +234,9 @@ func (st *Store) isMember(group city.StationID) bool {
 // insert adds a frame to its series' index, or records the new location of a known one.
 func (st *Store) insert(r record) {
 	st.indexFor(r.series).put(r.entry)
-	st.newest = max(st.newest, r.second)
+	if r.series.Delay <= 0 { // A later frame may not be due yet.
+		st.newest = max(st.newest, r.second)
+	}
 }
 
 func (st *Store) find(k key) *entry {

@@ -133,6 +133,16 @@ func (a *Arrivals) Digest() epoch.Hash {
 	return frame.JoinDigests(a.frameDigest, sha256.Sum256(a.hashed))
 }
 
+// LadderShed returns the bodies of a ladder epoch's entries for shed readings, end to end.
+func (a *Arrivals) LadderShed() (rows []byte) {
+	for _, entry := range a.Entries {
+		if entry[0] == ladderShedEntry {
+			rows = append(rows, entry[1:]...)
+		}
+	}
+	return rows
+}
+
 // LentIn returns the loans that the group had made in a second, given its arrivals.
 func (g *Group) LentIn(a *Arrivals) ([]frame.Transfer, error) {
 	s := g.Open(a.Second)

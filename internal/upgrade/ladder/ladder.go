@@ -1,0 +1,147 @@
+// Package ladder opens what 0.9.0 stored in a city with later graces.
+//
+// 0.9.0 kept a ladder of graces. A delayed reading counted when the first grace that it had met was due, and a group made a
+// later frame for each second and grace. Today a second's one frame has all that arrived in it. So each old reading is given
+// a second of arrival: its due second, or the first second of its group's first new epoch if that is sooner. The cut-offs that
+// history and the archive have stored are then still true.
+//
+//   - On a station, a [Maker] makes the later frames that were not made before the stop, from the arrivals that it kept.
+//   - On a merger, a [Proxy] fetches the later frames, and gives the merger ordinary frames that have their readings.
+//
+// Both have nothing to do once the old epochs have left the view. journal/opening-later-graces.md has the alternatives.
+package ladder
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// Graces returns the later graces of the old epochs in a view. A group that had not taken one up may have lent slots to one that had.
+func Graces(v *view.View) []schedule.Grace {
+	var longest []reading.Second
+	for _, g := range v.Groups {
+		for i := range g.Epochs {
+			if e := &g.Epochs[i]; len(e.GracesMS) > 1+len(longest) { // No grace was ever removed.
+				longest = e.LaterDelays()
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(v.City.Schedule.Later()), func(g schedule.Grace) bool { return !slices.Contains(longest, g.Delay) })
+}
+
+// A Group is the old seconds of one group.
+type Group struct {
+	graces []schedule.Grace
+	row    view.Group
+
+	last   reading.Second // the newest that an old epoch is known to have sealed
+	closed bool           // none has sealed a later one
+	next   reading.Second // the first of a new epoch, or 0 if the view has none
+}
+
+// Of returns a group's old seconds, given the view's Graces. It reports false if there are none.
+func Of(v *view.View, graces []schedule.Grace, id city.StationID) (_ Group, ok bool) {
+	if len(graces) == 0 {
+		return Group{}, false
+	}
+	g := Group{graces: graces, row: v.Groups[id], closed: true}
+	for i := range g.row.Epochs {
+		switch e := &g.row.Epochs[i]; {
+		case e.Members == nil:
+		case isOld(e):
+			g.last, g.closed, ok = max(g.last, e.Record.Second), g.closed && e.Closed, true
+		case g.next == 0:
+			g.next = e.First
+		}
+	}
+	if !ok {
+		return Group{}, false
+	}
+	return g, true
+}
+
+// isOld is for a city with later graces, all of whose new epochs have a late_s.
+func isOld(e *epoch.Epoch) bool { return e.LateS == 0 }
+
+// Covers reports whether old readings may arrive in a second.
+func (g Group) Covers(arrival reading.Second) bool { return g.next == 0 || arrival <= g.next }
+
+// End returns the second after the last in which an old epoch may have logged a reading. It is 0 for the zero Group.
+func (g Group) End() reading.Second {
+	if g.next == 0 && g.graces != nil {
+		return ownership.Forever
+	}
+	return g.next
+}
+
+// Arrival returns the second in which an old reading counts, given its own and the one in which it was logged.
+func (g Group) Arrival(own, logged reading.Second) reading.Second {
+	return min(own+g.graceOf(own, logged), g.End())
+}
+
+// Delays returns those of the later graces.
+func (g Group) Delays() (delays []reading.Second) {
+	for _, grace := range g.graces {
+		delays = append(delays, grace.Delay)
+	}
+	return delays
+}
+
+// graceOf returns the delay of the grace in which a reading was saved. Its own second's epoch decides which there were.
+func (g Group) graceOf(own, logged reading.Second) reading.Second {
+	if logged <= own {
+		return 0
+	}
+	for _, grace := range g.graces {
+		if logged <= own+grace.Delay && g.has(own, grace) {
+			return grace.Delay
+		}
+	}
+	return logged - own
+}
+
+// has reports whether a second had a grace: its epoch did, or if it has no epoch, the one before.
+func (g Group) has(own reading.Second, grace schedule.Grace) bool {
+	for _, e := range slices.Backward(g.row.Epochs) {
+		if e.First != 0 && e.First <= own { // A group's first epoch has no members, and lists no graces.
+			return grace.From <= own && (slices.Contains(e.LaterDelays(), grace.Delay) || e.Members == nil && grace.From <= e.First)
+		}
+	}
+	return grace.From <= own
+}
+
+// A later names a later frame.
+type later struct {
+	group      city.StationID
+	own, delay reading.Second
+}
+
+// mayHaveReadings reports false for a later frame that needs neither to be made nor to be fetched.
+func (g Group) mayHaveReadings(own reading.Second, grace schedule.Grace) bool {
+	return own >= max(grace.From, g.row.First) && own <= g.last && !g.row.Inherits(own) && !g.row.IsEmptyThroughout(own, own+grace.Delay)
+}
+
+// arrivingIn returns a home's later frames whose readings arrive in a second. It reports false while they are not known.
+func (g Group) arrivingIn(id city.StationID, arrival reading.Second) (frames []later, known bool) {
+	if arrival > g.last && (!g.closed || g.next == 0 && !g.row.IsEmpty(arrival)) {
+		return nil, false
+	}
+	for _, grace := range g.graces {
+		last := arrival - grace.Delay
+		if arrival == g.next {
+			last = g.last
+		}
+		for own := arrival - grace.Delay; own <= last; own++ {
+			if g.mayHaveReadings(own, grace) {
+				frames = append(frames, later{id, own, grace.Delay})
+			}
+		}
+	}
+	return frames, true
+}

@@ -1,0 +1,31 @@
+# Opening what 0.9.0 stored with later graces
+
+**The problem.** 0.9.0 counted a delayed reading when its grace was due, from a later frame for each second and grace. Counting on arrival has one frame for each second, and no graces.
+At the moment of an upgrade a station's disk has three kinds of delayed reading:
+
+1. in later frames, whose graces were due before the stop. History and the archive may or may not have them yet;
+2. only in the arrivals, with repeats, because their grace was still open. With an hour's grace that is everything over two minutes late of the last hour;
+3. either of those, in a borrower's group. The new mergers take delayed readings only from a cell's home.
+
+All were acknowledged. In the test's stored cluster, with graces of 3 s, 12 s and 10 min, the second kind is a fifth of all readings.
+
+**Chosen.** An old reading arrives in its old due second, or in the first second of its group's first new epoch if that is sooner. No answer of 0.9.0 had a cut-off that late, and no new one has an earlier cut-off.
+So every stored cut-off stays true, and history and the archive need no second way to count. A [proxy](../internal/upgrade/ladder/proxy.go) at the merger's edge fetches later frames, the borrowers' too, and hands the merger ordinary frames.
+Each station [makes](../internal/upgrade/ladder/pass.go) the later frames of the second kind once, and its store repairs them like any others. None of these was built but the chosen one; the others failed on paper.
+
+| option | why not |
+|---|---|
+| Keep the old frame maker and the mergers' graces for one release | Two ways to count in every merger, and the 1,700 lines that the change was to delete. |
+| Stations resend the old readings to the new cluster, which drops repeats anyway | Until they have, answers lack readings that were due, and are wrong. After a long stop the readings are `late`. |
+| Serve each old second as one frame with all its readings, as if they had been punctual | Simplest for windows, and borrowers come for free. But history and the archive hold some of those readings already, and would have to replace stored rows. |
+| Let them arrive in the second in which they were really logged | A stored row may cover that second without them. They would be lost to history. |
+| Keep their due seconds, also those after the upgrade | Live frames would wait for the old ones for up to six hours, and for ever if an old epoch stayed in doubt. |
+| Put the frames together at the home station | It would have to fetch from its borrowers, which only mergers do. And the frame with all open graces can exceed the largest message: about 66 MB for a group of `depot` (computed). |
+| Let the open graces arrive in the second *before* the new epoch | The first plan. That second may be one that 0.9.0 sealed and stored. |
+
+**One pass, without a spool.** The old maker sorted all delayed readings by their own seconds, on disk. Only the readings of missing frames are needed, and only their earlier copies can strike them out.
+Reading the arrivals from the newest to the oldest meets each such reading before its earlier copies, so one pass with a table of just those readings is enough. The table holds a million, and further passes take the rest.
+The first rule for a full table kept the two seconds next to be read. A later pass starts far above its wanted seconds, so it kept none and never ended. The test with room for one reading found that.
+
+**What differs from 0.9.0.** The shed share of a grace that was open is set against all copies that were logged, repeats included, so it can be slightly too low.
+Old epochs stay in the view for `late_s` longer, since the proxy knows old seconds by them.
