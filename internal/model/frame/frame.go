@@ -58,14 +58,6 @@ func (o *Observation) Missed() float64 {
 	return o.Shed.Fraction()
 }
 
-// MissedIn is Missed for a frame of any grace. Only the first tells of an outage.
-func (o *Observation) MissedIn(delay reading.Second) float64 {
-	if delay > 0 {
-		return o.Shed.Fraction()
-	}
-	return o.Missed()
-}
-
 // A Transfer says that another group owns some slots of one of this group's own cells.
 type Transfer struct {
 	Cell  grid.Cell

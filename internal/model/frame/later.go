@@ -8,18 +8,15 @@ import (
 	"github.com/gridline/gridline/internal/model/schedule"
 )
 
-// Graces says which grace a frame is of. The zero value is that of a city with only one. The package comment has the rules.
+// Graces holds a frame's late_s, in the layout in which 0.9.0 stored its later graces. The zero value is that of a city without late readings.
 type Graces struct {
-	Delay reading.Second   // names the frame's grace; 0 is the first
-	Later []reading.Second // in a first frame, the delays of the later graces that the group has, in order
+	Later []reading.Second // the group's late_s, or in a frame of 0.9.0 the delay of each later grace
 
-	// Quiet stands for a share without readings in all slots of each of the group's own cells.
-	// Only a later frame can be quiet, and it then lists nothing.
+	// Delay is not 0 in a later frame of 0.9.0, which has the readings that were saved in that grace. Only package ladder reads those.
+	Delay reading.Second
+	// Quiet marks a later frame without readings, which lists nothing.
 	Quiet bool
 }
-
-// Due returns the second with whose seal the frame's grace ended.
-func (f *Frame) Due() reading.Second { return f.Second + f.Delay }
 
 // none reports whether it is the zero value, which a frame's encoding leaves out.
 func (g *Graces) none() bool { return g.Delay == 0 && len(g.Later) == 0 && !g.Quiet }

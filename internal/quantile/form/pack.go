@@ -22,7 +22,7 @@ const (
 	packedMark = 0xf2 // no plain frame begins with it
 
 	// The first value has the group, and above it these.
-	shedShift, delayShift, laterShift = 32, 40, 56
+	shedShift, laterShift = 32, 56
 
 	// maxReadings bounds the memory that unpacking can take. A larger frame stays plain.
 	maxReadings = 1 << 22
@@ -88,10 +88,10 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	}
 	f, err := frame.Decode(plain)
 	outside := func(s frame.Share) bool { return int(s.Cell) >= p.city.Grid.Cells() }
-	if err != nil || f.Quiet || len(plain) > maxReadings*frame.ReadingSize || slices.ContainsFunc(f.Shares, outside) {
+	if err != nil || f.Delay > 0 || len(plain) > maxReadings*frame.ReadingSize || slices.ContainsFunc(f.Shares, outside) {
 		return plain
 	}
-	p.forgetStale(f.Due())
+	p.forgetStale(f.Second)
 	if p.forFetch {
 		defer func(began time.Duration) { p.work += p.Clock.Now() - began }(p.Clock.Now())
 	}
@@ -102,7 +102,7 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	if !f.Feeders.None() {
 		group |= hasFeeders
 	}
-	e.Number(&e.header, uint64(len(f.Later))<<laterShift|uint64(f.Delay)<<delayShift|uint64(f.Shed)<<shedShift|group)
+	e.Number(&e.header, uint64(len(f.Later))<<laterShift|uint64(f.Shed)<<shedShift|group)
 	e.Number(&e.header, uint64(f.Second))
 	for _, delay := range f.Later {
 		e.Number(&e.header, uint64(delay))

@@ -188,7 +188,7 @@ func (p *Packer) byHome(f *frame.Frame) (batches []batch) {
 	box := new(timebox.New(p.Clock, p.Clock.Now(), limit, true))
 	slices.SortStableFunc(f.Shares, func(a, b frame.Share) int { return cmp.Compare(p.city.Shard(a.Cell), p.city.Shard(b.Cell)) })
 	for rest := f.Shares; len(rest) > 0; {
-		b := batch{id: p.city.Shard(rest[0].Cell), second: f.Due(), box: box}
+		b := batch{id: p.city.Shard(rest[0].Cell), second: f.Second, box: box}
 		n := 1
 		for n < len(rest) && p.city.Shard(rest[n].Cell) == b.id {
 			n++

@@ -40,7 +40,7 @@ func Unpack(c *city.City, b []byte) (*Frame, error) {
 	}
 	d := &decoder{Decoder: rangecode.NewDecoder(b[1:]), city: c, budget: 2 * maxReadings}
 	first := d.Number(&d.header)
-	f.Group, f.Shed, f.Delay = city.StationID(first&^hasFeeders), reading.Share(first>>shedShift), reading.Second(uint16(first>>delayShift))
+	f.Group, f.Shed = city.StationID(first&^hasFeeders), reading.Share(first>>shedShift)
 	f.Second = reading.Second(d.Number(&d.header))
 	for range first >> laterShift {
 		f.Later = append(f.Later, reading.Second(d.upTo(&d.header, math.MaxUint16)))
