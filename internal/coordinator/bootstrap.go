@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -33,7 +34,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 		return
 	case mapped == len(l.config.City.Stations) && len(mergers) > 0 && len(mergers)%2 == 0:
 		wait = 200 * time.Millisecond
-	case mapped == len(l.config.City.Stations):
+	case mapped == len(l.config.City.Stations) || l.config.City.InDataCentre():
 		wait = min(wait, mergersSettle)
 	}
 	if now.Mono-l.registry.LastArrival < wait {
@@ -41,6 +42,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	}
 	// An interrupted bootstrap may have left rows behind.
 	b.Groups.Drop = slices.Sorted(maps.Keys(l.state.View.Groups))
+	b.Homes.Drop = slices.Sorted(maps.Keys(l.state.View.Homes))
 	b.Layouts.Drop = slices.Sorted(maps.Keys(l.state.View.Layouts))
 	if len(mergers) > 0 {
 		state.Put(&b.Layouts, b.Revision, l.topology.Layout(mergers))
@@ -54,15 +56,30 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 		// Subscribers tell a new query by its greater key.
 		b.SkipKeysUntil(first.Millis())
 	}
-	if len(l.config.City.Stations) > 3*l.config.Neighbourhood { // in a smaller city, nearly everything concerns every station
+	if len(l.config.City.Stations) > 3*l.config.Neighbourhood && !l.config.City.InDataCentre() { // in a smaller city, nearly everything concerns every station
 		b.Cluster.Neighbourhood = l.config.Neighbourhood
 	}
-	for id, seats := range l.topology.FirstSeats(present) {
-		state.Put(&b.Groups, id, epochs.NewGroup(id, seats, first))
-	}
+	l.addFirstGroups(b, present, first)
 	state.Put(&b.Records, control.StoreMarkKey, []byte(control.NewStoreMark))
 	l.tendArchive(now, b)
 	l.config.Log.Info("bootstrapping the cluster", "id", b.Cluster.ID, "stations", len(present), "mergers", len(mergers))
+}
+
+func (l *leader) addFirstGroups(b *state.Batch, present []city.StationID, first reading.Second) {
+	groups, seats := l.planner.FirstGroups(present)
+	if groups == nil {
+		for id, seats := range l.topology.FirstSeats(present) {
+			state.Put(&b.Groups, id, epochs.NewGroup(id, seats, first))
+		}
+	}
+	for _, g := range groups {
+		row := epochs.NewGroup(g.ID, seats[g.Writer], first)
+		row.Placed, row.Epochs[0].Shards = true, city.ListShards(g.Shards, g.ID)
+		state.Put(&b.Groups, g.ID, row)
+		for _, shard := range g.Shards {
+			state.Put(&b.Homes, shard, ownership.Home{Group: g.ID})
+		}
+	}
 }
 
 // judgeThePast records that the city has had another cluster, if a node of that one has called, or else an operator's word that it has not.

@@ -80,6 +80,9 @@ type Config struct {
 	Neighbourhood  int           // for view.Cluster, if this coordinator bootstraps a city of over three times as many stations
 	ReplaceAfter   time.Duration // silence after which a node's work goes to others
 	BootstrapAfter time.Duration // time without a new node after which the cluster is bootstrapped without the missing stations
+
+	// Regroup, if set, is asked each second in the planner's place. It is how the simulation moves shards at random.
+	Regroup func(*view.View) *plan.Grouping
 }
 
 // A Coordinator is the logic of one coordinator.
@@ -170,6 +173,8 @@ func (c *Coordinator) Ready(now node.Now) error {
 	case c.leader != nil && !c.leader.state.Bootstrapped() && c.leader.metAnotherCluster:
 		return errors.New("the coordinators have no cluster, but nodes of one are calling: stop the coordinators, and put their folders back. " +
 			"If those are lost, start the other nodes on empty folders too")
+	case c.leader != nil && !c.leader.state.Bootstrapped() && c.config.City.InDataCentre():
+		return fmt.Errorf("waiting to bootstrap the cluster: %d stations have reported, and it needs %d", len(c.leader.registry.Present(now, view.Station)), city.GroupSize)
 	case c.leader != nil && !c.leader.state.Bootstrapped():
 		return fmt.Errorf("waiting to bootstrap the cluster: %d of %d stations have reported",
 			len(c.leader.registry.Present(now, view.Station)), len(c.config.City.Stations))

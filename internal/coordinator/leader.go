@@ -31,19 +31,20 @@ type leader struct {
 	store  Store
 	state  *state.State
 
-	registry  *nodes.Registry
-	clock     *clustertime.Leader
-	topology  *plan.Topology
-	queue     writeQueue
-	publisher *publish.Publisher
-	catalog   *catalog.Catalog
-	epochs    *epochs.Manager
-	layouts   layoutManager
-	planner   *plan.Planner
-	alarm     alarm
-	strays    strays
-	commits   commitTimes
-	leases    map[string]*sourceLease // by name
+	registry   *nodes.Registry
+	clock      *clustertime.Leader
+	topology   *plan.Topology
+	queue      writeQueue
+	publisher  *publish.Publisher
+	catalog    *catalog.Catalog
+	epochs     *epochs.Manager
+	layouts    layoutManager
+	planner    *plan.Planner
+	regrouping regrouping
+	alarm      alarm
+	strays     strays
+	commits    commitTimes
+	leases     map[string]*sourceLease // by name
 
 	committing  bool     // a commit is in flight
 	mustConfirm bool     // the term may be over, so no view is published until a commit has succeeded
@@ -220,6 +221,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 		informed := now.Mono-l.registry.Started > limits.NodeTimeout && l.registry.Informed
 		if informed {
 			l.layouts.reconcile(now, b)
+			l.regroup(now, b)
 		}
 		if informed && l.registry.MostAlive {
 			l.catalog.RedateQueries(now, b)

@@ -28,7 +28,9 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 		s.Nodes = append(s.Nodes, l.nodeStatus(now, m))
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.Groups)) {
-		s.Groups = append(s.Groups, l.groupStatus(now, id))
+		if !v.Groups[id].Retired {
+			s.Groups = append(s.Groups, l.groupStatus(now, id))
+		}
 	}
 	s.Coordinators = l.config.coordinators()
 	s.Masks, s.MasksUnsure = control.MasksOf(v), v.Cluster.MasksUnsure != 0

@@ -53,6 +53,9 @@ func (m *Manager) DescribeStation(now node.Now, member *nodes.Member) string {
 // DescribeGroup tells an operator what a group waits for, if it saves no readings, has seconds in doubt or lacks frames.
 func (m *Manager) DescribeGroup(now node.Now, id city.StationID) string {
 	g := m.openGroup(now, &state.Batch{}, id)
+	if g.row.Retired {
+		return ""
+	}
 	if len(g.row.Epochs) == 0 {
 		return m.Upgrade.Describe(id)
 	}

@@ -46,7 +46,7 @@ func (m *Manager) BanWaits(now node.Now, b *state.Batch, ban control.Ban) bool {
 func (m *Manager) Ban(now node.Now, b *state.Batch, ban control.Ban) *control.Failure {
 	n, exists := state.LookUp(m.View.Nodes, &b.Nodes, ban.Node)
 	id, isStation := city.StationNamed(ban.Node)
-	if !exists && isStation && slices.ContainsFunc(m.View.City.Stations, func(s city.Station) bool { return s.ID == id }) { // It may have been stolen before it joined.
+	if !exists && isStation && m.View.City.HasStation(id) { // It may have been stolen before it joined.
 		n, exists = view.Node{Name: ban.Node, Role: view.Station, Station: id}, true
 	}
 	switch {

@@ -5,6 +5,7 @@
 //   - it takes in what the members have reported (reports.go), and raises the record (progress.go);
 //   - it freezes and fences an epoch that has stalled, opens the next, and closes the old one (recover.go);
 //   - it hands a running epoch over when other processes should have it (handover.go, seats.go);
+//   - it takes the shards that are moving a step further, and retires a group that has long had none (moves.go, retire.go);
 //   - it forgets the epochs that are older than the retention (rows.go).
 //
 // Safety rests on package epoch, which says where an epoch may start and what a closed one holds, and on two rules here: a grant
@@ -41,12 +42,13 @@ type Manager struct {
 	awaited  map[city.StationID]awaited
 	seatsOf  map[city.StationID][]city.StationID   // by station: the groups in which it has had a seat in this term
 	seen     map[string]map[epoch.ID]wire.SeenSeal // by merger: how far the epochs that are being closed had got
-	mergers  map[city.StationID][]string           // by home
+	mergers  map[city.StationID][]string           // by shard
 	watches  map[epoch.ID]*watch                   // of the epochs that are not closed
 	movedAt  map[city.StationID]time.Duration      // by group: when its seats last changed, while its frames are being copied
 	seatsDue map[city.StationID][]city.StationID   // by station, as of the last tick: see noteSeatsDue
 	records  records
-	news     map[city.StationID]bool // the groups that should not wait for the next tick
+	moves
+	news map[city.StationID]bool // the groups that should not wait for the next tick
 
 	disproofs map[city.StationID][]epoch.Stamp // by group, until it is next decided
 	masks     []control.Mask                   // that those have led to
@@ -100,6 +102,9 @@ func (m *Manager) Decide(now node.Now, b *state.Batch, tick bool) {
 		}
 	}
 	clear(m.news)
+	if m.timeKnown {
+		m.advanceMoves(now, b, tick)
+	}
 	m.noteBorrowers(b)
 	m.deriveRows(b)
 }
@@ -117,7 +122,7 @@ func (m *Manager) tick(now node.Now, b *state.Batch) {
 	for _, id := range slices.Sorted(maps.Keys(m.View.Groups)) {
 		m.decideGroup(now, b, id, elapsed)
 	}
-	m.addGroups(now, b)
+	m.forgetMoves(b)
 	m.records.write(now, b)
 }
 
@@ -244,7 +249,7 @@ func (m *Manager) decideGroup(now node.Now, b *state.Batch, id city.StationID, e
 	if m.Upgrade.Decide(now.Mono, reading.SecondOf(m.millis(now)), id, &g.row) {
 		state.Put(&b.Groups, id, g.row)
 	}
-	if len(g.row.Epochs) == 0 {
+	if len(g.row.Epochs) == 0 || len(g.row.Members) == 0 {
 		return
 	}
 	g.takeReports()
@@ -254,6 +259,7 @@ func (m *Manager) decideGroup(now node.Now, b *state.Batch, id city.StationID, e
 	g.openNext()
 	g.handOver()
 	g.forgetOld()
+	g.retire()
 	if g.changed {
 		state.Put(&b.Groups, id, g.row)
 	}
@@ -274,6 +280,7 @@ func (g *group) newest() *epoch.Epoch { return &g.row.Epochs[len(g.row.Epochs)-1
 func (g *group) add(members []epoch.Process, first reading.Second) {
 	g.row.Epochs = append(g.row.Epochs, epoch.Epoch{
 		ID: epoch.ID{Group: g.id, Number: g.newest().Number + 1}, Members: members, Together: g.seatsTogether(members), First: first,
+		Shards:   city.ListShards(g.wantedShards(), g.id),
 		GracesMS: []int{g.View.City.GraceMS}, LateS: g.View.City.Schedule.Late(), Cohorts: true, Ceilings: g.ceilings(g.b),
 	})
 	g.changed = true

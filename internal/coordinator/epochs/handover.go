@@ -30,6 +30,10 @@ func (g *group) handOver() {
 	if w := g.watch(e.ID); max(w.mark, w.sealed) < e.First || w.stalledFor > stalledAfter/2 {
 		return
 	}
+	if g.row.Retired {
+		g.changed, e.Ending = g.changed || !e.Ending, true
+		return
+	}
 	seats, members := g.choose()
 	if members == nil || g.expectsStatus(seats) || g.now.Mono-g.Registry.Started < stalledAfter && len(members) < len(e.Members) {
 		return
@@ -61,6 +65,9 @@ func (g *group) reasonToHandOver(e *epoch.Epoch, members []epoch.Process) string
 	}
 	if e.Late() < g.View.City.Schedule.Late() {
 		return "the city has a longer late_s"
+	}
+	if !slices.Equal(g.wantedShards(), g.shardsOf(e)) {
+		return "its shards change"
 	}
 	if term, _ := g.pairOf(e); term > g.watch(e.ID).term { // The member that this term has left out is yet to be benched, and may be dead.
 		return ""
@@ -130,17 +137,17 @@ func (g *group) choose() (seats []city.StationID, members []epoch.Process) {
 		switch {
 		case g.delaysItsPairs(p.Station):
 			return 8
-		case running && p.Station == writer && p.Station == g.id:
+		case running && p.Station == writer && p.Station == g.own():
 			return 0
 		case !g.steady(p.Station) && !(running && p.Station == writer):
 			return 7
-		case p.Station == g.id && !g.lacksArrivals(p.Station):
+		case p.Station == g.own() && !g.lacksArrivals(p.Station):
 			return 1
 		case running && p.Station == writer && slices.Contains(seats, writer):
 			return 2
 		case slices.Contains(seats, p.Station) && !g.lacksArrivals(p.Station):
 			return 3
-		case p.Station == g.id:
+		case p.Station == g.own():
 			return 4
 		case slices.Contains(seats, p.Station):
 			return 5

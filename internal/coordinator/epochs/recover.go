@@ -298,15 +298,18 @@ func (g *group) openNext() {
 		first = reading.SecondOf(now+epoch.MaxLeadMS) + 2
 	}
 	seats, members := g.choose()
-	if members == nil || g.expectsStatus(seats) {
+	if !g.row.Retired && (members == nil || g.expectsStatus(seats)) {
 		return
 	}
 	for i := range g.row.Epochs {
 		if e := &g.row.Epochs[i]; e.End == 0 {
-			if e.End = first; !e.Closed && !e.Fenced {
+			if e.End, g.changed = first, true; !e.Closed && !e.Fenced {
 				g.fence(e, "its ceiling has run out")
 			}
 		}
+	}
+	if g.row.Retired {
+		return
 	}
 	g.take(seats)
 	g.countGuests(members)

@@ -147,7 +147,7 @@ func (g *group) hearMergers(e *epoch.Epoch) (awaited []string) {
 	}
 	var away []string
 	anyReplied := false
-	for _, name := range g.mergers[e.Group] {
+	for _, name := range g.mergersOf(e) {
 		_, replied := g.seen[name][e.ID]
 		switch member := g.Registry.ByName[name]; {
 		case replied:
@@ -163,6 +163,18 @@ func (g *group) hearMergers(e *epoch.Epoch) (awaited []string) {
 		return append(awaited, away...)
 	}
 	return awaited
+}
+
+// mergersOf returns the mergers of the shards that an epoch may have had.
+func (g *group) mergersOf(e *epoch.Epoch) (names []string) {
+	for _, shard := range slices.Concat(e.Homes(), g.given[g.id]) {
+		for _, name := range g.mergers[shard] {
+			if !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }
 
 // noteReached takes a time that the clocks are known to have shown.

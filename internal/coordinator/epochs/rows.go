@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -27,12 +28,17 @@ func (m *Manager) age(now node.Now, elapsed time.Duration) {
 	}
 }
 
+// oldestAsked returns the oldest second that any node may ask about.
+func (m *Manager) oldestAsked() reading.Second {
+	schedule := m.View.City.Schedule
+	return m.View.KeptFrom(schedule.Sealed(m.aged)-max(schedule.Retention(), schedule.Horizon())) - forgetMargin
+}
+
 // forgetOld drops the oldest epochs, once no node asks about their seconds. One that is still in doubt is lost.
 func (g *group) forgetOld() {
-	schedule := g.View.City.Schedule
-	oldest := g.View.KeptFrom(schedule.Sealed(g.aged)-max(schedule.Retention(), schedule.Horizon())) - forgetMargin
+	oldest := g.oldestAsked()
 	if len(g.row.Epochs) > 0 && g.row.Epochs[0].LateS == 0 {
-		oldest -= schedule.Late() // The readings that 0.9.0 saved in later graces arrive up to so long after their epoch.
+		oldest -= g.View.City.Schedule.Late() // The readings that 0.9.0 saved in later graces arrive up to so long after their epoch.
 	}
 	for len(g.row.Epochs) > 1 && g.row.Epochs[0].End != 0 && g.row.Epochs[0].End < oldest {
 		e := g.row.Epochs[0]
@@ -79,6 +85,9 @@ func (m *Manager) deriveRows(b *state.Batch) {
 
 // ApplyView follows a committed change of the view.
 func (m *Manager) ApplyView(u *view.Update) {
+	if state.Touched(u.Homes) {
+		m.followHomes(u)
+	}
 	if state.Touched(u.Layouts) {
 		m.mergers = map[city.StationID][]string{}
 		for _, id := range slices.Sorted(maps.Keys(m.View.Layouts)) {

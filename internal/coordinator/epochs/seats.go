@@ -7,7 +7,6 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/plan"
-	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
@@ -27,21 +26,6 @@ func NewGroup(id city.StationID, seats []city.StationID, first reading.Second) v
 	return view.Group{
 		Members: seats, InitialMembers: slices.Clone(seats), First: first,
 		Epochs: []epoch.Epoch{{ID: epoch.ID{Group: id}, First: first, Closed: true}},
-	}
-}
-
-// addGroups gives a group to each station that has joined since the cluster began.
-func (m *Manager) addGroups(now node.Now, b *state.Batch) {
-	for _, member := range m.Registry.All {
-		id := member.Station
-		if _, has := m.View.Groups[id]; has || member.Role != view.Station || !m.isAvailable(now, id) {
-			continue
-		}
-		if seats := m.seatingAt(now).available.Fill([]city.StationID{id}); len(seats) == city.GroupSize {
-			m.seating.count(nil, seats)
-			m.Log.Info("adding a group", "group", id, "members", seats)
-			state.Put(&b.Groups, id, NewGroup(id, seats, reading.SecondOf(m.millis(now))))
-		}
 	}
 }
 
@@ -129,6 +113,9 @@ func (s *seating) addApart(stations, from []city.StationID, test func(city.Stati
 	return stations
 }
 
+// own returns the station that usually writes the group.
+func (g *group) own() city.StationID { return g.row.UsualWriter(g.id) }
+
 func (g *group) isHeard(id city.StationID) bool { return g.heard(g.now, id) != nil }
 
 // isFresh reports whether a station is heard, and has not missed a heartbeat.
@@ -180,7 +167,7 @@ func (g *group) wantedSeats() []city.StationID {
 	seats := g.substitute(g.row.Members, isDead)
 	if e := g.newest(); e.Closed || e.Frozen {
 		if !g.hasPair(addWhile(nil, seats, g.steady), seats) && !g.expectsStatus(seats) {
-			seats = g.substitute(seats, func(id city.StationID) bool { return !g.steady(id) && id != g.id || g.heard(g.now, id) == nil })
+			seats = g.substitute(seats, func(id city.StationID) bool { return !g.steady(id) && id != g.own() || g.heard(g.now, id) == nil })
 		}
 		return seats
 	}
@@ -215,13 +202,13 @@ func (g *group) spread(seats []city.StationID) []city.StationID {
 	}
 	s := g.seatingAt(g.now)
 	for i, id := range slices.Backward(seats) {
-		if id == g.id || s.moves <= 0 || !g.mayMove(seats, id) {
+		if id == g.own() || s.moves <= 0 || !g.mayMove(seats, id) {
 			continue
 		}
 		if better, ok := s.available.FurtherApart(seats, i); ok {
 			next := append(slices.Delete(slices.Clone(seats), i, i+1), better)
 			if slices.Contains(g.row.InitialMembers, id) { // It must not be given the seat back.
-				g.usual = next
+				g.usual = slices.Clone(next)
 			}
 			return next
 		}
@@ -234,13 +221,16 @@ func (g *group) spread(seats []city.StationID) []city.StationID {
 func (m *Manager) noteSeatsDue(now node.Now) {
 	due, others := map[city.StationID][]city.StationID{}, m.oneOfEachMachine(func(member *nodes.Member) bool { return member.Alive(now) })
 	for group, row := range m.View.Groups {
+		if row.Retired {
+			continue
+		}
 		isNeeded := func(id city.StationID) bool {
 			return m.Topology.WouldSpread(id, row.Members) || slices.ContainsFunc(row.Epochs, func(e epoch.Epoch) bool {
 				return !e.Closed && !e.Fenced && m.Topology.WouldSpread(id, stationsOf(e.Members))
 			})
 		}
 		told := false
-		for _, id := range addWhile([]city.StationID{group}, row.InitialMembers, func(city.StationID) bool { return true }) {
+		for _, id := range addWhile([]city.StationID{row.UsualWriter(group)}, row.InitialMembers, func(city.StationID) bool { return true }) {
 			unaware := slices.Contains(m.seatsDue[id], group) && slices.Contains(row.Members, id) && m.Registry.Report(now, id, group) == nil
 			if member := m.Registry.ByID[id]; member != nil && !member.Draining && (isNeeded(id) || unaware) {
 				due[id], told = append(due[id], group), told || member.Alive(now)
@@ -317,7 +307,7 @@ func (g *group) substitute(seats []city.StationID, unwanted func(city.StationID)
 	isBack := func(id city.StationID) bool {
 		return !slices.Contains(seats, id) && g.isAvailable(g.now, id) && !g.stations[id].bench.slowDisk
 	}
-	next := s.addApart(slices.DeleteFunc(slices.Clone(seats), unwanted), append([]city.StationID{g.id}, g.row.InitialMembers...), isBack)
+	next := s.addApart(slices.DeleteFunc(slices.Clone(seats), unwanted), append([]city.StationID{g.own()}, g.row.InitialMembers...), isBack)
 	next = s.addApart(s.available.Fill(next), seats, g.isHeard)
 	next = s.addApart(next, seats, func(id city.StationID) bool { return g.health(id) != plan.Dead })
 	always := func(city.StationID) bool { return true }
@@ -327,9 +317,9 @@ func (g *group) substitute(seats []city.StationID, unwanted func(city.StationID)
 // goHome gives substitutes' seats back to the group's own station, and to the others that usually have them.
 // As many move at once as leaves one seat that has the frames.
 func (g *group) goHome(seats []city.StationID) []city.StationID {
-	usual := func(id city.StationID) bool { return id == g.id || slices.Contains(g.row.InitialMembers, id) }
+	usual := func(id city.StationID) bool { return id == g.own() || slices.Contains(g.row.InitialMembers, id) }
 	staying, back := slices.Clone(seats), []city.StationID{}
-	for _, id := range append([]city.StationID{g.id}, g.row.InitialMembers...) {
+	for _, id := range append([]city.StationID{g.own()}, g.row.InitialMembers...) {
 		isWanted := g.isAvailable(g.now, id) || g.runs(g.now, id) && g.Topology.WouldSpread(id, seats)
 		if slices.Contains(seats, id) || slices.Contains(back, id) || !isWanted {
 			continue
@@ -339,7 +329,7 @@ func (g *group) goHome(seats []city.StationID) []city.StationID {
 		if at < 0 {
 			at = slices.IndexFunc(staying, func(other city.StationID) bool { return !usual(other) && g.mayMove(staying, other) })
 		}
-		if id == g.id && !slices.ContainsFunc(staying, func(other city.StationID) bool { return !usual(other) }) {
+		if id == g.own() && !slices.ContainsFunc(staying, func(other city.StationID) bool { return !usual(other) }) {
 			at = len(staying) - 1
 		}
 		// It would be the second on its machine, unless it takes the seat of the first.
@@ -347,7 +337,7 @@ func (g *group) goHome(seats []city.StationID) []city.StationID {
 		isBeside := func(other city.StationID) bool { return !s.anyone.Allows(id, []city.StationID{other}) }
 		if first := slices.IndexFunc(staying, isBeside); first >= 0 {
 			at = slices.IndexFunc(staying, func(other city.StationID) bool { return isBeside(other) && !usual(other) })
-			if at < 0 && id == g.id {
+			if at < 0 && id == g.own() {
 				at = first
 			}
 		}
@@ -368,7 +358,7 @@ func (g *group) take(seats []city.StationID) {
 		return
 	}
 	seats = slices.Clone(seats)
-	slices.SortStableFunc(seats, func(a, b city.StationID) int { return count(b == g.id) - count(a == g.id) })
+	slices.SortStableFunc(seats, func(a, b city.StationID) int { return count(b == g.own()) - count(a == g.own()) })
 	s := g.seatingAt(g.now)
 	s.count(g.row.Members, seats)
 	s.moves--
@@ -381,6 +371,7 @@ func (g *group) take(seats []city.StationID) {
 	g.Log.Info("changing a group", "group", g.id, "members", seats, "before", g.row.Members)
 	g.row.Members, g.changed = seats, true
 	if g.usual != nil {
+		slices.SortStableFunc(g.usual, func(a, b city.StationID) int { return count(b == g.own()) - count(a == g.own()) })
 		g.row.InitialMembers = g.usual
 	}
 }

@@ -12,7 +12,7 @@ import (
 // A single merger works alone, and the last of an odd number is kept as a spare.
 func (top *Topology) Layout(mergers []view.Node) (layout view.Layout) {
 	pairs := pair(mergers)
-	for i, part := range divide(slices.Clone(top.mapped), min(len(pairs), len(top.mapped))) {
+	for i, part := range divide(slices.Clone(top.shards), min(len(pairs), len(top.shards)), evenWeight) {
 		t := view.Territory{Mergers: pairs[i]}
 		for _, s := range part {
 			t.Homes = append(t.Homes, s.id)
@@ -51,7 +51,7 @@ func (top *Topology) Outdated(l view.Layout, usable []view.Node, leaving func(me
 		spares = spares - working
 		short = short || working < 2
 	}
-	return short && spares > 0 || min(len(usable)/2, len(top.mapped)) > len(l.Territories) || !short && couldSeparate(l, usable)
+	return short && spares > 0 || min(len(usable)/2, len(top.shards)) > len(l.Territories) || !short && couldSeparate(l, usable)
 }
 
 // couldSeparate reports whether new pairs would share fewer machines and zones than those of a layout, whose mergers are all usable.
@@ -83,8 +83,10 @@ func pair(mergers []view.Node) (pairs [][]string) {
 	return pairs
 }
 
-// divide reorders sites and cuts them into parts of about equal size, always across the longer side.
-func divide(sites []*site, parts int) [][]*site {
+func evenWeight(*site) float64 { return 1 }
+
+// divide reorders sites and cuts them into parts of about equal weight, always across the longer side. No part is empty.
+func divide(sites []*site, parts int, weight func(*site) float64) [][]*site {
 	if parts <= 1 {
 		return [][]*site{sites}[:parts]
 	}
@@ -99,6 +101,16 @@ func divide(sites []*site, parts int) [][]*site {
 		return cmp.Or(cmp.Compare(s.y, t.y), cmp.Compare(s.id, t.id))
 	})
 	first := parts / 2
-	cut := len(sites) * first / parts
-	return append(divide(sites[:cut], first), divide(sites[cut:], parts-first)...)
+	share, cut := total(sites, weight)*float64(first)/float64(parts), 0
+	for ; cut < len(sites)-(parts-first) && (cut < first || weight(sites[cut])/2 < share); cut++ {
+		share -= weight(sites[cut])
+	}
+	return append(divide(sites[:cut], first, weight), divide(sites[cut:], parts-first, weight)...)
+}
+
+func total(sites []*site, weight func(*site) float64) (sum float64) {
+	for _, s := range sites {
+		sum += weight(s)
+	}
+	return sum
 }

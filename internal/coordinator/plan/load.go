@@ -161,13 +161,14 @@ func (s *station) estimateDemand(refused float64) {
 // A group is what the planner knows of one.
 type group struct {
 	id      city.StationID
-	own     *station // the home station, which receives the readings of its cells
+	own     *station // its usual writer, which receives the readings of its cells unless it is a hub
 	members []*station
 
 	leader   *station
 	at       time.Duration // of its leader's last heartbeat
 	readings float64
 	cells    []wire.CellLoad
+	shards   []wire.ShardLoad
 	voters   int
 	draining bool // one of its members is
 
@@ -188,7 +189,7 @@ func (g *group) record(now time.Duration, leader *station, load *wire.GroupLoad)
 	g.leader = leader
 	g.at = now
 	g.readings = float64(load.Readings)
-	g.cells = load.Cells
+	g.cells, g.shards = load.Cells, load.Shards
 	g.voters = len(load.Members)
 	g.held = nil
 	g.rates = nil

@@ -26,6 +26,9 @@ type Settings struct {
 	Mode        Mode
 	ErrorBudget float64    // the part of each query's bound that stations may spend on panes
 	Form        *view.Form // if set, every group delivers in this form, whatever the mode
+
+	// RegroupAfter is for how long a load must last before shards move for it. Its default is for all but tests.
+	RegroupAfter time.Duration
 }
 
 // Watermarks, as fractions of a station's limit. The gaps between them keep the plan from flapping.
@@ -66,6 +69,7 @@ type Planner struct {
 
 	moving map[grid.Cell]*pendingMove
 	links  map[string]linkReport // by merger
+	shards shardRates
 }
 
 // NewPlanner returns a planner that reads v. Call ApplyView with a snapshot of v, and then with every change.
@@ -82,7 +86,7 @@ func (p *Planner) ApplyView(u *view.Update) {
 	relink := len(u.Groups.Drop) > 0
 	for id, row := range u.Groups.Put {
 		g := p.groups[id]
-		relink = relink || g == nil || !slices.EqualFunc(g.members, row.Members, func(s *station, id city.StationID) bool { return s.id == id })
+		relink = relink || g == nil || row.Retired || g.own.id != row.UsualWriter(id) || !slices.EqualFunc(g.members, row.Members, func(s *station, id city.StationID) bool { return s.id == id })
 	}
 	if relink {
 		p.linkGroups()
@@ -108,7 +112,9 @@ func (p *Planner) linkGroups() {
 	p.ordered = p.ordered[:0]
 	for _, id := range slices.Sorted(maps.Keys(p.view.Groups)) {
 		g := p.group(id)
-		g.members = g.members[:0]
+		if g.members, g.own = g.members[:0], p.station(p.view.Groups[id].UsualWriter(id)); p.view.Groups[id].Retired {
+			continue
+		}
 		for _, m := range p.view.Groups[id].Members {
 			s := p.station(m)
 			g.members = append(g.members, s)

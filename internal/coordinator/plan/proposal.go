@@ -90,7 +90,9 @@ func (pr *proposal) applyPlanned(cell grid.Cell) {
 	}
 }
 
-func (pr *proposal) home(cell grid.Cell) *group { return pr.planner.group(pr.planner.city.Shard(cell)) }
+func (pr *proposal) home(cell grid.Cell) *group {
+	return pr.planner.group(pr.planner.view.Homes.Of(pr.planner.city.Shard(cell)).Newest())
+}
 
 // growth is the expected growth of a group's load. It is ignored while the group's station is nearly idle.
 func (pr *proposal) growth(g *group) float64 {

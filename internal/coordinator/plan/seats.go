@@ -25,6 +25,7 @@ const (
 	sharedMachine = 100_000
 	overfull      = 30_000 // of a station with maxSeats, or a zone of one station would be given every group
 	sharedZone    = 10_000
+	narrowStation = 3000
 	withinRadio   = 1000
 	sameDistrict  = 30 // at most, for each direction
 	perSeat       = 6
@@ -168,6 +169,9 @@ func (top *Topology) WouldSpread(station city.StationID, members []city.StationI
 
 func (s *Seating) cost(candidate *site, members []city.StationID, seats int) int {
 	cost := perSeat * seats
+	if candidate.narrow {
+		cost += narrowStation
+	}
 	if seats >= maxSeats {
 		cost += overfull
 	}
@@ -184,6 +188,18 @@ func (s *Seating) cost(candidate *site, members []city.StationID, seats int) int
 // They are in different zones unless one has over a third of the stations. Where they are not, a better station takes the seat.
 func (top *Topology) FirstSeats(present []city.StationID) map[city.StationID][]city.StationID {
 	s := top.NewSeating(present)
+	groups := s.seatEach()
+	for _, own := range top.mapped {
+		if groups[own.id] == nil {
+			groups[own.id] = s.Fill(nil)
+			s.Count(nil, groups[own.id])
+		}
+	}
+	return groups
+}
+
+// seatEach returns the members of a group for each available station, which comes first.
+func (s *Seating) seatEach() map[city.StationID][]city.StationID {
 	third := len(s.available) / city.GroupSize
 	sharing := staggered(s.available[:third*city.GroupSize])
 	groups := map[city.StationID][]city.StationID{}
@@ -197,12 +213,6 @@ func (top *Topology) FirstSeats(present []city.StationID) map[city.StationID][]c
 	}
 	for _, own := range sharing {
 		s.separate(groups[own.id])
-	}
-	for _, own := range top.mapped {
-		if groups[own.id] == nil {
-			groups[own.id] = s.Fill(nil)
-			s.Count(nil, groups[own.id])
-		}
 	}
 	return groups
 }

@@ -1,8 +1,9 @@
 // Package plan decides where work goes. It is pure: it is given the cluster's state and the time, and returns rows for the view.
 //
-// It makes three kinds of decision, from the rarest to the most frequent:
+// It makes four kinds of decision, from the rarest to the most frequent:
 //
 //   - which pair of mergers answers for which part of the city (layout.go);
+//   - how many groups there are, which shards each has, and where each usually sits (regroup.go, even.go);
 //   - which three stations have the seats of a group (seats.go);
 //   - what fraction of a hot cell each station processes, and how much error it may spend (planner.go).
 //
@@ -25,6 +26,7 @@ type site struct {
 	along, across, diagonal, phase float64 // see city.City
 	radiusSquared                  float64 // of the distance to its farthest radio neighbour; negative if it is not in the city file
 	machine, zone                  string
+	narrow                         bool // the cluster has hubs, and its uplink or its cores will not do for one
 	territory                      int
 	neighbours                     []*site // those within its radius
 }
@@ -39,6 +41,7 @@ func (s *site) near(t *site) bool {
 // A Topology knows the stations' positions, machines, zones and territories.
 type Topology struct {
 	mapped []*site // those of the city file, in its order
+	shards []*site // the same; but in a data centre they are no stations
 	sites  map[city.StationID]*site
 }
 
@@ -49,8 +52,9 @@ func NewTopology(c *city.City) *Topology {
 		at := &site{id: s.ID, x: s.Lon * c.Grid.Box.LonScale() * grid.MetresPerDegree, y: s.Lat * grid.MetresPerDegree}
 		at.along, at.across = c.Rank(s.ID)
 		at.diagonal, at.phase = c.Diagonal(s.ID), c.Phase(s.ID)
-		top.mapped = append(top.mapped, at)
-		top.sites[s.ID] = at
+		if top.shards = append(top.shards, at); !c.InDataCentre() {
+			top.mapped, top.sites[s.ID] = append(top.mapped, at), at
+		}
 	}
 	// In a small city most stations are near each other, and only the nearest can be avoided.
 	count := min(radioNeighbours, len(top.mapped)/4)

@@ -18,6 +18,7 @@ import (
 //   - the destinations of its own and its neighbours' groups;
 //   - the nodes that all those groups name, the coordinators, and the tokens.
 //
+// A shard brings the groups that have been its home, and one of its own groups brings their shards. All stations are sent all homes.
 // Every update also names the banned stations, since any station can send to any other.
 //
 // The set follows from the view alone, and no group or station ever leaves it. A row enters it only through a change of another
@@ -38,7 +39,7 @@ type interests struct {
 	groupRows, nodeRows []byte            // likewise
 }
 
-// A vertex is a station and the group with the same id. Either may be missing from the view.
+// A vertex is a station, and the shard and the group with the same id. Any may be missing from the view.
 type vertex struct {
 	id          city.StationID
 	name        string
@@ -48,6 +49,7 @@ type vertex struct {
 
 	names, namedBy        []edge // the stations that the group's row names, and the groups whose rows name the station
 	destinations, sources []edge
+	keepers, shards       []edge              // the groups that have ever been the shard's home, and the shards of which the group has
 	near                  []*vertex           // nil until needed
 	planned               map[grid.Cell]int64 // the revision at which the plan last changed, for cells of this home
 	mergers               []string
@@ -116,14 +118,21 @@ func (x *interests) catchUp(note func(*recipient)) (all bool) {
 		}
 		noteFollowers(group)
 	}
+	for c := range s.ChangedAfter(state.HomeTopic, x.indexed) {
+		shard := x.vertex(state.ParseKey[city.ShardID](c.Id))
+		for _, group := range x.verticesOf(v.Homes.Ever(shard.id)) {
+			link(shard, group, &shard.keepers, &group.shards, c.Revision)
+		}
+		all = true
+	}
 	for c := range s.ChangedAfter(state.PlanTopic, x.indexed) {
 		cell := state.ParseKey[grid.Cell](c.Id)
-		home := x.vertex(v.City.Shard(cell))
-		if home.planned == nil {
-			home.planned = map[grid.Cell]int64{}
+		shard := x.vertex(v.City.Shard(cell))
+		if shard.planned == nil {
+			shard.planned = map[grid.Cell]int64{}
 		}
-		home.planned[cell] = c.Revision
-		noteFollowers(home)
+		shard.planned[cell] = c.Revision
+		noteFollowers(shard)
 	}
 	for c := range s.ChangedAfter(state.NodeTopic, x.indexed) {
 		number, isStation := strings.CutPrefix(c.Id, "station-")

@@ -57,11 +57,21 @@ func (x *interests) walk(self *vertex) {
 	if self.near == nil {
 		self.near = append(x.verticesOf(v.City.Nearest(self.id, v.Cluster.Neighbourhood)), self)
 	}
-	for _, home := range self.near {
-		homes.add(home, 0)
+	for _, shard := range self.near {
+		homes.add(shard, 0)
+		for _, e := range shard.keepers {
+			homes.add(e.to, e.since)
+		}
 	}
 	for _, own := range self.namedBy {
 		homes.add(own.to, own.since)
+		for _, shard := range own.to.shards {
+			since := max(own.since, shard.since)
+			homes.add(shard.to, since)
+			for _, e := range shard.to.keepers {
+				homes.add(e.to, max(since, e.since))
+			}
+		}
 	}
 	for home, since := range homes.all {
 		for _, e := range home.destinations {
@@ -156,6 +166,9 @@ func (x *interests) update(m *recipient, since int64) *view.Update {
 				u.Plan.Drop = append(u.Plan.Drop, cell)
 			}
 		}
+	}
+	for c := range s.ChangedAfter(state.HomeTopic, since) {
+		s.CopyRow(u, state.HomeTopic, c.Id)
 	}
 	for c := range s.ChangedAfter(state.TokenTopic, since) {
 		s.CopyRow(u, state.TokenTopic, c.Id)

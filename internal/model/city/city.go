@@ -48,8 +48,10 @@ type Station struct {
 
 // A File is the city file. It is fixed when a cluster is bootstrapped.
 type File struct {
-	BBox     []float64 `json:"bbox"` // west, south, east, north
-	Stations []Station `json:"stations"`
+	BBox     []float64 `json:"bbox"`     // west, south, east, north
+	Stations []Station `json:"stations"` // each has a shard; in a data centre they are only the shards' centres
+	// Shards, unless 0, says that the stations are in a data centre, and have no places. It is the most groups that the cluster can have.
+	Shards int `json:"shards,omitempty"`
 
 	// TimeZone is the IANA name of the zone of the city's clocks. The one in force is the view's, since an administrator can set another.
 	TimeZone string `json:"time_zone,omitempty"`
@@ -77,6 +79,9 @@ type File struct {
 	// CentreMbit is the width of a link to the centre that all stations share, or 0 if it is wide or not known.
 	CentreMbit float64 `json:"centre_mbit,omitempty"`
 
+	// UplinkMbit is the least width of the stations' uplinks, or 0 if it is not known. Only wide ones let a few stations keep all shards.
+	UplinkMbit float64 `json:"uplink_mbit,omitempty"`
+
 	// HistoryHoldS limits for how long stations hold frames beyond the retention while history lacks their bins.
 	//
 	// It is 0, for no limit, because those bins are then lost. Set it if stations should rather take new readings than keep old ones,
@@ -95,7 +100,7 @@ type File struct {
 // Fixed returns the file without the settings that may be changed later.
 func (f File) Fixed() File {
 	f.CentreMbit, f.HistoryHoldS, f.ArchiveDays, f.ArchiveMinCount = 0, 0, 0, 0
-	f.TimeZone, f.LateS, f.LaterGracesMS = "", 0, nil
+	f.TimeZone, f.LateS, f.LaterGracesMS, f.UplinkMbit = "", 0, nil, 0
 	if f.CommitMS == min(250, f.GraceMS/2) { // Folders of format 1 have this for a file that leaves it out.
 		f.CommitMS = min(500, f.GraceMS)
 	}
@@ -125,6 +130,7 @@ const (
 	// The defaults of the settings for history.
 	DefaultHistoryBinS, DefaultHistoryDays = 300, 400
 
+	maxShards              = 4096
 	cellsPerStation        = 50
 	defaultArchiveMinCount = 30
 )
@@ -143,6 +149,9 @@ type City struct {
 func New(f File) (*City, error) {
 	box, err := f.box()
 	if err != nil {
+		return nil, err
+	}
+	if err := f.spreadShards(box); err != nil {
 		return nil, err
 	}
 	if err := f.checkStations(); err != nil {
@@ -184,6 +193,33 @@ func (f *File) box() (grid.Box, error) {
 		return grid.Box{}, errors.New("bbox: west must be less than east, and south less than north")
 	}
 	return grid.Box{Min: southWest, Max: northEast}, nil
+}
+
+// InDataCentre reports whether the stations have no places.
+func (f *File) InDataCentre() bool { return f.Shards != 0 }
+
+// spreadShards gives a data centre's shards equal parts of the box, unless the file places them.
+func (f *File) spreadShards(box grid.Box) error {
+	switch {
+	case f.Shards == 0 || f.Shards == len(f.Stations):
+		return nil
+	case len(f.Stations) > 0:
+		return errors.New("shards: give that for a data centre, or stations for the roadside, and not both")
+	case f.Shards < GroupSize || f.Shards > maxShards:
+		return fmt.Errorf("shards: %d is not from %d to %d", f.Shards, GroupSize, maxShards)
+	}
+	width, height := f.BBox[2]-f.BBox[0], f.BBox[3]-f.BBox[1]
+	rows := min(max(1, int(math.Round(math.Sqrt(float64(f.Shards)*height/(width*box.LonScale()))))), f.Shards)
+	at := func(least, length float64, i, n int) float64 { // rounded, so that all processors agree
+		return math.Round((least+length*float64(2*i+1)/float64(2*n))*1e6) / 1e6
+	}
+	for row := range rows {
+		columns := (row+1)*f.Shards/rows - row*f.Shards/rows
+		for column := range columns {
+			f.Stations = append(f.Stations, Station{StationID(len(f.Stations)), at(f.BBox[0], width, column, columns), at(f.BBox[1], height, row, rows)})
+		}
+	}
+	return nil
 }
 
 func (f *File) checkStations() error {
@@ -260,6 +296,12 @@ func (c *City) ArchivePiece() reading.Second {
 		return reading.Second(min(c.HistoryBinS, shortPiece))
 	}
 	return reading.Second(c.HistoryBinS)
+}
+
+// HasStation reports whether the city file places a station.
+func (c *City) HasStation(id StationID) bool {
+	_, listed := c.index[id]
+	return listed && !c.InDataCentre()
 }
 
 // Index returns a station's place in the city file, if it has one.

@@ -68,7 +68,7 @@ func Parse(text []byte) (*City, error) {
 		if s["id"] == nil || s["lon"] == nil || s["lat"] == nil {
 			return nil, fmt.Errorf("stations[%d]: id, lon and lat are all needed", i)
 		}
-		if s := f.Stations[i]; !f.near(s.Lon, s.Lat) && f.near(s.Lat, s.Lon) {
+		if s := c.Stations[i]; !f.near(s.Lon, s.Lat) && f.near(s.Lat, s.Lon) {
 			return nil, fmt.Errorf("stations[%d]: lon %v, lat %v is far from the bbox; longitude and latitude are probably swapped, here or in the bbox (west, south, east, north)", i, s.Lon, s.Lat)
 		}
 	}

@@ -21,8 +21,9 @@ import (
 type Move struct {
 	From, To city.GroupID
 	// After is an epoch of From that lists the shard. Any later one that does not has given it up.
-	After uint32
-	Due   bool `cbor:",omitempty"`
+	After     uint32
+	Announced int64 // the revision
+	Due       bool  `cbor:",omitempty"`
 
 	Earliest reading.Second // From is the home of all earlier seconds
 	Released reading.Second `cbor:",omitempty"` // From is the home of no second from this one on; 0 until that is known

@@ -10,9 +10,16 @@ import (
 
 // A Group is the stations that keep the readings of some shards.
 type Group struct {
-	Members        []city.StationID // those that have its seats, and so keep its frames; its own station comes first
+	Members        []city.StationID // those that have its seats, and so keep its frames; the usual writer comes first
 	InitialMembers []city.StationID // those that usually do
 	Leaving        []city.StationID `cbor:",omitempty"` // the others that are named by epochs which are not closed
+
+	// Placed says that the planner has chosen the InitialMembers, and that the first of them usually writes. Otherwise the station with the group's id does.
+	Placed bool `cbor:",omitempty"`
+	// IdleSince, unless 0, is a second from which the group has had no shard and no loan. It runs on while its frames are needed.
+	IdleSince reading.Second `cbor:",omitempty"`
+	// Retired says that it gets no further epoch. Once the last is over it loses its members, and the row keeps only its masks and its numbers.
+	Retired bool `cbor:",omitempty"`
 
 	First reading.Second // it has no readings of an earlier second
 
@@ -33,6 +40,14 @@ type Group struct {
 type Span struct {
 	_             struct{} `cbor:",toarray"`
 	From, Through reading.Second
+}
+
+// UsualWriter returns the station that writes a group while all is well.
+func (g Group) UsualWriter(id city.GroupID) city.StationID {
+	if g.Placed && len(g.InitialMembers) > 0 {
+		return g.InitialMembers[0]
+	}
+	return id
 }
 
 // MayVote reports whether a station has a seat, or is named by an epoch that is not closed.

@@ -23,7 +23,8 @@ type Directory struct {
 func (v *View) LookUp(groups []city.StationID) Directory {
 	d := Directory{Members: map[city.StationID][]city.StationID{}, Nodes: map[string]Node{}}
 	for _, id := range groups {
-		if _, listed := v.Groups[id]; !listed {
+		_, listed := v.Groups[id]
+		if _, joined := v.Nodes[id.Name()]; !listed && !joined {
 			continue
 		}
 		d.Members[id] = v.StationsOf(id)

@@ -3,6 +3,7 @@ package process
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 // at once when CPU is short. Dials and handshakes at that moment would make the next acks later still.
 type neighbours struct {
 	self    city.StationID
-	groups  []city.StationID // nearest first
+	shards  []city.ShardID // nearest first
 	wanted  atomic.Pointer[[]view.Node]
 	changed chan struct{}
 }
@@ -38,12 +39,18 @@ func newNeighbours(self city.StationID) *neighbours {
 
 // applyView lists the stations to connect to: first the preferred leaders, then the other members.
 func (n *neighbours) applyView(v *view.View) {
-	if n.groups == nil {
-		n.groups = v.City.Nearest(n.self, nearestStations)
+	if n.shards == nil {
+		n.shards = append(v.City.Nearest(n.self, nearestStations), n.self)
+	}
+	var groups []city.GroupID
+	for _, shard := range n.shards {
+		if home := v.Homes.Of(shard).Newest(); home != n.self && !slices.Contains(groups, home) {
+			groups = append(groups, home)
+		}
 	}
 	var wanted []view.Node
 	for i := range city.GroupSize {
-		for _, group := range n.groups {
+		for _, group := range groups {
 			if members := v.Groups[group].Members; i < len(members) && members[i] != n.self {
 				if member, joined := v.Nodes[members[i].Name()]; joined {
 					wanted = append(wanted, member)

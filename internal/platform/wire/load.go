@@ -60,6 +60,14 @@ type GroupLoad struct {
 	Members  []city.StationID `cbor:"16,keyasint,omitempty"` // of its epoch
 	Readings int              `cbor:"18,keyasint,omitempty"` // offered to the group, whether saved or refused
 	Cells    CellLoads        `cbor:"19,keyasint,omitzero"`  // the busiest cells and all that are part of a slot transfer
+	Shards   []ShardLoad      `cbor:"20,keyasint,omitempty"` // those that have readings
+}
+
+// ShardLoad is the readings a second, punctual and delayed, that a shard's home is offered.
+type ShardLoad struct {
+	_        struct{} `cbor:",toarray"`
+	Shard    city.ShardID
+	Readings int
 }
 
 // CellLoad is the readings offered to one group in one cell, and the slots that it owns there.

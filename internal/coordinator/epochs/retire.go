@@ -1,0 +1,122 @@
+package epochs
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// This file adds groups, and retires them.
+//
+// A group that has lost its shards runs on, with empty frames, until no node asks about the seconds in which it had any. So it answers
+// lookups, repairs its frames and replaces its members as every group does, and can be given shards again at once.
+
+// IsAvailable reports whether a station may be given a new seat.
+func (m *Manager) IsAvailable(now node.Now, id city.StationID) bool {
+	return m.timeKnown && m.isAvailable(now, id)
+}
+
+// CanSeat reports whether there are stations for a new group.
+func (m *Manager) CanSeat(now node.Now) bool {
+	return m.timeKnown && len(m.seatingAt(now).available.Fill(nil)) == city.GroupSize
+}
+
+// AddGroup adds a group without shards to b. The id must be new, or that of a group without members. Placed is as in the row.
+func (m *Manager) AddGroup(now node.Now, b *state.Batch, id city.GroupID, writer city.StationID, placed bool) {
+	var seats []city.StationID
+	if m.isAvailable(now, writer) {
+		seats = append(seats, writer)
+	}
+	if seats = m.seatingAt(now).available.Fill(seats); len(seats) < city.GroupSize {
+		return
+	}
+	m.seating.count(nil, seats)
+	m.Log.Info("adding a group", "group", id, "members", seats)
+	old := m.View.Groups[id]
+	row := NewGroup(id, seats, max(old.First, reading.SecondOf(m.millis(now))))
+	row.Placed, row.Masks, row.Destinations, row.Epochs[0].Shards = placed, old.Masks, old.Destinations, []city.ShardID{}
+	if len(old.Epochs) > 0 {
+		row.Epochs[0].Number = old.Epochs[0].Number + 1
+	}
+	state.Put(&b.Groups, id, row)
+}
+
+// retire notes since when the group has been idle, retires it when nothing of it is needed, and takes its members once its epochs are over.
+func (g *group) retire() {
+	if g.row.Retired {
+		g.dismissMembers()
+		return
+	}
+	switch idle := g.isIdle(); {
+	case !idle && g.row.IdleSince != 0:
+		g.row.IdleSince, g.changed = 0, true
+	case idle && g.row.IdleSince == 0:
+		g.row.IdleSince, g.changed = reading.SecondOf(g.millis(g.now)), true
+	case idle && !g.named[g.id] && g.row.Inherited == nil && (g.row.IdleSince < g.oldestAsked() || g.hasSavedNothing()):
+		g.Log.Info("retiring a group", "group", g.id)
+		g.row.Retired, g.changed = true, true
+	}
+}
+
+func (g *group) isIdle() bool {
+	if len(g.shardsOf(g.newest())) > 0 || len(g.changing[g.id]) > 0 || g.isSpare() {
+		return false
+	}
+	if _, report := g.Registry.GroupLeader(g.now, g.id); report != nil && len(report.Cells) > 0 { // A home's view may be stale.
+		return false
+	}
+	for _, home := range g.b.Homes.Put {
+		if home.Newest() == g.id {
+			return false
+		}
+	}
+	for _, plan := range []map[grid.Cell]view.CellPlan{g.View.Plan, g.b.Plan.Put} {
+		for _, cell := range plan {
+			if cell.SlotsFor(g.id) != 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isSpare reports whether the group is there to borrow for a station that the city file lacks.
+func (g *group) isSpare() bool {
+	return !g.row.Placed && !g.View.City.HasStation(g.id) && g.Registry.ByID[g.id] != nil
+}
+
+// hasSavedNothing is true of a spare station's group to which nothing was ever lent.
+func (g *group) hasSavedNothing() bool {
+	if _, isShard := g.View.City.Index(g.id); isShard || g.row.Placed {
+		return false
+	}
+	for _, other := range g.View.Groups {
+		if slices.Contains(other.Destinations, g.id) {
+			return false
+		}
+	}
+	return true
+}
+
+// dismissMembers leaves a row from which a later group with the same id can go on.
+func (g *group) dismissMembers() {
+	var end reading.Second
+	for _, e := range g.row.Epochs {
+		if e.End == 0 || !e.Closed && !e.Fenced {
+			return
+		}
+		end = max(end, e.End)
+	}
+	for _, e := range g.row.Epochs {
+		g.release(e.ID)
+	}
+	last := epoch.Epoch{ID: epoch.ID{Group: g.id, Number: g.newest().Number + 1}, Shards: []city.ShardID{}, First: end, Closed: true}
+	g.row = view.Group{Retired: true, First: end, Epochs: []epoch.Epoch{last}, Masks: g.row.Masks, Destinations: g.row.Destinations}
+	g.changed = true
+}

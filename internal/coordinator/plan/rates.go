@@ -1,0 +1,65 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+)
+
+// Loans take a surge within seconds, and give it back. Shards move only for a load that lasts, so a shard's rate is the least
+// of its means over three periods. A period is long enough to even out a supplier that sends a minute's readings at once.
+
+const (
+	defaultRegroupAfter = 3 * time.Minute
+	ratePeriods         = 3
+)
+
+type shardRates struct {
+	began   time.Duration // the present period
+	samples int           // in it
+	sums    map[city.ShardID]float64
+	means   []map[city.ShardID]float64 // of the last periods, oldest first
+}
+
+func (s Settings) regroupAfter() time.Duration { return cmp.Or(s.RegroupAfter, defaultRegroupAfter) }
+
+// sampleShards adds the groups' last reports. It is called once a second.
+func (p *Planner) sampleShards(now time.Duration) {
+	r := &p.shards
+	if r.sums == nil {
+		r.began, r.samples, r.sums = now, 0, map[city.ShardID]float64{}
+	}
+	r.samples++
+	for _, g := range p.ordered {
+		for _, load := range g.shards {
+			if g.fresh(now) && p.view.Homes.Of(load.Shard).Newest() == g.id { // A stolen station may report anything.
+				r.sums[load.Shard] += float64(max(0, load.Readings))
+			}
+		}
+	}
+	if now-r.began < p.settings.regroupAfter()/ratePeriods {
+		return
+	}
+	for shard := range r.sums {
+		r.sums[shard] /= float64(r.samples)
+	}
+	r.means, r.sums = append(r.means, r.sums), nil
+	r.means = slices.Delete(r.means, 0, max(0, len(r.means)-ratePeriods))
+}
+
+// lasts reports whether the rates are of all periods.
+func (r *shardRates) lasts() bool { return len(r.means) == ratePeriods }
+
+// of returns a shard's readings a second, as far as they are known.
+func (r *shardRates) of(s *site) float64 {
+	if len(r.means) == 0 {
+		return r.sums[s.id] / float64(max(1, r.samples))
+	}
+	least := r.means[0][s.id]
+	for _, means := range r.means {
+		least = min(least, means[s.id])
+	}
+	return least
+}
