@@ -4,6 +4,7 @@ package api
 type City struct {
 	BBox     [4]float64    `json:"bbox"` // west, south, east, north
 	Stations []CityStation `json:"stations"`
+	Shards   int           `json:"shards,omitempty" doc:"Present in a data centre, whose stations have no places. The entries of stations are then the shards' centres, and their url is their writer_url."`
 	Grid     Grid          `json:"grid"`
 	FirstMS  int64         `json:"first_ms"` // all time before it is empty
 
@@ -35,6 +36,8 @@ type CityStation struct {
 	Lon float64 `json:"lon"`
 	Lat float64 `json:"lat"`
 	URL string  `json:"url,omitempty"`
+
+	WriterURL string `json:"writer_url,omitempty" doc:"The station that usually saves the readings from near here. What is sent to it need not be forwarded."`
 }
 
 // Grid is the city's cells. They are numbered row by row from the south-west corner.

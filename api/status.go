@@ -119,6 +119,7 @@ type GroupStatus struct {
 	Leader   string  `json:"leader,omitempty"`  // empty when no member says that it leads
 	Members  []int32 `json:"members"`           // as the plan wants them
 	Former   []int32 `json:"former,omitempty"`  // other stations that were members while the frames that it keeps were made
+	Shards   []int32 `json:"shards"`            // of which it is the home, by the ids of their stations in the city file
 	Voting   []int32 `json:"voting"`            // alive and caught up
 	Copying  []int32 `json:"copying,omitempty"` // those of voting that may still lack older frames, and so are not yet full copies
 	SealedMS int64   `json:"sealed_ms"`         // the end of its newest sealed second

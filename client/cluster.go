@@ -51,6 +51,11 @@ func (c *Client) Drain(ctx context.Context, node string) error {
 	return c.change(ctx, http.MethodPut, "/v1/nodes/"+segment(node)+"/drain", nil, nil)
 }
 
+// Remove has a node drained, and then stopped and forgotten. It returns at once, and the node leaves the status when all that is done.
+func (c *Client) Remove(ctx context.Context, node string) error {
+	return c.change(ctx, http.MethodPut, "/v1/nodes/"+segment(node)+"/removal", nil, nil)
+}
+
 // Undrain gives a node work again.
 func (c *Client) Undrain(ctx context.Context, node string) error {
 	return c.change(ctx, http.MethodDelete, "/v1/nodes/"+segment(node)+"/drain", nil, nil)

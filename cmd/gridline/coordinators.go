@@ -74,15 +74,22 @@ type coordinatorsRemoveCommand struct {
 }
 
 func (c *coordinatorsRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	if err := changeCoordinators(ctx, apiClient, api.CoordinatorChange{Remove: c.Names}); err != nil {
+	if err := removeCoordinators(ctx, apiClient, c.Names); err != nil {
 		return err
 	}
-	for _, name := range c.Names {
+	return printCoordinators(ctx, apiClient, c.jsonFlag)
+}
+
+func removeCoordinators(ctx context.Context, apiClient *client.Client, names []string) error {
+	if err := changeCoordinators(ctx, apiClient, api.CoordinatorChange{Remove: names}); err != nil {
+		return err
+	}
+	for _, name := range names {
 		if err := forget(ctx, apiClient, name); err != nil {
 			return fmt.Errorf("%s is removed, but is still listed among the nodes: %w", name, err)
 		}
 	}
-	return printCoordinators(ctx, apiClient, c.jsonFlag)
+	return nil
 }
 
 func changeCoordinators(ctx context.Context, apiClient *client.Client, change api.CoordinatorChange) error {

@@ -21,6 +21,7 @@ type initCommand struct {
 	Out         string      `short:"o" default:"city.json" placeholder:"FILE" help:"The city file to write. The streets go beside it, in city.streets.geojson."`
 	Box         *box        `placeholder:"W,S,E,N" help:"Take only this part of the extract."`
 	Stations    int         `xor:"stations" placeholder:"N" help:"Propose so many stations. By default one for each 100 km of road, from 3 to 24."`
+	Shards      int         `xor:"stations" placeholder:"N" help:"For a data centre: make so many shards, and no stations. That is the most groups that the cluster can have; 48 suit most."`
 	StationsCSV string      `xor:"stations" type:"existingfile" placeholder:"FILE" help:"Take the stations from a file with the columns lon, lat and perhaps id."`
 	Late        *flags.Span `xor:"late" placeholder:"2m" help:"How late a reading may be: the city's late_s. It can be raised afterwards, but not lowered."`
 	Graces      []graceSpan `xor:"late" hidden:"" help:"Set late_s to the largest of these."`
@@ -43,7 +44,7 @@ type initSummary struct {
 
 const initBanner = `Found %.0f km of road, in %d stretches. %.0f%% of it has a posted limit.
 The city's time zone is %[7]s.%[8]s
-Wrote %[4]s, with %[5]d stations, and %[6]s. Next:
+Wrote %[4]s, with %[5]d %[9]s, and %[6]s. Next:
 
     gridline up --city %[4]s
 
@@ -92,6 +93,9 @@ func (c *initCommand) Run(ctx context.Context) error {
 	if file.Stations, err = c.stations(roads, told.RoadKM); err != nil {
 		return err
 	}
+	if c.Shards != 0 {
+		file.Shards = len(file.Stations)
+	}
 	cityText, _ := json.MarshalIndent(file, "", "  ")
 	if _, err := city.Parse(cityText); err != nil {
 		return fmt.Errorf("that makes no valid city: %w", err)
@@ -103,7 +107,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 		return err
 	}
 	told.BBox, told.Stations, told.Stretches = file.BBox, len(file.Stations), roads.Total
-	return c.say(told, initBanner, told.RoadKM, told.Stretches, 100*told.PostedKM/told.RoadKM, told.City, told.Stations, told.Streets, told.TimeZone, otherZone)
+	return c.say(told, initBanner, told.RoadKM, told.Stretches, 100*told.PostedKM/told.RoadKM, told.City, told.Stations, told.Streets, told.TimeZone, otherZone, map[bool]string{false: "stations", true: "shards"}[file.InDataCentre()])
 }
 
 func (c *initCommand) readExtract(ctx context.Context) (api.Streets, error) {
@@ -145,6 +149,10 @@ func (c *initCommand) stations(roads api.Streets, roadKM float64) ([]city.Statio
 			return nil, fmt.Errorf("%s: %w", c.StationsCSV, err)
 		}
 		return stations, nil
+	case c.Shards != 0 && (c.Shards < city.GroupSize || c.Shards > city.MaxShards):
+		return nil, fmt.Errorf("--shards: want %d to %d", city.GroupSize, city.MaxShards)
+	case c.Shards != 0:
+		return streets.ProposeStations(roads.Features, c.Shards), nil
 	case c.Stations == 0:
 		return streets.ProposeStations(roads.Features, min(max(int(roadKM/100), city.GroupSize), 24)), nil
 	case c.Stations < city.GroupSize || c.Stations > most:

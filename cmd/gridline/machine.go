@@ -28,9 +28,14 @@ type partFlags struct {
 	MachineID    string           `placeholder:"ID" help:"An id that no other machine has, and that is not copied with the disk. By default the firmware's UUID, or a network card's address."`
 	Zone         string           `help:"This machine's zone. Copies are kept in different zones where that is possible."`
 	Part         string           `placeholder:"I/N" help:"Run part I (from 0) of the city's stations, divided among N machines."`
-	Stations     []city.StationID `placeholder:"ID" help:"Run these stations. An id that the city file lacks adds a spare one."`
+	Stations     []city.StationID `placeholder:"ID" help:"Run these stations. In a data centre, give any ids that no other machine has. At the roadside, one that the city file lacks is a spare."`
 	Mergers      int              `help:"Number of mergers to run here."`
 	Gateways     int              `help:"Number of gateways to run here, from port 8410."`
+}
+
+type machineCommands struct {
+	Start  machineCommand       `cmd:"" default:"withargs" help:"Start this machine's part of a cluster, and restart nodes that die."`
+	Remove machineRemoveCommand `cmd:"" help:"Move a machine's work to the others, and then stop and forget its nodes."`
 }
 
 type machineCommand struct {
@@ -75,9 +80,11 @@ func (c *machineCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s has nothing to run: give --part, --stations, --mergers or --gateways, or list it in --coordinators", config.Part.Host)
 	}
 	slog.Info("started", "nodes", len(running.Nodes()), "dir", running.Dir())
+	ctx, stop := context.WithCancel(ctx)
 	var announcing sync.WaitGroup
 	announcing.Go(func() { c.announceServing(ctx, running) })
 	running.Supervise(ctx, slog.Default())
+	stop()
 	announcing.Wait()
 	return nil
 }
@@ -117,6 +124,9 @@ func (c *partFlags) config() (cluster.Config, error) {
 		if part.Host, err = os.Hostname(); err != nil {
 			return cluster.Config{}, fmt.Errorf("--host is needed: %w", err)
 		}
+	}
+	if c.Part != "" && place.InDataCentre() {
+		return cluster.Config{}, errors.New("--part: this city file lists no stations, so give this machine's ids, such as --stations 0,1")
 	}
 	if c.Part != "" {
 		var index, count int

@@ -15,11 +15,11 @@ type commands struct {
 	Version kong.VersionFlag `help:"Print the version."`
 
 	// Running a cluster.
-	Demo    demoCommand    `cmd:"" group:"Running a cluster" help:"Start a small town with traffic, queries and a live map."`
-	Init    initCommand    `cmd:"" group:"Running a cluster" help:"Make a city file and its streets from an OpenStreetMap extract."`
-	Up      upCommand      `cmd:"" group:"Running a cluster" help:"Start a whole cluster on this machine, each node a process."`
-	Found   foundCommand   `cmd:"" group:"Running a cluster" help:"Say that a new cluster is the city's first, so that the time before it is empty."`
-	Machine machineCommand `cmd:"" group:"Running a cluster" help:"Start this machine's part of a cluster, and restart nodes that die."`
+	Demo    demoCommand     `cmd:"" group:"Running a cluster" help:"Start a small town with traffic, queries and a live map."`
+	Init    initCommand     `cmd:"" group:"Running a cluster" help:"Make a city file and its streets from an OpenStreetMap extract."`
+	Up      upCommand       `cmd:"" group:"Running a cluster" help:"Start a whole cluster on this machine, each node a process."`
+	Found   foundCommand    `cmd:"" group:"Running a cluster" help:"Say that a new cluster is the city's first, so that the time before it is empty."`
+	Machine machineCommands `cmd:"" group:"Running a cluster" help:"Start this machine's part of a cluster, and restart nodes that die; or remove a machine."`
 
 	// Using a cluster.
 	Query   queryCommand   `cmd:"" group:"Using a cluster" help:"Add, list, show, change and remove standing queries, or ask once."`

@@ -28,7 +28,7 @@ func (c *planCommand) Run(ctx context.Context, apiClient *client.Client) error {
 		return err
 	}
 	if len(plan.Cells)+len(plan.Deliveries) == 0 && plan.Link.WidthMbit == 0 {
-		return c.say(plan, "Every cell is processed exactly, by its nearest station. The planner's mode is %q.", plan.Mode)
+		return c.say(plan, "Every cell is processed exactly, by its home. The planner's mode is %q.", plan.Mode)
 	}
 	return c.print(plan, func(w *tabwriter.Writer) {
 		printCells(w, plan.Cells)

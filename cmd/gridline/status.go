@@ -185,7 +185,7 @@ func (c *statusCommand) listStations(w io.Writer, s *api.Status) {
 		nodes[n.Name] = n
 	}
 	loadOf := func(g api.GroupStatus) *api.Load {
-		return cmp.Or(nodes[city.StationID(g.Group).Name()].Load, new(api.Load))
+		return cmp.Or(nodes[cmp.Or(g.Leader, city.StationID(g.Group).Name())].Load, new(api.Load))
 	}
 	turnedAway := func(g api.GroupStatus) int { return loadOf(g).Rejected + loadOf(g).Refused }
 	groups := slices.Clone(s.Groups)
@@ -195,11 +195,11 @@ func (c *statusCommand) listStations(w io.Writer, s *api.Status) {
 		})
 		groups = groups[:min(len(groups), listed)]
 	}
-	fmt.Fprintln(w, "\nSTATION\tREADINGS/S\tREFUSED/S\tSHED/S\tCORES\tLOG LED BY\tCOPIES\tEPOCH\tLAG")
+	fmt.Fprintln(w, "\nGROUP\tREADINGS/S\tREFUSED/S\tSHED/S\tCORES\tLOG LED BY\tCOPIES\tEPOCH\tLAG\tSHARDS")
 	for _, g := range groups {
 		load := loadOf(g)
-		fmt.Fprintf(w, "%d\t%d\t%d\t%d\t%.2f\t%s\t%d of %d\t%d\t%.1f s\n",
-			g.Group, g.Readings, load.Rejected, load.Refused, load.CPU, cmp.Or(g.Leader, "nobody"), copies(g), len(g.Members), g.Epoch, float64(g.LagMS)/1000)
+		fmt.Fprintf(w, "%d\t%d\t%d\t%d\t%.2f\t%s\t%d of %d\t%d\t%.1f s\t%d\n",
+			g.Group, g.Readings, load.Rejected, load.Refused, load.CPU, cmp.Or(g.Leader, "nobody"), copies(g), len(g.Members), g.Epoch, float64(g.LagMS)/1000, len(g.Shards))
 	}
 	if more := len(s.Groups) - len(groups); more > 0 {
 		fmt.Fprintf(w, "... and %d more; --all lists them.\n", more)

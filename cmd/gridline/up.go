@@ -28,6 +28,7 @@ type upCommand struct {
 	City         string `required:"" type:"path" help:"The city file: its box, its stations and any settings. Streets are taken from NAME.streets.geojson beside it, if that exists."`
 	Dir          string `default:"gridline-data" type:"path" help:"Folder for all the nodes' data. The same folder again resumes."`
 	Coordinators int    `default:"3" enum:"1,3,5" help:"Number of coordinators: 1, 3 or 5."`
+	Stations     int    `help:"Number of stations, if the city file has shards in their place. By default 3."`
 	Mergers      int    `default:"2" help:"Number of mergers. Each pair has a territory."`
 	Gateways     int    `default:"2" help:"Number of gateways."`
 	MQTT         bool   `help:"Give each station an MQTT port too. The first few are printed, and all are in cluster.json."`
@@ -51,6 +52,9 @@ func (c *upCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Stations != 0 && (!place.InDataCentre() || c.Stations < city.GroupSize) {
+		return fmt.Errorf("--stations: want at least %d, and a city file that has shards in place of stations", city.GroupSize)
+	}
 	streetsFile, err := streetsOf(c.City)
 	if err != nil {
 		return err
@@ -60,7 +64,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 	}
 	running, err := startCluster(ctx, cluster.Config{
 		City: place, Streets: streetsFile, Dir: c.Dir, APIPort: defaultAPIPort, MQTT: c.MQTT, Security: cluster.Security{TLS: c.TLS},
-		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways, HistoryStore: c.HistoryStore, Args: c.nodeFlags, Tolerant: true,
+		Coordinators: c.Coordinators, Stations: c.Stations, Mergers: c.Mergers, Gateways: c.Gateways, HistoryStore: c.HistoryStore, Args: c.nodeFlags, Tolerant: true,
 		MayReplace: func(used bool) bool { return !c.claimCity(used) || c.mayReplace(ctx) },
 	})
 	if err != nil {
@@ -131,7 +135,7 @@ func (c *upCommand) nodeFlags(n cluster.Node) (flags []string) {
 
 // startCluster starts a cluster, and tells the person who is waiting for it.
 func startCluster(ctx context.Context, config cluster.Config) (*cluster.Cluster, error) {
-	fmt.Fprintf(os.Stderr, "Starting %d stations over %d cells in %s ...\n", len(config.City.Stations), config.City.Grid.Cells(), config.Dir)
+	fmt.Fprintf(os.Stderr, "Starting %d stations over %d cells in %s ...\n", len(config.LocalStations()), config.City.Grid.Cells(), config.Dir)
 	began := time.Now()
 	config.Waiting = func(node string, why error) {
 		fmt.Fprintf(os.Stderr, "  %3.0f s: %s is not ready: %v\n", time.Since(began).Seconds(), node, why)

@@ -23,6 +23,7 @@ type Config struct {
 
 	// A single-machine cluster has 3 coordinators, 2 mergers and 2 gateways unless these say otherwise.
 	Coordinators, Mergers, Gateways int
+	Stations                        int // of a data centre, whose city file lists none; by default 3
 	// Part, if set, makes this machine one of several. It then has only the mergers and gateways asked for.
 	Part *Part
 	Security
@@ -107,9 +108,23 @@ func (b *nodeBuilder) listLocal() {
 	}
 	b.listNumbered(view.Gateway, "", cmp.Or(b.Gateways, 2))
 	b.listNumbered(view.Merger, "", cmp.Or(b.Mergers, 2))
-	for _, s := range b.City.Stations {
-		b.listStation(s.ID)
+	for _, id := range b.LocalStations() {
+		b.listStation(id)
 	}
+}
+
+// LocalStations returns the stations of a single-machine cluster.
+func (c Config) LocalStations() (ids []city.StationID) {
+	if c.City.InDataCentre() {
+		for id := range city.StationID(cmp.Or(c.Stations, city.GroupSize)) {
+			ids = append(ids, id)
+		}
+		return ids
+	}
+	for _, s := range c.City.Stations {
+		ids = append(ids, s.ID)
+	}
+	return ids
 }
 
 func (b *nodeBuilder) listPart() {

@@ -19,16 +19,19 @@ func (c *Cluster) Superseded(name string) bool {
 	return !c.Running(name) && errors.As(c.child(name).exit, &exit) && exit.ExitCode() == node.ExitSuperseded
 }
 
-// Supervise restarts nodes that die until ctx ends, more slowly when one keeps dying.
+// Supervise restarts nodes that die until ctx ends or all are superseded, more slowly when one keeps dying.
 func (c *Cluster) Supervise(ctx context.Context, log *slog.Logger) {
-	var watchers sync.WaitGroup
+	ctx, stop := context.WithCancel(ctx)
+	var watchers, following sync.WaitGroup
 	for _, n := range c.Nodes() {
 		watchers.Go(func() { c.supervise(ctx, n, log) })
 	}
 	if c.config.Part != nil {
-		watchers.Go(func() { c.followCoordinators(ctx, log) })
+		following.Go(func() { c.followCoordinators(ctx, log) })
 	}
 	watchers.Wait()
+	stop()
+	following.Wait()
 }
 
 func (c *Cluster) supervise(ctx context.Context, n Node, log *slog.Logger) {
@@ -40,7 +43,7 @@ func (c *Cluster) supervise(ctx context.Context, n Node, log *slog.Logger) {
 			return
 		}
 		if c.Superseded(n.Name) {
-			log.Error("not restarting a node whose name another process has taken", "node", n.Name, "last_output", exitLine(n.Log))
+			log.Error("not restarting a node that was removed, or whose name another process has taken", "node", n.Name, "last_output", exitLine(n.Log))
 			return
 		}
 		if time.Since(started) > maxRestartDelay {

@@ -191,6 +191,8 @@ func (note note) command(r *control.Request) {
 	switch {
 	case r.Drain != nil:
 		note("node.drain", "", *r.Drain)
+	case r.Remove != nil:
+		note("node.remove", "", *r.Remove)
 	case r.Undrain != nil:
 		note("node.undrain", "", *r.Undrain)
 	case r.Forget != nil:

@@ -227,6 +227,7 @@ func (l *leader) decide(now node.Now, b *state.Batch) {
 			l.catalog.RedateQueries(now, b)
 		}
 		l.registry.NoteDrained(now, b)
+		l.registry.FinishRemovals(now, b)
 	}
 }
 

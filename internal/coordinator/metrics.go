@@ -48,8 +48,8 @@ var gauges = []struct {
 	{gauge("lost_logs", "Groups whose disks have lost readings within the retention."), func(now node.Now, l *leader) int { return l.epochs.Lost(now) }},
 	{gauge("epochs_in_doubt", "Epochs whose last seconds are incomplete until a member returns."), func(_ node.Now, l *leader) int { return l.epochs.InDoubt() }},
 	{gauge("leaderless_groups", "Groups that no member says it leads."), func(now node.Now, l *leader) (n int) {
-		for id := range l.state.View.Groups {
-			if _, reported := l.registry.GroupLeader(now, id); reported == nil {
+		for id, g := range l.state.View.Groups {
+			if _, reported := l.registry.GroupLeader(now, id); reported == nil && !g.Retired {
 				n++
 			}
 		}

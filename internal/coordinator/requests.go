@@ -72,6 +72,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Plan = l.plan(now)
 	case r.Drain != nil:
 		reply.Failure = l.registry.Drain(now, b, *r.Drain, true)
+	case r.Remove != nil:
+		reply.Failure = l.registry.Remove(now, b, *r.Remove)
 	case r.Undrain != nil:
 		reply.Failure = l.registry.Drain(now, b, *r.Undrain, false)
 	case r.ChangeCoordinators != nil: // controlHandler gives the order, once the audit log has it
@@ -132,7 +134,7 @@ func (l *leader) recordChanged(b *state.Batch, key string, seen int64) bool {
 // has arrived late, after a later try has succeeded.
 // A gateway looks up what a user's request replaces only when it runs, so naming that proves nothing.
 func (l *leader) stale(b *state.Batch, r *control.Request) bool {
-	seen, subject := r.Origin.Seen, cmp.Or(r.Drain, r.Undrain, r.Forget)
+	seen, subject := r.Origin.Seen, cmp.Or(r.Drain, r.Undrain, r.Remove, r.Forget)
 	if r.Ban != nil {
 		subject = &r.Ban.Node
 	}

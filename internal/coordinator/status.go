@@ -123,7 +123,12 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 
 func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 	g := l.state.View.Groups[id]
-	s := api.GroupStatus{Group: int32(id), Voting: []int32{}}
+	s := api.GroupStatus{Group: int32(id), Voting: []int32{}, Shards: []int32{}}
+	for _, shard := range g.Homes() {
+		if _, exists := l.state.View.City.Index(shard); exists {
+			s.Shards = append(s.Shards, int32(shard))
+		}
+	}
 	if n := len(g.Epochs); n > 0 {
 		s.Epoch = g.Epochs[n-1].Number
 	}
@@ -157,9 +162,9 @@ func (l *leader) plan(now node.Now) *api.Plan {
 	v := &l.state.View
 	p := &api.Plan{Mode: string(l.config.Plan.Mode), Cells: []api.CellPlan{}, Deliveries: l.planner.Deliveries(now.Mono), Link: l.planner.Link(now.Mono)}
 	for _, cell := range slices.Sorted(maps.Keys(v.Plan)) {
-		row := v.Plan[cell]
+		row, home := v.Plan[cell], v.Homes.Of(v.City.Shard(cell)).Newest()
 		c := api.CellPlan{
-			Cell: uint32(cell), BBox: v.City.Grid.Bounds(cell).Degrees(), Home: int32(v.City.Shard(cell)),
+			Cell: uint32(cell), BBox: v.City.Grid.Bounds(cell).Degrees(), Home: int32(home),
 			Reason: row.Reason,
 		}
 		add := func(station city.StationID, slots reading.Slots) {
@@ -171,7 +176,7 @@ func (l *leader) plan(now node.Now) *api.Plan {
 		for _, transfer := range row.Transfers {
 			atHome &^= transfer.Slots
 		}
-		add(v.City.Shard(cell), atHome)
+		add(home, atHome)
 		for _, transfer := range row.Transfers {
 			add(transfer.To, transfer.Slots)
 		}

@@ -34,6 +34,7 @@ type Stations struct {
 	city    *city.City
 	senders map[city.StationID]*client.Sender
 
+	writers      []string                          // the URLs of the shards' usual writers, in the city's order
 	urls         []string                          // as the senders have them
 	raised       atomic.Pointer[schedule.Schedule] // the city's times, once late_s has been raised
 	stopWatching func()
@@ -45,7 +46,7 @@ func Connect(ctx context.Context, options client.Options) (*Stations, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Stations{city: target.City, senders: map[city.StationID]*client.Sender{}, urls: target.URLs}
+	s := &Stations{city: target.City, senders: map[city.StationID]*client.Sender{}, urls: target.URLs, writers: target.Writers}
 	s.Leases = load.NewLeases(load.Joined(s.urls), options.Token, options.TLS)
 	sending := client.SendOptions{NoHeadingFill: true, ReportGrace: true, Grace: s.city.Schedule.First(), Token: options.Token, TLS: options.TLS, Silence: time.Duration(s.city.CommitMS+150) * time.Millisecond}
 	for home, urls := range s.routes() {
@@ -67,7 +68,7 @@ func (s *Stations) routes() map[city.StationID][]string {
 	}
 	for i, station := range s.city.Stations {
 		home := station.ID
-		urls := []string{urlOf[home]}
+		urls := []string{s.writers[i], urlOf[home]}
 		for _, other := range s.city.Nearest(home, standIns) {
 			urls = append(urls, urlOf[other])
 		}
@@ -83,8 +84,8 @@ func (s *Stations) routes() map[city.StationID][]string {
 
 // follow takes up the city's new addresses and late_s.
 func (s *Stations) follow(c api.City) {
-	if urls := load.URLsOf(c); len(urls) == len(s.city.Stations) && !slices.Equal(urls, s.urls) {
-		s.urls = urls
+	if urls := load.URLsOf(c); len(urls) == len(s.city.Stations) && !(slices.Equal(urls, s.urls) && slices.Equal(load.WritersOf(c), s.writers)) {
+		s.urls, s.writers = urls, load.WritersOf(c)
 		s.Leases.SetStations(load.Joined(urls))
 		for home, urls := range s.routes() {
 			_ = s.senders[home].SetStations(urls) // with none, it keeps the old ones

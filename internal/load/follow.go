@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/gridline/gridline/api"
@@ -34,7 +33,21 @@ func URLsOf(c api.City) (urls []string) {
 	return urls
 }
 
-// Joined leaves out the URLs of stations that have not joined.
-func Joined(urls []string) []string {
-	return slices.DeleteFunc(urls, func(url string) bool { return url == "" })
+// WritersOf returns the URLs of the stations that usually save the shards' readings, in the city's order.
+func WritersOf(c api.City) (urls []string) {
+	for _, s := range c.Stations {
+		urls = append(urls, s.WriterURL)
+	}
+	return urls
+}
+
+// Joined returns each URL once, and leaves out those of stations that have not joined.
+func Joined(urls []string) (joined []string) {
+	seen := map[string]bool{"": true}
+	for _, url := range urls {
+		if !seen[url] {
+			joined, seen[url] = append(joined, url), true
+		}
+	}
+	return joined
 }

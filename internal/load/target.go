@@ -12,8 +12,9 @@ import (
 
 // A Target is a running cluster's city, and where its stations listen.
 type Target struct {
-	City *city.City
-	URLs []string // in the order of the city's stations; empty for one that has not joined
+	City    *city.City
+	URLs    []string // in the order of the city's stations; empty for one that has not joined
+	Writers []string // likewise, those of their shards' usual writers; nil unless the cluster was asked
 
 	routes [][]int // for each station, itself and then its neighbours: the order in which its readings are offered
 }
@@ -33,7 +34,9 @@ func Discover(ctx context.Context, options client.Options) (*Target, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewTarget(c, URLsOf(info)), nil
+	t := NewTarget(c, URLsOf(info))
+	t.Writers = WritersOf(info)
+	return t, nil
 }
 
 // CityOf returns the city that a gateway has described.
@@ -62,9 +65,7 @@ func NewTarget(c *city.City, urls []string) *Target {
 // urlsFor returns the URLs of the stations on a route that have joined.
 func (t *Target) urlsFor(station int) (urls []string) {
 	for _, i := range t.routes[station] {
-		if t.URLs[i] != "" {
-			urls = append(urls, t.URLs[i])
-		}
+		urls = append(urls, t.URLs[i])
 	}
-	return urls
+	return Joined(urls)
 }

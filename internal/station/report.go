@@ -45,6 +45,7 @@ func (l *load) risesSteeply(now node.Now, routed router.Counts) bool {
 // FillHeartbeat implements node.Role.
 func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	if s.view == nil {
+		h.Station = &wire.StationLoad{Starting: true}
 		return
 	}
 	h.Epochs, h.WantsTime, h.Leap = s.epochStatus(), s.centre.Wanted(now), s.host.IgnoredLeap(now)

@@ -36,9 +36,36 @@ func (r *Registry) Drain(now node.Now, b *state.Batch, name string, draining boo
 	if draining && others < needed {
 		return control.ErrConflict.WithDetail("%d other nodes could take the work of %s, and %d are needed", others, name, needed)
 	}
-	n.Draining, n.Drained = draining, false
+	n.Draining, n.Drained, n.Removing = draining, false, false
 	state.Put(&b.Nodes, name, n)
 	return nil
+}
+
+// Remove drains a node, and has FinishRemovals do the rest.
+func (r *Registry) Remove(now node.Now, b *state.Batch, name string) *control.Failure {
+	if refusal := r.Drain(now, b, name, true); refusal != nil {
+		return refusal
+	}
+	if n, _ := state.LookUp(r.view.Nodes, &b.Nodes, name); !n.Removing {
+		n.Removing = true
+		state.Put(&b.Nodes, name, n)
+	}
+	return nil
+}
+
+// FinishRemovals takes the names of such nodes once they are drained, which stops them for good, and forgets them once they are silent.
+func (r *Registry) FinishRemovals(now node.Now, b *state.Batch) {
+	for _, m := range r.All {
+		switch {
+		case !m.Removing || m.Banned || state.Touches(&b.Nodes, m.Name) || !r.Drained(now, m):
+		case m.Run != 0:
+			n := r.view.Nodes[m.Name]
+			n.Run, n.Incarnation = 0, b.NextIncarnation(now.Wall/1000)
+			state.Put(&b.Nodes, m.Name, n)
+		case now.Mono-m.LastSeen > limits.NodeTimeout:
+			state.Drop(&b.Nodes, m.Name)
+		}
+	}
 }
 
 // CoordinatorIsNeeded refuses to let a coordinator go. The others may wait for it after their next restart.

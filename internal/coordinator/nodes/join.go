@@ -41,7 +41,7 @@ func (j joinRequest) valid(listed view.Node) bool {
 func (r *Registry) RequestJoin(now node.Now, h *wire.Heartbeat) {
 	j := joinRequest{*h.Node, h.Replaces}
 	m := r.add(now, j.Node)
-	j.Draining, j.Drained = m.Draining, m.Drained
+	j.Draining, j.Drained, j.Removing = m.Draining, m.Drained, m.Removing
 	if (!m.Listed || j.Node != m.Node) && j.valid(r.view.Nodes[j.Name]) {
 		r.joining[j.Name] = j
 	}
@@ -57,7 +57,7 @@ func (r *Registry) Admit(now node.Now, b *state.Batch) {
 		}
 		n := j.Node
 		n.Draining, n.Drained = listed.Draining, listed.Drained && n.Run == listed.Run
-		n.Banned = listed.Banned
+		n.Banned, n.Removing = listed.Banned, listed.Removing
 		if n.Run == listed.Run {
 			n.Incarnation = max(n.Incarnation, listed.Incarnation)
 		}

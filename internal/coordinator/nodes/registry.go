@@ -204,7 +204,7 @@ func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	m.CoordinatorMemory = h.CoordinatorMemory
 	m.GatewayMemory, m.InTouch, m.InTouchMS, m.Archive = h.GatewayMemory, h.InTouch, h.InTouchMS, h.Archive
 	m.TimeZone = h.TimeZone
-	if h.Station != nil && m.Role == view.Station {
+	if h.Station != nil && !h.Station.Starting && m.Role == view.Station {
 		r.recordStation(m, h.Station)
 	}
 	if h.Merger != nil {

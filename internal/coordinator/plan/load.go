@@ -55,6 +55,7 @@ type station struct {
 
 	at           time.Duration // of its last heartbeat
 	reported     bool
+	hasLimits    bool // it has told this leader
 	work         work
 	use          [resources]float64 // as measured, or as it would be with no limit
 	limit        [resources]float64
@@ -105,6 +106,16 @@ func (s *station) room(w work, ceiling float64) float64 {
 	return max(room, 0)
 }
 
+func (s *station) noteLimits(load *wire.StationLoad) {
+	s.limit = [...]float64{load.CPULimit, load.UplinkLimit}
+	for r := range resources {
+		if !(s.limit[r] > 0) {
+			s.limit[r] = math.Inf(1)
+		}
+	}
+	s.hasLimits = true
+}
+
 // record takes a heartbeat. best is the busiest station's coresPerCost, which fixed overhead distorts least.
 func (s *station) record(now time.Duration, load *wire.StationLoad, best float64) {
 	// Readings that admission control has shed cost almost nothing, and would look like a steep rise in very cheap readings.
@@ -118,12 +129,6 @@ func (s *station) record(now time.Duration, load *wire.StationLoad, best float64
 	s.reported = true
 	s.work = w
 	s.use = [...]float64{load.CPU, load.Uplink}
-	s.limit = [...]float64{load.CPULimit, load.UplinkLimit}
-	for r := range resources {
-		if !(s.limit[r] > 0) {
-			s.limit[r] = math.Inf(1)
-		}
-	}
 	s.coresPerCost = load.CPU / max(w.cost(cpu), 1)
 	if load.CPU < s.limit[cpu]/3 && best > 0 {
 		s.coresPerCost = min(s.coresPerCost, best)

@@ -145,8 +145,11 @@ func (p *Planner) group(id city.StationID) *group {
 
 // RecordLoad takes a station's load, and keeps it.
 func (p *Planner) RecordLoad(now time.Duration, id city.StationID, load *wire.StationLoad) {
-	p.started = min(p.started, now)
 	s := p.station(id)
+	if s.noteLimits(load); load.Starting {
+		return
+	}
+	p.started = min(p.started, now)
 	best := 0.0
 	if p.busiest != nil && p.busiest != s {
 		best = p.busiest.coresPerCost

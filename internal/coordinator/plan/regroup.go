@@ -54,12 +54,14 @@ type fleet struct {
 }
 
 func (p *Planner) hubCapacity(id city.StationID) float64 {
-	s := p.station(id)
-	width := s.limit[uplink]
+	width, cores := math.Inf(1), 1.0
+	if s := p.station(id); s.hasLimits {
+		width, cores = s.limit[uplink], s.limit[cpu]
+	}
 	if math.IsInf(width, 1) && !p.city.InDataCentre() {
 		width = p.city.UplinkMbit * 1e6 / 8
 	}
-	if !p.city.InDataCentre() && (width < hubUplink || s.limit[cpu] < 1) {
+	if !p.city.InDataCentre() && (width < hubUplink || cores < 1) {
 		return 0
 	}
 	return min(hubReadings, width*hubFrameTime/plainBytes)

@@ -46,6 +46,9 @@ func (h *clusterHandlers) register(rs *routes) {
 		route: "DELETE /v1/nodes/{name}/drain", right: Administer, changes: true, id: "undrain", summary: "Give a node work again", refusals: refusals(),
 	}, onNode(h.backend.control.Undrain))
 	register(rs, operation{
+		route: "PUT /v1/nodes/{name}/removal", right: Administer, changes: true, id: "remove-node", summary: "Drain a node, and then stop and forget it", refusals: refusals(),
+	}, onNode(h.backend.control.Remove))
+	register(rs, operation{
 		route: "DELETE /v1/nodes/{name}", right: Administer, changes: true, id: "forget", summary: "Remove a node that is drained and stopped", refusals: refusals(),
 	}, onNode(h.backend.control.Forget))
 	h.registerCoordinators(rs)
@@ -122,10 +125,16 @@ func (h *clusterHandlers) describeCity(context.Context, *struct{}) (*reply[api.C
 		if a := v.Cluster.Archive; a.On() {
 			described.ArchiveDays, described.ArchiveMinCount, described.ArchivedMS = a.Days, a.MinCount, a.Before.Millis()
 		}
+		described.Shards = c.Shards
 		for _, station := range c.Stations {
-			described.Stations = append(described.Stations, api.CityStation{
-				ID: int(station.ID), Lon: station.Lon, Lat: station.Lat, URL: v.Nodes[station.ID.Name()].HTTP,
-			})
+			s := api.CityStation{ID: int(station.ID), Lon: station.Lon, Lat: station.Lat, URL: v.Nodes[station.ID.Name()].HTTP}
+			if members := v.Groups[v.Homes.Of(station.ID).Newest()].Members; len(members) > 0 {
+				s.WriterURL = v.Nodes[members[0].Name()].HTTP
+			}
+			if c.InDataCentre() {
+				s.URL = s.WriterURL
+			}
+			described.Stations = append(described.Stations, s)
 		}
 		return described
 	})

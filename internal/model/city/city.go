@@ -121,6 +121,8 @@ func (f *File) Autonomy() reading.Second { return reading.Second(cmp.Or(f.Autono
 const (
 	// GroupSize is the number of stations that keep each log.
 	GroupSize = 3
+	// MaxShards bounds those of a data centre.
+	MaxShards = 4096
 
 	// DefaultGraceMS is the default of grace_ms.
 	DefaultGraceMS = 500
@@ -130,7 +132,6 @@ const (
 	// The defaults of the settings for history.
 	DefaultHistoryBinS, DefaultHistoryDays = 300, 400
 
-	maxShards              = 4096
 	cellsPerStation        = 50
 	defaultArchiveMinCount = 30
 )
@@ -205,8 +206,8 @@ func (f *File) spreadShards(box grid.Box) error {
 		return nil
 	case len(f.Stations) > 0:
 		return errors.New("shards: give that for a data centre, or stations for the roadside, and not both")
-	case f.Shards < GroupSize || f.Shards > maxShards:
-		return fmt.Errorf("shards: %d is not from %d to %d", f.Shards, GroupSize, maxShards)
+	case f.Shards < GroupSize || f.Shards > MaxShards:
+		return fmt.Errorf("shards: %d is not from %d to %d", f.Shards, GroupSize, MaxShards)
 	}
 	width, height := f.BBox[2]-f.BBox[0], f.BBox[3]-f.BBox[1]
 	rows := min(max(1, int(math.Round(math.Sqrt(float64(f.Shards)*height/(width*box.LonScale()))))), f.Shards)
@@ -247,6 +248,9 @@ func (f *File) applyDefaults(box grid.Box) error {
 	}
 	if !(f.CellM > 0) {
 		return fmt.Errorf("cell_m: %v is not a length", f.CellM)
+	}
+	if f.UplinkMbit < 0 {
+		return fmt.Errorf("uplink_mbit: %v is negative", f.UplinkMbit)
 	}
 	if f.CentreMbit < 0 {
 		return fmt.Errorf("centre_mbit: %v is negative", f.CentreMbit)

@@ -143,6 +143,12 @@ func (c *Client) Drain(ctx context.Context, node string) error {
 	return err
 }
 
+// Remove has a node drained, and then stopped and forgotten.
+func (c *Client) Remove(ctx context.Context, node string) error {
+	_, err := c.Call(ctx, &Request{Remove: &node})
+	return err
+}
+
 // Undrain gives a node work again.
 func (c *Client) Undrain(ctx context.Context, node string) error {
 	_, err := c.Call(ctx, &Request{Undrain: &node})

@@ -91,9 +91,10 @@ type Request struct {
 	Status bool `cbor:",omitempty"`
 	Plan   bool `cbor:",omitempty"`
 
-	// Drain, Undrain and Forget each name a node. Forget removes it from the cluster's metadata.
+	// Drain, Undrain, Forget and Remove each name a node. Forget removes it from the cluster's metadata, and Remove drains, stops and forgets it.
 	Drain   *string `cbor:",omitempty"`
 	Undrain *string `cbor:",omitempty"`
+	Remove  *string `cbor:",omitempty"`
 	Forget  *string `cbor:",omitempty"`
 
 	ChangeCoordinators *api.CoordinatorChange `cbor:",omitempty"`
@@ -103,7 +104,7 @@ type Request struct {
 func (r *Request) Writes() bool {
 	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || len(r.ReleaseDeleted) > 0 || r.PutNetwork != nil || r.DeleteNetwork != nil ||
 		r.WriteRecord != nil || r.DutyWrite != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Audit != nil ||
-		r.Drain != nil || r.Undrain != nil || r.Forget != nil || r.ChangeCoordinators != nil || r.Ban != nil || r.Mask != nil || r.RaiseLate > 0 || r.Succession != nil || r.SkipKeys || r.MasksAgreed != 0
+		r.Drain != nil || r.Undrain != nil || r.Remove != nil || r.Forget != nil || r.ChangeCoordinators != nil || r.Ban != nil || r.Mask != nil || r.RaiseLate > 0 || r.Succession != nil || r.SkipKeys || r.MasksAgreed != 0
 }
 
 // A QueryRef names a query by the id that its user chose and by a key that it has had since it was registered.

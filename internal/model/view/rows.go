@@ -28,6 +28,7 @@ type Node struct {
 	Zone     string         `cbor:",omitempty"`
 	Draining bool           `cbor:",omitempty"` // its work is being moved to others
 	Drained  bool           `cbor:",omitempty"` // of a station: this process has reported that others have all its logs and frames
+	Removing bool           `cbor:",omitempty"` // once it is drained, it is stopped and forgotten
 	Banned   bool           `cbor:",omitempty"` // of a station: an operator has refused its name
 	Restored bool           `cbor:",omitempty"` // of a station: an operator had marked this process's folder as an old copy
 

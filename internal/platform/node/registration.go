@@ -40,6 +40,8 @@ func (r *Registration) ApplyView(holder view.Node) (changed bool, _ error) {
 		r.replaces = 0
 	case r.Self.Incarnation == 0:
 		r.replaces = holder.Incarnation
+	case holder.Incarnation > r.Self.Incarnation && holder.Run == 0:
+		return false, fmt.Errorf("%w: an operator has removed %s from the cluster; starting it again would add it anew", ErrSuperseded, holder.Name)
 	case holder.Incarnation > r.Self.Incarnation:
 		return false, fmt.Errorf("%w: another process has been started as %s, at %s on %s; "+
 			"starting this one again would take the name from it", ErrSuperseded, holder.Name, holder.Address, holder.Machine)

@@ -26,6 +26,7 @@ type StationLoad struct {
 	PendingHandoffs int         `cbor:"10,keyasint,omitempty"` // groups that it has left, and whose members may lack some of its frames
 	Unheard         bool        `cbor:"40,keyasint,omitempty"` // no member of those groups replies
 	DiskFails       bool        `cbor:"41,keyasint,omitempty"` // its last write of the log or of frames has failed
+	Starting        bool        `cbor:"45,keyasint,omitempty"` // it has no view yet, and says only what its limits are
 	ShortOfRoom     bool        `cbor:"44,keyasint,omitempty"` // its frames are about to fill its disk
 	AwaitsArchive   bool        `cbor:"30,keyasint,omitempty"` // it sheds all readings, because frames that wait for the store have nearly filled its disk
 

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+type machineRemoveCommand struct {
+	Hosts []string `arg:"" name:"host" help:"A machine, as its --host names it."`
+	Lost  bool     `help:"Also forget its nodes that are down. What only their disks have is then given up."`
+	jsonFlag
+	flags.Cluster
+}
+
+func (*machineRemoveCommand) Help() string {
+	return `It waits until the other machines have all that these had. Their nodes then stop, and so does "gridline machine". ` +
+		"If this command is interrupted, the coordinators go on by themselves."
+}
+
+func (c *machineRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	nodes, err := c.nodes(ctx, apiClient)
+	if err != nil {
+		return err
+	}
+	if err := c.check(nodes); err != nil {
+		return err
+	}
+	if coordinators := namesOf(nodes, view.Coordinator); len(coordinators) > 0 {
+		if err := removeCoordinators(ctx, apiClient, coordinators); err != nil {
+			return fmt.Errorf("%s: %w", strings.Join(coordinators, ", "), err)
+		}
+	}
+	if err := removeNodes(ctx, apiClient, nodes, view.Station, view.Merger); err != nil {
+		return err
+	}
+	if err := c.awaitGone(ctx, apiClient, view.Station, view.Merger); err != nil {
+		return err
+	}
+	// This command may be calling one of the gateways. So they go last, and are not waited for.
+	if err := removeNodes(ctx, apiClient, nodes, view.Gateway); err != nil {
+		return err
+	}
+	return c.say(map[string]any{"machines": c.Hosts, "state": "removed"}, "Removed %s.", strings.Join(c.Hosts, ", "))
+}
+
+// nodes returns those of the machines.
+func (c *machineRemoveCommand) nodes(ctx context.Context, apiClient *client.Client) ([]api.NodeStatus, error) {
+	s, err := apiClient.Status(ctx)
+	if err == nil && s.Leader == "" {
+		err = errors.New("no coordinator leads: gridline status says why")
+	}
+	return slices.DeleteFunc(s.Nodes, func(n api.NodeStatus) bool { return !slices.Contains(c.Hosts, n.Machine) }), err
+}
+
+func (c *machineRemoveCommand) check(nodes []api.NodeStatus) error {
+	for _, host := range c.Hosts {
+		if !slices.ContainsFunc(nodes, func(n api.NodeStatus) bool { return n.Machine == host }) {
+			return fmt.Errorf("no node is on a machine %q: gridline status --json lists each node's", host)
+		}
+	}
+	for _, n := range nodes {
+		if isLostStation(n) && !c.Lost {
+			return errStationIsDown(n)
+		}
+	}
+	return nil
+}
+
+func errStationIsDown(n api.NodeStatus) error {
+	return fmt.Errorf("%s is down, and may hold the last copy of some readings: start %s again, or add --lost if it is gone for good", n.Name, n.Machine)
+}
+
+func isLostStation(n api.NodeStatus) bool {
+	return view.Role(n.Role) == view.Station && !n.Alive && !n.Drained
+}
+
+func namesOf(nodes []api.NodeStatus, roles ...view.Role) (names []string) {
+	for _, n := range nodes {
+		if slices.Contains(roles, view.Role(n.Role)) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// removeNodes begins the removal of the nodes of some roles. If one is refused, it gives the others their work again.
+func removeNodes(ctx context.Context, apiClient *client.Client, nodes []api.NodeStatus, roles ...view.Role) error {
+	var begun []string
+	for _, n := range nodes {
+		if !slices.Contains(roles, view.Role(n.Role)) || isLostStation(n) {
+			continue
+		}
+		if err := apiClient.Remove(ctx, n.Name); err != nil {
+			for _, name := range begun {
+				err = errors.Join(err, apiClient.Undrain(ctx, name))
+			}
+			return err
+		}
+		begun = append(begun, n.Name)
+	}
+	return nil
+}
+
+// awaitGone returns once the machines have no node of some roles. It forgets the lost stations as soon as others have their seats.
+func (c *machineRemoveCommand) awaitGone(ctx context.Context, apiClient *client.Client, roles ...view.Role) error {
+	for waited := 0; ; waited++ {
+		nodes, err := c.nodes(ctx, apiClient) // the work goes on through a failover
+		left := namesOf(nodes, roles...)
+		if err == nil && len(left) == 0 {
+			return nil
+		}
+		for _, n := range nodes {
+			switch {
+			case err != nil || !slices.Contains(left, n.Name):
+			case isLostStation(n) && c.Lost && n.Draining:
+				_ = apiClient.Undrain(ctx, n.Name) // Each step is tried again in a second.
+			case isLostStation(n) && c.Lost:
+				_ = apiClient.Forget(ctx, n.Name)
+			case isLostStation(n) && n.SilentMS > drainSilence.Milliseconds():
+				return errStationIsDown(n)
+			case n.Alive && !n.Draining:
+				return fmt.Errorf("%s has been given work again", n.Name)
+			}
+		}
+		if waited%10 == 0 && err == nil {
+			fmt.Fprintf(os.Stderr, "Waiting for %s (%d s) ...\n", strings.Join(left, ", "), waited)
+		}
+		if !load.SleepUntil(ctx, time.Now().Add(time.Second)) {
+			return errors.New("stopped waiting; the stations and mergers are still being removed, and this command again removes the rest")
+		}
+	}
+}
