@@ -47,6 +47,7 @@ type Machine struct {
 	MemoryMB ByRole `json:"memory_mb"` // PSS, when it was greatest
 
 	BusiestStationCores float64 `json:"busiest_station_cores"`
+	BusiestStationMbit float64 `json:"busiest_station_mbit"` // the most that one has sent to other nodes, on average
 	BenchCores          float64 `json:"bench_cores"` // the senders and subscribers
 	OtherCores          float64 `json:"other_cores"` // the kernel's own work, other programs, and time stolen by a hypervisor
 
@@ -276,6 +277,7 @@ func (m *meter) sumUp(machine *Machine, began, ended machineCounters) {
 		machine.Cores.add(p.node.Role, cores)
 		if p.node.Role == view.Station {
 			machine.BusiestStationCores = max(machine.BusiestStationCores, cores)
+			machine.BusiestStationMbit = max(machine.BusiestStationMbit, float64(p.now.sent-p.before.sent)*8/1e6/seconds)
 		}
 		machine.WrittenBytes += p.now.written - p.before.written
 		machine.SentBytes += p.now.sent - p.before.sent

@@ -62,6 +62,8 @@ type Report struct {
 	DiskBytesPerReading    float64 `json:"disk_bytes_per_reading"`
 	StoredBytesPerReading  float64 `json:"stored_bytes_per_reading"`
 	NetworkBytesPerReading float64 `json:"network_bytes_per_reading"`
+	StatedUplinkMbit float64 `json:"stated_uplink_mbit"` // in the city file; 0 if it has none
+	BusiestUplinkMbit float64 `json:"busiest_uplink_mbit"` // the mean of the station that sent most
 
 	MissingParts []int    `json:"missing_parts,omitempty"`
 	Notes        []string `json:"notes,omitempty"`
@@ -84,7 +86,7 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked audit
 	seen := &combined.Answers
 	r := &Report{
 		Series: newSeries(combined, machines), Machines: machines, PlanResponse: combined.PlanResponse, Outage: combined.Outage,
-		Profile: combined.Profile, Cells: c.Grid.Cells(), CommitMS: c.CommitMS, GraceMS: c.GraceMS, Parts: combined.Part.Count, StartMS: combined.Start.Millis(),
+		Profile: combined.Profile, Cells: c.Grid.Cells(), CommitMS: c.CommitMS, GraceMS: c.GraceMS, StatedUplinkMbit: c.UplinkMbit, Parts: combined.Part.Count, StartMS: combined.Start.Millis(),
 		Outcomes: sent.Outcomes, Resent: sent.Resent, Unsettled: sent.Unsettled, Ack: sent.Acks.Summary(), SendLag: sent.Lag.Summary(),
 		IncompleteWindows: seen.Incomplete, GapWindows: seen.Gaps, GatewayMoves: seen.Moves,
 		Latency: seen.Latency.Summary(), FarLatency: seen.Far.Summary(), WholeLatency: seen.Whole.Summary(),
@@ -169,7 +171,8 @@ func (r *Report) addCosts() {
 		sent = sent + m.SentBytes
 		m.Cores = m.Cores.rounded()
 		m.MemoryMB = m.MemoryMB.rounded()
-		m.BusiestStationCores = rounded(m.BusiestStationCores)
+		m.BusiestStationCores, m.BusiestStationMbit = rounded(m.BusiestStationCores), rounded(m.BusiestStationMbit)
+		r.BusiestUplinkMbit = max(r.BusiestUplinkMbit, m.BusiestStationMbit)
 		m.BenchCores = rounded(m.BenchCores)
 		m.OtherCores = rounded(m.OtherCores)
 	}
@@ -255,6 +258,7 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "\nReadings:  %.0f saved a second, %.4g%% unsaved, %d resent, %d never settled\n", r.SavedPerS, 100*r.UnsavedFraction, r.Resent, r.Unsettled)
 	fmt.Fprintf(w, "Bytes:     %.1f written, %.1f stored and %.1f sent between nodes, for each reading\n",
 		r.DiskBytesPerReading, r.StoredBytesPerReading, r.NetworkBytesPerReading)
+	fmt.Fprintf(w, "Uplinks:   the busiest carried %.1f Mbit/s; the city file states %g\n", r.BusiestUplinkMbit, r.StatedUplinkMbit)
 	fmt.Fprintf(w, "Windows:   %.6g%% complete, %d incomplete, %d in gaps\n", 100*r.CompleteFraction, r.IncompleteWindows, r.GapWindows)
 	fmt.Fprintf(w, "Checked:   %d answers exactly, %d wrong; the worst rank error was %.3f of its bound\n", r.Checked, r.Wrong, r.WorstErrorOverBound)
 	if r.Profile.Country {

@@ -56,6 +56,7 @@ type cluster struct {
 	queries     []*query
 	subscribers []*subscriber
 	faultState
+	regrouping
 	observer
 	eventLog
 	keptHistory
@@ -177,8 +178,8 @@ func (c *cluster) start(m *machine) {
 			m.Knows = func(peer string) bool { return slices.Contains(coordinators, peer) }
 			m.coordinator = coordinator.New(coordinator.Config{
 				Self: m.self, City: c.city, ClusterID: fmt.Sprint(c.Random.Uint64()), Log: c.logOf(m),
-				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5, Form: c.formOf(m)}, ReplaceAfter: c.replaceAfter, BootstrapAfter: 5 * s,
-				Neighbourhood: c.neighbourhood, FirstCluster: c.saysFirst(),
+				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5, Form: c.formOf(m), RegroupAfter: c.regroupAfter}, ReplaceAfter: c.replaceAfter, BootstrapAfter: 5 * s,
+				Neighbourhood: c.neighbourhood, FirstCluster: c.saysFirst(), Regroup: c.regrouper,
 			}, env)
 			return m.coordinator
 		}

@@ -121,7 +121,7 @@ func (c *cluster) endOfDoubt() (end reading.Second) {
 // isExcused reports whether each group that an incomplete answer misses has an excuse for its window.
 func (c *cluster) isExcused(a *api.Answer, delay reading.Second) bool {
 	for _, group := range a.Missing {
-		if !slices.ContainsFunc(c.excuses, func(e excuse) bool { return int(e.group) == group && e.touches(a, delay) }) {
+		if !slices.ContainsFunc(c.excuses, func(e excuse) bool { return c.standsFor(group, e.group) && e.touches(a, delay) }) {
 			return false
 		}
 	}
@@ -135,7 +135,7 @@ func (c *cluster) isPieceExcused(a *api.Answer) bool {
 	for _, home := range a.Missing {
 		borrowers := c.view.Groups[city.StationID(home)].Destinations
 		if !slices.ContainsFunc(c.excuses, func(e excuse) bool {
-			return (int(e.group) == home || waits && slices.Contains(borrowers, e.group)) && e.touches(a, c.longestDelay)
+			return (c.standsFor(home, e.group) || waits && slices.Contains(borrowers, e.group)) && e.touches(a, c.longestDelay)
 		}) {
 			return false
 		}

@@ -155,9 +155,9 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 // beforeATakeover reports whether a reading may be of a second for which no running log knows the statuses.
 func (c *cluster) beforeATakeover(r reading.Reading) bool {
 	cell, _, _ := c.city.Grid.Locate(r.Position)
-	home := c.city.Shard(cell)
+	homes := c.view.Homes.Ever(c.city.Shard(cell))
 	before := func(group city.StationID) bool { return r.Second() < c.first[group] }
-	return before(home) || slices.ContainsFunc(c.destinations[cell], before)
+	return slices.ContainsFunc(homes, before) || slices.ContainsFunc(c.destinations[cell], before)
 }
 
 func (c *cluster) observeLoad(load *wire.StationLoad) {
@@ -220,6 +220,7 @@ func (c *cluster) observeFrames(from string, f *form.Frame) {
 		c.violation("%s has sealed second %.0f of group %d, %d ms early", from, at(f.Second.Millis()), f.Group, early)
 	}
 	c.observeDelayed(from, f)
+	c.observeHomes(from, f)
 	for n, share := range f.Shares {
 		where := cellSecond{share.Cell, f.Second}
 		which := shareSecond{where, share.Slots}
@@ -282,7 +283,7 @@ func (c *cluster) footprintOf(q *query) *footprint {
 func (c *cluster) fractionOf(g *footprint, groups ...city.StationID) (part float64, any bool) {
 	for _, cell := range g.near {
 		if slices.ContainsFunc(groups, func(id city.StationID) bool {
-			return id == c.city.Shard(cell) || slices.Contains(c.destinations[cell], id)
+			return id == c.city.Shard(cell) || slices.Contains(c.view.Homes.Ever(c.city.Shard(cell)), id) || slices.Contains(c.destinations[cell], id)
 		}) {
 			part = part + g.parts[cell]
 			any = true

@@ -146,11 +146,16 @@ func (c *cluster) pendingCleanup() string {
 	switch {
 	case len(c.view.Plan) > 0:
 		return fmt.Sprintf("the plan is still %v", c.view.Plan)
+	case c.movingShard() >= 0:
+		return fmt.Sprintf("shard %d is still moving: %+v", c.movingShard(), c.view.Homes[c.movingShard()])
 	case len(c.view.Layouts) != 1:
 		return fmt.Sprintf("the layouts are %v", c.view.Layouts)
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
 		g := c.view.Groups[id]
+		if g.Retired && len(g.Members) == 0 {
+			continue
+		}
 		if unsettled := c.unsettledEpoch(g); unsettled != "" {
 			return unsettled
 		}

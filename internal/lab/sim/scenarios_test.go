@@ -261,7 +261,7 @@ func (c *cluster) lostGroups() (lost []city.StationID) {
 		return nil
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
-		if c.ledAt[id] < c.Elapsed()-3*s {
+		if c.ledAt[id] < c.Elapsed()-3*s && !c.view.Groups[id].Retired {
 			lost = append(lost, id)
 		}
 	}
