@@ -2,6 +2,7 @@ package station
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -65,6 +66,9 @@ func belongTogether(f *frame.Frame, digest epoch.Hash, arrivals []byte) bool {
 // So every writer gives a second the same, and a reading that was late stays so. It reports false if the station cannot tell which epoch that is.
 func (g *group) lateOf(at reading.Second) (late reading.Second, known bool) {
 	times := g.station.view.City.Schedule
+	if at < g.row().First && at >= g.station.view.Cluster.First { // It may have been given a shard since.
+		return times.LateOf(at), true
+	}
 	if times.LateOf(at) == 0 || g.predates(at) {
 		return 0, true
 	}
@@ -82,7 +86,7 @@ func (g *group) lateOf(at reading.Second) (late reading.Second, known bool) {
 }
 
 // epochAt returns the newest epoch that began with a second or before it. It returns nil if that depends on a hand-over of which the
-// station has not heard, and the late_s changes with it.
+// station has not heard, and the late_s or the shards change with it.
 func (g *group) epochAt(at reading.Second) (own *epoch.Epoch) {
 	epochs, inside := g.row().Epochs, false
 	for i := range epochs {
@@ -93,7 +97,7 @@ func (g *group) epochAt(at reading.Second) (own *epoch.Epoch) {
 		}
 		if first != 0 && first <= at {
 			own, inside = e, at <= sealed || at < e.End
-		} else if first == 0 && !e.Closed && own != nil && !inside && e.Late() != own.Late() {
+		} else if first == 0 && !e.Closed && own != nil && !inside && (e.Late() != own.Late() || !slices.Equal(e.Homes(), own.Homes())) {
 			own = nil
 		}
 	}

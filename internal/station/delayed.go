@@ -317,7 +317,10 @@ func (w *writer) commitDelayed(now node.Now, inRound bool) {
 		g.restartPast() // The index has readings that the log lacks.
 		return
 	}
-	if w.arrived += bytes / packed.DelayedRecordSize; len(replies) == 0 && bytes > 0 {
+	for _, b := range accepted {
+		w.arrived.Add(b)
+	}
+	if len(replies) == 0 && bytes > 0 {
 		replies = []pending{{sentAt: now.Mono}}
 	}
 	for _, p := range replies {

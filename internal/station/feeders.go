@@ -3,7 +3,9 @@ package station
 import (
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/framestore"
@@ -13,11 +15,14 @@ import (
 // A new writer looks at the group's last frames again after this long, by when it has been sent those that it lacked.
 const recallAgainAfter = 3 * time.Second
 
-// noteFed tells the group's writers that a router has sent readings or counts.
-func (g *group) noteFed(now node.Now, router string) {
+// noteFed tells the group's writers that a router has sent a batch, or counts if that is nil.
+func (g *group) noteFed(now node.Now, router string, b packed.Batch) {
 	for _, seat := range g.seats {
-		if seat.writer != nil {
-			seat.writer.tracker.NoteFed(now, router)
+		if seat.writer == nil {
+			continue
+		}
+		if seat.writer.tracker.NoteFed(now, router); b != nil {
+			seat.writer.tracker.NoteBatch(now, router, b)
 		}
 	}
 }
@@ -37,8 +42,8 @@ func (w *writer) recallFeeders() {
 	w.station.Env.Background(func() {
 		for _, read := range reads {
 			for _, encoded := range read.Run() {
-				f := frame.Reopen(encoded).Feeders
-				earlier.Add(frame.Feeders{Watched: f.Watched})
+				f := feedersIn(frame.Reopen(encoded))
+				earlier.Add(frame.Feeders{Watched: f.Watched, Feeds: f.Feeds})
 				earlier.Silent = f.Silent
 			}
 			read.Release()
@@ -48,6 +53,16 @@ func (w *writer) recallFeeders() {
 			w.tracker.Recall(now, earlier)
 		}
 	})
+}
+
+// feedersIn returns a frame's feeders with their shards, which the frame of a group that has only its own does not list.
+func feedersIn(f frame.Frame) frame.Feeders {
+	for _, id := range city.Union(f.Feeders.Silent, f.Feeders.Watched) {
+		if f.Shards == nil {
+			f.Feeders.Feeds = append(f.Feeders.Feeds, frame.Feed{Station: id, Shard: f.Group})
+		}
+	}
+	return f.Feeders
 }
 
 // noteDirectory pings the distant stations whose addresses have come, and ends the watch on those that a directory no longer has.

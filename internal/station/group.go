@@ -34,9 +34,10 @@ type group struct {
 	lookups      *lookups.Queue
 	watchers     map[string]time.Duration                // the routers that want to be told of a new writer, and until when
 	offers       map[city.StationID][]ownership.Transfer // by home: the loans that it has last made to this group
-	chainAt      time.Duration                           // when to look for missing digests next
-	asked        int                                     // how often they have been asked for
-	lacking      []string                                // the stations that have replied without them
+	released     map[release]reading.Second
+	chainAt      time.Duration // when to look for missing digests next
+	asked        int           // how often they have been asked for
+	lacking      []string      // the stations that have replied without them
 
 	finished  map[uint32]extent // by epoch: how it stood when the station had synced all that it could make of it
 	finishing bool              // some more are being synced
@@ -106,7 +107,7 @@ func (s *Station) followGroups(now node.Now, changes view.Changes[city.StationID
 }
 
 func (s *Station) addGroup(now node.Now, id city.StationID) *group {
-	g := &group{station: s, id: id, watchers: map[string]time.Duration{}, offers: map[city.StationID][]ownership.Transfer{}}
+	g := &group{station: s, id: id, watchers: map[string]time.Duration{}, offers: map[city.StationID][]ownership.Transfer{}, released: map[release]reading.Second{}}
 	g.ledger, g.sealed = ledger.NewGroup(s.view.City, id, s.salt()), map[reading.Second]*sealedSecond{}
 	g.lookups = lookups.New(lookups.Config{Replies: &s.replies, Salt: s.salt(), Answer: g.lookUp, Evicted: g.isOnlyInLog, AtOnce: g.readsAtOnce, Load: g.load})
 	g.finished, g.thirdCopies = map[uint32]extent{}, map[reading.Second]thirdCopy{}

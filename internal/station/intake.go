@@ -62,7 +62,7 @@ func (s *Station) Shed(now node.Now, readings []reading.Reading) []reading.Statu
 // Refused implements ingest.Station.
 func (s *Station) Refused(now node.Now, readings int, like []reading.Reading) {
 	if s.view != nil {
-		s.router.Refused(now, s.ID, readings, like)
+		s.router.Refused(now, s.view.Homes.Of(s.ID).Newest(), readings, like)
 		s.admission.NoteUnread(now, readings)
 	}
 }

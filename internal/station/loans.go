@@ -38,7 +38,7 @@ func (w *writer) followPlan(now node.Now) {
 	v := w.station.view
 	w.planned = nil
 	for _, cell := range slices.Sorted(maps.Keys(v.Plan)) {
-		if v.City.Shard(cell) == w.group.id {
+		if slices.Contains(w.shards, v.City.Shard(cell)) {
 			for _, t := range v.Plan[cell].Transfers {
 				w.planned = append(w.planned, frame.Transfer{Cell: cell, Slots: t.Slots, To: t.To})
 			}
@@ -50,14 +50,15 @@ func (w *writer) followPlan(now node.Now) {
 // lendAndTake logs the planned loans, and those that other homes have offered, in each open second that lacks them.
 func (w *writer) lendAndTake(now node.Now) {
 	s, g := w.station, w.group
+	w.takeShards()
 	firstLent := reading.SecondOf(s.schedule.Clock(now)+loanNotice.Milliseconds()) + 1
 	maps.DeleteFunc(g.offers, func(_ city.StationID, offer []ownership.Transfer) bool {
 		return !slices.ContainsFunc(offer, func(t ownership.Transfer) bool { return t.Until > s.schedule.Sealable(s.schedule.Clock(now)) })
 	})
 	for at := w.closed + 1; at <= w.seat.Mark() && len(w.planned)+len(g.offers) > 0; at++ {
 		var loans []frame.Transfer
-		if at >= firstLent {
-			loans = slices.Clone(w.planned)
+		if at >= firstLent { // A loan to the group itself would take the slots of a cell whose home it is not.
+			loans = slices.DeleteFunc(slices.Clone(w.planned), func(t frame.Transfer) bool { return t.To == g.id })
 		}
 		for _, home := range slices.Sorted(maps.Keys(g.offers)) {
 			for _, t := range g.offers[home] {
@@ -127,7 +128,9 @@ func (w *writer) offerLoans(now node.Now) {
 // receiveLoans keeps a home's offer. Every member does, so that a new writer need not wait for the next.
 func (s *Station) receiveLoans(now node.Now, from string, m *wire.Loans) {
 	c, g := s.view.City, s.findGroup(m.To)
-	foreign := func(t ownership.Transfer) bool { return int(t.Cell) >= c.Grid.Cells() || c.Shard(t.Cell) != m.Home }
+	foreign := func(t ownership.Transfer) bool {
+		return int(t.Cell) >= c.Grid.Cells() || !s.view.Homes.At(c.Shard(t.Cell), t.From).Has(m.Home) || !s.view.Homes.At(c.Shard(t.Cell), t.Until-1).Has(m.Home)
+	}
 	if g == nil || m.Home == m.To || len(m.Loans) > maxOffered || slices.ContainsFunc(m.Loans, foreign) {
 		return
 	}

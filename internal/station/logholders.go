@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/internal/limits"
@@ -107,8 +108,10 @@ func (s *Station) sendLog(to string, m *wire.LogRequest) {
 // loadCopy brings a copied second into memory, for lookups.
 func (g *group) loadCopy(at reading.Second, done func(node.Now, [][]byte)) {
 	g.station.copied.Read(g.id, at, func(now node.Now, entries [][]byte, ok bool) {
+		e := g.epochAt(at)
+		group := g.ledger.In(cmp.Or(e, new(epoch.Epoch)))
 		g.loadWith(at, entries, done, func() *ledger.Second {
-			if second, err := g.ledger.ReplayAlone(at, entries); ok && err == nil {
+			if second, err := group.ReplayAlone(at, entries); ok && e != nil && err == nil {
 				return second
 			}
 			return nil

@@ -37,7 +37,7 @@ type heldNote struct {
 func (w *writer) startObserving(now node.Now) {
 	s := w.station
 	w.tracker = observed.New(now, observed.Config{
-		Group: w.group.id, Self: s.ID, Env: s.Env, View: s.view, Schedule: s.schedule, Centre: &s.centre,
+		Home: w.seat.homeStation(), Shards: func() []city.ShardID { return w.shards }, Self: s.ID, Env: s.Env, View: s.view, Schedule: s.schedule, Centre: &s.centre,
 		LookUp: s.router.LookUp, HearsLeader: s.hearsLeader, MayHaveSlept: s.host.MayHaveSlept,
 	})
 	w.recallFeeders()
@@ -126,7 +126,7 @@ func (s *Station) takeCounts(now node.Now, router string, counts wire.Counts) (t
 	}
 	for _, shed := range counts.DelayedSheds {
 		if g := s.findGroup(shed.Group); g != nil && g.arrivalWriter(false) != nil {
-			g.noteFed(now, router)
+			g.noteFed(now, router, nil)
 			g.arrivalWriter(false).noteDelayedShed(now, shed)
 			taken = true
 		}

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
-	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -111,7 +112,7 @@ func (g *group) report(now node.Now) wire.GroupLoad {
 		load.Sealed = max(load.Sealed, seat.newestSeal())
 	}
 	if w := cmp.Or(g.writerOf(s.schedule.Second(now)), g.newestWriter()); w != nil && !w.seat.isOver() {
-		load.Leading, load.Readings, load.Cells = true, w.rates.Readings, w.rates.Cells
+		load.Leading, load.Readings, load.Cells, load.Shards = true, w.rates.Readings, w.rates.Cells, w.rates.Shards
 		for _, member := range w.seat.Epoch().Members {
 			load.Members = append(load.Members, member.Station)
 		}
@@ -138,13 +139,22 @@ func (s *Station) computeRates(now node.Now, rate func(int) int) {
 }
 
 func (w *writer) computeRates(now node.Now, rate func(int) int) {
-	counts, total := map[grid.Cell]int{}, w.arrived // No loan can move delayed readings, so they are in no cell's count.
-	for cell, count := range w.offered.All(w.grid()) {
-		counts[cell] = count
-		total += count
+	c := w.station.view.City
+	counts, byShard, total := maps.Collect(w.offered.All(w.grid())), map[city.ShardID]int{}, 0 // No loan can move delayed readings, so they are in no cell's count.
+	for _, readings := range [...]packed.CellCounts{w.offered, w.arrived} {
+		for cell, count := range readings.All(w.grid()) {
+			if total += count; int(cell) < c.Grid.Cells() {
+				byShard[c.Shard(cell)] += count
+			}
+		}
+		clear(readings)
 	}
-	clear(w.offered)
-	w.rates, w.arrived = wire.GroupLoad{Readings: rate(total)}, 0
+	w.rates = wire.GroupLoad{Readings: rate(total)}
+	for _, shard := range w.shards {
+		if byShard[shard] > 0 {
+			w.rates.Shards = append(w.rates.Shards, wire.ShardLoad{Shard: shard, Readings: rate(byShard[shard])})
+		}
+	}
 	second := w.second(max(w.closed+1, min(w.station.schedule.Second(now)+2, w.seat.Mark())))
 	if second == nil {
 		return
@@ -152,7 +162,7 @@ func (w *writer) computeRates(now node.Now, rate func(int) int) {
 	var shared, others []wire.CellLoad
 	for _, cell := range second.Cells() {
 		load := wire.CellLoad{Cell: cell, Slots: second.Owned(cell), Readings: rate(counts[cell])}
-		if load.Slots != reading.AllSlots || w.station.view.City.Shard(cell) != w.group.id {
+		if load.Slots != reading.AllSlots || !second.IsHome(cell) {
 			shared = append(shared, load)
 		} else if load.Readings > 0 {
 			others = append(others, load)
@@ -189,7 +199,7 @@ func (s *Station) Healthy(now node.Now) error {
 	}
 	for _, g := range s.groups {
 		seat := g.sitting()
-		if !slices.Contains(g.row().Members, s.ID) {
+		if !slices.Contains(g.row().Members, s.ID) || g.row().Retired {
 			continue
 		}
 		if e := g.lacksASpare(); e != nil {

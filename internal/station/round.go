@@ -3,6 +3,7 @@ package station
 import (
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/router"
 )
@@ -97,12 +98,21 @@ func (s *Station) collect(now node.Now) {
 	}
 }
 
+// pacer returns the station with whose rounds this one's should be in step. Without a seat, that is the one to which it forwards most.
+func (s *Station) pacer() city.StationID {
+	if members := s.view.MembersOf(s.view.Homes.Of(s.ID).Newest()); len(s.groups) == 0 && len(members) > 0 {
+		return members[0]
+	}
+	return s.ID
+}
+
 // commitRound is a round's second step, and the periodic work that shares its wake-up.
 func (s *Station) commitRound(now node.Now) {
 	s.router.Dispatch(now, router.FlushLocal)
+	s.schedule.Pace(s.pacer())
 	s.schedule.Next(now, s.host.Clock(now), s.meter.Busy(now))
-	for group := range s.router.RecentGroups(now) {
-		s.schedule.ForwardInTimeFor(group)
+	for writer := range s.router.RecentWriters(now) {
+		s.schedule.ForwardInTimeFor(writer)
 	}
 	s.host.Round(now, s.schedule.CommitAt)
 	s.host.ExpectClosing(s.schedule.ClosingCommit())
@@ -116,6 +126,7 @@ func (s *Station) commitRound(now node.Now) {
 		w.commitDelayed(now, true)
 		w.logDelayedSheds()
 		w.lendAndTake(now)
+		w.tellReleased(now)
 		w.observeRound(now)
 	}
 	s.host.Advance(now) // The entries go first, since acks wait for them.

@@ -80,7 +80,7 @@ func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 	s, second := g.station, b.Second()
 	w := g.writerOf(second)
 	if !from.Lent || !b.Delayed() {
-		g.noteFed(now, from.Router)
+		g.noteFed(now, from.Router, b)
 	}
 	if from.Router != s.name {
 		s.noteForwarded(now, b)
@@ -111,7 +111,7 @@ func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 	case g.canLookUp(second):
 		g.lookups.Add(now, from, b)
 	default:
-		s.replies.Statuses(from, g.ledger.Open(second).Lookup(b), nil)
+		s.replies.Statuses(from, g.withoutEpoch(second).Lookup(b), nil)
 	}
 	return true
 }

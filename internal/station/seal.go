@@ -103,7 +103,7 @@ func (w *writer) holdup(now node.Now, second reading.Second) *trace.Holdup {
 	router, held := w.stragglers.Held(second)
 	switch half := now.Mono - late/2; {
 	case w.firstSealAt > half:
-		h.Stage, h.Node = trace.Election, w.group.id.Name()
+		h.Stage, h.Node = trace.Election, w.group.row().UsualWriter(w.group.id).Name()
 	case w.resumedAt > half:
 		h.Stage = trace.Pause
 	case w.home.HeldUntil(second) > half:

@@ -5,7 +5,8 @@
 //   - Its router takes readings from senders, and forwards them in batches to the groups that own their slots (intake.go).
 //     A batch is passed on until it reaches the writer of the epoch that holds its second (route.go).
 //   - Where it is the writer, it appends batches to the pair's log, acknowledges them once both disks have them, and seals
-//     each second when its grace ends (writer.go, seal.go, observed.go). It also lends and takes fractions of hot cells (loans.go).
+//     each second when its grace ends (writer.go, seal.go, observed.go). It also lends and takes fractions of hot cells (loans.go),
+//     and takes shards over from other groups (shards.go).
 //   - It keeps the frames of its groups (frames.go), with the digests that prove them (chains.go), and its log answers
 //     resends of sealed seconds (lookups.go, logcopy.go) until it is cut (cut.go). It counts as a copy only for what it has synced (durable.go).
 //
@@ -221,8 +222,16 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 			}
 		}
 	}
-	if len(u.Plan.Put)+len(u.Plan.Drop) > 0 {
+	if len(u.Homes.Put) > 0 {
+		s.schedule.FollowHomes()
+		s.router.FollowHomes()
+		for _, g := range s.groups {
+			g.forgetReleases()
+		}
+	}
+	if len(u.Plan.Put)+len(u.Plan.Drop)+len(u.Homes.Put) > 0 {
 		for w := range s.writers {
+			w.followHomes()
 			w.followPlan(now)
 		}
 	}
@@ -274,6 +283,8 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.delivery.Receive(now, from, m)
 	case *wire.Loans:
 		s.receiveLoans(now, from, m)
+	case *wire.Released:
+		s.receiveReleased(now, from, m)
 	case *wire.SealedFrame:
 		s.receiveFrame(now, from, m)
 	case *wire.FetchRequest:

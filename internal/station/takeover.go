@@ -34,9 +34,9 @@ func newTakeover(now node.Now, seat *seat) takeover {
 
 // watchHome expects the group's home from the start if that is the writer which was replaced, and may live. Otherwise it must first be heard.
 func (seat *seat) watchHome(now node.Now) stragglers.Home {
-	g := seat.group
 	replaced, mayLive := seat.Replaced()
-	home := stragglers.Home{Schedule: g.station.schedule, Name: g.id.Name(), Expected: mayLive && replaced == g.id}
+	id := seat.homeStation()
+	home := stragglers.Home{Schedule: seat.group.station.schedule, Name: id.Name(), Expected: mayLive && replaced == id}
 	home.NoteRound(now) // One that was replaced for its silence is overdue already, and the first seal may come before any round.
 	return home
 }

@@ -67,10 +67,11 @@ type writer struct {
 	sealing
 	observing
 	lending
+	moving
 	unpushed []sealed // the seconds that it has delivered since the last round
 
 	offered packed.CellCounts // readings in each cell, since the rates were last computed
-	arrived int               // delayed ones, likewise
+	arrived packed.CellCounts // delayed ones, likewise
 	rates   wire.GroupLoad    // only its Readings and Cells
 }
 
@@ -94,16 +95,17 @@ func newWriter(now node.Now, seat *seat) *writer {
 	w := &writer{
 		station: s, group: seat.group, seat: seat, term: seat.Term(),
 		open: map[reading.Second]*ledger.Second{}, closed: seat.Closed(), closedBeforeTerm: seat.Closed(), finished: seat.Sealed(),
-		extraCommitAt: rounds.Never, delayedAt: rounds.Never, fullCommit: minFullCommit, offered: packed.CellCounts{},
+		extraCommitAt: rounds.Never, delayedAt: rounds.Never, fullCommit: minFullCommit, offered: packed.CellCounts{}, arrived: packed.CellCounts{},
 	}
 	w.stragglers = stragglers.New(s.schedule, s.view.City.Schedule.First())
 	w.takeover, w.home = newTakeover(now, seat), seat.watchHome(now)
 	w.noteSwitch(epoch.Writer)
+	w.followHomes()
 	w.startObserving(now)
 	w.takeUpLog()
 	usual := 0
 	for _, g := range s.groups {
-		if g == w.group || g.id == s.ID || g.newestWriter() != nil { // Its own group's readings come in here, whoever writes them.
+		if g == w.group || g.row().UsualWriter(g.id) == s.ID || g.newestWriter() != nil { // Its own group's readings come in here, whoever writes them.
 			usual += g.lastSaved
 		}
 	}
@@ -111,6 +113,7 @@ func newWriter(now node.Now, seat *seat) *writer {
 	w.indexOpenSeconds()
 	w.resetCoder()
 	w.followPlan(now)
+	w.tellReleased(now)
 	if seat.First() <= s.schedule.Second(now) || w.term > 0 { // Otherwise the routers are told when it gets their first batches.
 		w.group.announceToAll(now)
 	}

@@ -47,9 +47,9 @@ type Machine struct {
 	MemoryMB ByRole `json:"memory_mb"` // PSS, when it was greatest
 
 	BusiestStationCores float64 `json:"busiest_station_cores"`
-	BusiestStationMbit float64 `json:"busiest_station_mbit"` // the most that one has sent to other nodes, on average
-	BenchCores          float64 `json:"bench_cores"` // the senders and subscribers
-	OtherCores          float64 `json:"other_cores"` // the kernel's own work, other programs, and time stolen by a hypervisor
+	BusiestStationMbit  float64 `json:"busiest_station_mbit"` // the most that one has sent to other nodes, on average
+	BenchCores          float64 `json:"bench_cores"`          // the senders and subscribers
+	OtherCores          float64 `json:"other_cores"`          // the kernel's own work, other programs, and time stolen by a hypervisor
 
 	// WrittenBytes is the lesser of two figures that can each be too high: what the kernel charges the nodes,
 	// which is whole large pages however little of them changes, and what their disks took, from anybody.

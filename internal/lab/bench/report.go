@@ -62,8 +62,8 @@ type Report struct {
 	DiskBytesPerReading    float64 `json:"disk_bytes_per_reading"`
 	StoredBytesPerReading  float64 `json:"stored_bytes_per_reading"`
 	NetworkBytesPerReading float64 `json:"network_bytes_per_reading"`
-	StatedUplinkMbit float64 `json:"stated_uplink_mbit"` // in the city file; 0 if it has none
-	BusiestUplinkMbit float64 `json:"busiest_uplink_mbit"` // the mean of the station that sent most
+	StatedUplinkMbit       float64 `json:"stated_uplink_mbit"`  // in the city file; 0 if it has none
+	BusiestUplinkMbit      float64 `json:"busiest_uplink_mbit"` // the mean of the station that sent most
 
 	MissingParts []int    `json:"missing_parts,omitempty"`
 	Notes        []string `json:"notes,omitempty"`

@@ -28,14 +28,13 @@ func (c *Coverage) unobservedAt(home int) *unobserved {
 
 // ObserveHome notes whom a frame calls silent. That holds for all of the cells of its shards, whoever has their slots.
 func (c *Coverage) ObserveHome(f *frame.Frame) {
-	silent := f.SilentOnes()
-	if len(silent) == 0 {
+	if len(f.Feeders.Silent) == 0 && !f.HomeSilent {
 		return
 	}
 	for _, shard := range f.Homes() {
 		if home, ok := c.territory.index[shard]; ok && c.candidates(home).Has(f.Group) {
 			u := c.unobservedAt(home)
-			u.silent = city.Union(u.silent, silent)
+			u.silent = city.Union(u.silent, f.SilentIn(shard))
 		}
 	}
 }

@@ -139,14 +139,14 @@ func (f *Fetcher) Crossed(id city.StationID, station string, bytes int) {
 	}
 }
 
-// firstToAsk returns the index of a member. The last leader is passed over while another than the group's own station delivers,
+// firstToAsk returns the index of a member. The last leader is passed over while another than the usual writer delivers,
 // since it may have been replaced for its silence.
 func (q *queue) firstToAsk() int {
 	g := q.group
 	index := func(name string) int {
 		return slices.IndexFunc(g.members, func(id city.StationID) bool { return id.Name() == name })
 	}
-	if q.preferred == index(g.replaced) && g.leader != g.id.Name() {
+	if q.preferred == index(g.replaced) && len(g.members) > 0 && g.leader != g.members[0].Name() {
 		return max(0, index(g.leader))
 	}
 	return q.preferred

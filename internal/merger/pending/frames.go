@@ -44,7 +44,7 @@ func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
 		took = t.takePart(now, p, f, &f.Parts[i]) || took
 	}
 	if took && p.span.Priority == fetch.Live {
-		p.span.Last = trace.Arrival{Wall: now.Wall, From: f.Group.Name(), Holdup: f.Holdup}
+		p.span.Last = trace.Arrival{Wall: now.Wall, From: t.config.View.Groups[f.Group].UsualWriter(f.Group).Name(), Holdup: f.Holdup}
 	}
 	if p.span.Cadence == 1 {
 		t.unbuilt += p.span.Data.Bytes - before

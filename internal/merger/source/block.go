@@ -108,7 +108,7 @@ func (n *need) describe(notes *past.Notebook) {
 
 // describeHome notes what the home's frame says about all cells.
 func (n *need) describeHome(note func(past.Fact)) {
-	for _, id := range n.home.SilentOnes() {
+	for _, id := range n.home.SilentIn(n.job.Home) {
 		if id == n.job.Home {
 			note(past.Fact{Kind: past.Silent, Cell: past.AllCells})
 		} else {

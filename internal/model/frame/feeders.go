@@ -1,6 +1,7 @@
 package frame
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -13,6 +14,39 @@ type Feeders struct {
 	Silent []city.StationID `cbor:"1,keyasint,omitempty"`
 	// Watched is for the group's next writer. It is given only in some seconds.
 	Watched []city.StationID `cbor:"2,keyasint,omitempty"`
+	// Feeds say, in order, which shards the stations feed. One that has none feeds all. Only a frame that lists its Shards has any.
+	Feeds []Feed `cbor:"3,keyasint,omitempty"`
+}
+
+// A Feed is a station through which a shard gets readings.
+type Feed struct {
+	_       struct{} `cbor:",toarray"`
+	Station city.StationID
+	Shard   city.ShardID // or AllShards
+}
+
+// AllShards stands for all of a group's.
+const AllShards city.ShardID = -1
+
+// Compare orders feeds by station, and then by shard.
+func (f Feed) Compare(other Feed) int {
+	return cmp.Or(cmp.Compare(f.Station, other.Station), cmp.Compare(f.Shard, other.Shard))
+}
+
+// FeedsOf returns those of one station.
+func (f *Feeders) FeedsOf(id city.StationID) []Feed {
+	first, _ := slices.BinarySearchFunc(f.Feeds, Feed{Station: id, Shard: AllShards}, Feed.Compare)
+	end := first
+	for end < len(f.Feeds) && f.Feeds[end].Station == id {
+		end++
+	}
+	return f.Feeds[first:end]
+}
+
+// MayFeed reports whether a station feeds a shard, or it is not known which it feeds.
+func (f *Feeders) MayFeed(id city.StationID, shard city.ShardID) bool {
+	feeds := f.FeedsOf(id)
+	return len(feeds) == 0 || slices.ContainsFunc(feeds, func(feed Feed) bool { return feed.Shard == shard || feed.Shard == AllShards })
 }
 
 // None reports whether both lists are empty.
@@ -21,14 +55,36 @@ func (f *Feeders) None() bool { return len(f.Silent)+len(f.Watched) == 0 }
 // Add includes those of other lists.
 func (f *Feeders) Add(other Feeders) {
 	f.Silent, f.Watched = city.Union(f.Silent, other.Silent), city.Union(f.Watched, other.Watched)
+	if len(other.Feeds) > 0 {
+		f.Feeds = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(f.Feeds, other.Feeds)), Feed.Compare))
+	}
 }
 
-// SilentOnes returns all that a frame calls silent, its own station included.
-func (f *Frame) SilentOnes() []city.StationID {
-	if f.HomeSilent {
-		return city.Union(f.Feeders.Silent, []city.StationID{f.Group})
+// SilentIn returns those that a frame calls silent and that feed a shard, its own station included.
+func (f *Frame) SilentIn(shard city.ShardID) []city.StationID {
+	silent := f.Feeders.Silent
+	if len(f.Feeders.Feeds) > 0 {
+		silent = slices.DeleteFunc(slices.Clone(silent), func(id city.StationID) bool { return !f.Feeders.MayFeed(id, shard) })
 	}
-	return f.Feeders.Silent
+	if f.HomeSilent {
+		return city.Union(silent, []city.StationID{f.Group})
+	}
+	return silent
+}
+
+// FeedIDs returns the station and the shard of each feed in turn, which is how they are encoded.
+func (f *Feeders) FeedIDs() (ids []city.StationID) {
+	for _, feed := range f.Feeds {
+		ids = append(ids, feed.Station, feed.Shard)
+	}
+	return ids
+}
+
+// SetFeedIDs is the inverse of FeedIDs.
+func (f *Feeders) SetFeedIDs(ids []city.StationID) {
+	for ; len(ids) >= 2; ids = ids[2:] {
+		f.Feeds = append(f.Feeds, Feed{Station: ids[0], Shard: ids[1]})
+	}
 }
 
 const feedersHeaderSize = 8

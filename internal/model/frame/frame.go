@@ -81,7 +81,7 @@ const (
 	gracesFlag      // the header is followed by the Graces
 	feedersFlag     // and then by the Feeders
 	shedDelayedFlag // and then by ShedDelayed
-	shardsFlag      // and then by the number of Shards, and their ids
+	shardsFlag      // and then by two lists of ids, each after its length: the Shards, and the FeedIDs
 
 	knownFlags = 1<<iota - 1
 )
@@ -94,7 +94,7 @@ func (f *Frame) Encode() []byte {
 	for s := range f.AllShares {
 		size += s.Size()
 	}
-	b := make([]byte, 0, size+4*(1+len(f.Shards)))
+	b := make([]byte, 0, size+4*(2+len(f.Shards)+2*len(f.Feeders.Feeds)))
 	flags := uint16(f.Shed) << 8
 	if f.Unobserved {
 		flags |= unobservedFlag
@@ -130,7 +130,7 @@ func (f *Frame) Encode() []byte {
 		b = appendAgedShares(b, f.ShedDelayed)
 	}
 	if f.Shards != nil {
-		b = appendShards(b, f.Shards)
+		b = appendIDs(appendIDs(b, f.Shards), f.Feeders.FeedIDs())
 	}
 	if len(f.Refused) > 0 {
 		b = le.AppendUint32(b, uint32(len(f.Refused)))
@@ -186,7 +186,7 @@ type head struct {
 	shares, transfers int
 	graces, feeders   []byte
 	shedDelayed       []byte
-	shards            []byte
+	shards, feeds     []byte
 	refusalRows       []byte // the end of bytes
 }
 
@@ -224,11 +224,13 @@ func split(b []byte) (h head, rest []byte, err error) {
 		h.shedDelayed, rest = rest[agedShareSize:size], rest[size:]
 	}
 	if h.flags&shardsFlag != 0 {
-		if len(rest) < 4 || len(rest)/4-1 < int(le.Uint32(rest)) {
-			return h, nil, errTruncated
+		for _, list := range [...]*[]byte{&h.shards, &h.feeds} {
+			if len(rest) < 4 || len(rest)/4-1 < int(le.Uint32(rest)) {
+				return h, nil, errTruncated
+			}
+			*list = rest[4:][:4*int(le.Uint32(rest))]
+			rest = rest[4+len(*list):]
 		}
-		h.shards = rest[4:][:4*int(le.Uint32(rest))]
-		rest = rest[4+len(h.shards):]
 	}
 	if h.flags&refusedFlag != 0 {
 		if len(rest) < 4 || le.Uint32(rest) == 0 || (len(rest)-4)/rowSize < int(le.Uint32(rest)) {
@@ -277,7 +279,8 @@ func openWithTrailer(b []byte, buffer *shareBuffer) (_ Frame, trailer []byte, _ 
 		return Frame{}, nil, err
 	}
 	if h.flags&shardsFlag != 0 {
-		f.Shards = readShards(h.shards)
+		f.Shards = readIDs(h.shards)
+		f.Feeders.SetFeedIDs(readIDs(h.feeds))
 	}
 	if f.Refused, err = readRefusals(h.refusalRows); err != nil {
 		return Frame{}, nil, err
@@ -328,20 +331,21 @@ func appendRow(b []byte, cell grid.Cell, n uint32, slots reading.Slots) []byte {
 	return le.AppendUint64(le.AppendUint32(le.AppendUint32(b, uint32(cell)), n), uint64(slots))
 }
 
-func appendShards(b []byte, shards []city.ShardID) []byte {
-	b = le.AppendUint32(b, uint32(len(shards)))
-	for _, id := range shards {
+func appendIDs(b []byte, ids []city.StationID) []byte {
+	b = le.AppendUint32(b, uint32(len(ids)))
+	for _, id := range ids {
 		b = le.AppendUint32(b, uint32(id))
 	}
 	return b
 }
 
-func readShards(ids []byte) []city.ShardID {
-	shards := make([]city.ShardID, len(ids)/4)
-	for i := range shards {
-		shards[i] = city.ShardID(le.Uint32(ids[4*i:]))
+// readIDs never returns nil.
+func readIDs(b []byte) []city.StationID {
+	ids := make([]city.StationID, len(b)/4)
+	for i := range ids {
+		ids[i] = city.StationID(le.Uint32(b[4*i:]))
 	}
-	return shards
+	return ids
 }
 
 func readRow(b []byte) (grid.Cell, uint32, reading.Slots) {

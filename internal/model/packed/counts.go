@@ -35,3 +35,27 @@ func (t CellCounts) All(g *grid.Grid) iter.Seq2[grid.Cell, int] {
 		}
 	}
 }
+
+// A CellSet has the cells in which there have been readings. The zero one is empty.
+type CellSet map[Block]*[BlockCells]bool
+
+// Add adds the cells of a batch's readings, and yields the places of those that are new.
+func (t *CellSet) Add(b Batch) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		if *t == nil {
+			*t = CellSet{}
+		}
+		has := (*t)[b.Block()]
+		if has == nil {
+			has = new([BlockCells]bool)
+			(*t)[b.Block()] = has
+		}
+		for at, size := HeaderSize+RecordSize-1, b.RowSize(); at < len(b); at += size {
+			if place := b[at]; !has[place] {
+				if has[place] = true; !yield(int(place)) {
+					return
+				}
+			}
+		}
+	}
+}

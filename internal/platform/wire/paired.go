@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -10,6 +11,7 @@ import (
 // Between stations, beside the pair's own protocol.
 func init() {
 	register[Loans](46)
+	register[Released](47)
 	register[SealedFrame](124)
 	register[ChainRequest](125)
 	register[ChainReply](126)
@@ -27,6 +29,16 @@ type Loans struct {
 	_        struct{} `cbor:",toarray"`
 	Home, To city.StationID
 	Loans    []ownership.Transfer
+}
+
+// Released tells the members of some shards' new home that the old one has none of them from a second on. Both of its disks say so.
+// It is sent in every round until the move is settled.
+type Released struct {
+	From, To  city.GroupID
+	Announced int64 // as in the move
+	Shards    []city.ShardID
+	Second    reading.Second
+	Feeders   frame.Feeders // that the old home watches for those shards
 }
 
 // A SealedFrame goes from a writer to the other members of its epoch, for their stores.

@@ -15,7 +15,7 @@ func Difference(earlier, later []byte) ([]byte, bool) {
 		!slices.EqualFunc(old.Shares, f.Shares, sameRow) || !slices.Equal(old.Transfers, f.Transfers) {
 		return nil, false
 	}
-	more := frame.Frame{Group: f.Group, Second: f.Second, Observation: f.Observation}
+	more := frame.Frame{Group: f.Group, Second: f.Second, Shards: f.Shards, Observation: f.Observation}
 	for i := range f.Shares {
 		added, ok := f.Shares[i].Without(&old.Shares[i])
 		if !ok {

@@ -115,6 +115,7 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	}
 	if e.Bit(&e.flag, f.Shards != nil) {
 		e.stations(f.Shards)
+		e.stations(f.Feeders.FeedIDs())
 	}
 	e.refusals(f.Refused)
 	e.Number(&e.header, uint64(len(f.Transfers)))

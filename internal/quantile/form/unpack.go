@@ -52,6 +52,7 @@ func Unpack(c *city.City, b []byte) (*Frame, error) {
 	}
 	if d.Bit(&d.flag) {
 		f.Shards = append([]city.ShardID{}, d.stations()...)
+		f.Feeders.SetFeedIDs(d.stations())
 	}
 	f.Refused = d.refusals()
 	var last grid.Cell

@@ -147,10 +147,14 @@ func (a *Arrivals) LadderShed() (rows []byte) {
 func (g *Group) LentIn(a *Arrivals) ([]frame.Transfer, error) {
 	s := g.Open(a.Second)
 	for _, entry := range a.Entries {
-		if entry[0] != loansEntry {
-			continue
+		var err error
+		switch entry[0] {
+		case shardsEntry:
+			err = s.replayShards(entry[1:])
+		case loansEntry:
+			err = s.replayLoans(entry[1:])
 		}
-		if err := s.replayLoans(entry[1:]); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}

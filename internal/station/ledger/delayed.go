@@ -45,7 +45,7 @@ func (s *Second) Punctual() saved.Readings { return s.readings }
 
 // homeSlotsIn has all slots of the cells that the group is home to in the second, lent or not.
 func (s *Second) homeSlotsIn(block packed.Block) *[packed.BlockCells]reading.Slots {
-	if slots := s.group.slots[block]; slots != nil {
+	if slots := s.homes.slots[block]; slots != nil {
 		return slots
 	}
 	return &noSlots

@@ -24,6 +24,7 @@ const (
 	delayedEntry                 // like a plainEntry, of delayed batches
 	codedDelayedEntry            // like a codedEntry, of delayed batches
 	shedEntry                    // frame.AgedShares, in CBOR
+	shardsEntry                  // the id u32 of each shard that is taken
 )
 
 // A stream is the punctual or the delayed readings. Each has its own dictionary, and so can be read without the other.
@@ -242,6 +243,8 @@ func (r *Reader) Replay(at reading.Second) (*Second, error) {
 			return s.replayShed(body)
 		case loansEntry:
 			return s.replayLoans(body)
+		case shardsEntry:
+			return s.replayShards(body)
 		case noteEntry:
 			n, err := observed.ReadNote(body)
 			s.notes = append(s.notes, n)

@@ -7,7 +7,8 @@
 // A reading is accepted if the group owns its slot in its second. So is a repeat, which is dropped when the frame is made:
 // nothing has to be looked up before the acknowledgement.
 //
-// A group owns the slots of its home cells, but for those that it lends, and the slots that it takes from other homes (loans.go).
+// A group's home cells are those of the shards that its epoch lists, and of any that it takes in the second (homes.go).
+// It owns their slots, but for those that it lends, and the slots that it takes from other homes (loans.go).
 //
 // With a late_s, a second also takes readings of earlier ones (delayed.go), and its entries are kept beyond the log, as its arrivals (arrivals.go).
 package ledger
@@ -19,7 +20,6 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -35,8 +35,8 @@ type Group struct {
 	cohorts bool             // as the epoch says
 	later   []reading.Second // what its frames list; none without a late_s
 
-	home  []grid.Cell // in order
-	slots slotTable   // of a second without loans
+	homes *homes // of a second that has taken no shard
+	known *homesCache
 
 	spares [][]byte // buffers for the writer's readings, which are most of what a station would allocate
 }
@@ -49,26 +49,21 @@ var noSlots [packed.BlockCells]reading.Slots
 
 // NewGroup returns a group of a city. The salt keeps senders from choosing readings that hash alike, and changes no result.
 func NewGroup(c *city.City, id city.StationID, salt uint64) *Group {
-	g := &Group{id: id, city: c, salt: salt, home: c.CellsOf(id), slots: slotTable{}}
-	for _, cell := range g.home {
-		block, place := packed.PlaceOf(&c.Grid, cell)
-		if g.slots[block] == nil {
-			g.slots[block] = new([packed.BlockCells]reading.Slots)
-		}
-		g.slots[block][place] = reading.AllSlots
-	}
+	g := &Group{id: id, city: c, salt: salt, known: &homesCache{city: c}}
+	g.homes = g.known.of([]city.ShardID{id})
 	return g
 }
 
 // In returns the group as it is in one of its epochs.
 func (g *Group) In(e *epoch.Epoch) *Group {
-	return &Group{id: g.id, city: g.city, salt: g.salt, cohorts: e.Cohorts, later: e.LaterDelays(), home: g.home, slots: g.slots}
+	return &Group{id: g.id, city: g.city, salt: g.salt, cohorts: e.Cohorts, later: e.LaterDelays(), homes: g.known.of(city.ShardsOr(e.Shards, g.id)), known: g.known}
 }
 
 // A Second holds the readings that arrived in one second. It is not safe for concurrent use.
 type Second struct {
 	At    reading.Second
 	group *Group
+	homes *homes
 
 	loans    []frame.Transfer // lent and taken, in order of cell and borrower
 	changed  slotTable        // the blocks that have loans
@@ -94,7 +89,7 @@ type Second struct {
 func (s *Second) Owns(b packed.Batch) bool { return b.Owned(s.slotsIn(b.Block())) == b.Len() }
 
 // Open returns a second that has no entries.
-func (g *Group) Open(at reading.Second) *Second { return &Second{At: at, group: g} }
+func (g *Group) Open(at reading.Second) *Second { return &Second{At: at, group: g, homes: g.homes} }
 
 // screen returns the statuses that a batch would get, or nil if all its readings can be saved.
 func (s *Second) screen(b packed.Batch) (statuses []reading.Status) {
@@ -165,7 +160,7 @@ func (s *Second) Frame() []byte {
 	defer builder.Release()
 	builder.Cohorts = s.group.cohorts
 	builder.Shares = s.appendShares(builder.Shares[:0])
-	f := frame.Frame{Group: s.group.id, Second: s.At, Shares: builder.Shares, Transfers: s.Lent()}
+	f := frame.Frame{Group: s.group.id, Second: s.At, Shares: builder.Shares, Transfers: s.Lent(), Shards: city.ListShards(s.homes.shards, s.group.id)}
 	f.Unobserved, f.Later = !s.attended, s.group.later
 	builder.Fill(f.Shares, s.readings, &s.group.city.Grid, s.group.salt)
 	s.notes.Fill(&f)
@@ -177,7 +172,7 @@ func (s *Second) Frame() []byte {
 
 // appendShares appends one without readings for each cell in which the group has slots.
 func (s *Second) appendShares(shares []frame.Share) []frame.Share {
-	shares = slices.Grow(shares, len(s.group.home)+len(s.loans))
+	shares = slices.Grow(shares, len(s.homes.cells)+len(s.loans))
 	for _, cell := range s.Cells() {
 		if slots := s.Owned(cell); slots != 0 {
 			shares = append(shares, frame.Share{Cell: cell, Slots: slots})

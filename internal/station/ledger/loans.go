@@ -25,7 +25,7 @@ var le = binary.LittleEndian
 // AddLoans logs loans of home cells to other groups, and loans of other cells to this one. It leaves out the slots that
 // cannot be lent or are already taken, and reports whether it has logged any.
 func (s *Second) AddLoans(loans []frame.Transfer, log Log) bool {
-	trial := Second{At: s.At, group: s.group, loans: slices.Clone(s.loans), readings: s.readings}
+	trial := Second{At: s.At, group: s.group, homes: s.homes, loans: slices.Clone(s.loans), readings: s.readings}
 	entry := []byte{loansEntry}
 	for _, loan := range loans {
 		if loan.Slots &= trial.available(loan); loan.Slots != 0 {
@@ -49,7 +49,7 @@ func (s *Second) available(loan frame.Transfer) reading.Slots {
 	if int(loan.Cell) >= c.Grid.Cells() {
 		return 0
 	}
-	if lends := c.Shard(loan.Cell) == s.group.id; lends == (loan.To == s.group.id) || lends && s.Len() > 0 {
+	if lends := s.IsHome(loan.Cell); lends == (loan.To == s.group.id) || lends && s.Len() > 0 {
 		return 0
 	}
 	free := reading.AllSlots
@@ -107,7 +107,7 @@ func (s *Second) Lent() (lent []frame.Transfer) {
 
 // Cells returns in order the home cells, and those in which the group has taken slots. The caller must not change them.
 func (s *Second) Cells() []grid.Cell {
-	cells := slices.Clip(s.group.home)
+	cells := slices.Clip(s.homes.cells)
 	for _, loan := range s.loans {
 		if loan.To == s.group.id {
 			at, _ := slices.BinarySearch(cells, loan.Cell)

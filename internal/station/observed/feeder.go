@@ -45,6 +45,7 @@ type feeder struct {
 	heardAt, pingedAt time.Duration
 	dueAt             time.Duration // of its reply, or 0 if none is awaited
 	unaddressed       bool          // its last ping could not be sent, for lack of an address
+	fedShards
 }
 
 // feeders are those that a Tracker watches.
@@ -52,12 +53,13 @@ type feeders struct {
 	all      []*feeder // in order of id
 	byName   map[string]*feeder
 	noted    map[city.StationID]reading.Second // the newest second that calls each silent
+	own      fedShards                         // by the writer's station
 	listedIn reading.Second                    // 0 if there is a new one
 }
 
 // watch returns nil for the group's own station, which is always watched, and for the writer's.
 func (t *Tracker) watch(now node.Now, id city.StationID) *feeder {
-	if id == t.Group || id == t.Self || id < 0 {
+	if id == t.Home || id == t.Self || id < 0 {
 		return nil
 	}
 	fs := &t.feeders
@@ -115,6 +117,7 @@ func (t *Tracker) Recall(now node.Now, earlier frame.Feeders) {
 			t.ping(now, f, lookUpTime)
 		}
 	}
+	t.recallFeeds(now, earlier.Feeds)
 }
 
 // NoteGone is called for a station that a partial view lacks, if it is banned or forgotten.
@@ -189,8 +192,8 @@ func (t *Tracker) watchFeeders(now node.Now) {
 	if len(unknown) > 0 {
 		t.LookUp(now, unknown)
 	}
-	if present := t.Schedule.Second(now); len(watched) > 0 && present-t.feeders.listedIn >= ListedEvery {
-		t.notes = append(t.notes, Note{From: present, Through: present, Feeders: frame.Feeders{Watched: watched}})
+	if present := t.Schedule.Second(now); len(watched)+len(t.feeders.own.fedAt) > 0 && present-t.feeders.listedIn >= ListedEvery {
+		t.notes = append(t.notes, Note{From: present, Through: present, Feeders: frame.Feeders{Watched: watched, Feeds: t.allFeeds(now)}})
 		t.feeders.listedIn = present
 	}
 }
@@ -223,7 +226,7 @@ func (t *Tracker) noteBreak(now node.Now, f *feeder) {
 // noteSilent marks the open seconds up to one.
 func (t *Tracker) noteSilent(id city.StationID, through reading.Second) {
 	if noted := t.feeders.noted[id]; noted < through {
-		t.notes = append(t.notes, Note{From: noted + 1, Through: through, Feeders: frame.Feeders{Silent: []city.StationID{id}}})
+		t.notes = append(t.notes, Note{From: noted + 1, Through: through, Feeders: frame.Feeders{Silent: []city.StationID{id}, Feeds: t.silentFeeds(id, noted+1)}})
 		t.feeders.noted[id] = through
 	}
 }

@@ -36,8 +36,8 @@ type contact struct {
 }
 
 func (c Config) newHome(now node.Now) contact {
-	id := c.Group
-	if id == c.Self {
+	id := c.Home
+	if id == c.Self || id == NoHome {
 		return contact{}
 	}
 	return contact{name: id.Name(), run: c.View.Nodes[id.Name()].Run, heardAt: now.Mono - replyTime, lost: true, dueAt: now.Mono + firstReplyTime}
@@ -45,10 +45,10 @@ func (c Config) newHome(now node.Now) contact {
 
 // NoteReplaced is called if the writer has taken over from another, which is one run of a station.
 func (t *Tracker) NoteReplaced(now node.Now, writer city.StationID, run uint64) {
-	if writer == t.Group {
+	if writer == t.Home {
 		t.home.run, t.home.ahead = run, t.newestStamp(now)
 	} else if f := t.watch(now, writer); f != nil { // It had the group's counts, and perhaps senders of its own.
-		f.run, f.ahead = run, t.newestStamp(now)
+		f.run, f.ahead, f.feedsAllUntil = run, t.newestStamp(now), t.newestStamp(now)
 		t.ping(now, f, firstReplyTime)
 	}
 }

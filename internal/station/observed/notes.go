@@ -51,6 +51,9 @@ func (notes Notes) Fill(f *frame.Frame) {
 			refused = append(append(refused, n.Refused...), n.ShedIn...)
 		}
 	}
+	if f.Shards == nil {
+		f.Feeders.Feeds = nil
+	}
 	refused = frame.AddUp(refused)
 	for i := range f.Shares {
 		share := &f.Shares[i]

@@ -13,6 +13,7 @@ package observed
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/gridline/gridline/internal/limits"
@@ -31,7 +32,10 @@ const MaxAhead = limits.MaxReadingAheadMS/1000 + 2
 
 // Config is what a Tracker needs.
 type Config struct {
-	Group, Self city.StationID
+	Self city.StationID
+	// Home is the station whose shard is the group's only one, or NoHome. The stations of any other Shards are watched as feeders.
+	Home        city.StationID
+	Shards      func() []city.ShardID // that the group has, or is about to
 	Env         node.Env
 	View        *view.View
 	Schedule    *rounds.Schedule
@@ -42,9 +46,13 @@ type Config struct {
 	MayHaveSlept func(node.Now) bool // if set: whether the clock may be going through the seconds of a suspension
 }
 
+// NoHome is no station.
+const NoHome city.StationID = math.MinInt32
+
 // A Tracker lasts for as long as a station writes a group's log.
 type Tracker struct {
 	Config
+	selfName string
 	service service
 	home    contact
 	feeders feeders
@@ -65,7 +73,7 @@ type routerSecond struct {
 
 // New returns the tracker of a station that has just become a group's writer.
 func New(now node.Now, c Config) *Tracker {
-	t := &Tracker{Config: c, service: service{lastRound: now.Mono, resumed: now.Mono}, home: c.newHome(now), totals: map[routerSecond]wire.ShedCount{}}
+	t := &Tracker{Config: c, selfName: c.Self.Name(), service: service{lastRound: now.Mono, resumed: now.Mono}, home: c.newHome(now), totals: map[routerSecond]wire.ShedCount{}}
 	t.feeders = feeders{byName: map[string]*feeder{}, noted: map[city.StationID]reading.Second{}}
 	t.watchHome(now)
 	return t
@@ -76,6 +84,7 @@ func (t *Tracker) NoteRound(now node.Now, writing bool) {
 	t.due = true
 	t.service.noteRound(now, t.Schedule.Interval(), writing)
 	t.watchHome(now)
+	t.watchShards(now)
 	t.watchFeeders(now)
 }
 

@@ -55,7 +55,8 @@ const (
 type Schedule struct {
 	ForwardAt, CommitAt, SweepAt, CloseAt, SealAt time.Duration // on the monotonic clock
 
-	self            city.StationID
+	pacer           city.StationID // the station whose phase the rounds have
+	groups          int            // that have shards
 	view            *view.View
 	grace, interval int64 // ms
 
@@ -71,9 +72,22 @@ type Schedule struct {
 
 // New returns a station's schedule, which follows the wall clock until the first call of Next.
 func New(now node.Now, v *view.View, self city.StationID) *Schedule {
-	s := &Schedule{self: self, view: v, grace: int64(v.City.GraceMS), interval: int64(v.City.CommitMS)}
+	s := &Schedule{pacer: self, view: v, grace: int64(v.City.GraceMS), interval: int64(v.City.CommitMS)}
+	s.FollowHomes()
 	s.Next(now, now.Wall, false)
 	return s
+}
+
+// Pace has the next rounds fall with those of a station.
+func (s *Schedule) Pace(station city.StationID) { s.pacer = station }
+
+// FollowHomes must be called when the view's homes have changed.
+func (s *Schedule) FollowHomes() {
+	groups := map[city.GroupID]bool{}
+	for _, home := range s.view.Homes {
+		groups[home.Newest()] = true
+	}
+	s.groups = len(s.view.City.Stations) - len(s.view.Homes) + len(groups)
 }
 
 // Next sets the cluster's time, in Unix milliseconds, and schedules the first round and the first seal after it.
@@ -85,14 +99,14 @@ func (s *Schedule) Next(now node.Now, clock int64, busy bool) {
 	if busy {
 		interval = (interval + 1) / 2
 	}
-	s.CommitAt = s.nextRound(now, s.lead(s.self), interval)
+	s.CommitAt = s.nextRound(now, s.lead(s.pacer), interval)
 	s.ForwardAt = s.CommitAt - s.forwardMargin()
 	s.NextSeal(now)
 }
 
-// ForwardInTimeFor brings the coming round's first step forward, if a group commits earlier than this station.
-func (s *Schedule) ForwardInTimeFor(group city.StationID) {
-	earlier := time.Duration(s.lead(group)-s.lead(s.self)) * time.Millisecond
+// ForwardInTimeFor brings the coming round's first step forward, if a writer commits earlier than this station.
+func (s *Schedule) ForwardInTimeFor(writer city.StationID) {
+	earlier := time.Duration(s.lead(writer)-s.lead(s.pacer)) * time.Millisecond
 	s.ForwardAt = min(s.ForwardAt, s.CommitAt-earlier-s.forwardMargin())
 }
 
@@ -122,9 +136,9 @@ func (s *Schedule) ExtraCommitAt(now node.Now, second reading.Second, missedLast
 	return Never
 }
 
-// NextRound returns when a group's leader next commits in a round.
-func (s *Schedule) NextRound(now node.Now, group city.StationID) time.Duration {
-	return s.nextRound(now, s.lead(group), s.interval)
+// NextRound returns when a writer next commits in a round.
+func (s *Schedule) NextRound(now node.Now, writer city.StationID) time.Duration {
+	return s.nextRound(now, s.lead(writer), s.interval)
 }
 
 // ClosingCommit returns the time half way from the coming close to its seal.
@@ -142,14 +156,14 @@ func (s *Schedule) forwardMargin() time.Duration {
 	return min(ForwardMargin, s.Interval()/4)
 }
 
-// lead returns how many milliseconds before each seal a group commits.
-func (s *Schedule) lead(group city.StationID) int64 {
+// lead returns how many milliseconds before each seal a station commits.
+func (s *Schedule) lead(station city.StationID) int64 {
 	if s.closeIsRound() {
 		return max(0, s.closeMargin()-CloseMargin/2).Milliseconds()
 	}
 	c := s.view.City
-	crossing := min(maxCrossing, maxStep*math.Sqrt(float64(len(c.Stations))))
-	return int64(fullGrace/2-(c.Phase(group)-crossedAtMiddle)*crossing) * min(s.grace, fullGrace) / fullGrace
+	crossing := min(maxCrossing, maxStep*math.Sqrt(float64(s.groups)))
+	return int64(fullGrace/2-(c.Phase(station)-crossedAtMiddle)*crossing) * min(s.grace, fullGrace) / fullGrace
 }
 
 // nextRound returns the first commit after now. Intervals are counted afresh in each second, from the round with the given lead.

@@ -69,9 +69,7 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 	defined := len(ack.Statuses) > 0 && len(ack.Statuses) == len(b.origins)
 	for i, status := range ack.Statuses {
 		switch {
-		case status.Age() > 0 && status.Age() <= schedule.MaxDelay, status == ownership.NotTaken && (b.lent || ack.Late):
-		case status == ownership.NotTaken:
-			ack.Statuses[i] = ownership.NotOwner
+		case status.Age() > 0 && status.Age() <= schedule.MaxDelay, status == ownership.NotTaken:
 		case status == reading.Expired && !b.lent && !r.isAtHome(b, i): // The second may have had a longer late_s at its owner.
 			ack.Statuses[i] = ownership.NotOwner
 		case status > reading.Expired && status != ownership.NotOwner && (status != ownership.BySecond || !b.delayed):
@@ -83,8 +81,12 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 		return
 	}
 	c := r.View.City
-	for _, cell := range b.contents.CellsWith(&c.Grid, ack.Statuses, ownership.NotOwner) {
-		if c.Shard(cell) == b.queue.group {
+	refused := b.contents.CellsWith(&c.Grid, ack.Statuses, ownership.NotOwner)
+	if !b.lent && !ack.Late {
+		refused = append(refused, b.contents.CellsWith(&c.Grid, ack.Statuses, ownership.NotTaken)...)
+	}
+	for _, cell := range refused {
+		if r.routes.candidates(cell, b.second).Has(b.queue.group) {
 			r.LearnTransfers(cell, ack.Transfers)
 		} else {
 			r.routes.end(cell, b.queue.group, b.second)
@@ -92,7 +94,7 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 	}
 	second, block := b.second, b.block
 	r.finish(now, b, reading.Unknown, ack)
-	if slices.Contains(ack.Statuses, ownership.NotOwner) && r.Schedule.HadLastRound(second) {
+	if len(refused) > 0 && r.Schedule.HadLastRound(second) {
 		r.hurry(now, second, block)
 	}
 }
@@ -100,7 +102,7 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 // isAtHome reports false if a batch has an i'th reading, of another group's cell.
 func (r *Router) isAtHome(b *batch, i int) bool {
 	c := r.View.City
-	return i >= len(b.origins) || c.Shard(b.contents.At(i).Cell(&c.Grid, b.block)) == b.queue.group
+	return i >= len(b.origins) || slices.Contains(r.View.Homes.Since(c.Shard(b.contents.At(i).Cell(&c.Grid, b.block)), b.contents.SecondOf(i)), b.queue.group)
 }
 
 // hurry sends redirected readings on at once. If they waited for the seal, there would be no time to find their group's leader.

@@ -243,14 +243,24 @@ func (r *Router) redirect(now node.Now, b *batch, i int, req *request, ack *wire
 	}
 	r.Counts.Redirected++
 	key, cell := b.batchKey, record.Cell(&r.View.City.Grid, b.block)
-	switch home := r.homeOf(cell); ack.Statuses[i] {
-	case ownership.BySecond:
+	switch asked, status := b.queue.group, ack.Statuses[i]; {
+	case status == ownership.BySecond && req.asks:
 		key.second, key.delayed = second, false
-	case ownership.NotTaken:
-		key.lane = r.laneOf(home, b.block)
+	case status == ownership.BySecond:
+		key = batchKey{lane: r.laneOf(r.routes.home(cell, second), b.block), second: second}
+	case status == ownership.NotTaken && ack.Late:
+		r.routes.noteNotHome(cell, r.Schedule.Sealing()+1, asked)
+		key.lane = r.laneOf(r.homeOf(cell), b.block)
 	default:
-		group := r.routes.owner(cell, record.Vehicle, second)
-		key.lane, key.lent = r.laneOf(group, b.block), req.asks || group != home && b.queue.group == home && !ack.Late
+		homes := r.routes.candidates(cell, second)
+		borrower := ownerBy(r.routes.transfers[cell], asked, record.Vehicle, second)
+		isLent := homes.Has(asked) && borrower != asked
+		if !isLent {
+			r.routes.noteNotHome(cell, second, asked)
+		}
+		// If one candidate has sealed the second without the shard, and no later move reaches it, the other's word is the last.
+		isLast := status == ownership.NotTaken && homes.Has(asked) && homes.Bounded
+		key.lane, key.lent = r.laneOf(r.routes.owner(cell, record.Vehicle, second), b.block), req.asks || (isLent || isLast) && !ack.Late
 	}
 	if !r.add(now, key, second, record, req, b.origins[i].position) {
 		if req.statuses[b.origins[i].position] = reading.Unknown; !ack.Late && !req.asks {

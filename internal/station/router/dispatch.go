@@ -48,8 +48,9 @@ type sendQueue struct {
 	shedding      wire.Shedding                // what the leader has asked for
 	sheddingUntil time.Duration
 
-	leader       string // empty if unknown
-	named        string // a leader that a member has named, and that the view does not list
+	writer       city.StationID // the last leader that was known, by whose rounds it commits
+	leader       string         // empty if unknown
+	named        string         // a leader that a member has named, and that the view does not list
 	askAt        time.Duration
 	watchedUntil time.Duration // the members remember the last question until then
 
@@ -70,9 +71,9 @@ func (r *Router) queueFor(group city.StationID) *sendQueue {
 func (r *Router) findQueue(group city.StationID) *sendQueue {
 	at, found := slices.BinarySearchFunc(r.queues, group, func(q *sendQueue, g city.StationID) int { return cmp.Compare(q.group, g) })
 	if !found {
-		q := &sendQueue{group: group}
+		q := &sendQueue{group: group, writer: group}
 		if members := r.View.MembersOf(group); len(members) > 0 {
-			q.leader = members[0].Name()
+			q.leader, q.writer = members[0].Name(), members[0]
 		} else if r.isDistant(group) {
 			r.wake = 0 // to look it up before the round
 		}
@@ -81,11 +82,11 @@ func (r *Router) findQueue(group city.StationID) *sendQueue {
 	return r.queues[at]
 }
 
-// RecentGroups yields the groups for which there have lately been readings.
-func (r *Router) RecentGroups(now node.Now) iter.Seq[city.StationID] {
+// RecentWriters yields those of the groups for which there have lately been readings.
+func (r *Router) RecentWriters(now node.Now) iter.Seq[city.StationID] {
 	return func(yield func(city.StationID) bool) {
 		for _, q := range r.queues {
-			if now.Mono-q.usedAt < recentSpan && !yield(q.group) {
+			if now.Mono-q.usedAt < recentSpan && !yield(q.writer) {
 				return
 			}
 		}
@@ -298,7 +299,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			r.setStage(b, sent)
 			b.sentAt = now.Mono
 			if round == 0 {
-				round = r.Schedule.NextRound(now, q.group)
+				round = r.Schedule.NextRound(now, q.writer)
 			}
 			if flush && q.leader != r.Self {
 				r.lastRound = max(r.lastRound, round)

@@ -100,8 +100,8 @@ func (r *Router) locate(all *[locatedAtOnce]located, readings []reading.Reading,
 // findLane returns the lane of the group that is thought to own a reading's slot.
 func (r *Router) findLane(cell grid.Cell, block packed.Block, vehicle uint64, second reading.Second, delayed bool) *lane {
 	switch {
-	case !r.routes.homeLanes.lent[cell]:
-		l := r.laneOf(r.View.City.Shard(cell), block)
+	case !r.routes.homeLanes.lent[cell] && r.routes.hasOneHome(cell):
+		l := r.laneOf(r.homeOf(cell), block)
 		r.routes.homeLanes.set(cell, l)
 		return l
 	case delayed:
@@ -110,10 +110,7 @@ func (r *Router) findLane(cell grid.Cell, block packed.Block, vehicle uint64, se
 	return r.laneOf(r.routes.owner(cell, vehicle, second), block)
 }
 
-// homeOf returns the group that is thought to be a cell's home now. Only that saves its delayed readings.
-func (r *Router) homeOf(cell grid.Cell) city.GroupID { return r.View.City.Shard(cell) }
-
-// homeLanes remembers the lanes of the cells that are not known ever to have been lent.
+// homeLanes remembers the lanes of the cells that are not known ever to have been lent, and have not lately moved.
 type homeLanes struct {
 	pages []*[pageCells]*lane
 	lent  map[grid.Cell]bool

@@ -50,6 +50,9 @@ func (r *Router) SetLeader(now node.Now, group city.StationID, leader string) {
 		return
 	}
 	q.leader = leader
+	if id, known := city.StationNamed(leader); known {
+		q.writer = id
+	}
 	for i := range q.shed {
 		q.shed[i].told, q.shedDue = false, true
 	}

@@ -19,12 +19,13 @@ import (
 type routes struct {
 	view      *view.View
 	transfers map[grid.Cell][]ownership.Transfer
+	movedFrom map[city.ShardID]reading.Second // of a moving shard: the second from which its new home is tried first
 	pruned    reading.Second
 	homeLanes homeLanes
 }
 
 func newRoutes(v *view.View) routes {
-	r := routes{view: v, transfers: map[grid.Cell][]ownership.Transfer{}, homeLanes: newHomeLanes(&v.City.Grid)}
+	r := routes{view: v, movedFrom: map[city.ShardID]reading.Second{}, transfers: map[grid.Cell][]ownership.Transfer{}, homeLanes: newHomeLanes(&v.City.Grid)}
 	for cell := range v.Plan {
 		r.expect(cell, 0)
 	}
@@ -32,7 +33,7 @@ func newRoutes(v *view.View) routes {
 }
 
 func (r *routes) owner(cell grid.Cell, vehicle uint64, second reading.Second) city.StationID {
-	return ownerBy(r.transfers[cell], r.view.City.Shard(cell), vehicle, second)
+	return ownerBy(r.transfers[cell], r.home(cell, second), vehicle, second)
 }
 
 // ownerBy returns the group to which a cell's transfers give a vehicle's slot, or else its home.
