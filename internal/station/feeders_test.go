@@ -14,7 +14,7 @@ import (
 
 func (c *cluster) silentIn(group city.StationID, second reading.Second) []city.StationID {
 	f := c.frames[groupSecond{group, second}]
-	return f.SilentOnes()
+	return f.SilentIn(f.Group)
 }
 
 // expectNamed requires each of the first group's frames in [from, until) to call a feeder silent, or not to.

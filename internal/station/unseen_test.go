@@ -14,7 +14,7 @@ import (
 // expectSignOfLoss requires the first group's frame to tell a second from one of an empty road.
 func (c *cluster) expectSignOfLoss(second reading.Second) {
 	c.Helper()
-	if f, framed := c.frames[groupSecond{0, second}]; framed && f.Missed() == 0 && len(f.SilentOnes()) == 0 && len(f.Refused) == 0 {
+	if f, framed := c.frames[groupSecond{0, second}]; framed && f.Missed() == 0 && len(f.SilentIn(f.Group)) == 0 && len(f.Refused) == 0 {
 		c.Errorf("second %d lacks its readings, and shows nothing of it", second)
 	}
 }

@@ -70,7 +70,11 @@ func (p *Planner) newProposal(now time.Duration) *proposal {
 // applyPlanned adds to each owner's delta the difference between its planned part of a cell and what it reported.
 func (pr *proposal) applyPlanned(cell grid.Cell) {
 	home := pr.home(cell)
-	transfers := pr.planner.view.Plan[cell].Transfers
+	if pr.row(cell).SlotsFor(home.id) != 0 { // The cell's shard has moved to its borrower.
+		e := pr.edit(cell)
+		e.Transfers = slices.DeleteFunc(e.Transfers, func(t view.Transfer) bool { return t.To == home.id })
+	}
+	transfers := pr.row(cell).Transfers
 	owners := []*group{home}
 	if len(transfers) > 0 {
 		home.cellsOut = append(home.cellsOut, cell)

@@ -92,7 +92,7 @@ func (c *Coverage) Frameless(group city.GroupID) frame.Frame {
 func (c *Coverage) Homeless(f *frame.Frame) frame.Frame {
 	var empty []city.ShardID
 	for _, home := range c.shardsAt(f.Group) {
-		if shard := c.territory.homes[home]; !f.IsHomeOf(shard) && c.disown(f.Group, home) {
+		if shard := c.territory.homes[home]; !f.StandsIn && !f.IsHomeOf(shard) && c.disown(f.Group, home) {
 			empty = append(empty, shard)
 		}
 	}
@@ -120,7 +120,7 @@ func (c *Coverage) Untaken(f *frame.Frame, cells []grid.Span) frame.Frame {
 
 // emptyFrame returns an unobserved frame that stands in for the home of some shards, which are in order, and has some slots of other cells.
 func (c *Coverage) emptyFrame(group city.GroupID, shards []city.ShardID, slotsOf func(grid.Cell) reading.Slots) frame.Frame {
-	f := frame.Frame{Group: group, Second: c.second, Shards: city.ListShards(shards, group), Observation: frame.Observation{Unobserved: true}}
+	f := frame.Frame{Group: group, Second: c.second, Shards: city.ListShards(shards, group), StandsIn: true, Observation: frame.Observation{Unobserved: true}}
 	for _, cell := range c.MissingFrom(group) {
 		slots := reading.AllSlots
 		if !c.IsHome(&f, cell) {

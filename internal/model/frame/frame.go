@@ -21,6 +21,8 @@ type Frame struct {
 	Transfers []Transfer // in order of cell
 	// Shards are those of which the group is the home in this second, as city.ListShards lists them.
 	Shards []city.ShardID
+	// StandsIn marks a frame that a merger has made up for some empty slots. It says nothing of the shards that it does not list, and is never encoded.
+	StandsIn bool
 	Observation
 	Graces
 }

@@ -207,12 +207,7 @@ func TestABusySecondIsTheSameOnSeveralCoresAsWhenItIsReplayed(t *testing.T) {
 	m, g := traffic.New(c, 300_000, 1), NewGroup(c, 0, 1)
 	m.Attributes = true
 	w := &writer{Group: g, coder: g.NewCoder(start), entries: map[reading.Second][][]byte{}}
-	w.slots = slotTable{}
-	w.home = nil
-	for cell := range grid.Cell(c.Grid.Cells()) { // It has the whole city.
-		block, _ := packed.PlaceOf(&c.Grid, cell)
-		w.home, w.slots[block] = append(w.home, cell), (*[packed.BlockCells]reading.Slots)(slices.Repeat([]reading.Slots{reading.AllSlots}, packed.BlockCells))
-	}
+	w.homes = g.known.of([]city.ShardID{0, 1, 2}) // It has the whole city.
 	for at := start; at < start+2; at++ {
 		readings, blocks := m.Readings(nil, at, 0), map[packed.Block]packed.Batch{}
 		for _, r := range append(readings, readings[:5000]...) {
