@@ -150,6 +150,7 @@ func TestEveryHomeHasAStandInOutsideItsDistrict(t *testing.T) {
 		file.Stations = append(file.Stations, city.Station{ID: city.StationID(i), Lon: float64(i) / 100})
 		s.urls = append(s.urls, fmt.Sprintf("%d-%d", i/20, i)) // its half of the city comes first
 	}
+	s.writers = s.urls
 	var err error
 	if s.city, err = city.New(file); err != nil {
 		t.Fatal(err)

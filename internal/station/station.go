@@ -232,6 +232,7 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if len(u.Plan.Put)+len(u.Plan.Drop)+len(u.Homes.Put) > 0 {
 		for w := range s.writers {
 			w.followHomes()
+			w.tracker.Shards = w.shards
 			w.followPlan(now)
 		}
 	}

@@ -22,7 +22,7 @@ type fedShards struct {
 	feedsAllUntil reading.Second // It wrote the group, and so may have had any shard's counts of the seconds up to this one.
 }
 
-func (t *Tracker) hasSeveralShards() bool { return t.Home == NoHome || len(t.Shards()) > 1 }
+func (t *Tracker) hasSeveralShards() bool { return t.Home == NoHome || len(t.Shards) > 1 }
 
 func (t *Tracker) noteFeeds(now node.Now, f *fedShards, shard city.ShardID) {
 	if f.fedAt == nil {
@@ -48,7 +48,7 @@ func (t *Tracker) NoteBatch(now node.Now, router string, b packed.Batch) {
 	}
 	c := t.View.City
 	for place := range fed.seen.Add(b) {
-		if cell := b.Block().Cell(&c.Grid, place); int(cell) < c.Grid.Cells() && slices.Contains(t.Shards(), c.Shard(cell)) {
+		if cell := b.Block().Cell(&c.Grid, place); int(cell) < c.Grid.Cells() && slices.Contains(t.Shards, c.Shard(cell)) {
 			t.noteFeeds(now, fed, c.Shard(cell))
 		}
 	}
@@ -56,7 +56,7 @@ func (t *Tracker) NoteBatch(now node.Now, router string, b packed.Batch) {
 
 // watchShards keeps in touch with each shard's own station, whether or not that has readings.
 func (t *Tracker) watchShards(now node.Now) {
-	for _, shard := range t.Shards() {
+	for _, shard := range t.Shards {
 		if station, joined := t.View.Nodes[shard.Name()]; shard != t.Home && t.View.City.HasStation(shard) && joined && !station.Banned {
 			if f := t.watch(now, shard); f != nil {
 				t.noteFeeds(now, &f.fedShards, shard)
