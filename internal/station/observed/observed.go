@@ -35,7 +35,7 @@ type Config struct {
 	Self city.StationID
 	// Home is the station whose shard is the group's only one, or NoHome. The stations of any other Shards are watched as feeders.
 	Home        city.StationID
-	Shards      func() []city.ShardID // that the group has, or is about to
+	Shards      []city.ShardID // that the group has, or is about to; the writer keeps them up to date
 	Env         node.Env
 	View        *view.View
 	Schedule    *rounds.Schedule
@@ -53,10 +53,10 @@ const NoHome city.StationID = math.MinInt32
 type Tracker struct {
 	Config
 	selfName string
-	service service
-	home    contact
-	feeders feeders
-	totals  map[routerSecond]wire.ShedCount // of what was shed, as last told
+	service  service
+	home     contact
+	feeders  feeders
+	totals   map[routerSecond]wire.ShedCount // of what was shed, as last told
 
 	leftSilent reading.Second // the last epoch's writer has called the seconds up to here silent
 
