@@ -133,7 +133,7 @@ func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, hom
 func collect(samples map[grid.Cell]sample, covered *coverage.Coverage, f *framecache.Frame) {
 	for share, summary := range f.Summaries {
 		count := uint64(len(share.Speeds)) + uint64(summary.Count)
-		if !covered.Owns(f.Group, share.Cell, share.Slots) || covered.Take(share.Cell, share.Slots) != coverage.Taken || count == 0 {
+		if !covered.Owns(&f.Frame.Frame, share.Cell, share.Slots) || covered.Take(share.Cell, share.Slots) != coverage.Taken || count == 0 {
 			continue
 		}
 		s := samples[share.Cell]

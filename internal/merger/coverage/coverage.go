@@ -113,13 +113,13 @@ func compare(slots, missing reading.Slots) Result {
 	return Taken
 }
 
-// TakeAll takes either all of a group's shares, which are in order of cell, or none. It reports true if each was Taken.
-func (c *Coverage) TakeAll(group city.StationID, shares []frame.Share) bool {
+// TakeAll takes either all of some shares of a frame, which are in order of cell, or none. It reports true if each was Taken.
+func (c *Coverage) TakeAll(f *frame.Frame, shares []frame.Share) bool {
 	type position struct{ home, i int }
 	positions := make([]position, 0, 128)
 	for n, s := range shares {
 		home, i, missing := c.find(s.Cell)
-		if s.Slots == 0 || s.Slots&^missing != 0 || !c.Owns(group, s.Cell, s.Slots) || n > 0 && shares[n-1].Cell >= s.Cell {
+		if s.Slots == 0 || s.Slots&^missing != 0 || !c.Owns(f, s.Cell, s.Slots) || n > 0 && shares[n-1].Cell >= s.Cell {
 			return false
 		}
 		positions = append(positions, position{home, i})
@@ -131,7 +131,7 @@ func (c *Coverage) TakeAll(group city.StationID, shares []frame.Share) bool {
 }
 
 // TakeHomes is a quick TakeAll for the usual frame: one that has every slot of some shards' cells, all of which are missing. It refuses any other.
-func (c *Coverage) TakeHomes(group city.GroupID, shares []frame.Share) bool {
+func (c *Coverage) TakeHomes(f *frame.Frame, shares []frame.Share) bool {
 	touched, n := make([]int, 0, 64), 0
 	for ; n < len(shares) && shares[n].Slots == reading.AllSlots; n++ {
 		home, ok := c.territory.homeOf(shares[n].Cell)
@@ -146,7 +146,7 @@ func (c *Coverage) TakeHomes(group city.GroupID, shares []frame.Share) bool {
 	fits := n == len(shares) && n > 0
 	for _, home := range touched {
 		p := c.pending[home]
-		fits = fits && p.matched == len(p.cells) && c.candidates(home).Has(group)
+		fits = fits && p.matched == len(p.cells) && c.IsHome(f, p.cells[0])
 		p.matched = 0
 	}
 	if !fits {

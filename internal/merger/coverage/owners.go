@@ -52,10 +52,10 @@ func (c *Coverage) IsHome(f *frame.Frame, cell grid.Cell) bool {
 	return ok && f.IsHomeOf(c.territory.homes[home]) && c.candidates(home).Has(f.Group)
 }
 
-// Owns reports whether a group may be a cell's home, or the home's frame says that the group has the slots.
+// Owns reports whether a frame is that of a cell's home, or the home's frame says that its group has the slots.
 // A stolen station could otherwise replace another group's readings with its own group's frames.
-func (c *Coverage) Owns(group city.GroupID, cell grid.Cell, slots reading.Slots) bool {
-	return c.MayBeHome(group, cell) || slots&^c.Transferred(cell, group) == 0
+func (c *Coverage) Owns(f *frame.Frame, cell grid.Cell, slots reading.Slots) bool {
+	return c.IsHome(f, cell) || slots&^c.Transferred(cell, f.Group) == 0
 }
 
 // A disowning is a group's word that it is not the home of a shard, which is given by its index.

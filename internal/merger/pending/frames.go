@@ -75,7 +75,7 @@ func (t *Table) takePart(now node.Now, p *Second, f *framecache.Frame, part *for
 
 // takeSketched takes all the shares or none, because a pane cannot be split.
 func (t *Table) takeSketched(p *Second, f *framecache.Frame, shares []frame.Share) bool {
-	if !p.Coverage.TakeAll(f.Group, shares) {
+	if !p.Coverage.TakeAll(&f.Frame.Frame, shares) {
 		return false
 	}
 	p.keep(f, shares)
@@ -117,7 +117,7 @@ func (t *Table) finishOffer(now node.Now, p *Second, f *framecache.Frame, took b
 
 // takeShares copies nothing: it keeps subslices of some of a frame's shares, and usually just one, of them all.
 func (t *Table) takeShares(now node.Now, p *Second, f *framecache.Frame, shares []frame.Share) (took bool) {
-	if p.Coverage.TakeHomes(f.Group, shares) {
+	if p.Coverage.TakeHomes(&f.Frame.Frame, shares) {
 		p.keep(f, shares)
 		return true
 	}
@@ -138,7 +138,7 @@ func (t *Table) takeShares(now node.Now, p *Second, f *framecache.Frame, shares 
 
 // take reports whether all the slots of a share were missing, so that its readings must be counted.
 func (t *Table) take(now node.Now, p *Second, f *framecache.Frame, cell grid.Cell, slots reading.Slots) bool {
-	if !p.Coverage.Owns(f.Group, cell, slots) {
+	if !p.Coverage.Owns(&f.Frame.Frame, cell, slots) {
 		if p.Coverage.Check(cell, slots) == coverage.Overlaps {
 			t.config.Overlap(now, f, cell)
 		}

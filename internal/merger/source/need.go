@@ -87,16 +87,11 @@ func (n *need) takeFromHome(f *frame.Frame) {
 
 func byCell(a, b *frame.Share) int { return cmp.Compare(a.Cell, b.Cell) }
 
-// believes reports whether a share is from its cell's home, or that home has lent its slots to the frame's group.
-func (n *need) believes(f *frame.Frame, s *frame.Share) bool {
-	return n.coverage.IsHome(f, s.Cell) || s.Slots&^n.coverage.Transferred(s.Cell, f.Group) == 0
-}
-
 // take keeps those of a frame's shares that are missing.
 func (n *need) take(now node.Now, f *frame.Frame, shares []frame.Share) {
 	t := takenShares{frame: f}
 	for i := range shares {
-		if s := &shares[i]; n.believes(f, s) && n.coverage.Take(s.Cell, s.Slots) == coverage.Taken {
+		if s := &shares[i]; n.coverage.Owns(f, s.Cell, s.Slots) && n.coverage.Take(s.Cell, s.Slots) == coverage.Taken {
 			t.shares = append(t.shares, s)
 		}
 	}
@@ -120,8 +115,7 @@ func (n *need) takePart(now node.Now, f *form.Frame, part *form.Part) {
 	case part.Reduced() && (n.job.Book == nil || !n.job.Book.Accepts(part)):
 	case part.Kind != form.Sketched:
 		n.take(now, &f.Frame, shares)
-	case slices.ContainsFunc(shares, func(s frame.Share) bool { return n.coverage.Needs(s.Cell) && !n.believes(&f.Frame, &s) }):
-	case len(shares) > 0 && n.coverage.TakeAll(f.Group, shares):
+	case len(shares) > 0 && n.coverage.TakeAll(&f.Frame, shares):
 		t := takenShares{frame: &f.Frame}
 		for i := range shares {
 			t.shares = append(t.shares, &shares[i])
