@@ -192,7 +192,7 @@ func (j *judge) judge(q *delayedBatch, fresh *packed.Filler) []reading.Status {
 			}
 		case age != repeats.Absent:
 			statuses[i] = reading.SavedAfter(reading.Second(age))
-		case elsewhere == ownership.NotTaken && own.at+own.late < q.from.Through: // As its home it may have said so, and the next may have a longer late_s.
+		case elsewhere == ownership.NotTaken && own.at+own.late < min(q.from.Through, j.station.schedule.Sealing()): // As its home it may have said so, and the next may have a longer late_s.
 			statuses[i] = reading.Late
 		case elsewhere != ownership.NotTaken || j.writer == nil:
 			statuses[i] = elsewhere

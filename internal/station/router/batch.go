@@ -211,7 +211,7 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 		}
 		switch {
 		case req.asks:
-		case status == ownership.NotTaken && b.lent:
+		case status == ownership.NotTaken && b.lent && !ack.Late: // With a late_s, the home can still save it.
 			status = reading.Late
 		case status == reading.Unknown:
 			r.keep(now, b.queue, keptReading{b.contents.SecondOf(i), b.block, b.contents.At(i)})
@@ -219,7 +219,7 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 		if len(r.kept) > 0 && !req.own && status.Plain() == reading.Saved {
 			r.noteResent(keptReading{b.contents.SecondOf(i), b.block, b.contents.At(i)})
 		}
-		if req.statuses[from.position] = status; status == ownership.NotOwner || status == ownership.BySecond || status == ownership.NotTaken && !b.lent {
+		if req.statuses[from.position] = status; status == ownership.NotOwner || status == ownership.BySecond || status == ownership.NotTaken && !req.asks {
 			r.redirect(now, b, i, req, ack)
 		} else if isMistimed(status) && !req.own {
 			record := b.contents.At(i)
@@ -250,7 +250,7 @@ func (r *Router) redirect(now node.Now, b *batch, i int, req *request, ack *wire
 		key = batchKey{lane: r.laneOf(r.routes.home(cell, second), b.block), second: second}
 	case status == ownership.NotTaken && ack.Late:
 		r.routes.noteNotHome(cell, r.Schedule.Sealing()+1, asked)
-		key.lane = r.laneOf(r.homeOf(cell), b.block)
+		key.lane, key.lent = r.laneOf(r.homeOf(cell), b.block), false
 	default:
 		homes := r.routes.candidates(cell, second)
 		borrower := ownerBy(r.routes.transfers[cell], asked, record.Vehicle, second)
