@@ -38,7 +38,9 @@ func (c *cluster) checkObserved(q *query, a *api.Answer) string {
 			mayHaveLostCounts := m.diedAt+limits.MaxReadingAheadMS+1000 > a.StartMS
 			return m.self.Role == view.Station && (!m.Running() || m.startedAt > a.StartMS-2000 || mayHaveLostCounts)
 		}
-		if faultFree && !slices.ContainsFunc(c.machines, wasDown) {
+		// A station that is cut off while a window waits may hold readings for it.
+		waited := api.Answer{StartMS: a.StartMS, EndMS: a.EndMS + q.row.Delay.Millis()}
+		if slices.ContainsFunc(c.faultFree, func(s span) bool { return s.partOf(&waited) == 1 }) && !slices.ContainsFunc(c.machines, wasDown) {
 			return fmt.Sprintf("and %d stations are silent, though all have run", a.SilentStations)
 		}
 	}
