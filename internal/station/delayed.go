@@ -40,8 +40,8 @@ type delayedBatch struct {
 	packed.Batch
 	from  acks.Origin
 	since time.Duration
-	// answer, if set, makes the batch a question: its readings are only looked up. It gets their statuses.
-	answer func(node.Now, []reading.Status)
+	// answer, if set, makes the batch a question: its readings are only looked up. It gets their statuses, or nil if the station has stopped writing.
+	answer func([]reading.Status)
 
 	prepared bool // since the past last gained something
 	passed   bool // a commit has found that it lacks something
@@ -109,7 +109,7 @@ func (g *group) takeDelayed(now node.Now, from acks.Origin, b packed.Batch) bool
 	}
 	q := &delayedBatch{Batch: b, from: from}
 	if from.Lent {
-		q.answer = func(_ node.Now, statuses []reading.Status) {
+		q.answer = func(statuses []reading.Status) {
 			replies.Others(from, wire.Ack{Statuses: statuses, Late: true})
 		}
 	}
@@ -148,6 +148,8 @@ func (g *group) returnDelayed() {
 	g.finishDelayed(func(q *delayedBatch) bool {
 		if q.from.Router != "" {
 			g.station.replies.Return(q.from)
+		} else {
+			q.answer(nil)
 		}
 		return true
 	})
@@ -209,7 +211,7 @@ func (g *group) prepareDelayed(now node.Now, inRound bool) {
 			readyBytes += len(q.Batch)
 		case q.answer != nil:
 			if statuses := j.judge(q, nil); settle(statuses, patient) {
-				q.answer(now, statuses)
+				q.answer(statuses)
 				return true
 			}
 		}

@@ -23,7 +23,6 @@ const sealOverdueMS = 500
 type observing struct {
 	tracker *observed.Tracker
 	notes   []heldNote
-	sheds   []heldShed
 
 	recallAt time.Duration // of the feeders, or 0
 }
@@ -156,10 +155,7 @@ func (w *writer) passOnNotes(now node.Now) {
 			}
 		}
 	}
-	for _, shed := range w.sheds {
-		counts.DelayedSheds = append(counts.DelayedSheds, shed.DelayedShed)
-	}
-	w.sheds = nil
+	counts.DelayedSheds, w.sheds = w.sheds, nil
 	w.station.noteCounts(now, w.station.name, counts)
 }
 

@@ -20,8 +20,8 @@ import (
 // So a group whose readings are all punctual has an empty index.
 
 const (
-	// indexMemory is the default for the indexes of all a station's groups. It holds two minutes of 170,000 readings a second.
-	indexMemory = 512 << 20
+	// MostIndexMemory is the default for the indexes of all a station's groups. It holds two minutes of 170,000 readings a second.
+	MostIndexMemory = 512 << 20
 	// With a horizon beyond shortHorizon, an index keeps in memory only twice what its newest recentSeconds take, and leastMemory more.
 	shortHorizon, recentSeconds, leastMemory = 200, 64, 1 << 20
 	// Punctual readings stay in the index while they are up to twice as old as any that was lately asked about, and reachMargin more.
@@ -132,7 +132,7 @@ func (g *group) indexPunctual(at reading.Second) bool {
 // indexBudget returns the group's part of the memory for indexes.
 func (g *group) indexBudget() int {
 	s, others := g.station, 0
-	budget := cmp.Or(s.IndexMemory, indexMemory)
+	budget := cmp.Or(s.IndexMemory, MostIndexMemory)
 	for _, other := range s.groups {
 		if other != g && other.past != nil {
 			others += min(other.past.index.Bytes(), budget/len(s.groups))

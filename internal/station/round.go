@@ -124,7 +124,7 @@ func (s *Station) commitRound(now node.Now) {
 	for w := range s.writers {
 		w.commit(now)
 		w.commitDelayed(now, true)
-		w.logDelayedSheds()
+		w.logDelayedSheds(now)
 		w.lendAndTake(now)
 		w.tellReleased(now)
 		w.observeRound(now)

@@ -4,17 +4,20 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// shedOf returns what a station's frames of group 0 say was shed of a second's delayed readings.
-func (n *testNode) shedOf(at reading.Second) (shed reading.Share) {
+// shedOf returns how many of a second's delayed readings a station's frames of group 0 say were shed.
+func (n *testNode) shedOf(at reading.Second) (shed uint32) {
 	for f := range n.storedFrames(at+1, n.cluster.Second()) {
 		for _, aged := range f.ShedDelayed {
-			if f.Second-reading.Second(aged.Age) == at {
-				shed += aged.Share
+			for _, row := range aged.Refused {
+				if f.Second-reading.Second(aged.Age) == at && row.IsShed() {
+					shed += row.Readings
+				}
 			}
 		}
 	}
@@ -22,11 +25,11 @@ func (n *testNode) shedOf(at reading.Second) (shed reading.Share) {
 }
 
 // wantShedDelayed requires that of every member.
-func (c *cluster) wantShedDelayed(at reading.Second, want reading.Share) {
+func (c *cluster) wantShedDelayed(at reading.Second, want uint32) {
 	c.Helper()
 	for _, n := range c.members(0) {
 		if got := n.shedOf(at); got != want {
-			c.Errorf("%s says that %.3f was shed, want %.3f", n.Name, got.Fraction(), want.Fraction())
+			c.Errorf("%s says that %d readings were shed, want %d", n.Name, got, want)
 		}
 	}
 }
@@ -36,19 +39,25 @@ func TestAFrameSaysWhichDelayedReadingsWereShedAndNotSavedAfterAll(t *testing.T)
 	shed := func(n *testNode, readings []reading.Reading) { n.Do(func(now node.Now) { n.Shed(now, readings) }) }
 	for name, test := range map[string]struct {
 		then func(c *cluster, readings []reading.Reading)
-		want reading.Share
+		want uint32
 	}{
-		"dropped":                {func(*cluster, []reading.Reading) {}, reading.ShareOf(1, 4)},
+		"dropped":                {func(*cluster, []reading.Reading) {}, 100},
 		"saved by another route": {func(c *cluster, readings []reading.Reading) { c.members(0)[1].offer(readings...) }, 0},
 		"shed again": {func(c *cluster, readings []reading.Reading) {
 			c.Run(10 * sec)
 			shed(c.members(0)[0], readings)
-		}, reading.ShareOf(1, 4)},
+		}, 100},
+		"saved by the next writer": {func(c *cluster, readings []reading.Reading) {
+			c.members(0)[0].kill()
+			c.members(0)[1].offer(readings...)
+			c.Run(5 * sec)
+			c.nodes[0].start()
+		}, 0},
 		"the writer restarts": {func(c *cluster, _ []reading.Reading) {
 			writer := c.members(0)[0]
 			writer.kill()
 			writer.start()
-		}, reading.ShareOf(1, 4)},
+		}, 100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, withLate)
@@ -82,14 +91,27 @@ func TestWhatIsShedAndSavedMuchLaterStaysShed(t *testing.T) {
 	c.Run(2 * sec)
 	sender.Do(func(now node.Now) { sender.Shed(now, readings) })
 	c.Run(10 * sec)
-	c.wantShedDelayed(at, reading.Whole)
+	c.wantShedDelayed(at, 100)
 	sender.offer(readings...)
 	c.Run(100 * sec)
-	c.wantShedDelayed(at, reading.Whole)
+	c.wantShedDelayed(at, 100)
 }
 
-// The home does not count what a borrower has saved. So what it calls shed is at least what was lost, and observed is a floor.
-func TestWhatIsShedInALentCellIsNeverUnderstated(t *testing.T) {
+func TestABacklogThatIsShedAgainAndAgainAndThenSavedDoesNotCountAsShed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, func(f *city.File) { f.LateS = 300 })
+	at, readings, sender := c.Second(), c.someReadings(100), c.members(0)[1]
+	c.Run(100 * sec)
+	for range 15 {
+		sender.Do(func(now node.Now) { sender.Shed(now, readings) })
+		c.Run(sec)
+	}
+	sender.offer(readings...)
+	c.Run(20 * sec)
+	c.wantShedDelayed(at, 0)
+}
+
+func TestWhatIsShedInALentCellCountsAtItsHome(t *testing.T) {
 	t.Parallel()
 	for _, resent := range []bool{false, true} {
 		c := newRing(t, 1, withLate)
@@ -102,8 +124,8 @@ func TestWhatIsShedInALentCellIsNeverUnderstated(t *testing.T) {
 			sender.offer(readings...)
 		}
 		c.Run(100 * sec)
-		if shed := c.members(0)[0].shedOf(at); (shed == reading.Whole) == resent {
-			t.Errorf("resent: %v, and the home says that %.3f was shed", resent, shed.Fraction())
+		if shed := c.members(0)[0].shedOf(at); resent && shed != 0 || !resent && shed != 200 {
+			t.Errorf("resent: %v, and the home says that %d readings were shed", resent, shed)
 		}
 	}
 }

@@ -68,6 +68,7 @@ type writer struct {
 	observing
 	lending
 	moving
+	heldLots
 	unpushed []sealed // the seconds that it has delivered since the last round
 
 	offered packed.CellCounts // readings in each cell, since the rates were last computed

@@ -43,6 +43,7 @@ func (c *Command) Run(ctx context.Context) error {
 		ID: c.ID, Env: p, Disk: folder, Run: p.Self.Run, Secret: rand.Uint64(), Machine: p.MachineID, FateOf: p.FateOf, Log: p.Log, Metrics: p.Metrics,
 		Collect: func(now node.Now) { senders.Collect(now) }, Nap: p.Nap, HeartbeatNow: p.HeartbeatNow,
 		Usage: p.Usage, CPUTime: process.CPUTime, IdleTime: process.IdleClock(), Weigh: process.Weigher(),
+		IndexMemory: min(memory/4, station.MostIndexMemory),
 	})
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package packed
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/frame"
@@ -9,34 +10,43 @@ import (
 // Witnesses is how many of its readings a ShedLot names.
 const Witnesses = 4
 
-// A ShedLot counts readings of one second that were shed after its first grace, and names a few of them.
+// A ShedLot counts delayed readings of one second that were shed, and names a few of them.
 //
 // Shedding is also how a backlog is slowed down, and its sender then offers the same readings again, at any station.
 // To name them all would cost nearly as much as to save them. So a lot is taken as saved once those that it names are.
 type ShedLot struct {
 	_        struct{} `cbor:",toarray"`
 	Readings uint32
-	Cells    []frame.Refusal   // where they lay, in order
-	Least    [Witnesses]uint32 // of their fingerprints, in order, so that neither the order nor the sender chooses them
+	Cells    []frame.Refusal    // where they lay, in order
+	Least    [Witnesses]Witness // by their fingerprints, in order, so that neither the order nor the sender chooses them
 }
 
-// Fingerprint is the same for all records that are the Same, at every station.
-func (r Record) Fingerprint() uint32 {
+// A Witness is the identity of a reading within its second.
+type Witness struct {
+	_               struct{} `cbor:",toarray"`
+	Block           Block
+	Vehicle, Fields uint64 // as in a Record, without the speed
+}
+
+// Record returns one that is the Same as the reading.
+func (w Witness) Record() Record { return Record{Vehicle: w.Vehicle, Fields: w.Fields} }
+
+func (w Witness) fingerprint() uint64 {
 	const odd = 0x9e3779b97f4a7c15
-	hash := r.Vehicle * odd
-	hash = (hash ^ hash>>32 ^ r.Fields>>SpeedBits) * odd
-	return uint32((hash ^ hash>>29) * odd >> 32)
+	hash := w.Vehicle * odd
+	hash = (hash ^ hash>>32 ^ w.Fields) * odd
+	return (hash ^ hash>>29) * odd
 }
 
-// Named returns the fingerprints of the readings that the lot names.
-func (l *ShedLot) Named() []uint32 { return l.Least[:min(l.Readings, Witnesses)] }
+// Named returns the readings that the lot names.
+func (l *ShedLot) Named() []Witness { return l.Least[:min(l.Readings, Witnesses)] }
 
 // Add counts one more reading.
-func (l *ShedLot) Add(r Record) {
-	fingerprint := r.Fingerprint()
-	if i, _ := slices.BinarySearch(l.Named(), fingerprint); i < Witnesses {
+func (l *ShedLot) Add(block Block, r Record) {
+	w := Witness{Block: block, Vehicle: r.Vehicle, Fields: r.Fields &^ speedMask}
+	if i, _ := slices.BinarySearchFunc(l.Named(), w.fingerprint(), func(w Witness, f uint64) int { return cmp.Compare(w.fingerprint(), f) }); i < Witnesses {
 		copy(l.Least[i+1:], l.Least[i:])
-		l.Least[i] = fingerprint
+		l.Least[i] = w
 	}
 	l.Readings++
 }

@@ -23,7 +23,7 @@ const (
 	termEntry                    // a writer's term u32
 	delayedEntry                 // like a plainEntry, of delayed batches
 	codedDelayedEntry            // like a codedEntry, of delayed batches
-	shedEntry                    // frame.AgedShares, in CBOR
+	shedEntry                    // a shedChange, in CBOR
 	shardsEntry                  // the id u32 of each shard that is taken
 )
 

@@ -69,9 +69,9 @@ type Second struct {
 	changed  slotTable        // the blocks that have loans
 	readings saved.Readings
 	delayed  delayedSection
-	shed     []frame.AgedShare // in order of age
-	bytes    int               // of the readings
-	buffers  [][]byte          // that hold them, and can be used again
+	lots     []Lot
+	bytes    int      // of the readings
+	buffers  [][]byte // that hold them, and can be used again
 	notes    observed.Notes
 	attended bool
 	term     uint32 // of the last writer that added readings
@@ -164,7 +164,7 @@ func (s *Second) Frame() []byte {
 	f.Unobserved, f.Later = !s.attended, s.group.later
 	builder.Fill(f.Shares, s.readings, &s.group.city.Grid, s.group.salt)
 	s.notes.Fill(&f)
-	f.Delayed, f.ShedDelayed = s.delayedShares(), s.shed
+	f.Delayed, f.ShedDelayed = s.delayedShares(), s.shedDelayed()
 	s.frame = f.Encode()
 	s.digest, _ = frame.Digest(s.frame)
 	return s.frame

@@ -179,7 +179,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		case in.Time >= liveFrom && !r.Quota.TakeLive(r.ebb.ease(shedding.Vehicles, at.second), in.Vehicle):
 			req.statuses[i] = reading.Shed
 			r.Counts.NotAdmitted++
-			at.lane.queue.countShedDelayed(ages, at.second, at.record.Cell(&r.View.City.Grid, at.lane.block), at.record)
+			r.countShedDelayed(ages, at.second, at.lane.block, at.record)
 			if r.shedLive.add(at.second, in) {
 				r.countShedOffered(now, at.lane.queue, in, at.second)
 			} else {
@@ -198,7 +198,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 				continue
 			}
 			req.statuses[i] = reading.Shed
-			key.queue.countShedDelayed(ages, second, at.record.Cell(&r.View.City.Grid, at.lane.block), at.record)
+			r.countShedDelayed(ages, second, at.lane.block, at.record)
 			if key.delayed || second < oldBefore-countedSeconds {
 				continue
 			}

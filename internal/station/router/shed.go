@@ -88,8 +88,8 @@ func (r *Router) Shed(now node.Now, readings []reading.Reading) []reading.Status
 			continue
 		}
 		if in.Second() < oldest {
-			cell, _, record := packed.Pack(&r.View.City.Grid, in, in.Second())
-			r.queueFor(r.homeOf(cell)).countShedDelayed(ages, in.Second(), cell, record)
+			_, block, record := packed.Pack(&r.View.City.Grid, in, in.Second())
+			r.countShedDelayed(ages, in.Second(), block, record)
 		}
 		if !ages.isDelayed(in.Second()) {
 			second := max(in.Second(), oldest)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/frame"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -13,7 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/station/outbox"
 )
 
-// A reading that is shed while a later grace could save it counts against its own second, in the frame of that grace.
+// A delayed reading that is shed counts against its own second, in a frame of its cell's home.
 
 const (
 	// The first lot of a second in each round has so many readings, and each further one twice as many as the last.
@@ -28,11 +27,13 @@ type shedLot struct {
 	cells frame.ShedCells
 }
 
-// countShedDelayed ignores a reading that is in its first grace, or beyond its last.
-func (q *sendQueue) countShedDelayed(ages ages, second reading.Second, cell grid.Cell, record packed.Record) {
+// countShedDelayed ignores a reading that is punctual, or late.
+func (r *Router) countShedDelayed(ages ages, second reading.Second, block packed.Block, record packed.Record) {
 	if second > ages.live || second <= ages.delayed {
 		return
 	}
+	cell := record.Cell(&r.View.City.Grid, block)
+	q := r.queueFor(r.homeOf(cell))
 	lots := q.shedLots[second]
 	if n := len(lots); n == 0 || uint64(lots[n-1].Readings) >= firstLot<<(n-1) {
 		if q.shedLots == nil {
@@ -41,11 +42,11 @@ func (q *sendQueue) countShedDelayed(ages ages, second reading.Second, cell grid
 		lots = append(lots, shedLot{})
 		q.shedLots[second] = lots
 	}
-	lots[len(lots)-1].Add(record)
+	lots[len(lots)-1].Add(block, record)
 	lots[len(lots)-1].cells.Add(cell, record.Attributes, 1)
 }
 
-// sendShedLots puts some in the leader's message. They are sent once. Without a leader they are kept until their last grace is over.
+// sendShedLots puts some in the leader's message. They are sent once. Without a leader they are kept until their readings would be late.
 func (r *Router) sendShedLots(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward]) {
 	if len(q.shedLots) == 0 {
 		return

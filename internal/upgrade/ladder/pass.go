@@ -178,7 +178,7 @@ func (w *wantedSecond) shedIn(delay reading.Second) reading.Share {
 	}
 	saved, lost := map[uint32]bool{}, 0
 	for _, c := range w.copies {
-		saved[c.record.Fingerprint()] = c.delay <= delay
+		saved[fingerprint(c.record)] = c.delay <= delay
 	}
 	for l, shedIn := range w.lots {
 		if shedIn == delay && slices.ContainsFunc(l.named[:min(l.readings, 4)], func(named uint32) bool { return !saved[named] }) {
@@ -186,4 +186,12 @@ func (w *wantedSecond) shedIn(delay reading.Second) reading.Share {
 		}
 	}
 	return reading.ShareOf(lost, w.logged+lost)
+}
+
+// fingerprint is how a lot names a reading.
+func fingerprint(r packed.Record) uint32 {
+	const odd = 0x9e3779b97f4a7c15
+	hash := r.Vehicle * odd
+	hash = (hash ^ hash>>32 ^ r.Fields>>packed.SpeedBits) * odd
+	return uint32((hash ^ hash>>29) * odd >> 32)
 }
