@@ -65,10 +65,11 @@ func (h *History) answerAtCutoffs(ctx context.Context, queries []*view.Query, p 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &request{History: h, queries: queries, period: p, emit: emit, memory: allowance{most: int64(h.MaxBytes), cancel: cancel}}
-	if r.catalog, err = h.catalog(ctx, p.from, p.to); err != nil {
+	sources, err := r.sources(ctx)
+	if err != nil {
 		return err
 	}
-	sources, chunks := h.plan(r.catalog, p), r.chunks()
+	chunks := r.chunks()
 
 	// Half of the cores are left to live answers.
 	workers := max(2, min(8, runtime.GOMAXPROCS(0)/2))
@@ -102,6 +103,17 @@ func (h *History) answerAtCutoffs(ctx context.Context, queries []*view.Query, p 
 		return err
 	}
 	return ErrTooLarge
+}
+
+// sources returns what is to be read.
+func (r *request) sources(ctx context.Context) (_ []source, err error) {
+	if r.segments != nil {
+		return r.segments.plan(r.period), nil
+	}
+	if r.catalog, err = r.History.catalog(ctx, r.period.from, r.period.to); err != nil {
+		return nil, err
+	}
+	return r.plan(r.catalog, r.period), nil
 }
 
 // chunks numbers the long steps, and divides the queries' indexes in order of generation.
@@ -205,7 +217,11 @@ func (p *pass) run(ctx context.Context, s source, readingBins chan struct{}) (er
 		}
 	})
 	for midnight := s.from; midnight < s.to && err == nil; midnight += day {
-		err = p.read(ctx, midnight, p.catalog.bins[midnight], &want, addRow)
+		if p.segments != nil {
+			err = p.segments.read(ctx, midnight, p.period, want, addRow)
+		} else {
+			err = p.read(ctx, midnight, p.catalog.bins[midnight], &want, addRow)
+		}
 	}
 	if err == nil {
 		rows.endBin(p.add)

@@ -61,7 +61,9 @@ func (h *History) compactDay(ctx context.Context, midnight reading.Second, entri
 	if midnight+day+h.GrowsFor > ended {
 		span = hour
 	}
-	files, rewritten := h.parse(midnight, entries), false
+	files := h.parse(midnight, entries)
+	rewritten, failure := h.compactSegments(ctx, midnight, entries, settled, span)
+	err = errors.Join(err, failure)
 	for from := midnight; from+span <= min(ended, midnight+day); from += span {
 		within := slices.DeleteFunc(slices.Clone(files), func(f file) bool {
 			return f.aside || f.to <= from || f.to > from+span || f.Modified.After(settled)

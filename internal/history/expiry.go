@@ -29,11 +29,16 @@ func (h *History) confirmExpiry(ctx context.Context, days map[reading.Second][]s
 		lacking, first := needed, len(midnights)
 		for lacking > 0 && first > 0 {
 			first--
-			seconds, err := h.secondsOf(ctx, h.parse(midnights[first], days[midnights[first]]), readBins)
+			midnight := midnights[first]
+			seconds, err := h.secondsOf(ctx, h.parse(midnight, days[midnight]), readBins)
 			if err != nil {
 				return time.Time{}, err
 			}
-			lacking -= seconds
+			ofSegments, err := h.secondsOfSegments(ctx, h.parseSegmentFiles(midnight, days[midnight]), readBins && seconds < day)
+			if err != nil {
+				return time.Time{}, err
+			}
+			lacking -= max(seconds, ofSegments)
 		}
 		expired = time.Unix(min(expired.Unix(), int64(midnights[first])), 0)
 	}

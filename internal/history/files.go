@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"time"
@@ -53,6 +55,9 @@ func (f *file) endsBefore(b *Bin) bool {
 func SecondsOfFile(name string) (from, to reading.Second) {
 	midnight, notDay := time.Parse(dayFolder, path.Base(path.Dir(name)))
 	files := new(History).parse(reading.Second(midnight.Unix()), []store.Entry{{Name: path.Base(name)}})
+	if segments := new(History).parseSegmentFiles(reading.Second(midnight.Unix()), []store.Entry{{Name: path.Base(name)}}); notDay == nil && len(segments) > 0 {
+		return segments[0].oldest, segments[0].to
+	}
 	if notDay != nil || len(files) == 0 {
 		return 0, 0
 	}
@@ -64,6 +69,11 @@ func (h *History) End(ctx context.Context) (end reading.Second, _ error) {
 	midnights, err := h.days(ctx, everything.from, everything.to)
 	for i := len(midnights) - 1; i >= 0 && end == 0 && err == nil; i-- {
 		err = h.eachFile(ctx, midnights[i], func(f file) error { end = max(end, f.to); return nil })
+		segments, failure := h.segmentFiles(ctx, midnights[i], midnights[i]+day)
+		for _, f := range segments {
+			end = max(end, min(f.to, reading.Second(cmp.Or(f.Until, math.MaxInt64))))
+		}
+		err = cmp.Or(err, failure)
 	}
 	return end, err
 }

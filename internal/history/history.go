@@ -46,6 +46,8 @@ type History struct {
 
 	// FirstUnreleased, unless 0, is the earliest end of the deleted queries that still have a row, from which nodes may yet write. No later tombstone expires.
 	FirstUnreleased reading.Second
+
+	segments *segmentReader // if set, answers are made of its rows
 }
 
 // A Bin is one query's readings of some seconds, and a row of a file.

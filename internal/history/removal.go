@@ -71,6 +71,9 @@ func (h *History) purge(ctx context.Context, midnight reading.Second) error {
 		if err != nil || len(removed) == 0 {
 			return err
 		}
+		if err := h.purgeSegments(ctx, midnight, removed); err != nil {
+			return err
+		}
 		clean = true
 		want := selection{to: everything.to, generations: removed, keysOnly: true}
 		err = h.eachFile(ctx, midnight, func(f file) error {
@@ -155,6 +158,11 @@ func (h *History) expireDeleted(ctx context.Context, expired time.Time) error {
 		err = h.eachFile(ctx, midnights[i], func(f file) error {
 			return h.scan(ctx, f, &want, func(b *Bin) { delete(old, b.Generation) })
 		})
+		segments, failure := h.segmentFiles(ctx, midnights[i], midnights[i]+day)
+		for _, f := range segments {
+			delete(old, f.generation)
+		}
+		err = errors.Join(err, failure)
 	}
 	if err != nil {
 		return err

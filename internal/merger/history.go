@@ -50,7 +50,8 @@ func (m *Merger) reportHistory() string {
 	all := m.historyStatus()
 	all.Problem = cmp.Or(all.Problem, m.maps.Problem())
 	for _, e := range m.engines {
-		all.Problem = cmp.Or(all.Problem, e.archiver.Problem())
+		problem, missing := e.networks.Problem()
+		all.Problem, all.Missing = cmp.Or(all.Problem, e.archiver.Problem(), problem), all.Missing+missing
 	}
 	m.metrics.missingBins.Set(float64(all.Missing))
 	m.metrics.storeFailing.Set(float64(min(len(all.Problem), 1)))

@@ -195,6 +195,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	for _, e := range m.engines {
 		e.recorder.NoteDeleted(u.Deleted.Put)
+		e.networks.NoteDeleted(u.Deleted.Put)
 		e.applyQueries(u.Queries, sealed)
 	}
 	m.deleted.apply(u.Deleted)

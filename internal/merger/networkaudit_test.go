@@ -1,13 +1,16 @@
 package merger
 
 import (
+	"cmp"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/networkfiles"
 	checker "github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/lab/memfiles"
@@ -153,32 +156,40 @@ func (a *tableAudit) receive(from *host, sent *wire.TablePiece) {
 }
 
 func (a *tableAudit) wanted(r *record, t *checkedTable) map[int]*wantedRow {
-	if t.want != nil {
-		return t.want
-	}
-	m := a.versions[t.Version]
-	t.want = map[int]*wantedRow{-1: {}}
-	for s := t.End - reading.Second(r.Window); s < t.End; s++ {
-		for _, saved := range a.w.savedBy(s, a.w.cutoffMS(r, t.End)) {
-			match, known := m.matches[saved]
-			if !known {
-				match = m.checker.Match(saved)
-				m.matches[saved] = match
-			}
-			segment, matched := m.segments[checker.RoadMatch{Street: match.Street, Backward: match.Backward}]
-			if !matched {
-				segment = -1
-			}
-			if t.want[segment] == nil {
-				t.want[segment] = new(wantedRow)
-			}
-			t.want[segment].add(r, s, saved, match.CloseCall)
-		}
-	}
-	for _, row := range t.want {
-		slices.Sort(row.speeds)
+	if t.want == nil {
+		t.want = a.versions[t.Version].rows(a.w, r, t.End-reading.Second(r.Window), t.End, a.w.cutoffMS(r, t.End))
 	}
 	return t.want
+}
+
+// rows works out what each segment has of some seconds by a cut-off.
+func (m *checkedMap) rows(w *harness, r *record, start, end reading.Second, cutoffMS int64) map[int]*wantedRow {
+	want := map[int]*wantedRow{-1: {}}
+	for s := start; s < end; s++ {
+		for _, saved := range w.savedBy(s, cutoffMS) {
+			segment, closeCall := m.match(saved)
+			if want[segment] == nil {
+				want[segment] = new(wantedRow)
+			}
+			want[segment].add(r, s, saved, closeCall)
+		}
+	}
+	for _, row := range want {
+		slices.Sort(row.speeds)
+	}
+	return want
+}
+
+func (m *checkedMap) match(saved reading.Reading) (segment int, closeCall bool) {
+	match, known := m.matches[saved]
+	if !known {
+		match = m.checker.Match(saved)
+		m.matches[saved] = match
+	}
+	if segment, matched := m.segments[checker.RoadMatch{Street: match.Street, Backward: match.Backward}]; matched {
+		return segment, match.CloseCall
+	}
+	return -1, false
 }
 
 func (row *wantedRow) add(r *record, s reading.Second, saved reading.Reading, closeCall bool) {
@@ -250,6 +261,30 @@ func (a *tableAudit) checkRow(r *record, m *checkedMap, segment roads.Segment, r
 	if row.Status == answer.OK {
 		checkMeanAndShares(r, m.Limit(segment, r.Classes), row, want.speeds, fail)
 	}
+	a.checkObserved(r, m, segment, &row.Answer, start, row.End, a.w.cutoffMS(r, row.End), len(want.speeds), fail)
+	if row.Count == 0 && row.MayGrow && (row.Flow.Settling == 0 || !row.Flow.Lagging && a.lags(r, m, segment, row.End)) {
+		fail("it does not say that its readings lag")
+	}
+}
+
+// lags reports whether readings that the window before did not wait for have arrived within a window's own seconds.
+func (a *tableAudit) lags(r *record, m *checkedMap, segment roads.Segment, end reading.Second) bool {
+	w, refresh := a.w, reading.Second(r.Refresh)
+	from := max(end+r.Delay-refresh, end-reading.Second(r.Window))
+	for s := from - w.longestLate(); s < end-refresh; s++ {
+		for _, l := range w.late[s] {
+			if l.countedFromMS < w.sealMS(from) || l.countedFromMS >= w.sealMS(end+r.Delay) || l.Speed < r.MinSpeed || !r.Classes.Has(l.Attributes.Class()) {
+				continue
+			}
+			if matched, _ := m.match(l.Reading); matched == int(segment) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (a *tableAudit) checkObserved(r *record, m *checkedMap, segment roads.Segment, row *answer.Answer, start, end reading.Second, cutoffMS int64, count int, fail func(string, ...any)) {
 	cells := m.reach.Cells(segment)
 	observed, refused, silent := 1.0, uint64(0), 0
 	if len(cells) > 0 {
@@ -257,7 +292,7 @@ func (a *tableAudit) checkRow(r *record, m *checkedMap, segment roads.Segment, r
 		for _, cell := range cells {
 			near.weights[cell], near.homes[a.w.view.City.Shard(cell)] = 1, true
 		}
-		observed, refused, silent = a.w.observed(near, start, row.End, a.w.cutoffMS(r, row.End), uint64(len(want.speeds)))
+		observed, refused, silent = a.w.observed(near, start, end, cutoffMS, uint64(count))
 	}
 	if math.Abs(row.Observed-observed) > 2e-6 || row.Refused != refused || row.SilentStations != silent {
 		fail("%v was observed, with %d readings refused and %d stations silent", observed, refused, silent)
@@ -329,4 +364,101 @@ func (w *harness) savedBy(s reading.Second, cutoffMS int64) []reading.Reading {
 		}
 	}
 	return readings
+}
+
+// history returns the answers about each of some segments, by step.
+func (a *tableAudit) history(r *record, ids []string, from, to, step reading.Second) (*history.Period, [][]history.Answer) {
+	w := a.w
+	period, err := history.NewPeriod(&api.HistoryRequest{FromMS: from.Millis(), ToMS: to.Millis(), StepS: int64(step)}, w.view.City.HistoryBinS)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	period.CutOff(w.view.City.Schedule, origin.Millis()+w.now.Milliseconds())
+	answers := make([][]history.Answer, len(ids))
+	for i := range answers {
+		answers[i] = make([]history.Answer, period.Steps())
+	}
+	numbers := func(version string) (numbers []int32, _ error) {
+		for _, id := range ids {
+			segment, found := a.versions[version].Find(id)
+			if !found {
+				segment = -1
+			}
+			numbers = append(numbers, int32(segment))
+		}
+		return numbers, nil
+	}
+	err = a.kept().AnswerSegments(w.t.Context(), &r.Query, make([]history.SegmentAsk, len(ids)), numbers, period, func(got *history.Answer) { answers[got.Query][got.Step] = *got })
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return period, answers
+}
+
+func (a *tableAudit) kept() *history.History {
+	return &history.History{Store: a.w.config.Store, Cluster: a.w.view.Cluster.ID, Log: slog.New(slog.DiscardHandler)}
+}
+
+// checkHistory checks the bins of the segments in the city up to a time, one by one and added up. It returns the first bin that each lacks.
+func (a *tableAudit) checkHistory(r *record, until int) (lacking map[string]reading.Second) {
+	w, length, first := a.w, reading.Second(a.w.view.City.HistoryBinS), a.versions[a.network.Versions[0].Version]
+	from, to, lacking := r.FirstBin(length), (origin+reading.Second(until))/length*length, map[string]reading.Second{}
+	if from >= to {
+		return nil
+	}
+	withoutWait := &record{Query: r.Query}
+	withoutWait.Delay = 0
+	var ids []string
+	for segment := range roads.Segment(first.Segments()) {
+		if len(first.reach.Cells(segment)) > 0 || segment%1000 == 7 {
+			ids = append(ids, first.ID(segment))
+		}
+	}
+	for _, step := range []reading.Second{length, to - from} {
+		period, answers := a.history(r, ids, from, to, step)
+		bins := map[[2]int64]map[int]*wantedRow{}
+		for i, id := range ids {
+			for _, got := range answers[i] {
+				start, end := period.Span(got.Step)
+				fail := func(why string, args ...any) {
+					w.t.Fatalf("at %v, the history of %s in %+v from %d to %d is %+v: "+why, append([]any{w.now, id, r.Spec, start - origin, end - origin, got}, args...)...)
+				}
+				if !got.Complete() {
+					lacking[id] = cmp.Or(lacking[id], start-origin)
+					continue
+				}
+				var speeds []reading.Speed
+				for bin := start; bin < end; bin += length {
+					m, key := a.versions[a.network.At(&r.Query, bin).Version], [2]int64{int64(bin), got.CutoffMS}
+					if bins[key] == nil {
+						bins[key] = m.rows(w, r, bin, bin+length, got.CutoffMS)
+					}
+					segment, found := m.Find(id)
+					if !found {
+						fail("a version lacks the segment")
+					}
+					if row := bins[key][int(segment)]; row != nil {
+						speeds = append(speeds, row.speeds...)
+					}
+					if step == length {
+						a.checkObserved(withoutWait, m, segment, &got.Answer, start, end, got.CutoffMS, len(speeds), fail)
+					}
+				}
+				slices.Sort(speeds)
+				checkComplete(r, &got.Answer, speeds, fail)
+				if got.MayGrow != w.mayGrow(end, got.CutoffMS) {
+					fail("it is wrong about being final")
+				}
+			}
+		}
+	}
+	return lacking
+}
+
+// wantHistory demands all of the bins up to a time.
+func (a *tableAudit) wantHistory(r *record, until int) {
+	a.w.t.Helper()
+	if lacking := a.checkHistory(r, until); len(lacking) > 0 {
+		a.w.t.Fatalf("at %v, %d segments of %s lack bins, such as the one at %d s", a.w.now, len(lacking), r.ID, slices.Min(slices.Collect(maps.Values(lacking))))
+	}
 }

@@ -19,7 +19,9 @@ import (
 const clearBeforeSeal = 15 * time.Millisecond
 
 func (m *Merger) newNetworks(e *engine) *network.Territory {
+	first := m.view.Layouts[e.layout.ID].Territories[e.index].Mergers[0]
 	return network.New(network.Config{
+		History: e.recorder.History, Log: m.config.Log, Follows: func(now node.Now) bool { return m.partner.alive(now) == first },
 		Env: m.env, View: m.view, Clock: &m.clock, Source: m.source, Budget: m.budget, Maps: m.maps, Outbox: m.tables,
 		Place: table.Source{Layout: e.layout.ID, Territory: e.index, Territories: len(e.layout.Territories)}, Shards: e.territory.Homes(),
 		Workers: e.workers, Clocks: e.clocks, MaxUncounted: m.memory.unbuilt,
@@ -74,8 +76,10 @@ func (m *Merger) networkGroups() (groups []city.GroupID) {
 func (m *Merger) reviewNetworks(reviews []budget.Review) []budget.Review {
 	for _, e := range m.engines {
 		usages := &wire.QueryUsages{Layout: e.layout.ID, Territory: e.index}
-		for account := range e.networks.Accounts {
-			reviews, usages.Queries = append(reviews, budget.Review{Account: account}), append(usages.Queries, account.Usage())
+		for account, standing := range e.networks.Accounts {
+			if reviews = append(reviews, budget.Review{Account: account}); standing {
+				usages.Queries = append(usages.Queries, account.Usage())
+			}
 		}
 		if len(usages.Queries) > 0 {
 			m.outbox.Announce(usages)

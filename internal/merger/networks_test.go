@@ -3,11 +3,16 @@ package merger
 import (
 	"cmp"
 	"fmt"
+	"io"
+	"path"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -16,6 +21,7 @@ import (
 	"github.com/gridline/gridline/internal/model/table"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/roads"
+	"github.com/gridline/gridline/internal/streets"
 )
 
 func newNetworkHarness(t *testing.T, o options, farStreets int) (*harness, *tableAudit) {
@@ -29,7 +35,7 @@ func (a *tableAudit) randomQuery() *record {
 	pick := func(values ...int) int { return values[a.w.rand.IntN(len(values))] }
 	spec := view.Spec{
 		Window: pick(1, 7, 10, 20, 30), Refresh: pick(1, 3, 5, 10, 10), Epsilon: float64(pick(0, 1, 10, 50)) / 100, Patience: int64(pick(500, 2000, 5000)),
-		MinCount: uint64(pick(0, 0, 4)), NoHistory: true,
+		MinCount: uint64(pick(0, 0, 4)), NoHistory: pick(0, 1, 1) == 0,
 		Filter: reading.Filter{MinSpeed: reading.Speed(pick(0, 0, 300)), Classes: reading.Classes(pick(0, 0, 0b10, 0b101)), Weight: reading.Weight(pick(0, 1))},
 	}
 	if pick(0, 1) == 1 {
@@ -162,12 +168,158 @@ func TestANetworkQueryHasPlainFramesSentOnANarrowLink(t *testing.T) {
 	}
 }
 
+func TestALateReadingCountsForItsSegmentInEachWindowAndBinThatWaitsForIt(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 7, late: 30, bin: 10}, 0)
+	w.drawAges = func(reading.Second) []int { return []int{1, 2, 6, 6, 12, 13, 29, 30} }
+	queries := []*record{a.addQuery(view.Spec{Window: 20, Refresh: 5}), a.addQuery(view.Spec{Window: 10, Refresh: 10, Delay: 13, Epsilon: 0.1}), a.addQuery(view.Spec{Window: 3, Refresh: 7})}
+	w.run(25)
+	a.put(lattice(0.0003), 0)
+	w.run(65)
+	for _, r := range queries {
+		a.wantComplete(r, int(r.FirstEnd-origin), 75, 1500*time.Millisecond)
+		a.wantHistory(r, 60)
+	}
+}
+
+func TestAStationThatIsAwayCostsOnlyTheBinsOfItsOwnSegmentsAndOnlyUntilItReturns(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 8, bin: 10}, 4300)
+	r := a.addQuery(view.Spec{Window: 10, Refresh: 10, Epsilon: 0.05})
+	w.run(25)
+	w.silent[0] = true
+	w.run(40)
+	m, lacking := a.versions[a.network.Newest().Version], a.checkHistory(r, 50)
+	for segment := range roads.Segment(m.Segments()) {
+		if near := slices.ContainsFunc(m.reach.Cells(segment), func(cell grid.Cell) bool { return w.view.City.Shard(cell) == 0 }); near != (lacking[m.ID(segment)] > 0) {
+			t.Fatalf("%s is near the station: %v, and lacks bins: %v", m.ID(segment), near, !near)
+		}
+	}
+	if p := w.hosts["a"].load()[0]; p.Recorded > origin+20 || !slices.Contains(p.Unrecorded, 0) || slices.Contains(p.Unrecorded, 8) {
+		t.Errorf("the stations may let go of frames that history needs, or hold others: %+v", p.Written)
+	}
+	w.silent[0] = false
+	w.run(35)
+	a.wantHistory(r, 70)
+}
+
+func TestTheBinsOfSegmentsAreMadeAgainWhenTheyAreMissing(t *testing.T) {
+	t.Parallel()
+	failing := func(w *harness, err error) {
+		w.config.Store.(*memfiles.Store).SetBefore(func(string, string) error { return err })
+	}
+	for name, fault := range map[string]func(*harness, *record){
+		"after a restart":          func(w *harness, _ *record) { w.kill("a"); w.run(25); w.start("a") },
+		"after the store was away": func(w *harness, _ *record) { failing(w, io.ErrClosedPipe); w.run(25); failing(w, nil) },
+		"in another layout": func(w *harness, _ *record) {
+			w.kill("a")
+			w.run(25)
+			w.start("b")
+			w.start("c")
+			w.putLayout(2, []string{"b"}, []string{"c"})
+			w.dropLayout(1)
+		},
+		"of a query that was deleted meanwhile": func(w *harness, r *record) { w.kill("a"); w.run(28); w.drop(r.ID); w.start("a") },
+		"of one that was changed": func(w *harness, r *record) {
+			w.kill("a")
+			w.run(25)
+			w.addQuery(view.Query{ID: r.ID, Spec: r.Spec, Changed: r.ChangeAt(w.second())})
+			w.start("a")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, a := newNetworkHarness(t, options{seed: 9, bin: 10}, 0)
+			r := a.addQuery(view.Spec{Window: 5, Refresh: 10, Epsilon: 0.1})
+			w.run(25)
+			fault(w, r)
+			w.run(30)
+			a.wantHistory(r, 50)
+		})
+	}
+}
+
+func TestTheBinsOfSegmentsAreCompactedWithoutChangeAndRemovedWithTheirQuery(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 10, bin: 5, late: 8}, 100)
+	w.start("b")
+	w.putLayout(2, []string{"a"}, []string{"b"})
+	r := a.addQuery(view.Spec{Window: 5, Refresh: 5})
+	w.run(22)
+	a.put(lattice(0.0003), 4300)
+	w.run(50)
+	files := func() (n int) {
+		for name := range w.config.Store.(*memfiles.Store).Files() {
+			if path.Ext(name) == ".segments" {
+				n++
+			}
+		}
+		return n
+	}
+	before := files()
+	if err := a.kept().Compact(t.Context(), time.Unix(int64(origin), 0).AddDate(100, 0, 0), time.Unix(0, 0)); err != nil || before < 24 || files() != 1 {
+		t.Fatalf("%d files have become %d (%v)", before, files(), err)
+	}
+	a.wantHistory(r, 40)
+	w.drop(r.ID)
+	w.run(3)
+	var deleted history.Deleted
+	deleted.FirstGeneration = r.Key
+	if err := a.kept().Remove(t.Context(), &deleted); err != nil {
+		t.Fatal(err)
+	}
+	if w.run(20); files() > 0 {
+		t.Errorf("%d files are left, or have come back", files())
+	}
+}
+
+func TestANetworkQueryThatOutgrowsTheMemoryIsSuspendedAndHurtsNoOther(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 11}, 0)
+	w.short, w.hot, w.config.MemoryLimit = true, 3000, 2<<20
+	w.start("a")
+	small := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(0.008, 0.008, 0.01, 0.01), NoHistory: true}})
+	r := a.addQuery(view.Spec{Window: 60, Refresh: 5, NoHistory: true})
+	w.run(62)
+	w.wantComplete(small, 5, 60, time.Second)
+	if a.checked[answer.Skipped] == 0 || r.usage.Shortage != answer.ShortOfMemory {
+		t.Errorf("the rows by status are %v, and the query takes %+v", a.checked, r.usage)
+	}
+	w.hot = 0
+	w.run(80)
+	a.wantComplete(r, 135, 140, 1500*time.Millisecond)
+}
+
+func TestASpeederOnASideStreetCountsThereAndNotOnTheMotorway(t *testing.T) {
+	t.Parallel()
+	w := newHarness(t, options{seed: 12, configure: withNetworks})
+	northward := func(id, kind string, lon, limitMPS float64) api.Street {
+		return api.Street{ID: id, Geometry: api.StreetLine{Coordinates: streets.Line{{lon, 0.001}, {lon, 0.011}}}, Properties: api.StreetProperties{Kind: kind, OneWay: true, LimitMPS: limitMPS}}
+	}
+	const motorway, side = 0.006, 0.0064 // 45 m apart
+	w.tables.put([]api.Street{northward("motorway", "motorway", motorway, 36), northward("side", "minor", side, 8)}, 0)
+	w.vary = func(r *reading.Reading) {
+		r.Position, _ = grid.PointAt([]float64{side, motorway, motorway}[r.Vehicle%3], 0.002+0.008*w.rand.Float64())
+		r.Speed, r.Attributes = 3500, reading.AttributesOf(1, reading.Car)
+	}
+	r := w.tables.addQuery(view.Spec{Window: 5, Refresh: 5})
+	w.run(12)
+	var speeders uint64
+	for s := origin + 5; s < origin+10; s++ {
+		speeders += uint64(len(slices.DeleteFunc(slices.Clone(w.saved[s]), func(r reading.Reading) bool { return r.Vehicle%3 != 0 })))
+	}
+	var p table.Piece
+	if err := w.tables.table(r, 10).Pieces()[0].Unpack(&p); err != nil || p.Count[1] != speeders || p.Count[0] != 300-speeders || p.Above[0][1] != 1 || p.Above[0][0] != 0 {
+		t.Errorf("%d of 300 readings were speeders', and the counts are %v, of which %v are above the limit (%v)", speeders, p.Count, p.Above, err)
+	}
+}
+
 func TestRandomFaultsCostANetworkTimeButNeverARightRow(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(cmp.Or(*seeds, long.Choose(2, 12))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w, a := newNetworkHarness(t, options{seed: seed, history: 50_000 << (seed % 5)}, 0)
+			w, a := newNetworkHarness(t, options{seed: seed, history: 50_000 << (seed % 5), bin: 10, late: []int{0, 8, 25}[seed%3]}, 0)
 			w.hot, w.speculating, w.hadStaleViews = 100, seed%2 == 0, true
 			for _, name := range allMergers[1:] {
 				w.start(name)
@@ -193,8 +345,12 @@ func TestRandomFaultsCostANetworkTimeButNeverARightRow(t *testing.T) {
 			w.heal()
 			w.run(45)
 			for _, r := range queries {
-				if end := int(w.second()-origin-r.Delay) - 2; w.view.Queries[r.ID] != nil && w.view.Queries[r.ID].Key == r.Key {
-					a.wantComplete(r, end-10, end, 1500*time.Millisecond)
+				if q := w.view.Queries[r.ID]; q == nil || q.Key != r.Key {
+					continue
+				}
+				end := int(w.second()-origin-r.Delay) - 2
+				if a.wantComplete(r, end-10, end, 1500*time.Millisecond); r.KeepsHistory() {
+					a.wantHistory(r, int(w.second()-origin)-30)
 				}
 			}
 		})

@@ -1,8 +1,11 @@
 package network
 
 import (
+	"iter"
 	"slices"
 	"sync"
+
+	"github.com/gridline/gridline/internal/model/ownership"
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -17,25 +20,37 @@ import (
 // A hole is what one read holds of a window.
 type hole struct {
 	read
-	shard   city.ShardID
-	seconds reading.Second
+	shard          city.ShardID
+	first, seconds reading.Second
 }
 
-// holes yields what a series has not counted of its query's next window.
-func (t *Territory) holes(one *series) func(yield func(hole) bool) {
-	q := one.query
+// holes yields what a series has not counted of the seconds from start to end, as far as they arrived before a cut-off.
+func (t *Territory) holes(one *series, start, end, cutoff reading.Second) iter.Seq[hole] {
 	return func(yield func(hole) bool) {
 		for _, s := range t.shards {
 			for r := range s.reads {
-				until := q.end
+				until := end
 				if r.kinds&delayed != 0 {
-					until = q.cutoff()
+					until = cutoff
 				}
-				seconds := min(r.to, until) - max(r.from, q.start())
-				if seconds > 0 && slices.Contains(r.series, one) && !yield(hole{*r, s.id, seconds}) {
+				from := max(r.from, start)
+				if seconds := min(r.to, until) - from; seconds > 0 && slices.Contains(r.series, one) && !yield(hole{*r, s.id, from, seconds}) {
 					return
 				}
 			}
+		}
+	}
+}
+
+// addHoles notes what is missing. Each of a hole's seconds counts for so much.
+func addHoles(conditions *tally.Conditions, c *city.City, homes ownership.Homes, holes []hole, weight float64) {
+	for _, h := range holes {
+		missing := tally.CellFacts{Missing: float64(h.seconds) * weight, Stations: h.groups}
+		if h.groups == nil {
+			missing.Stations = []city.StationID{homes.At(h.shard, h.first).Likely}
+		}
+		for _, missing.Cell = range h.cellsIn(c, h.shard) {
+			conditions.Add(&c.Grid, &missing)
 		}
 	}
 }
@@ -55,7 +70,7 @@ func (t *Territory) answerIfDue(now node.Now, q *query) {
 		return
 	}
 	lacks, untried := t.View.Cluster.MasksUnsure != 0, false
-	for h := range t.holes(s) {
+	for h := range t.holes(s, q.start(), q.end, q.cutoff()) {
 		if lacks, untried = true, h.groups == nil; untried {
 			break
 		}
@@ -75,11 +90,11 @@ func (t *Territory) header(q *query, version string, segments int) table.Header 
 }
 
 func (t *Territory) answer(q *query, s *series) {
-	lots, holes := s.lotsOf(q.end), slices.Collect(t.holes(s))
+	lots, holes := s.lotsOf(q.end), slices.Collect(t.holes(s, q.start(), q.end, q.cutoff()))
 	s.sum, s.summing = nil, nil
 	w := &tally.Window{
 		Header: t.header(q, s.region.Version, s.region.Segments), Region: s.region, Spec: &q.Spec,
-		Start: q.start(), Step: q.step, Seconds: float64(q.Window), Sources: sourcesOf(lots), Conditions: t.conditionsEverywhere(q, s),
+		Start: q.start(), Step: q.step, Seconds: float64(q.Window), Sources: tally.SourcesOf(lots), Conditions: t.conditionsEverywhere(q, s),
 	}
 	if w.MayGrow {
 		w.Settling = int(t.View.City.Schedule.Late() - q.Delay)
@@ -87,19 +102,8 @@ func (t *Territory) answer(q *query, s *series) {
 	c, homes, waited := t.View.City, t.View.Homes, float64(q.Window)/float64(q.cutoff()-q.start())
 	var unmatched *uint64
 	describe := sync.OnceFunc(func() {
-		facts, count := tally.SumFacts(lots)
-		for i := range facts {
-			w.Conditions.Add(&c.Grid, &facts[i])
-		}
-		for _, h := range holes {
-			missing := tally.CellFacts{Missing: float64(h.seconds) * waited, Stations: h.groups}
-			if h.groups == nil {
-				missing.Stations = []city.StationID{homes.At(h.shard, max(h.from, w.Start)).Likely}
-			}
-			for _, missing.Cell = range h.cellsIn(c, h.shard) {
-				w.Conditions.Add(&c.Grid, &missing)
-			}
-		}
+		count := w.Conditions.AddLots(&c.Grid, lots)
+		addHoles(w.Conditions, c, homes, holes, waited)
 		if !s.region.Lacks(w.Conditions) {
 			unmatched = &count
 		}

@@ -8,6 +8,7 @@
 //   - Package tally matches a block once for all the queries, and gives each a lot: readings of one step, four bytes each.
 //   - A series (series.go) keeps a query's lots, rounds them into blocks, and sums a window shortly before it is due.
 //   - A window is answered when it has no read left, or when its patience ends (answer.go). Only the segments near a missing cell are then incomplete.
+//   - A bin of history is made from the same lots (bins.go). One that the store lacks is made again (history.go).
 //   - Outbox sends the table's pieces to the gateways.
 //
 // Lots are immutable, and all work on them is in short background jobs (jobs.go). None starts while a second is being sealed.

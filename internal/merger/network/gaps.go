@@ -103,7 +103,7 @@ func (r *read) takes(gaps []map[grid.Cell]gap) tally.Takes {
 }
 
 // again returns the reads of some gaps.
-func (r *read) again(gaps []map[grid.Cell]gap) (reads []*read) {
+func (r *read) again(gaps []map[grid.Cell]gap, mayCome bool) (reads []*read) {
 	for i, byCell := range gaps {
 		var ofSecond []*read
 		for _, cell := range slices.Sorted(maps.Keys(byCell)) {
@@ -113,7 +113,7 @@ func (r *read) again(gaps []map[grid.Cell]gap) (reads []*read) {
 			})
 			if at < 0 {
 				s := r.from + reading.Second(i)
-				at, ofSecond = len(ofSecond), append(ofSecond, &read{from: s, to: s + 1, kinds: g.kinds, series: r.series, groups: g.groups, masked: g.masked})
+				at, ofSecond = len(ofSecond), append(ofSecond, &read{from: s, to: s + 1, kinds: g.kinds, series: r.series, groups: g.groups, masked: g.masked, mayCome: mayCome})
 			}
 			ofSecond[at].cells = append(ofSecond[at].cells, cell)
 		}

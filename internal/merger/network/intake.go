@@ -41,26 +41,27 @@ type read struct {
 	kinds    kinds
 	series   []*series        // it is replaced, and never changed
 	groups   []city.StationID // that lacked them, if it has been tried
+	mayCome  bool             // some station that may have them has not said otherwise
 	masked   bool             // so it is not tried again: a change of masks starts everything afresh
 }
 
 // joins reports whether another read goes on where this one ends, and is otherwise alike.
 func (r *read) joins(next *read) bool {
-	return r.to == next.from && r.kinds == next.kinds && r.masked == next.masked &&
+	return r.to == next.from && r.kinds == next.kinds && r.masked == next.masked && r.mayCome == next.mayCome &&
 		slices.Equal(r.series, next.series) && slices.Equal(r.groups, next.groups) && slices.Equal(r.cells, next.cells)
 }
 
 // trim leaves out what no series needs any more, and reports whether anything is left.
 func (r *read) trim() bool {
-	needless := func(s *series) bool { return s.ended || s.from >= r.to }
+	needless := func(s *series) bool { return s.ended || s.from >= r.to || s.until <= r.from }
 	if slices.ContainsFunc(r.series, needless) {
 		r.series = slices.DeleteFunc(slices.Clone(r.series), needless)
 	}
-	oldest := r.to
+	from, until := r.to, r.from
 	for _, s := range r.series {
-		oldest = min(oldest, s.from)
+		from, until = min(from, s.from), max(until, s.until)
 	}
-	r.from = max(r.from, oldest)
+	r.from, r.to = max(r.from, from), min(r.to, until)
 	return r.from < r.to
 }
 
@@ -130,8 +131,11 @@ func (s *shard) open(to reading.Second) {
 	}
 }
 
-// subscribe gives some new series their shards' seconds, back to the first that each needs.
+// subscribe gives some new series their shards' seconds, back to the first that each needs. Either all of them are remakes, or none.
 func (t *Territory) subscribe(added []*series) {
+	if len(added) == 0 {
+		return
+	}
 	for _, one := range added {
 		for _, id := range one.region.Shards {
 			if i, found := slices.BinarySearchFunc(t.shards, id, func(s *shard, id city.ShardID) int { return int(s.id - id) }); !found {
@@ -143,6 +147,9 @@ func (t *Territory) subscribe(added []*series) {
 	for _, s := range t.shards {
 		readers := slices.DeleteFunc(slices.Clone(added), func(one *series) bool { return !one.region.Reads(s.id) })
 		if len(readers) > 0 {
+			if readers[0].query.remake != nil { // so that no read of new seconds has them
+				s.open(slices.MaxFunc(readers, func(a, b *series) int { return int(a.until - b.until) }).until)
+			}
 			s.series = slices.Concat(s.series, readers)
 			s.lanes[pastLane].queue = append(s.lanes[pastLane].queue, &read{from: t.View.Cluster.First, to: s.opened, kinds: allKinds, series: readers})
 			s.lanes[pastLane].queue = slices.DeleteFunc(s.lanes[pastLane].queue, func(r *read) bool { return !r.trim() })
@@ -229,7 +236,7 @@ func (t *Territory) start(now node.Now, s *shard, lane int, r *read) {
 	}
 	t.Source.Read(now, request, func(_ node.Now, result source.Result) {
 		if !t.stopped {
-			t.receive(s, lane, result.Block)
+			t.receive(s, lane, result)
 		}
 	})
 }
@@ -241,16 +248,18 @@ type arrival struct {
 	read  *read
 	block *past.Block
 	bytes int
+
+	mayCome bool // what the block lacks
 }
 
-func (t *Territory) receive(s *shard, lane int, b *past.Block) {
-	l := &s.lanes[lane]
+func (t *Territory) receive(s *shard, lane int, result source.Result) {
+	l, b := &s.lanes[lane], result.Block
 	if r := l.current; b.To < r.to {
 		rest := *r
 		rest.from, r.to = b.To, b.To
 		l.queue = slices.Insert(l.queue, 0, &rest)
 	}
-	a := &arrival{shard: s, lane: lane, read: l.current, block: b}
+	a := &arrival{shard: s, lane: lane, read: l.current, block: b, mayCome: result.MayCome || len(result.Unheard) > 0}
 	for _, cell := range b.Cells {
 		a.bytes += past.RowBytes * len(cell.Rows)
 	}

@@ -42,6 +42,7 @@ func (t *Territory) startJobs() {
 		t.startCount(&t.uncounted[liveLane]) ||
 		t.startTask(func(_ *query, s *series) *task { return s.summing }) ||
 		t.startTask(func(_ *query, s *series) *task { return s.rounding }) ||
+		t.startTask(func(q *query, _ *series) *task { return q.binning }) ||
 		t.startCount(&t.uncounted[pastLane])) {
 		t.jobs++
 	}
@@ -109,7 +110,7 @@ func (t *Territory) startCount(queue *[]*arrival) bool {
 	for _, a := range arrivals {
 		for _, s := range a.read.series {
 			if counters[s] == nil && !s.ended {
-				all, counters[s] = append(all, s), s.counter()
+				all, counters[s] = append(all, s), s.counter(t.binLength())
 			}
 		}
 	}
@@ -136,6 +137,9 @@ func (t *Territory) startCount(queue *[]*arrival) bool {
 
 // count returns the reads of what the block lacks.
 func (a *arrival) count(c *city.City, masks map[city.StationID]view.Masks, counters map[*series]*tally.Counter) []*read {
+	if a.read.series[0].query.remake != nil {
+		masks = nil
+	}
 	gaps := gapsOf(c, a.read, a.block, masks)
 	byRegion := map[*tally.Region][]*tally.Counter{}
 	for _, s := range a.read.series {
@@ -146,5 +150,5 @@ func (a *arrival) count(c *city.City, masks map[city.StationID]view.Masks, count
 	for region, counters := range byRegion {
 		region.Count(a.block, a.read.takes(gaps), counters)
 	}
-	return a.read.again(gaps)
+	return a.read.again(gaps, a.mayCome)
 }

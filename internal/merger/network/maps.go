@@ -76,6 +76,14 @@ func load(s store.Store, c *city.City, version string) (*tally.Atlas, error) {
 	return tally.NewAtlas(m, c)
 }
 
+// failure returns why a version could not be loaded, if it could not.
+func (m *Maps) failure(name string) error {
+	if v := m.versions[name]; v != nil {
+		return v.err
+	}
+	return nil
+}
+
 // Forget drops the versions that are no longer asked for.
 func (m *Maps) Forget(now node.Now) {
 	maps.DeleteFunc(m.versions, func(_ string, v *version) bool { return now.Mono > v.askedAt+keepUnused })

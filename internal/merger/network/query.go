@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/roads/tally"
 )
 
-// A query is a network query in one territory.
+// A query is a network query in one territory, or a remake of some of its bins, which has no windows.
 type query struct {
 	*view.Query
 	step    reading.Second
@@ -23,17 +24,34 @@ type query struct {
 	awaited   bool // the next window is due, and has readings that are yet to be counted
 	filling   bool // some series is being given its past
 
+	bin     reading.Second // the next bin of arrival that it is to write; 0 if it writes none
+	binning *task          // it stays until the store has answered
+	remake  *remake
+
 	chargedFrom reading.Second
 }
 
 func (q *query) start() reading.Second { return q.end - reading.Second(q.Window) }
+
+// from is the first second that a window or a bin still needs.
+func (q *query) from() reading.Second { return min(q.start(), cmp.Or(q.bin, lastSecond)) }
+
+// until is the first second of arrival that none needs.
+func (q *query) until() reading.Second {
+	if q.remake != nil {
+		return q.remake.until
+	}
+	return lastSecond
+}
+
+func (q *query) isOver() bool { return q.bin >= q.until() }
 
 // cutoff is the first second of arrival that the next window does not count.
 func (q *query) cutoff() reading.Second { return q.end + q.Delay }
 
 // counts reports whether the window that has some end counts a lot.
 func (q *query) counts(end reading.Second, l *tally.Lot) bool {
-	return end-reading.Second(q.Window) <= l.Step && l.Step < end && l.Cutoff <= end+q.Delay
+	return end-reading.Second(q.Window) <= l.Step && l.Step < end && l.Cutoff <= end+q.Delay && l.Timing != tally.Addition
 }
 
 func (q *query) suspended() bool { return q.account.Service() == answer.Suspended }
@@ -48,8 +66,12 @@ func (q *query) seriesOf(version string) *series {
 // skipTo moves on to the first window that ends at or after a second.
 func (q *query) skipTo(end reading.Second) {
 	q.end = max(q.end, ceilTo(end, reading.Second(q.Refresh)))
+	q.forget()
+}
+
+func (q *query) forget() {
 	for _, s := range q.series {
-		s.forget(q.start())
+		s.forget(q.from())
 	}
 }
 
@@ -63,6 +85,9 @@ func (q *query) endSeries(test func(*series) bool) (ended bool) {
 	})
 	if q.answering != nil && q.answering.series.ended {
 		q.answering = nil
+	}
+	if q.binning != nil && q.binning.series.ended {
+		q.binning = nil
 	}
 	return ended
 }

@@ -33,6 +33,7 @@ type series struct {
 	query   *query
 	region  *tally.Region
 	from    reading.Second // the first second that it needs, which begins a step
+	until   reading.Second // and the first second of arrival that it does not
 	began   reading.Second // the first that it needed
 	over    reading.Second // no more punctual readings are expected of earlier seconds
 	beganAt int64          // in milliseconds of cluster time
@@ -46,7 +47,7 @@ type series struct {
 	summing *task
 }
 
-// A step has the lots of some seconds. Firm ones are not rounded again, since they have little of the bound left.
+// A step has the lots of some seconds, and the additions that arrived in them. Firm ones are not rounded again, since they have little of the bound left.
 type step struct {
 	start       reading.Second
 	loose, firm []*tally.Lot
@@ -60,23 +61,39 @@ type windowSum struct {
 
 func (s *series) pieces() int { return table.Pieces(s.region.Segments) }
 
-// counter returns one that sorts readings by the first window that counts them. Any goroutine may use it.
-func (s *series) counter() *tally.Counter {
-	q, from := s.query, s.from
-	window, refresh := reading.Second(q.Window), reading.Second(q.Refresh)
-	return &tally.Counter{
-		Filter: q.Filter,
-		KeyOf: func(second, arrival reading.Second) (tally.Key, bool) {
-			start := floorTo(second, q.step)
-			end := ceilTo(max(start+q.step, arrival+1-q.Delay), refresh)
-			return tally.Key{Step: start, Cutoff: end + q.Delay}, start >= from && end-window <= start
-		},
+// counter returns one that sorts delayed readings by the first window that counts them, and by their bins. Any goroutine may use it.
+func (s *series) counter(binLength reading.Second) *tally.Counter {
+	q, from, until := s.query, s.from, s.until
+	window, refresh, answers, records := reading.Second(q.Window), reading.Second(q.Refresh), q.remake == nil, q.bin != 0
+	return &tally.Counter{Filter: q.Filter, File: func(second, arrival reading.Second) (f tally.Filing) {
+		start := floorTo(second, q.step)
+		end := ceilTo(max(start+q.step, arrival+1-q.Delay), refresh)
+		inWindow := answers && start >= from && end-window <= start
 		// Only the next window to be cut off has both this step and this cut-off.
-		LagKeyOf: func(second, arrival reading.Second) (tally.Key, bool) {
-			end := ceilTo(arrival+1-q.Delay, refresh)
-			return tally.Key{Step: end - window, Cutoff: end + q.Delay}, end > ceilTo(second+1, refresh) && end-window >= from
-		},
-	}
+		next := ceilTo(arrival+1-q.Delay, refresh)
+		ofNext := &tally.Key{Step: next - window, Timing: tally.Delayed, Cutoff: next + q.Delay}
+		switch {
+		case arrival < from || arrival >= until:
+		case second == arrival:
+			if inWindow || records {
+				f.Keys = append(f.Keys, tally.Key{Step: start})
+			}
+			if answers && q.Delay > 0 && arrival+1 == ofNext.Cutoff { // Whoever is silent at the cut-off may still hold some of its readings.
+				f.Silence = ofNext
+			}
+		default:
+			if inWindow {
+				f.Keys = append(f.Keys, tally.Key{Step: start, Timing: tally.Delayed, Cutoff: end + q.Delay})
+			}
+			if records {
+				f.Keys = append(f.Keys, tally.Key{Step: floorTo(second, binLength), Timing: tally.Addition, Cutoff: floorTo(arrival, q.step)})
+			}
+			if answers && next > ceilTo(second+1, refresh) {
+				f.Lag = ofNext
+			}
+		}
+		return f
+	}}
 }
 
 func floorTo(s, step reading.Second) reading.Second { return s - (s%step+step)%step }
@@ -84,12 +101,16 @@ func ceilTo(s, step reading.Second) reading.Second  { return floorTo(s+step-1, s
 
 func (s *series) add(lots []*tally.Lot) {
 	for _, l := range lots {
-		if s.ended || l.Step < s.from {
+		start := l.Step
+		if l.Timing == tally.Addition {
+			start = l.Cutoff
+		}
+		if s.ended || start < s.from {
 			continue
 		}
-		i, found := slices.BinarySearchFunc(s.steps, l.Step, func(st *step, start reading.Second) int { return int(st.start - start) })
+		i, found := slices.BinarySearchFunc(s.steps, start, func(st *step, start reading.Second) int { return int(st.start - start) })
 		if !found {
-			s.steps = slices.Insert(s.steps, i, &step{start: l.Step})
+			s.steps = slices.Insert(s.steps, i, &step{start: start})
 		}
 		s.steps[i].loose = append(s.steps[i].loose, l)
 		s.bytes += l.Size()
@@ -118,14 +139,6 @@ func sizeOf(lots []*tally.Lot) (bytes int) {
 	return bytes
 }
 
-func sourcesOf(lots []*tally.Lot) []keyed.Source {
-	sources := make([]keyed.Source, len(lots))
-	for i, l := range lots {
-		sources[i] = l.Source
-	}
-	return sources
-}
-
 // lotsOf returns those that a window counts.
 func (s *series) lotsOf(end reading.Second) (lots []*tally.Lot) {
 	if s.sum != nil && s.sum.end == end && s.summing == nil {
@@ -137,9 +150,19 @@ func (s *series) lotsOf(end reading.Second) (lots []*tally.Lot) {
 	return slices.DeleteFunc(lots, func(l *tally.Lot) bool { return !s.query.counts(end, l) })
 }
 
+// lotsOfBin returns those that arrived in a bin.
+func (s *series) lotsOfBin(start, end reading.Second) (lots []*tally.Lot) {
+	for _, st := range s.steps {
+		if start <= st.start && st.start < end {
+			lots = append(append(lots, st.firm...), st.loose...)
+		}
+	}
+	return slices.DeleteFunc(lots, func(l *tally.Lot) bool { return l.Timing == tally.Delayed })
+}
+
 // roundInto returns a task that fills a lot with the sum of others, rounded to a share of the query's bound.
 func (s *series) roundInto(sum *tally.Lot, lots []*tally.Lot, share float64, done func()) *task {
-	k := &task{series: s, sources: sourcesOf(lots), pieces: s.pieces(), done: func(node.Now) { done() }}
+	k := &task{series: s, sources: tally.SourcesOf(lots), pieces: s.pieces(), done: func(node.Now) { done() }}
 	rounding := keyed.Rounding{Weight: s.query.Weight, Epsilon: share * s.query.Epsilon, Step: sum.Step}
 	sum.Block = make(keyed.Block, k.pieces)
 	k.work = func(summer *keyed.Summer, piece int) {
@@ -204,11 +227,13 @@ func runsAmong(lots []*tally.Lot) []*tally.Lot {
 	return slices.DeleteFunc(slices.Clone(lots), func(l *tally.Lot) bool { return l.Run == nil })
 }
 
-// alike divides a step's lots into those that the same windows count, of the windows that are yet to be answered.
+// alike divides a step's lots into those that count in the same bins, and in the same of the windows that are yet to be answered.
 func (s *series) alike(lots []*tally.Lot) (sets [][]*tally.Lot) {
 	next := s.query.cutoff()
 	for _, l := range lots {
-		i := slices.IndexFunc(sets, func(set []*tally.Lot) bool { return max(set[0].Cutoff, next) == max(l.Cutoff, next) })
+		i := slices.IndexFunc(sets, func(set []*tally.Lot) bool {
+			return set[0].Step == l.Step && set[0].Timing == l.Timing && max(set[0].Cutoff, next) == max(l.Cutoff, next)
+		})
 		if i < 0 {
 			i, sets = len(sets), append(sets, nil)
 		}
@@ -219,7 +244,7 @@ func (s *series) alike(lots []*tally.Lot) (sets [][]*tally.Lot) {
 
 // replace begins to round some of a step's loose lots into one. They stay in use until that is done.
 func (s *series) replace(st *step, lots []*tally.Lot, firm bool) {
-	sum, share := &tally.Lot{Source: keyed.Source{Step: st.start}}, looseShare
+	sum, share := &tally.Lot{Source: keyed.Source{Step: lots[0].Step}, Timing: lots[0].Timing}, looseShare
 	for _, l := range lots {
 		sum.Cutoff = max(sum.Cutoff, l.Cutoff)
 	}
@@ -254,7 +279,7 @@ func (s *series) weigh() (held, whenFull int) {
 		}
 	}
 	q := s.query
-	if lacking := int((reading.Second(q.Window)+q.Delay)/q.step) - len(s.steps); steps > 0 && lacking > 0 && s.from == s.began {
+	if lacking := int((reading.Second(q.Window)+q.Delay)/q.step) - len(s.steps); steps > 0 && lacking > 0 && s.from == s.began && q.remake == nil {
 		return held, held + firm/steps*lacking
 	}
 	return held, held

@@ -2,8 +2,11 @@ package network
 
 import (
 	"cmp"
+	"log/slog"
 	"maps"
 	"slices"
+
+	"github.com/gridline/gridline/internal/history"
 
 	"github.com/gridline/gridline/internal/merger/budget"
 	"github.com/gridline/gridline/internal/merger/source"
@@ -20,13 +23,15 @@ import (
 
 // Config is what a Territory depends on.
 type Config struct {
-	Env    node.Env
-	View   *view.View
-	Clock  *clustertime.Merger
-	Source *source.Source
-	Budget *budget.Scheduler
-	Maps   *Maps
-	Outbox *Outbox
+	Env     node.Env
+	View    *view.View
+	Clock   *clustertime.Merger
+	Source  *source.Source
+	Budget  *budget.Scheduler
+	Maps    *Maps
+	Outbox  *Outbox
+	History *history.History // nil if the merger has no store
+	Log     *slog.Logger
 
 	Place  table.Source
 	Shards []city.ShardID // its own, in order
@@ -34,6 +39,9 @@ type Config struct {
 	Workers      int
 	Clocks       timebox.Clocks
 	MaxUncounted int // bytes of blocks that may wait to be matched
+
+	// Follows reports whether this merger is the second of its pair, and the first is alive.
+	Follows func(node.Now) bool
 
 	// These are the rules of all of a merger's queries.
 	// Deadline is when a window with some cut-off is answered though it is incomplete, if its readings have been sought since some time.
@@ -54,7 +62,7 @@ type Territory struct {
 
 	rows    map[string]*view.Query   // by id
 	changed bool                     // the rows, since the queries were made to match them
-	queries []*query                 // in order of key
+	queries []*query                 // the standing ones, and remakes
 	regions map[string]*tally.Region // by version; nil while it is being worked out
 
 	shards         []*shard // in order
@@ -62,11 +70,15 @@ type Territory struct {
 	uncounted      [pastLane + 1][]*arrival // new seconds, and all others
 	uncountedBytes int
 	jobs           int // under way
+
+	recording
 }
 
 // New returns a territory without queries.
 func New(c Config) *Territory {
 	t := &Territory{Config: c, masks: map[city.StationID]view.Masks{}, rows: map[string]*view.Query{}, regions: map[string]*tally.Region{}}
+	t.ledgers, t.deleted = map[uint64]*ledger{}, map[string]view.Deleted{}
+	t.NoteDeleted(c.View.Deleted)
 	for id, g := range c.View.Groups {
 		if len(g.Masks.Spans) > 0 {
 			t.masks[id] = g.Masks
@@ -106,9 +118,10 @@ func (t *Territory) Stop() {
 func (t *Territory) Advance(now node.Now, newest reading.Second, redundant bool) (more bool) {
 	newSecond := newest != t.newest
 	t.newest = newest
-	if t.changed || !t.started {
-		t.admit(now, redundant)
+	if t.changed || !t.started || newSecond {
+		t.openLedgers()
 	}
+	t.admit(now, redundant)
 	for _, q := range t.queries {
 		if q.answering == nil {
 			q.skipTo(t.OldestEnd(&q.Spec, newest))
@@ -119,67 +132,115 @@ func (t *Territory) Advance(now node.Now, newest reading.Second, redundant bool)
 		if newSecond {
 			t.tend(q)
 		}
-		end := q.end
+		end, bin := q.end, q.bin
 		t.answerIfDue(now, q)
-		more = more || q.end != end
+		t.binIfDue(now, q)
+		more = more || q.end != end || q.bin != bin
 	}
+	t.useStore()
 	t.openNewSeconds()
 	t.startJobs()
 	return t.startReads(now) || more
 }
 
-// admit makes the queries match the rows.
+// admit makes the queries match the rows, and the bins that are missing.
 func (t *Territory) admit(now node.Now, redundant bool) {
+	before := len(t.queries)
 	t.queries = slices.DeleteFunc(t.queries, func(q *query) bool {
 		gone := t.rows[q.ID] == nil || t.rows[q.ID].Key != q.Key
+		if q.remake != nil {
+			gone = q.isOver() || t.ledgers[q.HistoryKey()] == nil
+			t.stale = t.stale || gone
+		}
 		if gone {
 			q.endSeries(everySeries)
 			t.Budget.Close(&q.account)
 		}
 		return gone
 	})
-	t.unsubscribe()
-	t.changed = false
-	var reviews []budget.Review
-	for _, row := range slices.SortedFunc(maps.Values(t.rows), func(a, b *view.Query) int { return cmp.Compare(a.Key, b.Key) }) {
-		network, known := t.View.Networks[row.Network]
-		t.changed = t.changed || !known
-		if i, found := slices.BinarySearchFunc(t.queries, row.Key, func(q *query, key uint64) int { return cmp.Compare(q.Key, key) }); known && !found {
-			q := &query{Query: row, step: row.Step(reading.Second(t.View.City.HistoryBinS)), end: row.FirstEnd, chargedFrom: t.newest}
-			a := budget.Application{Key: row.Key, Indexes: network.Newest().MatcherBytes, Origin: budget.OriginOf(!t.started, t.Clock.Millis(now)-row.Created)}
-			q.account = budget.Open(a, t.newest)
-			t.queries, reviews = slices.Insert(t.queries, i, q), append(reviews, budget.Review{Account: &q.account})
-		}
+	if len(t.queries) < before {
+		t.unsubscribe()
 	}
-	t.started = true
-	if len(reviews) > 0 {
+	added := t.newQueries()
+	t.queries = append(t.queries, added...)
+	remakes := t.startRemakes(now)
+	t.queries = append(t.queries, remakes...)
+	var reviews []budget.Review
+	for _, q := range append(added, remakes...) {
+		a := budget.Application{Key: q.Key, Question: q.remake != nil}
+		if q.remake == nil {
+			a.Indexes, a.Origin = t.View.Networks[q.Network].Newest().MatcherBytes, budget.OriginOf(!t.started, t.Clock.Millis(now)-q.Created)
+		}
+		q.account, q.chargedFrom = budget.Open(a, t.newest), t.newest
+		reviews = append(reviews, budget.Review{Account: &q.account})
+	}
+	if t.started = true; len(reviews) > 0 {
 		t.Budget.Admit(t.newest, reviews, redundant)
 	}
 }
 
+// newQueries returns one for each row that has none, unless its network has yet to reach the view.
+func (t *Territory) newQueries() (added []*query) {
+	if !t.changed {
+		return nil
+	}
+	t.changed = false
+	for _, row := range slices.SortedFunc(maps.Values(t.rows), func(a, b *view.Query) int { return cmp.Compare(a.Key, b.Key) }) {
+		_, known := t.View.Networks[row.Network]
+		t.changed = t.changed || !known
+		if !known || slices.ContainsFunc(t.queries, func(q *query) bool { return q.Key == row.Key && q.remake == nil }) {
+			continue
+		}
+		q := &query{Query: row, step: row.Step(t.binLength()), end: row.FirstEnd}
+		if t.ledgers[row.HistoryKey()] != nil {
+			q.bin = max(row.FirstBin(t.binLength()), floorTo(t.newest-batchSeconds, t.binLength()))
+		}
+		added = append(added, q)
+	}
+	return added
+}
+
+// versionsOf returns those that a query's windows and bins still need, oldest first.
+func (t *Territory) versionsOf(q *query) []view.NetworkVersion {
+	if q.suspended() {
+		return nil
+	}
+	network, oldest := t.View.Networks[q.Network], q.start()
+	if q.bin != 0 {
+		oldest = min(oldest, t.View.City.Schedule.OldestBinTaken(q.bin, t.binLength()))
+	}
+	versions := network.From(q.Query, oldest)
+	for len(versions) > 1 && versions[len(versions)-1].Since >= q.until() {
+		versions = versions[:len(versions)-1]
+	}
+	return versions
+}
+
 // followVersions gives each query that is served a series for each version that it needs.
 func (t *Territory) followVersions(now node.Now) {
-	var added []*series
+	var standing, remakes []*series
 	var needed []string
 	ended := false
 	for _, q := range t.queries {
-		var versions []view.NetworkVersion
-		if !q.suspended() {
-			versions = t.View.Networks[q.Network].From(q.Query, q.start())
-		}
+		versions := t.versionsOf(q)
 		ended = q.endSeries(func(s *series) bool {
 			i := slices.IndexFunc(versions, func(v view.NetworkVersion) bool { return v.Version == s.region.Version })
-			return i < 0 || i == 0 && s.from > q.start() // The second is if the version before it has left the view too soon.
+			return i < 0 || i == 0 && s.from > q.from() // The second is if the version before it has left the view too soon.
 		}) || ended
 		for i, v := range versions {
 			needed = append(needed, v.Version)
-			if region := t.region(now, v.Version); region != nil && q.seriesOf(v.Version) == nil {
-				from := q.start()
-				if i > 0 {
-					from = max(from, ceilTo(v.Since, q.step))
-				}
-				s := &series{query: q, region: region, from: from, began: from, beganAt: t.Clock.Millis(now)}
-				q.series, q.filling, added = append(q.series, s), true, append(added, s)
+			region := t.regionOf(now, q, v.Version)
+			if region == nil || q.seriesOf(v.Version) != nil {
+				continue
+			}
+			s := &series{query: q, region: region, from: q.from(), until: q.until(), beganAt: t.Clock.Millis(now)}
+			if i > 0 {
+				s.from = max(s.from, ceilTo(v.Since, q.step))
+			}
+			if s.began, q.series, q.filling = s.from, append(q.series, s), true; q.remake == nil {
+				standing = append(standing, s)
+			} else {
+				remakes = append(remakes, s)
 			}
 		}
 	}
@@ -187,19 +248,30 @@ func (t *Territory) followVersions(now node.Now) {
 	if ended {
 		t.unsubscribe()
 	}
-	if len(added) > 0 {
-		t.subscribe(added)
-	}
+	t.subscribe(standing)
+	t.subscribe(remakes)
 }
 
-// region returns the territory's part of a version, or nil until that is known.
-func (t *Territory) region(now node.Now, version string) *tally.Region {
+// regionOf returns a query's part of a version, or nil until that is known.
+func (t *Territory) regionOf(now node.Now, q *query, version string) *tally.Region {
 	atlas := t.Maps.Atlas(now, t.View.City, version)
-	region, begun := t.regions[version]
-	if atlas != nil && !begun {
+	if atlas == nil {
+		return nil
+	}
+	whole := t.workOut(t.regions, version, func() *tally.Region { return atlas.Region(t.Shards, t.Place.Territory == 0) })
+	if m := q.remake; whole != nil && m != nil && m.near != nil {
+		return t.workOut(m.regions, version, func() *tally.Region { return whole.Near(m.near) })
+	}
+	return whole
+}
+
+// workOut returns one of some regions, which is nil while it is being made in the background.
+func (t *Territory) workOut(regions map[string]*tally.Region, version string, work func() *tally.Region) *tally.Region {
+	region, begun := regions[version]
+	if !begun {
 		var made *tally.Region
-		t.regions[version] = nil
-		t.Env.Background(func() { made = atlas.Region(t.Shards, t.Place.Territory == 0) }, func(node.Now) { t.regions[version] = made })
+		regions[version] = nil
+		t.Env.Background(func() { made = work() }, func(node.Now) { regions[version] = made })
 	}
 	return region
 }
@@ -207,6 +279,7 @@ func (t *Territory) region(now node.Now, version string) *tally.Region {
 // tend rounds and sums a query's lots, and keeps it within the memory that there is.
 func (t *Territory) tend(q *query) {
 	if q.suspended() {
+		q.account.Weighed(0, 0) // The budget lowers its guess from what the query had reserved, until that fits.
 		return
 	}
 	q.filling = false
@@ -227,12 +300,12 @@ func (t *Territory) tend(q *query) {
 }
 
 // Idle reports whether Advance has nothing to do.
-func (t *Territory) Idle() bool { return t.started && !t.changed && len(t.queries) == 0 }
+func (t *Territory) Idle() bool { return t.started && !t.changed && len(t.queries)+len(t.ledgers) == 0 }
 
-// Accounts yields those of the queries.
-func (t *Territory) Accounts(yield func(*budget.Account) bool) {
+// Accounts yields those of the queries, and whether each is a standing one.
+func (t *Territory) Accounts(yield func(_ *budget.Account, standing bool) bool) {
 	for _, q := range t.queries {
-		if !yield(&q.account) {
+		if !yield(&q.account, q.remake == nil) {
 			return
 		}
 	}
@@ -256,10 +329,12 @@ func (t *Territory) NeedsChanged() (changed bool) {
 // AddProgress counts the queries, and those that could not answer yet for lack of a map or of their past.
 func (t *Territory) AddProgress(p *wire.LayoutProgress) {
 	p.Queries += len(t.rows)
-	p.Backfilling += max(0, len(t.rows)-len(t.queries))
+	p.Backfilling += len(t.rows)
 	for _, q := range t.queries {
-		if !q.suspended() && (q.filling || q.seriesOf(t.View.Networks[q.Network].At(q.Query, q.start()).Version) == nil) {
-			p.Backfilling++
+		answers := q.suspended() || !q.filling && q.seriesOf(t.View.Networks[q.Network].At(q.Query, q.start()).Version) != nil
+		if row := t.rows[q.ID]; answers && q.remake == nil && row != nil && row.Key == q.Key {
+			p.Backfilling--
 		}
 	}
+	t.addWritten(&p.Written)
 }

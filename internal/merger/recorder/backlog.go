@@ -9,7 +9,6 @@ import (
 	"github.com/gridline/gridline/internal/merger/source"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/view"
 )
 
 // A backlog is the bins that are older than the retention, and may not be in the store: that was away, or the mergers were, or some stations.
@@ -154,7 +153,7 @@ func (r *Recorder) listBacklog(end reading.Second) (bins []reading.Second) {
 	last := min(times.Retained(r.newest), end-r.bin)
 	most := max(reading.Second(r.View.City.RetentionS), remakeSpan, r.bin) / r.bin
 	for b.to = b.from; b.to <= last && len(bins) < int(most); {
-		if resumed := r.endOfStop(b.to-times.Late()) / r.bin * r.bin; resumed > b.to {
+		if resumed := r.View.EndOfStop(b.to-times.Late()) / r.bin * r.bin; resumed > b.to {
 			b.to = min(resumed, (last/r.bin+1)*r.bin)
 		} else {
 			bins, b.to = append(bins, b.to), b.to+r.bin
@@ -162,23 +161,6 @@ func (r *Recorder) listBacklog(end reading.Second) (bins []reading.Second) {
 	}
 	b.more = b.to <= last
 	return bins
-}
-
-// endOfStop returns up to where no group has a frame, from a second on. A stop may be years long, if clocks have leapt, and gets no bins.
-func (r *Recorder) endOfStop(from reading.Second) reading.Second {
-	end := view.NoHold
-	for _, g := range r.View.Groups {
-		own := from
-		for outage := range g.Frameless {
-			if outage.From <= own && own <= outage.Through {
-				own = outage.Through + 1
-			}
-		}
-		if end = min(end, own); end == from {
-			break
-		}
-	}
-	return end
 }
 
 // passBacklog moves on to the first bin that a check has found missing, and that may still be made in this sweep.

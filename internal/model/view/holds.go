@@ -81,3 +81,20 @@ func (v *View) KeptFrom(retained reading.Second) reading.Second {
 	}
 	return min(retained, held-v.City.Schedule.Last().Delay)
 }
+
+// EndOfStop returns up to where no group has a frame, from a second on. A stop may be years long, if clocks have leapt, and gets no bins.
+func (v *View) EndOfStop(from reading.Second) reading.Second {
+	end := NoHold
+	for _, g := range v.Groups {
+		own := from
+		for outage := range g.Frameless {
+			if outage.From <= own && own <= outage.Through {
+				own = outage.Through + 1
+			}
+		}
+		if end = min(end, own); end == from {
+			break
+		}
+	}
+	return end
+}

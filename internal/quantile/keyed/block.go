@@ -10,7 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A Block is a pane for each segment that has readings, by piece.
+// A Block is a pane for each segment that has readings, by piece. Files of history hold bare records, so those must stay readable.
 //
 // A piece is a record for each such segment, in order. All numbers are varints. A record is the segments that are passed over before it,
 // its length, its flags, the totals, what the flags name, and its entries. An entry is twice the step from the speed before, plus 1 if a multiple
@@ -49,18 +49,45 @@ type Rounding struct {
 	Weight  reading.Weight
 	Epsilon float64        // the bound of each pane, unless its sources have more slack than that
 	Step    reading.Second // as in the block's Source; no source's is earlier
+	Bare    bool           // it keeps only what history needs
 }
 
 // Round sums one piece of some sources, and returns it as a piece of a block.
 func (s *Summer) Round(sources []Source, piece int, r Rounding) []byte {
-	out, next := s.piece[:0], 0
-	s.Each(sources, piece, r.Weight, func(offset int, sum *Sum) {
-		s.record = sum.appendRecord(s.record[:0], r)
-		out = append(put(out, uint64(offset-next), uint64(len(s.record))), s.record...)
-		next = offset + 1
-	})
-	s.piece = out
-	return slices.Clone(out)
+	s.piece.Bytes, s.piece.next = s.piece.Bytes[:0], 0
+	s.Each(sources, piece, r.Weight, func(offset int, sum *Sum) { s.piece.Add(offset, sum, r) })
+	return slices.Clone(s.piece.Bytes)
+}
+
+// Records are those of some consecutive segments, as in a piece of a block. The zero value has none.
+type Records struct {
+	Bytes  []byte
+	next   int
+	record []byte // a buffer
+}
+
+// Add appends the record of a segment, which is counted from the first.
+func (rs *Records) Add(offset int, sum *Sum, r Rounding) {
+	rs.record = sum.appendRecord(rs.record[:0], r)
+	rs.Bytes = append(put(rs.Bytes, uint64(offset-rs.next), uint64(len(rs.record))), rs.record...)
+	rs.next = offset + 1
+}
+
+// Read returns what some records from a file have of one segment, or false if they are malformed. The sum holds until the next call.
+func (s *Summer) Read(records []byte, offset int, weight reading.Weight) (_ *Sum, ok bool) {
+	s.begin(weight)
+	s.unsorted, ok = appendRecords(s.unsorted[:0], records, 0)
+	if i := slices.IndexFunc(s.unsorted, func(r record) bool { return int(r.offset) == offset }); i >= 0 {
+		s.addRecord(records[s.unsorted[i].start:s.unsorted[i].end], 0)
+	}
+	s.rank()
+	sum, n := &s.sum, len(s.sum.Speeds)
+	ok = ok && sum.Slack <= sum.Weight && sum.Standing <= sum.Count && slices.IsSorted(sum.Running) && sum.Sum/uint64(reading.MaxSpeed) <= sum.Weight && sum.SumHigh == 0 &&
+		(n == 0 && sum.Weight == 0 || n > 0 && sum.Running[n-1] == sum.Weight && sum.Speeds[n-1] <= reading.MaxSpeed)
+	if !ok {
+		*s = Summer{} // Some weights may lie outside the range that was cleared.
+	}
+	return sum, ok
 }
 
 func put(b []byte, numbers ...uint64) []byte {
@@ -91,10 +118,10 @@ func (s *Sum) appendRecord(b []byte, r Rounding) []byte {
 	if s.SumHigh > 0 {
 		flags, b = flags|hasHighSum, put(b, s.SumHigh)
 	}
-	if s.Count > 0 && s.Last != r.Step {
+	if s.Count > 0 && s.Last != r.Step && !r.Bare {
 		flags, b = flags|hasTimes, put(b, uint64(s.First-r.Step), uint64(s.Last-r.Step), s.Newest.Count, s.Newest.Sum)
 	}
-	if s.Lagging {
+	if s.Lagging && !r.Bare {
 		flags |= isLagging
 	}
 	b[0] = flags

@@ -52,7 +52,7 @@ func TestSumsOfRunsAndBlocksAreExactButForSlackWithinTheBound(t *testing.T) {
 				random.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 				first := random.IntN(len(sources))
 				merged := Source{Step: slices.MinFunc(sources[first:], func(a, b Source) int { return int(a.Step - b.Step) }).Step}
-				r := Rounding{weight, epsilon * float64(1+random.IntN(4)) / 4, merged.Step}
+				r := Rounding{Weight: weight, Epsilon: epsilon * float64(1+random.IntN(4)) / 4, Step: merged.Step}
 				for piece := range pieces {
 					merged.Block = append(merged.Block, summer.Round(sources[first:], piece, r))
 				}

@@ -72,7 +72,7 @@ type Summer struct {
 	records, unsorted    []record
 	readingEnd, recorded [table.PieceSegments]uint32
 
-	piece, record []byte // that are being written
+	piece Records // that is being written
 }
 
 type sourcedReading struct {
@@ -101,8 +101,7 @@ func (s *Summer) Each(sources []Source, piece int, weight reading.Weight, visit 
 		if readings == s.readingEnd[offset] && records == s.recorded[offset] {
 			continue
 		}
-		s.sum = Sum{Ranked: sketch.Ranked{Speeds: s.sum.Speeds, Running: s.sum.Running}, First: math.MaxInt64, Last: math.MinInt64, weight: weight}
-		s.least, s.greatest = speeds-1, 0
+		s.begin(weight)
 		for ; records < s.recorded[offset]; records++ {
 			r := &s.records[records]
 			source := &sources[r.source]
@@ -113,6 +112,11 @@ func (s *Summer) Each(sources []Source, piece int, weight reading.Weight, visit 
 		s.rank()
 		visit(offset, &s.sum)
 	}
+}
+
+func (s *Summer) begin(weight reading.Weight) {
+	s.sum = Sum{Ranked: sketch.Ranked{Speeds: s.sum.Speeds, Running: s.sum.Running}, First: math.MaxInt64, Last: math.MinInt64, weight: weight}
+	s.least, s.greatest = speeds-1, 0
 }
 
 // toStarts turns the counts by segment into where each segment begins, and returns their total. Placing its items moves each on to the segment's end.

@@ -64,28 +64,42 @@ type Region struct {
 // Region returns that of the territory with some shards, which are in order. The first territory also gets the segments outside the city.
 func (a *Atlas) Region(shards []city.ShardID, first bool) *Region {
 	r := &Region{Atlas: a, Shards: shards, own: shards}
-	if len(shards) == len(a.city.Stations) && first {
-		return r
+	if len(shards) < len(a.city.Stations) || !first {
+		r.choose(func(_ roads.Segment, cells []grid.Cell) bool {
+			return len(cells) == 0 && first || len(cells) > 0 && r.owns(a.city.Shard(cells[0]))
+		})
 	}
-	r.covers, r.needs = make([]table.Bitmap, table.Pieces(a.Segments)), make([]bool, a.city.Grid.Cells())
+	return r
+}
+
+// Near returns the part of the region that is within reach of some shards' cells. It counts no unmatched readings.
+func (r *Region) Near(shards []city.ShardID) *Region {
+	near := &Region{Atlas: r.Atlas}
+	near.choose(func(s roads.Segment, cells []grid.Cell) bool {
+		return r.has(s) && slices.ContainsFunc(cells, func(cell grid.Cell) bool { return slices.Contains(shards, r.city.Shard(cell)) })
+	})
+	return near
+}
+
+// choose gives the region the segments that pass a test, and the shards that those need.
+func (r *Region) choose(test func(s roads.Segment, cells []grid.Cell) bool) {
+	r.covers, r.needs = make([]table.Bitmap, table.Pieces(r.Segments)), make([]bool, r.city.Grid.Cells())
 	for piece := range r.covers {
 		r.covers[piece] = table.NoSegments()
 	}
-	for s := range a.Segments {
-		cells := a.reach.Cells(roads.Segment(s))
-		if len(cells) == 0 && first || len(cells) > 0 && r.owns(a.city.Shard(cells[0])) {
-			r.covers[s/table.PieceSegments].Add(s % table.PieceSegments)
+	for s := range roads.Segment(r.Segments) {
+		if cells := r.reach.Cells(s); test(s, cells) {
+			r.covers[s/table.PieceSegments].Add(int(s % table.PieceSegments))
 			for _, cell := range cells {
 				r.needs[cell] = true
 			}
 		}
 	}
 	for cell, needed := range r.needs {
-		if shard := a.city.Shard(grid.Cell(cell)); needed && !r.Reads(shard) {
+		if shard := r.city.Shard(grid.Cell(cell)); needed && !r.Reads(shard) {
 			r.Shards = city.Union(r.Shards, []city.ShardID{shard})
 		}
 	}
-	return r
 }
 
 // Everywhere returns the region that has every segment.

@@ -11,31 +11,64 @@ import (
 	"github.com/gridline/gridline/internal/roads"
 )
 
-// A Key says which readings may be summed together: those of one step, which arrived before one cut-off and not before the last.
-type Key struct{ Step, Cutoff reading.Second }
+// A Key says which readings may be summed together.
+type Key struct {
+	Step   reading.Second // that they were taken in
+	Timing Timing
+	Cutoff reading.Second // of delayed ones: the caller's mark of when they arrived
+}
+
+// A Timing says how a lot's readings arrived, and what they are for.
+type Timing uint8
+
+const (
+	Punctual Timing = iota // they count in windows and bins alike
+	Delayed                // for windows
+	Addition               // delayed, for history
+)
 
 // A Lot is some readings of one Key, and what else is known of their cells and seconds. It is immutable.
 type Lot struct {
 	keyed.Source
+	Timing    Timing
 	Cutoff    reading.Second
 	Facts     []CellFacts // in order of cell
 	Unmatched uint64
 }
 
+// SourcesOf returns the readings of some lots.
+func SourcesOf(lots []*Lot) []keyed.Source {
+	sources := make([]keyed.Source, len(lots))
+	for i, l := range lots {
+		sources[i] = l.Source
+	}
+	return sources
+}
+
 // Size is about the memory that it takes.
 func (l *Lot) Size() int { return 128 + l.Source.Size() + cellFactsSize*len(l.Facts) }
+
+// A Filing says where the readings of one second and one second of arrival go. They count under each of Keys.
+type Filing struct {
+	Keys    []Key
+	Lag     *Key // if set, their segments are marked under it as having readings that come too late
+	Silence *Key // if set, it also gets the stations that were silent in the second of arrival
+}
 
 // A Counter stages the readings of one query. It is not safe for concurrent use.
 type Counter struct {
 	Filter reading.Filter
-	// KeyOf gives the key of the readings of one second that arrived in another, or false if they are not wanted.
-	KeyOf func(second, arrival reading.Second) (Key, bool)
-	// LagKeyOf, if set, gives the key under which a delayed reading is noted for coming too late, or false if it has not.
-	LagKeyOf func(second, arrival reading.Second) (Key, bool)
+	File   func(second, arrival reading.Second) Filing
 
 	lots     []*openLot
 	byKey    map[Key]*openLot
-	punctual []*openLot // of the block that is being counted, by its seconds
+	filings  map[[2]reading.Second]*openFiling
+	punctual []*openFiling // of the block that is being counted, by its seconds
+}
+
+type openFiling struct {
+	lots         []*openLot
+	lag, silence *openLot
 }
 
 type openLot struct {
@@ -45,15 +78,30 @@ type openLot struct {
 	unmatched uint64
 }
 
-// lotOf returns nil for readings that are not wanted.
-func (c *Counter) lotOf(key Key, wanted bool) *openLot {
-	if !wanted {
-		return nil
+func (c *Counter) filingOf(second, arrival reading.Second) *openFiling {
+	open := c.filings[[2]reading.Second{second, arrival}]
+	if open != nil {
+		return open
 	}
+	if c.filings == nil {
+		c.filings, c.byKey = map[[2]reading.Second]*openFiling{}, map[Key]*openLot{}
+	}
+	f, open := c.File(second, arrival), new(openFiling)
+	for _, key := range f.Keys {
+		open.lots = append(open.lots, c.lotOf(key))
+	}
+	if f.Lag != nil {
+		open.lag = c.lotOf(*f.Lag)
+	}
+	if f.Silence != nil {
+		open.silence = c.lotOf(*f.Silence)
+	}
+	c.filings[[2]reading.Second{second, arrival}] = open
+	return open
+}
+
+func (c *Counter) lotOf(key Key) *openLot {
 	if c.byKey[key] == nil {
-		if c.byKey == nil {
-			c.byKey = map[Key]*openLot{}
-		}
 		c.byKey[key] = &openLot{Key: key}
 		c.lots = append(c.lots, c.byKey[key])
 	}
@@ -63,7 +111,7 @@ func (c *Counter) lotOf(key Key, wanted bool) *openLot {
 // Lots returns what has been counted, and empties the counter.
 func (c *Counter) Lots() (lots []*Lot) {
 	for _, open := range c.lots {
-		l := &Lot{Source: keyed.Source{Step: open.Step, Run: open.Run()}, Cutoff: open.Cutoff, Unmatched: open.unmatched}
+		l := &Lot{Source: keyed.Source{Step: open.Step, Run: open.Run()}, Timing: open.Timing, Cutoff: open.Cutoff, Unmatched: open.unmatched}
 		for _, cell := range slices.Sorted(maps.Keys(open.facts)) {
 			l.Facts = append(l.Facts, *open.facts[cell])
 		}
@@ -71,7 +119,7 @@ func (c *Counter) Lots() (lots []*Lot) {
 			lots = append(lots, l)
 		}
 	}
-	c.lots, c.byKey = nil, nil
+	c.lots, c.byKey, c.filings = nil, nil, nil
 	return lots
 }
 
@@ -83,12 +131,10 @@ func (r *Region) Count(b *past.Block, takes Takes, counters []*Counter) {
 	for _, c := range counters {
 		c.punctual = c.punctual[:0]
 		for s := b.From; s < b.To; s++ {
-			c.punctual = append(c.punctual, c.lotOf(c.KeyOf(s, s)))
+			c.punctual = append(c.punctual, c.filingOf(s, s))
 		}
 		for i := range b.Notes {
-			if b.Notes[i].Kind != past.Missing {
-				r.note(c, b, &b.Notes[i], takes)
-			}
+			r.note(c, b, &b.Notes[i], takes)
 		}
 	}
 	own := r.owns(b.Home)
@@ -123,26 +169,25 @@ func (r *Region) stage(c *Counter, e past.Extent, columns *past.Columns, matches
 			mark = keyed.CloseCall
 		}
 		segment, matched := match.Segment()
-		passes, lot := c.Filter.Classes.Has(attributes.Class()), c.punctual[arrival-e.From]
 		if matched && !r.has(segment) {
 			continue
 		}
+		passes, filing := c.Filter.Classes.Has(attributes.Class()), c.punctual[arrival-e.From]
 		if age > 0 {
-			lot = c.lotOf(c.KeyOf(arrival-age, arrival))
+			filing = c.filingOf(arrival-age, arrival)
 		}
-		if age > 0 && matched && passes && c.LagKeyOf != nil {
-			if lag := c.lotOf(c.LagKeyOf(arrival-age, arrival)); lag != nil {
-				lag.Add(uint32(segment), 0, keyed.TooLate)
+		if filing.lag != nil && matched && passes {
+			filing.lag.Add(uint32(segment), 0, keyed.TooLate)
+		}
+		for _, lot := range filing.lots {
+			switch {
+			case matched && passes:
+				lot.Add(uint32(segment), columns.Speeds[i], mark)
+			case matched && needsClass && attributes.Class() == reading.Other:
+				lot.Add(uint32(segment), 0, keyed.Classless)
+			case passes && own:
+				lot.unmatched++
 			}
-		}
-		switch {
-		case lot == nil:
-		case matched && passes:
-			lot.Add(uint32(segment), columns.Speeds[i], mark)
-		case matched && needsClass && attributes.Class() == reading.Other:
-			lot.Add(uint32(segment), 0, keyed.Classless)
-		case passes && own:
-			lot.unmatched++
 		}
 	}
 }
@@ -157,10 +202,13 @@ func (r *Region) note(c *Counter, b *past.Block, n *past.Note, takes Takes) {
 		cells = r.city.CellsOf(b.Home)
 	}
 	for arrival := max(n.From, b.From); arrival < min(n.To, b.To); arrival++ {
-		lot := c.lotOf(c.KeyOf(arrival-n.Age, arrival))
-		for i := 0; lot != nil && i < len(cells); i++ {
-			if takes == nil || takes(cells[i], arrival, n.Age > 0) {
-				lot.note(cells[i], &facts)
+		filing := c.filingOf(arrival-n.Age, arrival)
+		for _, cell := range cells {
+			for i := 0; i < len(filing.lots) && (takes == nil || takes(cell, arrival, n.Age > 0)); i++ {
+				filing.lots[i].note(cell, &facts)
+			}
+			if filing.silence != nil && len(facts.Silent) > 0 && (takes == nil || takes(cell, arrival, true)) {
+				filing.silence.note(cell, &facts)
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/roads"
 )
 
 // CellFacts are what the readings do not tell of one cell in some time. Their unit is one second of the cell.
@@ -30,13 +31,8 @@ func (f *CellFacts) add(other *CellFacts) {
 
 // factsOf returns what one second of a note means for a query, if anything.
 func factsOf(f *past.Fact, shard city.ShardID, filter *reading.Filter) (facts CellFacts, relevant bool) {
-	switch f.Kind {
-	case past.Missing:
-		facts.Missing, facts.Stations = f.Part, []city.StationID{f.Group}
-	default:
-		facts.Facts = f.Observation(shard, filter.Classes, false, filter.NeedsClass())
-	}
-	return facts, facts.Unobserved > 0 || facts.Refusals != observation.Refusals{} || len(facts.Silent)+len(facts.Stations) > 0
+	facts.Facts = f.Observation(shard, filter.Classes, false, filter.NeedsClass())
+	return facts, facts.Unobserved > 0 || facts.Refusals != observation.Refusals{} || len(facts.Silent) > 0
 }
 
 // SumFacts returns the facts and the unmatched readings of some lots together.
@@ -76,8 +72,23 @@ func (c *Conditions) Add(g *grid.Grid, facts *CellFacts) {
 	c.cells[c.places[facts.Cell]-1].add(facts)
 }
 
-// of returns the facts of a segment that has some cells within its reach. Each cell counts alike, and the unit is one second of them all.
-func (c *Conditions) of(cells []grid.Cell) (sum CellFacts) {
+// AddLots notes the facts of some lots, and returns their unmatched readings.
+func (c *Conditions) AddLots(g *grid.Grid, lots []*Lot) (unmatched uint64) {
+	for _, l := range lots {
+		for i := range l.Facts {
+			c.Add(g, &l.Facts[i])
+		}
+		unmatched += l.Unmatched
+	}
+	return unmatched
+}
+
+// FactsOf returns those of a segment. Each cell within its reach counts alike, and the unit is one second of them all.
+func (a *Atlas) FactsOf(c *Conditions, s roads.Segment) (sum CellFacts) {
+	if c.Normal() {
+		return sum
+	}
+	cells := a.reach.Cells(s)
 	if len(cells) == 0 {
 		return sum
 	}
@@ -91,11 +102,26 @@ func (c *Conditions) of(cells []grid.Cell) (sum CellFacts) {
 	return sum
 }
 
-func (c *Conditions) normal() bool {
+// Normal reports whether there are no facts.
+func (c *Conditions) Normal() bool {
 	return c.places == nil && c.Everywhere.Unobserved == 0 && len(c.Everywhere.Stations) == 0
 }
 
 // Lacks reports whether anything is missing from the region's own cells.
 func (r *Region) Lacks(c *Conditions) bool {
 	return len(c.Everywhere.Stations) > 0 || slices.ContainsFunc(c.cells, func(f CellFacts) bool { return len(f.Stations) > 0 && r.owns(r.city.Shard(f.Cell)) })
+}
+
+// Observes reports whether anything was observed of so many seconds in the region's cells.
+func (r *Region) Observes(c *Conditions, seconds float64) bool {
+	unobserved := 0
+	for _, f := range c.cells {
+		if f.Unobserved+c.Everywhere.Unobserved >= seconds && r.owns(r.city.Shard(f.Cell)) {
+			unobserved++
+		}
+	}
+	for _, shard := range r.own {
+		unobserved -= len(r.city.CellsOf(shard))
+	}
+	return unobserved < 0 && c.Everywhere.Unobserved < seconds
 }

@@ -70,7 +70,7 @@ func (m *rowMaker) passOver(until int) {
 	var none keyed.Sum
 	for ; m.next < until; m.next++ {
 		switch {
-		case m.hasRest && m.Conditions.normal():
+		case m.hasRest && m.Conditions.Normal():
 			m.next = until
 			return
 		case !m.piece.Covers.Has(m.next):
@@ -95,10 +95,7 @@ func (m *rowMaker) describe(r *table.Row, offset int, sum *keyed.Sum) {
 	segment := roads.Segment(m.piece.First() + offset)
 	r.Reset(m.Query, m.End)
 	r.CloseCalls = 0
-	var facts CellFacts
-	if !m.Conditions.normal() {
-		facts = m.Conditions.of(m.reach.Cells(segment))
-	}
+	facts := m.FactsOf(m.Conditions, segment)
 	if len(facts.Stations) > 0 {
 		r.Status, r.Missing = answer.Incomplete, append(r.Missing, facts.Stations...)
 		r.Covered = max(0, min(1-facts.Missing/m.Seconds, math.Nextafter(1, 0)))

@@ -1,0 +1,135 @@
+package network
+
+import (
+	"context"
+	"slices"
+
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/roads/tally"
+)
+
+// In seconds, after a bin's end.
+const (
+	binPatience = 10  // for missing readings, before the other segments are written
+	binLinger   = 180 // after which a standing query leaves the bin to a remake, so that its lots are freed
+)
+
+// A remake makes some bins of arrival that no standing query has written. It counts masked seconds too, since history applies masks when it is read.
+type remake struct {
+	until   reading.Second
+	near    []city.ShardID           // if set, only the segments near these are made
+	regions map[string]*tally.Region // of those, by version
+}
+
+// passBin moves on to the next bin.
+func (t *Territory) passBin(q *query) {
+	q.bin, q.binning = q.bin+t.binLength(), nil
+	q.forget()
+}
+
+// binIfDue begins to write a query's next bin of arrival, if the store lacks it, and it has its readings or has waited for them.
+func (t *Territory) binIfDue(now node.Now, q *query) {
+	l, end := t.ledgers[q.HistoryKey()], q.bin+t.binLength()
+	switch {
+	case l == nil || q.bin == 0 || q.binning != nil || end > t.newest+1 || q.isOver():
+	case q.bin < t.firstBin(l) || l.checkedTo >= end && t.stored.Has(q.HistoryKey(), q.bin, t.Place):
+		t.passBin(q)
+	case q.remake == nil && (q.suspended() || t.newest >= end+binLinger):
+		t.passBin(q)
+	case q.remake != nil && t.cannotRemake(q):
+		l.tried(q.bin, t.newest, false)
+		t.passBin(q)
+	case q.remake != nil || l.checkedTo >= end && t.failure == nil && t.checkedAt+1 >= end+t.lead(now):
+		t.binIfCounted(q, l)
+	}
+}
+
+func (t *Territory) binIfCounted(q *query, l *ledger) {
+	c, bin, end := t.View.City, q.bin, q.bin+t.binLength()
+	var spans []history.CountedSpan
+	var lacking, needs []city.ShardID
+	var one *series
+	mayCome := false
+	for _, span := range history.VersionsIn(c, t.View.Networks[q.Network], q.Query, bin) {
+		if one = q.seriesOf(span.Version); one == nil {
+			return
+		}
+		var holes []hole
+		for h := range t.holes(one, bin, end, end) {
+			if h.groups == nil || q.remake == nil && t.newest < end+binPatience {
+				return
+			}
+			holes, lacking, mayCome = append(holes, h), city.Union(lacking, []city.ShardID{h.shard}), mayCome || h.mayCome || h.masked
+		}
+		unobserved, homes := float64(max(0, min(t.View.Cluster.First, end)-bin)), t.View.Homes
+		spans = append(spans, history.CountedSpan{VersionSpan: span, Region: one.region, Lots: one.lotsOfBin(bin, end), Missing: func() *tally.Conditions {
+			conditions := new(tally.Conditions)
+			conditions.Everywhere.Unobserved = unobserved
+			addHoles(conditions, c, homes, holes, 1)
+			return conditions
+		}})
+	}
+	extent, useful := q.extent(lacking)
+	if !useful {
+		l.tried(bin, t.newest, mayCome)
+		t.passBin(q)
+		return
+	}
+	binner := history.NewSegmentBinner(c, q.Query, bin, 0, spans)
+	k := &task{series: one, sources: binner.Sources, pieces: binner.Pieces(), work: binner.Make}
+	k.done = func(node.Now) {
+		h, row, deleted := t.History, l.row, l.deleted
+		t.writes = append(t.writes, func() {
+			t.inBackground(func(ctx context.Context) error {
+				for i := 0; lacking != nil && i < len(spans); i++ {
+					needs = city.Union(needs, spans[i].Region.Near(lacking).Shards)
+				}
+				file, err := binner.File(t.Place, extent)
+				if err != nil {
+					return err
+				}
+				return write(ctx, h, row, deleted, file, bin)
+			}, func(err error) {
+				if t.stale = true; err == nil && lacking != nil {
+					a := l.tried(bin, t.newest, mayCome)
+					a.lacking, a.needs = lacking, needs
+				}
+				if q.binning == k {
+					t.passBin(q)
+				}
+			})
+		})
+	}
+	q.binning = k
+}
+
+// extent returns that of a bin which lacks readings of some shards, and whether it has any segments that the store may lack.
+func (q *query) extent(lacking []city.ShardID) (_ history.Extent, useful bool) {
+	switch whole := q.remake == nil || q.remake.near == nil; {
+	case whole && lacking == nil:
+		return history.AllSegments, true
+	case lacking == nil:
+		return history.RestSegments, true
+	default:
+		return history.SomeSegments, whole || len(lacking) < len(q.remake.near) && slices.Equal(city.Union(q.remake.near, lacking), q.remake.near)
+	}
+}
+
+func write(ctx context.Context, h *history.History, row *view.Query, deleted *view.Deleted, file *history.SegmentFile, bin reading.Second) (err error) {
+	if deleted == nil {
+		err = h.Define(ctx, []*view.Query{row})
+	} else {
+		err = h.DefineDeleted(ctx, []view.Deleted{*deleted})
+	}
+	if err == nil {
+		err = h.WriteSegments(ctx, file)
+	}
+	if err != nil || deleted == nil {
+		return err
+	}
+	return h.PurgeWritten(ctx, map[uint64][]reading.Second{row.HistoryKey(): {bin}})
+}
