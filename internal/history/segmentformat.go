@@ -260,7 +260,7 @@ func appendFacts(b []byte, facts []observation.Facts) []byte {
 		if facts = facts[n:]; len(facts) == 0 && alike(f, new(observation.Facts)) {
 			break
 		}
-		for _, v := range [...]uint64{uint64(n), bits.ReverseBytes64(math.Float64bits(f.Unobserved)), f.Refused, f.Saved, uint64(len(f.Silent))} {
+		for _, v := range [...]uint64{uint64(n), bits.ReverseBytes64(math.Float64bits(f.Unobserved)), f.Refused, f.Saved, f.Shed, uint64(len(f.Silent))} {
 			b = binary.AppendUvarint(b, v)
 		}
 		for _, id := range f.Silent {
@@ -276,7 +276,7 @@ func readFacts(b []byte) (facts [chunkSegments]observation.Facts, ok bool) {
 	for next := uint64(0); len(r.rest) > 0; {
 		n := r.number()
 		f := observation.Facts{Unobserved: math.Float64frombits(bits.ReverseBytes64(r.number()))}
-		f.Refused, f.Saved = r.number(), r.number()
+		f.Refused, f.Saved, f.Shed = r.number(), r.number(), r.number()
 		for silent := r.number(); silent > 0 && !r.bad; silent-- {
 			f.Silent = append(f.Silent, city.StationID(r.number()))
 		}

@@ -25,6 +25,9 @@ func (w *harness) flow(r *record, h *answer.Answer, speeds []reading.Speed, step
 	if h.Count == 0 {
 		return answer.Flow{Settling: h.Flow.Settling, Lagging: h.Flow.Lagging}
 	}
+	if w.vary != nil { // Only then do readings have cohorts, which the checks of a network's rows compare.
+		f.Fleet = h.Flow.Fleet
+	}
 	if r.Weight == reading.ByDistance && h.Status == answer.OK {
 		f.MeanByTime = max(meanOf(speeds), 1)
 	}
@@ -44,12 +47,12 @@ func (w *harness) flow(r *record, h *answer.Answer, speeds []reading.Speed, step
 	for s := h.End - reading.Second(r.Window); s < h.End; s += step {
 		steps = append(steps, stepAt(s))
 	}
-	f.Stop = worstStop(steps, int(step))
+	f.Stop = worstStop(steps, int(step), f.Fleet.Excess)
 	return f
 }
 
 // worstStop tries a stop that begins in the last second of each step that has readings.
-func worstStop(steps [][]reading.Speed, step int) (stop answer.Stop) {
+func worstStop(steps [][]reading.Speed, step int, excess uint64) (stop answer.Stop) {
 	sampleOf := func(steps [][]reading.Speed) answer.Sample {
 		speeds := slices.Concat(steps...)
 		return answer.Sample{Count: uint64(len(speeds)), Sum: 10 * sketch.SumOf(speeds)}
@@ -62,7 +65,7 @@ func worstStop(steps [][]reading.Speed, step int) (stop answer.Stop) {
 		for len(steps[last]) == 0 {
 			last--
 		}
-		stop = stop.Or(sampleOf(steps).StopAmong(sampleOf(steps[first:last+1]), (last+1-first)*step, 0))
+		stop = stop.Or(sampleOf(steps).StopAmong(sampleOf(steps[first:last+1]), (last+1-first)*step, excess))
 	}
 	return stop
 }

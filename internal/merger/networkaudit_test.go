@@ -55,6 +55,8 @@ type wantedRow struct {
 	speeds                []reading.Speed
 	closeCalls, classless uint64
 	first, last           reading.Second
+	cohorts               reading.Cohorts
+	bySecond              map[reading.Second][]reading.Speed
 }
 
 // withNetworks gives the mergers a store, and the readings headings and classes.
@@ -62,7 +64,7 @@ func withNetworks(w *harness) {
 	w.config.Store = new(memfiles.Store)
 	w.vary = func(r *reading.Reading) {
 		heading, _ := reading.HeadingOf(float64(90*w.rand.IntN(4) + w.rand.IntN(20)))
-		r.Attributes = reading.AttributesOf(heading*reading.Heading(min(w.rand.IntN(5), 1)), reading.Class(w.rand.IntN(4)))
+		r.Attributes = reading.AttributesOf(heading*reading.Heading(min(w.rand.IntN(5), 1)), reading.Class(w.rand.IntN(4))).With(reading.Cohort(w.rand.IntN(16)))
 	}
 	w.tables = &tableAudit{
 		w: w, network: view.Network{Name: "roads"}, versions: map[string]*checkedMap{}, tables: map[table.Window]*checkedTable{},
@@ -197,8 +199,10 @@ func (row *wantedRow) add(r *record, s reading.Second, saved reading.Reading, cl
 	case saved.Speed < r.MinSpeed:
 	case r.Classes.Has(class):
 		if len(row.speeds) == 0 {
-			row.first = s
+			row.first, row.bySecond = s, map[reading.Second][]reading.Speed{}
 		}
+		row.bySecond[s] = append(row.bySecond[s], saved.Speed)
+		row.cohorts.Note(saved.Attributes.Cohort(), saved.Speed)
 		row.speeds, row.last = append(row.speeds, saved.Speed), s
 		if closeCall {
 			row.closeCalls++
@@ -257,6 +261,18 @@ func (a *tableAudit) checkRow(r *record, m *checkedMap, segment roads.Segment, r
 	step, start := r.Step(reading.Second(a.w.view.City.HistoryBinS)), row.End-reading.Second(r.Window)
 	if row.Count > 0 && (row.Flow.Before != int(want.first/step*step-start) || row.Flow.After != int(row.End-want.last/step*step-step)) {
 		fail("its readings are from %d to %d", want.first, want.last)
+	}
+	if row.Count > 0 && row.Flow.Fleet != answer.FleetOf(&want.cohorts, row.Count, meanOf(want.speeds), r.Weight) {
+		fail("its cohorts are %v", want.cohorts)
+	}
+	if row.Count < answer.DenseCount && row.NeedsStop(r.Window) {
+		steps := make([][]reading.Speed, reading.Second(r.Window)/step)
+		for s, speeds := range want.bySecond {
+			steps[(s-start)/step] = append(steps[(s-start)/step], speeds...)
+		}
+		if stop := worstStop(steps, int(step), row.Flow.Fleet.Excess); row.Flow.Stop != stop {
+			fail("the worst stop is %+v", stop)
+		}
 	}
 	if row.Status == answer.OK {
 		checkMeanAndShares(r, m.Limit(segment, r.Classes), row, want.speeds, fail)

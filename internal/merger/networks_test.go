@@ -65,6 +65,22 @@ func TestEachSegmentOfANetworkGetsItsOwnReadingsInEveryWindow(t *testing.T) {
 	}
 }
 
+func TestALongWindowOfANetworkKeepsItsBoundThroughEveryRounding(t *testing.T) {
+	t.Parallel()
+	long.Only(t, "matches 300,000 readings with the checker")
+	w, a := newNetworkHarness(t, options{seed: 13, late: 20, bin: 60}, 0)
+	w.hot = 1500
+	queries := []*record{
+		a.addQuery(view.Spec{Window: 120, Refresh: 60, Epsilon: 0.01, Filter: reading.Filter{Weight: reading.ByDistance}}),
+		a.addQuery(view.Spec{Window: 150, Refresh: 10, Epsilon: 0.05, Delay: 4}),
+	}
+	w.run(190)
+	for _, r := range queries {
+		a.wantComplete(r, 10, 180, 1500*time.Millisecond)
+		a.wantHistory(r, 160)
+	}
+}
+
 func TestOnlyTheSegmentsNearAMissingStationAreIncomplete(t *testing.T) {
 	t.Parallel()
 	w, a := newNetworkHarness(t, options{seed: 2}, 0)
@@ -141,6 +157,28 @@ func TestAMergerThatRestartsAnswersTheNetworksWindowsThatItMissed(t *testing.T) 
 	w.run(11)
 	a.wantComplete(r, 25, 30, 9*time.Second)
 	a.wantComplete(r, 35, 40, 1500*time.Millisecond)
+}
+
+func TestAMaskMakesItsSegmentsIncompleteUntilItIsLiftedAndCostsNoBin(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 14, bin: 10, late: 5}, 0)
+	r := a.addQuery(view.Spec{Window: 20, Refresh: 5, Patience: 1000})
+	mask := func(masked bool) {
+		w.changeGroup(4, func(g *view.Group) {
+			g.Masks = g.Masks.With(view.Span{From: origin + 21, Through: origin + 22}, masked)
+		})
+	}
+	w.run(26)
+	mask(true)
+	w.run(7)
+	if rows, lacking := a.table(r, 30).Rows(); lacking == 0 || lacking == rows {
+		t.Errorf("%d of %d rows are incomplete", lacking, rows)
+	}
+	w.run(3)
+	mask(false)
+	w.run(35)
+	a.wantComplete(r, 40, 70, 1500*time.Millisecond)
+	a.wantHistory(r, 40)
 }
 
 func TestANetworkQueryHasPlainFramesSentOnANarrowLink(t *testing.T) {

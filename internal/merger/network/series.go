@@ -19,12 +19,12 @@ const (
 const (
 	// Runs are rounded once they have this many bytes for each segment. With fewer, a block would be no smaller.
 	runBytesPerSegment = 64
-	leastRunBytes      = 1 << 20
+	leastRunBytes      = 128 << 10
 	// A step that is over is rounded if its loose lots have this many bytes, or are this many.
 	leastFirmBytes = 16 << 10
 	mostLoose      = 16
 	// A window with this many bytes is summed some seconds before its cut-off, so that little is left to do then.
-	leastSummedBytes = 4 << 20
+	leastSummedBytes = 128 << 10
 	sumAhead         = 8
 )
 

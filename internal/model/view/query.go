@@ -68,10 +68,10 @@ var Steps = [...]reading.Second{MaxStep, 30, 20, 15, 10, 5}
 // MaxStep is the longest of the Steps.
 const MaxStep = 60
 
-// Step returns the longest of the Steps of which the query's windows, wait and bins are made, or else 1.
+// Step returns the longest of the Steps of which the query's windows, wait and bins are made, or else 1. A network query may wait for any time.
 func (s *Spec) Step(binLength reading.Second) reading.Second {
 	for _, step := range Steps {
-		if !s.Once && s.Window%int(step) == 0 && s.Refresh%int(step) == 0 && s.Delay%step == 0 && (s.NoHistory || binLength%step == 0) {
+		if !s.Once && s.Window%int(step) == 0 && s.Refresh%int(step) == 0 && (s.Delay%step == 0 || s.Network != "") && (s.NoHistory || binLength%step == 0) {
 			return step
 		}
 	}

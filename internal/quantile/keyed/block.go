@@ -1,6 +1,7 @@
 package keyed
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -25,7 +26,8 @@ const (
 	hasUnjudged
 	hasHighSum
 	isLagging
-	hasTimes // the first and last step, and the sample of the last
+	hasCohorts // their length, and their encoding
+	hasSteps   // how many, doubled and plus 1 with OnlyEnds, and each one's start and sample
 )
 
 // Size is about the memory that it takes.
@@ -118,8 +120,12 @@ func (s *Sum) appendRecord(b []byte, r Rounding) []byte {
 	if s.SumHigh > 0 {
 		flags, b = flags|hasHighSum, put(b, s.SumHigh)
 	}
-	if s.Count > 0 && s.Last != r.Step && !r.Bare {
-		flags, b = flags|hasTimes, put(b, uint64(s.First-r.Step), uint64(s.Last-r.Step), s.Newest.Count, s.Newest.Sum)
+	var room [reading.MaxCohortsSize]byte
+	if cohorts := s.Cohorts.Append(room[:0]); len(cohorts) > 0 {
+		flags, b = flags|hasCohorts, append(put(b, uint64(len(cohorts))), cohorts...)
+	}
+	if n := len(s.Steps); n > 0 && s.Steps[n-1].Start != r.Step && !r.Bare {
+		flags, b = flags|hasSteps, s.appendSteps(b, r.Step)
 	}
 	if s.Lagging && !r.Bare {
 		flags |= isLagging
@@ -130,6 +136,22 @@ func (s *Sum) appendRecord(b []byte, r Rounding) []byte {
 	}
 	return s.appendRounded(put(b, s.Slack+spare, unit, uint64(s.Speeds[0]), uint64(s.Speeds[len(s.Speeds)-1])), unit)
 }
+
+// appendSteps leaves out the steps between the ends where there are many, and too many readings for one vehicle's stop to matter.
+func (s *Sum) appendSteps(b []byte, first reading.Second) []byte {
+	const fewSteps = 8
+	steps, onlyEnds := s.Steps, uint64(0)
+	if n := len(steps); s.OnlyEnds || n > fewSteps && s.Count >= answer.DenseCount && s.Count > 5*slices.MaxFunc(s.Cohorts[:], byCount).Count {
+		steps, onlyEnds = []answer.StepSample{steps[0], steps[n-1]}, 1
+	}
+	b = put(b, uint64(len(steps))<<1|onlyEnds)
+	for _, step := range steps {
+		b = put(b, uint64(step.Start-first), step.Count, step.Sum)
+	}
+	return b
+}
+
+func byCount(a, b reading.Moments) int { return cmp.Compare(a.Count, b.Count) }
 
 func appendEntry(b []byte, step reading.Speed, multiple uint64) []byte {
 	switch {
@@ -211,6 +233,12 @@ func (r *numbers) next() (v uint64) {
 	return 0
 }
 
+func (r *numbers) take(n uint64) []byte {
+	first := min(r.at, len(r.bytes))
+	r.at = first + int(min(n, uint64(len(r.bytes)-first)))
+	return r.bytes[first:r.at]
+}
+
 func (s *Summer) addRecord(record []byte, step reading.Second) {
 	r, sum := numbers{bytes: record}, &s.sum
 	flags := r.next()
@@ -230,10 +258,17 @@ func (s *Summer) addRecord(record []byte, step reading.Second) {
 	}
 	sum.Add(t)
 	sum.Lagging = sum.Lagging || flags&isLagging != 0
-	if flags&hasTimes != 0 {
-		sum.note(step+reading.Second(r.next()), step+reading.Second(r.next()), answer.Sample{Count: r.next(), Sum: r.next()})
+	if flags&hasCohorts != 0 {
+		sum.Cohorts.AddEncoded(r.take(r.next()))
+	}
+	if flags&hasSteps != 0 {
+		n := r.next()
+		sum.OnlyEnds = sum.OnlyEnds || n&1 != 0
+		for n >>= 1; n > 0 && r.more(); n-- {
+			sum.note(step+reading.Second(r.next()), answer.Sample{Count: r.next(), Sum: r.next()})
+		}
 	} else if t.Count > 0 {
-		sum.note(step, step, t.Sample(sum.weight))
+		sum.note(step, t.Sample(sum.weight))
 	}
 	if flags&isRounded != 0 {
 		s.addRounded(r, t.Weight)

@@ -1,6 +1,7 @@
 package keyed
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,9 +13,10 @@ import (
 )
 
 type example struct {
-	step  reading.Second
-	speed reading.Speed
-	mark  Mark
+	step   reading.Second
+	speed  reading.Speed
+	mark   Mark
+	cohort reading.Cohort
 }
 
 // anySpeed has ties, standing vehicles and both ends of the range.
@@ -40,11 +42,11 @@ func TestSumsOfRunsAndBlocksAreExactButForSlackWithinTheBound(t *testing.T) {
 		var sources []Source
 		for range 30 {
 			var stager Stager
-			step := reading.Second(100 + 5*random.IntN(6))
+			step := reading.Second(100 + 5*random.IntN(12))
 			for range random.IntN(1 << random.IntN(14)) {
 				segment := uint32(random.IntN(1<<random.IntN(8))*97) % (pieces * table.PieceSegments)
-				e := example{step, anySpeed(random, segment), Mark(random.IntN(3))}
-				stager.Add(segment, e.speed, e.mark)
+				e := example{step, anySpeed(random, segment), Mark(random.IntN(3)), reading.Cohort(random.IntN(16))}
+				stager.Add(segment, e.speed, e.cohort, e.mark)
 				bySegment[int(segment)] = append(bySegment[int(segment)], e)
 			}
 			sources = append(sources, Source{Step: step, Run: stager.Run()})
@@ -72,7 +74,8 @@ func TestSumsOfRunsAndBlocksAreExactButForSlackWithinTheBound(t *testing.T) {
 }
 
 func check(t *testing.T, got *Sum, examples []example, epsilon float64) {
-	want := Sum{First: 1 << 40}
+	var want Sum
+	steps := map[reading.Second]answer.Sample{}
 	var weights [speeds]uint64
 	for _, e := range examples {
 		if e.mark == Classless {
@@ -85,18 +88,18 @@ func check(t *testing.T, got *Sum, examples []example, epsilon float64) {
 		}
 		weights[e.speed] += weight
 		want.Add(sketch.Totals{Count: 1, Standing: 1 - min(uint64(e.speed), 1), Weight: weight, Sum: weight * uint64(e.speed)})
-		want.CloseCalls, want.First, want.Last = want.CloseCalls+uint64(e.mark), min(want.First, e.step), max(want.Last, e.step)
+		want.Cohorts.Note(e.cohort, e.speed)
+		want.CloseCalls += uint64(e.mark)
+		steps[e.step] = answer.Sample{Count: steps[e.step].Count + 1, Sum: steps[e.step].Sum + 10*uint64(e.speed)}
 	}
-	for _, e := range examples {
-		if e.mark != Classless && e.step == want.Last {
-			want.Newest.Add(answer.Sample{Count: 1, Sum: 10 * uint64(e.speed)})
-		}
+	for _, start := range slices.Sorted(maps.Keys(steps)) {
+		want.Steps = append(want.Steps, answer.StepSample{Start: start, Sample: steps[start]})
 	}
-	if got.Totals != want.Totals || got.CloseCalls != want.CloseCalls || got.Unjudged != want.Unjudged {
+	if got.Totals != want.Totals || got.CloseCalls != want.CloseCalls || got.Prefixes != want.Prefixes {
 		t.Errorf("totals are %v, %d and %v, not %v, %d and %v", got.Totals, got.CloseCalls, got.Unjudged, want.Totals, want.CloseCalls, want.Unjudged)
 	}
-	if want.Count > 0 && (got.First != want.First || got.Last != want.Last || got.Newest != want.Newest) {
-		t.Errorf("times are %d, %d and %v, not %d, %d and %v", got.First, got.Last, got.Newest, want.First, want.Last, want.Newest)
+	if got.OnlyEnds && (got.Steps[0] != want.Steps[0] || got.Steps[len(got.Steps)-1] != want.Steps[len(want.Steps)-1]) || !got.OnlyEnds && !slices.Equal(got.Steps, want.Steps) {
+		t.Errorf("the steps are %v, not %v", got.Steps, want.Steps)
 	}
 	if got.Slack > sketch.Budget(want.Weight, epsilon) {
 		t.Errorf("a weight of %d has slack %d", want.Weight, got.Slack)

@@ -22,7 +22,7 @@ const (
 	TooLate        // it is not counted, and only shows that the segment's readings lag
 )
 
-// A staged reading is its segment's offset in its piece, its speed and its mark, from the high bits to the low.
+// A staged reading is its segment's offset in its piece, its speed, its mark and its cohort, from the high bits to the low.
 type staged uint32
 
 const (
@@ -36,12 +36,15 @@ const (
 // These fail to compile if a field does not fit.
 var (
 	_ [speeds - 1 - reading.MaxSpeed]struct{}
+	_ [1<<markShift - 1 - reading.NumCohorts]struct{}
 	_ [32 - offsetShift - table.PieceBits]struct{}
 )
 
 func (s staged) offset() uint32 { return uint32(s >> offsetShift) }
 func (s staged) speed() uint32  { return uint32(s>>speedShift) % speeds }
 func (s staged) mark() Mark     { return Mark(s>>markShift) % 4 }
+
+func (s staged) cohort() reading.Cohort { return reading.Cohort(s % (1 << markShift)) }
 
 // A Run is readings in order of piece.
 type Run struct {
@@ -69,9 +72,9 @@ type Stager struct {
 }
 
 // Add stages one reading of a segment.
-func (s *Stager) Add(segment uint32, speed reading.Speed, mark Mark) {
+func (s *Stager) Add(segment uint32, speed reading.Speed, cohort reading.Cohort, mark Mark) {
 	s.pieces = append(s.pieces, uint16(segment>>table.PieceBits))
-	s.readings = append(s.readings, staged(segment<<offsetShift|uint32(speed)<<speedShift|uint32(mark)<<markShift))
+	s.readings = append(s.readings, staged(segment<<offsetShift|uint32(speed)<<speedShift|uint32(mark)<<markShift|uint32(cohort)))
 }
 
 // Run returns the readings, and empties the stager.

@@ -1,7 +1,6 @@
 package keyed
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -41,20 +40,23 @@ type Sum struct {
 	CloseCalls uint64
 	Lagging    bool // some reading was marked TooLate
 
-	// If it has readings: the first and the last step that have some, and those of the last.
-	First, Last reading.Second
-	Newest      answer.Sample
+	// Steps are the readings of each step that has some, in order. With OnlyEnds, some between the first and the last are left out.
+	Steps    []answer.StepSample
+	OnlyEnds bool
 
 	weight reading.Weight
 }
 
-// note says that a step has some of the readings.
-func (s *Sum) note(first, last reading.Second, newest answer.Sample) {
-	s.First = min(s.First, first)
-	if last > s.Last {
-		s.Last, s.Newest = last, newest
-	} else if last == s.Last {
-		s.Newest.Add(newest)
+// note adds some readings to those of their step.
+func (s *Sum) note(step reading.Second, sample answer.Sample) {
+	i := len(s.Steps)
+	for i > 0 && s.Steps[i-1].Start > step {
+		i--
+	}
+	if i > 0 && s.Steps[i-1].Start == step {
+		s.Steps[i-1].Add(sample)
+	} else {
+		s.Steps = slices.Insert(s.Steps, i, answer.StepSample{Start: step, Sample: sample})
 	}
 }
 
@@ -115,7 +117,7 @@ func (s *Summer) Each(sources []Source, piece int, weight reading.Weight, visit 
 }
 
 func (s *Summer) begin(weight reading.Weight) {
-	s.sum = Sum{Ranked: sketch.Ranked{Speeds: s.sum.Speeds, Running: s.sum.Running}, First: math.MaxInt64, Last: math.MinInt64, weight: weight}
+	s.sum = Sum{Ranked: sketch.Ranked{Speeds: s.sum.Speeds, Running: s.sum.Running}, Steps: s.sum.Steps[:0], weight: weight}
 	s.least, s.greatest = speeds-1, 0
 }
 
@@ -195,6 +197,7 @@ func (s *Summer) addReadings(readings []sourcedReading, sources []Source) {
 				weight = uint64(speed)
 			}
 			s.add(speed, weight)
+			sum.Cohorts.Note(r.cohort(), reading.Speed(speed))
 			least, greatest = min(least, speed), max(greatest, speed)
 			count, standing, closeCalls = count+1, standing+uint64((speed-1)>>31), closeCalls+uint64(r.mark())
 			total, squares = total+uint64(speed), squares+uint64(speed*speed)
@@ -207,7 +210,7 @@ func (s *Summer) addReadings(readings []sourcedReading, sources []Source) {
 		if count > 0 {
 			sum.Add(totals)
 			sum.CloseCalls += closeCalls
-			sum.note(step, step, totals.Sample(sum.weight))
+			sum.note(step, totals.Sample(sum.weight))
 		}
 	}
 }

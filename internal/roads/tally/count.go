@@ -177,14 +177,14 @@ func (r *Region) stage(c *Counter, e past.Extent, columns *past.Columns, matches
 			filing = c.filingOf(arrival-age, arrival)
 		}
 		if filing.lag != nil && matched && passes {
-			filing.lag.Add(uint32(segment), 0, keyed.TooLate)
+			filing.lag.Add(uint32(segment), 0, reading.NoCohort, keyed.TooLate)
 		}
 		for _, lot := range filing.lots {
 			switch {
 			case matched && passes:
-				lot.Add(uint32(segment), columns.Speeds[i], mark)
+				lot.Add(uint32(segment), columns.Speeds[i], attributes.Cohort(), mark)
 			case matched && needsClass && attributes.Class() == reading.Other:
-				lot.Add(uint32(segment), 0, keyed.Classless)
+				lot.Add(uint32(segment), 0, reading.NoCohort, keyed.Classless)
 			case passes && own:
 				lot.unmatched++
 			}

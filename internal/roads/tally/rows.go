@@ -112,8 +112,12 @@ func (m *rowMaker) describe(r *table.Row, offset int, sum *keyed.Sum) {
 	}
 	if r.Count > 0 {
 		r.CloseCalls = sum.CloseCalls
-		r.Flow.Before, r.Flow.After = int(sum.First-m.Start), int(m.End-sum.Last-m.Step)
-		r.Flow.Newest = answer.Mean((sum.Newest.Sum + sum.Newest.Count/2) / sum.Newest.Count)
+		last := sum.Steps[len(sum.Steps)-1]
+		r.Flow.Before, r.Flow.After = int(sum.Steps[0].Start-m.Start), int(m.End-last.Start-m.Step)
+		r.Flow.Newest = answer.Mean((last.Sum + last.Count/2) / last.Count)
+		if r.NeedsStop(m.Spec.Window) && !sum.OnlyEnds {
+			r.Flow.Stop = answer.FindStop(sum.Steps, m.Step, r.Flow.Fleet.Excess)
+		}
 	} else if m.Settling > 0 {
 		r.Flow.Settling, r.Flow.Lagging = m.Settling, sum.Lagging
 	}
