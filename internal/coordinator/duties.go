@@ -18,32 +18,43 @@ const (
 	inTouchToTakeOver = 2 * time.Second
 )
 
-// tendDuties gives each duty to another gateway if its holder is gone, or lacks the answers that the other has.
+// tendDuties gives each duty to another gateway if its holder is gone, or lacks what the duty needs and the other has.
 func (l *leader) tendDuties(now node.Now, b *state.Batch) {
-	var best *nodes.Member
-	for _, m := range l.registry.Central {
-		if m.Role == view.Gateway && m.Listed && m.Alive(now) && (best == nil || m.InTouchMS > best.InTouchMS) {
-			best = m
-		}
-	}
-	if best == nil {
-		return
-	}
 	for _, duty := range view.Duties {
-		if !l.keepsDuty(now, view.DecodeHolder(l.state.View.Records[duty.Key()]), best) {
+		best := l.fittestGateway(now, duty)
+		if best != nil && !l.keepsDuty(now, duty, best) {
 			state.Put(&b.Records, duty.Key(), view.Holder{Gateway: best.Name, Run: best.Run, Term: b.Revision}.Encode())
 			l.config.Log.Info("giving a duty to a gateway", "duty", duty, "gateway", best.Name)
 		}
 	}
 }
 
-func (l *leader) keepsDuty(now node.Now, holder view.Holder, rival *nodes.Member) bool {
+// fittestGateway returns the one that has heard the mergers for longest, or nil. For the compactor's duty, one with a working store comes first.
+func (l *leader) fittestGateway(now node.Now, duty view.Duty) (best *nodes.Member) {
+	for _, m := range l.registry.Central {
+		switch {
+		case m.Role != view.Gateway || !m.Listed || !m.Alive(now):
+		case best != nil && duty == view.CompactorDuty && m.StoreFails != best.StoreFails:
+			if best.StoreFails {
+				best = m
+			}
+		case best == nil || m.InTouchMS > best.InTouchMS:
+			best = m
+		}
+	}
+	return best
+}
+
+func (l *leader) keepsDuty(now node.Now, duty view.Duty, rival *nodes.Member) bool {
+	holder := view.DecodeHolder(l.state.View.Records[duty.Key()])
 	m := l.registry.ByName[holder.Gateway]
 	switch {
 	case m == nil || !m.Listed || m.Run != holder.Run:
 		return false
 	case !m.Alive(now):
 		return now.Mono-l.registry.Started < holderFindsLeader
+	case duty == view.CompactorDuty && m.StoreFails != rival.StoreFails:
+		return rival.StoreFails
 	}
 	return m.InTouch || rival.InTouchMS < inTouchToTakeOver.Milliseconds()
 }

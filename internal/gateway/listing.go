@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/search"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
 )
 
@@ -98,4 +99,16 @@ func (l Listing) Where(wanted func(*Listed) bool) (queries []*Query) {
 		}
 	}
 	return queries
+}
+
+// Standing returns the rows of the standing queries, or only of those that ask for a backfill. Any goroutine may go through the result.
+func (g *Gateway) Standing(backfillsOnly bool) iter.Seq[*view.Query] {
+	listing := g.Listing()
+	return func(yield func(*view.Query) bool) {
+		for row := range listing.All() {
+			if (row.Backfills || !backfillsOnly) && !yield(&row.Query.Query) {
+				return
+			}
+		}
+	}
 }

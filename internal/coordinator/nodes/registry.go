@@ -46,6 +46,7 @@ type Member struct {
 	GatewayMemory int               // of a gateway: the bytes that it has for queries
 	InTouch       bool              // of a gateway: it hears the mergers that it needs
 	InTouchMS     int64             // and for how long it has
+	StoreFails    bool              // of a gateway: it cannot write to the store of history
 	Archive       *view.Archive     // of a coordinator: the settings in its city file
 	TimeZone      string            // likewise
 
@@ -203,7 +204,7 @@ func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	}
 	m.CoordinatorMemory = h.CoordinatorMemory
 	m.GatewayMemory, m.InTouch, m.InTouchMS, m.Archive = h.GatewayMemory, h.InTouch, h.InTouchMS, h.Archive
-	m.TimeZone = h.TimeZone
+	m.TimeZone, m.StoreFails = h.TimeZone, h.StoreFails
 	if h.Station != nil && !h.Station.Starting && m.Role == view.Station {
 		r.recordStation(m, h.Station)
 	}

@@ -36,28 +36,11 @@ type askReply struct {
 	Body     any
 }
 
-// source returns the past as the gateway knows it now, or nil if there is no archive.
-func (h *questionHandlers) source() (s *ask.Source, err error) {
-	err = h.backend.do(func(now node.Now) error {
-		v := h.backend.View()
-		if err := h.backend.Ready(now); err != nil || !v.Cluster.Archive.On() {
-			return err
-		}
-		if h.history.store == nil {
-			return errors.New("this gateway has no store of history")
-		}
-		s = ask.SourceOf(v, h.history.store, h.history.log, h.backend.Millis(now), &h.mergers)
-		s.MaskEverywhere(h.backend.HeardMasks())
-		return nil
-	})
-	return s, err
-}
-
 // answerFromArchive first waits for the period's end, if that is about to be sealed.
 func (h *questionHandlers) answerFromArchive(ctx context.Context, q ask.Question, progress func(float64)) (answers historyEvents, _ error) {
-	unconfirmed, failure := h.history.unconfirmedMasks(ctx)
-	s, err := h.source()
-	for _, end := q.Period.Span(q.Period.Steps() - 1); s != nil && s.SealsSoon(end) && ctx.Err() == nil; s, err = h.source() {
+	unconfirmed, failure := h.history.UnconfirmedMasks(ctx)
+	s, err := h.history.Source()
+	for _, end := q.Period.Span(q.Period.Steps() - 1); s != nil && s.SealsSoon(end) && ctx.Err() == nil; s, err = h.history.Source() {
 		time.Sleep(50 * time.Millisecond)
 	}
 	if s == nil {
@@ -182,106 +165,6 @@ func (h *questionHandlers) deleteJob(ctx context.Context, in *jobRequest) (*stru
 	return nil, err
 }
 
-// keepBackfilling makes the old bins of the queries that ask for them.
-func (h *questionHandlers) keepBackfilling() {
-	const every, afterFailure = time.Second, 5 * time.Second
-	ctx, backfiller := h.history.ctx, ask.Backfiller{Gateway: h.history.name}
-	var queries []*view.Query
-	var revision int64
-	for wait := every; sleep(ctx, wait); {
-		wait = every
-		s, _ := h.source()
-		kept, _, err := h.history.open()
-		if s == nil || err != nil {
-			continue
-		}
-		var changed *gateway.Listing
-		rank, _ := inspect(h.backend, func(node.Now) int {
-			if revision != h.backend.QueriesRevision() {
-				changed, revision = new(h.backend.Listing()), h.backend.QueriesRevision()
-			}
-			return h.backend.rank(h.history.name)
-		})
-		if changed != nil {
-			queries = rowsOf(changed.Where(func(q *gateway.Listed) bool { return q.Backfills }))
-		}
-		var more bool
-		advance := func(bytes int) {
-			s.Memory = bytes
-			more, err = backfiller.Advance(ctx, s, kept, queries, rank)
-		}
-		if len(queries) == 0 {
-			advance(0)
-		} else {
-			h.memory.inBackground(advance)
-		}
-		if err != nil && ctx.Err() == nil {
-			h.history.log.Error("cannot backfill history", "error", err)
-			wait = afterFailure
-		} else if more {
-			wait = 0
-		}
-	}
-}
-
-// keepArchiveTidy compacts and expires the archive, and mends history from it.
-// Each gateway leaves that for longer than the one before it, so the first that is up does it.
-func (h *questionHandlers) keepArchiveTidy() {
-	const every, stagger = time.Minute, 1200
-	var tidied reading.Second
-	var failures int // in that hour
-	var retryAt, importsSince time.Time
-	for ctx := h.history.ctx; sleep(ctx, every); {
-		s, _ := h.source()
-		if s == nil {
-			continue
-		}
-		rank, _ := inspect(h.backend, func(node.Now) int { return h.backend.rank(h.history.name) })
-		hour := past.HourOf(min(s.Cluster.MostlyArchived(), s.Open-reading.Second(rank*stagger)))
-		if hour != tidied {
-			tidied, failures = hour, 0
-		} else if failures == 0 || time.Now().Before(retryAt) {
-			continue
-		}
-		began := time.Now()
-		err := errors.Join(
-			s.Archive.Imports().Compact(ctx, time.Unix(int64(hour), 0).Add(-every), time.Time{}),
-			s.Archive.Expire(ctx, hour, s.Cluster.Archive.Days), s.Archive.Compact(ctx, hour, s.Cluster.ArchiveLead.Behind...), s.Archive.TidyImported(ctx, importsSince), h.mend(ctx, s))
-		if err == nil {
-			failures, importsSince = 0, began.AddDate(0, 0, -1) // The store's clock may differ, and a write may reach it late.
-		} else if ctx.Err() == nil {
-			h.history.log.Error("cannot tidy the archive", "error", err)
-			failures, retryAt = failures+1, time.Now().Add(every<<min(failures, 6)-every/2)
-		}
-	}
-}
-
-func (h *questionHandlers) mend(ctx context.Context, s *ask.Source) error {
-	kept, _, err := h.history.open()
-	if err != nil {
-		return err
-	}
-	standing, err := h.history.noteDeletions(ctx, kept, h.backend.catchUp(ctx) == nil) // or an hour could be passed without a query that was just deleted
-	if err != nil {
-		return err
-	}
-	h.memory.inBackground(func(bytes int) {
-		s.Memory = bytes
-		err = s.Mend(ctx, kept, standing)
-	})
-	return err
-}
-
-// sleep reports false if the context ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 func (b *backend) archive() view.Archive {
 	state, _ := inspect(b, func(node.Now) view.Archive { return b.View().Cluster.Archive })
 	return state
@@ -293,16 +176,6 @@ func (b *backend) leastCount(ctx context.Context) uint64 {
 		return 0
 	}
 	return b.archive().MinCount
-}
-
-// rank returns how many gateways come before one by name.
-func (b *backend) rank(gateway string) (rank int) {
-	for name, n := range b.View().Nodes {
-		if n.Role == view.Gateway && name < gateway {
-			rank++
-		}
-	}
-	return rank
 }
 
 func rowsOf(queries []*gateway.Query) (rows []*view.Query) {

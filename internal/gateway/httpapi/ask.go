@@ -127,7 +127,7 @@ func (h *questionHandlers) allowForOverlap(e *gateway.Event, end reading.Second)
 func (h *questionHandlers) storeAnswers(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, briefTimeout)
 	defer cancel()
-	kept, _, err := h.history.open()
+	kept, _, err := h.history.Open()
 	if err == nil {
 		_, err = kept.StoredMasks(ctx)
 	}

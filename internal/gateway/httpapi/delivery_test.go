@@ -15,6 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway/alert/ruler"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // An outageTest has one gateway, a road "q", and a rule "jam" whose webhook can be down.
@@ -220,7 +221,7 @@ func TestAResolutionThatLayAtAlertmanagerEndsNoLaterJam(t *testing.T) {
 	r.send(r.ok("q", 2, 1900))
 	await(paused.Load)
 	r.mu.Lock()
-	r.giveAlertsTo("next")
+	r.give(view.AlertDuty, "next")
 	r.mu.Unlock()
 	r.send(r.ok("q", 3, 300))
 	second := <-read

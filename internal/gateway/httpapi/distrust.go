@@ -54,7 +54,10 @@ func (h *distrustHandlers) mask(undo bool) func(context.Context, *maskRequest) (
 		seconds := view.Span{From: reading.SecondOf(in.FromMS), Through: reading.SecondOf(in.ToMS - 1)}
 		err := h.backend.control.Mask(ctx, control.Mask{Group: city.StationID(in.Group), Seconds: seconds, Undo: undo})
 		if err == nil {
-			h.history.storeMasksNow(ctx)
+			// A mask must be possible without the store, so this waits only a little. The compactor does whatever is left.
+			ctx, cancel := context.WithTimeout(ctx, briefTimeout)
+			defer cancel()
+			_ = h.history.StoreMasks(inNameOf(ctx, ""))
 		}
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/auditlog"
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/gateway/alert/webhook"
+	"github.com/gridline/gridline/internal/history/compactor"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -104,7 +105,7 @@ func (r *harness) startAs(name string) *host {
 	h := &host{updates: make(chan *view.Update, 1000)}
 	var ctx context.Context
 	ctx, h.stop = context.WithCancel(r.t.Context())
-	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files, longOutbox: 64, ReleaseEvery: 5 * time.Millisecond})
+	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files, longOutbox: 64, pace: testPace})
 	mux := access.NewRouter(access.NewKeyring(r.root))
 	h.Mount(mux)
 	h.web = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
@@ -114,13 +115,17 @@ func (r *harness) startAs(name string) *host {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.gateways) == 0 && len(r.webhooks) > 0 { // Other tests count on a view that only they change.
-		r.giveAlertsTo(name)
+		r.give(view.AlertDuty, name)
+	}
+	if len(r.gateways) == 0 {
+		r.give(view.CompactorDuty, name)
 	}
 	h.applyView(r.view.Snapshot())
 	for _, b := range r.batches {
 		h.Do(func(now node.Now) { h.Receive(now, "merger", b) })
 	}
 	r.gateways = append(r.gateways, h)
+	go h.runCompactor(ctx)
 	go func() {
 		for {
 			select {
@@ -135,9 +140,22 @@ func (r *harness) startAs(name string) *host {
 	return h
 }
 
-// giveAlertsTo must be called with the lock held.
-func (r *harness) giveAlertsTo(gateway string) {
-	r.swap(&control.RecordWrite{Key: view.AlertDuty.Key(), Value: view.Holder{Gateway: gateway, Term: r.view.Revision + 1}.Encode()})
+// testPace leaves the files alone for as long as a test runs.
+var testPace = compactor.Pace{Release: 5 * time.Millisecond, Masks: 100 * time.Millisecond, Bins: time.Hour, Archive: time.Hour, Span: 3600}
+
+// runCompactor gives the compactor the real time, since the gateway's stands still.
+func (h *host) runCompactor(ctx context.Context) {
+	for began := time.Now(); ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+		h.Do(func(now node.Now) {
+			now.Mono += time.Since(began)
+			h.compactor.Advance(now)
+		})
+	}
+}
+
+// give must be called with the lock held.
+func (r *harness) give(duty view.Duty, gateway string) {
+	r.swap(&control.RecordWrite{Key: duty.Key(), Value: view.Holder{Gateway: gateway, Term: r.view.Revision + 1}.Encode()})
 }
 
 func (h *host) applyView(u *view.Update) {

@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -18,15 +16,12 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/history/store"
-	"github.com/gridline/gridline/internal/history/succession"
-	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/history/compactor"
 	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 const (
@@ -42,31 +37,18 @@ const (
 	briefTimeout = 2 * time.Second
 )
 
-// historyHandlers read, import and remove history, and look after its store.
+// historyHandlers read, import and remove history.
 type historyHandlers struct {
+	*compactor.Handle
 	backend *backend
-	ctx     context.Context // ends the work in the background
-	name    string
-	log     *slog.Logger
-	store   store.Store
-	users   chan struct{} // a semaphore of the full turns
-	brief   chan struct{} // and one of the brief turn
+	ctx     context.Context // ends the jobs that outlive their requests
+	users   chan struct{}   // a semaphore of the full turns
+	brief   chan struct{}   // and one of the brief turn
 	times   timeLocks
-	masks   chan chan struct{} // asks for the masks to be stored now; the element is closed after the try
-
-	compareMasksEvery time.Duration // since the store may be put back to a backup
-
-	masksCompared atomic.Bool  // the view has had all of the store's masks
-	sharedMasked  atomic.Bool  // and those of format8.SharedBins
-	changedMS     atomic.Int64 // when a request last changed some old days
 }
 
-func newHistoryHandlers(ctx context.Context, b *backend, o Options) *historyHandlers {
-	return &historyHandlers{
-		backend: b, ctx: ctx, name: o.Name, log: o.Log, store: o.History,
-		users: make(chan struct{}, maxStoreUsers), brief: make(chan struct{}, 1), masks: make(chan chan struct{}),
-		compareMasksEvery: 30 * time.Second,
-	}
+func newHistoryHandlers(ctx context.Context, b *backend, handle *compactor.Handle) *historyHandlers {
+	return &historyHandlers{Handle: handle, backend: b, ctx: ctx, users: make(chan struct{}, maxStoreUsers), brief: make(chan struct{}, 1)}
 }
 
 func (h *historyHandlers) register(rs *routes) {
@@ -92,20 +74,6 @@ func (h *historyHandlers) register(rs *routes) {
 		route: "DELETE /v1/queries/{id}/history", right: Manage, id: "remove-history", summary: "Remove the history of a deleted query, for good",
 		refusals: []int{http.StatusNotFound, http.StatusConflict},
 	}, h.removeHistory)
-}
-
-// open returns the cluster's history and its city.
-func (h *historyHandlers) open() (kept *history.History, c *city.City, err error) {
-	err = h.backend.do(func(node.Now) error {
-		v := h.backend.View()
-		if h.store == nil || v == nil {
-			return errors.New("this gateway has no store of history")
-		}
-		kept, c = &history.History{Store: succession.Through(h.store, &v.Cluster), Cluster: v.Cluster.ID, Log: h.log, Masked: append(history.MaskedIn(v), h.backend.HeardMasks()...)}, v.City
-		kept.Upgrade = format8.Relink(v)
-		return nil
-	})
-	return kept, c, err
 }
 
 // A turn is the right to use the store.
@@ -175,7 +143,7 @@ func readStore[T any](ctx context.Context, h *historyHandlers, f storeUse[T]) (n
 
 // inTurn calls f, and ends the turn. A folder that hangs ignores contexts, so f runs on a goroutine that can be left behind.
 func inTurn[T any](ctx context.Context, h *historyHandlers, t turn, f storeUse[T]) (none T, _ error) {
-	_, _, err := h.open()
+	_, _, err := h.Open()
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		t.leave()
 		return none, err
@@ -186,8 +154,8 @@ func inTurn[T any](ctx context.Context, h *historyHandlers, t turn, f storeUse[T
 	done := make(chan error, 1)
 	go func() {
 		defer t.leave()
-		unconfirmed, err := h.unconfirmedMasks(ctx)
-		kept, _, failure := h.open()
+		unconfirmed, err := h.UnconfirmedMasks(ctx)
+		kept, _, failure := h.Open()
 		if err = cmp.Or(err, failure); err == nil {
 			kept.MaxBytes, kept.Masked = t.memory, append(kept.Masked, unconfirmed...)
 			result, err = f(ctx, kept)
@@ -209,7 +177,7 @@ func inTurn[T any](ctx context.Context, h *historyHandlers, t turn, f storeUse[T
 type fieldNames struct{ prefix, queries, quantiles, thresholds string }
 
 func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fields fieldNames, format Output, ranked *ranking) (*huma.StreamResponse, error) {
-	_, c, err := h.open()
+	_, c, err := h.Open()
 	if err != nil {
 		return nil, err
 	}

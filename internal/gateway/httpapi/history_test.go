@@ -18,6 +18,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/compactor"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -248,7 +249,8 @@ func TestSeveralTokensLeaveATurnAtTheStoreToOthers(t *testing.T) {
 func TestAReadThatFailsInTheBriefTurnGetsAFullOne(t *testing.T) {
 	r := newHarness(t, 1)
 	r.add("q")
-	h := newHistoryHandlers(t.Context(), r.gateways[0].backend, Options{History: &r.files})
+	b := r.gateways[0].backend
+	h := newHistoryHandlers(t.Context(), b, &compactor.Handle{Store: &r.files, Gateway: b.Gateway, Env: storeEnv{backend: b}})
 	for range maxStoreUsers {
 		h.users <- struct{}{}
 	}

@@ -102,7 +102,7 @@ func (a ToArchive) history(kept *history.History) *history.History {
 
 // destinationOf checks that the caller may import to some queries.
 func (h *historyHandlers) destinationOf(ctx context.Context, named []api.BatchQuery) (*destination, error) {
-	_, c, err := h.open()
+	_, c, err := h.Open()
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func (h *historyHandlers) destinationOf(ctx context.Context, named []api.BatchQu
 		Bin: reading.Second(c.HistoryBinS), Retained: min(c.Schedule.Retained(reading.SecondOf(millis)), cluster.HistoryHold()),
 		ImportedMS: max(millis, history.BeforeAllImports+1), Token: access.PrincipalOf(ctx).Name,
 	}}
-	d.cluster, d.archive = cluster, &archive.Archive{Store: succession.Through(h.store, &cluster), Cluster: cluster.ID, City: c, Log: h.log}
+	d.cluster, d.archive = cluster, &archive.Archive{Store: succession.Through(h.Store, &cluster), Cluster: cluster.ID, City: c, Log: h.Log}
 	if len(named) == 0 {
 		return d, nil
 	}
@@ -295,7 +295,7 @@ func storeCharged[T any](ctx context.Context, h *historyHandlers, f func(context
 	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (T, error) {
 		result, bytes, err := f(ctx, kept)
 		principal.ChargeStore(bytes)
-		h.noteChange()
+		h.NoteChange(ctx, kept)
 		return result, err
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/history/succession"
-	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/past"
@@ -110,14 +109,9 @@ func TestAMaskThatWasLiftedStaysSoThoughTheStoreStillHasIt(t *testing.T) {
 }
 
 func TestAStoreThatIsPutBackGetsTheLaterMasksAgain(t *testing.T) {
-	long.Waits(t, "a gateway looks at the masks every five seconds")
 	t.Parallel()
 	r := newMaskingHarness(t)
 	r.mask("PUT", api.Mask{Group: 2, Span: api.Span{FromMS: 5000, ToMS: 9000}})
-	h := newHistoryHandlers(t.Context(), r.gateways[0].backend, Options{History: &r.files})
-	h.compareMasksEvery = 0
-	go h.keepStoringMasks()
-	h.storeMasksNow(t.Context())
 	r.files.Lose()
 	for deadline := time.Now().Add(20 * time.Second); !r.storesMasks(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -191,7 +185,7 @@ func TestAMoveThatOnlyTheStoreKnowsOutlastsASnapshotOfTheWholeCluster(t *testing
 	later.Succession = view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old", Until: 5}}, Move: view.Span{From: 7, Through: 9}}
 	r.must(succession.Describe(t.Context(), &r.files, &later))
 	r.start()
-	for deadline := time.Now().Add(20 * time.Second); r.gateways[0].masksUnsure() != 0; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(20 * time.Second); r.masksUnsure(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the masks stay unsure")
 		}
@@ -201,4 +195,10 @@ func TestAMoveThatOnlyTheStoreKnowsOutlastsASnapshotOfTheWholeCluster(t *testing
 	if got := r.view.Cluster.MovedBy(); got != 10 {
 		t.Errorf("the senders have moved by %d", got)
 	}
+}
+
+func (r *harness) masksUnsure() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.view.Cluster.MasksUnsure != 0
 }

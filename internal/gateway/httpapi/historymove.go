@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/history/compactor"
 	"github.com/gridline/gridline/internal/history/succession"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -46,12 +47,12 @@ func (h *queryHandlers) continueHistory(ctx context.Context, in *struct{ Body ap
 }
 
 func (h *historyHandlers) takeoverOf(ctx context.Context, r *api.Continuation) (*succession.Takeover, error) {
-	if _, _, err := h.open(); err != nil {
+	if _, _, err := h.Open(); err != nil {
 		return nil, err
 	} else if err := h.backend.catchUpToWrite(ctx); err != nil {
 		return nil, err
 	}
-	t := &succession.Takeover{Store: h.store, Log: h.log, Of: r.Cluster, Moved: reading.SecondOf(r.MovedMS)}
+	t := &succession.Takeover{Store: h.Store, Log: h.Log, Of: r.Cluster, Moved: reading.SecondOf(r.MovedMS)}
 	err := h.backend.do(func(now node.Now) error {
 		t.Cluster, t.City, t.Now = h.backend.View().Cluster, h.backend.View().City, reading.SecondOf(h.backend.Millis(now))
 		return h.backend.Ready(now)
@@ -85,13 +86,14 @@ func (h *historyHandlers) takeOver(ctx context.Context, t *succession.Takeover, 
 		}
 		var shared []view.Span
 		if err == nil && isNew {
-			shared, _, err = format8.SharedBins(ctx, h.folderOf(plan.Earlier[len(plan.Earlier)-1].Cluster))
+			shared, _, err = format8.SharedBins(ctx, h.Folder(plan.Earlier[len(plan.Earlier)-1].Cluster))
 		}
 		if err == nil && isNew {
-			err = h.carryMasks(ctx, t, plan, append(masks, masksOfAllGroups(t.City, shared)...))
+			err = h.carryMasks(ctx, t, plan, append(masks, compactor.MasksOfAllGroups(t.City, shared)...))
 		}
 		if err == nil {
 			err = t.Claim(ctx, plan)
+			h.NoteChange(ctx, kept)
 		}
 		return plan, err
 	})
@@ -101,26 +103,11 @@ func (h *historyHandlers) takeOver(ctx context.Context, t *succession.Takeover, 
 	if _, err := h.backend.control.Call(ctx, &control.Request{Succession: &plan.Succession}); err != nil {
 		return none, err
 	}
-	h.noteChange()
 	done := api.Continued{Notes: plan.Notes, Move: &api.Span{FromMS: plan.Move.From.Millis(), ToMS: (plan.Move.Through + 1).Millis()}}
 	for _, f := range plan.Earlier {
 		done.Folders = append(done.Folders, api.EarlierFolder{Cluster: f.Cluster, UntilMS: f.Until.Millis(), OtherCity: f.OtherCity})
 	}
 	return done, h.backend.catchUp(ctx)
-}
-
-// continueAgain tells the coordinators of a move that only the store knows, as after a snapshot from before it. Its seconds are hidden like a mask's.
-func (h *historyHandlers) continueAgain(kept *history.History) error {
-	known, err := inspect(h.backend, func(node.Now) bool { return h.backend.View().Cluster.MovedBy() != 0 })
-	if known || err != nil {
-		return err
-	}
-	stored, err := succession.Described(h.ctx, h.store, kept.Cluster)
-	if len(stored.Earlier) == 0 || err != nil {
-		return err
-	}
-	_, err = h.backend.control.Call(h.ctx, &control.Request{Succession: &stored})
-	return err
 }
 
 func refusalOfTakeover(err error, cluster string) error {
@@ -138,9 +125,9 @@ func refusalOfTakeover(err error, cluster string) error {
 
 // ownKeys returns those of the standing and the deleted queries, in order.
 func (h *historyHandlers) ownKeys(ctx context.Context, kept *history.History) ([]uint64, error) {
-	keys, _, err := h.census(ctx)
+	keys, _, err := h.Census(ctx)
 	if err == nil {
-		err = h.migrate(ctx, kept)
+		err = h.Migrate(ctx, kept)
 	}
 	if err != nil {
 		return nil, err
@@ -148,6 +135,14 @@ func (h *historyHandlers) ownKeys(ctx context.Context, kept *history.History) ([
 	defined, err := kept.Defined(ctx)
 	maps.Copy(keys, defined)
 	return slices.Sorted(maps.Keys(keys)), err
+}
+
+// masks returns all that have been acknowledged.
+func (b *backend) masks(ctx context.Context) ([]api.Mask, error) {
+	if err := b.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	return inspect(b, func(node.Now) []api.Mask { return control.MasksOf(b.View()) })
 }
 
 // carryMasks sets the earlier clusters' masks for the time before this one began, so that they can still be lifted.
@@ -179,7 +174,7 @@ func (h *historyHandlers) carryMasks(ctx context.Context, t *succession.Takeover
 // giveHistories changes each of a request's queries so that its bins are kept under the key that it names.
 func (h *queryHandlers) giveHistories(ctx context.Context, t *succession.Takeover, r *api.Continuation, done *api.Continued) error {
 	earlier, err := useStore(ctx, h.history, func(ctx context.Context, kept *history.History) (map[string]view.Continuation, error) {
-		if _, err := h.history.noteDeletions(ctx, kept, r.Cluster == kept.Cluster); err != nil {
+		if _, err := h.history.NoteDeletions(ctx, kept, r.Cluster == kept.Cluster); err != nil {
 			return nil, err
 		}
 		return historiesOf(ctx, kept, r)

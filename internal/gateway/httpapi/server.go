@@ -18,12 +18,14 @@ import (
 
 	"github.com/gridline/gridline/internal/gateway/alert/webhook"
 	"github.com/gridline/gridline/internal/gateway/signin"
+	"github.com/gridline/gridline/internal/history/compactor"
 	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/roads"
 	"github.com/gridline/gridline/internal/streets"
 )
@@ -44,9 +46,8 @@ type Options struct {
 	Streets  *streets.Map // may be nil
 	Dir      string       // the gateway's folder; may be empty
 
-	longOutbox int // see ruler.Config
-
-	ReleaseEvery time.Duration // how often the rows of deleted queries are looked at; 0 means every second
+	longOutbox int            // see ruler.Config
+	pace       compactor.Pace // the usual one if it is zero
 }
 
 // A Server is a gateway together with its API. It is a node.Role.
@@ -54,12 +55,12 @@ type Server struct {
 	*backend
 	Control *control.Client
 
-	routes  *routes
-	alerts  *alertHandlers
-	tokens  *tokenHandlers
-	history *historyHandlers
-	checks  signin.Checks
-	ctx     context.Context // ends the work in the background
+	routes    *routes
+	alerts    *alertHandlers
+	tokens    *tokenHandlers
+	compactor *compactor.Compactor
+	checks    signin.Checks
+	ctx       context.Context // ends the work in the background
 }
 
 // New makes a gateway and its API. What they do in the background ends with ctx.
@@ -82,10 +83,11 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		alerts:  &alertHandlers{backend: b, host: newRulerHost(ctx, b, o)},
 		tokens:  &tokenHandlers{backend: b},
 	}
-	history := newHistoryHandlers(ctx, b, o)
-	s.history = history
+	handle := &compactor.Handle{Name: o.Name, Store: o.History, Log: o.Log, Gateway: b.Gateway, Env: storeEnv{b, &s.routes.memory}}
+	s.compactor = compactor.New(ctx, handle, cmp.Or(o.pace, compactor.UsualPace))
+	history := newHistoryHandlers(ctx, b, handle)
 	questions := newQuestionHandlers(b, history, &s.routes.memory)
-	audit := &auditHandlers{backend: b, history: history}
+	handle.Mergers = &questions.mergers
 	for _, handlers := range []interface{ register(*routes) }{
 		&queryHandlers{backend: b, alerts: s.alerts, history: history},
 		history,
@@ -101,7 +103,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		&zoneHandlers{backend: b},
 		s.tokens,
 		&revisionHandlers{backend: b},
-		audit,
+		&auditHandlers{backend: b, history: history},
 	} {
 		handlers.register(s.routes)
 	}
@@ -112,13 +114,6 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	if o.Dir != "" {
 		go b.moveOldAlerts(ctx, o)
 	}
-	go questions.keepBackfilling()
-	go questions.keepArchiveTidy()
-	go history.keepCompacting()
-	go history.keepReleasing(cmp.Or(o.ReleaseEvery, time.Second))
-	go history.keepStoringMasks()
-	go history.maskSharedBins()
-	go audit.keepStoring()
 	if s, ok := o.History.(storeOnDisk); ok {
 		go b.watchDisk(ctx, s)
 	}
@@ -134,7 +129,17 @@ func (s *Server) Mount(mux *access.Router) {
 // ApplyView passes a view update to the gateway and to its ruler.
 func (s *Server) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	s.backend.ApplyView(now, v, u)
-	s.history.noteUnsureMasks(u)
 	s.alerts.host.ruler.ApplyView(u)
 	s.noteRenewals(u)
+}
+
+// Advance advances the gateway and its compactor.
+func (s *Server) Advance(now node.Now) time.Duration {
+	return min(s.backend.Advance(now), s.compactor.Advance(now))
+}
+
+// FillHeartbeat implements node.Role.
+func (s *Server) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
+	s.backend.FillHeartbeat(now, h)
+	h.StoreFails = s.compactor.StoreFails()
 }

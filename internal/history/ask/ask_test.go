@@ -309,7 +309,7 @@ func TestABackfillWaitsForWhatMayStillComeAndAnotherGatewayGoesOnFromThere(t *te
 	backfill := func(gateway string) (rows int) {
 		for b, more := (Backfiller{Gateway: gateway}), true; more; {
 			var err error
-			more, err = b.Advance(t.Context(), w.Source, kept, []*view.Query{&q}, 0)
+			more, err = b.Advance(t.Context(), w.Source, kept, []*view.Query{&q})
 			w.must(err)
 		}
 		w.must(kept.Recorded(t.Context(), monday, w.Open, func(*history.Bin) { rows++ }))
@@ -337,7 +337,7 @@ func TestABackfillIsMadeAgainInAStoreThatHasGoneBack(t *testing.T) {
 		backfill := func(queries ...*view.Query) (rows int) {
 			for more := true; more; {
 				var err error
-				more, err = b.Advance(t.Context(), w.Source, kept, queries, 0)
+				more, err = b.Advance(t.Context(), w.Source, kept, queries)
 				w.must(err)
 			}
 			w.must(kept.Recorded(t.Context(), monday, w.Open, func(b *history.Bin) {
@@ -360,7 +360,7 @@ func TestABackfillIsMadeAgainInAStoreThatHasGoneBack(t *testing.T) {
 			w.must(w.files.Remove(t.Context(), name.(string)))
 		}
 		if noticedBy == "the clock" {
-			b.checkedAt, queries = b.checkedAt.Add(-checkEvery), queries[:1]
+			b.checkedAt, queries = b.checkedAt-checkEvery, queries[:1]
 		}
 		if rows := backfill(queries...); rows != all || all == 0 {
 			t.Errorf("%s: %d of %d rows are back", noticedBy, rows, all)
@@ -379,7 +379,7 @@ func TestManyQueriesShareOneBackfill(t *testing.T) {
 	kept := &history.History{Store: w.files, Cluster: "c", Log: w.Archive.Log}
 	for b, more := (Backfiller{Gateway: "a"}), true; more; {
 		var err error
-		more, err = b.Advance(t.Context(), w.Source, kept, queries, 0)
+		more, err = b.Advance(t.Context(), w.Source, kept, queries)
 		w.must(err)
 	}
 	p := w.period(0, 24*bin, api.HistoryRequest{StepS: 6 * int64(bin)})
@@ -421,8 +421,8 @@ func TestBinsThatWereMissedForTheWholeRetentionAreMadeFromTheArchive(t *testing.
 	early.Cluster.Archive.Before = monday
 	for range 2 { // The second time, nothing is missing.
 		w.must(w.files.Remove(t.Context(), "c/_backfills/mended.json"))
-		w.must(early.Mend(t.Context(), kept, nil))
-		w.must(w.Mend(t.Context(), kept, []*view.Query{&q}))
+		w.must(early.Mend(t.Context(), kept, nil, past.Hour))
+		w.must(w.Mend(t.Context(), kept, []*view.Query{&q}, past.Hour))
 		w.files.Before = func(_, name string) error {
 			if strings.Contains(name, archive.Folder) {
 				return errors.New("the archive is read again")

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/city"
@@ -16,15 +15,13 @@ import (
 
 // A Backfiller makes the bins of queries from before they existed.
 //
-// Only complete bins are written, and history takes each once. So nothing needs to be agreed: work that is repeated, after a crash or
-// by two gateways, costs only time. To save that, each gateway leaves a note of its progress in the store, and takes over only when those stand still.
+// Only complete bins are written, and history takes each once. So work that is repeated, after a crash or by two gateways, costs only time.
+// To save that, it leaves a note of its progress in the store, from which the next one goes on.
 type Backfiller struct {
 	Gateway string
 
-	progress  progress
-	movedAt   time.Time // when another gateway was last seen to make progress, or the work came up
-	checkedAt time.Time // when the progress was last compared with the store's notes
-	leads     bool
+	progress  progress       // nil until the store's notes have been read
+	checkedAt reading.Second // when the progress was last compared with those
 	oldest    reading.Second
 
 	// A query's progress stops at a row that may yet come. The rows beyond that are made once meanwhile, and passed says up to where.
@@ -34,10 +31,8 @@ type Backfiller struct {
 }
 
 const (
-	// takeOverAfter is how long a gateway waits for each one before it.
-	takeOverAfter = 20 * time.Second
-	// checkEvery is how often a gateway looks whether the store has gone back.
-	checkEvery = 30 * time.Second
+	// checkEvery is how many seconds apart it looks whether the store has gone back.
+	checkEvery = 30
 	// rowsAtOnce bounds the work of one round.
 	rowsAtOnce = 100_000
 
@@ -45,33 +40,22 @@ const (
 )
 
 // Advance does one round of what the given queries still need, and reports whether there may be more to do at once.
-// Rank is the gateway's place among all.
-func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.History, queries []*view.Query, rank int) (more bool, err error) {
-	b.oldest = s.oldestDay()
-	if len(queries) > 0 && time.Since(b.checkedAt) >= checkEvery {
-		if _, err := b.followStore(ctx, s, queries); err != nil {
-			return false, err
-		}
-	}
-	if len(b.due(s, queries)) == 0 {
-		b.movedAt, b.leads = time.Time{}, false
-		return false, nil
-	}
-	if !b.leads {
+func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.History, queries []*view.Query) (more bool, err error) {
+	b.oldest, queries = s.oldestDay(), withBins(queries)
+	if b.progress == nil {
 		notes, err := readNotes(ctx, s.Archive)
 		if err != nil {
 			return false, err
 		}
-		if b.progress == nil {
-			b.progress, b.passed, b.lastIn = progress{}, progress{}, map[uint64]int{}
+		b.progress, b.passed, b.lastIn, b.checkedAt = notes, progress{}, map[uint64]int{}, s.Open
+	}
+	if s.Open >= b.checkedAt+checkEvery || s.Open < b.checkedAt {
+		if _, err := b.followStore(ctx, s, queries); err != nil {
+			return false, err
 		}
-		if b.progress.merge(notes) || b.movedAt.IsZero() {
-			b.movedAt = time.Now()
-		}
-		b.leads = time.Since(b.movedAt) >= time.Duration(rank)*takeOverAfter
 	}
 	due := b.due(s, queries)
-	if !b.leads || len(due) == 0 {
+	if len(due) == 0 {
 		return false, nil
 	}
 	due, from, to := b.nextRound(s, due)
@@ -104,6 +88,11 @@ func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.Histo
 	return true, writeNote(ctx, s.Archive, "by-"+b.Gateway, note)
 }
 
+// withBins leaves out the queries of road networks. Their history is a table for each bin, which a Binner cannot make.
+func withBins(queries []*view.Query) []*view.Query {
+	return slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return q.Network != "" })
+}
+
 // followStore forgets the progress that the store has no note of, since it may have been put back from a backup. It reports whether there was any.
 func (b *Backfiller) followStore(ctx context.Context, s *Source, queries []*view.Query) (wentBack bool, _ error) {
 	notes, err := readNotes(ctx, s.Archive)
@@ -115,7 +104,7 @@ func (b *Backfiller) followStore(ctx context.Context, s *Source, queries []*view
 			b.progress[key], b.passed[key], wentBack = notes[key], 0, true
 		}
 	}
-	b.checkedAt = time.Now()
+	b.checkedAt = s.Open
 	return wentBack, nil
 }
 

@@ -6,39 +6,39 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
 // Mend makes, from the archive, the bins that history still lacks when mergers have stopped trying, which is after the retention.
-// It goes through each hour once, and notes in the store how far it has got. An hour that fails holds up only that note.
-func (s *Source) Mend(ctx context.Context, kept *history.History, queries []*view.Query) error {
+// It goes through each span once, and notes in the store how far it has got. A span divides an hour. One that fails holds up only that note.
+func (s *Source) Mend(ctx context.Context, kept *history.History, queries []*view.Query, span reading.Second) error {
 	const name = "mended"
-	end := past.HourOf(min(s.Cluster.Archive.Before, s.Open-reading.Second(s.Archive.City.RetentionS)))
+	end := min(s.Cluster.Archive.Before, s.Open-reading.Second(s.Archive.City.RetentionS)) / span * span
 	notes, err := readNotes(ctx, s.Archive)
 	if err != nil {
 		return err
 	}
-	from := max(s.oldestDay(), past.HourOf(s.Cluster.First))
+	from := max(s.oldestDay(), s.Cluster.First/span*span)
 	if notes[0] <= s.Open { // Otherwise the clocks were ahead when it was written.
 		from = max(from, notes[0])
 	}
-	for hour := from; hour < end && ctx.Err() == nil; hour += past.Hour {
-		if err = cmp.Or(err, s.mendHour(ctx, kept, queries, nil, hour), s.mendDeleted(ctx, kept, queries, hour)); err == nil {
-			err = writeNote(ctx, s.Archive, name, progress{0: hour + past.Hour})
+	for ; from < end && ctx.Err() == nil; from += span {
+		err = cmp.Or(err, s.mendSpan(ctx, kept, queries, nil, from, from+span), s.mendDeleted(ctx, kept, queries, from, from+span))
+		if err == nil {
+			err = writeNote(ctx, s.Archive, name, progress{0: from + span})
 		}
 	}
 	return cmp.Or(err, ctx.Err())
 }
 
-// mendDeleted mends an hour of the deleted queries, up to their ends, from their definitions in the store.
-func (s *Source) mendDeleted(ctx context.Context, kept *history.History, standing []*view.Query, hour reading.Second) error {
+// mendDeleted mends a span of the deleted queries, up to their ends, from their definitions in the store.
+func (s *Source) mendDeleted(ctx context.Context, kept *history.History, standing []*view.Query, from, to reading.Second) error {
 	stands := make(map[uint64]bool, len(standing))
 	for _, q := range standing {
 		stands[q.HistoryKey()] = true
 	}
-	return kept.EachDeleted(ctx, hour.Millis(), s.room(), func(deleted []view.Deleted) error {
+	return kept.EachDeleted(ctx, from.Millis(), s.room(), func(deleted []view.Deleted) error {
 		var queries []*view.Query
 		ends := progress{}
 		for _, d := range deleted {
@@ -46,27 +46,27 @@ func (s *Source) mendDeleted(ctx context.Context, kept *history.History, standin
 				queries, ends[d.HistoryKey()] = append(queries, d.Query), d.End(s.Archive.City)
 			}
 		}
-		return s.mendHour(ctx, kept, queries, ends, hour)
+		return s.mendSpan(ctx, kept, queries, ends, from, to)
 	})
 }
 
-func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []*view.Query, ends progress, hour reading.Second) error {
-	c := s.Archive.City
+func (s *Source) mendSpan(ctx context.Context, kept *history.History, queries []*view.Query, ends progress, from, to reading.Second) error {
+	c, queries := s.Archive.City, withBins(queries)
 	length := reading.Second(c.HistoryBinS)
 	var arrivals []reading.Second
-	for arrival := hour; arrival < hour+past.Hour; arrival += length {
+	for arrival := from; arrival < to; arrival += length {
 		arrivals = append(arrivals, arrival)
 	}
 	list := history.NewChecklist(c, arrivals)
 	for _, q := range queries {
-		list.Expect(q.HistoryKey(), q.FirstBin(length), cmp.Or(ends[q.HistoryKey()], hour+past.Hour))
+		list.Expect(q.HistoryKey(), q.FirstBin(length), cmp.Or(ends[q.HistoryKey()], to))
 	}
 	if err := kept.TickOff(ctx, list); err != nil {
 		return err
 	}
 	lacking := slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return list.Of(q.HistoryKey()).Count() == 0 })
 	for some := range slices.Chunk(lacking, max(1, rowsAtOnce/len(arrivals)/history.RowsOfBin(c))) {
-		_, err := s.writeBins(ctx, kept, some, hour, hour+past.Hour, func(_ []*view.Query, bins []history.Bin, _ progress) []history.Bin {
+		_, err := s.writeBins(ctx, kept, some, from, to, func(_ []*view.Query, bins []history.Bin, _ progress) []history.Bin {
 			return slices.DeleteFunc(bins, func(b history.Bin) bool { return !list.Of(b.Generation).Take(b.Row()) })
 		})
 		if err != nil {
@@ -76,7 +76,7 @@ func (s *Source) mendHour(ctx context.Context, kept *history.History, queries []
 	written := map[uint64][]reading.Second{}
 	for _, q := range lacking {
 		if ends[q.HistoryKey()] != 0 {
-			written[q.HistoryKey()] = []reading.Second{hour - c.Schedule.Late() - length, hour}
+			written[q.HistoryKey()] = []reading.Second{from - c.Schedule.Late() - length, from}
 		}
 	}
 	if len(written) == 0 {

@@ -22,7 +22,7 @@ func TestADeletedQuerysHolesAreMendedUpToItsEndUnlessItsHistoryWasRemoved(t *tes
 	w.must(w.kept().DefineDeleted(t.Context(), []view.Deleted{{Query: western, AtMS: at}, {Query: &removed, AtMS: at}}))
 	w.must(w.kept().Remove(t.Context(), &record))
 	for range 2 {
-		w.must(w.Mend(t.Context(), w.kept(), nil))
+		w.must(w.Mend(t.Context(), w.kept(), nil, past.Hour))
 	}
 	w.wantCounts(int(w.savedIn(monday, monday+shortBin)), int(w.savedIn(monday+shortBin, monday+2*shortBin)), incomplete)
 	w.must(w.kept().Recorded(t.Context(), monday, w.Open, func(b *history.Bin) {
@@ -56,7 +56,7 @@ func TestDeletedQueriesAreMendedAsManyAtATimeAsThereIsRoomFor(t *testing.T) {
 		return nil
 	}
 	w.Memory = 2
-	w.must(w.Mend(t.Context(), w.kept(), nil))
+	w.must(w.Mend(t.Context(), w.kept(), nil, past.Hour))
 	bins := 0
 	w.must(w.kept().Recorded(t.Context(), monday, w.Open, func(*history.Bin) { bins++ }))
 	if bins != files || writes != files {
@@ -79,7 +79,7 @@ func TestBinsFromTheArchiveComeAfterTheirQuerysDefinition(t *testing.T) {
 		}
 		return nil
 	}
-	if w.must(w.Mend(t.Context(), w.kept(), []*view.Query{western})); files == 0 {
+	if w.must(w.Mend(t.Context(), w.kept(), []*view.Query{western}, past.Hour)); files == 0 {
 		t.Error("no bins were made")
 	}
 }

@@ -35,14 +35,14 @@ func TestMendingSkipsNoHourWhateverBecomesOfItsNote(t *testing.T) {
 				w.files.Before = func(call, name string) error {
 					return map[bool]error{true: errors.New("the store fails")}[call == "read" && strings.HasSuffix(name, ".json")]
 				}
-				if w.Mend(t.Context(), w.kept(), queries) == nil {
+				if w.Mend(t.Context(), w.kept(), queries, past.Hour) == nil {
 					t.Error("the failure is not reported")
 				}
 				w.files.Before = nil
 			case "from the future":
 				w.must(writeNote(t.Context(), w.Archive, "mended", progress{0: monday + 30*day}))
 			}
-			w.must(w.Mend(t.Context(), w.kept(), queries))
+			w.must(w.Mend(t.Context(), w.kept(), queries, past.Hour))
 			w.checkHistory(wide, 0, 5*past.Hour)
 		})
 	}
@@ -67,7 +67,7 @@ func TestABinThatWaitsHoldsUpNoOtherBackfillAndNoLaterBin(t *testing.T) {
 	b := Backfiller{Gateway: "a"}
 	backfill := func() {
 		for range 4 {
-			_, err := b.Advance(t.Context(), w.Source, w.kept(), []*view.Query{&town, &street}, 0)
+			_, err := b.Advance(t.Context(), w.Source, w.kept(), []*view.Query{&town, &street})
 			w.must(err)
 		}
 	}

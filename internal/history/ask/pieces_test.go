@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -32,10 +33,10 @@ func TestOldBinsAreMadeInPiecesThatFitTheMemory(t *testing.T) {
 		kept := &history.History{Store: w.files, Cluster: "c", Log: w.Archive.Log}
 		for b, more := (Backfiller{Gateway: "a"}), backfills; more; {
 			var err error
-			more, err = b.Advance(t.Context(), w.Source, kept, queries, 0)
+			more, err = b.Advance(t.Context(), w.Source, kept, queries)
 			w.must(err)
 		}
-		if w.must(w.Mend(t.Context(), kept, queries)); files < 5*len(queries) {
+		if w.must(w.Mend(t.Context(), kept, queries, past.Hour)); files < 5*len(queries) {
 			t.Errorf("five hours or more of %d queries were written in %d pieces", len(queries), files)
 		}
 		p := w.period(bin, 19*bin, api.HistoryRequest{StepS: 3 * int64(bin)})

@@ -105,7 +105,7 @@ func (s *sharedStore) work() {
 	case what == 3:
 		s.inTurn(func() { s.auditArchive(s.Source) })
 	case what == 4:
-		s.inTurn(func() { _ = s.mendHour(ctx, s.history(s), []*view.Query{&s.query}, nil, monday) })
+		s.inTurn(func() { _ = s.mendSpan(ctx, s.history(s), []*view.Query{&s.query}, nil, monday, monday+past.Hour) })
 	case inHole(n):
 		s.importFrom(n)
 	case what == 5:

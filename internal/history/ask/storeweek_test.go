@@ -98,7 +98,7 @@ func newWeek(t *testing.T, seed uint64, seen map[string]bool) *week {
 		for n := range dueBins {
 			w.must(w.old.Archive.Write(t.Context(), w.old.block(pieceOfBin(d, n))))
 		}
-		w.must(w.old.mendHour(t.Context(), w.historyOf("old", w.files), []*view.Query{western}, nil, midnightOf(d)))
+		w.must(w.old.mendSpan(t.Context(), w.historyOf("old", w.files), []*view.Query{western}, nil, midnightOf(d), midnightOf(d)+past.Hour))
 	}
 	w.begun[0], w.begun[1] = true, true
 	w.moved, w.query.Created = moved, moved.Millis()
@@ -160,7 +160,7 @@ func (w *week) archive(d, n int) error {
 }
 
 func (w *week) mend(d int) error {
-	return new(*w.Source).mendHour(w.t.Context(), w.historyOf("new", w), []*view.Query{&w.query}, nil, midnightOf(d))
+	return new(*w.Source).mendSpan(w.t.Context(), w.historyOf("new", w), []*view.Query{&w.query}, nil, midnightOf(d), midnightOf(d)+past.Hour)
 }
 
 // runOldCluster has it write a day, from which it lacks the readings since the move, and compact all.

@@ -26,17 +26,8 @@ func (c *Client) ReadAudit(ctx context.Context, start AuditStart) (entries []api
 	return entries, reply.AuditDropped, err
 }
 
-// AuditDueKey is that of a record which exists while UnstoredAudit has something to give.
+// AuditDueKey is that of a record which exists while a request with StoredAudit would get entries.
 const AuditDueKey = "audit/due"
-
-// UnstoredAudit tells the leader that the entries up to a number are in the store of history, and returns the next ones to put there.
-func (c *Client) UnstoredAudit(ctx context.Context, stored int64) ([]api.AuditEntry, error) {
-	reply, err := c.Call(ctx, &Request{StoredAudit: &stored})
-	if err != nil {
-		return nil, err
-	}
-	return DecodeAudit(reply.Audit)
-}
 
 // DecodeAudit reads entries in CBOR, one after another.
 func DecodeAudit(encoded []byte) (entries []api.AuditEntry, err error) {

@@ -8,8 +8,11 @@ type Duty string
 // AlertDuty is to raise, resolve and post all alerts.
 const AlertDuty Duty = "alerts"
 
+// CompactorDuty is to look after the store of history.
+const CompactorDuty Duty = "compactor"
+
 // Duties are those for which the leader names a holder.
-var Duties = []Duty{AlertDuty}
+var Duties = []Duty{AlertDuty, CompactorDuty}
 
 // Key is that of the record which has the duty's Holder.
 func (d Duty) Key() string { return "duty/" + string(d) }

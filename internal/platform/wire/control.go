@@ -56,6 +56,7 @@ type Heartbeat struct {
 	GatewayMemory int   `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
 	InTouch       bool  `cbor:",omitempty"` // a gateway hears the mergers that it needs
 	InTouchMS     int64 `cbor:",omitempty"` // and for how long it has, without a break
+	StoreFails    bool  `cbor:",omitempty"` // a gateway has found that it cannot write to the store of history
 
 	TurnedAway   TurnedAway `cbor:",omitzero"`  // from a coordinator
 	FirstCluster bool       `cbor:",omitempty"` // from a coordinator: an operator has said that the city has had no other

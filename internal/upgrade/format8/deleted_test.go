@@ -77,7 +77,7 @@ func TestDeletedQueriesAreListedReadAndMendedAfterAMigrationThatIsKilledAtAnyPoi
 		a.wantHistory(t, kept, s.Open)
 		days, _ := filepath.Glob(filepath.Join(string(a.store), a.Cluster, "day=*"))
 		harness.Check(t, os.RemoveAll(days[0]))
-		harness.Check(t, s.Mend(ctx, kept, nil))
+		harness.Check(t, s.Mend(ctx, kept, nil, 3600))
 		a.wantHistory(t, kept, s.Open)
 		harness.Check(t, kept.Recorded(ctx, reading.SecondOf(a.FirstMS), s.Open, func(b *history.Bin) {
 			if b.Query == "removed" {

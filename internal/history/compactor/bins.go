@@ -1,0 +1,110 @@
+package compactor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"time"
+
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// changesFolder has an empty file for each minute in which a request has changed old days. The compactor, which may be another gateway's, removes it.
+const changesFolder = "_changed"
+
+// NoteChange has the old days compacted soon. If it fails, that takes some hours.
+func (h *Handle) NoteChange(ctx context.Context, kept *history.History) {
+	var minute int64
+	_ = h.Env.Locked(func(now node.Now) error {
+		minute = h.Gateway.Millis(now) / time.Minute.Milliseconds()
+		return nil
+	})
+	if h.changeNoted.Load() != minute && h.Store.Write(context.WithoutCancel(ctx), path.Join(kept.Cluster, changesFolder, fmt.Sprint(minute)), nil) == nil {
+		h.changeNoted.Store(minute)
+	}
+}
+
+// takeChanges reports whether any change has been noted since the last call.
+func (h *Handle) takeChanges(ctx context.Context, cluster string) (bool, error) {
+	notes, err := h.Store.List(ctx, path.Join(cluster, changesFolder))
+	for _, note := range notes {
+		err = errors.Join(err, h.Store.Remove(ctx, path.Join(cluster, changesFolder, note.Name)))
+	}
+	return len(notes) > 0, err
+}
+
+// A binsTask merges, sums and expires the files of bins, and adds the descriptions of new and changed queries to their definitions.
+// Mergers write the rest of a definition, but are not sent descriptions.
+//
+// A bucket charges for each listing. So it looks at the old days only a few times a day, and after a request has changed some.
+type binsTask struct {
+	*Handle
+	pace Pace
+
+	allDaysAt    time.Duration // when they are next due
+	allDaysUntil time.Duration // after a change
+	definedAt    int64         // the revision of the queries whose descriptions the store has
+}
+
+func (t *binsTask) plan(now node.Now) work {
+	if t.Gateway.Ready(now) != nil {
+		return nil
+	}
+	v, kept, revision, began := t.Gateway.View(), t.history(), t.Gateway.QueriesRevision(), t.timeAt(now)
+	kept.GrowsFor = v.City.Schedule.Late()
+	for _, d := range v.Deleted {
+		if end := d.End(v.City); kept.FirstUnreleased == 0 || end < kept.FirstUnreleased {
+			kept.FirstUnreleased = end
+		}
+	}
+	standing, expired := t.Gateway.Standing(false), began.AddDate(0, 0, -v.City.HistoryDays)
+	return func(ctx context.Context) (time.Duration, error) {
+		kept.Standing = keysOf(standing)
+		allDays, err := t.tendsAllDays(ctx, now, kept.Cluster)
+		if !allDays {
+			kept.TendFrom = reading.Second(began.AddDate(0, 0, -1).Unix())
+		}
+		if allDays || revision != t.definedAt {
+			err = errors.Join(err, t.define(ctx, kept, revision))
+		}
+		err = errors.Join(err, kept.Compact(ctx, began.Add(-t.pace.Settle), expired))
+		compacted := began
+		_ = t.Env.Locked(func(now node.Now) error {
+			compacted = t.timeAt(now)
+			return nil
+		})
+		return t.pace.Bins, errors.Join(err, kept.Sum(ctx, compacted))
+	}
+}
+
+// timeAt returns the earlier of the cluster's time and the machine's, since files expire by it. It needs the node's lock.
+func (t *binsTask) timeAt(now node.Now) time.Time {
+	return time.UnixMilli(min(t.Gateway.Millis(now), now.Wall))
+}
+
+func (t *binsTask) tendsAllDays(ctx context.Context, now node.Now, cluster string) (bool, error) {
+	const allDaysEvery = 6 * time.Hour
+	changed, err := t.takeChanges(ctx, cluster)
+	if changed { // The files must settle, be merged and then be summed.
+		t.allDaysUntil = now.Mono + t.pace.Settle + 3*t.pace.Bins
+	}
+	if now.Mono < t.allDaysAt && now.Mono >= t.allDaysUntil {
+		return false, err
+	}
+	t.allDaysAt = now.Mono + allDaysEvery
+	return true, err
+}
+
+func (t *binsTask) define(ctx context.Context, kept *history.History, revision int64) error {
+	standing, err := t.NoteDeletions(ctx, kept, t.Env.CatchUp(ctx) == nil)
+	if err == nil {
+		err = kept.Define(ctx, standing)
+	}
+	if err == nil {
+		t.definedAt = revision
+	}
+	return err
+}

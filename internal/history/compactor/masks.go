@@ -1,0 +1,187 @@
+package compactor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/succession"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/upgrade/format8"
+)
+
+// A masksTask tells the store of each change of the masks, for a cluster that may continue this one's history, or that is put back to a snapshot.
+type masksTask struct {
+	*Handle
+	every time.Duration
+
+	known    bool // whether the store has had stored
+	stored   []history.StoredMask
+	storedAt time.Duration
+}
+
+func (t *masksTask) plan(now node.Now) work {
+	v := t.Gateway.View()
+	masks := history.MasksToStore(v)
+	if t.known && v.Cluster.MasksUnsure == 0 && slices.Equal(masks, t.stored) && (len(masks) == 0 || now.Mono-t.storedAt < t.every) {
+		return nil
+	}
+	return func(ctx context.Context) (_ time.Duration, err error) {
+		t.stored, err = t.storeMasks(ctx, !t.known)
+		t.known, t.storedAt = err == nil, now.Mono
+		return pauseAfter(err, 0, 2*time.Second)
+	}
+}
+
+// StoreMasks is for a request that has changed the masks, and wants them in the store before it replies.
+func (h *Handle) StoreMasks(ctx context.Context) error {
+	_, err := h.storeMasks(ctx, false)
+	return err
+}
+
+// storeMasks first sets again those that only the store has kept. It returns what the store then has.
+func (h *Handle) storeMasks(ctx context.Context, first bool) ([]history.StoredMask, error) {
+	kept, _, err := h.Open()
+	if err != nil {
+		return nil, err
+	}
+	unsure, _ := fromView(h, func(v *view.View) reading.Second { return v.Cluster.MasksUnsure })
+	stored, err := kept.StoredMasks(ctx)
+	if err == nil && (unsure != 0 || first) {
+		err = h.continueAgain(ctx, kept.Cluster)
+	}
+	if err == nil {
+		err = h.restoreMasks(ctx, stored)
+	}
+	if err == nil && unsure != 0 {
+		err = h.call(ctx, control.Request{MasksAgreed: unsure})
+	}
+	masks, failure := fromView(h, history.MasksToStore)
+	if err := cmp.Or(err, failure); err != nil {
+		return nil, err
+	}
+	return masks, kept.ReplaceMasks(ctx, stored, masks)
+}
+
+// restoreMasks returns nil once the view has each of the store's masks that nobody has lifted.
+func (h *Handle) restoreMasks(ctx context.Context, stored []history.StoredMask) error {
+	if err := h.Env.CatchUp(ctx); err != nil { // after the listing, or a new mask would pass for a lost one
+		return err
+	}
+	lost, err := h.lostMasks(stored)
+	if err != nil || len(lost) == 0 {
+		return err
+	}
+	for _, m := range lost {
+		h.Log.Warn("setting a mask again that the store has, and the coordinators have lost", "group", m.Group, "from", m.Seconds.From, "through", m.Seconds.Through)
+		err = cmp.Or(err, h.call(ctx, control.Request{Mask: &m}))
+	}
+	if err == nil {
+		err = h.Env.CatchUp(ctx)
+	}
+	if still, _ := h.lostMasks(stored); err == nil && len(still) > 0 {
+		return errors.New("the coordinators still lack a mask")
+	}
+	return err
+}
+
+func (h *Handle) lostMasks(stored []history.StoredMask) ([]control.Mask, error) {
+	return fromView(h, func(v *view.View) []control.Mask { return history.LostMasks(v, stored) })
+}
+
+// continueAgain tells the coordinators of a move that only the store knows, as after a snapshot from before it. Its seconds are hidden like a mask's.
+func (h *Handle) continueAgain(ctx context.Context, cluster string) error {
+	known, err := fromView(h, func(v *view.View) bool { return v.Cluster.MovedBy() != 0 })
+	if known || err != nil {
+		return err
+	}
+	stored, err := succession.Described(ctx, h.Store, cluster)
+	if len(stored.Earlier) == 0 || err != nil {
+		return err
+	}
+	return h.call(ctx, control.Request{Succession: &stored})
+}
+
+// UnconfirmedMasks returns the seconds that only the store says are to be masked. It must be called before the view's masks are read.
+// Once the view has had them all, it no longer looks.
+func (h *Handle) UnconfirmedMasks(ctx context.Context) ([]view.Span, error) {
+	if h.masksConfirmed.Load() {
+		return nil, nil
+	}
+	kept, _, err := h.Open()
+	if err != nil {
+		return nil, err
+	}
+	spans, compared, err := format8.SharedBins(ctx, h.Folder(kept.Cluster))
+	if err != nil {
+		return nil, err
+	}
+	stored, err := kept.StoredMasks(ctx) // These include the masks of shared bins, if those have been compared.
+	if err != nil {
+		return nil, err
+	}
+	lost, err := h.lostMasks(stored)
+	for _, m := range lost {
+		spans = append(spans, m.Seconds)
+	}
+	if err == nil && compared && len(lost) == 0 {
+		h.masksConfirmed.Store(true)
+	}
+	return spans, err
+}
+
+// MasksOfAllGroups returns a mask of each span for each group.
+func MasksOfAllGroups(c *city.City, spans []view.Span) (masks []api.Mask) {
+	for _, span := range spans {
+		for _, station := range c.Stations {
+			masks = append(masks, api.Mask{Group: int(station.ID), Span: api.Span{FromMS: span.From.Millis(), ToMS: (span.Through + 1).Millis()}})
+		}
+	}
+	return masks
+}
+
+// A sharedBinsTask sets the masks of format8.SharedBins, once in a cluster's life.
+type sharedBinsTask struct {
+	*Handle
+	done bool
+}
+
+func (t *sharedBinsTask) plan(node.Now) work {
+	if t.done {
+		return nil
+	}
+	v := t.Gateway.View()
+	own, c := t.Folder(v.Cluster.ID), v.City
+	return func(ctx context.Context) (time.Duration, error) {
+		err := t.mask(ctx, own, c)
+		t.done = err == nil
+		return 5 * time.Second, err
+	}
+}
+
+func (t *sharedBinsTask) mask(ctx context.Context, own *history.History, c *city.City) error {
+	spans, compared, err := format8.SharedBins(ctx, own)
+	if err != nil || compared {
+		return err
+	}
+	for _, m := range MasksOfAllGroups(c, spans) {
+		if err := t.call(ctx, control.Request{Mask: &control.Mask{Group: city.StationID(m.Group), Seconds: history.SecondsOf(m)}}); err != nil {
+			return err
+		}
+	}
+	if len(spans) > 0 {
+		t.Log.Warn("masked bins that may lack readings of a cluster which ran at the same time", "seconds", spans)
+		if err := t.StoreMasks(ctx); err != nil {
+			return err
+		}
+	}
+	return format8.NoteCompared(ctx, own)
+}
