@@ -295,7 +295,7 @@ func storeCharged[T any](ctx context.Context, h *historyHandlers, f func(context
 	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (T, error) {
 		result, bytes, err := f(ctx, kept)
 		principal.ChargeStore(bytes)
-		h.NoteChange(ctx, kept)
+		h.noteChange()
 		return result, err
 	})
 }

@@ -93,7 +93,6 @@ func (h *historyHandlers) takeOver(ctx context.Context, t *succession.Takeover, 
 		}
 		if err == nil {
 			err = t.Claim(ctx, plan)
-			h.NoteChange(ctx, kept)
 		}
 		return plan, err
 	})
@@ -103,6 +102,7 @@ func (h *historyHandlers) takeOver(ctx context.Context, t *succession.Takeover, 
 	if _, err := h.backend.control.Call(ctx, &control.Request{Succession: &plan.Succession}); err != nil {
 		return none, err
 	}
+	h.noteChange()
 	done := api.Continued{Notes: plan.Notes, Move: &api.Span{FromMS: plan.Move.From.Millis(), ToMS: (plan.Move.Through + 1).Millis()}}
 	for _, f := range plan.Earlier {
 		done.Folders = append(done.Folders, api.EarlierFolder{Cluster: f.Cluster, UntilMS: f.Until.Millis(), OtherCity: f.OtherCity})

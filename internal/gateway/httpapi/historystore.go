@@ -81,11 +81,18 @@ func (h *historyHandlers) removeHistory(ctx context.Context, in *struct {
 		return nil, err
 	}
 	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (*struct{}, error) {
-		defer h.NoteChange(ctx, kept)
+		defer h.noteChange()
 		kept.Standing = standing
 		if err := h.Migrate(ctx, kept); err != nil { // No older copy of its definition may be left.
 			return nil, err
 		}
 		return nil, kept.Remove(ctx, d)
 	})
+}
+
+// noteChange tells the compactor that a request has changed old days. It does so in the gateway's own name, and even if the request is cancelled.
+func (h *historyHandlers) noteChange() {
+	ctx, cancel := context.WithTimeout(h.ctx, briefTimeout)
+	defer cancel()
+	h.NoteChange(ctx)
 }

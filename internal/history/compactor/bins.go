@@ -1,39 +1,33 @@
 package compactor
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"time"
 
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// changesFolder has an empty file for each minute in which a request has changed old days. The compactor, which may be another gateway's, removes it.
-const changesFolder = "_changed"
+// changeKey is that of a record with the last minute in which a request has changed old days. The request's gateway may not be the compactor's.
+const changeKey = "history/changed"
 
 // NoteChange has the old days compacted soon. If it fails, that takes some hours.
-func (h *Handle) NoteChange(ctx context.Context, kept *history.History) {
-	var minute int64
-	_ = h.Env.Locked(func(now node.Now) error {
-		minute = h.Gateway.Millis(now) / time.Minute.Milliseconds()
+func (h *Handle) NoteChange(ctx context.Context) {
+	var minute []byte
+	var noted bool
+	err := h.Env.Locked(func(now node.Now) error {
+		minute = fmt.Append(nil, h.Gateway.Millis(now)/time.Minute.Milliseconds())
+		noted = bytes.Equal(minute, h.Gateway.View().Records[changeKey])
 		return nil
 	})
-	if h.changeNoted.Load() != minute && h.Store.Write(context.WithoutCancel(ctx), path.Join(kept.Cluster, changesFolder, fmt.Sprint(minute)), nil) == nil {
-		h.changeNoted.Store(minute)
+	if err == nil && !noted {
+		_ = h.call(ctx, control.Request{WriteRecord: &control.RecordWrite{Key: changeKey, Value: minute}})
 	}
-}
-
-// takeChanges reports whether any change has been noted since the last call.
-func (h *Handle) takeChanges(ctx context.Context, cluster string) (bool, error) {
-	notes, err := h.Store.List(ctx, path.Join(cluster, changesFolder))
-	for _, note := range notes {
-		err = errors.Join(err, h.Store.Remove(ctx, path.Join(cluster, changesFolder, note.Name)))
-	}
-	return len(notes) > 0, err
 }
 
 // A binsTask merges, sums and expires the files of bins, and adds the descriptions of new and changed queries to their definitions.
@@ -46,6 +40,7 @@ type binsTask struct {
 
 	allDaysAt    time.Duration // when they are next due
 	allDaysUntil time.Duration // after a change
+	change       []byte        // the last record of one
 	definedAt    int64         // the revision of the queries whose descriptions the store has
 }
 
@@ -60,15 +55,16 @@ func (t *binsTask) plan(now node.Now) work {
 			kept.FirstUnreleased = end
 		}
 	}
+	allDays := t.tendsAllDays(now, v.Records[changeKey])
+	if !allDays {
+		kept.TendFrom = reading.Second(began.AddDate(0, 0, -1).Unix())
+	}
 	standing, expired := t.Gateway.Standing(false), began.AddDate(0, 0, -v.City.HistoryDays)
 	return func(ctx context.Context) (time.Duration, error) {
 		kept.Standing = keysOf(standing)
-		allDays, err := t.tendsAllDays(ctx, now, kept.Cluster)
-		if !allDays {
-			kept.TendFrom = reading.Second(began.AddDate(0, 0, -1).Unix())
-		}
+		var err error
 		if allDays || revision != t.definedAt {
-			err = errors.Join(err, t.define(ctx, kept, revision))
+			err = t.define(ctx, kept, revision)
 		}
 		err = errors.Join(err, kept.Compact(ctx, began.Add(-t.pace.Settle), expired))
 		compacted := began
@@ -85,17 +81,16 @@ func (t *binsTask) timeAt(now node.Now) time.Time {
 	return time.UnixMilli(min(t.Gateway.Millis(now), now.Wall))
 }
 
-func (t *binsTask) tendsAllDays(ctx context.Context, now node.Now, cluster string) (bool, error) {
+func (t *binsTask) tendsAllDays(now node.Now, change []byte) bool {
 	const allDaysEvery = 6 * time.Hour
-	changed, err := t.takeChanges(ctx, cluster)
-	if changed { // The files must settle, be merged and then be summed.
-		t.allDaysUntil = now.Mono + t.pace.Settle + 3*t.pace.Bins
+	if !bytes.Equal(change, t.change) { // The files must settle, be merged and then be summed.
+		t.change, t.allDaysUntil = change, now.Mono+t.pace.Settle+3*t.pace.Bins
 	}
 	if now.Mono < t.allDaysAt && now.Mono >= t.allDaysUntil {
-		return false, err
+		return false
 	}
 	t.allDaysAt = now.Mono + allDaysEvery
-	return true, err
+	return true
 }
 
 func (t *binsTask) define(ctx context.Context, kept *history.History, revision int64) error {

@@ -11,9 +11,11 @@ package compactor
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"path"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -146,10 +148,19 @@ func (c *Compactor) start(ctx context.Context, now node.Now, r *runner) {
 	r.running, r.beganAt = true, now.Mono
 	c.handle.Env.Go(func() { pause, err = run(ctx) }, func() {
 		if err != nil && ctx.Err() == nil && (r.failure == nil || r.failure.Error() != err.Error()) {
-			c.handle.Log.Error("cannot "+r.goal, "error", err)
+			c.log(r, err)
 		}
 		r.ended, r.pause, r.failure = true, pause, err
 	})
+}
+
+// log spares the operator an error for work that only waits for a leader.
+func (c *Compactor) log(r *runner, err error) {
+	level := slog.LevelError
+	if errors.Is(err, control.ErrUnavailable) {
+		level = slog.LevelWarn
+	}
+	c.handle.Log.Log(c.ctx, level, "the compactor cannot "+r.goal, "error", err)
 }
 
 // collect reports whether a runner's work has ended since the last call.

@@ -52,8 +52,7 @@ type Handle struct {
 	Env     Env
 	Mergers ask.Mergers
 
-	masksConfirmed atomic.Bool  // the view has had all masks that the store calls for
-	changeNoted    atomic.Int64 // the minute of the last note of a change
+	masksConfirmed atomic.Bool // the view has had all masks that the store calls for
 }
 
 var errNoStore = errors.New("this gateway has no store of history")

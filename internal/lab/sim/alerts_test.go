@@ -203,13 +203,8 @@ func (g *rulingGateway) Call(request *control.Request, then func(node.Now, error
 }
 
 func (g *rulingGateway) try(request control.Request, seen int64, then func(node.Now, error)) {
-	c, waiting := g.cluster, true
-	request.Origin.Seen = seen
-	take := func(reply *control.Reply) {
-		if !waiting {
-			return
-		}
-		waiting = false
+	c := g.cluster
+	c.callFrom(g.machine, request, seen, !c.alertFaultsOver, func(reply *control.Reply) {
 		g.later(func(now node.Now) {
 			switch {
 			case reply == nil:
@@ -222,19 +217,31 @@ func (g *rulingGateway) try(request control.Request, seen int64, then func(node.
 				then(now, nil)
 			}
 		})
+	})
+}
+
+// callFrom makes one try of a request at the leader, and calls then once: with nil if no reply has come in a second.
+func (c *cluster) callFrom(from *machine, request control.Request, seen int64, mayBeHeldUp bool, then func(*control.Reply)) {
+	request.Origin.Seen = seen
+	waiting := true
+	take := func(reply *control.Reply) {
+		if waiting {
+			waiting = false
+			then(reply)
+		}
 	}
 	c.After(s, func() { take(nil) })
 	to, delay := c.leader(), c.Delay
-	if c.Chance(0.01) && !c.alertFaultsOver {
+	if c.Chance(0.01) && mayBeHeldUp {
 		delay = c.Between(s, 10*s)
 	}
-	if !c.Reaches(g.machine.Name, to.Name) {
+	if !c.Reaches(from.Name, to.Name) {
 		return
 	}
 	c.After(delay, func() {
 		to.Do(func(node.Now) {
 			to.coordinator.Handle(&request, func(reply *control.Reply) {
-				if reply != nil && c.Reaches(to.Name, g.machine.Name) {
+				if reply != nil && c.Reaches(to.Name, from.Name) {
 					c.After(c.Delay, func() { take(reply) })
 				}
 			})

@@ -22,7 +22,8 @@ import (
 )
 
 func TestTheArchiveHoldsThroughAnyFaults(t *testing.T) {
-	checkSeeds(t, 60, (*cluster).runWithArchive, []string{"steps of the archive", "steps of the archive not fully observed", "stores failed", "slot transfers", "delayed readings saved"})
+	checkSeeds(t, 60, (*cluster).runWithArchive, []string{"steps of the archive", "steps of the archive not fully observed", "stores failed", "slot transfers", "delayed readings saved",
+		"steps of backfills", "faults of compactors"})
 }
 
 // runWithArchive is runSeed with the archive on, in a store that fails for much of the time.
@@ -37,6 +38,7 @@ func (c *cluster) runWithArchive() {
 			c.tally["stores failed"]++
 		}
 	})
+	c.Every(7*s, c.disturbCompactor)
 	c.runSeed()
 }
 
@@ -124,11 +126,14 @@ func (c *cluster) checkArchive() {
 		for step, a := range found {
 			answers[step] = httpapi.HistoryAnswer(shown, period, &history.Answer{Answer: a.Answer, Step: step, CutoffMS: a.CutoffMS})
 			needed := answers[step]
-			needed.StartMS -= c.longestDelay.Millis() // Pieces wait for lost readings of later graces.
+			needed.StartMS -= c.longestDelay.Millis() // Pieces wait for lost delayed readings.
 			if !a.Complete() && needed.StartMS >= c.completeFrom.Millis() && !c.isPieceExcused(&needed) {
 				c.violation("the archive lacks readings of %v for %s before %.0f, and has got to %.0f", a.Missing, q.row.ID, at(a.End.Millis()), at(c.view.Cluster.Archive.Before.Millis()))
 			}
 		}
 		c.auditSteps(q, r, answers, "the archive")
+		if q.row.BackfillFrom != 0 {
+			c.checkBackfill(q, r, answers)
+		}
 	}
 }

@@ -220,6 +220,8 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 		m.gateway = gateway.New(env)
 		if c.alerting != nil {
 			return c.withRuler(m, env)
+		} else if c.files != nil {
+			return c.withCompactor(m, env)
 		}
 		return m.gateway
 	case view.Merger:

@@ -3,34 +3,12 @@ package sim_test
 import (
 	"context"
 	"slices"
+	"testing"
 
-	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/node"
 )
-
-// releaseDeleted has each gateway do a round of what its API does in the background, by its own view.
-func (c *cluster) releaseDeleted(releasers map[*gateway.Gateway]*history.Releaser) {
-	for _, m := range c.all(view.Gateway) {
-		m.Do(func(node.Now) {
-			v := m.gateway.View()
-			if v == nil || len(v.Deleted) == 0 {
-				return
-			}
-			if releasers[m.gateway] == nil {
-				releasers[m.gateway] = &history.Releaser{}
-			}
-			r := releasers[m.gateway]
-			if rowIDs, _ := r.Store(context.Background(), c.history(), r.Next(v)); len(rowIDs) > 0 {
-				c.After(0, func() {
-					c.call(control.Request{ReleaseDeleted: rowIDs}, func(*control.Reply) { c.tally["rows released"]++ })
-				})
-			}
-		})
-	}
-}
 
 func (c *cluster) rowsOfDeleted() int { return len(c.gatewayView.Deleted) }
 
@@ -54,4 +32,22 @@ func (c *cluster) checkDefinitions() {
 			c.violation("generation %d has a bin in the store, and no definition", b.Generation)
 		}
 	}))
+}
+
+func TestADeletedQueryGetsTheAdditionsThatArrivedByItsEnd(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 4, func(c *cluster) {
+		c.useLate(7)
+		q, from := c.recordWithoutArchive()
+		startMergers := c.powerOff(c.all(view.Merger)...)
+		c.Run(20 * s)
+		c.delete(q, func() {})
+		c.Run(10 * s)
+		startMergers()
+		c.awaitRecorded(c.Second())
+		r := api.HistoryRequest{FromMS: from.Millis(), ToMS: q.lastBinEnd.Millis()}
+		if a := c.auditSteps(q, r, c.owedHistoryOf(q, r), "history")[0]; a.Status == api.Incomplete {
+			c.violation("%s has only %.2f of its bins", q.row.ID, a.Covered)
+		}
+	}, []string{"steps of history", "delayed readings saved"})
 }

@@ -1,15 +1,19 @@
 package sim_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
@@ -33,7 +37,7 @@ const (
 func TestHistoryHoldsThroughAnyFaults(t *testing.T) {
 	checkSomeSeeds(t, 2, 100, (*cluster).runWithHistory, []string{
 		"steps of history", "steps of history not fully observed", "remakes between territories", "queries changed", "stores failed", "stores lost", "compactions",
-		"bins of deleted queries", "rows released",
+		"bins of deleted queries", "rows released", "works of compactors", "delayed readings saved",
 	})
 }
 
@@ -63,25 +67,39 @@ type keptHistory struct {
 	failing     bool
 	storeQuiet  bool           // no more faults strike it
 	storeLostAt reading.Second // when it last lost every file
+	binsFail    bool           // it takes no files of bins
+	readOnlyAt  *machine       // a gateway that cannot write to it
+
+	inCompactor bool     // one is calling it, perhaps from several goroutines
+	stopWorks   []func() // of the compactors, at the end of the run
 }
 
-// runWithHistory is runSeed with short bins, in a store that has faults of its own, while queries are changed.
+// runWithHistory is runSeed with short bins, in a store that has faults of its own, while queries are changed. Most seeds have late senders.
 func (c *cluster) runWithHistory() {
 	c.useStore()
+	if c.seed%3 != 1 {
+		c.raiseLate(c.drawLate(), 3*s)
+	}
 	c.Every(3*s, c.disturbHistory)
 	c.runSeed()
 }
 
 func (c *cluster) useStore() {
 	c.city.HistoryBinS = int(binS)
-	c.files = &memfiles.Store{Before: func(call, _ string) error {
-		if c.failing && (call == "write" || c.Chance(0.1)) {
+	c.files = &memfiles.Store{Before: func(call, name string) error {
+		if _, end := history.SecondsOfFile(name); c.binsFail && call == "write" && end != 0 || c.failing && (call == "write" || c.callFails(name)) {
 			return errors.New("the store fails")
 		}
 		return nil
 	}}
-	releasers := map[*gateway.Gateway]*history.Releaser{}
-	c.Every(2*s, func() { c.releaseDeleted(releasers) })
+}
+
+// callFails decides for a call to a failing store. A compactor's goroutines must not draw from the world's one seed, since their order varies.
+func (c *cluster) callFails(name string) bool {
+	if c.inCompactor {
+		return (xxhash.Sum64String(path.Dir(name))+uint64(c.Second()))%10 == 0
+	}
+	return c.Chance(0.1)
 }
 
 func (c *cluster) history() *history.History {
@@ -113,7 +131,7 @@ func (c *cluster) disturbHistory() {
 		must(c.files.Write(context.Background(), fmt.Sprintf("%s_%016x.parquet", name[:strings.LastIndex(name, "_")], c.Random.Uint64()), files[name]))
 	}
 	c.checkDefinitions()
-	if c.Chance(0.1) {
+	if c.Chance(0.1) { // as by a former holder of the duty
 		c.tally["compactions"]++
 		_ = c.history().Compact(context.Background(), time.UnixMilli(c.Millis()).Add(time.Hour), time.Time{})
 	}
@@ -138,7 +156,7 @@ func (c *cluster) historyOf(q *query, r api.HistoryRequest) []api.Answer {
 	return c.historyAt(q, r, c.Millis())
 }
 
-// owedHistoryOf counts all that must be stored. A deleted query gets no addition that is due after its last bin.
+// owedHistoryOf counts all that must be stored. A deleted query gets no addition that arrives after its last bin.
 func (c *cluster) owedHistoryOf(q *query, r api.HistoryRequest) []api.Answer {
 	if !q.deleted {
 		return c.historyOf(q, r)
@@ -199,7 +217,7 @@ func (c *cluster) checkHistory() {
 	for _, q := range c.queries {
 		if first := q.row.FirstBin(binS); q.acked != nil && !q.row.Once && first < to {
 			c.auditHistory(q, whole(first))
-			each := whole(first - binS)
+			each := whole(min(first, cmp.Or(q.row.BackfillFrom, first)) - binS)
 			each.StepS = int64(binS)
 			if answers := c.auditHistory(q, each); answers[0].Status != api.Incomplete {
 				c.violation("%s has a bin that began before it did", q.row.ID)

@@ -16,7 +16,7 @@ import (
 
 // expectsError reports whether the scenario justifies an error in a coordinator's log.
 func (c *cluster) expectsError(message string) bool {
-	if strings.HasPrefix(message, "cannot write history") || strings.HasPrefix(message, "cannot write the archive") {
+	if strings.HasPrefix(message, "cannot write history") || strings.HasPrefix(message, "cannot write the archive") || strings.HasPrefix(message, "the compactor cannot") {
 		return c.tally["stores failed"] > 0
 	}
 	if strings.HasPrefix(message, "no station has some frames") {

@@ -163,7 +163,7 @@ var laterBugs = []mutants.Bug{
 		"if age != repeats.Absent && age > 0 && j.arrival != nil && j.arrival.At-own.at <= own.late { age = repeats.Age(j.arrival.At - own.at) }"),
 }
 
-var allBugs = slices.Concat(slices.Concat(slices.Collect(maps.Values(replicationBugs))...), mutantBugs, measureBugs, laterBugs, historyBugs, alertBugs)
+var allBugs = slices.Concat(slices.Concat(slices.Collect(maps.Values(replicationBugs))...), mutantBugs, measureBugs, laterBugs, historyBugs, alertBugs, slices.Concat(slices.Collect(maps.Values(compactorBugs))...))
 
 var firstViolation = regexp.MustCompile(`seed (\d+): .*`)
 
@@ -183,6 +183,9 @@ func TestTheSimulationCatchesMutants(t *testing.T) {
 	catchAll(t, programs, "PromisesHoldThroughAnyFaults", slices.Concat(mutantBugs, measureBugs))
 	catchAll(t, programs, "LateReadingsCountOnceThroughAnyFaults", laterBugs)
 	for test, bugs := range replicationBugs {
+		catchAll(t, programs, test, bugs)
+	}
+	for test, bugs := range compactorBugs {
 		catchAll(t, programs, test, bugs)
 	}
 	catchAll(t, programs, "HistoryHoldsThroughAnyFaults", historyBugs)

@@ -227,7 +227,8 @@ func (c *cluster) audit() {
 			if !q.deleted && !q.row.Once {
 				stream.Due((c.dueThrough - q.row.Delay).Millis())
 			} else if q.replacedBy != nil && q.lives() {
-				stream.Due(min(c.dueThrough.Millis(), q.replacedBy.row.Created-1000))
+				// The next generation may take over the windows that still wait, but none may fall between the two.
+				stream.Due(min(c.dueThrough.Millis(), q.replacedBy.row.Created-1000, q.replacedBy.row.FirstEnd.Millis()-1))
 			}
 		}
 	}

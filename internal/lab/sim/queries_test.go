@@ -97,6 +97,7 @@ func (c *cluster) createAs(id string, asked api.Query, end reading.Second) *quer
 		Spec: view.Spec{Quantiles: asked.Quantiles, Window: asked.WindowS, Refresh: asked.RefreshS, Epsilon: asked.Epsilon, Patience: int64(*asked.PatienceS * 1000), Filter: reading.Filter{MinSpeed: minSpeed}, MinCount: asked.MinCount, Once: end != 0},
 	}}
 	q.row.Delay = reading.SecondOf(int64(max(0, asked.GraceMS-c.city.GraceMS)))
+	q.row.BackfillFrom = reading.SecondOf(asked.BackfillFromMS)
 	compileAreaAndMeasures(&q.row, asked)
 	c.queries = append(c.queries, q)
 	askedAt := c.Millis()
@@ -117,6 +118,9 @@ func (c *cluster) acknowledge(q *query, put control.PutResult, askedAt int64) {
 	must(err)
 	c.logf("%s is acknowledged: %d s every %d s from %.0f, bound %v, patience %v s",
 		q.row.ID, q.row.Window, q.row.Refresh, at(q.acked.FirstEndMS), q.row.Epsilon, *q.asked.PatienceS)
+	if old := q.replaces; old != nil && old.row.Refresh%q.row.Refresh == 0 { // It takes over the windows that still wait.
+		askedAt -= old.row.Delay.Millis()
+	}
 	if fault := q.acked.CheckFirstEnd(askedAt, c.Millis()); fault != nil && !q.row.Once {
 		c.violation("%v", fault)
 	}

@@ -32,6 +32,9 @@ func simulateWith(seed uint64, run func(*cluster)) (c *cluster) {
 		if cause := recover(); cause != nil {
 			c.violation("panic: %v\n%s", cause, debug.Stack())
 		}
+		for _, stop := range c.stopWorks {
+			stop()
+		}
 		c.tally["seconds of cluster time"] = int(c.Elapsed().Seconds())
 	}()
 	run(c)
