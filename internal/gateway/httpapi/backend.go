@@ -206,3 +206,13 @@ func (b *backend) hasAnyQuery(ids []string) bool {
 	})
 	return known
 }
+
+// sleep reports false if the context ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -295,7 +295,7 @@ func (h *historyHandlers) mapOf(ctx context.Context, version string) (*gateway.M
 		return m, nil
 	}
 	m, err := readStore(ctx, h, func(ctx context.Context, _ *history.History) (*roads.Map, error) {
-		return networkfiles.Read(ctx, h.store, version)
+		return networkfiles.Read(ctx, h.Store, version)
 	})
 	if err != nil {
 		return nil, err

@@ -155,8 +155,12 @@ func (m mount) Write(ctx context.Context, name string, data []byte) error {
 	return m.Store.Write(ctx, name, data)
 }
 
+// holderOfCompactor returns nil until a gateway has been given the duty.
 func (c *cluster) holderOfCompactor() *machine {
-	return c.machine(view.DecodeHolder(c.gatewayView.Records[view.CompactorDuty.Key()]).Gateway)
+	if holder := view.DecodeHolder(c.gatewayView.Records[view.CompactorDuty.Key()]); holder.Term != 0 {
+		return c.machine(holder.Gateway)
+	}
+	return nil
 }
 
 // disturbCompactor aims at whichever gateway has the duty, and gives it work.
