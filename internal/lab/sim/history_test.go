@@ -42,17 +42,18 @@ func TestHistoryHoldsThroughAnyFaults(t *testing.T) {
 }
 
 var historyBugs = []mutants.Bug{
-	bug("a-bin-lacks-a-second", "merger/query", "func (q *State) takePanesFor(b *binning, end, giveUp reading.Second) {",
-		"if b.next < end && giveUp == LastSecond && q.Lacks(b.next) && (b.next+1)%q.bins.length != 0 { b.next++ }"),
+	bug("a-bin-lacks-a-second", "merger/query", "func (q *State) takePanesUpTo(end, giveUp reading.Second) {",
+		"if b := &q.bins; b.next < end && giveUp == LastSecond && q.Lacks(b.next) && (b.next+1)%b.length != 0 { b.next++ }"),
 	bug("a-remake-takes-an-incomplete-bin", "history", "sum := t.Sum(query, row)", "sum.Stations = nil"),
-	bug("a-bin-spends-its-bound-twice", "merger/query", "func (q *State) bin(start reading.Second, parts []BinPart) Bin {",
-		"defer func(was float64) { q.Epsilon = was }(q.Epsilon); q.Epsilon += q.PaneEpsilon"),
-	bug("a-bin-is-called-observed", "merger/query", "func (q *State) bin(start reading.Second, parts []BinPart) Bin {", "for i := range parts { parts[i].Facts.Unobserved = 0 }"),
+	bug("a-bin-spends-its-bound-twice", "merger/query", "func (q *State) addDelayed(bin *Bin) {", "bin.Bound += q.PaneEpsilon"),
+	bug("a-bin-is-called-observed", "merger/query", "func (q *State) addDelayed(bin *Bin) {", "bin.Parts[0].Facts.Unobserved = 0"),
+	bug("a-bin-lacks-its-additions", "merger/query", "b.delayed = slices.Delete(b.delayed, 0, n)", "bin.Parts = bin.Parts[:1]"),
+	bug("a-remake-lacks-the-delayed-readings", "merger/source", "n.home = f", "if n.job.Book != nil { return }"),
 	bug("a-missed-bin-is-not-remade", "merger/recorder", "func (r *Recorder) isLive(q *query.State) bool {", "return false"),
 	bug("a-lost-store-is-not-noticed", "merger/recorder", "to: to, city: r.View.City}", "c.from = max(c.from, r.checkFrom)"),
 	bug("a-remake-reads-only-its-own-territory", "merger/recorder", "for _, home := range m.binner.Homes() {",
 		"if l := r.View.Layouts[r.Layout]; r.retired || !slices.Contains(l.Territories[r.Territory].Homes, home) { continue }"),
-	bug("a-change-starts-a-new-history", "merger/query", "func (q *State) beginBins(length reading.Second) {", "q.Changed = nil"),
+	bug("a-change-starts-a-new-history", "merger/query", "func (q *State) beginBins() {", "q.Changed = nil"),
 	bug("a-deleted-query-loses-its-row", "model/view", "func (v *View) AwaitsBins(d Deleted) bool {", "return false"),
 	bug("a-bin-comes-without-its-definition", "history", "func (h *History) Define(ctx context.Context, queries []*view.Query) error {", "return nil"),
 	{Name: "each-copy-of-a-bin-counts", Edits: []mutants.Edit{
