@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -265,5 +267,154 @@ func TestDelayedReadingsCountOnceAtTheAgeThatTheyAreToldThroughRandomFaults(t *t
 				t.Error("no reading was delayed")
 			}
 		})
+	}
+}
+
+func TestASecondInDoubtMakesUnknownOnlyTheReadingsThatItMayHold(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, func(f *city.File) { f.LateS, f.ResendHorizonS = 60, 300 })
+	sender, tooOld := c.nodes[4], c.someReadings(1)
+	c.Run(70 * sec)
+	at, before := c.Second(), c.someReadings(3)
+	sender.want(before[:1], reading.Saved)
+	c.Run(3 * sec)
+	sender.want(before[1:2], savedDelayed)
+	c.Run(8 * sec)
+	pair := c.members(0)[:2]
+	pair[0].powerOff()
+	pair[1].powerOff()
+	opened := c.awaitEpoch(0, 2)
+	c.Run(time.Duration(opened+1-c.Second()) * sec)
+	after := c.someReadings(1)
+	c.Run(5 * sec)
+	sender.want(slices.Concat(tooOld, before, after), reading.Late, reading.Saved, savedDelayed, reading.Unknown, savedDelayed)
+	if frames := c.frames; len(frames[groupSecond{0, c.Second() - 2}].Shares) == 0 {
+		t.Error("a later frame is held up")
+	}
+	pair[0].start()
+	pair[1].start()
+	c.Run(15 * sec)
+	c.wantDelayed(at, 1, 2) // The router has kept the one that was unknown.
+}
+
+func TestADelayedReadingOfALentSlotIsSavedByItsHomeUnlessTheBorrowerHasIt(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, withLate)
+	c.lend(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+	c.Run(8 * sec)
+	at, readings, sender := c.Second(), c.someReadings(3), c.nodes[2]
+	sender.want(readings[:1], reading.Saved)
+	c.lend(0)
+	c.Run(10 * sec)
+	sender.want(readings[:2], reading.Saved, savedDelayed)
+	borrowers := c.members(3)
+	for _, n := range borrowers {
+		n.isolate()
+	}
+	sender.want(readings, reading.Unknown, savedDelayed, reading.Unknown)
+	for _, n := range borrowers {
+		n.rejoin()
+	}
+	c.Run(15 * sec)
+	sender.want(readings, reading.Saved, savedDelayed, savedDelayed)
+	c.Run(3 * sec)
+	c.wantDelayed(at, 1, 2)
+}
+
+func TestNoDelayedReadingIsAddedToAFrameThatWasSentAhead(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, withLate)
+	c.Run(5 * sec)
+	c.Every(7*ms, func() {
+		if !c.stopped {
+			c.nodes[c.Random.IntN(citySize)].offer(c.reading(0, c.Millis()-c.Random.Int64N(4000)))
+		}
+	})
+	confirmed := 0
+	c.Tap = func(_, _ string, m wire.Message) {
+		if _, is := m.(*wire.ConfirmFrame); is {
+			confirmed++
+		} else if d, is := m.(*wire.Delivery); is {
+			t.Errorf("at %v, group %d has had to send a whole frame at its seal", c.Elapsed(), d.Group)
+		}
+	}
+	c.Run(20 * sec)
+	if c.finish(520 * ms); confirmed == 0 || c.slowestAck > 650*ms {
+		t.Errorf("%d frames were confirmed, and the slowest ack took %v", confirmed, c.slowestAck)
+	}
+}
+
+func TestABacklogOfMinutesIsSavedOnceByANewWriterInBoundedMemoryAndDelaysNoFrame(t *testing.T) {
+	t.Parallel()
+	const memory, seconds, rate = 1 << 20, 240, 1000
+	c := prepareCluster(t, 1, []func(*city.File){func(f *city.File) { f.LateS = 3600 }})
+	c.indexMemory = memory
+	c.run(1)
+	var backlog []reading.Reading
+	for range seconds {
+		some := c.newVehicles(rate)
+		backlog = append(backlog, some...)
+		c.nodes[3].offer(some[:rate/3]...)
+		c.Run(sec)
+	}
+	most := 0
+	c.Every(10*ms, func() {
+		for _, n := range c.members(0) {
+			if g := n.findGroup(0); n.Running() && g != nil && g.past != nil {
+				most = max(most, g.past.index.Bytes())
+			}
+		}
+	})
+	// The whole backlog is sent, and after a change of writer it is sent again. Meanwhile a feed that is a little late is saved at the first try.
+	for _, writer := range []*testNode{nil, c.members(0)[0]} {
+		if writer != nil {
+			writer.kill()
+			c.Run(2 * sec)
+		}
+		from := c.Second()
+		for rest := backlog; len(rest) > 0; {
+			part, recent := rest[:min(len(rest), 40_000)], c.nodes[5].offer(c.newVehicle(0, c.Millis()-2500))
+			got := c.nodes[3].offer(part...)
+			c.await(5*sec, "an ack", func() bool { return *got != nil && *recent != nil })
+			if (*recent)[0].Age() == 0 {
+				t.Fatalf("at %v a recent reading is %v", c.Elapsed(), *recent)
+			}
+			if !slices.ContainsFunc(*got, func(s reading.Status) bool { return s.Plain() != reading.Saved }) {
+				rest = rest[len(part):]
+			} else if c.Second() > from+60 {
+				t.Fatalf("%d readings are left after a minute", len(rest))
+			}
+		}
+		for second := from; second < c.Second()-2; second++ {
+			if late := c.deliveredAt[groupSecond{0, second}] - c.Elapsed() + time.Duration(c.Millis()-(second+1).Millis())*ms; late > 520*ms {
+				t.Errorf("a frame took %v", late)
+			}
+		}
+	}
+	if c.audit(c.stop()); most > 4*memory {
+		t.Errorf("the index took %d bytes, for %d readings", most, len(backlog))
+	}
+}
+
+func TestAnIndexThatIsDamagedOnDiskIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	c := prepareCluster(t, 1, []func(*city.File){withLate})
+	c.indexMemory = 8 << 10
+	c.run(1)
+	writer, readings := c.members(0)[0], c.newVehicles(2000)
+	c.Run(3 * sec)
+	writer.want(readings, slices.Repeat([]reading.Status{savedDelayed}, len(readings))...)
+	c.Run(3 * sec)
+	folder, _ := writer.disk.Sub("spool")
+	names, _ := folder.List()
+	for _, name := range names {
+		f, _ := folder.Open(name)
+		_, _ = f.WriteAt(make([]byte, 1000), 3000)
+	}
+	writer.offer(readings...)
+	c.Run(4 * sec)
+	writer.want(readings, slices.Repeat([]reading.Status{savedDelayed}, len(readings))...)
+	if c.audit(c.stop()); !strings.Contains(c.log.String(), "must be made again") {
+		t.Errorf("the damage to %v was not noticed", names)
 	}
 }

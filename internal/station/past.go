@@ -141,8 +141,11 @@ func (g *group) indexBudget() int {
 	return budget - others
 }
 
-// indexIsFull reports whether nothing may be added until the disk has taken some of the index.
-func (g *group) indexIsFull() bool { return g.past.index.Bytes() > g.indexBudget()*5/4 }
+// indexHasRoom reports whether the index is within its budget. Otherwise a refill waits for the disk to take some of it.
+func (g *group) indexHasRoom() bool { return g.past.index.Bytes() <= g.indexBudget() }
+
+// indexIsFull reports whether new readings must wait too. A refill alone never fills it so far.
+func (g *group) indexIsFull() bool { return g.past.index.Bytes() > g.indexBudget()*5/4+4<<20 }
 
 // tendPast is a round's work on the past. It follows the round's commit, so that few searches of the disk are outdated by it.
 func (g *group) tendPast(now node.Now) {
@@ -158,7 +161,7 @@ func (g *group) tendPast(now node.Now) {
 	}
 	p.dropPunctual(newest - 2*reach - reachMargin)
 
-	limit := g.indexBudget()
+	limit := g.indexBudget() * 7 / 8
 	if times.Horizon() > shortHorizon {
 		limit = min(limit, leastMemory+2*p.index.BytesOf(newest-recentSeconds, newest))
 	}

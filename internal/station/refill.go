@@ -75,7 +75,7 @@ func (g *group) refill() {
 			look(&p.punctual, at)
 		}
 	}
-	if next != 0 && !p.reading && len(p.unindexed) == 0 && !g.indexIsFull() {
+	if next != 0 && !p.reading && len(p.unindexed) == 0 && g.indexHasRoom() {
 		g.readPeriod(next)
 	}
 }
@@ -144,8 +144,8 @@ func (g *group) indexRead(now node.Now) bool {
 	for indexed := 0; len(p.unindexed) > 0; {
 		r := &p.unindexed[0]
 		switch {
-		case indexed >= indexedAtOnce:
-			return true
+		case indexed >= indexedAtOnce || len(r.batches) > 0 && !g.indexHasRoom():
+			return g.indexHasRoom()
 		case r.err != nil: // An earlier second of its period may be missing.
 			p.delayed.tried.Add(r.at)
 			p.punctual.tried.Add(r.at)

@@ -21,7 +21,7 @@ const (
 	// A file outlives its seconds by this many, since a search may be under way.
 	searchedWithin = 10
 	// spilledAtOnce is about the most bytes of tables that one write takes.
-	spilledAtOnce = 16 << 20
+	spilledAtOnce = 64 << 20
 	// A bucket is read as a whole. It has about so many rows, and then their checksum.
 	bucketRows, sumSize = 128, 8
 )
@@ -128,7 +128,7 @@ func (x *Index) startWrite(limit int, newest reading.Second) {
 	heaviest := slices.SortedFunc(maps.Values(x.seconds), func(a, b *second) int {
 		return cmp.Or(cmp.Compare(weight(b), weight(a)), cmp.Compare(a.at, b.at))
 	})
-	w, excess := &write{file: x.activeFile()}, min(x.bytes-limit+limit/16, spilledAtOnce+max(0, x.bytes-limit)/4)
+	w, excess := &write{file: x.activeFile()}, min(x.bytes-limit+limit/64, spilledAtOnce)
 	for _, s := range heaviest {
 		if excess <= 0 || weight(s) == 0 {
 			break
