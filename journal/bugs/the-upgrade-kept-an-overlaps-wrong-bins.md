@@ -20,11 +20,22 @@ On real processes, an overlap across midnight that 0.9.0 had compacted gave ten 
 
 **It costs** one reading of both folders' days since the move, and the right bins within an hour between two wrong ones.
 
-**What no node can know.** Take two runs in which the new cluster saves the same readings. In one the old cluster is idle from some bin on. In the other it saves a few more, and has no archive.
-0.9.0 wrote the same to the new folder in both. Only the old folder differs, of which its restore said: "Keep the folder, which has the only copy." If that was removed, or the old cluster never stored those bins, the stores are alike.
-Hiding the bin in both runs would hide every bin after any move, since nothing bounds how long the old cluster ran. The changelog says so.
+## Without the old folder
 
-That proof is for an old cluster without an archive. If both had one and the old folder is gone, `_overlap` still hints at some of the bins, and is not used for that.
-In one run, the archive was `incomplete` for two of the three bins that history had wrong. With the folder, all three were masked.
+If that is gone or unreadable, nothing shows which bins are short. At first they were left as they were, and the changelog told the operator to mask them. Now all that may be short are masked (gonefolder.go):
 
-**Tests:** `TestOnlyTheBinsThatLackAnotherClustersReadingsAreShared`, and `TestBinsThatLackAnEarlierClustersReadingsAreMaskedOnce` in internal/gateway/httpapi.
+| what the new folder has | what is masked |
+|---|---|
+| Files in `_overlap`, which 0.9.0 wrote for each hour in which both kept an archive | Each bin of those hours, and the next, that has readings which are not that cluster's. Their notes are not used: they name only cells and seconds in which the new cluster had nothing, and had missed one wrong bin of three. |
+| No such files, but a row marked `shared` that does not come straight after the copies | All from that row to the upgrade. The senders were split, and nothing says until when. |
+
+So the first two of the rejected ways are taken after all, but only here. It costs right bins, which the operator can unmask: up to an hour after a clean move within one bin, and all the time for which an old cluster ran on idle.
+
+On real processes of 0.9.0 the senders moved in five steps, and the old folder was removed. With archives three bins were short, and without them two. The upgrade made all five `incomplete`, with the two right ones after each move. A clean move kept every bin.
+That run found a mistake: the files about the old cluster's last bins have a source of their own, and made its copies look like another cluster's.
+
+**What no node can know.** Take two runs in which the new cluster saves the same readings. In one the senders all switch at once, and the old cluster is stopped. In the other it saves a few more: without an archive and fewer than the new one in every bin, or only after the last restore.
+0.9.0 wrote the same to the new folder in both. Only the old folder differs, and it has the only copy of those readings. Once it is removed the stores are alike, byte for byte.
+The first run is the move that the manual describes, and its history must open whole, so the second gets the same answers. They are exact for all readings that the store was ever given.
+
+**Tests:** `TestOnlyTheBinsThatLackAnotherClustersReadingsAreShared`, `TestWithoutTheOldFolderEveryBinThatMayLackItsReadingsIsShared`, and `TestBinsThatLackAnEarlierClustersReadingsAreMaskedOnce` in internal/gateway/httpapi.

@@ -17,6 +17,7 @@ import (
 
 // Where two clusters of 0.9.0 had readings at once, the new one kept its own bins and archive, and called them complete.
 // Only the old one's folder shows which those are. They are masked once, so that an operator who knows better can lift that.
+// If that folder is gone, all that may be among them are (gonefolder.go).
 const (
 	// comparedFolder has the comparedFile of a cluster that has its masks for those bins.
 	comparedFolder, comparedFile = "_owner", "compared"
@@ -36,16 +37,27 @@ func SharedBins(ctx context.Context, h *history.History) (spans []view.Span, com
 		return nil, false, err
 	}
 	var bins []view.Span
+	comparable := map[string][]reading.Second{}
 	for _, folder := range slices.DeleteFunc(folders, func(e store.Entry) bool { return e.Name == h.Cluster }) {
-		more, err := sharedWith(ctx, h, &history.History{Store: h.Store, Cluster: folder.Name, Log: h.Log})
+		other := &history.History{Store: h.Store, Cluster: folder.Name, Log: h.Log}
+		days, err := other.Days(ctx)
+		var more []view.Span
+		if err == nil {
+			more, err = sharedWith(ctx, h, other, slices.Clone(days))
+		}
 		if isFailure(err) {
 			return nil, false, err
 		} else if err != nil {
-			h.Log.Warn("cannot read a folder of the store: if 0.9.0 copied history from it, mask the time in which both clusters had readings", "folder", folder.Name, "error", err)
+			h.Log.Warn("cannot read a folder of the store, and takes it as gone", "folder", folder.Name, "error", err)
+			continue
 		}
-		bins = append(bins, more...)
+		bins, comparable[folder.Name] = append(bins, more...), days
 	}
-	return joined(bins), false, nil
+	unsure, err := sharedWithGone(ctx, h, comparable)
+	if err != nil {
+		return nil, false, err
+	}
+	return joined(append(bins, unsure...)), false, nil
 }
 
 // isFailure spares what is not this cluster's to read, such as lost+found or another city's folder.
@@ -90,10 +102,9 @@ func originsOn(ctx context.Context, h *history.History, midnight reading.Second)
 }
 
 // sharedWith reads the days that two folders have, from the last back to where the first was only a copy of the other.
-func sharedWith(ctx context.Context, h, other *history.History) ([]view.Span, error) {
-	days, err := other.Days(ctx)
-	if len(days) == 0 || err != nil {
-		return nil, err
+func sharedWith(ctx context.Context, h, other *history.History, days []reading.Second) ([]view.Span, error) {
+	if len(days) == 0 {
+		return nil, nil
 	}
 	own, err := h.Days(ctx)
 	if days = slices.DeleteFunc(days, func(d reading.Second) bool { return !slices.Contains(own, d) }); len(days) == 0 || err != nil {
