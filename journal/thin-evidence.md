@@ -56,4 +56,4 @@ An answer in doubt lost its rank, so the worst jams left the list just when read
 
 ## Left as it is
 
-A vehicle that reports ten times a second counts as ten. Setting aside ten readings a second would make thin every street of under ten cars in a window of a minute, and every period of under 900 readings. A setting for the rate was not built.
+A vehicle that reported ten times a second counted as ten, until there were [cohorts](cohorts.md). Setting aside ten readings a second would make thin every street of under ten cars in a window of a minute, and every period of under 900 readings. A setting for the rate was not built.

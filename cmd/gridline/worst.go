@@ -98,7 +98,7 @@ func (c *worstCommand) printRanking(w *tabwriter.Writer, worst *api.LatestAnswer
 		fmt.Fprintf(w, "%s\t%.3g\t%s\t%d\t%s\t%s\n", rank.Name, rank.Delay, c.againstLimit(rank), a.Count, verdictOf(rank, a), placeID(rank.Query, rank.Segment))
 	}
 	if slices.ContainsFunc(worst.Ranking, func(rank api.Rank) bool { return rank.Jam }) {
-		fmt.Fprintln(w, "\nOne vehicle that is parked, crawls, or reports several times a second can look like a jam.")
+		fmt.Fprintln(w, "\nOne vehicle that is parked, and that no other passes, can look like a jam.")
 	}
 }
 

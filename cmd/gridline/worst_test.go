@@ -145,3 +145,21 @@ func TestOneStopOfACarThatReportsTenTimesASecondIsNoJam(t *testing.T) {
 		t.Errorf("a stop of 30 s gives\n%s", got)
 	}
 }
+
+func TestOneParkedCarAmongOthersThatPassIsNoJam(t *testing.T) {
+	t.Parallel()
+	run, at := importedWeeks(t, func(row func(string, time.Duration, string, string)) {
+		for since := time.Duration(0); since < 2*time.Hour; since += 5 * time.Second {
+			row("parked", since, "0", "90")
+			if passing := since < time.Hour; passing && since%time.Minute < 20*time.Second {
+				row(fmt.Sprint("passes-", since/time.Minute), since, "13.5", "90")
+			}
+		}
+	})
+	if got := run("worst --from " + at(0) + " --to " + at(time.Hour)); strings.Contains(got, "Jam Road") {
+		t.Errorf("a parked car that others pass gives\n%s", got)
+	}
+	if got := run("worst --from " + at(time.Hour) + " --to " + at(2*time.Hour)); !strings.Contains(got, "Jam Road") {
+		t.Errorf("a car that stands for an hour where none passes gives\n%s", got)
+	}
+}

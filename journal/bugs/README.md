@@ -304,10 +304,10 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A missing daily file was an empty road if the clocks went forward that day](missing-short-day-was-an-empty-road.md)
 - [The status called slow disks lost, and showed no late readings](the-status-called-slow-disks-lost.md)
 - [`observed` can be far too low](observed-can-be-far-too-low.md) **A limit.**
-- [One feed that is shed hides among the others](one-shed-feed-hides-among-the-others.md) **Open.**
+- [One feed that is shed hides among the others](one-shed-feed-hides-among-the-others.md)
 - [One dead station counts as many](one-dead-station-counts-as-many.md)
 - [One fast car raised an alarm for missing data](one-fast-car-raised-an-alarm-for-missing-data.md)
-- [One car's stop passes for a jam](one-stop-passes-for-a-jam.md) **Open.**
+- [One car's stop passes for a jam](one-stop-passes-for-a-jam.md)
 - [A mixed street had a standstill](a-mixed-street-had-a-standstill.md)
 - [A few imported rows without a heading cost every verdict](a-few-headless-rows-cost-every-verdict.md)
 - [A stop across the turn of a minute outlasted a hold time](a-stop-across-a-step-outlasted-a-hold-time.md)

@@ -1,6 +1,6 @@
 # One car's stop passes for a jam
 
-Open for a vehicle that reports several times a second. Otherwise fixed in 0.10.0, as [the end](#the-end) says. What comes before that is the state of 0.9.0.
+Fixed in 0.10.0, as [the end](#the-end) says. What comes before that is the state of 0.9.0.
 
 **Found by** an independent test of the page.
 
@@ -34,9 +34,9 @@ The promise that standstills rank first is withdrawn. [One stop is set aside](..
 **What no merger can do.** Three cars that each stop for 5 s, 40 s apart, give the same frames as five standing buses that report every 40 s. So a rule without `report_s` must err on one side, and takes the side of firing, once such stops have gone on for over 90 s.
 Likewise a car that reports ten times a second gives the frames of ten that report once, and a parked car those of one in gridlock. The manual says all three.
 
-**What stays open.** That is no proof about every node: a station gets each reading with its vehicle's id, and drops the id itself. An independent test drove one car through a street of 400 m with default settings.
+**What stayed open at first.** That is no proof about every node: a station gets each reading with its vehicle's id, and drops the id itself. An independent test drove one car through a street of 400 m with default settings.
 At ten reports a second, a stop of 40 s was a red jam, and ranked above a real queue. At two a second, a stop of 70 s was a jam too, and fired a rule 220 s after the car had left. One parked car that reported every 5 s made a jam and an alert of a street on which all others passed at the limit.
-Only a lone car that is parked is the same to a station as one in gridlock. The page and `gridline worst` now say, beside a jam, that one vehicle can look like it.
+Only a lone car that is parked is the same to a station as one in gridlock.
 
 | option | why it was not built |
 |---|---|
@@ -44,6 +44,7 @@ Only a lone car that is parked is the same to a station as one in gridlock. The 
 | Set aside ten readings a second | It costs [most small jams](../thin-evidence.md#left-as-it-is). |
 | Keep one reading of a vehicle in each second | An acknowledged reading must count. |
 
-`TestOneStopOfACarThatReportsTenTimesASecondIsNoJam` shows it.
+**The cure** was none of those. Stations now keep four bits of a hash of the id, and a jam must hold without any one such [cohort](../cohorts.md).
+A lone parked car still counts as a standstill: its reports, ids and all, are those of the one reporting car in a gridlock. The page and `gridline worst` say so beside a jam.
 
-**Test.** `TestOneShortStopDoesNotRankBeforeAQueue`, `TestOneStopAmongPassingCarsIsNoJamAndNoDelay`, `TestOneStopRaisesNoAlertWhateverTheRule`, `TestThreeShortStopsDoNotOutlastAHoldTime`, `TestASilenceCountsTowardsAHoldTimeOnlyWithinTheStatedInterval`, `TestTheCommandsClaimAQueueButNothingFromOneStop`.
+**Test.** `TestOneStopOfACarThatReportsTenTimesASecondIsNoJam`, `TestOneParkedCarAmongOthersThatPassIsNoJam`, `TestOneVehicleMakesNoStandstillHoweverItsReadingsArrive`, `TestOneVehicleRaisesNoAlertAndKeepsNoneFiring`, `TestOneShortStopDoesNotRankBeforeAQueue`, `TestOneStopAmongPassingCarsIsNoJamAndNoDelay`, `TestOneStopRaisesNoAlertWhateverTheRule`, `TestThreeShortStopsDoNotOutlastAHoldTime`, `TestASilenceCountsTowardsAHoldTimeOnlyWithinTheStatedInterval`, `TestTheCommandsClaimAQueueButNothingFromOneStop`.

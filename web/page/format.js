@@ -116,7 +116,7 @@ export const marksOf = (evidence) => [evidence.mixed && "of two roads", evidence
 export const doubtsOf = (answer) => reasonsOf(answer).map((reason) => `${DOUBTS[reason].why(answer)}.`);
 
 export const THIN = "One vehicle could account for these figures, so they say little about the road.";
-export const ONE_VEHICLE = "One vehicle that is parked, crawls, or reports several times a second can look the same.";
+export const ONE_VEHICLE = "One vehicle that is parked, and that no other passes, can look the same.";
 
 // fitsOneVehicle reports whether one vehicle that reports ten times a second, as J2735 has it, could have sent an answer's readings.
 export const fitsOneVehicle = ({ count, start_ms, end_ms }) => count <= (end_ms - start_ms) / 100;
