@@ -1,0 +1,127 @@
+package pane
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Patch is the cells of 128 consecutive tile numbers, which are about 64 neighbours.
+type Patch int32
+
+const patchTiles = 128
+
+// Patches returns how many the grid has.
+func (t *Tiling) Patches() int { return len(t.ends)/patchTiles + 1 }
+
+// PatchOf returns that of a cell.
+func (t *Tiling) PatchOf(cell grid.Cell) Patch { return Patch(t.leaves[cell] / patchTiles) }
+
+// PatchesOf returns, in order, those of which a query can count readings.
+func (t *Tiling) PatchesOf(q *Query) (patches []Patch) {
+	for _, tile := range q.tiles {
+		for p := tile / patchTiles; p <= (t.ends[tile]-1)/patchTiles; p++ {
+			patches = append(patches, Patch(p))
+		}
+	}
+	for _, cell := range q.border {
+		patches = append(patches, Patch(cell.tile/patchTiles))
+	}
+	slices.Sort(patches)
+	return slices.Clone(slices.Compact(patches))
+}
+
+// Young is the young delayed readings that arrived in one patch in one second, in order of age. It is immutable.
+type Young struct {
+	readings []youngReading
+	tiles    []uint8 // of each, within the patch
+	fastest  reading.Speed
+	ends     [SettleAge + 1]uint32 // by age: how many are no older
+}
+
+type youngReading struct {
+	speed      reading.Speed
+	x, y       uint16
+	attributes reading.Attributes
+}
+
+// SplitByAge returns the young readings of some delayed shares of one patch, or nil if there are none, and copies of the shares with the others.
+func (t *Tiling) SplitByAge(shares []*frame.Share) (_ *Young, old []frame.Share) {
+	var next [SettleAge + 2]uint32
+	for _, s := range shares {
+		for _, age := range s.Ages {
+			next[min(reading.Second(age), SettleAge+1)]++
+		}
+	}
+	y, total, older := new(Young), uint32(0), next[SettleAge+1]
+	for age, n := range next[:SettleAge+1] {
+		next[age], total = total, total+n
+		y.ends[age] = total
+	}
+	y.readings, y.tiles = make([]youngReading, total), make([]uint8, total)
+	rest := frame.Share{
+		Speeds: make([]reading.Speed, 0, older), X: make([]uint16, 0, older), Y: make([]uint16, 0, older),
+		Attributes: make([]reading.Attributes, 0, older), Ages: make([]uint16, 0, older),
+	}
+	for _, s := range shares {
+		tile, start := uint8(t.leaves[s.Cell]%patchTiles), len(rest.Speeds)
+		y.fastest = max(y.fastest, s.Speeds[len(s.Speeds)-1])
+		for i, age := range s.Ages {
+			if reading.Second(age) > SettleAge {
+				rest.Speeds, rest.X, rest.Y = append(rest.Speeds, s.Speeds[i]), append(rest.X, s.X[i]), append(rest.Y, s.Y[i])
+				rest.Attributes, rest.Ages = append(rest.Attributes, s.AttributesAt(i)), append(rest.Ages, age)
+				continue
+			}
+			at := next[age]
+			y.readings[at], y.tiles[at], next[age] = youngReading{s.Speeds[i], s.X[i], s.Y[i], s.AttributesAt(i)}, tile, at+1
+		}
+		if end := len(rest.Speeds); start < end {
+			share := rowsOf(&rest, start, end)
+			share.Cell, share.Ages = s.Cell, rest.Ages[start:end]
+			old = append(old, share)
+		}
+	}
+	if total == 0 {
+		return nil, old
+	}
+	return y, old
+}
+
+// Size is about the memory that the readings take.
+func (y *Young) Size() int {
+	if y == nil {
+		return 0
+	}
+	return int(unsafe.Sizeof(*y)) + len(y.readings)*int(1+unsafe.Sizeof(youngReading{}))
+}
+
+// A Slice is some of the readings of one Young.
+type Slice struct {
+	young      *Young
+	first, end uint32
+}
+
+// AppendSlice appends the readings whose ages lie in a range, if there are any.
+func (y *Young) AppendSlice(list []Slice, youngest, oldest reading.Second) []Slice {
+	youngest, oldest = max(youngest, 1), min(oldest, SettleAge)
+	if y == nil || youngest > oldest || y.ends[youngest-1] == y.ends[oldest] {
+		return list
+	}
+	return append(list, Slice{y, y.ends[youngest-1], y.ends[oldest]})
+}
+
+// TileHasAny reports whether a query is sure to count any of some slices of a patch. It looks only at the query's tiles, so false tells nothing.
+func (t *Tiling) TileHasAny(q *Query, patch Patch, list []Slice) bool {
+	for i := 0; i < len(list) && q.Filter.KeepsAll(); i++ {
+		for _, within := range list[i].young.tiles[list[i].first:list[i].end] {
+			leaf := uint32(patch)*patchTiles + uint32(within)
+			if n, found := slices.BinarySearch(q.tiles, leaf); found || n > 0 && leaf < t.ends[q.tiles[n-1]] {
+				return true
+			}
+		}
+	}
+	return false
+}
