@@ -188,7 +188,7 @@ func (w *harness) wantNothingLeftOver() {
 		for _, e := range w.hosts[name].merger.engines {
 			queries, ranges, seconds := e.backfill.Queries(), e.backfill.Ranges(), 0
 			for p := range e.pending.All() {
-				if p.Cadence > 1 {
+				if p.Cadence != 1 {
 					if p.To() < e.pending.Newest() {
 						w.t.Errorf("%s has a span that ended %d s ago", name, e.pending.Newest()+1-p.To())
 					}

@@ -50,3 +50,12 @@ func (r *deletedRows) apply(changes view.Changes[string, view.Deleted]) {
 		r.bytes, r.byID[id] = r.bytes+bytes-r.byID[id], bytes
 	}
 }
+
+// setAside takes from the queries' memory what they hold in common.
+func (m *Merger) setAside() {
+	bytes := m.deleted.bytes
+	for _, e := range m.engines {
+		bytes += e.opening.store.Size()
+	}
+	m.budget.SetAside(bytes)
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/merger/arrivals"
 	"github.com/gridline/gridline/internal/merger/budget"
 	"github.com/gridline/gridline/internal/merger/cellspeeds"
 	"github.com/gridline/gridline/internal/merger/fetch"
@@ -56,6 +57,8 @@ type Config struct {
 	Lull func(rush bool)
 	// Wall reads the wall clock in Unix milliseconds, so that traces can include the time that a build takes.
 	Wall func() int64
+
+	openRate int // if set, it takes the place of the constant
 }
 
 func (c *Config) setDefaults() {
@@ -103,6 +106,7 @@ type Merger struct {
 	source      *source.Source
 	recent      framecache.Recent
 	speculative speculative.Frames
+	rates       arrivals.Rates
 	outbox      *outbox.Outbox
 	tables      *network.Outbox
 	maps        *network.Maps
@@ -199,7 +203,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		e.applyQueries(u.Queries, sealed)
 	}
 	m.deleted.apply(u.Deleted)
-	m.budget.SetAside(m.deleted.bytes)
+	m.setAside()
 	raised := m.applyLate()
 	layoutsChanged := m.applyMasks(u.Groups.Put) || raised || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
 	m.outbox.SetMaskChanges(now, m.allMaskChanges(), v)
@@ -359,6 +363,7 @@ func (m *Merger) Advance(now node.Now) time.Duration {
 	if ticked {
 		m.noteWait(now)
 		m.nextTick = now.Mono + tick
+		m.setAside()
 		alive := &wire.PartnerAlive{}
 		if m.plan(now) {
 			alive.Established = m.budget.Established()

@@ -10,11 +10,11 @@ import (
 )
 
 type metrics struct {
-	deliveredBytes, fetchedBytes, relayedBytes prometheus.Counter
-	unusable, overruns, wastedPrecomputes      prometheus.Counter
-	answers                                    [answer.Statuses]prometheus.Counter
-	rejected, builds                           *prometheus.CounterVec
-	buildWait                                  prometheus.Histogram
+	deliveredBytes, fetchedBytes, relayedBytes      prometheus.Counter
+	unusable, overruns, recounts, wastedPrecomputes prometheus.Counter
+	answers                                         [answer.Statuses]prometheus.Counter
+	rejected, builds                                *prometheus.CounterVec
+	buildWait                                       prometheus.Histogram
 
 	queries, backfilling, pending, silent, newest, history prometheus.Gauge
 	missingBins, storeFailing                              prometheus.Gauge
@@ -36,6 +36,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		fetchedBytes:      frames.WithLabelValues("fetch"),
 		unusable:          counters("unusable_total", "Times that a query could not use a second as it was delivered or built, and was backfilled.").WithLabelValues(),
 		overruns:          counters("overruns_total", "Times that a query took too long in a build, and was put behind the others.").WithLabelValues(),
+		recounts:          counters("recounts_total", "Times that a query had lost track of its late readings, and its window was counted again.").WithLabelValues(),
 		wastedPrecomputes: counters("wasted_precomputes_total", "Seconds that were built from speculative frames, and had to be built again.").WithLabelValues(),
 		rejected:          counters("refusals_total", "Data that no correct node sends, and that was not counted. Any increase means a fault.", "kind"),
 		builds:            counters("builds_total", "Times that part or all of a second was built into panes.", "kind"),
@@ -53,7 +54,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		storeFailing: gauges("history_store_failing", "1 while the store of history fails or does not answer.").WithLabelValues(),
 		cores:        gauges("query_cores", "The measured work of the queries that are served, and the capacity for it.", "kind"),
 		services:     gauges("queries_by_service", "Queries that are answered promptly, deferred because they are expensive, or suspended for lack of room.", "service"),
-		memory:       gauges("memory_bytes", "Memory held by cached frames, by answers kept for replay and by data waiting to be built; reserved for queries; and the limits.", "kind"),
+		memory:       gauges("memory_bytes", "Memory held by cached frames, by answers kept for replay, by the late readings of the last two minutes and by data waiting to be built; reserved for queries; and the limits.", "kind"),
 	}
 	m.rejected.WithLabelValues("foreign")
 	m.rejected.WithLabelValues("malformed")
@@ -74,7 +75,7 @@ func (m *metrics) countAnswers(byStatus [answer.Statuses]int) {
 }
 
 func (m *Merger) setGauges(now node.Now, layouts []wire.LayoutProgress) {
-	var queries, backfilling, pending, silent, unbuilt int
+	var queries, backfilling, pending, silent, unbuilt, open int
 	for _, p := range layouts {
 		queries += p.Queries
 		m.metrics.newest.Set(float64(p.Newest))
@@ -83,6 +84,7 @@ func (m *Merger) setGauges(now node.Now, layouts []wire.LayoutProgress) {
 		backfilling += e.backfill.Queries()
 		pending += e.pending.Len()
 		unbuilt += e.pending.Unbuilt()
+		open += e.opening.store.Size()
 		for _, home := range e.homes() {
 			if m.fetcher.Silent(now, home) {
 				silent++
@@ -108,5 +110,6 @@ func (m *Merger) setGauges(now node.Now, layouts []wire.LayoutProgress) {
 	}
 	m.metrics.memory.WithLabelValues("frames").Set(float64(m.cache.Size()))
 	m.metrics.memory.WithLabelValues("answers").Set(float64(m.outbox.Size() + m.tables.Size()))
+	m.metrics.memory.WithLabelValues("late_readings").Set(float64(open))
 	m.metrics.memory.WithLabelValues("unbuilt").Set(float64(unbuilt))
 }

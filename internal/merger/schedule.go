@@ -132,6 +132,7 @@ func (e *engine) carryOut(now node.Now, decisions []budget.Decision) (changed []
 // resume starts a query that was suspended. Its window is empty, and is backfilled.
 func (e *engine) resume(now node.Now, q *query.State) {
 	newest := e.pending.Newest()
+	e.openAtStart(now, q)
 	if until := e.growingFrom(q, newest+1); e.restoring {
 		e.restorer.Add(now, q, until)
 	} else {
@@ -164,6 +165,9 @@ func (e *engine) empty(q *query.State, d budget.Decision) *query.State {
 // withdraw opens no more seconds for a query.
 func (e *engine) withdraw(q *query.State) {
 	e.standing.Remove(q)
+	if !q.Small {
+		e.opening.queries.Remove(q)
+	}
 	e.served[q.Cadence].Remove(q)
 }
 

@@ -100,7 +100,7 @@ func (s *Scheduler) SetRedundant(a *Account, redundant bool) {
 	s.amend(a, a.booked.inherited)
 }
 
-// SetAside says how many bytes the rows of deleted queries take. They count like the fixed bytes of the others.
+// SetAside says how many bytes the rows of deleted queries and the open readings take. They count like the fixed bytes of the others.
 func (s *Scheduler) SetAside(bytes int) {
 	s.unreserved.Add(int64(s.aside - bytes))
 	s.fixed, s.aside = s.fixed+bytes-s.aside, bytes

@@ -79,6 +79,7 @@ type Result struct {
 	Prefiled sketch.Aged       // of delayed readings that were precomputed
 	Missing  timeline.Timeline // set for the seconds from which something is still missing after this increment
 	Unusable bool              // the panes lack some readings, so the query must start the second again
+	isOpen   bool
 }
 
 // Lacks reports whether anything is still missing.
@@ -124,6 +125,9 @@ func (in *Increment) prepare(workers int, leaves func(*query.State) bool) {
 		in.prefetchAfter(i)
 		if r.Unusable = r.Unusable || leaves(q); !r.Unusable {
 			r.Assign(q.Compiled, q.Account.Usual())
+			if len(in.Delayed) > 0 {
+				r.filing = q.FilingMode(in.first)
+			}
 		}
 	})
 }
@@ -276,7 +280,7 @@ func (in *Increment) buildEach(c Config, limit time.Duration) {
 			began := clock.Now()
 			box := new(timebox.New(clock, began, limit, false))
 			r.Pane = q.Compiled.Pane(box, in.Shares...)
-			r.Delayed = q.Compiled.File(box, c.Tiling, in.Delayed, q.Filing(in.first))
+			r.Delayed = q.Compiled.File(box, c.Tiling, in.Delayed, q.Filing(in.first, r.filing))
 			r.Took += clock.Now() - began
 			r.Unusable, r.GivenUp = box.Expired(), box.Expired()
 		}
@@ -289,7 +293,7 @@ type sharedBuilder struct {
 	workers int
 	shares  []frame.Share
 	tasks   []*pane.Task
-	queries []*query.State // theirs
+	indexes []int // theirs, in the increment
 }
 
 func newSharedBuilder(c Config) *sharedBuilder {
@@ -301,7 +305,7 @@ func (b *sharedBuilder) build(in *Increment) {
 	in.useReduced(b.Limits.Clocks, b.workers)
 	for i := range in.Results {
 		if r := &in.Results[i]; !r.Unusable {
-			b.tasks, b.queries = append(b.tasks, &r.Task), append(b.queries, in.Queries[i])
+			b.tasks, b.indexes = append(b.tasks, &r.Task), append(b.indexes, i)
 		}
 	}
 	b.Seconds = 1
@@ -318,7 +322,9 @@ func (b *sharedBuilder) build(in *Increment) {
 		}
 		b.Build(b.tasks, b.shares)
 	}
-	filingOf := func(i int) pane.Filing { return b.queries[i].Filing(in.first) }
+	filingOf := func(i int) pane.Filing {
+		return in.Queries[b.indexes[i]].Filing(in.first, in.Results[b.indexes[i]].filing)
+	}
 	switch {
 	case len(b.tasks) == 0 || len(in.Delayed) == 0:
 	case in.stock != nil:
@@ -332,6 +338,5 @@ func (b *sharedBuilder) build(in *Increment) {
 	}
 	clear(b.shares)
 	clear(b.tasks)
-	clear(b.queries)
-	b.shares, b.tasks, b.queries = b.shares[:0], b.tasks[:0], b.queries[:0]
+	b.shares, b.tasks, b.indexes = b.shares[:0], b.tasks[:0], b.indexes[:0]
 }

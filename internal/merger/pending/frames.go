@@ -58,7 +58,7 @@ func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
 func (t *Table) takePart(now node.Now, p *Second, f *framecache.Frame, part *form.Part) (took bool) {
 	shares := f.Shares[part.First:part.End]
 	switch {
-	case !part.Reduced():
+	case !part.Reduced() || p.span.onlyDelayed:
 		return t.takeShares(now, p, f, shares)
 	case !(f.Delivered && p.span.Priority == fetch.Live) && !p.span.book.Accepts(part):
 	case part.Kind == form.Sketched:

@@ -135,3 +135,15 @@ func (t *Table) Search(now node.Now) (searched bool) {
 	}
 	return searched
 }
+
+// OpenDelayed opens a sealed second for a caller that takes its delayed readings from the span's data, and abandons it once that is complete.
+func (t *Table) OpenDelayed(now node.Now, s reading.Second) *Span {
+	p := &Span{From: s, Priority: fetch.Live, book: t.config.Standing, growing: true, onlyDelayed: true}
+	if s == t.newest {
+		t.addLive(now, p, t.everything)
+	} else {
+		p.Priority, p.unsearched = fetch.Bulk, 1
+		t.unsearched = append(t.unsearched, t.add(now, p, t.everything))
+	}
+	return p
+}

@@ -51,9 +51,10 @@ type Span struct {
 	// No other may start meanwhile, since builds must be counted in order.
 	Building bool
 
-	book     *orders.Book // has at least its queries
-	pushdown bool         // there is one query, and the stations may compute its panes
-	whole    bool         // it is all of its queries' step
+	book        *orders.Book // has at least its queries
+	pushdown    bool         // there is one query, and the stations may compute its panes
+	onlyDelayed bool         // see OpenDelayed
+	whole       bool         // it is all of its queries' step
 
 	// It is not built while it is growing by a second at a time, nor before the cache has been searched for all its seconds.
 	growing    bool
@@ -134,4 +135,10 @@ func (s *Second) Unmet(group city.StationID) {
 	if !slices.Contains(s.lackedBy, group) {
 		s.lackedBy = append(s.lackedBy, group)
 	}
+}
+
+// TakeDelayed empties the data of a span that OpenDelayed has returned.
+func (p *Span) TakeDelayed() (delayed []pane.Delayed) {
+	delayed, p.Data = p.Data.Delayed, Data{}
+	return delayed
 }

@@ -159,7 +159,7 @@ func (t *Table) Filling(now node.Now, before reading.Second) bool {
 		})
 	}
 	return slices.ContainsFunc(t.open, func(p *Span) bool {
-		return p.To() <= before && !p.growing && len(p.Queries) > 0 && (p.Building || p.dirty && p.Data.Bytes > 0 || slices.ContainsFunc(p.Seconds, mayCome))
+		return p.To() <= before && (p.growing && p.onlyDelayed || !p.growing && len(p.Queries) > 0) && (p.Building || p.dirty && p.Data.Bytes > 0 || slices.ContainsFunc(p.Seconds, mayCome))
 	})
 }
 

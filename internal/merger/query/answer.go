@@ -91,6 +91,10 @@ func (q *State) answerIncomplete(a *answer.Answer) {
 			a.Missing = append(a.Missing, r.Missing.Stations...)
 		}
 	}
+	if len(a.Missing) == 0 && q.open != nil { // Its open readings have not all been counted.
+		a.Missing = append(a.Missing, q.Local().all.Stations...)
+		covered = total * float64(q.open.cutoff-q.Start()) / float64(q.width())
+	}
 	slices.Sort(a.Missing)
 	a.Missing = slices.Compact(a.Missing)
 	a.Status = answer.Incomplete

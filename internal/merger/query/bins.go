@@ -105,9 +105,9 @@ func (b *binning) skipTo(s reading.Second) {
 }
 
 // binArrived adds the delayed readings of some seconds that have just become complete to their bins.
-func (q *State) binArrived(all []Arrived) {
+func (q *State) binArrived(p *Part, from, to reading.Second) {
 	b := &q.bins
-	for _, a := range all {
+	for _, a := range p.ArrivedIn(from, to) {
 		if b.length == 0 || a.Second < floorTo(b.next, b.length) {
 			continue
 		}
@@ -118,9 +118,12 @@ func (q *State) binArrived(all []Arrived) {
 			}
 			return own >= q.firstBin
 		}
-		for age, p := range sketch.Aged(a.Panes).All {
+		if p == q.Local() && q.IsOpen(a.Second) { // They are added in bulk.
+			a.Panes = nil
+		}
+		for age, more := range sketch.Aged(a.Panes).All {
 			if partOf(a.Second - age) {
-				part.add(p, q.PaneEpsilon)
+				part.add(more, q.PaneEpsilon)
 			}
 		}
 		for _, shed := range a.Shed {
@@ -213,19 +216,25 @@ func (q *State) TakeBins(newest reading.Second) []Bin {
 		b.own.Panes = []sketch.Pane{sketch.Join(0, b.own.Panes...)}
 		b.sumBytes = b.own.Panes[0].Size()
 	}
-	finished := b.finished
-	b.finished = nil
-	for i := range finished {
-		q.addDelayed(&finished[i])
+	var finished []Bin
+	for ; len(b.finished) > 0 && q.isBinned(&b.finished[0]); b.finished = slices.Delete(b.finished, 0, 1) {
+		q.addDelayed(&b.finished[0])
+		finished = append(finished, b.finished[0])
+	}
+	if len(b.finished) == 0 {
+		b.finished = nil
 	}
 	return finished
 }
 
-// addDelayed moves into a finished bin the delayed readings that arrived in it. It must be the oldest that has any.
+// addDelayed moves into a finished bin the delayed readings that arrived in it. Those of earlier bins, which were given up, are dropped.
 func (q *State) addDelayed(bin *Bin) {
 	b, n := &q.bins, 0
-	for ; n < len(b.delayed) && b.delayed[n].arrival == bin.Start; n++ {
+	for ; n < len(b.delayed) && b.delayed[n].arrival <= bin.Start; n++ {
 		d, part := &b.delayed[n], &bin.Parts[0]
+		if d.arrival < bin.Start {
+			continue
+		}
 		if d.start != bin.Start {
 			bin.Parts = append(bin.Parts, BinPart{Start: d.start})
 			part = &bin.Parts[len(bin.Parts)-1]

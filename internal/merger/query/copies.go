@@ -32,11 +32,15 @@ func (d *delayed) heldBefore() reading.Second {
 // It reports false if they cannot be told apart in that way.
 func (q *State) CopyDelayed() (c *wire.CountedDelayed, ok bool) {
 	p := q.Local()
-	if p.delayed == nil && q.copiedTo == 0 {
+	if p.delayed == nil && q.copiedTo == 0 && q.open == nil {
 		return nil, true
 	}
 	d := cmp.Or(p.delayed, new(delayed))
 	c = &wire.CountedDelayed{End: q.end}
+	wholeFrom := max(d.wholeFrom, q.copiedTo)
+	if o := q.open; o != nil {
+		wholeFrom, c.OpenFrom, c.OpenTo = max(wholeFrom, o.end), max(o.first, max(o.oldest, q.Start())+1), o.end
+	}
 	byArrival := map[reading.Second]sketch.Aged{}
 	for _, f := range d.filed {
 		if f.settled.Size() > 0 {
@@ -53,13 +57,13 @@ func (q *State) CopyDelayed() (c *wire.CountedDelayed, ok bool) {
 	switch {
 	case !q.Owned:
 		c.WholeFrom = q.Oldest()
-	case len(c.Settled) == 0 && max(d.wholeFrom, q.copiedTo) <= q.Start()+slightlyLate:
-		c.WholeFrom = max(q.Oldest(), d.wholeFrom, q.copiedTo)
+	case len(c.Settled) == 0 && wholeFrom <= q.Start()+slightlyLate:
+		c.WholeFrom = max(q.Oldest(), wholeFrom)
 	}
-	return c, d.shedTo <= q.Start()
+	return c, d.shedTo <= q.Start() && !slices.ContainsFunc(d.filed, func(f filedSecond) bool { return f.mixed })
 }
 
-// BeginCopy prepares the query for the partner's seconds before one, and takes the settled panes. It returns the first that may be copied.
+// BeginCopy prepares the query for the partner's seconds before one, and takes the settled panes. It returns the first that may be copied, if any.
 func (q *State) BeginCopy(c *wire.CountedDelayed, end reading.Second) (first reading.Second, _ error) {
 	if c == nil {
 		return q.Oldest(), nil
@@ -74,6 +78,9 @@ func (q *State) BeginCopy(c *wire.CountedDelayed, end reading.Second) (first rea
 	}
 	if err := q.CheckArrived(c.Arrived); err != nil || c.WholeFrom > 0 {
 		return max(q.Oldest(), c.WholeFrom), err
+	}
+	if c.OpenFrom < c.OpenTo && !(q.IsOpen(c.OpenFrom) && q.IsOpen(c.OpenTo-1)) {
+		return LastSecond, nil
 	}
 	q.SkipTo(c.End)
 	q.copiedTo, q.laggedAt = end, max(q.laggedAt, end-1)

@@ -31,6 +31,7 @@ type filedSecond struct {
 	settled sketch.Pane // unless it is empty, it has all the young ones
 	panes   sketch.Aged // the others, with their ages rounded down to steps
 	shed    *observation.Facts
+	mixed   bool // one of those has open readings of several ages
 }
 
 // delayed is a part's delayed readings.
@@ -40,6 +41,7 @@ type delayed struct {
 	bytes     int            // of all their panes
 	oldestAge reading.Second // the greatest that it has had, in whole steps
 	wholeFrom reading.Second // nothing that has arrived from this second on has been dropped
+	lastCount uint64         // how many readings were filed last
 	shedTo    reading.Second // no second from this one on has had readings shed
 }
 
@@ -100,8 +102,28 @@ func (q *State) windowed(arrival reading.Second) reading.Second {
 }
 
 // Filing says how the delayed readings are to be filed that arrive in a span which begins with a second. Any goroutine may call it.
-func (q *State) Filing(first reading.Second) pane.Filing {
-	return pane.Filing{Base: first, Step: q.step, Windowed: q.windowed(first), Bin: q.binLength}
+// Of a second that is open it takes only the old ones that a window counts.
+func (q *State) Filing(first reading.Second, how FilingMode) pane.Filing {
+	if how.open {
+		return pane.Filing{Base: first, Step: q.step, Windowed: q.windowed(first), OnlyOld: true, Dense: how.dense}
+	}
+	return pane.Filing{Base: first, Step: q.step, Windowed: q.windowed(first), Bin: q.binLength, Dense: how.dense}
+}
+
+// A FilingMode is what Filing needs of the state that changes. The zero value suits any query that has never been opened.
+type FilingMode struct{ open, dense bool }
+
+// FilingMode returns that for a second of arrival.
+func (q *State) FilingMode(arrival reading.Second) FilingMode {
+	return FilingMode{q.IsOpen(arrival), q.sum.Totals().Count > pane.MostCohortedPerSecond*uint64(q.Window)}
+}
+
+// FiledRate is how many readings were filed of the last second of arrival that had any.
+func (q *State) FiledRate() int {
+	if d := q.Local().delayed; d != nil {
+		return int(d.lastCount)
+	}
+	return 0
 }
 
 // AddArrived takes more delayed readings of a needed second that is not complete yet.
@@ -170,9 +192,14 @@ func (q *State) fileArrived(p *Part, from, to reading.Second) {
 
 func (q *State) file(p *Part, a *Arrived) {
 	d, arrival := p.delayed, floorTo(a.Second, q.step)
-	at, windowed := len(d.filed), q.windowed(a.Second)
+	d.lastCount = 0
+	at, windowed, isOpen := len(d.filed), q.windowed(a.Second), p == q.Local() && q.IsOpen(a.Second)
 	for age, more := range sketch.Aged(a.Panes).All {
 		own := a.Second - age
+		d.lastCount += more.Count()
+		if isOpen && age <= pane.SettleAge { // It has been copied from a partner that files.
+			continue
+		}
 		if arrival-own > q.wait {
 			q.laggedAt = max(q.laggedAt, arrival)
 		}
@@ -183,14 +210,8 @@ func (q *State) file(p *Part, a *Arrived) {
 		}
 		at = d.place(own, at)
 		f := &d.filed[at]
-		if arrival-own <= pane.SettleAge && f.settled.Size() > 0 { // The partner had settled it.
-			continue
-		}
-		d.bytes -= cap(f.panes)
-		f.panes = f.panes.Append(arrival-own, more)
-		d.bytes += cap(f.panes)
-		if q.isSummed(own) {
-			q.sum.Add(more)
+		if arrival-own > pane.SettleAge || f.settled.Size() == 0 { // or else the partner had settled it
+			q.putFiled(d, f, arrival-own, more)
 		}
 	}
 	for _, shed := range a.Shed {
@@ -205,6 +226,15 @@ func (q *State) file(p *Part, a *Arrived) {
 			f.shed.Add(shed.Facts())
 			d.shedTo = max(d.shedTo, own+1)
 		}
+	}
+}
+
+func (q *State) putFiled(d *delayed, f *filedSecond, age reading.Second, more sketch.Pane) {
+	d.bytes -= cap(f.panes)
+	f.panes = f.panes.Append(age, more)
+	d.bytes += cap(f.panes)
+	if q.isSummed(f.second) {
+		q.sum.Add(more)
 	}
 }
 
@@ -235,7 +265,9 @@ func (q *State) settleAround(p *Part, from, to reading.Second) {
 		}
 		whole := p.filedIn(run.From, min(to, run.To-reach+1, q.cutoff()-reach))
 		for i := range whole {
-			q.settle(p.delayed, &whole[i])
+			if p != q.Local() || !q.hasOpen(whole[i].second) {
+				q.settle(p.delayed, &whole[i])
+			}
 		}
 	}
 }
@@ -251,7 +283,7 @@ func (q *State) settle(d *delayed, f *filedSecond) {
 			young = append(young, p)
 		}
 	}
-	if len(young) > 1 {
+	if len(young) > 1 || f.mixed {
 		q.putSettled(d, f, sketch.Join(q.PaneEpsilon, young...))
 	}
 }
@@ -271,7 +303,7 @@ func (q *State) putSettled(d *delayed, f *filedSecond, settled sketch.Pane) {
 		}
 	}
 	d.bytes -= f.size()
-	f.settled, f.panes = settled, old
+	f.settled, f.panes, f.mixed = settled, old, false
 	d.bytes += f.size()
 }
 

@@ -26,8 +26,20 @@ func (q *State) describeFlow(f *answer.Flow) {
 			}
 		}
 	}
-	first, last = floorTo(first, q.step), floorTo(last, q.step)
+	openFrom, openTo := q.openRange()
+	for s := openFrom; s < min(openTo, first); s++ {
+		if q.hasOpenReadings(s) {
+			first = s
+		}
+	}
 	var newest sketch.Totals
+	for s := openTo - 1; s >= max(openFrom, last, first) && newest.Count == 0; s-- {
+		newest = q.openTotals(s)
+		if newest.Count > 0 {
+			last = s
+		}
+	}
+	first, last = floorTo(first, q.step), floorTo(last, q.step)
 	for _, pane := range q.counted(last, last+q.step) {
 		newest.Add(pane.Totals())
 	}
@@ -50,4 +62,7 @@ func (f *filedSecond) hasReadings() bool {
 func (q *State) describeLag(f *answer.Flow) {
 	from := max(q.cutoff()-reading.Second(q.Refresh), q.Oldest())
 	f.Settling, f.Lagging = int(q.times.Late()-q.wait), q.laggedAt >= from || !q.has(from, q.cutoff())
+	if o := q.open; o != nil && o.first < q.cutoff() && from < o.end { // Many readings arrive, and it is not known how late.
+		f.Lagging = true
+	}
 }

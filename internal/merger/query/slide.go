@@ -65,7 +65,7 @@ func (q *State) Slide() bool {
 			end = max(end, p.delayed.filed[len(p.delayed.filed)-1].second+p.delayed.heldBefore()+1)
 		}
 	}
-	if q.summed <= start && q.summed-q.kept > slideSteps { // no second stays
+	if q.summed <= start && q.summed-q.kept > slideSteps && (q.open == nil || q.open.drained()) { // no second stays
 		q.sum.Clear()
 		q.summed, q.ahead = q.kept, sketch.Pane{}
 	}

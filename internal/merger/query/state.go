@@ -51,6 +51,7 @@ type State struct {
 	Account    budget.Account
 
 	times    *schedule.Schedule
+	open     *open      // nil unless it has counted open readings
 	measures *view.Spec // what its answers state, shared with the queries that ask the same
 	Deadline *int64     // where whoever answers it notes the next
 	pool     *panePool  // nil unless another query has had the same subject
@@ -68,6 +69,8 @@ type State struct {
 	Cadence     reading.Second     // for how many seconds it is built at a time: its step, or 1 if that has taken too long
 	Footprint   coverage.Footprint // in this territory
 	Owner       int                // the territory that answers
+	LiveFrom    reading.Second     // the first second that it has not been backfilled for
+	FiledUntil  reading.Second     // before it, the query is not to be opened
 	place       uint64
 	loose       reading.Second // if not 0, a second whose step is yet to be condensed
 	lostEnd     reading.Second // the seconds before it are missing for good
@@ -235,7 +238,7 @@ func (q *State) Add(p *Part, s reading.Second, more ...sketch.Pane) {
 func (q *State) MarkComplete(p *Part, from, to reading.Second) {
 	p.Coverage.Set(from, to, timeline.Missing{})
 	if p.delayed != nil {
-		q.binArrived(p.ArrivedIn(from, to))
+		q.binArrived(p, from, to)
 		q.fileArrived(p, from, to)
 	}
 	if q.step > 1 {
@@ -274,11 +277,11 @@ func (q *State) replace(p *Part, s reading.Second, with sketch.Pane) {
 func (q *State) packs() bool { return q.pool == nil && q.step == 1 }
 
 // Complete reports whether nothing is missing from the next window.
-func (q *State) Complete() bool { return q.has(q.Start(), q.cutoff()) }
+func (q *State) Complete() bool { return q.has(q.Start(), q.cutoff()) && q.isOpenCounted() }
 
 // Awaits reports whether anything that may yet come is missing from the frames that the next window needs, of the seconds before end.
 func (q *State) Awaits(end reading.Second) bool {
-	return !q.has(max(q.Start(), q.lostEnd), min(end, q.cutoff()))
+	return !q.has(max(q.Start(), q.lostEnd), min(end, q.cutoff())) || end >= q.cutoff() && q.lostEnd <= q.Start() && !q.isOpenCounted()
 }
 
 // has reports whether nothing is missing from the frames of a range of seconds.
@@ -385,5 +388,5 @@ func (q *State) Finish() {
 	}
 	q.done = true
 	q.sum, q.ahead = sketch.Window{}, sketch.Pane{}
-	q.bins = binning{}
+	q.bins, q.open = binning{}, nil
 }

@@ -64,8 +64,10 @@ func (q *State) condense(p *Part, s reading.Second) {
 }
 
 // AwaitsItsStep reports whether the query is built a step at a time, and some of the next window's last step has not been built at all.
+// It is also true while the query is catching up with open readings that have all come.
 func (q *State) AwaitsItsStep() bool {
-	return q.Cadence > 1 && q.Local().hasUnknown(q.cutoff()-q.step, q.cutoff())
+	lags, blocked := q.openLags(LastSecond)
+	return lags && !blocked && q.has(q.Start(), q.cutoff()) || q.Cadence > 1 && q.Local().hasUnknown(q.cutoff()-q.step, q.cutoff())
 }
 
 // StepLength is how many seconds the query counts together.

@@ -10,5 +10,10 @@ func (q *State) findStop(excess uint64) answer.Stop {
 			steps = append(steps, answer.StepSample{Start: floorTo(second, q.step), Sample: totals.Sample(q.measures.Weight)})
 		}
 	}
+	for second, to := q.openRange(); second < to; second++ {
+		if totals := q.openTotals(second); totals.Count > 0 {
+			steps = append(steps, answer.StepSample{Start: second, Sample: totals.Sample(q.measures.Weight)})
+		}
+	}
 	return answer.FindStop(steps, q.step, excess)
 }

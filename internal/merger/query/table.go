@@ -276,7 +276,8 @@ func (t *Table) Progress(from, to reading.Second, filling func() bool) (owned, b
 	for ; n > max(0, len(t.initial)-mostSeen) && len(waiting) < mostWaiting; n-- {
 		q := t.initial[n-1]
 		end := floorTo(to, q.step)
-		if !q.done && !q.Suspended() && (q.hasUnknown(from, end) || q.missesOwnPart(from, end) && filling()) {
+		lags, blocked := q.openLags(end)
+		if !q.done && !q.Suspended() && (q.hasUnknown(from, end) || lags && !blocked || (lags || q.missesOwnPart(from, end)) && filling()) {
 			waiting = append(waiting, q)
 		}
 	}

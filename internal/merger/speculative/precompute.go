@@ -126,6 +126,9 @@ func (p *Precomputer) countShards(f *frame.Frame) (n int) {
 	return n
 }
 
+// Next returns the second that Build would build.
+func (p *Precomputer) Next() reading.Second { return p.next.second }
+
 // Due returns when Build should be called, given the newest second of which anything has been built.
 func (p *Precomputer) Due(built reading.Second) time.Duration {
 	if p.next.due == 0 || p.next.second <= built {

@@ -48,6 +48,8 @@ type CountedDelayed struct {
 	WholeFrom reading.Second // unless 0, it has all that arrived from this second on, and not just what that window and later ones count
 	Arrived   []Arrived      // in any order
 	Settled   []Settled
+
+	OpenFrom, OpenTo reading.Second // the young readings that arrived in this range are left out, unless they are settled
 }
 
 // Settled is a pane of all the young readings of one second or step. None of those is among the arrived ones.

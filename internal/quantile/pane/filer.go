@@ -23,15 +23,20 @@ type Filing struct {
 	Step     reading.Second
 	Windowed reading.Second // the readings of the seconds from this one on, which begins a step, are filed by step
 	Bin      reading.Second // the length of the bins by which the earlier ones are filed; 0 to leave those out
-	// Unless OpenFrom is 0, the young readings of the seconds from it on are left out. All must have arrived in one second.
-	OpenFrom reading.Second
+	Dense    bool           // the query's seconds have lately had too many readings for cohorts, as long as as many go on arriving
+	OnlyOld  bool           // the young readings are left out; all must have arrived in one second
+}
+
+// ByBin returns the filing of all readings by bins of some length.
+func ByBin(base, length reading.Second) Filing {
+	return Filing{Base: base, Step: 1, Windowed: base + 1, Bin: length}
 }
 
 // ages returns the range of those that it takes of a second of arrival. It may be empty.
 func (f *Filing) ages(arrival reading.Second) (youngest, oldest reading.Second) {
 	youngest, oldest = 1, anyAge
-	if f.OpenFrom != 0 {
-		youngest = max(1, min(arrival-f.OpenFrom, SettleAge)+1)
+	if f.OnlyOld {
+		youngest = SettleAge + 1
 	}
 	if f.Bin == 0 {
 		oldest = min(oldest, arrival-f.Windowed)
@@ -49,20 +54,21 @@ type filer struct {
 
 	picked  []filedReading
 	slots   []slot
-	cohorts []reading.Cohorts // by slot, and as zero between two queries
+	sorted  []filedReading
 	moving  []reading.Speed
 	encoded sketch.Aged
 }
 
 // A filedReading is in the slot of its pane.
 type filedReading struct {
-	slot  uint16
-	speed reading.Speed
+	slot       uint16
+	speed      reading.Speed
+	attributes reading.Attributes
 }
 
 // A slot is what is known of one pane. It is zero between two queries.
 type slot struct {
-	moving, stopped     uint32 // the former becomes where its speeds end
+	count               uint32 // which becomes where its readings end
 	headless, classless uint32
 }
 
@@ -178,7 +184,6 @@ func (f *filer) file(b *batch, q *Query, filing *Filing, box *timebox.Box) sketc
 		if n >= used {
 			used = n + 1
 			f.slots = append(f.slots, make([]slot, max(0, int(used)-len(f.slots)))...)
-			f.cohorts = append(f.cohorts, make([]reading.Cohorts, len(f.slots)-len(f.cohorts))...)
 		}
 		return n, true
 	}
@@ -187,13 +192,8 @@ func (f *filer) file(b *batch, q *Query, filing *Filing, box *timebox.Box) sketc
 		if !taken {
 			return
 		}
-		f.cohorts[n].Note(b.AttributesAt(i).Cohort(), b.Speeds[i])
-		if b.Speeds[i] == 0 {
-			f.slots[n].stopped++
-		} else {
-			f.slots[n].moving++
-			f.picked = append(f.picked, filedReading{uint16(n), b.Speeds[i]})
-		}
+		f.slots[n].count++
+		f.picked = append(f.picked, filedReading{uint16(n), b.Speeds[i], b.AttributesAt(i)})
 	}
 	for _, tile := range q.tiles {
 		first, end := b.rangeOf(tile)
@@ -225,38 +225,45 @@ func (f *filer) file(b *batch, q *Query, filing *Filing, box *timebox.Box) sketc
 			}
 		}
 	})
-	return f.encode(q, f.slots[:used], s.seconds, func(slot uint32) reading.Second { return s.age(slot) - (b.last - filing.Base) })
+	return f.encode(q, f.slots[:used], &s, b.last-filing.Base, filing.Dense)
 }
 
-// encode makes the panes of what was picked, and empties the slots.
-func (f *filer) encode(q *Query, slots []slot, secondsOf func(slot uint32) uint32, ageOf func(slot uint32) reading.Second) sketch.Aged {
+// encode makes the panes of what was picked, and empties the slots. Their ages count from so many seconds before the last arrival.
+func (f *filer) encode(q *Query, slots []slot, s *slotting, before reading.Second, dense bool) sketch.Aged {
+	dense = dense && len(f.picked) > MostCohortedPerSecond
 	start := uint32(0)
 	for i := range slots {
-		slots[i].moving, start = start, start+slots[i].moving
+		slots[i].count, start = start, start+slots[i].count
+	}
+	f.sorted = extended(f.sorted[:0], len(f.picked))
+	for _, r := range f.picked {
+		f.sorted[slots[r.slot].count] = r
+		slots[r.slot].count++
 	}
 	f.moving = extended(f.moving[:0], len(f.picked))
-	for _, r := range f.picked {
-		f.moving[slots[r.slot].moving] = r.speed
-		slots[r.slot].moving++
-	}
 	start, f.picked, f.encoded = 0, f.picked[:0], f.encoded[:0]
-	for i, s := range slots {
-		var cohorts *reading.Cohorts
-		count := s.moving - start + s.stopped
-		if count > 0 && uint64(count) <= MostCohortedPerSecond*uint64(secondsOf(uint32(i))) {
-			cohorts = &f.cohorts[i]
+	for i, slot := range slots {
+		readings, unjudged := f.sorted[start:slot.count], reading.Unjudged{Heading: uint64(slot.headless), Class: uint64(slot.classless)}
+		if len(readings) == 0 && unjudged == (reading.Unjudged{}) {
+			continue
 		}
-		if count > 0 {
-			f.encoded = f.encoded.AppendSpeeds(ageOf(uint32(i)), f.builder, f.moving[start:s.moving], int(s.stopped), filedShare*q.Epsilon, q.Filter.Weight)
+		moving, age := 0, s.age(uint32(i))-before
+		for _, r := range readings {
+			f.moving[moving] = r.speed
+			moving += int(-uint32(r.speed) >> 31)
 		}
-		unjudged := reading.Unjudged{Heading: uint64(s.headless), Class: uint64(s.classless)}
-		if prefix := (sketch.Pane{}).With(unjudged, cohorts); prefix.Size() > 0 {
-			f.encoded = f.encoded.Append(ageOf(uint32(i)), prefix)
+		f.encoded = f.encoded.AppendSpeeds(age, f.builder, f.moving[:moving], len(readings)-moving, filedShare*q.Epsilon, q.Filter.Weight)
+		cohorted := !dense && uint64(len(readings)) <= MostCohortedPerSecond*uint64(s.seconds(uint32(i)))
+		if cohorted {
+			var cohorts reading.Cohorts
+			for _, r := range readings {
+				cohorts.Note(r.attributes.Cohort(), r.speed)
+			}
+			f.encoded = f.encoded.AppendPrefix(age, unjudged, &cohorts)
+		} else {
+			f.encoded = f.encoded.AppendPrefix(age, unjudged, nil)
 		}
-		if count > 0 {
-			f.cohorts[i] = reading.Cohorts{}
-		}
-		start = s.moving
+		start = slot.count
 	}
 	if clear(slots); len(f.encoded) == 0 {
 		return nil
@@ -310,7 +317,7 @@ func (b *Builder) File(tasks []*Task, delayed []Delayed, filingOf func(i int) Fi
 		for i := chunk * neighbours; i < min((chunk+1)*neighbours, len(tasks)); i++ {
 			t, filing, from, load := tasks[i], filingOf(i), all, loadAll
 			youngest, oldest := filing.ages(arrival)
-			if t.GivenUp || filing.OpenFrom != 0 && youngest > oldest {
+			if t.GivenUp || filing.OnlyOld && youngest > oldest {
 				continue
 			}
 			if youngest > SettleAge {

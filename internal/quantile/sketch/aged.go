@@ -34,6 +34,20 @@ func (a Aged) AppendSpeeds(age reading.Second, b *Builder, moving []reading.Spee
 	return a.Append(age, b.ListOrRound(epsilon, weight))
 }
 
+// AppendPrefix adds a pane without readings that has some unjudged ones and some cohorts, which may be nil, unless both are empty.
+func (a Aged) AppendPrefix(age reading.Second, unjudged reading.Unjudged, cohorts *reading.Cohorts) Aged {
+	if unjudged == (reading.Unjudged{}) && cohorts == nil {
+		return a
+	}
+	var room [mostPrefix + 1]byte
+	prefix := appendPrefix(room[:0], unjudged, cohorts)
+	if len(prefix) == 0 {
+		return a
+	}
+	a = binary.AppendUvarint(binary.AppendUvarint(a, uint64(age)), uint64(len(prefix)+1))
+	return Pane{}.Append(append(a, prefix...))
+}
+
 // ListOrRound returns the pane of all that was added: a listing if there are few readings, and otherwise a rounded one.
 func (b *Builder) ListOrRound(epsilon float64, weight reading.Weight) Pane {
 	if p, listed := b.List(MostListed(epsilon), weight); listed {

@@ -157,12 +157,14 @@ func (c *Counts) Pane(b *Builder, epsilon float64) Pane {
 		copy(b.counts[:], counts)
 		b.sum.include(s)
 	}
-	return b.ListOrRound(epsilon, c.weight).With(c.Unjudged)
+	return b.ListOrRound(epsilon, c.weight).With(c.Unjudged, nil)
 }
 
 // AddCounts counts the readings of finished counts.
 func (w *Window) AddCounts(c *Counts) {
-	w.unjudged.Add(c.Unjudged)
+	if c.Unjudged != (reading.Unjudged{}) {
+		w.ownPrefixes().Unjudged.Add(c.Unjudged)
+	}
 	if c.totals.Count == 0 {
 		return
 	}
@@ -176,7 +178,9 @@ func (w *Window) AddCounts(c *Counts) {
 
 // SubtractCounts takes away readings that were all added as counts.
 func (w *Window) SubtractCounts(c *Counts) {
-	w.unjudged = w.unjudged.Less(c.Unjudged)
+	if c.Unjudged != (reading.Unjudged{}) {
+		w.prefixes.Unjudged = w.prefixes.Unjudged.Less(c.Unjudged)
+	}
 	if c.totals.Count == 0 {
 		return
 	}

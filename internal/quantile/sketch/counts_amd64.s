@@ -1,3 +1,5 @@
+//go:build !purego
+
 #include "textflag.h"
 
 // (x ^ negate) - negate is x or -x.

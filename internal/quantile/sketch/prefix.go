@@ -44,19 +44,28 @@ func (p Pane) With(unjudged reading.Unjudged, cohorts *reading.Cohorts) Pane {
 	if unjudged == (reading.Unjudged{}) && cohorts == nil {
 		return p
 	}
-	var cohortsRoom [reading.MaxCohortsSize]byte
-	encoded := cohortsRoom[:0]
+	var room [mostPrefix]byte
+	prefix := appendPrefix(room[:0], unjudged, cohorts)
+	if len(prefix) == 0 {
+		return p
+	}
+	return paneAt(p.Append(append(make([]byte, 0, len(prefix)+max(len(p.data), 1)), prefix...)))
+}
+
+const mostPrefix = len(prefixMark) + 3*binary.MaxVarintLen64 + reading.MaxCohortsSize
+
+// appendPrefix appends nothing if there is nothing to say.
+func appendPrefix(b []byte, unjudged reading.Unjudged, cohorts *reading.Cohorts) []byte {
+	var room [reading.MaxCohortsSize]byte
+	encoded := room[:0]
 	if cohorts != nil {
 		encoded = cohorts.Append(encoded)
 	}
 	if unjudged == (reading.Unjudged{}) && len(encoded) == 0 {
-		return p
+		return b
 	}
-	var room [len(prefixMark) + 3*binary.MaxVarintLen64]byte
-	head := binary.AppendUvarint(binary.AppendUvarint(append(room[:0], prefixMark...), unjudged.Heading), unjudged.Class)
-	head = binary.AppendUvarint(head, uint64(len(encoded)))
-	b := make([]byte, 0, len(head)+len(encoded)+max(len(p.data), 1))
-	return paneAt(p.Append(append(append(b, head...), encoded...)))
+	b = binary.AppendUvarint(binary.AppendUvarint(append(b, prefixMark...), unjudged.Heading), unjudged.Class)
+	return append(binary.AppendUvarint(b, uint64(len(encoded))), encoded...)
 }
 
 // take adds a pane's prefix, and returns the rest of it.

@@ -1,0 +1,113 @@
+package arrivals
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// A Region is the young readings of some seconds that arrived in some seconds. Both ranges are half-open, and may be empty.
+type Region struct {
+	From, To               reading.Second
+	ArrivedFrom, ArrivedTo reading.Second
+	Source                 Source
+}
+
+// A Source says which version of a second of arrival is read.
+type Source uint8
+
+const (
+	Final        Source = iota
+	Guess               // what the speculative frames had
+	WrongGuesses        // the same, in only the patches where it was wrong
+	Corrections         // the final readings of those patches
+)
+
+// Clipped returns the same readings as a region that is the same for all who ask for them.
+func (r Region) Clipped() Region {
+	r.From, r.To = max(r.From, r.ArrivedFrom-pane.SettleAge), min(r.To, r.ArrivedTo-1)
+	r.ArrivedFrom, r.ArrivedTo = max(r.ArrivedFrom, r.From+1), min(r.ArrivedTo, r.To+pane.SettleAge)
+	if r.From >= r.To || r.ArrivedFrom >= r.ArrivedTo {
+		return Region{}
+	}
+	return r
+}
+
+// AppendSlices appends the readings of a region in a patch. The store must hold its seconds of arrival.
+func (s *Store) AppendSlices(list []pane.Slice, r Region, in pane.Patch) []pane.Slice {
+	for arrival := r.ArrivedFrom; arrival < r.ArrivedTo; arrival++ {
+		a := s.seconds[arrival-s.first]
+		if a.patches == nil {
+			continue
+		}
+		for _, y := range a.patches[in].version(r.Source) {
+			list = y.AppendSlice(list, arrival-r.To+1, arrival-r.From)
+		}
+	}
+	return list
+}
+
+func (p *patch) version(source Source) []*pane.Young {
+	switch {
+	case source == Final, source == Corrections && p.guess.isWrong():
+		return p.young
+	case source == Guess && p.guess != nil, source == WrongGuesses && p.guess.isWrong():
+		return p.guess.young
+	}
+	return nil
+}
+
+// Load loads a pile with the readings of some disjoint regions in some patches.
+func (s *Store) Load(p *pane.Pile, patches []pane.Patch, attributes bool, workers int, regions ...Region) {
+	if !slices.ContainsFunc(regions, func(r Region) bool { return r != Region{} }) {
+		patches = nil
+	}
+	p.Load(s.Tiling, patches, func(list []pane.Slice, in pane.Patch) []pane.Slice {
+		for _, r := range regions {
+			list = s.AppendSlices(list, r, in)
+		}
+		return list
+	}, attributes, workers)
+}
+
+// Count returns the totals of one query's readings in a region. The patches are the query's.
+func (s *Store) Count(q *pane.Query, patches []pane.Patch, r Region) (t sketch.Totals) {
+	p, c := pane.GetPile(), pane.GetCounter()
+	defer p.Release()
+	defer c.Release()
+	s.Load(p, patches, q.ReadsAttributes(), 1, r.Clipped())
+	if p.Len() > 0 {
+		t = c.Count(p, q, nil)
+	}
+	return t
+}
+
+// HasAny reports whether Count would find any. It is quick if there are many.
+func (s *Store) HasAny(q *pane.Query, patches []pane.Patch, r Region) bool {
+	r = r.Clipped()
+	list, empty := make([]pane.Slice, 0, pane.SettleAge), true
+	for i := range patches {
+		in := patches[(i+len(patches)/2)%len(patches)] // The middle ones are the likeliest to lie within the area.
+		list = s.AppendSlices(list[:0], r, in)
+		if s.Tiling.TileHasAny(q, in, list) {
+			return true
+		}
+		empty = empty && len(list) == 0
+	}
+	return !empty && s.Count(q, patches, r).Count > 0
+}
+
+// Old returns the readings that are not young of a range of seconds of arrival, in some patches.
+func (s *Store) Old(from, to reading.Second, patches []pane.Patch) (old []pane.Delayed) {
+	for arrival := from; arrival < to; arrival++ {
+		a := s.seconds[arrival-s.first]
+		for i := 0; i < len(patches) && a.patches != nil; i++ {
+			if shares := a.patches[patches[i]].old; len(shares) > 0 {
+				old = append(old, pane.Delayed{Arrival: arrival, Shares: shares})
+			}
+		}
+	}
+	return old
+}

@@ -1,0 +1,244 @@
+// Package arrivals keeps a territory's delayed readings of the last two minutes, for the queries that count them while they are open.
+//
+// The readings are kept once for all those queries, by second of arrival, patch and age. So the readings that arrived in one second are
+// quick to find, and so are those that were taken in one. A second's readings in some cells never change once Has is true of them.
+//
+// The store gets its frames as queries do, through a span of package pending for each second. It may also guess a second from
+// speculative frames, and then says where the guess was wrong.
+package arrivals
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/parallel"
+)
+
+// Config is what a Store depends on.
+type Config struct {
+	Territory *coverage.Territory
+	Tiling    *pane.Tiling
+	Newest    func() reading.Second // that is sealed
+	Open      func(node.Now, reading.Second) Span
+	Workers   int
+}
+
+// A Span collects the frames of one second.
+type Span interface {
+	Coverage() *coverage.Coverage
+	// TakeDelayed returns the delayed readings that it has taken since the last call.
+	TakeDelayed() []pane.Delayed
+	Abandon()
+}
+
+// A Store holds consecutive seconds of arrival. It starts with none. Its methods that only read may be called in parallel.
+type Store struct {
+	Config
+	first   reading.Second
+	seconds []*second
+	bytes   int
+}
+
+// A second is the delayed readings that arrived in it.
+type second struct {
+	span                Span // nil before it is opened, and once it is complete
+	opened              bool
+	lacking             *coverage.Coverage // what the patches lack, once it is opened; nil if nothing
+	patches             []patch            // nil while there are no readings
+	guessed, misguessed bool
+	hasOld              bool // the old readings have not been dropped
+	bytes               int
+}
+
+// A patch is the readings of one pane.Patch in one second.
+type patch struct {
+	young []*pane.Young
+	old   []frame.Share
+	guess *guess
+}
+
+// New returns an empty store.
+func New(c Config) *Store { return &Store{Config: c} }
+
+// First is the oldest second that the store holds, unless it holds none.
+func (s *Store) First() reading.Second { return s.first }
+
+// Size is about the memory that the readings take.
+func (s *Store) Size() int { return s.bytes }
+
+func (s *Store) at(arrival reading.Second) *second {
+	if i := arrival - s.first; i >= 0 && int(i) < len(s.seconds) {
+		return s.seconds[i]
+	}
+	return nil
+}
+
+// Hold makes the store go back to a second, which may be the next, and hold all later ones until they are forgotten.
+func (s *Store) Hold(now node.Now, from reading.Second) {
+	if len(s.seconds) == 0 {
+		s.first, s.seconds = from, []*second{{hasOld: true}}
+	}
+	for ; s.first > from; s.first-- {
+		s.seconds = slices.Insert(s.seconds, 0, &second{hasOld: true})
+	}
+	s.OpenNew(now)
+}
+
+// OpenNew begins to collect the seconds that have been sealed. It must follow the pending table's newest.
+func (s *Store) OpenNew(now node.Now) {
+	if len(s.seconds) == 0 {
+		return
+	}
+	newest := s.Newest()
+	for s.at(newest+1) == nil && s.first <= newest {
+		s.seconds = append(s.seconds, &second{hasOld: true})
+	}
+	for arrival := s.first; arrival <= newest; arrival++ {
+		if a := s.at(arrival); !a.opened {
+			a.span = s.Open(now, arrival)
+			a.opened, a.lacking = true, s.Territory.Open(s.Territory.Everything(), nil, arrival)
+		}
+	}
+}
+
+// Forget drops the seconds before one, and the old readings of those before another. If it drops all, it collects no more.
+func (s *Store) Forget(before, oldBefore reading.Second) {
+	for ; len(s.seconds) > 0 && s.first < before; s.first++ {
+		if a := s.seconds[0]; a.span != nil {
+			a.span.Abandon()
+		}
+		s.bytes -= s.seconds[0].bytes
+		s.seconds[0], s.seconds = nil, s.seconds[1:]
+	}
+	for arrival := s.first; arrival < oldBefore && s.at(arrival) != nil; arrival++ {
+		if a := s.at(arrival); a.hasOld && a.opened && a.span == nil {
+			a.hasOld = false
+			for i := range a.patches {
+				a.patches[i].old = nil
+			}
+			s.weigh(a)
+		}
+	}
+}
+
+// Shrink drops the oldest readings until the others fit in some bytes. The old ones go first, since no window needs them.
+func (s *Store) Shrink(bytes int) {
+	newest := s.Newest()
+	for before := s.first + 1; s.bytes > bytes && before < newest; before++ {
+		s.Forget(0, before)
+	}
+	for s.bytes > bytes && s.first < newest {
+		s.Forget(s.first+1, 0)
+	}
+}
+
+func (s *Store) weigh(a *second) {
+	s.bytes -= a.bytes
+	a.bytes = len(a.patches) * int(unsafe.Sizeof(patch{}))
+	for i := range a.patches {
+		p := &a.patches[i]
+		for _, y := range p.young {
+			a.bytes += y.Size()
+		}
+		for j := range p.old {
+			a.bytes += int(unsafe.Sizeof(p.old[j])) + p.old[j].Size()
+		}
+	}
+	s.bytes += a.bytes
+}
+
+// Collect takes in what the spans have taken, and reports whether there was anything. Unless all is set, it leaves
+// the newest second while that is not complete, since its frames come one by one and would each have to be sorted apart.
+func (s *Store) Collect(all bool) (changed bool) {
+	for i, a := range s.seconds {
+		if a.span == nil {
+			continue
+		}
+		taken := a.span.Coverage()
+		if !all && !taken.Complete() && s.first+reading.Second(i) == s.Newest() {
+			continue
+		}
+		delayed := a.span.TakeDelayed()
+		if !all && !taken.Complete() && len(delayed) == 0 {
+			continue
+		}
+		s.add(a, delayed, taken)
+		changed = true
+		if taken.Complete() {
+			a.span.Abandon()
+			a.span, a.lacking = nil, nil
+		} else {
+			a.lacking = taken.Snapshot()
+		}
+	}
+	return changed
+}
+
+// byPatch sorts shares into their patches, and gives the second those if it has none.
+func (s *Store) byPatch(a *second, delayed []pane.Delayed) [][]*frame.Share {
+	if len(delayed) > 0 && a.patches == nil {
+		a.patches = make([]patch, s.Tiling.Patches())
+	}
+	lists := make([][]*frame.Share, len(a.patches))
+	for _, d := range delayed {
+		for i := range d.Shares {
+			p := s.Tiling.PatchOf(d.Shares[i].Cell)
+			lists[p] = append(lists[p], &d.Shares[i])
+		}
+	}
+	return lists
+}
+
+func (s *Store) add(a *second, delayed []pane.Delayed, taken *coverage.Coverage) {
+	if len(delayed) == 0 && !a.guessed {
+		return
+	}
+	lists, workers := s.byPatch(a, delayed), s.Workers
+	if a.guessed { // Nearly always there is nothing to sort.
+		workers = 1
+	}
+	parallel.ForChunked(workers, len(lists), func(_, i int) {
+		p := &a.patches[i]
+		if a.guessed && p.guess == nil && len(lists[i]) > 0 {
+			p.guess = new(guess)
+		}
+		if p.guess != nil {
+			lists[i] = p.compareWithGuess(lists[i], taken)
+		}
+		p.add(s.Tiling, lists[i])
+	})
+	a.misguessed = a.guessed && slices.ContainsFunc(a.patches, func(p patch) bool { return p.guess.isWrong() })
+	s.weigh(a)
+}
+
+func (p *patch) add(t *pane.Tiling, shares []*frame.Share) {
+	if len(shares) == 0 {
+		return
+	}
+	young, old := t.SplitByAge(shares)
+	if young != nil {
+		p.young = append(p.young, young)
+	}
+	if p.old == nil {
+		p.old = old
+	} else {
+		p.old = slices.Concat(p.old, old) // A job may be reading the list.
+	}
+}
+
+// Has reports whether the store has all the readings that arrived in a footprint in a second.
+func (s *Store) Has(arrival reading.Second, f coverage.Footprint) bool {
+	a := s.at(arrival)
+	return a != nil && a.opened && (a.lacking == nil || !a.lacking.Lacks(f))
+}
+
+// HasOld reports whether it still has the readings of a second that are not young.
+func (s *Store) HasOld(arrival reading.Second) bool {
+	a := s.at(arrival)
+	return a != nil && a.hasOld
+}

@@ -1,0 +1,150 @@
+package build
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/merger/arrivals"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/parallel"
+	"github.com/gridline/gridline/internal/quantile/timebox"
+)
+
+// A Stepper moves on the open readings of the queries that count those (see package query).
+type Stepper struct {
+	Config
+	Store *arrivals.Store
+	// A query to which fewer readings than this arrive in a second is better served by filing.
+	Sparse int
+
+	entering, leaving pane.Pile
+}
+
+// A class is the queries that take the same step.
+type class struct {
+	query.Step
+	queries []*query.State
+}
+
+// sharedClass is how many queries make it worthwhile to tally their piles, and to divide the class among the workers.
+const sharedClass = 8
+
+// classes returns the steps that some queries can take now and that wanted is true of, those of the newest seconds first.
+func (s *Stepper) classes(queries []*query.State, newest reading.Second, wanted func(*query.State, query.Step) bool) (classes []*class) {
+	byStep := map[query.Step]*class{}
+	for i, q := range queries {
+		query.PrefetchAfter(queries, i)
+		step, ok := q.NextStep(newest)
+		if !ok || !wanted(q, step) {
+			continue
+		}
+		c := byStep[step]
+		if c == nil {
+			c = &class{Step: step}
+			byStep[step], classes = c, append(classes, c)
+		}
+		c.queries = append(c.queries, q)
+	}
+	slices.SortStableFunc(classes, func(a, b *class) int { return cmp.Compare(b.Arrival, a.Arrival) })
+	return classes
+}
+
+// StepLive takes the steps of one new second of arrival for those of some queries that are prompt. The queries must be in order of place.
+func (s *Stepper) StepLive(queries []*query.State, newest, arrival reading.Second) {
+	s.take(s.classes(queries, newest, func(q *query.State, step query.Step) bool {
+		return step.Arrival == arrival && q.Account.Service() == answer.Prompt
+	}), newest)
+}
+
+// CatchUp takes one further step for as many queries as a live second can wait for, and reports whether any could take one.
+func (s *Stepper) CatchUp(queries []*query.State, newest reading.Second) (stepped bool) {
+	const workPerWorker, leastWork = 10 * time.Millisecond, 50 * time.Microsecond
+	classes := s.classes(queries, newest, func(*query.State, query.Step) bool { return true })
+	left, n := time.Duration(s.Workers)*workPerWorker, 0
+	for ; n < len(classes) && left > 0; n++ {
+		c := classes[n]
+		for i, q := range c.queries {
+			if q.Account.Service() != answer.Prompt && left <= 0 {
+				c.queries = c.queries[:i]
+				break
+			}
+			left -= max(q.Account.Work()/2, leastWork)
+		}
+	}
+	s.take(classes[:n], newest)
+	return n > 0
+}
+
+func (s *Stepper) take(classes []*class, newest reading.Second) {
+	var lone []*class
+	for _, c := range classes {
+		if len(c.queries) < sharedClass {
+			lone = append(lone, c)
+		} else {
+			s.takeClass(c, &s.entering, &s.leaving, s.Workers, c.Arrival >= newest)
+		}
+	}
+	slices.SortStableFunc(lone, func(a, b *class) int { return len(b.queries[0].Patches()) - len(a.queries[0].Patches()) })
+	parallel.For(s.Workers, len(lone), func(i int) {
+		entering, leaving := pane.GetPile(), pane.GetPile()
+		defer entering.Release()
+		defer leaving.Release()
+		s.takeClass(lone[i], entering, leaving, 1, lone[i].Arrival >= newest)
+	})
+}
+
+// takeClass charges the queries for a live step, as for the build of a live second. One that has its piles nearly to itself pays for those too.
+func (s *Stepper) takeClass(c *class, entering, leaving *pane.Pile, workers int, live bool) {
+	clock := s.Clocks.Stopwatch()
+	began := clock.Now()
+	patches, attributes := patchesOf(s.Tiling, c.queries)
+	s.Store.Load(entering, patches, attributes, workers, c.Entering[:]...)
+	s.Store.Load(leaving, patches, attributes, workers, c.Leaving)
+	if len(c.queries) >= sharedClass {
+		entering.Tally(workers)
+		leaving.Tally(workers)
+	}
+	loading := (clock.Now() - began) / time.Duration(len(c.queries))
+	const neighbours = 16
+	parallel.For(workers, (len(c.queries)+neighbours-1)/neighbours, func(chunk int) {
+		counter, clock := pane.GetCounter(), s.Clocks.Stopwatch()
+		defer counter.Release()
+		began := clock.Now()
+		for _, q := range c.queries[chunk*neighbours : min((chunk+1)*neighbours, len(c.queries))] {
+			box := timebox.New(clock, began, maxShared, live)
+			entered := q.TakeStep(c.Step, entering, leaving, counter, &box)
+			if live && entered < uint64(s.Sparse) {
+				q.CheckSparse(s.Sparse)
+			}
+			ended := clock.Now()
+			if live {
+				q.Account.Charge(loading + ended - began)
+			}
+			began = ended
+		}
+	})
+}
+
+// patchesOf returns, in order, those of some open queries, and whether any of them reads attributes.
+func patchesOf(t *pane.Tiling, queries []*query.State) (patches []pane.Patch, attributes bool) {
+	if len(queries) == 1 {
+		return queries[0].Patches(), queries[0].Compiled.ReadsAttributes()
+	}
+	wanted := make([]bool, t.Patches())
+	for _, q := range queries {
+		attributes = attributes || q.Compiled.ReadsAttributes()
+		for _, p := range q.Patches() {
+			wanted[p] = true
+		}
+	}
+	for p := range wanted {
+		if wanted[p] {
+			patches = append(patches, pane.Patch(p))
+		}
+	}
+	return patches, attributes
+}

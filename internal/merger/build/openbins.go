@@ -1,0 +1,162 @@
+package build
+
+import (
+	"math"
+	"slices"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/merger/arrivals"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/parallel"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+	"github.com/gridline/gridline/internal/quantile/timebox"
+)
+
+// A Binner adds the delayed readings of open queries to their bins. It runs one job at a time, in the background.
+type Binner struct {
+	Config
+	Env       node.Env
+	Store     *arrivals.Store
+	BinLength reading.Second
+
+	running bool
+	pile    pane.Pile
+}
+
+// A binJob is some seconds of arrival, within one bin, for the queries that need them next. It touches only immutable values.
+type binJob struct {
+	from, to reading.Second
+	queries  []*query.State
+	panes    []sketch.Aged // for each query
+	givenUp  []bool
+
+	patches    []pane.Patch
+	attributes bool
+	young      []youngOfBin
+	old        []pane.Delayed
+}
+
+// youngOfBin is the young readings of one bin.
+type youngOfBin struct {
+	start  reading.Second
+	slices [][]pane.Slice // by patch
+}
+
+// mostFiledOld is up to how many old readings it is quicker to file them for each query, than to count a pile for each bin that they are of.
+const mostFiledOld = 300_000
+
+// Start starts a job for the oldest seconds that any of some open queries can add, unless one is running. It calls done when that has ended.
+func (b *Binner) Start(queries []*query.State, done func()) {
+	if b.running {
+		return
+	}
+	j := &binJob{from: query.LastSecond}
+	for _, q := range queries {
+		switch from, to := q.NextToBin(); {
+		case from >= to:
+		case from == j.from && to == j.to:
+			j.queries = append(j.queries, q)
+		case from < j.from:
+			j.from, j.to, j.queries = from, to, append(j.queries[:0], q)
+		}
+	}
+	if len(j.queries) == 0 {
+		return
+	}
+	b.prepare(j)
+	b.running = true
+	b.Env.Background(func() { b.run(j) }, func(node.Now) {
+		for i, q := range j.queries {
+			if j.givenUp[i] {
+				q.GiveUpBinning(j.from)
+			} else {
+				q.AddToBins(j.from, j.to, j.panes[i])
+			}
+		}
+		b.running = false
+		done()
+	})
+}
+
+func (b *Binner) prepare(j *binJob) {
+	j.panes, j.givenUp = make([]sketch.Aged, len(j.queries)), make([]bool, len(j.queries))
+	j.patches, j.attributes = patchesOf(b.Tiling, j.queries)
+	j.old = b.Store.Old(j.from, j.to, j.patches)
+	for start := (j.from - pane.SettleAge) / b.BinLength * b.BinLength; start < j.to; start += b.BinLength {
+		bin, some := youngOfBin{start, make([][]pane.Slice, b.Tiling.Patches())}, false
+		region := arrivals.Region{From: start, To: start + b.BinLength, ArrivedFrom: j.from, ArrivedTo: j.to}.Clipped()
+		for _, p := range j.patches {
+			bin.slices[p] = b.Store.AppendSlices(nil, region, p)
+			some = some || len(bin.slices[p]) > 0
+		}
+		if some {
+			j.young = append(j.young, bin)
+		}
+	}
+}
+
+func (b *Binner) run(j *binJob) {
+	workers, last := (b.Workers+3)/4, j.to-1
+	countPile := func(start reading.Second) {
+		if len(j.queries) >= sharedClass {
+			b.pile.Tally(workers)
+		}
+		b.each(j, workers, func(q *query.State, c *pane.Counter, box *timebox.Box, panes sketch.Aged) sketch.Aged {
+			c.Count(&b.pile, q.Compiled, box)
+			return panes.Append(last-start, c.Pane(c.Builder, q.PaneEpsilon))
+		})
+	}
+	for _, bin := range j.young {
+		b.pile.Load(b.Tiling, j.patches, func(list []pane.Slice, p pane.Patch) []pane.Slice { return append(list, bin.slices[p]...) }, j.attributes, workers)
+		countPile(bin.start)
+	}
+	starts, readings := j.binsOfOld(b.BinLength)
+	switch {
+	case readings > mostFiledOld:
+		for _, start := range starts {
+			b.pile.LoadShares(b.Tiling, j.old, start, start+b.BinLength)
+			countPile(start)
+		}
+	case readings > 0:
+		b.pile.LoadShares(b.Tiling, j.old, 0, j.to)
+		b.each(j, workers, func(q *query.State, _ *pane.Counter, box *timebox.Box, panes sketch.Aged) sketch.Aged {
+			return append(panes, b.pile.File(q.Compiled, pane.ByBin(last, b.BinLength), box)...)
+		})
+	}
+}
+
+// binsOfOld returns the starts of the bins that the old readings are of, and the number of those.
+func (j *binJob) binsOfOld(length reading.Second) (starts []reading.Second, readings int) {
+	var seen [math.MaxUint16 + 1]bool // by age at the job's end
+	for _, d := range j.old {
+		for i := range d.Shares {
+			readings += len(d.Shares[i].Ages)
+			for _, age := range d.Shares[i].Ages {
+				seen[age+uint16(j.to-d.Arrival)] = true
+			}
+		}
+	}
+	for age := range seen {
+		if seen[age] {
+			starts = append(starts, (j.to-reading.Second(age))/length*length)
+		}
+	}
+	return slices.Compact(starts), readings
+}
+
+// each lets a function add to each query's panes, within a time limit.
+func (b *Binner) each(j *binJob, workers int, add func(*query.State, *pane.Counter, *timebox.Box, sketch.Aged) sketch.Aged) {
+	parallel.ForChunked(workers, len(j.queries), func(_, i int) {
+		if j.givenUp[i] {
+			return
+		}
+		c := pane.GetCounter()
+		defer c.Release()
+		box := timebox.New(b.Clocks.Wall, b.Clocks.Wall.Now(), limits.MaxWork, false)
+		j.panes[i] = add(j.queries[i], c, &box, j.panes[i])
+		j.givenUp[i] = box.Expired()
+	})
+}

@@ -1,0 +1,162 @@
+package merger
+
+import (
+	"cmp"
+
+	"github.com/gridline/gridline/internal/merger/arrivals"
+	"github.com/gridline/gridline/internal/merger/build"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/timebox"
+)
+
+// A large area to which many delayed readings arrive counts them while they are open (package query). This file decides which
+// queries do, and keeps the store as long as they need it.
+
+const (
+	// openRate is from how many delayed readings a second an area is opened. It is closed below a quarter of that, which is about where panes have cohorts.
+	openRate = 4 * pane.MostCohortedPerSecond
+	// A query that has had to be counted again is not opened again for so many seconds.
+	stayFiled = 600
+	// The store waits so many seconds for a query that is behind. After that, one whose window is long is counted again from the start.
+	mostOpenLag = 60
+	// A query that has just started takes so many further seconds from the store, since its partner may not have settled those.
+	restoreSlack = 10
+)
+
+// opening is an engine's queries that count open readings.
+type opening struct {
+	store   *arrivals.Store
+	stepper build.Stepper
+	binner  build.Binner
+	queries query.Roster
+	rates   *arrivals.Rates // the merger's
+	rate    int             // as openRate
+	room    int             // bytes, for the store
+
+	reviewed reading.Second // no later second has been filed for a query that is built every second
+	changed  bool           // some query may be able to take a step
+}
+
+func (m *Merger) newOpening(e *engine, builders build.Config) *opening {
+	store := arrivals.New(arrivals.Config{
+		Territory: e.territory, Tiling: builders.Tiling, Workers: e.workers, Newest: e.pending.Newest,
+		Open: func(now node.Now, s reading.Second) arrivals.Span { return e.pending.OpenDelayed(now, s) },
+	})
+	rate := cmp.Or(m.config.openRate, openRate)
+	return &opening{
+		store: store, rates: &m.rates, rate: rate, room: m.memory.queries / 2,
+		stepper: build.Stepper{Config: builders, Store: store, Sparse: rate / 4},
+		binner:  build.Binner{Config: builders, Env: m.env, Store: store, BinLength: reading.Second(m.view.City.HistoryBinS)},
+	}
+}
+
+// openIfBusy opens a query from a second on, if enough delayed readings arrive in its area.
+func (e *engine) openIfBusy(now node.Now, q *query.State, first reading.Second) {
+	o := e.opening
+	if o.rates.InAll() < o.rate || e.pending.Newest() < q.FiledUntil || !q.MayOpen() {
+		return
+	}
+	// Without a filter the frames tell, before a flood has been filed.
+	if q.FiledRate() < o.rate && !(q.Filter.KeepsAll() && q.Course == nil && o.rates.Reaches(o.rate, q.Compiled.Cover.Inner())) {
+		return
+	}
+	o.queries.Remove(q)
+	o.store.Hold(now, first)
+	q.Open(o.store, first)
+	o.queries.Add(q)
+	o.changed = true
+}
+
+// openAtStart is openIfBusy for a query that has counted nothing yet.
+func (e *engine) openAtStart(now node.Now, q *query.State) {
+	newest := e.pending.Newest()
+	first := newest - pane.SettleAge
+	if e.restoring {
+		first -= restoreSlack
+	}
+	q.LiveFrom = newest + 1
+	e.openIfBusy(now, q, min(max(first, q.Oldest(), e.view.Cluster.First), newest+1))
+}
+
+// reviewOpen is called before anything of a second is built. Once for each, it opens and closes queries from that second on.
+func (e *engine) reviewOpen(now node.Now, second reading.Second) {
+	o := e.opening
+	if second <= o.reviewed {
+		return
+	}
+	newest := e.pending.Newest()
+	needs, needsOld := query.LastSecond, query.LastSecond
+	for _, q := range o.queries.All() {
+		if q.Done() {
+			o.queries.Remove(q)
+			continue
+		}
+		status := q.OpenStatus()
+		switch {
+		case status.Lost:
+			q.FiledUntil = newest + stayFiled
+			e.recount(now, q)
+			continue
+		case status.Finished:
+			o.queries.Remove(q)
+		case status.Sparse:
+			q.Close(max(o.reviewed, newest) + 1)
+		}
+		needs, needsOld = min(needs, status.Needs), min(needsOld, status.NeedsOld)
+	}
+	if o.queries.Len() > 0 {
+		const checked = 3 // seconds, in which a query may look whether it is sparse
+		needs, needsOld = min(needs, newest-checked), min(needsOld, newest-checked)
+	}
+	o.store.Forget(max(needs, newest-pane.SettleAge-restoreSlack-mostOpenLag), needsOld)
+	o.store.Shrink(o.room)
+	if o.rates.InAll() >= o.rate {
+		for _, q := range e.served[1].All() {
+			if !q.Small {
+				e.openIfBusy(now, q, max(o.reviewed+1, q.LiveFrom))
+			}
+		}
+	}
+	o.reviewed = second
+}
+
+// recount replaces a query by one that has counted nothing, and backfills that.
+func (e *engine) recount(now node.Now, q *query.State) {
+	e.withdraw(q)
+	fresh := e.queries.Reset(q, &e.view.Cluster, e.pending.Newest())
+	e.resume(now, fresh)
+	e.answers.watchDeadlines([]*query.State{fresh})
+	e.metrics.recounts.Inc()
+}
+
+// stepLive counts the open readings of a live second, as far as they have come or have been guessed.
+func (e *engine) stepLive(second reading.Second) {
+	if o := e.opening; o.queries.Len() > 0 {
+		o.store.Collect(true)
+		o.stepper.StepLive(o.queries.All(), e.pending.Newest(), second)
+		o.changed = true
+	}
+}
+
+// catchUpOpen takes a step for the open queries that are behind, and starts their bins. It reports whether there was any such work.
+func (e *engine) catchUpOpen(now node.Now, ticked bool) (worked bool) {
+	o := e.opening
+	if o.queries.Len() == 0 || !o.store.Collect(ticked) && !o.changed && !ticked {
+		return false
+	}
+	newest := e.pending.Newest()
+	o.changed = o.stepper.CatchUp(o.queries.All(), newest)
+	var due []*query.State
+	for _, q := range o.queries.All() {
+		if q.End()+q.Delay <= newest+1 && !q.Behind && q.Answers() && q.Complete() {
+			due = append(due, q)
+		}
+	}
+	e.answers.updateAndAnswer(now, due, newest, func(int) {}, timebox.Clocks{})
+	o.changed = o.changed || len(due) > 0
+	o.binner.Start(o.queries.All(), func() { o.changed = true })
+	return o.changed
+}

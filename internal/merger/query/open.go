@@ -1,0 +1,296 @@
+package query
+
+import (
+	"cmp"
+
+	"github.com/gridline/gridline/internal/merger/arrivals"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+	"github.com/gridline/gridline/internal/quantile/timebox"
+)
+
+// Filing reads every delayed reading of an area, and shares no work with other queries. So where many arrive, a query counts the young
+// ones while they are open instead: it adds their exact counts to its sum as they arrive, and subtracts the exact counts of each second
+// when that leaves the window or is settled. Both come from a store and from tallies that the queries share. docs/error.md has the proof.
+//
+// That holds for one range of seconds of arrival, whose young readings are not filed, and whose readings reach the bins in bulk.
+
+// open is how far a query has got with such a range.
+type open struct {
+	store      *arrivals.Store
+	patches    []pane.Patch
+	first, end reading.Second // of the range; end is LastSecond until it is closed
+
+	// The sum has the young readings of the seconds from oldest up to cutoff-wait, which arrived in the range and before cutoff.
+	// Those of earlier seconds have left the window, or have been settled.
+	oldest, cutoff reading.Second
+	guessed        bool // the last of those seconds of arrival was counted from speculative frames
+
+	enteredTo reading.Second // no second from this one on has had readings added
+
+	blocked bool           // the store lacks what the next step needs
+	lost    bool           // it never will have it, or a step was given up: the query must be Reset
+	sparse  bool           // it would be better to file them
+	checkAt reading.Second // the cut-off from which on that may be looked into again
+
+	binned reading.Second // the seconds of arrival before it have been added to the bins, or need not be
+}
+
+// MayOpen reports whether the query may begin to count its young readings while they are open.
+func (q *State) MayOpen() bool {
+	const mostEdges = 1024 // in a cell, since steps are not taken in the background
+	if q.Small || q.Once || !q.Answers() || q.Footprint.Empty() {
+		return false
+	}
+	if o := q.open; o != nil && (!o.finished() || !q.has(max(o.first, q.Oldest()), o.end)) {
+		return false
+	}
+	return !q.Account.Large() && q.Compiled.Cover.MostEdges() <= mostEdges
+}
+
+// Open begins a range with a second. No frame of that or a later second may have been filed for the query, and the store must hold them all.
+func (q *State) Open(store *arrivals.Store, first reading.Second) {
+	q.open = &open{store: store, patches: store.Tiling.PatchesOf(q.Compiled), first: first, end: LastSecond, cutoff: first, binned: first}
+	q.open.oldest = first - q.openSeconds()
+}
+
+// Close ends the range, if it has not ended. No frame of that or a later second may have been counted for the query.
+func (q *State) Close(end reading.Second) { q.open.end = min(q.open.end, max(end, q.open.first)) }
+
+// IsOpen reports whether a second of arrival lies in the range.
+func (q *State) IsOpen(arrival reading.Second) bool {
+	return q.open != nil && q.open.first <= arrival && arrival < q.open.end
+}
+
+// openSeconds is by how much the oldest second with open readings is before the cut-off.
+func (q *State) openSeconds() reading.Second { return min(q.width(), pane.SettleAge+1) }
+
+func (o *open) drained() bool  { return o.oldest >= o.end && !o.guessed }
+func (o *open) finished() bool { return o.drained() && o.binned >= o.end }
+
+// isHeldFrom reports whether the store still has the open readings of the seconds from one on.
+func (o *open) isHeldFrom(s reading.Second) bool {
+	return max(o.first, s+1) >= min(o.store.First(), o.end)
+}
+
+// An OpenStatus is what the owner of the store must know of a query.
+type OpenStatus struct {
+	Finished, Lost, Sparse bool
+	Needs, NeedsOld        reading.Second // the first second of arrival that it still needs, and whose old readings it needs
+}
+
+// OpenStatus must be called only for a query that has been opened, and is not done.
+func (q *State) OpenStatus() OpenStatus {
+	o := q.open
+	q.skipUnbinned()
+	s := OpenStatus{Finished: o.finished(), Lost: o.lost, Sparse: o.sparse, Needs: LastSecond, NeedsOld: LastSecond}
+	if o.binned < o.end {
+		s.Needs, s.NeedsOld = o.binned, o.binned
+	}
+	if !o.drained() {
+		s.Needs = min(s.Needs, max(o.first, o.oldest))
+	}
+	return s
+}
+
+// Patches returns those of an open query.
+func (q *State) Patches() []pane.Patch { return q.open.patches }
+
+// isOpenCounted reports whether the sum has the open readings of the next window, and no others.
+func (q *State) isOpenCounted() bool {
+	o := q.open
+	if o == nil {
+		return true
+	}
+	return !o.lost && (o.drained() || o.isHeldFrom(o.oldest) && q.confirmGuess() && o.cutoff >= q.cutoff())
+}
+
+// confirmGuess reports whether all that the sum has is final.
+func (q *State) confirmGuess() bool {
+	o := q.open
+	if o.guessed && o.store.Has(o.cutoff-1, q.Footprint) && !o.store.Misguessed(o.cutoff-1, o.patches) {
+		o.guessed = false
+	}
+	return !o.guessed
+}
+
+// openLags reports whether the open readings are counted only up to a cut-off before the given one, and whether the store is to blame.
+func (q *State) openLags(cutoff reading.Second) (lags, blocked bool) {
+	o := q.open
+	return o != nil && !o.drained() && (o.lost || o.cutoff < min(cutoff, q.cutoff())), o != nil && o.blocked
+}
+
+// A Step moves the open readings in a sum on by one second of arrival, or corrects a guess. Queries that take the same step share its piles.
+type Step struct {
+	Arrival  reading.Second
+	Guesses  bool
+	Entering [2]arrivals.Region
+	Leaving  arrivals.Region
+}
+
+// region returns the open readings of some seconds that arrived in some seconds.
+func (o *open) region(from, to, arrivedFrom, arrivedTo reading.Second, source arrivals.Source) arrivals.Region {
+	return arrivals.Region{From: from, To: to, ArrivedFrom: max(arrivedFrom, o.first), ArrivedTo: min(arrivedTo, o.end), Source: source}.Clipped()
+}
+
+// NextStep returns the step that the query can take now, given the newest sealed second. It reports false if there is none.
+func (q *State) NextStep(newest reading.Second) (_ Step, ok bool) {
+	o := q.open
+	if q.done || o.lost || o.drained() {
+		return Step{}, false
+	}
+	if !o.isHeldFrom(o.oldest) {
+		q.recount(max(o.oldest, q.Start()))
+		o.lost = !o.isHeldFrom(o.oldest)
+		return q.NextStep(newest)
+	}
+	arrival := o.cutoff
+	if !q.confirmGuess() {
+		arrival--
+	}
+	var step Step
+	switch has := !q.IsOpen(arrival) || arrival <= o.oldest || o.store.Has(arrival, q.Footprint); {
+	case !has && arrival <= q.Start(): // No window needs what is missing.
+		q.recount(max(o.oldest, q.Start()))
+		return q.NextStep(newest)
+	case has && o.guessed:
+		step.Entering[0] = o.region(o.oldest, o.cutoff-q.wait, arrival, o.cutoff, arrivals.Corrections)
+		step.Leaving = o.region(o.oldest, o.cutoff-q.wait, arrival, o.cutoff, arrivals.WrongGuesses)
+	case o.guessed || arrival >= q.cutoff():
+		o.blocked = o.guessed
+		return step, false
+	case has && arrival <= newest:
+		step = q.stepFrom(arrivals.Final)
+	case !has && o.store.Guessed(arrival):
+		step = q.stepFrom(arrivals.Guess)
+	default:
+		o.blocked = !has
+		return step, false
+	}
+	step.Arrival, o.blocked = arrival, false
+	return step, true
+}
+
+// stepFrom returns the step that counts the next second of arrival. With a wait, a second whose readings have been arriving enters too.
+func (q *State) stepFrom(source arrivals.Source) (step Step) {
+	o := q.open
+	oldest, end := q.nextOldest(), o.cutoff-q.wait
+	step.Entering[0] = o.region(oldest, end+1, o.cutoff, o.cutoff+1, source)
+	step.Entering[1] = o.region(max(oldest, end), end+1, 0, o.cutoff, arrivals.Final)
+	step.Leaving = o.region(o.oldest, oldest, 0, o.cutoff, arrivals.Final)
+	step.Guesses = source == arrivals.Guess
+	return step
+}
+
+func (q *State) nextOldest() reading.Second {
+	return max(q.open.oldest, q.open.cutoff+1-q.openSeconds())
+}
+
+// recount empties the sum, which is then counted again with the open readings from some second on.
+func (q *State) recount(oldest reading.Second) {
+	q.sum.Clear()
+	q.summed, q.ahead = q.kept, sketch.Pane{}
+	o := q.open
+	o.oldest, o.cutoff, o.guessed = oldest, max(o.first, oldest), false
+}
+
+// TakeStep takes the step that NextStep has just returned, given its piles. If the box expires, the query is lost.
+func (q *State) TakeStep(step Step, entering, leaving *pane.Pile, c *pane.Counter, box *timebox.Box) (entered uint64) {
+	o := q.open
+	corrects := o.guessed
+	if entering.Len() > 0 {
+		entered = c.Count(entering, q.Compiled, box).Count
+		q.sum.AddCounts(&c.Counts)
+		if entered > 0 {
+			o.enteredTo = max(o.enteredTo, step.Entering[0].To, step.Entering[1].To)
+		}
+	}
+	if leaving.Len() > 0 {
+		c.Count(leaving, q.Compiled, box)
+	}
+	if box.Expired() {
+		o.lost = true
+		q.recount(o.oldest)
+		return 0
+	}
+	left := o.oldest
+	if leaving.Len() > 0 && (corrects || left < o.cutoff-q.wait) {
+		q.sum.SubtractCounts(&c.Counts)
+	}
+	if corrects {
+		o.guessed = false
+		return entered
+	}
+	o.oldest, o.cutoff, o.guessed = q.nextOldest(), o.cutoff+1, step.Guesses
+	if leaving.Len() > 0 && q.width() > q.openSeconds() && left >= q.Start() {
+		q.settleOpen(left, c)
+	}
+	return entered
+}
+
+// settleOpen files the counts of all the open readings of a second.
+func (q *State) settleOpen(s reading.Second, c *pane.Counter) {
+	p, whole := q.Local(), q.IsOpen(s+1) && q.IsOpen(s+pane.SettleAge)
+	epsilon := q.PaneEpsilon
+	if !whole {
+		epsilon /= 2
+	}
+	counted := c.Pane(c.Builder, epsilon)
+	if counted.Size() == 0 {
+		return
+	}
+	p.delayed = cmp.Or(p.delayed, new(delayed))
+	at := p.delayed.place(s, len(p.delayed.filed))
+	switch f := &p.delayed.filed[at]; {
+	case f.settled.Size() > 0: // The partner had settled it.
+	case whole:
+		q.putSettled(p.delayed, f, counted)
+	default:
+		q.putFiled(p.delayed, f, pane.SettleAge, counted)
+		f.mixed = true
+		q.settleAround(p, s+1, s+1+pane.SettleAge)
+	}
+}
+
+// hasOpen reports whether some young readings of a second may be neither filed nor settled yet.
+func (q *State) hasOpen(s reading.Second) bool {
+	o := q.open
+	return o != nil && s >= o.oldest && s+pane.SettleAge >= o.first && s+1 < o.end
+}
+
+// CheckSparse is called after a step that has added few readings. Now and then it looks whether fewer than some arrive at all, of any age.
+func (q *State) CheckSparse(least int) {
+	const checkEvery = 10
+	o := q.open
+	arrival := o.cutoff - 2
+	if o.cutoff < o.checkAt || !q.IsOpen(arrival) || !o.store.Has(arrival, q.Footprint) || !o.store.HasOld(arrival) {
+		return
+	}
+	count := o.store.Count(q.Compiled, o.patches, o.region(0, arrival, arrival, arrival+1, arrivals.Final)).Count
+	for _, p := range q.Compiled.File(nil, o.store.Tiling, o.store.Old(arrival, arrival+1, o.patches), pane.ByBin(arrival, q.binLength)).All {
+		count += p.Count()
+	}
+	o.sparse, o.checkAt = count < uint64(least), o.cutoff+checkEvery
+}
+
+// openRange returns the seconds of the next window that may have open readings in the sum.
+func (q *State) openRange() (from, to reading.Second) {
+	if q.open == nil || q.open.drained() {
+		return 0, 0
+	}
+	return max(q.Start(), q.open.oldest), min(q.end, q.open.enteredTo)
+}
+
+// openOf returns the open readings of one of those seconds.
+func (q *State) openOf(s reading.Second) arrivals.Region {
+	return q.open.region(s, s+1, 0, min(q.open.cutoff, q.cutoff()), arrivals.Final)
+}
+
+func (q *State) openTotals(s reading.Second) sketch.Totals {
+	return q.open.store.Count(q.Compiled, q.open.patches, q.openOf(s))
+}
+
+func (q *State) hasOpenReadings(s reading.Second) bool {
+	return q.open.store.HasAny(q.Compiled, q.open.patches, q.openOf(s))
+}
