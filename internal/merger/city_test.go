@@ -219,7 +219,7 @@ func framesOf(c *city.City, readings []reading.Reading, random *rand.Rand) (enco
 				s.Ages = append(s.Ages, uint16(age))
 			}
 			s.Speeds, s.X, s.Y = append(s.Speeds, r.Speed), append(s.X, x), append(s.Y, y)
-			s.Attributes = append(s.Attributes, r.Attributes.WithCohort(reading.CohortOf(r.Vehicle)))
+			s.Attributes = append(s.Attributes, r.Attributes.With(reading.CohortOf(r.Vehicle)))
 		}
 	}
 	frames := make([]frame.Frame, len(c.Stations))

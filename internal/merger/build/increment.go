@@ -79,7 +79,7 @@ type Result struct {
 	Prefiled sketch.Aged       // of delayed readings that were precomputed
 	Missing  timeline.Timeline // set for the seconds from which something is still missing after this increment
 	Unusable bool              // the panes lack some readings, so the query must start the second again
-	isOpen   bool
+	filing   query.FilingMode
 }
 
 // Lacks reports whether anything is still missing.
