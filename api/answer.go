@@ -32,10 +32,10 @@ type Answer struct {
 	Generation uint64 `json:"generation" doc:"Tells apart queries that have had the same id. One that was made later has a greater one. In a cluster that replaces another, it is greater than those that were given out before that cluster was founded."`
 
 	Segment        string  `json:"segment,omitempty" doc:"For a query on a network: the id of the segment that this is about. A gap without one is of all segments."`
-	NetworkVersion string  `json:"network_version,omitempty" doc:"With segment: the version of the map to which the readings were matched."`
+	NetworkVersion string  `json:"network_version,omitempty" doc:"With segment: the version of the map to which the readings were matched. A step of history that may have several has none."`
 	RowsLeft       *int    `json:"rows_left,omitempty" doc:"With segment, in a stream: how many more segments' answers to this window follow. It is 0 in the last."`
 	Unmatched      *uint64 `json:"unmatched,omitempty" doc:"With segment: how many of the window's readings, in the whole city, pass the query's filters and fit no segment. Absent if that is not known, or is below min_count."`
-	CloseCalls     uint64  `json:"close_calls,omitempty" doc:"With segment, when ok or empty: how many of the readings fit another segment nearly as well. Absent if none."`
+	CloseCalls     uint64  `json:"close_calls,omitempty" doc:"With segment, when ok or empty, except in history: how many of the readings fit another segment nearly as well. Absent if none."`
 
 	Observed       float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: at least this share of the area's cell-seconds had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running."`
 	Refused        uint64  `json:"refused,omitempty" doc:"When ok, empty or withheld: how many readings of the query's cells and classes were turned away during the window, as late, early or expired. Absent if none."`

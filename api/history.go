@@ -4,7 +4,8 @@ package api
 // The times and the step are multiples of the city's HistoryBinS, and the step divides the span.
 type HistoryRequest struct {
 	Queries    []string `json:"queries,omitempty" maxItems:"250000" doc:"None means all that keep history."`
-	Selector   string   `json:"selector,omitempty" maxLength:"1000" doc:"In place of queries: those whose labels match now."`
+	Selector   string   `json:"selector,omitempty" maxLength:"1000" doc:"In place of queries: those whose labels match now. With queries on a network, it chooses among their segments."`
+	Segments   []string `json:"segments,omitempty" maxItems:"250000" doc:"Of the queries on a network, only these segments, in this order. If no queries are named, the others are left out."`
 	Generation uint64   `json:"generation,omitempty" doc:"With one query: which of those that have had its id. By default the one that exists now."`
 
 	FromMS  int64  `json:"from_ms" minimum:"0" maximum:"7258118400000"`
@@ -27,7 +28,7 @@ const (
 	ByWeekdayHour = "weekday_hour"
 )
 
-// History is an answer for each step of each query that was asked for: first all the steps of the first query, and so on.
+// History is an answer for each step of each query or segment that was asked for: first all the steps of the first query, and so on.
 type History struct {
 	LeftOut *LeftOut `json:"left_out,omitempty" doc:"In a ranking."`
 	Answers []Answer `json:"answers"`

@@ -214,7 +214,7 @@ components:
         area:
           $ref: "#/components/schemas/Area"
         close_calls:
-          description: "With segment, when ok or empty: how many of the readings fit another segment nearly as well. Absent if none."
+          description: "With segment, when ok or empty, except in history: how many of the readings fit another segment nearly as well. Absent if none."
           format: int64
           minimum: 0
           type:
@@ -302,7 +302,7 @@ components:
             - array
             - "null"
         network_version:
-          description: "With segment: the version of the map to which the readings were matched."
+          description: "With segment: the version of the map to which the readings were matched. A step of history that may have several has none."
           type:
             - string
             - "null"
@@ -938,6 +938,12 @@ components:
         retention_s:
           format: int64
           type: integer
+        shards:
+          description: Present in a data centre, whose stations have no places. The entries of stations are then the shards' centres, and their url is their writer_url.
+          format: int64
+          type:
+            - integer
+            - "null"
         stations:
           items:
             $ref: "#/components/schemas/CityStation"
@@ -976,6 +982,11 @@ components:
           format: double
           type: number
         url:
+          type:
+            - string
+            - "null"
+        writer_url:
+          description: The station that usually saves the readings from near here. What is sent to it need not be forwarded.
           type:
             - string
             - "null"
@@ -2130,6 +2141,13 @@ components:
         sealed_ms:
           format: int64
           type: integer
+        shards:
+          items:
+            format: int32
+            type: integer
+          type:
+            - array
+            - "null"
         voting:
           items:
             format: int32
@@ -2141,6 +2159,7 @@ components:
         - group
         - epoch
         - members
+        - shards
         - voting
         - sealed_ms
         - lag_ms
@@ -2231,8 +2250,16 @@ components:
           type:
             - array
             - "null"
+        segments:
+          description: Of the queries on a network, only these segments, in this order. If no queries are named, the others are left out.
+          items:
+            type: string
+          maxItems: 250000
+          type:
+            - array
+            - "null"
         selector:
-          description: "In place of queries: those whose labels match now."
+          description: "In place of queries: those whose labels match now. With queries on a network, it chooses among their segments."
           maxLength: 1000
           type:
             - string
@@ -5168,14 +5195,6 @@ paths:
             type:
               - array
               - "null"
-        - description: "In place of ids: each query for as long as its labels match. With queries on a network, it chooses among their segments."
-          explode: false
-          in: query
-          name: selector
-          schema:
-            description: "In place of ids: each query for as long as its labels match. With queries on a network, it chooses among their segments."
-            maxLength: 1000
-            type: string
         - description: Only the segments with these ids, of the queries that are on a network.
           explode: true
           in: query
@@ -5188,12 +5207,20 @@ paths:
             type:
               - array
               - "null"
-        - description: "Of queries on a network, only the segments whose own box touches this one: west, south, east, north."
+        - description: Only the segments whose labels match. In a stream or an export that names no queries, also each query for as long as its labels do.
+          explode: false
+          in: query
+          name: selector
+          schema:
+            description: Only the segments whose labels match. In a stream or an export that names no queries, also each query for as long as its labels do.
+            maxLength: 1000
+            type: string
+        - description: "Only the segments whose own box touches this one: west, south, east, north."
           explode: false
           in: query
           name: bbox
           schema:
-            description: "Of queries on a network, only the segments whose own box touches this one: west, south, east, north."
+            description: "Only the segments whose own box touches this one: west, south, east, north."
             items:
               format: double
               type: number
@@ -5202,12 +5229,12 @@ paths:
             type:
               - array
               - "null"
-        - description: Of queries on a network, only the segments whose name or id contains each of these words.
+        - description: Only the segments whose name or id contains each of these words.
           explode: false
           in: query
           name: search
           schema:
-            description: Of queries on a network, only the segments whose name or id contains each of these words.
+            description: Only the segments whose name or id contains each of these words.
             maxLength: 200
             type: string
         - description: Start with the windows that end after this time.
@@ -5917,14 +5944,6 @@ paths:
             type:
               - array
               - "null"
-        - description: "In place of ids: each query for as long as its labels match. With queries on a network, it chooses among their segments."
-          explode: false
-          in: query
-          name: selector
-          schema:
-            description: "In place of ids: each query for as long as its labels match. With queries on a network, it chooses among their segments."
-            maxLength: 1000
-            type: string
         - description: Only the segments with these ids, of the queries that are on a network.
           explode: true
           in: query
@@ -5937,12 +5956,20 @@ paths:
             type:
               - array
               - "null"
-        - description: "Of queries on a network, only the segments whose own box touches this one: west, south, east, north."
+        - description: Only the segments whose labels match. In a stream or an export that names no queries, also each query for as long as its labels do.
+          explode: false
+          in: query
+          name: selector
+          schema:
+            description: Only the segments whose labels match. In a stream or an export that names no queries, also each query for as long as its labels do.
+            maxLength: 1000
+            type: string
+        - description: "Only the segments whose own box touches this one: west, south, east, north."
           explode: false
           in: query
           name: bbox
           schema:
-            description: "Of queries on a network, only the segments whose own box touches this one: west, south, east, north."
+            description: "Only the segments whose own box touches this one: west, south, east, north."
             items:
               format: double
               type: number
@@ -5951,12 +5978,12 @@ paths:
             type:
               - array
               - "null"
-        - description: Of queries on a network, only the segments whose name or id contains each of these words.
+        - description: Only the segments whose name or id contains each of these words.
           explode: false
           in: query
           name: search
           schema:
-            description: Of queries on a network, only the segments whose name or id contains each of these words.
+            description: Only the segments whose name or id contains each of these words.
             maxLength: 200
             type: string
         - description: Start with the windows that end after this time.
@@ -8707,6 +8734,81 @@ paths:
         - token:
             - administer
       summary: Move a node's work to others
+  /v1/nodes/{name}/removal:
+    put:
+      operationId: remove-node
+      parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
+        - in: path
+          name: name
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+      responses:
+        "204":
+          description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Drain a node, and then stop and forget it
   /v1/plan:
     get:
       operationId: plan
@@ -9566,6 +9668,48 @@ paths:
             format: int64
             minimum: 0
             type: integer
+        - description: Only the segments with these ids, of the queries that are on a network.
+          explode: true
+          in: query
+          name: segment
+          schema:
+            description: Only the segments with these ids, of the queries that are on a network.
+            items:
+              type: string
+            maxItems: 10000
+            type:
+              - array
+              - "null"
+        - description: Only the segments whose labels match. In a stream or an export that names no queries, also each query for as long as its labels do.
+          explode: false
+          in: query
+          name: selector
+          schema:
+            description: Only the segments whose labels match. In a stream or an export that names no queries, also each query for as long as its labels do.
+            maxLength: 1000
+            type: string
+        - description: "Only the segments whose own box touches this one: west, south, east, north."
+          explode: false
+          in: query
+          name: bbox
+          schema:
+            description: "Only the segments whose own box touches this one: west, south, east, north."
+            items:
+              format: double
+              type: number
+            maxItems: 4
+            minItems: 4
+            type:
+              - array
+              - "null"
+        - description: Only the segments whose name or id contains each of these words.
+          explode: false
+          in: query
+          name: search
+          schema:
+            description: Only the segments whose name or id contains each of these words.
+            maxLength: 200
+            type: string
         - explode: false
           in: query
           name: from_ms

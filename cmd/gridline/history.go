@@ -27,9 +27,10 @@ type historyCommand struct {
 
 // binFlags choose queries, and what to ask of their bins.
 type binFlags struct {
-	IDs    []string `arg:"" optional:"" name:"id" help:"The queries' ids. A * stands for any text."`
-	Search string   `placeholder:"NAME" help:"The queries whose name or id contains these words."`
+	IDs    []string `arg:"" optional:"" name:"id" help:"The ids of queries or of segments. A * stands for any text."`
+	Search string   `placeholder:"NAME" help:"The queries and segments whose name or id contains these words."`
 	selectorFlag
+	segmentFlag
 	Generation uint64 `help:"For a deleted query: its generation, as \"gridline history list\" shows it."`
 	periodFlags
 }
@@ -166,15 +167,31 @@ func (f zoneFlag) divide(whole api.HistoryRequest, queries []api.Registered, bin
 	if !selected {
 		return nil, errors.New("--days and --hours leave nothing of the period")
 	}
-	for some := range slices.Chunk(queries, max(1, mostAnswers/steps)) {
+	for len(queries) > 0 {
+		var ids, segments []string
+		ids, segments, queries = nextPlaces(queries, max(1, mostAnswers/steps))
 		for _, part := range spans {
-			for _, q := range some {
-				part.Queries = append(part.Queries, q.ID)
-			}
+			part.Queries, part.Segments = ids, segments
 			parts = append(parts, part)
 		}
 	}
 	return parts, nil
+}
+
+// nextPlaces names the first few places, as many as one request gives in their order: some queries, or some segments of one query.
+func nextPlaces(places []api.Registered, most int) (ids, segments []string, rest []api.Registered) {
+	first := places[0]
+	for _, p := range places[:min(most, len(places))] {
+		switch {
+		case first.Segment == "" && p.Segment == "":
+			ids = append(ids, p.ID)
+		case first.Segment != "" && p.ID == first.ID:
+			ids, segments = []string{p.ID}, append(segments, p.Segment)
+		default:
+			return ids, segments, places[max(len(ids), len(segments)):]
+		}
+	}
+	return ids, segments, places[max(len(ids), len(segments)):]
 }
 
 // endOfStep follows the clocks if the step is of whole days from midnight. Otherwise every day after they change would have an hour of another.

@@ -79,8 +79,8 @@ func (c *calendar) parts(row *comparison, side *api.Answer, steps []step) (parts
 
 // ruleOutChance reads the parts of the rows whose difference may be chance, and gives those their last verdict.
 func (c *historyCompareCommand) ruleOutChance(ctx context.Context, apiClient *client.Client, cal *calendar, rows []comparison) error {
-	var query string
-	var read map[flags.Span]*[2][]step // of that query, before and after
+	var place api.Registered
+	var read map[flags.Span]*[2][]step // of that place, before and after
 	for i := range rows {
 		row := &rows[i]
 		if row.Verdict != change.Chance {
@@ -91,8 +91,8 @@ func (c *historyCompareCommand) ruleOutChance(ctx context.Context, apiClient *cl
 		if min(row.Before.EndMS-row.Before.StartMS, row.After.EndMS-row.After.StartMS) <= 1000*int64(finer.Step) {
 			continue
 		}
-		if row.Query != query {
-			query, read = row.Query, map[flags.Span]*[2][]step{}
+		if row.Query != place.ID || row.Segment != place.Segment {
+			place, read = api.Registered{ID: row.Query, Segment: row.Segment}, map[flags.Span]*[2][]step{}
 		}
 		steps := read[finer.Step]
 		if steps == nil {
@@ -103,7 +103,7 @@ func (c *historyCompareCommand) ruleOutChance(ctx context.Context, apiClient *cl
 			first, last := &rows[0], &rows[len(rows)-1]
 			for side, ms := range [2][2]int64{{first.Before.StartMS, last.Before.EndMS}, {first.After.StartMS, last.After.EndMS}} {
 				var err error
-				if steps[side], err = finer.fetch(ctx, apiClient, []api.Registered{{ID: query}}, flags.At(time.UnixMilli(ms[0])), flags.At(time.UnixMilli(ms[1]))); err != nil {
+				if steps[side], err = finer.fetch(ctx, apiClient, []api.Registered{place}, flags.At(time.UnixMilli(ms[0])), flags.At(time.UnixMilli(ms[1]))); err != nil {
 					return err
 				}
 			}

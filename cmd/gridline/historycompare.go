@@ -31,6 +31,7 @@ func (*historyCompareCommand) Help() string {
 // A comparison is one percentile of one step, in both periods.
 type comparison struct {
 	Query   string     `json:"query"`
+	Segment string     `json:"segment,omitempty"`
 	Step    int        `json:"step"`
 	Before  api.Answer `json:"before"`
 	After   api.Answer `json:"after"`
@@ -158,7 +159,7 @@ func (c *historyCompareCommand) cutAlike(newest time.Time) (words string) {
 
 // checkPairs makes sure that the steps at the same place in both periods are alike.
 func (f *periodFlags) checkPairs(before, after []step) error {
-	if !slices.EqualFunc(before, after, func(a, b step) bool { return a.Query == b.Query }) {
+	if !slices.EqualFunc(before, after, func(a, b step) bool { return a.Query == b.Query && a.Segment == b.Segment }) {
 		return errors.New("the periods have different numbers of steps")
 	}
 	zone, _ := f.zone() // it has been checked
@@ -183,7 +184,7 @@ func (f *periodFlags) checkPairs(before, after []step) error {
 
 // compare gives a row for each percentile. A standstill has one row: its percentiles are those of the few vehicles that moved, or there are none.
 func (c *calendar) compare(before, after *step, mixed bool) (rows []comparison) {
-	row := comparison{Query: before.Query, Step: before.number, Before: before.Answer, After: after.Answer}
+	row := comparison{Query: before.Query, Segment: before.Segment, Step: before.number, Before: before.Answer, After: after.Answer}
 	if before.Count == 0 || after.Count == 0 {
 		row.Verdict = fmt.Sprintf("no figure: %s before, %s after", statusOf(&before.Answer), statusOf(&after.Answer))
 		return []comparison{row}

@@ -127,7 +127,7 @@ func (c *historyImportCommand) newImporter(ctx context.Context, apiClient *clien
 	if patterns == nil {
 		patterns = []string{"*"}
 	}
-	queries, err := matchingQueries(ctx, apiClient, patterns, "", "")
+	queries, err := matchingQueries(ctx, apiClient.FindQueries, patterns, client.Search{})
 	if err != nil && !(archived && c.Query == nil && errors.Is(err, errNoQuery)) {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ import (
 type historyTable struct {
 	*periodFlags
 	table
-	labels    map[string]string // by id
+	labels    map[string]string // by placeID
 	mixedWith map[string]string // likewise
 	notes     []string
 
@@ -55,12 +55,16 @@ func (t *historyTable) ofQuestion() bool { return len(t.labels) == 0 }
 // addRow begins a row that says which query and step it is about.
 func (t *historyTable) addRow(s *step) {
 	t.newRow()
-	switch label := t.labels[s.Query]; {
+	switch label := t.labels[placeID(s.Query, s.Segment)]; {
 	case t.ofQuestion():
 	case t.Out == "":
 		t.set("query", label)
 	default:
-		if t.set("query", s.Query); label != s.Query {
+		t.set("query", s.Query)
+		if s.Segment != "" {
+			t.set("segment", s.Segment)
+		}
+		if label != placeID(s.Query, s.Segment) {
 			t.set("name", label)
 		}
 	}

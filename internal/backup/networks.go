@@ -29,7 +29,8 @@ func (f *Folder) readNetworks(path string, bodies map[string]jsontext.Value) err
 		if err == nil {
 			err = httpapi.CheckID(name)
 		}
-		if f.note(networkKind, name, err); err == nil {
+		f.note(networkKind, name, err)
+		if err == nil {
 			f.Networks[name], f.versions[name] = &m, version
 		}
 	}
@@ -40,7 +41,8 @@ func (f *Folder) readNetworks(path string, bodies map[string]jsontext.Value) err
 func (f *Folder) listNetworks(ctx context.Context, apiClient *client.Client) error {
 	networks, err := apiClient.Networks(ctx)
 	for _, n := range networks {
-		if f.versions[n.Name] = n.Version; n.Stale {
+		f.versions[n.Name] = n.Version
+		if n.Stale {
 			return errNoLeader
 		}
 	}

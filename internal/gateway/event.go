@@ -146,6 +146,7 @@ type Step struct {
 	MostInStop      int // as in history.Answer, or 0 if it is not known
 	StandingUnknown bool
 	Suspended       bool
+	Version         string // of a segment's network, if all of the step's bins have the same
 	UnjudgedUnknown bool
 
 	LoweredForUnjudged float64 // as in history.Answer
@@ -258,7 +259,9 @@ func (e *Event) appendSegment(b []byte) []byte {
 	b = strconv.AppendUint(append(b, `]},"generation":`...), e.Query.Key, 10)
 	b = appendFloat(append(b, `,"epsilon":`...), e.Query.Epsilon)
 	b, _ = jsontext.AppendQuote(append(b, `,"segment":`...), row.Map.ID(row.Segment)) // a map's ids are UTF-8
-	b = append(append(append(b, `,"network_version":"`...), row.Map.Version()...), '"')
+	if version := e.networkVersion(); version != "" {
+		b = append(append(append(b, `,"network_version":"`...), version...), '"')
+	}
 	if row.Left != NotInStream {
 		b = strconv.AppendInt(append(b, `,"rows_left":`...), int64(row.Left), 10)
 	}
@@ -269,6 +272,14 @@ func (e *Event) appendSegment(b []byte) []byte {
 		b = strconv.AppendUint(append(b, `,"close_calls":`...), row.CloseCalls, 10)
 	}
 	return b
+}
+
+// networkVersion is that of the map to which a segment's readings were matched.
+func (e *Event) networkVersion() string {
+	if e.Step != nil {
+		return e.Step.Version
+	}
+	return e.Row.Map.Version()
 }
 
 // digestLength is that of an area's digest. A segment's is the start of its network's version.

@@ -85,7 +85,8 @@ func (p Place) Thresholds(room *[1]reading.Speed) []reading.Speed {
 	if p.Map == nil || len(p.Query.Thresholds) > 0 {
 		return p.Query.Thresholds
 	}
-	if room[0] = p.Map.Limit(p.Segment, p.Query.Classes); room[0] == 0 {
+	room[0] = p.Map.Limit(p.Segment, p.Query.Classes)
+	if room[0] == 0 {
 		return nil
 	}
 	return room[:]

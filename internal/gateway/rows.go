@@ -113,6 +113,7 @@ func versionHash(m *Map) uint32 { return uint32(xxhash.Sum64String(m.Version()))
 type Expander struct {
 	Choice Choice
 	From   Offset // its Within says which rows the subscriber has had already
+	Bulk   int    // unless it is 0, a table's rows are left for Take while there are so many
 
 	waiting []Event // in order
 	chosen  map[*Query]chosenSegments
@@ -147,11 +148,14 @@ func (x *Expander) Expand(events []Event, n int) (ready int) {
 		whole := &x.waiting[0]
 		if whole.Table == nil {
 			events[ready], ready = *whole, ready+1
+		} else if x.isBulk() {
+			break
 		} else if segments := x.segmentsOf(whole); x.done < len(segments) {
 			for ; ready < len(events) && x.done < len(segments); x.done++ {
 				e := &events[ready]
 				x.reader.Read(whole, segments[x.done], e)
-				if e.Row.Left = int32(len(segments) - 1 - x.done); x.isNew(e) {
+				e.Row.Left = int32(len(segments) - 1 - x.done)
+				if x.isNew(e) {
 					ready++
 				}
 			}
@@ -164,18 +168,24 @@ func (x *Expander) Expand(events []Event, n int) (ready int) {
 	return ready
 }
 
-// Take removes the rest of the table that is next, if it has at least so many rows left, for a caller that reads them faster by itself.
-// The last of the segments is the window's last row.
-func (x *Expander) Take(least int) (whole Event, segments []roads.Segment) {
-	if len(x.waiting) == 0 || x.waiting[0].Table == nil || x.From.Within.Left > 0 && x.waiting[0].firstEnd() <= x.From.Within.Through {
-		return whole, nil
+// isBulk reports whether the event that is next has rows for Take.
+func (x *Expander) isBulk() bool {
+	if x.Bulk == 0 || len(x.waiting) == 0 || x.waiting[0].Table == nil {
+		return false
 	}
-	if segments = x.segmentsOf(&x.waiting[0])[x.done:]; len(segments) < least {
-		return whole, nil
+	return len(x.segmentsOf(&x.waiting[0]))-x.done >= x.Bulk && (x.From.Within.Left == 0 || x.waiting[0].firstEnd() > x.From.Within.Through)
+}
+
+// Take removes up to so many rows of a large table, if one is next, for a caller that reads them faster by itself.
+// It also returns how many of that table's rows follow them.
+func (x *Expander) Take(most int) (whole Event, segments []roads.Segment, left int) {
+	if !x.isBulk() {
+		return whole, nil, 0
 	}
-	whole = x.waiting[0]
-	x.waiting, x.done = slices.Delete(x.waiting, 0, 1), 0
-	return whole, segments
+	rest := x.segmentsOf(&x.waiting[0])[x.done:]
+	n := min(most, len(rest))
+	x.done += n // The next Expand drops the table if that was all.
+	return x.waiting[0], rest[:n], len(rest) - n
 }
 
 func (x *Expander) segmentsOf(whole *Event) []roads.Segment {

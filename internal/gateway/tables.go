@@ -213,7 +213,8 @@ func (g *Gateway) needMap(now node.Now, version string) *Map {
 	m.loading = true
 	g.env.Background(func() {
 		var read *roads.Map
-		if read, failure = g.LoadMap(version); failure == nil {
+		read, failure = g.LoadMap(version)
+		if failure == nil {
 			loaded = NewMap(read)
 		}
 	}, func(now node.Now) {

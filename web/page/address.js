@@ -1,6 +1,6 @@
 // The page's address. Its fragment holds what is being looked at, so that a bookmark and the Back button bring it back.
 
-import { get, pathOf, useToken } from "./api.js";
+import { getPlace, useToken } from "./api.js";
 import { MAP_MEASURES, mapMeasures } from "./colours.js";
 import { $ } from "./dom.js";
 import { UNITS } from "./format.js";
@@ -27,7 +27,7 @@ export function readAddress() {
   vehicles.set(fields.get("vehicles") ?? "");
   vehiclesOfAddress.set(fields.has("vehicles"));
   const ids = (tickedIDs = fields.getAll("with"));
-  Promise.all(ids.map((id) => get(pathOf("queries", id)).catch(() => {}))).then((queries) => {
+  Promise.all(ids.map((id) => getPlace(id).catch(() => {}))).then((queries) => {
     if (ids !== tickedIDs) return;
     tickedIDs = undefined;
     ticked.set(queries.length > 0 ? queries.filter(Boolean) : undefined);

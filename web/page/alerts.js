@@ -1,7 +1,8 @@
 // The list of alerts, and the dialog that adds one.
 
-import { change, get, nullIfGone, pathOf } from "./api.js";
+import { change, get, getPlace, nullIfGone, pathOf } from "./api.js";
 import { $, attempt, h, onSubmit, show } from "./dom.js";
+import { naming, ofPlace, shownID } from "./ids.js";
 import { alerts, chosen, chosenID, chosenQuery, loadAlerts, reachable, unit, watch } from "./state.js";
 import { capital, followUnit, percentile, hundredths, nameOf, span, threshold, typedID, typedSpeed, formatInt } from "./format.js";
 import { timeOfDay } from "./time.js";
@@ -37,10 +38,10 @@ const names = new Map(); // of the listed alerts' places, by id
 
 // placeName is the id until a name has been loaded.
 function placeName(id) {
-  const known = names.get(id) ?? { name: id, at: -Infinity };
+  const known = names.get(id) ?? { name: shownID(id), at: -Infinity };
   if (performance.now() - known.at > NAME_AGE_MS) {
     names.set(id, Object.assign(known, { at: performance.now() }));
-    get(pathOf("queries", id)).then((query) => (known.name = nameOf(query)), ({ status }) => status || (known.at = -Infinity));
+    getPlace(id).then((query) => (known.name = nameOf(query)), ({ status }) => status || (known.at = -Infinity));
   }
   return known.name;
 }
@@ -54,7 +55,7 @@ function placesOf({ id, matches }) {
   if (performance.now() - known.at > 5000) {
     triggered.set(id, Object.assign(known, { at: performance.now() }));
     get(`${pathOf("alerts", id)}?limit=${MAX_PLACES}`).then(({ queries = [] }) => {
-      known.ids = queries.filter(({ state }) => state === "firing").map(({ query }) => query);
+      known.ids = queries.filter(({ state }) => state === "firing").map((match) => ofPlace(match).query);
     }, () => {});
   }
   return known.ids;
@@ -77,6 +78,17 @@ function extent({ state, matches, since_ms }) {
   return state === "firing" ? ` since ${timeOfDay(since_ms)}` : "";
 }
 
+// onlyPlace returns the id of the one place that a rule watches, unless it watches many.
+function onlyPlace({ query, segments, matches }) {
+  if (segments?.length === 1) return ofPlace({ query, segment: segments[0] }).query;
+  return matches ? undefined : query;
+}
+
+function describeMany({ query, segments, selector }) {
+  const places = segments ? `any of ${segments.length} segments` : query ? `any segment of ${query}` : "any place";
+  return selector ? `${places} with ${selector}` : places;
+}
+
 function item(alert) {
   const { title, tone } = reachable.value ? STATES[alert.state] : { title: "Unknown", tone: "" };
   const since = reachable.value ? extent(alert) : "";
@@ -87,18 +99,19 @@ function item(alert) {
     await change("DELETE", pathOf("alerts", alert.id));
     await loadAlerts();
   });
-  return h("li", { onclick: () => alert.query && chosenID.set(alert.query) },
+  const place = onlyPlace(alert);
+  return h("li", { onclick: () => place && chosenID.set(place) },
     h("button.item", h("b.clipped", alert.id), h(`span.state.${tone}`, title + since)),
     h("div.item.continued",
-      h("small", `${capital(condition(alert))}${hold}, at ${alert.selector ? `any place with ${alert.selector}` : placeName(alert.query)}`),
+      h("small", `${capital(condition(alert))}${hold}, at ${place ? placeName(place) : describeMany(alert)}`),
       h("button.quiet", { onclick: remove }, "Remove"),
       alert.delivery_error && h("small.bad", `Its messages do not arrive: ${alert.delivery_error}`)),
-    placesOf(alert).map((id) => h("button.item.place", { onclick: () => chosenID.set(id) }, h("small.clipped", placeName(id)))));
+    !place && placesOf(alert).map((id) => h("button.item.place", { onclick: () => chosenID.set(id) }, h("small.clipped", placeName(id)))));
 }
 
 // checkStands refuses a place that has been removed, even if another has its id now.
 async function checkStands(query) {
-  const current = await get(pathOf("queries", query.id)).catch(nullIfGone);
+  const current = await getPlace(query.id).catch(nullIfGone);
   if (current?.first_generation !== query.first_generation) throw new Error(`“${nameOf(query)}” has been removed meanwhile, so it can have no alert.`);
 }
 
@@ -150,8 +163,9 @@ function startDialog() {
       throw new Error(`This place covers only the last ${span(query.window_s)}, so it would often have no reading. Use “Edit” to make that ${span(report_s)} or more.`);
     }
     await checkStands(query);
+    const { queries: [id], segments } = naming([query.id]);
     await change("PUT", pathOf("alerts", typedID(name)), {
-      query: query.id, ...(quantile.value === BY_TIME ? { mean: true, by_time: true } : { quantile: Number(quantile.value) }),
+      query: id, segments, ...(quantile.value === BY_TIME ? { mean: true, by_time: true } : { quantile: Number(quantile.value) }),
       [`${side.value}_mps`]: typedSpeed(speed),
       hold_s: Number(hold.value), report_s, webhook: webhook.value,
     }, closed);

@@ -1,6 +1,7 @@
 // The gateways' API: requests, polling and streams of answers. Polling and streams pause while the browser tab is hidden.
 
 import { $, onSubmit } from "./dom.js";
+import { asPlace, naming, ofPlace, splitID } from "./ids.js";
 
 const KEEP_ALIVE_MS = 2000;
 
@@ -95,6 +96,19 @@ export const nullIfGone = (error) => (error.status === 404 ? null : Promise.reje
 
 export const pathOf = (kind, id) => `v1/${kind}/${encodeURIComponent(id)}`;
 
+// getPlace returns a query, or a segment of one. A whole network is no place.
+export async function getPlace(id, options = "") {
+  const { query, segment } = splitID(id);
+  const place = segment ? (await get(`v1/queries?${new URLSearchParams({ query, segment })}`)).queries[0] : await get(pathOf("queries", id) + options);
+  if (!place || (place.network && !segment)) throw Object.assign(new Error("That place is not being watched."), { status: 404 });
+  return asPlace(place);
+}
+
+export async function getLatest(id) {
+  const { query, segment } = splitID(id);
+  return ofPlace(await get(`${pathOf("queries", query)}/latest${segment ? `?${new URLSearchParams({ segment })}` : ""}`));
+}
+
 // pathOfShown names the query that the user is looking at, and no newer one that has its id.
 export const pathOfShown = ({ id, generation }) => `${pathOf("queries", id)}?generation=${generation}`;
 
@@ -133,12 +147,13 @@ export function subscribe({ id, generation }, after, onAnswer) {
   const take = (answer) => {
     if (stopped.signal.aborted || answer.generation !== generation || answer.end_ms <= after) return;
     after = answer.end_ms;
-    onAnswer(answer);
+    onAnswer(ofPlace(answer));
   };
   (async () => {
     while (!stopped.signal.aborted) {
       await visible();
-      const wanted = { queries: [id], after_ms_of: { [id]: after }, generation_of: { [id]: generation }, keep_alive_ms: KEEP_ALIVE_MS };
+      const { query } = splitID(id);
+      const wanted = { ...naming([id]), after_ms_of: { [query]: after }, generation_of: { [query]: generation }, keep_alive_ms: KEEP_ALIVE_MS };
       await readStream(wanted, take, stopped.signal).catch(() => {});
       await sleep(500);
     }

@@ -5,6 +5,7 @@ import { $, h, show } from "./dom.js";
 import { found, inView, narrowed, newestOf, showsMap } from "./finder.js";
 import { STANDSTILL, asSaved, capital, classesOf, figureOf, formatInt, fromMPS, isStandstill, measureName, supportsClaim, vehicleNames } from "./format.js";
 import { askHistory } from "./history/request.js";
+import { historyKey } from "./ids.js";
 import { INK, isRoad } from "./map.js";
 import { chosen, chosenQuery, colouring, measure, now, pickedColouring, search, signal, status, study, unit, vehicles, vehiclesOfAddress, view, watch, zone } from "./state.js";
 import { WEEKDAYS, addDays, codeOf, hourOf, startOf, today, weekdayOf } from "./time.js";
@@ -39,12 +40,12 @@ export const showsCells = () => colouring.value === "cells" && !looksBack();
 export function answerOf(query) {
   if (!looksBack()) return newestOf(query, (search.value ? found : inView).value);
   const { answers, compared } = past.value;
-  return (colouring.value === "usual" && compared.get(query.first_generation)?.answer) || answers.get(query.first_generation);
+  return (colouring.value === "usual" && compared.get(historyKey(query))?.answer) || answers.get(historyKey(query));
 }
 
 // referenceOf is what a query's figure is compared with.
 export function referenceOf(query) {
-  const earlier = looksBack() ? past.value.compared.get(query.first_generation)?.before : usual.value.get(query.first_generation);
+  const earlier = looksBack() ? past.value.compared.get(historyKey(query))?.before : usual.value.get(historyKey(query));
   if (colouring.value === "usual") return isStandstill(earlier) ? undefined : figureOf(query, earlier, measure.value);
   if (colouring.value !== "limit" || !query.limit_mps) return undefined;
   const [value, saved] = [fromMPS(query.limit_mps), fromMPS(asSaved(query.limit_mps))];
@@ -138,12 +139,12 @@ export function startColours({ demo }) {
     if (hour !== `${zone.value} ${date} ${start}`) usual.set(new Map());
     hour = `${zone.value} ${date} ${start}`;
     const retries = now() - retriedAt > RETRY_MS;
-    const lacking = narrowed(inView).filter(({ first_generation: key }) => !usual.value.has(key) || (retries && mayYetBeImported(usual.value.get(key))));
+    const lacking = narrowed(inView).filter((query) => !usual.value.has(historyKey(query)) || (retries && mayYetBeImported(usual.value.get(historyKey(query)))));
     if (lacking.length === 0) return;
     retriedAt = now();
     const period = { from_ms: startOf(addDays(date, -7 * USUAL_WEEKS)), to_ms: startOf(date), days: codeOf(weekdayOf(date)), hours: `${start}-${start + 1}` };
     const answers = await askHistory(lacking, { ...period, quantiles: [0.5, 0.85] });
-    lacking.forEach(({ first_generation }, i) => usual.value.set(first_generation, answers[i][0]));
+    lacking.forEach((query, i) => usual.value.set(historyKey(query), answers[i][0]));
     usual.set(usual.value);
   });
 }

@@ -2,20 +2,21 @@
 
 import { h } from "./dom.js";
 import { figureOf, hundredths, isStandstill, isThin, nameOf, outwards } from "./format.js";
+import { splitID } from "./ids.js";
 import { unit } from "./state.js";
 import { withOffset } from "./time.js";
 
 // rowOf is an answer as a row of a file, with each measure and the range that holds it.
 export function rowOf(query, answer, measures) {
   const row = {
-    name: nameOf(query), query: query.id, start: withOffset(answer.start_ms ?? answer.first_end_ms), end: withOffset(answer.end_ms),
+    name: nameOf(query), query: splitID(query.id).query, start: withOffset(answer.start_ms ?? answer.first_end_ms), end: withOffset(answer.end_ms),
     status: isStandstill(answer) ? "standstill" : answer.status, readings: answer.count,
   };
   for (const measure of measures) Object.assign(row, columnsOf(measure, figureOf(query, answer, measure)));
   return {
     ...row, recorded_percent: recordedPercent(answer), standing_percent: answer.standing === undefined ? "" : (100 * answer.standing).toFixed(1),
     refused_readings: answer.refused ?? 0, silent_stations: answer.silent_stations ?? 0, mixed_with: query.mixed_with,
-    cutoff_ms: answer.cutoff_ms, final: answer.final, doubt: answer.doubt?.join(" "), few_readings: isThin(answer),
+    cutoff_ms: answer.cutoff_ms, final: answer.final, doubt: answer.doubt?.join(" "), few_readings: isThin(answer), segment: query.segment,
   };
 }
 

@@ -1,12 +1,13 @@
 // The panel under the map: the chosen query's answers, as figures and as a chart.
 
-import { change, get, subscribe, pathOf, pathOfShown } from "./api.js";
+import { change, getLatest, subscribe, pathOfShown } from "./api.js";
 import { Chart, lineColour } from "./chart.js";
 import { download, rowOf } from "./csv.js";
 import { $, attempt, h, show } from "./dom.js";
 import { found, inView, newestOf, overdue, reload } from "./finder.js";
 import { ONE_VEHICLE, ROUNDING, THIN, band, capital, counted, describePace, describeUsage, doubtsOf, figureOf, fitsOneVehicle, graceSpan, isStandstill, isThin, measureName, nameOf, numberless, span, standingShare, terms, unitOf, wayOf } from "./format.js";
 import { askHistory } from "./history/request.js";
+import { isSame, shownID, splitID } from "./ids.js";
 import { alerts, choose, chosen, chosenID, chosenQuery, signal, now, reachable, status, unit, usage, view, watch, zone } from "./state.js";
 import { timeOfDay } from "./time.js";
 
@@ -22,9 +23,9 @@ export function startDetail(city) {
 
   watch([chosenID, chosenQuery], () => {
     const gone = chosenID.value && chosenQuery.value === null;
-    $("nothing-chosen").textContent = gone ? `“${chosenID.value}” is not being watched. If it is added again, its speeds appear here.`
+    $("nothing-chosen").textContent = gone ? `“${shownID(chosenID.value)}” is not being watched. If it is added again, its speeds appear here.`
       : "Click a street or an area on the map, or find one by name, to see its speeds here.";
-    if (chosen()?.generation === query?.generation) return;
+    if (isSame(chosen(), query) && chosen()?.name === query?.name && chosen()?.limit_mps === query?.limit_mps) return;
     stop?.();
     chart?.destroy();
     const kept = seriesOf(query) === seriesOf(chosen()) ? answers.value : [];
@@ -35,6 +36,7 @@ export function startDetail(city) {
     pointedAt.set(undefined);
     if (!query) return;
     $("add-alert").hidden = Boolean(query.mixed_with);
+    $("edit-query").hidden = $("remove-query").hidden = Boolean(query.segment); // Its name and limit are its map's.
     chart = new Chart($("chart"), query, (answer) => pointedAt.set(answer));
     const after = Math.floor(now()) - (query.grace_ms ?? 0) - KEPT_MS;
     stop = subscribe(query, Math.max(after, kept.at(-1)?.end_ms ?? 0), (answer) => answers.set([...answers.value.slice(1 - MAX_ANSWERS), answer]));
@@ -42,7 +44,7 @@ export function startDetail(city) {
     const asked = query;
     earlier(query, after, city).then((older) => asked === query && answers.set([...older, ...answers.value]));
   });
-  watch([answers, unit, zone, alerts, status, reachable], () => chart?.show(answers.value, alerts.value.filter((alert) => alert.query === query.id)));
+  watch([answers, unit, zone, alerts, status, reachable], () => chart?.show(answers.value, alerts.value.filter((alert) => watches(alert, query))));
   watch([answers, unit, zone, pointedAt, reachable, usage, view, inView, found], () => {
     if (!query) return;
     showFigures(query, pointedAt.value, answers.value.at(-1));
@@ -54,8 +56,11 @@ export function startDetail(city) {
   $("remove-query").onclick = () => attempt(() => remove(query));
 }
 
+// watches reports whether a rule names a place, or all of its network.
+const watches = (alert, { id, segment }) => alert.query === splitID(id).query && !alert.selector && (alert.segments?.includes(segment) ?? true);
+
 // seriesOf is the same before and after a change that leaves a query's figures as they were, such as a new name or limit.
-const seriesOf = (query) => query && String([query.first_generation, query.window_s, query.refresh_s, query.grace_ms, query.min_count, query.quantiles]);
+const seriesOf = (query) => query && String([query.id, query.first_generation, query.window_s, query.refresh_s, query.grace_ms, query.min_count, query.quantiles]);
 
 // earlier returns answers up to a time, for a query that refreshes so seldom that a gateway has few or none of them.
 // They are its newest answer and, if its windows are whole bins, earlier windows from history.
@@ -66,7 +71,7 @@ async function earlier(query, until, { history_bin_s }) {
   const ends = Array.from({ length: inBins ? EARLIER_WINDOWS : 0 }, (_, i) => refresh * (Math.floor(until / refresh) - i));
   const replies = await Promise.allSettled([
     ...ends.map(async (end) => (await askHistory([query], { from_ms: end - window, to_ms: end, partial: false }))[0][0]),
-    get(`${pathOf("queries", query.id)}/latest`).then((answer) => answer.generation === query.generation && answer),
+    getLatest(query.id).then((answer) => answer.generation === query.generation && answer),
   ]);
   const known = replies.map(({ value }) => value).filter((answer) => answer?.end_ms <= until && answer.status !== "incomplete");
   return [...new Map(known.map((answer) => [answer.end_ms, answer])).values()].sort((a, b) => a.end_ms - b.end_ms);
@@ -90,6 +95,7 @@ function showFigures(query, pointedAt, newest) {
   const past = (answer !== newest || overdue(query, answer)) && h("p.state.warn", `Not now, but at ${timeOfDay(answer.end_ms)}`);
   const warnings = [
     query.mixed_with && `This road cannot be told apart from ${query.mixed_with}, so the figures are of both.`,
+    answer.close_calls > answer.count / 2 && "Most of these readings fit another road nearly as well, so some may be that road's.",
     ...(answer.count > 0 ? doubtsOf(answer) : []),
   ];
   show($("readout"), past, warnings.filter(Boolean).map((words) => h("p.hint.warn", words)),

@@ -3,6 +3,7 @@
 
 import { every, get } from "./api.js";
 import { classesOf, nameOf } from "./format.js";
+import { asPlace, ofPlace } from "./ids.js";
 import { bboxOf } from "./map.js";
 import { extraGraceMS, now, reachable, search, signal, status, study, vehicles, view, watch } from "./state.js";
 
@@ -53,12 +54,12 @@ function follow(result, wanted) {
     // The more answers there are, the less often they are loaded: a millisecond for each.
     if (!asked || (!afresh && now() - loaded.answeredAt < result.value.queries.length)) return;
     const askedAt = now();
-    const [latest, list] = await Promise.all([get(`v1/latest?${asked}&verdicts=true`), afresh && get(`v1/queries?${asked}`)]);
+    const [latest, list] = await Promise.all([get(`v1/latest?${asked}&verdicts=true`), afresh && get(`v1/queries?${asked}&segments=true`)]);
     if (asked !== parameters()) return;
     if (list) loaded = { asked, revision, at: now() };
     loaded.answeredAt = now();
-    const { queries, best, total } = list ? { ...arrange(list.queries ?? [], words), total: list.total } : result.value;
-    const answers = new Map(latest.answers.map((answer) => [answer.query, answer]));
+    const { queries, best, total } = list ? { ...arrange(placesIn(list), words), total: list.total } : result.value;
+    const answers = new Map(latest.answers.map(ofPlace).map((answer) => [answer.query, answer]));
     const changed = queries.filter((query) => answers.has(query.id) && !isOf(query, answers.get(query.id)));
     for (const { id } of changed) answers.delete(id);
     if (changed.length > 0 || latest.total !== total) loaded.asked = undefined;
@@ -67,6 +68,9 @@ function follow(result, wanted) {
   every(1000, load);
   return (afresh) => load(afresh).catch(console.warn);
 }
+
+// A network is listed whole only until the gateway has loaded its map.
+const placesIn = ({ queries = [] }) => queries.filter(({ area }) => area).map(asPlace);
 
 // Until a changed query has answered, its newest answer is that of an earlier generation.
 const isOf = (query, { generation }) => query.first_generation <= generation && generation <= query.generation;

@@ -3,6 +3,7 @@
 import { $, h, narrow, show } from "./dom.js";
 import { found, inView, listed, matchesByID, newestOf, showsMap } from "./finder.js";
 import { capital, counted, evidenceOf, figureOf, formatInt, isThin, jamOf, lateness, marksOf, measureName, nameOf, namesakes, numberless, terms } from "./format.js";
+import { shownID } from "./ids.js";
 import { extentOf, reveal } from "./map.js";
 import { choose, chosenID, chosenQuery, measure, reachable, search, status, studied, study, ticked, unit, view, watch } from "./state.js";
 
@@ -94,7 +95,7 @@ function row(map, query, answer, tabIndex, nameIsShared) {
   return h("li",
     looksBack && h("button.tick", { role: "checkbox", ariaChecked: selected, ariaLabel: `Add ${nameOf(query)}`, tabIndex: -1, onclick: tick }),
     h("button.item", { ariaPressed: selected, tabIndex, onclick }, h("b", nameOf(query)), figure,
-      h("small.clipped", (nameIsShared || matchesByID(query)) && `${query.id} · `, capital(terms(query))), h("small.number", caption),
+      h("small.clipped", (nameIsShared || matchesByID(query)) && `${shownID(query.id)} · `, capital(terms(query))), h("small.number", caption),
       marks?.length > 0 && h("small.wide.warn", capital(marks.join(", ")))));
 }
 

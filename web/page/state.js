@@ -1,6 +1,6 @@
 // What the page knows. Each part of the page watches the signals that it shows.
 
-import { every, get, knowGateways, nullIfGone, orMoveOn, pathOf } from "./api.js";
+import { every, get, getPlace, knowGateways, nullIfGone, orMoveOn } from "./api.js";
 
 // A Signal is a value that tells its watchers when it is set.
 class Signal {
@@ -89,10 +89,10 @@ export async function loadStatus() {
 async function loadChosen() {
   const id = chosenID.value;
   if (!id) return;
-  const query = await get(`${pathOf("queries", id)}?usage=true`).catch(nullIfGone);
+  const query = await getPlace(id, "?usage=true").catch(nullIfGone);
   if (id !== chosenID.value) return;
   usage.set(query?.usage);
-  if (!query || query.generation !== chosen()?.generation) chosenQuery.set(query);
+  if (!query || query.generation !== chosen()?.generation || query.name !== chosen().name || query.limit_mps !== chosen().limit_mps) chosenQuery.set(query);
 }
 
 let tickedAt; // a revision
@@ -101,7 +101,7 @@ let tickedAt; // a revision
 async function loadTicked() {
   const [was, { revision }] = [ticked.value, status.value];
   if (!was || view.value !== "history" || revision === tickedAt) return;
-  const is = await Promise.all(was.map(({ id }) => get(pathOf("queries", id)).catch(nullIfGone)));
+  const is = await Promise.all(was.map(({ id }) => getPlace(id).catch(nullIfGone)));
   if (was !== ticked.value) return;
   tickedAt = revision;
   ticked.set(is.filter(Boolean));

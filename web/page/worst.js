@@ -1,9 +1,10 @@
 // The worst jams in the whole city, or among the search's matches. The gateway ranks them, since the page has loaded only some places.
 
-import { every, get, pathOf } from "./api.js";
+import { every, get, getPlace } from "./api.js";
 import { $, attempt, h, narrow, show } from "./dom.js";
 import { isCurrent } from "./finder.js";
 import { counted, coverage, jamOf, lateness, marksOf, namesakes, ofLimit, percent } from "./format.js";
+import { ofPlaces, shownID } from "./ids.js";
 import { extentOf, reveal } from "./map.js";
 import { choose, now, reachable, search, signal, status, unit, view, watch } from "./state.js";
 
@@ -22,7 +23,7 @@ export function startWorst(map) {
     const [words, askedAt] = [search.value, now()];
     if (!section.open || view.value !== "traffic") return worst.set(undefined);
     const asked = new URLSearchParams({ order: "delay", limit: LISTED, ...(words && { search: words }) });
-    worst.set(await get(`v1/latest?${asked}`).then((reply) => ({ ...reply, words, askedAt }), () => null));
+    worst.set(await get(`v1/latest?${asked}`).then((reply) => ({ ...ofPlaces(reply), words, askedAt }), () => null));
   });
   watch([worst, search, unit, reachable, status], () => {
     const told = worst.value;
@@ -38,14 +39,14 @@ export function startWorst(map) {
 function row(map, rank, answer, nameIsShared) {
   const { query: id, name, share_of_limit, standstill } = rank;
   const onclick = () => attempt(async () => {
-    const query = await get(pathOf("queries", id));
+    const query = await getPlace(id);
     choose(query);
     reveal(map, extentOf(query));
     if (narrow.matches) $("stage").scrollIntoView({ behavior: "smooth" });
   });
   const state = jamOf(rank, answer);
   const facts = [
-    nameIsShared && id, !standstill && `${percent(share_of_limit)} ${ofLimit(rank, rank)}`,
+    nameIsShared && shownID(id), !standstill && `${percent(share_of_limit)} ${ofLimit(rank, rank)}`,
     [counted(answer.count, "reading"), ...marksOf(answer), ...lateness(answer)].join(", "),
   ];
   return h("li", h("button.item", { onclick }, h("b", name), h(`span.${state ? "state.bad" : ""}`, state), h("small.wide", facts.filter(Boolean).join(" · "))));

@@ -42,7 +42,8 @@ func (r *Rule) Judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) 
 			s.Data = Episode{}
 		}
 	}
-	if s = r.judge(s, p, a, flow); replaced {
+	s = r.judge(s, p, a, flow)
+	if replaced {
 		s.reason = queryReplaced
 	}
 	s.FirstKey, s.DueMS = q.FirstKey(), a.EndMS+1000*int64(q.Refresh)

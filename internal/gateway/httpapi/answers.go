@@ -51,14 +51,33 @@ type QueryIDs struct {
 	Queries []string `query:"query,explode" doc:"Ids of queries. None means all of them."`
 }
 
+// SegmentChoice is the part of a URL that chooses among the segments of queries on a network.
+type SegmentChoice struct {
+	SegmentIDs
+	Selector string    `query:"selector" maxLength:"1000" doc:"Only the segments whose labels match. In a stream or an export that names no queries, also each query for as long as its labels do."`
+	BBox     []float64 `query:"bbox" minItems:"4" maxItems:"4" doc:"Only the segments whose own box touches this one: west, south, east, north."`
+	Search   string    `query:"search" maxLength:"200" doc:"Only the segments whose name or id contains each of these words."`
+}
+
+// choiceOf reads a request's bbox and search.
+func choiceOf(prefix string, bbox []float64, words string) (choice gateway.Choice, _ error) {
+	choice.Terms = search.Parse(words)
+	if len(bbox) == 0 {
+		return choice, nil
+	}
+	box, ok := boxOf(bbox)
+	if !ok {
+		return choice, invalid(prefix+"bbox", boxOrder)
+	}
+	choice.Box = &box
+	return choice, nil
+}
+
 // Selection is the part of a URL that chooses queries and where to start.
 type Selection struct {
 	QueryIDs
-	Selector string `query:"selector" maxLength:"1000" doc:"In place of ids: each query for as long as its labels match. With queries on a network, it chooses among their segments."`
-	SegmentIDs
-	BBox    []float64 `query:"bbox" minItems:"4" maxItems:"4" doc:"Of queries on a network, only the segments whose own box touches this one: west, south, east, north."`
-	Search  string    `query:"search" maxLength:"200" doc:"Of queries on a network, only the segments whose name or id contains each of these words."`
-	AfterMS int64     `query:"after_ms" doc:"Start with the windows that end after this time."`
+	SegmentChoice
+	AfterMS int64 `query:"after_ms" doc:"Start with the windows that end after this time."`
 
 	after *int64
 }
@@ -85,14 +104,10 @@ var urlFields = watchFields{"query.", "query.query", "query.segment", "header.La
 
 // choose gives a subscription the request's selector, and returns its choice of segments.
 func (b *backend) choose(ctx context.Context, sub *gateway.Subscription, r *api.WatchRequest, fields watchFields) (choice gateway.Choice, err error) {
-	choice = gateway.Choice{IDs: r.Segments, Terms: search.Parse(r.Search)}
-	if len(r.BBox) > 0 {
-		box, ok := boxOf(r.BBox)
-		if !ok {
-			return choice, invalid(fields.prefix+"bbox", boxOrder)
-		}
-		choice.Box = &box
+	if choice, err = choiceOf(fields.prefix, r.BBox, r.Search); err != nil {
+		return choice, err
 	}
+	choice.IDs = r.Segments
 	// The queries and segments of a subscriber that resumes may have gone.
 	resumes, ordinary := r.LastEventID != "", r.Queries
 	if narrows := r.Selector != "" || len(r.Segments) > 0 || choice.Box != nil || r.Search != ""; narrows && b.namesNetwork(r.Queries, resumes) {
@@ -194,7 +209,11 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, fields w
 				st.run(ctx.Context())
 			}
 		})
-		if r.Format == api.ArrowFormat {
+		if r.Format == api.ArrowFormat && acceptsZstd(request) {
+			compressed := newZstdResponse(w)
+			defer compressed.encoder.Close()
+			w = compressed
+		} else if r.Format == api.ArrowFormat {
 			serve = gzhttp.GzipHandler(serve)
 		}
 		serve(w, request)

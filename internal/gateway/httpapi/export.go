@@ -112,7 +112,8 @@ func (f *feed) copyTo(w io.Writer, newTable func(io.Writer) export.Writer, last 
 					err = table.Write(converter.Answer(e))
 				}
 			}
-			if more = f.more; !more && err == nil {
+			more = f.more
+			if !more && err == nil {
 				err = table.Close()
 			}
 		})

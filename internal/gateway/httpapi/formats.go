@@ -98,6 +98,7 @@ type columnFormat struct {
 	bytes     int            // of the batch that is being gathered
 	offset    gateway.Offset // from before it
 	sent      time.Time      // the last batch with answers
+	encoded   [][]byte       // the batches of a large table that are being sent
 }
 
 func (f *columnFormat) begin() error {
@@ -117,6 +118,9 @@ func (f *columnFormat) send(events []gateway.Event, more bool) error {
 	for i := range events {
 		f.bytes += f.batches.Add(f.converter.Answer(&events[i]))
 	}
+	if err := f.sendTable(); err != nil {
+		return err
+	}
 	if f.bytes == 0 || more && f.bytes < batchBytes && time.Since(f.sent) < mostBatchGap {
 		return nil
 	}
@@ -128,5 +132,9 @@ func (f *columnFormat) gather() { time.Sleep(batchGap - time.Since(f.sent)) }
 
 func (f *columnFormat) write() error {
 	f.bytes = 0
-	return f.batches.Flush(columns.Mark{EventID: string(f.offset.Append(nil)), Isolated: f.stream.isolated()})
+	return f.batches.Flush(f.mark())
+}
+
+func (f *columnFormat) mark() columns.Mark {
+	return columns.Mark{EventID: string(f.offset.Append(nil)), Isolated: f.stream.isolated()}
 }

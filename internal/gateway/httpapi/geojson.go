@@ -75,8 +75,9 @@ type featureWriter struct {
 	fixed int // the length of the part of the text that is the same for each of the query's answers
 	names []string
 
-	groupBy string // if set, each query's answers are the hours of a day or a week, in order
-	written int
+	ofHistory bool
+	groupBy   string // if set, each query's answers are the hours of a day or a week, in order
+	written   int
 }
 
 func (w *featureWriter) write(out *listWriter, s shown) error {
@@ -101,7 +102,8 @@ func (w *featureWriter) write(out *listWriter, s shown) error {
 	w.hour()
 	w.whole("count", a.Count, counted)
 	if w.Map != nil {
-		w.whole("close_calls", a.CloseCalls, counted)
+		w.word("network_version", a.NetworkVersion)
+		w.whole("close_calls", a.CloseCalls, counted && !w.ofHistory)
 	}
 	w.real("standing", "", *cmp.Or(a.Standing, new(float64)), a.Standing != nil)
 	w.real("mean", "_mps", a.MeanMPS, ok)
@@ -140,7 +142,6 @@ func (w *featureWriter) begin(p gateway.Place) (err error) {
 	w.text, _ = jsontext.AppendQuote(append(w.text, `,"properties":{"query":`...), p.Query.ID)
 	if p.Map != nil {
 		w.word("segment", p.SegmentID())
-		w.word("network_version", p.Map.Version())
 		w.text = append(w.text, `,"osm_way_ids":[`...)
 		for _, way := range p.Map.Ways(p.Segment) {
 			w.text = append(strconv.AppendInt(w.text, way, 10), ',')

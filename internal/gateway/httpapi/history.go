@@ -173,15 +173,29 @@ func inTurn[T any](ctx context.Context, h *historyHandlers, t turn, f storeUse[T
 	}
 }
 
-// fieldNames are what the two forms of a request call their fields.
-type fieldNames struct{ prefix, queries, quantiles, thresholds string }
+// fieldNames are what the forms of a request call their fields.
+type fieldNames struct{ prefix, queries, segments, quantiles, thresholds string }
 
-func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fields fieldNames, format Output, ranked *ranking) (*huma.StreamResponse, error) {
+// A historyRequest is any form of a request for answers.
+type historyRequest struct {
+	api.HistoryRequest
+	fields fieldNames
+	format Output
+	ranked *ranking // nil unless it asks for a ranking
+
+	choice gateway.Choice             // among the segments of networks, besides those that are named
+	found  map[string][]gateway.Place // by query: the segments, if a search has found them already
+}
+
+// rankedAtOnce segments of a network are read at a time for a ranking, which keeps only the worst.
+const rankedAtOnce = 50_000
+
+func (h *historyHandlers) answer(ctx context.Context, r *historyRequest) (*huma.StreamResponse, error) {
 	_, c, err := h.Open()
 	if err != nil {
 		return nil, err
 	}
-	queries, untilMS, err := h.find(ctx, r, fields)
+	queries, untilMS, err := h.find(ctx, r)
 	if err != nil {
 		return nil, err
 	}
@@ -189,11 +203,11 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 		return nil, err
 	}
 	var period *history.Period
-	access.PrincipalOf(ctx).RunExpensive(func() { period, err = history.NewPeriod(r, c.HistoryBinS) }) // centuries take seconds
+	access.PrincipalOf(ctx).RunExpensive(func() { period, err = history.NewPeriod(&r.HistoryRequest, c.HistoryBinS) }) // centuries take seconds
 	if bad, ok := errors.AsType[*history.FieldError](err); ok {
-		return nil, invalid(fields.prefix+bad.Field, "%s", bad.Problem)
+		return nil, invalid(r.fields.prefix+bad.Field, "%s", bad.Problem)
 	}
-	if ranked != nil && period.Steps() != 1 {
+	if r.ranked != nil && period.Steps() != 1 {
 		return nil, invalid("query.order", "a ranking is of one period; leave out step_s and group_by")
 	}
 	period.CutOff(c.Schedule, untilMS)
@@ -201,11 +215,35 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	for i := range queries {
 		queries[i].RaiseToFloor(least)
 	}
-	asked, replyBytes, err := askOf(queries, r, period.Steps(), fields)
+	if err := askOf(queries, r); err != nil {
+		return nil, err
+	}
+	places, err := h.placesOf(ctx, r, queries)
 	if err != nil {
 		return nil, err
 	}
-	if err := reserve(ctx, replyBytes); err != nil {
+	for r.ranked != nil && len(places) > rankedAtOnce && len(queries) <= maxHistoryAnswers {
+		answers, err := h.read(ctx, r, places[:rankedAtOnce], period, false)
+		if err != nil {
+			return nil, err
+		}
+		answers.rank(r.ranked)
+		places = places[rankedAtOnce:]
+	}
+	answers, err := h.read(ctx, r, places, period, true)
+	if err != nil {
+		return nil, err
+	}
+	return answers.reply(ctx, r.format, r.GroupBy, r.ranked)
+}
+
+// read returns the answers of some places. Those that are kept for the reply count against the request's memory.
+func (h *historyHandlers) read(ctx context.Context, r *historyRequest, places []gateway.Place, period *history.Period, keeps bool) (historyEvents, error) {
+	replyBytes, err := replyBytesOf(places, period.Steps(), r.fields)
+	if err == nil && keeps {
+		err = reserve(ctx, replyBytes)
+	}
+	if err != nil {
 		return nil, err
 	}
 	answers, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) (historyEvents, error) {
@@ -214,18 +252,12 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 				return nil, history.ErrTooLarge
 			}
 		}
-		answers := make(historyEvents, len(queries)*period.Steps())
-		return answers, kept.Answer(ctx, asked, period, func(a *history.Answer) {
-			answers[a.Query*period.Steps()+a.Step] = historyEvent(&queries[a.Query], period, a)
-		})
+		return h.readPlaces(ctx, kept, places, period)
 	})
 	if errors.Is(err, history.ErrTooLarge) {
-		return nil, invalid(fields.queries, "%v; ask for fewer queries or steps at a time", history.ErrTooLarge)
+		return nil, invalid(r.fields.queries, "%v; ask for fewer queries or steps at a time", history.ErrTooLarge)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return answers.reply(ctx, format, r.GroupBy, ranked)
+	return answers, err
 }
 
 // HistoryAnswer converts the answer for one step to the public type.
@@ -239,43 +271,49 @@ func historyEvent(q *gateway.Query, period *history.Period, a *history.Answer) g
 	return e
 }
 
-// askOf gives the queries the request's quantiles and thresholds, and checks that the reply will not be too large.
-func askOf(queries []gateway.Query, r *api.HistoryRequest, steps int, fields fieldNames) (asked []*view.Query, replyBytes int, err error) {
-	if err := checkQuantiles(fields.quantiles, r.Quantiles); err != nil {
-		return nil, 0, err
+// askOf gives the queries the request's quantiles and thresholds.
+func askOf(queries []gateway.Query, r *historyRequest) error {
+	if err := checkQuantiles(r.fields.quantiles, r.Quantiles); err != nil {
+		return err
 	}
-	thresholds, err := speedsOf(fields.thresholds, r.ThresholdsMPS)
-	if err != nil {
-		return nil, 0, err
-	}
-	values := 0
+	thresholds, err := speedsOf(r.fields.thresholds, r.ThresholdsMPS)
 	for i := range queries {
 		queries[i] = queries[i].Asking(r.Quantiles, thresholds)
-		q := &queries[i].Query
-		values += steps * (len(q.Quantiles) + len(q.Thresholds))
-		asked = append(asked, q)
 	}
-	answers := steps * len(queries)
+	return err
+}
+
+// replyBytesOf returns the memory of some places' answers, and refuses too many.
+func replyBytesOf(places []gateway.Place, steps int, fields fieldNames) (int, error) {
+	values, room := 0, new([1]reading.Speed)
+	for _, p := range places {
+		values += steps * (len(p.Query.Quantiles) + len(p.Thresholds(room)))
+	}
+	answers := steps * len(places)
 	if answers > maxHistoryAnswers || values > maxHistoryValues {
-		return nil, 0, invalid(fields.queries, "that makes %d answers with %d values, and the most are %d and %d; ask for fewer queries at a time",
+		return 0, invalid(fields.queries, "that makes %d answers with %d values, and the most are %d and %d; ask for fewer queries or segments at a time",
 			answers, values, maxHistoryAnswers, maxHistoryValues)
 	}
-	return asked, answers*int(unsafe.Sizeof(api.Answer{})) + values*int(unsafe.Sizeof(api.Value{})), nil
+	return answers*int(unsafe.Sizeof(api.Answer{})) + values*int(unsafe.Sizeof(api.Value{})), nil
 }
 
 // find returns copies of the queries that a request names, and until when their history has been recorded.
-func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, fields fieldNames) (found []gateway.Query, untilMS int64, err error) {
+func (h *historyHandlers) find(ctx context.Context, r *historyRequest) (found []gateway.Query, untilMS int64, err error) {
+	fields := r.fields
 	if r.Generation != 0 && len(r.Queries) != 1 {
 		return nil, 0, invalid(fields.prefix+"generation", "it goes with exactly one query")
 	}
 	if untilMS, err = inspect(h.backend, h.backend.Millis); err != nil {
 		return nil, 0, err
 	}
-	selector, err := selectorOf(fields.prefix+"selector", r.Selector, r.Queries)
-	if err != nil {
+	ordinary := r.Queries
+	if r.Selector != "" && h.backend.namesNetwork(r.Queries, true) {
+		ordinary = nil
+	}
+	if r.choice.Selector, err = selectorOf(fields.prefix+"selector", r.Selector, ordinary); err != nil {
 		return nil, 0, err
 	}
-	found, err = h.standing(ctx, fields.queries, r.Queries, selector)
+	found, err = h.standing(ctx, fields.queries, r.Queries, r.choice.Selector, len(r.Segments) > 0)
 	stands := r.Generation != 0 && err == nil && hasHad(&found[0].Query, r.Generation)
 	if r.Generation == 0 || stands && found[0].Continues.Key == 0 {
 		return found, untilMS, err
@@ -288,8 +326,10 @@ func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, field
 	}
 	q := gateway.Query{Digest: d.Digest, BBox: d.BBox, Query: view.Query{
 		ID: d.ID, Key: d.Generation, Changed: &view.Change{FirstKey: d.FirstGeneration},
-		Spec: view.Spec{Quantiles: d.Quantiles, Epsilon: d.Epsilon, MinCount: d.MinCount},
+		Spec: view.Spec{Quantiles: d.Quantiles, Epsilon: d.Epsilon, MinCount: d.MinCount, Network: d.Network},
 	}}
+	q.Created, q.Changed.FirstCreated = d.CreatedMS, d.CreatedMS
+	q.SetLabels(d.Labels)
 	if d.ContinuesHistory {
 		q.Continues.Key = d.FirstGeneration
 	}
@@ -317,7 +357,7 @@ func hasLeft(q *view.Query, d *history.Deleted) bool {
 }
 
 // standing returns copies of the queries with some ids, which must all keep history. Without ids it returns all that do and that match.
-func (h *historyHandlers) standing(ctx context.Context, field string, ids []string, selector labels.Selector) (found []gateway.Query, err error) {
+func (h *historyHandlers) standing(ctx context.Context, field string, ids []string, selector labels.Selector, onlyNetworks bool) (found []gateway.Query, err error) {
 	stale := h.backend.catchUp(ctx) // or the history might be that of a query which has been replaced
 	queries, err := inspect(h.backend, func(node.Now) []*gateway.Query {
 		queries := make([]*gateway.Query, len(ids))
@@ -330,7 +370,10 @@ func (h *historyHandlers) standing(ctx context.Context, field string, ids []stri
 		var listing gateway.Listing
 		listing, err = h.backend.listing()
 		queries = listing.Where(func(row *gateway.Listed) bool {
-			return selector.Matches(row.Labels) && row.KeepsHistory() && !row.OnNetwork
+			if row.OnNetwork {
+				return row.KeepsHistory() && row.Query.MayMatch(selector)
+			}
+			return row.KeepsHistory() && !onlyNetworks && selector.Matches(row.Labels)
 		})
 		slices.SortFunc(queries, func(a, b *gateway.Query) int { return strings.Compare(a.ID, b.ID) })
 	}
@@ -341,7 +384,7 @@ func (h *historyHandlers) standing(ctx context.Context, field string, ids []stri
 			return nil, huma.Error503ServiceUnavailable(stale.Error())
 		case q == nil:
 			return nil, unknownQuery(field, ids[i])
-		case q.NoHistory || q.Network != "":
+		case q.NoHistory:
 			return nil, refuse(http.StatusNotFound, field, "query %q keeps no history", q.ID)
 		case named[q]:
 			return nil, invalid(field, "query %q is named twice", q.ID)

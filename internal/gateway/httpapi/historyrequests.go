@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -25,20 +26,32 @@ type Bins struct {
 	Thresholds []float64 `query:"threshold_mps,explode" maxItems:"128" doc:"By default the query's own."`
 }
 
-func (in *Bins) of(ids []string, generation uint64) *api.HistoryRequest {
-	return &api.HistoryRequest{
-		Queries: ids, Generation: generation, FromMS: in.FromMS, ToMS: in.ToMS, StepS: in.StepS, GroupBy: in.GroupBy,
+// request is for the queries that some field of the URL names.
+func (in *Bins) request(ids []string, field string, format Output) *historyRequest {
+	fields := fieldNames{"query.", field, "query.segment", "query.quantile", "query.threshold_mps"}
+	return &historyRequest{fields: fields, format: format, HistoryRequest: api.HistoryRequest{
+		Queries: ids, FromMS: in.FromMS, ToMS: in.ToMS, StepS: in.StepS, GroupBy: in.GroupBy,
 		Days: in.Days, Hours: in.Hours, TZ: in.TZ, Partial: in.Partial, Quantiles: in.Quantiles, ThresholdsMPS: in.Thresholds,
-	}
+	}}
 }
 
 func (h *historyHandlers) getHistory(ctx context.Context, in *struct {
 	Named
 	Generation uint64 `query:"generation" doc:"Which of the queries that have had this id. By default the one that exists now."`
+	SegmentChoice
 	Bins
 	Output
 }) (*huma.StreamResponse, error) {
-	return h.answer(ctx, in.of([]string{in.ID}, in.Generation), fieldNames{"query.", "path.id", "query.quantile", "query.threshold_mps"}, in.Output, nil)
+	r := in.request([]string{in.ID}, "path.id", in.Output)
+	r.Generation, r.Segments, r.Selector = in.Generation, in.Segments, in.Selector
+	var err error
+	if r.choice, err = choiceOf("query.", in.BBox, in.Search); err != nil {
+		return nil, err
+	}
+	if (len(in.BBox) > 0 || in.Search != "") && !h.backend.namesNetwork(r.Queries, true) {
+		return nil, invalid("path.id", "query %q is on no network, so it has no segments to choose from", in.ID)
+	}
+	return h.answer(ctx, r)
 }
 
 func (h *historyHandlers) findHistory(ctx context.Context, in *struct {
@@ -57,17 +70,25 @@ func (h *historyHandlers) findHistory(ctx context.Context, in *struct {
 	}
 	_ = h.backend.catchUp(ctx) // without a leader, those that this gateway knows are found
 	in.keepsHistory = true
-	queries, _, err := h.backend.find(ctx, &QuerySearch{Places: in.Places, Page: in.Page}, true)
+	places, _, err := h.backend.find(ctx, &QuerySearch{Places: in.Places, Page: in.Page}, false)
 	if err != nil {
 		return nil, err
-	} else if len(queries) == 0 { // in a request, that would mean all
+	} else if len(places) == 0 { // in a request, that would mean all
 		return historyEvents{}.reply(ctx, in.Output, "", ranked)
 	}
-	ids := make([]string, len(queries))
-	for i, q := range queries {
-		ids[i] = q.Query.ID
+	r := in.request(nil, "query.search", in.Output)
+	r.ranked, r.found = ranked, map[string][]gateway.Place{}
+	for i, p := range places {
+		if i == 0 || p.Query != places[i-1].Query {
+			r.Queries = append(r.Queries, p.Query.ID)
+		}
+		if p.Map != nil {
+			r.found[p.Query.ID] = append(r.found[p.Query.ID], p.Place)
+		} else if p.Query.Network != "" {
+			return nil, fmt.Errorf("this gateway has not loaded the map of network %q", p.Query.Network)
+		}
 	}
-	return h.answer(ctx, in.of(ids, 0), fieldNames{"query.", "query.search", "query.quantile", "query.threshold_mps"}, in.Output, ranked)
+	return h.answer(ctx, r)
 }
 
 func (h *historyHandlers) postHistory(ctx context.Context, in *struct {
@@ -80,7 +101,8 @@ func (h *historyHandlers) postHistory(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	return h.answer(ctx, &in.Body, fieldNames{"body.", "body.queries", "body.quantiles", "body.thresholds_mps"}, in.Output, ranked)
+	fields := fieldNames{"body.", "body.queries", "body.segments", "body.quantiles", "body.thresholds_mps"}
+	return h.answer(ctx, &historyRequest{HistoryRequest: in.Body, fields: fields, format: in.Output, ranked: ranked})
 }
 
 // RankOrder is the part of a URL that asks for history as a ranking.
@@ -101,12 +123,10 @@ func (events historyEvents) reply(ctx context.Context, format Output, groupBy st
 	var scratch gateway.Converter
 	switch {
 	case ranked != nil:
-		for i := range events {
-			ranked.add(shownPeriod(&events[i], new(gateway.Converter)))
-		}
+		events.rank(ranked)
 		return ranked.reply(ctx, format)
 	case format.wantsGeoJSON():
-		features := featureWriter{groupBy: groupBy}
+		features := featureWriter{ofHistory: true, groupBy: groupBy}
 		return asGeoJSON(streamItems(featureCollection(len(events)), events, func(out *listWriter, e gateway.Event) error {
 			return features.write(out, shownPeriod(&e, &scratch))
 		}))
@@ -121,6 +141,17 @@ func (events historyEvents) reply(ctx context.Context, format Output, groupBy st
 		ctx.SetHeader("Content-Type", "application/json")
 		_ = marshal(ctx.BodyWriter(), events) // it fails only if the client has gone
 	}}, nil
+}
+
+func (events historyEvents) rank(r *ranking) {
+	c := new(gateway.Converter)
+	for i := range events {
+		s := shownPeriod(&events[i], c)
+		r.add(s)
+		if s.ranked { // It may be kept.
+			c = new(gateway.Converter)
+		}
+	}
 }
 
 // shownPeriod judges an answer from history.

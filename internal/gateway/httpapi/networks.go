@@ -92,7 +92,8 @@ func (h *networkHandlers) put(ctx context.Context, in *mapRequest) (*putReply[ap
 		return nil, err
 	}
 	body, err := readMap(ctx, in)
-	if endTurn(ctx); err != nil {
+	endTurn(ctx)
+	if err != nil {
 		return nil, err
 	}
 	if err := streets.Check(body.Streets.Features); err != nil {
@@ -167,7 +168,8 @@ func readMap(ctx context.Context, in *mapRequest) (body api.NetworkMap, _ error)
 	body.Streets.Type, body.AccuracyM = "FeatureCollection", api.DefaultAccuracyM
 	field := "body"
 	err := streets.DecodeObject(decoder, func(key string) (err error) {
-		switch field = "body." + key; key {
+		field = "body." + key
+		switch key {
 		case "streets":
 			body.Streets.Credit, err = streets.Decode(decoder, add)
 			return err

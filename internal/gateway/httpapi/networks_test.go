@@ -227,7 +227,8 @@ func TestEachSegmentGetsEachWindowOnceAndInOrderThoughAGatewayDiesWithinATable(t
 			if !right || (a.Status == api.OK) != (speed > 0) {
 				t.Fatalf("row %d is %+v", row, a)
 			}
-			if row++; row == 100 {
+			row++
+			if row == 100 {
 				r.gateways[0].kill()
 			}
 		}
@@ -344,7 +345,8 @@ func TestEveryListChoosesTheSameSegments(t *testing.T) {
 	var paged []string
 	for after := ""; ; {
 		var page api.QueryList
-		if r.getJSON("/v1/queries?segments=true&limit=7"+after, &page); len(page.Queries) == 0 {
+		r.getJSON("/v1/queries?segments=true&limit=7"+after, &page)
+		if len(page.Queries) == 0 {
 			break
 		}
 		for _, q := range page.Queries {
@@ -385,7 +387,8 @@ func TestTheReadingsThatFitNoSegmentAreWithheldBelowTheLeastCount(t *testing.T) 
 	n := r.addNetwork(2, func(q *api.Query) { q.MinCount = 8 })
 	r.sendPieces(r.tableOf(n, 1, speedByNumber))
 	var a api.Answer
-	if r.getJSON("/v1/queries/roads/latest?segment="+segmentID(1), &a); a.Count != 100 || a.Unmatched != nil {
+	r.getJSON("/v1/queries/roads/latest?segment="+segmentID(1), &a)
+	if a.Count != 100 || a.Unmatched != nil {
 		t.Errorf("got %+v", a)
 	}
 }
@@ -407,7 +410,8 @@ func TestARuleWatchesEachSegmentByItsOwnLimitAndAcrossANewMap(t *testing.T) {
 		t.Errorf("got %+v", fired)
 	}
 	a, err := r.client(0).Alert(t.Context(), "jam")
-	if r.must(err); *a.Matches != (api.Matches{Firing: 1, Normal: 3, NoVerdict: 2}) || len(a.Queries) != 1 || a.Queries[0].Segment != segmentID(1) {
+	r.must(err)
+	if *a.Matches != (api.Matches{Firing: 1, Normal: 3, NoVerdict: 2}) || len(a.Queries) != 1 || a.Queries[0].Segment != segmentID(1) {
 		t.Errorf("got %+v, %+v", a, a.Matches)
 	}
 	r.sendPieces(slices.Concat(r.tableOf(n, 2, slow(1, 20)), r.tableOf(n, 3, slow(20))))

@@ -81,7 +81,7 @@ func (b *backend) requireSegments(ctx context.Context, field string, queries, se
 		maps, err := b.mapsOf(ctx, queries)
 		for _, id := range segments {
 			if err == nil && !slices.ContainsFunc(maps, func(m *gateway.Map) bool { _, has := m.Find(id); return has }) {
-				err = refuse(http.StatusNotFound, field, "no network of these queries has a segment %q; GET /v1/queries?segments=true lists them", id)
+				err = unknownSegment(field, id)
 			}
 		}
 		return err
@@ -91,6 +91,10 @@ func (b *backend) requireSegments(ctx context.Context, field string, queries, se
 	}
 	_ = b.catchUp(ctx) // Without a leader, the networks that this gateway knows decide.
 	return check()
+}
+
+func unknownSegment(field, id string) error {
+	return refuse(http.StatusNotFound, field, "no network of these queries has a segment %q; GET /v1/queries?segments=true lists them", id)
 }
 
 // mapsOf returns the maps that some queries, or all, are on or are about to be. It waits a little for those that are being loaded.
@@ -136,7 +140,8 @@ func (d *describer) describe(p gateway.Place) (r api.Registered, err error) {
 		}
 		d.query = p.Query
 	}
-	if r = d.own; p.Map == nil {
+	r = d.own
+	if p.Map == nil {
 		return r, nil
 	}
 	r.Segment, r.Name, r.LimitMPS, r.Area = p.SegmentID(), p.Name(), p.LimitMPS(), api.Geometry{Type: "LineString", Coordinates: p.AppendVertices(nil)}

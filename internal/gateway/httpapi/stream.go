@@ -41,6 +41,7 @@ func newStream(f *feed, w http.ResponseWriter, r *api.WatchRequest) *stream {
 	s.keepAlive = time.Duration(max(minKeepAliveMS, cmp.Or(r.KeepAliveMS, defaultKeepAliveMS))) * time.Millisecond
 	if r.Format == api.ArrowFormat {
 		s.format = &columnFormat{stream: s, batches: columns.NewWriter(s)}
+		f.rows.Bulk = rowsPerBatch
 	} else {
 		s.format = &eventFormat{stream: s, single: len(r.Queries) == 1}
 		if r.Pauses && len(r.Queries) > 0 && len(r.Queries) <= maxPaced {

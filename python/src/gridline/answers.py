@@ -12,6 +12,8 @@ Unit = Literal["kmh", "mph", "mps"]
 
 STANDSTILL_SHARE = 0.9
 
+SEGMENT_COLUMNS = {"segment": "string", "network_version": "string", "rows_left": "Int64", "unmatched": "Int64", "close_calls": "Int64"}
+
 _PER_MPS = {"kmh": 3.6, "mph": 3600 / 1609.344, "mps": 1.0}
 _BAND = "", "_low", "_high"
 
@@ -87,6 +89,15 @@ class Answer:
     """Why these readings may not be those of the road: `unobserved`, `refused`, `silent`, `without_heading`, `without_class` or `mixed`."""
     thin: bool | None = None
     """Whether one vehicle can account for nearly all of the readings. The figures are then true of them, but say little of the road."""
+    segment: str | None = None
+    """For a query on a network: the id of the segment that this is about. A gap without one is of all segments."""
+    network_version: str | None = None
+    rows_left: int | None = None
+    """In a stream: how many more segments' answers to this window follow."""
+    unmatched: int | None = None
+    """How many of the window's readings, in the whole city, fit no segment."""
+    close_calls: int | None = None
+    """How many of the segment's readings fit another nearly as well."""
 
     @property
     def standstill(self) -> bool:
@@ -109,6 +120,8 @@ class Answer:
             refused_share=a.get("refused_share", 0 if "count" in a else None), silent_share=a.get("silent_share", if_absent),
             without_heading=a.get("without_heading", if_absent), without_class=a.get("without_class", if_absent), doubt=tuple(a.get("doubt", ())),
             thin=a.get("thin", False if "final" in a else None),
+            segment=a.get("segment"), network_version=a.get("network_version"), rows_left=a.get("rows_left"), unmatched=a.get("unmatched"),
+            close_calls=a.get("close_calls", 0 if ("unmatched" in a or "rows_left" in a) and "count" in a else None),
         )
 
 
@@ -135,6 +148,7 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
     `mean_kmh`; for each threshold such as `above_50_kmh`, `above_50_kmh_low` and `above_50_kmh_high`; and `error`, `observed`, `covered`,
     `imported`, `reason`, `standing`, `refused`, `silent_stations`, `cutoff`, `final`, `refused_share`, `silent_share`, `without_heading`,
     `without_class`, `doubt`, whose reasons are separated by spaces, and `thin`.
+    If any answer is of a segment, there are also `segment`, `network_version`, `rows_left`, `unmatched` and `close_calls`.
     Any `quantiles` get their columns even if no answer has a speed.
     """
     scale = per_mps(unit)
@@ -164,4 +178,5 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
         column("cutoff", "datetime64[ms, UTC]").dt.tz_convert(tz), column("final", "boolean"),
         column("refused_share", "float"), column("silent_share", "float"), column("without_heading", "Int64"), column("without_class", "Int64"),
         pd.Series([" ".join(a.doubt) or None for a in rows], dtype="string", name="doubt"), column("thin", "boolean"),
+        *(column(name, dtype) for name, dtype in (SEGMENT_COLUMNS.items() if any(a.segment for a in rows) else ())),
     ], axis="columns")

@@ -1,5 +1,6 @@
 """Queries, answers and history."""
 
+import itertools
 import json
 import os
 import time
@@ -88,13 +89,25 @@ class Changes(TypedDict, total=False):
     """These are set, and the others stay. An empty value removes a label."""
 
 
+class Choice(TypedDict, total=False):
+    """What narrows a stream. All but `selector` choose among the segments of queries on a network."""
+
+    selector: str
+    segments: Sequence[str]
+    search: str
+    """Words that a segment's name or id must contain."""
+    bbox: Sequence[float]
+    """West, south, east and north."""
+
+
+_MAP_TIMEOUT_S = 600
 _DEFAULTS = {"quantiles": [0.5, 0.85], "window_s": 60, "epsilon": 0.01}
 _ANSWERS_AT_ONCE = 50_000
 
 
 @dataclass(frozen=True)
 class Query:
-    """A standing query. `shapely.geometry.shape(query)` gives its area."""
+    """A standing query, or one segment of a query on a network. `shapely.geometry.shape(query)` gives its area."""
 
     id: str
     name: str
@@ -103,6 +116,10 @@ class Query:
     """The end of its first window."""
     fields: Mapping[str, Any] = field(repr=False)
     """All that the API says of it."""
+
+    @property
+    def segment(self) -> str | None:
+        return self.fields.get("segment")
 
     @property
     def labels(self) -> dict[str, str]:
@@ -182,12 +199,41 @@ class Client:
         body = {**self._standing(backfill_from, tz), **settings, "areas": collection, "id_prefix": id_prefix, "name_property": "name" if name_column else ""}
         return [Query.from_json(q) for q in self.request("POST", "/v1/queries", body, timeout_s=60)["queries"]]
 
+    def put_network(
+        self, name: str, streets: Mapping[str, Any] | str | os.PathLike[str] | None = None, *, accuracy_m: float | None = None, left_hand: bool = False
+    ) -> dict[str, Any]:
+        """Makes a road network, or gives it a new map, and returns its `version` and its number of `segments`.
+
+        `streets` is a GeoJSON FeatureCollection as `gridline init` writes it, or its file. By default they are those that the cluster was started with.
+        `accuracy_m` is the standard deviation of the readings' positions, by default 8.
+        """
+        if streets is None:
+            streets = self.request("GET", "/v1/streets", timeout_s=_MAP_TIMEOUT_S)
+        elif not isinstance(streets, Mapping):
+            streets = json.loads(Path(streets).read_bytes())
+        body = _given({"streets": streets, "accuracy_m": accuracy_m, "left_hand": left_hand})
+        return dict(self.request("PUT", _path(name, "networks"), body, timeout_s=_MAP_TIMEOUT_S))
+
+    def networks(self) -> list[dict[str, Any]]:
+        return list(self.request("GET", "/v1/networks")["networks"])
+
+    def delete_network(self, name: str) -> None:
+        self.request("DELETE", _path(name, "networks"))
+
+    def add_network_query(self, id: str, network: str, *, backfill_from: Time | None = None, tz: str | None = None, **settings: Unpack[Settings]) -> Query:
+        """Is `add_query` for a road network: each of its segments gets an answer for each window."""
+        return Query.from_json(self.request("PUT", _path(id), {**self._standing(backfill_from, tz), **settings, "network": network}))
+
     def query(self, id: str) -> Query:
         return Query.from_json(self.request("GET", _path(id)))
 
-    def queries(self, search: str = "", *, selector: str = "") -> list[Query]:
-        """Lists the standing queries, or those whose id or name has all the words of `search` and whose labels match `selector`."""
-        reply = self.request("GET", _url("/v1/queries", search=search, selector=selector), timeout_s=60)
+    def queries(self, search: str = "", *, selector: str = "", segments: bool | None = None) -> list[Query]:
+        """Lists the standing queries, or those whose id or name has all the words of `search` and whose labels match `selector`.
+
+        With `segments`, which is the default for a `search`, a query on a network is listed as those of its segments that match.
+        """
+        by_segment = bool(search) if segments is None else segments
+        reply = self.request("GET", _url("/v1/queries", search=search, selector=selector, segments="true" if by_segment else ""), timeout_s=60)
         return [Query.from_json(q) for q in reply["queries"]]
 
     def change_query(self, id: str, **changes: Unpack[Changes]) -> Query:
@@ -197,9 +243,14 @@ class Client:
     def delete_query(self, id: str) -> None:
         self.request("DELETE", _path(id))
 
-    def latest(self, id: str) -> Answer:
-        """Returns a query's newest answer."""
-        return Answer.from_json(self.request("GET", _path(id) + "/latest"))
+    def latest(self, id: str | Query, segment: str = "") -> Answer:
+        """Returns the newest answer of a query, or of one segment of a query on a network."""
+        if isinstance(id, Query):
+            return self.latest(id.id, id.segment or segment)
+        reply = self.request("GET", _url(_path(id) + "/latest", segment=segment))
+        if "answers" in reply:
+            raise ValueError(f"query {id!r} is on a network: name a segment")
+        return Answer.from_json(reply)
 
     def worst(
         self,
@@ -293,24 +344,25 @@ class Client:
         return to_frame(map(Answer.from_json, answers), unit=unit, tz=tz, quantiles=body["quantiles"]).drop(columns="query")
 
     def watch(
-        self, *queries: str | Query, selector: str = "", after: Time | None = None, count: int | None = None, silence_s: float = 2
+        self, *queries: str | Query, after: Time | None = None, count: int | None = None, silence_s: float = 2, **choice: Unpack[Choice]
     ) -> Subscription:
         """Follows the answers of some queries, of those that match `selector`, or of all, and stops after `count` of them if that is given.
 
         It starts with the next answers, or with the windows that end `after` a time within the last five minutes.
         A gateway that says nothing for `silence_s` is left for another, and no window is missed or repeated.
         """
-        return Subscription(self._gateways, _ids(queries), None if after is None else self._moment(after, "after"), count, silence_s, selector)
+        return Subscription(self._gateways, _ids(queries), None if after is None else self._moment(after, "after"), count, silence_s, **_choice(queries, choice))
 
     def watch_frames(
-        self, *queries: str | Query, selector: str = "", after: Time | None = None, unit: Unit = "kmh", tz: str | None = None, silence_s: float = 2
+        self, *queries: str | Query, after: Time | None = None, unit: Unit = "kmh", tz: str | None = None, silence_s: float = 2, **choice: Unpack[Choice]
     ) -> FrameSubscription:
-        """Is `watch` for thousands of queries: it yields a table of the answers that came together.
+        """Is `watch` for thousands of queries or segments: it yields a table of the answers that came together.
 
         The columns are those of `to_frame`, and `generation`, `first_end`, and the area's digest and box.
         """
         tz = self._zone(tz)
-        return FrameSubscription(self._gateways, _ids(queries), None if after is None else millis_of_past(after, "after", tz), silence_s, unit, tz, selector)
+        after_ms = None if after is None else millis_of_past(after, "after", tz)
+        return FrameSubscription(self._gateways, _ids(queries), after_ms, silence_s, unit, tz, **_choice(queries, choice))
 
     def history(
         self,
@@ -326,15 +378,20 @@ class Client:
         quantiles: Sequence[float] | None = None,
         thresholds_mps: Sequence[float] | None = None,
         partial: bool = False,
+        segments: Sequence[str] = (),
     ) -> pd.DataFrame:
         """Returns a row for each `step` (such as "15min") of each query, or without a step one for the whole span. `to_frame` lists the columns.
 
         The times and the step must be multiples of the city's bin, by default five minutes. `end` is by default that of the last whole step.
         `days` ("mon-fri") and `hours` ("7-10") select a part of each step. They, and times without a zone, are in the zone `tz`, by default the city's.
         Any `quantiles` may be asked, by default each query's own. A step that lacks a bin is `incomplete`, unless `partial` asks for what there is.
+        A query on a network has rows for each of `segments`, by default all. `queries("high street")` gives single segments too.
         """
-        ids = _ids([queries] if isinstance(queries, str | Query) else queries)
-        if not ids:
+        places = [
+            (q.id, [q.segment] if q.segment else segments) if isinstance(q, Query) else (q, segments)
+            for q in ([queries] if isinstance(queries, str | Query) else queries)
+        ]
+        if not places:
             raise ValueError("no query was given")
         tz = self._zone(tz)
         body = _given({"days": days, "hours": hours, "tz": tz, "quantiles": quantiles, "thresholds_mps": thresholds_mps, "partial": partial})
@@ -343,10 +400,9 @@ class Client:
         at_once = max(1, _ANSWERS_AT_ONCE // max(1, sum(steps)))
 
         def answers() -> Iterator[Answer]:
-            for first in range(0, len(ids), at_once):
-                some = ids[first:first + at_once]
-                replies = [self.request("POST", "/v1/history", {**body, **span, "queries": some}, timeout_s=120)["answers"] for span in spans]
-                for i in range(len(some)):
+            for some in _batches(places, at_once):
+                replies = [self.request("POST", "/v1/history", {**body, **span, **some}, timeout_s=120)["answers"] for span in spans]
+                for i in range(len(replies[0]) // steps[0]):
                     for reply, n in zip(replies, steps):
                         yield from map(Answer.from_json, reply[i * n:(i + 1) * n])
 
@@ -418,9 +474,26 @@ def _url(path: str, **parameters: object) -> str:
     return path + "?" + urlencode({name: value for name, value in parameters.items() if value != ""})
 
 
-def _path(id: str) -> str:
-    return "/v1/queries/" + quote(id, safe="").replace(".", "%2E")  # an id may be ".."
+def _path(id: str, kind: str = "queries") -> str:
+    return f"/v1/{kind}/" + quote(id, safe="").replace(".", "%2E")  # an id may be ".."
 
 
 def _ids(queries: Sequence[str | Query]) -> list[str]:
-    return [q.id if isinstance(q, Query) else q for q in queries]
+    return list(dict.fromkeys(q.id if isinstance(q, Query) else q for q in queries))
+
+
+def _choice(queries: Sequence[str | Query], choice: Choice) -> dict[str, Any]:
+    """Adds the segments that are among some queries."""
+    if unknown := choice.keys() - Choice.__annotations__:
+        raise TypeError(f"unexpected keyword argument {min(unknown)!r}")
+    named = [q.segment for q in queries if isinstance(q, Query) and q.segment]
+    return {**choice, "segments": [*choice.get("segments", ()), *named], "bbox": list(choice.get("bbox", ()))}
+
+
+def _batches(places: Sequence[tuple[str, Sequence[str]]], at_once: int) -> Iterator[dict[str, list[str]]]:
+    """Divides queries, each with its segments or none, among requests that keep their order."""
+    for network_query, group in itertools.groupby(places, lambda place: place[0] if len(place[1]) else ""):
+        names = [name for id, segments in group for name in (segments if network_query else [id])]
+        for first in range(0, len(names), at_once):
+            some = names[first:first + at_once]
+            yield {"queries": [network_query], "segments": some} if network_query else {"queries": some}

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from .answers import Unit, per_mps, percentile_columns, share_columns
+from .answers import SEGMENT_COLUMNS, Unit, per_mps, percentile_columns, share_columns
 from .gateways import Gateways
 from .subscription import MAX_POSITIONS, RELABELLED, Position, Stream
 
@@ -35,7 +35,27 @@ class _Positions:
         return {id: self._changed[i].last if i in self._changed else (int(self._generation[i]), int(self._last_ms[i])) for id, i in self._places.items()}
 
     def advance(self, batch: pa.RecordBatch, stated: bool) -> pa.RecordBatch:
-        """Does for each row what Position.advance does, and returns those that are new."""
+        """Does for each row what Position.is_new does, and returns those that are new."""
+        if batch["segment"].null_count == batch.num_rows:
+            return self._advance_queries(batch, stated)
+        runs = [
+            self._advance_segments(run, stated) if run["segment"][0].is_valid else self._advance_queries(run, stated)
+            for run in _runs(batch)
+        ]
+        return runs[0] if len(runs) == 1 else pa.concat_batches(runs)
+
+    def _advance_segments(self, run: pa.RecordBatch, stated: bool) -> pa.RecordBatch:
+        """Takes some segments' answers to one window, or their gaps."""
+        last = run.select(["query", "generation", "status", "end_ms", "first_end_ms", "reason", "network_version", "rows_left"])[-1:].to_pylist()[0]
+        position = self._position(int(self._find([last["query"]], np.array([last["generation"]]))[0]))
+        if not position.advance(last, stated):
+            return run[:0]
+        read_ms = position.advance_rows(run["rows_left"].to_numpy().astype(np.int64), last["end_ms"])
+        if run["first_end_ms"].null_count < run.num_rows:
+            run = _with_first_ends(run, np.maximum(last["first_end_ms"] or last["end_ms"], read_ms + 1000))
+        return run if (new := read_ms < last["end_ms"]).all() else run.filter(new)
+
+    def _advance_queries(self, batch: pa.RecordBatch, stated: bool) -> pa.RecordBatch:
         generation, end_ms = batch["generation"].to_numpy().astype(np.int64), batch["end_ms"].to_numpy()
         places = self._find(batch["query"].to_numpy(zero_copy_only=False), generation)
         same = generation == self._generation[places]
@@ -51,8 +71,7 @@ class _Positions:
         plain = new & ~changed
         np.minimum.at(self._first_ms, places[plain], end_ms[plain])
         np.maximum.at(self._last_ms, places[plain], end_ms[plain])
-        no_gap = batch["first_end_ms"].is_null().to_numpy(zero_copy_only=False)
-        batch = batch.set_column(batch.schema.get_field_index("first_end_ms"), "first_end_ms", pa.array(first_end_ms, mask=no_gap))
+        batch = _with_first_ends(batch, first_end_ms)
         return batch if new.all() else batch.filter(new)
 
     def _find(self, ids: Sequence[str], generation: NDArray[np.int64]) -> NDArray[np.int64]:
@@ -73,6 +92,20 @@ class _Positions:
                 position.advance({"generation": int(self._generation[place]), "end_ms": int(end_ms), "status": "ok"}, True)
             self._generation[place] = -1
         return self._changed[place]
+
+
+def _runs(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
+    """Cuts a batch wherever a network's table begins or ends. Within one, rows_left falls by one from row to row."""
+    left, generation = batch["rows_left"].fill_null(-1).to_numpy(), batch["generation"].to_numpy()
+    same_table = (left[1:] >= 0) & (left[1:] == left[:-1] - 1) & (generation[1:] == generation[:-1])
+    starts = [0, *(1 + np.flatnonzero(~same_table & ((left[1:] >= 0) | (left[:-1] >= 0)))), batch.num_rows]
+    for start, end in itertools.pairwise(starts):
+        yield batch[start:end]
+
+
+def _with_first_ends(batch: pa.RecordBatch, first_end_ms: NDArray[np.int64]) -> pa.RecordBatch:
+    no_gap = batch["first_end_ms"].is_null().to_numpy(zero_copy_only=False)
+    return batch.set_column(batch.schema.get_field_index("first_end_ms"), "first_end_ms", pa.array(first_end_ms, mask=no_gap))
 
 
 class _Body(io.RawIOBase):
@@ -97,10 +130,10 @@ class FrameSubscription(Stream[pd.DataFrame]):
 
     _HEADERS = {"Accept-Encoding": "zstd"}
 
-    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, silence_s: float, unit: Unit, tz: str, selector: str = "") -> None:
+    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, silence_s: float, unit: Unit, tz: str, **choice: Any) -> None:
         self._positions = _Positions()
         self._unit, self._scale, self._time = unit, per_mps(unit), pd.DatetimeTZDtype("ms", tz)
-        super().__init__(gateways, queries, after_ms, silence_s, selector=selector, format="arrow")
+        super().__init__(gateways, queries, after_ms, silence_s, format="arrow", **choice)
 
     def _last_windows(self) -> dict[str, tuple[int, int]] | None:
         return self._positions.last_windows()
@@ -141,6 +174,7 @@ class FrameSubscription(Stream[pd.DataFrame]):
             "thin": typed("thin", "boolean"),
             "generation": batch["generation"].to_numpy(), "first_end": times("first_end_ms"),
             "area_digest": batch["area_digest"].to_pandas(), **dict(zip(_EDGES, batch["area_bbox"].flatten().to_numpy().reshape(-1, len(_EDGES)).T)),
+            **{name: typed(name, dtype) for name, dtype in SEGMENT_COLUMNS.items() if batch["segment"].null_count < batch.num_rows},
         })
 
     def _percentiles(self, batch: pa.RecordBatch) -> dict[str, NDArray[np.float64]]:

@@ -17,7 +17,7 @@ _MOST_ROUNDS = 10
 
 def needs_revision(method: str, path: str) -> bool:
     """Says whether a request changes what the coordinators keep, and has yet to name a revision."""
-    kept = path.startswith(("/v1/queries", "/v1/alerts/", "/v1/tokens/", "/v1/nodes/", "/v1/groups/"))
+    kept = path.startswith(("/v1/queries", "/v1/networks/", "/v1/alerts/", "/v1/tokens/", "/v1/nodes/", "/v1/groups/"))
     url = httpx.URL(path)
     of_history = path.startswith("/v1/queries/") and path.partition("?")[0].count("/") > 3
     return method.upper() != "GET" and kept and not of_history and "revision" not in url.params
@@ -100,7 +100,7 @@ class Gateways:
 
     def change(self, method: str, path: str, body: Any = None, *, timeout: float | None = None) -> httpx.Response:
         """Makes a request that `needs_revision`. Every try names a revision from before the first, so one that runs late cannot undo what was done since."""
-        source = "/v1/revision" if path.startswith(("/v1/queries", "/v1/alerts")) else "/v1/admin/revision"
+        source = "/v1/revision" if path.startswith(("/v1/queries", "/v1/networks", "/v1/alerts")) else "/v1/admin/revision"
         of_cluster = path.startswith(("/v1/nodes", "/v1/groups"))  # which changes those by itself
         rounds = 0
         while True:

@@ -9,6 +9,8 @@ from collections.abc import Generator, Iterator, Mapping, Sequence
 from typing import Any, Generic, Self, TypeVar
 
 import httpx
+import numpy as np
+from numpy.typing import NDArray
 
 from .answers import Answer
 from .errors import NoRoom, NotAllowed, NotFound, Refused, Unavailable
@@ -35,6 +37,8 @@ class Position:
         self._first_ms = 0  # the end of the first window that was read
         self._furthest_ms = 0  # the latest end in any generation
         self._left_ms = 0  # the end of the gap with which the query last stopped matching
+        self._version: str | None = None  # of the network of the last answer
+        self._rows_ms = np.zeros(0, np.int64)  # by rows_left: up to where each segment's answers on that version have been read
 
     def advance(self, answer: dict[str, Any], stated: bool) -> bool:
         """Moves on to an answer, if it is new.
@@ -57,14 +61,38 @@ class Position:
                 return False
             if answer["status"] == "gap":
                 answer["first_end_ms"] = max(answer["first_end_ms"], read_ms + 1000)
-        if answer.get("reason") == RELABELLED:
+        if answer.get("reason") == RELABELLED and not answer.get("rows_left"):
             self._left_ms = end_ms
-        self.last = generation, end_ms
+        if generation != self.last[0] or answer.get("network_version") != self._version:
+            self._version, self._rows_ms = answer.get("network_version"), np.zeros(0, np.int64)
+        self.last = generation, (answer.get("first_end_ms") or end_ms) - 1000 if answer.get("rows_left") else end_ms
         self._generations.add(generation)
         self._first_ms = self._first_ms or end_ms
         self._greatest = max(self._greatest, generation)
         self._furthest_ms = max(self._furthest_ms, end_ms)
         return True
+
+    def advance_rows(self, rows_left: NDArray[np.int64], end_ms: int) -> NDArray[np.int64]:
+        """Follows `advance` for some segments' answers to one window or gap, and returns up to where each had been read.
+
+        A window that was cut short is sent again from its first row, in the same order.
+        """
+        if (more := rows_left[0] + 1 - len(self._rows_ms)) > 0:
+            self._rows_ms = np.pad(self._rows_ms, (0, more))
+        read_ms: NDArray[np.int64] = self._rows_ms[rows_left]
+        self._rows_ms[rows_left] = np.maximum(read_ms, end_ms)
+        return read_ms
+
+    def is_new(self, answer: dict[str, Any], stated: bool) -> bool:
+        """Is `advance` for any answer, of a query or of a segment."""
+        if not self.advance(answer, stated):
+            return False
+        if "rows_left" not in answer:
+            return True
+        read_ms = int(self.advance_rows(np.array([answer["rows_left"]]), answer["end_ms"])[0])
+        if answer["status"] == "gap":
+            answer["first_end_ms"] = max(answer["first_end_ms"], read_ms + 1000)
+        return bool(answer["end_ms"] > read_ms)
 
 
 class Stream(ABC, Generic[T]):
@@ -72,7 +100,7 @@ class Stream(ABC, Generic[T]):
 
     _HEADERS: Mapping[str, str] = {}
 
-    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, silence_s: float, **more: str) -> None:
+    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, silence_s: float, **more: Any) -> None:
         self._gateways = gateways
         self._silence_s = silence_s
         self._request: dict[str, Any] = {"queries": list(queries), "keep_alive_ms": min(max(int(silence_s * 250), 20), 60_000)}
@@ -178,10 +206,10 @@ class Subscription(Stream[Answer]):
     While no gateway serves, it waits and logs a warning. It ends when all its queries have been deleted.
     """
 
-    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, count: int | None, silence_s: float, selector: str = "") -> None:
+    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, count: int | None, silence_s: float, **choice: Any) -> None:
         self._left = count
         self._positions: dict[str, Position] = defaultdict(Position)
-        super().__init__(gateways, queries, after_ms, silence_s, selector=selector)
+        super().__init__(gateways, queries, after_ms, silence_s, **choice)
 
     def __next__(self) -> Answer:
         if self._left is not None:
@@ -201,7 +229,7 @@ class Subscription(Stream[Answer]):
             elif line.startswith(b"data: "):
                 answer = json.loads(line[6:])
                 self._request["last_event_id"] = event_id
-                if self._positions[answer["query"]].advance(answer, self._positioned):
+                if self._positions[answer["query"]].is_new(answer, self._positioned):
                     yield Answer.from_json(answer)
             elif line == b": isolated":
                 yield None

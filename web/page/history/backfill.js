@@ -2,6 +2,7 @@
 
 import { $ } from "../dom.js";
 import { capital, counted, evidenceOf, figureOf, marksOf, measureName, numberless, unitOf } from "../format.js";
+import { isSame } from "../ids.js";
 import { chosen, chosenID, chosenQuery, now, signal, status, unit, watch } from "../state.js";
 import { DAY_MS, addDays, startOf, today } from "../time.js";
 import { askHistory } from "./request.js";
@@ -21,13 +22,13 @@ export function startLastMonth(city) {
   let [asked, dueAt] = [undefined, Infinity];
   watch([chosenID, chosenQuery, status], async () => {
     const query = chosen();
-    if (query?.generation === asked && now() < dueAt) return;
-    if (query?.generation !== asked) month.set(undefined);
-    [asked, dueAt] = [query?.generation, Infinity];
+    if (isSame(query, asked) && now() < dueAt) return;
+    if (!isSame(query, asked)) month.set(undefined);
+    [asked, dueAt] = [query, Infinity];
     if (!query?.backfill_from_ms) return;
     const to_ms = historyEnd(city);
     const [[answer]] = await askHistory([query], { from_ms: to_ms - daysOf(city) * DAY_MS, to_ms }).catch(() => [[]]);
-    if (query.generation !== asked) return;
+    if (!isSame(query, asked)) return;
     dueAt = now() + (!answer || mayFill(query, answer) ? RETRY_MS : 1000 * city.history_bin_s);
     month.set(answer && { query, answer });
   });

@@ -3,6 +3,7 @@
 import { columnsOf, recordedPercent } from "../csv.js";
 import { h } from "../dom.js";
 import { ROUNDING, STANDSTILL, band, capital, evidenceOf, figureOf, formatInt, isStandstill, jamOf, marksOf, measureName, nameOf, namesakes, numberless, ofLimit, percent, standingShare, unitOf } from "../format.js";
+import { shownID, splitID } from "../ids.js";
 import { choose, study as form } from "../state.js";
 import { withOffset } from "../time.js";
 import { isChange } from "./compare.js";
@@ -12,7 +13,7 @@ function nameCells(items) {
   const isShared = namesakes(items.map(({ query }) => nameOf(query)));
   return (query) => {
     const onclick = () => (choose(query), form.set({ ...form.value, show: "time" }));
-    return h("th", { scope: "row" }, h("button.quiet", { onclick, title: "Show it over time" }, nameOf(query)), isShared(nameOf(query)) && h("small", query.id));
+    return h("th", { scope: "row" }, h("button.quiet", { onclick, title: "Show it over time" }, nameOf(query)), isShared(nameOf(query)) && h("small", shownID(query.id)));
   };
 }
 
@@ -75,7 +76,7 @@ export function changeTable(study, items, most = Infinity) {
       nameCell(query), figureCell(study, query, before), figureCell(study, query, answer),
       change ? changeCells(change) : [h("td"), h("td")], countCell(before), countCell(answer))));
   const rows = () => items.map(({ query, before, answer, change }) => ({
-    name: nameOf(query), query: query.id, before: study.before.join(" to "), after: study.period.join(" to "),
+    name: nameOf(query), query: splitID(query.id).query, before: study.before.join(" to "), after: study.period.join(" to "),
     ...columnsOf(study.measure, figureOf(query, before, study.measure), "before_"), ...columnsOf(study.measure, figureOf(query, answer, study.measure), "after_"),
     ...columnsOf(study.measure, change?.numberless ? undefined : change, "change_"), verdict: change?.verdict, readings_before: before?.count, readings_after: answer?.count,
     recorded_percent_before: recordedPercent(before), recorded_percent_after: recordedPercent(answer),

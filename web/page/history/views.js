@@ -5,6 +5,7 @@ import { past } from "../colours.js";
 import { h, narrow } from "../dom.js";
 import { found } from "../finder.js";
 import { ROUNDING, coverage, formatInt, fromMPS, isStandstill, isWhole, marksOf, nameOf, span, supportsClaim, terms, unitOf } from "../format.js";
+import { historyKey } from "../ids.js";
 import { DAY_MS, WEEKDAYS, addDays, dateOf, daysBetween, minuteOf, today, weekdayOf } from "../time.js";
 import { compare, isChange, sideBySide } from "./compare.js";
 import { plot } from "./plot.js";
@@ -184,8 +185,8 @@ async function map(study) {
   const comparable = items.filter(({ before, answer }) => !whyNot && before?.final && answer?.final);
   if (study.signal.aborted) return [];
   past.set({
-    answers: new Map(study.queries.map(({ first_generation }, i) => [first_generation, answers[i]])),
-    compared: new Map(comparable.map((item) => [item.query.first_generation, item])),
+    answers: new Map(study.queries.map((query, i) => [historyKey(query), answers[i]])),
+    compared: new Map(comparable.map((item) => [historyKey(item.query), item])),
   });
   return [];
 }

@@ -49,7 +49,7 @@ func (r *Ruler) read(now node.Now) bool {
 			}
 		}
 		w.through = latest(w.through, through)
-		if len(events) == eventsPerRead {
+		if len(events) == w.eventsPerRead() {
 			r.markReadable(w)
 		} else if w.checkDue {
 			w.checkDue = false
@@ -58,6 +58,14 @@ func (r *Ruler) read(now node.Now) bool {
 		judged += len(events) + 1
 	}
 	return len(r.readable) > 0
+}
+
+// eventsPerRead is one for a rule on a network, so that the ruler's other work waits for at most one table.
+func (w *rule) eventsPerRead() int {
+	if w.OnNetwork {
+		return 1
+	}
+	return eventsPerRead
 }
 
 // readFrom returns a rule's next events, and how far it has read with them.
@@ -70,7 +78,7 @@ func (r *Ruler) readFrom(w *rule) (events []gateway.Event, through mark) {
 			w.subscriber, _ = g.Subscribe(now, r.subscriptionOf(w)) // If the gateway is full, the next tick tries again.
 		}
 		if w.subscriber != nil {
-			events = r.events[:w.subscriber.Read(r.events[:])]
+			events = r.events[:w.subscriber.Read(r.events[:w.eventsPerRead()])]
 			offset := w.subscriber.Offset(now)
 			through = mark{offset.After, offset.Key}
 		}

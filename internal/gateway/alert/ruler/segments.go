@@ -66,7 +66,8 @@ func (w *rule) judgeTable(now node.Now, whole *gateway.Event) int {
 
 func (w *rule) judgeAsGap(now node.Now, whole *gateway.Event) {
 	gap := *whole
-	if gap.Table = nil; gap.Gap == "" {
+	gap.Table = nil
+	if gap.Gap == "" {
 		gap.Gap, gap.GapFrom = gateway.Unanswered, gap.Answer.End
 	}
 	w.judge(now, &gap, w.ruler.converter.Answer(&gap))
@@ -86,7 +87,8 @@ func (w *rule) judgeRow(now node.Now, n *watchedNetwork, e *gateway.Event, room 
 		to = w.Judge(from, place, r.converter.Answer(e), e.Answer.Flow)
 	}
 	if to.Data.SinceMS != 0 && from.Data.SinceMS == 0 {
-		if *room--; *room < 0 {
+		*room--
+		if *room < 0 {
 			to.Data, lacks = alert.Episode{}, true
 		}
 	}
@@ -99,7 +101,8 @@ func (w *rule) judgeRow(now node.Now, n *watchedNetwork, e *gateway.Event, room 
 		return lacks
 	}
 	_, x = w.matchOf(string(r.key))
-	if x.table = n.tables; to != from {
+	x.table = n.tables
+	if to != from {
 		w.move(now, s, x, to, alert.SubjectOf(place))
 	}
 	return lacks

@@ -1,0 +1,179 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/networkfiles"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/roads"
+)
+
+// A segment keeps its history across the versions of its network for as long as it keeps its id.
+
+// versionsSearched are looked at for a segment that is named, the newest first. Each may have to be read from the store.
+const versionsSearched = 4
+
+// placesOf returns what a request for history is about, in the order of its reply.
+func (h *historyHandlers) placesOf(ctx context.Context, r *historyRequest, queries []gateway.Query) (places []gateway.Place, _ error) {
+	networks, err := h.backend.networks()
+	if err != nil {
+		return nil, err
+	}
+	has := make([]bool, len(r.Segments))
+	for i := range queries {
+		q := &queries[i]
+		versions := networks[q.Network].Versions
+		var segments []gateway.Place
+		switch {
+		case q.Network == "":
+			segments = []gateway.Place{{}}
+		case r.found != nil:
+			segments = r.found[q.ID]
+		case len(versions) == 0:
+			err = refuse(http.StatusNotFound, r.fields.queries, "the cluster no longer has network %q; put its map again", q.Network)
+		case len(r.Segments) > 0:
+			segments, err = h.namedSegments(ctx, r, q, versions, has)
+		default:
+			var m *gateway.Map
+			if m, err = h.mapOf(ctx, versions[len(versions)-1].Version); err == nil {
+				for _, s := range r.choice.Among(q, m) {
+					segments = append(segments, gateway.Place{Map: m, Segment: s})
+				}
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range segments {
+			p.Query = q
+			places = append(places, p)
+		}
+	}
+	if i := slices.Index(has, false); i >= 0 {
+		return nil, unknownSegment(r.fields.segments, r.Segments[i])
+	}
+	return places, nil
+}
+
+// namedSegments returns those of a request's segments that a query's network has or has lately had, and notes which those are.
+func (h *historyHandlers) namedSegments(ctx context.Context, r *historyRequest, q *gateway.Query, versions []view.NetworkVersion, has []bool) ([]gateway.Place, error) {
+	places, lacking := make([]gateway.Place, len(r.Segments)), len(r.Segments)
+	for _, v := range slices.Backward(versions[max(0, len(versions)-versionsSearched):]) {
+		if lacking == 0 {
+			break
+		}
+		m, err := h.mapOf(ctx, v.Version)
+		if err != nil {
+			return nil, err
+		}
+		choice := r.choice
+		choice.IDs = r.Segments
+		chosen := choice.Among(q, m)
+		for i, id := range r.Segments {
+			if s, found := m.Find(id); found && places[i].Query == nil {
+				places[i], has[i], lacking = gateway.Place{Query: q, Segment: s}, true, lacking-1
+				if _, isChosen := slices.BinarySearch(chosen, s); isChosen {
+					places[i].Map = m
+				}
+			}
+		}
+	}
+	return slices.DeleteFunc(places, func(p gateway.Place) bool { return p.Map == nil }), nil
+}
+
+// readPlaces returns the answers of all steps of each place in turn.
+func (h *historyHandlers) readPlaces(ctx context.Context, kept *history.History, places []gateway.Place, period *history.Period) (historyEvents, error) {
+	events := make(historyEvents, len(places)*period.Steps())
+	var whole []*view.Query
+	var wholeAt []int
+	for first, end := 0, 0; first < len(places); first = end {
+		for end < len(places) && places[end].Query == places[first].Query {
+			end++
+		}
+		if places[first].Map == nil {
+			whole, wholeAt = append(whole, &places[first].Query.Query), append(wholeAt, first)
+		} else if err := h.readSegments(ctx, kept, places[first:end], period, events[first*period.Steps():end*period.Steps()]); err != nil {
+			return nil, err
+		}
+	}
+	if len(whole) == 0 {
+		return events, nil
+	}
+	return events, kept.Answer(ctx, whole, period, func(a *history.Answer) {
+		events[wholeAt[a.Query]*period.Steps()+a.Step] = historyEvent(places[wholeAt[a.Query]].Query, period, a)
+	})
+}
+
+// readSegments fills in the answers of some segments of one query.
+func (h *historyHandlers) readSegments(ctx context.Context, kept *history.History, places []gateway.Place, period *history.Period, events historyEvents) error {
+	q, asks, limits := places[0].Query, make([]history.SegmentAsk, len(places)), make([][1]reading.Speed, len(places))
+	for i, p := range places {
+		asks[i].Thresholds = p.Thresholds(&limits[i])
+	}
+	var mu sync.Mutex
+	var versions []string // of the bins
+	numbers := func(version string) ([]int32, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		versions = append(versions, version)
+		return h.numbersIn(ctx, version, places)
+	}
+	err := kept.AnswerSegments(ctx, &q.Query, asks, numbers, period, func(a *history.Answer) {
+		e := &events[a.Query*period.Steps()+a.Step]
+		*e = historyEvent(q, period, a)
+		e.Row = gateway.Row{Map: places[a.Query].Map, Segment: places[a.Query].Segment, Left: gateway.NotInStream}
+	})
+	if err != nil {
+		return err
+	}
+	networks, err := h.backend.networks()
+	for i := range events {
+		events[i].Step.Version = versionOfStep(&events[i], networks[q.Network], versions)
+	}
+	return err
+}
+
+// versionOfStep returns the version to which all of a step's readings were matched, given those of the whole period's bins. It is empty if there may be several.
+func versionOfStep(e *gateway.Event, n view.Network, versions []string) string {
+	switch {
+	case len(versions) == 1:
+		return versions[0]
+	case len(versions) == 0 || len(n.Versions) == 0 || e.Step.Imported > 0 || e.Step.Start < reading.SecondOf(e.Query.FirstCreated()):
+		return ""
+	}
+	if first := n.At(&e.Query.Query, e.Step.Start); first == n.At(&e.Query.Query, e.Answer.End-1) && slices.Contains(versions, first.Version) {
+		return first.Version
+	}
+	return ""
+}
+
+// numbersIn returns the number of each of some segments in a version, or -1. It is called in a turn at the store.
+func (h *historyHandlers) numbersIn(ctx context.Context, version string, places []gateway.Place) (numbers []int32, err error) {
+	var m *roads.Map
+	for _, p := range places {
+		if p.Map.Version() == version {
+			numbers = append(numbers, int32(p.Segment))
+			continue
+		}
+		if m == nil {
+			if loaded, _ := inspect(h.backend, func(node.Now) *gateway.Map { return h.backend.Map(version) }); loaded != nil {
+				m = loaded.Map
+			} else if m, err = networkfiles.Read(ctx, h.Store, version); err != nil {
+				return nil, err
+			}
+		}
+		s, found := m.Find(p.SegmentID())
+		if !found {
+			s = -1
+		}
+		numbers = append(numbers, int32(s))
+	}
+	return numbers, nil
+}
