@@ -99,8 +99,12 @@ func (seat *seat) keep(now node.Now, second sealed) {
 		size := (len(receivers) - 1) * len(second.arrivals)
 		narrow := size > 0 && s.meter.UplinkWait(now, func() int { return size }) > maxArrivalsWait
 		for _, id := range receivers {
+			hasLogged := id == seat.Backup() && seat.Term() == seat.writer.term && at > seat.writer.closedBeforeTerm
+			if hasLogged && seat.writer.slowCommits >= 2 { // Entries would wait behind the frame, and make the backup seem slower still.
+				continue
+			}
 			m := &wire.SealedFrame{Epoch: seat.id, Previous: previous, Compressed: second.compressed}
-			if hasLogged := id == seat.Backup() && seat.Term() == seat.writer.term && at > seat.writer.closedBeforeTerm; !hasLogged && !narrow {
+			if !hasLogged && !narrow {
 				m.Arrivals = second.arrivals
 				if second.arrivals == nil && seat.Epoch().Seat(id) >= 0 && s.hasRoomForThirdCopies() {
 					m.Entries = seat.Entries(at)
