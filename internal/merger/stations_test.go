@@ -98,7 +98,7 @@ func (w *harness) seal(s reading.Second) {
 			continue
 		}
 		f.Shares = slices.DeleteFunc(slices.Clone(f.Shares), func(s frame.Share) bool { return slices.Contains(without, s.Cell) })
-		encoded := f.Encode()
+		encoded := w.encode(f)
 		w.archives[f.Group][s] = append(w.archives[f.Group][s], encoded)
 		if !w.doubts[groupSecond{f.Group, s}] {
 			w.after(w.lag[f.Group]+w.sealLag[f.Group], func() { w.deliver(f.Group, encoded) })
@@ -107,6 +107,16 @@ func (w *harness) seal(s reading.Second) {
 	for _, archive := range w.archives {
 		delete(archive, w.view.KeptFrom(s+1-w.view.City.Schedule.Retention())-1)
 	}
+}
+
+// encode leaves out the shares of empty cells, except in the frames of group 1, which are as 0.9.0 made them.
+func (w *harness) encode(f frame.Frame) []byte {
+	if f.Group != 1 {
+		f.Shares = slices.Clone(f.Shares)
+		slices.SortStableFunc(f.Shares, func(a, b frame.Share) int { return int(a.Cell) - int(b.Cell) })
+		f.DropEmpty(func(cell grid.Cell) bool { return f.IsHomeOf(w.view.City.Shard(cell)) })
+	}
+	return f.Encode()
 }
 
 // speculate sends the speculative frames of a second. They may leave out some of its readings, or have one that will not be in it.
@@ -121,7 +131,7 @@ func (w *harness) speculate(s reading.Second) {
 	frames := w.frames(s, readings, w.transfers)[:stationCount]
 	w.speculateDelayed(s, frames)
 	for _, f := range frames {
-		w.speculativeFrames[f.Group] = f.Encode()
+		w.speculativeFrames[f.Group] = w.encode(f)
 		w.route(f.Group, func(leader city.StationID, g wire.GroupSubscription, relay bool) wire.Message {
 			m := &wire.SpeculativeFrame{Group: f.Group, Frame: w.pack(leader, g, w.speculativeFrames[f.Group]), Relay: relay}
 			w.speculativeSums[g] = m.Sum()
@@ -319,14 +329,10 @@ func packReply(t testing.TB, c *city.City, m *wire.FetchRequest, reply *wire.Fet
 }
 
 func filter(encoded []byte, cells []grid.Span) []byte {
-	unwanted := func(cell grid.Cell) bool {
-		return len(cells) > 0 && !slices.ContainsFunc(cells, func(s grid.Span) bool { return s.First <= cell && cell <= s.Last })
+	if len(cells) == 0 {
+		return encoded
 	}
-	f, _ := frame.Decode(encoded)
-	f.Shares = slices.DeleteFunc(f.Shares, func(s frame.Share) bool { return unwanted(s.Cell) })
-	f.Delayed = slices.DeleteFunc(f.Delayed, func(s frame.Share) bool { return unwanted(s.Cell) })
-	f.Transfers = slices.DeleteFunc(f.Transfers, func(l frame.Transfer) bool { return unwanted(l.Cell) })
-	return f.Encode()
+	return frame.Select(nil, encoded, cells)
 }
 
 // restartStation forgets who subscribes to a station, and tells nobody.

@@ -131,8 +131,10 @@ func TestNoFormerMemberIsAwaitedForTheSecondsOfAStop(t *testing.T) {
 	}
 }
 
-// membersWithAForgedLaterFrame has a former member offer a frame of a ladder's later grace, which no other station has.
-func (c *cluster) membersWithAForgedLaterFrame(justBefore func(thief *testNode)) (deceived int) {
+// No chain proves a later frame, so one is taken only for a group that has epochs of 0.9.0.
+func TestAFormerMemberCannotForgeALaterFrameAndIsListedInTheStatus(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, withLate)
 	at, old := c.Second(), c.members(0)
 	c.nodes[0].want(c.someReadings(1), reading.Saved)
 	c.Run(45 * sec)
@@ -147,7 +149,6 @@ func (c *cluster) membersWithAForgedLaterFrame(justBefore func(thief *testNode))
 	thief.disk.Wipe()
 	thief.start()
 	c.Run(3 * sec)
-	justBefore(thief)
 	thief.Do(func(now node.Now) { thief.frames.Add(now, forged.Encode()) })
 	c.Run(2 * time.Minute)
 	for _, n := range old[:2] {
@@ -156,32 +157,41 @@ func (c *cluster) membersWithAForgedLaterFrame(justBefore func(thief *testNode))
 	c.Run(2 * time.Minute)
 	for _, n := range c.members(0) {
 		if n.frames.Has(wire.Series{Delay: 40}, at+40) {
-			deceived++
+			t.Errorf("%s has the forged frame", n.Name)
 		}
 	}
-	return deceived
-}
-
-// An honest station's last copy has the same bytes, so the frame is taken. A ban then advises a mask for each group that lists the thief.
-func TestTheStatusListsAFormerMemberThatHasForgedAFrameThatNoMemberHad(t *testing.T) {
-	t.Parallel()
-	c := newRing(t, 1, withLate)
-	var thief *testNode
-	deceived := c.membersWithAForgedLaterFrame(func(n *testNode) { thief = n })
-	if former := c.status().Groups[0].Former; deceived == 0 || !slices.Contains(former, int32(thief.id)) {
-		t.Errorf("%d members have the frame of %s, and the former members are %v", deceived, thief.Name, former)
+	if former := c.status().Groups[0].Former; !slices.Contains(former, int32(thief.id)) {
+		t.Errorf("the former members are %v, without %s", former, thief.Name)
 	}
 }
 
-func TestABannedFormerMemberThatRunsOnCannotForgeAFrame(t *testing.T) {
+func TestABannedStationThatRunsOnIsNotListenedTo(t *testing.T) {
 	t.Parallel()
-	c := newRing(t, 1, withLate)
-	deceived := c.membersWithAForgedLaterFrame(func(thief *testNode) {
-		thief.cutFromCoordinator() // or it would stop when it is told to
-		c.ask(control.Request{Ban: &control.Ban{Node: thief.Name}})
+	c := newRing(t, 1)
+	c.Run(10 * sec)
+	member, thief, replies := c.nodes[0], c.nodes[2], 0
+	const id = 1 << 50
+	earlier := c.Tap
+	c.Tap = func(from, to string, m wire.Message) {
+		if reply, is := m.(*wire.RepairReply); is && reply.ID == id {
+			replies++
+		}
+		if earlier != nil {
+			earlier(from, to, m)
+		}
+	}
+	ask := func() {
+		member.Do(func(now node.Now) {
+			member.Receive(now, thief.Name, &wire.RepairRequest{ID: id, From: c.first, To: c.Second()})
+		})
 		c.Run(3 * sec)
-	})
-	if deceived > 0 {
-		t.Errorf("%d members have the forged frame", deceived)
+	}
+	ask()
+	thief.cutFromCoordinator() // or it would stop when it is told to
+	c.ask(control.Request{Ban: &control.Ban{Node: thief.Name}})
+	c.Run(3 * sec)
+	ask()
+	if replies != 1 {
+		t.Errorf("it got %d replies, and should get one before the ban", replies)
 	}
 }

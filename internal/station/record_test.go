@@ -256,6 +256,7 @@ func (c *cluster) take(encoded []byte) groupSecond {
 	if before, known := c.digests[at]; known && before != digest || !bytes.HasPrefix(encoded, plain) || trailer != "" && cmp.Or(c.trailers[at], trailer) != trailer {
 		c.Fatalf("group %d has two frames of second %d", f.Group, f.Second-c.first)
 	}
+	f.ListEmpty()
 	c.frames[at], c.digests[at], c.trailers[at] = f, digest, cmp.Or(trailer, c.trailers[at])
 	return at
 }

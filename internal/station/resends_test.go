@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/folderid"
@@ -51,7 +52,9 @@ func TestAReplacedWriterDoesNotTakeItsOwnReadingForTheOneThatWasSaved(t *testing
 
 	own, err := log.ledger.NewReader(log.Entries).Replay(lost.Second())
 	c.fetch()
-	if sealed := c.frames[groupSecond{0, lost.Second()}]; err != nil || !bytes.Equal(own.Frame(), sealed.Encode()) {
+	listed := frame.Reopen(own.Frame())
+	listed.ListEmpty()
+	if sealed := c.frames[groupSecond{0, lost.Second()}]; err != nil || !bytes.Equal(listed.Encode(), sealed.Encode()) {
 		t.Fatalf("the two logs do not give one frame: %v", err)
 	}
 	old.want([]reading.Reading{lost, saved}, reading.Late, reading.Saved)

@@ -12,6 +12,6 @@
 Among 20 real stations that each heard of one neighbour, a banned one that was cut off from the coordinator had 36 of 60 readings saved and counted. After the fix it had none, and all 40 once the ban was lifted.
 Each update of a partial view now names all banned stations. Sending their rows to all would not do: after a ban is lifted, a new leader could not tell who had still to hear of that.
 
-**Tests.** `TestABannedFormerMemberThatRunsOnCannotForgeAFrame` in internal/station, and `TestEveryPartialViewHasABanUntilItIsLifted` in internal/coordinator. Each fails without its fix.
+**Tests.** `TestABannedStationThatRunsOnIsNotListenedTo` in internal/station (it replaced one that forged a later frame, when those went), and `TestEveryPartialViewHasABanUntilItIsLifted` in internal/coordinator. Each fails without its fix.
 
 `ban` also said that a station had had no seat in any group when its seats had only left the rows, after the retention. It now says how far back it knows.

@@ -37,7 +37,7 @@ func (m *Manager) oldestAsked() reading.Second {
 // forgetOld drops the oldest epochs, once no node asks about their seconds. One that is still in doubt is lost.
 func (g *group) forgetOld() {
 	oldest := g.oldestAsked()
-	if len(g.row.Epochs) > 0 && g.row.Epochs[0].LateS == 0 {
+	if len(g.row.Epochs) > 0 && g.row.Epochs[0].Version == 0 {
 		oldest -= g.View.City.Schedule.Late() // The readings that 0.9.0 saved in later graces arrive up to so long after their epoch.
 	}
 	for len(g.row.Epochs) > 1 && g.row.Epochs[0].End != 0 && g.row.Epochs[0].End < oldest {

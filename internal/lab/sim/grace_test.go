@@ -63,6 +63,7 @@ func lostAfterSpeculation(c *cluster, _ *machine) func() {
 		}
 		f, err := form.Unpack(c.city, speculative.Frame)
 		must(err)
+		f.ListEmpty()
 		if len(f.Shares) == 0 {
 			return false
 		}

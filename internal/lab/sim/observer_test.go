@@ -174,6 +174,7 @@ func (c *cluster) observeLoad(load *wire.StationLoad) {
 func (c *cluster) unpack(from, how string, encoded []byte) *form.Frame {
 	f, err := form.Unpack(c.city, encoded)
 	must(err)
+	f.ListEmpty()
 	if c.machine(from).self.Role == view.Merger {
 		c.tally[how+" frames relayed"]++
 		return f

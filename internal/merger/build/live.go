@@ -17,6 +17,8 @@ import (
 const (
 	// typicalReadings is about how many readings a cell has each second in a busy city.
 	typicalReadings = 100
+	// A map with more cells than this is mostly empty.
+	mostBusyCells = 20_000
 	// readingBytes is about the memory that a builder needs for each.
 	readingBytes = 42
 	// slack is by how much new queries, and those that have become slower, may delay a live build.
@@ -34,7 +36,7 @@ type Live struct {
 // NewLive returns a builder for a territory with the given number of cells.
 func NewLive(c Config, cells int) *Live {
 	l := &Live{config: c, builder: newSharedBuilder(c)}
-	l.builder.Reserve(min(typicalReadings*cells, c.MaxBytes/readingBytes)) // it grows by itself if more come
+	l.builder.Reserve(min(typicalReadings*min(cells, mostBusyCells), c.MaxBytes/readingBytes)) // it grows by itself if more come
 	return l
 }
 

@@ -40,6 +40,7 @@ type pendingHome struct {
 	slots       []reading.Slots // missing in each cell; nil while that is all of them
 	open        int             // cells in which something is missing
 	transferred bool            // some slots of its cells were transferred to another group
+	taking      bool            // used only within TakeWhole
 	matched     int             // used only within TakeHomes
 }
 
@@ -130,7 +131,7 @@ func (c *Coverage) TakeAll(f *frame.Frame, shares []frame.Share) bool {
 	return true
 }
 
-// TakeHomes is a quick TakeAll for the usual frame: one that has every slot of some shards' cells, all of which are missing. It refuses any other.
+// TakeHomes is a quick TakeAll for a frame that lists every slot of some shards' cells, all of which are missing. It refuses any other.
 func (c *Coverage) TakeHomes(f *frame.Frame, shares []frame.Share) bool {
 	touched, n := make([]int, 0, 64), 0
 	for ; n < len(shares) && shares[n].Slots == reading.AllSlots; n++ {

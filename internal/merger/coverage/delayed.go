@@ -53,6 +53,13 @@ func (c *Coverage) TakeDelayed(f *frame.Frame) (taken []frame.Share) {
 		for i := range f.Shares {
 			take(f.Shares[i].Cell)
 		}
+		if f.Whole != nil {
+			for _, cell := range c.MissingFrom(f.Group) {
+				if f.Whole.Has(cell) {
+					take(cell)
+				}
+			}
+		}
 		for _, t := range f.Transfers {
 			take(t.Cell)
 		}

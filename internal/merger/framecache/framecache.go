@@ -4,7 +4,7 @@
 // it does not find.
 //
 // Frames are kept encoded. Decoded, a minute of a city is millions of pointers for the garbage collector to scan.
-// Those of sparse maps, which are mostly rows of empty cells, are kept compressed.
+// One that was packed lists every cell, and is kept compressed if it is mostly rows of empty ones.
 package framecache
 
 import (
@@ -41,7 +41,7 @@ func newEntry(f *Frame) entry {
 	for share := range f.AllShares {
 		columns += share.Size()
 	}
-	if 2*columns < len(f.Encoded) {
+	if f.Whole == nil && 2*columns < len(f.Encoded) {
 		if compressed, err := frame.Compress(make([]byte, 0, len(f.Encoded)), f.Encoded); err == nil {
 			k.encoded, k.sparse = bytes.Clone(compressed), true
 		}

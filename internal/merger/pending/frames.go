@@ -39,7 +39,7 @@ func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
 	p.Coverage.ObserveHome(&f.Frame.Frame)
 	before := p.span.Data.Bytes
 	p.takeDelayed(f)
-	took := len(f.Parts) == 0 && t.takeShares(now, p, f, f.Shares)
+	took := len(f.Parts) == 0 && t.takePlain(now, p, f)
 	for i := range f.Parts {
 		took = t.takePart(now, p, f, &f.Parts[i]) || took
 	}
@@ -51,6 +51,12 @@ func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
 	}
 	t.finishOffer(now, p, f, took)
 	t.offerEmpty(now, p, p.Coverage.Homeless(&f.Frame.Frame))
+}
+
+func (t *Table) takePlain(now node.Now, p *Second, f *framecache.Frame) bool {
+	taken, rest, took := p.Coverage.TakeWhole(&f.Frame.Frame)
+	p.keep(f, taken)
+	return t.takeShares(now, p, f, rest) || took
 }
 
 // takePart takes a reduced part only if all the queries can use it. The exception is a live delivery,
@@ -84,14 +90,31 @@ func (t *Table) takeSketched(p *Second, f *framecache.Frame, shares []frame.Shar
 
 // keep adds shares that have all been taken to the span's data.
 func (s *Second) keep(f *framecache.Frame, shares []frame.Share) {
-	hasReadings := false
 	for i := range shares {
 		s.Coverage.ObserveShare(&f.Frame.Frame, shares[i].Cell, shares[i].Slots)
-		s.span.Data.Bytes += shares[i].Size()
-		hasReadings = hasReadings || len(shares[i].Speeds) > 0
 	}
-	if hasReadings {
-		s.span.Data.Shares = append(s.span.Data.Shares, shares)
+	s.span.Data.add(shares)
+}
+
+// add keeps some shares. If most are empty it copies the others, so that memory follows the readings.
+func (d *Data) add(shares []frame.Share) {
+	used := 0
+	for i := range shares {
+		if len(shares[i].Speeds) > 0 {
+			used, d.Bytes = used+1, d.Bytes+shares[i].Memory()
+		}
+	}
+	if 2*used < len(shares) {
+		copied := make([]frame.Share, 0, used)
+		for i := range shares {
+			if len(shares[i].Speeds) > 0 {
+				copied = append(copied, shares[i])
+			}
+		}
+		shares = copied
+	}
+	if used > 0 {
+		d.Shares = append(d.Shares, shares)
 	}
 }
 
@@ -115,7 +138,7 @@ func (t *Table) finishOffer(now node.Now, p *Second, f *framecache.Frame, took b
 	}
 }
 
-// takeShares copies nothing: it keeps subslices of some of a frame's shares, and usually just one, of them all.
+// takeShares keeps runs of some shares, and usually just one, of them all.
 func (t *Table) takeShares(now node.Now, p *Second, f *framecache.Frame, shares []frame.Share) (took bool) {
 	if p.Coverage.TakeHomes(&f.Frame.Frame, shares) {
 		p.keep(f, shares)
@@ -124,11 +147,10 @@ func (t *Table) takeShares(now node.Now, p *Second, f *framecache.Frame, shares 
 	start := 0
 	for i := 0; i <= len(shares); i++ {
 		if i < len(shares) && t.take(now, p, f, shares[i].Cell, shares[i].Slots) {
-			p.span.Data.Bytes += shares[i].Size()
 			continue
 		}
 		if start < i {
-			p.span.Data.Shares = append(p.span.Data.Shares, shares[start:i])
+			p.span.Data.add(shares[start:i])
 			took = true
 		}
 		start = i + 1
@@ -161,6 +183,6 @@ func (s *Second) takeDelayed(f *framecache.Frame) {
 		data.Delayed = append(data.Delayed, pane.Delayed{Arrival: s.second, Shares: shares})
 	}
 	for i := range shares {
-		data.Bytes += shares[i].Size()
+		data.Bytes += shares[i].Memory()
 	}
 }

@@ -87,6 +87,24 @@ func (n *need) takeFromHome(f *frame.Frame) {
 
 func byCell(a, b *frame.Share) int { return cmp.Compare(a.Cell, b.Cell) }
 
+func (n *need) takePlain(now node.Now, f *frame.Frame) {
+	taken, rest, took := n.coverage.TakeWhole(f)
+	if took {
+		n.keep(now, f, taken)
+	}
+	n.take(now, f, rest)
+}
+
+// keep takes note of shares that the coverage has taken.
+func (n *need) keep(now node.Now, f *frame.Frame, shares []frame.Share) {
+	t := takenShares{frame: f}
+	for i := range shares {
+		t.shares = append(t.shares, &shares[i])
+	}
+	n.taken = append(n.taken, t)
+	n.progress(now)
+}
+
 // take keeps those of a frame's shares that are missing.
 func (n *need) take(now node.Now, f *frame.Frame, shares []frame.Share) {
 	t := takenShares{frame: f}
@@ -116,12 +134,8 @@ func (n *need) takePart(now node.Now, f *form.Frame, part *form.Part) {
 	case part.Kind != form.Sketched:
 		n.take(now, &f.Frame, shares)
 	case len(shares) > 0 && n.coverage.TakeAll(&f.Frame, shares):
-		t := takenShares{frame: &f.Frame}
-		for i := range shares {
-			t.shares = append(t.shares, &shares[i])
-		}
-		n.taken, n.job.sketched = append(n.taken, t), append(n.job.sketched, Sketched{f.Second, part})
-		n.progress(now)
+		n.job.sketched = append(n.job.sketched, Sketched{f.Second, part})
+		n.keep(now, &f.Frame, shares)
 	}
 }
 

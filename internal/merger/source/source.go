@@ -142,7 +142,7 @@ func (s *Source) offer(now node.Now, n *need, f *form.Frame) {
 		n.takeFromHome(&f.Frame)
 	}
 	if len(f.Parts) == 0 {
-		n.take(now, &f.Frame, f.Shares)
+		n.takePlain(now, &f.Frame)
 	}
 	for i := range f.Parts {
 		n.takePart(now, f, &f.Parts[i])

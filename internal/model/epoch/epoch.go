@@ -67,6 +67,12 @@ func (p Process) Succeeds(earlier Process, fate machine.Fate) (ended, disk bool)
 	return fate == machine.Gone, false
 }
 
+// A Version says how the frames of an epoch are made. It is 0 in an epoch that 0.9.0 or an earlier release began.
+type Version uint8
+
+// Sparse frames leave out the shares of empty cells, and their readings have cohorts.
+const Sparse Version = 1
+
 // Ceilings bound an epoch's mark. The mark never passes Long, and passes Short only as far as every member has synced a note.
 type Ceilings struct {
 	Short, Long reading.Second
@@ -79,8 +85,8 @@ type Epoch struct {
 	GracesMS []int     // the first grace. A ladder epoch lists its later ones too.
 	// LateS is the city's late_s when the epoch was made.
 	LateS reading.Second `cbor:",omitempty"`
-	// Cohorts says that its frames have them. Those of an epoch that 0.9.0 began must be made again without, to fit their digests.
-	Cohorts bool `cbor:",omitempty"`
+	// Version fixes the bytes of its frames, which every member must make alike, also after an upgrade.
+	Version Version `cbor:",omitempty"`
 	// Together are two seats that share a machine, and so perhaps a disk, while the third does not. They never form a pair.
 	Together []int `cbor:",omitempty"`
 

@@ -1,7 +1,7 @@
 // Package frame defines what a sealed second becomes.
 //
-// A frame lists the slots of the cells that it covers, and holds every saved reading in them, without vehicle ids. A
-// cell with no readings is listed too, so that missing data is never mistaken for an empty road. A group makes one
+// A frame says which slots of which cells it covers, and holds every saved reading in them, without vehicle ids. It
+// names the cells without readings too, so that missing data is never mistaken for an empty road. A group makes one
 // frame for each second, and a further, empty one when it takes over slots from a second that it had already sealed.
 // Mergers count each slot once, so it does not matter who sends a frame, or how often.
 //

@@ -19,6 +19,8 @@ type Frame struct {
 	Shares    []Share    // the second's own readings, in order of cell
 	Delayed   []Share    // those of earlier seconds that arrived in it, in order of cell. None of these shares is empty.
 	Transfers []Transfer // in order of cell
+	// Whole has home cells of which the frame has all slots. Those without readings have no share.
+	Whole Spans
 	// Shards are those of which the group is the home in this second, as city.ListShards lists them.
 	Shards []city.ShardID
 	// StandsIn marks a frame that a merger has made up for some empty slots. It says nothing of the shards that it does not list, and is never encoded.
@@ -84,8 +86,7 @@ const (
 	feedersFlag     // and then by the Feeders
 	shedDelayedFlag // and then by ShedDelayed
 	shardsFlag      // and then by two lists of ids, each after its length: the Shards, and the FeedIDs
-
-	knownFlags = 1<<iota - 1
+	wholeFlag       // and then by Whole
 )
 
 var le = binary.LittleEndian
@@ -96,7 +97,7 @@ func (f *Frame) Encode() []byte {
 	for s := range f.AllShares {
 		size += s.Size()
 	}
-	b := make([]byte, 0, size+4*(2+len(f.Shards)+2*len(f.Feeders.Feeds)))
+	b := make([]byte, 0, size+4*(3+len(f.Shards)+2*len(f.Feeders.Feeds))+6*len(f.Whole))
 	flags := uint16(f.Shed) << 8
 	if f.Unobserved {
 		flags |= unobservedFlag
@@ -119,6 +120,9 @@ func (f *Frame) Encode() []byte {
 	if f.Shards != nil {
 		flags |= shardsFlag
 	}
+	if len(f.Whole) > 0 {
+		flags |= wholeFlag
+	}
 	b = le.AppendUint32(le.AppendUint16(le.AppendUint16(b, version), flags), uint32(f.Group))
 	b = le.AppendUint64(b, uint64(f.Second))
 	b = le.AppendUint32(le.AppendUint32(b, uint32(len(f.Shares)+len(f.Delayed))), uint32(len(f.Transfers)))
@@ -133,6 +137,9 @@ func (f *Frame) Encode() []byte {
 	}
 	if f.Shards != nil {
 		b = appendIDs(appendIDs(b, f.Shards), f.Feeders.FeedIDs())
+	}
+	if len(f.Whole) > 0 {
+		b = f.Whole.append(b)
 	}
 	if len(f.Refused) > 0 {
 		b = le.AppendUint32(b, uint32(len(f.Refused)))
@@ -189,6 +196,8 @@ type head struct {
 	graces, feeders   []byte
 	shedDelayed       []byte
 	shards, feeds     []byte
+	lists             int // where Whole and the refusals begin in bytes
+	whole             []byte
 	refusalRows       []byte // the end of bytes
 }
 
@@ -200,9 +209,7 @@ func split(b []byte) (h head, rest []byte, err error) {
 	if v := le.Uint16(b); v != version {
 		return h, nil, fmt.Errorf("frame has format %d, and this program reads %d", v, version)
 	}
-	if h.flags = b[2]; h.flags&^knownFlags != 0 {
-		return h, nil, errors.New("frame has unknown flags")
-	}
+	h.flags = b[2]
 	h.shares, h.transfers, rest = int(le.Uint32(b[16:])), int(le.Uint32(b[20:])), b[headerSize:]
 	if h.flags&gracesFlag != 0 {
 		size := gracesSize(rest)
@@ -233,6 +240,14 @@ func split(b []byte) (h head, rest []byte, err error) {
 			*list = rest[4:][:4*int(le.Uint32(rest))]
 			rest = rest[4+len(*list):]
 		}
+	}
+	h.lists = len(b) - len(rest)
+	if h.flags&wholeFlag != 0 {
+		if len(rest) < 4 || le.Uint32(rest) == 0 || len(rest)-4 < int(le.Uint32(rest)) {
+			return h, nil, errTruncated
+		}
+		h.whole = rest[4:][:int(le.Uint32(rest))]
+		rest = rest[4+len(h.whole):]
 	}
 	if h.flags&refusedFlag != 0 {
 		if len(rest) < 4 || le.Uint32(rest) == 0 || (len(rest)-4)/rowSize < int(le.Uint32(rest)) {
@@ -283,6 +298,9 @@ func openWithTrailer(b []byte, buffer *shareBuffer) (_ Frame, trailer []byte, _ 
 	if h.flags&shardsFlag != 0 {
 		f.Shards = readIDs(h.shards)
 		f.Feeders.SetFeedIDs(readIDs(h.feeds))
+	}
+	if f.Whole, err = readSpans(h.whole); err != nil {
+		return Frame{}, nil, err
 	}
 	if f.Refused, err = readRefusals(h.refusalRows); err != nil {
 		return Frame{}, nil, err

@@ -24,6 +24,7 @@ var example = Frame{
 		{Cell: 3, Slots: reading.AllSlots, Speeds: []reading.Speed{0, 5}, X: []uint16{1, 2}, Y: []uint16{3, 4}, Ages: []uint16{21_600, 1}},
 		{Cell: 5, Slots: reading.AllSlots, Speeds: []reading.Speed{8}, X: []uint16{1}, Y: []uint16{3}, Attributes: []reading.Attributes{9}, Ages: []uint16{31}},
 	},
+	Whole:       Spans{{First: 0, Last: 3}, {First: 9, Last: 90}},
 	Transfers:   []Transfer{{Cell: 4, Slots: ^reading.Slots(0xff), To: 9}},
 	Graces:      Graces{Delay: 30, Later: []reading.Second{5, 30, 21_600}},
 	Observation: Observation{Shed: 3, ShedDelayed: []AgedShare{{Age: 2, Share: 9, Refused: []Refusal{{Cell: 7, Class: ShedMark | reading.Bus, Readings: 4}}}, {Age: 300, Share: 1}}, HomeSilent: true, Feeders: Feeders{Silent: []city.StationID{-2, 5}, Watched: []city.StationID{5, 6}}, Refused: []Refusal{{Cell: 3, Readings: 70000}, {Cell: 5, Class: reading.Bus, Readings: 2, Saved: 1}}},
@@ -73,7 +74,7 @@ func TestAnAgeOutOfRangeIsRefused(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(example.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if decoded, err := Decode(b); err == nil && !bytes.Equal(decoded.Encode(), b) {
+		if decoded, err := Decode(b); err == nil && !bytes.HasPrefix(b, decoded.Encode()) { // A trailer may follow.
 			t.Fatal("decoding changed the frame")
 		}
 	})

@@ -24,12 +24,13 @@ func PeekDelay(b []byte) reading.Second {
 	return 0
 }
 
-// Select appends to dst the frame b with only the shares, transfers and refusals of the given cells, which
+// Select appends to dst the frame b with only what it says of the given cells, which
 // are in order. It copies bytes and looks at no reading. It appends nothing if b is not a frame.
 func Select(dst, b []byte, cells []grid.Span) []byte {
 	h, rows, err := split(b)
 	shares, transfers := h.shares, h.transfers
-	if err != nil || len(rows)/rowSize < shares+transfers {
+	whole, malformed := readSpans(h.whole)
+	if err != nil || malformed != nil || len(rows)/rowSize < shares+transfers {
 		return dst
 	}
 	shareRows := rows[:rowSize*shares]
@@ -37,14 +38,15 @@ func Select(dst, b []byte, cells []grid.Span) []byte {
 	columns := rows[rowSize*(shares+transfers):]
 
 	start := len(dst)
-	dst = append(dst, h.bytes[:len(h.bytes)-len(h.refusalRows)]...)
-	if countAt := len(dst) - 4; h.flags&refusedFlag != 0 {
-		var kept uint32
-		if dst, kept = selectRows(dst, h.refusalRows, cells); kept > 0 {
-			le.PutUint32(dst[countAt:], kept)
-		} else {
-			dst, dst[start+2] = dst[:countAt], h.flags&^refusedFlag
-		}
+	dst = append(dst, h.bytes[:h.lists]...)
+	dst[start+2] &^= wholeFlag | refusedFlag
+	if kept := whole.common(cells); len(kept) > 0 {
+		dst[start+2] |= wholeFlag
+		dst = kept.append(dst)
+	}
+	if kept, n := selectRows(nil, h.refusalRows, cells); n > 0 {
+		dst[start+2] |= refusedFlag
+		dst = append(le.AppendUint32(dst, n), kept...)
 	}
 	punctual := sort.Search(shares, func(i int) bool { return shape(le.Uint32(rows[rowSize*i+4:]))&hasAges != 0 })
 	sections := [...][]byte{shareRows[:rowSize*punctual], shareRows[rowSize*punctual:]}
@@ -55,7 +57,7 @@ func Select(dst, b []byte, cells []grid.Span) []byte {
 	le.PutUint32(dst[start+20:], keptTransfers)
 
 	for _, section := range sections {
-		for wanted := spans(cells); len(section) > 0; section = section[rowSize:] {
+		for wanted := Spans(cells); len(section) > 0; section = section[rowSize:] {
 			cell, word, _ := readRow(section)
 			size := shape(word).size()
 			if len(columns) < size {
@@ -70,7 +72,7 @@ func Select(dst, b []byte, cells []grid.Span) []byte {
 	return dst
 }
 
-func selectRows(dst, rows []byte, wanted spans) (_ []byte, kept uint32) {
+func selectRows(dst, rows []byte, wanted Spans) (_ []byte, kept uint32) {
 	for ; len(rows) > 0; rows = rows[rowSize:] {
 		if cell, _, _ := readRow(rows); wanted.advanceTo(cell) {
 			dst = append(dst, rows[:rowSize]...)
@@ -80,10 +82,8 @@ func selectRows(dst, rows []byte, wanted spans) (_ []byte, kept uint32) {
 	return dst, kept
 }
 
-type spans []grid.Span
-
 // advanceTo drops the spans that end before cell, and reports whether the next one holds it.
-func (s *spans) advanceTo(cell grid.Cell) bool {
+func (s *Spans) advanceTo(cell grid.Cell) bool {
 	for len(*s) > 0 && (*s)[0].Last < cell {
 		*s = (*s)[1:]
 	}

@@ -11,6 +11,7 @@ import (
 
 func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 	seed := Frame{Group: 3, Second: 9, Transfers: []Transfer{{2, 1, 5}, {7, 2, 6}}}
+	seed.Whole = Spans{{First: 1, Last: 3}, {First: 5, Last: 40}}
 	seed.Refused = []Refusal{{Cell: 0, Readings: 1}, {Cell: 3, Readings: 2}, {Cell: 3, Class: reading.Bus, Readings: 3, Saved: 1}, {Cell: 8, Readings: 4}}
 	for cell := range grid.Cell(9) {
 		n := int(cell) % 4
@@ -37,6 +38,19 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 		unwanted := func(c grid.Cell) bool { return (c < a.First || c > a.Last) && c != next }
 		want.Shares = slices.DeleteFunc(want.Shares, func(s Share) bool { return unwanted(s.Cell) })
 		want.Delayed = slices.DeleteFunc(want.Delayed, func(s Share) bool { return unwanted(s.Cell) })
+		whole := want.Whole
+		want.Whole = nil
+		for _, span := range []grid.Span{a, {First: next, Last: next}} {
+			var common Spans
+			for cell := range (Spans{span}).All {
+				if i := whole.from(cell); whole.Has(cell) && len(common) > 0 && cell == whole[i].First {
+					common = append(common, grid.Span{First: cell, Last: cell})
+				} else if whole.Has(cell) {
+					common = common.With(cell)
+				}
+			}
+			want.Whole = append(want.Whole, common...)
+		}
 		want.Transfers = slices.DeleteFunc(want.Transfers, func(l Transfer) bool { return unwanted(l.Cell) })
 		want.Refused = slices.DeleteFunc(want.Refused, func(r Refusal) bool { return unwanted(r.Cell) })
 		if !bytes.Equal(got, want.Encode()) {

@@ -65,6 +65,9 @@ func (s *Share) AttributesAt(i int) reading.Attributes {
 // Size is the bytes that the share's readings take in a frame.
 func (s *Share) Size() int { return s.shape().size() }
 
+// Memory is the bytes that the share takes once it is decoded. On a thin feed most of that is not its readings.
+func (s *Share) Memory() int { return int(unsafe.Sizeof(*s)) + s.Size() }
+
 // appendColumns appends the share's columns to b, one after the other.
 func (s *Share) appendColumns(b []byte) []byte {
 	b = append(append(append(b, bytesOf(s.Speeds)...), bytesOf(s.X)...), bytesOf(s.Y)...)

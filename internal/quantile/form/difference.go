@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -11,13 +13,18 @@ import (
 // a plain frame. It reports false if anything else has changed but what was observed.
 func Difference(earlier, later []byte) ([]byte, bool) {
 	old, f := frame.Reopen(earlier), frame.Reopen(later)
-	if len(f.Shares) == 0 || old.Second != f.Second || !slices.Equal(old.Homes(), f.Homes()) || !slices.Equal(old.Later, f.Later) || !slices.EqualFunc(old.Delayed, f.Delayed, frame.Share.Equal) ||
-		!slices.EqualFunc(old.Shares, f.Shares, sameRow) || !slices.Equal(old.Transfers, f.Transfers) {
+	if len(f.Shares)+len(f.Whole) == 0 || old.Second != f.Second || !slices.Equal(old.Homes(), f.Homes()) || !slices.Equal(old.Later, f.Later) || !slices.EqualFunc(old.Delayed, f.Delayed, frame.Share.Equal) ||
+		!slices.Equal(old.Whole, f.Whole) || !slices.Equal(old.Transfers, f.Transfers) {
 		return nil, false
 	}
 	more := frame.Frame{Group: f.Group, Second: f.Second, Shards: f.Shards, Observation: f.Observation}
-	for i := range f.Shares {
-		added, ok := f.Shares[i].Without(&old.Shares[i])
+	rest := old.Shares
+	for _, added := range f.Shares {
+		ok := added.Slots == reading.AllSlots && old.Whole.Has(added.Cell) // if the cell was empty
+		if len(rest) > 0 && sameRow(rest[0], added) {
+			added, ok = added.Without(&rest[0])
+			rest = rest[1:]
+		}
 		if !ok {
 			return nil, false
 		}
@@ -25,7 +32,7 @@ func Difference(earlier, later []byte) ([]byte, bool) {
 			more.Shares = append(more.Shares, added)
 		}
 	}
-	return more.Encode(), true
+	return more.Encode(), len(rest) == 0
 }
 
 func sameRow(a, b frame.Share) bool { return a.Cell == b.Cell && a.Slots == b.Slots }
@@ -39,9 +46,19 @@ func (f *Frame) With(more *Frame) *Frame {
 	sum := &Frame{Frame: f.Frame, Parts: slices.Clone(f.Parts)}
 	sum.Shares = slices.Clone(f.Shares)
 	sum.Observation = more.Observation
-	for _, added := range more.Shares {
-		i := slices.IndexFunc(sum.Shares, func(s frame.Share) bool { return sameRow(s, added) })
-		if i < 0 {
+	if f.Whole != nil {
+		cells := make([]grid.Cell, len(more.Shares))
+		for i := range more.Shares {
+			cells[i] = more.Shares[i].Cell
+		}
+		sum.Shares = f.WithEmpty(sum.Shares, cells)
+	}
+	i := 0
+	for _, added := range more.Shares { // Both are in the same order, unless just one of them was packed.
+		for tried := 0; tried < len(sum.Shares) && !sameRow(sum.Shares[i], added); tried++ {
+			i = (i + 1) % len(sum.Shares)
+		}
+		if len(sum.Shares) == 0 || !sameRow(sum.Shares[i], added) {
 			return nil
 		}
 		sum.Shares[i] = sum.Shares[i].With(&added)

@@ -88,9 +88,14 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	}
 	f, err := frame.Decode(plain)
 	outside := func(s frame.Share) bool { return int(s.Cell) >= p.city.Grid.Cells() }
-	if err != nil || f.Delay > 0 || len(plain) > maxReadings*frame.ReadingSize || slices.ContainsFunc(f.Shares, outside) {
+	if err != nil || f.Delay > 0 || len(plain) > maxReadings*frame.ReadingSize || slices.ContainsFunc(f.Shares, outside) ||
+		len(f.Whole) > 0 && int(f.Whole[len(f.Whole)-1].Last) >= p.city.Grid.Cells() {
 		return plain
 	}
+	if p.forFetch && len(plain) < f.Whole.Len() { // The packed forms list every cell.
+		return compress(plain)
+	}
+	f.ListEmpty()
 	p.forgetStale(f.Second)
 	if p.forFetch {
 		defer func(began time.Duration) { p.work += p.Clock.Now() - began }(p.Clock.Now())

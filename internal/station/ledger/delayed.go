@@ -31,7 +31,7 @@ func (d *delayedSection) forgetShares() {
 func (s *Second) delayedShares() []frame.Share {
 	if d := &s.delayed; d.builder == nil && d.readings.Len() > 0 {
 		d.builder = saved.NewBuilder()
-		d.builder.Cohorts = s.group.cohorts
+		d.builder.Cohorts = true
 		d.shares = d.builder.Delayed(d.readings, &s.group.city.Grid)
 	}
 	return s.delayed.shares

@@ -32,7 +32,7 @@ type Group struct {
 	id      city.StationID
 	city    *city.City
 	salt    uint64
-	cohorts bool             // as the epoch says
+	version epoch.Version
 	later   []reading.Second // what its frames list; none without a late_s
 
 	homes *homes // of a second that has taken no shard
@@ -56,7 +56,7 @@ func NewGroup(c *city.City, id city.StationID, salt uint64) *Group {
 
 // In returns the group as it is in one of its epochs.
 func (g *Group) In(e *epoch.Epoch) *Group {
-	return &Group{id: g.id, city: g.city, salt: g.salt, cohorts: e.Cohorts, later: e.LaterDelays(), homes: g.known.of(city.ShardsOr(e.Shards, g.id)), known: g.known}
+	return &Group{id: g.id, city: g.city, salt: g.salt, version: e.Version, later: e.LaterDelays(), homes: g.known.of(city.ShardsOr(e.Shards, g.id)), known: g.known}
 }
 
 // A Second holds the readings that arrived in one second. It is not safe for concurrent use.
@@ -158,13 +158,16 @@ func (s *Second) Frame() []byte {
 	}
 	builder := saved.NewBuilder()
 	defer builder.Release()
-	builder.Cohorts = s.group.cohorts
+	builder.Cohorts = s.group.version >= epoch.Sparse
 	builder.Shares = s.appendShares(builder.Shares[:0])
 	f := frame.Frame{Group: s.group.id, Second: s.At, Shares: builder.Shares, Transfers: s.Lent(), Shards: city.ListShards(s.homes.shards, s.group.id)}
 	f.Unobserved, f.Later = !s.attended, s.group.later
 	builder.Fill(f.Shares, s.readings, &s.group.city.Grid, s.group.salt)
 	s.notes.Fill(&f)
 	f.Delayed, f.ShedDelayed = s.delayedShares(), s.shedDelayed()
+	if s.group.version >= epoch.Sparse {
+		f.DropEmpty(s.IsHome)
+	}
 	s.frame = f.Encode()
 	s.digest, _ = frame.Digest(s.frame)
 	return s.frame

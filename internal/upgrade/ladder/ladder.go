@@ -15,7 +15,6 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -54,7 +53,7 @@ func Of(v *view.View, graces []schedule.Grace, id city.StationID) (_ Group, ok b
 	for i := range g.row.Epochs {
 		switch e := &g.row.Epochs[i]; {
 		case e.Members == nil:
-		case isOld(e):
+		case e.Version == 0:
 			g.last, g.closed, ok = max(g.last, e.Record.Second), g.closed && e.Closed, true
 		case g.next == 0:
 			g.next = e.First
@@ -65,9 +64,6 @@ func Of(v *view.View, graces []schedule.Grace, id city.StationID) (_ Group, ok b
 	}
 	return g, true
 }
-
-// isOld is for a city with later graces, all of whose new epochs have a late_s.
-func isOld(e *epoch.Epoch) bool { return e.LateS == 0 }
 
 // Covers reports whether old readings may arrive in a second.
 func (g Group) Covers(arrival reading.Second) bool { return g.next == 0 || arrival <= g.next }

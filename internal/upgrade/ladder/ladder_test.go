@@ -62,7 +62,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		w.view.Groups[id] = view.Group{Members: []city.StationID{0, 1}, First: begin, Epochs: []epoch.Epoch{
 			{Members: members, GracesMS: graces, First: begin, End: outageEnd, Record: epoch.Link{Second: outage - 1}, Closed: true},
 			{Members: members, GracesMS: graces, First: outageEnd, End: restart, Record: epoch.Link{Second: stop - 1}, Closed: true},
-			{Members: members, GracesMS: graces[:1], LateS: 100, First: restart},
+			{Members: members, GracesMS: graces[:1], LateS: 100, Version: epoch.Sparse, First: restart},
 		}}
 		w.seconds[id] = map[reading.Second]Second{}
 		for s := begin; s <= restart; s++ {
