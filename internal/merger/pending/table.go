@@ -210,7 +210,10 @@ func (t *Table) Sweep(oldestRetained reading.Second) {
 			t.shrink(p)
 			return false
 		}
-		p.Queries = nil
+		if p.Cadence == 1 { // Delayed readings may have been taken that no query had come to use.
+			t.unbuilt -= p.Data.Bytes
+		}
+		p.Queries, p.Data = nil, Data{}
 		for _, s := range p.Seconds {
 			t.bySecond[s.second] = slices.DeleteFunc(t.bySecond[s.second], func(other *Second) bool { return other == s })
 			if len(t.bySecond[s.second]) == 0 {

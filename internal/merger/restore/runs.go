@@ -100,8 +100,9 @@ func countRun(q *query.State, p *query.Part, run *wire.CountedRun, arrived []que
 			p.Observe(s, facts)
 		}
 	}
+	first, _ := query.StepAround(q.StepLength(), from) // The cluster may have begun within that step.
 	for _, a := range arrived {
-		if from <= a.Second && a.Second < to {
+		if first <= a.Second && a.Second < to {
 			q.AddArrived(p, a)
 		}
 	}
