@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"golang.org/x/sys/unix"
 
 	"github.com/gridline/gridline/api"
@@ -322,6 +323,12 @@ func (c *benchCity) measure(b *testing.B, before func()) {
 	b.ReportMetric(c.latency[len(c.latency)-1].Seconds()*1000, "worst-ms")
 	b.ReportMetric(slices.Max(c.calls).Seconds()*1000, "longest-call-ms")
 	b.ReportMetric(float64(c.fetched>>20)/float64(b.N), "fetched-MB/op")
+	if o := c.merger.engines[0].opening; *cityLate != "" {
+		b.ReportMetric(float64(o.queries.Len()), "open-queries")
+		b.ReportMetric(float64(o.store.Size()>>20), "open-MB")
+		b.ReportMetric(float64(c.merger.budget.Room().MemoryUsed>>20), "queries-MB")
+		b.ReportMetric(testutil.ToFloat64(c.merger.metrics.overruns)+testutil.ToFloat64(c.merger.metrics.recounts), "overruns")
+	}
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	b.ReportMetric(float64((stats.Sys-stats.HeapReleased)>>20), "held-MB")

@@ -115,7 +115,7 @@ func (t *Table) FetchOverdue(now node.Now, overdue reading.Second) {
 
 // markDirty sets the time of a span's next build.
 func (t *Table) markDirty(now node.Now, p *Span) {
-	if p.growing || p.unsearched > 0 {
+	if p.growing || p.onlyDelayed || p.unsearched > 0 {
 		return
 	}
 	if !p.dirty {
