@@ -28,6 +28,10 @@ type lateTest struct {
 	vehicles atomic.Uint64
 	sending  sync.WaitGroup
 	unsaved  atomic.Int64
+	ageless  struct {
+		sync.Mutex
+		readings []client.Reading // that went by a way whose acks the test does not see, or that state no age
+	}
 }
 
 func startLateTest(t *testing.T, lateS int) *lateTest {
@@ -94,6 +98,24 @@ func (g *lateTest) drive(each int, ages ...time.Duration) (stop func()) {
 	return func() { stopped.Store(true); g.sending.Wait() }
 }
 
+func (g *lateTest) noteAgeless(r client.Reading, ackedBy time.Time) {
+	g.SavedBy(r, ackedBy.UnixMilli())
+	g.ageless.Lock()
+	defer g.ageless.Unlock()
+	g.ageless.readings = append(g.ageless.readings, r)
+}
+
+// learnAges sends those readings again. All must be known to be counted, or that could hide a loss.
+func (g *lateTest) learnAges() {
+	g.ageless.Lock()
+	defer g.ageless.Unlock()
+	statuses, err := g.sender.Send(g.t.Context(), g.ageless.readings)
+	check(g.t, err)
+	for i, status := range statuses {
+		g.Ack(g.ageless.readings[i], status)
+	}
+}
+
 // checkAnswers checks every query's answers up to the first that is enough.
 func (g *lateTest) checkAnswers(afterMS int64, enough func(api.Answer) bool) {
 	g.Listen(g.t, g.Gateways, afterMS, func(a api.Answer) bool { g.MustBeComplete(a); return enough(a) })
@@ -150,6 +172,7 @@ func TestStoppingEverythingForAMinuteLosesNoReadingOfASenderThatResends(t *testi
 	}
 	buses.close()
 	g.awaitCount(g.vehicles.Load())
+	g.learnAges()
 	now := time.Now().UnixMilli()
 	g.checkAnswers(restarted.UnixMilli()+10_000, func(a api.Answer) bool { return a.EndMS >= now })
 }

@@ -41,7 +41,7 @@ func startAgency(g *lateTest, behind time.Duration) *agency {
 			id := fmt.Sprint(g.vehicles.Add(1))
 			r, _ := client.NewReading(id, taken, float64(lon), float64(lat), 3)
 			g.Sending(r, now.UnixMilli())
-			g.SavedBy(r, now.Add(g.Target.City.Schedule.Longest()).UnixMilli()) // Only the bridge knows when.
+			g.noteAgeless(r, now.Add(g.Target.City.Schedule.Longest())) // Only the bridge knows when.
 			feed.Entity = append(feed.Entity, &realtime.FeedEntity{Vehicle: &realtime.VehiclePosition{
 				Vehicle: &realtime.VehicleDescriptor{Id: &id}, Timestamp: new(uint64(taken.Unix())),
 				Position: &realtime.Position{Longitude: &lon, Latitude: &lat, Speed: new(float32(3))},
@@ -114,7 +114,7 @@ func (g *lateTest) publish(readings []client.Reading) {
 		g.t.Fatalf("mosquitto_pub: %v, %s", err, said)
 	}
 	for _, r := range readings {
-		g.SavedBy(r, time.Now().UnixMilli())
+		g.noteAgeless(r, time.Now())
 	}
 }
 
@@ -159,6 +159,7 @@ func TestLateReadingsCountOnceThroughEveryWayInAndOut(t *testing.T) {
 		t.Errorf("%d readings were saved", saved)
 	}
 	g.awaitCount(saved)
+	g.learnAges()
 	g.checkAnswers(1, func(a api.Answer) bool { return a.EndMS >= end })
 
 	if jam, err := g.Gateways.Alert(t.Context(), "jam"); err != nil || jam.State != api.Firing || jam.CutoffMS%1000 != 500 {
