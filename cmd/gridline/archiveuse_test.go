@@ -123,7 +123,7 @@ func TestImportedReadingsCountOnceInQuestionsAndOutliveTheirCluster(t *testing.T
 func TestAPlaceThatWasJustDrawnShowsItsLastMonthAndWhatCanStillGrow(t *testing.T) {
 	t.Parallel()
 	v, file := openBrowser(t), harness.City(3)
-	file.HistoryBinS, file.LaterGracesMS = 15, []int{600_500}
+	file.HistoryBinS, file.LateS = 15, 599
 	o := openOffice(t, file, t.TempDir())
 	o.says("history import "+o.file(10, [2]int{0, 600}), "The archive has 600")
 	options := o.ClientOptions()

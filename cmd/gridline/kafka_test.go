@@ -167,14 +167,14 @@ func TestEveryKafkaReadingCountsOnceThroughCrashesWithinALongFirstGrace(t *testi
 	startBroker(t).newFeed(t, "crashes", 90_000).tryCrashes(t)
 }
 
-func TestEveryKafkaReadingCountsOnceThroughCrashesWithinALaterGrace(t *testing.T) {
+func TestEveryKafkaReadingCountsOnceThroughCrashesWithinLateS(t *testing.T) {
 	g := startLateTest(t, 88)
 	b := startBroker(t)
 	b.createTopic("crashes", 4)
 	b.feedOf(t, g.Cluster, "crashes").tryCrashes(t)
 }
 
-// tryCrashes crashes the source, the stations and the broker. The last grace outlasts each outage, so nothing may be lost.
+// tryCrashes crashes the source, the stations and the broker. The grace or late_s outlasts each outage, so nothing may be lost.
 func (f *feed) tryCrashes(t *testing.T) {
 	source := f.source("")
 	stop := f.drive(5000)

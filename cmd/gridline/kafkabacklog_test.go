@@ -11,7 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 )
 
-func TestAKafkaBacklogIsSavedInALaterGrace(t *testing.T) {
+func TestAKafkaBacklogIsSavedWithinLateS(t *testing.T) {
 	g := startLateTest(t, 99)
 	b := startBroker(t)
 	b.createTopic("late", 4)
@@ -64,7 +64,7 @@ func TestAKafkaBacklogIsSavedInALaterGrace(t *testing.T) {
 	const others = 2 + 2 + 200 // messages: the transactions, their ends, and the supplier's
 	f.awaitCommitted(t, f.produced.Load()+others)
 	if t.Logf("the sources say %+v and %+v", first, outcomesOf(t, source)); first.Outcomes[kafka.TooOld]+first.Outcomes["late"] > 0 || first.Delayed[100_500] < 300_000 {
-		t.Error("the backlog was not saved in the last grace")
+		t.Error("the backlog was not saved as delayed")
 	}
 	g.awaitCount(uint64(f.produced.Load()) + 7 + 200*500)
 }

@@ -39,7 +39,7 @@ func startAgency(g *lateTest, behind time.Duration) *agency {
 		feed := &realtime.FeedMessage{Header: &realtime.FeedHeader{Timestamp: new(uint64(now.Unix()))}}
 		for taken := now.Add(-behind).Truncate(time.Second); len(feed.Entity) < 10 && !a.closed.Load(); {
 			id := fmt.Sprint(g.vehicles.Add(1))
-			r, _ := client.NewReading(id, taken, float64(lon), float64(lat), 3)
+			r, _ := client.NewReading("agency/"+id, taken, float64(lon), float64(lat), 3)
 			g.Sending(r, now.UnixMilli())
 			g.noteAgeless(r, now.Add(g.Target.City.Schedule.Longest())) // Only the bridge knows when.
 			feed.Entity = append(feed.Entity, &realtime.FeedEntity{Vehicle: &realtime.VehiclePosition{
@@ -51,7 +51,7 @@ func startAgency(g *lateTest, behind time.Duration) *agency {
 		w.Write(text)
 	}))
 	g.t.Cleanup(server.Close)
-	a.bridge = g.Command("gtfs --speed-unit mps --every 1s " + server.URL)
+	a.bridge = g.Command("gtfs --fleet agency --speed-unit mps --every 1s " + server.URL)
 	return a
 }
 

@@ -16,7 +16,7 @@ func TestAComparisonWithTodaysRecordedAndLateReadingsHasItsVerdict(t *testing.T)
 	t.Parallel()
 	const bin = 10 * time.Second
 	zone, file := noonZone(t), harness.City(3)
-	file.TimeZone, file.HistoryBinS, file.LaterGracesMS = zone.String(), int(bin.Seconds()), []int{5500, 15_500}
+	file.TimeZone, file.HistoryBinS, file.LateS = zone.String(), int(bin.Seconds()), 14
 	v := startPlaceTest(t, file, "")
 	home := v.cluster.Target.City.Stations[0]
 	keepSending(t, v.cluster.Node("station-0").HTTP, v.cluster.ClientOptions().Token, func(report reportFunc) {
