@@ -81,7 +81,7 @@ func TestAQueueThatStatesNoHeadingOrClassIsCountedAndPutsItsAnswersInDoubt(t *te
 		status = string(tc.Command("status").MustSucceed(t))
 		return strings.Contains(status, "25 came late")
 	})
-	if !strings.Contains(status, "25 of 50 readings were refused") || !strings.Contains(status, "gridline graces add ") {
+	if !strings.Contains(status, "25 of 50 readings were refused") || !strings.Contains(status, "gridline late raise ") {
 		t.Errorf("the status is\n%s", status)
 	}
 }

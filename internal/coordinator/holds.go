@@ -61,7 +61,7 @@ func (l *leader) tendHolds(now node.Now, b *state.Batch) {
 	}
 }
 
-// auditReports logs what mergers have given up of some due seconds, in the commit that releases their frames.
+// auditReports logs what mergers have given up of some seconds of arrival, in the commit that releases their frames.
 func (l *leader) auditReports(now node.Now, reports []wire.Written, from, to reading.Second) {
 	for i := range reports {
 		for _, g := range reports[i].GivenUp {
@@ -110,7 +110,7 @@ func (lm *layoutManager) recorded(lastKey uint64) (all, most reading.Second, rep
 	return all, most, reports
 }
 
-// historyGivenUp returns the due second before which history_hold_s lets no frames be held for history, or 0. It is of use only if it is after some second.
+// historyGivenUp returns the second of arrival before which history_hold_s lets no frames be held for history, or 0. It is of use only if it is after some second.
 func (l *leader) historyGivenUp(now node.Now, after reading.Second) reading.Second {
 	c, hold := l.state.View.City, reading.Second(l.config.City.HistoryHoldS)
 	bin := reading.Second(c.HistoryBinS)
@@ -126,7 +126,7 @@ func (l *leader) historyGivenUp(now node.Now, after reading.Second) reading.Seco
 	return 0
 }
 
-// moveLead moves a lead on to a due second, but for the groups that may have readings of the homes which the reports name. It fails if they are too many.
+// moveLead moves a lead on to a second of arrival, but for the groups that may have readings of the homes which the reports name. It fails if they are too many.
 func moveLead(v *view.View, lead *view.Lead, all, to reading.Second, reports []wire.Written, homes func(*wire.Written) []city.StationID) bool {
 	var groups []city.StationID
 	for i := range reports {

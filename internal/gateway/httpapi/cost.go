@@ -63,10 +63,7 @@ func memoryOf(q *view.Query, cover *area.Cover, c *city.City) int {
 	if q.Weight == reading.ByDistance && speeds < 1/q.Epsilon {
 		speeds *= 3 // greater weights take longer entries
 	}
-	panes := 0
-	for _, g := range c.Schedule.All() {
-		panes += max(0, heldSeconds(q)+int(q.Delay-g.Delay))
-	}
+	panes := heldSeconds(q) + int(q.Delay)
 	return fixed + area.Size(q.Area) + 2*cover.Size() + cover.IndexSize() + panes/step*(perPane+perSpeed*int(speeds))
 }
 

@@ -17,7 +17,7 @@ func (p *Runner) connectFleet(ctx context.Context) (err error) {
 	if c.Way == "" && c.Vehicles <= 0 {
 		return nil
 	}
-	if p.Profile.Streets > 0 || len(p.Target.City.Schedule.Later()) > 0 {
+	if p.Profile.Streets > 0 || p.Target.City.LateS > 0 {
 		return errors.New("--way and --vehicles send no headings or classes, and learn no ages: use them without streets and late_s")
 	}
 	for _, url := range p.Target.URLs {

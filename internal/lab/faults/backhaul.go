@@ -17,10 +17,10 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// These faults strike the links of the western third of the stations, whose vehicles still reach them. With later graces, no reading may be lost.
+// These faults strike the links of the western third of the stations, whose vehicles still reach them. With a late_s, no reading may be lost.
 
 const (
-	// Such a fault lasts until handOnWithin before the last grace of its first reading ends, and at least for leastTrouble.
+	// Such a fault lasts until handOnWithin before its first reading is too late, and at least for leastTrouble.
 	handOnWithin, leastTrouble = 45 * time.Second, 15 * time.Second
 
 	// Meanwhile a packet takes from half of this to all of it between a station and the centre.

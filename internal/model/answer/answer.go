@@ -34,7 +34,7 @@ type Answer struct {
 	SilentShare    float64 // only of a period, so it is never sent
 	Unjudged       reading.Unjudged
 
-	MayGrow bool // when complete: a later grace can add to its window, so it is not final
+	MayGrow bool // when complete: late readings can add to its window, so it is not final
 
 	// When OK or Empty. An empty window has readings if they are weighed by distance, and all stood still.
 	Count    uint64

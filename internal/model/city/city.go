@@ -173,7 +173,10 @@ func New(f File) (*City, error) {
 	if err != nil {
 		return nil, fmt.Errorf("later_graces_ms: %w", err)
 	}
-	f.LaterGracesMS = times.LaterMS()
+	f.LaterGracesMS = nil
+	for _, g := range times.Later() {
+		f.LaterGracesMS = append(f.LaterGracesMS, int(times.GraceMS(g.Delay)))
+	}
 	times = times.Raised(reading.Second(f.LateS), 0)
 	f.LateS = int(times.Late())
 	c := &City{File: f, Grid: g, Schedule: times, homes: newHomes(&g, f.Stations), index: index}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // Graces holds a frame's late_s, in the layout in which 0.9.0 stored its later graces. The zero value is that of a city without late readings.
@@ -49,7 +48,7 @@ func readGraces(b []byte) (g Graces, err error) {
 	for delay := range slices.Chunk(b[6:], 2) {
 		g.Later = append(g.Later, reading.Second(le.Uint16(delay)))
 	}
-	if g.none() || le.Uint16(b[2:]) > 1 || len(g.Later) > schedule.MaxLater {
+	if g.none() || le.Uint16(b[2:]) > 1 || len(g.Later) > mostLater {
 		return g, errors.New("frame has a malformed list of graces")
 	}
 	return g, nil
@@ -62,3 +61,6 @@ func (f *Frame) checkQuiet() error {
 	}
 	return nil
 }
+
+// mostLater is how many later graces 0.9.0 allowed.
+const mostLater = 6

@@ -107,21 +107,12 @@ func SavedAfter(age Second) Status {
 // Age returns the argument of SavedAfter, or 0 for any other status.
 func (s Status) Age() Second { return Second(max(s, savedAfter) - savedAfter) }
 
-// The statuses from savedLater on say in which later grace a reading was saved. They are also the codes of the binary stream.
-const savedLater, savedLaterCodes Status = 16, 16
-
-// SavedLater is the status of a reading that was saved in one of the city's later graces, counted from 0.
-// That is an upper bound: another copy may have been saved sooner.
-func SavedLater(grace int) Status { return savedLater + Status(grace) }
-
-// LaterGrace returns the argument of SavedLater, or false for any other status.
-func (s Status) LaterGrace() (grace int, ok bool) {
-	return int(s - savedLater), s-savedLater < savedLaterCodes
-}
+// LaterGrace reports whether a reading was delayed. The index is that of the city's one later_graces_ms, which bounds its age.
+func (s Status) LaterGrace() (index int, delayed bool) { return 0, s > savedAfter }
 
 // Plain returns Saved for a reading that was saved at any age, and otherwise the status itself.
 func (s Status) Plain() Status {
-	if _, later := s.LaterGrace(); later || s > savedAfter {
+	if s > savedAfter {
 		return Saved
 	}
 	return s

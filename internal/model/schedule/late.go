@@ -3,6 +3,7 @@ package schedule
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -10,9 +11,9 @@ import (
 )
 
 // Late returns the city's late_s, which is the longest that any second has.
-func (s Schedule) Late() reading.Second { return s.Last().Delay }
+func (s Schedule) Late() reading.Second { return s.LateOf(math.MaxInt64) }
 
-// Lengths returns the first grace and, if the city has a late_s, the two together.
+// Lengths returns the grace and, if the city has a late_s, the two together.
 func (s Schedule) Lengths() []time.Duration {
 	return slices.Compact([]time.Duration{s.First(), s.Longest()})
 }
@@ -47,7 +48,7 @@ func (s Schedule) CountedFrom(arrival reading.Second) int64 { return s.SealTime(
 // Raised returns a schedule in which the seconds from some second on have a longer late_s. One that is not longer changes nothing.
 func (s Schedule) Raised(late, from reading.Second) Schedule {
 	if late > s.Late() {
-		s.later, s.delays = append(slices.Clip(s.later), Grace{late, from}), append(slices.Clip(s.delays), late)
+		s.later = append(slices.Clip(s.later), Grace{late, from})
 	}
 	return s
 }

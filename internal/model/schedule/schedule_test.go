@@ -19,7 +19,7 @@ func with(t *testing.T, s Schedule, from reading.Second, gracesMS ...int) Schedu
 
 func TestLaterGracesAreRoundedUpToTheFirstPlusWholeSeconds(t *testing.T) {
 	s := with(t, New(500, 60, 3600), 0, 501, 5000, 30_500, 30_501, 21_600_000)
-	if got, want := s.LaterMS(), []int{1500, 5500, 30_500, 31_500, 21_600_500}; !slices.Equal(got, want) {
+	if got, want := s.Later(), []Grace{{1, 0}, {5, 0}, {30, 0}, {31, 0}, {21_600, 0}}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 	if s.Horizon() != 21_660 || s.Retention() != 25_200 {
@@ -42,24 +42,7 @@ func TestBadLaterGracesAreRefused(t *testing.T) {
 	}
 }
 
-func TestAReadingIsInTheFirstGraceThatHasNotEnded(t *testing.T) {
-	s := with(t, with(t, New(500, 60, 3600), 0, 5500, 30_500), 100, 10_500)
-	for _, c := range []struct{ stampMS, arrivesMS, wantMS int64 }{
-		{50_999, 46_000, 500}, {50_000, 51_499, 500}, {50_999, 51_500, 5500}, {50_000, 56_499, 5500},
-		{50_000, 56_500, 30_500}, {50_000, 81_499, 30_500}, {50_000, 81_500, 0},
-		{99_999, 106_500, 30_500}, {100_000, 106_500, 10_500},
-	} {
-		second, got := reading.SecondOf(c.stampMS), int64(0)
-		if g, ok := s.GraceOf(second, s.Open(c.arrivesMS)); ok {
-			got = s.SealTime(g.Due(second)) - (second + 1).Millis()
-		}
-		if got != c.wantMS {
-			t.Errorf("%+v: its grace is %d", c, got)
-		}
-	}
-}
-
-func TestAWindowIsFinalOnceNoGraceOfItsSecondsIsOpen(t *testing.T) {
+func TestAWindowIsFinalOnceNoReadingOfItsSecondsIsTaken(t *testing.T) {
 	plain := New(500, 60, 3600)
 	s := with(t, with(t, plain, 0, 5500), 100, 30_500)
 	if !plain.Final(50, 0) || s.Final(100, 4) || !s.Final(100, 5) || s.Final(101, 29) || !s.Final(101, 30) {
@@ -82,7 +65,7 @@ func TestALongGraceDoesNotUseUpThePatience(t *testing.T) {
 	}
 }
 
-func TestAnAddedGraceLengthensTheRetentionOnlyAsTimePasses(t *testing.T) {
+func TestARaiseLengthensTheRetentionOnlyAsTimePasses(t *testing.T) {
 	s, _ := New(500, 60, 100).With([]int{50_500}, 1000)
 	s, _ = s.With([]int{600_500}, 2000)
 	for newest, want := range map[reading.Second]reading.Second{990: 890, 1020: 900, 1060: 910, 2000: 1850, 2400: 1850, 2600: 1900} {

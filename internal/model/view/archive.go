@@ -8,7 +8,7 @@ type Archive struct {
 	Days     int
 	MinCount uint64
 
-	// Before is a due second. Mergers have written all that they ever will of the earlier ones.
+	// Before is a second of arrival. Mergers have written all that they ever will of the earlier ones.
 	Before reading.Second
 }
 

@@ -18,7 +18,7 @@ type Lead struct {
 	Behind []GroupBehind
 }
 
-// Of returns the due second before which a group's frames are not needed, given that of all groups.
+// Of returns the second of arrival before which a group's frames are not needed, given that of all groups.
 func (l *Lead) Of(group city.StationID, all reading.Second) reading.Second {
 	for _, g := range l.Behind {
 		if g.Group == group {
@@ -28,14 +28,14 @@ func (l *Lead) Of(group city.StationID, all reading.Second) reading.Second {
 	return max(all, l.Before)
 }
 
-// A GroupBehind may have frames that the store still needs, from a due second on.
+// A GroupBehind may have frames that the store still needs, from a second of arrival on.
 type GroupBehind struct {
 	_     struct{} `cbor:",toarray"`
 	Group city.StationID
 	From  reading.Second
 }
 
-// Archived returns the due second before which the archive needs nothing more of a group, and has all of its home's cells.
+// Archived returns the second of arrival before which the archive needs nothing more of a group, and has all of its home's cells.
 func (c *Cluster) Archived(group city.StationID) reading.Second {
 	return c.ArchiveLead.Of(group, c.Archive.Before)
 }
@@ -43,7 +43,7 @@ func (c *Cluster) Archived(group city.StationID) reading.Second {
 // MostlyArchived is Archived for the groups that are not behind.
 func (c *Cluster) MostlyArchived() reading.Second { return max(c.Archive.Before, c.ArchiveLead.Before) }
 
-// ArchiveHold returns the due second from which a group's frames are held for the archive.
+// ArchiveHold returns the second of arrival from which a group's frames are held for the archive.
 func (c *Cluster) ArchiveHold(group city.StationID) reading.Second {
 	if !c.Archive.On() {
 		return NoHold
@@ -51,7 +51,7 @@ func (c *Cluster) ArchiveHold(group city.StationID) reading.Second {
 	return c.Archived(group)
 }
 
-// HistoryHold returns the due second from which any group's frames are held for history.
+// HistoryHold returns the second of arrival from which any group's frames are held for history.
 func (c *Cluster) HistoryHold() reading.Second {
 	if c.Recorded == 0 {
 		return NoHold
@@ -70,7 +70,7 @@ func (c *Cluster) HistoryHoldOf(group city.StationID) reading.Second {
 	return c.HistoryLead.Of(group, c.HistoryHold())
 }
 
-// Archives reports whether the archive gets the readings of a due second, so that history's bins can be made from there too.
+// Archives reports whether the archive gets the readings of a second of arrival, so that history's bins can be made from there too.
 func (c *Cluster) Archives(due reading.Second) bool { return c.Archive.On() && due >= c.ArchivedFrom }
 
 // KeptFrom takes the oldest second that the retention keeps, and returns the oldest whose frames and epochs any group must keep.
@@ -79,7 +79,7 @@ func (v *View) KeptFrom(retained reading.Second) reading.Second {
 	if a := v.Cluster.Archive; a.On() {
 		held = min(held, a.Before)
 	}
-	return min(retained, held-v.City.Schedule.Last().Delay)
+	return min(retained, held-v.City.Schedule.Late())
 }
 
 // EndOfStop returns up to where no group has a frame, from a second on. A stop may be years long, if clocks have leapt, and gets no bins.

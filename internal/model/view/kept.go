@@ -7,10 +7,10 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Kept returns the due seconds that can still be counted from the stations, given the newest. The spans are in order, and do not touch.
+// Kept returns the seconds of arrival that can still be counted from the stations, given the newest. The spans are in order, and do not touch.
 //
 // The last is the retention. The others lie around the start of an outage that has outlasted it: frames do not age
-// while their stations are stopped, and the graces that were open then still get theirs.
+// while their stations are stopped, and late readings may still have come for them.
 func (v *View) Kept(newest reading.Second) []Span {
 	times := v.City.Schedule
 	retained := times.Retained(newest)
@@ -18,9 +18,9 @@ func (v *View) Kept(newest reading.Second) []Span {
 	for _, g := range v.Groups {
 		for outage := range g.Frameless {
 			if outage.From < retained && retained <= outage.Through {
-				// The bin in which it began is of use only as a whole, with the whole bins in which its graces end.
-				lastDue := times.Last().Due(outage.From) + 2*reading.Second(v.City.HistoryBinS)
-				spans = append(spans, Span{From: retained - (outage.Through - outage.From), Through: min(lastDue, retained)})
+				// The bin in which it began is of use only as a whole, with the whole bins in which its readings can arrive.
+				last := outage.From + times.Late() + 2*reading.Second(v.City.HistoryBinS)
+				spans = append(spans, Span{From: retained - (outage.Through - outage.From), Through: min(last, retained)})
 			}
 		}
 	}

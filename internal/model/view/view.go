@@ -57,9 +57,9 @@ type Cluster struct {
 
 	Archive     Archive `cbor:",omitzero"`
 	ArchiveLead Lead    `cbor:",omitzero"`
-	// ArchivedFrom is the due second with which the archive began, when it was last turned on.
+	// ArchivedFrom is the second of arrival with which the archive began, when it was last turned on.
 	ArchivedFrom reading.Second `cbor:",omitempty"`
-	// Recorded is a due second before which history needs no frames. It is 0 only until the leader has set the first.
+	// Recorded is a second of arrival before which history needs no frames. It is 0 only until the leader has set the first.
 	Recorded    reading.Second `cbor:",omitempty"`
 	HistoryLead Lead           `cbor:",omitzero"`
 	// RowsForEachBinFrom, unless 0, is a second from which history has a row for each bin of arrival. 0.9.0 wrote fewer.
@@ -208,7 +208,7 @@ func (v *View) addGraces(all []AddedGraces) (err error) {
 	for i := len(v.Cluster.AddedGraces); i < len(all); i++ {
 		c := *v.City
 		if c.Schedule, err = c.Schedule.With(all[i].GracesMS, all[i].From); err != nil {
-			return fmt.Errorf("added graces: %w", err)
+			return fmt.Errorf("a raise of late_s: %w", err)
 		}
 		v.City = &c
 	}
@@ -216,7 +216,7 @@ func (v *View) addGraces(all []AddedGraces) (err error) {
 	return nil
 }
 
-// TakenUp returns the groups that have no epoch with a later grace yet, in order, and a second from which all others have it.
+// TakenUp returns the groups that have no epoch with a raise yet, in order, and a second from which all others have it.
 // An epoch that is pending does not count, since it is not known where it will begin.
 func (v *View) TakenUp(graceMS int) (from reading.Second, lacking []city.StationID) {
 	for id, g := range v.Groups {

@@ -185,7 +185,7 @@ type LayoutProgress struct {
 	Cramped   bool `cbor:",omitempty"` // some queries have no room until the older layout has gone
 }
 
-// Written says before which due seconds the store has what it should of some territories.
+// Written says before which seconds of arrival the store has what it should of some territories.
 type Written struct {
 	Recorded reading.Second `cbor:",omitempty"` // of history
 	Archived reading.Second `cbor:",omitempty"`
