@@ -142,10 +142,10 @@ func (g *group) indexBudget() int {
 }
 
 // indexHasRoom reports whether the index is within its budget. Otherwise a refill waits for the disk to take some of it.
-func (g *group) indexHasRoom() bool { return g.past.index.Bytes() <= g.indexBudget() }
+func (g *group) indexHasRoom() bool { return g.past.index.Bytes() <= g.indexBudget()+leastMemory }
 
 // indexIsFull reports whether new readings must wait too. A refill alone never fills it so far.
-func (g *group) indexIsFull() bool { return g.past.index.Bytes() > g.indexBudget()*5/4+4<<20 }
+func (g *group) indexIsFull() bool { return g.past.index.Bytes() > g.indexBudget()*5/4+4*leastMemory }
 
 // tendPast is a round's work on the past. It follows the round's commit, so that few searches of the disk are outdated by it.
 func (g *group) tendPast(now node.Now) {
