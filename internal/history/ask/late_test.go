@@ -1,0 +1,65 @@
+package ask
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// The late_s is a bin and a second, so the readings of a bin arrive in it and in the next two.
+func TestALostFileOrAMaskMakesJustTheStepsIncompleteWhoseReadingsItMayHide(t *testing.T) {
+	const from, hub = 4*past.Hour + 2*bin, 9
+	replace := func(w *world, notes ...past.Note) {
+		w.must(w.files.Remove(t.Context(), fmt.Sprintf("c/_archive/recent/s%d-%d_h2.parquet", monday+from, monday+from+bin)))
+		w.notes = notes
+		if notes != nil {
+			w.write(2, monday+from)
+		}
+	}
+	delayed := func(kind past.Kind, first, end reading.Second) past.Note {
+		return past.Note{From: monday + from + first, To: monday + from + end, Fact: past.Fact{Kind: kind, Cell: past.AllCells, Part: 1, Group: hub, Age: 1, MaxAge: bin + 1}}
+	}
+	maskOf := func(second reading.Second) view.Masks {
+		return view.Masks{Spans: []view.Span{{From: monday + from + second, Through: monday + from + second}}}
+	}
+	for name, test := range map[string]struct {
+		spoil func(*world)
+		want  string // of the bins from three before the file's
+	}{
+		"a lost file":                         {func(w *world) { replace(w) }, "oiiio"},
+		"the first second's delayed readings": {func(w *world) { replace(w, delayed(past.Missing, 0, 1)) }, "oiioo"},
+		"the next second's":                   {func(w *world) { replace(w, delayed(past.Missing, 1, 2)) }, "ooiio"},
+		"a masked home":                       {func(w *world) { w.Masks[2] = maskOf(0) }, "oooio"},
+		"a mask of the group that was the home when they arrived": {func(w *world) { replace(w, delayed(past.Lent, 0, bin)); w.Masks[hub] = maskOf(-bin - 1) }, "oiooo"},
+		"that group's mask of an earlier second":                  {func(w *world) { replace(w, delayed(past.Lent, 0, bin)); w.Masks[hub] = maskOf(-bin - 2) }, "ooooo"},
+	} {
+		w := newWorld(t, int((bin+1).Millis())+500)
+		test.spoil(w)
+		p := w.period(from-3*bin, from+2*bin, api.HistoryRequest{StepS: int64(bin)})
+		w.checkAll(western, p)
+		answers := w.ask(Question{Query: wide, Period: p})
+		if got := statuses(answers); got != test.want {
+			t.Errorf("%s: the steps are %s, and not %s", name, got, test.want)
+		}
+		for step, a := range answers {
+			if a.Complete() {
+				w.check(wide, p, step, &a.Answer, a.CutoffMS)
+			} else if a.Covered <= 0.5 || a.Covered >= 1 {
+				t.Errorf("%s: step %d lacks one home of three, and covers %v", name, step, a.Covered)
+			}
+		}
+	}
+}
+
+func TestAQuestionCountsNoReadingThatArrivesAfterItsCutoffThoughTheArchiveHasIt(t *testing.T) {
+	w := newWorld(t, 1_000_500)
+	w.Open = monday + 5*past.Hour + 70
+	p := w.period(4*past.Hour, 6*past.Hour, api.HistoryRequest{StepS: int64(bin)})
+	for step, a := range w.ask(Question{Query: wide, Period: p})[:4] {
+		w.check(wide, p, step, &a.Answer, a.CutoffMS)
+	}
+}
