@@ -21,15 +21,20 @@ type binFinder[B comparable] struct {
 	bins   []B
 	number map[B]int32 // a bin's index in bins
 
+	hourTables
+}
+
+// hourTables have the numbers of the bins that have been looked up for one hour of arrival.
+type hourTables struct {
 	hour     reading.Second
-	punctual []int32                  // the number of the bin, by the second of the hour
+	punctual []int32                  // by the second of the hour
 	spans    *[past.Hour]*arrivalSpan // by the second of the hour; nil until a delayed reading is looked up
 }
 
 // An arrivalSpan is seconds of arrival that a Binning does not tell apart.
 type arrivalSpan struct {
-	end     int     // as a second of the hour
-	numbers []int32 // of the bins, by how long before the end a reading's own second is
+	first, end int     // as seconds of the hour
+	numbers    []int32 // of the bins, by how long before the end a reading's own second is
 }
 
 // In place of a bin's number.
@@ -75,12 +80,36 @@ func (f *binFinder[B]) findBin(arrival, age uint16) int32 {
 	return *known
 }
 
+// spanAt returns the span of a second of the hour. It is empty while no delayed reading has been looked up.
+func (t *hourTables) spanAt(arrival uint16) arrivalSpan {
+	if t.spans == nil {
+		return arrivalSpan{}
+	}
+	return *t.spans[arrival]
+}
+
+// knownRun returns how many of the first of some readings are already known to be in a bin. They must have arrived from one second
+// of the hour up to another, and the delayed ones in a span. It is binAt for many readings, without any call.
+func (t *hourTables) knownRun(bin int32, arrivals, ages []uint16, from, to uint16, s arrivalSpan) int {
+	punctual, ages := t.punctual[from:to], ages[:len(arrivals)]
+	for i, arrival := range arrivals {
+		at, age := int(arrival-from), int(ages[i])
+		if at >= len(punctual) || age == 0 && punctual[at] != bin {
+			return i
+		}
+		if back := s.end - int(arrival) + age; age != 0 && (int(arrival) < s.first || back <= age || back >= len(s.numbers) || s.numbers[back] != bin) {
+			return i
+		}
+	}
+	return len(arrivals)
+}
+
 func (f *binFinder[B]) divideHour() {
 	f.spans = new([past.Hour]*arrivalSpan)
 	s := &arrivalSpan{}
 	for i := range f.spans {
 		if i == s.end {
-			s = &arrivalSpan{end: int(min(past.Hour, f.SameUntil(f.hour+reading.Second(i))-f.hour))}
+			s = &arrivalSpan{first: i, end: int(min(past.Hour, f.SameUntil(f.hour+reading.Second(i))-f.hour))}
 		}
 		f.spans[i] = s
 	}

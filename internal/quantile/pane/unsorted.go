@@ -178,22 +178,19 @@ func (t *Tally[B]) appendRuns(runs []binRun, e past.Extent, c *past.Columns) []b
 		return runs
 	}
 	from, to, ages := uint16(e.From-t.hour), uint16(e.To-t.hour), c.Age[:len(c.Arrival)]
-	run := binRun{bin: unselected}
-	for i, arrival := range c.Arrival {
-		bin := int32(unselected)
-		if from <= arrival && arrival < to {
-			bin = t.binAt(arrival, ages[i])
-		}
-		if bin == run.bin {
+	for first, end := 0, 0; first < len(ages); first = end {
+		arrival := c.Arrival[first]
+		end++
+		if arrival < from || arrival >= to {
 			continue
 		}
-		if run.bin != unselected {
-			runs = append(runs, binRun{run.first, i, run.bin})
+		bin := t.binAt(arrival, ages[first])
+		end += t.knownRun(bin, c.Arrival[end:], ages[end:], from, to, t.spanAt(arrival))
+		if n := len(runs); n > 0 && runs[n-1].end == first && runs[n-1].bin == bin {
+			runs[n-1].end = end
+		} else if bin != unselected {
+			runs = append(runs, binRun{first, end, bin})
 		}
-		run = binRun{first: i, bin: bin}
-	}
-	if run.bin != unselected {
-		runs = append(runs, binRun{run.first, len(ages), run.bin})
 	}
 	return runs
 }
