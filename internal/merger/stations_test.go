@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/frames"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -114,7 +115,7 @@ func (w *harness) encode(f frame.Frame) []byte {
 	if f.Group != 1 {
 		f.Shares = slices.Clone(f.Shares)
 		slices.SortStableFunc(f.Shares, func(a, b frame.Share) int { return int(a.Cell) - int(b.Cell) })
-		f.DropEmpty(func(cell grid.Cell) bool { return f.IsHomeOf(w.view.City.Shard(cell)) })
+		frames.DropEmpty(&f, func(cell grid.Cell) bool { return f.IsHomeOf(w.view.City.Shard(cell)) })
 	}
 	return f.Encode()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/frames"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -26,7 +27,7 @@ func TestASparseFrameGivesWhatItWouldWithEveryCellListed(t *testing.T) {
 		for range 3 {
 			f := randomFrame(c, random)
 			want := offer(listed, &f, f.Shares)
-			f.DropEmpty(func(grid.Cell) bool { return true })
+			frames.DropEmpty(&f, func(grid.Cell) bool { return true })
 			taken, rest, took := sparse.TakeWhole(&f)
 			got := slices.Sorted(slices.Values(append(offer(sparse, &f, rest), notable(&f, taken)...)))
 			if !slices.Equal(got, want) || !slices.Equal(slices.Collect(sparse.Gaps), slices.Collect(listed.Gaps)) || sparse.Complete() != listed.Complete() {

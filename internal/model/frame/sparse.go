@@ -69,6 +69,22 @@ func (s Spans) With(cell grid.Cell) Spans {
 	return append(s, grid.Span{First: cell, Last: cell})
 }
 
+// Without returns the spans less one cell. It does not change them.
+func (s Spans) Without(cell grid.Cell) Spans {
+	if !s.Has(cell) {
+		return s
+	}
+	i := s.from(cell)
+	var sides Spans
+	if s[i].First < cell {
+		sides = append(sides, grid.Span{First: s[i].First, Last: cell - 1})
+	}
+	if cell < s[i].Last {
+		sides = append(sides, grid.Span{First: cell + 1, Last: s[i].Last})
+	}
+	return slices.Concat(s[:i], sides, s[i+1:])
+}
+
 // common returns the cells that are in both.
 func (s Spans) common(other Spans) (both Spans) {
 	for len(s) > 0 && len(other) > 0 {
@@ -84,23 +100,7 @@ func (s Spans) common(other Spans) (both Spans) {
 	return both
 }
 
-// DropEmpty replaces the shares that have all slots of a home cell and no readings by Whole. It reuses the shares' memory.
-func (f *Frame) DropEmpty(isHome func(grid.Cell) bool) {
-	kept := f.Shares[:0]
-	for i := range f.Shares {
-		s := &f.Shares[i]
-		whole := s.Slots == reading.AllSlots && isHome(s.Cell)
-		if whole {
-			f.Whole = f.Whole.With(s.Cell)
-		}
-		if !whole || len(s.Speeds) > 0 {
-			kept = append(kept, *s)
-		}
-	}
-	f.Shares = kept
-}
-
-// ListEmpty undoes DropEmpty.
+// ListEmpty replaces Whole by a share for each of its cells.
 func (f *Frame) ListEmpty() {
 	if f.Whole != nil {
 		f.Shares, f.Whole = f.WithEmpty(f.Shares, slices.Collect(f.Whole.All)), nil

@@ -16,6 +16,7 @@ import (
 type homes struct {
 	shards []city.ShardID // in order
 	cells  []grid.Cell    // in order
+	spans  frame.Spans    // the same
 	slots  slotTable      // all of each cell's
 }
 
@@ -47,6 +48,7 @@ func (c *homesCache) of(shards []city.ShardID) *homes {
 	}
 	slices.Sort(h.cells)
 	for _, cell := range h.cells {
+		h.spans = h.spans.With(cell)
 		block, place := packed.PlaceOf(&c.city.Grid, cell)
 		if h.slots[block] == nil {
 			h.slots[block] = new([packed.BlockCells]reading.Slots)

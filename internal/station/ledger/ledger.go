@@ -14,6 +14,7 @@
 package ledger
 
 import (
+	"cmp"
 	"hash"
 	"slices"
 
@@ -158,19 +159,44 @@ func (s *Second) Frame() []byte {
 	}
 	builder := saved.NewBuilder()
 	defer builder.Release()
-	builder.Cohorts = s.group.version >= epoch.Sparse
-	builder.Shares = s.appendShares(builder.Shares[:0])
-	f := frame.Frame{Group: s.group.id, Second: s.At, Shares: builder.Shares, Transfers: s.Lent(), Shards: city.ListShards(s.homes.shards, s.group.id)}
+	f := frame.Frame{Group: s.group.id, Second: s.At, Transfers: s.Lent(), Shards: city.ListShards(s.homes.shards, s.group.id)}
 	f.Unobserved, f.Later = !s.attended, s.group.later
-	builder.Fill(f.Shares, s.readings, &s.group.city.Grid, s.group.salt)
+	if s.group.version >= epoch.Sparse {
+		s.fillSparse(&f, builder)
+	} else {
+		builder.Shares = s.appendShares(builder.Shares[:0])
+		f.Shares = builder.Shares
+		builder.Fill(f.Shares, s.readings, &s.group.city.Grid, s.group.salt)
+	}
 	s.notes.Fill(&f)
 	f.Delayed, f.ShedDelayed = s.delayedShares(), s.shedDelayed()
-	if s.group.version >= epoch.Sparse {
-		f.DropEmpty(s.IsHome)
-	}
 	s.frame = f.Encode()
 	s.digest, _ = frame.Digest(s.frame)
 	return s.frame
+}
+
+// fillSparse gives a frame the shares of the cells that have readings, loans or refusals. It takes no time for the others.
+func (s *Second) fillSparse(f *frame.Frame, builder *saved.Builder) {
+	g := &s.group.city.Grid
+	builder.Cohorts = true
+	f.Shares, f.Whole = builder.Punctual(s.readings, g, s.group.salt), s.homes.spans
+	others := s.notes.RefusedCells(s.At)
+	for _, loan := range s.loans {
+		others, f.Whole = append(others, loan.Cell), f.Whole.Without(loan.Cell)
+	}
+	slices.Sort(others)
+	var empty []frame.Share
+	for _, cell := range slices.Compact(others) {
+		if i, listed := f.Find(cell); listed {
+			f.Shares[i].Slots = s.Owned(cell)
+		} else if int(cell) < g.Cells() && s.Owned(cell) != 0 {
+			empty = append(empty, frame.Share{Cell: cell, Slots: s.Owned(cell)})
+		}
+	}
+	if len(empty) > 0 {
+		f.Shares = append(f.Shares, empty...)
+		slices.SortFunc(f.Shares, func(a, b frame.Share) int { return cmp.Compare(a.Cell, b.Cell) })
+	}
 }
 
 // appendShares appends one without readings for each cell in which the group has slots.

@@ -7,6 +7,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -73,6 +74,18 @@ func (notes Notes) Fill(f *frame.Frame) {
 		}
 	}
 	f.Shed = reading.ShareOf(shed, max(saved+shed, 1))
+}
+
+// RefusedCells returns the cells of which the notes have refusals in a second, in any order and some repeated. Fill needs their shares.
+func (notes Notes) RefusedCells(second reading.Second) (cells []grid.Cell) {
+	for _, n := range notes {
+		if n.From <= second && second <= n.Through {
+			for _, r := range slices.Concat(n.Refused, n.ShedIn) {
+				cells = append(cells, r.Cell)
+			}
+		}
+	}
+	return cells
 }
 
 // Forget drops the notes whose seconds are all sealed.

@@ -75,8 +75,18 @@ func (b *Builder) Fill(shares []frame.Share, r Readings, g *grid.Grid, salt uint
 // Delayed returns a share for each cell that has some delayed readings, in order.
 func (b *Builder) Delayed(r Readings, g *grid.Grid) []frame.Share {
 	b.columns.Ages = resize(b.columns.Ages, r.Len())
+	return b.sharesOf(r, g, 0)
+}
+
+// Punctual is Fill without the shares of empty cells. Those that it returns have all slots.
+func (b *Builder) Punctual(r Readings, g *grid.Grid, salt uint64) []frame.Share {
+	b.columns.Ages = b.columns.Ages[:0]
+	return b.sharesOf(r, g, salt)
+}
+
+func (b *Builder) sharesOf(r Readings, g *grid.Grid, salt uint64) []frame.Share {
 	byBlock := make([][]frame.Share, len(r.blocks))
-	b.fill(r, g, 0, func(block int, cell grid.Cell) *frame.Share {
+	b.fill(r, g, salt, func(block int, cell grid.Cell) *frame.Share {
 		byBlock[block] = append(byBlock[block], frame.Share{Cell: cell, Slots: reading.AllSlots})
 		return &byBlock[block][len(byBlock[block])-1]
 	})
