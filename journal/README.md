@@ -24,6 +24,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Border cells](clipping.md) | Query by query with vectors. Going cell by cell lost, and so did sub-cells. |
 | [Clips with many edges](many-edges.md) | A raster decides most points, and a segment tree the rest. |
 | [Compact windows](compact-windows.md) | Each window and pane takes the smallest form that holds it, and queries with one area share their panes. |
+| [Frames without their empty cells](sparse-frames.md) | A frame names runs of cells, and has shares only for those with readings, so a country's map costs no more than its traffic. |
 | [Steps](steps.md) | A small query that is refreshed seldom is built for many seconds at a time, no call visits every query, and a restarted merger copies its partner. |
 | [Both mergers answer every query](sharing-a-pair.md) | Sharing the work would save 2% of the cores, and cost latency and failover time. |
 | [When a merger stops waiting](waiting.md) | Build each query when its frames have come. If some stay away, build what is there and add the rest as an instalment. |
@@ -57,6 +58,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Epochs at the coordinator](epochs.md) | Each group is handed over, fenced and reopened on its own stations' reports. Seats change slowly, and the members of epochs quickly. |
 | [Pairs against Raft](pairs-against-raft.md) | At full size they keep the p99 on about three quarters of the cores. Most of that gain is from deleting the witnesses. |
 | [Deleting the Raft core](one-core.md) | What went, what had to stay, and the line counts. The tag `last-raft` has both cores. |
+| [Opening later graces](opening-later-graces.md) | An old delayed reading arrives at its due second or at the upgrade, so stored cut-offs stay true. |
 | [Upgrading from Raft](upgrading-from-raft.md) | Old logs are closed beside the epochs, on the evidence of all their voters. Old frames stay as they are, in no chain. |
 | [A review of the pair](pair-review.md) | Read against its invariants, and attacked where the model does not reach. Eight faults, none in the modelled protocol. |
 | [The writer's station](the-writer.md) | Only the writer reads the entries. Anyone else who uses a log rebuilds the second, and compares it with the seal. |

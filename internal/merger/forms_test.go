@@ -171,3 +171,23 @@ func TestTheMapHasCountsAndMediansFromPanes(t *testing.T) {
 	}
 	t.Errorf("got %+v", got)
 }
+
+func TestTheMapShowsLateReadingsButNoBacklog(t *testing.T) {
+	t.Parallel()
+	w := newHarness(t, options{})
+	w.raiseLate(600)
+	w.allLate = true
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Epsilon: 0.1}})
+	w.run(300)
+	w.drawAges = func(reading.Second) []int { return []int{5, 30, 30, 60, 120, 121, 200} }
+	w.run(10)
+	w.send("gateway", "a", &wire.CellSpeedsRequest{ID: 7})
+	w.run(1)
+	var shown uint32
+	for _, count := range w.others[len(w.others)-1].(*wire.CellSpeedsReply).Counts {
+		shown += count
+	}
+	if shown != 3*5 {
+		t.Errorf("the map has %d readings of three seconds, and five of each are under two minutes old", shown)
+	}
+}

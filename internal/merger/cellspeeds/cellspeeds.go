@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -24,6 +25,8 @@ import (
 const (
 	windowSeconds = 3
 	maxWaiting    = 1024
+	// maxAge keeps a supplier's backlog off the map.
+	maxAge = 120
 )
 
 // A Server replies to the gateways' requests for cell speeds.
@@ -118,6 +121,9 @@ func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, hom
 			covered := t.Open(t.Everything(), homes, reply.End-1-reading.Second(i))
 			recordTransfers(covered, frames)
 			for _, f := range frames {
+				collectDelayed(samples, covered.TakeDelayed(&f.Frame.Frame))
+			}
+			for _, f := range frames {
 				collect(samples, covered, f)
 			}
 		}
@@ -143,6 +149,20 @@ func collect(samples map[grid.Cell]sample, covered *coverage.Coverage, f *framec
 			s.largest = summary
 		}
 		samples[share.Cell] = s
+	}
+}
+
+func collectDelayed(samples map[grid.Cell]sample, shares []frame.Share) {
+	for i := range shares {
+		var recent []reading.Speed
+		for j, age := range shares[i].Ages {
+			if age <= maxAge {
+				recent = append(recent, shares[i].Speeds[j])
+			}
+		}
+		if s := samples[shares[i].Cell]; len(recent) > 0 {
+			samples[shares[i].Cell] = sample{count: s.count + uint64(len(recent)), speeds: append(s.speeds, recent), largest: s.largest}
+		}
 	}
 }
 
