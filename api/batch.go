@@ -88,3 +88,9 @@ type Manifest struct {
 type ImportedHour struct {
 	StartMS int64 `json:"start_ms" minimum:"0" maximum:"7258118400000" doc:"Any time of the hour."`
 }
+
+// ImportedSegments is an hour for which a network query's bins are to be made from the parts that were imported for it.
+type ImportedSegments struct {
+	ImportedHour
+	Query BatchQuery `json:"query"`
+}

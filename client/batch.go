@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -50,6 +51,17 @@ func (b Batches) Import(ctx context.Context, batch *api.Batch) (result api.Impor
 // WriteArchive makes the archive's files of an hour from what has been imported for it.
 func (b Batches) WriteArchive(ctx context.Context, hourMS int64) error {
 	return Batches{Client: b.Client}.call(ctx, http.MethodPost, "archive", api.ImportedHour{StartMS: hourMS}, nil)
+}
+
+// FirstMap returns the map that a network query's imports are matched with.
+func (b Batches) FirstMap(ctx context.Context, network, query string) (m api.NetworkMap, err error) {
+	err = b.Client.callWithin(ctx, b.Client.options.Timeout+mapTimeout, http.MethodGet, "/v1/networks/"+segment(network)+"/map?first_of="+url.QueryEscape(query), nil, &m)
+	return m, err
+}
+
+// WriteSegments makes a network query's bins of an hour from what has been imported for it.
+func (b Batches) WriteSegments(ctx context.Context, q api.BatchQuery, hourMS int64) error {
+	return b.call(ctx, http.MethodPost, "segments", api.ImportedSegments{ImportedHour: api.ImportedHour{StartMS: hourMS}, Query: q}, nil)
 }
 
 func (b Batches) call(ctx context.Context, method, path string, in, out any) error {

@@ -45,8 +45,12 @@ func BinnerOf(c *city.City, queries []*view.Query, compiled []*pane.Query) *Binn
 func (b *Binner) Tally() *pane.Tally[Row] { return pane.NewTally(b.Survey, b.Binning()) }
 
 // Binning gives each reading its row.
-func (b *Binner) Binning() pane.Binning[Row] {
-	return pane.Binning[Row]{Of: b.RowOf, SameUntil: func(arrival reading.Second) reading.Second { return arrival/b.length*b.length + b.length }}
+func (b *Binner) Binning() pane.Binning[Row] { return RowBinning(b.length) }
+
+// RowBinning does so in a city whose bins have some length.
+func RowBinning(length reading.Second) pane.Binning[Row] {
+	b := &Binner{length: length}
+	return pane.Binning[Row]{Of: b.RowOf, SameUntil: func(arrival reading.Second) reading.Second { return arrival/length*length + length }}
 }
 
 // RowOf returns the row of the readings of one second that arrived in another. It selects them all.

@@ -104,6 +104,13 @@ func (h *History) unrecorded(ctx context.Context, bins []Bin, d *Destination, wh
 			inStore[bin] = r.with(b)
 		}
 	})
+	for _, q := range d.Queries {
+		if err == nil && q.Network != "" && from < to {
+			err = h.recordedSegments(ctx, q, from, to, whole, func(start reading.Second) {
+				inStore[key{q.HistoryKey(), start.Millis(), 0}] = &recordedBin{rows: []recordedRow{{}}}
+			})
+		}
+	}
 	wanted = bins[:0]
 	for _, b := range bins {
 		r := inStore[b.key()]

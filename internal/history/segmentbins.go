@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/observation"
@@ -51,6 +52,7 @@ type SegmentBinner struct {
 	header  segmentHeader
 	batches []binnedBatch
 	chunks  [][]byte
+	hasAny  atomic.Bool
 }
 
 type binnedBatch struct {
@@ -116,9 +118,14 @@ func (b *SegmentBinner) Make(summer *keyed.Summer, piece int) {
 		span := min(table.PieceSegments, batch.region.Segments-first)
 		sections := make([]section, (span+chunkSegments-1)/chunkSegments)
 		covers, missing := batch.region.Covers(piece), batch.missing()
+		hasAny := false
 		for offset := range span {
-			if !covers.Has(offset) || len(batch.region.FactsOf(missing, roads.Segment(first+offset)).Stations) > 0 {
+			segment := roads.Segment(first + offset)
+			if !covers.Has(offset) || len(batch.region.FactsOf(missing, segment).Stations) > 0 {
 				sections[offset/chunkSegments].absent |= 1 << (offset % chunkSegments)
+			} else if !hasAny && batch.region.IsInCity(segment) {
+				hasAny = true
+				b.hasAny.Store(true)
 			}
 		}
 		for _, part := range batch.parts {
@@ -159,6 +166,18 @@ func (b *SegmentBinner) addPart(summer *keyed.Summer, batch *binnedBatch, part *
 		}
 	}
 }
+
+// MakeAll makes all pieces, on the caller's goroutine.
+func (b *SegmentBinner) MakeAll() {
+	summer := keyed.NewSummer()
+	defer summer.Release()
+	for piece := range b.Pieces() {
+		b.Make(summer, piece)
+	}
+}
+
+// LacksAll reports whether no segment in the city is complete, once all pieces are made.
+func (b *SegmentBinner) LacksAll() bool { return !b.hasAny.Load() }
 
 // File returns the file, once all pieces are made.
 func (b *SegmentBinner) File(source table.Source, extent Extent) (*SegmentFile, error) {

@@ -54,17 +54,33 @@ func (h *History) compactSegments(ctx context.Context, midnight reading.Second, 
 	return rewritten, err
 }
 
-// mergeSegments replaces some files by one. It copies their sections, and decodes no record.
-func (h *History) mergeSegments(ctx context.Context, files []segmentFile) error {
-	var header segmentHeader
-	var chunks [][]byte
-	opened, latest := make([]*openSegmentFile, len(files)), map[reading.Second]uint64{}
+// mergeSegments replaces some files by one.
+func (h *History) mergeSegments(ctx context.Context, files []segmentFile) (err error) {
+	opened := make([]*openSegmentFile, len(files))
 	for i, file := range files {
-		var err error
 		if opened[i], err = h.openSegments(ctx, file, file.Size); err != nil {
 			return err
 		}
-		for _, b := range opened[i].Batches {
+	}
+	merged, err := mergedSegments(ctx, opened)
+	if err == nil {
+		err = h.WriteSegments(ctx, merged)
+	}
+	for i := 0; err == nil && i < len(files); i++ {
+		if files[i].path != h.pathOf(&merged.name) {
+			err = h.Store.Remove(ctx, files[i].path)
+		}
+	}
+	return err
+}
+
+// mergedSegments takes files that have all segments of consecutive bins between them. It copies their sections, and decodes no record.
+func mergedSegments(ctx context.Context, opened []*openSegmentFile) (*SegmentFile, error) {
+	var header segmentHeader
+	var chunks [][]byte
+	latest := map[reading.Second]uint64{}
+	for _, f := range opened {
+		for _, b := range f.Batches {
 			if b.Extent == AllSegments && b.Territories == 1 {
 				latest[b.Arrival] = max(latest[b.Arrival], b.precedence())
 			}
@@ -96,19 +112,10 @@ func (h *History) mergeSegments(ctx context.Context, files []segmentFile) error 
 			}
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	merged, err := newSegmentFile(files[0].generation, &header, chunks, Everywhere, AllSegments)
-	if err == nil {
-		err = h.WriteSegments(ctx, merged)
-	}
-	for i := 0; err == nil && i < len(files); i++ {
-		if files[i].path != h.pathOf(&merged.name) {
-			err = h.Store.Remove(ctx, files[i].path)
-		}
-	}
-	return err
+	return newSegmentFile(opened[0].generation, &header, chunks, Everywhere, AllSegments)
 }
 
 // precedence is highest for a recorded batch, and then for the latest import, as in compareBins.

@@ -127,18 +127,23 @@ func (h *History) openSegments(ctx context.Context, file segmentFile, readAhead 
 	if err != nil {
 		return nil, err
 	}
-	if len(start) < segmentPreamble || string(start[:len(segmentMagic)]) != segmentMagic {
-		return nil, f.damaged("format")
+	f.start = start
+	return f, f.readHeader(ctx)
+}
+
+func (f *openSegmentFile) readHeader(ctx context.Context) error {
+	if len(f.start) < segmentPreamble || string(f.start[:len(segmentMagic)]) != segmentMagic {
+		return f.damaged("format")
 	}
-	f.start, f.index = start, int64(segmentPreamble)+int64(le.Uint32(start[len(segmentMagic):]))
+	f.index = int64(segmentPreamble) + int64(le.Uint32(f.start[len(segmentMagic):]))
 	encoded, err := f.read(ctx, int64(segmentPreamble), f.index)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if crc32.Checksum(encoded, castagnoli) != le.Uint32(start[len(segmentMagic)+4:]) || cbor.Unmarshal(encoded, &f.segmentHeader) != nil || f.Seconds <= 0 {
-		return nil, f.damaged("header")
+	if crc32.Checksum(encoded, castagnoli) != le.Uint32(f.start[len(segmentMagic)+4:]) || cbor.Unmarshal(encoded, &f.segmentHeader) != nil || f.Seconds <= 0 {
+		return f.damaged("header")
 	}
-	return f, nil
+	return nil
 }
 
 func (f *openSegmentFile) read(ctx context.Context, from, to int64) ([]byte, error) {

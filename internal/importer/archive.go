@@ -38,7 +38,7 @@ func (im *Importer) archiveTarget() (*target, error) {
 		}
 	}
 	return &target{
-		Importer: im, cluster: im.archive, oldestMS: im.oldestArchivedMS, names: []api.BatchQuery{{ID: archive.ImportsQuery.ID}}, rows: im.rowsOf,
+		Importer: im, cluster: im.archive, oldestMS: im.oldestArchivedMS, names: []api.BatchQuery{{ID: archive.ImportsQuery.ID}}, rows: im.rowsOf, finish: im.archive.WriteArchive,
 		count: func(b *bin) []history.Bin {
 			n := len(b.readings)
 			all := history.Bin{Count: uint64(n), Observed: b.observed * shareOf(n, n+len(b.unreadable))}
@@ -69,8 +69,8 @@ func (im *Importer) rowsOf(b *bin) []byte {
 	return archive.AppendRows(make([]byte, 0, archive.ImportedRowBytes*len(readings)), readings, reading.SecondOf(b.start))
 }
 
-// writeArchive has the files made of each hour of some bins.
-func (im *Importer) writeArchive(ctx context.Context, starts []int64, progress func(share float64)) error {
+// finishHours has the files made of each hour of some bins.
+func (t *target) finishHours(ctx context.Context, starts []int64, progress func(share float64)) error {
 	const hourMS = 3600_000
 	hours := slices.CompactFunc(slices.Clone(starts), func(a, b int64) bool { return a/hourMS == b/hourMS })
 	all, ctx := errgroup.WithContext(ctx)
@@ -79,7 +79,7 @@ func (im *Importer) writeArchive(ctx context.Context, starts []int64, progress f
 	for _, ms := range hours {
 		all.Go(func() error {
 			defer func() { progress(float64(done.Add(1)) / float64(len(hours))) }()
-			return im.archive.WriteArchive(ctx, ms)
+			return t.finish(ctx, ms)
 		})
 	}
 	return all.Wait()

@@ -76,6 +76,9 @@ type cluster struct {
 }
 
 func registered(id string) api.Registered {
+	if id == "roads" {
+		return api.Registered{ID: id, FirstGeneration: 1, Query: api.Query{Network: "city", WindowS: 1, RefreshS: 1, Epsilon: 0.3}}
+	}
 	return api.Registered{ID: id, FirstGeneration: uint64(len(id))<<8 + uint64(id[0]), Query: api.Query{
 		Area: api.LineString([][2]float64{{0.01, 0}, {0.01, 0.02}}), WidthM: 10, WindowS: 1, RefreshS: 1, Epsilon: 0.3, Measures: measures[id],
 	}}

@@ -60,12 +60,15 @@ func newResult() Result {
 }
 
 // add notes what became of a batch. The starts of the bins that were recorded already are in order.
-func (r *Result) add(queries []api.BatchQuery, updates []update, recorded map[string][]int64) {
+func (r *Result) addTotals(updates []update) {
 	for _, u := range updates {
 		r.CountedArchived = r.CountedArchived || u.fromArchive
 		r.ImportedBefore, r.Corrected = r.ImportedBefore+u.same, r.Corrected+u.corrected
 		r.Bins, r.FromMS, r.ToMS = r.Bins+1, min(cmp.Or(r.FromMS, u.start), u.start), max(r.ToMS, u.start)
 	}
+}
+
+func (r *Result) add(queries []api.BatchQuery, updates []update, recorded map[string][]int64) {
 	for i, q := range queries {
 		refused, unused, counted, taken := recorded[q.ID], r.Recorded[q.ID], 0, false
 		for _, u := range updates {

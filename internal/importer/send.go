@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // requestBytes is about the most that a request carries. With its encoding, that is within what a token may send by default.
@@ -34,13 +35,16 @@ type Cluster interface {
 // A target is what the readings are imported into.
 type target struct {
 	*Importer
-	other    *target // the archive beside the queries, or the reverse; or nil
-	cluster  Cluster
-	names    []api.BatchQuery
-	oldestMS int64
-	count    func(*bin) []history.Bin // one for each name
-	rows     func(*bin) []byte        // nil unless it keeps the readings
-	note     func(updates []update, recorded map[string][]int64)
+	other         *target // the archive beside the queries, or the reverse; or nil
+	cluster       Cluster
+	names         []api.BatchQuery
+	oldestMS      int64
+	count         func(*bin) []history.Bin                      // one for each name
+	rows          func(*bin) []byte                             // nil unless it keeps the readings
+	onNetwork     func(*bin) ([]byte, history.Bin)              // for a network query, in place of those two
+	finish        func(ctx context.Context, hourMS int64) error // if set, it makes the files of an hour from the parts
+	repeatsTotals bool                                          // another target says how many bins and repeats there were
+	note          func(updates []update, recorded map[string][]int64)
 
 	mostRows atomic.Int64 // of a request, once the gateway has found one too large
 }
@@ -51,7 +55,7 @@ func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share fl
 	if err := im.checkRows(); err != nil {
 		return im.result, err
 	}
-	targets, err := im.targets(to)
+	targets, err := im.targets(ctx, to)
 	if err != nil {
 		return im.result, fmt.Errorf("nothing was imported: %w", err)
 	}
@@ -72,13 +76,15 @@ func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share fl
 			return im.result, fmt.Errorf("nothing was imported: %w", err)
 		}
 	}
-	if im.archive == nil {
-		err = im.sendAll(ctx, starts, targets, progress)
-	} else {
-		const sending = 0.8 // of the time, about
-		if err = im.sendAll(ctx, starts, targets, func(share float64) { progress(sending * share) }); err == nil {
-			err = im.writeArchive(ctx, starts[targets[len(targets)-1].tooOld(starts):], func(share float64) { progress(sending + (1-sending)*share) })
-		}
+	finishing := slices.DeleteFunc(slices.Clone(targets), func(t *target) bool { return t.finish == nil })
+	sending := 1.0 // the share of the time, about
+	if len(finishing) > 0 {
+		sending = 0.8
+	}
+	err = im.sendAll(ctx, starts, targets, func(share float64) { progress(sending * share) })
+	for i := 0; err == nil && i < len(finishing); i++ {
+		t := finishing[i]
+		err = t.finishHours(ctx, starts[t.tooOld(starts):], func(share float64) { progress(sending + (1-sending)*(float64(i)+share)/float64(len(finishing))) })
 	}
 	im.result.finish(im.binMS)
 	return im.result, err
@@ -116,14 +122,18 @@ func (im *Importer) sendAll(ctx context.Context, starts []int64, targets []*targ
 	return cmp.Or(all.Wait(), ctx.Err())
 }
 
-func (im *Importer) targets(to Cluster) (targets []*target, _ error) {
-	if im.queries = im.answerable(); len(im.queries) > 0 {
+func (im *Importer) targets(ctx context.Context, to Cluster) (targets []*target, _ error) {
+	all := im.answerable()
+	im.queries = slices.DeleteFunc(slices.Clone(all), func(q *view.Query) bool { return q.Network != "" })
+	if len(im.queries) > 0 {
 		t := &target{Importer: im, cluster: to, oldestMS: im.oldestMS, count: newCounter(im.city, im.queries).count}
 		for _, q := range im.queries {
 			t.names = append(t.names, api.BatchQuery{ID: q.ID, FirstGeneration: q.Key})
 		}
 		t.note = func(updates []update, recorded map[string][]int64) {
-			im.result.add(t.names, slices.DeleteFunc(updates, func(u update) bool { return im.stray(u.start) }), recorded)
+			updates = im.withoutStrays(updates)
+			im.result.addTotals(updates)
+			im.result.add(t.names, updates, recorded)
 		}
 		targets = append(targets, t)
 	}
@@ -137,11 +147,26 @@ func (im *Importer) targets(to Cluster) (targets []*target, _ error) {
 	if len(targets) == 2 {
 		targets[0].other, targets[1].other = targets[1], targets[0]
 	}
+	repeatsTotals := len(im.queries) > 0
+	for _, q := range all {
+		if q.Network == "" {
+			continue
+		}
+		t, err := im.networkTarget(ctx, to, q)
+		if err != nil {
+			return nil, err
+		}
+		t.repeatsTotals, repeatsTotals, targets = repeatsTotals, true, slices.Insert(targets, 0, t)
+	}
 	turns := make(chan struct{}, requestsAtOnce)
 	for _, t := range targets {
 		t.cluster = &limited{t.cluster, turns}
 	}
 	return targets, nil
+}
+
+func (im *Importer) withoutStrays(updates []update) []update {
+	return slices.DeleteFunc(updates, func(u update) bool { return im.stray(u.start) })
 }
 
 // tooOld returns how many of some ascending starts the target does not take.

@@ -38,9 +38,15 @@ type merge struct {
 }
 
 func (t *target) newPart(b *bin) *part {
-	p := &part{fingerprints: b.fingerprints.bytes(), counts: t.count(b)}
-	if p.Part = (api.Part{Import: t.id, ImportRows: t.usable, Checksum: xxhash.Sum64(p.fingerprints), Unreadable: new(uint32(b.unreadableRows())), UnreadSum: b.unreadSum}); t.rows != nil {
+	p := &part{fingerprints: b.fingerprints.bytes()}
+	p.Part = api.Part{Import: t.id, ImportRows: t.usable, Checksum: xxhash.Sum64(p.fingerprints), Unreadable: new(uint32(b.unreadableRows())), UnreadSum: b.unreadSum}
+	if t.onNetwork != nil {
+		p.counts = make([]history.Bin, 1)
+		p.rows, p.counts[0] = t.onNetwork(b)
+	} else if p.counts = t.count(b); t.rows != nil {
 		p.rows = t.rows(b)
+	}
+	if p.rows != nil {
 		p.RowsChecksum = xxhash.Sum64(p.rows)
 	}
 	return p

@@ -54,6 +54,10 @@ func (h *historyHandlers) registerImports(rs *routes) {
 		route: "POST /v1/history/import/archive", right: Administer, id: "archive-imported", summary: "Make the archive's files of an imported hour",
 		details: ofCommand, refusals: []int{http.StatusConflict}, maxBody: 1 << 10,
 	}, h.archiveImported)
+	register(rs, operation{
+		route: "POST /v1/history/import/segments", right: Manage, id: "segments-imported", summary: "Make the bins of segments of an imported hour",
+		details: ofCommand, refusals: ofQueries, maxBody: 4 << 10,
+	}, h.segmentsImported)
 }
 
 // A destination is the queries of an import, and the bins that they take.
@@ -129,7 +133,7 @@ func (h *historyHandlers) destinationOf(ctx context.Context, named []api.BatchQu
 	for i, q := range named {
 		ids[i] = q.ID
 	}
-	queries, err := h.standing(ctx, "body.queries", ids, nil, false)
+	queries, err := h.toImportTo(ctx, ids)
 	for i := range queries {
 		q := &queries[i].Query
 		if !access.PrincipalOf(ctx).Owns(q.Owner) {
@@ -184,6 +188,9 @@ func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body ap
 	to, err := h.destinationOf(ctx, named)
 	if err != nil {
 		return nil, err
+	}
+	if q := to.Queries[0]; q.Network != "" {
+		return nil, invalid("body.queries", "query %q is on a network, whose bins are imported by \"gridline history import\"", q.ID)
 	}
 	count := 0
 	for _, imported := range in.Body.Queries {
@@ -266,7 +273,7 @@ func (h *historyHandlers) archiveImported(ctx context.Context, in *struct{ Body 
 		defer h.times.lock(firstMS, firstMS+hourMS-1)()
 		return nil, to.archive.WriteImported(ctx, reading.SecondOf(firstMS))
 	})
-	if errors.Is(err, archive.ErrRowsLost) {
+	if errors.Is(err, history.ErrRowsLost) {
 		err = refuse(http.StatusConflict, "body.start_ms", "%v", errors.Unwrap(err))
 	}
 	return nil, err

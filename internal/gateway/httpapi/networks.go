@@ -247,10 +247,20 @@ func (h *networkHandlers) get(ctx context.Context, in *Named) (*reply[api.Networ
 	return nil, cmp.Or(err, stale, refuse(http.StatusNotFound, "path.id", "there is no network %q", in.ID))
 }
 
-func (h *networkHandlers) getMap(ctx context.Context, in *Named) (*huma.StreamResponse, error) {
-	n, err := h.get(ctx, in)
+func (h *networkHandlers) getMap(ctx context.Context, in *struct {
+	Named
+	FirstOf string `query:"first_of" doc:"A query on the network that keeps history. The map is then the one that it began with, and that its imports are matched with."`
+}) (*huma.StreamResponse, error) {
+	n, err := h.get(ctx, &in.Named)
 	if err != nil {
 		return nil, err
+	}
+	if in.FirstOf != "" {
+		q, first, err := h.backend.networkQuery(in.FirstOf)
+		if err != nil || q == nil || q.Network != in.ID {
+			return nil, cmp.Or(err, refuse(http.StatusNotFound, "query.first_of", "no query %q on this network keeps history", in.FirstOf))
+		}
+		n.Body.Version = first.Version
 	}
 	m, err := h.history.mapOf(ctx, n.Body.Version)
 	if err != nil {

@@ -102,7 +102,7 @@ func TestABinWhoseRowsAreLostKeepsItsReadingsAndHoldsUpNoOther(t *testing.T) {
 	f.must(f.WriteImported(t.Context(), midnight))
 	f.must(os.Remove(f.files("_imports/_imports/*/" + note)[0]))
 	f.importBin(midnight+600, 5)
-	if err := f.WriteImported(t.Context(), midnight); !errors.Is(err, ErrRowsLost) || !strings.Contains(err.Error(), "T00:05:00Z") {
+	if err := f.WriteImported(t.Context(), midnight); !errors.Is(err, history.ErrRowsLost) || !strings.Contains(err.Error(), "T00:05:00Z") {
 		t.Errorf("it says %v", err)
 	}
 	f.wantCount(12)

@@ -75,7 +75,7 @@ func (a *Archive) tidyImportedDay(ctx context.Context, midnight reading.Second) 
 		}
 	}
 	for _, hour := range slices.Sorted(maps.Keys(ofAllHomes)) {
-		if failure := a.renew(ctx, hour, ofAllHomes[hour]); errors.Is(failure, ErrRowsLost) {
+		if failure := a.renew(ctx, hour, ofAllHomes[hour]); errors.Is(failure, history.ErrRowsLost) {
 			a.Log.Error("cannot check the archive's files of an import", "error", failure)
 		} else {
 			err = cmp.Or(err, failure)
@@ -131,7 +131,7 @@ func (a *Archive) writeBins(ctx context.Context, bins importedBins, version rank
 		for i := 0; i < len(b.Parts) && err == nil; i++ {
 			readings, err = ReadRows(ctx, a.Imports(), a.City, readings, &b.Parts[i], start)
 		}
-		if errors.Is(err, ErrRowsLost) {
+		if errors.Is(err, history.ErrRowsLost) {
 			lost = cmp.Or(lost, err)
 			continue
 		} else if err != nil {

@@ -3,15 +3,9 @@ package archive
 import (
 	"context"
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"io/fs"
 	"math"
 	"path"
 	"slices"
-	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
@@ -54,28 +48,11 @@ func AppendRows(to []byte, readings []reading.Reading, start reading.Second) []b
 	return to
 }
 
-// Notes are those of the Imports, or a gateway that has them.
-type Notes interface {
-	ReadNote(ctx context.Context, dayMS int64, e api.Extent) ([]byte, error)
-}
-
-// ErrRowsLost matches the error of a part whose rows cannot be had.
-var ErrRowsLost = errors.New("the rows of an earlier import are lost or damaged; import that time again with --covers")
-
 // ReadRows is the inverse of AppendRows.
-func ReadRows(ctx context.Context, notes Notes, c *city.City, readings []reading.Reading, part *api.Part, start reading.Second) ([]reading.Reading, error) {
-	var rows []byte
-	for _, e := range part.Rows {
-		data, err := notes.ReadNote(ctx, start.Millis(), e)
-		if errors.Is(err, fs.ErrNotExist) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		rows = append(rows, data...)
-	}
-	if xxhash.Sum64(rows) != part.RowsChecksum {
-		return nil, fmt.Errorf("in the bin at %s, %w", time.Unix(int64(start), 0).UTC().Format(time.RFC3339), ErrRowsLost)
+func ReadRows(ctx context.Context, notes history.Notes, c *city.City, readings []reading.Reading, part *api.Part, start reading.Second) ([]reading.Reading, error) {
+	rows, err := history.RowsOf(ctx, notes, part, start)
+	if err != nil {
+		return nil, err
 	}
 	for le := binary.LittleEndian; len(rows) >= ImportedRowBytes; rows = rows[ImportedRowBytes:] {
 		second := le.Uint16(rows[12:])

@@ -51,6 +51,9 @@ func (s *Source) mendDeleted(ctx context.Context, kept *history.History, standin
 }
 
 func (s *Source) mendSpan(ctx context.Context, kept *history.History, queries []*view.Query, ends progress, from, to reading.Second) error {
+	if err := s.mendSegments(ctx, kept, queries, ends, from, to); err != nil {
+		return err
+	}
 	c, queries := s.Archive.City, withBins(queries)
 	length := reading.Second(c.HistoryBinS)
 	var arrivals []reading.Second

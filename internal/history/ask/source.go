@@ -31,11 +31,12 @@ import (
 
 // A Source is a cluster's past, as of one moment.
 type Source struct {
-	Archive *archive.Archive
-	Cluster view.Cluster
-	Masks   map[city.StationID]view.Masks
-	Open    reading.Second // the oldest second of arrival that is not sealed
-	Mergers Mergers
+	Archive  *archive.Archive
+	Cluster  view.Cluster
+	Networks map[string]view.Network
+	Masks    map[city.StationID]view.Masks
+	Open     reading.Second // the oldest second of arrival that is not sealed
+	Mergers  Mergers
 	// Patience is for how long readings that are out of the mergers' reach are asked for again.
 	Patience time.Duration
 	// Memory is the bytes that making bins may take, or 0 for no limit.
@@ -59,7 +60,7 @@ type Mergers interface {
 func SourceOf(v *view.View, kept store.Store, log *slog.Logger, millis int64, mergers Mergers) *Source {
 	s := &Source{
 		Archive: &archive.Archive{Store: succession.Through(kept, &v.Cluster), Cluster: v.Cluster.ID, City: v.City, Log: log},
-		Cluster: v.Cluster, Masks: map[city.StationID]view.Masks{}, Open: v.City.Schedule.Open(millis), Mergers: mergers,
+		Cluster: v.Cluster, Networks: v.Networks, Masks: map[city.StationID]view.Masks{}, Open: v.City.Schedule.Open(millis), Mergers: mergers,
 	}
 	for id, g := range v.Groups {
 		if len(g.Masks.Spans) > 0 {
@@ -164,8 +165,20 @@ func (sel *selection[B]) arrivalsIn(s *Source, hour reading.Second) (from, to re
 	return 0, 0
 }
 
-// count returns the tally of a want. It begins again if a file has been compacted meanwhile.
-func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*archive.Listing, error), want archive.Want) (*pane.Tally[B], error) {
+// count returns the tally of a want.
+func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*archive.Listing, error), want archive.Want) (tally *pane.Tally[B], _ error) {
+	err := sel.read(ctx, s, listing, want, sel.survey.Bounds(want.Home), func(binning pane.Binning[B], want *archive.Want) func(*past.Block) {
+		tally = pane.NewTally(sel.survey, binning)
+		if tally.TakesColumns(want.Home) {
+			want.Needs, want.AllTimes = tally.Needs, s.earlierLate
+		}
+		return tally.Add
+	})
+	return tally, err
+}
+
+// read gives the blocks of a want to the function that begin returns. It begins again if a file has been compacted meanwhile.
+func (sel *selection[B]) read(ctx context.Context, s *Source, listing func() (*archive.Listing, error), want archive.Want, bounds past.Bounds, begin func(pane.Binning[B], *archive.Want) func(*past.Block)) error {
 	const mostTries = 4
 	own := want.Extent
 	var imported importedSeconds
@@ -193,22 +206,19 @@ func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*
 		} else if sel.imported != nil {
 			sel.imported(imported)
 		}
-		tally := pane.NewTally(sel.survey, binning)
-		if tally.TakesColumns(want.Home) {
-			want.Needs, want.AllTimes = tally.Needs, s.earlierLate
-		}
+		add := begin(binning, &want)
 		var earlier earlierFiles
 		for want.From = own.From; want.From < end && err == nil; want.From = want.To {
 			want.To = min(end, past.HourOf(want.From)+past.Hour)
-			err = s.readWithForeign(ctx, l, want, sel.survey.Bounds(want.Home), func(b *past.Block) { earlier.note(b, s.Cluster.First); tally.Add(b) })
+			err = s.readWithForeign(ctx, l, want, bounds, func(b *past.Block) { earlier.note(b, s.Cluster.First); add(b) })
 		}
-		tally.Add(earlier.lacking(own, imported))
+		add(earlier.lacking(own, imported))
 		if !errors.Is(err, fs.ErrNotExist) || try == mostTries {
-			return tally, err
+			return err
 		}
 		l, err = s.list(ctx)
 	}
-	return nil, err
+	return err
 }
 
 func (s *Source) list(ctx context.Context) (*archive.Listing, error) {

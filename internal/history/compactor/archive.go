@@ -72,6 +72,7 @@ func (t *archiveTask) mend(ctx context.Context, s *ask.Source, kept *history.His
 type backfillTask struct {
 	*Handle
 	backfiller ask.Backfiller
+	segments   ask.SegmentFiller
 	queries    []*view.Query // that ask
 	revision   int64         // of those
 }
@@ -100,6 +101,8 @@ func (t *backfillTask) plan(now node.Now) work {
 			t.Env.WithMemory(func(bytes int) {
 				s.Memory = bytes
 				more, err = t.backfiller.Advance(ctx, s, kept, t.queries)
+				moreSegments, failure := t.segments.Backfill(ctx, s, kept, t.queries)
+				more, err = more || moreSegments, errors.Join(err, failure)
 			})
 		}
 		if more {

@@ -22,6 +22,14 @@ const (
 	TooLate        // it is not counted, and only shows that the segment's readings lag
 )
 
+// MarkOf returns that of a reading which is counted.
+func MarkOf(closeCall bool) Mark {
+	if closeCall {
+		return CloseCall
+	}
+	return Counted
+}
+
 // A staged reading is its segment's offset in its piece, its speed, its mark and its cohort, from the high bits to the low.
 type staged uint32
 

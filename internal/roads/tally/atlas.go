@@ -41,6 +41,9 @@ func NewAtlas(m *roads.Map, c *city.City) (*Atlas, error) {
 	return a, nil
 }
 
+// IsInCity reports whether any reading can match a segment.
+func (a *Atlas) IsInCity(s roads.Segment) bool { return a.reach == nil || len(a.reach.Cells(s)) > 0 }
+
 func (a *Atlas) limitsOf(classes reading.Classes) []reading.Speed {
 	if limits, own := a.limits[classes]; own {
 		return limits
@@ -110,6 +113,11 @@ func (a *Atlas) Everywhere() *Region {
 	}
 	slices.Sort(shards)
 	return a.Region(shards, true)
+}
+
+// Unmapped returns the region that has every segment of a version, for readings that have been matched elsewhere. It knows no cells, and cannot count.
+func Unmapped(version string, segments int) *Region {
+	return &Region{Atlas: &Atlas{Version: version, Segments: segments}}
 }
 
 func (r *Region) owns(shard city.ShardID) bool {

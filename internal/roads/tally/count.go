@@ -164,10 +164,7 @@ func (r *Region) stage(c *Counter, e past.Extent, columns *past.Columns, matches
 		if arrival < e.From || arrival >= e.To || columns.Speeds[i] < c.Filter.MinSpeed || takes != nil && !takes(columns.Cell, arrival, age > 0) {
 			continue
 		}
-		attributes, mark := columns.AttributesAt(i), keyed.Counted
-		if match.CloseCall() {
-			mark = keyed.CloseCall
-		}
+		attributes, mark := columns.AttributesAt(i), keyed.MarkOf(match.CloseCall())
 		segment, matched := match.Segment()
 		if matched && !r.has(segment) {
 			continue

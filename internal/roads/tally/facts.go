@@ -88,6 +88,9 @@ func (a *Atlas) FactsOf(c *Conditions, s roads.Segment) (sum CellFacts) {
 	if c.Normal() {
 		return sum
 	}
+	if a.reach == nil {
+		return c.Everywhere
+	}
 	cells := a.reach.Cells(s)
 	if len(cells) == 0 {
 		return sum
@@ -123,5 +126,5 @@ func (r *Region) Observes(c *Conditions, seconds float64) bool {
 	for _, shard := range r.own {
 		unobserved -= len(r.city.CellsOf(shard))
 	}
-	return unobserved < 0 && c.Everywhere.Unobserved < seconds
+	return (unobserved < 0 || r.reach == nil) && c.Everywhere.Unobserved < seconds
 }

@@ -1,0 +1,280 @@
+package ask
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/history/networkfiles"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/roads/tally"
+)
+
+// A SegmentFiller makes the bins of network queries from the archive, by the rule and the code that mergers use.
+// The store's names say which it has, so a filler keeps no notes there. The zero value is ready to use.
+type SegmentFiller struct {
+	regions map[string]*tally.Region // by version
+	done    progress                 // the seconds of arrival before which the backfills need nothing more
+}
+
+// Backfill makes some of the old bins that the network queries among some ask for, and reports whether there may be more to do at once.
+// Mergers write all that arrives from a query's first bin on, also the additions to its old bins.
+func (f *SegmentFiller) Backfill(ctx context.Context, s *Source, kept *history.History, queries []*view.Query) (more bool, err error) {
+	length := reading.Second(s.Archive.City.HistoryBinS)
+	for _, q := range queries {
+		from, end := max(q.BackfillFrom, s.oldestDay(), f.done[q.HistoryKey()]), min(q.FirstBin(length), (s.Open-1)/length*length)
+		if q.Network == "" || from >= end || err != nil {
+			continue
+		}
+		var done reading.Second
+		done, err = f.fill(ctx, s, kept, q, from, min(end, from/day*day+day))
+		if f.done == nil {
+			f.done = progress{}
+		}
+		more, f.done[q.HistoryKey()] = more || done > from, done
+	}
+	if !more {
+		f.regions = nil
+	}
+	return more, err
+}
+
+// mendSegments makes what the network queries among some lack of a span, up to their ends.
+func (s *Source) mendSegments(ctx context.Context, kept *history.History, queries []*view.Query, ends progress, from, to reading.Second) (err error) {
+	var f SegmentFiller
+	for _, q := range queries {
+		key, end := q.HistoryKey(), to
+		if q.Network == "" || !q.KeepsHistory() {
+			continue
+		} else if ends[key] != 0 {
+			end = min(end, ends[key])
+		}
+		for next := max(from, q.FirstBin(reading.Second(s.Archive.City.HistoryBinS))); err == nil && next < end; {
+			before := next
+			if next, err = f.fill(ctx, s, kept, q, next, end); next == before {
+				break
+			}
+		}
+		if err == nil && ends[key] != 0 {
+			err = kept.PurgeWritten(ctx, map[uint64][]reading.Second{key: {from}})
+		}
+	}
+	return err
+}
+
+// fill makes the first bins of arrival that the store lacks of a span, as many as it can at once. It returns before which second none is left to make.
+func (f *SegmentFiller) fill(ctx context.Context, s *Source, kept *history.History, q *view.Query, from, to reading.Second) (done reading.Second, _ error) {
+	// The bins of so many segments take about 100 MB.
+	const segmentsAtOnce = 500_000
+	c, network, key := s.Archive.City, s.Networks[q.Network], q.HistoryKey()
+	length := reading.Second(c.HistoryBinS)
+	stored, err := kept.StoredSegments(ctx, from, to, length)
+	for err == nil && from < to && stored.Has(key, from, history.Everywhere) {
+		from += length
+	}
+	if err != nil || from >= to {
+		return from, err
+	} else if len(network.Versions) == 0 {
+		return from, fmt.Errorf("query %q is on the network %q, which the cluster does not have", q.ID, q.Network)
+	}
+	to = min(to, past.HourOf(from)+past.Hour, from+length*reading.Second(max(1, segmentsAtOnce/max(1, network.Newest().Segments))))
+	counts := map[string]*segmentCounts{}
+	for arrival := from; arrival < to; arrival += length {
+		for _, span := range history.VersionsIn(c, network, q, arrival) {
+			if counts[span.Version] != nil {
+				continue
+			}
+			if counts[span.Version], err = f.count(ctx, s, q, span.Version, from, to); err != nil {
+				return from, err
+			}
+		}
+	}
+	for ; from < to; from += length {
+		spans, importedMS, whole := s.countedSpans(q, counts, from)
+		switch {
+		case !whole && from+length > s.Cluster.Archive.Before: // The rest may yet come.
+			return from, nil
+		case stored.Has(key, from, history.Everywhere) || !whole && stored.HasSome(key, from, history.Everywhere):
+		default:
+			if err := writeSegments(ctx, kept, q, history.NewSegmentBinner(c, q, from, importedMS, spans), whole); err != nil {
+				return from, err
+			}
+		}
+	}
+	return to, nil
+}
+
+// countedSpans returns what has arrived in one bin. Imported time, and that before the cluster, has all its readings in its own bins.
+func (s *Source) countedSpans(q *view.Query, counts map[string]*segmentCounts, arrival reading.Second) (spans []history.CountedSpan, importedMS int64, whole bool) {
+	c, whole := s.Archive.City, true
+	for _, span := range history.VersionsIn(c, s.Networks[q.Network], q, arrival) {
+		counted := counts[span.Version]
+		missing := counted.missing[arrival]
+		whole = whole && len(missing) == 0
+		lots := slices.DeleteFunc(slices.Clone(counted.pile.Lots), func(l *tally.Lot) bool { return l.Cutoff != arrival })
+		spans = append(spans, history.CountedSpan{VersionSpan: span, Region: counted.region, Lots: lots, Missing: func() *tally.Conditions {
+			conditions := new(tally.Conditions)
+			for cell, group := range missing {
+				conditions.Add(&c.Grid, &tally.CellFacts{Cell: cell, Stations: []city.StationID{group}})
+			}
+			return conditions
+		}})
+		if _, imported := counted.imported.starts.Load(arrival); imported || arrival+reading.Second(c.HistoryBinS) <= s.Cluster.First {
+			importedMS = history.Backfilled
+		}
+	}
+	return spans, importedMS, whole
+}
+
+func writeSegments(ctx context.Context, kept *history.History, q *view.Query, binner *history.SegmentBinner, whole bool) error {
+	extent := history.AllSegments
+	if !whole {
+		extent = history.SomeSegments
+	}
+	binner.MakeAll()
+	file, err := binner.File(history.Everywhere, extent)
+	if err != nil || binner.LacksAll() {
+		return err
+	}
+	if err := kept.Define(ctx, []*view.Query{q}); err != nil {
+		return err
+	}
+	return kept.WriteSegments(ctx, file)
+}
+
+// segmentCounts are what one version of a network makes of some seconds of arrival. A lot's cut-off is its bin of arrival.
+type segmentCounts struct {
+	region   *tally.Region
+	pile     *tally.Pile
+	missing  map[reading.Second]map[grid.Cell]city.StationID // by bin of arrival
+	imported importedBins
+}
+
+func (f *SegmentFiller) region(ctx context.Context, s *Source, version string) (*tally.Region, error) {
+	if f.regions[version] != nil {
+		return f.regions[version], nil
+	}
+	m, err := networkfiles.Read(ctx, s.Archive.Store, version)
+	if err != nil {
+		return nil, err
+	}
+	// Indexing takes several times the memory of the map.
+	if needed := 8 * m.Bytes(); s.Memory > 0 && needed > s.Memory {
+		return nil, fmt.Errorf("matching the archive to a network of %d segments takes about %d MB, and this gateway has %d for that; raise its --memory-mb", m.Segments(), needed>>20, s.Memory>>20)
+	}
+	atlas, err := tally.NewAtlas(m, s.Archive.City)
+	if err != nil {
+		return nil, err
+	}
+	if f.regions == nil {
+		f.regions = map[string]*tally.Region{}
+	}
+	f.regions[version] = atlas.Everywhere()
+	return f.regions[version], nil
+}
+
+func (f *SegmentFiller) count(ctx context.Context, s *Source, q *view.Query, version string, from, to reading.Second) (counts *segmentCounts, _ error) {
+	region, err := f.region(ctx, s, version)
+	if err != nil {
+		return nil, err
+	}
+	s.Masks = nil // History applies them when it is read.
+	c := s.Archive.City
+	return counts, s.again(func() error {
+		counts = newSegmentCounts(q, region)
+		counts.imported.length = reading.Second(c.HistoryBinS)
+		sel := &selection[history.Row]{binning: history.RowBinning(counts.imported.length), imported: counts.imported.add}
+		reads, ctx := errgroup.WithContext(ctx)
+		reads.SetLimit(cap(coreTurns))
+		listing := sync.OnceValues(func() (*archive.Listing, error) { return s.list(ctx) })
+		var taking sync.Mutex
+		for _, shard := range region.Shards {
+			reads.Go(func() error {
+				return inTurn(ctx, func() error {
+					var own *segmentCounts
+					want := archive.Want{Extent: past.Extent{Home: shard, From: from, To: to}, Cells: c.CellsOf(shard)}
+					err := sel.read(ctx, s, listing, want, past.Bounds{Box: c.Grid.Box, Sectors: ^reading.Sectors(0)}, func(binning pane.Binning[history.Row], _ *archive.Want) func(*past.Block) {
+						own = newSegmentCounts(q, region)
+						return func(b *past.Block) { own.add(c, q, binning, b) }
+					})
+					if err == nil {
+						taking.Lock()
+						defer taking.Unlock()
+						counts.merge(own)
+					}
+					return err
+				})
+			})
+		}
+		return reads.Wait()
+	})
+}
+
+func newSegmentCounts(q *view.Query, region *tally.Region) *segmentCounts {
+	return &segmentCounts{region: region, pile: tally.NewPile(&q.Spec, region.Segments), missing: map[reading.Second]map[grid.Cell]city.StationID{}}
+}
+
+func (counts *segmentCounts) add(c *city.City, q *view.Query, binning pane.Binning[history.Row], b *past.Block) {
+	counter := &tally.Counter{Filter: q.Filter, File: func(second, arrival reading.Second) (f tally.Filing) {
+		if row, selected := binning.Of(second, arrival); selected {
+			f.Keys = []tally.Key{{Step: row.Start, Cutoff: row.Arrival}}
+		}
+		return f
+	}}
+	if b.From < b.To {
+		counts.region.Count(b, nil, []*tally.Counter{counter})
+		counts.pile.Add(counter.Lots())
+	}
+	for _, n := range b.Notes {
+		if n.Kind == past.Missing {
+			counts.noteMissing(c, binning, b.Extent, &n)
+		}
+	}
+}
+
+func (counts *segmentCounts) noteMissing(c *city.City, binning pane.Binning[history.Row], e past.Extent, n *past.Note) {
+	least, greatest := n.Ages()
+	arrivals := map[reading.Second]bool{}
+	for arrival := max(n.From, e.From); arrival < min(n.To, e.To); arrival++ {
+		for age := least; age < greatest+reading.Second(c.HistoryBinS); age += reading.Second(c.HistoryBinS) {
+			if row, selected := binning.Of(arrival-min(age, greatest), arrival); selected {
+				arrivals[row.Arrival] = true
+			}
+		}
+	}
+	cells := []grid.Cell{n.Cell}
+	if n.Cell == past.AllCells {
+		cells = c.CellsOf(e.Home)
+	}
+	for arrival := range arrivals {
+		for _, cell := range cells {
+			counts.lacks(arrival, cell, n.Group)
+		}
+	}
+}
+
+func (counts *segmentCounts) lacks(arrival reading.Second, cell grid.Cell, group city.StationID) {
+	if counts.missing[arrival] == nil {
+		counts.missing[arrival] = map[grid.Cell]city.StationID{}
+	}
+	counts.missing[arrival][cell] = group
+}
+
+func (counts *segmentCounts) merge(other *segmentCounts) {
+	counts.pile.Add(other.pile.Lots)
+	for arrival, cells := range other.missing {
+		for cell, group := range cells {
+			counts.lacks(arrival, cell, group)
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package ask
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/history/networkfiles"
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/roads"
+	"github.com/gridline/gridline/internal/streets"
+)
+
+// A networkWorld has the network "roads": a street from south to north in each of its three stations' cells.
+type networkWorld struct {
+	*world
+	*roads.Map
+	matches map[reading.Reading]audit.RoadMatch
+}
+
+func newNetworkWorld(t *testing.T, laterMS ...int) *networkWorld {
+	w := &networkWorld{world: newWorld(t, laterMS...), matches: map[reading.Reading]audit.RoadMatch{}}
+	var features []api.Street
+	for i, s := range stations {
+		line := streets.Line{{s.Lon, 0}, {s.Lon, 0.01}}
+		features = append(features, api.Street{ID: fmt.Sprint(i), Geometry: api.StreetLine{Coordinates: line}, Properties: api.StreetProperties{Kind: "minor"}})
+	}
+	const accuracyM = 40
+	m, _, err := roads.NewMap(features, roads.Options{AccuracyM: accuracyM})
+	w.must(err)
+	w.must(networkfiles.Write(t.Context(), w.files, m))
+	w.Map, w.Networks = m, map[string]view.Network{"roads": {Versions: []view.NetworkVersion{{Version: m.Version(), Segments: m.Segments()}}}}
+	checker := audit.NewRoads(features, accuracyM, false)
+	for _, r := range w.saved {
+		w.matches[r.Reading] = checker.Match(r.Reading)
+	}
+	return w
+}
+
+func networkQuery() *view.Query {
+	q := boxQuery(0, 200_000)
+	q.Network, q.Area[0][0][0].Y, q.Area[0][0][2].Y = "roads", 0, 100_000
+	return q
+}
+
+// checkSegments holds each segment's bins to the readings that the checker gives it, and returns the steps that each lacks.
+func (w *networkWorld) checkSegments(q *view.Query, from, to reading.Second) (lacking map[roads.Segment][]int) {
+	p := w.period(from, to, api.HistoryRequest{StepS: int64(bin)})
+	p.CutOff(w.Archive.City.Schedule, (w.Open + 30).Millis())
+	var mu sync.Mutex
+	var answers []history.Answer
+	numbers := func(string) ([]int32, error) { return []int32{0, 1, 2, 3, 4, 5}, nil }
+	w.must(w.kept().AnswerSegments(w.t.Context(), q, make([]history.SegmentAsk, w.Segments()), numbers, p, func(a *history.Answer) {
+		mu.Lock()
+		defer mu.Unlock()
+		answers = append(answers, *a)
+	}))
+	lacking = map[roads.Segment][]int{}
+	for segment := range roads.Segment(w.Segments()) {
+		street, backward := w.Street(segment)
+		own := *w.world
+		own.saved = slices.DeleteFunc(slices.Clone(w.saved), func(r saved) bool {
+			return w.matches[r.Reading].Street != street || w.matches[r.Reading].Backward != backward
+		})
+		for _, a := range answers {
+			if a.Query == int(segment) && a.Complete() {
+				own.check(q, p, a.Step, &a.Answer, a.CutoffMS)
+			} else if a.Query == int(segment) {
+				lacking[segment] = append(lacking[segment], a.Step)
+			}
+		}
+	}
+	return lacking
+}
+
+func TestABackfillMatchesTheArchiveToEachSegment(t *testing.T) {
+	w, q := newNetworkWorld(t, 1_000_500), networkQuery()
+	q.BackfillFrom, q.Created = monday+2*bin, w.Open.Millis()
+	var filler SegmentFiller
+	backfill := func() {
+		for more := true; more; {
+			var err error
+			more, err = filler.Backfill(t.Context(), w.Source, w.kept(), []*view.Query{q, wide})
+			w.must(err)
+		}
+	}
+	w.Mergers = mergersInDoubt{w.world}
+	backfill()
+	if lacking := w.checkSegments(q, 2*bin, 22*bin); len(lacking) > 0 {
+		t.Errorf("before the bin that waits, segments lack %v", lacking)
+	}
+	w.Mergers = w.world
+	backfill()
+	if lacking := w.checkSegments(q, 2*bin, 26*bin); len(lacking) > 0 {
+		t.Errorf("segments lack %v", lacking)
+	}
+}
+
+func TestMendingGivesEachSegmentTheBinsThatTheArchiveHasForIt(t *testing.T) {
+	w, q := newNetworkWorld(t), networkQuery()
+	for name := range w.files.Files() {
+		if from, _ := archive.SecondsOfFile(name); from == monday+past.Hour && strings.Contains(name, "station-2") {
+			w.must(w.files.Remove(t.Context(), name))
+		}
+	}
+	w.must(w.Mend(t.Context(), w.kept(), []*view.Query{q}, past.Hour))
+	lacking := w.checkSegments(q, bin, 5*past.Hour)
+	if len(lacking) != 2 || len(lacking[4]) != int(past.Hour/bin) || len(lacking[5]) != len(lacking[4]) {
+		t.Errorf("segments lack %v, and only the eastern street should lack an hour", lacking)
+	}
+}

@@ -1,0 +1,131 @@
+package history
+
+import (
+	"bytes"
+	"flag"
+	"log/slog"
+	"os"
+	"path"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/memfiles"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/keyed"
+	"github.com/gridline/gridline/internal/roads/tally"
+)
+
+const sampleStart reading.Second = 1_800_000_000
+
+var segmentsQuery = &view.Query{ID: "roads", Key: 9, Spec: view.Spec{Network: "city", Quantiles: []float64{0, 0.5, 1}, Epsilon: 0.1, Filter: reading.Filter{Weight: reading.ByDistance}}}
+
+// sampleSegments returns a bin of 200 segments, of which a quarter was not observed. Segment 3 has 2 readings, 70 has 300, and 130 has one without a class.
+func sampleSegments(t *testing.T, start reading.Second, unobserved float64) *SegmentFile {
+	c, err := city.New(city.File{BBox: []float64{0, 0, 0.1, 0.1}, HistoryBinS: 900, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var stager keyed.Stager
+	stager.Add(3, 0, 1, keyed.Counted)
+	stager.Add(3, 1250, 2, keyed.CloseCall)
+	for speed := range reading.Speed(300) {
+		stager.Add(70, 1000+speed, reading.Cohort(speed%3), keyed.Counted)
+	}
+	stager.Add(130, 0, 0, keyed.Classless)
+	span := CountedSpan{VersionSpan{"v", start, start}, tally.Unmapped("v", 200), []*tally.Lot{{Source: keyed.Source{Step: start, Run: stager.Run()}}}, func() *tally.Conditions {
+		conditions := new(tally.Conditions)
+		conditions.Everywhere.Unobserved = 900 * unobserved
+		return conditions
+	}}
+	binner := NewSegmentBinner(c, segmentsQuery, start, 0, []CountedSpan{span})
+	binner.MakeAll()
+	file, err := binner.File(Everywhere, AllSegments)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file
+}
+
+func newSegmentsHistory() *History {
+	return &History{Store: new(memfiles.Store), Cluster: "c", Log: slog.New(slog.DiscardHandler)}
+}
+
+// sampleAnswers returns those of the segments 3, 70, 130 and 199 in the first bin, from a file with some contents.
+func sampleAnswers(t *testing.T, data []byte) (answers [4]answer.Answer) {
+	h, file := newSegmentsHistory(), sampleSegments(t, sampleStart, 0.25)
+	file.data = data
+	period, err := NewPeriod(&api.HistoryRequest{FromMS: sampleStart.Millis(), ToMS: (sampleStart + 900).Millis()}, 900)
+	if err == nil {
+		err = h.WriteSegments(t.Context(), file)
+	}
+	if err == nil {
+		numbers := func(string) ([]int32, error) { return []int32{3, 70, 130, 199}, nil }
+		err = h.AnswerSegments(t.Context(), segmentsQuery, make([]SegmentAsk, 4), numbers, period, func(a *Answer) { answers[a.Query] = a.Answer })
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return answers
+}
+
+var writeSample = flag.Bool("write-segments-sample", false, "store the file of segments that this version makes, under a name that is new")
+
+func TestEachStoredFormatOfSegmentsIsRead(t *testing.T) {
+	name := path.Join("testdata", segmentMagic+".segments")
+	if _, err := os.Stat(name); *writeSample && err != nil {
+		_ = os.WriteFile(name, sampleSegments(t, sampleStart, 0.25).data, 0o644)
+	}
+	data, err := os.ReadFile(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := sampleAnswers(t, data)
+	few, many, classless, none := got[0], got[1], got[2], got[3]
+	if few.Count != 2 || few.Standing != 1 || few.Error != 0 || few.Values[1].Speed != 1250 || few.Observed != 0.75 || few.Flow.Fleet.Others != 1 {
+		t.Errorf("the segment with two readings has %+v", few)
+	}
+	if v := many.Values; many.Count != 300 || many.Error > 0.1 || v[0].Speed != 1000 || v[2].Speed != 1299 || v[1].Low > 1159 || v[1].High < 1159 || many.Mean != 11_560 {
+		t.Errorf("the busy segment has %+v", many)
+	}
+	if classless.Status != answer.Empty || classless.Unjudged.Class != 1 || none.Status != answer.Empty || none.Observed != 0.75 {
+		t.Errorf("the empty segments have %+v and %+v", classless, none)
+	}
+}
+
+func TestADamagedFileOfSegmentsIsMissingAndNeverWrong(t *testing.T) {
+	sound := sampleSegments(t, sampleStart, 0.25).data
+	want := sampleAnswers(t, sound)
+	for i := range sound {
+		flipped, zeroed := bytes.Clone(sound), bytes.Clone(sound)
+		flipped[i] ^= 1 << (i % 8)
+		clear(zeroed[i:])
+		for _, data := range [][]byte{flipped, zeroed, sound[:i]} {
+			for n, got := range sampleAnswers(t, data) {
+				if got.Status != answer.Incomplete && !reflect.DeepEqual(got, want[n]) {
+					t.Fatalf("with damage at byte %d, the answer is %+v", i, got)
+				}
+			}
+		}
+	}
+}
+
+func TestTheBinsOfSegmentsExpireOnlyAsLaterOnesAreObserved(t *testing.T) {
+	for unobserved, wantDays := range map[float64]int{0: 2, 1: 4} {
+		h, first := newSegmentsHistory(), sampleStart/day*day
+		for start := first; start < first+4*day; start += 900 {
+			if err := h.WriteSegments(t.Context(), sampleSegments(t, start, unobserved)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		now := time.Unix(int64(first+400*day), 0)
+		err := h.Compact(t.Context(), now, now.AddDate(0, 0, -1))
+		if days, _ := h.Days(t.Context()); err != nil || len(days) != wantDays {
+			t.Errorf("with %v unobserved, %d days are left, not %d (%v)", unobserved, len(days), wantDays, err)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package tally
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/table"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/keyed"
+)
+
+// A Pile keeps lots for a caller that has a goroutine to itself, and rounds them so that their memory follows the segments and not the readings.
+type Pile struct {
+	Lots []*Lot
+
+	spec     *view.Spec
+	segments int
+	added    int // bytes, since the last rounding
+}
+
+// NewPile returns an empty pile of a query's lots.
+func NewPile(spec *view.Spec, segments int) *Pile { return &Pile{spec: spec, segments: segments} }
+
+// Add takes further lots. They keep half of the query's bound.
+func (p *Pile) Add(lots []*Lot) {
+	const leastBytes, bytesPerSegment = 16 << 20, 128
+	p.Lots = append(p.Lots, lots...)
+	for _, l := range lots {
+		p.added += l.Size()
+	}
+	if p.added < max(leastBytes, bytesPerSegment*p.segments) {
+		return
+	}
+	summer := keyed.NewSummer()
+	defer summer.Release()
+	rest := p.Lots
+	for p.Lots, p.added = nil, 0; len(rest) > 0; {
+		first := rest[0]
+		isAlike := func(l *Lot) bool { return l.Step == first.Step && l.Timing == first.Timing && l.Cutoff == first.Cutoff }
+		alike := slices.DeleteFunc(slices.Clone(rest), func(l *Lot) bool { return !isAlike(l) })
+		sum, sources := &Lot{Source: keyed.Source{Step: first.Step}, Timing: first.Timing, Cutoff: first.Cutoff}, SourcesOf(alike)
+		for piece := range table.Pieces(p.segments) {
+			sum.Block = append(sum.Block, summer.Round(sources, piece, keyed.Rounding{Weight: p.spec.Weight, Epsilon: p.spec.Epsilon / 2, Step: first.Step}))
+		}
+		sum.Facts, sum.Unmatched = SumFacts(alike)
+		p.Lots, rest = append(p.Lots, sum), slices.DeleteFunc(rest, isAlike)
+	}
+}
