@@ -2395,6 +2395,21 @@ components:
         - query
         - bins
       type: object
+    ImportedSegments:
+      additionalProperties: false
+      properties:
+        query:
+          $ref: "#/components/schemas/BatchQuery"
+        start_ms:
+          description: Any time of the hour.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type: integer
+      required:
+        - query
+        - start_ms
+      type: object
     Job:
       additionalProperties: false
       properties:
@@ -7505,6 +7520,95 @@ paths:
         - token:
             - manage
       summary: Read fingerprints of imported readings
+  /v1/history/import/segments:
+    post:
+      description: It serves the command "gridline history import", and may change with that.
+      operationId: segments-imported
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/ImportedSegments"
+        required: true
+      responses:
+        "204":
+          description: No Content
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - manage
+      summary: Make the bins of segments of an imported hour
   /v1/late:
     get:
       operationId: get-late
@@ -8306,6 +8410,13 @@ paths:
             minLength: 1
             pattern: ^[^\x00-\x1f\x7f-\x9f]+$
             patternDescription: free of control characters
+            type: string
+        - description: A query on the network that keeps history. The map is then the one that it began with, and that its imports are matched with.
+          explode: false
+          in: query
+          name: first_of
+          schema:
+            description: A query on the network that keeps history. The map is then the one that it began with, and that its imports are matched with.
             type: string
       responses:
         "200":
