@@ -145,3 +145,22 @@ func (n *Roads) misfit(pieces []roadPiece, r client.Reading, backward bool) int6
 	}
 	return least
 }
+
+// BySegment divides the readings by the segments that they match.
+// Each part checks its segment's answers as those of a query over the whole city.
+func (r *Record) BySegment(n *Roads) func(RoadMatch) *Record {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	parts := map[RoadMatch]*Record{}
+	part := func(m RoadMatch) *Record {
+		m.CloseCall = false
+		if parts[m] == nil {
+			parts[m] = &Record{Times: r.Times, readings: map[identity]entry{}}
+		}
+		return parts[m]
+	}
+	for id, e := range r.readings {
+		part(n.Match(id.with(e))).readings[id] = e
+	}
+	return part
+}

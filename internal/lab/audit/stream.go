@@ -117,6 +117,7 @@ func (q *Query) misstated(a *api.Answer) string {
 		return fmt.Sprintf("starts at %d, but windows last %d s", a.StartMS, q.Asked.WindowS)
 	case a.Epsilon != q.Asked.Epsilon:
 		return fmt.Sprintf("states the bound %v, not %v", a.Epsilon, q.Asked.Epsilon)
+	case a.Segment != "": // Its area is the segment's.
 	case q.Digest != "" && a.Area.Digest != q.Digest:
 		return fmt.Sprintf("states the area %q, not %q", a.Area.Digest, q.Digest)
 	case q.Area.min != point{units(box[0]), units(box[1])} || q.Area.max != point{units(box[2]), units(box[3])}:

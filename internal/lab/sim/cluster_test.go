@@ -60,6 +60,7 @@ type cluster struct {
 	observer
 	eventLog
 	keptHistory
+	roadNetwork
 	*alerting // nil unless the gateways run their rulers
 }
 
@@ -218,6 +219,7 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 	switch m.self.Role {
 	case view.Gateway:
 		m.gateway = gateway.New(env)
+		m.gateway.LoadMap = c.loadMap
 		if c.alerting != nil {
 			return c.withRuler(m, env)
 		} else if c.files != nil {

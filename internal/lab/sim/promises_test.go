@@ -41,12 +41,13 @@ func (c *cluster) checkTiming(q *query, a *api.Answer, sub *subscriber) {
 	what := func() string {
 		return fmt.Sprintf("%s is %s at %s for the window ending %.0f", a.Query, a.Status, sub.at.Name, at(a.EndMS))
 	}
-	if a.Status == api.Incomplete {
+	ofArea := a.Segment == ""
+	if ofArea && a.Status == api.Incomplete {
 		if why := c.checkIncomplete(q, a); why != "" {
 			c.violation("%s, covers %.3f and misses %v, %s", what(), a.Covered, a.Missing, why)
 		}
 	}
-	if a.Status != api.Incomplete && a.Status != api.Gap {
+	if ofArea && a.Status != api.Incomplete && a.Status != api.Gap {
 		if why := c.checkObserved(q, a); why != "" {
 			c.violation("%s, of which %.3f is observed, %s", what(), a.Observed, why)
 		}

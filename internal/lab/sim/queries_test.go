@@ -90,6 +90,14 @@ func (c *cluster) create(asked api.Query, end reading.Second) *query {
 }
 
 func (c *cluster) createAs(id string, asked api.Query, end reading.Second) *query {
+	q := c.newQuery(id, asked, end)
+	c.queries = append(c.queries, q)
+	askedAt := c.Millis()
+	c.call(control.Request{PutQueries: []view.Query{q.row}}, func(reply *control.Reply) { c.acknowledge(q, reply.Puts[0], askedAt) })
+	return q
+}
+
+func (c *cluster) newQuery(id string, asked api.Query, end reading.Second) *query {
 	request := fmt.Append(nil, len(c.queries))
 	minSpeed, _ := reading.SpeedOf(asked.MinSpeedMPS)
 	q := &query{asked: asked, row: view.Query{
@@ -99,9 +107,6 @@ func (c *cluster) createAs(id string, asked api.Query, end reading.Second) *quer
 	q.row.Delay = reading.SecondOf(int64(max(0, asked.GraceMS-c.city.GraceMS)))
 	q.row.BackfillFrom = reading.SecondOf(asked.BackfillFromMS)
 	compileAreaAndMeasures(&q.row, asked)
-	c.queries = append(c.queries, q)
-	askedAt := c.Millis()
-	c.call(control.Request{PutQueries: []view.Query{q.row}}, func(reply *control.Reply) { c.acknowledge(q, reply.Puts[0], askedAt) })
 	return q
 }
 

@@ -94,6 +94,10 @@ func (c *cluster) read(sub *subscriber) {
 		var events [8]gateway.Event
 		n := sub.feed.Read(events[:])
 		for i := range events[:n] {
+			if events[i].Table != nil {
+				c.takeTable(sub, &events[i])
+				continue
+			}
 			var a api.Answer
 			must(json.Unmarshal(events[i].AppendJSON(nil), &a))
 			q := c.query(events[i].Query.Request)
@@ -110,20 +114,29 @@ func (c *cluster) read(sub *subscriber) {
 	})
 }
 
-// take drops what the clients do. A subscriber that gives its positions must be sent no repeats, so the audit sees any that it is.
-func (c *cluster) take(sub *subscriber, q *query, a api.Answer) {
-	last, trimmed := sub.last[a.Query], a
+// dropRepeats drops what the clients do, and reports whether anything is left.
+// A subscriber that gives its positions must be sent no repeats, so the audit sees any that it is.
+func dropRepeats(sub *subscriber, q *query, last *resume.Position, a *api.Answer) bool {
 	if sub.byOffset && q.deleted && a.Generation < last.Generation {
-		return // It has named no generation, so a gateway that is behind could not hold this one back.
+		return false // It has named no generation, so a gateway that is behind could not hold this one back.
 	}
+	trimmed := *a
 	fresh := last.Advance(&trimmed)
 	if sub.byOffset || a.Generation != sub.last[a.Query].Generation {
 		if !fresh {
-			return
+			return false
 		}
 		if refresh := 1000 * int64(q.row.Refresh); trimmed.FirstEndMS != a.FirstEndMS {
 			a.FirstEndMS = (trimmed.FirstEndMS + refresh - 1) / refresh * refresh
 		}
+	}
+	return true
+}
+
+func (c *cluster) take(sub *subscriber, q *query, a api.Answer) {
+	last := sub.last[a.Query]
+	if !dropRepeats(sub, q, &last, &a) {
+		return
 	}
 	sub.last[a.Query] = last
 	sub.got[q] = append(sub.got[q], a)
