@@ -139,9 +139,6 @@ func (h *historyHandlers) destinationOf(ctx context.Context, named []api.BatchQu
 		if !access.PrincipalOf(ctx).Owns(q.Owner) {
 			return nil, refuse(http.StatusForbidden, "body.queries", "%q was made with another token, so importing needs the right to administer", q.ID)
 		}
-		if q.Network != "" {
-			return nil, invalid("body.queries", "query %q is on a network, whose history is imported as readings", q.ID)
-		}
 		if named[i].FirstGeneration != 0 && named[i].FirstGeneration != q.HistoryKey() {
 			return nil, refuse(http.StatusConflict, fmt.Sprintf("body.queries[%d].first_generation", i), "query %q has been deleted and made again since these bins were made", q.ID)
 		}
