@@ -37,6 +37,8 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Months of history](bins.md) | A query sums its own panes into bins, and mergers compare the store with what it should hold. An eighth of the bound is kept for rounding bins. |
 | [Imports that overlap](overlapping-imports.md) | An imported bin consists of parts, and the store keeps a fingerprint of each reading. What cannot be decided is refused. |
 | [History's inputs](inputs-of-history.md) | A deleted query keeps its row until its bins are stored, and its definition is stored before any of them. What must be given up is announced. |
+| [History by second of arrival](history-by-arrival.md) | A bin has an addition for each bin in which its readings can arrive. Old rows' links are shortened as they are read, or they would skip readings. |
+| [One compactor](one-compactor.md) | One gateway does all background work on the store, and loses that duty if it cannot write. Its blocking code runs in the simulation as coroutines. |
 | [Adding a few rows to large bins](adding-to-large-bins.md) | An import is cut into square pieces, since thin ones made a gateway decode the same files again and again. |
 | [History in a new cluster](adopting-history.md) | A new cluster reads through to the old one's folder, up to the second of the move. Copying it had 27 bugs. |
 | [A year of every street](history-sums.md) | Sums of hours, days and months are a cache that is named after the files of its bins. Tables are spooled, and answers use the streams' text. |

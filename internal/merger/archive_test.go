@@ -41,7 +41,7 @@ func (w historyHarness) listStations() {
 	w.change(u)
 }
 
-// archived returns how many readings the archive has of each due second before one, and which of those seconds lack anything.
+// archived returns how many readings the archive has of each second of arrival before one, and which of those seconds lack anything.
 func (w historyHarness) archived(to reading.Second) (counts []int, lacking []reading.Second) {
 	counts = make([]int, to)
 	a := archive.Archive{Store: w.files, Cluster: w.view.Cluster.ID, City: w.view.City, Log: slog.New(slog.DiscardHandler)}
@@ -82,22 +82,22 @@ func (w historyHarness) wantArchived(to reading.Second, but ...reading.Second) {
 	if !slices.Equal(lacking, but) {
 		w.t.Fatalf("the archive lacks seconds %v, and should lack %v", lacking, but)
 	}
-	for due := range to {
+	for arrival := range to {
 		want := 0
 		for _, frames := range w.archives {
-			for _, encoded := range frames[origin+due] {
+			for _, encoded := range frames[origin+arrival] {
 				for s := range new(frame.Reopen(encoded)).AllShares {
 					want += len(s.Speeds)
 				}
 			}
 		}
-		if counts[due] != want && !slices.Contains(but, due) {
-			w.t.Fatalf("the archive has %d readings that were due in second %d, and %d were saved", counts[due], due, want)
+		if counts[arrival] != want && !slices.Contains(but, arrival) {
+			w.t.Fatalf("the archive has %d readings that were arrival in second %d, and %d were saved", counts[arrival], arrival, want)
 		}
 	}
 }
 
-func TestEachReadingOfEachGraceIsArchivedOnceThroughRestartsAndAFailingStore(t *testing.T) {
+func TestEachReadingOfAnyAgeIsArchivedOnceThroughRestartsAndAFailingStore(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(long.Choose(3, 40)) {
 		w := newArchiveHarness(t, options{seed: seed, late: 7})

@@ -271,7 +271,7 @@ func (w historyHarness) historyOf(r *record, from, to reading.Second) (history.A
 	return got, err
 }
 
-func TestBinsAreMadeAgainForAsLongAsALaterGraceKeepsTheirFrames(t *testing.T) {
+func TestBinsAreMadeAgainForAsLongAsLateSKeepsTheirFrames(t *testing.T) {
 	t.Parallel()
 	w := newHistoryHarness(t, options{bin: 5, retention: 20, late: 60})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})

@@ -1,0 +1,37 @@
+# One compactor
+
+## The problem
+
+Every gateway ran seven loops on the store: compaction, tidying the archive, backfills, releasing deleted queries, masks, shared bins and the audit log. They lay in the package of HTTP handlers, on the real clock.
+Gateways kept out of each other's way by rank: 20 minutes for each place in the order of names, and 20 s for backfills. So if the first gateway was down, files waited for 20 minutes.
+The simulation ran none of the loops. It had a copy of one, and called the compaction of bins by hand.
+
+## Options
+
+| option | |
+|---|---|
+| A fifth kind of node | Operators would have one more thing to run. |
+| Every gateway, but in one place | That keeps the ranks, and each idle gateway's requests to a bucket. |
+| **One gateway, under a term** | Chosen. The leader already names a holder for alerts. |
+
+The term fences nothing, because a bucket cannot refuse a late write. Every task was already safe when run twice, and must stay so. For the same reason imports keep their claims, and are still committed by the gateway that takes the request.
+
+## What a single holder needed
+
+- **A holder that cannot reach the store must lose the duty.** Before, the next gateway by rank stepped in without knowing why. Now a task that fails, or masks that take 5 s, start a probe: one write and one removal. The heartbeat reports a failed probe,
+  and the leader prefers any other gateway. A former holder goes on probing, so the duty passes each gateway once and then stays. Reporting any failed task would have moved the duty for ever over one damaged file.
+- **An import's gateway must tell the holder** that old days have changed. We first used an empty file in the store. That cost a listing in each round, and left a file behind a removed history, which two tests noticed. It is now a record of the coordinators.
+- **Each gateway must still know that its view has the store's masks.** The loop used to tell it. Now a request looks until it has once found that so.
+
+## Running it in the simulation
+
+A task waits for the leader in the midst of its calls to the store, and the simulation has one goroutine. Rewriting each task as callbacks would have doubled it, and request handlers share three of them.
+So the work is plain blocking code, and the simulation runs it as a coroutine that yields at each call to the leader. Crashes, pauses and a new term strike between those steps, and the store's own faults in the midst of them.
+A scan of the archive has several goroutines, so the store's faults are there decided by a hash and not drawn from the seed. Seeds still replay exactly.
+
+Runs last minutes, and begin on the hour. So they use a quicker pace, and mend 20 s at a time. They do not reach the hourly compaction of the archive by the loop, nor any expiry: tests of those packages do.
+
+## What stays in the mergers
+
+The plan was to move the mergers' remakes here too, and with them the stations' hold. That would send every reading of a missed bin to one gateway, and has not been measured on a whole road network. So they stay.
+Without an archive they are also the only way to make a bin again.
