@@ -146,5 +146,5 @@ func TestAPlaceThatWasJustDrawnShowsItsLastMonthAndWhatCanStillGrow(t *testing.T
 	v.run(`location.hash = "view=history&query=plain&show=week&period=dates&from=%s&to=%s"`, now.AddDate(0, 0, -1).Format(time.DateOnly), now.AddDate(0, 0, 1).Format(time.DateOnly))
 	home := file.Stations[0]
 	keepSending(t, nodesOf(o.Launcher, "station")[0].HTTP, options.Token, func(report reportFunc) { report("car", 0, home.Lon, home.Lat, 5) })
-	v.sees("#history-growth", `Counts what was due by \d+:\d\d\. Late readings can still add`)
+	v.sees("#history-growth", `Counts what had arrived by \d+:\d\d\. Late readings can still add`)
 }

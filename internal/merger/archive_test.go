@@ -92,7 +92,7 @@ func (w historyHarness) wantArchived(to reading.Second, but ...reading.Second) {
 			}
 		}
 		if counts[arrival] != want && !slices.Contains(but, arrival) {
-			w.t.Fatalf("the archive has %d readings that were arrival in second %d, and %d were saved", counts[arrival], arrival, want)
+			w.t.Fatalf("the archive has %d readings that arrived in second %d, and %d were saved", counts[arrival], arrival, want)
 		}
 	}
 }

@@ -115,7 +115,7 @@ async function run(one) {
   const source = one.demo ? "This history is made up for the demo" : one.imported ? "Includes readings imported from files" : "";
   Object.assign($("history-source"), { textContent: source, hidden: !source });
   const growth = one.filling ? "Its past comes from the archive, so gaps may still be filled"
-    : one.growsAfter < Infinity ? `Counts what was due by ${minuteOf(one.growsAfter)}. Late readings can still add to these figures` : "";
+    : one.growsAfter < Infinity ? `Counts what had arrived by ${minuteOf(one.growsAfter)}. Late readings can still add to these figures` : "";
   Object.assign($("history-growth"), { textContent: growth, hidden: !growth });
   if (growth) retryAt = Math.min(retryAt, now() + (one.filling ? RETRY_MS : one.binMS));
 }
