@@ -24,7 +24,8 @@ type Backfiller struct {
 	checkedAt reading.Second // when the progress was last compared with those
 	oldest    reading.Second
 
-	// A query's progress stops at a row that may yet come. The rows beyond that are made once meanwhile, and passed says up to where.
+	// A query's progress stops at a row that may yet come. The rows beyond that are made meanwhile, and passed says up to where.
+	// When a round comes back to that row, it writes only what the store lacks.
 	passed progress
 	rounds int
 	lastIn map[uint64]int // the last round that each query was in
@@ -63,11 +64,16 @@ func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.Histo
 	for _, q := range due {
 		b.lastIn[q.HistoryKey()] = b.rounds
 	}
-	ends, err := s.writeBins(ctx, kept, due, from, to, func(some []*view.Query, bins []history.Bin, ends progress) []history.Bin {
-		madeBefore := func(row history.Bin) bool {
-			return ends[row.Generation] <= row.Arrival() && row.Arrival() < b.passed[row.Generation]
+	again := slices.DeleteFunc(slices.Clone(due), func(q *view.Query) bool { return b.passed[q.HistoryKey()] <= from })
+	absent, err := s.absentRows(ctx, kept, again, from, to, func(*view.Query) (firstBin, end reading.Second) { return 0, to })
+	if err != nil {
+		return false, err
+	}
+	ends, err := s.writeBins(ctx, kept, due, from, to, func(some []*view.Query, bins []history.Bin) []history.Bin {
+		stored := func(row history.Bin) bool {
+			return absent.Of(row.Generation) != nil && !absent.Of(row.Generation).Take(row.Row())
 		}
-		return s.oldOnes(some, slices.DeleteFunc(bins, madeBefore))
+		return s.oldOnes(some, slices.DeleteFunc(bins, stored))
 	})
 	if err != nil {
 		return false, err

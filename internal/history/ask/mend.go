@@ -56,20 +56,15 @@ func (s *Source) mendSpan(ctx context.Context, kept *history.History, queries []
 	}
 	c, queries := s.Archive.City, withBins(queries)
 	length := reading.Second(c.HistoryBinS)
-	var arrivals []reading.Second
-	for arrival := from; arrival < to; arrival += length {
-		arrivals = append(arrivals, arrival)
-	}
-	list := history.NewChecklist(c, arrivals)
-	for _, q := range queries {
-		list.Expect(q.HistoryKey(), q.FirstBin(length), cmp.Or(ends[q.HistoryKey()], to))
-	}
-	if err := kept.TickOff(ctx, list); err != nil {
+	list, err := s.absentRows(ctx, kept, queries, from, to, func(q *view.Query) (firstBin, end reading.Second) {
+		return q.FirstBin(length), cmp.Or(ends[q.HistoryKey()], to)
+	})
+	if err != nil {
 		return err
 	}
 	lacking := slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return list.Of(q.HistoryKey()).Count() == 0 })
-	for some := range slices.Chunk(lacking, max(1, rowsAtOnce/len(arrivals)/history.RowsOfBin(c))) {
-		_, err := s.writeBins(ctx, kept, some, from, to, func(_ []*view.Query, bins []history.Bin, _ progress) []history.Bin {
+	for some := range slices.Chunk(lacking, max(1, rowsAtOnce/int((to-from)/length)/history.RowsOfBin(c))) {
+		_, err := s.writeBins(ctx, kept, some, from, to, func(_ []*view.Query, bins []history.Bin) []history.Bin {
 			return slices.DeleteFunc(bins, func(b history.Bin) bool { return !list.Of(b.Generation).Take(b.Row()) })
 		})
 		if err != nil {

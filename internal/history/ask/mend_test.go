@@ -105,3 +105,19 @@ func TestABinInWhichAnAdoptedOverlapEndsKeepsItsAdditions(t *testing.T) {
 		t.Errorf("the rows are %+v", rows)
 	}
 }
+
+func TestABinThatComesWhileAnEarlierOneStillWaitsIsBackfilled(t *testing.T) {
+	w := newWorld(t)
+	q := *wide
+	q.BackfillFrom, q.Created = monday, w.Open.Millis()
+	b := Backfiller{Gateway: "a"}
+	for _, offline := range []bool{true, true, false, false} {
+		w.Mergers = mergersInDoubt{w}
+		if offline {
+			w.Mergers, w.offline = w, true
+		}
+		_, err := b.Advance(t.Context(), w.Source, w.kept(), []*view.Query{&q})
+		w.must(err)
+	}
+	w.checkHistory(&q, 25*bin, 26*bin)
+}

@@ -32,7 +32,7 @@ func (s *Source) spanFor(queries []*view.Query) reading.Second {
 
 // writeBins makes the rows that bins does, for as many queries at a time as there is room for, and writes those that choose returns.
 func (s *Source) writeBins(ctx context.Context, kept *history.History, queries []*view.Query, from, to reading.Second,
-	choose func(some []*view.Query, bins []history.Bin, ends progress) []history.Bin,
+	choose func(some []*view.Query, bins []history.Bin) []history.Bin,
 ) (progress, error) {
 	if err := kept.Define(ctx, queries); err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func (s *Source) writeBins(ctx context.Context, kept *history.History, queries [
 			return nil, err
 		}
 		maps.Copy(allEnds, ends)
-		for _, b := range choose(queries[:n], bins, ends) { // Most rows are far smaller than they might be, so many pieces share a file.
+		for _, b := range choose(queries[:n], bins) { // Most rows are far smaller than they might be, so many pieces share a file.
 			waiting, waitingBytes = append(waiting, b), waitingBytes+b.Bytes()
 		}
 		if queries = queries[n:]; len(queries) == 0 || waitingBytes > s.room() {
@@ -62,4 +62,20 @@ func (s *Source) writeBins(ctx context.Context, kept *history.History, queries [
 		}
 	}
 	return allEnds, nil
+}
+
+// absentRows returns those of some queries' rows of a span of arrival that the store lacks. Limits gives a query's arguments of Checklist.Expect.
+func (s *Source) absentRows(ctx context.Context, kept *history.History, queries []*view.Query, from, to reading.Second,
+	limits func(*view.Query) (firstBin, end reading.Second),
+) (*history.Checklist, error) {
+	var arrivals []reading.Second
+	for arrival := from; arrival < to; arrival += reading.Second(s.Archive.City.HistoryBinS) {
+		arrivals = append(arrivals, arrival)
+	}
+	list := history.NewChecklist(s.Archive.City, arrivals)
+	for _, q := range queries {
+		firstBin, end := limits(q)
+		list.Expect(q.HistoryKey(), firstBin, end)
+	}
+	return list, kept.TickOff(ctx, list)
 }

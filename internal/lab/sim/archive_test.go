@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway/httpapi"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/ask"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -136,4 +137,16 @@ func (c *cluster) checkArchive() {
 			c.checkBackfill(q, r, answers)
 		}
 	}
+}
+
+func TestLateReadingsAreRecordedAndArchivedOnceWhileShardsMove(t *testing.T) {
+	long.Only(t, "it adds little to the other tests of moves")
+	t.Parallel()
+	checkSeeds(t, 10, func(c *cluster) {
+		c.city.ArchiveDays = 1
+		c.useStore()
+		c.useLate(pick(c, 5, 12, 25))
+		c.Every(7*s, c.disturbCompactor)
+		c.runWhileShardsMove()
+	}, []string{"coordinator: moved a shard", "steps of the archive", "steps of history"})
 }

@@ -131,7 +131,7 @@ func (c *cluster) isExcused(a *api.Answer, delay reading.Second) bool {
 // isPieceExcused is like isExcused for an answer from the archive's files alone, which names the homes whose pieces are not written yet.
 // A piece also waits for the groups that have borrowed slots of its home.
 func (c *cluster) isPieceExcused(a *api.Answer) bool {
-	waits := a.EndMS > c.view.Cluster.Archive.Before.Millis()
+	waits := a.EndMS+c.view.City.Schedule.Late().Millis() > c.view.Cluster.Archive.Before.Millis() // The piece may be one in which its late readings arrived.
 	for _, home := range a.Missing {
 		borrowers := c.view.Groups[city.StationID(home)].Destinations
 		if !slices.ContainsFunc(c.excuses, func(e excuse) bool {
