@@ -59,6 +59,9 @@ type Answer struct {
 
 	Thin bool `json:"thin,omitempty" doc:"When ok or empty: one vehicle can account for the readings, but for at most two. The figures are true of them, but show no standstill, and get no rank or verdict. Absent if not."`
 
+	Vehicles uint32    `json:"vehicles,omitempty" doc:"When ok or empty: an estimate of how many vehicles sent the readings. From about 40 on it is how many that report alike would tell as much. Absent where there are none, over 512 readings a second, or readings without ids or from before 0.10.0."`
+	Sampling *Sampling `json:"sampling,omitempty" doc:"When ok: how far the figures of all traffic may be from these, which are of the vehicles that report. Absent without vehicles, or if nearly all the weight is one vehicle's."`
+
 	Verdict *Verdict `json:"verdict,omitempty" doc:"Only in a list that was asked for with verdicts=true."`
 
 	MeanMPS float64 `json:"mean_mps,omitempty" doc:"When ok: the mean speed under the query's weight, exact to the nearest 0.001."`
@@ -72,6 +75,17 @@ type Answer struct {
 	FirstEndMS int64  `json:"first_end_ms,omitempty" doc:"When a gap: the end of its first window. start_ms and end_ms are those of its last."`
 	Reason     string `json:"reason,omitempty" doc:"When a gap: why. When an incomplete step of history: suspended, if bins of it were given up while the query was."`
 }
+
+// Sampling has an interval for each of an answer's figures, which holds that of all traffic about nine times in ten,
+// if the vehicles that report are a fair sample. Unlike the answer's bound, these are estimates.
+type Sampling struct {
+	MeanMPS   Interval   `json:"mean_mps"`
+	ValuesMPS []Interval `json:"values_mps" nullable:"false" doc:"One for each of the answer's values."`
+	Above     []Interval `json:"above,omitempty" doc:"One for each of its shares."`
+}
+
+// An Interval is a low and a high end.
+type Interval [2]float64
 
 // StandstillShare is the least Standing at which traffic is at a standstill.
 const StandstillShare = 0.9

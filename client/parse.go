@@ -15,10 +15,12 @@ import (
 // A parser reads answers. Nearly all are ok or empty, and formatted just as their query's last one was, so a fast path matches the constant
 // text and reads only the numbers. Anything else goes to encoding/json.
 type parser struct {
-	queries map[string]*seenQuery
-	values  []api.Value // the rest of the block from which answers' values are cut
-	shares  []float64   // likewise, for their Standing
-	prune   int         // the number of queries at which to look for deleted ones
+	queries   map[string]*seenQuery
+	values    []api.Value    // the rest of the block from which answers' values are cut
+	shares    []float64      // likewise, for their Standing
+	samplings []api.Sampling // and their Sampling
+	intervals []api.Interval
+	prune     int // the number of queries at which to look for deleted ones
 }
 
 // A seenQuery is what stays the same from one of a query's answers to the next.
@@ -130,7 +132,9 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 		a.Imported = s.number()
 	}
 	if empty {
-		if a.Count = s.skip(`,"count":`).integer(); s.bad || string(s.rest) != "}" {
+		a.Count = s.skip(`,"count":`).integer()
+		p.readSampling(&s, a)
+		if s.bad || string(s.rest) != "}" {
 			return nil
 		}
 		return q
@@ -147,6 +151,7 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 			High:     s.skip(`,"high":`).number(),
 		})
 	}
+	p.readSampling(&s, a)
 	if s.bad || string(s.rest) != "}" {
 		return nil
 	}
@@ -220,6 +225,45 @@ func (s *scanner) readLacks(a *api.Answer) {
 			s.skip(`"]`)
 		}
 	}
+}
+
+func (p *parser) readSampling(s *scanner, a *api.Answer) {
+	if s.has(`,"vehicles":`) {
+		a.Vehicles = uint32(s.integer())
+	}
+	if !s.has(`,"sampling":{"mean_mps":`) {
+		return
+	}
+	if len(p.samplings) == 0 {
+		p.samplings = make([]api.Sampling, 64)
+	}
+	a.Sampling, p.samplings = &p.samplings[0], p.samplings[1:]
+	a.Sampling.MeanMPS = s.interval()
+	a.Sampling.ValuesMPS = p.readIntervals(s.skip(`,"values_mps":[`))
+	if s.has(`,"above":[`) {
+		a.Sampling.Above = p.readIntervals(s)
+	}
+	s.skip("}")
+}
+
+// readIntervals reads up to the end of their list.
+func (p *parser) readIntervals(s *scanner) []api.Interval {
+	if cap(p.intervals) < 16 {
+		p.intervals = make([]api.Interval, 0, 128)
+	}
+	intervals := p.intervals
+	for more := true; more && !s.bad; more = s.has(",") {
+		intervals = append(intervals, s.interval())
+	}
+	s.skip("]")
+	p.intervals = intervals[len(intervals):]
+	return slices.Clip(intervals)
+}
+
+func (s *scanner) interval() api.Interval {
+	both := api.Interval{s.skip("[").number(), s.skip(",").number()}
+	s.skip("]")
+	return both
 }
 
 func (p *parser) keep(share float64) *float64 {
@@ -314,7 +358,7 @@ func (s *scanner) number() float64 {
 		fraction, places = s.skip(".").digits()
 	}
 	end := 0
-	for end < len(s.rest) && s.rest[end] != ',' && s.rest[end] != '}' {
+	for end < len(s.rest) && s.rest[end] != ',' && s.rest[end] != '}' && s.rest[end] != ']' {
 		end++
 	}
 	// Both numbers are exact, so their quotient is rounded once, as a parser would round it.

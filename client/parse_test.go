@@ -17,6 +17,9 @@ const typicalAnswer = `{"query":"harbor","status":"ok","start_ms":1798761541000,
 var answerWithShares = strings.TrimSuffix(typicalAnswer, "}") +
 	`,"above":[{"speed_mps":13.89,"share":0.172,"low":0.168,"high":0.177},{"speed_mps":50.00,"share":0,"low":0,"high":0}]}`
 
+var sampledAnswer = strings.TrimSuffix(answerWithShares, "}") +
+	`,"vehicles":7,"sampling":{"mean_mps":[8.10,10.72],"values_mps":[[11.00,16.50],[0.00,50.01]],"above":[[0.04,0.5],[0,1]]}}`
+
 var emptyAnswer = strings.Replace(typicalAnswer[:strings.Index(typicalAnswer, `"error"`)], `"ok"`, `"empty"`, 1) + `"count":0}`
 
 var growingAnswer = strings.Replace(typicalAnswer, `"final":true`, `"final":false`, 1)
@@ -30,8 +33,9 @@ func primed(t testing.TB) *parser {
 }
 
 func TestAQuerysSecondAnswerTakesTheFastPath(t *testing.T) {
-	for _, answer := range []string{typicalAnswer, answerWithShares, emptyAnswer, growingAnswer} {
-		if primed(t).parseFast([]byte(answer), new(api.Answer)) == nil {
+	for _, answer := range []string{typicalAnswer, answerWithShares, emptyAnswer, growingAnswer, sampledAnswer} {
+		var fast, slow api.Answer
+		if primed(t).parseFast([]byte(answer), &fast) == nil || json.Unmarshal([]byte(answer), &slow) != nil || !reflect.DeepEqual(fast, slow) {
 			t.Errorf("%s did not", answer)
 		}
 	}

@@ -338,6 +338,9 @@ components:
           type:
             - integer
             - "null"
+        sampling:
+          $ref: "#/components/schemas/Sampling"
+          description: "When ok: how far the figures of all traffic may be from these, which are of the vehicles that report. Absent without vehicles, or if nearly all the weight is one vehicle's."
         segment:
           description: "For a query on a network: the id of the segment that this is about. A gap without one is of all segments."
           type:
@@ -390,6 +393,13 @@ components:
             $ref: "#/components/schemas/Value"
           type:
             - array
+            - "null"
+        vehicles:
+          description: "When ok or empty: an estimate of how many vehicles sent the readings. From about 40 on it is how many that report alike would tell as much. Absent where there are none, over 512 readings a second, or readings without ids or from before 0.10.0."
+          format: int32
+          minimum: 0
+          type:
+            - integer
             - "null"
         verdict:
           $ref: "#/components/schemas/Verdict"
@@ -4310,6 +4320,48 @@ components:
           type:
             - string
             - "null"
+      type: object
+    Sampling:
+      additionalProperties: false
+      properties:
+        above:
+          description: One for each of its shares.
+          items:
+            items:
+              format: double
+              type: number
+            maxItems: 2
+            minItems: 2
+            type:
+              - array
+              - "null"
+          type:
+            - array
+            - "null"
+        mean_mps:
+          items:
+            format: double
+            type: number
+          maxItems: 2
+          minItems: 2
+          type:
+            - array
+            - "null"
+        values_mps:
+          description: One for each of the answer's values.
+          items:
+            items:
+              format: double
+              type: number
+            maxItems: 2
+            minItems: 2
+            type:
+              - array
+              - "null"
+          type: array
+      required:
+        - mean_mps
+        - values_mps
       type: object
     Share:
       additionalProperties: false

@@ -129,6 +129,7 @@ func (t *historyTable) addStep(s *step) {
 		}
 		t.setBand(t.thresholds[share.SpeedMPS], 100*share.Share, 100*share.Low, 100*share.High, "percent")
 	}
+	t.setSampling(&s.Answer)
 	if s.Standing != nil && s.Count > 0 {
 		t.setShare("standing", *s.Standing)
 	}
@@ -200,6 +201,35 @@ func (t *historyTable) setShare(column string, share float64) {
 
 func (t *historyTable) setSpeed(column string, v api.Value) {
 	t.setBand(column, t.fromMPS(v.SpeedMPS), t.fromMPS(v.LowMPS), t.fromMPS(v.HighMPS), t.Unit)
+}
+
+// setSampling adds the vehicles and the sampling intervals, of which the screen has room only for the percentiles'.
+func (t *historyTable) setSampling(a *api.Answer) {
+	if a.Vehicles > 0 {
+		t.set("vehicles", int64(a.Vehicles))
+	}
+	if a.Sampling == nil {
+		return
+	}
+	set := func(column string, low, high float64, unit string) {
+		if t.Out == "" {
+			t.set(column+"_sampling", fmt.Sprintf("%.0f to %.0f", math.Floor(low), math.Ceil(high)))
+			return
+		}
+		t.setCell(columnName{column, "_sampling_low_", unit}, ofThousandths, int64(math.Floor(1000*low)))
+		t.setCell(columnName{column, "_sampling_high_", unit}, ofThousandths, int64(math.Ceil(1000*high)))
+	}
+	for i, ends := range a.Sampling.ValuesMPS {
+		set(t.percentiles[a.Values[i].Quantile], t.fromMPS(ends[0]), t.fromMPS(ends[1]), t.Unit)
+	}
+	if t.Out == "" {
+		t.note("Vehicles and sampling intervals are estimates. The percentile of all traffic, with the vehicles that do not report, is in its interval about nine times in ten.")
+		return
+	}
+	set("mean", t.fromMPS(a.Sampling.MeanMPS[0]), t.fromMPS(a.Sampling.MeanMPS[1]), t.Unit)
+	for i, ends := range a.Sampling.Above {
+		set(t.thresholds[a.Above[i].SpeedMPS], 100*ends[0], 100*ends[1], "percent")
+	}
 }
 
 // setBand rounds the band outwards. A file has it in two further columns. A low of NaN means that the value has none.

@@ -179,7 +179,19 @@ func (f unitFlag) describe(a *api.Answer) string {
 	if a.Standing != nil && *a.Standing > 0 {
 		fmt.Fprintf(&text, ", %.1f%% standing", math.Floor(1000**a.Standing)/10)
 	}
-	return text.String() + evidenceNote(a) + observedNote(a)
+	return text.String() + evidenceNote(a) + observedNote(a) + f.samplingNote(a)
+}
+
+// samplingNote gives the vehicles, and the sampling intervals of the percentiles.
+func (f unitFlag) samplingNote(a *api.Answer) string {
+	if a.Sampling == nil {
+		return ""
+	}
+	intervals := make([]string, len(a.Values))
+	for i, ends := range a.Sampling.ValuesMPS {
+		intervals[i] = fmt.Sprintf("%s %.0f to %.0f", percentileName(a.Values[i].Quantile), math.Floor(f.fromMPS(ends[0])), math.Ceil(f.fromMPS(ends[1])))
+	}
+	return fmt.Sprintf("; about %d vehicles, so all traffic probably has %s", a.Vehicles, strings.Join(intervals, ", "))
 }
 
 // evidenceNote says if the figures are of too few readings, or of another road's too.

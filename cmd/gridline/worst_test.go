@@ -159,6 +159,9 @@ func TestOneParkedCarAmongOthersThatPassIsNoJam(t *testing.T) {
 	if got := run("worst --from " + at(0) + " --to " + at(time.Hour)); strings.Contains(got, "Jam Road") {
 		t.Errorf("a parked car that others pass gives\n%s", got)
 	}
+	if got := run("history --search jam --from " + at(0) + " --to " + at(time.Hour)); !regexp.MustCompile(`VEHICLES +P50 SAMPLING(?s:.*)eastbound.* \d+ +\d+ to \d+ `).MatchString(got) {
+		t.Errorf("61 vehicles give\n%s", got)
+	}
 	if got := run("worst --from " + at(time.Hour) + " --to " + at(2*time.Hour)); !strings.Contains(got, "Jam Road") {
 		t.Errorf("a car that stands for an hour where none passes gives\n%s", got)
 	}

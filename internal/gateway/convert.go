@@ -10,6 +10,7 @@ import (
 type Converter struct {
 	last     api.Answer
 	standing float64
+	sampling api.Sampling
 	left     int
 }
 
@@ -34,6 +35,7 @@ func (c *Converter) Answer(e *Event) *api.Answer {
 	if e.Gap == "" && from.Complete() {
 		a.CutoffMS, a.Final, a.Thin = e.CutoffMS(), !from.MayGrow, e.Evidence().Thin
 		e.DescribeLacks(a)
+		e.describeSampling(a, &c.sampling)
 	}
 	if share, known := e.Standing(); known {
 		c.standing, a.Standing = share, &c.standing

@@ -232,9 +232,9 @@ func (e *Event) AppendJSON(b []byte) []byte {
 		b = strconv.AppendUint(append(b, `,"count":`...), a.Count, 10)
 		b = e.appendValues(append(b, `,"values":[`...), fragments)
 		b = appendSpeed(append(b, `,"mean_mps":`...), reading.Speed(a.Mean/10))
-		b = e.appendShares(append(b, byte('0'+a.Mean%10)))
+		b = e.appendSampling(e.appendShares(append(b, byte('0'+a.Mean%10))))
 	case a.Status == answer.Empty:
-		b = strconv.AppendUint(append(b, `,"count":`...), a.Count, 10)
+		b = e.appendSampling(strconv.AppendUint(append(b, `,"count":`...), a.Count, 10))
 	case a.Status == answer.Incomplete:
 		if e.Step != nil && e.Step.Suspended {
 			b = append(b, `,"reason":"`+api.SuspendedReason+`"`...)

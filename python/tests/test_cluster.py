@@ -99,6 +99,12 @@ def test_a_shapefile_in_metres_becomes_queries_whose_answers_make_a_table(city, 
     assert frame.p50_kmh["west"] == pytest.approx(6 * 3.6) and pd.isna(frame.p50_kmh["quiet/.."])
     assert frame.end["west"] == newest["west"].end and str(frame.end.dt.tz) == "Europe/Amsterdam"
     assert city.latest("road").values[0.5].speed_mps == 12.25
+    assert 25 <= frame.vehicles["west"] <= 50 and pd.isna(frame.vehicles["quiet/.."])
+    assert frame.p50_kmh_sampling_low["west"] < frame.p50_low_kmh["west"] <= frame.p50_high_kmh["west"] < frame.p50_kmh_sampling_high["west"]
+    with city.watch_frames(*districts, road, after=sent) as frames:
+        streamed = next(batch[mine] for batch in frames if (mine := (batch["query"] == "west") & (batch.end == frame.end["west"])).any())
+    sampled = ["vehicles", *(name for name in frame.columns if "sampling" in name)]
+    assert streamed[sampled].iloc[0].tolist() == pytest.approx(frame.loc["west", sampled].tolist())
 
 
 def test_errors_carry_the_explanation(city, cluster):

@@ -16,7 +16,8 @@ export function rowOf(query, answer, measures) {
   return {
     ...row, recorded_percent: recordedPercent(answer), standing_percent: answer.standing === undefined ? "" : (100 * answer.standing).toFixed(1),
     refused_readings: answer.refused ?? 0, silent_stations: answer.silent_stations ?? 0, mixed_with: query.mixed_with,
-    cutoff_ms: answer.cutoff_ms, final: answer.final, doubt: answer.doubt?.join(" "), few_readings: isThin(answer), segment: query.segment,
+    cutoff_ms: answer.cutoff_ms, final: answer.final, doubt: answer.doubt?.join(" "), few_readings: isThin(answer), segment: query.segment, vehicles: answer.vehicles,
+    ...Object.assign({}, ...measures.map((measure) => samplingColumnsOf(measure, figureOf(query, answer, measure)))),
   };
 }
 
@@ -29,6 +30,13 @@ export function columnsOf(measure, figure, prefix = "") {
   const [low, high] = figure ? outwards(figure, 2) : [];
   const value = { [`${name}_${suffix}`]: figure?.value.toFixed(2) };
   return measure === "mean" ? value : { ...value, [`${name}_low_${suffix}`]: low, [`${name}_high_${suffix}`]: high };
+}
+
+// samplingColumnsOf names those of its sampling interval, such as p85_kmh_sampling_low.
+function samplingColumnsOf(measure, figure) {
+  const [name] = Object.keys(columnsOf(measure));
+  const [low, high] = figure?.sampling ? outwards(figure.sampling, 2) : [];
+  return { [`${name}_sampling_low`]: low, [`${name}_sampling_high`]: high };
 }
 
 function field(value = "") {

@@ -5,7 +5,7 @@ import { Chart, lineColour } from "./chart.js";
 import { download, rowOf } from "./csv.js";
 import { $, attempt, h, show } from "./dom.js";
 import { found, inView, newestOf, overdue, reload } from "./finder.js";
-import { ONE_VEHICLE, ROUNDING, THIN, band, capital, counted, describePace, describeUsage, doubtsOf, figureOf, fitsOneVehicle, graceSpan, isStandstill, isThin, measureName, nameOf, numberless, span, standingShare, terms, unitOf, wayOf } from "./format.js";
+import { ONE_VEHICLE, ROUNDING, SAMPLING, THIN, band, capital, counted, describePace, describeUsage, doubtsOf, figureOf, fitsOneVehicle, graceSpan, isStandstill, isThin, measureName, nameOf, numberless, samplingOf, span, standingShare, terms, unitOf, wayOf } from "./format.js";
 import { askHistory } from "./history/request.js";
 import { isSame, shownID, splitID } from "./ids.js";
 import { alerts, choose, chosen, chosenID, chosenQuery, signal, now, reachable, status, unit, usage, view, watch, zone } from "./state.js";
@@ -105,7 +105,7 @@ function showFigures(query, pointedAt, newest) {
       query.quantiles.map((quantile, i) => figure(query, answer, quantile, lineColour(i))).reverse(),
       figure(query, answer, "over"),
       h("p.hint", `Mean${query.weight === "distance" ? " by distance" : ""} ${figureOf(query, answer, "mean").value.toFixed(1)} ${unit.value}`, !kind && answer.standing >= 0.01 && ` · ${standingShare(answer)} standing`,
-        ` · ${counted(answer.count, "reading")} to ${timeOfDay(answer.end_ms)}`),
+        ` · ${counted(answer.count, "reading")} to ${timeOfDay(answer.end_ms)}`, answer.vehicles > 0 && `, from about ${counted(answer.vehicles, "vehicle")}`),
     ],
     query.weight === "distance" && verdict?.traffic === "moving" && !verdict.jam && h("p.hint", `${describePace(query, verdict)}.`),
     isThin(judged) && !kind && h("p.hint", THIN),
@@ -118,7 +118,8 @@ function figure(query, answer, measure, borderColor = "transparent") {
   return shown && h("div.value", { style: { borderColor } },
     h("p", measure === "over" ? "Above the limit" : capital(measureName(measure))),
     h("span", h("b", shown.value.toFixed(1)), ` ${unitOf(measure)}`),
-    h("small", { title: ROUNDING }, band({ low: shown.low, high: shown.high })));
+    h("small", { title: ROUNDING }, band({ low: shown.low, high: shown.high })),
+    shown.sampling && h("small", { title: SAMPLING }, samplingOf(shown)));
 }
 
 async function remove(query) {

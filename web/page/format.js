@@ -48,16 +48,19 @@ export const evidenceOf = (query, answer) => ({ observed: answer.observed, doubt
 export const isThin = ({ thin, verdict }) => Boolean(thin) || verdict?.traffic === "thin";
 
 // figureOf returns an answer's value for a measure, in the unit shown, and the range that holds the value of its readings. It may have none.
+// Its sampling, if it has one, is the range in which the value of all traffic probably lies.
 export function figureOf(query, answer, measure) {
   if (answer?.status !== "ok") return undefined;
-  const figure = (scale, value, low = value, high = value) => ({ value: scale * value, low: scale * low, high: scale * high, ...evidenceOf(query, answer) });
-  if (measure === "mean") return figure(fromMPS(1), answer.mean_mps ?? 0);
+  const figure = (scale, ends, value, low = value, high = value) => ({
+    value: scale * value, low: scale * low, high: scale * high, sampling: ends && { low: scale * ends[0], high: scale * ends[1] }, ...evidenceOf(query, answer),
+  });
+  if (measure === "mean") return figure(fromMPS(1), answer.sampling?.mean_mps, answer.mean_mps ?? 0);
   if (measure === "over") {
     const above = !query.mixed_with && answer.above?.find(({ speed_mps }) => Math.abs(speed_mps - query.limit_mps) < 0.01);
-    return above ? figure(100, above.share, above.low, above.high) : undefined;
+    return above ? figure(100, answer.sampling?.above[answer.above.indexOf(above)], above.share, above.low, above.high) : undefined;
   }
   const value = answer.values.find(({ quantile }) => quantile === Number(measure));
-  return value && figure(fromMPS(1), value.speed_mps, value.low_mps, value.high_mps);
+  return value && figure(fromMPS(1), answer.sampling?.values_mps[answer.values.indexOf(value)], value.speed_mps, value.low_mps, value.high_mps);
 }
 
 // By distance a standing vehicle weighs nothing, so a jam has no speed at all, or that of the few who get past it.
@@ -122,6 +125,11 @@ export const ONE_VEHICLE = "One vehicle that is parked, and that no other passes
 export const fitsOneVehicle = ({ count, start_ms, end_ms }) => count <= (end_ms - start_ms) / 100;
 
 export const ROUNDING = "The figure of these readings lies within that range. It is no confidence interval: vehicles that did not report may have driven otherwise.";
+
+export const SAMPLING = "An estimate. With the vehicles that do not report, the figure lies in that range about nine times in ten.";
+
+// samplingOf goes under a figure that has such a range.
+export const samplingOf = ({ sampling }) => sampling && `all traffic probably ${outwards(sampling, 0).join(" to ")}`;
 
 // band goes under a figure. The range is called rounding, since any other word would be read as a margin of error for all the traffic.
 export function band(figure, write = String) {

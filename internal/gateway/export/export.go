@@ -85,6 +85,13 @@ type row struct {
 	RowsLeft       *int64  `parquet:"rows_left"`
 	Unmatched      *int64  `parquet:"unmatched"`
 	CloseCalls     *int64  `parquet:"close_calls"`
+
+	Vehicles *int64 `parquet:"vehicles"`
+	// The sampling intervals are of the row's percentile or share, and of the mean.
+	SamplingLow      *float64 `parquet:"sampling_low"`
+	SamplingHigh     *float64 `parquet:"sampling_high"`
+	MeanSamplingLow  *float64 `parquet:"mean_sampling_low_mps"`
+	MeanSamplingHigh *float64 `parquet:"mean_sampling_high_mps"`
 }
 
 // The places of a row's cells, which are those of its fields.
@@ -132,6 +139,11 @@ const (
 	rowsLeftAt
 	unmatchedAt
 	closeCallsAt
+	vehiclesAt
+	samplingLowAt
+	samplingHighAt
+	meanSamplingLowAt
+	meanSamplingHighAt
 	width
 )
 
@@ -207,6 +219,9 @@ func (w *answerWriter) Write(a *api.Answer) error {
 	if a.Segment != "" && (a.Status == api.OK || a.Status == api.Empty) {
 		r[closeCallsAt] = integer(a.CloseCalls)
 	}
+	if a.Vehicles > 0 {
+		r[vehiclesAt] = integer(int64(a.Vehicles))
+	}
 	if a.RowsLeft != nil {
 		r[rowsLeftAt] = integer(*a.RowsLeft)
 	}
@@ -243,14 +258,26 @@ func (w *answerWriter) Write(a *api.Answer) error {
 
 func (w *answerWriter) writeFigures(a *api.Answer) error {
 	r := &w.row
-	for _, v := range a.Values {
+	var sampling api.Sampling
+	if a.Sampling != nil {
+		sampling = *a.Sampling
+		r[meanSamplingLowAt], r[meanSamplingHighAt] = float(sampling.MeanMPS[0]), float(sampling.MeanMPS[1])
+	}
+	setSampling := func(intervals []api.Interval, i int) {
+		if i < len(intervals) {
+			r[samplingLowAt], r[samplingHighAt] = float(intervals[i][0]), float(intervals[i][1])
+		}
+	}
+	for i, v := range a.Values {
+		setSampling(sampling.ValuesMPS, i)
 		r[quantileAt], r[speedAt], r[lowAt], r[highAt] = float(v.Quantile), float(v.SpeedMPS), float(v.LowMPS), float(v.HighMPS)
 		if err := w.write(r); err != nil {
 			return err
 		}
 	}
 	clear(r[quantileAt : highAt+1])
-	for _, s := range a.Above {
+	for i, s := range a.Above {
+		setSampling(sampling.Above, i)
 		r[thresholdAt], r[shareAt], r[shareLowAt], r[shareHighAt] = float(s.SpeedMPS), float(s.Share), float(s.Low), float(s.High)
 		if err := w.write(r); err != nil {
 			return err

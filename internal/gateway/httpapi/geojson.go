@@ -101,6 +101,7 @@ func (w *featureWriter) write(out *listWriter, s shown) error {
 	w.time("end_time", a.EndMS, s.answer != nil)
 	w.hour()
 	w.whole("count", a.Count, counted)
+	w.whole("vehicles", uint64(a.Vehicles), a.Vehicles > 0)
 	if w.Map != nil {
 		w.word("network_version", a.NetworkVersion)
 		w.whole("close_calls", a.CloseCalls, counted && !w.ofHistory)

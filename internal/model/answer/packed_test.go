@@ -27,6 +27,7 @@ func anyAnswer(random *rand.Rand) Answer {
 		}
 	case Empty:
 		a.Count, a.Standing = number(), number()
+		a.Flow.Fleet = Fleet{number(), number(), Mean(number()), Sampling{1 + uint32(number())/2, uint32(number()), reading.Speed(number())}}
 	case Incomplete:
 		a.Covered, a.Missing = random.Float64(), []city.StationID{0, city.StationID(number())}
 	case Skipped:

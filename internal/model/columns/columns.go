@@ -53,6 +53,12 @@ type table struct {
 	segment, version      texts
 	rowsLeft              numbers[int32]
 	unmatched, closeCalls numbers[int64]
+
+	vehicles numbers[int64]
+	// These have the two ends of each sampling interval: the mean's and then the values', and the shares'.
+	sampledSpeeds, sampledShares lists
+	sampledSpeed                 numbers[int16]
+	sampledShare                 numbers[float64]
 }
 
 // layout is the stream's schema. New columns go last.
@@ -60,6 +66,7 @@ func (t *table) layout() structs {
 	t.values.items = structs{{"quantile", &t.quantile}, {"speed_cmps", &t.speed}, {"low_cmps", &t.low}, {"high_cmps", &t.high}}
 	t.above.items = structs{{"speed_cmps", &t.threshold}, {"share", &t.share}}
 	t.missing.items, t.bbox.items = &t.station, &t.degrees
+	t.sampledSpeeds.items, t.sampledShares.items = &t.sampledSpeed, &t.sampledShare
 	return structs{
 		{"query", &t.query}, {"generation", &t.generation}, {"status", &t.status}, {"start_ms", &t.start}, {"end_ms", &t.end},
 		{"epsilon", &t.epsilon}, {"error", &t.error}, {"count", &t.count}, {"standing_count", &t.standing},
@@ -70,6 +77,7 @@ func (t *table) layout() structs {
 		{"refused_share", &t.refusedShare}, {"without_heading", &t.withoutHeading}, {"without_class", &t.withoutClass}, {"doubt", &t.doubt},
 		{"thin", &t.thin},
 		{"segment", &t.segment}, {"network_version", &t.version}, {"rows_left", &t.rowsLeft}, {"unmatched", &t.unmatched}, {"close_calls", &t.closeCalls},
+		{"vehicles", &t.vehicles}, {"sampling_cmps", &t.sampledSpeeds}, {"sampling_above", &t.sampledShares},
 	}
 }
 
@@ -133,6 +141,47 @@ func (t *table) add(a *api.Answer) {
 	t.rowsLeft.add(int32(orZero(a.RowsLeft)), a.RowsLeft != nil)
 	t.unmatched.add(int64(orZero(a.Unmatched)), a.Unmatched != nil)
 	t.closeCalls.add(int64(a.CloseCalls), ofSegment && (ok || a.Status == api.Empty))
+	t.vehicles.add(int64(a.Vehicles), a.Vehicles > 0)
+	t.addSampling(a.Sampling)
+}
+
+func (t *table) addSampling(s *api.Sampling) {
+	if s == nil {
+		t.sampledSpeeds.add(0)
+		t.sampledShares.add(0)
+		return
+	}
+	addSpeeds := func(ends api.Interval) {
+		t.sampledSpeed.add(centimetres(ends[0]), true)
+		t.sampledSpeed.add(centimetres(ends[1]), true)
+	}
+	addSpeeds(s.MeanMPS)
+	for _, ends := range s.ValuesMPS {
+		addSpeeds(ends)
+	}
+	t.sampledSpeeds.add(2 + 2*len(s.ValuesMPS))
+	for _, ends := range s.Above {
+		t.sampledShare.add(ends[0], true)
+		t.sampledShare.add(ends[1], true)
+	}
+	t.sampledShares.add(2 * len(s.Above))
+}
+
+func (t *table) readSampling(i int, memory *blocks) *api.Sampling {
+	first, n := t.sampledSpeeds.span(i)
+	if n == 0 {
+		return nil
+	}
+	s, speeds := &cut(&memory.samplings, 1)[0], cut(&memory.intervals, n/2)
+	for j := range speeds {
+		speeds[j] = api.Interval{metres(t.sampledSpeed.values[first+2*j]), metres(t.sampledSpeed.values[first+2*j+1])}
+	}
+	first, n = t.sampledShares.span(i)
+	s.MeanMPS, s.ValuesMPS, s.Above = speeds[0], speeds[1:], cut(&memory.intervals, n/2)
+	for j := range s.Above {
+		s.Above[j] = api.Interval(t.sampledShare.values[first+2*j:])
+	}
+	return s
 }
 
 func orZero[T any](p *T) (value T) {
@@ -147,6 +196,8 @@ type blocks struct {
 	values    []api.Value
 	shares    []api.Share
 	standing  []float64
+	samplings []api.Sampling
+	intervals []api.Interval
 	left      []int
 	unmatched []uint64
 
@@ -172,7 +223,7 @@ func (t *table) read(i int, a *api.Answer, memory *blocks) {
 		Epsilon: t.epsilon.values[i], Error: t.error.values[i], Count: uint64(t.count.values[i]), MeanMPS: answer.Mean(t.mean.values[i]).MPS(),
 		Observed: t.observed.values[i], Refused: uint64(t.refused.values[i]), SilentStations: int(t.silent.values[i]),
 		RefusedShare: t.refusedShare.values[i], WithoutHeading: t.withoutHeading.values[i], WithoutClass: t.withoutClass.values[i],
-		CutoffMS: t.cutoff.values[i], Final: t.final.at(i), Thin: t.thin.at(i),
+		CutoffMS: t.cutoff.values[i], Final: t.final.at(i), Thin: t.thin.at(i), Vehicles: uint32(t.vehicles.values[i]), Sampling: t.readSampling(i, memory),
 		Covered: t.covered.values[i], FirstEndMS: t.firstEnd.values[i], Reason: string(t.reason.at(i)),
 	}
 	if status := t.status.at(i); string(status) == api.Empty {

@@ -48,6 +48,7 @@ func anyAnswer(random *rand.Rand) api.Answer {
 		s := api.Share{SpeedMPS: 13.89, Share: random.Float64()}
 		s.Low, s.High = (&answer.Answer{Error: ok.Error}).Band(s.Share)
 		ok.Above, ok.Standing, ok.Final = []api.Share{s, {SpeedMPS: 163.8}}, nil, false
+		ok.Vehicles, ok.Sampling = 1<<31, &api.Sampling{MeanMPS: api.Interval{0, 163.8}, ValuesMPS: []api.Interval{{1.01, 2}, {3, 4}}, Above: []api.Interval{{0.1, 0.2}, {0, 1}}}
 		return ok
 	default:
 		return ok

@@ -26,6 +26,8 @@ class Value:
     speed_mps: float
     low_mps: float
     high_mps: float
+    sampling_mps: tuple[float, float] | None = None
+    """An estimate: that of all traffic, with the vehicles that do not report, lies in this interval about nine times in ten."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,6 +38,8 @@ class Share:
     share: float
     low: float
     high: float
+    sampling: tuple[float, float] | None = None
+    """As `Value.sampling_mps`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -98,6 +102,10 @@ class Answer:
     """How many of the window's readings, in the whole city, fit no segment."""
     close_calls: int | None = None
     """How many of the segment's readings fit another nearly as well."""
+    vehicles: int | None = None
+    """An estimate of how many sent the readings. An answer with over 512 readings a second has none."""
+    mean_sampling_mps: tuple[float, float] | None = None
+    """As `Value.sampling_mps`."""
 
     @property
     def standstill(self) -> bool:
@@ -108,11 +116,14 @@ class Answer:
     @classmethod
     def from_json(cls, a: Mapping[str, Any]) -> Self:
         if_absent = 0 if "observed" in a else None
+        sampling = a.get("sampling", {})
+        of_values, of_shares = (map(tuple, sampling.get(name, ())) for name in ("values_mps", "above"))
         return cls(
+            vehicles=a.get("vehicles"), mean_sampling_mps=tuple(sampling["mean_mps"]) if sampling else None,
             query=a["query"], status=a["status"], start=timestamp(a["start_ms"]), end=timestamp(a["end_ms"]), bbox=tuple(a["area"]["bbox"]),
             generation=a["generation"], epsilon=a["epsilon"], error=a.get("error"), count=a.get("count"), observed=a.get("observed"),
-            values={v["quantile"]: Value(v["quantile"], v["speed_mps"], v["low_mps"], v["high_mps"]) for v in a.get("values", ())},
-            mean_mps=a.get("mean_mps"), above=tuple(Share(s["speed_mps"], s["share"], s["low"], s["high"]) for s in a.get("above", ())),
+            values={v["quantile"]: Value(v["quantile"], v["speed_mps"], v["low_mps"], v["high_mps"], next(of_values, None)) for v in a.get("values", ())},
+            mean_mps=a.get("mean_mps"), above=tuple(Share(s["speed_mps"], s["share"], s["low"], s["high"], next(of_shares, None)) for s in a.get("above", ())),
             covered=a.get("covered"), missing=tuple(a.get("missing", ())), reason=a.get("reason"), imported=a.get("imported"),
             first_end=timestamp(a["first_end_ms"]) if "first_end_ms" in a else None,
             standing=a.get("standing"), refused=a.get("refused", if_absent), silent_stations=a.get("silent_stations", if_absent),
@@ -141,13 +152,19 @@ def share_columns(threshold_mps: float, unit: Unit) -> list[str]:
     return [f"above_{speed:g}_{unit}{end}" for end in _BAND]
 
 
+def sampling_columns(figure: str) -> list[str]:
+    """Returns the columns of a figure's sampling interval, given its own."""
+    return [f"{figure}_sampling_low", f"{figure}_sampling_high"]
+
+
 def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", quantiles: Iterable[float] = ()) -> pd.DataFrame:
     """Makes a table with a row for each answer. What an answer lacks is missing there, never zero.
 
     The columns are `query`, `status`, `start`, `end` and `count`; for each percentile such as `p85_kmh`, `p85_low_kmh` and `p85_high_kmh`;
     `mean_kmh`; for each threshold such as `above_50_kmh`, `above_50_kmh_low` and `above_50_kmh_high`; and `error`, `observed`, `covered`,
     `imported`, `reason`, `standing`, `refused`, `silent_stations`, `cutoff`, `final`, `refused_share`, `silent_share`, `without_heading`,
-    `without_class`, `doubt`, whose reasons are separated by spaces, and `thin`.
+    `without_class`, `doubt`, whose reasons are separated by spaces, `thin` and `vehicles`.
+    If any answer has sampling intervals, each figure such as `p85_kmh` also has `p85_kmh_sampling_low` and `p85_kmh_sampling_high`.
     If any answer is of a segment, there are also `segment`, `network_version`, `rows_left`, `unmatched` and `close_calls`.
     Any `quantiles` get their columns even if no answer has a speed.
     """
@@ -164,6 +181,13 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
             found.update(zip(share_columns(s.speed_mps, unit), (s.share, s.low, s.high)))
         return found
 
+    def intervals(a: Answer) -> dict[str, float]:
+        figures = [
+            (f"mean_{unit}", a.mean_sampling_mps, scale), *((percentile_columns(v.quantile, unit)[0], v.sampling_mps, scale) for v in a.values.values()),
+            *((share_columns(s.speed_mps, unit)[0], s.sampling, 1.0) for s in a.above),
+        ]
+        return {name: end * by for figure, ends, by in figures for name, end in zip(sampling_columns(figure), ends or ())}
+
     def column(name: str, dtype: str) -> "pd.Series[Any]":
         return pd.Series([getattr(a, name) for a in rows], dtype=dtype, name=name)
 
@@ -178,5 +202,6 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
         column("cutoff", "datetime64[ms, UTC]").dt.tz_convert(tz), column("final", "boolean"),
         column("refused_share", "float"), column("silent_share", "float"), column("without_heading", "Int64"), column("without_class", "Int64"),
         pd.Series([" ".join(a.doubt) or None for a in rows], dtype="string", name="doubt"), column("thin", "boolean"),
+        column("vehicles", "Int64"), pd.DataFrame([intervals(a) for a in rows], index=range(len(rows)), dtype=float),
         *(column(name, dtype) for name, dtype in (SEGMENT_COLUMNS.items() if any(a.segment for a in rows) else ())),
     ], axis="columns")

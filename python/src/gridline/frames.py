@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from .answers import SEGMENT_COLUMNS, Unit, per_mps, percentile_columns, share_columns
+from .answers import SEGMENT_COLUMNS, Unit, per_mps, percentile_columns, sampling_columns, share_columns
 from .gateways import Gateways
 from .subscription import MAX_POSITIONS, RELABELLED, Position, Stream
 
@@ -171,7 +171,7 @@ class FrameSubscription(Stream[pd.DataFrame]):
             "cutoff": times("cutoff_ms"), "final": typed("final", "boolean"),
             "refused_share": floats("refused_share"), "silent_share": 0 * floats("observed"),
             "without_heading": typed("without_heading", "Int64"), "without_class": typed("without_class", "Int64"), "doubt": typed("doubt", "string"),
-            "thin": typed("thin", "boolean"),
+            "thin": typed("thin", "boolean"), "vehicles": typed("vehicles", "Int64"), **self._sampling(batch),
             "generation": batch["generation"].to_numpy(), "first_end": times("first_end_ms"),
             "area_digest": batch["area_digest"].to_pandas(), **dict(zip(_EDGES, batch["area_bbox"].flatten().to_numpy().reshape(-1, len(_EDGES)).T)),
             **{name: typed(name, dtype) for name, dtype in SEGMENT_COLUMNS.items() if batch["segment"].null_count < batch.num_rows},
@@ -192,6 +192,32 @@ class FrameSubscription(Stream[pd.DataFrame]):
             for name, figures in zip(share_columns(threshold / 100, self._unit), (share, share - error, share + error)):
                 columns[name][rows] = figures.clip(0, 1)
         return columns
+
+    def _sampling(self, batch: pa.RecordBatch) -> dict[str, NDArray[np.float64]]:
+        columns = _blank_columns(batch)
+
+        def fill(figure: str, lists: pa.ListArray, rows: NDArray[np.int64], places: NDArray[np.int64], scale: float) -> None:
+            """Gives some rows the interval that is at a place in each one's list, if that has any."""
+            starts, ends = lists.offsets.to_numpy(), lists.values.to_numpy()
+            known = starts[rows + 1] > starts[rows]
+            for side, name in enumerate(sampling_columns(figure) if known.any() else ()):
+                columns[name][rows[known]] = ends[starts[rows[known]] + 2 * places[known] + side] * scale
+
+        speeds, every_row = batch["sampling_cmps"], np.arange(batch.num_rows)
+        fill(f"mean_{self._unit}", speeds, every_row, 0 * every_row, self._scale / 100)
+        for quantile, rows, places in _placed(batch["values"], "quantile"):
+            fill(percentile_columns(quantile, self._unit)[0], speeds, rows, 1 + places, self._scale / 100)
+        for threshold, rows, places in _placed(batch["above"], "speed_cmps"):
+            fill(share_columns(threshold / 100, self._unit)[0], batch["sampling_above"], rows, places, 1)
+        return columns
+
+
+def _placed(lists: pa.ListArray, field: str) -> Iterator[tuple[float, NDArray[np.int64], NDArray[np.int64]]]:
+    """Is like _grouped, but yields the items' places in their lists."""
+    keys, rows, starts = lists.flatten().field(field).to_numpy(), lists.value_parent_indices().to_numpy(), lists.offsets.to_numpy()
+    places = starts[0] + np.arange(len(rows)) - starts[rows]
+    for key in pd.unique(keys):
+        yield float(key), rows[keys == key], places[keys == key]
 
 
 def _blank_columns(batch: pa.RecordBatch) -> dict[str, NDArray[np.float64]]:

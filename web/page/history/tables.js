@@ -2,7 +2,7 @@
 
 import { columnsOf, recordedPercent } from "../csv.js";
 import { h } from "../dom.js";
-import { ROUNDING, STANDSTILL, band, capital, evidenceOf, figureOf, formatInt, isStandstill, jamOf, marksOf, measureName, nameOf, namesakes, numberless, ofLimit, percent, standingShare, unitOf } from "../format.js";
+import { ROUNDING, SAMPLING, STANDSTILL, band, capital, counted, evidenceOf, figureOf, formatInt, isStandstill, jamOf, marksOf, measureName, nameOf, namesakes, numberless, ofLimit, percent, samplingOf, standingShare, unitOf } from "../format.js";
 import { shownID, splitID } from "../ids.js";
 import { choose, study as form } from "../state.js";
 import { withOffset } from "../time.js";
@@ -20,12 +20,12 @@ function nameCells(items) {
 const bandOf = (figure, write) => h("small", { title: figure.low === figure.high ? "" : ROUNDING }, band(figure, write));
 const lengthCell = (share) => h("td.length", share > 0 && h("i", { style: { width: percent(share) } }));
 const heading = (words, spec = "") => h(`th.number.${spec}`, { scope: "col" }, words);
-const countCell = (answer) => h("td.number.minor", answer?.count > 0 && formatInt(answer.count));
+const countCell = (answer) => h("td.number.minor", answer?.count > 0 && formatInt(answer.count), answer?.vehicles > 0 && h("small", `about ${counted(answer.vehicles, "vehicle")}`));
 
 function figureCell(study, query, answer) {
   if (!answer || answer.status === "incomplete") return h("td.number", h("small", "No history"));
   const [figure, kind] = [study.figureOf(query, answer), numberless(query, answer)];
-  if (figure && !kind) return h("td.number", h(figure.thin ? "span.faint" : "b", figure.value.toFixed(1)), bandOf(figure));
+  if (figure && !kind) return h("td.number", h(figure.thin ? "span.faint" : "b", figure.value.toFixed(1)), bandOf(figure), figure.sampling && h("small", { title: SAMPLING }, samplingOf(figure)));
   const marks = answer.count > 0 ? marksOf(evidenceOf(query, answer)) : [];
   return h("td.number", { title: kind?.why(answer) ?? "" }, h(kind === STANDSTILL ? "b.bad" : "small", kind?.title ?? "–"), h("small", marks.join(", ")));
 }
