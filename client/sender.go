@@ -24,10 +24,11 @@ import (
 // retry budget, and only live readings, whose seconds are not sealed, are sent in haste. In a city with a late_s it
 // also resends what was shed, behind the live readings, for as long as that can still be saved. docs/ingest.md has the rules.
 type Sender struct {
-	options  SendOptions
-	ctx      context.Context // of the dials; it ends with Close
-	cancel   context.CancelFunc
-	headings track.Filler
+	options   SendOptions
+	ctx       context.Context // of the dials; it ends with Close
+	cancel    context.CancelFunc
+	headings  track.Filler
+	intervals track.Meter
 
 	mu           sync.Mutex
 	links        []*stationLink
@@ -134,6 +135,7 @@ func (s *Sender) Submit(readings []Reading, settled func([]ReadingStatus)) {
 
 func (s *Sender) submit(readings []Reading, bounded bool, settled func([]ReadingStatus)) *submission {
 	now := time.Now()
+	s.intervals.Note(readings)
 	if !s.options.NoHeadingFill {
 		readings = s.withHeadings(readings, now)
 	}

@@ -33,7 +33,8 @@ type gtfsCommand struct {
 	DeriveSpeed bool              `help:"Take a feed that has no speeds at all, with the straight-line mean since each vehicle's last report. It needs no unit."`
 	FeedTime    bool              `help:"Give the feed's time to reports that have none. A vehicle that has fallen silent then counts again in each new feed."`
 	TrustSpeeds bool              `help:"Take speeds that are far too high or low for the ways that the vehicles cover."`
-	Polls       int               `help:"Stop after this many polls, and fail if one of them does."`
+	thinFlag    `embed:""`
+	Polls       int `help:"Stop after this many polls, and fail if one of them does."`
 
 	Station       []string `placeholder:"URL" group:"Finding the cluster" help:"Stations to send to. By default any of the cluster's."`
 	flags.Cluster `embed:""`
@@ -47,7 +48,7 @@ func (c *gtfsCommand) Validate() error {
 	if c.Every < 100*time.Millisecond {
 		return errors.New("--every must be at least 100ms")
 	}
-	return nil
+	return c.checkThin()
 }
 
 func (c *gtfsCommand) Run(ctx context.Context) error {
@@ -55,6 +56,7 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 		URL: c.Feed.String(), Header: http.Header{}, Fleet: cmp.Or(c.Fleet, c.Feed.Host+c.Feed.Path),
 		DeriveSpeed: c.DeriveSpeed, FeedTime: c.FeedTime, TrustSpeeds: c.TrustSpeeds, MPSPerUnit: readfile.MPSPerUnit[c.SpeedUnit],
 	}
+	bridge.Thinner.Every = c.Thin
 	bridge.Class, _ = reading.ParseClass(c.Class)
 	for name, value := range c.Header {
 		bridge.Header.Set(name, value)
@@ -204,6 +206,7 @@ func describePoll(p gtfs.Poll, longest time.Duration) string {
 	if p.WithoutHeading > 0 {
 		line += fmt.Sprintf("; %d have no heading, so no query for a direction counts them", p.WithoutHeading)
 	}
+	line += unequalAdvice(p.Unequal)
 	for _, name := range slices.Sorted(maps.Keys(pollAdvice)) {
 		if p.Skipped[name]+p.Statuses[name] > 0 {
 			line += " (" + pollAdvice[name] + ")"

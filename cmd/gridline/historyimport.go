@@ -28,12 +28,15 @@ type historyImportCommand struct {
 	Covers      *flags.Period `xor:"earlier" placeholder:"FROM..TO" help:"The period of which the files have all the readings, so that they replace its earlier imports. By default from the first to the last, without pauses of a day or more."`
 	Add         bool          `xor:"earlier" help:"The files are further readings of a time that has been imported, such as another fleet's."`
 	TrustSpeeds bool          `help:"Take the speeds in their stated unit, even if the vehicles' positions contradict it."`
-	Archive     *bool         `negatable:"" help:"Whether the readings also go into the archive, for later questions about any place. By default they do, if there is one and -q is not given."`
+	thinFlag    `embed:""`
+	Archive     *bool `negatable:"" help:"Whether the readings also go into the archive, for later questions about any place. By default they do, if there is one and -q is not given."`
 	readFlags   `group:"Reading the files"`
 	zoneFlag
 	jsonFlag
 	flags.Cluster
 }
+
+func (c *historyImportCommand) Validate() error { return c.checkThin() }
 
 func (*historyImportCommand) Help() string {
 	return `Times are Unix milliseconds, ISO 8601 or Parquet timestamps. Those without a zone are in that of --tz, or else in the city's, or else in UTC.
@@ -67,6 +70,7 @@ func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client
 	if err != nil {
 		return err
 	}
+	im.ThinTo = c.Thin
 	if im.Zone, im.Additional, im.TrustSpeeds = zone, c.Add, c.TrustSpeeds; c.Covers != nil {
 		im.Cover(c.Covers.From.In(zone), c.Covers.To.In(zone))
 	}
@@ -92,6 +96,9 @@ func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client
 	}
 	if report.Conflicts > 0 {
 		report.LeftOut = append(report.LeftOut, readfile.Reason{Problem: importer.Conflicting, Rows: report.Conflicts})
+	}
+	if report.Thinned > 0 {
+		report.LeftOut = append(report.LeftOut, readfile.Reason{Problem: importer.Thinned, Rows: report.Thinned})
 	}
 	if report.WrongUnit > 0 {
 		report.LeftOut = append(report.LeftOut, readfile.Reason{Problem: importer.WrongUnit, Rows: report.WrongUnit})
@@ -166,6 +173,9 @@ func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
 	}
 	if r.KeptHeadings > 0 {
 		fmt.Fprintf(w, "%d readings had no heading, or a 0 that stood for none, and got one from the vehicle's earlier readings.\n", r.KeptHeadings)
+	}
+	if r.Unequal != nil {
+		fmt.Fprintf(w, "The intervals are unequal%s, and --covers to replace this import.\n", unequalAdvice(r.Unequal))
 	}
 	if r.ImportedBefore+r.Corrected > 0 {
 		fmt.Fprintf(w, "%d readings had been imported before, and count once. %d of them now have another speed or position.\n", r.ImportedBefore+r.Corrected, r.Corrected)

@@ -35,6 +35,8 @@ type kafkaCommand struct {
 	Every   time.Duration `default:"5s" help:"Time between reports."`
 	Metrics string        `placeholder:"HOST:PORT" help:"Serve the counts to Prometheus here, at /metrics."`
 
+	thinFlag `embed:""`
+
 	SessionTimeout time.Duration `default:"6s" help:"How long a dead source's partitions wait for another. The default is the least that brokers usually allow."`
 
 	Broker        brokerFlags `embed:"" prefix:"kafka-" envprefix:"GRIDLINE_KAFKA_" group:"Signing in to Kafka"`
@@ -64,7 +66,7 @@ func (c *kafkaCommand) Validate() error {
 	if c.Every < 100*time.Millisecond {
 		return errors.New("--every must be at least 100ms")
 	}
-	return nil
+	return c.checkThin()
 }
 
 func (c *kafkaCommand) Run(ctx context.Context, apiClient *client.Client) error {
@@ -76,7 +78,7 @@ func (c *kafkaCommand) Run(ctx context.Context, apiClient *client.Client) error 
 	}
 	machine, _ := os.Hostname()
 	source := kafka.Source{
-		Brokers: c.Brokers, Topics: c.Topics, Cluster: status.Cluster, Name: cmp.Or(c.Name, machine), SessionTimeout: c.SessionTimeout,
+		Brokers: c.Brokers, Topics: c.Topics, Cluster: status.Cluster, Name: cmp.Or(c.Name, machine), SessionTimeout: c.SessionTimeout, ThinTo: c.Thin,
 		Group:  cmp.Or(c.Group, "gridline-"+strings.Join(c.Topics, "-")+"-"+status.Cluster),
 		Decode: map[string]kafka.Decoder{"json": ingest.Decode, "ode": kafka.DecodeODE}[c.Format], Tally: kafka.NewTally(),
 	}
@@ -129,6 +131,7 @@ func (c *kafkaCommand) report(r kafka.Report, to *kafka.Stations) error {
 	} else if r.Outcomes[kafka.TooOld] > 0 {
 		line += ` (a backlog is saved only as far back as late_s: see "gridline late")`
 	}
+	line += unequalAdvice(r.Unequal)
 	if r.FirstBad != "" {
 		line += "; the first bad one is in " + r.FirstBad
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/change"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/importer"
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
@@ -164,5 +165,33 @@ func TestOneParkedCarAmongOthersThatPassIsNoJam(t *testing.T) {
 	}
 	if got := run("worst --from " + at(time.Hour) + " --to " + at(2*time.Hour)); !strings.Contains(got, "Jam Road") {
 		t.Errorf("a car that stands for an hour where none passes gives\n%s", got)
+	}
+}
+
+func TestAnImportSaysThatFrequentVehiclesOutweighTheOthersAndCanThinThem(t *testing.T) {
+	t.Parallel()
+	r := upFromExtract(t, besideAMotorway)
+	run := func(command string) string {
+		return string(harness.Launch(t, command+" --dir "+r.Dir).MustSucceed(t))
+	}
+	day := time.Now().UTC().Truncate(oneDay).AddDate(0, 0, -2)
+	rows := []byte("vehicle,t_ms,lon,lat,speed_mps,heading_deg\n")
+	for second := range 1800 {
+		rows = fmt.Appendf(rows, "lorry,%d,5.102,52.10400,6,90\n", day.UnixMilli()+1000*int64(second))
+		if second%3 == 0 {
+			rows = fmt.Appendf(rows, "car-%d,%d,5.102,52.10400,13,90\n", second/3%10, day.UnixMilli()+1000*int64(second))
+		}
+	}
+	file := filepath.Join(t.TempDir(), "readings.csv")
+	check(t, os.WriteFile(file, rows, 0o600))
+	run("query add-streets --search jam")
+	from, to := day.Format(time.RFC3339), day.Add(30*time.Minute).Format(time.RFC3339)
+	for _, c := range []struct{ flag, says, median string }{{"", "give --thin 30s", "21.6"}, {" --thin 30s", importer.Thinned, "46.8"}} {
+		if got := run("history import " + file + " --trust-speeds --covers " + from + ".." + to + c.flag); !strings.Contains(got, c.says) || c.flag != "" && strings.Contains(got, "give --thin") {
+			t.Errorf("with %q the import says\n%s", c.flag, got)
+		}
+		if got := run("history --search jam --from " + from + " --to " + to); !regexp.MustCompile(`eastbound.* ok +\d+ +` + c.median).MatchString(got) {
+			t.Errorf("with %q its history is\n%s", c.flag, got)
+		}
 	}
 }

@@ -187,11 +187,11 @@ func (e *Event) Standing() (share float64, known bool) {
 
 // Evidence returns what is left of an answer without one vehicle's stop.
 func (e *Event) Evidence() answer.Evidence {
-	most := int(e.Answer.End - e.Start())
+	seconds := int(e.Answer.End - e.Start())
 	if e.Step != nil && e.Step.MostInStop > 0 {
-		most = min(most, e.Step.MostInStop)
+		return e.Answer.EvidenceWithin(seconds, e.Step.MostInStop)
 	}
-	return e.Answer.Evidence(most)
+	return e.Answer.Evidence(seconds)
 }
 
 // AppendJSON adds the event in the form of the public API. Every query's answer is written within

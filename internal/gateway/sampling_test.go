@@ -19,7 +19,7 @@ func TestBothFormsOfAnAnswerHaveTheSameSamplingIntervals(t *testing.T) {
 	if err := json.Unmarshal(e.AppendJSON(nil), &written); err != nil {
 		t.Fatal(err)
 	}
-	want := &api.Sampling{MeanMPS: api.Interval{11.35, 13.35}, ValuesMPS: []api.Interval{{10.46, 13.54}, {4.2, 25.8}}, Above: []api.Interval{{0.086, 0.541}}}
+	want := &api.Sampling{MeanMPS: api.Interval{11.35, 13.35}, ValuesMPS: []api.Interval{{10.46, 13.54}, {4.2, 25.8}}, Above: []api.Interval{{0.086, 0.54}}}
 	for _, got := range []*api.Answer{&written, new(Converter).Answer(&e)} {
 		if got.Vehicles != 9 || !reflect.DeepEqual(got.Sampling, want) {
 			t.Errorf("%d vehicles give %v", got.Vehicles, got.Sampling)

@@ -48,6 +48,8 @@ type Bridge struct {
 	FeedTime bool
 	// TrustSpeeds takes speeds even if they are far too high or low for the ways that the vehicles cover.
 	TrustSpeeds bool
+	// Thinner leaves out the further reports of a vehicle in one interval, if it has one.
+	Thinner track.Thinner
 	// Send gets each poll's readings, and Resend those that it has not settled within sendTimeout. They must not share a
 	// queue, or the old readings of a group that is down would keep the new ones of all others waiting.
 	Send, Resend SendFunc
@@ -63,6 +65,7 @@ type Bridge struct {
 	seen          map[identity]time.Time // when a feed last had each report
 	headings      track.Filler
 	units         track.Units
+	intervals     track.Meter
 	statesSpeeds  bool // some report had one above 0
 	pace          pace
 	lacksVehicles bool // too many of them are unusable
@@ -81,6 +84,8 @@ type Poll struct {
 	WrongUnit []string       `json:"wrong_unit,omitempty"` // the ids of the vehicles whose speeds are contradicted
 	// The earliest report of the vehicles that are skipped for their unit from this poll on, if any of theirs was sent.
 	WrongSinceMS int64 `json:"wrong_since_ms,omitempty"`
+
+	Unequal *track.Unequal `json:"unequal,omitempty"` // of all that was sent lately
 
 	// Of the new readings.
 	DerivedSpeeds   int `json:"derived_speeds,omitempty"`

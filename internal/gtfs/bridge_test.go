@@ -98,6 +98,22 @@ func TestEachReportIsSentOnceWithItsOwnTime(t *testing.T) {
 	}
 }
 
+func TestABridgeSaysThatItsIntervalsAreUnequalUnlessItThinsThem(t *testing.T) {
+	for _, every := range []time.Duration{0, 30 * time.Second} {
+		r := newHarness(t)
+		r.TrustSpeeds, r.Thinner.Every = true, every
+		var last Poll
+		thinned := 0
+		for second := range uint64(300) {
+			last, _ = r.poll(feedOf(bus("often", noon+second, 53, ten), bus(fmt.Sprint(second%30), noon+second, 53.1, ten)))
+			thinned += last.Skipped[Thinned]
+		}
+		if len(r.saved)+thinned != 600 || every == 0 && (thinned > 0 || last.Unequal == nil || last.Unequal.EveryS != 30) || every > 0 && (len(r.saved) > 311 || len(r.saved) < 310 || last.Unequal != nil) {
+			t.Errorf("with an interval of %v it sent %d, left out %d, and says: %v", every, len(r.saved), thinned, last.Unequal)
+		}
+	}
+}
+
 func TestABearingBecomesTheHeading(t *testing.T) {
 	r := newHarness(t)
 	r.Class = reading.Tram

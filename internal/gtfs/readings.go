@@ -26,6 +26,8 @@ const (
 	NoUnit     = "no_unit"    // the bridge only measures
 	WrongUnit  = "wrong_unit" // the vehicle's speeds are far above or below its pace
 
+	Thinned = "thinned" // its vehicle has an earlier report in the same interval
+
 	// Why no speed can be derived.
 	NoSpeedYet = "no_speed_yet" // there are too few earlier reports
 	TooSeldom  = "too_seldom"   // the vehicle has driven on since a report that is too old to start from
@@ -96,6 +98,13 @@ func (b *Bridge) newReadings(feed *feed, poll *Poll) (readings []reading.Reading
 		}
 	}
 	poll.DerivedHeadings = b.headings.Fill(readings, now.UnixMilli())
+	all := len(readings)
+	readings = b.Thinner.Keep(readings, now.UnixMilli())
+	if len(readings) < all {
+		poll.Skipped[Thinned] = all - len(readings)
+	}
+	b.intervals.Note(readings)
+	poll.Unequal = b.intervals.Unequal()
 	for _, r := range readings {
 		if r.Attributes.Heading() == reading.NoHeading {
 			poll.WithoutHeading++

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -299,7 +300,7 @@ func (c *chunk) answer(query, step int, s *total) {
 		a.UnjudgedUnknown, a.SilentShare = s.unjudgedUnknown, answer.CeilShare(float64(s.silent), float64(selected))
 		a.LoweredForUnjudged = share(s.unjudgedBins)
 		binsOfStop := 1 + (answer.StopS-1+int(c.period.bin)-1)/int(c.period.bin)
-		a.MostInStop = binsOfStop * int(min(s.fullest, answer.StopS))
+		a.MostInStop = binsOfStop * int(min(s.fullest, math.MaxInt32))
 		s.window.Answer(&c.queries[a.Query].Spec, &a.Answer)
 		a.CutoffMS = c.period.times.Cutoff(c.period.arrivedBefore(step), 0)
 		a.MayGrow = s.mayGrow || s.bins < selected && c.period.times.Late() > 0

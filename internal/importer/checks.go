@@ -92,10 +92,13 @@ func (im *Importer) checkRows() error {
 	mostAreWrong := all.units.Verdict().IsWrong()
 	found, err := im.judgeVehicles(mostAreWrong)
 	im.headings.ZeroIsNorth = !falseZeros && !found.falseZero // Unlike a live source, an import has seen what comes later.
-	if err != nil || im.TrustSpeeds {
+	if err == nil && !im.TrustSpeeds {
+		err = im.leaveOutWrongUnits(found.exceptions, mostAreWrong)
+	}
+	if err != nil {
 		return err
 	}
-	return im.leaveOutWrongUnits(found.exceptions, mostAreWrong)
+	return im.equalizeIntervals()
 }
 
 func (im *Importer) check(e *evidence) error {

@@ -38,6 +38,7 @@ const (
 type Importer struct {
 	Additional  bool           // the files are further readings, so an earlier import may have others of the same time
 	TrustSpeeds bool           // even if the vehicles' ways suggest another unit
+	ThinTo      time.Duration  // unless 0, a vehicle keeps one row in each such interval
 	Zone        *time.Location // of days and messages
 
 	id              uint64

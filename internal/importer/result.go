@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
 )
 
 // A Result is what has been imported so far.
@@ -24,6 +25,9 @@ type Result struct {
 
 	WrongUnit      int             `json:"-"` // rows that were left out for it
 	FirstWrongUnit reading.Reading `json:"-"`
+
+	Thinned int            `json:"-"` // rows
+	Unequal *track.Unequal `json:"unequal,omitempty"`
 
 	CountedArchived bool `json:"counted_archived,omitempty"` // Counted includes readings of other imports, from the archive
 

@@ -21,6 +21,7 @@ type reader struct {
 	waiting   waiting            // the unsettled ones again
 	forget    func(topic string) // is called when the consumer has forgotten a topic that was deleted
 	headings  *track.Filler
+	thinner   track.Thinner
 
 	streaks map[topicPartition]streak // Only the goroutine that polls uses these.
 }
@@ -89,6 +90,16 @@ func (s *Source) settle(ctx context.Context, r *reader, b batch, grace time.Dura
 		return
 	}
 	b.readings = s.Stations.withoutOutside(b.readings, s.Tally)
+	if s.ThinTo > 0 {
+		all := len(b.readings)
+		r.thinner.Every = s.ThinTo
+		slices.SortStableFunc(b.readings, byTime) // A vehicle's may be in any partition.
+		b.readings = r.thinner.Keep(b.readings, time.Now().UnixMilli())
+		s.Tally.add(Thinned, int64(all-len(b.readings)))
+	}
+	if r == &s.live {
+		s.Tally.intervals.Note(b.readings)
+	}
 	r.unsettled.Add(int64(len(b.readings)))
 	s.settling.Go(func() {
 		readings := b.readings

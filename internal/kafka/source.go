@@ -63,6 +63,7 @@ type Source struct {
 	Stations   *Stations
 	Tally      *Tally
 
+	ThinTo         time.Duration // unless 0, a vehicle keeps one reading in each such interval
 	SessionTimeout time.Duration // how long a dead source's partitions wait for another
 
 	warnings warnings

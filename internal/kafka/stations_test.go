@@ -96,6 +96,23 @@ func TestOnlyTheReadingsOfAGroupThatIsDownCountAsUnsettled(t *testing.T) {
 	}
 }
 
+func TestASourceSaysThatItsIntervalsAreUnequalUnlessItThinsThem(t *testing.T) {
+	for _, every := range []time.Duration{0, 30 * time.Second} {
+		s := &Source{Stations: stationsWith(t, &busyStation{seen: map[uint64]bool{}}), Tally: NewTally(), ThinTo: every}
+		var readings []reading.Reading
+		for second := range int64(300) {
+			at := time.Now().UnixMilli() - 1000*(300-second)
+			readings = append(readings, reading.Reading{Vehicle: 99, Time: at}, reading.Reading{Vehicle: uint64(second % 30), Time: at})
+		}
+		s.settle(t.Context(), &s.live, batch{readings: readings, spans: []span{{s.ledgers.of(topicPartition{}).hold(kgo.EpochOffset{}), 1}}}, 0, nil)
+		t.Cleanup(s.settling.Wait)
+		r := s.Tally.Take()
+		if thinned := r.Outcomes[Thinned]; every == 0 && (thinned > 0 || r.Unequal == nil) || every > 0 && (thinned < 289 || thinned > 290 || r.Unequal != nil) {
+			t.Errorf("with an interval of %v it left out %d, and says: %v", every, thinned, r.Unequal)
+		}
+	}
+}
+
 // After an outage the backlog comes all at once, so the stations shed much of it.
 func TestAShedReadingIsSentAgainWhileItCanStillCount(t *testing.T) {
 	s := stationsWith(t, &busyStation{seen: map[uint64]bool{}})

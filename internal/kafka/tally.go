@@ -12,6 +12,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/track"
 )
 
 // The outcomes of what is not sent. Those of the rest are the statuses that stations give.
@@ -19,12 +20,15 @@ const (
 	Bad     = "bad"     // it could not be read, or lacks a position, a time or a speed
 	TooOld  = "too_old" // it was beyond late_s when it was read; a message that was given up unread counts as one
 	Outside = "outside" // it is not in the city
+	Thinned = "thinned" // its vehicle has an earlier reading in the same interval
 )
 
 // A Report says what became of the readings since the last report.
 type Report struct {
 	Outcomes map[string]int64 `json:"outcomes"`
 	FirstBad string           `json:"first_bad,omitempty"` // where the first bad message is, and what is wrong with it
+
+	Unequal *track.Unequal `json:"unequal,omitempty"` // of all that was sent live lately
 
 	Delayed map[int]int64 `json:"delayed,omitempty"` // those of the saved that missed their seal, under the grace_ms that bounds them
 	schedule.Lateness
@@ -33,6 +37,7 @@ type Report struct {
 // A Tally counts outcomes, for reports and for Prometheus. It is safe for concurrent use.
 type Tally struct {
 	totals, delayed *prometheus.CounterVec
+	intervals       track.Meter
 
 	mu     sync.Mutex
 	report Report
@@ -59,7 +64,7 @@ func (t *Tally) Take() Report {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	report := t.report
-	t.report = newReport()
+	t.report, report.Unequal = newReport(), t.intervals.Unequal()
 	return report
 }
 

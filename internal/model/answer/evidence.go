@@ -124,7 +124,10 @@ const standstillTenths = 9
 
 // Evidence weighs an answer in which one vehicle had so many seconds to report, such as those of its window.
 // If the merger has not said when the readings were taken, the stop may be among any of them.
-func (a *Answer) Evidence(seconds int) Evidence {
+func (a *Answer) Evidence(seconds int) Evidence { return a.EvidenceWithin(seconds, math.MaxInt) }
+
+// EvidenceWithin is Evidence where no stop can have more than so many readings.
+func (a *Answer) EvidenceWithin(seconds, mostInStop int) Evidence {
 	mean, fleet := a.Mean, &a.Flow.Fleet
 	if a.Flow.MeanByTime != 0 {
 		mean = a.Flow.MeanByTime
@@ -132,7 +135,7 @@ func (a *Answer) Evidence(seconds int) Evidence {
 	stop := a.Flow.Stop
 	if stop.Count == 0 {
 		all := Sample{a.Count, a.Count * uint64(mean)}
-		stop = all.StopAmong(all, a.Flow.Span(seconds), fleet.Excess)
+		stop = all.StopAmong(all, min(a.Flow.Span(seconds), mostInStop), min(fleet.Excess, uint64(mostInStop)))
 	}
 	e := Evidence{
 		Others: a.Count - min(stop.Count, a.Count), MeanMPS: max(mean, stop.MeanAside).MPS(), Thin: a.Count > 0 && a.Count < stop.Count+LeastOthers,

@@ -13,6 +13,7 @@ from .answers import Answer, Share, Unit, Value, to_frame
 from .client import Client, Query, connect
 from .errors import Conflict, GridlineError, Invalid, NoRoom, NotAllowed, NotFound, Refused, Unavailable
 from .frames import FrameSubscription
+from .intervals import Thinner
 from .readings import Reading
 from .sender import Outcome, Sender
 from .subscription import Subscription
@@ -21,5 +22,5 @@ __version__ = version("gridline")
 
 __all__ = [
     "Answer", "Client", "Conflict", "FrameSubscription", "GridlineError", "Invalid", "NoRoom", "NotAllowed", "NotFound", "Outcome", "Query",
-    "Reading", "Refused", "Sender", "Share", "Subscription", "Unavailable", "Unit", "Value", "connect", "to_frame",
+    "Reading", "Refused", "Sender", "Share", "Subscription", "Thinner", "Unavailable", "Unit", "Value", "connect", "to_frame",
 ]

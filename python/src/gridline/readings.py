@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from .headings import Filler
+from .intervals import Meter
 
 VehicleClass = Literal["other", "car", "truck", "bus", "tram", "motorcycle", "bicycle"]
 
@@ -35,22 +36,23 @@ class Encoded:
     ends: list[float] = field(default_factory=list)
 
 
-def encode_readings(readings: Iterable[Reading] | pd.DataFrame, filler: Filler | None = None) -> Encoded:
+def encode_readings(readings: Iterable[Reading] | pd.DataFrame, filler: Filler | None = None, meter: Meter | None = None) -> Encoded:
     rows: Iterable[Mapping[Any, Any]]
     if not isinstance(readings, pd.DataFrame):
         rows = readings
-    elif len(readings) > _FEW_ROWS and (by_columns := _encode_columns(readings, filler)):
+    elif len(readings) > _FEW_ROWS and (by_columns := _encode_columns(readings, filler, meter)):
         return by_columns
     else:
         rows = readings.to_dict("records")
     encoded = Encoded([], [])
-    for row in rows:
-        _encode_row(row, encoded, filler)
+    known = [_encode_row(row, encoded, filler) for row in rows]
+    if meter:
+        meter.note((k["vehicle"], k["time_ms"]) for k in known if "vehicle" in k and "time_ms" in k)
     return encoded
 
 
-def _encode_row(reading: Mapping[Any, Any], encoded: Encoded, filler: Filler | None) -> None:
-    """Keeps a reading's own fields. What is missing or not a finite number is left out, and the station names it if it is needed."""
+def _encode_row(reading: Mapping[Any, Any], encoded: Encoded, filler: Filler | None) -> dict[str, Any]:
+    """Keeps a reading's own fields, and returns them. What is missing or not a finite number is left out, and the station names it if it is needed."""
     members, end = [], math.inf
     known: dict[str, Any] = {}
     for name in _FIELDS:
@@ -72,6 +74,7 @@ def _encode_row(reading: Mapping[Any, Any], encoded: Encoded, filler: Filler | N
             members.append(f'"heading_deg":{heading}')
     encoded.texts.append(f"{{{','.join(members)}}}".encode())
     encoded.ends.append(end)
+    return known
 
 
 def _name(vehicle: object) -> str | None:
@@ -81,7 +84,7 @@ def _name(vehicle: object) -> str | None:
     return None if vehicle is None else str(vehicle)
 
 
-def _encode_columns(frame: pd.DataFrame, filler: Filler | None) -> Encoded | None:
+def _encode_columns(frame: pd.DataFrame, filler: Filler | None, meter: Meter | None) -> Encoded | None:
     """Returns None if there are no times, or a column has values of an unusual kind or of several."""
     try:
         columns = {name: _tidy(name, pa.array(frame[name], from_pandas=True)) for name in _FIELDS if name in frame}
@@ -91,6 +94,8 @@ def _encode_columns(frame: pd.DataFrame, filler: Filler | None) -> Encoded | Non
         seconds = pc.floor(pc.divide(columns["time_ms"], 1000.0))
     except (pa.ArrowException, OverflowError, TypeError, KeyError):
         return None
+    if meter and "vehicle" in columns:
+        meter.note(zip(_listed(columns["vehicle"]), _listed(columns["time_ms"].cast(pa.float64(), safe=False))))
     inside = [first[1:], *rest] if isinstance(first, str) else [pc.utf8_ltrim(_join(first, *rest), ",")]
     texts = _join("{", *inside, "}").cast(pa.binary())
     ends = pc.add(seconds, 1).fill_null(math.inf)

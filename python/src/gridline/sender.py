@@ -21,6 +21,7 @@ from .errors import refusal_in
 from .futures import LightFuture
 from .gateways import connection_settings
 from .headings import Filler
+from .intervals import Meter
 from .readings import Encoded, Reading, encode_readings
 
 log = logging.getLogger("gridline")
@@ -210,7 +211,7 @@ class Sender:
     While a station fails, it calls `find_stations` now and then for their present URLs.
 
     A reading without a heading gets one from its vehicle's earlier readings, where their positions and speeds agree on it.
-    With `fill_headings=False` it is sent as it is.
+    With `fill_headings=False` it is sent as it is. It logs a warning if vehicles that report often outweigh the others, which a `Thinner` mends.
     """
 
     def __init__(
@@ -219,7 +220,7 @@ class Sender:
         silence_s: float = 0.65, horizon_s: float = 60, give_up_s: float | None = None, max_held: int = 1_000_000,
         find_stations: Callable[[], Sequence[str]] | None = None, fill_headings: bool = True,
     ) -> None:
-        self._filler = Filler() if fill_headings else None
+        self._filler, self._meter = Filler() if fill_headings else None, Meter()
         self._settings = connection_settings(stations, token, ca)
         self._every_station: dict[str, _Station] = {}  # by URL, with those that have moved
         self._use(stations)
@@ -253,14 +254,14 @@ class Sender:
 
     def send(self, readings: Iterable[Reading] | pd.DataFrame) -> Outcome:
         """Sends readings, and waits until they are settled or given up. Those that no station took are then "shed" or "unknown"."""
-        return self._start(encode_readings(readings, self._filler), bounded=False).result()
+        return self._start(encode_readings(readings, self._filler, self._meter), bounded=False).result()
 
     def submit(self, readings: Iterable[Reading] | pd.DataFrame) -> concurrent.futures.Future[Outcome]:
         """Sends without waiting. A live feed should use this, so that trouble with one batch does not make the next one late.
 
         It may be called for each reading as it comes: small calls share their requests.
         """
-        encoded = encode_readings(readings, self._filler)
+        encoded = encode_readings(readings, self._filler, self._meter)
         if len(encoded.texts) >= self._most_gathered:
             return self._start(encoded, bounded=True)
         with self._gathering:

@@ -1,0 +1,31 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/track"
+)
+
+// Unequal describes a feed in which vehicles that report often outweigh the others. It prints as a sentence.
+type Unequal = track.Unequal
+
+// Unequal returns nil unless the readings that the sender was given are of such a feed. A [Thinner] mends that.
+func (s *Sender) Unequal() *Unequal { return s.intervals.Unequal() }
+
+// A Thinner keeps one reading of each vehicle in each interval, so that all weigh alike. It is safe for concurrent use.
+type Thinner struct {
+	mu      sync.Mutex
+	thinner track.Thinner
+}
+
+// NewThinner returns one for an interval, such as that of [Unequal].
+func NewThinner(every time.Duration) *Thinner { return &Thinner{thinner: track.Thinner{Every: every}} }
+
+// Keep returns the readings to send. It takes each vehicle's in order of time, and does not change them.
+func (t *Thinner) Keep(readings []Reading) []Reading {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.thinner.Keep(slices.Clone(readings), time.Now().UnixMilli())
+}
