@@ -39,7 +39,7 @@ func (m *Merger) judgeSuspects(now node.Now) {
 		delete(m.suspects, name)
 		row := m.view.Groups[s.group]
 		former := slices.ContainsFunc(row.Stations(), func(id city.StationID) bool { return id.Name() == name })
-		if !former && !m.fetcher.MayHave(name, s.group) {
+		if !former && !row.Retired && !m.fetcher.MayHave(name, s.group) {
 			m.rejections.foreign(now, name, s.group)
 		}
 	}
