@@ -75,9 +75,20 @@ func (p *Planner) survey(stations []city.StationID) (f fleet) {
 			f.hosts, capacity = append(f.hosts, p.topology.site(id)), min(capacity, own)
 		}
 	}
+	needed := max(leastHubs, (len(shards)+shardsPerHub-1)/shardsPerHub, int(math.Ceil(total(shards, p.shards.of)/capacity)))
+	active := len(p.currentGroups())
+	hasHubs := active < len(shards)
 	switch f.busy = busyHub * capacity; {
 	case p.city.InDataCentre():
 		f.groups, f.busy = min(len(f.hosts), len(shards)), busyInCentre
+	case p.settings.Mode == Off || p.city.CentreMbit > 0: // Packing all its frames would delay a hub's answers.
+	case hasHubs && needed < len(shards) && 2*len(f.hosts) >= needed && len(f.hosts) >= city.GroupSize:
+		f.groups = min(needed, max(len(f.hosts), active))
+		if float64(active) < tooManyHubs*float64(f.groups) && float64(f.groups) < tooFewHubs*float64(active) {
+			f.groups = active
+		}
+	case 2*needed <= len(shards) && len(f.hosts) >= needed:
+		f.groups = needed
 	}
 	for _, id := range stations {
 		p.topology.site(id).narrow = f.groups > 0 && p.hubCapacity(id) == 0
