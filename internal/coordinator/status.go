@@ -125,7 +125,7 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 	g := l.state.View.Groups[id]
 	s := api.GroupStatus{Group: int32(id), Voting: []int32{}, Shards: []int32{}}
 	for _, shard := range g.Homes() {
-		if _, exists := l.state.View.City.Index(shard); exists {
+		if l.state.View.City.HasShard(shard) {
 			s.Shards = append(s.Shards, int32(shard))
 		}
 	}

@@ -44,10 +44,8 @@ func MasksToStore(v *view.View) (masks []StoredMask) {
 // LostMasks returns the parts of some stored masks that a view lacks, though it knows of no lifting. It is then stale, or from a snapshot.
 func LostMasks(v *view.View, stored []StoredMask) (lost []control.Mask) {
 	for _, m := range stored {
-		if g, exists := v.Groups[city.StationID(m.Group)]; exists {
-			for _, span := range g.Masks.Lost(SecondsOf(m.Mask), m.Changes) {
-				lost = append(lost, control.Mask{Group: city.StationID(m.Group), Seconds: span})
-			}
+		for _, span := range v.Groups[city.GroupID(m.Group)].Masks.Lost(SecondsOf(m.Mask), m.Changes) {
+			lost = append(lost, control.Mask{Group: city.GroupID(m.Group), Seconds: span, Stored: true})
 		}
 	}
 	return lost

@@ -100,8 +100,14 @@ func Dial(ctx context.Context, options client.Options) (*Sender, error) {
 		s.Close()
 		return nil, err
 	}
-	moved := *target
-	go FollowCity(ctx, options, func(c api.City) {
+	go s.Follow(ctx, options)
+	return s, nil
+}
+
+// Follow sends to the stations that the cluster names from time to time, until ctx ends.
+func (s *Sender) Follow(ctx context.Context, options client.Options) {
+	moved := *s.target
+	FollowCity(ctx, options, func(c api.City) {
 		if urls := URLsOf(c); len(urls) == len(moved.URLs) && !slices.Equal(urls, moved.URLs) {
 			moved.URLs = urls
 			for i, f := range s.feeds {
@@ -111,7 +117,6 @@ func Dial(ctx context.Context, options client.Options) (*Sender, error) {
 			}
 		}
 	})
-	return s, nil
 }
 
 // SendFirstBy has every reading go by another way, and only its resends by the binary stream. It must be called before Run.

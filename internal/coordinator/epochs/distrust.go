@@ -73,8 +73,11 @@ func (g *group) disbelieveBanned(e *epoch.Epoch) {
 // Mask makes some seconds of a group incomplete.
 func (m *Manager) Mask(b *state.Batch, mask control.Mask) *control.Failure {
 	g, exists := state.LookUp(m.View.Groups, &b.Groups, mask.Group)
-	if !exists {
+	if !exists && !mask.Stored && !m.View.City.HasShard(mask.Group) && m.Registry.ByID[mask.Group] == nil {
 		return control.ErrNotFound.WithDetail("there is no group %d", mask.Group)
+	}
+	if !exists { // The archive may have its readings, from before a snapshot or from an earlier cluster.
+		g = withoutMembers(g, epoch.ID{Group: mask.Group, Number: 1}, m.View.Cluster.First)
 	}
 	masks := g.Masks.With(mask.Seconds, !mask.Undo)
 	if len(masks.Spans) > max(maxMasks, len(g.Masks.Spans)) { // A loss is masked even beyond the limit.

@@ -82,7 +82,7 @@ func (g *group) unrecorded() (s reading.Second) {
 
 // shardsOf leaves out the id of a spare station's group, which is no shard's.
 func (m *Manager) shardsOf(e *epoch.Epoch) []city.ShardID {
-	if _, exists := m.View.City.Index(e.Group); e.Shards == nil && !exists {
+	if e.Shards == nil && !m.View.City.HasShard(e.Group) {
 		return nil
 	}
 	return e.Homes()

@@ -93,7 +93,7 @@ func (g *group) isSpare() bool {
 
 // hasSavedNothing is true of a spare station's group to which nothing was ever lent.
 func (g *group) hasSavedNothing() bool {
-	if _, isShard := g.View.City.Index(g.id); isShard || g.row.Placed {
+	if g.View.City.HasShard(g.id) || g.row.Placed {
 		return false
 	}
 	for _, other := range g.View.Groups {
@@ -116,7 +116,11 @@ func (g *group) dismissMembers() {
 	for _, e := range g.row.Epochs {
 		g.release(e.ID)
 	}
-	last := epoch.Epoch{ID: epoch.ID{Group: g.id, Number: g.newest().Number + 1}, Shards: []city.ShardID{}, First: end, Closed: true}
-	g.row = view.Group{Retired: true, First: end, Epochs: []epoch.Epoch{last}, Masks: g.row.Masks, Destinations: g.row.Destinations}
-	g.changed = true
+	g.row, g.changed = withoutMembers(g.row, epoch.ID{Group: g.id, Number: g.newest().Number + 1}, end), true
+}
+
+// withoutMembers returns what stays of a group that has nothing from a second on.
+func withoutMembers(row view.Group, last epoch.ID, end reading.Second) view.Group {
+	empty := epoch.Epoch{ID: last, Shards: []city.ShardID{}, First: end, Closed: true}
+	return view.Group{Retired: true, First: end, Epochs: []epoch.Epoch{empty}, Masks: row.Masks, Destinations: row.Destinations}
 }

@@ -161,8 +161,8 @@ func (h *historyHandlers) carryMasks(ctx context.Context, t *succession.Takeover
 			continue
 		}
 		set = append(set, m)
-		err := h.backend.control.Mask(ctx, control.Mask{Group: city.StationID(m.Group), Seconds: history.SecondsOf(m)})
-		if errors.Is(err, control.ErrNotFound) || errors.Is(err, control.ErrConflict) {
+		err := h.backend.control.Mask(ctx, control.Mask{Group: city.StationID(m.Group), Seconds: history.SecondsOf(m), Stored: true})
+		if errors.Is(err, control.ErrConflict) {
 			plan.Hide(history.SecondsOf(m))
 		} else if err != nil {
 			return err

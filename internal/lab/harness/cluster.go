@@ -60,8 +60,10 @@ func StartWith(t *testing.T, file city.File, config cluster.Config) *Cluster {
 }
 
 // StartUnderLoad starts the small city with traffic and eight queries, and waits until they are answered.
-func StartUnderLoad(t *testing.T) *Cluster {
-	c := Start(t, SmallCity(), nil)
+func StartUnderLoad(t *testing.T) *Cluster { return Start(t, SmallCity(), nil).UnderLoad() }
+
+// UnderLoad adds the traffic and the queries of StartUnderLoad.
+func (c *Cluster) UnderLoad() *Cluster {
 	model := traffic.New(c.Target.City, 600, 1)
 	for n := range 8 {
 		q := model.Query(n, traffic.Mix{Window: []int{3, 600}[n%2], Cells: float64(25 * (n + 1))})
@@ -130,6 +132,9 @@ func (c *Cluster) Send(source load.Source) {
 	c.stopTraffic = func() { stop(); sending.Wait() }
 	c.t.Cleanup(c.stopTraffic)
 }
+
+// FollowStations has the traffic go to the stations that the cluster names from time to time.
+func (c *Cluster) FollowStations() { go c.sender.Follow(c.t.Context(), c.ClientOptions()) }
 
 // Await waits for something that is bound to happen.
 func (c *Cluster) Await(what string, done func() bool) {

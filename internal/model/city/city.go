@@ -306,9 +306,12 @@ func (c *City) ArchivePiece() reading.Second {
 }
 
 // HasStation reports whether the city file places a station.
-func (c *City) HasStation(id StationID) bool {
+func (c *City) HasStation(id StationID) bool { return c.HasShard(id) && !c.InDataCentre() }
+
+// HasShard reports whether an id is a shard's.
+func (c *City) HasShard(id ShardID) bool {
 	_, listed := c.index[id]
-	return listed && !c.InDataCentre()
+	return listed
 }
 
 // Index returns a station's place in the city file, if it has one.

@@ -18,6 +18,7 @@ type Mask struct {
 	Group   city.StationID
 	Seconds view.Span
 	Undo    bool `cbor:",omitempty"`
+	Stored  bool `cbor:",omitempty"` // It was set before, so its group has existed, even if the coordinators do not know of it.
 }
 
 // Ban sets or lifts a ban.

@@ -84,9 +84,8 @@ func (s *Second) TakeShards(shards []city.ShardID, log Log) {
 // mayTake is false of a shard whose slots the group has borrowed, since that has another home.
 func (s *Second) mayTake(shard city.ShardID) bool {
 	c := s.group.city
-	_, exists := c.Index(shard)
 	_, has := slices.BinarySearch(s.homes.shards, shard)
-	return exists && !has && !slices.ContainsFunc(s.loans, func(loan frame.Transfer) bool { return c.Shard(loan.Cell) == shard })
+	return c.HasShard(shard) && !has && !slices.ContainsFunc(s.loans, func(loan frame.Transfer) bool { return c.Shard(loan.Cell) == shard })
 }
 
 func (s *Second) replayShards(ids []byte) error {
