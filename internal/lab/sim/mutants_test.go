@@ -117,6 +117,18 @@ var replicationBugs = map[string][]mutants.Bug{
 		{Package: "internal/station/ledger", After: "func (s *Second) available(loan frame.Transfer) reading.Slots {",
 			Code: "if s.Len() > 0 && s.Owned(loan.Cell) == reading.AllSlots { return loan.Slots }"},
 	}}},
+	"PromisesHoldWhileShardsMove": {
+		bug("a-shard-is-taken-before-it-is-released", "station", "func (g *group) releasedFrom(m shardMove) reading.Second {", "return m.Earliest + 3"),
+		bug("a-release-is-a-second-early", "station", "func (s *Station) receiveReleased(now node.Now, from string, m *wire.Released) {", "m.Second--"),
+		bug("one-candidates-denial-makes-a-second-empty", "model/ownership", "case m.Released == 0 || s < m.Released:",
+			"return Candidates{Likely: m.To, Other: m.To, Moving: true, Bounded: true}"),
+	},
+	"AMoveThatHasBegunEndsWithoutTheCoordinators": {
+		bug("the-new-home-is-not-told", "station", "func (w *writer) tellReleased(now node.Now) {", "return"),
+	},
+	"LateReadingsCountOnceWhileShardsMove": {
+		bug("a-former-home-is-not-asked", "station", "func (j *judge) newQuestions(q *delayedBatch) questions {", "return questions{judge: j, batch: q}"),
+	},
 	"RidesOutADistrictsOutage": {
 		bug("one-survivor-is-not-enough", "model/epoch", "func anyStopped(all []testimony) bool {", "return false"),
 	},

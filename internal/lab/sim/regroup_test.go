@@ -215,7 +215,7 @@ func (c *cluster) runWhileShardsMove() {
 
 func TestThePromisesHoldWhileShardsMove(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, 60, (*cluster).runWhileShardsMove, []string{"coordinator: moved a shard", "slot transfers", "moves after which a second had no home"})
+	checkSeeds(t, 60, (*cluster).runWhileShardsMove, []string{"coordinator: moved a shard", "coordinator: retiring a group", "slot transfers", "moves after which a second had no home"})
 }
 
 func TestLateReadingsCountOnceWhileShardsMove(t *testing.T) {
