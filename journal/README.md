@@ -133,6 +133,8 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [A narrow link](narrow-link.md) | Mergers probed the link and measured its queue. It has been replaced. |
 | [Send windows](send-windows.md) | The city file states the link's width, and a sum chooses the form. A window of unacknowledged frames covers what nobody stated. |
 | [The planner](planner.md) | It acts on measured load at the first steep report, and takes loans back slowly. |
+| [Runs of the plan](runs-of-the-plan.md) | The measurements of fractions and of narrow links. |
+| [Groups](groups.md) | A shard moves by two hand-overs and a log entry. Wide uplinks get a few hubs, and a data centre a group for each station. |
 | [Doubt](doubt.md) | Each kind of lack has its own figure, one function turns them into reasons, and answers carry those. |
 | [What was observed](observed.md) | Frames say what their leader measured: outages, shed and refused readings, and a silent home. Nothing is estimated. |
 | [Overload](overload.md) | Stations move no load without the coordinator. The admission control described there has been replaced. |

@@ -74,3 +74,25 @@ The queries whose bounding boxes overlap that of its territories. It gets a full
 - The city file is sent to each new station: 1.4 MB with 40,000, and nearly all of the 60 GB. Stations could pass it on to each other.
 - Mergers still get all nodes, groups and plans, and gateways everything. Gateways do not divide the queries.
 - A follower could keep the rows decoded, so that a failover need not read them.
+
+## What each node is sent
+
+| node | its view |
+|---|---|
+| station | In a city of up to 96 stations, all nodes, groups and plans. In a larger one, those of its 32 nearest neighbours, of its own groups and their partners in slot transfers, and of a few stations spread over the city. It asks its mergers for any other group when it has readings for it. |
+| merger | All nodes, groups and plans, and the queries whose bounding boxes overlap that of its territories. |
+| gateway | Everything. |
+
+Queries go in pieces of about a megabyte, and a new leader goes on where the last stopped. Every station needs the city file. With over about 900 stations it asks one of its mergers for that, and the leader sends it only if none answers.
+
+The coordinators' `--neighbourhood` sets that 32, and 0 sends every station everything. It is fixed when the cluster is bootstrapped.
+
+## What would break at ten times `region`
+
+The leader has been simulated at this size. The rest is reasoned from [the runs on many machines](../docs/deployment.md#what-was-measured), and has not been run.
+
+1. **Gateways hold every query and every answer.** A street takes about 4 kB on each, or up to 20 kB if it refreshes every second, whoever subscribes. Far beyond a million they would have to divide the queries.
+2. **All queries pass through one leader and one etcd,** which take up to two million. A road takes about 300 bytes of each.
+3. **Every merger is sent every group's row,** by the leader. That grows with the square: about 2 GB after a power cut to 10,000 stations and 100 mergers.
+4. **Heartbeats** all go to the leader, on one thread, which also checks every group once a second. With its other work that takes about a tenth of a core for 1,000 stations.
+5. **A query that covers everything** takes a pane from each territory. That is cheap, but it waits for the slowest of 40,000 stations. Each one that dies without closing its connections makes it up to a second later, once.

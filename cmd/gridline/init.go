@@ -107,7 +107,11 @@ func (c *initCommand) Run(ctx context.Context) error {
 		return err
 	}
 	told.BBox, told.Stations, told.Stretches = file.BBox, len(file.Stations), roads.Total
-	return c.say(told, initBanner, told.RoadKM, told.Stretches, 100*told.PostedKM/told.RoadKM, told.City, told.Stations, told.Streets, told.TimeZone, otherZone, map[bool]string{false: "stations", true: "shards"}[file.InDataCentre()])
+	parts := "stations"
+	if file.InDataCentre() {
+		parts = "shards"
+	}
+	return c.say(told, initBanner, told.RoadKM, told.Stretches, 100*told.PostedKM/told.RoadKM, told.City, told.Stations, told.Streets, told.TimeZone, otherZone, parts)
 }
 
 func (c *initCommand) readExtract(ctx context.Context) (api.Streets, error) {

@@ -67,7 +67,8 @@ func (t *Target) urlsFor(station int) (urls []string) {
 	for _, i := range t.routes[station] {
 		urls = append(urls, t.URLs[i])
 	}
-	if urls = Joined(urls); len(urls) < city.GroupSize { // In a data centre, one station may write all the shards around.
+	urls = Joined(urls)
+	if len(urls) < city.GroupSize { // In a data centre, one station may write all the shards around.
 		urls = Joined(append(urls, t.URLs...))
 		urls = urls[:min(len(urls), city.GroupSize)]
 	}

@@ -143,7 +143,8 @@ func (w *writer) computeRates(now node.Now, rate func(int) int) {
 	counts, byShard, total := maps.Collect(w.offered.All(w.grid())), map[city.ShardID]int{}, 0 // No loan can move delayed readings, so they are in no cell's count.
 	for _, readings := range [...]packed.CellCounts{w.offered, w.arrived} {
 		for cell, count := range readings.All(w.grid()) {
-			if total += count; int(cell) < c.Grid.Cells() {
+			total += count
+			if int(cell) < c.Grid.Cells() {
 				byShard[c.Shard(cell)] += count
 			}
 		}

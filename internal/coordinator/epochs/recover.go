@@ -303,7 +303,8 @@ func (g *group) openNext() {
 	}
 	for i := range g.row.Epochs {
 		if e := &g.row.Epochs[i]; e.End == 0 {
-			if e.End, g.changed = first, true; !e.Closed && !e.Fenced {
+			e.End, g.changed = first, true
+			if !e.Closed && !e.Fenced {
 				g.fence(e, "its ceiling has run out")
 			}
 		}

@@ -33,7 +33,8 @@ func (m *Manager) AddGroup(now node.Now, b *state.Batch, id city.GroupID, writer
 	if m.isAvailable(now, writer) {
 		seats = append(seats, writer)
 	}
-	if seats = m.seatingAt(now).available.Fill(seats); len(seats) < city.GroupSize {
+	seats = m.seatingAt(now).available.Fill(seats)
+	if len(seats) < city.GroupSize {
 		return
 	}
 	m.seating.count(nil, seats)

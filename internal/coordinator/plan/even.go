@@ -35,7 +35,8 @@ func (c *census) cost(members []city.StationID) (cost int) {
 	rise := func(n, free int) int { return max(0, 2*(n-free)+1) }
 	cost = perWriter * rise(c.writes[members[0]], c.free)
 	for _, id := range members {
-		if cost += rise(c.seats[id], c.free*city.GroupSize); !c.fit[id] {
+		cost += rise(c.seats[id], c.free*city.GroupSize)
+		if !c.fit[id] {
 			cost += unfit
 		}
 	}

@@ -112,7 +112,8 @@ func (p *Planner) linkGroups() {
 	p.ordered = p.ordered[:0]
 	for _, id := range slices.Sorted(maps.Keys(p.view.Groups)) {
 		g := p.group(id)
-		if g.members, g.own = g.members[:0], p.station(p.view.Groups[id].UsualWriter(id)); p.view.Groups[id].Retired {
+		g.members, g.own = g.members[:0], p.station(p.view.Groups[id].UsualWriter(id))
+		if p.view.Groups[id].Retired {
 			continue
 		}
 		for _, m := range p.view.Groups[id].Members {

@@ -78,7 +78,8 @@ func (p *Planner) survey(stations []city.StationID) (f fleet) {
 	needed := max(leastHubs, (len(shards)+shardsPerHub-1)/shardsPerHub, int(math.Ceil(total(shards, p.shards.of)/capacity)))
 	active := len(p.currentGroups())
 	hasHubs := active < len(shards)
-	switch f.busy = busyHub * capacity; {
+	f.busy = busyHub * capacity
+	switch {
 	case p.city.InDataCentre():
 		f.groups, f.busy = min(len(f.hosts), len(shards)), busyInCentre
 	case p.settings.Mode == Off || p.city.CentreMbit > 0: // Packing all its frames would delay a hub's answers.

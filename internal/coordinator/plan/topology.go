@@ -52,7 +52,8 @@ func NewTopology(c *city.City) *Topology {
 		at := &site{id: s.ID, x: s.Lon * c.Grid.Box.LonScale() * grid.MetresPerDegree, y: s.Lat * grid.MetresPerDegree}
 		at.along, at.across = c.Rank(s.ID)
 		at.diagonal, at.phase = c.Diagonal(s.ID), c.Phase(s.ID)
-		if top.shards = append(top.shards, at); !c.InDataCentre() {
+		top.shards = append(top.shards, at)
+		if !c.InDataCentre() {
 			top.mapped, top.sites[s.ID] = append(top.mapped, at), at
 		}
 	}

@@ -140,7 +140,8 @@ func (c *Coverage) TakeHomes(f *frame.Frame, shares []frame.Share) bool {
 		if !ok || p == nil || p.slots != nil || p.matched == len(p.cells) || p.cells[p.matched] != shares[n].Cell {
 			break
 		}
-		if p.matched++; p.matched == 1 {
+		p.matched++
+		if p.matched == 1 {
 			touched = append(touched, home)
 		}
 	}

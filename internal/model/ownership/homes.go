@@ -138,7 +138,8 @@ func (hs Homes) Ever(shard city.ShardID) []city.GroupID {
 func (hs Homes) Current(shards []city.ShardID) (groups []city.GroupID) {
 	for _, shard := range shards {
 		h := hs.Of(shard)
-		if groups = append(groups, h.Newest()); h.Moving() != nil {
+		groups = append(groups, h.Newest())
+		if h.Moving() != nil {
 			groups = append(groups, h.Moving().From)
 		}
 	}

@@ -52,7 +52,8 @@ func (t *CellSet) Add(b Batch) iter.Seq[int] {
 		}
 		for at, size := HeaderSize+RecordSize-1, b.RowSize(); at < len(b); at += size {
 			if place := b[at]; !has[place] {
-				if has[place] = true; !yield(int(place)) {
+				has[place] = true
+				if !yield(int(place)) {
 					return
 				}
 			}
