@@ -33,7 +33,7 @@ func TestRandomFaultsWithLateReadings(t *testing.T) {
 		})
 		t.Run(fmt.Sprint(seed, " with open readings"), func(t *testing.T) {
 			t.Parallel()
-			runFaultsWithLateReadings(t, seed, []int{5, 10, 15}[seed%3], func(w *harness) { w.config.openRate = []int{1, 3, 40}[seed/4%3] })
+			runFaultsWithLateReadings(t, seed, []int{5, 10, 15}[seed%3], func(w *harness) { w.config.OpenRate = []int{1, 3, 40}[seed/4%3] })
 		})
 	}
 }

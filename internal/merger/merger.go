@@ -58,7 +58,8 @@ type Config struct {
 	// Wall reads the wall clock in Unix milliseconds, so that traces can include the time that a build takes.
 	Wall func() int64
 
-	openRate int // if set, it takes the place of the constant
+	// OpenRate is from how many delayed readings a second an area counts them while they are open. Tests lower it.
+	OpenRate int
 }
 
 func (c *Config) setDefaults() {

@@ -45,7 +45,7 @@ func (m *Merger) newOpening(e *engine, builders build.Config) *opening {
 		Territory: e.territory, Tiling: builders.Tiling, Workers: e.workers, Newest: e.pending.Newest,
 		Open: func(now node.Now, s reading.Second) arrivals.Span { return e.pending.OpenDelayed(now, s) },
 	})
-	rate := cmp.Or(m.config.openRate, openRate)
+	rate := cmp.Or(m.config.OpenRate, openRate)
 	return &opening{
 		store: store, rates: &m.rates, rate: rate, room: m.memory.queries / 2,
 		stepper: build.Stepper{Config: builders, Store: store, Sparse: rate / 4},

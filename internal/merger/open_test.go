@@ -29,7 +29,7 @@ func TestRandomFaultsWithLongWindowsAndVeryLateReadings(t *testing.T) {
 func runLongFaults(t *testing.T, seed uint64) {
 	late := []int{200, 120, 60}[seed%3]
 	w := newHistoryHarness(t, options{seed: seed, late: late, bin: []int{60, 10, 30}[seed/2%3], configure: func(w *harness) {
-		w.config.openRate = []int{4, 16, 1, 0}[seed%4]
+		w.config.OpenRate = []int{4, 16, 1, 0}[seed%4]
 	}})
 	w.speculating, w.misspeculation, w.allLate = seed%5 < 3, 0.05, seed%7 == 2
 	w.deserted = func(cell grid.Cell) bool { return cell%3 > 0 }
@@ -87,7 +87,7 @@ func runLongFaults(t *testing.T, seed uint64) {
 
 // newBusyHarness has a pair of mergers, which open any large area.
 func newBusyHarness(t *testing.T, late int) historyHarness {
-	w := newHistoryHarness(t, options{late: late, bin: 60, configure: func(w *harness) { w.config.openRate = 8 }})
+	w := newHistoryHarness(t, options{late: late, bin: 60, configure: func(w *harness) { w.config.OpenRate = 8 }})
 	w.speculating = true
 	w.deserted = func(cell grid.Cell) bool { return cell%3 > 0 }
 	w.drawAges = func(reading.Second) []int {

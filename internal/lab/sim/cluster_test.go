@@ -237,6 +237,7 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 		if c.folders {
 			config.Folder = m.folder
 		}
+		config.OpenRate = []int{0, 1, 4}[run%3]
 		return merger.New(env, config)
 	}
 	var err error

@@ -1,11 +1,10 @@
 package arrivals
 
 import (
-	"slices"
-
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/sketch"
+	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
 // A Region is the young readings of some seconds that arrived in some seconds. Both ranges are half-open, and may be empty.
@@ -59,44 +58,48 @@ func (p *patch) version(source Source) []*pane.Young {
 	return nil
 }
 
-// Load loads a pile with the readings of some disjoint regions in some patches.
-func (s *Store) Load(p *pane.Pile, patches []pane.Patch, attributes bool, workers int, regions ...Region) {
-	if !slices.ContainsFunc(regions, func(r Region) bool { return r != Region{} }) {
-		patches = nil
-	}
-	p.Load(s.Tiling, patches, func(list []pane.Slice, in pane.Patch) []pane.Slice {
+// slicesOf returns a function that appends the readings of some disjoint regions in a patch.
+func (s *Store) slicesOf(regions []Region) func([]pane.Slice, pane.Patch) []pane.Slice {
+	return func(list []pane.Slice, in pane.Patch) []pane.Slice {
 		for _, r := range regions {
 			list = s.AppendSlices(list, r, in)
 		}
 		return list
-	}, attributes, workers)
+	}
 }
 
-// Count returns the totals of one query's readings in a region. The patches are the query's.
-func (s *Store) Count(q *pane.Query, patches []pane.Patch, r Region) (t sketch.Totals) {
-	p, c := pane.GetPile(), pane.GetCounter()
-	defer p.Release()
-	defer c.Release()
-	s.Load(p, patches, q.ReadsAttributes(), 1, r.Clipped())
-	if p.Len() > 0 {
-		t = c.Count(p, q, nil)
+// Load loads a pile with the readings of some disjoint regions in some patches.
+func (s *Store) Load(p *pane.Pile, patches []pane.Patch, attributes bool, workers int, regions ...Region) {
+	p.Load(s.Tiling, patches, s.slicesOf(regions), attributes, workers)
+}
+
+// CountAlone sets a counter to one query's readings of some disjoint regions.
+func (s *Store) CountAlone(c *pane.Counter, q *pane.Query, outline *pane.Outline, box *timebox.Box, regions ...Region) sketch.Totals {
+	return c.CountAlone(s.Tiling, q, outline, s.slicesOf(regions), box)
+}
+
+// Count returns the totals of one query's readings in a region.
+func (s *Store) Count(q *pane.Query, outline *pane.Outline, r Region) sketch.Totals {
+	if r == (Region{}) {
+		return sketch.Totals{}
 	}
-	return t
+	c := pane.GetCounter()
+	defer c.Release()
+	return s.CountAlone(c, q, outline, nil, r)
 }
 
 // HasAny reports whether Count would find any. It is quick if there are many.
-func (s *Store) HasAny(q *pane.Query, patches []pane.Patch, r Region) bool {
-	r = r.Clipped()
-	list, empty := make([]pane.Slice, 0, pane.SettleAge), true
-	for i := range patches {
-		in := patches[(i+len(patches)/2)%len(patches)] // The middle ones are the likeliest to lie within the area.
-		list = s.AppendSlices(list[:0], r, in)
-		if s.Tiling.TileHasAny(q, in, list) {
+func (s *Store) HasAny(q *pane.Query, outline *pane.Outline, r Region) bool {
+	list, empty, n := make([]pane.Slice, 0, pane.SettleAge), true, len(outline.Patches)
+	for j := range n {
+		i := (j + n/2) % n // The middle ones are the likeliest to lie within the area.
+		list = s.AppendSlices(list[:0], r, outline.Patches[i])
+		if q.Filter.MinSpeed == 0 && outline.HasInner(i, list) {
 			return true
 		}
 		empty = empty && len(list) == 0
 	}
-	return !empty && s.Count(q, patches, r).Count > 0
+	return !empty && s.Count(q, outline, r).Count > 0
 }
 
 // Old returns the readings that are not young of a range of seconds of arrival, in some patches.

@@ -113,6 +113,7 @@ func (l *Live) countAhead(s reading.Second, in *Increment) {
 		}
 		r, began := &in.Results[i], stopwatches[chunk].Now()
 		in.Queries[i].CountAhead(s, r.Pane)
+		in.Queries[i].FileAhead(s, r.Delayed)
 		r.Took += stopwatches[chunk].Now() - began
 	}
 	parallel.ForChunked(l.config.Workers, len(in.Queries), func(chunk, i int) {

@@ -21,7 +21,7 @@ type Stepper struct {
 	// A query to which fewer readings than this arrive in a second is better served by filing.
 	Sparse int
 
-	entering, leaving pane.Pile
+	piles query.Piles
 }
 
 // A class is the queries that take the same step.
@@ -30,7 +30,7 @@ type class struct {
 	queries []*query.State
 }
 
-// sharedClass is how many queries make it worthwhile to tally their piles, and to divide the class among the workers.
+// sharedClass is how many queries make it worthwhile to share piles.
 const sharedClass = 8
 
 // classes returns the steps that some queries can take now and that wanted is true of, those of the newest seconds first.
@@ -79,54 +79,50 @@ func (s *Stepper) CatchUp(queries []*query.State, newest reading.Second) (steppe
 	return n > 0
 }
 
+// take charges the queries for the steps of a new second, as for its build.
 func (s *Stepper) take(classes []*class, newest reading.Second) {
-	var lone []*class
+	var lone []*class // of one query each
 	for _, c := range classes {
-		if len(c.queries) < sharedClass {
-			lone = append(lone, c)
-		} else {
-			s.takeClass(c, &s.entering, &s.leaving, s.Workers, c.Arrival >= newest)
+		if len(c.queries) >= sharedClass {
+			s.takeShared(c, c.Arrival >= newest)
+			continue
+		}
+		for i := range c.queries {
+			lone = append(lone, &class{c.Step, c.queries[i : i+1]})
 		}
 	}
 	slices.SortStableFunc(lone, func(a, b *class) int { return len(b.queries[0].Patches()) - len(a.queries[0].Patches()) })
-	parallel.For(s.Workers, len(lone), func(i int) {
-		entering, leaving := pane.GetPile(), pane.GetPile()
-		defer entering.Release()
-		defer leaving.Release()
-		s.takeClass(lone[i], entering, leaving, 1, lone[i].Arrival >= newest)
+	parallel.For(s.Workers, len(lone), func(i int) { s.takeEach(&lone[i].Step, lone[i].queries, nil, lone[i].Arrival >= newest) })
+}
+
+func (s *Stepper) takeShared(c *class, live bool) {
+	patches, attributes := patchesOf(s.Tiling, c.queries)
+	s.Store.Load(&s.piles.Entering, patches, attributes, s.Workers, c.Entering[:]...)
+	s.Store.Load(&s.piles.Leaving, patches, attributes, s.Workers, c.Leaving)
+	s.piles.Entering.Tally(s.Workers)
+	s.piles.Leaving.Tally(s.Workers)
+	const neighbours = 16
+	parallel.For(s.Workers, (len(c.queries)+neighbours-1)/neighbours, func(chunk int) {
+		s.takeEach(&c.Step, c.queries[chunk*neighbours:min((chunk+1)*neighbours, len(c.queries))], &s.piles, live)
 	})
 }
 
-// takeClass charges the queries for a live step, as for the build of a live second. One that has its piles nearly to itself pays for those too.
-func (s *Stepper) takeClass(c *class, entering, leaving *pane.Pile, workers int, live bool) {
-	clock := s.Clocks.Stopwatch()
+func (s *Stepper) takeEach(step *query.Step, queries []*query.State, piles *query.Piles, live bool) {
+	counter, clock := pane.GetCounter(), s.Clocks.Stopwatch()
+	defer counter.Release()
 	began := clock.Now()
-	patches, attributes := patchesOf(s.Tiling, c.queries)
-	s.Store.Load(entering, patches, attributes, workers, c.Entering[:]...)
-	s.Store.Load(leaving, patches, attributes, workers, c.Leaving)
-	if len(c.queries) >= sharedClass {
-		entering.Tally(workers)
-		leaving.Tally(workers)
-	}
-	loading := (clock.Now() - began) / time.Duration(len(c.queries))
-	const neighbours = 16
-	parallel.For(workers, (len(c.queries)+neighbours-1)/neighbours, func(chunk int) {
-		counter, clock := pane.GetCounter(), s.Clocks.Stopwatch()
-		defer counter.Release()
-		began := clock.Now()
-		for _, q := range c.queries[chunk*neighbours : min((chunk+1)*neighbours, len(c.queries))] {
-			box := timebox.New(clock, began, maxShared, live)
-			entered := q.TakeStep(c.Step, entering, leaving, counter, &box)
-			if live && entered < uint64(s.Sparse) {
-				q.CheckSparse(s.Sparse)
-			}
-			ended := clock.Now()
-			if live {
-				q.Account.Charge(loading + ended - began)
-			}
-			began = ended
+	for _, q := range queries {
+		box := timebox.New(clock, began, maxShared, live)
+		entered := q.TakeStep(step, piles, counter, &box)
+		if live && entered < uint64(s.Sparse) {
+			q.CheckSparse(s.Sparse)
 		}
-	})
+		ended := clock.Now()
+		if live {
+			q.Account.Charge(ended - began)
+		}
+		began = ended
+	}
 }
 
 // patchesOf returns, in order, those of some open queries, and whether any of them reads attributes.

@@ -46,7 +46,7 @@ type youngOfBin struct {
 }
 
 // mostFiledOld is up to how many old readings it is quicker to file them for each query, than to count a pile for each bin that they are of.
-const mostFiledOld = 300_000
+const mostFiledOld = 500_000
 
 // Start starts a job for the oldest seconds that any of some open queries can add, unless one is running. It calls done when that has ended.
 func (b *Binner) Start(queries []*query.State, done func()) {

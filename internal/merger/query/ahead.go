@@ -1,6 +1,8 @@
 package query
 
 import (
+	"bytes"
+
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -34,4 +36,51 @@ func (q *State) addToSum(p sketch.Pane) {
 	} else {
 		q.sum.Add(p)
 	}
+}
+
+// FileAhead is CountAhead for a second's delayed readings. They stay filed if they turn out to be the first that the complete second has.
+func (q *State) FileAhead(s reading.Second, panes sketch.Aged) {
+	p := q.Local()
+	q.unfileAhead()
+	if len(panes) == 0 || !q.Answers() || !q.Slide() || q.step > 1 || s < q.Start() || s >= q.cutoff() || !p.Coverage.At(s).Unknown {
+		return
+	}
+	if p.delayed == nil {
+		p.delayed = new(delayed)
+	}
+	p.delayed.ahead = Arrived{Second: s, Panes: panes}
+	p.delayed.aheadLags = q.file(p, p.delayed.ahead)
+}
+
+// checkAhead is called when some seconds of the local part have become complete, before they are filed.
+func (q *State) checkAhead(from, to reading.Second) {
+	ahead := &q.Local().delayed.ahead
+	if ahead.Panes == nil || ahead.Second < from || ahead.Second >= to {
+		return
+	}
+	if final := q.Local().ArrivedIn(ahead.Second, ahead.Second+1); len(final) == 0 || !bytes.HasPrefix(final[0].Panes, ahead.Panes) {
+		q.unfileAhead()
+	}
+}
+
+// fileRest is file for a complete second, of which some may have been filed ahead.
+func (q *State) fileRest(p *Part, a Arrived) (lags bool) {
+	if d := p.delayed; d.ahead.Panes != nil && d.ahead.Second == a.Second {
+		a.Panes, lags = a.Panes[len(d.ahead.Panes):], d.aheadLags
+		d.ahead, d.aheadLags = Arrived{}, false
+	}
+	return q.file(p, a) || lags
+}
+
+// unfileAhead undoes FileAhead. The age of a filed pane tells in which second it arrived.
+func (q *State) unfileAhead() {
+	d := q.Local().delayed
+	if d == nil || d.ahead.Panes == nil {
+		return
+	}
+	for i := range d.filed {
+		f := &d.filed[i]
+		q.removeFiled(d, f, func(age reading.Second) bool { return f.second+age == d.ahead.Second })
+	}
+	d.ahead, d.aheadLags = Arrived{}, false
 }

@@ -17,6 +17,8 @@ const (
 	paneShare = 7.0 / 8
 	// sumEvery is how many seconds apart a bin's panes are added up. Each time costs about as much as the sum has entries.
 	sumEvery = 64
+	// binEvery is the same for its delayed readings, which take more memory meanwhile.
+	binEvery = 4
 	// BinPatience is for how many seconds after its end a bin waits for missing data, at least. It also waits
 	// while the query's own windows do. After that it has to be remade.
 	BinPatience = 5
@@ -66,6 +68,7 @@ type binning struct {
 	own      BinPart        // those of the bin's seconds before next
 	sumBytes int            // of the first of those panes, if it is a sum; the few after it are mostly in the window too
 	delayed  []delayedPart  // in order of arrival, and then from the newest bin to the oldest
+	arrived  []Arrived      // complete, and yet to be added to those
 	finished []Bin          // without their delayed readings
 	turn     reading.Second // the last in which panes were added up
 }
@@ -82,6 +85,9 @@ func (b *binning) size() int {
 	size := b.sumBytes + cap(b.delayed)*int(unsafe.Sizeof(delayedPart{}))
 	for i := range b.delayed {
 		size += cap(b.delayed[i].panes)
+	}
+	for i := range b.arrived {
+		size += sizeOf(&b.arrived[i])
 	}
 	return size
 }
@@ -104,22 +110,32 @@ func (b *binning) skipTo(s reading.Second) {
 	b.next, b.own, b.sumBytes = end, BinPart{}, 0
 }
 
-// binArrived adds the delayed readings of some seconds that have just become complete to their bins.
-func (q *State) binArrived(p *Part, from, to reading.Second) {
+// keepForBins takes the delayed readings of some seconds that have just become complete. Answers may be waiting, so it only notes a few.
+func (q *State) keepForBins(p *Part, from, to reading.Second) {
 	b := &q.bins
 	for _, a := range p.ArrivedIn(from, to) {
-		if b.length == 0 || a.Second < floorTo(b.next, b.length) {
-			continue
+		if p == q.Local() && q.IsOpen(a.Second) { // They are added in bulk.
+			a.Panes = nil
 		}
+		if b.length > 0 && a.Second >= floorTo(b.next, b.length) && len(a.Panes)+len(a.Shed) > 0 {
+			b.arrived = append(b.arrived, a)
+		}
+	}
+	if len(b.arrived) > 2*binEvery || q.step > 1 {
+		q.binArrived()
+	}
+}
+
+// binArrived adds what keepForBins has noted to its bins.
+func (q *State) binArrived() {
+	b := &q.bins
+	for _, a := range b.arrived {
 		var part *delayedPart
 		partOf := func(own reading.Second) bool {
 			if own >= q.firstBin && (part == nil || own < part.start || own >= part.start+b.length) {
 				part = b.delayedPart(floorTo(a.Second, b.length), floorTo(own, b.length))
 			}
 			return own >= q.firstBin
-		}
-		if p == q.Local() && q.IsOpen(a.Second) { // They are added in bulk.
-			a.Panes = nil
 		}
 		for age, more := range sketch.Aged(a.Panes).All {
 			if partOf(a.Second - age) {
@@ -132,6 +148,8 @@ func (q *State) binArrived(p *Part, from, to reading.Second) {
 			}
 		}
 	}
+	clear(b.arrived)
+	b.arrived = b.arrived[:0]
 }
 
 // delayedPart returns one that stays valid until the next call.
@@ -215,6 +233,9 @@ func (q *State) TakeBins(newest reading.Second) []Bin {
 	if turn && len(b.own.Panes) > sumEvery/2 {
 		b.own.Panes = []sketch.Pane{sketch.Join(0, b.own.Panes...)}
 		b.sumBytes = b.own.Panes[0].Size()
+	}
+	if len(b.finished) > 0 || len(b.arrived) > 0 && (newest+reading.Second(q.Key))%binEvery == 0 {
+		q.binArrived()
 	}
 	var finished []Bin
 	for ; len(b.finished) > 0 && q.isBinned(&b.finished[0]); b.finished = slices.Delete(b.finished, 0, 1) {

@@ -42,6 +42,8 @@ type delayed struct {
 	oldestAge reading.Second // the greatest that it has had, in whole steps
 	wholeFrom reading.Second // nothing that has arrived from this second on has been dropped
 	lastCount uint64         // how many readings were filed last
+	ahead     Arrived        // is filed too, see FileAhead
+	aheadLags bool           // it has readings that the query does not wait for
 	shedTo    reading.Second // no second from this one on has had readings shed
 }
 
@@ -183,16 +185,21 @@ func (q *State) fileArrived(p *Part, from, to reading.Second) {
 		}
 		first, end := q.WholeSteps(run.From, run.To) // One second of a span may be complete while the span is not.
 		for _, a := range p.ArrivedIn(first, end) {
-			q.file(p, &a)
+			if q.fileRest(p, a) {
+				q.laggedAt = max(q.laggedAt, floorTo(a.Second, q.step))
+			}
 		}
 		p.delayed.dropArrived(first, max(first, end))
 	}
 	q.settleAround(p, from, to)
 }
 
-func (q *State) file(p *Part, a *Arrived) {
+// file reports whether there are readings that the query does not wait for.
+func (q *State) file(p *Part, a Arrived) (lags bool) {
 	d, arrival := p.delayed, floorTo(a.Second, q.step)
-	d.lastCount = 0
+	if len(a.Panes) > 0 {
+		d.lastCount = 0
+	}
 	at, windowed, isOpen := len(d.filed), q.windowed(a.Second), p == q.Local() && q.IsOpen(a.Second)
 	for age, more := range sketch.Aged(a.Panes).All {
 		own := a.Second - age
@@ -200,9 +207,7 @@ func (q *State) file(p *Part, a *Arrived) {
 		if isOpen && age <= pane.SettleAge { // It has been copied from a partner that files.
 			continue
 		}
-		if arrival-own > q.wait {
-			q.laggedAt = max(q.laggedAt, arrival)
-		}
+		lags = lags || arrival-own > q.wait
 		d.oldestAge = max(d.oldestAge, arrival-own)
 		if own < max(q.Start()-d.heldBefore(), windowed) {
 			d.wholeFrom = max(d.wholeFrom, arrival+q.step)
@@ -227,6 +232,7 @@ func (q *State) file(p *Part, a *Arrived) {
 			d.shedTo = max(d.shedTo, own+1)
 		}
 	}
+	return lags
 }
 
 func (q *State) putFiled(d *delayed, f *filedSecond, age reading.Second, more sketch.Pane) {
@@ -290,21 +296,26 @@ func (q *State) settle(d *delayed, f *filedSecond) {
 
 // putSettled gives a second that has none its settled pane, in place of any young readings that are filed under it.
 func (q *State) putSettled(d *delayed, f *filedSecond, settled sketch.Pane) {
-	summed := q.isSummed(f.second)
-	if summed {
+	if q.isSummed(f.second) {
 		q.sum.Add(settled)
 	}
-	var old sketch.Aged
+	q.removeFiled(d, f, func(age reading.Second) bool { return age <= pane.SettleAge })
+	f.settled, f.mixed = settled, false
+	d.bytes += settled.Size()
+}
+
+// removeFiled takes the panes of some ages from a second, and from the sum.
+func (q *State) removeFiled(d *delayed, f *filedSecond, goes func(age reading.Second) bool) {
+	var kept sketch.Aged
 	for age, p := range f.panes.All {
-		if age > pane.SettleAge {
-			old = old.Append(age, p)
-		} else if summed {
+		if !goes(age) {
+			kept = kept.Append(age, p)
+		} else if q.isSummed(f.second) {
 			q.sum.Subtract(p)
 		}
 	}
-	d.bytes -= f.size()
-	f.settled, f.panes, f.mixed = settled, old, false
-	d.bytes += f.size()
+	d.bytes += cap(kept) - cap(f.panes)
+	f.panes = kept
 }
 
 // counted yields all that a window counts of a range of its seconds: each part's punctual readings, and its delayed ones.

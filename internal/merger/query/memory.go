@@ -40,6 +40,9 @@ func (q *State) Weigh() {
 		panes += q.pool.shareOf(bytes - spare)
 		steps = max(steps, p.panes.Len())
 	}
+	if q.open != nil {
+		rest += q.open.outline.Size()
+	}
 	rest += (len(q.Parts) - 1) * int(unsafe.Sizeof(Part{}))
 	q.Account.Weighed(rest+panes, rest+panes*int(q.width())/max(steps*int(q.step), 1))
 }

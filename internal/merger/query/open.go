@@ -19,7 +19,7 @@ import (
 // open is how far a query has got with such a range.
 type open struct {
 	store      *arrivals.Store
-	patches    []pane.Patch
+	outline    *pane.Outline
 	first, end reading.Second // of the range; end is LastSecond until it is closed
 
 	// The sum has the young readings of the seconds from oldest up to cutoff-wait, which arrived in the range and before cutoff.
@@ -51,7 +51,7 @@ func (q *State) MayOpen() bool {
 
 // Open begins a range with a second. No frame of that or a later second may have been filed for the query, and the store must hold them all.
 func (q *State) Open(store *arrivals.Store, first reading.Second) {
-	q.open = &open{store: store, patches: store.Tiling.PatchesOf(q.Compiled), first: first, end: LastSecond, cutoff: first, binned: first}
+	q.open = &open{store: store, outline: store.Tiling.OutlineOf(q.Compiled), first: first, end: LastSecond, cutoff: first, binned: first}
 	q.open.oldest = first - q.openSeconds()
 }
 
@@ -95,7 +95,7 @@ func (q *State) OpenStatus() OpenStatus {
 }
 
 // Patches returns those of an open query.
-func (q *State) Patches() []pane.Patch { return q.open.patches }
+func (q *State) Patches() []pane.Patch { return q.open.outline.Patches }
 
 // isOpenCounted reports whether the sum has the open readings of the next window, and no others.
 func (q *State) isOpenCounted() bool {
@@ -109,7 +109,7 @@ func (q *State) isOpenCounted() bool {
 // confirmGuess reports whether all that the sum has is final.
 func (q *State) confirmGuess() bool {
 	o := q.open
-	if o.guessed && o.store.Has(o.cutoff-1, q.Footprint) && !o.store.Misguessed(o.cutoff-1, o.patches) {
+	if o.guessed && o.store.Has(o.cutoff-1, q.Footprint) && !o.store.Misguessed(o.cutoff-1, o.outline.Patches) {
 		o.guessed = false
 	}
 	return !o.guessed
@@ -195,19 +195,32 @@ func (q *State) recount(oldest reading.Second) {
 	o.oldest, o.cutoff, o.guessed = oldest, max(o.first, oldest), false
 }
 
-// TakeStep takes the step that NextStep has just returned, given its piles. If the box expires, the query is lost.
-func (q *State) TakeStep(step Step, entering, leaving *pane.Pile, c *pane.Counter, box *timebox.Box) (entered uint64) {
+// Piles are the readings of a step, for all the queries that take it.
+type Piles struct{ Entering, Leaving pane.Pile }
+
+// TakeStep takes the step that NextStep has just returned. Without piles it reads the store itself. If the box expires, the query is lost.
+func (q *State) TakeStep(step *Step, piles *Piles, c *pane.Counter, box *timebox.Box) (entered uint64) {
 	o := q.open
-	corrects := o.guessed
-	if entering.Len() > 0 {
-		entered = c.Count(entering, q.Compiled, box).Count
-		q.sum.AddCounts(&c.Counts)
-		if entered > 0 {
-			o.enteredTo = max(o.enteredTo, step.Entering[0].To, step.Entering[1].To)
-		}
+	corrects, enters, leaves := o.guessed, step.Entering != [2]arrivals.Region{}, step.Leaving != arrivals.Region{}
+	switch {
+	case !enters:
+	case piles != nil:
+		entered = c.Count(&piles.Entering, q.Compiled, box).Count
+	default:
+		entered = o.store.CountAlone(c, q.Compiled, o.outline, box, step.Entering[:]...).Count
 	}
-	if leaving.Len() > 0 {
-		c.Count(leaving, q.Compiled, box)
+	if enters {
+		q.sum.AddCounts(&c.Counts)
+	}
+	if entered > 0 {
+		o.enteredTo = max(o.enteredTo, step.Entering[0].To, step.Entering[1].To)
+	}
+	switch {
+	case !leaves:
+	case piles != nil:
+		c.Count(&piles.Leaving, q.Compiled, box)
+	default:
+		o.store.CountAlone(c, q.Compiled, o.outline, box, step.Leaving)
 	}
 	if box.Expired() {
 		o.lost = true
@@ -215,7 +228,7 @@ func (q *State) TakeStep(step Step, entering, leaving *pane.Pile, c *pane.Counte
 		return 0
 	}
 	left := o.oldest
-	if leaving.Len() > 0 && (corrects || left < o.cutoff-q.wait) {
+	if leaves && (corrects || left < o.cutoff-q.wait) {
 		q.sum.SubtractCounts(&c.Counts)
 	}
 	if corrects {
@@ -223,7 +236,7 @@ func (q *State) TakeStep(step Step, entering, leaving *pane.Pile, c *pane.Counte
 		return entered
 	}
 	o.oldest, o.cutoff, o.guessed = q.nextOldest(), o.cutoff+1, step.Guesses
-	if leaving.Len() > 0 && q.width() > q.openSeconds() && left >= q.Start() {
+	if leaves && q.width() > q.openSeconds() && left >= q.Start() {
 		q.settleOpen(left, c)
 	}
 	return entered
@@ -267,8 +280,8 @@ func (q *State) CheckSparse(least int) {
 	if o.cutoff < o.checkAt || !q.IsOpen(arrival) || !o.store.Has(arrival, q.Footprint) || !o.store.HasOld(arrival) {
 		return
 	}
-	count := o.store.Count(q.Compiled, o.patches, o.region(0, arrival, arrival, arrival+1, arrivals.Final)).Count
-	for _, p := range q.Compiled.File(nil, o.store.Tiling, o.store.Old(arrival, arrival+1, o.patches), pane.ByBin(arrival, q.binLength)).All {
+	count := o.store.Count(q.Compiled, o.outline, o.region(0, arrival, arrival, arrival+1, arrivals.Final)).Count
+	for _, p := range q.Compiled.File(nil, o.store.Tiling, o.store.Old(arrival, arrival+1, o.outline.Patches), pane.ByBin(arrival, q.binLength)).All {
 		count += p.Count()
 	}
 	o.sparse, o.checkAt = count < uint64(least), o.cutoff+checkEvery
@@ -288,9 +301,9 @@ func (q *State) openOf(s reading.Second) arrivals.Region {
 }
 
 func (q *State) openTotals(s reading.Second) sketch.Totals {
-	return q.open.store.Count(q.Compiled, q.open.patches, q.openOf(s))
+	return q.open.store.Count(q.Compiled, q.open.outline, q.openOf(s))
 }
 
 func (q *State) hasOpenReadings(s reading.Second) bool {
-	return q.open.store.HasAny(q.Compiled, q.open.patches, q.openOf(s))
+	return q.open.store.HasAny(q.Compiled, q.open.outline, q.openOf(s))
 }

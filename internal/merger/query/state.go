@@ -238,7 +238,10 @@ func (q *State) Add(p *Part, s reading.Second, more ...sketch.Pane) {
 func (q *State) MarkComplete(p *Part, from, to reading.Second) {
 	p.Coverage.Set(from, to, timeline.Missing{})
 	if p.delayed != nil {
-		q.binArrived(p, from, to)
+		if p == q.Local() {
+			q.checkAhead(from, to)
+		}
+		q.keepForBins(p, from, to)
 		q.fileArrived(p, from, to)
 	}
 	if q.step > 1 {
@@ -367,6 +370,7 @@ func (q *State) moveEnd(end reading.Second) {
 	oldest := q.Start() + step - q.heldBefore
 	q.takePanes(floorTo(oldest+q.step-1, q.step), LastSecond)
 	q.end += step
+	q.unfileAhead()
 	for i := range q.Parts {
 		p := &q.Parts[i]
 		p.Coverage.Forget(oldest)

@@ -5,183 +5,10 @@ import (
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/area"
-	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/prefetch"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
-
-// A Pile is readings that queries count exactly. Exact counts need no order of speed, so a tile is a range of readings,
-// with a tally if it is long and many queries read it. Once it is loaded, any number of Counters may read it.
-type Pile struct {
-	batch
-	fastest reading.Speed
-
-	slices  [][]Slice      // for each patch that is loaded
-	tallies []sketch.Tally // by tile, from firstTile on; empty if there are none
-	arenas  [][]uint32     // their memory
-}
-
-// leastTallied readings take as long to count one by one as a tally takes to make and to add a few times.
-const leastTallied = 1200
-
-// Len is the number of readings.
-func (p *Pile) Len() int { return len(p.Speeds) }
-
-// Load takes the slices that appendSlices gives for each of some patches, which are in order. It leaves out the attributes unless they are wanted.
-func (p *Pile) Load(t *Tiling, patches []Patch, appendSlices func([]Slice, Patch) []Slice, attributes bool, workers int) {
-	p.slices, p.tallies, p.fastest = extended(p.slices[:0], len(patches)), p.tallies[:0], 0
-	if len(patches) == 0 {
-		p.reset(t, 0, 0)
-		p.makeRoom(false)
-		return
-	}
-	p.reset(t, uint32(patches[0])*patchTiles, uint32(patches[len(patches)-1]+1)*patchTiles-1)
-	const patchesPerWorker = 8
-	chunks := (len(patches) + patchesPerWorker - 1) / patchesPerWorker
-	eachPatch := func(do func(i, offset int)) {
-		parallel.For(workers, chunks, func(chunk int) {
-			for i := chunk * patchesPerWorker; i < min((chunk+1)*patchesPerWorker, len(patches)); i++ {
-				do(i, int(patches[i]-patches[0])*patchTiles)
-			}
-		})
-	}
-	fastest := make([]reading.Speed, len(patches))
-	eachPatch(func(i, offset int) {
-		p.slices[i] = appendSlices(p.slices[i][:0], patches[i])
-		fastest[i] = countTiles((*[patchTiles]uint32)(p.starts[2+offset:]), p.slices[i])
-	})
-	next := p.makeRoom(attributes)
-	eachPatch(func(i, offset int) {
-		p.place((*[patchTiles]uint32)(next[offset:]), p.slices[i])
-		clear(p.slices[i])
-	})
-	for _, speed := range fastest {
-		p.fastest = max(p.fastest, speed)
-	}
-}
-
-func countTiles(counts *[patchTiles]uint32, list []Slice) (fastest reading.Speed) {
-	for _, s := range list {
-		prefetch.Line(&s.young.tiles[s.first])
-	}
-	for _, s := range list {
-		fastest = max(fastest, s.young.fastest)
-		for _, tile := range s.young.tiles[s.first:s.end] {
-			counts[tile%patchTiles]++
-		}
-	}
-	return fastest
-}
-
-func (p *Pile) place(next *[patchTiles]uint32, list []Slice) {
-	const ahead = 3
-	speeds, x, y, attributes := p.Speeds, p.X[:len(p.Speeds)], p.Y[:len(p.Speeds)], p.Attributes
-	for n, s := range list {
-		soon := list[min(n+ahead, len(list)-1)]
-		prefetch.Start(soon.young.readings[soon.first:soon.end])
-		tiles := s.young.tiles[s.first:s.end]
-		for i, r := range s.young.readings[s.first:s.end] {
-			at := next[tiles[i]%patchTiles]
-			speeds[at], x[at], y[at], next[tiles[i]%patchTiles] = r.speed, r.x, r.y, at+1
-			if attributes != nil {
-				attributes[at] = r.attributes
-			}
-		}
-	}
-}
-
-// LoadShares takes the delayed readings of a range of seconds.
-func (p *Pile) LoadShares(t *Tiling, delayed []Delayed, from, to reading.Second) {
-	var last reading.Second
-	for _, d := range delayed {
-		last = max(last, d.Arrival)
-	}
-	p.load(t, delayed, max(last+1-to, 1), last-from)
-	p.tallies, p.fastest = p.tallies[:0], 0
-	for _, speed := range p.Speeds {
-		p.fastest = max(p.fastest, speed)
-	}
-}
-
-// Tally prepares the pile to be read by many queries.
-func (p *Pile) Tally(workers int) {
-	p.tallies = extended(p.tallies[:0], len(p.starts))
-	clear(p.tallies)
-	roots := p.appendRoots(nil, 0)
-	p.arenas = extended(p.arenas[:0], len(roots))
-	parallel.For(workers, len(roots), func(i int) {
-		size := p.countTallies(roots[i]) * sketch.TallyLength(p.fastest)
-		p.arenas[i] = extended(p.arenas[i][:0], size)
-		p.tally(roots[i], p.arenas[i])
-	})
-}
-
-func (p *Pile) isLong(tile uint32) bool {
-	first, end := p.rangeOf(tile)
-	return end-first >= leastTallied
-}
-
-// halves returns those of a tile, or none if it is one cell.
-func (t *Tiling) halves(tile uint32) (halves [2]uint32, n int) {
-	if t.ends[tile] == tile+1 {
-		return halves, 0
-	}
-	return [2]uint32{tile + 1, t.ends[tile+1]}, 2
-}
-
-// appendRoots appends the largest tiles that queries use, as far as they are long.
-func (p *Pile) appendRoots(roots []uint32, tile uint32) []uint32 {
-	switch {
-	case !p.isLong(tile):
-		return roots
-	case p.ends[tile]-tile < 2*maxTileCells:
-		return append(roots, tile)
-	}
-	halves, _ := p.halves(tile)
-	return p.appendRoots(p.appendRoots(roots, halves[0]), halves[1])
-}
-
-func (p *Pile) countTallies(tile uint32) int {
-	if !p.isLong(tile) {
-		return 0
-	}
-	count := 1
-	halves, n := p.halves(tile)
-	for _, half := range halves[:n] {
-		count += p.countTallies(half)
-	}
-	return count
-}
-
-// tally makes those of a long tile and of the long ones within it, and returns the first and the memory that is left.
-func (p *Pile) tally(tile uint32, arena []uint32) (_ sketch.Tally, rest []uint32) {
-	length := sketch.TallyLength(p.fastest)
-	own, rest := sketch.Tally(arena[:length]), arena[length:]
-	clear(own)
-	halves, n := p.halves(tile)
-	if n == 0 {
-		own.AddSpeeds(p.speedsOf(tile))
-	}
-	for _, half := range halves[:n] {
-		if !p.isLong(half) {
-			own.AddSpeeds(p.speedsOf(half))
-			continue
-		}
-		var part sketch.Tally
-		part, rest = p.tally(half, rest)
-		own.Add(part)
-	}
-	if tile >= p.firstTile {
-		p.tallies[tile-p.firstTile] = own
-	}
-	return own, rest
-}
-
-func (p *Pile) speedsOf(tile uint32) []reading.Speed {
-	first, end := p.rangeOf(tile)
-	return p.Speeds[first:end]
-}
 
 // A Counter counts piles for one query at a time.
 type Counter struct {
@@ -190,12 +17,15 @@ type Counter struct {
 
 	clipped  area.Selection
 	unjudged unjudgedCounter
+
+	// For CountAlone.
+	list     []Slice
+	rest     Young
+	restEnds []uint32 // by patch
+	pile     Pile
 }
 
-var (
-	counters = sync.Pool{New: func() any { return &Counter{Builder: sketch.NewBuilder()} }}
-	piles    = sync.Pool{New: func() any { return new(Pile) }}
-)
+var counters = sync.Pool{New: func() any { return &Counter{Builder: sketch.NewBuilder()} }}
 
 // GetCounter returns one from a pool.
 func GetCounter() *Counter { return counters.Get().(*Counter) }
@@ -203,18 +33,98 @@ func GetCounter() *Counter { return counters.Get().(*Counter) }
 // Release returns the counter to the pool.
 func (c *Counter) Release() { counters.Put(c) }
 
-// GetPile returns one from a pool, which is yet to be loaded.
-func GetPile() *Pile { return piles.Get().(*Pile) }
-
-// Release returns the pile to the pool.
-func (p *Pile) Release() { piles.Put(p) }
-
 // ReadsAttributes reports whether a pile must have them for the query to count it.
 func (q *Query) ReadsAttributes() bool { return q.course != nil || q.Filter.ReadsAttributes() }
 
 // Count sets the counts to a query's readings of a pile, and returns their totals. They are useless if the box, which may be nil, has expired.
 func (c *Counter) Count(p *Pile, q *Query, box *timebox.Box) sketch.Totals {
 	c.Reset(p.fastest)
+	return c.finish(p, q, box)
+}
+
+// CountAlone is Count for a query that has its readings to itself: those that appendSlices gives for each of its patches.
+// It counts those of the query's tiles as they lie, and makes a pile of only the others.
+func (c *Counter) CountAlone(t *Tiling, q *Query, outline *Outline, appendSlices func([]Slice, Patch) []Slice, box *timebox.Box) sketch.Totals {
+	c.Reset(0)
+	rest, ends := &c.rest, c.restEnds[:0]
+	*rest = Young{readings: rest.readings[:0], tiles: rest.tiles[:0]}
+	for i, patch := range outline.Patches {
+		c.list = appendSlices(c.list[:0], patch)
+		c.sift(&outline.uses[i])
+		clear(c.list)
+		ends = append(ends, uint32(len(rest.tiles)))
+	}
+	c.restEnds = ends
+	c.AllowUpTo(rest.fastest)
+	i := 0
+	c.pile.Load(t, outline.Patches, func(list []Slice, _ Patch) []Slice {
+		first := uint32(0)
+		if i > 0 {
+			first = ends[i-1]
+		}
+		i++
+		if first == ends[i-1] {
+			return list
+		}
+		return append(list, Slice{rest, first, ends[i-1]})
+	}, q.ReadsAttributes(), 1)
+	return c.finish(&c.pile, q, box)
+}
+
+// sift counts the readings of c.list that lie in a patch's inner cells, and moves those of its border cells to c.rest.
+func (c *Counter) sift(use *patchUse) {
+	rest, all := &c.rest, 0
+	for _, s := range c.list {
+		prefetch.Line(&s.young.readings[s.first])
+		prefetch.Line(&s.young.tiles[s.first])
+		all, rest.fastest = all+int(s.end-s.first), max(rest.fastest, s.young.fastest)
+	}
+	if all == 0 {
+		return
+	}
+	c.AllowUpTo(rest.fastest)
+	counts := c.BySpeed()
+	const mask = reading.Speed(len(counts) - 1)
+	if use.allInner {
+		for _, s := range c.list {
+			for _, r := range s.young.readings[s.first:s.end] {
+				counts[r.speed&mask]++
+			}
+		}
+		return
+	}
+	n := len(rest.tiles)
+	readings, tiles := extended(rest.readings, all), extended(rest.tiles, all)
+	for _, s := range c.list {
+		from := s.young.tiles[s.first:s.end]
+		for i, r := range s.young.readings[s.first:s.end] {
+			how := use.byTile[from[i]%patchTiles]
+			counts[r.speed&mask] += uint32(how & innerCell)
+			readings[n], tiles[n] = r, from[i]
+			n += int(how / clippedCell)
+		}
+	}
+	rest.readings, rest.tiles = readings[:n], tiles[:n]
+}
+
+func (c *Counter) addTile(p *Pile, tile uint32) {
+	speeds := p.speedsOf(tile)
+	halves, n := p.halves(tile)
+	switch {
+	case len(speeds) < leastTallied || len(p.tallies) == 0:
+		c.AddSpeeds(speeds)
+	case len(speeds) <= sketch.MostTallied && tile >= p.firstTile:
+		c.AddTally(p.tallies[tile-p.firstTile])
+	case n == 0:
+		c.AddSpeeds(speeds)
+	default:
+		c.addTile(p, halves[0])
+		c.addTile(p, halves[1])
+	}
+}
+
+// finish adds a query's readings of a pile to the counts.
+func (c *Counter) finish(p *Pile, q *Query, box *timebox.Box) sketch.Totals {
 	c.clipped.Box, c.unjudged.headless.Box, c.unjudged.classless.Box = box, box, box
 	add := func(first, end int, clip area.Clip, bend *area.Bend) {
 		c.clipped.AddMatching(clip, &p.Share, first, end, &q.Filter, q.course, bend)
@@ -223,13 +133,11 @@ func (c *Counter) Count(p *Pile, q *Query, box *timebox.Box) sketch.Totals {
 		}
 	}
 	for _, tile := range q.tiles {
-		switch first, end := p.rangeOf(tile); {
-		case q.Filter.ReadsAttributes():
+		if q.Filter.ReadsAttributes() {
+			first, end := p.rangeOf(tile)
 			add(first, end, area.Everywhere, nil)
-		case end-first >= leastTallied && len(p.tallies) > 0 && tile >= p.firstTile:
-			c.AddTally(p.tallies[tile-p.firstTile])
-		default:
-			c.AddSpeeds(p.Speeds[first:end])
+		} else {
+			c.addTile(p, tile)
 		}
 	}
 	p.borderRanges(q, add)
@@ -238,11 +146,4 @@ func (c *Counter) Count(p *Pile, q *Query, box *timebox.Box) sketch.Totals {
 	c.AddStopped(stopped)
 	c.Unjudged = c.unjudged.take()
 	return c.Finish(q.Filter.MinSpeed, q.Filter.Weight)
-}
-
-// File returns a query's panes of a pile that LoadShares has loaded.
-func (p *Pile) File(q *Query, filing Filing, box *timebox.Box) sketch.Aged {
-	f := filers.Get().(*filer)
-	defer filers.Put(f)
-	return f.file(&p.batch, q, &filing, box)
 }

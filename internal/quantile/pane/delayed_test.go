@@ -116,7 +116,7 @@ func TestFilingPutsEachDelayedReadingInThePaneOfItsStepOrBin(t *testing.T) {
 }
 
 func TestAWindowSubtractsExactCountsInOtherPortionsThanItAddedThem(t *testing.T) {
-	m, g := newModel(t, 16, 150_000)
+	m, g := newModel(t, 16, 250_000)
 	m.Attributes = true
 	shares, tiling := delayedOf(g, m.Readings(nil, 1000, 0), 130), NewTiling(g)
 	byPatch, patches := make([][]*frame.Share, tiling.Patches()), make([]Patch, tiling.Patches())
@@ -128,12 +128,12 @@ func TestAWindowSubtractsExactCountsInOtherPortionsThanItAddedThem(t *testing.T)
 		patches[p] = Patch(p)
 		young[p], _ = tiling.SplitByAge(byPatch[p])
 	}
-	pile := func(youngest, oldest reading.Second, patches []Patch) *Pile {
+	pile := func(youngest, oldest reading.Second) *Pile {
 		p := new(Pile)
 		p.Load(tiling, patches, func(list []Slice, in Patch) []Slice { return young[in].AppendSlice(list, youngest, oldest) }, true, 3)
 		return p
 	}
-	all, most, few := pile(1, 500, patches), pile(1, 60, patches), pile(61, 61, patches)
+	all, most, few := pile(1, 500), pile(1, 60), pile(61, 61)
 	all.Tally(3)
 	most.Tally(1)
 	c, rest := GetCounter(), ofAges(shares, 62, SettleAge)
@@ -146,7 +146,7 @@ func TestAWindowSubtractsExactCountsInOtherPortionsThanItAddedThem(t *testing.T)
 			w.SubtractCounts(&c.Counts)
 		}
 		wantSame(t, q, &w, q.Pane(nil, rest))
-		c.Count(pile(62, SettleAge, tiling.PatchesOf(q)), q, nil)
+		c.CountAlone(tiling, q, tiling.OutlineOf(q), func(list []Slice, in Patch) []Slice { return young[in].AppendSlice(list, 62, SettleAge) }, nil)
 		settled.Add(c.Pane(c.Builder, 0))
 		wantSame(t, q, &settled, q.Pane(nil, rest))
 		w.SubtractCounts(&c.Counts)

@@ -27,9 +27,9 @@ type Filing struct {
 	OnlyOld  bool           // the young readings are left out; all must have arrived in one second
 }
 
-// ByBin returns the filing of all readings by bins of some length.
+// ByBin returns the filing of all the readings of a busy area by bins of some length.
 func ByBin(base, length reading.Second) Filing {
-	return Filing{Base: base, Step: 1, Windowed: base + 1, Bin: length}
+	return Filing{Base: base, Step: 1, Windowed: base + 1, Bin: length, Dense: true}
 }
 
 // ages returns the range of those that it takes of a second of arrival. It may be empty.
@@ -155,6 +155,17 @@ func (s *slotting) of(age uint32) uint32 {
 	return (age + s.inStep) / s.step
 }
 
+// pick appends those that are filed of some readings of a batch, which are given by their ordinals after an index.
+func (s *slotting) pick(list []filedReading, b *batch, before int, ordinals []reading.Speed, least reading.Speed) []filedReading {
+	for _, ordinal := range ordinals {
+		i := before + int(ordinal)
+		if age, speed := uint32(b.Ages[i]), b.Speeds[i]; s.youngest <= age && age <= s.oldest && speed >= least {
+			list = append(list, filedReading{uint16(s.of(age)), speed, b.AttributesAt(i)})
+		}
+	}
+	return list
+}
+
 // seconds returns how many a slot's pane is of.
 func (s *slotting) seconds(slot uint32) uint32 {
 	if slot >= s.steps {
@@ -174,63 +185,51 @@ func (s *slotting) age(slot uint32) reading.Second {
 // file returns a query's panes of a batch. They are useless if the box has expired.
 func (f *filer) file(b *batch, q *Query, filing *Filing, box *timebox.Box) sketch.Aged {
 	f.judged.Box, f.headless.Box, f.classless.Box = box, box, box
-	s, used := slottingOf(filing, b.last), uint32(0)
-	slotAt := func(i int) (_ uint32, taken bool) {
-		age := uint32(b.Ages[i])
-		if age < s.youngest || age > s.oldest || b.Speeds[i] < q.Filter.MinSpeed {
-			return 0, false
-		}
-		n := s.of(age)
-		if n >= used {
-			used = n + 1
-			f.slots = append(f.slots, make([]slot, max(0, int(used)-len(f.slots)))...)
-		}
-		return n, true
-	}
-	pick := func(i int) {
-		n, taken := slotAt(i)
-		if !taken {
-			return
-		}
-		f.slots[n].count++
-		f.picked = append(f.picked, filedReading{uint16(n), b.Speeds[i], b.AttributesAt(i)})
-	}
+	s := slottingOf(filing, b.last)
 	for _, tile := range q.tiles {
 		first, end := b.rangeOf(tile)
 		if q.Filter.ReadsAttributes() {
 			f.add(b, q, first, end, area.Everywhere, nil)
-		} else if box.Spend(end - first) {
-			for i := first; i < end; i++ {
-				pick(i)
-			}
+			continue
+		}
+		for ; first < end && box.Spend(len(area.Ordinals)); first += len(area.Ordinals) {
+			f.picked = s.pick(f.picked, b, first-1, area.Ordinals[:min(end-first, len(area.Ordinals))], q.Filter.MinSpeed)
 		}
 	}
 	b.borderRanges(q, func(first, end int, clip area.Clip, bend *area.Bend) { f.add(b, q, first, end, clip, bend) })
-	f.judged.each(func(before int, ordinals []reading.Speed) {
-		for _, ordinal := range ordinals {
-			pick(before + int(ordinal))
+	pickAll := func(p *picker, list []filedReading) []filedReading {
+		p.each(func(before int, ordinals []reading.Speed) {
+			list = s.pick(list, b, before, ordinals, q.Filter.MinSpeed)
+		})
+		return list
+	}
+	f.picked = pickAll(&f.judged, f.picked)
+	used := 0
+	count := func(list []filedReading, add func(*slot)) {
+		for _, r := range list {
+			used = max(used, int(r.slot)+1)
 		}
-	})
-	f.headless.each(func(before int, ordinals []reading.Speed) {
-		for _, ordinal := range ordinals {
-			if n, taken := slotAt(before + int(ordinal)); taken {
-				f.slots[n].headless++
-			}
+		f.slots = append(f.slots, make([]slot, max(0, used-len(f.slots)))...)
+		for i := 0; add != nil && i < len(list); i++ {
+			add(&f.slots[list[i].slot])
 		}
-	})
-	f.classless.each(func(before int, ordinals []reading.Speed) {
-		for _, ordinal := range ordinals {
-			if n, taken := slotAt(before + int(ordinal)); taken {
-				f.slots[n].classless++
-			}
-		}
-	})
+	}
+	count(f.picked, nil)
+	if q.needs != 0 {
+		f.sorted = pickAll(&f.headless, f.sorted[:0])
+		count(f.sorted, func(s *slot) { s.headless++ })
+		f.sorted = pickAll(&f.classless, f.sorted[:0])
+		count(f.sorted, func(s *slot) { s.classless++ })
+	}
 	return f.encode(q, f.slots[:used], &s, b.last-filing.Base, filing.Dense)
 }
 
 // encode makes the panes of what was picked, and empties the slots. Their ages count from so many seconds before the last arrival.
 func (f *filer) encode(q *Query, slots []slot, s *slotting, before reading.Second, dense bool) sketch.Aged {
 	dense = dense && len(f.picked) > MostCohortedPerSecond
+	for _, r := range f.picked {
+		slots[r.slot].count++
+	}
 	start := uint32(0)
 	for i := range slots {
 		slots[i].count, start = start, start+slots[i].count

@@ -1,6 +1,7 @@
 package pane
 
 import (
+	"maps"
 	"slices"
 	"unsafe"
 
@@ -20,18 +21,59 @@ func (t *Tiling) Patches() int { return len(t.ends)/patchTiles + 1 }
 // PatchOf returns that of a cell.
 func (t *Tiling) PatchOf(cell grid.Cell) Patch { return Patch(t.leaves[cell] / patchTiles) }
 
-// PatchesOf returns, in order, those of which a query can count readings.
-func (t *Tiling) PatchesOf(q *Query) (patches []Patch) {
+// An Outline is the patches of which a query can count readings.
+type Outline struct {
+	Patches []Patch // in order
+	uses    []patchUse
+}
+
+// A patchUse says which cells of a patch a query counts whole, and of which it has to test each reading.
+type patchUse struct {
+	byTile   [patchTiles]uint8
+	allInner bool
+}
+
+const innerCell, clippedCell = 1, 2
+
+// OutlineOf returns that of a query.
+func (t *Tiling) OutlineOf(q *Query) *Outline {
+	uses, last := map[Patch]*patchUse{}, Patch(-1)
+	var lastUse *patchUse
+	use := func(tile uint32, how uint8) {
+		if p := Patch(tile / patchTiles); p != last {
+			if uses[p] == nil {
+				uses[p] = new(patchUse)
+			}
+			last, lastUse = p, uses[p]
+		}
+		lastUse.byTile[tile%patchTiles] = how
+	}
+	inner := uint8(innerCell)
+	if q.Filter.ReadsAttributes() {
+		inner = clippedCell
+	}
 	for _, tile := range q.tiles {
-		for p := tile / patchTiles; p <= (t.ends[tile]-1)/patchTiles; p++ {
-			patches = append(patches, Patch(p))
+		for within := tile; within < t.ends[tile]; within++ {
+			use(within, inner)
 		}
 	}
 	for _, cell := range q.border {
-		patches = append(patches, Patch(cell.tile/patchTiles))
+		use(cell.tile, clippedCell)
 	}
-	slices.Sort(patches)
-	return slices.Clone(slices.Compact(patches))
+	o := &Outline{Patches: slices.Sorted(maps.Keys(uses)), uses: make([]patchUse, len(uses))}
+	for i, p := range o.Patches {
+		o.uses[i] = *uses[p]
+		o.uses[i].allInner = true
+		for tile := uint32(p) * patchTiles; tile < min(uint32(p+1)*patchTiles, uint32(len(t.ends))); tile++ {
+			o.uses[i].allInner = o.uses[i].allInner && (t.ends[tile] > tile+1 || uses[p].byTile[tile%patchTiles] == innerCell)
+		}
+	}
+	return o
+}
+
+// Size is about the memory that the outline takes.
+func (o *Outline) Size() int {
+	return len(o.Patches) * int(unsafe.Sizeof(patchUse{})+unsafe.Sizeof(Patch(0)))
 }
 
 // Young is the young delayed readings that arrived in one patch in one second, in order of age. It is immutable.
@@ -113,15 +155,9 @@ func (y *Young) AppendSlice(list []Slice, youngest, oldest reading.Second) []Sli
 	return append(list, Slice{y, y.ends[youngest-1], y.ends[oldest]})
 }
 
-// TileHasAny reports whether a query is sure to count any of some slices of a patch. It looks only at the query's tiles, so false tells nothing.
-func (t *Tiling) TileHasAny(q *Query, patch Patch, list []Slice) bool {
-	for i := 0; i < len(list) && q.Filter.KeepsAll(); i++ {
-		for _, within := range list[i].young.tiles[list[i].first:list[i].end] {
-			leaf := uint32(patch)*patchTiles + uint32(within)
-			if n, found := slices.BinarySearch(q.tiles, leaf); found || n > 0 && leaf < t.ends[q.tiles[n-1]] {
-				return true
-			}
-		}
-	}
-	return false
+// HasInner reports whether any of some slices of the ith patch lies in a cell that is counted whole.
+func (o *Outline) HasInner(i int, list []Slice) bool {
+	return slices.ContainsFunc(list, func(s Slice) bool {
+		return slices.ContainsFunc(s.young.tiles[s.first:s.end], func(tile uint8) bool { return o.uses[i].byTile[tile%patchTiles] == innerCell })
+	})
 }

@@ -25,8 +25,12 @@ type Counts struct {
 // fewCounts readings take as long to add to a window one by one as by speed.
 const fewCounts = 1000
 
-// A Tally is the exact counts by speed of some readings, up to the end of a block.
-type Tally []uint32
+// A Tally is the exact counts by speed of up to MostTallied readings, as far as the end of a block.
+// Adding one waits mostly for memory, so its counts are short.
+type Tally []uint16
+
+// MostTallied is how many readings a tally can have.
+const MostTallied = math.MaxUint16
 
 // TallyLength is that of a tally of speeds up to the given one.
 func TallyLength(fastest reading.Speed) int { return (int(fastest)/blockSize + 1) * blockSize }
@@ -39,11 +43,11 @@ func (t Tally) AddSpeeds(list []reading.Speed) {
 }
 
 // Add counts the readings of another tally that is no longer.
-func (t Tally) Add(other Tally) { addTally(t[:len(other)], other) }
+func (t Tally) Add(other Tally) { addTallies(t[:len(other)], other) }
 
-func addTallyPortable(to, from []uint32) {
+func addTallyPortable[T counter](to []T, from []uint16) {
 	for i, n := range from {
-		to[i] += n
+		to[i] += T(n)
 	}
 }
 
@@ -71,13 +75,27 @@ func (c *Counts) AddStopped(n int) { c.stopped += uint64(n) }
 // AddTally counts the readings of a tally.
 func (c *Counts) AddTally(t Tally) {
 	c.spill()
-	Tally(c.bySpeed[:]).Add(t)
+	addTally(c.bySpeed[:len(t)], t)
+}
+
+// BySpeed returns the counts, so that the caller can add to them.
+func (c *Counts) BySpeed() *[speeds]uint32 {
+	c.spill()
+	return &c.bySpeed
+}
+
+// AllowUpTo makes room for readings that are faster than Reset was told.
+func (c *Counts) AllowUpTo(fastest reading.Speed) {
+	c.limit = max(c.limit, TallyLength(fastest)/blockSize)
+	if c.blocks > 0 {
+		c.blocks = c.limit
+	}
 }
 
 func (c *Counts) spill() {
 	if c.blocks == 0 {
 		c.blocks = c.limit
-		Tally(c.bySpeed[:]).AddSpeeds(c.few)
+		c.AddSpeeds(c.few)
 	}
 }
 

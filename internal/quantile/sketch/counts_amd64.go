@@ -10,9 +10,17 @@ import (
 
 // All of these take whole blocks, and at least one.
 
-func addTally(to, from []uint32) {
+func addTally(to []uint32, from []uint16) {
 	if cpu.X86.HasAVX2 {
-		add32(&to[:len(from)][0], &from[0], len(from), 0)
+		addWidened(&to[:len(from)][0], &from[0], len(from))
+	} else {
+		addTallyPortable(to, from)
+	}
+}
+
+func addTallies(to, from []uint16) {
+	if cpu.X86.HasAVX2 {
+		addShort(&to[:len(from)][0], &from[0], len(from))
 	} else {
 		addTallyPortable(to, from)
 	}
@@ -51,3 +59,9 @@ func add16(to *uint16, from *uint32, n int, negate uint32)
 //
 //go:noescape
 func sumBlocks(sums, counts *uint32, blocks int) uint64
+
+//go:noescape
+func addWidened(to *uint32, from *uint16, n int)
+
+//go:noescape
+func addShort(to, from *uint16, n int)

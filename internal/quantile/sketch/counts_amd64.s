@@ -112,3 +112,47 @@ loop:
 	MOVQ         AX, ret+24(FP)
 	VZEROUPPER
 	RET
+
+#define WIDEN(offset, Y) \
+	VPMOVZXWD offset(SI), Y; \
+	VPADDD    (2*offset)(DI), Y, Y; \
+	VMOVDQU   Y, (2*offset)(DI)
+
+// func addWidened(to *uint32, from *uint16, n int)
+TEXT ·addWidened(SB), NOSPLIT, $0-24
+	MOVQ to+0(FP), DI
+	MOVQ from+8(FP), SI
+	MOVQ n+16(FP), CX
+
+loop:
+	PREFETCHT0 1024(SI)
+	WIDEN(0, Y0)
+	WIDEN(16, Y1)
+	WIDEN(32, Y2)
+	WIDEN(48, Y3)
+	ADDQ $64, SI
+	ADDQ $128, DI
+	SUBQ $32, CX
+	JNZ  loop
+	VZEROUPPER
+	RET
+
+// func addShort(to, from *uint16, n int)
+TEXT ·addShort(SB), NOSPLIT, $0-24
+	MOVQ to+0(FP), DI
+	MOVQ from+8(FP), SI
+	MOVQ n+16(FP), CX
+
+loop:
+	VMOVDQU (SI), Y0
+	VMOVDQU 32(SI), Y1
+	VPADDW  (DI), Y0, Y0
+	VPADDW  32(DI), Y1, Y1
+	VMOVDQU Y0, (DI)
+	VMOVDQU Y1, 32(DI)
+	ADDQ    $64, SI
+	ADDQ    $64, DI
+	SUBQ    $32, CX
+	JNZ     loop
+	VZEROUPPER
+	RET

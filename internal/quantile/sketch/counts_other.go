@@ -2,7 +2,9 @@
 
 package sketch
 
-func addTally(to, from []uint32) { addTallyPortable(to, from) }
+func addTally(to []uint32, from []uint16) { addTallyPortable(to, from) }
+
+func addTallies(to, from []uint16) { addTallyPortable(to, from) }
 
 func sumTally(sums, counts []uint32) uint64 { return sumTallyPortable(sums, counts) }
 
