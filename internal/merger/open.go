@@ -2,6 +2,7 @@ package merger
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/gridline/gridline/internal/merger/arrivals"
 	"github.com/gridline/gridline/internal/merger/build"
@@ -12,18 +13,20 @@ import (
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
-// A large area to which many delayed readings arrive counts them while they are open (package query). This file decides which
+// An area to which many delayed readings arrive counts them while they are open (package query). This file decides which
 // queries do, and keeps the store as long as they need it.
 
 const (
-	// openRate is from how many delayed readings a second an area is opened. It is closed below a quarter of that, which is about where panes have cohorts.
-	openRate = 4 * pane.MostCohortedPerSecond
+	// openRate is from how many delayed readings a second an area is opened. It is closed below two thirds of that, where panes have cohorts.
+	openRate = pane.MostCohortedPerSecond * 3 / 2
 	// A query that has had to be counted again is not opened again for so many seconds.
 	stayFiled = 600
 	// The store waits so many seconds for a query that is behind. After that, one whose window is long is counted again from the start.
 	mostOpenLag = 60
 	// A query that has just started takes so many further seconds from the store, since its partner may not have settled those.
 	restoreSlack = 10
+	// The next second is prepared for only once the answers of the last have been delivered.
+	prepareAfter = 100 * time.Millisecond
 )
 
 // opening is an engine's queries that count open readings.
@@ -48,7 +51,7 @@ func (m *Merger) newOpening(e *engine, builders build.Config) *opening {
 	rate := cmp.Or(m.config.OpenRate, openRate)
 	return &opening{
 		store: store, rates: &m.rates, rate: rate, room: m.memory.queries / 2,
-		stepper: build.Stepper{Config: builders, Store: store, Sparse: rate / 4},
+		stepper: build.Stepper{Config: builders, Store: store, Sparse: rate * 2 / 3},
 		binner:  build.Binner{Config: builders, Env: m.env, Store: store, BinLength: reading.Second(m.view.City.HistoryBinS)},
 	}
 }
@@ -61,6 +64,9 @@ func (e *engine) openIfBusy(now node.Now, q *query.State, first reading.Second) 
 	}
 	// Without a filter the frames tell, before a flood has been filed.
 	if q.FiledRate() < o.rate && !(q.Filter.KeepsAll() && q.Course == nil && o.rates.Reaches(o.rate, q.Compiled.Cover.Inner())) {
+		return
+	}
+	if !q.IsSimple() {
 		return
 	}
 	o.queries.Remove(q)
@@ -115,9 +121,7 @@ func (e *engine) reviewOpen(now node.Now, second reading.Second) {
 	o.store.Shrink(o.room)
 	if o.rates.InAll() >= o.rate {
 		for _, q := range e.served[1].All() {
-			if !q.Small {
-				e.openIfBusy(now, q, max(o.reviewed+1, q.LiveFrom))
-			}
+			e.openIfBusy(now, q, max(o.reviewed+1, q.LiveFrom))
 		}
 	}
 	o.reviewed = second
@@ -148,7 +152,7 @@ func (e *engine) catchUpOpen(now node.Now, ticked bool) (worked bool) {
 		return false
 	}
 	newest := e.pending.Newest()
-	o.changed = o.stepper.CatchUp(o.queries.All(), newest)
+	o.changed = o.stepper.CatchUp(o.queries.All(), newest, now.Mono >= e.openedAt+prepareAfter)
 	var due []*query.State
 	for _, q := range o.queries.All() {
 		if q.End()+q.Delay <= newest+1 && !q.Behind && q.Answers() && q.Complete() {

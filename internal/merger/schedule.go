@@ -165,9 +165,7 @@ func (e *engine) empty(q *query.State, d budget.Decision) *query.State {
 // withdraw opens no more seconds for a query.
 func (e *engine) withdraw(q *query.State) {
 	e.standing.Remove(q)
-	if !q.Small {
-		e.opening.queries.Remove(q)
-	}
+	e.opening.queries.Remove(q)
 	e.served[q.Cadence].Remove(q)
 }
 

@@ -56,14 +56,15 @@ func (s *Stepper) classes(queries []*query.State, newest reading.Second, wanted 
 // StepLive takes the steps of one new second of arrival for those of some queries that are prompt. The queries must be in order of place.
 func (s *Stepper) StepLive(queries []*query.State, newest, arrival reading.Second) {
 	s.take(s.classes(queries, newest, func(q *query.State, step query.Step) bool {
-		return step.Arrival == arrival && q.Account.Service() == answer.Prompt
+		return step.Arrival == arrival && step.Kind != query.Prepares && q.Account.Service() == answer.Prompt
 	}), newest)
 }
 
 // CatchUp takes one further step for as many queries as a live second can wait for, and reports whether any could take one.
-func (s *Stepper) CatchUp(queries []*query.State, newest reading.Second) (stepped bool) {
+// With prepare, that includes the queries that are not behind.
+func (s *Stepper) CatchUp(queries []*query.State, newest reading.Second, prepare bool) (stepped bool) {
 	const workPerWorker, leastWork = 10 * time.Millisecond, 50 * time.Microsecond
-	classes := s.classes(queries, newest, func(*query.State, query.Step) bool { return true })
+	classes := s.classes(queries, newest, func(_ *query.State, step query.Step) bool { return prepare || step.Kind != query.Prepares })
 	left, n := time.Duration(s.Workers)*workPerWorker, 0
 	for ; n < len(classes) && left > 0; n++ {
 		c := classes[n]
@@ -114,7 +115,7 @@ func (s *Stepper) takeEach(step *query.Step, queries []*query.State, piles *quer
 	for _, q := range queries {
 		box := timebox.New(clock, began, maxShared, live)
 		entered := q.TakeStep(step, piles, counter, &box)
-		if live && entered < uint64(s.Sparse) {
+		if live && step.Kind != query.Prepares && entered < uint64(s.Sparse) {
 			q.CheckSparse(s.Sparse)
 		}
 		ended := clock.Now()

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/prefetch"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -200,6 +201,7 @@ func (q *State) file(p *Part, a Arrived) (lags bool) {
 	if len(a.Panes) > 0 {
 		d.lastCount = 0
 	}
+	d.prefetch(a)
 	at, windowed, isOpen := len(d.filed), q.windowed(a.Second), p == q.Local() && q.IsOpen(a.Second)
 	for age, more := range sketch.Aged(a.Panes).All {
 		own := a.Second - age
@@ -233,6 +235,22 @@ func (q *State) file(p *Part, a Arrived) (lags bool) {
 		}
 	}
 	return lags
+}
+
+// prefetch asks for the ends of the lists to which some panes will probably be appended, so that their cache misses overlap.
+func (d *delayed) prefetch(a Arrived) {
+	const fewBytes = 64
+	if len(d.filed) == 0 || len(a.Panes) < fewBytes {
+		return
+	}
+	last := len(d.filed) - 1
+	for age := range sketch.Aged(a.Panes).All {
+		if i := last - int(d.filed[last].second-(a.Second-age)); 0 <= i && i <= last { // if every second has some
+			if list := d.filed[i].panes; len(list) > 0 {
+				prefetch.Line(&list[len(list)-1])
+			}
+		}
+	}
 }
 
 func (q *State) putFiled(d *delayed, f *filedSecond, age reading.Second, more sketch.Pane) {

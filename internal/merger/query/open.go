@@ -37,16 +37,16 @@ type open struct {
 	binned reading.Second // the seconds of arrival before it have been added to the bins, or need not be
 }
 
-// MayOpen reports whether the query may begin to count its young readings while they are open.
+// MayOpen reports whether the query may begin to count its young readings while they are open, if it IsSimple.
 func (q *State) MayOpen() bool {
-	const mostEdges = 1024 // in a cell, since steps are not taken in the background
-	if q.Small || q.Once || !q.Answers() || q.Footprint.Empty() {
-		return false
-	}
-	if o := q.open; o != nil && (!o.finished() || !q.has(max(o.first, q.Oldest()), o.end)) {
-		return false
-	}
-	return !q.Account.Large() && q.Compiled.Cover.MostEdges() <= mostEdges
+	o := q.open
+	return q.step == 1 && !q.Once && q.Answers() && (o == nil || o.finished() && q.has(max(o.first, q.Oldest()), o.end))
+}
+
+// IsSimple reports whether the area has few enough edges for its steps, which are not taken in the background.
+func (q *State) IsSimple() bool {
+	const mostEdges = 1024 // in a cell
+	return !q.Footprint.Empty() && !q.Account.Large() && q.Compiled.Cover.MostEdges() <= mostEdges
 }
 
 // Open begins a range with a second. No frame of that or a later second may have been filed for the query, and the store must hold them all.
@@ -121,13 +121,23 @@ func (q *State) openLags(cutoff reading.Second) (lags, blocked bool) {
 	return o != nil && !o.drained() && (o.lost || o.cutoff < min(cutoff, q.cutoff())), o != nil && o.blocked
 }
 
-// A Step moves the open readings in a sum on by one second of arrival, or corrects a guess. Queries that take the same step share its piles.
+// A Step moves the open readings in a sum on towards the next second of arrival. Queries that take the same step share its piles.
 type Step struct {
+	Kind     StepKind
 	Arrival  reading.Second
-	Guesses  bool
 	Entering [2]arrivals.Region
 	Leaving  arrivals.Region
 }
+
+// A StepKind says what a step does about its second of arrival.
+type StepKind uint8
+
+const (
+	Counts   StepKind = iota
+	Guesses           // it counts what speculative frames have
+	Corrects          // it replaces a guess that was wrong
+	Prepares          // it only takes out the second that leaves, which needs no new frame
+)
 
 // region returns the open readings of some seconds that arrived in some seconds.
 func (o *open) region(from, to, arrivedFrom, arrivedTo reading.Second, source arrivals.Source) arrivals.Region {
@@ -155,6 +165,7 @@ func (q *State) NextStep(newest reading.Second) (_ Step, ok bool) {
 		q.recount(max(o.oldest, q.Start()))
 		return q.NextStep(newest)
 	case has && o.guessed:
+		step.Kind = Corrects
 		step.Entering[0] = o.region(o.oldest, o.cutoff-q.wait, arrival, o.cutoff, arrivals.Corrections)
 		step.Leaving = o.region(o.oldest, o.cutoff-q.wait, arrival, o.cutoff, arrivals.WrongGuesses)
 	case o.guessed || arrival >= q.cutoff():
@@ -164,6 +175,9 @@ func (q *State) NextStep(newest reading.Second) (_ Step, ok bool) {
 		step = q.stepFrom(arrivals.Final)
 	case !has && o.store.Guessed(arrival):
 		step = q.stepFrom(arrivals.Guess)
+		step.Kind = Guesses
+	case arrival == newest+1 && o.oldest < q.nextOldest():
+		step = Step{Kind: Prepares, Leaving: q.stepFrom(arrivals.Final).Leaving}
 	default:
 		o.blocked = !has
 		return step, false
@@ -179,7 +193,6 @@ func (q *State) stepFrom(source arrivals.Source) (step Step) {
 	step.Entering[0] = o.region(oldest, end+1, o.cutoff, o.cutoff+1, source)
 	step.Entering[1] = o.region(max(oldest, end), end+1, 0, o.cutoff, arrivals.Final)
 	step.Leaving = o.region(o.oldest, oldest, 0, o.cutoff, arrivals.Final)
-	step.Guesses = source == arrivals.Guess
 	return step
 }
 
@@ -201,7 +214,7 @@ type Piles struct{ Entering, Leaving pane.Pile }
 // TakeStep takes the step that NextStep has just returned. Without piles it reads the store itself. If the box expires, the query is lost.
 func (q *State) TakeStep(step *Step, piles *Piles, c *pane.Counter, box *timebox.Box) (entered uint64) {
 	o := q.open
-	corrects, enters, leaves := o.guessed, step.Entering != [2]arrivals.Region{}, step.Leaving != arrivals.Region{}
+	enters, leaves := step.Entering != [2]arrivals.Region{}, step.Leaving != arrivals.Region{}
 	switch {
 	case !enters:
 	case piles != nil:
@@ -228,14 +241,18 @@ func (q *State) TakeStep(step *Step, piles *Piles, c *pane.Counter, box *timebox
 		return 0
 	}
 	left := o.oldest
-	if leaves && (corrects || left < o.cutoff-q.wait) {
+	if leaves && (step.Kind == Corrects || left < o.cutoff-q.wait) {
 		q.sum.SubtractCounts(&c.Counts)
 	}
-	if corrects {
+	switch step.Kind {
+	case Corrects:
 		o.guessed = false
 		return entered
+	case Prepares:
+		o.oldest = q.nextOldest()
+	default:
+		o.oldest, o.cutoff, o.guessed = q.nextOldest(), o.cutoff+1, step.Kind == Guesses
 	}
-	o.oldest, o.cutoff, o.guessed = q.nextOldest(), o.cutoff+1, step.Guesses
 	if leaves && q.width() > q.openSeconds() && left >= q.Start() {
 		q.settleOpen(left, c)
 	}
@@ -260,7 +277,7 @@ func (q *State) settleOpen(s reading.Second, c *pane.Counter) {
 	case whole:
 		q.putSettled(p.delayed, f, counted)
 	default:
-		q.putFiled(p.delayed, f, pane.SettleAge, counted)
+		q.putFiled(p.delayed, f, 0, counted) // No second of arrival has that age.
 		f.mixed = true
 		q.settleAround(p, s+1, s+1+pane.SettleAge)
 	}

@@ -24,7 +24,7 @@ type Filing struct {
 	Windowed reading.Second // the readings of the seconds from this one on, which begins a step, are filed by step
 	Bin      reading.Second // the length of the bins by which the earlier ones are filed; 0 to leave those out
 	Dense    bool           // the query's seconds have lately had too many readings for cohorts, as long as as many go on arriving
-	OnlyOld  bool           // the young readings are left out; all must have arrived in one second
+	OnlyOld  bool           // the young readings are left out, and the area is too busy for cohorts; all must have arrived in one second
 }
 
 // ByBin returns the filing of all the readings of a busy area by bins of some length.
@@ -56,6 +56,7 @@ type filer struct {
 	slots   []slot
 	sorted  []filedReading
 	moving  []reading.Speed
+	cohorts reading.Cohorts
 	encoded sketch.Aged
 }
 
@@ -221,12 +222,11 @@ func (f *filer) file(b *batch, q *Query, filing *Filing, box *timebox.Box) sketc
 		f.sorted = pickAll(&f.classless, f.sorted[:0])
 		count(f.sorted, func(s *slot) { s.classless++ })
 	}
-	return f.encode(q, f.slots[:used], &s, b.last-filing.Base, filing.Dense)
+	return f.encode(q, f.slots[:used], &s, b.last-filing.Base, filing.OnlyOld || filing.Dense && len(f.picked) > MostCohortedPerSecond)
 }
 
 // encode makes the panes of what was picked, and empties the slots. Their ages count from so many seconds before the last arrival.
 func (f *filer) encode(q *Query, slots []slot, s *slotting, before reading.Second, dense bool) sketch.Aged {
-	dense = dense && len(f.picked) > MostCohortedPerSecond
 	for _, r := range f.picked {
 		slots[r.slot].count++
 	}
@@ -251,17 +251,14 @@ func (f *filer) encode(q *Query, slots []slot, s *slotting, before reading.Secon
 			f.moving[moving] = r.speed
 			moving += int(-uint32(r.speed) >> 31)
 		}
-		f.encoded = f.encoded.AppendSpeeds(age, f.builder, f.moving[:moving], len(readings)-moving, filedShare*q.Epsilon, q.Filter.Weight)
-		cohorted := !dense && uint64(len(readings)) <= MostCohortedPerSecond*uint64(s.seconds(uint32(i)))
-		if cohorted {
-			var cohorts reading.Cohorts
+		var cohorts *reading.Cohorts
+		if !dense && uint64(len(readings)) <= MostCohortedPerSecond*uint64(s.seconds(uint32(i))) {
+			cohorts, f.cohorts = &f.cohorts, reading.Cohorts{}
 			for _, r := range readings {
 				cohorts.Note(r.attributes.Cohort(), r.speed)
 			}
-			f.encoded = f.encoded.AppendPrefix(age, unjudged, &cohorts)
-		} else {
-			f.encoded = f.encoded.AppendPrefix(age, unjudged, nil)
 		}
+		f.encoded = f.encoded.AppendReadings(age, f.builder, sketch.Readings{Moving: f.moving[:moving], Stopped: len(readings) - moving, Unjudged: unjudged, Cohorts: cohorts}, filedShare*q.Epsilon, q.Filter.Weight)
 		start = slot.count
 	}
 	if clear(slots); len(f.encoded) == 0 {
@@ -291,7 +288,14 @@ func (q *Query) File(box *timebox.Box, t *Tiling, delayed []Delayed, filing Fili
 	b, f := batches.Get().(*batch), filers.Get().(*filer)
 	defer batches.Put(b)
 	defer filers.Put(f)
-	b.load(t, touched, 1, anyAge)
+	youngest, oldest := reading.Second(1), reading.Second(anyAge)
+	if filing.OnlyOld {
+		youngest, oldest = filing.ages(touched[0].Arrival)
+	}
+	if youngest > oldest {
+		return nil
+	}
+	b.load(t, touched, youngest, oldest)
 	return f.file(b, q, &filing, box)
 }
 

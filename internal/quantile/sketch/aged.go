@@ -2,6 +2,7 @@ package sketch
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -16,36 +17,39 @@ func (a Aged) Append(age reading.Second, p Pane) Aged {
 	if p.Size() == 0 {
 		return a
 	}
+	if age|reading.Second(p.Size()) < 0x80 && age >= 0 {
+		return append(append(slices.Grow(a, 2+p.Size()), byte(age), byte(p.Size())), p.data...)
+	}
+	a = slices.Grow(a, 2*binary.MaxVarintLen16+p.Size())
 	return append(binary.AppendUvarint(binary.AppendUvarint(a, uint64(age)), uint64(p.Size())), p.data...)
 }
 
-// AppendSpeeds adds a pane of some stopped readings and some moving ones, which are in any order. The builder must be empty.
-func (a Aged) AppendSpeeds(age reading.Second, b *Builder, moving []reading.Speed, stopped int, epsilon float64, weight reading.Weight) Aged {
-	if count := len(moving) + stopped; 0 < count && 3+2*count < 0x80 { // as most are, and then no pane has to be allocated
-		flags := byte(isListed)
-		if weight == reading.ByDistance {
-			flags = listedByDistance
-		}
-		a = append(binary.AppendUvarint(a, uint64(age)), byte(3+2*len(moving)), byte(count), flags, byte(len(moving)))
-		return append(a, textOf(moving)...)
-	}
-	b.AddMoving(moving)
-	b.AddStopped(stopped)
-	return a.Append(age, b.ListOrRound(epsilon, weight))
+// Readings are those of one pane.
+type Readings struct {
+	Moving   []reading.Speed // in any order
+	Stopped  int
+	Unjudged reading.Unjudged
+	Cohorts  *reading.Cohorts // nil for none
 }
 
-// AppendPrefix adds a pane without readings that has some unjudged ones and some cohorts, which may be nil, unless both are empty.
-func (a Aged) AppendPrefix(age reading.Second, unjudged reading.Unjudged, cohorts *reading.Cohorts) Aged {
-	if unjudged == (reading.Unjudged{}) && cohorts == nil {
-		return a
+// AppendReadings adds a pane of some readings, which must not be empty. The builder must be.
+func (a Aged) AppendReadings(age reading.Second, b *Builder, r Readings, epsilon float64, weight reading.Weight) Aged {
+	count := len(r.Moving) + r.Stopped
+	if count == 0 || count > leastListed {
+		b.AddMoving(r.Moving)
+		b.AddStopped(r.Stopped)
+		return a.Append(age, b.ListOrRound(epsilon, weight).With(r.Unjudged, r.Cohorts))
 	}
-	var room [mostPrefix + 1]byte
-	prefix := appendPrefix(room[:0], unjudged, cohorts)
-	if len(prefix) == 0 {
-		return a
+	// Most are a few readings, for which no pane is allocated.
+	prefix, flags := b.prefix[:0], byte(isListed)
+	if r.Cohorts != nil || r.Unjudged != (reading.Unjudged{}) {
+		prefix = appendPrefix(prefix, r.Unjudged, r.Cohorts)
 	}
-	a = binary.AppendUvarint(binary.AppendUvarint(a, uint64(age)), uint64(len(prefix)+1))
-	return Pane{}.Append(append(a, prefix...))
+	if weight == reading.ByDistance {
+		flags = listedByDistance
+	}
+	a = binary.AppendUvarint(binary.AppendUvarint(a, uint64(age)), uint64(len(prefix)+3+2*len(r.Moving)))
+	return append(append(append(a, prefix...), byte(count), flags, byte(len(r.Moving))), textOf(r.Moving)...)
 }
 
 // ListOrRound returns the pane of all that was added: a listing if there are few readings, and otherwise a rounded one.

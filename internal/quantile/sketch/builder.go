@@ -18,8 +18,9 @@ type Builder struct {
 	speedSum uint64          // of the speeds that were added without a sum of their own
 	runs     []Run
 	strides  []stride
-	unsorted []reading.Speed // from AddMoving, and not in counts yet
-	listed   []reading.Speed // a buffer
+	unsorted []reading.Speed  // from AddMoving, and not in counts yet
+	listed   []reading.Speed  // a buffer
+	prefix   [mostPrefix]byte // another
 }
 
 // samplingShare is the part of the allowed rank error that is spent on skipping readings, which

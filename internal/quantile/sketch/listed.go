@@ -23,10 +23,12 @@ const (
 	listedByDistance = isListed | 1
 )
 
+const leastListed = 96
+
 // MostListed returns up to how many moving readings a listing is worth its memory, beside a pane that is rounded to a bound.
 func MostListed(epsilon float64) int {
-	const least, most = 96, 512
-	return int(max(least, min(1.25/epsilon, most)))
+	const most = 512
+	return int(max(leastListed, min(1.25/epsilon, most)))
 }
 
 // parseListing returns a listing that aliases b, and its size: 0 if b is truncated, or is another kind of pane.
