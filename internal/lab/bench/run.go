@@ -223,7 +223,7 @@ func (o *Options) cleanUp(failed bool) {
 	}
 }
 
-// crash kills a hot station, a merger, a gateway and the leading coordinator at the peak of the surge, and later starts them again.
+// crash kills a hot station, the hub that writes its shard, a merger, a gateway and the leading coordinator at the peak of the surge, and later starts them again.
 func crash(ctx context.Context, running *cluster.Cluster, runner *Runner, start reading.Second) (note string, err error) {
 	from, until := runner.Profile.outage()
 	// The seed picks the moment within the second, since what is lost depends on how near the seal is.
@@ -238,6 +238,11 @@ func crash(ctx context.Context, running *cluster.Cluster, runner *Runner, start 
 	}
 	_, hot := runner.model.Stadium()
 	victims := []string{city.StationID(hot[0]).Name(), firstOf(running, view.Merger), firstOf(running, view.Gateway), status.Leader}
+	for _, g := range status.Groups {
+		if slices.Contains(g.Shards, int32(hot[0])) && g.Leader != "" && g.Leader != victims[0] {
+			victims = append(victims, g.Leader)
+		}
+	}
 	for _, name := range victims {
 		runner.meter.scrape(ctx, name)
 	}
