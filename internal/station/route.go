@@ -95,7 +95,7 @@ func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 	switch {
 	case !known:
 		return false
-	case second+late < s.horizon(now) && s.knowsTime(now) && (s.router.KnowsGraces(second) || second <= g.newestOver()):
+	case second+late < s.horizon(now) && s.knowsTime(now) && (s.router.KnowsLate(second) || second <= g.newestOver()):
 		s.replies.Statuses(from, slices.Repeat([]reading.Status{reading.Expired}, b.Len()), nil)
 	case g.row().Inherits(second) && second >= s.view.Cluster.First:
 		return g.lookUpInherited(now, from, b)

@@ -76,7 +76,7 @@ type round struct {
 	queued     time.Duration // likewise, but only for room in a log or for the uplink
 	delay      time.Duration // the longest of any timer
 	live, old  int           // readings that were offered
-	delayed    int           // of the live ones, those that only a later grace can save
+	delayed    int           // of the live ones, those that have missed their own second's seal
 	own        int           // of the live ones, those from the station's own senders
 	unread     int           // about so many more were refused before they were decoded
 	oldTaken   int           // of those, from the station's own senders
@@ -150,7 +150,7 @@ func (c *Controller) NoteOffered(live, old int) {
 	c.present.old += old
 }
 
-// NoteDelayed counts readings that only a later grace can save. They are part of the live demand, and the first of it to be shed.
+// NoteDelayed counts readings that have missed their own second's seal, and are not late. They are part of the live demand, and the first of it to be shed.
 func (c *Controller) NoteDelayed(readings int) {
 	c.present.live += readings
 	c.present.delayed += readings

@@ -28,7 +28,7 @@ type Quota struct {
 	limitsLive, limitsOld bool
 }
 
-// TakeLive reports whether a reading in its first grace is taken, while a share of the vehicles is shed.
+// TakeLive reports whether a punctual reading is taken, while a share of the vehicles is shed.
 func (q *Quota) TakeLive(shed reading.Share, vehicle uint64) bool {
 	if shed.Includes(vehicle) || q.limitsLive && q.live <= 0 {
 		return false

@@ -20,7 +20,7 @@
 //
 // Frames expire when both the seals and this station's monotonic clock say so, since either may be wrong (expiry.go).
 //
-// A station with later graces has a second store, for what arrived in each second. All that is said of frames holds for that too (kind.go).
+// A station with a late_s has a second store, for what arrived in each second. All that is said of frames holds for that too (kind.go).
 package framestore
 
 import (

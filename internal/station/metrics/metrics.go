@@ -59,7 +59,7 @@ func New(r prometheus.Registerer) *Metrics {
 		ackDelay:     delays("ack_delay_seconds", "From receiving a request's readings to answering their sender."),
 		SealDelay:    delays("seal_delay_seconds", "From the end of a second's grace to its frame, at the leader."),
 		Held:         gauge("held_readings", "Readings that were received and have no status yet."),
-		Kept:         gauge("kept_readings", "Readings that could not be handed on, and are kept for a later grace."),
+		Kept:         gauge("kept_readings", "Readings that could not be handed on, and are kept for as long as late_s allows."),
 		notKept:      counter("abandoned_readings_total", "Readings that could not be handed on, and for which there was no more room or time."),
 		Backlog:      gauge("backlog_bytes", "Bytes of batches that wait to be committed in the groups that this station leads."),
 		SealLag:      gauge("seal_lag_seconds", "How long the most overdue seal of this station's groups has been due."),

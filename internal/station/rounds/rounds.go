@@ -13,8 +13,8 @@
 // Stations that share a machine would queue for its cores and its disk if they all committed at once. So each
 // round crosses the city as a wave, in which neighbours are nearly in step, and so are a group's members (see city.City.Phase).
 //
-// A short first grace ends while readings are still pouring in, so a round within it would only be repeated at the close.
-// If a later grace can save what goes astray, the close is therefore itself a round.
+// A short grace ends while readings are still pouring in, so a round within it would only be repeated at the close.
+// If a late_s can save what goes astray, the close is therefore itself a round.
 package rounds
 
 import (
@@ -182,7 +182,7 @@ func (s *Schedule) NextSeal(now node.Now) {
 	if s.closed != s.sealing {
 		s.CloseAt = s.SealAt - s.closeMargin()
 	}
-	// A later grace saves what a slow link brings too late.
+	// A late_s saves what a slow link brings too late.
 	if s.swept != s.sealing && s.grace > SweepMargin.Milliseconds() && s.view.City.Schedule.Late() == 0 {
 		s.SweepAt = s.SealAt - SweepMargin
 	}
@@ -204,7 +204,7 @@ func (s *Schedule) Closed() {
 	s.closed = s.sealing
 }
 
-// CloseAgain makes the close due again, if it is done and a second is not yet sealed. That is for a reading whose last grace ends then.
+// CloseAgain makes the close due again, if it is done and a second is not yet sealed. That is for a reading which would then be late.
 func (s *Schedule) CloseAgain(now node.Now, due reading.Second) {
 	if due == s.sealing && due == s.closed {
 		s.CloseAt = now.Mono

@@ -10,7 +10,7 @@ import (
 // ages tells three kinds of readings apart, at one time. A live one can be saved in its own second, and a delayed one in a later second.
 // An old one can only be looked up. That is a guess from the clock, for batching and shedding: a group's writer decides.
 type ages struct {
-	live    reading.Second // the newest whose first grace is over. A writer that is behind may still save readings of that one.
+	live    reading.Second // the newest whose grace is over. A writer that is behind may still save readings of that one.
 	delayed reading.Second // likewise for late_s
 }
 
@@ -29,15 +29,15 @@ func (a ages) key(second reading.Second, l *lane) batchKey {
 	return batchKey{second: second, lane: l}
 }
 
-// NoteGrant learns up to when the view has all graces. One that is committed after a grant's ceilings begins well after they were set.
+// NoteGrant learns up to when the view has every raise of late_s. One that is committed after a grant's ceilings begins well after they were set.
 func (r *Router) NoteGrant(g *wire.Grant) {
 	if g.LaterGraces <= len(r.View.City.Schedule.Later()) {
-		r.gracesKnownBefore = max(r.gracesKnownBefore, g.Ceilings.Short-epoch.ShortCeilingMS/1000)
+		r.lateKnownBefore = max(r.lateKnownBefore, g.Ceilings.Short-epoch.ShortCeilingMS/1000)
 	}
 }
 
-// KnowsGraces reports whether the view is sure to have all of a second's graces. Otherwise only its epoch can tell that it has expired.
-func (r *Router) KnowsGraces(second reading.Second) bool { return second < r.gracesKnownBefore }
+// KnowsLate reports whether the view is sure to have a second's late_s. Otherwise only its epoch can tell that it has expired.
+func (r *Router) KnowsLate(second reading.Second) bool { return second < r.lateKnownBefore }
 
 // Offered counts the readings of an offer that are not new live ones.
 type Offered struct {

@@ -101,7 +101,7 @@ type Router struct {
 	kept       map[uint64]*kept.Lot // by the hashes of the kept readings in memory; nil for those that a resend has saved
 	keptResent int                  // how many those are
 
-	gracesKnownBefore reading.Second // a grace that the view lacks holds for no earlier second
+	lateKnownBefore reading.Second // a raise of late_s that the view lacks holds for no earlier second
 
 	sheddingUntil time.Duration // the latest of any queue whose leader has asked for something to be shed
 	shedLive      shedSet
@@ -134,7 +134,7 @@ func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.S
 func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, shedding wire.Shedding, progress func(int), done func([]reading.Status)) (offered Offered) {
 	req := r.requests.add(&request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, progress: progress, done: done})
 	clock := r.Schedule.Clock(now)
-	oldest, newest := min(clock-r.View.City.Schedule.ExpiryMS(), r.gracesKnownBefore.Millis()), clock+limits.MaxReadingAheadMS
+	oldest, newest := min(clock-r.View.City.Schedule.ExpiryMS(), r.lateKnownBefore.Millis()), clock+limits.MaxReadingAheadMS
 	ages := r.ages(now)
 	oldBefore := ages.live
 	urgentBefore := clock - (ages.live - ages.delayed).Millis() - 1000*int64(r.View.City.ResendHorizonS)/urgentDivisor

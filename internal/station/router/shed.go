@@ -128,7 +128,7 @@ func (r *Router) Refused(now node.Now, own city.StationID, readings int, like []
 	}
 }
 
-// LiveFrom returns the start of the oldest second whose last grace is not over, in Unix milliseconds.
+// LiveFrom returns the start of the oldest second whose readings are not late, in Unix milliseconds.
 func (r *Router) LiveFrom(now node.Now) int64 { return (r.ages(now).delayed + 1).Millis() }
 
 // countShedAt counts so many readings like one by their cell, for the group that is thought to own its slot in a second.
