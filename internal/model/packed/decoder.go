@@ -67,11 +67,20 @@ func (d *Decoder) Append(dst, compressed []byte, second reading.Second, limit in
 		}
 		AppendHeader(dst[:start], second, block, known, size)
 		added := r.Uvarint()
-		rows := r.Bytes(int(added&countMask) * size)
-		if added > countMask || r.Err != nil {
+		if added > countMask || int(added)*size > end-len(dst) {
 			return nil, bitpack.ErrMalformed
 		}
-		dst = append(AppendHeader(dst, second, block, int(added), size), rows...)
+		dst = AppendHeader(dst, second, block, int(added), size)
+		start = len(dst)
+		if size == sizeOf[agedRow]() {
+			dst = readNewRows(dst, &r, int(added))
+		} else {
+			dst = append(dst, r.Bytes(int(added)*size)...)
+		}
+		rows := dst[start:]
+		if r.Err != nil {
+			return nil, bitpack.ErrMalformed
+		}
 		switch size {
 		case sizeOf[agedRow]():
 			insert(kept, rowsIn[agedRow](rows), d.cellSize, uint32(second), 0, 0)

@@ -176,7 +176,12 @@ func encodeBlock[R row](j *job) {
 	added := Batch(AppendHeader(out[len(out):], second, block, len(news), size)[:HeaderSize+len(news)*size])
 	copy(rowsIn[R](added[HeaderSize:]), news)
 	insert(j.dictionary, news, j.cellSize, uint32(second), j.tally+1, j.tally+manyRecords-1)
-	j.coded = append(binary.AppendUvarint(append(j.coded, 0), uint64(len(news))), added[HeaderSize:]...)
+	j.coded = binary.AppendUvarint(append(j.coded, 0), uint64(len(news)))
+	if isAged[R]() {
+		j.coded = appendNewRows(j.coded, added[HeaderSize:])
+	} else {
+		j.coded = append(j.coded, added[HeaderSize:]...)
+	}
 	j.Batches = out[:len(out)+len(added)]
 }
 

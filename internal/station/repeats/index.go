@@ -127,6 +127,9 @@ func (x *Index) make(at reading.Second) *second {
 	if s == nil && at >= x.oldest {
 		s = &second{at: at}
 		x.seconds[at] = s
+		// It will probably get as many readings as earlier seconds have by now. To grow by steps would cost as much as to fill it.
+		s.reserve(max(x.Len(at-8), x.Len(at-32), x.Len(at-64)) * 21 / 20)
+		x.bytes += s.bytes()
 	}
 	return s
 }

@@ -1,0 +1,65 @@
+package packed
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/bitpack"
+)
+
+// Late vehicles often report seldom or in bursts, so many of their records are the first of a period. From leastNewRows on, those are
+// written in columns too: the two halves of the gaps between their vehicles, and each field as it stands.
+
+const leastNewRows = 16
+
+// newColumns has, for each of those, the word of the row that it is in, and its bits there.
+var newColumns = [...]struct{ word, shift, bits uint8 }{
+	{0, 32, 32}, {0, 0, 32},
+	{1, PlaceShift, 8}, {1, XShift, 16}, {1, YShift, 16}, {1, SpeedBits, YShift - SpeedBits}, {1, 0, SpeedBits},
+	{2, 0, 16}, {2, 16, 16},
+}
+
+// appendNewRows appends delayed rows that are in order of vehicle.
+func appendNewRows(dst, rows []byte) []byte {
+	if len(rows) < leastNewRows*DelayedRecordSize {
+		return append(dst, rows...)
+	}
+	var previous uint64
+	var values bitpack.Column
+	for part := range slices.Chunk(rowsIn[agedRow](rows), bitpack.MaxLen) {
+		for _, c := range newColumns {
+			before := previous
+			for i := range part {
+				r := &part[i]
+				words := [...]uint64{vehicleOf(r) - before, fieldsOf(r), uint64(le.Uint32(r[RecordSize:]))}
+				values[i], before = uint32(words[c.word]>>c.shift&(1<<c.bits-1)), vehicleOf(r)
+			}
+			dst = bitpack.Append(dst, values[:len(part)])
+		}
+		previous = vehicleOf(&part[len(part)-1])
+	}
+	return dst
+}
+
+// readNewRows appends so many rows that appendNewRows has written.
+func readNewRows(dst []byte, r *bitpack.Reader, n int) []byte {
+	if n < leastNewRows {
+		return append(dst, r.Bytes(n*DelayedRecordSize)...)
+	}
+	var vehicle uint64
+	var values bitpack.Column
+	for ; n > 0 && r.Err == nil; n -= bitpack.MaxLen {
+		var words [bitpack.MaxLen][3]uint64
+		part := words[:min(n, bitpack.MaxLen)]
+		for _, c := range newColumns {
+			r.Column(values[:len(part)])
+			for i := range part {
+				part[i][c.word] |= uint64(values[i]) & (1<<c.bits - 1) << c.shift
+			}
+		}
+		for _, w := range part {
+			vehicle += w[0]
+			dst = le.AppendUint32(le.AppendUint64(le.AppendUint64(dst, vehicle), w[1]), uint32(w[2]))
+		}
+	}
+	return dst
+}
