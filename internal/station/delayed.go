@@ -25,7 +25,7 @@ const (
 	maxDelayedInflight, maxDelayedUplink = 4 << 20, 100 * time.Millisecond
 	// Routers are asked to shed them while more than shedWaiting bytes wait, and no more than maxWaiting do.
 	shedWaiting, maxWaiting = 6 << 20, 16 << 20
-	// maxArriving bounds the delayed readings of one frame, since live answers wait for it.
+	// Live answers wait for a frame, so it takes at most so many delayed readings, or half as many again as those of the last minute have.
 	maxArriving = 1 << 19
 	// A batch waits so long for what some of its readings lack. Those are then unknown.
 	delayedPatience = 1200 * time.Millisecond
@@ -58,6 +58,12 @@ type delayedQueue struct {
 	waitingBytes int
 	recheck      bool // the past has gained something
 	unprepared   bool // some batch is
+
+	usualArriving int // delayed readings in a frame, smoothed
+}
+
+func (q *delayedQueue) noteArriving(readings int) {
+	q.usualArriving += (readings - q.usualArriving) / 64
 }
 
 // awaitsSeal reports whether one of the station's writers has sent a frame ahead, and is about to seal it.
@@ -104,6 +110,10 @@ func (g *group) arrivalWriter(inRound bool) *writer {
 // takeDelayed is take for a batch of seconds that are over and have a late_s.
 func (g *group) takeDelayed(now node.Now, from acks.Origin, b packed.Batch) bool {
 	replies := &g.station.replies
+	if w := g.newestWriter(); b.Delayed() && w != nil && w.seat.Epoch().Late() == 0 { // The group has yet to take a late_s up.
+		replies.Statuses(from, slices.Repeat([]reading.Status{ownership.BySecond}, b.Len()), nil)
+		return true
+	}
 	if g.past == nil || !from.Lent && g.arrivalWriter(false) == nil {
 		return false
 	}
@@ -286,7 +296,7 @@ func (w *writer) commitDelayed(now node.Now, inRound bool) {
 	if j.arrival == nil || s.schedule.UntilSeal(j.arrival.At, s.schedule.Clock(now)) > countedWithin || g.indexIsFull() {
 		return
 	}
-	room = min(room, (maxArriving-j.arrival.Delayed().Len())*packed.DelayedRecordSize, w.roomToSpellOut(j.arrival.At)/2)
+	room = min(room, (max(maxArriving, g.usualArriving*3/2)-j.arrival.Delayed().Len())*packed.DelayedRecordSize, w.roomToSpellOut(j.arrival.At)/2)
 	var accepted []packed.Batch
 	var replies []pending
 	memory, bytes := s.buffer[:0], 0

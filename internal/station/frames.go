@@ -42,7 +42,8 @@ func (w *writer) finish(now node.Now) {
 	delete(w.open, at)
 	if w.finished = at; second != nil {
 		kept := sealedOf(second)
-		if g := w.group; g.past != nil {
+		w.group.noteArriving(second.Delayed().Len())
+		if g := w.group; g.past != nil && !w.seat.Epoch().IsLadder() { // A ladder's delayed readings are only in its arrivals.
 			g.past.addSealed(second)
 			g.recheck = len(g.waiting) > 0
 		}
@@ -174,7 +175,12 @@ func (s *Station) receiveFrame(now node.Now, from string, m *wire.SealedFrame) {
 	for i := range f.Shares {
 		g.lastSaved += len(f.Shares[i].Speeds)
 	}
-	s.load.replicated += g.lastSaved
+	delayed := 0
+	for i := range f.Delayed {
+		delayed += len(f.Delayed[i].Speeds)
+	}
+	g.noteArriving(delayed)
+	s.load.replicated += g.lastSaved + delayed
 	c := s.chains.Of(e.ID)
 	switch newest := c.Newest(); {
 	case at <= max(newest.Second, e.Record.Second):

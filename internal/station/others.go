@@ -110,9 +110,7 @@ func (qs *questions) send() {
 		asked := qs.byOther[o]
 		g.station.router.Ask(qs.now, o.group, o.through, q.Block(), asked.readings, func(statuses []reading.Status) {
 			for k, i := range asked.positions {
-				if weight(statuses[k]) > weight(answers[i]) {
-					answers[i] = statuses[k]
-				}
+				answers[i] = weightier(answers[i], statuses[k])
 			}
 			if awaited--; awaited == 0 {
 				q.elsewhere = answers
@@ -122,9 +120,16 @@ func (qs *questions) send() {
 	}
 }
 
-// weight orders the answers of several groups about one reading, of which the weightiest holds.
-func weight(s reading.Status) int {
-	return slices.Index([]reading.Status{ownership.NotTaken, reading.Expired, reading.Late, reading.Invalid, reading.Unknown, reading.Saved}, s.Plain())
+// weightier returns which of two groups' answers about one reading holds. The first may be undecided.
+func weightier(a, b reading.Status) reading.Status {
+	order := []reading.Status{ownership.NotTaken, reading.Expired, reading.Late, reading.Unknown, reading.Saved}
+	if !slices.Contains(order, b.Plain()) {
+		b = reading.Unknown
+	}
+	if slices.Index(order, a.Plain()) < slices.Index(order, b.Plain()) {
+		return b
+	}
+	return a
 }
 
 // answer returns what the others have said about a batch's i'th reading, which is ownership.NotTaken if there are none.

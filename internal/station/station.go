@@ -156,7 +156,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	frames, err := s.Disk.Sub("frames")
 	digests, other := s.Disk.Sub("digests")
 	arrivals, third := s.Disk.Sub("arrivals")
-	indexes, fourth := s.Disk.Sub("spool")
+	indexes, fourth := s.Disk.Sub("spool") // What 0.9.0 has left there goes too.
 	copies, fifth := s.Disk.Sub("copies")
 	unknown, sixth := s.Disk.Sub("kept")
 	if err := errors.Join(err, other, third, fourth, fifth, sixth); err != nil {

@@ -71,3 +71,20 @@ func TestAStationThatIsCutFromTheCoordinatorHasAReadingSavedWithinALateSThatItHa
 	c.Run(5 * sec)
 	unaware.want(within, savedDelayed)
 }
+
+func TestAGroupThatHasYetToTakeALateSUpSettlesResendsAsBefore(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	for _, n := range c.members(0) {
+		n.cutFromCoordinator()
+	}
+	sender := c.others(c.members(0)...)[0]
+	c.ask(control.Request{RaiseLate: 300})
+	c.Run(12 * sec)
+	readings := c.someReadings(2)
+	sender.want(readings[:1], reading.Saved)
+	if c.Run(3 * sec); sender.view.City.Schedule.LateOf(readings[0].Second()) == 0 {
+		t.Fatal("the sender's station does not take the readings for delayed ones")
+	}
+	sender.want(readings, reading.Saved, reading.Late)
+}
