@@ -2,7 +2,6 @@ package api
 
 import (
 	"encoding/json"
-	"slices"
 )
 
 // The statuses of an answer.
@@ -35,7 +34,7 @@ type Answer struct {
 	NetworkVersion string  `json:"network_version,omitempty" doc:"With segment: the version of the map to which the readings were matched. A step of history that may have several has none."`
 	RowsLeft       *int    `json:"rows_left,omitempty" doc:"With segment, in a stream: how many more segments' answers to this window follow. It is 0 in the last."`
 	Unmatched      *uint64 `json:"unmatched,omitempty" doc:"With segment: how many of the window's readings, in the whole city, pass the query's filters and fit no segment. Absent if that is not known, or is below min_count."`
-	CloseCalls     uint64  `json:"close_calls,omitempty" doc:"With segment, when ok or empty, except in history: how many of the readings fit another segment nearly as well. Absent if none."`
+	CloseCalls     uint64  `json:"close_calls,omitempty" doc:"With segment, when ok or empty: how many of the readings fit another segment nearly as well. Absent if none."`
 
 	Observed       float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: at least this share of the area's cell-seconds had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running."`
 	Refused        uint64  `json:"refused,omitempty" doc:"When ok, empty or withheld: how many readings of the query's cells and classes were turned away during the window, as late, early or expired. Absent if none."`
@@ -92,7 +91,7 @@ const StandstillShare = 0.9
 
 // Standstill reports whether the traffic stands: nearly all of the readings do, they are more than one vehicle's stop, and of one road.
 func (a *Answer) Standstill() bool {
-	return a.ReadingsStand() && !a.Thin && !slices.Contains(a.Doubt, DoubtMixed)
+	return a.ReadingsStand() && !a.Thin && !a.IsMixed()
 }
 
 // ReadingsStand reports whether all or nearly all of the readings are of standing vehicles, however few. The values then say little:

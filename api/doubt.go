@@ -1,5 +1,7 @@
 package api
 
+import "slices"
+
 // The reasons for doubt: that an answer's readings may not be those of its road.
 const (
 	DoubtUnobserved     = "unobserved"      // readings could not be saved, in an outage or for lack of room
@@ -7,7 +9,7 @@ const (
 	DoubtSilent         = "silent"          // a station or a source was out of touch
 	DoubtWithoutHeading = "without_heading" // readings state no heading, and the query has a direction
 	DoubtWithoutClass   = "without_class"   // readings state no class, and the query has classes
-	DoubtMixed          = "mixed"           // the query has MixedWith; only a gateway knows that, and adds it to what FindDoubt gives
+	DoubtMixed          = "mixed"           // the query has MixedWith, or most of a segment's readings are close calls; only a gateway knows that, and adds it to what FindDoubt gives
 )
 
 // NotKnown is the value of WithoutHeading or WithoutClass where the answer cannot give the count.
@@ -63,6 +65,9 @@ func (a *Answer) FindDoubt(leastObserved float64) (reasons []string) {
 
 // InDoubt reports whether the answer's readings may not be those of its road. Its figures are true of them all the same.
 func (a *Answer) InDoubt() bool { return len(a.Doubt) > 0 }
+
+// IsMixed reports whether another road's readings are among the answer's.
+func (a *Answer) IsMixed() bool { return slices.Contains(a.Doubt, DoubtMixed) }
 
 // DoubtText puts a reason for doubt in words for people.
 func DoubtText(reason string) string {

@@ -214,7 +214,7 @@ components:
         area:
           $ref: "#/components/schemas/Area"
         close_calls:
-          description: "With segment, when ok or empty, except in history: how many of the readings fit another segment nearly as well. Absent if none."
+          description: "With segment, when ok or empty: how many of the readings fit another segment nearly as well. Absent if none."
           format: int64
           minimum: 0
           type:
@@ -4672,6 +4672,70 @@ components:
             - "null"
       required:
         - tokens
+      type: object
+    TravelTime:
+      additionalProperties: false
+      properties:
+        assumed_limit:
+          description: Some segment has no posted limit, and takes the lowest that its kind of road usually has.
+          type:
+            - boolean
+            - "null"
+        doubt:
+          description: The reasons for doubt of all the answers that it rests on.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        end_ms:
+          format: int64
+          type: integer
+        estimate_s:
+          description: The sum of each segment's length over its mean speed by time. One without readings of its own takes its limit.
+          format: double
+          type:
+            - number
+            - "null"
+        free_flow_s:
+          description: At the limits.
+          format: double
+          type: number
+        length_m:
+          format: double
+          type: number
+        length_with_readings:
+          description: As a share of the length.
+          format: double
+          type: number
+        reason:
+          description: Why there is no estimate.
+          enum:
+            - no_data
+            - blocked
+            - few_readings
+          type:
+            - string
+            - "null"
+        segment:
+          description: "With no_data or blocked: the first segment that is so."
+          type:
+            - string
+            - "null"
+        start_ms:
+          format: int64
+          type: integer
+        thin:
+          description: One vehicle can account for the readings of over half of the length.
+          type:
+            - boolean
+            - "null"
+      required:
+        - start_ms
+        - end_ms
+        - free_flow_s
+        - length_m
+        - length_with_readings
       type: object
     Usage:
       additionalProperties: false
@@ -10159,6 +10223,154 @@ paths:
         - token:
             - read
       summary: Show a query's newest answer
+  /v1/queries/{id}/travel-time:
+    get:
+      description: It is that of the newest window. With from_ms and to_ms the reply is a list, which has one for each step of history.
+      operationId: travel-time
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+        - description: Their ids in the order of travel, with commas between them.
+          explode: false
+          in: query
+          name: segments
+          required: true
+          schema:
+            description: Their ids in the order of travel, with commas between them.
+            items:
+              type: string
+            maxItems: 2000
+            minItems: 1
+            type:
+              - array
+              - "null"
+        - explode: false
+          in: query
+          name: from_ms
+          schema:
+            format: int64
+            maximum: 7258118400000
+            minimum: 0
+            type: integer
+        - explode: false
+          in: query
+          name: to_ms
+          schema:
+            format: int64
+            maximum: 7258118400000
+            minimum: 0
+            type: integer
+        - description: By default there is one answer for the whole span.
+          explode: false
+          in: query
+          name: step_s
+          schema:
+            description: By default there is one answer for the whole span.
+            format: int64
+            maximum: 7258118400
+            minimum: 1
+            type: integer
+        - description: "In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."
+          explode: false
+          in: query
+          name: group_by
+          schema:
+            description: "In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."
+            enum:
+              - hour
+              - weekday_hour
+            type: string
+        - description: Only the bins that start on these days, such as mon,tue or mon-fri.
+          explode: false
+          in: query
+          name: days
+          schema:
+            description: Only the bins that start on these days, such as mon,tue or mon-fri.
+            maxLength: 100
+            type: string
+        - description: "Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
+          explode: false
+          in: query
+          name: hours
+          schema:
+            description: "Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
+            maxLength: 100
+            type: string
+        - description: The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none.
+          explode: false
+          in: query
+          name: tz
+          schema:
+            description: The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none.
+            maxLength: 100
+            type: string
+        - description: Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete.
+          explode: false
+          in: query
+          name: partial
+          schema:
+            description: Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete.
+            type: boolean
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/TravelTime"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Estimate the travel time along some segments
   /v1/revision:
     get:
       operationId: get-revision

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/gridline/gridline/api"
@@ -55,7 +56,7 @@ func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Clien
 			route.Stretches[i].Name = route.Title(classes...) + strings.TrimPrefix(s.Name, route.Title(route.Class.String()))
 			route.Stretches[i].WidthM = cmp.Or(c.Width, route.Stretches[i].WidthM)
 		}
-		sets = append(sets, stretchSet{route.Stretches, api.Measures{Classes: classes, Weight: c.Weight}, route.Labels(), nil})
+		sets = append(sets, stretchSet{route.Stretches, api.Measures{Classes: classes, Weight: c.Weight}, route.Labels()})
 		straight += len(route.Straight)
 	}
 	if straight > 0 {
@@ -115,4 +116,15 @@ func (c *queryAddRoutesCommand) readRoutes() ([]gtfs.Route, gtfs.Flaws, error) {
 	defer feed.Close()
 	defer showWaiting("Reading the schedule")()
 	return gtfs.ReadRoutes(feed, c.Route)
+}
+
+// changeAll makes changes in as few requests as it can.
+func changeAll(ctx context.Context, apiClient *client.Client, changes []api.ChangeWithID) error {
+	for some := range slices.Chunk(changes, api.MaxEdits) {
+		edited, err := apiClient.EditQueries(ctx, api.Edit{Change: some})
+		if err != nil || edited.Err() != nil {
+			return cmp.Or(err, edited.Err())
+		}
+	}
+	return nil
 }

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
+	"math"
+	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,19 +46,7 @@ func TestAStreetBesideAMotorwayHasItsOwnSpeedsOrSaysThatItCannot(t *testing.T) {
 	run := func(command string) string {
 		return string(harness.Launch(t, command+" --dir "+r.Dir).MustSucceed(t))
 	}
-	find := func(name string) api.Registered {
-		list, err := apiClient.FindQueries(t.Context(), client.Search{Text: name})
-		if check(t, err); list.Total != 1 {
-			t.Fatalf("found %d queries for %s", list.Total, name)
-		}
-		return list.Queries[0]
-	}
-	run("query add-streets --kind minor --epsilon 0") // the motorways are not chosen
-	school, roof := find("school"), find("roof")
-	if school.MixedWith != "" || roof.MixedWith != "Tunnel" || len(roof.ThresholdsMPS) > 0 {
-		t.Errorf("registered %+v and %+v", school, roof)
-	}
-
+	run("query add-streets --epsilon 0")
 	day := time.Now().UTC().Truncate(24*time.Hour).AddDate(0, 0, -2)
 	rows := "vehicle,t_ms,lon,lat,speed_mps,heading_deg\n"
 	for _, at := range []time.Time{day, day.Add(5 * time.Minute)} {
@@ -67,75 +57,77 @@ func TestAStreetBesideAMotorwayHasItsOwnSpeedsOrSaysThatItCannot(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "readings.csv")
 	check(t, os.WriteFile(file, []byte(rows), 0o600))
 	run("history import " + file)
+	school := must(apiClient.FindPlaces(t.Context(), client.Search{Text: "school"})).Queries[0]
 	figures := func() string {
-		answers, err := apiClient.History(t.Context(), api.HistoryRequest{Queries: []string{school.ID}, FromMS: day.UnixMilli(), ToMS: day.UnixMilli() + 300_000})
-		check(t, err)
-		return fmt.Sprint(answers[0].Count, answers[0].Values[1].SpeedMPS, answers[0].Above)
+		request := api.HistoryRequest{Queries: []string{school.ID}, Segments: []string{school.Segment}, FromMS: day.UnixMilli(), ToMS: day.UnixMilli() + 300_000}
+		a := must(apiClient.History(t.Context(), request))[0]
+		return fmt.Sprint(a.Count, a.Values[1].SpeedMPS, a.Above, a.Doubt)
 	}
-	if got := figures(); got != "1 7 [{8.33 0 0 0}]" {
-		t.Errorf("School Street has the count, p85 and share %s", got)
-	}
-	run("query change " + school.ID + " --limit 20")
-	if got := figures(); got != "1 7 [{5.56 1 1 1}]" {
-		t.Errorf("with a lower limit it has %s", got)
-	}
-	if said := run("query add-streets --kind minor"); !strings.Contains(said, "1 earlier queries, such as "+school.ID+", have another limit") || figures() != "1 7 [{5.56 1 1 1}]" {
-		t.Errorf("it said %s, and left %s", said, figures())
-	}
-	if run("query add-streets --kind minor --limits"); figures() != "1 7 [{8.33 0 0 0}]" {
-		t.Errorf("with its street's limit it has %s", figures())
-	}
-	at := func(minutes time.Duration) string { return day.Add(minutes * time.Minute).Format(time.RFC3339) }
-	if got := run("history compare " + roof.ID + " --before " + at(0) + ".." + at(5) + " --after " + at(5) + ".." + at(10)); !strings.Contains(got, change.Mixed) || strings.Contains(got, "faster") {
-		t.Errorf("a mixed street got a verdict:\n%s", got)
+	if got := figures(); got != "1 7 [{8.33 0 0 0}] []" {
+		t.Errorf("School Street has the count, p85, share and doubt %s", got)
 	}
 
-	// A query that was made with the whole width is marked, and keeps its history until it is replaced.
-	check(t, apiClient.DeleteQuery(t.Context(), school.ID))
-	school.WidthM = 20
-	_, err := apiClient.PutQuery(t.Context(), school.ID, school.Query)
-	check(t, err)
-	if said := run("query add-streets"); !strings.Contains(said, "--replace") || find("school").MixedWith != "Motorway" {
-		t.Errorf("it said %s, and left %+v", said, find("school"))
+	route := fmt.Sprintf("%s/v1/queries/streets/travel-time?segments=%s&from_ms=%d&to_ms=%d&step_s=300", r.API[0], school.Segment, day.UnixMilli()+300_000, day.UnixMilli()+900_000)
+	var times []api.TravelTime
+	request := must(http.NewRequest("GET", route, nil))
+	request.Header.Set("Authorization", "Bearer "+r.Token)
+	response := must(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	check(t, json.NewDecoder(response.Body).Decode(&times))
+	if len(times) != 2 || times[0].EstimateS == nil || math.Abs(*times[0].EstimateS-times[0].LengthM/7) > 0.1 || times[1].Reason != api.TravelNoData {
+		t.Errorf("its travel times are %+v", times)
 	}
-	if run("query add-streets --replace"); find("school").MixedWith != "" || find("school").WidthM != 13 || find("roof").FirstGeneration != roof.FirstGeneration {
-		t.Errorf("replacing left %+v and %+v", find("school"), find("roof"))
+
+	corrected := must(apiClient.NetworkMap(t.Context(), "city"))
+	for i, s := range corrected.Streets.Features {
+		if s.Properties.Name == "School Street" {
+			corrected.Streets.Features[i].Properties.LimitMPS = 5.56
+		}
+	}
+	must(apiClient.PutNetwork(t.Context(), "city", corrected))
+	if said := run("query add-streets"); !strings.Contains(said, "there already") || figures() != "1 7 [{5.56 1 1 1}] []" {
+		t.Errorf("after its limit was corrected the command said %s, and left %s", said, figures())
+	}
+	if run("network put city"); figures() != "1 7 [{8.33 0 0 0}] []" {
+		t.Errorf("with the extract's limit it has %s", figures())
+	}
+
+	at := func(minutes time.Duration) string { return day.Add(minutes * time.Minute).Format(time.RFC3339) }
+	periods := " --before " + at(0) + ".." + at(5) + " --after " + at(5) + ".." + at(10)
+	if got := run("history compare --search tunnel" + periods); !strings.Contains(got, change.Mixed) || strings.Contains(got, "faster") {
+		t.Errorf("the tunnel, which gets the readings of the street above it, got a verdict:\n%s", got)
+	}
+	if got := run("history compare --search roof" + periods); !strings.Contains(got, "no figure") {
+		t.Errorf("the street above it got a verdict:\n%s", got)
 	}
 }
 
-func TestStreetsAreLabelledByTheirKindOfRoadAndCanBeRelabelled(t *testing.T) {
+func TestStreetsAreLabelledByTheirKindOfRoadAndEarlierCorridorsStay(t *testing.T) {
 	t.Parallel()
 	r := upFromExtract(t, besideAMotorway)
-	for _, step := range [][2]string{
-		{"query add-streets --label team=roads", "Registered 5"},
-		{"query list -l road=primary", "kind=street,road=primary,team=roads"},
-		{"query add-streets --relabel --kind minor --label zone=30", "2 earlier queries got new labels"},
-		{"query add-streets --relabel", "0 earlier queries got new labels"},
-		{"query list -l zone=30", "kind=street,road=minor,team=roads,zone=30"},
-	} {
-		if got := string(harness.Launch(t, step[0]+" --dir "+r.Dir).MustSucceed(t)); !strings.Contains(got, step[1]) {
-			t.Errorf("%s printed no %q:\n%s", step[0], step[1], got)
+	check(t, harness.AddStreetCorridors(t.Context(), r.Connect(t), api.Collection{WindowS: 300, RefreshS: 10}))
+	earlier := must(r.Connect(t).Queries(t.Context()))
+	expect := func(steps ...[2]string) {
+		for _, step := range steps {
+			if got := string(harness.Launch(t, step[0]+" --dir "+r.Dir).MustSucceed(t)); !strings.Contains(got, step[1]) {
+				t.Errorf("%s printed no %q:\n%s", step[0], step[1], got)
+			}
 		}
 	}
-}
-
-func TestOtherFlagsLeaveEarlierStreetsAsTheyAre(t *testing.T) {
-	t.Parallel()
-	// School Street goes west here, so its direction alone keeps the motorway out.
-	r := upFromExtract(t, strings.Replace(besideAMotorway, `<nd ref="3"/><nd ref="4"/>`, `<nd ref="4"/><nd ref="3"/>`, 1))
-	generations := func(flags string) (all []uint64) {
-		harness.Launch(t, "query add-streets --dir "+r.Dir+flags).MustSucceed(t)
-		queries, err := r.Connect(t).Queries(t.Context())
-		check(t, err)
-		for _, q := range queries {
-			all = append(all, q.Generation)
+	expect(
+		[2]string{"query add-streets --label team=roads", "The 5 earlier queries"},
+		[2]string{"query list --segments -l road=primary", "kind=street,road=primary,team=roads"},
+		[2]string{"query add-streets --window 1m", "there already"},
+		[2]string{"query add-streets --prefix trucks- --class truck", "Registered trucks-streets, which answers for the 5 segments"},
+	)
+	mustRefuse(t, "query add-streets --network other --dir "+r.Dir, "add --prefix")
+	for _, q := range earlier {
+		if now := must(r.Connect(t).Query(t.Context(), q.ID)); now.Generation != q.Generation {
+			t.Errorf("%s was changed", q.ID)
 		}
-		return all
 	}
-	first := generations("")
-	for _, flags := range []string{" --no-headings", " --width 12", " --no-headings --replace"} {
-		if got := generations(flags); !slices.Equal(got, first) {
-			t.Errorf("after%s the generations are %v, not %v", flags, got, first)
-		}
+	expect([2]string{"query rm -l " + ofSingleStreets, "5"})
+	if left := must(r.Connect(t).Queries(t.Context())); len(left) != 2 || left[0].WindowS != 300 {
+		t.Errorf("removing the corridors left %+v", left)
 	}
 }

@@ -85,12 +85,13 @@ func TestTheDemoHasBusesAndAMadeUpPastWithAChangeInIt(t *testing.T) {
 		return slices.ContainsFunc(latest.Answers, func(a api.Answer) bool { return a.Status == api.OK })
 	})
 	harness.Await(t, "the history is there", func() bool { return demo.HasSaid("now have history") })
-	found, err := apiClient.FindQueries(t.Context(), client.Search{Text: "unioninkatu northbound rauhankatu yliopistonkatu"})
+	found, err := apiClient.FindPlaces(t.Context(), client.Search{Text: "unioninkatu northbound rauhankatu yliopistonkatu"})
 	check(t, err)
 	const week = 7 * 24 * time.Hour
 	end := time.Now().Truncate(time.Hour).Add(-2 * time.Hour)
 	weeks, err := apiClient.History(t.Context(), api.HistoryRequest{
-		Queries: []string{found.Queries[0].ID}, FromMS: end.Add(-2*week + 6*time.Hour).UnixMilli(), ToMS: end.UnixMilli(), StepS: int64((week - 3*time.Hour).Seconds()),
+		Queries: []string{found.Queries[0].ID}, Segments: []string{found.Queries[0].Segment},
+		FromMS: end.Add(-2*week + 6*time.Hour).UnixMilli(), ToMS: end.UnixMilli(), StepS: int64((week - 3*time.Hour).Seconds()),
 	})
 	check(t, err)
 	if before, after := weeks[0], weeks[1]; before.Status != api.OK || after.Status != api.OK || after.Imported != 1 || before.Values[1].LowMPS <= after.Values[1].HighMPS {

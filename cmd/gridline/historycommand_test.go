@@ -31,7 +31,7 @@ import (
 // verdictOn compares two answers that are of the same hour.
 func verdictOn(before, after *step) string {
 	before.EndMS, after.EndMS = 3_600_000, 3_600_000
-	return must(new(stepFlags).newCalendar(time.UTC)).compare(before, after, false)[0].Verdict
+	return must(new(stepFlags).newCalendar(time.UTC)).compare(before, after)[0].Verdict
 }
 
 func TestAPeriodThatLacksDataGetsNoVerdict(t *testing.T) {

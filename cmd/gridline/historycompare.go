@@ -95,7 +95,7 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 		return err
 	}
 	for i := range before {
-		all = append(all, cal.compare(&before[i], &after[i], t.mixedWith[before[i].Query] != "")...)
+		all = append(all, cal.compare(&before[i], &after[i])...)
 	}
 	if err := c.ruleOutChance(ctx, apiClient, cal, all); err != nil {
 		return err
@@ -183,13 +183,13 @@ func (f *periodFlags) checkPairs(before, after []step) error {
 }
 
 // compare gives a row for each percentile. A standstill has one row: its percentiles are those of the few vehicles that moved, or there are none.
-func (c *calendar) compare(before, after *step, mixed bool) (rows []comparison) {
+func (c *calendar) compare(before, after *step) (rows []comparison) {
 	row := comparison{Query: before.Query, Segment: before.Segment, Step: before.number, Before: before.Answer, After: after.Answer}
 	if before.Count == 0 || after.Count == 0 {
 		row.Verdict = fmt.Sprintf("no figure: %s before, %s after", statusOf(&before.Answer), statusOf(&after.Answer))
 		return []comparison{row}
 	}
-	ofPeriods := change.OfPeriods(c.side(&before.Answer, row.Step), c.side(&after.Answer, row.Step), mixed)
+	ofPeriods := change.OfPeriods(c.side(&before.Answer, row.Step), c.side(&after.Answer, row.Step), before.IsMixed() || after.IsMixed())
 	if row.Verdict = ofPeriods; before.ReadingsStand() || after.ReadingsStand() {
 		return []comparison{row}
 	}

@@ -27,15 +27,18 @@ func TestAnExtractBecomesACityWhoseStreetsHaveAnswers(t *testing.T) {
 	check(t, os.Rename(harness.WriteCity(t, place.File), r.CityFile))
 	r.Up(t)
 
-	add := func(command string) (told stretchSummary) {
+	add := func(command string, told any) {
 		p := harness.Launch(t, "query "+command+" --window 10s --refresh 1s --json --dir "+r.Dir)
 		p.MustSucceed(t)
-		p.LastLine(t, &told)
-		return told
+		p.LastLine(t, told)
 	}
-	one, rest, buses := add("add-streets --search fabianinkatu"), add("add-streets"), add("add-routes "+helsinki+"buses --route 2")
-	if one.Registered < 4 || rest.Existing != one.Registered || rest.Registered < 150 || buses != (stretchSummary{Registered: 8}) {
-		t.Errorf("registered %+v, then %+v, then %+v", one, rest, buses)
+	var first, again addedStreets
+	var buses stretchSummary
+	add("add-streets", &first)
+	add("add-streets", &again)
+	add("add-routes "+helsinki+"buses --route 2", &buses)
+	if first.Existing || first.Segments < 150 || !again.Existing || buses != (stretchSummary{Registered: 8}) {
+		t.Errorf("registered %+v, then %+v, then %+v", first, again, buses)
 	}
 	mustRefuse(t, "query add-routes "+r.CityFile+" --dir "+r.Dir, "no zip file")
 
@@ -52,11 +55,11 @@ func TestAnExtractBecomesACityWhoseStreetsHaveAnswers(t *testing.T) {
 
 	harness.Launch(t, "load --rate 500 --dir "+r.Dir)
 	apiClient, road := r.Connect(t), client.Search{Text: "unioninkatu northbound rauhankatu yliopistonkatu", Limit: 1}
-	found, err := apiClient.FindQueries(t.Context(), road)
+	found, err := apiClient.FindPlaces(t.Context(), road)
 	check(t, err)
 	if found.Total == 0 {
 		t.Fatal("found no query")
-	} else if q := found.Queries[0]; !strings.HasPrefix(q.Name, "Unioninkatu northbound") || q.LimitMPS < 8 || q.Direction != api.Along || q.Weight != api.ByDistance {
+	} else if q := found.Queries[0]; !strings.HasPrefix(q.Name, "Unioninkatu northbound") || q.LimitMPS < 8 || q.Segment == "" || q.Weight != api.ByDistance {
 		t.Errorf("found %+v", q)
 	}
 	harness.Await(t, "made-up vehicles drive along it", func() bool {

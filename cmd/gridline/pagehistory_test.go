@@ -83,7 +83,8 @@ func (v pageTest) studyAStreet() {
 		v.t.Fatalf("the file has %d rows, which begin %q", len(rows), rows[:2])
 	}
 	answers, err := v.apiClient.History(v.t.Context(), api.HistoryRequest{
-		Queries: []string{column(1, "query")}, FromMS: start.UnixMilli(), ToMS: start.AddDate(0, 0, 6).UnixMilli(), StepS: 900, Quantiles: []float64{0.85},
+		Queries: []string{column(1, "query")}, Segments: []string{column(1, "segment")},
+		FromMS: start.UnixMilli(), ToMS: start.AddDate(0, 0, 6).UnixMilli(), StepS: 900, Quantiles: []float64{0.85},
 	})
 	check(v.t, err)
 	for i, a := range answers {

@@ -204,9 +204,10 @@ type town struct {
 	*harness.Launcher
 }
 
+// openTown gives each street a corridor, as clusters have that began before there were networks.
 func openTown(t *testing.T) town {
 	v := town{openBrowser(t), upFromExtract(t, besideAMotorway)}
-	harness.Launch(t, "query add-streets --window 3s --refresh 1s --dir "+v.Dir).MustSucceed(t)
+	check(t, harness.AddStreetCorridors(t.Context(), v.Connect(t), api.Collection{WindowS: 3, RefreshS: 1}))
 	v.do(chromedp.Navigate(v.API[0] + "/#token=" + v.Token))
 	v.sees("#query-list", "School Street")
 	return v

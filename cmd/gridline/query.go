@@ -22,7 +22,7 @@ import (
 
 type queryCommand struct {
 	Add        queryAddCommand        `cmd:"" help:"Register a standing query, or one for each feature of a FeatureCollection."`
-	AddStreets queryAddStreetsCommand `cmd:"" help:"Register a query for every stretch of road in each direction, with its name and posted limit."`
+	AddStreets queryAddStreetsCommand `cmd:"" help:"Watch every stretch of road in each direction, by one query on a road network."`
 	AddRoutes  queryAddRoutesCommand  `cmd:"" help:"Register a query for every stretch from stop to stop in a GTFS schedule."`
 	List       queryListCommand       `cmd:"" aliases:"ls" help:"List the queries."`
 	Show       queryShowCommand       `cmd:"" help:"Show a query and its newest answer."`

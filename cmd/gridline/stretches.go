@@ -20,15 +20,13 @@ import (
 	"github.com/gridline/gridline/internal/streets"
 )
 
-// stretchFlags are what is asked about each of many stretches.
-type stretchFlags struct {
+// roadFlags are those of the commands that watch many stretches of road.
+type roadFlags struct {
 	Percentiles []percentile `short:"p" default:"50,85" help:"Percentiles, each from 0 to 100."`
 	Window      flags.Span   `short:"w" default:"5m" help:"Length of the window."`
 	Refresh     flags.Span   `short:"r" default:"10s" help:"Time between answers."`
 	Epsilon     float64      `default:"0.01" help:"Rank error allowed: 0.01 lets p85 be anything from p84 to p86. 0 is exact."`
-	Width       float64      `placeholder:"METRES" help:"Width of the corridors. By default 20 to 40, by the kind of road. A street's is less beside another road."`
 	MinCount    uint64       `placeholder:"N" help:"Withhold answers over fewer readings."`
-	NoHeadings  bool         `help:"Count traffic whichever way it goes, for a feed that has no headings."`
 	Prefix      string       `help:"Goes before each id, so that a stretch can have a second query."`
 	labelFlag
 	graceFlag
@@ -36,16 +34,19 @@ type stretchFlags struct {
 	flags.Cluster
 }
 
+// stretchFlags are for stretches that each get a corridor.
+type stretchFlags struct {
+	Width      float64 `placeholder:"METRES" help:"Width of the corridors. By default 30."`
+	NoHeadings bool    `help:"Count traffic whichever way it goes, for a feed that has no headings."`
+	roadFlags
+}
+
 // A stretchSummary is what the commands that register stretches print.
 type stretchSummary struct {
 	Registered int `json:"registered"`
 	Existing   int `json:"existing"`
 	Outside    int `json:"outside"`
-	Narrowed   int `json:"narrowed"`              // of those registered
-	Mixed      int `json:"mixed"`                 // likewise
-	Outdated   int `json:"outdated"`              // earlier queries whose corridors are no longer right
-	OtherLimit int `json:"other_limit,omitempty"` // earlier queries whose limits differed from their streets'
-	Relabelled int `json:"relabelled,omitempty"`
+	Outdated   int `json:"outdated"` // earlier queries whose corridors are no longer right
 }
 
 // A stretchSet is stretches that are measured in the same way.
@@ -53,7 +54,6 @@ type stretchSet struct {
 	stretches []streets.Stretch
 	measures  api.Measures
 	labels    map[string]string
-	replaced  map[string]uint64 // by id, the generations of the queries whose places they may take
 }
 
 // existing returns the queries whose ids have the prefix, by the rest of their ids. They are left as they are, so a run that was cut short can be repeated.
@@ -99,26 +99,15 @@ func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, t
 	for _, set := range sets {
 		var inside []streets.Stretch
 		for _, s := range set.stretches {
-			switch {
-			case !slices.ContainsFunc(s.Parts, func(part streets.Line) bool { return reachesInto(part, place.BBox) }):
+			if slices.ContainsFunc(s.Parts, func(part streets.Line) bool { return reachesInto(part, place.BBox) }) {
+				inside = append(inside, s)
+			} else {
 				told.Outside++
-				continue
-			case s.Mixed:
-				told.Mixed++
-			case s.Beside != "":
-				told.Narrowed++
 			}
-			inside = append(inside, s)
 		}
 		template.Measures, template.Labels = set.measures, labels.Merge(set.labels, f.Label)
 		for part := range slices.Chunk(inside, batch) {
 			collection := streets.Collection(template, part)
-			collection.GenerationOf = map[string]uint64{}
-			for _, s := range part {
-				if generation, ok := set.replaced[f.Prefix+s.ID]; ok {
-					collection.GenerationOf[f.Prefix+s.ID] = generation
-				}
-			}
 			if f.NoHeadings {
 				collection.Direction = ""
 			}

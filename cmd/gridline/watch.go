@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -199,7 +198,7 @@ func evidenceNote(a *api.Answer) (note string) {
 	if a.Thin {
 		note += ", perhaps of one vehicle"
 	}
-	if slices.Contains(a.Doubt, api.DoubtMixed) {
+	if a.IsMixed() {
 		note += ", of two roads"
 	}
 	return note

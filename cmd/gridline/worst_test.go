@@ -49,14 +49,14 @@ func TestTheCommandsClaimAQueueButNothingFromOneStop(t *testing.T) {
 	run("history import " + file + " --covers " + at(0) + ".." + at(week+3600))
 
 	period := " --from " + at(week) + " --to " + at(week+3600)
-	const ranking = `^1 place has a rank. 4 are left out: 1 with too few readings, 2 mixed with another road, 1 with no readings.\s+PLACE.*\nJam Road eastbound +0.0\d+ +11% of 50.0 km/h +80 +jam (?s:.*)One vehicle that is parked`
+	const ranking = `^1 place has a rank. 4 are left out: 1 with too few readings, 1 mixed with another road, 2 with no readings.\s+PLACE.*\nJam Road eastbound +0.0\d+ +11% of 50.0 km/h +80 +jam (?s:.*)One vehicle that is parked`
 	if got := run("worst" + period); !regexp.MustCompile(ranking).MatchString(got) {
 		t.Errorf("the ranking is\n%s", got)
 	}
 	if got := run("history --search school" + period); !strings.Contains(got, "thin") || strings.Contains(got, "standstill") {
 		t.Errorf("one stop gives\n%s", got)
 	}
-	if got := run("history --search roof" + period); !strings.Contains(got, "mixed") || strings.Contains(got, "standstill") {
+	if got := run("history --search tunnel" + period); !strings.Contains(got, "mixed") || strings.Contains(got, "standstill") {
 		t.Errorf("a queue that may be on another road gives\n%s", got)
 	}
 	compare := " --before " + at(0) + ".." + at(3600) + " --after " + at(week) + ".." + at(week+3600)
@@ -67,13 +67,13 @@ func TestTheCommandsClaimAQueueButNothingFromOneStop(t *testing.T) {
 		t.Errorf("the queue gives\n%s", got)
 	}
 
-	mixed, err := r.Connect(t).FindQueries(t.Context(), client.Search{Text: "roof"})
-	check(t, err)
-	answers, err := r.Connect(t).History(t.Context(), api.HistoryRequest{Queries: []string{mixed.Queries[0].ID}, FromMS: day.UnixMilli(), ToMS: day.UnixMilli() + 300_000})
+	mixed := must(r.Connect(t).FindPlaces(t.Context(), client.Search{Text: "tunnel"})).Queries[0]
+	from := day.UnixMilli() + 1000*week
+	answers, err := r.Connect(t).History(t.Context(), api.HistoryRequest{Queries: []string{mixed.ID}, Segments: []string{mixed.Segment}, FromMS: from, ToMS: from + 300_000})
 	if check(t, err); fmt.Sprint(answers[0].Doubt) != "[mixed]" {
 		t.Errorf("a mixed street's answer is %+v", answers[0])
 	}
-	mustRefuse(t, "alert add buses -q "+mixed.Queries[0].ID+" --below 5 --report-every 6m --dir "+r.Dir, "at least 360 s")
+	mustRefuse(t, "alert add buses -q "+mixed.ID+" --below 5 --report-every 6m --dir "+r.Dir, "at least 360 s")
 }
 
 func TestAComparisonEndsWhereNoLateReadingCanAdd(t *testing.T) {
@@ -90,7 +90,7 @@ func TestAComparisonEndsWhereNoLateReadingCanAdd(t *testing.T) {
 
 // importedWeeks imports eight days of Jam Road, each of whose rows is a vehicle, a time since the first midnight, a speed and a heading.
 // It returns a function that runs a command, and one that writes a time for it.
-func importedWeeks(t *testing.T, write func(row func(vehicle string, at time.Duration, speed, heading string))) (run func(string) string, at func(time.Duration) string) {
+func importedWeeks(t *testing.T, asCorridors bool, write func(row func(vehicle string, at time.Duration, speed, heading string))) (run func(string) string, at func(time.Duration) string) {
 	r := upFromExtract(t, besideAMotorway)
 	run = func(command string) string {
 		return string(harness.Launch(t, command+" --dir "+r.Dir).MustSucceed(t))
@@ -103,14 +103,18 @@ func importedWeeks(t *testing.T, write func(row func(vehicle string, at time.Dur
 	})
 	file := filepath.Join(t.TempDir(), "readings.csv")
 	check(t, os.WriteFile(file, rows, 0o600))
-	run("query add-streets --search jam")
+	if asCorridors {
+		check(t, harness.AddStreetCorridors(t.Context(), r.Connect(t), api.Collection{WindowS: 300, RefreshS: 10}))
+	} else {
+		run("query add-streets")
+	}
 	run("history import " + file + " --covers " + at(0) + ".." + at(8*oneDay))
 	return run, at
 }
 
 func TestAFewImportedRowsWithoutAHeadingCostNoVerdictButUnreadableOnesDo(t *testing.T) {
 	t.Parallel()
-	run, at := importedWeeks(t, func(row func(string, time.Duration, string, string)) {
+	run, at := importedWeeks(t, true, func(row func(string, time.Duration, string, string)) {
 		for i := range 8 * 1440 {
 			speed, heading := "13", "90"
 			switch day := i / 1440; {
@@ -137,7 +141,7 @@ func TestAFewImportedRowsWithoutAHeadingCostNoVerdictButUnreadableOnesDo(t *test
 
 func TestOneStopOfACarThatReportsTenTimesASecondIsNoJam(t *testing.T) {
 	t.Parallel()
-	run, at := importedWeeks(t, func(row func(string, time.Duration, string, string)) {
+	run, at := importedWeeks(t, false, func(row func(string, time.Duration, string, string)) {
 		for i := range 300 {
 			row("stops", time.Hour+time.Duration(i)*100*time.Millisecond, "0", "90")
 		}
@@ -149,7 +153,7 @@ func TestOneStopOfACarThatReportsTenTimesASecondIsNoJam(t *testing.T) {
 
 func TestOneParkedCarAmongOthersThatPassIsNoJam(t *testing.T) {
 	t.Parallel()
-	run, at := importedWeeks(t, func(row func(string, time.Duration, string, string)) {
+	run, at := importedWeeks(t, false, func(row func(string, time.Duration, string, string)) {
 		for since := time.Duration(0); since < 2*time.Hour; since += 5 * time.Second {
 			row("parked", since, "0", "90")
 			if passing := since < time.Hour; passing && since%time.Minute < 20*time.Second {
@@ -184,7 +188,7 @@ func TestAnImportSaysThatFrequentVehiclesOutweighTheOthersAndCanThinThem(t *test
 	}
 	file := filepath.Join(t.TempDir(), "readings.csv")
 	check(t, os.WriteFile(file, rows, 0o600))
-	run("query add-streets --search jam")
+	run("query add-streets")
 	from, to := day.Format(time.RFC3339), day.Add(30*time.Minute).Format(time.RFC3339)
 	for _, c := range []struct{ flag, says, median string }{{"", "give --thin 30s", "21.6"}, {" --thin 30s", importer.Thinned, "46.8"}} {
 		if got := run("history import " + file + " --trust-speeds --covers " + from + ".." + to + c.flag); !strings.Contains(got, c.says) || c.flag != "" && strings.Contains(got, "give --thin") {

@@ -44,8 +44,12 @@ func (t Town) MakeUpHistory(ctx context.Context, apiClient *client.Client, hasBi
 		}
 		to = from
 	}
+	first := wallclock.StartOfDay(now, -HistoryDays-1)
+	if err := p.streets(ctx, apiClient, first, current); err != nil {
+		return err
+	}
 	hasBins()
-	if err := p.archive(ctx, apiClient, wallclock.StartOfDay(now, -HistoryDays-1), current); err != nil {
+	if err := p.archive(ctx, apiClient, first, current); err != nil {
 		return err
 	}
 	hasArchive()
@@ -53,7 +57,10 @@ func (t Town) MakeUpHistory(ctx context.Context, apiClient *client.Client, hasBi
 	if !load.SleepUntil(ctx, current.Add(bin+margin)) {
 		return nil
 	}
-	return p.send(ctx, apiClient, current, current.Add(bin))
+	if err := p.send(ctx, apiClient, current, current.Add(bin)); err != nil {
+		return err
+	}
+	return p.streets(ctx, apiClient, current, current.Add(bin))
 }
 
 type past struct {
@@ -83,7 +90,6 @@ func (p past) bins(from, to time.Time) map[string][]api.ImportedBin {
 		districts := map[string]*histogram{"whole-town": {}, "downtown": {}, "stadium": {}, "all-buses": {}}
 		for i, h := range p.sample(roads, p.stretches, reading.Car, Cars, start) {
 			s := p.stretches[i]
-			add(s.ID, start, &h)
 			districts["whole-town"].add(&h)
 			for id, middle := range map[string]streets.Point{"downtown": downtown, "stadium": stadium} {
 				if streets.Distance(middle, s.Line[len(s.Line)/2]) < districtRadius {

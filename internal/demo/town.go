@@ -76,7 +76,6 @@ func NewTown(ctx context.Context) (t Town, err error) {
 	}
 	t.Streets = roads.Streets
 	t.stretches = streets.Stretches(t.Streets.Features)
-	streets.NewNetwork(t.Streets.Features).Fit(t.stretches, true)
 	feed, _ := fs.Sub(schedule, "helsinki/buses")
 	if t.routes, _, err = gtfs.ReadRoutes(feed, nil); err != nil {
 		return t, err
@@ -112,12 +111,11 @@ func (t Town) Ask(ctx context.Context, apiClient *client.Client) error {
 			return fmt.Errorf("query %s: %w", id, err)
 		}
 	}
-	template := api.Collection{Quantiles: []float64{0.5, 0.85}, WindowS: 60, RefreshS: 2, Epsilon: 0.01}
-	template.Weight, template.Labels = api.ByDistance, streets.Labels()
-	if _, err := apiClient.PutCollection(ctx, streets.Collection(template, t.stretches)); err != nil {
-		return fmt.Errorf("the streets' queries: %w", err)
+	if err := t.askStreets(ctx, apiClient); err != nil {
+		return fmt.Errorf("the streets' query: %w", err)
 	}
-	template.Weight, template.Classes, template.WindowS = api.ByTime, []string{"bus"}, 300
+	template := api.Collection{Quantiles: []float64{0.5, 0.85}, WindowS: 300, RefreshS: 2, Epsilon: 0.01}
+	template.Weight, template.Classes = api.ByTime, []string{"bus"}
 	for _, route := range t.routes {
 		template.Labels = route.Labels()
 		if _, err := apiClient.PutCollection(ctx, streets.Collection(template, route.Stretches)); err != nil {
@@ -126,6 +124,18 @@ func (t Town) Ask(ctx context.Context, apiClient *client.Client) error {
 	}
 	crawl := 10 / 3.6
 	_, err := apiClient.PutRule(ctx, "stadium-jam", api.Rule{Query: "stadium", Quantile: 0.85, BelowMPS: &crawl, HoldS: 5})
+	return err
+}
+
+func (t Town) askStreets(ctx context.Context, apiClient *client.Client) error {
+	const network = "city"
+	if _, err := apiClient.PutNetwork(ctx, network, api.NetworkMap{Streets: t.Streets}); err != nil {
+		return err
+	}
+	_, err := apiClient.PutQuery(ctx, streets.QueryID, api.Query{
+		Name: "Streets", Network: network, Quantiles: []float64{0.5, 0.85}, WindowS: 60, RefreshS: 2, Epsilon: 0.01,
+		Measures: api.Measures{Weight: api.ByDistance}, Labels: streets.Labels(),
+	})
 	return err
 }
 

@@ -21,10 +21,14 @@ func (e *Event) DescribeLacks(to *api.Answer) {
 	if to.Count == 0 {
 		to.Doubt = to.FindDoubt(e.leastObserved())
 	}
-	if e.Query.Mixed {
+	if e.Mixed() {
 		to.Doubt = append(to.Doubt, api.DoubtMixed)
 	}
 }
+
+// Mixed reports whether the answer's road cannot be told apart from another, as a street above a tunnel cannot.
+// Nearly all readings of such a segment are close calls, and under half of those of one that only has junctions.
+func (e *Event) Mixed() bool { return e.Query.Mixed || 3*e.Row.CloseCalls > 2*e.Answer.Count }
 
 // stated returns what may be said of the readings that one of the query's filters could not judge.
 // They are withheld like those that it counts, and with them, since they would help to work out that count.
@@ -54,7 +58,7 @@ func (e *Event) leastObserved() float64 {
 func (e *Event) appendLacks(b []byte) []byte {
 	from := &e.Answer
 	b = appendObserved(append(b, `,"observed":`...), from.Observed)
-	if from.LacksNothing() && !e.lacksUnjudged() && !e.Query.Floored && !e.Query.Mixed {
+	if from.LacksNothing() && !e.lacksUnjudged() && !e.Query.Floored && !e.Mixed() {
 		return b
 	}
 	var a api.Answer

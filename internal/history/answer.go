@@ -36,6 +36,8 @@ type Answer struct {
 	Query, Step int     // indexes into the request's queries and steps
 	Imported    float64 // the fraction of the step's bins that were imported
 
+	CloseCalls uint64 // of a segment, when OK or Empty: how many of its readings fit another nearly as well
+
 	LoweredForUnjudged float64 // how much imports have taken off Observed for the rows that Unjudged counts
 
 	CutoffMS        int64 // when it is complete
@@ -302,6 +304,9 @@ func (c *chunk) answer(query, step int, s *total) {
 		binsOfStop := 1 + (answer.StopS-1+int(c.period.bin)-1)/int(c.period.bin)
 		a.MostInStop = binsOfStop * int(min(s.fullest, math.MaxInt32))
 		s.window.Answer(&c.queries[a.Query].Spec, &a.Answer)
+		if a.Status != answer.Withheld {
+			a.CloseCalls = s.closeCalls
+		}
 		a.CutoffMS = c.period.times.Cutoff(c.period.arrivedBefore(step), 0)
 		a.MayGrow = s.mayGrow || s.bins < selected && c.period.times.Late() > 0
 		s.facts.Unobserved += float64(selected - s.bins)

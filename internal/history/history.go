@@ -87,7 +87,8 @@ type Bin struct {
 	Shed    uint64 `parquet:"shed,delta"` // as observation.Refusals.Shed
 	Cohorts []byte `parquet:"cohorts"`    // as reading.Cohorts encodes them
 
-	lacking uint64 // see Lack
+	lacking    uint64 // see Lack
+	closeCalls uint64 // of a segment's bin, whose file has them
 }
 
 // clone returns a copy that shares no memory with a cursor.

@@ -251,7 +251,7 @@ func (r *segmentReader) appendRows(rows []*Bin, summer *keyed.Summer, f *openSeg
 
 func (b *Bin) fillRanked(sum *keyed.Sum) {
 	b.Count, b.Standing, b.Weight, b.Sum, b.Slack = sum.Count, int64(sum.Standing), sum.Weight, sum.Sum, sum.Slack
-	b.WithoutClass, b.Cohorts = int64(sum.Unjudged.Class), sum.Cohorts.Append(nil)
+	b.WithoutClass, b.Cohorts, b.closeCalls = int64(sum.Unjudged.Class), sum.Cohorts.Append(nil), sum.CloseCalls
 	b.Speeds, b.Weights = make([]int32, len(sum.Speeds)), make([]int64, len(sum.Speeds))
 	var before uint64
 	for i, speed := range sum.Speeds {

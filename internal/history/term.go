@@ -40,6 +40,8 @@ type wholeBins struct {
 	fullest                                   uint64  // the most readings in any one
 	unjudgedBins                              float64 // how much of facts.Unobserved is for imported rows that are counted as unjudged
 
+	closeCalls uint64 // only of segments, which have no stored sums
+
 	unfinished  int            // further bins, which lack an addition
 	lackingFrom reading.Second // the first bin of arrival that those lack, or 0
 }
@@ -49,6 +51,7 @@ func (w *wholeBins) add(other *wholeBins) {
 	w.mayGrow, w.standingUnknown = w.mayGrow || other.mayGrow, w.standingUnknown || other.standingUnknown
 	w.silent, w.unjudgedUnknown = w.silent+other.silent, w.unjudgedUnknown || other.unjudgedUnknown
 	w.facts.Add(other.facts)
+	w.closeCalls += other.closeCalls
 	w.fullest, w.unjudgedBins = max(w.fullest, other.fullest), w.unjudgedBins+other.unjudgedBins
 	w.unfinished, w.lackingFrom = w.unfinished+other.unfinished, earlierOf(w.lackingFrom, other.lackingFrom)
 }
@@ -77,7 +80,7 @@ func (c *chain) next(b *Bin, arrivedBeforeMS int64, visit func(*term)) {
 	standing, known := b.standing()
 	t := &c.term
 	t.origin, t.speeds, t.weights, t.slack = origin{b.Generation, b.Query, b.Start(), reading.Second(b.Seconds)}, b.Speeds, b.Weights, b.Slack
-	t.totals, t.wholeBins = sketch.Totals{Count: b.Count, Standing: standing, Weight: b.Weight, Sum: b.Sum}, wholeBins{standingUnknown: !known}
+	t.totals, t.wholeBins = sketch.Totals{Count: b.Count, Standing: standing, Weight: b.Weight, Sum: b.Sum}, wholeBins{standingUnknown: !known, closeCalls: b.closeCalls}
 	t.unjudged, known = b.unjudged()
 	t.unjudgedUnknown, t.cohorts = !known, b.Cohorts
 	if b.NextArrivalMS != 0 && b.NextArrivalMS < arrivedBeforeMS {

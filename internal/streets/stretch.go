@@ -74,7 +74,10 @@ func limitFor(classes []string, p api.StreetProperties, general float64) (highes
 	return cmp.Or(highest, general)
 }
 
-// Labels returns those that every street's query has. A collection adds its kind of road.
+// QueryID is that of the query for all of a city's streets.
+const QueryID = "streets"
+
+// Labels returns that query's. Each segment adds its kind of road.
 func Labels() map[string]string { return map[string]string{"kind": "street"} }
 
 // Collection returns a query for each stretch, which counts the traffic that goes its way. The rest is as in template.

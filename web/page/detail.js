@@ -5,7 +5,7 @@ import { Chart, lineColour } from "./chart.js";
 import { download, rowOf } from "./csv.js";
 import { $, attempt, h, show } from "./dom.js";
 import { found, inView, newestOf, overdue, reload } from "./finder.js";
-import { ONE_VEHICLE, ROUNDING, SAMPLING, THIN, band, capital, counted, describePace, describeUsage, doubtsOf, figureOf, fitsOneVehicle, graceSpan, isStandstill, isThin, measureName, nameOf, numberless, samplingOf, span, standingShare, terms, unitOf, wayOf } from "./format.js";
+import { ONE_VEHICLE, ROUNDING, SAMPLING, THIN, band, capital, counted, describePace, describeUsage, doubtsOf, figureOf, fitsOneVehicle, graceSpan, isMixed, isStandstill, isThin, measureName, nameOf, numberless, samplingOf, span, standingShare, terms, unitOf, wayOf } from "./format.js";
 import { askHistory } from "./history/request.js";
 import { isSame, shownID, splitID } from "./ids.js";
 import { alerts, choose, chosen, chosenID, chosenQuery, signal, now, reachable, status, unit, usage, view, watch, zone } from "./state.js";
@@ -95,7 +95,7 @@ function showFigures(query, pointedAt, newest) {
   const past = (answer !== newest || overdue(query, answer)) && h("p.state.warn", `Not now, but at ${timeOfDay(answer.end_ms)}`);
   const warnings = [
     query.mixed_with && `This road cannot be told apart from ${query.mixed_with}, so the figures are of both.`,
-    answer.close_calls > answer.count / 2 && "Most of these readings fit another road nearly as well, so some may be that road's.",
+    !query.mixed_with && isMixed(answer) && "This road cannot be told apart from another: most of these readings fit both.",
     ...(answer.count > 0 ? doubtsOf(answer) : []),
   ];
   show($("readout"), past, warnings.filter(Boolean).map((words) => h("p.hint.warn", words)),

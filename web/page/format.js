@@ -42,7 +42,7 @@ export const measureName = (measure) => ({ mean: "mean", over: "share above the 
 export const unitOf = (measure) => (measure === "over" ? "%" : unit.value);
 
 // evidenceOf is what a figure carries besides its value, so that no view can show the one without the other.
-export const evidenceOf = (query, answer) => ({ observed: answer.observed, doubt: answer.doubt ?? [], thin: isThin(answer), mixed: Boolean(query.mixed_with) });
+export const evidenceOf = (query, answer) => ({ observed: answer.observed, doubt: answer.doubt ?? [], thin: isThin(answer), mixed: Boolean(query.mixed_with) || isMixed(answer) });
 
 // isThin reports whether one vehicle can account for an answer's readings, or for what is slow in them.
 export const isThin = ({ thin, verdict }) => Boolean(thin) || verdict?.traffic === "thin";
@@ -56,7 +56,7 @@ export function figureOf(query, answer, measure) {
   });
   if (measure === "mean") return figure(fromMPS(1), answer.sampling?.mean_mps, answer.mean_mps ?? 0);
   if (measure === "over") {
-    const above = !query.mixed_with && answer.above?.find(({ speed_mps }) => Math.abs(speed_mps - query.limit_mps) < 0.01);
+    const above = !query.mixed_with && !isMixed(answer) && answer.above?.find(({ speed_mps }) => Math.abs(speed_mps - query.limit_mps) < 0.01);
     return above ? figure(100, answer.sampling?.above[answer.above.indexOf(above)], above.share, above.low, above.high) : undefined;
   }
   const value = answer.values.find(({ quantile }) => quantile === Number(measure));
@@ -66,7 +66,7 @@ export function figureOf(query, answer, measure) {
 // By distance a standing vehicle weighs nothing, so a jam has no speed at all, or that of the few who get past it.
 const readingsStand = (answer) => (answer?.status === "empty" && answer.count > 0) || answer?.standing >= 0.9;
 
-const isMixed = ({ doubt = [] }) => doubt.includes("mixed");
+export const isMixed = ({ doubt = [] }) => doubt.includes("mixed");
 
 export const isStandstill = (answer) => readingsStand(answer) && !isThin(answer) && !isMixed(answer);
 

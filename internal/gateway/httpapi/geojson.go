@@ -104,7 +104,7 @@ func (w *featureWriter) write(out *listWriter, s shown) error {
 	w.whole("vehicles", uint64(a.Vehicles), a.Vehicles > 0)
 	if w.Map != nil {
 		w.word("network_version", a.NetworkVersion)
-		w.whole("close_calls", a.CloseCalls, counted && !w.ofHistory)
+		w.whole("close_calls", a.CloseCalls, counted)
 	}
 	w.real("standing", "", *cmp.Or(a.Standing, new(float64)), a.Standing != nil)
 	w.real("mean", "_mps", a.MeanMPS, ok)
@@ -191,7 +191,7 @@ func (w *featureWriter) shares(a *api.Answer) {
 		}
 		if w.LimitMPS() == 0 || math.Abs(threshold.MPS()-w.LimitMPS()) >= 0.01 {
 			name = "above_" + inName(threshold.MPS()) + "_mps"
-		} else if w.Query.Mixed { // the other road may have another limit
+		} else if w.Query.Mixed || a.IsMixed() { // the other road may have another limit
 			known = false
 		}
 		w.band(name, [3]string{"", "_low", "_high"}, [3]float64{s.Share, s.Low, s.High}, known)

@@ -191,6 +191,15 @@ type historyRequest struct {
 const rankedAtOnce = 50_000
 
 func (h *historyHandlers) answer(ctx context.Context, r *historyRequest) (*huma.StreamResponse, error) {
+	answers, err := h.answers(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return answers.reply(ctx, r.format, r.GroupBy, r.ranked)
+}
+
+// answers returns all steps of each place in turn. For a ranking it returns only those that it has not yet ranked.
+func (h *historyHandlers) answers(ctx context.Context, r *historyRequest) (historyEvents, error) {
 	_, c, err := h.Open()
 	if err != nil {
 		return nil, err
@@ -230,11 +239,7 @@ func (h *historyHandlers) answer(ctx context.Context, r *historyRequest) (*huma.
 		answers.rank(r.ranked)
 		places = places[rankedAtOnce:]
 	}
-	answers, err := h.read(ctx, r, places, period, true)
-	if err != nil {
-		return nil, err
-	}
-	return answers.reply(ctx, r.format, r.GroupBy, r.ranked)
+	return h.read(ctx, r, places, period, true)
 }
 
 // read returns the answers of some places. Those that are kept for the reply count against the request's memory.

@@ -14,16 +14,21 @@ import (
 
 // Bins is an api.HistoryRequest without its queries, as the parameters of a URL.
 type Bins struct {
-	FromMS     int64     `query:"from_ms" required:"true" minimum:"0" maximum:"7258118400000"`
-	ToMS       int64     `query:"to_ms" required:"true" minimum:"0" maximum:"7258118400000"`
-	StepS      int64     `query:"step_s" minimum:"1" maximum:"7258118400" doc:"By default there is one answer for the whole span."`
-	GroupBy    string    `query:"group_by" enum:"hour,weekday_hour" doc:"In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."`
-	Days       string    `query:"days" maxLength:"100" doc:"Only the bins that start on these days, such as mon,tue or mon-fri."`
-	Hours      string    `query:"hours" maxLength:"100" doc:"Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."`
-	TZ         string    `query:"tz" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none."`
-	Partial    bool      `query:"partial" doc:"Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete."`
+	FromMS int64 `query:"from_ms" required:"true" minimum:"0" maximum:"7258118400000"`
+	ToMS   int64 `query:"to_ms" required:"true" minimum:"0" maximum:"7258118400000"`
+	Steps
 	Quantiles  []float64 `query:"quantile,explode" maxItems:"128" doc:"By default the query's own."`
 	Thresholds []float64 `query:"threshold_mps,explode" maxItems:"128" doc:"By default the query's own."`
+}
+
+// Steps say which bins of a span count, and how they are grouped.
+type Steps struct {
+	StepS   int64  `query:"step_s" minimum:"1" maximum:"7258118400" doc:"By default there is one answer for the whole span."`
+	GroupBy string `query:"group_by" enum:"hour,weekday_hour" doc:"In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."`
+	Days    string `query:"days" maxLength:"100" doc:"Only the bins that start on these days, such as mon,tue or mon-fri."`
+	Hours   string `query:"hours" maxLength:"100" doc:"Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."`
+	TZ      string `query:"tz" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none."`
+	Partial bool   `query:"partial" doc:"Answer from the bins that are there. A missing one then counts 0 in observed. A step that has none is still incomplete."`
 }
 
 // request is for the queries that some field of the URL names.

@@ -128,7 +128,7 @@ func (h *historyHandlers) readSegments(ctx context.Context, kept *history.Histor
 	err := kept.AnswerSegments(ctx, &q.Query, asks, numbers, period, func(a *history.Answer) {
 		e := &events[a.Query*period.Steps()+a.Step]
 		*e = historyEvent(q, period, a)
-		e.Row = gateway.Row{Map: places[a.Query].Map, Segment: places[a.Query].Segment, Left: gateway.NotInStream}
+		e.Row = gateway.Row{Map: places[a.Query].Map, Segment: places[a.Query].Segment, Left: gateway.NotInStream, CloseCalls: a.CloseCalls}
 	})
 	if err != nil {
 		return err

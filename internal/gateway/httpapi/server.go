@@ -91,6 +91,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	for _, handlers := range []interface{ register(*routes) }{
 		&queryHandlers{backend: b, alerts: s.alerts, history: history},
 		history,
+		&travelHandlers{backend: b, history: history},
 		&networkHandlers{backend: b, history: history, store: o.History},
 		&findHandlers{backend: b, streets: cmp.Or(o.Streets, &streets.Map{}), ranker: &ranker{backend: b}},
 		questions,

@@ -39,7 +39,7 @@ func judgeLatest(e *gateway.Event, a *api.Answer, nowMS int64) verdict {
 // judge gives the verdict on an event, whose answer is a.
 func judge(e *gateway.Event, a *api.Answer) verdict {
 	switch {
-	case e.Query.Mixed:
+	case e.Mixed():
 		return verdict{traffic: api.TrafficMixed}
 	case a.Status != api.OK && a.Status != api.Empty:
 		return verdict{traffic: api.TrafficNoData}

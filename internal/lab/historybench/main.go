@@ -24,6 +24,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/lab/harness"
 )
 
 var (
@@ -93,7 +94,7 @@ func start(name string) *running {
 		expect(time.Now().Before(deadline), "the cluster does not start: see %s.log", r.dir)
 	}
 	if len(must(r.Queries(ctx))) == 0 {
-		r.run("query", "add-streets")
+		must(0, harness.AddStreetCorridors(ctx, r.Client, api.Collection{WindowS: 300, RefreshS: 10}))
 	}
 	r.queries = must(r.Queries(ctx))
 	slices.SortFunc(r.queries, func(a, b api.Registered) int { return int(a.Generation - b.Generation) })

@@ -66,7 +66,7 @@ func (m *Model) RoadTiming(n int, mix Mix) (window, refresh int) {
 	return cmp.Or(mix.Window, window), cmp.Or(mix.Refresh, refresh)
 }
 
-// RoadQuery is StreetQuery as "gridline query add-streets" would make it: with a name and a limit, by distance, and along its line.
+// RoadQuery is StreetQuery as a traffic office would make it: with a name and a limit, by distance, and along its line.
 // Each kind is a sequence of its own.
 func (m *Model) RoadQuery(kind string, n int, mix Mix) Query {
 	id := fmt.Sprintf("%s-%d-%s", kind, n, []string{"northbound", "southbound"}[n%2])

@@ -58,7 +58,7 @@ function changeOf(study, { query, before, answer }, whyNot) {
   const [low, high] = [b.low - a.high, b.high - a.low];
   return {
     value: b.value - a.value, low, high, least: Math.max(0, low, -high), numberless: a.standstill || b.standstill,
-    observed: Math.min(a.observed, b.observed), doubt: [...a.doubt, ...b.doubt], thin: a.thin || b.thin, mixed: a.mixed,
-    verdict: a.mixed ? MIXED : whyNot ?? ofFigures(scaleOf(study), judged(study, query, before), judged(study, query, answer)),
+    observed: Math.min(a.observed, b.observed), doubt: [...a.doubt, ...b.doubt], thin: a.thin || b.thin, mixed: a.mixed || b.mixed,
+    verdict: a.mixed || b.mixed ? MIXED : whyNot ?? ofFigures(scaleOf(study), judged(study, query, before), judged(study, query, answer)),
   };
 }

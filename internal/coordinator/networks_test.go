@@ -1,0 +1,83 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+func putTown(owner, version string, segments int) control.Request {
+	v := view.NetworkVersion{Version: version, Segments: segments, MapBytes: 100 * segments, MatcherBytes: 100 * segments}
+	return control.Request{PutNetwork: &control.NetworkPut{Name: "town", Owner: owner, Version: v}}
+}
+
+func deleteTown(owner string) control.Request {
+	return control.Request{DeleteNetwork: &control.NetworkPut{Name: "town", Owner: owner}}
+}
+
+func (w *simCluster) putOnTown(id string) *control.Failure {
+	q := testQuery(id)
+	q.Network = "town"
+	return w.put(q)[0].Failure
+}
+
+func TestANetworkIsItsOwnersAndOutlivesItsLeaderAndItsQueries(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.Run(5 * time.Second)
+	if failure := w.putOnTown("roads"); failure == nil || !errors.Is(failure, control.ErrInvalid) {
+		t.Errorf("a query without its network gives %v", failure)
+	}
+	if !w.expect(nil, putTown("a", "first", 10)).NetworkIsNew || w.putOnTown("roads") != nil || w.expect(nil, putTown("a", "first", 10)).NetworkIsNew {
+		t.Fatal("the network or its query was not made once")
+	}
+	w.expect(control.ErrForbidden, putTown("b", "second", 10))
+	w.expect(control.ErrForbidden, deleteTown("b"))
+	w.expect(control.ErrConflict, deleteTown("a"))
+	second := w.expect(nil, putTown("a", "second", 10)).Network.Newest()
+
+	w.elect("coordinator-1")
+	w.Run(5 * time.Second)
+	w.putOnTown("newer")
+	n, roads, newer := w.view().Networks["town"], w.query("roads"), w.query("newer")
+	if second.Since <= reading.SecondOf(second.CreatedMS) || n.At(&roads, second.Since-1).Version != "first" || n.At(&roads, second.Since) != second || n.At(&newer, 0) != second {
+		t.Errorf("the new leader has %+v", n)
+	}
+	w.remove("roads")
+	w.remove("newer")
+	w.expect(nil, deleteTown("a"))
+	w.expect(nil, deleteTown("a"))
+	if w.putOnTown("later") == nil || !w.expect(nil, putTown("b", "second", 10)).NetworkIsNew {
+		t.Error("the deleted network took a query, or kept its name")
+	}
+}
+
+func TestAMapOrAQueryThatANodeCouldNotHoldIsRefusedAndTheRunningOneStays(t *testing.T) {
+	for short, limit := range map[string]func(*simCluster){
+		"gateways are short of memory": func(w *simCluster) { w.gatewayMemory = 50 << 20 },
+		"mergers are short of memory":  func(w *simCluster) { w.mergerRoom = &wire.MergerRoom{Memory: 50 << 20} },
+	} {
+		w := bootstrappedCluster(t, 6)
+		limit(w)
+		w.Run(5 * time.Second)
+		w.expect(nil, putTown("", "small", 100))
+		if failure := w.putOnTown("roads"); failure != nil {
+			t.Fatal(failure)
+		}
+		refusal := w.expect(control.ErrOverLimit, putTown("", "huge", 1_000_000)).Failure
+		if n := w.view().Networks["town"]; !strings.Contains(refusal.Detail, short) || len(n.Versions) != 1 {
+			t.Errorf("%s: %v, and the network is %+v", short, refusal, n)
+		}
+		w.remove("roads")
+		w.expect(nil, putTown("", "huge", 1_000_000))
+		if failure := w.putOnTown("again"); !strings.Contains(fmt.Sprint(failure), short) {
+			t.Errorf("%s: a query on the huge map gives %v", short, failure)
+		}
+	}
+}
