@@ -126,5 +126,6 @@ func main() {
 		fmt.Printf("\n%s\n", s.name)
 		s.judgeVerdicts(all)
 		s.judgeIntervals(all)
+		s.judgeThinning(all)
 	}
 }
