@@ -122,7 +122,11 @@ func BenchmarkCity(b *testing.B) {
 				q := t.StadiumQuery(n, load.mix)
 				t.add(view.Query{Spec: view.Spec{Area: q.Area, Epsilon: q.Epsilon}})
 			}
-			frames := t.frames(t.Readings(nil, 1_800_000_000, load.crowd))
+			readings := t.Readings(nil, 1_800_000_000, load.crowd)
+			for i, r := range readings {
+				readings[i].Attributes = r.Attributes.With(reading.CohortOf(r.Vehicle)) // as a station saves it
+			}
+			frames := t.frames(readings)
 			var packers []*Packer
 			orders := 0
 			for home := range city.StationID(len(frames)) {

@@ -47,7 +47,11 @@ func newLoad(b *testing.B) *load {
 	}
 	l := &load{grid: g}
 	for second := range reading.Second(4) {
-		l.seconds = append(l.seconds, sharesOf(g, m.Readings(nil, second, 0), 1))
+		readings := m.Readings(nil, second, 0)
+		for i, r := range readings {
+			readings[i].Attributes = r.Attributes.With(reading.CohortOf(r.Vehicle)) // as a station saves it
+		}
+		l.seconds = append(l.seconds, sharesOf(g, readings, 1))
 	}
 	for n := range *queriesFlag + *streetsFlag {
 		if n == *queriesFlag {
