@@ -47,6 +47,8 @@ The last two columns add one standing vehicle to each window that flows freely: 
 The rule was chosen on seed 1. It loses up to 4% of the large queues. Such a window rests on one reporting car in the queue, while others pass: a parked car sends the same, ids and all.
 The one false jam that is left was not looked into. The pace also delays the claim for a lone vehicle that arrives at speed and then stands, until its arrival has left the window.
 
+The first version took that excess for one stop in history too, however long the period. So a vehicle that had a street to itself for hours was one stop. A stop is now at most what the bins that it can reach hold.
+
 ## The sampling interval
 
 The cohorts are the random groups of survey statistics. Leaving out one at a time gives the mean's standard error, whatever a vehicle's readings have in common.
@@ -76,3 +78,26 @@ Tiles and selections keep only speeds, so cohorts take a second pass. It is made
 A rule by the size of the area would have cost large queries nothing even on narrow links, but a district at night can have one car.
 
 An epoch says whether its frames have cohorts, since a frame that is made again from an older log must fit its digest.
+
+## What they cost
+
+`BenchmarkCity` in quantile/form and quantile/pane, with 400 stations and readings that state no heading or class. The sizes are exact. The times are single runs on a busy machine.
+
+| | without | with cohorts | and now |
+|---|--:|--:|--:|
+| plain frames of `city`, Mbit/s | 69.9 | 78.8 | 78.3 |
+| compact | 16.1 | 24.1 | 23.8 |
+| panes | 15.8 | 22.7 | 22.5 |
+| compact, at 6 M readings a second and 500 queries | 20.3 | 44.3 | 28.5 |
+| panes, the same at a bound of 0.05 | 1.8 | 2.4 | 2.4 |
+| a merger's pane of `city`, bytes | 222 | 247 | |
+| building a second's panes, ms of CPU | 185 | 222 | |
+| the same with 20,000 streets | 307 | 345 | |
+
+A frame in memory grows from 6 to 8 bytes a reading, unless its feed states headings.
+
+Two costs were not foreseen. A compressed share with attributes spent five bytes on its length, which is much where a cell has ten readings: its flags are now in the low bits.
+And a compact frame carried every reading's cohort. It now leaves out those of a cell whose queries all have over 512 readings in that home alone, which changes no pane.
+
+That helps little among 5,000 queries, since nearly every cell is at the edge of one. **A narrow link to the centre must be about half as wide again for them.**
+A merger could tell stations which queries are busy over all homes. That was not built: while such an order is out of date, a street that has emptied would be judged without cohorts.

@@ -2,6 +2,7 @@ package frame
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/bitpack"
@@ -14,7 +15,11 @@ import (
 //
 //	the frame's head; for each share its row; the transfers' rows as they are; for each share its columns; and any trailer
 //	row:     varints of the cell less the previous row's, the shape, and the slots that are absent
+//	         if the first varint is rotatedShapes, the rows follow that, and each shape is rotated to have its flags in the low bits
 //	columns: the gaps between speeds, and the ages, in chunks of bitpack.MaxLen; and the others as bitpack.AppendEven makes them
+
+// rotatedShapes is no cell. Frames that were stored before it spend five bytes on a shape with a flag.
+const rotatedShapes, shapeFlags = 1 << 32, 2
 
 // Compress appends to dst the compressed form of an encoded frame. Peek can read that too.
 func Compress(dst, encoded []byte) ([]byte, error) {
@@ -26,10 +31,13 @@ func Compress(dst, encoded []byte) ([]byte, error) {
 	}
 	h, rows, _ := split(encoded)
 	dst = append(dst, h.bytes...)
+	if h.shares > 0 {
+		dst = binary.AppendUvarint(dst, rotatedShapes)
+	}
 	var previous grid.Cell
 	for s := range f.AllShares {
 		dst = binary.AppendUvarint(dst, uint64(s.Cell-previous))
-		dst = binary.AppendUvarint(dst, uint64(s.shape()))
+		dst = binary.AppendUvarint(dst, uint64(bits.RotateLeft32(uint32(s.shape()), shapeFlags)))
 		dst = binary.AppendUvarint(dst, uint64(^s.Slots))
 		previous = s.Cell
 	}
@@ -80,10 +88,13 @@ func Decompress(dst, compressed []byte) ([]byte, error) {
 	shares, transfers := h.shares, h.transfers
 	b := append(dst, h.bytes...)
 	var cell grid.Cell
-	size := 0
+	size, rotation := 0, 0
+	if first, n := binary.Uvarint(rest); shares > 0 && first == rotatedShapes {
+		r.Rest, rotation = rest[n:], -shapeFlags
+	}
 	for i := 0; i < shares && r.Err == nil; i++ {
 		cell += grid.Cell(r.Uvarint())
-		sh := shape(r.Uvarint())
+		sh := shape(bits.RotateLeft32(uint32(r.Uvarint()), rotation))
 		b = appendRow(b, cell, uint32(sh), ^reading.Slots(r.Uvarint()))
 		size += sh.size()
 	}

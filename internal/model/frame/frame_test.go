@@ -2,6 +2,7 @@ package frame
 
 import (
 	"bytes"
+	"encoding/hex"
 	"maps"
 	"math/rand/v2"
 	"reflect"
@@ -106,6 +107,14 @@ func FuzzCompressionLosesNothingAndSurvivesDamage(f *testing.F) {
 			compressed[i] ^= 0x81
 		}
 	})
+}
+
+func TestAFrameThatWasStoredWithoutRotatedShapesOpens(t *testing.T) {
+	stored, _ := hex.DecodeString("0200000001000000e80300000000000002000000000000000382808080080001010003250209044300069104000307040500040600") // by 0.9.0
+	const want = "0200000001000000e80300000000000002000000000000000300000002000080ffffffffffffffff0400000001000000ffffffffffffffff05000900010002000300040011001200070005000600"
+	if got, err := Decompress(nil, stored); err != nil || hex.EncodeToString(got) != want {
+		t.Errorf("got %x, %v", got, err)
+	}
 }
 
 func TestSpeedsOutOfOrderOrRangeAreRefusedWhereverTheyAre(t *testing.T) {

@@ -75,6 +75,13 @@ func (t *town) packer(home city.StationID) *Packer {
 	return p
 }
 
+func asSaved(readings []reading.Reading) []reading.Reading {
+	for i, r := range readings {
+		readings[i].Attributes = r.Attributes.With(reading.CohortOf(r.Vehicle))
+	}
+	return readings
+}
+
 // frames returns each home's plain frame of some readings.
 func (t *town) frames(readings []reading.Reading) (encoded [][]byte) {
 	slices.SortStableFunc(readings, func(a, b reading.Reading) int { return cmp.Compare(a.Speed, b.Speed) })
@@ -122,11 +129,7 @@ func BenchmarkCity(b *testing.B) {
 				q := t.StadiumQuery(n, load.mix)
 				t.add(view.Query{Spec: view.Spec{Area: q.Area, Epsilon: q.Epsilon}})
 			}
-			readings := t.Readings(nil, 1_800_000_000, load.crowd)
-			for i, r := range readings {
-				readings[i].Attributes = r.Attributes.With(reading.CohortOf(r.Vehicle)) // as a station saves it
-			}
-			frames := t.frames(readings)
+			frames := t.frames(asSaved(t.Readings(nil, 1_800_000_000, load.crowd)))
 			var packers []*Packer
 			orders := 0
 			for home := range city.StationID(len(frames)) {

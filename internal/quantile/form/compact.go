@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/rangecode"
 )
 
@@ -31,6 +32,7 @@ func index(b bool) int {
 
 func (e *encoder) compact(b *batch, divisions []division) {
 	withAttributes := slices.ContainsFunc(b.order.queries, func(q *query) bool { return q.filter.ReadsAttributes() || q.course != nil })
+	withCohorts := b.needCohorts()
 	for i, d := range divisions {
 		s := &b.shares[i]
 		if !e.Bit(&e.faces.occupied, len(s.Speeds) > 0) {
@@ -45,8 +47,37 @@ func (e *encoder) compact(b *batch, divisions []division) {
 				u.remove(label)
 			}
 		}
-		e.attributes(stoppedByFace(s.Attributes, d.labels[:stopped]), withAttributes)
+		e.attributes(stoppedByFace(s.Attributes, d.labels[:stopped]), withAttributes, withCohorts[i])
 	}
+}
+
+// needCohorts reports for each share whether it may be in a pane of so few readings that it has cohorts.
+func (b *batch) needCohorts() []bool {
+	if b.readings() <= pane.MostCohortedPerSecond {
+		return slices.Repeat([]bool{true}, len(b.shares))
+	}
+	needed := make([]bool, len(b.shares))
+	for _, q := range b.order.queries {
+		if b.surelyCounted(q) <= pane.MostCohortedPerSecond {
+			for i, cell := range b.cells {
+				needed[i] = needed[i] || q.cover.Touches(cell)
+			}
+		}
+	}
+	return needed
+}
+
+// surelyCounted returns how many readings a query takes without looking at them.
+func (b *batch) surelyCounted(q *query) (n int) {
+	if !q.filter.KeepsAll() || q.course != nil {
+		return 0
+	}
+	for i, cell := range b.cells {
+		if q.cover.Holds(cell) {
+			n += len(b.shares[i].Speeds)
+		}
+	}
+	return n
 }
 
 // stoppedByFace returns a column with the stopped readings in the order in which they are unpacked.

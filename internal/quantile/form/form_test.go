@@ -80,6 +80,32 @@ func TestEveryOrderedQueryGetsItsExactCountAndItsBoundFromEitherForm(t *testing.
 	}
 }
 
+func TestACompactFrameHasJustTheCohortsThatItsQueriesNeed(t *testing.T) {
+	var cohorted, spared int
+	for _, rate := range []int{2000, 20_000, 200_000} {
+		town := newTown(6, rate, 30, traffic.Mix{})
+		town.add(view.Query{Spec: view.Spec{Area: [][][]grid.Point{{{{X: -1e8}, {X: 1e8}, {Y: 8e8}}}}}})
+		if rate == 20_000 {
+			town.add(view.Query{Spec: view.Spec{Area: town.queries[30].Area, Filter: reading.Filter{MinSpeed: 2000}}})
+		}
+		for home, plain := range town.frames(asSaved(town.Readings(nil, 1000, 0))) {
+			f := must(Unpack(town.City, town.packer(city.StationID(home)).Pack(plain, view.Compact, 0.5)))
+			for _, q := range town.compiled {
+				got, want := q.Pane(nil, f.Shares).Cohorts(), q.Pane(nil, frame.Reopen(plain).Shares).Cohorts()
+				if cohorted += index(len(want) > 0); !slices.Equal(got, want) {
+					t.Errorf("at %d readings a second, query %d has other cohorts in home %d", rate, q.Key, home)
+				}
+			}
+			for _, s := range f.Shares {
+				spared += index(len(s.Speeds) > 0 && len(s.Attributes) == 0)
+			}
+		}
+	}
+	if cohorted == 0 || spared == 0 {
+		t.Errorf("%d panes have cohorts, and %d shares have none", cohorted, spared)
+	}
+}
+
 func TestTheSizeOfPanesDoesNotFollowTheNumberOfReadings(t *testing.T) {
 	size := func(rate int) (bytes int) {
 		town := newTown(4, rate, 10, traffic.Mix{Epsilon: new(0.02)})

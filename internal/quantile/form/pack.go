@@ -262,7 +262,7 @@ func (e *encoder) exact(b *batch) {
 		for j := range s.Speeds {
 			e.Raw(uint64(s.X[j])<<16|uint64(s.Y[j]), 32)
 		}
-		e.attributes(s.Attributes, true)
+		e.attributes(s.Attributes, true, true)
 	}
 }
 
@@ -280,8 +280,8 @@ func (e *encoder) speeds(ascending []reading.Speed) (stopped int) {
 	return stopped
 }
 
-// attributes encodes a share's cohorts, and if they are needed its headings and classes.
-func (e *encoder) attributes(column []reading.Attributes, stated bool) {
+// attributes encodes what is needed of a share's: the stated headings and classes, and the cohorts.
+func (e *encoder) attributes(column []reading.Attributes, stated, cohorts bool) {
 	stated = stated && slices.ContainsFunc(column, func(a reading.Attributes) bool { return a.With(reading.NoCohort) != 0 })
 	if e.Bit(&e.flag, stated) {
 		for _, a := range column {
@@ -289,7 +289,7 @@ func (e *encoder) attributes(column []reading.Attributes, stated bool) {
 			e.Number(&e.heading, uint64(a.Heading()))
 		}
 	}
-	if e.Bit(&e.hasCohorts, slices.ContainsFunc(column, func(a reading.Attributes) bool { return a.Cohort() != reading.NoCohort })) {
+	if e.Bit(&e.hasCohorts, cohorts && slices.ContainsFunc(column, func(a reading.Attributes) bool { return a.Cohort() != reading.NoCohort })) {
 		for _, a := range column {
 			e.Raw(uint64(a.Cohort()), reading.CohortBits)
 		}

@@ -196,19 +196,19 @@ class FrameSubscription(Stream[pd.DataFrame]):
     def _sampling(self, batch: pa.RecordBatch) -> dict[str, NDArray[np.float64]]:
         columns = _blank_columns(batch)
 
-        def fill(figure: str, lists: pa.ListArray, rows: NDArray[np.int64], places: NDArray[np.int64], scale: float) -> None:
+        def fill(figure: str, lists: pa.ListArray, rows: NDArray[np.int64], places: NDArray[np.int64], per: float = 100, scale: float = self._scale) -> None:
             """Gives some rows the interval that is at a place in each one's list, if that has any."""
             starts, ends = lists.offsets.to_numpy(), lists.values.to_numpy()
             known = starts[rows + 1] > starts[rows]
             for side, name in enumerate(sampling_columns(figure) if known.any() else ()):
-                columns[name][rows[known]] = ends[starts[rows[known]] + 2 * places[known] + side] * scale
+                columns[name][rows[known]] = ends[starts[rows[known]] + 2 * places[known] + side] / per * scale
 
         speeds, every_row = batch["sampling_cmps"], np.arange(batch.num_rows)
-        fill(f"mean_{self._unit}", speeds, every_row, 0 * every_row, self._scale / 100)
+        fill(f"mean_{self._unit}", speeds, every_row, 0 * every_row)
         for quantile, rows, places in _placed(batch["values"], "quantile"):
-            fill(percentile_columns(quantile, self._unit)[0], speeds, rows, 1 + places, self._scale / 100)
+            fill(percentile_columns(quantile, self._unit)[0], speeds, rows, 1 + places)
         for threshold, rows, places in _placed(batch["above"], "speed_cmps"):
-            fill(share_columns(threshold / 100, self._unit)[0], batch["sampling_above"], rows, places, 1)
+            fill(share_columns(threshold / 100, self._unit)[0], batch["sampling_above"], rows, places, per=1, scale=1)
         return columns
 
 
