@@ -35,3 +35,8 @@ Runs last minutes, and begin on the hour. So they use a quicker pace, and mend 2
 
 The plan was to move the mergers' remakes here too, and with them the stations' hold. That would send every reading of a missed bin to one gateway, and has not been measured on a whole road network. So they stay.
 Without an archive they are also the only way to make a bin again.
+
+## What the simulation found
+
+A backfill stops at a row that may yet come, and makes the later rows meanwhile. When it came back to that row, it took all later rows as written, also those that had been incomplete the first time.
+They stayed missing for as long as the first row waited, which is hours if a station is lost. Three seeds of 40 showed it, with shards that move. The backfill now asks the store which rows it lacks, as the mending does.

@@ -178,13 +178,6 @@ func (b *backend) leastCount(ctx context.Context) uint64 {
 	return b.archive().MinCount
 }
 
-func rowsOf(queries []*gateway.Query) (rows []*view.Query) {
-	for _, q := range queries {
-		rows = append(rows, &q.Query)
-	}
-	return rows
-}
-
 // checkBackfill refuses a new query whose past cannot be made. One that exists may be repeated or changed, however old it is.
 func (b *backend) checkBackfill(id string, q *api.Query) error {
 	if err := checkBackfillAlone(q); err != nil || q.BackfillFromMS == 0 {

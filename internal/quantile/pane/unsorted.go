@@ -79,8 +79,8 @@ func (t *Tally[B]) inOneBin(e past.Extent) bool {
 
 func (t *Tally[B]) allInOneBin(e past.Extent) bool {
 	first := t.binAt(uint16(e.From-t.hour), 0)
-	for from, to := e.From, e.From; from < e.To; from = to {
-		to = min(e.To, t.SameUntil(from))
+	for from := e.From; from < e.To; from = t.SameUntil(from) {
+		to := min(e.To, t.SameUntil(from))
 		for second := t.survey.times.OldestTaken(from); second < to; second++ {
 			if second >= from && t.binAt(uint16(second-t.hour), 0) != first {
 				return false
