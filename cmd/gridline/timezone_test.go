@@ -60,6 +60,7 @@ func TestEveryLocalTimeIsInTheCitysZone(t *testing.T) {
 	gateways := up.Connect(t)
 	area := api.Box(file.BBox[0], file.BBox[1], file.BBox[2], file.BBox[3])
 	must(gateways.PutQuery(t.Context(), "all", api.Query{Area: area, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1}))
+	made := time.Now()
 	run("time-zone", "has no time zone")
 	mustRefuse(t, "time-zone Mars/Olympus --dir "+up.Dir, "IANA name")
 	run("time-zone America/Chicago", "is America/Chicago")
@@ -93,7 +94,7 @@ func TestEveryLocalTimeIsInTheCitysZone(t *testing.T) {
 	if text := readText(t, saved); !strings.Contains(text, "07:00:00-05:00") || !strings.Contains(text, "07:00:00-06:00") || strings.Count(text, ",ok,1,") != 2 {
 		t.Errorf("the file has:\n%s", text)
 	}
-	at := time.Now().Add(-3 * time.Second).Truncate(time.Second).In(zone)
+	at := made.Truncate(time.Second).In(zone)
 	run("watch all -n 1 --after "+at.Format(time.RFC3339), at.Add(time.Second).Format(time.TimeOnly))
 	run("watch all -n 1 --tz Asia/Kolkata --after "+at.Format(time.RFC3339), at.Add(time.Second).In(must(wallclock.Zone("Asia/Kolkata"))).Format(time.TimeOnly))
 	run("export all -n 1 --overwrite -o " + saved + " --after " + at.Format(time.RFC3339))
