@@ -38,9 +38,13 @@ type probe struct {
 
 // Seek adds a batch's readings to a search, which will lower their ages to those that the disk has.
 func (x *Index) Seek(search *Search, b packed.Batch, ages []Age) {
-	for i, k := range x.Keys(b) {
-		s := x.find(k.Second)
-		for r := 0; s != nil && r < len(s.runs); r++ {
+	for i := range b.Len() {
+		s := x.find(b.SecondOf(i))
+		if s == nil || len(s.runs) == 0 {
+			continue
+		}
+		k := x.fillKeys(make([]Key, 1), b, i)[0]
+		for r := range s.runs {
 			search.probes = append(search.probes, probe{k, &s.runs[r], spread(k.hash, len(s.runs[r].ends)), &ages[i]})
 		}
 	}
