@@ -70,8 +70,7 @@ func (e *engine) openIfBusy(now node.Now, q *query.State, first reading.Second) 
 		return
 	}
 	o.queries.Remove(q)
-	o.store.Hold(now, first)
-	q.Open(o.store, first)
+	q.Open(now, o.store, first)
 	o.queries.Add(q)
 	o.changed = true
 }
@@ -116,6 +115,11 @@ func (e *engine) reviewOpen(now node.Now, second reading.Second) {
 	if o.queries.Len() > 0 {
 		const checked = 3 // seconds, in which a query may look whether it is sparse
 		needs, needsOld = min(needs, newest-checked), min(needsOld, newest-checked)
+	}
+	const tidyEvery = 16 // seconds
+	if second%tidyEvery == 0 {
+		patches, _ := build.PatchesOf(o.store.Tiling, o.queries.All())
+		o.store.HoldOnly(patches)
 	}
 	o.store.Forget(max(needs, newest-pane.SettleAge-restoreSlack-mostOpenLag), needsOld)
 	o.store.Shrink(o.room)

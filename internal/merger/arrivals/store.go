@@ -42,6 +42,9 @@ type Store struct {
 	first   reading.Second
 	seconds []*second
 	bytes   int
+
+	wanted   []bool           // by patch; the readings of the others are dropped
+	heldFrom []reading.Second // by patch: none of its readings has been dropped from this second of arrival on
 }
 
 // A second is the delayed readings that arrived in it.
@@ -63,7 +66,9 @@ type patch struct {
 }
 
 // New returns an empty store.
-func New(c Config) *Store { return &Store{Config: c} }
+func New(c Config) *Store {
+	return &Store{Config: c, wanted: make([]bool, c.Tiling.Patches()), heldFrom: make([]reading.Second, c.Tiling.Patches())}
+}
 
 // First is the oldest second that the store holds, unless it holds none.
 func (s *Store) First() reading.Second { return s.first }
@@ -78,8 +83,12 @@ func (s *Store) at(arrival reading.Second) *second {
 	return nil
 }
 
-// Hold makes the store go back to a second, which may be the next, and hold all later ones until they are forgotten.
-func (s *Store) Hold(now node.Now, from reading.Second) {
+// Hold makes the store keep the readings of some patches, as far back towards a second as it can, until they are forgotten.
+// It returns the first second for which it will have them all.
+func (s *Store) Hold(now node.Now, patches []pane.Patch, from reading.Second) reading.Second {
+	for _, p := range patches {
+		s.wanted[p], from = true, max(from, s.heldFrom[p])
+	}
 	if len(s.seconds) == 0 {
 		s.first, s.seconds = from, []*second{{hasOld: true}}
 	}
@@ -87,6 +96,15 @@ func (s *Store) Hold(now node.Now, from reading.Second) {
 		s.seconds = slices.Insert(s.seconds, 0, &second{hasOld: true})
 	}
 	s.OpenNew(now)
+	return from
+}
+
+// HoldOnly keeps no further readings of the patches that are not among some, which must have been held.
+func (s *Store) HoldOnly(patches []pane.Patch) {
+	clear(s.wanted)
+	for _, p := range patches {
+		s.wanted[p] = true
+	}
 }
 
 // OpenNew begins to collect the seconds that have been sealed. It must follow the pending table's newest.
@@ -114,6 +132,10 @@ func (s *Store) Forget(before, oldBefore reading.Second) {
 		}
 		s.bytes -= s.seconds[0].bytes
 		s.seconds[0], s.seconds = nil, s.seconds[1:]
+	}
+	if len(s.seconds) == 0 {
+		clear(s.wanted)
+		clear(s.heldFrom)
 	}
 	for arrival := s.first; arrival < oldBefore && s.at(arrival) != nil; arrival++ {
 		if a := s.at(arrival); a.hasOld && a.opened && a.span == nil {
@@ -179,7 +201,7 @@ func (s *Store) Collect(all bool) (changed bool) {
 	return changed
 }
 
-// byPatch sorts shares into their patches, and gives the second those if it has none.
+// byPatch sorts shares into the wanted patches, and gives the second those if it has none.
 func (s *Store) byPatch(a *second, delayed []pane.Delayed) [][]*frame.Share {
 	if len(delayed) > 0 && a.patches == nil {
 		a.patches = make([]patch, s.Tiling.Patches())
@@ -188,7 +210,11 @@ func (s *Store) byPatch(a *second, delayed []pane.Delayed) [][]*frame.Share {
 	for _, d := range delayed {
 		for i := range d.Shares {
 			p := s.Tiling.PatchOf(d.Shares[i].Cell)
-			lists[p] = append(lists[p], &d.Shares[i])
+			if s.wanted[p] {
+				lists[p] = append(lists[p], &d.Shares[i])
+			} else {
+				s.heldFrom[p] = max(s.heldFrom[p], d.Arrival+1)
+			}
 		}
 	}
 	return lists

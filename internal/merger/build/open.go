@@ -97,7 +97,7 @@ func (s *Stepper) take(classes []*class, newest reading.Second) {
 }
 
 func (s *Stepper) takeShared(c *class, live bool) {
-	patches, attributes := patchesOf(s.Tiling, c.queries)
+	patches, attributes := PatchesOf(s.Tiling, c.queries)
 	s.Store.Load(&s.piles.Entering, patches, attributes, s.Workers, c.Entering[:]...)
 	s.Store.Load(&s.piles.Leaving, patches, attributes, s.Workers, c.Leaving)
 	s.piles.Entering.Tally(s.Workers)
@@ -126,8 +126,8 @@ func (s *Stepper) takeEach(step *query.Step, queries []*query.State, piles *quer
 	}
 }
 
-// patchesOf returns, in order, those of some open queries, and whether any of them reads attributes.
-func patchesOf(t *pane.Tiling, queries []*query.State) (patches []pane.Patch, attributes bool) {
+// PatchesOf returns, in order, those of some open queries, and whether any of them reads attributes.
+func PatchesOf(t *pane.Tiling, queries []*query.State) (patches []pane.Patch, attributes bool) {
 	if len(queries) == 1 {
 		return queries[0].Patches(), queries[0].Compiled.ReadsAttributes()
 	}

@@ -83,7 +83,7 @@ func (b *Binner) Start(queries []*query.State, done func()) {
 
 func (b *Binner) prepare(j *binJob) {
 	j.panes, j.givenUp = make([]sketch.Aged, len(j.queries)), make([]bool, len(j.queries))
-	j.patches, j.attributes = patchesOf(b.Tiling, j.queries)
+	j.patches, j.attributes = PatchesOf(b.Tiling, j.queries)
 	j.old = b.Store.Old(j.from, j.to, j.patches)
 	for start := (j.from - pane.SettleAge) / b.BinLength * b.BinLength; start < j.to; start += b.BinLength {
 		bin, some := youngOfBin{start, make([][]pane.Slice, b.Tiling.Patches())}, false

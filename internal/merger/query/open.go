@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/internal/merger/arrivals"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 	"github.com/gridline/gridline/internal/quantile/timebox"
@@ -49,9 +50,11 @@ func (q *State) IsSimple() bool {
 	return !q.Footprint.Empty() && !q.Account.Large() && q.Compiled.Cover.MostEdges() <= mostEdges
 }
 
-// Open begins a range with a second. No frame of that or a later second may have been filed for the query, and the store must hold them all.
-func (q *State) Open(store *arrivals.Store, first reading.Second) {
-	q.open = &open{store: store, outline: store.Tiling.OutlineOf(q.Compiled), first: first, end: LastSecond, cutoff: first, binned: first}
+// Open begins a range with a second, or as soon after it as the store can. No frame of that or a later second may have been filed for the query.
+func (q *State) Open(now node.Now, store *arrivals.Store, first reading.Second) {
+	outline := store.Tiling.OutlineOf(q.Compiled)
+	first = store.Hold(now, outline.Patches, first)
+	q.open = &open{store: store, outline: outline, first: first, end: LastSecond, cutoff: first, binned: first}
 	q.open.oldest = first - q.openSeconds()
 }
 
