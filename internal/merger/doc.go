@@ -13,6 +13,7 @@
 //   - budget goes by the time and memory that each query takes, and defers or suspends those that would hurt the others.
 //   - build turns what has been collected into panes. speculative does most of that work ahead of the seal.
 //   - query keeps each query's panes and sliding window.
+//   - arrivals keeps the delayed readings of the last two minutes, for the busy areas that count them exactly (open.go).
 //   - exchange sends panes to the territory that owns a query, which layout chooses.
 //   - The answerer answers a window when it is complete, or as incomplete when its patience
 //     ends. The time comes from the stations' seals, not from the local wall clock.

@@ -41,6 +41,7 @@ func TestRandomFaultsWithLateReadings(t *testing.T) {
 func runFaultsWithLateReadings(t *testing.T, seed uint64, bin int, configure func(*harness)) {
 	w := newHistoryHarness(t, options{seed: seed, history: 50_000 << (seed % 5), late: []int{33, 20, 0, 30}[seed%4], bin: bin, configure: configure})
 	w.hot, w.speculating, w.misspeculation = 150, seed%8 < 5, 0.1
+	w.shedEvery = []int{41, 97, 0}[seed%3] // A window that has any is not copied.
 	for _, name := range allMergers[1:] {
 		w.start(name)
 	}
@@ -342,4 +343,25 @@ func TestAQueryThatBeginsWhileFramesAreOnTheirWayCountsThemOnce(t *testing.T) {
 	for _, r := range records {
 		w.wantComplete(r, 0, 25, time.Second)
 	}
+}
+
+// A query that the stations do not know yet cannot use their packed frames. It discards what it has built of them, and fetches those seconds again.
+func TestADiscardedSecondsDelayedReadingsCountOnce(t *testing.T) {
+	t.Parallel()
+	t.Run("0", func(t *testing.T) {
+		w := newHarness(t, options{late: 10})
+		w.hot, w.lag[0] = 300, 2500*time.Millisecond
+		w.drawAges = func(reading.Second) []int { return slices.Repeat([]int{1, 3}, 100) }
+		w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Epsilon: 0.05}})
+		w.setDelivery(view.Delivery{Form: view.Panes, ErrorBudget: 1})
+		w.run(10)
+		w.slowFetches[0], w.ignoreRequests = true, true
+		r := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(0.6, 0.6, 11, 11), Window: 10, Epsilon: 0.05, Patience: 20_000}})
+		w.run(4)
+		w.slowFetches[0], w.ignoreRequests = false, false
+		w.run(25)
+		if w.wantComplete(r, 11, 30, forever); testutil.ToFloat64(w.hosts["a"].merger.metrics.unusable) == 0 {
+			t.Error("no second was discarded")
+		}
+	})
 }

@@ -17,15 +17,16 @@ import (
 
 // lateSide is the fake stations' side of delayed readings. It and the audit work in milliseconds, by the words of the guarantee, and use no schedule.
 type lateSide struct {
-	raises   []raise                            // in order
-	late     map[reading.Second][]lateReading   // by their own seconds, in order of arrival
-	shedLate map[reading.Second][]shedLate      // likewise
-	arriving map[reading.Second][]agedReading   // drawn for a speculative frame
-	doubts   map[groupSecond]bool               // these frames cannot be made yet
-	notYet   bool                               // stations say that they are going to make them
-	noneLate bool                               // every reading is punctual
-	allLate  bool                               // none is
-	drawAges func(arrival reading.Second) []int // if set, it gives the ages of a second's delayed readings
+	raises    []raise                            // in order
+	late      map[reading.Second][]lateReading   // by their own seconds, in order of arrival
+	shedLate  map[reading.Second][]shedLate      // likewise
+	arriving  map[reading.Second][]agedReading   // drawn for a speculative frame
+	doubts    map[groupSecond]bool               // these frames cannot be made yet
+	notYet    bool                               // stations say that they are going to make them
+	noneLate  bool                               // every reading is punctual
+	allLate   bool                               // none is
+	shedEvery int                                // unless 0, each group sheds some delayed readings once in so many seconds
+	drawAges  func(arrival reading.Second) []int // if set, it gives the ages of a second's delayed readings
 }
 
 // A raise says that readings may be so many seconds late, from some second on.
@@ -152,9 +153,13 @@ func (w *harness) addDelayed(frames []frame.Frame, delayed []agedReading) {
 			continue
 		}
 		f.Later = []reading.Second{late}
-		age := 1 + f.Second%late
-		if i < stationCount && (int(f.Second-origin)+3*i)%197 == 5 && age <= w.lateOf(f.Group, f.Second-age) && !w.noneLate && w.drawAges == nil {
-			f.ShedDelayed = []frame.AgedShare{{Age: uint16(age), Share: reading.ShareOf(1, 4)}}
+		if w.shedEvery == 0 || i >= stationCount || (int(f.Second-origin)+3*i)%w.shedEvery != 5 {
+			continue
+		}
+		for _, age := range []reading.Second{1 + f.Second%3, 4 + f.Second%late} {
+			if age <= w.lateOf(f.Group, f.Second-age) {
+				f.ShedDelayed = append(f.ShedDelayed, frame.AgedShare{Age: uint16(age), Share: reading.ShareOf(1, 4)})
+			}
 		}
 	}
 }

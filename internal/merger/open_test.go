@@ -32,6 +32,7 @@ func runLongFaults(t *testing.T, seed uint64) {
 		w.config.OpenRate = []int{4, 16, 1, 0}[seed%4]
 	}})
 	w.speculating, w.misspeculation, w.allLate = seed%5 < 3, 0.05, seed%7 == 2
+	w.shedEvery = []int{0, 0, 0, 0, 211}[seed%5]
 	w.deserted = func(cell grid.Cell) bool { return cell%3 > 0 }
 	w.drawAges = func(arrival reading.Second) (ages []int) {
 		if seed%2 == 1 && (arrival-origin)%170 > 150 { // The queries are closed, and later opened again.
@@ -198,4 +199,37 @@ func TestAnHoursBacklogInAFewFramesCountsOnceAndDelaysNoAnswer(t *testing.T) {
 		w.wantComplete(r, 2, before+100, time.Second)
 	}
 	w.checkHistory(true)
+}
+
+func TestOpenQueriesRecoverFromALongPause(t *testing.T) {
+	t.Parallel()
+	w := newBusyHarness(t, 140)
+	w.kill("b")
+	short := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30, Refresh: 10}})
+	longer := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 200, Refresh: 10}})
+	w.run(130)
+	w.hosts["a"].pause(300 * time.Second)
+	w.run(340)
+	w.wantComplete(short, 450, 468, prompt)
+	w.wantComplete(longer, 450, 468, prompt)
+	w.wantNothingLeftOver()
+}
+
+func TestOpenReadingsThatDoNotFitAreFiledInstead(t *testing.T) {
+	t.Parallel()
+	w := newBusyHarness(t, 140)
+	w.kill("b")
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 100, Refresh: 5}})
+	opening := w.hosts["a"].merger.engines[0].opening
+	opening.room = 40_000
+	for range 150 {
+		if w.run(1); opening.store.Size() > opening.room*11/10 {
+			t.Fatalf("the store has %d bytes", opening.store.Size())
+		}
+	}
+	w.wantComplete(r, 2, 148, normal)
+	w.checkHistory(true)
+	if got := w.hosts["a"].recounts(); got != 1 {
+		t.Errorf("it was counted again %v times", got)
+	}
 }

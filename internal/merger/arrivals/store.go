@@ -113,6 +113,10 @@ func (s *Store) OpenNew(now node.Now) {
 		return
 	}
 	newest := s.Newest()
+	if from := newest - 2*pane.SettleAge; s.first < from && s.at(from) == nil { // The merger was paused for long.
+		s.drop(from)
+		s.first = newest - pane.SettleAge
+	}
 	for s.at(newest+1) == nil && s.first <= newest {
 		s.seconds = append(s.seconds, &second{hasOld: true})
 	}
@@ -126,13 +130,7 @@ func (s *Store) OpenNew(now node.Now) {
 
 // Forget drops the seconds before one, and the old readings of those before another. If it drops all, it collects no more.
 func (s *Store) Forget(before, oldBefore reading.Second) {
-	for ; len(s.seconds) > 0 && s.first < before; s.first++ {
-		if a := s.seconds[0]; a.span != nil {
-			a.span.Abandon()
-		}
-		s.bytes -= s.seconds[0].bytes
-		s.seconds[0], s.seconds = nil, s.seconds[1:]
-	}
+	s.drop(before)
 	if len(s.seconds) == 0 {
 		clear(s.wanted)
 		clear(s.heldFrom)
@@ -145,6 +143,16 @@ func (s *Store) Forget(before, oldBefore reading.Second) {
 			}
 			s.weigh(a)
 		}
+	}
+}
+
+func (s *Store) drop(before reading.Second) {
+	for ; len(s.seconds) > 0 && s.first < before; s.first++ {
+		if a := s.seconds[0]; a.span != nil {
+			a.span.Abandon()
+		}
+		s.bytes -= s.seconds[0].bytes
+		s.seconds[0], s.seconds = nil, s.seconds[1:]
 	}
 }
 

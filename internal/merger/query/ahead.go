@@ -42,6 +42,7 @@ func (q *State) addToSum(p sketch.Pane) {
 func (q *State) FileAhead(s reading.Second, panes sketch.Aged) {
 	p := q.Local()
 	q.unfileAhead()
+	q.settlePutOff()
 	if len(panes) == 0 || !q.Answers() || !q.Slide() || q.step > 1 || s < q.Start() || s >= q.cutoff() || !p.Coverage.At(s).Unknown {
 		return
 	}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -45,6 +46,7 @@ type delayed struct {
 	lastCount uint64         // how many readings were filed last
 	ahead     Arrived        // is filed too, see FileAhead
 	aheadLags bool           // it has readings that the query does not wait for
+	unsettled reading.Second // unless 0, settling has been put off for the seconds of arrival from this one on
 	shedTo    reading.Second // no second from this one on has had readings shed
 }
 
@@ -192,7 +194,22 @@ func (q *State) fileArrived(p *Part, from, to reading.Second) {
 		}
 		p.delayed.dropArrived(first, max(first, end))
 	}
+	if d := p.delayed; p == q.Local() && q.step == 1 && from >= q.cutoff()-2 && (d.unsettled == 0 || q.cutoff()-d.unsettled < mostUnsettled) {
+		d.unsettled = cmp.Or(d.unsettled, from) // An answer may be waiting.
+		return
+	}
 	q.settleAround(p, from, to)
+	q.settlePutOff()
+}
+
+// mostUnsettled is for how many new seconds of arrival the settling may be put off, if no speculative frames come.
+const mostUnsettled = 4
+
+func (q *State) settlePutOff() {
+	if p := q.Local(); p.delayed != nil && p.delayed.unsettled != 0 {
+		q.settleAround(p, p.delayed.unsettled, q.cutoff())
+		p.delayed.unsettled = 0
+	}
 }
 
 // file reports whether there are readings that the query does not wait for.
