@@ -352,8 +352,8 @@ func TestADiscardedSecondsDelayedReadingsCountOnce(t *testing.T) {
 		w := newHarness(t, options{late: 10})
 		w.hot, w.lag[0] = 300, 2500*time.Millisecond
 		w.drawAges = func(reading.Second) []int { return slices.Repeat([]int{1, 3}, 100) }
-		w.addQuery(view.Query{Spec: view.Spec{Area: northEast, Epsilon: 0.05}})
-		w.setDelivery(view.Delivery{Form: view.Panes, ErrorBudget: 1})
+		w.addQuery(view.Query{Spec: view.Spec{Area: southWest, Epsilon: 0.05}})
+		w.change(&view.Update{Deliveries: view.Changes[city.StationID, view.Delivery]{Put: map[city.StationID]view.Delivery{0: {Form: view.Panes, ErrorBudget: 1}}}})
 		w.run(10)
 		w.slowFetches[0], w.ignoreRequests = true, true
 		r := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(0.6, 0.6, 11, 11), Window: 10, Epsilon: 0.05, Patience: 20_000}})

@@ -41,7 +41,7 @@ func (s *Store) Guess(arrival reading.Second, shares []frame.Share) {
 			}
 		}
 	})
-	s.weigh(a)
+	s.survey(a)
 }
 
 // compareWithGuess takes some of the patch's final shares, and what has been taken so far. It returns those that are to be added.

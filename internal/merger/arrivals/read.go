@@ -38,7 +38,7 @@ func (r Region) Clipped() Region {
 func (s *Store) AppendSlices(list []pane.Slice, r Region, in pane.Patch) []pane.Slice {
 	for arrival := r.ArrivedFrom; arrival < r.ArrivedTo; arrival++ {
 		a := s.seconds[arrival-s.first]
-		if a.patches == nil {
+		if !a.mayHave(r, arrival) {
 			continue
 		}
 		for _, y := range a.patches[in].version(r.Source) {
@@ -46,6 +46,22 @@ func (s *Store) AppendSlices(list []pane.Slice, r Region, in pane.Patch) []pane.
 		}
 	}
 	return list
+}
+
+// mayHave reports whether the second may have readings of a region's seconds.
+func (a *second) mayHave(r Region, arrival reading.Second) bool {
+	return a.oldest > 0 && arrival-a.oldest < r.To && arrival-a.youngest >= r.From
+}
+
+// narrowed leaves out the first and the last seconds of arrival that have nothing of a region, in any patch.
+func (s *Store) narrowed(r Region) Region {
+	for r.ArrivedFrom < r.ArrivedTo && !s.at(r.ArrivedFrom).mayHave(r, r.ArrivedFrom) {
+		r.ArrivedFrom++
+	}
+	for r.ArrivedFrom < r.ArrivedTo && !s.at(r.ArrivedTo-1).mayHave(r, r.ArrivedTo-1) {
+		r.ArrivedTo--
+	}
+	return r.Clipped()
 }
 
 func (p *patch) version(source Source) []*pane.Young {
@@ -80,6 +96,7 @@ func (s *Store) CountAlone(c *pane.Counter, q *pane.Query, outline *pane.Outline
 
 // Count returns the totals of one query's readings in a region.
 func (s *Store) Count(q *pane.Query, outline *pane.Outline, r Region) sketch.Totals {
+	r = s.narrowed(r)
 	if r == (Region{}) {
 		return sketch.Totals{}
 	}
@@ -90,6 +107,18 @@ func (s *Store) Count(q *pane.Query, outline *pane.Outline, r Region) sketch.Tot
 
 // HasAny reports whether Count would find any. It is quick if there are many.
 func (s *Store) HasAny(q *pane.Query, outline *pane.Outline, r Region) bool {
+	const few = 2 // seconds of arrival
+	r = s.narrowed(r)
+	first, rest := r, r
+	first.ArrivedTo = min(r.ArrivedFrom+few, r.ArrivedTo)
+	rest.ArrivedFrom = first.ArrivedTo
+	return s.hasAny(q, outline, first) || s.hasAny(q, outline, rest)
+}
+
+func (s *Store) hasAny(q *pane.Query, outline *pane.Outline, r Region) bool {
+	if r.ArrivedFrom >= r.ArrivedTo {
+		return false
+	}
 	list, empty, n := make([]pane.Slice, 0, pane.SettleAge), true, len(outline.Patches)
 	for j := range n {
 		i := (j + n/2) % n // The middle ones are the likeliest to lie within the area.

@@ -8,6 +8,7 @@
 package arrivals
 
 import (
+	"cmp"
 	"slices"
 	"unsafe"
 
@@ -54,7 +55,8 @@ type second struct {
 	lacking             *coverage.Coverage // what the patches lack, once it is opened; nil if nothing
 	patches             []patch            // nil while there are no readings
 	guessed, misguessed bool
-	hasOld              bool // the old readings have not been dropped
+	hasOld              bool           // the old readings have not been dropped
+	youngest, oldest    reading.Second // no young reading has an age outside this range, which is empty at first
 	bytes               int
 }
 
@@ -141,7 +143,7 @@ func (s *Store) Forget(before, oldBefore reading.Second) {
 			for i := range a.patches {
 				a.patches[i].old = nil
 			}
-			s.weigh(a)
+			s.survey(a)
 		}
 	}
 }
@@ -167,12 +169,15 @@ func (s *Store) Shrink(bytes int) {
 	}
 }
 
-func (s *Store) weigh(a *second) {
+// survey notes the size and the ages of a second that has changed.
+func (s *Store) survey(a *second) {
 	s.bytes -= a.bytes
 	a.bytes = len(a.patches) * int(unsafe.Sizeof(patch{}))
 	for i := range a.patches {
 		p := &a.patches[i]
 		for _, y := range p.young {
+			youngest, oldest := y.Ages()
+			a.youngest, a.oldest = min(cmp.Or(a.youngest, youngest), youngest), max(a.oldest, oldest)
 			a.bytes += y.Size()
 		}
 		for j := range p.old {
@@ -247,7 +252,7 @@ func (s *Store) add(a *second, delayed []pane.Delayed, taken *coverage.Coverage)
 		p.add(s.Tiling, lists[i])
 	})
 	a.misguessed = a.guessed && slices.ContainsFunc(a.patches, func(p patch) bool { return p.guess.isWrong() })
-	s.weigh(a)
+	s.survey(a)
 }
 
 func (p *patch) add(t *pane.Tiling, shares []*frame.Share) {

@@ -3,7 +3,6 @@ package query
 import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // describeFlow says when the readings of the next window were taken. It goes by whole steps, so that it does not depend on which are condensed.
@@ -26,19 +25,7 @@ func (q *State) describeFlow(f *answer.Flow) {
 			}
 		}
 	}
-	openFrom, openTo := q.openRange()
-	for s := openFrom; s < min(openTo, first); s++ {
-		if q.hasOpenReadings(s) {
-			first = s
-		}
-	}
-	var newest sketch.Totals
-	for s := openTo - 1; s >= max(openFrom, last, first) && newest.Count == 0; s-- {
-		newest = q.openTotals(s)
-		if newest.Count > 0 {
-			last = s
-		}
-	}
+	first, last, newest := q.withOpen(first, last)
 	first, last = floorTo(first, q.step), floorTo(last, q.step)
 	for _, pane := range q.counted(last, last+q.step) {
 		newest.Add(pane.Totals())

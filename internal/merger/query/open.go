@@ -29,6 +29,7 @@ type open struct {
 	guessed        bool // the last of those seconds of arrival was counted from speculative frames
 
 	enteredTo reading.Second // no second from this one on has had readings added
+	extent    openExtent
 
 	blocked bool           // the store lacks what the next step needs
 	lost    bool           // it never will have it, or a step was given up: the query must be Reset
@@ -208,7 +209,7 @@ func (q *State) recount(oldest reading.Second) {
 	q.sum.Clear()
 	q.summed, q.ahead = q.kept, sketch.Pane{}
 	o := q.open
-	o.oldest, o.cutoff, o.guessed = oldest, max(o.first, oldest), false
+	o.oldest, o.cutoff, o.guessed, o.extent.cutoff = oldest, max(o.first, oldest), false, 0
 }
 
 // Piles are the readings of a step, for all the queries that take it.
@@ -249,7 +250,7 @@ func (q *State) TakeStep(step *Step, piles *Piles, c *pane.Counter, box *timebox
 	}
 	switch step.Kind {
 	case Corrects:
-		o.guessed = false
+		o.guessed, o.extent.cutoff = false, 0
 		return entered
 	case Prepares:
 		o.oldest = q.nextOldest()
@@ -258,6 +259,9 @@ func (q *State) TakeStep(step *Step, piles *Piles, c *pane.Counter, box *timebox
 	}
 	if leaves && q.width() > q.openSeconds() && left >= q.Start() {
 		q.settleOpen(left, c)
+	}
+	if step.Kind != Prepares && o.extent.wanted && o.cutoff == q.cutoff() && !o.drained() {
+		q.findExtent()
 	}
 	return entered
 }
@@ -305,25 +309,4 @@ func (q *State) CheckSparse(least int) {
 		count += p.Count()
 	}
 	o.sparse, o.checkAt = count < uint64(least), o.cutoff+checkEvery
-}
-
-// openRange returns the seconds of the next window that may have open readings in the sum.
-func (q *State) openRange() (from, to reading.Second) {
-	if q.open == nil || q.open.drained() {
-		return 0, 0
-	}
-	return max(q.Start(), q.open.oldest), min(q.end, q.open.enteredTo)
-}
-
-// openOf returns the open readings of one of those seconds.
-func (q *State) openOf(s reading.Second) arrivals.Region {
-	return q.open.region(s, s+1, 0, min(q.open.cutoff, q.cutoff()), arrivals.Final)
-}
-
-func (q *State) openTotals(s reading.Second) sketch.Totals {
-	return q.open.store.Count(q.Compiled, q.open.outline, q.openOf(s))
-}
-
-func (q *State) hasOpenReadings(s reading.Second) bool {
-	return q.open.store.HasAny(q.Compiled, q.open.outline, q.openOf(s))
 }

@@ -140,6 +140,13 @@ func (y *Young) Size() int {
 	return int(unsafe.Sizeof(*y)) + len(y.readings)*int(1+unsafe.Sizeof(youngReading{}))
 }
 
+// Ages returns those of the youngest and the oldest reading.
+func (y *Young) Ages() (youngest, oldest reading.Second) {
+	first, _ := slices.BinarySearch(y.ends[:], 1)
+	last, _ := slices.BinarySearch(y.ends[:], y.ends[SettleAge])
+	return reading.Second(first), reading.Second(last)
+}
+
 // A Slice is some of the readings of one Young.
 type Slice struct {
 	young      *Young

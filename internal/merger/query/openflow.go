@@ -1,0 +1,76 @@
+package query
+
+import (
+	"github.com/gridline/gridline/internal/merger/arrivals"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// The sum does not tell when its open readings were taken. Where punctual readings do not decide a window's flow, it is looked up in the store.
+
+// An openExtent says which seconds of a window have open readings.
+type openExtent struct {
+	wanted      bool           // the last answer needed it, so it is found ahead of the next
+	cutoff      reading.Second // the window's; 0 if nothing is known
+	first, last reading.Second // no earlier second than the first has any, even if none has
+	newest      sketch.Totals  // of the last; zero if there is none
+}
+
+// openRange returns the seconds of the next window that may have open readings in the sum.
+func (q *State) openRange() (from, to reading.Second) {
+	if q.open == nil || q.open.drained() {
+		return 0, 0
+	}
+	return max(q.Start(), q.open.oldest), min(q.end, q.open.enteredTo)
+}
+
+// openOf returns the open readings of one of those seconds.
+func (q *State) openOf(s reading.Second) arrivals.Region {
+	return q.open.region(s, s+1, 0, min(q.open.cutoff, q.cutoff()), arrivals.Final)
+}
+
+func (q *State) openTotals(s reading.Second) sketch.Totals {
+	return q.open.store.Count(q.Compiled, q.open.outline, q.openOf(s))
+}
+
+// findExtent returns that of the next window, whose open readings must all be in the sum.
+func (q *State) findExtent() *openExtent {
+	o := q.open
+	x := &o.extent
+	if x.cutoff == q.cutoff() {
+		return x
+	}
+	from, to := q.openRange()
+	hasAny := func(r arrivals.Region) bool { return o.store.HasAny(q.Compiled, o.outline, r) }
+	if from < x.first && x.cutoff != 0 && !hasAny(o.region(from, x.first, x.cutoff, q.cutoff(), arrivals.Final)) { // so that a gap is searched only once
+		from = x.first
+	}
+	for from < to && !hasAny(q.openOf(from)) {
+		from++
+	}
+	x.cutoff, x.first, x.newest = q.cutoff(), from, sketch.Totals{}
+	for s := to - 1; s >= from && x.newest.Count == 0; s-- {
+		x.last, x.newest = s, q.openTotals(s)
+	}
+	return x
+}
+
+// withOpen widens the first and the last second of the next window that have readings by its open ones. It returns those of the last.
+func (q *State) withOpen(first, last reading.Second) (_, _ reading.Second, newest sketch.Totals) {
+	from, to := q.openRange()
+	if q.open == nil {
+		return first, last, newest
+	}
+	q.open.extent.wanted = from < to && (from < first || last < to)
+	if !q.open.extent.wanted {
+		return first, last, newest
+	}
+	x := q.findExtent()
+	if x.newest.Count == 0 {
+		return first, last, newest
+	}
+	if x.last >= last {
+		last, newest = x.last, x.newest
+	}
+	return min(first, x.first), last, newest
+}
