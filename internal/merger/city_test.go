@@ -2,6 +2,7 @@ package merger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -49,7 +50,7 @@ var (
 	cityCells   = flag.Float64("city.cells", 0, "give every query an area of this many cells")
 	cityWindow  = flag.Int("city.window", 0, "give every query this window")
 	cityEpsilon = flag.Float64("city.epsilon", -1, "give every query this bound")
-	cityLate    = flag.String("city.late", "", "how late the readings are: feeds (as in that profile), minute (all 5 to 60 s), backlog (as feeds, and as many again of up to an hour) or none")
+	cityLate    = flag.String("city.late", "", "how late the readings are: feeds (as in that profile), swift (a fifth by 1 s), minute (all 5 to 60 s), backlog (as feeds, and as many again of up to an hour) or none")
 )
 
 var profiled *benchCity // so that -memprofile sees it
@@ -158,7 +159,7 @@ func newBenchCity(b *testing.B) *benchCity {
 	u := &view.Update{Revision: 1, Cluster: &view.Cluster{City: traffic.NewCity(400, 1), First: origin}}
 	u.Cluster.City.HistoryBinS = *cityBin
 	if *cityLate != "" {
-		u.Cluster.City.LateS = 3600
+		u.Cluster.City.LateS = cmp.Or(map[string]int{"swift": 1}[*cityLate], 3600)
 	}
 	u.Groups.Put = map[city.StationID]view.Group{}
 	territory := view.Territory{Mergers: []string{"a", "b"}}
@@ -188,6 +189,8 @@ func drawAges(random *rand.Rand) []int {
 	switch *cityLate {
 	case "", "none":
 		return []int{0}
+	case "swift":
+		return []int{random.IntN(5) / 4}
 	case "minute":
 		return []int{5 + random.IntN(56)}
 	}

@@ -68,7 +68,10 @@ func (q *State) IsOpen(arrival reading.Second) bool {
 }
 
 // openSeconds is by how much the oldest second with open readings is before the cut-off.
-func (q *State) openSeconds() reading.Second { return min(q.width(), pane.SettleAge+1) }
+// With a short late_s it is the same for nearly all queries, which then share their steps.
+func (q *State) openSeconds() reading.Second {
+	return min(q.width(), min(q.times.Late(), pane.SettleAge)+1)
+}
 
 func (o *open) drained() bool  { return o.oldest >= o.end && !o.guessed }
 func (o *open) finished() bool { return o.drained() && o.binned >= o.end }
@@ -268,7 +271,7 @@ func (q *State) TakeStep(step *Step, piles *Piles, c *pane.Counter, box *timebox
 
 // settleOpen files the counts of all the open readings of a second.
 func (q *State) settleOpen(s reading.Second, c *pane.Counter) {
-	p, whole := q.Local(), q.IsOpen(s+1) && q.IsOpen(s+pane.SettleAge)
+	p, whole := q.Local(), q.IsOpen(s+1) && q.IsOpen(s+q.openSeconds()-1)
 	epsilon := q.PaneEpsilon
 	if !whole {
 		epsilon /= 2

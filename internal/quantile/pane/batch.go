@@ -47,6 +47,7 @@ type batch struct {
 	firstTile   uint32
 	starts      []uint32 // for each tile from firstTile to the last that has readings, where they start; and then their number
 
+	taken      []uint32             // a buffer
 	attributes []reading.Attributes // the memory of that column, which is empty if no reading has any
 }
 
@@ -95,9 +96,7 @@ func (b *batch) load(t *Tiling, delayed []Delayed, youngest, oldest reading.Seco
 				n = uint32(len(s.Ages))
 			} else {
 				for _, age := range s.Ages {
-					if uint32(age)+older-least <= span {
-						n++
-					}
+					n += within(uint32(age)+older, least, span)
 				}
 			}
 			b.starts[t.leaves[s.Cell]-b.firstTile+2] += n
@@ -114,17 +113,26 @@ func (b *batch) load(t *Tiling, delayed []Delayed, youngest, oldest reading.Seco
 				*at += b.copyAll(*at, s, uint16(older))
 				continue
 			}
+			b.taken = extended(b.taken[:0], len(s.Ages))
+			n := uint32(0)
 			for j, age := range s.Ages {
-				if uint32(age)+older-least <= span {
-					b.Speeds[*at], b.X[*at], b.Y[*at], b.Ages[*at] = s.Speeds[j], s.X[j], s.Y[j], age+uint16(older)
-					if hasAttributes {
-						b.Attributes[*at] = s.AttributesAt(j)
-					}
-					*at++
+				b.taken[n] = uint32(j)
+				n += within(uint32(age)+older, least, span)
+			}
+			for _, j := range b.taken[:n] {
+				b.Speeds[*at], b.X[*at], b.Y[*at], b.Ages[*at] = s.Speeds[j], s.X[j], s.Y[j], s.Ages[j]+uint16(older)
+				if hasAttributes {
+					b.Attributes[*at] = s.AttributesAt(int(j))
 				}
+				*at++
 			}
 		}
 	}
+}
+
+// within returns 1 if an age lies from least to least+span, and otherwise 0. It has no branch to mispredict.
+func within(age, least, span uint32) uint32 {
+	return uint32((uint64(age-least) - uint64(span) - 1) >> 63)
 }
 
 // anyAge is more than any age in a batch.

@@ -1,6 +1,7 @@
 package pane
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -158,13 +159,21 @@ func (s *slotting) of(age uint32) uint32 {
 
 // pick appends those that are filed of some readings of a batch, which are given by their ordinals after an index.
 func (s *slotting) pick(list []filedReading, b *batch, before int, ordinals []reading.Speed, least reading.Speed) []filedReading {
+	if s.youngest > s.oldest {
+		return list
+	}
+	first, n := len(list), len(list)
+	list = extended(list, len(ordinals))
 	for _, ordinal := range ordinals {
 		i := before + int(ordinal)
-		if age, speed := uint32(b.Ages[i]), b.Speeds[i]; s.youngest <= age && age <= s.oldest && speed >= least {
-			list = append(list, filedReading{uint16(s.of(age)), speed, b.AttributesAt(i)})
-		}
+		age, speed := b.Ages[i], b.Speeds[i]
+		list[n] = filedReading{age, speed, b.AttributesAt(i)}
+		n += int(within(uint32(age), s.youngest, s.oldest-s.youngest) & within(uint32(speed), uint32(least), math.MaxUint16))
 	}
-	return list
+	for i := first; i < n; i++ {
+		list[i].slot = uint16(s.of(uint32(list[i].slot)))
+	}
+	return list[:n]
 }
 
 // seconds returns how many a slot's pane is of.
@@ -307,7 +316,15 @@ func (b *Builder) File(tasks []*Task, delayed []Delayed, filingOf func(i int) Fi
 	// Queries that leave out the young readings get a batch of the others, which are few.
 	arrival, all, old := delayed[0].Arrival, &b.batches[0], &b.batches[1]
 	loadAll := sync.OnceFunc(func() { all.load(b.pyramid.Tiling, delayed, 1, anyAge) })
-	loadOld := sync.OnceFunc(func() { old.load(b.pyramid.Tiling, delayed, SettleAge+1, anyAge) })
+	loadOld := sync.OnceFunc(func() {
+		oldest := SettleAge + 1
+		for i := range tasks {
+			if filing := filingOf(i); filing.OnlyOld {
+				oldest = max(oldest, arrival-filing.Windowed)
+			}
+		}
+		old.load(b.pyramid.Tiling, delayed, SettleAge+1, oldest)
+	})
 	var limits allowance
 	const queriesPerWorker = 100
 	workers := min(b.workers, 1+len(tasks)/queriesPerWorker)
