@@ -20,7 +20,7 @@ import (
 // An observer sees every message on the network, which no client can. That tells which incomplete answers the faults justify.
 type observer struct {
 	view              view.View                         // the newest that any gateway or merger was sent; it may lack queries
-	pieces            map[string][]*view.Query          // of the transfer that each node was last sent
+	pieces            map[string]arrivedPieces          // of the transfer that each node was last sent
 	gatewayView       view.View                         // the newest that any gateway was sent
 	destinations      map[grid.Cell][]city.StationID    // that any plan has named
 	regrouped         map[city.StationID]bool           // its members have changed
@@ -82,7 +82,7 @@ func (c *cluster) observe(from, to string, m wire.Message) {
 		if m.Piece != nil {
 			c.observePiece(m.Piece, to)
 		}
-		if m.Update != nil {
+		if m.Update != nil && c.pieces[to].complete(m.Needs) {
 			c.observeUpdate(c.withQueries(m, to), c.machine(to).self.Role)
 		}
 	case *wire.Heartbeat:
@@ -349,13 +349,27 @@ func (c *cluster) answersFor(merger string, home city.StationID) bool {
 	return false
 }
 
+// arrivedPieces are the queries that have reached a node ahead of an update, with no piece left out.
+type arrivedPieces struct {
+	wire.QueryTransfer
+	queries []*view.Query
+}
+
+// complete reports false for an update that has overtaken one of its pieces, or lost it. A node does not apply that one either.
+func (a arrivedPieces) complete(needs *wire.QueryTransfer) bool {
+	return needs == nil || a.Since == needs.Since && a.Through >= needs.Through
+}
+
 func (c *cluster) observePiece(p *wire.QueryPiece, to string) {
 	if c.pieces == nil {
-		c.pieces = map[string][]*view.Query{}
-	} else if p.After == p.Since {
-		delete(c.pieces, to)
+		c.pieces = map[string]arrivedPieces{}
 	}
-	c.pieces[to] = append(c.pieces[to], p.Changes.Queries...)
+	switch arrived := c.pieces[to]; {
+	case p.After == p.Since:
+		c.pieces[to] = arrivedPieces{p.QueryTransfer, slices.Clone(p.Changes.Queries)}
+	case p.Continues(arrived.QueryTransfer) && p.After == arrived.Through:
+		c.pieces[to] = arrivedPieces{p.QueryTransfer, append(arrived.queries, p.Changes.Queries...)}
+	}
 }
 
 // withQueries returns an update with the queries that went ahead of it.
@@ -365,7 +379,7 @@ func (c *cluster) withQueries(m *wire.ViewUpdate, to string) view.Update {
 		return u
 	}
 	u.Queries.Put = map[string]*view.Query{}
-	for _, q := range c.pieces[to] {
+	for _, q := range c.pieces[to].queries {
 		if u.Queries.Put[q.ID] = q; q.IsTombstone() {
 			delete(u.Queries.Put, q.ID)
 			u.Queries.Drop = append(u.Queries.Drop, q.ID)
