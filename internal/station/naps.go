@@ -66,6 +66,9 @@ func (s *Station) nap(now node.Now) {
 // mustStayAwake reports whether a writer has too many readings, or a seal that is overdue and so may be waiting for a batch.
 // During a hand-over it may get batches for the other writer, which must have them in the same round.
 func (s *Station) mustStayAwake(now node.Now) bool {
+	if len(s.groups) == 0 { // It gets few messages, and the end of a nap would be one more wake-up.
+		return true
+	}
 	due := s.schedule.Sealable(s.schedule.Clock(now))
 	for w := range s.writers {
 		handsOver := !w.seat.holds(due+1) || w.seat.End() != 0

@@ -17,6 +17,16 @@ func (s *Station) knowsTime(now node.Now) bool {
 	return !s.centre.Doubts(now, clock) && s.host.ClocksAgree(now, clock) && !s.host.Contradicts(now, clock)
 }
 
+// nextStep returns when the station must wake for its schedule. Without a seat it has nothing to commit or to seal, so those steps
+// wait for the acks, which wake it anyway.
+func (s *Station) nextStep() time.Duration {
+	at := min(s.schedule.ForwardAt, s.schedule.SweepAt, s.schedule.CloseAt)
+	if len(s.groups) == 0 {
+		return min(at, s.schedule.CommitAt+s.schedule.Interval()/4)
+	}
+	return min(at, s.schedule.CommitAt, s.schedule.SealAt)
+}
+
 // advanceRound takes the steps of the schedule that are due.
 func (s *Station) advanceRound(now node.Now) {
 	if now.Mono >= s.schedule.ForwardAt {

@@ -361,7 +361,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.ladder.Advance(now)
 	wake = min(wake, now.Mono+s.frames.Advance(now), now.Mono+s.arrivals.Advance(now))
 	s.chains.Advance(now, s.frames.Expired)
-	wake = min(wake, s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.SweepAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
+	wake = min(wake, s.nextStep(), s.router.Wake())
 	s.wakeAt = max(wake, now.Mono)
 	s.nap(now)
 	return s.wakeAt - now.Mono
