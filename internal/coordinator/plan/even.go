@@ -20,7 +20,7 @@ const (
 type census struct {
 	seats, writes map[city.StationID]int
 	fit           map[city.StationID]bool
-	free          int // So many groups cost a station nothing. With far more stations than seats, spreading them would only add syncs and wake-ups.
+	free          int // So many groups cost a station nothing. To spread hubs further would add syncs and wake-ups, and undo their placing.
 }
 
 func (c *census) add(members []city.StationID, n int) {
@@ -51,7 +51,7 @@ func (p *Planner) Even(stations []city.StationID, available func(city.StationID)
 		return nil
 	}
 	c := census{seats: map[city.StationID]int{}, writes: map[city.StationID]int{}, fit: map[city.StationID]bool{}}
-	if len(f.hosts) > city.GroupSize*len(groups) {
+	if hasHubs := f.groups > 0 && !p.city.InDataCentre(); hasHubs || len(f.hosts) > city.GroupSize*len(groups) {
 		c.free = 1
 	}
 	for _, s := range f.hosts {

@@ -244,3 +244,29 @@ func TestHistoryIsRightWhileShardsMove(t *testing.T) {
 		c.runWhileShardsMove()
 	}, []string{"coordinator: moved a shard"})
 }
+
+// useHubs makes the city large enough for hubs, and the planner impatient.
+func (c *cluster) useHubs() {
+	c.usePartialViewsWith(26 - len(c.city.Stations))
+	file := c.city.File
+	file.UplinkMbit = 1000
+	wide, err := city.New(file)
+	must(err)
+	c.city, c.neighbourhood, c.regroupAfter = wide, pick(c, 0, 1), 6*s
+}
+
+func TestThePromisesHoldOnHubs(t *testing.T) {
+	long.Only(t, "its cities are large")
+	t.Parallel()
+	for name, scenario := range map[string]func(*cluster){"any faults": (*cluster).overlappingFaults, "a district's outage": func(c *cluster) { c.darken(3) }} {
+		t.Run(name, func(t *testing.T) {
+			checkSeeds(t, 12, func(c *cluster) {
+				c.useHubs()
+				c.runScenario(scenario)
+				if len(c.view.Homes) > 0 {
+					c.tally["cities with hubs"]++
+				}
+			}, []string{"cities with hubs"})
+		})
+	}
+}
