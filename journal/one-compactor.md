@@ -40,3 +40,4 @@ Without an archive they are also the only way to make a bin again.
 
 A backfill stops at a row that may yet come, and makes the later rows meanwhile. When it came back to that row, it took all later rows as written, also those that had been incomplete the first time.
 They stayed missing for as long as the first row waited, which is hours if a station is lost. Three seeds of 40 showed it, with shards that move. The backfill now asks the store which rows it lacks, as the mending does.
+Three seeds of 300 then showed a second cause. Queries that wait for the same row share a round, which ended with the first query's last row, so the others never got further. It now ends with the last query's.

@@ -151,7 +151,10 @@ func (b *Backfiller) nextRound(s *Source, due []*view.Query) (queries []*view.Qu
 	lead := slices.MinFunc(due, func(p, q *view.Query) int { return cmp.Compare(b.lastIn[p.HistoryKey()], b.lastIn[q.HistoryKey()]) })
 	bin := reading.Second(s.Archive.City.HistoryBinS)
 	from = b.next(s, lead)
-	to = min(s.ready(lead), from/day*day+day, from+s.spanFor(due), from+max(1, reading.Second(rowsAtOnce/len(due)))*bin)
+	for _, q := range due { // Any of them may share the round, and would lose its turn without getting its last rows.
+		to = max(to, s.ready(q))
+	}
+	to = min(to, from/day*day+day, from+s.spanFor(due), from+max(1, reading.Second(rowsAtOnce/len(due)))*bin)
 	if hour := past.HourOf(to); hour > from {
 		to = hour // so that no file is read twice
 	}

@@ -108,15 +108,16 @@ func TestABinInWhichAnAdoptedOverlapEndsKeepsItsAdditions(t *testing.T) {
 
 func TestABinThatComesWhileAnEarlierOneStillWaitsIsBackfilled(t *testing.T) {
 	w := newWorld(t)
-	q := *wide
+	q, older := *wide, *wide
 	q.BackfillFrom, q.Created = monday, w.Open.Millis()
+	older.Key, older.BackfillFrom, older.Created = 4, monday, (w.Cluster.Archive.Before + 1).Millis() // It waits for the same bin, and needs no later one.
 	b := Backfiller{Gateway: "a"}
-	for _, offline := range []bool{true, true, false, false} {
+	for _, offline := range []bool{true, true, true, true, false, false} {
 		w.Mergers = mergersInDoubt{w}
 		if offline {
 			w.Mergers, w.offline = w, true
 		}
-		_, err := b.Advance(t.Context(), w.Source, w.kept(), []*view.Query{&q})
+		_, err := b.Advance(t.Context(), w.Source, w.kept(), []*view.Query{&older, &q})
 		w.must(err)
 	}
 	w.checkHistory(&q, 25*bin, 26*bin)

@@ -131,11 +131,12 @@ func (c *cluster) isExcused(a *api.Answer, delay reading.Second) bool {
 // isPieceExcused is like isExcused for an answer from the archive's files alone, which names the homes whose pieces are not written yet.
 // A piece also waits for the groups that have borrowed slots of its home.
 func (c *cluster) isPieceExcused(a *api.Answer) bool {
+	lastPiece := (c.longestDelay + binS - 1) / binS * binS                                         // A piece waits as a whole.
 	waits := a.EndMS+c.view.City.Schedule.Late().Millis() > c.view.Cluster.Archive.Before.Millis() // The piece may be one in which its late readings arrived.
 	for _, home := range a.Missing {
 		borrowers := c.view.Groups[city.StationID(home)].Destinations
 		if !slices.ContainsFunc(c.excuses, func(e excuse) bool {
-			return (c.standsFor(home, e.group) || waits && slices.Contains(borrowers, e.group)) && e.touches(a, c.longestDelay)
+			return (c.standsFor(home, e.group) || waits && slices.Contains(borrowers, e.group)) && e.touches(a, lastPiece)
 		}) {
 			return false
 		}
