@@ -102,6 +102,20 @@ In simulated time, four minutes of it go through an index of 1 MB twice, the sec
 
 With a grace under 500 ms the last round is the close itself, so delayed readings are still logged just before the seal. To count them ahead there needs an earlier speculative frame, which was not tried.
 
+## A busy hub
+
+The first run of `depot` at full size, on a quiet machine, had an ack p99 of 12 s, 69 bytes written and 67 sent. Its stations took 3.7 cores and 7.6 GB, while its mergers were far behind.
+We suspected the index's limit on memory. But three stations at 900,000 readings a second passed that limit, and had 645 ms.
+
+At 1.7 million the busiest took 62% of a core, and delayed readings were allowed only 60%. That rule was made when their cost came at the end of a grace, too late for a queue to show it.
+
+| delayed readings may fill | ack p99 | answers' p99, ms | readings sent again |
+|---|--:|--:|--:|
+| 60% of the CPU | 57 s | 781 | 2,390,044 |
+| **85%** | 680 ms | 684 | 38,785 |
+
+The machine was busier in the first of those runs. The uplink keeps its 60%. A surge on stations whose CPU is capped was not run again.
+
 ## What the checks found
 
 [The model](../internal/lab/repeatmodel) has 4.1 million states in 258 histories of homes, loans and epochs, with one switch. It finds all ten planted bugs. A first form had a step for each second that an index reads, and 45 million states, with the same result.

@@ -19,9 +19,10 @@ const (
 	// Old frames get this fraction of the uplink and of the CPU. Without room for them they
 	// still get leastCPU, or a peer that is missing frames could wait for ever.
 	pastFraction, leastCPU = 0.25, 0.03
-	// Delayed readings may fill either to this fraction. They cost little until their grace ends, so to wait for a queue would be too late.
+	// Delayed readings may fill the uplink to delayedUpTo, since their frames are still to come when they are taken. Most of their CPU is
+	// spent at once, and shows as a wait, so they may fill more of that.
 	// The share that is taken is at least leastDelayed, and grows by at most delayedGrowth in a second.
-	delayedUpTo, leastDelayed, delayedGrowth = 0.6, 0.05, 1.5
+	delayedUpTo, delayedCPUUpTo, leastDelayed, delayedGrowth = 0.6, 0.85, 0.05, 1.5
 	// At this fraction of a resource, a round's work takes it for 50 ms.
 	busyFraction = 0.1
 )
@@ -56,7 +57,7 @@ func (m *Meter) sample(now node.Now) {
 		m.uplink = float64(used.Uplink-m.before.Uplink) / float64(span)
 		m.periodBegan = now.Mono
 		m.before = used
-		room := delayedUpTo / max(m.cpu, m.uplink, delayedUpTo/delayedGrowth)
+		room := 1 / max(m.cpu/delayedCPUUpTo, m.uplink/delayedUpTo, 1/delayedGrowth)
 		m.delayedShed = 1 - min(max((1-m.delayedShed)*room, leastDelayed), 1)
 	}
 }
