@@ -461,7 +461,7 @@ func TestABacklogLeavesRoomInTheCPUAndIsTakenWholeOnceItFits(t *testing.T) {
 			now.Mono, used.CPU = now.Mono+time.Second, used.CPU+time.Duration(load*float64(time.Second))
 			m.Busy(now)
 		}
-		if want := min(live+backlog, delayedUpTo); math.Abs(load-want) > 0.02 {
+		if want := min(live+backlog, delayedCPUUpTo); math.Abs(load-want) > 0.02 {
 			t.Errorf("with a backlog that would take %v of the CPU, %.2f is used", backlog, load)
 		}
 	}
