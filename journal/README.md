@@ -110,6 +110,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Real streets](streets.md) | Ways are joined and cut again into stretches, kept in a file beside the gateways, and found by a scan. |
 | [A street beside a faster road](beside-a-faster-road.md) | A lesser road's corridor keeps out of reach of a greater one's position errors, or is marked as mixed. |
 | [Matching readings to roads](road-matching.md) | A stateless rule in integers. Kind and speed can move a reading only so far, and never without marking it. |
+| [Segments for users](segments-for-users.md) | Handlers ask a place, which is a query or a segment. A window has the version of the map that was in force at its start. |
 | [Cohorts](cohorts.md) | Four bits of a hash of the id let a claim be tested without any one vehicle, and give the sampling interval. |
 | [Unequal intervals](unequal-intervals.md) | Connectors measure how often vehicles report, and can thin a feed to one interval. Readings get no weights. |
 | [Evidence of a jam](thin-evidence.md) | What one vehicle's stop can account for is set aside before any claim, and places are ranked by delay. |
