@@ -41,7 +41,7 @@ func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error
 		fmt.Fprintf(os.Stderr, "%s held a backup of another cluster, which is now %s.\n", c.File, aside)
 	}
 	return c.say(map[string]any{"file": c.File, "queries": len(b.Queries), "rules": len(b.Rules)},
-		"%d queries and %d rules are in %s.", len(b.Queries), len(b.Rules), c.File)
+		"%d queries and %d rules are in %s.%s", len(b.Queries), len(b.Rules), c.File, describeNetworks(len(b.Networks), "in it"))
 }
 
 type restoreCommand struct {
@@ -76,7 +76,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr, "Restoring %d queries and %d rules ...\n", len(b.Queries), len(b.Rules))
 	}
 	result, err := b.Restore(ctx, apiClient, backup.Options{Replace: c.Replace, NoHistory: c.NoHistory, Unedited: c.Unedited, MovedMS: c.Moved.Millis(localZone())})
-	said := c.say(result, "%d queries and %d rules are in place.%s%s%s", result.Queries, result.Rules, describeNetworks(result.Networks), describeRaise(result.RaisedLateS), describeHistory(result.History))
+	said := c.say(result, "%d queries and %d rules are in place.%s%s%s", result.Queries, result.Rules, describeNetworks(result.Networks, "in place"), describeRaise(result.RaisedLateS), describeHistory(result.History))
 	for _, line := range slices.Concat(result.Notes, result.Refused) {
 		fmt.Fprintln(os.Stderr, line)
 	}
@@ -86,11 +86,11 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	return errors.Join(err, said)
 }
 
-func describeNetworks(n int) string {
+func describeNetworks(n int, where string) string {
 	if n == 0 {
 		return ""
 	}
-	return fmt.Sprintf("\n%s in place too.", counted(n, "network is", "networks are"))
+	return fmt.Sprintf("\n%s %s too.", counted(n, "network is", "networks are"), where)
 }
 
 func describeRaise(lateS int) string {

@@ -164,6 +164,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Wrong answer
 
+- [A new owner of the alerts ended one on a segment of a newer map](a-new-owner-ended-a-segments-alert.md)
 - [After a gateway lost the coordinators, a webhook's last post was a false "firing"](a-late-alert-was-the-last-word.md)
 - [A day that was expiring showed files that had been replaced](an-expiring-day-showed-replaced-files.md)
 - [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md)

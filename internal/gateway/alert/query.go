@@ -69,7 +69,7 @@ func (r *Rule) judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) 
 		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true, reason: roadMixed}
 	case a.IsMixed(): // A segment's next window may not be, so an alert that it has raised stays.
 		s = s.Skip(a.EndMS)
-		s.NoVerdict, s.Data = true, Episode{}
+		s.Last, s.NoVerdict, s.Data = Uncertain, true, Episode{}
 		return s
 	case !Answered(&r.Rule, p):
 		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true, reason: notAnswered}

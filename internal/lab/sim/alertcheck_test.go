@@ -23,12 +23,14 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/roads"
 )
 
 type alertRecord struct {
 	answers   map[window]*gateway.Event // the first complete one that any gateway got
 	queryOf   map[uint64]*gateway.Query // by key; an answer may reach a gateway before its query does
 	arrived   map[window]time.Duration
+	segments  map[string]bool // of all maps
 	doubted   map[window]bool // mergers have differed on it
 	lacks     map[window][]lack
 	heldUntil map[process]time.Duration
@@ -36,7 +38,7 @@ type alertRecord struct {
 
 	episodes map[string]*episode // by id
 	newest   map[[2]string]*episode
-	byQuery  map[[2]string][]*episode // rule and query
+	byQuery  map[[2]string][]*episode // rule, and query with segment
 	missed   map[string][][2]int64    // by rule
 }
 
@@ -44,13 +46,14 @@ func newAlertRecord() alertRecord {
 	return alertRecord{
 		answers: map[window]*gateway.Event{}, queryOf: map[uint64]*gateway.Query{}, arrived: map[window]time.Duration{}, doubted: map[window]bool{}, lacks: map[window][]lack{},
 		heldUntil: map[process]time.Duration{}, episodes: map[string]*episode{}, newest: map[[2]string]*episode{},
-		byQuery: map[[2]string][]*episode{}, missed: map[string][][2]int64{},
+		byQuery: map[[2]string][]*episode{}, missed: map[string][][2]int64{}, segments: map[string]bool{},
 	}
 }
 
 type window struct {
-	key uint64
-	end reading.Second
+	key     uint64
+	end     reading.Second
+	segment string // of a row; a gap is of the whole window
 }
 
 type process struct {
@@ -103,12 +106,38 @@ func (g *rulingGateway) noteAnswers(m wire.Message) {
 }
 
 func (c *cluster) noteAnswer(e *gateway.Event) {
-	w := window{e.Answer.Query, e.Answer.End}
+	w := window{e.Answer.Query, e.Answer.End, e.Place().SegmentID()}
 	switch first := c.answers[w]; {
-	case !e.Answer.Complete() || first != nil && (first.Answer.Observed != e.Answer.Observed || first.Answer.Status != e.Answer.Status):
+	case e.Gap != "" || !e.Answer.Complete() || first != nil && (first.Answer.Observed != e.Answer.Observed || first.Answer.Status != e.Answer.Status):
 		c.doubted[w] = true
 	case first == nil:
 		c.answers[w], c.arrived[w] = e, c.Elapsed()
+	}
+}
+
+// noteTables reads every table that the gateway has, also those that were replayed to it when it started.
+func (g *rulingGateway) noteTables(now node.Now) {
+	if g.tables == nil {
+		var err error
+		g.tables, err = g.gateway.Subscribe(now, gateway.Subscription{Offset: gateway.Offset{Position: gateway.Position{After: 1}}})
+		must(err)
+	}
+	var events [1]gateway.Event
+	for e := &events[0]; g.tables.Read(events[:]) > 0; {
+		if e.Table != nil && e.Gap == "" {
+			g.cluster.queryOf[e.Query.Key] = e.Query
+			g.cluster.noteRows(e)
+		}
+	}
+}
+
+func (c *cluster) noteRows(whole *gateway.Event) {
+	for segment := range roads.Segment(whole.Table.Map.Segments()) {
+		row := new(gateway.Event)
+		new(gateway.RowReader).Read(whole, segment, row)
+		row.Answer.Query = whole.Query.Key
+		c.noteAnswer(row)
+		c.segments[row.Place().SegmentID()] = true
 	}
 }
 
@@ -134,7 +163,7 @@ func (g *rulingGateway) noteGaps(now node.Now) {
 			g.cluster.queryOf[e.Query.Key] = e.Query
 		}
 		for end := e.GapFrom; e.Gap != "" && e.Gap != gateway.Expired && end <= e.Answer.End; end += reading.Second(e.Query.Refresh) {
-			w := window{e.Query.Key, end}
+			w := window{key: e.Query.Key, end: end}
 			g.cluster.lacks[w] = append(g.cluster.lacks[w], lack{process{g.machine.Name, g.run}, g.cluster.Elapsed(), g.patientUntil})
 		}
 	}
@@ -162,7 +191,7 @@ func (c *cluster) hear(from *rulingGateway, body []byte) {
 }
 
 func (c *cluster) hearEpisode(n alert.Notification, fromOwner bool) {
-	of, e, resolves := [2]string{n.Labels["rule"], n.Labels["query"]}, c.episodes[n.ID], n.Status == alert.ResolvedStatus
+	of, e, resolves := [2]string{n.Labels["rule"], n.Labels["query"] + n.Labels["segment"]}, c.episodes[n.ID], n.Status == alert.ResolvedStatus
 	speed := n.Labels["alertname"] == alert.SpeedAlert
 	// Alertmanager is told of what fires even while its outbox is behind.
 	ordered := speed && c.rules[of[0]].Format() != api.AlertmanagerFormat
@@ -210,14 +239,24 @@ func (c *cluster) checkAlerts() {
 			continue
 		}
 		for end := q.row.FirstEnd; end <= c.Second(); end += reading.Second(q.row.Refresh) {
-			if a := c.answerOf(q, end.Millis()); a != nil && end <= c.dueThrough {
+			if a := c.answerOf(q, "", end.Millis()); a != nil && end <= c.dueThrough {
 				c.record.Subscribe(q.acked, a.EndMS-1).Got(*a)
 			}
 		}
 		for _, id := range ruleIDs {
 			if rule := c.rules[id]; rule.Query == "" || rule.Query == q.row.ID {
-				c.checkEpisodes(rule, q)
-				c.checkWindows(rule, q)
+				c.checkEpisodes(rule, q, "")
+				c.checkWindows(rule, q, "")
+			}
+		}
+	}
+	for _, q := range c.roadQueries {
+		for _, segment := range slices.Sorted(maps.Keys(c.segments)) {
+			for _, id := range ruleIDs {
+				if rule := c.rules[id]; rule.Query == "" {
+					c.checkEpisodes(rule, q, segment)
+					c.checkWindows(rule, q, segment)
+				}
 			}
 		}
 	}
@@ -226,8 +265,8 @@ func (c *cluster) checkAlerts() {
 	}
 }
 
-func (c *cluster) answerOf(q *query, endMS int64) *api.Answer {
-	if e := c.answers[window{q.row.Key, reading.SecondOf(endMS)}]; e != nil && c.queryOf[q.row.Key] != nil {
+func (c *cluster) answerOf(q *query, segment string, endMS int64) *api.Answer {
+	if e := c.answers[window{q.row.Key, reading.SecondOf(endMS), segment}]; e != nil && c.queryOf[q.row.Key] != nil {
 		e.Query = c.queryOf[q.row.Key]
 		return new(gateway.Converter).Answer(e)
 	}
@@ -235,51 +274,53 @@ func (c *cluster) answerOf(q *query, endMS int64) *api.Answer {
 }
 
 // episodesOf leaves out those of other queries with the same id.
-func (c *cluster) episodesOf(rule *alert.Rule, q *query) []*episode {
+func (c *cluster) episodesOf(rule *alert.Rule, q *query, segment string) []*episode {
 	if slices.ContainsFunc(c.queries, func(other *query) bool { return other != q && other.row.ID == q.row.ID }) {
 		return nil
 	}
-	return c.byQuery[[2]string{rule.ID, q.row.ID}]
+	return c.byQuery[[2]string{rule.ID, q.row.ID + segment}]
 }
 
 // checkEpisodes goes by the means alone, and not by the product's evaluation.
-func (c *cluster) checkEpisodes(rule *alert.Rule, q *query) {
+func (c *cluster) checkEpisodes(rule *alert.Rule, q *query, segment string) {
 	above := func(a *api.Answer) bool { return a.Status == api.OK && a.MeanMPS > *rule.AboveMPS }
-	for _, e := range c.episodesOf(rule, q) {
+	for _, e := range c.episodesOf(rule, q, segment) {
 		c.tally["alerts checked"]++
+		c.tally["alerts of segments checked"] += min(len(segment), 1)
 		for end := e.sinceMS; end < e.sinceMS+1000*int64(rule.HoldS+q.row.Refresh); end += q.acked.RefreshMS() {
-			if a := c.answerOf(q, end); a == nil || !above(a) {
-				c.violation("%s fires for %s from %.0f, but the window ending %.0f is %+v", rule.ID, q.row.ID, at(e.sinceMS), at(end), a)
+			if a := c.answerOf(q, segment, end); a == nil || !above(a) {
+				c.violation("%s fires for %s from %.0f, but the window ending %.0f is %+v", rule.ID, q.row.ID+segment, at(e.sinceMS), at(end), a)
 			}
 		}
-		if a := c.answerOf(q, e.endMS); e.reason == "" && (a == nil || above(a)) {
-			c.violation("%s is resolved for %s at %.0f, but that window is %+v", rule.ID, q.row.ID, at(e.endMS), a)
+		if a := c.answerOf(q, segment, e.endMS); e.reason == "" && (a == nil || above(a)) {
+			c.violation("%s is resolved for %s at %.0f, but that window is %+v", rule.ID, q.row.ID+segment, at(e.endMS), a)
 		}
 	}
 }
 
 // checkWindows judges the answers as one gateway without faults would. It starts afresh after each that an owner may have lacked.
-func (c *cluster) checkWindows(rule *alert.Rule, q *query) {
+func (c *cluster) checkWindows(rule *alert.Rule, q *query, segment string) {
 	if q.deleted || slices.ContainsFunc(c.queries, func(other *query) bool { return other != q && other.row.ID == q.row.ID }) {
 		return
 	}
 	state := rule.Start()
 	for end := q.row.FirstEnd; end <= c.dueThrough; end += reading.Second(q.row.Refresh) {
-		w, endMS := window{q.row.Key, end}, end.Millis()
+		w, endMS := window{q.row.Key, end, segment}, end.Millis()
 		told := slices.ContainsFunc(c.missed[rule.ID], func(span [2]int64) bool { return span[0] <= endMS && endMS <= span[1] })
-		lacked := slices.ContainsFunc(c.lacks[w], func(l lack) bool { return c.heldUntil[l.process] >= max(l.at, *l.patientUntil) })
-		if c.answerOf(q, endMS) == nil || c.doubted[w] || told || lacked || len(c.heldFrom) == 0 || c.arrived[w] < c.heldFrom[0] {
+		lacked := slices.ContainsFunc(c.lacks[window{key: w.key, end: end}], func(l lack) bool { return c.heldUntil[l.process] >= max(l.at, *l.patientUntil) })
+		if c.answerOf(q, segment, endMS) == nil || c.doubted[w] || told || lacked || len(c.heldFrom) == 0 || c.arrived[w] < c.heldFrom[0] {
 			state = rule.Start()
 			continue
 		}
 		c.tally["windows checked for alerts"]++
+		c.tally["rows checked for alerts"] += min(len(segment), 1)
 		if slices.ContainsFunc(c.heldFrom[1:], func(from time.Duration) bool { return from-3*s < c.arrived[w] && c.arrived[w] < from }) {
 			c.tally["windows judged by a later owner"]++
 		}
-		state = rule.Judge(state, gateway.Place{Query: c.answers[w].Query}, c.answerOf(q, endMS), c.answers[w].Answer.Flow)
-		fires := slices.ContainsFunc(c.episodesOf(rule, q), func(e *episode) bool { return e.sinceMS <= endMS && endMS < e.endMS })
+		state = rule.Judge(state, c.answers[w].Place(), c.answerOf(q, segment, endMS), c.answers[w].Answer.Flow)
+		fires := slices.ContainsFunc(c.episodesOf(rule, q, segment), func(e *episode) bool { return e.sinceMS <= endMS && endMS < e.endMS })
 		if state.Speed.Firing && state.Last == alert.Breach && !fires || state.Last == alert.Clear && fires {
-			c.violation("%s should be firing for %s at %.0f: %v; by the receiver it is: %v", rule.ID, q.row.ID, at(endMS), state.Speed.Firing, fires)
+			c.violation("%s should be firing for %s at %.0f: %v; by the receiver it is: %v", rule.ID, q.row.ID+segment, at(endMS), state.Speed.Firing, fires)
 		}
 	}
 }

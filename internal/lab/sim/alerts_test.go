@@ -32,6 +32,16 @@ func TestAlertsHoldThroughAnyFaults(t *testing.T) {
 	})
 }
 
+func TestAlertsOnSegmentsHoldThroughAnyFaults(t *testing.T) {
+	t.Parallel()
+	checkSomeSeeds(t, 1, 24, func(c *cluster) {
+		c.useStore()
+		c.addRoads()
+		c.runWithAlerts()
+		c.auditRoads()
+	}, []string{"alerts of segments checked", "rows checked for alerts", "windows judged by a later owner", "tables of a second map"})
+}
+
 var alertBugs = []mutants.Bug{
 	bug("an-alert-is-posted-before-it-is-committed", "gateway/alert/ruler", "e := &entry{s.lastSeq, event}", "s.savedSeq = s.lastSeq; s.rule.ruler.confirmedUntil = never; s.rule.ruler.nextShards = now.Mono + time.Second"),
 	bug("a-former-owner-can-write", "coordinator", "record, _ := state.LookUp(l.state.View.Records, &b.Records, w.Duty.Key())", "w.Term = view.DecodeHolder(record).Term"),
@@ -154,6 +164,7 @@ type rulingGateway struct {
 	ruler   *ruler.Ruler
 	now     node.Now
 	witness *gateway.Subscriber
+	tables  *gateway.Subscriber
 
 	isolatedAt   time.Duration  // when it last was
 	patientUntil *time.Duration // for so long after it lost the mergers, it must leave its gaps to a later owner
@@ -168,6 +179,10 @@ func (c *cluster) withRuler(m *machine, env node.Env) node.Role {
 func (g *rulingGateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	g.Role.ApplyView(now, v, u)
 	g.ruler.ApplyView(u)
+	if g.tables != nil { // The ruler may now start again, and then reads the tables that have come in place of gaps.
+		g.tables.Close()
+		g.tables = nil
+	}
 }
 
 func (g *rulingGateway) Receive(now node.Now, from string, m wire.Message) {
@@ -179,6 +194,9 @@ func (g *rulingGateway) Advance(now node.Now) time.Duration {
 	g.now = now
 	sleep := g.Role.Advance(now)
 	g.noteGaps(now)
+	if g.cluster.roadQueries != nil {
+		g.noteTables(now)
+	}
 	return min(sleep, g.ruler.Advance(now))
 }
 

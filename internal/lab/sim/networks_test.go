@@ -54,13 +54,21 @@ func (c *cluster) runWithRoads() {
 	if c.seed%4 == 2 {
 		c.regroupAtRandom()
 	}
+	c.addRoads()
+	c.runSeed()
+	c.auditRoads()
+}
+
+func (c *cluster) addRoads() {
 	c.checkers, c.tables = map[string]*audit.Roads{}, map[roadStream][]takenTable{}
 	c.putMap(func() {
 		c.createOnRoads()
 		c.createOnRoads()
 		c.After(c.Between(5*s, 25*s), func() { c.putMap(func() {}) })
 	})
-	c.runSeed()
+}
+
+func (c *cluster) auditRoads() {
 	for _, q := range c.roadQueries {
 		for _, sub := range c.subscribers {
 			if sub.subscribesTo(q) && c.violated == "" {

@@ -49,7 +49,7 @@ func (w *rule) judgeTable(now node.Now, whole *gateway.Event) int {
 		r.rows.Read(whole, segment, &r.row)
 		othersLack = w.judgeRow(now, n, &r.row, &room) || othersLack
 	}
-	w.forgetSegments(now, n, whole.Gap == "")
+	w.forgetSegments(now, n, whole)
 
 	switch whole.Gap {
 	case gateway.Changed, gateway.Expired, gateway.Deleted, gateway.Relabelled: // which are no missing data
@@ -109,13 +109,15 @@ func (w *rule) judgeRow(now node.Now, n *watchedNetwork, e *gateway.Event, room 
 }
 
 // forgetSegments drops the matches of the segments that a window has shown to be gone, and removes those that no record needs.
-func (w *rule) forgetSegments(now node.Now, n *watchedNetwork, isWindow bool) {
+func (w *rule) forgetSegments(now node.Now, n *watchedNetwork, whole *gateway.Event) {
+	q, end := whole.Query, whole.Answer.End
 	for _, s := range w.shards {
-		ends := func(x *match) bool {
-			return x.Segment != "" && x.Query == n.query.ID && (isWindow && x.table != n.tables || !x.HasEpisode())
-		}
+		// A new owner reads again some windows that were judged, whose map may be older than a match's segment.
+		isNew := whole.Gap == "" && (end+q.Delay).Millis() > s.from.of(q)
+		isGone := func(x *match) bool { return isNew && x.table != n.tables && end.Millis() > x.EndMS }
+		ends := func(x *match) bool { return x.Segment != "" && x.Query == q.ID && (isGone(x) || !x.HasEpisode()) }
 		for _, x := range s.sorted(ends) {
-			if isWindow && x.table != n.tables && !x.gone {
+			if isGone(x) && !x.gone {
 				w.drop(now, s, x)
 			}
 			if x.stirredMS > w.through.After.Millis() {
