@@ -179,7 +179,7 @@ func (b *SegmentBinner) MakeAll() {
 // LacksAll reports whether no segment in the city is complete, once all pieces are made.
 func (b *SegmentBinner) LacksAll() bool { return !b.hasAny.Load() }
 
-// File returns the file, once all pieces are made.
+// File returns the file, once all pieces are made. The binner then lets go of its readings, and can make no other.
 func (b *SegmentBinner) File(source table.Source, extent Extent) (*SegmentFile, error) {
 	for i := range b.header.Batches {
 		batch, parts := &b.header.Batches[i], b.batches[i].parts
@@ -188,5 +188,7 @@ func (b *SegmentBinner) File(source table.Source, extent Extent) (*SegmentFile, 
 		}
 		batch.Layout, batch.Territory, batch.Territories, batch.Extent = source.Layout, source.Territory, source.Territories, extent
 	}
-	return newSegmentFile(b.query.HistoryKey(), &b.header, b.chunks, source, extent)
+	chunks := b.chunks
+	b.Sources, b.batches, b.chunks = nil, nil, nil
+	return newSegmentFile(b.query.HistoryKey(), &b.header, chunks, source, extent)
 }

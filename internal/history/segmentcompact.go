@@ -106,7 +106,8 @@ func mergedSegments(ctx context.Context, opened []*openSegmentFile) (*SegmentFil
 			var sections []section
 			sections, err = f.sectionsOf(own[i])
 			for n, s := range sections {
-				if s.batch = places[n]; s.batch >= 0 {
+				s.batch = places[n]
+				if s.batch >= 0 {
 					chunks[i] = s.appendTo(chunks[i])
 				}
 			}

@@ -25,7 +25,7 @@ import (
 //	for each chunk of 64 segments, where it ends, counted from the first
 //	the chunks
 //
-// Those numbers have 32 bits, little-endian, and all others are sectionReader. A chunk is a section for each batch that has anything to say of it, and then
+// Those numbers have 32 bits, little-endian, and all others are varints. A chunk is a section for each batch that has anything to say of it, and then
 // their CRC-32C. A section is the batch's place in the header, a bit for each segment that it lacks, its length and its parts. A part is how many bins
 // before the arrival its bin begins, and then its records and its facts, each after its length. Records are those of package keyed. Facts are runs of
 // segments: how many, the unobserved share of the bin, the refusals and the silent stations. What is left out has no readings and was all observed.
@@ -71,7 +71,7 @@ type SegmentFile struct {
 	data []byte
 }
 
-// newSegmentFile takes the sections of each chunk.
+// newSegmentFile takes the sections of each chunk, and frees them as it goes.
 func newSegmentFile(generation uint64, header *segmentHeader, chunks [][]byte, source table.Source, extent Extent) (*SegmentFile, error) {
 	header.Chunks = len(chunks)
 	encoded, err := cbor.Marshal(header)
@@ -91,6 +91,7 @@ func newSegmentFile(generation uint64, header *segmentHeader, chunks [][]byte, s
 		// An empty chunk has a checksum too, which includes its number. So a damaged index cannot pass for an empty road.
 		data = le.AppendUint32(append(data, chunk...), checksumOf(i, chunk))
 		le.PutUint32(data[index+4*i:], uint32(len(data)-first))
+		chunks[i] = nil
 	}
 	f := segmentFile{generation: generation, from: math.MaxInt64, oldest: math.MaxInt64, source: source, extent: extent, hash: xxhash.Sum64(data)}
 	for _, b := range header.Batches {
@@ -262,7 +263,8 @@ func appendFacts(b []byte, facts []observation.Facts) []byte {
 		for n < len(facts) && alike(f, &facts[n]) {
 			n++
 		}
-		if facts = facts[n:]; len(facts) == 0 && alike(f, new(observation.Facts)) {
+		facts = facts[n:]
+		if len(facts) == 0 && alike(f, new(observation.Facts)) {
 			break
 		}
 		for _, v := range [...]uint64{uint64(n), bits.ReverseBytes64(math.Float64bits(f.Unobserved)), f.Refused, f.Saved, f.Shed, uint64(len(f.Silent))} {

@@ -64,7 +64,8 @@ func (im *Importer) networkTarget(ctx context.Context, to Cluster, q *view.Query
 			}
 		}
 		// A row that cannot be read may have been on any segment.
-		if all.Observed = b.observed * shareOf(len(b.readings), len(b.readings)+len(b.unreadable)); all.Observed == 0 {
+		all.Observed = b.observed * shareOf(len(b.readings), len(b.readings)+len(b.unreadable))
+		if all.Observed == 0 {
 			all.Lack(uint64(b.unreadableRows()))
 		}
 		return rows, all

@@ -31,7 +31,8 @@ type tableAudit struct {
 	network  view.Network
 	versions map[string]*checkedMap
 	tables   map[table.Window]*checkedTable
-	run      uint64 // of the gateway
+	run      uint64  // of the gateway
+	loss     float64 // of pieces alone
 	checked  map[answer.Status]int
 	seen     map[wire.TableAck]bool
 }
@@ -134,7 +135,7 @@ func (a *tableAudit) receive(from *host, sent *wire.TablePiece) {
 		w.t.Fatal(err)
 	}
 	m, ack := decoded.(*wire.TablePiece), wire.TableAck{Run: sent.Run, Number: sent.Number}
-	if w.rand.Float64() < w.loss {
+	if w.rand.Float64() < max(w.loss, a.loss) {
 		return
 	}
 	w.send("gateway", from.name, &ack)

@@ -56,7 +56,8 @@ func (m *Merger) advanceNetworks(now node.Now, ticked bool) time.Duration {
 	if changed {
 		m.fetcher.FollowPlan(now, m.neededGroups())
 	}
-	if m.tables.Flush(now, ticked); ticked {
+	m.tables.Flush(now, ticked)
+	if ticked {
 		m.maps.Forget(now)
 	}
 	return wake

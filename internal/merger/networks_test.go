@@ -119,7 +119,8 @@ func TestTerritoriesShareANetworksSegmentsAndCountEachReadingOnce(t *testing.T) 
 	w.start("b")
 	w.start("c")
 	w.putLayout(2, []string{"a"}, []string{"b"}, []string{"c"})
-	if w.run(0.1); w.hosts["b"].load()[0].Backfilling == 0 {
+	w.run(0.1)
+	if w.hosts["b"].load()[0].Backfilling == 0 {
 		t.Error("a territory that has not loaded the map is said to have caught up")
 	}
 	w.run(5)
@@ -157,6 +158,28 @@ func TestAMergerThatRestartsAnswersTheNetworksWindowsThatItMissed(t *testing.T) 
 	w.run(11)
 	a.wantComplete(r, 25, 30, 9*time.Second)
 	a.wantComplete(r, 35, 40, 1500*time.Millisecond)
+}
+
+func TestAWindowThatIsAnsweredLateCountsNothingFromAfterItsCutOff(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 5, late: 30}, 0)
+	w.drawAges = func(reading.Second) []int { return []int{1, 2, 3, 4, 5, 9} }
+	r := a.addQuery(view.Spec{Window: 10, Refresh: 5, Delay: 2})
+	w.run(19)
+	w.kill("a")
+	w.run(12)
+	w.start("a")
+	w.run(8)
+	a.wantComplete(r, 20, 30, 14*time.Second)
+}
+
+func TestEveryPieceOfATableReachesAGatewayThatLosesSome(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 5}, 4300)
+	a.loss = 0.3
+	r := a.addQuery(view.Spec{Window: 5, Refresh: 5})
+	w.run(30)
+	a.wantComplete(r, 5, 20, 9*time.Second)
 }
 
 func TestAMaskMakesItsSegmentsIncompleteUntilItIsLiftedAndCostsNoBin(t *testing.T) {
@@ -201,7 +224,8 @@ func TestANetworkQueryHasPlainFramesSentOnANarrowLink(t *testing.T) {
 		t.Errorf("%d and then %d deliveries had panes, and %d frames were fetched", sketched, w.sketchedDeliveries-sketched, w.fetchedFrames-fetched)
 	}
 	w.drop(r.ID)
-	if w.run(5); w.sketchedDeliveries == sketched {
+	w.run(5)
+	if w.sketchedDeliveries == sketched {
 		t.Error("frames stay plain after the query has gone")
 	}
 }
@@ -306,7 +330,8 @@ func TestTheBinsOfSegmentsAreCompactedWithoutChangeAndRemovedWithTheirQuery(t *t
 	if err := a.kept().Remove(t.Context(), &deleted); err != nil {
 		t.Fatal(err)
 	}
-	if w.run(20); files() > 0 {
+	w.run(20)
+	if files() > 0 {
 		t.Errorf("%d files are left, or have come back", files())
 	}
 }
@@ -387,7 +412,8 @@ func TestRandomFaultsCostANetworkTimeButNeverARightRow(t *testing.T) {
 					continue
 				}
 				end := int(w.second()-origin-r.Delay) - 2
-				if a.wantComplete(r, end-10, end, 1500*time.Millisecond); r.KeepsHistory() {
+				a.wantComplete(r, end-10, end, 1500*time.Millisecond)
+				if r.KeepsHistory() {
 					a.wantHistory(r, int(w.second()-origin)-30)
 				}
 			}

@@ -167,6 +167,30 @@ func TestTheIndexAgreesWithTheCheckerOnRandomMaps(t *testing.T) {
 	}
 }
 
+func TestAReadingLiesInACellWithinItsSegmentsReach(t *testing.T) {
+	for seed := range long.Choose[uint64](300, 6000) {
+		rng := rand.New(rand.NewPCG(seed, 3))
+		features, o := randomMap(rng)
+		m, _, err := NewMap(features, o)
+		if err != nil {
+			t.Fatal(err)
+		}
+		n, readings := mustMake(t, o, features...), make([]reading.Reading, 300)
+		for i := range readings {
+			readings[i] = randomReading(rng, features, n.ReachM())
+		}
+		g := gridAround(t, readings, oneOf(rng, 50.0, 250))
+		reach := m.Reach(g)
+		for _, r := range readings {
+			segment, matched := n.Match(r.Position, r.Speed, r.Attributes.Heading()).Segment()
+			cell, _, _ := g.Locate(r.Position)
+			if matched && !slices.Contains(reach.Cells(segment), cell) {
+				t.Fatalf("seed %d: %+v matches %s from cell %d, which is not among %v", seed, r, m.ID(segment), cell, reach.Cells(segment))
+			}
+		}
+	}
+}
+
 func TestTheIndexAgreesWithTheCheckerInHelsinki(t *testing.T) {
 	features, rng := helsinki(t), rand.New(rand.NewPCG(1, 2))
 	for _, accuracy := range []float64{3, 8, 20} {

@@ -16,7 +16,8 @@ import (
 // networkQuery returns a standing query that is on a network and keeps history, or nil. It also gives the version that its imports are matched with.
 func (b *backend) networkQuery(id string) (q *gateway.Query, version view.NetworkVersion, err error) {
 	err = b.do(func(node.Now) error {
-		if q = b.standingQuery(id); q == nil || q.Network == "" || !q.KeepsHistory() {
+		q = b.standingQuery(id)
+		if q == nil || q.Network == "" || !q.KeepsHistory() {
 			q = nil
 		} else {
 			version = b.View().Networks[q.Network].At(&q.Query, 0)

@@ -61,7 +61,8 @@ func (s *Source) mendSegments(ctx context.Context, kept *history.History, querie
 		}
 		for next := max(from, q.FirstBin(reading.Second(s.Archive.City.HistoryBinS))); err == nil && next < end; {
 			before := next
-			if next, err = f.fill(ctx, s, kept, q, next, end); next == before {
+			next, err = f.fill(ctx, s, kept, q, next, end)
+			if next == before {
 				break
 			}
 		}

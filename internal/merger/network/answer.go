@@ -57,7 +57,8 @@ func addHoles(conditions *tally.Conditions, c *city.City, homes ownership.Homes,
 
 // answerIfDue begins to answer a query's next window, if that has all its readings or has waited for them long enough.
 func (t *Territory) answerIfDue(now node.Now, q *query) {
-	if q.awaited = false; q.answering != nil || q.cutoff() > t.newest+1 {
+	q.awaited = false
+	if q.answering != nil || q.cutoff() > t.newest+1 {
 		return
 	}
 	version := t.View.Networks[q.Network].At(q.Query, q.start())
@@ -71,12 +72,14 @@ func (t *Territory) answerIfDue(now node.Now, q *query) {
 	}
 	lacks, untried := t.View.Cluster.MasksUnsure != 0, false
 	for h := range t.holes(s, q.start(), q.end, q.cutoff()) {
-		if lacks, untried = true, h.groups == nil; untried {
+		lacks, untried = true, h.groups == nil
+		if untried {
 			break
 		}
 	}
 	// Patience is for missing data, so a merger that is only behind takes longer.
-	if q.awaited = untried; lacks && t.Clock.Millis(now) < t.Deadline(&q.Spec, q.cutoff(), s.beganAt, untried && t.uncountedBytes > 0) {
+	q.awaited = untried
+	if lacks && t.Clock.Millis(now) < t.Deadline(&q.Spec, q.cutoff(), s.beganAt, untried && t.uncountedBytes > 0) {
 		return
 	}
 	t.answer(q, s)
@@ -123,7 +126,8 @@ func (t *Territory) answer(q *query, s *series) {
 			t.Outbox.add(now, part)
 		},
 		done: func(node.Now) {
-			if q.answering = nil; len(holes) == 0 {
+			q.answering = nil
+			if len(holes) == 0 {
 				q.account.CaughtUp()
 			}
 			q.skipTo(w.End + 1)
@@ -141,7 +145,8 @@ func (t *Territory) conditionsEverywhere(q *query, s *series) *tally.Conditions 
 	if cluster.UnknownPast {
 		sureFrom = max(sureFrom, cluster.First)
 	}
-	if c.Everywhere.Missing = before(sureFrom); c.Everywhere.Missing > 0 {
+	c.Everywhere.Missing = before(sureFrom)
+	if c.Everywhere.Missing > 0 {
 		c.Everywhere.Stations = t.View.Homes.Current(s.region.Shards)
 	}
 	return c

@@ -55,7 +55,8 @@ func (t *Territory) binIfCounted(q *query, l *ledger) {
 	var one *series
 	mayCome := false
 	for _, span := range history.VersionsIn(c, t.View.Networks[q.Network], q.Query, bin) {
-		if one = q.seriesOf(span.Version); one == nil {
+		one = q.seriesOf(span.Version)
+		if one == nil {
 			return
 		}
 		var holes []hole
@@ -83,6 +84,10 @@ func (t *Territory) binIfCounted(q *query, l *ledger) {
 	k := &task{series: one, sources: binner.Sources, pieces: binner.Pieces(), work: binner.Make}
 	k.done = func(node.Now) {
 		h, row, deleted := t.History, l.row, l.deleted
+		k.sources = nil // The store may take long, and these lots are being replaced by rounded ones.
+		for i := range spans {
+			spans[i].Lots = nil
+		}
 		t.writes = append(t.writes, func() {
 			t.inBackground(func(ctx context.Context) error {
 				for i := 0; lacking != nil && i < len(spans); i++ {
@@ -94,7 +99,8 @@ func (t *Territory) binIfCounted(q *query, l *ledger) {
 				}
 				return write(ctx, h, row, deleted, file, bin)
 			}, func(err error) {
-				if t.stale = true; err == nil && lacking != nil {
+				t.stale = true
+				if err == nil && lacking != nil {
 					a := l.tried(bin, t.newest, mayCome)
 					a.lacking, a.needs = lacking, needs
 				}

@@ -132,7 +132,8 @@ func (t *Territory) useStore() {
 	h, length, ledgers := t.History, t.binLength(), maps.Clone(t.ledgers)
 	t.checkedAt, t.stale = t.newest, false
 	t.inBackground(func(ctx context.Context) (err error) {
-		if stored, err = h.StoredSegments(ctx, from, to, length); err == nil && len(ledgers) > 0 {
+		stored, err = h.StoredSegments(ctx, from, to, length)
+		if err == nil && len(ledgers) > 0 {
 			removed, err = h.Tombstones(ctx) // They are written before the bins go.
 		}
 		return err
@@ -189,7 +190,8 @@ func (t *Territory) compare(l *ledger, from, to reading.Second, removed bool) {
 		// What the archive has, gateways make from that.
 		archived := t.View.Cluster.Archives(bin)
 		if !a.givenUp && expired && (archived || a.futile >= triesToGiveUp) {
-			if a.givenUp = true; !archived {
+			a.givenUp = true
+			if !archived {
 				t.givenUp.Add(l.row.ID, bin, bin+length)
 			}
 		}
@@ -260,7 +262,8 @@ func (l *ledger) tried(bin, now reading.Second, mayCome bool) *attempt {
 		l.attempts[bin] = new(attempt)
 	}
 	a := l.attempts[bin]
-	if a.at, a.futile = now, a.futile+1; mayCome {
+	a.at, a.futile = now, a.futile+1
+	if mayCome {
 		a.futile = 0
 	}
 	return a

@@ -87,7 +87,8 @@ func (t *Territory) startTask(of func(*query, *series) *task) bool {
 		for piece := first; piece < end && k.worked != nil; piece++ {
 			k.worked(now, piece)
 		}
-		if k.finished += end - first; k.finished == k.pieces {
+		k.finished += end - first
+		if k.finished == k.pieces {
 			k.done(now)
 		}
 	})

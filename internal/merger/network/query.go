@@ -78,7 +78,8 @@ func (q *query) forget() {
 // endSeries frees those series that a test chooses, and reports whether there were any.
 func (q *query) endSeries(test func(*series) bool) (ended bool) {
 	q.series = slices.DeleteFunc(q.series, func(s *series) bool {
-		if s.ended = test(s); s.ended {
+		s.ended = test(s)
+		if s.ended {
 			s.steps, s.sum, s.summing, s.rounding, ended = nil, nil, nil, nil, true
 		}
 		return s.ended

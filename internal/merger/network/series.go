@@ -211,7 +211,8 @@ func (s *series) round() {
 			}
 		}
 		runs := sizeOf(runsAmong(st.loose))
-		if allRuns += runs; runs > mostRuns {
+		allRuns += runs
+		if runs > mostRuns {
 			fullest, mostRuns = st, runs
 		}
 	}
@@ -260,7 +261,8 @@ func (s *series) replace(st *step, lots []*tally.Lot, firm bool) {
 			return
 		}
 		st.loose = slices.DeleteFunc(st.loose, func(l *tally.Lot) bool { return slices.Contains(lots, l) })
-		if s.bytes += sum.Size() - sizeOf(lots); firm {
+		s.bytes += sum.Size() - sizeOf(lots)
+		if firm {
 			st.firm = append(st.firm, sum)
 		} else {
 			st.loose = append(st.loose, sum)

@@ -97,7 +97,8 @@ func (t *Territory) Apply(changes view.Changes[string, *view.Query]) {
 		drop(id)
 	}
 	for id, q := range changes.Put {
-		if drop(id); q.Network != "" {
+		drop(id)
+		if q.Network != "" {
 			t.rows[id], t.changed = q, true
 		}
 	}
@@ -174,7 +175,8 @@ func (t *Territory) admit(now node.Now, redundant bool) {
 		q.account, q.chargedFrom = budget.Open(a, t.newest), t.newest
 		reviews = append(reviews, budget.Review{Account: &q.account})
 	}
-	if t.started = true; len(reviews) > 0 {
+	t.started = true
+	if len(reviews) > 0 {
 		t.Budget.Admit(t.newest, reviews, redundant)
 	}
 }
@@ -237,7 +239,8 @@ func (t *Territory) followVersions(now node.Now) {
 			if i > 0 {
 				s.from = max(s.from, ceilTo(v.Since, q.step))
 			}
-			if s.began, q.series, q.filling = s.from, append(q.series, s), true; q.remake == nil {
+			s.began, q.series, q.filling = s.from, append(q.series, s), true
+			if q.remake == nil {
 				standing = append(standing, s)
 			} else {
 				remakes = append(remakes, s)

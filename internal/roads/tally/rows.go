@@ -78,7 +78,8 @@ func (m *rowMaker) passOver(until int) {
 			m.describe(&m.rest, m.next, &none)
 			m.hasRest = true
 		default:
-			if m.describe(&m.row, m.next, &none); !alike(&m.row.Answer, &m.rest.Answer) {
+			m.describe(&m.row, m.next, &none)
+			if !alike(&m.row.Answer, &m.rest.Answer) {
 				m.piece.Append(m.next, &m.row)
 			}
 		}
