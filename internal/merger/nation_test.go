@@ -3,6 +3,8 @@ package merger
 import (
 	"encoding/binary"
 	"flag"
+	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -42,7 +44,6 @@ func BenchmarkNation(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(GCPercent))
 	process.PreferHugePages(8 << 30)
 	n := newBenchNation(b)
-	without := liveHeap()
 	n.runUntil(n.first + 2 + reading.Second(60**nationAge))
 	n.tableDelays, n.promptDelays, n.tableBytes, n.stations = nil, nil, 0, 0
 	began, most := cpu(unix.CLOCK_PROCESS_CPUTIME_ID), 0
@@ -51,13 +52,14 @@ func BenchmarkNation(b *testing.B) {
 		for range 6 {
 			n.runUntil(n.next + 10)
 			before, paused := cpu(unix.CLOCK_PROCESS_CPUTIME_ID), time.Now()
-			most = max(most, liveHeap()-without-n.merger.cache.Size()-n.merger.tables.Size())
+			most = max(most, liveHeap()-n.ownHeap-n.merger.cache.Size()-n.merger.tables.Size())
 			collecting, n.skipped = collecting+cpu(unix.CLOCK_PROCESS_CPUTIME_ID)-before, n.skipped-time.Since(paused)
 		}
 	}
 	b.ReportMetric((cpu(unix.CLOCK_PROCESS_CPUTIME_ID)-began-collecting-n.stations).Seconds()/float64(60*b.N), "cores")
 	b.ReportMetric(float64(most)/1e6, "live-MB")
 	b.ReportMetric(float64(n.tableBytes)/1e6/float64(b.N), "table-MB")
+	b.ReportMetric(float64(n.storedBytes())/1e6/float64(*nationAge+b.N), "bin-MB")
 	slices.Sort(n.promptDelays)
 	b.ReportMetric(float64(n.promptDelays[len(n.promptDelays)/2].Microseconds())/1000, "prompt-p50-ms")
 	b.ReportMetric(float64(n.promptDelays[len(n.promptDelays)*99/100].Microseconds())/1000, "prompt-p99-ms")
@@ -65,6 +67,16 @@ func BenchmarkNation(b *testing.B) {
 	if *nationWindow > 0 && len(n.tableDelays) < b.N-1 {
 		b.Error("some tables were not complete")
 	}
+}
+
+func (n *benchNation) storedBytes() (bytes int64) {
+	files, _ := filepath.Glob(filepath.Join(n.dir, "*", "*", "*.segments"))
+	for _, name := range files {
+		if info, err := os.Stat(name); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
 }
 
 func liveHeap() int {
@@ -75,10 +87,12 @@ func liveHeap() int {
 }
 
 type benchNation struct {
-	b      *testing.B
-	view   view.View
-	merger *Merger
-	frames [][][]byte // by second and group
+	b       *testing.B
+	view    view.View
+	merger  *Merger
+	dir     string     // of the store
+	frames  [][][]byte // by second and group
+	ownHeap int        // bytes, before there was a merger
 
 	began   time.Time
 	skipped time.Duration
@@ -100,7 +114,8 @@ const cycleSeconds = 20
 
 func newBenchNation(b *testing.B) *benchNation {
 	n := &benchNation{b: b, first: origin, next: origin, done: make(chan func(node.Now), 1<<16), tables: map[table.Window]*table.Table{}}
-	land, kept := nation.New(*nationSegments, 1), store.Folder(b.TempDir())
+	n.dir = b.TempDir()
+	land, kept := nation.New(*nationSegments, 1), store.Folder(n.dir)
 	m, _, err := roads.NewMap(land.Streets, roads.Options{AccuracyM: nation.AccuracyM})
 	if err == nil {
 		err = networkfiles.Write(b.Context(), kept, m)
@@ -137,6 +152,7 @@ func newBenchNation(b *testing.B) *benchNation {
 	}
 	n.frames = make([][][]byte, cycleSeconds)
 	parallel.For(4, cycleSeconds, func(s int) { n.frames[s] = nationFrames(n.view.City, land, origin+reading.Second(s)) })
+	n.ownHeap = liveHeap()
 	n.merger = New(n, Config{Name: "a", Clock: process.Stopwatch, ThreadClock: process.ThreadTime, Store: kept, Cores: float64(runtime.GOMAXPROCS(0))})
 	n.began = time.Now()
 	n.merger.ApplyView(n.clock(), &n.view, n.view.Snapshot())
