@@ -111,6 +111,8 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [A street beside a faster road](beside-a-faster-road.md) | A lesser road's corridor keeps out of reach of a greater one's position errors, or is marked as mixed. |
 | [Matching readings to roads](road-matching.md) | A stateless rule in integers. Kind and speed can move a reading only so far, and never without marking it. |
 | [Segments for users](segments-for-users.md) | Handlers ask a place, which is a query or a segment. A window has the version of the map that was in force at its start. |
+| [A query on a network](network-queries.md) | Mergers read seconds as blocks, match them once in background jobs, and sketch all segments at once. |
+| [History of segments](segment-history.md) | A file for each bin of arrival, in chunks that can be read alone. |
 | [Cohorts](cohorts.md) | Four bits of a hash of the id let a claim be tested without any one vehicle, and give the sampling interval. |
 | [Unequal intervals](unequal-intervals.md) | Connectors measure how often vehicles report, and can thin a feed to one interval. Readings get no weights. |
 | [Evidence of a jam](thin-evidence.md) | What one vehicle's stop can account for is set aside before any claim, and places are ranked by delay. |

@@ -9,6 +9,7 @@ A prototype had settled that the match is stateless: it found 95.2% at 8 m, wher
 But it worked in a plane, built its tables with floating point, indexed the map's whole box, took an unknown limit for 0, and had never met a speeder.
 
 [The manual](../docs/roads.md#the-matching-rule) states the rule that we chose.
+[internal/roads](../internal/roads/doc.go) states the rule that we chose. [Network queries](network-queries.md) use it.
 
 ## The truth
 

@@ -59,7 +59,7 @@ func BenchmarkNation(b *testing.B) {
 	b.ReportMetric((cpu(unix.CLOCK_PROCESS_CPUTIME_ID)-began-collecting-n.stations).Seconds()/float64(60*b.N), "cores")
 	b.ReportMetric(float64(most)/1e6, "live-MB")
 	b.ReportMetric(float64(n.tableBytes)/1e6/float64(b.N), "table-MB")
-	b.ReportMetric(float64(n.storedBytes())/1e6/float64(*nationAge+b.N), "bin-MB")
+	b.ReportMetric(float64(n.binBytes())/1e6, "bin-MB")
 	slices.Sort(n.promptDelays)
 	b.ReportMetric(float64(n.promptDelays[len(n.promptDelays)/2].Microseconds())/1000, "prompt-p50-ms")
 	b.ReportMetric(float64(n.promptDelays[len(n.promptDelays)*99/100].Microseconds())/1000, "prompt-p99-ms")
@@ -69,14 +69,14 @@ func BenchmarkNation(b *testing.B) {
 	}
 }
 
-func (n *benchNation) storedBytes() (bytes int64) {
+func (n *benchNation) binBytes() (most int64) {
 	files, _ := filepath.Glob(filepath.Join(n.dir, "*", "*", "*.segments"))
 	for _, name := range files {
 		if info, err := os.Stat(name); err == nil {
-			bytes += info.Size()
+			most = max(most, info.Size())
 		}
 	}
-	return bytes
+	return most
 }
 
 func liveHeap() int {

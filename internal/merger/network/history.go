@@ -115,7 +115,7 @@ func (t *Territory) useStore() {
 	}
 	if len(t.writes) > 0 {
 		write := t.writes[0]
-		t.writes = t.writes[1:]
+		t.writes = slices.Delete(t.writes, 0, 1)
 		write()
 		return
 	}

@@ -20,8 +20,6 @@ const (
 	// Runs are rounded once they have this many bytes for each segment. With fewer, a block would be no smaller.
 	runBytesPerSegment = 64
 	leastRunBytes      = 128 << 10
-	// Once a step has this many blocks, they are rounded again with its runs, since each repeats the totals and cohorts of its segments.
-	mostLooseBlocks = 2
 	// A step that is over is rounded if its loose lots have this many bytes, or are this many.
 	leastFirmBytes = 16 << 10
 	mostLoose      = 16
@@ -220,7 +218,7 @@ func (s *series) round() {
 		return
 	}
 	lots := slices.MaxFunc(s.alike(fullest.loose), func(a, b []*tally.Lot) int { return sizeOf(runsAmong(a)) - sizeOf(runsAmong(b)) })
-	if runs := runsAmong(lots); len(lots)-len(runs) < mostLooseBlocks {
+	if runs := runsAmong(lots); len(lots)-len(runs) < mostLoose {
 		lots = runs
 	}
 	s.replace(fullest, lots, false)
