@@ -129,11 +129,15 @@ func TestEveryRowOfANationComesAndOneTownsAreRight(t *testing.T) {
 	})
 
 	town, rows, complete := n.land.Town(0), map[string][]api.Answer{}, 0
+	var firstRows []time.Duration
 	inTown := map[string]bool{}
 	for _, street := range town {
 		inTown[street.ID] = true
 	}
 	tables := n.delays(t, "roads", *nationTables, func(a *api.Answer) {
+		if *a.RowsLeft == network.Segments-1 {
+			firstRows = append(firstRows, time.Since(time.UnixMilli(a.EndMS)).Round(time.Millisecond))
+		}
 		if a.Status == api.OK || a.Status == api.Empty {
 			complete++
 		}
@@ -146,8 +150,8 @@ func TestEveryRowOfANationComesAndOneTownsAreRight(t *testing.T) {
 	stopped.Store(true)
 	running.Wait()
 	slices.Sort(prompt)
-	t.Logf("the tables' last rows came after %v, and a small query's answers after %v at the median and %v at p99; %d readings were not saved",
-		tables, prompt[len(prompt)/2], prompt[len(prompt)*99/100], n.unsaved.Load())
+	t.Logf("the tables' first rows came after %v, and their last after %v", firstRows, tables)
+	t.Logf("a small query's answers came after %v at the median and %v at p99; %d readings were not saved", prompt[len(prompt)/2], prompt[len(prompt)*99/100], n.unsaved.Load())
 	if complete != network.Segments*len(tables) {
 		t.Errorf("%d rows of %d tables are complete", complete, len(tables))
 	}

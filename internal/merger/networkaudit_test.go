@@ -339,7 +339,7 @@ func checkMeanAndShares(r *record, limit reading.Speed, row *table.Row, speeds [
 		fail("the mean is %v", sum/total)
 	}
 	for i := range above {
-		if low, high := row.Band(row.Above[i]); above[i]/total < low || above[i]/total > high {
+		if low, high := row.Band(row.Above[i]); above[i]/total < low || above[i]/total > high || high-low > 2*r.Epsilon {
 			fail("%v is above %d", above[i]/total, thresholds[i])
 		}
 	}

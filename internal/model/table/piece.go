@@ -166,8 +166,12 @@ func (p *Piece) All(yield func(offset, i int) bool) {
 	}
 }
 
-// ErrorAt returns the rank error that is proved for a row. Rounding it up never takes it past the query's epsilon.
-func (p *Piece) ErrorAt(i int) float64 { return min(float64(p.Error[i])/million, p.Epsilon) }
+// ErrorAt returns the rank error that is proved for a row. Rounding it up leaves half of the margin that a sketch keeps below the query's epsilon,
+// or else floating point could make the band of a share wider than twice that.
+func (p *Piece) ErrorAt(i int) float64 {
+	const halfMargin = 0x1p-47
+	return min(float64(p.Error[i])/million, max(p.Epsilon-halfMargin, 0))
+}
 
 // Row sets r to the row at a place in the columns, and reuses r's slices.
 func (p *Piece) Row(i int, r *Row) {

@@ -117,10 +117,16 @@ func TestARowsErrorIsRoundedUpButNotPastEpsilon(t *testing.T) {
 	const epsilon = 0.0123456789
 	var p Piece
 	p.Reset(Header{Window: window, Epsilon: epsilon}, nil, 0, 0)
-	for i, proved := range []float64{0, 1e-12, 0.007, 0.0070000001, epsilon} {
+	for i, proved := range []float64{0, 1e-12, 0.007, 0.0070000001, epsilon - 3*0x1p-48} { // The last is the most that a sketch states.
 		p.Append(i, &Row{Answer: answer.Answer{Error: proved}})
 		if stated := p.ErrorAt(i); stated < proved || stated > min(epsilon, proved+1e-6) || proved == 0 && stated != 0 {
 			t.Errorf("%v is stated as %v", proved, stated)
+		}
+		a := answer.Answer{Error: p.ErrorAt(i)}
+		for share := 0.001; share < 1; share += 0.001 {
+			if low, high := a.Band(share); high-low > 2*epsilon {
+				t.Fatalf("with an error of %v, the share %v has the band from %v to %v", proved, share, low, high)
+			}
 		}
 	}
 }
