@@ -126,16 +126,36 @@ func (v *vertices) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 	if err := expect(in, '[', "a list"); err != nil {
 		return err
 	}
-	position := make([]float64, 0, 4)
 	for in.PeekKind() != ']' {
-		if err := jsonv2.UnmarshalDecode(in, &position); err != nil {
+		p, err := decodePosition(in)
+		if err != nil {
 			return err
 		}
-		if len(position) < 2 {
-			return errNoLine
-		}
-		*v = append(*v, Point(position[:2]))
+		*v = append(*v, p)
 	}
 	_, err := in.ReadToken()
 	return err
+}
+
+// decodePosition reads tokens, since unmarshalling would take a null for 0.
+func decodePosition(in *jsontext.Decoder) (p Point, _ error) {
+	if err := expect(in, '[', "a position"); err != nil {
+		return p, err
+	}
+	for i := 0; ; i++ {
+		token, err := in.ReadToken()
+		switch {
+		case err != nil:
+			return p, err
+		case i >= len(p) && token.Kind() == ']':
+			return p, nil
+		case i >= len(p) && token.Kind() == 'n': // an unknown height
+		case token.Kind() != '0':
+			return p, errNoLine
+		case i < len(p):
+			if p[i], err = strconv.ParseFloat(token.String(), 64); err != nil {
+				return p, errNoLine
+			}
+		}
+	}
 }

@@ -170,6 +170,7 @@ func TestABadMapIsRefusedWithItsFaultAndTheRunningOneStays(t *testing.T) {
 		with(`:10,`, `:"10",`):                    `422 .*features\[0\].*limit_mps`,
 		with(`:10,`, `:500,`):                     `422 .*features\[0\].*limit of 500`,
 		with(`[0.0001,0]`, `[0.0001]`):            `422 .*features\[0\].*coordinates`,
+		with(`[0.0001,0]`, `[0.0001,null]`):       `422 .*features\[0\].*coordinates`,
 		with(`[0.0001,0]`, `[[0,0]]`):             `422 .*features\[0\].*coordinates`,
 		with(`[0.0001,0]`, `[5e5,6e6]`):           `422 .*features\[0\] is not a line`,
 		strings.ReplaceAll(good, `[0.0`, `[50.0`): `422 .*outside the city`,
