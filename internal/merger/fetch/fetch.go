@@ -325,7 +325,7 @@ func (q *queue) starvedRetry(now node.Now) (oldest *pending) {
 	return oldest
 }
 
-func missingSpans(requests []*pending, id city.StationID) (spans []grid.Span) {
+func missingSpans(requests []*pending, id city.StationID) []grid.Span {
 	var all, previous []grid.Cell
 	for _, r := range requests {
 		if cells := r.MissingFrom(id); !slices.Equal(cells, previous) {
@@ -333,8 +333,13 @@ func missingSpans(requests []*pending, id city.StationID) (spans []grid.Span) {
 			previous = cells
 		}
 	}
-	slices.Sort(all)
-	for _, cell := range all {
+	return SpansOf(all)
+}
+
+// SpansOf sorts some cells, and returns them as spans.
+func SpansOf(cells []grid.Cell) (spans []grid.Span) {
+	slices.Sort(cells)
+	for _, cell := range cells {
 		if n := len(spans); n > 0 && cell <= spans[n-1].Last+1 {
 			spans[n-1].Last = cell
 		} else {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/quantile/form"
@@ -49,10 +50,14 @@ func newEntry(f *Frame) entry {
 	return k
 }
 
-func (k *entry) open() *Frame {
+// open leaves out the other cells, if it is given some and the frame is plain.
+func (k *entry) open(cells []grid.Span) *Frame {
 	encoded := k.encoded
 	if k.sparse {
 		encoded, _ = frame.Decompress(nil, encoded)
+	}
+	if cells != nil && len(k.parts) == 0 {
+		encoded = frame.Select(nil, encoded, cells)
 	}
 	return &Frame{Frame: &form.Frame{Frame: frame.Reopen(encoded), Encoded: encoded, Parts: k.parts}, Delivered: k.delivered}
 }
@@ -158,10 +163,15 @@ func (s *Store) Discard(group city.StationID, unwanted func(reading.Second) bool
 }
 
 // Frames returns what is kept of one group's second.
-func (s *Store) Frames(second reading.Second, group city.StationID) (frames []*Frame) {
+func (s *Store) Frames(second reading.Second, group city.StationID) []*Frame {
+	return s.FramesOf(second, group, nil)
+}
+
+// FramesOf is Frames for a caller that needs only some cells. Opening a large frame takes far longer than copying a few of those.
+func (s *Store) FramesOf(second reading.Second, group city.StationID, cells []grid.Span) (frames []*Frame) {
 	s.reach[0] = max(s.reach[0], s.age(second))
 	for _, k := range s.seconds[second][group] {
-		frames = append(frames, k.open())
+		frames = append(frames, k.open(cells))
 	}
 	return frames
 }
