@@ -93,7 +93,7 @@ func (q *State) answerIncomplete(a *answer.Answer) {
 	}
 	if len(a.Missing) == 0 && q.open != nil { // Its open readings have not all been counted.
 		a.Missing = append(a.Missing, q.Local().all.Stations...)
-		covered = total * float64(q.open.cutoff-q.Start()) / float64(q.width())
+		covered -= q.Local().all.Weight * float64(min(max(q.cutoff()-q.open.cutoff, 1), q.width()))
 	}
 	slices.Sort(a.Missing)
 	a.Missing = slices.Compact(a.Missing)
