@@ -31,12 +31,13 @@ func (q *State) openAccount(newest reading.Second, initial bool) {
 
 // Weigh brings the account's Held and Needed up to date. Mergers keep within their limit by these, so it must leave out nothing large.
 func (q *State) Weigh() {
-	rest, panes, steps := q.sum.Size()+q.bins.size(), 0, 0
+	rest, lists, panes, steps := q.sum.Size()+q.bins.size(), 0, 0, 0
 	for i := range q.Parts {
 		p := &q.Parts[i]
 		list, bytes := p.panes.Size()
 		spare := p.panes.Spare()
-		rest += list + spare + p.observed.size() + p.delayed.size()
+		rest += spare
+		lists += list + p.observed.size() + p.delayed.size()
 		panes += q.pool.shareOf(bytes - spare)
 		steps = max(steps, p.panes.Len())
 	}
@@ -44,7 +45,12 @@ func (q *State) Weigh() {
 		rest += q.open.outline.Size()
 	}
 	rest += (len(q.Parts) - 1) * int(unsafe.Sizeof(Part{}))
-	q.Account.Weighed(rest+panes, rest+panes*int(q.width())/max(steps*int(q.step), 1))
+	width, seconds := int(q.width()+q.heldBefore), 0
+	if counted, some := q.Local().Coverage.Newest(); some && !q.Footprint.Empty() {
+		seconds = int(counted.To - q.Oldest())
+	}
+	// A query that is behind, as after a start, holds more seconds than it will.
+	q.Account.Weighed(rest+lists+panes, rest+lists*width/max(seconds, width)+panes*int(q.width())/max(steps*int(q.step), 1))
 }
 
 // Backlog is the bytes that a standing query takes in the lists of the spans while it waits for a window that has ended.
