@@ -16,7 +16,7 @@ func ByQuery(queries []*pane.Query, shares []frame.Share, panes []sketch.Pane) {
 		for i, cell := range q.Cover.Border() {
 			g.AddClipped(&shares[cell], q.Cover.Clip(i), reading.Filter{})
 		}
-		panes[n] = g.Pane(q.Epsilon, reading.ByTime)
+		panes[n] = g.Pane(q.Epsilon, reading.ByTime, 1)
 	}
 }
 
@@ -36,7 +36,7 @@ func PointByPoint(queries []*pane.Query, shares []frame.Share, panes []sketch.Pa
 			}
 			g.Add(&frame.Share{Speeds: room[start:]}, reading.Filter{})
 		}
-		panes[n] = g.Pane(q.Epsilon, reading.ByTime)
+		panes[n] = g.Pane(q.Epsilon, reading.ByTime, 1)
 	}
 }
 

@@ -27,4 +27,4 @@ Not tried: to put each later frame's digest in a following second's. Both of the
 Otherwise the upgrade could have recorded a digest that two holders agreed on. That it does not is our own choice, so that is left to try too.
 
 **How it ended.** A stolen station is beyond the fault model, and as a member it could make up readings that no chain would show. So a chain for later frames would narrow the thief's reach and end nothing. The manual now says that it can falsify every group in which it had a seat within the retention, the status lists those (`former`), and `ban` prints the mask for all of them.
-Writing the test of that statement showed that [a ban did not stop it](a-banned-station-was-still-believed.md). `TestTheStatusListsAFormerMemberThatHasForgedAFrameThatNoMemberHad` holds the rest.
+Writing the test of that statement showed that [a ban did not stop it](a-banned-station-was-still-believed.md). `TestAFormerMemberCannotForgeALaterFrameAndIsListedInTheStatus` holds the rest: since late readings count on arrival, only the later frames that 0.9.0 left are without a chain.
