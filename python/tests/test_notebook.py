@@ -23,14 +23,15 @@ def test_the_notebook_finds_the_change_that_the_demo_made_up(program, tmp_path):
     # The demo and the notebook both count days back, so midnight must not fall between them.
     zone = "Europe/Helsinki"
     wait_until(lambda: pd.Timestamp.now(zone).strftime("%H:%M") < "23:58")
-    oldest = pd.Timestamp.now(zone).normalize() - pd.Timedelta(days=14)
+    today = pd.Timestamp.now(zone).normalize()
+    oldest = today - pd.DateOffset(days=14)
 
     def has_history():
         assert demo.poll() is None
         try:
             with gridline.connect(dir=tmp_path / "gridline-data") as city:
                 queries = city.queries()
-                return queries and not (city.history(queries, oldest, oldest + pd.Timedelta(days=1)).status == "incomplete").any()
+                return queries and not (city.history(queries, oldest, today).status == "incomplete").any()
         except gridline.GridlineError:
             return False
 
