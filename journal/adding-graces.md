@@ -16,4 +16,4 @@ The price is that, after a fault, some groups have the grace before the stated s
 There was a second way to the same broken promise. A station that is cut off from the coordinators loses its seats, so the grace is stated without it. It still routes, and called a reading of 61 s `expired` in a city that by then had an hour's grace.
 Each grant now says how many graces there are. A router calls a reading `expired` only if it is from before the last grant that agreed with its view, and otherwise leaves that to the group.
 
-[The tests](../internal/station/addedgraces_test.go) have both cases, and `review/cutoffs` again allows no `late` or `expired` within a stated grace.
+[The tests](../internal/station/raise_test.go) have both cases, and `review/cutoffs` again allows no `late` or `expired` within a stated grace.
