@@ -47,5 +47,5 @@ An acknowledgement was only an upper bound, so each doubtful reading had to be s
 |---|---|
 | The simulation with late senders, 560 seeds | One wrong count: a merger's copy of a stepped query skipped the delayed readings of the cluster's first step. One seed left resends `unknown` 21 s after healing, since a refill of the index starved new readings. Both are mended, and 300 seeds then passed. |
 | The same | Ten failures were the check's own. It forbade a silent station in a window without faults, also when the station was cut off while the window waited. |
-| `faults --only cut-backhaul --late-s 60`, on uplinks of 1.9 Mbit/s | Congestion that never ended: 240,000 of 623,000 readings were saved, where the last release saved all. The first guess was the home's questions to borrowers, and the second its commits of delayed readings. Limits on either changed nothing. A bisection led to the rows that say in which cells a lot was shed: 9 runs of 9 failed with them, and none of 4 without. |
+| `faults --only cut-backhaul --late-s 60`, on uplinks of 1.9 Mbit/s | Congestion that never ended: 240,000 of 623,000 readings were saved, where the last release saved all. The first guess was the home's questions to borrowers, and the second its commits of delayed readings. Limits on either changed nothing. A bisection led to the rows that say in which cells a lot was shed: 7 runs of 7 failed with them, and none of 4 without. |
 | `depot --faults`, at 60,000 readings/s on a busy machine | 22 faults, and 17,755 answers exact. A reading counted at most 1,190 ms after its acknowledgement. |
