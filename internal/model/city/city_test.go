@@ -22,6 +22,9 @@ func TestTheErrorForABadCityFileSaysWhatIsWrong(t *testing.T) {
 		`{"bbox": [0, 0, 1, 1], "cell_m": -5, ` + threeStations + `}`:             "cell_m",
 		`{"bbox": [0, 0, 1, 1], "cell_m": 1, ` + threeStations + `}`:              "cells is more than",
 		`{"bbox": [0, 0, 1, 1], "later_graces_ms": [400], ` + threeStations + `}`: "later_graces_ms: 400 is not above",
+		`{"bbox": [0, 0, 1, 1], "shards": 2}`:                                     "shards: 2 is not from 3",
+		`{"bbox": [0, 0, 1, 1], "shards": 4, ` + threeStations + `}`:              "not both",
+		`{"bbox": [0, 0, 1, 1], "shards": 4, "uplink_mbit": -1}`:                  "uplink_mbit",
 		`{"bbox": [0, 0, 1, 1], "grace_ms": 1, ` + threeStations + `}`:            "grace_ms",
 		`{"bbox": [0, 0, 1, 1], "replication": "paxos", ` + threeStations + `}`:   "replication",
 	} {

@@ -37,6 +37,23 @@ func TestAFrameSurvivesEncoding(t *testing.T) {
 	}
 }
 
+func TestASilentStationPutsInDoubtOnlyTheShardsOfAHubThatItFeeds(t *testing.T) {
+	sent := example
+	sent.Shards, sent.HomeSilent = []city.ShardID{1, 2, 5}, false
+	sent.Feeders = Feeders{Silent: []city.StationID{-2, 5, 6}, Feeds: []Feed{
+		{Station: 5, Shard: 2}, {Station: 5, Shard: 5}, {Station: 6, Shard: AllShards}, {Station: 6, Shard: 1},
+	}}
+	f, err := Decode(sent.Encode())
+	if err != nil || !reflect.DeepEqual(f, sent) || f.IsHomeOf(f.Group) || !f.IsHomeOf(2) {
+		t.Fatalf("got %+v, %v", f, err)
+	}
+	for shard, want := range map[city.ShardID][]city.StationID{1: {-2, 6}, 2: {-2, 5, 6}} {
+		if got := f.SilentIn(shard); !slices.Equal(got, want) {
+			t.Errorf("in shard %d, %v are silent", shard, got)
+		}
+	}
+}
+
 func TestOnlyALaterFrameThatListsNothingIsQuiet(t *testing.T) {
 	quiet := Frame{Group: 7, Second: 100, Graces: Graces{Delay: 5, Later: []reading.Second{5}, Quiet: true}}
 	if got, err := Decode(Select(nil, quiet.Encode(), []grid.Span{{First: 1, Last: 2}})); err != nil || !got.Quiet || got.Delay != 5 {
