@@ -50,6 +50,7 @@ var (
 	cityCells   = flag.Float64("city.cells", 0, "give every query an area of this many cells")
 	cityWindow  = flag.Int("city.window", 0, "give every query this window")
 	cityEpsilon = flag.Float64("city.epsilon", -1, "give every query this bound")
+	cityWaits   = flag.Bool("city.waits", false, "with -city.late, a quarter of the queries wait 5, 30 or 120 s, as in the profile feeds")
 	cityLate    = flag.String("city.late", "", "how late the readings are: feeds (as in that profile), swift (a fifth by 1 s), minute (all 5 to 60 s), backlog (as feeds, and as many again of up to an hour) or none")
 )
 
@@ -262,6 +263,9 @@ func (c *benchCity) replaceQueries(n int) {
 		u.Queries.Put[id] = &view.Query{
 			ID: id, Created: c.next.Millis() - 1, Key: uint64(c.asked), FirstEnd: (c.next/refresh + 1) * refresh,
 			Spec: view.Spec{Area: q.Area, Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000},
+		}
+		if *cityWaits && c.asked%4 == 1 {
+			u.Queries.Put[id].Delay = []reading.Second{5, 30, 120}[c.asked/4%3]
 		}
 		if c.waiting != nil && q.Refresh == 1 && slices.Contains(timedWindows, q.Window) {
 			c.waiting[uint64(c.asked)] = newQuery{q.Window, c.now}

@@ -3,6 +3,7 @@ package build
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/arrivals"
@@ -21,8 +22,11 @@ type Stepper struct {
 	// A query to which fewer readings than this arrive in a second is better served by filing.
 	Sparse int
 
-	piles query.Piles
+	piles [lanes]query.Piles
 }
+
+// lanes is how many classes are stepped side by side. One alone leaves most workers idle between its phases.
+const lanes = 4
 
 // A class is the queries that take the same step.
 type class struct {
@@ -82,10 +86,10 @@ func (s *Stepper) CatchUp(queries []*query.State, newest reading.Second, prepare
 
 // take charges the queries for the steps of a new second, as for its build.
 func (s *Stepper) take(classes []*class, newest reading.Second) {
-	var lone []*class // of one query each
+	var shared, lone []*class // the latter of one query each
 	for _, c := range classes {
 		if len(c.queries) >= sharedClass {
-			s.takeShared(c, c.Arrival >= newest)
+			shared = append(shared, c)
 			continue
 		}
 		for i := range c.queries {
@@ -93,18 +97,32 @@ func (s *Stepper) take(classes []*class, newest reading.Second) {
 		}
 	}
 	slices.SortStableFunc(lone, func(a, b *class) int { return len(b.queries[0].Patches()) - len(a.queries[0].Patches()) })
-	parallel.For(s.Workers, len(lone), func(i int) { s.takeEach(&lone[i].Step, lone[i].queries, nil, lone[i].Arrival >= newest) })
+	var taken atomic.Int64
+	parallel.For(s.Workers, min(len(shared), lanes)+1, func(lane int) {
+		if lane == min(len(shared), lanes) {
+			parallel.For(s.Workers, len(lone), func(i int) { s.takeEach(&lone[i].Step, lone[i].queries, nil, lone[i].Arrival >= newest) })
+			return
+		}
+		for i := taken.Add(1) - 1; i < int64(len(shared)); i = taken.Add(1) - 1 {
+			s.takeShared(shared[i], &s.piles[lane], shared[i].Arrival >= newest)
+		}
+	})
 }
 
-func (s *Stepper) takeShared(c *class, live bool) {
+func (s *Stepper) takeShared(c *class, piles *query.Piles, live bool) {
 	patches, attributes := PatchesOf(s.Tiling, c.queries)
-	s.Store.Load(&s.piles.Entering, patches, attributes, s.Workers, c.Entering[:]...)
-	s.Store.Load(&s.piles.Leaving, patches, attributes, s.Workers, c.Leaving)
-	s.piles.Entering.Tally(s.Workers)
-	s.piles.Leaving.Tally(s.Workers)
+	load := func(p *pane.Pile, regions ...arrivals.Region) {
+		if slices.ContainsFunc(regions, func(r arrivals.Region) bool { return r != arrivals.Region{} }) {
+			s.Store.Load(p, patches, attributes, s.Workers, regions...)
+			p.Tally(s.Workers)
+		}
+	}
+	load(&piles.Entering, c.Entering)
+	load(&piles.Newest, c.Newest[:]...)
+	load(&piles.Leaving, c.Leaving)
 	const neighbours = 16
 	parallel.For(s.Workers, (len(c.queries)+neighbours-1)/neighbours, func(chunk int) {
-		s.takeEach(&c.Step, c.queries[chunk*neighbours:min((chunk+1)*neighbours, len(c.queries))], &s.piles, live)
+		s.takeEach(&c.Step, c.queries[chunk*neighbours:min((chunk+1)*neighbours, len(c.queries))], piles, live)
 	})
 }
 

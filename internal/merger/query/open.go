@@ -132,7 +132,8 @@ func (q *State) openLags(cutoff reading.Second) (lags, blocked bool) {
 type Step struct {
 	Kind     StepKind
 	Arrival  reading.Second
-	Entering [2]arrivals.Region
+	Entering arrivals.Region
+	Newest   [2]arrivals.Region // with a wait, the second that enters the window: what had arrived, and what arrives now
 	Leaving  arrivals.Region
 }
 
@@ -173,7 +174,7 @@ func (q *State) NextStep(newest reading.Second) (_ Step, ok bool) {
 		return q.NextStep(newest)
 	case has && o.guessed:
 		step.Kind = Corrects
-		step.Entering[0] = o.region(o.oldest, o.cutoff-q.wait, arrival, o.cutoff, arrivals.Corrections)
+		step.Entering = o.region(o.oldest, o.cutoff-q.wait, arrival, o.cutoff, arrivals.Corrections)
 		step.Leaving = o.region(o.oldest, o.cutoff-q.wait, arrival, o.cutoff, arrivals.WrongGuesses)
 	case o.guessed || arrival >= q.cutoff():
 		o.blocked = o.guessed
@@ -197,8 +198,9 @@ func (q *State) NextStep(newest reading.Second) (_ Step, ok bool) {
 func (q *State) stepFrom(source arrivals.Source) (step Step) {
 	o := q.open
 	oldest, end := q.nextOldest(), o.cutoff-q.wait
-	step.Entering[0] = o.region(oldest, end+1, o.cutoff, o.cutoff+1, source)
-	step.Entering[1] = o.region(max(oldest, end), end+1, 0, o.cutoff, arrivals.Final)
+	step.Entering = o.region(oldest, end, o.cutoff, o.cutoff+1, source)
+	step.Newest[0] = o.region(max(oldest, end), end+1, 0, o.cutoff, arrivals.Final)
+	step.Newest[1] = o.region(max(oldest, end), end+1, o.cutoff, o.cutoff+1, source)
 	step.Leaving = o.region(o.oldest, oldest, 0, o.cutoff, arrivals.Final)
 	return step
 }
@@ -212,35 +214,42 @@ func (q *State) recount(oldest reading.Second) {
 	q.sum.Clear()
 	q.summed, q.ahead = q.kept, sketch.Pane{}
 	o := q.open
-	o.oldest, o.cutoff, o.guessed, o.extent.cutoff = oldest, max(o.first, oldest), false, 0
+	o.oldest, o.cutoff, o.guessed = oldest, max(o.first, oldest), false
+	o.extent.forget()
 }
 
 // Piles are the readings of a step, for all the queries that take it.
-type Piles struct{ Entering, Leaving pane.Pile }
+type Piles struct{ Entering, Newest, Leaving pane.Pile }
 
 // TakeStep takes the step that NextStep has just returned. Without piles it reads the store itself. If the box expires, the query is lost.
 func (q *State) TakeStep(step *Step, piles *Piles, c *pane.Counter, box *timebox.Box) (entered uint64) {
 	o := q.open
-	enters, leaves := step.Entering != [2]arrivals.Region{}, step.Leaving != arrivals.Region{}
-	switch {
-	case !enters:
-	case piles != nil:
-		entered = c.Count(&piles.Entering, q.Compiled, box).Count
-	default:
-		entered = o.store.CountAlone(c, q.Compiled, o.outline, box, step.Entering[:]...).Count
+	count := func(pile *pane.Pile, regions ...arrivals.Region) sketch.Totals {
+		if pile == nil {
+			return o.store.CountAlone(c, q.Compiled, o.outline, box, regions...)
+		}
+		return c.Count(pile, q.Compiled, box)
 	}
-	if enters {
+	var entering, newest, leaving *pane.Pile
+	if piles != nil {
+		entering, newest, leaving = &piles.Entering, &piles.Newest, &piles.Leaving
+	}
+	if step.Entering != (arrivals.Region{}) {
+		entered = count(entering, step.Entering).Count
 		q.sum.AddCounts(&c.Counts)
 	}
-	if entered > 0 {
-		o.enteredTo = max(o.enteredTo, step.Entering[0].To, step.Entering[1].To)
+	if step.Newest != [2]arrivals.Region{} {
+		totals := count(newest, step.Newest[:]...)
+		q.sum.AddCounts(&c.Counts)
+		entered += totals.Count
+		o.extent.entered = enteredSecond{second: o.cutoff - q.wait, cutoff: o.cutoff + 1, totals: totals}
 	}
-	switch {
-	case !leaves:
-	case piles != nil:
-		c.Count(&piles.Leaving, q.Compiled, box)
-	default:
-		o.store.CountAlone(c, q.Compiled, o.outline, box, step.Leaving)
+	if entered > 0 {
+		o.enteredTo = max(o.enteredTo, step.Entering.To, step.Newest[0].To, step.Newest[1].To)
+	}
+	leaves := step.Leaving != arrivals.Region{}
+	if leaves {
+		count(leaving, step.Leaving)
 	}
 	if box.Expired() {
 		o.lost = true
@@ -253,7 +262,8 @@ func (q *State) TakeStep(step *Step, piles *Piles, c *pane.Counter, box *timebox
 	}
 	switch step.Kind {
 	case Corrects:
-		o.guessed, o.extent.cutoff = false, 0
+		o.guessed = false
+		o.extent.forget()
 		return entered
 	case Prepares:
 		o.oldest = q.nextOldest()

@@ -14,7 +14,16 @@ type openExtent struct {
 	cutoff      reading.Second // the window's; 0 if nothing is known
 	first, last reading.Second // no earlier second than the first has any, even if none has
 	newest      sketch.Totals  // of the last; zero if there is none
+	entered     enteredSecond
 }
+
+// An enteredSecond is the open readings with which a second entered a window that waits, as a step has counted them.
+type enteredSecond struct {
+	second, cutoff reading.Second
+	totals         sketch.Totals
+}
+
+func (x *openExtent) forget() { x.cutoff, x.entered = 0, enteredSecond{} }
 
 // openRange returns the seconds of the next window that may have open readings in the sum.
 func (q *State) openRange() (from, to reading.Second) {
@@ -30,6 +39,9 @@ func (q *State) openOf(s reading.Second) arrivals.Region {
 }
 
 func (q *State) openTotals(s reading.Second) sketch.Totals {
+	if e := &q.open.extent.entered; e.second == s && e.cutoff == min(q.open.cutoff, q.cutoff()) {
+		return e.totals
+	}
 	return q.open.store.Count(q.Compiled, q.open.outline, q.openOf(s))
 }
 
