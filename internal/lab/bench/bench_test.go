@@ -89,17 +89,17 @@ func TestANewQuerysWindowsCountFromItsFirstCompleteAnswer(t *testing.T) {
 }
 
 // sentWithLosses returns the record of a run in which some readings were late or unknown, and those that were saved.
-func sentWithLosses(t testing.TB) (r *Record, m *traffic.Model, saved, doubtful []client.Reading) {
+func sentWithLosses(t testing.TB) (r *Record, m *world, saved, doubtful []client.Reading) {
 	c, err := city.New(traffic.NewCity(4, 1))
 	if err != nil {
 		t.Fatal(err)
 	}
 	p := Profile{Stations: 4, Rate: 200, Queries: 1, Seconds: 4, Surge: true}
 	r = &Record{Profile: p, Start: start, Part: Part{0, 1}, Sent: newSent(p.Seconds)}
-	m = traffic.New(c, p.Rate, 1)
+	m = &world{Model: traffic.New(c, p.Rate, 1)}
 	for n := range 4 * p.Seconds {
 		batch := &load.StationSecond{Station: n % 4, Second: start + reading.Second(n/4)}
-		load.Synthetic(m, func() traffic.Surge { return p.surge(start) })(batch)
+		load.Synthetic(m.Model, func() traffic.Surge { return p.surge(start) })(batch)
 		for i, sent := range batch.Readings {
 			ack := client.Saved
 			switch {

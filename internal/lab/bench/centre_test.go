@@ -14,7 +14,7 @@ import (
 func TestTheCentreHasTheCitysLoadAndEachStationGetsSomeOfEveryHomes(t *testing.T) {
 	var readings [2][]reading.Reading
 	var queries [2]traffic.Query
-	var m *traffic.Model
+	var m *world
 	for i, name := range []string{"city", "centre"} {
 		p, _ := Named(name)
 		p.Seed, p.Rate = 1, 50_000

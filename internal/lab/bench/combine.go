@@ -14,7 +14,6 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -37,6 +36,12 @@ func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, err
 		return nil, err
 	}
 	checked := audit.Verify(ctx, claims, combined.truth(model))
+	var rows audit.Result
+	if model.land != nil {
+		if rows, err = combined.checkRows(ctx, model); err != nil {
+			return nil, err
+		}
+	}
 	for _, c := range combined.Sent.Contradictions {
 		checked.Add(audit.Contradicted(c.Reading, c.Statuses))
 	}
@@ -54,7 +59,7 @@ func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, err
 			machines = append(machines, *r.Machine)
 		}
 	}
-	return newReport(combined, c, machines, checked), ctx.Err()
+	return newReport(combined, c, machines, checked, rows), ctx.Err()
 }
 
 // addUp makes one record of those of all parts.
@@ -74,6 +79,8 @@ func addUp(records []*Record) (*Record, error) {
 		combined.Attack = cmp.Or(combined.Attack, r.Attack)
 		combined.PlanResponse = cmp.Or(combined.PlanResponse, r.PlanResponse)
 		combined.Outage = cmp.Or(combined.Outage, r.Outage)
+		combined.Upkeep = cmp.Or(combined.Upkeep, r.Upkeep)
+		combined.ZoneBytes += r.ZoneBytes
 		combined.Bulk.merge(r.Bulk)
 		combined.Recoveries = append(combined.Recoveries, r.Recoveries...)
 		combined.Notes = append(combined.Notes, r.Notes...)
@@ -116,7 +123,7 @@ func (s *Sent) merge(other *Sent) {
 	s.Exceptions = append(s.Exceptions, other.Exceptions...)
 }
 
-func (r *Record) claims(m *traffic.Model) ([]audit.Claim, error) {
+func (r *Record) claims(m *world) ([]audit.Claim, error) {
 	queries := map[int]*audit.Query{}
 	claims := make([]audit.Claim, len(r.Answers.Samples))
 	for i, s := range r.Answers.Samples {
@@ -133,7 +140,7 @@ func (r *Record) claims(m *traffic.Model) ([]audit.Claim, error) {
 }
 
 // truth regenerates the readings that were sent, and leaves out those that were recorded as not saved.
-func (r *Record) truth(m *traffic.Model) audit.Truth {
+func (r *Record) truth(m *world) audit.Truth {
 	exceptions := map[[3]int]Exception{}
 	for _, e := range r.Sent.Exceptions {
 		exceptions[[3]int{e.Station, e.Second, e.Part}] = e

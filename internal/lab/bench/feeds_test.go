@@ -16,7 +16,7 @@ import (
 )
 
 // firstSecondOfFeeds returns what each station is sent of the first second of an hour's run.
-func firstSecondOfFeeds(t *testing.T) (Profile, *traffic.Model, []load.StationSecond) {
+func firstSecondOfFeeds(t *testing.T) (Profile, *world, []load.StationSecond) {
 	p, _ := Named("feeds")
 	p.Stations, p.Rate, p.Seconds = 64, 100_000, 3700
 	file := traffic.NewCity(p.Stations, 1)

@@ -11,7 +11,6 @@ import (
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/fleet"
 	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -24,7 +23,7 @@ type Runner struct {
 	Nodes    []cluster.Node // those on this machine, if this part is the one to watch them
 	Progress io.Writer
 
-	model       *traffic.Model
+	model       *world
 	stations    []int
 	sender      *load.Sender
 	fleet       *fleet.Fleet // or nil
@@ -93,6 +92,9 @@ func (p *Runner) Run(ctx context.Context, start reading.Second) (*Record, error)
 		p.queryLoad.listening.Wait()
 		r.Fingerprint = p.model.Fingerprint()
 		p.queryLoad.scores.fill(r)
+		for _, w := range p.queryLoad.tables {
+			r.Answers.merge(&w.seen)
+		}
 		if r.Bulk = p.queryLoad.bulk; p.queryLoad.bulkErr != nil {
 			r.Void = append(r.Void, "the roads were not registered: "+p.queryLoad.bulkErr.Error())
 		}

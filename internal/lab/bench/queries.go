@@ -17,7 +17,6 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -37,10 +36,11 @@ const (
 // A queryLoad registers one part's queries and subscribes to their answers.
 type queryLoad struct {
 	profile Profile
-	model   *traffic.Model
+	model   *world
 	clients []*client.Client // each starts with another gateway
 	scores  scores
 	queries []*trackedQuery
+	tables  []*tableWatcher
 	bulk    Bulk
 	bulkErr error // why roads were not added during the run
 
@@ -49,7 +49,7 @@ type queryLoad struct {
 	listening sync.WaitGroup
 }
 
-func newQueryLoad(p Profile, part Part, m *traffic.Model, options client.Options) (*queryLoad, error) {
+func newQueryLoad(p Profile, part Part, m *world, options client.Options) (*queryLoad, error) {
 	a := &queryLoad{profile: p, model: m, scores: newScores(p)}
 	for i := range options.API {
 		rotated := options
@@ -80,6 +80,11 @@ func newQueryLoad(p Profile, part Part, m *traffic.Model, options client.Options
 
 // registerInitial registers the queries that are there from the start, and subscribes to them until ctx ends.
 func (a *queryLoad) registerInitial(ctx context.Context, callsAtOnce int) error {
+	if a.profile.isNation() {
+		if err := a.registerNetwork(ctx); err != nil {
+			return err
+		}
+	}
 	standing := slices.DeleteFunc(slices.Clone(a.queries), func(f *trackedQuery) bool { return f.isNew || f.isRoad })
 	asking, failed := errgroup.WithContext(ctx)
 	asking.SetLimit(callsAtOnce)
@@ -199,6 +204,13 @@ func (a *queryLoad) runChurn(ctx context.Context, start reading.Second) {
 		if !f.isRoad {
 			churning.Go(func() { a.runQuery(ctx, a.client(i), f, start) })
 		}
+	}
+	for _, w := range a.tables {
+		churning.Go(func() {
+			if err := w.run(ctx, start, a.profile.Seconds); err != nil {
+				a.scores.of(0).note("the subscription to %s ended early: %v", w.ID, err)
+			}
+		})
 	}
 	a.runRoads(ctx, start)
 	churning.Wait()

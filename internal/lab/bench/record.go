@@ -33,6 +33,8 @@ type Record struct {
 	PlanResponse *PlanResponse // nil unless the stations were limited and there was a surge
 	Attack       *AttackResult // nil unless there was one
 	Outage       *Outage       // nil but in the first part of roadside
+	Upkeep       *Upkeep       // nil unless there was any
+	ZoneBytes    uint64        // sent between the zones of nation, in the steady part
 	Notes        []string      // things that a reader of the report should know
 	Void         []string      // reasons why the run is invalid
 }
@@ -63,13 +65,15 @@ func newSent(seconds int) Sent {
 type Answers struct {
 	Latency, Far, Whole       latency.Histogram
 	Waiting                   latency.Histogram   // from the cut-off, for the queries that wait for late readings; they are in no other
-	Roads, FirstOfRoads       latency.Histogram   // for the roads of country, which are in no other
+	Roads, FirstOfRoads       latency.Histogram   // for the roads of country and the rows of nation, which are in no other
 	BySecond                  []latency.Histogram // of the windows that end with each second of the run
 	First, FirstOfEverySecond latency.Histogram   // until a new query's first complete answer; of all, and of those that refresh each second
 	Incomplete, Gaps          int                 // windows
 	Moves                     int                 // of subscriptions from one gateway to another
 	Audit                     audit.Result        // of order, presence and form
 	Samples                   []Sample
+	Tables                    []Table
+	Rows                      []Row
 }
 
 func newAnswers(seconds int) Answers {
@@ -98,6 +102,7 @@ func (h *Answers) merge(other *Answers) {
 	h.Moves = h.Moves + other.Moves
 	h.Audit.Merge(other.Audit)
 	h.Samples = append(h.Samples, other.Samples...)
+	h.Tables, h.Rows = append(h.Tables, other.Tables...), append(h.Rows, other.Rows...)
 }
 
 // A Sample is an answer that was sampled to be checked exactly.

@@ -21,6 +21,8 @@ type Report struct {
 	PlanResponse *PlanResponse `json:"plan_response,omitempty"`
 	Attack       *AttackResult `json:"attack,omitempty"`
 	Outage       *Outage       `json:"outage,omitempty"`
+	Upkeep       *Upkeep       `json:"upkeep,omitempty"`
+	Tables       []Table       `json:"tables,omitempty"`
 
 	Profile  Profile `json:"profile"`
 	Cells    int     `json:"cells"`
@@ -46,6 +48,7 @@ type Report struct {
 	WaitingLatency   *latency.Summary `json:"waiting_latency_ms,omitempty"` // from the cut-off, for queries that wait for late readings
 	RoadLatency      *latency.Summary `json:"road_latency_ms,omitempty"`    // for the roads of country
 	RoadFirstAnswer  *latency.Summary `json:"road_first_answer_ms,omitempty"`
+	RowLatency       *latency.Summary `json:"row_latency_ms,omitempty"` // from the end of their wait, for the rows of nation
 	Ack              latency.Summary  `json:"ack_ms"`
 	LongestHiddenMS  int64            `json:"longest_ack_to_counted_ms"` // of delayed readings
 	FirstAnswer      latency.Summary  `json:"first_answer_ms"`
@@ -56,12 +59,14 @@ type Report struct {
 	Recoveries       []Recovery       `json:"recoveries,omitempty"`
 	Bulk
 	audit.Result
+	RowsChecked int `json:"rows_checked,omitempty"` // of those that are checked
 
 	Cores                  ByRole  `json:"cores"`
 	MemoryMB               ByRole  `json:"memory_mb"`
 	DiskBytesPerReading    float64 `json:"disk_bytes_per_reading"`
 	StoredBytesPerReading  float64 `json:"stored_bytes_per_reading"`
 	NetworkBytesPerReading float64 `json:"network_bytes_per_reading"`
+	ZoneBytesPerReading    float64 `json:"zone_bytes_per_reading,omitempty"`
 	StatedUplinkMbit       float64 `json:"stated_uplink_mbit"`  // in the city file; 0 if it has none
 	BusiestUplinkMbit      float64 `json:"busiest_uplink_mbit"` // the mean of the station that sent most
 
@@ -81,7 +86,8 @@ type Series struct {
 	PrivateMB []float64        `json:"private_mb"`
 }
 
-func newReport(combined *Record, c *city.City, machines []Machine, checked audit.Result) *Report {
+func newReport(combined *Record, c *city.City, machines []Machine, checked, rows audit.Result) *Report {
+	checked.Merge(rows)
 	sent := &combined.Sent
 	seen := &combined.Answers
 	r := &Report{
@@ -104,6 +110,12 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked audit
 	if r.Bulk, r.Recoveries = combined.Bulk, combined.Recoveries; r.Profile.Country {
 		r.RoadLatency, r.RoadFirstAnswer = &roads, new(seen.FirstOfRoads.Summary())
 	}
+	if r.Profile.isNation() {
+		r.RowLatency, r.Tables, r.RowsChecked = &roads, seen.Tables, rows.Checked
+	}
+	if r.Upkeep = combined.Upkeep; r.Upkeep != nil {
+		r.Upkeep.addLatencies(seen.BySecond)
+	}
 	windows := r.Latency.Count + waiting.Count + roads.Count
 	r.CompleteFraction = ratio(windows-r.Latency.Endless-waiting.Endless-roads.Endless, windows)
 	if r.SendLag.P99 > 100 {
@@ -119,7 +131,7 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked audit
 		}
 		r.AdaptedLatency = new(windows.Summary())
 	}
-	r.addCosts()
+	r.addCosts(combined.ZoneBytes)
 	r.Phases = phasesOf(combined)
 	r.checkValidity(unsavedWithRoom(combined))
 	return r
@@ -157,7 +169,7 @@ func newSeries(combined *Record, machines []Machine) Series {
 	return s
 }
 
-func (r *Report) addCosts() {
+func (r *Report) addCosts(zoneBytes uint64) {
 	var steady, written, stored, sent uint64
 	for _, n := range r.Series.Saved[r.Profile.steadyFrom():] {
 		steady += n
@@ -180,6 +192,7 @@ func (r *Report) addCosts() {
 	r.MemoryMB = r.MemoryMB.rounded()
 	r.DiskBytesPerReading = rounded(ratio(written, steady))
 	r.NetworkBytesPerReading = rounded(ratio(sent, steady))
+	r.ZoneBytesPerReading = rounded(ratio(zoneBytes, steady))
 	r.StoredBytesPerReading = rounded(ratio(stored, r.Outcomes.Saved))
 	if r.Cores.Stations == 0 || r.Cores.Mergers == 0 {
 		r.Notes = append(r.Notes, "the costs leave out nodes that no part could watch")
@@ -202,7 +215,8 @@ func (r *Report) checkValidity(unsaved float64) {
 	if r.Profile.Checks > 0 || r.Profile.Used {
 		needed = min(leastChecks, complete/2)
 	}
-	voidIf(r.Checked < max(1, needed), "only %d answers could be checked exactly", r.Checked)
+	voidIf(r.Checked-r.RowsChecked < max(1, needed), "only %d answers could be checked exactly", r.Checked-r.RowsChecked)
+	voidIf(r.Profile.isNation() && r.RowsChecked < sampledStreets/2, "only %d rows could be checked exactly", r.RowsChecked)
 	r.Void = len(r.VoidBecause) > 0
 }
 
@@ -231,6 +245,13 @@ func (r *Report) Print(w io.Writer) {
 	}
 	if r.AdaptedLatency != nil {
 		waits(fmt.Sprintf("  from second %d", r.Profile.HalveAt+adaptSeconds), *r.AdaptedLatency)
+	}
+	if r.Upkeep != nil {
+		waits("  while machines restart", r.Upkeep.Restarts)
+		waits("  while a zone is dark", r.Upkeep.Dark)
+	}
+	if r.RowLatency != nil {
+		waits("wait's end to a segment's row", *r.RowLatency)
 	}
 	if r.WaitingLatency != nil {
 		waits("later cut-off to answer", *r.WaitingLatency)
@@ -263,6 +284,16 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "Checked:   %d answers exactly, %d wrong; the worst rank error was %.3f of its bound\n", r.Checked, r.Wrong, r.WorstErrorOverBound)
 	if r.Profile.Country {
 		r.Bulk.print(w, r.Profile)
+	}
+	if r.Profile.isNation() {
+		fmt.Fprintf(w, "Network:   put in %.1f s; %d of the checked answers are its rows\n", r.RegisterS, r.RowsChecked)
+		fmt.Fprintf(w, "Zones:     %.1f bytes crossed between them for each reading\n", r.ZoneBytesPerReading)
+	}
+	for _, table := range r.Tables {
+		table.print(w)
+	}
+	if r.Upkeep != nil {
+		r.Upkeep.print(w)
 	}
 	for _, recovery := range r.Recoveries {
 		recovery.print(w)

@@ -48,7 +48,7 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintf(o.Progress, "Checking %d answers against the senders' record ...\n", len(record.Answers.Samples))
+	fmt.Fprintf(o.Progress, "Checking %d answers against the senders' record ...\n", len(record.Answers.Samples)+len(record.Answers.Rows))
 	return Combine(ctx, o.Cluster.City, []*Record{record})
 }
 
@@ -56,6 +56,9 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	p := o.Profile
 	fmt.Fprintf(o.Progress, "Profile %s, seed %d: %d stations, %d cells, %d readings/s, %d queries, %d s.\n",
 		p.Name, p.Seed, p.Stations, o.Cluster.City.Grid.Cells(), p.Rate, p.standing(), p.Seconds)
+	if p.isNation() {
+		spreadOverZones(&o.Cluster, p.Stations)
+	}
 	release, err := o.StationLimits.limit(&o.Cluster)
 	if err != nil {
 		return nil, err
@@ -110,6 +113,15 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	var dead []string
 	if p.Roadside {
 		beside.Go(func() { dead, crashNote, crashErr = failCabinets(ctx, running, o.Cluster.City, p, start) })
+	}
+	var upkeep *Upkeep
+	if p.Upkeep {
+		beside.Go(func() { upkeep, dead, crashErr = runUpkeep(ctx, running, runner, start) })
+	}
+	var zoneBytes uint64
+	var zoneErr error
+	if p.isNation() {
+		beside.Go(func() { zoneBytes, zoneErr = countZoneBytes(ctx, running, p, start) })
 	}
 	recoveries := make([]Recovery, len(o.Kill))
 	for i, role := range slices.Sorted(maps.Keys(o.Kill)) {
@@ -166,13 +178,17 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	}
 	record.Notes = append(record.Notes, slowAnswersNote(ctx, runner)...)
 	record.Attack = attack
+	record.Upkeep, record.ZoneBytes = upkeep, zoneBytes
+	if zoneErr != nil {
+		record.Notes = append(record.Notes, "the bytes between zones were not counted: "+zoneErr.Error())
+	}
 	record.Recoveries = recoveries
 	record.PlanResponse = planResponse
 	if rollErr != nil {
 		record.Void = append(record.Void, "the rolling restart failed: "+rollErr.Error())
 	}
 	if crashErr != nil {
-		record.Void = append(record.Void, "the crash did not go as planned: "+crashErr.Error())
+		record.Void = append(record.Void, "the faults did not go as planned: "+crashErr.Error())
 	} else if crashNote != "" {
 		record.Notes = append(record.Notes, crashNote)
 	}
@@ -195,11 +211,19 @@ func (o *Options) prepare(ctx context.Context, runner *Runner) (err error) {
 	if runner.Target, err = Discover(ctx, runner.Cluster); err != nil {
 		return err
 	}
+	if o.Profile.isNation() {
+		runner.Target = supplierTarget(runner.Target.City, runner.Nodes)
+	}
 	if err := runner.Prepare(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
+	if o.Profile.isNation() {
+		if err := awaitGroups(ctx, runner.queryLoad.client(0), o.Profile.Stations); err != nil {
+			return err
+		}
+	}
 	if err := runner.queryLoad.awaitAnswers(ctx); err != nil {
 		return err
 	}

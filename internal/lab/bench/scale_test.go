@@ -62,11 +62,11 @@ func TestAThousandthOfARegionsRecordStaysUnder60KB(t *testing.T) {
 }
 
 // unchecked returns a whole run's record with as many samples as the profile draws. They are all wrong, which costs no more.
-func unchecked(b *testing.B, profile string) (*Record, *traffic.Model, []audit.Claim) {
+func unchecked(b *testing.B, profile string) (*Record, *world, []audit.Claim) {
 	p, _ := Named(profile)
 	c, _ := city.New(traffic.NewCity(p.Stations, 1))
 	r := &Record{Profile: p, Start: start}
-	m := traffic.New(c, p.Rate, 1)
+	m := &world{Model: traffic.New(c, p.Rate, 1)}
 	random := rand.New(rand.NewPCG(1, 1))
 	for range p.Checks {
 		end := start + 1 + reading.Second(random.IntN(p.Seconds))

@@ -15,6 +15,9 @@ import (
 // AccuracyM is the error of the readings' positions.
 const AccuracyM = 8
 
+// MostSegments is how many fit on the map, with towns that do not touch.
+const MostSegments = 4_000_000
+
 // The map is 200 by 160 km, from this south-west corner.
 const (
 	west, south     = 8.0, 50.0
@@ -87,9 +90,12 @@ func (n *Nation) addTown(random *rand.Rand, eastM, northM float64) {
 	}
 }
 
+// TownOf returns the number of the town that has a street.
+func TownOf(street int) int { return street / streetsOfTown }
+
 // Town returns the streets of the town that has one. No reading can match the streets of two towns.
 func (n *Nation) Town(street int) []api.Street {
-	first := street / streetsOfTown * streetsOfTown
+	first := TownOf(street) * streetsOfTown
 	return n.Streets[first : first+streetsOfTown]
 }
 
@@ -115,6 +121,9 @@ func roughlyNormal(source *rand.PCG) float64 {
 	return (float64(bits&0xfffff+bits>>20&0xfffff+bits>>40&0xfffff)/(1<<20) - 1.5) * 2
 }
 
+// MillisecondOf returns when, in each second, a vehicle takes its reading.
+func MillisecondOf(vehicle uint64) int64 { return int64(vehicle % 1000) }
+
 // Reading returns what a vehicle reports in a second. A quarter of the vehicles stand.
 func (n *Nation) Reading(vehicle uint64, second reading.Second) reading.Reading {
 	street, elapsed, source := n.trip(vehicle, second)
@@ -132,7 +141,7 @@ func (n *Nation) Reading(vehicle uint64, second reading.Second) reading.Reading 
 	if backward {
 		heading += 180
 	}
-	r := reading.Reading{Vehicle: vehicle, Time: second.Millis() + int64(vehicle%1000)}
+	r := reading.Reading{Vehicle: vehicle, Time: second.Millis() + MillisecondOf(vehicle)}
 	r.Position, _ = grid.PointAt(at[0]+AccuracyM*roughlyNormal(&source)/metresPerLon, at[1]+AccuracyM*roughlyNormal(&source)/grid.MetresPerDegree)
 	r.Speed, _ = reading.SpeedOf(speed * (1 + 0.08*roughlyNormal(&source)))
 	towards, _ := reading.HeadingOf(math.Mod(heading, 360))
