@@ -90,27 +90,27 @@ groups:
       - alert: GridlineStandstill
         expr: |
           (
-            max by (query) (gridline_answer_standing_ratio) >= 0.9 unless on (query) gridline_answer_thin
+            max by (query, segment) (gridline_answer_standing_ratio) >= 0.9 unless on (query, segment) gridline_answer_thin
             or (
-              max by (query) (ALERTS{alertname="GridlineStandstill", alertstate="firing"})
-              unless on (query) (gridline_answer_readings > 0 unless on (query) (gridline_answer_doubt or gridline_answer_standing_ratio >= 0.9))
-              unless on (query) (ALERTS{alertname="GridlineStandstill"} unless on (query) gridline_query_info and on () up{job="gridline-answers"} == 1)
+              max by (query, segment) (ALERTS{alertname="GridlineStandstill", alertstate="firing"})
+              unless on (query, segment) (gridline_answer_readings > 0 unless on (query, segment) (gridline_answer_doubt or gridline_answer_standing_ratio >= 0.9))
+              unless on (query, segment) (ALERTS{alertname="GridlineStandstill"} unless on (query, segment) gridline_query_info and on () up{job="gridline-answers"} == 1)
             )
-          ) unless on (query) gridline_query_mixed
+          ) unless on (query, segment) gridline_query_mixed
         for: 10m
         labels: {severity: info}
         annotations:
-          summary: "{{ $labels.query }} has come to a standstill, and has not been seen to move since."
+          summary: "{{ $labels.query }}{{ with $labels.segment }} {{ . }}{{ end }} has come to a standstill, and has not been seen to move since."
           runbook: docs/runbook.md#gridlinestandstill
 
       - alert: GridlineStandstillNoData
         expr: |
-          max by (query) (ALERTS{alertname="GridlineStandstill", alertstate="firing"})
-          unless on (query) gridline_answer_standing_ratio >= 0.9
+          max by (query, segment) (ALERTS{alertname="GridlineStandstill", alertstate="firing"})
+          unless on (query, segment) gridline_answer_standing_ratio >= 0.9
         for: 2m
         labels: {severity: info}
         annotations:
-          summary: "{{ $labels.query }} was at a standstill, and now has too few readings to tell."
+          summary: "{{ $labels.query }}{{ with $labels.segment }} {{ . }}{{ end }} was at a standstill, and now has too few readings to tell."
           runbook: docs/runbook.md#gridlinestandstillnodata
 
   - name: Nodes and logs

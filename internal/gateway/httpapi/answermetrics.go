@@ -205,6 +205,11 @@ func writeRankingMetrics(w io.Writer, places []found, answers []shown) {
 			fmt.Fprintf(w, "gridline_query_mixed{%s} 1\n", labelsOf(p.Place))
 		}
 	}
+	for _, s := range answers {
+		if s.Map != nil && s.answer.IsMixed() {
+			fmt.Fprintf(w, "gridline_query_mixed{%s} 1\n", labelsOf(s.Place))
+		}
+	}
 }
 
 // writeLabels gives labels a series of their own, so that changing one breaks no series of answers.
