@@ -93,6 +93,9 @@ That would make every punctual city write 61% more, so **both ways stay.** They 
 
 A frame cannot take back what it says, and most shed readings are sent again within a second. To state a lot at once would put every throttled backlog in doubt for good.
 To hold lots in the writer's memory would lose them with it. So a lot is logged three seconds ahead, and struck out if its witnesses are saved by then. A lot that is shed again moves on, by up to a quarter of its age.
+
+Lots had no limit in bytes, which was a mistake. Once they had a row for each cell and class, a fault run on uplinks of 237 kB/s collapsed 9 times of 9 (`faults --seed 1 --stations 6 --rate 600 --only cut-backhaul --late-s 60`). Each router sent 40 to 100 kB/s of lots, and the writer's log took 140 to 250 kB/s while it shed nearly everything. Its epochs stalled, and two thirds of the answers were incomplete. Limits on questions to borrowers, and on delayed commits, changed nothing. Without the rows it passed, but `observed` would be too high again.
+Now lots get a tenth of a stated uplink, at the router and at the writer. Beyond that the writer writes their second off, once: none of it counts as observed in the group's cells, even if all is saved later.
 0.9.0 forgave until the grace's end, so a slow resend now leaves `observed` too low where it did not. That is the safe side.
 
 ## A backlog

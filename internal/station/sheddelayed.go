@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
@@ -13,6 +14,9 @@ import (
 
 // A delayed reading that is shed is mostly sent again at once, and a frame can never take back what it has said. So the writer logs a router's lots
 // in a second that is a little ahead, where any successor has them too. Until that second's last round, it forgives each lot whose witnesses are saved.
+//
+// To say where readings lay can cost as much as to save them. So where an uplink has no room for a lot, the writer writes its second off:
+// a frame says that none of it was observed in the group's cells, and nothing more need be said of it.
 
 const (
 	// maxHeldSheds bounds those that wait for room in the log, and the lots that a writer remembers. maxLots is more than a router makes of one second.
@@ -21,6 +25,8 @@ const (
 	lotsAhead = 3
 	// A lot that is shed again meanwhile moves ahead again, by up to this part of its age in all. Its sender is draining a backlog.
 	postponedDivisor = 4
+	// A lot goes to the backup, and then in a frame, where its rows are over twice as long, to two mergers and the third copy.
+	lotCopies = 8
 )
 
 // heldLots is a writer's part in that.
@@ -28,6 +34,8 @@ type heldLots struct {
 	sheds  []wire.DelayedShed // yet to be logged
 	logged map[lotID]loggedLot
 	checks int // that are under way
+
+	writtenOff map[reading.Second]bool
 }
 
 // A lotID is the same for a request that is shed again.
@@ -45,7 +53,7 @@ type loggedLot struct {
 
 // noteDelayedShed takes a router's lots.
 func (w *writer) noteDelayedShed(now node.Now, shed wire.DelayedShed) {
-	if n := len(shed.Lots); 0 < n && n <= maxLots && len(w.sheds) < maxHeldSheds && shed.Second <= w.station.schedule.Second(now) {
+	if len(shed.Lots) <= maxLots && !w.writtenOff[shed.Second] && len(w.sheds) < maxHeldSheds && shed.Second <= w.station.schedule.Second(now) {
 		w.sheds = append(w.sheds, shed)
 	}
 }
@@ -59,30 +67,41 @@ func (w *writer) logDelayedSheds(now node.Now) {
 	if w.logged == nil || len(w.logged) > maxHeldSheds {
 		w.logged = map[lotID]loggedLot{}
 	}
+	if w.writtenOff == nil || len(w.writtenOff) > int(schedule.MaxDelay) {
+		w.writtenOff = map[reading.Second]bool{}
+	}
 	added, moved := map[reading.Second][]ledger.Lot{}, map[reading.Second][]uint32{}
 	for _, shed := range w.sheds {
 		late, _ := g.lateOf(shed.Second)
 		at := min(max(arrival, shed.Second+1)+lotsAhead, w.seat.Mark(), shed.Second+late)
+		if at < arrival || at <= shed.Second || w.second(at) == nil || w.writtenOff[shed.Second] {
+			continue
+		}
+		unsaid := len(shed.Lots) == 0
 		for _, lot := range shed.Lots {
 			id := lotID{shed.Second, lot.Readings, lot.Least}
 			before, again := w.logged[id]
 			switch {
-			case at < arrival || at <= shed.Second || w.second(at) == nil:
+			case again && (before.at < arrival || before.at >= at || at-before.first > (before.first-shed.Second)/postponedDivisor):
+				continue
+			case !w.station.lotBudget.Take(now, w.station.meter.UplinkLimit(), &lot, lotCopies):
+				unsaid = unsaid || !again
 				continue
 			case !again:
 				before.first = at
-			case before.at < arrival || before.at >= at || at-before.first > (before.first-shed.Second)/postponedDivisor:
-				continue
 			default:
 				moved[before.at] = append(moved[before.at], before.number)
 			}
 			w.logged[id] = loggedLot{at, before.first, uint32(w.second(at).LotCount() + len(added[at]))}
 			added[at] = append(added[at], ledger.Lot{Age: uint16(at - shed.Second), Shed: lot})
 		}
+		if unsaid {
+			w.writtenOff[shed.Second], added[at] = true, append(added[at], ledger.Lot{Age: uint16(at - shed.Second)})
+		}
 	}
 	for _, at := range slices.Sorted(maps.Keys(added)) {
 		if !w.second(at).AddLots(added[at], w.append) {
-			w.logged = nil // All are tried again, and any that count twice make observed too low.
+			w.logged, w.writtenOff = nil, nil // All are tried again, and any that count twice make observed too low.
 			return
 		}
 	}

@@ -129,3 +129,32 @@ func TestWhatIsShedInALentCellCountsAtItsHome(t *testing.T) {
 		}
 	}
 }
+
+// If each lot were logged, shedding would fill the uplink that it is to spare.
+func TestASecondIsWrittenOffOnceIfAnUplinkHasNoRoomForItsLots(t *testing.T) {
+	t.Parallel()
+	for _, narrow := range []string{"router", "writer"} {
+		c := newCluster(t, 1, withLate)
+		c.Run(3 * sec)
+		c.runTo(100 * ms)
+		at, readings, writer, sender := c.Second(), c.someReadings(2000), c.members(0)[0], c.others(c.members(0)...)[0]
+		map[string]*testNode{"router": sender, "writer": writer}[narrow].meter.Usage = func(node.Now) node.Usage { return node.Usage{UplinkLimit: 500} }
+		c.Run(2 * sec)
+		for some := range slices.Chunk(readings, 100) {
+			sender.Do(func(now node.Now) { sender.Shed(now, some) })
+			c.Run(sec / 2)
+		}
+		c.Run(20 * sec)
+		writtenOff := 0
+		for f := range writer.storedFrames(at+1, c.Second()) {
+			for _, aged := range f.ShedDelayed {
+				if f.Second-reading.Second(aged.Age) == at && aged.Share == reading.Whole {
+					writtenOff++
+				}
+			}
+		}
+		if placed := writer.shedOf(at); writtenOff != 1 || placed == 0 || placed > 500 {
+			t.Errorf("with a narrow %s the second is written off %d times, and %d readings are counted by cell", narrow, writtenOff, placed)
+		}
+	}
+}

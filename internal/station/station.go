@@ -106,6 +106,7 @@ type Station struct {
 	router    *router.Router
 	admission admission.Controller
 	meter     admission.Meter
+	lotBudget router.LotBudget
 
 	groups     []*group // in order of id
 	replies    acks.Replies

@@ -38,7 +38,7 @@ type DelayedShed struct {
 	_      struct{} `cbor:",toarray"`
 	Group  city.StationID
 	Second reading.Second
-	Lots   []packed.ShedLot
+	Lots   []packed.ShedLot // none if the uplink has no room to say where they lay
 }
 
 // A LeftNote is what a writer that has stopped knew of a second beyond its mark.

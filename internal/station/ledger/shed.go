@@ -84,6 +84,9 @@ func (s *Second) shedDelayed() (shed []frame.AgedShare) {
 		if !found {
 			shed = slices.Insert(shed, at, frame.AgedShare{Age: lot.Age})
 		}
+		if lot.Shed.Readings == 0 { // It writes its second off.
+			shed[at].Share = reading.Whole
+		}
 		shed[at].Refused = append(shed[at].Refused, lot.Shed.Cells...)
 	}
 	for i := range shed {

@@ -105,6 +105,7 @@ type Router struct {
 
 	sheddingUntil time.Duration // the latest of any queue whose leader has asked for something to be shed
 	shedLive      shedSet
+	lotBudget     LotBudget
 	ebb           ebb
 }
 

@@ -3,6 +3,7 @@ package router
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/packed"
@@ -19,7 +20,27 @@ const (
 	firstLot = 64
 	// A group is told of the lots of so many seconds in a round, newest first. The others go on growing, so a backlog of hours costs little to shed.
 	lotSecondsPerRound = 32
+	// Lots may take this part of a stated uplink, and save it up for lotsSavedUp.
+	lotsPart, lotsSavedUp = 0.1, 2 * time.Second
+	// A lot takes about lotBytes of a message, and rowBytes more for each cell and class.
+	lotBytes, rowBytes = 90, 7
 )
+
+// A LotBudget keeps lots from filling the uplink whose shortage has made them. The zero value has been saved up.
+type LotBudget struct{ spentUntil time.Duration }
+
+// Take reports whether an uplink, of a width that is 0 if none is stated, has room for so many copies of a lot.
+func (b *LotBudget) Take(now node.Now, width float64, lot *packed.ShedLot, copies int) bool {
+	if width == 0 {
+		return true
+	}
+	if b.spentUntil > now.Mono+lotsSavedUp {
+		return false
+	}
+	bytes := copies * (lotBytes + rowBytes*len(lot.Cells))
+	b.spentUntil = max(b.spentUntil, now.Mono) + time.Duration(float64(bytes)/(lotsPart*width)*float64(time.Second))
+	return true
+}
 
 // A shedLot is one that may still grow.
 type shedLot struct {
@@ -64,7 +85,10 @@ func (r *Router) sendShedLots(now node.Now, q *sendQueue, out *outbox.Outbox[wir
 		f := out.For(q.leader)
 		shed := wire.DelayedShed{Group: q.group, Second: second}
 		for _, lot := range q.shedLots[second] {
-			lot.Cells = lot.cells.Rows()
+			if lot.Cells = lot.cells.Rows(); !r.lotBudget.Take(now, r.Uplink(), &lot.ShedLot, 1) {
+				shed.Lots = nil
+				break
+			}
 			shed.Lots = append(shed.Lots, lot.ShedLot)
 		}
 		f.DelayedSheds = append(f.DelayedSheds, shed)
