@@ -59,5 +59,32 @@ Reading the code found one more. A stored mask was dropped if the coordinators d
 | 192 groups | 1.68 | 1.22 | 2,492 | 1,687 | 1,050 | 39 | 7.5 |
 | 12 hubs | 0.94 | 0.51 | 2,115 | 1,266 | 585 | 48 | 18.9 |
 
-**Real processes.** A data centre of 27 shards grew from three machines to nine in 33 s, and `machine remove` took six away in 84 s, most of it the resend horizon. All 968 answers were complete and right.
+A station without a seat takes about 1.4 ms of CPU a second for 5,000 readings, and 4 to 5.5 MB, of which 3.9 are any Go process's. So **half the memory is out of reach** with a process for each station.
+No longer waking it to commit and to seal took it from 15 to 12 time slices a second. Its CPU fell by a quarter in that pair of runs, but every other role's by a sixth or more.
+
+These have 96 stations, 480,000 readings a second and 600 queries, likewise. Runs marked * had their files in memory.
+
+| | 96 groups: cores, MB, p99 | 12 hubs: cores, MB, p99 | busiest uplink, Mbit/s |
+|---|---|---|---|
+| `feeds` | 2.84, 2,532, 1,040 ms | 1.45, 1,934, 633 ms | 13 and 29 |
+| `swift`* | 0.99, 1,879, 371 ms | 0.82, 1,584, 273 ms | 13 and 22 |
+| `tight` | 1.05, 1,798, 529 ms | 0.91, 1,634, 956 ms; and 0.68, 1,614, 525 ms* | 21 and 28 |
+
+### A hub's death
+
+`crash` first killed only a hot station, which with hubs may have no seat. It now kills that shard's hub too. These runs have 96 stations and 240,000 readings a second before the surge, with files in memory.
+
+| killed, ms into a second | slowest answer and unsaved, with 96 groups | with 12 hubs, each run |
+|---|---|---|
+| 622, just after a seal | 671 ms, 0 | 793 ms, 0.3%; 645 ms, 0 |
+| 401, just before one | 867 ms, 0 | 2,240 ms, 1.8%; 2,030 ms, 2.4%; 907 ms, 0 |
+| 480 | not run | 1,080 ms, 0 |
+
+No answer was wrong or incomplete, but **a hub's death can cost more than a station's.** All three hot shards were on one hub, with 445,000 readings a second, and it lent none, since it was within its limits.
+Its switch ended 0.2 s after the kill in the good run, and 0.9 s after it in a bad one, while the routers' queues grew and they shed.
+The likely cause, which no profile has confirmed, is that a switch sends the spare all open seconds. Lending what a hub has beyond its planned load would bound that, and has not been tried.
+
+### On real processes
+
+A data centre of 27 shards grew from three machines to nine in 33 s, and `machine remove` took six away in 84 s, most of it the resend horizon. All 968 answers were complete and right.
 A city of 32 stations that 0.9.0 had stored went from 32 groups to 12 under load. Its windows had all 656,000 readings, each once, and its old seconds kept their count.
