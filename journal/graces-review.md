@@ -11,7 +11,7 @@ It looked for wrong answers, losses, hangs and growth inside the [fault model](.
 | Saved readings never got their frame if all clocks leapt past the retention and came back, or the cluster was stopped for that long. | Later frames were given up by the clock, and first frames by their store's age. | Both go by the age. After such a stop only the archive counts them. | [expiry_test.go](../internal/station/expiry_test.go) |
 | Vehicles' ids stayed for ever on a drained station. | Nothing expired unless further seconds were sealed. | Arrivals do. | the same |
 | They stayed for the retention on a guest, in a cluster older than that. | It waited to hear of frames that had long expired. | Mended. | the same |
-| A group that is down when a grace is added calls readings `late` within it. | A second has the graces of its epoch, or of the one before. | The second is stated [once every group has the grace](adding-graces.md). | [addedgraces_test.go](../internal/station/raise_test.go) |
+| A group that is down when a grace is added calls readings `late` within it. | A second has the graces of its epoch, or of the one before. | The second is stated [once every group has the grace](adding-graces.md). | [raise_test.go](../internal/station/raise_test.go) |
 | One group that is down could stop a Kafka source's whole backlog. | A poll counted as unsettled until its last reading was. | Only that group's readings count. Once those fill the limit, the backlog still waits. | `TestOnlyTheReadingsOfAGroupThatIsDownCountAsUnsettled` |
 
 Reading missed the first, which is in code that had not changed. It showed when the simulation had partial views and added graces together. Each had been tested only without the other.
