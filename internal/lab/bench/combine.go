@@ -38,7 +38,7 @@ func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, err
 	checked := audit.Verify(ctx, claims, combined.truth(model))
 	var rows audit.Result
 	if model.land != nil {
-		if rows, err = combined.checkRows(ctx, model); err != nil {
+		if rows, err = combined.checkRows(ctx, model, combined.truth(model)); err != nil {
 			return nil, err
 		}
 	}

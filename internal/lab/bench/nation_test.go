@@ -15,7 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-func smallNation(t *testing.T, rate int) (Profile, *world) {
+func smallNation(t testing.TB, rate int) (Profile, *world) {
 	p, _ := Named("nation")
 	p.Seed, p.Rate, p.Segments, p.Seconds = 1, rate, 1000, 7200
 	file := NationCity(p.Stations)
@@ -120,4 +120,50 @@ func TestOnlyConnectionsBetweenTwoZonesAreCounted(t *testing.T) {
 	if got := bytesAcrossZones(sockets, nodes); !maps.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
+}
+
+// withEmptyRows returns the record of a run that saved all, and in which each sampled street was said to be empty.
+func withEmptyRows(p Profile, m *world) *Record {
+	r := &Record{Profile: p, Start: 500}
+	for n := range sampledStreets {
+		empty := api.Answer{Status: api.Empty, StartMS: 300_000, EndMS: 600_000, CutoffMS: 630_500}
+		r.Answers.Rows = append(r.Answers.Rows, Row{Street: p.drawStreet(m.land, -1-n), Answer: empty})
+	}
+	return r
+}
+
+func TestARowThatLeavesOutReadingsIsWrong(t *testing.T) {
+	p, m := smallNation(t, 1000)
+	p.Seconds = 2
+	r := withEmptyRows(p, m)
+	result, err := r.checkRows(t.Context(), m, r.truth(m))
+	if wrong := result.Kinds[audit.WrongCount]; err != nil || wrong == 0 || wrong == sampledStreets {
+		t.Errorf("%d of %d rows were called wrong, with the error %v", wrong, sampledStreets, err)
+	}
+}
+
+// BenchmarkNation times what the senders and the rows' checker do for one second at full size.
+func BenchmarkNation(b *testing.B) {
+	p, m := smallNation(b, 2_000_000)
+	p.Segments = 1_000_000
+	m = p.model(m.City)
+	b.Run("make", func(b *testing.B) {
+		source, batch := p.source(m, 600), new(load.StationSecond)
+		for b.Loop() {
+			for supplier := range m.City.Stations {
+				for batch.Part = range p.parts() {
+					batch.Reset(supplier, 600)
+					source(batch)
+				}
+			}
+		}
+	})
+	b.Run("check", func(b *testing.B) {
+		r := withEmptyRows(p, m)
+		truth := r.truth(m)
+		truth.End = truth.First + 1
+		for b.Loop() {
+			r.checkRows(b.Context(), m, truth)
+		}
+	})
 }

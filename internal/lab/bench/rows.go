@@ -60,8 +60,8 @@ func newSampledStreet(land *nation.Nation, street, seconds int) *sampledStreet {
 }
 
 // checkRows checks the sampled rows exactly.
-func (r *Record) checkRows(ctx context.Context, m *world) (result audit.Result, err error) {
-	land, truth := m.land, r.truth(m)
+func (r *Record) checkRows(ctx context.Context, m *world, truth audit.Truth) (result audit.Result, err error) {
+	land := m.land
 	var queries [networkQueries]*audit.Query
 	for index := range queries {
 		id, asked := r.Profile.networkQuery(m.City, index)

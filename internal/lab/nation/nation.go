@@ -44,7 +44,15 @@ func BBox() []float64 {
 // A Nation is towns of about a thousand segments each, with empty land between them.
 type Nation struct {
 	Streets []api.Street // town by town
+	ways    []way        // for each of those
 	seed    uint64
+}
+
+// A way is what a vehicle needs of its street, in one line of the processor's cache. Readings are made faster from it than from the street.
+type way struct {
+	line     [3]streets.Point
+	limitMPS float64
+	oneWay   bool
 }
 
 // streetsOfTown is how many each has.
@@ -86,6 +94,7 @@ func (n *Nation) addTown(random *rand.Rand, eastM, northM float64) {
 			properties.LimitBackMPS = properties.LimitMPS
 		}
 		id := fmt.Sprintf("%06x-%d", random.IntN(1<<24), len(n.Streets))
+		n.ways = append(n.ways, way{[3]streets.Point(line), properties.LimitMPS, properties.OneWay})
 		n.Streets = append(n.Streets, api.Street{Type: "Feature", ID: id, Geometry: api.StreetLine{Type: "LineString", Coordinates: line}, Properties: properties})
 	}
 }
@@ -127,16 +136,16 @@ func MillisecondOf(vehicle uint64) int64 { return int64(vehicle % 1000) }
 // Reading returns what a vehicle reports in a second. A quarter of the vehicles stand.
 func (n *Nation) Reading(vehicle uint64, second reading.Second) reading.Reading {
 	street, elapsed, source := n.trip(vehicle, second)
-	s := &n.Streets[street]
-	backward, speed, along := !s.Properties.OneWay && uniform(&source) < 0.5, 0.0, uniform(&source)
+	s := &n.ways[street]
+	backward, speed, along := !s.oneWay && uniform(&source) < 0.5, 0.0, uniform(&source)
 	if uniform(&source) >= 0.25 {
-		speed, along = s.Properties.LimitMPS*(0.9+0.2*roughlyNormal(&source)), (elapsed+along)/tripSeconds
+		speed, along = s.limitMPS*(0.9+0.2*roughlyNormal(&source)), (elapsed+along)/tripSeconds
 	}
 	source.Seed(source.Uint64(), uint64(second))
 	if backward {
 		along = 1 - along
 	}
-	line, leg := s.Geometry.Coordinates, min(int(2*along), 1)
+	line, leg := &s.line, min(int(2*along), 1)
 	at, heading := streets.Between(line[leg], line[leg+1], 2*along-float64(leg)), streets.Bearing(line[leg], line[leg+1])+4*roughlyNormal(&source)+360
 	if backward {
 		heading += 180

@@ -1,0 +1,40 @@
+# The benchmark of a nation
+
+**Problem.** No profile had late feeds and a million segments together, or zones. `depot` has the first, and a test on real processes the second, with punctual readings and one query.
+So nobody knew what they cost together. [The manual](../docs/benchmark.md#a-nation) describes the profile.
+
+## Choices
+
+| question | chosen | not chosen, and why |
+|---|---|---|
+| Who makes a second's readings? | Each supplier has a range of vehicles, and makes its own. | `feeds` makes a second for all stations in one goroutine. At 400 to 900 ns a reading, that cannot make 2 M a second. |
+| Where does a reading find its street? | In an array of 64 bytes for each. A second takes 0.81 to 0.87 s of one core. | In the map's features, which took 1.6 to 1.8 s, for two or three misses of the cache. Both are from `BenchmarkNation` on a machine that was saturated. |
+| Which rows are checked exactly? | Those of 300 streets, half drawn by traffic, each matched against the streets near it. | Whole towns, as the test does: the checker's matcher tries every street, and a few towns touch only a few shards and seldom a busy street. Not timed. |
+| Are the other rows there? | Each table's count, and the sum of its ids' hashes. | A set of a million ids, which would add to the latency that is being measured. |
+| Bytes between zones | The kernel's counters for each connection, read by `ss` every 5 s. | `gridline_sent_bytes_total` has no peers, and leaves out TLS and etcd. A proxy would add cores and delay. |
+| A dark zone | Frozen to the end. | Killed: that closes connections, so the others learn of it at once. |
+
+A supplier sends to a fixed station, and so eleven readings in twelve are forwarded. Feeds that are sorted by `writer_url` would cost less.
+
+**Wrong guess:** that the city would have 2,400 cells, 50 for each shard. A cell's side is at most 65,536 units, so this map has 95,260, and all that costs by the cell is 40 times as dear.
+
+## Small runs
+
+Each is one run, on four cores of a busy machine, with `--refresh 10s`. No checked answer was wrong, all windows were complete, and all readings were saved.
+
+| segments | rate | queries | stations | seconds | p50, p99 | rows: p50, p99 | cores: stations, mergers | bytes: sent, between zones | checked |
+|---|---|---|---|---|---|---|---|---|---|
+| 20,000 | 40,000 | 400 | 6 | 40 | 511, 518 ms | 674, 711 ms | 0.10, 0.17 | 103, 92 | 6,587 |
+| 50,000, `--upkeep` | 100,000 | 1,000 | 12 | 100 | 524, 932 ms | 1,250, 1,530 ms | 0.39, 0.92 | 91, 68 | 13,106 |
+
+In the second, the p99 was 932 ms during the restarts and 992 ms in the dark. The machines took 7 to 12 s each.
+
+**A run that failed.** A million segments at 300,000 readings a second were tried while other work took the cores, and then all the memory. No window was complete after a minute, and the run was stopped without a report.
+Its profiles show only what a starved merger does, but that is extra work when it can least afford it:
+
+| of one merger | |
+|---|---|
+| 10% of the CPU | `City.CellsOf`, which goes through all cells each time that a block has a note about a whole shard |
+| 11% | `Coverage.AppendShed`, for the small queries |
+| 10%, partly the first row's | `network.gapsOf`, which has a map entry for each cell and second |
+| 460 of 1,570 MB | what was shed, refused or missing, by cell: `ObserveShare`, `readRefusals` and lists of groups |
