@@ -273,7 +273,12 @@ func packFolder(t *testing.T, dir, archive string) {
 	check(t, os.WriteFile(archive, packed.Bytes(), 0o644))
 }
 
+// unpacking lets one folder be unpacked at a time. Each takes some hundred megabytes, and several times that with the race detector.
+var unpacking sync.Mutex
+
 func unpackFolder(t *testing.T, archive, dir string) {
+	unpacking.Lock()
+	defer unpacking.Unlock()
 	packed, err := os.ReadFile(archive)
 	check(t, err)
 	plain, _ := zstd.NewReader(bytes.NewReader(packed))

@@ -105,16 +105,20 @@ var upgradeTroubles = map[string]func(u *upgraded, victim string){
 }
 
 func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
-	long.Waits(t, "it starts twenty clusters")
+	long.Waits(t, "it starts seventeen clusters")
 	if !clock.Available {
 		t.Skip("the nodes' clocks cannot be set to the time of the stored folders")
 	}
-	for i, name := range []string{
+	names := []string{
 		"format-1/none", "format-2/none", "format-3/none", "format-4/none", "format-5/none", "format-6/none",
 		"format-1/crashes", "format-2/a-long-stop", "format-3/an-empty-disk", "format-4/a-log-without-its-end", "format-5/a-station-away", "format-6/new-disks-and-a-drain",
 		"format-7/none", "format-7/crashes", "format-8/none", "format-8/crashes",
-		"format-8-graces/none", "format-8-graces/crashes", "format-8-graces/a-long-stop", "format-8-graces/an-empty-disk",
-	} {
+		"format-8-graces/none",
+	}
+	if long.Enabled() { // With the race detector, the archive's five thousand files for the long stop take the mergers over ten minutes.
+		names = append(names, "format-8-graces/crashes", "format-8-graces/a-long-stop", "format-8-graces/an-empty-disk")
+	}
+	for i, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
