@@ -16,7 +16,7 @@ Each is one run, and runs differ by about a tenth. "Cores" are core-seconds a se
 
 The ladders keep no [cohorts](cohorts.md) and have no readings over two minutes late, which favours them. A kernel had foretold 1.43 cores against 0.98. It and the ladders' script are in [experiments/on-arrival](../experiments/on-arrival).
 
-Counting on arrival was chosen. It costs little more than six graces, and keeps a promise that they cannot. It also answers sooner, since its work can be done before the seal.
+Counting on arrival was chosen. It costs little more than six graces, and keeps a promise that they cannot. In this benchmark it also answers sooner, since its work is done before the seal.
 The price is memory: the store keeps each young reading for two minutes, in 10 bytes, or 1.3 GB here.
 
 These were rejected without being built:
@@ -53,6 +53,15 @@ Cohorts do not explain all of the punctual roads' loss, and the rest was not fou
 
 30,000 late streets that refresh every second take 1.8 cores and 80 kB each. The kernel took 0.5 cores. A street gets a few readings of each age, so nearly every reading makes a pane, with cohorts and a cache miss.
 Keeping a street's raw readings in one list for each second until it settles should mend that. It is not built.
+
+At full size the aims for latency were missed. These are single runs of the whole program at `5d23f2b9`, on a quiet machine:
+
+| profile | p99 at `17eafa39`, ms | now | aim | both mergers' cores |
+|---|--:|--:|--:|--:|
+| `depot` | 630 | 953 | 550 | 5.3 |
+| `swift` | 330 | 430 | 220 | 1.4 |
+
+So the benchmark's short wait does not carry over, and the cause is not known yet. Six graces were not run at full size.
 
 ## The benchmark hid three faults
 
