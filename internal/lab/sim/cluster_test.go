@@ -76,6 +76,7 @@ type machine struct {
 	folder   *memdisk.Disk // a merger's
 	capacity float64       // how much work a station can do in a second
 	lost     bool          // nothing will start it again
+	besides  *machine      // had lost data and not yet caught up, when this one was lost
 	lostRuns uint64        // the processes up to this one were lost for good, with their disk
 	retired  bool          // likewise, but it was drained first
 	failing  bool          // its disk may stop it

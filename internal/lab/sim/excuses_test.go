@@ -73,12 +73,7 @@ func (c *cluster) excuseEpochsInDoubt() {
 
 // excuseLostFrames excuses the seconds before a doubt whose frames are on no disk that is left.
 func (c *cluster) excuseLostFrames(doubt excuse) {
-	var left []*framestore.Store
-	for _, m := range c.machines {
-		if m.self.Role == view.Station && !m.lost && !m.retired {
-			left = append(left, c.framesOn(m))
-		}
-	}
+	left := c.framesLeft()
 	isLost := func(second reading.Second) bool {
 		return second < doubt.from && !c.view.Groups[doubt.group].IsEmpty(second) &&
 			!slices.ContainsFunc(left, func(st *framestore.Store) bool { return st.Has(framestore.Series{Group: doubt.group}, second) })
@@ -92,6 +87,40 @@ func (c *cluster) excuseLostFrames(doubt excuse) {
 			c.allow(excuse{doubt.group, from, end, doubt.cause + ", with every copy of the frames"})
 		}
 	}
+}
+
+// excuseFramesOnLostDisks excuses what two disks of one epoch took with them, which is beyond the fault model: a station was lost for good while
+// another member had yet to catch up after a loss of data. The frame must be on the lost station's disk, and on no other.
+func (c *cluster) excuseFramesOnLostDisks() {
+	for _, m := range c.lostMachines() {
+		if m.self.Role != view.Station || m.besides == nil || m.besides == m {
+			continue
+		}
+		gone, left := c.framesOn(m), c.framesLeft()
+		for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
+			for _, e := range c.view.Groups[id].Epochs {
+				if e.Seat(m.self.Station) < 0 || e.Seat(m.besides.self.Station) < 0 {
+					continue
+				}
+				for second := e.First; e.First != 0 && second <= e.Record.Second; second++ {
+					has := func(st *framestore.Store) bool { return st.Has(framestore.Series{Group: id}, second) }
+					if has(gone) && !slices.ContainsFunc(left, has) {
+						c.allow(excuse{id, second, second + 1, fmt.Sprintf("the loss of %s, with the only copy that the bad disk of %s had left", m.Name, m.besides.Name)})
+					}
+				}
+			}
+		}
+	}
+}
+
+// framesLeft opens the frames of the stations that are not lost.
+func (c *cluster) framesLeft() (left []*framestore.Store) {
+	for _, m := range c.machines {
+		if m.self.Role == view.Station && !m.lost && !m.retired {
+			left = append(left, c.framesOn(m))
+		}
+	}
+	return left
 }
 
 // framesOn opens the frames on a copy of a station's disk.

@@ -103,6 +103,7 @@ func (c *cluster) awaitRecovery() {
 		return c.Elapsed()-c.symptomAt >= calmSpan && c.pendingCleanup() == ""
 	})
 	c.wellBy = 0
+	c.excuseFramesOnLostDisks()
 	if !calm && c.violated == "" {
 		c.violation("%v after healing, %s", cleanupLimit, c.pendingCleanup())
 	}

@@ -251,7 +251,7 @@ func (c *cluster) loseGroup() {
 
 func (c *cluster) abandon(machines ...*machine) {
 	for _, m := range machines {
-		m.lost = true
+		m.lost, m.besides = true, c.lostData
 	}
 }
 
