@@ -69,7 +69,7 @@ func TestImportedReadingsCountOnceInQuestionsAndOutliveTheirCluster(t *testing.T
 			t.Errorf("a file with no row of the period that it covers gives: %s", &refused.Errors)
 		}
 	}
-	const once = `ok +3601 +(thin +)?10\.0 .*ok +3600 +(thin +)?10\.0 `
+	const once = `ok +3601 +10\.0 .*ok +3600 +10\.0 `
 	o.says("history all"+hours, once)
 	o.says("query ask"+hours, once)
 	o.says("query ask --heading north"+hours, `OBSERVED % +WITHOUT HEADING [^\n]*\n[^\n]*empty +0 +0 +3601 `)

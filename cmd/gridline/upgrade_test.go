@@ -418,7 +418,7 @@ func (u *upgraded) checkWhatWasRegistered() {
 	bins, err := u.completeBins(gateway, u.Token)
 	for _, old := range u.History {
 		if !slices.ContainsFunc(bins, func(a api.Answer) bool {
-			hasGrown := !old.Final && a.Count > old.Count // checkAllBins says by how much
+			hasGrown := u.place.Schedule.Late() > 0 && !old.Final && a.Count > old.Count // checkAllBins says by how much
 			return a.EndMS == old.EndMS && (hasGrown || a.Count == old.Count && reflect.DeepEqual(a.Values, old.Values))
 		}) {
 			t.Errorf("history lacks %+v: %v", old, err)
@@ -439,14 +439,15 @@ func (u *upgraded) checkLastBin() {
 
 // checkAllBins waits until history and the archive have the readings whose later graces were open at the stop, each once.
 func (u *upgraded) checkAllBins() {
-	from, to := (u.First+4)/5*5, u.Killed/5*5
-	var want []uint64
+	from, to := (u.First+4)/5*5, (u.Killed-1)/5*5+5 // The last was open at the stop.
+	figures := func(a api.Answer) string { return fmt.Sprint(a.Status, " ", a.Count) }
+	var want []string
 	for start := from; start < to; start += 5 {
-		want = append(want, u.ask(start, 5, 30).Count)
+		want = append(want, figures(u.ask(start, 5, 30)))
 	}
 	period := fmt.Sprintf(`"step_s": 5, "from_ms": %d, "to_ms": %d`, from*1000, to*1000)
 	for path, request := range map[string]string{"/v1/history": "{" + period + "}", "/v1/ask": "{" + period + ", " + wholeOldCity + "}"} {
-		var got []uint64
+		var got []string
 		for began := time.Now(); !slices.Equal(got, want) && time.Since(began) < harness.Timeout; time.Sleep(500 * time.Millisecond) {
 			var reply struct{ Answers []api.Answer }
 			if callJSON("POST", u.Manifest().API[0]+path, u.Manifest().Token, request, &reply) != nil {
@@ -454,11 +455,11 @@ func (u *upgraded) checkAllBins() {
 			}
 			got = nil
 			for _, a := range reply.Answers {
-				got = append(got, a.Count)
+				got = append(got, figures(a))
 			}
 		}
 		if !slices.Equal(got, want) {
-			u.t.Errorf("the bins of %s have %v readings, and not %v", path, got, want)
+			u.t.Errorf("the bins of %s are %q, and not %q", path, got, want)
 		}
 	}
 }

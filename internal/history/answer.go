@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -301,8 +300,7 @@ func (c *chunk) answer(query, step int, s *total) {
 		a.Imported, a.StandingUnknown = share(float64(s.imported)), s.standingUnknown
 		a.UnjudgedUnknown, a.SilentShare = s.unjudgedUnknown, answer.CeilShare(float64(s.silent), float64(selected))
 		a.LoweredForUnjudged = share(s.unjudgedBins)
-		binsOfStop := 1 + (answer.StopS-1+int(c.period.bin)-1)/int(c.period.bin)
-		a.MostInStop = binsOfStop * int(min(s.fullest, math.MaxInt32))
+		a.MostInStop = answer.MostInStop(s.fullest, c.period.bin)
 		s.window.Answer(&c.queries[a.Query].Spec, &a.Answer)
 		if a.Status != answer.Withheld {
 			a.CloseCalls = s.closeCalls

@@ -186,12 +186,13 @@ func TestABannedStationThatRunsOnIsNotListenedTo(t *testing.T) {
 		})
 		c.Run(3 * sec)
 	}
-	ask()
+	if ask(); replies != 1 {
+		t.Fatalf("it got %d replies before the ban", replies)
+	}
 	thief.cutFromCoordinator() // or it would stop when it is told to
 	c.ask(control.Request{Ban: &control.Ban{Node: thief.Name}})
 	c.Run(3 * sec)
-	ask()
-	if replies != 1 {
-		t.Errorf("it got %d replies, and should get one before the ban", replies)
+	if ask(); replies != 1 {
+		t.Error("it got a reply after the ban")
 	}
 }

@@ -56,7 +56,7 @@ func (h *questionHandlers) answerFromArchive(ctx context.Context, q ask.Question
 	answers = make(historyEvents, len(found))
 	for step, a := range found {
 		start, _ := q.Period.Span(step)
-		answers[step] = gateway.Event{Query: shown, Answer: a.Answer, Step: &gateway.Step{Start: start, CutoffMS: a.CutoffMS}}
+		answers[step] = gateway.Event{Query: shown, Answer: a.Answer, Step: &gateway.Step{Start: start, CutoffMS: a.CutoffMS, MostInStop: a.MostInStop}}
 	}
 	return answers, nil
 }

@@ -46,7 +46,8 @@ type Question struct {
 // An Answer is that of one step.
 type Answer struct {
 	answer.Answer
-	CutoffMS int64 // when it is complete
+	CutoffMS   int64 // when it is complete
+	MostInStop int   // as in history.Answer, or 0 if it was not worked out
 }
 
 // Answer returns an answer for each step. Meanwhile it reports its progress, from 0 to 1.
@@ -77,8 +78,10 @@ func (s *Source) Answer(ctx context.Context, q Question, progress func(float64))
 			a.sums, a.answers, a.counted = make([]pane.Sum, q.Period.Steps()), nil, map[stationBin]bool{}
 			return scan(ctx, s, sel)
 		})
-		if err != nil || len(a.spoilt) == known {
+		if err != nil {
 			return a.answers, err
+		} else if len(a.spoilt) == known {
+			return a.answers, a.boundStops(ctx)
 		}
 	}
 }

@@ -126,6 +126,12 @@ const standstillTenths = 9
 // If the merger has not said when the readings were taken, the stop may be among any of them.
 func (a *Answer) Evidence(seconds int) Evidence { return a.EvidenceWithin(seconds, math.MaxInt) }
 
+// MostInStop returns how many readings one stop can have at most, given those of the fullest bin and the bins' length.
+func MostInStop(fullest uint64, bin reading.Second) int {
+	binsOfStop := 1 + (StopS-1+int(bin)-1)/int(bin)
+	return binsOfStop * int(min(fullest, math.MaxInt32))
+}
+
 // EvidenceWithin is Evidence where no stop can have more than so many readings.
 func (a *Answer) EvidenceWithin(seconds, mostInStop int) Evidence {
 	mean, fleet := a.Mean, &a.Flow.Fleet

@@ -92,7 +92,11 @@ func TestAnAgeOutOfRangeIsRefused(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(example.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if decoded, err := Decode(b); err == nil && !bytes.HasPrefix(b, decoded.Encode()) { // A trailer may follow.
+		decoded, err := Decode(b)
+		if err != nil {
+			return
+		}
+		if trailer, same := bytes.CutPrefix(b, decoded.Encode()); !same || len(trailer) != 0 && len(trailer) != trailerSize {
 			t.Fatal("decoding changed the frame")
 		}
 	})

@@ -259,6 +259,28 @@ func TestASecondHasNoFrameUntilAllItsOldReadingsAreKnown(t *testing.T) {
 	}
 }
 
+// History and the archive wait without limit for a station that says so.
+func TestAStationSaysThatItWillMakeFramesOnlyWhileItCan(t *testing.T) {
+	for _, emptied := range []bool{false, true} {
+		w := newWorld(t, 8)
+		if emptied {
+			clear(w.seconds[0])
+		}
+		m := NewMaker(0, w)
+		m.ApplyView(w.view)
+		made := func() bool { return w.Has(wire.Series{Delay: delays[0]}, stop-1+delays[0]) }
+		w.run(func(now node.Now) {
+			if !emptied && !made() && !m.WillMake(0) {
+				t.Fatal("it denies a frame that it has yet to make")
+			}
+			m.Advance(now)
+		})
+		if m.WillMake(0) || made() == emptied {
+			t.Errorf("disk emptied: %v; will make: %v; made: %v", emptied, m.WillMake(0), made())
+		}
+	}
+}
+
 func TestNoFrameIsTakenAsDeliveredWhileTheViewLacksTheFirstNewEpoch(t *testing.T) {
 	w := newWorld(t, 7)
 	if !w.proxy.Covers(0, restart) || w.proxy.Covers(0, restart+1) {

@@ -1,0 +1,68 @@
+package ask
+
+import (
+	"context"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/pane"
+)
+
+// boundStops sets MostInStop in the answers that are thin because one vehicle has nearly all of their readings.
+// A question is summed by step, which spares it reading the times, so even an hour of that vehicle would pass for one stop.
+// Those steps alone are read again, and counted by bin as history does.
+func (a *answering) boundStops(ctx context.Context) error {
+	needs := func(step int) bool {
+		r := &a.answers[step]
+		return r.Flow.Fleet.Excess > answer.StopS && r.Evidence(int(a.Period.Seconds(step))).Thin
+	}
+	var steps []int
+	for step := range a.answers {
+		if needs(step) {
+			steps = append(steps, step)
+		}
+	}
+	if len(steps) == 0 {
+		return nil
+	}
+	var counts map[part]uint64
+	sel := &selection[part]{survey: a.survey, passed: func(reading.Second) {}}
+	sel.from, _ = a.Period.Span(steps[0])
+	_, end := a.Period.Span(steps[len(steps)-1])
+	sel.to = a.lastArrival(end)
+	sel.batch = sel.to - sel.from
+	sel.binning = pane.Binning[part]{SameUntil: a.sameUntil, Of: func(second, arrival reading.Second) (part, bool) {
+		p, selected := a.partOf(second, arrival)
+		_, needed := slices.BinarySearch(steps, p.step)
+		return part{p.step, second / a.bin * a.bin}, selected && needed
+	}}
+	sel.selectsAny = func(from, to reading.Second) bool {
+		return slices.ContainsFunc(steps, func(step int) bool {
+			start, end := a.Period.Span(step)
+			return a.selectsAny(max(from, start), min(to, end))
+		})
+	}
+	sel.take = func(_ city.StationID, t *pane.Tally[part]) {
+		for _, p := range t.Bins() {
+			for _, summed := range t.Sum(0, p).Panes {
+				counts[p] += summed.Count()
+			}
+		}
+	}
+	err := a.again(func() error {
+		counts = map[part]uint64{}
+		return scan(ctx, a.Source, sel)
+	})
+	all, fullest := map[int]uint64{}, map[int]uint64{}
+	for p, n := range counts {
+		all[p.step], fullest[p.step] = all[p.step]+n, max(fullest[p.step], n)
+	}
+	for _, step := range steps {
+		if r := &a.answers[step]; all[step] >= r.Count { // Some may be out of reach by now.
+			r.MostInStop = answer.MostInStop(fullest[step], a.bin)
+		}
+	}
+	return err
+}
