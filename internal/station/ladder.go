@@ -23,9 +23,14 @@ func (g *group) ladderEnd() reading.Second { return g.station.ladder.Of(g.id).En
 
 // indexLadder adds a delayed batch of an old epoch, with the ages that mergers give its readings.
 func (g *group) indexLadder(b packed.Batch) {
-	old := g.station.ladder.Of(g.id)
-	for _, k := range g.past.index.Keys(b) {
-		g.past.index.Put(k, repeats.Age(old.Arrival(k.Second, b.Second())-k.Second))
+	v, old := g.station.view, g.station.ladder.Of(g.id)
+	homes := map[city.ShardID]ladder.Group{g.id: old}
+	for i, k := range g.past.index.Keys(b) {
+		shard := v.City.Shard(b.At(i).Cell(&v.City.Grid, b.Block())) // An old second's home is the shard's own group.
+		if _, known := homes[shard]; !known {
+			homes[shard] = old.Peer(v, shard)
+		}
+		g.past.index.Put(k, repeats.Age(old.Arrival(homes[shard], k.Second, b.Second())-k.Second))
 	}
 }
 

@@ -12,6 +12,7 @@
 package ladder
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -65,6 +66,12 @@ func Of(v *view.View, graces []schedule.Grace, id city.StationID) (_ Group, ok b
 	return g, true
 }
 
+// Peer returns another group's old seconds, or the zero Group if the view has none.
+func (g Group) Peer(v *view.View, id city.StationID) Group {
+	peer, _ := Of(v, g.graces, id)
+	return peer
+}
+
 // Covers reports whether old readings may arrive in a second.
 func (g Group) Covers(arrival reading.Second) bool { return g.next == 0 || arrival <= g.next }
 
@@ -76,9 +83,10 @@ func (g Group) End() reading.Second {
 	return g.next
 }
 
-// Arrival returns the second in which an old reading counts, given its own and the one in which it was logged.
-func (g Group) Arrival(own, logged reading.Second) reading.Second {
-	return min(own+g.graceOf(own, logged), g.End())
+// Arrival returns the second in which an old reading counts, given its own and the one in which the group logged it.
+// It is in the frames of its home, whose new epoch may have begun in another second than a borrower's.
+func (g Group) Arrival(home Group, own, logged reading.Second) reading.Second {
+	return min(own+g.graceOf(own, logged), cmp.Or(home.End(), g.End()))
 }
 
 // Delays returns those of the later graces.

@@ -259,6 +259,33 @@ func TestASecondHasNoFrameUntilAllItsOldReadingsAreKnown(t *testing.T) {
 	}
 }
 
+// A resend is told this second.
+func TestABorrowerStatesTheSecondInWhichItsHomesFrameHasAnOldReading(t *testing.T) {
+	for _, borrowerBegins := range []reading.Second{restart - 4, restart + 4} {
+		w := newWorld(t, 9)
+		epochs := w.view.Groups[1].Epochs
+		epochs[1].End, epochs[2].First = borrowerBegins, borrowerBegins
+		borrower := w.makeFrames().Of(1)
+		got, _ := w.fetchAll(t)
+		stated := map[counted]reading.Second{}
+		for logged, second := range w.seconds[1] {
+			for _, b := range second.Batches {
+				if r := (counted{b.SecondOf(0), b.At(0).Speed()}); got[r] != 0 {
+					stated[r] = borrower.Arrival(borrower.Peer(w.view, 0), r.own, logged)
+				}
+			}
+		}
+		for r, arrival := range stated {
+			if arrival != got[r] {
+				t.Fatalf("%+v is said to arrive in %d, and does in %d", r, arrival, got[r])
+			}
+		}
+		if !slices.Contains(slices.Collect(maps.Values(stated)), restart) {
+			t.Error("no borrowed reading arrives with the upgrade")
+		}
+	}
+}
+
 // History and the archive wait without limit for a station that says so.
 func TestAStationSaysThatItWillMakeFramesOnlyWhileItCan(t *testing.T) {
 	for _, emptied := range []bool{false, true} {
