@@ -176,8 +176,8 @@ func (j *judge) judge(q *delayedBatch, fresh *packed.Filler) []reading.Status {
 		if q.onDisk != nil {
 			age = min(age, q.onDisk[i])
 		}
-		if age != repeats.Absent { // A ladder epoch may have an earlier copy.
-			needed = max(own.at, min(own.at+reading.Second(age), j.open-1))
+		if age != repeats.Absent { // A ladder epoch may have an earlier copy. Its ages may end after all that it logged.
+			needed = max(own.at, min(own.at+reading.Second(age), j.open-1, needed))
 		}
 		elsewhere := ownership.NotTaken
 		if age == repeats.Absent && others.mayNeed(own) {

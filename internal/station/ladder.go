@@ -26,7 +26,10 @@ func (g *group) indexLadder(b packed.Batch) {
 	v, old := g.station.view, g.station.ladder.Of(g.id)
 	homes := map[city.ShardID]ladder.Group{g.id: old}
 	for i, k := range g.past.index.Keys(b) {
-		shard := v.City.Shard(b.At(i).Cell(&v.City.Grid, b.Block())) // An old second's home is the shard's own group.
+		shard := g.id // An old second's home is the shard's own group.
+		if cell := b.At(i).Cell(&v.City.Grid, b.Block()); int(cell) < v.City.Grid.Cells() {
+			shard = v.City.Shard(cell)
+		}
 		if _, known := homes[shard]; !known {
 			homes[shard] = old.Peer(v, shard)
 		}
