@@ -48,10 +48,9 @@ The rule was chosen on seed 1. It loses up to 4% of the large queues. Such a win
 In the one false jam that is left, both cars that passed freely had the parked car's cohort, and the only other car stopped too. More bits would make that rarer.
 The pace also delays the claim for a lone vehicle that arrives at speed and then stands, until its arrival has left the window.
 
+The first version took that excess for one stop in history too, however long the period. So a vehicle that had a street to itself for hours was one stop. A stop is now at most what the bins that it can reach hold.
 A question to the archive sums whole steps, so the excess of a lone vehicle made even an hour of its readings `thin`, which history did not. Counting every question by bin would read the column of times for all.
 So only such steps are read a second time (not timed). A step of under 93 readings is still `thin` from the archive, however they are spread.
-
-The first version took that excess for one stop in history too, however long the period. So a vehicle that had a street to itself for hours was one stop. A stop is now at most what the bins that it can reach hold.
 
 ## The sampling interval
 
