@@ -20,14 +20,22 @@ A supplier sends to a fixed station, and so eleven readings in twelve are forwar
 
 ## Small runs
 
-Each is one run, on four cores of a busy machine, with `--refresh 10s`. No checked answer was wrong, all windows were complete, and all readings were saved.
+Each is one run, on four cores of a busy machine, with a `--refresh` of 10 s in the first two and 20 s in the others. No checked answer was wrong, all windows were complete, and all readings were saved.
 
 | segments | rate | queries | stations | seconds | p50, p99 | rows: p50, p99 | cores: stations, mergers | bytes: sent, between zones | checked |
 |---|---|---|---|---|---|---|---|---|---|
 | 20,000 | 40,000 | 400 | 6 | 40 | 511, 518 ms | 674, 711 ms | 0.10, 0.17 | 103, 92 | 6,587 |
 | 50,000, `--upkeep` | 100,000 | 1,000 | 12 | 100 | 524, 932 ms | 1,250, 1,530 ms | 0.39, 0.92 | 91, 68 | 13,106 |
+| 1,000,000 | 100,000 | 1,000 | 12 | 60 | 532, 578 ms | 1,770, 2,750 ms | 0.52, 0.44 | 144, 119 | 5,720 |
+| 100,000 | 500,000 | 500 | 12 | 64 | 535, 1,210 ms | 1,500, 2,970 ms | 0.98, 0.92 | 67, 56 | 6,144 |
 
-In the second, the p99 was 932 ms during the restarts and 992 ms in the dark. The machines took 7 to 12 s each.
+In the second, the p99 was 932 ms during the restarts and 992 ms in the dark. The machines took 7 to 12 s each. Runs so short offer only a half to three quarters of their rate.
+
+- **Bytes between zones** are over twice the aim of 25, even where fixed costs matter least. Five sixths of all that is sent crosses.
+- **A minute's batch is slow.** In the last run acknowledgements took up to 27 s, and the largest batch could have 1.2 M readings. A sender's window for a backlog falls to 32,768 readings when acks are slow, which would explain that, but this was not tested.
+  At full size the largest supplier has 82,000 a second.
+- **A million rows** took 0.8 to 1.6 s from the first to the last, after 1.0 to 1.2 s for the first. Rounding was a quarter of a merger's CPU, and making rows a sixth.
+- **The senders' own lag** is probably that of the batches, which are copied whole. Their suppliers share no pacer with the others.
 
 **A run that failed.** A million segments at 300,000 readings a second were tried while other work took the cores, and then all the memory. No window was complete after a minute, and the run was stopped without a report.
 Its profiles show only what a starved merger does, but that is extra work when it can least afford it:
