@@ -270,3 +270,8 @@ func apply[K interface {
 	}
 	maps.Copy(*table, c.Put)
 }
+
+// IsUpgraded reports whether 0.9.0 or an earlier release has run the cluster for long enough to store any history.
+func (c *Cluster) IsUpgraded() bool {
+	return c.RowsForEachBinFrom == 0 || c.RowsForEachBinFrom > c.First
+}

@@ -115,7 +115,7 @@ func (r *Ruler) load(now node.Now, records map[string][]byte) {
 		r.applyState(key, records[key], true)
 	}
 	r.upgrade(now, records)
-	r.unmarked = judged.Term == 0
+	r.unmarked = judged.Term == 0 && r.seen.upgraded
 	for _, w := range slices.Clone(r.rules) {
 		w.resume(judged.Through[w.key], earlier[w.key])
 		if w.retiredMS != 0 {

@@ -102,6 +102,7 @@ type gatewayState struct {
 	memory    int
 	isolated  bool
 	retention time.Duration // of readings; no answer is kept for longer
+	upgraded  bool
 }
 
 // New returns a ruler that knows no rules yet.
@@ -136,7 +137,7 @@ func (r *Ruler) CatchUp(now node.Now) {
 		if v == nil {
 			return
 		}
-		r.seen = gatewayState{v.Cluster.ID, g.Millis(at), g.QueriesRevision(), g.Memory, g.Isolated(), time.Duration(v.City.RetentionS) * time.Second}
+		r.seen = gatewayState{v.Cluster.ID, g.Millis(at), g.QueriesRevision(), g.Memory, g.Isolated(), time.Duration(v.City.RetentionS) * time.Second, v.Cluster.IsUpgraded()}
 		term := v.TermOf(view.AlertDuty, r.Config.Gateway)
 		if term == r.ended || r.seen.millis == 0 { // It cannot date anything until it knows the time.
 			term = 0

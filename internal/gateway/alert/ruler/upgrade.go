@@ -27,7 +27,8 @@ type upgrader struct {
 	leftovers map[string][]byte // records that it has yet to take in
 	taken     map[episodeID]bool
 	settlesAt time.Duration // nothing is judged, posted or spilled before then
-	// Without a checkpoint, nothing says which of the windows before the term have been judged. So none of those counts as missed.
+	// 0.9.0 left no checkpoint, so nothing says which windows it has judged, and none before the first term counts as missed.
+	// In a newer cluster, no checkpoint means that no window has been judged.
 	unmarked        bool
 	unmarkedUntilMS int64
 }
