@@ -215,7 +215,24 @@ func (c *cluster) runWhileShardsMove() {
 
 func TestThePromisesHoldWhileShardsMove(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, 60, (*cluster).runWhileShardsMove, []string{"coordinator: moved a shard", "coordinator: retiring a group", "slot transfers", "moves after which a second had no home"})
+	checkSeeds(t, 60, (*cluster).runWhileShardsMove, []string{"coordinator: moved a shard", "slot transfers", "moves after which a second had no home"})
+}
+
+// A group retires only after it has had no shard for longer than the retention, so the moves pause for that long, and the faults go on.
+func TestThePromisesHoldWhileGroupsRetire(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		c.changeCity(func(f *city.File) { f.RetentionS, f.ResendHorizonS = 30, 15 })
+		c.regroupAtRandom()
+		faults := pick(c, (*cluster).overlappingFaults, (*cluster).faultsAtMoves)
+		c.runScenario(func(c *cluster) {
+			whileShardsMove(faults)(c)
+			for end := c.Elapsed() + 3*time.Minute; c.Elapsed() < end && c.violated == ""; {
+				c.overlappingFaults()
+			}
+			whileShardsMove(faults)(c)
+		})
+	}, []string{"coordinator: moved a shard", "coordinator: retiring a group"})
 }
 
 func TestLateReadingsCountOnceWhileShardsMove(t *testing.T) {
