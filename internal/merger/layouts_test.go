@@ -108,6 +108,23 @@ func TestANewLayoutCatchesUpOnAFullMergerWhoseQueriesCrossItsBorder(t *testing.T
 	}
 }
 
+func TestANewQueryReservesWhatItsPartsInOtherTerritoriesWillGrowTo(t *testing.T) {
+	t.Parallel()
+	w := newShortHarness(t, 0, func(*Config) {})
+	w.putLayout(1, []string{"a"}, []string{"b"})
+	w.start("b")
+	w.hot = 300
+	w.run(5)
+	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 3}})
+	used := func() int { return w.hosts["a"].merger.room().MemoryUsed + w.hosts["b"].merger.room().MemoryUsed }
+	w.run(10)
+	early := used()
+	w.run(70)
+	if full := used(); full > early/4*5 || full < early/2 {
+		t.Errorf("it reserved %d bytes while it was new, and then %d", early, full)
+	}
+}
+
 func TestAMergerIsNotReadyUntilItHearsEachRunningGroup(t *testing.T) {
 	t.Parallel()
 	w := newHarness(t, options{})

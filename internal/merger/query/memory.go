@@ -50,7 +50,12 @@ func (q *State) Weigh() {
 		seconds = int(counted.To - q.Oldest())
 	}
 	// A query that is behind, as after a start, holds more seconds than it will.
-	q.Account.Weighed(rest+lists+panes, rest+lists*width/max(seconds, width)+panes*int(q.width())/max(steps*int(q.step), 1))
+	whenFull := lists*width/max(seconds, width) + panes*int(q.width())/max(steps*int(q.step), 1)
+	if !q.Owned && q.needsAll() { // The part also keeps the windows that its owner may ask for again, so a new one grows for over a minute.
+		kept := width + int(lookBehind(&q.Spec))
+		whenFull = max(whenFull, (lists+panes)*kept/max(seconds, width))
+	}
+	q.Account.Weighed(rest+lists+panes, rest+whenFull)
 }
 
 // Backlog is the bytes that a standing query takes in the lists of the spans while it waits for a window that has ended.

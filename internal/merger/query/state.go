@@ -353,8 +353,11 @@ func (q *State) SkipOld(newest reading.Second) { q.SkipTo(OldestEnd(&q.Spec, new
 
 // OldestEnd is the earliest end of a window that SkipOld leaves.
 func OldestEnd(q *view.Spec, newest reading.Second) reading.Second {
-	return newest - q.Delay - reading.Second(q.Patience/1000) - lookback
+	return newest - q.Delay - lookBehind(q)
 }
+
+// lookBehind is for how many seconds after a window was due a gateway may still be waiting for it.
+func lookBehind(q *view.Spec) reading.Second { return reading.Second(q.Patience/1000) + lookback }
 
 // SkipTo moves on to the first window that ends at or after a second. Slide frees the panes before it.
 func (q *State) SkipTo(end reading.Second) {
