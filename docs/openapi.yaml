@@ -89,7 +89,9 @@ components:
             - object
             - "null"
         matches:
-          $ref: "#/components/schemas/Matches"
+          anyOf:
+            - $ref: "#/components/schemas/Matches"
+            - type: "null"
           description: "With a selector or a network: how many queries and segments are in each state. One counts from its first window."
         mean:
           description: Evaluate the mean in place of a percentile.
@@ -339,7 +341,9 @@ components:
             - integer
             - "null"
         sampling:
-          $ref: "#/components/schemas/Sampling"
+          anyOf:
+            - $ref: "#/components/schemas/Sampling"
+            - type: "null"
           description: "When ok: how far the figures of all traffic may be from these, which are of the vehicles that report. Absent without vehicles, or if nearly all the weight is one vehicle's."
         segment:
           description: "For a query on a network: the id of the segment that this is about. A gap without one is of all segments."
@@ -402,7 +406,9 @@ components:
             - integer
             - "null"
         verdict:
-          $ref: "#/components/schemas/Verdict"
+          anyOf:
+            - $ref: "#/components/schemas/Verdict"
+            - type: "null"
           description: Only in a list that was asked for with verdicts=true.
         without_class:
           description: "Likewise, for a query whose classes leave out other: those of the class other, which is that of a reading that states none, unless their speed or a stated heading rules them out."
@@ -433,7 +439,9 @@ components:
             $ref: "#/components/schemas/Feature"
           type: array
         left_out:
-          $ref: "#/components/schemas/LeftOut"
+          anyOf:
+            - $ref: "#/components/schemas/LeftOut"
+            - type: "null"
           description: In a ranking.
         name:
           description: Of the layer.
@@ -1066,7 +1074,9 @@ components:
           format: int64
           type: integer
         refusals:
-          $ref: "#/components/schemas/Refusals"
+          anyOf:
+            - $ref: "#/components/schemas/Refusals"
+            - type: "null"
           description: Absent if no reading has lately been refused.
         revision:
           format: int64
@@ -1327,7 +1337,9 @@ components:
             - array
             - "null"
         move:
-          $ref: "#/components/schemas/Span"
+          anyOf:
+            - $ref: "#/components/schemas/Span"
+            - type: "null"
           description: The cluster's own time that is incomplete.
         notes:
           items:
@@ -1447,7 +1459,9 @@ components:
       additionalProperties: false
       properties:
         area:
-          $ref: "#/components/schemas/Geometry"
+          anyOf:
+            - $ref: "#/components/schemas/Geometry"
+            - type: "null"
         asked_min_count:
           description: The min_count that it was registered with, if archive_min_count has raised that.
           format: int64
@@ -1664,7 +1678,9 @@ components:
             - array
             - "null"
         usage:
-          $ref: "#/components/schemas/Usage"
+          anyOf:
+            - $ref: "#/components/schemas/Usage"
+            - type: "null"
           description: What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration.
         weight:
           description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees, if all vehicles report equally often.
@@ -1878,7 +1894,9 @@ components:
       additionalProperties: true
       properties:
         geometry:
-          $ref: "#/components/schemas/Geometry"
+          anyOf:
+            - $ref: "#/components/schemas/Geometry"
+            - type: "null"
           description: A feature without one gets no query.
         id: {}
         properties:
@@ -2066,7 +2084,9 @@ components:
             - integer
             - "null"
         limits:
-          $ref: "#/components/schemas/Limits"
+          anyOf:
+            - $ref: "#/components/schemas/Limits"
+            - type: "null"
         rights:
           items:
             enum:
@@ -2185,7 +2205,9 @@ components:
             - array
             - "null"
         left_out:
-          $ref: "#/components/schemas/LeftOut"
+          anyOf:
+            - $ref: "#/components/schemas/LeftOut"
+            - type: "null"
           description: In a ranking.
         ranking:
           description: "With an order: one for each answer."
@@ -2463,7 +2485,9 @@ components:
             $ref: "#/components/schemas/Answer"
           type: array
         left_out:
-          $ref: "#/components/schemas/LeftOut"
+          anyOf:
+            - $ref: "#/components/schemas/LeftOut"
+            - type: "null"
           description: In a ranking.
         ranking:
           description: "With order=delay or share_of_limit: one for each answer."
@@ -3090,7 +3114,9 @@ components:
             - integer
             - "null"
         load:
-          $ref: "#/components/schemas/Load"
+          anyOf:
+            - $ref: "#/components/schemas/Load"
+            - type: "null"
         machine:
           type:
             - string
@@ -3257,7 +3283,9 @@ components:
       additionalProperties: false
       properties:
         area:
-          $ref: "#/components/schemas/Geometry"
+          anyOf:
+            - $ref: "#/components/schemas/Geometry"
+            - type: "null"
         backfill_from_ms:
           description: Its history is made from the archive, back to the bin that has this time.
           format: int64
@@ -3464,7 +3492,9 @@ components:
       additionalProperties: false
       properties:
         area:
-          $ref: "#/components/schemas/Geometry"
+          anyOf:
+            - $ref: "#/components/schemas/Geometry"
+            - type: "null"
         backfill_from_ms:
           description: Its history is made from the archive, back to the bin that has this time.
           format: int64
@@ -3910,7 +3940,9 @@ components:
       additionalProperties: false
       properties:
         area:
-          $ref: "#/components/schemas/Geometry"
+          anyOf:
+            - $ref: "#/components/schemas/Geometry"
+            - type: "null"
         asked_min_count:
           description: The min_count that it was registered with, if archive_min_count has raised that.
           format: int64
@@ -4124,7 +4156,9 @@ components:
             - array
             - "null"
         usage:
-          $ref: "#/components/schemas/Usage"
+          anyOf:
+            - $ref: "#/components/schemas/Usage"
+            - type: "null"
           description: What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration.
         weight:
           description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees, if all vehicles report equally often.
@@ -4631,7 +4665,9 @@ components:
             - integer
             - "null"
         limits:
-          $ref: "#/components/schemas/Limits"
+          anyOf:
+            - $ref: "#/components/schemas/Limits"
+            - type: "null"
         made_by:
           description: The signed-in person who made it, perhaps through other tokens, as user:NAME.
           type:
@@ -5326,15 +5362,14 @@ paths:
             type:
               - array
               - "null"
-        - description: Only the segments with these ids, of the queries that are on a network.
+        - description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
           explode: true
           in: query
           name: segment
           schema:
-            description: Only the segments with these ids, of the queries that are on a network.
+            description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
             items:
               type: string
-            maxItems: 10000
             type:
               - array
               - "null"
@@ -6075,15 +6110,14 @@ paths:
             type:
               - array
               - "null"
-        - description: Only the segments with these ids, of the queries that are on a network.
+        - description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
           explode: true
           in: query
           name: segment
           schema:
-            description: Only the segments with these ids, of the queries that are on a network.
+            description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
             items:
               type: string
-            maxItems: 10000
             type:
               - array
               - "null"
@@ -6525,15 +6559,14 @@ paths:
             type:
               - array
               - "null"
-        - description: Only the segments with these ids, of the queries that are on a network.
+        - description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
           explode: true
           in: query
           name: segment
           schema:
-            description: Only the segments with these ids, of the queries that are on a network.
+            description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
             items:
               type: string
-            maxItems: 10000
             type:
               - array
               - "null"
@@ -7865,15 +7898,14 @@ paths:
             type:
               - array
               - "null"
-        - description: Only the segments with these ids, of the queries that are on a network.
+        - description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
           explode: true
           in: query
           name: segment
           schema:
-            description: Only the segments with these ids, of the queries that are on a network.
+            description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
             items:
               type: string
-            maxItems: 10000
             type:
               - array
               - "null"
@@ -7983,6 +8015,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
         "422":
           content:
             application/problem+json:
@@ -8116,15 +8154,14 @@ paths:
             type:
               - array
               - "null"
-        - description: Only the segments with these ids, of the queries that are on a network.
+        - description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
           explode: true
           in: query
           name: segment
           schema:
-            description: Only the segments with these ids, of the queries that are on a network.
+            description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
             items:
               type: string
-            maxItems: 10000
             type:
               - array
               - "null"
@@ -8428,7 +8465,153 @@ paths:
         content:
           application/json:
             schema:
-              $ref: "#/components/schemas/NetworkMap"
+              additionalProperties: false
+              properties:
+                accuracy_m:
+                  description: The standard deviation of the readings' positions, on each axis. By default 8.
+                  format: double
+                  maximum: 50
+                  minimum: 1
+                  type:
+                    - number
+                    - "null"
+                left_hand:
+                  description: Traffic keeps left.
+                  type:
+                    - boolean
+                    - "null"
+                streets:
+                  additionalProperties: true
+                  description: A GeoJSON FeatureCollection, as GET /v1/streets gives it or a GIS saves it. Other members are ignored.
+                  properties:
+                    credit:
+                      type:
+                        - string
+                        - "null"
+                    features:
+                      items:
+                        additionalProperties: true
+                        properties:
+                          geometry:
+                            additionalProperties: true
+                            properties:
+                              coordinates:
+                                items:
+                                  description: Longitude and latitude. A height after them is ignored, and it alone may be null.
+                                  items:
+                                    type:
+                                      - number
+                                      - "null"
+                                  minItems: 2
+                                  type: array
+                                minItems: 2
+                                type: array
+                              type:
+                                enum:
+                                  - LineString
+                                type: string
+                            required:
+                              - type
+                              - coordinates
+                            type: object
+                          id:
+                            anyOf:
+                              - type:
+                                  - string
+                                  - "null"
+                              - type: number
+                            description: The ids of the street's segments begin with this. It may be beside the properties or among them.
+                          properties:
+                            additionalProperties: true
+                            properties:
+                              from:
+                                description: The name of the street that it meets at or near its start.
+                                type:
+                                  - string
+                                  - "null"
+                              id:
+                                anyOf:
+                                  - type:
+                                      - string
+                                      - "null"
+                                  - type: number
+                                description: The ids of the street's segments begin with this. It may be beside the properties or among them.
+                              kind:
+                                enum:
+                                  - motorway
+                                  - trunk
+                                  - primary
+                                  - secondary
+                                  - tertiary
+                                  - minor
+                                type: string
+                              limit_back_mps:
+                                description: The posted limit against the line, if it is known.
+                                format: double
+                                type:
+                                  - number
+                                  - "null"
+                              limit_bus_mps:
+                                description: The limit for buses, if they have their own.
+                                format: double
+                                type:
+                                  - number
+                                  - "null"
+                              limit_mps:
+                                description: The posted limit along the line, if it is known.
+                                format: double
+                                type:
+                                  - number
+                                  - "null"
+                              limit_truck_mps:
+                                description: The limit for trucks, if they have their own.
+                                format: double
+                                type:
+                                  - number
+                                  - "null"
+                              name:
+                                type:
+                                  - string
+                                  - "null"
+                              one_way:
+                                anyOf:
+                                  - type:
+                                      - boolean
+                                      - "null"
+                                  - enum:
+                                      - 0
+                                      - 1
+                                    type: number
+                              osm_way_ids:
+                                description: The ways of OpenStreetMap that it is part of, in the order of its line.
+                                items:
+                                  format: int64
+                                  type:
+                                    - integer
+                                    - "null"
+                                type:
+                                  - array
+                                  - "null"
+                              to:
+                                description: The name of the street that it meets at or near its end.
+                                type:
+                                  - string
+                                  - "null"
+                            required:
+                              - kind
+                            type: object
+                        required:
+                          - geometry
+                          - properties
+                        type: object
+                      minItems: 1
+                      type: array
+                  required:
+                    - features
+                  type: object
+              required:
+                - streets
+              type: object
         required: true
       responses:
         "200":
@@ -9095,15 +9278,14 @@ paths:
             type:
               - array
               - "null"
-        - description: Only the segments with these ids, of the queries that are on a network.
+        - description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
           explode: true
           in: query
           name: segment
           schema:
-            description: Only the segments with these ids, of the queries that are on a network.
+            description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
             items:
               type: string
-            maxItems: 10000
             type:
               - array
               - "null"
@@ -9198,6 +9380,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
         "422":
           content:
             application/problem+json:
@@ -9895,15 +10083,14 @@ paths:
             format: int64
             minimum: 0
             type: integer
-        - description: Only the segments with these ids, of the queries that are on a network.
+        - description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
           explode: true
           in: query
           name: segment
           schema:
-            description: Only the segments with these ids, of the queries that are on a network.
+            description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
             items:
               type: string
-            maxItems: 10000
             type:
               - array
               - "null"
@@ -10119,15 +10306,14 @@ paths:
             pattern: ^[^\x00-\x1f\x7f-\x9f]+$
             patternDescription: free of control characters
             type: string
-        - description: Only the segments with these ids, of the queries that are on a network.
+        - description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
           explode: true
           in: query
           name: segment
           schema:
-            description: Only the segments with these ids, of the queries that are on a network.
+            description: Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together.
             items:
               type: string
-            maxItems: 10000
             type:
               - array
               - "null"

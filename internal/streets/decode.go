@@ -1,6 +1,7 @@
 package streets
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -74,6 +75,7 @@ func decodeStreet(in *jsontext.Decoder) (s api.Street, _ error) {
 	var f struct {
 		ID       any `json:"id"`
 		Geometry struct {
+			Type        string   `json:"type"`
 			Coordinates vertices `json:"coordinates"`
 		} `json:"geometry"`
 		Properties struct {
@@ -93,12 +95,19 @@ func decodeStreet(in *jsontext.Decoder) (s api.Street, _ error) {
 	if err != nil {
 		return s, err
 	}
+	if f.Geometry.Type != "LineString" {
+		return s, errors.New(`its geometry's type is not "LineString"`)
+	}
 	s = api.Street{Type: "Feature", Geometry: api.StreetLine{Type: "LineString", Coordinates: f.Geometry.Coordinates}, Properties: f.Properties.StreetProperties}
 	for _, id := range []any{f.ID, f.Properties.ID} {
-		if text, ok := id.(string); ok && text != "" {
-			s.ID = text
-		} else if n, ok := id.(float64); ok && s.ID == "" {
-			s.ID = strconv.FormatFloat(n, 'f', -1, 64)
+		switch id := id.(type) {
+		case string:
+			s.ID = cmp.Or(id, s.ID)
+		case float64:
+			s.ID = cmp.Or(s.ID, strconv.FormatFloat(id, 'f', -1, 64))
+		case nil:
+		default:
+			return s, errors.New("its id is neither text nor a number")
 		}
 	}
 	switch f.Properties.OneWay {

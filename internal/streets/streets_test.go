@@ -93,3 +93,18 @@ func TestAStreetsFileThatAGISHasSavedIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeatureThatIsNoStreetIsRefused(t *testing.T) {
+	for fault, feature := range map[string]string{
+		"LineString": `{"id": "a", "properties": {"kind": "minor"}, "geometry": {"type": "MultiPoint", "coordinates": [[0, 0], [1, 1]]}}`,
+		"its id":     `{"id": true, "properties": {"id": "a", "kind": "minor"}, "geometry": {"type": "LineString", "coordinates": [[0, 0], [1, 1]]}}`,
+	} {
+		path := filepath.Join(t.TempDir(), "streets.geojson")
+		if err := os.WriteFile(path, []byte(`{"features": [`+feature+`]}`), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Load(path); err == nil || !strings.Contains(err.Error(), fault) {
+			t.Errorf("%s: got %v", feature, err)
+		}
+	}
+}

@@ -32,12 +32,12 @@ type findHandlers struct {
 func (h *findHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "GET /v1/queries", right: Read, compress: true, id: "list-queries", summary: "List the queries",
-		replies: map[string]*huma.Response{"200": content[api.QueryList](rs, "OK", "application/json")},
+		refusals: []int{http.StatusNotFound}, replies: map[string]*huma.Response{"200": content[api.QueryList](rs, "OK", "application/json")},
 	}, h.listQueries)
 	register(rs, operation{
 		route: "GET /v1/latest", right: Read, compress: true, id: "list-latest", summary: "Show the newest answers of many queries",
-		details: "The places are those that GET /v1/queries lists for the same parameters, with segments=true. One that has no answer yet is left out, except from GeoJSON.",
-		replies: orGeoJSON[api.LatestAnswers](rs),
+		details:  "The places are those that GET /v1/queries lists for the same parameters, with segments=true. One that has no answer yet is left out, except from GeoJSON.",
+		refusals: []int{http.StatusNotFound}, replies: orGeoJSON[api.LatestAnswers](rs),
 	}, h.listLatest)
 	register(rs, operation{
 		route: "GET /v1/queries/{id}/latest", right: Read, compress: true, id: "latest", summary: "Show a query's newest answer",

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -106,9 +107,16 @@ func withPlainIntegers(text []byte) (plain []byte) {
 // allowNulls makes the document say what the validator does, which takes null for a member that may be left out.
 func allowNulls(document *huma.OpenAPI) {
 	for _, schema := range document.Components.Schemas.Map() {
+		shown := maps.Clone(schema.Properties)
 		for name, member := range schema.Properties {
-			if member.Type != "" && !slices.Contains(schema.Required, name) {
+			switch {
+			case slices.Contains(schema.Required, name):
+			case member.Type != "":
 				member.Nullable = true
+			case member.Ref != "":
+				// An extension changes only the document. Given anyOf, the validator would no longer name the member's faults.
+				shown[name] = &huma.Schema{Description: member.Description, AnyOf: []*huma.Schema{{Ref: member.Ref}, {Type: "null"}}}
+				schema.Extensions = map[string]any{"properties": shown}
 			}
 		}
 	}

@@ -52,7 +52,7 @@ func (h *networkHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "PUT /v1/networks/{id}", right: Manage, changes: true, id: "put-network", summary: "Make a road network, or give it a new version",
 		details: "The reply comes once the map is durable. The same body again is harmless. Queries on the network take up a new version without missing a window.",
-		maxBody: maxMapBytes, unchecked: true, streamed: content[api.NetworkMap](rs, "", "application/json"),
+		maxBody: maxMapBytes, unchecked: true, streamed: content[givenMap](rs, "", "application/json"),
 		replies: map[string]*huma.Response{"201": content[api.Network](rs, "The network is new.", "application/json")},
 	}, h.put)
 	register(rs, operation{route: "GET /v1/networks", right: Read, id: "list-networks", summary: "List the road networks"}, h.list)

@@ -18,7 +18,7 @@ import (
 
 // SegmentIDs is the part of a URL that names segments.
 type SegmentIDs struct {
-	Segments []string `query:"segment,explode" maxItems:"10000" doc:"Only the segments with these ids, of the queries that are on a network."`
+	Segments []string `query:"segment,explode" doc:"Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together."`
 }
 
 // Places is the part of a URL that chooses queries, and segments of those that are on a network.
