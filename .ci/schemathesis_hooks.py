@@ -23,3 +23,11 @@ def before_call(context, case, kwargs):
         mend(case.body)
     if isinstance(case.body, dict) and isinstance(case.body.get("query"), str) and 0 < len(case.body["query"]) <= 200:
         case.body["query"] = "known"
+
+
+@schemathesis.hook
+def after_call(context, case, response):
+    # The script excuses a removed node's stop only if the node is listed here.
+    if case.path == "/v1/nodes/{name}/removal" and response.request.method == "PUT" and response.status_code < 300:
+        with open("removed.txt", "a") as removed:
+            print(case.path_parameters["name"], file=removed)
