@@ -1,6 +1,7 @@
 package epochs
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,10 @@ const (
 	slowSyncMS, slowFactor = 100, 4
 	// slowTicks is for how long it must be so in a pair, since the first figure may be from an earlier try.
 	slowTicks = 3
+
+	// A heartbeat that arrives within timeToHear of an epoch's row may have been sent before the row reached the station.
+	// To count it would make a sound station lag when several of its groups are handed over in turn, and replacing that station would hand over more.
+	timeToHear = 500 * time.Millisecond
 )
 
 // A bench keeps a station from new seats, and from the lead.
@@ -75,9 +80,9 @@ func (m *Manager) strike(now node.Now, id city.StationID) {
 
 // noteSwitches benches the member that an epoch's newest term has left out, and notes one that has not heard of that term, or of the epoch.
 func (g *group) noteSwitches(e *epoch.Epoch, w *watch) {
-	w.term = max(w.term, e.FirstTerm())
+	w.term, w.since = max(w.term, e.FirstTerm()), cmp.Or(w.since, g.now.Mono)
 	for _, p := range e.Members {
-		if s := g.heard(g.now, p.Station); s != nil && s.Process == p && e.End == 0 {
+		if s := g.heard(g.now, p.Station); s != nil && s.Process == p && e.End == 0 && g.Registry.ByID[p.Station].LastSeen > w.since+timeToHear {
 			if r := s.report(e.ID); r == nil || r.Term < w.term {
 				g.Registry.ByID[p.Station].OutOfTouch = true
 			}

@@ -33,6 +33,8 @@ const (
 
 // A watch is what the leader has seen in this term of an epoch that is not closed.
 type watch struct {
+	since time.Duration // when this leader first looked for the members' reports
+
 	sealed, mark reading.Second // the highest that members have reported
 	term         uint32         // the last whose writer and backup are both known
 	stalledFor   time.Duration
