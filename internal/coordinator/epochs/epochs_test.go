@@ -568,3 +568,20 @@ func TestAStationCanBeBannedBeforeItHasJoined(t *testing.T) {
 	thief.start()
 	c.await(time.Minute, "its joining", func() bool { return c.state.View.Nodes[thief.Name].Run != 0 && c.allSave() })
 }
+
+func TestHandOversInSuccessiveSecondsMakeNoStationLag(t *testing.T) {
+	for _, gap := range []time.Duration{700 * time.Millisecond, s, 1500 * time.Millisecond, 2 * s} {
+		c := newCluster(t, 7)
+		for _, id := range []int{0, 3, 6, 2, 5, 1, 4} {
+			c.stations[id].start()
+			for range 10 {
+				c.Run(gap / 10)
+				for _, n := range c.status().Nodes {
+					if strings.Contains(n.Repair, "not kept up") {
+						t.Fatalf("at %v, with %v between restarts, of %s: %s", c.Elapsed(), gap, n.Name, n.Repair)
+					}
+				}
+			}
+		}
+	}
+}
