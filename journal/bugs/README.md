@@ -487,6 +487,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [On two machines a group depends on one of its members, and on one of several nothing is saved](no-stand-in-while-a-third-machine-is-down.md) **A limit.**
 - [An epoch whose members were lost in its hand-over kept stations unhealthy for good](an-ended-epoch-was-never-fenced.md)
 - [A station that could only send kept its seats](a-station-that-could-only-send-kept-its-seats.md)
+- [Hand-overs made sound stations lose their seats](hand-overs-made-stations-lose-their-seats.md)
 - [A replaced coordinator that started again ousted its replacement](a-replaced-coordinator-ousted-its-replacement.md)
 - [A folder that hung held questions for ever](a-hung-folder-hung-questions.md)
 - [A late message blocks an MQTT 3.1.1 client that keeps its session](a-late-message-blocks-an-mqtt-3-session.md) **A limit.**

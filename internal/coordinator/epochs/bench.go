@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -82,7 +83,7 @@ func (m *Manager) strike(now node.Now, id city.StationID) {
 func (g *group) noteSwitches(e *epoch.Epoch, w *watch) {
 	w.term, w.since = max(w.term, e.FirstTerm()), cmp.Or(w.since, g.now.Mono)
 	for _, p := range e.Members {
-		if s := g.heard(g.now, p.Station); s != nil && s.Process == p && e.End == 0 && g.Registry.ByID[p.Station].LastSeen > w.since+timeToHear {
+		if s := g.heard(g.now, p.Station); s != nil && s.Process == p && e.End == 0 && !g.isYetToHear(p.Station, w) {
 			if r := s.report(e.ID); r == nil || r.Term < w.term {
 				g.Registry.ByID[p.Station].OutOfTouch = true
 			}
@@ -98,4 +99,11 @@ func (g *group) noteSwitches(e *epoch.Epoch, w *watch) {
 			g.strike(g.now, p.Station)
 		}
 	}
+}
+
+// isYetToHear reports whether a station's last heartbeat came too early to speak of an epoch.
+// One that had only just returned is not excused, since one that can only send is heard for a few seconds at a time.
+func (g *group) isYetToHear(id city.StationID, w *watch) bool {
+	member := g.Registry.ByID[id]
+	return member.LastSeen <= w.since+timeToHear && w.since-member.AliveSince > limits.NodeTimeout
 }
