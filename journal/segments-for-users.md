@@ -66,3 +66,14 @@ There is therefore no number when a segment stands, or is empty after a jam. We 
 ## The demo
 
 Its streets' history was counts for each bin. A network imports only readings, so the demo now imports a feed of about five million, and single quarter hours of it are thin.
+
+From serving until it has its history, on two cores of a busy machine, one run each (CPU of the demo and its gateways, with the live traffic):
+
+| | seconds | CPU seconds |
+|---|---|---|
+| counts, in 17eafa39 | 8.4 | 10.2 |
+| readings, at first | 13.5 | 18.9 |
+| readings, now | 9.7 | 12.6 |
+
+Three things were wasted. The importer followed five million vehicles although that could change no speed and no heading. Making each hour's segments decoded
+the day's bins of other queries. And the demo worked out the rush hour for each reading. We kept the number of readings: the median segment has only 13 in a quarter hour.

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/importer"
 	"github.com/gridline/gridline/internal/load/driving"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
 	"github.com/gridline/gridline/internal/readfile"
 	"github.com/gridline/gridline/internal/streets"
 )
@@ -49,15 +50,16 @@ func (p past) importProbes(ctx context.Context, apiClient *client.Client, im *im
 	im.Cover(from, to)
 	roads, sink := driving.NewRoads(p.stretches), im.Sink()
 	var rows []readfile.Row
-	for hour := from; hour.Before(to); hour = hour.Add(time.Hour) {
+	for minute := from; minute.Before(to); minute = minute.Add(time.Minute) {
 		rows = rows[:0]
-		for at := hour; at.Sub(hour) < time.Hour && at.Before(to); at = at.Add(time.Second / time.Duration(perS)) {
-			roads.Probe(at, p.random, func(name string, r reading.Reading) {
-				r.Speed = reading.Speed(float64(r.Speed) * p.factor(name, at))
-				r.Position = p.City.Grid.Box.Clamp(r.Position)
-				rows = append(rows, readfile.Row{Reading: r})
-			})
-		}
+		roads.Probe(minute, perS, p.random, func(name string, r reading.Reading) {
+			r.Speed = reading.Speed(float64(r.Speed) * p.factor(name, minute))
+			r.Position = p.City.Grid.Box.Clamp(r.Position)
+			if r.Attributes.Heading() == track.North { // which may stand for none, so the importer would follow every vehicle to find out
+				track.SetHeading(&r, track.North+1)
+			}
+			rows = append(rows, readfile.Row{Reading: r})
+		})
 		if err := sink.Take(rows); err != nil {
 			return err
 		}

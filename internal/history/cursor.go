@@ -170,6 +170,10 @@ func (c *cursor) decode(chunks []parquet.ColumnChunk) error {
 		if err := c.decodeColumn(column, chunk); err != nil {
 			return err
 		}
+		// A wanted query may lie between a group's first and last without being in it.
+		if column == generationColumn && c.checksums != nil && !slices.ContainsFunc(c.rows, func(b Bin) bool { return c.want.hasAny(b.Generation, b.Generation) }) {
+			return nil
+		}
 	}
 	c.bins = slices.DeleteFunc(c.rows, func(b Bin) bool { return !c.want.has(&b) || c.file.endsBefore(&b) })
 	c.bins = slices.CompactFunc(c.bins, func(a, b Bin) bool { return a.key() == b.key() })

@@ -89,6 +89,9 @@ func (im *Importer) checkRows() error {
 	if err := im.check(all); err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
+	if im.TrustSpeeds && !im.mayLackHeading { // The vehicles' ways could change no speed and no heading.
+		return im.equalizeIntervals()
+	}
 	mostAreWrong := all.units.Verdict().IsWrong()
 	found, err := im.judgeVehicles(mostAreWrong)
 	im.headings.ZeroIsNorth = !falseZeros && !found.falseZero // Unlike a live source, an import has seen what comes later.

@@ -142,16 +142,19 @@ func (r *Roads) Sample(id string, class reading.Class, when time.Time, vehicles 
 	}
 }
 
-// Probe makes up the readings that a thin feed has of some ten metres of road, at a time. The slower the road, the more there are.
+// Probe makes up a minute of a thin feed, which has the readings of some ten metres of road perS times a second. The slower the road, the more there are.
 // Each is of another vehicle, and is reported with the name of its stretch.
-func (r *Roads) Probe(when time.Time, random *rand.Rand, report func(name string, _ reading.Reading)) {
+func (r *Roads) Probe(minute time.Time, perS int, random *rand.Rand, report func(name string, _ reading.Reading)) {
 	const metres = 10
-	v := vehicle{class: carClasses[random.IntN(len(carClasses))], on: r.anywhere(random)}
-	mps, wait := v.on.cross(v.class, rushAt(when), random)
-	driven := v.on.metres / mps
-	for range int((driven+wait)*metres/v.on.metres + random.Float64()) {
-		v.id, v.mps, v.along = random.Uint64(), mps, v.on.metres*min(1, random.Float64()*(driven+wait)/driven)
-		report(v.on.name, v.report(reading.Second(when.Unix())))
+	rush, first := rushAt(minute), reading.Second(minute.Unix())
+	for i := range 60 * perS {
+		v := vehicle{class: carClasses[random.IntN(len(carClasses))], on: r.anywhere(random)}
+		mps, wait := v.on.cross(v.class, rush, random)
+		driven := v.on.metres / mps
+		for range int((driven+wait)*metres/v.on.metres + random.Float64()) {
+			v.id, v.mps, v.along = random.Uint64(), mps, v.on.metres*min(1, random.Float64()*(driven+wait)/driven)
+			report(v.on.name, v.report(first+reading.Second(i/perS)))
+		}
 	}
 }
 
