@@ -28,7 +28,11 @@ Reading the arrivals from the newest to the oldest meets each such reading befor
 The first rule for a full table kept the two seconds next to be read. A later pass starts far above its wanted seconds, so it kept none and never ended. The test with room for one reading found that.
 
 **A borrower's word.** A resend of an old reading is told its second of arrival by the group that logged it. A borrower first went by its own new epoch, though the reading is in its home's frames.
-Where the two began in different seconds, `counted_from_ms` was off by as much; no count was wrong. It now goes by the home's epoch. If it indexes the reading before that has begun, it states the old due second, an upper bound, as 0.9.0 did. This was found by reading, and then shown by a test.
+Where the two began in different seconds, `counted_from_ms` was off by as much; no count was wrong. It now goes by the home's epoch. This was found by reading, and then shown by a test.
+
+That mend left a case. A station that indexed the reading before the home's new epoch was in its view stated the old due second, an upper bound. The home itself could do so too, if its view lagged.
+Such a second of arrivals is now left out of the index and read again each round, so resends that need it are `unknown` until the home has begun. That includes the borrower's own late readings from before the upgrade.
+A mark on the single reading would spare those, but needs a second pass over the index and its spilled files, for a case that lasts while one lender is down just after one upgrade.
 
 **What differs from 0.9.0.** The shed share of a grace that was open is set against all copies that were logged, repeats included, so it can be slightly too low.
 Old epochs stay in the view for `late_s` longer, since the proxy knows old seconds by them.

@@ -21,8 +21,8 @@ import (
 // Borrowers saved them too then, and repeats were logged.
 func (g *group) ladderEnd() reading.Second { return g.station.ladder.Of(g.id).End() }
 
-// indexLadder adds a delayed batch of an old epoch, with the ages that mergers give its readings.
-func (g *group) indexLadder(b packed.Batch) {
+// indexLadder adds a delayed batch of an old epoch, with the ages that mergers give its readings. It reports false if one of them is not known yet.
+func (g *group) indexLadder(b packed.Batch) bool {
 	v, old := g.station.view, g.station.ladder.Of(g.id)
 	homes := map[city.ShardID]ladder.Group{g.id: old}
 	for i, k := range g.past.index.Keys(b) {
@@ -33,8 +33,13 @@ func (g *group) indexLadder(b packed.Batch) {
 		if _, known := homes[shard]; !known {
 			homes[shard] = old.Peer(v, shard)
 		}
-		g.past.index.Put(k, repeats.Age(old.Arrival(homes[shard], k.Second, b.Second())-k.Second))
+		arrival, known := old.Arrival(homes[shard], k.Second, b.Second())
+		if !known {
+			return false
+		}
+		g.past.index.Put(k, repeats.Age(arrival-k.Second))
 	}
+	return true
 }
 
 // ladderStores are ladder.Stores.

@@ -151,12 +151,13 @@ func (g *group) indexRead(now node.Now) bool {
 			p.punctual.tried.Add(r.at)
 		case len(r.batches) > 0:
 			b := r.batches[0]
-			if b.Delayed() && r.at < g.ladderEnd() {
-				g.indexLadder(b)
-			} else {
-				p.index.Add(b)
-			}
 			r.batches, indexed = r.batches[1:], indexed+b.Len()
+			if !b.Delayed() || r.at >= g.ladderEnd() {
+				p.index.Add(b)
+			} else if !g.indexLadder(b) { // A later round reads the second again. Its punctual readings came first.
+				r.batches, r.delayed = nil, false
+				p.delayed.tried.Add(r.at)
+			}
 			continue
 		default:
 			if r.delayed {

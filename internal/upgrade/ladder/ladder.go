@@ -12,7 +12,6 @@
 package ladder
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -85,8 +84,13 @@ func (g Group) End() reading.Second {
 
 // Arrival returns the second in which an old reading counts, given its own and the one in which the group logged it.
 // It is in the frames of its home, whose new epoch may have begun in another second than a borrower's.
-func (g Group) Arrival(home Group, own, logged reading.Second) reading.Second {
-	return min(own+g.graceOf(own, logged), cmp.Or(home.End(), g.End()))
+// It reports false while the second depends on an epoch that the view lacks.
+func (g Group) Arrival(home Group, own, logged reading.Second) (arrival reading.Second, known bool) {
+	if home.graces == nil {
+		home = g
+	}
+	due := own + g.graceOf(own, logged)
+	return min(due, home.End()), home.next != 0 || due <= home.last+1
 }
 
 // Delays returns those of the later graces.

@@ -271,7 +271,7 @@ func TestABorrowerStatesTheSecondInWhichItsHomesFrameHasAnOldReading(t *testing.
 		for logged, second := range w.seconds[1] {
 			for _, b := range second.Batches {
 				if r := (counted{b.SecondOf(0), b.At(0).Speed()}); got[r] != 0 {
-					stated[r] = borrower.Arrival(borrower.Peer(w.view, 0), r.own, logged)
+					stated[r], _ = borrower.Arrival(borrower.Peer(w.view, 0), r.own, logged)
 				}
 			}
 		}
@@ -283,6 +283,39 @@ func TestABorrowerStatesTheSecondInWhichItsHomesFrameHasAnOldReading(t *testing.
 		if !slices.Contains(slices.Collect(maps.Values(stated)), restart) {
 			t.Error("no borrowed reading arrives with the upgrade")
 		}
+	}
+}
+
+func TestNoSecondIsStatedThatTheHomesNewEpochCouldChange(t *testing.T) {
+	w := newWorld(t, 9)
+	before := &view.View{City: w.view.City, Groups: maps.Clone(w.view.Groups)}
+	home := before.Groups[0]
+	home.Epochs = home.Epochs[:2]
+	before.Groups[0] = home
+
+	maker, stated, withheld := w.makeFrames(), 0, 0
+	got, _ := w.fetchAll(t)
+	for id, seconds := range w.seconds {
+		group, _ := Of(before, Graces(before), id)
+		for logged, second := range seconds {
+			for _, b := range second.Batches {
+				r := counted{b.SecondOf(0), b.At(0).Speed()}
+				if got[r] == 0 {
+					continue
+				}
+				if arrival, known := group.Arrival(group.Peer(before, 0), r.own, logged); !known {
+					withheld++
+				} else if stated++; arrival != got[r] {
+					t.Fatalf("before its home has begun, %+v is said to arrive in %d. It does in %d", r, arrival, got[r])
+				}
+				if arrival, known := maker.Of(id).Arrival(maker.Of(0), r.own, logged); !known || arrival != got[r] {
+					t.Fatalf("afterwards %+v is said to arrive in %d (%t). It does in %d", r, arrival, known, got[r])
+				}
+			}
+		}
+	}
+	if stated == 0 || withheld == 0 {
+		t.Errorf("%d seconds were stated and %d withheld", stated, withheld)
 	}
 }
 
