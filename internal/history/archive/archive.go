@@ -14,10 +14,12 @@ package archive
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/past"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // An Archive is the readings of one cluster. It is safe for concurrent use.
@@ -42,7 +44,7 @@ func (a *Archive) Write(ctx context.Context, b *past.Block) error {
 }
 
 func (a *Archive) write(ctx context.Context, f file, b *past.Block) error {
-	e := newEncoder(a.City, b.Extent)
+	e := newEncoder(a.City, b.Extent, slices.ContainsFunc(b.Cells, func(c past.Cell) bool { return c.Tag != reading.NoTag }))
 	for _, c := range b.Cells {
 		e.add(c)
 	}

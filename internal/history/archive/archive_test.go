@@ -27,10 +27,11 @@ const midnight reading.Second = 1798761600
 // A fixture is an archive in a folder, and every reading that it was given.
 type fixture struct {
 	*Archive
+	tags   []reading.Tag
 	t      *testing.T
 	dir    string
 	random *rand.Rand
-	given  []record
+	given  []taggedRecord
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -63,20 +64,28 @@ func (f *fixture) block(from, to reading.Second, busy int) *past.Block {
 				Arrival: uint16(int(from%past.Hour) + j*int(to-from)/len(rows)), Age: uint16(f.random.IntN(2) * 21600),
 			}
 		}
+		for j, tag := range f.tags {
+			if from/900%4 > 0 { // so that an hour has files of both kinds
+				share := len(rows) / (len(f.tags) + 1 - j)
+				b.Cells, rows = append(b.Cells, past.Cell{Cell: cell, Tag: tag, Rows: rows[:share]}), rows[share:]
+			}
+		}
 		b.Cells = append(b.Cells, past.Cell{Cell: cell, Rows: rows})
+	}
+	if len(f.tags) > 0 {
+		slices.SortFunc(b.Cells, func(a, b past.Cell) int { return a.Key().Compare(b.Key()) })
 	}
 	f.given = f.records(f.given, b)
 	return b
 }
 
-func (f *fixture) records(records []record, b *past.Block) []record {
+func (f *fixture) records(records []taggedRecord, b *past.Block) []taggedRecord {
 	if b.Columns != nil {
 		b.Columns(func(c *past.Columns) {
-			rows := make(past.Rows, len(c.Speeds))
-			for i := range rows {
-				rows[i] = past.Row{X: c.X[i], Y: c.Y[i], Speed: c.Speeds[i], Attributes: c.Attributes[i], Arrival: c.Arrival[i], Age: c.Age[i]}
+			for i := range c.Speeds {
+				row := past.Row{X: c.X[i], Y: c.Y[i], Speed: c.Speeds[i], Attributes: c.Attributes[i], Arrival: c.Arrival[i], Age: c.Age[i]}
+				b.Cells = append(b.Cells, past.Cell{Cell: c.Cell, Tag: c.TagAt(i), Rows: past.Rows{row}})
 			}
-			b.Cells = append(b.Cells, past.Cell{Cell: c.Cell, Rows: rows})
 		})
 	}
 	for _, c := range b.Cells {
@@ -87,7 +96,7 @@ func (f *fixture) records(records []record, b *past.Block) []record {
 				heading = degrees
 			}
 			if arrival := past.HourOf(b.From) + reading.Second(r.Arrival); b.From <= arrival && arrival < b.To {
-				records = append(records, record{int64(arrival) - int64(r.Age), corner.X + int32(r.X), corner.Y + int32(r.Y), int32(r.Speed), int32(heading), int32(r.Attributes.Class()), int32(r.Age), int32(r.Attributes.Cohort())})
+				records = append(records, taggedRecord{record{int64(arrival) - int64(r.Age), corner.X + int32(r.X), corner.Y + int32(r.Y), int32(r.Speed), int32(heading), int32(r.Attributes.Class()), int32(r.Age), int32(r.Attributes.Cohort())}, c.Tag.String()})
 			}
 		}
 	}
@@ -100,7 +109,7 @@ func (f *fixture) writePieces(from, to reading.Second, busy int) {
 	}
 }
 
-func (f *fixture) readAll(want Want) (records []record, notes []past.Note, gaps []past.Extent) {
+func (f *fixture) readAll(want Want) (records []taggedRecord, notes []past.Note, gaps []past.Extent) {
 	l, err := f.List(f.t.Context())
 	f.must(err)
 	gaps, err = l.Read(f.t.Context(), want, func(b *past.Block) { records, notes = f.records(records, b), append(notes, b.Notes...) })
@@ -115,17 +124,17 @@ func (f *fixture) files(pattern string) []string {
 }
 
 // inDays reads the files of the days as any other program would.
-func (f *fixture) inDays() (records []record) {
+func (f *fixture) inDays() (records []taggedRecord) {
 	for _, name := range f.files("day=*/*/*.parquet") {
-		rows, err := parquet.ReadFile[record](name)
+		rows, err := parquet.ReadFile[taggedRecord](name)
 		f.must(err)
 		records = append(records, rows...)
 	}
 	return records
 }
 
-func same(a, b []record) bool {
-	order := func(a, b record) int {
+func same(a, b []taggedRecord) bool {
+	order := func(a, b taggedRecord) int {
 		return cmp.Or(cmp.Compare(a.Second, b.Second), cmp.Compare(a.Lon, b.Lon), cmp.Compare(a.Lat, b.Lat), cmp.Compare(a.Speed, b.Speed))
 	}
 	return slices.Equal(slices.SortedFunc(slices.Values(a), order), slices.SortedFunc(slices.Values(b), order))
@@ -189,7 +198,7 @@ func TestASmallAreaReadsFewOfABusyCellsRows(t *testing.T) {
 	if len(got) > len(f.given)/2 {
 		t.Errorf("it read %d of %d rows", len(got), len(f.given))
 	}
-	outside := func(r record) bool { return !box.Contains(grid.Point{X: r.Lon, Y: r.Lat}) }
+	outside := func(r taggedRecord) bool { return !box.Contains(grid.Point{X: r.Lon, Y: r.Lat}) }
 	if got, given := slices.DeleteFunc(got, outside), slices.DeleteFunc(f.given, outside); len(got) == 0 || !same(got, given) {
 		t.Errorf("it found %d of the %d in the area", len(got), len(given))
 	}
@@ -254,7 +263,7 @@ func TestAnImportReplacesOnlyItsOwnSeconds(t *testing.T) {
 	f := newFixture(t)
 	for i, span := range [][2]reading.Second{{0, 3600}, {600, 1200}, {900, 2400}, {900, 2400}} {
 		from, to := midnight+span[0], midnight+span[1]
-		f.given = slices.DeleteFunc(f.given, func(r record) bool {
+		f.given = slices.DeleteFunc(f.given, func(r taggedRecord) bool {
 			arrival := reading.Second(r.Second + int64(r.Age))
 			return from <= arrival && arrival < to
 		})
@@ -288,5 +297,24 @@ func TestAFileOfTheFirstFormatCanBeRead(t *testing.T) {
 	f.Store = store.Folder("testdata")
 	if got, notes, _ := f.readAll(firstHour); !same(got, f.given) || !slices.Equal(notes, b.Notes) {
 		t.Errorf("got %d of %d readings, and %v", len(got), len(f.given), notes)
+	}
+}
+
+func TestTagsAreReadBackFromPiecesAndFromTheHourThatTheyMake(t *testing.T) {
+	f := newFixture(t)
+	f.tags = []reading.Tag{1, 550, reading.MaxTag}
+	f.writePieces(midnight, midnight+past.Hour, 40_000)
+	byColumns := firstHour
+	byColumns.Needs = func(past.Extent, past.Reach) past.Fields { return allFields }
+	for range 2 {
+		for _, want := range []Want{firstHour, byColumns} {
+			if got, _, _ := f.readAll(want); !same(got, f.given) {
+				t.Errorf("%d readings differ from the %d that were given", len(got), len(f.given))
+			}
+		}
+		f.must(f.Compact(t.Context(), midnight+past.Hour))
+	}
+	if !same(f.inDays(), f.given) {
+		t.Error("another program reads other readings")
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -52,6 +51,7 @@ func (a *Archive) merge(ctx context.Context, to *file, files []file) error {
 	inputs := make([]input, len(files))
 	var notes []past.Note
 	var later []schedule.Grace
+	tagged := false
 	for i, f := range files {
 		x, data, err := a.readIndex(ctx, f, f.size)
 		if err != nil {
@@ -62,9 +62,10 @@ func (a *Archive) merge(ctx context.Context, to *file, files []file) error {
 			return &fileError{f.path, err}
 		}
 		inputs[i], notes = input{path: f.path, data: data, groups: x.Groups}, append(notes, own...)
+		tagged = tagged || len(x.Groups) > 0 && hasTags(&x.Groups[0], data)
 		later = append(later, slices.DeleteFunc(x.Later, func(g schedule.Grace) bool { return slices.Contains(later, g) })...)
 	}
-	e := newEncoder(a.City, to.Extent)
+	e := newEncoder(a.City, to.Extent, tagged)
 	if err := a.mergeCells(e, inputs); err != nil {
 		return err
 	}
@@ -79,37 +80,40 @@ func (a *Archive) merge(ctx context.Context, to *file, files []file) error {
 func (a *Archive) mergeCells(e *encoder, inputs []input) error {
 	var d decoder
 	for merged := (past.Cell{}); ; e.add(merged) {
-		merged = past.Cell{Cell: past.AllCells, Rows: merged.Rows[:0]}
+		least := past.Key{Cell: past.AllCells}
 		for i := range inputs {
-			merged.Cell = min(merged.Cell, inputs[i].next())
+			if err := a.fill(&inputs[i], &d, e.index.Extent); err != nil {
+				return err
+			}
+			if cells := inputs[i].cells; len(cells) > 0 && cells[0].Key().Compare(least) < 0 {
+				least = cells[0].Key()
+			}
 		}
-		if merged.Cell == past.AllCells {
+		if least.Cell == past.AllCells {
 			return nil
 		}
+		merged = past.Cell{Cell: least.Cell, Tag: least.Tag, Rows: merged.Rows[:0]}
 		for i := range inputs {
-			for in := &inputs[i]; in.next() == merged.Cell; {
-				if len(in.cells) > 0 {
-					merged.Rows, in.cells = append(merged.Rows, in.cells[0].Rows...), in.cells[1:]
-					continue
+			for in := &inputs[i]; len(in.cells) > 0 && in.cells[0].Key() == least; {
+				merged.Rows, in.cells = append(merged.Rows, in.cells[0].Rows...), in.cells[1:]
+				if err := a.fill(in, &d, e.index.Extent); err != nil {
+					return err
 				}
-				g := &in.groups[0]
-				cells, err := d.decode(&a.City.Grid, past.HourOf(e.index.Extent.From), g, in.data[g.Offset:][:g.Size])
-				if err != nil {
-					return &fileError{in.path, err}
-				}
-				in.cells, in.groups, d.rows, d.cells = cells, in.groups[1:], nil, nil
 			}
 		}
 	}
 }
 
-// next returns the input's next cell, or past.AllCells after its last.
-func (in *input) next() grid.Cell {
-	switch {
-	case len(in.cells) > 0:
-		return in.cells[0].Cell
-	case len(in.groups) > 0:
-		return in.groups[0].First
+// fill decodes an input's next row group, if nothing is left of the last.
+func (a *Archive) fill(in *input, d *decoder, of past.Extent) error {
+	if len(in.cells) > 0 || len(in.groups) == 0 {
+		return nil
 	}
-	return past.AllCells
+	g := &in.groups[0]
+	cells, err := d.decode(&a.City.Grid, past.HourOf(of.From), g, in.data[g.Offset:][:g.Size])
+	if err != nil {
+		return &fileError{in.path, err}
+	}
+	in.cells, in.groups, d.rows, d.cells = cells, in.groups[1:], nil, nil
+	return nil
 }

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -17,11 +19,14 @@ import (
 
 // A decoder turns row groups back into cells. It reuses its memory.
 type decoder struct {
-	buffer  []byte // for its user to read row groups into
-	seconds []int64
-	columns [7][]int32 // the other fields of a record
-	rows    past.Rows
-	cells   []past.Cell
+	buffer   []byte // for its user to read row groups into
+	seconds  []int64
+	columns  [7][]int32    // the other fields of a record
+	tags     []reading.Tag // or none
+	names    []byte
+	nameEnds []uint32
+	rows     past.Rows
+	cells    []past.Cell
 
 	narrow           past.Columns
 	classes, cohorts []reading.Attributes
@@ -29,7 +34,7 @@ type decoder struct {
 
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
 
-const allFields = past.Speeds | past.Places | past.Headings | past.Classes | past.Times | past.Cohorts
+const allFields = past.Speeds | past.Places | past.Headings | past.Classes | past.Times | past.Cohorts | past.Tags
 
 // decodeColumns gives take at least some fields of each cell of a row group.
 func (d *decoder) decodeColumns(g *grid.Grid, hour reading.Second, group *rowGroup, data []byte, fields past.Fields, take func(*past.Columns)) error {
@@ -52,9 +57,10 @@ func (d *decoder) decodeColumns(g *grid.Grid, hour reading.Second, group *rowGro
 	d.classes = narrowColumn(pages, d.classes, fields&past.Classes, 0, 0)
 	c.Age = narrowColumn(pages, c.Age, fields&past.Times, 0, 0)
 	d.cohorts = d.cohorts[:0]
-	if pages.hasCohorts() {
+	if pages.hasMore() {
 		d.cohorts = narrowColumn(pages, d.cohorts, fields&past.Cohorts, 0, reading.CohortShift)
 	}
+	c.Tags = d.tagColumn(pages, c.Tags, fields&past.Tags != 0)
 	if pages.err != nil {
 		return damaged("%v", pages.err)
 	}
@@ -78,6 +84,26 @@ func narrowColumn[T ~uint16](p *pages, values []T, needed past.Fields, origin in
 	return nextColumn(p, values, needed != 0, func(values []T, page []byte) ([]T, error) { return appendDeltas(values, page, origin, shift) })
 }
 
+// tagColumn returns none if they are not wanted, or the file has none.
+func (d *decoder) tagColumn(p *pages, tags []reading.Tag, wanted bool) []reading.Tag {
+	if !wanted || !p.hasMore() {
+		return tags[:0]
+	}
+	return nextColumn(p, tags, true, func(tags []reading.Tag, page []byte) (_ []reading.Tag, err error) {
+		d.names, d.nameEnds, err = parquet.DeltaByteArray.DecodeByteArray(d.names[:0], page, d.nameEnds[:0])
+		var tag reading.Tag
+		var last []byte
+		for i := 1; i < len(d.nameEnds) && err == nil; i++ {
+			if name := d.names[d.nameEnds[i-1]:d.nameEnds[i]]; !bytes.Equal(name, last) {
+				tag, err = reading.ParseTag(name)
+				last = name
+			}
+			tags = append(tags, tag)
+		}
+		return tags, err
+	})
+}
+
 func wideColumn[T any](p *pages, values []T, decode func([]T, []byte) ([]T, error)) []T {
 	return nextColumn(p, slices.Grow(values[:0], p.rows), true, func(values []T, page []byte) ([]T, error) {
 		more, err := decode(values[len(values):], page)
@@ -91,12 +117,13 @@ func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, dat
 	d.seconds = wideColumn(pages, d.seconds, parquet.DeltaBinaryPacked.DecodeInt64)
 	const cohortColumn = 6
 	for i := range d.columns {
-		if i == cohortColumn && !pages.hasCohorts() {
+		if i == cohortColumn && !pages.hasMore() {
 			d.columns[i] = append(d.columns[i][:0], make([]int32, group.Rows)...)
 		} else {
 			d.columns[i] = wideColumn(pages, d.columns[i], parquet.DeltaBinaryPacked.DecodeInt32)
 		}
 	}
+	d.tags = d.tagColumn(pages, d.tags, true)
 	if pages.err != nil {
 		return nil, damaged("%v", pages.err)
 	}
@@ -104,8 +131,11 @@ func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, dat
 	d.rows, d.cells = slices.Grow(d.rows[:0], group.Rows)[:group.Rows], d.cells[:0]
 	for i := 0; i < len(d.rows); {
 		cell, _, _ := g.Locate(grid.Point{X: lons[i], Y: lats[i]})
-		first, bounds := i, g.Bounds(cell)
-		for ; i < len(d.rows) && bounds.Contains(grid.Point{X: lons[i], Y: lats[i]}); i++ {
+		first, bounds, tag := i, g.Bounds(cell), reading.NoTag
+		if len(d.tags) > 0 {
+			tag = d.tags[i]
+		}
+		for ; i < len(d.rows) && (len(d.tags) == 0 || d.tags[i] == tag) && bounds.Contains(grid.Point{X: lons[i], Y: lats[i]}); i++ {
 			r := &d.rows[i] // Field by field, since copying a row that was just put together stalls the processor.
 			r.X, r.Y, r.Speed = uint16(lons[i]-bounds.Min.X), uint16(lats[i]-bounds.Min.Y), reading.Speed(speeds[i])
 			r.Attributes = reading.AttributesOf(reading.Heading(headings[i]+1), reading.Class(classes[i])).With(reading.Cohort(d.columns[cohortColumn][i]))
@@ -114,7 +144,7 @@ func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, dat
 		if i == first {
 			return nil, damaged("a reading lies outside the city")
 		}
-		d.cells = append(d.cells, past.Cell{Cell: cell, Rows: d.rows[first:i]})
+		d.cells = append(d.cells, past.Cell{Cell: cell, Tag: tag, Rows: d.rows[first:i]})
 	}
 	return d.cells, nil
 }
@@ -134,8 +164,19 @@ func pagesOf(group *rowGroup, data []byte) *pages {
 	return p
 }
 
-// hasCohorts reports whether the last column is left, once the others have been read. Files of 0.9.0 and earlier lack it.
-func (p *pages) hasCohorts() bool { return len(p.data) > 0 }
+// hasMore reports whether a column is left. Files of 0.9.0 and earlier end before the cohorts, and most others before the tags.
+func (p *pages) hasMore() bool { return len(p.data) > 0 }
+
+// hasTags reports whether a file has that column, given any of its row groups and all its bytes.
+func hasTags(g *rowGroup, file []byte) bool {
+	p := pagesOf(g, file[g.Offset:][:g.Size])
+	for range reflect.TypeFor[record]().NumField() {
+		if p.hasMore() {
+			nextColumn[int32](p, nil, false, nil)
+		}
+	}
+	return p.hasMore()
+}
 
 // nextColumn decodes a column into the memory of another, or skips it.
 func nextColumn[T any](p *pages, values []T, wanted bool, appendPage func([]T, []byte) ([]T, error)) []T {

@@ -28,6 +28,12 @@ type record struct {
 	Cohort  int32 `parquet:"cohort,delta"`
 }
 
+// A taggedRecord is a row of a file in which any reading has a tag. Other files spend nothing on that column.
+type taggedRecord struct {
+	record
+	Tag string `parquet:"tag,delta"` // or empty
+}
+
 const (
 	// A row group is the least that is read. It ends with a cell or a sector, unless that would make it too small or too large.
 	leastGroupRows, mostGroupRows = 4 << 10, 32 << 10
@@ -36,26 +42,54 @@ const (
 	maxTileBits, tileRows = 4, 512
 )
 
-// An encoder makes a file. Its rows are in order of cell, then in a busy cell of quarter, their heading's sector and tile, and then of their own second.
+// An encoder makes a file. Its rows are in order of cell and tag, then in a busy cell of quarter, their heading's sector and tile, and then of their own second.
 // So one direction of a street is in few row groups, and neighbouring rows differ little in place, heading and time.
 type encoder struct {
 	city    *city.City
 	index   index
+	tagged  bool
 	data    bytes.Buffer
-	parquet *parquet.GenericWriter[record]
-	err     error
+	parquet interface {
+		Flush() error
+		SetKeyValueMetadata(key, value string)
+		Close() error
+	}
+	write func() error // the records
+	err   error
 
 	group   rowGroup
 	records []record // of that group
+	tags    []string // of those, if the file has that column
 
 	keys                    []uint8
 	timed, sectored, sorted past.Rows
 }
 
-func newEncoder(c *city.City, extent past.Extent) *encoder {
-	e := &encoder{city: c, index: index{Extent: extent, Places: placesOf(c)}}
-	e.parquet = parquet.NewGenericWriter[record](&e.data, parquet.WriteBufferSize(0), parquet.DataPageStatistics(false))
+func newEncoder(c *city.City, extent past.Extent, tagged bool) *encoder {
+	e := &encoder{city: c, index: index{Extent: extent, Places: placesOf(c)}, tagged: tagged}
+	if !tagged {
+		writeAs(e, func() []record { return e.records })
+		return e
+	}
+	var rows []taggedRecord
+	writeAs(e, func() []taggedRecord {
+		rows = rows[:0]
+		for i, r := range e.records {
+			rows = append(rows, taggedRecord{r, e.tags[i]})
+		}
+		e.tags = e.tags[:0]
+		return rows
+	})
 	return e
+}
+
+// writeAs gives the encoder's file the columns of some type of row.
+func writeAs[R any](e *encoder, rows func() []R) {
+	w := parquet.NewGenericWriter[R](&e.data, parquet.WriteBufferSize(0), parquet.DataPageStatistics(false))
+	e.parquet, e.write = w, func() error {
+		_, err := w.Write(rows())
+		return err
+	}
 }
 
 // add takes the cells in order.
@@ -77,7 +111,7 @@ func (e *encoder) add(c past.Cell) {
 	}
 	start, ends := 0, sortByKeys(&e.sectored, c.Rows, e.keys)
 	for _, end := range ends[:quarters*reading.NumSectors] {
-		e.addRows(past.Cell{Cell: c.Cell, Rows: e.sectored[start:end]}, quarters*(end-start))
+		e.addRows(past.Cell{Cell: c.Cell, Tag: c.Tag, Rows: e.sectored[start:end]}, quarters*(end-start))
 		start = end
 	}
 }
@@ -110,7 +144,7 @@ func (e *encoder) addRows(c past.Cell, density int) {
 		e.endGroup()
 	}
 	extent, corner := e.index.Extent, e.city.Grid.Bounds(c.Cell).Min
-	hour := past.HourOf(extent.From)
+	hour, tag := past.HourOf(extent.From), c.Tag.String()
 	for _, r := range e.byTile(c.Rows, density) {
 		arrival := hour + reading.Second(r.Arrival)
 		if arrival < extent.From || arrival >= extent.To {
@@ -124,6 +158,9 @@ func (e *encoder) addRows(c past.Cell, density int) {
 			Second: int64(arrival) - int64(r.Age), Lon: corner.X + int32(r.X), Lat: corner.Y + int32(r.Y), Speed: int32(r.Speed),
 			Heading: int32(r.Attributes.Heading()) - 1, Class: int32(r.Attributes.Class()), Age: int32(r.Age), Cohort: int32(r.Attributes.Cohort()),
 		})
+		if e.tagged {
+			e.tags = append(e.tags, tag)
+		}
 		if len(e.records) == mostGroupRows {
 			e.endGroup()
 		}
@@ -176,8 +213,7 @@ func (e *encoder) endGroup() {
 		g.Box[0], g.Box[1], g.Box[2], g.Box[3] = min(g.Box[0], r.Lon), min(g.Box[1], r.Lat), max(g.Box[2], r.Lon), max(g.Box[3], r.Lat)
 		g.Box[4] &^= 1 << reading.Heading(r.Heading+1).Sector()
 	}
-	_, err := e.parquet.Write(e.records)
-	e.err = cmp.Or(e.err, err, e.parquet.Flush())
+	e.err = cmp.Or(e.err, e.write(), e.parquet.Flush())
 	if e.records = e.records[:0]; e.err == nil {
 		written := e.data.Bytes()[g.Offset:]
 		g.Size, g.Checksum = int64(len(written)), xxhash.Sum64(written)

@@ -46,7 +46,7 @@ func TestACompactedFileThatRotsIsReplacedAsFarAsItCanBe(t *testing.T) {
 		}
 		err := f.Compact(t.Context(), end)
 		wantGaps(kept + 1)
-		want := slices.DeleteFunc(f.given, func(r record) bool { return reading.Second(r.Second)+reading.Second(r.Age) < kept })
+		want := slices.DeleteFunc(f.given, func(r taggedRecord) bool { return reading.Second(r.Second)+reading.Second(r.Age) < kept })
 		if got, notes, _ := f.readAll(Want{Extent: rewritable}); !same(got, want) || len(notes) > 0 {
 			t.Errorf("it has %d of %d readings, and the notes %v", len(got), len(want), notes)
 		}

@@ -1,11 +1,11 @@
 package source
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/frame"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -13,13 +13,13 @@ import (
 // block copies what a job has taken. Each cell's rows are in order of arrival.
 func (j *job) block() *past.Block {
 	b := &past.Block{Extent: j.Extent, Later: j.city.Schedule.Later()}
-	var counts map[grid.Cell]int
+	var counts map[past.Key]int
 	b.To, counts = j.countRows()
-	rows := make(map[grid.Cell]*past.Rows, len(counts))
+	rows := make(map[past.Key]*past.Rows, len(counts))
 	b.Cells = make([]past.Cell, len(counts))
-	for i, cell := range slices.Sorted(maps.Keys(counts)) {
-		b.Cells[i] = past.Cell{Cell: cell, Rows: make(past.Rows, 0, counts[cell])}
-		rows[cell] = &b.Cells[i].Rows
+	for i, key := range slices.SortedFunc(maps.Keys(counts), past.Key.Compare) {
+		b.Cells[i] = past.Cell{Cell: key.Cell, Tag: key.Tag, Rows: make(past.Rows, 0, counts[key])}
+		rows[key] = &b.Cells[i].Rows
 	}
 	var notes past.Notebook
 	for _, n := range j.needs {
@@ -28,7 +28,9 @@ func (j *job) block() *past.Block {
 		}
 		n.describe(&notes)
 		for s := range n.shares {
-			*rows[s.Cell] = n.appendRows(*rows[s.Cell], s)
+			for key, run := range runsOf(s) {
+				*rows[key] = n.appendRows(*rows[key], s, run[0], run[1])
+			}
 		}
 	}
 	b.Notes = notes.Notes
@@ -36,18 +38,37 @@ func (j *job) block() *past.Block {
 }
 
 // countRows returns where the block ends, and how many rows each cell has until then.
-func (j *job) countRows() (end reading.Second, counts map[grid.Cell]int) {
-	counts, total := map[grid.Cell]int{}, 0
+func (j *job) countRows() (end reading.Second, counts map[past.Key]int) {
+	counts, total := map[past.Key]int{}, 0
 	for _, n := range j.needs {
 		if j.MaxRows > 0 && total >= j.MaxRows {
 			return n.arrival, counts
 		}
 		for s := range n.shares {
-			counts[s.Cell] += len(s.Speeds)
+			for key, run := range runsOf(s) {
+				counts[key] += run[1] - run[0]
+			}
 			total += len(s.Speeds)
 		}
 	}
 	return j.To, counts
+}
+
+// runsOf yields where each run of a share's readings with one tag starts and ends.
+func runsOf(s *frame.Share) iter.Seq2[past.Key, [2]int] {
+	return func(yield func(past.Key, [2]int) bool) {
+		for start, end := 0, 0; start < len(s.Speeds); start = end {
+			if len(s.Tags) == 0 {
+				end = len(s.Speeds)
+			}
+			for end < len(s.Tags) && s.Tags[end] == s.Tags[start] {
+				end++
+			}
+			if !yield(past.Key{Cell: s.Cell, Tag: s.TagAt(start)}, [2]int{start, end}) {
+				return
+			}
+		}
+	}
 }
 
 // shares yields those that were taken, if they have readings.
@@ -66,16 +87,16 @@ func (n *need) shares(yield func(*frame.Share) bool) {
 	}
 }
 
-func (n *need) appendRows(rows past.Rows, s *frame.Share) past.Rows {
+func (n *need) appendRows(rows past.Rows, s *frame.Share, start, end int) past.Rows {
 	arrival := uint16(n.arrival % past.Hour)
 	first := len(rows)
-	rows = rows[:first+len(s.Speeds)] // countRows has made room
-	for i, speed := range s.Speeds {
-		r := &rows[first+i]
-		r.X, r.Y, r.Speed, r.Attributes, r.Arrival, r.Age = s.X[i], s.Y[i], speed, s.AttributesAt(i), arrival, 0
+	rows = rows[:first+end-start] // countRows has made room
+	for i := start; i < end; i++ {
+		r := &rows[first+i-start]
+		r.X, r.Y, r.Speed, r.Attributes, r.Arrival, r.Age = s.X[i], s.Y[i], s.Speeds[i], s.AttributesAt(i), arrival, 0
 	}
-	for i, age := range s.Ages {
-		rows[first+i].Age = age
+	for i := start; i < min(end, len(s.Ages)); i++ {
+		rows[first+i-start].Age = s.Ages[i]
 	}
 	if b := n.job.Bounds; b != nil {
 		rows = rows[:first+len(b.Keep(rows[first:], n.job.city.Grid.Bounds(s.Cell).Min))]

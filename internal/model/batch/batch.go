@@ -33,6 +33,9 @@ const (
 	headerSize       = 8
 	firstReadingSize = 26
 	readingSize      = firstReadingSize + 3
+
+	// tagsFlag in a batch's count says that its rows are followed by a tag for each.
+	tagsFlag, tagSize = 1 << 16, 8
 )
 
 var le = binary.LittleEndian
@@ -41,11 +44,12 @@ var le = binary.LittleEndian
 type Message struct {
 	Number  uint32
 	rows    []byte
+	tags    []byte
 	rowSize int
 }
 
 // Size is the length of the message's encoding.
-func (m Message) Size() int { return headerSize + len(m.rows) }
+func (m Message) Size() int { return headerSize + len(m.rows) + len(m.tags) }
 
 // NextBatch returns the batch at the start of b. It reports false if b holds only part of one.
 func NextBatch(b []byte) (Message, bool, error) { return next(b, readingSize) }
@@ -57,15 +61,20 @@ func next(b []byte, rowSize int) (Message, bool, error) {
 	if len(b) < headerSize {
 		return Message{}, false, nil
 	}
-	number, rows := le.Uint32(b), le.Uint32(b[4:]) // The upper two bytes are kept for flags that announce optional columns.
+	number, rows := le.Uint32(b), le.Uint32(b[4:]) // The upper two bytes are flags that announce optional columns.
+	tags := 0
+	if rows&tagsFlag != 0 && rowSize == readingSize {
+		rows -= tagsFlag
+		tags = tagSize * int(rows)
+	}
 	if rows > MaxReadings {
 		return Message{}, false, fmt.Errorf("batch %d has %d rows, and at most %d are allowed", number, rows, MaxReadings)
 	}
 	end := headerSize + int(rows)*rowSize
-	if len(b) < end {
+	if len(b) < end+tags {
 		return Message{}, false, nil
 	}
-	return Message{number, b[headerSize:end], rowSize}, true, nil
+	return Message{number, b[headerSize:end], b[end : end+tags], rowSize}, true, nil
 }
 
 // Append appends a batch of at most MaxReadings.
@@ -73,6 +82,7 @@ func Append(b []byte, number uint32, readings []reading.Reading) []byte {
 	b = le.AppendUint32(le.AppendUint32(b, number), uint32(len(readings)))
 	at, size := len(b), readingSize*len(readings)
 	b = slices.Grow(b, size)[:at+size]
+	var anyTag reading.Tag
 	for i := range readings {
 		r, row := &readings[i], (*[readingSize]byte)(b[at+readingSize*i:])
 		le.PutUint64(row[0:], r.Vehicle)
@@ -82,6 +92,13 @@ func Append(b []byte, number uint32, readings []reading.Reading) []byte {
 		le.PutUint16(row[24:], uint16(r.Speed))
 		le.PutUint16(row[26:], uint16(r.Attributes.Heading()-1)) // NoHeading becomes 65535
 		row[28] = byte(r.Attributes.Class())
+		anyTag |= r.Tag
+	}
+	if anyTag != reading.NoTag {
+		le.PutUint32(b[at-4:], uint32(len(readings))|tagsFlag)
+		for i := range readings {
+			b = le.AppendUint64(b, uint64(readings[i].Tag))
+		}
 	}
 	return b
 }
@@ -102,11 +119,14 @@ func (m Message) AppendReadings(all []reading.Reading) []reading.Reading {
 		r.Time = int64(le.Uint64(row[8:]))
 		r.Position = grid.Point{X: int32(le.Uint32(row[16:])), Y: int32(le.Uint32(row[20:]))}
 		r.Speed = reading.Speed(le.Uint16(row[24:]))
-		r.Attributes = 0
+		r.Attributes, r.Tag = 0, reading.NoTag
 		if m.rowSize == readingSize {
 			rest := m.rows[readingSize*i+firstReadingSize:]
 			r.Attributes = attributesOf(le.Uint16(rest), reading.Class(rest[2]))
 		}
+	}
+	for i := range len(m.tags) / tagSize {
+		readings[i].Tag = reading.Tag(le.Uint64(m.tags[tagSize*i:]))
 	}
 	return all
 }

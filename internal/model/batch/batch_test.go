@@ -86,3 +86,17 @@ func FuzzAnAckKeepsItsStatuses(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyABatchWithTagsSpendsBytesOnThem(t *testing.T) {
+	readings := []reading.Reading{example[0], example[0]}
+	plain := len(Append(nil, 1, readings))
+	readings[1].Tag = 550
+	b := Append(nil, 1, readings)
+	if _, whole, err := NextBatch(b[:len(b)-1]); whole || err != nil {
+		t.Errorf("a batch without its last byte is whole: %v, %v", whole, err)
+	}
+	m, _, _ := NextBatch(b)
+	if got := m.Readings([]reading.Reading{{Tag: 1}, {}}); !slices.Equal(got, readings) || m.Size() != plain+2*tagSize || plain != headerSize+2*readingSize {
+		t.Errorf("%d bytes hold %v", m.Size(), got)
+	}
+}

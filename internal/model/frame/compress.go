@@ -16,10 +16,10 @@ import (
 //	the frame's head; for each share its row; the transfers' rows as they are; for each share its columns; and any trailer
 //	row:     varints of the cell less the previous row's, the shape, and the slots that are absent
 //	         if the first varint is rotatedShapes, the rows follow that, and each shape is rotated to have its flags in the low bits
-//	columns: the gaps between speeds, and the ages, in chunks of bitpack.MaxLen; and the others as bitpack.AppendEven makes them
+//	columns: the gaps between speeds, and the ages, in chunks of bitpack.MaxLen; tags as bitpack.AppendDistinct, and the others as bitpack.AppendEven makes them
 
 // rotatedShapes is no cell. Frames that were stored before it spend five bytes on a shape with a flag.
-const rotatedShapes, shapeFlags = 1 << 32, 2
+const rotatedShapes, shapeFlags = 1 << 32, 3
 
 // Compress appends to dst the compressed form of an encoded frame. Peek can read that too.
 func Compress(dst, encoded []byte) ([]byte, error) {
@@ -48,6 +48,7 @@ func Compress(dst, encoded []byte) ([]byte, error) {
 		dst = bitpack.AppendEven(dst, bytesOf(s.X))
 		dst = bitpack.AppendEven(dst, bytesOf(s.Y))
 		dst = bitpack.AppendEven(dst, bytesOf(s.Attributes))
+		dst = bitpack.AppendDistinct(dst, s.Tags)
 		dst = appendAges(dst, s.Ages, &values)
 	}
 	return append(dst, trailer...), nil
@@ -75,8 +76,8 @@ func appendAges(dst []byte, ages []uint16, values *bitpack.Column) []byte {
 	return dst
 }
 
-// maxExpansion follows from the least that a compressed reading takes, which is two bits for each offset and one for an age.
-const maxExpansion = 2 * (ReadingSize + 1)
+// maxExpansion follows from the least that a compressed reading takes, which is two bits for each offset and one for an age. Its tag may take none.
+const maxExpansion = 2 * (ReadingSize + 1 + 8)
 
 // Decompress appends to dst the encoded frame that Compress was given. Damage may give another frame, and no error.
 func Decompress(dst, compressed []byte) ([]byte, error) {
@@ -115,6 +116,7 @@ func Decompress(dst, compressed []byte) ([]byte, error) {
 		r.Even(bytesOf(s.X))
 		r.Even(bytesOf(s.Y))
 		r.Even(bytesOf(s.Attributes))
+		bitpack.ReadDistinct(&r, s.Tags)
 		readAges(&r, s.Ages, &values)
 	}
 	if r.Err != nil || !f.mayEndWith(r.Rest) {

@@ -160,7 +160,7 @@ func (f *Frame) Encode() []byte {
 }
 
 // Decode reads a frame whose columns alias b. It checks the structure and that each share's speeds are in
-// order, and they, the attributes and the ages in range; whether the cells exist is for the caller, who knows the grid.
+// order, and they, the attributes, the tags and the ages in range; whether the cells exist is for the caller, who knows the grid.
 func Decode(b []byte) (Frame, error) { return DecodeIn(nil, b) }
 
 // DecodeIn is Decode, and uses the memory of some shares if that is enough.
@@ -174,6 +174,9 @@ func DecodeIn(shares []Share, b []byte) (Frame, error) {
 			if !a.ValidSaved() {
 				return Frame{}, fmt.Errorf("frame has a heading or class out of range in cell %d", s.Cell)
 			}
+		}
+		if len(s.Tags) > 0 && !slices.Max(s.Tags).Valid() {
+			return Frame{}, fmt.Errorf("frame has a tag out of range in cell %d", s.Cell)
 		}
 		if slices.ContainsFunc(s.Ages, badAge) {
 			return Frame{}, fmt.Errorf("frame has an age out of range in cell %d", s.Cell)

@@ -19,11 +19,11 @@ var example = Frame{
 	Shares: []Share{
 		{Cell: 3, Slots: reading.AllSlots},
 		{Cell: 4, Slots: 0xff, Speeds: []reading.Speed{0, 0, 1388}, X: []uint16{1, 2, 3}, Y: []uint16{4, 5, 6}},
-		{Cell: 5, Slots: 1, Speeds: []reading.Speed{7, 9}, X: []uint16{1, 2}, Y: []uint16{3, 4}, Attributes: []reading.Attributes{0, reading.AttributesOf(360, reading.Bus)}},
+		{Cell: 5, Slots: 1, Speeds: []reading.Speed{7, 9}, X: []uint16{1, 2}, Y: []uint16{3, 4}, Attributes: []reading.Attributes{0, reading.AttributesOf(360, reading.Bus)}, Tags: []reading.Tag{reading.MaxTag, 0}},
 	},
 	Delayed: []Share{
 		{Cell: 3, Slots: reading.AllSlots, Speeds: []reading.Speed{0, 5}, X: []uint16{1, 2}, Y: []uint16{3, 4}, Ages: []uint16{21_600, 1}},
-		{Cell: 5, Slots: reading.AllSlots, Speeds: []reading.Speed{8}, X: []uint16{1}, Y: []uint16{3}, Attributes: []reading.Attributes{9}, Ages: []uint16{31}},
+		{Cell: 5, Slots: reading.AllSlots, Speeds: []reading.Speed{8}, X: []uint16{1}, Y: []uint16{3}, Attributes: []reading.Attributes{9}, Tags: []reading.Tag{550}, Ages: []uint16{31}},
 	},
 	Whole:       Spans{{First: 0, Last: 3}, {First: 9, Last: 90}},
 	Transfers:   []Transfer{{Cell: 4, Slots: ^reading.Slots(0xff), To: 9}},
@@ -158,21 +158,24 @@ func TestSpeedsOutOfOrderOrRangeAreRefusedWhereverTheyAre(t *testing.T) {
 func TestWithoutUndoesWith(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	draw := func(most int) (s Share) {
-		hasAttributes := random.IntN(2) == 0
+		hasAttributes, hasTags := random.IntN(2) == 0, random.IntN(2) == 0
 		for range random.IntN(most) {
 			s.Speeds, s.X, s.Y = append(s.Speeds, reading.Speed(random.IntN(4))), append(s.X, uint16(random.IntN(2))), append(s.Y, uint16(random.IntN(2)))
 			if hasAttributes {
 				s.Attributes = append(s.Attributes, reading.Attributes(random.IntN(2)))
 			}
+			if hasTags {
+				s.Tags = append(s.Tags, reading.Tag(random.IntN(2)))
+			}
 		}
 		slices.Sort(s.Speeds)
 		return s
 	}
-	count := func(shares ...Share) map[[4]uint16]int {
-		counts := map[[4]uint16]int{}
+	count := func(shares ...Share) map[[5]uint16]int {
+		counts := map[[5]uint16]int{}
 		for _, s := range shares {
 			for i, speed := range s.Speeds {
-				counts[[4]uint16{uint16(speed), s.X[i], s.Y[i], uint16(s.AttributesAt(i))}]++
+				counts[[5]uint16{uint16(speed), s.X[i], s.Y[i], uint16(s.AttributesAt(i)), uint16(s.TagAt(i))}]++
 			}
 		}
 		return counts

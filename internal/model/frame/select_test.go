@@ -15,7 +15,7 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 	seed.Refused = []Refusal{{Cell: 0, Readings: 1}, {Cell: 3, Readings: 2}, {Cell: 3, Class: reading.Bus, Readings: 3, Saved: 1}, {Cell: 8, Readings: 4}}
 	for cell := range grid.Cell(9) {
 		n := int(cell) % 4
-		seed.Shares = append(seed.Shares, Share{cell, 4, make([]reading.Speed, n), slices.Repeat([]uint16{uint16(cell)}, n), make([]uint16, n), make([]reading.Attributes, n%2*n), nil})
+		seed.Shares = append(seed.Shares, Share{cell, 4, make([]reading.Speed, n), slices.Repeat([]uint16{uint16(cell)}, n), make([]uint16, n), make([]reading.Attributes, n%2*n), slices.Repeat([]reading.Tag{550}, n/2*n), nil})
 		if n > 0 {
 			delayed := seed.Shares[cell]
 			delayed.Ages = slices.Repeat([]uint16{uint16(cell)}, n)

@@ -20,6 +20,9 @@ type Share struct {
 	// Attributes is nil if no reading of the share has any, and then takes no bytes.
 	Attributes []reading.Attributes
 
+	// Tags is nil if no reading of the share has one, and then takes no bytes.
+	Tags []reading.Tag
+
 	// Ages says by how many seconds each reading is older than its frame. Only a share of delayed readings has that column.
 	Ages []uint16
 }
@@ -33,8 +36,9 @@ type shape uint32
 const (
 	hasAttributes shape = 1 << 31
 	hasAges       shape = 1 << 30
+	hasTags       shape = 1 << 29
 
-	optionalColumns = hasAttributes | hasAges
+	optionalColumns = hasAttributes | hasAges | hasTags
 )
 
 func (s *Share) shape() shape {
@@ -45,13 +49,16 @@ func (s *Share) shape() shape {
 	if len(s.Ages) > 0 {
 		sh |= hasAges
 	}
+	if len(s.Tags) > 0 {
+		sh |= hasTags
+	}
 	return sh
 }
 
 func (sh shape) readings() int { return int(sh &^ optionalColumns) }
 
 func (sh shape) size() int {
-	return (ReadingSize + 2*bits.OnesCount32(uint32(sh&optionalColumns))) * sh.readings()
+	return (ReadingSize + 2*bits.OnesCount32(uint32(sh&(hasAttributes|hasAges))) + 8*bits.OnesCount32(uint32(sh&hasTags))) * sh.readings()
 }
 
 // AttributesAt returns the attributes of one reading, whether or not the share has that column.
@@ -60,6 +67,14 @@ func (s *Share) AttributesAt(i int) reading.Attributes {
 		return 0
 	}
 	return s.Attributes[i]
+}
+
+// TagAt returns the tag of one reading, whether or not the share has that column.
+func (s *Share) TagAt(i int) reading.Tag {
+	if len(s.Tags) == 0 {
+		return reading.NoTag
+	}
+	return s.Tags[i]
 }
 
 // Size is the bytes that the share's readings take in a frame.
@@ -71,7 +86,7 @@ func (s *Share) Memory() int { return int(unsafe.Sizeof(*s)) + s.Size() }
 // appendColumns appends the share's columns to b, one after the other.
 func (s *Share) appendColumns(b []byte) []byte {
 	b = append(append(append(b, bytesOf(s.Speeds)...), bytesOf(s.X)...), bytesOf(s.Y)...)
-	return append(append(b, bytesOf(s.Attributes)...), bytesOf(s.Ages)...)
+	return append(append(append(b, bytesOf(s.Attributes)...), bytesOf(s.Tags)...), bytesOf(s.Ages)...)
 }
 
 // aliasColumns points the share's columns at the readings that appendColumns wrote to b.
@@ -82,6 +97,9 @@ func (s *Share) aliasColumns(b []byte, sh shape) {
 	s.Y = column[uint16](b[4*n:], n)
 	if sh&hasAttributes != 0 {
 		s.Attributes = column[reading.Attributes](b[6*n:], n)
+	}
+	if sh&hasTags != 0 {
+		s.Tags = column[reading.Tag](b[(sh&^(hasTags|hasAges)).size():], n)
 	}
 	if sh&hasAges != 0 {
 		s.Ages = column[uint16](b[sh.size()-2*n:], n)
@@ -106,7 +124,7 @@ func (s *Share) Without(earlier *Share) (rest Share, ok bool) {
 	if n := len(s.Speeds); n == len(earlier.Speeds) && (n == 0 || &s.Speeds[0] == &earlier.Speeds[0]) {
 		return rest, true
 	}
-	rest = s.withRoom(max(0, len(s.Speeds)-len(earlier.Speeds)), len(s.Attributes) > 0)
+	rest = s.withRoom(max(0, len(s.Speeds)-len(earlier.Speeds)), s.shape())
 	next := 0
 	for i := 0; i < len(s.Speeds); i++ {
 		alike := s.alike(i, earlier, next)
@@ -122,8 +140,8 @@ func (s *Share) alike(i int, other *Share, j int) int {
 	n := commonPrefix(s.X[i:], other.X[j:])
 	n = commonPrefix(s.Y[i:i+n], other.Y[j:])
 	n = commonPrefix(s.Speeds[i:i+n], other.Speeds[j:])
-	for k := 0; k < n && len(s.Attributes)+len(other.Attributes) > 0; k++ {
-		if s.AttributesAt(i+k) != other.AttributesAt(j+k) {
+	for k := 0; k < n && len(s.Attributes)+len(other.Attributes)+len(s.Tags)+len(other.Tags) > 0; k++ {
+		if s.AttributesAt(i+k) != other.AttributesAt(j+k) || s.TagAt(i+k) != other.TagAt(j+k) {
 			return k
 		}
 	}
@@ -143,7 +161,7 @@ func commonPrefix[T ~uint16](a, b []T) (n int) {
 
 // With returns the share with more readings merged in. Among equal speeds, the share's own come first.
 func (s *Share) With(more *Share) Share {
-	sum, next := s.withRoom(len(s.Speeds)+len(more.Speeds), len(s.Attributes)+len(more.Attributes) > 0), 0
+	sum, next := s.withRoom(len(s.Speeds)+len(more.Speeds), s.shape()|more.shape()), 0
 	for i, speed := range more.Speeds {
 		end := next
 		for end < len(s.Speeds) && s.Speeds[end] <= speed {
@@ -157,11 +175,14 @@ func (s *Share) With(more *Share) Share {
 	return sum
 }
 
-// withRoom returns an empty share of the same slots, with room for so many readings.
-func (s *Share) withRoom(n int, hasAttributes bool) Share {
+// withRoom returns an empty share of the same slots, with room for so many readings and a shape's attributes and tags.
+func (s *Share) withRoom(n int, sh shape) Share {
 	room := make([]byte, 3*2*n)
 	empty := Share{Cell: s.Cell, Slots: s.Slots, Speeds: column[reading.Speed](room, n)[:0], X: column[uint16](room[2*n:], n)[:0], Y: column[uint16](room[4*n:], n)[:0]}
-	if hasAttributes {
+	if sh&hasTags != 0 {
+		empty.Tags = make([]reading.Tag, 0, n)
+	}
+	if sh&hasAttributes != 0 {
 		empty.Attributes = make([]reading.Attributes, 0, n)
 	}
 	return empty
@@ -174,15 +195,18 @@ func (s *Share) appendRun(from *Share, start, end int) {
 	for i := start; i < end && s.Attributes != nil; i++ {
 		s.Attributes = append(s.Attributes, from.AttributesAt(i))
 	}
+	for i := start; i < end && s.Tags != nil; i++ {
+		s.Tags = append(s.Tags, from.TagAt(i))
+	}
 }
 
 // Columns are read and written without copying, which needs a little-endian machine that allows unaligned loads.
 
-func bytesOf[T ~uint16](column []T) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(column))), 2*len(column))
+func bytesOf[T ~uint16 | ~uint64](column []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(column))), int(unsafe.Sizeof(T(0)))*len(column))
 }
 
-func column[T ~uint16](b []byte, n int) []T {
+func column[T ~uint16 | ~uint64](b []byte, n int) []T {
 	if n == 0 {
 		return nil
 	}

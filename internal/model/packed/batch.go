@@ -37,12 +37,14 @@ type Record struct {
 	Vehicle    uint64
 	Fields     uint64 // from the top: place 8 bits, x 16, y 16, millisecond 10, speed 14
 	Attributes reading.Attributes
+	Tag        reading.Tag
 }
 
 const (
 	// RecordSize is what a reading takes up in a message, in a log and in memory, if its batch has no attributes.
 	RecordSize     = 16
 	attributesSize = 2
+	tagSize        = 8
 
 	// The layout of Record.Fields.
 	SpeedBits  = 14
@@ -60,7 +62,7 @@ func Pack(g *grid.Grid, r *reading.Reading, second reading.Second) (grid.Cell, B
 	col, row = col%blockSide, row%blockSide
 	fields := uint64(row*blockSide+col)<<PlaceShift | uint64(x)<<XShift | uint64(y)<<YShift |
 		uint64(r.Time-second.Millis())<<SpeedBits | uint64(r.Speed)
-	return grid.Cell(cell), Block(cell - row*cols - col), Record{r.Vehicle, fields, r.Attributes}
+	return grid.Cell(cell), Block(cell - row*cols - col), Record{r.Vehicle, fields, r.Attributes, r.Tag}
 }
 
 // Cell returns the cell of a record in the given block.
@@ -72,8 +74,10 @@ func (r Record) Place() uint8 { return uint8(r.Fields >> PlaceShift) }
 // Speed returns the reading's speed.
 func (r Record) Speed() reading.Speed { return reading.Speed(r.Fields % (1 << SpeedBits)) }
 
-// Valid reports whether the record's speed and attributes are in range.
-func (r Record) Valid() bool { return r.Speed() <= reading.MaxSpeed && r.Attributes.Valid() }
+// Valid reports whether the record's speed, attributes and tag are in range.
+func (r Record) Valid() bool {
+	return r.Speed() <= reading.MaxSpeed && r.Attributes.Valid() && r.Tag.Valid()
+}
 
 // Same reports whether two records of one second and block are the same reading.
 func (r Record) Same(o Record) bool {
@@ -85,7 +89,7 @@ func (r Record) Same(o Record) bool {
 type Batch []byte
 
 // A batch's header is its second, its block, its number of records in three bytes, and in one more the size of a
-// record's attributes and age. That is zero unless the batch is delayed, or one of the records has attributes.
+// record's attributes, age and tag, which follow its fields in that order. A batch with ages or tags has attributes too.
 const (
 	// HeaderSize is the bytes before the first record.
 	HeaderSize       = 16
@@ -106,30 +110,60 @@ func AppendHeader(dst []byte, second reading.Second, b Block, rows, rowSize int)
 }
 
 // Append adds a record.
-func (b Batch) Append(r Record) Batch {
-	if r.Attributes != 0 && !b.HasAttributes() {
-		b = b.widen()
+func (b Batch) Append(r Record) Batch { return b.AppendOf(b.Second(), r) }
+
+// AppendOf adds a record of some second, which must be the batch's own unless that is delayed.
+func (b Batch) AppendOf(second reading.Second, r Record) Batch {
+	if size := rowSizeFor(r, b.RowSize()); size > b.RowSize() {
+		b = b.widen(size)
 	}
 	le.PutUint32(b[12:], le.Uint32(b[12:])+1)
 	b = le.AppendUint64(le.AppendUint64(b, r.Vehicle), r.Fields)
 	if b.HasAttributes() {
 		b = le.AppendUint16(b, uint16(r.Attributes))
 	}
-	return b
-}
-
-// widen gives each record empty attributes.
-func (b Batch) widen() Batch {
-	n := b.Len()
-	b = append(b, make([]byte, attributesSize*n)...)
-	b[attributesSizeAt] = attributesSize
-	for i := n - 1; i >= 0; i-- {
-		to := b[HeaderSize+(RecordSize+attributesSize)*i:]
-		copy(to, b[HeaderSize+RecordSize*i:][:RecordSize])
-		le.PutUint16(to[RecordSize:], 0)
+	if b.Delayed() {
+		b = le.AppendUint16(b, uint16(b.Second()-second))
+	}
+	if b.HasTags() {
+		b = le.AppendUint64(b, uint64(r.Tag))
 	}
 	return b
 }
+
+// rowSizeFor returns the size to which a batch's rows must grow to hold a record.
+func rowSizeFor(r Record, size int) int {
+	switch {
+	case r.Tag != reading.NoTag && !isTagged(size):
+		return max(size, len(wideRow{})) + tagSize
+	case r.Attributes != 0:
+		return max(size, len(wideRow{}))
+	}
+	return size
+}
+
+func isTagged(rowSize int) bool { return rowSize >= len(taggedRow{}) }
+
+func hasAge(rowSize int) bool { return rowSize == len(agedRow{}) || rowSize == len(agedTaggedRow{}) }
+
+func isRowSize(size int) bool {
+	return size == len(narrowRow{}) || size == len(wideRow{}) || size == len(taggedRow{}) || hasAge(size)
+}
+
+// widen gives each record empty attributes or an empty tag, so that its row has a size.
+func (b Batch) widen(size int) Batch {
+	n, old := b.Len(), b.RowSize()
+	b = append(b, make([]byte, (size-old)*n)...)
+	b[attributesSizeAt] = byte(size - RecordSize)
+	for i := n - 1; i >= 0; i-- {
+		to := b[HeaderSize+size*i:][:size]
+		clear(to[copy(to, b[HeaderSize+old*i:][:old]):])
+	}
+	return b
+}
+
+// HasTags reports false if no record has one.
+func (b Batch) HasTags() bool { return isTagged(b.RowSize()) }
 
 // HasAttributes reports false if no record has any.
 func (b Batch) HasAttributes() bool { return b[attributesSizeAt] != 0 }
@@ -154,6 +188,9 @@ func (b Batch) All() iter.Seq[Record] {
 			r := Record{Vehicle: *(*uint64)(row), Fields: (*[2]uint64)(row)[1]}
 			if size > RecordSize {
 				r.Attributes = *(*reading.Attributes)(unsafe.Add(row, RecordSize))
+				if isTagged(size) {
+					r.Tag = *(*reading.Tag)(unsafe.Add(row, size-tagSize))
+				}
 			}
 			if !yield(r) {
 				return
@@ -177,6 +214,9 @@ func RecordIn(row []byte) Record {
 	r := Record{Vehicle: le.Uint64(row), Fields: le.Uint64(row[8:])}
 	if len(row) > RecordSize {
 		r.Attributes = reading.Attributes(le.Uint16(row[RecordSize:]))
+	}
+	if isTagged(len(row)) {
+		r.Tag = reading.Tag(le.Uint64(row[len(row)-tagSize:]))
 	}
 	return r
 }
@@ -223,7 +263,7 @@ func CutBatch(b []byte) (Batch, []byte, error) {
 	}
 	each := Batch(b).RowSize()
 	size := HeaderSize + each*Batch(b).Len()
-	if each != RecordSize && each != RecordSize+attributesSize && !Batch(b).Delayed() || size > len(b) {
+	if !isRowSize(each) || size > len(b) {
 		return nil, nil, errLength
 	}
 	return Batch(b[:size:size]), b[size:], nil

@@ -31,6 +31,9 @@ func anyBatches(g *grid.Grid, random *rand.Rand, second reading.Second) (all []B
 			if withAttributes && random.IntN(9) == 0 {
 				r.Attributes = reading.Attributes(random.Uint32())
 			}
+			if len(all)%2 == 1 && draw%3 == 0 {
+				r.Tag = reading.Tag(draw >> (draw % 64))
+			}
 			b = b.Append(r)
 		}
 		all = append(all, b)
@@ -192,9 +195,14 @@ func TestEveryDelayedRecordIsDecodedWithItsAge(t *testing.T) {
 		}
 		var given []Batch
 		for _, punctual := range anyBatches(g, random, second) {
-			b := NewDelayedBatch(nil, second, punctual.Block())
+			b, filler := NewDelayedBatch(nil, second, punctual.Block()), NewDelayedBatch(nil, second, punctual.Block()).Fill()
 			for r := range punctual.All() {
-				b = b.AppendOf(second-reading.Second(1+random.IntN(1<<random.IntN(15))), r)
+				age := reading.Second(1 + random.IntN(1<<random.IntN(15)))
+				b = b.AppendOf(second-age, r)
+				filler.Add(r, age)
+			}
+			if !bytes.Equal(b, filler.Batch()) || !slices.Equal(slices.Collect(b.All()), slices.Collect(punctual.All())) {
+				t.Fatal("a batch does not have the records that it was given")
 			}
 			given = append(given, b)
 		}

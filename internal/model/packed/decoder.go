@@ -42,10 +42,10 @@ func (d *Decoder) Append(dst, compressed []byte, second reading.Second, limit in
 	for previous := int64(-1); len(r.Rest) > 0 && len(dst) <= end; { // twice the last block's number, and one more after its last pass
 		block, size := Block(r.Uvarint()), RecordSize+int(r.Byte())
 		pass := 2 * int64(block)
-		if size != sizeOf[agedRow]() || pass == previous {
+		if !hasAge(size) || pass == previous {
 			pass++
 		}
-		if size != sizeOf[narrowRow]() && size != sizeOf[wideRow]() && size != sizeOf[agedRow]() || pass <= previous {
+		if !isRowSize(size) || pass <= previous {
 			return nil, bitpack.ErrMalformed
 		}
 		previous = pass
@@ -64,6 +64,7 @@ func (d *Decoder) Append(dst, compressed []byte, second reading.Second, limit in
 				return nil, bitpack.ErrMalformed
 			}
 			dst = d.appendRows(dst, &s.chunk, n, size, kept, uint32(second))
+			readTags(&r, dst[len(dst)-n*size:], size)
 		}
 		AppendHeader(dst[:start], second, block, known, size)
 		added := r.Uvarint()
@@ -72,8 +73,8 @@ func (d *Decoder) Append(dst, compressed []byte, second reading.Second, limit in
 		}
 		dst = AppendHeader(dst, second, block, int(added), size)
 		start = len(dst)
-		if size == sizeOf[agedRow]() {
-			dst = readNewRows(dst, &r, int(added))
+		if hasAge(size) {
+			dst = readNewRows(dst, &r, int(added), size)
 		} else {
 			dst = append(dst, r.Bytes(int(added)*size)...)
 		}
@@ -84,6 +85,10 @@ func (d *Decoder) Append(dst, compressed []byte, second reading.Second, limit in
 		switch size {
 		case sizeOf[agedRow]():
 			insert(kept, rowsIn[agedRow](rows), d.cellSize, uint32(second), 0, 0)
+		case sizeOf[agedTaggedRow]():
+			insert(kept, rowsIn[agedTaggedRow](rows), d.cellSize, uint32(second), 0, 0)
+		case sizeOf[taggedRow]():
+			insert(kept, rowsIn[taggedRow](rows), d.cellSize, 0, 0, 0)
 		case sizeOf[wideRow]():
 			insert(kept, rowsIn[wideRow](rows), d.cellSize, 0, 0, 0)
 		default:
@@ -119,7 +124,7 @@ func (d *Decoder) appendRows(dst []byte, c *chunk, n, size int, kept *dictionary
 			l.attributes = reading.AttributesOf(heading, l.attributes.Class()^reading.Class(c[classColumn][i]))
 			le.PutUint16(row[RecordSize:], uint16(l.attributes))
 		}
-		if size == sizeOf[agedRow]() {
+		if hasAge(size) {
 			age := uint16(lastAge + bitpack.Unzigzag(c[ageColumn][i]))
 			le.PutUint16(row[RecordSize+attributesSize:], age)
 			l.north |= (second - uint32(age)) << positionBits

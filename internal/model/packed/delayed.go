@@ -11,7 +11,7 @@ import (
 
 const (
 	ageSize = 2
-	// DelayedRecordSize is what a reading takes up in a delayed batch.
+	// DelayedRecordSize is what a reading takes up in a delayed batch without tags.
 	DelayedRecordSize = RecordSize + attributesSize + ageSize
 )
 
@@ -23,15 +23,7 @@ func NewDelayedBatch(buf []byte, second reading.Second, block Block) Batch {
 }
 
 // Delayed reports whether the records have ages.
-func (b Batch) Delayed() bool { return b[attributesSizeAt] == attributesSize+ageSize }
-
-// AppendOf adds a record of some second, which must be the batch's own unless that is delayed.
-func (b Batch) AppendOf(second reading.Second, r Record) Batch {
-	if b = b.Append(r); b.Delayed() {
-		return le.AppendUint16(b, uint16(b.Second()-second))
-	}
-	return b
-}
+func (b Batch) Delayed() bool { return hasAge(b.RowSize()) }
 
 // SecondOf returns the second of one record.
 func (b Batch) SecondOf(i int) reading.Second {
@@ -53,7 +45,7 @@ func (b Batch) Aged() iter.Seq2[Record, uint16] {
 			if !yield(r, age) {
 				return
 			}
-			ageAt += sizeOf[agedRow]()
+			ageAt += b.RowSize()
 		}
 	}
 }

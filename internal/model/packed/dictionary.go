@@ -17,7 +17,7 @@ import (
 //
 //	all:   1, or 0 if the decoder is to empty its dictionaries; and the blocks, each once and in order
 //	block: its number; the size of its attributes; its chunks; a 0; the count of its new records; and those
-//	chunk: its length; a column of the gaps between places; and one for each field
+//	chunk: its length; a column of the gaps between places; one for each field; and any tags
 //
 // Columns are bitpack's ranked ones. Every other number outside a record is a varint.
 
@@ -42,10 +42,10 @@ const chunkLen = 1024
 type chunk [columnCount][chunkLen]uint32
 
 func (c *chunk) columns(rowSize int) [][chunkLen]uint32 {
-	switch rowSize {
-	case sizeOf[agedRow]():
+	switch {
+	case hasAge(rowSize):
 		return c[:]
-	case sizeOf[wideRow]():
+	case rowSize > RecordSize:
 		return c[:ageColumn]
 	}
 	return c[:headingColumn]

@@ -133,9 +133,13 @@ type job struct {
 func (j *job) run() {
 	j.scratch = scratches.Get().(*scratch)
 	defer scratches.Put(j.scratch)
-	switch {
-	case j.batches[0].Delayed():
-		encodeDelayed(j)
+	switch delayed, tagged := j.batches[0].Delayed(), slices.ContainsFunc(j.batches, Batch.HasTags); {
+	case delayed && tagged:
+		encodeDelayed[agedTaggedRow](j)
+	case delayed:
+		encodeDelayed[agedRow](j)
+	case tagged:
+		encodeBlock[taggedRow](j)
 	case slices.ContainsFunc(j.batches, Batch.HasAttributes):
 		encodeBlock[wideRow](j)
 	default:
@@ -143,17 +147,17 @@ func (j *job) run() {
 	}
 }
 
-func encodeDelayed(j *job) {
+func encodeDelayed[R row](j *job) {
 	room := j.Batches
 	j.further = NewDelayedBatch(j.further, j.batches[0].Second(), j.batches[0].Block())
-	encodeBlock[agedRow](j)
+	encodeBlock[R](j)
 	if len(j.further) == HeaderSize {
 		return
 	}
 	first := len(j.Batches)
-	AppendHeader(j.further[:0], j.further.Second(), j.further.Block(), (len(j.further)-HeaderSize)/sizeOf[agedRow](), sizeOf[agedRow]())
+	AppendHeader(j.further[:0], j.further.Second(), j.further.Block(), (len(j.further)-HeaderSize)/sizeOf[R](), sizeOf[R]())
 	j.batches, j.Batches, j.secondPass = []Batch{j.further}, room[first:], true
-	encodeBlock[agedRow](j)
+	encodeBlock[R](j)
 	j.Batches = room[:first+len(j.Batches)]
 }
 
@@ -162,7 +166,7 @@ func encodeBlock[R row](j *job) {
 	parts, n := make([][]R, 0, 32), 0
 	for _, b := range j.batches {
 		if b.RowSize() < size {
-			b = slices.Clone(b).widen()
+			b = slices.Clone(b).widen(size)
 		}
 		parts, n = append(parts, rowsIn[R](b[HeaderSize:])), n+b.Len()
 	}
@@ -178,7 +182,7 @@ func encodeBlock[R row](j *job) {
 	insert(j.dictionary, news, j.cellSize, uint32(second), j.tally+1, j.tally+manyRecords-1)
 	j.coded = binary.AppendUvarint(append(j.coded, 0), uint64(len(news)))
 	if isAged[R]() {
-		j.coded = appendNewRows(j.coded, added[HeaderSize:])
+		j.coded = appendNewRows[R](j.coded, added[HeaderSize:])
 	} else {
 		j.coded = append(j.coded, added[HeaderSize:]...)
 	}
@@ -232,6 +236,7 @@ func encodeKnown[R row](j *job, rows []R) (known int, news []R) {
 		for i := range j.chunk.columns(sizeOf[R]()) {
 			j.coded = bitpack.AppendRanked(j.coded, j.chunk[i][:n])
 		}
+		j.coded = appendTags(j.coded, unsafe.Slice((*byte)(unsafe.Pointer(&rows[known])), n*sizeOf[R]()), sizeOf[R]())
 		known += n
 	}
 	return known, news

@@ -17,18 +17,21 @@ func (b Batch) Fill() Filler { return Filler{b, b.RowSize()} }
 
 // Add adds a record that is so much older than the batch's second. That is 0 unless the batch is delayed.
 func (f *Filler) Add(r Record, age reading.Second) {
-	const longestRow = RecordSize + attributesSize + ageSize
-	if r.Attributes != 0 && f.rowSize == RecordSize {
-		*f = f.Batch().widen().Fill()
+	if size := rowSizeFor(r, f.rowSize); size > f.rowSize {
+		*f = f.Batch().widen(size).Fill()
 	}
 	n := len(f.batch)
-	if cap(f.batch)-n < longestRow {
-		f.batch = slices.Grow(f.batch, max(n/2, 4*longestRow))
+	room := max(f.rowSize, len(agedRow{}))
+	if cap(f.batch)-n < room {
+		f.batch = slices.Grow(f.batch, max(n/2, 4*room))
 	}
-	row := f.batch[n : n+longestRow]
+	row := f.batch[n : n+room]
 	le.PutUint64(row, r.Vehicle)
 	le.PutUint64(row[8:], r.Fields)
 	le.PutUint32(row[RecordSize:], uint32(r.Attributes)|uint32(age)<<16)
+	if isTagged(f.rowSize) {
+		le.PutUint64(row[f.rowSize-tagSize:], uint64(r.Tag))
+	}
 	f.batch = f.batch[:n+f.rowSize]
 }
 

@@ -19,32 +19,33 @@ var newColumns = [...]struct{ word, shift, bits uint8 }{
 }
 
 // appendNewRows appends delayed rows that are in order of vehicle.
-func appendNewRows(dst, rows []byte) []byte {
-	if len(rows) < leastNewRows*DelayedRecordSize {
+func appendNewRows[R row](dst, rows []byte) []byte {
+	if len(rows) < leastNewRows*sizeOf[R]() {
 		return append(dst, rows...)
 	}
 	var previous uint64
 	var values bitpack.Column
-	for part := range slices.Chunk(rowsIn[agedRow](rows), bitpack.MaxLen) {
+	for part := range slices.Chunk(rowsIn[R](rows), bitpack.MaxLen) {
 		for _, c := range newColumns {
 			before := previous
 			for i := range part {
 				r := &part[i]
-				words := [...]uint64{vehicleOf(r) - before, fieldsOf(r), uint64(le.Uint32(r[RecordSize:]))}
+				words := [...]uint64{vehicleOf(r) - before, fieldsOf(r), uint64(attributesOf(r)) | uint64(ageOf(r))<<16}
 				values[i], before = uint32(words[c.word]>>c.shift&(1<<c.bits-1)), vehicleOf(r)
 			}
 			dst = bitpack.Append(dst, values[:len(part)])
 		}
 		previous = vehicleOf(&part[len(part)-1])
 	}
-	return dst
+	return appendTags(dst, rows, sizeOf[R]())
 }
 
 // readNewRows appends so many rows that appendNewRows has written.
-func readNewRows(dst []byte, r *bitpack.Reader, n int) []byte {
+func readNewRows(dst []byte, r *bitpack.Reader, n, size int) []byte {
 	if n < leastNewRows {
-		return append(dst, r.Bytes(n*DelayedRecordSize)...)
+		return append(dst, r.Bytes(n*size)...)
 	}
+	start := len(dst)
 	var vehicle uint64
 	var values bitpack.Column
 	for ; n > 0 && r.Err == nil; n -= bitpack.MaxLen {
@@ -59,7 +60,9 @@ func readNewRows(dst []byte, r *bitpack.Reader, n int) []byte {
 		for _, w := range part {
 			vehicle += w[0]
 			dst = le.AppendUint32(le.AppendUint64(le.AppendUint64(dst, vehicle), w[1]), uint32(w[2]))
+			dst = append(dst, make([]byte, size-DelayedRecordSize)...)
 		}
 	}
+	readTags(r, dst[start:], size)
 	return dst
 }

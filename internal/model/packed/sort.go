@@ -10,10 +10,15 @@ import (
 
 // A row is a record as it lies in a batch. Like a frame's columns, it needs a little-endian machine that allows unaligned loads.
 type (
-	row       interface{ narrowRow | wideRow | agedRow }
+	row interface {
+		narrowRow | wideRow | agedRow | taggedRow | agedTaggedRow
+	}
 	narrowRow [RecordSize]byte
 	wideRow   [RecordSize + attributesSize]byte
 	agedRow   [RecordSize + attributesSize + ageSize]byte
+
+	taggedRow     [RecordSize + attributesSize + tagSize]byte
+	agedTaggedRow [RecordSize + attributesSize + ageSize + tagSize]byte
 )
 
 func sizeOf[R row]() int { return len(*new(R)) }
@@ -28,14 +33,14 @@ func rowsIn[R row](b []byte) []R {
 func vehicleOf[R row](r *R) uint64 { return *(*uint64)(unsafe.Pointer(r)) }
 func fieldsOf[R row](r *R) uint64  { return (*[2]uint64)(unsafe.Pointer(r))[1] }
 
-func isAged[R row]() bool { return sizeOf[R]() == len(agedRow{}) }
+func isAged[R row]() bool { return hasAge(sizeOf[R]()) }
 
 // ageOf needs an aged row.
 func ageOf[R row](r *R) uint32 {
 	return uint32(*(*uint16)(unsafe.Add(unsafe.Pointer(r), RecordSize+attributesSize)))
 }
 
-// attributesOf needs a wide or an aged row.
+// attributesOf needs a row that is not narrow.
 func attributesOf[R row](r *R) reading.Attributes {
 	return *(*reading.Attributes)(unsafe.Add(unsafe.Pointer(r), RecordSize))
 }

@@ -9,6 +9,7 @@
 package past
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -39,7 +40,7 @@ func (e Extent) Valid() bool { return 0 <= e.From && e.From < e.To && e.To-HourO
 // Rows and notes outside the extent are no part of it, so a block is cut by narrowing that.
 type Block struct {
 	Extent
-	Cells []Cell // in order; one without readings may be left out
+	Cells []Cell // in order of Key; one without readings may be left out
 	Notes []Note
 	Later []schedule.Grace // each raise of late_s that its maker knew of
 
@@ -57,10 +58,25 @@ func (b *Block) LateOf(second reading.Second) (late reading.Second) {
 	return late
 }
 
-// A Cell is the readings of one cell, in any order.
+// A Cell is the readings of one cell that have one tag, or none, in any order. So a row spends nothing on its tag.
 type Cell struct {
 	Cell grid.Cell
 	Rows Rows
+	Tag  reading.Tag `cbor:",omitempty"`
+}
+
+// A Key tells the Cells of a block apart.
+type Key struct {
+	Cell grid.Cell
+	Tag  reading.Tag
+}
+
+// Key returns the cell's.
+func (c *Cell) Key() Key { return Key{c.Cell, c.Tag} }
+
+// Compare orders keys by cell, and then by tag.
+func (k Key) Compare(other Key) int {
+	return cmp.Or(cmp.Compare(k.Cell, other.Cell), cmp.Compare(k.Tag, other.Tag))
 }
 
 // A Row is a reading without its vehicle.
@@ -109,14 +125,14 @@ func (rows *Rows) UnmarshalBinary(b []byte) error {
 // Blocks returns a block for each of the city's stations, in their order, as if the readings had all come on time.
 // The readings must differ from each other, and lie in the city and in the span, which is within one hour.
 func Blocks(c *city.City, from, to reading.Second, readings []reading.Reading) []*Block {
-	byCell := map[grid.Cell]*Rows{}
+	byCell := map[Key]*Rows{}
 	for i := range readings {
 		r := &readings[i]
 		cell, x, y := c.Grid.Locate(r.Position)
-		rows := byCell[cell]
+		rows := byCell[Key{cell, r.Tag}]
 		if rows == nil {
 			rows = new(Rows)
-			byCell[cell] = rows
+			byCell[Key{cell, r.Tag}] = rows
 		}
 		*rows = append(*rows, Row{X: x, Y: y, Speed: r.Speed, Attributes: r.Attributes, Arrival: uint16(r.Second() % Hour)})
 	}
@@ -124,9 +140,9 @@ func Blocks(c *city.City, from, to reading.Second, readings []reading.Reading) [
 	for i, s := range c.Stations {
 		blocks[i] = &Block{Extent: Extent{s.ID, from, to}}
 	}
-	for _, cell := range slices.Sorted(maps.Keys(byCell)) {
-		i, _ := c.Index(c.Shard(cell))
-		blocks[i].Cells = append(blocks[i].Cells, Cell{Cell: cell, Rows: *byCell[cell]})
+	for _, key := range slices.SortedFunc(maps.Keys(byCell), Key.Compare) {
+		i, _ := c.Index(c.Shard(key.Cell))
+		blocks[i].Cells = append(blocks[i].Cells, Cell{key.Cell, *byCell[key], key.Tag})
 	}
 	return blocks
 }

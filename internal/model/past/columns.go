@@ -19,6 +19,7 @@ const (
 	Classes
 	Times
 	Cohorts
+	Tags
 )
 
 // Bounds say where some readings may be, and where they may head.
@@ -67,7 +68,11 @@ func (c *Columns) SetRows(g *grid.Grid, cell Cell) {
 		r := &cell.Rows[i]
 		x[i], y[i], speeds[i], attributes[i], arrival[i], age[i] = r.X, r.Y, r.Speed, r.Attributes, r.Arrival, r.Age
 	}
-	*c = Columns{frame.Share{Cell: cell.Cell, Speeds: speeds, X: x, Y: y, Attributes: attributes}, arrival, age, WholeCell(g, cell.Cell)}
+	tags := c.Tags[:0]
+	for cell.Tag != reading.NoTag && len(tags) < n {
+		tags = append(tags, cell.Tag)
+	}
+	*c = Columns{frame.Share{Cell: cell.Cell, Speeds: speeds, X: x, Y: y, Attributes: attributes, Tags: tags}, arrival, age, WholeCell(g, cell.Cell)}
 }
 
 // Resized returns a column of some length, with any contents, in the memory of another if that is enough.

@@ -19,6 +19,7 @@ type Reading struct {
 	Position   grid.Point
 	Speed      Speed
 	Attributes Attributes
+	Tag        Tag
 }
 
 // Second returns the second that the reading belongs to.

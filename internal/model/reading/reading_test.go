@@ -3,6 +3,8 @@ package reading
 import (
 	"math"
 	"math/bits"
+	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -37,6 +39,27 @@ func TestNumberedVehiclesSpreadEvenlyOverSlots(t *testing.T) {
 			if n < 800 || n > 1200 {
 				t.Errorf("ids %d apart put %d of 64,000 in slot %d", step, n, slot)
 			}
+		}
+	}
+}
+
+func FuzzNoTwoNamesShareATag(f *testing.F) {
+	for _, name := range []string{"", "0", "00", "550", "Acme", "::::::::::::", "0000000000000", "a b", "ä"} {
+		f.Add(name)
+	}
+	f.Fuzz(func(t *testing.T, name string) {
+		tag, err := ParseTag(name)
+		fits, _ := regexp.MatchString(`^[-a-zA-Z0-9_.:]{0,12}$`, name)
+		if fits != (err == nil) || fits && (!tag.Valid() || tag.String() != strings.ToLower(name)) {
+			t.Errorf("%q became %q: %v", name, tag, err)
+		}
+	})
+}
+
+func TestTagsKeepTheNumbersThatTheManualGives(t *testing.T) {
+	for name, want := range map[string]Tag{"550": 6*1600 + 6*40 + 1, "::::::::::::": MaxTag} {
+		if got, _ := ParseTag(name); got != want {
+			t.Errorf("%q is %d, want %d", name, got, want)
 		}
 	}
 }

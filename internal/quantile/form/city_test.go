@@ -93,6 +93,9 @@ func (t *town) frames(readings []reading.Reading) (encoded [][]byte) {
 		if r.Attributes != 0 {
 			s.Attributes = append(s.Attributes, r.Attributes)
 		}
+		if r.Tag != reading.NoTag || len(s.Tags) > 0 {
+			s.Tags = append(append(s.Tags, make([]reading.Tag, len(s.Speeds)-1-len(s.Tags))...), r.Tag)
+		}
 	}
 	frames := make([]frame.Frame, len(t.City.Stations))
 	for cell, s := range shares {

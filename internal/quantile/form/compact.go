@@ -6,7 +6,6 @@ import (
 	"sort"
 
 	"github.com/gridline/gridline/internal/model/frame"
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/rangecode"
 )
@@ -48,6 +47,7 @@ func (e *encoder) compact(b *batch, divisions []division) {
 			}
 		}
 		e.attributes(stoppedByFace(s.Attributes, d.labels[:stopped]), withAttributes, withCohorts[i])
+		e.tags(stoppedByFace(s.Tags, d.labels[:stopped]))
 	}
 }
 
@@ -81,7 +81,7 @@ func (b *batch) surelyCounted(q *query) (n int) {
 }
 
 // stoppedByFace returns a column with the stopped readings in the order in which they are unpacked.
-func stoppedByFace(column []reading.Attributes, labels []uint32) []reading.Attributes {
+func stoppedByFace[T any](column []T, labels []uint32) []T {
 	if len(column) == 0 {
 		return nil
 	}
@@ -176,4 +176,5 @@ func (d *decoder) compactShare(s *frame.Share, faces []face) {
 		}
 	}
 	d.attributes(s)
+	d.tags(s)
 }

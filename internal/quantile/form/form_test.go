@@ -139,6 +139,7 @@ func TestWithoutAnOrderEverythingIsKept(t *testing.T) {
 	readings := town.Readings(nil, 1000, 0)
 	for i := range readings {
 		readings[i].Attributes = reading.AttributesOf(reading.Heading(1+i%360), reading.Class(i%7))
+		readings[i].Tag = []reading.Tag{reading.NoTag, 550, reading.MaxTag}[i%3]
 	}
 	f := frame.Reopen(town.frames(readings)[1])
 	f.Unobserved = true

@@ -57,15 +57,16 @@ func Compressed(packed []byte) []byte {
 // models is what the two sides have learnt of one packed frame so far.
 type models struct {
 	header, cellGap, keyGap rangecode.Number
-	hasCohorts              rangecode.Bit
+	hasCohorts, hasTags     rangecode.Bit
 	flag, allSlots          rangecode.Bit
 
-	speedGap [speedContexts]rangecode.Number
-	count    rangecode.Number
-	class    rangecode.Number
-	heading  rangecode.Number
-	faces    faceModels
-	panes    paneModels
+	speedGap      [speedContexts]rangecode.Number
+	count         rangecode.Number
+	class         rangecode.Number
+	heading       rangecode.Number
+	tag, tagPlace rangecode.Number
+	faces         faceModels
+	panes         paneModels
 }
 
 // IsPacked reports whether a frame takes work to unpack.
@@ -76,6 +77,7 @@ func IsPacked(b []byte) bool {
 type encoder struct {
 	*rangecode.Encoder
 	models
+	tagPlaces map[reading.Tag]uint64 // from 1, in the order of their first use
 }
 
 // Pack returns a plain frame in the given form. For a frame that is invalid, it leaves the refusal to the merger.
@@ -263,6 +265,7 @@ func (e *encoder) exact(b *batch) {
 			e.Raw(uint64(s.X[j])<<16|uint64(s.Y[j]), 32)
 		}
 		e.attributes(s.Attributes, true, true)
+		e.tags(s.Tags)
 	}
 }
 
@@ -292,6 +295,24 @@ func (e *encoder) attributes(column []reading.Attributes, stated, cohorts bool) 
 	if e.Bit(&e.hasCohorts, cohorts && slices.ContainsFunc(column, func(a reading.Attributes) bool { return a.Cohort() != reading.NoCohort })) {
 		for _, a := range column {
 			e.Raw(uint64(a.Cohort()), reading.CohortBits)
+		}
+	}
+}
+
+// tags encodes a share's, which may be none. Each is its place among those that have been used, or 0 and then the tag itself.
+func (e *encoder) tags(column []reading.Tag) {
+	if !e.Bit(&e.hasTags, len(column) > 0) {
+		return
+	}
+	if e.tagPlaces == nil {
+		e.tagPlaces = map[reading.Tag]uint64{}
+	}
+	for _, tag := range column {
+		place := e.tagPlaces[tag]
+		e.Number(&e.tagPlace, place)
+		if place == 0 {
+			e.Number(&e.tag, uint64(tag))
+			e.tagPlaces[tag] = uint64(len(e.tagPlaces) + 1)
 		}
 	}
 }

@@ -15,9 +15,10 @@ import (
 type decoder struct {
 	*rangecode.Decoder
 	models
-	city   *city.City
-	budget int // how many more readings, rows and keys there may be
-	failed bool
+	usedTags []reading.Tag
+	city     *city.City
+	budget   int // how many more readings, rows and keys there may be
+	failed   bool
 }
 
 // Unpack checks and decodes a frame in any form.
@@ -174,6 +175,7 @@ func (d *decoder) exact(shares []frame.Share) {
 			s.X[j], s.Y[j] = uint16(both>>16), uint16(both)
 		}
 		d.attributes(s)
+		d.tags(s)
 	}
 }
 
@@ -209,5 +211,20 @@ func (d *decoder) attributes(s *frame.Share) {
 	}
 	for i, a := range s.Attributes {
 		s.Attributes[i] = a.With(reading.Cohort(d.Raw(reading.CohortBits)))
+	}
+}
+
+func (d *decoder) tags(s *frame.Share) {
+	if !d.Bit(&d.hasTags) {
+		return
+	}
+	s.Tags = make([]reading.Tag, len(s.Speeds))
+	for i := range s.Tags {
+		place := d.upTo(&d.tagPlace, uint64(len(d.usedTags)))
+		if place == 0 {
+			d.usedTags = append(d.usedTags, reading.Tag(d.upTo(&d.tag, uint64(reading.MaxTag))))
+			place = uint64(len(d.usedTags))
+		}
+		s.Tags[i] = d.usedTags[place-1]
 	}
 }

@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	nameFormat = "%d.kept1"
+	nameFormat = "%d.kept%d"
 	// A row is a vehicle u64, its record's fields u64, its second u48 with its attributes u16, its group u32 and its block u32.
-	rowSize, sumSize = 32, 8
+	// Tagged readings have lots of their own, whose names end in 2 and not 1, and whose rows end with the tag u64.
+	plainRowSize, tagSize, sumSize = 32, 8, 8
 
 	// MaxReadings bounds those on the disk, and maxUnwritten those that wait for it.
 	MaxReadings, maxUnwritten = 1 << 24, 1 << 20
@@ -44,26 +45,41 @@ type Reading struct {
 func (r Reading) appendTo(b []byte) []byte {
 	b = le.AppendUint64(le.AppendUint64(b, r.Record.Vehicle), r.Record.Fields)
 	b = le.AppendUint64(b, uint64(r.Second)<<16|uint64(r.Record.Attributes))
-	return le.AppendUint32(le.AppendUint32(b, uint32(r.Group)), uint32(r.Block))
+	b = le.AppendUint32(le.AppendUint32(b, uint32(r.Group)), uint32(r.Block))
+	if r.Record.Tag != reading.NoTag {
+		b = le.AppendUint64(b, uint64(r.Record.Tag))
+	}
+	return b
 }
 
 func readRow(b []byte) Reading {
 	record := packed.Record{Vehicle: le.Uint64(b), Fields: le.Uint64(b[8:]), Attributes: reading.Attributes(le.Uint16(b[16:]))}
+	if len(b) > plainRowSize {
+		record.Tag = reading.Tag(le.Uint64(b[plainRowSize:]))
+	}
 	return Reading{city.StationID(le.Uint32(b[24:])), reading.Second(le.Uint64(b[16:]) >> 16), packed.Block(le.Uint32(b[28:])), record}
 }
 
 // A Lot is the readings of one file.
 type Lot struct {
-	number   uint64
-	size     int    // its readings
-	waiting  int    // of those, the ones that are not done
-	written  int    // and those that the disk has been given
-	rows     []byte // while it can grow, or is not written
-	inMemory bool   // the router has its readings too
-	fullAt   time.Duration
+	number  uint64
+	size    int    // its readings
+	waiting int    // of those, the ones that are not done
+	written int    // and those that the disk has been given
+	rows    []byte // while it can grow, or is not written
+	kind
+	fullAt time.Duration
 }
 
-func (l *Lot) name() string { return fmt.Sprintf(nameFormat, l.number) }
+// A kind is what all readings of a lot have in common.
+type kind struct {
+	inMemory bool // the router has them too
+	tags     int  // 1 if each has a tag, and otherwise 0
+}
+
+func (l *Lot) name() string { return fmt.Sprintf(nameFormat, l.number, 1+l.tags) }
+
+func (l *Lot) rowSize() int { return plainRowSize + tagSize*l.tags }
 
 // Done says that one of its readings need not be handed on any more.
 func (l *Lot) Done() { l.waiting-- }
@@ -73,8 +89,8 @@ type Store struct {
 	folder disk.Folder
 	env    node.Env
 
-	lots            []*Lot        // oldest first
-	growing         map[bool]*Lot // by inMemory
+	lots            []*Lot // oldest first
+	growing         map[kind]*Lot
 	next            uint64
 	size, unwritten int
 	busy            bool
@@ -82,15 +98,19 @@ type Store struct {
 
 // Open finds the lots of earlier processes, and removes any other file.
 func Open(folder disk.Folder, env node.Env) (*Store, error) {
-	s := &Store{folder: folder, env: env, growing: map[bool]*Lot{}}
+	s := &Store{folder: folder, env: env, growing: map[kind]*Lot{}}
 	names, err := folder.List()
 	if err != nil {
 		return nil, fmt.Errorf("listing the readings that are kept: %w", err)
 	}
 	for _, name := range names {
-		l := new(Lot)
-		fmt.Sscanf(name, nameFormat, &l.number)
-		if l.size = s.rowsIn(name); name != l.name() || l.size <= 0 || l.size > LotSize {
+		l, ending := new(Lot), 0
+		fmt.Sscanf(name, nameFormat, &l.number, &ending)
+		if ending == 2 {
+			l.tags = 1
+		}
+		l.size = s.rowsIn(name, l.rowSize())
+		if name != l.name() || l.size <= 0 || l.size > LotSize {
 			_ = folder.Remove(name) // or after the next start
 			continue
 		}
@@ -101,14 +121,14 @@ func Open(folder disk.Folder, env node.Env) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) rowsIn(name string) int {
+func (s *Store) rowsIn(name string, rowSize int) int {
 	f, err := s.folder.Open(name)
 	if err != nil {
 		return 0
 	}
 	defer f.Close()
 	size, _ := f.Size()
-	return int((size - sumSize) / rowSize)
+	return int(size-sumSize) / rowSize
 }
 
 // Add returns the lot that has taken a reading, or nil if there is no room. Unless the router has it in memory, Advance gives it back later.
@@ -116,10 +136,11 @@ func (s *Store) Add(now node.Now, r Reading, inMemory bool) *Lot {
 	if s.size >= MaxReadings || s.unwritten >= maxUnwritten {
 		return nil
 	}
-	l := s.growing[inMemory]
+	k := kind{inMemory, int(min(r.Record.Tag, 1))}
+	l := s.growing[k]
 	if l == nil || l.size == LotSize {
-		l = &Lot{number: s.next, inMemory: inMemory, fullAt: now.Mono + lotPeriod}
-		s.lots, s.growing[inMemory], s.next = append(s.lots, l), l, s.next+1
+		l = &Lot{number: s.next, kind: k, fullAt: now.Mono + lotPeriod}
+		s.lots, s.growing[k], s.next = append(s.lots, l), l, s.next+1
 	}
 	l.rows, l.size, l.waiting = r.appendTo(l.rows), l.size+1, l.waiting+1
 	s.size, s.unwritten = s.size+1, s.unwritten+1
@@ -146,8 +167,8 @@ func (s *Store) Advance(now node.Now, room int, take func(_ node.Now, _ *Lot, _ 
 	var toRead *Lot
 	s.lots = slices.DeleteFunc(s.lots, func(l *Lot) bool {
 		reads := toRead == nil && !l.inMemory && room >= LotSize
-		if s.growing[l.inMemory] == l && (reads || l.waiting == 0 || now.Mono >= l.fullAt) {
-			delete(s.growing, l.inMemory)
+		if s.growing[l.kind] == l && (reads || l.waiting == 0 || now.Mono >= l.fullAt) {
+			delete(s.growing, l.kind)
 		}
 		switch s.unwritten -= l.size - l.written; {
 		case l.waiting == 0:
@@ -156,7 +177,7 @@ func (s *Store) Advance(now node.Now, room int, take func(_ node.Now, _ *Lot, _ 
 		case l.written < l.size:
 			work = append(work, s.writer(l))
 		}
-		if l.written = l.size; s.growing[l.inMemory] != l {
+		if l.written = l.size; s.growing[l.kind] != l {
 			l.rows = nil
 		}
 		if reads {
@@ -197,10 +218,10 @@ func (s *Store) writer(l *Lot) func() {
 func (s *Store) read(l *Lot) (readings []Reading) {
 	b, err := disk.ReadFile(s.folder, l.name())
 	end := len(b) - sumSize
-	if err != nil || end < 0 || end%rowSize != 0 || le.Uint64(b[end:]) != xxhash.Sum64(b[:end]) {
+	if err != nil || end < 0 || end%l.rowSize() != 0 || le.Uint64(b[end:]) != xxhash.Sum64(b[:end]) {
 		return nil
 	}
-	for row := range slices.Chunk(b[:end], rowSize) {
+	for row := range slices.Chunk(b[:end], l.rowSize()) {
 		readings = append(readings, readRow(row))
 	}
 	return readings

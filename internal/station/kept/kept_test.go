@@ -82,3 +82,15 @@ func TestADamagedOrUnwrittenLotIsCountedAsLost(t *testing.T) {
 		t.Errorf("%d came back, and %d were lost", len(got), lost)
 	}
 }
+
+func TestATaggedReadingKeepsItsTagThroughAPowerCut(t *testing.T) {
+	d := memdisk.New(1)
+	s := open(t, d)
+	tagged := Reading{Group: 7, Second: 1_800_000_000, Record: packed.Record{Vehicle: 1, Tag: 550}}
+	s.Add(node.Now{}, tagged, true)
+	want := append([]Reading{tagged}, add(s, 2, true)...)
+	d.PowerLoss()
+	if got, lost := drain(open(t, d)); !slices.Equal(got, want) || lost > 0 {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

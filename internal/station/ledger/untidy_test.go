@@ -51,6 +51,7 @@ func (w *untidyWriter) draw(at reading.Second, attributes bool) reading.Reading 
 	in.Position = grid.Point{X: box.Min.X + int32(v*7919)%((box.Max.X-box.Min.X)/2), Y: box.Min.Y + int32(variant%2)*(box.Max.Y-box.Min.Y)}
 	if attributes {
 		in.Attributes = reading.AttributesOf(reading.Heading(r.IntN(361)), reading.Class(r.IntN(int(reading.Bicycle)+1)))
+		in.Tag = reading.Tag(at%2) * reading.Tag(in.Attributes%5) << 40
 	}
 	return in
 }
@@ -81,17 +82,18 @@ func TestAFrameHasJustTheFirstCopyOfEachReadingWhoeverMakesIt(t *testing.T) {
 		position   grid.Point
 		speed      reading.Speed
 		attributes reading.Attributes
+		tag        reading.Tag
 	}
 	for seed := range long.Choose[uint64](20, 200) {
 		w, excess := newUntidyWriter(t, seed), map[shown]int{}
 		for _, in := range w.first {
-			excess[shown{in.Second(), in.Position, in.Speed, in.Attributes}]--
+			excess[shown{in.Second(), in.Position, in.Speed, in.Attributes, in.Tag}]--
 		}
 		for at, s := range w.seconds {
 			for _, share := range frame.Reopen(s.Frame()).Shares {
 				corner := w.city.Grid.Bounds(share.Cell).Min
 				for i, speed := range share.Speeds {
-					excess[shown{at, grid.Point{X: corner.X + int32(share.X[i]), Y: corner.Y + int32(share.Y[i])}, speed, share.AttributesAt(i)}]++
+					excess[shown{at, grid.Point{X: corner.X + int32(share.X[i]), Y: corner.Y + int32(share.Y[i])}, speed, share.AttributesAt(i), share.TagAt(i)}]++
 				}
 			}
 			spelled, _ := w.reader().Standalone(at)

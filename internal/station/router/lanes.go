@@ -83,7 +83,7 @@ func (r *Router) locate(all *[locatedAtOnce]located, readings []reading.Reading,
 	g, n := &r.View.City.Grid, min(len(readings), len(all))
 	for i := range n {
 		in, at := &readings[i], &all[i]
-		if !g.Box.Contains(in.Position) || in.Speed > reading.MaxSpeed || !in.Attributes.Valid() {
+		if !g.Box.Contains(in.Position) || in.Speed > reading.MaxSpeed || !in.Attributes.Valid() || !in.Tag.Valid() {
 			at.lane = nil
 			continue
 		}

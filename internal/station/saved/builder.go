@@ -32,6 +32,7 @@ type sorter struct {
 	bySpeed           []uint64
 	attributesBySpeed []reading.Attributes
 	agesBySpeed       []uint16
+	tagsBySpeed       []reading.Tag
 	starts            [1 << packed.SpeedBits]uint32 // by speed; all 0 between uses
 }
 
@@ -102,6 +103,9 @@ func (b *Builder) fill(r Readings, g *grid.Grid, salt uint64, shareOf func(block
 	if b.Cohorts || slices.ContainsFunc(r.blocks, func(s *block) bool { return s.hasAttributes }) {
 		all.Attributes = resize(all.Attributes, total)
 	}
+	if slices.ContainsFunc(r.blocks, func(s *block) bool { return s.hasTags }) {
+		all.Tags = resize(all.Tags, total)
+	}
 	starts := make([]int, len(r.blocks))
 	for i := 1; i < len(starts); i++ {
 		starts[i] = starts[i-1] + r.blocks[i-1].count
@@ -111,14 +115,14 @@ func (b *Builder) fill(r Readings, g *grid.Grid, salt uint64, shareOf func(block
 		s, sorter := r.blocks[i], sorters.Get().(*sorter)
 		defer sorters.Put(sorter)
 		hasAttributes := s.hasAttributes || b.Cohorts
-		cells := sorter.sortBySpeed(sorter.distinctOf(s, salt), hasAttributes, b.Cohorts, len(all.Ages) > 0)
+		cells := sorter.sortBySpeed(sorter.distinctOf(s, salt), hasAttributes, s.hasTags, b.Cohorts, len(all.Ages) > 0)
 		distinct.Add(int64(len(sorter.bySpeed)))
 		start := uint32(starts[i])
 		prefixSums(cells[:], start)
 		sorter.sortByCell(all, &cells)
 		for place, end := range &cells {
 			if end > start {
-				giveColumns(shareOf(i, s.block.Cell(g, place)), all, start, end, hasAttributes)
+				giveColumns(shareOf(i, s.block.Cell(g, place)), all, start, end, hasAttributes, s.hasTags)
 			}
 			start = end
 		}
@@ -126,10 +130,13 @@ func (b *Builder) fill(r Readings, g *grid.Grid, salt uint64, shareOf func(block
 	return int(distinct.Load())
 }
 
-func giveColumns(share, all *frame.Share, start, end uint32, hasAttributes bool) {
+func giveColumns(share, all *frame.Share, start, end uint32, hasAttributes, hasTags bool) {
 	share.Speeds, share.X, share.Y = all.Speeds[start:end], all.X[start:end], all.Y[start:end]
 	if hasAttributes && slices.ContainsFunc(all.Attributes[start:end], func(a reading.Attributes) bool { return a != 0 }) {
 		share.Attributes = all.Attributes[start:end]
+	}
+	if hasTags && slices.Max(all.Tags[start:end]) != reading.NoTag {
+		share.Tags = all.Tags[start:end]
 	}
 	if len(all.Ages) > 0 {
 		share.Ages = all.Ages[start:end]
@@ -148,7 +155,7 @@ func (b *sorter) distinctOf(s *block, salt uint64) []packed.Batch {
 }
 
 // sortBySpeed orders the fields and attributes of some readings, with a stable counting sort. It returns how many each cell has.
-func (b *sorter) sortBySpeed(batches []packed.Batch, hasAttributes, withCohorts, hasAges bool) (cells [packed.BlockCells]uint32) {
+func (b *sorter) sortBySpeed(batches []packed.Batch, hasAttributes, hasTags, withCohorts, hasAges bool) (cells [packed.BlockCells]uint32) {
 	var fastest reading.Speed
 	n := 0
 	for _, batch := range batches {
@@ -162,8 +169,11 @@ func (b *sorter) sortBySpeed(batches []packed.Batch, hasAttributes, withCohorts,
 	if b.agesBySpeed = b.agesBySpeed[:0]; hasAges {
 		b.agesBySpeed = resize(b.agesBySpeed, n)
 	}
+	if b.tagsBySpeed = b.tagsBySpeed[:0]; hasTags {
+		b.tagsBySpeed = append(b.tagsBySpeed, make([]reading.Tag, n)...)
+	}
 	for _, batch := range batches {
-		scatter(batch, &b.starts, b.bySpeed, b.attributesBySpeed, b.agesBySpeed, withCohorts)
+		scatter(batch, &b.starts, b.bySpeed, b.attributesBySpeed, b.tagsBySpeed, b.agesBySpeed, withCohorts)
 	}
 	clear(b.starts[:fastest+1])
 	return cells
@@ -179,12 +189,15 @@ func count(batch packed.Batch, speeds *[1 << packed.SpeedBits]uint32, cells *[pa
 	return fastest
 }
 
-func scatter(batch packed.Batch, starts *[1 << packed.SpeedBits]uint32, fields []uint64, attributes []reading.Attributes, ages []uint16, withCohorts bool) {
+func scatter(batch packed.Batch, starts *[1 << packed.SpeedBits]uint32, fields []uint64, attributes []reading.Attributes, tags []reading.Tag, ages []uint16, withCohorts bool) {
 	hasAttributes := batch.HasAttributes()
 	for r, age := range batch.Aged() {
 		at := starts[r.Speed()]
 		if int(at) < len(ages) {
 			ages[at] = age
+		}
+		if r.Tag != reading.NoTag {
+			tags[at] = r.Tag
 		}
 		starts[r.Speed()], fields[at] = at+1, r.Fields
 		if withCohorts {
@@ -205,6 +218,9 @@ func (b *sorter) sortByCell(to *frame.Share, cells *[packed.BlockCells]uint32) {
 		speeds[at] = reading.Speed(word % (1 << packed.SpeedBits))
 		if x[at], y[at] = uint16(word>>packed.XShift), uint16(word>>packed.YShift); i < len(b.attributesBySpeed) {
 			to.Attributes[at] = b.attributesBySpeed[i]
+		}
+		if i < len(b.tagsBySpeed) {
+			to.Tags[at] = b.tagsBySpeed[i]
 		}
 		if i < len(b.agesBySpeed) {
 			to.Ages[at] = b.agesBySpeed[i]

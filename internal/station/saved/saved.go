@@ -20,6 +20,7 @@ type block struct {
 	second        reading.Second
 	count         int
 	hasAttributes bool
+	hasTags       bool
 	sorted        []packed.Batch // the first batches, which have no repeats
 	batches       []batch        // the others
 	index         *recordSet     // of those, made at the first lookup
@@ -67,6 +68,7 @@ func (r *Readings) count(b packed.Batch, readings int) *block {
 	}
 	to.count += readings
 	to.hasAttributes = to.hasAttributes || b.HasAttributes()
+	to.hasTags = to.hasTags || b.HasTags()
 	return to
 }
 
