@@ -3,7 +3,6 @@ package cmd_test
 
 import (
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -16,8 +15,8 @@ var layers = [][]string{
 	{"api", "internal/model", "internal/limits"},
 	{"internal/model/control", "internal/model/resume", "internal/model/columns"},
 	{"client", "internal/quantile", "internal/platform", "internal/streets"},
-	{"internal/roads"},
-	{"internal/history", "internal/readfile"},
+	{"internal/roads", "internal/station/rounds"},
+	{"internal/history", "internal/readfile", "internal/station/observed", "internal/station/saved"},
 	{"internal/upgrade"},
 	{"internal/history/ask"},
 	{"internal/history/compactor"},
@@ -30,15 +29,17 @@ var layers = [][]string{
 
 func within(pkg, folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") }
 
-// layerOf returns a package's layer and its folder in that layer, or -1. It searches from the top,
-// so a folder can be listed above its parent.
-func layerOf(pkg string) (int, string) {
-	for layer, folders := range slices.Backward(layers) {
-		if i := slices.IndexFunc(folders, func(folder string) bool { return within(pkg, folder) }); i >= 0 {
-			return layer, folders[i]
+// layerOf returns the innermost listed folder that has a package, and that folder's layer, or -1.
+func layerOf(pkg string) (layer int, innermost string) {
+	layer = -1
+	for i, folders := range layers {
+		for _, folder := range folders {
+			if within(pkg, folder) && len(folder) > len(innermost) {
+				layer, innermost = i, folder
+			}
 		}
 	}
-	return -1, ""
+	return layer, innermost
 }
 
 func goList(t *testing.T, args ...string) string {

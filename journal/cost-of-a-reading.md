@@ -101,7 +101,7 @@ The gain depends on the feed. These are entry and frame together, with the old p
 
 A commit walks the whole dictionary, so the cost goes by vehicles, and feeds that report seldom gain nothing. They also have fewer readings. Decoding them takes twice as long as it did.
 
-The old coder reads the logs of 0.7.0, in station/oldlog.
+The old coder reads the logs of 0.7.0, in upgrade/oldlog.
 
 ## Each further change
 

@@ -33,5 +33,5 @@ We suspected that a cached view update could be completed by pieces that lack a 
 
 ## Not read
 
-The clients, in Go and Python; the page; the gateway's HTTP API, exports, columns and listing; the mergers' budget; the assembly for rounding; the old coder in station/oldlog, though every release's folders open;
+The clients, in Go and Python; the page; the gateway's HTTP API, exports, columns and listing; the mergers' budget; the assembly for rounding; the old coder in upgrade/oldlog, though every release's folders open;
 the planner's seats; partial views; most of admission control; the load generator, the benchmarks and the fault injector. Of the pair, the frame store and the epochs, only the changes and what they call were read.

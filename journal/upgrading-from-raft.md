@@ -41,7 +41,7 @@ Every second's count was then held against what its senders had been told, and t
 | Each release with 16 stations and 20,000 readings a second; 0.7.0 with 98 stations | whole; some resends came after the horizon |
 | Folders of the last commit with both cores, under Raft and as pairs | whole, once `replication` was taken out of the city file and its copy |
 | `up --tls` of each release, with four stations | healthy 5 to 6 s after the start, and gave the same answer |
-| `go test ./internal/station/oldlog -seeds 10000`: one group through power cuts, lost messages, new leaders and bad disks | no status changed |
+| `go test ./internal/upgrade/oldlog -seeds 10000`: one group through power cuts, lost messages, new leaders and bad disks | no status changed |
 | Seven bugs planted for that simulation | six found. Deleting a log before its frames were synced was found once syncs were made slow. |
 
 Nodes on separate machines were not tried. No stored folder has a void or disputed span, or a group that an operator had replaced.

@@ -44,12 +44,12 @@ import (
 	"github.com/gridline/gridline/internal/station/kept"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/metrics"
-	"github.com/gridline/gridline/internal/station/oldlog"
 	"github.com/gridline/gridline/internal/station/pair"
 	"github.com/gridline/gridline/internal/station/repeats"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/router"
 	"github.com/gridline/gridline/internal/upgrade/ladder"
+	"github.com/gridline/gridline/internal/upgrade/oldlog"
 )
 
 // Config is what a Station needs.

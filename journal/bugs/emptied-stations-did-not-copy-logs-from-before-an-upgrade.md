@@ -10,4 +10,4 @@ Fixed. Hang.
 
 **Cost.** The third voter fetches it too. If no voter has it, they are unhealthy for the rest of the horizon.
 
-**Test.** `TestDisksThatAreEmptiedInTurnAfterAnUpgradeStillAnswerResends` in internal/station/oldlog.
+**Test.** `TestDisksThatAreEmptiedInTurnAfterAnUpgradeStillAnswerResends` in internal/upgrade/oldlog.

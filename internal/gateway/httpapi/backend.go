@@ -124,6 +124,16 @@ func (b *backend) awaitView(ctx context.Context, holds func(*view.View) bool) er
 	}
 }
 
+// clusterID returns "" until the gateway has joined its cluster.
+func (b *backend) clusterID() (id string) {
+	b.host.Do(func(node.Now) {
+		if v := b.View(); v != nil {
+			id = v.Cluster.ID
+		}
+	})
+	return id
+}
+
 // learnTime runs until the gateway knows the cluster's time. One that starts while
 // every merger is down can learn it only from the leader, and needs it to give gaps.
 func (b *backend) learnTime(ctx context.Context) {

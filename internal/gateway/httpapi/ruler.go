@@ -10,7 +10,6 @@ import (
 	"github.com/gridline/gridline/internal/gateway/alert/webhook"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 // A rulerHost runs a gateway's ruler on the real clock and network, and is its ruler.Env.
@@ -94,30 +93,4 @@ func (h *rulerHost) Call(request *control.Request, then func(node.Now, error)) {
 func (h *rulerHost) Post(url string, body []byte, then func(node.Now, error)) {
 	var err error
 	h.Background(func() { err = h.webhooks.Post(h.ctx, url, body) }, func(now node.Now) { then(now, err) })
-}
-
-// moveOldAlerts hands the alerts that an earlier version has left in the gateway's folder to their owner.
-func (b *backend) moveOldAlerts(ctx context.Context, o Options) {
-	mover := format8.AlertMover{Dir: o.Dir, Store: o.History, Put: b.control.PutRecord, Log: o.Log}
-	for pause := 100 * time.Millisecond; ; {
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return
-		}
-		b.host.Do(func(node.Now) {
-			if v := b.View(); v != nil {
-				mover.Cluster = v.Cluster.ID
-			}
-		})
-		if mover.Cluster == "" {
-			continue
-		}
-		err := mover.Move(ctx)
-		if err == nil {
-			return
-		}
-		o.Log.Debug("cannot yet look for all alerts that an earlier version has left", "error", err)
-		pause = min(2*pause, time.Minute)
-	}
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/roads"
 	"github.com/gridline/gridline/internal/streets"
+	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 // A Host is the process that a gateway runs in.
@@ -113,7 +114,8 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	go b.learnTime(ctx)
 	go s.alerts.host.run()
 	if o.Dir != "" {
-		go b.moveOldAlerts(ctx, o)
+		mover := format8.AlertMover{Dir: o.Dir, Store: o.History, Put: b.control.PutRecord, Log: o.Log}
+		go mover.Run(ctx, b.clusterID)
 	}
 	if s, ok := o.History.(storeOnDisk); ok {
 		go b.watchDisk(ctx, s)

@@ -13,6 +13,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -51,6 +52,27 @@ type AlertMover struct {
 	Cluster string
 	Put     func(ctx context.Context, key string, value []byte) error
 	Log     *slog.Logger
+}
+
+// Run calls Move until that succeeds, once the gateway knows its cluster's id.
+func (m *AlertMover) Run(ctx context.Context, clusterID func() string) {
+	for pause := 100 * time.Millisecond; ; {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+		m.Cluster = clusterID()
+		if m.Cluster == "" {
+			continue
+		}
+		err := m.Move(ctx)
+		if err == nil {
+			return
+		}
+		m.Log.Debug("cannot yet look for all alerts that an earlier version has left", "error", err)
+		pause = min(2*pause, time.Minute)
+	}
 }
 
 // Move moves all that is left. After an error it must be called again.
