@@ -3,6 +3,7 @@ package merger
 import (
 	"encoding/binary"
 	"flag"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -33,6 +34,7 @@ var (
 	nationSegments = flag.Int("nation.segments", 1_000_000, "in the network")
 	nationRate     = flag.Int("nation.rate", 2_000_000, "readings a second")
 	nationWindow   = flag.Int("nation.window", 300, "of the network query; 0 for no such query")
+	nationBoth     = flag.Bool("nation.both", false, "in place of that, the two queries of the profile nation; use it with -city.late feeds and -nation.age 17")
 	nationPrompt   = flag.Int("nation.prompt", 200, "small queries that refresh every second")
 	nationHistory  = flag.Bool("nation.history", true, "the network query keeps history")
 	nationAge      = flag.Int("nation.age", 5, "minutes to run before measuring")
@@ -104,6 +106,7 @@ type benchNation struct {
 	stations    time.Duration // of CPU
 
 	tables                    map[table.Window]*table.Table
+	waits                     map[uint64]reading.Second // by query
 	acks                      []wire.TableAck
 	tableBytes                int
 	tableDelays, promptDelays []time.Duration
@@ -114,7 +117,7 @@ const cycleSeconds = 20
 
 func newBenchNation(b *testing.B) *benchNation {
 	n := &benchNation{b: b, first: origin, next: origin, done: make(chan func(node.Now), 1<<16), tables: map[table.Window]*table.Table{}}
-	n.dir = b.TempDir()
+	n.dir, n.waits = b.TempDir(), map[uint64]reading.Second{}
 	land, kept := nation.New(*nationSegments, 1), store.Folder(n.dir)
 	m, _, err := roads.NewMap(land.Streets, roads.Options{AccuracyM: nation.AccuracyM})
 	if err == nil {
@@ -124,6 +127,9 @@ func newBenchNation(b *testing.B) *benchNation {
 		b.Fatal(err)
 	}
 	file := city.File{BBox: nation.BBox()}
+	if *cityLate != "" {
+		file.LateS = 3600
+	}
 	u := &view.Update{Revision: 1, Cluster: &view.Cluster{ID: "bench", First: origin}}
 	u.Groups.Put = map[city.StationID]view.Group{}
 	territory := view.Territory{Mergers: []string{"a"}}
@@ -138,9 +144,16 @@ func newBenchNation(b *testing.B) *benchNation {
 	add := func(id string, spec view.Spec) {
 		spec.Quantiles, spec.Epsilon, spec.Patience = []float64{0.5, 0.85}, 0.01, 5000
 		u.Queries.Put[id] = &view.Query{ID: id, Key: uint64(len(u.Queries.Put) + 1), Spec: spec, Created: origin.Millis() - 1, FirstEnd: origin + reading.Second(spec.Refresh)}
+		n.waits[u.Queries.Put[id].Key] = spec.Delay
 	}
-	if *nationWindow > 0 {
-		add("roads", view.Spec{Network: "roads", Window: *nationWindow, Refresh: 60, NoHistory: !*nationHistory, Filter: reading.Filter{Weight: reading.ByDistance}})
+	addRoads := func(id string, window int, wait reading.Second) {
+		add(id, view.Spec{Network: "roads", Window: window, Refresh: 60, Delay: wait, NoHistory: !*nationHistory, Filter: reading.Filter{Weight: reading.ByDistance}})
+	}
+	if *nationBoth {
+		addRoads("roads", 300, 30)
+		addRoads("longer", 900, 120)
+	} else if *nationWindow > 0 {
+		addRoads("roads", *nationWindow, 0)
 	}
 	for i := range *nationPrompt {
 		street := land.Streets[i*7919%len(land.Streets)]
@@ -165,7 +178,7 @@ func nationFrames(c *city.City, land *nation.Nation, s reading.Second) (encoded 
 		readings[v] = land.Reading(uint64(v), s)
 		readings[v].Attributes = readings[v].Attributes.With(reading.CohortOf(uint64(v)))
 	}
-	return framesOf(c, readings, nil)
+	return framesOf(c, readings, rand.New(rand.NewPCG(1, uint64(s))))
 }
 
 func (n *benchNation) clock() node.Now { return node.Now{Mono: time.Since(n.began) + n.skipped} }
@@ -175,7 +188,7 @@ func (n *benchNation) frame(group city.StationID, s reading.Second) []byte {
 	encoded, cycle := slices.Clone(n.frames[s%cycleSeconds][group]), int(s/cycleSeconds)
 	binary.LittleEndian.PutUint64(encoded[8:], uint64(s))
 	f := frame.Reopen(encoded)
-	for _, share := range f.Shares {
+	for _, share := range slices.Concat(f.Shares, f.Delayed) {
 		for i, a := range share.Attributes {
 			share.Speeds[i] += min(share.Speeds[i], 1) * reading.Speed(cycle*7%31)
 			share.Attributes[i] = a.With(1 + (a.Cohort()+reading.Cohort(cycle*4%15))%15)
@@ -249,7 +262,7 @@ func (n *benchNation) Send(to string, m wire.Message) bool {
 			n.tables[m.Part.Window] = table.New(m.Part.Window)
 		}
 		if t := n.tables[m.Part.Window]; t.Add(&m.Part) == nil && t.Complete() {
-			n.tableDelays = append(n.tableDelays, (n.clock().Mono - time.Duration(t.End-origin)*time.Second).Round(time.Millisecond))
+			n.tableDelays = append(n.tableDelays, (n.clock().Mono - time.Duration(t.End+n.waits[t.Query]-origin)*time.Second).Round(time.Millisecond))
 			delete(n.tables, t.Window)
 		}
 	case *wire.FetchRequest:
