@@ -92,7 +92,7 @@ func NewSegmentBinner(c *city.City, q *view.Query, arrival reading.Second, impor
 				if start == arrival {
 					conditions.Everywhere.Facts = batch.missing().Everywhere.Facts
 				}
-				conditions.AddLots(&c.Grid, byBin[start])
+				conditions.AddLots(c, byBin[start])
 				return conditions
 			})}
 			batch.parts, b.Sources = append(batch.parts, part), append(b.Sources, part.sources...)

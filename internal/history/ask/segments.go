@@ -122,11 +122,11 @@ func (s *Source) countedSpans(q *view.Query, counts map[string]*segmentCounts, a
 		counted := counts[span.Version]
 		missing := counted.missing[arrival]
 		whole = whole && len(missing) == 0
-		lots := slices.DeleteFunc(slices.Clone(counted.pile.Lots), func(l *tally.Lot) bool { return l.Cutoff != arrival })
+		lots := slices.DeleteFunc(slices.Clone(counted.pile.Lots), func(l *tally.Lot) bool { return l.Arrival != arrival })
 		spans = append(spans, history.CountedSpan{VersionSpan: span, Region: counted.region, Lots: lots, Missing: func() *tally.Conditions {
 			conditions := new(tally.Conditions)
 			for cell, group := range missing {
-				conditions.Add(&c.Grid, &tally.CellFacts{Cell: cell, Stations: []city.StationID{group}})
+				conditions.Add(c, &tally.CellFacts{Place: tally.Place{Cell: cell}, Stations: []city.StationID{group}})
 			}
 			return conditions
 		}})
@@ -228,7 +228,7 @@ func newSegmentCounts(q *view.Query, region *tally.Region) *segmentCounts {
 func (counts *segmentCounts) add(c *city.City, q *view.Query, binning pane.Binning[history.Row], b *past.Block) {
 	counter := &tally.Counter{Filter: q.Filter, File: func(second, arrival reading.Second) (f tally.Filing) {
 		if row, selected := binning.Of(second, arrival); selected {
-			f.Keys = []tally.Key{{Step: row.Start, Cutoff: row.Arrival}}
+			f.Key = tally.Key{Step: row.Start, Arrival: row.Arrival}
 		}
 		return f
 	}}

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/gridline/gridline/internal/model/ownership"
-
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/table"
 	"github.com/gridline/gridline/internal/model/view"
@@ -49,8 +49,12 @@ func addHoles(conditions *tally.Conditions, c *city.City, homes ownership.Homes,
 		if h.groups == nil {
 			missing.Stations = []city.StationID{homes.At(h.shard, h.first).Likely}
 		}
-		for _, missing.Cell = range h.cellsIn(c, h.shard) {
-			conditions.Add(&c.Grid, &missing)
+		if h.cells == nil {
+			missing.Place = tally.Place{Cell: past.AllCells, Shard: h.shard}
+			conditions.Add(c, &missing)
+		}
+		for _, missing.Cell = range h.cells {
+			conditions.Add(c, &missing)
 		}
 	}
 }
@@ -78,11 +82,11 @@ func (t *Territory) answerIfDue(now node.Now, q *query) {
 		}
 	}
 	// Patience is for missing data, so a merger that is only behind takes longer.
-	q.awaited = untried
-	if lacks && t.Clock.Millis(now) < t.Deadline(&q.Spec, q.cutoff(), s.beganAt, untried && t.uncountedBytes > 0) {
+	q.awaited = untried || s.summing != nil // To give up a sum would only add to the work.
+	if s.summing != nil || lacks && t.Clock.Millis(now) < t.Deadline(&q.Spec, q.cutoff(), s.beganAt, untried && t.uncountedBytes > 0) {
 		return
 	}
-	t.answer(q, s)
+	t.answer(now, q, s)
 }
 
 func (t *Territory) header(q *query, version string, segments int) table.Header {
@@ -92,9 +96,11 @@ func (t *Territory) header(q *query, version string, segments int) table.Header 
 	}
 }
 
-func (t *Territory) answer(q *query, s *series) {
-	lots, holes := s.lotsOf(q.end), slices.Collect(t.holes(s, q.start(), q.end, q.cutoff()))
-	s.sum, s.summing = nil, nil
+func (t *Territory) answer(now node.Now, q *query, s *series) {
+	lots, holes := s.lotsOf(q.counts), slices.Collect(t.holes(s, q.start(), q.end, q.cutoff()))
+	if s.sum != nil {
+		lots, s.sum = s.sum.lots, nil
+	}
 	w := &tally.Window{
 		Header: t.header(q, s.region.Version, s.region.Segments), Region: s.region, Spec: &q.Spec,
 		Start: q.start(), Step: q.step, Seconds: float64(q.Window), Sources: tally.SourcesOf(lots), Conditions: t.conditionsEverywhere(q, s),
@@ -105,7 +111,7 @@ func (t *Territory) answer(q *query, s *series) {
 	c, homes, waited := t.View.City, t.View.Homes, float64(q.Window)/float64(q.cutoff()-q.start())
 	var unmatched *uint64
 	describe := sync.OnceFunc(func() {
-		count := w.Conditions.AddLots(&c.Grid, lots)
+		count := w.Conditions.AddLots(c, lots)
 		addHoles(w.Conditions, c, homes, holes, waited)
 		if !s.region.Lacks(w.Conditions) {
 			unmatched = &count
@@ -114,6 +120,7 @@ func (t *Territory) answer(q *query, s *series) {
 	pieces := make([]*table.Packed, s.pieces())
 	q.answering = &task{
 		series: s, sources: w.Sources, pieces: len(pieces),
+		backward: t.Follows(now), // A gateway takes each piece from either merger, so it has them all when the two meet.
 		work: func(summer *keyed.Summer, piece int) {
 			describe()
 			pieces[piece] = w.Piece(summer, piece)

@@ -67,7 +67,8 @@ func (t *Territory) binIfCounted(q *query, l *ledger) {
 			holes, lacking, mayCome = append(holes, h), city.Union(lacking, []city.ShardID{h.shard}), mayCome || h.mayCome || h.masked
 		}
 		unobserved, homes := float64(max(0, min(t.View.Cluster.First, end)-bin)), t.View.Homes
-		spans = append(spans, history.CountedSpan{VersionSpan: span, Region: one.region, Lots: one.lotsOfBin(bin, end), Missing: func() *tally.Conditions {
+		lots := one.lotsOf(func(k tally.Key) bool { return k.Arrival == bin })
+		spans = append(spans, history.CountedSpan{VersionSpan: span, Region: one.region, Lots: lots, Missing: func() *tally.Conditions {
 			conditions := new(tally.Conditions)
 			conditions.Everywhere.Unobserved = unobserved
 			addHoles(conditions, c, homes, holes, 1)

@@ -6,7 +6,7 @@
 //   - The intake (intake.go) has package source make a block of each shard's new seconds, and of the past ones that a query lacks.
 //     Each second of each cell is either counted for a query, or in exactly one of its reads. So what is missing from a window is what its reads hold.
 //   - Package tally matches a block once for all the queries, and gives each a lot: readings of one step, four bytes each.
-//   - A series (series.go) keeps a query's lots, rounds them into blocks, and sums a window shortly before it is due.
+//   - A series (series.go) keeps a query's lots. It rounds them into blocks, and sums a window shortly before it is due (rounding.go).
 //   - A window is answered when it has no read left, or when its patience ends (answer.go). Only the segments near a missing cell are then incomplete.
 //   - A bin of history is made from the same lots (bins.go). One that the store lacks is made again (history.go).
 //   - Outbox sends the table's pieces to the gateways.

@@ -19,31 +19,36 @@ type gap struct {
 	groups []city.StationID
 }
 
-// gapsOf returns those of a read's block, by second and cell. It is nil if there are none.
-func gapsOf(c *city.City, r *read, b *past.Block, masks map[city.StationID]view.Masks) (gaps []map[grid.Cell]gap) {
+func (g gap) with(other gap) gap {
+	return gap{g.kinds | other.kinds, g.masked || other.masked, city.Union(g.groups, other.groups)}
+}
+
+// secondGaps are those of one second of a read. Mostly a whole shard is missing, and that costs nothing for each cell.
+type secondGaps struct {
+	everywhere gap
+	besides    map[grid.Cell]gap
+}
+
+// gapsOf returns those of a read's block, by second. It is nil if there are none.
+func gapsOf(c *city.City, r *read, b *past.Block, masks map[city.StationID]view.Masks) (gaps []secondGaps) {
 	add := func(notes []past.Note, masked bool) {
 		for _, n := range notes {
 			lacks := kindOf(&n.Fact) & r.kinds
-			if n.Kind != past.Missing || lacks == 0 {
+			if n.Kind != past.Missing || lacks == 0 || n.Cell != past.AllCells && !r.has(n.Cell) {
 				continue
 			}
-			cells, groups := []grid.Cell{n.Cell}, []city.StationID{n.Group}
-			if n.Cell == past.AllCells {
-				cells = r.cellsIn(c, b.Home)
-			}
 			if gaps == nil {
-				gaps = make([]map[grid.Cell]gap, b.To-b.From)
+				gaps = make([]secondGaps, b.To-b.From)
 			}
-			for s := max(n.From, b.From) - b.From; s < min(n.To, b.To)-b.From; s++ {
-				if gaps[s] == nil {
-					gaps[s] = map[grid.Cell]gap{}
-				}
-				for _, cell := range cells {
-					if !r.has(cell) {
-						continue
-					}
-					g := gaps[s][cell]
-					gaps[s][cell] = gap{g.kinds | lacks, g.masked || masked, city.Union(g.groups, groups)}
+			noted := gap{lacks, masked, []city.StationID{n.Group}}
+			for s := max(n.From, b.From); s < min(n.To, b.To); s++ {
+				switch g := &gaps[s-b.From]; {
+				case n.Cell == past.AllCells:
+					g.everywhere = g.everywhere.with(noted)
+				case g.besides == nil:
+					g.besides = map[grid.Cell]gap{n.Cell: noted}
+				default:
+					g.besides[n.Cell] = g.besides[n.Cell].with(noted)
 				}
 			}
 		}
@@ -89,31 +94,42 @@ func (r *read) has(cell grid.Cell) bool {
 }
 
 // takes says which of a read's block is to be counted.
-func (r *read) takes(gaps []map[grid.Cell]gap) tally.Takes {
+func (r *read) takes(gaps []secondGaps) tally.Takes {
 	if gaps == nil && r.cells == nil && r.kinds == allKinds {
 		return nil
 	}
 	return func(cell grid.Cell, arrival reading.Second, isDelayed bool) bool {
 		wanted := r.kinds
 		if gaps != nil {
-			wanted &^= gaps[arrival-r.from][cell].kinds
+			g := &gaps[arrival-r.from]
+			wanted &^= g.everywhere.kinds | g.besides[cell].kinds
 		}
 		return r.has(cell) && (isDelayed && wanted&delayed != 0 || !isDelayed && wanted&punctual != 0)
 	}
 }
 
-// again returns the reads of some gaps.
-func (r *read) again(gaps []map[grid.Cell]gap, mayCome bool) (reads []*read) {
-	for i, byCell := range gaps {
+// again returns the reads of some gaps in a shard.
+func (r *read) again(c *city.City, shard city.ShardID, gaps []secondGaps, mayCome bool) (reads []*read) {
+	for i, in := range gaps {
+		s := r.from + reading.Second(i)
+		readOf := func(g gap) *read {
+			return &read{from: s, to: s + 1, kinds: g.kinds, series: r.series, groups: g.groups, masked: g.masked, mayCome: mayCome}
+		}
 		var ofSecond []*read
-		for _, cell := range slices.Sorted(maps.Keys(byCell)) {
-			g := byCell[cell]
+		cells := slices.Sorted(maps.Keys(in.besides))
+		if in.everywhere.kinds != 0 && cells == nil {
+			ofSecond = []*read{readOf(in.everywhere)}
+			ofSecond[0].cells = r.cells
+		} else if in.everywhere.kinds != 0 {
+			cells = r.cellsIn(c, shard)
+		}
+		for _, cell := range cells {
+			g := in.everywhere.with(in.besides[cell])
 			at := slices.IndexFunc(ofSecond, func(r *read) bool {
 				return r.kinds == g.kinds && r.masked == g.masked && slices.Equal(r.groups, g.groups)
 			})
 			if at < 0 {
-				s := r.from + reading.Second(i)
-				at, ofSecond = len(ofSecond), append(ofSecond, &read{from: s, to: s + 1, kinds: g.kinds, series: r.series, groups: g.groups, masked: g.masked, mayCome: mayCome})
+				at, ofSecond = len(ofSecond), append(ofSecond, readOf(g))
 			}
 			ofSecond[at].cells = append(ofSecond[at].cells, cell)
 		}

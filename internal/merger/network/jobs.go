@@ -27,7 +27,16 @@ type task struct {
 	worked  func(now node.Now, piece int)         // may be nil
 	done    func(now node.Now)
 
-	next, finished int // pieces
+	backward       bool // it begins with the last piece
+	next, finished int  // pieces
+}
+
+// piece returns the one that is worked on after so many others.
+func (k *task) piece(after int) int {
+	if k.backward {
+		return k.pieces - 1 - after
+	}
+	return after
 }
 
 func (k *task) waits() bool { return k != nil && k.next < k.pieces }
@@ -38,7 +47,7 @@ func (t *Territory) startJobs() {
 	if slices.ContainsFunc(t.queries, func(q *query) bool { return q.answering != nil || q.awaited }) {
 		most = max(most, t.Workers-1)
 	}
-	for t.jobs < most && (t.startTask(func(q *query, _ *series) *task { return q.answering }) ||
+	for t.jobs < most && (t.startTask(dueTask) ||
 		t.startCount(&t.uncounted[liveLane]) ||
 		t.startTask(func(_ *query, s *series) *task { return s.summing }) ||
 		t.startTask(func(_ *query, s *series) *task { return s.rounding }) ||
@@ -46,6 +55,14 @@ func (t *Territory) startJobs() {
 		t.startCount(&t.uncounted[pastLane])) {
 		t.jobs++
 	}
+}
+
+// dueTask returns what a window that is due waits for, besides its last readings.
+func dueTask(q *query, s *series) *task {
+	if q.awaited {
+		return s.summing
+	}
+	return q.answering
 }
 
 // startTask starts a job of the smallest task of a kind, so that a large query does not hold up the others.
@@ -65,7 +82,7 @@ func (t *Territory) startTask(of func(*query, *series) *task) bool {
 	for bytes := 0; k.next < k.pieces && bytes < jobPieceBytes; k.next++ {
 		bytes += bytesPerPiece
 		for i := range k.sources {
-			bytes += k.sources[i].PieceSize(k.next)
+			bytes += k.sources[i].PieceSize(k.piece(k.next))
 		}
 	}
 	end, clocks := k.next, t.Clocks
@@ -74,8 +91,8 @@ func (t *Territory) startTask(of func(*query, *series) *task) bool {
 		clock, summer := clocks.Stopwatch(), keyed.NewSummer()
 		defer summer.Release()
 		began := clock.Now()
-		for piece := first; piece < end; piece++ {
-			k.work(summer, piece)
+		for i := first; i < end; i++ {
+			k.work(summer, k.piece(i))
 		}
 		took = clock.Now() - began
 	}, func(now node.Now) {
@@ -84,8 +101,8 @@ func (t *Territory) startTask(of func(*query, *series) *task) bool {
 			return
 		}
 		k.series.query.charge(took)
-		for piece := first; piece < end && k.worked != nil; piece++ {
-			k.worked(now, piece)
+		for i := first; i < end && k.worked != nil; i++ {
+			k.worked(now, k.piece(i))
 		}
 		k.finished += end - first
 		if k.finished == k.pieces {
@@ -151,5 +168,5 @@ func (a *arrival) count(c *city.City, masks map[city.StationID]view.Masks, count
 	for region, counters := range byRegion {
 		region.Count(a.block, a.read.takes(gaps), counters)
 	}
-	return a.read.again(gaps, a.mayCome)
+	return a.read.again(c, a.block.Home, gaps, a.mayCome)
 }

@@ -49,9 +49,9 @@ func (q *query) isOver() bool { return q.bin >= q.until() }
 // cutoff is the first second of arrival that the next window does not count.
 func (q *query) cutoff() reading.Second { return q.end + q.Delay }
 
-// counts reports whether the window that has some end counts a lot.
-func (q *query) counts(end reading.Second, l *tally.Lot) bool {
-	return end-reading.Second(q.Window) <= l.Step && l.Step < end && l.Cutoff <= end+q.Delay && l.Timing != tally.Addition
+// counts reports whether the next window counts some readings.
+func (q *query) counts(k tally.Key) bool {
+	return q.start() <= k.Step && k.Step < q.end && k.Cutoff != 0 && k.Cutoff <= q.cutoff()
 }
 
 func (q *query) suspended() bool { return q.account.Service() == answer.Suspended }
@@ -71,7 +71,7 @@ func (q *query) skipTo(end reading.Second) {
 
 func (q *query) forget() {
 	for _, s := range q.series {
-		s.forget(q.from())
+		s.forget()
 	}
 }
 
@@ -80,7 +80,7 @@ func (q *query) endSeries(test func(*series) bool) (ended bool) {
 	q.series = slices.DeleteFunc(q.series, func(s *series) bool {
 		s.ended = test(s)
 		if s.ended {
-			s.steps, s.sum, s.summing, s.rounding, ended = nil, nil, nil, nil, true
+			s.classes, s.sum, s.summing, s.rounding, ended = nil, nil, nil, nil, true
 		}
 		return s.ended
 	})

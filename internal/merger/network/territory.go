@@ -289,7 +289,7 @@ func (t *Territory) tend(q *query) {
 	for _, s := range q.series {
 		filled := t.filledBefore(s)
 		q.filling = q.filling || filled != lastSecond
-		s.over = min(filled, t.newest-batchSeconds-1)
+		s.settled = min(filled, t.newest-batchSeconds-1) - min(t.View.City.Schedule.Late(), settleSeconds)
 		s.round()
 		if filled == lastSecond && s.from <= q.start() && q.answering == nil {
 			s.sumWindow(t.newest)

@@ -157,6 +157,10 @@ func (n *need) describeHome(note func(past.Fact)) {
 // describeGaps notes the slots that are missing. A cell that lacks its home's frame also lacks its delayed readings.
 func (n *need) describeGaps(note func(past.Fact)) {
 	for gap := range n.coverage.Gaps {
+		if n.home == nil && len(n.taken) == 0 && n.job.Cells == nil { // All cells are alike.
+			note(past.Fact{Kind: past.Missing, Cell: past.AllCells, Part: 1, Group: gap.To})
+			break
+		}
 		note(past.Fact{Kind: past.Missing, Cell: gap.Cell, Part: gap.Slots.Fraction(), Group: gap.To})
 		if n.home != nil && n.coverage.MayBeHome(gap.To, gap.Cell) {
 			n.noteDelayed(note, past.Fact{Kind: past.Missing, Cell: gap.Cell, Part: 1, Group: gap.To})

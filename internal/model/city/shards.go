@@ -42,11 +42,14 @@ func (c *City) Shard(cell grid.Cell) ShardID {
 	return c.Stations[index-1].ID
 }
 
-// CellsOf returns, in order, the cells of a shard.
+// CellsOf returns, in order, the cells of a shard. The caller must not change them.
 func (c *City) CellsOf(id ShardID) []grid.Cell {
 	own, listed := c.Index(id)
 	if !listed {
 		return nil
+	}
+	if known := c.homes.cells[own].Load(); known != nil {
+		return *known
 	}
 	// Most cells are ruled out by the station that ruled out the cell before,
 	// which saves every station from working out the whole city's homes.
@@ -61,6 +64,8 @@ func (c *City) CellsOf(id ShardID) []grid.Cell {
 			cells = append(cells, cell)
 		}
 	}
+	cells = slices.Clip(cells)
+	c.homes.cells[own].Store(&cells)
 	return cells
 }
 
@@ -70,6 +75,8 @@ type homes struct {
 	westToEast []site
 	lonScale   int64          // Box.LonScale, in 256ths
 	known      []atomic.Int32 // by cell: index of the station plus one, or 0 until first asked
+
+	cells []atomic.Pointer[[]grid.Cell] // by station; nil until first asked
 }
 
 // A site is a station's position, and its index in the city file.
@@ -82,6 +89,7 @@ func newHomes(g *grid.Grid, stations []Station) homes {
 	h := homes{
 		lonScale: int64(math.Round(g.Box.LonScale() * 256)),
 		known:    make([]atomic.Int32, g.Cells()),
+		cells:    make([]atomic.Pointer[[]grid.Cell], len(stations)),
 	}
 	for i, s := range stations {
 		p, _ := grid.PointAt(s.Lon, s.Lat)

@@ -7,6 +7,7 @@ package keyed
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/table"
@@ -73,11 +74,35 @@ func (r *Run) piece(i int) []staged {
 	return r.readings[r.starts[i]:r.starts[i+1]]
 }
 
+// Join returns one run with the readings of some sources, which are all runs.
+func Join(runs []Source) *Run {
+	pieces, readings := 0, 0
+	for _, r := range runs {
+		pieces, readings = max(pieces, len(r.Run.starts)-1), readings+r.Run.Len()
+	}
+	all := &Run{starts: make([]uint32, pieces+1), readings: make([]staged, 0, readings)}
+	for piece := range pieces {
+		for _, r := range runs {
+			all.readings = append(all.readings, r.Run.piece(piece)...)
+		}
+		all.starts[piece+1] = uint32(len(all.readings))
+	}
+	return all
+}
+
 // A Stager collects the readings of a run. The zero Stager is empty.
 type Stager struct {
 	pieces   []uint16
 	readings []staged
 }
+
+var stagers = sync.Pool{New: func() any { return new(Stager) }}
+
+// NewStager returns an empty one that has memory from earlier use. Release gives it back, once it is empty again.
+func NewStager() *Stager { return stagers.Get().(*Stager) }
+
+// Release keeps the stager's memory for another caller.
+func (s *Stager) Release() { stagers.Put(s) }
 
 // Add stages one reading of a segment.
 func (s *Stager) Add(segment uint32, speed reading.Speed, cohort reading.Cohort, mark Mark) {

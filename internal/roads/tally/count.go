@@ -13,28 +13,26 @@ import (
 
 // A Key says which readings may be summed together.
 type Key struct {
-	Step   reading.Second // that they were taken in
-	Timing Timing
-	Cutoff reading.Second // of delayed ones: the caller's mark of when they arrived
+	Step    reading.Second // that they were taken in
+	Cutoff  reading.Second // of the first window that counts them; 0 if none does
+	Arrival reading.Second // the bin in which they arrived; 0 if history does not count them
 }
-
-// A Timing says how a lot's readings arrived, and what they are for.
-type Timing uint8
-
-const (
-	Punctual Timing = iota // they count in windows and bins alike
-	Delayed                // for windows
-	Addition               // delayed, for history
-)
 
 // A Lot is some readings of one Key, and what else is known of their cells and seconds. It is immutable.
 type Lot struct {
 	keyed.Source
-	Timing    Timing
-	Cutoff    reading.Second
-	Facts     []CellFacts // in order of cell
-	Unmatched uint64
+	Cutoff, Arrival reading.Second
+	Facts           []CellFacts // in order of place
+	Unmatched       uint64
 }
+
+// NewLot returns one without readings.
+func NewLot(k Key) *Lot {
+	return &Lot{Source: keyed.Source{Step: k.Step}, Cutoff: k.Cutoff, Arrival: k.Arrival}
+}
+
+// Key returns that of its readings.
+func (l *Lot) Key() Key { return Key{l.Step, l.Cutoff, l.Arrival} }
 
 // SourcesOf returns the readings of some lots.
 func SourcesOf(lots []*Lot) []keyed.Source {
@@ -48,61 +46,78 @@ func SourcesOf(lots []*Lot) []keyed.Source {
 // Size is about the memory that it takes.
 func (l *Lot) Size() int { return 128 + l.Source.Size() + cellFactsSize*len(l.Facts) }
 
-// A Filing says where the readings of one second and one second of arrival go. They count under each of Keys.
+// A Filing says where the readings of one second and one second of arrival go. A zero Key stands for nowhere.
 type Filing struct {
-	Keys    []Key
-	Lag     *Key // if set, their segments are marked under it as having readings that come too late
-	Silence *Key // if set, it also gets the stations that were silent in the second of arrival
+	Key
+	Lag     Key // their segments are marked under this as having readings that come too late
+	Silence Key // this also gets the stations that were silent in the second of arrival
 }
 
 // A Counter stages the readings of one query. It is not safe for concurrent use.
 type Counter struct {
 	Filter reading.Filter
 	File   func(second, arrival reading.Second) Filing
+	Step   reading.Second // unless it is 0, File treats alike the delayed readings of all seconds in one step of this length
 
 	lots     []*openLot
 	byKey    map[Key]*openLot
-	filings  map[[2]reading.Second]*openFiling
-	punctual []*openFiling // of the block that is being counted, by its seconds
+	arrivals map[reading.Second]*filings
+	inBlock  []*filings // by the seconds of the block that is being counted
 }
 
-type openFiling struct {
-	lots         []*openLot
-	lag, silence *openLot
+// filings are those of one second of arrival.
+type filings struct {
+	arrival  reading.Second
+	toEnd    uint32 // seconds from the arrival to the last of its step
+	punctual openFiling
+	delayed  []*openFiling // by how many steps earlier they were taken
 }
+
+type openFiling struct{ lot, lag, silence *openLot }
 
 type openLot struct {
 	Key
-	keyed.Stager
-	facts     map[grid.Cell]*CellFacts
+	*keyed.Stager
+	facts     map[Place]*CellFacts
 	unmatched uint64
 }
 
-func (c *Counter) filingOf(second, arrival reading.Second) *openFiling {
-	open := c.filings[[2]reading.Second{second, arrival}]
-	if open != nil {
-		return open
+// begin prepares for a block.
+func (c *Counter) begin(e past.Extent) {
+	if c.arrivals == nil {
+		c.arrivals, c.byKey, c.Step = map[reading.Second]*filings{}, map[Key]*openLot{}, max(c.Step, 1)
 	}
-	if c.filings == nil {
-		c.filings, c.byKey = map[[2]reading.Second]*openFiling{}, map[Key]*openLot{}
+	c.inBlock = c.inBlock[:0]
+	for s := e.From; s < e.To; s++ {
+		if c.arrivals[s] == nil {
+			c.arrivals[s] = &filings{arrival: s, toEnd: uint32(c.Step - 1 - s%c.Step), punctual: c.open(s, s)}
+		}
+		c.inBlock = append(c.inBlock, c.arrivals[s])
 	}
-	f, open := c.File(second, arrival), new(openFiling)
-	for _, key := range f.Keys {
-		open.lots = append(open.lots, c.lotOf(key))
+}
+
+func (c *Counter) filingOf(f *filings, age uint32) *openFiling {
+	if age == 0 {
+		return &f.punctual
 	}
-	if f.Lag != nil {
-		open.lag = c.lotOf(*f.Lag)
+	steps := int((age + f.toEnd) / uint32(c.Step))
+	if steps >= len(f.delayed) {
+		f.delayed = append(f.delayed, make([]*openFiling, steps+1-len(f.delayed))...)
 	}
-	if f.Silence != nil {
-		open.silence = c.lotOf(*f.Silence)
+	if f.delayed[steps] == nil {
+		f.delayed[steps] = new(c.open(f.arrival-reading.Second(age), f.arrival))
 	}
-	c.filings[[2]reading.Second{second, arrival}] = open
-	return open
+	return f.delayed[steps]
+}
+
+func (c *Counter) open(second, arrival reading.Second) openFiling {
+	f := c.File(second, arrival)
+	return openFiling{c.lotOf(f.Key), c.lotOf(f.Lag), c.lotOf(f.Silence)}
 }
 
 func (c *Counter) lotOf(key Key) *openLot {
-	if c.byKey[key] == nil {
-		c.byKey[key] = &openLot{Key: key}
+	if c.byKey[key] == nil && key != (Key{}) {
+		c.byKey[key] = &openLot{Key: key, Stager: keyed.NewStager()}
 		c.lots = append(c.lots, c.byKey[key])
 	}
 	return c.byKey[key]
@@ -111,15 +126,17 @@ func (c *Counter) lotOf(key Key) *openLot {
 // Lots returns what has been counted, and empties the counter.
 func (c *Counter) Lots() (lots []*Lot) {
 	for _, open := range c.lots {
-		l := &Lot{Source: keyed.Source{Step: open.Step, Run: open.Run()}, Timing: open.Timing, Cutoff: open.Cutoff, Unmatched: open.unmatched}
-		for _, cell := range slices.Sorted(maps.Keys(open.facts)) {
-			l.Facts = append(l.Facts, *open.facts[cell])
+		l := NewLot(open.Key)
+		l.Run, l.Unmatched = open.Run(), open.unmatched
+		open.Release()
+		for _, place := range slices.SortedFunc(maps.Keys(open.facts), Place.compare) {
+			l.Facts = append(l.Facts, *open.facts[place])
 		}
 		if l.Run.Len()+len(l.Facts) > 0 || l.Unmatched > 0 {
 			lots = append(lots, l)
 		}
 	}
-	c.lots, c.byKey, c.filings = nil, nil, nil
+	c.lots, c.byKey, c.arrivals, c.inBlock = nil, nil, nil, nil
 	return lots
 }
 
@@ -128,13 +145,11 @@ type Takes func(cell grid.Cell, arrival reading.Second, delayed bool) bool
 
 // Count matches each of a block's readings once, and gives it to all the counters. They also get the notes, but not those of what is missing.
 func (r *Region) Count(b *past.Block, takes Takes, counters []*Counter) {
+	noted := r.placesIn(b, takes)
 	for _, c := range counters {
-		c.punctual = c.punctual[:0]
-		for s := b.From; s < b.To; s++ {
-			c.punctual = append(c.punctual, c.filingOf(s, s))
-		}
+		c.begin(b.Extent)
 		for i := range b.Notes {
-			r.note(c, b, &b.Notes[i], takes)
+			c.note(b, &b.Notes[i], noted)
 		}
 	}
 	own := r.owns(b.Home)
@@ -169,54 +184,79 @@ func (r *Region) stage(c *Counter, e past.Extent, columns *past.Columns, matches
 		if matched && !r.has(segment) {
 			continue
 		}
-		passes, filing := c.Filter.Classes.Has(attributes.Class()), c.punctual[arrival-e.From]
-		if age > 0 {
-			filing = c.filingOf(arrival-age, arrival)
-		}
+		passes, filing := c.Filter.Classes.Has(attributes.Class()), c.filingOf(c.inBlock[arrival-e.From], uint32(age))
 		if filing.lag != nil && matched && passes {
 			filing.lag.Add(uint32(segment), 0, reading.NoCohort, keyed.TooLate)
 		}
-		for _, lot := range filing.lots {
-			switch {
-			case matched && passes:
-				lot.Add(uint32(segment), columns.Speeds[i], attributes.Cohort(), mark)
-			case matched && needsClass && attributes.Class() == reading.Other:
-				lot.Add(uint32(segment), 0, reading.NoCohort, keyed.Classless)
-			case passes && own:
-				lot.unmatched++
-			}
+		switch lot := filing.lot; {
+		case lot == nil:
+		case matched && passes:
+			lot.Add(uint32(segment), columns.Speeds[i], attributes.Cohort(), mark)
+		case matched && needsClass && attributes.Class() == reading.Other:
+			lot.Add(uint32(segment), 0, reading.NoCohort, keyed.Classless)
+		case passes && own:
+			lot.unmatched++
 		}
 	}
 }
 
-func (r *Region) note(c *Counter, b *past.Block, n *past.Note, takes Takes) {
+// placesFunc returns what is taken of a note's cell, or of all of its block's cells.
+type placesFunc func(cell grid.Cell, arrival reading.Second, delayed bool) []Place
+
+// placesIn keeps a shard in one piece where all of it is taken. A station that sheds has a note about all cells for each age.
+func (r *Region) placesIn(b *past.Block, takes Takes) placesFunc {
+	type when struct {
+		arrival reading.Second
+		delayed bool
+	}
+	whole, known := []Place{{past.AllCells, b.Home}}, map[when][]Place{}
+	return func(cell grid.Cell, arrival reading.Second, delayed bool) []Place {
+		switch {
+		case cell != past.AllCells && (takes == nil || takes(cell, arrival, delayed)):
+			return []Place{{Cell: cell}}
+		case cell != past.AllCells:
+			return nil
+		case takes == nil:
+			return whole
+		}
+		places, found := known[when{arrival, delayed}]
+		if found {
+			return places
+		}
+		for _, cell := range r.city.CellsOf(b.Home) {
+			if takes(cell, arrival, delayed) {
+				places = append(places, Place{Cell: cell})
+			}
+		}
+		if len(places) == len(r.city.CellsOf(b.Home)) {
+			places = whole
+		}
+		known[when{arrival, delayed}] = places
+		return places
+	}
+}
+
+func (c *Counter) note(b *past.Block, n *past.Note, places placesFunc) {
 	facts, relevant := factsOf(&n.Fact, b.Home, &c.Filter)
-	if !relevant {
-		return
-	}
-	cells := []grid.Cell{n.Cell}
-	if n.Cell == past.AllCells {
-		cells = r.city.CellsOf(b.Home)
-	}
-	for arrival := max(n.From, b.From); arrival < min(n.To, b.To); arrival++ {
-		filing := c.filingOf(arrival-n.Age, arrival)
-		for _, cell := range cells {
-			for i := 0; i < len(filing.lots) && (takes == nil || takes(cell, arrival, n.Age > 0)); i++ {
-				filing.lots[i].note(cell, &facts)
-			}
-			if filing.silence != nil && len(facts.Silent) > 0 && (takes == nil || takes(cell, arrival, true)) {
-				filing.silence.note(cell, &facts)
-			}
+	for arrival := max(n.From, b.From); relevant && arrival < min(n.To, b.To); arrival++ {
+		filing := c.filingOf(c.inBlock[arrival-b.From], uint32(n.Age))
+		if filing.lot != nil {
+			filing.lot.note(places(n.Cell, arrival, n.Age > 0), &facts)
+		}
+		if filing.silence != nil && len(facts.Silent) > 0 {
+			filing.silence.note(places(n.Cell, arrival, true), &facts)
 		}
 	}
 }
 
-func (l *openLot) note(cell grid.Cell, facts *CellFacts) {
+func (l *openLot) note(places []Place, facts *CellFacts) {
 	if l.facts == nil {
-		l.facts = map[grid.Cell]*CellFacts{}
+		l.facts = map[Place]*CellFacts{}
 	}
-	if l.facts[cell] == nil {
-		l.facts[cell] = &CellFacts{Cell: cell}
+	for _, place := range places {
+		if l.facts[place] == nil {
+			l.facts[place] = &CellFacts{Place: place}
+		}
+		l.facts[place].add(facts)
 	}
-	l.facts[cell].add(facts)
 }

@@ -13,9 +13,19 @@ import (
 	"github.com/gridline/gridline/internal/roads"
 )
 
-// CellFacts are what the readings do not tell of one cell in some time. Their unit is one second of the cell.
+// A Place is one cell, or with past.AllCells each cell of a shard.
+type Place struct {
+	Cell  grid.Cell
+	Shard city.ShardID // 0 for one cell
+}
+
+func (p Place) compare(other Place) int {
+	return cmp.Or(cmp.Compare(p.Cell, other.Cell), cmp.Compare(p.Shard, other.Shard))
+}
+
+// CellFacts are what the readings do not tell of each cell of a place in some time. Their unit is one second of the cell.
 type CellFacts struct {
-	Cell grid.Cell
+	Place
 	observation.Facts
 	Missing  float64
 	Stations []city.StationID // from which that is missing, in order
@@ -40,10 +50,10 @@ func SumFacts(lots []*Lot) (facts []CellFacts, unmatched uint64) {
 	for _, l := range lots {
 		facts, unmatched = append(facts, l.Facts...), unmatched+l.Unmatched
 	}
-	slices.SortStableFunc(facts, func(a, b CellFacts) int { return cmp.Compare(a.Cell, b.Cell) })
+	slices.SortStableFunc(facts, func(a, b CellFacts) int { return a.compare(b.Place) })
 	sums := facts[:0]
 	for i := range facts {
-		if n := len(sums); n > 0 && sums[n-1].Cell == facts[i].Cell {
+		if n := len(sums); n > 0 && sums[n-1].Place == facts[i].Place {
 			sums[n-1].add(&facts[i])
 		} else {
 			sums = append(sums, facts[i])
@@ -60,25 +70,29 @@ type Conditions struct {
 	cells  []CellFacts
 }
 
-// Add notes some facts of a cell of a grid.
-func (c *Conditions) Add(g *grid.Grid, facts *CellFacts) {
+// Add notes some facts of a place in a city.
+func (c *Conditions) Add(in *city.City, facts *CellFacts) {
 	if c.places == nil {
-		c.places = make([]int32, g.Cells())
+		c.places = make([]int32, in.Grid.Cells())
 	}
-	if c.places[facts.Cell] == 0 {
-		c.cells = append(c.cells, CellFacts{Cell: facts.Cell})
-		c.places[facts.Cell] = int32(len(c.cells))
+	cells := []grid.Cell{facts.Cell}
+	if facts.Cell == past.AllCells {
+		cells = in.CellsOf(facts.Shard)
 	}
-	c.cells[c.places[facts.Cell]-1].add(facts)
+	for _, cell := range cells {
+		if c.places[cell] == 0 {
+			c.cells = append(c.cells, CellFacts{Place: Place{Cell: cell}})
+			c.places[cell] = int32(len(c.cells))
+		}
+		c.cells[c.places[cell]-1].add(facts)
+	}
 }
 
 // AddLots notes the facts of some lots, and returns their unmatched readings.
-func (c *Conditions) AddLots(g *grid.Grid, lots []*Lot) (unmatched uint64) {
-	for _, l := range lots {
-		for i := range l.Facts {
-			c.Add(g, &l.Facts[i])
-		}
-		unmatched += l.Unmatched
+func (c *Conditions) AddLots(in *city.City, lots []*Lot) (unmatched uint64) {
+	facts, unmatched := SumFacts(lots)
+	for i := range facts {
+		c.Add(in, &facts[i])
 	}
 	return unmatched
 }

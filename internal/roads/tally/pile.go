@@ -35,9 +35,9 @@ func (p *Pile) Add(lots []*Lot) {
 	rest := p.Lots
 	for p.Lots, p.added = nil, 0; len(rest) > 0; {
 		first := rest[0]
-		isAlike := func(l *Lot) bool { return l.Step == first.Step && l.Timing == first.Timing && l.Cutoff == first.Cutoff }
+		isAlike := func(l *Lot) bool { return l.Key() == first.Key() }
 		alike := slices.DeleteFunc(slices.Clone(rest), func(l *Lot) bool { return !isAlike(l) })
-		sum, sources := &Lot{Source: keyed.Source{Step: first.Step}, Timing: first.Timing, Cutoff: first.Cutoff}, SourcesOf(alike)
+		sum, sources := NewLot(first.Key()), SourcesOf(alike)
 		for piece := range table.Pieces(p.segments) {
 			sum.Block = append(sum.Block, summer.Round(sources, piece, keyed.Rounding{Weight: p.spec.Weight, Epsilon: p.spec.Epsilon / 2, Step: first.Step}))
 		}

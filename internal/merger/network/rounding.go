@@ -1,0 +1,155 @@
+package network
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/keyed"
+	"github.com/gridline/gridline/internal/roads/tally"
+)
+
+// Rounding is repeated, and each time may bring the slack up to a greater part of the query's bound. docs/error.md has the proof.
+const (
+	looseShare = 0.25
+	firmShare  = 0.5
+)
+
+// A rounding costs as much for each segment as some thirty readings do, so it is put off for as long as memory allows (journal/network-queries.md).
+const (
+	// settleSeconds after its end, a step has had most of its delayed readings, also from suppliers that send a minute's at once.
+	settleSeconds = 60
+	// The runs of steps that have not settled may have this many bytes for each segment.
+	runBytesPerSegment = 256
+	leastRunBytes      = 128 << 10
+	// With fewer bytes than these, a block would be larger than its runs.
+	blockBytesPerSegment = 16
+	leastBlockBytes      = 16 << 10
+
+	mostLoose     = 16      // small runs of one class, and blocks likewise
+	smallRunBytes = 1 << 20 // Larger ones are not worth copying to have fewer.
+)
+
+// A window is summed some seconds before its cut-off, so that little is left to do then. A larger one begins sooner.
+const (
+	leastSummedBytes    = 128 << 10
+	sumAhead            = 8
+	summedBytesInSecond = 256 << 20
+)
+
+// sumWindow begins to sum what the next window has so far, if that is worth it.
+func (s *series) sumWindow(newest reading.Second) {
+	q := s.query
+	left := q.cutoff() - newest
+	if s.sum != nil || left < 3 || left > reading.Second(q.Refresh)/2 {
+		return
+	}
+	lots := s.lotsOf(q.counts)
+	if bytes := sizeOf(lots); bytes < leastSummedBytes || left > sumAhead+reading.Second(bytes/summedBytesInSecond) {
+		return
+	}
+	sum := &windowSum{end: q.end, lots: []*tally.Lot{tally.NewLot(tally.Key{Step: q.start()})}}
+	s.sum, s.summing = sum, s.roundInto(sum.lots[0], lots, 1)
+	s.summing.done = func(node.Now) {
+		if s.sum == sum {
+			s.summing = nil
+		}
+	}
+}
+
+// round begins to make one lot of several, if any class needs that.
+func (s *series) round() {
+	if s.rounding != nil {
+		return
+	}
+	worthwhile := max(leastBlockBytes, blockBytesPerSegment*s.region.Segments)
+	var fullest *class
+	var allRuns, mostRuns int
+	for _, c := range s.classes {
+		settled, loose := c.Step+s.query.step <= s.settled, sizeOf(c.loose)
+		if settled && loose >= worthwhile && loose >= sizeOf(c.firm)/2 {
+			s.replace(c.Key, slices.Clone(c.loose), firmShare)
+			return
+		}
+		if small := smallRunsAmong(c.loose); small != nil {
+			s.replace(c.Key, small, 0)
+			return
+		}
+		if settled {
+			continue
+		}
+		runs := sizeOf(runsAmong(c.loose))
+		allRuns += runs
+		if runs > mostRuns {
+			fullest, mostRuns = c, runs
+		}
+	}
+	if allRuns < max(leastRunBytes, runBytesPerSegment*s.region.Segments) || mostRuns < worthwhile {
+		return
+	}
+	lots := runsAmong(fullest.loose)
+	if len(fullest.loose)-len(lots) >= mostLoose {
+		lots = slices.Clone(fullest.loose)
+	}
+	s.replace(fullest.Key, lots, looseShare)
+}
+
+func runsAmong(lots []*tally.Lot) []*tally.Lot {
+	return slices.DeleteFunc(slices.Clone(lots), func(l *tally.Lot) bool { return l.Run == nil })
+}
+
+// smallRunsAmong returns some runs to be joined, if there are too many. It leaves out any that is much larger than the others, so no reading is copied often.
+func smallRunsAmong(lots []*tally.Lot) []*tally.Lot {
+	if len(lots) <= mostLoose {
+		return nil
+	}
+	small := slices.DeleteFunc(runsAmong(lots), func(l *tally.Lot) bool { return l.Size() > smallRunBytes })
+	if len(small) <= mostLoose {
+		return nil
+	}
+	small = small[:min(len(small), 2*mostLoose)]
+	bytes := sizeOf(small)
+	return slices.DeleteFunc(small, func(l *tally.Lot) bool { return l.Size() > bytes/4 })
+}
+
+// replace begins to round some of a class's loose lots into one, to a share of the query's bound. With none it joins them, and they must be runs.
+// They stay in use until that is done.
+func (s *series) replace(key tally.Key, lots []*tally.Lot, share float64) {
+	sum := tally.NewLot(key)
+	if share > 0 {
+		s.rounding = s.roundInto(sum, lots, share)
+	} else {
+		s.rounding = &task{series: s, pieces: 1, work: func(*keyed.Summer, int) {
+			sum.Run = keyed.Join(tally.SourcesOf(lots))
+			sum.Facts, sum.Unmatched = tally.SumFacts(lots)
+		}}
+	}
+	s.rounding.done = func(node.Now) {
+		s.rounding = nil
+		defer s.round()
+		c := s.classOf(key)
+		if c == nil {
+			return
+		}
+		c.loose = slices.DeleteFunc(c.loose, func(l *tally.Lot) bool { return slices.Contains(lots, l) })
+		if share == firmShare {
+			c.firm = append(c.firm, sum)
+		} else {
+			c.loose = append(c.loose, sum)
+		}
+	}
+}
+
+// roundInto returns a task that fills a lot with the sum of others, rounded to a share of the query's bound.
+func (s *series) roundInto(sum *tally.Lot, lots []*tally.Lot, share float64) *task {
+	k := &task{series: s, sources: tally.SourcesOf(lots), pieces: s.pieces()}
+	rounding := keyed.Rounding{Weight: s.query.Weight, Epsilon: share * s.query.Epsilon, Step: sum.Step}
+	sum.Block = make(keyed.Block, k.pieces)
+	k.work = func(summer *keyed.Summer, piece int) {
+		sum.Block[piece] = summer.Round(k.sources, piece, rounding)
+		if piece == 0 {
+			sum.Facts, sum.Unmatched = tally.SumFacts(lots)
+		}
+	}
+	return k
+}
