@@ -42,14 +42,14 @@ func (c *City) Shard(cell grid.Cell) ShardID {
 	return c.Stations[index-1].ID
 }
 
-// CellsOf returns, in order, the cells of a shard. The caller must not change them.
+// CellsOf returns, in order, the cells of a shard.
 func (c *City) CellsOf(id ShardID) []grid.Cell {
 	own, listed := c.Index(id)
 	if !listed {
 		return nil
 	}
 	if known := c.homes.cells[own].Load(); known != nil {
-		return *known
+		return slices.Clone(*known)
 	}
 	// Most cells are ruled out by the station that ruled out the cell before,
 	// which saves every station from working out the whole city's homes.
@@ -64,8 +64,7 @@ func (c *City) CellsOf(id ShardID) []grid.Cell {
 			cells = append(cells, cell)
 		}
 	}
-	cells = slices.Clip(cells)
-	c.homes.cells[own].Store(&cells)
+	c.homes.cells[own].Store(new(slices.Clone(cells)))
 	return cells
 }
 

@@ -223,12 +223,13 @@ func (r *Region) placesIn(b *past.Block, takes Takes) placesFunc {
 		if found {
 			return places
 		}
-		for _, cell := range r.city.CellsOf(b.Home) {
+		cells := r.city.CellsOf(b.Home)
+		for _, cell := range cells {
 			if takes(cell, arrival, delayed) {
 				places = append(places, Place{Cell: cell})
 			}
 		}
-		if len(places) == len(r.city.CellsOf(b.Home)) {
+		if len(places) == len(cells) {
 			places = whole
 		}
 		known[when{arrival, delayed}] = places
