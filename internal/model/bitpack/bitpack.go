@@ -195,6 +195,20 @@ func (r *Reader) Column(values []uint32) {
 	}
 }
 
+// SkipColumns passes the columns that hold so many values, MaxLen in each but the last.
+func (r *Reader) SkipColumns(values int) {
+	for ; values > 0 && r.Err == nil; values -= MaxLen {
+		first := r.Byte()
+		r.Bytes((min(values, MaxLen)*int(first&^hasExceptions) + 7) / 8)
+		if first&hasExceptions != 0 {
+			for range r.Byte() {
+				r.Byte()
+				r.Uvarint()
+			}
+		}
+	}
+}
+
 func unpack(values []uint32, low []byte, width uint) {
 	// Each value is read with a load of eight bytes, which must have room beyond the last one.
 	var padded [4*MaxLen + 8]byte

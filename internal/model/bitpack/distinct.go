@@ -56,3 +56,13 @@ func ReadDistinct[T ~uint64](r *Reader, values []T) {
 		}
 	}
 }
+
+// SkipDistinct passes a column that AppendDistinct made of so many values.
+func (r *Reader) SkipDistinct(values int) {
+	for ; values > 0 && r.Err == nil; values -= MaxLen {
+		for range r.Byte() {
+			r.Uvarint()
+		}
+		r.SkipColumns(min(values, MaxLen))
+	}
+}

@@ -71,6 +71,9 @@ func (r *Reader) Even(values []byte) {
 	}
 }
 
+// SkipEven passes a column that AppendEven made of so many values, at least one.
+func (r *Reader) SkipEven(values int) { r.Bytes((values + 3) / 4 * int(r.Byte()&^onlyTop/2)) }
+
 // squeeze moves four values of 16 bits together, until each has the given width.
 func squeeze(four uint64, width uint) uint64 {
 	pairs := four&lowOfEachPair | four>>16&lowOfEachPair<<(width&31)

@@ -31,14 +31,10 @@ func Compress(dst, encoded []byte) ([]byte, error) {
 	}
 	h, rows, _ := split(encoded)
 	dst = append(dst, h.bytes...)
-	if h.shares > 0 {
-		dst = binary.AppendUvarint(dst, rotatedShapes)
-	}
+	start := len(dst)
 	var previous grid.Cell
 	for s := range f.AllShares {
-		dst = binary.AppendUvarint(dst, uint64(s.Cell-previous))
-		dst = binary.AppendUvarint(dst, uint64(bits.RotateLeft32(uint32(s.shape()), shapeFlags)))
-		dst = binary.AppendUvarint(dst, uint64(^s.Slots))
+		dst = appendCompressedRow(dst, len(dst) == start, s.Cell-previous, s.shape(), s.Slots)
 		previous = s.Cell
 	}
 	dst = append(dst, rows[rowSize*h.shares:][:rowSize*len(f.Transfers)]...)
@@ -52,6 +48,54 @@ func Compress(dst, encoded []byte) ([]byte, error) {
 		dst = appendAges(dst, s.Ages, &values)
 	}
 	return append(dst, trailer...), nil
+}
+
+func appendCompressedRow(dst []byte, first bool, gap grid.Cell, sh shape, slots reading.Slots) []byte {
+	if first {
+		dst = binary.AppendUvarint(dst, rotatedShapes)
+	}
+	dst = binary.AppendUvarint(dst, uint64(gap))
+	dst = binary.AppendUvarint(dst, uint64(bits.RotateLeft32(uint32(sh), shapeFlags)))
+	return binary.AppendUvarint(dst, uint64(^slots))
+}
+
+// A rowReader reads the rows of a compressed frame's shares.
+type rowReader struct {
+	bitpack.Reader
+	cell     grid.Cell
+	rotation int
+}
+
+func newRowReader(rows []byte, shares int) rowReader {
+	if first, n := binary.Uvarint(rows); shares > 0 && first == rotatedShapes {
+		return rowReader{Reader: bitpack.Reader{Rest: rows[n:]}, rotation: -shapeFlags}
+	}
+	return rowReader{Reader: bitpack.Reader{Rest: rows}}
+}
+
+func (r *rowReader) next() (grid.Cell, shape, reading.Slots) {
+	r.cell += grid.Cell(r.Uvarint())
+	return r.cell, shape(bits.RotateLeft32(uint32(r.Uvarint()), r.rotation)), ^reading.Slots(r.Uvarint())
+}
+
+// skipColumns passes those of one share.
+func skipColumns(r *bitpack.Reader, sh shape) {
+	n := sh.readings()
+	if n == 0 {
+		return
+	}
+	r.SkipColumns(n)
+	r.SkipEven(n)
+	r.SkipEven(n)
+	if sh&hasAttributes != 0 {
+		r.SkipEven(n)
+	}
+	if sh&hasTags != 0 {
+		r.SkipDistinct(n)
+	}
+	if sh&hasAges != 0 {
+		r.SkipColumns(n)
+	}
 }
 
 func appendGaps(dst []byte, speeds []reading.Speed, values *bitpack.Column) []byte {
@@ -85,21 +129,13 @@ func Decompress(dst, compressed []byte) ([]byte, error) {
 	if err != nil {
 		return dst, err
 	}
-	r := bitpack.Reader{Rest: rest}
-	shares, transfers := h.shares, h.transfers
-	b := append(dst, h.bytes...)
-	var cell grid.Cell
-	size, rotation := 0, 0
-	if first, n := binary.Uvarint(rest); shares > 0 && first == rotatedShapes {
-		r.Rest, rotation = rest[n:], -shapeFlags
+	rows, b, size := newRowReader(rest, h.shares), append(dst, h.bytes...), 0
+	for i := 0; i < h.shares && rows.Err == nil; i++ {
+		cell, sh, slots := rows.next()
+		b, size = appendRow(b, cell, uint32(sh), slots), size+sh.size()
 	}
-	for i := 0; i < shares && r.Err == nil; i++ {
-		cell += grid.Cell(r.Uvarint())
-		sh := shape(bits.RotateLeft32(uint32(r.Uvarint()), rotation))
-		b = appendRow(b, cell, uint32(sh), ^reading.Slots(r.Uvarint()))
-		size += sh.size()
-	}
-	b = append(b, r.Bytes(rowSize*transfers)...)
+	r := rows.Reader
+	b = append(b, r.Bytes(rowSize*h.transfers)...)
 	if r.Err != nil || size > maxExpansion*len(r.Rest) {
 		return dst, bitpack.ErrMalformed
 	}

@@ -29,8 +29,7 @@ func PeekDelay(b []byte) reading.Second {
 func Select(dst, b []byte, cells []grid.Span) []byte {
 	h, rows, err := split(b)
 	shares, transfers := h.shares, h.transfers
-	whole, malformed := readSpans(h.whole)
-	if err != nil || malformed != nil || len(rows)/rowSize < shares+transfers {
+	if err != nil || len(rows)/rowSize < shares+transfers {
 		return dst
 	}
 	shareRows := rows[:rowSize*shares]
@@ -38,15 +37,9 @@ func Select(dst, b []byte, cells []grid.Span) []byte {
 	columns := rows[rowSize*(shares+transfers):]
 
 	start := len(dst)
-	dst = append(dst, h.bytes[:h.lists]...)
-	dst[start+2] &^= wholeFlag | refusedFlag
-	if kept := whole.common(cells); len(kept) > 0 {
-		dst[start+2] |= wholeFlag
-		dst = kept.append(dst)
-	}
-	if kept, n := selectRows(nil, h.refusalRows, cells); n > 0 {
-		dst[start+2] |= refusedFlag
-		dst = append(le.AppendUint32(dst, n), kept...)
+	dst, ok := h.appendSelected(dst, cells)
+	if !ok {
+		return dst
 	}
 	punctual := sort.Search(shares, func(i int) bool { return shape(le.Uint32(rows[rowSize*i+4:]))&hasAges != 0 })
 	sections := [...][]byte{shareRows[:rowSize*punctual], shareRows[rowSize*punctual:]}
@@ -70,6 +63,82 @@ func Select(dst, b []byte, cells []grid.Span) []byte {
 		}
 	}
 	return dst
+}
+
+// appendSelected appends the head without what it says of other cells, but with its counts of rows. It reports false if the head is malformed.
+func (h *head) appendSelected(dst []byte, cells []grid.Span) ([]byte, bool) {
+	whole, err := readSpans(h.whole)
+	if err != nil {
+		return dst, false
+	}
+	start := len(dst)
+	dst = append(dst, h.bytes[:h.lists]...)
+	dst[start+2] &^= wholeFlag | refusedFlag
+	if kept := whole.common(cells); len(kept) > 0 {
+		dst[start+2] |= wholeFlag
+		dst = kept.append(dst)
+	}
+	if kept, n := selectRows(nil, h.refusalRows, cells); n > 0 {
+		dst[start+2] |= refusedFlag
+		dst = append(le.AppendUint32(dst, n), kept...)
+	}
+	return dst, true
+}
+
+// Sections are a frame's shares of punctual readings, those of delayed ones, or both.
+type Sections uint8
+
+const (
+	PunctualSection Sections = 1 << iota
+	DelayedSection
+	BothSections = PunctualSection | DelayedSection
+)
+
+// SelectCompressed is Select from a compressed frame to a compressed one, with the shares of only some sections. It also returns how many it has kept.
+// A new query's window needs a few cells of each of a hub's frames, and to decompress them all would take twenty times as long.
+func SelectCompressed(dst, compressed []byte, cells []grid.Span, sections Sections) (_ []byte, kept int) {
+	h, rest, err := split(compressed)
+	if err != nil {
+		return dst, 0
+	}
+	start, rows := len(dst), newRowReader(rest, h.shares)
+	end := rows
+	for i := 0; i < h.shares && end.Err == nil; i++ {
+		end.next()
+	}
+	transferRows := end.Bytes(rowSize * h.transfers)
+	dst, ok := h.appendSelected(dst, cells)
+	if !ok || end.Err != nil {
+		return dst[:start], 0
+	}
+	var columns [][]byte
+	var previous grid.Cell
+	punctual, delayed, r := Spans(cells), Spans(cells), &end.Reader
+	for i := 0; i < h.shares && len(delayed) > 0; i++ {
+		cell, sh, slots := rows.next()
+		wanted, section := &punctual, PunctualSection
+		if sh&hasAges != 0 {
+			wanted, section = &delayed, DelayedSection
+		}
+		if section > sections {
+			break
+		}
+		before := r.Rest
+		if skipColumns(r, sh); section&sections != 0 && wanted.advanceTo(cell) {
+			dst = appendCompressedRow(dst, kept == 0, cell-previous, sh, slots)
+			columns, previous, kept = append(columns, before[:len(before)-len(r.Rest)]), cell, kept+1
+		}
+	}
+	if r.Err != nil {
+		return dst[:start], 0
+	}
+	dst, keptTransfers := selectRows(dst, transferRows, cells)
+	le.PutUint32(dst[start+16:], uint32(kept))
+	le.PutUint32(dst[start+20:], keptTransfers)
+	for _, c := range columns {
+		dst = append(dst, c...)
+	}
+	return dst, kept
 }
 
 func selectRows(dst, rows []byte, wanted Spans) (_ []byte, kept uint32) {

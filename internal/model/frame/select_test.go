@@ -27,6 +27,7 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte, first, length, gap uint8) {
 		a := grid.Span{First: grid.Cell(first), Last: grid.Cell(first) + grid.Cell(length)}
 		next := a.Last + 1 + grid.Cell(gap)
+		SelectCompressed(nil, b, []grid.Span{a}, BothSections)
 		got := Select(nil, b, []grid.Span{a, {First: next, Last: next}})
 		want, err := Decode(b)
 		byCell := func(s, t Share) int { return int(s.Cell) - int(t.Cell) }
@@ -55,6 +56,20 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 		want.Refused = slices.DeleteFunc(want.Refused, func(r Refusal) bool { return unwanted(r.Cell) })
 		if !bytes.Equal(got, want.Encode()) {
 			t.Fatalf("got % x, want %+v", got, want)
+		}
+		compressed, _ := Compress(nil, b)
+		for _, sections := range []Sections{BothSections, PunctualSection, DelayedSection} {
+			part := want
+			if sections&PunctualSection == 0 {
+				part.Shares = nil
+			}
+			if sections&DelayedSection == 0 {
+				part.Delayed = nil
+			}
+			selected, kept := SelectCompressed(nil, compressed, []grid.Span{a, {First: next, Last: next}}, sections)
+			if got, err := Decompress(nil, selected); err != nil || !bytes.Equal(got, part.Encode()) || kept != len(part.Shares)+len(part.Delayed) {
+				t.Fatalf("sections %d of the compressed frame are % x (%v), want %+v", sections, got, err, part)
+			}
 		}
 	})
 }

@@ -11,13 +11,15 @@ import (
 // A packed frame that has any is preceded by delayedMark, a length, and a compressed frame of those readings alone.
 const delayedMark = 0xf4
 
-// packDelayed returns what precedes a packed frame.
-func packDelayed(f *frame.Frame) []byte {
-	if len(f.Delayed)+len(f.ShedDelayed) == 0 {
+// packDelayed returns what precedes a packed frame. It makes the compressed frame unless it is given one.
+func packDelayed(f *frame.Frame, compressed []byte) []byte {
+	if len(compressed)+len(f.Delayed)+len(f.ShedDelayed) == 0 {
 		return nil
 	}
-	delayed := frame.Frame{Delayed: f.Delayed, Observation: frame.Observation{ShedDelayed: f.ShedDelayed}}
-	compressed, _ := frame.Compress(nil, delayed.Encode()) // f has been checked
+	if len(compressed) == 0 {
+		delayed := frame.Frame{Delayed: f.Delayed, Observation: frame.Observation{ShedDelayed: f.ShedDelayed}}
+		compressed, _ = frame.Compress(nil, delayed.Encode()) // f has been checked
+	}
 	return append(binary.AppendUvarint([]byte{delayedMark}, uint64(len(compressed))), compressed...)
 }
 

@@ -85,17 +85,42 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	if form == view.Plain {
 		return compress(plain)
 	}
+	if packed := p.pack(plain, nil, form, errorBudget); packed != nil {
+		return packed
+	}
+	return compress(plain)
+}
+
+// PackCells is Pack for some cells of a compressed frame, in a form other than the plain one. Their delayed readings are never decompressed.
+// It also returns how many bytes were.
+func (p *Packer) PackCells(compressed []byte, cells []grid.Span, form view.Form, errorBudget float64) (_ []byte, decompressed int) {
+	p.selected, _ = frame.SelectCompressed(p.selected[:0], compressed, cells, frame.PunctualSection)
+	plain, err := frame.Decompress(p.plain[:0], p.selected)
+	var delayed int
+	p.plain = plain
+	p.selected, delayed = frame.SelectCompressed(p.selected[:0], compressed, cells, frame.DelayedSection)
+	if err == nil {
+		if packed := p.pack(plain, p.selected[:min(delayed, 1)*len(p.selected)], form, errorBudget); packed != nil {
+			return packed, len(plain)
+		}
+	}
+	selected, _ := frame.SelectCompressed([]byte{compressedMark}, compressed, cells, frame.BothSections)
+	return selected, len(plain)
+}
+
+// pack returns nil if a frame cannot be packed. Delayed, unless it is empty, is a compressed frame of the delayed readings, which plain then lacks.
+func (p *Packer) pack(plain, delayed []byte, form view.Form, errorBudget float64) []byte {
 	if p.gaveUp {
-		return plain
+		return nil
 	}
 	f, err := frame.Decode(plain)
 	outside := func(s frame.Share) bool { return int(s.Cell) >= p.city.Grid.Cells() }
 	if err != nil || f.Delay > 0 || len(plain) > maxReadings*frame.ReadingSize || slices.ContainsFunc(f.Shares, outside) ||
 		len(f.Whole) > 0 && int(f.Whole[len(f.Whole)-1].Last) >= p.city.Grid.Cells() {
-		return plain
+		return nil
 	}
 	if p.forFetch && len(plain) < f.Whole.Len() { // The packed forms list every cell.
-		return compress(plain)
+		return nil
 	}
 	f.ListEmpty()
 	p.forgetStale(f.Second)
@@ -104,7 +129,7 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	}
 	batches := p.byHome(&f)
 
-	e := &encoder{Encoder: rangecode.NewEncoder(append(packDelayed(&f), packedMark))}
+	e := &encoder{Encoder: rangecode.NewEncoder(append(packDelayed(&f, delayed), packedMark))}
 	group := uint64(f.Group)
 	if !f.Feeders.None() {
 		group |= hasFeeders
@@ -135,7 +160,7 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	e.Number(&e.header, uint64(len(batches)))
 	for i := range batches {
 		if e.part(p, &batches[i], form, errorBudget); p.gaveUp {
-			return plain
+			return nil
 		}
 	}
 	return e.Finish()

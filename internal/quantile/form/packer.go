@@ -26,6 +26,8 @@ type Packer struct {
 	forFetch bool // its orders came with a fetch, and serve only that
 	gaveUp   bool // on that fetch
 	work     time.Duration
+
+	selected, plain []byte // for PackCells
 }
 
 // A home is the compiled order for one home's readings.

@@ -7,14 +7,16 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// An entry says where one frame is. It takes 32 bytes and holds no pointer.
+// An entry says where one frame is. It takes 40 bytes and holds no pointer.
 type entry struct {
-	second  reading.Second // when it was due
-	sum     uint64
-	segment uint32 // 0 while the frame is only in memory
-	offset  uint32 // of the frame's own bytes
-	size    uint32
-	damaged bool // the last attempt to read it failed
+	second reading.Second // when it was due
+	sum    uint64
+	// storedSum is the checksum of the compressed frame, which spares decompressing it to find damage. After a restart it is 0 until the first read.
+	storedSum uint64
+	segment   uint32 // 0 while the frame is only in memory
+	offset    uint32 // of the frame's own bytes
+	size      uint32
+	damaged   bool // the last attempt to read it failed
 }
 
 // A record is an entry with its series.

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -14,8 +16,8 @@ import (
 // chunkBytes is about the most that is read in one call.
 const chunkBytes = 128 << 10
 
-// workPerKB is about the CPU time to read, check and copy a kilobyte of frames.
-const workPerKB = 500 * time.Nanosecond
+// These are about the CPU times to read and check a kilobyte of compressed frames, and to decompress one.
+const workPerStoredKB, workPerKB = 200 * time.Nanosecond, 500 * time.Nanosecond
 
 // An item is a frame to be read. Reading sets its entry's damaged if it cannot be.
 type item struct {
@@ -77,13 +79,25 @@ func (j *readJob) run(folder disk.Folder) {
 			stored = chunk[:it.size]
 			chunk = chunk[min(len(chunk), len(stored)+prefixSize):]
 		}
-		var intact bool
-		if j.encoded, intact = decompress(j.kind, j.encoded, stored, it.sum); intact {
-			j.take(j.encoded)
-		} else {
-			it.damaged = true
+		if it.damaged = !j.isIntact(it, stored); !it.damaged && !j.checkOnly {
+			j.take(stored)
 		}
 	}
+}
+
+func (j *readJob) isIntact(it *item, stored []byte) (intact bool) {
+	if j.work += time.Duration(len(stored)) * workPerStoredKB / 1000; !it.onDisk() {
+		return true
+	}
+	sum := xxhash.Sum64(stored)
+	if it.storedSum != 0 {
+		return sum == it.storedSum
+	}
+	if j.encoded, intact = decompress(j.kind, j.encoded, stored, it.sum); intact {
+		it.storedSum = sum
+	}
+	j.work += time.Duration(len(j.encoded)) * workPerKB / 1000
+	return intact
 }
 
 // read returns the bytes of the first item and of those that follow it on the disk.
@@ -113,24 +127,24 @@ func (j *readJob) read(folder disk.Folder, items []item) []byte {
 	return j.chunk
 }
 
-// take adds a frame to the reply. If that moves the buffer, earlier frames stay intact where they were.
-func (j *readJob) take(b []byte) {
+// take adds an intact frame to the reply. If that moves the buffer, earlier frames stay intact where they were.
+func (j *readJob) take(stored []byte) {
 	start := len(j.reply)
-	j.work += time.Duration(len(b)) * workPerKB / 1000
 	switch {
-	case j.checkOnly:
 	case j.packing != nil:
-		if len(j.cells) > 0 {
-			j.selected = frame.Select(j.selected[:0], b, j.cells)
-			b = j.selected
+		cells := j.cells
+		if len(cells) == 0 {
+			cells = []grid.Span{{Last: grid.MaxCells - 1}}
 		}
-		j.reply = append(j.reply, j.packing.Pack(b, j.packing.form, j.packing.errorBudget)...)
-		j.work += j.packing.TakeWork()
+		packed, decompressed := j.packing.PackCells(stored, cells, j.packing.form, j.packing.errorBudget)
+		j.reply, j.work = append(j.reply, packed...), j.work+j.packing.TakeWork()+time.Duration(decompressed)*workPerKB/1000
 	case len(j.cells) == 0:
-		j.reply = append(j.reply, b...)
+		j.reply, _ = j.kind.Decompress(j.reply, stored)
 	default:
-		j.reply = frame.Select(j.reply, b, j.cells)
+		j.selected, _ = frame.SelectCompressed(j.selected[:0], stored, j.cells, frame.BothSections)
+		j.reply, _ = frame.Decompress(j.reply, j.selected)
 	}
+	j.work += time.Duration(len(j.reply)-start) * workPerKB / 1000
 	if len(j.reply) > start {
 		j.frames = append(j.frames, j.reply[start:])
 	}

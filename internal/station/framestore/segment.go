@@ -94,7 +94,7 @@ func (s *openSegment) append(frames []queued) ([]record, error) {
 		w.Write(f.bytes)
 		size += prefixSize
 		records = append(records, record{f.series, entry{
-			second: f.second, sum: f.sum, segment: s.number, offset: uint32(size), size: uint32(len(f.bytes)),
+			second: f.second, sum: f.sum, storedSum: xxhash.Sum64(f.bytes), segment: s.number, offset: uint32(size), size: uint32(len(f.bytes)),
 		}})
 		size += int64(len(f.bytes))
 	}

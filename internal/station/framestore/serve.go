@@ -187,7 +187,10 @@ func (st *Store) finish(now node.Now, r request, job *readJob) {
 func (st *Store) noteDamage(series Series, job *readJob) {
 	for _, it := range job.items {
 		e := st.find(key{series, it.second, it.sum})
-		if e == nil || e.segment != it.segment || e.offset != it.offset || e.damaged || !it.damaged {
+		if e == nil || e.segment != it.segment || e.offset != it.offset {
+			continue
+		}
+		if e.storedSum = it.storedSum; e.damaged || !it.damaged {
 			continue
 		}
 		e.damaged = true

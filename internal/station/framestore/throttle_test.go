@@ -30,7 +30,7 @@ func TestAQueryThatIsCostlyToClipGetsPlainFramesAndNotPanes(t *testing.T) {
 	s.CPUTime = func() time.Duration { used += 3 * time.Millisecond; return used }
 	packed := func(slivers int32) (n, of int) {
 		frames := s.fetch(pushdownOf(s.view.City, slivers)).Frames
-		return len(slices.DeleteFunc(slices.Clone(frames), func(b []byte) bool { return !form.IsPacked(b) })), len(frames)
+		return len(slices.DeleteFunc(slices.Clone(frames), func(b []byte) bool { return !form.IsPacked(b) || form.Compressed(b) != nil })), len(frames)
 	}
 	if n, of := packed(1); n == 0 || n < of {
 		t.Errorf("for a triangle, %d of %d frames were packed", n, of)
