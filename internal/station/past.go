@@ -22,8 +22,10 @@ import (
 const (
 	// MostIndexMemory is the default for the indexes of all a station's groups. It holds two minutes of 170,000 readings a second.
 	MostIndexMemory = 512 << 20
-	// With a horizon beyond shortHorizon, an index keeps in memory only as much as its newest recentSeconds take, and leastMemory more.
-	shortHorizon, recentSeconds, leastMemory = 200, 80, 1 << 20
+	// Up to this horizon, an index that fits its memory writes nothing. With a longer one it keeps only the seconds that most readings are of.
+	shortHorizon = 200
+	// An index may exceed its budget by this much, so that even the least budget takes a batch.
+	leastMemory = 1 << 20
 	// Punctual readings stay in the index while they are up to twice as old as any that was lately asked about, and reachMargin more.
 	// An age counts as lately asked about for as long as itself, and for at least reachLasts.
 	reachMargin, reachLasts = 4, time.Minute
@@ -161,11 +163,7 @@ func (g *group) tendPast(now node.Now) {
 	}
 	p.dropPunctual(newest - 2*reach - reachMargin)
 
-	limit := g.indexBudget() * 7 / 8
-	if times.Horizon() > shortHorizon {
-		limit = min(limit, leastMemory+p.index.BytesOf(newest-recentSeconds, newest))
-	}
-	if err := p.index.Spill(limit, newest); errors.Is(err, repeats.ErrDamaged) {
+	if err := p.index.Spill(g.indexBudget()*7/8, times.Horizon() > shortHorizon, newest); errors.Is(err, repeats.ErrDamaged) {
 		g.failPast(err)
 		return
 	}

@@ -374,6 +374,11 @@ func (s *Station) Close() error {
 	if s.view != nil {
 		err = errors.Join(err, s.frames.Close(), s.arrivals.Close())
 	}
+	for _, g := range s.groups {
+		if g.past != nil {
+			g.past.index.Release()
+		}
+	}
 	return err
 }
 

@@ -47,6 +47,7 @@ func TestRepliesAboutThePastUseOnlyTheirPartOfTheCPU(t *testing.T) {
 	s.Limit(0, cores)
 	began := c.now.Mono
 	for m := pushdownOf(s.view.City, 1); m.From <= m.To; {
+		m.Cells[0].Last = 9 // all 120 kB of each frame
 		m.From = s.fetch(m).Through + 1
 	}
 	if least := 59 * 120 * workPerKB; float64(c.now.Mono-began) < float64(least)/cores {

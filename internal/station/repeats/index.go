@@ -2,7 +2,7 @@
 //
 // It tells a repeat from a new reading, and knows the age at which the first copy was saved. Each second has a hash table of whole
 // identities (table.go). When those take too much memory, the old and large ones are written to files (spill.go), which are searched
-// in the background (search.go).
+// in the background (search.go). A filter spares most new readings that search.
 //
 // An index holds only copies of what the group's arrivals have. Nothing is synced, and its files are removed when the station starts.
 package repeats
@@ -38,9 +38,10 @@ type Index struct {
 	seconds map[reading.Second]*second
 	cached  [256]*second   // by the low byte of the second
 	oldest  reading.Second // earlier seconds have been forgotten
-	bytes   int            // of the tables
-	warmth  byte           // keeps the loads of warm from being left out as useless
+	bytes   int            // of the tables and filters
+	warmth  uint32         // keeps the loads of warm from being left out as useless
 
+	usual usualAge
 	spilling
 }
 
@@ -49,8 +50,16 @@ type second struct {
 	at reading.Second
 	table
 	frozen  table // is being written
-	runs    []run
+	runs    []*run
 	version Version // of the index when the runs last changed
+}
+
+func (s *second) allBytes() int {
+	bytes := s.bytes() + s.frozen.bytes()
+	for _, r := range s.runs {
+		bytes += r.filter.bytes()
+	}
+	return bytes
 }
 
 func (x *Index) find(at reading.Second) *second {
@@ -93,14 +102,21 @@ func (x *Index) fillKeys(keys []Key, b packed.Batch, first int) []Key {
 
 const warmedAtOnce = 128
 
-// warm loads the rows of some keys into the processor's cache. Each is a miss, and in a loop of their own many are under way at once.
+// warm loads the slots of some keys into the processor's cache. Each is a miss, and in a loop of their own many are under way at once.
 func (x *Index) warm(keys []Key) {
+	var slots [2 * warmedAtOnce]*uint32
+	n := 0
 	for _, k := range keys {
-		if s := x.find(k.Second); s != nil && s.homes > 0 {
-			at := spread(k.hash, s.homes)
-			x.warmth += s.rows[at][0] + s.rows[min(at+3, s.homes)][rowSize-1]
+		if s := x.find(k.Second); s != nil && len(s.slots) > 0 {
+			at := spread(k.hash, len(s.slots)) // The search may go on into the next line.
+			slots[n], slots[n+1], n = &s.slots[at], &s.slots[min(at+8, len(s.slots)-1)], n+2
 		}
 	}
+	var sum uint32
+	for _, slot := range slots[:n] {
+		sum += *slot
+	}
+	x.warmth = sum
 }
 
 // Get returns the age of a reading that is in memory.
@@ -115,9 +131,8 @@ func (x *Index) Get(k Key) Age {
 // Put notes that a reading was saved at an age. Of several copies the earliest stands.
 func (x *Index) Put(k Key, age Age) {
 	if s := x.make(k.Second); s != nil {
-		x.bytes -= s.bytes()
-		s.put(k, age)
-		x.bytes += s.bytes()
+		x.bytes += s.put(k, age)
+		x.usual.note(age)
 	}
 }
 
@@ -128,8 +143,7 @@ func (x *Index) make(at reading.Second) *second {
 		s = &second{at: at}
 		x.seconds[at] = s
 		// It will probably get as many readings as earlier seconds have by now. To grow by steps would cost as much as to fill it.
-		s.reserve(max(x.Len(at-8), x.Len(at-32), x.Len(at-64)) * 21 / 20)
-		x.bytes += s.bytes()
+		x.bytes += s.reserve(max(x.Len(at-8), x.Len(at-32), x.Len(at-64)))
 	}
 	return s
 }
@@ -137,9 +151,7 @@ func (x *Index) make(at reading.Second) *second {
 // Reserve makes room for so many more readings of a second.
 func (x *Index) Reserve(at reading.Second, readings int) {
 	if s := x.make(at); s != nil {
-		x.bytes -= s.bytes()
-		s.reserve(readings)
-		x.bytes += s.bytes()
+		x.bytes += s.reserve(readings)
 	}
 }
 
@@ -167,30 +179,14 @@ func (x *Index) DropPunctual(at reading.Second) bool {
 	if s == nil || len(s.runs) > 0 || s.frozen.count > 0 {
 		return s == nil
 	}
-	delayed := 0
-	for i := range s.rows {
-		if r := &s.rows[i]; !r.isFree() && r.age() > 0 {
-			delayed++
-		}
-	}
 	x.bytes -= s.bytes()
-	s.rebuild(delayed*5/4+1, 1)
+	s.table = s.delayed()
 	x.bytes += s.bytes()
 	return true
 }
 
-// Bytes returns the memory that the tables take.
+// Bytes returns the memory that the tables and filters take.
 func (x *Index) Bytes() int { return x.bytes }
-
-// BytesOf returns the memory that the tables of some seconds take.
-func (x *Index) BytesOf(from, through reading.Second) (bytes int) {
-	for at := from; at <= through; at++ {
-		if s := x.find(at); s != nil {
-			bytes += s.bytes()
-		}
-	}
-	return bytes
-}
 
 // Oldest returns the first second that has not been forgotten.
 func (x *Index) Oldest() reading.Second { return x.oldest }
@@ -202,7 +198,7 @@ func (x *Index) Forget(before reading.Second) {
 	}
 	maps.DeleteFunc(x.seconds, func(at reading.Second, s *second) bool {
 		if at < before {
-			x.bytes -= s.bytes() + s.frozen.bytes()
+			x.bytes -= s.allBytes()
 		}
 		return at < before
 	})

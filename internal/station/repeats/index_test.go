@@ -47,7 +47,7 @@ func agesOf(x *Index, b packed.Batch) ([]Age, error) {
 	}
 	var search Search
 	x.Seek(&search, b, ages)
-	return ages, x.Run(&search)
+	return ages, search.Run()
 }
 
 func TestAnIndexKnowsTheLeastAgeOfEachReadingInBoundedMemory(t *testing.T) {
@@ -81,7 +81,7 @@ func TestAnIndexKnowsTheLeastAgeOfEachReadingInBoundedMemory(t *testing.T) {
 		}
 		x.Add(b)
 		x.Forget(arrival - late)
-		if err := x.Spill(limit, arrival); err != nil || x.Bytes() > 2*limit {
+		if err := x.Spill(limit, arrival > 1500, arrival); err != nil || x.Bytes() > 2*limit {
 			t.Fatalf("second %d: %d bytes are in memory: %v", arrival, x.Bytes(), err)
 		}
 		if arrival%3 > 0 {
@@ -116,7 +116,7 @@ func TestDamageOnTheDiskIsNeverTakenForANewReading(t *testing.T) {
 	x, env := newIndex(t, d)
 	x.Add(b)
 	for range 2 {
-		_ = x.Spill(0, 1000)
+		_ = x.Spill(0, false, 1000)
 		env.run()
 	}
 	f, _ := d.Open(fileName(1))
@@ -145,7 +145,7 @@ func TestAFullDiskLosesNoReading(t *testing.T) {
 	failures := 0
 	for i := range uint64(10) {
 		x.Add(someBatch(1000, 5, 100*i, 100))
-		if d.full = i < 5; x.Spill(0, 1000) != nil {
+		if d.full = i < 5; x.Spill(0, false, 1000) != nil {
 			failures++
 		}
 		env.run()
@@ -155,6 +155,31 @@ func TestAFullDiskLosesNoReading(t *testing.T) {
 		if age != 5 || err != nil || failures == 0 || x.Spilled(995) == 0 {
 			t.Fatalf("after %d failures, reading %d has the age %d: %v", failures, i, age, err)
 		}
+	}
+}
+
+func TestAnEagerIndexKeepsTheUsualAgesInMemoryAndNewReadingsSeldomSearchTheDisk(t *testing.T) {
+	const usual, each = 20, 200
+	x, env := newIndex(t, memdisk.New(1))
+	for arrival := reading.Second(1000); arrival < 1200; arrival++ {
+		for age := range reading.Second(usual) {
+			x.Add(someBatch(arrival, age, uint64(age)*each, each))
+		}
+		if err := x.Spill(1<<30, true, arrival); err != nil {
+			t.Fatal(err)
+		}
+		env.run()
+	}
+	if x.Spilled(1200-usual*3/4) != 0 || x.Spilled(1200-usual-3) == 0 {
+		t.Errorf("seconds are written at the age %d", x.usual.age)
+	}
+	probes := func(firstVehicle uint64) int {
+		var search Search
+		x.Seek(&search, someBatch(1200, 2*usual, firstVehicle, 1000), make([]Age, 1000))
+		return len(search.probes)
+	}
+	if repeats, news := probes(0), probes(usual*each); repeats < 1000 || news > 50 {
+		t.Errorf("the disk is searched %d times for 1000 repeats, and %d times for 1000 new readings", repeats, news)
 	}
 }
 

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/platform/disk"
 )
 
 // Version returns that of the index. A search that is made now covers every second for which Spilled returns no more.
@@ -30,44 +28,53 @@ func (x *Index) Spilled(at reading.Second) Version {
 type Search struct{ probes []probe }
 
 type probe struct {
-	key    Key
-	run    *run
-	bucket int
-	age    *Age
+	key Key
+	run *run
+	age *Age
 }
 
-// Seek adds a batch's readings to a search, which will lower their ages to those that the disk has.
+// Empty reports whether the search needs no disk, and so need not be run.
+func (s *Search) Empty() bool { return len(s.probes) == 0 }
+
+// Seek adds a batch's readings to a search, which will lower their ages to those that the disk has. It leaves out those that the filters show to be new.
 func (x *Index) Seek(search *Search, b packed.Batch, ages []Age) {
+	before := len(search.probes)
+	var key [1]Key
 	for i := range b.Len() {
-		s := x.find(b.SecondOf(i))
-		if s == nil || len(s.runs) == 0 {
-			continue
-		}
-		k := x.fillKeys(make([]Key, 1), b, i)[0]
-		for r := range s.runs {
-			search.probes = append(search.probes, probe{k, &s.runs[r], spread(k.hash, len(s.runs[r].ends)), &ages[i]})
+		if s := x.find(b.SecondOf(i)); s != nil && len(s.runs) > 0 {
+			x.fillKeys(key[:], b, i)
+			for _, r := range s.runs {
+				search.probes = append(search.probes, probe{key[0], r, &ages[i]})
+			}
 		}
 	}
+	// Each test misses the processor's cache, and in a loop of their own many are under way at once.
+	passed := slices.DeleteFunc(search.probes[before:], func(p probe) bool { return !p.run.filter.passes(p.key.hash) })
+	search.probes = search.probes[:before+len(passed)]
 }
 
-// Run makes a search. It is for the background. After an error the index is of no further use.
-func (x *Index) Run(search *Search) error {
-	slices.SortFunc(search.probes, func(a, b probe) int {
-		return cmp.Or(cmp.Compare(a.run.file, b.run.file), cmp.Compare(a.run.offset, b.run.offset), cmp.Compare(a.bucket, b.bucket))
+// Run makes the search. It is for the background. After an error the index is of no further use.
+func (s *Search) Run() (err error) {
+	bucketOf := func(p *probe) int { return spread(p.key.hash, len(p.run.ends)) }
+	slices.SortFunc(s.probes, func(a, b probe) int { // A backlog that is sent again has many readings in each bucket.
+		if a.run != b.run {
+			return cmp.Or(cmp.Compare(a.run.file.number, b.run.file.number), cmp.Compare(a.run.offset, b.run.offset))
+		}
+		return cmp.Compare(a.key.hash, b.key.hash)
 	})
-	r := reader{disk: x.folder.disk}
-	defer r.close()
 	var rows []row
-	var err error
-	for i, p := range search.probes {
-		if before := search.probes[max(0, i-1)]; i == 0 || p.run != before.run || p.bucket != before.bucket {
-			if rows, err = r.read(*p.run, p.bucket); err != nil {
+	var buffer []byte
+	for i := range s.probes {
+		p, before := &s.probes[i], &s.probes[max(0, i-1)]
+		if i == 0 || p.run != before.run || bucketOf(p) != bucketOf(before) {
+			if rows, err = p.run.read(bucketOf(p), &buffer); err != nil {
 				return err
 			}
 		}
-		from := sort.Search(len(rows), func(i int) bool { return rows[i].hash() <= p.key.hash })
-		if at, found := seek(rows, from, p.key); found {
-			*p.age = min(*p.age, rows[at].age())
+		for r := range rows {
+			if rows[r].is(p.key) {
+				*p.age = min(*p.age, rows[r].age())
+			}
 		}
 	}
 	return nil
@@ -76,40 +83,14 @@ func (x *Index) Run(search *Search) error {
 // ErrDamaged means that a file of an index does not have what was written to it.
 var ErrDamaged = errors.New("the index of repeats is damaged")
 
-// A reader reads buckets, and keeps the last file open.
-type reader struct {
-	disk   disk.Folder
-	file   disk.File
-	number uint64
-	buffer []byte
-}
-
-// read returns rows that are valid until the next call.
-func (r *reader) read(from run, bucket int) (_ []row, err error) {
-	if r.file == nil || r.number != from.file {
-		r.close()
-		if r.file, err = r.disk.Open(fileName(from.file)); err != nil {
-			r.file = nil
-			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-		}
-		r.number = from.file
+// read returns a bucket's rows, in a buffer's memory.
+func (r *run) read(bucket int, buffer *[]byte) ([]row, error) {
+	start, end := r.extent(bucket)
+	size, offset := end-start, r.offset+int64(start)
+	b := slices.Grow((*buffer)[:0], size+sumSize)[:size+sumSize]
+	*buffer = b
+	if n, _ := r.file.ReadAt(b, offset); n < len(b) || xxhash.Sum64(b[:size]) != le.Uint64(b[size:]) {
+		return nil, fmt.Errorf("%w: %s at offset %d", ErrDamaged, fileName(r.file.number), offset)
 	}
-	var first uint32
-	if bucket > 0 {
-		first = from.ends[bucket-1]
-	}
-	rows := int(from.ends[bucket] - first)
-	b := slices.Grow(r.buffer[:0], rows*rowSize+sumSize)[:rows*rowSize+sumSize]
-	r.buffer = b
-	offset := from.offset + int64(first)*rowSize + int64(bucket)*sumSize
-	if n, _ := r.file.ReadAt(b, offset); n < len(b) || xxhash.Sum64(b[:rows*rowSize]) != le.Uint64(b[rows*rowSize:]) {
-		return nil, fmt.Errorf("%w: %s at offset %d", ErrDamaged, fileName(from.file), offset)
-	}
-	return unsafe.Slice((*row)(unsafe.Pointer(unsafe.SliceData(b))), rows), nil
-}
-
-func (r *reader) close() {
-	if r.file != nil {
-		r.file.Close()
-	}
+	return unsafe.Slice((*row)(unsafe.Pointer(unsafe.SliceData(b))), size/rowSize), nil
 }

@@ -2,10 +2,10 @@ package repeats
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// A file is appended to until it has this size, or its newest second has moved on so far. It is removed as a whole.
-	fileBytes, fileSeconds = 256 << 20, 30
+	// A file is appended to until it has this size, or its newest second has moved on so far. It stays open, and is removed as a whole.
+	// With a long horizon it takes more seconds, so that there are about mostFiles.
+	fileBytes, fileSeconds, mostFiles = 1 << 30, 30, 32
 	// A file outlives its seconds by this many, since a search may be under way.
 	searchedWithin = 10
 	// spilledAtOnce is about the most bytes of tables that one write takes.
@@ -45,7 +46,7 @@ func Open(d disk.Folder, env node.Env, salt uint64) (*Folder, error) {
 
 // New returns an empty index.
 func (f *Folder) New(g *grid.Grid) *Index {
-	return &Index{folder: f, grid: g, seconds: map[reading.Second]*second{}}
+	return &Index{folder: f, grid: g, seconds: map[reading.Second]*second{}, usual: usualAge{age: mostUsualAge / 2}}
 }
 
 // A Version counts the writes that have moved readings from memory to the disk.
@@ -58,6 +59,7 @@ type spilling struct {
 }
 
 type file struct {
+	disk.File    // nil until the first write has made it
 	number       uint64
 	size         int64
 	from, newest reading.Second // the newest second of the files before it, and its own
@@ -65,14 +67,15 @@ type file struct {
 
 func fileName(number uint64) string { return fmt.Sprintf("%010d.index", number) }
 
-// A run is some rows of one second in a file, in order, and divided into buckets by their hashes. It never changes.
+// A run is some rows of one second in a file, divided into buckets by their hashes. They never change.
 type run struct {
-	file   uint64
+	file   *file
 	offset int64
 	ends   []uint32 // by bucket: the rows up to its end
+	filter filter   // empty once it has been dropped
 }
 
-func (r run) len() int { return int(r.ends[len(r.ends)-1]) }
+func (r *run) len() int { return int(r.ends[len(r.ends)-1]) }
 
 // A write makes one run for each of some seconds.
 type write struct {
@@ -86,15 +89,16 @@ type write struct {
 // A part is a second's frozen table, and those of its runs that are merged with it.
 type part struct {
 	second *second
-	rows   []row
-	merged []run
-	made   run
+	chunks [][]row
+	merged []*run
+	made   *run
 }
 
-// Spill starts to write tables to the disk, if they take more than some bytes. It returns the failure of the last write.
+// Spill starts to write tables to the disk, and drops filters, if they take more than some bytes. If it is eager, it also does so with
+// those that few readings will need (usual.go). It returns the failure of the last write.
 //
 // Only a call of Spill moves readings out of memory. So a search that is made between two calls holds until the next.
-func (x *Index) Spill(limit int, newest reading.Second) error {
+func (x *Index) Spill(limit int, eager bool, newest reading.Second) error {
 	w := x.write
 	if w != nil && !w.done {
 		return nil
@@ -105,8 +109,12 @@ func (x *Index) Spill(limit int, newest reading.Second) error {
 	if w != nil {
 		x.takeUp(w)
 	}
-	if x.bytes > limit {
-		x.startWrite(limit, newest)
+	heaviest := int64(never)
+	if x.usual.adjust(newest) && eager {
+		heaviest = x.heaviestKept(newest)
+	}
+	if x.bytes > limit || heaviest < never {
+		x.startWrite(limit, heaviest, newest)
 	}
 	return nil
 }
@@ -116,46 +124,86 @@ func (x *Index) takeUp(w *write) {
 	w.file.size = w.size
 	for _, p := range w.parts {
 		if s := p.second; s.at >= x.oldest {
-			x.bytes -= s.frozen.bytes()
+			x.bytes -= s.allBytes()
 			s.frozen, s.version = table{}, x.version
-			s.runs = append(slices.Clone(s.runs[:len(s.runs)-len(p.merged)]), p.made)
+			s.runs = append(s.runs[:len(s.runs)-len(p.merged)], p.made)
+			x.bytes += s.allBytes()
 		}
 	}
 }
 
-func (x *Index) startWrite(limit int, newest reading.Second) {
-	weight := func(s *second) int64 { return int64(s.bytes()+s.frozen.bytes()) * int64(max(1, newest-s.at)) }
-	heaviest := slices.SortedFunc(maps.Values(x.seconds), func(a, b *second) int {
-		return cmp.Or(cmp.Compare(weight(b), weight(a)), cmp.Compare(a.at, b.at))
-	})
-	w, excess := &write{file: x.activeFile()}, min(x.bytes-limit+limit/64, spilledAtOnce)
-	for _, s := range heaviest {
-		if excess <= 0 || weight(s) == 0 {
-			break
+// An item is a second's tables, or the filter of one of its runs. Its weight is its bytes times its age, since older seconds get fewer readings.
+type item struct {
+	second *second
+	run    *run
+	weight int64
+}
+
+// items returns those above a weight, the heaviest first.
+func (x *Index) items(above int64, newest reading.Second) (items []item) {
+	for _, at := range slices.Sorted(maps.Keys(x.seconds)) {
+		s, age := x.seconds[at], int64(max(1, newest-at))
+		if weight := int64(s.bytes()+s.frozen.bytes()) * age; weight > above {
+			items = append(items, item{s, nil, weight})
 		}
-		if s.frozen.bytes() == 0 { // Otherwise its last write has failed.
-			s.frozen, s.table = s.table, table{}
+		for _, r := range s.runs {
+			if weight := int64(r.filter.bytes()) * age; weight > above {
+				items = append(items, item{s, r, weight})
+			}
 		}
-		// Each run is left over twice as long as the next, so that a second has few.
-		kept, rows := len(s.runs), s.frozen.count
-		for ; kept > 0 && s.runs[kept-1].len() <= 2*rows; kept-- {
-			rows += s.runs[kept-1].len()
-		}
-		w.parts, excess = append(w.parts, part{second: s, rows: s.frozen.rows, merged: s.runs[kept:]}), excess-s.frozen.bytes()
-		w.file.newest, w.file.from = max(w.file.newest, s.at), cmp.Or(w.file.from, s.at)
 	}
-	x.write, w.size = w, w.file.size
+	slices.SortStableFunc(items, func(a, b item) int { return cmp.Compare(b.weight, a.weight) })
+	return items
+}
+
+func (x *Index) startWrite(limit int, heaviest int64, newest reading.Second) {
+	above, excess, room := heaviest, 0, spilledAtOnce
+	if x.bytes > limit {
+		above, excess = 0, x.bytes-limit+limit/64
+	}
+	var parts []part
+	for _, it := range x.items(above, newest) {
+		switch s := it.second; {
+		case room <= 0, excess <= 0 && (it.weight <= heaviest || newest-s.at <= x.usual.age):
+		case it.run != nil:
+			x.bytes, excess, it.run.filter = x.bytes-it.run.filter.bytes(), excess-it.run.filter.bytes(), nil
+		default:
+			parts = append(parts, s.freeze())
+			excess, room = excess-s.frozen.bytes(), room-s.frozen.bytes()
+		}
+	}
+	if len(parts) == 0 {
+		return
+	}
+	f := x.activeFile(newest)
+	for _, p := range parts {
+		f.newest, f.from = max(f.newest, p.second.at), cmp.Or(f.from, p.second.at)
+	}
+	w := &write{file: f, parts: parts, size: f.size}
+	x.write = w
 	x.folder.env.Background(func() { w.err = w.run(x.folder.disk) }, func(node.Now) {
 		w.done = true
 		x.removeFiles(x.oldest - searchedWithin)
 	})
 }
 
-func (x *Index) activeFile() *file {
+func (s *second) freeze() part {
+	if s.frozen.bytes() == 0 { // Otherwise its last write has failed.
+		s.frozen, s.table = s.table, table{}
+	}
+	// Each run is left over twice as long as the next, so that a second has few.
+	kept, rows := len(s.runs), s.frozen.count
+	for ; kept > 0 && s.runs[kept-1].len() <= 2*rows; kept-- {
+		rows += s.runs[kept-1].len()
+	}
+	return part{second: s, chunks: s.frozen.chunks, merged: s.runs[kept:]}
+}
+
+func (x *Index) activeFile(newest reading.Second) *file {
 	next := &file{number: x.folder.lastFile + 1}
 	if len(x.files) > 0 {
 		f := x.files[len(x.files)-1]
-		if f.size < fileBytes && f.newest < f.from+fileSeconds {
+		if f.size < fileBytes && f.newest < f.from+max(fileSeconds, (newest-x.oldest)/mostFiles) {
 			return f
 		}
 		next.from = max(f.from, f.newest)
@@ -170,58 +218,100 @@ func (x *Index) removeFiles(before reading.Second) {
 		if f.newest >= before || x.write != nil && x.write.file == f && !x.write.done {
 			return false
 		}
-		x.folder.env.Background(func() { _ = x.folder.disk.Remove(fileName(f.number)) }, func(node.Now) {})
+		x.folder.env.Background(func() {
+			f.close()
+			_ = x.folder.disk.Remove(fileName(f.number))
+		}, func(node.Now) {})
 		return true
 	})
 }
 
-func (w *write) run(d disk.Folder) (err error) {
-	open := d.Open
-	if w.size == 0 {
-		open = d.Create
+func (f *file) close() {
+	if f.File != nil {
+		f.File.Close()
 	}
-	f, err := open(fileName(w.file.number))
-	if err != nil {
-		return err
+}
+
+// Release closes the files, and leaves them for the next Open to remove. No background work may be running.
+func (x *Index) Release() {
+	for _, f := range x.files {
+		f.close()
 	}
-	earlier := reader{disk: d}
-	defer func() { earlier.close(); err = errors.Join(err, f.Close()) }()
-	var rows []row
-	var encoded []byte
+}
+
+var runBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (w *write) run(d disk.Folder) error {
+	if w.file.File == nil {
+		f, err := d.Create(fileName(w.file.number))
+		if err != nil {
+			return err
+		}
+		w.file.File = f
+	}
+	buffer := runBuffers.Get().(*[]byte)
+	defer runBuffers.Put(buffer)
 	for i := range w.parts {
 		p := &w.parts[i]
-		rows = slices.DeleteFunc(append(rows[:0], p.rows...), func(r row) bool { return r.isFree() })
+		chunks := slices.Clip(p.chunks)
 		for _, r := range p.merged {
 			for bucket := range r.ends {
-				read, err := earlier.read(r, bucket)
+				rows, err := r.read(bucket, new([]byte))
 				if err != nil {
 					return err
 				}
-				rows = append(rows, read...)
+				chunks = append(chunks, rows)
 			}
 		}
-		if len(p.merged) > 0 { // A search finds the first of a reading's rows.
-			slices.SortFunc(rows, func(a, b row) int { return cmp.Or(cmp.Compare(b.hash(), a.hash()), cmp.Compare(a.age(), b.age())) })
-		}
-		p.made = run{file: w.file.number, offset: w.size, ends: make([]uint32, len(rows)/bucketRows+1)}
-		encoded = encodeRun(encoded[:0], rows, p.made.ends)
-		if _, err := f.WriteAt(encoded, w.size); err != nil {
+		p.made = &run{file: w.file, offset: w.size}
+		*buffer = p.made.encode(*buffer, chunks)
+		if _, err := w.file.WriteAt(*buffer, w.size); err != nil {
 			return err
 		}
-		w.size += int64(len(encoded))
+		w.size += int64(len(*buffer))
 	}
 	return nil
 }
 
-// encodeRun appends the buckets of some rows, and fills in their ends.
-func encodeRun(b []byte, rows []row, ends []uint32) []byte {
-	next := 0
-	for bucket := range ends {
-		start := len(b)
-		for ; next < len(rows) && spread(rows[next].hash(), len(ends)) == bucket; next++ {
-			b = append(b, rows[next][:]...)
+// encode returns the buckets of some rows, in b's memory, and makes the run's ends and filter.
+func (r *run) encode(b []byte, chunks [][]row) []byte {
+	rows := 0
+	for _, chunk := range chunks {
+		rows += len(chunk)
+	}
+	next := make([]uint32, rows/bucketRows+1) // by bucket: first the count of its rows, and then the number of the next
+	r.filter = make(filter, rows/rowsPerFilterWord+1)
+	for _, chunk := range chunks {
+		for i := range chunk {
+			next[spread(chunk[i].hash(), len(next))]++
+			r.filter.add(chunk[i].hash())
 		}
-		b, ends[bucket] = le.AppendUint64(b, xxhash.Sum64(b[start:])), uint32(next)
+	}
+	var first uint32
+	for bucket, count := range next {
+		next[bucket], first = first, first+count
+	}
+	size := rows*rowSize + len(next)*sumSize
+	b = slices.Grow(b[:0], size)[:size]
+	for _, chunk := range chunks {
+		for i := range chunk {
+			bucket := spread(chunk[i].hash(), len(next))
+			*(*row)(b[int(next[bucket])*rowSize+bucket*sumSize:]) = chunk[i]
+			next[bucket]++
+		}
+	}
+	r.ends = next
+	for bucket := range r.ends {
+		start, end := r.extent(bucket)
+		le.PutUint64(b[end:], xxhash.Sum64(b[start:end]))
 	}
 	return b
+}
+
+// extent returns where a bucket's rows are in the run. Their checksum follows.
+func (r *run) extent(bucket int) (start, end int) {
+	if bucket > 0 {
+		start = int(r.ends[bucket-1])
+	}
+	return start*rowSize + bucket*sumSize, int(r.ends[bucket])*rowSize + bucket*sumSize
 }

@@ -7,108 +7,160 @@ import (
 
 var le = binary.LittleEndian
 
-// A row is a key's hash and place, and one more than the reading's age. A free row is all zeros.
+// A row is a key's hash and place, and the reading's age.
 type row [rowSize]byte
 
 const rowSize = 18
 
-func (r *row) hash() uint64  { return le.Uint64(r[:]) }
-func (r *row) place() uint64 { return le.Uint64(r[8:]) }
-func (r *row) age() Age      { return Age(le.Uint16(r[16:]) - 1) }
-func (r *row) isFree() bool  { return r.age() == Absent }
+func (r *row) hash() uint64   { return le.Uint64(r[:]) }
+func (r *row) age() Age       { return Age(le.Uint16(r[16:])) }
+func (r *row) is(k Key) bool  { return r.hash() == k.hash && le.Uint64(r[8:]) == k.place }
+func (r *row) setAge(age Age) { le.PutUint16(r[16:], uint16(age)) }
 
-func (r *row) set(k Key, age Age) {
-	le.PutUint64(r[:], k.hash)
-	le.PutUint64(r[8:], k.place)
-	le.PutUint16(r[16:], uint16(age+1))
-}
-
-// spread maps hashes evenly to the numbers below n, the greatest first.
+// spread maps hashes evenly to the numbers below n.
 func spread(hash uint64, n int) int {
-	high, _ := bits.Mul64(^hash, uint64(n))
+	high, _ := bits.Mul64(hash, uint64(n))
 	return int(high)
 }
 
-// seek returns the position of a key among rows of falling hashes, from some position on, or else where it belongs.
-func seek(rows []row, at int, k Key) (_ int, found bool) {
-	for at < len(rows) && rows[at].hash() > k.hash {
-		at++
-	}
-	for ; at < len(rows) && rows[at].hash() == k.hash && !rows[at].isFree(); at++ {
-		if rows[at].place() == k.place {
-			return at, true
-		}
-	}
-	return at, false
-}
-
-// A table is a hash table with linear probing, whose rows are kept in order of falling hash. So a search for a key that it lacks ends early,
-// and to grow it, or to write it to a file, takes one pass. The zero value is empty.
+// A table keeps its rows in the order of their arrival, and finds them by a hash table of slots, with linear probing.
+// So a new reading costs one miss of the processor's cache, in a quarter of the memory. The zero value is empty.
 type table struct {
-	rows  []row // The last is free.
-	homes int   // the rows at which a search can begin
-	count int
+	chunks [][]row // of chunkRows each, but for the last
+	count  int
+
+	// A slot is 0 if it is free. Its bits in numberMask are one more than the number of a row, and the others are those of the row's hash.
+	slots      []uint32
+	numberMask uint32
 }
 
-// A table grows by half when it is five sixths full. A few rows follow the homes, since a search does not wrap around.
-const minHomes, overflowRows = 6, 4
+const chunkRows, slotSize, minSlots = 1024, 4, 8
 
-func (t *table) bytes() int { return cap(t.rows) * rowSize }
-
-func (t *table) get(k Key) Age {
-	if at, found := seek(t.rows, spread(k.hash, t.homes), k); found {
-		return t.rows[at].age()
+func (t *table) bytes() int {
+	if n := len(t.chunks); n > 0 {
+		return len(t.slots)*slotSize + ((n-1)*chunkRows+cap(t.chunks[n-1]))*rowSize
 	}
-	return Absent
+	return len(t.slots) * slotSize
 }
 
-// put gives a key an age, unless it has a lower one. It returns the age that the key had.
-func (t *table) put(k Key, age Age) Age {
-	t.reserve(1)
-	at, found := seek(t.rows, spread(k.hash, t.homes), k)
-	if found {
-		before := t.rows[at].age()
-		t.rows[at].set(k, min(age, before))
-		return before
-	}
-	free := at
-	for !t.rows[free].isFree() {
-		free++
-	}
-	copy(t.rows[at+1:free+1], t.rows[at:free])
-	t.rows[at].set(k, age)
-	if t.count++; free == len(t.rows)-1 {
-		t.addRow()
-	}
-	return Absent
-}
-
-// addRow does not leave the room for many more that append would.
-func (t *table) addRow() {
-	if len(t.rows) == cap(t.rows) {
-		t.rows = append(make([]row, 0, len(t.rows)+len(t.rows)/64+overflowRows), t.rows...)
-	}
-	t.rows = t.rows[:len(t.rows)+1]
-}
-
-// reserve makes room for so many more rows.
-func (t *table) reserve(more int) {
-	if 6*(t.count+more) > 5*t.homes {
-		t.rebuild(max(minHomes, t.homes*3/2, (t.count+more)*5/4), 0)
-	}
-}
-
-// rebuild keeps the rows that have at least some age.
-func (t *table) rebuild(homes int, least Age) {
-	old, next := t.rows, 0
-	*t = table{rows: make([]row, homes+1, homes+overflowRows+min(homes/16, 64)), homes: homes}
-	for i := range old {
-		if r := &old[i]; !r.isFree() && r.age() >= least {
-			next = max(next, spread(r.hash(), homes))
-			t.rows[next] = *r
-			if next, t.count = next+1, t.count+1; next == len(t.rows) {
-				t.addRow()
+// find returns a key's row, or else the free slot for it. The table must have slots.
+func (t *table) find(k Key) (*row, *uint32) {
+	tag := uint32(k.hash) &^ t.numberMask
+	for at := spread(k.hash, len(t.slots)); ; at++ {
+		if at == len(t.slots) {
+			at = 0
+		}
+		slot := &t.slots[at]
+		if *slot == 0 {
+			return nil, slot
+		}
+		if number := *slot ^ tag - 1; number < t.numberMask {
+			if r := &t.chunks[number/chunkRows][number%chunkRows]; r.is(k) {
+				return r, nil
 			}
 		}
 	}
 }
+
+func (t *table) get(k Key) Age {
+	if t.count > 0 {
+		if r, _ := t.find(k); r != nil {
+			return r.age()
+		}
+	}
+	return Absent
+}
+
+// put gives a key an age, unless it has a lower one. It returns by how many bytes the table has grown.
+func (t *table) put(k Key, age Age) (grown int) {
+	grown = t.reserve(1)
+	r, slot := t.find(k)
+	if r != nil {
+		r.setAge(min(age, r.age()))
+		return grown
+	}
+	last := len(t.chunks) - 1
+	if last < 0 || len(t.chunks[last]) == cap(t.chunks[last]) {
+		grown, last = grown+t.addRoom(), t.count/chunkRows
+	}
+	chunk := &t.chunks[last]
+	*chunk = (*chunk)[:len(*chunk)+1]
+	r = &(*chunk)[len(*chunk)-1]
+	le.PutUint64(r[:], k.hash)
+	le.PutUint64(r[8:], k.place)
+	r.setAge(age)
+	t.count++
+	*slot = uint32(k.hash)&^t.numberMask | uint32(t.count)
+	return grown
+}
+
+// addRoom doubles the first chunk, since most old seconds get only a few readings, or else adds a chunk. It returns the bytes that it has added.
+func (t *table) addRoom() int {
+	before := t.bytes()
+	switch {
+	case t.count == 0:
+		t.chunks = [][]row{make([]row, 0, 4)}
+	case t.count < chunkRows:
+		t.chunks[0] = append(make([]row, 0, 2*t.count), t.chunks[0]...)
+	default:
+		t.chunks = append(t.chunks, make([]row, 0, chunkRows))
+	}
+	return t.bytes() - before
+}
+
+// reserve leaves a quarter of the slots free with so many more rows. It returns the bytes that it has added.
+func (t *table) reserve(more int) int {
+	if 4*(t.count+more) <= 3*len(t.slots) {
+		return 0
+	}
+	return t.resize(max(minSlots, 2*len(t.slots), (t.count+more)*3/2))
+}
+
+func (t *table) resize(size int) (grown int) {
+	grown = (size - len(t.slots)) * slotSize
+	slots, number := make([]uint32, size), uint32(0)
+	t.slots, t.numberMask = slots, 1<<bits.Len(uint(size))-1
+	for _, chunk := range t.chunks {
+		for i := range chunk {
+			at := spread(chunk[i].hash(), size)
+			for slots[at] != 0 {
+				if at++; at == size {
+					at = 0
+				}
+			}
+			number++
+			slots[at] = uint32(chunk[i].hash())&^t.numberMask | number
+		}
+	}
+	return grown
+}
+
+// delayed returns a table without the rows of age 0.
+func (t *table) delayed() (rest table) {
+	for _, chunk := range t.chunks {
+		for i := range chunk {
+			if r := &chunk[i]; r.age() > 0 {
+				rest.put(Key{hash: r.hash(), place: le.Uint64(r[8:])}, r.age())
+			}
+		}
+	}
+	return rest
+}
+
+// A filter is a Bloom filter whose bits for a hash are all in one word. Of the hashes that it lacks, about one in fifty passes it.
+type filter []uint64
+
+const rowsPerFilterWord = 6
+
+func filterBits(hash uint64) uint64 {
+	return 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
+}
+
+func (f filter) add(hash uint64) { f[spread(hash, len(f))] |= filterBits(hash) }
+
+// passes is true of every hash if the filter is empty.
+func (f filter) passes(hash uint64) bool {
+	return len(f) == 0 || filterBits(hash)&^f[spread(hash, len(f))] == 0
+}
+
+func (f filter) bytes() int { return 8 * len(f) }
