@@ -2,6 +2,7 @@ package merger
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/arrivals"
@@ -25,8 +26,8 @@ const (
 	mostOpenLag = 60
 	// A query that has just started takes so many further seconds from the store, since its partner may not have settled those.
 	restoreSlack = 10
-	// The next second is prepared for only once the answers of the last have been delivered.
-	prepareAfter = 100 * time.Millisecond
+	// The next second is prepared for only once the last one's slow frames have come, and their answers have been delivered.
+	prepareAfter = 200 * time.Millisecond
 )
 
 // opening is an engine's queries that count open readings.
@@ -40,7 +41,8 @@ type opening struct {
 	room    int             // bytes, for the store
 
 	reviewed reading.Second // no later second has been filed for a query that is built every second
-	changed  bool           // some query may be able to take a step
+	changed  bool           // any query may have become able to take a step
+	moving   []*query.State // otherwise only these may be, in order of place
 }
 
 func (m *Merger) newOpening(e *engine, builders build.Config) *opening {
@@ -152,19 +154,23 @@ func (e *engine) stepLive(second reading.Second) {
 // catchUpOpen takes a step for the open queries that are behind, and starts their bins. It reports whether there was any such work.
 func (e *engine) catchUpOpen(now node.Now, ticked bool) (worked bool) {
 	o := e.opening
-	if o.queries.Len() == 0 || !o.store.Collect(ticked) && !o.changed && !ticked {
+	if o.queries.Len() == 0 {
 		return false
 	}
-	newest := e.pending.Newest()
-	o.changed = o.stepper.CatchUp(o.queries.All(), newest, now.Mono >= e.openedAt+prepareAfter)
-	var due []*query.State
-	for _, q := range o.queries.All() {
-		if q.End()+q.Delay <= newest+1 && !q.Behind && q.Answers() && q.Complete() {
-			due = append(due, q)
-		}
+	if o.store.Collect(ticked) || o.changed || ticked {
+		o.moving, o.changed = o.queries.All(), false
+		o.binner.Start(o.moving, func() { o.changed = true })
 	}
+	newest, visited := e.pending.Newest(), slices.DeleteFunc(slices.Clone(o.moving), (*query.State).Done)
+	o.moving = o.stepper.CatchUp(visited, newest, now.Mono >= e.openedAt+prepareAfter)
+	due := slices.DeleteFunc(visited, func(q *query.State) bool {
+		return q.End()+q.Delay > newest+1 || q.Behind || !q.Answers() || !q.Complete()
+	})
 	e.answers.updateAndAnswer(now, due, newest, func(int) {}, timebox.Clocks{})
-	o.changed = o.changed || len(due) > 0
-	o.binner.Start(o.queries.All(), func() { o.changed = true })
-	return o.changed
+	if len(due) > 0 { // Their next windows allow further steps.
+		o.moving = append(o.moving, due...)
+		slices.SortFunc(o.moving, query.ByPlace)
+		o.moving = slices.Compact(o.moving)
+	}
+	return len(o.moving) > 0
 }

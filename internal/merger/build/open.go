@@ -64,11 +64,17 @@ func (s *Stepper) StepLive(queries []*query.State, newest, arrival reading.Secon
 	}), newest)
 }
 
-// CatchUp takes one further step for as many queries as a live second can wait for, and reports whether any could take one.
+// CatchUp takes one further step for as many queries as a live second can wait for, and returns those that could take one.
 // With prepare, that includes the queries that are not behind.
-func (s *Stepper) CatchUp(queries []*query.State, newest reading.Second, prepare bool) (stepped bool) {
-	const workPerWorker, leastWork = 10 * time.Millisecond, 50 * time.Microsecond
-	classes := s.classes(queries, newest, func(_ *query.State, step query.Step) bool { return prepare || step.Kind != query.Prepares })
+func (s *Stepper) CatchUp(queries []*query.State, newest reading.Second, prepare bool) (able []*query.State) {
+	const workPerWorker, leastWork = 5 * time.Millisecond, 50 * time.Microsecond
+	classes := s.classes(queries, newest, func(q *query.State, step query.Step) bool {
+		wanted := prepare || step.Kind != query.Prepares
+		if wanted {
+			able = append(able, q)
+		}
+		return wanted
+	})
 	left, n := time.Duration(s.Workers)*workPerWorker, 0
 	for ; n < len(classes) && left > 0; n++ {
 		c := classes[n]
@@ -81,7 +87,7 @@ func (s *Stepper) CatchUp(queries []*query.State, newest reading.Second, prepare
 		}
 	}
 	s.take(classes[:n], newest)
-	return n > 0
+	return able
 }
 
 // take charges the queries for the steps of a new second, as for its build.

@@ -57,7 +57,7 @@ func (k *entry) open(cells []grid.Span) *Frame {
 		encoded, _ = frame.Decompress(nil, encoded)
 	}
 	if cells != nil && len(k.parts) == 0 {
-		encoded = frame.Select(nil, encoded, cells)
+		return &Frame{Frame: &form.Frame{Frame: frame.ReopenCells(encoded, cells)}, Delivered: k.delivered}
 	}
 	return &Frame{Frame: &form.Frame{Frame: frame.Reopen(encoded), Encoded: encoded, Parts: k.parts}, Delivered: k.delivered}
 }
@@ -167,7 +167,7 @@ func (s *Store) Frames(second reading.Second, group city.StationID) []*Frame {
 	return s.FramesOf(second, group, nil)
 }
 
-// FramesOf is Frames for a caller that needs only some cells. Opening a large frame takes far longer than copying a few of those.
+// FramesOf is Frames for a caller that needs only some cells. The frames may then lack their encoding.
 func (s *Store) FramesOf(second reading.Second, group city.StationID, cells []grid.Span) (frames []*Frame) {
 	s.reach[0] = max(s.reach[0], s.age(second))
 	for _, k := range s.seconds[second][group] {

@@ -26,7 +26,7 @@ func (t *Table) Offer(now node.Now, f *framecache.Frame) {
 // offerCached returns about how many shares it has looked at.
 func (t *Table) offerCached(now node.Now, p *Second, groups []city.StationID) (shares int) {
 	for _, group := range groups {
-		for _, f := range append(t.config.Cache.FramesOf(p.second, group, t.fewMissing(p, group)), t.config.Recent.Frames(p.second, group)...) {
+		for _, f := range append(t.config.Cache.FramesOf(p.second, group, p.missing(group)), t.config.Recent.Frames(p.second, group)...) {
 			t.offer(now, p, f)
 			shares += len(f.Shares) + len(f.Delayed)
 		}
@@ -35,16 +35,12 @@ func (t *Table) offerCached(now node.Now, p *Second, groups []city.StationID) (s
 	return shares
 }
 
-// fewMissing returns the cells that a past second lacks of a group, if those are under half of what a group has on average.
-func (t *Table) fewMissing(p *Second, group city.StationID) []grid.Span {
-	own := t.cells / max(1, t.config.Fetcher.Subscriptions())
-	if p.span.Priority == fetch.Live {
+// missing returns the cells that a past second lacks of a group, or nil if it may lack all.
+func (p *Second) missing(group city.StationID) []grid.Span {
+	if p.span.Priority == fetch.Live || p.span.onlyDelayed {
 		return nil
 	}
-	if cells := p.Coverage.MissingFrom(group); 2*len(cells) < own {
-		return fetch.SpansOf(slices.Clone(cells))
-	}
-	return nil
+	return fetch.SpansOf(slices.Clone(p.Coverage.MissingFrom(group)))
 }
 
 func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {

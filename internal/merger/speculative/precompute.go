@@ -206,8 +206,8 @@ func (p *Precomputer) Use(in *build.Increment, noneMissing bool) (wasted bool) {
 func (c *shareSet) subtractFrom(final [][]frame.Share, workers int, ignored func(grid.Cell) bool) (rest [][]frame.Share, ok bool) {
 	found := make([]bool, len(c.shares))
 	rest = make([][]frame.Share, len(final))
-	const framesPerWorker = 50
-	parallel.For(min(workers, 1+len(final)/framesPerWorker), len(final), func(f int) {
+	const sharesPerWorker = 1500
+	parallel.For(min(workers, 1+len(c.shares)/sharesPerWorker), len(final), func(f int) {
 		for _, s := range final[f] {
 			if i := c.find(&s); i >= 0 { // A span takes each slot once, so no other share finds it.
 				s, found[i] = s.Without(&c.shares[i])

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -280,7 +281,14 @@ func (b *shareBuffer) release() {
 	shareBuffers.Put(b)
 }
 
+var everyCell = Spans{{Last: math.MaxUint32}}
+
 func openWithTrailer(b []byte, buffer *shareBuffer) (_ Frame, trailer []byte, _ error) {
+	return openSome(b, buffer, everyCell)
+}
+
+// openSome leaves out the shares of other cells.
+func openSome(b []byte, buffer *shareBuffer, cells Spans) (_ Frame, trailer []byte, _ error) {
 	h, rows, err := split(b)
 	if err != nil {
 		return Frame{}, nil, err
@@ -316,27 +324,32 @@ func openWithTrailer(b []byte, buffer *shareBuffer) (_ Frame, trailer []byte, _ 
 	if *buffer == nil || cap(*buffer) < shares {
 		*buffer = make(shareBuffer, shares)
 	}
-	*buffer = (*buffer)[:shares]
-	all, punctual := *buffer, 0
-	for i := range all {
+	*buffer = (*buffer)[:0]
+	punctual, wanted, delayed := 0, cells, false
+	for i := range shares {
 		cell, word, slots := readRow(rows[rowSize*i:])
 		sh := shape(word)
-		if len(columns) < sh.size() || sh != 0 && sh.readings() == 0 {
+		size := sh.size()
+		switch {
+		case len(columns) < size || sh != 0 && sh.readings() == 0:
 			return Frame{}, nil, errTruncated
+		case delayed && sh&hasAges == 0:
+			return Frame{}, nil, errors.New("frame has punctual readings after delayed ones")
+		case !delayed && sh&hasAges != 0:
+			wanted, delayed = cells, true
 		}
-		if sh&hasAges == 0 {
-			if punctual < i {
-				return Frame{}, nil, errors.New("frame has punctual readings after delayed ones")
-			}
-			punctual++
+		if wanted.advanceTo(cell) {
+			*buffer = append(*buffer, Share{Cell: cell, Slots: slots})
+			(*buffer)[len(*buffer)-1].aliasColumns(columns, sh)
 		}
-		all[i] = Share{Cell: cell, Slots: slots}
-		all[i].aliasColumns(columns, sh)
-		columns = columns[sh.size():]
+		columns = columns[size:]
+		if !delayed {
+			punctual = len(*buffer)
+		}
 	}
-	f.Shares = all
-	if punctual < shares {
-		f.Shares, f.Delayed = all[:punctual:punctual], all[punctual:]
+	f.Shares = *buffer
+	if punctual < len(f.Shares) {
+		f.Shares, f.Delayed = f.Shares[:punctual:punctual], f.Shares[punctual:]
 	}
 	for i := range transfers {
 		cell, to, slots := readRow(rows[rowSize*(shares+i):])

@@ -54,7 +54,8 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 		}
 		want.Transfers = slices.DeleteFunc(want.Transfers, func(l Transfer) bool { return unwanted(l.Cell) })
 		want.Refused = slices.DeleteFunc(want.Refused, func(r Refusal) bool { return unwanted(r.Cell) })
-		if !bytes.Equal(got, want.Encode()) {
+		aliased := ReopenCells(b, Spans{a, {First: next, Last: next}})
+		if !bytes.Equal(got, want.Encode()) || !bytes.Equal(got, aliased.Encode()) {
 			t.Fatalf("got % x, want %+v", got, want)
 		}
 		compressed, _ := Compress(nil, b)

@@ -1,7 +1,6 @@
 package frame
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -109,16 +108,20 @@ func (f *Frame) ListEmpty() {
 
 // WithEmpty returns some of the frame's shares, and one without readings for each of some cells that the frame has whole and does not list. They are in order.
 func (f *Frame) WithEmpty(shares []Share, cells []grid.Cell) []Share {
-	all := slices.Clip(shares)
-	for _, cell := range cells {
-		if _, listed := f.Find(cell); !listed && f.Whole.Has(cell) {
-			all = append(all, Share{Cell: cell, Slots: reading.AllSlots})
-		}
+	empty := slices.DeleteFunc(slices.Clone(cells), func(cell grid.Cell) bool {
+		_, listed := f.Find(cell)
+		return listed || !f.Whole.Has(cell)
+	})
+	if len(empty) == 0 {
+		return slices.Clip(shares)
 	}
-	if len(all) > len(shares) {
-		slices.SortStableFunc(all, func(a, b Share) int { return cmp.Compare(a.Cell, b.Cell) })
+	slices.Sort(empty)
+	all := make([]Share, 0, len(shares)+len(empty))
+	for _, cell := range empty {
+		before := sort.Search(len(shares), func(i int) bool { return shares[i].Cell > cell })
+		all, shares = append(append(all, shares[:before]...), Share{Cell: cell, Slots: reading.AllSlots}), shares[before:]
 	}
-	return all
+	return append(all, shares...)
 }
 
 // Find returns the index of a cell's share, or else where that would be. The shares must be in order of cell.

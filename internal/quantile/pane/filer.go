@@ -278,6 +278,13 @@ func (f *filer) encode(q *Query, slots []slot, s *slotting, before reading.Secon
 
 // File returns this query's panes of some delayed readings. Like Pane, its cost grows with the shares given.
 func (q *Query) File(box *timebox.Box, t *Tiling, delayed []Delayed, filing Filing) sketch.Aged {
+	youngest, oldest := reading.Second(1), reading.Second(anyAge)
+	if filing.OnlyOld && len(delayed) > 0 {
+		youngest, oldest = filing.ages(delayed[0].Arrival)
+	}
+	if youngest > oldest {
+		return nil
+	}
 	var touched []Delayed
 	for _, d := range delayed {
 		start := 0
@@ -297,13 +304,6 @@ func (q *Query) File(box *timebox.Box, t *Tiling, delayed []Delayed, filing Fili
 	b, f := batches.Get().(*batch), filers.Get().(*filer)
 	defer batches.Put(b)
 	defer filers.Put(f)
-	youngest, oldest := reading.Second(1), reading.Second(anyAge)
-	if filing.OnlyOld {
-		youngest, oldest = filing.ages(touched[0].Arrival)
-	}
-	if youngest > oldest {
-		return nil
-	}
 	b.load(t, touched, youngest, oldest)
 	return f.file(b, q, &filing, box)
 }
