@@ -38,6 +38,15 @@ type CityStation struct {
 	URL string  `json:"url,omitempty"`
 
 	WriterURL string `json:"writer_url,omitempty" doc:"The station that usually saves the readings from near here. What is sent to it need not be forwarded."`
+	BackupURL string `json:"backup_url,omitempty" doc:"The station that takes over from that one."`
+}
+
+// Writers is what a station of a data centre tells senders, whose tokens may not read the [City].
+type Writers struct {
+	Cluster  string        `json:"cluster"`
+	BBox     [4]float64    `json:"bbox"`
+	CellM    float64       `json:"cell_m"`
+	Stations []CityStation `json:"stations"`
 }
 
 // Grid is the city's cells. They are numbered row by row from the south-west corner.

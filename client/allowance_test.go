@@ -34,8 +34,8 @@ func TestAWaitForAStationsRoundIsNotTakenForANarrowUplink(t *testing.T) {
 			}
 			s.lock()
 			defer s.unlock()
-			u := s.uplinkOf(s.links[0])
-			if s.fit(u, firstOnTheWay, c.roundTrip+c.commit); u.limit <= firstOnTheWay {
+			u := s.own.uplinkOf(s.own.links[0])
+			if s.own.fit(u, firstOnTheWay, c.roundTrip+c.commit); u.limit <= firstOnTheWay {
 				t.Errorf("the limit has gone from %d to %d", firstOnTheWay, u.limit)
 			}
 		})

@@ -22,19 +22,22 @@ const (
 )
 
 // A backlogWindow is how many readings of a backlog may wait for one station's ack, so that they never fill the connection ahead
-// of live ones. Like TCP's, it grows while it is the limit and all is well, and is halved at any sign of trouble.
+// of live ones. Like TCP's, it grows while it is the limit and all is well, and is halved once for each round trip with a sign of trouble.
 type backlogWindow struct {
 	size, used  int
+	halvedAt    time.Time
 	full        bool      // an attempt waits for room
 	closedUntil time.Time // after the station has shed readings, since it would only shed the rest of the backlog too
 }
 
 // release takes the statuses of a batch, and reports whether attempts that wait for room should now be sent.
-func (w *backlogWindow) release(statuses []ReadingStatus, prompt bool) bool {
+func (w *backlogWindow) release(statuses []ReadingStatus, sent, now time.Time, prompt bool) bool {
 	w.used -= len(statuses)
-	if !prompt || slices.Contains(statuses, Shed) || slices.Contains(statuses, Unknown) {
-		w.size = max(w.size/2, smallestWindow)
-	} else if w.full {
+	switch trouble := !prompt || slices.Contains(statuses, Shed) || slices.Contains(statuses, Unknown); {
+	case sent.Before(w.halvedAt): // It speaks of the window as it was.
+	case trouble:
+		w.size, w.halvedAt = max(w.size/2, smallestWindow), now
+	case w.full:
 		w.size = min(w.size+len(statuses), largestWindow)
 	}
 	reopened := w.full && w.used+MaxBatch <= w.size

@@ -58,6 +58,11 @@ type SendOptions struct {
 	NoHeadingFill bool
 	// NoRetryBudget makes the sender resend at least every second, however loaded the cluster is. It is for testing clusters.
 	NoRetryBudget bool
+	// NoRouting keeps a sender to the stations that it was given, even in a data centre. It is off because stations must then forward
+	// most readings (journal/routing.md). Turn it on if the sender may not connect to the addresses that stations advertise.
+	NoRouting bool
+
+	cluster string // if set, stations of any other refuse the stream
 }
 
 // A Stream is one connection on which batches go to a station without waiting for one another.
@@ -379,6 +384,9 @@ func openStream(ctx context.Context, station string, o SendOptions) (_ net.Conn,
 	}
 	if o.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+o.Token)
+	}
+	if o.cluster != "" {
+		request.Header.Set(batch.ClusterHeader, o.cluster)
 	}
 	conn, err := dialStation(ctx, request, o.TLS)
 	if err != nil {

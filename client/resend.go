@@ -96,10 +96,10 @@ func (a *attempt) isSurelyEarly(i int32) bool {
 }
 
 // start sends an attempt, or has it wait.
-func (s *Sender) start(now time.Time, a *attempt) {
-	if a.attempts++; !s.trySend(now, a) {
-		s.waiting = append(s.waiting, a)
-		s.setTimer()
+func (r *route) start(now time.Time, a *attempt) {
+	if a.attempts++; !r.trySend(now, a) {
+		r.waiting = append(r.waiting, a)
+		r.setTimer()
 	}
 }
 
@@ -108,31 +108,31 @@ func (a *attempt) compare(other *attempt) int {
 	return cmp.Or(cmp.Compare(a.priority, other.priority), a.began.Compare(other.began), cmp.Compare(min(other.tries, 1), min(a.tries, 1)))
 }
 
-func (s *Sender) setTimer() {
-	if !s.timerSet && len(s.waiting) > 0 {
-		s.timerSet = true
-		time.AfterFunc(max(pollInterval, min(pollCosts*s.lastPoll, longestLivePause)), func() {
-			s.lock()
-			defer s.unlock()
-			s.timerSet = false
-			s.sendWaiting()
+func (r *route) setTimer() {
+	if !r.timerSet && len(r.waiting) > 0 {
+		r.timerSet = true
+		time.AfterFunc(max(pollInterval, min(pollCosts*r.lastPoll, longestLivePause)), func() {
+			r.lock()
+			defer r.unlock()
+			r.timerSet = false
+			r.sendWaiting()
 		})
 	}
 }
 
 // sendWaiting sends what it can of the attempts that wait, the live ones first.
-func (s *Sender) sendWaiting() {
-	defer s.setTimer()
+func (r *route) sendWaiting() {
+	defer r.setTimer()
 	now := time.Now()
-	if s.fatal == nil && now.Sub(s.polledAt) < s.cutOffInterval() && s.pick(now, nil) == nil {
+	if r.fatal == nil && now.Sub(r.polledAt) < r.cutOffInterval() && r.pick(now, nil) == nil && r.own.pick(now, nil) == nil {
 		return
 	}
-	for _, a := range s.waiting {
-		a.priority = s.priority(now, a)
+	for _, a := range r.waiting {
+		a.priority = r.priority(now, a)
 	}
-	slices.SortStableFunc(s.waiting, (*attempt).compare)
-	s.waiting = slices.DeleteFunc(s.waiting, func(a *attempt) bool { return s.trySend(now, a) })
-	s.polledAt, s.lastPoll = now, time.Since(now)
+	slices.SortStableFunc(r.waiting, (*attempt).compare)
+	r.waiting = slices.DeleteFunc(r.waiting, func(a *attempt) bool { return r.trySend(now, a) })
+	r.polledAt, r.lastPoll = now, time.Since(now)
 }
 
 // cutOffInterval is how often the attempts that wait are looked at while no station is connected, when all that can happen is that some are given up.
@@ -141,9 +141,9 @@ func (s *Sender) cutOffInterval() time.Duration {
 }
 
 // trySend reports false if the attempt must wait.
-func (s *Sender) trySend(now time.Time, a *attempt) bool {
-	if limit := s.options.GiveUpAfter; s.fatal != nil || limit > 0 && now.Sub(a.began) > limit {
-		s.abandon(a.submission)
+func (r *route) trySend(now time.Time, a *attempt) bool {
+	if limit := r.options.GiveUpAfter; r.fatal != nil || limit > 0 && now.Sub(a.began) > limit {
+		r.abandon(a.submission)
 	}
 	if a.settled == nil {
 		return true
@@ -151,23 +151,23 @@ func (s *Sender) trySend(now time.Time, a *attempt) bool {
 	if now.Before(a.notBefore) {
 		return false
 	}
-	link := s.pickFor(now, a)
-	for link != nil && s.hasRoom(now, a, link) {
+	link := r.pickFor(now, a)
+	for link != nil && r.hasRoom(now, a, link) {
 		size := len(a.indexes)
-		if a.newest < s.liveFrom(now) {
-			if s.pingIfDue(link); !link.uplink.hasRoom() {
+		if a.newest < r.liveFrom(now) {
+			if r.pingIfDue(link); !link.uplink.hasRoom() {
 				break
 			}
 			size = min(size, link.uplink.nextSize())
 		}
-		if a.charged && !s.afford(now, size, true) {
+		if a.charged && !r.afford(now, size, true) {
 			break
 		}
 		if size == len(a.indexes) {
-			return s.write(now, a, link)
+			return r.write(now, a, link)
 		}
 		first := *a
-		if first.narrow(a.indexes[:size]); !s.write(now, &first, link) {
+		if first.narrow(a.indexes[:size]); !r.write(now, &first, link) {
 			break
 		}
 		a.attempts++
@@ -179,7 +179,7 @@ func (s *Sender) trySend(now time.Time, a *attempt) bool {
 var batchPool = sync.Pool{New: func() any { return new([]Reading) }}
 
 // write sends one copy of an attempt, and reports whether the stream took it.
-func (s *Sender) write(now time.Time, a *attempt, link *stationLink) bool {
+func (r *route) write(now time.Time, a *attempt, link *stationLink) bool {
 	batch := a.readings
 	if len(a.indexes) < len(batch) {
 		buffer := batchPool.Get().(*[]Reading)
@@ -191,31 +191,31 @@ func (s *Sender) write(now time.Time, a *attempt, link *stationLink) bool {
 		*buffer = batch
 	}
 	old := 0
-	if a.newest < s.liveFrom(now) {
+	if a.newest < r.liveFrom(now) {
 		old = len(batch)
 	}
 	stream, charged := link.stream, a.charged || a.hedged
-	uplink := s.uplinkOf(link)
+	uplink := r.uplinkOf(link)
 	sent := tally{live: uplink.sent.live + len(batch) - old, old: uplink.sent.old + old}
 	liveAhead := sent.live - uplink.arrived.live
 	err := stream.Send(batch, func(statuses []ReadingStatus) {
-		s.lock()
-		defer s.unlock()
-		reopened := old > 0 && link.window.release(statuses, time.Since(now) < promptSilences*s.options.Silence)
+		r.lock()
+		defer r.unlock()
+		reopened := old > 0 && link.window.release(statuses, now, time.Now(), time.Since(now) < promptSilences*r.options.Silence)
 		if old == 0 && stream.Err() == nil {
-			s.noteLive(uplink, liveAhead, time.Since(now))
+			r.noteLive(uplink, liveAhead, time.Since(now))
 		}
-		s.acknowledged(a, link, statuses, charged, stream.Err() != nil)
-		s.hangUpIfDismissed(link)
-		if s.noteArrival(uplink, sent); reopened {
-			s.sendWaiting()
+		r.acknowledged(a, link, statuses, charged, stream.Err() != nil)
+		r.hangUpIfDismissed(link)
+		if r.noteArrival(uplink, sent); reopened {
+			r.sendWaiting()
 		}
 	})
 	if err != nil {
 		return false
 	}
 	if a.tries > 0 || a.hedged {
-		s.resent += uint64(len(batch))
+		r.resent += uint64(len(batch))
 	}
 	if a.copies++; a.copies == 1 {
 		a.unacked = append(a.unacked, a)
@@ -223,36 +223,36 @@ func (s *Sender) write(now time.Time, a *attempt, link *stationLink) bool {
 	link.window.used += old
 	link.unacked[a] = true
 	if uplink.sent = sent; old > 0 {
-		s.pingIfDue(link)
+		r.pingIfDue(link)
 	}
 	return true
 }
 
 // acknowledged takes the ack of one copy of an attempt. If the connection broke first, the statuses are all Unknown.
-func (s *Sender) acknowledged(a *attempt, link *stationLink, statuses []ReadingStatus, charged, broken bool) {
+func (r *route) acknowledged(a *attempt, link *stationLink, statuses []ReadingStatus, charged, broken bool) {
 	now := time.Now()
 	delete(link.unacked, a)
 	a.copies--
-	link.noteAck(now, statuses, a.tries == 0 && a.newest >= s.savableFrom(a.began))
-	s.checkGraces(now, link, statuses)
+	link.noteAck(now, statuses, a.tries == 0 && a.newest >= r.savableFrom(a.began))
+	r.checkGraces(now, link, statuses)
 	if a.ended || a.settled == nil {
 		return
 	}
 	learnt, open := a.record(statuses)
-	s.budget.earn(now, learnt, charged)
+	r.budget.earn(now, learnt, charged)
 	if open > 0 && a.copies > 0 {
 		return
 	}
 	a.ended = true
 	a.unacked = slices.DeleteFunc(a.unacked, func(other *attempt) bool { return other == a })
 	if open > 0 {
-		s.retry(now, a, link, broken)
+		r.retry(now, a, link, broken)
 	}
-	s.finish(a.submission)
+	r.finish(a.submission)
 }
 
 // retry starts the next attempt for the readings that need one.
-func (s *Sender) retry(now time.Time, a *attempt, link *stationLink, broken bool) {
+func (r *route) retry(now time.Time, a *attempt, link *stationLink, broken bool) {
 	with := func(status ReadingStatus, from int64) *attempt {
 		next := newAttempt(a.submission, slices.DeleteFunc(slices.Clone(a.indexes), func(i int32) bool { return a.statuses[i] != status || a.readings[i].Time < from }))
 		next.tries = a.tries + 1
@@ -261,27 +261,27 @@ func (s *Sender) retry(now time.Time, a *attempt, link *stationLink, broken bool
 		next.charged = !broken || a.tries > 0
 		return next
 	}
-	hasty := a.newest >= s.liveFrom(now) && a.tries < 2
+	hasty := a.newest >= r.liveFrom(now) && a.tries < 2
 	if next := with(Unknown, math.MinInt64); len(next.indexes) > 0 {
 		if !hasty {
-			s.pause(now, next)
+			r.pause(now, next)
 		}
-		s.start(now, next)
+		r.start(now, next)
 	}
 	// A station that sheds a whole batch has a trouble of its own, such as a full uplink, so the batch gets one more chance at once.
-	if other := s.pick(now, link); hasty && a.tries == 0 && other != nil && other != link {
-		if next := with(Shed, math.MinInt64); len(next.indexes) == len(a.indexes) && s.afford(now, len(next.indexes), false) && s.write(now, next, other) {
+	if other := r.pick(now, link); hasty && a.tries == 0 && other != nil && other != link {
+		if next := with(Shed, math.MinInt64); len(next.indexes) == len(a.indexes) && r.afford(now, len(next.indexes), false) && r.write(now, next, other) {
 			a.attempts++
 			return
 		}
 	}
-	if s.times.Late() == 0 {
+	if r.times.Late() == 0 {
 		return
 	}
-	if next := with(Shed, s.savableFrom(now)); len(next.indexes) > 0 {
+	if next := with(Shed, r.savableFrom(now)); len(next.indexes) > 0 {
 		link.window.closedUntil = now.Add(firstPause)
-		s.pause(now, next)
-		s.start(now, next)
+		r.pause(now, next)
+		r.start(now, next)
 	}
 }
 
@@ -297,46 +297,46 @@ func (s *Sender) pause(now time.Time, a *attempt) {
 
 // hedge is called for each period of silence. If the budget allows, it sends another station the live readings that the silent
 // one has, and new ones too. Whichever ack comes first counts. Even without the budget it leaves a station that stays silent.
-func (s *Sender) hedge(silent *stationLink) {
-	s.lock()
-	defer s.unlock()
+func (r *route) hedge(silent *stationLink) {
+	r.lock()
+	defer r.unlock()
 	now := time.Now()
 	var live, delayed []*attempt
 	readings := 0
 	for a := range silent.unacked {
 		switch {
 		case a.hedged || a.ended || a.settled == nil:
-		case a.newest >= s.liveFrom(now):
+		case a.newest >= r.liveFrom(now):
 			live = append(live, a)
 			readings += len(a.indexes)
-		case a.newest >= s.savableFrom(now):
+		case a.newest >= r.savableFrom(now):
 			delayed = append(delayed, a)
 		}
 	}
-	other := s.pick(now, silent)
-	hedging := other != nil && other != silent && readings > 0 && now.After(silent.busyUntil) && s.afford(now, readings, readings <= smallHedge)
+	other := r.pick(now, silent)
+	hedging := other != nil && other != silent && readings > 0 && now.After(silent.busyUntil) && r.afford(now, readings, readings <= smallHedge)
 	if silent.silences++; hedging || silent.silences >= mostSilences {
 		silent.avoidUntil = now.Add(avoidSpan)
 	}
 	if hedging {
 		for _, a := range live {
 			a.hedged = true
-			s.write(now, a, other)
+			r.write(now, a, other)
 		}
 	}
 	if silent.silences < mostSilences || other == nil || other == silent {
 		return
 	}
 	for _, a := range delayed { // They could be too late before the connection times out.
-		if s.hasRoom(now, a, other) && s.afford(now, len(a.indexes), len(a.indexes) <= smallHedge) {
+		if r.hasRoom(now, a, other) && r.afford(now, len(a.indexes), len(a.indexes) <= smallHedge) {
 			a.hedged = true
-			s.write(now, a, other)
+			r.write(now, a, other)
 		}
 	}
 }
 
-func (s *Sender) afford(now time.Time, readings int, free bool) bool {
-	return s.options.NoRetryBudget || s.budget.spend(now, readings, free)
+func (r *route) afford(now time.Time, readings int, free bool) bool {
+	return r.options.NoRetryBudget || r.budget.spend(now, readings, free)
 }
 
 // A retryBudget is how many readings may be resent. Each reading that gets a final status adds retryRatio. A resend that

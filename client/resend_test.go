@@ -1,15 +1,26 @@
 package client
 
 import (
+	"fmt"
+	"net"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/schedule"
 )
 
+// idleRoute returns that of a sender with no stations, which looks at what waits only when it is told to.
+func idleRoute() *route {
+	s := &Sender{options: SendOptions{NoRouting: true}}
+	s.own = &route{Sender: s, timerSet: true}
+	return s.own
+}
+
 func TestALiveReadingIsNotPutOffForLongHoweverOftenItHasFailed(t *testing.T) {
-	s := &Sender{times: schedule.New(30_000, 0, 0), timerSet: true}
+	s := idleRoute()
+	s.times = schedule.New(30_000, 0, 0)
 	now := time.Now()
 	sub := &submission{readings: []Reading{{Time: now.UnixMilli()}}, statuses: []ReadingStatus{Unknown}, settled: func([]ReadingStatus) {}}
 	a := newAttempt(sub, []int32{0})
@@ -21,7 +32,7 @@ func TestALiveReadingIsNotPutOffForLongHoweverOftenItHasFailed(t *testing.T) {
 }
 
 func TestAResendDoesNotWaitBehindALaterBacklog(t *testing.T) {
-	s := &Sender{timerSet: true}
+	s := idleRoute()
 	now := time.Now()
 	old := func(began time.Time, status ReadingStatus) *attempt {
 		return newAttempt(&submission{readings: []Reading{{}}, statuses: []ReadingStatus{status}, settled: func([]ReadingStatus) {}, began: began}, []int32{0})
@@ -37,7 +48,7 @@ func TestAResendDoesNotWaitBehindALaterBacklog(t *testing.T) {
 }
 
 func TestAResendDoesNotWaitBehindTheRestOfItsOwnSubmission(t *testing.T) {
-	s := &Sender{timerSet: true}
+	s := idleRoute()
 	sub := s.submit(make([]Reading, 3*MaxBatch), false, func([]ReadingStatus) {})
 	first := s.waiting[0]
 	s.waiting = s.waiting[1:]
@@ -56,6 +67,33 @@ func TestEarlyReplacesUnknownOnlyAfterAMinuteIfTheReadingSeemsTimely(t *testing.
 		a := newAttempt(&submission{readings: []Reading{{Time: began.UnixMilli()}}, statuses: []ReadingStatus{Unknown}, began: began}, []int32{0})
 		if a.record([]ReadingStatus{Early}); a.statuses[0] != want {
 			t.Errorf("after %v it is %v", ago, a.statuses[0])
+		}
+	}
+}
+
+func TestOneSlowRoundHalvesABacklogsWindowOnlyOnce(t *testing.T) {
+	w, sent := backlogWindow{size: largestWindow, used: largestWindow}, time.Now()
+	for w.used > 0 {
+		w.release(make([]ReadingStatus, MaxBatch), sent, sent.Add(2*time.Second), false)
+	}
+	if w.size != largestWindow/2 {
+		t.Errorf("it has gone from %d to %d", largestWindow, w.size)
+	}
+}
+
+func TestEveryShardHasAStandInOutsideItsDistrict(t *testing.T) {
+	c := api.City{BBox: [4]float64{0, 0, 0.4, 0.01}}
+	for i := range 40 { // The host is its half of the city. Nothing is dialled.
+		c.Stations = append(c.Stations, api.CityStation{ID: i, Lon: float64(i) / 100, URL: fmt.Sprintf("http://%d:%d", i/20, i)})
+	}
+	s := idleRoute()
+	s.setStations([]string{c.Stations[0].URL})
+	if s.fatal = net.ErrClosed; s.SetCity(c) != nil || len(s.byWriter) != len(c.Stations) {
+		t.Fatalf("there are %d routes", len(s.byWriter))
+	}
+	for first, r := range s.byWriter {
+		if !slices.ContainsFunc(r.links, func(l *stationLink) bool { return l.url[:8] != first[:8] }) {
+			t.Errorf("the readings of %s stay in its district", first)
 		}
 	}
 }

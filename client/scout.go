@@ -18,8 +18,8 @@ type scout struct {
 const scoutSpan = time.Second
 
 // pickScout returns the scout if it works, or else nil.
-func (s *Sender) pickScout(now time.Time, notAt *stationLink) *stationLink {
-	l := s.scout.link
+func (r *route) pickScout(now time.Time, notAt *stationLink) *stationLink {
+	l := r.scout.link
 	if l != nil && l.isConnected() && !now.Before(l.avoidUntil) {
 		if l == notAt {
 			return nil
@@ -30,26 +30,26 @@ func (s *Sender) pickScout(now time.Time, notAt *stationLink) *stationLink {
 	if l != nil && l.dialling {
 		patience = 3 * dialPatience
 	}
-	if len(s.links) > mostAvoided && now.Sub(s.scout.since) >= patience {
-		s.replaceScout(now)
+	if len(r.links) > mostAvoided && now.Sub(r.scout.since) >= patience {
+		r.replaceScout(now)
 	}
 	return nil
 }
 
-func (s *Sender) replaceScout(now time.Time) {
-	c := &s.scout
+func (r *route) replaceScout(now time.Time) {
+	c := &r.scout
 	if len(c.untried) == 0 {
-		c.untried = slices.Clone(s.links[mostAvoided:])
+		c.untried = slices.Clone(r.links[mostAvoided:])
 		rand.Shuffle(len(c.untried), func(i, j int) { c.untried[i], c.untried[j] = c.untried[j], c.untried[i] })
 	}
 	old := c.link
 	c.link, c.untried, c.since = c.untried[0], c.untried[1:], now
 	if old != nil && old != c.link {
 		old.dismissed = true
-		s.hangUpIfDismissed(old)
+		r.hangUpIfDismissed(old)
 	}
 	if c.link.dismissed = false; !c.link.isConnected() {
-		s.dial(now, c.link)
+		r.dial(now, c.link)
 	}
 	c.link.avoidUntil = time.Time{}
 }

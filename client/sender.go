@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -20,7 +21,8 @@ import (
 // A Sender sends readings, and resends them until it knows what became of each. That is safe, because a reading counts once
 // however often and wherever it is sent. A Sender is safe for concurrent use.
 //
-// It uses the first of its stations that works. It is also careful not to add to an overload: all resends draw on one
+// It uses the first of its stations that works. In a data centre, a busy sender sends each reading to the station that saves it instead,
+// if it can reach that. It is careful not to add to an overload: resends draw on a
 // retry budget, and only live readings, whose seconds are not sealed, are sent in haste. In a city with a late_s it
 // also resends what was shed, behind the live readings, for as long as that can still be saved. docs/ingest.md has the rules.
 type Sender struct {
@@ -29,19 +31,14 @@ type Sender struct {
 	cancel    context.CancelFunc
 	headings  track.Filler
 	intervals track.Meter
+	places    atomic.Pointer[places] // nil until a writer has been reached
 
-	mu           sync.Mutex
-	links        []*stationLink
-	scout        scout
-	budget       retryBudget
-	uplinkLimit  int               // that of the uplink which was last fitted
+	mu  sync.Mutex
+	own *route // to the stations that the caller has named
+	routing
 	times        schedule.Schedule // the city's, as far as stations have told of them
 	askedAt      time.Time         // for those
-	waiting      []*attempt        // for a station, for their pause to end, for room in a window, or for the budget
-	polledAt     time.Time         // when those were last looked at
-	lastPoll     time.Duration     // how long that took
-	timerSet     bool
-	held         list.List // the unsettled submissions of Submit, oldest first
+	held         list.List         // the unsettled submissions of Submit, oldest first
 	heldReadings int
 	resent       uint64
 	cause        error    // of the last failure to reach a station
@@ -66,6 +63,7 @@ func NewSender(stations []string, o SendOptions) (*Sender, error) {
 	o.Grace = cmp.Or(o.Grace, 500*time.Millisecond)
 	o.MaxHeld = cmp.Or(o.MaxHeld, 1<<23)
 	s := &Sender{options: o, headings: track.Filler{ZeroIsNorth: true}, times: schedule.New(int(o.Grace.Milliseconds()), 0, 0)}
+	s.own = &route{Sender: s}
 	if err := s.SetStations(stations); err != nil {
 		return nil, err
 	}
@@ -80,31 +78,19 @@ func (s *Sender) SetStations(stations []string) error {
 		return errors.New("a sender needs at least one station")
 	}
 	for _, station := range stations {
-		if u, err := url.Parse(station); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		if !isStationURL(station) {
 			return fmt.Errorf("station %q: want a URL such as http://127.0.0.1:8500", station)
 		}
 	}
 	s.lock()
 	defer s.unlock()
-	old := s.links
-	s.links = nil
-	for _, station := range stations {
-		if i := slices.IndexFunc(old, func(l *stationLink) bool { return l.url == station }); i >= 0 {
-			s.links = append(s.links, old[i])
-			old[i], old = old[0], old[1:]
-		} else {
-			s.links = append(s.links, &stationLink{url: station, unacked: map[*attempt]bool{}, window: backlogWindow{size: smallestWindow}})
-		}
-	}
-	if s.scout.untried = nil; slices.Contains(old, s.scout.link) {
-		s.scout.link = nil
-	}
-	for _, l := range old {
-		if stream := l.stream; stream != nil {
-			s.after = append(s.after, func() { stream.Close() })
-		}
-	}
+	s.own.setStations(stations)
 	return nil
+}
+
+func isStationURL(station string) bool {
+	u, err := url.Parse(station)
+	return err == nil && u.Host != "" && (u.Scheme == "http" || u.Scheme == "https")
 }
 
 // Send returns a status for each of any number of readings. Shed means that the cluster had no room for a reading until it
@@ -141,29 +127,17 @@ func (s *Sender) submit(readings []Reading, bounded bool, settled func([]Reading
 	}
 	s.lock()
 	from := s.liveFrom(now)
+	s.noteGiven(now, len(readings))
 	s.unlock()
 	sub := &submission{readings: readings, statuses: slices.Repeat([]ReadingStatus{Shed}, len(readings)), settled: settled, began: now, attempts: 1}
-	var live, old []int32
-	if len(readings) > MaxBatch || slices.ContainsFunc(readings, func(r Reading) bool { return r.Time < from }) {
-		for i := range readings {
-			if readings[i].Time >= from {
-				live = append(live, int32(i))
-			} else {
-				old = append(old, int32(i))
-			}
-		}
-	} else {
-		live = firstIndexes[:len(readings)]
-	}
+	shares := s.divide(sub, firstIndexes(len(readings)), from)
 	s.lock()
 	defer s.unlock()
 	if bounded {
 		s.hold(sub)
 	}
-	for _, indexes := range [][]int32{live, old} {
-		for batch := range slices.Chunk(indexes, MaxBatch) {
-			s.start(now, newAttempt(sub, batch))
-		}
+	for _, share := range shares {
+		share.route.start(now, share.attempt)
 	}
 	s.finish(sub)
 	return sub
@@ -193,13 +167,24 @@ func (s *Sender) hold(sub *submission) {
 	s.heldReadings += len(sub.readings)
 }
 
-// firstIndexes is 0, 1, 2 and so on, which the usual submission would otherwise allocate.
-var firstIndexes = func() (indexes [MaxBatch]int32) {
+// firstIndexes returns 0, 1, 2 and so on, which must not be changed.
+func firstIndexes(n int) []int32 {
+	if n <= MaxBatch {
+		return batchIndexes[:n]
+	}
+	return countTo(n)
+}
+
+// batchIndexes spares the usual submission an allocation.
+var batchIndexes = countTo(MaxBatch)
+
+func countTo(n int) []int32 {
+	indexes := make([]int32, n)
 	for i := range indexes {
 		indexes[i] = int32(i)
 	}
 	return indexes
-}()
+}
 
 // liveFrom returns the start of the oldest second that is not yet sealed. Readings from then on are live.
 func (s *Sender) liveFrom(now time.Time) int64 {
@@ -239,9 +224,9 @@ func (s *Sender) abandon(sub *submission) {
 func (s *Sender) Connect(ctx context.Context) error {
 	for {
 		s.lock()
-		connected := s.pick(time.Now(), nil) != nil
-		dialling := slices.ContainsFunc(s.links, func(l *stationLink) bool { return l.dialling })
-		failed := s.fatal != nil || !slices.ContainsFunc(s.links, func(l *stationLink) bool { return l.failure == nil })
+		connected := s.own.pick(time.Now(), nil) != nil
+		dialling := slices.ContainsFunc(s.own.links, func(l *stationLink) bool { return l.dialling })
+		failed := s.fatal != nil || !slices.ContainsFunc(s.own.links, func(l *stationLink) bool { return l.failure == nil })
 		err := cmp.Or(s.fatal, s.cause)
 		s.unlock()
 		switch {
@@ -270,9 +255,11 @@ func (s *Sender) Close() error {
 	s.lock()
 	s.fail(fmt.Errorf("sender: %w", net.ErrClosed))
 	var streams []*Stream
-	for _, l := range s.links {
-		if l.stream != nil {
-			streams = append(streams, l.stream)
+	for r := range s.allRoutes {
+		for _, l := range r.links {
+			if l.stream != nil {
+				streams = append(streams, l.stream)
+			}
 		}
 	}
 	s.unlock()
@@ -286,7 +273,9 @@ func (s *Sender) Close() error {
 func (s *Sender) fail(err error) {
 	s.fatal = cmp.Or(s.fatal, err)
 	s.cancel()
-	s.sendWaiting()
+	for r := range s.allRoutes {
+		r.sendWaiting()
+	}
 }
 
 func (s *Sender) lock() { s.mu.Lock() }

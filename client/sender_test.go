@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -21,11 +22,13 @@ import (
 // A scriptedStation answers by a function, and never if it has none.
 type scriptedStation struct {
 	url    string
+	server *httptest.Server
 	status func(client.Reading) client.ReadingStatus
 
 	mu       sync.Mutex
 	received int
 	times    schedule.Schedule
+	writers  api.Writers
 }
 
 const stationToken = "secret"
@@ -34,14 +37,16 @@ func startStation(t *testing.T, status func(client.Reading) client.ReadingStatus
 	s := &scriptedStation{status: status}
 	mux := access.NewRouter(access.NewKeyring(access.DigestOf(stationToken)))
 	mux.Keyring().ApplyView(nil)
-	ingest.New(func(f func(node.Now)) {
+	senders := ingest.New(func(f func(node.Now)) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		f(node.Now{})
-	}, s).Mount(mux)
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-	s.url = server.URL
+	}, s)
+	senders.Writers = func() api.Writers { return s.writers }
+	senders.Mount(mux)
+	s.server = httptest.NewServer(mux)
+	t.Cleanup(s.server.Close)
+	s.url = s.server.URL
 	return s
 }
 

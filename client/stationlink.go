@@ -25,7 +25,7 @@ const (
 	mostRefusals = 5
 )
 
-// A stationLink is a Sender's stream to one station. The sender's lock guards it.
+// A stationLink is a route's stream to one station. The sender's lock guards it.
 type stationLink struct {
 	url        string
 	stream     *Stream
@@ -59,13 +59,13 @@ func (l *stationLink) noteAck(now time.Time, statuses []ReadingStatus, live bool
 
 // pick returns the first station that works, or failing that the first that is connected, or nil. It returns notAt only if
 // there is no other. It keeps one more station connected than it needs, so that no dial delays a change of station.
-func (s *Sender) pick(now time.Time, notAt *stationLink) *stationLink {
+func (r *route) pick(now time.Time, notAt *stationLink) *stationLink {
 	var working, avoided, last *stationLink
 	candidates, avoidedCount := 0, 0
-	for _, l := range s.links {
+	for _, l := range r.links {
 		switch l.dismissed = false; {
 		case !l.isConnected():
-			if s.dial(now, l); l.dialling && l.failure == nil && now.Sub(l.dialledAt) < dialPatience {
+			if r.dial(now, l); l.dialling && l.failure == nil && now.Sub(l.dialledAt) < dialPatience {
 				candidates++
 			}
 		case l == notAt:
@@ -83,60 +83,68 @@ func (s *Sender) pick(now time.Time, notAt *stationLink) *stationLink {
 		}
 	}
 	if working == nil && avoidedCount == mostAvoided {
-		working = s.pickScout(now, notAt)
+		working = r.pickScout(now, notAt)
 	}
 	return cmp.Or(working, avoided, last)
 }
 
 // pickFor is pick for an attempt. One that keeps failing tries the scout too, since stations that save other readings are not avoided.
-func (s *Sender) pickFor(now time.Time, a *attempt) *stationLink {
+// While a writer's route has no station that is connected, it borrows the sender's own.
+func (r *route) pickFor(now time.Time, a *attempt) *stationLink {
 	if a.tries >= mostAvoided {
-		if l := s.pickScout(now, a.notAt); l != nil {
+		if l := r.pickScout(now, a.notAt); l != nil {
 			return l
 		}
 	}
-	return s.pick(now, a.notAt)
+	if l := r.pick(now, a.notAt); l != nil || r == r.own {
+		return l
+	}
+	return r.own.pickFor(now, a)
 }
 
 // dial starts to connect, unless that was just tried.
-func (s *Sender) dial(now time.Time, l *stationLink) {
-	if l.dialling || now.Sub(l.dialledAt) < redialPause || s.fatal != nil {
+func (r *route) dial(now time.Time, l *stationLink) {
+	if l.dialling || now.Sub(l.dialledAt) < redialPause || r.fatal != nil {
 		return
 	}
 	l.dialling = true
 	l.dialledAt = now
+	options := r.options
+	options.cluster = r.cluster
 	go func() {
-		stream, err := dialStream(s.ctx, l.url, s.options, func() { s.hedge(l) })
-		s.lock()
-		defer s.unlock()
+		stream, err := dialStream(r.ctx, l.url, options, func() { r.hedge(l) })
+		r.lock()
+		defer r.unlock()
 		l.dialling = false
 		l.stream, l.uplink, l.failure = stream, new(uplink), err
 		l.avoidUntil = time.Time{}
 		if stream != nil {
-			s.learnGraces(stream.header)
+			r.learnGraces(stream.header)
 			l.uplink.roundTrip = min(stream.handshake, longestRoundTrip)
 		}
-		if s.cause = cmp.Or(err, s.cause); RefusesToken(err) {
-			s.cause = errors.New(err.Error()) // so that a caller does not take it for the whole cluster's word
+		if r.cause = cmp.Or(err, r.cause); RefusesToken(err) {
+			r.cause = errors.New(err.Error()) // so that a caller does not take it for the whole cluster's word
 		}
 		switch {
-		case RefusesToken(err) && s.tokenIsRefused():
-			s.fail(err)
-		case stream != nil && s.fatal != nil:
-			stream.fail(s.fatal)
-		case stream != nil && !slices.Contains(s.links, l):
+		case RefusesToken(err) && r == r.own && r.tokenIsRefused():
+			r.fail(err)
+		case stream != nil && r.fatal != nil:
+			stream.fail(r.fatal)
+		case stream != nil && !slices.Contains(r.links, l):
 			stream.fail(net.ErrClosed)
-		case len(s.waiting) > 0 && s.pick(time.Now(), nil) != nil:
-			s.sendWaiting()
+		case stream != nil && r != r.own && r.places.Load() == nil:
+			r.beginRouting()
+		case len(r.waiting) > 0 && r.pick(time.Now(), nil) != nil:
+			r.sendWaiting()
 		}
-		s.hangUpIfDismissed(l)
+		r.hangUpIfDismissed(l)
 	}()
 }
 
 // tokenIsRefused reports whether the cluster refuses the token. One station's word is not enough, since it may not have heard of a new token.
-func (s *Sender) tokenIsRefused() bool {
+func (r *route) tokenIsRefused() bool {
 	refusals := 0
-	for _, l := range s.links {
+	for _, l := range r.links {
 		if l.isConnected() {
 			return false
 		}
@@ -144,7 +152,7 @@ func (s *Sender) tokenIsRefused() bool {
 			refusals++
 		}
 	}
-	return refusals >= min(len(s.links), mostRefusals)
+	return refusals >= min(len(r.links), mostRefusals)
 }
 
 // RefusesToken reports whether an error of a Stream or a Sender means that its token is unknown, or may not send.

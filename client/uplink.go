@@ -39,8 +39,8 @@ type uplink struct {
 type tally struct{ live, old int }
 
 // uplinkOf returns a link's uplink. One that is new begins with what the sender has last learnt, so a change of station costs no slow start.
-func (s *Sender) uplinkOf(link *stationLink) *uplink {
-	link.uplink.limit = cmp.Or(link.uplink.limit, s.uplinkLimit, firstOnTheWay)
+func (r *route) uplinkOf(link *stationLink) *uplink {
+	link.uplink.limit = cmp.Or(link.uplink.limit, r.uplinkLimit, firstOnTheWay)
 	return link.uplink
 }
 
@@ -65,14 +65,14 @@ func (u *uplink) needsPing() bool {
 
 // allowance is how long the way to a station may take. The queue must also last until the next look at what waits.
 // Silence may not have been set to suit the city, so commit_ms is also taken to be as long as the first grace allows.
-func (s *Sender) allowance(u *uplink) time.Duration {
-	commit := max(s.options.Silence-silenceMargin, min(s.times.First(), longestCommit))
-	return max(u.idle, u.roundTrip+commit) + uplinkQueue + pollCosts*s.lastPoll
+func (r *route) allowance(u *uplink) time.Duration {
+	commit := max(r.options.Silence-silenceMargin, min(r.times.First(), longestCommit))
+	return max(u.idle, u.roundTrip+commit) + uplinkQueue + pollCosts*r.lastPoll
 }
 
 // fit takes how long the way took with some readings on it. A long time lowers the limit, and a short one can only raise it.
-func (s *Sender) fit(u *uplink, ahead int, took time.Duration) {
-	allowed, growth := s.allowance(u), 2.0
+func (r *route) fit(u *uplink, ahead int, took time.Duration) {
+	allowed, growth := r.allowance(u), 2.0
 	if time.Since(u.overfullAt) < cautionSpan {
 		growth = cautiousGrowth
 	}
@@ -82,12 +82,12 @@ func (s *Sender) fit(u *uplink, ahead int, took time.Duration) {
 	} else {
 		u.limit = max(u.limit, fits)
 	}
-	s.uplinkLimit = u.limit
+	r.uplinkLimit = u.limit
 }
 
 // pingIfDue is called before and after readings of a backlog are written.
-func (s *Sender) pingIfDue(link *stationLink) {
-	u, stream := s.uplinkOf(link), link.stream
+func (r *route) pingIfDue(link *stationLink) {
+	u, stream := r.uplinkOf(link), link.stream
 	sent, ahead := u.sent, u.sent.old-u.arrived.old
 	if ahead == 0 && u.idleIsKnown || ahead > 0 && !u.needsPing() {
 		return
@@ -96,31 +96,31 @@ func (s *Sender) pingIfDue(link *stationLink) {
 	began := time.Now()
 	stream.ping(func() {
 		took := time.Since(began)
-		s.lock()
-		defer s.unlock()
+		r.lock()
+		defer r.unlock()
 		if stream.Err() == nil {
 			u.roundTrip = min(u.roundTrip, took)
 		}
 		if ahead == 0 {
-			u.idle = min(took, s.allowance(u)+uplinkQueue) // A station may have been paused.
-		} else if stream.Err() == nil || took > s.allowance(u) {
-			s.fit(u, ahead, took)
+			u.idle = min(took, r.allowance(u)+uplinkQueue) // A station may have been paused.
+		} else if stream.Err() == nil || took > r.allowance(u) {
+			r.fit(u, ahead, took)
 		}
-		s.noteArrival(u, sent)
+		r.noteArrival(u, sent)
 	})
 }
 
 // noteLive takes how long a live batch waited for its ack, with so many live readings on the way. A backlog may have as many.
-func (s *Sender) noteLive(u *uplink, ahead int, took time.Duration) {
-	if ahead > u.limit && took <= s.allowance(u) {
-		u.limit, s.uplinkLimit = ahead, ahead
+func (r *route) noteLive(u *uplink, ahead int, took time.Duration) {
+	if ahead > u.limit && took <= r.allowance(u) {
+		u.limit, r.uplinkLimit = ahead, ahead
 	}
 }
 
 // noteArrival takes what a station has read. It sends more of a backlog, unless it is too soon for another look at what waits.
-func (s *Sender) noteArrival(u *uplink, sent tally) {
+func (r *route) noteArrival(u *uplink, sent tally) {
 	u.arrived = tally{max(u.arrived.live, sent.live), max(u.arrived.old, sent.old)}
-	if u.full && u.hasRoom() && time.Since(s.polledAt) >= pollCosts*s.lastPoll {
-		s.sendWaiting()
+	if u.full && u.hasRoom() && time.Since(r.polledAt) >= pollCosts*r.lastPoll {
+		r.sendWaiting()
 	}
 }

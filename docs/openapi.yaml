@@ -990,6 +990,11 @@ components:
     CityStation:
       additionalProperties: false
       properties:
+        backup_url:
+          description: The station that takes over from that one.
+          type:
+            - string
+            - "null"
         id:
           format: int64
           type: integer

@@ -19,23 +19,19 @@ import (
 )
 
 const (
-	// standIns is how many other stations are tried when the nearest one fails.
-	standIns = 4
-	// After those come so many from all over the city, since a whole district may be down while its groups have moved elsewhere.
-	farStandIns = 4
+	// ownStations is how many, from all over the city, take the readings of a shard whose usual stations cannot be reached.
+	ownStations = 9
 	// The pause before shed readings are sent again doubles each time, so that they add little to an overload.
 	firstPause, longestPause = 2 * time.Second, 8 * time.Second
 )
 
-// Stations sends each reading to the home of its cell, so that no station has to forward a whole city's readings.
+// Stations sends each reading to the writer of its shard, so that no station has to forward a whole city's readings.
 type Stations struct {
 	Leases *load.Leases
 
-	city    *city.City
-	senders map[city.StationID]*client.Sender
+	city   *city.City
+	sender *client.Sender
 
-	writers      []string                          // the URLs of the shards' usual writers, in the city's order
-	urls         []string                          // as the senders have them
 	raised       atomic.Pointer[schedule.Schedule] // the city's times, once late_s has been raised
 	stopWatching func()
 }
@@ -46,51 +42,33 @@ func Connect(ctx context.Context, options client.Options) (*Stations, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Stations{city: target.City, senders: map[city.StationID]*client.Sender{}, urls: target.URLs, writers: target.Writers}
-	s.Leases = load.NewLeases(load.Joined(s.urls), options.Token, options.TLS)
+	s := &Stations{city: target.City, Leases: load.NewLeases(nil, options.Token, options.TLS)}
 	sending := client.SendOptions{NoHeadingFill: true, ReportGrace: true, Grace: s.city.Schedule.First(), Token: options.Token, TLS: options.TLS, Silence: time.Duration(s.city.CommitMS+150) * time.Millisecond}
-	for home, urls := range s.routes() {
-		if s.senders[home], err = client.NewSender(urls, sending); err != nil {
-			return nil, err
-		}
+	if s.sender, err = client.NewSender(spread(load.Joined(target.URLs)), sending); err != nil {
+		return nil, err
 	}
-	s.Leases.Sender = s.senders[s.city.Stations[0].ID] // It has stand-ins all over the city.
+	s.Leases.Sender = s.sender
+	s.follow(target.Described)
 	ctx, s.stopWatching = context.WithCancel(ctx)
 	go load.FollowCity(ctx, options, s.follow)
 	return s, nil
 }
 
-// routes returns the URLs that each home's readings are sent to, in order of preference.
-func (s *Stations) routes() map[city.StationID][]string {
-	urlOf, routes := map[city.StationID]string{}, map[city.StationID][]string{}
-	for i, station := range s.city.Stations {
-		urlOf[station.ID] = s.urls[i]
+// spread returns at most ownStations of some URLs, from all over their list.
+func spread(urls []string) (some []string) {
+	n := min(len(urls), ownStations)
+	for i := range n {
+		some = append(some, urls[i*len(urls)/n])
 	}
-	for i, station := range s.city.Stations {
-		home := station.ID
-		urls := []string{s.writers[i], urlOf[home]}
-		for _, other := range s.city.Nearest(home, standIns) {
-			urls = append(urls, urlOf[other])
-		}
-		for k := 1; k <= farStandIns; k++ {
-			if far := s.urls[(i+k*len(s.urls)/(farStandIns+1))%len(s.urls)]; !slices.Contains(urls, far) {
-				urls = append(urls, far)
-			}
-		}
-		routes[home] = load.Joined(urls)
-	}
-	return routes
+	return some
 }
 
 // follow takes up the city's new addresses and late_s.
 func (s *Stations) follow(c api.City) {
-	if urls := load.URLsOf(c); len(urls) == len(s.city.Stations) && !(slices.Equal(urls, s.urls) && slices.Equal(load.WritersOf(c), s.writers)) {
-		s.urls, s.writers = urls, load.WritersOf(c)
-		s.Leases.SetStations(load.Joined(urls))
-		for home, urls := range s.routes() {
-			_ = s.senders[home].SetStations(urls) // with none, it keeps the old ones
-		}
-	}
+	urls := load.Joined(load.URLsOf(c))
+	s.Leases.SetStations(urls)
+	_ = s.sender.SetStations(spread(urls)) // With none, it keeps the old ones.
+	_ = s.sender.SetCity(c)                // Likewise.
 	if times := s.Schedule(); reading.Second(c.LateS) > times.Late() {
 		s.raised.Store(new(times.Raised(reading.Second(c.LateS), 0)))
 	}
@@ -112,9 +90,7 @@ func (s *Stations) savableAt(t time.Time) int64 {
 // Close ends the connections.
 func (s *Stations) Close() {
 	s.stopWatching()
-	for _, sender := range s.senders {
-		sender.Close()
-	}
+	s.sender.Close()
 }
 
 func (s *Stations) homeOf(r reading.Reading) (home city.StationID, inside bool) {
@@ -145,7 +121,7 @@ func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *
 		pending(home, len(readings))
 		sending.Go(func() error {
 			defer pending(home, -len(readings))
-			left, err := s.settle(ctx, s.senders[home], readings, tally)
+			left, err := s.settle(ctx, readings, tally)
 			if left > 0 {
 				unsettled.Store(true)
 			}
@@ -161,10 +137,10 @@ func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *
 
 // settle sends readings, and sends those that were shed again for as long as they can count. It returns how many still could when it had to stop.
 // A backlog is read far faster than stations can take it, so they shed some of it even if they have room for the feed.
-func (s *Stations) settle(ctx context.Context, sender *client.Sender, readings []reading.Reading, tally *Tally) (left int, err error) {
+func (s *Stations) settle(ctx context.Context, readings []reading.Reading, tally *Tally) (left int, err error) {
 	for longest := firstPause; ; longest = min(2*longest, longestPause) {
 		sent := time.Now()
-		statuses, err := sender.Send(ctx, readings)
+		statuses, err := s.sender.Send(ctx, readings)
 		pause := longest/2 + rand.N(longest/2)
 		worthSending := s.savableAt(time.Now().Add(pause))
 		if err != nil {

@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -27,7 +26,8 @@ import (
 // A busyStation sheds each vehicle's reading the first time that it is offered.
 type busyStation struct {
 	sync.Mutex
-	seen map[uint64]bool
+	seen       map[uint64]bool
+	eastIsDown bool // the readings of the eastern group are then unknown
 }
 
 // The server sheds nothing in these tests.
@@ -42,7 +42,9 @@ func (*busyStation) LiveFrom(node.Now) int64                           { return 
 func (s *busyStation) OfferWithProgress(_ node.Now, readings []reading.Reading, _ func(int), done func([]reading.Status)) {
 	statuses := make([]reading.Status, len(readings))
 	for i, r := range readings {
-		if !s.seen[r.Vehicle] {
+		if s.eastIsDown && r.Position.X > 0 {
+			statuses[i] = reading.Unknown
+		} else if !s.seen[r.Vehicle] {
 			statuses[i] = reading.Shed
 		}
 		s.seen[r.Vehicle] = true
@@ -61,22 +63,18 @@ func (station *busyStation) handler() http.Handler {
 	return mux
 }
 
-// stationsWith returns those of a city in which station 0 is the given one, and station 1 is down.
+// stationsWith returns those of a city in which only the given station can be reached.
 func stationsWith(t *testing.T, station *busyStation) *Stations {
-	down := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
-
+	server := httptest.NewServer(station.handler())
+	t.Cleanup(server.Close)
 	c, err := city.Parse([]byte(`{"bbox": [0, 0, 0.01, 0.01], "grace_ms": 60000, "resend_horizon_s": 120,
 		"stations": [{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.01, "lat": 0}, {"id": 2, "lon": 0, "lat": 0.01}]}`))
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &Stations{Leases: new(load.Leases), city: c, senders: map[city.StationID]*client.Sender{}, stopWatching: func() {}}
-	for id, handler := range []http.Handler{station.handler(), down, down} {
-		server := httptest.NewServer(handler)
-		t.Cleanup(server.Close)
-		if s.senders[city.StationID(id)], err = client.NewSender([]string{server.URL}, client.SendOptions{Token: "secret", Grace: c.Schedule.First()}); err != nil {
-			t.Fatal(err)
-		}
+	s := &Stations{Leases: new(load.Leases), city: c, stopWatching: func() {}}
+	if s.sender, err = client.NewSender([]string{server.URL}, client.SendOptions{Token: "secret", Grace: c.Schedule.First()}); err != nil {
+		t.Fatal(err)
 	}
 	t.Cleanup(s.Close)
 	return s
@@ -84,7 +82,7 @@ func stationsWith(t *testing.T, station *busyStation) *Stations {
 
 // Otherwise one group that is down would stop the whole city's backlog, and send all its late feeds there.
 func TestOnlyTheReadingsOfAGroupThatIsDownCountAsUnsettled(t *testing.T) {
-	s := &Source{Stations: stationsWith(t, &busyStation{seen: map[uint64]bool{0: true}}), Tally: NewTally()}
+	s := &Source{Stations: stationsWith(t, &busyStation{seen: map[uint64]bool{0: true}, eastIsDown: true}), Tally: NewTally()}
 	t.Cleanup(s.settling.Wait)
 	readings := slices.Repeat([]reading.Reading{{Time: time.Now().UnixMilli()}}, 100)
 	readings[0].Position.X = s.Stations.city.Grid.Box.Max.X
@@ -125,7 +123,7 @@ func TestAShedReadingIsSentAgainWhileItCanStillCount(t *testing.T) {
 
 func TestReadingsGoToAStationsNewAddress(t *testing.T) {
 	station := &busyStation{seen: map[uint64]bool{0: true}}
-	s, moved := stationsWith(t, station), httptest.NewServer(station.handler())
+	s, moved := stationsWith(t, &busyStation{seen: map[uint64]bool{}, eastIsDown: true}), httptest.NewServer(station.handler())
 	t.Cleanup(moved.Close)
 	s.follow(api.City{Stations: []api.CityStation{{ID: 0}, {ID: 1, URL: moved.URL}, {ID: 2}}})
 	r := reading.Reading{Time: time.Now().UnixMilli()}
@@ -158,23 +156,5 @@ func TestAGroupThatStaysDownHoldsUpOnlyItsOwnBacklog(t *testing.T) {
 	}
 	if settled, _ := l.settledUpTo(); settled.Offset != 5 || len(s.stalled.take()) != 1 {
 		t.Errorf("the span is not kept, and offset %d would be committed", settled.Offset)
-	}
-}
-
-func TestEveryHomeHasAStandInOutsideItsDistrict(t *testing.T) {
-	file, s := city.File{BBox: []float64{0, 0, 0.4, 0.01}}, new(Stations)
-	for i := range 40 {
-		file.Stations = append(file.Stations, city.Station{ID: city.StationID(i), Lon: float64(i) / 100})
-		s.urls = append(s.urls, fmt.Sprintf("%d-%d", i/20, i)) // its half of the city comes first
-	}
-	s.writers = s.urls
-	var err error
-	if s.city, err = city.New(file); err != nil {
-		t.Fatal(err)
-	}
-	for home, urls := range s.routes() {
-		if !slices.ContainsFunc(urls, func(url string) bool { return url[0] != urls[0][0] }) {
-			t.Errorf("the readings of %d go only to %v", home, urls)
-		}
 	}
 }

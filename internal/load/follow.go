@@ -33,14 +33,6 @@ func URLsOf(c api.City) (urls []string) {
 	return urls
 }
 
-// WritersOf returns the URLs of the stations that usually save the shards' readings, in the city's order.
-func WritersOf(c api.City) (urls []string) {
-	for _, s := range c.Stations {
-		urls = append(urls, s.WriterURL)
-	}
-	return urls
-}
-
 // Joined returns each URL once, and leaves out those of stations that have not joined.
 func Joined(urls []string) (joined []string) {
 	seen := map[string]bool{"": true}

@@ -95,7 +95,7 @@ func Dial(ctx context.Context, options client.Options) (*Sender, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := NewSender(target, client.SendOptions{Token: options.Token, TLS: options.TLS, MaxHeld: max(maxHeld/len(target.URLs), 1<<19)})
+	s := NewSender(target, client.SendOptions{Token: options.Token, TLS: options.TLS, NoRouting: true, MaxHeld: max(maxHeld/len(target.URLs), 1<<19)})
 	if err := s.Connect(nil); err != nil {
 		s.Close()
 		return nil, err
@@ -117,6 +117,15 @@ func (s *Sender) Follow(ctx context.Context, options client.Options) {
 			}
 		}
 	})
+}
+
+// SetCity has every station's readings go to their writers, as [client.Sender.SetCity] does.
+func (s *Sender) SetCity(c api.City) {
+	for _, f := range s.feeds {
+		if f.sender != nil {
+			_ = f.sender.SetCity(c) // It keeps the last one.
+		}
+	}
 }
 
 // SendFirstBy has every reading go by another way, and only its resends by the binary stream. It must be called before Run.

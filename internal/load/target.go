@@ -12,9 +12,9 @@ import (
 
 // A Target is a running cluster's city, and where its stations listen.
 type Target struct {
-	City    *city.City
-	URLs    []string // in the order of the city's stations; empty for one that has not joined
-	Writers []string // likewise, those of their shards' usual writers; nil unless the cluster was asked
+	City      *city.City
+	URLs      []string // in the order of the city's stations; empty for one that has not joined
+	Described api.City // by the cluster, if it was asked
 
 	routes [][]int // for each station, itself and then its neighbours: the order in which its readings are offered
 }
@@ -35,7 +35,7 @@ func Discover(ctx context.Context, options client.Options) (*Target, error) {
 		return nil, err
 	}
 	t := NewTarget(c, URLsOf(info))
-	t.Writers = WritersOf(info)
+	t.Described = info
 	return t, nil
 }
 

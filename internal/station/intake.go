@@ -3,7 +3,9 @@ package station
 import (
 	"slices"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -93,6 +95,15 @@ func (s *Station) Schedule() schedule.Schedule {
 		return schedule.Schedule{}
 	}
 	return s.view.City.Schedule
+}
+
+// Writers is for ingest.Server. At the roadside a sender is near its station, and far from the others.
+func (s *Station) Writers() api.Writers {
+	if s.view == nil || !s.view.City.InDataCentre() {
+		return api.Writers{}
+	}
+	c := s.view.City
+	return api.Writers{Cluster: s.view.Cluster.ID, BBox: c.Grid.Box.Degrees(), CellM: c.CellM, Stations: control.StationsOf(s.view)}
 }
 
 // isOutOfRoom reports whether the disk's state has the station shed every reading.

@@ -49,7 +49,7 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	senders = ingest.New(p.Do, logic)
-	senders.Log = p.Log
+	senders.Log, senders.Writers = p.Log, logic.Writers
 	senders.FitMemory(memory)
 	senders.Mount(p.Mux)
 	senders.MountSources(p.Mux, logic.RenewLease)

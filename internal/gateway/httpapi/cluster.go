@@ -9,6 +9,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -125,17 +126,7 @@ func (h *clusterHandlers) describeCity(context.Context, *struct{}) (*reply[api.C
 		if a := v.Cluster.Archive; a.On() {
 			described.ArchiveDays, described.ArchiveMinCount, described.ArchivedMS = a.Days, a.MinCount, a.Before.Millis()
 		}
-		described.Shards = c.Shards
-		for _, station := range c.Stations {
-			s := api.CityStation{ID: int(station.ID), Lon: station.Lon, Lat: station.Lat, URL: v.Nodes[station.ID.Name()].HTTP}
-			if members := v.Groups[v.Homes.Of(station.ID).Newest()].Members; len(members) > 0 {
-				s.WriterURL = v.Nodes[members[0].Name()].HTTP
-			}
-			if c.InDataCentre() {
-				s.URL = s.WriterURL
-			}
-			described.Stations = append(described.Stations, s)
-		}
+		described.Shards, described.Stations = c.Shards, control.StationsOf(v)
 		return described
 	})
 	return &reply[api.City]{described}, err

@@ -46,7 +46,7 @@ func (p *Runner) Prepare(ctx context.Context) (err error) {
 	for i := p.Part.Index; i < len(p.Target.URLs); i += p.Part.Count { // as city.Part assigns them
 		p.stations = append(p.stations, i)
 	}
-	p.sender = load.NewSender(p.Target, client.SendOptions{Token: p.Cluster.Token, TLS: p.Cluster.TLS, NoRetryBudget: p.Profile.NoRetryBudget})
+	p.sender = load.NewSender(p.Target, client.SendOptions{Token: p.Cluster.Token, TLS: p.Cluster.TLS, NoRetryBudget: p.Profile.NoRetryBudget, NoRouting: !p.Profile.Routed})
 	if err := p.sender.Connect(p.stations); err != nil {
 		return err
 	}
@@ -57,6 +57,10 @@ func (p *Runner) Prepare(ctx context.Context) (err error) {
 		return err
 	}
 	ctx, p.unsubscribe = context.WithCancel(ctx)
+	if p.Profile.Routed && !p.Target.City.InDataCentre() { // There the senders ask the stations.
+		p.sender.SetCity(p.Target.Described)
+		go load.FollowCity(ctx, p.Cluster, p.sender.SetCity)
+	}
 	return p.queryLoad.registerInitial(ctx, p.callsAtOnce())
 }
 

@@ -62,6 +62,7 @@ type Report struct {
 	RowsChecked int `json:"rows_checked,omitempty"` // of those that are checked
 
 	Cores                  ByRole  `json:"cores"`
+	BenchCores             float64 `json:"bench_cores"` // the senders and subscribers, with the making of the traffic
 	MemoryMB               ByRole  `json:"memory_mb"`
 	DiskBytesPerReading    float64 `json:"disk_bytes_per_reading"`
 	StoredBytesPerReading  float64 `json:"stored_bytes_per_reading"`
@@ -177,6 +178,7 @@ func (r *Report) addCosts(zoneBytes uint64) {
 	for i := range r.Machines {
 		m := &r.Machines[i]
 		r.Cores.merge(m.Cores)
+		r.BenchCores = rounded(r.BenchCores + m.BenchCores)
 		r.MemoryMB.merge(m.MemoryMB)
 		written = written + m.WrittenBytes
 		stored = stored + m.StoredBytes

@@ -19,6 +19,10 @@ import (
 const (
 	// Path is where a client opens a stream, with a GET that upgrades to Protocol.
 	Path = "/v1/readings/stream"
+	// WritersPath is where a station of a data centre says which stations save the readings of each place.
+	WritersPath = "/v1/readings/writers"
+	// ClusterHeader, in a request for a stream, has it refused by any other cluster. An advertised address may lead elsewhere from a sender's network.
+	ClusterHeader = "Gridline-Cluster"
 	// Protocol names this format and its version.
 	Protocol = "gridline-readings/4"
 	// ThirdProtocol names the version whose acks say that a reading was delayed, but not its age.

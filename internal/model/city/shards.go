@@ -32,14 +32,17 @@ func ListShards(shards []ShardID, group GroupID) []ShardID {
 }
 
 // Shard returns the shard that has a cell.
-func (c *City) Shard(cell grid.Cell) ShardID {
+func (c *City) Shard(cell grid.Cell) ShardID { return c.Stations[c.ShardIndex(cell)].ID }
+
+// ShardIndex returns the index of that shard in Stations.
+func (c *City) ShardIndex(cell grid.Cell) int {
 	known := &c.homes.known[cell]
 	index := known.Load()
 	if index == 0 {
 		index = int32(c.homes.nearest(c.Grid.Bounds(cell))) + 1
 		known.Store(index)
 	}
-	return c.Stations[index-1].ID
+	return int(index - 1)
 }
 
 // CellsOf returns, in order, the cells of a shard.

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -53,6 +54,8 @@ type Station interface {
 // A Server takes readings from senders and offers them to a station.
 type Server struct {
 	Log *slog.Logger // it may be replaced before the server is used
+	// Writers is part of the station's logic, and may be set likewise. It returns the zero value unless the station is in a data centre.
+	Writers func() api.Writers
 
 	do      func(func(node.Now))
 	station Station
@@ -82,6 +85,7 @@ type Server struct {
 func New(do func(func(node.Now)), station Station) *Server {
 	s := &Server{
 		Log:         slog.Default(),
+		Writers:     func() api.Writers { return api.Writers{} },
 		do:          do,
 		station:     station,
 		samples:     samples{},
@@ -113,6 +117,7 @@ func (s *Server) FitMemory(bytes int) {
 func (s *Server) Mount(mux *access.Router) {
 	mux.HandleFunc("/v1/readings", access.Send, only(http.MethodPost, s.post))
 	mux.HandleFunc(batch.Path, access.Send, only(http.MethodGet, s.upgrade))
+	mux.HandleFunc(batch.WritersPath, access.Send, only(http.MethodGet, s.listWriters))
 }
 
 func only(method string, handle http.HandlerFunc) http.HandlerFunc {

@@ -53,6 +53,10 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusUpgradeRequired, "ask in HTTP/1.1 with Connection: Upgrade and Upgrade: "+batch.Protocol)
 		return
 	}
+	if wanted := r.Header.Get(batch.ClusterHeader); wanted != "" && s.askWriters(r.Context()).Cluster != wanted {
+		refuse(w, http.StatusMisdirectedRequest, "the station is not in that cluster")
+		return
+	}
 	if !s.reserve() {
 		refuse(w, http.StatusServiceUnavailable, "the station has as many streams as it allows: use another station")
 		return
