@@ -53,9 +53,10 @@ type Machine struct {
 
 	// WrittenBytes is the lesser of two figures that can each be too high: what the kernel charges the nodes,
 	// which is whole large pages however little of them changes, and what their disks took, from anybody.
-	WrittenBytes uint64 `json:"written_bytes"`
-	SentBytes    uint64 `json:"sent_bytes"`
-	StoredBytes  uint64 `json:"stored_bytes"` // in the nodes' folders at the end
+	WrittenBytes uint64            `json:"written_bytes"`
+	SentBytes    uint64            `json:"sent_bytes"`
+	ZoneBytes    map[string]uint64 `json:"zone_bytes,omitempty"` // of those, by kind, the messages to other zones
+	StoredBytes  uint64            `json:"stored_bytes"`         // in the nodes' folders at the end
 
 	CoresBySecond   []float32 `json:"-" cbor:"CoresBySecond"`
 	PrivateBySecond []float32 `json:"-" cbor:"PrivateBySecond"` // MB of private memory, which is cheap enough to read each second
@@ -85,6 +86,7 @@ type process struct {
 type counters struct {
 	cpu           float64 // seconds
 	written, sent uint64
+	zoneBytes     map[string]uint64 // by kind; it is replaced, and never changed
 }
 
 func newMeter(nodes []cluster.Node, options client.Options) *meter {
@@ -107,7 +109,7 @@ func (m *meter) run(ctx context.Context, start reading.Second, p Profile) *Machi
 	}
 	// Figures are read at a time of the second when no answers are on their way, and the expensive ones seldom.
 	const phase, expensiveEvery = 50 * time.Millisecond, 30
-	machine := &Machine{CPUs: runtime.NumCPU(), Nodes: len(m.nodes)}
+	machine := &Machine{CPUs: runtime.NumCPU(), Nodes: len(m.nodes), ZoneBytes: map[string]uint64{}}
 	machine.Name, _ = os.Hostname()
 	var began, last machineCounters
 	for second := 0; second <= p.Seconds; second++ {
@@ -227,28 +229,34 @@ func (m *meter) scrape(ctx context.Context, name string) {
 		turns <- struct{}{}
 		scraping.Go(func() {
 			defer func() { <-turns }()
-			sent := m.sentBytes(ctx, p.node)
+			sent, zoneBytes := m.sentBytes(ctx, p.node)
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			p.now.sent = max(p.now.sent, sent)
+			if sent >= p.now.sent {
+				p.now.sent, p.now.zoneBytes = sent, zoneBytes
+			}
 		})
 	}
 	scraping.Wait()
 }
 
-func (m *meter) sentBytes(ctx context.Context, n cluster.Node) uint64 {
+func (m *meter) sentBytes(ctx context.Context, n cluster.Node) (all uint64, zoneBytes map[string]uint64) {
 	response, err := get(ctx, m.http, n.HTTP+"/metrics", m.token)
 	if err != nil {
-		return 0
+		return 0, nil
 	}
 	defer response.Close()
+	zoneBytes = map[string]uint64{}
 	for lines := bufio.NewScanner(response); lines.Scan(); {
-		if value, found := strings.CutPrefix(lines.Text(), "gridline_sent_bytes_total "); found {
-			sent, _ := strconv.ParseFloat(value, 64)
-			return uint64(sent)
+		name, text, _ := strings.Cut(lines.Text(), " ")
+		value, _ := strconv.ParseFloat(text, 64)
+		if kind, found := strings.CutPrefix(name, `gridline_zone_bytes_total{kind="`); found {
+			zoneBytes[strings.TrimSuffix(kind, `"}`)] = uint64(value)
+		} else if name == "gridline_sent_bytes_total" {
+			all = uint64(value)
 		}
 	}
-	return 0
+	return all, zoneBytes
 }
 
 func (m *meter) beginSteady() {
@@ -281,6 +289,9 @@ func (m *meter) sumUp(machine *Machine, began, ended machineCounters) {
 		}
 		machine.WrittenBytes += p.now.written - p.before.written
 		machine.SentBytes += p.now.sent - p.before.sent
+		for kind, bytes := range p.now.zoneBytes {
+			machine.ZoneBytes[kind] += bytes - p.before.zoneBytes[kind]
+		}
 	}
 	if taken := ended.disks - began.disks; taken > 0 {
 		machine.WrittenBytes = min(machine.WrittenBytes, taken)

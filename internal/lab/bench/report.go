@@ -61,15 +61,16 @@ type Report struct {
 	audit.Result
 	RowsChecked int `json:"rows_checked,omitempty"` // of those that are checked
 
-	Cores                  ByRole  `json:"cores"`
-	BenchCores             float64 `json:"bench_cores"` // the senders and subscribers, with the making of the traffic
-	MemoryMB               ByRole  `json:"memory_mb"`
-	DiskBytesPerReading    float64 `json:"disk_bytes_per_reading"`
-	StoredBytesPerReading  float64 `json:"stored_bytes_per_reading"`
-	NetworkBytesPerReading float64 `json:"network_bytes_per_reading"`
-	ZoneBytesPerReading    float64 `json:"zone_bytes_per_reading,omitempty"`
-	StatedUplinkMbit       float64 `json:"stated_uplink_mbit"`  // in the city file; 0 if it has none
-	BusiestUplinkMbit      float64 `json:"busiest_uplink_mbit"` // the mean of the station that sent most
+	Cores                  ByRole             `json:"cores"`
+	BenchCores             float64            `json:"bench_cores"` // the senders and subscribers, with the making of the traffic
+	MemoryMB               ByRole             `json:"memory_mb"`
+	DiskBytesPerReading    float64            `json:"disk_bytes_per_reading"`
+	StoredBytesPerReading  float64            `json:"stored_bytes_per_reading"`
+	NetworkBytesPerReading float64            `json:"network_bytes_per_reading"`
+	ZoneBytesPerReading    float64            `json:"zone_bytes_per_reading,omitempty"`
+	ZoneBytesByKind        map[string]float64 `json:"zone_bytes_by_kind,omitempty"` // of message, for each reading
+	StatedUplinkMbit       float64            `json:"stated_uplink_mbit"`           // in the city file; 0 if it has none
+	BusiestUplinkMbit      float64            `json:"busiest_uplink_mbit"`          // the mean of the station that sent most
 
 	MissingParts []int    `json:"missing_parts,omitempty"`
 	Notes        []string `json:"notes,omitempty"`
@@ -172,6 +173,7 @@ func newSeries(combined *Record, machines []Machine) Series {
 
 func (r *Report) addCosts(zoneBytes uint64) {
 	var steady, written, stored, sent uint64
+	byKind := map[string]uint64{}
 	for _, n := range r.Series.Saved[r.Profile.steadyFrom():] {
 		steady += n
 	}
@@ -183,6 +185,9 @@ func (r *Report) addCosts(zoneBytes uint64) {
 		written = written + m.WrittenBytes
 		stored = stored + m.StoredBytes
 		sent = sent + m.SentBytes
+		for kind, bytes := range m.ZoneBytes {
+			byKind[kind] += bytes
+		}
 		m.Cores = m.Cores.rounded()
 		m.MemoryMB = m.MemoryMB.rounded()
 		m.BusiestStationCores, m.BusiestStationMbit = rounded(m.BusiestStationCores), rounded(m.BusiestStationMbit)
@@ -195,6 +200,12 @@ func (r *Report) addCosts(zoneBytes uint64) {
 	r.DiskBytesPerReading = rounded(ratio(written, steady))
 	r.NetworkBytesPerReading = rounded(ratio(sent, steady))
 	r.ZoneBytesPerReading = rounded(ratio(zoneBytes, steady))
+	r.ZoneBytesByKind = map[string]float64{}
+	for kind, bytes := range byKind {
+		if each := rounded(ratio(bytes, steady)); each >= 0.01 {
+			r.ZoneBytesByKind[kind] = each
+		}
+	}
 	r.StoredBytesPerReading = rounded(ratio(stored, r.Outcomes.Saved))
 	if r.Cores.Stations == 0 || r.Cores.Mergers == 0 {
 		r.Notes = append(r.Notes, "the costs leave out nodes that no part could watch")
@@ -289,7 +300,7 @@ func (r *Report) Print(w io.Writer) {
 	}
 	if r.Profile.isNation() {
 		fmt.Fprintf(w, "Network:   put in %.1f s; %d of the checked answers are its rows\n", r.RegisterS, r.RowsChecked)
-		fmt.Fprintf(w, "Zones:     %.1f bytes crossed between them for each reading\n", r.ZoneBytesPerReading)
+		fmt.Fprintf(w, "Zones:     %.1f bytes crossed between them for each reading: %v\n", r.ZoneBytesPerReading, r.ZoneBytesByKind)
 	}
 	for _, table := range r.Tables {
 		table.print(w)

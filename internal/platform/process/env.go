@@ -94,11 +94,23 @@ func (p *Process) now() node.Now {
 func (p *Process) Send(to string, m wire.Message) bool {
 	before := p.mesh.QueuedBytes.Load()
 	queued := p.mesh.SendVia(to, p.addressOf, m)
+	bytes := p.mesh.QueuedBytes.Load() - before
 	switch m.(type) {
 	case *wire.FetchReply, *wire.RepairReply:
-		p.meter.replyBytes += p.mesh.QueuedBytes.Load() - before
+		p.meter.replyBytes += bytes
+	}
+	if p.inOtherZone(to) {
+		p.zoneBytes.WithLabelValues(wire.NameOf(m)).Add(float64(bytes))
 	}
 	return queued
+}
+
+func (p *Process) inOtherZone(name string) bool {
+	if p.Self.Zone == "" || p.attached == nil {
+		return false
+	}
+	zone := p.attached.View().Nodes[name].Zone
+	return zone != "" && zone != p.Self.Zone
 }
 
 func (p *Process) addressOf(name string) string {

@@ -25,7 +25,9 @@ func (p *Process) addOperatorRoutes() {
 	counter := func(name, help string, n *atomic.Uint64) prometheus.Collector {
 		return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(n.Load()) })
 	}
+	p.zoneBytes = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "gridline_zone_bytes_total", Help: "Bytes of messages to nodes in other zones, by kind."}, []string{"kind"})
 	p.Metrics.MustRegister(
+		p.zoneBytes,
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		counter("gridline_sent_bytes_total", "Bytes sent to other nodes.", &p.mesh.Sent),

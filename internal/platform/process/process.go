@@ -61,6 +61,7 @@ type Process struct {
 	logic        node.Logic // nil before Run and after it
 	coordinators coordinatorAddresses
 	meter        meter
+	zoneBytes    *prometheus.CounterVec // by kind of message
 	timer        alarm
 	wake         time.Duration // when the timer fires
 	naps         bool          // messages may wait in their sockets until then

@@ -112,6 +112,14 @@ func KindOf(b []byte) Message {
 	return kinds[b[0]].empty
 }
 
+// NameOf returns the name of a message's kind.
+func NameOf(m Message) string {
+	if encoded, ok := m.(Encoded); ok {
+		m = KindOf(encoded)
+	}
+	return reflect.TypeOf(m).Elem().Name()
+}
+
 // Decode reads one message, which shares no memory with b.
 func Decode(b []byte) (Message, error) { return decode(b, false) }
 

@@ -93,7 +93,7 @@ func (s *Server) Collect(now node.Now) {
 		s.serving.Lock()
 	}
 	s.collected = slices.DeleteFunc(s.collected, func(c *conn) bool {
-		if c.ended || now.Mono-c.activeAt >= idleGap {
+		if c.ended || now.Mono-c.activeAt >= idleGap || clock() < c.timedUntil {
 			c.collected = false
 			c.wakeAt(1)
 		}
@@ -180,7 +180,7 @@ func (s *Server) noteBusy(c *conn) {
 	if _, isStream := c.protocol.(*stream); !c.hadBytes || !isStream || runtime.GOOS != "linux" {
 		return
 	}
-	if s.round > 0 && c.readInRound == s.round && !c.collected && len(s.collected) < maxCollected && c.wakeAt(collectBytes) {
+	if s.round > 0 && c.readInRound == s.round && !c.collected && clock() >= c.timedUntil && len(s.collected) < maxCollected && c.wakeAt(collectBytes) {
 		c.collected = true
 		s.collected = append(s.collected, c)
 	}

@@ -67,6 +67,7 @@ type conn struct {
 
 	idleTimeout, partTimeout time.Duration // after which a silent sender, or one in the middle of a message, counts as gone; 0 for never
 	heardAt                  time.Duration // when a message last began or was complete, or it ended
+	timedUntil               time.Duration // it has lately sent an empty batch, to time its path. It would take a wait for a round for a narrow uplink.
 	readInRound              uint32
 	activeAt                 time.Duration // the time of the last Collect after which it had bytes
 }

@@ -113,6 +113,9 @@ func (st *stream) take(b []byte, h *harvest) []byte {
 		o, before := st.newOffer(batchBytes+m.Size()), len(h.readings)
 		h.readings = m.AppendReadings(h.readings)
 		o.conn, o.stream, o.number, o.size = &st.conn, st, m.Number, len(h.readings)-before
+		if o.size == 0 {
+			st.timedUntil = h.now + idleGap
+		}
 		o.inWindow = o.size + batchWeight
 		st.window.Add(int64(o.inWindow))
 		h.offers = append(h.offers, o)
